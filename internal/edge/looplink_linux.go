@@ -6,14 +6,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/reactor"
 )
 
 // linkState is where a loopLink is in its life.
 type linkState uint8
 
 const (
-	unregistered linkState = iota
-	open
+	open linkState = iota
 	// blocked links wait for the client to take their output, and do nothing else.
 	blocked
 	// lingering links have sent everything, and discard input until it ends.
@@ -21,28 +21,59 @@ const (
 	closed
 )
 
-// loopLink is a connection in an epoll loop. Only the loop touches it, apart from wake and abort.
+// loopLink is a connection in a loop. Only that loop touches it, apart from wake, abort and moveTo.
 type loopLink struct {
-	loop    *loop
-	fd      int
-	session *session
-	state   linkState
-	// interest is the events that epoll was last asked for.
-	interest uint32
+	// loop is changed only by the loop that it names, to go to destination.
+	loop, destination atomic.Pointer[loop]
+	fd                int
+	session           *session
+	state             linkState
+	// interest is the events that the link waits for, and watched says that its loop knows.
+	interest reactor.Events
+	watched  bool
 	aborted  atomic.Bool
 }
 
-func (l *loopLink) wake() { l.loop.post(func() { l.loop.woken = append(l.loop.woken, l) }) }
+func startLoopLink(on *loop, fd int, s *session) *loopLink {
+	l := &loopLink{fd: fd, session: s, interest: reactor.Readable}
+	s.mailbox.wake = l.wake
+	l.loop.Store(on)
+	l.moveTo(on)
+	return l
+}
+
+func (l *loopLink) wake() {
+	on := l.loop.Load()
+	on.Post(func() { l.handleWake(on) })
+}
 
 func (l *loopLink) abort() {
 	l.aborted.Store(true)
 	l.wake()
 }
 
-func (l *loopLink) handleWake() {
-	if l.state == unregistered {
-		l.state, l.interest, l.loop.links[int32(l.fd)] = open, unix.EPOLLIN, l
-		if l.loop.control(unix.EPOLL_CTL_ADD, l.fd, l.interest) != nil {
+func (l *loopLink) moveTo(to *loop) {
+	l.destination.Store(to)
+	l.wake()
+}
+
+func (l *loopLink) handleWake(on *loop) {
+	if l.loop.Load() != on {
+		l.wake() // it has moved since
+		return
+	}
+	if l.state == closed {
+		return
+	}
+	if to := l.destination.Load(); to != on {
+		on.Forget(l.fd)
+		l.watched = false
+		l.loop.Store(to)
+		l.wake()
+		return
+	}
+	if !l.watched {
+		if l.watched = true; on.Watch(l.fd, l.interest, l.handle) != nil {
 			l.close()
 		}
 	}
@@ -54,22 +85,23 @@ func (l *loopLink) handleWake() {
 	}
 }
 
-func (l *loopLink) handle(events uint32) {
+func (l *loopLink) handle(events reactor.Events) {
 	switch {
-	case events&(unix.EPOLLERR|unix.EPOLLHUP) != 0:
+	case events&reactor.Broken != 0:
 		l.close()
 	case l.state == blocked:
 		// Answers may have come meanwhile.
 		if l.flush(clock.Now()) {
 			l.step(nil)
 		}
-	case l.interest == unix.EPOLLIN:
+	case l.interest == reactor.Readable:
 		l.read()
 	}
 }
 
 func (l *loopLink) read() {
-	n, errno := rawIO(unix.SYS_RECVFROM, l.fd, l.loop.input, 0)
+	input := l.loop.Load().input
+	n, errno := reactor.Receive(l.fd, input)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 	case errno != 0 || n == 0 && l.state == lingering:
@@ -79,7 +111,7 @@ func (l *loopLink) read() {
 		l.session.endInput()
 		l.step(nil)
 	default:
-		l.step(l.loop.input[:n])
+		l.step(input[:n])
 	}
 }
 
@@ -93,9 +125,9 @@ func (l *loopLink) step(input []byte) {
 		s.closeBy.set(s.now, lingerTimeout)
 		_ = unix.Shutdown(l.fd, unix.SHUT_WR)
 		l.state = lingering
-		l.watch(unix.EPOLLIN)
+		l.watch(reactor.Readable)
 	case s.wantsInput():
-		l.watch(unix.EPOLLIN)
+		l.watch(reactor.Readable)
 	default:
 		l.watch(0)
 		if s.canResume() {
@@ -110,16 +142,16 @@ func (l *loopLink) flush(now clock.Instant) bool {
 	s := l.session
 	n, errno := 0, unix.Errno(0)
 	if output := s.output(); len(output) > 0 {
-		n, errno = rawIO(unix.SYS_SENDTO, l.fd, output, unix.MSG_NOSIGNAL)
+		n, errno = reactor.Send(l.fd, output)
 	}
 	if errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR {
 		l.close()
 		return false
 	}
-	if s.markSent(max(n, 0)); len(s.output()) > 0 {
+	if s.markSent(n); len(s.output()) > 0 {
 		s.sendBy.set(now, stallTimeout)
 		l.state = blocked
-		l.watch(unix.EPOLLOUT)
+		l.watch(reactor.Writable)
 		return false
 	}
 	if l.state == blocked {
@@ -129,10 +161,10 @@ func (l *loopLink) flush(now clock.Instant) bool {
 	return true
 }
 
-func (l *loopLink) watch(events uint32) {
+func (l *loopLink) watch(events reactor.Events) {
 	if events != l.interest {
 		l.interest = events
-		if l.loop.control(unix.EPOLL_CTL_MOD, l.fd, events) != nil {
+		if l.loop.Load().Change(l.fd, events) != nil {
 			l.close()
 		}
 	}
@@ -143,9 +175,7 @@ func (l *loopLink) close() {
 		return
 	}
 	l.state = closed
-	delete(l.loop.links, int32(l.fd))
-	// Closing alone would leave the socket in epoll while a forked child still has it.
-	_ = l.loop.control(unix.EPOLL_CTL_DEL, l.fd, 0)
+	l.loop.Load().Forget(l.fd)
 	_ = unix.Close(l.fd)
 	l.session.close()
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/reactor"
 )
 
 // Options configures a Server. Cache, Self and Topology are required.
@@ -39,6 +40,8 @@ type Options struct {
 	// AfterBatch, if set, is called after each batch of requests, so that what they made the
 	// cache send can leave together.
 	AfterBatch func()
+	// Loop, if set, serves clients for as long as it can keep up. It must outlast the server.
+	Loop *reactor.Loop
 	// Forward serves the keys of an MGET that other nodes hold. Without it they are an error.
 	Forward Forward
 	Auth    Auth
@@ -103,7 +106,7 @@ func New(options Options) *Server {
 		options:  options,
 		secrets:  newSecrets(options.Auth),
 		commands: commandTable(),
-		loops:    newLoops(),
+		loops:    newLoops(options.Loop),
 		links:    make(map[*session]link),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -186,8 +189,8 @@ func (s *Server) Close() {
 	s.cancel()
 	s.eachLink(func(_ *session, l link) { l.abort() })
 	s.awaitNoLinks(context.Background(), stallTimeout)
-	s.loops.close()
 	s.tasks.Wait()
+	s.loops.close()
 }
 
 func (s *Server) in(p phase) bool { return phase(s.phase.Load()) >= p }
@@ -226,7 +229,7 @@ func (s *Server) eachLink(visit func(*session, link)) {
 func (s *Server) wakeAll() { s.eachLink(func(_ *session, l link) { l.wake() }) }
 
 // keepHouse enforces every timeout, which spares requests the cost of timers, and has idle Go
-// clients told of a new placement.
+// clients told of a new placement. It also spreads the connections over the loops.
 func (s *Server) keepHouse() {
 	ticker := time.NewTicker(housekeepingInterval)
 	defer ticker.Stop()
@@ -243,6 +246,9 @@ func (s *Server) keepHouse() {
 				l.abort()
 			}
 		})
+		s.mu.Lock()
+		s.loops.balance(now, s.links)
+		s.mu.Unlock()
 		if current := s.options.Topology(); current != told {
 			told = current
 			s.wakeAll()

@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/placement"
 	"github.com/freshet/freshet/internal/postgres/stream"
 	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/reactor"
 	"github.com/freshet/freshet/internal/wal"
 )
 
@@ -18,8 +19,8 @@ const nudgeTimeout = 2 * time.Second
 // Send implements keeper.Effects.
 func (r *runner) Send(to placement.NodeID, message protocol.Message) { r.node.mesh.Send(to, message) }
 
-// Probe implements keeper.Effects. It cannot block, since a member has one probe at a time.
-func (r *runner) Probe(member int, lock bool) { r.probes[member] <- lock }
+// Probe implements keeper.Effects.
+func (r *runner) Probe(member int, lock bool) { r.probes[member].post(lock) }
 
 // Fill implements keeper.Effects.
 func (r *runner) Fill(lease origin.Lease) {
@@ -48,11 +49,12 @@ func (r *runner) Nudge(primary int) {
 func (r *runner) OpenStream(id keeper.StreamID, member int) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	target := r.target(member)
-	sink := &streamSink{runner: r, id: id, cancel: cancel, logger: r.logger.With("member", target.Config().Name),
-		rest: time.NewTimer(0), hurry: make(chan struct{}, 1)}
+	sink := &streamSink{runner: r, id: id, cancel: cancel, logger: r.logger.With("member", target.Config().Name)}
 	r.stream = sink
 	target.Booted = r.booted[member]
-	r.workers.Go(func() {
+	r.goTask(func(task *reactor.Task) {
+		r.do(func(clock.Instant) { sink.task = task })
+		target.Task = task
 		err := stream.Run(ctx, target, sink)
 		if ctx.Err() != nil {
 			sink.logger.Info("stream closed")

@@ -22,6 +22,7 @@ import (
 	"github.com/freshet/freshet/internal/peer"
 	"github.com/freshet/freshet/internal/placement"
 	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/reactor"
 	"github.com/freshet/freshet/internal/store"
 )
 
@@ -34,6 +35,7 @@ type node struct {
 	logger  *slog.Logger
 	started clock.Instant
 
+	loop    *reactor.Loop
 	store   *store.Store
 	cache   *cache.Cache
 	keepers keepers
@@ -44,7 +46,7 @@ type node struct {
 	// placement is the map that the cache has been configured with.
 	placement atomic.Pointer[placement.Map]
 	ready     atomic.Bool
-	waiting   chan struct{}
+	ticker    *ticker
 }
 
 // Run serves until ctx ends, then hands its slots and shards over and returns.
@@ -67,18 +69,23 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		}()
 	}
 
+	loop, err := reactor.Start()
+	if err != nil {
+		return err
+	}
 	n := &node{id: placement.NodeID(cfg.Name), config: cfg, logger: logger, started: clock.Now(),
-		store: store.New(cfg.Memory), waiting: make(chan struct{}, 1)}
+		store: store.New(cfg.Memory), loop: loop}
 	defer n.store.Close()
+	defer loop.Close()
+	n.ticker = newTicker(n)
 	n.mesh = peer.New(peer.Options[protocol.Message]{
-		Self: n.id, Secret: cfg.Auth.Peer.Reveal(), TLS: cfg.TLS, Receive: n.receive,
+		Self: n.id, Secret: cfg.Auth.Peer.Reveal(), TLS: cfg.TLS, Loop: loop, Receive: n.receive,
 		Size: protocol.Message.Size, CanWait: protocol.Message.CanWait, Logger: logger,
 	})
 	n.cache = cache.New(cache.Options{Self: n.id, Store: n.store, Seed: rand.Uint64(), Send: n.mesh.Send})
 	defer n.mesh.Close()
 	serve(n.mesh.Serve, listeners[1])
 
-	var err error
 	if n.cluster, err = cluster.Join(ctx, cluster.Options{Config: cfg, Heard: n.mesh.Heard, Logger: logger}); err != nil {
 		return fmt.Errorf("join the cluster: %w", err)
 	}
@@ -90,7 +97,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Password: cfg.Auth.Read.Reveal(), TLS: cfg.TLS})
 	defer forwarder.Close()
 	n.edge = edge.New(edge.Options{
-		Cache: reader{n.cache, n.waiting}, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.mesh.Heard, AfterBatch: n.mesh.Flush,
+		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.mesh.Heard, AfterBatch: n.mesh.Flush,
 		Auth: edge.Auth{Read: cfg.Auth.Read.Reveal(), Fill: cfg.Auth.Fill.Reveal()}, TLS: cfg.TLS, Logger: logger,
 	})
 	defer n.edge.Close()

@@ -2,27 +2,47 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/postgres/probe"
+	"github.com/freshet/freshet/internal/reactor"
 )
 
 // probeTimeout includes connecting, and reading a changed catalog.
 const probeTimeout = 2 * time.Second
 
-// probeLoop answers the keeper's requests for one member, each of which says whether to hold its lock.
-func (r *runner) probeLoop(member int, requests <-chan bool) {
+// requests carries a keeper's requests for one member's probes, each of which says whether to hold
+// its lock. There is one at a time.
+type requests struct {
+	waiting chan bool
+	prober  atomic.Pointer[reactor.Task]
+}
+
+func newRequests() *requests { return &requests{waiting: make(chan bool, 1)} }
+
+func (q *requests) post(lock bool) {
+	q.waiting <- lock
+	if task := q.prober.Load(); task != nil {
+		task.Wake()
+	}
+}
+
+// probeLoop answers the requests for one member.
+func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
+	requests.prober.Store(task)
+	defer context.AfterFunc(r.ctx, task.Wake)()
 	target := r.target(member)
+	target.Task = task
 	prober, failing := probe.New(target), false
 	defer func() { prober.Close() }()
-	for {
-		var lock bool
-		select {
-		case <-r.ctx.Done():
-			return
-		case lock = <-requests:
+	for r.ctx.Err() == nil {
+		if len(requests.waiting) == 0 {
+			task.Wait(time.Hour)
+			continue
 		}
+		lock := <-requests.waiting
 		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
 		sample, err := prober.Probe(ctx, lock)
 		cancel()
@@ -42,9 +62,10 @@ func (r *runner) probeLoop(member int, requests <-chan bool) {
 		}
 		failing = true
 		r.do(func(now clock.Instant) { r.keeper.ProbeFailed(now, member, err) })
-		if reloaded := r.target(member); reloaded.Password != target.Password {
+		if password := r.target(member).Password; password != target.Password {
 			prober.Close()
-			target, prober = reloaded, probe.New(reloaded)
+			target.Password = password
+			prober = probe.New(target)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/config"
@@ -17,6 +16,7 @@ import (
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/fill"
 	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/reactor"
 )
 
 // runner carries out one keeper's effects. The keeper has no goroutine of its own: whichever
@@ -32,7 +32,7 @@ type runner struct {
 	ctx     context.Context //nolint:containedctx // the keeper's effects outlive the calls that start them
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	probes  []chan bool
+	probes  []*requests
 	filler  *fill.Filler
 	nudging atomic.Bool
 	// streamFailure was logged last. A stream that cannot start is tried several times a second.
@@ -40,7 +40,7 @@ type runner struct {
 
 	mu      sync.Mutex
 	keeper  *keeper.Keeper
-	timer   *time.Timer
+	timer   *reactor.Timer
 	timerAt clock.Instant
 	// booted names the server that each member was at its last probe.
 	booted map[int]origin.ServerTime
@@ -54,14 +54,17 @@ func startRunner(n *node, spec config.Spec, cfg keeper.Config) *runner {
 	r.booted = map[int]origin.ServerTime{}
 	r.keeper = keeper.New(clock.Now(), cfg, rand.Uint64(), r)
 	for member := range cfg.Spec.Members {
-		requests := make(chan bool, 1)
+		requests := newRequests()
 		r.probes = append(r.probes, requests)
-		r.workers.Go(func() { r.probeLoop(member, requests) })
+		r.goTask(func(task *reactor.Task) { r.probeLoop(task, member, requests) })
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.timer = time.AfterFunc(0, func() { r.do(func(clock.Instant) { r.timerAt = 0 }) })
+	r.timer = n.loop.NewTimer(func() { r.do(func(clock.Instant) { r.timerAt = 0 }) })
+	r.timer.Reset(0)
 	return r
+}
+
+func (r *runner) goTask(work func(*reactor.Task)) {
+	r.workers.Go(func() { r.node.loop.Run(work) })
 }
 
 // do runs one event, and sends what it leads to.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,11 +21,21 @@ type streamSink struct {
 	logger      *slog.Logger
 	confirmable atomic.Uint64
 
-	// pause is the keeper's StreamPause, and hurry ends a rest when it falls to zero.
+	// pause is the keeper's StreamPause. Its fall to zero ends a rest.
 	pause atomic.Int64
-	rest  *time.Timer
-	hurry chan struct{}
+	// task is set, under the runner's lock, before the stream starts.
+	task task
 }
+
+// task is the part of a reactor.Task that a sink needs.
+type task interface {
+	Wait(timeout time.Duration)
+	Wake()
+	Leave()
+}
+
+// bulkChanges is the size of a commit that takes too long to pass on from the loop.
+const bulkChanges = 1000
 
 func (s *streamSink) Started(at wal.LSN) {
 	s.runner.streamFailure.Store(nil)
@@ -33,32 +44,27 @@ func (s *streamSink) Started(at wal.LSN) {
 }
 
 func (s *streamSink) Progress(commits []origin.Commit, through wal.LSN) {
+	if slices.ContainsFunc(commits, func(c origin.Commit) bool { return len(c.Changes) >= bulkChanges }) {
+		s.task.Leave()
+	}
 	s.runner.do(func(now clock.Instant) { s.runner.keeper.StreamProgress(now, s.id, commits, through) })
 }
 
 func (s *streamSink) Confirmable() wal.LSN { return wal.LSN(s.confirmable.Load()) }
 
 func (s *streamSink) setPause(pause time.Duration) {
-	if before := s.pause.Swap(int64(pause)); pause == 0 && before != 0 {
-		select {
-		case s.hurry <- struct{}{}:
-		default:
-		}
+	if before := s.pause.Swap(int64(pause)); pause == 0 && before != 0 && s.task != nil {
+		s.task.Wake()
 	}
 }
 
 // Rest implements stream.Pacer.
 func (s *streamSink) Rest() {
-	select {
-	case <-s.hurry: // from before this rest
-	default:
-	}
-	if pause := time.Duration(s.pause.Load()); pause > 0 {
-		s.rest.Reset(pause)
-		select {
-		case <-s.rest.C:
-		case <-s.hurry:
-			s.rest.Stop()
+	for began := time.Now(); ; {
+		left := time.Duration(s.pause.Load()) - time.Since(began)
+		if left <= 0 {
+			return
 		}
+		s.task.Wait(left)
 	}
 }

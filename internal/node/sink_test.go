@@ -6,6 +6,20 @@ import (
 	"time"
 )
 
+// sleeper is a task on the test's virtual clock.
+type sleeper chan struct{}
+
+func (s sleeper) Wait(timeout time.Duration) {
+	select {
+	case <-s:
+	case <-time.After(timeout):
+	}
+}
+
+func (s sleeper) Wake() { s <- struct{}{} }
+
+func (sleeper) Leave() {}
+
 func TestRestLastsThePauseUnlessAReadBeginsToWait(t *testing.T) {
 	const pause = 4 * time.Millisecond
 	for name, c := range map[string]struct {
@@ -19,7 +33,7 @@ func TestRestLastsThePauseUnlessAReadBeginsToWait(t *testing.T) {
 		"a read waited, earlier": {before: []time.Duration{pause, 0, pause}, want: pause},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			sink := &streamSink{rest: time.NewTimer(0), hurry: make(chan struct{}, 1)}
+			sink := &streamSink{task: make(sleeper, 1)}
 			set := func(pauses []time.Duration) {
 				for _, pause := range pauses {
 					sink.setPause(pause)

@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/reactor"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 func (n *node) startUpkeep() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { n.tickCache(ctx) })
+	n.ticker.timer.Reset(0)
 	running.Go(func() { n.doChores(ctx) })
 	return func() {
 		cancel()
@@ -34,36 +35,48 @@ func (n *node) startUpkeep() (stop func()) {
 	}
 }
 
-func (n *node) tickCache(ctx context.Context) {
-	idle := time.NewTimer(0)
-	for ctx.Err() == nil {
+// ticker calls the cache's Tick: often while reads are waiting, and otherwise for each poll.
+type ticker struct {
+	timer *reactor.Timer
+	// busy says that the timer is set to busyTick. The lock keeps the two together.
+	mu   sync.Mutex
+	busy bool
+}
+
+func newTicker(n *node) *ticker {
+	t := new(ticker)
+	t.timer = n.loop.NewTimer(func() {
 		now := clock.Now()
-		waiting := n.cache.Tick(now)
-		n.mesh.Flush()
-		if !waiting {
-			idle.Reset(now.Next(cache.PollInterval).Sub(now))
-			select {
-			case <-idle.C:
-				continue
-			case <-n.waiting:
-			}
+		t.mu.Lock()
+		t.busy = false
+		t.timer.Reset(now.Next(cache.PollInterval).Sub(now))
+		t.mu.Unlock()
+		if n.cache.Tick(now) {
+			t.hasten()
 		}
-		time.Sleep(busyTick)
+		n.mesh.Flush()
+	})
+	return t
+}
+
+func (t *ticker) hasten() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.busy {
+		t.busy = true
+		t.timer.Reset(busyTick)
 	}
 }
 
-// reader is the cache, with a bell that wakes an idle node's timer when a read has to wait.
+// reader is the cache, with the ticker that a waiting read needs.
 type reader struct {
 	*cache.Cache
-	waiting chan<- struct{}
+	ticker *ticker
 }
 
 func (r reader) Await(now clock.Instant, read *cache.Read, deadline clock.Instant, caller cache.Caller) {
 	r.Cache.Await(now, read, deadline, caller)
-	select {
-	case r.waiting <- struct{}{}:
-	default:
-	}
+	r.ticker.hasten()
 }
 
 func (n *node) doChores(ctx context.Context) {

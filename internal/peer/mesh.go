@@ -19,6 +19,7 @@ import (
 
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/reactor"
 )
 
 // Format is the version of the node protocol. Nodes of different versions refuse each other.
@@ -43,8 +44,10 @@ type Options[M any] struct {
 	Secret string
 	// TLS, if set, holds this node's certificate and the authorities that signed the others'.
 	TLS *tls.Config
-	// Receive is called concurrently for different senders, and in turn for each one. It may
-	// keep the batch. While it runs, nothing more is read from that sender.
+	// Loop reads the connections. It must outlast the mesh.
+	Loop *reactor.Loop
+	// Receive may be called concurrently for different senders, and in turn for each one. It may
+	// keep the batch, and must not wait, since it usually runs on the loop.
 	Receive func(from placement.NodeID, batch []M)
 	// Size estimates the bytes of a message's variable parts.
 	Size func(M) int
@@ -69,7 +72,7 @@ type Mesh[M any] struct {
 
 	// urgent links wait for Flush, and late ones for lateTimer.
 	urgent, late dirty[M]
-	lateTimer    *time.Timer
+	lateTimer    *reactor.Timer
 
 	mu      sync.Mutex
 	senders map[placement.NodeID]*sender
@@ -84,7 +87,7 @@ func New[M any](options Options[M]) *Mesh[M] {
 	options.QueueBytes = cmp.Or(options.QueueBytes, defaultQueueBytes)
 	m := &Mesh[M]{options: options, senders: map[placement.NodeID]*sender{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.lateTimer = time.AfterFunc(lateFlush, m.flushLate)
+	m.lateTimer = options.Loop.NewTimer(m.flushLate)
 
 	self := m.newLink(placement.Node{ID: options.Self})
 	m.links.Store(&map[placement.NodeID]*link[M]{options.Self: self})

@@ -15,6 +15,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config/tlstest"
 	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/reactor"
 )
 
 type message struct {
@@ -48,8 +49,13 @@ func start(t testing.TB, id placement.NodeID, changes ...func(*Options[message])
 func startAt(t testing.TB, id placement.NodeID, addr string, changes ...func(*Options[message])) *testNode {
 	listener := listen(t, addr)
 	n := &testNode{Node: placement.Node{ID: id, Peer: listener.Addr().String()}, inbox: make(chan message, 1<<16)}
+	loop, err := reactor.Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(loop.Close)
 	options := Options[message]{
-		Self: id, Secret: secret, Logger: slog.New(slog.DiscardHandler),
+		Loop: loop, Self: id, Secret: secret, Logger: slog.New(slog.DiscardHandler),
 		Size: func(m message) int { return len(m.Body) },
 		Receive: func(_ placement.NodeID, batch []message) {
 			for _, m := range batch {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/reactor"
 	"github.com/freshet/freshet/internal/socket"
 )
 
@@ -48,14 +49,20 @@ func (m *Mesh[M]) Serve(listener net.Listener) error {
 			continue
 		}
 		handshakes <- struct{}{}
-		if !m.spawn(func() { m.serve(conn, handshakes) }) {
+		if !m.spawn(func() { m.options.Loop.Run(func(task *reactor.Task) { m.serve(task, conn, handshakes) }) }) {
 			socket.Abort(conn)
 			<-handshakes
 		}
 	}
 }
 
-func (m *Mesh[M]) serve(raw net.Conn, handshakes <-chan struct{}) {
+func (m *Mesh[M]) serve(task *reactor.Task, accepted net.Conn, handshakes <-chan struct{}) {
+	raw, err := task.Adopt(accepted)
+	if err != nil {
+		<-handshakes
+		m.options.Logger.Warn("cannot accept a node's connection", "error", err)
+		return
+	}
 	defer socket.Abort(raw)
 	defer context.AfterFunc(m.ctx, func() { socket.Abort(raw) })()
 	conn, from, err := m.accept(raw)
@@ -75,6 +82,7 @@ func (m *Mesh[M]) serve(raw net.Conn, handshakes <-chan struct{}) {
 	m.supersede(s, raw)
 	s.delivering.Lock()
 	defer s.delivering.Unlock()
+	task.Attend(raw, true)
 	for {
 		var batch []M // new each time: gob leaves absent fields as they were
 		if err := decoder.Decode(&batch); err != nil {

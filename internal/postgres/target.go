@@ -20,6 +20,7 @@ import (
 	"github.com/freshet/freshet/internal/origin"
 	"github.com/freshet/freshet/internal/postgres/row"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
+	"github.com/freshet/freshet/internal/reactor"
 	"github.com/freshet/freshet/internal/socket"
 )
 
@@ -41,6 +42,8 @@ type Target struct {
 	Password string
 	// Booted, if set, is the origin.Sample.Booted of the server that connections must reach.
 	Booted origin.ServerTime
+	// Task, if set, is the caller. Probes and streams then wait for the member on its loop.
+	Task *reactor.Task
 }
 
 // Config returns the member's part of the configuration.
@@ -72,7 +75,7 @@ type Session struct {
 	// Settings are applied on top of those that every connection has.
 	Settings map[string]string
 	// Wrap, if set, replaces the socket, beneath any TLS.
-	Wrap func(net.Conn) net.Conn
+	Wrap func(net.Conn) (net.Conn, error)
 }
 
 // commonSettings override whatever the role, the database or the URL would set.
@@ -107,7 +110,7 @@ func (t Target) Connect(ctx context.Context, session Session) (*pgconn.PgConn, e
 			if err != nil {
 				return nil, err
 			}
-			return session.Wrap(socket), nil
+			return session.Wrap(socket)
 		}
 	}
 	conn, err := pgconn.ConnectConfig(ctx, cfg)

@@ -64,6 +64,7 @@ func (p *Prober) Probe(ctx context.Context, lock bool) (origin.Sample, error) {
 // Close ends the connection, which releases the lock.
 func (p *Prober) Close() {
 	if p.session != nil {
+		p.target.Task.Leave()
 		postgres.Close(p.session.conn)
 		p.session = nil
 	}
@@ -110,6 +111,7 @@ func (p *Prober) sample(ctx context.Context, lock bool) (origin.Sample, error) {
 		if loads == maxLoads {
 			return origin.Sample{}, ErrChanging
 		}
+		p.target.Task.Leave()
 		if err := p.known.load(ctx, p.session.conn, p.target, seen); err != nil {
 			return origin.Sample{}, err
 		}

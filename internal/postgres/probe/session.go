@@ -15,6 +15,7 @@ import (
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
+	"github.com/freshet/freshet/internal/reactor"
 	"github.com/freshet/freshet/internal/wal"
 )
 
@@ -49,7 +50,9 @@ var errShape = errors.New("the member's reply has an unexpected shape")
 
 // session is one connection, with what stays true for as long as it lasts.
 type session struct {
-	conn    *pgconn.PgConn
+	conn *pgconn.PgConn
+	// task must leave its loop before any use of conn but an exchange.
+	task    *reactor.Task
 	query   catalog.Query
 	started origin.ServerTime
 	booted  origin.ServerTime
@@ -68,10 +71,12 @@ type session struct {
 }
 
 func connect(ctx context.Context, target postgres.Target) (*session, error) {
+	target.Task.Leave()
 	lifetime := strconv.FormatInt(LockLifetime.Milliseconds(), 10)
 	conn, err := target.Connect(ctx, postgres.Session{
 		Purpose:     postgres.Probe,
 		Replication: true,
+		Wrap:        target.Task.Adopt,
 		Settings: map[string]string{
 			"idle_session_timeout":                lifetime,
 			"idle_in_transaction_session_timeout": lifetime,
@@ -90,7 +95,7 @@ func connect(ctx context.Context, target postgres.Target) (*session, error) {
 	}
 	r := reply{rows: rows}
 	run := r.row(3)
-	s := &session{conn: conn, query: catalog.Probe(target.Spec), primary: true,
+	s := &session{conn: conn, task: target.Task, query: catalog.Probe(target.Spec), primary: true,
 		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2]))}
 	if r.err != nil {
 		postgres.Close(conn)
@@ -101,6 +106,7 @@ func connect(ctx context.Context, target postgres.Target) (*session, error) {
 
 // prepare readies the statements. It is not an error that the catalog's finds no set-up.
 func (s *session) prepare(ctx context.Context) error {
+	s.task.Leave()
 	if _, err := postgres.Query(ctx, s.conn, prepareSQL); err != nil {
 		return err
 	}
@@ -119,7 +125,7 @@ func (s *session) read(ctx context.Context, lock bool) (origin.Sample, marks, er
 			return origin.Sample{}, marks{}, err
 		}
 	}
-	r, err := s.exchange(s.script(lock))
+	r, err := s.exchange(ctx, s.script(lock))
 	if err != nil {
 		return origin.Sample{}, marks{}, err
 	}
@@ -166,6 +172,7 @@ func (s *session) read(ctx context.Context, lock bool) (origin.Sample, marks, er
 		}
 	}
 	if s.history.System != system || s.history.Timeline != timeline {
+		s.task.Leave()
 		if s.history, err = loadHistory(ctx, s.conn, system, timeline); err != nil {
 			return origin.Sample{}, marks{}, err
 		}
@@ -205,7 +212,13 @@ func (s *session) script(lock bool) []string {
 
 // exchange sends the queries together and collects their rows. After an error the connection is
 // out of step and must be closed.
-func (s *session) exchange(queries []string) (*reply, error) {
+func (s *session) exchange(ctx context.Context, queries []string) (*reply, error) {
+	// After a slow write, pgconn may still be reading on a goroutine of its own.
+	if err := s.conn.SyncConn(ctx); err != nil {
+		return nil, err
+	}
+	s.task.Attend(s.conn.Conn(), true)
+	defer s.task.Attend(s.conn.Conn(), false)
 	frontend := s.conn.Frontend()
 	for _, query := range queries {
 		frontend.SendQuery(&pgproto3.Query{String: query})

@@ -57,6 +57,7 @@ func (c *memberCatalog) refresh(ctx context.Context, xids []origin.XID) bool {
 	if time.Since(c.failedAt) < refreshPause {
 		return false
 	}
+	c.target.Task.Leave()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	for {

@@ -203,7 +203,7 @@ func TestSlotCreationWaitsForAnOpenTransactionAndLeaksNothing(t *testing.T) {
 	open := begin(t, shard, "INSERT INTO trips VALUES (1)")
 	for _, m := range shard.Members {
 		// A client that is killed sends neither a cancel request nor a goodbye.
-		conn, err := shard.Target(m).Connect(t.Context(), session)
+		conn, err := shard.Target(m).Connect(t.Context(), session(shard.Target(m)))
 		shardtest.Must(t, err)
 		_, err = conn.Exec(t.Context(), armConnectionCheck).ReadAll()
 		shardtest.Must(t, err)

@@ -11,9 +11,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/freshet/freshet/internal/origin"
 	"github.com/freshet/freshet/internal/postgres"
@@ -33,12 +33,14 @@ type Sink interface {
 	Confirmable() wal.LSN
 }
 
-var session = postgres.Session{
-	Purpose:     postgres.Stream,
-	Replication: true,
-	Wrap:        pace,
-	// A frozen reader holds its slot, and the member's shutdown, for this long. The promise is 5 s.
-	Settings: map[string]string{"wal_sender_timeout": "4s"},
+func session(target postgres.Target) postgres.Session {
+	return postgres.Session{
+		Purpose:     postgres.Stream,
+		Replication: true,
+		Wrap:        pace(target.Task),
+		// A frozen reader holds its slot, and the member's shutdown, for this long. The promise is 5 s.
+		Settings: map[string]string{"wal_sender_timeout": "4s"},
+	}
 }
 
 // Run streams from the target until ctx ends or the stream breaks, and always returns an error.
@@ -46,18 +48,18 @@ var session = postgres.Session{
 // are open and, on a replica, for Nudge.
 func Run(ctx context.Context, target postgres.Target, sink Sink) error {
 	slot := slotName()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return watchRetention(ctx, target, slot) })
-	group.Go(func() error {
-		err := run(ctx, target, slot, sink)
-		return cmp.Or(context.Cause(ctx), err)
-	})
-	err := group.Wait()
+	ctx, end := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { end(watchRetention(ctx, target, slot)) })
+	err := run(ctx, target, slot, sink)
+	err = cmp.Or(context.Cause(ctx), err)
+	end(nil)
+	watcher.Wait()
 	return fmt.Errorf("stream from %s: %w", target, err)
 }
 
 func run(ctx context.Context, target postgres.Target, slot string, sink Sink) error {
-	conn, err := target.Connect(ctx, session)
+	conn, err := target.Connect(ctx, session(target))
 	if err != nil {
 		return err
 	}
@@ -78,7 +80,8 @@ func run(ctx context.Context, target postgres.Target, slot string, sink Sink) er
 		return err
 	}
 	sink.Started(start)
-	startPacing(link.socket, sink)
+	startPacing(link.socket, target.Task, sink)
+	defer target.Task.Leave()
 	r := &receiver{link: link, sink: sink, decoder: newDecoder(source), through: start, delivered: start}
 	return r.run(ctx)
 }

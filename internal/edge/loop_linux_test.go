@@ -1,0 +1,85 @@
+package edge
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/reactor"
+)
+
+func TestRepliesStayInOrderWhileConnectionsMoveBetweenLoops(t *testing.T) {
+	h := newHarness(t, Options{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = h.Serve(listener) }()
+
+	var clients sync.WaitGroup
+	for range 5 {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		_ = conn.SetDeadline(time.Now().Add(time.Minute))
+		clients.Go(func() {
+			replies := bufio.NewReader(conn)
+			for i := range 2000 {
+				key := fmt.Sprint("hit:", i)
+				fmt.Fprintf(conn, "*2\r\n$3\r\nGET\r\n$%d\r\n%s\r\n", len(key), key)
+				got := make([]byte, len(fmt.Sprintf("$%d\r\n%s\r\n", len(key), key)))
+				if _, err := io.ReadFull(replies, got); err != nil || !strings.HasSuffix(string(got), key+"\r\n") {
+					t.Errorf("GET %s gave %q: %v", key, got, err)
+					return
+				}
+			}
+		})
+	}
+	done := make(chan struct{})
+	go func() { clients.Wait(); close(done) }()
+	for turn := 0; ; turn++ {
+		h.mu.Lock()
+		if err := h.loops.activate(1 + turn%3); err != nil {
+			t.Error(err)
+		}
+		h.loops.deal(h.links)
+		h.mu.Unlock()
+		select {
+		case <-done:
+			return
+		case <-time.After(200 * time.Microsecond):
+		}
+	}
+}
+
+func TestABusyLoopGetsCompanyUntilItIsCalmAgain(t *testing.T) {
+	home, err := reactor.Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer home.Close()
+	p, links := newLoops(home), map[*session]link{new(session): new(netLink)}
+	p.limit = 2
+	defer p.close()
+	// The loop's work is real, and the clock is not: a share of one is whatever time it took.
+	now := clock.Now()
+	p.balance(now, links)
+	home.Post(func() { time.Sleep(10 * time.Millisecond) })
+	for home.Busy()-p.started[0].wasBusy < 10*time.Millisecond {
+		time.Sleep(time.Millisecond)
+	}
+	if p.balance(now.Add(10*time.Millisecond), links); p.active != 2 {
+		t.Fatalf("%d loops after a busy spell", p.active)
+	}
+	if p.balance(now.Add(time.Hour), links); p.active != 1 {
+		t.Fatalf("%d loops after a calm one", p.active)
+	}
+}

@@ -1,0 +1,16 @@
+// Package reactor runs a node's sockets and timers on one thread.
+//
+// Putting a thread to sleep and waking it costs more than thirty hits, and with a goroutine for
+// each socket a node does that several times for every packet. A Loop wakes once, and does all that
+// is due.
+//
+// It knows two kinds of socket. A client's always ends its sleep. Those of peers and members
+// belong to tasks, and while clients' batches come often they are read only when the loop is awake
+// anyway. A Task is ordinary blocking code, run as a coroutine, so it can read through TLS and
+// decoders that know nothing of all this.
+//
+// Whatever runs on a loop delays all else on it. It may take a lock, but must not wait for the
+// network or for another goroutine: a task calls Leave first.
+//
+// On systems other than Linux, tasks are goroutines and timers are Go's own.
+package reactor

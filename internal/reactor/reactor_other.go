@@ -1,0 +1,58 @@
+//go:build !linux
+
+package reactor
+
+import (
+	"net"
+	"time"
+)
+
+// Loop stands for the runtime's own scheduler.
+type Loop struct{}
+
+// Start returns a loop.
+func Start() (*Loop, error) { return new(Loop), nil }
+
+// Close does nothing.
+func (*Loop) Close() {}
+
+// Timer is one of Go's.
+type Timer = time.Timer
+
+// NewTimer returns a stopped timer.
+func (*Loop) NewTimer(fire func()) *Timer {
+	timer := time.AfterFunc(time.Hour, fire)
+	timer.Stop()
+	return timer
+}
+
+// Task is a goroutine.
+type Task struct{ woken chan struct{} }
+
+// Run calls work.
+func (*Loop) Run(work func(*Task)) { work(&Task{make(chan struct{}, 1)}) }
+
+// Wake ends the task's wait, or else its next one.
+func (t *Task) Wake() {
+	select {
+	case t.woken <- struct{}{}:
+	default:
+	}
+}
+
+// Wait returns after a Wake or the timeout.
+func (t *Task) Wait(timeout time.Duration) {
+	select {
+	case <-t.woken:
+	case <-time.After(timeout):
+	}
+}
+
+// Leave does nothing.
+func (*Task) Leave() {}
+
+// Adopt returns the connection.
+func (*Task) Adopt(conn net.Conn) (net.Conn, error) { return conn, nil }
+
+// Attend does nothing.
+func (*Task) Attend(net.Conn, bool) {}
