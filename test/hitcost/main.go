@@ -7,6 +7,8 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"flag"
 	"fmt"
 	"log"
@@ -24,8 +26,10 @@ import (
 var (
 	addr     = flag.String("addr", "127.0.0.1:7400", "the server's address")
 	pid      = flag.Int("pid", 0, "the server's process id")
-	speak    = flag.String("protocol", "resp", "resp, memcached or frames")
+	speak    = flag.String("protocol", "resp", "resp, mget, fcall, frames or memcached")
+	ca       = flag.String("ca", "", "connect with TLS, and trust the certificate in this file")
 	keys     = flag.Int("keys", 1_000_000, "how many keys there are")
+	body     = flag.Int("body", 350, "bytes in a row's body, beside about 50 of other columns")
 	conns    = flag.Int("conns", 32, "connections")
 	depth    = flag.Int("depth", 1, "reads in each batch")
 	rate     = flag.Int("rate", 0, "reads a second in all; 0 is as fast as replies come")
@@ -81,7 +85,12 @@ func zipf(draws int) []int {
 
 func dial(p protocol) (net.Conn, *bufio.Reader) {
 	conn := must(net.Dial("tcp", *addr))
-	replies := bufio.NewReaderSize(conn, 64<<10)
+	if *ca != "" {
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(must(os.ReadFile(*ca)))
+		conn = tls.Client(conn, &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"})
+	}
+	replies := bufio.NewReaderSize(conn, 64<<10+*body)
 	if p.greeting != nil {
 		must(conn.Write(p.greeting))
 		must(replies.ReadSlice('\n'))
@@ -98,6 +107,9 @@ func read(p protocol, ids []int, at int, hits *atomic.Int64) {
 			time.Sleep(time.Until(next))
 		}
 		batch = batch[:0]
+		if p.open != nil {
+			batch = p.open(batch, *depth)
+		}
 		for i := range *depth {
 			key = strconv.AppendInt(append(key[:0], "trips:"...), int64(ids[(at+i)%len(ids)]), 10)
 			batch = p.get(batch, key)
@@ -132,7 +144,7 @@ func readAll(p protocol) {
 func store(p protocol) {
 	conn, replies := dial(p)
 	go func() {
-		w, body := bufio.NewWriter(conn), bytes.Repeat([]byte("x"), 350)
+		w, body := bufio.NewWriter(conn), bytes.Repeat([]byte("x"), *body)
 		for id := 1; id <= *keys; id++ {
 			row := fmt.Sprintf(`{"id":%d,"status":"active","body":"%s","rev":1}`, id, body)
 			must(fmt.Fprintf(w, p.set, id, len(row), row, len(strconv.Itoa(id))+len("trips:")))
