@@ -45,25 +45,29 @@ type evidence struct {
 
 // keeps reports whether a fork has spared an entry.
 func (v *view) keeps(meta *store.Meta) bool {
-	return v.history.Contains(wal.Position{Timeline: meta.Timeline, LSN: meta.Upper}) || flaw.On(flaw.Fork)
+	return meta.Timeline == v.history.Timeline ||
+		v.history.Contains(wal.Position{Timeline: meta.Timeline, LSN: meta.Upper}) || flaw.On(flaw.Fork)
+}
+
+func versionOf(meta *store.Meta) wal.Position {
+	if flaw.On(flaw.UpperBound) {
+		return wal.Position{Timeline: meta.Timeline, LSN: meta.Lower}
+	}
+	return wal.Position{Timeline: meta.Timeline, LSN: meta.Upper}
 }
 
 // ownEvidence is what a value brings with it.
 func ownEvidence(meta *store.Meta) evidence {
-	e := evidence{meta.Lower, meta.Vouched, meta.Vouched, wal.Position{Timeline: meta.Timeline, LSN: meta.Upper}}
-	if flaw.On(flaw.UpperBound) {
-		e.version.LSN = meta.Lower
-	}
-	return e
+	return evidence{meta.Lower, meta.Vouched, meta.Vouched, versionOf(meta)}
 }
 
 // evidence adds what the feed proves of a stored entry.
 func (v *view) evidence(meta *store.Meta) evidence {
-	e := ownEvidence(meta)
+	through, fresh := meta.Lower, meta.Vouched
 	if meta.Lower >= v.floor {
-		e.through, e.fresh = max(e.through, v.applied), max(e.fresh, v.horizon)
+		through, fresh = max(through, v.applied), max(fresh, v.horizon)
 	}
-	return e
+	return evidence{through, fresh, meta.Vouched, versionOf(meta)}
 }
 
 // Prefetch implements Reader.
@@ -71,34 +75,67 @@ func (c *Cache) Prefetch(keys [][]byte) { c.store.Prefetch(keys) }
 
 // Try implements Reader.
 func (c *Cache) Try(read *Read, answer *Answer) bool {
-	slot := keyspace.SlotOf(read.Key)
-	if !c.layout.Load().slots.set.Has(slot) {
-		*answer = Answer{Status: Elsewhere, Reason: elsewhere, Row: answer.Row[:0], Token: answer.Token[:0]}
-		return true
-	}
-	ref, ok := c.store.Acquire(read.Key)
-	if !ok {
+	ref, found := c.store.Peek(read.Key)
+	if !found {
+		if c.sendElsewhere(keyspace.SlotOf(read.Key), answer) {
+			return true
+		}
+		c.store.CountMiss(read.Key)
 		return false
 	}
-	s := c.serve(ref, slot, read, answer)
-	ref.Release()
-	if s != nil {
-		s.counts.hits.Add(1)
+	slot := ref.Slot()
+	if c.sendElsewhere(slot, answer) {
+		ref.Release()
+		return true
 	}
-	return s != nil
+	ref.CountUse()
+	s, absent := c.admit(ref, slot, read, answer)
+	switch {
+	case s == nil:
+		ref.Release()
+		return false
+	case read.Borrows:
+		answer.setRow(absent, ref.Row())
+		answer.lender = ref
+	default:
+		answer.setRow(absent, append(answer.Row[:0], ref.Row()...))
+		ref.Release()
+	}
+	read.Tally.add(s)
+	return true
 }
 
 const elsewhere = "this node does not hold the key's slot"
 
-// serve answers from an entry if it can, and returns the entry's shard if it did.
+// sendElsewhere answers a read if its slot is not held.
+func (c *Cache) sendElsewhere(slot keyspace.Slot, answer *Answer) bool {
+	if c.layout.Load().slots.set.Has(slot) {
+		return false
+	}
+	answer.Status, answer.Reason = Elsewhere, elsewhere
+	answer.Row, answer.Token, answer.FreshUntil = answer.Row[:0], answer.Token[:0], 0
+	return true
+}
+
+// serve answers with a copy of an entry if it can, and returns the entry's shard if it did.
 func (c *Cache) serve(ref store.Ref, slot keyspace.Slot, read *Read, answer *Answer) *shard {
-	meta := ref.Meta()
+	s, absent := c.admit(ref, slot, read, answer)
+	if s != nil {
+		answer.setRow(absent, append(answer.Row[:0], ref.Row()...))
+	}
+	return s
+}
+
+// admit returns an entry's shard if the entry may answer a read, and then fills in all of the
+// answer but its status and row.
+func (c *Cache) admit(ref store.Ref, slot keyspace.Slot, read *Read, answer *Answer) (_ *shard, absent bool) {
+	var meta store.Meta
+	ref.ReadMeta(&meta)
 	l, s, v := c.locate(slot, &meta)
 	if s == nil || v.bypass || l.bypasses(read.Key) || !l.satisfy(s, v, v.evidence(&meta), read, answer) {
-		return nil
+		return nil, false
 	}
-	answer.setRow(meta.Absent, append(answer.Row[:0], ref.Row()...))
-	return s
+	return s, meta.Absent
 }
 
 // locate returns a live entry's shard and view. The caller holds the entry's lock, so no change

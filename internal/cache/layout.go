@@ -38,6 +38,12 @@ type slots struct {
 	since [keyspace.Slots]store.Stamp
 }
 
+// heldSince reports whether a slot has been held without a break since a stamp. The table is too
+// large to stay in the processor's cache, and an entry that is newer than all of it needs no look.
+func (s *slots) heldSince(slot keyspace.Slot, stamp store.Stamp) bool {
+	return s.set.Has(slot) && (stamp >= s.stamp || stamp >= s.since[slot])
+}
+
 // route is the claim on a bucket that has the highest epoch.
 type route struct {
 	claim
@@ -174,7 +180,7 @@ func (l *layout) route(bucket keyspace.Bucket) *route {
 // owner returns the shard of an entry, or nil if the entry has been dropped.
 func (l *layout) owner(slot keyspace.Slot, meta *store.Meta) *shard {
 	r := l.route(meta.Bucket)
-	if r == nil || meta.Stamp < r.since || meta.Stamp < l.slots.since[slot] || !l.slots.set.Has(slot) {
+	if r == nil || meta.Stamp < r.since || !l.slots.heldSince(slot, meta.Stamp) {
 		return nil
 	}
 	return l.shards[r.shard]

@@ -3,6 +3,7 @@ package cache
 import (
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/store"
 )
 
 // Mode is the guarantee that a read asks for.
@@ -22,6 +23,11 @@ type Read struct {
 	Key   []byte
 	Token []byte
 	Mode  Mode
+	// Borrows lets Try answer with the store's own copy of the row. The caller must then Return
+	// the answer soon, and before any other call on the cache: its entry is locked until then.
+	Borrows bool
+	// Tally, if set, is where Try counts a hit.
+	Tally *Tally
 	// Arrived is a reading of the clock taken after the request was received.
 	Arrived clock.Instant
 }
@@ -55,6 +61,17 @@ type Answer struct {
 	FreshUntil clock.Instant
 	// Reason explains any other status.
 	Reason string
+
+	// lender is the entry that Row is part of, if it was borrowed.
+	lender store.Ref
+}
+
+// Return gives back the row, if it was borrowed.
+func (a *Answer) Return() {
+	if a.lender != (store.Ref{}) {
+		a.lender.Release()
+		a.lender, a.Row = store.Ref{}, nil
+	}
 }
 
 // Caller receives the result of a read that has to wait. Its methods are called with a

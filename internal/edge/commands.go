@@ -155,9 +155,9 @@ func (s *session) parseCommands(input []byte) error {
 	return nil
 }
 
-// prefetch overlaps the memory stalls of a batch's keys. A single key has nothing to overlap with.
+// prefetch overlaps the memory stalls of a batch's keys.
 func (s *session) prefetch() {
-	if len(s.work.keys) > 1 && s.right > mayGreet {
+	if len(s.work.keys) > 0 && s.right > mayGreet {
 		s.server.options.Cache.Prefetch(s.work.keys)
 	}
 }

@@ -98,32 +98,29 @@ func (s *session) runFrames(input []byte) int {
 // runGets runs the well-formed gets at the start of input, and returns the bytes used.
 func (s *session) runGets(input []byte) (used int) {
 	work := s.work
-	work.gets, work.keys = work.gets[:0], work.keys[:0]
-	var ends [prefetchBatch]int
-	for at := 0; len(work.gets) < prefetchBatch; {
-		var get wire.Get
+	work.keys = work.keys[:0]
+	for at := 0; len(work.keys) < prefetchBatch; {
+		get := &work.gets[len(work.keys)]
 		frame, size, err := wire.Next(input[at:])
-		if err != nil || frame.Kind != wire.KindGet || size > wire.MaxGetBytes || wire.ParseGet(frame.Body, &get) != nil {
+		if err != nil || frame.Kind != wire.KindGet || size > wire.MaxGetBytes || wire.ParseGet(frame.Body, get) != nil {
 			break
 		}
 		at += size
-		ends[len(work.gets)] = at
-		work.gets, work.keys = append(work.gets, get), append(work.keys, get.Key)
+		work.ends[len(work.keys)], work.keys = at, append(work.keys, get.Key)
 	}
 	s.prefetch()
 
 	ran := 0
-	for ; ran < len(work.gets) && !s.full(); ran++ {
+	for ; ran < len(work.keys) && !s.full(); ran++ {
 		s.get(&work.gets[ran])
-		used = ends[ran]
 	}
-	s.server.counters.requests.Add(uint64(ran))
-	return used
+	return s.countGets(ran)
 }
 
 func (s *session) get(get *wire.Get) {
 	if answer := s.try(get.Key, get.Token, cache.Mode(get.Mode)); answer != nil {
 		s.sendAnswer(get.ID, s.now, answer)
+		answer.Return()
 		return
 	}
 	s.out.Buf = wire.AppendPending(s.out.Buf, get.ID)

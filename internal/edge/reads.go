@@ -8,7 +8,42 @@ import (
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/resp"
 )
+
+// runPlainGets runs the GETs at the start of input, and returns the bytes used. It is only a short
+// cut: runCommands would do the same.
+func (s *session) runPlainGets(input []byte) (used int) {
+	if s.right == mayGreet {
+		return 0
+	}
+	work := s.work
+	work.keys = work.keys[:0]
+	for at := 0; len(work.keys) < prefetchBatch; {
+		key, size := resp.ParseGet(input[at:])
+		if size == 0 {
+			break
+		}
+		at += size
+		work.ends[len(work.keys)], work.keys = at, append(work.keys, key)
+	}
+	s.prefetch()
+
+	ran := 0
+	for ; ran < len(work.keys) && !s.full(); ran++ {
+		s.readOne(work.keys[ran], nil, cache.Bounded, asRow)
+	}
+	return s.countGets(ran)
+}
+
+// countGets notes that the first gets of a batch have run, and returns their bytes.
+func (s *session) countGets(ran int) (used int) {
+	if ran == 0 {
+		return 0
+	}
+	s.server.counters.requests.Add(uint64(ran))
+	return s.work.ends[ran-1]
+}
 
 func (s *session) getCommand(args [][]byte) { s.readOne(args[1], nil, cache.Bounded, asRow) }
 
@@ -44,6 +79,7 @@ func (s *session) readOne(key, sessionToken []byte, mode cache.Mode, form form) 
 		s.enqueue(r)
 	case succeeded(answer):
 		form.write(s.w, answer)
+		answer.Return()
 	default:
 		s.w.Error(s.server.errorFor(answer, keyspace.SlotOf(key)))
 	}
@@ -82,6 +118,7 @@ func (s *session) readMany(keys [][]byte, form form) {
 			s.await(expect(keys[i]), redisWait)
 		case succeeded(answer):
 			found += form.write(s.w, answer)
+			answer.Return()
 			if len(s.w.Buf)-start > MaxReplyBytes {
 				failure = s.server.errorFor(&ReplyTooLarge, 0)
 			}

@@ -57,13 +57,20 @@ type workspace struct {
 	out      []byte
 	args     [][]byte
 	requests []request
-	gets     []wire.Get
-	keys     [][]byte
-	read     cache.Read
-	answer   cache.Answer
+	gets     [prefetchBatch]wire.Get
+	// ends holds the offset in the input at which each get of a batch ends.
+	ends   [prefetchBatch]int
+	keys   [][]byte
+	read   cache.Read
+	answer cache.Answer
+	tally  cache.Tally
 }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+var workspaces = sync.Pool{New: func() any {
+	w := new(workspace)
+	w.read.Borrows, w.read.Tally = true, &w.tally
+	return w
+}}
 
 func newSession(server *Server, now clock.Instant) *session {
 	s := &session{server: server, id: int(server.counters.accepted.Add(1)), right: server.secrets.anonymous}
@@ -91,6 +98,7 @@ func (s *session) step(now clock.Instant, input []byte) {
 		s.backlog = append(s.backlog, input...)
 		s.backlog = s.run(s.backlog)
 	}
+	s.work.tally.Flush()
 	if after := s.server.options.AfterBatch; after != nil {
 		after()
 	}
@@ -113,7 +121,7 @@ func (s *session) run(input []byte) []byte {
 		var used int
 		if s.frames != nil {
 			used = s.runFrames(input)
-		} else {
+		} else if used = s.runPlainGets(input); used == 0 {
 			used = s.runCommands(input)
 		}
 		if used == 0 {
@@ -201,8 +209,8 @@ var (
 	tokenTooLong = token.ErrTooLong.Error()
 )
 
-// try answers a read at once if it can. The answer is valid until the next try. If there is none,
-// the caller passes a waiter to await.
+// try answers a read at once if it can. The caller writes the answer out and Returns it before it
+// does anything else. If there is none, the caller passes a waiter to await.
 func (s *session) try(key, sessionToken []byte, mode cache.Mode) *cache.Answer {
 	switch {
 	case len(key) > keyspace.MaxKeyBytes:

@@ -52,6 +52,21 @@ func Parse(args [][]byte, input []byte, limit int) (_ [][]byte, size int, err er
 	return args[:kept], 0, err
 }
 
+// ParseGet is a short cut for the commonest request: a GET whose name is all in one case, with a
+// key of under 100 bytes. The size is zero if input starts with anything else, which Parse must judge.
+func ParseGet(input []byte) (key []byte, size int) {
+	const upper, lower = "*2\r\n$3\r\nGET\r\n$", "*2\r\n$3\r\nget\r\n$"
+	if len(input) < len(upper) || string(input[:len(upper)]) != upper && string(input[:len(lower)]) != lower {
+		return nil, 0
+	}
+	length, start, _ := parseLength(input, len(upper))
+	end := start + length
+	if start == 0 || start > len(upper)+len("99\r\n") || end+2 > len(input) || string(input[end:end+2]) != "\r\n" {
+		return nil, 0
+	}
+	return input[start:end:end], end + 2
+}
+
 func parseArray(args [][]byte, input []byte, limit int) ([][]byte, int, error) {
 	count, at, err := parseLength(input, 1)
 	if at == 0 {

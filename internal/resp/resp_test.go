@@ -104,3 +104,26 @@ func TestAnErrorCannotForgeAnotherReply(t *testing.T) {
 		t.Fatalf("got %q, want %q", w.Buf, want)
 	}
 }
+
+// FuzzParseGet checks that the short cut takes only what Parse would, and reads it alike.
+func FuzzParseGet(f *testing.F) {
+	const get = "*2\r\n$3\r\nGET\r\n$7\r\ntrips:1\r\n"
+	if key, size := ParseGet([]byte(get + get)); string(key) != "trips:1" || size != len(get) {
+		f.Errorf("got %q and %d bytes from two plain GETs", key, size)
+	}
+	for i := range get {
+		f.Add([]byte(get[:i]))
+		f.Add([]byte(get[:i] + "0" + get[i+1:]))
+	}
+	f.Add([]byte("*2\r\n$3\r\nget\r\n$0\r\n\r\n"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		key, size := ParseGet(input)
+		if size == 0 {
+			return
+		}
+		args, want, err := Parse(nil, input, 1<<10)
+		if err != nil || size != want || len(args) != 2 || !bytes.EqualFold(args[0], []byte("get")) || !bytes.Equal(args[1], key) {
+			t.Fatalf("got %q in %d bytes, and Parse %q in %d, %v", key, size, args, want, err)
+		}
+	})
+}

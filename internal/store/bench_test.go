@@ -44,7 +44,7 @@ func loaded(b *testing.B, limit int64) *Store {
 }
 
 func copyRow(s *Store, key, out []byte) {
-	if ref, ok := s.Acquire(key); ok {
+	if ref, ok := acquire(s, key); ok {
 		if !ref.Meta().Absent {
 			copy(out, ref.Row())
 		}

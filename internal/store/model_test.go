@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/freshet/freshet/internal/keyspace"
 )
 
 type modelEntry struct {
@@ -59,7 +61,7 @@ func (m *model) update(t *rapid.T, key string, meta Meta, size int, action Actio
 
 func (m *model) read(t *rapid.T, key string) {
 	want, exists := m.entries[key]
-	ref, found := m.store.Acquire([]byte(key))
+	ref, found := acquire(m.store, []byte(key))
 	if found != exists {
 		t.Fatalf("%s found: %v, want %v", key, found, exists)
 	}
@@ -67,6 +69,9 @@ func (m *model) read(t *rapid.T, key string) {
 		defer ref.Release()
 		if ref.Meta() != want.meta || !bytes.Equal(ref.Row(), want.row) {
 			t.Fatalf("%s holds %+v %v, want %+v", key, ref.Meta(), ref.Row(), want)
+		}
+		if slot := keyspace.SlotOf([]byte(key)); ref.Slot() != slot {
+			t.Fatalf("%s remembers slot %d, want %d", key, ref.Slot(), slot)
 		}
 	}
 }

@@ -11,20 +11,26 @@ const (
 	// bytesPerMissSet gives the miss table about two notes for each entry of a typical size.
 	bytesPerMissSet = 1024
 	cacheLine       = 64
+	// partitionHotLines is how much of a partition's own fields a hit touches.
+	partitionHotLines = 2
 )
 
 // partition is a store of its own, for a share of the keys.
 type partition struct {
 	// Every reader writes to mu, so it has a cache line to itself.
 	mu sync.RWMutex
-	_  [cacheLine]byte
+	_  [cacheLine - unsafe.Sizeof(sync.RWMutex{})]byte
 
+	// The next line has all else that a hit reads.
 	memory []byte
 	// cells is all of memory, as words. The index is its last slotCount.
 	cells     []cell
 	slotCount atomic.Int32
-	misses    missTable
-	hasher    hasher
+	// reach is how many bytes of a record are prefetched.
+	reach atomic.Int32
+
+	misses missTable
+	hasher hasher
 
 	probation, main arena
 	// unwanted is the size of the records in main that nobody has asked for.
@@ -61,14 +67,13 @@ func (p *partition) arenaOf(at offset) *arena {
 
 // countUse needs only the read lock. Of two uses at the same instant one may go uncounted, and
 // a hot key's counters are at their maximum, so its readers do not write to the record at all.
-func (p *partition) countUse(at offset, now tick) usage {
+func (p *partition) countUse(at offset, now tick) {
 	r := p.record(at)
 	before := r.usage()
 	after := before.decayed(now).used()
 	if after != before && atomic.CompareAndSwapUint32(r.usageWord(), uint32(before), uint32(after)) {
 		p.countUnwanted(at, before, -r.size())
 	}
-	return after
 }
 
 func (p *partition) countUnwanted(at offset, u usage, size int) {
@@ -123,6 +128,7 @@ func (p *partition) append(a *arena, h hash, key []byte, meta Meta, row []byte, 
 	p.record(at).write(key, meta, row, u)
 	p.link(h, at)
 	p.entries++
+	p.noteReach()
 	p.countUnwanted(at, u, size)
 }
 

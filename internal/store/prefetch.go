@@ -1,65 +1,61 @@
 package store
 
-import "runtime"
+import "unsafe"
 
 const (
-	// prefetchGroup is about as many loads as a core keeps in flight.
-	prefetchGroup = 16
-	// prefetchLines covers a header, a key and a few hundred bytes of row.
-	prefetchLines = 8
+	// prefetchGroup is how many keys go through each stage together.
+	prefetchGroup = 64
+	// maxPrefetchBytes of a record are enough: the processor follows a longer copy by itself.
+	maxPrefetchBytes = 1024
 	// prefetchProbes is how far past its home a cell is looked for.
-	prefetchProbes = 4
+	prefetchProbes = 8
 )
 
 // Prefetch draws the keys' entries into the processor's cache, so that the lookups of a batch
 // wait for memory together rather than one after another. It has no other effect.
 func (s *Store) Prefetch(keys [][]byte) {
-	for len(keys) > 1 {
+	for len(keys) > 0 {
 		n := min(len(keys), prefetchGroup)
 		s.prefetch(keys[:n])
 		keys = keys[n:]
 	}
 }
 
-// prefetch takes no lock, because a locked instruction waits for the loads before it. It may
-// therefore read cells in mid-change, which at worst draws in the wrong lines.
+// prefetch goes in stages, each of which reads what the one before asked for. It takes no lock,
+// and so may read cells in mid-change, which at worst draws in the wrong lines.
 //
 //go:norace
 func (s *Store) prefetch(keys [][]byte) {
 	var targets [prefetchGroup]struct {
 		partition *partition
-		index     []cell
 		hash      hash
-		slot      int
-		at        offset
 	}
 	group := targets[:len(keys)]
 	for i, key := range keys {
-		t := &group[i]
-		t.partition, t.hash = s.locate(key)
-		t.index = t.partition.index()
-		t.slot = home(t.hash.position(), len(t.index))
+		p, h := s.locate(key)
+		group[i].partition, group[i].hash = p, h
+		hintRead((*byte)(unsafe.Pointer(p)), partitionHotLines)
 	}
-	// The loops that load have no branch that depends on what they load, so the loads overlap.
-	var sum byte
-	for i := range group {
-		sum += byte(group[i].index[group[i].slot] & 1)
+	for _, t := range group {
+		index := t.partition.index()
+		hintRead((*byte)(unsafe.Pointer(&index[home(t.hash.position(), len(index))])), 1)
 	}
-	for i := range group {
-		t := &group[i]
+	for _, t := range group {
+		p, index := t.partition, t.partition.index()
+		slot := home(t.hash.position(), len(index))
 		for probe := range prefetchProbes {
-			if c := t.index[(t.slot+probe)&(len(t.index)-1)]; c.matches(t.hash) {
-				t.at = c.offset()
+			if c := index[(slot+probe)&(len(index)-1)]; c.matches(t.hash) {
+				at := c.offset()
+				hintRead(&p.memory[at], (at%cacheLine+int(p.reach.Load())+cacheLine-1)/cacheLine)
 				break
 			}
 		}
 	}
-	for line := range prefetchLines {
-		for i := range group {
-			memory := group[i].partition.memory
-			sum += memory[min(group[i].at+line*cacheLine, len(memory)-1)]
-		}
+}
+
+// noteReach keeps Prefetch's guess at the size of a record up to date: it is the mean.
+func (p *partition) noteReach() {
+	if reach := int32(min((p.main.live+p.probation.live)/p.entries, maxPrefetchBytes)); reach != p.reach.Load() {
+		p.reach.Store(reach)
 	}
-	runtime.KeepAlive(sum)
-	runtime.KeepAlive(s)
 }

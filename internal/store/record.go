@@ -27,6 +27,7 @@ const (
 	atBucket    = 40
 	atKeyLength = 42
 	atAbsent    = 44
+	atSlot      = 46
 	headerBytes = 48
 )
 
@@ -46,6 +47,8 @@ func (r record) length() int    { return int(order.Uint32(r[atLength:]) &^ deadB
 func (r record) keyLength() int { return int(order.Uint16(r[atKeyLength:])) }
 func (r record) dead() bool     { return order.Uint32(r[atLength:])&deadBit != 0 }
 
+func (r record) slot() keyspace.Slot { return keyspace.Slot(order.Uint16(r[atSlot:])) }
+
 func (r record) size() int {
 	if r.dead() {
 		return r.length()
@@ -64,17 +67,20 @@ func (r record) row() []byte {
 	return r[start:end:end]
 }
 
-func (r record) meta() Meta {
+func (r record) meta() (m Meta) {
+	r.readMeta(&m)
+	return m
+}
+
+func (r record) readMeta(m *Meta) {
 	r = r[:headerBytes]
-	return Meta{
-		Lower:    wal.LSN(order.Uint64(r[atLower:])),
-		Upper:    wal.LSN(order.Uint64(r[atUpper:])),
-		Vouched:  clock.Instant(order.Uint64(r[atVouched:])),
-		Timeline: wal.Timeline(order.Uint32(r[atTimeline:])),
-		Stamp:    Stamp(order.Uint32(r[atStamp:])),
-		Bucket:   keyspace.Bucket(order.Uint16(r[atBucket:])),
-		Absent:   r[atAbsent] != 0,
-	}
+	m.Lower = wal.LSN(order.Uint64(r[atLower:]))
+	m.Upper = wal.LSN(order.Uint64(r[atUpper:]))
+	m.Vouched = clock.Instant(order.Uint64(r[atVouched:]))
+	m.Timeline = wal.Timeline(order.Uint32(r[atTimeline:]))
+	m.Stamp = Stamp(order.Uint32(r[atStamp:]))
+	m.Bucket = keyspace.Bucket(order.Uint16(r[atBucket:]))
+	m.Absent = r[atAbsent] != 0
 }
 
 func (r record) setMeta(m Meta) {
@@ -93,6 +99,7 @@ func (r record) setMeta(m Meta) {
 func (r record) write(key []byte, m Meta, row []byte, u usage) {
 	order.PutUint32(r[atLength:], uint32(len(row)))
 	order.PutUint16(r[atKeyLength:], uint16(len(key)))
+	order.PutUint16(r[atSlot:], uint16(keyspace.SlotOf(key)))
 	r.setMeta(m)
 	r.setUsage(u)
 	copy(r.key(), key)

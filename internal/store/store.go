@@ -20,6 +20,8 @@ import (
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/freshet/freshet/internal/keyspace"
 )
 
 // partitionBytes is the least size of a partition, unless the whole store is smaller; the
@@ -61,36 +63,33 @@ func newStore(limit int64, h hasher) *Store {
 type Ref struct {
 	partition *partition
 	at        offset
-	heat      uint8
+	now       tick
 }
 
+func (r Ref) record() record { return r.partition.record(r.at) }
+
 // Meta returns what was stored with the row.
-func (r Ref) Meta() Meta { return r.partition.record(r.at).meta() }
+func (r Ref) Meta() Meta { return r.record().meta() }
+
+// ReadMeta is Meta without the copy of the result, on which a hit would stall.
+func (r Ref) ReadMeta(into *Meta) { r.record().readMeta(into) }
+
+// Slot is the key's. The entry remembers it, which spares a hit the checksum.
+func (r Ref) Slot() keyspace.Slot { return r.record().slot() }
 
 // Row returns the row, which is read-only and valid until Release.
-func (r Ref) Row() []byte { return r.partition.record(r.at).row() }
+func (r Ref) Row() []byte { return r.record().row() }
 
 // Heat is the bit length of the key's recent use count, which Decay halves.
-func (r Ref) Heat() uint8 { return r.heat }
+func (r Ref) Heat() uint8 { return r.record().usage().decayed(r.now).heat() }
+
+// CountUse notes that somebody wants the entry.
+func (r Ref) CountUse() { r.partition.countUse(r.at, r.now) }
 
 // Release gives up the lock.
 func (r Ref) Release() { r.partition.mu.RUnlock() }
 
-// Acquire looks a key up and counts a use, whether or not it has an entry. If it has one, the
-// caller must Release it.
-func (s *Store) Acquire(key []byte) (Ref, bool) {
-	p, h := s.locate(key)
-	p.mu.RLock()
-	_, at, found := p.find(h, key)
-	if !found {
-		p.misses.add(h)
-		p.mu.RUnlock()
-		return Ref{}, false
-	}
-	return Ref{p, at, p.countUse(at, s.now()).heat()}, true
-}
-
-// Peek is Acquire without counting a use.
+// Peek looks a key up, and counts nothing. If it has an entry, the caller must Release it.
 func (s *Store) Peek(key []byte) (Ref, bool) {
 	p, h := s.locate(key)
 	p.mu.RLock()
@@ -99,7 +98,15 @@ func (s *Store) Peek(key []byte) (Ref, bool) {
 		p.mu.RUnlock()
 		return Ref{}, false
 	}
-	return Ref{p, at, p.record(at).usage().decayed(s.now()).heat()}, true
+	return Ref{p, at, s.now()}, true
+}
+
+// CountMiss notes that somebody wants a key that has no entry.
+func (s *Store) CountMiss(key []byte) {
+	p, h := s.locate(key)
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	p.misses.add(h)
 }
 
 // Action is what Update does with an entry.
@@ -117,8 +124,8 @@ const (
 )
 
 // Update shows decide the key's entry and carries out its decision, as one atomic step. decide
-// must not call the store. A rewritten entry keeps its heat. A new one that nobody has tried to
-// Acquire lately is the first to be evicted, until it is read.
+// must not call the store. A rewritten entry keeps its heat. A new one for which no miss has
+// been counted lately is the first to be evicted, until it is read.
 func (s *Store) Update(key string, decide func(old Meta, found bool) (Meta, []byte, Action)) {
 	k := unsafe.Slice(unsafe.StringData(key), len(key)) // Only read; a copy would allocate.
 	p, h := s.locate(k)

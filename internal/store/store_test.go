@@ -27,9 +27,20 @@ func has(s *Store, key string) bool {
 	return ok
 }
 
+// acquire looks a key up as a read does, and counts it.
+func acquire(s *Store, key []byte) (Ref, bool) {
+	ref, ok := s.Peek(key)
+	if ok {
+		ref.CountUse()
+	} else {
+		s.CountMiss(key)
+	}
+	return ref, ok
+}
+
 // read is a look-aside read: it fills the key on a miss.
 func read(s *Store, key string, row []byte) (hit bool) {
-	ref, ok := s.Acquire([]byte(key))
+	ref, ok := acquire(s, []byte(key))
 	if ok {
 		ref.Release()
 	} else {
@@ -123,7 +134,7 @@ func TestLargestRowFitsInAFullStore(t *testing.T) {
 	}
 	row := bytes.Repeat([]byte("0123456789abcdef"), 4<<20/16)
 	put(s, "large", Meta{}, row)
-	ref, ok := s.Acquire([]byte("large"))
+	ref, ok := acquire(s, []byte("large"))
 	if !ok {
 		t.Fatal("the row was not stored")
 	}
@@ -240,7 +251,7 @@ func TestRowsStayOffTheHeapAndHitsDoNotAllocate(t *testing.T) {
 	key, keys := name(1), [][]byte{[]byte(name(1)), []byte(name(2))}
 	if n := testing.AllocsPerRun(100, func() {
 		s.Prefetch(keys)
-		ref, _ := s.Acquire(keys[0])
+		ref, _ := acquire(s, keys[0])
 		ref.Release()
 		put(s, key, Meta{}, row)
 	}); n != 0 {
@@ -273,7 +284,7 @@ func TestReadersNeverSeeAHalfWrittenEntry(t *testing.T) {
 			for range 10_000 {
 				key := name(random.IntN(600))
 				s.Prefetch([][]byte{[]byte(key), []byte("other")})
-				if ref, ok := s.Acquire([]byte(key)); ok {
+				if ref, ok := acquire(s, []byte(key)); ok {
 					if !bytes.Equal(ref.Row(), rowFor(key, ref.Meta().Lower)) {
 						t.Errorf("%s at %d holds %q", key, ref.Meta().Lower, ref.Row())
 					}
