@@ -140,19 +140,23 @@ func readAll(p protocol) {
 	}
 }
 
-// store writes the rows that the script inserts for Freshet.
+// store writes the rows that the script inserts for Freshet. Each batch fits one TLS record:
+// memcached has stalled on more.
 func store(p protocol) {
 	conn, replies := dial(p)
-	go func() {
-		w, body := bufio.NewWriter(conn), bytes.Repeat([]byte("x"), *body)
-		for id := 1; id <= *keys; id++ {
-			row := fmt.Sprintf(`{"id":%d,"status":"active","body":"%s","rev":1}`, id, body)
-			must(fmt.Fprintf(w, p.set, id, len(row), row, len(strconv.Itoa(id))+len("trips:")))
+	text, count := bytes.Repeat([]byte("x"), *body), max(1, 8000/(*body+100))
+	for first := 1; first <= *keys; first += count {
+		var batch []byte
+		last := min(first+count-1, *keys)
+		for id := first; id <= last; id++ {
+			row := fmt.Sprintf(`{"id":%d,"status":"active","body":"%s","rev":1}`, id, text)
+			batch = fmt.Appendf(batch, p.set, id, len(row), row, len(strconv.Itoa(id))+len("trips:"))
 		}
-		must(0, w.Flush())
-	}()
-	for range *keys {
-		must(replies.ReadSlice('\n'))
+		must(0, conn.SetDeadline(time.Now().Add(10*time.Second)))
+		must(conn.Write(batch))
+		for range last - first + 1 {
+			must(replies.ReadSlice('\n'))
+		}
 	}
 }
 
