@@ -90,7 +90,7 @@ func (l *Loop) interrupt() {
 
 func (l *Loop) run() {
 	defer close(l.done)
-	defer l.poller.close()
+	defer l.close()
 	for idle := true; ; {
 		now := readClock()
 		l.busy.Add(int64(now - l.woke))
