@@ -3,10 +3,14 @@ package freshet_test
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -15,11 +19,9 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/client/rawio"
+	"github.com/freshet/freshet/internal/client/nap"
 	"github.com/freshet/freshet/internal/edge"
 	"github.com/freshet/freshet/internal/placement"
 )
@@ -29,25 +31,45 @@ import (
 
 const serveVariable = "FRESHET_BENCHMARK_NODES"
 
+// serving describes the nodes of a benchmark.
+type serving struct {
+	rowBytes int
+	tls      bool
+}
+
+var usual = serving{rowBytes: 400}
+
 func TestMain(m *testing.M) {
-	if os.Getenv(serveVariable) != "" {
-		serveConstantRows()
+	var s serving
+	if _, err := fmt.Sscan(os.Getenv(serveVariable), &s.rowBytes, &s.tls); err == nil {
+		serveConstantRows(s)
 		return
 	}
 	os.Exit(m.Run())
 }
 
-type constantCache struct{ node }
+// configs returns TLS settings for both ends, or nil. The certificate is the same in every process.
+func (s serving) configs() (server, client *tls.Config) {
+	if !s.tls {
+		return nil, nil
+	}
+	lender := httptest.NewTLSServer(http.NotFoundHandler())
+	lender.Close()
+	return &tls.Config{Certificates: lender.TLS.Certificates}, lender.Client().Transport.(*http.Transport).TLSClientConfig
+}
 
-var constantRow = strings.Repeat("x", 400)
+type constantCache struct {
+	node
+	row string
+}
 
-func (*constantCache) Try(_ *cache.Read, answer *cache.Answer) bool {
-	answer.Status, answer.Row = cache.Found, append(answer.Row[:0], constantRow...)
+func (c *constantCache) Try(_ *cache.Read, answer *cache.Answer) bool {
+	answer.Status, answer.Row = cache.Found, append(answer.Row[:0], c.row...)
 	return true
 }
 
 // serveConstantRows prints an address, then its CPU time for each line that it reads.
-func serveConstantRows() {
+func serveConstantRows(s serving) {
 	var listeners []net.Listener
 	var nodes []placement.Node
 	for i := range 4 {
@@ -59,8 +81,12 @@ func serveConstantRows() {
 		nodes = append(nodes, placement.Node{ID: placement.NodeID(fmt.Sprint("node", i)), Addr: listener.Addr().String(), State: placement.Active})
 	}
 	topology := placement.New(nodes)
+	config, _ := s.configs()
 	for i, listener := range listeners {
-		server := edge.New(edge.Options{Cache: new(constantCache), Self: string(nodes[i].ID), Topology: func() *placement.Map { return topology }})
+		server := edge.New(edge.Options{
+			Cache: &constantCache{row: strings.Repeat("x", s.rowBytes)}, TLS: config,
+			Self: string(nodes[i].ID), Topology: func() *placement.Map { return topology },
+		})
 		go func() { _ = server.Serve(listener) }()
 	}
 	fmt.Println(nodes[0].Addr)
@@ -83,9 +109,9 @@ var benchmarkKeys = func() (keys [1 << 16]string) {
 }()
 
 // measure runs load, which reads b.N keys and fills in each one's latency.
-func measure(b *testing.B, options freshet.Options, load func(*freshet.Client, []time.Duration)) {
+func measure(b *testing.B, s serving, options freshet.Options, load func(*freshet.Client, []time.Duration)) {
 	nodes := exec.CommandContext(b.Context(), os.Args[0])
-	nodes.Env = append(os.Environ(), serveVariable+"=1")
+	nodes.Env = append(os.Environ(), fmt.Sprintf("%s=%d %t", serveVariable, s.rowBytes, s.tls))
 	in, _ := nodes.StdinPipe()
 	out, _ := nodes.StdoutPipe()
 	check(b, nodes.Start())
@@ -95,6 +121,7 @@ func measure(b *testing.B, options freshet.Options, load func(*freshet.Client, [
 		_, _ = fmt.Fscanln(out, &t)
 		return t
 	}
+	_, options.TLS = s.configs()
 	options.Addrs = make([]string, 1)
 	_, _ = fmt.Fscanln(out, &options.Addrs[0])
 	client, err := freshet.Connect(b.Context(), options)
@@ -103,6 +130,8 @@ func measure(b *testing.B, options freshet.Options, load func(*freshet.Client, [
 	await(b, "connections", func() bool { return client.Stats().Nodes == 4 })
 
 	latencies := slices.Repeat([]time.Duration{-1}, b.N)
+	// An application has a heap. With none, the collector would run every few milliseconds.
+	defer runtime.KeepAlive(make([]byte, 128<<20))
 	b.ReportAllocs()
 	b.ResetTimer()
 	nodesBefore, before := nodesTime(), cpuTime()
@@ -125,39 +154,55 @@ func BenchmarkClosedLoop(b *testing.B) {
 	for _, goroutines := range []int{1, 8, 64, 1000} {
 		for _, linger := range []time.Duration{-1, 0} {
 			b.Run(fmt.Sprintf("goroutines=%d/linger=%t", goroutines, linger == 0), func(b *testing.B) {
-				measure(b, freshet.Options{Linger: linger}, func(client *freshet.Client, latencies []time.Duration) {
-					var readers sync.WaitGroup
-					for reader := range goroutines {
-						readers.Go(func() {
-							for i := b.N * reader / goroutines; i < b.N*(reader+1)/goroutines; i++ {
-								start := time.Now()
-								_, _ = client.Get(context.Background(), benchmarkKeys[i%len(benchmarkKeys)])
-								latencies[i] = time.Since(start)
-							}
-						})
-					}
-					readers.Wait()
+				measure(b, usual, freshet.Options{Linger: linger}, func(client *freshet.Client, latencies []time.Duration) {
+					closedLoop(client, benchmarkKeys[:], goroutines, 1, latencies)
 				})
 			})
 		}
 	}
 }
 
-// ticks returns a function that waits for the next of a series too fine for Go's timers.
-func ticks(b *testing.B, period time.Duration) func() {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK)
-	check(b, err)
-	timer, every := os.NewFile(uintptr(fd), "ticks"), unix.NsecToTimespec(int64(period))
-	b.Cleanup(func() { _ = timer.Close() })
-	check(b, unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Value: every, Interval: every}, nil))
-	raw, count := rawio.New(timer), make([]byte, 8)
-	return func() { _, _ = raw.Read(count) }
+// closedLoop has goroutines read so many keys a call, each call after the last.
+func closedLoop(client *freshet.Client, from []string, goroutines, keys int, latencies []time.Duration) {
+	var readers sync.WaitGroup
+	for reader := range goroutines {
+		readers.Go(func() {
+			for i, end := len(latencies)*reader/goroutines, len(latencies)*(reader+1)/goroutines; i < end; i += keys {
+				start, first, count := time.Now(), i%(len(from)-keys), min(keys, end-i)
+				if keys == 1 {
+					_, _ = client.Get(context.Background(), from[first])
+				} else {
+					client.GetMany(context.Background(), from[first:first+count])
+				}
+				for j, took := 0, time.Since(start); j < count; j++ {
+					latencies[i+j] = took
+				}
+			}
+		})
+	}
+	readers.Wait()
+}
+
+// BenchmarkRows times gets and multi-gets of each size of row, from 16 goroutines. An op is a key.
+func BenchmarkRows(b *testing.B) {
+	for _, rowBytes := range []int{50, 400, 4 << 10, 60 << 10, 1 << 20} {
+		for _, keys := range []int{1, 16} {
+			for _, secure := range []bool{false, true} {
+				b.Run(fmt.Sprintf("bytes=%d/keys=%d/tls=%t", rowBytes, keys, secure), func(b *testing.B) {
+					b.SetBytes(int64(rowBytes))
+					measure(b, serving{rowBytes, secure}, freshet.Options{Timeout: time.Minute}, func(client *freshet.Client, latencies []time.Duration) {
+						closedLoop(client, benchmarkKeys[:min(len(benchmarkKeys), 1<<30/rowBytes)], 16, keys, latencies)
+					})
+				})
+			}
+		}
+	}
 }
 
 // BenchmarkOpenLoop reads 125,000 keys a second, in small bursts. The case "none" reads nothing,
 // and gives the generator's own CPU time to subtract.
 func BenchmarkOpenLoop(b *testing.B) {
-	const gap = time.Second / 125_000
+	const gap, tick = time.Second / 125_000, 250 * time.Microsecond
 	ways := map[string]func(*freshet.Client, string, freshet.Callback){
 		"none": func(_ *freshet.Client, _ string, done freshet.Callback) { done(nil, nil) },
 		"callback": func(c *freshet.Client, key string, done freshet.Callback) {
@@ -169,11 +214,13 @@ func BenchmarkOpenLoop(b *testing.B) {
 	}
 	run := func(way string, linger time.Duration) {
 		b.Run(fmt.Sprintf("%s/linger=%v", way, max(linger, 0)), func(b *testing.B) {
-			measure(b, freshet.Options{Linger: linger}, func(client *freshet.Client, latencies []time.Duration) {
+			measure(b, usual, freshet.Options{Linger: linger}, func(client *freshet.Client, latencies []time.Duration) {
 				var done atomic.Int64
 				start, read := time.Now(), ways[way]
-				for i, wait := 0, ticks(b, 250*time.Microsecond); i < b.N; {
-					wait()
+				sleeper := nap.New()
+				defer sleeper.Close()
+				for i := 0; i < b.N; {
+					sleeper.Sleep(tick - time.Since(start)%tick)
 					for due := min(int(time.Since(start)/gap), b.N); i < due; i++ {
 						latency, intended := &latencies[i], time.Duration(i)*gap
 						read(client, benchmarkKeys[i%len(benchmarkKeys)], func(freshet.Row, error) {
@@ -197,7 +244,7 @@ func BenchmarkOpenLoop(b *testing.B) {
 // BenchmarkBacklog keeps 100,000 reads waiting, as after a stall. The client must then still
 // answer far more than it is asked in normal times, or it would never catch up.
 func BenchmarkBacklog(b *testing.B) {
-	measure(b, freshet.Options{Timeout: time.Minute}, func(client *freshet.Client, latencies []time.Duration) {
+	measure(b, usual, freshet.Options{Timeout: time.Minute}, func(client *freshet.Client, latencies []time.Duration) {
 		window := make(chan struct{}, 100_000)
 		for i := range b.N {
 			window <- struct{}{}

@@ -200,6 +200,14 @@ func keyOn(n *node) string {
 	}
 }
 
+// keysBeside returns different keys in the slot of one. Reads of a single key would share a get.
+func keysBeside(key string, count int) (keys []string) {
+	for i := range count {
+		keys = append(keys, fmt.Sprintf("{%s}%d", key, i))
+	}
+	return keys
+}
+
 func await(t testing.TB, what string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(time.Millisecond) {

@@ -82,7 +82,7 @@ func TestANodeThatStallsOrRefusesWhatTheOtherAnswersIsAvoided(t *testing.T) {
 func TestAStalledClientDoesNotBlameTheNodes(t *testing.T) {
 	c := newCluster(t, 2)
 	client := c.connect(freshet.Options{HedgeAfter: 100 * time.Millisecond})
-	keys := slices.Repeat([]string{keyOn(c.nodes[0])}, 100)
+	keys := keysBeside(keyOn(c.nodes[0]), 100)
 	// A callback that breaks the rules stops this connection's answers from being handled.
 	stalled := make(chan struct{})
 	client.GetAsync(t.Context(), keys[0], func(freshet.Row, error) {
@@ -151,10 +151,10 @@ func TestTheClusterIsFoundAgainAfterEveryNodeWasKilled(t *testing.T) {
 	}
 }
 
-func TestAHotKeyIsSpreadOverBothHolders(t *testing.T) {
+func TestAHotSlotIsSpreadOverBothHolders(t *testing.T) {
 	c := newCluster(t, 2)
 	client := c.connect(freshet.Options{HedgeAfter: time.Minute})
-	client.GetMany(t.Context(), slices.Repeat([]string{keyOn(c.nodes[0])}, 4000))
+	client.GetMany(t.Context(), keysBeside(keyOn(c.nodes[0]), 4000))
 	if second := c.nodes[1].reads.Load(); second < 1500 || second > 2000 {
 		t.Errorf("the second holder had %d of 4000 reads", second)
 	}
@@ -178,7 +178,7 @@ func TestHedgesOfWaitingReadsAreLimited(t *testing.T) {
 		n.behave(stall)
 	}
 	client := c.connect(freshet.Options{HedgeAfter: 500 * time.Millisecond, Timeout: 1500 * time.Millisecond})
-	client.GetMany(t.Context(), slices.Repeat([]string{"t:1"}, 5000))
+	client.GetMany(t.Context(), keysBeside("t:1", 5000))
 	if stats := client.Stats(); stats.Hedges == 0 || stats.Hedges > 1500 {
 		t.Errorf("got %+v", stats)
 	}

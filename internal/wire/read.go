@@ -138,6 +138,15 @@ func ParseAnswer(body []byte, answer *Answer) error {
 	return nil
 }
 
+// PeekID returns the id that a get, an answer or a pending starts with. For any other body it is
+// meaningless.
+func PeekID(body []byte) ID {
+	if len(body) < idBytes {
+		return 0
+	}
+	return ID(binary.LittleEndian.Uint32(body))
+}
+
 // AppendPending appends the frame that says that a get has to wait.
 func AppendPending(dst []byte, id ID) []byte {
 	return binary.LittleEndian.AppendUint32(appendHeader(dst, KindPending, idBytes), uint32(id))

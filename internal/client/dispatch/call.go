@@ -9,24 +9,27 @@ import (
 	"github.com/freshet/freshet/internal/wire"
 )
 
-// call is the read of one key.
-type call struct {
+// read is what a caller asks about one key.
+type read struct {
 	Request
 	receiver            Receiver
 	ctx                 context.Context
-	index               int
 	key                 string
 	token               string
-	slot                keyspace.Slot
 	submitted, deadline instant
+	index               int32
+	slot                keyspace.Slot
 	// ctxDeadline says that the deadline is the context's rather than Options.Timeout.
 	ctxDeadline bool
-
-	// blocks says that a goroutine waits for the call, and owns its memory.
+	// blocks says that a goroutine waits for the read.
 	blocks bool
+}
 
-	next  *call // in the inbox
-	place int   // in Dispatcher.calls
+// call is a read in the dispatcher's care. Callers never touch one, so under load its memory stays
+// with the loop's core.
+type call struct {
+	read
+	place int // in Dispatcher.calls
 	// attempts are the gets that nodes have yet to answer.
 	attempts [2]attempt
 	// due is when, by the awake clock, the call is next considered for another attempt.
@@ -35,6 +38,24 @@ type call struct {
 	declined [2]*node
 	refusal  error
 	waited   bool
+
+	// A call that shares the get of a leader is its followers[rank].
+	leader    *call
+	rank      int
+	followers []*call
+}
+
+// maxSpareCalls bounds the memory that a backlog leaves behind.
+const maxSpareCalls = 8192
+
+func (d *Dispatcher) newCall(r *read) *call {
+	last := len(d.spare) - 1
+	if last < 0 {
+		return &call{read: *r}
+	}
+	c := d.spare[last]
+	d.spare, c.read = d.spare[:last], *r
+	return c
 }
 
 // attempt is one get on one connection. It is unused if conn is nil.
@@ -60,17 +81,26 @@ type ending struct {
 	// token is the session's next, if answered is set.
 	token    []byte
 	answered bool
-	err      error
+	// shared says that other calls end with the same row.
+	shared bool
+	err    error
 }
 
 // endings collects results while the lock is held.
-type endings []ending
+type endings struct {
+	list []ending
+	// delivered are calls to reuse, once the lock is held again.
+	delivered []*call
+	// copied holds a shared row, which a callback is free to change.
+	copied  []byte
+	touched int
+}
 
 // end takes a call out of the dispatcher's care.
 func (d *Dispatcher) end(out *endings, e ending) {
 	c := e.call
-	for _, a := range c.attempts {
-		if a.conn != nil {
+	for i := range c.attempts {
+		if a := &c.attempts[i]; a.conn != nil {
 			a.conn.abandon(a.id)
 		}
 	}
@@ -80,37 +110,58 @@ func (d *Dispatcher) end(out *endings, e ending) {
 	if e.err != nil {
 		d.stats.Failed++
 	}
-	*out = append(*out, e)
+	e.shared = e.shared || len(c.followers) > 0
+	out.list = append(out.list, e)
+	if c.leader != nil {
+		c.leave()
+	} else if len(c.followers) > 0 {
+		d.dismiss(out, e)
+	}
+}
+
+func (d *Dispatcher) recycle(out *endings) {
+	if len(d.spare) < maxSpareCalls {
+		d.spare = append(d.spare, out.delivered...)
+	}
+	clear(out.delivered)
+	out.delivered = out.delivered[:0]
 }
 
 func (d *Dispatcher) deliverAll(out *endings) {
-	for _, e := range *out {
+	out.touched += touchWaiters(out.list)
+	for i := range out.list {
+		e := &out.list[i]
+		c := e.call
+		if e.shared && len(e.row) > 0 && !c.blocks {
+			out.copied = append(out.copied[:0], e.row...)
+			e.row = out.copied
+		}
 		d.deliver(e)
+		*c = call{followers: c.followers}
+		out.delivered = append(out.delivered, c)
 	}
-	clear(*out)
-	*out = (*out)[:0]
+	clear(out.list)
+	out.list = out.list[:0]
 }
 
-func (d *Dispatcher) deliver(e ending) {
+func (d *Dispatcher) deliver(e *ending) {
 	c := e.call
 	if e.answered && c.Session != nil {
 		if removed := c.Session.Advance(c.token, e.token); e.err != nil && !removed && c.Session.Token() != c.token {
 			// A concurrent read has reported this loss, so this one goes on without it.
-			c.token, c.attempts = c.Session.Token(), [2]attempt{}
-			d.enqueue(c, c, 1)
+			c.token = c.Session.Token()
+			d.enqueue(&c.read)
 			return
 		}
 	}
 	if e.err != nil {
-		e.err = readError(c.key, e.err)
+		c.fail(e.err)
+	} else {
+		c.receiver.Receive(int(c.index), e.row, nil)
 	}
-	receiver, index := c.receiver, c.index
-	if !c.blocks {
-		*c = call{}
-		callPool.Put(c)
-	}
-	receiver.Receive(index, e.row, e.err)
 }
+
+func (r *read) fail(err error) { r.receiver.Receive(int(r.index), nil, readError(r.key, err)) }
 
 func readError(key string, err error) error { return fmt.Errorf("freshet: get %q: %w", key, err) }
 

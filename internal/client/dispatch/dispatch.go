@@ -13,8 +13,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"math"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/freshet/freshet/internal/client/link"
 	"github.com/freshet/freshet/internal/origin"
@@ -57,6 +61,8 @@ type Stats struct {
 	// Hedges counts reads sent to a second node while the first still had them, and Retries
 	// those sent again after a refusal, a redirection or a broken connection.
 	Hedges, Retries uint64
+	// Shared counts reads that needed no get of their own, as an identical one was about to be sent.
+	Shared uint64
 	// Fills counts leases taken, and FailedFills those that gave no answer.
 	Fills, FailedFills uint64
 	// LastFillError says why the latest of those failed.
@@ -70,6 +76,8 @@ type Stats struct {
 // instant is the time since the process started.
 type instant = time.Duration
 
+const never instant = math.MaxInt64
+
 var processStart = time.Now()
 
 func readClock() instant { return time.Since(processStart) }
@@ -82,6 +90,7 @@ type Dispatcher struct {
 	life    context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
+	_       cpu.CacheLinePad // Callers read what is above.
 
 	// mu guards the rest, and all that it points to. It is taken once for a batch, and never
 	// held while writing to a link or calling a Receiver.
@@ -91,10 +100,12 @@ type Dispatcher struct {
 	// so that a pause here does not look like the failure of them all.
 	awake instant
 	// calls are those that have been admitted and have not ended.
-	calls []watched
-	nodes map[placement.NodeID]*node
-	conns []*conn
-	views []*view
+	calls   []watched
+	spare   []*call
+	leaders leaders
+	nodes   map[placement.NodeID]*node
+	conns   []*conn
+	views   []*view
 	// addresses has an element for each address worth dialling.
 	addresses map[string]*address
 	dialed    chan struct{} // signalled when a dial ends
@@ -118,8 +129,10 @@ func Start(ctx context.Context, options Options) (*Dispatcher, error) {
 		dialed:        make(chan struct{}, 1),
 		slowHedges:    maxBudget,
 		pendingHedges: maxBudget,
+		leaders:       leaders{seed: maphash.MakeSeed(), turn: 1},
 		bigKeys:       map[string]struct{}{},
 	}
+	d.inbox.init()
 	d.life, d.stop = context.WithCancel(context.Background())
 	d.workers.Go(d.loop)
 	for {

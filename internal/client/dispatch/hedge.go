@@ -147,6 +147,9 @@ func (d *Dispatcher) hedge(c *call, a *attempt) {
 }
 
 func (d *Dispatcher) timeoutError(c *call) error {
+	if c.leader != nil {
+		c.leave()
+	}
 	err := c.refusal
 	switch {
 	case err != nil:

@@ -1,57 +1,96 @@
 package dispatch
 
 import (
+	"math/bits"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 )
 
-// inbox holds the calls that the loop has yet to take, as a stack linked by call.next. It has no
-// lock, on which a thousand callers would spend more time than on their reads.
+const (
+	trayCount = 32
+	// parked is the bit of inbox.filled that says that the loop waits for a signal.
+	parked = 1 << trayCount
+	// A tray that has grown past maxKeptReads in a stall gives its memory back.
+	maxKeptReads = 4096
+)
+
+// inbox holds the reads that the loop has yet to take.
+//
+// Each processor tends to have a tray to itself, so a thousand callers do not queue for one lock.
+// Reads lie side by side in a tray, so that the loop's core fetches many from the caller's at once.
 type inbox struct {
-	_    cpu.CacheLinePad
-	top  atomic.Pointer[call]
-	size atomic.Int64
-	_    cpu.CacheLinePad
+	// nearby holds *tray. A sync.Pool is the one way to have a value for each processor.
+	nearby sync.Pool
+	dealt  atomic.Uint32
+	_      cpu.CacheLinePad
+	// filled has a bit for each tray with reads.
+	filled atomic.Uint64
+	trays  [trayCount]tray
+	// emptied has the memory that each tray gets next. Only the loop touches it.
+	emptied [trayCount][]read
 }
 
-// These stand at the top of an empty inbox while the loop waits for a signal, and after it ended.
-var parked, closed = new(call), new(call)
-
-// push adds the n calls that are linked from newest to oldest. It reports whether the loop needs
-// a signal.
-func (in *inbox) push(newest, oldest *call, n, limit int) (wake bool, err error) {
-	if in.size.Add(int64(n)) >= int64(limit+n) {
-		err = ErrOverloaded
-	}
-	for err == nil {
-		top := in.top.Load()
-		switch top {
-		case closed:
-			err = ErrClosed
-			continue
-		case parked:
-			oldest.next = nil
-		default:
-			oldest.next = top
-		}
-		if in.top.CompareAndSwap(top, newest) {
-			return top == parked, nil
-		}
-	}
-	in.size.Add(int64(-n))
-	oldest.next = nil
-	return false, err
+type tray struct {
+	_      cpu.CacheLinePad
+	mu     sync.Mutex
+	reads  []read
+	number uint8
+	closed bool
 }
 
-// take appends the calls to dst, newest first, and leaves mark at the top.
-func (in *inbox) take(dst []*call, mark *call) []*call {
-	for c := in.top.Swap(mark); c != nil && c != parked; c = c.next {
-		dst = append(dst, c)
+func (in *inbox) init() {
+	for i := range in.trays {
+		in.trays[i].number = uint8(i)
 	}
-	in.size.Add(int64(-len(dst)))
+	in.nearby.New = func() any { return &in.trays[in.dealt.Add(1)%trayCount] }
+}
+
+// push adds a read, unless limit are in its tray already. It reports whether the loop needs a signal.
+func (in *inbox) push(r *read, limit int) (wake bool, err error) {
+	t := in.nearby.Get().(*tray)
+	in.nearby.Put(t)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.closed:
+		return false, ErrClosed
+	case len(t.reads) >= limit:
+		return false, ErrOverloaded
+	case len(t.reads) == 0:
+		wake = in.filled.Or(1<<t.number) == parked
+	}
+	t.reads = append(t.reads, *r)
+	return wake, nil
+}
+
+// take appends the reads of each tray that has any. The caller must clear them before the next take.
+func (in *inbox) take(dst [][]read) [][]read {
+	for filled := in.filled.Swap(0) &^ parked; filled != 0; filled &= filled - 1 {
+		i := bits.TrailingZeros64(filled)
+		t := &in.trays[i]
+		t.mu.Lock()
+		reads := t.reads
+		t.reads = in.emptied[i]
+		t.mu.Unlock()
+		if in.emptied[i] = reads[:0]; cap(reads) > maxKeptReads {
+			in.emptied[i] = nil
+		}
+		dst = append(dst, reads)
+	}
 	return dst
 }
 
-// park asks for a signal at the next push, unless there are calls already.
-func (in *inbox) park() bool { return in.top.CompareAndSwap(nil, parked) }
+// park asks for a signal at the next push, unless there are reads already.
+func (in *inbox) park() bool { return in.filled.CompareAndSwap(0, parked) }
+
+// close makes every later push fail.
+func (in *inbox) close() {
+	for i := range in.trays {
+		t := &in.trays[i]
+		t.mu.Lock()
+		t.closed = true
+		t.mu.Unlock()
+	}
+}

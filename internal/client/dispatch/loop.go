@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"runtime"
-	"slices"
 	"time"
 )
 
@@ -16,14 +15,16 @@ const (
 	stallAfter = time.Millisecond
 	// With crowd reads waiting, more callers are probably ready to run.
 	crowd = 16
+	// A backlog is sent maxStep reads at a time. The nodes can then start on it, answers get the
+	// lock, and the calls stay in the processor's cache.
+	maxStep = 1024
 )
 
 // looper is what only the loop's goroutine touches.
 type looper struct {
 	*Dispatcher
 	pacer pacer
-	// replyTime is about how long the nodes take to answer a batch.
-	replyTime time.Duration
+	poller
 	// crowded says that many reads were waiting at the last turn.
 	crowded bool
 
@@ -35,7 +36,7 @@ type looper struct {
 	nextSweep, nextUpkeep instant
 
 	// These belong to one turn. All is a copy of conns, and flushing those with frames to write.
-	taken         []*call
+	taken         [][]read
 	all, flushing []*conn
 	ended         endings
 }
@@ -43,33 +44,35 @@ type looper struct {
 func (d *Dispatcher) loop() {
 	l := looper{Dispatcher: d, pacer: newPacer(d.options.Linger), timer: time.NewTimer(0)}
 	defer l.timer.Stop()
-	defer l.pacer.close()
+	defer l.pacer.sleeper.Close()
 	for d.life.Err() == nil {
 		busy := l.turn()
-		polled := busy && l.pacer.interval >= pollFrom
-		l.setPolled(polled)
-		if polled {
+		switch l.choosePolling(); {
+		case l.polling && len(l.flushing) > 0:
 			l.awaitReplies()
-		} else if !busy {
+		case !l.polling && !busy:
 			l.park()
 		}
-		l.pacer.linger()
-		l.pollAll()
+		l.linger()
 	}
 	l.shutDown()
 }
 
 // turn does all that is due, and reports whether there were new reads.
 func (l *looper) turn() bool {
-	l.taken = l.inbox.take(l.taken[:0], nil)
+	l.taken = l.inbox.take(l.taken[:0])
 	l.pacer.observe(readClock(), l.taken)
-	defer clear(l.taken)
+	for left := l.step(l.taken); len(left) > 0; {
+		left = l.step(left)
+	}
+	return len(l.taken) > 0
+}
 
+// step sends up to maxStep reads, and returns the rest.
+func (l *looper) step(taken [][]read) (left [][]read) {
 	l.mu.Lock()
 	l.tick()
-	for _, c := range slices.Backward(l.taken) {
-		l.admit(c, &l.ended)
-	}
+	left = l.admitSome(taken)
 	if l.now >= l.nextSweep {
 		swept := readClock()
 		l.sweep(&l.ended)
@@ -95,7 +98,24 @@ func (l *looper) turn() bool {
 		}
 	}
 	l.deliverAll(&l.ended)
-	return len(l.taken) > 0
+	return left
+}
+
+func (l *looper) admitSome(taken [][]read) (left [][]read) {
+	l.recycle(&l.ended)
+	for room := maxStep; room > 0 && len(taken) > 0; {
+		reads := taken[0][:min(room, len(taken[0]))]
+		l.ended.touched += touchReads(reads) + l.touchSpare(len(reads))
+		for i := range reads {
+			l.admit(&reads[i], &l.ended)
+		}
+		clear(reads)
+		if room, taken[0] = room-len(reads), taken[0][len(reads):]; len(taken[0]) == 0 {
+			taken = taken[1:]
+		}
+	}
+	l.leaders.forget()
+	return taken
 }
 
 func (l *looper) tick() {
@@ -147,8 +167,11 @@ func (l *looper) park() {
 }
 
 func (l *looper) shutDown() {
-	for _, c := range l.inbox.take(nil, closed) {
-		l.ended = append(l.ended, ending{call: c, err: ErrClosed})
+	l.inbox.close()
+	for _, reads := range l.inbox.take(nil) {
+		for i := range reads {
+			reads[i].fail(ErrClosed)
+		}
 	}
 	l.mu.Lock()
 	for len(l.calls) > 0 {

@@ -1,6 +1,10 @@
 package dispatch
 
-import "time"
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/client/nap"
+)
 
 const (
 	// minLinger is the shortest pause that is worth a sleep.
@@ -17,39 +21,67 @@ const (
 type pacer struct {
 	limit, interval time.Duration
 	lastTurn        instant
-	sleeper
+	slept           time.Duration
+	// blocking says that the latest read has a goroutine waiting for it.
+	blocking bool
+	sleeper  *nap.Sleeper
 }
 
-func newPacer(limit time.Duration) pacer { return pacer{limit: limit, sleeper: newSleeper()} }
+func newPacer(limit time.Duration) pacer {
+	sleeper := nap.New()
+	if !sleeper.Precise() {
+		limit = 0
+	}
+	return pacer{limit: limit, sleeper: sleeper}
+}
 
-// observe adapts the interval to the calls that a turn took, newest first.
-func (p *pacer) observe(now instant, taken []*call) {
+// observe adapts the interval to the reads that a turn took.
+func (p *pacer) observe(now instant, taken [][]read) {
 	if p.gathered(now, taken) {
 		p.interval = min(p.interval+p.interval/4+minLinger/2, p.limit)
 	} else {
 		p.interval -= p.interval / 4
 	}
-	// A read that follows a quiet turn is sent at once.
-	if len(taken) > 0 {
+	// Unless the load is high, a read that follows a quiet turn is sent at once.
+	if len(taken) > 0 || p.interval >= pollFrom/2 {
 		p.lastTurn = now
 	}
 }
 
-func (p *pacer) gathered(now instant, taken []*call) bool {
+func (p *pacer) gathered(now instant, taken [][]read) bool {
+	var newest *read
 	submissions := 0
-	for i := 0; i < len(taken) && submissions < minSubmissions; i++ {
-		if i == 0 || taken[i].submitted != taken[i-1].submitted {
-			submissions++
+	for _, reads := range taken {
+		if last := &reads[len(reads)-1]; newest == nil || last.submitted > newest.submitted {
+			newest = last
+		}
+		for i := 0; i < len(reads) && submissions < minSubmissions; i++ {
+			if i == 0 || reads[i].submitted != reads[i-1].submitted {
+				submissions++
+			}
 		}
 	}
-	return submissions == minSubmissions && (!taken[0].blocks || now-taken[0].submitted < p.interval/6+minLinger/2)
+	p.blocking = newest != nil && newest.blocks
+	return submissions == minSubmissions && (!p.blocking || now-newest.submitted < p.interval/6+minLinger/2)
 }
 
-func (p *pacer) linger() {
+// rest returns the time until the next turn, or zero if that is not worth a sleep.
+func (p *pacer) rest() time.Duration {
 	if p.interval < minLinger {
-		return
+		return 0
 	}
 	if rest := p.lastTurn + p.interval - readClock(); rest >= minLinger/2 {
-		p.sleep(rest)
+		return rest
 	}
+	return 0
+}
+
+func (p *pacer) sleep(d time.Duration) {
+	start := readClock()
+	if p.blocking {
+		p.sleeper.Yield(d) // The callers that the loop has just woken can use its processor.
+	} else {
+		p.sleeper.Sleep(d)
+	}
+	p.slept += readClock() - start
 }

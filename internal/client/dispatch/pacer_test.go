@@ -16,11 +16,11 @@ func settle(start time.Duration, arrivals func(length time.Duration) []time.Dura
 	p := pacer{limit: testLimit, interval: start}
 	for range 200 {
 		began, length := p.lastTurn, max(p.interval, testRoundTrip)
-		var taken []*call
-		for _, offset := range slices.Backward(arrivals(length)) {
-			taken = append(taken, &call{submitted: began + offset, blocks: true})
+		var taken []read
+		for _, offset := range arrivals(length) {
+			taken = append(taken, read{submitted: began + offset, blocks: true})
 		}
-		p.observe(began+length, taken)
+		p.observe(began+length, [][]read{taken})
 	}
 	return p.interval
 }

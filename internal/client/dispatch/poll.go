@@ -4,19 +4,43 @@ import "time"
 
 const (
 	// From an interval of pollFrom, the loop collects answers itself, where otherwise each node's
-	// batch would wake a thread. A batch of over pollBytes is worth a thread, and still gets one.
-	pollFrom  = 250 * time.Microsecond
+	// batch would wake a thread. It goes on down to half of that, so one quiet turn changes nothing.
+	pollFrom = 240 * time.Microsecond
+	// A batch of over pollBytes is worth a thread, and still gets one.
 	pollBytes = 48 << 10
+	// A loop that has slept for under a quarter of loadWindow leaves all answers to the connections'
+	// goroutines for overworkedFor.
+	loadWindow    = 16 * time.Millisecond
+	overworkedFor = 100 * time.Millisecond
+	// pollEvery keeps a long interval from being added to each step of a fill.
+	pollEvery = 600 * time.Microsecond
 	// replyStep is how fast the loop's guess of the nodes' reply time moves.
 	replyStep = 4 * time.Microsecond
 )
 
-func (l *looper) setPolled(polled bool) {
+// poller is the state of the loop's own collecting.
+type poller struct {
+	polling bool
+	// replyTime is about how long the nodes take to answer a batch.
+	replyTime time.Duration
+	// The pacer counts its sleep since windowStart.
+	windowStart, overworkedUntil instant
+}
+
+func (l *looper) choosePolling() {
+	now := l.pacer.lastTurn
+	if window := now - l.windowStart; window >= loadWindow || !l.polling {
+		if l.polling && l.pacer.slept < window/4 {
+			l.overworkedUntil = now + overworkedFor
+		}
+		l.windowStart, l.pacer.slept = now, 0
+	}
+	l.polling = now >= l.overworkedUntil && (l.pacer.interval >= pollFrom || l.polling && l.pacer.interval >= pollFrom/2)
 	for _, c := range l.all {
 		switch {
-		case polled && !c.polled:
+		case l.polling && !c.polled:
 			c.polled = c.WakeAt(pollBytes)
-		case !polled && c.polled:
+		case !l.polling && c.polled:
 			c.polled = false
 			c.WakeAt(1)
 		}
@@ -36,6 +60,20 @@ func (l *looper) awaitReplies() {
 		}
 	}
 	l.replyTime = min(max(l.replyTime, minLinger), l.pacer.interval/2)
+}
+
+// linger waits for the next turn, and collects what arrives meanwhile.
+func (l *looper) linger() {
+	for {
+		rest := l.pacer.rest()
+		steps := rest/pollEvery + 1
+		if rest > 0 {
+			l.pacer.sleep(rest / steps)
+		}
+		if l.pollAll(); steps == 1 {
+			return
+		}
+	}
 }
 
 func (l *looper) pollAll() {

@@ -63,6 +63,8 @@ func (d *Dispatcher) receive(c *conn) {
 
 func (r *receiver) handleAll(frames []wire.Frame) (err error) {
 	r.mu.Lock()
+	r.recycle(&r.ended)
+	r.ended.touched += r.conn.touchCallers(frames)
 	r.conn.owed = false
 	if n := r.conn.node; n.main == r.conn {
 		n.silent = false
@@ -123,7 +125,7 @@ func (r *receiver) pending(body []byte) error {
 		this.pending = true
 		if !c.waited {
 			c.waited = true
-			r.stats.Waited++
+			r.stats.Waited += uint64(1 + len(c.followers))
 		}
 	}
 	return nil

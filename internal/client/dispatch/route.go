@@ -41,7 +41,8 @@ func (h *heat) cool() {
 	}
 }
 
-func (d *Dispatcher) admit(c *call, out *endings) {
+func (d *Dispatcher) admit(r *read, out *endings) {
+	c := d.newCall(r)
 	d.stats.Reads++
 	d.slowHedges.earn()
 	d.pendingHedges.earn()
@@ -51,6 +52,8 @@ func (d *Dispatcher) admit(c *call, out *endings) {
 		d.end(out, ending{call: c, err: ErrOverloaded})
 	case d.now >= c.deadline:
 		d.end(out, ending{call: c, err: d.timeoutError(c)})
+	case d.leaders.join(c):
+		d.stats.Shared++
 	default:
 		d.route(c, silent)
 	}

@@ -33,11 +33,9 @@ type Request struct {
 	Session Session
 }
 
-var callPool = sync.Pool{New: func() any { return new(call) }}
-
 // Submit starts a read of each key. The receiver may be called before it returns.
 func (d *Dispatcher) Submit(ctx context.Context, request Request, receiver Receiver, keys ...string) {
-	d.submit(ctx, request, receiver, nil, keys)
+	d.submit(ctx, request, receiver, false, keys)
 }
 
 // Wait reads each key, and passes its result to the receiver on the calling goroutine. That
@@ -47,98 +45,83 @@ func (d *Dispatcher) Wait(ctx context.Context, request Request, receive func(ind
 		return
 	}
 	w := waiterPool.Get().(*waiter)
-	if cap(w.reads) < len(keys) {
-		w.reads = make([]waitedRead, len(keys))
+	if cap(w.results) < len(keys) {
+		w.results = make([]result, len(keys))
 	}
-	w.reads = w.reads[:len(keys)]
+	w.results = w.results[:len(keys)]
 	w.missing.Store(int64(len(keys)))
-	d.submit(ctx, request, w, w.reads, keys)
+	d.submit(ctx, request, w, true, keys)
 	// There is no need to watch the context: a sweep ends the calls whose context is done.
 	<-w.done
-	for i := range w.reads {
-		receive(i, w.reads[i].row, w.reads[i].err)
+	for i, result := range w.results {
+		receive(i, result.row, result.err)
 	}
-	clear(w.reads)
-	if cap(w.reads) <= maxPooledReads {
+	clear(w.results)
+	if cap(w.results) <= maxPooledResults {
 		waiterPool.Put(w)
 	}
 }
 
-// waiter blocks a caller until its keys have results. It brings the memory for its calls, which
-// so goes back to the pool on the processor that will want it next.
+// waiter blocks a caller until its keys have results.
 type waiter struct {
-	reads   []waitedRead
+	results []result
 	missing atomic.Int64
 	done    chan struct{}
+	// one spares a single get another cache line to move between cores.
+	one [1]result
 }
 
-type waitedRead struct {
-	call call
-	row  []byte
-	err  error
+type result struct {
+	row []byte
+	err error
 }
 
-const maxPooledReads = 64
+const maxPooledResults = 256
 
-var waiterPool = sync.Pool{New: func() any { return &waiter{done: make(chan struct{}, 1)} }}
+var waiterPool = sync.Pool{New: func() any {
+	w := &waiter{done: make(chan struct{}, 1)}
+	w.results = w.one[:]
+	return w
+}}
 
 func (w *waiter) Receive(index int, row []byte, err error) {
-	w.reads[index].row, w.reads[index].err = bytes.Clone(row), err
-	if w.missing.Add(-1) == 0 {
+	w.results[index] = result{bytes.Clone(row), err}
+	if len(w.results) == 1 || w.missing.Add(-1) == 0 {
 		w.done <- struct{}{}
 	}
 }
 
-// submit makes its calls in reads, or if that is nil takes them from the pool.
-func (d *Dispatcher) submit(ctx context.Context, request Request, receiver Receiver, reads []waitedRead, keys []string) {
+func (d *Dispatcher) submit(ctx context.Context, request Request, receiver Receiver, blocks bool, keys []string) {
 	now := readClock()
-	template := call{Request: request, receiver: receiver, ctx: ctx, submitted: now, deadline: now + d.options.Timeout, blocks: reads != nil}
-	if deadline, ok := ctx.Deadline(); ok && deadline.Sub(processStart) < template.deadline {
-		template.deadline, template.ctxDeadline = deadline.Sub(processStart), true
+	r := read{Request: request, receiver: receiver, ctx: ctx, submitted: now, deadline: now + d.options.Timeout, blocks: blocks}
+	if deadline, ok := ctx.Deadline(); ok && deadline.Sub(processStart) < r.deadline {
+		r.deadline, r.ctxDeadline = deadline.Sub(processStart), true
 	}
 	if request.Session != nil {
-		template.token = request.Session.Token()
+		r.token = request.Session.Token()
 	}
-	var newest, oldest *call
-	count := 0
+	ended := ctx.Err()
+	if ended != nil && errors.Is(ended, context.DeadlineExceeded) {
+		ended = fmt.Errorf("%w: %w", ErrUnavailable, ended)
+	}
 	for index, key := range keys {
-		err := ctx.Err()
-		if errors.Is(err, context.DeadlineExceeded) {
-			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		switch r.index, r.key = int32(index), key; {
+		case len(key) > keyspace.MaxKeyBytes:
+			r.key = key[:32] + "..."
+			r.fail(fmt.Errorf("%w: a key may have at most %d bytes", ErrInvalid, keyspace.MaxKeyBytes))
+		case ended != nil:
+			r.fail(ended)
+		default:
+			r.slot = keyspace.SlotOf(readOnly(key))
+			d.enqueue(&r)
 		}
-		if len(key) > keyspace.MaxKeyBytes {
-			err = fmt.Errorf("%w: a key may have at most %d bytes", ErrInvalid, keyspace.MaxKeyBytes)
-			key = key[:32] + "..."
-		}
-		if err != nil {
-			receiver.Receive(index, nil, readError(key, err))
-			continue
-		}
-		var c *call
-		if template.blocks {
-			c = &reads[index].call
-		} else {
-			c = callPool.Get().(*call)
-		}
-		*c = template
-		c.index, c.key, c.slot, c.next = index, key, keyspace.SlotOf(readOnly(key)), newest
-		if newest, count = c, count+1; oldest == nil {
-			oldest = c
-		}
-	}
-	if count > 0 {
-		d.enqueue(newest, oldest, count)
 	}
 }
 
-func (d *Dispatcher) enqueue(newest, oldest *call, count int) {
-	wake, err := d.inbox.push(newest, oldest, count, d.options.MaxReads)
-	if wake {
+func (d *Dispatcher) enqueue(r *read) {
+	if wake, err := d.inbox.push(r, d.options.MaxReads); err != nil {
+		r.fail(err)
+	} else if wake {
 		signal(d.wake)
-	}
-	for c := newest; err != nil && c != nil; {
-		next := c.next
-		d.deliver(ending{call: c, err: err})
-		c = next
 	}
 }

@@ -5,6 +5,7 @@
 package link
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -61,7 +62,7 @@ func Dial(ctx context.Context, addr string, options Options) (*Link, wire.Topolo
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(addr)
 		}
-		l.stream = tls.Client(l.socket, config)
+		l.stream = tls.Client(buffered{l.socket, bufio.NewReaderSize(l.socket, bufferBytes)}, config)
 	}
 	stop := context.AfterFunc(ctx, l.Close)
 	topology, err := l.upgrade(options.Password)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bufio"
 	"errors"
 	"net"
 	"sync"
@@ -20,6 +21,8 @@ type socket struct {
 	raw *rawio.File
 	// upgraded says that the handshakes are over, and Read no longer waits.
 	upgraded bool
+	// emptied says that the last Read left nothing, so that the next need not ask.
+	emptied bool
 
 	mu       sync.Mutex
 	backlog  []byte
@@ -31,11 +34,25 @@ func newSocket(conn *net.TCPConn) *socket {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	if s.upgraded {
-		return s.raw.TryRead(p)
+	switch {
+	case !s.upgraded:
+		return s.raw.Read(p)
+	case s.emptied:
+		s.emptied = false
+		return 0, rawio.ErrWouldBlock
 	}
-	return s.raw.Read(p)
+	n, err := s.raw.TryRead(p)
+	s.emptied = 0 < n && n < len(p)
+	return n, err
 }
+
+// buffered is a socket for TLS, which would make a system call for each record of 16 KiB.
+type buffered struct {
+	*socket
+	reader *bufio.Reader
+}
+
+func (b buffered) Read(p []byte) (int, error) { return b.reader.Read(p) }
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()

@@ -1,0 +1,61 @@
+package dispatch
+
+import "hash/maphash"
+
+// Reads of one key, in one mode and with one token, share a get if one turn of the loop takes them.
+// That get leaves after each of them began, so its answer is one that each could have had alone.
+//
+// Only a row or its absence is shared. If the leader ends in any other way, which may be due to its
+// own deadline or context, its followers go on by themselves.
+
+// leaders remembers some of the calls that this turn has routed.
+type leaders struct {
+	seed  maphash.Seed
+	turn  uint64
+	table [256]struct {
+		call *call
+		turn uint64
+	}
+}
+
+// forget must be called before the turn's gets are written, and before any of its calls can end.
+func (l *leaders) forget() { l.turn++ }
+
+// join makes a call follow an identical one and reports true, or else remembers it as a leader.
+func (l *leaders) join(c *call) bool {
+	hash := uint64(c.slot)*3 + uint64(c.Mode)
+	if c.token != "" {
+		hash += maphash.String(l.seed, c.token)
+	}
+	entry := &l.table[hash%uint64(len(l.table))]
+	leader := entry.call
+	if entry.turn != l.turn || leader.key != c.key || leader.Mode != c.Mode || leader.token != c.token {
+		entry.call, entry.turn = c, l.turn
+		return false
+	}
+	c.leader, c.rank, c.due = leader, len(leader.followers), never
+	leader.followers = append(leader.followers, c)
+	return true
+}
+
+// leave takes a follower from its leader, and gives it the leader's reasons for being late.
+func (c *call) leave() {
+	leader := c.leader
+	last := len(leader.followers) - 1
+	leader.followers[c.rank], leader.followers[last].rank = leader.followers[last], c.rank
+	leader.followers = leader.followers[:last]
+	c.leader, c.waited, c.refusal = nil, leader.waited, leader.refusal
+}
+
+// dismiss deals with the followers of a call that has ended.
+func (d *Dispatcher) dismiss(out *endings, e ending) {
+	for leader := e.call; len(leader.followers) > 0; {
+		e.call = leader.followers[len(leader.followers)-1]
+		e.call.leave()
+		if e.err == nil {
+			d.end(out, e)
+		} else if d.now < e.call.deadline {
+			d.route(e.call, silent)
+		}
+	}
+}

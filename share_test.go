@@ -1,0 +1,136 @@
+package freshet_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/cache"
+)
+
+// inOneTurn makes the client's loop take all the reads that start makes together. It holds the
+// loop in the callback of a read that has timed out, so the node must stall the key t:stalled.
+func inOneTurn(t *testing.T, client *freshet.Client, start func()) {
+	t.Helper()
+	for again := true; again; {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		submitted, held, release := make(chan struct{}), make(chan bool, 1), make(chan struct{})
+		client.GetAsync(ctx, "t:stalled", func(freshet.Row, error) {
+			select {
+			case <-submitted:
+				held <- true
+				<-release
+			default: // The deadline passed at once, and this is not the loop.
+				held <- false
+			}
+		})
+		close(submitted)
+		if again = !<-held; !again {
+			start()
+		}
+		close(release)
+		cancel()
+	}
+}
+
+func TestIdenticalReadsShareAGetAndEachHasItsOwnRow(t *testing.T) {
+	c := newCluster(t, 1)
+	var gets atomic.Int64
+	c.nodes[0].behave(func(read *cache.Read, _ *cache.Answer) bool {
+		if string(read.Key) == "t:1" {
+			gets.Add(1)
+		}
+		return string(read.Key) != "t:stalled"
+	})
+	client := c.connect(freshet.Options{})
+	var reads sync.WaitGroup
+	reads.Add(1000)
+	inOneTurn(t, client, func() {
+		client.GetManyAsync(t.Context(), slices.Repeat([]string{"t:1"}, 1000), func(_ int, row freshet.Row, err error) {
+			defer reads.Done()
+			if err != nil || string(row) != rowOf("t:1") {
+				t.Errorf("got %q, %v", row, err)
+			}
+			clear(row)
+		})
+	})
+	reads.Wait()
+	if stats := client.Stats(); gets.Load() != 1 || stats.Shared != 999 {
+		t.Errorf("the node had %d gets; %+v", gets.Load(), stats)
+	}
+}
+
+func TestReadsThatDifferInKeyModeOrTokenShareNothing(t *testing.T) {
+	c := newCluster(t, 1)
+	describe := func(key string, mode cache.Mode, token string) string { return fmt.Sprint(key, mode, " ", token) }
+	c.nodes[0].behave(func(read *cache.Read, answer *cache.Answer) bool {
+		answer.Row = []byte(describe(string(read.Key), read.Mode, string(read.Token)))
+		return string(read.Key) != "t:stalled"
+	})
+	client := c.connect(freshet.Options{})
+	var reads sync.WaitGroup
+	expect := func(want string) freshet.Callback {
+		reads.Add(1)
+		return func(row freshet.Row, err error) {
+			defer reads.Done()
+			if string(row) != want {
+				t.Errorf("got %q, %v; want %q", row, err, want)
+			}
+		}
+	}
+	inOneTurn(t, client, func() {
+		// There are enough tokens for some to meet in the client's table.
+		for i := range 2000 {
+			key := keysBeside("t:1", 2)[i/1000]
+			session := resume(t, client, fmt.Sprintf("f1.0.1.1.%x", i+1))
+			session.GetAsync(t.Context(), key, expect(describe(key, cache.Session, session.Token())))
+			client.GetAsync(t.Context(), key, expect(describe(key, cache.Bounded, "")))
+			client.NewSession().GetAsync(t.Context(), key, expect(describe(key, cache.Session, "")))
+		}
+	})
+	reads.Wait()
+}
+
+// A get that is on its way may have been answered before the later read began.
+func TestAReadNeverSharesAGetThatHasLeft(t *testing.T) {
+	c := newCluster(t, 1)
+	c.nodes[0].behave(stall)
+	client := c.connect(freshet.Options{})
+	client.GetAsync(t.Context(), "t:1", func(freshet.Row, error) {})
+	<-c.nodes[0].waiting
+	c.nodes[0].script.Store(nil)
+	mustRead(t, client, "t:1")
+}
+
+func TestReadsThatShareAGetEndByTheirOwnContexts(t *testing.T) {
+	c := newCluster(t, 1)
+	c.nodes[0].behave(stall)
+	client := c.connect(freshet.Options{})
+	var cancels [3]context.CancelFunc
+	var results [3]chan error
+	inOneTurn(t, client, func() {
+		for i := range results {
+			var ctx context.Context
+			ctx, cancels[i] = context.WithCancel(t.Context())
+			results[i] = make(chan error, 1)
+			client.GetAsync(ctx, "t:1", func(_ freshet.Row, err error) { results[i] <- err })
+		}
+	})
+	await(t, "the shared get", func() bool { return client.Stats().Waited >= 4 })
+	c.nodes[0].script.Store(nil)
+	for _, i := range []int{1, 0} {
+		cancels[i]()
+		if err := <-results[i]; !errors.Is(err, context.Canceled) {
+			t.Errorf("read %d was cancelled, and got %v", i, err)
+		}
+	}
+	if err := <-results[2]; err != nil {
+		t.Errorf("the last read got %v", err)
+	}
+}
