@@ -63,6 +63,7 @@ func newGenerator(d Driving, run report.Run, w *workload.Workload, number int, r
 	if d.Tick <= 0 {
 		d.Tick = DefaultTick
 	}
+	useHugePages()
 	return traffic.New(traffic.Options{
 		Workload: w, Router: router, Tick: d.Tick, Blocking: d.Blocking,
 		Share: trips.Share{Shards: run.Shards, Generator: number, Generators: run.Generators, Loaded: w.Data.Active + w.Data.Cold},

@@ -147,7 +147,7 @@ func (res *Result) checkLoad(w *workload.Workload, total Counts) {
 	var calm Counts
 	faults := w.Timetable(r.Run.Shards, r.Run.Nodes)
 	for at := workload.Seconds(0); at < w.Duration; at++ {
-		calm.add(t.Sum(func(shard int) bool {
+		calm.Add(t.Sum(func(shard int) bool {
 			return !slices.ContainsFunc(faults, func(f workload.Fault) bool { return stopsWrites(f, shard, at) })
 		}, at.Duration(), (at + 1).Duration()))
 	}

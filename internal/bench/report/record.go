@@ -114,7 +114,7 @@ func Merge(parts []*Record) (*Record, error) {
 			}
 			whole.Parts = append(whole.Parts, name)
 		}
-		if err := whole.Traffic.merge(part.Traffic); err != nil {
+		if err := whole.Traffic.Merge(part.Traffic); err != nil {
 			return nil, fmt.Errorf("record of %v: %w", part.Parts, err)
 		}
 		whole.Origin = append(whole.Origin, part.Origin...)

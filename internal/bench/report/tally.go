@@ -40,7 +40,8 @@ func (c *Counts) fields() [5]*int64 {
 	return [...]*int64{&c.Asked, &c.Late, &c.Refused, &c.Writes, &c.Unacknowledged}
 }
 
-func (c *Counts) add(other Counts) {
+// Add adds the counts of other calls.
+func (c *Counts) Add(other Counts) {
 	c.Asked += other.Asked
 	c.Late += other.Late
 	c.Refused += other.Refused
@@ -194,7 +195,7 @@ func (t *Tally) Sum(covers func(shard int) bool, from, to time.Duration) Counts 
 	for i := max(0, int(first)); i < min(int(end), len(t.Slots)); i++ {
 		for shard, c := range t.Slots[i] {
 			if covers(shard) {
-				sum.add(c)
+				sum.Add(c)
 			}
 		}
 	}
@@ -204,7 +205,8 @@ func (t *Tally) Sum(covers func(shard int) bool, from, to time.Duration) Counts 
 // AllShards covers every shard.
 func AllShards(int) bool { return true }
 
-func (t *Tally) merge(other *Tally) error {
+// Merge adds another tally of the same workload.
+func (t *Tally) Merge(other *Tally) error {
 	if other == nil {
 		return nil
 	}
@@ -217,7 +219,7 @@ func (t *Tally) merge(other *Tally) error {
 			return misfit
 		}
 		for shard, c := range slot {
-			t.Slots[i][shard].add(c)
+			t.Slots[i][shard].Add(c)
 		}
 	}
 	for class := range classes {

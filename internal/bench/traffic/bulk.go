@@ -18,14 +18,14 @@ import (
 // checker must know of every write. stays reports whether a row is still on the shard it began on.
 func (g *Generator) Bulk(ctx context.Context, f workload.Fault, stays func(trips.ID) bool) error {
 	p := g.shards[f.Shard]
-	cold := ask(g, func() []trips.Key { return slices.Clone(p.cold) })
+	cold := ask(g.main, func() []trips.Key { return slices.Clone(p.cold) })
 	b := bulk{g: g, rows: f.Rows, stays: stays}
 	defer b.release()
 	b.claim(cold, p.hot)
 	if len(b.keys) == 0 {
 		return fmt.Errorf("shard %d has no cold row left to update", f.Shard)
 	}
-	return g.store.transact(ctx, g.Share.ID(b.keys[0]), func(tx pgx.Tx) error {
+	return g.store.transact(ctx, g.Share.ID(b.keys[0]), "BEGIN", func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "SET LOCAL idle_in_transaction_session_timeout = 0"); err != nil {
 			return err
 		}
@@ -37,7 +37,7 @@ func (g *Generator) Bulk(ctx context.Context, f workload.Fault, stays func(trips
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		active, colds := ask(g, func() []trips.Key { return slices.Clone(p.active) }), len(b.keys)
+		active, colds := ask(g.main, func() []trips.Key { return slices.Clone(p.active) }), len(b.keys)
 		rng := rand.New(rand.NewPCG(g.Workload.Seed, uint64(f.At.Duration())))
 		rng.Shuffle(len(active), func(i, j int) { active[i], active[j] = active[j], active[i] })
 		b.claim(active, p.hot)

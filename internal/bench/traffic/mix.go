@@ -77,38 +77,38 @@ func (w weights) pick(draw float64) int {
 const remixEvery = 20 * time.Millisecond
 
 // begin moves mix.next to the first arrival of warm-up.
-func (g *Generator) begin() {
-	start := -g.Workload.Warmup.Duration()
-	g.mix = mix{until: start, next: start, shifted: map[int]bool{}}
-	g.advance()
+func (p *pacer) begin() {
+	start := -p.Workload.Warmup.Duration()
+	p.mix = mix{until: start, next: start, shifted: map[int]bool{}}
+	p.advance()
 }
 
 // advance moves mix.next to the next arrival. Waiting times have no memory, so a wait that crosses
 // a change of rates is simply drawn again from there.
-func (g *Generator) advance() {
-	m := &g.mix
-	for end := g.Workload.Duration.Duration(); m.next < end; {
+func (p *pacer) advance() {
+	m := &p.mix
+	for end := p.Workload.Duration.Duration(); m.next < end; {
 		if rate := m.calls.total(); rate > 0 {
-			if wait := g.rng.ExpFloat64() / rate * float64(time.Second); wait < float64(m.until-m.next) {
+			if wait := p.rng.ExpFloat64() / rate * float64(time.Second); wait < float64(m.until-m.next) {
 				m.next += time.Duration(wait)
 				return
 			}
 		}
 		m.next = m.until
-		g.remix(m.next)
+		p.remix(m.next)
 	}
 }
 
-func (g *Generator) remix(now time.Duration) {
-	w, m, t := g.Workload, &g.mix, workload.Seconds(now.Seconds())
+func (p *pacer) remix(now time.Duration) {
+	w, m, t := p.Workload, &p.mix, workload.Seconds(now.Seconds())
 	m.until = now + remixEvery
 	for i := range m.shards {
 		m.shards[i] = m.shards[i][:0]
 	}
 	reads, sessions := w.Reads, w.Sessions
 	meanMulti := max(1, float64(reads.MultiSize[0]+reads.MultiSize[1])/2)
-	for shard, p := range g.shards {
-		readRate, writeRate := reads.Rate*p.readShare(), w.Writes.Rate*(p.births+p.changes)
+	for shard, rows := range p.shards {
+		readRate, writeRate := reads.Rate*rows.readShare(), w.Writes.Rate*(rows.births+rows.changes)
 		var rates [sources]float64
 		for _, phase := range w.Phases {
 			if !phase.Active(t) || !phase.Covers(shard) {
@@ -116,9 +116,9 @@ func (g *Generator) remix(now time.Duration) {
 			}
 			readRate *= phase.Factor(phase.ReadsX, t)
 			writeRate *= phase.Factor(phase.WritesX, t)
-			rates[scanGets] += phase.ScanReads / float64(g.Share.Generators)
-			if shard%g.Share.Generators == g.Share.Generator {
-				rates[hotGets] += phase.HotReads
+			rates[scanGets] += phase.ScanReads / float64(p.Share.Generators)
+			if shard%p.Share.Generators == p.Share.Generator {
+				rates[hotGets] += phase.HotReads * p.hotShare
 				rates[hotWrites] += phase.HotWrites
 			}
 		}
@@ -127,6 +127,9 @@ func (g *Generator) remix(now time.Duration) {
 		rates[repeatGets] = readRate * sessions.RepeatShare
 		rates[strictGets] = readRate * reads.StrictShare
 		rates[writes] = writeRate
+		if p.hotOnly {
+			rates = [sources]float64{hotGets: rates[hotGets]}
+		}
 		for i, rate := range rates {
 			m.shards[i].add(rate)
 		}
@@ -136,27 +139,27 @@ func (g *Generator) remix(now time.Duration) {
 		m.calls.add(shards.total())
 	}
 	for i, phase := range w.Phases {
-		if phase.Shift > 0 && t >= phase.At && !m.shifted[i] {
+		if phase.Shift > 0 && t >= phase.At && !m.shifted[i] && !p.hotOnly {
 			m.shifted[i] = true
-			for _, p := range slices.DeleteFunc(slices.Clone(g.shards), func(p *population) bool { return !phase.Covers(p.shard) }) {
-				p.shift(phase.Shift, g.rng)
+			for _, rows := range slices.DeleteFunc(slices.Clone(p.shards), func(rows *population) bool { return !phase.Covers(rows.shard) }) {
+				rows.shift(phase.Shift, p.rng)
 			}
 		}
 	}
 }
 
-func (g *Generator) drawSource() source { return source(g.mix.calls.pick(g.rng.Float64())) }
+func (p *pacer) drawSource() source { return source(p.mix.calls.pick(p.rng.Float64())) }
 
 // draw fills in the call that is due next.
-func (g *Generator) draw(c *call, from source) {
-	w, rng := g.Workload, g.rng
-	shard := func() *population { return g.shards[g.mix.shards[from].pick(rng.Float64())] }
-	*c = call{due: g.mix.next, from: from, class: report.Ordinary, session: check.NoSession, keys: c.keys[:0]}
+func (p *pacer) draw(c *call, from source) {
+	w, rng := p.Workload, p.rng
+	shard := func() *population { return p.shards[p.mix.shards[from].pick(rng.Float64())] }
+	*c = call{due: p.mix.next, from: from, class: report.Ordinary, session: check.NoSession, keys: c.keys[:0]}
 	// Repeats and read-backs always have a session, and count towards the token share.
 	always := w.Sessions.RepeatShare + w.Sessions.AfterWriteShare
 	inSession := rng.Float64()*(1-always) < w.Sessions.TokenShare-always
 	if inSession && from != scanGets || from == repeatGets || from == writes || from == hotWrites {
-		c.session = check.Session(rng.IntN(len(g.sessions)))
+		c.session = check.Session(rng.IntN(len(p.sessions)))
 	}
 
 	switch from {
@@ -165,7 +168,7 @@ func (g *Generator) draw(c *call, from source) {
 	case strictGets:
 		c.class, c.keys = report.Strict, append(c.keys, shard().drawRead(rng))
 	case repeatGets:
-		if last := g.sessions[c.session].last.Load(); last != 0 {
+		if last := p.sessions[c.session].last.Load(); last != 0 {
 			c.keys = append(c.keys, trips.Key(last-1))
 		} else {
 			c.keys = append(c.keys, shard().drawRead(rng))
@@ -183,13 +186,13 @@ func (g *Generator) draw(c *call, from source) {
 			c.class = report.Strict
 		}
 	case writes, hotWrites:
-		g.drawWrite(c, shard(), from == hotWrites)
+		p.drawWrite(c, shard(), from == hotWrites)
 	case sources:
 	}
 }
 
-func (g *Generator) drawWrite(c *call, p *population, hot bool) {
-	w, rng := g.Workload, g.rng
+func (p *pacer) drawWrite(c *call, rows *population, hot bool) {
+	w, rng := p.Workload, p.rng
 	c.class, c.change = report.Write, updateStatus
 	c.readBack = rng.Float64()*w.Writes.Rate < w.Sessions.AfterWriteShare*w.Reads.Rate
 	if rng.Float64() < w.Writes.BodyShare {
@@ -197,11 +200,11 @@ func (g *Generator) drawWrite(c *call, p *population, hot bool) {
 	}
 	switch {
 	case hot:
-		c.keys = append(c.keys, p.hot)
-	case rng.Float64()*(p.births+p.changes) < p.births:
-		c.change, c.keys = insert, append(c.keys, p.drawBirth(rng))
+		c.keys = append(c.keys, rows.hot)
+	case rng.Float64()*(rows.births+rows.changes) < rows.births:
+		c.change, c.keys = insert, append(c.keys, rows.drawBirth(rng))
 	default:
-		c.keys = append(c.keys, *p.rank(p.writes.draw(rng)))
+		c.keys = append(c.keys, *rows.rank(rows.writes.draw(rng)))
 		if rng.Float64()*(1-w.Writes.InsertShare) < w.Writes.DeleteShare {
 			c.change = remove
 		}

@@ -31,10 +31,12 @@ func drawAll(t *testing.T, extra string, generators int, visit func(*Generator, 
 	}
 	for number := range generators {
 		g := New(Options{Workload: w, Share: trips.Share{Shards: shards, Generator: number, Generators: generators, Loaded: 5000}})
-		var c call
-		for g.begin(); g.mix.next < w.Duration.Duration(); g.advance() {
-			g.draw(&c, g.drawSource())
-			visit(g, &c)
+		for _, p := range g.pacers() {
+			var c call
+			for p.begin(); p.mix.next < w.Duration.Duration(); p.advance() {
+				p.draw(&c, p.drawSource())
+				visit(g, &c)
+			}
 		}
 	}
 }
@@ -147,4 +149,20 @@ func TestAShiftSwapsItsShareOfRanksOnce(t *testing.T) {
 		}
 	}
 	near(t, "swapped ranks", swapped, 300, 1)
+}
+
+func TestAFloodOfHotReadsIsDividedAmongPacersAndChangesNoOtherRate(t *testing.T) {
+	var hot, others float64
+	drawAll(t, ", phases: [{at_s: 1, for_s: 1, shards: [0], hot_reads: 500000}]", 1, func(g *Generator, c *call) {
+		if len(g.hot) != 3 {
+			t.Fatalf("the flood has %d pacers", len(g.hot))
+		}
+		if c.from == hotGets {
+			hot++
+		} else if c.class != report.Write || c.readBack {
+			others += float64(len(c.keys))
+		}
+	})
+	near(t, "hot reads", hot, 500000, 1)
+	near(t, "other reads", others, 20000*shards*10, 11)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
@@ -13,12 +14,14 @@ import (
 
 // Null returns a target that answers at once with the newest version that the checker knows. A run
 // against it costs what the generator, the writers and the checker cost, plus copying each row.
-func (g *Generator) Null() Target { return &null{g: g} }
+func (g *Generator) Null() Target {
+	return &null{g: g, scratch: sync.Pool{New: func() any { return new([]byte) }}}
+}
 
 type null struct {
 	g *Generator
-	// scratch serves the asynchronous methods, which only the pacer calls.
-	scratch []byte
+	// scratch holds *[]byte for the asynchronous methods, which every pacer calls.
+	scratch sync.Pool
 }
 
 func (n *null) NewSession() Session { return n }
@@ -49,20 +52,18 @@ func (n *null) GetMany(_ context.Context, names []string) []freshet.Result {
 	return results
 }
 
-func (n *null) borrow(name string) (freshet.Row, error) {
-	row, err := n.row(n.scratch[:0], name)
-	if row != nil {
-		n.scratch = row
+func (n *null) GetAsync(_ context.Context, name string, done freshet.Callback) {
+	scratch := n.scratch.Get().(*[]byte)
+	row, err := n.row((*scratch)[:0], name)
+	if done(row, err); row != nil {
+		*scratch = row
 	}
-	return row, err
+	n.scratch.Put(scratch)
 }
 
-func (n *null) GetAsync(_ context.Context, name string, done freshet.Callback) { done(n.borrow(name)) }
-
-func (n *null) GetManyAsync(_ context.Context, names []string, each freshet.ManyCallback) {
+func (n *null) GetManyAsync(ctx context.Context, names []string, each freshet.ManyCallback) {
 	for i, name := range names {
-		row, err := n.borrow(name)
-		each(i, row, err)
+		n.GetAsync(ctx, name, func(row freshet.Row, err error) { each(i, row, err) })
 	}
 }
 

@@ -2,14 +2,35 @@ package traffic
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 	"unicode"
 
+	"github.com/freshet/freshet/internal/bench/check"
 	"github.com/freshet/freshet/internal/bench/report"
+	"github.com/freshet/freshet/internal/client/nap"
 )
+
+// pacer sends some of a generator's calls. Its goroutine alone touches it, except for the errands.
+type pacer struct {
+	*Generator
+	// hotShare is the pacer's part of the reads of hot rows, and hotOnly says that it sends no others.
+	hotShare float64
+	hotOnly  bool
+
+	rng     *rand.Rand
+	mix     mix
+	tally   *report.Tally
+	workers pool
+	names   strings.Builder
+
+	mu      sync.Mutex
+	errands []func()
+	stopped bool
+}
 
 // deadlineGrain is how long calls share one context. A call is given up to that much longer than
 // its timeout, but an answer that comes after the timeout still counts as none.
@@ -19,37 +40,55 @@ const deadlineGrain = 5 * time.Millisecond
 // pacer that is behind keeps making new ones, which are slower, and never catches up.
 const burst = 256
 
+// longestSleep bounds how long an idle pacer keeps errands waiting.
+const longestSleep = 20 * time.Millisecond
+
 // Run sends the load from the start of warm-up to the end, and returns once every call has ended.
 func (g *Generator) Run(ctx context.Context) (*report.Tally, error) {
-	defer g.stopErrands()
-	tick, err := newTicker(g.Tick)
-	if err != nil {
-		return nil, err
+	var others sync.WaitGroup
+	for _, hot := range g.hot {
+		others.Go(func() { hot.pace(ctx) })
 	}
-	defer tick.stop()
-	defer g.workers.stop()
+	g.main.pace(ctx)
+	others.Wait()
+	whole := report.NewTally(g.Workload, g.Share.Shards)
+	for _, p := range g.pacers() {
+		if err := whole.Merge(p.tally); err != nil {
+			return nil, err
+		}
+	}
+	return whole, ctx.Err()
+}
 
-	w := g.Workload
-	g.begin()
-	deadline := sharedDeadline{until: g.mix.next}
-	for end, sent := w.Duration.Duration(), 0; g.mix.next < end && ctx.Err() == nil || g.workers.busy > 0; {
+func (p *pacer) pace(ctx context.Context) {
+	defer p.stopErrands()
+	sleeper := nap.New()
+	defer sleeper.Close()
+	defer p.workers.stop()
+
+	w := p.Workload
+	p.begin()
+	deadline := sharedDeadline{until: p.mix.next}
+	for end, sent := w.Duration.Duration(), 0; p.mix.next < end && ctx.Err() == nil || p.workers.busy() > 0; {
 		if sent < burst {
-			if err := tick.wait(); err != nil {
-				return nil, err
-			}
+			sleeper.Sleep(p.untilTick())
 		}
-		g.collect()
-		g.runErrands()
-		now := min(g.Now(), end-1)
-		for sent = 0; sent < burst && g.mix.next <= now && ctx.Err() == nil; sent++ {
-			if g.mix.next >= deadline.until {
-				deadline.renew(ctx, g, g.mix.next)
-			}
-			g.dispatch(deadline.ctx)
-			g.advance()
+		p.collect()
+		p.runErrands()
+		if sent = 0; ctx.Err() == nil {
+			sent = p.sendDue(ctx, &deadline, min(p.Now(), end-1))
 		}
 	}
-	return g.tally, ctx.Err()
+}
+
+// untilTick passes over the ticks that would find nothing to do.
+func (p *pacer) untilTick() time.Duration {
+	now := p.Now()
+	wake := now
+	if p.workers.busy() == 0 {
+		wake = min(max(p.mix.next, now), now+longestSleep)
+	}
+	return wake - now + p.Tick - (wake%p.Tick+p.Tick)%p.Tick
 }
 
 type sharedDeadline struct {
@@ -57,42 +96,65 @@ type sharedDeadline struct {
 	until time.Duration
 }
 
-func (d *sharedDeadline) renew(parent context.Context, g *Generator, due time.Duration) {
+func (d *sharedDeadline) renew(parent context.Context, p *pacer, due time.Duration) {
 	d.until = due + deadlineGrain
-	ctx, cancel := context.WithDeadline(parent, g.zero.Add(d.until+g.Workload.Timeout()))
+	ctx, cancel := context.WithDeadline(parent, p.zero.Add(d.until+p.Workload.Timeout()))
 	_ = cancel // The deadline releases it. Cancelling sooner would cut the calls short.
 	d.ctx = ctx
 }
 
-func (g *Generator) dispatch(ctx context.Context) {
-	from := g.drawSource()
-	w, ok := g.workers.take(g, from)
-	if !ok {
-		w = &worker{}
+// sendDue starts up to a burst of the calls that are due by now, and returns how many. Each step is
+// a loop of its own, so that the cache misses of different calls overlap.
+func (p *pacer) sendDue(ctx context.Context, deadline *sharedDeadline, now time.Duration) (sent int) {
+	drawn := make([]*worker, 0, burst)
+	for ; sent < burst && p.mix.next <= now; sent++ {
+		from := p.drawSource()
+		w, ok := p.workers.take(p.Generator, from)
+		if !ok {
+			w = &worker{}
+		}
+		if p.draw(&w.call, from); ok {
+			drawn = append(drawn, w)
+			p.name(w)
+		} else {
+			w.giveUp()
+			p.count(w)
+		}
+		p.advance()
 	}
-	g.draw(&w.call, from)
-	if ok {
-		w.start(ctx)
-	} else {
-		w.giveUp()
-		g.count(w)
+	for _, w := range drawn {
+		if w.session != check.NoSession {
+			p.sessions[w.session].last.Load()
+		}
+	}
+	for _, w := range drawn {
+		if w.due >= deadline.until {
+			deadline.renew(ctx, p, w.due)
+		}
+		w.start(deadline.ctx)
+	}
+	return sent
+}
+
+// name spells a call's keys. Some hundreds share one allocation.
+func (p *pacer) name(w *worker) {
+	w.names = w.names[:0]
+	var buffer [32]byte
+	for _, key := range w.keys {
+		name := p.Share.ID(key).AppendCacheKey(buffer[:0])
+		if p.names.Cap()-p.names.Len() < len(name) {
+			p.names.Reset()
+			p.names.Grow(8 << 10)
+		}
+		p.names.Write(name)
+		w.names = append(w.names, p.names.String()[p.names.Len()-len(name):])
 	}
 }
 
-func (g *Generator) collect() {
-	finished := g.workers.takeFinished()
-	// Other cores wrote these last. Fetched in one tight loop, the cache misses overlap.
-	for _, w := range finished {
-		g.workers.touched += w.touch()
-	}
-	for _, w := range finished {
-		g.count(w)
-		g.workers.put(w)
-	}
-}
+func (p *pacer) collect() { p.workers.collect(p.Now(), p.count) }
 
-func (g *Generator) count(w *worker) {
-	t, shard := g.tally, g.Share.Shard(w.keys[0])
+func (p *pacer) count(w *worker) {
+	t, shard := p.tally, p.Share.Shard(w.keys[0])
 	t.Sent(w.due, w.started-w.due)
 	if i := slices.IndexFunc(w.outcomes, func(o outcome) bool { return o.err != nil }); i >= 0 && w.due >= 0 {
 		t.Error(reason(w.outcomes[i].err), 1)
@@ -101,7 +163,7 @@ func (g *Generator) count(w *worker) {
 	case report.Multi:
 		slowest := time.Duration(0)
 		for i, o := range w.outcomes {
-			t.Key(w.due, g.Share.Shard(w.keys[i]), o.latency)
+			t.Key(w.due, p.Share.Shard(w.keys[i]), o.latency)
 			slowest = max(slowest, o.latency)
 		}
 		t.MultiGet(w.due, slowest)
@@ -111,7 +173,7 @@ func (g *Generator) count(w *worker) {
 			t.Get(report.OwnWrite, w.due+first.latency, shard, w.outcomes[1].latency)
 		}
 		if w.change == insert && first.err == nil {
-			g.shards[shard].born(w.keys[0], g.Workload.Data.Churn, g.rng)
+			p.shards[shard].born(w.keys[0], p.Workload.Data.Churn, p.rng)
 		}
 	default:
 		t.Get(w.class, w.due, shard, first.latency)
@@ -134,74 +196,18 @@ func reason(err error) string {
 	}, text[:min(len(text), 200)])
 }
 
-func (g *Generator) runErrands() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, errand := range g.errands {
-		errand()
-	}
-	g.errands = nil
-}
-
-func (g *Generator) stopErrands() {
-	g.mu.Lock()
-	g.stopped = true
-	g.mu.Unlock()
-	g.runErrands()
-}
-
-// maxWorkers bounds the calls in flight, and so the memory that a stalled target can pin.
-const maxWorkers = 200_000
-
-// pool keeps workers between calls. The one that finished last goes first, while its memory is
-// still in the processor's cache.
-type pool struct {
-	// Each source has its own, so only some workers grow large slices or a goroutine.
-	idle       [sources][]*worker
-	all, spare []*worker
-	busy       int
-	touched    time.Duration // keeps the compiler from dropping touch
-
-	mu       sync.Mutex
-	finished []*worker
-}
-
-func (p *pool) take(g *Generator, from source) (*worker, bool) {
-	if p.busy == maxWorkers {
-		return nil, false
-	}
-	p.busy++
-	if n := len(p.idle[from]); n > 0 {
-		w := p.idle[from][n-1]
-		p.idle[from] = p.idle[from][:n-1]
-		return w, true
-	}
-	w := newWorker(g)
-	p.all = append(p.all, w)
-	return w, true
-}
-
-func (p *pool) put(w *worker) {
-	p.busy--
-	p.idle[w.from] = append(p.idle[w.from], w)
-}
-
-func (p *pool) finish(w *worker) {
-	p.mu.Lock()
-	p.finished = append(p.finished, w)
-	p.mu.Unlock()
-}
-
-// takeFinished returns a slice that is valid until the next call.
-func (p *pool) takeFinished() []*worker {
+func (p *pacer) runErrands() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.finished, p.spare = p.spare[:0], p.finished
-	return p.spare
+	for _, errand := range p.errands {
+		errand()
+	}
+	p.errands = nil
 }
 
-func (p *pool) stop() {
-	for _, w := range p.all {
-		w.stop()
-	}
+func (p *pacer) stopErrands() {
+	p.mu.Lock()
+	p.stopped = true
+	p.mu.Unlock()
+	p.runErrands()
 }

@@ -51,6 +51,12 @@ func (s *store) pool(dsn string) (*pgxpool.Pool, error) {
 	config.ConnConfig.RuntimeParams["application_name"] = WriterName
 	// A transaction whose writer gave up while the primary was cut off must not keep its row locked.
 	config.ConnConfig.RuntimeParams["idle_in_transaction_session_timeout"] = "5s"
+	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+		defer cancel()
+		_, err := conn.Exec(ctx, prepareWrites)
+		return err
+	}
 	pool, err := pgxpool.NewWithConfig(context.Background(), config)
 	if err == nil {
 		s.pools[dsn] = pool
@@ -58,8 +64,9 @@ func (s *store) pool(dsn string) (*pgxpool.Pool, error) {
 	return pool, err
 }
 
-// transact runs use, which commits, in a transaction on the primary that owns a row.
-func (s *store) transact(ctx context.Context, id trips.ID, use func(pgx.Tx) error) error {
+// transact runs use, which commits, in a transaction on the primary that owns a row. The SQL in
+// begin starts it.
+func (s *store) transact(ctx context.Context, id trips.ID, begin string, use func(pgx.Tx) error) error {
 	route, err := s.route(ctx, id)
 	if err != nil {
 		return err
@@ -69,7 +76,7 @@ func (s *store) transact(ctx context.Context, id trips.ID, use func(pgx.Tx) erro
 	if err != nil {
 		return err
 	}
-	tx, err := pool.Begin(ctx)
+	tx, err := pool.BeginTx(ctx, pgx.TxOptions{BeginQuery: begin})
 	if err != nil {
 		return err
 	}
@@ -86,7 +93,7 @@ func (s *store) warm(ctx context.Context, share trips.Share) error {
 		group.Go(func() error {
 			first := share.ID(share.Key(shard, 0))
 			last, beyond := (share.Loaded-1)*share.Shards+shard, share.Loaded*share.Shards+shard
-			err := s.transact(ctx, first, func(tx pgx.Tx) error {
+			err := s.transact(ctx, first, "BEGIN", func(tx pgx.Tx) error {
 				var highest int
 				if err := tx.QueryRow(ctx, "SELECT coalesce(max(id), -1) FROM trips").Scan(&highest); err != nil {
 					return err

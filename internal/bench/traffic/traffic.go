@@ -4,14 +4,13 @@
 // The load is open: calls start when they are due, however many are still waiting, and latency
 // counts from then. The generator's processor time is counted with the client's, so a read costs
 // it no goroutine, timer or context. One goroutine, the pacer, draws the calls, hands them to idle
-// workers and tallies what they bring back. It alone touches the random source, the population
-// and the tally.
+// workers and tallies what they bring back. A flood of reads of hot rows gets pacers of its own.
 package traffic
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -86,16 +85,10 @@ type Generator struct {
 	store    *store
 	zero     time.Time
 
-	// These belong to the pacer.
-	rng     *rand.Rand
-	shards  []*population
-	mix     mix
-	tally   *report.Tally
-	workers pool
-
-	mu      sync.Mutex
-	errands []func()
-	stopped bool
+	// The main pacer owns the shards. Those in hot use only what never changes in them.
+	shards []*population
+	main   *pacer
+	hot    []*pacer
 }
 
 type session struct {
@@ -112,15 +105,50 @@ func New(o Options) *Generator {
 		content:  trips.NewContent(w),
 		sessions: make([]session, max(1, w.Sessions.Count*o.Share.Shards/o.Share.Generators)),
 		store:    newStore(o.Router, o.Share.Generators),
-		rng:      rand.New(rand.NewPCG(w.Seed, uint64(o.Share.Generator))),
-		tally:    report.NewTally(w, o.Share.Shards),
 	}
-	g.shards = populate(w, o.Share, g.rng)
+	g.main = g.newPacer(0)
+	g.shards = populate(w, o.Share, g.main.rng)
+	if count := int(math.Round(g.peakHotReads() / hotReadsPerPacer)); count > 0 {
+		g.main.hotShare = 0
+		for i := range count {
+			hot := g.newPacer(1 + i)
+			hot.hotShare, hot.hotOnly = 1/float64(count), true
+			g.hot = append(g.hot, hot)
+		}
+	}
 	g.Checker = check.New(check.Options{
 		Share: o.Share, Content: g.content, Keys: g.shards[0].limit * o.Share.Shards, Sessions: len(g.sessions),
 		Patience: w.Timeout() + 3*time.Second, SampleEvery: 16,
 	})
 	return g
+}
+
+// hotReadsPerPacer takes about a fifth of a core, which leaves room to catch up after a stall.
+const hotReadsPerPacer = 200_000
+
+func (g *Generator) newPacer(number int) *pacer {
+	return &pacer{
+		Generator: g, hotShare: 1, tally: report.NewTally(g.Workload, g.Share.Shards),
+		rng: rand.New(rand.NewPCG(g.Workload.Seed, uint64(number)<<32+uint64(g.Share.Generator))),
+	}
+}
+
+func (g *Generator) pacers() []*pacer { return append([]*pacer{g.main}, g.hot...) }
+
+// peakHotReads returns this generator's highest rate of reads of hot rows.
+func (g *Generator) peakHotReads() (peak float64) {
+	for _, start := range g.Workload.Phases {
+		rate := 0.0
+		for _, phase := range g.Workload.Phases {
+			for shard := g.Share.Generator; shard < g.Share.Shards; shard += g.Share.Generators {
+				if phase.Active(start.At) && phase.Covers(shard) {
+					rate += phase.HotReads
+				}
+			}
+		}
+		peak = max(peak, rate)
+	}
+	return peak
 }
 
 // Connect opens the connections to the store and the sessions on the target.
@@ -145,29 +173,32 @@ func (g *Generator) SetZero(zero time.Time) {
 func (g *Generator) Now() time.Duration { return time.Since(g.zero) }
 
 // later has the pacer run an errand at its next tick. Once the pacer has stopped, it runs at once.
-func (g *Generator) later(errand func()) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.stopped {
+func (p *pacer) later(errand func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.stopped {
 		errand()
 		return
 	}
-	g.errands = append(g.errands, errand)
+	p.errands = append(p.errands, errand)
 }
 
 // ask runs an errand as later does, and waits for it.
-func ask[T any](g *Generator, errand func() T) T {
+func ask[T any](p *pacer, errand func() T) T {
 	answer := make(chan T, 1)
-	g.later(func() { answer <- errand() })
+	p.later(func() { answer <- errand() })
 	return <-answer
 }
 
 // Counts returns the outcomes so far of the calls that were due in a window.
-func (g *Generator) Counts(from, to time.Duration) report.Counts {
-	return ask(g, func() report.Counts { return g.tally.Sum(report.AllShards, from, to) })
+func (g *Generator) Counts(from, to time.Duration) (sum report.Counts) {
+	for _, p := range g.pacers() {
+		sum.Add(ask(p, func() report.Counts { return p.tally.Sum(report.AllShards, from, to) }))
+	}
+	return sum
 }
 
 // Hottest returns the row that holds a shard's first rank.
 func (g *Generator) Hottest(shard int) trips.ID {
-	return ask(g, func() trips.ID { return g.Share.ID(*g.shards[shard].rank(0)) })
+	return ask(g.main, func() trips.ID { return g.Share.ID(*g.shards[shard].rank(0)) })
 }

@@ -21,14 +21,16 @@ type worker struct {
 	call
 	started time.Duration
 	// outcomes has one entry for each key. A write's read-back adds a second.
-	outcomes   []outcome
+	outcomes []outcome
+	// The worker has finished when unanswered is zero.
 	unanswered atomic.Int32
 	// A worker moves between cores twice a call, and each cache line that it drags along costs more
 	// than all of the call's bookkeeping. So its slices point in here until a multi-get outgrows it.
 	oneKey     [1]trips.Key
 	oneOutcome [1]outcome
 
-	names []string
+	names   []string
+	oneName [1]string
 	// onOne and onEach are bound once, since making a method value allocates.
 	onOne  freshet.Callback
 	onEach freshet.ManyCallback
@@ -45,12 +47,13 @@ func failed(err error) outcome { return outcome{report.Unanswered, err} }
 
 func newWorker(g *Generator) *worker {
 	w := &worker{g: g}
-	w.keys, w.outcomes = w.oneKey[:0], w.oneOutcome[:0]
+	w.keys, w.outcomes, w.names = w.oneKey[:0], w.oneOutcome[:0], w.oneName[:0]
 	w.onOne, w.onEach = func(row freshet.Row, err error) { w.answered(0, row, err) }, w.answered
 	return w
 }
 
 func (w *worker) start(ctx context.Context) {
+	w.unanswered.Store(int32(len(w.keys)))
 	if w.class == report.Write || w.class == report.Strict || w.g.Blocking {
 		w.block(ctx)
 		return
@@ -94,7 +97,7 @@ func (w *worker) serve() {
 			w.onOne(w.reader().GetStrict(ctx, w.names[0]))
 		case report.Write:
 			w.writeAndReadBack()
-			w.g.workers.finish(w)
+			w.unanswered.Store(0)
 		default:
 			w.onOne(w.reader().Get(ctx, w.names[0]))
 		}
@@ -102,16 +105,9 @@ func (w *worker) serve() {
 }
 
 func (w *worker) prepare() {
-	w.names, w.outcomes = w.names[:0], w.outcomes[:0]
-	for _, key := range w.keys {
-		w.names, w.outcomes = append(w.names, w.g.Share.ID(key).CacheKey()), append(w.outcomes, outcome{})
-	}
-	w.unanswered.Store(int32(len(w.keys)))
+	w.outcomes = slices.Grow(w.outcomes[:0], len(w.keys))[:len(w.keys)]
 	w.started = w.g.Now()
 }
-
-// touch reads from each cache line that counting the call will need.
-func (w *worker) touch() time.Duration { return w.due + w.started + w.oneOutcome[0].latency }
 
 // giveUp records a call that no worker was free to make.
 func (w *worker) giveUp() {
@@ -129,9 +125,7 @@ func (w *worker) reader() Reader {
 
 func (w *worker) answered(i int, row freshet.Row, err error) {
 	w.outcomes[i] = w.judge(w.keys[i], w.due, w.started, row, err)
-	if w.unanswered.Add(-1) == 0 {
-		w.g.workers.finish(w)
-	}
+	w.unanswered.Add(-1)
 }
 
 // judge has an answer checked, even one that came too late to count.

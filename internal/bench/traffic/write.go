@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/bench/check"
 	"github.com/freshet/freshet/internal/bench/trips"
@@ -45,15 +46,8 @@ func (g *Generator) write(key trips.Key, what change, s check.Session) (acked ti
 	if !certain || !old.Present() {
 		what = insert // which sets every column, whatever the store holds
 	}
-	next, sql, args := g.statement(id, old, what)
-	err = g.store.transact(ctx, id, func(tx pgx.Tx) error {
-		tag, err := tx.Exec(ctx, sql, args...)
-		if err != nil {
-			return err
-		}
-		if tag.RowsAffected() != 1 {
-			return errRowMissing
-		}
+	next, begin := g.statement(id, old, what)
+	err = g.store.transact(ctx, id, begin, func(tx pgx.Tx) error {
 		g.Checker.Committing(key, next, g.Now())
 		if err := g.sessions[s].Commit(ctx, tx, id.CacheKey()); err != nil {
 			return err
@@ -62,25 +56,41 @@ func (g *Generator) write(key trips.Key, what change, s check.Session) (acked ti
 		g.Checker.Acknowledged(key, s, acked)
 		return nil
 	})
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == divisionByZero {
+		err = errRowMissing
+	}
 	if err != nil {
 		return 0, fmt.Errorf("write: %w", err)
 	}
 	return acked, nil
 }
 
-func (g *Generator) statement(id trips.ID, old trips.Version, what change) (next trips.Version, sql string, args []any) {
-	rev := old.Rev + 1
-	args = append(make([]any, 0, 4), int64(id), int64(rev), rev.Status())
+// A write travels with its BEGIN, which saves one of three round trips. That reply does not say how
+// many rows were written, so a statement that finds none divides by zero.
+const (
+	prepareWrites = `
+PREPARE set_status(bigint, bigint, text) AS
+	WITH w AS (UPDATE trips SET rev = $2, status = $3 WHERE id = $1 RETURNING 1) SELECT 1 / count(*) FROM w;
+PREPARE set_body(bigint, bigint, text, text) AS
+	WITH w AS (UPDATE trips SET rev = $2, status = $3, body = $4 WHERE id = $1 RETURNING 1) SELECT 1 / count(*) FROM w;
+PREPARE remove(bigint) AS
+	WITH w AS (DELETE FROM trips WHERE id = $1 RETURNING 1) SELECT 1 / count(*) FROM w;
+PREPARE put(bigint, bigint, text, text) AS
+	INSERT INTO trips (id, rev, status, body) VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO UPDATE SET rev = $2, status = $3, body = $4`
+	divisionByZero = "22012"
+)
+
+// statement returns the SQL that begins a write. Statuses and bodies need no escaping.
+func (g *Generator) statement(id trips.ID, old trips.Version, what change) (next trips.Version, sql string) {
+	rev, name := old.Rev+1, "put"
 	switch what {
 	case updateStatus:
-		return trips.Version{Rev: rev, Body: old.Body}, "UPDATE trips SET rev = $2, status = $3 WHERE id = $1", args
+		return trips.Version{Rev: rev, Body: old.Body}, fmt.Sprintf("BEGIN; EXECUTE set_status(%d, %d, '%s')", id, rev, rev.Status())
 	case remove:
-		return trips.Version{Rev: rev}, "DELETE FROM trips WHERE id = $1", args[:1]
+		return trips.Version{Rev: rev}, fmt.Sprintf("BEGIN; EXECUTE remove(%d)", id)
 	case updateBody:
-		sql = "UPDATE trips SET rev = $2, status = $3, body = $4 WHERE id = $1"
+		name = "set_body"
 	case insert:
-		sql = `INSERT INTO trips (id, rev, status, body) VALUES ($1, $2, $3, $4)
-			ON CONFLICT (id) DO UPDATE SET rev = $2, status = $3, body = $4`
 	}
-	return trips.Version{Rev: rev, Body: rev}, sql, append(args, g.content.Body(id, rev))
+	return trips.Version{Rev: rev, Body: rev}, fmt.Sprintf("BEGIN; EXECUTE %s(%d, %d, '%s', '%s')", name, id, rev, rev.Status(), g.content.Body(id, rev))
 }

@@ -16,9 +16,11 @@ import (
 type ID int64
 
 // CacheKey returns the key under which a cache holds the row.
-func (id ID) CacheKey() string {
-	var buf [32]byte
-	return string(strconv.AppendInt(append(buf[:0], "trips:"...), int64(id), 10))
+func (id ID) CacheKey() string { return string(id.AppendCacheKey(make([]byte, 0, 32))) }
+
+// AppendCacheKey appends the CacheKey.
+func (id ID) AppendCacheKey(dst []byte) []byte {
+	return strconv.AppendInt(append(dst, "trips:"...), int64(id), 10)
 }
 
 // Rev counts the writes to a row, deletes included.
