@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/baseline/batch"
 	"github.com/freshet/freshet/baseline/entry"
 	"github.com/freshet/freshet/baseline/origin"
 	"github.com/freshet/freshet/baseline/pool"
@@ -38,6 +39,8 @@ type Options struct {
 
 type client struct {
 	Options
+	gathered *batch.Queue[read]
+	// reads takes those that a server failed to answer, and finds out whether it is down.
 	reads, leases pool.Lane[read]
 	stores        pool.Lane[pool.Write]
 }
@@ -69,6 +72,7 @@ func (r *read) finish(row []byte, err error) {
 
 func newClient(o Options) *client {
 	c := &client{Options: o}
+	c.gathered = batch.NewBusy(o.Pool.Context(), o.Linger, newRound(c).run)
 	c.reads = pool.NewLane(o.Pool, o.Linger, c.lookup(pool.Read), c.reroute)
 	c.leases = pool.NewLane(o.Pool, 0, c.lookup(pool.Lease), c.reroute)
 	c.stores = pool.NewLane(o.Pool, storeLinger, func(_ int, conn pool.Conn, writes []pool.Write) (int, error) {
@@ -89,14 +93,14 @@ func (c *client) needsCache(r *read) bool {
 	return r.floor != newest
 }
 
-func (c *client) enqueue(r read) { c.reads[c.Pool.Route(r.key)].Add(r) }
+func (c *client) enqueue(r read) { c.gathered.Add(r) }
 
 func (c *client) reroute(r read) {
 	if r.failures++; int(r.failures) > len(c.reads) {
 		r.finish(nil, errNoServer)
 		return
 	}
-	c.enqueue(r)
+	c.reads[c.Pool.Route(r.key)].Add(r)
 }
 
 var keyLists = sync.Pool{New: func() any { return new([]string) }}

@@ -66,13 +66,23 @@ func (c *conn) Lookup(mode pool.Mode, keys []string, each func(int, pool.Item)) 
 	if mode == pool.Peek {
 		flags = " v c u\r\n"
 	}
+	if err := c.ask(keys, flags); err != nil {
+		return err
+	}
+	return c.Answers(len(keys), each)
+}
+
+func (c *conn) Ask(keys []string) error { return c.ask(keys, withLease) }
+
+func (c *conn) ask(keys []string, flags string) error {
 	for _, key := range keys {
 		c.out = append(append(append(c.out, "mg "...), key...), flags...)
 	}
-	if err := c.send(); err != nil {
-		return err
-	}
-	for i := range keys {
+	return c.send()
+}
+
+func (c *conn) Answers(count int, each func(int, pool.Item)) error {
+	for i := range count {
 		item, err := c.item()
 		if err != nil {
 			return err

@@ -59,6 +59,10 @@ type Write struct {
 type Conn interface {
 	// Lookup calls each for the keys in order, up to the first error.
 	Lookup(mode Mode, keys []string, each func(i int, item Item)) error
+	// Ask and Answers are the two halves of a Lookup in the mode Read, so that one goroutine can
+	// have several servers at work. Only one goroutine may use them.
+	Ask(keys []string) error
+	Answers(count int, each func(i int, item Item)) error
 	// Write returns the indexes of the writes that lost a race.
 	Write(writes []Write) (lost []int, err error)
 	// Empty deletes every key.

@@ -40,6 +40,9 @@ func New(ctx context.Context, o Options) *Pool {
 	return &Pool{Options: o, ctx: ctx, down: make([]atomic.Bool, len(o.Addrs))}
 }
 
+// Context ends with the pool.
+func (p *Pool) Context() context.Context { return p.ctx }
+
 // Route returns a key's server. If all are down, that is its home.
 func (p *Pool) Route(key string) int {
 	hash, n := xxhash.Sum64String(key), uint64(len(p.Addrs))

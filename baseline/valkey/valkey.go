@@ -1,4 +1,4 @@
-// Package valkey reaches a Valkey server through rueidis, with no Lua.
+// Package valkey reaches a Valkey server with no Lua, and for all but batched reads through rueidis.
 //
 // A read is a plain GET or MGET. A lease is a random value, set with NX, and a conditional write
 // is SET IFEQ. Servers run without cluster mode, in which an MGET could not span slots. A
@@ -28,7 +28,15 @@ func Args(host, port string, megabytes int) []string {
 
 const leaseMark = "?"
 
-type conn struct{ rueidis.Client }
+type conn struct {
+	rueidis.Client
+	*mget
+}
+
+func (c conn) Close() {
+	c.Client.Close()
+	c.mget.close()
+}
 
 // Dialer returns a pool.Dial whose connections wait up to flushDelay for concurrent callers.
 func Dialer(flushDelay time.Duration) pool.Dial {
@@ -46,7 +54,7 @@ func Dialer(flushDelay time.Duration) pool.Dial {
 			}
 			return nil, err
 		}
-		return conn{client}, nil
+		return conn{client, &mget{addr: addr}}, nil
 	}
 }
 

@@ -138,13 +138,16 @@ func printTable(out io.Writer, all runs) {
 		columns = append(columns, column{fmt.Sprintf("lost_s, %s at %g s", f.Do, f.At), "%.3f", func(o *outcome) float64 { return o.Faults[i].Lost }})
 	}
 	var rates []column
-	if len(first.Faults) == 0 {
-		rates = append(rates, column{"k reads/s per core", "%.1f", perCore(0)})
-	}
 	if i := slices.IndexFunc(groups, func(g runs) bool { return g[0].System == null }); i >= 0 {
-		own := groups[i].median(benchCores)
-		rates = append(rates, column{fmt.Sprintf("k reads/s per core, less the bench's %.2f cores", own), "%.1f", perCore(own)})
+		alone := groups[i]
+		own := alone.median(benchCores)
 		groups = slices.Delete(groups, i, i+1)
+		defer fmt.Fprintf(out, "The bench alone took %s cores. The client library's share is what the process took beyond that.\n", alone.spread("%.2f", benchCores))
+		columns = append(columns, column{"Client library, cores", "%.2f", func(o *outcome) float64 { return benchCores(o) - own }})
+		rates = append(rates, column{"k reads/s per core of library, servers and stream", "%.1f", perCore(own)})
+	}
+	if len(first.Faults) == 0 {
+		rates = append(rates, column{"k reads/s per core, bench included", "%.1f", perCore(0)})
 	}
 	columns = append(columns, rates...)
 	if slices.ContainsFunc(all, func(o *outcome) bool { return o.LoopMicros > 0 }) {

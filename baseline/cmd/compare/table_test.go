@@ -23,7 +23,11 @@ func TestRatioIsToTheBestBaselineWithinTheLatencyLimit(t *testing.T) {
 		second(null, 0, 1, 0), second("freshet", 0.5, 1.5, 2),
 		second("valkey@8ms", 0.5, 1, 9), second("valkey", 1, 3, 4), second("memcached", 2, 3, 4),
 	})
-	for _, want := range []string{"freshet / valkey = 2.00 in reads/s per core\n", "freshet / valkey = 3.00 in reads/s per core, less"} {
+	for _, want := range []string{
+		"freshet / valkey = 2.00 in reads/s per core, bench included\n",
+		"freshet / valkey = 3.00 in reads/s per core of library, servers and stream\n",
+		"| Client library, cores | 0.50 | 0.00 | 2.00 | 2.00 |\n",
+	} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("%q is not in %s", want, &out)
 		}
