@@ -35,7 +35,7 @@ type conn struct {
 
 func (c conn) Close() {
 	c.Client.Close()
-	c.mget.close()
+	c.close()
 }
 
 // Dialer returns a pool.Dial whose connections wait up to flushDelay for concurrent callers.
