@@ -3,7 +3,6 @@ package freshet
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
@@ -87,12 +86,16 @@ func (s *sessionState) Token() string {
 }
 
 func (s *sessionState) add(text string) error {
-	if _, err := token.Parse(make([]token.Part, 0, 8), []byte(text)); err != nil || text == "" {
+	d := newDraft()
+	defer drafts.Put(d)
+	d.add(text)
+	if err := d.parse(); err != nil || text == "" {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	joined := compact(token.Join(s.token, text))
+	d.add(s.token)
+	joined := d.compact()
 	if len(joined) > token.MaxBytes {
 		return token.ErrTooLong
 	}
@@ -108,36 +111,74 @@ func (s *sessionState) Advance(sent string, next []byte) (removed bool) {
 	if sent == string(next) {
 		return false
 	}
-	after := string(next)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.token == sent {
-		s.token = after
+		s.token = string(next)
 		return true
 	}
-	sentParts, nextParts := strings.Split(sent, ","), strings.Split(after, ",")
-	var parts []string
+	d := newDraft()
+	defer drafts.Put(d)
+	after, added := string(next), false
 	for part := range strings.SplitSeq(s.token, ",") {
-		if part != "" && slices.Contains(sentParts, part) && !slices.Contains(nextParts, part) {
+		if part != "" && hasPart(sent, part) && !hasPart(after, part) {
 			removed = true
 		} else {
-			parts = append(parts, part)
+			d.add(part)
 		}
 	}
-	for _, part := range nextParts {
-		if !slices.Contains(sentParts, part) {
-			parts = append(parts, part)
+	for part := range strings.SplitSeq(after, ",") {
+		if part != "" && !hasPart(sent, part) {
+			d.add(part)
+			added = true
 		}
 	}
-	s.token = compact(strings.Join(parts, ","))
+	if removed || added {
+		s.token = d.compact()
+	}
 	return removed
 }
 
-// compact shortens a token. It keeps one that it cannot read, for a node to judge.
-func compact(text string) string {
-	parts, err := token.Parse(make([]token.Part, 0, 8), []byte(text))
-	if err != nil {
-		return text
+func hasPart(text, part string) bool {
+	for other := range strings.SplitSeq(text, ",") {
+		if other == part {
+			return true
+		}
 	}
-	return string(token.Append(make([]byte, 0, token.CompactBytes), token.Compact(parts)))
+	return false
+}
+
+// draft is the memory in which a token is put together.
+type draft struct {
+	text, short []byte
+	parts       []token.Part
+}
+
+var drafts = sync.Pool{New: func() any { return new(draft) }}
+
+func newDraft() *draft {
+	d, _ := drafts.Get().(*draft)
+	d.text = d.text[:0]
+	return d
+}
+
+func (d *draft) add(text string) {
+	if len(d.text) > 0 && text != "" {
+		d.text = append(d.text, ',')
+	}
+	d.text = append(d.text, text...)
+}
+
+func (d *draft) parse() (err error) {
+	d.parts, err = token.Parse(d.parts[:0], d.text)
+	return err
+}
+
+// compact returns the token, shortened. It keeps one that it cannot read, for a node to judge.
+func (d *draft) compact() string {
+	if d.parse() != nil {
+		return string(d.text)
+	}
+	d.short = token.Append(d.short[:0], token.Compact(d.parts))
+	return string(d.short)
 }

@@ -9,21 +9,22 @@ import (
 // Compact shortens parts in place, to a sorted list that asks for at least as much. Past
 // CompactBytes it trades keys for whole shards, where that saves the most first.
 //
-// Parts of different timelines never merge: only a node knows how those compare.
+// Parts of different timelines or runs never merge: only a node knows how those compare.
 func Compact(parts []Part) []Part {
 	if len(parts) < 2 {
 		return parts
 	}
 	slices.SortFunc(parts, func(a, b Part) int {
-		return cmp.Or(
-			cmp.Compare(a.Shard, b.Shard),
-			cmp.Compare(a.Position.Timeline, b.Position.Timeline),
-			bytes.Compare(a.Key, b.Key),
-		)
+		if order := compareLogs(&a, &b); order != 0 {
+			return order
+		}
+		return bytes.Compare(a.Key, b.Key)
 	})
-	parts = dropCovered(parts)
+	if parts = dropCovered(parts); surelyShort(parts) {
+		return parts
+	}
 	for excess := length(parts) - CompactBytes; excess > 0; {
-		start, end := longestRun(parts)
+		start, end := longestLog(parts)
 		if end-start < 2 {
 			return dropKeys(parts, excess)
 		}
@@ -66,17 +67,24 @@ func dropKeys(parts []Part, excess int) []Part {
 	return parts
 }
 
-func sameLog(a, b Part) bool {
-	return a.Shard == b.Shard && a.Position.Timeline == b.Position.Timeline
+func compareLogs(a, b *Part) int {
+	if a.Shard != b.Shard {
+		return cmp.Compare(a.Shard, b.Shard)
+	}
+	_, first := a.fields()
+	_, second := b.fields()
+	return cmp.Or(cmp.Compare(a.Position.Timeline, b.Position.Timeline), cmp.Compare(first, second))
 }
+
+func sameLog(a, b Part) bool { return compareLogs(&a, &b) == 0 }
 
 func (p *Part) raise(to Part) {
 	p.Epoch = max(p.Epoch, to.Epoch)
 	p.Position.LSN = max(p.Position.LSN, to.Position.LSN)
 }
 
-// longestRun finds the log with the most parts.
-func longestRun(parts []Part) (start, end int) {
+// longestLog finds the log with the most parts.
+func longestLog(parts []Part) (start, end int) {
 	from := 0
 	for i := range parts {
 		if !sameLog(parts[from], parts[i]) {
@@ -89,9 +97,21 @@ func longestRun(parts []Part) (start, end int) {
 	return start, end
 }
 
+// maxNumbersBytes is the longest that a part can be without its key, with the dot and comma around that.
+const maxNumbersBytes = len("f1.65535.18446744073709551615.4294967295.ffffffffffffffff.,")
+
+// surelyShort spares most tokens from being written twice, once to learn their length.
+func surelyShort(parts []Part) bool {
+	most := len(parts) * maxNumbersBytes
+	for i := range parts {
+		most += len(parts[i].Key)
+	}
+	return most <= CompactBytes
+}
+
 // length is that of the parts' text.
 func length(parts []Part) int {
-	var buffer [64 + MaxEncodedKeyBytes]byte
+	var buffer [maxNumbersBytes + MaxEncodedKeyBytes]byte
 	total := len(parts) - 1
 	for _, part := range parts {
 		total += len(part.appendTo(buffer[:0]))

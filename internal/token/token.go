@@ -1,6 +1,6 @@
 // Package token reads and writes session tokens.
 //
-// A token is a comma-separated list of parts, each "f1.SHARD.EPOCH.TIMELINE.LSN[.KEY]". A part
+// A token is a comma-separated list of parts, each "f1.SHARD.EPOCH.LOG.LSN[.KEY]". A part
 // asks that reads of its key, or of its whole shard if it has no key, reflect the log up to its
 // position. No function here ever weakens what a token asks for.
 package token
@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// Format is the number after the "f" that starts each part.
-	Format = 1
+	// Format is the newest that this package reads and writes. Parts of every format start with "f1".
+	Format = 2
 	// MaxBytes is the length limit of a token.
 	MaxBytes = 32 << 10
 	// CompactBytes is the length past which Compact gives up keys for whole shards.
@@ -36,7 +36,7 @@ const (
 var (
 	ErrTooLong   = fmt.Errorf("token is longer than %d bytes", MaxBytes)
 	ErrFormat    = errors.New(`token part does not start with "f1."; pass on only what freshet.token() or a read returned`)
-	ErrMalformed = errors.New("token part is not f1.SHARD.EPOCH.TIMELINE.LSN[.KEY]; pass on only what freshet.token() or a read returned")
+	ErrMalformed = errors.New("token part is not f1.SHARD.EPOCH.LOG.LSN[.KEY]; pass on only what freshet.token() or a read returned")
 )
 
 // Part is one position of a token.
@@ -44,6 +44,10 @@ type Part struct {
 	Shard    keyspace.Shard
 	Epoch    keyspace.Epoch
 	Position wal.Position
+	// Run is that of the primary, or zero in format 1. Exact says that this very run had flushed the
+	// position. Otherwise it is the last that a node knew of, and the log may be its successor's.
+	Run   Run
+	Exact bool
 	// Key is in the form that EncodeKey gives, and empty for a part that covers the whole shard.
 	Key []byte
 }
@@ -55,90 +59,116 @@ func Parse(dst []Part, text []byte) ([]Part, error) {
 		return dst, ErrTooLong
 	}
 	parts := dst
-	for len(text) > 0 {
-		var field []byte
-		field, text, _ = bytes.Cut(text, []byte{','})
-		if len(field) == 0 {
+	for s := (scanner{text: text}); s.at < len(text); s.at++ {
+		if text[s.at] == ',' {
 			continue
 		}
-		part, err := parsePart(field)
-		if err != nil {
+		parts = append(parts, Part{})
+		if err := s.part(&parts[len(parts)-1]); err != nil {
 			return dst, err
 		}
-		parts = append(parts, part)
 	}
 	return parts, nil
 }
 
-func parsePart(text []byte) (Part, error) {
-	text, ok := bytes.CutPrefix(text, []byte(prefix))
-	if !ok {
-		return Part{}, ErrFormat
-	}
-	s := scanner{rest: text, more: true}
-	var part Part
-	part.Shard = keyspace.Shard(s.number(10, math.MaxUint16))
-	part.Epoch = keyspace.Epoch(s.number(10, math.MaxUint64))
-	part.Position.Timeline = wal.Timeline(s.number(10, math.MaxUint32))
-	part.Position.LSN = wal.LSN(s.number(16, math.MaxUint64))
-	if s.failed || s.more && !validKey(s.rest) {
-		return Part{}, ErrMalformed
-	}
-	if s.more {
-		part.Key = s.rest
-	}
-	return part, nil
-}
-
-// scanner reads dot-separated numbers. Unlike strconv it needs no string, so no allocation.
+// scanner reads a token in one pass. Unlike strconv it needs no string, so no allocation.
 type scanner struct {
-	rest   []byte
-	more   bool // the last number ended at a dot
+	text   []byte
+	at     int
 	failed bool
 }
 
+// part reads up to the next comma.
+func (s *scanner) part(p *Part) error {
+	if rest := s.text[s.at:]; len(rest) < len(prefix) || string(rest[:len(prefix)]) != prefix {
+		return ErrFormat
+	}
+	s.at += len(prefix) - 1
+	p.Shard = keyspace.Shard(s.number(10, math.MaxUint16))
+	epoch, log := s.number(10, math.MaxUint64), s.number(10, math.MaxUint32)
+	p.Position.LSN = wal.LSN(s.number(16, math.MaxUint64))
+	key := s.key()
+	if s.failed || !p.setFields(epoch, log) || s.at < len(s.text) && s.text[s.at] != ',' {
+		return ErrMalformed
+	}
+	p.Key = key
+	return nil
+}
+
+// dot reads the dot that starts a field, if there is one.
+func (s *scanner) dot() bool {
+	if s.at == len(s.text) || s.text[s.at] != '.' {
+		return false
+	}
+	s.at++
+	return true
+}
+
 func (s *scanner) number(base, limit uint64) (n uint64) {
-	length := 0
-	for ; length < len(s.rest) && s.rest[length] != '.'; length++ {
-		d := digit(s.rest[length])
+	dotted, length := s.dot(), 0
+	for _, c := range s.text[s.at:] {
+		d := uint64(digits[c])
 		// Fifteen digits cannot overflow, which spares almost every token the division.
 		if d >= base || length >= 15 && n > (math.MaxUint64-d)/base {
-			s.failed = true
-			return 0
+			break
 		}
-		n = n*base + d
+		n, length = n*base+d, length+1
 	}
-	s.failed = s.failed || length == 0 || n > limit
-	s.more = length < len(s.rest)
-	s.rest = s.rest[min(length+1, len(s.rest)):]
+	s.at += length
+	s.failed = s.failed || !dotted || length == 0 || n > limit
 	return n
 }
 
-func digit(c byte) uint64 {
-	switch lower := c | 0x20; {
-	case '0' <= c && c <= '9':
-		return uint64(c - '0')
-	case 'a' <= lower && lower <= 'f':
-		return uint64(lower-'a') + 10
+// key accepts only the one spelling that EncodeKey gives, so keys can be compared as they are.
+func (s *scanner) key() []byte {
+	if !s.dot() {
+		return nil
 	}
-	return math.MaxUint64
+	key, length := s.text[s.at:], 0
+	for length < len(key) && sextets[key[length]] != none {
+		length++
+	}
+	s.at += length
+	spareBits := length * 6 % 8
+	s.failed = s.failed || length == 0 || length > MaxEncodedKeyBytes || spareBits == 6 ||
+		sextets[key[length-1]]&(1<<spareBits-1) != 0
+	return key[:length]
+}
+
+const none = math.MaxUint8
+
+var (
+	digits  = values("0123456789abcdef", "0123456789ABCDEF")
+	sextets = values("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_")
+)
+
+// values gives each byte its place in one of the alphabets, or none.
+func values(alphabets ...string) [256]byte {
+	table := [256]byte(bytes.Repeat([]byte{none}, 256))
+	for _, alphabet := range alphabets {
+		for place, c := range []byte(alphabet) {
+			table[c] = byte(place)
+		}
+	}
+	return table
 }
 
 // Append appends the text of the parts to dst.
 func Append(dst []byte, parts []Part) []byte {
-	for i, part := range parts {
+	for i := range parts {
 		if i > 0 {
 			dst = append(dst, ',')
 		}
-		dst = part.appendTo(dst)
+		dst = parts[i].appendTo(dst)
 	}
 	return dst
 }
 
-func (p Part) appendTo(dst []byte) []byte {
+func (p *Part) appendTo(dst []byte) []byte {
+	epoch, log := p.fields()
 	dst = strconv.AppendUint(append(dst, prefix...), uint64(p.Shard), 10)
-	dst = strconv.AppendUint(append(dst, '.'), uint64(p.Epoch), 10)
-	dst = strconv.AppendUint(append(dst, '.'), uint64(p.Position.Timeline), 10)
+	dst = strconv.AppendUint(append(dst, '.'), epoch, 10)
+	dst = strconv.AppendUint(append(dst, '.'), log, 10)
 	dst = strconv.AppendUint(append(dst, '.'), uint64(p.Position.LSN), 16)
 	if len(p.Key) > 0 {
 		dst = append(append(dst, '.'), p.Key...)
@@ -146,18 +176,6 @@ func (p Part) appendTo(dst []byte) []byte {
 	return dst
 }
 
-// Join returns a token that covers both a and b.
-func Join(a, b string) string {
-	switch {
-	case a == "" || a == b:
-		return b
-	case b == "":
-		return a
-	}
-	return a + "," + b
-}
-
-// Strict decoding gives each key one spelling, so encoded keys can be compared as they are.
 var keyEncoding = base64.RawURLEncoding.Strict()
 
 // EncodeKey appends the key as a part spells it. It reports false if no part can name the key.
@@ -176,13 +194,4 @@ func DecodeKey(dst, encoded []byte) ([]byte, bool) {
 		return dst, false
 	}
 	return key, true
-}
-
-func validKey(encoded []byte) bool {
-	if len(encoded) == 0 || len(encoded) > MaxEncodedKeyBytes {
-		return false
-	}
-	var buffer [MaxKeyBytes]byte
-	_, ok := DecodeKey(buffer[:0], encoded)
-	return ok
 }

@@ -10,19 +10,23 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/token"
+	"github.com/freshet/freshet/internal/wal"
 )
 
 func TestCompactGivesTheShortestEquivalent(t *testing.T) {
 	for text, want := range map[string]string{
-		",,":                                "",
-		"f1.3.1.2.0000ABc":                  "f1.3.1.2.abc",
-		"f1.0.1.1.5.YQ,f1.0.2.1.4.YQ":       "f1.0.2.1.5.YQ",
-		"f1.0.1.1.5.YQ,f1.0.1.1.6":          "f1.0.1.1.6",
-		"f1.0.1.1.7.YQ,f1.0.1.1.6":          "f1.0.1.1.6,f1.0.1.1.7.YQ",
-		"f1.0.2.1.5.YQ,f1.0.1.1.6":          "f1.0.1.1.6,f1.0.2.1.5.YQ",
-		"f1.0.1.2.9,f1.0.1.1.6":             "f1.0.1.1.6,f1.0.1.2.9",
-		"f1.1.1.1.5.YQ,f1.0.1.1.9":          "f1.0.1.1.9,f1.1.1.1.5.YQ",
-		"f1.65535.0.0.ffffffffffffffff.YWI": "f1.65535.0.0.ffffffffffffffff.YWI",
+		",,":                          "",
+		"f1.3.1.2.0000ABc":            "f1.3.1.2.abc",
+		"f1.0.1.1.5.YQ,f1.0.2.1.4.YQ": "f1.0.2.1.5.YQ",
+		"f1.0.1.1.5.YQ,f1.0.1.1.6":    "f1.0.1.1.6",
+		"f1.0.1.1.7.YQ,f1.0.1.1.6":    "f1.0.1.1.6,f1.0.1.1.7.YQ",
+		"f1.0.2.1.5.YQ,f1.0.1.1.6":    "f1.0.1.1.6,f1.0.2.1.5.YQ",
+		"f1.0.1.2.9,f1.0.1.1.6":       "f1.0.1.1.6,f1.0.1.2.9",
+		"f1.1.1.1.5.YQ,f1.0.1.1.9":    "f1.0.1.1.9,f1.1.1.1.5.YQ",
+		"f1.0.100001.2147483652.9,f1.0.100001.2147483650.6": "f1.0.100001.2147483650.6,f1.0.100001.2147483652.9",
+		"f1.0.100001.2147483651.9,f1.0.100001.2147483650.6": "f1.0.100001.2147483650.6,f1.0.100001.2147483651.9",
+		"f1.0.100001.2147483650.9,f1.0.200001.2147483650.6": "f1.0.200001.2147483650.9",
+		"f1.65535.0.0.ffffffffffffffff.YWI":                 "f1.65535.0.0.ffffffffffffffff.YWI",
 	} {
 		parts, err := token.Parse(nil, []byte(text))
 		if got := string(token.Append(nil, token.Compact(parts))); err != nil || got != want {
@@ -35,6 +39,7 @@ func TestMalformedTokensAreRefused(t *testing.T) {
 	for _, text := range []string{
 		"f1.", "f1.0.1.1", "f1.0.1.1.", "f1.0.1.1.5.", "f1.65536.1.1.5", "f1.a.1.1.5", "f1.-1.1.1.5", "f1.0.1.4294967296.5",
 		"f1.0.1.1.10000000000000000", "f1.0.18446744073709551616.1.5", "f1.0.1.1.5.YR", "f1.0.1.1.5.Y\nQ", "f1.0.1.1.5.YQ.YQ",
+		"f1.0.1.1.5.Y", "f1.0.1.1.5.YWJ", "f1.0.1.1.5x", "f1.0.1.1.5.,", "f1.0.18446744073709551615.2147483650.5",
 		"f1.0.1.1.5." + strings.Repeat("A", 132),
 	} {
 		if _, err := token.Parse(nil, []byte(text)); !errors.Is(err, token.ErrMalformed) {
@@ -46,6 +51,24 @@ func TestMalformedTokensAreRefused(t *testing.T) {
 	}
 	if _, err := token.Parse(nil, bytes.Repeat([]byte{','}, token.MaxBytes+1)); !errors.Is(err, token.ErrTooLong) {
 		t.Errorf("too long: %v", err)
+	}
+}
+
+func TestBothFormatsAreReadAndWritten(t *testing.T) {
+	at := wal.Position{Timeline: 2, LSN: 0x16b3748}
+	for text, want := range map[string]token.Part{
+		"f1.3.7.2.16b3748":               {Shard: 3, Epoch: 7, Position: at},
+		"f1.3.700002.2147483658.16b3748": {Shard: 3, Epoch: 7, Position: at, Run: token.RunOf(1<<40 + 5)},
+		"f1.3.700002.2147483659.16b3748": {Shard: 3, Epoch: 7, Position: at, Run: token.RunOf(5), Exact: true},
+	} {
+		parts, err := token.Parse(nil, []byte(text))
+		if written := token.Append(nil, []token.Part{want}); err != nil || !reflect.DeepEqual(parts[0], want) || string(written) != text {
+			t.Errorf("%s was read as %+v (%v), and written as %s", text, parts, err, written)
+		}
+	}
+	late := token.Part{Epoch: 7, Position: wal.Position{Timeline: 100_000}, Run: token.RunOf(5)}
+	if got := string(token.Append(nil, []token.Part{late})); got != "f1.0.7.100000.0" {
+		t.Errorf("a timeline that cannot share a field was written as %s", got)
 	}
 }
 
@@ -79,6 +102,7 @@ func TestTheReadPathDoesNotAllocate(t *testing.T) {
 
 func FuzzNothingWeakensAToken(f *testing.F) {
 	f.Add([]byte("f1.0.1.1.5.YQ,f1.0.2.1.4,,f1.0.1.2.FF"))
+	f.Add([]byte("f1.0.100001.2147483650.5.YQ,f1.0.200001.2147483651.4,f1.0.100002.2147483650.FF"))
 	f.Add(manyKeys(3, 30))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		parts, err := token.Parse(nil, text)
@@ -90,8 +114,12 @@ func FuzzNothingWeakensAToken(f *testing.F) {
 		}
 		compact := token.Compact(slices.Clone(parts))
 		for _, part := range parts {
+			if _, ok := token.DecodeKey(nil, part.Key); !ok {
+				t.Fatalf("%q passed for a key", part.Key)
+			}
 			if !slices.ContainsFunc(compact, func(c token.Part) bool {
 				return c.Shard == part.Shard && c.Position.Timeline == part.Position.Timeline && c.Epoch >= part.Epoch &&
+					c.Run == part.Run && c.Exact == part.Exact &&
 					c.Position.LSN >= part.Position.LSN && (len(c.Key) == 0 || bytes.Equal(c.Key, part.Key))
 			}) {
 				t.Fatalf("%v lost %v", compact, part)
