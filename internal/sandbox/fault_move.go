@@ -2,12 +2,14 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // moveChunk is how many rows a move copies or deletes in one transaction. Small ones keep it
@@ -78,9 +80,12 @@ func (m *move) handOver(ctx context.Context, copied versions) error {
 		return err
 	}
 
-	var epoch int64
-	err := m.from.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "SELECT freshet.release($1)", m.buckets).Scan(&epoch)
+	var epoch *int64 // nil until the replicas have the release
+	err := m.from.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		for err == nil && epoch == nil || lacksReplicas(err) {
+			err = conn.QueryRow(ctx, "SELECT freshet.release($1)", m.buckets).Scan(&epoch)
+		}
+		return err
 	})
 	if err != nil {
 		return err
@@ -89,12 +94,23 @@ func (m *move) handOver(ctx context.Context, copied versions) error {
 		return err
 	}
 	err = m.to.withPrimary(ctx, func(ctx context.Context, primary *member) error {
-		return primary.Exec(ctx, "SELECT freshet.take($1, $2)", m.buckets, epoch)
+		for {
+			if err := primary.Exec(ctx, "SELECT freshet.take($1, $2)", m.buckets, epoch); !lacksReplicas(err) {
+				return err
+			}
+		}
 	})
 	if err == nil {
 		m.run.gate.update(m.buckets, func(b *bucket) { b.owner = m.to.number })
 	}
 	return err
+}
+
+// lacksReplicas reports whether a step of the move gave up waiting for a replica.
+func lacksReplicas(err error) bool {
+	const notInPrerequisiteState = "55000"
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == notInPrerequisiteState
 }
 
 // outlastTransactions waits until the source's present writing transactions have ended.

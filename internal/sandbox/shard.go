@@ -72,7 +72,7 @@ func (sh *shard) start(ctx context.Context) (err error) {
 	spec := config.Spec{
 		Routing: sh.sandbox.routing(),
 		Tables:  []config.Table{{Name: Table, Relation: Table}},
-		Shards:  slices.Repeat([]config.Shard{{Acks: opts.Acks}}, opts.Shards),
+		Shards:  slices.Repeat([]config.Shard{{Acks: opts.Acks, Members: make([]config.Member, 1+opts.Replicas)}}, opts.Shards),
 	}
 	for _, sql := range []string{CreateTable, setup.SQL(spec, keyspace.Shard(sh.number), pgshard.TierRole)} {
 		if err := sh.pg.Primary().Exec(ctx, sql); err != nil {

@@ -83,7 +83,7 @@ func judgeOwnership(n notes, buckets int, leads []*member, complete bool) {
 			continue
 		case len(all) > 0:
 			t = trouble{fmt.Sprintf("shard %d has released, and no shard has taken,", all[0].shard),
-				fmt.Sprintf("on the shard that has the rows: SELECT freshet.take(BUCKETS, %d)", all[0].Epoch)}
+				fmt.Sprintf("once freshet.release returns an epoch, on the shard that has the rows: SELECT freshet.take(BUCKETS, %d)", all[0].Epoch)}
 		default:
 			t = trouble{"no shard has ever owned",
 				"list every shard in the configuration; or, on the shard that has the rows: SELECT freshet.take(BUCKETS, 1)"}

@@ -1,3 +1,48 @@
+-- How many replicas a promotion could choose from, unless the session says otherwise.
+DO $$
+BEGIN
+  EXECUTE format($f$CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql
+    RETURN coalesce(nullif(current_setting('freshet.replicas', true), '')::integer, %s)$f$,
+    current_setting('freshet.setup')::jsonb->'replicas');
+END
+$$;
+
+-- Waits until no promotion could lose what has been committed so far. Returns whether one could
+-- still lose this transaction once it commits.
+CREATE OR REPLACE FUNCTION freshet.await_replicas() RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  target   pg_lsn      := pg_current_wal_flush_lsn();
+  deadline timestamptz := clock_timestamp() + interval '10 s';
+  names    text        := current_setting('synchronous_standby_names');
+  -- How many standbys a commit waits for: "ANY 2 (a, b, c)" is two, and a plain list one.
+  awaited  integer     := coalesce(substring(lower(names) FROM '^(?:any|first)? *([0-9]+) *[(]')::integer, (names <> '')::integer);
+  holding  integer;
+  needed   integer;
+BEGIN
+  IF (SELECT quorum FROM freshet.shard) THEN
+    RETURN false;
+  END IF;
+  LOOP
+    -- A logical stream has a database, and a backup replays nothing.
+    PERFORM pg_stat_clear_snapshot();
+    SELECT count(*) FILTER (WHERE r.flush_lsn >= target), greatest(count(*), freshet.replicas()) INTO holding, needed
+      FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL;
+    IF holding >= needed THEN
+      -- The commit needs no help if it waits for them all, and nothing else can answer for one.
+      RETURN needed > 0 AND (awaited < needed OR EXISTS (
+        SELECT FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
+        WHERE (r.sync_state <> 'async') <> (a.datid IS NULL AND r.replay_lsn IS NOT NULL)));
+    ELSIF clock_timestamp() > deadline THEN
+      RAISE 'only % of % replicas hold this shard''s log, so a failover could undo the move; call again when they all do', holding, needed
+        USING ERRCODE = 'object_not_in_prerequisite_state',
+          HINT = 'If one is marked out, SET freshet.replicas to the number of the others. The caller needs pg_read_all_stats.';
+    END IF;
+    PERFORM pg_sleep(0.005);
+  END LOOP;
+END
+$$;
+
 -- Starts a change of ownership: checks the buckets, and makes other changes wait.
 CREATE OR REPLACE FUNCTION freshet.begin_move(moved integer[]) RETURNS bigint
 LANGUAGE plpgsql AS $$
@@ -17,10 +62,13 @@ END
 $$;
 
 -- Gives buckets up, once writes to them have stopped. Returns the epoch to pass to freshet.take.
+-- Nobody may take them while a failover could undo that. So where a commit does not wait for all
+-- replicas this returns NULL, and a second call, after the commit, waits for them.
 CREATE OR REPLACE FUNCTION freshet.release(buckets integer[]) RETURNS bigint
 LANGUAGE plpgsql AS $$
 DECLARE
   raised   bigint := freshet.begin_move(buckets) + 1;
+  at_risk  boolean := freshet.await_replicas();
   stranger integer;
 BEGIN
   SELECT b INTO stranger FROM unnest(buckets) b WHERE b NOT IN (SELECT bucket FROM freshet.ownership);
@@ -30,8 +78,13 @@ BEGIN
   UPDATE freshet.ownership SET owned = false, epoch = raised WHERE bucket = ANY (buckets) AND owned;
   IF FOUND THEN
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
+    SET LOCAL freshet.releasing = on;
   END IF;
-  -- A repeated call changes nothing, and answers as the first did.
+  IF at_risk AND current_setting('freshet.releasing', true) = 'on' THEN
+    RAISE NOTICE 'released, but not yet on the replicas; commit, then call freshet.release again for the epoch';
+    RETURN NULL;
+  END IF;
+  -- A repeated call changes nothing.
   RETURN (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 END
 $$;
@@ -44,8 +97,10 @@ DECLARE
   later  freshet.ownership;
 BEGIN
   IF (released_epoch > 0) IS NOT TRUE THEN
-    RAISE 'pass the epoch that freshet.release returned on the old shard';
+    RAISE 'pass the epoch that freshet.release returned on the old shard; if that was NULL, call it there again';
   END IF;
+  -- A take that a failover undoes can be repeated, as long as the rows are still here.
+  PERFORM freshet.await_replicas();
   SELECT * INTO later FROM freshet.ownership WHERE bucket = ANY (buckets) AND NOT owned AND epoch > released_epoch;
   IF FOUND THEN
     RAISE 'this shard released bucket % at epoch %, after epoch %; pass the epoch of the latest release',
@@ -59,4 +114,4 @@ BEGIN
   RETURN (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 END
 $$;
-REVOKE ALL ON FUNCTION freshet.begin_move, freshet.release, freshet.take FROM PUBLIC;
+REVOKE ALL ON FUNCTION freshet.await_replicas, freshet.begin_move, freshet.release, freshet.take FROM PUBLIC;

@@ -43,6 +43,7 @@ type parameters struct {
 	By            keyspace.Method `json:"by"`
 	Buckets       int             `json:"buckets"`
 	Quorum        bool            `json:"quorum"`
+	Replicas      int             `json:"replicas"`
 	Role          string          `json:"role"`
 	Tables        []table         `json:"tables"`
 }
@@ -62,9 +63,12 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string) string {
 		InitialShards: cmp.Or(spec.Routing.InitialShards, len(spec.Shards), 1),
 		By:            spec.Routing.By,
 		Buckets:       spec.Routing.Buckets,
-		Quorum:        int(shard) < len(spec.Shards) && spec.Shards[shard].Acks == config.AcksQuorum,
 		Role:          role,
 		Tables:        []table{},
+	}
+	if int(shard) < len(spec.Shards) {
+		declared := spec.Shards[shard]
+		p.Quorum, p.Replicas = declared.Acks == config.AcksQuorum, max(0, len(declared.Members)-1)
 	}
 	for _, t := range spec.Tables {
 		p.Tables = append(p.Tables, table{t.Name, sqltext.ParseRelation(cmp.Or(t.Relation, t.Name)), t.Columns})

@@ -1,0 +1,67 @@
+package setup_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/postgres/shardtest"
+	"github.com/freshet/freshet/internal/sandbox/pgtest"
+)
+
+func TestNoEpochIsGivenOutWhileAFailoverCouldUndoTheRelease(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2, Async: true})
+	primary, replica := shard.Primary(), shard.Members[2]
+	expect(t, primary, "coalesce(freshet.release('{0}'), freshet.release('{0}'))", "")
+	expect(t, primary, "freshet.release('{0}')", "2")
+
+	// The replica falls silent between the two calls' waits, and misses the release.
+	conn := pgtest.Connect(t, primary.DSN)
+	_, err := conn.Exec(t.Context(), "BEGIN; SELECT freshet.release('{1}')")
+	shardtest.Must(t, err)
+	replica.Pause()
+	_, err = conn.Exec(t.Context(), "COMMIT")
+	shardtest.Must(t, err)
+	expectError(t, primary, "SELECT freshet.release('{1}')", "only 1 of 2 replicas")
+	replica.Resume()
+	expect(t, primary, "freshet.release('{1}')", "3")
+}
+
+func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
+	for _, step := range []string{"release('{1}')", "take('{1}', 1)"} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2, Async: true})
+			primary := shard.Primary()
+			shard.Members[2].Kill()
+			shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 FROM pg_stat_replication")
+			expectError(t, primary, "SELECT freshet."+step, "only 1 of 2 replicas")
+			expect(t, primary, "SELECT epoch FROM freshet.shard", "1")
+			shard.Exec("SET freshet.replicas = 1; SELECT freshet." + step)
+			expect(t, primary, "SELECT epoch FROM freshet.shard", "2")
+		})
+	}
+}
+
+func TestAQuorumReleasesInOneCall(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+	shard.Members[2].Kill()
+	expect(t, shard.Primary(), "freshet.release('{0}')", "2")
+}
+
+func TestWithoutAQuorumOneCallIsEnoughOnlyIfCommitsWaitForEveryReplica(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{Replicas: 2})
+	shard.Spec.Shards[0].Acks = config.AcksPrimary
+	shard.SetUp(shardtest.Trips)
+	primary := shard.Primary()
+	expect(t, primary, "freshet.release('{0}')", "")
+
+	both := fmt.Sprintf("ANY 2 (%s, %s)", shard.Members[1].Name, shard.Members[2].Name)
+	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = '" + both + "'")
+	shard.Exec("SELECT pg_reload_conf()")
+	shardtest.AwaitSQL(t, primary, "SELECT current_setting('synchronous_standby_names') = '"+both+"'")
+	expect(t, primary, "freshet.release('{1}')", "3")
+}
