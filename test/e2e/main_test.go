@@ -18,7 +18,7 @@ const (
 	checkout = "../.."
 )
 
-var built bintest.Binary
+var built = bintest.Binary{Race: true}
 
 func TestMain(m *testing.M) {
 	defer built.Remove()

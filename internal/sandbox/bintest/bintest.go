@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 )
@@ -14,6 +16,8 @@ import (
 type Binary struct {
 	// Tags are the build tags, separated by commas.
 	Tags string
+	// Race builds it with the race detector if the tests have that. Remove then panics after a race.
+	Race bool
 
 	once sync.Once
 	dir  string
@@ -34,7 +38,14 @@ func (b *Binary) build() (err error) {
 	if b.dir, err = os.MkdirTemp("", "freshet-build-"); err != nil {
 		return err
 	}
-	cmd := exec.Command("go", "build", "-tags", b.Tags, "-o", b.dir, "github.com/freshet/freshet/cmd/freshet")
+	info, _ := debug.ReadBuildInfo()
+	race := b.Race && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	if race {
+		if err := os.Setenv("GORACE", "log_path="+filepath.Join(b.dir, "race")); err != nil {
+			return err
+		}
+	}
+	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-tags", b.Tags, "-o", b.dir, "github.com/freshet/freshet/cmd/freshet")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("build freshet: %w: %s", err, out)
 	}
@@ -42,4 +53,10 @@ func (b *Binary) build() (err error) {
 }
 
 // Remove deletes the binary. TestMain calls it once the tests have ended.
-func (b *Binary) Remove() { _ = os.RemoveAll(b.dir) }
+func (b *Binary) Remove() {
+	defer os.RemoveAll(b.dir)
+	if reports, _ := filepath.Glob(filepath.Join(b.dir, "race.*")); b.dir != "" && len(reports) > 0 {
+		report, _ := os.ReadFile(reports[0])
+		panic(fmt.Sprintf("%d freshet processes had a data race:\n%s", len(reports), report))
+	}
+}
