@@ -13,6 +13,10 @@ import (
 // the keeper nothing but its place in the log.
 const feedWindow = 4 << 20
 
+// feedGap spaces the pieces of a feed that no read waits for. Without it, each read that hurries
+// the keeper would cost a packet to every node.
+const feedGap = heldGap
+
 func (k *Keeper) polled(now clock.Instant, n *node, poll *protocol.Poll) {
 	if poll.Slots != nil {
 		n.slots = poll.Slots
@@ -40,7 +44,7 @@ func (k *Keeper) polled(now clock.Instant, n *node, poll *protocol.Poll) {
 func (k *Keeper) report(now clock.Instant) {
 	k.nodes.followers, k.nodes.waiting = 0, 0
 	for _, n := range k.nodes.list {
-		feed := k.nextFeed(n)
+		feed := k.nextFeed(now, n)
 		if feed != nil || n.owed {
 			n.owed = false
 			k.send(n, protocol.Message{Report: k.newReport(now, n, feed)})
@@ -57,9 +61,15 @@ func (k *Keeper) report(now clock.Instant) {
 }
 
 // nextFeed returns nil unless there is something that the node should hear now.
-func (k *Keeper) nextFeed(n *node) *protocol.Feed {
+func (k *Keeper) nextFeed(now clock.Instant, n *node) *protocol.Feed {
 	l := &k.log
 	if n.follow == 0 || n.slots == nil || !l.ready() || n.scanned < l.base || n.scanned > l.checked {
+		return nil
+	}
+	if due := n.fedAt.Add(feedGap); now < due && !n.owed && n.need == 0 {
+		if n.scanned < l.checked {
+			k.wakeAt(due)
+		}
 		return nil
 	}
 	var commits []origin.Commit
@@ -81,7 +91,7 @@ func (k *Keeper) nextFeed(n *node) *protocol.Feed {
 		return nil
 	}
 	feed := &protocol.Feed{Follow: n.follow, From: n.sent, To: to, Commits: commits}
-	n.sent = to
+	n.sent, n.fedAt = to, now
 	if k.proven.Through <= to {
 		feed.Horizon, n.provenAt = n.clock.before(k.proven.At), k.proven.At
 	}

@@ -35,6 +35,7 @@ type node struct {
 	follow protocol.Follow
 	// The node has been sent everything up to sent, and nothing up to scanned is for it.
 	sent, scanned wal.LSN
+	fedAt         clock.Instant
 	// unpolled is the bytes sent since the node last showed that it is reading.
 	unpolled int
 
