@@ -57,6 +57,7 @@ type Purpose string
 // The purposes of the tier's connections, fills aside.
 const (
 	Stream Purpose = "stream"
+	Scout  Purpose = "scout"
 	Probe  Purpose = "probe"
 	Nudge  Purpose = "nudge"
 	Doctor Purpose = "doctor"
@@ -72,6 +73,8 @@ type Session struct {
 	Purpose Purpose
 	// Replication asks for a WAL sender, which takes replication commands and simple queries.
 	Replication bool
+	// Physical asks for one that sends the log itself. It takes no query, so Target.Booted is not checked.
+	Physical bool
 	// Settings are applied on top of those that every connection has.
 	Settings map[string]string
 	// Wrap, if set, replaces the socket, beneath any TLS.
@@ -103,6 +106,8 @@ func (t Target) Connect(ctx context.Context, session Session) (*pgconn.PgConn, e
 	delete(cfg.RuntimeParams, "replication")
 	if session.Replication {
 		cfg.RuntimeParams["replication"] = "database"
+	} else if session.Physical {
+		cfg.RuntimeParams["replication"], t.Booted = "true", 0
 	}
 	if dial := cfg.DialFunc; session.Wrap != nil {
 		cfg.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {

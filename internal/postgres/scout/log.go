@@ -1,0 +1,141 @@
+package scout
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/freshet/freshet/internal/wal"
+)
+
+// The sizes and flags of xlog_internal.h and xlogrecord.h, on a 64-bit little-endian server.
+// Any other fails the first check of a page or a record.
+const (
+	pageBytes           = 8192
+	pageHeaderBytes     = 24
+	longPageHeaderBytes = 40 // on the first page of a segment
+	continuesRecord     = 0x0001
+	recordHeaderBytes   = 24
+	checksumOffset      = 20
+	recordAlignment     = 8
+
+	// maxRecordBytes bounds a scout's memory. PostgreSQL's own limit is a gigabyte.
+	maxRecordBytes = 64 << 20
+)
+
+// format is what differs between the versions of the log that a scout can read.
+type format struct{ statsItemBytes int }
+
+// formats is indexed by XLOG_PAGE_MAGIC, which changes whenever any record does.
+var formats = map[uint16]format{
+	0xD113: {statsItemBytes: 12}, // PostgreSQL 16
+	0xD116: {statsItemBytes: 12}, // 17
+	0xD118: {statsItemBytes: 16}, // 18
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// logReader takes the log in pieces of any size, and puts its records together. It must begin on
+// a page's first byte, and passes over what lies before the first record.
+type logReader struct {
+	segmentBytes wal.LSN
+	// at is the position of the next byte, and through the end of the last whole record.
+	at, through wal.LSN
+	// next is the start of the first record or, after a switch, of the next segment.
+	next wal.LSN
+	// previous is where the last record began, and began where the one in the making did.
+	previous, began wal.LSN
+
+	format format
+	// header and record are those in the making.
+	header, record []byte
+}
+
+// newLogReader starts at the head of the page, which tells the log's version.
+func newLogReader(firstRecord, segmentBytes wal.LSN) *logReader {
+	return &logReader{segmentBytes: segmentBytes, at: firstRecord - firstRecord%pageBytes, next: firstRecord}
+}
+
+func (l *logReader) read(data []byte, decode func(record) error) error {
+	for len(data) > 0 {
+		var n int
+		var err error
+		offset, headerBytes := int(l.at%pageBytes), pageHeaderBytes
+		if l.at%l.segmentBytes < pageBytes {
+			headerBytes = longPageHeaderBytes
+		}
+		onPage := data[:min(len(data), pageBytes-offset)]
+		switch {
+		case l.at < l.next && (offset >= headerBytes || l.through != 0):
+			n = min(len(onPage), int(l.next-l.at))
+		case offset < headerBytes:
+			n = min(len(onPage), headerBytes-offset)
+			if l.header = append(l.header[:offset], onPage[:n]...); len(l.header) == headerBytes {
+				err = l.checkPage(l.at - wal.LSN(offset))
+			}
+		default:
+			n, err = l.extend(onPage, decode)
+		}
+		if err != nil {
+			return err
+		}
+		l.at, data = l.at+wal.LSN(n), data[n:]
+	}
+	return nil
+}
+
+func (l *logReader) checkPage(at wal.LSN) error {
+	header := cursor{rest: l.header}
+	magic, flags, _, address := header.uint16(), header.uint16(), header.uint32(), wal.LSN(header.number(8))
+	var known bool
+	if l.format, known = formats[magic]; !known {
+		return fmt.Errorf("the log has the unknown version %#x", magic)
+	}
+	// A primary that crashed in mid-record starts the next page afresh.
+	if address != at || at >= l.next && flags&continuesRecord != 0 != (len(l.record) > 0) {
+		return errors.New("a page does not follow from the one before")
+	}
+	return nil
+}
+
+// extend adds to the record in the making, padding included, and returns how much it took.
+func (l *logReader) extend(data []byte, decode func(record) error) (int, error) {
+	if len(l.record) == 0 {
+		l.began = l.at
+	}
+	size := recordHeaderBytes
+	if len(l.record) >= recordHeaderBytes {
+		size = l.size()
+	}
+	n := min(len(data), alignUp(size, recordAlignment)-len(l.record))
+	if l.record = append(l.record, data[:n]...); len(l.record) < recordHeaderBytes {
+		return n, nil
+	}
+	if size = l.size(); size < recordHeaderBytes || size > maxRecordBytes {
+		return 0, fmt.Errorf("a record has %d bytes", size)
+	}
+	if len(l.record) < alignUp(size, recordAlignment) {
+		return n, nil
+	}
+	return n, l.finish(l.record[:size], l.at+wal.LSN(n), decode)
+}
+
+func (l *logReader) size() int { return int(binary.LittleEndian.Uint32(l.record)) }
+
+func (l *logReader) finish(bytes []byte, end wal.LSN, decode func(record) error) error {
+	header, r := cursor{rest: bytes[4:]}, record{end: end, format: l.format, body: bytes[recordHeaderBytes:]}
+	r.xid = header.xid()
+	previous := wal.LSN(header.number(8))
+	r.info, r.manager = header.uint8(), manager(header.uint8())
+	sum := crc32.Update(crc32.Checksum(r.body, castagnoli), castagnoli, bytes[:checksumOffset])
+	if sum != binary.LittleEndian.Uint32(bytes[checksumOffset:]) || l.previous != 0 && previous != l.previous {
+		return errors.New("a record fails its checksum, or does not follow from the one before")
+	}
+	if r.manager == logManager && r.info&0xF0 == logSwitch {
+		end = alignUp(end, l.segmentBytes)
+		l.next = end
+	}
+	l.record, l.previous, l.through = l.record[:0], l.began, end
+	return decode(r)
+}
