@@ -59,7 +59,7 @@ func (o Options) route(ctx context.Context, client net.Conn, hangUp func()) (rel
 
 	session := newSession(o.Audit)
 	route.Up, route.Down = observed(session.request), observed(session.reply)
-	if caller.Purpose == "stream" && o.Streams != nil {
+	if (caller.Purpose == "stream" || caller.Purpose == "scout") && o.Streams != nil {
 		if err := o.Streams.admit(ctx, hangUp); err != nil {
 			return relay.Route{}, err
 		}
