@@ -140,8 +140,7 @@ func readAll(p protocol) {
 	}
 }
 
-// store writes the rows that the script inserts for Freshet. Each batch fits one TLS record:
-// memcached has stalled on more.
+// store writes the rows that the script inserts for Freshet.
 func store(p protocol) {
 	conn, replies := dial(p)
 	text, count := bytes.Repeat([]byte("x"), *body), max(1, 8000/(*body+100))
