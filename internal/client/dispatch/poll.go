@@ -13,7 +13,7 @@ const (
 	loadWindow    = 16 * time.Millisecond
 	overworkedFor = 100 * time.Millisecond
 	// pollEvery keeps a long interval from being added to each step of a fill.
-	pollEvery = 600 * time.Microsecond
+	pollEvery = 500 * time.Microsecond
 	// replyStep is how fast the loop's guess of the nodes' reply time moves.
 	replyStep = 4 * time.Microsecond
 )
@@ -72,6 +72,11 @@ func (l *looper) linger() {
 		}
 		if l.pollAll(); steps == 1 {
 			return
+		}
+		select {
+		case <-l.wake: // A fill or a retry waits to be sent.
+			l.step(nil)
+		default:
 		}
 	}
 }
