@@ -21,6 +21,7 @@ import (
 	"github.com/freshet/freshet/internal/bench/rig"
 	"github.com/freshet/freshet/internal/bench/traffic"
 	"github.com/freshet/freshet/internal/bench/trips"
+	"github.com/freshet/freshet/internal/bench/watch"
 )
 
 // withNodeProcs returns a program that runs freshet, with a GOMAXPROCS for its nodes alone. The
@@ -64,8 +65,34 @@ func pin(ctx context.Context, processors string, store *rig.Rig, cache traffic.T
 	return nil
 }
 
-// preload reads the first rows, which are the active ones, until all have been answered.
-func preload(ctx context.Context, cache traffic.Reader, rows int) error {
+// preload reads the first rows, which are the active ones, until the cache holds them. Once is not
+// always enough: a baseline drops the fills that reach its server after their leases have ended.
+func preload(ctx context.Context, store *rig.Rig, cache traffic.Reader, rows int) error {
+	const mostPasses = 8
+	missed := rows
+	for range mostPasses {
+		first := time.Now().Unix()
+		if err := readAll(ctx, cache, rows); err != nil {
+			return err
+		}
+		end := time.Now().Unix() + 1
+		watch.Until(ctx, time.Unix(end, 0))
+		missed = 0
+		for second := first; second < end; second++ {
+			keys, err := store.OriginReads(ctx, second)
+			if err != nil {
+				return err
+			}
+			missed += keys
+		}
+		if missed <= rows/1000 {
+			return nil
+		}
+	}
+	return fmt.Errorf("after %d passes, %d of the %d active rows still missed; raise cache_mb", mostPasses, missed, rows)
+}
+
+func readAll(ctx context.Context, cache traffic.Reader, rows int) error {
 	const step = 250
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()

@@ -131,7 +131,7 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path string) (*o
 			return err
 		}
 		rows := l.Shards * w.Scaled(s.scale).Data.Active
-		if err := preload(ctx, cache, rows); err != nil {
+		if err := preload(ctx, store, cache, rows); err != nil {
 			return err
 		}
 		o.LoopMicros, err = timeLoop(ctx, cache, rows, 3*time.Second)
