@@ -14,6 +14,8 @@ const (
 	parked = 1 << trayCount
 	// A tray that has grown past maxKeptReads in a stall gives its memory back.
 	maxKeptReads = 4096
+	// Reads count towards the limit a batch at a time, so that callers seldom write to one word.
+	countEvery = 64
 )
 
 // inbox holds the reads that the loop has yet to take.
@@ -27,6 +29,7 @@ type inbox struct {
 	_      cpu.CacheLinePad
 	// filled has a bit for each tray with reads.
 	filled atomic.Uint64
+	size   atomic.Int64
 	trays  [trayCount]tray
 	// emptied has the memory that each tray gets next. Only the loop touches it.
 	emptied [trayCount][]read
@@ -47,7 +50,7 @@ func (in *inbox) init() {
 	in.nearby.New = func() any { return &in.trays[in.dealt.Add(1)%trayCount] }
 }
 
-// push adds a read, unless limit are in its tray already. It reports whether the loop needs a signal.
+// push adds a read, unless about limit are here already. It reports whether the loop needs a signal.
 func (in *inbox) push(r *read, limit int) (wake bool, err error) {
 	t := in.nearby.Get().(*tray)
 	in.nearby.Put(t)
@@ -56,8 +59,11 @@ func (in *inbox) push(r *read, limit int) (wake bool, err error) {
 	switch {
 	case t.closed:
 		return false, ErrClosed
-	case len(t.reads) >= limit:
-		return false, ErrOverloaded
+	case len(t.reads)%countEvery == countEvery-1:
+		if in.size.Load() >= int64(limit) {
+			return false, ErrOverloaded
+		}
+		in.size.Add(countEvery)
 	case len(t.reads) == 0:
 		wake = in.filled.Or(1<<t.number) == parked
 	}
@@ -74,6 +80,9 @@ func (in *inbox) take(dst [][]read) [][]read {
 		reads := t.reads
 		t.reads = in.emptied[i]
 		t.mu.Unlock()
+		if counted := len(reads) / countEvery * countEvery; counted > 0 {
+			in.size.Add(int64(-counted))
+		}
 		if in.emptied[i] = reads[:0]; cap(reads) > maxKeptReads {
 			in.emptied[i] = nil
 		}
