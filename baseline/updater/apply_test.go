@@ -3,6 +3,7 @@ package updater_test
 import (
 	"bytes"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,5 +107,22 @@ func TestChangeToAnAbsentRowDeletesItsEntry(t *testing.T) {
 		s.expect(pool.Read, pool.Hit, entry.Absent)
 		s.apply(row(1))
 		s.expect(pool.Peek, pool.Missing, nil)
+	})
+}
+
+func TestABatchedReadFindsEntriesLeasesAndNeitherInOrder(t *testing.T) {
+	onEachServer(t, func(s server) {
+		s.apply(row(1))
+		s.check(s.conn.Lookup(pool.Lease, []string{"trips:2"}, func(int, pool.Item) {}))
+		keys := []string{"trips:3", key, "trips:2", key}
+		var got []string
+		s.check(s.conn.Ask(keys))
+		s.check(s.conn.Answers(len(keys), func(_ int, item pool.Item) {
+			// Only memcached takes the lease of a missing key as it reads.
+			got = append(got, map[pool.State]string{pool.Hit: string(item.Entry), pool.Leased: "leased", pool.Missing: "new", pool.Won: "new"}[item.State])
+		}))
+		if want := []string{"new", string(row(1)), "leased", string(row(1))}; !slices.Equal(got, want) {
+			s.Errorf("got %q, want %q", got, want)
+		}
 	})
 }
