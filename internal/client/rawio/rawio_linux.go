@@ -14,12 +14,16 @@ type File struct {
 	// ready and waited are the state of Await, kept here so that it does not allocate.
 	ready  func(fd uintptr) bool
 	waited bool
+	// One goroutine may read while another writes.
+	reading, writing transfer
 }
 
 // New returns the File of a socket, or of an os.File that Go polls.
 func New(conn Conn) *File {
 	f := new(File)
 	f.raw, _ = conn.SyscallConn() // fails only for a nil connection
+	f.reading.init(unix.SYS_READ)
+	f.writing.init(unix.SYS_WRITE)
 	f.ready = func(fd uintptr) bool {
 		woken := f.waited
 		f.waited = true
@@ -55,7 +59,7 @@ func readable(fd uintptr) bool {
 
 // TryRead returns ErrWouldBlock if there is nothing to read.
 func (f *File) TryRead(p []byte) (int, error) {
-	n, err := f.transfer(unix.SYS_READ, p)
+	n, err := f.reading.do(f.raw, p)
 	if n == 0 && err == nil && len(p) > 0 {
 		return 0, io.EOF
 	}
@@ -64,22 +68,34 @@ func (f *File) TryRead(p []byte) (int, error) {
 
 // TryWrite returns how many bytes the kernel took without waiting.
 func (f *File) TryWrite(p []byte) int {
-	n, _ := f.transfer(unix.SYS_WRITE, p)
+	n, _ := f.writing.do(f.raw, p)
 	return n
 }
 
-func (f *File) transfer(trap uintptr, p []byte) (int, error) {
-	var n uintptr
-	errno := unix.EINTR
-	if err := f.raw.Control(func(fd uintptr) {
-		for errno == unix.EINTR {
-			n, _, errno = unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+// transfer holds a system call's arguments and results, for which a closure would allocate.
+type transfer struct {
+	call  func(fd uintptr)
+	bytes []byte
+	n     uintptr
+	errno syscall.Errno
+}
+
+func (t *transfer) init(trap uintptr) {
+	t.call = func(fd uintptr) {
+		for t.errno = unix.EINTR; t.errno == unix.EINTR; {
+			t.n, _, t.errno = unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.bytes))), uintptr(len(t.bytes)))
 		}
-	}); err != nil {
+	}
+}
+
+func (t *transfer) do(raw syscall.RawConn, p []byte) (int, error) {
+	t.bytes = p
+	err := raw.Control(t.call)
+	switch t.bytes = nil; {
+	case err != nil:
 		return 0, err
+	case t.errno != 0:
+		return 0, t.errno
 	}
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
+	return int(t.n), nil
 }
