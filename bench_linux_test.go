@@ -183,6 +183,13 @@ func closedLoop(client *freshet.Client, from []string, goroutines, keys int, lat
 	readers.Wait()
 }
 
+// BenchmarkCeiling finds the most that one client can read, with no goroutine to wake for each key.
+func BenchmarkCeiling(b *testing.B) {
+	measure(b, usual, freshet.Options{}, func(client *freshet.Client, latencies []time.Duration) {
+		closedLoop(client, benchmarkKeys[:], 64, 64, latencies)
+	})
+}
+
 // BenchmarkRows times gets and multi-gets of each size of row, from 16 goroutines. An op is a key.
 func BenchmarkRows(b *testing.B) {
 	for _, rowBytes := range []int{50, 400, 4 << 10, 60 << 10, 1 << 20} {
