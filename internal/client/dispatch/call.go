@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"slices"
 	"unsafe"
 
 	"github.com/freshet/freshet/internal/keyspace"
@@ -45,8 +46,13 @@ type call struct {
 	followers []*call
 }
 
-// maxSpareCalls bounds the memory that a backlog leaves behind.
-const maxSpareCalls = 8192
+// shedSpare lets go of the calls that a backlog left behind, a share at a time.
+func (d *Dispatcher) shedSpare() {
+	const kept = 8192
+	if extra := len(d.spare) - kept; extra > 0 {
+		d.spare = slices.Delete(d.spare, 0, extra/8)
+	}
+}
 
 func (d *Dispatcher) newCall(r *read) *call {
 	last := len(d.spare) - 1
@@ -120,9 +126,7 @@ func (d *Dispatcher) end(out *endings, e ending) {
 }
 
 func (d *Dispatcher) recycle(out *endings) {
-	if len(d.spare) < maxSpareCalls {
-		d.spare = append(d.spare, out.delivered...)
-	}
+	d.spare = append(d.spare, out.delivered...)
 	clear(out.delivered)
 	out.delivered = out.delivered[:0]
 }

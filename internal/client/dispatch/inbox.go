@@ -12,7 +12,7 @@ const (
 	trayCount = 32
 	// parked is the bit of inbox.filled that says that the loop waits for a signal.
 	parked = 1 << trayCount
-	// A tray that has grown past maxKeptReads in a stall gives its memory back.
+	// A tray that has grown past maxKeptReads in a stall gives its memory back once it is nearly unused.
 	maxKeptReads = 4096
 	// Reads count towards the limit a batch at a time, so that callers seldom write to one word.
 	countEvery = 64
@@ -83,7 +83,7 @@ func (in *inbox) take(dst [][]read) [][]read {
 		if counted := len(reads) / countEvery * countEvery; counted > 0 {
 			in.size.Add(int64(-counted))
 		}
-		if in.emptied[i] = reads[:0]; cap(reads) > maxKeptReads {
+		if in.emptied[i] = reads[:0]; cap(reads) > max(maxKeptReads, 64*len(reads)) {
 			in.emptied[i] = nil
 		}
 		dst = append(dst, reads)

@@ -129,6 +129,7 @@ func (l *looper) upkeep() {
 		l.watch(c)
 	}
 	l.heat.cool()
+	l.shedSpare()
 	l.connect()
 }
 
