@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -134,7 +133,6 @@ func (d *Dispatcher) recycle(out *endings) {
 
 func (d *Dispatcher) deliverAll(out *endings) {
 	out.touched += touchWaiters(out.list)
-	var first, last *waiter
 	for i := range out.list {
 		e := &out.list[i]
 		c := e.call
@@ -142,22 +140,9 @@ func (d *Dispatcher) deliverAll(out *endings) {
 			out.copied = append(out.copied[:0], e.row...)
 			e.row = out.copied
 		}
-		if w, ok := c.receiver.(*waiter); ok && len(w.results) == 1 && e.err == nil && c.Session == nil {
-			w.results[0], w.relayed = result{row: bytes.Clone(e.row)}, true
-			if first == nil {
-				first = w
-			} else {
-				last.next = w
-			}
-			last = w
-		} else {
-			d.deliver(e)
-		}
+		d.deliver(e)
 		*c = call{followers: c.followers}
 		out.delivered = append(out.delivered, c)
-	}
-	if first != nil {
-		d.relay.add(first, last)
 	}
 	clear(out.list)
 	out.list = out.list[:0]

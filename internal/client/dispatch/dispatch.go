@@ -86,8 +86,6 @@ func readClock() instant { return time.Since(processStart) }
 type Dispatcher struct {
 	options Options
 	inbox   inbox
-	relay   relay
-	_       cpu.CacheLinePad
 	wake    chan struct{}
 	life    context.Context
 	stop    context.CancelFunc

@@ -53,9 +53,6 @@ func (d *Dispatcher) Wait(ctx context.Context, request Request, receive func(ind
 	d.submit(ctx, request, w, true, keys)
 	// There is no need to watch the context: a sweep ends the calls whose context is done.
 	<-w.done
-	if w.relayed {
-		d.relay.pass(w)
-	}
 	for i, result := range w.results {
 		receive(i, result.row, result.err)
 	}
@@ -70,8 +67,6 @@ type waiter struct {
 	results []result
 	missing atomic.Int64
 	done    chan struct{}
-	next    *waiter
-	relayed bool
 	// one spares a single get another cache line to move between cores.
 	one [1]result
 }
