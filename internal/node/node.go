@@ -82,7 +82,12 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		Self: n.id, Secret: cfg.Auth.Peer.Reveal(), TLS: cfg.TLS, Loop: loop, Receive: n.receive,
 		Size: protocol.Message.Size, CanWait: protocol.Message.CanWait, Logger: logger,
 	})
-	n.cache = cache.New(cache.Options{Self: n.id, Store: n.store, Seed: rand.Uint64(), Send: n.mesh.Send})
+	n.cache = cache.New(cache.Options{Self: n.id, Store: n.store, Seed: rand.Uint64(), Send: func(to placement.NodeID, m protocol.Message) {
+		if m.Poll != nil && m.Poll.Need != 0 && reactor.Trial != "" || m.Want != nil && reactor.Trial == "miss" {
+			loop.Listen(time.Millisecond)
+		}
+		n.mesh.Send(to, m)
+	}})
 	defer n.mesh.Close()
 	serve(n.mesh.Serve, listeners[1])
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/config"
@@ -87,6 +88,9 @@ func (r *runner) step(event func(now clock.Instant)) {
 		r.timer.Reset(wake.Sub(now))
 	}
 	if r.stream != nil {
+		if reactor.Trial != "" && r.keeper.StreamPause() == 0 {
+			r.node.loop.Listen(time.Millisecond)
+		}
 		r.stream.setPause(r.keeper.StreamPause())
 	}
 }

@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,8 @@ type Loop struct {
 	done  chan struct{}
 	// busy adds up the time spent awake.
 	busy atomic.Int64
+	// listenUntil is an instant.
+	listenUntil atomic.Int64
 
 	// Only the loop's goroutine touches these.
 	woke, yielded, lastBatch instant
@@ -77,6 +80,12 @@ func (l *Loop) Post(job func()) {
 	l.interrupt()
 }
 
+// Trial selects a design under comparison: eager, feed, miss, or else the pulse alone.
+var Trial = os.Getenv("FRESHET_TRIAL")
+
+// Listen has tasks' sockets end the loop's next sleeps too, for a while.
+func (l *Loop) Listen(d time.Duration) { l.listenUntil.Store(int64(readClock() + d)) }
+
 // Busy returns how long the loop has been awake so far.
 func (l *Loop) Busy() time.Duration { return time.Duration(l.busy.Load()) }
 
@@ -94,7 +103,7 @@ func (l *Loop) run() {
 	for idle := true; ; {
 		now := readClock()
 		l.busy.Add(int64(now - l.woke))
-		pulsed := l.gap < pulseGap && now-l.lastBatch < pulseGap
+		pulsed := l.gap < pulseGap && now-l.lastBatch < pulseGap && now >= instant(l.listenUntil.Load()) && Trial != "eager"
 		timeout, ok := l.beginSleep(now, pulsed)
 		if !ok {
 			return
