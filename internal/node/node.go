@@ -82,12 +82,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		Self: n.id, Secret: cfg.Auth.Peer.Reveal(), TLS: cfg.TLS, Loop: loop, Receive: n.receive,
 		Size: protocol.Message.Size, CanWait: protocol.Message.CanWait, Logger: logger,
 	})
-	n.cache = cache.New(cache.Options{Self: n.id, Store: n.store, Seed: rand.Uint64(), Send: func(to placement.NodeID, m protocol.Message) {
-		if m.Poll != nil && m.Poll.Need != 0 && reactor.Trial != "" || m.Want != nil && reactor.Trial == "miss" {
-			loop.Listen(time.Millisecond)
-		}
-		n.mesh.Send(to, m)
-	}})
+	n.cache = cache.New(cache.Options{Self: n.id, Store: n.store, Seed: rand.Uint64(), Send: n.ask})
 	defer n.mesh.Close()
 	serve(n.mesh.Serve, listeners[1])
 
@@ -132,6 +127,14 @@ func (n *node) leave(ctx context.Context) {
 		n.logger.Warn("the handover did not finish; the other holders will carry this node's slots", "error", err)
 	}
 	n.edge.Drain(ctx)
+}
+
+// ask sends the cache's messages. The answer to one that hurries a keeper is not left to wait.
+func (n *node) ask(to placement.NodeID, message protocol.Message) {
+	if message.Poll != nil && message.Poll.Need != 0 {
+		n.loop.Expect()
+	}
+	n.mesh.Send(to, message)
 }
 
 // receive passes a batch of messages from one node to the keepers and the cache.

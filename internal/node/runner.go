@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/config"
@@ -88,10 +87,10 @@ func (r *runner) step(event func(now clock.Instant)) {
 		r.timer.Reset(wake.Sub(now))
 	}
 	if r.stream != nil {
-		if reactor.Trial != "" && r.keeper.StreamPause() == 0 {
-			r.node.loop.Listen(time.Millisecond)
+		pause := r.keeper.StreamPause()
+		if r.stream.setPause(pause); pause == 0 {
+			r.node.loop.Expect()
 		}
-		r.stream.setPause(r.keeper.StreamPause())
 	}
 }
 

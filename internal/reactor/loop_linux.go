@@ -1,7 +1,6 @@
 package reactor
 
 import (
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ const (
 	// If the next batch does not come, those wait for pulseTimeout.
 	pulseGap     = 1500 * time.Microsecond
 	pulseTimeout = 2 * time.Millisecond
+	expectFor    = time.Millisecond
 	// A loop that has slept for idleAfter gives its processor back to the runtime.
 	idleAfter = 5 * time.Millisecond
 )
@@ -80,11 +80,9 @@ func (l *Loop) Post(job func()) {
 	l.interrupt()
 }
 
-// Trial selects a design under comparison: eager, feed, miss, or else the pulse alone.
-var Trial = os.Getenv("FRESHET_TRIAL")
-
-// Listen has tasks' sockets end the loop's next sleeps too, for a while.
-func (l *Loop) Listen(d time.Duration) { l.listenUntil.Store(int64(readClock() + d)) }
+// Expect says that a read is waiting for what a task's socket will bring. For a while that ends
+// the loop's sleep, as a client's batch does.
+func (l *Loop) Expect() { l.listenUntil.Store(int64(readClock() + expectFor)) }
 
 // Busy returns how long the loop has been awake so far.
 func (l *Loop) Busy() time.Duration { return time.Duration(l.busy.Load()) }
@@ -103,7 +101,7 @@ func (l *Loop) run() {
 	for idle := true; ; {
 		now := readClock()
 		l.busy.Add(int64(now - l.woke))
-		pulsed := l.gap < pulseGap && now-l.lastBatch < pulseGap && now >= instant(l.listenUntil.Load()) && Trial != "eager"
+		pulsed := l.gap < pulseGap && now-l.lastBatch < pulseGap && now >= instant(l.listenUntil.Load())
 		timeout, ok := l.beginSleep(now, pulsed)
 		if !ok {
 			return

@@ -16,6 +16,9 @@ func Start() (*Loop, error) { return new(Loop), nil }
 // Close does nothing.
 func (*Loop) Close() {}
 
+// Expect does nothing.
+func (*Loop) Expect() {}
+
 // Timer is one of Go's.
 type Timer = time.Timer
 
