@@ -1,35 +1,77 @@
 # Where a node's CPU time goes
 
-**Problem.** A pipelined hit costs a node 0.6 µs, yet on the main job the nodes spend about 10 µs for each
-read: 1.28 cores, where memcached and its updater use 0.72 and Valkey and its updater 0.57.
+**Problem.** A pipelined hit costs a node well under 1 µs, yet on the main job the nodes spent about 10 µs for each
+read, twice what memcached and its updater do. Larger client batches and smaller rows changed little, and one node
+with no misses and no peers needed a sixth as much for each read. So the cost was not in the hits.
 
-**The profile.** Serving hits was a quarter of the time. The rest went to small packets, between nodes and
-from the stream, and to handing work from one thread to another.
+## Fewer packets (`fe6fe96`)
 
-**What was tried.** In `fe6fe96`, messages leave on the thread that made them, those that nobody awaits share
-a packet, the stream is read in batches, and all nodes follow the first keeper while it is well.
+Messages leave on the thread that made them, those that nobody awaits share a packet, the stream is read in batches,
+and all nodes follow the first keeper while it is well. That saved 11% (12.2 to 10.8 CPU seconds, one run each), and
+left about 5,000 thread wake-ups a second in each node.
 
-One run each, with 4 shards and 4 nodes at scale 0.7, all on one machine with 8 vCPUs:
+## One thread (`f9c5da9`)
 
-| | Before | After |
-| --- | --- | --- |
-| Nodes' CPU seconds in 12 s | 12.2 | 10.8 |
-| Sampled seconds in a 10 s profile | 9.55 | 6.98 |
-| Share of that spent serving hits | 25% | 33% |
+Every peer, probe, stream and timer had a goroutine, and so every packet woke a thread, which often woke another.
 
-The second profile had 28 s of warm-up against 22 s, and so fewer fills. The first row, 11% less, is the fair one.
-
-**What remains.** About 5,000 thread wake-ups a second in each node, at some 35 µs each. These runs at
-`27ce91f`, on a 32-vCPU Xeon shared by two sandboxes, point the same way (one each unless marked):
-
-| Load | Nodes' cores |
+| Option | Result |
 | --- | --- |
-| Idle, four nodes | 0.13 |
-| One node, 100,000 hits and 2,000 writes a second, no misses and no peers | 0.21 |
-| The main job (median of three) | 1.28 |
-| The same, with the client gathering for 2 ms rather than 0.5 ms (median of three) | 1.09 |
-| The same, with rows of 50 bytes | 1.19 |
-| The same, with 1% strict reads | 1.87 |
+| `GOMAXPROCS=1`, so that goroutines share a thread | No gain: 1.69 cores (one run). Each system call woke the runtime's monitor thread, which took 23% of the samples, and waking it 5% more. It would also cap a node at one core. |
+| Rewrite peers, probes and the stream as callbacks | Not built. TLS, gob and pgconn all want to block in the middle of a message. |
+| **Run the same blocking code as coroutines (`iter.Pull`) on the loop that serves clients** | 1.20 to 0.73 cores, with the client gathering for 1 ms (one run each, same machine, a minute apart). A node's threads went to sleep 1,270 times a second. |
 
-Larger batches and smaller rows change little. What the single node lacks is misses, peers and three more
-shards, so the next gain should be sought there, and not in the path of a hit.
+That is package `reactor`. Its hazards, and what was done about each:
+
+- **Anything that blocks on the loop stops the node's hits.** A task leaves the loop before it connects or loads a
+  catalog, after 64 KB of backlog, and for a commit of 1,000 changes.
+- **pgconn reads on goroutines of its own,** after a slow write and when it closes. A coroutine cannot be suspended
+  from there. So a socket is an ordinary one except during the one exchange that we write ourselves.
+- **One thread is a ceiling.** Connections start on the node's loop, and spread over more when one is awake 70% of the time.
+- **An idle loop asleep in the kernel** has its processor taken back by the monitor thread, again and again. After 5 ms it
+  waits in the runtime's poller instead.
+
+## When to listen to peers and members
+
+While clients' batches come often, the loop can leave the other sockets until the next batch. That saves wake-ups, and adds
+half an interval to each hop. Commit 3a42d67 has four rules, chosen by `FRESHET_TRIAL`. Three alternating runs of 5 s on
+an idle 32-vCPU EPYC, with the main job's rates on 8,000 active rows a shard and the client gathering for 0.5 ms:
+
+| Rule | Nodes' cores | p99, ms | Own write p99, ms |
+| --- | --- | --- | --- |
+| Always listen | 1.54, 1.38, 1.32 | 3.9, 3.6, 3.3 | 6.7, 5.9, 5.4 |
+| Never, while batches come | 1.42, 1.14, 1.38 | 8.7, 3.7, 4.2 | 15.4, 6.7, 7.5 |
+| **For 1 ms after a read hurries a keeper** | 1.48, 1.22, 1.24 | 5.0, 3.5, 4.0 | 7.9, 6.0, 6.4 |
+| That, and after each miss | 1.42, 1.30, 1.38 | 3.6, 3.4, 4.6 | 6.7, 5.9, 7.2 |
+
+The ranges overlap. The third rule has the lowest median CPU time, and gives up about half a millisecond to the first.
+
+## What is left
+
+Shares of a profile just after `f9c5da9`. Inclusive costs overlap a little.
+
+| Work | Share |
+| --- | --- |
+| Hits | 19% |
+| Sleeping and waking | 9% |
+| Clients' sockets | 8% |
+| Peers' sockets | 11% |
+| Encoding and decoding peers' messages | 15% |
+| Applying feeds and fills | 5% |
+| Probes; streams; the keepers' logic | 6%; 6%; 7% |
+
+No part is large. Most of it is the price of two copies, a shared origin limit and proofs: a miss takes four messages
+between nodes, and a commit takes a probe and a message to each holder. The baselines send none of these.
+
+Two designs were costed from this profile, and not built:
+
+- **A codec written for the messages,** in place of gob. At best it saves 12% of a node. It needs a new node protocol, and
+  so an upgrade that stops every node at once, where gob lets releases add fields.
+- **Permits handed to nodes in advance,** so that a miss needs no message that anyone waits for. At best it saves a quarter.
+  But two holders could then fill one key at once, and with 200 nodes most permits would expire unused.
+
+## Wrong guesses
+
+- That `GOMAXPROCS=1` would show what one thread could do. It only moved the wake-ups to the monitor.
+- That putting off peers' packets would be most of the gain. Most of it came from not passing work between threads.
+- That a gain on one machine carries over. On the idle EPYC the same code took 1.0 to 1.1 cores where the busy one
+  gave 0.73. We think that a vCPU which sleeps deeply comes back with cold caches, but did not show it.
