@@ -12,8 +12,8 @@ what we misunderstood. [The audit](../test/audit/README.md) shares no code with 
 | A lone primary's fill saw a commit with `synchronous_commit` off, beyond its flush position, and the session went back 5 ms later. | State an assumption; hold every such fill until its insert position is flushed; let only another fill settle such a token | The last. Holding would stall fills on any quiet database with unflushed WAL. The price is that strict reads of a lone server always read it. We first chose the assumption and dropped the trial, which was wrong. |
 | An open write transaction pinned 184 MB of WAL in 90 s, without limit. | Require `max_slot_wal_keep_size`; drop the slot ourselves | Drop it. |
 
-**Still open.** When a timeline number is reused, a session whose write was lost gets the surviving row
-and no `LOST`, and that trial does not demand one. Only a token that names the primary's run could tell.
+That left a session whose write was lost between two such promotions with the surviving row and no `LOST`.
+So tokens now name the primary's run after all: see [tokens](tokens.md).
 
 `make audit` passed all 15 trials at fadc3f3 with seeds 6010 to 6013.
 

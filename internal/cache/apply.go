@@ -74,7 +74,8 @@ func (s *shard) adoptFacts(report *protocol.Report) bool {
 		s.next.horizon = 0
 		s.raiseFloor(max(report.Facts.Since, s.next.applied))
 	}
-	s.facts = *report.Facts
+	s.facts, s.next.factsAt = *report.Facts, s.heardAt
+	s.publish()
 	s.cache.changeLayout(func(l *layout) { l.learn(s, s.facts, rowsChanged) })
 	return true
 }

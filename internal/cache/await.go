@@ -58,11 +58,14 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 			w.fail(Invalid, err.Error())
 			return
 		}
-		if r := l.route(bucket); r != nil {
-			l.shards[r.shard].await(now, w, key, bucket)
+		if r := l.route(bucket); r == nil {
+			reason = noOwner
+		} else if s := l.shards[r.shard]; l.doubts(s, &w.Read) {
+			reason = inDoubt
+		} else {
+			s.await(now, w, key, bucket)
 			return
 		}
-		reason = noOwner
 	}
 	if now >= w.deadline || !c.limbo.add(w) {
 		w.fail(Refused, reason)
@@ -73,7 +76,7 @@ func (w *waiter) fail(status Status, reason string) {
 	w.caller.Answer(Answer{Status: status, Reason: reason})
 }
 
-// limbo holds reads whose keys have no known owner.
+// limbo holds reads whose keys have no known owner, or whose tokens are in doubt.
 type limbo struct {
 	mu      sync.Mutex
 	waiters []*waiter

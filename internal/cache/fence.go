@@ -60,7 +60,7 @@ func (s *shard) recognize(l *layout, entry *protocol.Entry, vouched clock.Instan
 	r := l.route(entry.Bucket)
 	return meta, r != nil && r.shard == s.id && r.epoch == entry.Epoch && s.next.keeps(&meta) &&
 		entry.System == s.next.history.System && entry.Fingerprint == s.facts.Version().Fingerprint &&
-		(s.undone == 0 || entry.Booted != s.undone)
+		(s.undone == 0 || entry.Booted != s.undone) && s.heardOf(entry.Booted)
 }
 
 // admit stores a recognized outside entry, unless it is behind the feed or the stored entry.

@@ -15,7 +15,10 @@ import (
 type view struct {
 	history wal.History
 	// booted names the run of the history's primary.
-	booted origin.ServerTime
+	booted  origin.ServerTime
+	lineage lineage
+	// factsAt is when the node last learned that the shard's catalog or buckets had changed.
+	factsAt clock.Instant
 	// Entries from floor on are tracked, and reflect every commit up to applied.
 	floor, applied wal.LSN
 	// horizon is an instant before which every acknowledged write is at or below applied.

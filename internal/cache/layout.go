@@ -194,13 +194,6 @@ func (l *layout) epoch(id keyspace.Shard) keyspace.Epoch {
 	return 0
 }
 
-// everOwned reports whether a shard has, or once had, a key's bucket.
-func (l *layout) everOwned(id keyspace.Shard, key []byte) bool {
-	bucket, err := l.bucket(string(key))
-	owner := l.facts[id].Ownership
-	return err == nil && owner != nil && slices.ContainsFunc(owner.Claims, func(c origin.Claim) bool { return c.Bucket == bucket })
-}
-
 func (l *layout) bypasses(key []byte) bool {
 	for _, name := range l.bypassTables {
 		if len(key) > len(name) && key[len(name)] == ':' && string(key[:len(name)]) == name {

@@ -125,8 +125,8 @@ func (s *shard) rejectsToken(w *waiter) bool {
 	l := s.cache.layout.Load()
 	t, _ := openSession(&w.Read) // Await has parsed it before
 	defer t.close()
-	if t.forgetLost(l, s, w.Key) {
-		w.caller.Answer(Answer{Status: Lost, Token: t.text(l, nil), Reason: "the store failed over to a member that lacked the token's position, so a write that the session made or saw may be gone"})
+	if t.forgetLost(l, s) {
+		w.caller.Answer(Answer{Status: Lost, Token: t.text(l, nil), Reason: "a failover or a restore has discarded the token's position, so a write that the session made or saw may be gone"})
 		return true
 	}
 	if w.need = wal.Never; w.Mode != Strict {

@@ -46,7 +46,7 @@ const (
 	Elsewhere
 	// Invalid says that the key, token, table or row cannot be served. A retry will not help.
 	Invalid
-	// Lost says that the token names a position which the store discarded in a failover.
+	// Lost says that the token names a position which the store discarded in a failover or a restore.
 	// Answer.Token is the token without that position.
 	Lost
 )

@@ -14,43 +14,58 @@ import (
 //
 // A token's demand can be met in two ways: by a value that has reached its position, or by one
 // that is fresh as of the read's own arrival. The second way asks nothing of the token, so it
-// also settles strict reads, positions past a fork, and positions that no log will ever reach.
+// also settles strict reads, positions of unknown runs, and positions that no log will ever reach.
 type session struct {
+	read  *Read
 	parts []token.Part
-	// key is the read's key as parts spell it, or empty if it is too long for one.
+	// changed says that parts is no longer what the read's token spells.
+	changed bool
+	// key is the read's key as parts spell it, once spelling has been called.
 	key []byte
 }
 
 var sessions = sync.Pool{New: func() any { return new(session) }}
 
-func openSession(read *Read) (*session, error) {
-	t, _ := sessions.Get().(*session)
-	var (
-		named bool
-		err   error
-	)
-	if t.key, named = token.EncodeKey(t.key[:0], read.Key); !named {
-		t.key = t.key[:0]
-	}
+func openSession(read *Read) (t *session, err error) {
+	t, _ = sessions.Get().(*session)
+	t.read, t.changed, t.key = read, false, t.key[:0]
 	t.parts, err = token.Parse(t.parts[:0], read.Token)
 	return t, err
 }
 
 func (t *session) close() {
+	t.read = nil
 	clear(t.parts)
 	sessions.Put(t)
+}
+
+// spelling returns the read's key as parts spell it, or nothing if it is too long for one.
+func (t *session) spelling() []byte {
+	if len(t.key) == 0 {
+		t.key, _ = token.EncodeKey(t.key, t.read.Key)
+	}
+	return t.key
+}
+
+// covers reports whether a part names the read's key, or no key.
+func (t *session) covers(part *token.Part) bool {
+	return len(part.Key) == 0 || bytes.Equal(part.Key, t.spelling())
 }
 
 // concerns reports whether a part speaks for the read's key. A writer's misspelt key might mean
 // any key, so it stands for its whole shard.
 func (t *session) concerns(l *layout, part *token.Part) bool {
-	if len(part.Key) == 0 || bytes.Equal(part.Key, t.key) {
+	if t.covers(part) {
 		return true
 	}
 	key, _ := token.DecodeKey(nil, part.Key)
 	_, err := l.bucket(string(key))
 	return err != nil
 }
+
+// unheardOf reports whether a part names a run that the node does not know. Any read of its shard
+// then settles it, or it would stay in the token until its own key is read.
+func unheardOf(part *token.Part, f fate) bool { return f == foreign && part.Run != 0 }
 
 // need returns the position that the token demands of the key's shard, given that a value
 // reaches have: Never if no position will do, and zero if have is enough.
@@ -66,7 +81,9 @@ func (t *session) need(l *layout, s *shard, v *view, have wal.LSN) (need wal.LSN
 			if asks = wal.Never; part.Epoch <= l.epoch(part.Shard) || flaw.On(flaw.Epoch) {
 				continue
 			}
-		} else if end, known := v.history.End(part.Position.Timeline); !known || asks > end && !v.quorum || v.ambiguous(part.Position) {
+		} else if f, _ := v.judge(part, t.read.Arrived); unheardOf(part, f) {
+			return wal.Never
+		} else if f != familiar {
 			asks = wal.Never
 		} else if v.byPrimary && asks != wal.Never {
 			// The part may stand for a catalog change. Its position was read once that showed, so
@@ -80,81 +97,89 @@ func (t *session) need(l *layout, s *shard, v *view, have wal.LSN) (need wal.LSN
 	return need
 }
 
-// ambiguous reports whether a position could belong to another log with the same timeline number.
-// A replica that has not yet followed a promotion would pick that number again if it were promoted.
-func (v *view) ambiguous(p wal.Position) bool {
-	forks := v.history.Forks
-	return !v.quorum && p.Timeline == v.history.Timeline && len(forks) > 0 && v.settled <= forks[len(forks)-1].LSN
-}
-
-// forgetLost reports whether the token relies, for this key, on log that a failover discarded,
-// and cuts such parts back to the fork. Under quorum the write itself survived, and only the
-// position sampled after it did not.
-func (t *session) forgetLost(l *layout, s *shard, key []byte) (lost bool) {
-	for i := range t.parts {
-		part := &t.parts[i]
-		written := l.shard(part.Shard)
-		if written == nil {
-			continue
-		}
-		v := written.view.Load()
-		// Timelines start at 1, so a part that names 0 is odd rather than lost.
-		if timeline := part.Position.Timeline; !v.quorum && 0 < timeline && timeline < v.history.Timeline && !v.history.Contains(part.Position) &&
-			t.concerns(l, part) && (written == s || l.everOwned(part.Shard, key)) {
-			end, _ := v.history.End(part.Position.Timeline)
-			part.Position, lost = wal.Position{Timeline: v.history.Timeline, LSN: end}, true
-		}
-	}
-	return lost
-}
-
 // settledBy reports whether a value is fresh as of the read's arrival, and so has all that any
 // session or strict read can have seen.
-func (t *session) settledBy(l *layout, s *shard, v *view, e evidence, read *Read) bool {
-	if !v.solo || e.vouched >= read.Arrived {
-		return e.fresh >= read.Arrived
+func (t *session) settledBy(l *layout, s *shard, v *view, e evidence) bool {
+	if fresh := e.fresh >= t.read.Arrived; !fresh || !v.solo || e.vouched >= t.read.Arrived {
+		return fresh
 	}
 	// A horizon covers what was flushed. A lone primary's fills also show commits with
 	// synchronous_commit off, which only another fill is sure to show again.
 	ahead := func(part token.Part) bool {
-		return part.Shard == s.id && part.Position.LSN > e.through && t.concerns(l, &part)
+		f, _ := v.judge(&part, t.read.Arrived)
+		return part.Shard == s.id && part.Position.LSN > e.through && (unheardOf(&part, f) || t.concerns(l, &part))
 	}
-	return e.fresh >= read.Arrived && read.Mode != Strict && !slices.ContainsFunc(t.parts, ahead)
+	return t.read.Mode != Strict && !slices.ContainsFunc(t.parts, ahead)
+}
+
+// settle brings odd parts onto the node's log, given a position that has all they could rightly ask.
+func (t *session) settle(l *layout, s *shard, v *view, covered wal.LSN) {
+	for i := range t.parts {
+		part := &t.parts[i]
+		if part.Shard != s.id {
+			continue
+		}
+		f, _ := v.judge(part, t.read.Arrived)
+		at := part.Position
+		if !v.history.Contains(at) {
+			at = wal.Position{Timeline: v.history.Timeline, LSN: covered}
+		}
+		at.LSN = min(at.LSN, covered)
+		if f == familiar && at == part.Position || !unheardOf(part, f) && !t.concerns(l, part) {
+			continue
+		}
+		if t.changed = true; f == familiar && at.Timeline == part.Position.Timeline {
+			part.Position = at
+		} else {
+			v.place(part, at)
+		}
+	}
+}
+
+// remember keeps the session from going back behind the value that it is about to see.
+func (t *session) remember(l *layout, s *shard, v *view, version wal.Position) {
+	if version.LSN <= v.settled {
+		return
+	}
+	seen := token.Part{Shard: s.id, Epoch: l.epoch(s.id), Key: t.spelling()}
+	v.place(&seen, version)
+	for i := range t.parts {
+		if p := &t.parts[i]; p.Shard == s.id && p.Run == seen.Run && p.Epoch >= seen.Epoch &&
+			p.Position.Timeline == seen.Position.Timeline && p.Position.LSN >= version.LSN && t.covers(p) {
+			return
+		}
+	}
+	t.parts, t.changed = append(t.parts, seen), true
 }
 
 func (l *layout) satisfySession(s *shard, v *view, e evidence, read *Read, answer *Answer) bool {
 	t, err := openSession(read)
 	defer t.close()
-	if err != nil || t.forgetLost(l, s, read.Key) {
+	if err != nil || t.meets(l, s, doubtful) {
 		return false // Await says why
 	}
-	if t.settledBy(l, s, v, e, read) {
-		// This value has all that the token could rightly ask of the shard, so odd parts can go.
-		covered := wal.Position{Timeline: v.history.Timeline, LSN: max(e.through, e.version.LSN)}
-		for i := range t.parts {
-			part := &t.parts[i]
-			if odd := part.Position.LSN > covered.LSN || !v.history.Contains(part.Position); odd && part.Shard == s.id && t.concerns(l, part) {
-				part.Position = covered
-			}
-		}
+	if t.settledBy(l, s, v, e) {
+		t.settle(l, s, v, max(e.through, e.version.LSN))
 	} else if read.Mode == Strict || t.need(l, s, v, e.through) != 0 {
 		return false
 	}
-	t.parts = append(t.parts, token.Part{Shard: s.id, Epoch: l.epoch(s.id), Position: e.version, Key: t.key})
+	t.remember(l, s, v, e.version)
 	answer.Token = t.text(l, answer.Token[:0])
 	return true
 }
 
 // text writes the token out, less the parts that the staleness bound now implies.
 func (t *session) text(l *layout, dst []byte) []byte {
-	t.parts = slices.DeleteFunc(t.parts, func(part token.Part) bool {
-		s := l.shard(part.Shard)
-		if s == nil {
-			return false
+	kept := t.parts[:0]
+	for i := range t.parts {
+		part := &t.parts[i]
+		if s := l.shard(part.Shard); s == nil || !s.view.Load().implies(part, t.read.Arrived) {
+			kept = append(kept, *part)
 		}
-		v := s.view.Load()
-		end, known := v.history.End(part.Position.Timeline)
-		return known && part.Position.LSN <= v.settled && (v.quorum || part.Position.LSN <= end)
-	})
-	return token.Append(dst, token.Compact(t.parts))
+	}
+	kept = token.Compact(kept)
+	if !t.changed && len(kept) == len(t.parts) && len(kept) > 0 && len(t.read.Token) <= token.CompactBytes {
+		return append(dst, t.read.Token...)
+	}
+	return token.Append(dst, kept)
 }

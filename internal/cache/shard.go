@@ -31,11 +31,12 @@ type shard struct {
 	next  view
 	facts protocol.Facts
 	fence fence
-	// historyAt is when the history was adopted, and run the latest run of its primary. Whatever
-	// still comes from the run that booted at undone is ignored.
-	historyAt clock.Instant
-	run       protocol.Run
-	undone    origin.ServerTime
+	// run is the latest run of the history's primary. The two were adopted at runAt and historyAt.
+	run              protocol.Run
+	runAt, historyAt clock.Instant
+	// Whatever still comes from the run that booted at undone is ignored. outrun is the last that a
+	// keeper reported when the node already knew a later one.
+	undone, outrun origin.ServerTime
 	// durable remembers when positions were first known to be durable, until they are settled.
 	durable []sighting
 

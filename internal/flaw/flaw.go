@@ -29,4 +29,6 @@ const (
 	Prune        Flaw = "prune"        // a position leaves tokens as soon as it is durable
 	Ownership    Flaw = "ownership"    // a shard's changes apply to keys that it does not own
 	Epoch        Flaw = "epoch"        // a token's epoch is ignored
+	Run          Flaw = "run"          // a token's run is ignored
+	MovedLoss    Flaw = "moved-loss"   // a moved key is served with no news of the shard that it left
 )

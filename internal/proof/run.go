@@ -30,7 +30,9 @@ func (l *Ledger) learnRun(i int) (lost bool) {
 		Resumed: primary.Resumed, Held: primary.Held, Seen: primary.Sent}
 	lost, kept := run.Undoes(l.run), run.Held
 	if run.Booted == l.run.Booted {
-		run.Lost = l.run.Lost
+		// Within a run the log shrinks only if the machine was rolled back, memory and all.
+		lost = run.Held < l.run.Held
+		run.Lost, run.Resumed = l.run.Lost, min(run.Resumed, l.run.Resumed)
 	} else if lost {
 		// What it has written since is not what the replicas had then. Without a loss, a replica past
 		// Resumed may simply have followed the new run before the old one's last answer arrived.
@@ -48,7 +50,9 @@ func (l *Ledger) learnRun(i int) (lost bool) {
 		} else if s.restarted && s.replayed != 0 {
 			s.astray = false
 		}
-		m.stray.replayed = m.Replayed
+		if m.stray.replayed = m.Replayed; m.stray.astray {
+			run.Astray = append(run.Astray, l.shard.Members[j].Name)
+		}
 	}
 	run.Lost = run.Lost || lost
 	l.run = run

@@ -18,6 +18,8 @@ type Run struct {
 	Resumed, Held wal.LSN
 	// Lost says that the run is known to lack log that the history once had.
 	Lost bool
+	// Astray names the replicas that still have that log.
+	Astray []string
 	// Seen is an instant after which it still answered.
 	Seen clock.Instant
 }

@@ -110,12 +110,15 @@ func (c *client) write(key *pgmodel.Key) {
 func (c *client) committed(receipt pgmodel.Receipt, byKey bool) {
 	parts, _ := token.Parse(nil, c.token)
 	part := token.Part{Shard: receipt.Record.Shard.Number, Epoch: receipt.Epoch, Position: receipt.Position}
+	if !c.world.setup.Unnamed {
+		part.Run, part.Exact = token.RunOf(receipt.Booted), true
+	}
 	for _, v := range receipt.Record.Versions {
 		if byKey {
 			part.Key, _ = token.EncodeKey(nil, []byte(v.Key.Name))
 		}
 		parts = append(parts, part)
-		c.session.Saw(v)
+		c.session.Wrote(v)
 		if c.world.tracing() {
 			c.world.logf("client%d wrote %s v%d at %v", c.id, v.Key.Name, v.Number, receipt.Record.Position())
 		}

@@ -231,7 +231,6 @@ var regressions = []Scenario{
 	}},
 	{"a range moves after a failover has lost writes", busy(pgmodel.Async, pgmodel.Quorum), func(w *World) {
 		shard, primary, _, _ := w.firstShard()
-		w.checker.NewsIsPrompt = true
 		w.separateMember(primary, 300*ms)
 		w.failOver(shard, false, 200*ms, 100*ms)
 		w.pass(200 * ms)

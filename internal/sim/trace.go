@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/origin"
 	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/token"
 )
 
 // describe words a message as the process that receives it would see it.
@@ -30,6 +31,7 @@ func (p *process) describe(m protocol.Message) string {
 		r := m.Report
 		text += fmt.Sprintf("report timeline=%d guard=%t facts=%03d/%d durable=%v source=%v log=%v..%v proof=%v %s",
 			r.History.Timeline, r.Guard, r.Version.Fingerprint%1000, r.Version.Epoch, r.Durable, r.Source, r.Base, r.Head, r.ProofAge, r.Problem)
+		text += fmt.Sprintf(" run=%d %v..%v lost=%t seen=%v", 2*token.RunOf(r.Run.Booted), r.Run.Resumed, r.Run.Held, r.Run.Lost, age(r.Run.Seen))
 		if r.Facts != nil {
 			text += fmt.Sprintf(" since=%v", r.Facts.Since)
 		}

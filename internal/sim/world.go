@@ -37,6 +37,8 @@ type Setup struct {
 	Clients        int
 	Think          time.Duration
 	Writes, Strict float64
+	// Unnamed gives writers tokens of format 1, which name no run.
+	Unnamed bool
 }
 
 // Scenario is a kind of run, of which each seed gives one instance.

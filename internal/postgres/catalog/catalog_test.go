@@ -112,7 +112,7 @@ func TestTheFingerprintSeesWhatTheStreamDoesNot(t *testing.T) {
 		"ALTER PUBLICATION freshet RENAME TO away; ALTER PUBLICATION away RENAME TO freshet",
 		"ALTER TABLE t ENABLE ROW LEVEL SECURITY",
 		"REVOKE SELECT ON t FROM freshet",
-		"UPDATE freshet.shard SET format = 2",
+		"UPDATE freshet.shard SET format = 99",
 		"ALTER TABLE t RENAME TO old; CREATE TABLE t (LIKE old INCLUDING ALL)",
 		"CREATE TABLE child () INHERITS (t)",
 		"DROP PUBLICATION freshet",
@@ -227,7 +227,7 @@ func TestWhatTheStreamCannotVouchForIsRefusedByName(t *testing.T) {
 		{change: "ALTER PUBLICATION freshet SET TABLE t WHERE (id > 0)", want: "row filter"},
 		{change: "ALTER PUBLICATION freshet SET TABLE t (id)", want: "column list"},
 		{change: "DROP SCHEMA freshet CASCADE", want: "not set up"},
-		{change: "UPDATE freshet.shard SET format = 2", want: "upgrade the node"},
+		{change: "UPDATE freshet.shard SET format = 99", want: "upgrade the node"},
 		{change: "UPDATE freshet.shard SET buckets = 5", want: "has 5 buckets"},
 	} {
 		spec := specOf(c.columns...)

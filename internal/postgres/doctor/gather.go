@@ -73,6 +73,7 @@ type table struct {
 }
 
 type shardRecord struct {
+	Format int  `json:"format"`
 	Quorum bool `json:"quorum"`
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/postgres/setup"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
@@ -91,6 +92,9 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member) {
 	}
 	if actual := lead.sample.Ownership.Shard; actual != shard {
 		n.fault(fmt.Sprintf("this database was set up as shard %d", actual), "list the shards in the order of their numbers")
+	}
+	if record.Format < setup.Format {
+		n.warn("its set-up is from an older release, whose tokens and moves are less safe", rerun)
 	}
 	if record.Quorum != (spec.Shards[shard].Acks == config.AcksQuorum) {
 		n.warn("it was set up with another value of acks, which freshet.token goes by", rerun)

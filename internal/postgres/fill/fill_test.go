@@ -269,7 +269,7 @@ func TestAPoolersSessionsAreLeftAsTheyWereAndGiveTokens(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := fmt.Sprintf("%s", results[3].Rows[0]); !strings.HasPrefix(got, "[f1.0.1.1.") || !strings.HasSuffix(got, " escape 0]") {
+		if got := fmt.Sprintf("%s", results[3].Rows[0]); !strings.HasPrefix(got, "[f1.0.100001.") || !strings.HasSuffix(got, " escape 0]") {
 			t.Errorf("got %s", got)
 		}
 	}

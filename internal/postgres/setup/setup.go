@@ -18,7 +18,7 @@ import (
 )
 
 // Format is the version of what the script creates, recorded in freshet.shard.
-const Format = 1
+const Format = 2
 
 // Publication is the name of the publication that the script creates.
 const Publication = "freshet"

@@ -43,8 +43,8 @@ BEGIN
   ELSIF have.initial_shards <> want.initial_shards THEN
     RAISE 'the buckets were first spread over % shards, not %; set routing.initial_shards to %, so that added shards start with none',
       have.initial_shards, want.initial_shards, have.initial_shards;
-  ELSIF (have.quorum, have.prefixes) <> (want.quorum, want.prefixes) THEN
-    UPDATE freshet.shard SET quorum = want.quorum, prefixes = want.prefixes WHERE id = want.id;
+  ELSIF (have.format, have.quorum, have.prefixes) <> (want.format, want.quorum, want.prefixes) THEN
+    UPDATE freshet.shard SET format = want.format, quorum = want.quorum, prefixes = want.prefixes WHERE id = want.id;
   END IF;
 
   -- With a multiple of the old count, bucket b is part of the old bucket b % count, and stays put.

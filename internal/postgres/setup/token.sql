@@ -6,6 +6,8 @@ DECLARE
   shard      freshet.shard;
   durability text := current_setting('synchronous_commit');
   flushed    pg_lsn;
+  timeline   bigint;
+  booted     bigint := extract(epoch FROM pg_postmaster_start_time()) * 1000000;
   whole      text;
   token      text;
   key        text;
@@ -28,8 +30,12 @@ BEGIN
 
   -- The first eight digits of a WAL file's name are its timeline.
   flushed := pg_current_wal_flush_lsn();
-  whole := concat_ws('.', 'f1', shard.id, shard.epoch,
-    ('x' || left(pg_walfile_name(flushed), 8))::bit(32)::bigint, to_hex((flushed - '0/0')::bigint));
+  timeline := ('x' || left(pg_walfile_name(flushed), 8))::bit(32)::bigint;
+  -- The server's start names its run, which tells this log from another with the same timeline.
+  whole := concat_ws('.', 'f1', shard.id,
+    CASE WHEN timeline < 100000 THEN concat(shard.epoch * 100000 + timeline, '.', 2147483649 + booted % 1073741824 * 2)
+      ELSE concat(shard.epoch, '.', timeline) END,
+    to_hex((flushed - '0/0')::bigint));
 
   FOREACH key IN ARRAY coalesce(keys, '{}') LOOP
     -- A token for a misspelled key would protect no read. Covering the whole shard is always

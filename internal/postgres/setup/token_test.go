@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/origin"
 	"github.com/freshet/freshet/internal/postgres/setup"
+	"github.com/freshet/freshet/internal/postgres/sqltext"
 	"github.com/freshet/freshet/internal/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/token"
@@ -36,7 +38,8 @@ func TestAnApplicationsTokenCoversItsCommit(t *testing.T) {
 		t.Fatal(err)
 	}
 	part := parse(t, string(results[5].Rows[0][0]))[0]
-	if part.Shard != 1 || part.Epoch != 2 || part.Position.Timeline != 1 || part.Position.LSN <= written {
+	run := token.RunOf(pgtest.Value[origin.ServerTime](t, primary, "SELECT "+sqltext.Booted))
+	if part.Run != run || !part.Exact || part.Shard != 1 || part.Epoch != 2 || part.Position.Timeline != 1 || part.Position.LSN <= written {
 		t.Errorf("got %+v for a write at %s", part, written)
 	}
 }

@@ -87,7 +87,7 @@ func TestPositionsAtTheEndsOfPagesAndSegmentsAreReached(t *testing.T) {
 		t.Helper()
 		var token string
 		shardtest.Must(t, conn.QueryRow(t.Context(), "SELECT freshet.token()").Scan(&token))
-		if !strings.HasPrefix(token, "f1.0.1.1.") {
+		if !strings.HasPrefix(token, "f1.0.100001.") {
 			t.Fatalf("token %s is not of timeline 1", token)
 		}
 		for _, r := range readers {

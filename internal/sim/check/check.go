@@ -4,7 +4,7 @@
 // answers, and queries at the members. It knows nothing of tokens, horizons or leases, and states
 // the staleness bound itself rather than take it from the tier.
 //
-// A write that a promotion discarded is no longer owed to anyone, and may be served for as long
+// A write that a promotion or a restore discarded is no longer owed to anyone, and may be served for as long
 // as a stale value may. A session that has seen one must be told.
 package check
 
@@ -48,9 +48,8 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s, at %v: %s", v.Promi
 type Checker struct {
 	// Violation is the first one found.
 	Violation *Violation
-	// NewsIsPrompt says that no node hears of a move before an earlier failover of the shard that
-	// the range left. One that does cannot tell sessions what that failover lost.
-	NewsIsPrompt bool
+	// NodesForget says that nodes may start after a restore. They can tell only writers of a loss.
+	NodesForget bool
 
 	loop        *virtual.Loop
 	originLimit int
@@ -168,7 +167,7 @@ func (c *Checker) objection(read Read, v *pgmodel.Version) (Promise, func() stri
 	if at, ok := v.Record.Superseded(); ok && at <= read.Began-bound {
 		return BoundedStaleness, func() string { return fmt.Sprintf("though a newer primary acknowledged a write at %v", at) }
 	}
-	if owed := c.missed(read.Session, v); owed != nil {
+	if owed := c.missed(read, v); owed != nil {
 		return ReadYourWrites, func() string { return "though its session had " + describe(owed) }
 	}
 	if !read.Strict {

@@ -8,7 +8,14 @@ import (
 
 // Session is what one client session has written or read. The zero Session has seen nothing.
 type Session struct {
-	seen map[*pgmodel.Key][]*pgmodel.Version
+	seen  map[*pgmodel.Key][]*pgmodel.Version
+	wrote []*pgmodel.Version
+}
+
+// Wrote notes a version that the session wrote.
+func (s *Session) Wrote(v *pgmodel.Version) {
+	s.Saw(v)
+	s.wrote = append(s.wrote, v)
 }
 
 // Saw notes a version that the session wrote or read.
@@ -22,24 +29,30 @@ func (s *Session) Saw(v *pgmodel.Version) {
 }
 
 // missed returns a version that the session has seen and that v is a step back from.
-func (c *Checker) missed(s *Session, v *pgmodel.Version) *pgmodel.Version {
-	if s == nil {
+func (c *Checker) missed(read Read, v *pgmodel.Version) *pgmodel.Version {
+	if read.Session == nil {
 		return nil
 	}
-	for _, seen := range s.seen[v.Key] {
+	for _, seen := range read.Session.seen[v.Key] {
 		// Nothing on the surviving history follows a lost version, so a later write has to do.
-		if !v.Follows(seen) && (!seen.Record.Lost || v.Number < seen.Number && c.mustTell(seen)) {
+		if !v.Follows(seen) && (!seen.Record.Lost || v.Number < seen.Number && c.mustTell(read, seen)) {
 			return seen
 		}
 	}
 	return nil
 }
 
-// mustTell reports whether a session that saw a lost version has to learn of the loss. It need not
-// if the write was never acknowledged, or if the tier had no way to know.
-func (c *Checker) mustTell(lost *pgmodel.Version) bool {
-	r := lost.Record
-	return !r.Shard.Kind.Synchronous() && !r.SeemedSafe && (!lost.Moved() || c.NewsIsPrompt)
+// mustTell reports whether a session that saw a lost version has to learn of the loss.
+func (c *Checker) mustTell(read Read, lost *pgmodel.Version) bool {
+	switch r := lost.Record; {
+	case r.SeemedSafe && read.Began >= r.Flushed()+bound:
+		return false // its token may have shed the version
+	case !r.Undone():
+		return !r.Shard.Kind.Synchronous() // where the write was never acknowledged
+	case c.NodesForget || r.Shard.Kind == pgmodel.Quorum:
+		return slices.Contains(read.Session.wrote, lost)
+	}
+	return true
 }
 
 // Lost judges the answer that the store has lost a position of the session's token. The session

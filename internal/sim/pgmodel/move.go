@@ -24,9 +24,6 @@ func (s *Store) Move(bucket keyspace.Bucket, to *Shard, done func()) bool {
 	s.owners[bucket] = nil
 	to.Primary.writeUnowned(bucket, from.Primary.tip().after, origin.Put)
 	from.settleClaim(bucket, nil, func(released contents) {
-		for _, v := range released.bucket(bucket) {
-			v.Key.moves++
-		}
 		s.loop.After(s.loop.Between(0, 200*time.Millisecond), func() {
 			to.settleClaim(bucket, &released, func(contents) {
 				s.owners[bucket] = to

@@ -51,6 +51,9 @@ type Shard struct {
 	spare *Member
 	// firstAcks has the first acknowledgement on each timeline.
 	firstAcks []firstAck
+	undoings  []*undoing
+	// diverged says that some log, if only part of a record, may not have outlived a promotion.
+	diverged bool
 }
 
 type firstAck struct {
@@ -58,8 +61,10 @@ type firstAck struct {
 	at      virtual.Time
 }
 
-// MayHaveLostWrites reports whether a promotion has happened that was not declared to be safe.
-func (s *Shard) MayHaveLostWrites() bool { return s.Promotions > 0 && s.Kind != Quorum }
+// MayHaveLostWrites reports whether log was lost, other than in a promotion that is declared to be safe.
+func (s *Shard) MayHaveLostWrites() bool {
+	return len(s.undoings) > 0 || s.Promotions > 0 && s.diverged && s.Kind != Quorum
+}
 
 func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
 	s := &Shard{Number: number, Kind: kind, store: store}
@@ -128,6 +133,7 @@ func (s *Shard) Promote(m *Member, careful bool) bool {
 	}) {
 		return false
 	}
+	s.diverged = s.diverged || len(dropped) > 0
 	for _, r := range dropped {
 		r.Lost, r.SeemedSafe = true, r.flushed <= m.unaccountable
 	}

@@ -52,8 +52,6 @@ type Key struct {
 	Bucket keyspace.Bucket
 	// Versions has all there have been, oldest first, on whatever timeline.
 	Versions []*Version
-	// moves counts the times that its bucket has been handed over.
-	moves int
 }
 
 // Version is one value of a key.
@@ -65,11 +63,7 @@ type Version struct {
 	// Previous is the version that this one overwrote.
 	Previous *Version
 	Record   *Record
-	moves    int
 }
-
-// Moved reports whether the key has left the shard since the version was written.
-func (v *Version) Moved() bool { return v.Key.moves > v.moves }
 
 // Row spells out the version's number, in rows of differing sizes.
 func (v *Version) Row() []byte {
@@ -94,8 +88,8 @@ type Record struct {
 	origin.Commit
 	Shard    *Shard
 	Versions []*Version
-	// Lost says that the record is not part of the shard's history: a promotion left it out, or
-	// a deposed primary wrote it.
+	// Lost says that the record is not part of the shard's history: a promotion or a restore left it out,
+	// or a deposed primary wrote it.
 	Lost bool
 	// SeemedSafe says that it was lost although every member that could be promoted may once
 	// have had it.
@@ -106,10 +100,11 @@ type Record struct {
 
 	kind recordKind
 	// moved says that it changes the ownership of a bucket.
-	moved   bool
-	flushed virtual.Time
-	history *wal.History
-	after   contents
+	moved    bool
+	flushed  virtual.Time
+	history  *wal.History
+	after    contents
+	undoneBy *undoing
 }
 
 // Position is where the record ends.
@@ -119,6 +114,9 @@ func (r *Record) Position() wal.Position {
 
 // Superseded returns when a write was first acknowledged on a history without this record.
 func (r *Record) Superseded() (virtual.Time, bool) {
+	if u := r.undoneBy; u != nil {
+		return u.firstAck, u.firstAck != 0
+	}
 	for _, ack := range r.Shard.firstAcks {
 		if !ack.history.Contains(r.Position()) && ack.history.Timeline > r.history.Timeline {
 			return ack.at, true
@@ -211,7 +209,7 @@ func (s *Store) newKey(id int) *Key {
 }
 
 func (s *Store) newVersion(key *Key, previous *Version, record *Record, absent bool) *Version {
-	v := &Version{Key: key, Number: len(s.versions), Absent: absent, Previous: previous, Record: record, moves: key.moves}
+	v := &Version{Key: key, Number: len(s.versions), Absent: absent, Previous: previous, Record: record}
 	s.versions, key.Versions, record.Versions = append(s.versions, v), append(key.Versions, v), append(record.Versions, v)
 	return v
 }

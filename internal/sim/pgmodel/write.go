@@ -1,6 +1,7 @@
 package pgmodel
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,9 +13,11 @@ import (
 // Receipt is what an application has after a commit was acknowledged.
 type Receipt struct {
 	Record *Record
-	// Position is the flush LSN a moment later, and Epoch the shard's. They make a token.
+	// Position is the flush LSN a moment later, Epoch the shard's and Booted the primary's.
+	// They make a token.
 	Position wal.Position
 	Epoch    keyspace.Epoch
+	Booted   origin.ServerTime
 }
 
 // commit is a transaction between its flush and the moment it shows.
@@ -32,6 +35,7 @@ const minRecordBytes = 32
 func (m *Member) append(r *Record) {
 	last := m.tip()
 	r.Shard, r.Lost, r.flushed = m.shard, m != m.shard.Primary, m.loop.Now()
+	m.shard.diverged = m.shard.diverged || r.Lost
 	// With few sizes, the two sides of a fork often end records at the very same LSN.
 	r.End, r.XID = last.End+minRecordBytes*wal.LSN(1+m.loop.IntN(2)), last.XID+1
 	if r.history == nil {
@@ -58,7 +62,7 @@ func (m *Member) WriteElsewhere() {
 // FlushPartOfRecord leaves the flush LSN inside a record, as a large open transaction can.
 func (m *Member) FlushPartOfRecord() {
 	if m.writable() {
-		m.partial = minRecordBytes / 2
+		m.partial, m.shard.diverged = minRecordBytes/2, true
 		m.shard.replicate()
 	}
 }
@@ -193,8 +197,11 @@ func (m *Member) finish(c *commit) {
 	if s := m.shard; !slices.ContainsFunc(s.firstAcks, func(a firstAck) bool { return a.history == r.history }) {
 		s.firstAcks = append(s.firstAcks, firstAck{r.history, m.loop.Now()})
 	}
+	for _, u := range m.shard.undoings {
+		u.firstAck = cmp.Or(u.firstAck, m.loop.Now())
+	}
 	m.shard.store.observer.Acknowledged(r)
-	c.done(Receipt{r, wal.Position{Timeline: r.history.Timeline, LSN: m.receiveLSN()}, m.visible(nil).ownership.Epoch})
+	c.done(Receipt{r, wal.Position{Timeline: r.history.Timeline, LSN: m.receiveLSN()}, m.visible(nil).ownership.Epoch, m.started})
 }
 
 // CancelWaits shows the commits that wait for a replica. They do not count as acknowledged.
