@@ -44,23 +44,29 @@ func (s *shard) adoptRun(now clock.Instant, report *protocol.Report) bool {
 		}
 		s.run.Resumed = min(s.run.Resumed, run.Resumed)
 		s.run.Held, s.run.Seen = max(s.run.Held, run.Held), max(s.run.Seen, run.Seen)
-	} else if run.Seen > s.run.Seen {
+	} else if run.Booted != 0 && (s.run.Booted == 0 || run.Seen > s.runAt) {
 		// Seen is only a lower bound. The later run is the one that answered once the other was known.
-		if s.run.Booted != 0 && run.Seen <= s.runAt {
-			return false
-		}
 		if run.Lost || run.Undoes(s.run) {
 			s.startOver(now, report)
 		} else {
 			s.run, s.runAt, s.next.booted = run, now, run.Booted
 		}
 	} else if run.Booted != 0 {
+		if !s.continues(run) {
+			return false
+		}
 		s.outrun = run.Booted
 	}
 	if s.undone == s.run.Booted {
 		s.undone = 0
 	}
 	return s.undone == 0 || run.Booted != s.undone
+}
+
+// continues reports whether the node's run came after another, and has all its log.
+func (s *shard) continues(other protocol.Run) bool {
+	earlier := s.next.lineage.find(token.RunOf(other.Booted)) != nil || other.Booted < s.run.Booted && !other.Lost
+	return earlier && !s.run.Undoes(other)
 }
 
 // retrace brings the lineage up to date, given the history and the run that the node had before.

@@ -46,7 +46,8 @@ func (l *Ledger) learnRun(i int) (lost bool) {
 		}
 		if s := &m.stray; s.replayed > kept {
 			lost = lost || !s.astray
-			s.astray, s.restarted = true, false
+			// If the old run's last answer was late, the position may be from after the replica's own restore.
+			s.astray, s.restarted = true, s.restarted && m.suspectSince > l.run.Seen
 		} else if s.restarted && s.replayed != 0 {
 			s.astray = false
 		}

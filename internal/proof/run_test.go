@@ -2,6 +2,7 @@ package proof
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/config"
 )
@@ -16,4 +17,22 @@ func TestAPrimaryWhoseLogShrinksHasLostIt(t *testing.T) {
 	if startOver := s.Observe(p, s.now+1, s.now+2, s.samples[p]); !startOver || !s.Run().Lost {
 		t.Errorf("start over: %t, run %+v", startOver, s.Run())
 	}
+}
+
+func TestReplicasRestoredWithTheirPrimaryCountDespiteItsLateAnswer(t *testing.T) {
+	s := newStory(t, config.AcksQuorum)
+	s.samples[p].Booted = 1
+	s.probe(p)
+	sent := s.now + 1
+	s.samples[a].Started += 10
+	s.move(a, 80)
+	s.probe(a)
+	s.Observe(p, sent, s.now.Add(time.Second), s.samples[p])
+
+	s.samples[p].Booted, s.samples[p].Resumed = 2, 60
+	s.move(p, 80)
+	for range 3 {
+		s.probe(a, p)
+	}
+	s.proves(80, p, a)
 }

@@ -109,3 +109,19 @@ func TestTokensOfTheFirstFormatKeepThePromises(t *testing.T) {
 		return setup
 	}, Random.Play}, 400)
 }
+
+func TestARestoreAmidOtherFaults(t *testing.T) {
+	keepsPromises(t, Scenario{"restore", writing(everyKind...), func(w *World) {
+		shard := w.store.Shards[0]
+		pause := func(w *World, t target) { w.pauseNode(t.node, t.d) }
+		for range 4 {
+			w.After(w.Between(500*ms, 4*second), func() {
+				virtual.Pick(w.Loop, append(networkFaults[:6:6], pause)...)(w, target{
+					node: virtual.Pick(w.Loop, w.nodes...), shard: shard, member: virtual.Pick(w.Loop, shard.Members...), d: w.span(),
+				})
+			})
+		}
+		w.restore(shard)
+		w.pass(5 * second)
+	}}, 200)
+}
