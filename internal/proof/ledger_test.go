@@ -122,6 +122,24 @@ func TestARestartedReplicaCountsOnlyPastALaterPositionOfThePrimary(t *testing.T)
 	s.proves(150, a, b)
 }
 
+// What was acknowledged under "*" may be on the primary and a stranger alone. The sample that shows
+// the new setting cannot bound it, since its position is read first.
+func TestAQuorumThatBeginsNeedsOneMoreAnswerFromThePrimary(t *testing.T) {
+	s := newStory(t, config.AcksQuorum)
+	named := s.samples[p].SyncStandbys
+	s.samples[p].SyncStandbys = []string{"*"}
+	s.probe(p, a, b)
+	s.samples[p].SyncStandbys = named
+	s.probe(p, a, b)
+	s.provesNothing(a, b)
+	s.move(p, 150)
+	s.probe(p)
+	s.provesNothing(a, b)
+	s.move(a, 150)
+	s.move(b, 150)
+	s.proves(150, a, b)
+}
+
 func TestAQuorumWithAStrangerInItFallsBackToAskingEveryone(t *testing.T) {
 	for _, names := range [][]string{{"a", "spare"}, {"*"}, nil} {
 		s := newStory(t, config.AcksQuorum)

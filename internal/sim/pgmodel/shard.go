@@ -87,7 +87,7 @@ func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
 	}
 	switch kind {
 	case Quorum, Undeclared:
-		s.syncStandbys = []string{s.Members[0].Name, s.Members[1].Name, s.Members[2].Name}
+		s.NameMembers()
 	case Wildcard:
 		s.syncStandbys = []string{"*"}
 	case Async, Solo:
@@ -202,6 +202,11 @@ func (s *Shard) SwapInSpare(retired *Member, catchUp time.Duration) {
 		s.spare = s.newMember("spare", slices.Clone(retired.log))
 		s.spare.receive()
 	})
+}
+
+// NameMembers has the primary wait for the members by name, as a manager does once they have joined.
+func (s *Shard) NameMembers() {
+	s.syncStandbys = []string{s.Members[0].Name, s.Members[1].Name, s.Members[2].Name}
 }
 
 // replicate lets every replica fetch what it lacks.
