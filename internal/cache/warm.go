@@ -20,9 +20,10 @@ const (
 	warmFeedWait = 3 * time.Second
 	warmTimeout  = 500 * time.Millisecond
 	warmTries    = 3
-	// A reply ends after this many bytes, or after this many entries were looked at.
-	warmReplyBytes   = 256 << 10
-	warmReplyEntries = 8192
+	// A reply ends after this many bytes, or after this many entries were looked at. Both nodes
+	// handle it on the thread that answers reads, so it must take well under a millisecond.
+	warmReplyBytes   = 32 << 10
+	warmReplyEntries = 1024
 )
 
 // warmer copies the entries of newly held slots from their other holders. It costs the origin
