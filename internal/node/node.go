@@ -52,8 +52,11 @@ type node struct {
 // Run serves until ctx ends, then hands its slots and shards over and returns.
 func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	var listeners [3]net.Listener
+	// Go would listen with Multipath TCP, whose sockets lack options such as packet filters.
+	var plainTCP net.ListenConfig
+	plainTCP.SetMultipathTCP(false)
 	for i, addr := range []string{cfg.Listen, cfg.Peer, cfg.HTTP} {
-		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
+		listener, err := plainTCP.Listen(ctx, "tcp", addr)
 		if err != nil {
 			return fmt.Errorf("listen: %w", err)
 		}
