@@ -8,8 +8,8 @@ const (
 	pollFrom = 240 * time.Microsecond
 	// A batch of over pollBytes is worth a thread, and still gets one.
 	pollBytes = 48 << 10
-	// A loop that has slept for under a quarter of loadWindow leaves all answers to the connections'
-	// goroutines for overworkedFor.
+	// A loop that has slept for under a quarter of loadWindow, or has a backlog, leaves all answers
+	// to the connections' goroutines for overworkedFor.
 	loadWindow    = 16 * time.Millisecond
 	overworkedFor = 100 * time.Millisecond
 	// pollEvery keeps a long interval from being added to each step of a fill.
@@ -31,11 +31,20 @@ func (l *looper) choosePolling() {
 	now := l.pacer.lastTurn
 	if window := now - l.windowStart; window >= loadWindow || !l.polling {
 		if l.polling && l.pacer.slept < window/4 {
-			l.overworkedUntil = now + overworkedFor
+			l.overworked()
 		}
 		l.windowStart, l.pacer.slept = now, 0
 	}
-	l.polling = now >= l.overworkedUntil && (l.pacer.interval >= pollFrom || l.polling && l.pacer.interval >= pollFrom/2)
+	l.setPolling(now >= l.overworkedUntil && (l.pacer.interval >= pollFrom || l.polling && l.pacer.interval >= pollFrom/2))
+}
+
+func (l *looper) overworked() {
+	l.overworkedUntil = l.pacer.lastTurn + overworkedFor
+	l.setPolling(false)
+}
+
+func (l *looper) setPolling(polling bool) {
+	l.polling = polling
 	for _, c := range l.all {
 		switch {
 		case l.polling && !c.polled:
