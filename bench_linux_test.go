@@ -186,7 +186,7 @@ func closedLoop(client *freshet.Client, from []string, goroutines, keys int, lat
 // BenchmarkCeiling finds the most that one client can read, with no goroutine to wake for each key.
 func BenchmarkCeiling(b *testing.B) {
 	measure(b, usual, freshet.Options{}, func(client *freshet.Client, latencies []time.Duration) {
-		closedLoop(client, benchmarkKeys[:], 64, 64, latencies)
+		closedLoop(client, benchmarkKeys[:], 256, 64, latencies)
 	})
 }
 

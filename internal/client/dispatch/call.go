@@ -46,9 +46,13 @@ type call struct {
 	followers []*call
 }
 
-// shedSpare lets go of the calls that a backlog left behind, a share at a time.
-func (d *Dispatcher) shedSpare() {
+// shed lets go of the memory that a backlog has left behind.
+func (d *Dispatcher) shed() {
 	const kept = 8192
+	if len(d.calls) > kept/8 {
+		return
+	}
+	d.inbox.shed(kept)
 	if extra := len(d.spare) - kept; extra > 0 {
 		d.spare = slices.Delete(d.spare, 0, extra/8)
 	}
@@ -154,7 +158,7 @@ func (d *Dispatcher) deliver(e *ending) {
 		if removed := c.Session.Advance(c.token, e.token); e.err != nil && !removed && c.Session.Token() != c.token {
 			// A concurrent read has reported this loss, so this one goes on without it.
 			c.token = c.Session.Token()
-			d.enqueue(&c.read)
+			d.enqueue(c.read, c.key)
 			return
 		}
 	}

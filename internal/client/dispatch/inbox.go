@@ -6,14 +6,14 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
+
+	"github.com/freshet/freshet/internal/keyspace"
 )
 
 const (
 	trayCount = 32
 	// parked is the bit of inbox.filled that says that the loop waits for a signal.
 	parked = 1 << trayCount
-	// A tray that has grown past maxKeptReads in a stall gives its memory back once it is nearly unused.
-	maxKeptReads = 4096
 	// Reads count towards the limit a batch at a time, so that callers seldom write to one word.
 	countEvery = 64
 )
@@ -50,26 +50,33 @@ func (in *inbox) init() {
 	in.nearby.New = func() any { return &in.trays[in.dealt.Add(1)%trayCount] }
 }
 
-// push adds a read, unless about limit are here already. It reports whether the loop needs a signal.
-func (in *inbox) push(r *read, limit int) (wake bool, err error) {
+// push adds a read like first for each key, unless about limit are here already. It reports whether
+// the loop needs a signal.
+func (in *inbox) push(first *read, keys []string, limit int) (wake bool, err error) {
 	t := in.nearby.Get().(*tray)
 	in.nearby.Put(t)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch {
-	case t.closed:
+	if t.closed {
 		return false, ErrClosed
-	case len(t.reads)%countEvery == countEvery-1:
+	}
+	before := len(t.reads)
+	if more := counted(before+len(keys)) - counted(before); more > 0 {
 		if in.size.Load() >= int64(limit) {
 			return false, ErrOverloaded
 		}
-		in.size.Add(countEvery)
-	case len(t.reads) == 0:
-		wake = in.filled.Or(1<<t.number) == parked
+		in.size.Add(more)
 	}
-	t.reads = append(t.reads, *r)
-	return wake, nil
+	for i, key := range keys {
+		t.reads = append(t.reads, *first)
+		r := &t.reads[before+i]
+		r.index, r.key, r.slot = first.index+int32(i), key, keyspace.SlotOf(readOnly(key))
+	}
+	return before == 0 && in.filled.Or(1<<t.number) == parked, nil
 }
+
+// counted returns how many of a tray's reads count towards the limit.
+func counted(reads int) int64 { return int64(reads - reads%countEvery) }
 
 // take appends the reads of each tray that has any. The caller must clear them before the next take.
 func (in *inbox) take(dst [][]read) [][]read {
@@ -80,15 +87,22 @@ func (in *inbox) take(dst [][]read) [][]read {
 		reads := t.reads
 		t.reads = in.emptied[i]
 		t.mu.Unlock()
-		if counted := len(reads) / countEvery * countEvery; counted > 0 {
-			in.size.Add(int64(-counted))
+		if n := counted(len(reads)); n > 0 {
+			in.size.Add(-n)
 		}
-		if in.emptied[i] = reads[:0]; cap(reads) > max(maxKeptReads, 64*len(reads)) {
-			in.emptied[i] = nil
-		}
+		in.emptied[i] = reads[:0]
 		dst = append(dst, reads)
 	}
 	return dst
+}
+
+// shed lets go of memory for more than so many reads. A tray's other half follows at a later call.
+func (in *inbox) shed(kept int) {
+	for i, reads := range in.emptied {
+		if cap(reads) > kept {
+			in.emptied[i] = nil
+		}
+	}
 }
 
 // park asks for a signal at the next push, unless there are reads already.

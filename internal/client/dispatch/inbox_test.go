@@ -17,7 +17,7 @@ func TestTheLimitCoversAllTraysAndTakingMakesRoom(t *testing.T) {
 		for range 8 {
 			callers.Go(func() {
 				for range limit {
-					if _, err := in.push(&read{}, limit); err == nil {
+					if _, err := in.push(&read{}, []string{"t:1"}, limit); err == nil {
 						accepted.Add(1)
 					} else if !errors.Is(err, ErrOverloaded) {
 						t.Error(err)
@@ -45,7 +45,7 @@ func TestAParkedLoopIsWokenForEveryRead(t *testing.T) {
 	for range callers {
 		go func() {
 			for range each {
-				if needed, _ := in.push(&read{}, callers*each); needed {
+				if needed, _ := in.push(&read{}, []string{"t:1"}, callers*each); needed {
 					signal(wake)
 				}
 			}
@@ -62,7 +62,7 @@ func TestAParkedLoopIsWokenForEveryRead(t *testing.T) {
 		}
 	}
 	in.close()
-	if _, err := in.push(&read{}, 1); !errors.Is(err, ErrClosed) {
+	if _, err := in.push(&read{}, []string{"t:1"}, 1); !errors.Is(err, ErrClosed) {
 		t.Errorf("after close: %v", err)
 	}
 }

@@ -17,7 +17,7 @@ const (
 	crowd = 16
 	// A backlog is sent maxStep reads at a time. The nodes can then start on it, answers get the
 	// lock, and the calls stay in the processor's cache.
-	maxStep = 1024
+	maxStep = 4096
 )
 
 // looper is what only the loop's goroutine touches.
@@ -129,7 +129,7 @@ func (l *looper) upkeep() {
 		l.watch(c)
 	}
 	l.heat.cool()
-	l.shedSpare()
+	l.shed()
 	l.connect()
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -104,24 +105,33 @@ func (d *Dispatcher) submit(ctx context.Context, request Request, receiver Recei
 	if ended != nil && errors.Is(ended, context.DeadlineExceeded) {
 		ended = fmt.Errorf("%w: %w", ErrUnavailable, ended)
 	}
+	if ended == nil && len(keys) > 0 && !slices.ContainsFunc(keys, tooLong) {
+		d.enqueue(r, keys...)
+		return
+	}
 	for index, key := range keys {
 		switch r.index, r.key = int32(index), key; {
-		case len(key) > keyspace.MaxKeyBytes:
+		case tooLong(key):
 			r.key = key[:32] + "..."
 			r.fail(fmt.Errorf("%w: a key may have at most %d bytes", ErrInvalid, keyspace.MaxKeyBytes))
 		case ended != nil:
 			r.fail(ended)
 		default:
-			r.slot = keyspace.SlotOf(readOnly(key))
-			d.enqueue(&r)
+			d.enqueue(r, key)
 		}
 	}
 }
 
-func (d *Dispatcher) enqueue(r *read) {
-	if wake, err := d.inbox.push(r, d.options.MaxReads); err != nil {
-		r.fail(err)
-	} else if wake {
+func tooLong(key string) bool { return len(key) > keyspace.MaxKeyBytes }
+
+// enqueue starts a read like r of each key, with indexes from r's on. There must be a key.
+func (d *Dispatcher) enqueue(r read, keys ...string) {
+	wake, err := d.inbox.push(&r, keys, d.options.MaxReads)
+	if wake {
 		signal(d.wake)
+	}
+	for i := 0; err != nil && i < len(keys); i, r.index = i+1, r.index+1 {
+		r.key = keys[i]
+		r.fail(err)
 	}
 }
