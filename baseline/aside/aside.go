@@ -93,7 +93,13 @@ func (c *client) needsCache(r *read) bool {
 	return r.floor != newest
 }
 
-func (c *client) enqueue(r read) { c.gathered.Add(r) }
+func (c *client) enqueue(r read) {
+	if c.Pipelined != nil {
+		c.reads[c.Pool.Route(r.key)].Add(r) // Callers keep these rows, and a round only lends them.
+	} else {
+		c.gathered.Add(r)
+	}
+}
 
 func (c *client) reroute(r read) {
 	if r.failures++; int(r.failures) > len(c.reads) {
