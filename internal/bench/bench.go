@@ -45,6 +45,17 @@ type Driving struct {
 	Profile io.Writer
 }
 
+// Tune sets up Go's runtime for sending load, and returns the way back.
+func (d Driving) Tune() (undo func()) {
+	// The checker's tables are most of the heap and hardly change, so collect less often.
+	percent, procs := debug.SetGCPercent(300), runtime.GOMAXPROCS(d.Procs)
+	runtime.GC()
+	return func() {
+		debug.SetGCPercent(percent)
+		runtime.GOMAXPROCS(procs)
+	}
+}
+
 // client is the Go client as a traffic.Target.
 type client struct{ *freshet.Client }
 
@@ -72,10 +83,7 @@ func newGenerator(d Driving, run report.Run, w *workload.Workload, number int, r
 
 // drive sends a generator's load, and returns its part of the record, less the findings.
 func drive(ctx context.Context, d Driving, g *traffic.Generator, run report.Run, p *progress) (*report.Record, error) {
-	// The checker's tables are most of the heap and hardly change, so collect less often.
-	defer debug.SetGCPercent(debug.SetGCPercent(300))
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(d.Procs))
-	runtime.GC()
+	defer d.Tune()()
 	zero := time.Unix(run.Zero, 0)
 	p.zero.Store(&zero)
 

@@ -134,6 +134,7 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path string) (*o
 		if err := preload(ctx, store, cache, rows); err != nil {
 			return err
 		}
+		defer l.Tune()()
 		o.LoopMicros, err = timeLoop(ctx, cache, rows, 3*time.Second)
 		return err
 	}
