@@ -29,6 +29,7 @@ type member struct {
 
 	sample    *origin.Sample
 	sampleErr error
+	scoutErr  error
 	// record is the row of freshet.shard, if there is one.
 	record *shardRecord
 }
@@ -92,7 +93,7 @@ const serverSQL = `SELECT json_build_object(
   'free_slots', current_setting('max_replication_slots')::int
     - (SELECT count(*) FROM pg_replication_slots WHERE NOT (temporary AND slot_name LIKE 'freshet%')),
   'standbys', (SELECT json_agg(r.application_name) FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
-    WHERE a.datid IS NULL),
+    WHERE a.datid IS NULL AND r.application_name NOT LIKE 'freshet:%'),
   'overrides', (SELECT json_agg(json_build_object('value', lower(split_part(setting, '=', 2)), 'owner', concat_ws(' IN ',
       'ROLE ' || nullif(setrole, 0)::regrole, 'DATABASE ' || quote_ident(datname))))
     FROM pg_db_role_setting LEFT JOIN pg_database d ON d.oid = setdatabase, unnest(setconfig) setting
@@ -125,6 +126,9 @@ func (m *member) gather(ctx context.Context, fillPassword string) {
 		return
 	}
 	m.sample = &sample
+	if m.server.Replica {
+		m.scoutErr = tryScout(ctx, m.target)
+	}
 	// A shard without this record has a problem on every table, which is reported as such.
 	m.record, _ = readRecord(ctx, m.target)
 }

@@ -33,6 +33,7 @@ func judgeMember(n notes, m *member) {
 	}
 	judgeRole(n, s)
 	judgeSettings(n, s)
+	judgeScout(n, m)
 
 	switch {
 	case m.fillErr != nil:
