@@ -30,6 +30,7 @@ func (s *shard) adoptHistory(now clock.Instant, history wal.History) bool {
 // Entries that reach past the fork are dropped by their own bounds. The others were true at
 // the fork, so the feed carries on from there.
 func (s *shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
+	s.dropScouted()
 	v := &s.next
 	if v.applied > shared {
 		s.counts.drops.Add(1)
@@ -67,6 +68,7 @@ func (s *shard) adoptFacts(report *protocol.Report) bool {
 		report.FactsThrough == since && report.Facts.Since < since {
 		return false
 	}
+	s.dropScouted()
 	rowsChanged := s.facts.Catalog == nil || report.Version.Fingerprint != have.Fingerprint
 	if rowsChanged {
 		// A fill from a member that has not yet replayed the change must not be tracked past it.

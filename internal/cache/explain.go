@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/wal"
 )
 
@@ -53,12 +54,13 @@ func (c *Cache) Explain(now clock.Instant, key string) Explanation {
 	if x.Version = (wal.Position{Timeline: meta.Timeline, LSN: meta.Lower}).String(); meta.Upper != meta.Lower {
 		x.Version += " to " + meta.Upper.String()
 	}
-	x.Served = c.serve(ref, slot, &Read{Key: []byte(key), Arrived: now}, new(Answer)) != nil
+	var answer Answer
+	x.Served = c.serve(ref, slot, &Read{Key: []byte(key), Arrived: now}, &answer) != nil
 	switch _, s, v := c.locate(slot, &meta); {
 	case s == nil:
 		x.Reason = "the entry was dropped by a move, a fork or a catalog change, so a read would fill it"
 	case x.Served:
-		x.Reason = fmt.Sprintf("the entry reflects every write acknowledged over %v ago", now.Sub(v.evidence(&meta).fresh).Round(time.Millisecond))
+		x.Reason = fmt.Sprintf("the entry reflects every write acknowledged over %v ago", now.Add(protocol.Usable).Sub(answer.FreshUntil).Round(time.Millisecond))
 	case v.bypass || l.bypasses([]byte(key)):
 		x.Reason = "bypass is on, so every read goes to the origin"
 	case meta.Lower < v.floor:

@@ -33,6 +33,7 @@ type view struct {
 	// change before it shows it. So a position may have been reached under the catalog before.
 	byPrimary bool
 	bypass    bool
+	scouted   scouted
 }
 
 // evidence is what can be proved of one value.
@@ -135,7 +136,8 @@ func (c *Cache) admit(ref store.Ref, slot keyspace.Slot, read *Read, answer *Ans
 	var meta store.Meta
 	ref.ReadMeta(&meta)
 	l, s, v := c.locate(slot, &meta)
-	if s == nil || v.bypass || l.bypasses(read.Key) || !l.satisfy(s, v, v.evidence(&meta), read, answer) {
+	if s == nil || v.bypass || l.bypasses(read.Key) ||
+		!l.satisfy(s, v, v.evidence(&meta), read, answer) && !l.satisfyByScout(s, v, &meta, read, answer) {
 		return nil, false
 	}
 	return s, meta.Absent

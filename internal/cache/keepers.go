@@ -72,7 +72,7 @@ func (s *shard) poll(now clock.Instant) {
 }
 
 func (s *shard) pollKeeper(now clock.Instant, k *keeperLink, need wal.LSN) {
-	poll := &protocol.Poll{Sent: now, Facts: s.facts.Version(), Applied: s.next.applied, Need: need}
+	poll := &protocol.Poll{Sent: now, Facts: s.facts.Version(), Applied: s.next.applied, Need: need, ScoutFrom: s.next.scoutFrom()}
 	if !k.registered {
 		poll.Slots = &s.slots.set
 	}
@@ -103,6 +103,7 @@ func (s *shard) reported(now clock.Instant, k *keeperLink, report *protocol.Repo
 				s.followKeeper(now, k) // a piece was lost
 			}
 		}
+		s.applyScouted(now, report.Scouted)
 	}
 	s.chooseKeepers(now)
 }

@@ -95,6 +95,7 @@ func (s *shard) configure(now clock.Instant, cfg Config, held *slots) {
 		s.slots, s.registration = held, protocol.Registration(s.cache.seed+uint64(held.stamp))
 		if !flaw.On(flaw.Registration) {
 			s.fence.forget(s.next.applied)
+			s.dropScouted()
 		}
 		s.follow++
 		for _, k := range s.keepers {

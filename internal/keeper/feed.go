@@ -25,7 +25,7 @@ func (k *Keeper) polled(now clock.Instant, n *node, poll *protocol.Poll) {
 	if poll.Follow != n.follow || n.scanned < k.log.base {
 		n.follow, n.sent, n.scanned = poll.Follow, poll.Applied, poll.Applied
 	}
-	n.facts, n.unpolled = poll.Facts, 0
+	n.facts, n.unpolled, n.scoutFrom = poll.Facts, 0, poll.ScoutFrom
 	if poll.Partner != nil {
 		k.stream.partner, k.stream.partnerAt = *poll.Partner, now
 	}
@@ -116,7 +116,7 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 	report := &protocol.Report{
 		Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding,
 		Version: k.facts.Version(), FactsThrough: k.factsThrough, Durable: k.ledger.Durable(),
-		ProofAge: now.Sub(k.proven.At), Feed: feed,
+		ProofAge: now.Sub(k.proven.At), Feed: feed, Scouted: k.scouted(n),
 	}
 	report.Run, report.Unanimous = k.ledger.Run(), n.clock.before(k.ledger.Unanimous())
 	report.Run.Seen = n.clock.before(report.Run.Seen)

@@ -35,6 +35,7 @@ type Effects interface {
 	Nudge(primary int)
 	// Fill reads a leased key, and leads to Filled.
 	Fill(lease origin.Lease)
+	Scouting
 }
 
 // Config is what a keeper is told. All but Shard and the list of members may change.
@@ -63,6 +64,7 @@ type Keeper struct {
 	log    log
 	// proven is the newest proof that the log has reached.
 	proven proof.Proof
+	scout  scout
 
 	nodes  nodes
 	guard  guard
@@ -127,6 +129,7 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 	}
 	k.wake = k.nextSweep
 	k.vet()
+	k.stepScout(now)
 	k.stepGuard(now)
 	k.stepLeases(now)
 	k.report(now)

@@ -38,6 +38,8 @@ type node struct {
 	fedAt         clock.Instant
 	// unpolled is the bytes sent since the node last showed that it is reading.
 	unpolled int
+	// scoutFrom is that of its last poll, until that is answered.
+	scoutFrom wal.LSN
 
 	// need and needSince are the latest of what its reads wait for, and provenAt is the last
 	// proof that it was told of.

@@ -43,8 +43,9 @@ type runner struct {
 	timer   *reactor.Timer
 	timerAt clock.Instant
 	// booted names the server that each member was at its last probe.
-	booted map[int]origin.ServerTime
-	stream *streamSink
+	booted   map[int]origin.ServerTime
+	stream   *streamSink
+	scouting scouting
 }
 
 func startRunner(n *node, spec config.Spec, cfg keeper.Config) *runner {

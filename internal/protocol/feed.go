@@ -26,6 +26,8 @@ type Poll struct {
 	// Need, if set, asks for a feed through this LSN as soon as there is one, or else
 	// for a horizon no earlier than Sent. Never asks for the horizon alone.
 	Need wal.LSN
+	// ScoutFrom is where the node would have a Scouted begin.
+	ScoutFrom wal.LSN
 
 	// Partner is the source of the shard's other keeper, if that one is doing well.
 	Partner *Source
@@ -64,7 +66,8 @@ type Report struct {
 	// ProofAge is the age of the newest proof that the stream has reached.
 	ProofAge time.Duration
 
-	Feed *Feed
+	Feed    *Feed
+	Scouted *Scouted
 }
 
 // Feed holds every change to the registration's slots after From, up to and including To.

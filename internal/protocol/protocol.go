@@ -57,6 +57,9 @@ func (m Message) CanWait() bool { return m.Unawaited }
 // Size estimates the bytes that the message holds, for bounding queues.
 func (m Message) Size() int {
 	size := 200
+	if m.Report != nil {
+		size += m.Report.Scouted.size()
+	}
 	switch {
 	case m.Poll != nil && m.Poll.Slots != nil:
 		size += keyspace.Slots / 8

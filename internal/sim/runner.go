@@ -33,6 +33,7 @@ type runner struct {
 	timerAt clock.Instant
 	probers []*prober
 	stream  *connection
+	scout   keeper.ScoutID // zero if there is none
 }
 
 // prober is one connection to a member. After an error it is replaced.

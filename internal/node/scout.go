@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+
+	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/keeper"
+	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/postgres/refusal"
+	"github.com/freshet/freshet/internal/postgres/scout"
+	"github.com/freshet/freshet/internal/wal"
+)
+
+// scouting is a runner's scout. It belongs to the runner's lock.
+type scouting struct {
+	cancel context.CancelFunc
+	// refused says that the last scout was turned away, and that the log has said so.
+	refused bool
+}
+
+// OpenScout implements keeper.Effects.
+func (r *runner) OpenScout(id keeper.ScoutID, member int, after wal.LSN) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.scouting.cancel = cancel
+	target := r.target(member)
+	target.Booted = r.booted[member]
+	logger := r.logger.With("member", target.Config().Name)
+	r.workers.Go(func() {
+		err := scout.Run(ctx, target, after, scoutSink{r, id})
+		r.do(func(now clock.Instant) {
+			refused := refusal.Lasting(err)
+			if ctx.Err() != nil {
+				logger.Info("scout closed")
+			} else if !refused || !r.scouting.refused {
+				logger.Warn("scout ended", "error", err)
+			}
+			r.scouting.refused = refused
+			r.keeper.ScoutEnded(now, id)
+		})
+	})
+}
+
+// CloseScout implements keeper.Effects.
+func (r *runner) CloseScout() { r.scouting.cancel() }
+
+// scoutSink passes what one scout finds to its keeper.
+type scoutSink struct {
+	runner *runner
+	id     keeper.ScoutID
+}
+
+func (s scoutSink) Started(start origin.ScoutStart) {
+	s.runner.logger.Info("the stream is behind, so a scout reads ahead of it", "after", start.After)
+	s.runner.do(func(now clock.Instant) { s.runner.keeper.ScoutStarted(now, s.id, start) })
+}
+
+func (s scoutSink) Progress(commits []origin.Commit, through wal.LSN) {
+	s.runner.do(func(now clock.Instant) { s.runner.keeper.ScoutProgress(now, s.id, commits, through) })
+}
