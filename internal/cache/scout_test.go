@@ -1,0 +1,110 @@
+package cache
+
+import (
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/store"
+	"github.com/freshet/freshet/internal/token"
+	"github.com/freshet/freshet/internal/wal"
+)
+
+// lateFeed is a lone node that was fed two rows up to position 100, longer than the bound ago.
+type lateFeed struct {
+	*Cache
+	now    clock.Instant
+	report protocol.Report
+}
+
+func newLateFeed() *lateFeed {
+	c := &lateFeed{now: clock.Instant(time.Hour)}
+	c.Cache = New(Options{Self: "n", Store: store.New(1 << 20), Send: func(placement.NodeID, protocol.Message) {}})
+	c.Configure(c.now, Config{Map: placement.New([]placement.Node{{ID: "n", State: placement.Active}}),
+		Spec: config.Spec{Shards: []config.Shard{{Acks: config.AcksQuorum, Members: make([]config.Member, 3)}}}})
+	facts := &protocol.Facts{
+		Catalog: &origin.Catalog{Fingerprint: 1, Tables: []origin.Table{{Table: keyspace.Table{
+			Name: "t", Key: []keyspace.KeyType{keyspace.Int64}, Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1}}}}},
+		Ownership: &origin.Ownership{Epoch: 1, Claims: []origin.Claim{{Epoch: 1, Owned: true}}},
+	}
+	c.report = protocol.Report{History: wal.History{System: 1, Timeline: 1}, Facts: facts, Version: facts.Version(), Source: new(protocol.Source),
+		Run: protocol.Run{Member: "m0", Booted: 1e6}}
+	c.hear(&protocol.Feed{To: 100, Horizon: c.now, Commits: []origin.Commit{changing(90, "t:1"), changing(100, "t:2")}}, nil)
+	c.now = c.now.Add(5 * time.Second)
+	return c
+}
+
+func changing(at wal.LSN, key string) origin.Commit {
+	return origin.Commit{End: at, Changes: []origin.Change{{Key: key, Slot: keyspace.SlotOf([]byte(key)), Row: []byte("{}")}}}
+}
+
+func (c *lateFeed) hear(feed *protocol.Feed, piece *protocol.Scouted) {
+	report := c.report
+	report.Feed, report.Scouted = feed, piece
+	c.Receive(c.now, "n", protocol.Message{Registration: c.layout.Load().shards[0].registration, Report: &report})
+}
+
+func (c *lateFeed) scout(from, to wal.LSN, commits ...origin.Commit) {
+	c.hear(nil, &protocol.Scouted{From: from, To: to, Commits: commits, Horizon: c.now})
+}
+
+// expect reads a key with a token for a position of the present timeline, after every horizon.
+func (c *lateFeed) expect(t *testing.T, when, key string, lsn wal.LSN, hit bool) {
+	t.Helper()
+	read := &Read{Key: []byte(key), Mode: Session, Arrived: c.now.Add(time.Millisecond),
+		Token: token.Append(nil, []token.Part{{Epoch: 1, Run: token.RunOf(c.report.Run.Booted),
+			Position: wal.Position{Timeline: c.report.History.Timeline, LSN: lsn}}})}
+	if c.Try(read, new(Answer)) != hit {
+		t.Errorf("%s, %s at %d: want a hit to be %t", when, key, lsn, hit)
+	}
+}
+
+func TestAScoutSpeaksForUnchangedKeysAsFarAsItHasSeenWithoutAGap(t *testing.T) {
+	c := newLateFeed()
+	c.expect(t, "with no scout", "t:1", 100, false)
+	c.scout(100, 200, changing(150, "t:2"))
+	c.expect(t, "scouted", "t:1", 200, true)
+	c.expect(t, "scouted", "t:1", 201, false)
+	c.expect(t, "scouted", "t:2", 100, false)
+
+	c.scout(300, 400)
+	c.expect(t, "after a gap", "t:1", 400, false)
+	c.scout(100, 300, changing(150, "t:2"), changing(250, "t:2"))
+	c.scout(100, 200, changing(150, "t:2"))
+	c.hear(&protocol.Feed{From: 100, To: 150, Commits: []origin.Commit{changing(150, "t:2")}}, nil)
+	c.scout(300, 300)
+	c.expect(t, "with one of two changes fed", "t:2", 150, false)
+	c.hear(&protocol.Feed{From: 150, To: 250, Commits: []origin.Commit{changing(250, "t:2")}}, nil)
+	c.expect(t, "with both fed", "t:2", 300, true)
+}
+
+func TestAForkVoidsWhatAScoutSawBeyondIt(t *testing.T) {
+	c := newLateFeed()
+	c.scout(100, 200)
+	c.report.History = wal.History{System: 1, Timeline: 2, Forks: []wal.Position{{Timeline: 1, LSN: 120}}}
+	c.report.Run = protocol.Run{Member: "m1", Booted: 2e6}
+	c.hear(&protocol.Feed{From: 100, To: 120, Horizon: c.now}, nil)
+	c.expect(t, "after the fork", "t:1", 120, true)
+	c.expect(t, "after the fork", "t:1", 200, false)
+}
+
+func BenchmarkHitByScout(b *testing.B) {
+	for name, late := range map[string]time.Duration{"on time": -5 * time.Second, "late": 0} {
+		b.Run(name, func(b *testing.B) {
+			c := newLateFeed()
+			c.scout(100, 200, changing(150, "t:2"))
+			read, answer := &Read{Key: []byte("t:1"), Arrived: c.now.Add(late)}, new(Answer)
+			b.ReportAllocs()
+			for b.Loop() {
+				if !c.Try(read, answer) {
+					b.Fatal("a miss")
+				}
+			}
+		})
+	}
+}
