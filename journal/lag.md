@@ -2,11 +2,11 @@
 
 Can a shard answer 99% of its reads while its logical stream is really 5 s behind, with no write to the store?
 
-**Under decoding lag, probably, by reading keys from the physical WAL. Under replay lag, no route alone can.**
-Only [fills from the primary](#fills-from-the-primary-built) were built, and the guard's queue is unchanged. The prototypes and their output are in
-commit 200d1d1, under `experiments/lag`.
+**Under decoding lag yes, by reading keys from the physical WAL. Under replay lag, no route alone can.**
+[Scouts](#scouts-built) and [fills from the primary](#fills-from-the-primary-built) were built, and the guard's queue is
+unchanged. The prototypes and their output are in commit 200d1d1, under `experiments/lag`.
 
-The figures are from PostgreSQL 18.6 on 32 shared cores, at a load average of 75 to 240. Each is one run unless
+The prototypes' figures are from PostgreSQL 18.6 on 32 shared cores, at a load average of 75 to 240. Each is one run unless
 a range is given. Routes in a row ran at once on one replica, so compare along rows. CPU times are steadier than delays.
 
 ## Real lag
@@ -44,7 +44,7 @@ logical streams slow the replica down. The COPYs lag as much with the main strea
 
 The column also costs the writers: 32% more WAL for single rows, and 48% more for the batches.
 
-## What the product did without fills from the primary
+## What the product did with neither
 
 The bench at scale 0.25 on two shards, with no violation in any run.
 
@@ -65,7 +65,7 @@ its limit of 4,000. An invalidated entry is served until the bound runs out, and
 
 | Knowing on time | Answered during the 10 s | `lost_s` | Fills a second |
 | --- | --- | --- | --- |
-| Nothing (today) | 85% | 2.05 | 3,145 |
+| Nothing | 85% | 2.05 | 3,145 |
 | Changed keys | 100% | 0.00 | 1,384 |
 | Changed blocks of 12 rows | 100% | 0.00 | 2,387 |
 | Changed blocks of 30 rows | 98.4% | 0.24 | 3,001 |
@@ -91,24 +91,64 @@ replay. They gain only where the cap is on each connection or process. The horiz
 - Its reads follow the write rate, not the origin limit: 10,000 rows a second in the starved run.
 - A session that skips triggers makes an entry stale without a sign.
 
-**Physical WAL: the best, and not built.** It was on time in every case but the thin link, at a third of the main
-stream's CPU or less, and it does not wait for replay. With `wal_level = logical` the records carry keys, so blocks
-are not needed. Against the main stream it missed 0 of 848,088 keys on 18 and 0 of 845,560 on 16, through inserts,
-deletes, key changes, COPY, upserts, savepoints, out-of-line values and full-page images. Each run had one extra key,
-as expected from its rolled-back savepoint. 17 was not tried. The reader is about 150 lines, and to be sound it still needs:
+**Physical WAL: chosen.** It was on time in every case but the thin link, at a third of the main stream's CPU or
+less. With `wal_level = logical` the records carry keys, so blocks are not needed. The price is a second decoder, of a
+format that PostgreSQL does not promise to keep, and every database's writes on the link: 200 times the main stream's
+bytes during the COPYs.
 
-- Keys of any type and position, decoded from the on-disk form, past dropped columns, compression and out-of-line
-  storage. A table that it cannot read must stop the route, as must an unknown log version, page size or byte order.
-- A start before the oldest open transaction, or a wait until those have ended. Commit order and deletes come with the log.
-- Prepared transactions, log switches, overwritten partial records, checksums and timeline changes.
-- The map from files to tables and partitions, and every catalog or ownership change, *ahead of replay*, where no
-  probe can vet them. Any write to those catalogs would have to stop the route.
-- A second horizon in keeper, feed and cache, with a fence for fills, and the same in the simulator.
-- The operator's consent: it needs a `replication` line in `pg_hba.conf`, and brings every database's writes to
-  each keeper, 200 times the main stream's bytes during the COPYs.
+## Scouts: built
 
-That is a second decoder, of a format that PostgreSQL does not promise to keep, for about 2 s of one shard's
-traffic in each 10 s of decoding lag. It should be an option, never the default.
+The prototype ran always, and ahead of replay, so it would have had to follow catalog, ownership and timeline changes by
+itself. The built reader runs only during lag, names only keys, counts only as far as a probe has vetted, and ends at
+anything odd. [docs/lag.md](../docs/lag.md) describes it. It is about 1,300 lines.
+
+### What it gains
+
+`lag.yaml`'s load on two shards and three nodes, with real lag on one shard in place of the injected delay. The builds
+ran side by side on ten cores each, with `fsync` off because the disk was shared. Every run is shown, and none had a
+violation. Figures are seconds of that shard's traffic, over the whole run.
+
+| Cause | Stream's horizon, at its oldest | Refused before | Refused after | Late or refused before | After |
+| --- | --- | --- | --- | --- | --- |
+| Decoding senders held to 0.3% of a core for 10 s, scale 1 | 9.6 s | 1.41, 1.41, 1.40 | **0, 0, 0** | 2.04, 2.04, 1.99 | **0.012, 0.005, 0.004** |
+| Eight COPYs, 64 million rows in all, into another table, scale 0.25 | 4.5 to 7.2 s | 0.48, 0.99, 0.95 | **0, 0, 0** | 2.95, 2.04, 2.15 | 2.13, 0.75, 0.60 |
+| As the first, and the scout's sender held likewise from about 0.1 s after it connects | 9.3 to 9.6 s | 1.38, 1.42 | 0, 0.65 | 2.02, 2.73 | 0.02, 1.82 |
+| `stream_delay`, which delays scouts too, scale 1 | 10 s | 1.49 | 1.49 | 2.75 | 2.76 |
+
+The COPYs fill the ten cores, so the healthy shard was late too: by 1.56, 0.36 and 0.51 s before, and 1.87, 0.68 and
+0.48 s after. In the first row the shard took at most 2,036 origin reads a second, where it had sat at its limit. A hit by
+a scout's evidence takes about 105 ns instead of 78 (`BenchmarkHitByScout`). Any other hit never reaches that code.
+
+### Why it is sound
+
+| Hazard | Rule |
+| --- | --- |
+| A transaction wrote before the scout began | It reads from the `restart_lsn` of a stream's slot. PostgreSQL keeps all of every transaction that commits after the slot's confirmed position from there on. |
+| The catalog, the ownership or the timeline changes | Nothing counts beyond the replay position of a probe that shows the facts and the history under which the scout was opened. The files and columns are read in one snapshot with the fingerprint. |
+| The replica identity is changed and changed back, so an old key is not logged | The fingerprint would miss it. Any commit that held an exclusive lock on a cached table ends the scout, which says nothing until it has passed the point where it read the catalog. |
+| Savepoints and prepared transactions | Keys are kept by subtransaction, and a commit record lists those that count. |
+| A key or a record cannot be read | An unreadable key ends the scout if its transaction commits. An unknown page version, a bad checksum or a broken chain of records ends it at once. |
+| Messages are lost, repeated or reordered, or come from both keepers | Each poll says how far the node has heard, and a piece is taken only if it leaves no gap. |
+| The node's slots, facts or history change | It forgets what scouts have said. |
+| A fill races a change | An entry is credited only if its key's last change is at or below its lower bound or the applied position. The node has every changed key, so the order of arrival does not matter and the fence is as it was. |
+| A session goes back | The credit is a true position, and tokens are checked against it as against the applied one. |
+
+The offsets and flags were compared with the server headers of 16.14, 17.10 and 18.6. Besides the page's version, only the
+size of one part of a commit record differs. On each, scouts found exactly the stream's keys at its positions, in 3,972
+commits with 122,096 keys. The simulator ran 80,000 seeds of random faults under decoding lag with no violation, and
+finds each of three planted flaws within 1,000. Of four more rules, removed by hand, it missed two in 2,500 seeds: forgetting
+at a fork, which now has a test of its own, and forgetting at new facts, for which no harmful history is known.
+
+### What is left
+
+- **A later start.** Catching up from `restart_lsn` is why one run of the third row lost. On a loaded machine a scout
+  read 564 MB of cached rows in 1.3 s. If probes recorded the next transaction id, a scout could start at a recent probe and
+  fall back when an older transaction commits. But a bulk load is itself such a transaction, so that was not built.
+  Instead a scout stays longer after a large burst.
+- **Lag just after a promotion.** A scout reads one timeline, so none can start until `restart_lsn` has reached the new
+  one's first segment. With a failover in the middle of the starved run, 0.5 s of traffic was refused.
+- **Changed keys** lose the scout's horizon at once, although they were unchanged up to an earlier one. Keeping that
+  would save some fills, which were at half the limit.
 
 ## Fills from the primary: built
 
@@ -175,7 +215,7 @@ subtracts that, and the second is the one to trust.
 
 | Build | `lost_s` less `others_lost_s` | Seconds of traffic refused |
 | --- | --- | --- |
-| Today's | 2.53, 1.93, 1.46 | 1.57, 1.65, 1.70 |
+| The kept one | 2.53, 1.93, 1.46 | 1.57, 1.65, 1.70 |
 | Probes every 10 ms while wants queue, for younger vouches | 2.53, 1.76, 1.54 | 1.57, 1.68, 1.68 |
 | Heat halved every 30 s | 2.48, 1.70, 1.16 | 1.62, 1.73, 1.83 |
 | First come, first served | 4.70, 3.04, 2.04 | 2.50, 2.79, 2.86 |
@@ -188,3 +228,6 @@ None is a clear gain. The first refresh was only modelled: its 6% would put a te
   rows in a table that is not even published cost 5 to 8 s.
 - That `nice` would starve a sender. It had no effect here, so the experiment stops and continues the process by its CPU time.
 - That younger vouches matter. They lengthen a vouch by 3%, and cut the loss by 1%.
+- That a physical reader has to be an option in Freshet's configuration. The `pg_hba.conf` line is consent enough.
+- That the fingerprint covers every catalog change that matters to a scout. It relies on the stream to notice a replica
+  identity that was changed and changed back.
