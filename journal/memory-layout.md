@@ -19,7 +19,7 @@ row. `go test ./internal/store -run xxx -bench . -cpu 1`. Single runs; they vary
 | Huge pages, no prefetch | 326 ns | 198 ns | |
 | **Huge pages, 64 keys prefetched, 8 lines** | **193 ns** | **163 ns** | |
 
-The variants differ by the constant `prefetchLines` and the call of `preferHugePages`.
+These prefetched with loads. [hit-path](hit-path.md) has what replaced them.
 
 ## Choice
 

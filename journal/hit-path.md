@@ -1,0 +1,91 @@
+# The path of a hit
+
+## Problem
+
+At pipeline depth 64, 8 and 1 a plain `GET` was to cost 2.5, 1.5 and 1.2 times less CPU time than in
+the better of Valkey 9 and memcached. In a profile at depth 64 the kernel had 44% of the time, the
+store's prefetch 23%, the proof's checks 9% and the slot's checksum 4%.
+
+All figures are from an EPYC virtual machine whose other cores were busy. Those of whole servers are
+medians of three alternating runs of `test/hitcost`, each under half a second, with the server on
+one core and a million rows of 400 bytes.
+
+## The floor
+
+A C program of a few lines, which makes up each row and looks nothing up, shows what the sockets cost.
+
+| µs for a hit | Depth 64 | Depth 8 | Depth 1 |
+| --- | --- | --- | --- |
+| The better peer | 0.567 | 1.23 | 6.44 |
+| Freshet at `2da6b6f` | 0.418 | 1.08 | 6.59 |
+| **Freshet with the changes below** | **0.258** | **0.98** | **6.36** |
+| The floor | 0.115 | 0.74 | 5.25 |
+| Peer to Freshet, and the target | 2.2, 2.5 | 1.26, 1.5 | 1.01, 1.2 |
+| Peer to floor | 4.9 | 1.67 | 1.23 |
+
+So the targets at depths 8 and 1 leave a cache 0.08 and 0.1 µs for all of its work. Nor do fewer
+system calls lower the floor: the time is in TCP, not in entering the kernel.
+
+| The floor at depth 1, in a run of its own | µs |
+| --- | --- |
+| `epoll_wait`, then a read and a write for each socket | 5.25 |
+| All the reads, then all the writes | 5.14 |
+| The writes in one io_uring call | 5.20 |
+| io_uring alone, with multishot reads | 5.21 |
+| The first, with Reno in place of BBR | 5.10 |
+
+## What was changed
+
+With no sockets, a session's batch of 64 went from 231 to 121 ns of CPU time a key (`a69d2f1`).
+
+- **Prefetch instructions in place of loads.** A load must finish before later instructions retire,
+  and a hint need not. The length is the partition's mean record, so small rows draw in little.
+- **An entry remembers its slot**, in two spare bytes of its header. Only a miss computes a CRC.
+- **The table of when each slot was gained is skipped** for an entry newer than all of it. It is
+  64 KB, and took a ninth of the node's own time on paced batches, which find the caches cold.
+- **The row is copied once**, from the store to the output, under the entry's lock.
+- **A batch writes once to each shard's count of hits**, which shares a line with the shard's view.
+- **A run of `GET`s skips the general parser**, and the checks no longer copy structures just after
+  filling them in, which stalled the processor. With the counts, this took 225 ns to 150 on a busier machine.
+
+## What was tried and left
+
+| Idea | Result, in ns a key unless stated |
+| --- | --- |
+| Prefetching 4 or 12 keys ahead of the one being served | 137 and 117, against 121 |
+| Non-temporal hints | 119 against 121 |
+| Hinting only a record's first 128 bytes | 260 against 152 |
+| Hashing each key once | Not built: both hashes together are under 1% of a hit. |
+| No huge pages | 133 against 123 |
+| Huge pages for each partition's first and last 2 MB too | 107 against 123, but up to 2 MB more resident in each 8 |
+| No partition locks, with four cores at full speed | 145 against 222. This is the largest gain left, and only for a node that serves millions of hits a second. |
+| A write hint for the lock's line | 212 against 222, within the noise |
+| A clock without a system call | Not built. The call takes 310 to 360 ns a batch, and Go's clock 30 to 40. But that clock stops in a suspend, and only the wall clock, which can be set, would tell of one. |
+
+## Other interfaces
+
+| µs for a key | Freshet | Valkey | memcached |
+| --- | --- | --- | --- |
+| `MGET` of 64 | 0.254 | 0.548 | |
+| `FCALL_RO get`, empty token, depth 64 | 0.298 | | |
+| The Go client's frames, 60 and 8 at a time | 0.261, 0.94 | | |
+| Rows of 50 bytes, depth 64 and 8 | 0.217, 0.90 | 0.380, 1.04 | 0.637, 0.97 |
+| Rows of 1 MB, on a core that was shared, two runs | 301 | 201 | 220 |
+| TLS, depth 64, 8 and 1 | 0.358, 1.13, 7.35 | 0.631, 1.44, 8.28 | |
+
+Rows of 1 MB pay for the copy to the output, a quarter of their time. The peers send from the stored
+value, which they can pin. Our records move, so that would mean holding a lock through a system call.
+
+## Memory
+
+One node with a limit of 1,536 MiB kept 2,997,031 of 3 million rows, of 412 bytes with their keys.
+Beyond those the store counted 63 bytes for each, and the process's anonymous memory was 79. The
+difference is Go's heap and the unused parts of huge pages. Valkey's was 86 and memcached's 74.
+
+## Wrong guesses
+
+- **That io_uring would help at depth 1.** See the floor.
+- **That parsing does not matter**, as [network-loop](network-loop.md) concluded. It did not while
+  the rest was slower; afterwards it was a seventh of a batch of cached keys.
+- **That the store has huge pages.** About half of it does: a partition touches both its ends before
+  it asks for them, and the kernel had not merged those pages ten minutes later.
