@@ -3,6 +3,7 @@ package edge
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -105,6 +106,8 @@ type harness struct {
 	*scriptedCache
 	topology atomic.Pointer[placement.Map]
 	addr     string
+	// trust, if set, makes dial use TLS.
+	trust *tls.Config
 }
 
 func newHarness(t testing.TB, options Options) *harness {
@@ -116,19 +119,24 @@ func newHarness(t testing.TB, options Options) *harness {
 	return h
 }
 
-// onBothLinks runs a test against each way of moving bytes.
+// onBothLinks runs a test against each way of moving bytes, with and without TLS.
 func onBothLinks(t *testing.T, options Options, test func(*testing.T, *harness)) {
 	t.Parallel()
-	for _, name := range []string{"loop", "net"} {
+	for _, name := range []string{"loop", "net", "loop with TLS", "net with TLS"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			options, trust := options, (*tls.Config)(nil)
+			if strings.HasSuffix(name, "TLS") {
+				options.TLS, trust = selfSigned(t)
+			}
 			h := newHarness(t, options)
+			h.trust = trust
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			if err != nil {
 				t.Fatal(err)
 			}
 			h.addr = listener.Addr().String()
-			if name == "net" {
+			if strings.HasPrefix(name, "net") {
 				listener = opaqueListener{listener}
 			}
 			go func() {
@@ -179,6 +187,18 @@ type client struct {
 }
 
 func (h *harness) dial() *client {
+	c := h.dialPlain()
+	if h.trust == nil {
+		return c
+	}
+	secured := tls.Client(c.Conn, h.trust)
+	if err := secured.Handshake(); err != nil {
+		h.t.Fatal(err)
+	}
+	return newClient(h.t, secured)
+}
+
+func (h *harness) dialPlain() *client {
 	conn, err := net.Dial("tcp", h.addr)
 	if err != nil {
 		h.t.Fatal(err)

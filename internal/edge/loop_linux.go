@@ -19,7 +19,7 @@ const (
 	calmFor      = time.Second
 )
 
-// loops serves plain TCP connections from as few threads as can keep up, because connections
+// loops serves TCP connections from as few threads as can keep up, because connections
 // that share a thread share its wake-ups; see journal/network-loop.md. The server's lock guards
 // the fields.
 type loops struct {
@@ -53,7 +53,8 @@ func newLoops(home *reactor.Loop) *loops {
 
 // adopt takes a connection over if it can.
 func (p *loops) adopt(conn net.Conn, s *session) (link, bool) {
-	if _, plain := conn.(*net.TCPConn); !plain {
+	conn, layer := unwrap(conn)
+	if _, tcp := conn.(*net.TCPConn); !tcp {
 		return nil, false
 	}
 	fd, err := -1, p.activate(max(p.active, 1))
@@ -64,7 +65,10 @@ func (p *loops) adopt(conn net.Conn, s *session) (link, bool) {
 		s.server.options.Logger.Warn("serving a client outside the epoll loops", "error", err)
 		return nil, false
 	}
-	return startLoopLink(p.next(), fd, s), true
+	if layer != nil {
+		layer.detach(s)
+	}
+	return startLoopLink(p.next(), fd, layer, s), true
 }
 
 // next deals from the last loop, since the first has the node's other work.

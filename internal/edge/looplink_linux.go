@@ -28,14 +28,16 @@ type loopLink struct {
 	fd                int
 	session           *session
 	state             linkState
+	// tls is nil for a plain connection.
+	tls *tlsLayer
 	// interest is the events that the link waits for, and watched says that its loop knows.
 	interest reactor.Events
 	watched  bool
 	aborted  atomic.Bool
 }
 
-func startLoopLink(on *loop, fd int, s *session) *loopLink {
-	l := &loopLink{fd: fd, session: s, interest: reactor.Readable}
+func startLoopLink(on *loop, fd int, tls *tlsLayer, s *session) *loopLink {
+	l := &loopLink{fd: fd, tls: tls, session: s, interest: reactor.Readable}
 	s.mailbox.wake = l.wake
 	l.loop.Store(on)
 	l.moveTo(on)
@@ -110,6 +112,8 @@ func (l *loopLink) read() {
 	case n == 0:
 		l.session.endInput()
 		l.step(nil)
+	case l.tls != nil:
+		l.tls.open(l.session, input[:n], l.step)
 	default:
 		l.step(input[:n])
 	}
@@ -141,14 +145,18 @@ func (l *loopLink) step(input []byte) {
 func (l *loopLink) flush(now clock.Instant) bool {
 	s := l.session
 	n, errno := 0, unix.Errno(0)
-	if output := s.output(); len(output) > 0 {
+	output, markSent := s.output(), s.markSent
+	if l.tls != nil {
+		output, markSent = l.tls.seal(s), l.tls.markSent
+	}
+	if len(output) > 0 {
 		n, errno = reactor.Send(l.fd, output)
 	}
 	if errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR {
 		l.close()
 		return false
 	}
-	if s.markSent(n); len(s.output()) > 0 {
+	if markSent(n); n < len(output) || len(s.output()) > 0 {
 		s.sendBy.set(now, stallTimeout)
 		l.state = blocked
 		l.watch(reactor.Writable)

@@ -48,18 +48,31 @@ func (l *netLink) abort() {
 
 func (l *netLink) serve() {
 	s := l.session
-	defer s.close()
-	defer l.abort()
-	if secured, ok := l.conn.(*tls.Conn); ok {
-		s.sendBy.set(clock.Now(), authTimeout)
-		if err := secured.Handshake(); err != nil {
-			s.server.counters.garbled.Add(1)
-			s.server.options.Logger.Debug("a client's TLS handshake failed", "error", err)
+	secured, isTLS := l.conn.(*tls.Conn)
+	if !isTLS || l.shakeHands(secured) {
+		if isTLS && s.server.handOver(secured, s) {
 			return
 		}
-		s.sendBy.clear()
+		l.converse()
 	}
+	l.abort()
+	s.close()
+}
 
+func (l *netLink) shakeHands(secured *tls.Conn) bool {
+	s := l.session
+	s.sendBy.set(clock.Now(), authTimeout)
+	defer s.sendBy.clear()
+	err := secured.Handshake()
+	if err != nil {
+		s.server.counters.garbled.Add(1)
+		s.server.options.Logger.Debug("a client's TLS handshake failed", "error", err)
+	}
+	return err == nil
+}
+
+func (l *netLink) converse() {
+	s := l.session
 	var reader sync.WaitGroup
 	reader.Go(l.read)
 	for l.step(nil, nil) {

@@ -6,8 +6,8 @@
 // store only under a lease that it was sent, and costs bounded memory whatever it does.
 //
 // A session is one connection's protocol state: bytes and the time go in, and bytes come out. A
-// link moves those bytes, either in an epoll loop shared with other links or, for TLS and on
-// other systems, with goroutines of its own.
+// link moves those bytes, either in an epoll loop shared with other links or, for a TLS
+// handshake and on other systems, with goroutines of its own.
 package edge
 
 import (
@@ -155,13 +155,24 @@ func (s *Server) admit(conn net.Conn) {
 		session.fail(fmt.Sprintf("ERR max number of clients reached: this node takes %d connections", s.options.MaxConnections))
 	}
 	if s.options.TLS != nil {
-		conn = tls.Server(conn, s.options.TLS)
+		conn = secure(conn, s.options.TLS)
 	}
 	link, adopted := s.loops.adopt(conn, session)
 	if !adopted {
 		link = startNetLink(conn, session)
 	}
 	s.links[session] = link
+}
+
+// handOver moves a connection whose TLS handshake is over into a loop, if it can.
+func (s *Server) handOver(conn net.Conn, session *session) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	link, adopted := s.loops.adopt(conn, session)
+	if adopted {
+		s.links[session] = link
+	}
+	return adopted
 }
 
 func (s *Server) forget(session *session) {

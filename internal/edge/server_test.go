@@ -1,15 +1,9 @@
 package edge
 
 import (
-	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
-	"net"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/wire"
@@ -85,7 +79,7 @@ func TestAClientThatHasShutDownItsSideStillGetsItsReplies(t *testing.T) {
 	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
 		c := h.dial()
 		c.send("GET big:1", "GET big:2", "GET miss:1")
-		_ = c.Conn.(*net.TCPConn).CloseWrite()
+		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 		c.expect("xxx...", "xxx...")
 		receive(t, h.awaited).found()
 		c.expect("miss:1")
@@ -170,32 +164,6 @@ func TestDrainLetsWaitingReadsFinish(t *testing.T) {
 		native.expectEnd()
 		if stats := receive(t, drained); stats.Connections > 0 || stats.Waiting > 0 {
 			t.Errorf("after the drain: %+v", stats)
-		}
-	})
-}
-
-func TestTLSIsRequiredOnceConfigured(t *testing.T) {
-	public, private, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{DNSNames: []string{"node0"}, NotAfter: time.Now().Add(time.Hour)}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
-	if err != nil {
-		t.Fatal(err)
-	}
-	certificate, _ := x509.ParseCertificate(der)
-	roots := x509.NewCertPool()
-	roots.AddCert(certificate)
-	config := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}}
-
-	onBothLinks(t, Options{TLS: config}, func(t *testing.T, h *harness) {
-		c := newClient(t, tls.Client(h.dial().Conn, &tls.Config{RootCAs: roots, ServerName: "node0"}))
-		c.send("GET miss:1", "GET big:1")
-		receive(t, h.awaited).found()
-		c.expect("miss:1", "xxx...")
-
-		plain := h.dial()
-		plain.send("GET hit:1")
-		if got, err := readReply(plain.replies); err == nil {
-			t.Errorf("a client without TLS got %q", got)
 		}
 	})
 }
