@@ -37,6 +37,7 @@ type loop struct {
 	// borrowed says that the loop is the node's.
 	borrowed bool
 	input    []byte
+	singles  singles
 	// wasBusy is Busy at the last balancing.
 	wasBusy time.Duration
 }

@@ -33,7 +33,9 @@ type loopLink struct {
 	// interest is the events that the link waits for, and watched says that its loop knows.
 	interest reactor.Events
 	watched  bool
-	aborted  atomic.Bool
+	// held says that input waits among the loop's singles.
+	held    bool
+	aborted atomic.Bool
 }
 
 func startLoopLink(on *loop, fd int, tls *tlsLayer, s *session) *loopLink {
@@ -64,7 +66,7 @@ func (l *loopLink) handleWake(on *loop) {
 		l.wake() // it has moved since
 		return
 	}
-	if l.state == closed {
+	if l.catchUp(); l.state == closed {
 		return
 	}
 	if to := l.destination.Load(); to != on {
@@ -88,7 +90,8 @@ func (l *loopLink) handleWake(on *loop) {
 }
 
 func (l *loopLink) handle(events reactor.Events) {
-	switch {
+	switch l.catchUp(); {
+	case l.state == closed:
 	case events&reactor.Broken != 0:
 		l.close()
 	case l.state == blocked:
@@ -102,7 +105,8 @@ func (l *loopLink) handle(events reactor.Events) {
 }
 
 func (l *loopLink) read() {
-	input := l.loop.Load().input
+	on := l.loop.Load()
+	input := on.input
 	n, errno := reactor.Receive(l.fd, input)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
@@ -114,14 +118,18 @@ func (l *loopLink) read() {
 		l.step(nil)
 	case l.tls != nil:
 		l.tls.open(l.session, input[:n], l.step)
+	case n <= singleBytes:
+		on.hold(l, input[:n])
 	default:
 		l.step(input[:n])
 	}
 }
 
-func (l *loopLink) step(input []byte) {
+func (l *loopLink) step(input []byte) { l.stepAt(clock.Now(), input) }
+
+func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 	s := l.session
-	s.step(clock.Now(), input)
+	s.step(now, input)
 	switch {
 	case !l.flush(s.now):
 	case s.finished():

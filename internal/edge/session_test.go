@@ -117,3 +117,22 @@ func BenchmarkBatchOfHits(b *testing.B) {
 		}
 	}
 }
+
+func TestClientsThatDoNotPipelineEachGetTheirOwnReplies(t *testing.T) {
+	onBothLinks(t, Options{}, func(_ *testing.T, h *harness) {
+		clients := make([]*client, 20)
+		for i := range clients {
+			clients[i] = h.dial()
+		}
+		for round := range 50 {
+			for i, c := range clients {
+				c.send(fmt.Sprint("GET hit:", i))
+				c.send(fmt.Sprint("ECHO ", round))
+			}
+			h.wakeAll()
+			for i, c := range clients {
+				c.expect(fmt.Sprint("hit:", i), fmt.Sprint(round))
+			}
+		}
+	})
+}
