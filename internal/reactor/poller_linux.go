@@ -44,6 +44,15 @@ func (e *epoll) poll() {
 	e.ready = e.events[:n]
 }
 
+// wait is poll after a sleep of whole milliseconds, which an event cuts short.
+func (e *epoll) wait(timeout time.Duration) {
+	n, err := unix.EpollWait(e.fd, e.events[:], int((timeout+time.Millisecond-1)/time.Millisecond))
+	if !errors.Is(err, unix.EINTR) {
+		must(err)
+	}
+	e.ready = e.events[:max(n, 0)]
+}
+
 // poller is a loop's dealings with the kernel. Three epoll instances nest: the runtime's poller
 // watches gate, which watches clients while the loop is parked, which watches tasks while the loop
 // listens to them.
@@ -137,13 +146,14 @@ func (p *poller) park(timeout time.Duration) {
 // readiness says which kinds of socket have events.
 type readiness struct{ clients, tasks bool }
 
-// sleep waits in the kernel, for whole milliseconds.
+// sleep waits in the kernel.
 func (p *poller) sleep(timeout time.Duration) (ready readiness) {
-	n, err := unix.EpollWait(p.clients.fd, p.clients.events[:], int((timeout+time.Millisecond-1)/time.Millisecond))
-	if !errors.Is(err, unix.EINTR) {
-		must(err)
+	if timeout > 0 {
+		p.clients.wait(timeout)
+	} else {
+		// A call that the scheduler hears of would wake the runtime's monitor after each park.
+		p.clients.poll()
 	}
-	p.clients.ready = p.clients.events[:max(n, 0)]
 	for _, event := range p.clients.ready {
 		switch int(event.Fd) {
 		case p.bell:
