@@ -48,6 +48,29 @@ With no sockets, a session's batch of 64 went from 231 to 121 ns of CPU time a k
 - **A run of `GET`s skips the general parser**, and the checks no longer copy structures just after
   filling them in, which stalled the processor. With the counts, this took 225 ns to 150 on a busier machine.
 
+## In the loops
+
+**Lone requests share a batch.** Clients that do not pipeline left each hit to wait for memory alone.
+A loop now holds inputs of up to 64 bytes until the end of its round, prefetches their keys together
+and reads the clock once. Depth 1 went from 6.92 to 6.43 µs in six runs, in which memcached took 6.76.
+Holding up to 256 bytes did nothing sure for depth 8: 0.96 against 0.99.
+
+**TLS runs in the loops** once its handshake is over, with `crypto/tls` reading and writing memory.
+On one core that gained a tenth at depth 64 and nothing elsewhere. On four, in four runs:
+
+| µs for a hit over TLS | Goroutines | Loops |
+| --- | --- | --- |
+| Depth 1 | 10.9 | 8.1 |
+| Depth 64 | 0.49 | 0.37 |
+| Frames at 30,000 a second, 20 at a time | 3.3 | 1.9 |
+| The same, 4 at a time | 10.1 | 4.2 |
+
+The first version encrypted a whole reply at once. With 15 MB to send, a test's connection passed its
+stall timeout before the first byte left, so it now takes 256 KB at a time.
+
+**A parked loop polls without telling the scheduler.** On one processor each batch had woken the
+runtime's monitor: 4.4 wake-ups and 3.3 µs a hit on paced batches of 20, and now 1.3 and 1.9.
+
 ## What was tried and left
 
 | Idea | Result, in ns a key unless stated |
