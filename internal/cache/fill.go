@@ -19,10 +19,11 @@ const (
 	uselessPause = 25 * time.Millisecond
 )
 
-// want is a line's request to the guard.
+// want is a line's request to a guard.
 type want struct {
-	// sent is zero while no request is out.
-	sent clock.Instant
+	to *keeperLink
+	// sent is zero while no request is out. It is sent again at repeatAt.
+	sent, repeatAt clock.Instant
 	// first is when the request that is out was first sent.
 	first clock.Instant
 	// readers is how many were waiting when it was last sent.
@@ -39,11 +40,11 @@ type heldLease struct {
 	since clock.Instant
 }
 
-// seekFill asks the guard for the line's key, if some read has given up on the feed.
+// seekFill asks a guard for the line's key, if some read has given up on the feed.
 func (s *shard) seekFill(now clock.Instant, ln *line) {
 	w := &ln.want
 	// Telling the guard each time the readers double lets it rank the keys.
-	news := w.sent == 0 || now.Sub(w.sent) >= wantRepeat || len(ln.waiters) >= 2*w.readers && s.behind(now)
+	news := w.sent == 0 || now >= w.repeatAt || len(ln.waiters) >= 2*w.readers && s.behind(now)
 	if !news || s.guard == nil || now < w.notBefore {
 		return
 	}
@@ -64,24 +65,33 @@ func (s *shard) seekFill(now clock.Instant, ln *line) {
 		ref.Release()
 	}
 	if w.sent == 0 {
-		w.first = now
+		w.to, w.first = s.guardFor(ln.key), now
 	}
-	w.sent, w.readers = now, len(ln.waiters)
+	w.to.pulse.await(now)
+	// The guard forgets a want whose readers have all given up, and knows nothing of later ones.
+	w.sent, w.repeatAt, w.readers = now, now.Add(min(wantRepeat, want.Wait)), len(ln.waiters)
 	sent := want
-	s.send(s.guard, protocol.Message{Want: &sent})
+	s.send(w.to, protocol.Message{Want: &sent})
 }
 
 // withdraw saves the permit of a line that needs no fill after all.
 func (s *shard) withdraw(now clock.Instant, ln *line) {
-	if ln.want.sent != 0 && s.guard != nil {
-		s.send(s.guard, protocol.Message{Want: &protocol.Want{Sent: now, Key: ln.key}, Unawaited: true})
+	if ln.want.sent != 0 {
+		s.send(ln.want.to, protocol.Message{Want: &protocol.Want{Sent: now, Key: ln.key}, Unawaited: true})
 	}
 }
 
-// repeatWants tells a new guard what the old one had been asked.
-func (s *shard) repeatWants(now clock.Instant) {
+// forgetWants gives up on the requests that are out, whose answers will name an old registration.
+func (s *shard) forgetWants() {
 	for _, ln := range s.waiting.all {
-		if !ln.closed {
+		ln.want.to, ln.want.sent = nil, 0
+	}
+}
+
+// moveWants asks the guards for whatever neither of them has been asked.
+func (s *shard) moveWants(now clock.Instant) {
+	for _, ln := range s.waiting.all {
+		if to := ln.want.to; !ln.closed && (to == nil || to != s.guard && to != s.otherGuard) {
 			ln.want.sent = 0
 			s.seekFill(now, ln)
 		}

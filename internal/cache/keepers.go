@@ -18,6 +18,8 @@ const (
 	switchLead = 250 * time.Millisecond
 	// primaryHandicap sends nodes to the keeper whose stream will survive the primary.
 	primaryHandicap = 2 * switchLead
+	// silentHandicap outweighs both.
+	silentHandicap = 2 * primaryHandicap
 	// gapLead is how much fresher a keeper must be before it is worth losing every entry for.
 	gapLead = 800 * time.Millisecond
 	// gapPatience is how long that lead must last while another keeper could continue without a
@@ -29,8 +31,9 @@ const (
 type keeperLink struct {
 	id         placement.NodeID
 	registered bool
-	heard      clock.Instant
+	pulse      pulse
 	guard      bool
+	budget     protocol.Budget
 	problem    string
 
 	// source is nil unless the keeper can feed on this node's history, from base to head.
@@ -47,7 +50,7 @@ func (s *shard) keeper(id placement.NodeID) *keeperLink {
 	return nil
 }
 
-func (s *shard) setKeepers(ids []placement.NodeID) {
+func (s *shard) setKeepers(now clock.Instant, ids []placement.NodeID) {
 	keepers := make([]*keeperLink, len(ids))
 	for i, id := range ids {
 		if keepers[i] = s.keeper(id); keepers[i] == nil {
@@ -58,9 +61,7 @@ func (s *shard) setKeepers(ids []placement.NodeID) {
 	if !slices.Contains(keepers, s.source) {
 		s.source = nil
 	}
-	if !slices.Contains(keepers, s.guard) {
-		s.guard = nil
-	}
+	s.chooseGuards(now)
 }
 
 func (s *shard) poll(now clock.Instant) {
@@ -73,6 +74,9 @@ func (s *shard) poll(now clock.Instant) {
 
 func (s *shard) pollKeeper(now clock.Instant, k *keeperLink, need wal.LSN) {
 	poll := &protocol.Poll{Sent: now, Facts: s.facts.Version(), Applied: s.next.applied, Need: need, ScoutFrom: s.next.scoutFrom()}
+	if k.pulse.await(now); need == 0 {
+		k.pulse.poll(now)
+	}
 	if !k.registered {
 		poll.Slots = &s.slots.set
 	}
@@ -89,7 +93,7 @@ func (s *shard) pollKeeper(now clock.Instant, k *keeperLink, need wal.LSN) {
 
 func (s *shard) reported(now clock.Instant, k *keeperLink, report *protocol.Report) {
 	s.heardAt = now
-	*k = keeperLink{id: k.id, registered: report.Registered, heard: now, guard: report.Guard, problem: report.Problem}
+	*k = keeperLink{id: k.id, registered: report.Registered, pulse: k.pulse, guard: report.Guard, budget: report.Budget, problem: report.Problem}
 	if s.adoptLog(now, report) && s.adoptFacts(report) {
 		k.source, k.base, k.head, k.provenAt = report.Source, report.Base, report.Head, now.Add(-report.ProofAge)
 		s.noteDurable(now, report.Durable)
@@ -110,19 +114,7 @@ func (s *shard) reported(now clock.Instant, k *keeperLink, report *protocol.Repo
 
 func (s *shard) chooseKeepers(now clock.Instant) {
 	s.chooseSource(now)
-	if s.guard != nil && s.guard.guard && now.Sub(s.guard.heard) < s.pollInterval+switchLead {
-		return
-	}
-	before := s.guard
-	s.guard = nil
-	for _, k := range s.keepers {
-		if k.guard && (s.guard == nil || k.heard > s.guard.heard) {
-			s.guard = k
-		}
-	}
-	if s.guard != before {
-		s.repeatWants(now)
-	}
+	s.chooseGuards(now)
 }
 
 // chooseSource follows the freshest keeper that can continue from the applied position, and
@@ -137,6 +129,9 @@ func (s *shard) chooseSource(now clock.Instant) {
 			at = at.Add(s.pollInterval + switchLead)
 		case s.source:
 			at = at.Add(switchLead / 2)
+		}
+		if k.pulse.silent {
+			at = at.Add(-silentHandicap)
 		}
 		if k.source.Primary {
 			at = at.Add(-primaryHandicap)
@@ -174,6 +169,9 @@ func (s *shard) followKeeper(now clock.Instant, k *keeperLink) {
 	s.source = k
 	s.follow++
 	s.pollKeeper(now, k, 0)
+	if len(s.waiting.onFeed) > 0 {
+		s.pollKeeper(now, k, s.waiting.asked)
+	}
 }
 
 // problem explains a refusal.

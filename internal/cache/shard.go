@@ -45,9 +45,9 @@ type shard struct {
 	registration protocol.Registration
 	pollInterval time.Duration
 	keepers      []*keeperLink
-	// source is the keeper being followed, and guard the one that grants fills. Either may be nil.
-	source, guard *keeperLink
-	follow        protocol.Follow
+	// source is the keeper being followed, and the guards are those that grant fills. Any may be nil.
+	source, guard, otherGuard *keeperLink
+	follow                    protocol.Follow
 	// heardAt is the last report, and primaryAt the last feed that came from a primary.
 	heardAt, primaryAt clock.Instant
 	// gaplessAt is when no keeper was last seen to be worth a gap.
@@ -89,7 +89,6 @@ func (s *shard) configure(now clock.Instant, cfg Config, held *slots) {
 	if s.pollInterval = PollInterval; len(cfg.Spec.Shards) > 128 {
 		s.pollInterval *= 2
 	}
-	s.setKeepers(cfg.Map.Keepers(s.id))
 	if held != s.slots {
 		// The feed so far said nothing of the new slots, so the fence knows nothing of them.
 		s.slots, s.registration = held, protocol.Registration(s.cache.seed+uint64(held.stamp))
@@ -101,18 +100,21 @@ func (s *shard) configure(now clock.Instant, cfg Config, held *slots) {
 		for _, k := range s.keepers {
 			k.registered = false
 		}
+		s.forgetWants()
 	}
+	s.setKeepers(now, cfg.Map.Keepers(s.id))
 	if s.heardAt == 0 {
 		s.heardAt = now
 	}
 	s.poll(now)
+	s.moveWants(now)
 }
 
 // retire hands the waiting reads of a shard that left the configuration back to be routed anew.
 func (s *shard) retire() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.keepers, s.source, s.guard = nil, nil, nil
+	s.keepers, s.source, s.guard, s.otherGuard = nil, nil, nil, nil
 	s.waiting.retired = true
 	for _, ln := range s.waiting.all {
 		s.reroute(ln)
@@ -126,6 +128,7 @@ func (s *shard) receive(now clock.Instant, from placement.NodeID, message protoc
 	if k == nil || message.Registration != s.registration {
 		return
 	}
+	k.pulse.hear(now)
 	switch {
 	case message.Report != nil:
 		s.reported(now, k, message.Report)
@@ -139,6 +142,7 @@ func (s *shard) receive(now clock.Instant, from placement.NodeID, message protoc
 func (s *shard) tick(now clock.Instant) (waiting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.checkPulses(now)
 	if now >= clock.Instant(s.nextPoll.Load()) {
 		s.chooseKeepers(now)
 		s.poll(now)

@@ -114,7 +114,7 @@ func (r *record) forSlots(n *node) origin.Commit {
 
 func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *protocol.Report {
 	report := &protocol.Report{
-		Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding,
+		Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding, Budget: k.guard.budget,
 		Version: k.facts.Version(), FactsThrough: k.factsThrough, Durable: k.ledger.Durable(),
 		ProofAge: now.Sub(k.proven.At), Feed: feed, Scouted: k.scouted(n),
 	}

@@ -7,135 +7,182 @@ import (
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/flaw"
 	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
-// Only the guard spends a shard's budget. A keeper is the guard while it holds the advisory
-// lock on enough of the members (see proof.Ledger.Lockholders), which needs no coordinator and
-// ends by itself when the keeper dies, freezes or is cut off.
+// A shard's limit comes in two shares, and only a share's guard spends it. A keeper is that guard
+// while it holds the share's advisory lock on enough of the members (see proof.Ledger.Lockholders),
+// which needs no coordinator and ends by itself when the keeper dies, freezes or is cut off.
+// Each keeper normally guards one share, so that misses go on while the other's changes hands.
 const (
-	// lockTerm is how long after sending a probe a keeper believes in the lock that it reported.
+	// lockTerm is how long after sending a probe a keeper believes in a lock that it reported.
 	lockTerm = 400 * time.Millisecond
-	// permitLife is how long after its grant a fill may reach the member.
-	permitLife = 40 * time.Millisecond
 	// handover is how long a keeper holds a lock before it relies on it: by then the previous
 	// holder has stopped believing in it, and its last permit is void.
 	handover = lockTerm + permitLife + 40*time.Millisecond
-	// bunching is how much further apart two fills can be granted than they are counted.
-	bunching = permitLife + 30*time.Millisecond
+	// lockRetry spaces out the attempts on a lock, which the other keeper usually has.
+	lockRetry = 100 * time.Millisecond
+	// busyFor is how long nodes spread their wants over both guards once one has had to wait.
+	busyFor = 2 * time.Second
 
 	// A keeper that is stuck with too few locks lets go, for longer the lower it ranks.
 	shortPatience = 250 * time.Millisecond
 	// isolatedYield gives the other keeper time to take over from one that nodes cannot reach.
 	isolatedYield = 1500 * time.Millisecond
-	// The budget goes back to the first keeper once that has been well for returnAfter. If it
-	// does not take it, the next offer comes much later, since each stalls the shard's misses.
-	returnAfter = 3 * time.Second
-	returnRetry = time.Minute
-	returnYield = 400 * time.Millisecond
+	// A keeper with both shares offers one to the other once that has been well for offerAfter.
+	// If it is not taken, the next offer comes much later, since each leaves the share unspent.
+	offerAfter = time.Second
+	offerRetry = 10 * time.Second
+	offerYield = 400 * time.Millisecond
 )
 
 type guard struct {
+	shares [origin.Shares]share
+	// holding says that some share that is worth a read is held.
+	holding bool
+	budget  protocol.Budget
+	// busyUntil follows the last time that a want waited for a permit.
+	busyUntil clock.Instant
+	// retryAt is when each member is next asked for the locks that are not held.
+	retryAt   []clock.Instant
+	connected bool
+	offerAt   clock.Instant
+}
+
+type share struct {
+	allowance
 	locks []lock
 	// holding says that enough locks are believed in, and spending that they have been
 	// for long enough.
 	holding, spending bool
 	shortSince        clock.Instant
 	abstainUntil      clock.Instant
-	connected         bool
-	returnAt          clock.Instant
-
-	permits    float64
-	refilledAt clock.Instant
 }
 
 // lock is held without a break since an instant, and believed in until another.
 type lock struct{ since, until clock.Instant }
 
 func newGuard(now clock.Instant, members, rank int) guard {
-	return guard{locks: make([]lock, members), abstainUntil: now.Add(time.Duration(rank) * shortPatience)}
+	g := guard{retryAt: make([]clock.Instant, members)}
+	for i := range g.shares {
+		g.shares[i].locks = make([]lock, members)
+		if i != rank {
+			g.shares[i].abstain(now, time.Duration(max(1, rank))*shortPatience)
+		}
+	}
+	return g
 }
 
-func (g *guard) wantsLocks(now clock.Instant) bool { return now >= g.abstainUntil }
+// locksFor returns the locks that a probe of a member should keep or try for.
+func (g *guard) locksFor(now clock.Instant, member int) (locks origin.Locks) {
+	retry := now >= g.retryAt[member]
+	if retry {
+		g.retryAt[member] = now.Next(lockRetry)
+	}
+	for i := range g.shares {
+		s := &g.shares[i]
+		locks[i] = now >= s.abstainUntil && (retry || s.locks[member].since != 0)
+	}
+	return locks
+}
 
-func (g *guard) abstain(now clock.Instant, d time.Duration) {
-	g.abstainUntil = now.Add(d)
-	clear(g.locks)
+func (s *share) abstain(now clock.Instant, d time.Duration) {
+	s.abstainUntil = now.Add(d)
+	clear(s.locks)
 }
 
 func (g *guard) observe(member int, sent, received clock.Instant, sample origin.Sample) {
-	l := &g.locks[member]
-	if !sample.Locked || !g.wantsLocks(received) {
-		*l = lock{}
-		return
+	for i := range g.shares {
+		l := &g.shares[i].locks[member]
+		if !sample.Locked[i] || received < g.shares[i].abstainUntil {
+			*l = lock{}
+			continue
+		}
+		if sample.LockedAnew[i] || l.since == 0 {
+			l.since = received
+		}
+		l.until = sent.Add(lockTerm)
 	}
-	if sample.LockedAnew || l.since == 0 {
-		l.since = received
+}
+
+// lose forgets a member's locks, which end with the connection.
+func (g *guard) lose(member int) {
+	for i := range g.shares {
+		g.shares[i].locks[member] = lock{}
 	}
-	l.until = sent.Add(lockTerm)
 }
 
 func (k *Keeper) stepGuard(now clock.Instant) {
 	g := &k.guard
+	holding, budget := false, protocol.Budget{Busy: now < g.busyUntil}
+	for i, part := range split(k.config.Spec.OriginLimit) {
+		s := &g.shares[i]
+		s.part = part
+		k.stepShare(now, s)
+		holding = holding || s.holding && s.limit > 0
+		if s.spending {
+			budget.Rate += s.limit
+		}
+	}
+	if holding != g.holding || budget != g.budget {
+		g.holding, g.budget = holding, budget
+		for _, n := range k.nodes.list {
+			n.owed = true
+		}
+	}
+}
+
+func (k *Keeper) stepShare(now clock.Instant, s *share) {
 	held := make([]clock.Instant, 0, 8)
-	for i, l := range g.locks {
+	for i, l := range s.locks {
 		if now < l.until && !k.config.Spec.Members[i].Out {
 			held = append(held, l.since)
 		}
 	}
 	slices.Sort(held)
 	needed := k.ledger.Lockholders()
-	if holding := len(held) >= needed; holding != g.holding {
-		g.holding = holding
-		for _, n := range k.nodes.list {
-			n.owed = true
-		}
-	}
-	if g.holding || len(held) == 0 {
-		g.shortSince = now
-	} else if now.Sub(g.shortSince) > shortPatience {
-		g.abstain(now, time.Duration(k.config.Rank+1)*shortPatience)
+	if s.holding = len(held) >= needed; s.holding || len(held) == 0 {
+		s.shortSince = now
+	} else if now.Sub(s.shortSince) > shortPatience {
+		s.abstain(now, time.Duration(k.config.Rank+1)*shortPatience)
 	}
 
-	g.spending = g.holding && (now.Sub(held[needed-1]) >= handover || flaw.On(flaw.Handover))
-	if g.holding && !g.spending {
+	settled := s.holding && (now.Sub(held[needed-1]) >= handover || flaw.On(flaw.Handover))
+	if s.holding && !settled {
 		k.wakeAt(held[needed-1].Add(handover))
 	}
-	rate, burst := permitRate(k.config.Spec.OriginLimit)
-	if g.spending {
-		g.permits = min(burst, g.permits+rate*now.Sub(g.refilledAt).Seconds())
-	} else {
-		g.permits = 0
-	}
-	g.refilledAt = now
+	// The time since the last step earns permits only if the share was this keeper's all along.
+	was := s.spending
+	s.spending = settled && s.limit > 0
+	s.refill(now, was && s.spending)
 }
 
-// permitRate sizes the token bucket so that no second holds more than limit fills, even when a
-// full burst and every late permit fall into it. The 0.9 is a fraction that buys no fill.
-func permitRate(limit int) (perSecond, burst float64) {
-	burst = max(1, float64(limit)/50)
-	return (float64(limit) + 0.9 - burst) / (time.Second + bunching).Seconds(), burst
-}
-
-// hasPermit reports whether a fill may be granted now, and otherwise arranges to look again.
-func (k *Keeper) hasPermit(now clock.Instant) bool {
+// payer returns a share that can pay for a fill now, and otherwise arranges to look again.
+func (k *Keeper) payer(now clock.Instant) *share {
 	g := &k.guard
-	if g.spending && g.permits < 1 && !flaw.On(flaw.Limit) {
-		rate, _ := permitRate(k.config.Spec.OriginLimit)
-		k.wakeAt(now.Add(max(time.Millisecond, time.Duration((1-g.permits)/rate*float64(time.Second)))))
-		return false
+	for i := range g.shares {
+		if s := &g.shares[i]; s.spending && (s.wait(now) == 0 || flaw.On(flaw.Limit)) {
+			return s
+		}
 	}
-	return g.spending
+	for i := range g.shares {
+		if s := &g.shares[i]; s.spending {
+			g.busyUntil = now.Add(busyFor)
+			k.wakeAt(now.Add(max(time.Millisecond, s.wait(now))))
+		}
+	}
+	return nil
 }
 
-// yieldToFirst keeps the guards spread over the nodes, and each on the link that carries its
-// shard's feed.
-func (k *Keeper) yieldToFirst(now clock.Instant) {
+// offerShare leaves the first share to the first keeper, and the second to the other.
+func (k *Keeper) offerShare(now clock.Instant) {
 	g := &k.guard
-	if k.config.Rank == 0 || !g.holding || !k.partnerWell(now) || len(k.leases.queue) > 0 {
-		g.returnAt = max(g.returnAt, now.Add(returnAfter))
-	} else if now >= g.returnAt {
-		g.returnAt = now.Add(returnRetry)
-		g.abstain(now, returnYield)
+	both := g.shares[0].holding && g.shares[1].holding
+	if !both || !k.partnerWell(now) || len(k.leases.queue) > 0 {
+		g.offerAt = max(g.offerAt, now.Add(offerAfter))
+	} else if now >= g.offerAt {
+		g.offerAt = now.Add(offerRetry)
+		g.shares[1-min(k.config.Rank, 1)].abstain(now, offerYield)
 	}
 }
 
@@ -155,7 +202,9 @@ func (k *Keeper) yieldIfIsolated(now clock.Instant) {
 		return
 	}
 	if k.guard.connected && !connected {
-		k.guard.abstain(now, isolatedYield)
+		for i := range k.guard.shares {
+			k.guard.shares[i].abstain(now, isolatedYield)
+		}
 	}
 	k.guard.connected = connected
 }

@@ -4,7 +4,7 @@
 // A Keeper is a state machine without I/O, and is not safe for concurrent use. Its owner passes
 // it events, each with a clock reading taken after the event, then calls Step, which acts
 // through Effects. Any number of keepers may run for a shard at once: each is right on its own,
-// and at most one spends the budget.
+// and at most one spends each share of the budget.
 package keeper
 
 import (
@@ -23,9 +23,9 @@ import (
 // Effects is how a keeper acts. No method may block or call the keeper.
 type Effects interface {
 	Send(to placement.NodeID, message protocol.Message)
-	// Probe must lead to exactly one Probed or ProbeFailed. Lock says whether to hold the
-	// member's budget lock.
-	Probe(member int, lock bool)
+	// Probe must lead to exactly one Probed or ProbeFailed. Locks are the budget locks to
+	// hold on the member.
+	Probe(member int, locks origin.Locks)
 	// OpenStream leads to StreamStarted, StreamProgress and StreamEnded.
 	OpenStream(id StreamID, member int)
 	CloseStream(id StreamID)
@@ -124,7 +124,7 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 		k.nodes.forgetSilent(now)
 		k.sweepLeases(now)
 		k.yieldIfIsolated(now)
-		k.yieldToFirst(now)
+		k.offerShare(now)
 		k.steerStream(now)
 	}
 	k.wake = k.nextSweep

@@ -32,6 +32,7 @@ const (
 // grant is one lease, from its issue to its result.
 type grant struct {
 	demand *demand
+	permit *permit
 	member int
 	lease  origin.Lease
 	terms  protocol.Terms
@@ -74,7 +75,11 @@ func (k *Keeper) stepLeases(now clock.Instant) {
 func (k *Keeper) grantQueued(now clock.Instant) {
 	ls := &k.leases
 	// With no fresh proof no fill could be served, so none is worth a permit.
-	for len(ls.queue) > 0 && now.Sub(k.ledger.Newest().At) < maxVouchAge && k.hasPermit(now) {
+	for len(ls.queue) > 0 && now.Sub(k.ledger.Newest().At) < maxVouchAge {
+		payer := k.payer(now)
+		if payer == nil {
+			return
+		}
 		d := ls.queue[0]
 		table, ok := k.facts.Table(d.key)
 		if !ok || table.Problem != "" || !d.awaited(now) {
@@ -88,8 +93,7 @@ func (k *Keeper) grantQueued(now clock.Instant) {
 			k.probes.round = max(k.probes.round, d.since)
 			continue
 		}
-		k.guard.permits--
-		k.grant(now, d, table, member, vouch, unaided)
+		k.grant(now, d, payer.take(now), table, member, vouch, unaided)
 	}
 }
 
@@ -142,13 +146,13 @@ func (k *Keeper) shown(member int) wal.LSN {
 	return 0
 }
 
-func (k *Keeper) grant(now clock.Instant, d *demand, table *origin.Table, member int, vouch proof.Proof, unaided bool) {
+func (k *Keeper) grant(now clock.Instant, d *demand, permit *permit, table *origin.Table, member int, vouch proof.Proof, unaided bool) {
 	ls, m := &k.leases, k.ledger.Member(member)
 	ls.lastID++
 	ls.granted++
 	ls.lastMember = member
 	g := &grant{
-		demand: d, member: member, vouchedAt: vouch.At, issuedAt: now,
+		demand: d, permit: permit, member: member, vouchedAt: vouch.At, issuedAt: now,
 		overdueAt: now.Add(min(max(minLeaseTime, 4*ls.typical)<<min(d.attempts, 4), time.Second)),
 		lease: origin.Lease{
 			ID: ls.lastID, Shard: k.config.Shard, Key: d.key, Bucket: d.bucket, Plan: table.Plan,
@@ -191,6 +195,9 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 	}
 	delete(ls.grants, id)
 	g.fill, g.filledAt = fill, now
+	if fill.Outcome != origin.Failed {
+		g.permit.end(now) // a failed query may still be on its way
+	}
 	switch {
 	case fill.Outcome == origin.Failed:
 		// Another try follows at once, then ever more slowly, since each costs a permit.

@@ -69,7 +69,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 func (k *Keeper) ProbeFailed(_ clock.Instant, member int, err error) {
 	p := &k.probes.members[member]
 	p.inFlight, p.err = false, err
-	k.guard.locks[member] = lock{}
+	k.guard.lose(member)
 }
 
 // forked takes back whatever was believed about the log beyond the point where the new history
@@ -136,7 +136,7 @@ func (k *Keeper) sendProbes(now clock.Instant) {
 			continue
 		}
 		p.sent, p.inFlight = now, true
-		k.effects.Probe(i, k.guard.wantsLocks(now))
+		k.effects.Probe(i, k.guard.locksFor(now, i))
 	}
 }
 

@@ -19,9 +19,9 @@ type pestered struct {
 	streams, nudges int
 }
 
-func (p *pestered) Probe(int, bool)      { p.probed = true }
-func (p *pestered) CloseStream(StreamID) {}
-func (p *pestered) Nudge(int)            { p.nudges++ }
+func (p *pestered) Probe(int, origin.Locks) { p.probed = true }
+func (p *pestered) CloseStream(StreamID)    {}
+func (p *pestered) Nudge(int)               { p.nudges++ }
 
 func (p *pestered) OpenStream(id StreamID, _ int) {
 	p.opened, p.stream = true, id

@@ -20,7 +20,7 @@ const nudgeTimeout = 2 * time.Second
 func (r *runner) Send(to placement.NodeID, message protocol.Message) { r.node.mesh.Send(to, message) }
 
 // Probe implements keeper.Effects.
-func (r *runner) Probe(member int, lock bool) { r.probes[member].post(lock) }
+func (r *runner) Probe(member int, locks origin.Locks) { r.probes[member].post(locks) }
 
 // Fill implements keeper.Effects.
 func (r *runner) Fill(lease origin.Lease) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/origin"
 	"github.com/freshet/freshet/internal/postgres/probe"
 	"github.com/freshet/freshet/internal/reactor"
 )
@@ -13,17 +14,17 @@ import (
 // probeTimeout includes connecting, and reading a changed catalog.
 const probeTimeout = 2 * time.Second
 
-// requests carries a keeper's requests for one member's probes, each of which says whether to hold
-// its lock. There is one at a time.
+// requests carries a keeper's requests for one member's probes, each of which names the locks
+// to hold. There is one at a time.
 type requests struct {
-	waiting chan bool
+	waiting chan origin.Locks
 	prober  atomic.Pointer[reactor.Task]
 }
 
-func newRequests() *requests { return &requests{waiting: make(chan bool, 1)} }
+func newRequests() *requests { return &requests{waiting: make(chan origin.Locks, 1)} }
 
-func (q *requests) post(lock bool) {
-	q.waiting <- lock
+func (q *requests) post(locks origin.Locks) {
+	q.waiting <- locks
 	if task := q.prober.Load(); task != nil {
 		task.Wake()
 	}
@@ -42,9 +43,9 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 			task.Wait(time.Hour)
 			continue
 		}
-		lock := <-requests.waiting
+		locks := <-requests.waiting
 		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
-		sample, err := prober.Probe(ctx, lock)
+		sample, err := prober.Probe(ctx, locks)
 		cancel()
 		if err == nil {
 			if failing {

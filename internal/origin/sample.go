@@ -39,9 +39,9 @@ type Sample struct {
 	WeakCommits bool
 	// Snapshot is what a primary showed. It is unset on a replica.
 	Snapshot Snapshot
-	// Locked says that this probe's connection holds the shard's budget lock, and LockedAnew
-	// that it did not at the connection's previous probe.
-	Locked, LockedAnew bool
+	// Locked are the budget locks that this probe's connection holds, and LockedAnew those of
+	// them that it did not at its previous probe.
+	Locked, LockedAnew Locks
 
 	// CatalogChanging says that on a primary a transaction which Catalog does not show may be
 	// changing rows' values without locking their table. It may have been flushed already.
@@ -49,6 +49,20 @@ type Sample struct {
 
 	Catalog   *Catalog
 	Ownership *Ownership
+}
+
+// Shares is how many parts a shard's origin limit has. Each has its own budget lock.
+const Shares = 2
+
+// Locks is a set of budget locks, by share.
+type Locks [Shares]bool
+
+// Without returns those of the locks that are not among the others.
+func (l Locks) Without(others Locks) Locks {
+	for i := range l {
+		l[i] = l[i] && !others[i]
+	}
+	return l
 }
 
 // Snapshot is pg_current_snapshot(), with the ids cut to 32 bits.

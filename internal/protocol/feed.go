@@ -47,8 +47,9 @@ type Report struct {
 	Run        Run
 	// Unanimous is an instant since which every member has answered, none with a rival history.
 	Unanimous clock.Instant
-	// Guard says that the keeper holds the shard's budget.
-	Guard bool
+	// Guard says that the keeper holds a share of the shard's budget.
+	Guard  bool
+	Budget Budget
 	// Problem says what stands in the way of proofs or of the stream.
 	Problem string
 

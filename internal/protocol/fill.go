@@ -10,7 +10,15 @@ import (
 	"github.com/freshet/freshet/internal/wal"
 )
 
-// Want asks the guard for a fill of one key.
+// Budget is what a guard has to spend.
+type Budget struct {
+	// Rate is the fills a second that it may grant now.
+	Rate int
+	// Busy says that wants have lately had to wait for that.
+	Busy bool
+}
+
+// Want asks a guard for a fill of one key.
 type Want struct {
 	Sent   clock.Instant
 	Key    string

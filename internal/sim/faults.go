@@ -109,9 +109,9 @@ func (w *World) cutFromMembers(nodes []*node, members []*pgmodel.Member, d time.
 	w.cut(paths, d, "%d nodes from %s on are cut off from %d members from %s on", len(nodes), nodes[0].id, len(members), members[0].Name)
 }
 
-// endSessions has a member end the session that holds its lock, while a node cannot notice.
+// endSessions has a member end the sessions that hold its locks, while a node cannot notice.
 func (w *World) endSessions(n *node, m *pgmodel.Member, d time.Duration) {
-	m.DropLockHolder()
+	m.DropLockHolders()
 	w.cutFromMembers([]*node{n}, []*pgmodel.Member{m}, d)
 }
 

@@ -88,11 +88,11 @@ func (r *runner) step() {
 }
 
 // Probe implements keeper.Effects.
-func (r *runner) Probe(member int, lock bool) {
+func (r *runner) Probe(member int, locks origin.Locks) {
 	w, m, p := r.world, r.shard.Members[member], r.probers[member]
 	p.asked = w.Now()
 	w.carry(r.node, m, func() {
-		m.Probe(&p.session, lock, func(sample origin.Sample, err error) {
+		m.Probe(&p.session, locks, func(sample origin.Sample, err error) {
 			w.carry(r.node, m, func() {
 				r.handle(func(now clock.Instant) {
 					if r.probers[member] == p {

@@ -121,7 +121,7 @@ func (m *member) gather(ctx context.Context, fillPassword string) {
 
 	prober := probe.New(m.target)
 	defer prober.Close()
-	sample, err := prober.Probe(ctx, false)
+	sample, err := prober.Probe(ctx, origin.Locks{})
 	if m.sampleErr = err; err != nil {
 		return
 	}

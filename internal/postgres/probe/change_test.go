@@ -19,19 +19,19 @@ func TestAPrimaryResumesPastAllThatItHadFlushed(t *testing.T) {
 	p := open(t, shard, m)
 	for _, stop := range []func(){m.Kill, func() { shardtest.Must(t, m.Stop(t.Context())) }} {
 		shard.Exec("INSERT INTO trips SELECT count(*) FROM trips")
-		before := p.take(false)
+		before := p.take(none)
 		stop()
 		shardtest.Must(t, m.Start(t.Context()))
 		idle := shard.Flushed()
 		shard.Exec("INSERT INTO trips SELECT count(*) FROM trips")
-		if after := p.take(false); after.Booted == before.Booted || after.Resumed < before.Held || after.Resumed > idle {
+		if after := p.take(none); after.Booted == before.Booted || after.Resumed < before.Held || after.Resumed > idle {
 			t.Errorf("held %s, restarted at %s, and reports %+v", before.Held, idle, after)
 		}
 	}
 
-	before := p.take(false)
+	before := p.take(none)
 	shard.Exec("CHECKPOINT; SELECT pg_stat_reset_shared('bgwriter')")
-	if after := open(t, shard, m).take(false); after.Booted != before.Booted || after.Resumed != after.Held {
+	if after := open(t, shard, m).take(none); after.Booted != before.Booted || after.Resumed != after.Held {
 		t.Errorf("before %+v, after %+v", before, after)
 	}
 }
@@ -54,7 +54,7 @@ func TestAReplicaThatAppliesLateHoldsItsWritesThroughARepointing(t *testing.T) {
 		if s.Held < written {
 			t.Errorf("the replica went back from %s to %s", written, s.Held)
 		}
-		if s, err := rising.Probe(t.Context(), false); err == nil && s.Primary && s.History.Timeline != 2 {
+		if s, err := rising.Probe(t.Context(), none); err == nil && s.Primary && s.History.Timeline != 2 {
 			t.Errorf("a probe in the middle of the promotion gave %+v", s)
 		}
 		return s.History.Timeline == 2
@@ -67,7 +67,7 @@ func TestCommitsAreWeakUnlessTheyWaitForAReplicasDisk(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	for setting, weak := range map[string]bool{"off": true, "local": true, "remote_write": true, "yes": false, "remote_apply": false} {
 		shard.Exec("ALTER DATABASE postgres SET synchronous_commit = " + setting)
-		if got := open(t, shard, shard.Primary()).take(false).WeakCommits; got != weak {
+		if got := open(t, shard, shard.Primary()).take(none).WeakCommits; got != weak {
 			t.Errorf("%s: weak %t", setting, got)
 		}
 	}
@@ -79,7 +79,7 @@ func TestARefusedProberDoesNotFloodTheMembersLog(t *testing.T) {
 	shard.Exec("ALTER ROLE freshet NOLOGIN")
 	p, began := open(t, shard, shard.Primary()), time.Now()
 	for range 100 {
-		if _, err := p.Probe(t.Context(), false); !refusal.Lasting(err) {
+		if _, err := p.Probe(t.Context(), none); !refusal.Lasting(err) {
 			t.Fatal(err)
 		}
 	}

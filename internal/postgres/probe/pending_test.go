@@ -23,12 +23,12 @@ func TestAPrimaryTellsOfAnUnfinishedChangeThatLocksNoTable(t *testing.T) {
 	} {
 		_, err := conn.Exec(t.Context(), "BEGIN;"+change)
 		shardtest.Must(t, err)
-		if got := p.take(false).CatalogChanging; got != want {
+		if got := p.take(none).CatalogChanging; got != want {
 			t.Errorf("during %s: changing is %t", change, got)
 		}
 		_, err = conn.Exec(t.Context(), "ROLLBACK")
 		shardtest.Must(t, err)
-		if p.take(false).CatalogChanging {
+		if p.take(none).CatalogChanging {
 			t.Errorf("still changing after %s was rolled back", change)
 		}
 	}

@@ -1,9 +1,9 @@
 // Package probe asks one member where its log stands, what it is and what it holds.
 //
 // A Sample is read in the order that origin.Sample gives, entirely after Probe was called, on
-// one connection to one run of the server. The budget lock belongs to that connection, and the
+// one connection to one run of the server. The budget locks belong to that connection, and the
 // member ends the connection once it has been idle for LockLifetime, so a frozen or cut-off
-// holder loses the lock without its own help.
+// holder loses them without its own help.
 package probe
 
 import (
@@ -21,7 +21,7 @@ import (
 	"github.com/freshet/freshet/internal/socket"
 )
 
-// LockLifetime is how long a member keeps a silent prober's connection, and so its budget lock.
+// LockLifetime is how long a member keeps a silent prober's connection, and so its budget locks.
 const LockLifetime = time.Second
 
 // ErrChanging says that the member changed its role, timeline or catalog under a probe.
@@ -42,15 +42,15 @@ type Prober struct {
 // New returns a prober, which connects when it is first used.
 func New(target postgres.Target) *Prober { return &Prober{target: target} }
 
-// Probe samples the member. If lock is set it tries to take or keep the shard's budget lock,
-// and otherwise releases it. An error releases the lock too. Catalog and Ownership are the same
-// pointers as before unless they changed.
-func (p *Prober) Probe(ctx context.Context, lock bool) (origin.Sample, error) {
+// Probe samples the member. It tries to take or keep the given budget locks, and releases any
+// other. An error releases them all. Catalog and Ownership are the same pointers as before unless
+// they changed.
+func (p *Prober) Probe(ctx context.Context, locks origin.Locks) (origin.Sample, error) {
 	reused := p.session != nil
-	sample, err := p.attempt(ctx, lock)
+	sample, err := p.attempt(ctx, locks)
 	if err != nil && reused && ctx.Err() == nil && connectionEnded(err) {
 		// The member may have ended the session long ago, for being idle or to restart.
-		sample, err = p.attempt(ctx, lock)
+		sample, err = p.attempt(ctx, locks)
 	}
 	if err != nil {
 		if ctx.Err() != nil {
@@ -61,7 +61,7 @@ func (p *Prober) Probe(ctx context.Context, lock bool) (origin.Sample, error) {
 	return sample, nil
 }
 
-// Close ends the connection, which releases the lock.
+// Close ends the connection, which releases the locks.
 func (p *Prober) Close() {
 	if p.session != nil {
 		p.target.Task.Leave()
@@ -70,7 +70,7 @@ func (p *Prober) Close() {
 	}
 }
 
-func (p *Prober) attempt(ctx context.Context, lock bool) (sample origin.Sample, err error) {
+func (p *Prober) attempt(ctx context.Context, locks origin.Locks) (sample origin.Sample, err error) {
 	if p.session == nil {
 		if time.Now().Before(p.retryAt) {
 			return sample, p.refused
@@ -84,7 +84,7 @@ func (p *Prober) attempt(ctx context.Context, lock bool) (sample origin.Sample, 
 	}
 	conn := p.session.conn.Conn()
 	stop := context.AfterFunc(ctx, func() { socket.Abort(conn) })
-	sample, err = p.sample(ctx, lock)
+	sample, err = p.sample(ctx, locks)
 	if intact := stop(); !intact && err == nil {
 		err = ctx.Err()
 	}
@@ -95,17 +95,17 @@ func (p *Prober) attempt(ctx context.Context, lock bool) (sample origin.Sample, 
 }
 
 // sample repeats the probe until it agrees with the catalog and ownership that were loaded before it.
-func (p *Prober) sample(ctx context.Context, lock bool) (origin.Sample, error) {
+func (p *Prober) sample(ctx context.Context, locks origin.Locks) (origin.Sample, error) {
 	const maxLoads = 3
 	wasLocked := p.session.locked
 	for loads := 0; ; loads++ {
-		sample, seen, err := p.session.read(ctx, lock)
+		sample, seen, err := p.session.read(ctx, locks)
 		if err != nil {
 			return origin.Sample{}, err
 		}
 		if seen == p.known.marks {
 			sample.Catalog, sample.Ownership = p.known.catalog, p.known.ownership
-			sample.LockedAnew = sample.Locked && !wasLocked
+			sample.LockedAnew = sample.Locked.Without(wasLocked)
 			return sample, nil
 		}
 		if loads == maxLoads {

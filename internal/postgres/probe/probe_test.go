@@ -27,9 +27,9 @@ func open(t testing.TB, shard *shardtest.Shard, m *pgshard.Member) testProber {
 	return testProber{p, t}
 }
 
-func (p testProber) take(lock bool) origin.Sample {
+func (p testProber) take(locks origin.Locks) origin.Sample {
 	p.t.Helper()
-	sample, err := p.Probe(p.t.Context(), lock)
+	sample, err := p.Probe(p.t.Context(), locks)
 	shardtest.Must(p.t, err)
 	return sample
 }
@@ -39,7 +39,7 @@ func (p testProber) until(what string, holds func(origin.Sample) bool) (sample o
 	p.t.Helper()
 	shardtest.Await(p.t, what, func() bool {
 		var err error
-		sample, err = p.Probe(p.t.Context(), false)
+		sample, err = p.Probe(p.t.Context(), none)
 		return err == nil && holds(sample)
 	})
 	return sample
@@ -52,7 +52,7 @@ func TestMembersOfAShardAgreeOnAllButWhoTheyAre(t *testing.T) {
 	xid := pgtest.Value[int64](t, shard.Primary(), "INSERT INTO trips VALUES (1) RETURNING txid_current()")
 	shard.Settle()
 
-	primary := open(t, shard, shard.Primary()).take(false)
+	primary := open(t, shard, shard.Primary()).take(none)
 	if !primary.Primary || primary.Held <= written || primary.Replayed != primary.Held || primary.After < primary.Held ||
 		!primary.Snapshot.Shows(origin.XID(xid)) || primary.Snapshot.Shows(origin.XID(xid+100)) ||
 		!slices.Contains(primary.SyncStandbys, shard.Members[1].Name) {
@@ -65,7 +65,7 @@ func TestMembersOfAShardAgreeOnAllButWhoTheyAre(t *testing.T) {
 		t.Errorf("table %+v, ownership %+v", table, primary.Ownership)
 	}
 	for _, m := range shard.Replicas() {
-		replica := open(t, shard, m).take(false)
+		replica := open(t, shard, m).take(none)
 		if replica.Primary || replica.Replayed <= written || replica.Held < replica.Replayed || replica.After < replica.Replayed ||
 			!replica.History.Equal(primary.History) || replica.Started == primary.Started ||
 			replica.Catalog.Fingerprint != primary.Catalog.Fingerprint {
@@ -86,11 +86,11 @@ func TestAnyTwoMembersHoldEveryAcknowledgedWrite(t *testing.T) {
 		var inside wal.LSN // a position before the end of the commit
 		shardtest.Must(t, writer.QueryRow(t.Context(),
 			"INSERT INTO trips VALUES ($1) RETURNING (pg_current_wal_insert_lsn() - '0/0')::bigint", i).Scan(&inside))
-		if held := max(a.take(false).Held, b.take(false).Held); held <= inside {
+		if held := max(a.take(none).Held, b.take(none).Held); held <= inside {
 			t.Fatalf("write %d committed after %s, but the replicas hold %s", i, inside, held)
 		}
 	}
-	if sample := a.take(false); sample.Replayed >= sample.Held || sample.After != sample.Replayed+1 {
+	if sample := a.take(none); sample.Replayed >= sample.Held || sample.After != sample.Replayed+1 {
 		t.Errorf("a replica that applies late: %+v", sample)
 	}
 }
@@ -99,7 +99,7 @@ func TestCatalogAndOwnershipAreReplacedOnlyWhenTheyChange(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
 	p := open(t, shard, shard.Members[1])
-	last := p.take(false)
+	last := p.take(none)
 	for _, step := range []struct {
 		sql                string
 		catalog, ownership bool
@@ -114,12 +114,12 @@ func TestCatalogAndOwnershipAreReplacedOnlyWhenTheyChange(t *testing.T) {
 	} {
 		shard.Exec(step.sql)
 		shard.Settle()
-		sample := p.take(false)
+		sample := p.take(none)
 		if (sample.Catalog != last.Catalog) != step.catalog || (sample.Ownership != last.Ownership) != step.ownership {
 			t.Errorf("%s: new catalog %t, new ownership %t", step.sql, sample.Catalog != last.Catalog, sample.Ownership != last.Ownership)
 		}
 		p.Close()
-		if last = p.take(false); last.Catalog != sample.Catalog || last.Ownership != sample.Ownership {
+		if last = p.take(none); last.Catalog != sample.Catalog || last.Ownership != sample.Ownership {
 			t.Errorf("%s: reconnecting looked like a change", step.sql)
 		}
 	}
@@ -135,8 +135,8 @@ func TestAMissingSetUpIsAProblemOfTheTables(t *testing.T) {
 	p := open(t, shard, shard.Primary())
 	expectProblem := func() {
 		t.Helper()
-		sample := p.take(true)
-		if !strings.Contains(sample.Catalog.Tables[0].Problem, "freshet setup") || len(sample.Ownership.Claims) != 0 || !sample.Locked {
+		sample := p.take(both)
+		if !strings.Contains(sample.Catalog.Tables[0].Problem, "freshet setup") || len(sample.Ownership.Claims) != 0 || sample.Locked != both {
 			t.Fatalf("%+v, %+v", sample, sample.Catalog)
 		}
 	}
@@ -154,19 +154,19 @@ func TestAPromotionShowsOnConnectionsThatWereAlreadyOpen(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
 	old := open(t, shard, shard.Primary())
 	promoted, follower := open(t, shard, shard.Members[1]), open(t, shard, shard.Members[2])
-	before := promoted.take(false)
-	follower.take(false)
+	before := promoted.take(none)
+	follower.take(none)
 
 	shardtest.Must(t, shard.Promote(t.Context(), shard.Members[1]))
 	shard.Exec("INSERT INTO trips VALUES (1)")
-	after := promoted.take(false)
+	after := promoted.take(none)
 	fork, _ := after.History.End(1)
 	if !after.Primary || after.History.Timeline != 2 || fork < before.Replayed || after.Held <= fork ||
 		after.Snapshot.Next == 0 || after.Started != before.Started {
 		t.Errorf("before %+v, after %+v", before, after)
 	}
 	follower.until("the follower is on the new timeline", func(s origin.Sample) bool { return s.History.Equal(after.History) })
-	if deposed := old.take(false); !deposed.Primary || deposed.History.Timeline != 1 {
+	if deposed := old.take(none); !deposed.Primary || deposed.History.Timeline != 1 {
 		t.Errorf("the deposed primary: %+v", deposed)
 	}
 }
@@ -176,11 +176,11 @@ func TestEveryKindOfRestartChangesStarted(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
 	replica := shard.Members[1]
 	p := open(t, shard, replica)
-	first := p.take(false).Started
+	first := p.take(none).Started
 
 	shardtest.Must(t, replica.Stop(t.Context()))
 	shardtest.Must(t, replica.Start(t.Context()))
-	second := p.take(false).Started // on the first try, though the old connection is dead
+	second := p.take(none).Started // on the first try, though the old connection is dead
 	if second == first {
 		t.Error("a restart went unnoticed")
 	}
@@ -190,62 +190,15 @@ func TestEveryKindOfRestartChangesStarted(t *testing.T) {
 	p.until("the crash shows", func(s origin.Sample) bool { return s.Started != second })
 }
 
-func TestOneProberAtATimeHoldsTheLock(t *testing.T) {
-	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
-	for _, m := range shard.Members {
-		a, b := open(t, shard, m), open(t, shard, m)
-		a.take(false)
-		b.take(false)
-		for i, step := range []struct {
-			prober             testProber
-			lock, locked, anew bool
-		}{
-			{a, true, true, true},
-			{a, true, true, false},
-			{a, true, true, false},
-			{b, true, false, false},
-			{a, false, false, false}, // one release undoes any number of locking probes
-			{b, true, true, true},
-			{a, true, false, false},
-		} {
-			if s := step.prober.take(step.lock); s.Locked != step.locked || s.LockedAnew != step.anew {
-				t.Fatalf("%s, step %d: Locked %t, LockedAnew %t", m.Name, i, s.Locked, s.LockedAnew)
-			}
-		}
-	}
-}
-
-func TestAFrozenHolderLosesTheLockAndLearnsOfIt(t *testing.T) {
-	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
-	shard.Exec("ALTER ROLE freshet SET idle_session_timeout = 0")
-	shard.Settle()
-	for _, m := range shard.Members {
-		frozen, successor := open(t, shard, m), open(t, shard, m)
-		frozen.take(true)
-		sent := time.Now()
-		frozen.take(true)
-		shardtest.Await(t, "the successor has the lock", func() bool { return successor.take(true).Locked })
-		if held := time.Since(sent); held < LockLifetime {
-			t.Errorf("%s: the lock lasted only %s", m.Name, held)
-		}
-		successor.take(false)
-		if s := frozen.take(true); !s.Locked || !s.LockedAnew {
-			t.Errorf("%s: after thawing, Locked %t, LockedAnew %t", m.Name, s.Locked, s.LockedAnew)
-		}
-	}
-}
-
 func TestCancellingEndsAProbeOfAMemberThatSaysNothing(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	p := open(t, shard, shard.Primary())
-	p.take(true)
+	p.take(both)
 	shard.Primary().Pause()
 	for _, stage := range []string{"probing", "connecting"} {
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-		if _, err := p.Probe(ctx, true); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := p.Probe(ctx, both); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("%s: %v", stage, err)
 		}
 		cancel()
@@ -259,7 +212,7 @@ func TestAProbeWaitsForNoLockOnACachedTable(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	_, err := pgtest.Connect(t, shard.Primary().DSN).Exec(t.Context(), "BEGIN; ALTER TABLE trips ADD note text")
 	shardtest.Must(t, err)
-	if s := open(t, shard, shard.Primary()).take(false); s.Catalog.Tables[0].Problem != "" {
+	if s := open(t, shard, shard.Primary()).take(none); s.Catalog.Tables[0].Problem != "" {
 		t.Error(s.Catalog.Tables[0].Problem)
 	}
 }
@@ -279,10 +232,10 @@ func BenchmarkProbe(b *testing.B) {
 	for i, role := range []string{"primary", "replica"} {
 		b.Run(role, func(b *testing.B) {
 			p := open(b, shard, shard.Members[i])
-			p.take(true)
+			p.take(both)
 			b.ReportAllocs()
 			for b.Loop() {
-				p.take(true)
+				p.take(both)
 			}
 		})
 	}

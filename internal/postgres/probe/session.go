@@ -19,9 +19,6 @@ import (
 	"github.com/freshet/freshet/internal/wal"
 )
 
-// The budget lock's two keys, which pg_locks shows as classid and objid. The first spells FRSH.
-const lockKeys = "1179800392, 1"
-
 // setUpRetry spaces out the attempts on a shard that is not set up, since the member logs each.
 const setUpRetry = time.Second
 
@@ -57,7 +54,7 @@ type session struct {
 	started origin.ServerTime
 	booted  origin.ServerTime
 	resumed wal.LSN
-	locked  bool
+	locked  origin.Locks
 	history wal.History
 	// primary is the role at the last probe. Only a primary is asked for its snapshot.
 	primary bool
@@ -119,19 +116,21 @@ func (s *session) prepare(ctx context.Context) error {
 }
 
 // read takes a sample, all but its catalog and ownership, in one round trip.
-func (s *session) read(ctx context.Context, lock bool) (origin.Sample, marks, error) {
+func (s *session) read(ctx context.Context, locks origin.Locks) (origin.Sample, marks, error) {
 	if !s.setUp && !time.Now().Before(s.retryAt) {
 		if err := s.prepare(ctx); err != nil {
 			return origin.Sample{}, marks{}, err
 		}
 	}
-	r, err := s.exchange(ctx, s.script(lock))
+	r, err := s.exchange(ctx, s.script(locks))
 	if err != nil {
 		return origin.Sample{}, marks{}, err
 	}
 
-	if lock != s.locked {
-		s.locked = r.row(1)[0] == "t" && lock
+	for share, wanted := range locks {
+		if wanted != s.locked[share] {
+			s.locked[share] = r.row(1)[0] == "t" && wanted
+		}
 	}
 	before := r.positions()
 	sample := origin.Sample{
@@ -168,7 +167,7 @@ func (s *session) read(ctx context.Context, lock bool) (origin.Sample, marks, er
 	}
 	if wasPrimary := s.primary; wasPrimary != sample.Primary {
 		if s.primary = sample.Primary; s.primary {
-			return s.read(ctx, lock) // this time with a snapshot
+			return s.read(ctx, locks) // this time with a snapshot
 		}
 	}
 	if s.history.System != system || s.history.Timeline != timeline {
@@ -191,14 +190,8 @@ func (s *session) read(ctx context.Context, lock bool) (origin.Sample, marks, er
 
 // script lists the queries of one probe. The catalog's statement begins a query, and so a
 // transaction, which is when the server brings its own caches of the catalog up to date.
-func (s *session) script(lock bool) []string {
-	first, second := "EXECUTE freshet_positions", "EXECUTE freshet_positions"
-	switch {
-	case lock && !s.locked: // never while it is held, because advisory locks stack
-		first = "SELECT pg_try_advisory_lock(" + lockKeys + ");" + first
-	case !lock && s.locked:
-		first = "SELECT pg_advisory_unlock(" + lockKeys + ");" + first
-	}
+func (s *session) script(locks origin.Locks) []string {
+	first, second := lockSQL(s.locked, locks)+"EXECUTE freshet_positions", "EXECUTE freshet_positions"
 	fingerprint := s.query.Execute
 	if s.primary {
 		first += ";EXECUTE freshet_snapshot"

@@ -46,8 +46,8 @@ type Member struct {
 	// While a replica reconnects, its receive LSN is back at the start of the segment.
 	reconnecting, restarted bool
 
-	streams    []*Stream
-	lockHolder *Session
+	streams     []*Stream
+	lockHolders [origin.Shares]*Session
 }
 
 // Up reports whether the server is running, if only paused.
@@ -92,7 +92,7 @@ func (m *Member) boot() {
 
 // Crash stops the server at once. What it has flushed stays.
 func (m *Member) Crash() {
-	m.run, m.waiting, m.lockHolder, m.receiving, m.partial = 0, nil, nil, false, 0
+	m.run, m.waiting, m.lockHolders, m.receiving, m.partial = 0, nil, [origin.Shares]*Session{}, false, 0
 	for _, s := range slices.Clone(m.streams) {
 		s.Break()
 	}

@@ -14,7 +14,7 @@ var (
 	errChanged = errors.New("the member changed during the query")
 )
 
-// sessionTimeout is how long a member keeps a silent connection, and so its advisory lock.
+// sessionTimeout is how long a member keeps a silent connection, and so its advisory locks.
 const sessionTimeout = time.Second
 
 // Session is a prober's connection. The zero Session connects when it is first used.
@@ -53,10 +53,10 @@ func (m *Member) query(first func(), second func(err error)) {
 }
 
 // Probe answers as package probe would.
-func (m *Member) Probe(session *Session, lock bool, reply func(origin.Sample, error)) {
+func (m *Member) Probe(session *Session, locks origin.Locks, reply func(origin.Sample, error)) {
 	var s origin.Sample
 	m.query(func() {
-		s.Locked, s.LockedAnew = m.setLock(session, lock)
+		s.Locked, s.LockedAnew = m.setLocks(session, locks)
 		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
 		s.Booted, s.Resumed = m.started, m.resumed
 		s.Replayed, s.Held = m.replayLSN(), max(m.replayLSN(), m.receiveLSN())
@@ -83,22 +83,23 @@ func (m *Member) Probe(session *Session, lock bool, reply func(origin.Sample, er
 	})
 }
 
-// DropLockHolder ends the session that holds the budget lock, as an administrator might.
-func (m *Member) DropLockHolder() { m.lockHolder = nil }
+// DropLockHolders ends the sessions that hold budget locks, as an administrator might.
+func (m *Member) DropLockHolders() { clear(m.lockHolders[:]) }
 
-func (m *Member) setLock(session *Session, want bool) (locked, anew bool) {
-	if h := m.lockHolder; h != nil && (h.closed || m.loop.Now()-h.lastUsed > sessionTimeout) {
-		m.lockHolder = nil
+func (m *Member) setLocks(session *Session, wanted origin.Locks) (locked, anew origin.Locks) {
+	for share, h := range m.lockHolders {
+		if h != nil && (h.closed || m.loop.Now()-h.lastUsed > sessionTimeout) {
+			h = nil
+		}
+		if anew[share] = wanted[share] && h == nil; anew[share] {
+			h = session
+		} else if !wanted[share] && h == session {
+			h = nil
+		}
+		m.lockHolders[share], locked[share] = h, h == session
 	}
 	session.lastUsed = m.loop.Now()
-	had := m.lockHolder == session
-	if want && m.lockHolder == nil {
-		m.lockHolder = session
-	} else if !want && had {
-		m.lockHolder = nil
-	}
-	locked = m.lockHolder == session
-	return locked, locked && !had
+	return locked, anew
 }
 
 // Fill answers as package fill would.

@@ -1,0 +1,116 @@
+package keeper
+
+import (
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/origin"
+)
+
+const (
+	// permitLife is how long after its grant a fill may reach the member.
+	permitLife = 40 * time.Millisecond
+	// bunching is how much further apart two fills can be granted than they are counted.
+	bunching = permitLife + 30*time.Millisecond
+	// reportWait is how long a fill that has not reported a row is taken to be still running.
+	// It is far longer than a permit, which a member's clock can stretch by going back.
+	reportWait = 250 * time.Millisecond
+	// window is a second by any clock.
+	window = 1006 * time.Millisecond
+	// successorGap is the least time between one keeper's last permit and another's first.
+	successorGap = handover - lockTerm
+	// largestWhole is the largest limit that is all in the first share. Under it, the rounding of
+	// two shares could add up to a read too many.
+	largestWhole = 16
+)
+
+// part is a share's part of the limit, in reads a second, and of a fraction that buys no read.
+type part struct {
+	limit int
+	slack float64
+}
+
+// split divides a limit. Neither part shrinks as the limit grows, so keepers that disagree on
+// the limit stay within the higher of the two.
+func split(limit int) [origin.Shares]part {
+	const slack = 0.9
+	if limit <= largestWhole {
+		return [...]part{{limit, slack}, {}}
+	}
+	second := min(limit/2, limit-largestWhole)
+	return [...]part{{limit - second, slack / 2}, {second, slack / 2}}
+}
+
+// allowance spends a part of the limit, under two rules.
+//
+// Each read counts from its grant until a second after it is known to be over, so however late
+// they run, no second holds too many of one keeper's. A successor cannot know what still counts,
+// so permits also come from a token bucket, which it starts empty.
+type allowance struct {
+	part
+	tokens     float64
+	refilledAt clock.Instant
+	// running is in order of grant, and may list permits that are over.
+	running []*permit
+	// counted is the number of permits that count, and freeAt when those that are over stop.
+	counted int
+	freeAt  []clock.Instant
+}
+
+// permit is one origin read.
+type permit struct {
+	of        *allowance
+	grantedAt clock.Instant
+	over      bool
+}
+
+// pace sizes the bucket so that the limit holds in a second with a full burst, a change of
+// keeper and every late permit in it.
+func (a *allowance) pace() (perSecond, burst float64) {
+	burst = max(1, 0.03*float64(a.limit))
+	return (float64(a.limit) + a.slack - burst) / (time.Second + bunching - successorGap).Seconds(), burst
+}
+
+// refill lets time pass. The bucket fills only while the keeper may spend.
+func (a *allowance) refill(now clock.Instant, spending bool) {
+	if rate, burst := a.pace(); spending {
+		a.tokens = min(burst, a.tokens+rate*now.Sub(a.refilledAt).Seconds())
+	} else {
+		a.tokens = 0
+	}
+	a.refilledAt = now
+	for len(a.running) > 0 && (a.running[0].over || now.Sub(a.running[0].grantedAt) >= reportWait) {
+		a.running[0].end(now)
+		a.running = a.running[1:]
+	}
+	freed, _ := slices.BinarySearch(a.freeAt, now)
+	a.freeAt, a.counted = a.freeAt[freed:], a.counted-freed
+}
+
+// wait is how long until a permit may be had, as far as is known now.
+func (a *allowance) wait(now clock.Instant) (d time.Duration) {
+	if rate, _ := a.pace(); a.tokens < 1 {
+		d = 1 + time.Duration((1-a.tokens)/rate*float64(time.Second))
+	}
+	switch {
+	case a.counted < a.limit:
+		return d
+	case len(a.freeAt) == 0:
+		return window
+	}
+	return max(d, 1+a.freeAt[0].Sub(now))
+}
+
+func (a *allowance) take(now clock.Instant) *permit {
+	p := &permit{of: a, grantedAt: now}
+	a.tokens, a.counted, a.running = a.tokens-1, a.counted+1, append(a.running, p)
+	return p
+}
+
+// end notes that the read has happened, or never will.
+func (p *permit) end(now clock.Instant) {
+	if !p.over {
+		p.over, p.of.freeAt = true, append(p.of.freeAt, now.Add(window))
+	}
+}

@@ -1,0 +1,93 @@
+package probe
+
+import (
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/shardtest"
+	"github.com/freshet/freshet/internal/sandbox/pgtest"
+)
+
+var none, first, second, both = origin.Locks{}, origin.Locks{true, false}, origin.Locks{false, true}, origin.Locks{true, true}
+
+func TestOneProberAtATimeHoldsEachLock(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	for _, m := range shard.Members {
+		a, b := open(t, shard, m), open(t, shard, m)
+		a.take(none)
+		b.take(none)
+		for i, step := range []struct {
+			prober               testProber
+			wanted, locked, anew origin.Locks
+		}{
+			{a, both, both, both},
+			{a, both, both, none},
+			{a, both, both, none},
+			{b, both, none, none},
+			{a, first, first, none}, // one release undoes any number of locking probes
+			{b, both, second, second},
+			{a, both, first, none},
+			{a, second, none, none},
+			{b, both, both, first},
+		} {
+			if s := step.prober.take(step.wanted); s.Locked != step.locked || s.LockedAnew != step.anew {
+				t.Fatalf("%s, step %d: Locked %v, LockedAnew %v", m.Name, i, s.Locked, s.LockedAnew)
+			}
+		}
+	}
+}
+
+func TestSharesAndAnEarlierReleasesLockKeepEachOtherOut(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	m := shard.Primary()
+	conn, err := shard.Target(m).Connect(t.Context(), postgres.Session{Purpose: postgres.Probe})
+	shardtest.Must(t, err)
+	defer postgres.Close(conn)
+	earlier := func(function string) bool {
+		rows, err := postgres.Query(t.Context(), conn, "SELECT "+function+"(1179800392, 1)")
+		shardtest.Must(t, err)
+		return rows[0][0] == "t"
+	}
+	a, b := open(t, shard, m), open(t, shard, m)
+	b.take(none)
+	for _, locks := range []origin.Locks{both, first, second} {
+		if a.take(locks).Locked != locks || earlier("pg_try_advisory_lock") {
+			t.Fatalf("an earlier release took the whole limit beside %v", locks)
+		}
+	}
+	a.take(none)
+	if !earlier("pg_try_advisory_lock") {
+		t.Fatal("an earlier release is kept out though no share is held")
+	}
+	if got := a.take(both).Locked; got != none {
+		t.Fatalf("got %v beside an earlier release", got)
+	}
+	if !earlier("pg_advisory_unlock") || b.take(both).Locked != both {
+		t.Fatal("a failed attempt left a lock behind")
+	}
+}
+
+func TestAFrozenHolderLosesItsLocksAndLearnsOfIt(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	shard.Exec("ALTER ROLE freshet SET idle_session_timeout = 0")
+	shard.Settle()
+	for _, m := range shard.Members {
+		frozen, successor := open(t, shard, m), open(t, shard, m)
+		frozen.take(both)
+		sent := time.Now()
+		frozen.take(both)
+		shardtest.Await(t, "the successor has the locks", func() bool { return successor.take(both).Locked == both })
+		if held := time.Since(sent); held < LockLifetime {
+			t.Errorf("%s: the locks lasted only %s", m.Name, held)
+		}
+		successor.take(none)
+		if s := frozen.take(both); s.Locked != both || s.LockedAnew != both {
+			t.Errorf("%s: after thawing, Locked %v, LockedAnew %v", m.Name, s.Locked, s.LockedAnew)
+		}
+	}
+}

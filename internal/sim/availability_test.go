@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/sim/check"
+	"github.com/freshet/freshet/internal/sim/pgmodel"
+	"github.com/freshet/freshet/internal/sim/virtual"
+)
+
+// These histories ask more than the promises do: that reads go on being answered, and how soon.
+
+// bypassed is four nodes on which, once bypass is called, every read is a fill.
+func bypassed(limit int) func(*virtual.Loop) Setup {
+	return func(l *virtual.Loop) Setup {
+		setup := busy(pgmodel.Quorum)(l)
+		setup.Nodes, setup.Keys, setup.OriginLimit, setup.Clients, setup.Registered = 4, min(2*limit, 200), limit, 1, true
+		setup.Think, setup.Writes, setup.StoreBytes = 50*ms, 0.5, 256<<10
+		return setup
+	}
+}
+
+func (w *World) bypass(shards ...keyspace.Shard) {
+	w.membership.bypass = shards
+	w.announce()
+}
+
+func (w *World) keeper(rank int) *node { return w.network.nodes[w.membership.view().Keepers(0)[rank]] }
+
+// readAround reads a key every gap for a while, each on a holder other than the one to avoid.
+// The keepers do the fills.
+func (w *World) readAround(avoid *node, mode cache.Mode, gap, d time.Duration, then func(*request, cache.Answer)) {
+	until, next := w.Now()+d, 0
+	w.Until(gap, func() bool {
+		key := w.store.Keys[next%len(w.store.Keys)]
+		next++
+		q := &request{Read: check.Read{Key: key}, mode: mode}
+		q.answered = func(answer cache.Answer) {
+			w.judge(q, answer)
+			then(q, answer)
+		}
+		w.ask(slices.DeleteFunc(w.holders(key), func(n *node) bool { return n == avoid })[0], q)
+		return w.Now() >= until
+	})
+}
+
+func ignore(*request, cache.Answer) {}
+
+// within fails a run in which a read takes longer than limit. A refusal counts by its time too,
+// since some deadlines are shorter.
+func (w *World) within(limit time.Duration) func(*request, cache.Answer) {
+	return func(q *request, answer cache.Answer) {
+		if took := w.Now() - q.Began; took > limit {
+			w.checker.Failf(check.Recovery, "a read of %s took %v %s", q.Key.Name, took, answer.Reason)
+		}
+	}
+}
+
+func TestMissesGoOnWhileAKeeperIsLost(t *testing.T) {
+	for name, fault := range map[string]func(*World, *node, time.Duration){
+		"killed":  (*World).killNode,
+		"paused":  (*World).pauseNode,
+		"cut off": func(w *World, n *node, d time.Duration) { w.cutFromNodes(n, true, true, d) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			keepsPromises(t, Scenario{name, bypassed(1000), func(w *World) {
+				w.bypass(0)
+				w.pass(2 * second)
+				lost := w.keeper(w.IntN(2))
+				w.readAround(lost, cache.Bounded, 5*ms, 2*second, w.within(150*ms))
+				w.pass(w.Between(0, 100*ms))
+				fault(w, lost, 3*second)
+				w.pass(3 * second)
+				w.bypass()
+			}}, 20)
+		})
+	}
+}
+
+// The feed is all that strict reads have here, for the limit allows one fill a second.
+func TestReadsThatWaitForAFeedTurnToTheOtherKeeper(t *testing.T) {
+	keepsPromises(t, Scenario{"the source is cut off", bypassed(1), func(w *World) {
+		w.pass(second)
+		w.quiet = true // a write may remove an entry
+		w.readAround(nil, cache.Bounded, 100*ms, 4*second, ignore)
+		w.pass(5 * second)
+		lost := w.keeper(0)
+		w.readAround(lost, cache.Strict, 10*ms, 500*ms, w.within(100*ms))
+		w.pass(w.Between(0, 100*ms))
+		w.cutFromNodes(lost, true, true, second)
+	}}, 20)
+}
+
+func TestAnOverloadGetsTheWholeLimit(t *testing.T) {
+	for limit, atLeast := range map[int]float64{1: 0.8, 3: 0.8, 17: 0.9, 40: 0.93, 500: 0.96} {
+		t.Run(fmt.Sprint(limit), func(t *testing.T) {
+			keepsPromises(t, Scenario{"overload", bypassed(limit), func(w *World) {
+				const lasts = 10 * second
+				w.pass(2 * second)
+				w.bypass(0)
+				w.readAround(nil, cache.Bounded, second/time.Duration(3*limit+100), second+lasts, ignore)
+				w.pass(second)
+				before := w.granted()
+				w.pass(lasts)
+				if used := float64(w.granted()-before) / lasts.Seconds() / float64(limit); used < atLeast {
+					w.checker.Failf(check.Recovery, "only %.3f of the limit was used", used)
+				}
+				w.bypass()
+			}}, 4)
+		})
+	}
+}
+
+func (w *World) granted() (sum uint64) {
+	for _, n := range w.nodes {
+		for _, r := range n.process.runners {
+			sum += r.keeper.Status(r.now()).Granted
+		}
+	}
+	return sum
+}
+
+// It takes one probe to see that a quorum has begun, and one more to see what the replicas must hold.
+func TestAQuorumOutlivesItsPrimaryTwoProbesAfterItBegins(t *testing.T) {
+	keepsPromises(t, Scenario{"a quorum begins", func(l *virtual.Loop) Setup {
+		setup := busy(pgmodel.Wildcard)(l)
+		setup.Strict, setup.Clients, setup.Writes = 0, 1, 0.01 // reads that wait bring probes forward
+		return setup
+	}, func(w *World) {
+		shard, primary, _, _ := w.firstShard()
+		w.pass(w.Between(second, 1100*ms))
+		shard.NameMembers()
+		w.pass(250 * ms)
+		w.crashMember(primary, 3*second)
+		w.pass(2500 * ms)
+		if p := w.nodes[0].process; !p.cache.Serving(p.now()) {
+			w.checker.Failf(check.Recovery, "the shard is not served without its primary")
+		}
+	}}, 40)
+}
