@@ -21,6 +21,7 @@ const (
 	busyTick      = 4 * ms
 	idleTick      = 20 * ms
 	choreInterval = time.Second
+	decayInterval = 5 * time.Second
 	readyPatience = 2 * time.Second
 )
 
@@ -46,9 +47,9 @@ type process struct {
 	// runners is ordered by shard.
 	runners []*runner
 
-	notified           bool
-	changedAt, choreAt virtual.Time
-	unanswered         int
+	notified                    bool
+	changedAt, choreAt, decayAt virtual.Time
+	unanswered                  int
 }
 
 func (w *World) addNode() *node {
@@ -153,9 +154,12 @@ func (p *process) tick() {
 		r.timeOutProbes()
 	}
 	p.keepRegistered()
+	if w.Now() >= p.decayAt {
+		p.decayAt = w.Now() + decayInterval
+		p.store.Decay()
+	}
 	if w.Now() >= p.choreAt {
 		p.choreAt = w.Now() + choreInterval
-		p.store.Decay()
 		if key := p.cache.Sample(p.now()); key != "" {
 			w.checker.Failf(check.Answers, "%s found that its entry for %s differed from the store", p.node.id, key)
 		}
