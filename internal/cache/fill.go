@@ -43,8 +43,8 @@ type heldLease struct {
 // seekFill asks a guard for the line's key, if some read has given up on the feed.
 func (s *shard) seekFill(now clock.Instant, ln *line) {
 	w := &ln.want
-	// Telling the guard each time the readers double lets it rank the keys.
-	news := w.sent == 0 || now >= w.repeatAt || len(ln.waiters) >= 2*w.readers && s.behind(now)
+	// Telling a busy guard each time the readers double lets it rank the keys.
+	news := w.sent == 0 || now >= w.repeatAt || len(ln.waiters) >= 2*w.readers && w.to.budget.Busy
 	if !news || s.guard == nil || now < w.notBefore {
 		return
 	}

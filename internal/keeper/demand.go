@@ -18,6 +18,10 @@ const (
 	maxDemands = 100_000
 	// resultLinger covers a want that crosses its key's result on the way.
 	resultLinger = 50 * time.Millisecond
+	// A want is timely for timelyFor, and meanwhile ranks as if its key were read six times as
+	// often: timelyWorth counts half doublings.
+	timelyFor   = 5 * time.Millisecond
+	timelyWorth = 5
 )
 
 // demand is all nodes' want for one key. It is why concurrent misses cause one origin read.
@@ -31,8 +35,9 @@ type demand struct {
 
 	askers []asker
 	weight uint8
-	// askedAt breaks ties in favour of the read that can still be answered quickly.
+	// askedAt is the last news of a read. While it is timely, a fill would answer that read on time.
 	askedAt clock.Instant
+	timely  bool
 	// index is the place in the queue.
 	index int
 
@@ -83,7 +88,7 @@ func (k *Keeper) wanted(now clock.Instant, n *node, want *protocol.Want) {
 	}
 	d.askers = append(d.askers, asker{n.id, now.Add(want.Wait), want.Holder})
 	if want.Weight > d.weight || d.askedAt == 0 {
-		d.weight, d.askedAt = want.Weight, now
+		d.weight, d.askedAt, d.timely = want.Weight, now, true
 	}
 	if d.state == queued {
 		if want.Need > d.need {
@@ -144,14 +149,35 @@ func (k *Keeper) sweepLeases(now clock.Instant) {
 	}
 }
 
-// queue puts the most read key first, and among equals the one asked for last.
+// worth ranks a demand by the reads that its fill would answer on time: those to come, and the
+// one that waits unless it is late already.
+func (d *demand) worth() int {
+	if d.timely {
+		return 2*int(d.weight) + timelyWorth
+	}
+	return 2 * int(d.weight)
+}
+
+// queue puts the demand of most worth first, and among equals the one asked for last.
 type queue []*demand
+
+// best returns the first demand. Only those that get there need to have their age looked at.
+func (q *queue) best(now clock.Instant) *demand {
+	for {
+		d := (*q)[0]
+		if !d.timely || now.Sub(d.askedAt) < timelyFor {
+			return d
+		}
+		d.timely = false
+		heap.Fix(q, 0)
+	}
+}
 
 func (q queue) Len() int { return len(q) }
 
 func (q queue) Less(i, j int) bool {
-	if q[i].weight != q[j].weight {
-		return q[i].weight > q[j].weight
+	if a, b := q[i].worth(), q[j].worth(); a != b {
+		return a > b
 	}
 	return q[i].askedAt > q[j].askedAt
 }

@@ -80,7 +80,7 @@ func (k *Keeper) grantQueued(now clock.Instant) {
 		if payer == nil {
 			return
 		}
-		d := ls.queue[0]
+		d := ls.queue.best(now)
 		table, ok := k.facts.Table(d.key)
 		if !ok || table.Problem != "" || !d.awaited(now) {
 			ls.drop(d)
