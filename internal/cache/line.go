@@ -21,7 +21,8 @@ const (
 	// so that clients turn to the other holder.
 	keeperSilence = time.Second
 	silentHold    = 5 * time.Millisecond
-	// retryInterval is how often all lines are tried, in case an event was not the one they awaited.
+	// A line is tried after retryInterval, and then ever less often, in case an event was not the
+	// one that it awaited. Each keeps its own time, so that thousands never hold the lock together.
 	retryInterval = 50 * time.Millisecond
 )
 
@@ -31,7 +32,6 @@ type waiting struct {
 	// all holds the lines in a repeatable order, and onFeed those with a position to wait for.
 	// Both may still list lines that have closed.
 	all, onFeed []*line
-	retriedAt   clock.Instant
 	retired     bool
 	// The source was last asked to hurry at askedAt, for this position.
 	asked   wal.LSN
@@ -47,6 +47,8 @@ type line struct {
 	closed  bool
 	onFeed  bool
 	want    want
+	// deadline is no later than any of its waiters'.
+	opened, retryAt, deadline clock.Instant
 }
 
 func (s *shard) await(now clock.Instant, w *waiter, key string, bucket keyspace.Bucket) {
@@ -64,8 +66,8 @@ func (s *shard) await(now clock.Instant, w *waiter, key string, bucket keyspace.
 		s.refuse(now, w)
 		return
 	}
-	ln := s.line(key, slot, bucket)
-	ln.waiters = append(ln.waiters, w)
+	ln := s.line(now, key, slot, bucket)
+	ln.waiters, ln.deadline = append(ln.waiters, w), min(ln.deadline, w.deadline)
 	s.waiters.Add(1)
 
 	if w.patience = 0; w.need > s.next.applied && s.source != nil && !s.behind(now) {
@@ -81,10 +83,10 @@ func (s *shard) await(now clock.Instant, w *waiter, key string, bucket keyspace.
 	s.seekFill(now, ln)
 }
 
-func (s *shard) line(key string, slot keyspace.Slot, bucket keyspace.Bucket) *line {
+func (s *shard) line(now clock.Instant, key string, slot keyspace.Slot, bucket keyspace.Bucket) *line {
 	ln := s.waiting.lines[key]
 	if ln == nil {
-		ln = &line{key: key, slot: slot, bucket: bucket}
+		ln = &line{key: key, slot: slot, bucket: bucket, opened: now, retryAt: now.Add(retryInterval)}
 		s.waiting.lines[key], s.waiting.all = ln, append(s.waiting.all, ln)
 	}
 	return ln
@@ -235,8 +237,7 @@ func (s *shard) fed(now clock.Instant, feed *protocol.Feed, wasBehind bool) {
 		return
 	}
 	if wasBehind && !s.behind(now) {
-		q.retriedAt = 0
-		s.tickWaiting(now)
+		s.retryAll(now)
 		return
 	}
 	for _, commit := range feed.Commits {
@@ -254,28 +255,41 @@ func (s *shard) fed(now clock.Instant, feed *protocol.Feed, wasBehind bool) {
 	})
 }
 
+func (s *shard) retryAll(now clock.Instant) {
+	for _, ln := range s.waiting.all {
+		ln.retryAt = now
+	}
+	s.tickWaiting(now)
+}
+
 func (s *shard) tickWaiting(now clock.Instant) {
 	q := &s.waiting
-	retry := now.Sub(q.retriedAt) >= retryInterval
-	if retry {
-		q.retriedAt = now
-	}
 	silent := now.Sub(s.heardAt) > keeperSilence
 	q.all = slices.DeleteFunc(q.all, func(ln *line) bool {
-		if retry && !ln.closed {
-			s.retry(now, ln)
-		}
-		if !ln.closed {
-			s.dismiss(now, ln, func(w *waiter) bool {
-				if now >= w.deadline || silent && now.Sub(w.Arrived) >= silentHold {
-					s.refuse(now, w)
-					return true
-				}
-				// A fork or a new catalog since the read arrived may have doomed it.
-				return retry && w.need != 0 && s.rejects(w, ln.key, ln.bucket)
-			})
+		if !ln.closed && (silent || ln.want.sent == 0 || now >= min(ln.retryAt, ln.deadline, ln.want.repeatAt)) {
+			s.tickLine(now, ln, silent)
 		}
 		return ln.closed
 	})
 	q.onFeed = slices.DeleteFunc(q.onFeed, func(ln *line) bool { return ln.closed })
+}
+
+func (s *shard) tickLine(now clock.Instant, ln *line, silent bool) {
+	retry := now >= ln.retryAt
+	if retry {
+		ln.retryAt = now.Add(min(max(retryInterval, now.Sub(ln.opened)/2), wantRepeat))
+		if s.retry(now, ln); ln.closed {
+			return
+		}
+	}
+	ln.deadline = ln.retryAt
+	s.dismiss(now, ln, func(w *waiter) bool {
+		if now >= w.deadline || silent && now.Sub(w.Arrived) >= silentHold {
+			s.refuse(now, w)
+			return true
+		}
+		ln.deadline = min(ln.deadline, w.deadline)
+		// A fork or a new catalog since the read arrived may have doomed it.
+		return retry && w.need != 0 && s.rejects(w, ln.key, ln.bucket)
+	})
 }
