@@ -125,6 +125,7 @@ func (p *partition) append(a *arena, h hash, key []byte, meta Meta, row []byte, 
 		return
 	}
 	at := p.reserve(a, size)
+	p.prefault(a, at, size)
 	p.record(at).write(key, meta, row, u)
 	p.link(h, at)
 	p.entries++
