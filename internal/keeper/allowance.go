@@ -62,7 +62,8 @@ type allowance struct {
 type permit struct {
 	of        *allowance
 	grantedAt clock.Instant
-	over      bool
+	// freeAt is zero while the read may be running.
+	freeAt clock.Instant
 }
 
 // pace sizes the bucket so that the limit holds in a second with a full burst, a change of
@@ -80,9 +81,13 @@ func (a *allowance) refill(now clock.Instant, spending bool) {
 		a.tokens = 0
 	}
 	a.refilledAt = now
-	for len(a.running) > 0 && (a.running[0].over || now.Sub(a.running[0].grantedAt) >= reportWait) {
-		a.running[0].end(now)
-		a.running = a.running[1:]
+	for ; len(a.running) > 0; a.running = a.running[1:] {
+		if p := a.running[0]; p.freeAt == 0 {
+			if now.Sub(p.grantedAt) < reportWait {
+				break
+			}
+			p.end(now)
+		}
 	}
 	freed, _ := slices.BinarySearch(a.freeAt, now)
 	a.freeAt, a.counted = a.freeAt[freed:], a.counted-freed
@@ -108,9 +113,15 @@ func (a *allowance) take(now clock.Instant) *permit {
 	return p
 }
 
-// end notes that the read has happened, or never will.
+// end notes that the read has happened, or never will. If it had been given up on, its second
+// starts again.
 func (p *permit) end(now clock.Instant) {
-	if !p.over {
-		p.over, p.of.freeAt = true, append(p.of.freeAt, now.Add(window))
+	a := p.of
+	if i, counts := slices.BinarySearch(a.freeAt, p.freeAt); counts {
+		a.freeAt = slices.Delete(a.freeAt, i, i+1)
+	} else if p.freeAt != 0 {
+		a.counted++
 	}
+	p.freeAt = now.Add(window)
+	a.freeAt = append(a.freeAt, p.freeAt)
 }

@@ -68,7 +68,7 @@ func TestNoSecondHoldsMoreThanTheLimitHoweverLateFillsRun(t *testing.T) {
 	for now := clock.Instant(0); now < clock.Instant(time.Minute); now = now.Add(time.Millisecond) {
 		for a.refill(now, true); a.wait(now) == 0; {
 			// Fills are held up, and then all run together.
-			at := now.Next([]time.Duration{time.Millisecond, 7 * time.Millisecond, 240 * time.Millisecond}[random.IntN(3)])
+			at := now.Next([]time.Duration{time.Millisecond, 7 * time.Millisecond, 240 * time.Millisecond, 900 * time.Millisecond}[random.IntN(4)])
 			reads, ends[at] = append(reads, at), append(ends[at], a.take(now))
 		}
 		for _, p := range ends[now] {
@@ -81,7 +81,7 @@ func TestNoSecondHoldsMoreThanTheLimitHoweverLateFillsRun(t *testing.T) {
 			t.Fatalf("%d reads within %v", limit+1, apart)
 		}
 	}
-	if len(reads) < 50*limit {
+	if len(reads) < 45*limit {
 		t.Errorf("only %d reads in a minute", len(reads))
 	}
 }
