@@ -16,8 +16,8 @@ const (
 	// reportWait is how long a fill that has not reported a row is taken to be still running.
 	// It is far longer than a permit, which a member's clock can stretch by going back.
 	reportWait = 250 * time.Millisecond
-	// window is a second by any clock.
-	window = 1006 * time.Millisecond
+	// window is a second by any clock, also for someone who counts each read a moment late.
+	window = 1015 * time.Millisecond
 	// successorGap is the least time between one keeper's last permit and another's first.
 	successorGap = handover - lockTerm
 	// largestWhole is the largest limit that is all in the first share. Under it, the rounding of
