@@ -174,11 +174,12 @@ func (k *Keeper) payer(now clock.Instant) *share {
 	return nil
 }
 
-// offerShare leaves the first share to the first keeper, and the second to the other.
+// offerShare leaves the first share to the first keeper, and the second to the other. It does so
+// even under overload, which is when losing both at once would cost most.
 func (k *Keeper) offerShare(now clock.Instant) {
 	g := &k.guard
 	both := g.shares[0].holding && g.shares[1].holding
-	if !both || !k.partnerWell(now) || len(k.leases.queue) > 0 {
+	if !both || !k.partnerWell(now) {
 		g.offerAt = max(g.offerAt, now.Add(offerAfter))
 	} else if now >= g.offerAt {
 		g.offerAt = now.Add(offerRetry)

@@ -96,6 +96,20 @@ func TestReadsThatWaitForAFeedTurnToTheOtherKeeper(t *testing.T) {
 	}}, 20)
 }
 
+func TestAKeeperThatReturnsGetsAShareEvenUnderOverload(t *testing.T) {
+	keepsPromises(t, Scenario{"return", bypassed(100), func(w *World) {
+		away := w.keeper(w.IntN(2))
+		w.bypass(0)
+		w.readAround(away, cache.Bounded, 2*ms, 8*second, ignore)
+		w.cutFromMembers([]*node{away}, w.store.Shards[0].Members, 3*second)
+		w.pass(7 * second)
+		if r := away.process.runners[0]; !r.keeper.Status(r.now()).Guard {
+			w.checker.Failf(check.Recovery, "%s guards no share", away.id)
+		}
+		w.bypass()
+	}}, 20)
+}
+
 func TestAnOverloadGetsTheWholeLimit(t *testing.T) {
 	for limit, atLeast := range map[int]float64{1: 0.8, 3: 0.8, 17: 0.9, 40: 0.93, 500: 0.96} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
