@@ -9,7 +9,7 @@ turns on 32 shared cores at a load average of 18 to 131, so trust counts over ti
 
 | Option | Who spends |
 | --- | --- |
-| Locks (today) | The keeper with an advisory lock on a majority of the members. The shards here use `acks: quorum`. |
+| Locks | The keeper with an advisory lock on a majority of the members. The shards here use `acks: quorum`. |
 | `half-shares` | Each of the two keepers, half each. Keys are dealt between them by slot, and a silent keeper's go to the other. |
 | `first-keeper` | The keeper that ranks first in its own view of etcd. |
 
@@ -55,16 +55,66 @@ patch -p1 -d $OUT/tree/VARIANT <experiments/patches/budget-sim.patch
 go -C $OUT/tree/VARIANT test ./internal/sim -run TestBudget -v
 ```
 
-## Choice
+## Why locks
 
-Locks. They alone kept the limit in every run, and they alone kept all of it in use without etcd. A keeper that is cut
+They alone kept the limit in every run, and they alone kept all of it in use without etcd. A keeper that is cut
 off from the cluster still has clients and still reaches the members, so only the members can tell it to stop.
 
 An alternative could keep the limit by stopping when its etcd lease lapses. That was not built, since an outage of etcd
 would then stop every fill.
 
-Locks lose in one case. When the guard freezes, the shard's misses stall for 1.5 s: 1 s for the members to end its session, and
-0.48 s for the successor's wait. Half shares keep half of the limit flowing throughout, which is more than a warm shard needs.
+One lock loses in one case. When the guard freezes, the shard's misses stall for 1.5 s: 1 s for the members to end its session,
+and 0.48 s for the successor's wait. That is past a read's deadline, and a paused node cost up to 274 refused reads. Half shares
+keep half of the limit flowing throughout, which is more than a warm shard needs.
+
+## Two locks
+
+So there are now two locks, each worth half. The members still decide who spends, which keeps the limit under a partition, and a
+survivor takes the second lock, which keeps all of it in use without etcd.
+
+| Question | Choice | Instead of |
+| --- | --- | --- |
+| Which guard gets a want? | The first, until one reports that wants have had to wait. Then keys are dealt by a hash for 2 s. | Always dealing, which would put results on a second link and, under `acks: primary`, probes on a second keeper. Dealing by slot would also leave one hash tag with half. Not built. |
+| How is a lost keeper noticed? | A node that has waited 6 ms and heard nothing polls it. After 15 ms more, plus three round trips, it takes its wants and its feed to the other. | An acknowledgement of each want, which is a message for every miss; or a timeout on the fill, which doubles the load on a slow origin. Not built. |
+| What of an earlier release? | Each share comes with a shared lock on the key that the earlier release locks exclusively. | |
+| What of small limits? | Up to 16 the first share has it all. | Two buckets may each hold a whole permit, so below 13 a second with a downgrade in it could hold a read too many. |
+
+In the simulator, with a miss every 5 ms while a keeper is killed, paused or cut off, no read waits 150 ms in 200 seeds of each.
+With one lock, reads waited out their deadline of 1 s. `TestMissesGoOnWhileAKeeperIsLost` also found two older faults: a change of
+membership lost every want that was out for 300 ms, and so did a want that outlived its first reader.
+
+The first version handed a share back only when its queue was empty. A keeper that had taken both in a cold start then kept them,
+and cutting it off from the store refused 189 reads. It now offers one whatever the load, which leaves it unspent for about 0.6 s.
+
+### What a killed node cost
+
+The main job at scale 1, on 20 of 32 busy cores, one run a row. No run refused a read.
+
+| Build | Killed, and back after 7 or 8 s | Paused for 6 s | Load average |
+| --- | --- | --- | --- |
+| One lock | 0.070 | | about 40 |
+| Two locks | 0.188, of which 0.12 in the 0.4 s after the node was removed | | 48 |
+| ... and page faults taken ahead | 0.005 | 0.002 | about 45 |
+| ... and one thread for sockets, with slots copied 32 kB at a time instead of 256 | 0.0003 | 0.0002 | about 50 |
+
+The survivors copy a removed node's slots while they serve. Their stores grow by a third, and since keys spread evenly, every
+partition reaches a new huge page at the same moment. One in twenty of those faults took 5 ms in this virtual machine, under the
+partition's lock, and hits waited up to 70 ms. `BenchmarkGrowth` in `internal/store` held locks for 110 to 163 ms in four runs, and for 15
+to 49 ms once another goroutine took the faults. When the host had the memory ready, neither stalled.
+
+## Counting permits
+
+A fill may run up to 70 ms after its grant, so a token bucket alone has to run at 92% of the limit. A guard now counts each permit
+from its grant until a second after its fill reports. That is exact however late fills run, also on a member whose clock went back.
+A fill that fails or never reports is taken to last 250 ms.
+
+The bucket stays, at 98%, because a successor cannot know what its predecessor still counts: the 80 ms between them pays for the
+70 ms. Without a bucket a second's permits would also all go in its first moments, to whichever keys asked first.
+
+| Reads a second under overload, of 4,000 | Typical | Most |
+| --- | --- | --- |
+| Bucket alone | 3,663 | 3,701 |
+| Counted | 3,920 | 4,000 |
 
 ## Wrong guesses
 
@@ -74,3 +124,6 @@ Locks lose in one case. When the guard freezes, the shard's misses stall for 1.5
   spend a half each.
 - Guards were expected to stay spread over the nodes. The second keeper hands the budget back only when its queue is empty,
   and under this overload one node's fault stalled two of the four shards, or none.
+- The stalled guard was taken for the reason why a killed node cost more than its target. It was 0.007 of a `lost_s` of 0.07. Most came
+  3 s later, when the survivors copied the dead node's slots: see [above](#what-a-killed-node-cost).
+- The node's return was thought to cost more than its death. It takes no reads while it copies, and cost nothing that could be seen.
