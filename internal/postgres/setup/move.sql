@@ -1,9 +1,11 @@
--- How many replicas a promotion could choose from, unless the session says otherwise.
+-- How many standbys a move waits for, unless the session says otherwise. Those that are not members
+-- count too, since nothing tells them apart, and one would otherwise stand in for a member that is down.
 DO $$
 BEGIN
   EXECUTE format($f$CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql
     RETURN coalesce(nullif(current_setting('freshet.replicas', true), '')::integer, %s)$f$,
-    current_setting('freshet.setup')::jsonb->'replicas');
+    greatest((current_setting('freshet.setup')::jsonb->'replicas')::integer, (SELECT count(*)
+      FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL)));
 END
 $$;
 
@@ -114,4 +116,4 @@ BEGIN
   RETURN (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 END
 $$;
-REVOKE ALL ON FUNCTION freshet.await_replicas, freshet.begin_move, freshet.release, freshet.take FROM PUBLIC;
+REVOKE ALL ON FUNCTION freshet.begin_move, freshet.release, freshet.take FROM PUBLIC;

@@ -65,3 +65,25 @@ func TestWithoutAQuorumOneCallIsEnoughOnlyIfCommitsWaitForEveryReplica(t *testin
 	shardtest.AwaitSQL(t, primary, "SELECT current_setting('synchronous_standby_names') = '"+both+"'")
 	expect(t, primary, "freshet.release('{1}')", "3")
 }
+
+// These are the grants that a role needed under the first set-up.
+func TestARoleThatMayMoveBucketsNeedsNoOtherFunction(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	pgtest.Exec(t, primary, `CREATE ROLE mover; GRANT ALL ON freshet.shard, freshet.ownership TO mover;
+		GRANT EXECUTE ON FUNCTION freshet.begin_move, freshet.release, freshet.take TO mover`)
+	pgtest.Exec(t, primary, "SET ROLE mover; SELECT freshet.take('{0}', freshet.release('{0}'))")
+	expect(t, primary, "SELECT epoch FROM freshet.ownership WHERE bucket = 0 AND owned", "3")
+}
+
+func TestAStandbyThatIsNoMemberDoesNotStandInForOne(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{Replicas: 2, Async: true})
+	primary := shard.Primary()
+	shard.Spec.Shards[0].Members = shard.Spec.Shards[0].Members[:2]
+	shardtest.AwaitSQL(t, primary, "SELECT count(replay_lsn) = 2 FROM pg_stat_replication")
+	shard.SetUp(shardtest.Trips)
+	shard.Members[1].Kill()
+	shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 FROM pg_stat_replication")
+	expectError(t, primary, "SELECT freshet.release('{1}')", "only 1 of 2 replicas")
+}
