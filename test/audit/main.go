@@ -49,6 +49,7 @@ func main() {
 func runTrials(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("run", flag.ExitOnError)
 	binary := flags.String("freshet", "freshet", "the program to audit")
+	earlier := flags.String("upgrade-from", "", "an earlier program, which adds the trial of a rolling upgrade")
 	seed := flags.Uint64("seed", 1, "seed of the load and the faults")
 	only := flags.String("only", "", "run only the trials whose names match this expression")
 	overlap := flags.Duration("for", 75*time.Second, "length of each trial with overlapping faults")
@@ -69,7 +70,11 @@ func runTrials(ctx context.Context, args []string) error {
 	var printing sync.Mutex
 	trials.SetLimit(*parallel)
 	ran := 0
-	for _, t := range trial.All(*seed, *overlap) {
+	all := trial.All(*seed, *overlap)
+	if *earlier != "" {
+		all = append(all, trial.Upgrade(*seed, *earlier))
+	}
+	for _, t := range all {
 		if !chosen.MatchString(t.Name) {
 			continue
 		}

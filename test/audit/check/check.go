@@ -121,6 +121,15 @@ func (r *Report) coverage(h *history.History) {
 			r.fail(Evidence, 0, "no %s read was answered", kind)
 		}
 	}
+	signs := map[history.Sign]int{history.ReportedLosses: outcomes[history.Lost], history.SharedGets: h.Shared}
+	for _, s := range h.Samples {
+		signs[history.Scouts] += min(s.Scouts, 1)
+	}
+	for _, sign := range h.Header.Needs {
+		if r.note("%s: %d", sign, signs[sign]); signs[sign] == 0 {
+			r.fail(Evidence, 0, "the record has no %s", sign)
+		}
+	}
 	failed := slices.DeleteFunc(slices.Clone(h.Faults), func(f history.Fault) bool { return f.Error == "" })
 	r.note("faults: %d ran, and %d could not", len(h.Faults)-len(failed), len(failed))
 	for _, f := range failed {

@@ -116,6 +116,14 @@ func TestPlantedRecordsBreakExactlyTheirRules(t *testing.T) {
 		{"a token with a line break", func(s *story) { s.read(single, 500, 10, 3).Next = "a\nb" }, []Rule{TokenForm}},
 		{"no recovery", func(s *story) { s.Reads[4].Outcome = history.Refused }, []Rule{Evidence, Recovery}},
 		{"every strict read refused", func(s *story) { s.Reads[2].Outcome = history.Refused }, []Rule{Evidence}},
+		{"no scout in a trial of scouts", func(s *story) {
+			s.Header.Needs = []history.Sign{history.Scouts}
+			sample(s, history.Sample{})
+		}, []Rule{Evidence}},
+		{"a scout in a trial of scouts", func(s *story) {
+			s.Header.Needs = []history.Sign{history.Scouts}
+			sample(s, history.Sample{Scouts: 1})
+		}, nil},
 		{"over the limit across two seconds", func(s *story) { s.Lookups[1].Millis[1]-- }, []Rule{OriginLimit}},
 		{"a backend with an id", func(s *story) { sample(s, history.Sample{WithXID: 1}) }, []Rule{NoXID}},
 		{"an id taken with no writer", func(s *story) {

@@ -34,8 +34,6 @@ type sessions struct {
 	kept, lost map[sessionKey][]floor
 	// told has the times at which a session got the error for a lost write.
 	told map[history.Session][]history.Time
-	// mustTell says that the error is promised.
-	mustTell bool
 }
 
 func (s *sessions) learn(at sessionKey, f floor) {
@@ -59,7 +57,7 @@ func latest(floors []floor, by history.Time) floor {
 func (r *Report) reads(h *history.History, keys map[int64]versions) {
 	s := &sessions{
 		kept: map[sessionKey][]floor{}, lost: map[sessionKey][]floor{},
-		told: map[history.Session][]history.Time{}, mustTell: !h.Header.ReusedTimeline,
+		told: map[history.Session][]history.Time{},
 	}
 	var writes []*history.Write
 	anyLost := false
@@ -122,7 +120,7 @@ func (r *Report) answer(read *history.Read, vs versions, s *sessions) time.Durat
 		floors = append(floors, floor{version: vs.owed(read.Start), rule: Strict})
 	}
 	// After the bound a token may have shed the write, and then nothing can report its loss.
-	if f := latest(s.lost[at], read.AsOf); s.mustTell && f.Write != nil && read.AsOf < f.Start+bound {
+	if f := latest(s.lost[at], read.AsOf); f.Write != nil && read.AsOf < f.Start+bound {
 		told := slices.ContainsFunc(s.told[read.Session], func(t history.Time) bool { return f.since <= t && t <= read.AsOf })
 		if _, met := vs.explain(read, f.Rev); !met && !told {
 			r.fail(SilentLoss, read.Start, "%s; the session had %s", describe(read), f)

@@ -29,10 +29,19 @@ type Header struct {
 	OriginLimit int
 	// ReadOnly says that nothing but the tier could take a transaction id while Samples were taken.
 	ReadOnly bool
-	// ReusedTimeline says that two logs share a timeline's number. A token cannot tell them apart,
-	// so docs/guarantees.md promises no error for a write that is lost between them.
-	ReusedTimeline bool
+	// Needs lists what the record must show for its trial to have tested anything.
+	Needs []Sign `json:",omitempty"`
 }
+
+// Sign is a trace that some part of the tier was at work.
+type Sign string
+
+// The signs.
+const (
+	ReportedLosses Sign = "reported losses"
+	Scouts         Sign = "samples with a scout"
+	SharedGets     Sign = "shared gets"
+)
 
 // Row is the state of a key. The zero Row is an absent one.
 type Row struct {
@@ -114,6 +123,7 @@ type Sample struct {
 	// WithXID and Synchronous count the tier's backends that hold a transaction id, and that
 	// could acknowledge a commit.
 	WithXID, Synchronous int
+	Scouts               int `json:",omitempty"`
 }
 
 // Lookups has the time of each key lookup in a member's log, in milliseconds of its wall clock.
@@ -146,6 +156,8 @@ type History struct {
 	Lookups   []Lookups  `json:",omitempty"`
 	Faults    []Fault    `json:",omitempty"`
 	Shutdowns []Shutdown `json:",omitempty"`
+	// Shared is the Go clients' count of reads that shared another's request.
+	Shared int `json:",omitempty"`
 }
 
 // Load reads files, and adds them up.
@@ -185,6 +197,7 @@ func (h *History) load(path string) error {
 		h.Lookups = append(h.Lookups, part.Lookups...)
 		h.Faults = append(h.Faults, part.Faults...)
 		h.Shutdowns = append(h.Shutdowns, part.Shutdowns...)
+		h.Shared += part.Shared
 	}
 }
 

@@ -19,6 +19,8 @@ type actor struct {
 	clients []client
 	// running tells the load's actors from those that set the scene.
 	running bool
+	// crowded says that the actor is one of Load.Crowd.
+	crowded bool
 	standing
 }
 
@@ -58,13 +60,27 @@ func (a *actor) advance(token string, at history.Time, keys []int64) {
 
 func (a *actor) run(ctx context.Context, writes bool) {
 	a.running = true
-	for pause(ctx, time.Duration(a.random.ExpFloat64()*float64(a.load.Think))) {
+	for pause(ctx, a.think()) {
 		if writes && a.random.IntN(3) == 0 {
 			a.writeAny()
 		} else {
 			a.readAny()
 		}
 	}
+}
+
+func (a *actor) think() time.Duration {
+	if a.crowded {
+		return a.load.Think - a.log.Now()%a.load.Think
+	}
+	return time.Duration(a.random.ExpFloat64() * float64(a.load.Think))
+}
+
+func (a *actor) patience() time.Duration {
+	if a.crowded && a.random.IntN(16) == 0 {
+		return time.Duration(a.random.Int64N(int64(time.Millisecond)))
+	}
+	return readTimeout
 }
 
 func (a *actor) anyKey() int64 {
@@ -130,7 +146,7 @@ func (a *actor) readAny() {
 
 // read makes one call, records it, and returns the keys that got no answer.
 func (a *actor) read(mode history.Mode, keys []int64, with standing) (unanswered []int64) {
-	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), a.patience())
 	defer cancel()
 	via := a.clients[a.random.IntN(len(a.clients))]
 	own := with.session == a.session && with.asOf == a.asOf

@@ -38,6 +38,9 @@ type Load struct {
 	// Hasty is the share of transactions that turn synchronous_commit off. They are not
 	// acknowledged, but sessions and strict reads that have seen one must not go back.
 	Hasty float64
+	// Crowd has the Readers use one Go client and wake together, every Think, so that their gets are
+	// shared. Some give up at once, and leave the others a request that they began.
+	Crowd bool
 }
 
 // DefaultLoad makes about 3,000 reads and 200 writes a second.
@@ -181,6 +184,9 @@ func (r *Recorder) Run(ctx context.Context) error {
 	}
 	for i := range r.load.Writers + r.load.Readers {
 		a := r.newActor(r.shared...)
+		if a.crowded = r.load.Crowd && i >= r.load.Writers; a.crowded {
+			a.clients = r.shared[len(r.shared)-1:]
+		}
 		all.Go(func() { a.run(ctx, i < r.load.Writers) })
 	}
 	for _, node := range slices.Repeat(r.pinned, 2) {
@@ -188,6 +194,7 @@ func (r *Recorder) Run(ctx context.Context) error {
 		all.Go(func() { a.run(ctx, false) })
 	}
 	all.Wait()
+	r.log.Add(history.History{Shared: int(r.helper.Stats().Shared)})
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recovery)
 	defer cancel()

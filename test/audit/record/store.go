@@ -97,7 +97,8 @@ const sampleSQL = `SELECT
 	ARRAY(SELECT (restart_lsn - '0/0')::bigint FROM pg_replication_slots WHERE slot_type = 'logical' AND restart_lsn IS NOT NULL),
 	(SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary),
 	(SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'freshet:%' AND backend_xid IS NOT NULL),
-	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%' AND sync_state <> 'async')`
+	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%' AND sync_state <> 'async'),
+	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%:scout' AND state = 'streaming')`
 
 func (s *store) sample(ctx context.Context, m *member) (history.Sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -106,7 +107,7 @@ func (s *store) sample(ctx context.Context, m *member) (history.Sample, error) {
 	var timeline string
 	var owned []int64
 	err := m.pool.QueryRow(ctx, sampleSQL).Scan(&timeline, &sample.LSN, &sample.NextXID, &owned,
-		&sample.Slots, &sample.Lasting, &sample.WithXID, &sample.Synchronous)
+		&sample.Slots, &sample.Lasting, &sample.WithXID, &sample.Synchronous, &sample.Scouts)
 	if err != nil {
 		return sample, err
 	}

@@ -63,6 +63,18 @@ func (r *run) do(ctx context.Context, step string) (err error) {
 		err = r.crashBackend(ctx)
 	case step == promoteTwice:
 		err = r.promoteTwice(ctx)
+	case step == restore:
+		err = r.restore(ctx)
+	case step == starveFirst:
+		err = r.starve(ctx, 0, 0)
+	case step == starveSecond:
+		err = r.starve(ctx, 1, 0)
+	case step == throttleFirst:
+		err = r.starve(ctx, 0, 500*time.Microsecond)
+	case step == install:
+		err = r.install(r.audited)
+	case step == setUpAgain:
+		err = r.setUpAgain(ctx)
 	case step == truncate:
 		err = r.recorder.Truncate(0)
 	default:

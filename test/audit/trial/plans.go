@@ -3,7 +3,6 @@ package trial
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"regexp"
 	"slices"
 	"time"
@@ -35,10 +34,16 @@ func (s Step) draw(random *rand.Rand) string {
 
 // The steps that are neither a sandbox's fault nor plain SQL.
 const (
-	truncate     = "TRUNCATE trips"
-	crashAhead   = "crash ahead of the replicas"
-	promoteTwice = "promote two replicas to one timeline"
-	crashBackend = "crash a backend of the primary"
+	truncate      = "TRUNCATE trips"
+	crashAhead    = "crash ahead of the replicas"
+	promoteTwice  = "promote two replicas to one timeline"
+	crashBackend  = "crash a backend of the primary"
+	restore       = "restore the primary from a snapshot"
+	starveFirst   = "stop the decoders of shard 0"
+	starveSecond  = "stop the decoders of shard 1"
+	throttleFirst = "let the decoders of shard 0 creep"
+	install       = "install the program under audit"
+	setUpAgain    = "run the set-up again"
 )
 
 var (
@@ -92,7 +97,12 @@ var (
 	nodeAdd = []Step{"{do: node_add}"}
 )
 
-// All returns the audit's trials, the longest first. Those with overlapping faults last for overlap.
+func needing(h history.Header, sign history.Sign) history.Header {
+	h.Needs = append(slices.Clone(h.Needs), sign)
+	return h
+}
+
+// All returns the audit's trials. Those with overlapping faults last for overlap.
 func All(seed uint64, overlap time.Duration) []Trial {
 	quorum, primary := history.Header{Quorum: true, OriginLimit: 1000}, history.Header{OriginLimit: 1000}
 	usual := record.DefaultLoad
@@ -100,6 +110,9 @@ func All(seed uint64, overlap time.Duration) []Trial {
 	hasty.Hasty = 0.7
 	wide.Keys, wide.HotKeys = 4000, 1500
 	idle.Writers = 0
+	crowd := record.Load{Keys: 200, HotKeys: 2, Readers: 128, Writers: 8, Think: 20 * time.Millisecond, Crowd: true}
+	lossy := needing(primary, history.ReportedLosses)
+	starving := []Step{starveFirst, throttleFirst}
 	store := slices.Concat(failovers, stalls)
 	everything := [][]Step{store, slices.Concat(replicaFaults, streamFaults), nodeFaults, slices.Concat(dataFaults, nodeFaults[:4])}
 
@@ -109,7 +122,6 @@ func All(seed uint64, overlap time.Duration) []Trial {
 		{Name: "quorum", Header: quorum, Load: usual, Lanes: everything, For: overlap},
 		{
 			Name: "async", Flags: []string{"--async"}, Header: primary, Load: usual, For: overlap,
-			// Moves stay out: a failover that loses a release leaves a bucket with two owners.
 			Lanes: [][]Step{store, slices.Concat(replicaFaults, streamFaults), nodeFaults},
 		},
 		{
@@ -131,7 +143,7 @@ func All(seed uint64, overlap time.Duration) []Trial {
 			Lanes: [][]Step{{"{do: node_pause, node: 0, for_s: 75}"}, {"{do: node_partition, node: 2, for_s: 75, from: [store]}"}},
 		},
 		{
-			Name: "async-losses", Flags: []string{"--async"}, Header: primary, Load: usual,
+			Name: "async-losses", Flags: []string{"--async"}, Header: lossy, Load: usual,
 			Lanes: [][]Step{{crashAhead, crashAhead, failovers[3], crashAhead, crashAhead}},
 		},
 		{
@@ -140,7 +152,7 @@ func All(seed uint64, overlap time.Duration) []Trial {
 		},
 		{Name: "hasty-quorum", Header: quorum, Load: hasty, Lanes: [][]Step{{streamFaults[0], replicaFaults[1], crashAhead}}},
 		{
-			Name: "reused-timeline", Flags: []string{"--async"}, Header: history.Header{OriginLimit: 1000, ReusedTimeline: true},
+			Name: "reused-timeline", Flags: []string{"--async"}, Header: lossy,
 			Load: usual, Lanes: [][]Step{{promoteTwice}},
 		},
 		{
@@ -156,11 +168,38 @@ func All(seed uint64, overlap time.Duration) []Trial {
 			Settings: []string{"autovacuum = off"}, // ANALYZE takes a transaction id.
 			Lanes:    [][]Step{{streamFaults[3], replicaFaults[0], nodeFaults[0], "{do: all_nodes_kill, for_s: 1}"}},
 		},
+		{
+			Name: "scouts", Header: needing(quorum, history.Scouts), Load: usual, For: overlap,
+			Lanes: [][]Step{starving, {starveSecond}, nodeFaults, dataFaults},
+		},
+		{
+			Name: "scouts-schema", Header: needing(quorum, history.Scouts), Load: usual, For: overlap,
+			Lanes: [][]Step{starving, {starveSecond}, schemaChanges, slices.Concat(stalls, replicaFaults, failovers[:2])},
+		},
+		{
+			Name: "async-moves", Flags: []string{"--async"}, Header: lossy, Load: usual, For: overlap,
+			Lanes: [][]Step{{crashAhead, failovers[3], crashAhead, failovers[0]}, {dataFaults[0], dataFaults[2]}, nodeFaults[:8]},
+		},
+		{
+			// A scout cannot start soon after a promotion, so each shard's comes while its scouts are out.
+			Name: "scouts-failover", Flags: []string{"--async"}, Header: needing(lossy, history.Scouts), Load: usual,
+			Lanes: [][]Step{{starveFirst, starveFirst}, {crashAhead}, {starveSecond, starveSecond}, {
+				nodeFaults[2], nodeFaults[2], nodeFaults[2], "{do: primary_zombie, shard: 1, for_s: $LONG, notify_after_s: $LONG}",
+			}},
+		},
+		{Name: "scouts-alone", Header: needing(quorum, history.Scouts), Load: usual, Lanes: [][]Step{starving, {starveSecond, starveSecond}}},
+		{
+			Name: "crowd", Header: needing(quorum, history.SharedGets), Load: crowd,
+			Lanes: [][]Step{{streamFaults[0], failovers[0], starveFirst}, {nodeFaults[3], nodeFaults[0], nodeFaults[4]}},
+		},
+		{
+			Name: "crowd-losses", Flags: []string{"--async"}, Header: needing(lossy, history.SharedGets), Load: crowd,
+			Lanes: [][]Step{{crashAhead, crashAhead}},
+		},
+		{Name: "restore-solo", Flags: []string{"--replicas", "0"}, Header: lossy, Load: usual, Lanes: [][]Step{{restore, restore, restore}}},
+		{Name: "restore-async", Flags: []string{"--async"}, Header: lossy, Load: usual, Lanes: [][]Step{{restore, nodeFaults[3]}}},
 	}
-	// Left to themselves, sandboxes that start together would all choose the usual ports.
-	ports := 8200 + os.Getpid()%8*200
 	for i := range trials {
-		trials[i].portBase = ports + i*(nodes+1)
 		trials[i].Load.Seed = seed<<8 + uint64(i)
 	}
 	return trials

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,18 +41,32 @@ type Trial struct {
 	Lanes [][]Step
 	// For, if set, has each lane draw its steps at random for that long. Otherwise it runs each once.
 	For time.Duration
-
-	portBase int
+	// Earlier, if set, is the program that the sandbox starts with.
+	Earlier string
 }
 
 // run is a trial in progress.
 type run struct {
 	Trial
-	binary, dir string
-	log         *history.Log
-	recorder    *record.Recorder
+	// binary is what the sandbox runs. It differs from audited only in an upgrade.
+	binary, audited, dir string
+	portBase             int
+	log                  *history.Log
+	recorder             *record.Recorder
 	// gone names the members that a step stopped for good.
 	gone []string
+	// restored is shard 0's primary, once it has been started from a snapshot.
+	restored *server
+}
+
+// started counts the trials of this process.
+var started atomic.Int32
+
+// nextPorts returns a trial's first port. Left to themselves, sandboxes that start together would
+// all choose the usual ones. A node's HTTP port is 100 higher.
+func nextPorts() int {
+	port := int(started.Add(1)-1) * (nodes + 1)
+	return 8200 + os.Getpid()%16*400 + port/100*200 + port%100
 }
 
 // Run leaves the record and all logs in dir.
@@ -59,12 +74,19 @@ func (t Trial) Run(ctx context.Context, binary, dir string) (err error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	r := &run{Trial: t, binary: binary, dir: dir}
+	r := &run{Trial: t, binary: binary, audited: binary, dir: dir, portBase: nextPorts()}
+	if t.Earlier != "" {
+		r.binary = filepath.Join(dir, "freshet")
+		if err := r.install(t.Earlier); err != nil {
+			return err
+		}
+	}
 	stop, err := r.startSandbox(ctx)
 	if err != nil {
 		return err
 	}
 	defer stop()
+	defer func() { r.restored.crash() }()
 	if r.log, err = history.Create(filepath.Join(dir, HistoryFile)); err != nil {
 		return err
 	}
@@ -95,7 +117,11 @@ func (t Trial) Run(ctx context.Context, binary, dir string) (err error) {
 }
 
 func (r *run) cluster() (record.Cluster, error) {
-	return record.ReadCluster(filepath.Join(r.dir, "sandbox.json"))
+	c, err := record.ReadCluster(filepath.Join(r.dir, "sandbox.json"))
+	if err == nil && r.restored != nil {
+		c.Shards[0].Members[0] = r.restored.Member
+	}
+	return c, err
 }
 
 func (r *run) startSandbox(ctx context.Context) (stop func(), err error) {
