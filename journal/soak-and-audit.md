@@ -12,10 +12,24 @@ what we misunderstood. [The audit](../test/audit/README.md) shares no code with 
 | A lone primary's fill saw a commit with `synchronous_commit` off, beyond its flush position, and the session went back 5 ms later. | State an assumption; hold every such fill until its insert position is flushed; let only another fill settle such a token | The last. Holding would stall fills on any quiet database with unflushed WAL. The price is that strict reads of a lone server always read it. We first chose the assumption and dropped the trial, which was wrong. |
 | An open write transaction pinned 184 MB of WAL in 90 s, without limit. | Require `max_slot_wal_keep_size`; drop the slot ourselves | Drop it. |
 
-That left a session whose write was lost between two such promotions with the surviving row and no `LOST`.
+The second left a session whose write was lost between two such promotions with the surviving row and no `LOST`.
 So tokens now name the primary's run after all: see [tokens](tokens.md).
 
 `make audit` passed all 15 trials at fadc3f3 with seeds 6010 to 6013.
+
+## Auditing scouts, shared gets and restores
+
+The sandbox's `stream_delay` holds up scouts too, so no trial had ever been served by one. Stopping only the logical
+WAL senders makes real lag. Since a trial can miss its subject and still pass, each now names what its record must show:
+a scout, a shared get, a reported loss. That caught the first restore trial, which restored nothing.
+
+| Finding | Evidence | Cause |
+| --- | --- | --- |
+| A move to an asynchronous shard lost its rows. | `async-moves`, seed 901, at b59e21e: 110 keys ended wrong in the database itself. | The new shard's primary died while `freshet.take` waited for its replicas, and the copy went with it. The mover repeated the take on the successor, as the manual allowed, and deleted the old rows. A take protects the copy only once it has returned. |
+| In one Go multi-get, one key got `LOST` and another the surviving row. | One read in each of three trials' runs: `async-moves` with seeds 901 and 904, and `restore-solo` with 901. | Both were sent with one lost position, and only one reported it. Counting the call as told would have passed the record, but its caller may use that row, so the rule stays. |
+
+The first looked like the cache serving absent rows, with 1,270 violations of `unwritten`. The rule `evidence`
+showed that the database had lost them.
 
 ## Soaks
 
