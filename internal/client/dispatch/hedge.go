@@ -59,6 +59,10 @@ const (
 	maxBudget        = 1000 * hedgeCost
 )
 
+// waste charges for a row that arrived in vain, as one hedge for each 16 KiB. Big rows are slow
+// because of their bytes, and asking twice only doubles those.
+func (b *budget) waste(rowBytes int) { *b = max(*b-hedgeCost*budget(rowBytes>>14), 0) }
+
 func (b *budget) earn() { *b = min(*b+1, maxBudget) }
 
 // watched is a call, and when a sweep should next look at it. Keeping that time outside the call

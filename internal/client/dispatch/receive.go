@@ -141,6 +141,7 @@ func (r *receiver) answer(body []byte) error {
 		return fmt.Errorf("%w: an answer to no get", wire.ErrMalformed)
 	}
 	if c == nil {
+		r.slowHedges.waste(len(answer.Row))
 		return nil
 	}
 	this, other := c.on(r.conn)
