@@ -62,8 +62,15 @@ func (d *Dispatcher) loop() {
 func (l *looper) turn() bool {
 	l.taken = l.inbox.take(l.taken[:0])
 	l.pacer.observe(readClock(), l.taken)
-	for left := l.step(l.taken); len(left) > 0; left = l.step(left) {
-		l.overworked() // Answers left unread meanwhile would make the nodes look silent.
+	count := 0
+	for _, reads := range l.taken {
+		count += len(reads)
+	}
+	if count > pollReads {
+		l.overworked()
+	}
+	for left := l.step(l.taken); len(left) > 0; {
+		left = l.step(left)
 	}
 	return len(l.taken) > 0
 }

@@ -8,8 +8,10 @@ const (
 	pollFrom = 240 * time.Microsecond
 	// A batch of over pollBytes is worth a thread, and still gets one.
 	pollBytes = 48 << 10
-	// A loop that has slept for under a quarter of loadWindow, or has a backlog, leaves all answers
-	// to the connections' goroutines for overworkedFor.
+	// A loop that has slept for under a quarter of loadWindow, or takes over pollReads at once, leaves
+	// all answers to the connections' goroutines for overworkedFor. Otherwise it would fall behind,
+	// and answers that lay unread would make the nodes look silent.
+	pollReads     = 1024
 	loadWindow    = 16 * time.Millisecond
 	overworkedFor = 100 * time.Millisecond
 	// pollEvery keeps a long interval from being added to each step of a fill.
