@@ -65,6 +65,7 @@ func (l *looper) turn() bool {
 	count := 0
 	for _, reads := range l.taken {
 		count += len(reads)
+		l.ended.touched += touchReads(reads)
 	}
 	if count > pollReads {
 		l.overworked()
@@ -112,7 +113,7 @@ func (l *looper) admitSome(taken [][]read) (left [][]read) {
 	l.recycle(&l.ended)
 	for room := maxStep; room > 0 && len(taken) > 0; {
 		reads := taken[0][:min(room, len(taken[0]))]
-		l.ended.touched += touchReads(reads) + l.touchSpare(len(reads))
+		l.ended.touched += l.touchSpare(len(reads))
 		for i := range reads {
 			l.admit(&reads[i], &l.ended)
 		}

@@ -25,8 +25,11 @@ import (
 var ErrRejected = errors.New("rejected the connection")
 
 const (
-	bufferBytes   = 128 << 10
-	maxReplyBytes = 512
+	// A buffer that a read has filled doubles, up to maxBufferBytes. A receiver that is behind then
+	// handles more for each time that it waits for the dispatcher's lock.
+	bufferBytes    = 128 << 10
+	maxBufferBytes = 2 << 20
+	maxReplyBytes  = 512
 )
 
 // Options are the same for all of a client's links.
@@ -149,10 +152,13 @@ func (l *Link) receive(limit int) ([]wire.Frame, error) {
 
 // read gets more bytes, having made room for a frame of the given size.
 func (l *Link) read(size int) error {
+	if len(l.buffer) == cap(l.buffer) {
+		size = max(size, min(2*cap(l.buffer), maxBufferBytes))
+	}
 	if l.consumed > 0 {
 		l.buffer, l.consumed = append(l.buffer[:0], l.buffer[l.consumed:]...), 0
 	}
-	l.buffer = slices.Grow(l.buffer, size-len(l.buffer))
+	l.buffer = slices.Grow(l.buffer, max(size-len(l.buffer), 0))
 	l.busy.Store(false)
 	n, err := l.stream.Read(l.buffer[len(l.buffer):cap(l.buffer)])
 	l.busy.Store(n > 0)
