@@ -61,15 +61,14 @@ func (d *Dispatcher) loop() {
 // turn does all that is due, and reports whether there were new reads.
 func (l *looper) turn() bool {
 	l.taken = l.inbox.take(l.taken[:0])
+	previous := l.pacer.lastTurn
 	l.pacer.observe(readClock(), l.taken)
 	count := 0
 	for _, reads := range l.taken {
 		count += len(reads)
 		l.ended.touched += touchReads(reads)
 	}
-	if count > pollReads {
-		l.overworked()
-	}
+	l.noteFlood(count, l.pacer.lastTurn-previous)
 	for left := l.step(l.taken); len(left) > 0; {
 		left = l.step(left)
 	}

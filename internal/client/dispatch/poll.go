@@ -8,12 +8,14 @@ const (
 	pollFrom = 240 * time.Microsecond
 	// A batch of over pollBytes is worth a thread, and still gets one.
 	pollBytes = 48 << 10
-	// A loop that has slept for under a quarter of loadWindow, or takes over pollReads at once, leaves
-	// all answers to the connections' goroutines for overworkedFor. Otherwise it would fall behind,
-	// and answers that lay unread would make the nodes look silent.
-	pollReads     = 1024
+	// A loop that has slept for under a quarter of loadWindow leaves all answers to the connections'
+	// goroutines for overworkedFor.
 	loadWindow    = 16 * time.Millisecond
 	overworkedFor = 100 * time.Millisecond
+	// So it does, for one window, after floodReads that came less than floodGap apart. Finding out
+	// that it cannot keep up would delay them, and their wake-ups cost little.
+	floodReads = 128
+	floodGap   = 3 * time.Microsecond
 	// pollEvery keeps a long interval from being added to each step of a fill.
 	pollEvery = 500 * time.Microsecond
 	// replyStep is how fast the loop's guess of the nodes' reply time moves.
@@ -33,16 +35,20 @@ func (l *looper) choosePolling() {
 	now := l.pacer.lastTurn
 	if window := now - l.windowStart; window >= loadWindow || !l.polling {
 		if l.polling && l.pacer.slept < window/4 {
-			l.overworked()
+			l.overworkedUntil = now + overworkedFor
 		}
 		l.windowStart, l.pacer.slept = now, 0
 	}
 	l.setPolling(now >= l.overworkedUntil && (l.pacer.interval >= pollFrom || l.polling && l.pacer.interval >= pollFrom/2))
 }
 
-func (l *looper) overworked() {
-	l.overworkedUntil = l.pacer.lastTurn + overworkedFor
-	l.setPolling(false)
+// noteFlood also stops polling for a turn of several steps, between which answers would lie unread
+// and make the nodes look silent.
+func (l *looper) noteFlood(reads int, gatheredIn time.Duration) {
+	if reads > maxStep || reads >= floodReads && gatheredIn < time.Duration(reads)*floodGap {
+		l.overworkedUntil = max(l.overworkedUntil, l.pacer.lastTurn+loadWindow)
+		l.setPolling(false)
+	}
 }
 
 func (l *looper) setPolling(polling bool) {
