@@ -241,11 +241,11 @@ func BenchmarkOpenLoop(b *testing.B) {
 		})
 	}
 	run("none", -1)
-	for _, linger := range []time.Duration{-1, 250 * time.Microsecond, 400 * time.Microsecond, time.Millisecond} {
+	for _, linger := range []time.Duration{-1, 300 * time.Microsecond, 500 * time.Microsecond, time.Millisecond} {
 		run("callback", linger)
 	}
 	run("goroutine", -1)
-	run("goroutine", 400*time.Microsecond)
+	run("goroutine", 300*time.Microsecond)
 }
 
 // BenchmarkBacklog keeps 100,000 reads waiting, as after a stall. The client must then still

@@ -36,7 +36,7 @@ type Options struct {
 	// other holder is asked too. The default is 3 ms.
 	HedgeAfter time.Duration
 	// Linger is the longest that a read waits for others to share a system call with. Reads wait
-	// only under load. The default is 400 µs, and a negative value turns waiting off.
+	// only under load. The default is 300 µs, and a negative value turns waiting off.
 	Linger time.Duration
 	// MaxReads is how many keys may be waiting at once. Further reads fail with ErrOverloaded.
 	// The default is 131,072.
@@ -60,7 +60,7 @@ func (o Options) dispatch() (dispatch.Options, error) {
 		Link:       link.Options{Password: o.Password, TLS: o.TLS},
 		Timeout:    cmp.Or(o.Timeout, time.Second),
 		HedgeAfter: cmp.Or(o.HedgeAfter, 3*time.Millisecond),
-		Linger:     max(cmp.Or(o.Linger, 400*time.Microsecond), 0),
+		Linger:     max(cmp.Or(o.Linger, 300*time.Microsecond), 0),
 		MaxReads:   cmp.Or(o.MaxReads, 1<<17),
 	}, nil
 }
