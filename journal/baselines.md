@@ -51,6 +51,35 @@ memcached's own cost, in µs a key at 60 keys a batch (medians of five):
 
 Taking the lease in the read costs about 5% and spares each miss a round trip, so it stays.
 
+## What they took over from Freshet's client
+
+When [the client](client-batching.md#the-main-job) learnt to sleep on its own thread and to share gets, so did they.
+One goroutine now writes to all servers, sleeps once and collects the answers, and reads of one key share a request.
+Valkey's batched `MGET` bypasses rueidis, which allocates each value. The price is that one silent server holds up
+the reads of all, for up to a second. The gain was within the noise between series, and is not claimed.
+
+## The library's share
+
+The figure that matters leaves out the generator, the writers and the checker, which share the client's process.
+
+| Method | Freshet's library, cores | Verdict |
+| --- | --- | --- |
+| **The process less a `null` run of the same series and threads** | 0.89 | Treats every system alike, and needs no list of functions |
+| Samples whose stack is in the library, all of `Commit` included | 0.73 | 19% of all samples are in Go's scheduler, with no stack to say whose |
+
+Both are for one run, at a `Linger` of 500 µs under `perf`. Subtraction charges a library for the cache misses of the
+bench's callbacks, which `null` runs on the pacer's own core. So it errs towards a ratio of 1.
+
+In one series of single 4 s runs, at tramline.yaml's rates with a twelfth of its rows, `null` took 0.49 cores:
+
+| System | Library, cores | Servers and stream, cores | p99, ms | k reads/s per core |
+| --- | --- | --- | --- | --- |
+| `freshet@400us` | 0.55 | 0.73 | 2.3 | 98 |
+| `freshet@2ms` | 0.36 | 0.55 | 4.9 | 138 |
+| `valkey@2ms` | 0.36 | 0.37 | 3.0 | 171 |
+
+The libraries cost the same at the same delay. At 3 ms both baselines still keep p99 at 4.0 ms, so a comparison must offer them that.
+
 ## Wrong guesses
 
 - We expected rueidis to be the peer to beat. A small batcher in front of it took 0.9 of a core off
@@ -62,6 +91,11 @@ Taking the lease in the read costs about 5% and spares each miss a round trip, s
   admitted as they are sent.
 - The bench's own cost is not a constant: idle Go threads spin, and `null` took 1.14 cores with 32
   threads against 0.57 with four. Subtract it only within one series, on a quiet machine.
+- Valkey once hit only 79% on one-node.yaml. The guess was that preloading outran its leases, so preloading now
+  repeats until a pass misses nothing. But a single pass later hit 100% too, so the cause is not known. A run through
+  `rueidis` on a starved machine showed 71%, all of it from refusals. Use `valkey`, whose callbacks match Freshet's.
+- The `rueidis` baseline keeps its rows without copying them. When its retries went through the new batcher, it
+  kept rows that were only lent, and the checker reported 17 that were never written.
 
 ## Under faults
 

@@ -23,6 +23,29 @@ it was 0.9 s of 88 s. Cache misses were more: 1.9 s to fetch a row's newest vers
 another core had used last, which is why the pacer now fetches finished workers in one loop. The three round trips of
 each write took 15 s.
 
+On an EPYC with 32 virtual cores, 20 of them reserved, `null` took these cores in runs of 4 s with four threads:
+
+| Bench | Cores |
+| --- | --- |
+| Three round trips a write; the pacer waits in Go's poller | 1.05 |
+| The pacer sleeps on its own thread, as [the client's loop](client-batching.md#the-main-job) does | 0.90 |
+| A write travels with its `BEGIN`; keys share allocations; answers take no lock; huge pages | 0.74 |
+| The same, when the rest of the machine was quieter | 0.49 |
+
+The last two rows show that only figures of one series compare. Most of what is left is the writers' system calls and
+wake-ups. With one thread, bench and client together took 0.95 cores rather than 1.93, but p99 was 13 ms. Writers in a
+process of their own were rejected, because the client's `Commit` would then not be counted.
+
+## A flood of hot reads
+
+One pacer needed 1.4 µs for each of hot-key.yaml's 625,000 calls a second, and sent 1% of them over 87 ms late. It
+waited for memory: a session picked from 375,000, and a worker that another core had written. Three things changed.
+Hot reads got a pacer for every 200,000 a second, a burst is drawn and its sessions touched before any of it starts,
+and pacers look for finished workers where every answer used to lock a list. The delay's p99 is now 0.4 ms.
+
+The guess was that the checker's lock on the one row would be the limit. The whole checker was 8% of the profile,
+and it is unchanged.
+
 ## A pacer that falls behind
 
 The first pacer (82df359) sent everything that was due before it collected finished calls. Once behind, it made new

@@ -15,11 +15,12 @@ Open loop, in bursts every 250 µs. Client CPU includes the generator's 1.1 µs,
 | --- | --- | --- | --- | --- | --- |
 | Callback | off | 7.8 | 9.9 | 3.1 | 0.30 |
 | Callback | 250 µs | 9.2 | 5.7 | 2.1 | 0.44 |
-| **Callback** | **500 µs** | 17 | 3.7 | 1.4 | 0.60 |
+| Callback | 500 µs | 17 | 3.7 | 1.4 | 0.60 |
 | Callback | 1 ms | 33 | 2.7 | 1.0 | 0.90 |
 | A goroutine each | 500 µs | 4.5 | 18.4 | 4.2 | 0.34 |
 
-500 µs is the default, since the main job must keep p50 under 1 ms with misses and a checker added.
+500 µs was the first default, since the main job must keep p50 under 1 ms with misses and a checker added.
+A slower machine broke that limit, which made it 250 µs. [It is now 300 µs](#the-main-job).
 
 The interval adapts. One caller sees none of it (p50 86 µs either way). 64 goroutines in a closed loop
 still lose a quarter of their throughput (4.8 µs a read against 3.6) and save a fifth of the CPU. The
@@ -60,6 +61,106 @@ a goroutine and moving its memory between cores. One client also stops at about 
 second, where rueidis reached 3.3 million on 32 processors (one run). The loop is that limit, so a
 process that needs more should make several clients.
 
+## One key at 500,000 reads a second
+
+From here on the machine is an EPYC with 32 virtual cores. Runs had 20 of them, while other work used the rest.
+
+`workloads/hot-key.yaml` refused 39% of its reads. The profile had no hot function and little waiting for
+locks. The loop and the bench's pacer each took about 1.8 µs a call, of the 1.6 µs available, and nearly all of
+it was cache misses: a call was written by the caller's core, found by chasing a list, and ended on a third
+core. Once behind, the loop admitted 131,000 calls in one piece and then spent its time on their errors.
+
+| Change, each on top of the last (one run each) | Refused | Other keys' p99 |
+| --- | --- | --- |
+| None | 39% | no answer |
+| Identical reads share a get; callers append to trays; calls stay with the loop | 35% | no answer |
+| A backlog goes in steps; an overworked loop leaves answers to other goroutines; [the bench's changes](bench.md#a-flood-of-hot-reads) | 0 | 3.6 ms |
+| The same at `51c5da2`, with the file's full data and cheaper nodes | 0 | 2.65 ms |
+
+The second and third rows had a twelfth of the rows. The changes of the third were not measured apart.
+
+The margin is thin. Later, at a load average of 50 to 110, everything cost half as much again. Of 15 runs of these
+and later builds, four refused reads, up to 6%, and other keys' p99 was never under 12 ms. No goroutine was saturated:
+the two that receive the hot key's answers each worked half of the time, and probably waited for the dispatcher's lock.
+A receiver that is behind now takes up to 2 MiB for each turn at that lock, and a flood is never polled. The machine
+was too noisy to show what either gains.
+
+Sharing is sound because the get leaves after each of its reads began. It halves this load and no more: the
+other half is in sessions, whose tokens name some hundreds of versions of the row. Joining their tokens into
+one get was rejected, since a lost write would then be reported to sessions that never saw it. Only rows are
+shared. After any other ending the followers ask for themselves, as the leader's deadline may be the cause.
+
+## The main job
+
+The library's share is the process's CPU time [less the bench's own](baselines.md#the-librarys-share). These are single
+runs of 4 s in one series, at tramline.yaml's rates with a twelfth of its rows and four threads.
+
+| `Linger` | Library, cores | Nodes, cores | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 250 µs, under `perf` | 0.82 | 0.84 | 0.49 | 1.9 |
+| 400 µs | 0.55 | 0.73 | 0.59 | 2.3 |
+| 1 ms | 0.50 | 0.67 | 1.09 | 3.5 |
+| 2 ms | 0.36 | 0.55 | 2.24 | 4.9 |
+
+Before these changes, at 250 µs, the library took 0.80 cores and p50 was 0.56 ms. The default is 300 µs, since 400 gave
+a p50 of 0.93 ms on a busy machine. There, in one pair of runs against the same nodes, 300 µs took the process from 1.92
+cores to 1.48, and p50 from 1.21 ms to 0.72.
+
+At 250 µs a third of the process's samples were in the kernel, waking a core or being woken. What helped:
+
+- **Sleeping on the thread** (package `nap`). Each wake-up through Go's poller also wakes a second thread, and
+  resumes the loop on a cold core. Blocking in the kernel took the process from 1.93 to 1.82 cores, and p50
+  from 0.69 to 0.64 ms, with the bench's pacer changed too. It holds a processor, so it stops when others wait.
+- **Polling through a quiet turn.** The default interval was also the threshold for polling, so one empty turn
+  ended it. The connections' goroutines took 8% of the samples, and now take 0.5%.
+- **Fills between turns.** The slowest 1% of reads are misses, and each step of one waited for a turn. The loop
+  now looks every 500 µs, and sends a fill's result at once. At 2 ms, p99 was 8.1 ms before, on a busier machine.
+
+Not built: with two holders, any three of four nodes cover a batch, which would save a quarter of the writes.
+But second copies would then be read, so a cache that is short of memory could no longer evict them first.
+
+## 1,000 goroutines again
+
+`BenchmarkClosedLoop` on 20 processors, four runs each, and two for the chain.
+
+| Design | Client µs | Million reads/s |
+| --- | --- | --- |
+| A linked inbox, calls in the callers' memory | 3.3 to 3.7 | 1.13 to 1.28 |
+| **Trays, and touching each batch before it is handled** | 2.6 to 3.2 | 1.29 to 1.56 |
+| Each woken caller wakes the next (`ea703b5`) | 1.9 to 2.1 | 1.10 to 1.21 |
+
+On one processor the same loop costs 1.1 µs, so the rest is goroutines moving between cores. The chain keeps
+them on one. It lost because it helps only callers that do nothing between reads, and would make any other
+wait for the one before it.
+
+Beside rueidis with a flush delay of 1 ms (`compare --preload`, one run each), a third is far off:
+
+| `GOMAXPROCS` | Freshet, µs | rueidis, µs |
+| --- | --- | --- |
+| 2 | 2.1 | 2.5 |
+| 4 | 2.8 | 3.0 |
+| 20 | 3.7, and 4.9 before | 3.7 |
+
+Both pay for spelling the key, allocating and checking the row, and waking the caller. One client's ceiling with
+multi-gets (`BenchmarkCeiling`) did not move: 1.4 to 2.2 million keys a second, against 1.6 to 2.3 before.
+
+## Large rows and TLS
+
+`BenchmarkRows`, 16 goroutines, one run. CPU time for a key in µs, as client + nodes:
+
+| Row | `Get` | With TLS | `GetMany` of 16 | With TLS |
+| --- | --- | --- | --- | --- |
+| 50 B | 15 + 6.8 | 16 + 15 | 2.2 + 0.9 | 2.1 + 1.3 |
+| 400 B | 16 + 7.1 | 16 + 15 | 2.4 + 1.0 | 2.3 + 1.6 |
+| 4 KiB | 16 + 6.6 | 19 + 17 | 4.2 + 1.6 | 5.8 + 4.5 |
+| 60 KiB | 33 + 15 | 63 + 59 | 25 + 15 | 48 + 41 |
+| 1 MiB | 381 + 433 | 896 + 883 | 614 + 709 | 1,300 + 1,324 |
+
+Large rows cost their copies and their cipher. The anomaly was the last row, where multi-gets cost more than gets:
+they were slow enough to be hedged, which added bytes. A row that arrives in vain now costs the budget one hedge for
+each 16 KiB. In three pairs of runs that halved the hedges, and took 16% off the nodes' time. A buffer beneath TLS
+saves about 6% at 60 KiB and nothing at 1 MiB. For small rows the gap is in the nodes, where TLS doubles a wake-up.
+
 ## Wrong guesses
 
 - A mutex around the inbox seemed harmless. It took 23% of the CPU at 1,000 goroutines.
@@ -68,3 +169,8 @@ process that needs more should make several clients.
 - Looking at every waiting read each millisecond seemed cheap. With 100,000 waiting, sweeps kept answers
   from being handled, 88% of reads were hedged, and the backlog drained at 250,000 a second. With the
   times in a flat array and a budget for hedges, it is 3% and 920,000 (`BenchmarkBacklog`, one run).
+- Sharing gets alone was expected to save the hot key. It moved the queue to the one goroutine that received them.
+- Blocking reads that come in bursts get no linger, and cost the process twice what callbacks do. Keeping the interval
+  through the empty turns between bursts saved 2%, and cost 8 goroutines in a closed loop a fifth of their throughput.
+- A loop that slept for under a quarter of 4 ms counted as overworked. One preemption was enough for that, and
+  polling was off most of the time. The window is now 16 ms.
