@@ -79,11 +79,12 @@ core. Once behind, the loop admitted 131,000 calls in one piece and then spent i
 
 The second and third rows had a twelfth of the rows. The changes of the third were not measured apart.
 
-The margin is thin. Later, at a load average of 50 to 110, everything cost half as much again. Of 15 runs of these
-and later builds, four refused reads, up to 6%, and other keys' p99 was never under 12 ms. No goroutine was saturated:
+The margin is thin. Later, at a load average of 40 to 110, everything cost half as much again. Of 22 runs of these
+and later builds, five refused reads, up to 6%, and other keys' p99 was never under 11 ms. No goroutine was saturated:
 the two that receive the hot key's answers each worked half of the time, and probably waited for the dispatcher's lock.
-A receiver that is behind now takes up to 2 MiB for each turn at that lock, and a flood is never polled. The machine
-was too noisy to show what either gains.
+A receiver that is behind now takes up to 2 MiB for each turn at that lock, and a flood is never polled. In two
+alternating pairs on that busy machine, other keys' p99 was 11 and 14 ms with these changes. Without them it was 31 ms,
+and the other run refused 1.3%.
 
 Sharing is sound because the get leaves after each of its reads began. It halves this load and no more: the
 other half is in sessions, whose tokens name some hundreds of versions of the row. Joining their tokens into
