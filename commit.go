@@ -146,16 +146,34 @@ func (r *commitReply) exchange(ctx context.Context, conn *pgconn.PgConn, keyArra
 		frontend.SendExecute(&pgproto3.Execute{})
 	}
 	frontend.SendSync(&pgproto3.Sync{})
+	done := false
+	receive := func(ctx context.Context) error {
+		message, err := conn.ReceiveMessage(ctx)
+		done = err == nil && r.note(message)
+		return err
+	}
+	// Watching the context costs more than a message does, so those that came together share a watch.
+	receiveBuffered := func() (err error) {
+		for err == nil && !done && frontend.ReadBufferLen() > 0 {
+			err = receive(context.Background())
+		}
+		return err
+	}
+	err := untilDone(ctx, conn, frontend.Flush)
+	for err == nil && !done {
+		if err = receive(ctx); err == nil {
+			err = untilDone(ctx, conn, receiveBuffered)
+		}
+	}
+	return err
+}
+
+// untilDone runs something that takes no context, and closes the connection if ctx ends first.
+func untilDone(ctx context.Context, conn *pgconn.PgConn, run func() error) error {
 	stop := context.AfterFunc(ctx, func() { _ = conn.Conn().Close() })
-	err := frontend.Flush()
+	err := run()
 	if !stop() {
 		return ctx.Err()
-	}
-	for err == nil {
-		var message pgproto3.BackendMessage
-		if message, err = conn.ReceiveMessage(ctx); err == nil && r.note(message) {
-			return nil
-		}
 	}
 	return err
 }
