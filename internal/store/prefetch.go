@@ -45,7 +45,7 @@ func (s *Store) prefetch(keys [][]byte) {
 		slot := home(t.hash.position(), len(index))
 		for probe := range prefetchProbes {
 			if c := index[(slot+probe)&(len(index)-1)]; c.matches(t.hash) {
-				at := c.offset()
+				at := min(c.offset(), len(p.memory)-1) // a growing index holds anything at first
 				hintRead(&p.memory[at], (at%cacheLine+int(p.reach.Load())+cacheLine-1)/cacheLine)
 				break
 			}
