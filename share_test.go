@@ -134,3 +134,35 @@ func TestReadsThatShareAGetEndByTheirOwnContexts(t *testing.T) {
 		t.Errorf("the last read got %v", err)
 	}
 }
+
+// A node refuses a read when that read's own time is up, which says nothing of the others.
+func TestARefusalOfASharedGetEndsOnlyItsOwnRead(t *testing.T) {
+	c := newCluster(t, 1)
+	var gets atomic.Int64
+	c.nodes[0].behave(func(read *cache.Read, answer *cache.Answer) bool {
+		if string(read.Key) == "t:stalled" {
+			return false
+		}
+		// The second get meets a hand-over, which is worth another try.
+		switch gets.Add(1) {
+		case 1:
+			answer.Status, answer.Reason = cache.Refused, "the first read's time is up"
+		case 2:
+			answer.Status = cache.Elsewhere
+		}
+		return true
+	})
+	client := c.connect(freshet.Options{})
+	first, second := make(chan error, 1), make(chan error, 1)
+	inOneTurn(t, client, func() {
+		client.GetManyAsync(t.Context(), []string{"t:1", "t:1"}, func(index int, _ freshet.Row, err error) {
+			[]chan error{first, second}[index] <- err
+		})
+	})
+	if err := <-first; !errors.Is(err, freshet.ErrRefused) {
+		t.Errorf("the first read got %v", err)
+	}
+	if err := <-second; err != nil {
+		t.Errorf("no node refused the second read, and it got %v", err)
+	}
+}

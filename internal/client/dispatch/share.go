@@ -55,6 +55,7 @@ func (d *Dispatcher) dismiss(out *endings, e ending) {
 		if e.err == nil {
 			d.end(out, e)
 		} else if d.now < e.call.deadline {
+			e.call.refusal = nil // that was the leader's
 			d.route(e.call, silent)
 		}
 	}
