@@ -39,9 +39,6 @@ type Sink interface {
 // shutting down asks for a reply.
 const heartbeatInterval = 500 * time.Millisecond
 
-// postgresEpoch is the zero of the replication protocol's timestamps.
-var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
-
 var errShutdown = errors.New("the member is shutting down or has left the timeline")
 
 // Connect opens a physical replication connection, which pg_hba.conf must allow on a line of its own.
@@ -90,15 +87,12 @@ func run(ctx context.Context, target postgres.Target, after wal.LSN, sink Sink) 
 // beat keeps the connection alive with status updates that name no position. A sender that has
 // heard of no flush cannot count as a synchronous replica, should its member be promoted.
 func beat(ctx context.Context, link net.Conn) error {
-	const statusBytes, timeOffset = 34, 25
 	for {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case now := <-time.After(heartbeatInterval):
-			status := [statusBytes]byte{'r'}
-			binary.BigEndian.PutUint64(status[timeOffset:], uint64(now.Sub(postgresEpoch).Microseconds()))
-			message, _ := (&pgproto3.CopyData{Data: status[:]}).Encode(nil) // only a gigabyte is too large
+		case <-time.After(heartbeatInterval):
+			message, _ := postgres.StatusUpdate(0, false).Encode(nil) // only a gigabyte is too large
 			if _, err := link.Write(message); err != nil {
 				return err
 			}

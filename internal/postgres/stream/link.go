@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/wal"
 )
 
@@ -23,9 +24,6 @@ const (
 	maxMessageBytes = 2 * origin.MaxRowBytes
 	writeTimeout    = 5 * time.Second
 )
-
-// postgresEpoch is the zero of the replication protocol's timestamps.
-var postgresEpoch = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // link frames the messages of a replication connection. Unlike pgproto3's reader, it keeps
 // taking a message apart from reading the socket, so that the caller can finish its batch
@@ -103,15 +101,7 @@ func (l *link) start(command string) error {
 
 // confirm sends a standby status update with one LSN as written, flushed and applied.
 func (l *link) confirm(lsn wal.LSN, askForReply bool) error {
-	status := append(make([]byte, 0, 34), 'r')
-	for range 3 {
-		status = binary.BigEndian.AppendUint64(status, uint64(lsn))
-	}
-	status = binary.BigEndian.AppendUint64(status, uint64(time.Since(postgresEpoch).Microseconds()))
-	if askForReply {
-		return l.send(&pgproto3.CopyData{Data: append(status, 1)})
-	}
-	return l.send(&pgproto3.CopyData{Data: append(status, 0)})
+	return l.send(postgres.StatusUpdate(lsn, askForReply))
 }
 
 func (l *link) send(message pgproto3.FrontendMessage) error {
