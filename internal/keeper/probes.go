@@ -12,10 +12,11 @@ import (
 
 const (
 	probeInterval = 100 * time.Millisecond
-	// Waiting reads bring probes forward, to at most one a member in urgentGap. Commits that
-	// wait for a probe while no read does are in less of a hurry.
-	urgentGap = time.Millisecond
-	heldGap   = 4 * time.Millisecond
+	// Waiting reads bring probes forward, to at most one a member in urgentGap, or in awaitedGap if
+	// the stream has brought what they wait for. Commits that no read waits for are in less of a hurry.
+	urgentGap  = time.Millisecond
+	awaitedGap = urgentGap / 2
+	heldGap    = 3 * time.Millisecond
 	// A member is taken for unreachable when its last answer is older than this.
 	answerAge = 500 * time.Millisecond
 )
@@ -159,7 +160,7 @@ func (k *Keeper) probeDue(now clock.Instant, member int) clock.Instant {
 	case !k.vettingNeeds(member):
 		return regular
 	case k.nodes.waiting > 0 || k.leases.awaitReplay():
-		return again(urgentGap)
+		return again(awaitedGap)
 	case !k.log.ready() || k.nodes.followers > 0 && k.log.holdsCommits():
 		return again(heldGap)
 	}
