@@ -34,7 +34,7 @@ type probe struct {
 	inFlight bool
 	// err is why the last probe failed.
 	err error
-	// stalledSince is the last probe that found the member further on than the one before.
+	// stalledSince is when a probe or its stream last showed the member further on than before.
 	stalledSince clock.Instant
 }
 

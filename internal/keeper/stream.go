@@ -85,6 +85,9 @@ func (k *Keeper) StreamProgress(now clock.Instant, id StreamID, commits []origin
 	if id != k.stream.id || k.stream.state != open {
 		return
 	}
+	if through > k.log.head {
+		k.probes.members[k.stream.member].stalledSince = now
+	}
 	k.log.append(now, commits, through)
 	if flaw.On(flaw.Confirm) {
 		k.effects.Confirm(id, k.log.head)

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"net"
+	"time"
 
 	"github.com/freshet/freshet/internal/reactor"
 	"github.com/freshet/freshet/internal/socket"
@@ -22,6 +23,7 @@ type pacedSocket struct {
 	// pacer is set once the stream has started.
 	pacer   Pacer
 	drained bool
+	readBy  time.Time
 }
 
 func pace(task *reactor.Task) func(net.Conn) (net.Conn, error) {
@@ -39,9 +41,19 @@ func startPacing(conn net.Conn, task *reactor.Task, sink Sink) {
 	}
 }
 
+func (s *pacedSocket) SetReadDeadline(t time.Time) error {
+	s.readBy = t
+	return s.Conn.SetReadDeadline(t)
+}
+
 func (s *pacedSocket) Read(p []byte) (int, error) {
 	if s.pacer != nil && s.drained {
+		// The member cannot be heard meanwhile, so a rest does not count against the deadline.
+		left := time.Until(s.readBy)
 		s.pacer.Rest()
+		if err := s.SetReadDeadline(time.Now().Add(left)); err != nil {
+			return 0, err
+		}
 	}
 	n, err := s.Conn.Read(p)
 	// A large read means a backlog, even if it did not fill the buffer.

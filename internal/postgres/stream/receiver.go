@@ -10,6 +10,10 @@ import (
 
 const (
 	feedbackInterval = 500 * time.Millisecond
+	// A sender looks for more log, sends its position, and only then asks to be woken for more. It
+	// sleeps through a commit that is replayed in between, until the next or until it hears from us.
+	// So once a stream that has moved is quiet for prodAfter, the member gets a status update.
+	prodAfter = time.Millisecond
 	// maxUnanswered is how many reply requests in a row may go unanswered, ten seconds' worth.
 	// Counting them, rather than the time, does not blame the member for a pause of our own.
 	maxUnanswered = 20
@@ -35,6 +39,8 @@ type receiver struct {
 
 	// through is how far the stream has been decoded, and delivered how far the sink knows.
 	through, delivered wal.LSN
+	// prodded is how far it had come when it last fell quiet.
+	prodded wal.LSN
 
 	feedbackDue time.Time
 	replyOwed   bool
@@ -54,12 +60,18 @@ func (r *receiver) run(ctx context.Context) error {
 		if err := r.sendFeedback(); err != nil {
 			return err
 		}
-		heard, err := r.link.fill(r.feedbackDue)
+		deadline := r.feedbackDue
+		if r.through > r.prodded {
+			deadline = time.Now().Add(prodAfter)
+		}
+		heard, err := r.link.fill(deadline)
 		if err != nil {
 			return err
 		}
 		if heard {
 			r.unanswered = 0
+		} else if r.through > r.prodded {
+			r.prodded, r.replyOwed = r.through, true
 		}
 	}
 }
