@@ -17,8 +17,8 @@ var (
 	ErrOverloaded = dispatch.ErrOverloaded
 	// ErrInvalid says that the key, token, table or row cannot be served, and what to change.
 	ErrInvalid = dispatch.ErrInvalid
-	// ErrWriteLost says that a failover discarded a write which the session had made or seen.
-	// One read reports it. The session then goes on from what the database kept.
+	// ErrWriteLost says that a failover or a restore discarded a write which the session had made
+	// or seen. The reads under way report it. The session then goes on from what the database kept.
 	ErrWriteLost = dispatch.ErrWriteLost
 	// ErrClosed says that the client was closed.
 	ErrClosed = dispatch.ErrClosed

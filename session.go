@@ -107,22 +107,22 @@ func (s *sessionState) add(text string) error {
 //
 // Taking the node's token as it is would forget whatever other reads and commits added meanwhile.
 // Joining the two would bring back parts that other reads have seen settled or lost.
-func (s *sessionState) Advance(sent string, next []byte) (removed bool) {
+func (s *sessionState) Advance(sent string, next []byte) {
 	if sent == string(next) {
-		return false
+		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.token == sent {
 		s.token = string(next)
-		return true
+		return
 	}
 	d := newDraft()
 	defer drafts.Put(d)
-	after, added := string(next), false
+	after, changed := string(next), false
 	for part := range strings.SplitSeq(s.token, ",") {
 		if part != "" && hasPart(sent, part) && !hasPart(after, part) {
-			removed = true
+			changed = true
 		} else {
 			d.add(part)
 		}
@@ -130,13 +130,12 @@ func (s *sessionState) Advance(sent string, next []byte) (removed bool) {
 	for part := range strings.SplitSeq(after, ",") {
 		if part != "" && !hasPart(sent, part) {
 			d.add(part)
-			added = true
+			changed = true
 		}
 	}
-	if removed || added {
+	if changed {
 		s.token = d.compact()
 	}
-	return removed
 }
 
 func hasPart(text, part string) bool {

@@ -69,7 +69,7 @@ func TestARefusalLeavesTheTokenAlone(t *testing.T) {
 	}
 }
 
-func TestALostWriteIsReportedOnce(t *testing.T) {
+func TestALostWriteIsReportedToTheReadsUnderWayAndNoLaterOne(t *testing.T) {
 	c := newCluster(t, 3)
 	for _, n := range c.nodes {
 		n.behave(func(read *cache.Read, answer *cache.Answer) bool {
@@ -80,16 +80,19 @@ func TestALostWriteIsReportedOnce(t *testing.T) {
 		})
 	}
 	session := resume(t, c.connect(freshet.Options{}), onShard0+","+onShard1)
-	lost := 0
-	for _, result := range session.GetMany(t.Context(), []string{"t:1", "t:2", "t:3", "t:4", "t:5"}) {
-		if errors.Is(result.Err, freshet.ErrWriteLost) {
-			lost++
-		} else if result.Row == nil {
-			t.Error(result.Err)
+	keys := []string{"t:1", "t:2", "t:3", "t:4", "t:5"}
+	for _, result := range session.GetMany(t.Context(), keys) {
+		if !errors.Is(result.Err, freshet.ErrWriteLost) {
+			t.Errorf("a read that was sent with the lost position got %s, %v", result.Row, result.Err)
 		}
 	}
-	if lost != 1 || session.Token() != onShard1 {
-		t.Errorf("%d reports, and the token is %q", lost, session.Token())
+	if session.Token() != onShard1 {
+		t.Errorf("the token is %q", session.Token())
+	}
+	for _, result := range session.GetMany(t.Context(), keys) {
+		if result.Row == nil {
+			t.Errorf("a later read got %v", result.Err)
+		}
 	}
 }
 

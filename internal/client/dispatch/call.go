@@ -155,12 +155,7 @@ func (d *Dispatcher) deliverAll(out *endings) {
 func (d *Dispatcher) deliver(e *ending) {
 	c := e.call
 	if e.answered && c.Session != nil {
-		if removed := c.Session.Advance(c.token, e.token); e.err != nil && !removed && c.Session.Token() != c.token {
-			// A concurrent read has reported this loss, so this one goes on without it.
-			c.token = c.Session.Token()
-			d.enqueue(c.read, c.key)
-			return
-		}
+		c.Session.Advance(c.token, e.token)
 	}
 	if e.err != nil {
 		c.fail(e.err)

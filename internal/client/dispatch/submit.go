@@ -22,9 +22,8 @@ type Receiver interface {
 // Session is where a read gets its token, and leaves the next.
 type Session interface {
 	Token() string
-	// Advance notes that a node answered the token sent with the token next. It reports whether
-	// that removed a position from the session.
-	Advance(sent string, next []byte) bool
+	// Advance notes that a node answered the token sent with the token next.
+	Advance(sent string, next []byte)
 }
 
 // Request is what the keys of one submission have in common.
