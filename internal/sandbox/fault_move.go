@@ -43,16 +43,15 @@ type move struct {
 	run      *run
 	from, to *shard
 	buckets  []int
+	// copiedOn is the new shard's timeline when the copy began.
+	copiedOn int64
 }
 
 // versions maps a row's id to the transaction that wrote it last.
 type versions map[int64]uint32
 
 func (m *move) execute(ctx context.Context) error {
-	if err := m.purge(ctx, m.to); err != nil {
-		return err
-	}
-	copied, err := m.copyChanges(ctx, nil)
+	copied, err := m.copyAll(ctx)
 	if err != nil {
 		return err
 	}
@@ -82,7 +81,7 @@ func (m *move) handOver(ctx context.Context, copied versions) error {
 
 	var epoch *int64 // nil until the replicas have the release
 	err := m.from.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) (err error) {
-		for err == nil && epoch == nil || lacksReplicas(err) {
+		for err == nil && epoch == nil || hasCode(err, lacksReplicas) {
 			err = conn.QueryRow(ctx, "SELECT freshet.release($1)", m.buckets).Scan(&epoch)
 		}
 		return err
@@ -93,24 +92,53 @@ func (m *move) handOver(ctx context.Context, copied versions) error {
 	if _, err := m.copyChanges(ctx, copied); err != nil {
 		return err
 	}
-	err = m.to.withPrimary(ctx, func(ctx context.Context, primary *member) error {
-		for {
-			if err := primary.Exec(ctx, "SELECT freshet.take($1, $2)", m.buckets, epoch); !lacksReplicas(err) {
-				return err
-			}
+	err = m.take(ctx, *epoch)
+	for hasCode(err, copyInDoubt) {
+		if _, err = m.copyAll(ctx); err == nil {
+			err = m.take(ctx, *epoch)
 		}
-	})
+	}
 	if err == nil {
 		m.run.gate.update(m.buckets, func(b *bucket) { b.owner = m.to.number })
 	}
 	return err
 }
 
-// lacksReplicas reports whether a step of the move gave up waiting for a replica.
-func lacksReplicas(err error) bool {
-	const notInPrerequisiteState = "55000"
+func (m *move) copyAll(ctx context.Context) (versions, error) {
+	err := m.to.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, "SELECT freshet.timeline()").Scan(&m.copiedOn)
+	})
+	if err == nil {
+		err = m.purge(ctx, m.to)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m.copyChanges(ctx, nil)
+}
+
+func (m *move) take(ctx context.Context, epoch int64) error {
+	return m.to.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		for {
+			var take pgx.Batch // one transaction
+			take.Queue("SELECT set_config('freshet.copied_on', $1::bigint::text, true)", m.copiedOn)
+			take.Queue("SELECT freshet.take($1, $2)", m.buckets, epoch)
+			if err := conn.SendBatch(ctx, &take).Close(); !hasCode(err, lacksReplicas) {
+				return err
+			}
+		}
+	})
+}
+
+// The SQLSTATEs with which a step of a move gives up waiting for a replica, or asks for a new copy.
+const (
+	lacksReplicas = "55000"
+	copyInDoubt   = "FR001"
+)
+
+func hasCode(err error, code string) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && failure.Code == notInPrerequisiteState
+	return ok && failure.Code == code
 }
 
 // outlastTransactions waits until the source's present writing transactions have ended.

@@ -9,6 +9,18 @@ BEGIN
 END
 $$;
 
+-- The primary's timeline, which a failover changes. The first eight digits of a WAL file's name are that.
+CREATE OR REPLACE FUNCTION freshet.timeline() RETURNS bigint LANGUAGE sql
+  RETURN ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint;
+
+-- The timeline on which the copying of moved rows began. Unless the session says, that of the set-up.
+DO $$
+BEGIN
+  EXECUTE format($f$CREATE OR REPLACE FUNCTION freshet.copied_on() RETURNS bigint LANGUAGE sql
+    RETURN coalesce(nullif(current_setting('freshet.copied_on', true), '')::bigint, %s)$f$, freshet.timeline());
+END
+$$;
+
 -- Waits until no promotion could lose what has been committed so far. Returns whether one could
 -- still lose this transaction once it commits.
 CREATE OR REPLACE FUNCTION freshet.await_replicas() RETURNS boolean
@@ -103,6 +115,12 @@ BEGIN
   END IF;
   -- A take that a failover undoes can be repeated, as long as the rows are still here.
   PERFORM freshet.await_replicas();
+  IF NOT (SELECT quorum FROM freshet.shard) AND freshet.copied_on() <> freshet.timeline()
+      AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released_epoch) THEN
+    RAISE 'this shard has failed over since timeline %, which may have discarded copied rows', freshet.copied_on()
+      USING ERRCODE = 'FR001', HINT = format('Copy the rows again, unless the copy began on timeline %1$s. '
+        'Then SET freshet.copied_on = %1$s and call again.', freshet.timeline());
+  END IF;
   SELECT * INTO later FROM freshet.ownership WHERE bucket = ANY (buckets) AND NOT owned AND epoch > released_epoch;
   IF FOUND THEN
     RAISE 'this shard released bucket % at epoch %, after epoch %; pass the epoch of the latest release',

@@ -44,6 +44,24 @@ func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
 	}
 }
 
+func TestATakeAfterAFailoverNeedsACopyFromTheNewTimeline(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	old, successor := shard.Members[0], shard.Members[1]
+	expect(t, old, "freshet.take('{0}', 5)", "6")
+	shardtest.AwaitSQL(t, successor, "SELECT epoch = 6 FROM freshet.shard")
+	old.Kill()
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
+
+	const alone = "SET freshet.replicas = 0; "
+	pgtest.Exec(t, successor, alone+"SELECT freshet.take('{0}', 5)") // it survived, and so did its copy
+	expectError(t, successor, alone+"SELECT freshet.take('{1}', 7)", "may have discarded copied rows")
+	expectError(t, successor, alone+"SET freshet.copied_on = 1; SELECT freshet.take('{1}', 7)", "since timeline 1")
+	expect(t, successor, "SELECT epoch FROM freshet.shard", "6")
+	pgtest.Exec(t, successor, alone+"SET freshet.copied_on = 2; SELECT freshet.take('{1}', 7)")
+	expect(t, successor, "SELECT epoch FROM freshet.shard", "8")
+}
+
 func TestAQuorumReleasesInOneCall(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
