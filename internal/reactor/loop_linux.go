@@ -15,6 +15,11 @@ const (
 	expectFor    = time.Millisecond
 	// A loop that has slept for idleAfter gives its processor back to the runtime.
 	idleAfter = 5 * time.Millisecond
+	// After a round as long as longRound, tasks wait for their sockets by themselves for reliefTime.
+	// A probe that is read a round late shortens every permit by as much, so a loop that is swamped
+	// by misses would never get the fills that end them.
+	longRound  = 8 * time.Millisecond
+	reliefTime = 250 * time.Millisecond
 )
 
 // instant is the time since the process started.
@@ -35,6 +40,8 @@ type Loop struct {
 	done  chan struct{}
 	// busy adds up the time spent awake.
 	busy atomic.Int64
+	// swampedUntil is an instant.
+	swampedUntil atomic.Int64
 	// listenUntil is an instant.
 	listenUntil atomic.Int64
 
@@ -87,6 +94,8 @@ func (l *Loop) Expect() { l.listenUntil.Store(int64(readClock() + expectFor)) }
 // Busy returns how long the loop has been awake so far.
 func (l *Loop) Busy() time.Duration { return time.Duration(l.busy.Load()) }
 
+func (l *Loop) swamped() bool { return readClock() < instant(l.swampedUntil.Load()) }
+
 // interrupt ends the loop's sleep. The caller holds the lock.
 func (l *Loop) interrupt() {
 	if l.wakeBy != 0 {
@@ -101,6 +110,9 @@ func (l *Loop) run() {
 	for idle := true; ; {
 		now := readClock()
 		l.busy.Add(int64(now - l.woke))
+		if now-l.woke >= longRound {
+			l.swampedUntil.Store(int64(now + reliefTime))
+		}
 		pulsed := l.gap < pulseGap && now-l.lastBatch < pulseGap && now >= instant(l.listenUntil.Load())
 		timeout, ok := l.beginSleep(now, pulsed)
 		if !ok {

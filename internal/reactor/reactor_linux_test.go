@@ -159,6 +159,37 @@ func TestATaskThatHasLeftDoesNotHoldUpTheLoop(t *testing.T) {
 	})
 }
 
+func TestATaskReadsWithoutALoopThatIsSwamped(t *testing.T) {
+	l, release := startLoop(t), make(chan struct{})
+	defer close(release)
+	l.Post(func() { time.Sleep(longRound) })
+	for deadline := time.Now().Add(10 * time.Second); l.swampedUntil.Load() == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a long round went unnoticed")
+		}
+	}
+	stuck := make(chan struct{})
+	l.Post(func() { close(stuck); <-release })
+	<-stuck
+	l.swampedUntil.Store(int64(never))
+
+	near, far := pair(t)
+	go l.Run(func(task *Task) {
+		if adopted, err := task.Adopt(near); err == nil {
+			defer adopted.Close()
+			task.Attend(adopted, true)
+			_, _ = io.Copy(adopted, adopted)
+		}
+	})
+	check(t, far.SetDeadline(time.Now().Add(10*time.Second)))
+	for range 100 {
+		_, err := far.Write([]byte{1})
+		check(t, err)
+		_, err = far.Read(make([]byte, 1))
+		check(t, err)
+	}
+}
+
 func TestTimersFireInOrderAndNotOnceStopped(t *testing.T) {
 	l, fired := startLoop(t), make(chan int, 4)
 	l.Post(func() {

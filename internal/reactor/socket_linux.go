@@ -110,6 +110,10 @@ func (s *socket) Read(p []byte) (int, error) {
 		}
 		if !attended {
 			s.block(unix.POLLIN, left)
+		} else if s.task.loop.swamped() {
+			s.task.Leave()
+			s.block(unix.POLLIN, left)
+			s.pending.Store(true)
 		} else if err := s.await(left); err != nil {
 			return 0, err
 		}
