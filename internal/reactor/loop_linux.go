@@ -147,20 +147,25 @@ func (l *Loop) beginSleep(now instant, pulsed bool) (time.Duration, bool) {
 	return l.wakeBy - now, true
 }
 
-// round serves the tasks first, so that what they bring leaves with the answers to a new batch.
+// round serves the clients first, so that their hits wait for nothing else.
 func (l *Loop) round(ready readiness, pulsed bool) {
 	l.mu.Lock()
 	l.wakeBy = 0
 	l.mu.Unlock()
-	if pulsed || ready.tasks {
-		l.serveTasks()
-	}
-	l.fireTimers()
 	if ready.clients {
 		l.gap += (min(l.woke-l.lastBatch, idleAfter) - l.gap) / 8
 		l.lastBatch = l.woke
 		l.serveClients()
 	}
+	l.runPosted()
+	if pulsed || ready.tasks {
+		l.serveTasks()
+	}
+	l.fireTimers()
+	l.runPosted()
+}
+
+func (l *Loop) runPosted() {
 	// A job may post another. Those of the third generation wait, so that sockets get their turn.
 	for range 2 {
 		l.mu.Lock()
