@@ -12,6 +12,8 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [two-copies](two-copies.md) | One copy of each entry, or two? |
 | [budget-guard](budget-guard.md) | Who enforces the origin limit, and what if it fails? |
 | [lag](lag.md) | What can be answered while the stream is behind? |
+| [lag-policy](lag-policy.md) | Which fills does a lagging shard get? |
+| [tokens](tokens.md) | How does a token tell two logs with the same numbers apart? |
 | [schema](schema.md) | How are schema changes noticed, and rows read? |
 | [membership](membership.md) | When is a node gone, given that etcd can fail too? |
 | [placement](placement.md) | Which nodes hold a slot, and which keep a shard? |
@@ -21,6 +23,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [first-version](first-version.md) | What did v0.1.0 measure? |
 | [node-cpu](node-cpu.md) | Where does a node's CPU time go? |
 | [network-loop](network-loop.md) | How does a node wait for its sockets? |
+| [hit-path](hit-path.md) | What does a hit cost, and how low can it go? |
 | [memory-layout](memory-layout.md) | How are entries stored and evicted? |
 | [stream-driver](stream-driver.md) | How is the stream parsed, and what does it leave on a member? |
 | [client-batching](client-batching.md) | How long does the Go client gather reads? |

@@ -45,6 +45,25 @@ an idle 32-vCPU EPYC, with the main job's rates on 8,000 active rows a shard and
 
 The ranges overlap. The third rule has the lowest median CPU time, and gives up about half a millisecond to the first.
 
+## Who goes first in a round
+
+We first served peers and members before clients, so that a miss's answer could leave with the next batch's hits.
+Three alternating runs of 8 s, as above, with the client gathering for 0.3 ms:
+
+| First | Nodes' cores | p50, ms | p99, ms | Own write p99, ms |
+| --- | --- | --- | --- | --- |
+| Peers and members (`d28d958`) | 1.48, 1.46, 1.38 | 0.99, 1.01, 0.99 | 6.8, 3.6, 3.6 | 9.2, 6.3, 6.0 |
+| **Clients (`22e9da1`)** | 1.35, 1.40, 1.31 | 0.87, 0.88, 0.86 | 3.1, 3.5, 3.0 | 5.3, 5.7, 5.3 |
+
+The extra writes cost nothing that we could see.
+
+## A loop that is swamped
+
+On separate machines, 8 cold nodes under the full load of 26 shards made almost no origin reads for 40 s, where the
+release before made 3,500 a second. A permit is void 40 ms after the clock reading in the last probe, and we take it that
+probes waited longer than that to be read. With no fills the loop stayed swamped by misses. One machine never showed it.
+Now, for 250 ms after any round of 8 ms, tasks read their sockets on their own goroutines (`d28d958`), and the fills came back.
+
 ## What is left
 
 Shares of a profile just after `f9c5da9`. Inclusive costs overlap a little.
@@ -62,15 +81,20 @@ Shares of a profile just after `f9c5da9`. Inclusive costs overlap a little.
 No part is large. Most of it is the price of two copies, a shared origin limit and proofs: a miss takes four messages
 between nodes, and a commit takes a probe and a message to each holder. The baselines send none of these.
 
-Two designs were costed from this profile, and not built:
+Three designs were costed from this profile, and not built:
 
 - **A codec written for the messages,** in place of gob. At best it saves 12% of a node. It needs a new node protocol, and
   so an upgrade that stops every node at once, where gob lets releases add fields.
 - **Permits handed to nodes in advance,** so that a miss needs no message that anyone waits for. At best it saves a quarter.
   But two holders could then fill one key at once, and with 200 nodes most permits would expire unused.
+- **Holding each key on its shard's two keepers,** so that feeds and misses need no peer at all. That saves about 40%, the
+  most of any, and is the one to try next. But stock clients route by slot, and a lost node would then take whole shards.
+
+Even all three would not reach twice the baselines: the client library alone takes about half of their total.
 
 ## Wrong guesses
 
+- That one thread only changes cost. It also made a probe wait behind the very misses that it would relieve.
 - That `GOMAXPROCS=1` would show what one thread could do. It only moved the wake-ups to the monitor.
 - That putting off peers' packets would be most of the gain. Most of it came from not passing work between threads.
 - That a gain on one machine carries over. On the idle EPYC the same code took 1.0 to 1.1 cores where the busy one

@@ -63,3 +63,16 @@ confirms more than it has delivered, whatever the keeper allows.
 | From the acknowledgement of a write until a replica's stream has passed it | 0.9 ms |
 | Decoding a commit of one 400-byte row, in the node | 0.9 µs |
 | Decoding a commit of a million such rows, in the node | 98 ms |
+
+## Commits that showed late on a quiet shard
+
+**Problem.** `test/visible` gave a p99 from commit to visible of 10 ms at 2,500 commits a second, but 30 to 330 ms at 100,
+with a worst case of 0.3 to 0.4 s in most runs. A busy shard hid two stalls, because the next commit ended them.
+
+| Cause | Change | p99; worst, ms (one run each, busy machine) |
+| --- | --- | --- |
+| | Before | 47; 436 |
+| A WAL sender joins the wait list only after it has looked for more log and sent a keepalive. It sleeps through a commit replayed in between, until our next status update, up to 0.5 s later. | Send one when a stream that has moved is quiet for 1 ms | 33; 101 |
+| Probes back off from a member that is not moving, and only a probe could show that it had moved. | The stream's progress counts too | 6.4; 10.8 |
+
+**Wrong guess.** We blamed the shared disk's flushes. The stalls were the same with the servers on a memory file system.
