@@ -35,12 +35,16 @@ the Go client's protocol at 30,000 reads a second, in batches of 4 over 8 connec
 ## Choice
 
 Yielding loops that sleep in the kernel: one `epoll_wait`, read, clock reading and write for a batch.
-There is one loop fewer than processors, up to 16. With a single processor the loop parks instead,
-because a goroutine asleep in a system call keeps its processor until the runtime's monitor notices.
-TLS connections, and systems without epoll, use the net package, and the tests run against both.
+With a single processor the loop parks instead, because a goroutine asleep in a system call keeps its
+processor until the runtime's monitor notices. Systems without epoll use the net package, and the tests
+run against both.
 
-The price is that a node with busy loops keeps only one processor free for its other work until the
-monitor takes more back. We have not measured what that does to the latency of misses.
+At first a node ran one loop fewer than it had processors, up to 16, and left TLS to the net package.
+Two later decisions changed that:
+
+- Connections start on the one loop that also serves the node's peers and members, and spread towards
+  that number only as loops get busy. See [node-cpu](node-cpu.md).
+- A TLS connection moves into a loop once its handshake is over. See [hit-path](hit-path.md#in-the-loops).
 
 ## Against the peers
 
@@ -54,11 +58,10 @@ commit 9db590d. The machine was busy (load average 30 to 75) and single runs var
 | Depth 64 | 0.54 | 0.87 | 1.23 | 1.61 | 2.5 |
 | Paced, in GETs | 4.64 | 5.27 | 5.70 | 1.14 | |
 
-None of the aims is met. In profiles the kernel has 79% of the time at depth 1, 62% at depth 8 and a
-third at depth 64. There the store's prefetch waits on memory for another quarter, the cache's checks
-and the slot hash take about a sixth, and parsing and replying about a tenth. Not yet tried: prefetch
-instructions in place of loads, and one prefetch and clock reading for all the connections that an
-`epoll_wait` returns.
+None of the aims was met. In profiles the kernel had 79% of the time at depth 1, 62% at depth 8 and a
+third at depth 64. There the store's prefetch waited on memory for another quarter, the cache's checks
+and the slot hash took about a sixth, and parsing and replying about a tenth. [hit-path](hit-path.md)
+takes up each of these, and measures the floor that sockets set.
 
 ## Wrong guesses
 
@@ -66,4 +69,5 @@ instructions in place of loads, and one prefetch and clock reading for all the c
   on paced load. Our reading is that the runtime takes a goroutine that never reschedules for a hog,
   takes its processor every 10 ms, and then polls quickly for a while.
 - **That parsing matters.** A special case for lengths of one or two digits changed a batch of 64 by
-  less than the noise (5.2 µs against 5.1), and was dropped.
+  less than the noise (5.2 µs against 5.1), and was dropped. Once the rest was faster it
+  [did matter](hit-path.md#wrong-guesses).
