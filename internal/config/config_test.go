@@ -60,6 +60,13 @@ func TestSpellingsOfOneFileAgree(t *testing.T) {
 	}
 }
 
+func TestALeadingZeroDoesNotMakeANumberOctal(t *testing.T) {
+	spec := parse(t, minimal+"routing: {by: modulo, buckets: 0400}\norigin_limit: 0900").Spec
+	if spec.Routing.Buckets != 400 || spec.Shards[0].OriginLimit != 900 {
+		t.Errorf("got %+v", spec)
+	}
+}
+
 func TestMistakesGetTheirLineAndCause(t *testing.T) {
 	shard := func(text string) string { return "tables: [trips]\nshards:\n  - " + text + "\n" }
 	for text, want := range map[string]string{

@@ -8,6 +8,7 @@ import (
 	"io"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -105,7 +106,10 @@ func (d *document) bind(setting string, n *yaml.Node, into reflect.Value) {
 	case reflect.Slice:
 		d.bindList(setting, n, into)
 	case reflect.Int:
-		if n.ShortTag() != "!!int" || n.Decode(into.Addr().Interface()) != nil {
+		// The library would read a number with a leading zero as octal.
+		if decimal, err := strconv.Atoi(n.Value); err == nil && n.Style == 0 {
+			into.SetInt(int64(decimal))
+		} else if n.ShortTag() != "!!int" || n.Decode(into.Addr().Interface()) != nil {
 			d.fail(setting, "must be a whole number, without quotes or separators")
 		}
 	case reflect.Bool:

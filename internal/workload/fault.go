@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strconv"
 
@@ -139,7 +140,7 @@ func (f *Fault) UnmarshalYAML(y *yaml.Node) error {
 	if f.Node == Hottest {
 		allowed.required += " shard"
 	}
-	if err := allowed.check(y, string(f.Do)); err != nil {
+	if err := allowed.check(y, string(f.Do), reflect.TypeFor[Fault]()); err != nil {
 		return err
 	}
 	for _, side := range f.From {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -50,7 +51,8 @@ func Parse(text []byte) (*Workload, error) {
 // keys lists the keys of a mapping, separated by spaces.
 type keys struct{ required, optional string }
 
-func (k keys) check(y *yaml.Node, what string) error {
+// check examines a mapping that is to be decoded into the given struct type.
+func (k keys) check(y *yaml.Node, what string, into reflect.Type) error {
 	if y.Kind != yaml.MappingNode {
 		return fmt.Errorf("line %d: %s must be a mapping of keys to values", y.Line, what)
 	}
@@ -60,7 +62,7 @@ func (k keys) check(y *yaml.Node, what string) error {
 		if !slices.Contains(allowed, key.Value) {
 			return fmt.Errorf("line %d: %s has no key %q; its keys are %s", key.Line, what, key.Value, strings.Join(allowed, ", "))
 		}
-		if err := checkNumbers(key.Value, value); err != nil {
+		if err := checkNumbers(key.Value, value, into); err != nil {
 			return err
 		}
 		if value.Tag != "!!null" && (value.Kind != yaml.SequenceNode || len(value.Content) > 0) {
@@ -73,34 +75,8 @@ func (k keys) check(y *yaml.Node, what string) error {
 	return nil
 }
 
-// checkNumbers applies what holds throughout the format: no number is negative or infinite, and
-// a share is at most 1.
-func checkNumbers(key string, value *yaml.Node) error {
-	isShare := strings.HasSuffix(key, "share") || slices.Contains([]string{"shift", "min_absorbed", "max_refused"}, key)
-	numbers := []*yaml.Node{value}
-	if value.Kind == yaml.SequenceNode {
-		numbers = value.Content
-	}
-	for _, y := range numbers {
-		var number float64
-		if y.Tag != "!!int" && y.Tag != "!!float" || y.Decode(&number) != nil {
-			continue
-		}
-		if !(number >= 0) || math.IsInf(number, 0) {
-			return fmt.Errorf("line %d: %s is %s; it must be a number from 0", y.Line, key, y.Value)
-		}
-		if key == "for_s" && number == 0 {
-			return fmt.Errorf("line %d: for_s is 0; give a length, or leave it out where that means to the end", y.Line)
-		}
-		if isShare && number > 1 {
-			return fmt.Errorf("line %d: %s is %s; a share is 0 to 1", y.Line, key, y.Value)
-		}
-	}
-	return nil
-}
-
 func decode[T any](y *yaml.Node, into *T, what string, k keys) error {
-	if err := k.check(y, what); err != nil {
+	if err := k.check(y, what, reflect.TypeFor[T]()); err != nil {
 		return err
 	}
 	return y.Decode(into)
