@@ -13,11 +13,14 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.timeline() RETURNS bigint LANGUAGE sql
   RETURN ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint;
 
--- The timeline on which the copying of moved rows began. Unless the session says, that of the set-up.
+-- The timeline on which the copying of moved rows began. Unless the session says, that of the first
+-- set-up: a later one may have come between a failover and the take.
 DO $$
 BEGIN
-  EXECUTE format($f$CREATE OR REPLACE FUNCTION freshet.copied_on() RETURNS bigint LANGUAGE sql
-    RETURN coalesce(nullif(current_setting('freshet.copied_on', true), '')::bigint, %s)$f$, freshet.timeline());
+  IF to_regprocedure('freshet.copied_on()') IS NULL THEN
+    EXECUTE format($f$CREATE FUNCTION freshet.copied_on() RETURNS bigint LANGUAGE sql
+      RETURN coalesce(nullif(current_setting('freshet.copied_on', true), '')::bigint, %s)$f$, freshet.timeline());
+  END IF;
 END
 $$;
 

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/postgres/setup"
 	"github.com/freshet/freshet/internal/postgres/shardtest"
+	"github.com/freshet/freshet/internal/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/sandbox/pgtest"
 )
 
@@ -55,6 +57,8 @@ func TestATakeAfterAFailoverNeedsACopyFromTheNewTimeline(t *testing.T) {
 
 	const alone = "SET freshet.replicas = 0; "
 	pgtest.Exec(t, successor, alone+"SELECT freshet.take('{0}', 5)") // it survived, and so did its copy
+	expectError(t, successor, alone+"SELECT freshet.take('{1}', 7)", "may have discarded copied rows")
+	pgtest.Exec(t, successor, alone+setup.SQL(shard.Spec, 0, pgshard.TierRole))
 	expectError(t, successor, alone+"SELECT freshet.take('{1}', 7)", "may have discarded copied rows")
 	expectError(t, successor, alone+"SET freshet.copied_on = 1; SELECT freshet.take('{1}', 7)", "since timeline 1")
 	expect(t, successor, "SELECT epoch FROM freshet.shard", "6")
