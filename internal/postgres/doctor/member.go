@@ -11,6 +11,7 @@ import (
 // What the tier may hold on one member while a shard changes keepers and four nodes keep it.
 const (
 	neededSenders = 8 // a probe and a stream each
+	neededScouts  = 2 // senders, on a replica only
 	neededSlots   = 6 // a stream each, and two nudges
 	// One keeper needs a probe and a stream, and a slot for the stream.
 	fewestSenders, fewestSlots = 2, 1
@@ -93,7 +94,11 @@ func judgeSettings(n notes, s server) {
 	if s.Settings["fsync"] != "on" {
 		n.warn("fsync is off, so a power loss can undo writes that the cache has served", set("fsync", "on")+reload)
 	}
-	judgeRoom(n, s, "max_wal_senders", s.FreeSenders, fewestSenders, neededSenders)
+	senders := neededSenders
+	if s.Replica {
+		senders += neededScouts
+	}
+	judgeRoom(n, s, "max_wal_senders", s.FreeSenders, fewestSenders, senders)
 	judgeRoom(n, s, "max_replication_slots", s.FreeSlots, fewestSlots, neededSlots)
 	if s.Settings["max_slot_wal_keep_size"] == "-1" {
 		n.warn("max_slot_wal_keep_size is unlimited, so the server has no limit of its own on the WAL that a slot holds",
