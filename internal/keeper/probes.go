@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/proof"
 	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/wal"
 )
@@ -109,7 +110,7 @@ func (k *Keeper) learnFacts(member int) {
 	} else if m.Primary && k.facts.Catalog != nil && k.anyReplicaCurrent(m.Received) {
 		return // a primary can show a commit later than its replicas do
 	}
-	seen := protocol.Facts{Catalog: m.Catalog, Ownership: m.Ownership, Since: m.After}
+	seen := factsOf(m)
 	switch {
 	case k.facts.Catalog != nil && seen.Version() == k.facts.Version():
 		k.factsThrough = max(k.factsThrough, m.Replayed)
@@ -119,6 +120,11 @@ func (k *Keeper) learnFacts(member int) {
 			n.owed = true
 		}
 	}
+}
+
+// factsOf returns the facts that a member showed in its last sample.
+func factsOf(m *proof.Member) protocol.Facts {
+	return protocol.Facts{Catalog: m.Catalog, Ownership: m.Ownership, Since: m.After}
 }
 
 // answering reports whether a member's last probe succeeded, recently.

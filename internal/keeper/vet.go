@@ -3,7 +3,6 @@ package keeper
 import (
 	"github.com/freshet/freshet/internal/flaw"
 	"github.com/freshet/freshet/internal/proof"
-	"github.com/freshet/freshet/internal/protocol"
 )
 
 // vet decides how much of the stream the nodes may apply.
@@ -55,8 +54,7 @@ func (k *Keeper) vet() {
 func (k *Keeper) replicaShowsNewerFacts() bool {
 	for i := range k.config.Spec.Members {
 		m := k.ledger.Member(i)
-		seen := protocol.Facts{Catalog: m.Catalog, Ownership: m.Ownership}
-		if k.ledger.IsReplica(i) && m.Replayed >= k.facts.Since && seen.Version() != k.facts.Version() {
+		if k.ledger.IsReplica(i) && m.Replayed >= k.facts.Since && factsOf(m).Version() != k.facts.Version() {
 			return true
 		}
 	}
@@ -70,9 +68,8 @@ func (k *Keeper) vettingSample() (*proof.Member, bool) {
 		return nil, false
 	}
 	m := k.ledger.Member(k.stream.member)
-	seen := protocol.Facts{Catalog: m.Catalog, Ownership: m.Ownership}
 	return m, m.Sent >= k.stream.since && m.Started == k.stream.run &&
-		k.ledger.OnHistory(k.stream.member) && seen.Version() == k.facts.Version()
+		k.ledger.OnHistory(k.stream.member) && factsOf(m).Version() == k.facts.Version()
 }
 
 // vettingNeeds reports whether a new probe of the member could move the checked position.
