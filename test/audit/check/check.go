@@ -20,6 +20,7 @@ const (
 	ReadYourWrites Rule = "read-your-writes"
 	Monotonic      Rule = "monotonic"
 	Staleness      Rule = "staleness"
+	Freshness      Rule = "freshness"
 	Strict         Rule = "strict"
 	Linearizable   Rule = "linearizable"
 	Unwritten      Rule = "unwritten"
@@ -32,6 +33,7 @@ const (
 	OriginLimit    Rule = "origin-limit"
 	NoXID          Rule = "no-xid"
 	Slots          Rule = "slots"
+	Senders        Rule = "senders"
 	RetainedWAL    Rule = "retained-wal"
 	NotSynchronous Rule = "not-synchronous"
 	ShutdownDelay  Rule = "shutdown-delay"
@@ -109,6 +111,9 @@ func (r *Report) coverage(h *history.History) {
 			continue
 		}
 		answered[string(read.Mode)]++
+		if read.Fresh > 0 {
+			answered["dated"]++
+		}
 		if read.Borrowed {
 			answered["borrowed"]++
 		} else if read.Session != 0 {
@@ -116,7 +121,7 @@ func (r *Report) coverage(h *history.History) {
 		}
 	}
 	r.note("reads: %v; answered: %v", outcomes, answered)
-	for _, kind := range []string{"single", "multi", "strict", "session", "borrowed", "final"} {
+	for _, kind := range []string{"single", "multi", "strict", "session", "borrowed", "dated", "final"} {
 		if answered[kind] == 0 {
 			r.fail(Evidence, 0, "no %s read was answered", kind)
 		}

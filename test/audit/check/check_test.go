@@ -48,7 +48,7 @@ func sound() *story {
 	s.write(20, 20, 9900, 10_000, history.Acknowledged, true).Session = 1
 	s.write(30, 0, 19_900, 20_000, history.Acknowledged, true)
 	s.write(40, 40, 29_900, 30_000, history.Acknowledged, true)
-	s.read(history.Single, 100, 10, 9)
+	s.read(history.Single, 100, 10, 9).Fresh = ms(1900)
 	s.read(history.Multi, 200, 10, 9).Borrowed = true
 	s.read(history.Strict, 300, 10, 0)
 	s.read(history.Stored, 90_000, 40, 0)
@@ -74,6 +74,9 @@ func TestPlantedRecordsBreakExactlyTheirRules(t *testing.T) {
 		{"nothing", func(*story) {}, nil},
 		{"stale within the bound", func(s *story) { s.read(single, 11_999, 10, 0) }, nil},
 		{"stale at the bound", func(s *story) { s.read(single, 12_000, 10, 0) }, []Rule{Staleness}},
+		{"fresh for what is left of the bound", func(s *story) { s.read(single, 11_000, 10, 0).Fresh = ms(999) }, nil},
+		{"fresh for longer", func(s *story) { s.read(single, 11_000, 10, 0).Fresh = ms(1000) }, []Rule{Freshness}},
+		{"no answer says how fresh it is", func(s *story) { s.Reads[0].Fresh = 0 }, []Rule{Evidence}},
 		{"a deleted row", func(s *story) { s.read(history.Multi, 22_000, 20, 0) }, []Rule{Staleness}},
 		{"an old absence", func(s *story) { s.read(single, 32_000, 0, 0) }, []Rule{Staleness}},
 		{"own write missed", func(s *story) { s.read(single, 10_001, 10, 1) }, []Rule{ReadYourWrites}},
@@ -131,6 +134,8 @@ func TestPlantedRecordsBreakExactlyTheirRules(t *testing.T) {
 			sample(s, history.Sample{Primary: true, NextXID: 5}, history.Sample{Primary: true, NextXID: 6})
 		}, []Rule{NoXID}},
 		{"a synchronous stream", func(s *story) { sample(s, history.Sample{Synchronous: 1}) }, []Rule{NotSynchronous}},
+		{"too many senders", func(s *story) { sample(s, history.Sample{Primary: true, Senders: 9}) }, []Rule{Senders}},
+		{"too many slots", func(s *story) { sample(s, history.Sample{Slots: make([]int64, 7)}) }, []Rule{Slots}},
 		{"a lasting slot", func(s *story) { sample(s, history.Sample{Lasting: 1}) }, []Rule{Slots}},
 		{"a slot that stands still", func(s *story) {
 			sample(s, history.Sample{LSN: 200}, history.Sample{At: 61 * time.Second, LSN: 900, Slots: []int64{100}})

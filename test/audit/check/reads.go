@@ -116,6 +116,9 @@ func (r *Report) answer(read *history.Read, vs versions, s *sessions) time.Durat
 	}
 	at := sessionKey{read.Session, read.Key}
 	floors := []floor{{version: vs.owed(read.Start - bound), rule: Staleness}, latest(s.kept[at], read.AsOf)}
+	if read.Fresh > 0 {
+		floors = append(floors, floor{version: vs.owed(read.Start + read.Fresh - bound), rule: Freshness})
+	}
 	if read.Mode == history.Strict {
 		floors = append(floors, floor{version: vs.owed(read.Start), rule: Strict})
 	}
@@ -187,6 +190,9 @@ func (f floor) String() string {
 
 func describe(read *history.Read) string {
 	result := cmp.Or(read.Error, fmt.Sprint("rev ", read.Row.Rev))
+	if read.Fresh > 0 {
+		result += fmt.Sprint(", fresh for ", read.Fresh, ",")
+	}
 	return fmt.Sprintf("%s read of key %d by %s, %.4f to %.4f s, session %d as of %.4f s, token %.200q, gave %s and token %.200q",
 		read.Mode, read.Key, read.Via, read.Start.Seconds(), read.End.Seconds(), read.Session, read.AsOf.Seconds(), read.Token, result, read.Next)
 }

@@ -12,8 +12,9 @@ const (
 	// mostRetention reads "only seconds" as under a minute. PostgreSQL moves a logical slot's
 	// restart position at records that it logs 15 s apart, so 30 s is usual.
 	mostRetention = time.Minute
-	// mostSlots allows for two keepers and their two successors, and a brief slot of each on a primary.
-	mostSlots    = 8
+	// These are what docs/postgresql.md tells an operator to spare.
+	mostSlots, mostSenders, mostReplicaSenders = 6, 8, 10
+
 	mostShutdown = 5 * time.Second
 )
 
@@ -52,7 +53,7 @@ func (r *Report) origin(h *history.History) {
 func (r *Report) harm(h *history.History) {
 	past := map[string][]history.Sample{}
 	var retention, shutdown time.Duration
-	slots := 0
+	slots, senders := 0, 0
 	for _, s := range h.Samples {
 		earlier := past[s.Member]
 		if s.WithXID > 0 {
@@ -66,6 +67,9 @@ func (r *Report) harm(h *history.History) {
 		}
 		if slots = max(slots, len(s.Slots)); s.Lasting > 0 || len(s.Slots) > mostSlots {
 			r.fail(Slots, s.At, "%s has %d logical slots, and %d are not temporary", s.Member, len(s.Slots), s.Lasting)
+		}
+		if senders = max(senders, s.Senders); s.Senders > mostReplicaSenders || s.Primary && s.Senders > mostSenders {
+			r.fail(Senders, s.At, "%s runs %d WAL senders for the tier", s.Member, s.Senders)
 		}
 		if len(s.Slots) > 0 && !h.Header.ReadOnly {
 			oldest := slices.Min(s.Slots)
@@ -83,6 +87,6 @@ func (r *Report) harm(h *history.History) {
 			r.fail(ShutdownDelay, 0, "%s took %v to shut down", s.Member, s.Took)
 		}
 	}
-	r.note("%d samples: at most %d slots on a member, holding at most %v of WAL; the slowest of %d shutdowns took %v",
-		len(h.Samples), slots, retention.Round(time.Second), len(h.Shutdowns), shutdown.Round(time.Millisecond))
+	r.note("%d samples: at most %d senders and %d slots on a member, holding at most %v of WAL; the slowest of %d shutdowns took %v",
+		len(h.Samples), senders, slots, retention.Round(time.Second), len(h.Shutdowns), shutdown.Round(time.Millisecond))
 }

@@ -101,6 +101,8 @@ type Read struct {
 	Outcome    Outcome
 	Row        Row
 	Error      string `json:",omitempty"`
+	// Fresh is how long after Start the node said that the row stays within the staleness bound.
+	Fresh time.Duration `json:",omitempty"`
 	// The read carried the token that Session had at AsOf. A Borrowed token is another actor's,
 	// and the one that comes back is thrown away.
 	Session  Session `json:",omitempty"`
@@ -123,7 +125,8 @@ type Sample struct {
 	// WithXID and Synchronous count the tier's backends that hold a transaction id, and that
 	// could acknowledge a commit.
 	WithXID, Synchronous int
-	Scouts               int `json:",omitempty"`
+	// Senders counts the tier's WAL senders, of which Scouts are some.
+	Senders, Scouts int `json:",omitempty"`
 }
 
 // Lookups has the time of each key lookup in a member's log, in milliseconds of its wall clock.

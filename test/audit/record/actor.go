@@ -162,7 +162,7 @@ func (a *actor) read(mode history.Mode, keys []int64, with standing) (unanswered
 	reads := make([]history.Read, len(keys))
 	for i, key := range keys {
 		r, err := call, replies[i].err
-		r.Key, r.Outcome = key, history.Answered
+		r.Key, r.Outcome, r.Fresh = key, history.Answered, replies[i].fresh
 		if err != nil {
 			r.Outcome = via.classify(err)
 		} else if r.Row, err = decode(key, replies[i].row); err != nil {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -24,8 +25,9 @@ type request struct {
 }
 
 type reply struct {
-	row []byte
-	err error
+	row   []byte
+	fresh time.Duration
+	err   error
 }
 
 // client is one way to read. It returns a reply for each key, and the session's next token.
@@ -63,7 +65,7 @@ func (c goClient) read(ctx context.Context, q request) ([]reply, string) {
 		replies[0].row, replies[0].err = reader.Get(ctx, q.keys[0])
 	default:
 		for i, result := range reader.GetMany(ctx, q.keys) {
-			replies[i] = reply{result.Row, result.Err}
+			replies[i] = reply{row: result.Row, err: result.Err}
 		}
 	}
 	return replies, session.Token()
@@ -97,7 +99,7 @@ func (c redisClient) read(ctx context.Context, q request) ([]reply, string) {
 		if errors.Is(err, redis.Nil) {
 			err = nil
 		}
-		return []reply{{row, err}}, ""
+		return []reply{{row: row, err: err}}, ""
 	}
 	values, err := c.MGet(ctx, q.keys...).Result()
 	if err != nil {

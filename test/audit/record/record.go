@@ -31,7 +31,7 @@ type Load struct {
 	Seed uint64
 	// The rows with ids below Keys are overwritten. Two operations in three go to those below HotKeys.
 	Keys, HotKeys int64
-	// Readers and Writers use all clients by turns. Each node also has two readers of its own.
+	// Readers and Writers use all clients by turns. Each node also has three readers of its own.
 	Readers, Writers int
 	// Think is an actor's mean pause between operations.
 	Think time.Duration
@@ -54,6 +54,7 @@ type Recorder struct {
 
 	helper         *freshet.Client
 	shared, pinned []client
+	binary         []client
 	closers        []func()
 
 	revs, sessions atomic.Int64
@@ -99,6 +100,8 @@ func (r *Recorder) connect(ctx context.Context, c Cluster) (err error) {
 			Addr: node.Addr, Password: c.Password, Protocol: 2, MaxRetries: -1, ContextTimeoutEnabled: true,
 			OnConnect: func(ctx context.Context, conn *redis.Conn) error { return conn.ReadOnly(ctx).Err() },
 		})))
+		own := &binaryClient{name: fmt.Sprint("binary node", i), addr: node.Addr, password: c.Password}
+		r.binary, r.closers = append(r.binary, own), append(r.closers, own.close)
 	}
 	r.shared = append(r.shared, stock("go-redis", redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs: addrs, Password: c.Password, RouteRandomly: true, ContextTimeoutEnabled: true,
@@ -189,7 +192,7 @@ func (r *Recorder) Run(ctx context.Context) error {
 		}
 		all.Go(func() { a.run(ctx, i < r.load.Writers) })
 	}
-	for _, node := range slices.Repeat(r.pinned, 2) {
+	for _, node := range slices.Concat(r.pinned, r.pinned, r.binary) {
 		a := r.newActor(node)
 		all.Go(func() { a.run(ctx, false) })
 	}

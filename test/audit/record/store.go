@@ -98,6 +98,7 @@ const sampleSQL = `SELECT
 	(SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary),
 	(SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'freshet:%' AND backend_xid IS NOT NULL),
 	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%' AND sync_state <> 'async'),
+	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%'),
 	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%:scout' AND state = 'streaming')`
 
 func (s *store) sample(ctx context.Context, m *member) (history.Sample, error) {
@@ -107,7 +108,7 @@ func (s *store) sample(ctx context.Context, m *member) (history.Sample, error) {
 	var timeline string
 	var owned []int64
 	err := m.pool.QueryRow(ctx, sampleSQL).Scan(&timeline, &sample.LSN, &sample.NextXID, &owned,
-		&sample.Slots, &sample.Lasting, &sample.WithXID, &sample.Synchronous, &sample.Scouts)
+		&sample.Slots, &sample.Lasting, &sample.WithXID, &sample.Synchronous, &sample.Senders, &sample.Scouts)
 	if err != nil {
 		return sample, err
 	}
