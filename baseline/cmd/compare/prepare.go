@@ -65,7 +65,7 @@ func pin(ctx context.Context, processors string, store *rig.Rig, cache traffic.T
 	return nil
 }
 
-// preload reads the first rows, which are the active ones, until the cache holds them. Once is not
+// preload reads the rows with the lowest ids until the cache holds them. Once is not
 // always enough: a baseline drops the fills that reach its server after their leases have ended.
 func preload(ctx context.Context, store *rig.Rig, cache traffic.Reader, rows int) error {
 	const mostPasses = 8

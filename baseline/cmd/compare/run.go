@@ -38,7 +38,7 @@ func (s *settings) flags() *pflag.FlagSet {
 	flags.IntVar(&s.procs, "procs", 4, "GOMAXPROCS of the process with the generator and the client; 0 leaves Go's default")
 	flags.IntVar(&s.nodeProcs, "node-procs", 0, "GOMAXPROCS of each Freshet node; 0 leaves Go's default, while each baseline process has one thread")
 	flags.StringVar(&s.pin, "pin", "", "confine the cache servers to these `processors`, such as 0-3")
-	flags.BoolVar(&s.preload, "preload", false, "cache every active row before warm-up, then time 1,000 goroutines that read in a loop")
+	flags.BoolVar(&s.preload, "preload", false, "before warm-up, cache as many rows as are active (those very rows, if none is cold), and time 1,000 goroutines that read them")
 	return flags
 }
 
