@@ -64,6 +64,11 @@ A million seeds have not been run. They need four to seven hours of CPU.
 | 27ce91f | 4, all stuck: our first fix refused any other facts at the same position, which never ends if the log stands still. |
 | 563edfa, fadc3f3 | None |
 
+**A test that had stopped testing.** The four seeds above that we kept in a test named other runs once the simulator drew
+differently. At 8281c3b it passed without any of the three fixes, and no test of `sim`, `keeper` or `cache` missed the first two.
+`halfshown_test.go` now plays both histories. Each fails about 40 of its first 500 seeds without its rule, and none of 10,000 with it.
+A unit test in `cache` holds the rule for facts at one position.
+
 ## Planted flaws
 
 Each rule in `internal/flaw` has a history in `histories_test.go` that passes with the rule and

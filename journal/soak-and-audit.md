@@ -31,6 +31,37 @@ a scout, a shared get, a reported loss. That caught the first restore trial, whi
 The first looked like the cache serving absent rows, with 1,270 violations of `unwritten`. The rule `evidence`
 showed that the database had lost them.
 
+## A second reading of the promises
+
+One figure that clients get had no check: how long an answer stays within the bound. Only the binary protocol carries
+it, and the Go client ignores it. The audit now has a client written from [protocol.md](../docs/protocol.md) alone, which
+worked at the first try. A node edited to claim 1.9 s for every answer gave 11 violations of `freshness` in `streams-alone`.
+Slots and WAL senders are now held to the figures that the manual asks an operator to spare.
+
+The rule `false-loss` is weaker than its description was. A token's position may lie past its write, so once a record
+has any lost write, the audit accepts `LOST` for every token. The simulator judges each report.
+
+### Released Go clients and the new tokens
+
+**Wrong guess: the client of 2da6b6f merges parts of different runs, and so drops one.** It takes the run for a timeline,
+and never merges two of those. It would merge two timelines of one run, but a primary has only one in a run.
+
+| Experiment at 8281c3b | Result |
+| --- | --- |
+| The simulator's clients merge with the old code: 21,000 seeds of restores, reused timelines, restarts and random faults | No violation. Of 21 million tokens, 6 million named two runs of a shard, and none gave a run a second timeline. |
+| The old and new code merge the same tokens | 1,531 results had different parts. The 1,335 that we classified were all of tokens over 512 bytes, where the two may give up different logs' keys first. |
+| The audit, built with the old client, seed 901: `quorum`, `reused-timeline`, both restores, `async-moves`, `async-losses` | 3,219 reports of a loss, and one `silent-loss`, in the last. |
+
+That one is the old client's own fault, from the table above: one key of a multi-get got `LOST`, and another the surviving
+row. The token was whole. So old clients carry the tokens safely, but only an upgrade gives them that fix.
+
+### PostgreSQL 16 to 18
+
+At 8281c3b, `go test ./...` passed on 16.14, with 486 tests and three skipped: one needs a browser, one is the simulator's largest, and one
+needs a git checkout, in which it passed too. The tests of `scout` and `setup` passed on 16.14, 17.10 and 18.6, with a new seed.
+A C program compared 102 of the scout's sizes, offsets and flags with each of those versions' headers, and found no difference.
+Each of the 13 fuzz targets ran for 60 s on four cores, through 0.3 to 17 million inputs, and found nothing.
+
 ## Soaks
 
 `freshet bench workloads/soak.yaml --scale 0.15`: 31 minutes of random overlapping faults, 19,000 reads a

@@ -1,0 +1,32 @@
+package cache
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/wal"
+)
+
+// A primary flushes a catalog change before it shows it, so two keepers can see different facts at one position.
+func TestAtOnePositionOnlyFactsFirstSeenNoEarlierAreAdopted(t *testing.T) {
+	c := newLateFeed()
+	s := c.layout.Load().shards[0]
+	c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)
+	for _, step := range []struct {
+		reported origin.Fingerprint
+		since    wal.LSN
+		want     origin.Fingerprint
+	}{{2, 100, 2}, {1, 0, 2}, {3, 100, 3}} {
+		facts, catalog := *c.report.Facts, *c.report.Facts.Catalog
+		facts.Catalog, facts.Since, catalog.Fingerprint = &catalog, step.since, step.reported
+		c.report.Facts, c.report.Version, c.report.FactsThrough = &facts, facts.Version(), 100
+		c.hear(nil, nil)
+		if got := s.facts.Catalog.Fingerprint; got != step.want {
+			t.Errorf("after %+v the node has the facts %d", step, got)
+		}
+		if s.view.Load().horizon != 0 {
+			t.Errorf("after %+v the node keeps a horizon from under other facts", step)
+		}
+	}
+}
