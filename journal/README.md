@@ -36,4 +36,5 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [bench](bench.md) | How does the bench send and judge its load, and can it fail? |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |
 | [soak-and-audit](soak-and-audit.md) | What did long runs and outside checks on real servers find? |
+| [scale](scale.md) | What happens on separate machines, up to Tramline's real size? |
 | [assumptions](assumptions.md) | Where did the code disagree with PostgreSQL, pgx or etcd? |
