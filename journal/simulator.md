@@ -13,13 +13,13 @@ the model's own record of versions. Neither shares logic with the tier. After th
 holder must answer every key strictly and then from memory, with no read or slot left over.
 
 Each seed draws a few kinds of fault rather than all, so that rare meetings come up more often.
-A seed covers about 10 simulated seconds and 35 faults, for 12 ms of CPU on a quiet machine and 24
+A seed covers about 10 simulated seconds and 38 faults, for 12 ms of CPU on a quiet machine and 24
 on a crowded one.
 
 ```
 go test ./internal/sim                                            # 2,000 seeds and the histories
 go test ./internal/sim -run '^TestRandomFaults$' -seed 509        # one seed's story
-go test ./internal/sim -run Random -seeds 1000000 -timeout 0
+go test ./internal/sim -run '^TestRandomFaults$' -seeds 1000000 -timeout 0
 go test ./internal/sim -run TenTimes -large                       # 640 shards, 200 nodes
 go test ./internal/sim -tags freshet_flaws -run 'Without|Flaw'    # planted flaws
 ```
@@ -31,11 +31,10 @@ A seed names a run only at one commit, so bugs are kept as directed tests instea
 | Run | Result |
 | --- | --- |
 | Seeds 1 to 125,000, shortly before da3bc8b | 2 failures, both fixed in it |
-| Seeds 125,001 to 200,000 at da3bc8b | 5 failures: 3 from the last bug below, 1 from the model losing a confirmation, and 1 that is still open |
+| Seeds 125,001 to 200,000 at da3bc8b | 5 failures: 3 from the node that was never fed again (below), 1 from the model losing a confirmation, and 1 over the origin limit (seed 166249, below), since fixed |
 | 1,000 seeds of a minute of faults each, at da3bc8b | no failure |
 | 640 shards and 200 nodes, 141 faults in 12 simulated seconds, at da3bc8b | no failure; 192 s of CPU and 1 GB |
-
-A million seeds have not been run. They need four to seven hours of CPU.
+| The same with 154 faults in 10 simulated seconds, at 8281c3b | no failure; 164 s of CPU |
 
 ## Bugs found
 
@@ -56,17 +55,19 @@ A million seeds have not been run. They need four to seven hours of CPU.
 
 ## A million seeds
 
-`go test ./internal/sim -run RandomFaults -first N -seeds 50000`, on 20 machines of 8 cores, takes three minutes.
+`go test ./internal/sim -run '^TestRandomFaults$' -first N -seeds 50000`, on 20 machines of 8 cores, takes three minutes.
+On 12 cores that had other work too, the 20 parts took 32 minutes.
 
 | Commit | Failures in seeds 1 to 1,000,000 |
 | --- | --- |
 | 2d36561 | 2: the last two rows above. 200,000 seeds had shown neither. |
 | 27ce91f | 4, all stuck: our first fix refused any other facts at the same position, which never ends if the log stands still. |
 | 563edfa, fadc3f3 | None |
+| 8281c3b, with scouts, two guards and tokens that name a run | None, in 38 million faults and 680 million answers |
 
 **A test that had stopped testing.** The four seeds above that we kept in a test named other runs once the simulator drew
 differently. At 8281c3b it passed without any of the three fixes, and no test of `sim`, `keeper` or `cache` missed the first two.
-`halfshown_test.go` now plays both histories. Each fails about 40 of its first 500 seeds without its rule, and none of 10,000 with it.
+`halfshown_test.go` now plays both histories. Each fails at least 40 of its first 500 seeds without its rule, and none of 10,000 with it.
 A unit test in `cache` holds the rule for facts at one position.
 
 ## Planted flaws
@@ -96,10 +97,11 @@ switch drops positions at once, which is cruder than timing them from a probe's 
   leaps of up to 4 s, 9 of 8,000 seeds broke read-your-writes or a strict read. Dropping positions
   from tokens and carrying a horizon between clocks both need elapsed time to be real. Members'
   wall clocks do leap.
-- **The checker lets a lost write go unreported in two cases that the tier cannot know of:** the
-  promoted member had been rebuilt or marked out since the write, or the range has moved since.
-  Demanding the report there failed 6 of 40,000 seeds. The row returned must still be current.
+- **The checker lets a lost write go unreported where the tier cannot know of it:** a write that seemed safe
+  may have left the token after 2 s, and after a restore under `quorum` or amid node restarts only its writer
+  must be told. The row returned must still be current.
 
 Not modelled: races between goroutines, the drivers, the client library, `internal/node` and etcd
-themselves, tables with a problem, restored snapshots, and two promotions to one timeline number.
+themselves, and tables with a problem. Restored snapshots and two promotions to one timeline number have scenarios of
+their own in `runs_test.go`, and are not among the random faults.
 The first 400 seeds reached 93% of the statements of `keeper`, `cache` and `proof`.

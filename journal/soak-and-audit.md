@@ -79,6 +79,24 @@ The two runs at 2d36561 had 219 and 201 faults. Medians, in the first and the la
 | WAL that they retain, MB | 1.3, 1.8 | 1.1, 1.8 | 33 |
 
 The faults kill every node every few minutes, so these runs could not show a slow leak in a node that stays up.
+At 8281c3b a second run therefore left out `node_kill`, `node_restart` and `all_nodes_kill`. The two ran side by side,
+on five cores each.
+
+| Measure | Every kind of fault, seed 48117 | No node dies, seed 59203 |
+| --- | --- | --- |
+| Faults | 222 | 203 |
+| Violations | 0 | 0 |
+| Origin peak, of 600 | 600 | 600 |
+| Absorbed; refused | 91.4%; 5.9% | 97.5%; 0.88% |
+| A node's memory, MB: first fifth, last fifth, highest | 91, 88, 136 | 104, 105, 140 |
+| A node's goroutines | 65, 65, 98 | 64, 64, 86 |
+| A member's slots | 1, 1, 3 | 1, 1, 2 |
+| WAL that they retain, MB | 0.3, 0.3, 26 | 0.7, 0.7, 32 |
+
+The second run's costliest fault was a primary that was cut off for 11.6 s and not replaced: its shard lost 9.5 s of
+traffic, and had no origin read for 10 s. The refusals said that proofs went on and the stream was behind, yet no scout opened. That is how a primary
+lost in the middle of a WAL record looks, though the logs have no positions to prove it. Of that run's other 49 crashes, pauses
+and cut-offs of a primary, 44 cost under 0.2 s and none over 2.2 s.
 
 ## A measurement that told us little
 
