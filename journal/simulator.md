@@ -35,6 +35,7 @@ A seed names a run only at one commit, so bugs are kept as directed tests instea
 | 1,000 seeds of a minute of faults each, at da3bc8b | no failure |
 | 640 shards and 200 nodes, 141 faults in 12 simulated seconds, at da3bc8b | no failure; 192 s of CPU and 1 GB |
 | The same with 154 faults in 10 simulated seconds, at 8281c3b | no failure; 164 s of CPU |
+| 100,000 seeds under decoding lag, and 2,000 of a minute of faults each, at 8281c3b | no failure |
 
 ## Bugs found
 
@@ -64,6 +65,8 @@ On 12 cores that had other work too, the 20 parts took 32 minutes.
 | 27ce91f | 4, all stuck: our first fix refused any other facts at the same position, which never ends if the log stands still. |
 | 563edfa, fadc3f3 | None |
 | 8281c3b, with scouts, two guards and tokens that name a run | None, in 38 million faults and 680 million answers |
+
+At 8854019 the first 50,000 seeds gave exactly the counts of 8281c3b, down to the number of events.
 
 **A test that had stopped testing.** The four seeds above that we kept in a test named other runs once the simulator drew
 differently. At 8281c3b it passed without any of the three fixes, and no test of `sim`, `keeper` or `cache` missed the first two.

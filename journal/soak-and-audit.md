@@ -31,6 +31,14 @@ a scout, a shared get, a reported loss. That caught the first restore trial, whi
 The first looked like the cache serving absent rows, with 1,270 violations of `unwritten`. The rule `evidence`
 showed that the database had lost them.
 
+At 8854019, `make audit` passed all 25 trials with seed 82417, the upgrade from 2da6b6f included. The stalest answer
+was 1.887 s behind. Of the trials that had failed before their fixes, `async-moves` and `restore-solo` passed with
+seed 901, and `async-losses` with 71. **`async-moves` with seed 904 failed, for a new reason:**
+
+| Finding | Evidence | Cause |
+| --- | --- | --- |
+| The sandbox's mover left an old row on the new shard. | Key 6 had a lost write's row for 50 ms after a move, until its next write: 2 violations of `strict`, and 1 each of `linearizable` and `read-your-writes`. | The mover finds changed rows by `xmin`. It copied the row, the old shard failed over and lost that write, and its successor gave the same transaction id to the key's last write. The samples show 3408 as the next id just before each of the two. So the last pass skipped the row, and the cache served what the new shard held. |
+
 ## A second reading of the promises
 
 One figure that clients get had no check: how long an answer stays within the bound. Only the binary protocol carries
