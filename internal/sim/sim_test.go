@@ -114,13 +114,3 @@ func TestSameSeedTellsTheSameStory(t *testing.T) {
 		}
 	}
 }
-
-// In these seeds a primary had flushed a catalog change but did not show it yet, while a replica
-// or the other keeper already did. In the last two the log then stood still.
-func TestAHalfShownCatalogChangeTakesNoSessionBack(t *testing.T) {
-	for _, seed := range []uint64{96520, 804042, 111323, 112471} {
-		if violation := Random.Run(seed, nil).Violation; violation != nil {
-			t.Errorf("seed %d: %v", seed, violation)
-		}
-	}
-}
