@@ -39,6 +39,10 @@ seed 901, and `async-losses` with 71. **`async-moves` with seed 904 failed, for 
 | --- | --- | --- |
 | The sandbox's mover left an old row on the new shard. | Key 6 had a lost write's row for 50 ms after a move, until its next write: 2 violations of `strict`, and 1 each of `linearizable` and `read-your-writes`. | The mover finds changed rows by `xmin`. It copied the row, the old shard failed over and lost that write, and its successor gave the same transaction id to the key's last write. The samples show 3408 as the next id just before each of the two. So the last pass skipped the row, and the cache served what the new shard held. |
 
+A test now makes that history, and fails without the fix: a row's version also names the server's run, so a failover
+makes the next pass copy everything. Comparing the two shards' rows by hash would be as right, but would read every
+moving row while its writers wait. The manual warns other movers.
+
 ## A second reading of the promises
 
 One figure that clients get had no check: how long an answer stays within the bound. Only the binary protocol carries

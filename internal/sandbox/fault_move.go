@@ -3,7 +3,6 @@ package sandbox
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -11,10 +10,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
-
-// moveChunk is how many rows a move copies or deletes in one transaction. Small ones keep it
-// from delaying the streams of the keys that stay.
-const moveChunk = 1000
 
 // moveRange moves the first buckets that began on a shard, from wherever each is now. Naming
 // that same shard as the destination therefore moves them back.
@@ -46,9 +41,6 @@ type move struct {
 	// copiedOn is the new shard's timeline when the copy began.
 	copiedOn int64
 }
-
-// versions maps a row's id to the transaction that wrote it last.
-type versions map[int64]uint32
 
 func (m *move) execute(ctx context.Context) error {
 	copied, err := m.copyAll(ctx)
@@ -104,19 +96,6 @@ func (m *move) handOver(ctx context.Context, copied versions) error {
 	return err
 }
 
-func (m *move) copyAll(ctx context.Context) (versions, error) {
-	err := m.to.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "SELECT freshet.timeline()").Scan(&m.copiedOn)
-	})
-	if err == nil {
-		err = m.purge(ctx, m.to)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return m.copyChanges(ctx, nil)
-}
-
 func (m *move) take(ctx context.Context, epoch int64) error {
 	return m.to.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		for {
@@ -161,84 +140,5 @@ func (m *move) outlastTransactions(ctx context.Context) error {
 				return err
 			}
 		}
-	})
-}
-
-// list returns the versions of the moving rows that a shard holds.
-func (m *move) list(ctx context.Context, sh *shard) (found versions, err error) {
-	query := fmt.Sprintf("SELECT id, xmin FROM %s WHERE ((id %% %[2]d + %[2]d) %% %[2]d)::int = ANY ($1::int[])",
-		Table, len(m.run.gate.buckets))
-	err = sh.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		found = versions{}
-		var id int64
-		var xmin uint32
-		rows, _ := conn.Query(ctx, query, m.buckets) // ForEachRow reports the error
-		_, err := pgx.ForEachRow(rows, []any{&id, &xmin}, func() error {
-			found[id] = xmin
-			return nil
-		})
-		return err
-	})
-	return found, err
-}
-
-// copyChanges copies what was written or deleted since the versions in before. A row that
-// changes meanwhile differs from the returned versions, so the next pass copies it again.
-func (m *move) copyChanges(ctx context.Context, before versions) (versions, error) {
-	now, err := m.list(ctx, m.from)
-	if err != nil {
-		return nil, err
-	}
-	var changed []int64
-	for id, version := range now {
-		if before[id] != version {
-			changed = append(changed, id)
-		}
-	}
-	for id := range before {
-		if _, kept := now[id]; !kept {
-			changed = append(changed, id)
-		}
-	}
-	slices.Sort(changed)
-	for ids := range slices.Chunk(changed, moveChunk) {
-		if err := m.copyRows(ctx, ids); err != nil {
-			return nil, err
-		}
-	}
-	return now, nil
-}
-
-func (m *move) copyRows(ctx context.Context, ids []int64) error {
-	var rows string
-	err := m.from.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "SELECT coalesce(json_agg(t), '[]')::text FROM "+Table+" t WHERE id = ANY ($1)", ids).Scan(&rows)
-	})
-	if err != nil {
-		return err
-	}
-	return m.to.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		var replace pgx.Batch // one transaction
-		replace.Queue(deleteRows, ids)
-		replace.Queue("INSERT INTO "+Table+" SELECT * FROM json_populate_recordset(NULL::"+Table+", $1::text::json)", rows)
-		return conn.SendBatch(ctx, &replace).Close()
-	})
-}
-
-const deleteRows = "DELETE FROM " + Table + " WHERE id = ANY ($1)"
-
-// purge deletes the moving rows from a shard that does not own them.
-func (m *move) purge(ctx context.Context, sh *shard) error {
-	leftovers, err := m.list(ctx, sh)
-	if err != nil {
-		return err
-	}
-	return sh.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		for ids := range slices.Chunk(slices.Sorted(maps.Keys(leftovers)), moveChunk) {
-			if _, err := conn.Exec(ctx, deleteRows, ids); err != nil {
-				return err
-			}
-		}
-		return nil
 	})
 }
