@@ -67,3 +67,55 @@ took most of that, and the generator's tick adds 0.6 ms to the median. Its other
 - **Cold starts** under the full load reached 95% absorbed in the 14th second at 26 shards and the 15th at 64. They
   refused reads for 8 and 11 s. Fills began in the first second and were at the limit by the third, so the stall did not come back. In the
   first 5 s a node took 1.9 cores at 26 shards and 3.2 at 64, against 0.5 to 0.6 when warm.
+
+## Throughput at 4, 8 and 20 nodes
+
+`workloads/capacity.yaml` at `fed31b5`, with `--tick 4ms`. Each node came with two shards and two generators, and
+every machine had 4 cores. The steps then run from 126,000 to 482,000 reads a second a node. One cluster of 100 machines
+ran 20 nodes, then 4 and 8 side by side, in turn, on different machines each time. No run had a violation.
+
+A node left to itself outruns the generators that we could afford, so we also made it smaller, in two ways. The
+figures are the last step met, in k reads/s a node, for every run:
+
+| Node | 4 nodes | 8 nodes | 20 nodes | Of linear, by medians: 8, 20 |
+| --- | --- | --- | --- | --- |
+| As shipped | 482, every step | 482, every step | 454 | unknown; at most 94% |
+| `GOMAXPROCS=1` | 429, 321, 482 (every step) | 269, 321, 321 | 189, 179 | 75%, 43% |
+| Held to one core by `taskset` | 269, 303 | 226, 201 | under 126 | 75%, under 44% |
+
+The target of 90% is **missed** by nodes of one thread, and **not shown** for nodes as shipped, because 4 and 8 of
+those were never saturated. A third run of 20 with `GOMAXPROCS=1` did not start: a clock had drifted by 23 ms.
+
+As shipped, 20 nodes answered 9.1 million reads a second with a p99 of 69 ms. At 9.6 million it was 101 ms, where 100
+are allowed, and 0.001% were refused. At equal load a node, in those three runs:
+
+| At 454,000 reads/s a node | 4 nodes | 8 nodes | 20 nodes |
+| --- | --- | --- | --- |
+| A node's process, cores | 0.72 | 0.70 | 0.83 |
+| The same at 303,000 | 0.53 | 0.53 | 0.60 |
+| p99, ms | 9.8 | 15.7 | 69 |
+| Ping, generator to node: p50, ms | 1.2 | 2.3 | 6.7 |
+
+So reads for each second of a node's CPU time fall to 87 or 88% at 20 nodes, and not at all at 8.
+
+**What saturated.** In the last two rows it was the nodes. The same generators and databases carried 454,000 or more
+a node at every size once the nodes had their threads. Database machines were about half busy, and generators' a third
+to a half. In the four runs that we looked at, all generators fell behind in the same step.
+
+But a saturated node ran only 0.5 to 0.7 of the time, and for the rest waited for a processor, though its machine was half
+idle. We take it that each packet it sends wakes a tunnel thread on its own core. More nodes mean more and smaller
+packets, since every generator and keeper talks to every node, so these machines overstate the cost of size. We could
+not separate the two. The slowest machine also sets a cluster's limit, and 20 have a slower one than 4.
+
+### Attempts that measured something else
+
+| Set-up | Result |
+| --- | --- |
+| 4 nodes on machines of one core, 8 shards, `--tick 1ms` | No step met. The node got a quarter of the core; the tunnel and the host took the rest. |
+| 8 nodes held to one core, 26 shards, `--tick 1ms` | No step met: the first asks for 206,000 a node. |
+| 4 nodes, 13 shards, 12 generators on 4 machines, `--tick 1ms`, steps of 18% | 183,000 a node, as shipped and with `GOMAXPROCS=1`, because one slow machine's generators fell behind. 132,000 when held to one core. |
+| The table's 4 nodes, on another cluster | 405,000 with `GOMAXPROCS=1`, and 286,000 held to one core. Each missed one or two earlier steps. |
+
+**Past saturation, answers fall.** Twenty nodes with `GOMAXPROCS=1` answered 5.0 and 4.8 million reads a second at best, and then
+4.3 and 4.5 million of 9.6. Held to one core they answered 3.4 million at best, and 2.0 million of 9.6. Most errors were
+`no node answered`.
