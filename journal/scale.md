@@ -72,7 +72,7 @@ took most of that, and the generator's tick adds 0.6 ms to the median. Its other
 
 `workloads/capacity.yaml` at `fed31b5`, with `--tick 4ms`. Each node came with two shards and two generators, and
 every machine had 4 cores. The steps then run from 126,000 to 482,000 reads a second a node. One cluster of 100 machines
-ran 20 nodes, then 4 and 8 side by side, in turn, on different machines each time. No run had a violation.
+ran 20 nodes, then 4 and 8 side by side, in turn, with the small sizes on varying machines. No run had a violation.
 
 A node left to itself outruns the generators that we could afford, so we also made it smaller, in two ways. The
 figures are the last step met, in k reads/s a node, for every run:
@@ -87,7 +87,7 @@ The target of 90% is **missed** by nodes of one thread, and **not shown** for no
 those were never saturated. A third run of 20 with `GOMAXPROCS=1` did not start: a clock had drifted by 23 ms.
 
 As shipped, 20 nodes answered 9.1 million reads a second with a p99 of 69 ms. At 9.6 million it was 101 ms, where 100
-are allowed, and 0.001% were refused. At equal load a node, in those three runs:
+are allowed, and 0.001% were refused. The same three runs, at equal load:
 
 | At 454,000 reads/s a node | 4 nodes | 8 nodes | 20 nodes |
 | --- | --- | --- | --- |
@@ -119,3 +119,48 @@ not separate the two. The slowest machine also sets a cluster's limit, and 20 ha
 **Past saturation, answers fall.** Twenty nodes with `GOMAXPROCS=1` answered 5.0 and 4.8 million reads a second at best, and then
 4.3 and 4.5 million of 9.6. Held to one core they answered 3.4 million at best, and 2.0 million of 9.6. Most errors were
 `no node answered`.
+
+## The audit
+
+[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of two runs, which had no violation. The
+recorder's machine had 4 cores, and the others 2. Each database machine held a member of each shard and one of etcd 3.7.4, which
+was built from its Go module. A failover detached both replicas and promoted the one with more log. The old primary came
+back as a fresh copy.
+
+| Fault, by the second at which it began | Seed 9417, `fff8469` | Seed 3862, `0cbf8e0` |
+| --- | --- | --- |
+| Logical senders stopped for 8 s | 8, 114, 160 | 6, 115 |
+| A primary killed; failover | 28, 262 | 119 |
+| Both primaries cut from their replicas and the recorder, but not from all nodes; failover | 57 | 52 |
+| A database machine loses power; failover of both shards, with no notice | 175 | |
+| A database machine paused | 210 | 22, with a failover |
+| A database machine's servers restarted | 72, 224 | 37, 69 |
+| Power loss of all nodes; of all members | 99; 127 | 80; 99 |
+| A node killed; paused; restarted | 48, 117, 232; 41, 171; 140, 285 | 137; 10; 163 |
+| Other partitions; one-way ones | 19, 196, 250; 81, 89, 276 | none; 87, 153 |
+| Delay and loss | 78, 192 | 46 |
+| Clocks move: nodes and recorder; members and etcd | 2; 150 | 1; 1 |
+
+- **The limit was reached, and not passed.** The busiest sliding second had exactly 200 reads, where earlier runs had 190:
+  guards now [count permits](budget-guard.md#counting-permits).
+- **Scouts** were seen on both shards, in each of the five spells of stopped senders.
+- **A member's clock that jumps ahead ends its streams.** The members logged 52 and 35 replication timeouts of Freshet's
+  senders, from all causes. When the second run ended by resetting all clocks at once, both shards spent their limit for 3 s.
+- **One silent member of etcd is an outage of about 12 s.** After the first run its leader was frozen for 45 s. The others elected
+  a new one within 1 s, but all four nodes reported that etcd did not answer until 12.1 to 12.2 s. That fits the client's keep-alive
+  of 10 s, the least that gRPC allows, and its timeout. Membership stands still meanwhile.
+- **A wrong explanation.** Earlier runs put a steady 8% of refusals down to small nodes and a low limit. In these runs a steady 10%
+  were redirections of the readers that stay with one node.
+
+Earlier runs of 205 s, on the same layout with etcd 3.4.16 in at least the first two:
+
+| Commit | Seed | Reads answered | Refused or redirected | Stalest answer | Most origin reads in a second | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1366b28 | 7101 | 377,142 | 39,914 | 1.84 s | 190 | 0 |
+| 3ba03ee | 8233 | 388,284 | 41,551 | 1.80 s | 190 | 0 |
+| 27ce91f | 5521 | 376,594 | 40,242 | 1.86 s | 190 | 0 |
+| fadc3f3 | 6634 | 349,063 | 35,996 | 1.73 s | 190 | 0 |
+
+In those first two, etcd stopped revoking expired leases after its clocks went back, and the nodes stayed out of touch with it.
+etcd 3.7.4 did not do that. In a separate test of that time, which was not repeated, the members' clocks went back an hour just
+after a guard froze. It kept its locks and its stream for its whole pause of 20 s, as [the guarantees](../docs/guarantees.md) warn.
