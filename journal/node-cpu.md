@@ -88,9 +88,24 @@ Three designs were costed from this profile, and not built:
 - **Permits handed to nodes in advance,** so that a miss needs no message that anyone waits for. At best it saves a quarter.
   But two holders could then fill one key at once, and with 200 nodes most permits would expire unused.
 - **Holding each key on its shard's two keepers,** so that feeds and misses need no peer at all. That saves about 40%, the
-  most of any, and is the one to try next. But stock clients route by slot, and a lost node would then take whole shards.
+  most of any. But stock clients route by slot, and a lost node would then take whole shards.
 
-Even all three would not reach twice the baselines: the client library alone takes about half of their total.
+## The floor for any placement
+
+Before building the third, we measured the best that it could do. One node keeps every shard and holds every key, so it sends
+no message to a peer and has no second copy or second stream. `tramline.yaml` with `min_nodes: 1` and `cache_mb: 1024`,
+three alternating runs of `compare --warmup 25 --duration 10` at `fed31b5`, on an idle EPYC:
+
+| Cores | Servers and stream | Client and bench | p99, ms |
+| --- | --- | --- | --- |
+| One node, `freshet@2ms` | 0.31 (0.29 to 0.31) | 0.91 (0.88 to 0.91) | 3.1 |
+| One Valkey, `valkey@3ms` | 0.32 (0.30 to 0.33) | 0.86 (0.84 to 0.88) | 3.9 |
+| Four nodes, in the series before | 0.78 (0.72 to 0.89) | 1.04 (0.98 to 1.11) | 4.5 |
+| Four Valkeys, likewise | 0.44 (0.43 to 0.50) | 0.97 (0.97 to 1.09) | 4.1 |
+
+So one node with its proofs costs what one Valkey with its updater does, and the whole gap comes with having several: two
+streams, two copies and a shared limit. Removing all of it would draw level, not double. Twice the baseline would leave 0.38
+cores for everything, of which the baseline's own client library takes 0.33. We did not give up routing by slot for that.
 
 ## Wrong guesses
 
@@ -99,3 +114,4 @@ Even all three would not reach twice the baselines: the client library alone tak
 - That putting off peers' packets would be most of the gain. Most of it came from not passing work between threads.
 - That a gain on one machine carries over. On the idle EPYC the same code took 1.0 to 1.1 cores where the busy one
   gave 0.73. We think that a vCPU which sleeps deeply comes back with cold caches, but did not show it.
+- That short runs on a twelfth of the rows give the ratio to the baselines. They gave 0.8, and full runs 0.41 to 0.65.
