@@ -43,6 +43,9 @@ A test now makes that history, and fails without the fix: a row's version also n
 makes the next pass copy everything. Comparing the two shards' rows by hash would be as right, but would read every
 moving row while its writers wait. The manual warns other movers.
 
+At 855ee80, with that fix, `async-moves` ran once with seed 904 and passed, through 42 faults and 316 lost writes.
+A seed does not fix the timing, so the test is the stronger evidence.
+
 ## A second reading of the promises
 
 One figure that clients get had no check: how long an answer stays within the bound. Only the binary protocol carries
