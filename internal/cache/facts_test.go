@@ -30,3 +30,15 @@ func TestAtOnePositionOnlyFactsFirstSeenNoEarlierAreAdopted(t *testing.T) {
 		}
 	}
 }
+
+func TestFactsThatArriveLateEndTheTrackingOfAllThatWasApplied(t *testing.T) {
+	c := newLateFeed()
+	c.hear(&protocol.Feed{From: 100, To: 200, Horizon: c.now}, nil)
+	facts, catalog := *c.report.Facts, *c.report.Facts.Catalog
+	facts.Catalog, facts.Since, catalog.Fingerprint = &catalog, 150, 2
+	c.report.Facts, c.report.Version, c.report.FactsThrough = &facts, facts.Version(), 200
+	c.hear(nil, nil)
+	if floor := c.layout.Load().shards[0].view.Load().floor; floor != 200 {
+		t.Errorf("entries are tracked from %d on", floor)
+	}
+}

@@ -33,8 +33,11 @@ func TestAMoveCopiesARowWhoseWriterGotTheIDOfALostOne(t *testing.T) {
 	must(err)
 	must(box.Fault(ctx, crash))
 	must(replica.Exec(ctx, insert, "kept"))
-	_, err = m.copyChanges(ctx, copied)
+	again, err := m.copyChanges(ctx, copied)
 	must(err)
+	if again[0].xmin != copied[0].xmin {
+		t.Fatalf("the writers got the ids %d and %d, so this history shows nothing", copied[0].xmin, again[0].xmin)
+	}
 	if got := pgtest.Value[string](t, m.to.members[0].Member, "SELECT status FROM "+Table); got != "kept" {
 		t.Errorf("the new shard has the %s row", got)
 	}
