@@ -74,7 +74,7 @@ took most of that, and the generator's tick adds 0.6 ms to the median. Its other
 every machine had 4 cores. The steps then run from 126,000 to 482,000 reads a second a node. One cluster of 100 machines
 ran 20 nodes, then 4 and 8 side by side, in turn, with the small sizes on varying machines. No run had a violation.
 
-A node left to itself outruns the generators that we could afford, so we also made it smaller, in two ways. The
+A node left to itself outruns these generators, so we also made it smaller, in two ways. The
 figures are the last step met, in k reads/s a node, for every run:
 
 | Node | 4 nodes | 8 nodes | 20 nodes | Of linear, by medians: 8, 20 |
