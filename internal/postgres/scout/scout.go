@@ -62,10 +62,14 @@ func run(ctx context.Context, target postgres.Target, after wal.LSN, sink Sink) 
 	if err != nil {
 		return err
 	}
+	return follow(ctx, sender, p, sink)
+}
+
+// follow takes the sender's connection over, and reads the log.
+func follow(ctx context.Context, sender *pgconn.PgConn, p plan, sink Sink) error {
 	defer socket.Abort(sender.Conn())
-	if err := sender.SyncConn(ctx); err != nil {
-		return err
-	}
+	// SyncConn may send SQL, which a physical sender refuses. Without it pgconn may still have a read
+	// under way, so all reading must go through the frontend.
 	link, err := sender.Hijack()
 	if err != nil {
 		return err
