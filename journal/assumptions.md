@@ -42,6 +42,16 @@ A replica that had replayed past that position answers without error, so the led
 restarted and the primary covers it. The audit's `reused-timeline` trial went from 1,622 stale reads and 554
 missed own writes to none. It still found 13 lost writes that got no `LOST`: a token cannot tell the two logs apart.
 
+## Two faults that a slow machine showed
+
+Both came from one run of the tests with `-race`, on a machine whose page faults took most of its time. Each now has a
+test that makes the delay itself, and fails without the fix.
+
+- **A scout failed to start.** After a write of over 15 ms, pgconn's `SyncConn` sends an empty SQL statement, which a physical
+  WAL sender refuses. The hijacked frontend reads through pgconn's background reader anyway, so the call was not needed.
+- **A client was dropped as stalled, in the middle of a reply.** Its 5 s counted from before the node made the replies.
+  We had seen this failure once before, and put it down to the test.
+
 ## Checked, and sound
 
 Each has a test on real servers:

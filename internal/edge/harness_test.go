@@ -27,8 +27,8 @@ const patience = 20 * time.Second
 
 var bigRow = bytes.Repeat([]byte("x"), 1<<20)
 
-// scriptedCache answers by the key's table: hit, big, none, away, bad, lost or busy. It hands any
-// other read to the test.
+// scriptedCache answers by the key's table: hit, big, slow, none, away, bad, lost or busy. It hands
+// any other read to the test.
 type scriptedCache struct {
 	tries   atomic.Int64
 	awaited chan awaited
@@ -67,6 +67,9 @@ func (c *scriptedCache) Try(read *cache.Read, answer *cache.Answer) bool {
 	case "hit":
 	case "big":
 		answer.Row = append(answer.Row[:0], bigRow...)
+	case "slow": // and more than a socket takes at once
+		time.Sleep(stallTimeout)
+		answer.Row = bytes.Repeat(bigRow, 6)
 	case "none":
 		answer.Status = cache.Absent
 	case "away":

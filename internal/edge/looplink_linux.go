@@ -96,7 +96,7 @@ func (l *loopLink) handle(events reactor.Events) {
 		l.close()
 	case l.state == blocked:
 		// Answers may have come meanwhile.
-		if l.flush(clock.Now()) {
+		if l.flush() {
 			l.step(nil)
 		}
 	case l.interest == reactor.Readable:
@@ -131,7 +131,7 @@ func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 	s := l.session
 	s.step(now, input)
 	switch {
-	case !l.flush(s.now):
+	case !l.flush():
 	case s.finished():
 		s.release()
 		s.closeBy.set(s.now, lingerTimeout)
@@ -150,7 +150,7 @@ func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 }
 
 // flush reports whether the socket took all of the output.
-func (l *loopLink) flush(now clock.Instant) bool {
+func (l *loopLink) flush() bool {
 	s := l.session
 	n, errno := 0, unix.Errno(0)
 	output, markSent := s.output(), s.markSent
@@ -165,7 +165,7 @@ func (l *loopLink) flush(now clock.Instant) bool {
 		return false
 	}
 	if markSent(n); n < len(output) || len(s.output()) > 0 {
-		s.sendBy.set(now, stallTimeout)
+		s.sendBy.set(clock.Now(), stallTimeout)
 		l.state = blocked
 		l.watch(reactor.Writable)
 		return false

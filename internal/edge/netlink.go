@@ -138,16 +138,14 @@ func (l *netLink) flush() bool {
 	if len(s.output()) == 0 {
 		s.markSent(0)
 	}
-	for now := s.now; len(s.output()) > 0; {
-		s.sendBy.set(now, stallTimeout)
+	for len(s.output()) > 0 {
+		s.sendBy.set(clock.Now(), stallTimeout) // making the replies took none of the client's time
 		output := s.output()
 		n, err := l.conn.Write(output[:min(len(output), maxUnsentBytes)])
 		if err != nil {
 			return false
 		}
-		if s.markSent(n); n < len(output) {
-			now = clock.Now()
-		}
+		s.markSent(n)
 	}
 	return true
 }

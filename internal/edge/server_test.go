@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/wire"
@@ -95,6 +96,16 @@ func TestAClientThatTakesNoRepliesIsPausedAndThenClosed(t *testing.T) {
 		if ran := h.tries.Load(); ran > 64 {
 			t.Errorf("%d replies of 1 MiB were made for it", ran)
 		}
+	})
+}
+
+func TestASlowServerDoesNotTakeItsClientForStalled(t *testing.T) {
+	onBothLinks(t, Options{}, func(_ *testing.T, h *harness) {
+		c := h.dial()
+		c.send("GET slow:1")
+		_, _ = c.replies.Peek(1) // expect reports any error
+		time.Sleep(3 * housekeepingInterval)
+		c.expect("xxx...")
 	})
 }
 
