@@ -24,9 +24,13 @@ binary:
 postgres: binary
 	@scripts/get-postgres bin/freshet
 
+# Each package's tests already run on all cores, many with servers of their own. As many packages
+# at once would starve those servers past the product's own timeouts.
+PACKAGES_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 3 ? n : 3)))
+
 # TESTFLAGS=-race adds the race detector.
 test: postgres
-	$(GO) test -timeout 30m $(TESTFLAGS) ./...
+	$(GO) test -p $(PACKAGES_AT_ONCE) -timeout 30m $(TESTFLAGS) ./...
 	$(GO) test -tags freshet_flaws ./internal/sim -run 'Without|Flaw'
 
 # Runs stock Redis clients against a sandbox. Needs npm and micromamba.
