@@ -46,6 +46,7 @@ moving row while its writers wait. The manual warns other movers.
 At 855ee80, with that fix, `async-moves` ran once with seed 904 and passed, through 42 faults and 316 lost writes.
 A seed does not fix the timing, so the test is the stronger evidence.
 Beside it, `make audit` passed all 25 trials with seed 53171, the upgrade included. The stalest answer was 1.888 s behind.
+At 09fd67a it passed all 25 with seed 88337, the upgrade included, and the stalest answer was 1.886 s behind.
 
 ## A second reading of the promises
 
