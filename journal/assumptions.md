@@ -57,14 +57,21 @@ reading the ownership, and a fill and a nudge time out. We did not measure why t
 packages at once, not one for each core. That is no fix, and it removes the load that showed the two faults above:
 `make test PACKAGES_AT_ONCE=32` brings it back. A node simply probes again, but `freshet doctor` reports such a member as a fault.
 
-## Open: a failover that drops entries
+## A failover that dropped an entry
 
 `TestQuorumServesFromMemoryAndFillsWithNoPrimary` failed once in a full run at `09fd67a`, and once in 96 repeats under load:
-after the promotion, a node no longer had the warm entry. No answer was wrong. 297 further repeats with tracing did not fail.
+after the promotion, a node no longer had the warm entry. No answer was wrong.
 
-Both times `explain` blamed the entry's stamp, not its bounds, which points at `startOver`, a change of facts or a change of
-slots. Both times one keeper streamed from the promoted member, and moved to the rejoined one. The cause is not known.
-Nodes do not log why they drop a shard's entries, which is the first thing to add.
+We first blamed whatever drops a whole shard, since `explain` gave one reason for both a dropped shard and an entry past a fork.
+297 repeats with tracing there found nothing. The cause was the monitor. Its sample is a fill, which goes to both holders,
+and the other one stored it over an exact entry. A fill that races a promotion bears the old timeline's name and ends past
+the fork, if only by the one byte of `ReplicaUpper`, so the fork dropped it. Any fill for the other holder could do the same.
+
+With samples 2 ms apart in place of a second, the test failed 20 times in 24. A node now ignores a fill that no read of its own awaits, if a timely feed
+already tracks the same row, and that build passed 24 of 24. At 10 ms the old code passed too, perhaps because a later sample refilled the entry.
+
+A fill that a read awaits is still stored, since that read's session would otherwise pay for another. So a key that is being filled
+in the instant of a promotion may have to be filled again.
 
 ## Checked, and sound
 

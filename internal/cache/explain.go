@@ -57,8 +57,10 @@ func (c *Cache) Explain(now clock.Instant, key string) Explanation {
 	var answer Answer
 	x.Served = c.serve(ref, slot, &Read{Key: []byte(key), Arrived: now}, &answer) != nil
 	switch _, s, v := c.locate(slot, &meta); {
+	case s == nil && l.owner(slot, &meta) != nil:
+		x.Reason = "the entry may be from beyond a failover's fork, so a read would fill it"
 	case s == nil:
-		x.Reason = "the entry was dropped by a move, a fork or a catalog change, so a read would fill it"
+		x.Reason = "the entry was dropped by a move, a restore or a catalog change, so a read would fill it"
 	case x.Served:
 		x.Reason = fmt.Sprintf("the entry reflects every write acknowledged over %v ago", now.Add(protocol.Usable).Sub(answer.FreshUntil).Round(time.Millisecond))
 	case v.bypass || l.bypasses([]byte(key)):

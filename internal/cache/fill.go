@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/bits"
@@ -9,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/origin"
 	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/store"
 	"github.com/freshet/freshet/internal/wal"
 )
 
@@ -144,10 +146,10 @@ func (s *shard) resulted(now clock.Instant, result *protocol.Result) {
 	l, entry := s.cache.layout.Load(), &result.Entry
 	meta, usable := s.recognize(l, entry, result.Vouched)
 	usable = usable && (result.Outcome == origin.Found || result.Outcome == origin.Absent)
-	if usable && !s.cache.monitor.claims(entry) {
+	ln := s.waiting.lines[entry.Key]
+	if usable && !s.cache.monitor.claims(entry) && (ln != nil || !s.alreadyHas(now, entry)) {
 		s.admit(l, entry, meta)
 	}
-	ln := s.waiting.lines[entry.Key]
 	if ln == nil {
 		return
 	}
@@ -173,4 +175,19 @@ func (s *shard) resulted(now clock.Instant, result *protocol.Result) {
 		}
 		return false
 	})
+}
+
+// alreadyHas reports whether a timely feed keeps the fill's very row current here. Storing it again
+// would only move its bounds later, and a promotion under way would then drop it.
+func (s *shard) alreadyHas(now clock.Instant, entry *protocol.Entry) bool {
+	ref, ok := s.peekTracked([]byte(entry.Key))
+	if !ok {
+		return false
+	}
+	defer ref.Release()
+	return !s.behind(now) && sameRow(ref, entry)
+}
+
+func sameRow(ref store.Ref, entry *protocol.Entry) bool {
+	return ref.Meta().Absent == entry.Absent && bytes.Equal(ref.Row(), entry.Row)
 }

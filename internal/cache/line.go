@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/keyspace"
 	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/store"
 	"github.com/freshet/freshet/internal/wal"
 )
 
@@ -153,14 +154,25 @@ func (s *shard) answerFromStore(w *waiter, slot keyspace.Slot) bool {
 
 // tracks reports whether the feed alone could make the line's entry good.
 func (s *shard) tracks(ln *line) bool {
-	l := s.cache.layout.Load()
-	ref, ok := s.cache.store.Peek([]byte(ln.key))
-	if !ok {
-		return false
+	ref, ok := s.peekTracked([]byte(ln.key))
+	if ok {
+		ref.Release()
 	}
-	defer ref.Release()
+	return ok
+}
+
+// peekTracked returns a key's entry, if reads may use it and the feed keeps it current.
+func (s *shard) peekTracked(key []byte) (store.Ref, bool) {
+	l := s.cache.layout.Load()
+	ref, ok := s.cache.store.Peek(key)
+	if !ok {
+		return ref, false
+	}
 	meta := ref.Meta()
-	return s.live(l, ln.slot, &meta) && meta.Lower >= s.next.floor && !s.next.bypass && !l.bypasses([]byte(ln.key))
+	if ok = s.live(l, ref.Slot(), &meta) && meta.Lower >= s.next.floor && !s.next.bypass && !l.bypasses(key); !ok {
+		ref.Release()
+	}
+	return ref, ok
 }
 
 func (s *shard) behind(now clock.Instant) bool {

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"bytes"
 	"sync"
 	"time"
 
@@ -104,7 +103,7 @@ func (c *Cache) compare(fill *protocol.Entry) (compared, same bool) {
 	entry, ok := c.export(keyspace.SlotOf(key), key, &meta, nil)
 	compared = ok && entry.Shard == fill.Shard && entry.Epoch == fill.Epoch && entry.Timeline == fill.Timeline &&
 		entry.Booted == fill.Booted && entry.Fingerprint == fill.Fingerprint && meta.Upper <= fill.Lower && fill.Upper <= entry.Lower
-	return compared, meta.Absent == fill.Absent && bytes.Equal(ref.Row(), fill.Row)
+	return compared, sameRow(ref, fill)
 }
 
 func (s *shard) wantSample(now clock.Instant, entry *protocol.Entry) {

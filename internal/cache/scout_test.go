@@ -53,6 +53,13 @@ func (c *lateFeed) scout(from, to wal.LSN, commits ...origin.Commit) {
 	c.hear(nil, &protocol.Scouted{From: from, To: to, Commits: commits, Horizon: c.now})
 }
 
+// fork promotes another member at a position, and feeds the node that far.
+func (c *lateFeed) fork(at wal.LSN) {
+	c.report.History = wal.History{System: 1, Timeline: 2, Forks: []wal.Position{{Timeline: 1, LSN: at}}}
+	c.report.Run = protocol.Run{Member: "m1", Booted: 2e6}
+	c.hear(&protocol.Feed{From: 100, To: at, Horizon: c.now}, nil)
+}
+
 // expect reads a key with a token for a position of the present timeline, after every horizon.
 func (c *lateFeed) expect(t *testing.T, when, key string, lsn wal.LSN, hit bool) {
 	t.Helper()
@@ -86,9 +93,7 @@ func TestAScoutSpeaksForUnchangedKeysAsFarAsItHasSeenWithoutAGap(t *testing.T) {
 func TestAForkVoidsWhatAScoutSawBeyondIt(t *testing.T) {
 	c := newLateFeed()
 	c.scout(100, 200)
-	c.report.History = wal.History{System: 1, Timeline: 2, Forks: []wal.Position{{Timeline: 1, LSN: 120}}}
-	c.report.Run = protocol.Run{Member: "m1", Booted: 2e6}
-	c.hear(&protocol.Feed{From: 100, To: 120, Horizon: c.now}, nil)
+	c.fork(120)
 	c.expect(t, "after the fork", "t:1", 120, true)
 	c.expect(t, "after the fork", "t:1", 200, false)
 }

@@ -1,0 +1,38 @@
+package cache
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/wal"
+)
+
+// overhear gives the node a fill of t:1 that another holder asked for.
+func (c *lateFeed) overhear(row string, lower, upper wal.LSN) {
+	c.Receive(c.now, "n", protocol.Message{Registration: c.layout.Load().shards[0].registration,
+		Result: &protocol.Result{Outcome: origin.Found, Vouched: c.now, Entry: protocol.Entry{Key: "t:1", Row: []byte(row),
+			Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: c.report.Run.Booted, Lower: lower, Upper: upper}}})
+}
+
+func TestAnotherHoldersFillAtAPromotionCostsNoEntry(t *testing.T) {
+	for name, bounds := range map[string][2]wal.LSN{"just past the fork": {100, 101}, "on the new timeline": {156, 156}} {
+		c := newLateFeed()
+		c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)
+		c.overhear("{}", bounds[0], bounds[1])
+		c.fork(100)
+		c.expect(t, "after a fill "+name, "t:1", 100, true)
+	}
+}
+
+func TestAnotherHoldersFillIsStoredIfItBringsSomething(t *testing.T) {
+	c := newLateFeed()
+	c.expect(t, "with a late feed", "t:1", 100, false)
+	c.overhear("{}", 200, 200)
+	c.expect(t, "vouched for by a fill", "t:1", 200, true)
+
+	c = newLateFeed()
+	c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)
+	c.overhear(`{"changed":true}`, 200, 200)
+	c.expect(t, "changed ahead of the feed", "t:1", 200, true)
+}
