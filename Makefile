@@ -24,8 +24,7 @@ binary:
 postgres: binary
 	@scripts/get-postgres bin/freshet
 
-# Each package's tests already run on all cores, many with servers of their own. As many packages
-# at once would starve those servers past the product's own timeouts.
+# Each package's tests already run on all cores, many with servers of their own.
 PACKAGES_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 3 ? n : 3)))
 
 # TESTFLAGS=-race adds the race detector.

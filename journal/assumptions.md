@@ -52,10 +52,12 @@ test that makes the delay itself, and fails without the fix.
 - **A client was dropped as stalled, in the middle of a reply.** Its 5 s counted from before the node made the replies.
   We had seen this failure once before, and put it down to the test.
 
-That run and the next also had five probes lose their session to its 1 s idle timeout, all between reading the catalog and
-reading the ownership, and a fill and a nudge time out. We did not measure why that step stalls. `make test` now runs three
-packages at once, not one for each core. That is no fix, and it removes the load that showed the two faults above:
-`make test PACKAGES_AT_ONCE=32` brings it back. A node simply probes again, but `freshet doctor` reports such a member as a fault.
+That run and the next also had five probes lose their new session to its 1 s idle timeout, all between reading the catalog and
+reading the ownership. That is where the process first decodes JSON, and three parallel tests stalled there at once, so we suspect page faults
+on that code, but did not measure it. A probe now tries again after losing any session, not only an old one, so `freshet doctor` no longer blames the member.
+
+A fill and a nudge timed out too, once each. `make test` runs three packages at once, which is gentler:
+`make test PACKAGES_AT_ONCE=32` brings back the load that showed all of these.
 
 ## A failover that dropped an entry
 

@@ -46,11 +46,10 @@ func New(target postgres.Target) *Prober { return &Prober{target: target} }
 // other. An error releases them all. Catalog and Ownership are the same pointers as before unless
 // they changed.
 func (p *Prober) Probe(ctx context.Context, locks origin.Locks) (origin.Sample, error) {
-	reused := p.session != nil
-	sample, err := p.attempt(ctx, locks)
-	if err != nil && reused && ctx.Err() == nil && connectionEnded(err) {
-		// The member may have ended the session long ago, for being idle or to restart.
-		sample, err = p.attempt(ctx, locks)
+	sample, lost, err := p.attempt(ctx, locks)
+	if lost && ctx.Err() == nil {
+		// The member may have ended the session to restart, or because this process left it idle.
+		sample, _, err = p.attempt(ctx, locks)
 	}
 	if err != nil {
 		if ctx.Err() != nil {
@@ -70,16 +69,17 @@ func (p *Prober) Close() {
 	}
 }
 
-func (p *Prober) attempt(ctx context.Context, locks origin.Locks) (sample origin.Sample, err error) {
+// attempt probes once. Lost says that it had a session, which ended.
+func (p *Prober) attempt(ctx context.Context, locks origin.Locks) (sample origin.Sample, lost bool, err error) {
 	if p.session == nil {
 		if time.Now().Before(p.retryAt) {
-			return sample, p.refused
+			return sample, false, p.refused
 		}
 		if p.session, err = connect(ctx, p.target); err != nil {
 			if refusal.Lasting(err) {
 				p.refused, p.retryAt = err, time.Now().Add(refusal.Pause)
 			}
-			return sample, err
+			return sample, false, err
 		}
 	}
 	conn := p.session.conn.Conn()
@@ -91,7 +91,7 @@ func (p *Prober) attempt(ctx context.Context, locks origin.Locks) (sample origin
 	if err != nil {
 		p.Close()
 	}
-	return sample, err
+	return sample, err != nil && connectionEnded(err), err
 }
 
 // sample repeats the probe until it agrees with the catalog and ownership that were loaded before it.

@@ -3,6 +3,7 @@ package probe
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -205,6 +206,36 @@ func TestCancellingEndsAProbeOfAMemberThatSaysNothing(t *testing.T) {
 	}
 	shard.Primary().Resume()
 	p.until("the member answers again", func(origin.Sample) bool { return true })
+}
+
+// stalling holds up whoever asks whether it is done.
+type stalling struct {
+	context.Context //nolint:containedctx // it is a context
+	stall           func()
+}
+
+func (s stalling) Done() <-chan struct{} {
+	s.stall()
+	return s.Context.Done()
+}
+
+func TestAProbeOutlastsAStallThatEndsItsNewSession(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	p := open(t, shard, shard.Primary())
+	var stalled *session
+	sample, err := p.Probe(stalling{t.Context(), func() {
+		if stalled == nil && p.session != nil {
+			stalled = p.session
+			shardtest.Await(t, "the member ends the idle session", func() bool {
+				return pgtest.Value[bool](t, shard.Primary(),
+					fmt.Sprintf("SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = %d)", stalled.conn.PID()))
+			})
+		}
+	}}, both)
+	if err != nil || stalled == nil || sample.LockedAnew != both {
+		t.Errorf("stalled %t, got %+v, %v", stalled != nil, sample, err)
+	}
 }
 
 func TestAProbeWaitsForNoLockOnACachedTable(t *testing.T) {
