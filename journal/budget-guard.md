@@ -3,7 +3,7 @@
 **Problem.** The limit is hard, yet the keeper that spends it can die, freeze or be cut off, and etcd can be down.
 Two spenders break the limit. With none, every miss is refused.
 
-The patches, workloads and scripts are under `experiments/` in commit 2fe3823, and apply to 57cfe53. Runs had
+The patches, workloads and scripts are under `experiments/` in commit 2fe3823, and apply to 57cfe53. They write to the directory in `$OUT`. Runs had
 4 shards, 4 nodes and PostgreSQL 18, at scale 0.1 (12,500 reads and 250 writes a second) unless stated. The variants took
 turns on 32 shared cores at a load average of 18 to 131, so trust counts over times. A cell lists every run.
 

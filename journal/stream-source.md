@@ -1,6 +1,6 @@
 # Where the stream comes from, and when a commit is released
 
-The patches, workloads and scripts are under `experiments/` in commit 2fe3823, and apply to 57cfe53. Runs had
+The patches, workloads and scripts are under `experiments/` in commit 2fe3823, and apply to 57cfe53. They write to the directory in `$OUT`. Runs had
 4 shards, 4 nodes and PostgreSQL 18, at scale 0.1 (12,500 reads and 250 writes a second) unless stated. The variants took
 turns on 32 shared cores at a load average of 24 to 141, so trust counts over times. A cell lists every run.
 
