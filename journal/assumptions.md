@@ -99,4 +99,3 @@ the RESP parser and greeting.
 - A restore goes unnoticed by a node that first hears of it after both a checkpoint and more log than was lost,
   unless the feed has a gap.
 - A writer with `synchronous_commit = off` can make a session go back where a primary serves fills.
-- A keeper whose best member refuses streams keeps asking that member, rather than another.

@@ -37,6 +37,8 @@ type probe struct {
 	err error
 	// stalledSince is when a probe or its stream last showed the member further on than before.
 	stalledSince clock.Instant
+	// shunnedUntil is when a member that refused streams is worth another try.
+	shunnedUntil clock.Instant
 }
 
 func (p *probes) urgeRound(now clock.Instant) { p.round = now }

@@ -2,8 +2,6 @@ package keeper
 
 import (
 	"errors"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/freshet/freshet/internal/clock"
@@ -28,8 +26,6 @@ const (
 	// standbyPause is the pace of a keeper that no node follows.
 	standbyPause = 25 * time.Millisecond
 	reopenDelay  = 200 * time.Millisecond
-	// A replica is current while it has replayed a proof that is at most this much older than the newest.
-	currentLag = time.Second
 	// Leaving a source costs this keeper's log, so a poor one gets some time to recover.
 	poorSourceGrace = 2 * time.Second
 	// Leaving the shard's last stream costs every entry, which is as bad as several seconds of lag.
@@ -42,6 +38,9 @@ const (
 	slowestNudge  = 15 * time.Second
 	// A stream that ends sooner than this after it was asked for, or began, doubles the delay before the next.
 	shortLife = time.Second
+	// After shunAfter such streams in a row, other members are preferred for shunTime.
+	shunAfter = 3
+	shunTime  = time.Minute
 	// A position that takes this long to arrive is probably inside an unfinished record.
 	stuckAge = 500 * time.Millisecond
 )
@@ -74,6 +73,7 @@ func (k *Keeper) StreamStarted(now clock.Instant, id StreamID, at wal.LSN) {
 	if s := &k.stream; id == s.id && s.state == opening {
 		s.state, s.since, s.err = open, now, nil
 		s.confirmed, s.confirmedAt, s.goodAt = 0, now, now
+		k.probes.members[s.member].shunnedUntil = 0
 		k.log = log{base: at, head: at}
 		k.proven.At = 0
 		k.probes.urgeRound(now)
@@ -115,6 +115,8 @@ func (k *Keeper) StreamEnded(now clock.Instant, id StreamID, err error) {
 	if id == k.stream.id && k.stream.state != closed {
 		if k.stream.failures++; now.Sub(k.stream.since) > shortLife {
 			k.stream.failures = 0
+		} else if k.stream.failures >= shunAfter {
+			k.probes.members[k.stream.member].shunnedUntil = now.Add(shunTime)
 		}
 		k.closeStream(now)
 		k.stream.err = err
@@ -165,102 +167,6 @@ func (k *Keeper) steerStream(now clock.Instant) {
 		return
 	}
 	k.nudge(now)
-}
-
-// heardFromAll keeps the first answer at start-up from deciding the source.
-func (k *Keeper) heardFromAll(now clock.Instant) bool {
-	for i, member := range k.config.Spec.Members {
-		if !member.Out && k.ledger.Member(i).Sent == 0 && k.probes.members[i].err == nil {
-			return now.Sub(k.started) > time.Second
-		}
-	}
-	return true
-}
-
-func (k *Keeper) sourceUnsafe() bool {
-	m := k.ledger.Member(k.stream.member)
-	return m.Started != k.stream.run || !k.ledger.OnHistory(k.stream.member) || m.Primary && couldChooseUs(m.SyncStandbys)
-}
-
-// couldChooseUs reports whether a primary might count our stream as a synchronous replica.
-func couldChooseUs(syncStandbys []string) bool {
-	return slices.ContainsFunc(syncStandbys, func(name string) bool {
-		return name == "*" || strings.HasPrefix(name, "freshet:")
-	})
-}
-
-// fitness orders the members as sources.
-type fitness uint8
-
-const (
-	unfit fitness = iota
-	laggingReplica
-	primarySource
-	sharedReplica // the other keeper reads it too, so one failure would end both streams
-	ownReplica
-)
-
-func (k *Keeper) fitness(now clock.Instant, member int) fitness {
-	m := k.ledger.Member(member)
-	switch {
-	case !k.answering(now, member) || !k.ledger.OnHistory(member):
-		return unfit
-	case m.Primary:
-		if couldChooseUs(m.SyncStandbys) || len(m.SyncStandbys) > 0 && !k.anyReplicaCurrent(now) {
-			return unfit
-		}
-		return primarySource
-	case !k.replicaCurrent(now, member):
-		return laggingReplica
-	case k.partnerWell(now) && k.stream.partner.Member == member:
-		return sharedReplica
-	}
-	return ownReplica
-}
-
-func (k *Keeper) bestSource(now clock.Instant) int {
-	best, bestFitness := -1, unfit
-	for i := range k.config.Spec.Members {
-		// Among equals the two keepers start from opposite ends.
-		if f := k.fitness(now, i); f > bestFitness || f == bestFitness && f != unfit && k.config.Rank%2 == 1 {
-			best, bestFitness = i, f
-		}
-	}
-	return best
-}
-
-// worthMoving reports whether to give up the source for a better member. A working source is
-// left only while the other keeper can carry the nodes, and never by both keepers at once.
-func (k *Keeper) worthMoving(now clock.Instant, best int) bool {
-	have, better := k.fitness(now, k.stream.member), k.fitness(now, best)
-	switch {
-	case better <= have:
-		return false
-	case have <= laggingReplica:
-		return true
-	case better != ownReplica || !k.partnerWell(now):
-		return false
-	}
-	return k.config.Rank > 0 || k.stream.partner.Member != k.stream.member
-}
-
-func (k *Keeper) partnerWell(now clock.Instant) bool { return now.Sub(k.stream.partnerAt) < answerAge }
-
-func (k *Keeper) replicaCurrent(now clock.Instant, member int) bool {
-	newest := k.ledger.Newest()
-	behind := newest.At.Sub(k.ledger.Within(k.ledger.Member(member).Replayed).At)
-	// Until there are proofs to go by, a replica has the benefit of the doubt.
-	young := now.Sub(max(k.started, k.probes.forkedAt)) < currentLag
-	return k.answering(now, member) && k.ledger.IsReplica(member) && (behind < currentLag || young)
-}
-
-func (k *Keeper) anyReplicaCurrent(now clock.Instant) bool {
-	for i := range k.config.Spec.Members {
-		if k.replicaCurrent(now, i) {
-			return true
-		}
-	}
-	return false
 }
 
 // nudge gets the primary to write a record: a replica needs one to create a slot, and a probed
