@@ -1,9 +1,6 @@
 package main
 
 import (
-	"fmt"
-	"io"
-	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -26,10 +23,11 @@ SIGHUP reloads shards, members, tables, limits and database passwords from the f
 SIGTERM and SIGINT hand the node's work to the others, and then stop it.`,
 		Args: arguments(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			logger, err := newLogger(cmd.ErrOrStderr(), format, level)
+			logger, flush, err := newLogger(cmd.ErrOrStderr(), format, level)
 			if err != nil {
 				return err
 			}
+			defer flush()
 			cfg, err := config.Load(path)
 			if err != nil || check {
 				return confirm(cmd, err, path+" is valid")
@@ -44,20 +42,4 @@ SIGTERM and SIGINT hand the node's work to the others, and then stop it.`,
 	cmd.Flags().StringVar(&format, "log-format", "text", "text or json")
 	cmd.Flags().StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	return cmd
-}
-
-func newLogger(w io.Writer, format, levelName string) (*slog.Logger, error) {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(levelName)); err != nil {
-		return nil, fmt.Errorf("--log-level must be debug, info, warn or error, not %q", levelName)
-	}
-	asJSON, err := parseChoice(format, "json", "text")
-	if err != nil {
-		return nil, fmt.Errorf("--log-format: %w", err)
-	}
-	options := &slog.HandlerOptions{Level: level}
-	if asJSON {
-		return slog.New(slog.NewJSONHandler(w, options)), nil
-	}
-	return slog.New(slog.NewTextHandler(w, options)), nil
 }
