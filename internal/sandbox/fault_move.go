@@ -38,7 +38,7 @@ type move struct {
 	run      *run
 	from, to *shard
 	buckets  []int
-	// copiedOn is the new shard's timeline when the copy began.
+	// copiedOn is what freshet.timeline returned on the new shard when the copy began.
 	copiedOn int64
 }
 

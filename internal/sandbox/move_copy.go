@@ -16,19 +16,19 @@ const moveChunk = 1000
 // version names the transaction that last wrote a row. A crash or failover can discard transactions
 // and give their ids to others, so it also names the server's run.
 type version struct {
-	run  string
+	run  int64
 	xmin uint32
 }
 
 // runSQL changes with a promotion, a restart, and recovery from a backend's crash.
-const runSQL = "SELECT concat_ws(' ', freshet.timeline(), pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time())"
+const runSQL = "SELECT freshet.timeline()"
 
 // versions has the zero version for a row that has been deleted.
 type versions map[int64]version
 
 func (m *move) copyAll(ctx context.Context) (versions, error) {
 	err := m.to.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "SELECT freshet.timeline()").Scan(&m.copiedOn)
+		return conn.QueryRow(ctx, runSQL).Scan(&m.copiedOn)
 	})
 	if err == nil {
 		err = m.purge(ctx, m.to)

@@ -9,12 +9,17 @@ BEGIN
 END
 $$;
 
--- The primary's timeline, which a failover changes. The first eight digits of a WAL file's name are that.
+-- Names a stretch of the primary's life in which it cannot have lost a commit. PostgreSQL's own timeline
+-- (the first eight digits of a WAL file's name) can outlast a restore, and be given out twice. The
+-- server's start tells of those, and the statistics, which a crash discards, of a backend's crash.
+-- The result fits an integer, and is never taken for a timeline of PostgreSQL's.
 CREATE OR REPLACE FUNCTION freshet.timeline() RETURNS bigint LANGUAGE sql
-  RETURN ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint;
+  RETURN 1073741824 + ('x' || encode(sha256(convert_to(concat_ws(' ',
+    left(pg_walfile_name(pg_current_wal_flush_lsn()), 8), extract(epoch FROM pg_postmaster_start_time()),
+    extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time())), 'UTF8')), 'hex'))::bit(30)::bigint;
 
--- The timeline on which the copying of moved rows began. Unless the session says, that of the first
--- set-up: a later one may have come between a failover and the take.
+-- What freshet.timeline returned when the copying of moved rows began. Unless the session says, what it did
+-- at the first set-up: a later one may have come between a failover and the take.
 DO $$
 BEGIN
   IF to_regprocedure('freshet.copied_on()') IS NULL THEN
@@ -118,11 +123,13 @@ BEGIN
   END IF;
   -- A take that a failover undoes can be repeated, as long as the rows are still here.
   PERFORM freshet.await_replicas();
-  IF NOT (SELECT quorum FROM freshet.shard) AND freshet.copied_on() <> freshet.timeline()
+  -- A quorum's failover loses no row, but nothing here tells it from the recovery of a backup.
+  IF freshet.copied_on() <> freshet.timeline()
       AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released_epoch) THEN
-    RAISE 'this shard has failed over since timeline %, which may have discarded copied rows', freshet.copied_on()
-      USING ERRCODE = 'FR001', HINT = format('Copy the rows again, unless the copy began on timeline %1$s. '
-        'Then SET freshet.copied_on = %1$s and call again.', freshet.timeline());
+    RAISE 'this shard has restarted, failed over or been restored since freshet.timeline() returned %, which may have discarded copied rows',
+      freshet.copied_on()
+      USING ERRCODE = 'FR001', HINT = format('Copy the rows again, unless the copy began after that. '
+        'Then SET freshet.copied_on = %s and call again.', freshet.timeline());
   END IF;
   SELECT * INTO later FROM freshet.ownership WHERE bucket = ANY (buckets) AND NOT owned AND epoch > released_epoch;
   IF FOUND THEN

@@ -2,6 +2,7 @@ package setup_test
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
@@ -51,6 +52,7 @@ func TestATakeAfterAFailoverNeedsACopyFromTheNewTimeline(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
 	old, successor := shard.Members[0], shard.Members[1]
 	expect(t, old, "freshet.take('{0}', 5)", "6")
+	before := noteTimeline(t, old)
 	shardtest.AwaitSQL(t, successor, "SELECT epoch = 6 FROM freshet.shard")
 	old.Kill()
 	pgtest.Exec(t, successor, "SELECT pg_promote()")
@@ -60,10 +62,34 @@ func TestATakeAfterAFailoverNeedsACopyFromTheNewTimeline(t *testing.T) {
 	expectError(t, successor, alone+"SELECT freshet.take('{1}', 7)", "may have discarded copied rows")
 	pgtest.Exec(t, successor, alone+setup.SQL(shard.Spec, 0, pgshard.TierRole))
 	expectError(t, successor, alone+"SELECT freshet.take('{1}', 7)", "may have discarded copied rows")
-	expectError(t, successor, alone+"SET freshet.copied_on = 1; SELECT freshet.take('{1}', 7)", "since timeline 1")
+	expectError(t, successor, alone+before+"SELECT freshet.take('{1}', 7)", "may have discarded copied rows")
 	expect(t, successor, "SELECT epoch FROM freshet.shard", "6")
-	pgtest.Exec(t, successor, alone+"SET freshet.copied_on = 2; SELECT freshet.take('{1}', 7)")
+	pgtest.Exec(t, successor, alone+noteTimeline(t, successor)+"SELECT freshet.take('{1}', 7)")
 	expect(t, successor, "SELECT epoch FROM freshet.shard", "8")
+}
+
+// noteTimeline is the first step of a move. It returns the statement that goes before the take.
+func noteTimeline(t *testing.T, m *pgshard.Member) string {
+	t.Helper()
+	return fmt.Sprintf("SET freshet.copied_on = %d; ", pgtest.Value[int32](t, m, "SELECT freshet.timeline()"))
+}
+
+func TestATakeOutlastsACheckpointAndASetUpButNotABackendsCrash(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(2), 1)
+	noted := noteTimeline(t, primary)
+	pgtest.Exec(t, primary, "SELECT pg_switch_wal(); CHECKPOINT")
+	pgtest.Exec(t, primary, setup.SQL(specOf(2), 1, pgshard.TierRole))
+	pgtest.Exec(t, primary, "SET TimeZone = 'Asia/Tokyo'; SET DateStyle = German; "+noted+"SELECT freshet.take('{0}', 2)")
+
+	// The postmaster stays, but commits that were not flushed are gone.
+	pid := pgtest.Connect(t, primary.DSN).PgConn().PID()
+	shardtest.Must(t, syscall.Kill(int(pid), syscall.SIGKILL))
+	shardtest.Await(t, "the server has recovered", func() bool {
+		gone, err := pgshard.Value[bool](t.Context(), primary, "SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1)", pid)
+		return err == nil && gone
+	})
+	expectError(t, primary, noted+"SELECT freshet.take('{2}', 2)", "may have discarded copied rows")
 }
 
 func TestAQuorumReleasesInOneCall(t *testing.T) {
