@@ -27,6 +27,8 @@ type (
 	outcome struct {
 		OK    bool   `json:"ok"`
 		Error string `json:"error,omitempty"`
+		// Unsettled says that any node would refuse the change for now.
+		Unsettled bool `json:"unsettled,omitempty"`
 	}
 )
 
@@ -44,7 +46,7 @@ func action[Body any](s *Server, do func(*http.Request, Body) error) http.Handle
 		case errors.Is(err, cluster.ErrInvalid):
 			refuse(w, http.StatusBadRequest, err.Error())
 		case err != nil:
-			refuse(w, http.StatusServiceUnavailable, err.Error())
+			reply(w, http.StatusServiceUnavailable, outcome{Error: err.Error(), Unsettled: errors.Is(err, cluster.ErrUnsettled)})
 		default:
 			text, _ := json.Marshal(body) // it has just been decoded
 			s.options.Logger.Info("operator's request", "path", r.URL.Path, "body", string(text), "from", r.RemoteAddr)

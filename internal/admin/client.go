@@ -24,6 +24,8 @@ const (
 	// callTimeout is longer than a node waits for etcd, so that its own error gets through.
 	callTimeout   = 3 * time.Second
 	maxReplyBytes = 64 << 20
+	// settleTimeout covers the removal of a dead node, and then the wait for the others.
+	settleTimeout = 15 * time.Second
 )
 
 // Client calls the API of a cluster.
@@ -68,10 +70,23 @@ func (c Client) Moved(ctx context.Context, shard keyspace.Shard) error {
 	return post(ctx, c, fmt.Sprintf("/v1/shards/%d/moved", shard), struct{}{})
 }
 
-// MarkOut marks a member as out, or as in again.
+// MarkOut marks a member as out, or as in again. If that must wait for the nodes to follow an
+// earlier change, it keeps asking for a while.
 func (c Client) MarkOut(ctx context.Context, shard keyspace.Shard, member string, out bool) error {
-	return post(ctx, c, fmt.Sprintf("/v1/shards/%d/members/%s", shard, url.PathEscape(member)), outBody{Out: &out})
+	path := fmt.Sprintf("/v1/shards/%d/members/%s", shard, url.PathEscape(member))
+	for began := time.Now(); ; {
+		// The node waits a little before it refuses, which paces this loop.
+		err := post(ctx, c, path, outBody{Out: &out})
+		if _, early := errors.AsType[unsettledError](err); !early || time.Since(began) > settleTimeout {
+			return err
+		}
+	}
 }
+
+// unsettledError is a node's report of cluster.ErrUnsettled.
+type unsettledError string
+
+func (e unsettledError) Error() string { return string(e) }
 
 // SetBypass turns bypass on or off for tables and shards.
 func (c Client) SetBypass(ctx context.Context, which cluster.Bypass, on bool) error {
@@ -129,7 +144,7 @@ func call[T any](ctx context.Context, c Client, method, path string, body []byte
 			return value, nil
 		}
 		errs = append(errs, fmt.Errorf("node at %s: %w", addr, err))
-		if code/100 == 4 {
+		if _, early := errors.AsType[unsettledError](err); early || code/100 == 4 {
 			break // the others would say the same
 		}
 	}
@@ -144,6 +159,9 @@ func decodeReply[T any](code int, text []byte, into *T) error {
 	case code == http.StatusUnauthorized:
 		return errors.New("the secret is missing or wrong; set FRESHET_SECRET, or pass --config")
 	case json.Unmarshal(text, &refusal) == nil && refusal.Error != "":
+		if refusal.Unsettled {
+			return unsettledError(refusal.Error)
+		}
 		return errors.New(refusal.Error)
 	default:
 		return fmt.Errorf("unexpected reply %d %.80q; is this a node's http address, with the right scheme?", code, bytes.TrimSpace(text))

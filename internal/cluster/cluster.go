@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/placement"
 )
@@ -184,14 +186,20 @@ func (c *Cluster) Close() {
 
 // write stores records, and returns once this node's view shows them.
 func (c *Cluster) write(ctx context.Context, changes ...change) error {
+	return c.writeIf(ctx, nil, changes...)
+}
+
+// writeIf returns errRaced if a condition fails.
+func (c *Cluster) writeIf(ctx context.Context, conditions []clientv3.Cmp, changes ...change) error {
 	if c.session == nil {
 		c.state.apply(0, changes...)
 		return nil
 	}
-	if _, err := c.session.commit(ctx, nil, changes...); err != nil {
+	err := c.session.swap(ctx, conditions, changes...)
+	if err != nil && !errors.Is(err, errRaced) {
 		return fmt.Errorf("write to etcd (the change may still take effect): %w", err)
 	}
-	return nil
+	return err
 }
 
 func poke(c chan<- struct{}) {

@@ -23,6 +23,8 @@ const (
 	// requestTimeout bounds each request to etcd.
 	requestTimeout = 2 * time.Second
 	retryEvery     = 250 * time.Millisecond
+	// maxOperations stays below the 128 that etcd allows a transaction.
+	maxOperations = 100
 )
 
 func dial(cfg *config.Etcd) (*clientv3.Client, error) {

@@ -43,22 +43,24 @@ func (c *Cluster) SetBypass(ctx context.Context, which Bypass, on bool) error {
 }
 
 // MarkOut records or withdraws the operator's word that a member is not the primary and will
-// not become it.
+// not become it. It returns ErrUnsettled if that comes too soon after other changes to the shard.
 func (c *Cluster) MarkOut(ctx context.Context, shard keyspace.Shard, member string, out bool) error {
-	var stated, marked config.Spec
-	c.state.read(func(r *records) { stated, marked = *r.spec, r.markedSpec() })
-	i, err := FindMember(stated, shard, member)
-	if err != nil {
-		return err
-	}
-	otherIn := func(m config.Member) bool { return !m.Out && m.Name != member }
-	switch {
-	case out && !slices.ContainsFunc(marked.Shards[shard].Members, otherIn):
-		return fmt.Errorf("%w: %q is the last member of shard %d that is not out", ErrInvalid, member, shard)
-	case !out && stated.Shards[shard].Members[i].Out:
-		return fmt.Errorf("%w: %q has out: true in the configuration; remove that and reload", ErrInvalid, member)
-	}
-	return c.mark(ctx, out, outKey(shard, stated.Shards[shard].Members[i]))
+	return c.writeMembers(ctx, formerShardKey(int(shard)), markPatience, func(r *records) (config.Spec, []change, error) {
+		next := r.markedSpec()
+		i, err := FindMember(next, shard, member)
+		if err != nil {
+			return next, nil, err
+		}
+		members, stated := next.Shards[shard].Members, r.spec.Shards[shard].Members[i]
+		members[i].Out = out
+		switch {
+		case !slices.ContainsFunc(members, func(m config.Member) bool { return !m.Out }):
+			return next, nil, fmt.Errorf("%w: %q is the last member of shard %d that is not out", ErrInvalid, member, shard)
+		case !out && stated.Out:
+			return next, nil, fmt.Errorf("%w: %q has out: true in the configuration; remove that and reload", ErrInvalid, member)
+		}
+		return next, []change{setMark(outKey(shard, stated), out)}, nil
+	})
 }
 
 // CheckShard returns ErrInvalid for a shard that the store does not have.
@@ -84,17 +86,20 @@ func FindMember(spec config.Spec, shard keyspace.Shard, member string) (int, err
 	return 0, fmt.Errorf("%w: shard %d has no member %q; its members are %q", ErrInvalid, shard, member, names)
 }
 
+func setMark(key string, set bool) change {
+	if set {
+		return put(key, true)
+	}
+	return remove(key)
+}
+
 func (c *Cluster) mark(ctx context.Context, set bool, keys ...string) error {
-	// etcd refuses a transaction with over 128 operations, or with one key twice.
+	// etcd refuses a transaction with one key twice.
 	slices.Sort(keys)
-	for chunk := range slices.Chunk(slices.Compact(keys), 100) {
+	for chunk := range slices.Chunk(slices.Compact(keys), maxOperations) {
 		var changes []change
 		for _, key := range chunk {
-			if set {
-				changes = append(changes, put(key, true))
-			} else {
-				changes = append(changes, remove(key))
-			}
+			changes = append(changes, setMark(key, set))
 		}
 		if err := c.write(ctx, changes...); err != nil {
 			return err

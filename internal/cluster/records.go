@@ -29,6 +29,11 @@ const (
 	loadedDir = "loaded/"
 	// marksDir holds the operator's marks. Only their keys matter.
 	marksDir = "marks/"
+	// formerDir holds the rosters that have been replaced, for as long as a keeper may be using them.
+	// Marks have a key for each shard, so as not to hold each other up. A file has one for all, since
+	// a transaction may not have many. A key is emptied but never deleted, so its revision only grows.
+	formerDir     = "former/"
+	formerFileKey = formerDir + "file"
 )
 
 func nodeKey(id placement.NodeID) string   { return nodesDir + string(id) }
@@ -39,6 +44,8 @@ func loadedKey(id placement.NodeID) string { return loadedDir + string(id) }
 func outKey(shard keyspace.Shard, member config.Member) string {
 	return fmt.Sprintf("%sout/%d/%s/%x", marksDir, shard, member.Name, xxhash.Sum64String(member.URL))
 }
+
+func formerShardKey(shard int) string { return fmt.Sprint(formerDir, "shard/", shard) }
 
 func bypassTableKey(table string) string { return marksDir + "bypass/table/" + table }
 func bypassShardKey(shard keyspace.Shard) string {
@@ -105,6 +112,7 @@ type records struct {
 	alive  map[placement.NodeID]aliveRecord
 	loaded map[placement.NodeID]string
 	marks  map[string]bool
+	former map[string][]roster
 }
 
 func (r *records) clear() {
@@ -115,6 +123,7 @@ func (r *records) clear() {
 		alive:     map[placement.NodeID]aliveRecord{},
 		loaded:    map[placement.NodeID]string{},
 		marks:     map[string]bool{},
+		former:    map[string][]roster{},
 	}
 }
 
@@ -135,6 +144,8 @@ func (r *records) apply(c change) error {
 		return update(r.loaded, id, c.value)
 	case marksDir:
 		return update(r.marks, c.key, c.value)
+	case formerDir:
+		return update(r.former, c.key, c.value)
 	}
 	if c.key != specKey || c.value == nil {
 		return nil

@@ -30,11 +30,15 @@ func (c *Cluster) ReloadOnHangup(ctx context.Context) {
 		if err == nil {
 			err = c.reload(ctx, cfg)
 		}
-		if err != nil {
-			c.log.Error("the configuration was not reloaded", "error", err)
-		} else {
-			c.log.Info("reloaded the configuration", "file", cfg.Path)
-		}
+		c.logReload(err)
+	}
+}
+
+func (c *Cluster) logReload(err error) {
+	if err != nil {
+		c.log.Error("the configuration was not reloaded", "error", err)
+	} else {
+		c.log.Info("reloaded the configuration", "file", c.config.Load().Path)
 	}
 }
 
@@ -60,13 +64,17 @@ func (c *Cluster) reload(ctx context.Context, cfg *config.Node) error {
 		c.state.apply(0, put(specKey, cfg.Spec))
 		return c.dropOrphanMarks(ctx)
 	}
-	return c.offer(ctx, cfg.Spec)
+	err := c.offer(ctx, cfg.Spec, false)
+	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrUnsettled) {
+		c.config.Store(old) // the members that stay need their passwords
+	}
+	return err
 }
 
 // offer publishes a file's Spec only if the operator edited that file since this node name last
 // loaded it. So neither a restart nor a new machine with an old file undoes a change that was
 // made through another node.
-func (c *Cluster) offer(ctx context.Context, spec config.Spec) error {
+func (c *Cluster) offer(ctx context.Context, spec config.Spec, joining bool) error {
 	if !c.Connected() {
 		return errors.New("etcd does not answer; reload again when it does")
 	}
@@ -83,7 +91,7 @@ func (c *Cluster) offer(ctx context.Context, spec config.Spec) error {
 		if err := keepsRouting(c.View().Spec.Routing, spec.Routing); err != nil && !alone {
 			return err
 		}
-		if err := c.write(ctx, put(specKey, spec), loaded); err != nil {
+		if err := c.publish(ctx, spec, joining, loaded); err != nil {
 			return err
 		}
 		c.log.Info("published this file's shards and tables to the cluster")
@@ -97,6 +105,27 @@ func (c *Cluster) offer(ctx context.Context, spec config.Spec) error {
 		return nil
 	}
 	return c.write(ctx, loaded)
+}
+
+// publish replaces the cluster's Spec. A node that is joining does not wait for earlier changes to
+// settle, since that takes a node that has joined.
+func (c *Cluster) publish(ctx context.Context, spec config.Spec, joining bool, loaded change) error {
+	changes, patience := []change{put(specKey, spec), loaded}, reloadPatience
+	if joining {
+		var othersRun bool
+		c.state.read(func(r *records) {
+			for id := range r.nodes {
+				_, alive := r.alive[id]
+				othersRun = othersRun || alive && id != c.self
+			}
+		})
+		if patience = 0; !othersRun {
+			return c.write(ctx, changes...)
+		}
+	}
+	return c.writeMembers(ctx, formerFileKey, patience, func(r *records) (config.Spec, []change, error) {
+		return marked(spec, r.marks), changes, nil
+	})
 }
 
 // keepsRouting refuses a change that would put keys in other buckets. That is easily done by

@@ -53,6 +53,8 @@ type session struct {
 	// They belong to join, and then to maintain.
 	ttl     clientv3.LeaseID
 	unheard map[placement.NodeID]int
+	// calm counts the renewals in a row that found every node in touch, by the revision of a key in formerDir.
+	calm map[int64]int
 }
 
 func newSession(c *Cluster, heard func(placement.NodeID) bool) *session {
@@ -89,9 +91,16 @@ func (s *session) join(ctx context.Context) error {
 	s.connected.Store(true)
 	s.running.Go(func() { s.follow(s.ctx) })
 
+	var postponed bool
 	for _, step := range []func() error{
 		func() error { return s.claimName(ctx) },
-		func() error { return s.cluster.offer(ctx, cfg.Spec) },
+		func() error {
+			err := s.cluster.offer(ctx, cfg.Spec, true)
+			if postponed = errors.Is(err, ErrUnsettled); postponed {
+				return nil
+			}
+			return err
+		},
 		func() error { return s.register(ctx) },
 	} {
 		if err := s.persist(ctx, step); err != nil {
@@ -99,6 +108,9 @@ func (s *session) join(ctx context.Context) error {
 		}
 	}
 	s.running.Go(func() { s.maintain(s.ctx) })
+	if postponed {
+		s.running.Go(func() { s.cluster.logReload(s.cluster.reload(s.ctx, cfg)) })
+	}
 	return nil
 }
 
@@ -145,6 +157,7 @@ func (s *session) maintain(ctx context.Context) {
 			updated = nil // try again at the next tick
 			// After an outage, the others need time to restore their liveness keys.
 			clear(s.unheard)
+			clear(s.calm)
 		case due:
 			s.setConnected(nil)
 		}
@@ -183,7 +196,10 @@ func (s *session) upkeep(ctx context.Context, due bool) error {
 	if err := s.seed(ctx, spec); err != nil {
 		return err
 	}
-	return s.evict(ctx)
+	if err := s.evict(ctx); err != nil {
+		return err
+	}
+	return s.settle(ctx)
 }
 
 func (s *session) setConnected(err error) {

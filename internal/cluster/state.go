@@ -133,13 +133,14 @@ func (r *records) members() []placement.Node {
 	return nodes
 }
 
-func (r *records) markedSpec() config.Spec {
-	spec := *r.spec
+func (r *records) markedSpec() config.Spec { return marked(*r.spec, r.marks) }
+
+func marked(spec config.Spec, marks map[string]bool) config.Spec {
 	spec.Shards = slices.Clone(spec.Shards)
 	for i := range spec.Shards {
 		members := slices.Clone(spec.Shards[i].Members)
 		for j := range members {
-			members[j].Out = members[j].Out || r.marks[outKey(keyspace.Shard(i), members[j])]
+			members[j].Out = members[j].Out || marks[outKey(keyspace.Shard(i), members[j])]
 		}
 		spec.Shards[i].Members = members
 	}

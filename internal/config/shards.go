@@ -175,6 +175,12 @@ func (l shardList) url(setting string, text *string) (database, bool) {
 	return db, true
 }
 
+// Server is the host and port in the member's URL, which tell it from the shard's other members.
+func (m Member) Server() string {
+	_, _, db, _ := splitURL(m.URL) // it was checked when its file was loaded
+	return cmp.Or(db.server, m.URL)
+}
+
 // splitURL's errors never quote the URL, as those of package url do.
 func splitURL(text string) (stripped string, password Secret, db database, err error) {
 	if !strings.HasPrefix(text, "postgres://") && !strings.HasPrefix(text, "postgresql://") {

@@ -118,6 +118,9 @@ func (k *Keeper) stepGuard(now clock.Instant) {
 	for i, part := range split(k.config.Spec.OriginLimit) {
 		s := &g.shares[i]
 		s.part = part
+		if k.config.Superseded {
+			s.abstain(now, shortPatience)
+		}
 		k.stepShare(now, s)
 		holding = holding || s.holding && s.limit > 0
 		if s.spending {

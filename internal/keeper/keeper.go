@@ -46,6 +46,8 @@ type Config struct {
 	Rank int
 	// Nodes is the number of cache nodes.
 	Nodes int
+	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.
+	Superseded bool
 }
 
 // Keeper is one keeper of one shard.

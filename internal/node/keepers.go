@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -49,9 +50,13 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			r = startRunner(n, view.Spec, cfg)
 		case sameMembers(r.spec.Shards[shard], spec):
 			r.staleAt = 0
-			r.do(func(clock.Instant) { r.keeper.Reconfigure(cfg) })
-		case r.staleAt == 0:
-			r.staleAt = now.Add(time.Duration(rank) * restartStagger)
+			r.reconfigure(cfg)
+		default:
+			r.staleAt = cmp.Or(r.staleAt, now.Add(time.Duration(rank)*restartStagger))
+			// Until its turn it goes on streaming, but spends only if that keeps the new keepers from it.
+			stale := r.config
+			stale.Superseded = stale.Superseded || !cluster.Overlap(stale.Spec, spec)
+			r.reconfigure(stale)
 		}
 		after[shard] = r
 	}

@@ -26,7 +26,8 @@ type runner struct {
 	spec   config.Spec
 	shard  keyspace.Shard
 	logger *slog.Logger
-	// staleAt, if set, is when to replace this runner. It belongs to keepers.
+	// config is what the keeper was last told, and staleAt, if set, when to replace it. They belong to keepers.
+	config  keeper.Config
 	staleAt clock.Instant
 
 	ctx     context.Context //nolint:containedctx // the keeper's effects outlive the calls that start them
@@ -49,7 +50,7 @@ type runner struct {
 }
 
 func startRunner(n *node, spec config.Spec, cfg keeper.Config) *runner {
-	r := &runner{node: n, spec: spec, shard: cfg.Shard, logger: n.logger.With("shard", cfg.Shard)}
+	r := &runner{node: n, spec: spec, shard: cfg.Shard, config: cfg, logger: n.logger.With("shard", cfg.Shard)}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.filler = fill.New(fill.Options{ApplicationName: "freshet:" + string(n.id) + ":fill", Password: n.cluster.Password})
 	r.booted = map[int]origin.ServerTime{}
@@ -62,6 +63,11 @@ func startRunner(n *node, spec config.Spec, cfg keeper.Config) *runner {
 	r.timer = n.loop.NewTimer(func() { r.do(func(clock.Instant) { r.timerAt = 0 }) })
 	r.timer.Reset(0)
 	return r
+}
+
+func (r *runner) reconfigure(cfg keeper.Config) {
+	r.config = cfg
+	r.do(func(clock.Instant) { r.keeper.Reconfigure(cfg) })
 }
 
 func (r *runner) goTask(work func(*reactor.Task)) {

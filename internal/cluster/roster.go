@@ -1,0 +1,194 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/placement"
+)
+
+// Keepers hear of a change of members at different times. Two of them stay within the origin limit
+// only if the locks that each needs have a server in common. So etcd lists the rosters that a keeper
+// may still be using, and takes no change that fails to overlap one of them.
+const (
+	// settleAfter counts the renewals for which every node must stay in touch with etcd before all
+	// are taken to follow the present rosters. That is longer than a liveness key outlasts its node.
+	settleAfter = 8
+	// markPatience and reloadPatience are how long a change waits for that. Whoever sends a mark
+	// hears the answer, and can send it again.
+	markPatience   = time.Second
+	reloadPatience = 15 * time.Second
+)
+
+// ErrUnsettled says that a change of members must wait until every node follows the last.
+var ErrUnsettled = errors.New("the members cannot change yet")
+
+// roster is a shard's servers in service, and the fewest of their locks that make a keeper its guard.
+type roster struct {
+	Shard   int      `json:"shard"`
+	Servers []string `json:"servers"`
+	Locks   int      `json:"locks"`
+}
+
+func rosterOf(number int, shard config.Shard) roster {
+	r := roster{Shard: number}
+	for _, m := range shard.Members {
+		if !m.Out {
+			r.Servers = append(r.Servers, m.Server())
+		}
+	}
+	slices.Sort(r.Servers)
+	if r.Locks = len(r.Servers); shard.Acks == config.AcksQuorum {
+		r.Locks = r.Locks/2 + 1
+	}
+	return r
+}
+
+func (r roster) equal(other roster) bool {
+	return r.Shard == other.Shard && r.Locks == other.Locks && slices.Equal(r.Servers, other.Servers)
+}
+
+// beyond counts the servers that the other roster lacks.
+func (r roster) beyond(other roster) (n int) {
+	for _, server := range r.Servers {
+		if !slices.Contains(other.Servers, server) {
+			n++
+		}
+	}
+	return n
+}
+
+// overlaps reports whether the servers on both rosters are too few to give each the locks that it needs of them.
+func (r roster) overlaps(other roster) bool {
+	own, others := r.beyond(other), other.beyond(r)
+	return max(0, r.Locks-own)+max(0, other.Locks-others) > len(r.Servers)-own
+}
+
+// Overlap reports whether two keepers with these descriptions of one shard would keep each other
+// from spending the same share of its limit.
+func Overlap(a, b config.Shard) bool { return rosterOf(0, a).overlaps(rosterOf(0, b)) }
+
+// replacesOne reports whether one server takes the place of another, in a way that gives the shard
+// new keepers. Those wait before they spend, and the old ones stop as soon as they hear.
+func replacesOne(was, is config.Shard) bool {
+	a, b := rosterOf(0, was), rosterOf(0, is)
+	return a.beyond(b) == 1 && b.beyond(a) == 1 &&
+		!slices.EqualFunc(was.Members, is.Members, func(a, b config.Member) bool { return a.URL == b.URL })
+}
+
+// absent lists the nodes that are part of the cluster but out of touch with etcd.
+func (r *records) absent() []placement.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.nodes)), func(id placement.NodeID) bool {
+		_, alive := r.alive[id]
+		return alive
+	})
+}
+
+// admit returns the rosters that a Spec with the marks applied would replace, or why it must not.
+func (r *records) admit(next config.Spec) (replaced []roster, err error) {
+	present, absent := r.markedSpec(), r.absent()
+	for i := range min(len(present.Shards), len(next.Shards)) {
+		from, to := present.Shards[i], next.Shards[i]
+		if from.Acks == to.Acks && slices.Equal(from.Members, to.Members) {
+			continue
+		}
+		was, is := rosterOf(i, from), rosterOf(i, to)
+		if was.equal(is) {
+			continue
+		}
+		apart := !was.overlaps(is)
+		early := slices.ContainsFunc(slices.Concat(r.former[formerFileKey], r.former[formerShardKey(i)]),
+			func(former roster) bool { return former.Shard == i && !former.overlaps(is) })
+		switch {
+		case apart && !replacesOne(from, to):
+			return nil, fmt.Errorf("%w: shard %d's members change too much at once for its origin limit to hold; "+
+				"add, remove, replace or mark one at a time, and change acks by itself", ErrInvalid, i)
+		case (early || apart) && len(absent) > 0:
+			return nil, fmt.Errorf("%w: nodes %q are out of touch with etcd, and would go on with shard %d's old ones; "+
+				"repair or stop those nodes, and try again", ErrUnsettled, absent, i)
+		case early:
+			return nil, fmt.Errorf("%w: some nodes may not follow the last change to shard %d yet; try again in a few seconds", ErrUnsettled, i)
+		}
+		replaced = append(replaced, was)
+	}
+	return replaced, nil
+}
+
+// guard returns the conditions under which a change to next may be made, and what must be written
+// with it. The rosters that it replaces go under key.
+func (s *session) guard(r *records, key string, next config.Spec) ([]clientv3.Cmp, []change, error) {
+	replaced, err := r.admit(next)
+	if err != nil {
+		return nil, nil, err
+	}
+	conditions := []clientv3.Cmp{s.unchanged(specKey, r.revisions[specKey]), s.unchanged(key, r.revisions[key])}
+	if key == formerFileKey {
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(s.prefix+formerDir), "<", r.revision+1).WithPrefix())
+	}
+	if len(replaced) == 0 {
+		return conditions, nil, nil
+	}
+	earlier := slices.DeleteFunc(slices.Clone(r.former[key]), func(former roster) bool { return slices.ContainsFunc(replaced, former.equal) })
+	return conditions, []change{put(key, append(earlier, replaced...))}, nil
+}
+
+// writeMembers is write for changes that can alter a roster. From the latest records, plan
+// returns the changes and the Spec that they lead to, marks applied.
+func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Duration, plan func(*records) (config.Spec, []change, error)) error {
+	wait, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		var err error
+		var conditions []clientv3.Cmp
+		var changes, former []change
+		updated := c.state.read(func(r *records) {
+			var next config.Spec
+			// A single node has one keeper for each shard, and so needs no guard.
+			if next, changes, err = plan(r); err == nil && c.session != nil {
+				conditions, former, err = c.session.guard(r, key, next)
+			}
+		})
+		if err == nil {
+			err = c.writeIf(ctx, conditions, slices.Concat(changes, former)...)
+		}
+		if !errors.Is(err, ErrUnsettled) && !errors.Is(err, errRaced) {
+			return err
+		}
+		select {
+		case <-updated:
+		case <-wait.Done():
+			return err
+		}
+	}
+}
+
+// settle forgets the former rosters that no node can be using. It is called after each renewal.
+func (s *session) settle(ctx context.Context) error {
+	var conditions []clientv3.Cmp
+	var changes []change
+	calm := map[int64]int{}
+	s.state.read(func(r *records) {
+		if len(r.absent()) > 0 {
+			return
+		}
+		for key, rosters := range r.former {
+			if revision := r.revisions[key]; len(rosters) > 0 {
+				// What does not fit in one transaction is left for the next, of this node or another.
+				if calm[revision] = s.calm[revision] + 1; calm[revision] >= settleAfter && len(changes) < maxOperations {
+					conditions, changes = append(conditions, s.unchanged(key, revision)), append(changes, put(key, []roster{}))
+				}
+			}
+		}
+	})
+	if s.calm = calm; len(changes) == 0 {
+		return nil
+	}
+	return s.swap(ctx, conditions, changes...)
+}
