@@ -23,6 +23,8 @@ SIGHUP reloads shards, members, tables, limits and database passwords from the f
 SIGTERM and SIGINT hand the node's work to the others, and then stop it.`,
 		Args: arguments(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			// Otherwise the next line would end the process, once the log's reader has gone.
+			signal.Ignore(syscall.SIGPIPE)
 			logger, flush, err := newLogger(cmd.ErrOrStderr(), format, level)
 			if err != nil {
 				return err
