@@ -24,19 +24,32 @@ func Compact(parts []Part) []Part {
 		return parts
 	}
 	for excess := length(parts) - CompactBytes; excess > 0; {
-		start, end := longestLog(parts)
-		if end-start < 2 {
+		longest := longestLog(parts)
+		if longest < 2 {
 			return dropKeys(parts, excess)
 		}
-		excess -= length(parts[start:end])
-		for _, part := range parts[start+1 : end] {
-			parts[start].raise(part)
-		}
-		parts[start].Key = nil
-		excess += length(parts[start : start+1])
-		parts = slices.Delete(parts, start+1, end)
+		parts, excess = foldLogs(parts, longest, excess)
 	}
 	return parts
+}
+
+// foldLogs makes one part of each log that has count of them, for as long as there is an excess,
+// and returns what is left of that. A pass for each log would take milliseconds on an odd token.
+func foldLogs(parts []Part, count, excess int) ([]Part, int) {
+	kept := parts[:0]
+	for len(parts) > 0 {
+		log := firstLog(parts)
+		if parts = parts[len(log):]; len(log) == count && excess > 0 {
+			excess -= length(log)
+			for _, part := range log[1:] {
+				log[0].raise(part)
+			}
+			log, log[0].Key = log[:1], nil
+			excess += length(log)
+		}
+		kept = append(kept, log...)
+	}
+	return kept, excess
 }
 
 // dropCovered relies on the order: in each log, the shard's part comes before those of keys.
@@ -83,18 +96,22 @@ func (p *Part) raise(to Part) {
 	p.Position.LSN = max(p.Position.LSN, to.Position.LSN)
 }
 
-// longestLog finds the log with the most parts.
-func longestLog(parts []Part) (start, end int) {
-	from := 0
-	for i := range parts {
-		if !sameLog(parts[from], parts[i]) {
-			from = i
-		}
-		if i+1-from > end-start {
-			start, end = from, i+1
-		}
+// firstLog returns the leading parts that are of one log.
+func firstLog(parts []Part) []Part {
+	end := 1
+	for end < len(parts) && sameLog(parts[0], parts[end]) {
+		end++
 	}
-	return start, end
+	return parts[:end]
+}
+
+// longestLog returns the most parts that any log has.
+func longestLog(parts []Part) (most int) {
+	for len(parts) > 0 {
+		count := len(firstLog(parts))
+		most, parts = max(most, count), parts[count:]
+	}
+	return most
 }
 
 // maxNumbersBytes is the longest that a part can be without its key, with the dot and comma around that.

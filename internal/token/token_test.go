@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/token"
 	"github.com/freshet/freshet/internal/wal"
@@ -87,6 +88,30 @@ func TestALongTokenFoldsIntoShards(t *testing.T) {
 		if text := token.Append(nil, token.Compact(parts)); err != nil || len(text) > token.CompactBytes {
 			t.Errorf("%d shards: %d bytes, %v", shards, len(text), err)
 		}
+	}
+}
+
+// A node compacts tokens on the thread that answers every session.
+func TestNoTokenCostsMuchMoreThanAnotherOfItsLength(t *testing.T) {
+	cost := func(format string) time.Duration {
+		var text []byte
+		for log := 0; len(text) < token.MaxBytes-100; log++ {
+			text = fmt.Appendf(text, format, log)
+		}
+		least := time.Hour
+		for range 20 {
+			began := time.Now()
+			parts, err := token.Parse(nil, text)
+			if err != nil {
+				t.Fatal(err)
+			}
+			token.Compact(parts)
+			least = min(least, time.Since(began))
+		}
+		return least
+	}
+	if plain, folded := cost("f1.0.0.%d.1,"), cost("f1.0.0.%d.1.AA,f1.0.0.%[1]d.1.AQ,"); folded > 5*plain {
+		t.Errorf("a token took %v, and one with as many logs to fold as fit took %v", plain, folded)
 	}
 }
 
