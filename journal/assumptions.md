@@ -75,6 +75,31 @@ already tracks the same row, and that build passed 24 of 24. At 10 ms the old co
 A fill that a read awaits is still stored, since that read's session would otherwise pay for another. So a key that is being filled
 in the instant of a promotion may have to be filled again.
 
+## A second reading
+
+It covered scouts, the two guards, tokens with runs and every setting, as of `7782b8d`.
+
+| Fault | Before | Now |
+| --- | --- | --- |
+| A setting left blank, as by a template that lacks a variable | It took its default: `routing` and `route_by` could misroute keys, a shard's `acks` became the file's `quorum`, and `etcd.prefix` named another cluster | Refused, with its line |
+| The reader of a node's log exits | The node died of `SIGPIPE` at its next line | It goes on |
+| A valid token of 32 kB, with two keys in each of a thousand logs | 6.8 ms a read, on the thread that answers every session | 0.2 ms, and 0.5 ms for the worst shape that we could think of |
+
+The new compaction gave the old one's output for 100,000 random tokens.
+
+**Scouts missed no change.** Their flags and layouts match the headers of 16.14, 17.10 and 18.6, and the records that they read
+match the list in `decode.c`, of which only a later version was at hand. New tests on all three add 200 subtransactions
+in a commit and in a prepared one, replication origins, `MERGE`, a page image in every record, a domain key, a tablespace, seven ways to
+replace or remove a partition's file, and a record that a crash cut short. These were only reasoned through:
+
+- A speculative insert that is taken back names a key too many, which costs a fill.
+- Under a lower `wal_level` a record lacks the flag for its row or key, which ends the scout.
+- Text keys are taken as stored. That is safe only because a database that is not `UTF8` is refused.
+- A rewrite between reading the catalog and the starting point is passed over, but the file's number is in the fingerprint.
+
+No fault was found by reading the guards' locks and permits, or the lineage of runs. `deadcode` found nothing unreachable.
+What `duplicates` lists in the serving code is imports, enumerations that convert to each other, and nine lines of two cursors.
+
 ## Checked, and sound
 
 Each has a test on real servers:
@@ -99,3 +124,7 @@ the RESP parser and greeting.
 - A restore goes unnoticed by a node that first hears of it after both a checkpoint and more log than was lost,
   unless the feed has a gap.
 - A writer with `synchronous_commit = off` can make a session go back where a primary serves fills.
+- With several shards, `routing` defaults to modulo. With rows placed by range, 100 of 200 strict reads said that their row did not
+  exist, and `freshet doctor` found no fault.
+- Nothing checks a stated `routing`, or `route_by`'s default, against where the rows are.
+- A keeper leaves a lagging replica for one that refuses streams, if no third member is fit. It then has no stream until the first catches up.
