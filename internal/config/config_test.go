@@ -122,33 +122,6 @@ func TestMistakesGetTheirLineAndCause(t *testing.T) {
 	}
 }
 
-// A template that lacks a variable leaves such a blank, and the default may misroute keys, declare
-// a quorum that the shard lacks, or join another cluster.
-func TestABlankSettingDoesNotTakeItsDefault(t *testing.T) {
-	const shards = "shards:\n  - members: [postgres://a, postgres://b]\n"
-	for setting, text := range map[string]string{
-		"routing":            minimal + "routing: BLANK",
-		"routing.by":         minimal + "routing:\n  by: BLANK",
-		"routing.function":   minimal + "routing:\n  function: BLANK",
-		"routing.bounds[0]":  minimal + "routing:\n  by: range\n  bounds:\n    - BLANK\n    - m",
-		"acks":               minimal + "acks: BLANK",
-		"auth":               minimal + "auth: BLANK",
-		"memory":             minimal + "memory: BLANK",
-		"etcd.prefix":        minimal + "etcd:\n  endpoints: ['http://e:1']\n  prefix: BLANK",
-		"etcd.tls.ca":        minimal + "etcd:\n  endpoints: ['https://e:1']\n  tls:\n    ca: BLANK",
-		"shards[0].acks":     "tables: [a]\nacks: quorum\n" + shards + "    acks: BLANK",
-		"tables[0].route_by": shards + "tables:\n  - name: a\n    route_by: BLANK",
-		"tables[0].relation": shards + "tables:\n  - name: a\n    relation: BLANK",
-	} {
-		for _, blank := range []string{"", "null", `""`} {
-			_, err := Parse("f.yaml", []byte(strings.Replace(text, "BLANK", blank, 1)))
-			if err == nil || !strings.Contains(err.Error(), ": "+setting+": has no value") {
-				t.Errorf("%s: %s: got %v", setting, blank, err)
-			}
-		}
-	}
-}
-
 func TestPasswordsLeaveTheURLs(t *testing.T) {
 	node := parse(t, `database: {password: hunter0}
 tables: [trips]

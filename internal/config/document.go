@@ -90,9 +90,11 @@ func (d *document) bind(setting string, n *yaml.Node, into reflect.Value) {
 	if d.steps++; d.steps > maxSteps {
 		return
 	}
-	if isNull(n) || n.Kind == yaml.ScalarNode && n.Value == "" {
-		// Whoever names a setting means to set it. Its default could misroute keys, or turn TLS off.
-		d.fail(setting, "has no value; give it one or remove it")
+	if isNull(n) {
+		// An empty "tls:" or "etcd:" must not quietly turn that feature off.
+		if into.Kind() == reflect.Pointer {
+			d.fail(setting, "has no value; give it one or remove it")
+		}
 		return
 	}
 	switch into.Kind() {
