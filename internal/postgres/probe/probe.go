@@ -71,7 +71,8 @@ func (p *Prober) Close() {
 
 // attempt probes once. Lost says that it had a session, which ended.
 func (p *Prober) attempt(ctx context.Context, locks origin.Locks) (sample origin.Sample, lost bool, err error) {
-	if p.session == nil {
+	reused := p.session != nil
+	if !reused {
 		if time.Now().Before(p.retryAt) {
 			return sample, false, p.refused
 		}
@@ -91,7 +92,8 @@ func (p *Prober) attempt(ctx context.Context, locks origin.Locks) (sample origin
 	if err != nil {
 		p.Close()
 	}
-	return sample, err != nil && connectionEnded(err), err
+	// A set-up that has been dropped is reported properly by a new session.
+	return sample, err != nil && (connectionEnded(err) || reused && catalog.NotSetUp(err)), err
 }
 
 // sample repeats the probe until it agrees with the catalog and ownership that were loaded before it.
@@ -121,8 +123,7 @@ func (p *Prober) sample(ctx context.Context, locks origin.Locks) (origin.Sample,
 // connectionEnded tells a lost session from an answer that trying again would only repeat.
 func connectionEnded(err error) bool {
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		// A set-up that has been dropped is reported properly by a new session.
-		return failure.SeverityUnlocalized == "FATAL" || catalog.NotSetUp(err)
+		return failure.SeverityUnlocalized == "FATAL"
 	}
 	return !errors.Is(err, ErrChanging)
 }
