@@ -87,3 +87,7 @@ A standby that reads the archive, or another unlisted standby, shows nowhere.
 | Believe a token with a newer timeline | Any client could stop a shard, and reads with no token stay wrong until one comes. |
 
 It stays an assumption in [guarantees.md](../docs/guarantees.md#what-they-assume), and a warning of `freshet doctor`.
+
+## The audit afterwards
+
+At 7c7ab6f, with seed 1, every promise held in one run each of `async-moves`, `operator`, `quorum` and `reused-timeline`.
