@@ -81,9 +81,12 @@ It covered scouts, the two guards, tokens with runs and every setting, as of `77
 
 | Fault | Before | Now |
 | --- | --- | --- |
-| A setting left blank, as by a template that lacks a variable | It took its default: `routing` and `route_by` could misroute keys, a shard's `acks` became the file's `quorum`, and `etcd.prefix` named another cluster | Refused, with its line |
+| Several shards and no `routing`, with rows placed by range | 100 of 200 strict reads said that their row did not exist, and `freshet doctor` found no fault | The set-up requires `routing.by`, and `route_by` for a key of several columns. `doctor` looks where the rows are. |
 | The reader of a node's log exits | The node died of `SIGPIPE` at its next line | It goes on |
 | A valid token of 32 kB, with two keys in each of a thousand logs | 6.8 ms a read, on the thread that answers every session | 0.2 ms, and 0.5 ms for the worst shape that we could think of |
+
+Refusing such a file in the node, or any blank setting (`b5781ad`), would have kept stored configurations from opening. Every new
+store passes through the set-up, so the question is asked there. A node cannot judge for itself, since a move's copy looks the same as a misplaced row.
 
 The new compaction gave the old one's output for 100,000 random tokens.
 
@@ -124,7 +127,5 @@ the RESP parser and greeting.
 - A restore goes unnoticed by a node that first hears of it after both a checkpoint and more log than was lost,
   unless the feed has a gap.
 - A writer with `synchronous_commit = off` can make a session go back where a primary serves fills.
-- With several shards, `routing` defaults to modulo. With rows placed by range, 100 of 200 strict reads said that their row did not
-  exist, and `freshet doctor` found no fault.
-- Nothing checks a stated `routing`, or `route_by`'s default, against where the rows are.
+- A `routing` that is stated wrongly is found only by `freshet doctor`, and only if its sample has a misplaced row.
 - A keeper leaves a lagging replica for one that refuses streams, if no third member is fit. It then has no stream until the first catches up.

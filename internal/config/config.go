@@ -107,7 +107,7 @@ func Parse(path string, text []byte) (*Node, error) {
 }
 
 // LoadSpec reads only a file's description of the store, so it works where the node's secrets
-// are not available.
+// are not available. It is for setting shards up, and will not guess how their rows are placed.
 func LoadSpec(path string) (Spec, error) {
 	text, err := readFile(path)
 	if err != nil {
@@ -118,6 +118,9 @@ func LoadSpec(path string) (Spec, error) {
 		return Spec{}, err
 	}
 	spec, _ := doc.spec(f)
+	if len(f.Shards) > 1 && f.Routing.By == "" {
+		doc.fail("routing", "must say how the application spreads its rows over the shards, such as {by: modulo}")
+	}
 	return spec, doc.err()
 }
 

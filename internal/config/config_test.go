@@ -122,6 +122,22 @@ func TestMistakesGetTheirLineAndCause(t *testing.T) {
 	}
 }
 
+func TestASetUpDoesNotGuessTheRoutingThatAStoredFileLeftOut(t *testing.T) {
+	const two = "tables: [trips]\nshards: [{url: 'postgres://a'}, {url: 'postgres://b'}]\n"
+	path := filepath.Join(t.TempDir(), "f.yaml")
+	for routing, stated := range map[string]bool{"": false, "routing:": false, "routing: {buckets: 4}": false, "routing: {by: modulo}": true} {
+		if by := parse(t, two+routing).Spec.Routing.By; by != "modulo" {
+			t.Errorf("a node takes %q for %s", routing, by)
+		}
+		if err := os.WriteFile(path, []byte(two+routing), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := LoadSpec(path); stated != (err == nil) || !stated && !strings.Contains(err.Error(), "routing: must say") {
+			t.Errorf("%q: got %v", routing, err)
+		}
+	}
+}
+
 func TestPasswordsLeaveTheURLs(t *testing.T) {
 	node := parse(t, `database: {password: hunter0}
 tables: [trips]

@@ -19,7 +19,7 @@ type halfCopy struct {
 }
 
 func newMove(t *testing.T, l layout) *halfCopy {
-	l.shards, l.schema = 2, "CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint)"
+	l.shards, l.settings, l.schema = 2, "routing: {by: modulo}", "CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint)"
 	c := prepare(t, l)
 	return &halfCopy{tier: c, to: c.shards[1]}
 }

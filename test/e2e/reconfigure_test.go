@@ -117,7 +117,7 @@ func TestShardIsAddedFilledAndRemovedAsDocumented(t *testing.T) {
 
 func TestAbandonedMoveServesTheBucketAgain(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, layout{shards: 2})
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}"})
 	s := c.shards[1]
 	c.warm("trips:1")
 	epoch := pgtest.Value[int64](t, s.Primary(), "SELECT freshet.release('{1}')")

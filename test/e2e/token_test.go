@@ -60,7 +60,7 @@ func TestOddTokensPoisonNothing(t *testing.T) {
 
 func TestTokensFromSQLJoinAcrossShardsAndThenEmpty(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, layout{nodes: 2, shards: 2, watched: true})
+	c := deploy(t, layout{nodes: 2, shards: 2, watched: true, settings: "routing: {by: modulo}"})
 	c.warm("trips:0", "trips:1")
 	var (
 		tokens   []string

@@ -1,8 +1,7 @@
 // Package doctor checks a store against the configuration that describes it.
 //
 // It only reads, as the tier's own role and through the tier's own probe, so what it can see a
-// node can see. Every finding names its fix. Gathering is kept apart from judging, which does
-// no I/O.
+// node can see. Every finding names its fix. The functions that judge do no I/O.
 package doctor
 
 import (
@@ -83,7 +82,12 @@ func Examine(ctx context.Context, spec config.Spec, password func(url string) st
 		}
 		judgeShard(report.at(fmt.Sprintf("shard %d", s)), spec, keyspace.Shard(s), members)
 	}
-	judgeStore(report.at("store"), spec, shards)
+	store, leads := report.at("store"), leadsOf(shards)
+	judgeKeys(store, leads)
+	judgeOwnership(store, spec.Routing.Buckets, leads, len(leads) == len(shards))
+	if len(leads) > 1 {
+		placement(leads).check(ctx, store)
+	}
 	return report
 }
 

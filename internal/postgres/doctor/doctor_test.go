@@ -10,8 +10,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/postgres/setup"
 	"github.com/freshet/freshet/internal/postgres/shardtest"
 	"github.com/freshet/freshet/internal/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/sandbox/pgtest"
@@ -176,13 +174,7 @@ func startPooler(t *testing.T, upstream string) string {
 
 func TestEveryBucketNeedsExactlyOneOwner(t *testing.T) {
 	t.Parallel()
-	shards := []*shardtest.Shard{shardtest.Start(t, pgtest.Options{}), shardtest.Start(t, pgtest.Options{Number: 1})}
-	spec := shards[0].Spec
-	spec.Shards = append(spec.Shards, shards[1].Spec.Shards...)
-	for i, shard := range shards {
-		shard.Exec(shardtest.Trips)
-		shard.Exec(setup.SQL(spec, keyspace.Shard(i), pgshard.TierRole))
-	}
+	shards, spec := twoShards(t, shardtest.Trips, "")
 	expect(t, spec)
 	expect(t, shards[0].Spec, "no shard has ever owned 5 buckets")
 	swapped := spec

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keyspace"
 	"github.com/freshet/freshet/internal/origin"
 )
@@ -14,16 +13,14 @@ import (
 // firstEpoch is that of the claims that the set-up SQL makes.
 const firstEpoch = 1
 
-// judgeStore checks what spans the shards.
-func judgeStore(n notes, spec config.Spec, shards [][]*member) {
-	var leads []*member
+// leadsOf returns the leading member of each shard that has one and is set up.
+func leadsOf(shards [][]*member) (leads []*member) {
 	for _, members := range shards {
 		if lead := leading(members); lead != nil && lead.record != nil {
 			leads = append(leads, lead)
 		}
 	}
-	judgeKeys(n, leads)
-	judgeOwnership(n, spec.Routing.Buckets, leads, len(leads) == len(shards))
+	return leads
 }
 
 func judgeKeys(n notes, leads []*member) {

@@ -50,6 +50,14 @@ func (p Plan) String() string {
 	return string(text)
 }
 
+// Source names the table for a FROM clause.
+func (p Plan) Source() string {
+	if p.Partitioned {
+		return p.Relation.String()
+	}
+	return "ONLY " + p.Relation.String() // The stream does not carry an inheritance child's rows.
+}
+
 // Encoder returns the encoder of the table's rows.
 func (p Plan) Encoder() *row.Encoder {
 	columns := make([]row.Column, len(p.Columns))
@@ -112,10 +120,6 @@ func compile(t task) (*lookup, error) {
 		l.key = append(l.key, column.Type)
 	}
 	l.formats = append([]int16{pgproto3.BinaryFormat}, make([]int16, 1+len(p.Key))...)
-	table := p.Relation.String()
-	if !p.Partitioned {
-		table = "ONLY " + table // The stream does not carry an inheritance child's rows.
-	}
 	settled := "false"
 	if t.unaided {
 		settled = sqltext.Settled("t")
@@ -127,7 +131,7 @@ func compile(t task) (*lookup, error) {
 FROM (SELECT WHERE clock_timestamp() < $1::timestamptz OFFSET 0) permit
 LEFT JOIN freshet.ownership o ON o.bucket = $2::integer
 LEFT JOIN %s t ON %s`,
-		sqltext.Identifier(p.Key[0].Name), settled, strings.Join(columns, ", "), table, strings.Join(matches, " AND "))
+		sqltext.Identifier(p.Key[0].Name), settled, strings.Join(columns, ", "), p.Source(), strings.Join(matches, " AND "))
 	return l, nil
 }
 

@@ -52,6 +52,8 @@ type table struct {
 	Prefix string `json:"prefix"`
 	sqltext.Relation
 	Columns []string `json:"columns,omitempty"`
+	// Unrouted says that there are several shards, and no column is named to choose among them.
+	Unrouted bool `json:"unrouted"`
 }
 
 // SQL returns the script for one of spec's shards, to be run on its primary by a superuser.
@@ -71,7 +73,8 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string) string {
 		p.Quorum, p.Replicas = declared.Acks == config.AcksQuorum, max(0, len(declared.Members)-1)
 	}
 	for _, t := range spec.Tables {
-		p.Tables = append(p.Tables, table{t.Name, sqltext.ParseRelation(cmp.Or(t.Relation, t.Name)), t.Columns})
+		p.Tables = append(p.Tables, table{t.Name, sqltext.ParseRelation(cmp.Or(t.Relation, t.Name)), t.Columns,
+			len(spec.Shards) > 1 && t.RouteBy == ""})
 	}
 	encoded, err := json.MarshalIndent(p, "", "  ")
 	if err != nil {

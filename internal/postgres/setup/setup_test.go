@@ -119,6 +119,16 @@ func TestSetUpNeverBreaksTheApplicationsWrites(t *testing.T) {
 	}
 }
 
+func TestTheColumnThatSelectsAShardIsNotGuessed(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, primary, "CREATE TABLE trips (id bigint, city int, PRIMARY KEY (id, city))")
+	spec := specOf(2)
+	expectError(t, primary, setup.SQL(spec, 0, pgshard.TierRole), "set route_by")
+	spec.Tables[0].RouteBy = "city"
+	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+}
+
 func TestNamesFromTheConfigurationStayNames(t *testing.T) {
 	t.Parallel()
 	const odd = `o'd\d $$ %s :x "é`

@@ -10,7 +10,7 @@ DECLARE
   rel       regclass;
   readable  text;
 BEGIN
-  FOR t IN SELECT * FROM jsonb_to_recordset(setup->'tables') AS t(schema text, name text, columns text[]) LOOP
+  FOR t IN SELECT * FROM jsonb_to_recordset(setup->'tables') AS t(schema text, name text, columns text[], unrouted boolean) LOOP
     rel := format('%I.%I', t.schema, t.name);
 
     -- PostgreSQL rejects UPDATE and DELETE on a published table whose replica identity is
@@ -27,6 +27,8 @@ BEGIN
         RAISE '% is unlogged, so its changes are not streamed; run ALTER TABLE % SET LOGGED', part.name, part.name;
       ELSIF part.conkey IS NULL THEN
         RAISE '% has no primary key; add one', part.name;
+      ELSIF t.unrouted AND cardinality(part.conkey) > 1 THEN
+        RAISE 'the primary key of % has several columns; set route_by to the one that selects the shard', part.name;
       ELSIF part.condeferrable THEN
         RAISE 'the primary key of % is deferrable; replace it with one that is not', part.name;
       ELSIF part.relreplident = 'n' OR part.relreplident = 'i'

@@ -1,0 +1,110 @@
+package doctor
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/fill"
+	"github.com/freshet/freshet/internal/postgres/sqltext"
+)
+
+const (
+	// sampledRows are read from each end of a table's key, since wrong bounds misplace only the ends.
+	sampledRows = 100
+	// soughtRows of those that seem misplaced are looked for on their owners.
+	soughtRows = 5
+)
+
+// placement compares the routing with where the rows are. It holds the leading member of each shard.
+type placement []*member
+
+// check reports tables with a row that the cache would call absent.
+func (p placement) check(ctx context.Context, n notes) {
+	for _, lead := range p {
+		for _, table := range lead.sample.Catalog.Tables {
+			if table.Problem != "" {
+				continue
+			}
+			if key, owner, err := p.misplaced(ctx, lead, table); err != nil {
+				n.warn(fmt.Sprintf("cannot tell whether routing fits the rows of table %s on shard %d: %v", table.Name, lead.target.Shard, err),
+					"run freshet doctor again")
+			} else if owner != nil {
+				n.fault(fmt.Sprintf("%q is on shard %d, but routing sends it to shard %d, which has no such row", key, lead.target.Shard, owner.target.Shard),
+					"make routing and route_by say where the application puts its rows; ignore this if a move is copying the row")
+			}
+		}
+	}
+}
+
+// misplaced finds a key of a bucket that the shard has never had, and an owner that lacks it. A
+// move leaves rows behind, and a small table may be copied to every shard: neither is a fault.
+func (p placement) misplaced(ctx context.Context, lead *member, table origin.Table) (key string, owner *member, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	rows, err := lead.selectKeys(ctx, table.Name, func(columns []string, selection string) string {
+		return fmt.Sprintf("%[1]s ORDER BY %[2]s LIMIT %[4]d; %[1]s ORDER BY %[3]s DESC LIMIT %[4]d",
+			selection, strings.Join(columns, ", "), strings.Join(columns, " DESC, "), sampledRows)
+	})
+	sought := 0
+	for _, row := range rows {
+		key, bucket, unreadable := table.Format(row)
+		if _, had := lead.claim(bucket); unreadable != nil || had {
+			continue
+		}
+		at := slices.IndexFunc(p, func(m *member) bool {
+			claim, _ := m.claim(bucket)
+			return claim.Owned
+		})
+		if sought++; at < 0 || sought > soughtRows {
+			continue
+		}
+		found, err := p[at].selectKeys(ctx, table.Name, func(columns []string, selection string) string {
+			var values []string
+			for _, value := range row {
+				values = append(values, sqltext.Literal(value))
+			}
+			return fmt.Sprintf("%s WHERE (%s) = (%s)", selection, strings.Join(columns, ", "), strings.Join(values, ", "))
+		})
+		if err != nil || len(found) == 0 {
+			return key, p[at], err
+		}
+	}
+	return "", nil, err
+}
+
+func (m *member) claim(bucket keyspace.Bucket) (origin.Claim, bool) {
+	for _, claim := range m.sample.Ownership.Claims {
+		if claim.Bucket == bucket {
+			return claim, true
+		}
+	}
+	return origin.Claim{}, false
+}
+
+// selectKeys runs a query that is built from a table's key columns, and a statement that selects them.
+func (m *member) selectKeys(ctx context.Context, name string, build func(columns []string, selection string) string) ([][]string, error) {
+	at := slices.IndexFunc(m.sample.Catalog.Tables, func(t origin.Table) bool { return t.Name == name && t.Problem == "" })
+	if at < 0 {
+		return nil, fmt.Errorf("shard %d cannot serve it", m.target.Shard)
+	}
+	var plan fill.Plan
+	if err := json.Unmarshal([]byte(m.sample.Catalog.Tables[at].Plan), &plan); err != nil {
+		return nil, err
+	}
+	var columns []string
+	for _, column := range plan.Key {
+		columns = append(columns, sqltext.Identifier(column.Name))
+	}
+	conn, err := m.target.Connect(ctx, postgres.Session{Purpose: postgres.Doctor})
+	if err != nil {
+		return nil, err
+	}
+	defer postgres.Close(conn)
+	return postgres.Query(ctx, conn, build(columns, "SELECT "+strings.Join(columns, ", ")+" FROM "+plan.Source()))
+}
