@@ -130,14 +130,20 @@ func (s *session) get(get *wire.Get) {
 // sendAnswer counts freshness from the get's arrival. The client counts it from when it sent the
 // get, which is earlier, and so errs on the safe side.
 func (s *session) sendAnswer(id wire.ID, arrived clock.Instant, answer *cache.Answer) {
-	s.out.Buf = wire.AppendAnswer(s.out.Buf, &wire.Answer{
+	frame := wire.Answer{
 		ID:     id,
 		Status: wire.Status(answer.Status),
 		Fresh:  answer.FreshUntil.Sub(arrived),
 		Token:  answer.Token,
 		Row:    answer.Row,
 		Reason: answer.Reason,
-	})
+	}
+	if s.maySplice(answer) {
+		s.out.Buf = wire.AppendAnswerHead(s.out.Buf, &frame)
+		s.splice(len(s.out.Buf), answer.Row)
+		return
+	}
+	s.out.Buf = wire.AppendAnswer(s.out.Buf, &frame)
 }
 
 func (s *session) sendFrames(answered []*waiter, leases []origin.Lease) {

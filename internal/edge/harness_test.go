@@ -27,8 +27,16 @@ const patience = 20 * time.Second
 
 var bigRow = bytes.Repeat([]byte("x"), 1<<20)
 
-// scriptedCache answers by the key's table: hit, big, slow, none, away, bad, lost or busy. It hands
-// any other read to the test.
+// wideRow appends a row that is large enough to be spliced, and differs by key and by place.
+func wideRow(dst, key []byte) []byte {
+	for i := int64(0); len(dst) < minSpliceBytes; i++ {
+		dst = strconv.AppendInt(append(dst, key...), i, 10)
+	}
+	return dst
+}
+
+// scriptedCache answers by the key's table: hit, big, wide, slow, none, away, bad, lost or busy. It
+// hands any other read to the test.
 type scriptedCache struct {
 	tries   atomic.Int64
 	awaited chan awaited
@@ -67,6 +75,8 @@ func (c *scriptedCache) Try(read *cache.Read, answer *cache.Answer) bool {
 	case "hit":
 	case "big":
 		answer.Row = append(answer.Row[:0], bigRow...)
+	case "wide":
+		answer.Row = wideRow(answer.Row[:0], read.Key)
 	case "slow": // and more than a socket takes at once
 		time.Sleep(stallTimeout)
 		answer.Row = bytes.Repeat(bigRow, 6)

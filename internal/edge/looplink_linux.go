@@ -41,6 +41,9 @@ type loopLink struct {
 func startLoopLink(on *loop, fd int, tls *tlsLayer, s *session) *loopLink {
 	l := &loopLink{fd: fd, tls: tls, session: s, interest: reactor.Readable}
 	s.mailbox.wake = l.wake
+	if tls == nil {
+		s.offer = l.offer
+	}
 	l.loop.Store(on)
 	l.moveTo(on)
 	return l
@@ -147,6 +150,12 @@ func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 			l.wake()
 		}
 	}
+}
+
+// offer leaves errors to flush, which will meet them again with the bytes that were not taken.
+func (l *loopLink) offer(parts [3][]byte) (taken int) {
+	taken, _ = reactor.SendParts(l.fd, parts)
+	return taken
 }
 
 // flush reports whether the socket took all of the output.

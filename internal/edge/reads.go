@@ -77,6 +77,9 @@ func (s *session) readOne(key, sessionToken []byte, mode cache.Mode, form form) 
 		r := &reply{form: form}
 		s.await(r.expect(key, 0), redisWait)
 		s.enqueue(r)
+	case s.maySplice(answer):
+		s.splice(form.writeAround(s.w, answer), answer.Row)
+		answer.Return()
 	case succeeded(answer):
 		form.write(s.w, answer)
 		answer.Return()

@@ -44,6 +44,17 @@ func (f form) write(w *resp.Writer, answer *cache.Answer) (found int) {
 	return found
 }
 
+// writeAround shows a Found answer without its row, and returns where in the buffer that belongs.
+func (f form) writeAround(w *resp.Writer, answer *cache.Answer) (at int) {
+	if f == asRow {
+		return w.BulkAround(len(answer.Row))
+	}
+	w.Array(2)
+	at = w.BulkAround(len(answer.Row))
+	w.Bulk(answer.Token)
+	return at
+}
+
 // errorFor never uses CLUSTERDOWN or LOADING, which make clients give up on the whole node.
 func (s *Server) errorFor(answer *cache.Answer, slot keyspace.Slot) string {
 	switch answer.Status {

@@ -14,9 +14,9 @@ import (
 	"github.com/freshet/freshet/internal/wire"
 )
 
-// session is one connection's protocol state. It does no I/O. Its link calls step, sends the
-// output, and reads more only while wantsInput. Only the mailbox and the deadlines may be used
-// by two goroutines at once.
+// session is one connection's protocol state. It does no I/O, except through offer. Its link calls
+// step, sends the output, and reads more only while wantsInput. Only the mailbox and the deadlines
+// may be used by two goroutines at once.
 type session struct {
 	server *Server
 	id     int
@@ -36,6 +36,10 @@ type session struct {
 	out resp.Writer
 	// sent is how much of out the link has written.
 	sent int
+	// offer, if the link has one, writes what the socket will take of some bytes, and never waits.
+	offer func(parts [3][]byte) (taken int)
+	// spliced is the bytes of rows that have been written from outside out since it was empty.
+	spliced int
 	// w is where a RESP reply goes: out, or behind the last of the queue.
 	w     *resp.Writer
 	queue replyQueue
@@ -134,7 +138,7 @@ func (s *session) run(input []byte) []byte {
 
 // full reports whether a limit keeps the next request from being run.
 func (s *session) full() bool {
-	if len(s.out.Buf) >= maxUnsentBytes {
+	if len(s.out.Buf)+s.spliced >= maxUnsentBytes {
 		return true
 	}
 	if len(s.queue.replies) == 0 {
@@ -173,7 +177,7 @@ func (s *session) markSent(n int) {
 	}
 	s.work.out = s.out.Buf[:0]
 	workspaces.Put(s.work)
-	s.work, s.out.Buf, s.sent = nil, nil, 0
+	s.work, s.out.Buf, s.sent, s.spliced = nil, nil, 0, 0
 }
 
 func (s *session) borrow() {

@@ -20,11 +20,15 @@ func (h *harness) detachedSession() *session {
 
 // converse is a link without a socket. Misses are answered when the input has ended.
 func (h *harness) converse(input []byte, piece int) (output []byte) {
-	s := h.detachedSession()
+	h.converseOn(h.detachedSession(), input, piece, &output)
+	return output
+}
+
+func (h *harness) converseOn(s *session, input []byte, piece int, output *[]byte) {
 	step := func(input []byte) {
 		for again := true; again; again, input = s.canResume(), nil {
 			s.step(1, input)
-			output = append(output, s.output()...)
+			*output = append(*output, s.output()...)
 			s.markSent(len(s.output()))
 		}
 	}
@@ -35,7 +39,6 @@ func (h *harness) converse(input []byte, piece int) (output []byte) {
 		(<-h.awaited).found()
 	}
 	step(nil)
-	return output
 }
 
 // FuzzSession checks that replies are well formed, and do not depend on where packets end.
@@ -47,7 +50,7 @@ func FuzzSession(f *testing.F) {
 	h := newHarness(f, Options{})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		lower := bytes.ToLower(input)
-		if len(input) > 1000 || bytes.Contains(lower, []byte("big")) {
+		if len(input) > 1000 || bytes.Contains(lower, []byte("big")) || bytes.Contains(lower, []byte("wide")) {
 			t.Skip("too slow to cut into bytes")
 		}
 		whole, pieces := h.converse(input, 1000), h.converse(input, 1)

@@ -205,6 +205,19 @@ func Send(fd int, buffer []byte) (int, syscall.Errno) {
 	return transfer(unix.SYS_SENDTO, fd, buffer, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 }
 
+// SendParts is Send for three buffers, one after another.
+func SendParts(fd int, parts [3][]byte) (int, syscall.Errno) {
+	var vector [len(parts)]unix.Iovec
+	for i, part := range parts {
+		vector[i].Base = unsafe.SliceData(part)
+		vector[i].SetLen(len(part))
+	}
+	message := unix.Msghdr{Iov: &vector[0]}
+	message.SetIovlen(len(vector))
+	n, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(fd), uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	return max(int(n), 0), errno
+}
+
 // transfer does not tell the scheduler, which would prepare to run other goroutines meanwhile.
 func transfer(call uintptr, fd int, buffer []byte, flags uintptr) (int, syscall.Errno) {
 	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)

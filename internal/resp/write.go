@@ -39,6 +39,12 @@ func (w *Writer) Int(n int) { w.Buf = appendHeader(w.Buf, ':', n) }
 // Bulk writes a string of any bytes.
 func (w *Writer) Bulk(value []byte) { w.Buf = appendBulk(w.Buf, value) }
 
+// BulkAround writes all of a Bulk but its value, and returns where in Buf that belongs.
+func (w *Writer) BulkAround(size int) (at int) {
+	w.Buf = append(appendHeader(w.Buf, '$', size), '\r', '\n')
+	return len(w.Buf) - len("\r\n")
+}
+
 // Text writes each of values as Bulk does.
 func (w *Writer) Text(values ...string) {
 	for _, value := range values {

@@ -122,6 +122,12 @@ func AppendAnswer(dst []byte, answer *Answer) []byte {
 	return append(append(append(dst, answer.Token...), row...), reason...)
 }
 
+// AppendAnswerHead appends the frame of a Found answer up to its row, which must follow.
+func AppendAnswerHead(dst []byte, answer *Answer) []byte {
+	dst = appendFixed(dst, KindAnswer, answer.ID, byte(Found), answer.Fresh, len(answer.Token), len(answer.Row))
+	return append(dst, answer.Token...)
+}
+
 // ParseAnswer reads an answer.
 func ParseAnswer(body []byte, answer *Answer) error {
 	token, rest, ok := split(body)
