@@ -2,7 +2,7 @@ package store
 
 import "bytes"
 
-// The index is a table of one-word cells with linear probing, at the top of the partition's
+// The index is a table of one-word cells with linear probing, at the top of the main arena's
 // memory. A cell holds a record's offset in words and a tag from its key's hash, or zero. So a
 // hit reads one line of index and then the record, and only one probe in 1,024 reads a wrong one.
 const (
@@ -87,9 +87,6 @@ func (p *partition) indexFull() bool { return (p.entries+1)*3 > p.slots()*2 }
 // growIndex doubles the index at the main arena's expense. It is rebuilt from the records, so
 // the old table and the new one never need memory at the same time.
 func (p *partition) growIndex() {
-	if p.main.live > hugePagesFrom {
-		preferHugePages(p.memory)
-	}
 	p.main.limit -= p.slots() * wordBytes
 	for p.main.head > p.main.limit || !p.main.lapDone() && p.main.end > p.main.limit {
 		p.sweepMain(0)

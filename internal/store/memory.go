@@ -2,6 +2,7 @@ package store
 
 import (
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,23 +12,21 @@ import (
 // Below it, the heap is cheaper than a system call.
 const minMapping = 1 << 20
 
-// hugePagesFrom is how much a partition holds before it takes memory 2 MB at a time, so that an
-// almost empty store stays small.
-const hugePagesFrom = 256 << 10
-
 // allocate returns zeroed memory that stays addressable for as long as its owner is reachable,
 // even after discard. That is what lets Prefetch do without locks.
 func allocate(owner *partition, size int) []byte {
 	if size < minMapping {
 		return make([]byte, size)
 	}
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	mapping, err := unix.Mmap(-1, 0, size+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		// The heap may have room left. If not, the runtime reports that memory has run out.
 		return make([]byte, size)
 	}
-	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
-	return memory
+	runtime.AddCleanup(owner, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
+	keepPagesSmall(mapping)
+	toBoundary := -uintptr(unsafe.Pointer(&mapping[0])) % hugePageBytes
+	return mapping[toBoundary:][:size:size]
 }
 
 // discard lets the operating system take the pages back. If it declines, they go with the owner.

@@ -2,4 +2,5 @@
 
 package store
 
-func preferHugePages([]byte) {}
+func keepPagesSmall([]byte) {}
+func mergePages([]byte)     {}

@@ -29,7 +29,16 @@ func TestStoreAgreesWithAMap(t *testing.T) {
 		keys := rapid.Map(rapid.IntRange(0, 300), name)
 		sizes := rapid.OneOf(rapid.IntRange(0, 8), rapid.IntRange(0, 40), rapid.IntRange(0, 200), rapid.IntRange(0, limit))
 		actions := rapid.SampledFrom([]Action{Write, Write, Write, Write, Keep, Remove, Amend})
-		metas := rapid.Make[Meta]()
+		metas := rapid.Custom(func(t *rapid.T) Meta {
+			meta := rapid.Make[Meta]().Draw(t, "fields")
+			if rapid.Bool().Draw(t, "exact") {
+				meta.Upper = meta.Lower
+			}
+			if rapid.Bool().Draw(t, "unvouched") {
+				meta.Vouched = 0
+			}
+			return meta
+		})
 		for range 400 {
 			m.update(t, keys.Draw(t, "key"), metas.Draw(t, "meta"), sizes.Draw(t, "size"), actions.Draw(t, "action"))
 			m.compare(t)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -23,7 +24,7 @@ type partition struct {
 
 	// The next line has all else that a hit reads.
 	memory []byte
-	// cells is all of memory, as words. The index is its last slotCount.
+	// cells is memory up to the end of the index, as words. The index is its last slotCount.
 	cells     []cell
 	slotCount atomic.Int32
 	// reach is how many bytes of a record are prefetched.
@@ -37,29 +38,31 @@ type partition struct {
 	unwanted             atomic.Int64
 	entries              int
 	evictions, oversized uint64
-	closed               bool
+	// huge is how much of memory, from its start, has been given huge pages.
+	huge   int
+	closed bool
 }
 
 // newPartition views its memory as several types, none of which holds a pointer.
 func newPartition(size int, h hasher) *partition {
 	p := &partition{hasher: h}
-	words := size / wordBytes
-	p.memory = allocate(p, words*wordBytes)
-	base := unsafe.Pointer(unsafe.SliceData(p.memory))
-	p.cells = unsafe.Slice((*cell)(base), words)
-	// The miss table comes first, so that no record is at offset zero, which marks a free cell.
-	p.misses = unsafe.Slice((*atomic.Uint64)(base), size/bytesPerMissSet)
+	p.memory = allocate(p, size&^(missSetBytes-1))
+	sets := size / bytesPerMissSet
+	missesAt := len(p.memory) - sets*missSetBytes
+	indexEnd := missesAt - wholeWords(size/10)
+	p.misses = unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&p.memory[missesAt])), sets)
+	p.cells = unsafe.Slice((*cell)(unsafe.Pointer(&p.memory[0])), indexEnd/wordBytes)
 	p.slotCount.Store(minSlots)
-	start := len(p.misses) * missSetBytes
-	p.probation = newArena(start, start+words/10*wordBytes)
-	p.main = newArena(p.probation.limit, (words-minSlots)*wordBytes)
+	// No record is at offset zero, which marks a free cell.
+	p.main = newArena(wordBytes, indexEnd-minSlots*wordBytes)
+	p.probation = newArena(indexEnd, missesAt)
 	return p
 }
 
 func (p *partition) record(at offset) record { return p.memory[at:] }
 
 func (p *partition) arenaOf(at offset) *arena {
-	if at < p.main.start {
+	if at >= p.probation.start {
 		return &p.probation
 	}
 	return &p.main
@@ -77,7 +80,7 @@ func (p *partition) countUse(at offset, now tick) {
 }
 
 func (p *partition) countUnwanted(at offset, u usage, size int) {
-	if !u.wanted() && at >= p.main.start {
+	if !u.wanted() && p.arenaOf(at) == &p.main {
 		p.unwanted.Add(int64(size))
 	}
 }
@@ -90,13 +93,13 @@ func (p *partition) insert(h hash, key []byte, meta Meta, row []byte, now tick) 
 		p.growIndex()
 	}
 	u := firstUsage(p.misses.count(h), now)
-	p.append(p.arenaFor(u, recordSize(len(key), len(row))), h, key, meta, row, u)
+	p.append(p.arenaFor(u, recordSize(key, meta, row)), h, key, meta, row, u)
 }
 
 // rewrite replaces a record where it is if it can, with the help of dead space behind it.
 func (p *partition) rewrite(slot int, at offset, h hash, key []byte, meta Meta, row []byte) {
 	r, a := p.record(at), p.arenaOf(at)
-	u, old, size := r.usage(), r.size(), recordSize(len(key), len(row))
+	u, old, size := r.usage(), r.size(), recordSize(key, meta, row)
 	room := old
 	for room < size && a.continuesAt(at, at+room) && p.record(at+room).dead() {
 		room += p.record(at + room).size()
@@ -117,15 +120,25 @@ func (p *partition) rewrite(slot int, at offset, h hash, key []byte, meta Meta, 
 	p.countUnwanted(at, u, size-old)
 }
 
+// amend replaces a record's Meta.
+func (p *partition) amend(slot int, at offset, h hash, key []byte, meta Meta) {
+	r := p.record(at)
+	if flagsFor(meta).atKey() == r.shape().atKey() {
+		r.setMeta(meta, r.shape().length())
+		return
+	}
+	p.rewrite(slot, at, h, key, meta, bytes.Clone(r.row())) // making room may overwrite the original
+}
+
 // append stores a key that has no entry. The index must have room.
 func (p *partition) append(a *arena, h hash, key []byte, meta Meta, row []byte, u usage) {
-	size := recordSize(len(key), len(row))
+	size := recordSize(key, meta, row)
 	if size > a.capacity() || len(key) > maxKeyBytes {
 		p.oversized++
 		return
 	}
 	at := p.reserve(a, size)
-	p.prefault(a, at, size)
+	p.enlargePages()
 	p.record(at).write(key, meta, row, u)
 	p.link(h, at)
 	p.entries++

@@ -8,7 +8,7 @@
 // Keys hash to partitions of about 8 MB. Each has one lock and one block of memory, which holds
 // everything that counts against the limit:
 //
-//	| misses | probation arena | main arena ->          <- index |
+//	| main arena ->          <- index | probation arena | misses |
 //
 // A Store is safe for concurrent use.
 package store
@@ -145,7 +145,7 @@ func (s *Store) Update(key string, decide func(old Meta, found bool) (Meta, []by
 	case action == Remove && found:
 		p.remove(slot, at)
 	case action == Amend && found:
-		p.record(at).setMeta(meta)
+		p.amend(slot, at, h, k, meta)
 	}
 }
 
