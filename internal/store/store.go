@@ -34,13 +34,34 @@ type Store struct {
 	partitions []*partition
 	hasher     hasher
 	limit      int64
+	twins      []*Store
 	tick       atomic.Uint32
 }
 
 // New returns a store that never holds more than limitBytes, bookkeeping included. The
 // operating system provides the memory as entries arrive.
 func New(limitBytes int64) *Store {
-	return newStore(limitBytes, hasher{random: maphash.MakeSeed()})
+	s := newStore(limitBytes, hasher{random: maphash.MakeSeed()})
+	s.twins = []*Store{s}
+	for m := 1; m <= 4; m++ {
+		t := newStore(limitBytes, s.hasher)
+		for _, p := range t.partitions {
+			switch m {
+			case 1:
+				mergePages(p.memory)
+				p.huge = 1 << 30
+			case 2:
+				mergePages(p.memory[6<<20:])
+			case 3:
+				mergePages(p.memory[:6<<20])
+				p.huge = 1 << 30
+			case 4:
+				p.huge = 1 << 30
+			}
+		}
+		s.twins = append(s.twins, t)
+	}
+	return s
 }
 
 // NewSeeded is New with evictions and scan order that depend only on the seed and the calls
@@ -64,6 +85,7 @@ type Ref struct {
 	partition *partition
 	at        offset
 	now       tick
+	free      bool
 }
 
 func (r Ref) record() record { return r.partition.record(r.at) }
@@ -84,10 +106,18 @@ func (r Ref) Row() []byte { return r.record().row() }
 func (r Ref) Heat() uint8 { return r.record().usage().decayed(r.now).heat() }
 
 // CountUse notes that somebody wants the entry.
-func (r Ref) CountUse() { r.partition.countUse(r.at, r.now) }
+func (r Ref) CountUse() {
+	if Knob.Skip&2 == 0 {
+		r.partition.countUse(r.at, r.now)
+	}
+}
 
 // Release gives up the lock.
-func (r Ref) Release() { r.partition.mu.RUnlock() }
+func (r Ref) Release() {
+	if !r.free {
+		r.partition.mu.RUnlock()
+	}
+}
 
 // Peek looks a key up, and counts nothing. If it has an entry, the caller must Release it.
 func (s *Store) Peek(key []byte) (Ref, bool) {
@@ -98,7 +128,7 @@ func (s *Store) Peek(key []byte) (Ref, bool) {
 		p.mu.RUnlock()
 		return Ref{}, false
 	}
-	return Ref{p, at, s.now()}, true
+	return Ref{p, at, s.now(), false}, true
 }
 
 // CountMiss notes that somebody wants a key that has no entry.
@@ -137,6 +167,11 @@ func (s *Store) Update(key string, decide func(old Meta, found bool) (Meta, []by
 		old = p.record(at).meta()
 	}
 	meta, row, action := decide(old, found)
+	for i, t := range s.twins {
+		if i > 0 {
+			t.Update(key, func(Meta, bool) (Meta, []byte, Action) { return meta, row, action })
+		}
+	}
 	switch {
 	case action == Write && found:
 		p.rewrite(slot, at, h, k, meta, row)
