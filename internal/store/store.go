@@ -27,7 +27,7 @@ import (
 // partitionBytes is the least size of a partition, unless the whole store is smaller; the
 // greatest is just under twice that. It has room for the largest row, and is small enough that
 // work on a whole partition holds the lock for milliseconds.
-const partitionBytes = 8 << 20
+var partitionBytes int64 = 8 << 20
 
 // Store maps keys to a row and its Meta.
 type Store struct {
@@ -43,19 +43,12 @@ type Store struct {
 func New(limitBytes int64) *Store {
 	s := newStore(limitBytes, hasher{random: maphash.MakeSeed()})
 	s.twins = []*Store{s}
-	for m := 1; m <= 4; m++ {
+	for m := 1; m <= 3; m++ {
+		partitionBytes = []int64{0, 16 << 20, 32 << 20, 8 << 20}[m]
 		t := newStore(limitBytes, s.hasher)
 		for _, p := range t.partitions {
-			switch m {
-			case 1:
-				mergePages(p.memory)
-				p.huge = 1 << 30
-			case 2:
-				mergePages(p.memory[6<<20:])
-			case 3:
-				mergePages(p.memory[:6<<20])
-				p.huge = 1 << 30
-			case 4:
+			if m == 3 {
+				mergePages(p.memory[:4<<20])
 				p.huge = 1 << 30
 			}
 		}
