@@ -28,7 +28,6 @@ type Read struct {
 	Borrows bool
 	// Tally, if set, is where Try counts a hit.
 	Tally *Tally
-	Batch *store.Batch
 	// Arrived is a reading of the clock taken after the request was received.
 	Arrived clock.Instant
 }

@@ -3,7 +3,6 @@ package edge
 import (
 	"errors"
 	"fmt"
-	"github.com/freshet/freshet/internal/store"
 	"maps"
 	"slices"
 	"strings"
@@ -158,11 +157,6 @@ func (s *session) parseCommands(input []byte) error {
 
 // prefetch overlaps the memory stalls of a batch's keys.
 func (s *session) prefetch() {
-	if store.Knob.Batch > 0 {
-		s.work.batch.Expect(s.work.keys)
-		return
-	}
-	s.work.batch.Expect(nil)
 	if len(s.work.keys) > 0 && s.right > mayGreet {
 		s.server.options.Cache.Prefetch(s.work.keys)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/keyspace"
 	"github.com/freshet/freshet/internal/resp"
-	"github.com/freshet/freshet/internal/store"
 	"github.com/freshet/freshet/internal/token"
 	"github.com/freshet/freshet/internal/wire"
 )
@@ -69,13 +68,11 @@ type workspace struct {
 	read   cache.Read
 	answer cache.Answer
 	tally  cache.Tally
-	batch  store.Batch
 }
 
 var workspaces = sync.Pool{New: func() any {
 	w := new(workspace)
 	w.read.Borrows, w.read.Tally = true, &w.tally
-	w.read.Batch = &w.batch
 	return w
 }}
 
@@ -94,7 +91,6 @@ func newSession(server *Server, now clock.Instant) *session {
 // empty, as far as the limits allow. It keeps no reference to input.
 func (s *session) step(now clock.Instant, input []byte) {
 	s.now = now
-	s.rotate(now)
 	s.borrow()
 	s.collect()
 	if len(input) > 0 {

@@ -6,7 +6,7 @@ import "bytes"
 // memory. A cell holds a record's offset in words and a tag from its key's hash, or zero. So a
 // hit reads one line of index and then the record, and only one probe in 1,024 reads a wrong one.
 const (
-	tagBits  = 9
+	tagBits  = 10
 	tagMask  = 1<<tagBits - 1
 	minSlots = 16
 )

@@ -74,12 +74,6 @@ func (p *partition) countUse(at offset, now tick) {
 	r := p.record(at)
 	before := r.usage()
 	after := before.decayed(now).used()
-	if Knob.Skip&8 != 0 && before.wanted() {
-		if after != before || Knob.Skip&16 != 0 {
-			r.setUsage(after)
-		}
-		return
-	}
 	if after != before && atomic.CompareAndSwapUint32(r.usageWord(), uint32(before), uint32(after)) {
 		p.countUnwanted(at, before, -r.size())
 	}

@@ -27,34 +27,20 @@ import (
 // partitionBytes is the least size of a partition, unless the whole store is smaller; the
 // greatest is just under twice that. It has room for the largest row, and is small enough that
 // work on a whole partition holds the lock for milliseconds.
-var partitionBytes int64 = 8 << 20
+const partitionBytes = 8 << 20
 
 // Store maps keys to a row and its Meta.
 type Store struct {
 	partitions []*partition
 	hasher     hasher
 	limit      int64
-	twins      []*Store
 	tick       atomic.Uint32
 }
 
 // New returns a store that never holds more than limitBytes, bookkeeping included. The
 // operating system provides the memory as entries arrive.
 func New(limitBytes int64) *Store {
-	s := newStore(limitBytes, hasher{random: maphash.MakeSeed()})
-	s.twins = []*Store{s}
-	for m := 1; m <= 3; m++ {
-		partitionBytes = []int64{0, 16 << 20, 32 << 20, 8 << 20}[m]
-		t := newStore(limitBytes, s.hasher)
-		for _, p := range t.partitions {
-			if m == 3 {
-				mergePages(p.memory[:4<<20])
-				p.huge = 1 << 30
-			}
-		}
-		s.twins = append(s.twins, t)
-	}
-	return s
+	return newStore(limitBytes, hasher{random: maphash.MakeSeed()})
 }
 
 // NewSeeded is New with evictions and scan order that depend only on the seed and the calls
@@ -78,7 +64,6 @@ type Ref struct {
 	partition *partition
 	at        offset
 	now       tick
-	free      bool
 }
 
 func (r Ref) record() record { return r.partition.record(r.at) }
@@ -99,18 +84,10 @@ func (r Ref) Row() []byte { return r.record().row() }
 func (r Ref) Heat() uint8 { return r.record().usage().decayed(r.now).heat() }
 
 // CountUse notes that somebody wants the entry.
-func (r Ref) CountUse() {
-	if Knob.Skip&2 == 0 {
-		r.partition.countUse(r.at, r.now)
-	}
-}
+func (r Ref) CountUse() { r.partition.countUse(r.at, r.now) }
 
 // Release gives up the lock.
-func (r Ref) Release() {
-	if !r.free {
-		r.partition.mu.RUnlock()
-	}
-}
+func (r Ref) Release() { r.partition.mu.RUnlock() }
 
 // Peek looks a key up, and counts nothing. If it has an entry, the caller must Release it.
 func (s *Store) Peek(key []byte) (Ref, bool) {
@@ -121,7 +98,7 @@ func (s *Store) Peek(key []byte) (Ref, bool) {
 		p.mu.RUnlock()
 		return Ref{}, false
 	}
-	return Ref{p, at, s.now(), false}, true
+	return Ref{p, at, s.now()}, true
 }
 
 // CountMiss notes that somebody wants a key that has no entry.
@@ -160,11 +137,6 @@ func (s *Store) Update(key string, decide func(old Meta, found bool) (Meta, []by
 		old = p.record(at).meta()
 	}
 	meta, row, action := decide(old, found)
-	for i, t := range s.twins {
-		if i > 0 {
-			t.Update(key, func(Meta, bool) (Meta, []byte, Action) { return meta, row, action })
-		}
-	}
 	switch {
 	case action == Write && found:
 		p.rewrite(slot, at, h, k, meta, row)
