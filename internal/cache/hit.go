@@ -79,7 +79,7 @@ func (c *Cache) Prefetch(keys [][]byte) { c.store.Prefetch(keys) }
 
 // Try implements Reader.
 func (c *Cache) Try(read *Read, answer *Answer) bool {
-	ref, found := c.store.Peek(read.Key)
+	ref, found := c.store.PeekNext(read.Batch, read.Key)
 	if !found {
 		if c.sendElsewhere(keyspace.SlotOf(read.Key), answer) {
 			return true

@@ -28,9 +28,14 @@ type Read struct {
 	Borrows bool
 	// Tally, if set, is where Try counts a hit.
 	Tally *Tally
+	// Batch, if set, makes Try faster when Key is the next that it expects.
+	Batch *Batch
 	// Arrived is a reading of the clock taken after the request was received.
 	Arrived clock.Instant
 }
+
+// Batch is the keys of the reads that one goroutine is about to Try.
+type Batch = store.Batch
 
 // Status is how a read ended.
 type Status uint8
@@ -87,7 +92,7 @@ type Caller interface {
 
 // Reader is the cache as a client connection sees it. It is safe for concurrent use.
 type Reader interface {
-	// Prefetch starts loading the keys' memory, ahead of a Try for each.
+	// Prefetch starts loading the keys' memory, ahead of a Try for each. A Batch does so too.
 	Prefetch(keys [][]byte)
 	// Try answers at once if it can, reusing the buffers of answer. It never blocks.
 	Try(read *Read, answer *Answer) bool

@@ -106,7 +106,7 @@ func (s *session) runCommands(input []byte) (used int) {
 		s.garbled(err)
 		return 0
 	}
-	s.prefetch()
+	s.expectKeys()
 
 	ran := 0
 	// What follows an upgrade is not RESP, and a change of right changes the size limit.
@@ -155,12 +155,8 @@ func (s *session) parseCommands(input []byte) error {
 	return nil
 }
 
-// prefetch overlaps the memory stalls of a batch's keys.
-func (s *session) prefetch() {
-	if len(s.work.keys) > 0 && s.right > mayGreet {
-		s.server.options.Cache.Prefetch(s.work.keys)
-	}
-}
+// expectKeys lets the cache overlap the memory stalls of a batch's keys. It comes before any try.
+func (s *session) expectKeys() { s.work.batch.Expect(s.work.keys) }
 
 const noAuth = "NOAUTH Authentication required: give the client this node's auth.read secret as its password"
 

@@ -108,7 +108,7 @@ func (s *session) runGets(input []byte) (used int) {
 		at += size
 		work.ends[len(work.keys)], work.keys = at, append(work.keys, get.Key)
 	}
-	s.prefetch()
+	s.expectKeys()
 
 	ran := 0
 	for ; ran < len(work.keys) && !s.full(); ran++ {

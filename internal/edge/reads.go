@@ -27,7 +27,7 @@ func (s *session) runPlainGets(input []byte) (used int) {
 		at += size
 		work.ends[len(work.keys)], work.keys = at, append(work.keys, key)
 	}
-	s.prefetch()
+	s.expectKeys()
 
 	ran := 0
 	for ; ran < len(work.keys) && !s.full(); ran++ {

@@ -68,11 +68,12 @@ type workspace struct {
 	read   cache.Read
 	answer cache.Answer
 	tally  cache.Tally
+	batch  cache.Batch
 }
 
 var workspaces = sync.Pool{New: func() any {
 	w := new(workspace)
-	w.read.Borrows, w.read.Tally = true, &w.tally
+	w.read.Borrows, w.read.Tally, w.read.Batch = true, &w.tally, &w.batch
 	return w
 }}
 

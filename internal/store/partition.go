@@ -32,6 +32,7 @@ type partition struct {
 
 	misses missTable
 	hasher hasher
+	merger *merger
 
 	probation, main arena
 	// unwanted is the size of the records in main that nobody has asked for.
@@ -44,8 +45,8 @@ type partition struct {
 }
 
 // newPartition views its memory as several types, none of which holds a pointer.
-func newPartition(size int, h hasher) *partition {
-	p := &partition{hasher: h}
+func newPartition(size int, h hasher, pages *merger) *partition {
+	p := &partition{hasher: h, merger: pages}
 	p.memory = allocate(p, size&^(missSetBytes-1))
 	sets := size / bytesPerMissSet
 	missesAt := len(p.memory) - sets*missSetBytes

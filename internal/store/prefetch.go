@@ -1,6 +1,9 @@
 package store
 
-import "unsafe"
+import (
+	"bytes"
+	"unsafe"
+)
 
 const (
 	// prefetchGroup is how many keys go through each stage together.
@@ -11,46 +14,85 @@ const (
 	prefetchProbes = 8
 )
 
+// guess is where a key's cell was when it was prefetched.
+type guess struct {
+	partition *partition
+	hash      hash
+	slot      int
+}
+
 // Prefetch draws the keys' entries into the processor's cache, so that the lookups of a batch
 // wait for memory together rather than one after another. It has no other effect.
 func (s *Store) Prefetch(keys [][]byte) {
+	var guesses [prefetchGroup]guess
 	for len(keys) > 0 {
-		n := min(len(keys), prefetchGroup)
-		s.prefetch(keys[:n])
-		keys = keys[n:]
+		keys = keys[len(s.prefetch(keys, &guesses)):]
 	}
 }
 
-// prefetch goes in stages, each of which reads what the one before asked for. It takes no lock,
-// and so may read cells in mid-change, which at worst draws in the wrong lines.
+// Batch is keys that one goroutine expects to look up in one store, in order. It does what Prefetch
+// does, and also spares each lookup its search. The zero value expects nothing.
+type Batch struct {
+	keys [][]byte
+	// ahead is the part of guesses that belongs to the first of keys.
+	ahead   []guess
+	guesses [prefetchGroup]guess
+}
+
+// Expect starts the batch afresh. The keys must not change until its last PeekNext.
+func (b *Batch) Expect(keys [][]byte) { b.keys, b.ahead = keys, nil }
+
+// PeekNext is Peek, and is faster if the key is the next of the batch, which may be nil.
+func (s *Store) PeekNext(b *Batch, key []byte) (Ref, bool) {
+	if b == nil || len(b.keys) == 0 {
+		return s.Peek(key)
+	}
+	if len(b.ahead) == 0 {
+		b.ahead = s.prefetch(b.keys, &b.guesses)
+	}
+	p, slot := b.ahead[0].partition, b.ahead[0].slot
+	b.keys, b.ahead = b.keys[1:], b.ahead[1:]
+
+	// Under the lock every cell is free or names a live record, so the key alone proves the guess.
+	p.mu.RLock()
+	index := p.index()
+	if c := index[slot&(len(index)-1)]; c != 0 && bytes.Equal(p.record(c.offset()).key(), key) {
+		return Ref{p, c.offset(), s.now()}, true
+	}
+	p.mu.RUnlock()
+	return s.Peek(key)
+}
+
+// prefetch takes one group of keys through stages, each of which reads what the one before asked
+// for. It takes no lock, and so may read cells in mid-change, which at worst makes a wrong guess.
 //
 //go:norace
-func (s *Store) prefetch(keys [][]byte) {
-	var targets [prefetchGroup]struct {
-		partition *partition
-		hash      hash
+func (s *Store) prefetch(keys [][]byte, into *[prefetchGroup]guess) []guess {
+	group := into[:min(len(keys), prefetchGroup)]
+	for i := range group {
+		g := &group[i]
+		g.partition, g.hash = s.locate(keys[i])
+		hintRead((*byte)(unsafe.Pointer(g.partition)), partitionHotLines)
 	}
-	group := targets[:len(keys)]
-	for i, key := range keys {
-		p, h := s.locate(key)
-		group[i].partition, group[i].hash = p, h
-		hintRead((*byte)(unsafe.Pointer(p)), partitionHotLines)
+	for i := range group {
+		g := &group[i]
+		index := g.partition.index()
+		g.slot = home(g.hash.position(), len(index))
+		hintRead((*byte)(unsafe.Pointer(&index[g.slot])), 1)
 	}
-	for _, t := range group {
-		index := t.partition.index()
-		hintRead((*byte)(unsafe.Pointer(&index[home(t.hash.position(), len(index))])), 1)
-	}
-	for _, t := range group {
-		p, index := t.partition, t.partition.index()
-		slot := home(t.hash.position(), len(index))
-		for probe := range prefetchProbes {
-			if c := index[(slot+probe)&(len(index)-1)]; c.matches(t.hash) {
+	for i := range group {
+		g := &group[i]
+		p, index := g.partition, g.partition.index()
+		for range prefetchProbes {
+			if c := index[g.slot&(len(index)-1)]; c.matches(g.hash) {
 				at := min(c.offset(), len(p.memory)-1) // a growing index holds anything at first
 				hintRead(&p.memory[at], (at%cacheLine+int(p.reach.Load())+cacheLine-1)/cacheLine)
 				break
 			}
+			g.slot++
 		}
 	}
+	return group
 }
 
 // noteReach keeps Prefetch's guess at the size of a record up to date: it is the mean.

@@ -5,7 +5,7 @@
 // may be evicted during any write, but none is while the entries fill under three quarters of
 // their partition.
 //
-// Keys hash to partitions of about 8 MB. Each has one lock and one block of memory, which holds
+// Keys hash to partitions of up to 16 MB. Each has one lock and one block of memory, which holds
 // everything that counts against the limit:
 //
 //	| main arena ->          <- index | probation arena | misses |
@@ -24,10 +24,10 @@ import (
 	"github.com/freshet/freshet/internal/keyspace"
 )
 
-// partitionBytes is the least size of a partition, unless the whole store is smaller; the
-// greatest is just under twice that. It has room for the largest row, and is small enough that
-// work on a whole partition holds the lock for milliseconds.
-const partitionBytes = 8 << 20
+// partitionBytes is the greatest size of a partition, and as far as a cell can point. The least is
+// half of that, unless the whole store is smaller, which has room for the largest row. Larger
+// partitions have more of their rows in huge pages, but work on a whole one holds its lock for longer.
+const partitionBytes = wordBytes << (32 - tagBits)
 
 // Store maps keys to a row and its Meta.
 type Store struct {
@@ -51,9 +51,10 @@ func NewSeeded(limitBytes int64, seed uint64) *Store {
 
 func newStore(limit int64, h hasher) *Store {
 	limit = max(limit, minPartitionBytes)
-	s := &Store{partitions: make([]*partition, max(1, limit/partitionBytes)), hasher: h, limit: limit}
+	s := &Store{partitions: make([]*partition, (limit+partitionBytes-1)/partitionBytes), hasher: h, limit: limit}
+	pages := new(merger)
 	for i := range s.partitions {
-		s.partitions[i] = newPartition(int(limit/int64(len(s.partitions))), h)
+		s.partitions[i] = newPartition(int(limit/int64(len(s.partitions))), h, pages)
 	}
 	return s
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/wal"
 )
 
@@ -144,6 +145,16 @@ func TestLargestRowFitsInAFullStore(t *testing.T) {
 	}
 }
 
+func TestLargestRowFitsWhateverTheLimit(t *testing.T) {
+	for _, limit := range []int64{partitionBytes / 2, partitionBytes, partitionBytes + 1, 2*partitionBytes + 1} {
+		s := New(limit)
+		if put(s, "large", Meta{}, make([]byte, 4<<20)); !has(s, "large") || len(s.partitions[0].memory) > partitionBytes {
+			t.Errorf("a limit of %d gave partitions of %d, and %+v", limit, len(s.partitions[0].memory), s.Stats())
+		}
+		s.Close()
+	}
+}
+
 func TestRowThatCannotFitRemovesTheOldOne(t *testing.T) {
 	s := NewSeeded(16<<10, 1)
 	put(s, "k", Meta{}, []byte("old"))
@@ -158,7 +169,7 @@ func TestEntryCostsAtMost64BytesBeyondKeyAndRow(t *testing.T) {
 	s, row := New(partitionBytes), make([]byte, 401)
 	empty, payload := s.Stats().Bytes, 0
 	for i := 1; i <= 15_000; i++ {
-		put(s, name(i), Meta{}, row)
+		put(s, name(i), Meta{Vouched: 1}, row)
 		payload += len(name(i)) + len(row)
 		if extra := int(s.Stats().Bytes-empty) - payload; extra > 64*i {
 			t.Fatalf("%d entries cost %d bytes each", i, extra/i)
@@ -281,17 +292,21 @@ func TestReadersNeverSeeAHalfWrittenEntry(t *testing.T) {
 	for worker := range uint64(8) {
 		workers.Go(func() {
 			random := rand.New(rand.NewPCG(worker, 1))
+			var batch Batch
 			for range 10_000 {
 				key := name(random.IntN(600))
-				s.Prefetch([][]byte{[]byte(key), []byte("other")})
-				if ref, ok := acquire(s, []byte(key)); ok {
+				batch.Expect([][]byte{[]byte(key), []byte("other")})
+				if ref, ok := s.PeekNext(&batch, []byte(key)); !ok {
+					s.CountMiss([]byte(key))
+				} else {
+					ref.CountUse()
 					if !bytes.Equal(ref.Row(), rowFor(key, ref.Meta().Lower)) {
 						t.Errorf("%s at %d holds %q", key, ref.Meta().Lower, ref.Row())
 					}
 					ref.Release()
 				}
 				s.Update(key, func(old Meta, _ bool) (Meta, []byte, Action) {
-					return Meta{Lower: old.Lower + 1}, rowFor(key, old.Lower+1), Write
+					return Meta{Lower: old.Lower + 1, Vouched: clock.Instant(old.Lower % 2)}, rowFor(key, old.Lower+1), Write
 				})
 			}
 		})
