@@ -70,11 +70,20 @@ func connect(ctx context.Context, d Driving, w *workload.Workload, o freshet.Opt
 	return client{c}, err
 }
 
+var heapOnce sync.Once
+
+// expectedHeap guesses how far a generator's heap grows between collections, up to 1 GiB.
+func expectedHeap(w *workload.Workload, run report.Run) int {
+	const perSession, perRow = 2 << 10, 256
+	perShard := perSession*w.Sessions.Count + perRow*(w.Data.Active+w.Data.Cold)
+	return min(perShard*run.Shards/run.Generators, 1<<30)
+}
+
 func newGenerator(d Driving, run report.Run, w *workload.Workload, number int, router traffic.Router) *traffic.Generator {
 	if d.Tick <= 0 {
 		d.Tick = DefaultTick
 	}
-	useHugePages()
+	heapOnce.Do(func() { _ = prepareHeap(expectedHeap(w, run)) }) // Small pages work too.
 	return traffic.New(traffic.Options{
 		Workload: w, Router: router, Tick: d.Tick, Blocking: d.Blocking,
 		Share: trips.Share{Shards: run.Shards, Generator: number, Generators: run.Generators, Loaded: w.Data.Active + w.Data.Cold},

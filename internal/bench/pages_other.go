@@ -2,4 +2,4 @@
 
 package bench
 
-func useHugePages() {}
+func prepareHeap(int) error { return nil }
