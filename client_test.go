@@ -261,3 +261,31 @@ func TestAnAsynchronousMultiGetCallsBackOnceForEachKey(t *testing.T) {
 		}
 	}
 }
+
+// Blocking gets reuse their channels, so a result must never reach a later caller.
+func TestBlockingGetsEachHaveTheirOwnOutcomeHoweverTheyEnd(t *testing.T) {
+	c := newCluster(t, 2)
+	for _, n := range c.nodes {
+		n.behave(func(read *cache.Read, _ *cache.Answer) bool { return string(read.Key) != "t:stalled" })
+	}
+	client := c.connect(freshet.Options{Timeout: time.Minute})
+	var callers sync.WaitGroup
+	for caller := range 100 {
+		callers.Go(func() {
+			for i := range 20 {
+				key := fmt.Sprint("t:", caller*20+i)
+				row, err := client.Get(t.Context(), key)
+
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%3)*time.Millisecond)
+				if late, err := client.Get(ctx, "t:stalled"); late != nil || !errors.Is(err, context.DeadlineExceeded) {
+					t.Errorf("a stalled read returned %q, %v", late, err)
+				}
+				cancel()
+				if err != nil || string(row) != rowOf(key) {
+					t.Errorf("%s returned %q, %v", key, row, err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+}

@@ -42,7 +42,10 @@ func (c *conn) touchCallers(frames []wire.Frame) (sum int) {
 
 func touchWaiters(list []ending) (sum int) {
 	for i := range list {
-		if w, ok := list[i].call.receiver.(*waiter); ok {
+		switch w := list[i].call.receiver.(type) {
+		case handover:
+			sum += len(w)
+		case *waiter:
 			sum += len(w.results) + len(w.done)
 		}
 	}
