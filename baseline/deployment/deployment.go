@@ -69,6 +69,7 @@ type Options struct {
 	Count  int
 	Linger time.Duration
 	// AutoPipeline leaves the gathering of blocking reads to rueidis, with Linger as its MaxFlushDelay.
+	// With no Linger, rueidis pipelines as it does by default.
 	AutoPipeline bool
 	// Dir receives the logs.
 	Dir string
@@ -113,7 +114,11 @@ func Start(ctx context.Context, o Options, store *rig.Rig, w *workload.Workload)
 			return nil, err
 		}
 		if o.AutoPipeline {
-			conn, err := valkey.Dialer(o.Linger)(d.pool.Addrs[i])
+			dial := valkey.Dialer(o.Linger)
+			if o.Linger == 0 {
+				dial = valkey.DialUntuned
+			}
+			conn, err := dial(d.pool.Addrs[i])
 			if err != nil {
 				return nil, err
 			}

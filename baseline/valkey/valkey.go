@@ -40,11 +40,17 @@ func (c conn) Close() {
 
 // Dialer returns a pool.Dial whose connections wait up to flushDelay for concurrent callers.
 func Dialer(flushDelay time.Duration) pool.Dial {
+	return dialer(flushDelay, -1) // One connection makes the largest batches.
+}
+
+// DialUntuned leaves rueidis its own number of connections, and no flush delay.
+func DialUntuned(addr string) (pool.Conn, error) { return dialer(0, 0)(addr) }
+
+func dialer(flushDelay time.Duration, multiplex int) pool.Dial {
 	return func(addr string) (pool.Conn, error) {
 		client, err := rueidis.NewClient(rueidis.ClientOption{
 			InitAddress: []string{addr}, ForceSingleClient: true, DisableRetry: true, DisableCache: true,
-			PipelineMultiplex: -1, // One connection makes the largest batches.
-			MaxFlushDelay:     flushDelay,
+			PipelineMultiplex: multiplex, MaxFlushDelay: flushDelay,
 			// These bound a call more cheaply than a context would.
 			Dialer: net.Dialer{Timeout: pool.Timeout}, ConnWriteTimeout: pool.Timeout,
 		})

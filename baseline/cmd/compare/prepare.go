@@ -3,15 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -111,39 +108,4 @@ func readAll(ctx context.Context, cache traffic.Reader, rows int) error {
 		})
 	}
 	return group.Wait()
-}
-
-// timeLoop returns this process's CPU time, in microseconds, for each hit of 1,000 goroutines that
-// read as fast as they can.
-func timeLoop(ctx context.Context, cache traffic.Reader, rows int, length time.Duration) (float64, error) {
-	var stop atomic.Bool
-	var reads atomic.Int64
-	var group errgroup.Group
-	before := cpuTime()
-	time.AfterFunc(length, func() { stop.Store(true) })
-	for range 1000 {
-		group.Go(func() error {
-			var count int64
-			for ; !stop.Load() && ctx.Err() == nil; count++ {
-				id := trips.ID(rand.IntN(rows))
-				text, err := cache.Get(context.Background(), id.CacheKey())
-				if err != nil {
-					return err
-				}
-				if row, err := trips.Parse(text); err != nil || row.ID != id {
-					return fmt.Errorf("a read of %s returned %.60q", id.CacheKey(), text)
-				}
-			}
-			reads.Add(count)
-			return ctx.Err()
-		})
-	}
-	err := group.Wait()
-	return float64((cpuTime() - before).Microseconds()) / float64(reads.Load()), err
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

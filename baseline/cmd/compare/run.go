@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -45,8 +44,7 @@ func (s *settings) flags() *pflag.FlagSet {
 // outcome is the file that a run leaves: the bench's own JSON, with a few more keys.
 type outcome struct {
 	System string `json:"system"`
-	// LoopMicros is the client's CPU time for each read of 1,000 goroutines, if that was measured.
-	LoopMicros float64 `json:"loop_client_us,omitempty"`
+	loopCost
 	report.Result
 }
 
@@ -127,15 +125,18 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path string) (*o
 	}
 	o := &outcome{System: name}
 	l.Ready = func(ctx context.Context, store *rig.Rig, cache traffic.Target) (err error) {
-		if err := pin(ctx, s.pin, store, cache); err != nil || !s.preload || l.Null {
+		if err := pin(ctx, s.pin, store, cache); err != nil || !s.preload {
 			return err
 		}
 		rows := l.Shards * w.Scaled(s.scale).Data.Active
-		if err := preload(ctx, store, cache, rows); err != nil {
+		var target loopTarget = cacheTarget{cache}
+		if l.Null {
+			target = newFloor()
+		} else if err := preload(ctx, store, cache, rows); err != nil {
 			return err
 		}
 		defer l.Tune()()
-		o.LoopMicros, err = timeLoop(ctx, cache, rows, 3*time.Second)
+		o.loopCost, err = timeLoop(ctx, target, rows, loopLength)
 		return err
 	}
 	result, err := l.Run(ctx)

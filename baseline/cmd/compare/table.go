@@ -122,6 +122,8 @@ func printTables(out io.Writer, files []string) error {
 	return err
 }
 
+func loopMicros(o *outcome) float64 { return o.LoopMicros }
+
 func printTable(out io.Writer, all runs) {
 	first, groups := all[0], all.bySystem()
 	fmt.Fprintf(out, "\n%s at scale %g: %.0f reads/s for %g s; medians, with ranges\n\n", first.Name, first.Record.Run.Scale, first.ReadsPerSecond, seconds(first))
@@ -142,6 +144,9 @@ func printTable(out io.Writer, all runs) {
 		alone := groups[i]
 		own := alone.median(benchCores)
 		groups = slices.Delete(groups, i, i+1)
+		if alone.median(loopMicros) > 0 {
+			defer fmt.Fprintf(out, "1,000 goroutines that only park, are woken in batches and check a new row took %s µs a read.\n", alone.spread("%.2f", loopMicros))
+		}
 		defer fmt.Fprintf(out, "The bench alone took %s cores. The client library's share is what the process took beyond that.\n", alone.spread("%.2f", benchCores))
 		columns = append(columns, column{"Client library, cores", "%.2f", func(o *outcome) float64 { return benchCores(o) - own }})
 		rates = append(rates, column{"k reads/s per core of library, servers and stream", "%.1f", perCore(own)})
@@ -151,7 +156,8 @@ func printTable(out io.Writer, all runs) {
 	}
 	columns = append(columns, rates...)
 	if slices.ContainsFunc(all, func(o *outcome) bool { return o.LoopMicros > 0 }) {
-		columns = append(columns, column{"Client µs a read, 1,000 goroutines", "%.2f", func(o *outcome) float64 { return o.LoopMicros }})
+		columns = append(columns, column{"Client µs a read, 1,000 goroutines", "%.2f", loopMicros},
+			column{"Million reads/s, 1,000 goroutines", "%.2f", func(o *outcome) float64 { return o.LoopPerSecond / 1e6 }})
 	}
 
 	row := func(title string, cell func(runs) string) {
