@@ -16,7 +16,6 @@ import (
 	"hash/maphash"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/cpu"
@@ -91,10 +90,7 @@ type Dispatcher struct {
 	life    context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
-	// lane, if set, carries the single gets of the slot floodSlot-1.
-	lane      *Dispatcher
-	floodSlot atomic.Int32
-	_         cpu.CacheLinePad // Callers read what is above.
+	_       cpu.CacheLinePad // Callers read what is above.
 
 	// mu guards the rest, and all that it points to. It is taken once for a batch, and never
 	// held while writing to a link or calling a Receiver.
@@ -125,20 +121,6 @@ type Dispatcher struct {
 
 // Start returns once a node has answered, or every seed has failed.
 func Start(ctx context.Context, options Options) (*Dispatcher, error) {
-	lane, err := start(ctx, options)
-	if err != nil {
-		return nil, err
-	}
-	d, err := start(ctx, options)
-	if err != nil {
-		lane.Close()
-		return nil, err
-	}
-	d.lane = lane
-	return d, nil
-}
-
-func start(ctx context.Context, options Options) (*Dispatcher, error) {
 	d := &Dispatcher{
 		options:       options,
 		wake:          make(chan struct{}, 1),
@@ -173,9 +155,6 @@ func start(ctx context.Context, options Options) (*Dispatcher, error) {
 
 // Close ends every read with ErrClosed, and waits for the dispatcher's goroutines.
 func (d *Dispatcher) Close() {
-	if d.lane != nil {
-		d.lane.Close()
-	}
 	d.stop()
 	d.workers.Wait()
 }

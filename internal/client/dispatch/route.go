@@ -75,9 +75,6 @@ func (d *Dispatcher) route(c *call, worst health) bool {
 // only if the majority's has no holder to offer.
 func (d *Dispatcher) choose(c *call, worst health) *node {
 	preferSecond := d.heat.second(c.slot)
-	if d.heat.reads[c.slot] == 10*hotReads {
-		d.floodSlot.Store(int32(c.slot) + 1)
-	}
 	for _, v := range d.views {
 		var best *node
 		bar := worst + 1

@@ -136,9 +136,6 @@ func tooLong(key string) bool { return len(key) > keyspace.MaxKeyBytes }
 
 // enqueue starts a read like r of each key, with indexes from r's on. There must be a key.
 func (d *Dispatcher) enqueue(r read, keys ...string) {
-	if flood := d.floodSlot.Load(); flood != 0 && d.lane != nil && len(keys) == 1 && int32(keyspace.SlotOf(readOnly(keys[0]))) == flood-1 {
-		d = d.lane
-	}
 	wake, err := d.inbox.push(&r, keys, d.options.MaxReads)
 	if wake {
 		signal(d.wake)
