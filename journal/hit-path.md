@@ -96,14 +96,80 @@ runtime's monitor: 4.4 wake-ups and 3.3 µs a hit on paced batches of 20, and no
 | Rows of 1 MB, on a core that was shared, two runs | 301 | 201 | 220 |
 | TLS, depth 64, 8 and 1 | 0.358, 1.13, 7.35 | 0.631, 1.44, 8.28 | |
 
-Rows of 1 MB pay for the copy to the output, a quarter of their time. The peers send from the stored
-value, which they can pin. Our records move, so that would mean holding a lock through a system call.
+Rows of 1 MB paid for the copy to the output, a quarter of their time. See [large rows](#large-rows).
 
 ## Memory
 
 One node with a limit of 1,536 MiB kept 2,997,031 of 3 million rows, of 412 bytes with their keys.
 Beyond those the store counted 63 bytes for each, and the process's anonymous memory was 79. The
 difference is Go's heap and the unused parts of huge pages. Valkey's was 86 and memcached's 74.
+[memory-layout](memory-layout.md#the-whole-process) has what was done about it.
+
+## Large rows
+
+This section and the next were measured on an EPYC with 1 MB of L2 cache for each core, at a load
+average of 12 to 25. "Before" is `6b06c55`. Figures are medians of alternating rounds, with ranges.
+
+The peers send from the stored value, which they can pin. Our records move. So a row of 256 KB or more
+is offered to the socket while its entry is locked, in one call that never waits, and only what the
+socket does not take is copied (`2cf055b`). The lock is held for as long as the kernel takes over
+the bytes, which a slow client can only shorten. Pinning would have needed a second allocator.
+
+| µs for a hit, depth 1 | Rounds | Before | After | Valkey | memcached |
+| --- | --- | --- | --- | --- | --- |
+| 500 KB | 7 | 88 (74 to 122) | 82 (74 to 102) | 80 (75 to 89) | 89 (79 to 93) |
+| 1 MB | 7 | 167 (158 to 206) | 196 (172 to 203) | 184 (155 to 194) | 168 (156 to 197) |
+| 1 MB, again | 15 | 171 (148 to 219) | 181 (154 to 298) | 168 (149 to 202) | 166 (147 to 194) |
+| 1 MB, a third time | 15 | 179 (167 to 219) | 186 (164 to 226) | 172 (155 to 202) | 174 (154 to 203) |
+| 1 MB, only 8 rows | 7 | 153 (146 to 180) | 145 (119 to 157) | 135 (120 to 154) | 132 (115 to 156) |
+| 2 MB | 7 | 522 (458 to 563) | 419 (400 to 451) | 406 (340 to 426) | 412 (386 to 423) |
+| 3.9 MB | 7 | 1,163 (994 to 1,260) | 816 (760 to 903) | 805 (749 to 821) | 803 (748 to 858) |
+
+**At 1 MB this machine never had the gap, and the change costs it a few percent.** In profiles the old
+copy took 19% and the kernel's 9%; now the kernel's takes 31%, as it does for Valkey. Our reading is
+that while the output fits the L2 cache, the second copy is almost free. The ratio of 0.69 was seen on
+another machine, which was not measured again. Here it appears at 3.9 MB, and the change removes it.
+Earlier runs, before the store's layout changed, gave 176 and 167 both before and after at 1 MB, and
+1,158 against 920 at 3.9 MB.
+
+With the threshold lowered to 4 KB, pipelined rows lost by their extra calls: at depth 8, rows of 16, 33
+and 66 KB took 7.0, 8.7 and 14.0 µs, against 3.4, 6.2 and 11.1. Rows are still copied for `MGET`, which
+may take its reply back, for TLS, and behind a RESP read that waits.
+
+## A lookup reuses its prefetch
+
+A batch now remembers the cell that its prefetch found for each key. The lookup takes the lock and
+compares that cell's key, and hashes and probes only if it differs (`bbd1322`). With the
+[new layout](memory-layout.md#the-whole-process):
+
+| µs for a hit | Rounds | Before | After | The better peer |
+| --- | --- | --- | --- | --- |
+| Depth 64 | 9 | 0.309 (0.274 to 0.323) | 0.279 (0.271 to 0.337) | 0.604 (0.572 to 0.751) |
+| Depth 64, again | 11 | 0.343 (0.324 to 0.442) | 0.314 (0.263 to 0.402) | 0.688 (0.636 to 0.945) |
+| Depth 64, beside another test | 5 | 0.292 (0.270 to 0.340) | 0.287 (0.256 to 0.425) | 0.592 (0.577 to 0.629) |
+| Depth 8 | 9 | 1.11 (0.98 to 1.21) | 1.06 (0.91 to 1.21) | 1.41 (1.28 to 1.62) |
+| Depth 1 | 9 | 6.47 (5.70 to 7.71) | 6.54 (6.17 to 7.44) | 6.59 (6.01 to 6.90) |
+| Rows of 50 bytes, depth 64 | 5 | 0.290 (0.229 to 0.315) | 0.230 (0.222 to 0.285) | 0.504 (0.432 to 0.698) |
+| Rows of 4 KB, depth 64 | 15 | 1.07 (0.94 to 1.38) | 0.97 (0.84 to 1.21) | 1.64 (1.47 to 1.91) |
+| The same, beside another test | 5 | 1.00 (0.89 to 1.17) | 1.10 (0.87 to 1.35) | 1.81 (1.34 to 2.01) |
+| The same, depth 8 | 5 | 1.54 (1.24 to 1.72) | 1.67 (1.27 to 1.90) | 1.82 (1.44 to 2.22) |
+| `MGET` of 64 | 11 | 0.353 (0.265 to 0.433) | 0.309 (0.265 to 0.406) | 0.783 (0.549 to 0.858) |
+| The same, beside another test | 5 | 0.279 (0.267 to 0.358) | 0.329 (0.245 to 0.368) | 0.617 (0.591 to 0.710) |
+
+At depth 64 the ratio went from 2.0 to 2.2, and **2.5 is still missed**. The kernel has 42 to 46% of the time.
+
+Two processes differ by more than most ideas are worth. So `128df55` and `d7b229f` have one node change
+variant every 10 ms under a steady load, and time each. These are from two to five such runs at depth 64:
+
+| Variant | Time for a hit |
+| --- | --- |
+| Hashing each key once | 1 to 3% less |
+| **That, and remembering the cell** | **2 to 6% less** |
+| Prefetching 4, 8 or 16 keys ahead of the one being served, not all at once | 1 to 4% more |
+| A first probe of four cells without branches | 6 to 7% more |
+| A plain store in place of the use count's compare-and-swap | 0 to 5% more |
+| No locks, which is unsound | The same |
+| No locks, no use counts and no search: a bound on this kind of idea | 9% less |
 
 ## Wrong guesses
 
