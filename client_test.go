@@ -262,7 +262,7 @@ func TestAnAsynchronousMultiGetCallsBackOnceForEachKey(t *testing.T) {
 	}
 }
 
-// Blocking gets reuse their channels, so a result must never reach a later caller.
+// Blocking gets reuse their waiters, so a result must never reach a later caller.
 func TestBlockingGetsEachHaveTheirOwnOutcomeHoweverTheyEnd(t *testing.T) {
 	c := newCluster(t, 2)
 	for _, n := range c.nodes {

@@ -53,8 +53,9 @@ type (
 func (f oneCallback) Receive(_ int, row []byte, err error)      { f(row, err) }
 func (f manyCallback) Receive(index int, row []byte, err error) { f(index, row, err) }
 
-func (c *Client) get(ctx context.Context, request dispatch.Request, key string) (Row, error) {
-	return c.dispatcher.WaitOne(ctx, request, key)
+func (c *Client) get(ctx context.Context, request dispatch.Request, key string) (row Row, err error) {
+	c.dispatcher.Wait(ctx, request, func(_ int, got []byte, failure error) { row, err = got, failure }, key)
+	return row, err
 }
 
 func (c *Client) getMany(ctx context.Context, request dispatch.Request, keys []string) []Result {

@@ -67,6 +67,8 @@ type waiter struct {
 	results []result
 	missing atomic.Int64
 	done    chan struct{}
+	// one spares a single get another cache line to move between cores.
+	one [1]result
 }
 
 type result struct {
@@ -76,31 +78,18 @@ type result struct {
 
 const maxPooledResults = 256
 
-var waiterPool = sync.Pool{New: func() any { return &waiter{done: make(chan struct{}, 1)} }}
+var waiterPool = sync.Pool{New: func() any {
+	w := &waiter{done: make(chan struct{}, 1)}
+	w.results = w.one[:]
+	return w
+}}
 
 func (w *waiter) Receive(index int, row []byte, err error) {
 	w.results[index] = result{bytes.Clone(row), err}
-	if w.missing.Add(-1) == 0 {
+	if len(w.results) == 1 || w.missing.Add(-1) == 0 {
 		w.done <- struct{}{}
 	}
 }
-
-// WaitOne reads a key, and returns a row that the caller may keep.
-func (d *Dispatcher) WaitOne(ctx context.Context, request Request, key string) ([]byte, error) {
-	h := handoverPool.Get().(handover)
-	d.submit(ctx, request, h, true, []string{key})
-	result := <-h
-	handoverPool.Put(h)
-	return result.row, result.err
-}
-
-// handover is the waiter of a single key. A channel copies the result straight to the parked
-// caller's stack, so fewer cache lines move between cores.
-type handover chan result
-
-var handoverPool = sync.Pool{New: func() any { return make(handover, 1) }}
-
-func (h handover) Receive(_ int, row []byte, err error) { h <- result{bytes.Clone(row), err} }
 
 func (d *Dispatcher) submit(ctx context.Context, request Request, receiver Receiver, blocks bool, keys []string) {
 	now := readClock()

@@ -42,10 +42,7 @@ func (c *conn) touchCallers(frames []wire.Frame) (sum int) {
 
 func touchWaiters(list []ending) (sum int) {
 	for i := range list {
-		switch w := list[i].call.receiver.(type) {
-		case handover:
-			sum += len(w)
-		case *waiter:
+		if w, ok := list[i].call.receiver.(*waiter); ok {
 			sum += len(w.results) + len(w.done)
 		}
 	}
