@@ -46,6 +46,26 @@ and pacers look for finished workers where every answer used to lock a list. The
 The guess was that the checker's lock on the one row would be the limit. The whole checker was 8% of the profile,
 and it is unchanged.
 
+## Huge pages stalled the callbacks
+
+The bench marked a gigabyte of future heap for huge pages, and left them untouched. On a virtual machine the first touch of one
+took 5 ms, in whichever goroutine allocated. Some seconds into hot-key.yaml's flood the heap passed its earlier peak, and `perf`
+then showed 114 such stalls in 6 s. One in a callback held up a connection's answers, and one under a lock held up all.
+The bench now claims the pages before the load starts, in proportion to the workload. The full gigabyte takes about 2 s.
+
+| Heap, three alternating runs each | Other shards' p99, ms | Client and bench, cores |
+| --- | --- | --- |
+| Huge pages, claimed at first touch | 5.2, 5.6, 2.4 | 2.22 to 2.59 |
+| Small pages | 2.3, 2.1, 2.3 | 2.43 to 2.52 |
+| **Huge pages, claimed ahead** | 3.2, 2.7, 2.2 | 2.21 to 2.37 |
+
+Small pages, which is what an application has unless it asks, were as good or better for the tail. They lost because they add
+about a tenth to the process's CPU time. [Later runs](client-batching.md#where-the-other-keys-time-went) of the last row gave 2.1 to 2.6 ms.
+
+The main job did not move. In three alternating pairs p50 was 0.52 to 0.54 ms before and 0.51 to 0.54 after, p99 1.8 to 2.1
+and 1.8 to 1.9 ms, and the process took 1.25 to 1.36 and 1.24 to 1.32 cores. A killed node's `lost_s` was 0.0002 to 0.0056 before
+and 0.0001 to 0.0086 after, and a paused one's 0.0008 to 0.0046 and 0.0003 to 0.0052. Both rose with the machine's other load.
+
 ## A pacer that falls behind
 
 The first pacer (82df359) sent everything that was due before it collected finished calls. Once behind, it made new

@@ -58,8 +58,8 @@ runs). The generator alone gained as much, so the gain needs a process that make
 
 The goal was a third, and only the first row comes near it. The profile is flat: what is left is waking
 a goroutine and moving its memory between cores. One client also stops at about 1.3 million reads a
-second, where rueidis reached 3.3 million on 32 processors (one run). The loop is that limit, so a
-process that needs more should make several clients.
+second, where rueidis reached 3.3 million on 32 processors (one run). A process that needs more should make
+[several clients](#lanes-and-the-floor).
 
 ## One key at 500,000 reads a second
 
@@ -90,6 +90,33 @@ Sharing is sound because the get leaves after each of its reads began. It halves
 other half is in sessions, whose tokens name some hundreds of versions of the row. Joining their tokens into
 one get was rejected, since a lost write would then be reported to sessions that never saw it. Only rows are
 shared. After any other ending the followers ask for themselves, as the leader's deadline may be the cause.
+
+### Where the other keys' time went
+
+Their p99 was 3.8 to 7.1 ms, and the guess was that they queued behind the flood in the one loop. Stamping each read at
+each stage showed otherwise. In most seconds of the flood a hit's p99 was 1.0 to 1.3 ms, against 0.8 to 1.4 without it.
+The tail came in episodes, and most were [the bench's own page faults](bench.md#huge-pages-stalled-the-callbacks).
+
+Three alternating runs of hot-key.yaml on 18 processors of a shared machine. None refused a read.
+
+| Build | Other shards' p99, ms | Ordinary reads' p99.9, ms | Nodes, cores |
+| --- | --- | --- | --- |
+| Before | 2.6, 3.4, 3.7 | 8.8 to 18.6 | 1.09 to 1.12 |
+| **The bench claims its pages first** (`057dd98`) | 2.2, 2.6, 2.1 | 4.9 to 11.1 | 1.08 to 1.14 |
+| And a second dispatcher for the flooded slot (`3996bb7`) | 1.9, 2.0, 2.1 | 3.2 to 4.6 | 1.14 to 1.22 |
+
+Earlier runs gave 5.2, 5.6 and 2.4 ms before, and 3.2, 2.7 and 2.2 ms with the pages claimed. The second dispatcher does
+isolate the other keys. It lost because the limit is met twice over without it, while a finished one would have to start
+on demand, end again, and share `Stats`, `MaxReads` and what is known of the nodes' health. It is the thing to build
+if p99.9 under a flood comes to matter.
+
+Two kinds of episode remain. One is the bench's garbage collection, which takes 12 to 24 ms once or twice in a run. The other is
+the hot row itself: one body in 200 has 4 to 16 KB, and until the next replaces it the flood is some gigabytes a second.
+In a traced run, the longest episode began with a body of 10.6 KB, and the slow hits waited 9 to 14 ms for their answers.
+
+**One of the six runs with claimed pages refused 495 reads of the hot shard**, with "too many rows are waiting to be sent on this
+connection". A node holds at most 16 MiB of rows for one connection's waiting reads, which a thousand reads of a large version
+fill. That is the probable cause, but the row's size in that run was not recorded. It is not fixed.
 
 ## The main job
 
@@ -144,6 +171,42 @@ Beside rueidis with a flush delay of 1 ms (`compare --preload`, one run each), a
 
 Both pay for spelling the key, allocating and checking the row, and waking the caller. One client's ceiling with
 multi-gets (`BenchmarkCeiling`) did not move: 1.4 to 2.2 million keys a second, against 1.6 to 2.3 before.
+
+## Lanes, and the floor
+
+`compare --preload` on tramline.yaml, with `origin_limit` raised to shorten the preloading. These are medians and ranges of three
+alternating runs on 18 processors of a shared machine. The floor is `null`'s loop: callers spell a key, park, are woken
+125 at a time, and check a new row.
+
+| Client | µs a read, `--procs 4` | Million reads/s | µs a read, 18 threads | Million reads/s |
+| --- | --- | --- | --- | --- |
+| The floor | 0.83 (0.77 to 0.84) | 4.8 | 2.08 (1.98 to 2.30) | 8.2 |
+| **Freshet** | 3.06 (2.84 to 3.32) | 1.11 | 3.66 (3.24 to 4.47) | 1.22 |
+| With the handover (`fa28377`) | 2.58 (2.44 to 3.19) | 1.28 | 4.05 (3.56 to 4.87) | 1.12 |
+| rueidis, one connection and a flush delay of 1 ms | 3.60 (3.14 to 3.67) | 0.75 | 5.00 (4.27 to 5.08) | 0.62 |
+| rueidis with its defaults (`rueidis@0`) | 9.66 (9.12 to 10.59) | 0.41 | 9.31 (8.96 to 10.16) | 1.38 |
+
+Freshet takes 0.32 and 0.39 of what rueidis does with its defaults, and 0.85 and 0.73 of the tuned one. With 18 threads the
+floor alone is over a third of the tuned one. With four it leaves 0.37 µs, of which the system calls take 0.19 and
+admitting a read 0.17, before any answer is handled. So a third is out of reach for a call that blocks.
+
+The handover sent a single get's result through a channel to the caller's stack, so that no waiter moved between cores.
+It won 14 of 18 pairs of closed loops against constant rows, by about 5%, but lost every pair above with 18 threads, and was
+removed. A `sync.Cond` in the waiter did no better.
+
+Lanes were measured as several whole clients under `BenchmarkClosedLoop`'s 1,000 goroutines, three runs each:
+
+| Lanes | µs a read, 4 threads | Million reads/s | µs a read, 18 threads | Million reads/s |
+| --- | --- | --- | --- | --- |
+| One | 2.3 to 2.7 | 1.1 to 1.3 | 2.9 to 3.7 | 1.1 to 1.3 |
+| 2, by processor | 2.4 to 2.9 | 1.3 to 1.6 | 3.0 to 4.4 | 1.5 to 1.8 |
+| 4, by processor | 2.5 to 3.2 | 1.2 to 1.6 | 3.8 to 5.2 | 1.7 to 2.0 |
+| 4, by key | 2.9 to 3.2 | 1.2 to 1.4 | 4.1 to 5.5 | 1.7 to 2.0 |
+| 8, by processor | | | 4.7 to 5.5 | 1.8 to 2.0 |
+
+They save no CPU time, probably because Go moves a lane's loop, its receivers and its callers between processors as freely as
+before. They buy half as many reads again for a third more CPU time each, which an application can have today by making
+several clients. So they were not built.
 
 ## Large rows and TLS
 
