@@ -171,6 +171,11 @@ variant every 10 ms under a steady load, and time each. These are from two to fi
 | No locks, which is unsound | The same |
 | No locks, no use counts and no search: a bound on this kind of idea | 9% less |
 
+The main job was run only on ten processors of an overloaded machine. No run had a violation or a
+refusal, and all missed its latency limits: p99 was 11.3 and 14.7 ms before these changes, and 16.0
+and 17.0 in turn with those after them (9.9 in an earlier run). The generator's own lateness rose in
+step, so this neither shows nor rules out a cost in latency.
+
 ## Wrong guesses
 
 - **That io_uring would help at depth 1.** See the floor.
