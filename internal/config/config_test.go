@@ -115,6 +115,9 @@ func TestMistakesGetTheirLineAndCause(t *testing.T) {
 		shard("members:\n    - postgres://db/a\n    - postgres://db:5432/b"):               "line 5: shards[0].members[1].url: is the same server",
 		shard("members: [{name: A, url: 'postgres://a'}, {name: a, url: 'postgres://b'}]"): `"a" is used twice`,
 		shard("members: [{url: 'postgres://a', out: true}]"):                               "every member is out",
+
+		shard("members: [{url: 'postgres://a', name: " + strings.Repeat("é", 64) + "}]"): "name: must be 1 to 63",
+		"tables: [" + strings.Repeat("é", 129) + "]\nshards: ['postgres://a']":           "name: must be 1 to 128",
 	} {
 		if _, err := Parse("f.yaml", []byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q:\n got %v\nwant %s", text, err, want)

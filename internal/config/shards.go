@@ -8,14 +8,16 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/freshet/freshet/internal/keyspace"
 )
 
+// Lengths are checked apart, since counted repeats of \pC compile to megabytes.
 var (
 	// tableName leaves out the colon that ends it in a key, and the braces of a hash tag.
-	tableName  = regexp.MustCompile(`^[^\s\pC:{}]{1,128}$`)
-	memberName = regexp.MustCompile(`^[^\pC/]{1,63}$`)
+	tableName  = regexp.MustCompile(`^[^\s\pC:{}]+$`)
+	memberName = regexp.MustCompile(`^[^\pC/]+$`)
 )
 
 // spec returns the store's description, and the passwords that it took out of the URLs.
@@ -60,7 +62,7 @@ func (d *document) tables(tables []Table) []Table {
 	for i := range tables {
 		t, setting := &tables[i], indexed("tables", i)
 		t.Relation = cmp.Or(t.Relation, t.Name)
-		if !tableName.MatchString(t.Name) {
+		if !tableName.MatchString(t.Name) || utf8.RuneCountInString(t.Name) > 128 {
 			d.fail(setting+".name", "must be 1 to 128 characters without spaces, colons or braces; relation takes the name in SQL")
 		} else if slices.ContainsFunc(tables[:i], func(other Table) bool { return other.Name == t.Name }) {
 			d.fail(setting+".name", fmt.Sprintf("%q is listed twice", t.Name))
@@ -134,7 +136,7 @@ func (l shardList) shard(number int, f shardFile) Shard {
 		m.Name = cmp.Or(m.Name, fmt.Sprintf("s%dm%d", number, i))
 		// PostgreSQL compares standby names without regard to case.
 		name := strings.ToLower(m.Name)
-		if !memberName.MatchString(m.Name) {
+		if !memberName.MatchString(m.Name) || utf8.RuneCountInString(m.Name) > 63 {
 			l.fail(at+".name", "must be 1 to 63 characters without a slash")
 		} else if names[name] {
 			l.fail(at+".name", fmt.Sprintf("%q is used twice in this shard", m.Name))
