@@ -60,7 +60,8 @@ The bench now claims the pages before the load starts, in proportion to the work
 | **Huge pages, claimed ahead** | 3.2, 2.7, 2.2 | 2.21 to 2.37 |
 
 Small pages, which is what an application has unless it asks, were as good or better for the tail. They lost because they add
-about a tenth to the process's CPU time. [Later runs](client-batching.md#where-the-other-keys-time-went) of the last row gave 2.1 to 2.6 ms.
+about a tenth to the process's CPU time. [Later runs](client-batching.md#where-the-other-keys-time-went) of the last row gave 2.1 to 2.6 ms,
+and 8 to 33 ms when the machine had slowed down.
 
 The main job did not move. In three alternating pairs p50 was 0.52 to 0.54 ms before and 0.51 to 0.54 after, p99 1.8 to 2.1
 and 1.8 to 1.9 ms, and the process took 1.25 to 1.36 and 1.24 to 1.32 cores. A killed node's `lost_s` was 0.0002 to 0.0056 before

@@ -105,18 +105,29 @@ Three alternating runs of hot-key.yaml on 18 processors of a shared machine. Non
 | **The bench claims its pages first** (`057dd98`) | 2.2, 2.6, 2.1 | 4.9 to 11.1 | 1.08 to 1.14 |
 | And a second dispatcher for the flooded slot (`3996bb7`) | 1.9, 2.0, 2.1 | 3.2 to 4.6 | 1.14 to 1.22 |
 
-Earlier runs gave 5.2, 5.6 and 2.4 ms before, and 3.2, 2.7 and 2.2 ms with the pages claimed. The second dispatcher does
-isolate the other keys. It lost because the limit is met twice over without it, while a finished one would have to start
-on demand, end again, and share `Stats`, `MaxReads` and what is known of the nodes' health. It is the thing to build
-if p99.9 under a flood comes to matter.
+Earlier runs gave 5.2, 5.6 and 2.4 ms before, and 3.2, 2.7 and 2.2 ms with the pages claimed. The second dispatcher was
+removed, since the limit seemed met twice over without it. **That holds only while the machine is fast.** An hour later the same
+work took 40% more CPU time in client and nodes alike, for a reason that was not found, and the flood then did queue:
 
-Two kinds of episode remain. One is the bench's garbage collection, which takes 12 to 24 ms once or twice in a run. The other is
+| Build, on the slowed machine | Other shards' p99, ms | p50 of all reads, ms |
+| --- | --- | --- |
+| Before | 34, 25, 24 | 1.2 to 3.4 |
+| Pages claimed (`4f21ef2`, in turn with the row above) | 18, 33, 8.1 | 1.7 to 3.6 |
+| Pages claimed (between the two runs below) | 26 | 2.3 |
+| And the second dispatcher | 4.1, 3.3 | 0.85 to 0.98 |
+
+So the target is missed on a slow machine, and the second dispatcher is the thing to build. The prototype connects twice from
+the start and never lets go of a slot. A finished one must start on demand, end again, and share `Stats`, `MaxReads` and
+what is known of the nodes' health. It has not run under faults.
+
+On the fast machine, two kinds of episode remain. One is the bench's garbage collection, which takes 12 to 24 ms once or twice in a run. The other is
 the hot row itself: one body in 200 has 4 to 16 KB, and until the next replaces it the flood is some gigabytes a second.
 In a traced run, the longest episode began with a body of 10.6 KB, and the slow hits waited 9 to 14 ms for their answers.
 
-**One of the six runs with claimed pages refused 495 reads of the hot shard**, with "too many rows are waiting to be sent on this
+**One of ten runs with claimed pages and one dispatcher refused 495 reads of the hot shard**, with "too many rows are waiting to be sent on this
 connection". A node holds at most 16 MiB of rows for one connection's waiting reads, which a thousand reads of a large version
-fill. That is the probable cause, but the row's size in that run was not recorded. It is not fixed.
+fill. That is the probable cause, but the row's size in that run was not recorded. It is not fixed. On the slowed machine,
+one run of the earlier build refused 199, with "too many reads are waiting on this connection".
 
 ## The main job
 
