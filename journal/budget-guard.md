@@ -3,7 +3,7 @@
 **Problem.** The limit is hard, yet the keeper that spends it can die, freeze or be cut off, and etcd can be down.
 Two spenders break the limit. With none, every miss is refused.
 
-The patches, workloads and scripts are under `experiments/` in commit 2fe3823, and apply to 57cfe53. They write to the directory in `$OUT`. Runs had
+The patches, workloads and scripts are under `experiments/` in commit 2fe3823, and apply to 57cfe53. Its README says how to name their output directory, `DIR` below. Runs had
 4 shards, 4 nodes and PostgreSQL 18, at scale 0.1 (12,500 reads and 250 writes a second) unless stated. The variants took
 turns on 32 shared cores at a load average of 18 to 131, so trust counts over times. A cell lists every run.
 
@@ -51,8 +51,8 @@ share of the limit that was used during the fault, over 200 seeds.
 No other cell had a violation. Neither alternative steps down when it loses the store, which could be added.
 
 ```sh
-patch -p1 -d $OUT/tree/VARIANT <experiments/patches/budget-sim.patch
-go -C $OUT/tree/VARIANT test ./internal/sim -run TestBudget -v
+patch -p1 -d DIR/tree/VARIANT <experiments/patches/budget-sim.patch
+go -C DIR/tree/VARIANT test ./internal/sim -run TestBudget -v
 ```
 
 ## Why locks

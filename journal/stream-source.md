@@ -1,6 +1,6 @@
 # Where the stream comes from, and when a commit is released
 
-The patches, workloads and scripts are under `experiments/` in commit 2fe3823, and apply to 57cfe53. They write to the directory in `$OUT`. Runs had
+The patches, workloads and scripts are under `experiments/` in commit 2fe3823, and apply to 57cfe53. Its README says how to name their output directory, `DIR` below. Runs had
 4 shards, 4 nodes and PostgreSQL 18, at scale 0.1 (12,500 reads and 250 writes a second) unless stated. The variants took
 turns on 32 shared cores at a load average of 24 to 141, so trust counts over times. A cell lists every run.
 
@@ -71,7 +71,7 @@ simulator's random faults (13 read-your-writes, 8 answers that were never durabl
 ```sh
 experiments/build today unvetted
 experiments/run steady VARIANT ROUND [0.25]; experiments/summarize steady
-go -C $OUT/tree/VARIANT test ./internal/sim -run 'TestRandomFaults$' -seeds 500
+go -C DIR/tree/VARIANT test ./internal/sim -run 'TestRandomFaults$' -seeds 500
 ```
 
 **Choice.** Vet. It costs 0.7 to 0.9 probes for each commit at these rates, 2 to 5% of a core for each shard, and about
