@@ -42,6 +42,9 @@ const (
 	Evidence Rule = "evidence"
 )
 
+// floodReads is how many reads in a second make a flood.
+const floodReads = 120_000
+
 // Violation is one broken promise.
 type Violation struct {
 	At     history.Time
@@ -63,9 +66,9 @@ func Check(h *history.History) *Report {
 	r.reads(h, keys)
 	r.linearize(h, keys)
 	r.finals(h, keys)
-	r.origin(h)
+	spent := r.origin(h)
 	r.harm(h)
-	r.coverage(h)
+	r.coverage(h, spent)
 	return r
 }
 
@@ -100,7 +103,7 @@ func (r *Report) Print(out io.Writer) {
 }
 
 // coverage fails a record in which a tier could have passed by refusing everything.
-func (r *Report) coverage(h *history.History) {
+func (r *Report) coverage(h *history.History, spent int) {
 	answered := map[string]int{}
 	outcomes := map[history.Outcome]int{}
 	for _, read := range h.Reads {
@@ -126,9 +129,19 @@ func (r *Report) coverage(h *history.History) {
 			r.fail(Evidence, 0, "no %s read was answered", kind)
 		}
 	}
-	signs := map[history.Sign]int{history.ReportedLosses: outcomes[history.Lost], history.SharedGets: h.Shared}
+	signs := map[history.Sign]int{history.ReportedLosses: outcomes[history.Lost], history.SharedGets: h.Shared, history.SpentLimit: spent}
 	for _, s := range h.Samples {
 		signs[history.Scouts] += min(s.Scouts, 1)
+	}
+	repeats := map[history.Time]int{}
+	for _, read := range h.Reads {
+		repeats[read.End/time.Second] += read.Repeats
+		if read.Slow {
+			signs[history.SlowRows]++
+		}
+	}
+	for _, n := range repeats {
+		signs[history.Floods] += min(n/floodReads, 1)
 	}
 	for _, sign := range h.Header.Needs {
 		if r.note("%s: %d", sign, signs[sign]); signs[sign] == 0 {

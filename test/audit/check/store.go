@@ -18,15 +18,15 @@ const (
 	mostShutdown = 5 * time.Second
 )
 
-// origin checks every window of one second, whole or not.
-func (r *Report) origin(h *history.History) {
+// origin checks every window of one second, whole or not. It counts the shards that came near the limit.
+func (r *Report) origin(h *history.History) (spent int) {
 	shards := map[int][]int64{}
 	for _, l := range h.Lookups {
 		shards[l.Shard] = append(shards[l.Shard], l.Millis...)
 	}
 	if len(shards) == 0 {
 		r.note("origin reads: NOT CHECKED, as the record has no server logs")
-		return
+		return 0
 	}
 	peak, total := 0, 0
 	for shard, millis := range shards {
@@ -45,9 +45,13 @@ func (r *Report) origin(h *history.History) {
 		} else if most == 0 {
 			r.fail(Evidence, 0, "the logs of shard %d show no lookup", shard)
 		}
+		if most*10 >= h.Header.OriginLimit*9 {
+			spent++
+		}
 		peak, total = max(peak, most), total+len(millis)
 	}
 	r.note("origin reads: %d, at most %d of %d allowed in a second", total, peak, h.Header.OriginLimit)
+	return spent
 }
 
 func (r *Report) harm(h *history.History) {

@@ -41,6 +41,9 @@ const (
 	ReportedLosses Sign = "reported losses"
 	Scouts         Sign = "samples with a scout"
 	SharedGets     Sign = "shared gets"
+	SlowRows       Sign = "large rows read slowly"
+	Floods         Sign = "seconds of flood"
+	SpentLimit     Sign = "shards with their limit spent"
 )
 
 // Row is the state of a key. The zero Row is an absent one.
@@ -101,6 +104,10 @@ type Read struct {
 	Outcome    Outcome
 	Row        Row
 	Error      string `json:",omitempty"`
+	// Slow marks a large row that its client was slow to take.
+	Slow bool `json:",omitempty"`
+	// Repeats counts further reads of the key in the same call that got the same reply.
+	Repeats int `json:",omitempty"`
 	// Fresh is how long after Start the node said that the row stays within the staleness bound.
 	Fresh time.Duration `json:",omitempty"`
 	// The read carried the token that Session had at AsOf. A Borrowed token is another actor's,

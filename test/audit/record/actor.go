@@ -146,9 +146,14 @@ func (a *actor) readAny() {
 
 // read makes one call, records it, and returns the keys that got no answer.
 func (a *actor) read(mode history.Mode, keys []int64, with standing) (unanswered []int64) {
-	ctx, cancel := context.WithTimeout(context.Background(), a.patience())
-	defer cancel()
+	patience := a.patience()
 	via := a.clients[a.random.IntN(len(a.clients))]
+	_, slow := via.(slowClient)
+	if slow {
+		patience = slowTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
 	own := with.session == a.session && with.asOf == a.asOf
 	call := history.Read{
 		Mode: mode, Via: via.String(), Start: a.log.Now(),
@@ -159,8 +164,12 @@ func (a *actor) read(mode history.Mode, keys []int64, with standing) (unanswered
 	})
 	call.End, call.Next = a.log.Now(), next
 
-	reads := make([]history.Read, len(keys))
+	var reads []history.Read
 	for i, key := range keys {
+		if i > 0 && key == keys[i-1] && replies[i].same(replies[i-1]) {
+			reads[len(reads)-1].Repeats++
+			continue
+		}
 		r, err := call, replies[i].err
 		r.Key, r.Outcome, r.Fresh = key, history.Answered, replies[i].fresh
 		if err != nil {
@@ -172,11 +181,12 @@ func (a *actor) read(mode history.Mode, keys []int64, with standing) (unanswered
 			r.Error = err.Error()
 			unanswered = append(unanswered, key)
 		}
-		reads[i] = r
+		r.Slow = slow && len(replies[i].row) >= leastLargeBytes
+		reads = append(reads, r)
 	}
 	a.log.Add(history.History{Reads: reads})
 	if own {
-		a.advance(next, call.End, keys)
+		a.advance(next, call.End, slices.Compact(slices.Clone(keys)))
 	}
 	return unanswered
 }

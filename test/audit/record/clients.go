@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"encoding/json"
@@ -28,6 +29,13 @@ type reply struct {
 	row   []byte
 	fresh time.Duration
 	err   error
+}
+
+func (r reply) same(other reply) bool {
+	if r.err != nil && other.err != nil {
+		return r.err.Error() == other.err.Error()
+	}
+	return r.err == nil && other.err == nil && bytes.Equal(r.row, other.row)
 }
 
 // client is one way to read. It returns a reply for each key, and the session's next token.
@@ -147,6 +155,9 @@ func (c redisClient) call(ctx context.Context, q request) ([]reply, string) {
 
 func (redisClient) classify(err error) history.Outcome {
 	if _, fromNode := errors.AsType[redis.Error](err); !fromNode {
+		if text := err.Error(); strings.Contains(text, "redis: can't parse") || strings.Contains(text, "redis: invalid reply") {
+			return history.Broken
+		}
 		return history.Refused
 	}
 	switch code, _, _ := strings.Cut(err.Error(), " "); code {

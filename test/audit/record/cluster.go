@@ -10,6 +10,7 @@ import (
 type Cluster struct {
 	Nodes []struct {
 		Addr string `json:"addr"`
+		PID  int    `json:"pid"`
 	} `json:"nodes"`
 	Shards []struct {
 		Members []Member `json:"members"`

@@ -41,6 +41,10 @@ type Load struct {
 	// Crowd has the Readers use one Go client and wake together, every Think, so that their gets are
 	// shared. Some give up at once, and leave the others a request that they began.
 	Crowd bool
+	// Large makes most rows 256 KB to 2 MB, and gives each node a reader that is slow to take them.
+	Large bool
+	// Flood adds sessions that read one key through a Go client, some 200,000 times a second, in spells.
+	Flood bool
 }
 
 // DefaultLoad makes about 3,000 reads and 200 writes a second.
@@ -54,7 +58,7 @@ type Recorder struct {
 
 	helper         *freshet.Client
 	shared, pinned []client
-	binary         []client
+	binary, slow   []client
 	closers        []func()
 
 	revs, sessions atomic.Int64
@@ -89,17 +93,23 @@ func (r *Recorder) Close() {
 
 func (r *Recorder) connect(ctx context.Context, c Cluster) (err error) {
 	logging.Disable()
-	stock := func(name string, c redis.UniversalClient) client {
+	stock := func(name string, c redis.UniversalClient) redisClient {
 		r.closers = append(r.closers, func() { c.Close() })
 		return redisClient{c, name}
 	}
 	var addrs []string
 	for i, node := range c.Nodes {
 		addrs = append(addrs, node.Addr)
-		r.pinned = append(r.pinned, stock(fmt.Sprint("node", i), redis.NewClient(&redis.Options{
+		options := redis.Options{
 			Addr: node.Addr, Password: c.Password, Protocol: 2, MaxRetries: -1, ContextTimeoutEnabled: true,
 			OnConnect: func(ctx context.Context, conn *redis.Conn) error { return conn.ReadOnly(ctx).Err() },
-		})))
+		}
+		slowly := options
+		slowly.Dialer = dialSlowly
+		r.pinned = append(r.pinned, stock(fmt.Sprint("node", i), redis.NewClient(&options)))
+		if r.load.Large {
+			r.slow = append(r.slow, slowClient{stock(fmt.Sprint("slow node", i), redis.NewClient(&slowly))})
+		}
 		own := &binaryClient{name: fmt.Sprint("binary node", i), addr: node.Addr, password: c.Password}
 		r.binary, r.closers = append(r.binary, own), append(r.closers, own.close)
 	}
@@ -195,6 +205,14 @@ func (r *Recorder) Run(ctx context.Context) error {
 	for _, node := range slices.Concat(r.pinned, r.pinned, r.binary) {
 		a := r.newActor(node)
 		all.Go(func() { a.run(ctx, false) })
+	}
+	for _, node := range r.slow {
+		a := r.newActor(node)
+		all.Go(func() { a.readSlowly(ctx) })
+	}
+	for i := 0; r.load.Flood && i < flooders; i++ {
+		a := r.newActor(r.shared[len(r.shared)-1])
+		all.Go(func() { a.flood(ctx) })
 	}
 	all.Wait()
 	r.log.Add(history.History{Shared: int(r.helper.Stats().Shared)})

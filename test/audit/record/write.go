@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -67,10 +68,13 @@ func (c change) queue(batch *pgx.Batch, keys []int64, rev history.Rev, body stri
 	}
 }
 
-func randomBody(random *rand.Rand) string {
+func randomBody(random *rand.Rand, large bool) string {
 	size := 20 + random.IntN(400)
 	if random.IntN(5) == 0 {
 		size = 3000 + random.IntN(9000)
+	}
+	if large && random.IntN(4) > 0 {
+		size = base64.StdEncoding.DecodedLen(int(leastLargeBytes * math.Pow(8, random.Float64())))
 	}
 	noise := make([]byte, size)
 	for i := range noise {
@@ -146,7 +150,7 @@ func (a *actor) apply(ctx context.Context, tx pgx.Tx, kind change, keys []int64,
 	batch.Queue("SELECT count(*) FROM (SELECT FROM freshet.ownership WHERE bucket = ANY ($1::bigint[]) AND owned FOR SHARE) o", buckets).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&owned) })
 	batch.Queue("INSERT INTO audit_journal VALUES ($1)", rev)
-	kind.queue(&batch, keys, rev, randomBody(a.random))
+	kind.queue(&batch, keys, rev, randomBody(a.random, a.load.Large))
 	batch.Queue(rowsSQL, keys).Query(func(found pgx.Rows) error { return scanRows(found, rows) })
 	if err := tx.SendBatch(ctx, &batch).Close(); err != nil {
 		return nil, err

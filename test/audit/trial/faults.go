@@ -57,6 +57,10 @@ func (r *run) do(ctx context.Context, step string) (err error) {
 		err = r.fault(ctx, step)
 	case strings.HasPrefix(step, "freshet "):
 		err = r.freshet(ctx, strings.Fields(step)[1:]...)
+	case strings.HasPrefix(step, duringMove):
+		err = r.duringMove(ctx, strings.TrimPrefix(step, duringMove))
+	case step == changeMembers:
+		err = r.changeMembers(ctx)
 	case step == crashAhead:
 		err = r.crashAhead(ctx)
 	case step == crashBackend:

@@ -42,6 +42,8 @@ const (
 	starveFirst   = "stop the decoders of shard 0"
 	starveSecond  = "stop the decoders of shard 1"
 	throttleFirst = "let the decoders of shard 0 creep"
+	changeMembers = "mark, remove and add the replicas of shard 0 in quick turns"
+	duringMove    = "between the copy and the take of a move to shard 0: "
 	install       = "install the program under audit"
 	setUpAgain    = "run the set-up again"
 )
@@ -111,6 +113,10 @@ func All(seed uint64, overlap time.Duration) []Trial {
 	wide.Keys, wide.HotKeys = 4000, 1500
 	idle.Writers = 0
 	crowd := record.Load{Keys: 200, HotKeys: 2, Readers: 128, Writers: 8, Think: 20 * time.Millisecond, Crowd: true}
+	large := record.Load{Keys: 24, HotKeys: 8, Readers: 6, Writers: 6, Think: 100 * time.Millisecond, Large: true}
+	flood := usual
+	flood.HotKeys, flood.Flood = 3, true
+	away := dataFaults[0]
 	lossy := needing(primary, history.ReportedLosses)
 	starving := []Step{starveFirst, throttleFirst}
 	store := slices.Concat(failovers, stalls)
@@ -198,6 +204,22 @@ func All(seed uint64, overlap time.Duration) []Trial {
 		},
 		{Name: "restore-solo", Flags: []string{"--replicas", "0"}, Header: lossy, Load: usual, Lanes: [][]Step{{restore, restore, restore}}},
 		{Name: "restore-async", Flags: []string{"--async"}, Header: lossy, Load: usual, Lanes: [][]Step{{restore, nodeFaults[3]}}},
+		{
+			// A relay would take the rows off the node's hands, however slow their reader.
+			Name: "large", Flags: []string{"--proxy-clients=false"}, Header: needing(quorum, history.SlowRows), Load: large,
+			Lanes: [][]Step{{streamFaults[0], failovers[0], streamFaults[3]}, {nodeFaults[3], nodeFaults[0], nodeFaults[1]}},
+		},
+		{
+			Name: "flood", Header: needing(quorum, history.Floods), Load: flood,
+			Lanes: [][]Step{{streamFaults[0], failovers[0], streamFaults[1], streamFaults[0]}, {nodeFaults[3], nodeFaults[0], nodeFaults[4], nodeFaults[1]}},
+		},
+		{
+			Name: "members", Flags: []string{"--cache-mb", "4"}, Load: wide, For: overlap,
+			Header: needing(history.Header{Quorum: true, OriginLimit: 200}, history.SpentLimit),
+			Lanes:  [][]Step{{changeMembers}, {nodeFaults[7], nodeFaults[7], nodeFaults[2]}},
+		},
+		{Name: "take-quorum", Header: quorum, Load: usual, Lanes: [][]Step{{away, duringMove + crashBackend, away, duringMove + crashAhead}}},
+		{Name: "take-async", Flags: []string{"--async"}, Header: primary, Load: usual, Lanes: [][]Step{{away, duringMove + crashAhead}}},
 	}
 	for i := range trials {
 		trials[i].Load.Seed = seed<<8 + uint64(i)
