@@ -79,6 +79,24 @@ needs a git checkout, in which it passed too. The tests of `scout` and `setup` p
 A C program compared 102 of the scout's sizes, offsets and flags with each of those versions' headers, and found no difference.
 Each of the 13 fuzz targets ran for 60 s on four cores, through 0.3 to 17 million inputs, and found nothing.
 
+## Auditing large rows, floods, members and takes
+
+Four changes after 6b06c55 would have escaped the audit. Its largest row was 16 KB, its busiest client made about 6,000 reads a
+second, it never reloaded a file, and a fault fell between a move's copy and its take only by chance. Five trials now cover them.
+
+| Trial | What shows that it can fail | What it does not show |
+| --- | --- | --- |
+| `large` | A node that resumes a half-sent row at the wrong offset: 148 of `bad-error` | TLS, where rows are copied as before. Only Redis readers are slow. |
+| `flood` | A client that drops tokens on its second dispatcher: 63 of `read-your-writes` | That other keys stay fast |
+| `members` | A node with no limit: 1,501 reads in a second, of 200 | A spare's arrival, since the sandbox has three servers a shard. We did not show that it notices a missing overlap of locks. |
+| `take-async`, `take-quorum` | A take that accepts any copy: 958 violations in the first. The members' logs of both show the refused take. | A restore |
+
+We tried a restore between copy and take, and gave it up. The sandbox's mover waits for a server that the sandbox started, and the
+audit starts the restored one itself, so the move hung. `test/e2e/move_test.go` has that history.
+
+The first flood stayed under 100,000 reads a second for most of its run, on eight busy cores. It now has small rows, and the record must show the rate.
+The audit also took a reply that go-redis could not parse for a refusal. That is now a violation.
+
 ## Soaks
 
 `freshet bench workloads/soak.yaml --scale 0.15`: 31 minutes of random overlapping faults, 19,000 reads a

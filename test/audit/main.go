@@ -123,12 +123,20 @@ func recordLoad(ctx context.Context, args []string) (err error) {
 	flags.IntVar(&load.Readers, "readers", load.Readers, "sessions that read")
 	flags.IntVar(&load.Writers, "writers", load.Writers, "sessions that read and write")
 	flags.Float64Var(&load.Hasty, "hasty", 0, "share of transactions with synchronous_commit off")
+	flags.BoolVar(&load.Large, "large", false, "write rows of up to 2 MB, and read some slowly; use few keys")
+	flags.BoolVar(&load.Flood, "flood", false, "flood one key at a time through the Go client")
 	flags.DurationVar(&load.Think, "think", load.Think, "a session's mean pause")
 	if _ = flags.Parse(args); flags.NArg() != 2 {
 		return errors.New(usage)
 	}
 	if load.HotKeys < 1 || load.HotKeys > load.Keys {
 		return errors.New("-hot-keys must lie between 1 and -keys")
+	}
+	if load.Large {
+		header.Needs = append(header.Needs, history.SlowRows)
+	}
+	if load.Flood {
+		header.Needs = append(header.Needs, history.Floods)
 	}
 	cluster, err := record.ReadCluster(flags.Arg(0))
 	if err != nil {

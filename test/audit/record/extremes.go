@@ -68,12 +68,12 @@ func (a *actor) readSlowly(ctx context.Context) {
 	}
 }
 
-// flood reads one key a thousand times in each call, with another key first and last.
+// flood reads one key 2,000 times in each call, with another key first and last.
 func (a *actor) flood(ctx context.Context) {
 	for pause(ctx, a.think()/2) {
 		const turn = floodSpell + floodRest
 		if now := a.log.Now(); now%turn < floodSpell {
-			keys := slices.Repeat([]int64{int64(now/turn) % a.load.HotKeys}, 1000)
+			keys := slices.Repeat([]int64{int64(now/turn) % a.load.HotKeys}, 2000)
 			keys[0], keys[len(keys)-1] = a.anyKey(), a.anyKey()
 			a.read(history.Multi, keys, []standing{{}, a.standing, a.shelf.borrow(a.random)}[a.random.IntN(3)])
 		}

@@ -43,7 +43,7 @@ type Load struct {
 	Crowd bool
 	// Large makes most rows 256 KB to 2 MB, and gives each node a reader that is slow to take them.
 	Large bool
-	// Flood adds sessions that read one key through a Go client, some 200,000 times a second, in spells.
+	// Flood adds sessions that read one key through a Go client as fast as they can, in spells. Rows are small.
 	Flood bool
 }
 

@@ -68,12 +68,12 @@ func (c change) queue(batch *pgx.Batch, keys []int64, rev history.Rev, body stri
 	}
 }
 
-func randomBody(random *rand.Rand, large bool) string {
+func randomBody(random *rand.Rand, load Load) string {
 	size := 20 + random.IntN(400)
-	if random.IntN(5) == 0 {
+	if random.IntN(5) == 0 && !load.Flood {
 		size = 3000 + random.IntN(9000)
 	}
-	if large && random.IntN(4) > 0 {
+	if load.Large && random.IntN(4) > 0 {
 		size = base64.StdEncoding.DecodedLen(int(leastLargeBytes * math.Pow(8, random.Float64())))
 	}
 	noise := make([]byte, size)
@@ -150,7 +150,7 @@ func (a *actor) apply(ctx context.Context, tx pgx.Tx, kind change, keys []int64,
 	batch.Queue("SELECT count(*) FROM (SELECT FROM freshet.ownership WHERE bucket = ANY ($1::bigint[]) AND owned FOR SHARE) o", buckets).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&owned) })
 	batch.Queue("INSERT INTO audit_journal VALUES ($1)", rev)
-	kind.queue(&batch, keys, rev, randomBody(a.random, a.load.Large))
+	kind.queue(&batch, keys, rev, randomBody(a.random, a.load))
 	batch.Queue(rowsSQL, keys).Query(func(found pgx.Rows) error { return scanRows(found, rows) })
 	if err := tx.SendBatch(ctx, &batch).Close(); err != nil {
 		return nil, err
