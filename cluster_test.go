@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,8 @@ type node struct {
 	stored   chan origin.Fill
 	// gate is locked to freeze the node's side of every connection.
 	gate sync.RWMutex
+	// turnsAway leaves new connections unanswered.
+	turnsAway atomic.Bool
 }
 
 func rowOf(key string) string { return fmt.Sprintf(`{"key":%q}`, key) }
@@ -99,12 +102,18 @@ func (n *node) pause(t *testing.T) func() {
 
 type gatedListener struct {
 	net.Listener
-	gate *sync.RWMutex
+	node *node
 }
 
 func (l gatedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return gatedConn{conn, l.gate}, err
+	for ; err == nil && l.node.turnsAway.Load(); conn, err = l.Listener.Accept() {
+		go func(conn net.Conn) {
+			_, _ = io.Copy(io.Discard, conn)
+			_ = conn.Close()
+		}(conn)
+	}
+	return gatedConn{conn, &l.node.gate}, err
 }
 
 type gatedConn struct {
@@ -169,7 +178,7 @@ func (c *cluster) start(n *node) {
 		c.t.Fatal(err)
 	}
 	server := edge.New(edge.Options{Cache: n, Self: string(n.ID), Topology: n.topology.Load, Auth: c.auth, TLS: c.tls})
-	go func() { _ = server.Serve(gatedListener{listener, &n.gate}) }()
+	go func() { _ = server.Serve(gatedListener{listener, n}) }()
 	n.server = server
 	c.t.Cleanup(server.Close)
 }

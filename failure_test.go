@@ -10,6 +10,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/edge"
 )
 
 func awaitTraffic(t *testing.T, n *node) {
@@ -190,4 +191,21 @@ func TestTheReadsOfAClosedConnectionMoveWithoutWaitingToBeHedged(t *testing.T) {
 	client := c.connect(freshet.Options{HedgeAfter: time.Hour})
 	go func() { <-c.nodes[0].waiting; c.nodes[0].server.Close() }()
 	mustRead(t, client, keyOn(c.nodes[0]))
+}
+
+func TestAReadIsSentAgainIfTheNodeHadNoRoomForItsRow(t *testing.T) {
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	n.behave(stall)
+	client := c.connect(freshet.Options{})
+	go func() {
+		caller := <-n.waiting
+		n.script.Store(nil)
+		// This stands for the rows of many reads.
+		caller.Answer(cache.Answer{Row: make([]byte, edge.MaxReplyBytes)})
+	}()
+	mustRead(t, client, "t:1")
+	if shed, retries := n.server.Stats().Shed, client.Stats().Retries; shed != 1 || retries != 1 {
+		t.Errorf("the node shed %d reads, and the client retried %d", shed, retries)
+	}
 }

@@ -62,5 +62,7 @@ func (o Options) dispatch() (dispatch.Options, error) {
 		HedgeAfter: cmp.Or(o.HedgeAfter, 3*time.Millisecond),
 		Linger:     max(cmp.Or(o.Linger, 300*time.Microsecond), 0),
 		MaxReads:   cmp.Or(o.MaxReads, 1<<17),
+		FloodReads: 5000, // 100,000 a second
+		LaneIdle:   5 * time.Second,
 	}, nil
 }

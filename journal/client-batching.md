@@ -116,9 +116,7 @@ work took 40% more CPU time in client and nodes alike, for a reason that was not
 | Pages claimed (between the two runs below) | 26 | 2.3 |
 | And the second dispatcher | 4.1, 3.3 | 0.85 to 0.98 |
 
-So the target is missed on a slow machine, and the second dispatcher is the thing to build. The prototype connects twice from
-the start and never lets go of a slot. A finished one must start on demand, end again, and share `Stats`, `MaxReads` and
-what is known of the nodes' health. It has not run under faults.
+So one dispatcher misses the target on a slow machine, and the second was [built after all](#a-lane-for-the-flood).
 
 On the fast machine, two kinds of episode remain. One is the bench's garbage collection, which takes 12 to 24 ms once or twice in a run. The other is
 the hot row itself: one body in 200 has 4 to 16 KB, and until the next replaces it the flood is some gigabytes a second.
@@ -126,8 +124,51 @@ In a traced run, the longest episode began with a body of 10.6 KB, and the slow 
 
 **One of ten runs with claimed pages and one dispatcher refused 495 reads of the hot shard**, with "too many rows are waiting to be sent on this
 connection". A node holds at most 16 MiB of rows for one connection's waiting reads, which a thousand reads of a large version
-fill. That is the probable cause, but the row's size in that run was not recorded. It is not fixed. On the slowed machine,
+fill. That is the probable cause, but the row's size in that run was not recorded. It was [reproduced later](#a-flood-of-large-rows). On the slowed machine,
 one run of the earlier build refused 199, with "too many reads are waiting on this connection".
+
+### A lane for the flood
+
+A slot with 5,000 reads in each of two nearby intervals of 50 ms starts a second dispatcher, which ends 5 s after the flood.
+Nothing waits for it: a goroutine looks every 10 ms, and sends the slot's new reads there only while it reaches a holder.
+A read never changes dispatcher. To end, the lane closes its inbox, callers that lose that race use the main one, and its loop
+runs until its last read has ended. It shares the filler, `MaxReads` and `Stats`. It judges the nodes' health for itself, since
+sharing that would need a common lock, and has its own count of failed fills.
+
+Three alternating runs of hot-key.yaml on 24 processors of a shared machine, at load averages of 40 to 50 in the last two pairs.
+None refused a read or had a violation.
+
+| Build | Other shards' p99, ms (limit 5) | Hot key's p99, ms | p50 of all reads, ms | Nodes, CPU s |
+| --- | --- | --- | --- | --- |
+| One dispatcher (`e57a4e1`) | 5.1, 6.0, 4.7 | 16, 14, 5.7 | 0.86 to 1.12 | 26.6 to 27.5 |
+| **With the lane** | 3.0, 3.0, 3.8 | 7.2, 22, 26 | 0.74 to 0.90 | 29.7 to 31.8 |
+
+The hot key's own p99 was worse in two pairs of three, for a reason that was not looked for, and the nodes work about 15% more.
+The machine was not as slow as in the table before, so those 8 to 33 ms were not measured again. Without a flood, twelve alternating runs of
+`BenchmarkClosedLoop` gave medians of 4.4 µs a read before and 4.5 after on 16 threads, and 2.0 and 1.8 on one. Single runs varied twofold or more.
+
+One run had 61 s of the flood, in which three of the four nodes were each killed for 3 s, and then each paused for 3 s. There was no violation and
+no refusal, and other shards' p99 was 4.2 ms. The kills cost 0.03, 0.18 and 0.91 s of late reads, and the pauses 0.004, 0.80 and 0.25 s.
+The hot key's p99 was 35 ms. The old build was not run beside it, so how much of that is due to the lane is not known.
+
+### A flood of large rows
+
+hot-key.yaml with every row at 12 to 16 KB, a tenth of the other load, 6,000 rows a shard and 10 s of flood reproduces the refusal.
+A write makes the readers wait, and one fill then answers them all at once.
+
+| Build | Refused at 160,000 hot reads/s, two runs | Other shards' p99, ms | Refused at 250,000, one run | Other shards' p99, ms |
+| --- | --- | --- | --- | --- |
+| One dispatcher | 29,723 and 10,323 | 12, 4.3 | 233,092 | 61 |
+| With the lane | 898 and 412 | 3.2, 2.7 | 19,542 | 4.2 |
+| **And asking again** | 0 and 0 | 2.7, 2.7 | 18,088 | 19 |
+
+The client now takes "too many rows are waiting" as it does a redirection: it asks the other holder, and then both again until the
+deadline. The node had the row, so the next get is likely to be a hit, and the node's bound is unchanged. The client knows the refusal by
+its text, which a test against a real edge server pins. Letting waiters share one row in the node was not built: each answer is still copied
+into the connection's output, so that would have needed pacing too.
+
+At 250,000 reads a second, or 3.5 GB/s, asking again only moved the refusals to the limit of 8,192 waiting reads on a connection, and
+latency was worse. That refusal is not retried, as it does mean overload.
 
 ## The main job
 

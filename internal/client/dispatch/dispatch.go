@@ -6,7 +6,8 @@
 //
 // Callers add reads to an inbox. One goroutine, the loop, takes them in batches, writes to all
 // links, and looks after overdue reads. One goroutine for each link receives the answers,
-// except when the loop is busy enough to collect them for less.
+// except when the loop is busy enough to collect them for less. A flooded slot gets a second
+// dispatcher for a while: see lane.go.
 package dispatch
 
 import (
@@ -16,6 +17,7 @@ import (
 	"hash/maphash"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/cpu"
@@ -50,6 +52,10 @@ type Options struct {
 	HedgeAfter time.Duration
 	Linger     time.Duration
 	MaxReads   int
+	// A slot that has FloodReads reads in 50 ms, and soon does again, gets a lane. That ends LaneIdle
+	// after the flood.
+	FloodReads uint16
+	LaneIdle   time.Duration
 }
 
 // Stats are counts since the start, except for the last two.
@@ -90,7 +96,11 @@ type Dispatcher struct {
 	life    context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
+	detour  atomic.Pointer[detour]
 	_       cpu.CacheLinePad // Callers read what is above.
+	// callCount is len(calls), for the other dispatcher. It falls before the calls are delivered.
+	callCount atomic.Int64
+	_         cpu.CacheLinePad
 
 	// mu guards the rest, and all that it points to. It is taken once for a batch, and never
 	// held while writing to a link or calling a Receiver.
@@ -117,10 +127,12 @@ type Dispatcher struct {
 	bigKeys                   map[string]struct{}
 	fills                     breaker
 	stats                     Stats
+	flood                     flood
+	// other is this dispatcher's lane, if any, or the dispatcher whose lane this is.
+	other *Dispatcher
 }
 
-// Start returns once a node has answered, or every seed has failed.
-func Start(ctx context.Context, options Options) (*Dispatcher, error) {
+func newDispatcher(life context.Context, options Options) *Dispatcher {
 	d := &Dispatcher{
 		options:       options,
 		wake:          make(chan struct{}, 1),
@@ -133,7 +145,13 @@ func Start(ctx context.Context, options Options) (*Dispatcher, error) {
 		bigKeys:       map[string]struct{}{},
 	}
 	d.inbox.init()
-	d.life, d.stop = context.WithCancel(context.Background())
+	d.life, d.stop = context.WithCancel(life)
+	return d
+}
+
+// Start returns once a node has answered, or every seed has failed.
+func Start(ctx context.Context, options Options) (*Dispatcher, error) {
+	d := newDispatcher(context.Background(), options)
 	d.workers.Go(d.loop)
 	for {
 		select {
@@ -162,8 +180,7 @@ func (d *Dispatcher) Close() {
 // Stats returns the counts so far.
 func (d *Dispatcher) Stats() Stats {
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	stats := d.stats
+	stats, lane := d.stats, d.other
 	for _, n := range d.nodes {
 		if n.main != nil {
 			stats.Nodes++
@@ -171,6 +188,10 @@ func (d *Dispatcher) Stats() Stats {
 				stats.Avoided++
 			}
 		}
+	}
+	d.mu.Unlock()
+	if lane != nil {
+		stats.add(lane.counts())
 	}
 	return stats
 }

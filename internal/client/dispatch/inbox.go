@@ -26,6 +26,8 @@ type inbox struct {
 	// nearby holds *tray. A sync.Pool is the one way to have a value for each processor.
 	nearby sync.Pool
 	dealt  atomic.Uint32
+	// closed says that every tray is.
+	closed atomic.Bool
 	_      cpu.CacheLinePad
 	// filled has a bit for each tray with reads.
 	filled atomic.Uint64
@@ -116,4 +118,5 @@ func (in *inbox) close() {
 		t.closed = true
 		t.mu.Unlock()
 	}
+	in.closed.Store(true)
 }

@@ -46,7 +46,12 @@ func (d *Dispatcher) loop() {
 	defer l.timer.Stop()
 	defer l.pacer.sleeper.Close()
 	for d.life.Err() == nil {
+		ending := d.inbox.closed.Load()
 		busy := l.turn()
+		if ending && d.callCount.Load() == 0 {
+			d.stop()
+			break
+		}
 		switch l.choosePolling(); {
 		case l.polling && len(l.flushing) > 0:
 			l.awaitReplies()
@@ -97,6 +102,7 @@ func (l *looper) step(taken [][]read) (left [][]read) {
 	}
 	l.crowded = len(l.calls) >= crowd
 	l.collect()
+	l.callCount.Store(int64(len(l.calls)))
 	l.mu.Unlock()
 
 	for _, c := range l.flushing {

@@ -8,6 +8,10 @@ import (
 	"github.com/freshet/freshet/internal/wire"
 )
 
+// noRoomForRow is a node's reason when it had the row, but too many reads got theirs at one moment.
+// That does not count as a refusal, since asking again is likely to be a hit.
+const noRoomForRow = "too many rows are waiting to be sent on this connection"
+
 // receiver handles what one connection receives.
 type receiver struct {
 	*Dispatcher
@@ -72,6 +76,7 @@ func (r *receiver) handleAll(frames []wire.Frame) (err error) {
 	for i := 0; i < len(frames) && err == nil; i++ {
 		err = r.handle(frames[i])
 	}
+	r.callCount.Store(int64(len(r.calls)))
 	r.mu.Unlock()
 
 	if r.wakeLoop {
@@ -158,7 +163,9 @@ func (r *receiver) answer(body []byte) error {
 	case wire.Invalid:
 		r.end(&r.ended, ending{call: c, err: because(ErrInvalid, answer.Reason)})
 	case wire.Refused:
-		c.refusal = because(ErrRefused, answer.Reason)
+		if answer.Reason != noRoomForRow {
+			c.refusal = because(ErrRefused, answer.Reason)
+		}
 		r.declined(c, other)
 	case wire.Elsewhere:
 		r.declined(c, other)

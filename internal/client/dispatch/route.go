@@ -22,17 +22,24 @@ const (
 	bulkPatience = 100 * time.Millisecond
 )
 
-// heat counts recent reads of each slot.
+// heat counts each slot's recent reads, and the gets that they needed.
 type heat struct {
-	reads [keyspace.Slots]uint16
+	slots [keyspace.Slots]struct{ reads, gets uint16 }
 	used  bool
 }
 
-// second counts a read, and reports whether it should go to the slot's second holder.
-func (h *heat) second(slot keyspace.Slot) bool {
-	h.reads[slot]++
+// read counts one, and returns the slot's count.
+func (h *heat) read(slot keyspace.Slot) uint16 {
+	h.slots[slot].reads++
 	h.used = true
-	return h.reads[slot] > hotReads && h.reads[slot]%2 == 0
+	return h.slots[slot].reads
+}
+
+// second counts a get, and reports whether it should go to the slot's second holder.
+func (h *heat) second(slot keyspace.Slot) bool {
+	h.slots[slot].gets++
+	h.used = true
+	return h.slots[slot].gets > hotReads && h.slots[slot].gets%2 == 0
 }
 
 func (h *heat) cool() {
@@ -46,9 +53,12 @@ func (d *Dispatcher) admit(r *read, out *endings) {
 	d.stats.Reads++
 	d.slowHedges.earn()
 	d.pendingHedges.earn()
+	if d.heat.read(c.slot) == d.options.FloodReads {
+		d.flooded(c.slot)
+	}
 	c.place, d.calls = len(d.calls), append(d.calls, watched{call: c, look: d.now + sweepEvery/2})
 	switch {
-	case len(d.calls) > d.options.MaxReads:
+	case d.allCalls() > d.options.MaxReads:
 		d.end(out, ending{call: c, err: ErrOverloaded})
 	case d.now >= c.deadline:
 		d.end(out, ending{call: c, err: d.timeoutError(c)})

@@ -123,14 +123,17 @@ func (d *Dispatcher) submit(ctx context.Context, request Request, receiver Recei
 
 func tooLong(key string) bool { return len(key) > keyspace.MaxKeyBytes }
 
-// enqueue starts a read like r of each key, with indexes from r's on. There must be a key.
-func (d *Dispatcher) enqueue(r read, keys ...string) {
-	wake, err := d.inbox.push(&r, keys, d.options.MaxReads)
+func (d *Dispatcher) push(r *read, keys []string) error {
+	wake, err := d.inbox.push(r, keys, d.options.MaxReads)
 	if wake {
 		signal(d.wake)
 	}
-	for i := 0; err != nil && i < len(keys); i, r.index = i+1, r.index+1 {
-		r.key = keys[i]
-		r.fail(err)
+	return err
+}
+
+// failAll fails a read like r of each key, unless err is nil.
+func (r *read) failAll(keys []string, err error) {
+	for i := 0; err != nil && i < len(keys); i++ {
+		r.receiver.Receive(int(r.index)+i, nil, readError(keys[i], err))
 	}
 }
