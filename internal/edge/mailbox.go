@@ -89,8 +89,7 @@ func (w *waiter) Answer(answer cache.Answer) {
 	m := w.mailbox
 	m.server.counters.waiting.Add(-1)
 	if !w.charge(len(answer.Row)) {
-		// The Go client knows this text, and asks again.
-		answer = m.server.shed("too many rows are waiting to be sent on this connection")
+		answer = m.server.shed(wire.NoRoomForRow)
 	}
 	w.answer = answer
 	m.post(func() { m.answered = append(m.answered, w) })

@@ -122,6 +122,10 @@ func AppendAnswer(dst []byte, answer *Answer) []byte {
 	return append(append(append(dst, answer.Token...), row...), reason...)
 }
 
+// NoRoomForRow is the reason of a refusal when the node had the row, but too many reads got theirs
+// at one moment. Asking again is likely to be a hit.
+const NoRoomForRow = "too many rows are waiting to be sent on this connection"
+
 // AppendAnswerHead appends the frame of a Found answer up to its row, which must follow.
 func AppendAnswerHead(dst []byte, answer *Answer) []byte {
 	dst = appendFixed(dst, KindAnswer, answer.ID, byte(Found), answer.Fresh, len(answer.Token), len(answer.Row))

@@ -8,10 +8,6 @@ import (
 	"github.com/freshet/freshet/internal/wire"
 )
 
-// noRoomForRow is a node's reason when it had the row, but too many reads got theirs at one moment.
-// That does not count as a refusal, since asking again is likely to be a hit.
-const noRoomForRow = "too many rows are waiting to be sent on this connection"
-
 // receiver handles what one connection receives.
 type receiver struct {
 	*Dispatcher
@@ -163,7 +159,7 @@ func (r *receiver) answer(body []byte) error {
 	case wire.Invalid:
 		r.end(&r.ended, ending{call: c, err: because(ErrInvalid, answer.Reason)})
 	case wire.Refused:
-		if answer.Reason != noRoomForRow {
+		if answer.Reason != wire.NoRoomForRow {
 			c.refusal = because(ErrRefused, answer.Reason)
 		}
 		r.declined(c, other)
