@@ -57,15 +57,15 @@ Anonymous resident bytes for each row, from `test/hitcost/run` on an EPYC virtua
 
 | Rows, and the limit | Before (`6b06c55`) | After | Valkey | memcached |
 | --- | --- | --- | --- | --- |
-| 3 million in 1,536 MB, beyond 412 of key and row | 101, 103, 105 | 66, 69, 70 | 87 | 75 |
-| The same, loaded by misses (`FILLED=1`), one run | | 67 | 87 | 75 |
+| 3 million in 1,536 MB, beyond 412 of key and row | 101, 103, 105 | 66, 67, 69, 70 | 87 | 75 |
 | A million of 400 bytes in 1,024 MB, in all | 755 to 992 | 501 to 517 | 508 | 491 |
 | A million of 50 bytes, in all, one run | 274 | 152 | 104 | 161 |
 | 100,000 of 4 KB, in all, two runs | 7,155, 7,592 | 4,474, 4,825 | 4,406, 4,475 | 4,607 |
 
-So **the process still misses 64**, by 2 to 6 bytes. In a fourth run, which took 72, Go's heap and its
-bookkeeping were about 50 MB, or 17 bytes a row. Of 11 MB that stay live, 6 are the compiled patterns
-for names in `config`. None of these runs rewrote rows. Rows that grow leave dead space, and an arena
+So **the process still misses 64**. In a fifth run, which took 72, Go's heap and its bookkeeping were about 50 MB, or 17 bytes a row.
+Of 11 MB that stayed live, 6 were the compiled patterns for names in `config`. Without them one run took 69, so that gain is within the noise.
+We took these rows for streamed ones, but the node's counters show a fill for each: bulk commits admit nothing. A streamed row is 8 bytes smaller.
+None of these runs rewrote rows. Rows that grow leave dead space, and an arena
 may reach twice its live size, within the limit, before it squeezes that out.
 
 The layouts below were compared inside one node, [in turns of 10 ms](hit-path.md#a-lookup-reuses-its-prefetch),
