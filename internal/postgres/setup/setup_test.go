@@ -89,6 +89,19 @@ func TestAStoreGrowsWithoutABucketGettingTwoOwners(t *testing.T) {
 	expect(t, old, owned, "1@3 7@3 9@3 15@3")
 }
 
+func TestBucketsAreNotSplitUnderRunningNodes(t *testing.T) {
+	t.Parallel()
+	spec := specOf(1)
+	primary := start(t, spec, 0)
+	_, err := pgtest.Connect(t, primary.DSN).Exec(t.Context(), "SET application_name = 'freshet:n0:probe'")
+	if err != nil {
+		t.Fatal(err)
+	}
+	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+	spec.Routing.Buckets *= 2
+	expectError(t, primary, setup.SQL(spec, 0, pgshard.TierRole), "stop them first")
+}
+
 func TestSetUpNeverBreaksTheApplicationsWrites(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()

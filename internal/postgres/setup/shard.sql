@@ -49,6 +49,10 @@ BEGIN
 
   -- With a multiple of the old count, bucket b is part of the old bucket b % count, and stays put.
   IF have.buckets < want.buckets THEN
+    IF EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'freshet:%:probe') THEN
+      RAISE 'splitting % buckets into % would make the running nodes refuse this shard; stop them first, or set routing.buckets to %',
+        have.buckets, want.buckets, have.buckets;
+    END IF;
     INSERT INTO freshet.ownership
       SELECT b, epoch, owned FROM freshet.ownership, generate_series(bucket + have.buckets, want.buckets - 1, have.buckets) b;
     UPDATE freshet.ownership SET epoch = have.epoch + 1 WHERE owned;
