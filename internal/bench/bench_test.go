@@ -78,8 +78,8 @@ func TestEachMissingRuleShowsAsItsViolation(t *testing.T) {
 	}
 }
 
+// Whole runs take turns: a run passes only if its generator keeps time, and two cores cannot carry several.
 func TestWritesAreFollowedThroughFailoverBulkAndMove(t *testing.T) {
-	t.Parallel()
 	result := run(t, bench.Local{Shards: 2, Driving: bench.Driving{Blocking: true}, Workload: small(ordinary + `duration_s: 7, faults: [
 		{at_s: 0, do: bulk_txn, shard: 1, rows: 2100, hold_s: 0.2},
 		{at_s: 0.5, do: primary_crash, shard: 0, promote_after_s: 0.5},
@@ -92,7 +92,6 @@ func TestWritesAreFollowedThroughFailoverBulkAndMove(t *testing.T) {
 }
 
 func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
-	t.Parallel()
 	const portsNeeded = 13
 	base := 12000
 	for !ports.AreFree("127.0.0.1", base, portsNeeded) {

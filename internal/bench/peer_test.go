@@ -62,7 +62,6 @@ func (f *forever) Fault(_ context.Context, fault workload.Fault, _ string) error
 }
 
 func TestAnotherCacheGetsTheSameLoadFaultsAndChecks(t *testing.T) {
-	t.Parallel()
 	peer := &forever{}
 	result := run(t, bench.Local{
 		Workload: small(ordinary + "duration_s: 3, faults: [{at_s: 1, do: node_restart, node: 0}]"),
