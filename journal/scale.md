@@ -122,10 +122,41 @@ not separate the two. The slowest machine also sets a cluster's limit, and 20 ha
 
 ## The audit
 
-[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of two runs, which had no violation. The
+[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of the latest runs. None has had a violation. The
 recorder's machine had 4 cores, and the others 2. Each database machine held a member of each shard and one of etcd 3.7.4, which
 was built from its Go module. A failover detached both replicas and promoted the one with more log. The old primary came
 back as a fresh copy.
+
+### At cc59226
+
+The three runs followed one another on one cluster, and used 4.3 core-hours.
+
+| Fault, by the second of the plan at which it began | Seed 70451 | 70452, a flood | 70453, large rows |
+| --- | --- | --- | --- |
+| Logical senders stopped for 8 s | 20, 142 | 15 | 71 |
+| A primary killed; failover | 146, 222 | 34 | 45 |
+| A primary cut from its replicas and the recorder, but not from all nodes; failover with no notice | 55 | | |
+| A database machine loses power; failover of both shards | 98 | | |
+| A database machine paused; failover | 164 | | |
+| A database machine's servers restarted | 70, 179 | | |
+| Power loss of one node; of all nodes; of all members | 42; 128; 202 | 20; 68; none | 33; none; none |
+| A node killed; paused; restarted | 84; 30, 238, 239; 250 | none; 5; none | none; 8; none |
+| Other partitions; one-way ones | 8, 190, 258; 119, 220 | 40, 53; none | none; 60 |
+| Delay and loss | 80 | | 17, at 200 Mbit/s |
+| Eight marks in a row on each shard | 5, 247 | | |
+
+- **Marks waited as the manual says.** Most took under 0.1 s. Marking out a second replica took 3.5 to 3.9 s, and one mark took 9.4 s across a node's
+  7 s without etcd. None failed.
+- **The flood** passed 120,000 reads in 54 of its seconds, and reached 567,000. Slow readers took 2,849 large rows.
+- **Our scripts failed twice.** In each short run a moved clock timed out the `pg_basebackup` that rebuilt the old primary, so that shard ended with two members.
+  The flood's last reset of the clocks again ended every stream, and both shards refilled.
+
+### Earlier runs
+
+| Commit | Seed | Length | Failovers | Reads answered | Sent to another node | Otherwise refused | Stalest answer | Most origin reads in a second | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fff8469 | 9417 | 308 s | 6 | 916,655 | 105,481 | 16,073 | 1.87 s | 200 | 0 |
+| 0cbf8e0 | 3862 | 182 s | 4 | 544,483 | 60,250 | 6,630 | 1.86 s | 199 | 0 |
 
 | Fault, by the second at which it began | Seed 9417, `fff8469` | Seed 3862, `0cbf8e0` |
 | --- | --- | --- |
@@ -152,7 +183,7 @@ back as a fresh copy.
 - **A wrong explanation.** Earlier runs put a steady 8% of refusals down to small nodes and a low limit. In these runs a steady 10%
   were redirections of the readers that stay with one node.
 
-Earlier runs of 205 s, on the same layout with etcd 3.4.16 in at least the first two:
+Still earlier runs of 205 s, on the same layout with etcd 3.4.16 in at least the first two:
 
 | Commit | Seed | Reads answered | Refused or redirected | Stalest answer | Most origin reads in a second | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
