@@ -128,7 +128,8 @@ the bytes, which a slow client can only shorten. Pinning would have needed a sec
 **At 1 MB this machine never had the gap, and the change costs it a few percent.** In profiles the old
 copy took 19% and the kernel's 9%; now the kernel's takes 31%, as it does for Valkey. Our reading is
 that while the output fits the L2 cache, the second copy is almost free. The ratio of 0.69 was seen on
-another machine, which was not measured again. Here it appears at 3.9 MB, and the change removes it.
+another machine. In three alternating pairs there, of two short rounds each, it was 0.75 to 1.05 before (median 0.82) and 0.81 to 0.96 after (0.91).
+Here the gap appears at 3.9 MB, and the change removes it.
 Earlier runs, before the store's layout changed, gave 176 and 167 both before and after at 1 MB, and
 1,158 against 920 at 3.9 MB.
 
@@ -171,10 +172,9 @@ variant every 10 ms under a steady load, and time each. These are from two to fi
 | No locks, which is unsound | The same |
 | No locks, no use counts and no search: a bound on this kind of idea | 9% less |
 
-The main job was run only on ten processors of an overloaded machine. No run had a violation or a
-refusal, and all missed its latency limits: p99 was 11.3 and 14.7 ms before these changes, and 16.0
-and 17.0 in turn with those after them (9.9 in an earlier run). The generator's own lateness rose in
-step, so this neither shows nor rules out a cost in latency.
+On ten processors of an overloaded machine the main job's p99 was 11.3 and 14.7 ms before these changes, and 16.0 and 17.0 after.
+That was the machine: with it idle, three alternating pairs gave 1.95 to 2.38 ms before and 1.89 to 2.35 after, and the slower
+machine gave 3.8 to 4.4 and 3.6 to 4.0. The nodes' CPU time did not change measurably on either.
 
 ## Wrong guesses
 

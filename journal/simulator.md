@@ -65,6 +65,7 @@ On 12 cores that had other work too, the 20 parts took 32 minutes.
 | 27ce91f | 4, all stuck: our first fix refused any other facts at the same position, which never ends if the log stands still. |
 | 563edfa, fadc3f3 | None |
 | 8281c3b, with scouts, two guards and tokens that name a run | None, in 38 million faults and 680 million answers |
+| e57a4e1, where keepers shun members and nodes ignore repeated fills | None |
 
 At 8854019 the first 50,000 seeds gave exactly the counts of 8281c3b, down to the number of events.
 
