@@ -59,6 +59,14 @@ on that code, but did not measure it. A probe now tries again after losing any s
 A fill and a nudge timed out too, once each. `make test` runs three packages at once, which is gentler:
 `make test PACKAGES_AT_ONCE=32` brings back the load that showed all of these.
 
+## The tests on two cores
+
+`make test` failed twice on one pair of processors, in `TestWritesAreFollowedThroughFailoverBulkAndMove`: 4.2% and then 1.0% of the generator's calls
+were over 100 ms late, where under 1% may be. Neither run had a violation. The test needs 1.2 to 1.5 cores, and first ran beside two others like it.
+They now take turns, with nothing else changed, which took its failures on two busy cores from 3 in 6 to none in 3. That was not the whole cause:
+one of those two processors spent a third of its time on the machine's disk interrupts. With as much taken from another pair, the test failed 4 times in 6.
+So it needs two whole cores.
+
 ## A failover that dropped an entry
 
 `TestQuorumServesFromMemoryAndFillsWithNoPrimary` failed once in a full run at `09fd67a`, and once in 96 repeats under load:

@@ -133,6 +133,10 @@ traffic, and had no origin read for 10 s. The refusals said that proofs went on 
 lost in the middle of a WAL record looks, though the logs have no positions to prove it. Of that run's other 49 crashes, pauses
 and cut-offs of a primary, 44 cost under 0.2 s and none over 2.2 s.
 
+At e57a4e1, with the new store, seed 70919 had 210 faults of every kind, no violation and an origin peak of 599. It absorbed 95.0% and refused 3.0%.
+Goroutines (65, 68), slots (1, 1) and retained WAL (1.2, 1.7 MB) were flat. A node's memory went from 75 to 93 MB, and at most to 127: it is now taken as rows
+arrive, so it climbs after each cold start, and the first fifth had more of those.
+
 ## A measurement that told us little
 
 Five runs of each file in `workloads/faults/` at 563edfa and scale 0.4, on 8-core virtual machines, had no
