@@ -97,6 +97,14 @@ audit starts the restored one itself, so the move hung. `test/e2e/move_test.go` 
 The first flood stayed under 100,000 reads a second for most of its run, on eight busy cores. It now has small rows, and the record must show the rate.
 The audit also took a reply that go-redis could not parse for a refusal. That is now a violation.
 
+At ce79e34, `make audit` ran once, with seed 64109 and beside a soak, and passed all 30 trials, the upgrade from 6b06c55 included.
+It checked 4.8 million answers and 244,901 acknowledged writes, through 455 faults. The stalest answer was 1.871 s behind.
+Eight more steps failed, as steps that overlap may: four schema changes, two stops of decoders with no stream open, and two turns of `members`.
+In those two a mark was refused as unsettled, while nodes were being cut off from etcd, and in one all five reloads were refused too.
+A trial that passes deletes its logs, so we do not have the reloads' reasons.
+
+[The runs on eight machines](scale.md#at-cc59226) were at cc59226. Since then only the set-up SQL had changed, to refuse a split of buckets under running nodes.
+
 ## Soaks
 
 `freshet bench workloads/soak.yaml --scale 0.15`: 31 minutes of random overlapping faults, 19,000 reads a
