@@ -143,7 +143,21 @@ and cut-offs of a primary, 44 cost under 0.2 s and none over 2.2 s.
 
 At e57a4e1, with the new store, seed 70919 had 210 faults of every kind, no violation and an origin peak of 599. It absorbed 95.0% and refused 3.0%.
 Goroutines (65, 68), slots (1, 1) and retained WAL (1.2, 1.7 MB) were flat. A node's memory went from 75 to 93 MB, and at most to 127: it is now taken as rows
-arrive, so it climbs after each cold start, and the first fifth had more of those.
+arrive, so it climbs after each cold start, of which the first fifth had two.
+
+## Faults on a slow machine
+
+Of two tours at cc59226, one lost 0.50 to the deposed primaries and 3.00 to lag, and both lost 7 to the death of every node, where six earlier ones
+had lost at most 0.13, 2.26 and 5.4. All shards were late in the same seconds, other tests shared the machine, and the nodes took 2.3 cores. To tell
+that from a regression, those faults ran in three alternating pairs, beside a soak and a test run. The first two rows count the 17 s before the kill.
+
+| `lost_s` | `6b06c55` | `cc59226` |
+| --- | --- | --- |
+| Deposed primary, worst shard | 0.25, 0.22, 0.26 | 0.23, 0.17, 0.13 |
+| Lag | 2.52, 2.50, 2.61 | 2.61, 2.27, 2.28 |
+| Every node killed | 7.1, 6.5, 6.7 | 7.2, 6.4, 5.8 |
+
+So it was the machine. These runs ended 15 s after the nodes' return, and none of the six had yet been counted as recovered; the two tours took 13 and 14 s.
 
 ## A measurement that told us little
 
