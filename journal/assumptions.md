@@ -65,7 +65,7 @@ A fill and a nudge timed out too, once each. `make test` runs three packages at 
 were over 100 ms late, where under 1% may be. Neither run had a violation. The test needs 1.2 to 1.5 cores, and first ran beside two others like it.
 They now take turns, with nothing else changed, which took its failures on two busy cores from 3 in 6 to none in 3. That was not the whole cause:
 one of those two processors spent a third of its time on the machine's disk interrupts. With as much taken from another pair, the test failed 4 times in 6.
-So it needs two whole cores.
+So it needs two whole cores. On such a pair, `make test` then passed in 18 minutes.
 
 ## A failover that dropped an entry
 
@@ -137,3 +137,6 @@ the RESP parser and greeting.
 - A writer with `synchronous_commit = off` can make a session go back where a primary serves fills.
 - A `routing` that is stated wrongly is found only by `freshet doctor`, and only if its sample has a misplaced row.
 - A keeper leaves a lagging replica for one that refuses streams, if no third member is fit. It then has no stream until the first catches up.
+- `TestKeysFollowAReorderedPrimaryKey` failed once on PostgreSQL 16, and not in 120 repeats: a commit with DDL came as a flush, not as its row.
+  That is safe, and such DDL empties the shard anyway. By reading, the early look at the catalog in `stream/change.go` can come before
+  a primary shows the commit. It could wait for the transaction's own id, unless that transaction is still being streamed.

@@ -144,6 +144,8 @@ and cut-offs of a primary, 44 cost under 0.2 s and none over 2.2 s.
 At e57a4e1, with the new store, seed 70919 had 210 faults of every kind, no violation and an origin peak of 599. It absorbed 95.0% and refused 3.0%.
 Goroutines (65, 68), slots (1, 1) and retained WAL (1.2, 1.7 MB) were flat. A node's memory went from 75 to 93 MB, and at most to 127: it is now taken as rows
 arrive, so it climbs after each cold start, of which the first fifth had two.
+At cc59226, seed 81133 let no node die. It had 237 faults and no violation, and its peak was 600. By fifths, memory was 89, 96, 97, 98 and 99 MB
+(at most 135), and goroutines 66 to 69. We take the last 3 MB for inserted rows, but did not check; the earlier such run stayed at 104 to 105.
 
 ## Faults on a slow machine
 
@@ -157,7 +159,7 @@ that from a regression, those faults ran in three alternating pairs, beside a so
 | Lag | 2.52, 2.50, 2.61 | 2.61, 2.27, 2.28 |
 | Every node killed | 7.1, 6.5, 6.7 | 7.2, 6.4, 5.8 |
 
-So it was the machine. These runs ended 15 s after the nodes' return, and none of the six had yet been counted as recovered; the two tours took 13 and 14 s.
+So it was the machine. All six absorbed 95.4% or more in their last second, the 15th after the nodes' return; the two tours took 13 and 14 s.
 
 ## A measurement that told us little
 
