@@ -129,7 +129,7 @@ back as a fresh copy.
 
 ### At cc59226
 
-The three runs followed one another on one cluster, and used 4.3 core-hours.
+The three runs followed one another on one cluster.
 
 | Fault, by the second of the plan at which it began | Seed 70451 | 70452, a flood | 70453, large rows |
 | --- | --- | --- | --- |
