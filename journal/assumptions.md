@@ -83,6 +83,15 @@ already tracks the same row, and that build passed 24 of 24. At 10 ms the old co
 A fill that a read awaits is still stored, since that read's session would otherwise pay for another. So a key that is being filled
 in the instant of a promotion may have to be filled again.
 
+## A member that refuses streams, and a log that nobody reads
+
+With no free slot on either replica, both keepers went on asking them, and the shard was still stale after a minute. A keeper now shuns a member for
+a minute after three refusals, and that test passes in 8 s. We did not build a longer ban: a cause that all members share would then leave a keeper on the
+primary long after it was mended. A shunned member still ranks above a lagging one, so a few chance failures cannot hold a keeper on a late replica.
+
+Keepers log from the thread that answers reads, so by reading, a full pipe would have stopped hits. Lines now pass through a bounded queue.
+We read zerolog's `diode` for this and did not run it: it signals without its lock, so a line can wait for the next, and its `Close` waits for the pipe.
+
 ## A second reading
 
 It covered scouts, the two guards, tokens with runs and every setting, as of `7782b8d`.
