@@ -118,7 +118,7 @@ func (d *decoder) relation(ctx context.Context, oid uint32) (*relation, error) {
 		newlyDescribed := rel.judgedBy == 0
 		rel.judge(view)
 		// A new description often follows DDL. Looking now saves a Flush at the commit.
-		if newlyDescribed && rel.evidence != evident && d.source.refresh(ctx, nil) {
+		if newlyDescribed && rel.evidence != evident && d.source.refresh(ctx, d.committed()) {
 			rel.judge(d.source.view())
 		}
 	}

@@ -42,6 +42,14 @@ func newDecoder(source catalogSource) *decoder {
 // midCommit reports whether a transaction that has committed is still being sent.
 func (d *decoder) midCommit() bool { return d.current == &d.whole }
 
+// committed names the current transaction if it has committed, which a primary may not show yet.
+func (d *decoder) committed() []origin.XID {
+	if !d.midCommit() {
+		return nil
+	}
+	return []origin.XID{d.whole.commit.XID}
+}
+
 // decode takes one message. If that completes a commit, it returns the commit's end.
 func (d *decoder) decode(ctx context.Context, m *cursor) (end wal.LSN, err error) {
 	kind := m.byte()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -82,6 +83,42 @@ func feed(t testing.TB, d *decoder, messages ...message) {
 		if _, err := d.decode(context.Background(), &cursor{rest: m}); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+// hiddenDDL is a primary that shows a transaction's DDL only to those who wait for it.
+type hiddenDDL struct {
+	fixedCatalog
+	xid   origin.XID
+	after *catalogView
+}
+
+func (c *hiddenDDL) refresh(_ context.Context, xids []origin.XID) bool {
+	if slices.Contains(xids, c.xid) {
+		c.fixed = c.after
+	}
+	return true
+}
+
+func TestARowKeepsItsOwnDDLThatThePrimaryHasYetToShow(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	source := &memberCatalog{target: shard.Target(shard.Primary())}
+	defer source.close()
+	shardtest.Must(t, source.connect(t.Context()))
+	viewAfter := func(ddl string) *catalogView {
+		shard.Exec(ddl)
+		shardtest.Must(t, source.load(t.Context(), source.conn))
+		return source.view()
+	}
+	const xid = 7
+	before := viewAfter("ALTER TABLE trips DROP body")
+	d := newDecoder(&hiddenDDL{fixedCatalog{before}, xid, viewAfter("ALTER TABLE trips ADD body text")})
+
+	s := script{oid: pgtest.Value[uint32](t, shard.Primary(), "SELECT 'trips'::regclass::oid")}
+	feed(t, d, beginning(xid), s.relation(), s.insert(0, 1, "new"), ending(1))
+	if got := describe(d.finished(t.Context())); !slices.Equal(got, []string{`put trips:1 {"id":1,"body":"new"}`}) {
+		t.Errorf("got %s", got)
 	}
 }
 
