@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -164,5 +165,24 @@ func TestARefusalOfASharedGetEndsOnlyItsOwnRead(t *testing.T) {
 	}
 	if err := <-second; err != nil {
 		t.Errorf("no node refused the second read, and it got %v", err)
+	}
+}
+
+func TestSharingLeavesNoMemoryBehind(t *testing.T) {
+	client := newCluster(t, 1).connect(freshet.Options{})
+	keys := slices.Repeat([]string{"t:1"}, 2000)
+	heapAfter := func(batches int) int64 {
+		for range batches {
+			client.GetMany(t.Context(), keys)
+		}
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	// Calls are reused, and take turns to lead. The first batches also start the lane.
+	before := heapAfter(200)
+	if grown := heapAfter(2000) - before; grown > 16<<20 {
+		t.Errorf("the heap grew by %d MiB", grown>>20)
 	}
 }

@@ -40,10 +40,10 @@ type call struct {
 	refusal  error
 	waited   bool
 
-	// A call that shares the get of a leader is its followers[rank].
-	leader    *call
-	rank      int
-	followers []*call
+	// The calls that share a leader's get form a list behind it. A slice would outlast the read, and
+	// every spare call would come to have one.
+	leader, previous, next *call
+	followers              int
 }
 
 // shed lets go of the memory that a backlog has left behind.
@@ -120,11 +120,11 @@ func (d *Dispatcher) end(out *endings, e ending) {
 	if e.err != nil {
 		d.stats.Failed++
 	}
-	e.shared = e.shared || len(c.followers) > 0
+	e.shared = e.shared || c.followers > 0
 	out.list = append(out.list, e)
 	if c.leader != nil {
 		c.leave()
-	} else if len(c.followers) > 0 {
+	} else if c.followers > 0 {
 		d.dismiss(out, e)
 	}
 }
@@ -145,7 +145,7 @@ func (d *Dispatcher) deliverAll(out *endings) {
 			e.row = out.copied
 		}
 		d.deliver(e)
-		*c = call{followers: c.followers}
+		*c = call{}
 		out.delivered = append(out.delivered, c)
 	}
 	clear(out.list)

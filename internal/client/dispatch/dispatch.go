@@ -116,6 +116,8 @@ type Dispatcher struct {
 	nodes   map[placement.NodeID]*node
 	conns   []*conn
 	views   []*view
+	// unsent says that some connection has a get for the loop to write.
+	unsent bool
 	// addresses has an element for each address worth dialling.
 	addresses map[string]*address
 	dialed    chan struct{} // signalled when a dial ends

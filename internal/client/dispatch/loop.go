@@ -147,6 +147,7 @@ func (l *looper) upkeep() {
 }
 
 func (l *looper) collect() {
+	l.unsent = false
 	clear(l.flushing)
 	l.all, l.flushing = append(l.all[:0], l.conns...), l.flushing[:0]
 	for _, c := range l.conns {

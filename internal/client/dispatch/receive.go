@@ -16,9 +16,8 @@ type receiver struct {
 	reading sync.Mutex
 	broken  bool
 	// These gather work to do once the lock is released.
-	ended    endings
-	leases   []origin.Lease
-	wakeLoop bool
+	ended  endings
+	leases []origin.Lease
 }
 
 // drain handles what has arrived, and reports whether there was anything. The caller holds
@@ -73,16 +72,17 @@ func (r *receiver) handleAll(frames []wire.Frame) (err error) {
 		err = r.handle(frames[i])
 	}
 	r.callCount.Store(int64(len(r.calls)))
+	unsent := r.unsent
 	r.mu.Unlock()
 
-	if r.wakeLoop {
+	if unsent {
 		signal(r.wake)
 	}
 	for _, lease := range r.leases {
 		r.fill(r.conn, lease)
 	}
 	r.deliverAll(&r.ended)
-	r.leases, r.wakeLoop = r.leases[:0], false
+	r.leases = r.leases[:0]
 	return err
 }
 
@@ -126,7 +126,7 @@ func (r *receiver) pending(body []byte) error {
 		this.pending = true
 		if !c.waited {
 			c.waited = true
-			r.stats.Waited += uint64(1 + len(c.followers))
+			r.stats.Waited += uint64(1 + c.followers)
 		}
 	}
 	return nil
@@ -188,7 +188,6 @@ func (r *receiver) declined(c *call, other *attempt) {
 	case other.conn != nil:
 	case r.route(c, silent):
 		r.stats.Retries++
-		r.wakeLoop = true
 	case c.refusal != nil:
 		// Asking again at once would only add to the load that caused the refusal.
 		r.end(&r.ended, ending{call: c, err: c.refusal})

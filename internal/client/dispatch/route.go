@@ -127,7 +127,7 @@ func (d *Dispatcher) send(c *call, n *node) {
 		Key:   readOnly(c.key),
 		Token: readOnly(c.token),
 	}
-	conn.out = wire.AppendGet(conn.out, &get)
+	conn.out, d.unsent = wire.AppendGet(conn.out, &get), true
 	conn.expect(d.awake)
 	unused, _ := c.on(nil)
 	*unused = attempt{conn: conn, id: get.ID, sent: d.awake}

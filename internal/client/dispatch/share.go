@@ -33,24 +33,30 @@ func (l *leaders) join(c *call) bool {
 		entry.call, entry.turn = c, l.turn
 		return false
 	}
-	c.leader, c.rank, c.due = leader, len(leader.followers), never
-	leader.followers = append(leader.followers, c)
+	c.leader, c.previous, c.next, c.due = leader, leader, leader.next, never
+	if c.next != nil {
+		c.next.previous = c
+	}
+	leader.next = c
+	leader.followers++
 	return true
 }
 
 // leave takes a follower from its leader, and gives it the leader's reasons for being late.
 func (c *call) leave() {
 	leader := c.leader
-	last := len(leader.followers) - 1
-	leader.followers[c.rank], leader.followers[last].rank = leader.followers[last], c.rank
-	leader.followers = leader.followers[:last]
-	c.leader, c.waited, c.refusal = nil, leader.waited, leader.refusal
+	leader.followers--
+	if c.previous.next = c.next; c.next != nil {
+		c.next.previous = c.previous
+	}
+	c.leader, c.previous, c.next = nil, nil, nil
+	c.waited, c.refusal = leader.waited, leader.refusal
 }
 
 // dismiss deals with the followers of a call that has ended.
 func (d *Dispatcher) dismiss(out *endings, e ending) {
-	for leader := e.call; len(leader.followers) > 0; {
-		e.call = leader.followers[len(leader.followers)-1]
+	for leader := e.call; leader.followers > 0; {
+		e.call = leader.next
 		e.call.leave()
 		if e.err == nil {
 			d.end(out, e)

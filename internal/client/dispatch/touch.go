@@ -20,7 +20,7 @@ func touchReads(reads []read) (sum int) {
 }
 
 func (c *call) touch() int {
-	return int(c.Mode) + int(c.submitted) + int(c.attempts[1].id) + len(c.followers)
+	return int(c.Mode) + int(c.submitted) + int(c.attempts[1].id) + c.followers
 }
 
 // touchSpare touches the calls that so many reads will get.
