@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
@@ -288,4 +289,25 @@ func TestBlockingGetsEachHaveTheirOwnOutcomeHoweverTheyEnd(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+func TestTheLargestOptionsMeanNoLimit(t *testing.T) {
+	for name, options := range map[string]freshet.Options{
+		"Timeout":    {Timeout: math.MaxInt64, HedgeAfter: time.Hour},
+		"HedgeAfter": {HedgeAfter: math.MaxInt64},
+		"MaxReads":   {MaxReads: math.MaxInt, HedgeAfter: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 2)
+			for _, n := range c.nodes {
+				n.behave(stall)
+			}
+			client := c.connect(options)
+			client.GetAsync(t.Context(), "t:1", func(freshet.Row, error) {})
+			time.Sleep(200 * time.Millisecond)
+			if stats := client.Stats(); stats.Failed+stats.Hedges+stats.Retries > 0 || stats.Nodes != 2 {
+				t.Errorf("got %+v", stats)
+			}
+		})
+	}
 }

@@ -43,6 +43,12 @@ type Options struct {
 	MaxReads int
 }
 
+// Larger options would mean no more, and would overflow the dispatcher's sums.
+const (
+	forever   = 365 * 24 * time.Hour
+	countless = 1 << 28
+)
+
 func (o Options) dispatch() (dispatch.Options, error) {
 	if len(o.Addrs) == 0 {
 		return dispatch.Options{}, errors.New("Options.Addrs is empty; list at least one node as host:port")
@@ -58,10 +64,10 @@ func (o Options) dispatch() (dispatch.Options, error) {
 	return dispatch.Options{
 		Seeds:      slices.Clone(o.Addrs),
 		Link:       link.Options{Password: o.Password, TLS: o.TLS},
-		Timeout:    cmp.Or(o.Timeout, time.Second),
-		HedgeAfter: cmp.Or(o.HedgeAfter, 3*time.Millisecond),
+		Timeout:    min(cmp.Or(o.Timeout, time.Second), forever),
+		HedgeAfter: min(cmp.Or(o.HedgeAfter, 3*time.Millisecond), forever),
 		Linger:     max(cmp.Or(o.Linger, 300*time.Microsecond), 0),
-		MaxReads:   cmp.Or(o.MaxReads, 1<<17),
+		MaxReads:   min(cmp.Or(o.MaxReads, 1<<17), countless),
 		FloodReads: 5000, // 100,000 a second
 		LaneIdle:   5 * time.Second,
 	}, nil
