@@ -49,7 +49,7 @@ type Cluster struct {
 	// session is nil for a single node.
 	session *session
 
-	// mu orders the changes to wish, and the writes of a single node's record.
+	// mu orders the changes to wish, and a single node's writes of its record and its members.
 	mu   sync.Mutex
 	wish nodeRecord // what this node's record should say
 	gone bool       // the node has deregistered

@@ -44,10 +44,11 @@ func eventually(t *testing.T, what string, condition func() bool) {
 
 // world is a real etcd, and a stand-in for the peer network.
 type world struct {
-	t      *testing.T
-	etcd   *embed.Etcd
-	client *clientv3.Client
-	silent sync.Map // the nodes that nobody hears
+	t        *testing.T
+	etcd     *embed.Etcd
+	stopEtcd func()
+	client   *clientv3.Client
+	silent   sync.Map // the nodes that nobody hears
 }
 
 func newWorld(t *testing.T, changes ...func(*embed.Config)) *world {
@@ -69,7 +70,8 @@ func (w *world) startEtcd(changes ...func(*embed.Config)) {
 	}
 	etcd, err := embed.StartEtcd(cfg)
 	must(w.t, err)
-	w.t.Cleanup(etcd.Close)
+	w.stopEtcd = sync.OnceFunc(etcd.Close)
+	w.t.Cleanup(w.stopEtcd)
 	<-etcd.Server.ReadyNotify()
 	w.etcd, w.client = etcd, v3client.New(etcd.Server)
 }

@@ -54,13 +54,17 @@ func (c *Cluster) MarkOut(ctx context.Context, shard keyspace.Shard, member stri
 		members, stated := next.Shards[shard].Members, r.spec.Shards[shard].Members[i]
 		members[i].Out = out
 		switch {
-		case !slices.ContainsFunc(members, func(m config.Member) bool { return !m.Out }):
+		case allOut(next.Shards[shard]):
 			return next, nil, fmt.Errorf("%w: %q is the last member of shard %d that is not out", ErrInvalid, member, shard)
 		case !out && stated.Out:
 			return next, nil, fmt.Errorf("%w: %q has out: true in the configuration; remove that and reload", ErrInvalid, member)
 		}
 		return next, []change{setMark(outKey(shard, stated), out)}, nil
 	})
+}
+
+func allOut(shard config.Shard) bool {
+	return !slices.ContainsFunc(shard.Members, func(m config.Member) bool { return !m.Out })
 }
 
 // CheckShard returns ErrInvalid for a shard that the store does not have.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -244,4 +246,44 @@ func TestEtcdWithTLSAndAPassword(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	w.settle(w.joinWith("a", "", file("right")), w.joinWith("b", "", file("right")))
+}
+
+// A snapshot has the nodes' leases, and etcd keeps quiet about a watch on a revision that it has yet to reach.
+func TestNodesFollowAnEtcdThatWasRestoredFromASnapshot(t *testing.T) {
+	for _, history := range []string{"shorter", "longer"} {
+		t.Run(history, func(t *testing.T) {
+			w := newWorld(t)
+			r := w.newRoute()
+			a := w.joinWith("a", r.addr, store)
+			live, snapshot := w.etcd.Config().Dir, filepath.Join(t.TempDir(), "snapshot")
+			stop := func() { r.leadTo(""); w.stopEtcd() }
+			start := func(dir string) { w.startEtcd(func(cfg *embed.Config) { cfg.Dir = dir }) }
+			write := func(revisions int) {
+				for range revisions {
+					_, err := w.client.Put(t.Context(), "/another program", "")
+					must(t, err)
+				}
+			}
+			stop()
+			must(t, os.CopyFS(snapshot, os.DirFS(live)))
+			start(live)
+			r.leadTo(w.addr())
+			write(100)
+			eventually(t, "a later change", func() bool { return a.SetBypass(t.Context(), Bypass{Tables: []string{"trips"}}, true) == nil })
+
+			stop()
+			if history == "longer" {
+				eventually(t, "the outage is noticed", func() bool { return !a.Connected() })
+			}
+			start(snapshot)
+			mark := put(outKey(0, a.View().Spec.Shards[0].Members[1]), true)
+			_, err := w.client.Put(t.Context(), "/freshet/"+mark.key, string(mark.value))
+			must(t, err)
+			if history == "longer" {
+				write(200)
+			}
+			r.leadTo(w.addr())
+			eventually(t, "the node hears of the mark", func() bool { return inService(a) == "s0m0" })
+		})
+	}
 }

@@ -60,11 +60,12 @@ func (c *Cluster) reload(ctx context.Context, cfg *config.Node) error {
 		c.log.Warn("changes to name, addresses, memory and auth take effect at the next restart")
 	}
 	c.config.Store(cfg)
+	var err error
 	if c.session == nil {
-		c.state.apply(0, put(specKey, cfg.Spec))
-		return c.dropOrphanMarks(ctx)
+		err = c.publish(ctx, cfg.Spec, false)
+	} else {
+		err = c.offer(ctx, cfg.Spec, false)
 	}
-	err := c.offer(ctx, cfg.Spec, false)
 	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrUnsettled) {
 		c.config.Store(old) // the members that stay need their passwords
 	}
@@ -95,7 +96,7 @@ func (c *Cluster) offer(ctx context.Context, spec config.Spec, joining bool) err
 			return err
 		}
 		c.log.Info("published this file's shards and tables to the cluster")
-		return c.dropOrphanMarks(ctx)
+		return nil
 	}
 	if stored != offered {
 		c.log.Warn("this file's shards, tables or routing differ from the cluster's; using the cluster's",
@@ -107,25 +108,48 @@ func (c *Cluster) offer(ctx context.Context, spec config.Spec, joining bool) err
 	return c.write(ctx, loaded)
 }
 
-// publish replaces the cluster's Spec. A node that is joining does not wait for earlier changes to
-// settle, since that takes a node that has joined.
-func (c *Cluster) publish(ctx context.Context, spec config.Spec, joining bool, loaded change) error {
-	changes, patience := []change{put(specKey, spec), loaded}, reloadPatience
-	if joining {
-		var othersRun bool
-		c.state.read(func(r *records) {
-			for id := range r.nodes {
-				_, alive := r.alive[id]
-				othersRun = othersRun || alive && id != c.self
-			}
-		})
-		if patience = 0; !othersRun {
-			return c.write(ctx, changes...)
-		}
+// publish replaces the cluster's Spec, and with it makes the other changes.
+func (c *Cluster) publish(ctx context.Context, spec config.Spec, joining bool, others ...change) error {
+	// Whoever published last may not have got as far as this.
+	if err := c.dropOrphanMarks(ctx); err != nil {
+		return err
 	}
-	return c.writeMembers(ctx, formerFileKey, patience, func(r *records) (config.Spec, []change, error) {
-		return marked(spec, r.marks), changes, nil
+	if err := c.writeSpec(ctx, spec, joining, append(others, put(specKey, spec))); err != nil {
+		return err
+	}
+	return c.dropOrphanMarks(ctx)
+}
+
+// writeSpec does not make a node that is joining wait for earlier changes to settle, since that
+// takes a node that has joined.
+func (c *Cluster) writeSpec(ctx context.Context, spec config.Spec, joining bool, changes []change) error {
+	plan := func(r *records) (config.Spec, []change, error) {
+		next := marked(spec, r.marks)
+		if i := slices.IndexFunc(next.Shards, allOut); i >= 0 {
+			return next, nil, fmt.Errorf("%w: every member that this file leaves in shard %d is marked out; "+
+				"go back to the old file, and first run freshet member in", ErrInvalid, i)
+		}
+		return next, changes, nil
+	}
+	if !joining {
+		return c.writeMembers(ctx, formerFileKey, reloadPatience, plan)
+	}
+	var othersRun bool
+	var err error
+	c.state.read(func(r *records) {
+		for id := range r.nodes {
+			_, alive := r.alive[id]
+			othersRun = othersRun || alive && id != c.self
+		}
+		_, _, err = plan(r)
 	})
+	switch {
+	case err != nil:
+		return err
+	case othersRun:
+		return c.writeMembers(ctx, formerFileKey, 0, plan)
+	}
+	return c.write(ctx, changes...)
 }
 
 // keepsRouting refuses a change that would put keys in other buckets. That is easily done by

@@ -142,6 +142,10 @@ func (s *session) guard(r *records, key string, next config.Spec) ([]clientv3.Cm
 // writeMembers is write for changes that can alter a roster. From the latest records, plan
 // returns the changes and the Spec that they lead to, marks applied.
 func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Duration, plan func(*records) (config.Spec, []change, error)) error {
+	if c.session == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+	}
 	wait, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {

@@ -89,6 +89,22 @@ func TestMarksAtTwoNodesAtOnceLeaveAMemberIn(t *testing.T) {
 	}
 }
 
+func TestMarksAtOnceLeaveASingleNodeAMember(t *testing.T) {
+	cfg, err := config.Parse("f.yaml", []byte(storeOn("primary", "xy")))
+	must(t, err)
+	for range 5000 {
+		c, err := Join(t.Context(), Options{Config: cfg})
+		must(t, err)
+		var marking sync.WaitGroup
+		for _, member := range []string{"x", "y"} {
+			marking.Go(func() { _ = c.MarkOut(t.Context(), 0, member, true) })
+		}
+		if marking.Wait(); inService(c) == "" {
+			t.Fatal("every member is out")
+		}
+	}
+}
+
 func TestManyShardsChangeTogetherAndSettle(t *testing.T) {
 	const shards = 200
 	file := func(third string) string {

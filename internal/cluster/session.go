@@ -53,6 +53,8 @@ type session struct {
 	// They belong to join, and then to maintain.
 	ttl     clientv3.LeaseID
 	unheard map[placement.NodeID]int
+	// missed says that the last renewal had no answer.
+	missed bool
 	// calm counts the renewals in a row that found every node in touch, by the revision of a key in formerDir.
 	calm map[int64]int
 }
@@ -219,13 +221,18 @@ func (s *session) renew(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if s.ttl != clientv3.NoLease {
-		_, err := s.client.KeepAliveOnce(ctx, s.ttl)
-		if !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		var followed int64
+		s.state.read(func(r *records) { followed = r.revision })
+		reply, err := s.client.KeepAliveOnce(ctx, s.ttl)
+		lapsed := errors.Is(err, rpctypes.ErrLeaseNotFound)
+		// After any of these, etcd may have been replaced, or restored with the lease in it. The watch
+		// would then go on without a word, and miss every change up to the revision that it had reached.
+		if lapsed || err == nil && (s.missed || reply.GetRevision() < followed) {
+			poke(s.startOver)
+		}
+		if s.missed = err != nil && !lapsed; !lapsed {
 			return err
 		}
-		// etcd may have been restored or replaced, and a watch on a revision that it has not
-		// reached yet would stay silent.
-		poke(s.startOver)
 	}
 	granted, err := s.client.Grant(ctx, aliveSeconds)
 	if err == nil {

@@ -192,3 +192,39 @@ func TestAStoreTooLargeForEtcdIsRefusedByName(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileMustKeepAMemberThatIsNotMarkedOut(t *testing.T) {
+	for _, kind := range []string{"single", "reload", "restart"} {
+		t.Run(kind, func(t *testing.T) {
+			w := newWorld(t)
+			file := storeOn("quorum", "xy")
+			before, after := w.config("a", w.addr(), file), w.config("a", w.addr(), strings.Replace(file, "name: x", "out: true, name: x", 1))
+			if kind == "single" {
+				before.Etcd, after.Etcd = nil, nil
+			}
+			c, err := w.tryJoin(t.Context(), before)
+			must(t, err)
+			must(t, c.MarkOut(t.Context(), 0, "y", true))
+			if kind == "restart" {
+				must(t, c.Leave(t.Context()))
+				_, err = w.tryJoin(t.Context(), after)
+			} else {
+				err = c.Reload(after)
+			}
+			if !errors.Is(err, ErrInvalid) || inService(c) != "x" {
+				t.Errorf("got %v, and %q in service", err, inService(c))
+			}
+		})
+	}
+}
+
+// A node can die, or lose etcd, between removing a member and removing its mark.
+func TestARebuiltMemberIsNotOutByAMarkThatWasLeftBehind(t *testing.T) {
+	w := newWorld(t)
+	a, rebuilt := w.joinWith("a", w.addr(), storeOn("primary", "x")), w.config("a", w.addr(), storeOn("primary", "xy"))
+	must(t, a.mark(t.Context(), true, outKey(0, rebuilt.Spec.Shards[0].Members[1])))
+	must(t, a.Reload(rebuilt))
+	if got := inService(a); got != "xy" {
+		t.Errorf("in service: %q", got)
+	}
+}
