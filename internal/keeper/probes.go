@@ -39,6 +39,8 @@ type probe struct {
 	stalledSince clock.Instant
 	// shunnedUntil is when a member that refused streams is worth another try.
 	shunnedUntil clock.Instant
+	// refuses says that it has refused refuseAfter streams in a row, and started none since.
+	refuses bool
 }
 
 func (p *probes) urgeRound(now clock.Instant) { p.round = now }

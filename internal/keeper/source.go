@@ -37,7 +37,8 @@ func couldChooseUs(syncStandbys []string) bool {
 type fitness uint8
 
 const (
-	unfit fitness = iota
+	unfit    fitness = iota
+	refusing         // it went on refusing streams while it was shunned
 	laggingReplica
 	shunned // it has lately refused streams
 	primarySource
@@ -46,10 +47,14 @@ const (
 )
 
 func (k *Keeper) fitness(now clock.Instant, member int) fitness {
-	if now < k.probes.members[member].shunnedUntil {
-		return min(k.fitnessByProbes(now, member), shunned)
+	switch p, f := &k.probes.members[member], k.fitnessByProbes(now, member); {
+	case now >= p.shunnedUntil:
+		return f
+	case p.refuses:
+		return min(f, refusing)
+	default:
+		return min(f, shunned)
 	}
-	return k.fitnessByProbes(now, member)
 }
 
 func (k *Keeper) fitnessByProbes(now clock.Instant, member int) fitness {

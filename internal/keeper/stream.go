@@ -38,9 +38,11 @@ const (
 	slowestNudge  = 15 * time.Second
 	// A stream that ends sooner than this after it was asked for, or began, doubles the delay before the next.
 	shortLife = time.Second
-	// After shunAfter such streams in a row, other members are preferred for shunTime.
-	shunAfter = 3
-	shunTime  = time.Minute
+	// After shunAfter such streams in a row, other members are preferred for shunTime. After
+	// refuseAfter, even lagging ones are.
+	shunAfter   = 3
+	refuseAfter = 5
+	shunTime    = time.Minute
 	// A position that takes this long to arrive is probably inside an unfinished record.
 	stuckAge = 500 * time.Millisecond
 )
@@ -73,7 +75,8 @@ func (k *Keeper) StreamStarted(now clock.Instant, id StreamID, at wal.LSN) {
 	if s := &k.stream; id == s.id && s.state == opening {
 		s.state, s.since, s.err = open, now, nil
 		s.confirmed, s.confirmedAt, s.goodAt = 0, now, now
-		k.probes.members[s.member].shunnedUntil = 0
+		p := &k.probes.members[s.member]
+		p.shunnedUntil, p.refuses = 0, false
 		k.log = log{base: at, head: at}
 		k.proven.At = 0
 		k.probes.urgeRound(now)
@@ -116,7 +119,8 @@ func (k *Keeper) StreamEnded(now clock.Instant, id StreamID, err error) {
 		if k.stream.failures++; now.Sub(k.stream.since) > shortLife {
 			k.stream.failures = 0
 		} else if k.stream.failures >= shunAfter {
-			k.probes.members[k.stream.member].shunnedUntil = now.Add(shunTime)
+			p := &k.probes.members[k.stream.member]
+			p.shunnedUntil, p.refuses = now.Add(shunTime), p.refuses || k.stream.failures >= refuseAfter
 		}
 		k.closeStream(now)
 		k.stream.err = err

@@ -60,3 +60,63 @@ func TestAStreamThatIsRefusedIsAskedForEverMoreSlowly(t *testing.T) {
 		t.Errorf("%d streams in ten minutes", p.streams)
 	}
 }
+
+// trio is a primary that no keeper may stream from, a replica that lags, and one that is current.
+type trio struct {
+	Effects
+	probed  [3]bool
+	stream  StreamID
+	opening int
+}
+
+const lagging, current = 1, 2
+
+func (s *trio) Probe(member int, _ origin.Locks)   { s.probed[member] = true }
+func (s *trio) OpenStream(id StreamID, member int) { s.stream, s.opening = id, member }
+func (s *trio) CloseStream(StreamID)               {}
+func (s *trio) Confirm(StreamID, wal.LSN)          {}
+func (s *trio) Nudge(int)                          {}
+
+// streamed runs a keeper for ten minutes, in which the current replica refuses so many streams. It
+// returns how long a stream was open on each member.
+func (s *trio) streamed(refusals int) (streamed [3]time.Duration) {
+	const tick = 10 * time.Millisecond
+	now := clock.Instant(time.Hour)
+	k := New(now, Config{Spec: config.Shard{Members: []config.Member{{Name: "p"}, {Name: "a"}, {Name: "b"}}, OriginLimit: 100}, Nodes: 1}, 1, s)
+	for written := wal.LSN(1000); written < 61_000; written, now = written+1, now.Add(tick) {
+		replayed := [3]wal.LSN{written, written - 300, written}
+		for i, probed := range s.probed {
+			if s.probed[i] = false; probed {
+				k.Probed(now, i, origin.Sample{History: wal.History{System: 7, Timeline: 1}, Primary: i == 0, Started: origin.ServerTime(1 + i),
+					Held: written, Replayed: replayed[i], SyncStandbys: []string{"*"}, Catalog: &origin.Catalog{}, Ownership: &origin.Ownership{}})
+			}
+		}
+		if s.opening == current && refusals > 0 {
+			refusals--
+			k.StreamEnded(now, s.stream, errors.New("all replication slots are in use"))
+		} else if s.opening != 0 {
+			k.StreamStarted(now, s.stream, replayed[s.opening])
+		}
+		if s.opening = 0; k.stream.state == open {
+			k.StreamProgress(now, s.stream, nil, replayed[k.stream.member])
+			streamed[k.stream.member] += tick
+		}
+		k.Step(now)
+	}
+	return streamed
+}
+
+func TestALaggingReplicaIsBetterThanOneThatKeepsRefusingStreams(t *testing.T) {
+	if streamed := new(trio).streamed(1000); streamed[lagging] < 9*time.Minute {
+		t.Errorf("streams were open for %v", streamed)
+	}
+}
+
+// The keeper begins on the lagging replica, and needs 7 s to leave it.
+func TestRefusalsDoNotHoldAKeeperOnALaggingReplica(t *testing.T) {
+	for refusals, limit := range map[int]time.Duration{shunAfter + 1: 10 * time.Second, 2 * shunAfter: shunTime + 20*time.Second} {
+		if streamed := new(trio).streamed(refusals); streamed[lagging] > limit || streamed[current] < 8*time.Minute {
+			t.Errorf("after %d refusals, streams were open for %v", refusals, streamed)
+		}
+	}
+}
