@@ -180,12 +180,16 @@ func (s *shard) resulted(now clock.Instant, result *protocol.Result) {
 // alreadyHas reports whether a timely feed keeps the fill's very row current here. Storing it again
 // would only move its bounds later, and a promotion under way would then drop it.
 func (s *shard) alreadyHas(now clock.Instant, entry *protocol.Entry) bool {
-	ref, ok := s.peekTracked([]byte(entry.Key))
+	if s.behind(now) {
+		return false
+	}
+	key := []byte(entry.Key)
+	ref, ok := s.cache.store.Peek(key)
 	if !ok {
 		return false
 	}
 	defer ref.Release()
-	return !s.behind(now) && sameRow(ref, entry)
+	return s.tracked(key, ref) && sameRow(ref, entry)
 }
 
 func sameRow(ref store.Ref, entry *protocol.Entry) bool {

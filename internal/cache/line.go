@@ -154,25 +154,19 @@ func (s *shard) answerFromStore(w *waiter, slot keyspace.Slot) bool {
 
 // tracks reports whether the feed alone could make the line's entry good.
 func (s *shard) tracks(ln *line) bool {
-	ref, ok := s.peekTracked([]byte(ln.key))
-	if ok {
-		ref.Release()
-	}
-	return ok
-}
-
-// peekTracked returns a key's entry, if reads may use it and the feed keeps it current.
-func (s *shard) peekTracked(key []byte) (store.Ref, bool) {
-	l := s.cache.layout.Load()
+	key := []byte(ln.key)
 	ref, ok := s.cache.store.Peek(key)
 	if !ok {
-		return ref, false
+		return false
 	}
-	meta := ref.Meta()
-	if ok = s.live(l, ref.Slot(), &meta) && meta.Lower >= s.next.floor && !s.next.bypass && !l.bypasses(key); !ok {
-		ref.Release()
-	}
-	return ref, ok
+	defer ref.Release()
+	return s.tracked(key, ref)
+}
+
+// tracked reports whether reads may use a key's entry, and the feed keeps it current.
+func (s *shard) tracked(key []byte, ref store.Ref) bool {
+	l, meta := s.cache.layout.Load(), ref.Meta()
+	return s.live(l, ref.Slot(), &meta) && meta.Lower >= s.next.floor && !s.next.bypass && !l.bypasses(key)
 }
 
 func (s *shard) behind(now clock.Instant) bool {
