@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/freshet/freshet/internal/keyspace"
 	"github.com/freshet/freshet/internal/origin"
 	"github.com/freshet/freshet/internal/postgres"
@@ -27,11 +29,13 @@ type placement []*member
 // check reports tables with a row that the cache would call absent.
 func (p placement) check(ctx context.Context, n notes) {
 	for _, lead := range p {
+		// They last for one shard's tables, so that a large store does not need one to each shard.
+		conns := connections{}
 		for _, table := range lead.sample.Catalog.Tables {
 			if table.Problem != "" {
 				continue
 			}
-			if key, owner, err := p.misplaced(ctx, lead, table); err != nil {
+			if key, owner, err := p.misplaced(ctx, conns, lead, table); err != nil {
 				n.warn(fmt.Sprintf("cannot tell whether routing fits the rows of table %s on shard %d: %v", table.Name, lead.target.Shard, err),
 					"run freshet doctor again")
 			} else if owner != nil {
@@ -39,15 +43,37 @@ func (p placement) check(ctx context.Context, n notes) {
 					"make routing and route_by say where the application puts its rows; ignore this if a move is copying the row")
 			}
 		}
+		conns.close()
+	}
+}
+
+// connections holds one to each member that has been queried.
+type connections map[*member]*pgconn.PgConn
+
+func (c connections) query(ctx context.Context, m *member, sql string) ([][]string, error) {
+	if c[m] == nil || c[m].IsClosed() {
+		// One connection may lie idle while others wait for slow members.
+		conn, err := m.target.Connect(ctx, postgres.Session{Purpose: postgres.Doctor, Settings: map[string]string{"idle_session_timeout": "1min"}})
+		if err != nil {
+			return nil, err
+		}
+		c[m] = conn
+	}
+	return postgres.Query(ctx, c[m], sql)
+}
+
+func (c connections) close() {
+	for _, conn := range c {
+		postgres.Close(conn)
 	}
 }
 
 // misplaced finds a key of a bucket that the shard has never had, and an owner that lacks it. A
 // move leaves rows behind, and a small table may be copied to every shard: neither is a fault.
-func (p placement) misplaced(ctx context.Context, lead *member, table origin.Table) (key string, owner *member, _ error) {
+func (p placement) misplaced(ctx context.Context, conns connections, lead *member, table origin.Table) (key string, owner *member, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
-	rows, err := lead.selectKeys(ctx, table.Name, func(columns []string, selection string) string {
+	rows, err := lead.selectKeys(ctx, conns, table.Name, func(columns []string, selection string) string {
 		return fmt.Sprintf("%[1]s ORDER BY %[2]s LIMIT %[4]d; %[1]s ORDER BY %[3]s DESC LIMIT %[4]d",
 			selection, strings.Join(columns, ", "), strings.Join(columns, " DESC, "), sampledRows)
 	})
@@ -64,7 +90,7 @@ func (p placement) misplaced(ctx context.Context, lead *member, table origin.Tab
 		if sought++; at < 0 || sought > soughtRows {
 			continue
 		}
-		found, err := p[at].selectKeys(ctx, table.Name, func(columns []string, selection string) string {
+		found, err := p[at].selectKeys(ctx, conns, table.Name, func(columns []string, selection string) string {
 			var values []string
 			for _, value := range row {
 				values = append(values, sqltext.Literal(value))
@@ -88,7 +114,7 @@ func (m *member) claim(bucket keyspace.Bucket) (origin.Claim, bool) {
 }
 
 // selectKeys runs a query that is built from a table's key columns, and a statement that selects them.
-func (m *member) selectKeys(ctx context.Context, name string, build func(columns []string, selection string) string) ([][]string, error) {
+func (m *member) selectKeys(ctx context.Context, conns connections, name string, build func(columns []string, selection string) string) ([][]string, error) {
 	at := slices.IndexFunc(m.sample.Catalog.Tables, func(t origin.Table) bool { return t.Name == name && t.Problem == "" })
 	if at < 0 {
 		return nil, fmt.Errorf("shard %d cannot serve it", m.target.Shard)
@@ -101,10 +127,5 @@ func (m *member) selectKeys(ctx context.Context, name string, build func(columns
 	for _, column := range plan.Key {
 		columns = append(columns, sqltext.Identifier(column.Name))
 	}
-	conn, err := m.target.Connect(ctx, postgres.Session{Purpose: postgres.Doctor})
-	if err != nil {
-		return nil, err
-	}
-	defer postgres.Close(conn)
-	return postgres.Query(ctx, conn, build(columns, "SELECT "+strings.Join(columns, ", ")+" FROM "+plan.Source()))
+	return conns.query(ctx, m, build(columns, "SELECT "+strings.Join(columns, ", ")+" FROM "+plan.Source()))
 }
