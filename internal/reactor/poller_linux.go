@@ -55,7 +55,8 @@ func (e *epoll) wait(timeout time.Duration) {
 
 // poller is a loop's dealings with the kernel. Three epoll instances nest: the runtime's poller
 // watches gate, which watches clients while the loop is parked, which watches tasks while the loop
-// listens to them.
+// listens to them. They are nested once and then muted, because nesting makes the kernel visit
+// every socket within.
 type poller struct {
 	gate, clients, tasks epoll
 	// bell is an eventfd among the clients, by which other goroutines end a sleep.
@@ -78,7 +79,8 @@ func newPoller() (*poller, error) {
 	err := errors.Join(errs[:]...)
 	if err == nil {
 		err = errors.Join(p.clients.control(unix.EPOLL_CTL_ADD, p.bell, Readable),
-			p.clients.control(unix.EPOLL_CTL_ADD, p.tasks.fd, 0), unix.SetNonblock(p.gate.fd, true))
+			p.clients.control(unix.EPOLL_CTL_ADD, p.tasks.fd, 0), p.gate.control(unix.EPOLL_CTL_ADD, p.clients.fd, 0),
+			unix.SetNonblock(p.gate.fd, true))
 	}
 	p.gateFile = os.NewFile(uintptr(p.gate.fd), "epoll")
 	if err != nil {
@@ -132,7 +134,7 @@ func (p *poller) listenToTasks(listen bool) {
 
 // park waits in the runtime's poller. That is dearer than a sleep, but frees the processor.
 func (p *poller) park(timeout time.Duration) {
-	must(p.gate.control(unix.EPOLL_CTL_ADD, p.clients.fd, Readable))
+	must(p.gate.control(unix.EPOLL_CTL_MOD, p.clients.fd, Readable))
 	must(p.gateFile.SetReadDeadline(time.Now().Add(min(timeout, time.Hour))))
 	raw, err := p.gateFile.SyscallConn()
 	must(err)
@@ -140,7 +142,7 @@ func (p *poller) park(timeout time.Duration) {
 		p.gate.poll()
 		return len(p.gate.ready) > 0
 	})
-	must(p.gate.control(unix.EPOLL_CTL_DEL, p.clients.fd, 0))
+	must(p.gate.control(unix.EPOLL_CTL_MOD, p.clients.fd, 0))
 }
 
 // readiness says which kinds of socket have events.

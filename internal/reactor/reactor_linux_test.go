@@ -245,3 +245,29 @@ func TestTasksAreServedWhileClientsSetThePaceAndAfter(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleClientsDoNotMakeAParkDearer(t *testing.T) {
+	p, err := newPoller()
+	check(t, err)
+	defer p.close()
+	p.ring()
+	fastestPark := func() time.Duration {
+		fastest := time.Hour
+		for range 200 {
+			began := time.Now()
+			p.park(time.Minute)
+			fastest = min(fastest, time.Since(began))
+		}
+		return fastest
+	}
+	alone := fastestPark()
+	for range 900 {
+		fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+		check(t, err)
+		defer unix.Close(fd)
+		check(t, p.Watch(fd, Readable, nil))
+	}
+	if crowded := fastestPark(); crowded > 5*alone {
+		t.Errorf("a park takes %v with no client, and %v with 900", alone, crowded)
+	}
+}
