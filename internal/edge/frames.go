@@ -152,7 +152,7 @@ func (s *session) sendFrames(answered []*waiter, leases []origin.Lease) {
 	}
 	for _, w := range answered {
 		s.sendAnswer(w.id, w.arrived, &w.answer)
-		w.refund()
+		s.dismiss(w)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -82,4 +83,22 @@ func TestABusyLoopGetsCompanyUntilItIsCalmAgain(t *testing.T) {
 	if p.balance(now.Add(time.Hour), links); p.active != 1 {
 		t.Fatalf("%d loops after a calm one", p.active)
 	}
+}
+
+func TestAClientThatTakesItsRepliesSlowlyIsNotClosed(t *testing.T) {
+	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
+		if !strings.Contains(t.Name(), "/loop") {
+			return // the net package does not write until Linux reports room
+		}
+		c, piece := h.dial(), make([]byte, 16<<10)
+		c.send(slices.Repeat([]string{"GET big:1"}, 20)...)
+		for began := time.Now(); time.Since(began) < stallTimeout+2*time.Second; time.Sleep(100 * time.Millisecond) {
+			if _, err := io.ReadFull(c, piece); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if h.Stats().TimedOut > 0 {
+			t.Error("it was taken for stalled")
+		}
+	})
 }

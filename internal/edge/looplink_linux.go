@@ -84,10 +84,15 @@ func (l *loopLink) handleWake(on *loop) {
 			l.close()
 		}
 	}
-	switch {
-	case l.aborted.Load():
+	if l.aborted.Load() {
 		l.close()
-	case l.state == open:
+	}
+	l.proceed()
+}
+
+// proceed steps the session without new input, once the socket has taken the last step's output.
+func (l *loopLink) proceed() {
+	if l.state == open || l.state == blocked && l.flush() {
 		l.step(nil)
 	}
 }
@@ -98,10 +103,7 @@ func (l *loopLink) handle(events reactor.Events) {
 	case events&reactor.Broken != 0:
 		l.close()
 	case l.state == blocked:
-		// Answers may have come meanwhile.
-		if l.flush() {
-			l.step(nil)
-		}
+		l.proceed()
 	case l.interest == reactor.Readable:
 		l.read()
 	}
@@ -174,7 +176,9 @@ func (l *loopLink) flush() bool {
 		return false
 	}
 	if markSent(n); n < len(output) || len(s.output()) > 0 {
-		s.sendBy.set(clock.Now(), stallTimeout)
+		if n > 0 || l.state != blocked {
+			s.sendBy.set(clock.Now(), stallTimeout)
+		}
 		l.state = blocked
 		l.watch(reactor.Writable)
 		return false

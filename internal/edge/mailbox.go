@@ -82,7 +82,11 @@ func (w *waiter) charge(bytes int) bool {
 	return true
 }
 
-func (w *waiter) refund() { w.mailbox.bytes.Add(-int64(w.bytes)) }
+// dismiss undoes enlist, as a waiter's answer goes to the output.
+func (s *session) dismiss(w *waiter) {
+	s.waiting--
+	s.mailbox.bytes.Add(-int64(w.bytes))
+}
 
 // Answer implements cache.Caller.
 func (w *waiter) Answer(answer cache.Answer) {

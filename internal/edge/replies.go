@@ -134,7 +134,7 @@ func (s *session) sendReplies(answered []*waiter) {
 
 func (s *session) complete(r *reply) {
 	for _, w := range r.waiters {
-		w.refund()
+		s.dismiss(w)
 		switch {
 		case r.failure != "" || succeeded(&w.answer):
 		case r.many && w.answer.Status == cache.Elsewhere:

@@ -255,6 +255,10 @@ func (s *Server) keepHouse() {
 		s.eachLink(func(session *session, l link) {
 			if session.overdue(now) {
 				l.abort()
+			} else if session.sendBy.isSet() {
+				// Linux reports room only once a third of the socket's buffer is free, which can be
+				// over a megabyte. A slow client's progress shows only in a write.
+				l.wake()
 			}
 		})
 		s.mu.Lock()

@@ -178,3 +178,22 @@ func TestDrainLetsWaitingReadsFinish(t *testing.T) {
 		}
 	})
 }
+
+func TestAnsweredReadsBehindAWaitingOneAreBounded(t *testing.T) {
+	h := newHarness(t, Options{})
+	s, misses := h.detachedSession(), encode(slices.Repeat([]string{"GET miss:2"}, 1000)...)
+	s.step(1, encode("GET miss:1"))
+	first := receive(t, h.awaited)
+	for sent := 0; s.wantsInput(); sent += 1000 {
+		if sent > 2*maxWaitingReads {
+			t.Fatalf("%d replies are queued, and the pipeline goes on", len(s.queue.replies))
+		}
+		for s.step(1, misses); len(h.awaited) > 0; {
+			(<-h.awaited).Answer(cache.Answer{Status: cache.Absent})
+		}
+	}
+	first.found()
+	if s.step(1, nil); !s.wantsInput() {
+		t.Error("the pipeline did not resume")
+	}
+}

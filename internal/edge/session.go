@@ -43,7 +43,7 @@ type session struct {
 	// w is where a RESP reply goes: out, or behind the last of the queue.
 	w     *resp.Writer
 	queue replyQueue
-	// waiting counts reads whose answers have not been collected from the mailbox.
+	// waiting counts the waiters that have not been written out, answered or not.
 	waiting int
 	mailbox mailbox
 
@@ -248,7 +248,6 @@ func (s *session) collect() {
 		return
 	}
 	answered, leases := s.mailbox.take()
-	s.waiting -= len(answered)
 	if s.frames != nil {
 		s.sendFrames(answered, leases)
 	} else {
@@ -271,6 +270,8 @@ type deadline struct{ at atomic.Int64 }
 func (d *deadline) set(now clock.Instant, after time.Duration) { d.at.Store(int64(now.Add(after))) }
 
 func (d *deadline) clear() { d.at.Store(0) }
+
+func (d *deadline) isSet() bool { return d.at.Load() != 0 }
 
 func (d *deadline) passed(now clock.Instant) bool {
 	at := d.at.Load()
