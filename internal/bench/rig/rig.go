@@ -53,7 +53,9 @@ type Rig struct {
 // Start returns once the rows are loaded and reads work. It passes each step of a fault to event.
 func Start(ctx context.Context, o Options, event func(string)) (*Rig, error) {
 	child := exec.Command(o.Binary, "bench", "rig")
-	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for the parent, which stops things in order.
+	// Ctrl-C is for the parent, which stops things in order. Linux may also share out the processors
+	// by session, and the relays must not use up the generator's share.
+	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	requests, err1 := child.StdinPipe()
 	replies, err2 := child.StdoutPipe()
 	log, err3 := child.StderrPipe()

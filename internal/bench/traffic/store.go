@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -26,17 +27,23 @@ type store struct {
 	rows    claims
 
 	mu    sync.Mutex
-	pools map[string]*pgxpool.Pool
+	pools map[string]*primary
+}
+
+// primary is the connections to one server.
+type primary struct {
+	*pgxpool.Pool
+	*intake
 }
 
 func newStore(route Router, generators int) *store {
 	return &store{
 		route: route, writers: int32(max(4, writersPerShard/generators)),
-		rows: claims{held: map[trips.Key]chan struct{}{}}, pools: map[string]*pgxpool.Pool{},
+		rows: claims{held: map[trips.Key]chan struct{}{}}, pools: map[string]*primary{},
 	}
 }
 
-func (s *store) pool(dsn string) (*pgxpool.Pool, error) {
+func (s *store) pool(dsn string) (*primary, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if pool := s.pools[dsn]; pool != nil {
@@ -58,10 +65,11 @@ func (s *store) pool(dsn string) (*pgxpool.Pool, error) {
 		return err
 	}
 	pool, err := pgxpool.NewWithConfig(context.Background(), config)
-	if err == nil {
-		s.pools[dsn] = pool
+	if err != nil {
+		return nil, err
 	}
-	return pool, err
+	s.pools[dsn] = &primary{pool, newIntake(int(s.writers), max(1, runtime.NumCPU()/2))}
+	return s.pools[dsn], nil
 }
 
 // transact runs use, which commits, in a transaction on the primary that owns a row. The SQL in
@@ -76,10 +84,15 @@ func (s *store) transact(ctx context.Context, id trips.ID, begin string, use fun
 	if err != nil {
 		return err
 	}
-	tx, err := pool.BeginTx(ctx, pgx.TxOptions{BeginQuery: begin})
+	var tx pgx.Tx
+	err = pool.enter(ctx, func() (err error) {
+		tx, err = pool.BeginTx(ctx, pgx.TxOptions{BeginQuery: begin})
+		return err
+	})
 	if err != nil {
 		return err
 	}
+	defer pool.leave()
 	defer func() { _ = tx.Rollback(ctx) }() // After a commit this only returns the connection.
 	return use(tx)
 }

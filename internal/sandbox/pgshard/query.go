@@ -31,17 +31,32 @@ func Value[T any](ctx context.Context, m *Member, sql string, args ...any) (valu
 	return value, err
 }
 
-// Await waits until a query of one boolean returns true.
+// Await waits until a query of one boolean returns true. It keeps its connection, since a new one
+// costs the server most of a pollInterval.
 func (m *Member) Await(ctx context.Context, what, sql string, args ...any) error {
-	return poll(ctx, what, func() error {
+	var conn *pgx.Conn
+	defer func() {
+		if conn != nil {
+			conn.Close(ctx)
+		}
+	}()
+	return poll(ctx, what, func() (err error) {
 		if m.running() == nil {
 			return fatal{errors.New(m.Name + " is down")}
 		}
-		done, err := Value[*bool](ctx, m, sql, args...)
-		if err == nil && (done == nil || !*done) {
+		if conn == nil || conn.IsClosed() {
+			if conn, err = pgx.Connect(ctx, m.DSN); err != nil {
+				return fmt.Errorf("%s: %w", m.Name, err)
+			}
+		}
+		var done *bool
+		if err := conn.QueryRow(ctx, sql, args...).Scan(&done); err != nil {
+			return fmt.Errorf("%s: %w", m.Name, err)
+		}
+		if done == nil || !*done {
 			return errors.New("not yet")
 		}
-		return err
+		return nil
 	})
 }
 
