@@ -50,8 +50,6 @@ type node struct {
 
 func rowOf(key string) string { return fmt.Sprintf(`{"key":%q}`, key) }
 
-func (n *node) Prefetch([][]byte) {}
-
 func (n *node) Try(read *cache.Read, answer *cache.Answer) bool {
 	n.reads.Add(1)
 	*answer = cache.Answer{Row: []byte(rowOf(string(read.Key))), Token: bytes.Clone(read.Token)}

@@ -74,9 +74,6 @@ func (v *view) evidence(meta *store.Meta) evidence {
 	return evidence{through, fresh, meta.Vouched, versionOf(meta)}
 }
 
-// Prefetch implements Reader.
-func (c *Cache) Prefetch(keys [][]byte) { c.store.Prefetch(keys) }
-
 // Try implements Reader.
 func (c *Cache) Try(read *Read, answer *Answer) bool {
 	ref, found := c.store.PeekNext(read.Batch, read.Key)

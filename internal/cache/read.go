@@ -92,8 +92,6 @@ type Caller interface {
 
 // Reader is the cache as a client connection sees it. It is safe for concurrent use.
 type Reader interface {
-	// Prefetch starts loading the keys' memory, ahead of a Try for each. A Batch does so too.
-	Prefetch(keys [][]byte)
 	// Try answers at once if it can, reusing the buffers of answer. It never blocks.
 	Try(read *Read, answer *Answer) bool
 	// Await takes over a read that Try could not answer. It answers by the deadline.

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -156,7 +157,11 @@ func (s *session) parseCommands(input []byte) error {
 }
 
 // expectKeys lets the cache overlap the memory stalls of a batch's keys. It comes before any try.
-func (s *session) expectKeys() { s.work.batch.Expect(s.work.keys) }
+func (s *session) expectKeys() {
+	work := s.work
+	work.batch.Expect(work.keys)
+	work.read.Batch = cmp.Or(s.sharedBatch, &work.batch)
+}
 
 const noAuth = "NOAUTH Authentication required: give the client this node's auth.read secret as its password"
 

@@ -61,8 +61,6 @@ func newScriptedCache() *scriptedCache {
 	return &scriptedCache{awaited: make(chan awaited, 2*maxWaitingReads), stored: make(chan stored, 16)}
 }
 
-func (c *scriptedCache) Prefetch([][]byte) {}
-
 func (c *scriptedCache) Try(read *cache.Read, answer *cache.Answer) bool {
 	c.tries.Add(1)
 	*answer = cache.Answer{

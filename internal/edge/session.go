@@ -25,6 +25,8 @@ type session struct {
 	now clock.Instant
 	// work is borrowed from the start of a step until the output has been sent.
 	work *workspace
+	// sharedBatch, if set, already expects the step's key, among those of other sessions.
+	sharedBatch *cache.Batch
 
 	// backlog is input that has not been run: the start of a request or, if paused, whole ones.
 	backlog []byte
@@ -73,7 +75,7 @@ type workspace struct {
 
 var workspaces = sync.Pool{New: func() any {
 	w := new(workspace)
-	w.read.Borrows, w.read.Tally, w.read.Batch = true, &w.tally, &w.batch
+	w.read.Borrows, w.read.Tally = true, &w.tally
 	return w
 }}
 

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/resp"
 )
@@ -11,8 +12,9 @@ const singleBytes = 64
 // singles makes a batch of the lone requests that one round of a loop reads from clients that do
 // not pipeline, so that they share their waits for memory and a reading of the clock.
 type singles struct {
-	held []single
-	keys [][]byte
+	held  []single
+	keys  [][]byte
+	batch cache.Batch
 	// job is run, bound once so that posting it allocates nothing.
 	job func()
 }
@@ -50,16 +52,17 @@ func (b *singles) run() {
 	b.keys = b.keys[:0]
 	for i := range b.held {
 		one := &b.held[i]
-		if key, size := resp.ParseGet(one.input[:one.size]); size > 0 && one.link.session.right > mayGreet {
-			b.keys = append(b.keys, key)
+		if key, size := resp.ParseGet(one.input[:one.size]); size == one.size && one.link.session.right > mayGreet {
+			b.keys, one.link.session.sharedBatch = append(b.keys, key), &b.batch
 		}
 	}
-	b.held[0].link.session.server.options.Cache.Prefetch(b.keys)
+	b.batch.Expect(b.keys)
 	now := clock.Now()
 	for i := range b.held {
 		one := &b.held[i]
 		one.link.held = false
 		one.link.stepAt(now, one.input[:one.size])
+		one.link.session.sharedBatch = nil
 	}
 	clear(b.held)
 	b.held = b.held[:0]

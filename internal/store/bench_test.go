@@ -43,8 +43,9 @@ func loaded(b *testing.B, limit int64) *Store {
 	return s
 }
 
-func copyRow(s *Store, key, out []byte) {
-	if ref, ok := acquire(s, key); ok {
+func copyRow(s *Store, batch *Batch, key, out []byte) {
+	if ref, ok := s.PeekNext(batch, key); ok {
+		ref.CountUse()
 		if !ref.Meta().Absent {
 			copy(out, ref.Row())
 		}
@@ -58,11 +59,12 @@ func BenchmarkHit(b *testing.B) {
 		for _, batch := range []int{1, 8, 64} {
 			b.Run(label+"/batch="+strconv.Itoa(batch), func(b *testing.B) {
 				b.ReportAllocs()
+				var expected Batch
 				for i := 0; b.Loop(); i = (i + 1) % len(keys) {
 					if i%batch == 0 {
-						s.Prefetch(keys[i : i+batch])
+						expected.Expect(keys[i : i+batch])
 					}
-					copyRow(s, keys[i], out)
+					copyRow(s, &expected, keys[i], out)
 				}
 			})
 		}
@@ -104,7 +106,7 @@ func BenchmarkHotKeyFromAllCores(b *testing.B) {
 	put(s, name(1), Meta{}, make([]byte, benchRow))
 	b.RunParallel(func(pb *testing.PB) {
 		for out := make([]byte, benchRow); pb.Next(); {
-			copyRow(s, key, out)
+			copyRow(s, nil, key, out)
 		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 const minMapping = 1 << 20
 
 // allocate returns zeroed memory that stays addressable for as long as its owner is reachable,
-// even after discard. That is what lets Prefetch do without locks.
+// even after discard. That is what lets prefetch do without locks.
 func allocate(owner *partition, size int) []byte {
 	if size < minMapping {
 		return make([]byte, size)

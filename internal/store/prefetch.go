@@ -21,17 +21,8 @@ type guess struct {
 	slot      int
 }
 
-// Prefetch draws the keys' entries into the processor's cache, so that the lookups of a batch
-// wait for memory together rather than one after another. It has no other effect.
-func (s *Store) Prefetch(keys [][]byte) {
-	var guesses [prefetchGroup]guess
-	for len(keys) > 0 {
-		keys = keys[len(s.prefetch(keys, &guesses)):]
-	}
-}
-
-// Batch is keys that one goroutine expects to look up in one store, in order. It does what Prefetch
-// does, and also spares each lookup its search. The zero value expects nothing.
+// Batch is keys that one goroutine expects to look up in one store, in order. Their lookups wait for
+// memory together rather than one after another, and need no search. The zero value expects nothing.
 type Batch struct {
 	keys [][]byte
 	// ahead is the part of guesses that belongs to the first of keys.
@@ -95,7 +86,7 @@ func (s *Store) prefetch(keys [][]byte, into *[prefetchGroup]guess) []guess {
 	return group
 }
 
-// noteReach keeps Prefetch's guess at the size of a record up to date: it is the mean.
+// noteReach keeps prefetch's guess at the size of a record up to date: it is the mean.
 func (p *partition) noteReach() {
 	if reach := int32(min((p.main.live+p.probation.live)/p.entries, maxPrefetchBytes)); reach != p.reach.Load() {
 		p.reach.Store(reach)

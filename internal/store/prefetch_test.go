@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// An index that grows takes over memory that held rows, and Prefetch may look before it is cleared.
+// An index that grows takes over memory that held rows, and prefetch may look before it is cleared.
 func TestPrefetchSurvivesACellThatIsReallyPartOfARow(t *testing.T) {
 	s := New(partitionBytes / 2)
 	defer s.Close()
@@ -17,7 +17,7 @@ func TestPrefetchSurvivesACellThatIsReallyPartOfARow(t *testing.T) {
 		t.Fatalf("the cell must match the key, and point past the %d bytes of memory", len(p.memory))
 	}
 	index[home(h.position(), len(index))] = stray
-	s.Prefetch([][]byte{key})
+	s.prefetch([][]byte{key}, new([prefetchGroup]guess))
 }
 
 func TestABatchFindsWhatPeekDoesHoweverStaleItsGuesses(t *testing.T) {

@@ -17,8 +17,6 @@ import (
 // byName answers at once, as the key's name says.
 type byName struct{ cache.Reader }
 
-func (byName) Prefetch([][]byte) {}
-
 func (byName) Try(read *cache.Read, answer *cache.Answer) bool {
 	*answer = map[string]cache.Answer{
 		"row:1":  {Status: cache.Found, Row: []byte("{}")},
