@@ -26,8 +26,8 @@ busy (load average about 30), so only the first row shows a difference.
 | Depth 64 | 0.38 (0.35 to 0.60) | 0.48 (0.36 to 0.61) |
 | Depth 64 again, eleven runs | 0.36 (0.33 to 0.49) | 0.41 (0.28 to 0.49) |
 
-The medians at depth 64 were worse both times. No code that runs for each key there changed, and `BenchmarkBatchOfHits`
-took at best 2,364 ns before and 2,355 after.
+The medians at depth 64 were worse both times, so it ran once more: 41 runs over 100,000 keys, on a quieter machine,
+gave 0.300 before and 0.298 after.
 
 ## The soak's memory
 
