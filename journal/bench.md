@@ -79,6 +79,44 @@ reads were dropped. With at most 256 calls between collections, 9% were late and
 Its relays carry every stream, probe, fill and replica's log. Inside the bench, that would be counted as the client's
 work. Writes then need the child's gate only while a primary or a range may move, and otherwise use a cached route.
 
+## The writers' connections starved the generator
+
+`TestWritesAreFollowedThroughFailoverBulkAndMove` failed on two busy cores because over 1% of its calls were sent over 100 ms late.
+It sends 1,000 reads and 100 writes a second to each of two shards. Alone on two cores, `perf` gave 1.7 cores for its 7 s: PostgreSQL 0.95,
+the nodes 0.25, the client, writers and checker 0.25, and the sandbox's relays 0.22. In another run, start-up included, the busiest
+PostgreSQL processes were those that serve the nodes' probes and streams, with 3.4 CPU seconds. The writers and the sandbox's own queries had 2.6.
+
+The guess was that this total was the trouble. It is not: the test now passes with one core in all, and takes as much as before when it
+can. Waiting reads bring probes forward, so they fill the time that there is. Calls were late almost only in the first 2 s, and three things met there.
+
+- **The writers' pools opened up to 32 connections at once**, one for each writer that found none idle. The new backends slowed the writes in flight,
+  which opened more: about 25 on each primary in the second of warm-up, and 29 in one second on the new primary. Now one writer for every two processors
+  may open one, and the rest take the first that falls idle. The most in a second was then 10, and a run had 69 superuser connections rather than 123.
+- **Linux shared out the processors by session** (`sched_autogroup_enabled`). Every PostgreSQL backend starts a session, while the generator
+  had one share together with the relays and whatever else the shell ran. The relays now have their own. That alone still failed 1 run in 3 under the first load below.
+- **The sandbox opened a connection every 10 ms** while it waited for a promotion. It now keeps one. This was not measured apart.
+
+Each row gives the share of calls that were late, in percent, where over 1 fails. Before is 0d95e81 and after is edab8c4. Runs alternated, except in the
+second row. A process at real-time priority stood in for interrupts, and took 3 or 5 ms of every 10. No run had a violation.
+
+| Also on the two cores | Before | After |
+| --- | --- | --- |
+| 30% of each taken | **2.0, 1.6, 13.9**, 0.05, **7.8, 1.5** | 0, 0.01, 0, 0, 0, 0 |
+| 50% of each taken | **3.1, 12.9, 26.1, 9.2, 60.8, 5.1** | 0, 0, 0, 0.24, 0, 0 |
+| The tests of `internal/postgres/stream` | 0.78, **1.5**, 0, 0.62, 0, 0 | 0, 0, 0.13, 0, 0, 0.83 |
+| The simulator's tests | 0 six times | 0 six times |
+
+While finding the first load, 3 of 5 more runs failed before, and none of 4 after. Lighter loads did not reproduce the failure, in two runs each: 30% of
+one core at real-time or ordinary priority, and one or three busy loops. `TestHostsAndGeneratorsThatNeverTalkMakeOneRun`, the only other test that needs a
+real run to pass, had no late call under the first load, six times before and six after.
+
+No assertion changed, so both tests still need the generator to keep time: by arithmetic, one stall of about 170 ms fails them. The 0.83 was a
+delay of 160 ms in the half second after the primary was killed.
+
+The price is a wait for a writer while the pool grows. In three alternating pairs of `--null` on two cores, with 185 writes a second for 6 s, the writes' p99
+was 4.8, 5.3 and 4.2 ms before, and 6.8, 8.3 and 5.4 after. Their p50 was 2.1 to 2.7 and 1.9 to 2.6 ms, and the bench took 1.12 to 1.36 and 1.04 to 1.34 CPU seconds.
+Larger machines open more at once, and were not measured.
+
 ## Several generators own separate rows
 
 Checking a read against another machine's write means comparing two clocks. With tens of milliseconds of error that

@@ -5,9 +5,9 @@ import "context"
 // intake keeps a pool from opening all its connections at once.
 //
 // Left alone, a pool opens one for every writer that finds none idle. Each is a new server process,
-// and costs as much as dozens of writes. On a small machine they slow the writes in flight, so that
-// more are opened, until the generator itself gets no processor. Here a few writers at a time may
-// open one, and the others take the first that falls idle.
+// with cold caches. On a small machine they slow the writes in flight, so that more are opened,
+// until the generator itself gets no processor. Here a few writers at a time may open one, and the
+// others take the first that falls idle.
 type intake struct {
 	// idle has a token for each connection that is thought to be open and unused.
 	idle    chan struct{}

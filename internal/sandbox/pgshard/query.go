@@ -31,8 +31,8 @@ func Value[T any](ctx context.Context, m *Member, sql string, args ...any) (valu
 	return value, err
 }
 
-// Await waits until a query of one boolean returns true. It keeps its connection, since a new one
-// costs the server most of a pollInterval.
+// Await waits until a query of one boolean returns true. It keeps its connection, since each new
+// one is a new server process.
 func (m *Member) Await(ctx context.Context, what, sql string, args ...any) error {
 	var conn *pgx.Conn
 	defer func() {
