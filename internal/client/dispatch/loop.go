@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"os"
 	"runtime"
 	"time"
 )
@@ -19,6 +20,9 @@ const (
 	// lock, and the calls stay in the processor's cache.
 	maxStep = 4096
 )
+
+// trialLinger is how much each connection adds to the interval.
+var trialLinger, _ = time.ParseDuration(os.Getenv("FRESHET_TRIAL_LINGER"))
 
 // looper is what only the loop's goroutine touches.
 type looper struct {
@@ -66,6 +70,9 @@ func (d *Dispatcher) loop() {
 // turn does all that is due, and reports whether there were new reads.
 func (l *looper) turn() bool {
 	l.taken = l.inbox.take(l.taken[:0])
+	if l.pacer.limit > 0 {
+		l.pacer.limit = max(l.options.Linger, time.Duration(len(l.all))*trialLinger)
+	}
 	previous := l.pacer.lastTurn
 	l.pacer.observe(readClock(), l.taken)
 	count := 0
@@ -156,6 +163,9 @@ func (l *looper) collect() {
 			l.flushing = append(l.flushing, c)
 			l.stats.Writes++
 		}
+	}
+	if len(l.flushing) > 0 {
+		l.side ^= 1
 	}
 }
 
