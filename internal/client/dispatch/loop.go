@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"time"
+
+	"github.com/freshet/freshet/internal/placement"
 )
 
 const (
@@ -158,11 +160,17 @@ func (l *looper) collect() {
 	clear(l.flushing)
 	l.all, l.flushing = append(l.all[:0], l.conns...), l.flushing[:0]
 	for _, c := range l.conns {
-		if len(c.out) > 0 {
+		// A node that has yet to answer an earlier batch gets the next one afterwards.
+		held := placement.Trial == "wait" && c.owed && c.asked < l.awake && c.inFlight >= 8 && len(c.out) < 64<<10 && c.silence(l.awake) < 20*time.Millisecond
+		if len(c.out) > 0 && !held {
+			if c.inFlight = len(c.gets) - len(c.free); c.wasHeld && c.inFlight > 0 {
+				c.expect(l.awake)
+			}
 			c.writing, c.out = c.out, c.writing[:0]
 			l.flushing = append(l.flushing, c)
 			l.stats.Writes++
 		}
+		c.wasHeld = held && len(c.out) > 0
 	}
 	if len(l.flushing) > 0 {
 		l.side ^= 1
