@@ -2,8 +2,6 @@ package keeper
 
 import (
 	"fmt"
-	"os"
-	"time"
 
 	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/origin"
@@ -18,9 +16,6 @@ const feedWindow = 4 << 20
 // feedGap spaces the pieces of a feed that no read waits for. Without it, each read that hurries
 // the keeper would cost a packet to every node.
 const feedGap = heldGap
-
-// trialGap replaces feedGap, and puts all shards' feeds on one grid so that they share packets.
-var trialGap, _ = time.ParseDuration(os.Getenv("FRESHET_TRIAL_FEED"))
 
 func (k *Keeper) polled(now clock.Instant, n *node, poll *protocol.Poll) {
 	if poll.Slots != nil {
@@ -71,11 +66,7 @@ func (k *Keeper) nextFeed(now clock.Instant, n *node) *protocol.Feed {
 	if n.follow == 0 || n.slots == nil || !l.ready() || n.scanned < l.base || n.scanned > l.checked {
 		return nil
 	}
-	due := n.fedAt.Add(feedGap)
-	if trialGap > 0 {
-		due = n.fedAt.Next(trialGap)
-	}
-	if now < due && !n.owed && n.need == 0 {
+	if due := n.fedAt.Add(feedGap); now < due && !n.owed && n.need == 0 {
 		if n.scanned < l.checked {
 			k.wakeAt(due)
 		}

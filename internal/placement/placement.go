@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
-	"os"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -29,9 +28,6 @@ const (
 
 	groups = keyspace.Slots / GroupSlots
 )
-
-// Trial chooses a design to measure: "cover" or "sides".
-var Trial = os.Getenv("FRESHET_TRIAL")
 
 // Map is the placement for one membership.
 type Map struct {
@@ -83,18 +79,8 @@ func New(nodes []Node) *Map {
 func (m *Map) place(l *layout) {
 	for group := range l.holders {
 		salt := mix(uint64(group) + 1)
-		var sides [2]pair
 		for _, i := range l.members {
-			if Trial == "sides" {
-				sides[i%2].offer(i, mix(m.seeds[i]^salt))
-			} else {
-				l.holders[group].offer(i, mix(m.seeds[i]^salt))
-			}
-		}
-		for _, side := range sides {
-			if side.size > 0 {
-				l.holders[group].offer(side.node[0], side.rank[0])
-			}
+			l.holders[group].offer(i, mix(m.seeds[i]^salt))
 		}
 	}
 }

@@ -22,8 +22,6 @@ type conn struct {
 	*link.Link
 	node     *node
 	receiver receiver
-	inFlight int
-	wasHeld  bool
 	// polled says that the loop reads the link. Only the loop touches it.
 	polled bool
 	// out holds frames for the loop to write, and writing those that it is writing.

@@ -90,7 +90,6 @@ func readClock() instant { return time.Since(processStart) }
 
 // Dispatcher is safe for concurrent use.
 type Dispatcher struct {
-	side    int
 	options Options
 	inbox   inbox
 	wake    chan struct{}

@@ -1,11 +1,8 @@
 package dispatch
 
 import (
-	"os"
 	"runtime"
 	"time"
-
-	"github.com/freshet/freshet/internal/placement"
 )
 
 const (
@@ -22,9 +19,6 @@ const (
 	// lock, and the calls stay in the processor's cache.
 	maxStep = 4096
 )
-
-// trialLinger is how much each connection adds to the interval.
-var trialLinger, _ = time.ParseDuration(os.Getenv("FRESHET_TRIAL_LINGER"))
 
 // looper is what only the loop's goroutine touches.
 type looper struct {
@@ -72,9 +66,6 @@ func (d *Dispatcher) loop() {
 // turn does all that is due, and reports whether there were new reads.
 func (l *looper) turn() bool {
 	l.taken = l.inbox.take(l.taken[:0])
-	if l.pacer.limit > 0 {
-		l.pacer.limit = max(l.options.Linger, time.Duration(len(l.all))*trialLinger)
-	}
 	previous := l.pacer.lastTurn
 	l.pacer.observe(readClock(), l.taken)
 	count := 0
@@ -160,20 +151,11 @@ func (l *looper) collect() {
 	clear(l.flushing)
 	l.all, l.flushing = append(l.all[:0], l.conns...), l.flushing[:0]
 	for _, c := range l.conns {
-		// A node that has yet to answer an earlier batch gets the next one afterwards.
-		held := placement.Trial == "wait" && c.owed && c.asked < l.awake && c.inFlight >= 8 && len(c.out) < 64<<10 && c.silence(l.awake) < 20*time.Millisecond
-		if len(c.out) > 0 && !held {
-			if c.inFlight = len(c.gets) - len(c.free); c.wasHeld && c.inFlight > 0 {
-				c.expect(l.awake)
-			}
+		if len(c.out) > 0 {
 			c.writing, c.out = c.out, c.writing[:0]
 			l.flushing = append(l.flushing, c)
 			l.stats.Writes++
 		}
-		c.wasHeld = held && len(c.out) > 0
-	}
-	if len(l.flushing) > 0 {
-		l.side ^= 1
 	}
 }
 

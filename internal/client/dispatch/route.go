@@ -90,13 +90,6 @@ func (d *Dispatcher) choose(c *call, worst health) *node {
 		bar := worst + 1
 		for _, i := range v.placement.Serving(c.slot) {
 			n := v.nodes[i]
-			switch {
-			case best == nil || n.main == nil:
-			case placement.Trial == "cover":
-				preferSecond = len(n.main.out) > 0 && (preferSecond || len(best.main.out) == 0) || preferSecond && len(best.main.out) == 0
-			case placement.Trial == "sides":
-				preferSecond = i%2 == d.side
-			}
 			if h := d.health(n); (h < bar || h == bar && best != nil && preferSecond) && !c.tried(n) {
 				best, bar = n, h
 			}
