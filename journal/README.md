@@ -38,4 +38,5 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [soak-and-audit](soak-and-audit.md) | What did long runs and outside checks on real servers find? |
 | [scale](scale.md) | What happens on separate machines, up to Tramline's real size? |
 | [assumptions](assumptions.md) | Where did the code disagree with PostgreSQL, pgx or etcd? |
+| [review-serving](review-serving.md), [review-client](review-client.md) | What did fresh readings of the serving path, the client and the rosters find? |
 | [caveats](caveats.md) | Which of the manual's warnings could be closed in code? |

@@ -65,7 +65,7 @@ A fill and a nudge timed out too, once each. `make test` runs three packages at 
 were over 100 ms late, where under 1% may be. Neither run had a violation. The test needs 1.2 to 1.5 cores, and first ran beside two others like it.
 They now take turns, with nothing else changed, which took its failures on two busy cores from 3 in 6 to none in 3. That was not the whole cause:
 one of those two processors spent a third of its time on the machine's disk interrupts. With as much taken from another pair, the test failed 4 times in 6.
-So it needs two whole cores. On such a pair, `make test` then passed in 18 minutes.
+On two whole cores `make test` then passed in 18 minutes. The cause was [found later](bench.md): the writers opened all their connections at once.
 
 ## A failover that dropped an entry
 
@@ -87,10 +87,16 @@ in the instant of a promotion may have to be filled again.
 
 With no free slot on either replica, both keepers went on asking them, and the shard was still stale after a minute. A keeper now shuns a member for
 a minute after three refusals, and that test passes in 8 s. We did not build a longer ban: a cause that all members share would then leave a keeper on the
-primary long after it was mended. A shunned member still ranks above a lagging one, so a few chance failures cannot hold a keeper on a late replica.
+primary long after it was mended. Until its fifth refusal, a shunned member still ranks above a lagging one, so a few chance failures cannot hold a keeper on a late replica.
 
 Keepers log from the thread that answers reads, so by reading, a full pipe would have stopped hits. Lines now pass through a bounded queue.
 We read zerolog's `diode` for this and did not run it: it signals without its lock, so a line can wait for the next, and its `Close` waits for the pipe.
+
+## DDL that a primary has yet to show
+
+`TestKeysFollowAReorderedPrimaryKey` failed once on PostgreSQL 16, and not in 120 repeats: a commit with DDL came as a flush, not as its row.
+A primary streams a commit before it shows it, and the decoder's early look at the catalog did not wait for that. With the synchronous
+replica paused for 300 ms it happened at the first try, on PostgreSQL 18. The look now waits for the transaction's own id, unless that is still being streamed.
 
 ## A second reading
 
@@ -145,7 +151,3 @@ the RESP parser and greeting.
   unless the feed has a gap.
 - A writer with `synchronous_commit = off` can make a session go back where a primary serves fills.
 - A `routing` that is stated wrongly is found only by `freshet doctor`, and only if its sample has a misplaced row.
-- A keeper leaves a lagging replica for one that refuses streams, if no third member is fit. It then has no stream until the first catches up.
-- `TestKeysFollowAReorderedPrimaryKey` failed once on PostgreSQL 16, and not in 120 repeats: a commit with DDL came as a flush, not as its row.
-  That is safe, and such DDL empties the shard anyway. By reading, the early look at the catalog in `stream/change.go` can come before
-  a primary shows the commit. It could wait for the transaction's own id, unless that transaction is still being streamed.

@@ -10,7 +10,7 @@ Each has a test that failed first.
 | Fault | Fix |
 | --- | --- |
 | A snapshot of etcd has the nodes' leases, so after a restore they renewed as usual. Their watches resumed at a revision that etcd had not reached, and missed every change up to it, marks too. | A node reads everything again if a renewal shows a lower revision than it has followed, or comes after one that failed. |
-| A file could leave a shard only members that were marked out, and so could two marks at once on a single node. A keeper of such a shard panics, and with etcd would do so again at each start. | The file is refused on every path, and a single node makes one change at a time. |
+| A file could leave a shard only members that were marked out, and so could two marks at once on a single node. A keeper of such a shard panics, and with etcd would do so again at each start. | The file is refused on every path, and a single node makes one change at a time. A keeper that is given such a shard by an earlier release does nothing. |
 | If a node stopped between removing a member and removing its mark, the member was out when it was listed again. | Such marks are also dropped before a file is published. |
 | Calls are reused and take turns to lead a shared get, so each came to keep a slice as long as a batch. Batches of 2,000 grew the heap by 30 MiB, and it goes with the square. | Followers form a list. |
 | The largest `Timeout` failed every read, the largest `HedgeAfter` hedged at once, and the largest `MaxReads` closed every connection. | They are capped. |
@@ -33,7 +33,6 @@ before its last turn. Marks and files exclude each other through their condition
   lost etcd. It cannot hear its peers yet, and a cluster that was killed must be able to start.
 - A liveness key shows that a node reaches etcd, not that its watch has delivered. A watch that stalls by itself would not hold up a change.
 - A restore of etcd goes unnoticed if no renewal fails and etcd passes the node's revision before the next.
-- A keeper still panics on a shard with every member out. A node of an earlier release can publish one.
 - While a reload waits for its turn, members that it removes lack the passwords that were in their URLs, for up to 15 s.
 - A context's deadline with no monotonic reading is off by as much as the wall clock was stepped since the process started.
   Correcting that takes a second clock reading for each read.

@@ -120,3 +120,13 @@ func TestRefusalsDoNotHoldAKeeperOnALaggingReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardWithEveryMemberOutIsLeftAloneAndUnguarded(t *testing.T) {
+	var p pestered
+	now := clock.Instant(time.Hour)
+	k := New(now, Config{Spec: config.Shard{Members: []config.Member{{Name: "m", Out: true}}, OriginLimit: 100}, Nodes: 1}, 1, &p)
+	k.Step(now)
+	if k.Step(now.Add(time.Second)); p.probed || p.opened || k.guard.holding {
+		t.Errorf("probed %v, streamed %v, guarding %v", p.probed, p.opened, k.guard.holding)
+	}
+}

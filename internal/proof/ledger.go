@@ -200,7 +200,7 @@ func (l *Ledger) Lockholders() int {
 	if l.Quorum() {
 		return l.Majority()
 	}
-	return l.inService()
+	return max(1, l.inService())
 }
 
 // Majority is more than half of the members in service.
