@@ -28,6 +28,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [stream-driver](stream-driver.md) | How is the stream parsed, and what does it leave on a member? |
 | [client-batching](client-batching.md) | How long does the Go client gather reads? |
 | [client-cache](client-cache.md) | Why has the Go client no cache of its own? |
+| [fan-out](fan-out.md) | Can a large cluster send fewer packets? |
 | [stock-clients](stock-clients.md) | How soon do stock Redis clients leave a lost node? |
 | [baselines](baselines.md) | How were memcached and Valkey tuned for the comparison? |
 

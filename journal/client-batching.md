@@ -196,8 +196,7 @@ At 250 µs a third of the process's samples were in the kernel, waking a core or
 - **Fills between turns.** The slowest 1% of reads are misses, and each step of one waited for a turn. The loop
   now looks every 500 µs, and sends a fill's result at once. At 2 ms, p99 was 8.1 ms before, on a busier machine.
 
-Not built: with two holders, any three of four nodes cover a batch, which would save a quarter of the writes.
-But second copies would then be read, so a cache that is short of memory could no longer evict them first.
+With two holders, any three of four nodes cover a batch, which saves a quarter of the writes. That [was tried later](fan-out.md), and lost.
 
 ## 1,000 goroutines again
 

@@ -84,7 +84,7 @@ figures are the last step met, in k reads/s a node, for every run:
 | Held to one core by `taskset` | 269, 303 | 226, 201 | under 126 | 75%, under 44% |
 
 The target of 90% is **missed** by nodes of one thread, and **not shown** for nodes as shipped, because 4 and 8 of
-those were never saturated. A third run of 20 with `GOMAXPROCS=1` did not start: a clock had drifted by 23 ms.
+those were never saturated. [Five designs](fan-out.md) did not mend that. A third run of 20 with `GOMAXPROCS=1` did not start: a clock had drifted by 23 ms.
 
 As shipped, 20 nodes answered 9.1 million reads a second with a p99 of 69 ms. At 9.6 million it was 101 ms, where 100
 are allowed, and 0.001% were refused. The same three runs, at equal load:
