@@ -50,6 +50,7 @@ func runTrials(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("run", flag.ExitOnError)
 	binary := flags.String("freshet", "freshet", "the program to audit")
 	earlier := flags.String("upgrade-from", "", "an earlier program, which adds the trial of a rolling upgrade")
+	etcd := flags.String("etcd", "", "etcd's program, which adds the trials that restore it from a snapshot")
 	seed := flags.Uint64("seed", 1, "seed of the load and the faults")
 	only := flags.String("only", "", "run only the trials whose names match this expression")
 	overlap := flags.Duration("for", 75*time.Second, "length of each trial with overlapping faults")
@@ -73,6 +74,9 @@ func runTrials(ctx context.Context, args []string) error {
 	all := trial.All(*seed, *overlap)
 	if *earlier != "" {
 		all = append(all, trial.Upgrade(*seed, *earlier))
+	}
+	if *etcd != "" {
+		all = append(all, trial.EtcdRestores(*seed, *etcd)...)
 	}
 	for _, t := range all {
 		if !chosen.MatchString(t.Name) {
@@ -125,6 +129,7 @@ func recordLoad(ctx context.Context, args []string) (err error) {
 	flags.Float64Var(&load.Hasty, "hasty", 0, "share of transactions with synchronous_commit off")
 	flags.BoolVar(&load.Large, "large", false, "write rows of up to 2 MB, and read some slowly; use few keys")
 	flags.BoolVar(&load.Flood, "flood", false, "flood one key at a time through the Go client")
+	flags.BoolVar(&load.Deep, "deep", false, "send each node pipelines of 24,000 strict reads")
 	flags.DurationVar(&load.Think, "think", load.Think, "a session's mean pause")
 	if _ = flags.Parse(args); flags.NArg() != 2 {
 		return errors.New(usage)
@@ -134,6 +139,9 @@ func recordLoad(ctx context.Context, args []string) (err error) {
 	}
 	if load.Large {
 		header.Needs = append(header.Needs, history.SlowRows)
+	}
+	if load.Deep {
+		header.Needs = append(header.Needs, history.DeepPipelines)
 	}
 	if load.Flood {
 		header.Needs = append(header.Needs, history.Floods)

@@ -45,6 +45,9 @@ const (
 // floodReads is how many reads in a second make a flood.
 const floodReads = 120_000
 
+// waitingReads is how many reads may wait on a connection.
+const waitingReads = 8192
+
 // Violation is one broken promise.
 type Violation struct {
 	At     history.Time
@@ -133,12 +136,18 @@ func (r *Report) coverage(h *history.History, spent int) {
 	for _, s := range h.Samples {
 		signs[history.Scouts] += min(s.Scouts, 1)
 	}
-	repeats := map[history.Time]int{}
+	repeats, depths := map[history.Time]int{}, map[history.Time]int{}
 	for _, read := range h.Reads {
+		if read.Mode == history.Strict && read.Outcome == history.Answered && read.Repeats > 0 {
+			depths[read.Start] += 1 + read.Repeats
+		}
 		repeats[read.End/time.Second] += read.Repeats
 		if read.Slow {
 			signs[history.SlowRows]++
 		}
+	}
+	for _, n := range depths {
+		signs[history.DeepPipelines] += min(n/(waitingReads+1), 1)
 	}
 	for _, n := range repeats {
 		signs[history.Floods] += min(n/floodReads, 1)

@@ -43,6 +43,7 @@ const (
 	SharedGets     Sign = "shared gets"
 	SlowRows       Sign = "large rows read slowly"
 	Floods         Sign = "seconds of flood"
+	DeepPipelines  Sign = "deep pipelines answered"
 	SpentLimit     Sign = "shards with their limit spent"
 )
 

@@ -149,7 +149,7 @@ func (a *actor) read(mode history.Mode, keys []int64, with standing) (unanswered
 	patience := a.patience()
 	via := a.clients[a.random.IntN(len(a.clients))]
 	_, slow := via.(slowClient)
-	if slow {
+	if _, deep := via.(deepClient); slow || deep {
 		patience = slowTimeout
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)

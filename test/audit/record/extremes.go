@@ -68,6 +68,41 @@ func (a *actor) readSlowly(ctx context.Context) {
 	}
 }
 
+// deepClient sends strict reads in one pipeline.
+type deepClient struct{ redisClient }
+
+func (c deepClient) read(ctx context.Context, q request) ([]reply, string) {
+	pipeline := c.Pipeline()
+	var calls []*redis.Cmd
+	for _, key := range q.keys {
+		calls = append(calls, pipeline.FCallRO(ctx, "get_strict", []string{key}, ""))
+	}
+	_, failure := pipeline.Exec(ctx)
+	if _, fromNode := errors.AsType[redis.Error](failure); failure != nil && !fromNode {
+		return failAll(q, failure), ""
+	}
+	replies := make([]reply, len(calls))
+	for i, call := range calls {
+		pair, err := call.Slice()
+		if replies[i].err = err; err == nil {
+			row, _ := pair[0].(string)
+			replies[i].row = []byte(row)
+		}
+	}
+	return replies, ""
+}
+
+// readDeeply reads 60 keys 400 times each in every call. A node holds about half of them.
+func (a *actor) readDeeply(ctx context.Context) {
+	for pause(ctx, 40*a.think()) {
+		var keys []int64
+		for range 60 {
+			keys = append(keys, slices.Repeat([]int64{a.random.Int64N(a.load.Keys)}, 400)...)
+		}
+		a.read(history.Strict, keys, standing{})
+	}
+}
+
 // flood reads one key 2,000 times in each call, with another key first and last.
 func (a *actor) flood(ctx context.Context) {
 	for pause(ctx, a.think()/2) {

@@ -45,6 +45,8 @@ type Load struct {
 	Large bool
 	// Flood adds sessions that read one key through a Go client as fast as they can, in spells. Rows are small.
 	Flood bool
+	// Deep gives each node a reader whose pipelines hold more strict reads than may wait on a connection.
+	Deep bool
 }
 
 // DefaultLoad makes about 3,000 reads and 200 writes a second.
@@ -209,6 +211,10 @@ func (r *Recorder) Run(ctx context.Context) error {
 	for _, node := range r.slow {
 		a := r.newActor(node)
 		all.Go(func() { a.readSlowly(ctx) })
+	}
+	for i := 0; r.load.Deep && i < len(r.pinned); i++ {
+		a := r.newActor(deepClient{r.pinned[i].(redisClient)})
+		all.Go(func() { a.readDeeply(ctx) })
 	}
 	for i := 0; r.load.Flood && i < flooders; i++ {
 		a := r.newActor(r.shared[len(r.shared)-1])

@@ -61,6 +61,16 @@ func (r *run) do(ctx context.Context, step string) (err error) {
 		err = r.duringMove(ctx, strings.TrimPrefix(step, duringMove))
 	case step == changeMembers:
 		err = r.changeMembers(ctx)
+	case step == leaveAllOut:
+		err = r.leaveAllOut(ctx)
+	case step == refuseFirst:
+		err = r.refuseStreams(ctx, 1)
+	case step == refuseSecond:
+		err = r.refuseStreams(ctx, 2)
+	case step == snapshotEtcd:
+		err = r.etcd.snapshot()
+	case step == restoreEtcd:
+		err = r.restoreEtcd(ctx)
 	case step == crashAhead:
 		err = r.crashAhead(ctx)
 	case step == crashBackend:

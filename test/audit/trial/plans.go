@@ -43,6 +43,11 @@ const (
 	starveSecond  = "stop the decoders of shard 1"
 	throttleFirst = "let the decoders of shard 0 creep"
 	changeMembers = "mark, remove and add the replicas of shard 0 in quick turns"
+	leaveAllOut   = "try to leave every member of shard 0 out"
+	refuseFirst   = "let s0m1 refuse streams"
+	refuseSecond  = "let s0m2 refuse streams"
+	snapshotEtcd  = "take a snapshot of etcd"
+	restoreEtcd   = "restore etcd from the snapshot"
 	duringMove    = "between the copy and the take of a move to shard 0: "
 	install       = "install the program under audit"
 	setUpAgain    = "run the set-up again"
@@ -116,6 +121,8 @@ func All(seed uint64, overlap time.Duration) []Trial {
 	large := record.Load{Keys: 24, HotKeys: 8, Readers: 6, Writers: 6, Think: 100 * time.Millisecond, Large: true}
 	flood := usual
 	flood.HotKeys, flood.Flood = 3, true
+	deep := usual
+	deep.Deep = true
 	away := dataFaults[0]
 	lossy := needing(primary, history.ReportedLosses)
 	starving := []Step{starveFirst, throttleFirst}
@@ -220,6 +227,15 @@ func All(seed uint64, overlap time.Duration) []Trial {
 		},
 		{Name: "take-quorum", Header: quorum, Load: usual, Lanes: [][]Step{{away, duringMove + crashBackend, away, duringMove + crashAhead}}},
 		{Name: "take-async", Flags: []string{"--async"}, Header: primary, Load: usual, Lanes: [][]Step{{away, duringMove + crashAhead}}},
+		{Name: "all-out", Flags: []string{"--async"}, Header: primary, Load: usual, Lanes: [][]Step{{leaveAllOut, failovers[3]}}},
+		{
+			Name: "refused-streams", Header: quorum, Load: usual,
+			Lanes: [][]Step{{refuseFirst, refuseSecond, refuseFirst}, {"{do: replica_lag, shard: 0, delay_s: 3, for_s: 28}"}},
+		},
+		{
+			Name: "pipelines", Flags: []string{"--proxy-clients=false"}, Header: needing(quorum, history.DeepPipelines), Load: deep,
+			Lanes: [][]Step{{streamFaults[1], failovers[0], streamFaults[0]}, {nodeFaults[3], nodeFaults[1]}},
+		},
 	}
 	for i := range trials {
 		trials[i].Load.Seed = seed<<8 + uint64(i)

@@ -43,6 +43,8 @@ type Trial struct {
 	For time.Duration
 	// Earlier, if set, is the program that the sandbox starts with.
 	Earlier string
+	// Etcd, if set, is the program that takes the place of the sandbox's etcd.
+	Etcd string
 }
 
 // run is a trial in progress.
@@ -57,6 +59,7 @@ type run struct {
 	gone []string
 	// restored is shard 0's primary, once it has been started from a snapshot.
 	restored *server
+	etcd     *etcd
 }
 
 // started counts the trials of this process.
@@ -87,6 +90,12 @@ func (t Trial) Run(ctx context.Context, binary, dir string) (err error) {
 	}
 	defer stop()
 	defer func() { r.restored.crash() }()
+	defer func() { r.etcd.kill() }()
+	if t.Etcd != "" {
+		if err := r.replaceEtcd(ctx); err != nil {
+			return err
+		}
+	}
 	if r.log, err = history.Create(filepath.Join(dir, HistoryFile)); err != nil {
 		return err
 	}
