@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -44,7 +45,7 @@ func EtcdRestores(seed uint64, program string) []Trial {
 			Name: "etcd-quorum", Etcd: program, Flags: []string{"--cache-mb", "4"}, Load: wide,
 			Header: needing(history.Header{Quorum: true, OriginLimit: 200}, history.SpentLimit),
 			Lanes: [][]Step{{
-				snapshotEtcd, nodeFaults[1], restoreEtcd, "freshet member out 0 s0m1", "freshet member in 0 s0m1",
+				snapshotEtcd, nodeFaults[1], restoreEtcd, rollCall, "freshet member out 0 s0m1", "freshet member in 0 s0m1",
 				"{do: primary_crash, shard: 0, promote_after_s: $SHORT, for_s: $LONG}", restoreEtcd, nodeFaults[0], failovers[3],
 			}},
 		},
@@ -107,4 +108,21 @@ func (r *run) restoreEtcd(ctx context.Context) (err error) {
 	e := r.etcd
 	e.kill()
 	return errors.Join(err, os.RemoveAll(e.data), os.CopyFS(e.data, os.DirFS(e.data+".snapshot")), e.start(ctx))
+}
+
+// rollCall fails if a node has exited, which the record would show only as refusals.
+func (r *run) rollCall() (err error) {
+	for node := range nodes {
+		file, failure := os.ReadFile(filepath.Join(r.dir, fmt.Sprintf("node%d.yaml", node)))
+		if addr := regexp.MustCompile(`(?m)^http: (.*)`).FindSubmatch(file); addr != nil {
+			var conn net.Conn
+			if conn, failure = net.Dial("tcp", string(addr[1])); failure == nil {
+				failure = conn.Close()
+			}
+		}
+		if failure != nil {
+			err = errors.Join(err, fmt.Errorf("node %d is not running: %w", node, failure))
+		}
+	}
+	return err
 }

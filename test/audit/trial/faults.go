@@ -67,6 +67,8 @@ func (r *run) do(ctx context.Context, step string) (err error) {
 		err = r.refuseStreams(ctx, 1)
 	case step == refuseSecond:
 		err = r.refuseStreams(ctx, 2)
+	case step == rollCall:
+		err = r.rollCall()
 	case step == snapshotEtcd:
 		err = r.etcd.snapshot()
 	case step == restoreEtcd:

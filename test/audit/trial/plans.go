@@ -46,6 +46,7 @@ const (
 	leaveAllOut   = "try to leave every member of shard 0 out"
 	refuseFirst   = "let s0m1 refuse streams"
 	refuseSecond  = "let s0m2 refuse streams"
+	rollCall      = "see that every node runs"
 	snapshotEtcd  = "take a snapshot of etcd"
 	restoreEtcd   = "restore etcd from the snapshot"
 	duringMove    = "between the copy and the take of a move to shard 0: "
