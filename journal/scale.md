@@ -122,14 +122,41 @@ not separate the two. The slowest machine also sets a cluster's limit, and 20 ha
 
 ## The audit
 
-[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of the latest runs. None has had a violation. The
+[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of the latest runs. None has had a violation, but the last lost every node to a restore of etcd. The
 recorder's machine had 4 cores, and the others 2. Each database machine held a member of each shard and one of etcd 3.7.4, which
 was built from its Go module. A failover detached both replicas and promoted the one with more log. The old primary came
 back as a fresh copy.
 
+### At 8af5b28
+
+| Fault, by the second of the plan at which it began | Seed 36187 |
+| --- | --- |
+| A snapshot of etcd; all three members restored from it | 3; 50, 175 |
+| A primary killed, and started again 8 s later | 70, 196 |
+| A primary cut from its replicas and the recorder, but not from all nodes | 9 |
+| A database machine loses power; is paused; has its servers restarted | 154; 215; 26, 231 |
+| Power loss of one node; of all nodes; of all members | 32; 140; 263 |
+| A node killed; paused; restarted | 92; 5, 253; 288 |
+| Other partitions; one-way ones | 238; 103, 280 |
+| Delay and loss | 116 |
+| Logical senders stopped for 8 s | 88, 250 |
+
+- **The restores stopped the nodes.** The first ended the one node that had restarted since the snapshot, and the second all four.
+  [The cause](soak-and-audit.md#a-restore-of-etcd-stops-restarted-nodes) is in the defence of a node's name. The faults from 176 to 288 s struck a tier with no node.
+- **Our script failed.** The recorder's machine had no `psql`, so none of the five planned elections ran, nor any mark.
+- We stopped at this finding. The runs with a flood and with large rows were not repeated.
+
 ### At cc59226
 
 The three runs followed one another on one cluster.
+
+| Load | Seed | Length | Failovers | Reads answered | Sent to another node | Otherwise refused | Stalest answer | Most origin reads in a second | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Default | 70451 | 314 s | 6 | 837,810 | 98,241 | 11,533 | 1.87 s | 199 | 0 |
+| `-flood` | 70452 | 91 s | 1 | 233,452 | 25,888 | 5,473 | 1.70 s | 199 | 0 |
+| `-large` | 70453 | 104 s | 1 | 15,769 | 11,399 | 856 | 1.16 s | 31 | 0 |
+
+Neighbours in one call with the same key and reply count once. The flood had 21.4 million more answers, and 39,948 more refusals, of that kind.
 
 | Fault, by the second of the plan at which it began | Seed 70451 | 70452, a flood | 70453, large rows |
 | --- | --- | --- | --- |

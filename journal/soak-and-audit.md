@@ -105,6 +105,43 @@ A trial that passes deletes its logs, so we do not have the reloads' reasons.
 
 [The runs on eight machines](scale.md#at-cc59226) were at cc59226. Since then only the set-up SQL had changed, to refuse a split of buckets under running nodes.
 
+## The audit at 8af5b28
+
+`make audit` ran once, with seed 918273 and beside the new trials below, on 14 busy cores. **It passed 29 of 30 trials.** It checked 3.4 million answers
+and 159,150 acknowledged writes, through 464 faults, and found no wrong answer. The stalest was 1.861 s behind. Four overlapping steps could not run.
+
+`crowd` failed the rule `evidence`: Porcupine did not decide key 0 in 30 s, nor in 100 s on the same record. That key had 11,494 strict reads, up to 86 at once,
+and 411 writes, of which none overlapped. With the writes in one order no search is needed: give each read, in order of start, the earliest version
+that the writes and reads finished before it allow. A throwaway check of that kind placed every read of both hot keys. The trial was not run again, and the checker is unchanged.
+
+Six new trials cover what changed after 0d95e81. Each ran with the same seed, and four also ran on the program of cc59226.
+
+| Trial | At 8af5b28 | At cc59226 |
+| --- | --- | --- |
+| `etcd-forgets-marks` | Passed | Marks fail with "another node wrote first"; 5,593 violations, with answers 6.9 s behind |
+| `etcd-revives-marks` | Passed | Marks fail in the same way |
+| `etcd-quorum` | **A node exits** | Not run |
+| `all-out` | Passed | Passed, so it does not test the change |
+| `refused-streams` | Passed | Passed, likewise |
+| `pipelines` | Passed, with 94 pipelines of over 8,192 answers | Not run |
+
+Outside the audit and without load, a node that started with a file that left every member out exited, and a single node refused to reload one.
+Of two marks at once on a single node, exactly one was taken in each of 50 rounds.
+
+A harsher `refused-streams` took every slot of the primary and of one replica for 35 s, and then of the primary and the other replica. In the first half both
+keepers reached the lagging replica, where at cc59226 neither did. **The second half failed its check,** with one stream where it wanted two. The free replica had refused
+that keeper until 17 s before, and [is tried again after a minute](../docs/guarantees.md#what-failures-cost), so the check asked for more than is promised.
+No read was wrong. That version was not kept.
+
+### A restore of etcd stops restarted nodes
+
+A node that has restarted since the snapshot exits with "another running node has this name". The snapshot holds the liveness key of its earlier process,
+and etcd renews that key's lease when it starts. `defendName` takes a key of another process, unless it is asking, for a rival that has won.
+After a rolling restart, a restore thus stops every node at once, where the manual says that they go back to the snapshot's settings.
+
+[The run on eight machines](scale.md#at-8af5b28) found it. `etcd-quorum` had lost a node in the same way and passed, since the record shows a dead node only as refusals.
+It now looks for every node after the restore, and failed when it was run so. No answer was wrong in any of the three.
+
 ## Soaks
 
 `freshet bench workloads/soak.yaml --scale 0.15`: 31 minutes of random overlapping faults, 19,000 reads a
