@@ -68,7 +68,8 @@ func (s *session) defendName(ctx context.Context) error {
 	case o.aliveRevision == 0 || o.alive.Asking:
 		return s.putAlive(ctx, o, false)
 	default:
-		return ErrNameInUse
+		// Either this process was replaced, or a restore of etcd has brought back an earlier run's key.
+		return s.claimName(ctx)
 	}
 }
 

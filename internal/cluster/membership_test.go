@@ -287,3 +287,32 @@ func TestNodesFollowAnEtcdThatWasRestoredFromASnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeKeepsItsNameWhenASnapshotBringsBackItsEarlierRun(t *testing.T) {
+	w := newWorld(t)
+	r := w.newRoute()
+	earlier := w.joinWith("a", r.addr, store)
+	live, snapshot := w.etcd.Config().Dir, filepath.Join(t.TempDir(), "snapshot")
+	stop := func() { r.leadTo(""); w.stopEtcd() }
+	start := func(dir string) {
+		w.startEtcd(func(cfg *embed.Config) { cfg.Dir = dir })
+		r.leadTo(w.addr())
+	}
+	stop()
+	earlier.Close()
+	must(t, os.CopyFS(snapshot, os.DirFS(live)))
+	start(live)
+	a := w.joinWith("a", r.addr, store)
+
+	stop()
+	eventually(t, "the outage is noticed", func() bool { return !a.Connected() })
+	start(snapshot)
+	eventually(t, "the node has its name back, or has failed", func() bool {
+		stored, err := w.client.Get(t.Context(), "/freshet/"+aliveKey("a"))
+		must(t, err)
+		return len(a.Failed()) > 0 || len(stored.Kvs) == 1 && string(stored.Kvs[0].Value) == string(put("", aliveRecord{Process: a.session.process}).value)
+	})
+	if len(a.Failed()) > 0 {
+		t.Fatal(<-a.Failed())
+	}
+}
