@@ -1,62 +1,80 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
-	"time"
-
-	"github.com/anishathalye/porcupine"
 
 	"github.com/freshet/freshet/test/audit/history"
 )
 
-const searchTime = 30 * time.Second
-
-// register's input is the Rev that a write leaves, and its output the Rev that a read gets.
-var register = porcupine.Model{
-	Init: func() any { return history.Rev(0) },
-	Step: func(state, input, output any) (bool, any) {
-		if input != nil {
-			return true, input
-		}
-		return state == output, state
-	},
+// op is a write that leaves rev, or a read that gets it.
+type op struct {
+	start, end history.Time
+	rev        history.Rev
 }
 
-// linearize checks each key's strict reads and writes with Porcupine. Writes that the store lost,
-// and reads that may have seen one, are left to the other rules.
+// linearize checks each key's strict reads against its writes. Writes that the store lost, and
+// reads that may have seen one, are left to the other rules.
 func (r *Report) linearize(h *history.History, keys map[int64]versions) {
-	histories := map[int64][]porcupine.Operation{}
+	reads := map[int64][]op{}
 	count := 0
 	for i := range h.Reads {
 		read := &h.Reads[i]
 		if read.Mode == history.Strict && read.Outcome == history.Answered && !keys[read.Key].maySeeLost(read) {
-			histories[read.Key] = append(histories[read.Key], porcupine.Operation{
-				Call: int64(read.Start), Return: int64(read.End), Output: read.Row.Rev,
-			})
+			reads[read.Key] = append(reads[read.Key], op{read.Start, read.End, read.Row.Rev})
 			count++
 		}
 	}
-	for key, ops := range histories {
-		// A write with an unknown outcome has taken effect when the next one is acknowledged.
-		settled := int64(math.MaxInt64)
-		for _, v := range slices.Backward(keys[key].keptOnly()) {
+	for key := range reads {
+		var writes []op
+		for _, v := range keys[key].keptOnly() {
+			// A write with an unknown outcome can take effect until the next one does.
+			write := op{v.Start, math.MaxInt64, v.row.Rev}
 			if v.binding() {
-				settled = int64(v.End)
+				write.end = v.End
 			}
-			ops = append(ops, porcupine.Operation{Call: int64(v.Start), Return: settled, Input: v.row.Rev})
+			writes = append(writes, write)
 		}
-		switch porcupine.CheckOperationsTimeout(register, ops, searchTime) {
-		case porcupine.Illegal:
-			culprit := firstIllegal(ops)
-			r.fail(Linearizable, history.Time(culprit.Call), "no order fits key %d once a strict read gets rev %v at %.4f s",
-				key, culprit.Output, history.Time(culprit.Return).Seconds())
-		case porcupine.Unknown:
-			r.fail(Evidence, 0, "Porcupine did not decide key %d in %v", key, searchTime)
+		if culprit, found := misfit(writes, reads[key]); found {
+			r.fail(Linearizable, culprit.start, "no order fits key %d once it has the operation with rev %v that ends at %.4f s",
+				key, culprit.rev, culprit.end.Seconds())
 		}
 	}
-	r.note("Porcupine checked %d strict reads of %d keys", count, len(histories))
+	r.note("%d strict reads of %d keys were checked for linearizability", count, len(reads))
+}
+
+// misfit returns an operation that has no place in any order. The writes are in the order in
+// which they took effect, so there is nothing to search: each read gets the earliest version that
+// the operations which ended before it allow.
+func misfit(writes, reads []op) (culprit op, found bool) {
+	versions := append([]op{{start: math.MinInt64, end: math.MinInt64}}, writes...)
+	// A write takes effect after all before it have started, and before any after it has ended.
+	for i := 1; i < len(versions); i++ {
+		if versions[i].start = max(versions[i].start, versions[i-1].start); versions[i].start > versions[i].end {
+			return writes[i-1], true
+		}
+	}
+	for i := len(versions) - 2; i >= 0; i-- {
+		versions[i].end = min(versions[i].end, versions[i+1].end)
+	}
+
+	slices.SortFunc(reads, func(a, b op) int { return cmp.Compare(a.start, b.start) })
+	for _, read := range reads {
+		at := sort.Search(len(versions), func(i int) bool { return versions[i].end >= read.start }) - 1
+		for at < len(versions) && versions[at].rev != read.rev {
+			at++
+		}
+		if at == len(versions) || versions[at].start > read.end {
+			return read, true
+		}
+		// That version, and all before it, had taken effect when the read ended.
+		for ; versions[at].end > read.end; at-- {
+			versions[at].end = read.end
+		}
+	}
+	return op{}, false
 }
 
 func (vs versions) maySeeLost(read *history.Read) bool {
@@ -71,15 +89,4 @@ func (vs versions) maySeeLost(read *history.Read) bool {
 		}
 		least = v.Rev + 1
 	}
-}
-
-// firstIllegal returns the read that ends the shortest illegal prefix.
-func firstIllegal(ops []porcupine.Operation) porcupine.Operation {
-	reads := slices.IndexFunc(ops, func(op porcupine.Operation) bool { return op.Input != nil })
-	if reads < 0 {
-		reads = len(ops)
-	}
-	return ops[sort.Search(reads-1, func(i int) bool {
-		return porcupine.CheckOperationsTimeout(register, slices.Concat(ops[:i+1], ops[reads:]), time.Second) != porcupine.Ok
-	})]
 }
