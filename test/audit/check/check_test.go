@@ -89,6 +89,7 @@ func TestPlantedRecordsBreakExactlyTheirRules(t *testing.T) {
 		{"old then new during a commit", func(s *story) { s.read(strict, 9910, 10, 0); s.read(strict, 9920, 20, 0) }, nil},
 		{"new then old during a commit", func(s *story) { s.read(strict, 9910, 20, 0); s.read(strict, 9920, 10, 0) }, []Rule{Linearizable}},
 		{"from the future", func(s *story) { s.read(single, 9000, 20, 0) }, []Rule{Unwritten}},
+		{"a strict read from the future", func(s *story) { s.read(strict, 9000, 20, 0) }, []Rule{Linearizable, Unwritten}},
 		{"another version's body", func(s *story) { s.read(single, 500, 10, 0).Row.Body = "other" }, []Rule{Unwritten}},
 		{"absent though never deleted", func(s *story) { s.read(single, 500, 0, 0) }, []Rule{Unwritten}},
 		{"an unknown write, seen late", func(s *story) {

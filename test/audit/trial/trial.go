@@ -66,10 +66,11 @@ type run struct {
 var started atomic.Int32
 
 // nextPorts returns a trial's first port. Left to themselves, sandboxes that start together would
-// all choose the usual ones. A node's HTTP port is 100 higher.
+// all choose the usual ones. A node's HTTP port is 100 higher. All stay below 12000, above which
+// sandboxes take ports at random.
 func nextPorts() int {
 	port := int(started.Add(1)-1) * (nodes + 1)
-	return 8200 + os.Getpid()%16*400 + port/100*200 + port%100
+	return 8200 + os.Getpid()%9*400 + port/100*200 + port%100
 }
 
 // Run leaves the record and all logs in dir.
