@@ -122,12 +122,41 @@ not separate the two. The slowest machine also sets a cluster's limit, and 20 ha
 
 ## The audit
 
-[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of the latest runs. None has had a violation, but the last lost every node to a restore of etcd. The
+[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of the latest runs. None has had a wrong answer. One lost every node to a restore of etcd, and the last failed `retained-wal`. The
 recorder's machine had 4 cores, and the others 2. Each database machine held a member of each shard and one of etcd 3.7.4, which
 was built from its Go module. A failover detached both replicas and promoted the one with more log. The old primary came
 back as a fresh copy.
 
+### At fb2bf58
+
+This repeated the run at 8af5b28, with its seed. Its plan had not been kept, so we rebuilt it from the table below and the logs. The faults
+began within 4 s of those times, but the sides of partitions, some targets and lengths, and the times of marks were chosen anew.
+
+| Seed | Length | Failovers | Reads answered | Sent to another node | Otherwise refused | Stalest answer | Most origin reads in a second | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 36187 | 313 s | 5 | 771,426 | 92,138 | 14,683 | 1.87 s | 199 | 2 of `retained-wal` |
+
+- **No node exited.** One had restarted between the snapshot and the first restore, and all four before the second. After each, all four showed a new mark within a second.
+- **All five elections promoted a replica,** at 14, 76, 160, 203 and 223 s, the first with no notice. All 20 marks were taken. Scouts ran on both shards in both spells.
+- **Two samples broke `retained-wal`.** After the power loss of all members, `s1m2` replayed about 127 MB again from its last restart point, and took connections meanwhile.
+  Both keepers made slots on it, at its replay position. The rule dates a position by when that member first passed it, which was before the crash.
+  The slots were under 0.5 s old, and the member needed that WAL for its own recovery, so we see no harm. The rule is unchanged, and the run was not repeated.
+
+  | Second of the record | Replayed to, MB | Oldest slot, MB | Its age by the rule |
+  | --- | --- | --- | --- |
+  | 270.7, before the power loss | 228.2 | 210.7 | Within the limit |
+  | 274.7 | 136.2 | None | |
+  | 274.9 | 202.9 | 173.2 | 84 s |
+  | 275.1 | 219.5 | 184.6 | 61 s |
+  | 275.3 | 228.4 | 204.7 | Within the limit |
+  | 275.7 | 228.6 | 228.4 | Within the limit |
+- We stopped at this finding and [another](soak-and-audit.md#two-processes-can-keep-one-name-while-etcd-is-slow), so the runs with a flood and with large rows were again not repeated.
+
 ### At 8af5b28
+
+| Seed | Length | Failovers | Reads answered | Sent to another node | Otherwise refused | Stalest answer | Most origin reads in a second | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 36187 | 308 s | 0 | 563,529 | 45,470 | 171,261 | 0.63 s | 200 | 0 |
 
 | Fault, by the second of the plan at which it began | Seed 36187 |
 | --- | --- |

@@ -112,7 +112,7 @@ and 159,150 acknowledged writes, through 464 faults, and found no wrong answer. 
 
 `crowd` failed the rule `evidence`: Porcupine did not decide key 0 in 30 s, nor in 100 s on the same record. That key had 11,494 strict reads, up to 86 at once,
 and 411 writes, of which none overlapped. With the writes in one order no search is needed: give each read, in order of start, the earliest version
-that the writes and reads finished before it allow. A throwaway check of that kind placed every read of both hot keys. The trial was not run again, and the checker is unchanged.
+that the writes and reads finished before it allow. A throwaway check of that kind placed every read of both hot keys. That check [has since replaced the search](#the-direct-check-of-linearizability).
 
 Six new trials cover what changed after 0d95e81. Each ran with the same seed, and four also ran on the program of cc59226.
 
@@ -141,6 +141,38 @@ After a rolling restart, a restore thus stops every node at once, where the manu
 
 [The run on eight machines](scale.md#at-8af5b28) found it. `etcd-quorum` had lost a node in the same way and passed, since the record shows a dead node only as refusals.
 It now looks for every node after the restore, and failed when it was run so. No answer was wrong in any of the three.
+
+## The audit at fb2bf58
+
+9016e53 makes a node ask for its name before it gives it up. `make audit` then ran once, with seed 918273 again, on 14 busy cores.
+**33 of its 36 trials passed, `crowd` and `etcd-quorum` among them, and three could not start:** `operator`, `no-writers` and `take-quorum` found a port taken.
+The audit's fixed ports depended on its process id, and in this run lay in the range from which sandboxes draw theirs at random. They now stay below it.
+The three then ran once, with the same program and seed, and passed.
+
+Together they checked 4.2 million answers and 201,495 acknowledged writes, through 504 faults, with no violation. The stalest answer was 1.876 s behind.
+Four overlapping steps could not run. [The run on eight machines](scale.md#at-fb2bf58) had no wrong answer, but failed `retained-wal`.
+
+### The direct check of linearizability
+
+| Comparison with the search that it replaced | Result |
+| --- | --- |
+| 600,000 random histories of one key, with deletes, ties, and unknown, lost and overlapping writes | It rejected all 113,559 that the search rejected, and 29,965 more, which need the writes out of their order. It agreed on every history with an exhaustive search that keeps that order. |
+| 6,000 changes of one read's row in the undecided `crowd` record | The same verdicts, 2,468 of them rejections. For the hot keys both got about 20 reads around the change. Given all reads, the direct check rejected 18 more. |
+| That record unchanged | It passes. |
+| 20 edits of the check | The tests noticed 17. One ignored a write's start, and now has a planted record. We think that the other two change no verdict: sorting reads by their end, and keeping lost writes. |
+
+### Two processes can keep one name while etcd is slow
+
+A test cut a node from etcd, started another with its name, and let the first return. Both reached etcd through a relay that added delay. Each row ran three times.
+
+| Round trip to etcd, ms: first, second | Before 9016e53 | At fb2bf58 |
+| --- | --- | --- |
+| 0, 100, 200 or 250 for both; 400, 0 | The first fails | The first fails |
+| 0, 400; 100, 350 | The first fails | The second fails |
+| 350, 500 or 700 for both | The first fails within 5 s | **Neither fails in 30 s** |
+
+`claimName` waits 300 ms for an objection. One that comes later, but before the asker's next write, makes that write fail with `errRaced`. `maintain` takes that
+for no failure, and asks again, so the two go on writing the key in turn. No run ended with both failed. We did not test what clients see meanwhile.
 
 ## Soaks
 
