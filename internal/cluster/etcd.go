@@ -58,6 +58,7 @@ func (s *session) load(ctx context.Context) (unreadable, err error) {
 	for _, kv := range reply.Kvs {
 		all = append(all, s.changeOf(kv))
 	}
+	s.asked.Store(false)
 	return s.state.reset(reply.Header.Revision, all), nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,6 +149,18 @@ type route struct {
 	mu     sync.Mutex
 	target string // empty while cut
 	conns  []net.Conn
+	// delay holds up all that the node sends.
+	delay atomic.Int64
+}
+
+type lateWriter struct {
+	to    io.Writer
+	delay *atomic.Int64
+}
+
+func (w lateWriter) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(w.delay.Load()))
+	return w.to.Write(p)
 }
 
 func (w *world) newRoute() *route {
@@ -181,7 +194,7 @@ func (r *route) relay(in net.Conn) {
 	}
 	r.conns = append(r.conns, in, out)
 	go func() { _, _ = io.Copy(in, out); in.Close() }()
-	go func() { _, _ = io.Copy(out, in); out.Close() }()
+	go func() { _, _ = io.Copy(lateWriter{out, &r.delay}, in); out.Close() }()
 }
 
 func (r *route) leadTo(target string) {

@@ -61,15 +61,21 @@ func (s *session) claimName(ctx context.Context) error {
 }
 
 // defendName restores the liveness key after it lapsed, or after a newcomer asked for it.
+//
+// A key that another process holds is that of a replacement, or of an earlier run that a restore of
+// etcd has brought back. Only the first can object, so this process asks once, and then gives way.
 func (s *session) defendName(ctx context.Context) error {
 	switch o := s.own(); {
 	case o.alive.Process == s.process:
 		return nil
 	case o.aliveRevision == 0 || o.alive.Asking:
 		return s.putAlive(ctx, o, false)
+	case s.asked.Load():
+		return ErrNameInUse
 	default:
-		// Either this process was replaced, or a restore of etcd has brought back an earlier run's key.
-		return s.claimName(ctx)
+		err := s.putAlive(ctx, o, true)
+		s.asked.Store(err == nil)
+		return err
 	}
 }
 

@@ -171,6 +171,23 @@ func TestProcessThatWasReplacedWhileAwayFails(t *testing.T) {
 	w.settle(replacement)
 }
 
+func TestOneOfTwoProcessesWithANameFailsThoughObjectionsAreLate(t *testing.T) {
+	w := newWorld(t)
+	first, second := w.newRoute(), w.newRoute()
+	old := w.joinWith("a", first.addr, store)
+	first.leadTo("")
+	replacement := w.joinWith("a", second.addr, store)
+	for _, r := range []*route{first, second} {
+		r.delay.Store(int64(objectionTime + 50*time.Millisecond))
+	}
+	first.leadTo(w.addr())
+	eventually(t, "a process fails", func() bool { return len(old.Failed())+len(replacement.Failed()) > 0 })
+	time.Sleep(evictionTime)
+	if len(old.Failed()) > 0 && len(replacement.Failed()) > 0 {
+		t.Error("both failed")
+	}
+}
+
 func TestLeaveWaitsUntilTheOthersAreWarm(t *testing.T) {
 	w := newWorld(t)
 	a, b, c := w.join("a"), w.join("b"), w.join("c")
@@ -310,7 +327,7 @@ func TestANodeKeepsItsNameWhenASnapshotBringsBackItsEarlierRun(t *testing.T) {
 	eventually(t, "the node has its name back, or has failed", func() bool {
 		stored, err := w.client.Get(t.Context(), "/freshet/"+aliveKey("a"))
 		must(t, err)
-		return len(a.Failed()) > 0 || len(stored.Kvs) == 1 && string(stored.Kvs[0].Value) == string(put("", aliveRecord{Process: a.session.process}).value)
+		return len(a.Failed()) > 0 || len(stored.Kvs) == 1 && strings.Contains(string(stored.Kvs[0].Value), a.session.process)
 	})
 	if len(a.Failed()) > 0 {
 		t.Fatal(<-a.Failed())

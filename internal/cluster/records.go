@@ -61,7 +61,7 @@ type nodeRecord struct {
 type aliveRecord struct {
 	// Process tells two runs of one node apart.
 	Process string `json:"process"`
-	// Asking is set by a starting process that wants the name, unless its holder objects.
+	// Asking is set by a process that wants the name, unless its holder objects.
 	Asking bool `json:"asking,omitempty"`
 }
 

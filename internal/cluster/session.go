@@ -42,6 +42,7 @@ type session struct {
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
 	connected atomic.Bool
+	asked     atomic.Bool   // for the name, since the records were last read whole
 	wake      chan struct{} // the wish has changed
 	startOver chan struct{} // the watch may have missed something
 	failed    chan error

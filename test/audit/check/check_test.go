@@ -141,6 +141,13 @@ func TestPlantedRecordsBreakExactlyTheirRules(t *testing.T) {
 		{"a slot that stands still", func(s *story) {
 			sample(s, history.Sample{LSN: 200}, history.Sample{At: 61 * time.Second, LSN: 900, Slots: []int64{100}})
 		}, []Rule{RetainedWAL}},
+		{"a new slot on a member that replays its log again", func(s *story) {
+			sample(s, history.Sample{LSN: 200}, history.Sample{At: 61 * time.Second, LSN: 100, Slots: []int64{100}})
+		}, nil},
+		{"a slot that stands still after that", func(s *story) {
+			sample(s, history.Sample{LSN: 200}, history.Sample{At: time.Second, LSN: 150},
+				history.Sample{At: 62 * time.Second, LSN: 900, Slots: []int64{100}})
+		}, []Rule{RetainedWAL}},
 		{"a slow shutdown", func(s *story) { s.Shutdowns = []history.Shutdown{{Took: 5 * time.Second}} }, []Rule{ShutdownDelay}},
 	}
 	for _, c := range cases {

@@ -75,6 +75,10 @@ func (r *Report) harm(h *history.History) {
 		if senders = max(senders, s.Senders); s.Senders > mostReplicaSenders || s.Primary && s.Senders > mostSenders {
 			r.fail(Senders, s.At, "%s runs %d WAL senders for the tier", s.Member, s.Senders)
 		}
+		// A member that has restarted replays its log again, and no temporary slot has survived.
+		if n := len(earlier); n > 0 && s.LSN < earlier[n-1].LSN {
+			earlier = nil
+		}
 		if len(s.Slots) > 0 && !h.Header.ReadOnly {
 			oldest := slices.Min(s.Slots)
 			if i := sort.Search(len(earlier), func(i int) bool { return earlier[i].LSN > oldest }); i < len(earlier) {
