@@ -21,6 +21,14 @@ The client's CPU time for a key, as medians of 20 alternating runs on four cores
 `BenchmarkCeiling`, and 995 and 818 with one key in place of all. Runs varied by a factor of two, so this shows only that nothing large changed.
 In five earlier pairs `BenchmarkCeiling` had 1,632 and 1,689.
 
+## Found afterwards
+
+- **A restore of etcd stopped nodes that had restarted since the snapshot**, as [the audit](soak-and-audit.md) found: they took their earlier run for a rival.
+  The first fix (`9016e53`) had such a node ask for its name as a newcomer does. But with round trips to etcd over 300 ms, two live processes
+  then asked each other for ever. Now a process asks once for each full reading of etcd, and gives way if anyone objects.
+- **Many marks at once timed out on a busy node.** All 200 in `TestManyShardsChangeTogetherAndSettle` spent their 2 s side by side. With six copies of that test on two cores,
+  under the race detector, all six failed. A node's changes of members now take turns, and all six pass.
+
 ## Sound
 
 No way was found for a caller to get a wrong answer. A shared get is written only after all its reads were taken, with equal key, mode and token.

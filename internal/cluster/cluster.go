@@ -17,6 +17,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/placement"
@@ -49,7 +50,10 @@ type Cluster struct {
 	// session is nil for a single node.
 	session *session
 
-	// mu orders the changes to wish, and a single node's writes of its record and its members.
+	// changing is held from planning a change of members until it is written.
+	changing *semaphore.Weighted
+
+	// mu orders the changes to wish, and the writes of a single node's record.
 	mu   sync.Mutex
 	wish nodeRecord // what this node's record should say
 	gone bool       // the node has deregistered
@@ -60,7 +64,10 @@ type Cluster struct {
 // Join registers the node as Joining. It waits for etcd until ctx ends; ctx has no effect later.
 func Join(ctx context.Context, options Options) (*Cluster, error) {
 	cfg := options.Config
-	c := &Cluster{self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self()}}
+	c := &Cluster{
+		self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self()},
+		changing: semaphore.NewWeighted(1),
+	}
 	c.config.Store(cfg)
 	c.state = newState(c.log)
 	if cfg.Etcd == nil {

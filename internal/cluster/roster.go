@@ -142,13 +142,13 @@ func (s *session) guard(r *records, key string, next config.Spec) ([]clientv3.Cm
 // writeMembers is write for changes that can alter a roster. From the latest records, plan
 // returns the changes and the Spec that they lead to, marks applied.
 func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Duration, plan func(*records) (config.Spec, []change, error)) error {
-	if c.session == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-	}
 	wait, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
+		// Changes take turns, so that none spends its time limit behind a crowd of others.
+		if err := c.changing.Acquire(ctx, 1); err != nil {
+			return fmt.Errorf("wait for other changes of members: %w", err)
+		}
 		var err error
 		var conditions []clientv3.Cmp
 		var changes, former []change
@@ -162,6 +162,7 @@ func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Du
 		if err == nil {
 			err = c.writeIf(ctx, conditions, slices.Concat(changes, former)...)
 		}
+		c.changing.Release(1)
 		if !errors.Is(err, ErrUnsettled) && !errors.Is(err, errRaced) {
 			return err
 		}
