@@ -122,10 +122,44 @@ not separate the two. The slowest machine also sets a cluster's limit, and 20 ha
 
 ## The audit
 
-[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of the latest runs. None has had a wrong answer. One lost every node to a restore of etcd, and the last failed `retained-wal`. The
+[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of the latest runs. None has had a wrong answer. One lost every node to a restore of etcd, one failed `retained-wal`, and the last lost a shard for 13 s. The
 recorder's machine had 4 cores, and the others 2. Each database machine held a member of each shard and one of etcd 3.7.4, which
 was built from its Go module. A failover detached both replicas and promoted the one with more log. The old primary came
 back as a fresh copy.
+
+### At b0d69d1
+
+This repeated the run at fb2bf58, with its seed and scripts. The list of faults had again not been kept, so we rebuilt it from that run's logs. The sides of
+one-way partitions, and the target and length of the delay (all nodes, 16 s), are guesses. One slow step put the first restore and all later faults about 8 s late.
+
+| Seed | Length | Failovers | Reads answered | Sent to another node | Otherwise refused | Stalest answer | Most origin reads in a second | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 36187 | 319 s | 5 | 736,520 | 84,759 | 16,533 | 1.82 s | 199 | 0 |
+
+- **No node exited.** One had restarted between the snapshot and the first restore, and all four before the second. After each, all four showed a new mark within a second.
+- **All five elections promoted a replica,** at 15, 83, 168, 211 and 231 s. All 20 marks were taken. Scouts ran on both shards in both spells.
+- Two replicas replayed their log again after the power loss of all members. No slot held more than 22 s of WAL.
+- The runs with a flood and with large rows were not repeated.
+
+#### A switch of WAL segment costs a healthy replica
+
+Shard 1 answered 5 reads and refused over 1,300 while one replica was frozen. Its primary and its other replica answered every sample and were in step.
+[The guarantees](../docs/guarantees.md#what-failures-cost) say that keepers move after 2 s.
+
+| Second of the record | Shard 1 |
+| --- | --- |
+| 215 | `s1m0` is promoted. Both keepers soon stream from `s1m2`. |
+| 220.59 | The primary is at 0/A05FAD8. The `pg_basebackup` that rebuilds `s1m1` ends, which switches the segment. |
+| 220.75 | `s1m2` has replayed exactly 0/B000000. Both keepers have closed their streams, 6 ms apart, and the shard refills. |
+| 221 | Both stream from `s1m1`, although keepers prefer a replica each. They go on probing `s1m2`, and no probe of it fails. |
+| 229 to 242 | `s1m1` is frozen. There is "no proof of freshness", and neither keeper opens a stream. |
+| 276 | All members lose power. Only after that does `s1m2` get a slot again. |
+
+The likely cause is in `learnRun` (`internal/proof/run.go`). It takes a replica that has replayed more than the primary later reports as flushed for proof of lost log,
+and distrusts it until it restarts. But a replica that replays a switch record reports the end of the segment, perhaps while the primary is still writing the padding.
+If so, any `pg_switch_wal`, backup or `archive_timeout` can do this.
+
+**That cause is inferred, and was not reproduced.** The keepers' probes are not recorded, nodes do not log this verdict, and we took no status during those 55 s.
 
 ### At fb2bf58
 
@@ -140,7 +174,7 @@ began within 4 s of those times, but the sides of partitions, some targets and l
 - **All five elections promoted a replica,** at 14, 76, 160, 203 and 223 s, the first with no notice. All 20 marks were taken. Scouts ran on both shards in both spells.
 - **Two samples broke `retained-wal`.** After the power loss of all members, `s1m2` replayed about 127 MB again from its last restart point, and took connections meanwhile.
   Both keepers made slots on it, at its replay position. The rule dates a position by when that member first passed it, which was before the crash.
-  The slots were under 0.5 s old, and the member needed that WAL for its own recovery, so we see no harm. The rule is unchanged, and the run was not repeated.
+  The slots were under 0.5 s old, and the member needed that WAL for its own recovery, so we see no harm. The rule [was changed later](soak-and-audit.md#the-new-rule-for-retained-wal), and this record now passes.
 
   | Second of the record | Replayed to, MB | Oldest slot, MB | Its age by the rule |
   | --- | --- | --- | --- |

@@ -174,6 +174,46 @@ A test cut a node from etcd, started another with its name, and let the first re
 `claimName` waits 300 ms for an objection. One that comes later, but before the asker's next write, makes that write fail with `errRaced`. `maintain` takes that
 for no failure, and asks again, so the two go on writing the key in turn. No run ended with both failed. We did not test what clients see meanwhile.
 
+## The audit at b0d69d1
+
+Each trial ran once, with seed 918273, at most two at a time on each of three virtual machines of 8 cores. **35 of 36 passed, and `frozen-keepers` failed `senders`.**
+They checked 4.9 million answers and 247,758 acknowledged writes, through 507 faults, and found no wrong answer. The stalest was 1.869 s behind.
+Five overlapping steps could not run. [The run on eight machines](scale.md#at-b0d69d1) broke no rule, but lost a shard for 13 s with one replica frozen.
+
+### The sandbox delivers abandoned connections
+
+As a node's 75 s without the store ended, two replicas ran 12 and 11 WAL senders, and a primary 11. The limits are 10 and 8. Each was back within its limit at its next sample.
+The sandbox's relay accepts connections during a partition, and forwards them all when it ends, even those that the node has long closed. We counted them with `log_connections`, once each:
+
+| A node cut from the store for 75 s | Replication connections to a member when it ends |
+| --- | --- |
+| By the sandbox's relay | 36 probes on each of three members, within 0.2 s |
+| By dropping packets between two machines | One probe and one stream |
+
+So the fault is the sandbox's, and the rule fails only when a sample meets the burst. Neither was changed, and the trial was not run again.
+
+### The new rule for retained WAL
+
+The rule now forgets a member's earlier positions when its position goes back. The failed record of fb2bf58 passes it, with at most 23 s.
+
+| Planted record | Old rule | New rule |
+| --- | --- | --- |
+| 20,000 random ones, with no restart | Rejects 10,942 | Rejects the same |
+| That record's samples, with one slot held for 70 s or until the position goes back, in 144 ways | Rejects 130 | Rejects the same |
+| A slot stands or creeps: with stalled replay, a gap in the samples, or a restart before or after | Fails | Fails at the same moment |
+| A slot made during replay, 90 s back, catches up within 1 s or 55 s | Fails | Passes |
+| That slot stays | Fails at once | Fails 61 s later |
+| That slot catches up, but no sample saw the position go back | Fails | Fails, so a false alarm is still possible |
+| A stuck slot survives a dip of the position every 50 s | Fails | Passes |
+
+The rule assumes that no slot survives when a position goes back, and does not check it. Positions went back 14 times in the 36 trials and the two records of eight machines,
+and no slot kept its position across any.
+
+### One name, two processes
+
+The test with slow etcd ran again, three times for each of the ten pairs of round trips up to 700 ms. In all 30 runs the first process failed, within 7.4 s, and the second went on.
+With 1,000 ms for both, neither failed in 30 s, and nothing was written to etcd. We think that the first never connects within its 2 s, and so is in effect still cut off.
+
 ## Soaks
 
 `freshet bench workloads/soak.yaml --scale 0.15`: 31 minutes of random overlapping faults, 19,000 reads a
