@@ -143,7 +143,7 @@ one-way partitions, and the target and length of the delay (all nodes, 16 s), ar
 
 #### A switch of WAL segment costs a healthy replica
 
-Shard 1 answered 5 reads and refused over 1,300 while one replica was frozen. Its primary and its other replica answered every sample and were in step.
+In seconds 231 to 241, with one replica frozen, shard 1 answered 6 reads and refused 1,314. Its primary and its other replica answered every sample and were in step.
 [The guarantees](../docs/guarantees.md#what-failures-cost) say that keepers move after 2 s.
 
 | Second of the record | Shard 1 |
