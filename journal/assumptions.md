@@ -98,6 +98,17 @@ We read zerolog's `diode` for this and did not run it: it signals without its lo
 A primary streams a commit before it shows it, and the decoder's early look at the catalog did not wait for that. With the synchronous
 replica paused for 300 ms it happened at the first try, on PostgreSQL 18. The look now waits for the transaction's own id, unless that is still being streamed.
 
+## A replica that is ahead of its primary
+
+[The audit](scale.md#the-audit) saw a shard refuse its reads with only one replica frozen. Its keepers had shunned the other, at the moment of a base backup.
+We had assumed that a replica never replays past its primary's flush position, and took one that did for proof of a restore. But the record that
+switches segments ends at the end of the segment, and the replica needs only the record's first bytes to get there. With eight writers and
+twelve switches, three runs caught a replica ahead 0, 18 and 23 times. Each `archive_timeout` or backup could so have emptied a shard's cache, and
+cost it a replica until that restarted.
+
+A replica at a segment's end is now compared with the primary's insert position. Ignoring such positions altogether would have been simpler, but an idle
+replica stays there, and a real restore would then go unseen. The simulator has no segments, so it could not have found this.
+
 ## A second reading
 
 It covered scouts, the two guards, tokens with runs and every setting, as of `7782b8d`.

@@ -28,6 +28,8 @@ type Sample struct {
 	// Held is how much log the member has: the flush LSN of a primary, and the higher of the
 	// receive and replay LSNs of a replica. All of it belongs to History.
 	Held wal.LSN
+	// Inserted is how far a primary has laid out its log, flushed or not.
+	Inserted wal.LSN
 	// Replayed is the replay LSN of a replica, and Held on a primary.
 	Replayed wal.LSN
 	// After is an upper bound for what Catalog and Ownership saw, as Fill.Upper is for a row.
@@ -112,4 +114,13 @@ type Claim struct {
 	Bucket keyspace.Bucket
 	Epoch  keyspace.Epoch
 	Owned  bool
+}
+
+// smallestSegment divides the size of every segment of the log.
+const smallestSegment = 1 << 20
+
+// Explains reports whether a replica can have got to a position by following this primary. The
+// record that switches segments takes it to the segment's end, which the primary may still be flushing.
+func (s *Sample) Explains(replayed wal.LSN) bool {
+	return replayed <= s.Held || replayed%smallestSegment == 0 && replayed <= s.Inserted
 }

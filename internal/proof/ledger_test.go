@@ -201,6 +201,22 @@ func TestALateAnswerFromBeforeARestartSendsNoReplicaAstray(t *testing.T) {
 	}
 }
 
+func TestAReplicaMayPassItsPrimaryOnlyToTheEndOfASwitchedSegment(t *testing.T) {
+	const end = 16 << 20
+	for _, c := range []struct {
+		replayed, inserted wal.LSN
+		astray             bool
+	}{{end, end + 40, false}, {end, 200, true}, {end + 8, end + 40, true}} {
+		s := newStory(t, config.AcksQuorum)
+		s.samples[p].Inserted = c.inserted
+		s.move(a, c.replayed)
+		s.probe(a, p)
+		if s.probe(a, p); s.Astray(a) != c.astray || s.Run().Lost != c.astray {
+			t.Errorf("%+v: astray %t, run %+v", c, s.Astray(a), s.Run())
+		}
+	}
+}
+
 func TestReplicasAheadOfARestoredPrimaryCountOnlyOnceRebuilt(t *testing.T) {
 	s := newStory(t, config.AcksQuorum)
 	s.samples[p].Booted = 1

@@ -28,7 +28,7 @@ func (l *Ledger) learnRun(i int) (lost bool) {
 	primary := &l.members[i]
 	run := protocol.Run{Member: l.shard.Members[i].Name, Booted: primary.Booted,
 		Resumed: primary.Resumed, Held: primary.Held, Seen: primary.Sent}
-	lost, kept := run.Undoes(l.run), run.Held
+	lost, kept := run.Undoes(l.run), primary.Explains
 	if run.Booted == l.run.Booted {
 		// Within a run the log shrinks only if the machine was rolled back, memory and all.
 		lost = run.Held < l.run.Held
@@ -36,7 +36,7 @@ func (l *Ledger) learnRun(i int) (lost bool) {
 	} else if lost {
 		// What it has written since is not what the replicas had then. Without a loss, a replica past
 		// Resumed may simply have followed the new run before the old one's last answer arrived.
-		kept = run.Resumed
+		kept = func(replayed wal.LSN) bool { return replayed <= run.Resumed }
 	}
 	for j := range l.members {
 		m := &l.members[j]
@@ -44,7 +44,7 @@ func (l *Ledger) learnRun(i int) (lost bool) {
 			m.stray = stray{}
 			continue
 		}
-		if s := &m.stray; s.replayed > kept {
+		if s := &m.stray; !kept(s.replayed) {
 			lost = lost || !s.astray
 			// If the old run's last answer was late, the position may be from after the replica's own restore.
 			s.astray, s.restarted = true, s.restarted && m.suspectSince > l.run.Seen

@@ -1,8 +1,11 @@
 package probe
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -90,4 +93,42 @@ func TestARefusedProberDoesNotFloodTheMembersLog(t *testing.T) {
 	}
 	shard.Exec("ALTER ROLE freshet LOGIN")
 	p.until("the member lets it in", func(origin.Sample) bool { return true })
+}
+
+// A switch of segments often shows a replica ahead of the primary's flush position, but not on cue.
+func TestAReplicaIsNeverAheadOfItsPrimaryThroughSwitchesOfSegments(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	shard.Exec("ALTER SYSTEM SET fsync = on")
+	shard.Exec("SELECT pg_reload_conf()")
+	primary, replica := open(t, shard, shard.Primary()), open(t, shard, shard.Members[1])
+	busy, stop := context.WithCancel(t.Context())
+	var working sync.WaitGroup
+	for id := range 8 {
+		working.Go(func() {
+			// It ends with the server.
+			_ = shard.Primary().Exec(busy, fmt.Sprintf("DO $$ BEGIN LOOP INSERT INTO trips VALUES (%d) ON CONFLICT (id) DO UPDATE SET body = 'x'; COMMIT; END LOOP; END $$", id))
+		})
+	}
+	working.Go(func() {
+		defer stop()
+		for range 12 {
+			if err := shard.Primary().Exec(busy, "SELECT pg_sleep(0.05), pg_switch_wal()"); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	defer working.Wait()
+	overtaken := 0
+	for busy.Err() == nil {
+		replayed := replica.take(none).Replayed
+		later := primary.take(none)
+		if replayed > later.Held {
+			overtaken++
+		}
+		if !later.Explains(replayed) {
+			t.Errorf("the replica had replayed %v, but the primary has flushed %v and inserted %v", replayed, later.Held, later.Inserted)
+		}
+	}
+	t.Logf("the replica was past the primary's flush position %d times", overtaken)
 }

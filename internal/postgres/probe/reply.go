@@ -20,10 +20,11 @@ type positions struct {
 	clock              origin.ServerTime
 	syncSetting        string
 	commitSetting      string
+	inserted           wal.LSN
 }
 
 func (r *reply) positions() positions {
-	row := r.row(6)
+	row := r.row(7)
 	return positions{
 		primary:       row[0] == "f",
 		replayed:      wal.LSN(r.number(row[1])),
@@ -31,6 +32,7 @@ func (r *reply) positions() positions {
 		clock:         origin.ServerTime(r.number(row[3])),
 		syncSetting:   row[4],
 		commitSetting: row[5],
+		inserted:      wal.LSN(r.number(row[6])),
 	}
 }
 

@@ -30,7 +30,8 @@ PREPARE freshet_positions AS SELECT pg_is_in_recovery(),
   CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0',
   coalesce(pg_last_wal_receive_lsn() - '0/0', 0),
   (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
-  current_setting('synchronous_standby_names'), current_setting('synchronous_commit');
+  current_setting('synchronous_standby_names'), current_setting('synchronous_commit'),
+  CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END;
 PREPARE freshet_snapshot AS SELECT pg_current_snapshot()`
 
 // A crash of one backend restarts the server and resets its positions, but the postmaster and its
@@ -182,7 +183,7 @@ func (s *session) read(ctx context.Context, locks origin.Locks) (origin.Sample, 
 	}
 	sample.WeakCommits = after.commitSetting != "on" && after.commitSetting != "remote_apply"
 	if sample.Primary {
-		sample.Resumed = cmp.Or(s.resumed, sample.Held)
+		sample.Resumed, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.inserted
 	}
 	sample.History, sample.SyncStandbys, seen.timeline = s.history, s.syncStandbys, timeline
 	return sample, seen, nil
