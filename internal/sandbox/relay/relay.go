@@ -2,14 +2,18 @@
 // silently drops packets.
 //
 // While a valve is shut, nothing passes in either direction, not even a close. When it opens,
-// what was sent meanwhile arrives in order, as it would after TCP's retransmissions.
+// what was sent meanwhile arrives in order, as it would after TCP's retransmissions. A connection
+// that was begun and given up meanwhile never arrives.
 package relay
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +61,24 @@ func (p Path) Wait(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (p Path) isShut() bool { return slices.ContainsFunc(p, (*Valve).IsShut) }
+
+// admit holds up a new connection until the path is open, and returns what the client sent
+// meanwhile. It fails if the client gives up first.
+func (p Path) admit(ctx context.Context, client net.Conn) (early []byte, err error) {
+	if !p.isShut() {
+		return nil, nil
+	}
+	opened := make(chan error, 1)
+	go func() { opened <- errors.Join(p.Wait(ctx), client.SetReadDeadline(time.Now())) }()
+	const room = 1 << 20 // as in a socket's buffer
+	early, err = io.ReadAll(io.LimitReader(client, room))
+	if len(early) < room && !errors.Is(err, os.ErrDeadlineExceeded) && p.isShut() {
+		return nil, net.ErrClosed
+	}
+	return early, errors.Join(<-opened, client.SetReadDeadline(time.Time{}))
 }
 
 // Pump carries one direction of a connection, until either end fails.
@@ -133,7 +155,11 @@ func forward(ctx context.Context, client net.Conn, router Router) {
 	context.AfterFunc(ctx, func() { client.Close() })
 
 	route, err := router(ctx, client, hangUp)
-	if err != nil || route.Path.Wait(ctx) != nil {
+	if err != nil {
+		return
+	}
+	early, err := route.Path.admit(ctx, client)
+	if err != nil {
 		return
 	}
 	server, err := new(net.Dialer).DialContext(ctx, "tcp", route.Upstream)
@@ -145,7 +171,7 @@ func forward(ctx context.Context, client net.Conn, router Router) {
 		return
 	}
 
-	carry := func(pump Pump, to, from net.Conn) {
+	carry := func(pump Pump, to net.Conn, from io.Reader) {
 		if pump == nil {
 			pump = Copy
 		}
@@ -154,7 +180,7 @@ func forward(ctx context.Context, client net.Conn, router Router) {
 		hangUp()
 	}
 	var up sync.WaitGroup
-	up.Go(func() { carry(route.Up, server, client) })
+	up.Go(func() { carry(route.Up, server, io.MultiReader(bytes.NewReader(early), client)) })
 	carry(route.Down, client, server)
 	up.Wait()
 }
