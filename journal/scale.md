@@ -122,7 +122,7 @@ not separate the two. The slowest machine also sets a cluster's limit, and 20 ha
 
 ## The audit
 
-[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of the latest runs. None has had a wrong answer. One lost every node to a restore of etcd, one failed `retained-wal`, and the last lost a shard for 13 s. The
+[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of the latest runs. None has had a wrong answer. One lost every node to a restore of etcd, one failed `retained-wal`, and the last lost a shard for 13 s, to a bug that is now fixed. The
 recorder's machine had 4 cores, and the others 2. Each database machine held a member of each shard and one of etcd 3.7.4, which
 was built from its Go module. A failover detached both replicas and promoted the one with more log. The old primary came
 back as a fresh copy.
@@ -155,11 +155,23 @@ In seconds 231 to 241, with one replica frozen, shard 1 answered 6 reads and ref
 | 229 to 242 | `s1m1` is frozen. There is "no proof of freshness", and neither keeper opens a stream. |
 | 276 | All members lose power. Only after that does `s1m2` get a slot again. |
 
-The likely cause is in `learnRun` (`internal/proof/run.go`). It takes a replica that has replayed more than the primary later reports as flushed for proof of lost log,
-and distrusts it until it restarts. But a replica that replays a switch record reports the end of the segment, perhaps while the primary is still writing the padding.
-If so, any `pg_switch_wal`, backup or `archive_timeout` can do this.
+`learnRun` (`internal/proof/run.go`) took a replica that had replayed more than the primary later reported as flushed for proof of lost log,
+and distrusted it until it restarted. But a replica that replays a switch record reports the end of the segment while the primary may still be writing the padding.
+So any `pg_switch_wal`, backup or `archive_timeout` could do this.
 
-**That cause is inferred, and was not reproduced.** The keepers' probes are not recorded, nodes do not log this verdict, and we took no status during those 55 s.
+**The overtaking [was reproduced](assumptions.md#a-replica-that-is-ahead-of-its-primary), and a780958 allows for it.** That it caused this outage is still inferred:
+the keepers' probes are not recorded, nodes do not log this verdict, and we took no status during those 55 s. The run on eight machines was not repeated.
+
+To see whether the fix hides a real restore, we gave the ledger 16 planted restores, before and after it. One verdict changed, in the third row:
+
+| A restored primary, and a replica with the lost log | Before | At a780958 |
+| --- | --- | --- |
+| The primary resumed below a position that the node had seen it hold | Noticed | Noticed |
+| The node never saw the old run; the primary has not inserted up to the replica, or has not flushed up to one that is inside a segment | Noticed | Noticed |
+| Likewise; the replica is at a multiple of 1 MB, which the primary has inserted but not flushed | Noticed | **Missed** |
+| Likewise; the primary has flushed past the replica | Missed | Missed |
+
+The third row becomes the fourth at the primary's next flush. So the fix widens a gap that was already there, by that delay.
 
 ### At fb2bf58
 

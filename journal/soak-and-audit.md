@@ -190,7 +190,17 @@ The sandbox's relay accepts connections during a partition, and forwards them al
 | By the sandbox's relay | 36 probes on each of three members, within 0.2 s |
 | By dropping packets between two machines | One probe and one stream |
 
-So the fault is the sandbox's, and the rule fails only when a sample meets the burst. Neither was changed, and the trial was not run again.
+So the fault is the sandbox's, and the rule fails only when a sample meets the burst. The rule stays, and since 4d4a558 the relay drops a connection
+that was both begun and given up during a partition. Dropped packets do the same, since its handshake never ends. A throwaway test ran once on each relay:
+
+| During a partition | Arrives, before | At 4d4a558 |
+| --- | --- | --- |
+| 36 connections are begun, and closed or reset | All | None |
+| 5 are begun and kept | All | All |
+| An older one is written to and closed | Its bytes and its close, afterwards | The same |
+
+The relay still differs from a network in two ways, as before. A dial succeeds during a partition, so the client waits for an answer and not for the handshake.
+And traffic resumes at once, without TCP's back-off.
 
 ### The new rule for retained WAL
 
