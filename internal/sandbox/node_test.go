@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -125,4 +126,25 @@ func TestPartitionFromClientsDropsTrafficSilently(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPartitionFromClientsCoversAConnectionThatAwaitsItsAccept(t *testing.T) {
+	t.Parallel()
+	if !sandbox.CanFilterClients() {
+		t.Skip("this user may not filter a child's sockets here")
+	}
+	box := up(t, sandbox.Options{Shards: 1, Nodes: 1, Replicas: sandbox.NoReplicas})
+	node := box.Info().Nodes[0]
+	check(t, syscall.Kill(node.PID, syscall.SIGSTOP))
+	time.AfterFunc(300*time.Millisecond, func() { _ = syscall.Kill(node.PID, syscall.SIGCONT) })
+	c, err := dial(node.Addr)
+	check(t, err)
+	defer c.Close()
+
+	defer begin(t, box, "{do: node_partition, node: 0, for_s: 600, from: [clients]}")()
+	time.Sleep(time.Second)
+	eventually(t, "the connection falls silent", func() bool {
+		fmt.Fprint(c, "*1\r\n$4\r\nPING\r\n")
+		return c.read(time.Second) == ""
+	})
 }

@@ -7,11 +7,14 @@ import (
 	"os/exec"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/freshet/freshet/internal/sandbox/proc"
 )
+
+const acceptPatience = 2 * time.Second
 
 var dropAll = unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0}}
 
@@ -46,41 +49,53 @@ func Set(child *proc.Process, port uint16, deaf bool) error {
 		return os.NewSyscallError("pidfd_open", err)
 	}
 	defer unix.Close(pidfd)
-	// A new connection copies the listener's filter, so the second pass finds all that were
-	// accepted before the listener had changed.
-	for range 2 {
+	// A new connection copies the listener's filter, but one that was already queued can be reached
+	// only once the child has accepted it. A child that is paused never will.
+	for calm, start := 0, time.Now(); calm < 2 && (calm > 0 || time.Since(start) < acceptPatience); {
 		descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", child.PID()))
 		if err != nil {
 			return err
 		}
+		calm++
 		for _, descriptor := range descriptors {
 			number, _ := strconv.Atoi(descriptor.Name())
-			if err := setOne(pidfd, number, port, deaf); err != nil {
+			queued, err := setOne(pidfd, number, port, deaf)
+			if err != nil {
 				return err
 			}
+			if queued {
+				calm = 0
+			}
 		}
+		time.Sleep(5 * time.Millisecond)
 	}
 	return nil
 }
 
-func setOne(pidfd, number int, port uint16, deaf bool) error {
+// setOne reports whether the descriptor is a listener with connections waiting.
+func setOne(pidfd, number int, port uint16, deaf bool) (queued bool, _ error) {
 	// The copy is closed at once: holding it would keep the socket open after the child closes it.
 	fd, err := unix.PidfdGetfd(pidfd, number, 0)
 	if errors.Is(err, unix.EBADF) {
-		return nil // closed since it was listed
+		return false, nil // closed since it was listed
 	} else if err != nil {
-		return os.NewSyscallError("pidfd_getfd", err)
+		return false, os.NewSyscallError("pidfd_getfd", err)
 	}
 	defer unix.Close(fd)
 
 	local, _ := unix.Getsockname(fd) // nil for anything but a socket
 	if addr, ok := local.(*unix.SockaddrInet4); !ok || addr.Port != int(port) {
-		return nil
+		return false, nil
 	}
 	if deaf {
 		err = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
 	} else if err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0); errors.Is(err, unix.ENOENT) {
-		return nil // it had none
+		err = nil // it had none
 	}
-	return os.NewSyscallError("setsockopt", err)
+	if err != nil {
+		return false, os.NewSyscallError("setsockopt", err)
+	}
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	// For a listener, Unacked is the length of its queue.
+	return err == nil && info.State == unix.BPF_TCP_LISTEN && info.Unacked > 0, nil
 }
