@@ -224,6 +224,14 @@ and no slot kept its position across any.
 The test with slow etcd ran again, three times for each of the ten pairs of round trips up to 700 ms. In all 30 runs the first process failed, within 7.4 s, and the second went on.
 With 1,000 ms for both, neither failed in 30 s, and nothing was written to etcd. We think that the first never connects within its 2 s, and so is in effect still cut off.
 
+## The audit at 4d4a558
+
+`make audit` ran once, with seed 918273, on 14 busy cores. **All 36 trials passed.** They checked 4.6 million answers and 224,608 acknowledged writes,
+through 507 faults. The stalest answer was 1.887 s behind. Four overlapping steps could not run.
+
+This run has both the change of the relay and [the fix for switches of segments](scale.md#a-switch-of-wal-segment-costs-a-healthy-replica). `frozen-keepers` had at most 5 senders on a member.
+It had also passed with the old relay, so the count of connections above is the stronger evidence. The two trials of restores reported 1,694 losses, and no silent one.
+
 ## Soaks
 
 `freshet bench workloads/soak.yaml --scale 0.15`: 31 minutes of random overlapping faults, 19,000 reads a
