@@ -21,6 +21,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | Speed | Question |
 | --- | --- |
 | [first-version](first-version.md) | What did v0.1.0 measure? |
+| [earlier-figures](earlier-figures.md) | How much do the figures depend on the machine? |
 | [node-cpu](node-cpu.md) | Where does a node's CPU time go? |
 | [network-loop](network-loop.md) | How does a node wait for its sockets? |
 | [hit-path](hit-path.md) | What does a hit cost, and how low can it go? |

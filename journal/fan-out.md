@@ -68,7 +68,7 @@ So 8 nodes reach 62% of linear, by the means. No design stands out from the
 difference between two runs of one build. A node's process got 0.6 to 0.8 cores, while its threads queued for a processor on a machine that
 was a third idle. We did not find out why. The earlier machines of four cores did that only at 20 nodes.
 
-We also ran these designs on 20 nodes, and lost the generators' records before reading them. The hosts' records cannot stand in:
+We also ran these three designs on 20 nodes, and lost the generators' records before reading them. The hosts' records cannot stand in:
 origin reads keep rising after a node is saturated.
 
 ## Choice
