@@ -2,11 +2,6 @@ package traffic
 
 import "context"
 
-// lastCall is how long before its deadline a writer stops waiting for a connection. One that runs
-// out of time on a connection closes it, and behind a slow primary the oldest writer is always
-// next, so each write would cost the machine a new server process and hardly any would commit.
-const lastCall = writeTimeout / 4
-
 // intake keeps a pool from opening all its connections at once.
 //
 // Left alone, a pool opens one for every writer that finds none idle. Each is a new server process,
@@ -30,11 +25,6 @@ func (in *intake) enter(ctx context.Context, take func() error) error {
 	case <-in.idle:
 		return take()
 	default:
-	}
-	if deadline, ok := ctx.Deadline(); ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-lastCall))
-		defer cancel()
 	}
 	select {
 	case <-in.idle:
