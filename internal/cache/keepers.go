@@ -84,7 +84,7 @@ func (s *shard) pollKeeper(now clock.Instant, k *keeperLink, need wal.LSN) {
 		poll.Follow = s.follow
 	}
 	for _, other := range s.keepers {
-		if other != k && other.source != nil && now.Sub(other.provenAt) < gapLead && poll.Partner == nil {
+		if other != k && other.source != nil && !other.pulse.silent && now.Sub(other.provenAt) < gapLead && poll.Partner == nil {
 			poll.Partner = other.source
 		}
 	}

@@ -30,10 +30,10 @@ const (
 	// isolatedYield gives the other keeper time to take over from one that nodes cannot reach.
 	isolatedYield = 1500 * time.Millisecond
 	// A keeper with both shares offers one to the other once that has been well for offerAfter.
-	// If it is not taken, the next offer comes much later, since each leaves the share unspent.
-	offerAfter = time.Second
-	offerRetry = 10 * time.Second
-	offerYield = 400 * time.Millisecond
+	// Each offer that is not taken leaves the share unspent, and so doubles that wait.
+	offerAfter   = time.Second
+	slowestOffer = 10 * time.Second
+	offerYield   = 400 * time.Millisecond
 )
 
 type guard struct {
@@ -46,7 +46,9 @@ type guard struct {
 	// retryAt is when each member is next asked for the locks that are not held.
 	retryAt   []clock.Instant
 	connected bool
-	offerAt   clock.Instant
+	// spareSince is when a share became worth offering, and offerWait how long it must stay so.
+	spareSince, offeredAt clock.Instant
+	offerWait             time.Duration
 }
 
 type share struct {
@@ -63,7 +65,7 @@ type share struct {
 type lock struct{ since, until clock.Instant }
 
 func newGuard(now clock.Instant, members, rank int) guard {
-	g := guard{retryAt: make([]clock.Instant, members)}
+	g := guard{retryAt: make([]clock.Instant, members), offerWait: offerAfter}
 	for i := range g.shares {
 		g.shares[i].locks = make([]lock, members)
 		if i != rank {
@@ -182,10 +184,13 @@ func (k *Keeper) payer(now clock.Instant) *share {
 func (k *Keeper) offerShare(now clock.Instant) {
 	g := &k.guard
 	both := g.shares[0].holding && g.shares[1].holding
+	if !both && now.Sub(g.offeredAt) > offerAfter {
+		g.offerWait = offerAfter // the last offer was taken, or the share would be back by now
+	}
 	if !both || !k.partnerWell(now) {
-		g.offerAt = max(g.offerAt, now.Add(offerAfter))
-	} else if now >= g.offerAt {
-		g.offerAt = now.Add(offerRetry)
+		g.spareSince = now
+	} else if now.Sub(g.spareSince) >= g.offerWait {
+		g.offeredAt, g.offerWait = now, min(2*g.offerWait, slowestOffer)
 		g.shares[1-min(k.config.Rank, 1)].abstain(now, offerYield)
 	}
 }

@@ -110,6 +110,23 @@ func TestAKeeperThatReturnsGetsAShareEvenUnderOverload(t *testing.T) {
 	}}, 20)
 }
 
+// A keeper may take both shares when its partner is replaced, and again when that returns. If it
+// still had them when it froze, misses would wait for over a second.
+func TestMissesGoOnWhenAKeeperFreezesSoonAfterTheOtherReturns(t *testing.T) {
+	keepsPromises(t, Scenario{"return, then pause", bypassed(1000), func(w *World) {
+		w.bypass(0)
+		w.pass(2 * second)
+		rank := w.IntN(2)
+		away, stays := w.keeper(rank), w.keeper(1-rank)
+		w.killNode(away, 5*second)
+		w.pass(11 * second)
+		w.readAround(stays, cache.Bounded, 5*ms, 2*second, w.within(500*ms))
+		w.pauseNode(stays, 3*second)
+		w.pass(3 * second)
+		w.bypass()
+	}}, 40)
+}
+
 func TestAnOverloadGetsTheWholeLimit(t *testing.T) {
 	for limit, atLeast := range map[int]float64{1: 0.8, 3: 0.8, 17: 0.9, 40: 0.93, 500: 0.96} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
@@ -130,8 +147,30 @@ func TestAnOverloadGetsTheWholeLimit(t *testing.T) {
 	}
 }
 
+func TestAKeeperOffersNoShareToADeadPartner(t *testing.T) {
+	const limit = 200
+	keepsPromises(t, Scenario{"overload, then a kill", bypassed(limit), func(w *World) {
+		dead := w.keeper(w.IntN(2))
+		w.bypass(0)
+		w.readAround(dead, cache.Bounded, second/(3*limit), 5*second, ignore)
+		w.pass(2*second + w.Between(0, 100*ms))
+		w.kill(dead)
+		w.pass(second)
+		before := w.granted()
+		w.pass(second)
+		if used := float64(w.granted()-before) / limit; used < 0.9 {
+			w.checker.Failf(check.Recovery, "only %.3f of the limit was used", used)
+		}
+		w.start(dead)
+		w.bypass()
+	}}, 20)
+}
+
 func (w *World) granted() (sum uint64) {
 	for _, n := range w.nodes {
+		if n.process == nil {
+			continue
+		}
 		for _, r := range n.process.runners {
 			sum += r.keeper.Status(r.now()).Granted
 		}
