@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -142,8 +143,8 @@ func (s *session) guard(r *records, key string, next config.Spec) ([]clientv3.Cm
 // writeMembers is write for changes that can alter a roster. From the latest records, plan
 // returns the changes and the Spec that they lead to, marks applied.
 func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Duration, plan func(*records) (config.Spec, []change, error)) error {
-	wait, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+	// The patience starts when the first try has failed, and is not spent on waiting for that.
+	giveUp := sync.OnceValue(func() <-chan time.Time { return time.After(patience) })
 	for {
 		// Changes take turns, so that none spends its time limit behind a crowd of others.
 		if err := c.changing.Acquire(ctx, 1); err != nil {
@@ -168,7 +169,9 @@ func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Du
 		}
 		select {
 		case <-updated:
-		case <-wait.Done():
+		case <-giveUp():
+			return err
+		case <-ctx.Done():
 			return err
 		}
 	}

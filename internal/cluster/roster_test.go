@@ -76,6 +76,22 @@ func TestOnlyMarksThatCouldSplitTheLocksWait(t *testing.T) {
 	}
 }
 
+func TestAChangeThatHadToQueueIsStillTriedAgain(t *testing.T) {
+	const patience = time.Second
+	w := newWorld(t)
+	a := w.join("a")
+	must(t, a.changing.Acquire(t.Context(), 1))
+	time.AfterFunc(patience+100*time.Millisecond, func() { a.changing.Release(1) })
+	tries := 0
+	must(t, a.writeMembers(t.Context(), formerShardKey(0), patience, func(r *records) (config.Spec, []change, error) {
+		if tries++; tries > 1 {
+			return r.markedSpec(), nil, nil
+		}
+		go func() { _ = a.SetBypass(t.Context(), Bypass{Shards: []keyspace.Shard{0}}, true) }() // any news will do
+		return config.Spec{}, nil, ErrUnsettled
+	}))
+}
+
 func TestMarksAtTwoNodesAtOnceLeaveAMemberIn(t *testing.T) {
 	w := newWorld(t)
 	nodes := map[string]*Cluster{"s0m0": w.join("a"), "s0m1": w.join("b")}
