@@ -14,7 +14,10 @@ import (
 	"github.com/freshet/freshet/internal/sandbox/proc"
 )
 
-const acceptPatience = 2 * time.Second
+const (
+	acceptPatience = 2 * time.Second
+	passGap        = 5 * time.Millisecond
+)
 
 var dropAll = unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0}}
 
@@ -50,26 +53,32 @@ func Set(child *proc.Process, port uint16, deaf bool) error {
 	}
 	defer unix.Close(pidfd)
 	// A new connection copies the listener's filter, but one that was already queued can be reached
-	// only once the child has accepted it. A child that is paused never will.
-	for calm, start := 0, time.Now(); calm < 2 && (calm > 0 || time.Since(start) < acceptPatience); {
-		descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", child.PID()))
-		if err != nil {
+	// only once the child has accepted it. A child that is paused never will. So the last pass
+	// follows one that found the queue empty.
+	for queued, start := true, time.Now(); queued && time.Since(start) < acceptPatience; time.Sleep(passGap) {
+		if queued, err = setAll(child.PID(), pidfd, port, deaf); err != nil {
 			return err
 		}
-		calm++
-		for _, descriptor := range descriptors {
-			number, _ := strconv.Atoi(descriptor.Name())
-			queued, err := setOne(pidfd, number, port, deaf)
-			if err != nil {
-				return err
-			}
-			if queued {
-				calm = 0
-			}
-		}
-		time.Sleep(5 * time.Millisecond)
 	}
-	return nil
+	_, err = setAll(child.PID(), pidfd, port, deaf)
+	return err
+}
+
+// setAll reports whether the listener has connections waiting.
+func setAll(pid, pidfd int, port uint16, deaf bool) (queued bool, _ error) {
+	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
+	if err != nil {
+		return false, err
+	}
+	for _, descriptor := range descriptors {
+		number, _ := strconv.Atoi(descriptor.Name())
+		waiting, err := setOne(pidfd, number, port, deaf)
+		if err != nil {
+			return false, err
+		}
+		queued = queued || waiting
+	}
+	return queued, nil
 }
 
 // setOne reports whether the descriptor is a listener with connections waiting.
