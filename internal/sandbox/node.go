@@ -183,7 +183,11 @@ func (n *node) launch() (*proc.Process, error) {
 		return nil, nil
 	}
 	s := n.sandbox
-	p, err := proc.Start(exec.Command(s.opts.Binary, "node", "--config", n.configPath()), s.path(n.name+".log"))
+	var p *proc.Process
+	err := s.opts.NodeCPUs.Confine(func() (err error) {
+		p, err = proc.Start(exec.Command(s.opts.Binary, "node", "--config", n.configPath()), s.path(n.name+".log"))
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", n.name, err)
 	}

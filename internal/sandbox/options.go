@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/sandbox/cpus"
 )
 
 const (
@@ -47,6 +48,8 @@ type Options struct {
 	CacheMB int
 	// Binary is the freshet program that runs the nodes. It defaults to this one.
 	Binary string
+	// NodeCPUs are the nodes' processors. They default to those of this process, and so of the store.
+	NodeCPUs cpus.Set
 	// Acks defaults to quorum where the shards provide it, and otherwise to primary.
 	Acks config.Acks
 	// Replicas is the number in each shard. Zero means two; see NoReplicas.

@@ -65,13 +65,13 @@ type child struct {
 
 type none = struct{}
 
-func (c *child) Up(o Options, info *sandbox.Info) (err error) {
+func (c *child) Up(o Order, info *sandbox.Info) (err error) {
 	if c.workload, err = o.Run.Scaled(); err != nil {
 		return err
 	}
 	w, shards := c.workload, o.Run.Shards
 	opts := sandbox.Options{
-		Dir: o.Dir, Binary: o.Binary, Shards: shards, Nodes: o.Run.Nodes,
+		Dir: o.Dir, Binary: o.Binary, Shards: shards, Nodes: o.Run.Nodes, NodeCPUs: o.NodeCPUs,
 		OriginLimit: w.OriginLimit, CacheMB: int(math.Ceil(w.CacheMB * float64(shards))),
 		Replicas: o.Store.Replicas, Async: o.Store.Async, Acks: o.Store.Acks,
 		Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),

@@ -21,6 +21,7 @@ import (
 	"github.com/freshet/freshet/internal/bench/report"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/sandbox"
+	"github.com/freshet/freshet/internal/sandbox/cpus"
 	"github.com/freshet/freshet/internal/workload"
 )
 
@@ -32,6 +33,12 @@ type Options struct {
 	// StoreOnly starts no cache node.
 	StoreOnly bool
 	Store     Store
+}
+
+// Order is what the child is told to start. It has only the store's processors itself.
+type Order struct {
+	Options
+	NodeCPUs cpus.Set
 }
 
 // Store chooses the kind of shard. The zero value is three members with quorum commit.
@@ -59,15 +66,16 @@ func Start(ctx context.Context, o Options, event func(string)) (*Rig, error) {
 	requests, err1 := child.StdinPipe()
 	replies, err2 := child.StdoutPipe()
 	log, err3 := child.StderrPipe()
-	if err := errors.Join(err1, err2, err3); err != nil {
+	all, err4 := cpus.Mine()
+	if err := errors.Join(err1, err2, err3, err4); err != nil {
 		return nil, err
 	}
-	if err := child.Start(); err != nil {
+	if err := all.ForStore().Confine(child.Start); err != nil {
 		return nil, fmt.Errorf("start the sandbox: %w", err)
 	}
 	r := &Rig{child: child, calls: jsonrpc.NewClient(pipes{replies, requests}), quiet: make(chan struct{})}
 	go r.relayLog(log, event)
-	info, err := call[sandbox.Info](ctx, r, "Up", o)
+	info, err := call[sandbox.Info](ctx, r, "Up", Order{o, all})
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
