@@ -80,6 +80,22 @@ func TestANodeThatStallsOrRefusesWhatTheOtherAnswersIsAvoided(t *testing.T) {
 	}
 }
 
+func TestOneHoldersRefusalOutlastsAHiccupOfTheOther(t *testing.T) {
+	const hedgeAfter = 30 * time.Millisecond
+	c := newCluster(t, 2)
+	client := c.connect(freshet.Options{HedgeAfter: hedgeAfter})
+	c.nodes[1].behave(answerWith(cache.Refused, "no proof"))
+	resume := c.nodes[0].pause(t)
+	result := make(chan error, 1)
+	client.GetAsync(t.Context(), keyOn(c.nodes[0]), func(_ freshet.Row, err error) { result <- err })
+	await(t, "the refusal", func() bool { return c.nodes[1].reads.Load() > 0 })
+	time.Sleep(3 * hedgeAfter)
+	resume()
+	if err := <-result; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAStalledClientDoesNotBlameTheNodes(t *testing.T) {
 	c := newCluster(t, 2)
 	client := c.connect(freshet.Options{HedgeAfter: 100 * time.Millisecond})

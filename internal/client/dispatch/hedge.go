@@ -13,6 +13,8 @@ const (
 	// After lastResort hedging delays a read goes to a second node even if that one is silent, or
 	// if the delay may be this process's own.
 	lastResort = 8
+	// One holder's refusal stands once the other has been silent for hiccup hedging delays.
+	hiccup = 32
 	// A node is shunned for shunFor once the other holder has answered shunAfter more of its
 	// waiting reads than it has. Trying it again costs a few reads one hedging delay.
 	shunAfter = 16
@@ -103,7 +105,7 @@ func (d *Dispatcher) overdue(c *call, out *endings) {
 		if d.route(c, silent) {
 			d.stats.Retries++
 		}
-	case c.refusal != nil && a.conn.node.silent:
+	case c.refusal != nil && a.conn.node.silent && a.conn.silence(d.awake) >= hiccup*d.patience(a.conn):
 		d.end(out, ending{call: c, err: c.refusal})
 	default:
 		d.hedge(c, a)
