@@ -138,3 +138,41 @@ Violations in the runs of `TestEachMissingRuleShowsAsItsViolation`. With all rul
 | Horizon, no sessions | `bounded_staleness` | 349 |
 
 Reads with tokens refresh stale rows for everyone, and so nearly hid the missing horizon.
+
+## The change was checked
+
+Keeping the store off a third of the processors changes what a fault test runs on, so the change had an independent check: can
+`workloads/faults/bulk.yaml` still fail for an effect on other shards? It ran three times on 30 processors, twice with a defect
+planted in the nodes. Its limit for the other shards' p99 is 10 ms.
+
+| Planted while a large transaction is streamed | Other shards' p99 | Verdict |
+| --- | --- | --- |
+| Nothing | 4.6 ms | Pass |
+| Each keeper holds up its loop for 30 ms at every 10,000th change | 4.1 ms | Pass |
+| Both keepers hold up their loops together, for 50 ms in every 100 | 30.8 ms | **Fail**, on that limit alone |
+
+So the test can still fail, but it missed the milder defect. The likely reason is that the client asks a key's other holder after 3 ms,
+which hides short stalls of one node at a time. That was not confirmed: those stalls were not logged, and neither defect was tried on shared processors.
+In all three runs the bulk shard's writes nearly stopped for about 13 s, as they did before the change.
+
+In a running bench, every thread of the nodes and the generator had all 30 processors, and PostgreSQL and the relays had 20. In a
+separate sandbox, a node that was killed and restarted got the nodes' processors again, and no thread of its parent kept them. By the code,
+the baselines' servers and updater are children of the generator, so they too may use every processor, beside a store with the same share.
+
+The test no longer shows what a busy store does to nodes that share all its processors. Figures from before and after the change are not comparable
+on machines with 16 processors or more.
+
+## A connection in the accept queue escaped a partition
+
+The sandbox cuts a node off from its clients by attaching a filter to its listener and to each connection that it has accepted. A connection
+that was established but not yet accepted had no descriptor to filter, and went on working. This came to light after a sandbox test failed in CI.
+Now the sandbox repeats its pass until the listener's queue is empty, for at most 2 s, and then makes one more.
+
+`TestPartitionFromClientsCoversAConnectionThatAwaitsItsAccept` stops a node for 300 ms to hold a connection in the queue. On two processors it failed
+3 times of 3 without the fix. It passed 5 of 5 with the fix, and 5 of 5 after the passes were rewritten, as did the older test of the partition.
+The first pass still comes at once, and there are still at least two, so the fault is no weaker.
+
+Two gaps were found, both when a partition begins while the node is paused with a connection queued:
+
+- If the pause outlasts the 2 s, the connection escapes as before, and nothing reports it.
+- The wait holds the lock that `node_pause` needs to resume the node. A pause of 0.5 s lasted 2.2 s, against 0.5 s before the fix, and the connection still escaped.
