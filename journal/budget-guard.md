@@ -86,6 +86,26 @@ membership lost every want that was out for 300 ms, and so did a want that outli
 The first version handed a share back only when its queue was empty. A keeper that had taken both in a cold start then kept them,
 and cutting it off from the store refused 189 reads. It now offers one whatever the load, which leaves it unspent for about 0.6 s.
 
+### Offers that went astray
+
+One tour refused 155 reads of one shard when a node froze, 10 s after another had come back. The frozen keeper held both shares. A keeper offered one when it had
+held both for 1 s with a well partner, and then not again for 10 s, in case the partner could not take it. Two things spent that one offer.
+
+- **A dead partner looked well.** Nodes named it for as long as its last proof was under 0.8 s old, and the keeper believed them for 0.5 s more.
+  So the survivor of every kill took the second share, and let go of it again 1 s later. Nodes now leave out a keeper that has stopped answering their polls.
+- **An offer that was taken also started the 10 s.** A node's return changes a shard's keepers twice within seconds. The wait now doubles, from 1 s to 10,
+  only while offers come back untaken.
+
+| In the simulator | Before | After |
+| --- | --- | --- |
+| A keeper freezes some seconds after its partner returns: seeds in which a miss waits 1 s | 40 of 40, 5 s after | 0 of 400, 5 or 6 s after |
+| Overload, in the second second after a keeper's death: seeds that use under 90% of the limit | At least 40 of 100, where the sweep stops; about 53% was used | 0 of 100 |
+
+A keeper can still hold both for about 2 s after its partner changes. Offering at once would shorten that, but would hand the share to a partner that has only just died.
+The first of these tests began with a limit of 150 ms, which 4 of 400 seeds missed by 8 to 25 ms, in the one that we read because the share was still changing hands.
+With a second more, one seed had a single fill of 350 ms. The limit is 500 ms, which tells the stall from a slow fill. The older `TestMissesGoOnWhileAKeeperIsLost` has that tail too:
+in 1,000 seeds, two kills and two pauses had a read of 152 to 318 ms.
+
 ### What a killed node cost
 
 The main job at scale 1, on 20 of 32 busy cores, one run a row. No run refused a read.
