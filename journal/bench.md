@@ -139,7 +139,29 @@ Violations in the runs of `TestEachMissingRuleShowsAsItsViolation`. With all rul
 
 Reads with tokens refresh stale rows for everyone, and so nearly hid the missing horizon.
 
-## The change was checked
+## The store gets two thirds of the processors
+
+`bulk.yaml` allows other shards a p99 of 10 ms while one takes a transaction of a million rows. It failed about every second run. All four shards were late by the
+same amount in the same seconds, and before the commit, so the suspect was the keepers' decoding of the streamed transaction. That was wrong.
+
+The transaction fills the disk's bandwidth, and that shard's commits take most of a second. Its writers then queue, reach a connection with little of their 2 s left,
+and close it when the time runs out. So PostgreSQL forked about 550 processes a second. The kernel here packs threads onto few processors: the generator's threads
+together waited 6 to 10 s a second for one, while 40% of the machine was idle. A *canary*, eight threads that only sleep for 1 ms, shows the effect with no Freshet in it.
+
+| On 30 processors | Forks a second | Canary's ticks over 5 ms late | Other shards' p99, ms |
+| --- | --- | --- | --- |
+| All share them | 450 to 680 | 1 to 5% | **18.0**, 5.0, 7.5, **13.9** |
+| The same with v0.1.0 | | 1 to 4% | 4.2, 9.7, **10.2** |
+| Writers stop queueing 0.5 s before their deadline (`7fbaacc`) | 140 to 410 | 1 to 3% | **10.2** (beside tests), 7.3 |
+| The store on 20, the nodes and the generator on the other 10 | 410 to 580 | At most 0.1% | 3.5 |
+| **The store on 20, the nodes and the generator on any** | 450 to 570 | At most 0.2% | 3.9 |
+
+Forks and the canary were watched in only some runs of the first two rows, and the last two rows were pinned by hand. The test was judging its machine: a program that did
+nothing would have been late. The bench now confines the store as in the last row, which takes no processor from the nodes. It does so from 16 processors up, a guess at where
+a third is enough for them. The writers are as they were, since real ones do reconnect like that. A deposed primary makes them time out too, which
+is probably why those faults cost up to 0.54 s on shared processors.
+
+### The change was checked
 
 Keeping the store off a third of the processors changes what a fault test runs on, so the change had an independent check: can
 `workloads/faults/bulk.yaml` still fail for an effect on other shards? It ran three times on 30 processors, twice with a defect
@@ -172,7 +194,6 @@ Now the sandbox repeats its pass until the listener's queue is empty, for at mos
 3 times of 3 without the fix. It passed 5 of 5 with the fix, and 5 of 5 after the passes were rewritten, as did the older test of the partition.
 The first pass still comes at once, and there are still at least two, so the fault is no weaker.
 
-Two gaps were found, both when a partition begins while the node is paused with a connection queued:
-
-- If the pause outlasts the 2 s, the connection escapes as before, and nothing reports it.
-- The wait holds the lock that `node_pause` needs to resume the node. A pause of 0.5 s lasted 2.2 s, against 0.5 s before the fix, and the connection still escaped.
+Two gaps were found, both when a partition began while the node was paused with a connection queued. A pause that outlasted the 2 s let the connection escape as before.
+And the wait held the lock that `node_pause` needs, so a pause of 0.5 s lasted 2.2 s. Now a paused node gets one pass, and the rest when it resumes.
+It may answer such a connection in the instant between.

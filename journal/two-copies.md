@@ -54,3 +54,15 @@ of those keys for seconds.
 
 **Not built.** One holder with a client that turns to any other node, which reads through to the origin. That would
 turn some refusals into origin reads, up to the limit.
+
+## One refuses, and the other hiccups
+
+A tour refused 57 reads in the tenth of a second when a partition from the other nodes healed, and an earlier one a single read during it. The node that was cut off had refused them,
+as it should. The client returns a refusal when the other holder is silent, so that a read does not wait out its deadline on a dead node. But a node counts as silent
+after 3 ms, and we take the healthy one to have been that busy with what the partition had held up. A scripted pair of nodes showed it 3 times of 3.
+
+| Option | Cost |
+| --- | --- |
+| Return the refusal at once | A hiccup of 3 ms fails reads that have most of a second left |
+| Always wait for the deadline | With a frozen node and a lagging shard, every refused read holds its caller for 1 s. Not built. |
+| **Return it once the silence has lasted 32 hedging delays** | About 100 ms for refusals in the first moments of a freeze, and nothing after |

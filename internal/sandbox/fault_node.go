@@ -56,7 +56,10 @@ func (r *run) pauseNode(n *node) error {
 			n.process.Resume()
 		}
 	})
-	return nil
+	if !n.clients.IsShut() {
+		return nil
+	}
+	return n.syncClientFilter() // for the connections that it could not accept meanwhile
 }
 
 func (r *run) partitionNode(n *node) (err error) {

@@ -148,3 +148,24 @@ func TestPartitionFromClientsCoversAConnectionThatAwaitsItsAccept(t *testing.T) 
 		return c.read(time.Second) == ""
 	})
 }
+
+func TestPartitionFromClientsCoversAConnectionMadeDuringALongPause(t *testing.T) {
+	t.Parallel()
+	if !sandbox.CanFilterClients() {
+		t.Skip("this user may not filter a child's sockets here")
+	}
+	box := up(t, sandbox.Options{Shards: 1, Nodes: 1, Replicas: sandbox.NoReplicas})
+	resume := begin(t, box, "{do: node_pause, node: 0, for_s: 600}")
+	eventually(t, "the pause", func() bool { return box.Info().Nodes[0].State == sandbox.Paused })
+	c, err := dial(box.Info().Nodes[0].Addr)
+	check(t, err)
+	defer c.Close()
+
+	defer begin(t, box, "{do: node_partition, node: 0, for_s: 600, from: [clients]}")()
+	time.Sleep(3 * time.Second) // longer than the partition waits for an accept
+	resume()
+	eventually(t, "the connection falls silent", func() bool {
+		fmt.Fprint(c, "*1\r\n$4\r\nPING\r\n")
+		return c.read(time.Second) == ""
+	})
+}

@@ -46,6 +46,7 @@ func canBorrow() bool {
 }
 
 // Set makes the child's listener on an IPv4 port, and the connections it accepted, deaf or not.
+// A paused child needs another call once it runs.
 func Set(child *proc.Process, port uint16, deaf bool) error {
 	pidfd, err := unix.PidfdOpen(child.PID(), 0)
 	if err != nil {
@@ -53,9 +54,8 @@ func Set(child *proc.Process, port uint16, deaf bool) error {
 	}
 	defer unix.Close(pidfd)
 	// A new connection copies the listener's filter, but one that was already queued can be reached
-	// only once the child has accepted it. A child that is paused never will. So the last pass
-	// follows one that found the queue empty.
-	for queued, start := true, time.Now(); queued && time.Since(start) < acceptPatience; time.Sleep(passGap) {
+	// only once the child has accepted it. So the last pass follows one that found the queue empty.
+	for queued, start := !child.Paused(), time.Now(); queued && time.Since(start) < acceptPatience; time.Sleep(passGap) {
 		if queued, err = setAll(child.PID(), pidfd, port, deaf); err != nil {
 			return err
 		}
