@@ -232,6 +232,37 @@ through 507 faults. The stalest answer was 1.887 s behind. Four overlapping step
 This run has both the change of the relay and [the fix for switches of segments](scale.md#a-switch-of-wal-segment-costs-a-healthy-replica). `frozen-keepers` had at most 5 senders on a member.
 It had also passed with the old relay, so the count of connections above is the stronger evidence. The two trials of restores reported 1,694 losses, and no silent one.
 
+## The audit at 1d6ce85
+
+`make audit` ran once, with the new seed 470119, on 14 busy cores. **All 36 trials passed,** the upgrade from 6b06c55 included. They checked 4.3 million answers
+and 210,307 acknowledged writes, through 500 faults. The stalest answer was 1.883 s behind, and no second exceeded an origin limit. Eight overlapping steps could not run:
+five schema changes, two stops of decoders with no stream open, and a turn of `members` whose mark was refused as unsettled.
+
+We also read the changes since 009a21c to keepers' offers, silent partners, changes of members and the client's refusals. We found no way for them to give a wrong answer,
+exceed the origin limit, move both streams at once or open a scout. Two behaviours differ from the manual.
+
+**A refused read of a large row can wait out its deadline.** The client waits 32 hedging delays for a silent holder, and on the connection for large rows
+one delay is 103 ms. So the read ends only at its deadline, or when the connection is given up after 1 s of silence. A throwaway test froze one scripted holder
+while the other refused. Every read ended with `ErrRefused`, after at most two gets to the refusing holder.
+
+| First read after the freeze, with a deadline of 1 s | The rule of 009a21c | At 1d6ce85 |
+| --- | --- | --- |
+| A small row, once | 8 ms | 108 ms, as intended |
+| A row of 100 KiB, after a small read has found the node silent, three times | 107 to 110 ms | 1 s |
+| The same with no small read, once. Only the first connection marks a node as silent. | 1 s | 1 s |
+
+**A keeper can hold both shares for about 10 s after its partner changes,** where the manual says about 2 s. The doubled wait starts again only once the keeper has been without a share,
+so a new partner inherits the wait that an earlier one's untaken offers ran up. This is from reading alone.
+
+The audit's README neither checks these promises nor lists them as unchecked:
+
+| Promise | Tested in |
+| --- | --- |
+| The Go client's hedging and steering, no failed read in a rolling restart, and the middleware | The tests of the Go client |
+| The monitor removes a wrong entry; Patroni and PgBouncer work | `test/e2e` |
+| The memory limit; which tables are refused; rights over HTTP and the guards against browsers | The tests of `internal/store`, `internal/postgres/catalog` and `internal/admin` |
+| Nodes keep nothing on disk; a member's connections do not grow with the nodes; no permit goes to an expired read; a sick shard never delays a healthy one | We found no test of their own. The bench reports figures for the second and the last. |
+
 ## Soaks
 
 `freshet bench workloads/soak.yaml --scale 0.15`: 31 minutes of random overlapping faults, 19,000 reads a
