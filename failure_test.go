@@ -96,6 +96,30 @@ func TestOneHoldersRefusalOutlastsAHiccupOfTheOther(t *testing.T) {
 	}
 }
 
+func TestARefusalOfALargeRowDoesNotWaitOutAFrozenHolder(t *testing.T) {
+	c := newCluster(t, 2)
+	key, row := keyOn(c.nodes[0]), make([]byte, 100<<10)
+	c.nodes[0].behave(func(_ *cache.Read, a *cache.Answer) bool {
+		a.Row = row
+		return true
+	})
+	client := c.connect(freshet.Options{Timeout: time.Minute})
+	await(t, "the connection for large rows", func() bool {
+		_, _ = client.Get(t.Context(), key)
+		return c.nodes[0].server.Stats().Connections == 2
+	})
+	time.Sleep(50 * time.Millisecond) // for its greeting
+	c.nodes[1].behave(answerWith(cache.Refused, "no proof"))
+	c.nodes[0].pause(t)
+	client.GetAsync(t.Context(), keysBeside(key, 1)[0], func(freshet.Row, error) {}) // a small read finds the silence
+	if _, err := client.Get(t.Context(), key); !errors.Is(err, freshet.ErrRefused) {
+		t.Errorf("got %v", err)
+	}
+	if client.Stats().Nodes != 2 {
+		t.Error("the refusal came only when the frozen node was given up")
+	}
+}
+
 func TestAStalledClientDoesNotBlameTheNodes(t *testing.T) {
 	c := newCluster(t, 2)
 	client := c.connect(freshet.Options{HedgeAfter: 100 * time.Millisecond})

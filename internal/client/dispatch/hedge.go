@@ -105,11 +105,16 @@ func (d *Dispatcher) overdue(c *call, out *endings) {
 		if d.route(c, silent) {
 			d.stats.Retries++
 		}
-	case c.refusal != nil && a.conn.node.silent && a.conn.silence(d.awake) >= hiccup*d.patience(a.conn):
+	case c.refusal != nil && d.longSilent(a.conn.node):
 		d.end(out, ending{call: c, err: c.refusal})
 	default:
 		d.hedge(c, a)
 	}
+}
+
+// longSilent reports whether a node has been silent for more than a hiccup.
+func (d *Dispatcher) longSilent(n *node) bool {
+	return n.silent && (n.main == nil || n.main.silence(d.awake) >= hiccup*d.patience(n.main))
 }
 
 func (d *Dispatcher) hedge(c *call, a *attempt) {
