@@ -196,3 +196,43 @@ func TestAQuorumOutlivesItsPrimaryTwoProbesAfterItBegins(t *testing.T) {
 		}
 	}}, 40)
 }
+
+// Every node holds keys of both shards, and some keep both.
+func TestASickShardDelaysNoReadOfAHealthyOne(t *testing.T) {
+	const lasts = 4 * second
+	for name, fault := range map[string]func(*World, *pgmodel.Shard){
+		"cut off": func(w *World, s *pgmodel.Shard) { w.cutFromMembers(w.nodes, s.Members, lasts) },
+		"overloaded": func(w *World, s *pgmodel.Shard) {
+			w.spec.Shards[s.Number].OriginLimit = 20
+			w.bypass(s.Number)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			keepsPromises(t, Scenario{name, busy(pgmodel.Quorum, pgmodel.Quorum), func(w *World) {
+				sick, refused := w.store.Shards[0], 0
+				w.network.latency = ms / 10 // on a slower one, reads pass the limit with no fault
+				w.pass(2 * second)
+				w.quiet = true // the clients' own fills may stall
+				w.pass(second)
+				fault(w, sick)
+				judge := func(q *request, answer cache.Answer) {
+					switch {
+					case w.store.Owner(q.Key) != sick:
+						w.within(40*ms)(q, answer) // less than any deadline
+						if answer.Status == cache.Refused {
+							w.checker.Failf(check.Recovery, "a read of %s was refused: %s", q.Key.Name, answer.Reason)
+						}
+					case answer.Status == cache.Refused:
+						refused++
+					}
+				}
+				w.readAround(nil, cache.Bounded, ms, lasts, judge)
+				w.readAround(nil, cache.Strict, 10*ms, lasts, judge)
+				if w.pass(lasts); refused == 0 {
+					w.checker.Failf(check.Recovery, "the sick shard refused nothing")
+				}
+				w.bypass()
+			}}, 10)
+		})
+	}
+}
