@@ -263,6 +263,29 @@ The audit's README neither checks these promises nor lists them as unchecked:
 | The memory limit; which tables are refused; rights over HTTP and the guards against browsers | The tests of `internal/store`, `internal/postgres/catalog` and `internal/admin` |
 | Nodes keep nothing on disk; a member's connections do not grow with the nodes; no permit goes to an expired read; a sick shard never delays a healthy one | We found no test of their own. The bench reports figures for the second and the last. |
 
+## The audit at 560daca
+
+The two findings of the audit at 1d6ce85 ended as follows.
+
+- **The refused large row is fixed in part.** The client now judges silence by the main connection. Once a small read has found the node silent, the refusal came after 173 to 188 ms
+  in three runs beside the audit, and the new test fails under the old rule. With no small read it still came after 1.2 s, three times, since a large read never marks a node as silent.
+  So a client that asks a frozen node only for large rows waits out a deadline of 1 s, where the manual says about 100 ms. That costs time, and gives no wrong answer.
+- **The keeper with both shares is unchanged,** and the manual now gives the 10 s, which is the longest wait between offers.
+
+We also read bf63a51, on a partition from clients that overlaps a pause, and found no defect beyond the instant that [bench.md](bench.md) records.
+
+The audit's README now lists the promises that it had left out. Four had no test. Each holds, and its new test passes on two cores and fails under a throwaway edit:
+
+| Promise | Test | The edit that failed it | Not seen |
+| --- | --- | --- | --- |
+| Nothing on disk | `TestNodesKeepNothingOnDisk` | A node writes a temporary file as it stops | Paths outside its working, home, temporary and configuration directories |
+| Connections do not grow with the nodes | `TestOnlyTheTwoKeepersConnectToAMemberHoweverManyNodesMiss` | Every node runs a keeper | How many each keeper opens |
+| No permit for an expired read | `TestNoPermitGoesToAReadWhoseDeadlineHasPassed` | The grant ignores deadlines | The time that a want spends on its way, which the keeper adds to the deadline |
+| A sick shard delays no healthy one | `TestASickShardDelaysNoReadOfAHealthyOne` | No entry is served while reads queue on another shard | Shared processors and locks, which virtual time lacks |
+
+The last test's first draft failed its limit of 40 ms. So did a control with no fault (49 reads of 22,000, against 49 to 78 with one), so the test now fixes the model's latency at 0.1 ms
+where it drew up to 2 ms, and keeps the limit. Late decoding was dropped as one of its faults, since the shard often refused nothing under it.
+
 ## Soaks
 
 `freshet bench workloads/soak.yaml --scale 0.15`: 31 minutes of random overlapping faults, 19,000 reads a
