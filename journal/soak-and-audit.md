@@ -265,6 +265,10 @@ The audit's README neither checks these promises nor lists them as unchecked:
 
 ## The audit at 560daca
 
+`make audit` ran once, with the new seed 662803, on 14 busy cores. **All 36 trials passed,** the upgrade included. They checked 4.5 million answers
+and 220,507 acknowledged writes, through 495 faults. The stalest answer was 1.873 s behind, and no second exceeded an origin limit. Eight overlapping steps could not run:
+five schema changes, two steps on decoders with no stream open, and a turn of `members` in which four reloads were refused.
+
 The two findings of the audit at 1d6ce85 ended as follows.
 
 - **The refused large row is fixed in part.** The client now judges silence by the main connection. Once a small read has found the node silent, the refusal came after 173 to 188 ms
