@@ -66,6 +66,7 @@ On 12 cores that had other work too, the 20 parts took 32 minutes.
 | 563edfa, fadc3f3 | None |
 | 8281c3b, with scouts, two guards and tokens that name a run | None, in 38 million faults and 680 million answers |
 | e57a4e1, where keepers shun members and nodes ignore repeated fills | None |
+| 1d6ce85, where shares are offered sooner | None in the first 500,000, which is all that ran |
 
 At 8854019 the first 50,000 seeds gave exactly the counts of 8281c3b, down to the number of events.
 

@@ -330,7 +330,13 @@ At e57a4e1, with the new store, seed 70919 had 210 faults of every kind, no viol
 Goroutines (65, 68), slots (1, 1) and retained WAL (1.2, 1.7 MB) were flat. A node's memory went from 75 to 93 MB, and at most to 127: it is now taken as rows
 arrive, so it climbs after each cold start, of which the first fifth had two.
 At cc59226, seed 81133 let no node die. It had 237 faults and no violation, and its peak was 600. By fifths, memory was 89, 96, 97, 98 and 99 MB
-(at most 135), and goroutines 66 to 69. We take the last 3 MB for inserted rows, but did not check; the earlier such run stayed at 104 to 105.
+(at most 135), and goroutines 66 to 69. The earlier such run stayed at 104 to 105.
+
+**Wrong guess: the last 3 MB were inserted rows.** A run of 20 minutes at 1d6ce85 (seed 92461, 132 faults) took heap profiles, and every store was full from minute 5.
+A node's anonymous memory still went from 71 to 78 MB, with swings of 20 between samples, and its live heap from 9.2 to 10.9. That was in the peer links' encoders, each of which
+keeps a buffer as large as its largest message (up to about 4 MB), and in the keepers' logs. Both are bounded, and the rest of the heap was flat. The profiler's own table
+added 1.1 MB. About 2 MB is unaccounted for, and so short a run cannot rule out a slow leak. It had no violation, but **failed** its last limit, with a p99 of 20 ms
+against 10. It had four processors, shared with the profiling, and the generator itself was 22 ms late for 1% of its calls.
 
 ## Faults on a slow machine
 

@@ -97,4 +97,4 @@ to learn its length. A whole read costs several microseconds, so this path canno
 were measured to add. We did not find where the rest goes.
 
 Tokens sent under `tramline.yaml` at scale 0.15, in the two 10 s windows after warm-up: 60 to 62% empty, mean 22 to 23
-bytes, p90 47, p99 142 to 186, longest 472.
+bytes, p90 47, p99 142 to 186, longest 472. At 1d6ce85, over a whole minute: 64% empty, mean 20, p90 47, p99 141, longest 474.
