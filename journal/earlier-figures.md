@@ -145,3 +145,16 @@ Some runs of `8af5b28` to `fb2bf58` shared B with the audit or the tests. None f
 - On 14 processors at a load average of about 50, Freshet suffered more than the baselines. It lost 0.04 and 0.07 s to the failovers, 0.15 and 0.17 to killed nodes, and 8.7 to lag.
   They lost 0.01 to 0.05, 0.01 to 0.02, and 0.5 to 0.8, the last with 118,000 violations each.
 - Timed in turn with `cc59226` for 6 s, the nodes took 1.68, 1.92 and 2.05 cores against 1.62, 1.71 and 1.90, and p99 was 2.8, 3.2 and 9.1 ms against 2.8 to 2.9.
+
+## B on a slow day
+
+These are of `b0d69d1` and `33a7d20`, before [the store was held to two thirds of the processors](bench.md#the-store-gets-two-thirds-of-the-processors). None had a violation.
+
+| Measure | Three runs |
+| --- | --- |
+| The main job's p99, ms | 3.5, 4.7, **9.8** |
+| Reading one's own write, p99, ms; a strict read, one run | **6.7, 10.6, 17.4**; **16.1** |
+| k reads/s per core: Freshet; memcached | 45 to 50; 83 to 186, a ratio of 0.41 |
+| `lost_s` to a deposed primary | 0.08, **0.36**, **0.54** |
+| `lost_s` to lag | 2.24, **2.80**, **3.12** |
+| Reads refused for one node's fault | 1, 155 and 0. [Keepers](budget-guard.md#offers-that-went-astray) and [the client](two-copies.md#one-refuses-and-the-other-hiccups) have since changed. |
