@@ -158,3 +158,6 @@ These are of `b0d69d1` and `33a7d20`, before [the store was held to two thirds o
 | `lost_s` to a deposed primary | 0.08, **0.36**, **0.54** |
 | `lost_s` to lag | 2.24, **2.80**, **3.12** |
 | Reads refused for one node's fault | 1, 155 and 0. [Keepers](budget-guard.md#offers-that-went-astray) and [the client](two-copies.md#one-refuses-and-the-other-hiccups) have since changed. |
+
+An idle node took 2.7 to 3.0% of a core then, and 4.6 to 4.8% at `560daca`. That is the machine: in three alternating pairs, `009a21c`, which serves as `33a7d20` does,
+took 4.8 to 5.1%, and `560daca` 4.5 to 4.7%.
