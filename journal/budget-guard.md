@@ -103,8 +103,10 @@ held both for 1 s with a well partner, and then not again for 10 s, in case the 
 
 A keeper can still hold both for about 2 s after its partner changes. Offering at once would shorten that, but would hand the share to a partner that has only just died.
 The first of these tests began with a limit of 150 ms, which 4 of 400 seeds missed by 8 to 25 ms, in the one that we read because the share was still changing hands.
-With a second more, one seed had a single fill of 350 ms. The limit is 500 ms, which tells the stall from a slow fill. The older `TestMissesGoOnWhileAKeeperIsLost` has that tail too:
-in 1,000 seeds, two kills and two pauses had a read of 152 to 318 ms.
+With a second more, one seed had a single read of 350 ms, whose cause we did not establish. The limit is 500 ms, which tells the stall from a slow fill. The older `TestMissesGoOnWhileAKeeperIsLost` has that tail too:
+of 3,000 runs, five had a read of 152 to 318 ms before this change, and the same five and a sixth after it. In the worst (`paused`, seed 62), a node registered
+anew, and the simulator delivered a want of its old registration after one of the new. The result went to the old one, and the want was repeated 300 ms later.
+One connection would have kept their order. The other five were not traced.
 
 ### What a killed node cost
 
