@@ -3,7 +3,7 @@ VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo dev)
 GOOS    ?= $(shell $(GO) env GOOS)
 GOARCH  ?= $(shell $(GO) env GOARCH)
 RELEASE  = freshet-$(VERSION)-$(GOOS)-$(GOARCH)
-COMPILE  = CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X github.com/freshet/freshet/internal/admin.release=$(VERSION)'
+COMPILE  = CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X github.com/freshet/freshet/internal/node/admin.release=$(VERSION)'
 
 # Some programs are modules of their own, to keep their dependencies out of the library's.
 MODULES = . baseline test/audit test/clients
@@ -11,7 +11,7 @@ MODULES = . baseline test/audit test/clients
 LINT_VERSION = v2.16.0
 GOLANGCI_LINT ?= $(shell command -v golangci-lint || echo $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION))
 
-.PHONY: build binary postgres test test-clients test-baseline compare audit demo lint dist clean
+.PHONY: build binary postgres test test-quick test-clients test-baseline compare roofline audit demo lint dist clean
 
 # Builds bin/freshet. Only the sandbox needs PostgreSQL, so the lack of one is no failure here.
 build: binary
@@ -26,11 +26,20 @@ postgres: binary
 
 # Each package's tests already run on all cores, many with servers of their own.
 PACKAGES_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 3 ? n : 3)))
+# An end-to-end test runs up to a dozen processes.
+CLUSTERS_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 4 ? 2 : n / 2)))
 
-# TESTFLAGS=-race adds the race detector.
+# TESTFLAGS=-race adds the race detector. The simulator and the last two packages fill the machine,
+# or need it to keep time, so they take turns.
 test: postgres
-	$(GO) test -p $(PACKAGES_AT_ONCE) -timeout 30m $(TESTFLAGS) ./...
-	$(GO) test -tags freshet_flaws ./internal/sim -run 'Without|Flaw'
+	$(GO) test -p $(PACKAGES_AT_ONCE) -timeout 60m $(TESTFLAGS) $$($(GO) list ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
+	$(GO) test -timeout 60m $(TESTFLAGS) ./internal/lab/sim
+	$(GO) test -p 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 60m $(TESTFLAGS) ./internal/lab/bench ./test/e2e
+	$(GO) test -tags freshet_flaws ./internal/lab/sim -run 'Without|Flaw'
+
+# The rules of a read and of a proof, and a few seeds of each simulated fault. Needs no PostgreSQL.
+test-quick:
+	$(GO) test -short $(addprefix ./internal/,model/... config/... cache/... keeper/... client/... lab/sim/...)
 
 # Runs stock Redis clients against a sandbox. Needs npm and micromamba.
 test-clients: postgres
@@ -47,6 +56,12 @@ compare: postgres
 	CGO_ENABLED=0 $(GO) -C baseline build -o ../bin/compare ./cmd/compare
 	scripts/with-peers bin/compare $(ARGS)
 
+# Measures this machine's limits, and prints each critical path beside its floor. It needs Linux and
+# 6 GB of memory. For other shapes: make roofline ROOFLINEFLAGS=-help
+roofline: postgres
+	CGO_ENABLED=0 $(GO) build -o bin/ ./test/roofline/...
+	bin/roofline $(ROOFLINEFLAGS)
+
 # Checks the promises from outside, under faults. AUDITFLAGS='-seed 7' varies it.
 audit: postgres
 	$(GO) test -C test/audit ./...
@@ -61,6 +76,8 @@ lint:
 		(cd $$module && $(GO) mod tidy -diff && $(GO) vet ./... && $(GOLANGCI_LINT) run) || exit; \
 	done
 	$(GO) vet -tags freshet_flaws ./...
+	GOOS=windows $(GO) build .
+	GOOS=darwin $(GO) build -o /dev/null ./cmd/freshet
 
 # Packs a static binary for GOOS and GOARCH with its manual.
 dist:

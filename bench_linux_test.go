@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,16 +15,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/client/nap"
 	"github.com/freshet/freshet/internal/edge"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // The benchmarks read a constant row from edge servers in a second process, so that each side's
@@ -33,16 +32,26 @@ const serveVariable = "FRESHET_BENCHMARK_NODES"
 
 // serving describes the nodes of a benchmark.
 type serving struct {
-	rowBytes int
-	tls      bool
+	nodes, rowBytes int
+	// full gives every node every slot.
+	full, tls bool
+	// loses closes one node when the measurement starts.
+	loses bool
+	// work is added to each read, of which a node then does one at a time.
+	work time.Duration
 }
 
-var usual = serving{rowBytes: 400}
+var usual = serving{nodes: 4, rowBytes: 400}
 
 func TestMain(m *testing.M) {
 	var s serving
-	if _, err := fmt.Sscan(os.Getenv(serveVariable), &s.rowBytes, &s.tls); err == nil {
+	if _, err := fmt.Sscan(os.Getenv(serveVariable), &s.nodes, &s.rowBytes, &s.full, &s.tls, &s.loses, &s.work); err == nil {
 		serveConstantRows(s)
+		return
+	}
+	var a application
+	if json.Unmarshal([]byte(os.Getenv(applicationVariable)), &a) == nil {
+		a.run()
 		return
 	}
 	os.Exit(m.Run())
@@ -60,10 +69,19 @@ func (s serving) configs() (server, client *tls.Config) {
 
 type constantCache struct {
 	node
-	row string
+	row     string
+	work    time.Duration
+	working sync.Mutex
 }
 
-func (c *constantCache) Try(_ *cache.Read, answer *cache.Answer) bool {
+func (c *constantCache) Try(read *cache.Read, answer *cache.Answer) bool {
+	if c.work > 0 {
+		c.working.Lock()
+		defer c.working.Unlock()
+		for start := time.Now(); time.Since(start) < c.work; {
+		}
+	}
+	answer.FreshUntil = read.Arrived.Add(1900 * time.Millisecond)
 	answer.Status, answer.Row = cache.Found, append(answer.Row[:0], c.row...)
 	return true
 }
@@ -72,7 +90,7 @@ func (c *constantCache) Try(_ *cache.Read, answer *cache.Answer) bool {
 func serveConstantRows(s serving) {
 	var listeners []net.Listener
 	var nodes []placement.Node
-	for i := range 4 {
+	for i := range s.nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			panic(err)
@@ -81,17 +99,26 @@ func serveConstantRows(s serving) {
 		nodes = append(nodes, placement.Node{ID: placement.NodeID(fmt.Sprint("node", i)), Addr: listener.Addr().String(), State: placement.Active})
 	}
 	topology := placement.New(nodes)
+	if s.full {
+		topology = placement.NewWithCopies(nodes, placement.All)
+	}
 	config, _ := s.configs()
+	var last *edge.Server
 	for i, listener := range listeners {
 		server := edge.New(edge.Options{
-			Cache: &constantCache{row: strings.Repeat("x", s.rowBytes)}, TLS: config,
+			Cache: &constantCache{row: strings.Repeat("x", s.rowBytes), work: s.work}, TLS: config,
 			Self: string(nodes[i].ID), Topology: func() *placement.Map { return topology },
 		})
 		go func() { _ = server.Serve(listener) }()
+		last = server
 	}
 	fmt.Println(nodes[0].Addr)
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		fmt.Println(int64(cpuTime()))
+		if s.loses {
+			s.loses = false
+			last.Close()
+		}
 	}
 }
 
@@ -108,26 +135,34 @@ var benchmarkKeys = func() (keys [1 << 16]string) {
 	return keys
 }()
 
-// measure runs load, which reads b.N keys and fills in each one's latency.
-func measure(b *testing.B, s serving, options freshet.Options, load func(*freshet.Client, []time.Duration)) {
+// startNodes returns a node's address, and a way to ask for the CPU time of them all.
+func startNodes(b *testing.B, s serving) (addr string, cpu func() time.Duration) {
 	nodes := exec.CommandContext(b.Context(), os.Args[0])
-	nodes.Env = append(os.Environ(), fmt.Sprintf("%s=%d %t", serveVariable, s.rowBytes, s.tls))
+	nodes.Env = append(os.Environ(), fmt.Sprintf("%s=%d %d %t %t %t %d", serveVariable, s.nodes, s.rowBytes, s.full, s.tls, s.loses, s.work))
+	if s.work > 0 && s.nodes == 1 {
+		nodes.Env = append(nodes.Env, "GOMAXPROCS=1")
+	}
 	in, _ := nodes.StdinPipe()
 	out, _ := nodes.StdoutPipe()
 	check(b, nodes.Start())
-	defer func() { _, _ = in.Close(), nodes.Wait() }()
-	nodesTime := func() (t time.Duration) {
+	b.Cleanup(func() { _, _ = in.Close(), nodes.Wait() })
+	_, _ = fmt.Fscanln(out, &addr)
+	return addr, func() (t time.Duration) {
 		fmt.Fprintln(in)
 		_, _ = fmt.Fscanln(out, &t)
 		return t
 	}
+}
+
+// measure runs load, which reads b.N keys and fills in each one's latency.
+func measure(b *testing.B, s serving, options freshet.Options, load func(*freshet.Client, []time.Duration)) {
+	addr, nodesTime := startNodes(b, s)
 	_, options.TLS = s.configs()
-	options.Addrs = make([]string, 1)
-	_, _ = fmt.Fscanln(out, &options.Addrs[0])
+	options.Addrs = []string{addr}
 	client, err := freshet.Connect(b.Context(), options)
 	check(b, err)
 	defer client.Close()
-	await(b, "connections", func() bool { return client.Stats().Nodes == 4 })
+	await(b, "connections", func() bool { return client.Stats().Nodes == s.nodes })
 
 	latencies := slices.Repeat([]time.Duration{-1}, b.N)
 	// An application has a heap. With none, the collector would run every few milliseconds.
@@ -152,13 +187,11 @@ func measure(b *testing.B, s serving, options freshet.Options, load func(*freshe
 
 func BenchmarkClosedLoop(b *testing.B) {
 	for _, goroutines := range []int{1, 8, 64, 1000} {
-		for _, linger := range []time.Duration{-1, 0} {
-			b.Run(fmt.Sprintf("goroutines=%d/linger=%t", goroutines, linger == 0), func(b *testing.B) {
-				measure(b, usual, freshet.Options{Linger: linger}, func(client *freshet.Client, latencies []time.Duration) {
-					closedLoop(client, benchmarkKeys[:], goroutines, 1, latencies)
-				})
+		b.Run(fmt.Sprint("goroutines=", goroutines), func(b *testing.B) {
+			measure(b, usual, freshet.Options{}, func(client *freshet.Client, latencies []time.Duration) {
+				closedLoop(client, benchmarkKeys[:], goroutines, 1, latencies)
 			})
-		}
+		})
 	}
 }
 
@@ -197,55 +230,13 @@ func BenchmarkRows(b *testing.B) {
 			for _, secure := range []bool{false, true} {
 				b.Run(fmt.Sprintf("bytes=%d/keys=%d/tls=%t", rowBytes, keys, secure), func(b *testing.B) {
 					b.SetBytes(int64(rowBytes))
-					measure(b, serving{rowBytes, secure}, freshet.Options{Timeout: time.Minute}, func(client *freshet.Client, latencies []time.Duration) {
+					measure(b, serving{nodes: 4, rowBytes: rowBytes, tls: secure}, freshet.Options{Timeout: time.Minute}, func(client *freshet.Client, latencies []time.Duration) {
 						closedLoop(client, benchmarkKeys[:min(len(benchmarkKeys), 1<<30/rowBytes)], 16, keys, latencies)
 					})
 				})
 			}
 		}
 	}
-}
-
-// BenchmarkOpenLoop reads 125,000 keys a second, in small bursts. The case "none" reads nothing,
-// and gives the generator's own CPU time to subtract.
-func BenchmarkOpenLoop(b *testing.B) {
-	const gap, tick = time.Second / 125_000, 250 * time.Microsecond
-	ways := map[string]func(*freshet.Client, string, freshet.Callback){
-		"none": func(_ *freshet.Client, _ string, done freshet.Callback) { done(nil, nil) },
-		"callback": func(c *freshet.Client, key string, done freshet.Callback) {
-			c.GetAsync(context.Background(), key, done)
-		},
-		"goroutine": func(c *freshet.Client, key string, done freshet.Callback) {
-			go func() { done(c.Get(context.Background(), key)) }()
-		},
-	}
-	run := func(way string, linger time.Duration) {
-		b.Run(fmt.Sprintf("%s/linger=%v", way, max(linger, 0)), func(b *testing.B) {
-			measure(b, usual, freshet.Options{Linger: linger}, func(client *freshet.Client, latencies []time.Duration) {
-				var done atomic.Int64
-				start, read := time.Now(), ways[way]
-				sleeper := nap.New()
-				defer sleeper.Close()
-				for i := 0; i < b.N; {
-					sleeper.Sleep(tick - time.Since(start)%tick)
-					for due := min(int(time.Since(start)/gap), b.N); i < due; i++ {
-						latency, intended := &latencies[i], time.Duration(i)*gap
-						read(client, benchmarkKeys[i%len(benchmarkKeys)], func(freshet.Row, error) {
-							*latency = time.Since(start) - intended
-							done.Add(1)
-						})
-					}
-				}
-				await(b, "the last answers", func() bool { return done.Load() == int64(b.N) })
-			})
-		})
-	}
-	run("none", -1)
-	for _, linger := range []time.Duration{-1, 300 * time.Microsecond, 500 * time.Microsecond, time.Millisecond} {
-		run("callback", linger)
-	}
-	run("goroutine", -1)
-	run("goroutine", 300*time.Microsecond)
 }
 
 // BenchmarkBacklog keeps 100,000 reads waiting, as after a stall. The client must then still

@@ -1,23 +1,21 @@
 package freshet
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/freshet/freshet/internal/client/dispatch"
-	"github.com/freshet/freshet/internal/postgres/fill"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/client/local"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 // Client reads from a Freshet cluster. It is safe for concurrent use.
 type Client struct {
 	dispatcher *dispatch.Dispatcher
-	filler     *fill.Filler // nil without Options.DatabaseURL
+	// local is nil without Options.Local.
+	local   *local.Reader
+	observe func(Observation)
 }
-
-// Stats counts what a Client has done.
-type Stats = dispatch.Stats
 
 // Connect returns a client as soon as one node answers, and an error if none does. From then on
 // the client reconnects by itself, and ctx no longer matters.
@@ -26,65 +24,54 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("freshet: connect: %w", err)
 	}
-	c := new(Client)
-	if options.DatabaseURL != "" {
-		credentials, err := fill.ParseCredentials(options.DatabaseURL)
-		if err != nil {
-			return nil, fmt.Errorf("freshet: connect: Options.DatabaseURL: %w", err)
+	c := &Client{observe: options.Observe}
+	if options.Local != "" {
+		c.local = local.Start(local.Options{Path: options.Local, Password: options.Password})
+		if settings.Near = c.local.Node(); settings.Near.Addr == "" && len(settings.Seeds) == 0 {
+			c.local.Close()
+			return nil, fmt.Errorf("freshet: connect: Options.Addrs is empty, and Options.Local has no node: %w", c.local.Problem())
 		}
-		c.filler = fill.New(fill.Options{
-			ApplicationName:   "freshet:client:fill",
-			Credentials:       credentials,
-			MaxConnsPerMember: cmp.Or(options.MaxConnsPerMember, 2),
-		})
-		settings.Filler = c.filler
 	}
 	if c.dispatcher, err = dispatch.Start(ctx, settings); err != nil {
-		c.closeFiller()
+		c.local.Close()
 		return nil, fmt.Errorf("freshet: connect: %w", err)
+	}
+	if c.local != nil {
+		c.local.Follow(c.dispatcher.Prefer) // its misses then bring the rows to its memory
 	}
 	return c, nil
 }
 
 // Close ends waiting reads with ErrClosed, and closes all connections.
 func (c *Client) Close() {
+	c.local.Close()
 	c.dispatcher.Close()
-	c.closeFiller()
 }
-
-func (c *Client) closeFiller() {
-	if c.filler != nil {
-		c.filler.Close()
-	}
-}
-
-// Stats returns the counts so far.
-func (c *Client) Stats() Stats { return c.dispatcher.Stats() }
 
 // Get returns a key's row, or nil if there is none. The answer reflects every write that was
 // acknowledged more than 2 s before the call.
 func (c *Client) Get(ctx context.Context, key string) (Row, error) {
-	return c.get(ctx, dispatch.Request{Mode: wire.Bounded}, key)
+	return c.get(ctx, dispatch.Request{Mode: read.Bounded}, key)
 }
 
 // GetStrict is like Get, but reflects every write acknowledged before the call. It waits for the
 // node to hear from the database, which takes a few milliseconds.
 func (c *Client) GetStrict(ctx context.Context, key string) (Row, error) {
-	return c.get(ctx, dispatch.Request{Mode: wire.Strict}, key)
+	return c.get(ctx, dispatch.Request{Mode: read.Strict}, key)
 }
 
 // GetMany is Get for several keys at once, with a result for each, in order. The rows are not
 // from one snapshot.
 func (c *Client) GetMany(ctx context.Context, keys []string) []Result {
-	return c.getMany(ctx, dispatch.Request{Mode: wire.Bounded}, keys)
+	return c.getMany(ctx, dispatch.Request{Mode: read.Bounded}, keys)
 }
 
 // GetAsync is Get for callers that do not want to wait. See Callback for the rules.
 func (c *Client) GetAsync(ctx context.Context, key string, done Callback) {
-	c.dispatcher.Submit(ctx, dispatch.Request{Mode: wire.Bounded}, oneCallback(done), key)
+	c.getAsync(ctx, dispatch.Request{Mode: read.Bounded}, key, done)
 }
 
 // GetManyAsync is GetMany for callers that do not want to wait. It does not keep the slice.
 func (c *Client) GetManyAsync(ctx context.Context, keys []string, each ManyCallback) {
-	c.dispatcher.Submit(ctx, dispatch.Request{Mode: wire.Bounded}, manyCallback(each), keys...)
+	c.getManyAsync(ctx, dispatch.Request{Mode: read.Bounded}, keys, each)
 }

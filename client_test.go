@@ -19,8 +19,8 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/edge"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 func TestEachKeyOfAMultiGetHasItsOwnOutcome(t *testing.T) {
@@ -108,17 +108,28 @@ type hasty struct{ context.Context }
 
 func (hasty) Deadline() (time.Time, bool) { return time.Now().Add(time.Minute), true }
 
-func TestAMissedDeadlineIsRetryableWhoeverNoticesIt(t *testing.T) {
+func TestAMissedDeadlineIsRetryableOnlyIfTheClusterIsToBlame(t *testing.T) {
 	c := newCluster(t, 1)
-	c.nodes[0].behave(func(*cache.Read, *cache.Answer) bool { return false })
+	c.nodes[0].behave(stall)
+	// A node that has yet to reply is not in doubt before some hedging delays have passed.
+	patient := c.connect(freshet.Options{Timeout: time.Hour, HedgeAfter: time.Hour})
 	client := c.connect(freshet.Options{Timeout: time.Hour})
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	for _, when := range []string{"during the read", "before the read"} {
-		if _, err := client.Get(hasty{ctx}, "t:1"); !freshet.Retryable(err) || !errors.Is(err, context.DeadlineExceeded) {
+	expect := func(when string, client *freshet.Client, wait time.Duration, blame error) {
+		ctx, cancel := context.WithTimeout(t.Context(), wait)
+		defer cancel()
+		if blame != nil {
+			ctx = hasty{ctx}
+		}
+		_, err := client.Get(ctx, "t:1")
+		if !errors.Is(err, context.DeadlineExceeded) || freshet.Retryable(err) != (blame != nil) || blame != nil && !errors.Is(err, blame) {
 			t.Errorf("%s: %v", when, err)
 		}
 	}
+	expect("before the read", client, 0, nil)
+	expect("while the node holds the read", client, 500*time.Millisecond, freshet.ErrRefused)
+	c.nodes[0].pause(t)
+	expect("before an answer is due", patient, 5*time.Millisecond, nil)
+	expect("while the node is silent", patient, 500*time.Millisecond, freshet.ErrUnavailable)
 }
 
 func TestWaitingReadsHoldUpNoHitUntilTheLimit(t *testing.T) {
@@ -181,7 +192,7 @@ func TestEveryReadOfABurstGetsItsOwnRow(t *testing.T) {
 }
 
 func TestConnectSaysWhatIsWrong(t *testing.T) {
-	c := newCluster(t, 1, func(c *cluster) { c.auth = edge.Auth{Read: "right"} })
+	c := newCluster(t, 1, func(c *cluster) { c.auth = config.Auth{Read: config.Secrets{"right"}} })
 	for name, test := range map[string]struct {
 		options   freshet.Options
 		mentions  string
@@ -205,7 +216,7 @@ func TestTLSIsVerified(t *testing.T) {
 	lender := httptest.NewTLSServer(http.NotFoundHandler())
 	lender.Close()
 	c := newCluster(t, 2, func(c *cluster) {
-		c.tls, c.auth = &tls.Config{Certificates: lender.TLS.Certificates}, edge.Auth{Read: "secret"}
+		c.tls, c.auth = &tls.Config{Certificates: lender.TLS.Certificates}, config.Auth{Read: config.Secrets{"secret"}}
 	})
 	trusting := lender.Client().Transport.(*http.Transport).TLSClientConfig
 	readInBursts(t, c.connect(freshet.Options{TLS: trusting, Password: "secret"}))
@@ -231,14 +242,50 @@ func TestDecodeKeepsAbsenceErrorsAndBigNumbers(t *testing.T) {
 	}
 }
 
+func TestDecodeNamesTheKeyAndTheColumnThatItCannotFill(t *testing.T) {
+	client := newCluster(t, 1).connect(freshet.Options{})
+	type trip struct {
+		Key       string
+		DeletedAt *time.Time
+	}
+	for _, result := range client.GetMany(t.Context(), []string{"trips:42", "trips:42"}) {
+		_, err := freshet.Decode[trip](result.Row, result.Err)
+		if err == nil || !strings.Contains(err.Error(), `decode "trips:42"`) || !strings.Contains(err.Error(), `"deleted_at"`) {
+			t.Error(err)
+		}
+	}
+}
+
+func TestObserveSeesHowEveryReadEnds(t *testing.T) {
+	c := newCluster(t, 1)
+	c.nodes[0].behave(func(read *cache.Read, _ *cache.Answer) bool { return string(read.Key) != "t:slow" })
+	seen := make(chan freshet.Observation, 1)
+	client := c.connect(freshet.Options{Observe: func(o freshet.Observation) { seen <- o }})
+	const held = 20 * time.Millisecond
+	go func() {
+		caller := <-c.nodes[0].waiting
+		time.Sleep(held)
+		caller.Answer(cache.Answer{Status: cache.Refused})
+	}()
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for key, ctx := range map[string]context.Context{"t:1": t.Context(), "t:slow": t.Context(), "t:cancelled": cancelled} {
+		_, err := client.Get(ctx, key)
+		o, slow := <-seen, key == "t:slow"
+		if o.Key != key || o.Context != ctx || !errors.Is(o.Err, err) || (err == nil) != (key == "t:1") || o.Waited != slow || slow && o.Took < held {
+			t.Errorf("%s ended with %v, and was seen as %+v", key, err, o)
+		}
+	}
+}
+
 func TestTheClientImportsNoneOfTheServer(t *testing.T) {
 	imports, err := exec.Command("go", "list", "-deps", ".").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, server := range []string{"internal/cache", "internal/keeper", "internal/edge", "internal/store", "internal/config", "etcd", "prometheus"} {
+	for _, server := range []string{"internal/cache\n", "internal/cache/follow", "internal/edge/share", "internal/keeper", "internal/edge\n", "internal/cluster\n", "internal/cluster/peer", "internal/node", "internal/config", "etcd", "prometheus"} {
 		if bytes.Contains(imports, []byte(server)) {
-			t.Errorf("the client imports %s", server)
+			t.Errorf("the client imports %q", server)
 		}
 	}
 }

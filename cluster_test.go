@@ -14,20 +14,21 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/sandbox/ports"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // cluster is real edge servers on real sockets, in front of scripted caches.
 type cluster struct {
-	t     *testing.T
-	nodes []*node
-	auth  edge.Auth
-	tls   *tls.Config
+	t      *testing.T
+	nodes  []*node
+	auth   config.Auth
+	tls    *tls.Config
+	copies int
 }
 
 // script decides a read. It returns false to make the read wait.
@@ -41,7 +42,6 @@ type node struct {
 	script   atomic.Pointer[script]
 	reads    atomic.Int64
 	waiting  chan cache.Caller
-	stored   chan origin.Fill
 	// gate is locked to freeze the node's side of every connection.
 	gate sync.RWMutex
 	// turnsAway leaves new connections unanswered.
@@ -52,7 +52,7 @@ func rowOf(key string) string { return fmt.Sprintf(`{"key":%q}`, key) }
 
 func (n *node) Try(read *cache.Read, answer *cache.Answer) bool {
 	n.reads.Add(1)
-	*answer = cache.Answer{Row: []byte(rowOf(string(read.Key))), Token: bytes.Clone(read.Token)}
+	*answer = cache.Answer{Row: []byte(rowOf(string(read.Key))), Token: bytes.Clone(read.Token), FreshUntil: read.Arrived.Add(1900 * time.Millisecond)}
 	if held := n.topology.Load(); !holds(held, n.ID, read.Key) {
 		answer.Status = cache.Elsewhere
 	} else if s := n.script.Load(); s != nil {
@@ -76,8 +76,6 @@ func (n *node) Await(_ clock.Instant, _ *cache.Read, _ clock.Instant, caller cac
 	default:
 	}
 }
-
-func (n *node) Store(_ clock.Instant, _ origin.Lease, fill origin.Fill) { n.stored <- fill }
 
 func (n *node) behave(s script) { n.script.Store(&s) }
 
@@ -148,7 +146,7 @@ func (c *cluster) add() *node {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	n := &node{waiting: make(chan cache.Caller, 1024), stored: make(chan origin.Fill, 1024)}
+	n := &node{waiting: make(chan cache.Caller, 1024)}
 	n.Node = placement.Node{ID: placement.NodeID(fmt.Sprint("node", len(c.nodes))), Addr: addr, State: placement.Active}
 	c.nodes = append(c.nodes, n)
 	return n
@@ -164,7 +162,7 @@ func mapOf(members ...*node) *placement.Map {
 
 // announce tells every node who the members are.
 func (c *cluster) announce(members ...*node) {
-	m := mapOf(members...)
+	m := placement.NewWithCopies(mapOf(members...).Nodes, c.copies)
 	for _, n := range c.nodes {
 		n.topology.Store(m)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"strings"
 	"unicode/utf8"
 
@@ -13,6 +12,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/freshet/freshet/internal/client/pgxtx"
 )
 
 // Commit commits tx in place of tx.Commit, and makes the session's later reads reflect it. The
@@ -22,11 +23,16 @@ import (
 // shard, which is always right, but makes its reads of other keys wait if the shard lags.
 //
 // An error matches one of ErrNotCommitted, ErrCommitUnknown, ErrUnacknowledged and ErrNoToken.
-// Tx must be the outermost transaction, not a savepoint, and is closed afterwards.
+// Tx must be the outermost transaction, not a savepoint, and is closed afterwards. Inside
+// pgx.BeginFunc, call Commit last and return its error.
 func (s *Session) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
-	token, err := commit(ctx, tx, keys)
+	return s.cover(commit(ctx, tx, keys))
+}
+
+// cover ends a commit, whose token the session gains.
+func (s *Session) cover(token string, err error) error {
 	if err == nil {
-		if err = s.state.add(token); err != nil {
+		if err = s.state.Add(token); err != nil {
 			err = fmt.Errorf("%w: %w", ErrNoToken, err)
 		}
 	}
@@ -40,21 +46,25 @@ func (s *Session) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
 type commitStep int
 
 const (
-	stepTriggers commitStep = iota
-	stepSettings
+	stepDeclare commitStep = iota
 	stepCommit
+	stepSettings
 	stepToken
 )
 
-var commitSQL = [...]string{
-	// Deferred triggers could change the settings after they are read, or warn during COMMIT.
-	stepTriggers: "SET CONSTRAINTS ALL IMMEDIATE",
-	// SET LOCAL is gone after COMMIT, so freshet.token cannot see it. And a cancelled wait for a
-	// replica shows only as a warning, which client_min_messages could hide.
-	stepSettings: "SELECT pg_catalog.current_setting('synchronous_commit'), pg_catalog.set_config('client_min_messages', 'warning', true)",
-	stepCommit:   "COMMIT",
-	stepToken:    "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]), quorum FROM freshet.shard",
-}
+// Two settings matter as they are at the very end of the transaction, after its deferred triggers.
+// SET LOCAL synchronous_commit is gone after COMMIT, so freshet.token cannot see it. And a cancelled
+// wait for a replica shows only as a warning, which client_min_messages could hide.
+//
+// COMMIT runs the query of a cursor WITH HOLD at just that moment, and keeps its row.
+const (
+	settingsCursor = "freshet_commit"
+	declareSQL     = "DECLARE " + settingsCursor + " NO SCROLL CURSOR WITH HOLD FOR SELECT " +
+		"pg_catalog.current_setting('synchronous_commit'), pg_catalog.set_config('client_min_messages', 'warning', true)"
+	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]), quorum FROM freshet.shard"
+	// reopenSQL gives pgx.BeginFunc or database/sql something to commit.
+	reopenSQL = "BEGIN READ ONLY"
+)
 
 // spent is a context with which a pgx.Tx does its bookkeeping but sends nothing.
 var spent = func() context.Context {
@@ -65,11 +75,12 @@ var spent = func() context.Context {
 
 func commit(ctx context.Context, tx pgx.Tx, keys []string) (token string, err error) {
 	// The batch bypasses tx, so it must not reach a connection that is back in its pool, nor
-	// commit the transaction around a savepoint. Pgx has no direct way to ask about either.
+	// commit the transaction around a savepoint.
 	if _, err := tx.Prepare(spent, "", ""); errors.Is(err, pgx.ErrTxClosed) {
-		return "", fmt.Errorf("%w: %w", ErrNotCommitted, err)
+		return "", endedAlready(err)
 	}
-	if reflect.TypeOf(tx).String() == "*pgx.dbSimulatedNestedTx" {
+	facts := pgxtx.Inspect(tx)
+	if facts.Savepoint {
 		return "", fmt.Errorf("%w: this is a savepoint; pass the outermost transaction", ErrNotCommitted)
 	}
 	conn := tx.Conn().PgConn()
@@ -80,11 +91,14 @@ func commit(ctx context.Context, tx pgx.Tx, keys []string) (token string, err er
 	}
 
 	var reply commitReply
-	broken := reply.exchange(ctx, conn, keyArray)
+	queueCommit(conn.Frontend(), facts.CommitQuery, keyArray, facts.InBeginFunc)
+	broken := reply.exchange(ctx, conn)
 	switch {
 	case broken != nil:
 		_ = conn.Close(spent)
 		_ = tx.Rollback(spent)
+	case reply.committed && facts.InBeginFunc:
+		// BeginFunc would report a closed transaction as a failure.
 	case conn.TxStatus() == 'I':
 		// This closes tx, and returns a pool's connection.
 		_ = tx.Commit(spent)
@@ -92,6 +106,30 @@ func commit(ctx context.Context, tx pgx.Tx, keys []string) (token string, err er
 		_ = tx.Rollback(ctx)
 	}
 	return reply.token, reply.verdict(broken)
+}
+
+func endedAlready(cause error) error {
+	return fmt.Errorf("%w: it had ended already; call this in place of tx.Commit: %w", ErrCommitUnknown, cause)
+}
+
+// queueCommit queues the statements of each commitStep, and perhaps reopenSQL.
+func queueCommit(frontend *pgproto3.Frontend, commitQuery string, keyArray []byte, reopen bool) {
+	queue := func(sql string, parameters ...[]byte) {
+		frontend.SendParse(&pgproto3.Parse{Query: sql})
+		frontend.SendBind(&pgproto3.Bind{Parameters: parameters})
+		frontend.SendExecute(&pgproto3.Execute{})
+	}
+	closeCursor := &pgproto3.Close{ObjectType: 'P', Name: settingsCursor}
+	frontend.SendClose(closeCursor) // in case a cancelled batch left it open
+	queue(declareSQL)
+	queue(cmp.Or(commitQuery, "COMMIT"))
+	queue("FETCH ALL FROM " + settingsCursor)
+	frontend.SendClose(closeCursor)
+	queue(tokenSQL, keyArray)
+	if reopen {
+		queue(reopenSQL)
+	}
+	frontend.SendSync(&pgproto3.Sync{})
 }
 
 func checkOpen(conn *pgconn.PgConn) error {
@@ -102,8 +140,6 @@ func checkOpen(conn *pgconn.PgConn) error {
 		return errors.New("the connection is busy; close the last query's rows first")
 	case conn.TxStatus() == 'E':
 		return pgx.ErrTxCommitRollback
-	case conn.TxStatus() != 'T':
-		return errors.New("no transaction is open on the connection")
 	}
 	return nil
 }
@@ -134,18 +170,8 @@ type commitReply struct {
 
 // exchange speaks the protocol itself, because pgx shows notices only to a handler that was set
 // before the connection was made. It returns an error if the connection is no longer usable.
-func (r *commitReply) exchange(ctx context.Context, conn *pgconn.PgConn, keyArray []byte) error {
+func (r *commitReply) exchange(ctx context.Context, conn *pgconn.PgConn) error {
 	frontend := conn.Frontend()
-	for step, sql := range commitSQL {
-		var bind pgproto3.Bind
-		if commitStep(step) == stepToken {
-			bind.Parameters = [][]byte{keyArray}
-		}
-		frontend.SendParse(&pgproto3.Parse{Query: sql})
-		frontend.SendBind(&bind)
-		frontend.SendExecute(&pgproto3.Execute{})
-	}
-	frontend.SendSync(&pgproto3.Sync{})
 	done := false
 	receive := func(ctx context.Context) error {
 		message, err := conn.ReceiveMessage(ctx)
@@ -182,14 +208,16 @@ func untilDone(ctx context.Context, conn *pgconn.PgConn, run func() error) error
 func (r *commitReply) note(message pgproto3.BackendMessage) bool {
 	switch m := message.(type) {
 	case *pgproto3.DataRow:
-		if r.step == stepSettings {
+		switch r.step {
+		case stepSettings:
 			r.durability = string(m.Values[0])
-		} else {
+		case stepToken:
 			r.token, r.quorum = string(m.Values[0]), string(m.Values[1]) == "t"
 		}
 	case *pgproto3.NoticeResponse:
-		// The warning has no code of its own, and its text is in the server's language.
-		if r.step == stepCommit && m.SeverityUnlocalized == "WARNING" {
+		// The warning has no code of its own, and its text is in the server's language. Deferred
+		// triggers may warn too.
+		if r.step == stepCommit && m.SeverityUnlocalized == "WARNING" && m.File == "syncrep.c" {
 			r.warning = m.Message
 		}
 	case *pgproto3.CommandComplete:
@@ -205,8 +233,8 @@ func (r *commitReply) note(message pgproto3.BackendMessage) bool {
 	return false
 }
 
-// notDurable is the SQLSTATE with which freshet.token refuses a commit of too low a durability.
-const notDurable = "55000"
+// The SQLSTATEs with which freshet.token refuses a commit of too low a durability, and another shard's key.
+const notDurable, notOwned = "55000", "FR002"
 
 func (r *commitReply) verdict(broken error) error {
 	// The driver's error would claim that a retry is safe, so only its cause is passed on.
@@ -224,8 +252,12 @@ func (r *commitReply) verdict(broken error) error {
 		return fmt.Errorf("%w: %w", ErrCommitUnknown, cause)
 	case !r.committed:
 		return fmt.Errorf("%w: %w", ErrNotCommitted, cmp.Or(cause, pgx.ErrTxCommitRollback))
+	case r.failure != nil && r.failure.Code == notOwned:
+		return fmt.Errorf("%w: %w: %w", ErrNoToken, ErrWrongShard, cause)
 	case r.failure != nil && r.failure.Code == notDurable:
 		return fmt.Errorf("%w: %w", ErrUnacknowledged, cause)
+	case r.durability == "":
+		return fmt.Errorf("%w: its synchronous_commit could not be read: %w", ErrUnacknowledged, cause)
 	case r.weak():
 		return fmt.Errorf("%w: it ran with synchronous_commit = %s; set that to on", ErrUnacknowledged, r.durability)
 	case r.token == "":

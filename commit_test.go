@@ -2,6 +2,7 @@ package freshet_test
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"net"
@@ -11,24 +12,26 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	_ "github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/setup"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/token"
-	"github.com/freshet/freshet/internal/wal"
 )
 
 func startShard(t *testing.T, replicas int, acks config.Acks) (*pgshard.Shard, config.Spec) {
 	shard := pgtest.Start(t, pgtest.Options{Replicas: replicas})
 	spec := config.Spec{
 		Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1},
-		Tables:  []config.Table{{Name: "trips", Relation: "trips"}},
+		Tables:  []config.Table{{Name: "trips", Relation: "trips"}, {Name: "notes"}},
 		Shards:  []config.Shard{{Acks: acks}},
 	}
+	pgtest.Exec(t, shard.Primary(), "CREATE TABLE notes (title text PRIMARY KEY)")
 	pgtest.Exec(t, shard.Primary(), "CREATE TABLE trips (id bigint PRIMARY KEY, seat int UNIQUE DEFERRABLE INITIALLY DEFERRED)")
 	pgtest.Exec(t, shard.Primary(), setup.SQL(spec, 0, pgshard.TierRole))
 	return shard, spec
@@ -115,7 +118,7 @@ func TestCommit(t *testing.T) {
 		w := begin(t, primary)
 		inserted, err := wal.ParseLSN(pgtest.Value[string](t, primary, "SELECT pg_current_wal_insert_lsn()::text"))
 		check(t, err)
-		const key = `trips:a'b"c\d,{e}`
+		const key = `notes:a'b"c\d,{e}`
 		before := w.sends.Load()
 		check(t, w.expect(t.Context(), nil, key))
 		if sends := w.sends.Load() - before; sends != 1 {
@@ -181,7 +184,7 @@ func TestCommit(t *testing.T) {
 		check(t, closed.Rollback(t.Context()))
 		_, err = conn.Begin(t.Context())
 		check(t, err)
-		if err := w.session.Commit(t.Context(), closed); !errors.Is(err, pgx.ErrTxClosed) || conn.PgConn().TxStatus() != 'T' {
+		if err := w.session.Commit(t.Context(), closed); !errors.Is(err, pgx.ErrTxClosed) || errors.Is(err, freshet.ErrNotCommitted) || conn.PgConn().TxStatus() != 'T' {
 			t.Errorf("a closed transaction: %v", err)
 		}
 	})
@@ -243,5 +246,121 @@ func TestCommitOnAShardWithoutReplicas(t *testing.T) {
 	w := begin(t, shard.Primary())
 	if err := w.expect(t.Context(), freshet.ErrNoToken); !w.visible() {
 		t.Errorf("without the set-up, not committed: %v", err)
+	}
+}
+
+func TestCommitDoesWhatTxCommitDoes(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 0, config.AcksPrimary)
+	primary := shard.Primary()
+	pgtest.Exec(t, primary, "CREATE TABLE ledger (amount int)")
+
+	// A deferred trigger writes two legs of a ledger, which a deferred constraint wants balanced at the end.
+	t.Run("with deferred triggers that write and warn", func(t *testing.T) {
+		w := begin(t, primary, `CREATE TEMP TABLE bills (id int);
+			CREATE FUNCTION balanced() RETURNS trigger LANGUAGE plpgsql AS
+				'BEGIN IF sum(amount) <> 0 FROM ledger THEN RAISE ''unbalanced''; END IF; RETURN NULL; END';
+			CREATE CONSTRAINT TRIGGER balanced AFTER INSERT ON ledger INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION balanced();
+			CREATE FUNCTION bill() RETURNS trigger LANGUAGE plpgsql AS
+				'BEGIN INSERT INTO ledger VALUES (5); INSERT INTO ledger VALUES (-5); RAISE WARNING ''billed''; RETURN NULL; END';
+			CREATE CONSTRAINT TRIGGER bill AFTER INSERT ON bills INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION bill();
+			INSERT INTO bills VALUES (1)`)
+		check(t, w.expect(t.Context(), nil))
+		var cursors int
+		check(t, w.pool.QueryRow(t.Context(), "SELECT count(*) FROM pg_cursors WHERE is_holdable").Scan(&cursors))
+		if legs := pgtest.Value[int](t, primary, "SELECT count(*) FROM ledger"); legs != 2 || cursors != 0 {
+			t.Errorf("%d legs, and %d cursors left open", legs, cursors)
+		}
+	})
+
+	t.Run("inside BeginFunc", func(t *testing.T) {
+		w := begin(t, primary)
+		for _, db := range []interface {
+			Begin(context.Context) (pgx.Tx, error)
+		}{w.pool, pgtest.Connect(t, primary.DSN)} {
+			session, id := new(freshet.Client).NewSession(), lastTrip.Add(1)
+			check(t, pgx.BeginFunc(t.Context(), db, func(tx pgx.Tx) error {
+				_, err := tx.Exec(t.Context(), "INSERT INTO trips VALUES ($1)", id)
+				check(t, err)
+				// Another transaction is closed as usual.
+				check(t, begin(t, primary).expect(t.Context(), nil))
+				return session.Commit(t.Context(), tx)
+			}))
+			if w.id = id; !w.visible() || session.Token() == "" {
+				t.Errorf("the write is missing, or the token %q", session.Token())
+			}
+		}
+		if held := w.pool.Stat().AcquiredConns(); held != 1 {
+			t.Errorf("%d connections are out of the pool", held)
+		}
+	})
+
+	t.Run("after tx.Commit, does not call the write lost", func(t *testing.T) {
+		w := begin(t, primary)
+		check(t, w.Commit(t.Context()))
+		_ = w.expect(t.Context(), freshet.ErrCommitUnknown)
+	})
+
+	t.Run("after a COMMIT statement", func(t *testing.T) {
+		check(t, begin(t, primary, "COMMIT").expect(t.Context(), nil))
+	})
+
+	t.Run("with a CommitQuery", func(t *testing.T) {
+		w := begin(t, primary)
+		check(t, w.Rollback(t.Context()))
+		var err error
+		w.Tx, err = w.pool.BeginTx(t.Context(), pgx.TxOptions{CommitQuery: "ROLLBACK"})
+		check(t, err)
+		_, err = w.Exec(t.Context(), "INSERT INTO trips VALUES ($1)", w.id)
+		check(t, err)
+		if err := w.expect(t.Context(), freshet.ErrNotCommitted); w.visible() {
+			t.Errorf("committed despite %v", err)
+		}
+	})
+
+	t.Run("with a savepoint in a wrapper, leaves the transaction open", func(t *testing.T) {
+		w := begin(t, primary)
+		savepoint, err := w.Begin(t.Context())
+		check(t, err)
+		if err := w.session.Commit(t.Context(), struct{ pgx.Tx }{savepoint}); !errors.Is(err, freshet.ErrNotCommitted) || w.visible() {
+			t.Error(err)
+		}
+	})
+}
+
+func TestCommitSQL(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 0, config.AcksPrimary)
+	db, err := sql.Open("pgx", shard.Primary().DSN)
+	check(t, err)
+	defer db.Close()
+	db.SetMaxOpenConns(1)
+	for name, test := range map[string]struct {
+		statement string
+		before    func(*sql.Tx) error
+		want      error
+		stored    bool
+	}{
+		"a write":               {stored: true},
+		"a deferred constraint": {statement: "INSERT INTO trips VALUES (-1, 7), (-2, 7)", want: freshet.ErrNotCommitted},
+		"a failed transaction":  {statement: "SELECT 1/0", want: freshet.ErrNotCommitted},
+		"a weak commit":         {statement: "SET LOCAL synchronous_commit = off", want: freshet.ErrUnacknowledged, stored: true},
+		"after tx.Commit":       {before: (*sql.Tx).Commit, want: freshet.ErrCommitUnknown, stored: true},
+	} {
+		session, id := new(freshet.Session), lastTrip.Add(1)
+		tx, err := db.BeginTx(t.Context(), nil)
+		check(t, err)
+		_, err = tx.ExecContext(t.Context(), "INSERT INTO trips VALUES ($1)", id)
+		check(t, err)
+		_, _ = tx.ExecContext(t.Context(), test.statement)
+		if test.before != nil {
+			check(t, test.before(tx))
+		}
+		err = session.CommitSQL(t.Context(), tx, fmt.Sprint("trips:", id))
+		var stored bool
+		check(t, db.QueryRowContext(t.Context(), "SELECT EXISTS (SELECT FROM trips WHERE id = $1)", id).Scan(&stored))
+		if !errors.Is(err, test.want) || stored != test.stored || (session.Token() != "") != (err == nil) {
+			t.Errorf("%s: got %v, stored %t, token %q", name, err, stored, session.Token())
+		}
 	}
 }

@@ -7,18 +7,20 @@ import (
 )
 
 // The ways in which a read fails. Test for them with errors.Is. A read that ends at its context's
-// deadline also matches context.DeadlineExceeded.
+// deadline matches context.DeadlineExceeded, and one of these only if the cluster was to blame.
 var (
 	// ErrRefused says that no answer could be proven fresh in time, within the origin limit.
 	ErrRefused = dispatch.ErrRefused
 	// ErrUnavailable says that no node that holds the key answered.
 	ErrUnavailable = dispatch.ErrUnavailable
-	// ErrOverloaded says that Options.MaxReads reads were waiting already.
+	// ErrOverloaded says that the key's nodes have more than they can answer in time, or that
+	// Options.MaxReads reads were waiting already.
 	ErrOverloaded = dispatch.ErrOverloaded
 	// ErrInvalid says that the key, token, table or row cannot be served, and what to change.
 	ErrInvalid = dispatch.ErrInvalid
-	// ErrWriteLost says that a failover or a restore discarded a write which the session had made
-	// or seen. The reads under way report it. The session then goes on from what the database kept.
+	// ErrWriteLost says that a failover or a restore may have undone any of the session's recent writes,
+	// not only of the key that was read: check them, or tell the user. The reads under way report it.
+	// The session then goes on from what the database kept.
 	ErrWriteLost = dispatch.ErrWriteLost
 	// ErrClosed says that the client was closed.
 	ErrClosed = dispatch.ErrClosed
@@ -28,7 +30,8 @@ var (
 var (
 	// ErrNotCommitted says that the call committed nothing.
 	ErrNotCommitted = errors.New("the transaction did not commit")
-	// ErrCommitUnknown says that the connection failed at a moment that leaves the outcome open.
+	// ErrCommitUnknown says that the connection failed at a moment that leaves the outcome open,
+	// or that the transaction had ended before the call.
 	ErrCommitUnknown = errors.New("the transaction may have committed")
 	// ErrUnacknowledged says that the primary committed, but without the durability that the
 	// shard is declared to have. A failover may undo the write, and no promise covers it.
@@ -37,6 +40,11 @@ var (
 	// reads reflect it at once, and other reads within 2 s.
 	ErrNoToken = errors.New("the transaction committed, but gave no token")
 )
+
+// ErrWrongShard says that Session.Commit committed on a shard that does not own one of its keys.
+// Do not repeat the transaction: it has taken effect there, but the cache and the key's owner may
+// never see it. Such an error also matches ErrNoToken.
+var ErrWrongShard = errors.New("the shard does not own a key")
 
 // Retryable reports whether a read, or Connect, may succeed if tried again after a short pause.
 // It is false for the errors of Session.Commit: only the caller knows whether a write can be

@@ -1,6 +1,7 @@
 package freshet_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge"
 )
 
@@ -205,7 +207,7 @@ func TestAReadSaysWhyNoNodeIsConnected(t *testing.T) {
 	c := newCluster(t, 1)
 	client := c.connect(freshet.Options{Timeout: 100 * time.Millisecond})
 	c.nodes[0].server.Close()
-	c.auth.Read = "a new secret"
+	c.auth.Read = config.Secrets{"a new secret"}
 	c.start(c.nodes[0])
 	await(t, "an error that names the fix", func() bool {
 		_, err := client.Get(t.Context(), "t:1")
@@ -249,3 +251,33 @@ func TestAReadIsSentAgainIfTheNodeHadNoRoomForItsRow(t *testing.T) {
 		t.Errorf("the node shed %d reads, and the client retried %d", shed, retries)
 	}
 }
+
+func TestAReadThatWaitedThroughAnOutageIsRetryableThoughANodeIsBack(t *testing.T) {
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	client := c.connect(freshet.Options{HedgeAfter: 50 * time.Millisecond})
+	n.server.Close()
+	await(t, "the disconnection", func() bool { return client.Stats().Nodes == 0 })
+	ctx, expire := context.WithCancelCause(t.Context())
+	result := make(chan error, 1)
+	client.GetAsync(expiring{ctx}, "t:1", func(_ freshet.Row, err error) { result <- err })
+	time.Sleep(500 * time.Millisecond)
+
+	asked := make(chan struct{})
+	n.behave(func(*cache.Read, *cache.Answer) bool {
+		expire(context.DeadlineExceeded)
+		<-asked
+		return true
+	})
+	defer close(asked)
+	c.start(n)
+	if err := <-result; !freshet.Retryable(err) || !errors.Is(err, context.DeadlineExceeded) {
+		t.Error(err)
+	}
+}
+
+// expiring is a context whose deadline passes when it is cancelled.
+type expiring struct{ context.Context }
+
+func (e expiring) Err() error                { return context.Cause(e.Context) }
+func (expiring) Deadline() (time.Time, bool) { return time.Now().Add(5 * time.Second), true }

@@ -1,13 +1,24 @@
 package freshet
 
 import (
+	"bufio"
 	"context"
+	"hash/fnv"
+	"io"
+	"net"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // TokenHeader carries a session's token in HTTP requests and responses.
 const TokenHeader = "Freshet-Token"
+
+// replacesHeader is in a response whose token continues that of the request, and holds its digest.
+const replacesHeader = "Freshet-Token-Replaces"
 
 type sessionKey struct{}
 
@@ -24,37 +35,140 @@ func SessionFrom(ctx context.Context) *Session {
 
 // Middleware gives each request the session of its Freshet-Token header, for handlers to get with
 // SessionFrom. The response's header has the token as it is when the handler first writes, so
-// commit before writing. The caller sends that token with its next request.
+// commit before writing. Transport is the caller's side of this.
+//
+// The token names keys only in a response that no shared cache may keep, such as one with
+// Cache-Control: private. Otherwise it covers their whole shards.
+//
+// Middlewares nest: an inner one goes on with the outer one's session, and a token that the handler
+// puts in the response, as a reverse proxy does, is merged into the session.
 //
 // A request with a malformed token gets status 400, and an empty token to start again with.
-func (c *Client) Middleware(next http.Handler) http.Handler {
+func (c *Client) Middleware(next http.Handler) http.Handler { return c.middleware(next, false) }
+
+func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// A proxy may join repeated headers with a comma and a space.
-		text := strings.ReplaceAll(strings.Join(r.Header.Values(TokenHeader), ","), " ", "")
-		session, err := c.ResumeSession(text)
-		if err != nil {
+		received := headerToken(r.Header)
+		session := SessionFrom(r.Context())
+		if outer := session; outer == nil {
+			session = c.NewSession()
+		} else if outer.client != c {
+			session = c.NewSession()
+			_ = session.Add(outer.Token()) // A session's own token is well formed.
+		}
+		if session.Add(received) != nil {
 			w.Header().Set(TokenHeader, "")
 			http.Error(w, "malformed "+TokenHeader+" header", http.StatusBadRequest)
 			return
 		}
-		stamped := &tokenWriter{ResponseWriter: w, session: session}
+		stamped := &tokenWriter{ResponseWriter: w, request: r, session: session, replaces: received, setsCookies: setsCookies}
+		if setsCookies {
+			stamped.cookies = session.takeCookies(r)
+			// A service behind a reverse proxy looks only at the header.
+			r, received = r.Clone(r.Context()), session.Token()
+			r.Header.Set(TokenHeader, received)
+		}
+		stamped.received = session.carry(received)
 		next.ServeHTTP(stamped, r.WithContext(WithSession(r.Context(), session)))
 		stamped.stamp()
 	})
 }
 
+// headerToken returns the token of a request or a response.
+func headerToken(header http.Header) string {
+	// A proxy may join repeated headers with a comma and a space.
+	parts := strings.FieldsFunc(strings.Join(header.Values(TokenHeader), ","), func(r rune) bool { return r == ',' || r == ' ' })
+	return strings.Join(parts, ",")
+}
+
+// digest names a token in replacesHeader.
+func digest(token string) string {
+	hash := fnv.New64a()
+	_, _ = io.WriteString(hash, token)
+	return strconv.FormatUint(hash.Sum64(), 16)
+}
+
+// carried is the token in a request's header, and what of the session the response may replace.
+type carried struct {
+	header string
+	sent   token.Sent
+}
+
+// carry notes that a request leaves with a token. Its response may replace the session's tokens
+// only if those are all in the request.
+func (s *Session) carry(header string) carried {
+	sent := s.state.Begin()
+	if short, _ := token.Join(header); sent.Text != header && sent.Text != short {
+		sent = token.Sent{}
+	}
+	return carried{header, sent}
+}
+
+// merge takes in the token of a response. The session forgets what the response leaves out only
+// if the server says that it started from the request's token.
+func (s *Session) merge(request carried, response http.Header) error {
+	next := headerToken(response)
+	if _, err := token.Join(next); err != nil {
+		return err
+	}
+	if _, present := response[TokenHeader]; present && response.Get(replacesHeader) == digest(request.header) {
+		s.state.Advance(request.sent, []byte(next))
+		return nil
+	}
+	return s.Add(next)
+}
+
 // tokenWriter sets the token header at the last moment.
 type tokenWriter struct {
 	http.ResponseWriter
+	request *http.Request
 	session *Session
-	stamped bool
+	// replaces is the token that the caller sent, and received the one that the handler got.
+	replaces string
+	received carried
+	// cookies are the names of those that the request had.
+	cookies              []string
+	setsCookies, stamped bool
 }
 
 func (w *tokenWriter) stamp() {
-	if !w.stamped {
-		w.stamped = true
-		w.Header().Set(TokenHeader, w.session.Token())
+	if w.stamped {
+		return
 	}
+	w.stamped = true
+	header := w.Header()
+	// A malformed token covers no write, so nothing is lost with it.
+	_ = w.session.merge(w.received, header)
+	text := w.session.Token()
+	if w.setsCookies {
+		w.replaceCookies(text)
+	}
+	if text != "" && mayBeShared(w.request.Method, header) {
+		text = token.WithoutKeys(text)
+	}
+	header.Set(TokenHeader, text)
+	if header.Del(replacesHeader); w.replaces != "" {
+		header.Set(replacesHeader, digest(w.replaces))
+	}
+}
+
+// mayBeShared reports whether a cache that serves other users might keep a response.
+func mayBeShared(method string, response http.Header) bool {
+	for name := range response {
+		// These speak to a CDN, and override Cache-Control there.
+		if strings.HasSuffix(name, "-Cache-Control") || name == "Surrogate-Control" || name == "X-Accel-Expires" {
+			return true
+		}
+	}
+	control := strings.ToLower(strings.ReplaceAll(strings.Join(response.Values("Cache-Control"), ","), " ", ""))
+	directives := strings.Split(control, ",")
+	switch {
+	case slices.Contains(directives, "public") || strings.Contains(control, "s-maxage"):
+		return true
+	case slices.Contains(directives, "private") || slices.Contains(directives, "no-store"):
+		return false
+	}
+	return method == http.MethodGet || method == http.MethodHead || control != "" || response.Get("Expires") != ""
 }
 
 func (w *tokenWriter) WriteHeader(status int) {
@@ -73,6 +187,12 @@ func (w *tokenWriter) Write(p []byte) (int, error) {
 func (w *tokenWriter) Flush() {
 	w.stamp()
 	_ = http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+// Hijack is here because WebSocket libraries ask for it by type assertion.
+func (w *tokenWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	w.stamp()
+	return http.NewResponseController(w.ResponseWriter).Hijack()
 }
 
 // Unwrap lets http.ResponseController reach the rest of the writer's abilities.

@@ -1,7 +1,6 @@
 package freshet
 
 import (
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -13,44 +12,47 @@ import (
 	"github.com/freshet/freshet/internal/client/link"
 )
 
-// Options configure a Client. Only Addrs is required.
+// Options configure a Client. Only Addrs, or else Local, is required.
 type Options struct {
 	// Addrs lists some nodes as host:port. The client learns the others from them.
 	Addrs []string
-	// Password is the cluster's read secret, or its fill secret if DatabaseURL is set.
+	// Local is the path of the local socket of a node on this machine. The client then answers most reads
+	// straight from that node's memory, in about a microsecond, and asks nodes only for the rest. It is
+	// off by default because it needs such a node. Set it wherever there is one; see journal/local-reads.md.
+	Local string
+	// Password is the cluster's read secret.
 	Password string
 	// TLS, if set, is used for connections to nodes.
 	TLS *tls.Config
-
-	// DatabaseURL lets this client read missing rows itself, when a node asks it to. It is a
-	// libpq URL, of which the user, password and TLS settings count: the node names the host and
-	// the database. Without it the nodes read missing rows.
-	DatabaseURL string
-	// MaxConnsPerMember bounds the connections that those reads open to one PostgreSQL server.
-	// The default is 2.
-	MaxConnsPerMember int
 
 	// Timeout bounds each read, as does an earlier deadline of its context. The default is 1 s.
 	Timeout time.Duration
 	// HedgeAfter is how long a read waits, beyond the network's round trip, before the key's
 	// other holder is asked too. The default is 3 ms.
 	HedgeAfter time.Duration
-	// Linger is the longest that a read waits for others to share a system call with. Reads wait
-	// only under load. The default is 300 µs, and a negative value turns waiting off.
+	// Linger is how long after a write further reads gather behind it, to share a packet. They leave
+	// as soon as its reply comes, so none waits for a timer. The default is 300 µs, except that
+	// calls which block do not gather while replies take under 500 µs.
+	//
+	// A negative value sends each read at once. That saves a busy client part of a round trip, and
+	// costs it and the nodes a system call for each read. Use it only where processors are to spare;
+	// see journal/client-wake-ups.md.
 	Linger time.Duration
 	// MaxReads is how many keys may be waiting at once. Further reads fail with ErrOverloaded.
 	// The default is 131,072.
 	MaxReads int
+	// Observe, if set, is told how the read of each key ended, just before its caller is. Use it for
+	// metrics and traces. It is called concurrently, and must not block.
+	Observe func(Observation)
+
+	// Deprecated: nodes read all missing rows, so this has no effect.
+	DatabaseURL string
+	// Deprecated: nodes read all missing rows, so this has no effect.
+	MaxConnsPerMember int
 }
 
-// Larger options would mean no more, and would overflow the dispatcher's sums.
-const (
-	forever   = 365 * 24 * time.Hour
-	countless = 1 << 28
-)
-
 func (o Options) dispatch() (dispatch.Options, error) {
-	if len(o.Addrs) == 0 {
+	if len(o.Addrs) == 0 && o.Local == "" {
 		return dispatch.Options{}, errors.New("Options.Addrs is empty; list at least one node as host:port")
 	}
 	for _, addr := range o.Addrs {
@@ -58,17 +60,15 @@ func (o Options) dispatch() (dispatch.Options, error) {
 			return dispatch.Options{}, fmt.Errorf("Options.Addrs must hold host:port: %w", err)
 		}
 	}
-	if o.Timeout < 0 || o.HedgeAfter < 0 || o.MaxReads < 0 || o.MaxConnsPerMember < 0 {
-		return dispatch.Options{}, errors.New("Options.Timeout, HedgeAfter, MaxReads and MaxConnsPerMember must not be negative")
+	if o.Timeout < 0 || o.HedgeAfter < 0 || o.MaxReads < 0 {
+		return dispatch.Options{}, errors.New("Options.Timeout, HedgeAfter and MaxReads must not be negative")
+	}
+	var observe func(dispatch.Observation)
+	if o.Observe != nil {
+		observe = func(seen dispatch.Observation) { o.Observe(Observation(seen)) }
 	}
 	return dispatch.Options{
-		Seeds:      slices.Clone(o.Addrs),
-		Link:       link.Options{Password: o.Password, TLS: o.TLS},
-		Timeout:    min(cmp.Or(o.Timeout, time.Second), forever),
-		HedgeAfter: min(cmp.Or(o.HedgeAfter, 3*time.Millisecond), forever),
-		Linger:     max(cmp.Or(o.Linger, 300*time.Microsecond), 0),
-		MaxReads:   min(cmp.Or(o.MaxReads, 1<<17), countless),
-		FloodReads: 5000, // 100,000 a second
-		LaneIdle:   5 * time.Second,
+		Seeds: slices.Clone(o.Addrs), Socket: o.Local, Link: link.Options{Password: o.Password, TLS: o.TLS},
+		Timeout: o.Timeout, HedgeAfter: o.HedgeAfter, Linger: o.Linger, MaxReads: o.MaxReads, Observe: observe,
 	}, nil
 }

@@ -1,11 +1,10 @@
 package freshet
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 
+	"github.com/freshet/freshet/internal/client/decode"
 	"github.com/freshet/freshet/internal/client/dispatch"
 )
 
@@ -22,16 +21,23 @@ type Result struct {
 // made to wrap the read:
 //
 //	trip, err := freshet.Decode[Trip](session.Get(ctx, "trips:42"))
+//
+// A field takes the column named in its db tag, or else in its json tag, or else by its own name.
+// Case and underscores do not count, so CurrentTripID takes current_trip_id. A field with no column
+// is an error, unless it is tagged "-" or db:"name,optional". NULL leaves a field zero.
+//
+// Beyond what encoding/json takes, a numeric fits a Go number, a date or timestamp fits a time.Time
+// (as UTC), and the Null types of database/sql work.
 func Decode[T any](row Row, err error) (*T, error) {
 	if err != nil || row == nil {
 		return nil, err
 	}
 	value := new(T)
-	decoder := json.NewDecoder(bytes.NewReader(row))
-	// Where T leaves the type open, a float64 would round bigints.
-	decoder.UseNumber()
-	if err := decoder.Decode(value); err != nil {
-		return nil, fmt.Errorf("freshet: decode row: %w", err)
+	if err := decode.Row(row, value); err != nil {
+		if key, known := dispatch.KeyOf(row); known {
+			return nil, fmt.Errorf("freshet: decode %q into %T: %w", key, *value, err)
+		}
+		return nil, fmt.Errorf("freshet: decode a row into %T: %w", *value, err)
 	}
 	return value, nil
 }
@@ -53,13 +59,38 @@ type (
 func (f oneCallback) Receive(_ int, row []byte, err error)      { f(row, err) }
 func (f manyCallback) Receive(index int, row []byte, err error) { f(index, row, err) }
 
-func (c *Client) get(ctx context.Context, request dispatch.Request, key string) (row Row, err error) {
-	c.dispatcher.Wait(ctx, request, func(_ int, got []byte, failure error) { row, err = got, failure }, key)
-	return row, err
+func (c *Client) get(ctx context.Context, request dispatch.Request, key string) (Row, error) {
+	if row, ok := c.keepLocally(ctx, request, key); ok {
+		return row, nil
+	}
+	var result Result
+	c.dispatcher.Wait(ctx, request, func(_ int, row []byte, err error) { result = Result{row, err} }, key)
+	return result.Row, result.Err
 }
 
 func (c *Client) getMany(ctx context.Context, request dispatch.Request, keys []string) []Result {
 	results := make([]Result, len(keys))
-	c.dispatcher.Wait(ctx, request, func(i int, row []byte, err error) { results[i] = Result{row, err} }, keys...)
+	rest := c.sift(keys, func(i int) (ok bool) {
+		results[i].Row, ok = c.keepLocally(ctx, request, keys[i])
+		return ok
+	})
+	c.dispatcher.Wait(ctx, request, func(i int, row []byte, err error) { results[rest.place(i)] = Result{row, err} }, rest.keys...)
 	return results
+}
+
+func (c *Client) getAsync(ctx context.Context, request dispatch.Request, key string, done Callback) {
+	if !c.lendLocally(ctx, request, key, 0, oneCallback(done)) {
+		c.dispatcher.Submit(ctx, request, oneCallback(done), key)
+	}
+}
+
+func (c *Client) getManyAsync(ctx context.Context, request dispatch.Request, keys []string, each ManyCallback) {
+	rest := c.sift(keys, func(i int) bool { return c.lendLocally(ctx, request, keys[i], i, manyCallback(each)) })
+	receiver := manyCallback(each)
+	if rest.places != nil {
+		receiver = func(i int, row Row, err error) { each(rest.place(i), row, err) }
+	}
+	if len(rest.keys) > 0 {
+		c.dispatcher.Submit(ctx, request, receiver, rest.keys...)
+	}
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/token"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 const (

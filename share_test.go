@@ -9,35 +9,32 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
 )
 
-// inOneTurn makes the client's loop take all the reads that start makes together. It holds the
-// loop in the callback of a read that has timed out, so the node must stall the key t:stalled.
-func inOneTurn(t *testing.T, client *freshet.Client, start func()) {
+// inOneTurn makes the client take all the reads that start makes together. It holds the connection's
+// receiver and the loop in callbacks, so the node must stall the key t:stalled.
+func inOneTurn(t *testing.T, c *cluster, client *freshet.Client, start func()) {
 	t.Helper()
-	for again := true; again; {
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
-		submitted, held, release := make(chan struct{}), make(chan bool, 1), make(chan struct{})
-		client.GetAsync(ctx, "t:stalled", func(freshet.Row, error) {
-			select {
-			case <-submitted:
-				held <- true
-				<-release
-			default: // The deadline passed at once, and this is not the loop.
-				held <- false
-			}
-		})
-		close(submitted)
-		if again = !<-held; !again {
-			start()
-		}
-		close(release)
-		cancel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	held, release := make(chan struct{}), make(chan struct{})
+	hold := func(freshet.Row, error) {
+		held <- struct{}{}
+		<-release
 	}
+	client.GetAsync(t.Context(), "t:stalled", hold)
+	answered := <-c.nodes[0].waiting
+	client.GetAsync(ctx, "t:stalled", hold)
+	<-c.nodes[0].waiting
+	answered.Answer(cache.Answer{Status: cache.Absent})
+	<-held
+	cancel()
+	<-held
+	start()
+	close(release)
 }
 
 func TestIdenticalReadsShareAGetAndEachHasItsOwnRow(t *testing.T) {
@@ -52,7 +49,7 @@ func TestIdenticalReadsShareAGetAndEachHasItsOwnRow(t *testing.T) {
 	client := c.connect(freshet.Options{})
 	var reads sync.WaitGroup
 	reads.Add(1000)
-	inOneTurn(t, client, func() {
+	inOneTurn(t, c, client, func() {
 		client.GetManyAsync(t.Context(), slices.Repeat([]string{"t:1"}, 1000), func(_ int, row freshet.Row, err error) {
 			defer reads.Done()
 			if err != nil || string(row) != rowOf("t:1") {
@@ -85,7 +82,7 @@ func TestReadsThatDifferInKeyModeOrTokenShareNothing(t *testing.T) {
 			}
 		}
 	}
-	inOneTurn(t, client, func() {
+	inOneTurn(t, c, client, func() {
 		// There are enough tokens for some to meet in the client's table.
 		for i := range 2000 {
 			key := keysBeside("t:1", 2)[i/1000]
@@ -96,6 +93,29 @@ func TestReadsThatDifferInKeyModeOrTokenShareNothing(t *testing.T) {
 		}
 	})
 	reads.Wait()
+}
+
+func TestASharedGetAdvancesEverySession(t *testing.T) {
+	c := newCluster(t, 1)
+	c.nodes[0].behave(func(read *cache.Read, answer *cache.Answer) bool {
+		answer.Token = []byte(onShard1)
+		return string(read.Key) != "t:stalled"
+	})
+	client := c.connect(freshet.Options{})
+	sessions := []*freshet.Session{client.NewSession(), client.NewSession(), client.NewSession()}
+	var reads sync.WaitGroup
+	reads.Add(len(sessions))
+	inOneTurn(t, c, client, func() {
+		for _, session := range sessions {
+			session.GetAsync(t.Context(), "t:1", func(freshet.Row, error) { reads.Done() })
+		}
+	})
+	reads.Wait()
+	for i, session := range sessions {
+		if shared := client.Stats().Shared; session.Token() != onShard1 || shared != 2 {
+			t.Errorf("session %d has %q after %d shared reads", i, session.Token(), shared)
+		}
+	}
 }
 
 // A get that is on its way may have been answered before the later read began.
@@ -115,7 +135,7 @@ func TestReadsThatShareAGetEndByTheirOwnContexts(t *testing.T) {
 	client := c.connect(freshet.Options{})
 	var cancels [3]context.CancelFunc
 	var results [3]chan error
-	inOneTurn(t, client, func() {
+	inOneTurn(t, c, client, func() {
 		for i := range results {
 			var ctx context.Context
 			ctx, cancels[i] = context.WithCancel(t.Context())
@@ -123,7 +143,7 @@ func TestReadsThatShareAGetEndByTheirOwnContexts(t *testing.T) {
 			client.GetAsync(ctx, "t:1", func(_ freshet.Row, err error) { results[i] <- err })
 		}
 	})
-	await(t, "the shared get", func() bool { return client.Stats().Waited >= 4 })
+	await(t, "the shared get", func() bool { return client.Stats().Waited >= 5 })
 	c.nodes[0].script.Store(nil)
 	for _, i := range []int{1, 0} {
 		cancels[i]()
@@ -155,7 +175,7 @@ func TestARefusalOfASharedGetEndsOnlyItsOwnRead(t *testing.T) {
 	})
 	client := c.connect(freshet.Options{})
 	first, second := make(chan error, 1), make(chan error, 1)
-	inOneTurn(t, client, func() {
+	inOneTurn(t, c, client, func() {
 		client.GetManyAsync(t.Context(), []string{"t:1", "t:1"}, func(index int, _ freshet.Row, err error) {
 			[]chan error{first, second}[index] <- err
 		})
@@ -180,7 +200,7 @@ func TestSharingLeavesNoMemoryBehind(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}
-	// Calls are reused, and take turns to lead. The first batches also start the lane.
+	// Calls are reused, and take turns to lead.
 	before := heapAfter(200)
 	if grown := heapAfter(2000) - before; grown > 16<<20 {
 		t.Errorf("the heap grew by %d MiB", grown>>20)

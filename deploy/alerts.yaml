@@ -66,6 +66,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "An entry on {{ $labels.instance }} differed from the store"}
 
+      - alert: FreshetTableDistrusted
+        expr: max by (job, shard) (freshet_shard_distrusted_tables) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A table of shard {{ $labels.shard }} had wrong entries twice, so its streamed rows are not stored"}
+
       - alert: FreshetEtcdUnreachable
         expr: freshet_etcd_connected == 0
         for: 2m
@@ -83,3 +88,22 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "A table or shard has been bypassed for an hour"}
+
+      - alert: FreshetFileDiffers
+        expr: freshet_file_differs == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The file of {{ $labels.instance }} differs from the settings in force"}
+
+      - alert: FreshetCertificateExpires
+        expr: freshet_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within a week"}
+
+      - alert: FreshetNodeRefusals
+        expr: >
+          sum by (job, instance) (rate(freshet_refusals_total{reason=~"overload|no_owner|other"}[2m]))
+          / sum by (job, instance) (rate(freshet_read_duration_seconds_count[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of its reads before they reach a shard"}

@@ -12,12 +12,13 @@ etcd:
   tls: {cert: node.crt, key: node.key, ca: ca.crt}
 tls: {cert: node.crt, key: node.key, ca: ca.crt}
 auth:
-  read: {env: FRESHET_READ_SECRET}
-  fill: {env: FRESHET_FILL_SECRET}
-  admin: {env: FRESHET_ADMIN_SECRET}
-  peer: {env: FRESHET_PEER_SECRET}
+  # A reload reads these files again, which it could not do with environment variables.
+  read: {file: secrets/read}
+  metrics: {file: secrets/metrics}
+  admin: {file: secrets/admin}
+  peer: {file: secrets/peer}
 database:
-  password: {env: PGPASSWORD}
+  password: {file: secrets/database}
 
 tables:
   - name: trips

@@ -8,18 +8,38 @@ ones are in [docs/performance.md](../docs/performance.md).
 | --- | --- |
 | [prior-work](prior-work.md) | What is taken from other caches, and what is rejected? |
 | [stream-source](stream-source.md) | Which members does a shard stream from? |
+| [two-streams](two-streams.md) | Why does one keeper stream from the primary? |
+| [patroni](patroni.md) | How do reads go on while a member is down, with no quorum? |
+| [quorum](quorum.md) | Why is `acks: quorum` not the default? |
 | [in-place-update](in-place-update.md) | Does a change replace an entry, or invalidate it? |
 | [two-copies](two-copies.md) | One copy of each entry, or two? |
+| [copies](copies.md) | More than two copies: who holds them, and what if they do not fit? |
 | [budget-guard](budget-guard.md) | Who enforces the origin limit, and what if it fails? |
+| [fair-permits](fair-permits.md) | Who gets the permits when there are too few, and what if a keeper is throttled? |
 | [lag](lag.md) | What can be answered while the stream is behind? |
 | [lag-policy](lag-policy.md) | Which fills does a lagging shard get? |
 | [tokens](tokens.md) | How does a token tell two logs with the same numbers apart? |
+| [who-fills](who-fills.md) | Why do only nodes read the origin? |
+| [services](services.md) | How do a commit and its token survive drivers, gateways and browsers? |
 | [schema](schema.md) | How are schema changes noticed, and rows read? |
+| [plain-transactions](plain-transactions.md) | Which streamed values can be believed? |
+| [changed-keys](changed-keys.md) | What do a huge transaction, a lost stream and a new column cost? |
+| [drops](drops.md) | How do a table's entries go, on every node and for good? Why is bypass off? |
+| [columns](columns.md) | Why are all of a table's columns cached, unless some are listed? |
+| [fill-url](fill-url.md) | Should fills go through a pooler? |
+| [overload](overload.md) | What happens when there is more to do than a node can? |
+| [node-memory](node-memory.md) | How do thousands of connections share 300 MB? |
+| [keys](keys.md) | How are times, bytes and enums spelled in a key? |
+| [moves](moves.md) | How does a slip in a move, or a wrong routing, end in an error? |
+| [publication](publication.md) | How does the set-up keep from breaking updates and subscribers? |
 | [membership](membership.md) | When is a node gone, given that etcd can fail too? |
+| [rollouts](rollouts.md) | Whose file is the cluster's, and what if etcd forgets or is shared? |
+| [stand-ins](stand-ins.md) | Who keeps a shard that its keepers cannot reach? |
 | [placement](placement.md) | Which nodes hold a slot, and which keep a shard? |
 
 | Speed | Question |
 | --- | --- |
+| [roofline](roofline.md) | What does the hardware allow, and which rough trials pointed the way? |
 | [first-version](first-version.md) | What did v0.1.0 measure? |
 | [earlier-figures](earlier-figures.md) | How much do the figures depend on the machine? |
 | [node-cpu](node-cpu.md) | Where does a node's CPU time go? |
@@ -27,8 +47,11 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [hit-path](hit-path.md) | What does a hit cost, and how low can it go? |
 | [memory-layout](memory-layout.md) | How are entries stored and evicted? |
 | [stream-driver](stream-driver.md) | How is the stream parsed, and what does it leave on a member? |
-| [client-batching](client-batching.md) | How long does the Go client gather reads? |
+| [local-reads](local-reads.md) | How does a client read a node's memory, and still keep the promises? |
+| [client-wake-ups](client-wake-ups.md) | Which node does the Go client read from, and who sends when? |
+| [client-batching](client-batching.md) | How long did the earlier client gather reads? |
 | [client-cache](client-cache.md) | Why has the Go client no cache of its own? |
+| [feed](feed.md) | What does it cost to bring each commit to every copy? |
 | [fan-out](fan-out.md) | Can a large cluster send fewer packets? |
 | [stock-clients](stock-clients.md) | How soon do stock Redis clients leave a lost node? |
 | [baselines](baselines.md) | How were memcached and Valkey tuned for the comparison? |
@@ -37,6 +60,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | --- | --- |
 | [bench](bench.md) | How does the bench send and judge its load, and can it fail? |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |
+| [random-histories](random-histories.md) | How is the stream checked against real servers, with no model? |
 | [soak-and-audit](soak-and-audit.md) | What did long runs and outside checks on real servers find? |
 | [scale](scale.md) | What happens on separate machines, up to Tramline's real size? |
 | [assumptions](assumptions.md) | Where did the code disagree with PostgreSQL, pgx or etcd? |

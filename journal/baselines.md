@@ -108,3 +108,12 @@ servers shows in the origin instead: 95.2% absorbed over the run, against Freshe
 
 rueidis's client-side cache, whose hit rate in the bench's single process would not be a fleet's;
 Valkey replicas; and a baseline that watches its lag and bypasses the cache.
+
+## Copies, a client's cache, and lag
+
+Full copies and local reads have their own rivals, so there are two more baselines: Valkey with replicas, each application reading one, and rueidis with its own cache.
+In both, one application can read an older copy than another has read. Their sessions therefore note the version of every hit, which the others need not.
+
+The baselines used to serve whatever they held however late the stream was. That cost them nothing under lag but the checker's violations, so their `lost_s` could not be compared.
+They now keep the bound as a careful team would: the updater passes on the time of the last commit, and a client reads the primary while that is too old.
+Under a delay of 4 s, memcached and both new baselines then had no violation, in one small run each. A dead primary also stops their marks, as it would stop a heartbeat row.

@@ -197,3 +197,34 @@ The first pass still comes at once, and there are still at least two, so the fau
 Two gaps were found, both when a partition began while the node was paused with a connection queued. A pause that outlasted the 2 s let the connection escape as before.
 And the wait held the lock that `node_pause` needs, so a pause of 0.5 s lasted 2.2 s. Now a paused node gets one pass, and the rest when it resumes.
 It may answer such a connection in the instant between.
+
+## Checks that could not fail
+
+The origin limit was checked in whole seconds, so twice the limit across the turn of one passed. The proxy now counts in steps of 10 ms, and the window slides.
+
+Each session called once in six seconds, so its token had mostly expired and its calls never overlapped. One call in a hundred now goes to one of a few busy sessions.
+
+## Several applications
+
+Our first run of handlers with several applications reported three broken promises, and the fault was the checker's. A handler's third read was held to a write that
+its session made elsewhere after the request had left with its token. A handler's reads now count from when it began.
+
+On several machines every generator reads all rows. Sending each one every write's time would cost more than the load, so a generator judges another's row by what it has itself been shown.
+Generators know no address of each other, so a sample of sessions goes from one to the next by `NOTIFY`.
+
+To run the first design's nodes and client under this bench, put the bench's changes on 6ca497c, which is c2c423e with its packages moved and six small fixes:
+
+```sh
+git worktree add /tmp/first 6ca497c && cd /tmp/first
+for commit in 610bef7 d5fe1c3 168c47d 71d76dd 4b6eca4; do
+  git show $commit -- internal/lab/{bench,sandbox,workload} cmd/freshet/{bench,host}.go workloads | git apply -3
+done
+make build
+```
+
+## A stall of one node
+
+`bulk-unhedged.yaml` is meant to show that one keeper stalls. With a pause of 1 s planted it passed, since its one application stayed with another node. It now has two copies and limits over 10 s each.
+It still passed with that pause, in one run. We blamed the length of the windows, but a p99 of 100 ms for each second caught only 4 of 8 pauses of 0.25 s.
+The client leaves a node that has 128 of its reads unanswered, so a stall of any length delays only those, and at full load no percentile moves.
+The file now also limits the slowest read, to 250 ms. That caught 8 of 8 pauses of 0.3 s.

@@ -52,7 +52,7 @@ No other cell had a violation. Neither alternative steps down when it loses the 
 
 ```sh
 patch -p1 -d DIR/tree/VARIANT <experiments/patches/budget-sim.patch
-go -C DIR/tree/VARIANT test ./internal/sim -run TestBudget -v
+go -C DIR/tree/VARIANT test ./internal/lab/sim -run TestBudget -v
 ```
 
 ## Why locks
@@ -121,7 +121,7 @@ The main job at scale 1, on 20 of 32 busy cores, one run a row. No run refused a
 
 The survivors copy a removed node's slots while they serve. Their stores grow by a third, and since keys spread evenly, every
 partition reaches a new huge page at the same moment. One in twenty of those faults took 5 ms in this virtual machine, under the
-partition's lock, and hits waited up to 70 ms. `BenchmarkGrowth` in `internal/store` held locks for 110 to 163 ms in four runs, and for 15
+partition's lock, and hits waited up to 70 ms. `BenchmarkGrowth` in `internal/cache/memory` held locks for 110 to 163 ms in four runs, and for 15
 to 49 ms once another goroutine took the faults. When the host had the memory ready, neither stalled.
 
 ## Counting permits
@@ -137,6 +137,31 @@ The bucket stays, at 98%, because a successor cannot know what its predecessor s
 | --- | --- | --- |
 | Bucket alone | 3,663 | 3,701 |
 | Counted | 3,920 | 4,000 |
+
+## The longest wait for a miss
+
+The aim is that no miss waits over 150 ms when a keeper is lost. In 12,000 simulated runs 9 did, one for 384 ms. A registration could be overtaken, a lease
+doubled at every retry, and one outlier inflated the estimate of a round trip. With those fixed, 5 exceed it, by at most 16 ms. In each, several of the model's 40 ms stalls or lost fills fall on one read.
+
+A later sweep had 2 in 12,000, of 152 and 159 ms. In both, the dying keeper's last message was held up for 40 ms, noticing its silence took 30 to 40, and the second want and its result were each held up
+as long again. Only the noticing is the system's. Three attempts at it, on the model's slowest network, which has all such reads:
+
+| 3,000 runs each, by their slowest read | Over 100 ms | Over 120 | 150 or more | Worst |
+| --- | --- | --- | --- | --- |
+| No keeper is lost at all | 54 | 3 | 0 | 122 |
+| As it is | 171 | 20 | 1 | 158 |
+| The estimate of a round trip falls four times as fast | 168 | 19 | 0 | 147 |
+| Silent after two round trips, not three | 133 | 17 | 1 | 154 |
+| The poll does not wait for a round trip first | 135 | 26 | 3 | 182 |
+| All three | 115 | 11 | 3 | 160 |
+
+They trim the body and leave the far tail to chance, and each makes a false alarm likelier, which costs repeated fills. None was kept.
+
+## A limit higher than a node can serve
+
+Permits that cannot be run in time expire, and their work is wasted. A keeper now grants only a window of fills at a time, and sends results in batches.
+With one core, 4,096 cold reads outstanding and a limit of 50,000, answers rose from 3,400 or 3,500 a second to between 14,900 and 19,500.
+That is not enough when the nodes and the store share too few cores: the keeper's own loop then starves, its proofs age, and most reads are refused.
 
 ## Wrong guesses
 

@@ -1,5 +1,7 @@
 # Batching in the Go client
 
+This is the earlier design, with a pacer and lanes. [client-wake-ups](client-wake-ups.md) says what replaced them.
+
 **Problem.** At 125,000 reads a second over four nodes, a read's own work is small. System calls and
 thread wake-ups are the cost, in the client and in the nodes.
 

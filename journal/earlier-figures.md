@@ -161,3 +161,18 @@ These are of `b0d69d1` and `33a7d20`, before [the store was held to two thirds o
 
 An idle node took 2.7 to 3.0% of a core then, and 4.6 to 4.8% at `560daca`. That is the machine: in three alternating pairs, `009a21c`, which serves as `33a7d20` does,
 took 4.8 to 5.1%, and `560daca` 4.5 to 4.7%.
+
+## Before copies
+
+`docs/performance.md` at c2c423e has every figure of the design with two holders a slot. Under the present bench ([how](bench.md#several-applications)), its nodes and client gave these, in one run each,
+just before the present code's run of the same shape:
+
+| Shape | Code | p50; p99, ms | Nodes, cores | Client and bench, cores | Probes, cores |
+| --- | --- | --- | --- | --- | --- |
+| `tramline.yaml`, 20 nodes, 12 applications | Then (the host was short of CPU) | 14; 74 | 5.9 | 3.2 | 0.75 |
+| | 71eca96 | 1.8; 22 | 7.4 | 2.7 | 0.82 |
+| `handlers.yaml`, 40 applications; a whole handler | Then | 1.03; 3.7 | 1.7 | 3.2 | 0.48 |
+| | 71eca96 | 1.01; 4.7 | 1.7 | 2.5 | 0.17 |
+
+Streams 5 s behind cost more than they did: in one pair of runs of `faults/lag.yaml`, `lost_s` was 2.15 then and 3.04 at 8b64ecf. Both spent the whole limit, 3,920 fills a second.
+Refusals rose by a tenth. The rest is reads that are answered, but after 10 ms: about 1,500 a second then, and 4,000 now, which is about one for each fill. We have not found what delays them.

@@ -176,6 +176,56 @@ On ten processors of an overloaded machine the main job's p99 was 11.3 and 14.7 
 That was the machine: with it idle, three alternating pairs gave 1.95 to 2.38 ms before and 1.89 to 2.35 after, and the slower
 machine gave 3.8 to 4.4 and 3.6 to 4.0. The nodes' CPU time did not change measurably on either.
 
+## What the later checks cost
+
+After tables got their own cutoffs, reads their meter and slots more copies, a hit under valkey-benchmark at depth 64 took longer. These are ns of a pinned server,
+as medians and ranges of five runs on a noisy machine of 8 cores.
+
+| Floor | Valkey | `c2c423e` | After |
+| --- | --- | --- | --- |
+| 488 (349 to 492) | 1,520 (1,016 to 1,631) | 619 (427 to 702) | 762 (510 to 908) |
+
+The ranges overlap, but the loss is real. With the key in the processor's cache, as the best and the median of 30 to 40 short alternating runs on a crowded machine:
+
+| ns for a hit | `c2c423e` | After |
+| --- | --- | --- |
+| The cache's `Try` (`BenchmarkHitByScout`) | 52; 128 | 75; 171 |
+| The edge, in a batch of 64 `GET`s (`BenchmarkBatchOfHits`) | 43; 106 | 57; 151 |
+
+No one line holds it. In the whole node, system calls take 49%, prefetching 11%, the rules of a read 6%, and the lock and the use count 3% each. Nothing that we tried won it back:
+
+| Trial | With; without, ns |
+| --- | --- |
+| Prefetching four records ahead of the one being served | 876; 847 |
+| No use count | 910; 847 |
+| No read lock, which is unsound | 653; 762, within the noise |
+| All pages huge from the start, which costs memory | 631; 762, within the noise |
+| Passing a hit's evidence by address, where the profile showed a copy (`Try` alone, best runs) | 81; 75 |
+
+## Hits without a lock
+
+`make roofline` put a hit at 2.7, 2.0 and 1.7 times the floor, at depths 64, 8 and 1. Most of that was threads. The floor has one, which never sleeps. A node spreads a saturating load over up to 16 loops, until
+each sleeps for 30% of the time, and a sleep costs as much as 60 hits. It serves more reads, at a higher price for each. The roofline now also times both on one core, as all the figures above were.
+
+On three cores at depth 64, the partitions' read locks and the use counts took 20% of the time, since both write to lines that the other cores need.
+
+| Change | Effect |
+| --- | --- |
+| A batch's hit takes no lock. It copies the row and checks the partition's sequence afterwards, as a [local reader](local-reads.md) does. Anything unusual takes the lock after all. A busy entry is counted now and then, by as much more (`3639506`). | Those 20% became 8%. On a crowded machine, 1.43 and 1.63 times the floor before, and 1.19 and 1.65 after. |
+| The rules fill in their evidence in place, and skip the tables' cutoffs if there are none (`64b6098`). | `Try` with a lock went from 79 to 61 ns, where c2c423e took 47 to 54. In a batch, with two copies of 570 bytes, 87 to 83. Best of 30 short runs, three times in turn. |
+| Inputs of up to 1 KB, not 64 bytes, share one prefetch and one reading of the clock (`abad7ea`). | On one core, depth 8 went from 1.26 to 1.21 times the floor, on different machines. |
+
+With all three, on 32 quiet virtual cores. Microseconds, as medians of three turns of a second (`make roofline ROOFLINEFLAGS='-paths hit -shards 1 -duration 1s'`):
+
+| Depth | One core: floor; Freshet | Ratio; aim | Any cores: floor; Freshet | Ratio; before |
+| --- | --- | --- | --- | --- |
+| 64 | 0.39; 0.55 | 1.40; 1.15 | 0.43; 0.99 | 2.3; 2.7 |
+| 8 | 1.47; 1.78 | 1.21; 1.15 | 1.59; 2.80 | 1.8; 2.0 |
+| 1 | 9.4; 10.2 | 1.09; 1.05 | 9.5; 16.9 | 1.8; 1.7 |
+
+All three aims are missed. What is left at depth 64 on one core, by a profile: the kernel's sockets 37%, waiting for memory 17%, copies 3%, the rules 4%, and 20% in dozens of small functions of the edge and the store, none over 1.1%.
+The rest was interrupts, and pages that were still being merged. The floor has only the first three. It parses 12 digits, hashes by one multiplication, and checks nothing.
+
 ## Wrong guesses
 
 - **That io_uring would help at depth 1.** See the floor.

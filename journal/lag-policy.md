@@ -19,7 +19,7 @@ shard at a quarter of the main job's size, and no tokens or cold keys. Each cell
 | **... with a want ranked higher for its first 5 ms (kept)** | **4.27** | **1.98** | **0.26** |
 
 ```sh
-go test ./internal/sim -run '^$' -bench Lag -benchtime 4x
+go test ./internal/lab/sim -run '^$' -bench Lag -benchtime 4x
 ```
 
 A fill is worth the reads to come, and one more if the read that waits is not yet late. For a key at the margin, read
@@ -52,6 +52,37 @@ test on the path of every hit, and would spend the limit on each stall of a seco
 | After | 0.5 | 2.08 | 0.008 | 23,331 |
 
 A lagging shard loses two to three times as much to noise as a healthy one, because an eighth of its reads wait for a fill.
+
+## With full copies
+
+**Problem.** Once an application stayed with one node, `lag.yaml` lost 3.0 s where it had lost 2.0. With two copies the same build lost 2.27. Refusals had hardly risen: about one read for each fill was answered late.
+
+`BenchmarkLag` showed nothing, for two reasons. Scouts had come to cover its late decoding, so it measured no fill at all. And its network was so quick that any order of
+steps fitted in 10 ms. With no scouts, legs of 0.5 ms and hedges after 4 to 8 ms, it reproduced the gap. One seed a cell:
+
+| `lost_s` | Two copies | Full copies, 1 application | 8 applications |
+| --- | --- | --- | --- |
+| Before | 2.46 | 2.79 | 2.90 |
+| An entry that has outlived its proof asks the guard at once, and no owner first | 2.47 | 2.53 | 2.74 |
+| ... and a want that follows another node's within 25 ms counts as a hedge, not as a second reader | 2.40 | 2.41 | 2.57 |
+| ... and keys of multi-gets are timely too (not kept) | 2.41 | 2.44 | 2.57 |
+| ... and timely lasts 3 ms (not kept) | 2.46 | 2.42 | 2.58 |
+| The two that were kept, with a fifth of the reads passed to a third node | 2.39 | 2.65 | 2.77 |
+| ... and no client counts as modest while the stream is late | 2.39 | 2.51 | 2.56 |
+
+The hop had been there so that one fill serves all copies. The guard now keeps each result for as long as it is usable, and so answers that question itself.
+
+The last row came from counting grants on real servers at full load: 25 to 31% went to "modest" connections at full copies, and none at two. Those were connections that only take another's
+overflow, and their wants for cold keys went before the hottest of all others.
+
+| Real servers, scale 1, 16 s of warm-up, one run each, before the last change | `lost_s` | Other shards |
+| --- | --- | --- |
+| The last release | 2.25 | 0.09 |
+| Two copies | 2.39 | 0.09 |
+| Full copies, 8 applications | 2.95 | 0.07 |
+| Full copies, 1 application, three variants | 3.4 to 3.9 | 0.6 to 1.4 |
+
+The last row is another fault: 125,000 hits and 7,000 waiting misses a second on one connection delay every shard's reads, not only the late one's.
 
 ## Wrong guesses
 

@@ -3,7 +3,7 @@
 Can a shard answer 99% of its reads while its logical stream is really 5 s behind, with no write to the store?
 
 **Under decoding lag yes, by reading keys from the physical WAL. Under replay lag, no route alone can.**
-[Scouts](#scouts-built) and [fills from the primary](#fills-from-the-primary-built) were built, and the guard's queue is
+[Scouts](#scouts-built) and [fills from the primary](#fills-from-the-primary-built-and-since-replaced) were built, and the guard's queue is
 unchanged. The prototypes and their output are in commit 200d1d1, under `experiments/lag`.
 
 The prototypes' figures are from PostgreSQL 18.6 on 32 shared cores, at a load average of 75 to 240. Each is one run unless
@@ -150,7 +150,9 @@ at a fork, which now has a test of its own, and forgetting at new facts, for whi
 - **Changed keys** lose the scout's horizon at once, although they were unchanged up to an earlier one. Keeping that
   would save some fills, which were at half the limit.
 
-## Fills from the primary: built
+## Fills from the primary: built, and since replaced
+
+[A stream from the primary](two-streams.md) has taken their place. They are in commit c2c423e.
 
 The obstacle is that a primary flushes a commit before it shows it. But a writer marks the old row first, so a row
 with no `xmax` has no such commit pending. With four writers on 20 rows:

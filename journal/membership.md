@@ -10,12 +10,19 @@ leases lapse, and the end of the outage would empty the cluster.
 the record only when that key is gone and it has not heard the node on the peer network for five
 rounds of 0.5 s. Rounds are counted only while etcd answers, and start again after an outage.
 
+A node that hears none of the nodes which etcd calls alive removes nobody. Without that rule, one that had lost its peers
+removed a healthy one that had lost only etcd.
+
+**Joining.** A node that joined while the others could not reach etcd used to turn `active` after 5 s. They had not heard of it, and so
+fed it nothing, and it refused its slots until they had. It now stays `joining` until every node that it hears has connected to it. In
+the bench, with three nodes cut off from etcd for 15 s and a fourth added, no read was refused (one run, at a twentieth of the load).
+
 **Restarts.** A killed node's key outlives it, so a new process cannot tell a crash from a second
 node with its name. Waiting for the lease takes up to 2 s. Instead it marks the key as asked for, and a
 running holder puts it back. With no objection in 300 ms the name is taken, and an old process that
 wakes later stops.
 
-Single runs of `go test -race -v ./internal/cluster ./internal/peer`, on loopback with embedded etcd:
+Single runs of `go test -race -v ./internal/cluster ./internal/cluster/peer`, on loopback with embedded etcd:
 
 | Event | Time |
 | --- | --- |
@@ -26,4 +33,4 @@ Single runs of `go test -race -v ./internal/cluster ./internal/peer`, on loopbac
 
 The last comes from overlapping attempts to connect, one every 150 ms: an attempt that went into the
 cut takes 1.5 s to fail. A 300-byte message and its reply take 41 µs through the mesh, and a burst of
-100 costs 1.1 µs a message (`go test -bench . ./internal/peer`, 32 shared cores).
+100 costs 1.1 µs a message (`go test -bench . ./internal/cluster/peer`, 32 shared cores).

@@ -8,7 +8,7 @@ limit must be hard, a hit must cost few cache misses, and the collector must not
 ## Options
 
 One core of a shared Xeon virtual machine, 1 million keys of 400 bytes, a lookup plus a copy of the
-row. `go test ./internal/store -run xxx -bench . -cpu 1`. Single runs; they vary by about 20%.
+row. `go test ./internal/cache/memory -run xxx -bench . -cpu 1`. Single runs; they vary by about 20%.
 
 | Layout | Uniform | Zipf 1.01 | One collection |
 | --- | --- | --- | --- |

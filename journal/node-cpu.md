@@ -44,6 +44,7 @@ an idle 32-vCPU EPYC, with the main job's rates on 8,000 active rows a shard and
 | That, and after each miss | 1.42, 1.30, 1.38 | 3.6, 3.4, 4.6 | 6.7, 5.9, 7.2 |
 
 The ranges overlap. The third rule has the lowest median CPU time, and gives up about half a millisecond to the first.
+It was later [removed](#the-main-job-got-dearer-and-then-cheaper).
 
 ## Who goes first in a round
 
@@ -64,7 +65,7 @@ release before made 3,500 a second. A permit is void 40 ms after the clock readi
 probes waited longer than that to be read. With no fills the loop stayed swamped by misses. One machine never showed it.
 Now, for 250 ms after any round of 8 ms, tasks read their sockets on their own goroutines (`d28d958`), and the fills came back.
 
-## What is left
+## What was left then
 
 Shares of a profile just after `f9c5da9`. Inclusive costs overlap a little.
 
@@ -107,6 +108,65 @@ So one node with its proofs costs what one Valkey with its updater does, and the
 streams, two copies and a shared limit. Removing all of it would draw level, not double. Twice the baseline would leave 0.38
 cores for everything, of which the baseline's own client library takes 0.33. We did not give up routing by slot for that.
 
+## The main job got dearer, and then cheaper
+
+**Problem.** After fills moved into the nodes and `tramline.yaml` got four full copies, its nodes took a third more CPU time than c2c423e's, and its p99 failed the file's 5 ms.
+Of its reads 1.3% miss and 0.5% read a write just made, so we began with those two paths.
+
+Shares of `perf record -g` over all four nodes, kernel included, on 32 virtual cores that ran nothing else:
+
+| Work | 807ad23: 2.36 cores | After the first three changes below: 1.50 cores |
+| --- | --- | --- |
+| Clients' requests | 18% | 25% |
+| Peers' messages, and what they lead to | 21% | 18% |
+| Go's scheduler and monitor | 16% | 6% |
+| Fills | 13% | 10% |
+| The loop's sleep | 11% | 17% |
+| Probes; streams | 9%; 5% | 9%; 6% |
+| Threads put to sleep, a second | 19,800 | 12,600 |
+
+| Cause | Change |
+| --- | --- |
+| A fill woke a worker's thread twice, and started a goroutine for its result. | Its round trip is a task on the loop, like a probe's (`53a722d`). |
+| A node that is not a key's first owner asked that owner before the origin. With memory for every copy nearly all those hops found nothing, and doubled a miss's messages. | After 16 such replies in a row a miss goes straight to the keeper, and the node catches up in passing (`f301e30`). |
+| A system call that Go hears of after an idle moment wakes its monitor thread, which then polls sixty times. That was 8 to 15% of a node on a crowded machine, and 1% on a quiet one. | The loop sleeps in a call that Go does not hear of (`cba16e2`). |
+| Each urgent message set a timer that woke its sender 2 ms later for nothing, and each fill woke both of its key's owners. | Those fills ride with the next feed, and the timer is set for 25 ms (`f44337b`). |
+| One pause of 8 ms made a loop count as [swamped](#a-loop-that-is-swamped) for 250 ms. Every socket then has a thread, so on a busy host the relief caused the next pause. | It takes two within 25 ms (`194d113`). |
+| Peers and members waited for the clients' next batch. | They always end the loop's sleep (`f7ad67e`). The rule and its code are gone. |
+
+Runs of 14 s after 26 s of warm-up, one after another on one such machine. Each is a single run, and none had a violation.
+
+| | Nodes' cores | p50, ms | p99, ms | Own write's p99, ms | Probes in PostgreSQL, cores |
+| --- | --- | --- | --- | --- | --- |
+| c2c423e | 1.93 | 0.90 | 4.8 | 6.8 | |
+| 807ad23, while profiled | 2.36 | 0.98 | 5.5 | 9.5 | 0.65 |
+| The first five changes | 1.50 | 0.82 | 4.5 | 8.1 | 0.55 |
+| **All six** | **1.37** | **0.86** | **4.1** | **6.8** | **0.43** |
+| Five, and a read of one's own write asks the second keeper after 1 ms | 1.80 | 0.91 | 4.9 | 8.3 | 1.33 |
+| Five, and it asks both from the start | 1.82 | 0.88 | 4.3 | 7.6 | 1.45 |
+
+The first three were measured only together, and so were the next two. The last two rows show that such reads do not wait for a late replica, so neither was kept.
+
+On another such machine, with all the changes. The runs marked * were watched, by `top` and the nodes' metrics.
+
+| In the order run | Nodes' cores | p50; p99, ms | Own write's p99, ms | Reads over 3 ms | Waiting reads that a node answered in 1 ms; 2.5 ms |
+| --- | --- | --- | --- | --- | --- |
+| Now * | 1.40 | 1.03; **6.2, which fails** | 8.5 | 7.4% | 11%; 83% |
+| c2c423e | 1.45 | 0.87; 3.9 | 5.8 | | |
+| Now, without the sandbox's relays between nodes * | 1.27 | 0.86; 3.7 | 5.9 | 2.4% | 32%; 95% |
+| Now | 1.24 | 0.83; 3.7 | 6.3 | | |
+| No cache (`--null`) | | 0.21; 1.2 | | | |
+
+A last run, without huge pages, shows nothing: the host kept its processors waiting for 790 s, and it collapsed.
+
+**The aims of 3 ms, and 5 for one's own write, are missed.** Waiting reads are no longer the tail. They are 2% of all, and those that waited for over 2.5 ms are 0.1 to 0.3%.
+The other late reads are hits, of which a node answers 99.8% within 2.5 ms of reading them. So they are late before or after that: the generator itself sends 1% of its calls 1.2 to 1.7 ms late,
+the one application's client carries all 125,000 reads, and so does one node, at 60 to 70% of a core. We could not tell the client's queue from that node's socket. Giving clients a loop of their own
+from 40% on, not 70%, had the lower p99 in two of three pairs on a crowded machine. But so had the generator's own lateness, so it was not kept. That is the trial to repeat on a quiet one.
+
+A busy client then learned to use several nodes (`4b9a3e3`). With that, three whole runs passed, with a p99 of 3.9, 3.6 and 4.2 ms and 77, 73 and 78 s of the nodes' time.
+In turn with them c2c423e gave 4.6, 4.5 and 5.0 ms, and 91, 89 and 96 s.
+
 ## Wrong guesses
 
 - That one thread only changes cost. It also made a probe wait behind the very misses that it would relieve.
@@ -115,3 +175,5 @@ cores for everything, of which the baseline's own client library takes 0.33. We 
 - That a gain on one machine carries over. On the idle EPYC the same code took 1.0 to 1.1 cores where the busy one
   gave 0.73. We think that a vCPU which sleeps deeply comes back with cold caches, but did not show it.
 - That short runs on a twelfth of the rows give the ratio to the baselines. They gave 0.8, and full runs 0.41 to 0.65.
+- That the dearer hit had made the main job dearer. A hit's rules are 4% of its nodes' time.
+- That three clusters of ten cores each would give paired runs on one machine. With its store and the sandbox's relays, one needs about 15.

@@ -25,4 +25,4 @@ Shards kept by the busiest node:
 The cost is one compare-and-swap at registration, and that shards share pairs of keepers: losing two
 particular nodes at once takes both keepers from several shards, where a hash would spread that risk.
 
-`go test -v -bench . ./internal/placement` prints these figures (32 shared cores, Go 1.26).
+`go test -v -bench . ./internal/model/placement` prints these figures (32 shared cores, Go 1.26).

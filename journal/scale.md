@@ -20,7 +20,92 @@ freshet bench FILE --cluster cluster.yaml --generator I/N --start-at $START --ti
 freshet bench merge --json result.json */*.json
 ```
 
-## Tramline's load
+## 200 applications that all read every row
+
+The runs further down had 16 generators. Tramline has 200 applications, and at c2c423e they [filled the network](roofline.md). These runs use
+`workloads/tramline-real.yaml` with `--apps 10 --tick 1ms` on 20 machines of 8 cores, and 20 nodes with `memory` at 4,000 MB on machines of 6. Each database machine had 8 cores and six members.
+The hosts were crowded: single machines lost up to 43% of their time to others, and the tunnels took 1.3 of a busy node's 6 cores. Every row is one run. None had a violation, or a second above the origin limit.
+
+### A quarter of the shards
+
+16 shards, 60 applications, 500,000 reads and 10,000 writes a second, from cold and through the four faults.
+
+| | Absorbed; refused, % | p50; p99, ms | A bare round trip, ms | Nodes; generators; probes; decoding, cores | `lost_s`: crash; lag; column; kill | Late with no fault | 95% absorbed after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| c2c423e, two copies | 98.52; 0.16 | 6.6; 62 | 3.9; 11.3 | 14.5; 28.7; 2.9; 1.9 | 2.0; 7.2; 3.9; 3.0 | 23% | 17 s |
+| 5d55a59, full copies | 98.87; 0 | 2.9; 35 | 2.2; 6.7 | 16.0; 21.8; 4.3; 1.9 | 0.62; 1.26; 0.79; 0.76 | 6% | 19 s |
+| The same, with local reads (92% of all) | 98.98; 0 | 0.75; 29 | 1.8; 7.3 | 14.9; 15.8; 4.1; not noted | 0.41; 0.69; 0.36; 0.30 | | 18 s |
+| 9dcbda1, full copies | 98.51; 0.03 | 4.0; 31 | 14.7; 45 | 17.4; 21.6; 3.0; 1.8 | 1.04; 2.08; 1.39; 1.39 | 13% | 27 s |
+
+No fault of the new code refused a read, and `lost_s` is about what the same time loses with no fault. The last run's refusals were the end of its cold start. The goal was half of c2c423e's cores, or a third with
+local reads. Generators included, the runs took 0.9 and about 0.75: the client got cheaper, and every node now applies every commit.
+
+The first run of full copies, at bdb99d5, collapsed. A node that was behind asked for its feed again before the last piece had arrived, so keepers sent each commit 9 to 22 times. [5d55a59](feed.md) ended that.
+
+### The real size, before nodes had a brake
+
+From cold under the full load, full copies refused most reads and did not recover within the run.
+
+| Commit | Change | Refused | What the nodes were doing |
+| --- | --- | --- | --- |
+| 5f0f3b4 | | 85% | 45% of their time was the collector's: the heap's limit lay just above what was live. |
+| 9405308 | The limit follows the live heap | 75% | Clients had closed their windows, and hedged to every node. |
+| 0dea161 | Slow replies do not close a window | 80%, and 37% after 89 s | The clients' loops used 0.4 of a core, yet a `PING` took 400 to 1,000 ms. |
+
+To see a warm tier at all, we then held reads at a tenth for 15 s and raised them to the full rate over 35 s. Faults came at 75, 90, 115 and 130 s.
+
+| | Commit | Refused: 55 to 75 s; to 115 s; to 145 s | p50, ms | A bare round trip: p50; p99, ms | Nodes; generators, cores |
+| --- | --- | --- | --- | --- | --- |
+| Full copies | a45b8ce | 10%; 5%; 29% | 287 | 13; 33 | 51; 51 |
+| The same, and a miss never waits for its shard's lock | af4f223 | 99.8%; 99.6%; 98.7% | None | 32; 128 | 58; 49 |
+| Two copies | 08475b0 | 20%; 19%; 19% | 475 | 495; 2,114 | 34; 60 |
+| Local reads, on the applications' machines | 08475b0 | 50%; 50%; 39% | 995 | 13; 28 | 43; 32 |
+
+- **Two copies fill the network,** as they did before, since each application must talk to every node.
+- **Full copies do not, but the nodes' machines were 85% busy,** and their threads waited for a processor 47% of the time. From 68 to 108 s under 2% of reads were refused, but nearly all were late.
+  A trace of 2 s showed the clients' loops blocked for 3.6 s on shards' locks, whose holders had been put off their processors. So hits waited behind misses.
+- **Removing that wait made it far worse,** which was our wrong guess. af4f223 let a loop leave its miss with the lock's holder. The loops then read all that clients sent, and 40% of a node's time went to collecting
+  what refusals allocate. Probes timed out, nodes lost their connections to each other, and from 40 s on nothing was filled or proved. The wait for the lock is in effect the only brake that gives proofs
+  their share of the processors, so 08475b0 put it back.
+- **The local run says little about nodes.** One generator process stood for ten applications, shared 8 cores with a node and the tunnels, and sent 77% of its calls over 100 ms late.
+
+What is missing is a deliberate brake. A node whose proofs are late should stop reading its clients' sockets, and should refuse a miss before it allocates for it. With that in place af4f223 is worth trying again.
+[A cold start on too few cores](overload.md) shows the same fault on one machine.
+
+### With the brake
+
+These runs start cold under the full load, with nodes on machines of 8 cores and applications on 7.
+
+| Commit | Absorbed; refused, % | p50, ms | Nodes; generators, cores | What held it back |
+| --- | --- | --- | --- | --- |
+| 35a0d32, with [gates](overload.md) | 88.1; 8.5 | 214 | 55; 54 | Applications spread over all nodes, and filled the network |
+| 930119c: reads stay at home, and waiting reads have deadlines instead of being rescanned | 96.9; 0.79 | 35 | 54; 47 | Copying between nodes |
+| 8bdabbb: hops wait and copy by the round trip. One node was not ready, so 19 ran. | 98.5; 0.20 | 16 | 45; 42 | The network: a bare round trip's p50 was 12 ms |
+| The same with local reads, on the nodes' machines | 94.5; 3.9 | 6.6 | 42; 37 | The machines: generators sent 18% of calls late. Simulator seeds ran on 19 other machines meanwhile. |
+
+The gates ended the collapse, but the tier never got warm: it filled 70,000 keys a second of the 256,000 that were allowed. The nodes' machines were 43% idle, and by a node's own clock a hit took 0.24 ms.
+Our first reading of the profile, that one loop was saturated by peers, was wrong: those had already left it. The delay was the network's, and the client caused it. It passed reads on to another node once
+128 were in flight, which at 10,000 a second is a round trip of only 13 ms. Reads that are spread over many nodes share no packets, so the network slowed down further. The state was stable:
+214 ms of reads are 2,140, or 128 on each of 17 nodes. Hedges and second opinions made 1.65 requests of each read.
+
+The second run reached 95% absorbed after 45 s. From 88 s on it refused under 0.02% and absorbed 99.1%. While it warmed, each node's machine moved 2 Gbit/s through its tunnel, which took 2.5 cores, and
+half of the misses waited over 170 ms. Two constants did not suit such a network. A hop gave way to the origin after 250 ms, and we put about 2 of the first 7 million origin reads down to that. And catching up
+on an owner's fills moved 32 KB for each round trip, so a node had 1.8 of the 3 million rows after 44 s. Both now grow with the round trip.
+
+That took the origin reads of the first 88 s from 7.7 million to 4.3, and the time until refusals ended from 88 s to 65. The time to 95% absorbed fell only from 45 s to 40, because the gates let through
+90,000 fills a second at best. Other changes came in between, and each run had other machines, so this is not the gain of one change alone.
+
+**Where the rest goes.** Once warm, a node's process took 1.5 cores, and its machine 4.0: the tunnel costs more than we do. Of the process, 41% was messages between nodes, 23% clients, and 11% the hits themselves.
+System calls were 34% of it all. Bare datagrams under the same load took 18 ms at the median in the cold start, and 11 ms once warm. Freshet's median read took 3 ms longer than they did over the measured time, of which
+the generator's tick is 0.8. Its p99 is twice theirs, since one read in a hundred is a miss, which takes two round trips or more.
+
+**Saturated nodes.** With `capacity.yaml` and `GOMAXPROCS=1`, 4 and 20 nodes ran side by side, with two shards and ten applications for each. A node answered at most 102,000 and 63,000 reads a second, so neither met
+the first step. That is far below the [first design's](#throughput-at-4-8-and-20-nodes) 180,000 to 430,000, though on other machines. The profiled node ran only half of the time, so CPU time was not the limit.
+We suspect that tasks which have left a swamped loop block in `ppoll` while they hold the only processor. We have not tested that.
+
+**A wasted run.** We tried to repeat the quarter size, old and new in turn, from one script with fixed start times. The first run's nodes missed their start by a second, their machines went on to the next run, and all three were spoiled.
+
+## Tramline's load from 16 generators
 
 One run each. The first and last are `workloads/tramline-faults.yaml`, unchanged. The second is `tramline.yaml` cut to
 15 s after its warm-up, to repeat a cold start that had [once stalled](node-cpu.md#a-loop-that-is-swamped).
@@ -122,7 +207,7 @@ not separate the two. The slowest machine also sets a cluster's limit, and 20 ha
 
 ## The audit
 
-[The audit's page](../test/audit/README.md#a-run-on-eight-machines) has the results of the latest runs. None has had a wrong answer. One lost every node to a restore of etcd, one failed `retained-wal`, and the last lost a shard for 13 s, to a bug that is now fixed. The
+[soak-and-audit.md](soak-and-audit.md#the-audit-under-patroni-on-eight-machines) has the results of the latest runs. None has had a wrong answer. One lost every node to a restore of etcd, one failed `retained-wal`, and the last lost a shard for 13 s, to a bug that is now fixed. The
 recorder's machine had 4 cores, and the others 2. Each database machine held a member of each shard and one of etcd 3.7.4, which
 was built from its Go module. A failover detached both replicas and promoted the one with more log. The old primary came
 back as a fresh copy.
@@ -155,7 +240,7 @@ In seconds 231 to 241, with one replica frozen, shard 1 answered 6 reads and ref
 | 229 to 242 | `s1m1` is frozen. There is "no proof of freshness", and neither keeper opens a stream. |
 | 276 | All members lose power. Only after that does `s1m2` get a slot again. |
 
-`learnRun` (`internal/proof/run.go`) took a replica that had replayed more than the primary later reported as flushed for proof of lost log,
+`learnRun` (`internal/keeper/proof/run.go`) took a replica that had replayed more than the primary later reported as flushed for proof of lost log,
 and distrusted it until it restarted. But a replica that replays a switch record reports the end of the segment while the primary may still be writing the padding.
 So any `pg_switch_wal`, backup or `archive_timeout` could do this.
 

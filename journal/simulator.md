@@ -7,7 +7,7 @@ processes give a few faults a minute and cannot replay one.
 
 ## Choice
 
-`internal/sim` runs the real `keeper`, `cache`, `proof`, `store`, `token` and `placement` on one
+`internal/lab/sim` runs the real `keeper`, `cache`, `proof`, `store`, `token` and `placement` on one
 goroutine and virtual time. `pgmodel` stands in for PostgreSQL, and `check` judges each answer from
 the model's own record of versions. Neither shares logic with the tier. After the faults, every
 holder must answer every key strictly and then from memory, with no read or slot left over.
@@ -17,11 +17,11 @@ A seed covers about 10 simulated seconds and 38 faults, for 12 ms of CPU on a qu
 on a crowded one.
 
 ```
-go test ./internal/sim                                            # 2,000 seeds and the histories
-go test ./internal/sim -run '^TestRandomFaults$' -seed 509        # one seed's story
-go test ./internal/sim -run '^TestRandomFaults$' -seeds 1000000 -timeout 0
-go test ./internal/sim -run TenTimes -large                       # 640 shards, 200 nodes
-go test ./internal/sim -tags freshet_flaws -run 'Without|Flaw'    # planted flaws
+go test ./internal/lab/sim                                            # 2,000 seeds and the histories
+go test ./internal/lab/sim -run '^TestRandomFaults$' -seed 509        # one seed's story
+go test ./internal/lab/sim -run '^TestRandomFaults$' -seeds 1000000 -timeout 0
+go test ./internal/lab/sim -run TenTimes -large                       # 640 shards, 200 nodes
+go test ./internal/lab/sim -tags freshet_flaws -run 'Without|Flaw'    # planted flaws
 ```
 
 A seed names a run only at one commit, so bugs are kept as directed tests instead.
@@ -56,7 +56,7 @@ A seed names a run only at one commit, so bugs are kept as directed tests instea
 
 ## A million seeds
 
-`go test ./internal/sim -run '^TestRandomFaults$' -first N -seeds 50000`, on 20 machines of 8 cores, takes three minutes.
+`go test ./internal/lab/sim -run '^TestRandomFaults$' -first N -seeds 50000`, on 20 machines of 8 cores, takes three minutes.
 On 12 cores that had other work too, the 20 parts took 32 minutes.
 
 | Commit | Failures in seeds 1 to 1,000,000 |
@@ -77,7 +77,7 @@ A unit test in `cache` holds the rule for facts at one position.
 
 ## Planted flaws
 
-Each rule in `internal/flaw` has a history in `histories_test.go` that passes with the rule and
+Each rule in `internal/model/flaw` has a history in `histories_test.go` that passes with the rule and
 fails without. The figures are the first failing seed at da3bc8b.
 
 | Rule | Its history | Random faults | Rule | Its history | Random faults |
@@ -110,3 +110,47 @@ Not modelled: races between goroutines, the drivers, the client library, `intern
 themselves, and tables with a problem. Restored snapshots and two promotions to one timeline number have scenarios of
 their own in `runs_test.go`, and are not among the random faults.
 The first 400 seeds reached 93% of the statements of `keeper`, `cache` and `proof`.
+
+## A false alarm that the checker did not allow
+
+Three seeds in 200,000 under Patroni (1064876, 1136996 and 1195671 at eb1b6a6) reported `LOST` although the model had dropped no log. In the two that we traced, a
+replica whose receive position differed from its replay position bounded a fill at one byte past the replay position, because the next commit may already be visible. The shard was quiet,
+so no next record came, and an asynchronous failover forked exactly there. A node cannot tell that from the loss of such a commit, and
+[the guarantees](../docs/guarantees.md#lost-writes) allow the alarm. The checker now allows it too, and only when a replica has given a bound that lies past the promoted log.
+
+## What the next 1.2 million seeds found
+
+- **A mark made a proof of earlier answers** (Patroni, seeds 4107650 and 4161964 at 9dcbda1). Nodes were cut off from a member while it was promoted, took writes and was deposed. Once it was marked out, the other members'
+  answers from before the mark counted as everyone's. The seeds showed a false `LOST`, but the same answers also made a proof of freshness, which could have hidden those writes for 2 s more. Both now wait for answers from after the mark.
+- **The monitor took a right entry for a wrong one** (drops, seed 4139318). A primary had flushed a rewrite of the table but did not show it yet, and the nodes then lost that primary. Reads allow for that, by asking for a position
+  past their token or for a later proof. The monitor now does the same.
+
+With those two fixed, 1.1 million new seeds at 035e942 found two more, both in the scenario for Patroni:
+
+- **A token lost a write that was still on the primary alone** (seed 5061392, default settings). The primary had restarted, so the node did not know the run that the token named, and shed the part as a stray after 2 s. A failover then
+  discarded the write, and the session was not told. A part now stays while its position is in the shard's log and not yet on every member.
+- **An old promotion finished unseen** (seed 5134921). A replica took the leader key and lost it, every node restarted, and the replica was promoted 2.9 s after taking the key, out of the nodes' reach. A session got a false `LOST` and then
+  an older row than its own write. A keeper that starts now [reads the key's past holders](patroni.md#keepers-that-start-late) from etcd's history.
+
+## Histories that no seed had drawn
+
+Three wrong answers lay outside what a million seeds could reach, and each showed within 20 seeds once it had a scenario:
+[a failover that is undone](soak-and-audit.md#the-store-broke-its-declaration-and-sessions-were-not-told), [an address that moves](caveats.md#an-address-that-moves), and
+[DDL that only a replica shows](caveats.md#ddl-that-only-a-replica-shows). The first two were missing from the model, and in both our first fix still failed. The third needed
+three faults and a catalog change at once, and is now drawn as one fault.
+
+## A million on the last code
+
+At 8bdabbb, 1,036,400 runs of 20 scenarios had one failure, seed 20290432 of `TestRandomFaultsWithMoreCopies/random`. Both replicas were marked out while the primary still waited for one.
+With no quorum left, the keeper called all that the primary had flushed durable, and 2 s later nodes stopped putting those positions into tokens. Then the marks were withdrawn, and the two replicas proved
+freshness without commits that had never been acknowledged. When those went through, a session read one on one node and the older row on another. Now nothing is durable that still waits for a replica.
+
+About 150,000 runs after that fix had two more failures, so a clean million is no proof. In both, a table was published while a transaction was writing to it, and the keeper took that writer for ended too early.
+
+| Seed | What happened | Now |
+| --- | --- | --- |
+| 40601461 of `TestRandomFaultsWithMoreCopies/dropping` | A replica crashed between its probe and the making of a slot. The slot began before the catalog that the probe had shown, so it had not waited for that catalog's writers. | Such a start says nothing about writers. |
+| 40600721 of `TestRandomFaultsAfterAnUnevenCrash` | A replica was replaying the writer's commit, and named a position one byte into that record. A fill from the primary had a later position inside the same record, and lacked the write. | Only a primary, or a replica at rest, says that writers have ended. |
+
+After those fixes, 84,000 runs had no wrong answer and one failure that is **still open**. In seed 60020798 of `TestRandomFaultsWithMoreCopies/random`, with `synchronous_standby_names` set to a wildcard,
+a slot on the primary still retains log 10 s after the last fault. It does so before those fixes too.

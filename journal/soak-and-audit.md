@@ -260,7 +260,7 @@ The audit's README neither checks these promises nor lists them as unchecked:
 | --- | --- |
 | The Go client's hedging and steering, no failed read in a rolling restart, and the middleware | The tests of the Go client |
 | The monitor removes a wrong entry; Patroni and PgBouncer work | `test/e2e` |
-| The memory limit; which tables are refused; rights over HTTP and the guards against browsers | The tests of `internal/store`, `internal/postgres/catalog` and `internal/admin` |
+| The memory limit; which tables are refused; rights over HTTP and the guards against browsers | The tests of `internal/cache/memory`, `internal/postgres/catalog` and `internal/node/admin` |
 | Nodes keep nothing on disk; a member's connections do not grow with the nodes; no permit goes to an expired read; a sick shard never delays a healthy one | We found no test of their own. The bench reports figures for the second and the last. |
 
 ## The audit at 560daca
@@ -289,6 +289,148 @@ The audit's README now lists the promises that it had left out. Four had no test
 
 The last test's first draft failed its limit of 40 ms. So did a control with no fault (49 reads of 22,000, against 49 to 78 with one), so the test now fixes the model's latency at 0.1 ms
 where it drew up to 2 ms, and keeps the limit. Late decoding was dropped as one of its faults, since the shard often refused nothing under it.
+
+## Trials for the wrong answers of c2c423e
+
+The audit had passed at c2c423e, which served rolled-back rows. Its load had savepoints, but none large enough, and it never met a writer that
+was open across a set-up. Six trials now make those histories. Each was run once on that commit, with its Go client:
+
+| Trial | Violations there |
+| --- | --- |
+| `open-writers` | 3 of `strict`, 3 of `staleness`, 2 of `linearizable` |
+| `split-multi-gets` | 38 of `monotonic` |
+| `endpoint` | 4,880 of `staleness`, 720 of `false-loss`, and five more rules |
+| `savepoints` | 691 of `unwritten`, 87 of `recovery`, 56 of `linearizable` |
+| `slips` | Every slip was accepted; 1,036 of `unwritten`, and seven more rules |
+| `web` | 364 of `read-your-writes` |
+
+Random faults had never made a session go backwards, since that needs one node to answer before a commit reaches the replicas, another
+after it, and the first to hear nothing more. `split-multi-gets` dictates those steps, and leaves the verdict to the usual rules.
+
+## What the audit and trials by hand found in the new code
+
+| Finding | Seen by | Outcome |
+| --- | --- | --- |
+| A read that waited out its deadline while every node was down was not retryable, if a node came back just in time. The first fix scaled with the round trip, and failed again on a slow machine. | `upgrade`, then `quorum` and `nodes-alone` | A read that had 250 ms is never called hurried (b8bedf8). |
+| After a change of password, redials kept the old one, silently. A moved address would then have gone unseen. | Counting failed logins in the server's log | Each connection asks for the password (699f69a). |
+| 900 pipelines of misses starved a node's own proofs, and another client's hits were refused after 3 to 4.6 s. | Floods by hand | They take turns (eb1b6a6). The worst hit then took 0.28 s, or 1.5 s beside floods of `MGET`. |
+| A primary listed our stream as a synchronous candidate for one sample after its list became `*`. No commit was acknowledged by it. | `any-standby` | The stream shows no flush position between confirmations (3245f63). |
+| A primary ran 9 of our WAL senders, where the manual asked for 8. | `solo` | The manual and the doctor ask for 10, and the rule follows them. It leaves out redials, which may fail. |
+| `bulk-unhedged.yaml` passed with one node frozen for a second. Its one client stayed with another node, and a minute's p99 hides a second. | A planted pause | It reads every node, and has a limit for each 10 s. The same pause now loses 0.49 s, and fails it. |
+
+One `bad-error` at 7814645 has no proven cause: a bare deadline error after 601 ms. By the client's code it had then had the read for under 250 ms, so we
+infer that the recorder's goroutine waited for a processor, on a machine with four times more work than cores. The recorder now takes that time from the client itself.
+
+## The audit under Patroni, on eight machines
+
+Three machines each held a member of two shards under Patroni (PostgreSQL 18.6, `ttl: 20`), and one of etcd 3.4.16. One shard was in strict synchronous mode with
+`acks: quorum` and `copies: all`, and the other asynchronous with two copies. Each had its own tier of four nodes on four more machines, with Patroni's key, `auth`, 3 MB a node
+and an origin limit of 300. One of those also ran `audit record -lingering 0.1 -web` for 480 s, and read its node's memory. The eighth changed the table every 12 s: a column added or
+dropped, `REINDEX`, `VACUUM FULL`, or the table published anew.
+
+| Second | Fault |
+| --- | --- |
+| 15 to 55 | In turn, a node is paused, loses power, is cut off from the store, and is not heard by the others |
+| 60 to 92 | A store machine loses power, and returns with a disk from before. Meanwhile a node is paused. |
+| 115 to 168 | Another is cut off from the other two, but not from the nodes or the writers. Then a switchover. |
+| 188 to 260 | The third is paused, while a node loses power. Then a store machine loses power, and returns with an empty disk. |
+| 275 to 316 | Two nodes do not hear the store. Then one store machine is not heard by the others, nor by three nodes. |
+| 330 to 358 | Three nodes lose power together, and then all members and etcd do |
+| 400 to 412 | A node has 60 ms of delay and 3% loss |
+
+| Commit | Shard | Promotions | Answered | Refused or redirected | Acknowledged writes that the store lost | `LOST` | Stalest | Most origin reads in a second | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 850c488 | `quorum` | 5 | 648,841 | 48,720 | 0 of 19,832 | 0 | 1.78 s | 300 | 0 |
+| 850c488 | asynchronous | 4 | 652,487 | 111,180 | 1,468 of 25,976 | 1,260 | 0.31 s | 300 | 0 |
+| 08475b0 | `quorum` | 4 | 680,792 | 28,665 | **197** of 14,562 | 0 | 1.26 s | 300 | **3,840**, see below |
+| 08475b0 | asynchronous | 4 | 575,310 | 111,195 | 126 of 16,381 | 696 | 1.33 s | 300 | 0 |
+
+At 850c488 the old disk of the `quorum` shard had been a primary's. It forked from the log and never caught up, so that shard ran on two good members and a stray one from second 92, and
+Patroni had no replica to switch over to. A slot there held 51 s of WAL, where the manual says 45 and the rule allows 60.
+At 08475b0 the empty disk came first and the old one second, and the faults met other roles.
+
+### The store broke its declaration, and sessions were not told
+
+**The `quorum` record at 08475b0 failed.** It was not run again.
+
+| Second | Event |
+| --- | --- |
+| 188 | The primary's machine is paused, with its Patroni and its member of etcd. |
+| 210 | Patroni promotes the synchronous replica to timeline 4. It acknowledges writes, with the third member as its standby. |
+| 216 | The machine wakes. Within a second the new primary finds that it has no leader key and demotes itself, and the old one holds the key. |
+| 219 to 223 | Patroni rewinds to timeline 3. That erases 197 writes which two members had held. The nodes see a shorter log, drop all entries and serve what is left. |
+
+We did not establish why the key went back, and it [happened twice more](#under-patroni-again). So strict synchronous mode does not by itself make `acks: quorum` true.
+
+Under `quorum` the checker takes an erased write for one that never existed, so each read that saw one counts as wrong: 3,643 violations of nine rules, besides 197 of `evidence`.
+We judged the same record again as that of a store that may lose writes. Every rule then held but one: **95 reads broke `silent-loss`.** Their sessions had made or seen an
+erased write, and got the surviving row with no `LOST`, although their tokens named the abandoned timeline. Under `quorum` a node believes the declaration that a failover loses nothing. It had
+evidence against that here.
+
+Now a quorum speaks only for the timelines of the current history. A token of any other gets `LOST`, as it would from an asynchronous shard. So does one whose log a restore
+ended before a later fork. We rejected reporting every position past a fork: a token is sampled after its commit, so each ordinary failover would raise false alarms.
+
+Teaching the simulator this history (`TestLosses/a_failover_is_undone`) showed a second fault. A session wrote on the revived old primary, and a node that had yet to hear of that took the token's
+position for reached, because the abandoned timeline had passed that number. It served the erased row. A position past a fork now waits for a new proof.
+
+With other faults beside it, one seed in 3,000 found a third. A report that had been held up led a node back onto the abandoned timeline, with a proof that it had got since on the old one.
+A node now returns there only if that timeline's primary has answered since, and takes onto a new timeline no proof that is newer than its primary's last answer.
+
+## The audit at 08475b0
+
+All 49 trials passed, with seed 21, those of etcd and of the upgrade from c2c423e included. They checked 7.3 million answers and 223,992 acknowledged writes, through 734 faults.
+The stalest answer was 1.878 s behind. Fourteen overlapping steps could not run: thirteen schema changes that met a failing primary, and one turn of `members`.
+
+## Can the audit fail?
+
+It was run on builds that lack one safety rule each, on code up to 560daca.
+
+| Flaw | Trial | Violations in one run |
+| --- | --- | --- |
+| `token` | `streams-alone` | 3,269 of `read-your-writes` |
+| `horizon` | `streams-alone` | 184 of `staleness` |
+| `fence` | `streams-alone` | 261, of five rules |
+| `fork` | `async-losses` | 23, of four rules |
+| `limit` | `no-writers` | `origin-limit`, on both shards |
+| `scout-keys` | `scouts-alone` | 290, of four rules |
+| `run` | `reused-timeline` | 32 of `silent-loss` |
+| `run` | `restore-solo` | 43 of `silent-loss` and 1 of `read-your-writes` |
+| `token` | `crowd` | 398 of `read-your-writes` |
+| A client edited to share gets across tokens | `crowd` | 9 of `read-your-writes` |
+| A client edited to share gets across modes | `crowd` | 104 of `strict` and 2 of `linearizable` |
+| `limit` | `members` | `origin-limit`, on both shards |
+| A node edited to resume a half-sent row at its start | `large` | 148 of `bad-error` |
+| `freshet.take` edited to accept any copy | `take-async` | 958, of five rules |
+| The program of cc59226, which misses a restore of etcd | `etcd-forgets-marks` | 5,593, of six rules |
+
+Rules that guard narrower races are the simulator's to test: `scouts-schema` did not notice `scout-validation` in one run.
+
+## The audit on eight machines
+
+Three machines of 2 cores held two `quorum` shards of three members (PostgreSQL 18) and three members of etcd 3.7.4. Four
+held a node each, with `auth`, 2 MB and a limit of 200. One ran `audit record -quorum -origin-limit 200 -seed SEED`.
+
+The latest run was at b0d69d1, and has not been repeated on later code. It had two restores of etcd by `etcdutl snapshot restore`, five failovers, 20 marks, kills, restarts, pauses,
+power losses (one of all nodes, one of all members), partitions in both directions and in one, 70 ms of added delay with 3% loss,
+and stopped logical WAL senders, during which scouts ran. Every machine's wall clock moved by 1.5 s to 5 hours, either way, every
+2 to 7 s. The moves were subtracted from the members' logs before `audit lookups`.
+
+| Seed | Length | Failovers | Reads answered | Sent to another node | Otherwise refused | Stalest answer | Most origin reads in a second | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 36187 | 319 s | 5 | 736,520 | 84,759 | 16,533 | 1.82 s | 199 | 0 |
+
+No answer was wrong, and no node exited. **One shard refused almost every read for 13 s while only one of its replicas was frozen.** Its keepers had
+stopped using the other, healthy replica at a switch of WAL segment. The likely cause is fixed in a780958, and has tests in `internal/keeper/proof`
+and `internal/postgres/probe`. No rule limits refusals during faults.
+
+Readers that stay with one node are redirected for the keys that it does not hold, and `audit check` counts that as refused.
+
+Earlier runs showed two costs:
+
+- PostgreSQL ends its WAL senders when a member's clock jumps ahead of their timeout. Streams start again, and a shard may refill.
+- One frozen or isolated member of etcd puts every node out of touch with etcd for about 12 s. Reads go on.
+
+[scale.md](scale.md#the-audit) has the fault plans and earlier runs.
 
 ## Soaks
 
@@ -357,3 +499,66 @@ So it was the machine. All six absorbed 95.4% or more in their last second, the 
 Five runs of each file in `workloads/faults/` at 563edfa and scale 0.4, on 8-core virtual machines, had no
 violation. But 32 of the 55 missed their file's p99 limit, and in the faults of one shard the other shards lost as
 much as the one that was hit. We take that for busy hosts, and did not separate it from the tier's own cost.
+
+## The audit at 035e942
+
+All 49 trials ran with seed 22, one or two to a machine. 48 held. `endpoint` broke `false-loss` 107 times: a lone `url` was moved to a promoted standby, the store lost no acknowledged write, and sessions were told `LOST` all the same.
+The guarantees allow that without a quorum, since a token may point past its write, but here [a fill's bound could be made tighter](caveats.md#sessions-that-were-told-of-a-loss-when-none-had-happened).
+
+`TestNodesRefillAnEtcdThatLostItsData` failed once under `-race`, and passed 40 times afterwards. A node that had not yet seen the last mark [put its own records back](caveats.md#keepers-that-miss-a-change).
+
+## The audit at 6185f3b
+
+All 49 trials ran with seed 31, two at a time on machines of six cores. **`open-writers` failed, with 83 keys wrong for good,** and did so again in 2 of 15 repeats.
+It had passed every earlier run. The members' logs showed a slot that was being made while the table was published, and plain SQL then showed
+[a fault of PostgreSQL](caveats.md#ddl-while-a-slot-is-being-made). Our first script for it passed: the second transaction has to begin before the DDL. So one pass of a trial says little about a
+narrow race, and later runs repeat the trials that have DDL.
+
+Six trials were added for what had changed, and a rule that a column never leaves a session.
+
+| Trial | What shows that it can fail |
+| --- | --- |
+| `young-slots` | 6185f3b: 8,011 of `staleness`, and five more rules |
+| `undone-failover` | The flaw `undone`: 12 of `silent-loss`, and no `LOST` at all |
+| `lone-primary` | The flaw `scout-keys`: 1 of `read-your-writes`. Under `quorum` it had no scout in one run, since the replicas vouch for the shard. |
+| `open-schema` | 6185f3b: 4 of `bad-error`. A node woke from a pause, and said for good that a table was not published, 2.9 s after it was. |
+| `half-shown` | Nothing. The flaw `half-shown` passed its one run, because the keeper hears the replicas. The simulator has that history. |
+| `gates` | Nothing, but the record must show shed reads. |
+
+### Under Patroni again
+
+The eight machines of [the earlier run](#the-audit-under-patroni-on-eight-machines) had much the same faults in 420 s, and each store machine's pause lasted 28 s or more.
+
+**Patroni undid a failover again,** in the second in which a paused machine woke with its member of etcd. Before 3.4.31 and 3.5.13, a leader of etcd that wakes
+[revokes leases that its successor has renewed](https://github.com/etcd-io/etcd/issues/15247), and Patroni's key hangs on one. We took that for the cause, but [a later run](#the-audit-at-db13281) shows that it is not the only one. Judged as a `quorum` the record fails, since the store
+lost 19 acknowledged writes. Judged as a store that may lose writes it keeps every rule, with 462 `LOST` where there had been 95 silent losses.
+
+The asynchronous shard gave no wrong answer, but failed `recovery`. One member never came back from a failover, and three of the four nodes then restarted.
+The shard refused all reads from then on, and `freshet status` said to repair that member or mark it out, as [the manual](../docs/postgresql.md#patroni) has it.
+Its origin peak read 302 of 300, only in seconds that spanned two members. We had not set their clocks, and 4 ms between them would account for it. Later runs set the clocks, and
+rebuild a member that stays down.
+
+## The audit at 1e23d21
+
+With slots made again after DDL, all 55 trials passed with seed 32, and so did 46 repeats of `open-writers` and 7 of `young-slots`. Two of 16 repeats of `open-schema` still had the lasting
+error from a node that had just woken, which has since been made retryable.
+
+Under Patroni, now with etcd 3.5.21 and clocks set, both origin peaks were 300 of 300 and no answer was wrong. **But both records failed `recovery`, since our faults broke the store for good.** The member with the
+old disk never caught up, and we then emptied or paused the leader, so neither shard had a working primary at the end. The `quorum` record therefore has no final state, and was judged as if every write had survived.
+
+**Wrong guess: a slot had held 86 s of WAL.** It held about a megabyte, on a replica that had no primary for over a minute. The rule `retained-wal` now leaves out the time in which the log stands still.
+
+## The audit at db13281
+
+All 55 trials passed with seed 33. On PostgreSQL 16, so did `internal/postgres` and `test/e2e`: 317 tests, and one skipped that needs a later release.
+Under Patroni, with 440 s of faults, the asynchronous shard kept every rule: 498,514 answers, 136 lost writes, 456 `LOST`. Both origin peaks were 300 of 300.
+
+**The `quorum` record failed, with 641 stale reads and seven more rules, because a replica was corrupt.** We had forced Patroni 3.0.2 to rebuild it while it was starting. Its old server lived on
+beside the new directory, and after the next power loss the replica went on from the primary's position without the last 10 s of log. Plain SQL showed it: at one position it lacked 134 commits,
+and 90 rows differed from the other two members'. Freshet filled from it, and served those rows. Without the later reads of the keys that were written in those seconds, the record has no wrong answer.
+The monitor found mismatches, logged errors and dropped the table, but refills came from the same replica. **Nothing takes a member out of service for disagreeing with the others.**
+
+A second run, of 255 s and with no forced rebuild, was clean on the asynchronous shard: 302,804 answers, and origin peaks of 299 and 300. **Its `quorum` record failed too, since Patroni undid a failover on etcd 3.5.21 as well.**
+The primary's machine woke from a pause of 27 s, its Patroni 3.0.2 went on as the leader, and the others were rewound to it. The store lost 268 acknowledged writes, and sessions got 1,076 `LOST`.
+The tier recovered. As a `quorum` that record breaks eleven rules, as any does whose store lost writes. We gave the machines back without the record, so it was **not** judged again as that of a store which may lose writes.
+No `quorum` record under Patroni has therefore passed on this code. The trial `undone-failover` has the same history, and passes.

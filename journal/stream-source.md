@@ -36,7 +36,7 @@ experiments/build today primary-stream
 experiments/run failover VARIANT ROUND; experiments/summarize failover
 ```
 
-**Choice.** Replicas. Their streams outlive the primary and their own promotion, so neither fault shows in the counts.
+**Choice.** Replicas, at first; it is now [one of each](two-streams.md). Their streams outlive the primary and their own promotion, so neither fault shows in the counts.
 On the primary, even a planned switchover empties the shard. The price is PostgreSQL 16 or newer, and a nudge to the
 primary whenever a replica creates a slot.
 
@@ -71,7 +71,7 @@ simulator's random faults (13 read-your-writes, 8 answers that were never durabl
 ```sh
 experiments/build today unvetted
 experiments/run steady VARIANT ROUND [0.25]; experiments/summarize steady
-go -C DIR/tree/VARIANT test ./internal/sim -run 'TestRandomFaults$' -seeds 500
+go -C DIR/tree/VARIANT test ./internal/lab/sim -run 'TestRandomFaults$' -seeds 500
 ```
 
 **Choice.** Vet. It costs 0.7 to 0.9 probes for each commit at these rates, 2 to 5% of a core for each shard, and about

@@ -45,6 +45,25 @@ had reused. Reports now name such replicas, so that a node knows which log the f
 A position that a token has shed cannot be reported, and keeping it for ever would make every token grow. That case and
 the others that are left are in [guarantees.md](../docs/guarantees.md#lost-writes).
 
+## Reads that overlap
+
+A node lowers a position that its proof shows is not yet durable. The client applied each answer's difference to the session, so in a multi-get one node could lower
+the position while another, a moment later, returned a row written there and left the token as it was. The session then read backwards on real servers. The
+simulator's sessions made one read at a time, and did not run the client's code.
+
+| Option | Verdict |
+| --- | --- |
+| Nodes never lower a position | One that no log reaches would make its session wait for ever, and parts of an unknown incarnation must be rewritten anyway. |
+| Join every answer | Sound, but a session that is never idle sheds nothing. |
+| Replace only if nothing came since the read began | The same. |
+| **An answer replaces the tokens that its read was sent with, told apart by when they came** | Chosen. It needs only that an answer's token covers its request's. Four layers bound the work. |
+
+Our first version reported a loss for ever: the answer for another key brought the lost part back. The session now filters the answers that were under way.
+With the old rule the simulator's new history fails at its 33rd seed.
+
+The difference also took time quadratic in the parts, on the goroutine that receives for everybody: a header of 28 KB stalled all reads for a second. Once that
+was linear the node still took 290 ms, parsing the token at each try of 100 keys. It now shortens a token once, and refuses one of more parts than a session can have: 55 to 72 ms, in three runs on a busy machine.
+
 ## What the simulator found
 
 It now restores shards and reuses timeline numbers. Its checker demands `LOST` across moves, and for 2 s where a rebuilt

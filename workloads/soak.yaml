@@ -1,4 +1,4 @@
-# Half an hour of Tramline's load, with strict reads, under random overlapping faults. The result's
+# Half an hour of Tramline's load, with strict reads, under random overlapping faults and overloads. The result's
 # record.samples shows whether memory, goroutines, slots and retained WAL stay flat.
 name: soak
 seed: 3001
@@ -43,6 +43,11 @@ sessions:
 
 phases:
   - {at_s: 0, shards: [0], hot_reads: 2000, hot_writes: 50}
+  # Overload: more misses than the origin limit, and more reads than a throttled node can serve.
+  - {at_s: 300, for_s: 30, shards: [1], scan_reads: 20000}
+  - {at_s: 700, for_s: 20, reads_x: 3}
+  - {at_s: 1100, for_s: 30, scan_reads: 8000}
+  - {at_s: 1500, for_s: 20, reads_x: 3, scan_reads: 8000}
 
 random_faults: {mean_gap_s: 6, max_for_s: 12, calm_s: 60}
 

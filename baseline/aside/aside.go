@@ -1,10 +1,11 @@
 // Package aside is the application's side of a baseline: a look-aside cache with leases.
 //
 // Of all who miss a key, one gets its lease, reads the row and stores it. A change in between voids
-// the lease. Nothing here knows how far behind the updater is, so a late stream means stale answers.
+// the lease. While the updater is too far behind a shard, its reads go to the primary.
 package aside
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -28,8 +29,12 @@ var errNoServer = errors.New("no cache server answered")
 
 // Options describes a client.
 type Options struct {
-	Pool  *pool.Pool
-	Store *origin.Store
+	// Reads go to Pool. Leases and stores go to Writes, which is the same unless Pool has replicas.
+	Pool, Writes *pool.Pool
+	Store        *origin.Store
+	Shards       int
+	// Copied says that an application may read an older copy of an entry than another has read.
+	Copied bool
 	// Linger is how long reads gather for one request to each server.
 	Linger time.Duration
 	// Pipelined, if set, holds a connection to each server that does the gathering itself. Each
@@ -39,6 +44,7 @@ type Options struct {
 
 type client struct {
 	Options
+	lag      *lag
 	gathered *batch.Queue[read]
 	// reads takes those that a server failed to answer, and finds out whether it is down.
 	reads, leases pool.Lane[read]
@@ -71,21 +77,25 @@ func (r *read) finish(row []byte, err error) {
 }
 
 func newClient(o Options) *client {
-	c := &client{Options: o}
+	o.Writes = cmp.Or(o.Writes, o.Pool)
+	c := &client{Options: o, lag: watchLag(o.Pool, o.Shards)}
 	c.gathered = batch.NewBusy(o.Pool.Context(), o.Linger, newRound(c).run)
 	c.reads = pool.NewLane(o.Pool, o.Linger, c.lookup(pool.Read), c.reroute)
-	c.leases = pool.NewLane(o.Pool, 0, c.lookup(pool.Lease), c.reroute)
-	c.stores = pool.NewLane(o.Pool, storeLinger, func(_ int, conn pool.Conn, writes []pool.Write) (int, error) {
+	c.leases = pool.NewLane(o.Writes, 0, c.lookup(pool.Lease), c.reroute)
+	c.stores = pool.NewLane(o.Writes, storeLinger, func(_ int, conn pool.Conn, writes []pool.Write) (int, error) {
 		_, err := conn.Write(writes) // A fill that loses its race was out of date.
 		return 0, err
 	}, func(pool.Write) {})
 	return c
 }
 
-// needsCache applies the session's knowledge, which may send the read to the primary instead.
+// needsCache applies the session's knowledge and the lag, which may send the read to the primary instead.
 func (c *client) needsCache(r *read) bool {
 	if r.session != nil {
 		r.floor = r.session.floor(r.key)
+	}
+	if c.lag.behind(c.Pool.Route(r.key), r.key) {
+		r.floor = newest
 	}
 	if r.floor == newest {
 		c.readPrimary(*r)
@@ -130,6 +140,9 @@ func (c *client) lookup(mode pool.Mode) func(int, pool.Conn, []read) (int, error
 func (c *client) found(server int, r *read, item pool.Item) {
 	switch {
 	case item.State == pool.Hit && (r.floor == 0 || entry.Rev(item.Entry) >= r.floor):
+		if c.Copied && r.session != nil {
+			r.session.raise(r.key, entry.Rev(item.Entry))
+		}
 		r.finish(item.Entry, nil)
 	case item.State == pool.Hit:
 		c.readPrimary(*r)
@@ -138,7 +151,7 @@ func (c *client) found(server int, r *read, item pool.Item) {
 	case r.ctx.Err() != nil:
 		r.finish(nil, r.ctx.Err())
 	case item.State == pool.Missing:
-		c.leases[server].Add(*r)
+		c.leases[c.Writes.Route(r.key)].Add(*r)
 	default:
 		again := *r
 		time.AfterFunc(retryAfter, func() { c.enqueue(again) })
@@ -148,7 +161,7 @@ func (c *client) found(server int, r *read, item pool.Item) {
 func (c *client) fill(server int, r read, lease string) {
 	c.Store.Read(r.key, origin.Followed, func(row []byte, err error) {
 		// After an error the row is nil, which gives the lease back.
-		c.stores[server].Add(pool.Write{Key: r.key, Entry: row, Stamp: lease, TTL: c.Pool.TTL(r.key, server)})
+		c.stores[server].Add(pool.Write{Key: r.key, Entry: row, Stamp: lease, TTL: c.Writes.TTL(r.key, server)})
 		switch {
 		case errors.Is(err, origin.ErrOverLimit):
 			r.finish(nil, err)

@@ -3,21 +3,30 @@ package aside
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/baseline/pool"
-	"github.com/freshet/freshet/internal/bench/traffic"
+	"github.com/freshet/freshet/internal/lab/bench/traffic"
 )
 
 // Reader is a traffic.Target with callbacks, or one of its sessions.
 type Reader struct {
-	client  *client
+	// Each call goes to any of the applications, which share the sessions' memory.
+	apps    []*client
 	session *memory
 }
 
-// New returns a client that works as long as its pool and store do.
-func New(o Options) Reader { return Reader{client: newClient(o)} }
+// New returns a client for each application. They work as long as their pools and store do.
+func New(apps ...Options) (r Reader) {
+	for _, o := range apps {
+		r.apps = append(r.apps, newClient(o))
+	}
+	return r
+}
+
+func (r Reader) client() *client { return r.apps[rand.IntN(len(r.apps))] }
 
 // NewSession returns a session that reads its own writes, unless the updater is over 2 s behind.
 func (r Reader) NewSession() traffic.Session {
@@ -25,22 +34,26 @@ func (r Reader) NewSession() traffic.Session {
 		Reader
 		memory memory
 	}{}
-	s.Reader = Reader{r.client, &s.memory}
+	s.Reader = Reader{r.apps, &s.memory}
 	return s
 }
 
 // GetAsync calls done with the row, which is valid only during that call.
 func (r Reader) GetAsync(ctx context.Context, key string, done freshet.Callback) {
-	if one := (read{ctx: ctx, key: key, session: r.session, one: done}); r.client.needsCache(&one) {
-		r.client.enqueue(one)
+	if c, one := r.client(), (read{ctx: ctx, key: key, session: r.session, one: done}); c.needsCache(&one) {
+		c.enqueue(one)
 	}
 }
 
 // GetManyAsync is GetAsync for several keys.
 func (r Reader) GetManyAsync(ctx context.Context, keys []string, each freshet.ManyCallback) {
+	r.gather(ctx, r.client(), keys, each)
+}
+
+func (r Reader) gather(ctx context.Context, c *client, keys []string, each freshet.ManyCallback) {
 	for i, key := range keys {
-		if one := (read{ctx: ctx, key: key, session: r.session, each: each, index: i}); r.client.needsCache(&one) {
-			r.client.enqueue(one)
+		if one := (read{ctx: ctx, key: key, session: r.session, each: each, index: i}); c.needsCache(&one) {
+			c.enqueue(one)
 		}
 	}
 }
@@ -77,7 +90,7 @@ func (c *client) keep(row []byte) []byte {
 }
 
 func (r Reader) wait(ctx context.Context, key string, floor int64) (freshet.Row, error) {
-	c, w := r.client, waiters.Get().(*waiter)
+	c, w := r.client(), waiters.Get().(*waiter)
 	defer waiters.Put(w)
 	w.client, w.read = c, read{ctx: ctx, key: key, session: r.session, one: w.onAnswer}
 	w.answered.Add(1)
@@ -107,7 +120,7 @@ func (r Reader) GetStrict(ctx context.Context, key string) (freshet.Row, error) 
 
 // GetMany is Get for several keys.
 func (r Reader) GetMany(ctx context.Context, keys []string) []freshet.Result {
-	c, results := r.client, make([]freshet.Result, len(keys))
+	c, results := r.client(), make([]freshet.Result, len(keys))
 	var answered sync.WaitGroup
 	answered.Add(len(keys))
 	each := func(i int, row freshet.Row, err error) {
@@ -115,17 +128,16 @@ func (r Reader) GetMany(ctx context.Context, keys []string) []freshet.Result {
 		answered.Done()
 	}
 	if c.Pipelined == nil {
-		r.GetManyAsync(ctx, keys, each)
+		r.gather(ctx, c, keys, each)
 	} else {
-		r.scatter(ctx, keys, each)
+		r.scatter(ctx, c, keys, each)
 	}
 	answered.Wait()
 	return results
 }
 
 // scatter sends each server its keys at once, as rueidis's own cluster client does.
-func (r Reader) scatter(ctx context.Context, keys []string, each freshet.ManyCallback) {
-	c := r.client
+func (r Reader) scatter(ctx context.Context, c *client, keys []string, each freshet.ManyCallback) {
 	byServer := make([][]read, len(c.Pipelined))
 	for i, key := range keys {
 		if one := (read{ctx: ctx, key: key, session: r.session, each: each, index: i}); c.needsCache(&one) {

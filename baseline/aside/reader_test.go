@@ -9,7 +9,7 @@ import (
 	"github.com/freshet/freshet/baseline/deployment"
 	"github.com/freshet/freshet/baseline/entry"
 	"github.com/freshet/freshet/baseline/pool"
-	"github.com/freshet/freshet/internal/sandbox/ports"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
 
 func TestARowThatWasAskedForAgainOutlivesLaterReads(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/freshet/freshet/baseline/pool"
-	"github.com/freshet/freshet/internal/client/nap"
+	"github.com/freshet/freshet/internal/lab/nap"
 )
 
 // replyTime is ample for a server to answer a batch.

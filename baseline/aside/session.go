@@ -3,7 +3,6 @@ package aside
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +17,8 @@ const (
 )
 
 // memory holds what a session has lately written, or read from the store. The cache may not have
-// that yet. Hits need no note, since the updater never puts an older version over a newer one.
+// that yet. Unless entries are Copied, hits need no note, since the
+// updater never puts an older version over a newer one.
 type memory struct {
 	mu    sync.Mutex
 	notes []note
@@ -39,7 +39,9 @@ func (m *memory) raise(key string, floor int64) {
 func (m *memory) floor(key string) (floor int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.notes = slices.DeleteFunc(m.notes, func(n note) bool { return time.Since(n.at) > memorySpan })
+	for len(m.notes) > 0 && time.Since(m.notes[0].at) > memorySpan {
+		m.notes = m.notes[1:]
+	}
 	for _, n := range m.notes {
 		if n.key == key {
 			floor = max(floor, n.floor)
@@ -54,7 +56,7 @@ func (r Reader) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
 	primary := tx.Conn().PgConn().Conn().RemoteAddr()
 	err := tx.Commit(ctx)
 	if err == nil {
-		r.client.Store.Committed(primary.String())
+		r.client().Store.Committed(primary.String())
 	}
 	for _, key := range keys {
 		r.session.raise(key, newest)

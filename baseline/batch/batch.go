@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/freshet/freshet/internal/client/nap"
+	"github.com/freshet/freshet/internal/lab/nap"
 )
 
 // Most is the size of the largest batch. That many requests fit in a socket's buffer, so a flush

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -24,12 +25,12 @@ import (
 	"github.com/freshet/freshet/baseline/pool"
 	"github.com/freshet/freshet/baseline/updater"
 	"github.com/freshet/freshet/baseline/valkey"
-	"github.com/freshet/freshet/internal/bench/rig"
-	"github.com/freshet/freshet/internal/bench/watch"
-	"github.com/freshet/freshet/internal/sandbox"
-	"github.com/freshet/freshet/internal/sandbox/ports"
-	"github.com/freshet/freshet/internal/sandbox/proc"
-	"github.com/freshet/freshet/internal/workload"
+	"github.com/freshet/freshet/internal/lab/bench/rig"
+	"github.com/freshet/freshet/internal/lab/bench/watch"
+	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
+	"github.com/freshet/freshet/internal/lab/sandbox/proc"
+	"github.com/freshet/freshet/internal/lab/workload"
 )
 
 // Server is a kind of cache server.
@@ -46,9 +47,9 @@ var Servers = map[string]Server{
 }
 
 // Start runs a server, and returns once it answers.
-func (s Server) Start(ctx context.Context, addr string, megabytes int, log string) (*proc.Process, error) {
+func (s Server) Start(ctx context.Context, addr string, megabytes int, log string, more ...string) (*proc.Process, error) {
 	host, port, _ := net.SplitHostPort(addr)
-	process, err := proc.Start(exec.Command(s.Program, s.Args(host, port, megabytes)...), log)
+	process, err := proc.Start(exec.Command(s.Program, append(s.Args(host, port, megabytes), more...)...), log)
 	if err != nil {
 		return nil, fmt.Errorf("%w; scripts/with-peers installs %s", err, s.Program)
 	}
@@ -71,6 +72,14 @@ type Options struct {
 	// AutoPipeline leaves the gathering of blocking reads to rueidis, with Linger as its MaxFlushDelay.
 	// With no Linger, rueidis pipelines as it does by default.
 	AutoPipeline bool
+	// ClientCache also has rueidis keep rows in each application.
+	ClientCache bool
+	// Replicas makes Valkey's other servers replicas of the first. Each application reads one server.
+	Replicas bool
+	// Local has an application reach that replica by its Unix socket.
+	Local bool
+	// Apps is the number of applications, each with its own connections. Zero means one.
+	Apps int
 	// Dir receives the logs.
 	Dir string
 }
@@ -78,13 +87,14 @@ type Options struct {
 // Deployment is a running baseline.
 type Deployment struct {
 	aside.Reader
-	options   Options
-	pool      *pool.Pool
-	pipelined []pool.Conn
-	megabytes int
-	ports     ports.Claims
-	cancel    func()
-	updater   *proc.Process
+	options Options
+	// pool has all the servers, and writes those that take writes.
+	pool, writes *pool.Pool
+	pipelined    []pool.Conn
+	megabytes    int
+	ports        ports.Claims
+	cancel       func()
+	updater      *proc.Process
 
 	mu      sync.Mutex
 	servers []*proc.Process
@@ -113,17 +123,10 @@ func Start(ctx context.Context, o Options, store *rig.Rig, w *workload.Workload)
 		if err := d.startServer(ctx, i); err != nil {
 			return nil, err
 		}
-		if o.AutoPipeline {
-			dial := valkey.Dialer(o.Linger)
-			if o.Linger == 0 {
-				dial = valkey.DialUntuned
-			}
-			conn, err := dial(d.pool.Addrs[i])
-			if err != nil {
-				return nil, err
-			}
-			d.pipelined = append(d.pipelined, conn)
-		}
+	}
+	d.writes = d.pool
+	if o.Replicas {
+		d.writes = pool.New(ctx, pool.Options{Addrs: d.pool.Addrs[:1], Dial: d.pool.Dial})
 	}
 	if err := d.startUpdater(ctx, info.Shards); err != nil {
 		return nil, err
@@ -132,15 +135,59 @@ func Start(ctx context.Context, o Options, store *rig.Rig, w *workload.Workload)
 	if err != nil {
 		return nil, err
 	}
-	d.Reader = aside.New(aside.Options{Pool: d.pool, Store: rows, Linger: o.Linger, Pipelined: d.pipelined})
+	apps := make([]aside.Options, max(1, o.Apps))
+	for i := range apps {
+		apps[i] = aside.Options{Pool: d.pool, Writes: d.writes, Store: rows, Shards: len(info.Shards), Linger: o.Linger, Copied: o.Replicas || o.ClientCache}
+		if o.Replicas {
+			home := i % o.Count
+			addrs := slices.Concat(d.pool.Addrs[home:], d.pool.Addrs[:home])
+			if o.Local {
+				addrs[0] = d.socket(home)
+			}
+			apps[i].Pool = pool.New(ctx, pool.Options{Addrs: addrs, Dial: d.pool.Dial, Replicas: true})
+		}
+		if o.AutoPipeline {
+			if apps[i].Pipelined, err = d.dialAll(apps[i].Pool.Addrs); err != nil {
+				return nil, err
+			}
+		}
+	}
+	d.Reader = aside.New(apps...)
 	return d, nil
+}
+
+// dialAll makes one application's connections for rueidis.
+func (d *Deployment) dialAll(addrs []string) (conns []pool.Conn, err error) {
+	dial := valkey.Dialer(d.options.Linger)
+	if d.options.ClientCache {
+		dial = valkey.CachingDialer(d.options.Linger)
+	} else if d.options.Linger == 0 {
+		dial = valkey.DialUntuned
+	}
+	for _, addr := range addrs {
+		conn, err := dial(addr)
+		if err != nil {
+			return nil, err
+		}
+		conns, d.pipelined = append(conns, conn), append(d.pipelined, conn)
+	}
+	return conns, nil
 }
 
 func serverName(i int) string { return fmt.Sprint("server", i) }
 
+func (d *Deployment) socket(i int) string { return filepath.Join(d.options.Dir, serverName(i)+".sock") }
+
 func (d *Deployment) startServer(ctx context.Context, i int) error {
 	log := filepath.Join(d.options.Dir, serverName(i)+".log")
-	process, err := Servers[d.options.Server].Start(ctx, d.pool.Addrs[i], d.megabytes, log)
+	var more []string
+	if d.options.Replicas && i > 0 {
+		more = valkey.ReplicaArgs(d.pool.Addrs[0])
+	}
+	if d.options.Local {
+		more = append(more, valkey.SocketArgs(d.socket(i))...)
+	}
+	process, err := Servers[d.options.Server].Start(ctx, d.pool.Addrs[i], d.megabytes, log, more...)
 	if err == nil {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -154,7 +201,7 @@ func (d *Deployment) startUpdater(ctx context.Context, shards []sandbox.ShardInf
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(self, "updater", d.options.Server, strings.Join(d.pool.Addrs, ","))
+	cmd := exec.Command(self, "updater", d.options.Server, strings.Join(d.writes.Addrs, ","))
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=800") // Idle threads would spin at each wake-up.
 	var group errgroup.Group
 	for _, shard := range shards {
@@ -205,6 +252,9 @@ func (d *Deployment) Fault(ctx context.Context, f workload.Fault, hotKey string)
 	victim := int(f.Node)
 	if hotKey != "" {
 		victim = d.pool.Route(hotKey)
+	}
+	if d.options.Replicas && victim == 0 {
+		victim = d.options.Count - 1 // Nothing here would promote a replica.
 	}
 	back := time.Now().Add(f.For.Duration())
 	d.mu.Lock()

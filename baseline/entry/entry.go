@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"strconv"
+	"time"
 )
 
 // Absent is the entry of a row that does not exist.
@@ -35,3 +36,10 @@ func Rev(entry []byte) int64 {
 	rev, _ := strconv.ParseInt(string(bytes.TrimSuffix(entry[bytes.LastIndexByte(entry, ':')+1:], []byte("}"))), 10, 64)
 	return rev
 }
+
+// MarkKey names a shard's mark, which the updater writes to every server. Its version is the time, in
+// Unix milliseconds, of a commit up to which that server has been sent the shard's changes.
+func MarkKey(shard int) string { return "mark:" + strconv.Itoa(shard) }
+
+// Mark returns the entry of a mark.
+func Mark(committed time.Time) []byte { return Trip{Rev: committed.UnixMilli()}.Encode() }

@@ -1,6 +1,6 @@
 // Package origin reads rows from PostgreSQL, in batches and under the origin limit.
 //
-// The limit is kept inside one process. That suits the bench, which has one client; a fleet of
+// The limit is kept inside one process. That suits the bench, whose clients share one; a fleet of
 // clients would have to divide it or share a counter. Row id lives on shard id % shards.
 package origin
 
@@ -19,7 +19,7 @@ import (
 
 	"github.com/freshet/freshet/baseline/batch"
 	"github.com/freshet/freshet/baseline/entry"
-	"github.com/freshet/freshet/internal/sandbox"
+	"github.com/freshet/freshet/internal/lab/sandbox"
 )
 
 // ErrOverLimit refuses a read that the shard has no room for.
@@ -91,19 +91,25 @@ func (s *Store) Committed(addr string) {
 	}
 }
 
+// ID returns a key's row.
+func ID(key string) (int64, error) {
+	id, err := strconv.ParseUint(strings.TrimPrefix(key, sandbox.Table+":"), 10, 63)
+	return int64(id), err
+}
+
 // Read calls done once, with the key's entry. done must not block.
 func (s *Store) Read(key string, from Source, done func(entry []byte, err error)) {
-	id, err := strconv.ParseUint(strings.TrimPrefix(key, sandbox.Table+":"), 10, 63)
+	id, err := ID(key)
 	if err != nil {
 		done(nil, err)
 		return
 	}
-	sh := s.shards[id%uint64(len(s.shards))]
+	sh := s.shards[id%int64(len(s.shards))]
 	number := len(sh.members) - 1
 	if from == Primary {
 		number = int(sh.primary.Load())
 	}
-	sh.members[number].Add(request{int64(id), done})
+	sh.members[number].Add(request{id, done})
 }
 
 type member struct {

@@ -24,6 +24,8 @@ const (
 type Options struct {
 	Addrs []string
 	Dial  Dial
+	// Replicas says that every server has every key. All then go to the first that is up.
+	Replicas bool
 	// EmptyOnReturn is for the updater: a server that it could not reach has missed changes.
 	EmptyOnReturn bool
 }
@@ -45,6 +47,14 @@ func (p *Pool) Context() context.Context { return p.ctx }
 
 // Route returns a key's server. If all are down, that is its home.
 func (p *Pool) Route(key string) int {
+	if p.Replicas {
+		for server := range p.down {
+			if !p.down[server].Load() {
+				return server
+			}
+		}
+		return 0
+	}
 	hash, n := xxhash.Sum64String(key), uint64(len(p.Addrs))
 	home := hash % n
 	if !p.down[home].Load() {

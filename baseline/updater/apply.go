@@ -27,7 +27,7 @@ type change struct {
 	entry []byte
 }
 
-// Run follows the members with the given URLs until ctx ends. Each needs a slot named Slot.
+// Run follows a member of each shard, at the given URLs, until ctx ends. Each needs a slot named Slot.
 func Run(ctx context.Context, servers pool.Options, members []string) error {
 	servers.EmptyOnReturn = true
 	p := pool.New(ctx, servers)
@@ -37,8 +37,13 @@ func Run(ctx context.Context, servers pool.Options, members []string) error {
 		return 0, apply(conn, changes, func(key string) time.Duration { return p.TTL(key, server) })
 	}, func(c change) { add(change{key: c.key}) }) // A later change may have overtaken it.
 	var group errgroup.Group
-	for _, url := range members {
-		group.Go(func() error { return follow(ctx, url, add) })
+	for shard, url := range members {
+		mark := func(committed time.Time) {
+			for _, server := range lane {
+				server.Add(change{entry.MarkKey(shard), entry.Mark(committed)})
+			}
+		}
+		group.Go(func() error { return follow(ctx, url, add, mark) })
 	}
 	return group.Wait()
 }

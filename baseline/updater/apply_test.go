@@ -11,7 +11,7 @@ import (
 	"github.com/freshet/freshet/baseline/entry"
 	"github.com/freshet/freshet/baseline/pool"
 	"github.com/freshet/freshet/baseline/updater"
-	"github.com/freshet/freshet/internal/sandbox/ports"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
 
 const key = "trips:1"

@@ -15,7 +15,7 @@ import (
 
 	"github.com/freshet/freshet/baseline/batch"
 	"github.com/freshet/freshet/baseline/entry"
-	"github.com/freshet/freshet/internal/bench/trips"
+	"github.com/freshet/freshet/internal/lab/bench/trips"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
@@ -25,8 +25,11 @@ const Slot = "baseline"
 // The sandbox delays and cuts the streams whose application_name has this form.
 const parameters = "&replication=database&application_name=freshet:baseline:stream"
 
-func follow(ctx context.Context, url string, emit func(change)) error {
-	s := &stream{emit: emit}
+// markEvery is how often, in the time of the commits, the servers are told how far the stream has come.
+const markEvery = 50 * time.Millisecond
+
+func follow(ctx context.Context, url string, emit func(change), mark func(time.Time)) error {
+	s := &stream{emit: emit, mark: mark}
 	for ctx.Err() == nil {
 		slog.Warn("the stream ended", "error", s.run(ctx, url))
 		time.Sleep(100 * time.Millisecond)
@@ -35,7 +38,9 @@ func follow(ctx context.Context, url string, emit func(change)) error {
 }
 
 type stream struct {
-	emit func(change)
+	emit   func(change)
+	mark   func(committed time.Time)
+	marked time.Time
 	// received is the end of the last commit whose changes were all emitted.
 	received pglogrepl.LSN
 }
@@ -109,7 +114,10 @@ func (s *stream) receive(conn *pgconn.PgConn) (replyNow bool, err error) {
 	case *pglogrepl.DeleteMessage:
 		err = s.changed(m.OldTuple.Columns)
 	case *pglogrepl.CommitMessage:
-		s.received = m.TransactionEndLSN
+		if s.received = m.TransactionEndLSN; m.CommitTime.Sub(s.marked) >= markEvery {
+			s.marked = m.CommitTime
+			s.mark(m.CommitTime)
+		}
 	}
 	return false, err
 }

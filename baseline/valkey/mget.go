@@ -36,7 +36,7 @@ func appendLength(dst []byte, kind byte, n int) []byte {
 
 func (m *mget) Ask(keys []string) error {
 	if m.socket.Load() == nil {
-		socket, err := net.DialTimeout("tcp", m.addr, pool.Timeout)
+		socket, err := dial(m.addr)
 		if err != nil {
 			return err
 		}

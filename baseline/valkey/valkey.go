@@ -7,9 +7,11 @@ package valkey
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -21,16 +23,38 @@ import (
 // Args returns the server's command line.
 func Args(host, port string, megabytes int) []string {
 	return []string{
-		"--bind", host, "--port", port, "--save", "",
+		"--bind", host, "--port", port, "--save", "", "--repl-diskless-sync-delay", "0",
 		"--maxmemory", fmt.Sprint(megabytes, "mb"), "--maxmemory-policy", "allkeys-lfu",
 	}
 }
+
+// SocketArgs are the further arguments of a server that also has a Unix socket.
+func SocketArgs(path string) []string { return []string{"--unixsocket", path} }
+
+// dial takes host:port, or the path of a Unix socket.
+func dial(addr string) (net.Conn, error) {
+	if filepath.IsAbs(addr) {
+		return net.DialTimeout("unix", addr, pool.Timeout)
+	}
+	return net.DialTimeout("tcp", addr, pool.Timeout)
+}
+
+// ReplicaArgs are the further arguments of a replica.
+func ReplicaArgs(primary string) []string {
+	host, port, _ := net.SplitHostPort(primary)
+	return []string{"--replicaof", host, port, "--repl-diskless-load", "swapdb"}
+}
+
+// cacheTTL is long, since the server says when a key that a client has cached changes.
+const cacheTTL = 10 * time.Minute
 
 const leaseMark = "?"
 
 type conn struct {
 	rueidis.Client
 	*mget
+	// caches says that rueidis keeps what it has read, until the server tells it of a change.
+	caches bool
 }
 
 func (c conn) Close() {
@@ -40,19 +64,25 @@ func (c conn) Close() {
 
 // Dialer returns a pool.Dial whose connections wait up to flushDelay for concurrent callers.
 func Dialer(flushDelay time.Duration) pool.Dial {
-	return dialer(flushDelay, -1) // One connection makes the largest batches.
+	return dialer(flushDelay, -1, false) // One connection makes the largest batches.
 }
 
 // DialUntuned leaves rueidis its own number of connections, and no flush delay.
-func DialUntuned(addr string) (pool.Conn, error) { return dialer(0, 0)(addr) }
+func DialUntuned(addr string) (pool.Conn, error) { return dialer(0, 0, false)(addr) }
 
-func dialer(flushDelay time.Duration, multiplex int) pool.Dial {
+// CachingDialer is Dialer with rueidis's own cache, of its default size. One connection means one cache.
+func CachingDialer(flushDelay time.Duration) pool.Dial { return dialer(flushDelay, -1, true) }
+
+func dialer(flushDelay time.Duration, multiplex int, caches bool) pool.Dial {
 	return func(addr string) (pool.Conn, error) {
 		client, err := rueidis.NewClient(rueidis.ClientOption{
-			InitAddress: []string{addr}, ForceSingleClient: true, DisableRetry: true, DisableCache: true,
+			InitAddress: []string{addr}, ForceSingleClient: true, DisableRetry: true, DisableCache: !caches,
 			PipelineMultiplex: multiplex, MaxFlushDelay: flushDelay,
 			// These bound a call more cheaply than a context would.
 			Dialer: net.Dialer{Timeout: pool.Timeout}, ConnWriteTimeout: pool.Timeout,
+			DialCtxFn: func(_ context.Context, addr string, _ *net.Dialer, _ *tls.Config) (net.Conn, error) {
+				return dial(addr)
+			},
 		})
 		if err != nil {
 			if client != nil {
@@ -60,7 +90,7 @@ func dialer(flushDelay time.Duration, multiplex int) pool.Dial {
 			}
 			return nil, err
 		}
-		return conn{client, &mget{addr: addr}}, nil
+		return conn{client, &mget{addr: addr}, caches}, nil
 	}
 }
 
@@ -79,6 +109,9 @@ func (c conn) Lookup(mode pool.Mode, keys []string, each func(int, pool.Item)) e
 	if mode == pool.Lease {
 		return c.lease(keys, each)
 	}
+	if c.caches && mode == pool.Read {
+		return c.lookupCached(keys, each)
+	}
 	if len(keys) == 1 {
 		value, err := c.Do(context.Background(), c.B().Get().Key(keys[0]).Build()).AsBytes()
 		if err != nil && !rueidis.IsRedisNil(err) {
@@ -93,6 +126,27 @@ func (c conn) Lookup(mode pool.Mode, keys []string, each func(int, pool.Item)) e
 		each(i, itemOf(value))
 	}
 	return err
+}
+
+func (c conn) lookupCached(keys []string, each func(int, pool.Item)) error {
+	var replies []rueidis.RedisResult
+	if len(keys) == 1 {
+		replies = []rueidis.RedisResult{c.DoCache(context.Background(), c.B().Get().Key(keys[0]).Cache(), cacheTTL)}
+	} else {
+		commands := make([]rueidis.CacheableTTL, len(keys))
+		for i, key := range keys {
+			commands[i] = rueidis.CT(c.B().Get().Key(key).Cache(), cacheTTL)
+		}
+		replies = c.DoMultiCache(context.Background(), commands...)
+	}
+	for i, reply := range replies {
+		value, err := reply.AsBytes()
+		if err != nil && !rueidis.IsRedisNil(err) {
+			return err
+		}
+		each(i, itemOf(value))
+	}
+	return nil
 }
 
 func (c conn) lease(keys []string, each func(int, pool.Item)) error {

@@ -3,13 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/admin"
 	"github.com/freshet/freshet/internal/cluster"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 func promotedCommand() *cobra.Command {
@@ -18,7 +17,7 @@ func promotedCommand() *cobra.Command {
 		Short: "Announce a shard's new primary",
 		Args:  arguments(2),
 	}, func(cmd *cobra.Command, client admin.Client, args []string) error {
-		shard, err := parseShard(args[0])
+		shard, err := admin.ParseShard(args[0])
 		if err != nil {
 			return err
 		}
@@ -33,7 +32,7 @@ func movedCommand() *cobra.Command {
 		Short: "Announce that a shard has released or taken buckets",
 		Args:  arguments(1),
 	}, func(cmd *cobra.Command, client admin.Client, args []string) error {
-		shard, err := parseShard(args[0])
+		shard, err := admin.ParseShard(args[0])
 		if err != nil {
 			return err
 		}
@@ -55,7 +54,7 @@ freshness need not wait for it. Mark it "in" before it can be promoted again.`,
 		if err != nil {
 			return err
 		}
-		shard, err := parseShard(args[1])
+		shard, err := admin.ParseShard(args[1])
 		if err != nil {
 			return err
 		}
@@ -76,19 +75,46 @@ func bypassCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for _, text := range shards {
-			shard, err := parseShard(text)
-			if err != nil {
-				return err
-			}
-			which.Shards = append(which.Shards, shard)
+		if which.Shards, err = parseShards(shards); err != nil {
+			return err
 		}
 		return confirm(cmd, client.SetBypass(cmd.Context(), which, on), "bypass is "+args[0])
 	})
-	cmd.Flags().StringArrayVar(&which.Tables, "table", nil, "a table's `NAME`; may be repeated")
-	cmd.Flags().StringSliceVar(&shards, "shard", nil, "a shard's number `N`; may be repeated")
+	return takesTablesOrShards(cmd, &which.Tables, &shards)
+}
+
+func dropCommand() *cobra.Command {
+	var tables, numbers []string
+	cmd := callsCluster(&cobra.Command{
+		Use:   "drop [--table NAME]... [--shard N]...",
+		Short: "Drop the cached entries of tables, on all shards or on some, from every node",
+		Args:  arguments(0),
+	}, func(cmd *cobra.Command, client admin.Client, _ []string) error {
+		shards, err := parseShards(numbers)
+		if err != nil {
+			return err
+		}
+		return confirm(cmd, client.Drop(cmd.Context(), tables, shards), "the entries are dropped, and will refill under the origin limit")
+	})
+	return takesTablesOrShards(cmd, &tables, &numbers)
+}
+
+func takesTablesOrShards(cmd *cobra.Command, tables, shards *[]string) *cobra.Command {
+	cmd.Flags().StringArrayVar(tables, "table", nil, "a table's `NAME`; may be repeated")
+	cmd.Flags().StringSliceVar(shards, "shard", nil, "a shard's number `N`; may be repeated")
 	cmd.MarkFlagsOneRequired("table", "shard")
 	return cmd
+}
+
+func parseShards(texts []string) (shards []keyspace.Shard, err error) {
+	for _, text := range texts {
+		shard, err := admin.ParseShard(text)
+		if err != nil {
+			return nil, err
+		}
+		shards = append(shards, shard)
+	}
+	return shards, nil
 }
 
 // arguments is cobra.ExactArgs with a message that shows what they are.
@@ -99,14 +125,6 @@ func arguments(count int) cobra.PositionalArgs {
 		}
 		return nil
 	}
-}
-
-func parseShard(text string) (keyspace.Shard, error) {
-	number, err := strconv.ParseUint(text, 10, 16)
-	if err != nil {
-		return 0, fmt.Errorf("%q is not a shard's number", text)
-	}
-	return keyspace.Shard(number), nil
 }
 
 func parseChoice(text, yes, no string) (bool, error) {

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/bench"
-	"github.com/freshet/freshet/internal/bench/report"
-	"github.com/freshet/freshet/internal/bench/rig"
-	"github.com/freshet/freshet/internal/sandbox"
-	"github.com/freshet/freshet/internal/workload"
+	"github.com/freshet/freshet/internal/lab/bench"
+	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/rig"
+	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/lab/workload"
 )
 
 func benchCommand() *cobra.Command {
@@ -24,12 +24,13 @@ func benchCommand() *cobra.Command {
 		Short: "Run a workload, and check every read against the promises",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w, text, err := readWorkload(args[0])
+			w, text, err := readWorkload(args[0], shared.cacheMB)
 			if err != nil {
 				return err
 			}
 			local.Workload, local.Progress = text, cmd.ErrOrStderr()
 			local.Shards, local.Nodes = cmp.Or(local.Shards, w.MinShards), cmp.Or(local.Nodes, w.MinNodes)
+			local.Copies, local.LocalReads = shared.copies, shared.local
 			if local.Store.Replicas == 0 {
 				local.Store.Replicas = sandbox.NoReplicas
 			}
@@ -62,7 +63,9 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&local.Store.Replicas, "replicas", 2, "replicas in each shard")
 	flags.BoolVar(&local.Store.Async, "async", false, "acknowledge writes without waiting for a replica")
 	flags.StringVar((*string)(&local.Store.Acks), "acks", "", "declared durability, quorum or primary (default: what the shards provide)")
-	flags.BoolVar(&local.Delegated, "delegated-fills", false, "leave fills to the nodes")
+	flags.Bool("delegated-fills", true, "")
+	_ = flags.MarkDeprecated("delegated-fills", "nodes always fill")
+	flags.IntVar(&local.Apps, "apps", 1, "applications, each a client with its own connections; with --cluster, of this generator")
 	flags.BoolVar(&local.Blocking, "blocking", false, "read with Get and GetMany rather than with callbacks")
 	flags.BoolVar(&local.Null, "null", false, "answer reads without a cache, to measure the bench's own cost")
 	flags.IntVar(&local.Procs, "procs", 0, "GOMAXPROCS of the generator and its client, but not of the nodes")
@@ -133,12 +136,16 @@ func benchMergeCommand() *cobra.Command {
 	return cmd
 }
 
-func readWorkload(path string) (*workload.Workload, string, error) {
+// readWorkload reads a file, and replaces its cache_mb unless that is zero.
+func readWorkload(path string, cacheMB float64) (*workload.Workload, string, error) {
 	w, err := workload.Load(path)
 	if err != nil {
 		return nil, "", err
 	}
 	text, err := os.ReadFile(path)
+	if err == nil && cacheMB != 0 {
+		text, err = workload.Set(text, "cache_mb", cacheMB)
+	}
 	return w, string(text), err
 }
 

@@ -3,10 +3,14 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/node/admin"
 	"github.com/freshet/freshet/internal/postgres/doctor"
 )
 
@@ -24,11 +28,14 @@ Connects to every member as a node would, and changes nothing. Exits with 1 if t
 fault, and with 0 if there are only warnings.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			node, err := config.Load(path)
+			node, err := config.LoadShared(path)
 			if err != nil {
 				return err
 			}
-			report := doctor.Examine(cmd.Context(), node.Spec, node.Password)
+			inspection, err := cluster.Inspect(cmd.Context(), node)
+			report := doctor.Examine(cmd.Context(), inspection.Marked, node.Password)
+			report.ExaminePatroni(cmd.Context(), inspection.Marked, func() (*clientv3.Client, error) { return cluster.Dial(node.EtcdOfPatroni()) })
+			report.Findings = append(report.Findings, clusterFindings(inspection.Differences, err)...)
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 			} else {
@@ -43,4 +50,20 @@ fault, and with 0 if there are only warnings.`,
 	cmd.Flags().StringVarP(&path, "config", "c", "freshet.yaml", "a node's configuration `FILE`")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the findings as JSON")
 	return cmd
+}
+
+// clusterFindings says why a node with the file could not join its cluster, or would find other settings there.
+func clusterFindings(differences []config.Difference, err error) (findings []doctor.Finding) {
+	if err != nil {
+		// These errors end with their fix.
+		problem, fix := err.Error(), "check the settings under etcd"
+		if i := strings.LastIndex(problem, "; "); i >= 0 {
+			problem, fix = problem[:i], problem[i+2:]
+		}
+		return []doctor.Finding{{Severity: doctor.Fault, Where: "etcd", Problem: "a node with this file cannot start: " + problem, Fix: fix}}
+	}
+	for _, difference := range differences {
+		findings = append(findings, doctor.Finding{Severity: doctor.Warning, Where: "cluster", Problem: difference.String(), Fix: admin.DifferenceRemedy})
+	}
+	return findings
 }

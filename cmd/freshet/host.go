@@ -9,13 +9,23 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/bench/fleet"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/bench/fleet"
 )
 
 // planFlags are what every machine of a run must be given alike, besides the workload and scale.
-type planFlags struct{ cluster, startAt string }
+type planFlags struct {
+	cluster, startAt string
+	local            bool
+	cacheMB          float64
+	copies           config.Copies
+}
 
 func (p *planFlags) add(cmd *cobra.Command) {
+	cmd.Flags().Float64Var(&p.cacheMB, "cache-mb", 0, "replaces the workload's cache_mb: MiB for each shard at scale 1, on all nodes together")
+	cmd.Flags().Var(&p.copies, "copies", "nodes that hold each key (default: as many as the workload's memory allows)")
+	cmd.Flags().Lookup("copies").DefValue = ""
+	cmd.Flags().BoolVar(&p.local, "local", false, "each application reads the memory of a node on its machine")
 	cmd.Flags().StringVar(&p.cluster, "cluster", "", "`file` that says which machine runs what")
 	cmd.Flags().StringVar(&p.startAt, "start-at", "", "`time` at which warm-up begins, in Unix seconds or as 2030-01-02T15:04:05Z")
 }
@@ -31,7 +41,11 @@ func (p *planFlags) plan(workloadText string, scale float64) (*fleet.Plan, error
 	if err != nil {
 		return nil, err
 	}
-	return cluster.Plan(workloadText, scale, start)
+	plan, err := cluster.Plan(workloadText, scale, start)
+	if err == nil {
+		plan.Run.Copies, plan.Run.Local = p.copies, p.local
+	}
+	return plan, err
 }
 
 func sandboxHostCommand(dir *string) *cobra.Command {
@@ -44,7 +58,7 @@ func sandboxHostCommand(dir *string) *cobra.Command {
 		Short: "Run this machine's members, nodes or etcd for one bench run on several machines",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, text, err := readWorkload(workloadPath)
+			_, text, err := readWorkload(workloadPath, shared.cacheMB)
 			if err != nil {
 				return err
 			}

@@ -3,18 +3,16 @@ package main
 import (
 	"cmp"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/admin"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 // clusterFlags says how to reach a running cluster.
@@ -44,18 +42,27 @@ func callsCluster(cmd *cobra.Command, run func(*cobra.Command, admin.Client, []s
 }
 
 func (f clusterFlags) client() (client admin.Client, err error) {
-	client.Secret = config.Secret(os.Getenv("FRESHET_SECRET"))
+	client.Secrets = config.Secrets{config.Secret(os.Getenv("FRESHET_SECRET"))}
 	addrs := strings.Split(cmp.Or(os.Getenv("FRESHET_ADDR"), config.DefaultHTTP), ",")
 	if f.config != "" {
-		cfg, err := config.Load(f.config)
+		load := config.Load
+		if len(f.addrs) > 0 {
+			load = config.LoadShared
+		}
+		cfg, err := load(f.config)
 		if err != nil {
 			return client, err
 		}
-		addrs, client.Secret, client.TLS = []string{cfg.HTTPAdvertise}, cfg.Auth.Admin, cfg.TLS
+		addrs, client.Secrets, client.TLS = []string{cfg.HTTPAdvertise}, cfg.Auth.Admin, cfg.TLS
 	}
 	if f.dir != "" {
-		if addrs, err = sandboxHTTPAddrs(f.dir); err != nil {
+		info, err := sandbox.ReadInfo(f.dir)
+		if err != nil {
 			return client, err
+		}
+		addrs = nil
+		for _, node := range info.Nodes {
+			addrs = append(addrs, node.HTTP)
 		}
 	}
 	if len(f.addrs) > 0 {
@@ -79,19 +86,4 @@ func (f clusterFlags) client() (client admin.Client, err error) {
 		client.Addrs = append(client.Addrs, addr)
 	}
 	return client, nil
-}
-
-func sandboxHTTPAddrs(dir string) (addrs []string, err error) {
-	text, err := os.ReadFile(filepath.Join(dir, "sandbox.json"))
-	if err != nil {
-		return nil, fmt.Errorf("find a running sandbox: %w", err)
-	}
-	var info struct{ Nodes []struct{ HTTP string } }
-	if err := json.Unmarshal(text, &info); err != nil || len(info.Nodes) == 0 {
-		return nil, fmt.Errorf("sandbox.json in %s lists no nodes", dir)
-	}
-	for _, node := range info.Nodes {
-		addrs = append(addrs, node.HTTP)
-	}
-	return addrs, nil
 }

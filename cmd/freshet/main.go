@@ -32,6 +32,7 @@ func newRoot() *cobra.Command {
 	}
 	root.AddCommand(
 		nodeCommand(),
+		reloadCommand(),
 		setupCommand(),
 		statusCommand(),
 		explainCommand(),
@@ -39,6 +40,7 @@ func newRoot() *cobra.Command {
 		movedCommand(),
 		memberCommand(),
 		bypassCommand(),
+		dropCommand(),
 		versionCommand(),
 		sandboxCommand(),
 		benchCommand(),

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -14,12 +15,13 @@ import (
 func nodeCommand() *cobra.Command {
 	var path, format, level string
 	var check bool
+	var flags config.Flags
 	cmd := &cobra.Command{
 		Use:   "node",
 		Short: "Run one cache node",
 		Long: `Run one cache node.
 
-SIGHUP reloads shards, members, tables, limits and database passwords from the file.
+SIGHUP reloads shards, members, tables, limits, secrets and certificates from the file.
 SIGTERM and SIGINT hand the node's work to the others, and then stop it.`,
 		Args: arguments(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -30,7 +32,7 @@ SIGTERM and SIGINT hand the node's work to the others, and then stop it.`,
 				return err
 			}
 			defer flush()
-			cfg, err := config.Load(path)
+			cfg, err := flags.Load(path)
 			if err != nil || check {
 				return confirm(cmd, err, path+" is valid")
 			}
@@ -43,5 +45,11 @@ SIGTERM and SIGINT hand the node's work to the others, and then stop it.`,
 	cmd.Flags().BoolVar(&check, "check", false, "only check the file")
 	cmd.Flags().StringVar(&format, "log-format", "text", "text or json")
 	cmd.Flags().StringVar(&level, "log-level", "info", "debug, info, warn or error")
+	for setting, into := range map[string]*string{
+		"name": &flags.Name, "listen": &flags.Listen, "advertise": &flags.Advertise, "http": &flags.HTTP,
+		"http_advertise": &flags.HTTPAdvertise, "peer": &flags.Peer, "peer_advertise": &flags.PeerAdvertise, "local": &flags.Local,
+	} {
+		cmd.Flags().StringVar(into, strings.ReplaceAll(setting, "_", "-"), "", "in place of the file's "+setting)
+	}
 	return cmd
 }

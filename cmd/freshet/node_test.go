@@ -13,9 +13,9 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/config/tlstest"
-	"github.com/freshet/freshet/internal/sandbox/etcd"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/sandbox/ports"
+	"github.com/freshet/freshet/internal/lab/sandbox/etcd"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
 
 // transcript collects a command's output while it runs.
@@ -163,7 +163,7 @@ func TestMisusedCommandsSayHowToUseThem(t *testing.T) {
 		"member away 1 a":            `say out or in, not "away"`,
 		"moved one":                  `"one" is not a shard's number`,
 		"status --addr cache1":       "must be HOST:PORT",
-		"status --dir /nonexistent":  "find a running sandbox",
+		"status --dir /nonexistent":  "no sandbox is running",
 		"node --log-level loud":      "--log-level must be",
 		"node --config /nonexistent": "no such file",
 	} {

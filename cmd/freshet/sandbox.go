@@ -7,13 +7,15 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/sandbox"
-	"github.com/freshet/freshet/internal/sandbox/pgbin"
-	"github.com/freshet/freshet/internal/sandbox/ports"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
 
 const (
@@ -29,7 +31,7 @@ func sandboxCommand() *cobra.Command {
 }
 
 func sandboxUpCommand(dir *string) *cobra.Command {
-	var opts sandbox.Options
+	opts := sandbox.Options{Copies: config.AllCopies, Local: runtime.GOOS == "linux"}
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run PostgreSQL shards, etcd and cache nodes until interrupted",
@@ -57,8 +59,9 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 	flags.IntVar(&opts.Shards, "shards", 2, "number of shards")
 	flags.IntVar(&opts.Nodes, "nodes", 3, "number of cache nodes")
 	flags.IntVar(&opts.PortBase, "port-base", 0, "client port of the first node (default 7400, or any if that is taken)")
-	flags.IntVar(&opts.OriginLimit, "origin-limit", sandbox.DefaultOriginLimit, "keys a second that the tier may read from a shard")
+	flags.IntVar(&opts.OriginLimit, "origin-limit", sandbox.DefaultOriginLimit, "keys a second that all nodes together may read from a shard")
 	flags.IntVar(&opts.CacheMB, "cache-mb", 0, "cache memory of all nodes together (default 256 for each)")
+	flags.Var(&opts.Copies, "copies", "nodes that hold each key")
 	flags.IntVar(&opts.Replicas, "replicas", 2, "replicas in each shard")
 	flags.BoolVar(&opts.Async, "async", false, "acknowledge writes without waiting for a replica")
 	flags.StringVar((*string)(&opts.Acks), "acks", "", "durability declared to the nodes: quorum or primary (default: what the shards provide)")

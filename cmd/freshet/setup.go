@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
@@ -16,16 +16,21 @@ func setupCommand() *cobra.Command {
 	var (
 		path, role string
 		shard      int
+		subscriber bool
 	)
 	cmd := &cobra.Command{
 		Use:   "setup",
 		Short: "Print the SQL that prepares a shard",
 		Long: `Print the SQL that prepares a shard: a role for the cache, a publication of the cached tables,
-and schema freshet. Run it on the shard's primary as a superuser, and again whenever the
-tables or acks in the configuration change. This command itself connects to nothing.`,
+and schema freshet. Run it on the shard's primary as a superuser or as the tables' owner, and again
+whenever the tables or acks in the configuration change. This command itself connects to nothing.`,
 		Example: `  freshet setup --config freshet.yaml --shard 0 | psql -v ON_ERROR_STOP=1 "$PRIMARY_URL"`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if subscriber {
+				_, err := io.WriteString(cmd.OutOrStdout(), setup.SubscriberSQL())
+				return err
+			}
 			spec, err := config.LoadSpec(path)
 			if err != nil {
 				return err
@@ -46,6 +51,7 @@ tables or acks in the configuration change. This command itself connects to noth
 	cmd.Flags().StringVarP(&path, "config", "c", "freshet.yaml", "a node's configuration `FILE`")
 	cmd.Flags().IntVar(&shard, "shard", 0, "the shard's number `N`; needed if there are several")
 	cmd.Flags().StringVar(&role, "role", "", "the `NAME` that the cache connects as (default: the user in the shard's URL)")
+	cmd.Flags().BoolVar(&subscriber, "subscriber", false, "print instead what a subscriber of FOR ALL TABLES needs before the set-up")
 	return cmd
 }
 

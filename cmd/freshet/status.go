@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/admin"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 func statusCommand() *cobra.Command {

@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/admin"
 	"github.com/freshet/freshet/internal/cluster"
-	"github.com/freshet/freshet/internal/peer"
+	"github.com/freshet/freshet/internal/cluster/peer"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/node/admin"
 	"github.com/freshet/freshet/internal/postgres/setup"
-	"github.com/freshet/freshet/internal/token"
-	"github.com/freshet/freshet/internal/wire"
 )
 
 func versionCommand() *cobra.Command {

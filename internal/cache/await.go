@@ -2,19 +2,32 @@ package cache
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"slices"
 	"sync"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// maxWaiters bounds the reads that wait on one shard, and those that wait to be routed.
-const maxWaiters = 32 << 10
+// Waiting reads of all shards share one budget of memory, so a shard that is unlikely to answer may have only a few.
+const (
+	// maxWaiters bounds the reads that wait on one healthy shard.
+	maxWaiters = 16 << 10
+	// maxStalled bounds those that wait for a shard's proofs to resume, and those that wait to be routed.
+	maxStalled = 4 << 10
+	// maxHopeless bounds those of a shard that has no proof or no keeper.
+	maxHopeless = 1 << 10
+)
 
 const (
+	inDoubt = "this node cannot yet tell whether the store has lost a write that the token names"
 	noFacts = "this node has not yet heard from any shard"
-	noOwner = "no shard is known to own the key: its range is moving, or its shard is unreachable or not set up"
 )
 
 // waiter is a read that memory could not answer at once.
@@ -22,21 +35,22 @@ type waiter struct {
 	Read
 	caller   Caller
 	deadline clock.Instant
-	// need is what its token or its strictness demands: see session.need.
+	// need is the LSN that its token asks for: zero if none, and Never if only a proof newer than the read will do.
 	need wal.LSN
-	// patience, if set, is until when it counts on the feed rather than on a fill.
+	// Until patience, if that is set, it waits for the feed alone and asks for no fill.
 	patience clock.Instant
 }
 
 // Await implements Reader.
 func (c *Cache) Await(now clock.Instant, read *Read, deadline clock.Instant, caller Caller) {
+	if why := c.knowledge.Layout().DoubtsAbsence(read.Key); why != "" {
+		caller = neverAbsent{caller, why}
+	}
 	w := &waiter{Read: *read, caller: caller, deadline: deadline}
 	w.Key, w.Token = bytes.Clone(read.Key), nil
 	if read.Mode != Bounded {
-		w.Token = bytes.Clone(read.Token)
-		t, err := openSession(read)
-		t.close()
-		if err != nil {
+		var err error
+		if w.Token, err = c.knowledge.Layout().Shorten(&c.strays, read.terms()); err != nil {
 			w.fail(Invalid, err.Error())
 			return
 		}
@@ -46,29 +60,42 @@ func (c *Cache) Await(now clock.Instant, read *Read, deadline clock.Instant, cal
 
 // dispatch takes a read to the shard that owns its key.
 func (c *Cache) dispatch(now clock.Instant, w *waiter) {
-	l, key := c.layout.Load(), string(w.Key)
-	if !l.slots.set.Has(keyspace.SlotOf(w.Key)) {
+	l, key := c.knowledge.Layout(), string(w.Key)
+	if !l.Slots.Set.Has(keyspace.SlotOf(w.Key)) {
 		w.fail(Elsewhere, elsewhere)
 		return
 	}
 	reason := noFacts
-	if l.tables != nil {
-		bucket, err := l.bucket(key)
-		if err != nil {
+	if l.Tables != nil {
+		bucket, err := l.Bucket(key)
+		if problem, ok := errors.AsType[fresh.TableProblem](err); ok {
+			w.failForTable(string(problem), slices.ContainsFunc(*c.shards.Load(), func(s *shard) bool { return s.feed.FactsCurrent(w.Arrived) }))
+			return
+		} else if err != nil {
 			w.fail(Invalid, err.Error())
 			return
 		}
-		if r := l.route(bucket); r == nil {
-			reason = noOwner
-		} else if s := l.shards[r.shard]; l.doubts(s, &w.Read) {
-			reason = inDoubt
+		if r := l.Route(bucket); r == nil {
+			reason = l.Unrouted(bucket)
+		} else if s := c.shard(r.Shard); s == nil {
+			reason = l.Unrouted(bucket)
+		} else if l.Doubts(s.feed.Published.Load(), w.terms()) {
+			if reason = inDoubt; s.feed.Published.Load().Solo {
+				c.withShard(r.Shard, func(s *shard) { s.keepers.AskForDial(now, w.Arrived) })
+			}
 		} else {
-			s.await(now, w, key, bucket)
+			s.waiting.await(now, w, key, bucket)
 			return
 		}
 	}
-	if now >= w.deadline || !c.limbo.add(w) {
-		w.fail(Refused, reason)
+	// A Redis client's later replies queue behind this one, so its read is refused rather than left to wait for a
+	// move. A doubt about its token is worth waiting for, since the next round of probes settles it.
+	if now >= w.deadline || w.Ordered && reason != inDoubt || !c.limbo.add(w) {
+		if reason == inDoubt {
+			w.refuse(read.ShardProblem, reason)
+		} else {
+			w.refuse(read.NoOwner, reason)
+		}
 	}
 }
 
@@ -76,7 +103,22 @@ func (w *waiter) fail(status Status, reason string) {
 	w.caller.Answer(Answer{Status: status, Reason: reason})
 }
 
-// limbo holds reads whose keys have no known owner, or whose tokens are in doubt.
+// failForTable ends a read of a table that cannot be served. That is final only if the node's knowledge
+// is current, since the table may have been mended while the node was paused or cut off.
+func (w *waiter) failForTable(problem string, current bool) {
+	if current {
+		w.fail(Invalid, problem)
+	} else {
+		w.refuse(read.ShardProblem, problem)
+	}
+}
+
+func (w *waiter) refuse(cause read.Cause, reason string) {
+	w.caller.Answer(Answer{Status: Refused, Reason: reason, Cause: cause})
+}
+
+// limbo holds the reads that cannot join a shard's queues yet: no shard is known to own their key, as during a move,
+// or a failover may have lost a write that their token names. Each Tick tries them again.
 type limbo struct {
 	mu      sync.Mutex
 	waiters []*waiter
@@ -85,7 +127,7 @@ type limbo struct {
 func (b *limbo) add(w *waiter) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.waiters) >= maxWaiters {
+	if len(b.waiters) >= maxStalled {
 		return false
 	}
 	b.waiters = append(b.waiters, w)
@@ -101,4 +143,22 @@ func (c *Cache) retryLimbo(now clock.Instant) (waiting bool) {
 		c.dispatch(now, w)
 	}
 	return len(waiters) > 0
+}
+
+// refuseIfLapsed is for a Redis client's read of a key that another node holds. If the key's shard has no usable
+// proof, it refuses the read here. Forwarded, it would wait a second there, and hold up the client's later replies.
+func (c *Cache) refuseIfLapsed(r *Read, answer *Answer) {
+	l := c.knowledge.Layout()
+	bucket, err := l.Bucket(string(r.Key))
+	route := l.Route(bucket)
+	if err != nil || route == nil || r.Arrived.Sub(l.View(route.Shard).Horizon) < protocol.Usable {
+		return
+	}
+	c.withShard(route.Shard, func(s *shard) {
+		if s.keepers.Proofs() == protocol.Lapsed {
+			s.counts.refused.Add(1)
+			answer.Status, answer.Cause = Refused, read.ShardProblem
+			answer.Reason = fmt.Sprintf("shard %d: %s", s.id, s.keepers.Problem(r.Arrived))
+		}
+	})
 }

@@ -1,99 +1,157 @@
 // Package cache answers reads from a node's memory, and only with proof that they are fresh.
 //
-// Each entry held its value at some position between two bounds. If its lower bound is at or
-// above its shard's floor, the entry is tracked: every later change up to the shard's applied
-// position has replaced or removed it, so the shard's horizon speaks for it. Any other entry
-// has only what its own fill vouched for. A read that neither satisfies waits for the feed or
-// for a fill, and is refused at its deadline. Losing messages, keepers or entries therefore
-// costs time, never a right answer.
+// A hit is Try, which asks package fresh. Any other read goes to Await, waits in its key's queue for
+// the feed (package follow), an owner's entry (package sibling) or a fill, and is refused at its deadline. Losing messages, keepers
+// or entries therefore costs time, never a right answer.
 //
-// A Cache does no I/O and reads no clock. It is safe for concurrent use: hits take no lock but
-// the entry's, and everything else locks at most one shard. A shard's lock comes before all
-// others, and no lock is taken while an entry's is held.
+// A Cache does no I/O and reads no clock. It is safe for concurrent use: hits take at most
+// the entry's lock, and everything else locks at most one shard. A shard's lock comes before all
+// others, and under an entry's only the lock of the list of uses is taken.
 package cache
 
 import (
-	"sync"
 	"sync/atomic"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/cache/follow"
+	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/cache/monitor"
+	"github.com/freshet/freshet/internal/cache/sibling"
+	"github.com/freshet/freshet/internal/cache/warm"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/store"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // Options are what a cache is made from.
 type Options struct {
-	Self  placement.NodeID
-	Store *store.Store
+	Self   placement.NodeID
+	Memory *memory.Memory
+	// Board, if set, is kept up to date for local readers.
+	Board *fresh.Board
 	// Seed must differ between runs of a node, so that one cannot take another's messages.
 	Seed uint64
 	// Send must not block or call the cache.
 	Send func(to placement.NodeID, message protocol.Message)
+	// Lose, if set, is told whenever entries are dropped. It must not call the cache.
+	Lose func(Loss)
 }
+
+// Loss says which entries were dropped, and why.
+type Loss = follow.Loss
 
 // Config is the cluster as this node last heard of it.
 type Config struct {
 	Map  *placement.Map
 	Spec config.Spec
-	// Reads of these tables and shards are answered by fills alone.
+	// Reads of these tables and shards are answered by fills alone. That rules out a wrong entry, and
+	// is off by default because all reads past the origin limit are then refused. Turn it on while
+	// you look into wrong answers that a drop has not ended. journal/drops.md weighs it.
 	BypassTables []string
 	BypassShards []keyspace.Shard
 }
 
+// PollInterval is how often Tick has work even while no read waits.
+const PollInterval = follow.PollInterval
+
 // Cache is one node's cache.
 type Cache struct {
-	self  placement.NodeID
-	store *store.Store
-	seed  uint64
-	send  func(to placement.NodeID, message protocol.Message)
+	// Monitor compares entries with the store.
+	*monitor.Monitor
 
-	layout atomic.Pointer[layout]
-	// layoutMu orders changes of layout. It is taken after a shard's lock, never before.
-	layoutMu sync.Mutex
+	memory *memory.Memory
+	seed   uint64
+	send   func(to placement.NodeID, message protocol.Message)
+	lose   func(Loss)
 
-	limbo   limbo
-	warmer  warmer
-	monitor monitor
+	knowledge fresh.Knowledge
+	shards    atomic.Pointer[[]*shard]
+	sweep     sweep
+	limbo     limbo
+	pressure  pressure
+	strays    fresh.Strays
+	warmer    *warm.Warmer
+	// inquiries belongs to CheckPlacement.
+	inquiries map[shardTable]*inquiry
+	siblings  *sibling.Siblings
 }
 
 var _ Reader = (*Cache)(nil)
 
 // New returns a cache that holds no slot until it is configured.
 func New(options Options) *Cache {
-	c := &Cache{self: options.Self, store: options.Store, seed: options.Seed, send: options.Send}
-	c.layout.Store(&layout{slots: new(slots)})
+	c := &Cache{memory: options.Memory, seed: options.Seed, send: options.Send, lose: options.Lose}
+	if c.lose == nil {
+		c.lose = func(Loss) {}
+	}
+	c.knowledge.Board = options.Board
+	c.shards.Store(new([]*shard))
+	c.knowledge.Change(func(*fresh.Layout) {})
+	c.warmer = &warm.Warmer{Self: options.Self, Seed: c.seed, Knowledge: &c.knowledge, Memory: c.memory, Send: c.send, Take: c.takeCopies}
+	c.siblings = &sibling.Siblings{Self: options.Self, Life: protocol.Registration(c.seed), Knowledge: &c.knowledge, Memory: c.memory, Send: c.send}
+	c.Monitor = &monitor.Monitor{Knowledge: &c.knowledge, Memory: c.memory, Want: c.wantSample, Drop: c.dropMismatched}
 	return c
+}
+
+// shard returns nil if there is no such shard.
+func (c *Cache) shard(id keyspace.Shard) *shard {
+	if shards := *c.shards.Load(); int(id) < len(shards) {
+		return shards[id]
+	}
+	return nil
 }
 
 // Configure takes the placement and the list of shards. Calls must not overlap.
 func (c *Cache) Configure(now clock.Instant, cfg Config) {
-	before := c.layout.Load()
-	after := c.changeLayout(func(l *layout) {
-		l.hold(cfg.Map.Held(c.self))
-		l.resize(c, len(cfg.Spec.Shards))
-		l.bypassTables = cfg.BypassTables
-	})
-	for _, s := range after.shards {
-		s.configure(now, cfg, after.slots)
+	c.siblings.Configure(cfg.Map)
+	old := *c.shards.Load()
+	shards, published := make([]*shard, len(cfg.Spec.Shards)), make([]*fresh.Shard, len(cfg.Spec.Shards))
+	kept := copy(shards, old)
+	for id := range shards {
+		if id >= kept {
+			shards[id] = newShard(c, keyspace.Shard(id))
+		}
+		published[id] = &shards[id].feed.Published
 	}
-	for _, s := range before.shards[min(len(before.shards), len(after.shards)):] {
+	after := c.knowledge.Change(func(l *fresh.Layout) {
+		l.Hold(cfg.Map.Held(c.warmer.Self))
+		l.Resize(published)
+		l.BypassTables = cfg.BypassTables
+	})
+	c.shards.Store(&shards)
+	for _, s := range shards {
+		s.configure(now, cfg, after.Slots)
+	}
+	for _, s := range old[kept:] {
 		s.retire()
 	}
-	c.startWarming(now, cfg.Map, before.slots, after.slots)
+	c.warmer.Start(now, cfg.Map)
 }
+
+// Warm reports whether the node has copied all that it can for the slots it holds.
+func (c *Cache) Warm() bool { return c.warmer.Done() }
 
 // Receive takes a message from a keeper or from another holder.
 func (c *Cache) Receive(now clock.Instant, from placement.NodeID, message protocol.Message) {
 	switch {
 	case message.WarmAsk != nil:
-		c.answerWarmAsk(from, message)
+		c.warmer.Asked(from, message)
 	case message.WarmReply != nil:
-		c.takeWarmReply(now, from, message)
+		c.warmer.Replied(now, from, message)
+	case message.Hop != nil:
+		c.answerHop(now, from, message)
+	case message.HopReply != nil:
+		if message.Registration != c.siblings.Life {
+			return
+		}
+		c.withShard(message.Shard, func(s *shard) { s.fills.hopped(now, from, message.HopReply) })
+		c.takeCopies(message.HopReply.Fills)
+	case message.Uses != nil:
+		c.siblings.TakeUses(message.Uses)
 	default:
-		if s := c.layout.Load().shard(message.Shard); s != nil {
+		if s := c.shard(message.Shard); s != nil {
 			s.receive(now, from, message)
 		}
 	}
@@ -102,11 +160,15 @@ func (c *Cache) Receive(now clock.Instant, from placement.NodeID, message protoc
 // Tick does what is due. It should be called every few milliseconds while it reports that reads
 // are waiting, and otherwise every PollInterval. Calls must not overlap.
 func (c *Cache) Tick(now clock.Instant) (waiting bool) {
-	for _, s := range c.layout.Load().shards {
-		if s.waiters.Load() > 0 || now >= clock.Instant(s.nextPoll.Load()) {
+	for _, s := range *c.shards.Load() {
+		if s.waiters.Load() > 0 || s.keepers.PollDue(now) {
 			waiting = s.tick(now) || waiting
 		}
 	}
-	c.tickWarming(now)
-	return c.retryLimbo(now) || waiting
+	c.warmer.Tick(now)
+	waiting = c.stepSweep() || waiting
+	c.siblings.Tick(now)
+	waiting = c.retryLimbo(now) || waiting
+	c.reviewPressure(now, waiting)
+	return waiting
 }

@@ -4,48 +4,48 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// Explanation says what a read without a token would do.
+// Explanation says what a read without a token would do. Its JSON is part of the HTTP interface.
 type Explanation struct {
-	// Routed says that Bucket and Shard are known.
-	Routed bool
-	Bucket keyspace.Bucket
-	Shard  keyspace.Shard
-	// Version is empty if there is no entry.
-	Version string
-	Served  bool
-	Reason  string
+	// Routed says that Bucket and Shard are known: the key is valid and has an owner.
+	Routed bool            `json:"routed"`
+	Bucket keyspace.Bucket `json:"bucket"`
+	Shard  keyspace.Shard  `json:"shard"`
+	// Version is the entry's position in the log, or its bounds. It is empty if there is no entry.
+	Version string `json:"version,omitempty"`
+	// Served says that the read would be answered from memory now, and Reason why or why not.
+	Served bool   `json:"served"`
+	Reason string `json:"reason"`
 }
 
 // Explain describes a key without counting a use or reading the origin.
 func (c *Cache) Explain(now clock.Instant, key string) Explanation {
-	l, slot := c.layout.Load(), keyspace.SlotOf([]byte(key))
-	if l.tables == nil {
+	l, slot := c.knowledge.Layout(), keyspace.SlotOf([]byte(key))
+	if l.Tables == nil {
 		return Explanation{Reason: noFacts}
 	}
-	bucket, err := l.bucket(key)
+	bucket, err := l.Bucket(key)
 	if err != nil {
 		return Explanation{Reason: err.Error()}
 	}
-	r := l.route(bucket)
+	r := l.Route(bucket)
 	if r == nil {
-		return Explanation{Reason: noOwner}
+		return Explanation{Reason: l.Unrouted(bucket)}
 	}
-	x := Explanation{Routed: true, Bucket: bucket, Shard: r.shard, Reason: "there is no entry, so a read would fill it"}
-	if table, ok := l.facts[r.shard].Table(key); ok && table.Problem != "" {
+	x := Explanation{Routed: true, Bucket: bucket, Shard: r.Shard, Reason: "there is no entry, so a read would fill it"}
+	if table := l.Facts[r.Shard].Table(key); table != nil && table.Problem != "" {
 		x.Reason = table.Problem
 		return x
 	}
-	if !l.slots.set.Has(slot) {
+	if !l.Slots.Set.Has(slot) {
 		x.Reason = elsewhere
 		return x
 	}
-	ref, ok := c.store.Peek([]byte(key))
+	ref, ok := c.memory.Peek([]byte(key))
 	if !ok {
 		return x
 	}
@@ -56,17 +56,17 @@ func (c *Cache) Explain(now clock.Instant, key string) Explanation {
 	}
 	var answer Answer
 	x.Served = c.serve(ref, slot, &Read{Key: []byte(key), Arrived: now}, &answer) != nil
-	switch _, s, v := c.locate(slot, &meta); {
-	case s == nil && l.owner(slot, &meta) != nil:
+	switch _, v := c.knowledge.Locate(slot, []byte(key), &meta); {
+	case v == nil && l.Owner(slot, &meta) != nil && meta.Timeline != l.View(r.Shard).History.Timeline:
 		x.Reason = "the entry may be from beyond a failover's fork, so a read would fill it"
-	case s == nil:
-		x.Reason = "the entry was dropped by a move, a restore or a catalog change, so a read would fill it"
+	case v == nil:
+		x.Reason = "the entry was dropped by a move, a restore, a change to its table or freshet drop, so a read would fill it"
 	case x.Served:
-		x.Reason = fmt.Sprintf("the entry reflects every write acknowledged over %v ago", now.Add(protocol.Usable).Sub(answer.FreshUntil).Round(time.Millisecond))
-	case v.bypass || l.bypasses([]byte(key)):
+		x.Reason = fmt.Sprintf("the entry reflects every write acknowledged over %v ago", now.Add(v.Usable()).Sub(answer.FreshUntil).Round(time.Millisecond))
+	case v.Bypass || l.Bypasses([]byte(key)):
 		x.Reason = "bypass is on, so every read goes to the origin"
-	case meta.Lower < v.floor:
-		x.Reason = "the entry is from before a gap in the stream, so a read would fill it"
+	case !v.Tracks([]byte(key), &meta):
+		x.Reason = "the entry is from before changes that the stream did not name, so a read would fill it"
 	default:
 		x.Reason = "the shard has no recent proof of freshness, so a read would fill it or be refused"
 	}

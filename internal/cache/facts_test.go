@@ -1,16 +1,19 @@
 package cache
 
 import (
+	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 func (c *lateFeed) hearFacts(fingerprint origin.Fingerprint, since, through wal.LSN) {
 	facts, catalog := *c.report.Facts, *c.report.Facts.Catalog
 	facts.Catalog, facts.Since, catalog.Fingerprint = &catalog, since, fingerprint
+	catalog.Tables = []origin.Table{catalog.Tables[0]}
+	catalog.Tables[0].Version.Shape = origin.Mark(fingerprint)
 	c.report.Facts, c.report.Version, c.report.FactsThrough = &facts, facts.Version(), through
 	c.hear(nil, nil)
 }
@@ -18,7 +21,7 @@ func (c *lateFeed) hearFacts(fingerprint origin.Fingerprint, since, through wal.
 // A primary flushes a catalog change before it shows it, so two keepers can see different facts at one position.
 func TestAtOnePositionOnlyFactsFirstSeenNoEarlierAreAdopted(t *testing.T) {
 	c := newLateFeed()
-	s := c.layout.Load().shards[0]
+	s := c.shard(0).feed
 	c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)
 	for _, step := range []struct {
 		reported origin.Fingerprint
@@ -26,10 +29,10 @@ func TestAtOnePositionOnlyFactsFirstSeenNoEarlierAreAdopted(t *testing.T) {
 		want     origin.Fingerprint
 	}{{2, 100, 2}, {1, 0, 2}, {3, 100, 3}} {
 		c.hearFacts(step.reported, step.since, 100)
-		if got := s.facts.Catalog.Fingerprint; got != step.want {
+		if got := s.Facts.Catalog.Fingerprint; got != step.want {
 			t.Errorf("after %+v the node has the facts %d", step, got)
 		}
-		if s.view.Load().horizon != 0 {
+		if v := s.Published.Load(); v.Horizon > v.Table([]byte("t:")).Entries.Proven {
 			t.Errorf("after %+v the node keeps a horizon from under other facts", step)
 		}
 	}
@@ -39,7 +42,37 @@ func TestFactsThatArriveLateEndTheTrackingOfAllThatWasApplied(t *testing.T) {
 	c := newLateFeed()
 	c.hear(&protocol.Feed{From: 100, To: 200, Horizon: c.now}, nil)
 	c.hearFacts(2, 150, 200)
-	if floor := c.layout.Load().shards[0].view.Load().floor; floor != 200 {
+	if floor := c.knowledge.Layout().View(0).Table([]byte("t:")).Entries.Floor; floor != 200 {
 		t.Errorf("entries are tracked from %d on", floor)
+	}
+}
+
+type lastAnswer struct{ got Answer }
+
+func (a *lastAnswer) Answer(answer Answer) { a.got = answer }
+
+func TestATablesProblemIsFinalOnlyWhileItIsKnownToLast(t *testing.T) {
+	for _, keyless := range []bool{false, true} {
+		c := newLateFeed()
+		c.alter(100, func(catalog *origin.Catalog) {
+			if catalog.Tables[0].Problem = "not published"; keyless {
+				catalog.Tables[0].Key = nil
+			}
+		})
+		expect := func(when string, want Status) {
+			t.Helper()
+			var caller lastAnswer
+			if c.Await(c.now, &Read{Key: []byte("t:1"), Arrived: c.now}, c.now, &caller); caller.got.Status != want || !strings.Contains(caller.got.Reason, "not published") {
+				t.Errorf("%s, with keyless %t: %+v", when, keyless, caller.got)
+			}
+		}
+		c.report.Incarnation.Seen = c.now
+		c.hear(nil, nil)
+		expect("with no stream", Invalid)
+		c.now = c.now.Add(protocol.Bound)
+		c.hear(nil, nil)
+		expect("after a pause, and a report from before it", Refused)
+		c.feed(110)
+		expect("with a proof", Invalid)
 	}
 }

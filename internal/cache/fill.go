@@ -1,29 +1,31 @@
 package cache
 
 import (
-	"bytes"
-	"fmt"
-	"maps"
 	"math/bits"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/store"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/cache/follow"
+	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 const (
-	// wantRepeat covers a want, grant or result that was lost.
+	// wantRepeat covers a want or a result that was lost.
 	wantRepeat = 300 * time.Millisecond
 	// uselessPause keeps a fill that helps nobody from being repeated in a tight loop.
 	uselessPause = 25 * time.Millisecond
 )
 
-// want is a line's request to a guard.
+// fills asks for the keys that reads wait for, and takes the results. The request is called a want, and goes to a
+// guard: a keeper that may spend the shard's origin limit.
+type fills struct{ *shard }
+
+// want is a queue's request to a guard.
 type want struct {
-	to *keeperLink
+	to *follow.Link
 	// sent is zero while no request is out. It is sent again at repeatAt.
 	sent, repeatAt clock.Instant
 	// first is when the request that is out was first sent.
@@ -35,163 +37,145 @@ type want struct {
 	notBefore clock.Instant
 }
 
-// heldLease is a lease that one of this node's clients is filling.
-type heldLease struct {
-	*protocol.Grant
-	guard *keeperLink
-	since clock.Instant
+// seekFill asks a guard for the queue's key, if some read has given up on the feed.
+// Every change to a queue ends here, so this also says when the queue is next due.
+func (s *fills) seekFill(now clock.Instant, wq *queue) {
+	again := s.sendWant(now, wq)
+	s.waiting.all.move(wq, max(min(again, wq.retryAt, wq.deadline), now+1))
 }
 
-// seekFill asks a guard for the line's key, if some read has given up on the feed.
-func (s *shard) seekFill(now clock.Instant, ln *line) {
-	w := &ln.want
-	// Telling a busy guard each time the readers double lets it rank the keys.
-	news := w.sent == 0 || now >= w.repeatAt || len(ln.waiters) >= 2*w.readers && w.to.budget.Busy
-	if !news || s.guard == nil || now < w.notBefore {
-		return
+// sendWant sends a want if one is due, and returns when to try again unless something happens first.
+func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
+	w := &wq.want
+	// A want is sent once, and again if it may have been lost. A guard that is short of permits also hears each
+	// time the waiting reads double, so that it can fill the most wanted keys first.
+	news := w.sent == 0 || now >= w.repeatAt || len(wq.waiters) >= 2*w.readers && w.to.Busy()
+	switch {
+	case !news:
+		return w.repeatAt
+	case now < w.notBefore:
+		return w.notBefore
 	}
-	want := protocol.Want{Sent: now, Key: ln.key, Bucket: ln.bucket, Seen: w.seen}
-	for _, waiter := range ln.waiters {
-		if now >= waiter.patience {
-			want.Need = max(want.Need, waiter.need)
+	// What has no time of its own is tried ever less often.
+	soon := now.Add(now.Sub(wq.opened) / 4)
+	again = wq.retryAt
+	want := protocol.Want{Sent: now, Key: wq.key, Seen: w.seen}
+	for _, waiter := range wq.waiters {
+		if s.feed.View().AwaitsDial(waiter.need, waiter.Arrived) {
+			s.keepers.AskForDial(now, waiter.Arrived)
+			again = min(again, soon)
+		} else if now < waiter.patience {
+			again = min(again, waiter.patience)
+		} else {
+			want.Need, want.Asker = max(want.Need, waiter.need), waiter.Asker
 			want.Wait = max(want.Wait, waiter.deadline.Sub(now))
-			want.Holder = want.Holder || waiter.caller.Fills()
 		}
 	}
 	if want.Wait == 0 {
-		return
-	}
-	want.Weight = uint8(bits.Len(uint(len(ln.waiters))))
-	if ref, ok := s.cache.store.Peek(ln.waiters[0].Key); ok {
-		want.Weight += ref.Heat()
-		ref.Release()
+		return again
 	}
 	if w.sent == 0 {
-		w.to, w.first = s.guardFor(ln.key), now
+		if until := s.seekOwner(now, wq); until != 0 {
+			return until
+		}
 	}
-	w.to.pulse.await(now)
+	if s.keepers.Guard == nil {
+		return soon
+	}
+	want.Weight = uint8(bits.Len(uint(len(wq.waiters))))
+	var heat uint8
+	if ref, ok := s.cache.memory.Peek(wq.waiters[0].Key); ok {
+		heat = ref.Heat()
+		ref.Release()
+	}
+	if wq.hop.reply != nil {
+		heat = max(heat, wq.hop.reply.Heat)
+	}
+	want.Weight += heat
+	if w.sent == 0 {
+		w.to, w.first = s.keepers.GuardFor(wq.key), now
+	}
+	w.to.Await(now)
 	// The guard forgets a want whose readers have all given up, and knows nothing of later ones.
-	w.sent, w.repeatAt, w.readers = now, now.Add(min(wantRepeat, want.Wait)), len(ln.waiters)
+	w.sent, w.repeatAt, w.readers = now, now.Add(min(wantRepeat, want.Wait)), len(wq.waiters)
 	sent := want
-	s.send(w.to, protocol.Message{Want: &sent})
+	sent.Heard = w.to.Heard
+	s.keepers.Send(w.to, protocol.Message{Want: &sent})
+	return w.repeatAt
 }
 
-// withdraw saves the permit of a line that needs no fill after all.
-func (s *shard) withdraw(now clock.Instant, ln *line) {
-	if ln.want.sent != 0 {
-		s.send(ln.want.to, protocol.Message{Want: &protocol.Want{Sent: now, Key: ln.key}, Unawaited: true})
+// withdraw saves the permit of a queue that needs no fill after all.
+func (s *fills) withdraw(now clock.Instant, wq *queue) {
+	if wq.want.sent != 0 {
+		s.keepers.Send(wq.want.to, protocol.Message{Want: &protocol.Want{Sent: now, Key: wq.key}, Unawaited: true})
 	}
 }
 
 // forgetWants gives up on the requests that are out, whose answers will name an old registration.
-func (s *shard) forgetWants() {
-	for _, ln := range s.waiting.all {
-		ln.want.to, ln.want.sent = nil, 0
+func (s *fills) forgetWants() {
+	for _, wq := range s.waiting.all.Heap {
+		wq.want.to, wq.want.sent = nil, 0
 	}
 }
 
-// moveWants asks the guards for whatever neither of them has been asked.
-func (s *shard) moveWants(now clock.Instant) {
-	for _, ln := range s.waiting.all {
-		if to := ln.want.to; !ln.closed && (to == nil || to != s.guard && to != s.otherGuard) {
-			ln.want.sent = 0
-			s.seekFill(now, ln)
+// resulted stores a fill's row unless a later change has already come (see follow's fence), and answers each waiting
+// read that the row is fresh enough for. So a key that is rewritten faster than it can be filled is still served.
+func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
+	l, entry := s.cache.knowledge.Layout(), &result.Entry
+	if r := l.Route(entry.Bucket); entry.TooLarge && entry.Epoch == 0 && r != nil {
+		// The row was too large even to receive, so the bucket's epoch, which comes in the same result, is missing too.
+		unclaimed := *entry
+		entry, unclaimed.Epoch = &unclaimed, r.Epoch
+	}
+	if result.ByPrimary {
+		s.feed.HeardPrimary(now)
+	}
+	meta, usable := s.feed.Recognize(l, entry, result.OwnHorizon)
+	if result.LastCommit != 0 {
+		s.feed.View().Lower([]byte(entry.Key), &meta, max(result.LastCommit, s.feed.Need(entry.Key)))
+	}
+	usable = usable && (result.Outcome == origin.Found || result.Outcome == origin.Absent || entry.TooLarge)
+	wq := s.waiting.queues[entry.Key]
+	if usable && !s.cache.Claims(now, result) && (wq != nil || !s.alreadyHas(now, entry)) {
+		if wq == nil {
+			s.cache.memory.CountMiss([]byte(entry.Key)) // another node's reader wants it
 		}
+		s.feed.Insert(l, entry, meta)
+		s.cache.siblings.Filled(entry.Key)
 	}
-}
-
-func (s *shard) granted(now clock.Instant, guard *keeperLink, grant *protocol.Grant) {
-	if _, repeated := s.leases[grant.Lease.ID]; repeated {
-		return // one permit, one read
-	}
-	s.leases[grant.Lease.ID] = heldLease{grant, guard, now}
-	if ln := s.waiting.lines[grant.Lease.Key]; ln != nil {
-		for _, w := range ln.waiters {
-			if w.caller.Fills() {
-				w.caller.Lease(grant.Lease)
-				return
-			}
-		}
-	}
-	s.send(guard, protocol.Message{Filled: &protocol.Filled{Lease: grant.Lease.ID}})
-}
-
-func (s *shard) forgetLeases(now clock.Instant) {
-	maps.DeleteFunc(s.leases, func(_ origin.LeaseID, held heldLease) bool { return now.Sub(held.since) > protocol.Bound })
-}
-
-// Store implements Reader.
-func (c *Cache) Store(now clock.Instant, lease origin.Lease, fill origin.Fill) {
-	s := c.layout.Load().shard(lease.Shard)
-	if s == nil {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	held := s.leases[lease.ID]
-	if held.Grant == nil || held.Lease.Key != lease.Key {
-		return
-	}
-	s.leases[lease.ID] = heldLease{since: held.since}
-	usedHere := held.Terms.Trusted && fill.Outcome != origin.Failed
-	if usedHere {
-		s.resulted(now, held.Terms.Result(held.Lease, fill, held.Vouched))
-	}
-	s.send(held.guard, protocol.Message{Filled: &protocol.Filled{Lease: lease.ID, Fill: fill}, Unawaited: usedHere && !held.Shared})
-}
-
-// resulted stores a fill if it may be stored, and answers each waiter that it is good enough for.
-// A key that is rewritten all the time may never pass the fence, but its readers are still served.
-func (s *shard) resulted(now clock.Instant, result *protocol.Result) {
-	l, entry := s.cache.layout.Load(), &result.Entry
-	meta, usable := s.recognize(l, entry, result.Vouched)
-	usable = usable && (result.Outcome == origin.Found || result.Outcome == origin.Absent)
-	ln := s.waiting.lines[entry.Key]
-	if usable && !s.cache.monitor.claims(entry) && (ln != nil || !s.alreadyHas(now, entry)) {
-		s.admit(l, entry, meta)
-	}
-	if ln == nil {
+	if wq == nil {
 		return
 	}
 	s.counts.fills.Add(1)
-	asked := ln.want.first
-	ln.want = want{seen: result.Lease}
-	s.dismiss(now, ln, func(w *waiter) bool {
-		if result.Outcome == origin.TooLarge {
-			w.fail(Invalid, fmt.Sprintf("the row is larger than %d bytes; leave its big columns out of the table's columns", origin.MaxRowBytes))
+	asked := wq.want.first
+	wq.want = want{seen: result.Lease}
+	s.waiting.dismiss(now, wq, func(w *waiter) bool {
+		var pass fresh.Pass
+		if usable && l.Satisfy(s.feed.View(), fresh.OwnEvidence(&meta), w.terms(), &pass) {
+			s.waiting.answer(w, answerWith(&meta, entry.Row, pass))
 			return true
 		}
-		var answer Answer
-		if usable && l.satisfy(s, &s.next, ownEvidence(&meta), &w.Read, &answer) {
-			answer.setRow(entry.Absent, entry.Row)
-			s.answer(w, answer)
-			return true
-		}
-		if s.answerFromStore(w, ln.slot) {
+		if s.waiting.answerFromMemory(w, wq.slot) {
 			return true
 		}
 		if !usable || w.Arrived < asked && w.need != wal.Never && w.need <= entry.Lower {
-			ln.want.notBefore = now.Add(uselessPause)
+			wq.want.notBefore = now.Add(uselessPause)
 		}
 		return false
 	})
 }
 
-// alreadyHas reports whether a timely feed keeps the fill's very row current here. Storing it again
-// would only move its bounds later, and a promotion under way would then drop it.
-func (s *shard) alreadyHas(now clock.Instant, entry *protocol.Entry) bool {
-	if s.behind(now) {
+// alreadyHas reports whether memory has the same row, and the feed keeps it current. Storing it again would only
+// give it a later position, and a failover drops the entries whose position is past the point of promotion.
+func (s *fills) alreadyHas(now clock.Instant, entry *protocol.Entry) bool {
+	if s.keepers.Behind(now) {
 		return false
 	}
 	key := []byte(entry.Key)
-	ref, ok := s.cache.store.Peek(key)
+	ref, ok := s.cache.memory.Peek(key)
 	if !ok {
 		return false
 	}
 	defer ref.Release()
-	return s.tracked(key, ref) && sameRow(ref, entry)
-}
-
-func sameRow(ref store.Ref, entry *protocol.Entry) bool {
-	return ref.Meta().Absent == entry.Absent && bytes.Equal(ref.Row(), entry.Row)
+	return s.feed.Tracked(key, ref) && ref.Holds(entry.Absent, entry.Row)
 }

@@ -3,16 +3,16 @@ package cache
 import (
 	"testing"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // overhear gives the node a fill of t:1 that another holder asked for.
 func (c *lateFeed) overhear(row string, lower, upper wal.LSN) {
-	c.Receive(c.now, "n", protocol.Message{Registration: c.layout.Load().shards[0].registration,
-		Result: &protocol.Result{Outcome: origin.Found, Vouched: c.now, Entry: protocol.Entry{Key: "t:1", Row: []byte(row),
-			Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: c.report.Run.Booted, Lower: lower, Upper: upper}}})
+	c.Receive(c.now, "n", protocol.Message{Registration: c.shard(0).keepers.Registration,
+		Result: &protocol.Result{Outcome: origin.Found, OwnHorizon: c.now, Entry: protocol.Entry{Key: "t:1", Row: []byte(row),
+			Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: c.report.Incarnation.Booted, Lower: lower, Upper: upper}}})
 }
 
 func TestAnotherHoldersFillAtAPromotionCostsNoEntry(t *testing.T) {
@@ -29,10 +29,23 @@ func TestAnotherHoldersFillIsStoredIfItBringsSomething(t *testing.T) {
 	c := newLateFeed()
 	c.expect(t, "with a late feed", "t:1", 100, false)
 	c.overhear("{}", 200, 200)
-	c.expect(t, "vouched for by a fill", "t:1", 200, true)
+	c.expect(t, "with its own horizon", "t:1", 200, true)
 
 	c = newLateFeed()
 	c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)
 	c.overhear(`{"changed":true}`, 200, 200)
 	c.expect(t, "changed ahead of the feed", "t:1", 200, true)
+}
+
+// A position that was checked on a primary may be that of a catalog change which it had flushed, and
+// did not show to the fill. The node may follow a replica's stream all the while.
+func TestAFillFromThePrimaryPassesNoTokenForItsVeryPosition(t *testing.T) {
+	for _, byPrimary := range []bool{false, true} {
+		c := newLateFeed()
+		c.Receive(c.now, "n", protocol.Message{Registration: c.shard(0).keepers.Registration,
+			Result: &protocol.Result{Outcome: origin.Found, OwnHorizon: c.now, ByPrimary: byPrimary, Entry: protocol.Entry{Key: "t:1", Row: []byte("{}"),
+				Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: c.report.Incarnation.Booted, Lower: 200, Upper: 200}}})
+		c.expect(t, "just before the fill", "t:1", 199, true)
+		c.expect(t, "at the fill", "t:1", 200, !byPrimary)
+	}
 }

@@ -1,26 +1,36 @@
 package cache
 
 import (
+	"fmt"
+	"runtime"
+	"slices"
 	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/store"
+	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // provenCache has a bucket for each of its shards, and a proof for all that it stores.
 func provenCache(shards int) *Cache {
-	c := New(Options{Store: store.NewSeeded(1<<20, 1)})
-	l := c.changeLayout(func(l *layout) {
-		l.resize(c, shards)
+	c := New(Options{Memory: memory.NewSeeded(1<<20, 1)})
+	c.Configure(1, Config{Map: placement.New(nil), Spec: config.Spec{Shards: make([]config.Shard, shards)}})
+	c.knowledge.Change(func(l *fresh.Layout) {
 		for id := range keyspace.Shard(shards) {
-			l.routes = append(l.routes, route{claim: claim{id, 1, true}})
+			claims := []origin.Claim{{Bucket: keyspace.Bucket(id), Epoch: 1, Owned: true}}
+			l.Learn(id, protocol.Facts{Ownership: &origin.Ownership{Claims: claims}})
+			l.Shards[id].Store(&fresh.View{Shard: id, History: wal.History{Timeline: 1}, Horizon: 1})
 		}
 	})
-	for _, s := range l.shards {
-		s.next.history.Timeline, s.next.horizon = 1, 1
-		s.publish()
-	}
 	return c
 }
 
@@ -29,12 +39,12 @@ func (c *Cache) holdOnly(keys ...string) {
 	for _, key := range keys {
 		set.Add(keyspace.SlotOf([]byte(key)))
 	}
-	c.changeLayout(func(l *layout) { l.hold(set) })
+	c.knowledge.Change(func(l *fresh.Layout) { l.Hold(set) })
 }
 
 func (c *Cache) put(key, row string, bucket int) {
-	meta := store.Meta{Timeline: 1, Stamp: c.layout.Load().stamp, Bucket: keyspace.Bucket(bucket)}
-	c.store.Update(key, func(store.Meta, bool) (store.Meta, []byte, store.Action) { return meta, []byte(row), store.Write })
+	meta := memory.Meta{Timeline: 1, Generation: c.knowledge.Layout().Generation, Bucket: keyspace.Bucket(bucket)}
+	c.memory.Update(key, func(memory.Meta, bool) (memory.Meta, []byte, memory.Action) { return meta, []byte(row), memory.Write })
 }
 
 func TestAReturnedAnswerLeavesTheEntryAlone(t *testing.T) {
@@ -72,7 +82,7 @@ func TestAnEntryCountsOnlyWhileItsSlotHasBeenHeld(t *testing.T) {
 			t.Errorf("%s, whose slot is not held: status %d, answered %v", key, status, ok)
 		}
 	}
-	ref, _ := c.store.Peek([]byte("t:1"))
+	ref, _ := c.memory.Peek([]byte("t:1"))
 	if ref.Heat() != 0 {
 		t.Error("a read that was sent elsewhere keeps a useless entry warm")
 	}
@@ -101,9 +111,62 @@ func TestATallyCountsEachShardsHits(t *testing.T) {
 	}
 	tally.Flush()
 	tally.Flush()
-	for id, s := range c.layout.Load().shards {
+	for id, s := range *c.shards.Load() {
 		if hits := s.counts.hits.Load(); hits != uint64(shards-id) {
 			t.Errorf("shard %d has %d hits, want %d", id, hits, shards-id)
 		}
 	}
+}
+
+func TestAHitWithoutALockIsNeverHalfWritten(t *testing.T) {
+	c := provenCache(1)
+	c.holdOnly("t:1")
+	rows := []string{strings.Repeat("a", 2000), strings.Repeat("b", 2000)}
+	c.put("t:1", rows[0], 0)
+	var done atomic.Bool
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer done.Store(true)
+	writer.Go(func() {
+		for i := 0; !done.Load(); i++ {
+			c.put("t:1", rows[i%2], 0)
+			runtime.Gosched() // a reader that meets a writer at the outset takes the lock
+		}
+	})
+	read, answer := &Read{Key: []byte("t:1"), Batch: new(Batch)}, new(Answer)
+	for range 100_000 {
+		read.Batch.Expect([][]byte{read.Key})
+		if !c.Try(read, answer) || !slices.Contains(rows, string(answer.Row)) {
+			t.Fatalf("got %q", answer.Row)
+		}
+	}
+}
+
+// BenchmarkBatchOfHits has its rows in the processor's cache, and so times our own code.
+func BenchmarkBatchOfHits(b *testing.B) {
+	c := provenCache(4)
+	c.memory = memory.New(64 << 20)
+	defer c.memory.Close()
+	var names []string
+	var keys [][]byte
+	for i := range 64 {
+		names = append(names, fmt.Sprint("trips:", 1_000_000+i))
+		keys = append(keys, []byte(names[i]))
+	}
+	c.holdOnly(names...)
+	for i, name := range names {
+		c.put(name, strings.Repeat("x", 570), i%4)
+	}
+	read, answer, out := &Read{Borrows: true, Tally: new(Tally), Batch: new(Batch)}, new(Answer), make([]byte, 600)
+	for b.Loop() {
+		read.Batch.Expect(keys)
+		for _, read.Key = range keys {
+			if !c.Try(read, answer) {
+				b.Fatal("a miss")
+			}
+			copy(out, answer.Row)
+			answer.Return()
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(keys)), "ns/hit")
 }

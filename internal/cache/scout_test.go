@@ -4,15 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/store"
-	"github.com/freshet/freshet/internal/token"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // lateFeed is a lone node that was fed two rows up to position 100, longer than the bound ago.
@@ -20,11 +20,19 @@ type lateFeed struct {
 	*Cache
 	now    clock.Instant
 	report protocol.Report
+	// wanted is the node's last request for a fill.
+	wanted protocol.Want
 }
 
-func newLateFeed() *lateFeed {
+func newLateFeed() *lateFeed { return newLateFeedIn(memory.NewSeeded(1<<20, 1), nil) }
+
+func newLateFeedIn(entries *memory.Memory, lose func(Loss)) *lateFeed {
 	c := &lateFeed{now: clock.Instant(time.Hour)}
-	c.Cache = New(Options{Self: "n", Store: store.New(1 << 20), Send: func(placement.NodeID, protocol.Message) {}})
+	c.Cache = New(Options{Self: "n", Memory: entries, Lose: lose, Send: func(_ placement.NodeID, m protocol.Message) {
+		if m.Want != nil {
+			c.wanted = *m.Want
+		}
+	}})
 	c.Configure(c.now, Config{Map: placement.New([]placement.Node{{ID: "n", State: placement.Active}}),
 		Spec: config.Spec{Shards: []config.Shard{{Acks: config.AcksQuorum, Members: make([]config.Member, 3)}}}})
 	facts := &protocol.Facts{
@@ -32,8 +40,8 @@ func newLateFeed() *lateFeed {
 			Name: "t", Key: []keyspace.KeyType{keyspace.Int64}, Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1}}}}},
 		Ownership: &origin.Ownership{Epoch: 1, Claims: []origin.Claim{{Epoch: 1, Owned: true}}},
 	}
-	c.report = protocol.Report{History: wal.History{System: 1, Timeline: 1}, Facts: facts, Version: facts.Version(), Source: new(protocol.Source),
-		Run: protocol.Run{Member: "m0", Booted: 1e6}}
+	c.report = protocol.Report{History: wal.History{System: 1, Timeline: 1}, Facts: facts, Version: facts.Version(), Source: new(protocol.Source), Guard: true,
+		Incarnation: protocol.Incarnation{Member: "m0", Booted: 1e6}}
 	c.hear(&protocol.Feed{To: 100, Horizon: c.now, Commits: []origin.Commit{changing(90, "t:1"), changing(100, "t:2")}}, nil)
 	c.now = c.now.Add(5 * time.Second)
 	return c
@@ -46,7 +54,7 @@ func changing(at wal.LSN, key string) origin.Commit {
 func (c *lateFeed) hear(feed *protocol.Feed, piece *protocol.Scouted) {
 	report := c.report
 	report.Feed, report.Scouted = feed, piece
-	c.Receive(c.now, "n", protocol.Message{Registration: c.layout.Load().shards[0].registration, Report: &report})
+	c.Receive(c.now, "n", protocol.Message{Registration: c.shard(0).keepers.Registration, Report: &report})
 }
 
 func (c *lateFeed) scout(from, to wal.LSN, commits ...origin.Commit) {
@@ -56,7 +64,7 @@ func (c *lateFeed) scout(from, to wal.LSN, commits ...origin.Commit) {
 // fork promotes another member at a position, and feeds the node that far.
 func (c *lateFeed) fork(at wal.LSN) {
 	c.report.History = wal.History{System: 1, Timeline: 2, Forks: []wal.Position{{Timeline: 1, LSN: at}}}
-	c.report.Run = protocol.Run{Member: "m1", Booted: 2e6}
+	c.report.Incarnation = protocol.Incarnation{Member: "m1", Booted: 2e6}
 	c.hear(&protocol.Feed{From: 100, To: at, Horizon: c.now}, nil)
 }
 
@@ -64,7 +72,7 @@ func (c *lateFeed) fork(at wal.LSN) {
 func (c *lateFeed) expect(t *testing.T, when, key string, lsn wal.LSN, hit bool) {
 	t.Helper()
 	read := &Read{Key: []byte(key), Mode: Session, Arrived: c.now.Add(time.Millisecond),
-		Token: token.Append(nil, []token.Part{{Epoch: 1, Run: token.RunOf(c.report.Run.Booted),
+		Token: token.Append(nil, []token.Part{{Epoch: 1, Incarnation: token.IncarnationOf(c.report.Incarnation.Booted),
 			Position: wal.Position{Timeline: c.report.History.Timeline, LSN: lsn}}})}
 	if c.Try(read, new(Answer)) != hit {
 		t.Errorf("%s, %s at %d: want a hit to be %t", when, key, lsn, hit)

@@ -1,32 +1,46 @@
 package cache
 
 import (
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // ShardStatus describes one shard as this node sees it.
 type ShardStatus struct {
 	// Horizon is zero until the first proof.
 	Horizon clock.Instant
+	// Fresh says that the horizon lets the node serve.
+	Fresh   bool
 	Applied wal.Position
 	// Lag is how much durable log has not been applied.
 	Lag   wal.LSN
 	Guard placement.NodeID
+	// Buckets are those that the shard says it owns.
+	Buckets keyspace.Buckets
+	// Unproven says that no read can be answered, from memory or from the origin.
+	Unproven bool
 
 	// Reads were answered at once, answered after a wait, or refused.
 	Hits, Waited, Refused uint64
-	Fills                 uint64
-	// Drops counts gaps, forks, truncations and catalog changes.
-	Drops    uint64
-	Problems []string
+	// Fills came from the origin, and Hops are the entries that an owner gave instead.
+	Fills, Hops uint64
+	// Drops counts the losses of entries, and Distrusted the tables whose streamed rows are not stored.
+	Drops      uint64
+	Distrusted int
+	Problems   []string
 }
 
 // Status describes every shard, by number.
 func (c *Cache) Status(now clock.Instant) []ShardStatus {
-	shards := c.layout.Load().shards
+	shards := *c.shards.Load()
 	status := make([]ShardStatus, len(shards))
 	for i, s := range shards {
 		status[i] = s.status(now)
@@ -37,23 +51,33 @@ func (c *Cache) Status(now clock.Instant) []ShardStatus {
 func (s *shard) status(now clock.Instant) ShardStatus {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	v := &s.next
+	v := s.feed.View()
 	status := ShardStatus{
-		Horizon: v.horizon, Applied: wal.Position{Timeline: v.history.Timeline, LSN: v.applied},
-		Hits: s.counts.hits.Load(), Waited: s.counts.waited.Load(), Refused: s.counts.refused.Load(),
-		Fills: s.counts.fills.Load(), Drops: s.counts.drops.Load(),
+		Horizon: v.Horizon, Fresh: now.Sub(v.Horizon) < v.Usable(), Applied: wal.Position{Timeline: v.History.Timeline, LSN: v.Applied},
+		Hits: s.counts.hits.Load(), Waited: s.counts.waited.Load(), Refused: s.counts.refused.Load() + s.counts.shed.Load(),
+		Fills: s.counts.fills.Load(), Hops: s.counts.hops.Load(), Drops: s.feed.Losses, Lag: s.feed.Lag(), Unproven: s.keepers.Proofs() == protocol.Lapsed,
 	}
-	if n := len(s.durable); n > 0 && v.applied != 0 {
-		status.Lag = max(s.durable[n-1].lsn, v.applied) - v.applied
+	if s.keepers.Guard != nil {
+		status.Guard = s.keepers.Guard.ID
 	}
-	if s.guard != nil {
-		status.Guard = s.guard.id
-	}
-	if problem := s.problem(now); problem != "" {
+	if problem := s.keepers.Problem(now); problem != "" {
 		status.Problems = append(status.Problems, problem)
 	}
-	if s.facts.Catalog != nil {
-		for _, table := range s.facts.Catalog.Tables {
+	for _, drop := range s.feed.Drops() {
+		if drop.Cause == protocol.Distrusted {
+			status.Distrusted++
+			status.Problems = append(status.Problems, fmt.Sprintf("table %s: %v; once the cause is gone, run freshet drop --table %[1]s", drop.Table, drop.Cause))
+		}
+	}
+	l := s.cache.knowledge.Layout()
+	status.Buckets, status.Problems = s.feed.Facts.Ownership.Owned(), append(status.Problems, l.Disputes(s.id)...)
+	for _, table := range slices.Sorted(maps.Keys(s.feed.Unclaimed())) {
+		if why := l.Misplaced[table]; why != "" {
+			status.Problems = append(status.Problems, why)
+		}
+	}
+	if s.feed.Facts.Catalog != nil {
+		for _, table := range s.feed.Facts.Catalog.Tables {
 			if table.Problem != "" {
 				status.Problems = append(status.Problems, table.Problem)
 			}
@@ -65,9 +89,26 @@ func (s *shard) status(now clock.Instant) ShardStatus {
 // Serving reports whether every shard can be served from memory and has a guard for its misses.
 func (c *Cache) Serving(now clock.Instant) bool {
 	for _, status := range c.Status(now) {
-		if now.Sub(status.Horizon) >= protocol.Usable || status.Guard == "" {
+		if !status.Fresh || status.Guard == "" {
 			return false
 		}
 	}
 	return true
+}
+
+// Ownership returns what each shard last said of its buckets, or nil for one that has said nothing.
+func (c *Cache) Ownership() []*origin.Ownership {
+	facts := c.knowledge.Layout().Facts
+	ownership := make([]*origin.Ownership, len(facts))
+	for i := range facts {
+		ownership[i] = facts[i].Ownership
+	}
+	return ownership
+}
+
+// Keepers reports whether all of a shard's keepers that answer say that they have no proofs, and
+// lists those that can feed.
+func (c *Cache) Keepers(now clock.Instant, id keyspace.Shard) (stalled bool, feeding []placement.NodeID) {
+	c.withShard(id, func(s *shard) { stalled, feeding = s.keepers.Proofs() != protocol.Flowing, s.keepers.Feeding(now) })
+	return stalled, feeding
 }

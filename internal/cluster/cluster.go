@@ -3,7 +3,7 @@
 //
 // The view mirrors a few records in etcd, or in memory for a single node. After Join, reading
 // it never waits: while etcd is unreachable the view simply stays as it is. Nodes may see
-// different views at the same time, so no promise may depend on them agreeing.
+// different views at the same time. That matters only when a shard's members change: see roster.go.
 package cluster
 
 import (
@@ -20,7 +20,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/wake"
 )
 
 // handoverLimit is how long Leave waits for the other nodes to warm up.
@@ -31,24 +33,42 @@ var (
 	ErrInvalid = errors.New("invalid request")
 	// ErrNameInUse says that another running process has this node's name.
 	ErrNameInUse = errors.New("another running node has this name; give each node its own")
+	// ErrOtherCluster says that the records under the node's etcd.prefix are not those of its cluster.
+	ErrOtherCluster = errors.New("another cluster uses this etcd.prefix (give each its own)")
 )
 
 // Options configures Join.
 type Options struct {
 	Config *config.Node
-	// Heard reports whether a node has given a recent sign of life on the peer network.
-	Heard  func(placement.NodeID) bool
+	// Peers is needed only with etcd.
+	Peers  Peers
 	Logger *slog.Logger
+	// CheckChange, if set, may ask the store about a change of its description, and refuse it.
+	CheckChange CheckChange
+}
+
+// CheckChange is given the store's description before and after a change, marks included.
+type CheckChange func(ctx context.Context, was, next config.Spec, password func(url string) string) error
+
+// Peers is the network between the nodes.
+type Peers interface {
+	// Heard reports whether a node has given a recent sign of life.
+	Heard(placement.NodeID) bool
+	// KnownBy reports whether a node keeps a connection to this one.
+	KnownBy(placement.NodeID) bool
+	// Greet returns nil if a node accepts this one, and peer.ErrRejected if it answers and does not.
+	Greet(context.Context, placement.Node) error
 }
 
 // Cluster is one node's membership. It is safe for concurrent use.
 type Cluster struct {
-	self   placement.NodeID
-	log    *slog.Logger
-	config atomic.Pointer[config.Node]
-	state  *state
-	// session is nil for a single node.
-	session *session
+	self        placement.NodeID
+	log         *slog.Logger
+	config      atomic.Pointer[config.Node]
+	state       *state
+	checkChange CheckChange
+	// agent is nil for a single node.
+	agent *agent
 
 	// changing is held from planning a change of members until it is written.
 	changing *semaphore.Weighted
@@ -58,7 +78,16 @@ type Cluster struct {
 	wish nodeRecord // what this node's record should say
 	gone bool       // the node has deregistered
 
+	// following is the view that this node's keepers have, if it has any yet.
+	following atomic.Pointer[View]
+
+	standsIn atomic.Pointer[[]keyspace.Shard]
+
 	reloading sync.Mutex
+	// offered is the digest of the last file that the cluster had no objection to.
+	offered string
+	// obstacle is why the file that every node has could not be published.
+	obstacle atomic.Pointer[error]
 }
 
 // Join registers the node as Joining. It waits for etcd until ctx ends; ctx has no effect later.
@@ -66,7 +95,7 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 	cfg := options.Config
 	c := &Cluster{
 		self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self()},
-		changing: semaphore.NewWeighted(1),
+		changing: semaphore.NewWeighted(1), offered: digest(cfg.Spec), checkChange: options.CheckChange,
 	}
 	c.config.Store(cfg)
 	c.state = newState(c.log)
@@ -75,8 +104,8 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 		return c, nil
 	}
 
-	c.session = newSession(c, options.Heard)
-	if err := c.session.join(ctx); err != nil {
+	c.agent = newAgent(c, options.Peers)
+	if err := c.agent.join(ctx); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("join the cluster as %q: %w", c.self, err)
 	}
@@ -89,17 +118,31 @@ func (c *Cluster) View() *View { return c.state.view.Load() }
 // Changed receives a value after the view has changed. It is meant for one reader.
 func (c *Cluster) Changed() <-chan struct{} { return c.state.changed }
 
-// Failed receives an error if another process takes this node's name, after which the node
-// must stop.
+// Following says that this node's keepers act on a view, and on none before it.
+func (c *Cluster) Following(view *View) {
+	if c.following.Store(view); c.agent != nil {
+		wake.Up(c.agent.wake)
+	}
+}
+
+// StandIn announces the shards that this node keeps besides its usual ones. It does not block.
+func (c *Cluster) StandIn(shards []keyspace.Shard) {
+	if c.standsIn.Store(&shards); c.agent != nil {
+		wake.Up(c.agent.wake)
+	}
+}
+
+// Failed receives an error if another process takes this node's name, or another cluster its
+// prefix, after which the node must stop.
 func (c *Cluster) Failed() <-chan error {
-	if c.session == nil {
+	if c.agent == nil {
 		return nil
 	}
-	return c.session.failed
+	return c.agent.failed
 }
 
 // Connected reports whether etcd answers. It is always true for a single node.
-func (c *Cluster) Connected() bool { return c.session == nil || c.session.connected.Load() }
+func (c *Cluster) Connected() bool { return c.agent == nil || c.agent.connected.Load() }
 
 // Password is config.Node.Password for the file as last loaded.
 func (c *Cluster) Password(memberURL string) string { return c.config.Load().Password(memberURL) }
@@ -125,10 +168,10 @@ func (c *Cluster) amend(change func(*nodeRecord)) {
 	before := c.wish
 	switch change(&c.wish); {
 	case c.wish == before:
-	case c.session == nil:
+	case c.agent == nil:
 		c.state.apply(0, put(nodeKey(c.self), c.wish))
 	default:
-		poke(c.session.wake)
+		wake.Up(c.agent.wake)
 	}
 }
 
@@ -141,7 +184,7 @@ func (c *Cluster) wished() (wish nodeRecord, gone bool) {
 // Leave hands this node's slots and shards over, and deregisters it. The node should go on
 // serving until Leave returns.
 func (c *Cluster) Leave(ctx context.Context) error {
-	if c.session == nil {
+	if c.agent == nil {
 		return nil
 	}
 	if !c.Connected() {
@@ -164,7 +207,7 @@ func (c *Cluster) Leave(ctx context.Context) error {
 	c.mu.Lock()
 	c.gone = true
 	c.mu.Unlock()
-	if err := c.session.deregister(context.WithoutCancel(ctx)); err != nil {
+	if err := c.agent.deregister(context.WithoutCancel(ctx)); err != nil {
 		return fmt.Errorf("leave the cluster: %w", err)
 	}
 	return nil
@@ -186,32 +229,20 @@ func (c *Cluster) handedOver(r *records) bool {
 
 // Close releases the connection to etcd. Without Leave, the others see this as a crash.
 func (c *Cluster) Close() {
-	if c.session != nil {
-		c.session.close()
+	if c.agent != nil {
+		c.agent.close()
 	}
 }
 
-// write stores records, and returns once this node's view shows them.
-func (c *Cluster) write(ctx context.Context, changes ...change) error {
-	return c.writeIf(ctx, nil, changes...)
-}
-
-// writeIf returns errRaced if a condition fails.
-func (c *Cluster) writeIf(ctx context.Context, conditions []clientv3.Cmp, changes ...change) error {
-	if c.session == nil {
+// write stores records, and returns once this node's view shows them. It returns errRaced if a condition fails.
+func (c *Cluster) write(ctx context.Context, conditions []clientv3.Cmp, changes ...change) error {
+	if c.agent == nil {
 		c.state.apply(0, changes...)
 		return nil
 	}
-	err := c.session.swap(ctx, conditions, changes...)
-	if err != nil && !errors.Is(err, errRaced) {
+	err := c.agent.commit(ctx, conditions, changes...)
+	if err != nil && !errors.Is(err, errRaced) && !errors.Is(err, errBehind) {
 		return fmt.Errorf("write to etcd (the change may still take effect): %w", err)
 	}
 	return err
-}
-
-func poke(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

@@ -2,8 +2,11 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,7 +30,8 @@ const (
 	maxOperations = 100
 )
 
-func dial(cfg *config.Etcd) (*clientv3.Client, error) {
+// Dial returns a client of an etcd.
+func Dial(cfg *config.Etcd) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{
 		Endpoints:            cfg.Endpoints,
 		TLS:                  cfg.TLS,
@@ -47,33 +51,32 @@ func dial(cfg *config.Etcd) (*clientv3.Client, error) {
 }
 
 // load reads every record. It returns what it could not decode apart from its own failure.
-func (s *session) load(ctx context.Context) (unreadable, err error) {
+func (a *agent) load(ctx context.Context) (unreadable, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	reply, err := s.client.Get(ctx, s.prefix, clientv3.WithPrefix())
+	reply, err := a.client.Load().Get(ctx, a.prefix, clientv3.WithPrefix())
 	if err != nil {
 		return nil, err
 	}
-	var all []change
-	for _, kv := range reply.Kvs {
-		all = append(all, s.changeOf(kv))
-	}
-	s.asked.Store(false)
-	return s.state.reset(reply.Header.Revision, all), nil
+	a.asked.Store(false)
+	unreadable = a.state.reset(reply.Header.Revision, changesOf(a.prefix, reply))
+	a.loads.Add(1)
+	a.state.notify()
+	return unreadable, nil
 }
 
 // follow keeps the records up to date. Whatever ends a watch, be it a compaction or the loss of
 // etcd's leader, the remedy is to read everything again.
-func (s *session) follow(ctx context.Context) {
+func (a *agent) follow(ctx context.Context) {
 	for {
-		s.watch(ctx)
-		for {
-			if !sleep(ctx, retryEvery) {
+		a.watch(ctx)
+		for pause := retryEvery / 10; ; pause = retryEvery {
+			if !sleep(ctx, pause) {
 				return
 			}
-			unreadable, err := s.load(ctx)
+			unreadable, err := a.load(ctx)
 			if unreadable != nil {
-				s.log.Error("ignoring records", "error", unreadable)
+				a.log.Error("ignoring records", "error", unreadable)
 			}
 			if err == nil {
 				break
@@ -82,92 +85,171 @@ func (s *session) follow(ctx context.Context) {
 	}
 }
 
-func (s *session) watch(ctx context.Context) {
+func (a *agent) watch(ctx context.Context) {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	// Watch itself blocks while etcd is away, so a request to start over must cancel it.
-	s.running.Go(func() {
+	a.running.Go(func() {
 		select {
-		case <-s.startOver:
+		case <-a.startOver:
 			cancel()
 		case <-ctx.Done():
 		}
 	})
 	var revision int64
-	s.state.read(func(r *records) { revision = r.revision })
-	for reply := range s.client.Watch(ctx, s.prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1)) {
+	a.state.read(func(r *records) { revision = r.revision })
+	for reply := range a.client.Load().Watch(ctx, a.prefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1)) {
 		if reply.Err() != nil {
 			return
 		}
 		var changes []change
 		for _, event := range reply.Events {
-			c := s.changeOf(event.Kv)
+			c := changeOf(a.prefix, event.Kv)
 			if event.Type == mvccpb.DELETE {
-				c.value = nil
+				c.value, c.version = nil, 0
 			}
 			changes, revision = append(changes, c), c.revision
 		}
-		s.state.apply(revision, changes...)
+		a.state.apply(revision, changes...)
 	}
 }
 
-func (s *session) changeOf(kv *mvccpb.KeyValue) change {
+func changesOf(prefix string, reply *clientv3.GetResponse) (all []change) {
+	for _, kv := range reply.Kvs {
+		all = append(all, changeOf(prefix, kv))
+	}
+	return all
+}
+
+func changeOf(prefix string, kv *mvccpb.KeyValue) change {
 	return change{
-		key:      strings.TrimPrefix(string(kv.Key), s.prefix),
+		key:      strings.TrimPrefix(string(kv.Key), prefix),
 		value:    append([]byte{}, kv.Value...),
 		revision: kv.ModRevision,
+		version:  kv.Version,
 	}
 }
 
 // unchanged is the condition that a key is still at a revision. Zero means that it is absent.
-func (s *session) unchanged(key string, revision int64) clientv3.Cmp {
-	return clientv3.Compare(clientv3.ModRevision(s.prefix+key), "=", revision)
+func (a *agent) unchanged(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(a.prefix+key), "=", revision)
 }
 
-// commit makes the changes if the conditions hold, and then waits until the records show them.
-func (s *session) commit(ctx context.Context, conditions []clientv3.Cmp, changes ...change) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	var ops []clientv3.Op
+// errRaced says that a record changed between reading and writing it.
+var errRaced = errors.New("another node wrote first")
+
+// commit makes the changes, as a new edition if they count, or returns errRaced if a condition fails.
+func (a *agent) commit(ctx context.Context, conditions []clientv3.Cmp, changes ...change) error {
+	ops := a.operations(changes)
+	if !slices.ContainsFunc(changes, change.counts) {
+		return a.transact(ctx, conditions, ops)
+	}
+	var behind bool
+	var version int64
+	if a.state.read(func(r *records) { behind, version = r.behind, r.editionVersion }); behind {
+		return errBehind
+	}
+	// An etcd that has just lost records takes no change, which putting them back would undo.
+	intact := clientv3.Compare(clientv3.Version(a.prefix+editionKey), ">", version-1)
+	if slices.ContainsFunc(changes, change.altersSpec) {
+		ops = append(ops, a.touch(decisionsKey))
+	}
+	return a.transact(ctx, append(conditions, intact), append(ops, a.touch(editionKey)))
+}
+
+// touch raises a key's version.
+func (a *agent) touch(key string) clientv3.Op {
+	return clientv3.OpPut(a.prefix+key, "", clientv3.WithIgnoreValue())
+}
+
+func (a *agent) operations(changes []change) (ops []clientv3.Op) {
 	for _, c := range changes {
 		switch {
 		case c.value == nil:
-			ops = append(ops, clientv3.OpDelete(s.prefix+c.key))
+			ops = append(ops, clientv3.OpDelete(a.prefix+c.key))
 		case strings.HasPrefix(c.key, aliveDir):
-			ops = append(ops, clientv3.OpPut(s.prefix+c.key, string(c.value), clientv3.WithLease(s.ttl)))
+			ops = append(ops, clientv3.OpPut(a.prefix+c.key, string(c.value), clientv3.WithLease(a.lease.id)))
 		default:
-			ops = append(ops, clientv3.OpPut(s.prefix+c.key, string(c.value)))
+			ops = append(ops, clientv3.OpPut(a.prefix+c.key, string(c.value)))
 		}
 	}
-	reply, err := s.client.Txn(ctx).If(conditions...).Then(ops...).Commit()
-	if errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted {
-		return false, fmt.Errorf("%w: the shards and tables do not fit in one request; raise etcd's --max-request-bytes: %w", ErrInvalid, err)
-	}
-	if err != nil || !reply.Succeeded {
-		return false, err
+	return ops
+}
+
+// transact runs operations if the conditions hold, and then waits until the records show them.
+func (a *agent) transact(ctx context.Context, conditions []clientv3.Cmp, ops []clientv3.Op) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reply, err := a.client.Load().Txn(ctx).If(conditions...).Then(ops...).Commit()
+	switch {
+	case errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted:
+		return fmt.Errorf("%w: the shards and tables do not fit in one request; raise etcd's --max-request-bytes: %w", ErrInvalid, err)
+	case err != nil:
+		return err
+	case !reply.Succeeded:
+		return errRaced
 	}
 	// Deleting an absent key makes no event, and the reply's revision may be another program's.
 	for _, op := range reply.Responses {
 		if op.GetResponsePut() != nil || op.GetResponseDeleteRange().GetDeleted() > 0 {
-			return true, s.state.await(ctx, func(r *records) bool { return r.revision >= reply.Header.Revision })
+			return a.state.await(ctx, func(r *records) bool { return r.revision >= reply.Header.Revision })
 		}
 	}
-	return true, nil
+	return nil
 }
 
-// seed stores a Spec unless etcd has one.
-func (s *session) seed(ctx context.Context, spec config.Spec) error {
-	stored := func(r *records) bool { return r.revisions[specKey] != 0 }
-	var done bool
-	if s.state.read(func(r *records) { done = stored(r) }); done {
-		return nil
+// redial turns to a client with other endpoints, credentials or certificates, if that one works.
+func (a *agent) redial(ctx context.Context, cfg *config.Etcd) error {
+	client, _, err := open(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	_ = a.client.Swap(client).Close() // which ends its watch and its renewals; it reports only that
+	return nil
+}
+
+// open connects, and reads every record.
+func open(ctx context.Context, cfg *config.Etcd) (*clientv3.Client, *clientv3.GetResponse, error) {
+	client, err := Dial(cfg)
+	if err != nil {
+		return nil, nil, diagnose(ctx, cfg, err)
+	}
+	reading, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reply, err := client.Get(reading, cfg.Prefix+"/", clientv3.WithPrefix())
+	if err != nil {
+		_ = client.Close()
+		return nil, nil, diagnose(ctx, cfg, err)
+	}
+	return client, reply, nil
+}
+
+// refusesUser reports whether etcd answered, and turned the credentials down.
+func refusesUser(err error) bool {
+	return errors.Is(err, rpctypes.ErrAuthFailed) || errors.Is(err, rpctypes.ErrPermissionDenied) || errors.Is(err, rpctypes.ErrUserEmpty)
+}
+
+// diagnose adds the likely cause to an error. gRPC hides a failed handshake behind a timeout.
+func diagnose(ctx context.Context, cfg *config.Etcd, err error) error {
+	if refusesUser(err) {
+		return fmt.Errorf("%w; check etcd.user, etcd.password and the user's rights on %s/", err, cfg.Prefix)
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if _, err := s.commit(ctx, []clientv3.Cmp{s.unchanged(specKey, 0)}, put(specKey, spec)); err != nil {
-		return fmt.Errorf("store the shards and tables: %w", err)
+	_, addr, _ := strings.Cut(strings.TrimRight(cfg.Endpoints[0], "/"), "://")
+	dialer := new(net.Dialer).DialContext
+	if cfg.TLS != nil {
+		dialer = (&tls.Dialer{Config: cfg.TLS}).DialContext
 	}
-	return s.state.await(ctx, func(r *records) bool { return stored(r) && r.spec != nil })
+	conn, cause := dialer(ctx, "tcp", addr)
+	switch {
+	case errors.As(cause, new(*tls.CertificateVerificationError)):
+		return fmt.Errorf("%w: %w; set etcd.tls.ca to the authority that signed etcd's certificate", err, cause)
+	case cause != nil:
+		return fmt.Errorf("%w: %w; check etcd.endpoints", err, cause)
+	}
+	_ = conn.Close()
+	return fmt.Errorf("%w; check that etcd has a leader, and accepts this scheme and the certificate in etcd.tls", err)
 }
 
 // sleep reports false if ctx ended first.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,8 +19,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.uber.org/zap"
 
+	"github.com/freshet/freshet/internal/cluster/peer"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 const store = `tables: [trips]
@@ -50,7 +52,36 @@ type world struct {
 	stopEtcd func()
 	client   *clientv3.Client
 	silent   sync.Map // the nodes that nobody hears
+	deaf     sync.Map // the nodes that hear nobody
+	running  sync.Map // the last Cluster of each name
 }
+
+// network is the peer network as one node has it.
+type network struct {
+	*world
+	own *config.Node
+}
+
+func (n network) Heard(id placement.NodeID) bool {
+	_, silent := n.silent.Load(id)
+	_, deaf := n.deaf.Load(n.own.Self().ID)
+	return !silent && !deaf
+}
+
+func (n network) KnownBy(id placement.NodeID) bool { return n.Heard(id) && n.Heard(n.own.Self().ID) }
+
+func (n network) Greet(_ context.Context, node placement.Node) error {
+	other, ok := n.running.Load(node.ID)
+	switch {
+	case !ok || !n.Heard(node.ID) || other.(*Cluster).agent.ctx.Err() != nil:
+		return errors.New("no answer")
+	case other.(*Cluster).config.Load().Auth.Peer.First() != n.own.Auth.Peer.First():
+		return peer.ErrRejected
+	}
+	return nil
+}
+
+func reload(c *Cluster, cfg *config.Node) error { return c.Reload(context.Background(), cfg, IfEdited) }
 
 func newWorld(t *testing.T, changes ...func(*embed.Config)) *world {
 	t.Parallel()
@@ -89,12 +120,10 @@ func (w *world) config(name, etcdAddr, text string) *config.Node {
 }
 
 func (w *world) tryJoin(ctx context.Context, cfg *config.Node) (*Cluster, error) {
-	c, err := Join(ctx, Options{Config: cfg, Logger: slog.New(slog.DiscardHandler), Heard: func(id placement.NodeID) bool {
-		_, silent := w.silent.Load(id)
-		return !silent
-	}})
+	c, err := Join(ctx, Options{Config: cfg, Logger: slog.New(slog.DiscardHandler), Peers: network{w, cfg}})
 	if err == nil {
 		w.t.Cleanup(c.Close)
+		w.running.Store(c.self, c)
 	}
 	return c, err
 }
@@ -124,8 +153,10 @@ func (w *world) settle(nodes ...*Cluster) {
 	})
 }
 
-func (w *world) alive(name string) bool {
-	reply, err := w.client.Get(w.t.Context(), "/freshet/alive/"+name)
+func (w *world) alive(name string) bool { return w.has(aliveDir + name) }
+
+func (w *world) has(key string) bool {
+	reply, err := w.client.Get(w.t.Context(), "/freshet/"+key)
 	must(w.t, err)
 	return reply.Count > 0
 }

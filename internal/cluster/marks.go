@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // Bypass lists tables and shards whose reads all go to the origin, under its limit.
@@ -20,20 +20,31 @@ func (b Bypass) Covers(table string, shard keyspace.Shard) bool {
 	return slices.Contains(b.Tables, table) || slices.Contains(b.Shards, shard)
 }
 
-// SetBypass turns bypass on or off for the listed tables and shards, and leaves the rest alone.
-func (c *Cluster) SetBypass(ctx context.Context, which Bypass, on bool) error {
-	spec := c.View().Spec
-	var keys []string
-	for _, table := range which.Tables {
+// Check returns ErrInvalid unless the store has all the tables and shards.
+func (b Bypass) Check(spec config.Spec) error {
+	for _, table := range b.Tables {
 		if !slices.ContainsFunc(spec.Tables, func(t config.Table) bool { return t.Name == table }) {
 			return fmt.Errorf("%w: table %q is not cached", ErrInvalid, table)
 		}
-		keys = append(keys, bypassTableKey(table))
 	}
-	for _, shard := range which.Shards {
+	for _, shard := range b.Shards {
 		if err := CheckShard(spec, shard); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// SetBypass turns bypass on or off for the listed tables and shards, and leaves the rest alone.
+func (c *Cluster) SetBypass(ctx context.Context, which Bypass, on bool) error {
+	if err := which.Check(c.View().Spec); err != nil {
+		return err
+	}
+	var keys []string
+	for _, table := range which.Tables {
+		keys = append(keys, bypassTableKey(table))
+	}
+	for _, shard := range which.Shards {
 		keys = append(keys, bypassShardKey(shard))
 	}
 	if len(keys) == 0 {
@@ -45,7 +56,7 @@ func (c *Cluster) SetBypass(ctx context.Context, which Bypass, on bool) error {
 // MarkOut records or withdraws the operator's word that a member is not the primary and will
 // not become it. It returns ErrUnsettled if that comes too soon after other changes to the shard.
 func (c *Cluster) MarkOut(ctx context.Context, shard keyspace.Shard, member string, out bool) error {
-	return c.writeMembers(ctx, formerShardKey(int(shard)), markPatience, func(r *records) (config.Spec, []change, error) {
+	plan := func(r *records) (config.Spec, []change, error) {
 		next := r.markedSpec()
 		i, err := FindMember(next, shard, member)
 		if err != nil {
@@ -54,17 +65,37 @@ func (c *Cluster) MarkOut(ctx context.Context, shard keyspace.Shard, member stri
 		members, stated := next.Shards[shard].Members, r.spec.Shards[shard].Members[i]
 		members[i].Out = out
 		switch {
-		case allOut(next.Shards[shard]):
+		case next.Shards[shard].AllOut():
 			return next, nil, fmt.Errorf("%w: %q is the last member of shard %d that is not out", ErrInvalid, member, shard)
 		case !out && stated.Out:
 			return next, nil, fmt.Errorf("%w: %q has out: true in the configuration; remove that and reload", ErrInvalid, member)
 		}
 		return next, []change{setMark(outKey(shard, stated), out)}, nil
-	})
+	}
+	if err := c.askStore(ctx, plan); err != nil {
+		return err
+	}
+	return c.writeMembers(ctx, formerShardKey(int(shard)), markPatience, plan)
 }
 
-func allOut(shard config.Shard) bool {
-	return !slices.ContainsFunc(shard.Members, func(m config.Member) bool { return !m.Out })
+// askStore returns ErrInvalid for a change that the servers themselves speak against.
+func (c *Cluster) askStore(ctx context.Context, plan func(*records) (config.Spec, []change, error)) (err error) {
+	if err := c.takeTurn(ctx); err != nil {
+		return err
+	}
+	var was, next config.Spec
+	c.state.read(func(r *records) {
+		was = r.markedSpec()
+		next, _, err = plan(r)
+	})
+	c.changing.Release(1)
+	if err != nil || c.checkChange == nil {
+		return err
+	}
+	if err := c.checkChange(ctx, was, next, c.Password); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
 }
 
 // CheckShard returns ErrInvalid for a shard that the store does not have.
@@ -105,7 +136,7 @@ func (c *Cluster) mark(ctx context.Context, set bool, keys ...string) error {
 		for _, key := range chunk {
 			changes = append(changes, setMark(key, set))
 		}
-		if err := c.write(ctx, changes...); err != nil {
+		if err := c.write(ctx, nil, changes...); err != nil {
 			return err
 		}
 	}

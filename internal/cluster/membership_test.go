@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,7 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/freshet/freshet/internal/config/tlstest"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // evictionTime is long enough for a node that is going to be removed to be so.
@@ -76,6 +77,20 @@ func TestNodeThatLosesOnlyEtcdOrOnlyItsPeersStays(t *testing.T) {
 	}
 }
 
+func TestANodeThatHearsNobodyRemovesNobody(t *testing.T) {
+	w := newWorld(t)
+	r := w.newRoute()
+	a, b, deaf := w.join("a"), w.joinWith("b", r.addr, store), w.join("deaf")
+	w.settle(a, b, deaf)
+	before := a.View()
+	r.leadTo("")
+	w.deaf.Store(deaf.self, true)
+	eventually(t, "b's liveness key lapses", func() bool { return !w.alive("b") })
+	if time.Sleep(evictionTime); a.View() != before {
+		t.Errorf("the members became %s", members(a))
+	}
+}
+
 func TestOutageOfEtcdAndItsEndChangeNothing(t *testing.T) {
 	w := newWorld(t)
 	r := w.newRoute()
@@ -123,14 +138,70 @@ func TestNodesRefillAnEtcdThatLostItsData(t *testing.T) {
 	r := w.newRoute()
 	a, b := w.joinWith("a", r.addr, store), w.joinWith("b", r.addr, store)
 	w.settle(a, b)
+	must(t, reload(a, w.config("a", r.addr, limited(7))))
+	must(t, a.MarkOut(t.Context(), 0, "s0m1", true))
+	before := a.View()
+	r.leadTo("")
 	w.startEtcd()
+	// A node with the first file finds etcd empty before the others do.
+	c := w.join("c")
 	r.leadTo(w.addr())
-	awaitMembers(t, a, "a:joining b:joining")
+	eventually(t, "the records are back", func() bool { return limit(c) == 7 && inService(c) == "s0m0" })
+	for _, node := range []*Cluster{a, b, c} {
+		awaitMembers(t, node, "a:active b:active c:joining")
+	}
+	if after := a.View(); len(after.Spec.Differences(before.Spec)) > 0 || !slices.Equal(after.Map.Nodes[:2], before.Map.Nodes) {
+		t.Errorf("the view became %+v", after)
+	}
+}
+
+func TestANodeThatMissedAMarkDoesNotUndoIt(t *testing.T) {
+	w := newWorld(t)
+	ra, rb := w.newRoute(), w.newRoute()
+	a, b := w.joinWith("a", ra.addr, store), w.joinWith("b", rb.addr, store)
 	w.settle(a, b)
-	eventually(t, "the Spec is restored", func() bool {
-		reply, err := w.client.Get(t.Context(), "/freshet/spec")
-		return err == nil && reply.Count == 1
-	})
+	rb.leadTo("")
+	must(t, a.MarkOut(t.Context(), 0, "s0m1", true))
+	ra.leadTo("")
+	w.startEtcd()
+	rb.leadTo(w.addr())
+	eventually(t, "b is back", func() bool { return w.alive("b") && w.has(specKey) })
+	// Their records outnumber the changes that b missed.
+	nodes := []*Cluster{a, b, w.join("c"), w.join("d"), w.join("e")}
+	ra.leadTo(w.addr())
+	for _, node := range nodes {
+		awaitMembers(t, node, "a:active b:active c:joining d:joining e:joining")
+	}
+	for _, node := range nodes {
+		eventually(t, "the mark is back", func() bool { return inService(node) == "s0m0" })
+	}
+}
+
+func TestTheLossOfEtcdsDataChangesNoView(t *testing.T) {
+	for _, how := range []string{"restarted", "deleted"} {
+		t.Run(how, func(t *testing.T) {
+			w := newWorld(t)
+			r := w.newRoute()
+			a, b := w.joinWith("a", r.addr, store), w.joinWith("b", r.addr, store)
+			must(t, a.MarkOut(t.Context(), 0, "s0m1", true))
+			w.settle(a, b)
+			before := a.View()
+			if how == "restarted" {
+				w.startEtcd()
+				r.leadTo(w.addr())
+			} else {
+				_, err := w.client.Delete(t.Context(), "/", clientv3.WithPrefix())
+				must(t, err)
+			}
+			eventually(t, "both are back", func() bool { return w.alive("a") && w.alive("b") })
+			if time.Sleep(evictionTime); a.View() != before {
+				t.Errorf("the view became %+v", a.View())
+			}
+			if got := inService(w.join("c")); got != "s0m0" {
+				t.Errorf("a new node has %q in service", got)
+			}
+		})
+	}
 }
 
 func TestSecondProcessWithOneNameIsRefused(t *testing.T) {
@@ -301,6 +372,9 @@ func TestNodesFollowAnEtcdThatWasRestoredFromASnapshot(t *testing.T) {
 			}
 			r.leadTo(w.addr())
 			eventually(t, "the node hears of the mark", func() bool { return inService(a) == "s0m0" })
+			if !a.View().Bypass.Covers("trips", 0) {
+				t.Error("the change that came after the snapshot is lost")
+			}
 		})
 	}
 }
@@ -327,7 +401,7 @@ func TestANodeKeepsItsNameWhenASnapshotBringsBackItsEarlierRun(t *testing.T) {
 	eventually(t, "the node has its name back, or has failed", func() bool {
 		stored, err := w.client.Get(t.Context(), "/freshet/"+aliveKey("a"))
 		must(t, err)
-		return len(a.Failed()) > 0 || len(stored.Kvs) == 1 && strings.Contains(string(stored.Kvs[0].Value), a.session.process)
+		return len(a.Failed()) > 0 || len(stored.Kvs) == 1 && strings.Contains(string(stored.Kvs[0].Value), a.agent.process)
 	})
 	if len(a.Failed()) > 0 {
 		t.Fatal(<-a.Failed())

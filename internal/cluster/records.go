@@ -9,8 +9,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // Format is the version of the records in etcd. Each value is {"format": 1, "value": ...}.
@@ -20,6 +20,10 @@ const Format = 1
 const (
 	// specKey holds the store's description.
 	specKey = "spec"
+	// editionKey holds an edition. Every change to a key outside aliveDir touches it.
+	editionKey = "edition"
+	// decisionsKey holds the edition's count of changes to the marks and the description.
+	decisionsKey = "decisions"
 	// nodesDir holds a nodeRecord for each node. It has no lease, so that an outage of etcd,
 	// or a node's losing it, changes no placement.
 	nodesDir = "nodes/"
@@ -34,6 +38,8 @@ const (
 	// a transaction may not have many. A key is emptied but never deleted, so its revision only grows.
 	formerDir     = "former/"
 	formerFileKey = formerDir + "file"
+	// removedKey holds the rosters that nodes had when they were removed for silence. They may still run.
+	removedKey = "removed"
 )
 
 func nodeKey(id placement.NodeID) string   { return nodesDir + string(id) }
@@ -63,6 +69,16 @@ type aliveRecord struct {
 	Process string `json:"process"`
 	// Asking is set by a process that wants the name, unless its holder objects.
 	Asking bool `json:"asking,omitempty"`
+	// Follows says that the node's keepers have left the rosters that were replaced up to this revision.
+	Follows int64 `json:"follows,omitempty"`
+	// StandsIn lists the shards that the node keeps because their usual keepers cannot.
+	StandsIn []keyspace.Shard `json:"stands_in,omitempty"`
+}
+
+type specRecord struct {
+	config.Spec
+	// Earlier has the digests of the descriptions that this one follows, the newest last.
+	Earlier []string `json:"earlier,omitempty"`
 }
 
 type envelope[T any] struct {
@@ -75,6 +91,8 @@ type change struct {
 	key      string
 	value    []byte
 	revision int64
+	// version counts the writes of the key since it was created.
+	version int64
 }
 
 func put[T any](key string, value T) change {
@@ -86,6 +104,11 @@ func put[T any](key string, value T) change {
 }
 
 func remove(key string) change { return change{key: key} }
+
+// counts reports whether the change makes a new edition.
+func (c change) counts() bool {
+	return c.key != editionKey && c.key != decisionsKey && !strings.HasPrefix(c.key, aliveDir)
+}
 
 func decode[T any](text []byte) (T, error) {
 	var value T
@@ -107,17 +130,29 @@ type records struct {
 	revisions map[string]int64
 
 	// spec outlives its key, so that nodes can restore it to an etcd that lost its data.
-	spec   *config.Spec
-	nodes  map[placement.NodeID]nodeRecord
-	alive  map[placement.NodeID]aliveRecord
-	loaded map[placement.NodeID]string
-	marks  map[string]bool
-	former map[string][]roster
+	spec    *config.Spec
+	digest  string
+	earlier []string
+	edition edition
+	// These are the versions of editionKey and decisionsKey.
+	editionVersion, decisionsVersion int64
+	// stored has the text of every key that editions count.
+	stored map[string][]byte
+	// behind says that etcd has lost changes that this node has seen. The view ignores such records.
+	behind bool
+
+	nodes   map[placement.NodeID]nodeRecord
+	alive   map[placement.NodeID]aliveRecord
+	loaded  map[placement.NodeID]string
+	marks   map[string]bool
+	former  map[string][]roster
+	removed []roster
 }
 
 func (r *records) clear() {
 	*r = records{
 		spec:      r.spec,
+		stored:    map[string][]byte{},
 		revisions: map[string]int64{},
 		nodes:     map[placement.NodeID]nodeRecord{},
 		alive:     map[placement.NodeID]aliveRecord{},
@@ -128,10 +163,13 @@ func (r *records) clear() {
 }
 
 // apply keeps a key's last readable value if the new one is not.
-func (r *records) apply(c change) error {
+func (r *records) apply(c change) (err error) {
 	r.revisions[c.key] = c.revision
 	if c.value == nil {
 		delete(r.revisions, c.key)
+		delete(r.stored, c.key)
+	} else if c.counts() {
+		r.stored[c.key] = c.value
 	}
 	dir, name, _ := strings.Cut(c.key, "/")
 	id := placement.NodeID(name)
@@ -147,10 +185,21 @@ func (r *records) apply(c change) error {
 	case formerDir:
 		return update(r.former, c.key, c.value)
 	}
-	if c.key != specKey || c.value == nil {
-		return nil
+	switch {
+	case c.key == editionKey, c.key == decisionsKey:
+		err = r.applyEdition(c)
+	case c.key == removedKey && c.value == nil:
+		r.removed = nil
+	case c.key == removedKey:
+		r.removed, err = decode[[]roster](c.value)
+	case c.key == specKey && c.value != nil:
+		err = r.applySpec(c.value)
 	}
-	spec, err := decode[config.Spec](c.value)
+	return err
+}
+
+func (r *records) applySpec(text []byte) error {
+	spec, err := decode[specRecord](text)
 	if err != nil {
 		return err
 	}
@@ -160,7 +209,7 @@ func (r *records) apply(c change) error {
 	if err := spec.Routing.Check(); err != nil {
 		return err
 	}
-	r.spec = &spec
+	r.spec, r.digest, r.earlier = &spec.Spec, digest(spec.Spec), spec.Earlier
 	return nil
 }
 

@@ -1,165 +1,265 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"os"
-	"os/signal"
 	"slices"
-	"syscall"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
-// ReloadOnHangup loads the node's file again at every SIGHUP, until ctx ends. A file with a
-// mistake is logged, and changes nothing.
-func (c *Cluster) ReloadOnHangup(ctx context.Context) {
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
-	defer signal.Stop(hangups)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-hangups:
-		}
-		cfg, err := config.Load(c.config.Load().Path)
-		if err == nil {
-			err = c.reload(ctx, cfg)
-		}
-		c.logReload(err)
-	}
+const (
+	// earlierSpecs is how many descriptions of the store the cluster can tell for old.
+	earlierSpecs = 100
+	// rememberedNames is how many names of nodes that have gone it keeps the files' digests for.
+	rememberedNames = 500
+)
+
+// Publish says when a reload makes a file's Spec the cluster's.
+type Publish bool
+
+const (
+	// IfEdited publishes it if it has changed since this node last loaded it.
+	IfEdited Publish = false
+	// Always publishes it even if it is older than the cluster's.
+	Always Publish = true
+)
+
+// occasion is how a file comes to be offered.
+type occasion struct {
+	publish Publish
+	// othersRun is set only for a node that is joining.
+	joining, othersRun bool
 }
 
-func (c *Cluster) logReload(err error) {
-	if err != nil {
-		c.log.Error("the configuration was not reloaded", "error", err)
-	} else {
-		c.log.Info("reloaded the configuration", "file", c.config.Load().Path)
-	}
+// Reconnect turns to other endpoints, credentials or certificates for etcd, if they work.
+func (c *Cluster) Reconnect(ctx context.Context, cfg *config.Etcd) error {
+	return c.agent.redial(ctx, cfg)
 }
 
-// Reload takes the database passwords from a newly loaded file, and publishes its Spec if that
-// has changed. The node's other settings need a restart.
-func (c *Cluster) Reload(cfg *config.Node) error { return c.reload(context.Background(), cfg) }
-
-func (c *Cluster) reload(ctx context.Context, cfg *config.Node) error {
+// Reload takes the database passwords from a newly loaded file, and offers its Spec to the cluster.
+func (c *Cluster) Reload(ctx context.Context, cfg *config.Node, publish Publish) (err error) {
 	c.reloading.Lock()
 	defer c.reloading.Unlock()
 	old := c.config.Load()
-	if digest(cfg.Spec) != digest(old.Spec) {
-		if err := keepsRouting(c.View().Spec.Routing, cfg.Spec.Routing); err != nil {
+	c.config.Store(cfg.KeepingPasswords(old, c.View().Spec))
+	if digest(cfg.Spec) != c.offered || publish == Always {
+		if err := keepsRouting(c.View().Spec, cfg.Spec); err != nil {
 			return err
 		}
 	}
-	if cfg.Self() != old.Self() || cfg.Memory != old.Memory || cfg.Auth.Read != old.Auth.Read ||
-		cfg.Auth.Fill != old.Auth.Fill || cfg.Auth.Admin != old.Auth.Admin {
-		c.log.Warn("changes to name, addresses, memory and auth take effect at the next restart")
+	switch {
+	case c.agent == nil:
+		err = c.publish(ctx, cfg.Spec, occasion{})
+	case c.Connected():
+		err = c.offer(ctx, cfg.Spec, occasion{publish: publish})
+	case len(c.Differences(cfg.Spec)) > 0:
+		err = errors.New("etcd does not answer; reload again when it does")
 	}
-	c.config.Store(cfg)
-	var err error
-	if c.session == nil {
-		err = c.publish(ctx, cfg.Spec, false)
-	} else {
-		err = c.offer(ctx, cfg.Spec, false)
-	}
-	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrUnsettled) {
-		c.config.Store(old) // the members that stay need their passwords
+	if err == nil {
+		c.offered = digest(cfg.Spec)
 	}
 	return err
 }
 
-// offer publishes a file's Spec only if the operator edited that file since this node name last
-// loaded it. So neither a restart nor a new machine with an old file undoes a change that was
-// made through another node.
-func (c *Cluster) offer(ctx context.Context, spec config.Spec, joining bool) error {
-	if !c.Connected() {
-		return errors.New("etcd does not answer; reload again when it does")
-	}
-	if err := c.session.seed(ctx, spec); err != nil {
-		return err
-	}
-	var last, stored string
-	var alone bool
-	c.state.read(func(r *records) { last, stored, alone = r.loaded[c.self], digest(*r.spec), len(r.alive) <= 1 })
+// Differences compares a file's Spec with the cluster's.
+func (c *Cluster) Differences(file config.Spec) []config.Difference {
+	var stored *config.Spec
+	c.state.read(func(r *records) { stored = r.spec })
+	return file.Differences(*stored)
+}
 
-	offered := digest(spec)
-	loaded := put(loadedKey(c.self), offered)
-	if last != "" && last != offered && stored != offered {
-		if err := keepsRouting(c.View().Spec.Routing, spec.Routing); err != nil && !alone {
-			return err
-		}
-		if err := c.publish(ctx, spec, joining, loaded); err != nil {
-			return err
-		}
-		c.log.Info("published this file's shards and tables to the cluster")
-		return nil
+// Obstacle says why the cluster has not taken a file that all its nodes have, if it has tried.
+func (c *Cluster) Obstacle() error {
+	if err := c.obstacle.Load(); err != nil {
+		return *err
 	}
-	if stored != offered {
-		c.log.Warn("this file's shards, tables or routing differ from the cluster's; using the cluster's",
-			"fix", "bring the file up to date; to change the cluster, edit a running node's file and send it SIGHUP")
+	return nil
+}
+
+// offer publishes a file's Spec if it is the operator's latest word, as far as one node can tell:
+//
+//   - the file was edited since this name last loaded it; or
+//   - the name is new, the cluster has not had the file before, and no other node runs or the
+//     file leaves out a column, which must not wait.
+//
+// So neither a restart nor a new machine with an old file undoes a change that was made through
+// another node. Any other file must wait until every node has it: see converge.
+func (c *Cluster) offer(ctx context.Context, spec config.Spec, at occasion) error {
+	offered := digest(spec)
+	var last, hidden string
+	var same, outdated, hides bool
+	c.state.read(func(r *records) {
+		last, same, outdated = r.loaded[c.self], r.digest == offered, r.outdated(offered)
+		hidden, hides = spec.Hides(*r.spec)
+	})
+	loaded, alone := put(loadedKey(c.self), offered), at.joining && !at.othersRun
+	switch {
+	case same:
+	case at.publish == Always, last != "" && last != offered, last == "" && !outdated && (alone || hides):
+		if err := keepsRouting(c.View().Spec, spec); err != nil && !alone {
+			return err
+		}
+		return c.publish(ctx, spec, at, loaded)
+	case last == "" && hides:
+		return fmt.Errorf("%w: this file leaves out columns of %s that the cluster caches, and is older than the cluster's settings; "+
+			"bring it up to date, or give it to a running node and run freshet reload", ErrInvalid, hidden)
+	case at.joining:
+		c.log.Warn("this file differs from the cluster's settings; using the cluster's", "hint", "freshet status shows how")
 	}
 	if last == offered {
 		return nil
 	}
-	return c.write(ctx, loaded)
+	return c.write(ctx, nil, loaded)
+}
+
+// outdated reports whether the cluster has had a Spec, or some node a file with it, before the present one.
+func (r *records) outdated(digest string) bool {
+	for id, loaded := range r.loaded {
+		if loaded == digest && r.revisions[loadedKey(id)] < r.revisions[specKey] {
+			return true
+		}
+	}
+	return slices.Contains(r.earlier, digest)
+}
+
+// converge ends a rollout: it publishes this node's file once every node has started with that file since the last change.
+//
+// If the cluster has had that Spec before, this is either a rollback, or a few old nodes that have outlived the others.
+// It counts as a rollback only if there are now as many nodes as ran when this one joined.
+func (a *agent) converge(ctx context.Context) error {
+	c := a.cluster
+	if !c.reloading.TryLock() {
+		return nil
+	}
+	defer c.reloading.Unlock()
+	var own string
+	var agreed bool
+	a.state.read(func(r *records) {
+		own, agreed = r.loaded[c.self], r.nodes[c.self].ID != ""
+		for id := range r.nodes {
+			agreed = agreed && r.loaded[id] == own && r.revisions[loadedKey(id)] > r.revisions[specKey]
+		}
+		agreed = agreed && own != r.digest && (!r.outdated(own) || a.replaces > 0 && len(r.nodes) >= a.replaces)
+	})
+	spec := c.config.Load().Spec
+	if !agreed || digest(spec) != own {
+		c.obstacle.Store(nil)
+		return nil
+	}
+	err := keepsRouting(c.View().Spec, spec)
+	if err == nil {
+		// Like a node that is joining, this one has other things to do than wait.
+		err = c.publish(ctx, spec, occasion{joining: true, othersRun: true})
+	}
+	if !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrUnsettled) {
+		return err
+	}
+	if c.obstacle.Swap(&err) == nil {
+		a.log.Warn("every node has this file, but the cluster cannot take it", "error", err)
+	}
+	return nil
+}
+
+// forgetNames keeps the names of past nodes, which every rollout may add to, from filling etcd.
+func (a *agent) forgetNames(ctx context.Context) error {
+	var oldest []change
+	a.state.read(func(r *records) {
+		if len(r.loaded) <= len(r.nodes)+rememberedNames {
+			return
+		}
+		for id := range r.loaded {
+			if _, registered := r.nodes[id]; !registered {
+				oldest = append(oldest, change{key: loadedKey(id), revision: r.revisions[loadedKey(id)]})
+			}
+		}
+	})
+	if len(oldest) == 0 {
+		return nil
+	}
+	slices.SortFunc(oldest, func(a, b change) int { return cmp.Compare(a.revision, b.revision) })
+	return a.commit(ctx, nil, oldest[:maxOperations]...)
 }
 
 // publish replaces the cluster's Spec, and with it makes the other changes.
-func (c *Cluster) publish(ctx context.Context, spec config.Spec, joining bool, others ...change) error {
+func (c *Cluster) publish(ctx context.Context, spec config.Spec, at occasion, others ...change) error {
 	// Whoever published last may not have got as far as this.
 	if err := c.dropOrphanMarks(ctx); err != nil {
 		return err
 	}
-	if err := c.writeSpec(ctx, spec, joining, append(others, put(specKey, spec))); err != nil {
+	if err := c.writeSpec(ctx, spec, at, others); err != nil {
 		return err
+	}
+	if c.agent != nil {
+		c.log.Info("published this file's shards and tables to the cluster")
 	}
 	return c.dropOrphanMarks(ctx)
 }
 
 // writeSpec does not make a node that is joining wait for earlier changes to settle, since that
 // takes a node that has joined.
-func (c *Cluster) writeSpec(ctx context.Context, spec config.Spec, joining bool, changes []change) error {
+func (c *Cluster) writeSpec(ctx context.Context, spec config.Spec, at occasion, others []change) error {
 	plan := func(r *records) (config.Spec, []change, error) {
 		next := marked(spec, r.marks)
-		if i := slices.IndexFunc(next.Shards, allOut); i >= 0 {
+		if i := slices.IndexFunc(next.Shards, config.Shard.AllOut); i >= 0 {
 			return next, nil, fmt.Errorf("%w: every member that this file leaves in shard %d is marked out; "+
 				"go back to the old file, and first run freshet member in", ErrInvalid, i)
 		}
-		return next, changes, nil
+		earlier := append(slices.DeleteFunc(slices.Clone(r.earlier), func(d string) bool { return d == r.digest }), r.digest)
+		return next, append(others, put(specKey, specRecord{spec, earlier[max(0, len(earlier)-earlierSpecs):]})), nil
 	}
-	if !joining {
-		return c.writeMembers(ctx, formerFileKey, reloadPatience, plan)
-	}
-	var othersRun bool
-	var err error
-	c.state.read(func(r *records) {
-		for id := range r.nodes {
-			_, alive := r.alive[id]
-			othersRun = othersRun || alive && id != c.self
-		}
-		_, _, err = plan(r)
-	})
-	switch {
-	case err != nil:
+	if err := c.askStore(ctx, plan); err != nil {
 		return err
-	case othersRun:
+	}
+	switch {
+	case !at.joining:
+		return c.writeMembers(ctx, formerFileKey, reloadPatience, plan)
+	case at.othersRun:
 		return c.writeMembers(ctx, formerFileKey, 0, plan)
 	}
-	return c.write(ctx, changes...)
+	// Any change is allowed. But nodes that are listed may only be out of reach, so their rosters are too.
+	var changes []change
+	var err error
+	c.state.read(func(r *records) {
+		_, changes, err = plan(r)
+		if slices.ContainsFunc(r.members(), func(n placement.Node) bool { return n.ID != c.self }) {
+			changes = append(changes, put(formerFileKey, distinct(r.former[formerFileKey], rostersOf(r.markedSpec()))))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return c.write(ctx, nil, changes...)
 }
 
 // keepsRouting refuses a change that would put keys in other buckets. That is easily done by
 // accident, since the default number of buckets is the number of shards.
-func keepsRouting(was, is keyspace.Routing) error {
-	if was.By == is.By && was.Buckets == is.Buckets && was.Function == is.Function && slices.Equal(was.Bounds, is.Bounds) {
-		return nil
+func keepsRouting(was, is config.Spec) error {
+	same := func(a, b keyspace.Routing) bool {
+		return a.By == b.By && a.Buckets == b.Buckets && a.Function == b.Function && slices.Equal(a.Bounds, b.Bounds)
 	}
-	return fmt.Errorf("%w: routing can change only while all nodes are stopped; to add a shard, keep routing by %s with buckets: %d",
-		ErrInvalid, was.By, was.Buckets)
+	if was.Routing.Buckets == 1 && len(was.Shards) == 1 {
+		if len(is.Shards) == 1 {
+			return nil // every key stays in the one bucket until the set-up splits it
+		} else if !same(was.Routing, is.Routing) {
+			return fmt.Errorf("%w: first reload with the new routing and only the old shard, and run the set-up on that; then add the shard", ErrInvalid)
+		}
+	}
+	if !same(was.Routing, is.Routing) {
+		return fmt.Errorf("%w: routing can change only while all nodes are stopped; to add a shard, keep routing by %s with buckets: %d",
+			ErrInvalid, was.Routing.By, was.Routing.Buckets)
+	}
+	for _, old := range was.Tables {
+		if slices.ContainsFunc(is.Tables, func(t config.Table) bool { return t.Name == old.Name && !same(was.RoutingOf(old), is.RoutingOf(t)) }) {
+			return fmt.Errorf("%w: the routing of table %s cannot change while it is cached; remove the table, and then add it again", ErrInvalid, old.Name)
+		}
+	}
+	return nil
 }
 
 func digest(spec config.Spec) string {

@@ -12,15 +12,21 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
-// Keepers hear of a change of members at different times. Two of them stay within the origin limit
-// only if the locks that each needs have a server in common. So etcd lists the rosters that a keeper
-// may still be using, and takes no change that fails to overlap one of them.
+// A keeper may spend the origin limit while it holds advisory locks on enough members. A roster lists those members,
+// and says how many are enough. When the members change, keepers hear of it at different times:
+//
+//  1. One keeper still has the roster {A, B, C}, and holds the locks on A and B.
+//  2. Another has {C, D, E}, and holds those on D and E.
+//  3. Both spend, and the shard gets twice its limit.
+//
+// So the old and the new roster must overlap: any enough locks of one must share a server with any enough of the other.
+// etcd lists the former rosters that a keeper may still be using, and takes no change that fails to overlap one of them.
 const (
-	// settleAfter counts the renewals for which every node must stay in touch with etcd before all
-	// are taken to follow the present rosters. That is longer than a liveness key outlasts its node.
+	// settleAfter counts the renewals for which a former roster stays listed after every node has said
+	// that it has left it, so that nothing spent under it still counts when the next change comes.
 	settleAfter = 8
 	// markPatience and reloadPatience are how long a change waits for that. Whoever sends a mark
 	// hears the answer, and can send it again.
@@ -31,7 +37,7 @@ const (
 // ErrUnsettled says that a change of members must wait until every node follows the last.
 var ErrUnsettled = errors.New("the members cannot change yet")
 
-// roster is a shard's servers in service, and the fewest of their locks that make a keeper its guard.
+// roster is the servers of a shard whose locks count, and the fewest of their locks that make a keeper its guard.
 type roster struct {
 	Shard   int      `json:"shard"`
 	Servers []string `json:"servers"`
@@ -39,16 +45,13 @@ type roster struct {
 }
 
 func rosterOf(number int, shard config.Shard) roster {
-	r := roster{Shard: number}
-	for _, m := range shard.Members {
-		if !m.Out {
+	r := roster{Shard: number, Locks: shard.Locks()}
+	for i, m := range shard.Members {
+		if shard.Votes(i) {
 			r.Servers = append(r.Servers, m.Server())
 		}
 	}
 	slices.Sort(r.Servers)
-	if r.Locks = len(r.Servers); shard.Acks == config.AcksQuorum {
-		r.Locks = r.Locks/2 + 1
-	}
 	return r
 }
 
@@ -66,7 +69,8 @@ func (r roster) beyond(other roster) (n int) {
 	return n
 }
 
-// overlaps reports whether the servers on both rosters are too few to give each the locks that it needs of them.
+// overlaps reports whether two keepers could not both have enough locks, one under each roster. Each takes all it can
+// on the servers that only it has, and the rest of their needs must then exceed the servers that they share.
 func (r roster) overlaps(other roster) bool {
 	own, others := r.beyond(other), other.beyond(r)
 	return max(0, r.Locks-own)+max(0, other.Locks-others) > len(r.Servers)-own
@@ -77,11 +81,10 @@ func (r roster) overlaps(other roster) bool {
 func Overlap(a, b config.Shard) bool { return rosterOf(0, a).overlaps(rosterOf(0, b)) }
 
 // replacesOne reports whether one server takes the place of another, in a way that gives the shard
-// new keepers. Those wait before they spend, and the old ones stop as soon as they hear.
+// new keepers. Those spend nothing until every node has left the old roster.
 func replacesOne(was, is config.Shard) bool {
 	a, b := rosterOf(0, was), rosterOf(0, is)
-	return a.beyond(b) == 1 && b.beyond(a) == 1 &&
-		!slices.EqualFunc(was.Members, is.Members, func(a, b config.Member) bool { return a.URL == b.URL })
+	return a.beyond(b) == 1 && b.beyond(a) == 1 && !was.SameMembers(is)
 }
 
 // absent lists the nodes that are part of the cluster but out of touch with etcd.
@@ -97,7 +100,7 @@ func (r *records) admit(next config.Spec) (replaced []roster, err error) {
 	present, absent := r.markedSpec(), r.absent()
 	for i := range min(len(present.Shards), len(next.Shards)) {
 		from, to := present.Shards[i], next.Shards[i]
-		if from.Acks == to.Acks && slices.Equal(from.Members, to.Members) {
+		if from.Acks == to.Acks && from.Patroni == to.Patroni && slices.Equal(from.Members, to.Members) {
 			continue
 		}
 		was, is := rosterOf(i, from), rosterOf(i, to)
@@ -122,22 +125,38 @@ func (r *records) admit(next config.Spec) (replaced []roster, err error) {
 	return replaced, nil
 }
 
-// guard returns the conditions under which a change to next may be made, and what must be written
-// with it. The rosters that it replaces go under key.
-func (s *session) guard(r *records, key string, next config.Spec) ([]clientv3.Cmp, []change, error) {
+// guard checks a change of members against the former rosters. It returns the conditions that keep the check true until
+// the change is written, and the record, under key, of the rosters that the change replaces.
+func (a *agent) guard(r *records, key string, next config.Spec) ([]clientv3.Cmp, []change, error) {
 	replaced, err := r.admit(next)
 	if err != nil {
 		return nil, nil, err
 	}
-	conditions := []clientv3.Cmp{s.unchanged(specKey, r.revisions[specKey]), s.unchanged(key, r.revisions[key])}
+	conditions := []clientv3.Cmp{a.unchanged(specKey, r.revisions[specKey]), a.unchanged(key, r.revisions[key])}
 	if key == formerFileKey {
-		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(s.prefix+formerDir), "<", r.revision+1).WithPrefix())
+		conditions = append(conditions, clientv3.Compare(clientv3.ModRevision(a.prefix+formerDir), "<", r.revision+1).WithPrefix())
 	}
 	if len(replaced) == 0 {
 		return conditions, nil, nil
 	}
-	earlier := slices.DeleteFunc(slices.Clone(r.former[key]), func(former roster) bool { return slices.ContainsFunc(replaced, former.equal) })
-	return conditions, []change{put(key, append(earlier, replaced...))}, nil
+	return conditions, []change{put(key, distinct(r.former[key], replaced))}, nil
+}
+
+func distinct(lists ...[]roster) (all []roster) {
+	seen := map[string]bool{}
+	for _, r := range slices.Concat(lists...) {
+		if text := fmt.Sprint(r); !seen[text] {
+			seen[text], all = true, append(all, r)
+		}
+	}
+	return all
+}
+
+func rostersOf(spec config.Spec) (all []roster) {
+	for i, shard := range spec.Shards {
+		all = append(all, rosterOf(i, shard))
+	}
+	return all
 }
 
 // writeMembers is write for changes that can alter a roster. From the latest records, plan
@@ -146,9 +165,8 @@ func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Du
 	// The patience starts when the first try has failed, and is not spent on waiting for that.
 	giveUp := sync.OnceValue(func() <-chan time.Time { return time.After(patience) })
 	for {
-		// Changes take turns, so that none spends its time limit behind a crowd of others.
-		if err := c.changing.Acquire(ctx, 1); err != nil {
-			return fmt.Errorf("wait for other changes of members: %w", err)
+		if err := c.takeTurn(ctx); err != nil {
+			return err
 		}
 		var err error
 		var conditions []clientv3.Cmp
@@ -156,12 +174,12 @@ func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Du
 		updated := c.state.read(func(r *records) {
 			var next config.Spec
 			// A single node has one keeper for each shard, and so needs no guard.
-			if next, changes, err = plan(r); err == nil && c.session != nil {
-				conditions, former, err = c.session.guard(r, key, next)
+			if next, changes, err = plan(r); err == nil && c.agent != nil {
+				conditions, former, err = c.agent.guard(r, key, next)
 			}
 		})
 		if err == nil {
-			err = c.writeIf(ctx, conditions, slices.Concat(changes, former)...)
+			err = c.write(ctx, conditions, slices.Concat(changes, former)...)
 		}
 		c.changing.Release(1)
 		if !errors.Is(err, ErrUnsettled) && !errors.Is(err, errRaced) {
@@ -177,26 +195,32 @@ func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Du
 	}
 }
 
+// takeTurn must be followed by releasing changing. Changes are planned and written one at a time,
+// so that no write spends its time limit behind a crowd of others at the records' lock.
+func (c *Cluster) takeTurn(ctx context.Context) error {
+	if err := c.changing.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for other changes of members: %w", err)
+	}
+	return nil
+}
+
 // settle forgets the former rosters that no node can be using. It is called after each renewal.
-func (s *session) settle(ctx context.Context) error {
+func (a *agent) settle(ctx context.Context) error {
 	var conditions []clientv3.Cmp
 	var changes []change
 	calm := map[int64]int{}
-	s.state.read(func(r *records) {
-		if len(r.absent()) > 0 {
-			return
-		}
+	a.state.read(func(r *records) {
 		for key, rosters := range r.former {
-			if revision := r.revisions[key]; len(rosters) > 0 {
+			if revision := r.revisions[key]; len(rosters) > 0 && r.allFollow(revision) {
 				// What does not fit in one transaction is left for the next, of this node or another.
-				if calm[revision] = s.calm[revision] + 1; calm[revision] >= settleAfter && len(changes) < maxOperations {
-					conditions, changes = append(conditions, s.unchanged(key, revision)), append(changes, put(key, []roster{}))
+				if calm[revision] = a.calm[revision] + 1; calm[revision] >= settleAfter && len(changes) < maxOperations {
+					conditions, changes = append(conditions, a.unchanged(key, revision)), append(changes, put(key, []roster{}))
 				}
 			}
 		}
 	})
-	if s.calm = calm; len(changes) == 0 {
+	if a.calm = calm; len(changes) == 0 {
 		return nil
 	}
-	return s.swap(ctx, conditions, changes...)
+	return a.commit(ctx, conditions, changes...)
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // storeOn describes one shard with a member on each host, named by its letter.
@@ -132,7 +132,7 @@ func TestManyShardsChangeTogetherAndSettle(t *testing.T) {
 	}
 	w := newWorld(t)
 	a := w.joinWith("a", w.addr(), file("z"))
-	must(t, a.Reload(w.config("a", w.addr(), file("spare"))))
+	must(t, reload(a, w.config("a", w.addr(), file("spare"))))
 	var marking sync.WaitGroup
 	for i := range shards {
 		marking.Go(func() {
@@ -186,7 +186,7 @@ func TestAFileChangesMembersAsFarAsTheLocksOverlap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			a := w.joinWith("a", w.addr(), c.from)
-			if err := a.Reload(w.config("a", w.addr(), c.to)); !errors.Is(err, c.want) {
+			if err := reload(a, w.config("a", w.addr(), c.to)); !errors.Is(err, c.want) {
 				t.Fatalf("got %v, want %v", err, c.want)
 			}
 			for _, m := range a.View().Spec.Shards[0].Members {
@@ -201,7 +201,7 @@ func TestAFileChangesMembersAsFarAsTheLocksOverlap(t *testing.T) {
 func TestARestartChangesMembersInItsTurnOrWhenNoOtherNodeRuns(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.joinWith("a", w.addr(), storeOn("quorum", "xyz")), w.joinWith("b", w.addr(), storeOn("quorum", "xyz"))
-	must(t, a.Reload(w.config("a", w.addr(), storeOn("quorum", "xyzv"))))
+	must(t, reload(a, w.config("a", w.addr(), storeOn("quorum", "xyzv"))))
 	b.Close()
 	b = w.joinWith("b", w.addr(), storeOn("quorum", "xyv"))
 	if got := inService(b); got != "xyzv" {

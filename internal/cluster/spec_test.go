@@ -5,18 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"os/signal"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 func limit(c *Cluster) int { return c.View().Spec.Shards[0].OriginLimit }
@@ -34,11 +30,11 @@ func TestOnlyAnEditedFileChangesTheCluster(t *testing.T) {
 	b := w.joinWith("b", w.addr(), oldFile)
 	expect(b, 1000, "a new node adopts the cluster's Spec")
 
-	must(t, a.Reload(w.config("a", w.addr(), store+"origin_limit: 7\n")))
+	must(t, reload(a, w.config("a", w.addr(), store+"origin_limit: 7\n")))
 	expect(a, 7, "a reload publishes an edit")
 	eventually(t, "b sees it", func() bool { return limit(b) == 7 })
 
-	must(t, b.Reload(w.config("b", w.addr(), oldFile)))
+	must(t, reload(b, w.config("b", w.addr(), oldFile)))
 	expect(b, 7, "reloading an unchanged file undoes nothing")
 	b.Close()
 	b = w.joinWith("b", w.addr(), oldFile)
@@ -52,7 +48,7 @@ func TestEtcdHoldsNoPasswordAndEveryRecordHasAFormat(t *testing.T) {
 	must(t, w.join("a").MarkOut(t.Context(), 0, "s0m1", true))
 	reply, err := w.client.Get(t.Context(), "/", clientv3.WithPrefix())
 	must(t, err)
-	if reply.Count != 6 {
+	if reply.Count != 8 {
 		t.Errorf("%d records, want one of each kind", reply.Count)
 	}
 	for _, kv := range reply.Kvs {
@@ -106,7 +102,7 @@ func TestOutMarkLastsAsLongAsItsMember(t *testing.T) {
 		isOut := func() bool { return c.View().Spec.Shards[0].Members[1].Out }
 		before := c.View()
 		must(t, c.MarkOut(t.Context(), 0, "s0m1", true))
-		must(t, c.Reload(load(store+"origin_limit: 7\n")))
+		must(t, reload(c, load(store+"origin_limit: 7\n")))
 		if !isOut() || before.Spec.Shards[0].Members[1].Out {
 			t.Error("the mark must outlast a reload, and leave earlier views alone")
 		}
@@ -115,13 +111,13 @@ func TestOutMarkLastsAsLongAsItsMember(t *testing.T) {
 				t.Errorf("%s: %v", member, err)
 			}
 		}
-		must(t, c.Reload(load("tables: [trips]\nshards: [postgres://u@a/app]\n")))
-		must(t, c.Reload(load(store)))
+		must(t, reload(c, load("tables: [trips]\nshards: [postgres://u@a/app]\n")))
+		must(t, reload(c, load(store)))
 		if isOut() {
 			t.Error("a new member inherited the mark")
 		}
 		must(t, c.MarkOut(t.Context(), 0, "s0m1", true))
-		must(t, c.Reload(load(strings.Replace(store, "@b/", "@spare/", 1))))
+		must(t, reload(c, load(strings.Replace(store, "@b/", "@spare/", 1))))
 		if isOut() {
 			t.Error("a spare that took the member's name inherited the mark")
 		}
@@ -131,40 +127,30 @@ func TestOutMarkLastsAsLongAsItsMember(t *testing.T) {
 func TestAddingAShardMustKeepTheRouting(t *testing.T) {
 	eachKind(t, func(t *testing.T, c *Cluster, load func(string) *config.Node) {
 		grown := store + "  - postgres://u@c/app\n"
-		if err := c.Reload(load(grown)); !errors.Is(err, ErrInvalid) {
+		if err := reload(c, load(grown)); !errors.Is(err, ErrInvalid) {
 			t.Fatalf("got %v", err)
 		}
-		must(t, c.Reload(load(grown+"routing: {buckets: 1}\n")))
-		must(t, c.Reload(load(grown+"routing: {buckets: 1, initial_shards: 1}\n")))
+		must(t, reload(c, load(grown+"routing: {buckets: 1}\n")))
+		must(t, reload(c, load(grown+"routing: {buckets: 1, initial_shards: 1}\n")))
 		if len(c.View().Spec.Shards) != 2 {
 			t.Error("the shard was not added")
 		}
 	})
 }
 
-func TestHangupReloadsLimitsAndPasswords(t *testing.T) {
-	signal.Ignore(syscall.SIGHUP)
-	path := filepath.Join(t.TempDir(), "f.yaml")
-	must(t, os.WriteFile(path, []byte(store), 0o600))
-	cfg, err := config.Load(path)
-	must(t, err)
-	c, err := Join(t.Context(), Options{Config: cfg, Logger: slog.New(slog.DiscardHandler)})
-	must(t, err)
-	go c.ReloadOnHangup(t.Context())
-
-	must(t, os.WriteFile(path, []byte(strings.Replace(store, "hunter2", "rotated", 1)+"origin_limit: 7\n"), 0o600))
-	eventually(t, "the file is reloaded", func() bool {
-		must(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
-		return limit(c) == 7
+func TestReloadTakesLimitsAndPasswords(t *testing.T) {
+	eachKind(t, func(t *testing.T, c *Cluster, load func(string) *config.Node) {
+		must(t, reload(c, load(strings.Replace(store, "hunter2", "rotated", 1)+"origin_limit: 7\n")))
+		if got := c.Password("postgres://u@a/app"); got != "rotated" || limit(c) != 7 {
+			t.Errorf("the password is %q, and the limit %d", got, limit(c))
+		}
 	})
-	if got := c.Password("postgres://u@a/app"); got != "rotated" {
-		t.Errorf("the password is %q", got)
-	}
 }
 
 func TestRestartChangesTheRoutingOnlyWhenNoOtherNodeRuns(t *testing.T) {
 	w := newWorld(t)
-	a, b := w.join("a"), w.join("b")
+	routed := store + "routing: {buckets: 4}\n"
+	a, b := w.joinWith("a", w.addr(), routed), w.joinWith("b", w.addr(), routed)
 	must(t, b.Leave(t.Context()))
 	rerouted := store + "routing: {buckets: 8}\n"
 	if _, err := w.tryJoin(t.Context(), w.config("b", w.addr(), rerouted)); !errors.Is(err, ErrInvalid) {
@@ -209,7 +195,7 @@ func TestAFileMustKeepAMemberThatIsNotMarkedOut(t *testing.T) {
 				must(t, c.Leave(t.Context()))
 				_, err = w.tryJoin(t.Context(), after)
 			} else {
-				err = c.Reload(after)
+				err = reload(c, after)
 			}
 			if !errors.Is(err, ErrInvalid) || inService(c) != "x" {
 				t.Errorf("got %v, and %q in service", err, inService(c))
@@ -223,7 +209,7 @@ func TestARebuiltMemberIsNotOutByAMarkThatWasLeftBehind(t *testing.T) {
 	w := newWorld(t)
 	a, rebuilt := w.joinWith("a", w.addr(), storeOn("primary", "x")), w.config("a", w.addr(), storeOn("primary", "xy"))
 	must(t, a.mark(t.Context(), true, outKey(0, rebuilt.Spec.Shards[0].Members[1])))
-	must(t, a.Reload(rebuilt))
+	must(t, reload(a, rebuilt))
 	if got := inService(a); got != "xy" {
 		t.Errorf("in service: %q", got)
 	}

@@ -13,17 +13,23 @@ import (
 	"sync/atomic"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/wake"
 )
 
 // View is the cluster at one moment. It is immutable.
 type View struct {
-	// Map is the same pointer for as long as the nodes stay the same.
+	// Map is the same pointer for as long as the nodes and stand-ins stay the same.
 	Map *placement.Map
 	// Spec has the operator's out marks applied.
 	Spec   config.Spec
 	Bypass Bypass
+	// Cautions lists the shards that need one.
+	Cautions map[keyspace.Shard]Caution
+	// Adrift says that this node may have been removed, so that changes of members no longer wait
+	// for it. Its keepers must then hold the lock of every member.
+	Adrift bool
 }
 
 // state holds the records, and derives the view from them.
@@ -34,12 +40,17 @@ type state struct {
 
 	mu      sync.Mutex
 	records records
+	kept    kept
+	// foreign says that etcd has come to hold another cluster's records.
+	foreign bool
+	// left is for records.cautions.
+	left map[int64]bool
 	// updated is closed and replaced whenever a waiter should look again.
 	updated chan struct{}
 }
 
 func newState(log *slog.Logger) *state {
-	s := &state{log: log, changed: make(chan struct{}, 1), updated: make(chan struct{})}
+	s := &state{log: log, left: map[int64]bool{}, changed: make(chan struct{}, 1), updated: make(chan struct{})}
 	s.records.clear()
 	s.view.Store(&View{Map: placement.New(nil)})
 	return s
@@ -59,6 +70,7 @@ func (s *state) reset(revision int64, all []change) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.records.clear()
+	clear(s.left)
 	return s.applyLocked(revision, all)
 }
 
@@ -71,20 +83,59 @@ func (s *state) applyLocked(revision int64, changes []change) error {
 	}
 	s.records.revision = revision
 
-	old := s.view.Load()
-	view := *old
-	if nodes := s.records.members(); !slices.Equal(nodes, old.Map.Nodes) {
-		view.Map = placement.New(nodes)
-	}
-	if s.records.spec != nil && slices.ContainsFunc(changes, change.altersSpec) {
-		view.Spec, view.Bypass = s.records.markedSpec(), s.records.bypass()
-	}
-	if view.Map != old.Map || !reflect.DeepEqual(view, *old) {
-		s.view.Store(&view)
-		poke(s.changed)
+	if s.adopt(changes) {
+		s.derive(changes)
 	}
 	s.notifyLocked()
 	return errors.Join(errs...)
+}
+
+// adopt reports whether the records are this cluster's, and no older than those seen before.
+func (s *state) adopt(changes []change) bool {
+	r := &s.records
+	if r.behind = s.kept.edition.newerThan(r.edition) || s.kept.stored[specKey] != nil && r.stored[specKey] == nil; r.behind || s.foreign {
+		return false
+	}
+	if founded := s.kept.edition.Founded; founded != 0 && founded != r.edition.Founded && !r.spec.SharesDatabase(s.view.Load().Spec) {
+		s.foreign = true
+		return false
+	}
+	if s.kept.edition != r.edition || slices.ContainsFunc(changes, change.counts) {
+		s.kept = kept{r.edition, maps.Clone(r.stored)}
+	}
+	return true
+}
+
+func (s *state) derive(changes []change) {
+	r, old := &s.records, s.view.Load()
+	view := *old
+	if r.spec != nil && slices.ContainsFunc(changes, change.altersSpec) {
+		view.Spec, view.Bypass = r.markedSpec(), r.bypass()
+	}
+	if nodes, copies := r.members(), view.Spec.Copies.Count(); !slices.Equal(nodes, old.Map.Nodes) || copies != old.Map.Copies {
+		view.Map = placement.NewWithCopies(nodes, copies)
+	}
+	if standIns := r.standIns(); !reflect.DeepEqual(standIns, view.Map.StandIns) {
+		view.Map = new(*view.Map)
+		view.Map.StandIns = standIns
+	}
+	if r.spec != nil && (r.newestFormer() != 0 || slices.ContainsFunc(changes, change.counts)) {
+		view.Cautions = r.cautions(s.left)
+	}
+	if view.Map != old.Map || !reflect.DeepEqual(view, *old) {
+		s.view.Store(&view)
+		wake.Up(s.changed)
+	}
+}
+
+func (s *state) setAdrift(adrift bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if view := *s.view.Load(); view.Adrift != adrift {
+		view.Adrift = adrift
+		s.view.Store(&view)
+		wake.Up(s.changed)
+	}
 }
 
 // altersSpec spares nodes from comparing a large Spec each time another node reports in.
@@ -131,6 +182,19 @@ func (r *records) members() []placement.Node {
 		nodes = append(nodes, r.nodes[id].Node)
 	}
 	return nodes
+}
+
+func (r *records) standIns() (all map[keyspace.Shard][]placement.NodeID) {
+	for id, alive := range r.alive {
+		for _, shard := range alive.StandsIn {
+			if all == nil {
+				all = map[keyspace.Shard][]placement.NodeID{}
+			}
+			all[shard] = append(all[shard], id)
+			slices.Sort(all[shard])
+		}
+	}
+	return all
 }
 
 func (r *records) markedSpec() config.Spec { return marked(*r.spec, r.marks) }

@@ -6,12 +6,14 @@
 package config
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // Defaults and limits.
@@ -40,23 +42,30 @@ type Node struct {
 	// Advertise, HTTPAdvertise and PeerAdvertise are where others reach them.
 	Advertise, HTTPAdvertise, PeerAdvertise string
 
+	// Local is the path of a Unix socket through which Go clients on this machine read the node's memory.
+	// That saves them both wake-ups of a hit. It is off by default because it pays only where a node runs
+	// beside the applications and holds all of their rows. Turn it on there. See journal/local-reads.md.
+	Local string
+
 	// Memory is the byte limit of the entries.
 	Memory int64
 	// Etcd is nil for a single node.
 	Etcd *Etcd
-	Auth Auth
+	// PatroniEtcd is nil unless Patroni has an etcd of its own.
+	PatroniEtcd *Etcd
+	Auth        Auth
 	// TLS serves all three listeners and dials other nodes. It is nil if TLS is off.
 	TLS *tls.Config
 
 	Spec Spec
 
+	// FromEnvironment lists the secrets that a reload cannot renew.
+	FromEnvironment []string
+
+	file      *file
+	flags     Flags
 	password  Secret            // database.password
 	passwords map[string]Secret // taken out of URLs, by what is left of the URL
-}
-
-// Auth holds a distinct secret for each right. Read, Fill and Admin are all set or all empty.
-type Auth struct {
-	Read, Fill, Admin, Peer Secret
 }
 
 // Etcd says how to reach the cluster's etcd.
@@ -74,6 +83,9 @@ func (n *Node) Self() placement.Node {
 	return placement.Node{ID: placement.NodeID(n.Name), Addr: n.Advertise, HTTP: n.HTTPAdvertise, Peer: n.PeerAdvertise}
 }
 
+// EtcdOfPatroni says where to read Patroni's keys, and is nil if the file does not.
+func (n *Node) EtcdOfPatroni() *Etcd { return cmp.Or(n.PatroniEtcd, n.Etcd) }
+
 // Password returns the password for a member's URL or FillURL: the one that the file had inside
 // that URL, or else database.password. If it is empty, libpq's usual sources apply.
 func (n *Node) Password(memberURL string) string {
@@ -84,22 +96,29 @@ func (n *Node) Password(memberURL string) string {
 }
 
 // Load reads a file, with the secrets and certificates that it names.
-func Load(path string) (*Node, error) {
+func Load(path string) (*Node, error) { return Flags{}.Load(path) }
+
+// Load is the package's Load, with the flags in place of the file's settings.
+func (flags Flags) Load(path string) (*Node, error) {
 	text, err := readFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return Parse(path, text)
+	return flags.parse(path, text)
 }
 
 // Parse is Load for text that has been read already. Path is used in messages, and its
 // directory for relative file names.
-func Parse(path string, text []byte) (*Node, error) {
+func Parse(path string, text []byte) (*Node, error) { return Flags{}.parse(path, text) }
+
+func (flags Flags) parse(path string, text []byte) (*Node, error) {
 	doc, f, err := decode(path, text)
 	if err != nil {
 		return nil, err
 	}
+	flags.replace(f)
 	node := doc.node(f)
+	node.flags = flags
 	if err := doc.err(); err != nil {
 		return nil, err
 	}
@@ -118,7 +137,7 @@ func LoadSpec(path string) (Spec, error) {
 		return Spec{}, err
 	}
 	spec, _ := doc.spec(f)
-	if len(f.Shards) > 1 && f.Routing.By == "" {
+	if len(f.Shards) > 1 && f.Routing.By == "" && slices.ContainsFunc(f.Tables, func(t Table) bool { return t.Routing.By == "" }) {
 		doc.fail("routing", "must say how the application spreads its rows over the shards, such as {by: modulo}")
 	}
 	return spec, doc.err()

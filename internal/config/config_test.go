@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 const minimal = `tables: [{name: trips}]
@@ -39,7 +39,7 @@ func TestMinimalFileGetsSafeDefaults(t *testing.T) {
 	if !reflect.DeepEqual(node.Spec, want) {
 		t.Errorf("got %+v", node.Spec)
 	}
-	if node.Listen != DefaultListen || node.Advertise != DefaultListen || node.Etcd != nil || node.Auth.Peer == "" {
+	if node.Listen != DefaultListen || node.Advertise != DefaultListen || node.Etcd != nil || node.Auth.Peer.First() == "" {
 		t.Errorf("got %+v", node)
 	}
 }
@@ -206,8 +206,8 @@ func TestSecretsComeFromTheEnvironmentAndFromFilesBesideTheConfiguration(t *test
 	if err != nil {
 		t.Fatal(err)
 	}
-	if a := node.Auth; a.Read != "from the environment" || a.Fill != "from a file" || a.Admin != "0123" {
-		t.Errorf("got %q, %q and %q", a.Read.Reveal(), a.Fill.Reveal(), a.Admin.Reveal())
+	if a := node.Auth; a.Read.First() != "from the environment" || a.Fill.First() != "from a file" || a.Admin.First() != "0123" {
+		t.Errorf("got %q, %q and %q", a.Read.First().Reveal(), a.Fill.First().Reveal(), a.Admin.First().Reveal())
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/freshet/freshet/internal/yamlhint"
+	"github.com/freshet/freshet/internal/config/yamlhint"
 )
 
 // Mistake is one thing wrong with a file. Load joins all that it finds.
@@ -26,6 +26,9 @@ type Mistake struct {
 }
 
 func (m *Mistake) Error() string {
+	if m.Line == 0 {
+		return fmt.Sprintf("%s: %s: %s", m.File, m.Setting, m.Cause)
+	}
 	if m.Setting == "" {
 		return fmt.Sprintf("%s: line %d: %s", m.File, m.Line, m.Cause)
 	}
@@ -39,6 +42,8 @@ type document struct {
 	path     string
 	lines    map[string]int
 	mistakes []*Mistake
+	// environment lists the secrets that came from environment variables.
+	environment []string
 	// steps bounds the walk, since aliases can make a short file describe a huge tree.
 	steps int
 }
@@ -51,6 +56,7 @@ var shorthands = map[reflect.Type]string{
 	reflect.TypeFor[Member]():       "url",
 	reflect.TypeFor[shardFile]():    "url",
 	reflect.TypeFor[secretSource](): "value",
+	reflect.TypeFor[nodeText]():     "value",
 }
 
 func decode(path string, text []byte) (*document, *file, error) {
@@ -126,6 +132,11 @@ func (d *document) bind(setting string, n *yaml.Node, into reflect.Value) {
 }
 
 func (d *document) bindList(setting string, n *yaml.Node, into reflect.Value) {
+	if n.Kind != yaml.SequenceNode && into.Type() == reflect.TypeFor[secretList]() {
+		into.Set(reflect.MakeSlice(into.Type(), 1, 1))
+		d.bind(setting, n, into.Index(0))
+		return
+	}
 	if n.Kind != yaml.SequenceNode {
 		d.fail(setting, `must be a list: write [a, b], or start each item's line with "- "`)
 		return
@@ -154,8 +165,8 @@ func (d *document) bindSection(setting string, n *yaml.Node, into reflect.Value)
 		key, value := pair[0], pair[1]
 		field := slices.Index(keys, key.Value)
 		if field < 0 {
-			d.failAt(key.Line, setting, fmt.Sprintf("unknown key %q; the keys here are %s",
-				keyName(key.Value), strings.Join(keys, ", ")))
+			d.failAt(key.Line, setting, fmt.Sprintf("unknown key%s; the keys here are %s",
+				quotedKey(setting, key.Value, value), strings.Join(keys, ", ")))
 			continue
 		}
 		child := strings.TrimPrefix(setting+"."+key.Value, ".")
@@ -168,12 +179,17 @@ func (d *document) bindSection(setting string, n *yaml.Node, into reflect.Value)
 	}
 }
 
-// keyName hides the value in a key such as "password:secret", where a space was forgotten.
-func keyName(key string) string {
-	if end := strings.IndexAny(key, ":= "); end >= 0 {
-		return key[:end+1] + "..."
+// quotedKey shows an unknown key, unless it may be a secret or part of one. That is so for any key
+// in a section of secrets, and for one without a value: a comma in {password: a,b} makes b a key.
+func quotedKey(section, key string, value *yaml.Node) string {
+	if isNull(value) || strings.HasPrefix(section, "auth") || strings.HasSuffix(section, "password") {
+		return ""
 	}
-	return key
+	// A space was forgotten in "password:secret".
+	if end := strings.IndexAny(key, ":= "); end >= 0 {
+		key = key[:end+1] + "..."
+	}
+	return fmt.Sprintf(" %q", key)
 }
 
 func indexed(setting string, i int) string { return fmt.Sprintf("%s[%d]", setting, i) }

@@ -1,18 +1,20 @@
 package config
 
-import "github.com/freshet/freshet/internal/keyspace"
+import "github.com/freshet/freshet/internal/model/keyspace"
 
 // file is the YAML as written, before defaults and checks.
 type file struct {
-	Name          string    `yaml:"name"`
-	Listen        string    `yaml:"listen"`
-	Advertise     string    `yaml:"advertise"`
-	HTTP          string    `yaml:"http"`
-	HTTPAdvertise string    `yaml:"http_advertise"`
-	Peer          string    `yaml:"peer"`
-	PeerAdvertise string    `yaml:"peer_advertise"`
+	Name          nodeText  `yaml:"name"`
+	Listen        nodeText  `yaml:"listen"`
+	Advertise     nodeText  `yaml:"advertise"`
+	HTTP          nodeText  `yaml:"http"`
+	HTTPAdvertise nodeText  `yaml:"http_advertise"`
+	Peer          nodeText  `yaml:"peer"`
+	PeerAdvertise nodeText  `yaml:"peer_advertise"`
+	Local         nodeText  `yaml:"local"`
 	Memory        string    `yaml:"memory"`
 	Etcd          *etcdFile `yaml:"etcd"`
+	PatroniEtcd   *etcdFile `yaml:"patroni_etcd"`
 	Database      struct {
 		Password *secretSource `yaml:"password"`
 	} `yaml:"database"`
@@ -21,6 +23,7 @@ type file struct {
 
 	Acks        Acks             `yaml:"acks"`
 	OriginLimit *int             `yaml:"origin_limit"`
+	Copies      string           `yaml:"copies"`
 	Routing     keyspace.Routing `yaml:"routing"`
 	Tables      []Table          `yaml:"tables"`
 	Shards      []shardFile      `yaml:"shards"`
@@ -30,6 +33,7 @@ type shardFile struct {
 	// URL stands for a single member.
 	URL         string   `yaml:"url"`
 	Members     []Member `yaml:"members"`
+	Patroni     string   `yaml:"patroni"`
 	Acks        Acks     `yaml:"acks"`
 	OriginLimit *int     `yaml:"origin_limit"`
 }
@@ -43,10 +47,20 @@ type etcdFile struct {
 }
 
 type authFile struct {
-	Read  *secretSource `yaml:"read"`
-	Fill  *secretSource `yaml:"fill"`
-	Admin *secretSource `yaml:"admin"`
-	Peer  *secretSource `yaml:"peer"`
+	Read    *secretList `yaml:"read"`
+	Fill    *secretList `yaml:"fill"`
+	Admin   *secretList `yaml:"admin"`
+	Peer    *secretList `yaml:"peer"`
+	Metrics *secretList `yaml:"metrics"`
+}
+
+// secretList may be written as one secret, without the brackets.
+type secretList []secretSource
+
+// nodeText is a name or an address, in which ${NAME} stands for an environment variable.
+type nodeText struct {
+	Env   string `yaml:"env"`
+	Value string `yaml:"value"`
 }
 
 type tlsFile struct {

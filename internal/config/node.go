@@ -3,11 +3,13 @@ package config
 import (
 	"cmp"
 	"crypto/tls"
+	"fmt"
 	"math"
 	"net"
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,20 +19,27 @@ import (
 // nodeName is short enough that "freshet:NAME:stream" fits in PostgreSQL's application_name.
 var nodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)
 
+// hostName allows names, addresses of both kinds, and none.
+var hostName = regexp.MustCompile(`^[\w.:%-]*$`)
+
 func (d *document) node(f *file) *Node {
 	n := &Node{
 		Path:     d.path,
-		Name:     cmp.Or(f.Name, defaultName(f)),
-		Listen:   cmp.Or(f.Listen, DefaultListen),
-		HTTP:     cmp.Or(f.HTTP, DefaultHTTP),
-		Peer:     cmp.Or(f.Peer, DefaultPeer),
+		Name:     cmp.Or(d.expand("name", f.Name.text()), defaultName(f)),
+		Listen:   d.hostPort("listen", f.Listen, DefaultListen, DefaultListen),
+		HTTP:     d.hostPort("http", f.HTTP, DefaultHTTP, DefaultHTTP),
+		Peer:     d.hostPort("peer", f.Peer, DefaultPeer, DefaultPeer),
+		Local:    d.socketPath("local", f.Local),
+		file:     f,
 		Memory:   d.memory(f.Memory),
-		Etcd:     d.etcd(f.Etcd),
+		Etcd:     d.etcd("etcd", f.Etcd),
 		Auth:     d.auth(f.Auth, f.Etcd != nil),
 		TLS:      d.tls("tls", f.TLS, true),
 		password: d.secret("database.password", f.Database.Password),
 	}
+	n.PatroniEtcd = d.etcd("patroni_etcd", f.PatroniEtcd)
 	n.Spec, n.passwords = d.spec(f)
+	n.FromEnvironment = slices.Compact(d.environment)
 	if !nodeName.MatchString(n.Name) {
 		d.fail("name", "must be 1 to 48 letters, digits, dots, dashes or underscores")
 	}
@@ -42,16 +51,16 @@ func (d *document) node(f *file) *Node {
 		advertiseSetting, stated string
 		into                     *string
 	}{
-		{"listen", n.Listen, "advertise", f.Advertise, &n.Advertise},
-		{"http", n.HTTP, "http_advertise", f.HTTPAdvertise, &n.HTTPAdvertise},
-		{"peer", n.Peer, "peer_advertise", f.PeerAdvertise, &n.PeerAdvertise},
+		{"listen", n.Listen, "advertise", d.hostPort("advertise", f.Advertise, "", n.Listen), &n.Advertise},
+		{"http", n.HTTP, "http_advertise", d.hostPort("http_advertise", f.HTTPAdvertise, "", n.HTTP), &n.HTTPAdvertise},
+		{"peer", n.Peer, "peer_advertise", d.hostPort("peer_advertise", f.PeerAdvertise, "", n.Peer), &n.PeerAdvertise},
 	} {
 		host, port, ok := d.address(l.setting, l.addr)
 		if !ok {
 			continue
 		}
 		if !authenticated && !IsLoopback(host) {
-			d.fail(l.setting, "is not a loopback address, so the node needs auth: {read, fill, admin, peer}")
+			d.fail(l.setting, "is not a loopback address, so the node needs auth: {read, admin, peer}")
 		}
 		if other, taken := usedBy[l.addr]; taken && port != "0" {
 			d.fail(l.setting, "is the same address as "+other+"; give each its own port")
@@ -93,10 +102,10 @@ func (d *document) address(setting, addr string) (host, port string, ok bool) {
 	if err == nil {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
-	if err != nil {
+	if ok = err == nil && hostName.MatchString(host); !ok {
 		d.fail(setting, "must be HOST:PORT, such as "+DefaultListen)
 	}
-	return host, port, err == nil
+	return host, port, ok
 }
 
 // IsLoopback reports whether a host can only be this machine. Names other than localhost are
@@ -112,6 +121,20 @@ func isLoopbackAddr(addr string) bool {
 
 func isWildcard(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
 
+// maxSocketPath is what fits in the address of a Unix socket.
+const maxSocketPath = 107
+
+func (d *document) socketPath(setting string, stated nodeText) string {
+	path := d.expand(setting, stated.text())
+	if path == "" {
+		return ""
+	}
+	if path = d.resolve(path); len(path) > maxSocketPath {
+		d.fail(setting, fmt.Sprintf("is a path of %d bytes, and a socket's may have at most %d", len(path), maxSocketPath))
+	}
+	return path
+}
+
 func (d *document) memory(text string) int64 {
 	if text == "" {
 		return DefaultMemory
@@ -125,7 +148,7 @@ func (d *document) memory(text string) int64 {
 	return int64(size)
 }
 
-func (d *document) etcd(f *etcdFile) *Etcd {
+func (d *document) etcd(name string, f *etcdFile) *Etcd {
 	if f == nil {
 		return nil
 	}
@@ -133,21 +156,21 @@ func (d *document) etcd(f *etcdFile) *Etcd {
 		Endpoints: f.Endpoints,
 		Prefix:    strings.TrimRight(cmp.Or(f.Prefix, DefaultEtcdPrefix), "/"),
 		User:      f.User,
-		Password:  d.secret("etcd.password", f.Password),
-		TLS:       d.tls("etcd.tls", f.TLS, false),
+		Password:  d.secret(name+".password", f.Password),
+		TLS:       d.tls(name+".tls", f.TLS, false),
 	}
 	if len(f.Endpoints) == 0 {
-		d.fail("etcd.endpoints", "is missing; list etcd's client URLs, or remove etcd to run a single node")
+		d.fail(name+".endpoints", "is missing; list etcd's client URLs, or remove etcd to run a single node")
 	}
 	if (f.User == "") != (f.Password == nil) {
-		d.fail("etcd", "needs both user and password, or neither")
+		d.fail(name, "needs both user and password, or neither")
 	}
 	secure := f.TLS != nil || len(f.Endpoints) > 0 && strings.HasPrefix(f.Endpoints[0], "https:")
 	if secure && e.TLS == nil {
 		e.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
 	}
 	for i, endpoint := range f.Endpoints {
-		setting := indexed("etcd.endpoints", i)
+		setting := indexed(name+".endpoints", i)
 		switch u, err := url.Parse(endpoint); {
 		case err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Port() == "":
 			d.fail(setting, "must be a URL such as https://etcd1:2379")

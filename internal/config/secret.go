@@ -4,10 +4,14 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"time"
 )
 
 // Secret is a password that prints, logs and encodes as a placeholder.
@@ -24,6 +28,11 @@ func (s Secret) GoString() string { return s.String() }
 // MarshalText covers JSON, YAML and structured logs.
 func (s Secret) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
+// maxSecrets is how many one right may have at a time.
+const maxSecrets = 4
+
+var variableName = regexp.MustCompile(`^[A-Z_][A-Z0-9_]*$`)
+
 func (d *document) secret(setting string, source *secretSource) Secret {
 	if source == nil {
 		return ""
@@ -38,6 +47,10 @@ func (d *document) secret(setting string, source *secretSource) Secret {
 		}
 	case secretSource{Env: source.Env}:
 		value, missing = os.Getenv(source.Env), "the environment variable "+source.Env+" is not set"
+		if !variableName.MatchString(source.Env) {
+			missing = "env must name an environment variable that is set" // it may be the secret itself
+		}
+		d.environment = append(d.environment, setting)
 	case secretSource{File: source.File}:
 		text, err := readFile(d.resolve(source.File))
 		value = strings.TrimRight(strings.TrimPrefix(string(text), "\ufeff"), "\r\n")
@@ -54,6 +67,8 @@ func (d *document) secret(setting string, source *secretSource) Secret {
 	return Secret(value)
 }
 
+var unsharedSecret = Secret(rand.Text())
+
 // auth resolves the secrets. They come as a set, because a right without one would be open to
 // everyone, readers included.
 func (d *document) auth(f authFile, clustered bool) Auth {
@@ -61,27 +76,37 @@ func (d *document) auth(f authFile, clustered bool) Auth {
 	usedBy := map[Secret]string{}
 	for _, right := range []struct {
 		setting  string
-		source   *secretSource
-		into     *Secret
+		sources  *secretList
+		into     *Secrets
 		required bool
 	}{
 		{"auth.read", f.Read, &auth.Read, true},
-		{"auth.fill", f.Fill, &auth.Fill, true},
+		{"auth.fill", f.Fill, &auth.Fill, false},
 		{"auth.admin", f.Admin, &auth.Admin, true},
 		{"auth.peer", f.Peer, &auth.Peer, clustered},
+		{"auth.metrics", f.Metrics, &auth.Metrics, false},
 	} {
-		if right.source == nil && right.required && f != (authFile{}) {
-			d.fail(right.setting, "is missing; with auth, every right needs a secret of its own")
+		if right.sources == nil {
+			if right.required && f != (authFile{}) {
+				d.fail(right.setting, "is missing; with auth, every right needs a secret of its own")
+			}
+			continue
 		}
-		secret := d.secret(right.setting, right.source)
-		if other, shared := usedBy[secret]; shared && secret != "" {
-			d.fail(right.setting, "is the same as "+other+"; every right needs a secret of its own")
+		if count := len(*right.sources); count == 0 || count > maxSecrets {
+			d.fail(right.setting, fmt.Sprintf("must be a secret, or a list of 1 to %d", maxSecrets))
+			continue
 		}
-		usedBy[secret], *right.into = right.setting, secret
+		for _, source := range *right.sources {
+			secret := d.secret(right.setting, &source)
+			if other := usedBy[secret]; other != "" && other != right.setting && secret != "" {
+				d.fail(right.setting, "is the same as "+other+"; every right needs a secret of its own")
+			}
+			usedBy[secret], *right.into = right.setting, append(*right.into, secret)
+		}
 	}
-	if !clustered && auth.Peer == "" {
+	if !clustered && auth.Peer == nil {
 		// A single node has no peers, so nobody needs to know this one.
-		auth.Peer = Secret(rand.Text())
+		auth.Peer = Secrets{unsharedSecret}
 	}
 	return auth
 }
@@ -95,7 +120,11 @@ func (d *document) tls(setting string, f *tlsFile, server bool) *tls.Config {
 	case f.Cert != "" && f.Key != "":
 		pair, err := tls.LoadX509KeyPair(d.resolve(f.Cert), d.resolve(f.Key))
 		if err != nil {
-			d.fail(setting, "load cert and key: "+err.Error())
+			d.fail(setting, "load cert and key: "+withoutPath(err))
+		} else if now := time.Now(); now.After(pair.Leaf.NotAfter) {
+			d.fail(setting+".cert", "expired on "+pair.Leaf.NotAfter.Format(time.RFC3339)+"; renew it")
+		} else if now.Before(pair.Leaf.NotBefore) {
+			d.fail(setting+".cert", "is not valid until "+pair.Leaf.NotBefore.Format(time.RFC3339)+"; check this machine's clock")
 		}
 		config.Certificates = []tls.Certificate{pair}
 	case server || f.Cert != "" || f.Key != "":
@@ -108,6 +137,14 @@ func (d *document) tls(setting string, f *tlsFile, server bool) *tls.Config {
 		}
 	}
 	return config
+}
+
+// withoutPath leaves out the name of a file that was not found, since a key may have been pasted in its place.
+func withoutPath(err error) string {
+	if failed, ok := errors.AsType[*fs.PathError](err); ok && strings.Contains(failed.Path, "PRIVATE KEY") {
+		return "give the name of a file, not its content"
+	}
+	return err.Error()
 }
 
 // LoadCA reads a PEM file of certificates to trust.

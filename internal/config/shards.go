@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // Lengths are checked apart, since counted repeats of \pC compile to megabytes.
@@ -22,7 +23,17 @@ var (
 
 // spec returns the store's description, and the passwords that it took out of the URLs.
 func (d *document) spec(f *file) (Spec, map[string]Secret) {
-	spec := Spec{Routing: d.routing(f), Tables: d.tables(f.Tables)}
+	spec := Spec{Routing: d.routing(f), Tables: d.tables(f.Tables), Copies: d.copies(f.Copies)}
+	for i, t := range spec.Tables {
+		setting := indexed("tables", i) + ".routing"
+		if _, stated := d.lines[setting]; !stated {
+			continue
+		} else if t.Routing.By == "" {
+			d.fail(setting, "must say how this table's rows are spread, such as {by: hash, function: crc32}")
+		} else if err := spec.RoutingOf(t).Check(); err != nil {
+			d.fail(setting, err.Error())
+		}
+	}
 	if len(f.Shards) == 0 || len(f.Shards) > MaxShards {
 		d.fail("shards", fmt.Sprintf(`must list 1 to %d shards, such as [{url: "postgres://freshet@db/app"}]`, MaxShards))
 		return spec, nil
@@ -36,6 +47,9 @@ func (d *document) spec(f *file) (Spec, map[string]Secret) {
 	}
 	for i, shard := range f.Shards {
 		spec.Shards = append(spec.Shards, list.shard(i, shard))
+		if shard.Patroni != "" && f.Etcd == nil && f.PatroniEtcd == nil {
+			d.fail(indexed("shards", i)+".patroni", "needs Patroni's etcd; add patroni_etcd: {endpoints: [...]}")
+		}
 	}
 	return spec, list.passwords
 }
@@ -115,6 +129,12 @@ func (l shardList) shard(number int, f shardFile) Shard {
 		OriginLimit: l.originLimit(setting+".origin_limit", f.OriginLimit, l.limit),
 		Members:     f.Members,
 	}
+	if shard.Patroni = f.Patroni; f.Patroni != "" {
+		if !strings.HasPrefix(f.Patroni, "/") {
+			shard.Patroni = "/service/" + f.Patroni // Patroni's default namespace
+		}
+		shard.Patroni = path.Clean(shard.Patroni)
+	}
 	if f.URL != "" {
 		shard.Members = []Member{{URL: f.URL}}
 	}
@@ -126,8 +146,10 @@ func (l shardList) shard(number int, f shardFile) Shard {
 		return shard
 	case shard.Acks == AcksQuorum && len(shard.Members) < 2:
 		l.fail(setting, "acks: quorum needs at least 2 members; list the replicas, or use acks: primary")
-	case !slices.ContainsFunc(shard.Members, func(m Member) bool { return !m.Out }):
+	case shard.AllOut():
 		l.fail(setting, "every member is out, but the primary cannot be")
+	case !slices.ContainsFunc(shard.Members, func(m Member) bool { return !m.Out && !m.NeverPrimary }):
+		l.fail(setting, "every member in service is never_primary, but the primary cannot be")
 	}
 
 	names, servers := map[string]bool{}, map[string]bool{}
@@ -178,9 +200,11 @@ func (l shardList) url(setting string, text *string) (database, bool) {
 }
 
 // Server is the host and port in the member's URL, which tell it from the shard's other members.
-func (m Member) Server() string {
+func (m Member) Server() string { return cmp.Or(m.database().server, m.URL) }
+
+func (m Member) database() database {
 	_, _, db, _ := splitURL(m.URL) // it was checked when its file was loaded
-	return cmp.Or(db.server, m.URL)
+	return db
 }
 
 // splitURL's errors never quote the URL, as those of package url do.

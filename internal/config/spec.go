@@ -1,6 +1,11 @@
 package config
 
-import "github.com/freshet/freshet/internal/keyspace"
+import (
+	"slices"
+	"strings"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
 
 // Acks is the durability that the operator declares for a shard's acknowledged writes.
 type Acks string
@@ -8,7 +13,10 @@ type Acks string
 const (
 	// AcksPrimary assumes nothing beyond the primary's own disk.
 	AcksPrimary Acks = "primary"
-	// AcksQuorum declares that no write is acknowledged until two members hold it.
+	// AcksQuorum declares that no write is acknowledged until two members hold it, and that no
+	// promotion loses one. Proofs then need all members but one, so hits go on while any one is down,
+	// the primary too. It is off by default because no server can show how a failover will choose, and
+	// a false declaration gives stale reads. Turn it on wherever it is true. See journal/quorum.md.
 	AcksQuorum Acks = "quorum"
 )
 
@@ -17,6 +25,7 @@ const (
 type Spec struct {
 	Routing keyspace.Routing `json:"routing"`
 	Tables  []Table          `json:"tables"`
+	Copies  Copies           `json:"copies,omitzero"`
 	// Shards is indexed by shard number.
 	Shards []Shard `json:"shards"`
 }
@@ -27,10 +36,30 @@ type Table struct {
 	Name string `yaml:"name" json:"name"`
 	// Relation is the table's name as written in SQL, optionally qualified or quoted.
 	Relation string `yaml:"relation" json:"relation"`
-	// Columns limits the cached columns. Empty means all.
+	// Columns limits the cached columns, which saves memory, keeps the rest from readers, and lets
+	// others be added with no refill. It is off (empty) since a column that is left out is silently
+	// missing from rows. Set it for a table with large, private or generated columns. See journal/columns.md.
 	Columns []string `yaml:"columns" json:"columns,omitempty"`
 	// RouteBy is the key column that selects the bucket. Empty means the first.
 	RouteBy string `yaml:"route_by" json:"route_by,omitempty"`
+	// Routing, if set, takes the place of the store's for this table.
+	Routing TableRouting `yaml:"routing" json:"routing,omitzero"`
+}
+
+// TableRouting is the part of keyspace.Routing in which tables may differ. They all share the buckets.
+type TableRouting struct {
+	By       keyspace.Method `yaml:"by" json:"by"`
+	Function string          `yaml:"function" json:"function,omitempty"`
+	Bounds   []string        `yaml:"bounds" json:"bounds,omitempty"`
+}
+
+// RoutingOf returns how one of the tables' keys select their buckets.
+func (s Spec) RoutingOf(t Table) keyspace.Routing {
+	r := s.Routing
+	if own := t.Routing; own.By != "" {
+		r.By, r.Function, r.Bounds = own.By, own.Function, own.Bounds
+	}
+	return r
 }
 
 // Shard is a primary and its replicas, in any order.
@@ -39,6 +68,48 @@ type Shard struct {
 	// OriginLimit is the most keys that the members together may be asked for in a second.
 	OriginLimit int      `yaml:"origin_limit" json:"origin_limit"`
 	Members     []Member `yaml:"members" json:"members"`
+	// Patroni is the path of the shard's keys in Patroni's etcd. With it, reads go on while a member is
+	// down, under either Acks. It is off by default because it declares that nothing else promotes, and
+	// a promotion by hand would give stale reads. Set it wherever Patroni uses etcd. See journal/patroni.md.
+	Patroni string `yaml:"patroni" json:"patroni,omitempty"`
+}
+
+// InService reports whether a member of that name is listed, and not marked out.
+func (s Shard) InService(name string) bool {
+	return slices.ContainsFunc(s.Members, func(m Member) bool { return !m.Out && m.Named(name) })
+}
+
+// AllOut reports whether no member is in service, which cannot be true of a shard that has a primary.
+func (s Shard) AllOut() bool {
+	return !slices.ContainsFunc(s.Members, func(m Member) bool { return !m.Out })
+}
+
+// SameMembers reports whether two descriptions of a shard list the same URLs, in the same order.
+func (s Shard) SameMembers(other Shard) bool {
+	return slices.EqualFunc(s.Members, other.Members, func(a, b Member) bool { return a.URL == b.URL })
+}
+
+// byMajority reports whether a proof can do without some member that might be promoted.
+func (s Shard) byMajority() bool { return s.Acks == AcksQuorum || s.Patroni != "" }
+
+// Votes reports whether the advisory lock on a member counts towards the right to spend the origin limit.
+func (s Shard) Votes(member int) bool {
+	return !s.Members[member].Out && (s.byMajority() || !s.Members[member].NeverPrimary)
+}
+
+// Locks is how many of those locks a keeper needs. It is all of them where a proof needs all those members to answer anyway,
+// and otherwise a majority. Either way two keepers cannot both have enough, even while they disagree about which members are out.
+func (s Shard) Locks() int {
+	votes := 0
+	for i := range s.Members {
+		if s.Votes(i) {
+			votes++
+		}
+	}
+	if s.byMajority() {
+		return votes/2 + 1
+	}
+	return max(1, votes)
 }
 
 // Member is one PostgreSQL server.
@@ -47,8 +118,17 @@ type Member struct {
 	Name string `yaml:"name" json:"name"`
 	// URL reaches the server directly.
 	URL string `yaml:"url" json:"url"`
-	// FillURL is where fills go, such as a pooler in front of this server. It defaults to URL.
+	// FillURL sends fills through a pooler in front of this server, which bounds their connections. It
+	// defaults to URL, since a pooled fill takes three to five times as long. Set it if
+	// the server is short of connections. See journal/fill-url.md.
 	FillURL string `yaml:"fill_url" json:"fill_url"`
 	// Out is the operator's word that the server is not the primary and will not become it.
 	Out bool `yaml:"out" json:"out,omitempty"`
+	// NeverPrimary is the operator's word that this replica is never promoted. Reads then go on while it is down, and
+	// unlike one that is Out it still serves fills. It is off by default because a promotion out of the keepers' sight would
+	// give stale reads. Set it on a replica that nothing can promote, such as one with Patroni's nofailover tag. See journal/patroni.md.
+	NeverPrimary bool `yaml:"never_primary" json:"never_primary,omitempty"`
 }
+
+// Named reports whether a name is the member's. PostgreSQL compares standbys' names without regard to case.
+func (m Member) Named(name string) bool { return strings.EqualFold(m.Name, name) }

@@ -1,71 +1,56 @@
 package edge
 
-import (
-	"crypto/sha256"
-	"crypto/subtle"
-)
+import "github.com/freshet/freshet/internal/config"
 
-// Auth holds the secrets that clients show. The fill secret also allows reading.
-//
-// With no Read secret anyone may read. With no Fill secret nobody may fill, unless there is no
-// Read secret either, which suits loopback only.
-type Auth struct {
-	Read, Fill string
+// Auth gives the rights of whoever shows a secret. Its answers may change: see Server.CloseRevoked.
+type Auth interface {
+	Grants(shown string) config.Rights
+	// Off says that there are no secrets.
+	Off() bool
 }
 
-// right is what a connection may do. Each includes those before it.
-type right uint8
+func mayRead(auth Auth, password string) bool { return auth.Grants(password).Has(config.MayRead) }
 
-const (
-	mayGreet right = iota
-	mayRead
-	mayFill
-)
-
-// secrets are kept as digests, so that comparing takes the same time whatever their lengths.
-type secrets struct {
-	read, fill [sha256.Size]byte
-	hasFill    bool
-	// anonymous is the right of a connection that has shown nothing.
-	anonymous right
-}
-
-func newSecrets(auth Auth) secrets {
-	s := secrets{read: sha256.Sum256([]byte(auth.Read)), fill: sha256.Sum256([]byte(auth.Fill)), hasFill: auth.Fill != ""}
-	switch {
-	case auth == Auth{}:
-		s.anonymous = mayFill
-	case auth.Read == "":
-		s.anonymous = mayRead
+// authenticate lets the connection read if the password may, or else replies with an error.
+func (s *connection) authenticate(password []byte) bool {
+	auth := s.server.options.Auth
+	if auth.Off() && len(password) > 0 {
+		// Accepting it would let a client believe that the node is protected.
+		s.w.Error("WRONGPASS this node has no auth in its configuration: give no password, or set auth")
+		return false
 	}
-	return s
-}
-
-func (s *secrets) rightOf(password []byte) right {
-	digest := sha256.Sum256(password)
-	isRead := subtle.ConstantTimeCompare(digest[:], s.read[:]) == 1
-	isFill := subtle.ConstantTimeCompare(digest[:], s.fill[:]) == 1
-	switch {
-	case isFill && s.hasFill:
-		return mayFill
-	case isRead:
-		return max(mayRead, s.anonymous)
-	default:
-		return s.anonymous
-	}
-}
-
-// authenticate gives the session the password's right, or else replies with an error.
-func (s *session) authenticate(password []byte) bool {
-	if granted := s.server.secrets.rightOf(password); granted > mayGreet {
-		s.right = granted
+	if s.server.logIn(s, string(password)) {
+		s.mayRead = true
 		s.authBy.clear()
 		return true
 	}
-	s.server.counters.authFailures.Add(1)
-	s.w.Error("WRONGPASS the password is neither auth.read nor auth.fill of this node's configuration")
+	s.w.Error("WRONGPASS the password is not auth.read of this node's configuration")
 	if s.authFailures++; s.authFailures == maxAuthFailures {
 		s.ending = true
 	}
 	return false
+}
+
+// logIn reports whether a password may read, and if so remembers it for CloseRevoked. It checks under
+// the lock, so that a login with a secret that is being removed is either refused or found.
+func (s *Server) logIn(c *connection, password string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	granted := mayRead(s.options.Auth, password)
+	if granted {
+		s.passwords[c] = password
+	}
+	return granted
+}
+
+// CloseRevoked closes the connections whose secret Options.Auth no longer accepts, and returns how many.
+func (s *Server) CloseRevoked() (closed int) {
+	s.eachLink(func(c *connection, l link) {
+		if password, shown := s.passwords[c]; shown && !mayRead(s.options.Auth, password) {
+			delete(s.passwords, c)
+			l.abort()
+			closed++
+		}
+	})
+	return closed
 }

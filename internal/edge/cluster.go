@@ -9,44 +9,42 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/resp"
+	"github.com/freshet/freshet/internal/edge/resp"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 const slotMoving = "TRYAGAIN the key's slot is moving between nodes"
 
 func (s *Server) self() placement.NodeID { return placement.NodeID(s.options.Self) }
 
-// holders returns the slot's holders in the order that clients should prefer them. Both answer, so
+// holders returns the slot's owners in the order that clients should prefer them. Both answer, so
 // a mistake about who is silent does no harm.
 func (s *Server) holders(m *placement.Map, slot keyspace.Slot) []int {
 	silent := func(node int) bool {
 		id := m.Nodes[node].ID
 		return id != s.self() && s.options.Heard != nil && !s.options.Heard(id)
 	}
-	holders := m.Serving(slot)
+	holders := m.Owners(slot)
 	if len(holders) == 2 && silent(holders[0]) && !silent(holders[1]) {
 		return []int{holders[1], holders[0]}
 	}
 	return holders
 }
 
-// redirect returns the error for a slot that the cache does not hold.
+// redirect returns the error for a slot that this node does not hold: MOVED, or else TRYAGAIN.
 //
-// Nodes may disagree on who is in the cluster, but all rank a slot's candidates alike. So if this
-// node is a candidate and was passed over, the slot's holders outrank it, and a chain of
-// redirections only climbs. A node that is no candidate in its own map may still be first in
-// another's, and redirects only when it is about to close anyway.
+// Nodes may disagree on who is in the cluster, so MOVED must not send a client in a circle. All nodes rank a slot's
+// possible holders alike, and an active node redirects only to one that outranks it, so the chain ends. A joining or
+// removed node is outside that ranking, and says TRYAGAIN unless it is about to stop.
 func (s *Server) redirect(slot keyspace.Slot) string {
 	m := s.options.Topology()
 	holders := s.holders(m, slot)
 	self, listed := m.Index(s.self())
 	candidate := listed && m.Nodes[self].State != placement.Joining
-	if len(holders) == 0 || listed && slices.Contains(holders, self) || !candidate && !s.in(warning) {
+	if len(holders) == 0 || listed && m.Serves(self, slot) || !candidate && !s.in(warning) {
 		return slotMoving
 	}
-	s.counters.redirected.Add(1)
 	node := describeNode(m.Nodes[holders[0]])
 	return fmt.Sprintf("MOVED %d %s:%d", slot, node.host, node.port)
 }
@@ -113,7 +111,7 @@ func (l layout) led() [][]slotRange {
 	return led
 }
 
-func (s *session) cluster(args [][]byte) {
+func (s *connection) cluster(args [][]byte) {
 	self := redisID(s.server.self())
 	switch sub := word(args[1]); {
 	case sub == "slots":

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/freshet/freshet/internal/resp"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/resp"
+	"github.com/freshet/freshet/internal/edge/wire"
 )
 
 // command is a RESP command, described as COMMAND reports it.
@@ -22,7 +22,7 @@ type command struct {
 	flag              string
 	// greeting allows the command before authentication.
 	greeting bool
-	run      func(s *session, args [][]byte)
+	run      func(s *connection, args [][]byte)
 }
 
 // request is a parsed command.
@@ -42,35 +42,35 @@ const writeCommands = `set setex psetex setnx setrange getset getdel getex mset 
 
 func commandTable() map[string]*command {
 	commands := []command{
-		{name: "get", arity: 2, firstKey: 1, lastKey: 1, flag: "readonly", run: (*session).getCommand},
-		{name: "mget", arity: -2, firstKey: 1, lastKey: -1, flag: "readonly", run: (*session).mget},
-		{name: "exists", arity: -2, firstKey: 1, lastKey: -1, flag: "readonly", run: (*session).exists},
+		{name: "get", arity: 2, firstKey: 1, lastKey: 1, flag: "readonly", run: (*connection).getCommand},
+		{name: "mget", arity: -2, firstKey: 1, lastKey: -1, flag: "readonly", run: (*connection).mget},
+		{name: "exists", arity: -2, firstKey: 1, lastKey: -1, flag: "readonly", run: (*connection).exists},
 		// Redis lists these with movable keys, which costs redis-py a round trip for each call.
-		{name: "fcall_ro", arity: -3, firstKey: 3, lastKey: 3, flag: "readonly", run: (*session).fcall},
-		{name: "fcall", arity: -3, firstKey: 3, lastKey: 3, flag: "readonly", run: (*session).fcall},
+		{name: "fcall_ro", arity: -3, firstKey: 3, lastKey: 3, flag: "readonly", run: (*connection).fcall},
+		{name: "fcall", arity: -3, firstKey: 3, lastKey: 3, flag: "readonly", run: (*connection).fcall},
 
-		{name: "hello", arity: -1, greeting: true, run: (*session).hello},
-		{name: "auth", arity: -2, greeting: true, run: (*session).auth},
-		{name: "quit", arity: -1, greeting: true, run: (*session).quit},
-		{name: strings.ToLower(wire.Command), arity: -2, greeting: true, run: (*session).upgrade},
-		{name: "ping", arity: -1, run: (*session).ping},
-		{name: "echo", arity: 2, run: (*session).ping},
-		{name: "select", arity: 2, run: (*session).selectDatabase},
-		{name: "client", arity: -2, run: (*session).client},
-		{name: "info", arity: -1, run: (*session).info},
-		{name: "config", arity: -2, run: (*session).config},
-		{name: "command", arity: -1, run: (*session).describeCommands},
-		{name: "cluster", arity: -2, run: (*session).cluster},
+		{name: "hello", arity: -1, greeting: true, run: (*connection).hello},
+		{name: "auth", arity: -2, greeting: true, run: (*connection).auth},
+		{name: "quit", arity: -1, greeting: true, run: (*connection).quit},
+		{name: strings.ToLower(wire.Command), arity: -2, greeting: true, run: (*connection).upgrade},
+		{name: "ping", arity: -1, run: (*connection).ping},
+		{name: "echo", arity: 2, run: (*connection).ping},
+		{name: "select", arity: 2, run: (*connection).selectDatabase},
+		{name: "client", arity: -2, run: (*connection).client},
+		{name: "info", arity: -1, run: (*connection).info},
+		{name: "config", arity: -2, run: (*connection).config},
+		{name: "command", arity: -1, run: (*connection).describeCommands},
+		{name: "cluster", arity: -2, run: (*connection).cluster},
 		// Both holders of a slot always answer, so these change nothing.
-		{name: "readonly", arity: 1, run: (*session).ok},
-		{name: "readwrite", arity: 1, run: (*session).ok},
-		{name: "asking", arity: 1, run: (*session).ok},
+		{name: "readonly", arity: 1, run: (*connection).ok},
+		{name: "readwrite", arity: 1, run: (*connection).ok},
+		{name: "asking", arity: 1, run: (*connection).ok},
 
-		{name: "flushall", arity: -1, flag: "write", run: (*session).refuseWrite},
-		{name: "flushdb", arity: -1, flag: "write", run: (*session).refuseWrite},
+		{name: "flushall", arity: -1, flag: "write", run: (*connection).refuseWrite},
+		{name: "flushdb", arity: -1, flag: "write", run: (*connection).refuseWrite},
 	}
 	for name := range strings.FieldsSeq(writeCommands) {
-		commands = append(commands, command{name: name, arity: -1, firstKey: 1, lastKey: 1, flag: "write", run: (*session).refuseWrite})
+		commands = append(commands, command{name: name, arity: -1, firstKey: 1, lastKey: 1, flag: "write", run: (*connection).refuseWrite})
 	}
 	// Clients send names in one case or the other, so most look-ups need no conversion.
 	table := make(map[string]*command)
@@ -102,7 +102,7 @@ func (c *command) keys(args [][]byte) [][]byte {
 }
 
 // runCommands runs a batch of commands, and returns the bytes used.
-func (s *session) runCommands(input []byte) (used int) {
+func (s *connection) runCommands(input []byte) (used int) {
 	if err := s.parseCommands(input); err != nil {
 		s.garbled(err)
 		return 0
@@ -110,8 +110,8 @@ func (s *session) runCommands(input []byte) (used int) {
 	s.expectKeys()
 
 	ran := 0
-	// What follows an upgrade is not RESP, and a change of right changes the size limit.
-	for right := s.right; ran < len(s.work.requests) && !s.ending && s.frames == nil && s.right == right; ran++ {
+	// What follows an upgrade is not RESP, and a login changes the size limit.
+	for mayRead := s.mayRead; ran < len(s.work.requests) && !s.ending && s.frames == nil && s.mayRead == mayRead; ran++ {
 		if s.paused = s.full(); s.paused {
 			break
 		}
@@ -125,9 +125,9 @@ func (s *session) runCommands(input []byte) (used int) {
 
 // parseCommands fills the workspace with a batch. It reports an error only in the first request:
 // a later one will be first in its turn.
-func (s *session) parseCommands(input []byte) error {
+func (s *connection) parseCommands(input []byte) error {
 	limit := maxRequestBytes
-	if s.right == mayGreet {
+	if !s.mayRead {
 		limit = maxGreetingBytes
 	}
 	work := s.work
@@ -157,7 +157,7 @@ func (s *session) parseCommands(input []byte) error {
 }
 
 // expectKeys lets the cache overlap the memory stalls of a batch's keys. It comes before any try.
-func (s *session) expectKeys() {
+func (s *connection) expectKeys() {
 	work := s.work
 	work.batch.Expect(work.keys)
 	work.read.Batch = cmp.Or(s.sharedBatch, &work.batch)
@@ -165,10 +165,10 @@ func (s *session) expectKeys() {
 
 const noAuth = "NOAUTH Authentication required: give the client this node's auth.read secret as its password"
 
-func (s *session) runCommand(c *command, args [][]byte) {
+func (s *connection) runCommand(c *command, args [][]byte) {
 	switch {
 	case len(args) == 0:
-	case s.right == mayGreet && (c == nil || !c.greeting):
+	case !s.mayRead && (c == nil || !c.greeting):
 		s.w.Error(noAuth)
 	case c == nil:
 		s.w.Error("ERR unknown command '" + word(args[0]) + "': Freshet reads rows with GET, MGET, EXISTS and FCALL_RO")
@@ -180,8 +180,7 @@ func (s *session) runCommand(c *command, args [][]byte) {
 }
 
 // garbled ends a connection whose next request cannot be found.
-func (s *session) garbled(err error) {
-	s.server.counters.garbled.Add(1)
+func (s *connection) garbled(err error) {
 	s.server.options.Logger.Debug("closing a client's connection", "error", err)
 	if s.frames == nil {
 		s.w.Error("ERR Protocol error: " + err.Error())
@@ -189,19 +188,19 @@ func (s *session) garbled(err error) {
 	s.ending = true
 }
 
-func (s *session) ok([][]byte) { s.w.Simple("OK") }
+func (s *connection) ok([][]byte) { s.w.Simple("OK") }
 
 // refuseWrite avoids the code READONLY, on which clients reconnect and try again.
-func (s *session) refuseWrite([][]byte) {
+func (s *connection) refuseWrite([][]byte) {
 	s.w.Error("ERR Freshet is a read cache: writes go to the database, and the cache follows them")
 }
 
-func (s *session) unknownSubcommand(args [][]byte) {
+func (s *connection) unknownSubcommand(args [][]byte) {
 	s.w.Error("ERR unknown subcommand or wrong arguments for '" + word(args[0]) + " " + word(args[1]) + "'")
 }
 
 // describeCommands serves COMMAND, from which clients learn where the keys are.
-func (s *session) describeCommands(args [][]byte) {
+func (s *connection) describeCommands(args [][]byte) {
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(s.server.commands)), func(name string) bool {
 		return name != s.server.commands[name].name
 	})

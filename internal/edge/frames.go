@@ -2,62 +2,55 @@ package edge
 
 import (
 	"fmt"
-	"maps"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
-// frameState is what a session keeps for the Go client's protocol.
+// frameState is what a connection keeps for the Go client's protocol.
 type frameState struct {
-	// leases holds when each was sent. Only these can be completed on this connection.
-	leases map[leaseKey]clock.Instant
-	swept  clock.Instant
-	// told is the placement that the client last heard of.
+	// told is the placement that the client last heard of, and copies how many it was told to count on.
 	told   *placement.Map
+	copies int
 	warned bool
+	// clock is the last reading that the client was sent.
+	clock clock.Instant
 }
-
-type leaseKey struct {
-	id    origin.LeaseID
-	shard keyspace.Shard
-	key   string
-}
-
-func keyOf(lease origin.Lease) leaseKey { return leaseKey{lease.ID, lease.Shard, lease.Key} }
 
 // upgrade serves FRESHET version [password].
-func (s *session) upgrade(args [][]byte) {
+func (s *connection) upgrade(args [][]byte) {
 	switch {
 	case string(args[1]) != wire.Version:
 		s.w.Error("NOPROTO this node speaks version " + wire.Version + " of the Go client's protocol")
 	case len(args) > 3 || len(s.queue.replies) > 0:
 		s.w.Error("ERR usage: FRESHET version [password], with no read outstanding")
 	case len(args) == 3 && !s.authenticate(args[2]):
-	case s.right == mayGreet:
+	case !s.mayRead:
 		s.w.Error(noAuth)
 	default:
-		accepted := wire.ReplyRead
-		if s.right == mayFill {
-			accepted = wire.ReplyFill
-		}
-		s.out.Buf = append(s.out.Buf, accepted...)
-		s.frames = &frameState{leases: make(map[leaseKey]clock.Instant)}
+		s.out.Buf = append(s.out.Buf, wire.Reply...)
+		s.frames = new(frameState)
 		s.announce()
 	}
 }
 
+// SetOwnersOnly says whether Go clients are told of two copies, however many there are.
+func (s *Server) SetOwnersOnly(on bool) { s.ownersOnly.Store(on) }
+
 // announce tells the client of a new placement or of a drain.
-func (s *session) announce() {
-	if current := s.server.options.Topology(); current != s.frames.told {
-		if s.frames.told == nil || current.Version != s.frames.told.Version {
-			s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: current.Nodes})
+func (s *connection) announce() {
+	current := s.server.options.Topology()
+	copies := current.Copies
+	if s.server.ownersOnly.Load() {
+		copies = placement.Owners
+	}
+	if told := s.frames.told; current != told || copies != s.frames.copies {
+		if told == nil || current.Version != told.Version || copies != s.frames.copies {
+			s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: current.Nodes, Copies: copies})
 		}
-		s.frames.told = current
+		s.frames.told, s.frames.copies = current, copies
 	}
 	if !s.frames.warned && s.server.in(warning) {
 		s.frames.warned = true
@@ -66,7 +59,7 @@ func (s *session) announce() {
 }
 
 // runFrames runs a batch of gets, or one other frame, and returns the bytes used.
-func (s *session) runFrames(input []byte) int {
+func (s *connection) runFrames(input []byte) int {
 	if s.paused = s.full(); s.paused {
 		return 0
 	}
@@ -76,14 +69,14 @@ func (s *session) runFrames(input []byte) int {
 	frame, size, err := wire.Next(input)
 	switch {
 	case err != nil:
-	case size > wire.MaxGetBytes && (frame.Kind != wire.KindStore || s.right < mayFill):
+	case size > wire.MaxGetBytes:
 		err = fmt.Errorf("a frame of %d bytes is too large", size)
 	case size > len(input):
 		return 0
 	case frame.Kind == wire.KindPing:
+		s.shedByClient(uint64(wire.ParsePing(frame.Body)))
+		s.tellClock()
 		s.out.Buf = wire.AppendEmpty(s.out.Buf, wire.KindPong)
-	case frame.Kind == wire.KindStore && s.right == mayFill:
-		err = s.store(frame.Body)
 	default:
 		err = fmt.Errorf("a frame of kind %d is malformed or not allowed", frame.Kind)
 	}
@@ -96,7 +89,7 @@ func (s *session) runFrames(input []byte) int {
 }
 
 // runGets runs the well-formed gets at the start of input, and returns the bytes used.
-func (s *session) runGets(input []byte) (used int) {
+func (s *connection) runGets(input []byte) (used int) {
 	work := s.work
 	work.keys = work.keys[:0]
 	for at := 0; len(work.keys) < prefetchBatch; {
@@ -117,75 +110,58 @@ func (s *session) runGets(input []byte) (used int) {
 	return s.countGets(ran)
 }
 
-func (s *session) get(get *wire.Get) {
-	if answer := s.try(get.Key, get.Token, cache.Mode(get.Mode)); answer != nil {
+// shedByClient counts reads that never came, so that an overload shows here all the same.
+func (s *connection) shedByClient(reads uint64) {
+	if reads > 0 {
+		s.losingUntil = s.now.Add(losingTime)
+		s.server.counters.shed.Add(reads)
+		s.server.options.Meter.Shed(reads)
+	}
+}
+
+// tellClock lets the client notice a pause that this machine's clock did not count.
+func (s *connection) tellClock() {
+	if s.frames.clock != s.now {
+		s.frames.clock = s.now
+		s.out.Buf = wire.AppendClock(s.out.Buf, s.now)
+	}
+}
+
+func (s *connection) get(get *wire.Get) {
+	s.tellClock()
+	if answer := s.try(get.Key, get.Token, get.Mode); answer != nil {
 		s.sendAnswer(get.ID, s.now, answer)
 		answer.Return()
 		return
 	}
+	if s.misses >= missesPerTurn {
+		s.losingUntil = s.now.Add(losingTime)
+		refusal, m := s.server.shed("this node has too little CPU time for its misses"), s.server.options.Meter
+		m.End(m.Begin(get.Key, get.Mode, s.now), refusal.Status, refusal.Cause)
+		s.sendAnswer(get.ID, s.now, &refusal)
+		return
+	}
 	s.out.Buf = wire.AppendPending(s.out.Buf, get.ID)
-	s.await(&waiter{id: get.ID, fills: get.Fills && s.right == mayFill, arrived: s.now}, min(get.Wait, maxWait))
+	s.await(&waiter{id: get.ID, arrived: s.now}, min(get.Wait, maxWait), get.Lot)
 }
 
 // sendAnswer counts freshness from the get's arrival. The client counts it from when it sent the
 // get, which is earlier, and so errs on the safe side.
-func (s *session) sendAnswer(id wire.ID, arrived clock.Instant, answer *cache.Answer) {
+func (s *connection) sendAnswer(id wire.ID, arrived clock.Instant, answer *cache.Answer) {
 	frame := wire.Answer{
 		ID:     id,
-		Status: wire.Status(answer.Status),
+		Status: answer.Status,
 		Fresh:  answer.FreshUntil.Sub(arrived),
 		Token:  answer.Token,
 		Row:    answer.Row,
 		Reason: answer.Reason,
 	}
-	if s.maySplice(answer) {
-		s.out.Buf = wire.AppendAnswerHead(s.out.Buf, &frame)
-		s.splice(len(s.out.Buf), answer.Row)
-		return
-	}
 	s.out.Buf = wire.AppendAnswer(s.out.Buf, &frame)
 }
 
-func (s *session) sendFrames(answered []*waiter, leases []origin.Lease) {
-	for _, lease := range leases {
-		s.sendLease(lease)
-	}
+func (s *connection) sendFrames(answered []*waiter) {
 	for _, w := range answered {
 		s.sendAnswer(w.id, w.arrived, &w.answer)
 		s.dismiss(w)
 	}
-}
-
-func (s *session) sendLease(lease origin.Lease) {
-	f := s.frames
-	if s.now.Sub(f.swept) > maxWait {
-		f.swept = s.now
-		maps.DeleteFunc(f.leases, func(_ leaseKey, sent clock.Instant) bool { return s.now.Sub(sent) > maxWait })
-	}
-	if len(f.leases) >= maxLeases {
-		s.server.failLease(lease, "the client holds too many leases")
-		return
-	}
-	f.leases[keyOf(lease)] = s.now
-	s.out.Buf = wire.AppendLease(s.out.Buf, lease)
-}
-
-// store ignores a lease that it does not know, which may only have been completed very late.
-func (s *session) store(body []byte) error {
-	lease, fill, err := wire.ParseStore(body)
-	if err != nil {
-		return err
-	}
-	if _, sent := s.frames.leases[keyOf(lease)]; sent {
-		delete(s.frames.leases, keyOf(lease))
-		s.server.options.Cache.Store(s.now, lease, fill)
-	}
-	return nil
-}
-
-func (s *session) failLeases() {
-	for lease := range s.frames.leases {
-		s.server.failLease(origin.Lease{ID: lease.id, Shard: lease.shard, Key: lease.key}, clientGone)
-	}
-	clear(s.frames.leases)
 }

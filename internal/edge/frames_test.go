@@ -1,37 +1,22 @@
 package edge
 
 import (
-	"bytes"
 	"encoding/binary"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
-var withSecrets = Options{Auth: Auth{Read: "reader", Fill: "filler"}}
-
-var someLease = origin.Lease{ID: 7, Shard: 1, Key: "miss:1"}
-
-// takeLease has the cache send c a lease for a read of its own.
-func (h *harness) takeLease(c *client) awaited {
-	h.t.Helper()
-	c.write(getFrame(1, someLease.Key))
-	c.frame(wire.KindPending)
-	read := receive(h.t, h.awaited)
-	if !read.Fills() {
-		h.t.Fatal("the client cannot fill")
-	}
-	read.Lease(someLease)
-	c.frame(wire.KindLease)
-	return read
-}
+var withSecrets = Options{Auth: config.Auth{Read: config.Secrets{"reader"}, Fill: config.Secrets{"filler"}}}
 
 func TestAWaitingReadDoesNotDelayHits(t *testing.T) {
 	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
-		c := h.dialFrames("", wire.ReplyFill)
+		c := h.dialFrames("", wire.Reply)
 		c.write(append(getFrame(1, "miss:1"), getFrame(2, "hit:2")...))
 		c.frame(wire.KindPending)
 		if got := c.answer(); got.ID != 2 || string(got.Row) != "hit:2" || got.Fresh != time.Second {
@@ -50,76 +35,40 @@ func TestAWaitingReadDoesNotDelayHits(t *testing.T) {
 
 func TestMissesPastTheLimitAreRefusedAndHitsGoOn(t *testing.T) {
 	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
-		c := h.dialFrames("", wire.ReplyFill)
-		c.write(bytes.Repeat(getFrame(1, "miss:1"), maxWaitingReads+1))
-		for range maxWaitingReads + 1 {
+		c := h.dialFrames("", wire.Reply)
+		long := "miss:" + strings.Repeat("x", 1000)
+		for taken := 0; h.Stats().Shed == 0; taken++ {
+			if taken > waitingBytes/waiterBytes {
+				t.Fatal("there is no limit")
+			}
+			c.write(getFrame(1, long))
 			c.frame(wire.KindPending)
+			if len(h.awaited) > 0 {
+				<-h.awaited
+			}
 		}
-		if got := c.answer(); got.Status != wire.Refused {
-			t.Fatalf("the last miss is %+v", got)
+		if got := c.answer(); got.Status != read.Refused || h.Stats().Waiting <= maxWaitingReads {
+			t.Fatalf("with %d waiting, the last miss is %+v", h.Stats().Waiting, got)
 		}
 		c.write(getFrame(2, "hit:2"))
-		if got := c.answer(); got.Status != wire.Found {
+		if got := c.answer(); got.Status != read.Found {
 			t.Fatalf("the hit is %+v", got)
 		}
 	})
 }
 
-func TestOnlyTheConnectionThatWasSentALeaseCompletesItOnce(t *testing.T) {
-	onBothLinks(t, withSecrets, func(t *testing.T, h *harness) {
-		holder, other := h.dialFrames("filler", wire.ReplyFill), h.dialFrames("filler", wire.ReplyFill)
-		h.takeLease(holder)
-		store := func(c *client, lease origin.Lease, row string) {
-			c.write(wire.AppendEmpty(wire.AppendStore(nil, lease, origin.Fill{Outcome: origin.Found, Row: []byte(row)}), wire.KindPing))
-			c.frame(wire.KindPong)
-		}
-		store(other, someLease, "another connection's")
-		store(holder, origin.Lease{ID: someLease.ID, Shard: someLease.Shard, Key: "miss:2"}, "another key's")
-		store(holder, someLease, string(bigRow))
-		store(holder, someLease, "a second")
-		if got := receive(t, h.stored); !bytes.Equal(got.fill.Row, bigRow) || len(h.stored) > 0 {
-			t.Fatalf("stored %.30q and %d more", got.fill.Row, len(h.stored))
-		}
-	})
-}
-
-func TestAReaderCannotFill(t *testing.T) {
-	onBothLinks(t, withSecrets, func(t *testing.T, h *harness) {
-		c := h.dialFrames("reader", wire.ReplyRead)
-		c.write(getFrame(1, "miss:1"))
-		c.frame(wire.KindPending)
-		if receive(t, h.awaited).Fills() {
-			t.Error("a reader is offered leases")
-		}
-		c.write(wire.AppendStore(nil, someLease, origin.Fill{Outcome: origin.Absent}))
+func TestNoClientCanStoreARow(t *testing.T) {
+	onBothLinks(t, withSecrets, func(_ *testing.T, h *harness) {
+		const retiredStore wire.Kind = 5
+		c := h.dialFrames("filler", wire.Reply)
+		c.write(wire.AppendEmpty(nil, retiredStore))
 		c.expectEnd()
-		if len(h.stored) > 0 {
-			t.Error("a reader stored a row")
-		}
-	})
-}
-
-func TestAClosedConnectionFailsItsLeases(t *testing.T) {
-	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
-		c := h.dialFrames("", wire.ReplyFill)
-		read := h.takeLease(c)
-		_ = c.Close()
-		if got := receive(t, h.stored); got.lease != someLease || got.fill.Outcome != origin.Failed {
-			t.Fatalf("stored %+v", got)
-		}
-		if read.Fills() {
-			t.Error("a closed connection is offered leases")
-		}
-		read.Lease(origin.Lease{ID: 8})
-		if got := receive(t, h.stored); got.lease.ID != 8 || got.fill.Outcome != origin.Failed {
-			t.Fatalf("for a lease that came late, stored %+v", got)
-		}
 	})
 }
 
 func TestAnOversizedGetIsRefusedFromItsHeader(t *testing.T) {
 	onBothLinks(t, Options{}, func(_ *testing.T, h *harness) {
-		c := h.dialFrames("", wire.ReplyFill)
+		c := h.dialFrames("", wire.Reply)
 		c.write(append(binary.LittleEndian.AppendUint32(nil, 1<<20), byte(wire.KindGet)))
 		c.expectEnd()
 	})
@@ -127,10 +76,43 @@ func TestAnOversizedGetIsRefusedFromItsHeader(t *testing.T) {
 
 func TestAnIdleClientHearsOfANewPlacement(t *testing.T) {
 	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
-		c := h.dialFrames("", wire.ReplyFill)
+		c := h.dialFrames("", wire.Reply)
 		h.topology.Store(placement.New(activeNodes(5)))
 		if got, err := wire.ParseTopology(c.frame(wire.KindTopology)); len(got.Nodes) != 5 || got.Self != "node0" {
 			t.Fatalf("got %+v, %v", got, err)
+		}
+	})
+}
+
+func TestAClientIsToldOfTwoCopiesWhileMoreDoNotFit(t *testing.T) {
+	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
+		c := h.dialFrames("", wire.Reply)
+		expect := func(copies int) {
+			t.Helper()
+			c.write(wire.AppendEmpty(nil, wire.KindPing))
+			if got, err := wire.ParseTopology(c.frame(wire.KindTopology)); got.Copies != copies {
+				t.Fatalf("got %+v, %v; want %d copies", got, err, copies)
+			}
+			c.frame(wire.KindPong)
+		}
+		h.topology.Store(placement.NewWithCopies(activeNodes(5), 4))
+		expect(4)
+		h.SetOwnersOnly(true)
+		expect(placement.Owners)
+		h.SetOwnersOnly(false)
+		expect(4)
+	})
+}
+
+func TestTheCacheIsToldWhoseAMissIs(t *testing.T) {
+	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
+		h.dialFrames("", wire.Reply).write(wire.AppendGet(nil, &wire.Get{Wait: time.Second, Key: []byte("miss:1"), Lot: 7}))
+		framed := receive(t, h.awaited)
+		h.dial().send("MGET miss:2 miss:3", "GET miss:4")
+		first, second, lone := receive(t, h.awaited), receive(t, h.awaited), receive(t, h.awaited)
+		if framed.asker.Lot != 7 || framed.asker.Client == 0 || framed.asker.Client == first.asker.Client ||
+			first.asker.Lot == 0 || first.asker != second.asker || lone.asker != (read.Asker{Client: first.asker.Client}) || lone.waiting != 2 {
+			t.Errorf("got %+v, then %+v, %+v and %+v", framed, first, second, lone)
 		}
 	})
 }

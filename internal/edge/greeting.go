@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/freshet/freshet/internal/resp"
+	"github.com/freshet/freshet/internal/edge/resp"
 )
 
 // redisVersion is what clients are told, since they choose commands by it. Version 7 has FCALL_RO.
@@ -12,7 +12,7 @@ import (
 const redisVersion = "7.2.0"
 
 // hello serves HELLO [version [AUTH user password] [SETNAME name]].
-func (s *session) hello(args [][]byte) {
+func (s *connection) hello(args [][]byte) {
 	version := s.w.Version
 	if len(args) > 1 {
 		switch string(args[1]) {
@@ -40,7 +40,7 @@ func (s *session) hello(args [][]byte) {
 			return
 		}
 	}
-	if s.right == mayGreet {
+	if !s.mayRead {
 		s.w.Error(noAuth)
 		return
 	}
@@ -55,7 +55,7 @@ func (s *session) hello(args [][]byte) {
 }
 
 // auth serves AUTH [user] password. The password alone decides the right.
-func (s *session) auth(args [][]byte) {
+func (s *connection) auth(args [][]byte) {
 	if len(args) > 3 {
 		s.w.Error("ERR usage: AUTH [user] password")
 	} else if s.authenticate(args[len(args)-1]) {
@@ -63,13 +63,13 @@ func (s *session) auth(args [][]byte) {
 	}
 }
 
-func (s *session) quit(args [][]byte) {
+func (s *connection) quit(args [][]byte) {
 	s.ok(args)
 	s.ending = true
 }
 
 // ping serves PING and ECHO.
-func (s *session) ping(args [][]byte) {
+func (s *connection) ping(args [][]byte) {
 	if len(args) == 1 {
 		s.w.Simple("PONG")
 	} else {
@@ -77,7 +77,7 @@ func (s *session) ping(args [][]byte) {
 	}
 }
 
-func (s *session) selectDatabase(args [][]byte) {
+func (s *connection) selectDatabase(args [][]byte) {
 	if string(args[1]) == "0" {
 		s.ok(args)
 	} else {
@@ -85,9 +85,9 @@ func (s *session) selectDatabase(args [][]byte) {
 	}
 }
 
-func (s *session) setName(name []byte) { s.name = string(name[:min(len(name), maxNameBytes)]) }
+func (s *connection) setName(name []byte) { s.name = string(name[:min(len(name), maxNameBytes)]) }
 
-func (s *session) client(args [][]byte) {
+func (s *connection) client(args [][]byte) {
 	switch sub := word(args[1]); {
 	case sub == "id":
 		s.w.Int(s.id)
@@ -120,7 +120,7 @@ func tracksNothing(options [][]byte) bool {
 }
 
 // info sends every section, whichever was asked for.
-func (s *session) info([][]byte) {
+func (s *connection) info([][]byte) {
 	stats := s.server.Stats()
 	s.w.Text(fmt.Sprintf("# Server\r\nredis_version:%s\r\nserver_name:freshet\r\nredis_mode:cluster\r\nrun_id:%s\r\n\r\n"+
 		"# Clients\r\nconnected_clients:%d\r\nmaxclients:%d\r\n\r\n"+
@@ -132,7 +132,7 @@ func (s *session) info([][]byte) {
 }
 
 // config serves CONFIG GET for the settings that tools ask about when they start.
-func (s *session) config(args [][]byte) {
+func (s *connection) config(args [][]byte) {
 	if word(args[1]) != "get" {
 		s.unknownSubcommand(args)
 		return

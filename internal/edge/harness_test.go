@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/resp"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/resp"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 // patience only bounds how long a failing test hangs.
@@ -27,9 +27,9 @@ const patience = 20 * time.Second
 
 var bigRow = bytes.Repeat([]byte("x"), 1<<20)
 
-// wideRow appends a row that is large enough to be spliced, and differs by key and by place.
+// wideRow appends a row that fills the output by itself, and differs by key and by place.
 func wideRow(dst, key []byte) []byte {
-	for i := int64(0); len(dst) < minSpliceBytes; i++ {
+	for i := int64(0); len(dst) < maxUnsentBytes; i++ {
 		dst = strconv.AppendInt(append(dst, key...), i, 10)
 	}
 	return dst
@@ -40,7 +40,6 @@ func wideRow(dst, key []byte) []byte {
 type scriptedCache struct {
 	tries   atomic.Int64
 	awaited chan awaited
-	stored  chan stored
 }
 
 type awaited struct {
@@ -48,17 +47,14 @@ type awaited struct {
 	key     string
 	arrived clock.Instant
 	wait    time.Duration
+	asker   read.Asker
+	waiting int
 }
 
 func (a awaited) found() { a.Answer(cache.Answer{Row: []byte(a.key), Token: []byte("later")}) }
 
-type stored struct {
-	lease origin.Lease
-	fill  origin.Fill
-}
-
 func newScriptedCache() *scriptedCache {
-	return &scriptedCache{awaited: make(chan awaited, 2*maxWaitingReads), stored: make(chan stored, 16)}
+	return &scriptedCache{awaited: make(chan awaited, 2*maxWaitingReads)}
 }
 
 func (c *scriptedCache) Try(read *cache.Read, answer *cache.Answer) bool {
@@ -95,11 +91,7 @@ func (c *scriptedCache) Try(read *cache.Read, answer *cache.Answer) bool {
 }
 
 func (c *scriptedCache) Await(now clock.Instant, read *cache.Read, deadline clock.Instant, caller cache.Caller) {
-	c.awaited <- awaited{caller, string(read.Key), read.Arrived, deadline.Sub(now)}
-}
-
-func (c *scriptedCache) Store(_ clock.Instant, lease origin.Lease, fill origin.Fill) {
-	c.stored <- stored{lease, fill}
+	c.awaited <- awaited{caller, string(read.Key), read.Arrived, deadline.Sub(now), read.Asker, read.Waiting}
 }
 
 func activeNodes(count int) []placement.Node {
@@ -223,6 +215,9 @@ func newClient(t testing.TB, conn net.Conn) *client {
 	return &client{t, conn, bufio.NewReader(conn)}
 }
 
+// renew gives each reply its own time to come, since a test may take thousands.
+func (c *client) renew() { _ = c.SetDeadline(time.Now().Add(patience)) }
+
 func encode(commands ...string) []byte {
 	var w resp.Writer
 	for _, command := range commands {
@@ -277,6 +272,7 @@ func readReply(r *bufio.Reader) (string, error) {
 func (c *client) expect(wants ...string) {
 	c.t.Helper()
 	for _, want := range wants {
+		c.renew()
 		got, err := readReply(c.replies)
 		prefix, open := strings.CutSuffix(want, "...")
 		if err != nil || got != want && (!open || !strings.HasPrefix(got, prefix)) {
@@ -314,9 +310,13 @@ func (c *client) frame(want wire.Kind) []byte {
 	buffer := make([]byte, size)
 	_, readErr := io.ReadFull(c.replies, buffer)
 	frame, _, err := wire.Next(buffer)
+	if frame.Kind == wire.KindClock && want != wire.KindClock {
+		return c.frame(want)
+	}
 	if err = errors.Join(readErr, err); err != nil || frame.Kind != want {
 		c.t.Fatalf("got a frame of kind %d, %v; want %d", frame.Kind, err, want)
 	}
+	c.renew()
 	return frame.Body
 }
 
@@ -329,5 +329,5 @@ func (c *client) answer() (answer wire.Answer) {
 }
 
 func getFrame(id wire.ID, key string) []byte {
-	return wire.AppendGet(nil, &wire.Get{ID: id, Key: []byte(key), Fills: true, Wait: time.Minute})
+	return wire.AppendGet(nil, &wire.Get{ID: id, Key: []byte(key), Wait: time.Minute})
 }

@@ -36,14 +36,12 @@ const (
 const (
 	// maxUnsentBytes of replies stop further requests from being run until some are sent.
 	maxUnsentBytes = 256 << 10
-	// maxHeldBytes bounds the replies that queue behind a waiting read, and also the keys, tokens
-	// and rows of the reads that wait.
+	// maxHeldBytes bounds the replies that queue behind a waiting read, and also the answers
+	// that have come and cannot be written yet.
 	maxHeldBytes = MaxReplyBytes
-	// maxWaitingReads pauses a RESP pipeline. A Go client's further misses are refused instead,
-	// so that its hits go on.
+	// maxWaitingReads pauses a RESP pipeline. A Go client has no such limit, or its reads of one
+	// sick shard would crowd out those of all others.
 	maxWaitingReads = 8192
-	// maxLeases bounds the leases that a client has been sent and has not completed.
-	maxLeases = 8192
 
 	authTimeout = 10 * time.Second
 	// stallTimeout is how long a client may go without taking any of its replies.
@@ -55,16 +53,34 @@ const (
 
 // What all connections together may cost.
 const (
-	defaultMaxConnections = 10_000
-	// maxTurningAway connections past the limit are told why. Any more are just closed.
-	maxTurningAway       = 256
-	maxWaitingReadsInAll = 1 << 18
+	MaxConnections = 10_000
+	// maxTurningAway connections past the limit are kept until they have heard why. Any more are closed at once.
+	maxTurningAway = 64
+
+	// buffersBytes is the pool for input that has not been run and replies that have not been sent.
+	buffersBytes = 48 << 20
+	// A connection may always make lightBytes of replies. One that holds more for hoardTimeout is
+	// closed if the pool is wanted.
+	lightBytes   = 64 << 10
+	hoardTimeout = time.Second
+	// socketBytes is how much the kernel takes for a client that does not read. It counts against a
+	// container's limit, and would otherwise be megabytes.
+	socketBytes = 128 << 10
+
+	// waitingBytes is the pool for reads that wait. Each costs waiterBytes, here and in the cache,
+	// besides its key and token.
+	waitingBytes = 32 << 20
+	waiterBytes  = 512
 )
 
 const (
 	// prefetchBatch is how many requests are parsed, and their entries prefetched, at a time.
 	prefetchBatch = 64
-	readBytes     = 32 << 10
+	// missesPerTurn is how many reads that have to wait a connection may make before others get their turn.
+	missesPerTurn = 32
+	// A client counts as losing reads for losingTime after it, or the node, last shed one of them.
+	losingTime = time.Second
+	readBytes  = 32 << 10
 	// drainWarning lets gets that were sent before a Go client heard of the drain arrive.
 	drainWarning         = 250 * time.Millisecond
 	housekeepingInterval = 100 * time.Millisecond

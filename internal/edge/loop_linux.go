@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -37,14 +37,13 @@ type loop struct {
 	// borrowed says that the loop is the node's.
 	borrowed bool
 	input    []byte
-	singles  singles
+	shorts   shorts
 	// wasBusy is Busy at the last balancing.
 	wasBusy time.Duration
 }
 
 func newLoops(home *reactor.Loop) *loops {
-	// One processor is left without a loop, because the runtime keeps taking processors from
-	// sleeping loops when it has no idle one.
+	// One processor is left without a loop, since a loop keeps its processor during a short sleep.
 	p := &loops{limit: min(max(runtime.GOMAXPROCS(0)-1, 1), maxLoops)}
 	if home != nil {
 		p.started, p.active = []*loop{{Loop: home, borrowed: true, input: make([]byte, readBytes)}}, 1
@@ -53,9 +52,11 @@ func newLoops(home *reactor.Loop) *loops {
 }
 
 // adopt takes a connection over if it can.
-func (p *loops) adopt(conn net.Conn, s *session) (link, bool) {
+func (p *loops) adopt(conn net.Conn, s *connection) (link, bool) {
 	conn, layer := unwrap(conn)
-	if _, tcp := conn.(*net.TCPConn); !tcp {
+	switch conn.(type) {
+	case *net.TCPConn, *net.UnixConn:
+	default:
 		return nil, false
 	}
 	fd, err := -1, p.activate(max(p.active, 1))
@@ -72,10 +73,15 @@ func (p *loops) adopt(conn net.Conn, s *session) (link, bool) {
 	return startLoopLink(p.next(), fd, layer, s), true
 }
 
-// next deals from the last loop, since the first has the node's other work.
+// next deals from the last loop, since the first has the node's other work. Where there are
+// processors to spare, a crowded first loop is left to that work alone.
 func (p *loops) next() *loop {
+	dealt := p.active
+	if dealt > 1 && p.limit > 2 && p.started[0].borrowed {
+		dealt--
+	}
 	p.turn++
-	return p.started[p.active-1-(p.turn-1)%p.active]
+	return p.started[p.active-1-(p.turn-1)%dealt]
 }
 
 func (p *loops) activate(count int) error {
@@ -91,7 +97,7 @@ func (p *loops) activate(count int) error {
 }
 
 // balance fits the number of loops to their work since the last call.
-func (p *loops) balance(now clock.Instant, links map[*session]link) {
+func (p *loops) balance(now clock.Instant, links map[*connection]link) {
 	var busiest, total float64
 	for _, l := range p.started {
 		busy := l.Busy()
@@ -114,7 +120,7 @@ func (p *loops) balance(now clock.Instant, links map[*session]link) {
 	}
 }
 
-func (p *loops) deal(links map[*session]link) {
+func (p *loops) deal(links map[*connection]link) {
 	p.turn = 0
 	for _, l := range links {
 		if l, ok := l.(*loopLink); ok {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -67,7 +67,7 @@ func TestABusyLoopGetsCompanyUntilItIsCalmAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer home.Close()
-	p, links := newLoops(home), map[*session]link{new(session): new(netLink)}
+	p, links := newLoops(home), map[*connection]link{new(connection): new(netLink)}
 	p.limit = 2
 	defer p.close()
 	// The loop's work is real, and the clock is not: a share of one is whatever time it took.

@@ -5,7 +5,7 @@ package edge
 import (
 	"net"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -14,8 +14,8 @@ type loops struct{}
 
 func newLoops(*reactor.Loop) *loops { return new(loops) }
 
-func (*loops) adopt(net.Conn, *session) (link, bool) { return nil, false }
+func (*loops) adopt(net.Conn, *connection) (link, bool) { return nil, false }
 
-func (*loops) balance(clock.Instant, map[*session]link) {}
+func (*loops) balance(clock.Instant, map[*connection]link) {}
 
 func (*loops) close() {}

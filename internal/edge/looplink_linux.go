@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -26,24 +26,22 @@ type loopLink struct {
 	// loop is changed only by the loop that it names, to go to destination.
 	loop, destination atomic.Pointer[loop]
 	fd                int
-	session           *session
+	connection        *connection
 	state             linkState
 	// tls is nil for a plain connection.
 	tls *tlsLayer
 	// interest is the events that the link waits for, and watched says that its loop knows.
 	interest reactor.Events
 	watched  bool
-	// held says that input waits among the loop's singles.
+	// held says that input waits among the loop's shorts.
 	held    bool
 	aborted atomic.Bool
 }
 
-func startLoopLink(on *loop, fd int, tls *tlsLayer, s *session) *loopLink {
-	l := &loopLink{fd: fd, tls: tls, session: s, interest: reactor.Readable}
+func startLoopLink(on *loop, fd int, tls *tlsLayer, s *connection) *loopLink {
+	l := &loopLink{fd: fd, tls: tls, connection: s, interest: reactor.Readable}
 	s.mailbox.wake = l.wake
-	if tls == nil {
-		s.offer = l.offer
-	}
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, socketBytes)
 	l.loop.Store(on)
 	l.moveTo(on)
 	return l
@@ -90,7 +88,7 @@ func (l *loopLink) handleWake(on *loop) {
 	l.proceed()
 }
 
-// proceed steps the session without new input, once the socket has taken the last step's output.
+// proceed steps the connection without new input, once the socket has taken the last step's output.
 func (l *loopLink) proceed() {
 	if l.state == open || l.state == blocked && l.flush() {
 		l.step(nil)
@@ -100,7 +98,7 @@ func (l *loopLink) proceed() {
 func (l *loopLink) handle(events reactor.Events) {
 	switch l.catchUp(); {
 	case l.state == closed:
-	case events&reactor.Broken != 0:
+	case events&reactor.Broken != 0 || l.aborted.Load():
 		l.close()
 	case l.state == blocked:
 		l.proceed()
@@ -119,11 +117,11 @@ func (l *loopLink) read() {
 		l.close()
 	case l.state == lingering:
 	case n == 0:
-		l.session.endInput()
+		l.connection.endInput()
 		l.step(nil)
 	case l.tls != nil:
-		l.tls.open(l.session, input[:n], l.step)
-	case n <= singleBytes:
+		l.tls.open(l.connection, input[:n], l.step)
+	case n <= shortBytes:
 		on.hold(l, input[:n])
 	default:
 		l.step(input[:n])
@@ -133,7 +131,8 @@ func (l *loopLink) read() {
 func (l *loopLink) step(input []byte) { l.stepAt(clock.Now(), input) }
 
 func (l *loopLink) stepAt(now clock.Instant, input []byte) {
-	s := l.session
+	s := l.connection
+	s.shedsExcess = now < s.losingUntil && l.loop.Load().Swamped()
 	s.step(now, input)
 	switch {
 	case !l.flush():
@@ -147,22 +146,19 @@ func (l *loopLink) stepAt(now clock.Instant, input []byte) {
 		l.watch(reactor.Readable)
 	default:
 		l.watch(0)
-		if s.canResume() {
-			// The other links get their turn first.
-			l.wake()
+		if on := l.loop.Load(); s.canResume() && !s.awaitsTurn.Swap(true) {
+			// Proofs, the feed and clients that ask for little all come first.
+			on.Later(func() {
+				s.awaitsTurn.Store(false)
+				l.handleWake(on)
+			})
 		}
 	}
 }
 
-// offer leaves errors to flush, which will meet them again with the bytes that were not taken.
-func (l *loopLink) offer(parts [3][]byte) (taken int) {
-	taken, _ = reactor.SendParts(l.fd, parts)
-	return taken
-}
-
 // flush reports whether the socket took all of the output.
 func (l *loopLink) flush() bool {
-	s := l.session
+	s := l.connection
 	n, errno := 0, unix.Errno(0)
 	output, markSent := s.output(), s.markSent
 	if l.tls != nil {
@@ -176,6 +172,7 @@ func (l *loopLink) flush() bool {
 		return false
 	}
 	if markSent(n); n < len(output) || len(s.output()) > 0 {
+		s.account(socketBytes + l.tls.held())
 		if n > 0 || l.state != blocked {
 			s.sendBy.set(clock.Now(), stallTimeout)
 		}
@@ -183,6 +180,7 @@ func (l *loopLink) flush() bool {
 		l.watch(reactor.Writable)
 		return false
 	}
+	s.account(l.tls.held())
 	if l.state == blocked {
 		s.sendBy.clear()
 		l.state = open
@@ -203,8 +201,11 @@ func (l *loopLink) close() {
 	if l.state == closed {
 		return
 	}
+	if l.state == blocked { // the kernel would keep what is unsent for minutes
+		_ = unix.SetsockoptLinger(l.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	}
 	l.state = closed
 	l.loop.Load().Forget(l.fd)
 	_ = unix.Close(l.fd)
-	l.session.close()
+	l.connection.close()
 }

@@ -7,47 +7,43 @@ import (
 	"net"
 	"sync"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/socket"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/wake"
+	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
 // netLink serves any net.Conn with two goroutines. The reader runs requests and writes their
-// replies itself, so a hit costs no hand-over. The other steps the session when it is woken.
+// replies itself, so a hit costs no hand-over. The other steps the connection when it is woken.
 type netLink struct {
 	conn    net.Conn
 	wakeups chan struct{}
 
-	mu      sync.Mutex
-	session *session
-	// stepped lets a reader that the session has paused look again.
+	mu         sync.Mutex
+	connection *connection
+	// stepped lets a reader that the connection has paused look again.
 	stepped sync.Cond
-	// done says that the session will not be stepped again.
+	// done says that the connection will not be stepped again.
 	done bool
 }
 
-func startNetLink(conn net.Conn, s *session) link {
-	l := &netLink{conn: conn, wakeups: make(chan struct{}, 1), session: s}
+func startNetLink(conn net.Conn, s *connection) link {
+	l := &netLink{conn: conn, wakeups: make(chan struct{}, 1), connection: s}
 	l.stepped.L = &l.mu
 	s.mailbox.wake = l.wake
 	s.server.tasks.Go(l.serve)
 	return l
 }
 
-func (l *netLink) wake() {
-	select {
-	case l.wakeups <- struct{}{}:
-	default:
-	}
-}
+func (l *netLink) wake() { wake.Up(l.wakeups) }
 
 func (l *netLink) abort() {
 	socket.Abort(l.conn)
-	l.session.closeBy.set(clock.Now(), 0)
+	l.connection.closeBy.set(clock.Now(), 0)
 	l.wake()
 }
 
 func (l *netLink) serve() {
-	s := l.session
+	s := l.connection
 	secured, isTLS := l.conn.(*tls.Conn)
 	if !isTLS || l.shakeHands(secured) {
 		if isTLS && s.server.handOver(secured, s) {
@@ -60,19 +56,21 @@ func (l *netLink) serve() {
 }
 
 func (l *netLink) shakeHands(secured *tls.Conn) bool {
-	s := l.session
+	s := l.connection
 	s.sendBy.set(clock.Now(), authTimeout)
 	defer s.sendBy.clear()
 	err := secured.Handshake()
+	layer := secured.NetConn().(*tlsLayer)
+	layer.shaking = false
+	layer.endTurn()
 	if err != nil {
-		s.server.counters.garbled.Add(1)
 		s.server.options.Logger.Debug("a client's TLS handshake failed", "error", err)
 	}
 	return err == nil
 }
 
 func (l *netLink) converse() {
-	s := l.session
+	s := l.connection
 	var reader sync.WaitGroup
 	reader.Go(l.read)
 	for l.step(nil, nil) {
@@ -100,14 +98,14 @@ func (l *netLink) read() {
 			buffer = make([]byte, 2*n)
 		}
 		l.mu.Lock()
-		for !l.done && !l.session.wantsInput() {
+		for !l.done && !l.connection.wantsInput() {
 			l.stepped.Wait()
 		}
 		l.mu.Unlock()
 	}
 }
 
-// step passes the result of a read to the session, and reports whether the connection goes on.
+// step passes the result of a read to the connection, and reports whether the connection goes on.
 func (l *netLink) step(input []byte, readErr error) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -115,7 +113,7 @@ func (l *netLink) step(input []byte, readErr error) bool {
 	if l.done {
 		return false
 	}
-	s := l.session
+	s := l.connection
 	if readErr != nil {
 		s.endInput()
 	}
@@ -133,13 +131,15 @@ func (l *netLink) step(input []byte, readErr error) bool {
 
 // flush writes in pieces, so that a slow client which makes progress is not taken for stalled.
 func (l *netLink) flush() bool {
-	s := l.session
+	s := l.connection
 	defer s.sendBy.clear()
+	defer s.account(0)
 	if len(s.output()) == 0 {
 		s.markSent(0)
 	}
 	for len(s.output()) > 0 {
 		s.sendBy.set(clock.Now(), stallTimeout) // making the replies took none of the client's time
+		s.account(0)
 		output := s.output()
 		n, err := l.conn.Write(output[:min(len(output), maxUnsentBytes)])
 		if err != nil {

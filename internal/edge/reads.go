@@ -7,14 +7,15 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/resp"
+	"github.com/freshet/freshet/internal/edge/resp"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
-// runPlainGets runs the GETs at the start of input, and returns the bytes used. It is only a short
-// cut: runCommands would do the same.
-func (s *session) runPlainGets(input []byte) (used int) {
-	if s.right == mayGreet {
+// runPlainGets runs the GETs at the start of input, and returns the bytes used. It parses a batch of keys first, so
+// that the cache can fetch their entries from RAM side by side. It is only a short cut: runCommands would do the same.
+func (s *connection) runPlainGets(input []byte) (used int) {
+	if !s.mayRead {
 		return 0
 	}
 	work := s.work
@@ -37,7 +38,7 @@ func (s *session) runPlainGets(input []byte) (used int) {
 }
 
 // countGets notes that the first gets of a batch have run, and returns their bytes.
-func (s *session) countGets(ran int) (used int) {
+func (s *connection) countGets(ran int) (used int) {
 	if ran == 0 {
 		return 0
 	}
@@ -45,41 +46,14 @@ func (s *session) countGets(ran int) (used int) {
 	return s.work.ends[ran-1]
 }
 
-func (s *session) getCommand(args [][]byte) { s.readOne(args[1], nil, cache.Bounded, asRow) }
+func (s *connection) getCommand(args [][]byte) { s.readOne(args[1], nil, cache.Bounded, asRow) }
 
-// fcall serves FCALL_RO get|get_strict 1 key [token]. Sessions borrow this command because every
-// stock client already knows how to route it.
-func (s *session) fcall(args [][]byte) {
-	var mode cache.Mode
-	switch string(args[1]) {
-	case "get":
-		mode = cache.Session
-	case "get_strict":
-		mode = cache.Strict
-	default:
-		s.w.Error("ERR Function not found: Freshet has get and get_strict")
-		return
-	}
-	if string(args[2]) != "1" || len(args) < 4 || len(args) > 5 {
-		s.w.Error("ERR usage: FCALL_RO " + string(args[1]) + " 1 key token; join several tokens with commas")
-		return
-	}
-	var sessionToken []byte
-	if len(args) == 5 {
-		sessionToken = args[4]
-	}
-	s.readOne(args[3], sessionToken, mode, asRowAndToken)
-}
-
-func (s *session) readOne(key, sessionToken []byte, mode cache.Mode, form form) {
+func (s *connection) readOne(key, sessionToken []byte, mode cache.Mode, form form) {
 	switch answer := s.try(key, sessionToken, mode); {
 	case answer == nil:
 		r := &reply{form: form}
-		s.await(r.expect(key, 0), redisWait)
+		s.await(r.expect(key, 0), redisWait, 0)
 		s.enqueue(r)
-	case s.maySplice(answer):
-		s.splice(form.writeAround(s.w, answer), answer.Row)
-		answer.Return()
 	case succeeded(answer):
 		form.write(s.w, answer)
 		answer.Return()
@@ -88,26 +62,26 @@ func (s *session) readOne(key, sessionToken []byte, mode cache.Mode, form form) 
 	}
 }
 
-func (s *session) mget(args [][]byte)   { s.readMany(args[1:], asRow) }
-func (s *session) exists(args [][]byte) { s.readMany(args[1:], asCount) }
+func (s *connection) mget(args [][]byte)   { s.readMany(args[1:], nil, cache.Bounded, asRow) }
+func (s *connection) exists(args [][]byte) { s.readMany(args[1:], nil, cache.Bounded, asCount) }
 
 // readMany replies for all the keys or fails as a whole, since stock clients would take an error
 // inside an array for a value. It writes hits straight to the output, and takes them back if some
 // other key has to wait or fails.
-func (s *session) readMany(keys [][]byte, form form) {
+func (s *connection) readMany(keys [][]byte, sessionToken []byte, mode cache.Mode, form form) {
 	if len(keys) > maxBatchKeys {
 		s.w.Error(fmt.Sprintf("ERR a command may name at most %d keys, and this one has %d", maxBatchKeys, len(keys)))
 		return
 	}
 	start := len(s.w.Buf)
-	if form == asRow {
-		s.w.Array(len(keys))
-	}
+	form.begin(s.w, len(keys))
 	var (
 		found   int
 		failure string
 		r       *reply
-		remote  forwarding
+		next    joinedToken
+		lot     = read.DrawLot(len(keys))
+		remote  = forwarding{mode: mode, token: string(sessionToken)}
 	)
 	expect := func(key []byte) *waiter {
 		if r == nil {
@@ -116,11 +90,12 @@ func (s *session) readMany(keys [][]byte, form form) {
 		return r.expect(key, len(s.w.Buf)-start)
 	}
 	for i := 0; i < len(keys) && failure == ""; i++ {
-		switch answer := s.try(keys[i], nil, cache.Bounded); {
+		switch answer := s.try(keys[i], sessionToken, mode); {
 		case answer == nil:
-			s.await(expect(keys[i]), redisWait)
+			s.await(expect(keys[i]), redisWait, lot)
 		case succeeded(answer):
 			found += form.write(s.w, answer)
+			next.add(answer.Token)
 			answer.Return()
 			if len(s.w.Buf)-start > MaxReplyBytes {
 				failure = s.server.errorFor(&ReplyTooLarge, 0)
@@ -148,11 +123,11 @@ func (s *session) readMany(keys [][]byte, form form) {
 			s.w.Error(failure)
 		}
 	case r != nil:
-		r.known, r.found = bytes.Clone(s.w.Buf[start:]), found
+		r.known, r.found, r.next = bytes.Clone(s.w.Buf[start:]), found, next
 		s.w.Buf = s.w.Buf[:start]
 		s.enqueue(r)
-	case form == asCount:
-		s.w.Int(found)
+	default:
+		form.finish(s.w, found, next)
 	}
 }
 
@@ -163,6 +138,8 @@ func inOneSlot(keys [][]byte) bool {
 
 // forwarding lists the keys of one command that other nodes hold.
 type forwarding struct {
+	mode    cache.Mode
+	token   string
 	keys    []string
 	waiters []*waiter
 }
@@ -171,11 +148,10 @@ func (s *Server) forward(remote forwarding) {
 	if len(remote.keys) == 0 {
 		return
 	}
-	s.counters.forwarded.Add(uint64(len(remote.keys)))
 	s.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(s.ctx, redisWait)
 		defer cancel()
-		for i, answer := range s.options.Forward(ctx, remote.keys) {
+		for i, answer := range s.options.Forward(ctx, remote.keys, remote.token, remote.mode) {
 			remote.waiters[i].Answer(answer)
 		}
 	})

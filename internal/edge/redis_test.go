@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 func TestEachCommandHasItsReply(t *testing.T) {
@@ -82,8 +82,8 @@ func TestMissesWaitTogetherAndRepliesKeepTheirOrder(t *testing.T) {
 			waiting = append(waiting, receive(t, h.awaited))
 		}
 		for _, read := range slices.Backward(waiting) {
-			if read.Fills() || read.wait != redisWait {
-				t.Errorf("%s waits %v, and can fill: %v", read.key, read.wait, read.Fills())
+			if read.wait != redisWait {
+				t.Errorf("%s waits %v", read.key, read.wait)
 			}
 			read.found()
 		}
@@ -137,7 +137,7 @@ func TestAReadArrivesWithItsLastByte(t *testing.T) {
 }
 
 func TestMGetForwardsOnlyTheKeysHeldElsewhere(t *testing.T) {
-	forward := func(_ context.Context, keys []string) (answers []cache.Answer) {
+	forward := func(_ context.Context, keys []string, _ string, _ cache.Mode) (answers []cache.Answer) {
 		for _, key := range keys {
 			answers = append(answers, cache.Answer{Row: []byte("remote-" + key)})
 		}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/resp"
+	"github.com/freshet/freshet/internal/edge/resp"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // form is how a command shows an answer.
@@ -14,6 +14,8 @@ type form uint8
 const (
 	asRow form = iota
 	asRowAndToken
+	// asRowsThenToken shows one token for all the rows, once all the answers are in.
+	asRowsThenToken
 	// asCount shows only how many rows exist, once all the answers are in.
 	asCount
 )
@@ -44,15 +46,25 @@ func (f form) write(w *resp.Writer, answer *cache.Answer) (found int) {
 	return found
 }
 
-// writeAround shows a Found answer without its row, and returns where in the buffer that belongs.
-func (f form) writeAround(w *resp.Writer, answer *cache.Answer) (at int) {
-	if f == asRow {
-		return w.BulkAround(len(answer.Row))
+// begin and finish show what stands before and after the answers of a command with many keys.
+func (f form) begin(w *resp.Writer, keys int) {
+	switch f {
+	case asRow:
+		w.Array(keys)
+	case asRowsThenToken:
+		w.Array(keys + 1)
+	case asCount, asRowAndToken:
 	}
-	w.Array(2)
-	at = w.BulkAround(len(answer.Row))
-	w.Bulk(answer.Token)
-	return at
+}
+
+func (f form) finish(w *resp.Writer, found int, next joinedToken) {
+	switch f {
+	case asCount:
+		w.Int(found)
+	case asRowsThenToken:
+		w.Bulk([]byte(next))
+	case asRow, asRowAndToken:
+	}
 }
 
 // errorFor never uses CLUSTERDOWN or LOADING, which make clients give up on the whole node.
@@ -75,9 +87,10 @@ type reply struct {
 	// many says that the command may have keys in several slots.
 	many    bool
 	version resp.Version
-	// known is the reply without the waiters' parts, and found the rows counted in it.
+	// known is the reply without the waiters' parts, and found and next are of the answers in it.
 	known []byte
 	found int
+	next  joinedToken
 	// failure, if set, is the error to send instead.
 	failure string
 
@@ -102,7 +115,7 @@ func (r *reply) expect(key []byte, offset int) *waiter {
 	return w
 }
 
-func (s *session) enqueue(r *reply) {
+func (s *connection) enqueue(r *reply) {
 	if len(s.queue.replies) > 0 {
 		s.queue.bytes += len(s.w.Buf)
 	}
@@ -113,7 +126,7 @@ func (s *session) enqueue(r *reply) {
 }
 
 // sendReplies outputs the replies that no longer wait, for answers or behind another.
-func (s *session) sendReplies(answered []*waiter) {
+func (s *connection) sendReplies(answered []*waiter) {
 	for _, w := range answered {
 		w.reply.missing--
 	}
@@ -132,7 +145,7 @@ func (s *session) sendReplies(answered []*waiter) {
 	}
 }
 
-func (s *session) complete(r *reply) {
+func (s *connection) complete(r *reply) {
 	for _, w := range r.waiters {
 		s.dismiss(w)
 		switch {
@@ -151,9 +164,10 @@ func (s *session) complete(r *reply) {
 	for _, w := range r.waiters {
 		s.out.Buf, at = append(s.out.Buf, r.known[at:w.offset]...), w.offset
 		r.found += r.form.write(&s.out, &w.answer)
+		if r.many {
+			r.next.add(w.answer.Token)
+		}
 	}
 	s.out.Buf = append(s.out.Buf, r.known[at:]...)
-	if r.form == asCount {
-		s.out.Int(r.found)
-	}
+	r.form.finish(&s.out, r.found, r.next)
 }

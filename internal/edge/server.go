@@ -1,16 +1,17 @@
-// Package edge serves a node's clients: stock Redis Cluster clients in RESP, and the Go client
-// in the protocol of package wire, on one port.
+// Package edge serves a node's clients on one port: stock Redis Cluster clients in RESP, and the Go client
+// in the protocol of package wire.
 //
-// It adds no freshness logic. Every row that it sends is the cache's answer to a read stamped
-// after the request's last byte arrived. A connection has no right until it shows a secret, can
-// store only under a lease that it was sent, and costs bounded memory whatever it does.
+// It decides nothing about freshness. It notes the time after a request's last byte has arrived, and passes
+// the read to the cache with that. A connection may read only once it has shown a secret, and all
+// connections share a bounded amount of memory (budget.go).
 //
-// A session is one connection's protocol state: bytes and the time go in, and bytes come out. A
-// link moves those bytes, either in an epoll loop shared with other links or, for a TLS
-// handshake and on other systems, with goroutines of its own.
+// A connection (connection.go) is one client's protocol state, with no I/O: bytes and the time go in, and bytes
+// come out. A link moves those bytes. Usually it is one of many in an epoll loop (looplink_linux.go). For a TLS
+// handshake, and on systems other than Linux, it has goroutines of its own (netlink.go).
 package edge
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -22,8 +23,10 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/edge/meter"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -42,19 +45,25 @@ type Options struct {
 	AfterBatch func()
 	// Loop, if set, serves clients for as long as it can keep up. It must outlast the server.
 	Loop *reactor.Loop
-	// Forward serves the keys of an MGET that other nodes hold. Without it they are an error.
+	// Forward serves the keys of a multi-get that other nodes hold. Without it they are an error.
 	Forward Forward
-	Auth    Auth
+	// Auth defaults to none, which gives every client every right.
+	Auth Auth
+	// Meter, if set, counts the reads.
+	Meter *meter.Meter
 	// TLS, if set, is required of every client. Pass Serve a plain listener.
 	TLS *tls.Config
 	// MaxConnections defaults to 10,000.
 	MaxConnections int
 	Logger         *slog.Logger
+
+	// buffersBytes lets a test fill the pool quickly.
+	buffersBytes int64
 }
 
-// Forward makes bounded reads on other nodes, and returns one answer for each key by the time
-// that ctx ends.
-type Forward func(ctx context.Context, keys []string) []cache.Answer
+// Forward makes reads on other nodes, and returns one answer for each key by the time that ctx
+// ends. The tokens of those that succeed cover them all together.
+type Forward func(ctx context.Context, keys []string, token string, mode cache.Mode) []cache.Answer
 
 // phase is how far a server is from stopping.
 type phase int32
@@ -67,9 +76,9 @@ const (
 	finishing
 )
 
-// link moves one session's bytes. Its methods may be called from any goroutine, and do not block.
+// link moves one connection's bytes. Its methods may be called from any goroutine, and do not block.
 type link interface {
-	// wake has the session stepped soon.
+	// wake has the connection stepped soon.
 	wake()
 	// abort closes the connection, whatever is unsent.
 	abort()
@@ -77,10 +86,10 @@ type link interface {
 
 // Server serves clients. It is safe for concurrent use.
 type Server struct {
-	options  Options
-	secrets  secrets
-	commands map[string]*command
-	loops    *loops
+	ownersOnly atomic.Bool
+	options    Options
+	commands   map[string]*command
+	loops      *loops
 	// ctx ends on Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -88,10 +97,17 @@ type Server struct {
 
 	phase    atomic.Int32
 	counters counters
+	// buffers and waits bound the memory of all connections together.
+	buffers, waits pool
+	// evicting comes before mu. doomed adds up the connections' fields of that name.
+	evicting sync.Mutex
+	doomed   atomic.Int64
 
 	mu        sync.Mutex
 	listeners []net.Listener
-	links     map[*session]link
+	links     map[*connection]link
+	// passwords has the one that each connection logged in with.
+	passwords map[*connection]string
 }
 
 // New returns a server, which must be closed.
@@ -99,16 +115,24 @@ func New(options Options) *Server {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	if options.Meter == nil {
+		options.Meter = new(meter.Meter)
+	}
+	if options.Auth == nil {
+		options.Auth = config.Auth{}
+	}
 	if options.MaxConnections == 0 {
-		options.MaxConnections = defaultMaxConnections
+		options.MaxConnections = MaxConnections
 	}
 	s := &Server{
-		options:  options,
-		secrets:  newSecrets(options.Auth),
-		commands: commandTable(),
-		loops:    newLoops(options.Loop),
-		links:    make(map[*session]link),
+		options:   options,
+		commands:  commandTable(),
+		loops:     newLoops(options.Loop),
+		links:     make(map[*connection]link),
+		passwords: make(map[*connection]string),
 	}
+	s.options.TLS = new(turns).inTurns(options.TLS)
+	s.buffers.limit, s.waits.limit = cmp.Or(options.buffersBytes, buffersBytes), waitingBytes
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.tasks.Go(s.keepHouse)
 	return s
@@ -126,7 +150,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.admit(conn)
+			s.Admit(conn)
 		case s.in(warning):
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -139,46 +163,53 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) admit(conn net.Conn) {
+// Admit serves a connection that was accepted elsewhere. One over a Unix socket needs no TLS.
+func (s *Server) Admit(conn net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	excess := len(s.links) - s.options.MaxConnections
+	var refusal string
 	if excess >= 0 {
 		s.counters.turnedAway.Add(1)
+		refusal = fmt.Sprintf("ERR max number of clients reached: this node takes %d connections", s.options.MaxConnections)
+	}
+	if excess >= maxTurningAway && s.options.TLS == nil {
+		_, _ = conn.Write([]byte("-" + refusal + "\r\n")) // a new socket takes it without waiting
 	}
 	if excess >= maxTurningAway || s.in(warning) {
 		_ = conn.Close()
 		return
 	}
-	session := newSession(s, clock.Now())
+	connection := newConnection(s, clock.Now())
 	if excess >= 0 {
-		session.fail(fmt.Sprintf("ERR max number of clients reached: this node takes %d connections", s.options.MaxConnections))
+		connection.fail(refusal)
 	}
-	if s.options.TLS != nil {
-		conn = secure(conn, s.options.TLS)
+	if _, local := conn.(*net.UnixConn); s.options.TLS != nil && !local {
+		conn = secure(conn, s.options.TLS, connection)
 	}
-	link, adopted := s.loops.adopt(conn, session)
+	link, adopted := s.loops.adopt(conn, connection)
 	if !adopted {
-		link = startNetLink(conn, session)
+		link = startNetLink(conn, connection)
 	}
-	s.links[session] = link
+	s.links[connection] = link
 }
 
 // handOver moves a connection whose TLS handshake is over into a loop, if it can.
-func (s *Server) handOver(conn net.Conn, session *session) bool {
+func (s *Server) handOver(conn net.Conn, connection *connection) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	link, adopted := s.loops.adopt(conn, session)
+	link, adopted := s.loops.adopt(conn, connection)
 	if adopted {
-		s.links[session] = link
+		s.links[connection] = link
 	}
 	return adopted
 }
 
-func (s *Server) forget(session *session) {
+func (s *Server) forget(connection *connection) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.links, session)
+	delete(s.links, connection)
+	delete(s.passwords, connection)
 }
 
 // Drain stops accepting, tells Go clients to go elsewhere, and closes each connection once its
@@ -198,7 +229,7 @@ func (s *Server) Drain(ctx context.Context) {
 func (s *Server) Close() {
 	s.stopAccepting()
 	s.cancel()
-	s.eachLink(func(_ *session, l link) { l.abort() })
+	s.eachLink(func(_ *connection, l link) { l.abort() })
 	s.awaitNoLinks(context.Background(), stallTimeout)
 	s.tasks.Wait()
 	s.loops.close()
@@ -229,15 +260,15 @@ func (s *Server) awaitNoLinks(ctx context.Context, limit time.Duration) bool {
 	return true
 }
 
-func (s *Server) eachLink(visit func(*session, link)) {
+func (s *Server) eachLink(visit func(*connection, link)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for session, link := range s.links {
-		visit(session, link)
+	for connection, link := range s.links {
+		visit(connection, link)
 	}
 }
 
-func (s *Server) wakeAll() { s.eachLink(func(_ *session, l link) { l.wake() }) }
+func (s *Server) wakeAll() { s.eachLink(func(_ *connection, l link) { l.wake() }) }
 
 // keepHouse enforces every timeout, which spares requests the cost of timers, and has idle Go
 // clients told of a new placement. It also spreads the connections over the loops.
@@ -252,15 +283,16 @@ func (s *Server) keepHouse() {
 		case <-ticker.C:
 		}
 		now := clock.Now()
-		s.eachLink(func(session *session, l link) {
-			if session.overdue(now) {
+		s.eachLink(func(connection *connection, l link) {
+			if connection.overdue(now) {
 				l.abort()
-			} else if session.sendBy.isSet() {
-				// Linux reports room only once a third of the socket's buffer is free, which can be
-				// over a megabyte. A slow client's progress shows only in a write.
+			} else if connection.sendBy.isSet() {
+				// Linux reports room only once much of the socket's buffer is free. A slow client's
+				// progress shows only in a write.
 				l.wake()
 			}
 		})
+		s.evictHoarders(now)
 		s.mu.Lock()
 		s.loops.balance(now, s.links)
 		s.mu.Unlock()

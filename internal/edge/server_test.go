@@ -7,28 +7,39 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/edge/wire"
 )
 
 func TestEachSecretGivesItsRight(t *testing.T) {
 	for _, c := range []struct {
 		auth     Auth
 		password string
-		want     right
+		want     bool
 	}{
-		{Auth{}, "", mayFill},
-		{Auth{Read: "r"}, "", mayGreet},
-		{Auth{Read: "r"}, "r", mayRead},
-		{Auth{Fill: "f"}, "", mayRead},
-		{Auth{Fill: "f"}, "f", mayFill},
-		{Auth{Read: "r", Fill: "f"}, "r", mayRead},
-		{Auth{Read: "r", Fill: "f"}, "f", mayFill},
-		{Auth{Read: "r", Fill: "f"}, "rf", mayGreet},
+		{config.Auth{}, "", true},
+		{config.Auth{Read: config.Secrets{"r"}}, "", false},
+		{config.Auth{Read: config.Secrets{"r"}}, "r", true},
+		{config.Auth{Fill: config.Secrets{"f"}}, "", true},
+		{config.Auth{Fill: config.Secrets{"f"}}, "f", true},
+		{config.Auth{Read: config.Secrets{"r"}, Fill: config.Secrets{"f"}}, "r", true},
+		{config.Auth{Read: config.Secrets{"r"}, Fill: config.Secrets{"f"}}, "f", true},
+		{config.Auth{Read: config.Secrets{"r"}, Fill: config.Secrets{"f"}}, "rf", false},
 	} {
-		if s := newSecrets(c.auth); s.rightOf([]byte(c.password)) != c.want {
-			t.Errorf("with %+v, %q does not give right %d", c.auth, c.password, c.want)
+		if mayRead(c.auth, c.password) != c.want {
+			t.Errorf("with %+v, %q does not give right %t", c.auth, c.password, c.want)
 		}
 	}
+}
+
+func TestANodeWithoutAuthAcceptsNoPassword(t *testing.T) {
+	onBothLinks(t, Options{}, func(_ *testing.T, h *harness) {
+		c := h.dial()
+		for _, command := range []string{"AUTH guess", "AUTH default guess", "HELLO 3 AUTH default guess"} {
+			c.check(command, "-WRONGPASS this node has no auth...")
+		}
+		c.check("GET none:1", "$-1")
+	})
 }
 
 func TestNothingIsServedBeforeAuthentication(t *testing.T) {
@@ -151,7 +162,7 @@ func TestAConnectionPastTheLimitIsToldWhy(t *testing.T) {
 
 func TestDrainLetsWaitingReadsFinish(t *testing.T) {
 	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
-		idle, stock, native := h.dial(), h.dial(), h.dialFrames("", wire.ReplyFill)
+		idle, stock, native := h.dial(), h.dial(), h.dialFrames("", wire.Reply)
 		stock.send("GET miss:1")
 		native.write(getFrame(1, "miss:2"))
 		native.frame(wire.KindPending)
@@ -169,7 +180,7 @@ func TestDrainLetsWaitingReadsFinish(t *testing.T) {
 		}
 		stock.expect("miss:1")
 		stock.expectEnd()
-		if got := native.answer(); got.Status != wire.Found {
+		if got := native.answer(); got.Status != cache.Found {
 			t.Errorf("the Go client got %+v", got)
 		}
 		native.expectEnd()
@@ -181,19 +192,19 @@ func TestDrainLetsWaitingReadsFinish(t *testing.T) {
 
 func TestAnsweredReadsBehindAWaitingOneAreBounded(t *testing.T) {
 	h := newHarness(t, Options{})
-	s, misses := h.detachedSession(), encode(slices.Repeat([]string{"GET miss:2"}, 1000)...)
+	s, misses := h.detached(), encode(slices.Repeat([]string{"GET miss:2"}, 1000)...)
 	s.step(1, encode("GET miss:1"))
 	first := receive(t, h.awaited)
 	for sent := 0; s.wantsInput(); sent += 1000 {
 		if sent > 2*maxWaitingReads {
 			t.Fatalf("%d replies are queued, and the pipeline goes on", len(s.queue.replies))
 		}
-		for s.step(1, misses); len(h.awaited) > 0; {
+		for s.stepThrough(misses); len(h.awaited) > 0; {
 			(<-h.awaited).Answer(cache.Answer{Status: cache.Absent})
 		}
 	}
 	first.found()
-	if s.step(1, nil); !s.wantsInput() {
+	if s.stepThrough(nil); !s.wantsInput() {
 		t.Error("the pipeline did not resume")
 	}
 }

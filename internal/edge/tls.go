@@ -13,12 +13,19 @@ import (
 // is detached, records come from and go to memory, so that a loop can move them without blocking.
 type tlsLayer struct {
 	net.Conn
-	secured  *tls.Conn
-	detached bool
+	secured           *tls.Conn
+	shaking, detached bool
+	// turn is set while the handshake has one.
+	turn *turns
+	// owner is charged for received, the most that the tls.Conn has had to keep of its input.
+	owner    *connection
+	received int
 	// unread and unsent are records. The latter is borrowed only while there are some.
 	unread []byte
 	unsent *bytes.Buffer
 }
+
+const maxRecordBytes = 16 << 10
 
 var tlsBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -28,8 +35,8 @@ func borrowBuffer() *bytes.Buffer {
 	return buffer
 }
 
-func secure(conn net.Conn, config *tls.Config) *tls.Conn {
-	layer := &tlsLayer{Conn: conn}
+func secure(conn net.Conn, config *tls.Config, owner *connection) *tls.Conn {
+	layer := &tlsLayer{Conn: conn, owner: owner, shaking: true}
 	layer.secured = tls.Server(layer, config)
 	return layer.secured
 }
@@ -48,17 +55,17 @@ func unwrap(conn net.Conn) (net.Conn, *tlsLayer) {
 	return layer.Conn, layer
 }
 
-// detach gives the session whatever came right behind the handshake.
-func (t *tlsLayer) detach(s *session) {
+// detach gives the connection whatever came right behind the handshake.
+func (t *tlsLayer) detach(s *connection) {
 	t.detached = true
 	t.open(s, nil, func(input []byte) { s.backlog = append(s.backlog, input...) })
 }
 
 // open calls take with the input that the records complete.
-func (t *tlsLayer) open(s *session, records []byte, take func(input []byte)) {
+func (t *tlsLayer) open(s *connection, records []byte, take func(input []byte)) {
 	input := borrowBuffer()
 	defer tlsBuffers.Put(input)
-	t.unread = records
+	t.unread, t.received = records, max(t.received, min(len(records), maxRecordBytes))
 	_, err := input.ReadFrom(t.secured)
 	t.unread = nil
 	switch {
@@ -66,21 +73,20 @@ func (t *tlsLayer) open(s *session, records []byte, take func(input []byte)) {
 		s.endInput()
 	case !errors.Is(err, os.ErrDeadlineExceeded):
 		// Only the alert can still be sent.
-		s.server.counters.garbled.Add(1)
 		s.ending = true
 	}
 	take(input.Bytes())
 }
 
-// seal returns the records to send next. It takes the session's output a piece at a time, so that
+// seal returns the records to send next. It takes the connection's output a piece at a time, so that
 // a huge reply does not hold up the loop.
-func (t *tlsLayer) seal(s *session) (records []byte) {
+func (t *tlsLayer) seal(s *connection) (records []byte) {
 	piece := s.output()
 	if t.unsent != nil {
 		piece = nil
 	}
 	if piece = piece[:min(len(piece), maxUnsentBytes)]; len(piece) > 0 {
-		_, _ = t.secured.Write(piece) // It fails only after an alert, which has ended the session.
+		_, _ = t.secured.Write(piece) // It fails only after an alert, which has ended the connection.
 	}
 	if s.markSent(len(piece)); s.finished() {
 		_ = t.secured.CloseWrite()
@@ -102,10 +108,26 @@ func (t *tlsLayer) markSent(n int) {
 	}
 }
 
+// held returns the memory that the layer keeps. It may be called on nil.
+func (t *tlsLayer) held() (bytes int) {
+	if t == nil {
+		return 0
+	}
+	if t.unsent != nil {
+		bytes = t.unsent.Cap()
+	}
+	return bytes + t.received
+}
+
 // Read reports a timeout when the records run out: that is the one error which a tls.Conn survives.
 func (t *tlsLayer) Read(buffer []byte) (int, error) {
 	if !t.detached {
-		return t.Conn.Read(buffer)
+		n, err := t.Conn.Read(buffer)
+		if t.shaking {
+			t.received += n
+			t.owner.account(t.received)
+		}
+		return n, err
 	}
 	if len(t.unread) == 0 {
 		return 0, os.ErrDeadlineExceeded
@@ -117,6 +139,7 @@ func (t *tlsLayer) Read(buffer []byte) (int, error) {
 
 func (t *tlsLayer) Write(records []byte) (int, error) {
 	if !t.detached {
+		t.endTurn()
 		return t.Conn.Write(records)
 	}
 	if t.unsent == nil {

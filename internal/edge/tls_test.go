@@ -77,7 +77,7 @@ func TestTLSIsRequiredOnceConfigured(t *testing.T) {
 func TestALoopTakesOverAfterTheHandshake(t *testing.T) {
 	withTLS(t, func(t *testing.T, h *harness, _ *client, _ *heldConn) {
 		want := runtime.GOOS == "linux" && strings.Contains(t.Name(), "/loop")
-		h.eachLink(func(_ *session, l link) {
+		h.eachLink(func(_ *connection, l link) {
 			if _, outside := l.(*netLink); outside == want {
 				t.Errorf("the connection has a %T", l)
 			}

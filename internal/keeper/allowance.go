@@ -4,19 +4,22 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 const (
 	// permitLife is how long after its grant a fill may reach the member.
 	permitLife = 40 * time.Millisecond
-	// bunching is how much further apart two fills can be granted than they are counted.
+	// For a member further away than nearRoundTrip it is longer, by up to longestStretch.
+	nearRoundTrip  = 10 * time.Millisecond
+	longestStretch = 150 * time.Millisecond
+	// A read reaches the member at any time in its permit's life, so two that were granted this far apart can arrive together.
 	bunching = permitLife + 30*time.Millisecond
 	// reportWait is how long a fill that has not reported a row is taken to be still running.
 	// It is far longer than a permit, which a member's clock can stretch by going back.
 	reportWait = 250 * time.Millisecond
-	// window is a second by any clock, also for someone who counts each read a moment late.
+	// window is how long a read counts against the limit: a second, and a margin for other people's clocks.
 	window = 1015 * time.Millisecond
 	// successorGap is the least time between one keeper's last permit and another's first.
 	successorGap = handover - lockTerm
@@ -25,7 +28,8 @@ const (
 	largestWhole = 16
 )
 
-// part is a share's part of the limit, in reads a second, and of a fraction that buys no read.
+// part is one share of the limit, in reads a second. slack is a fraction of a read that its token bucket
+// may add. All shares' slack together is under one read, so it cannot take a second's count over the limit.
 type part struct {
 	limit int
 	slack float64
@@ -42,11 +46,12 @@ func split(limit int) [origin.Shares]part {
 	return [...]part{{limit - second, slack / 2}, {second, slack / 2}}
 }
 
-// allowance spends a part of the limit, under two rules.
+// allowance gives out one share's permits. A permit needs both of these:
 //
-// Each read counts from its grant until a second after it is known to be over, so however late
-// they run, no second holds too many of one keeper's. A successor cannot know what still counts,
-// so permits also come from a token bucket, which it starts empty.
+//  1. Fewer than limit reads count. A read counts from its grant until a second after it ended, so this
+//     keeper's own reads stay within the limit in every second, however late they run.
+//  2. A token bucket has a token. A keeper that takes the share over cannot know its predecessor's count, so it
+//     starts with an empty bucket, and the bucket is slow enough for both keepers' reads to fit in one second.
 type allowance struct {
 	part
 	tokens     float64
@@ -107,9 +112,16 @@ func (a *allowance) wait(now clock.Instant) (d time.Duration) {
 	return max(d, 1+a.freeAt[0].Sub(now))
 }
 
-func (a *allowance) take(now clock.Instant) *permit {
+// stretch is how much longer a permit must last for a distant member: half a round trip since its clock was
+// read, half for the query to get there, and a whole one if the query queues behind another.
+func (p *probe) stretch() time.Duration {
+	return min(2*max(0, p.roundTrip-nearRoundTrip), longestStretch)
+}
+
+// take issues a permit. A stretched one can bunch with more of the others, and costs as much more.
+func (a *allowance) take(now clock.Instant, stretch time.Duration) *permit {
 	p := &permit{of: a, grantedAt: now}
-	a.tokens, a.counted, a.running = a.tokens-1, a.counted+1, append(a.running, p)
+	a.tokens, a.counted, a.running = a.tokens-1-stretch.Seconds(), a.counted+1, append(a.running, p)
 	return p
 }
 

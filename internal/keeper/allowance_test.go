@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/model/clock"
 )
 
 // spender asks for permits for a while, and returns when it was granted them.
@@ -20,7 +20,7 @@ func thisRelease(limit int, from, to, busyFrom clock.Instant) (grants []clock.In
 		a := allowance{part: part, refilledAt: from}
 		for now := from; now < to && part.limit > 0; now = now.Add(step) {
 			for a.refill(now, true); now >= busyFrom && a.wait(now) == 0; grants = append(grants, now) {
-				a.take(now).end(now)
+				a.take(now, 0).end(now)
 			}
 		}
 	}
@@ -69,7 +69,7 @@ func TestNoSecondHoldsMoreThanTheLimitHoweverLateFillsRun(t *testing.T) {
 		for a.refill(now, true); a.wait(now) == 0; {
 			// Fills are held up, and then all run together.
 			at := now.Next([]time.Duration{time.Millisecond, 7 * time.Millisecond, 240 * time.Millisecond, 900 * time.Millisecond}[random.IntN(4)])
-			reads, ends[at] = append(reads, at), append(ends[at], a.take(now))
+			reads, ends[at] = append(reads, at), append(ends[at], a.take(now, 0))
 		}
 		for _, p := range ends[now] {
 			p.end(now)

@@ -3,7 +3,7 @@ package keeper
 import (
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/model/clock"
 )
 
 const (
@@ -13,17 +13,18 @@ const (
 	hiddenPause = 50 * time.Millisecond
 )
 
-// clockBridge carries an instant over to a node's clock without comparing the two clocks. It
-// knows only that each of the node's recent messages was sent before it was received.
+// clockBridge translates a time on the keeper's clock into one on a node's, without comparing the two clocks.
 //
-// That needs our clock to have counted all the time since the instant. A hypervisor can freeze
-// this machine and hide it, and a proof from before would then pass for new. The node's clock
-// gives that away by running ahead.
+// Say a node sent a poll at S by its clock, and it arrived here at R by ours. A proof that was 30 ms old
+// at R is then from no earlier than S - 30 ms by the node's clock, since the poll left before it arrived.
+//
+// That needs our clock to have counted those 30 ms. A hypervisor can freeze this machine and hide the
+// pause, and an old proof would then pass for new. The node's clock gives that away by jumping ahead of ours.
 type clockBridge struct {
 	pairs [8]struct{ sent, received clock.Instant }
 	next  int
 
-	// lead follows how far the node's stamps are ahead of ours, as fast as clocks can drift.
+	// lead follows how far the node's clock readings are ahead of ours, as fast as clocks can drift.
 	lead    time.Duration
 	notedAt clock.Instant
 	// leapt is when they last gained more than that. No earlier instant can be carried over.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/model/clock"
 )
 
 func TestAProofFromBeforeAHiddenPauseDoesNotPassForNew(t *testing.T) {

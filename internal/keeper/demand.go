@@ -2,42 +2,58 @@ package keeper
 
 import (
 	"container/heap"
+	"math/bits"
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/ranked"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 const (
 	// maxDemands bounds the queue. Nodes repeat a want that was dropped.
 	maxDemands = 100_000
-	// resultLinger covers a want that crosses its key's result on the way.
-	resultLinger = 50 * time.Millisecond
-	// A want is timely for timelyFor, and meanwhile ranks as if its key were read six times as
-	// often: timelyWorth counts half doublings.
+	// A result answers any want of its key for resultLinger. For unheardLinger it answers a node that has
+	// not had it: the want crossed it on the way, or it was sent only to the owners. Only small rows are kept so long.
+	resultLinger       = 50 * time.Millisecond
+	unheardLinger      = 500 * time.Millisecond
+	unheardLingerBytes = 4 << 10
+	// While the stream is late, a result answers such a node until lingerMargin before its proof runs out.
+	lingerMargin = 100 * time.Millisecond
+	// A client that has no answer after a few milliseconds asks another node. So a want that follows another node's
+	// within echoGap is taken for the same read, an echo. It does not raise the key's rank, or count for its client.
+	echoGap = 25 * time.Millisecond
+	// For timelyFor after a want, a fill would still answer its read on time. Meanwhile the key ranks as if it
+	// were read six times as often: ranks are in steps of the square root of two, and timelyWorth is five steps.
 	timelyFor   = 5 * time.Millisecond
 	timelyWorth = 5
 )
 
-// demand is all nodes' want for one key. It is why concurrent misses cause one origin read.
+// demand joins all nodes' wants for one key, so that concurrent misses cause one origin read.
 type demand struct {
-	key    string
-	bucket keyspace.Bucket
-	state  demandState
-	// The fill must reach need, or be vouched for as of since.
+	key   string
+	state demandState
+	// The fill must reach need, or have a horizon no earlier than since.
 	need  wal.LSN
 	since clock.Instant
+	// besides is a member whose fill of the key is to be checked against another's.
+	besides protocol.Member
 
 	askers []asker
 	weight uint8
 	// askedAt is the last news of a read. While it is timely, a fill would answer that read on time.
 	askedAt clock.Instant
 	timely  bool
+	// modest says that a client with few misses wants it: see fairness. The keys of one multi-get share a random
+	// number, their lot, so that they are filled together. This is the highest of those that want the key.
+	modest bool
+	lot    read.Lot
 	// index is the place in the queue.
 	index int
 
@@ -59,37 +75,51 @@ const (
 type asker struct {
 	id       placement.NodeID
 	deadline clock.Instant
-	holder   bool
+	// echo is the weight that the node had when its want was taken for an echo. Only a higher weight shows new reads.
+	weight, echo uint8
 }
 
 func (k *Keeper) wanted(now clock.Instant, n *node, want *protocol.Want) {
 	ls := &k.leases
 	d := ls.demands[want.Key]
 	if d != nil && d.state == served {
-		if want.Wait > 0 && want.Seen != d.current.lease.ID && now.Sub(d.current.filledAt) < resultLinger {
-			d.askers = append(d.askers[:0], asker{id: n.id})
+		if want.Wait > 0 && want.Seen != d.current.lease.ID && now.Sub(d.current.filledAt) < k.linger(d, n, want) {
+			d.askers = append(d.askers, asker{id: n.id})
 			k.sendResult(n, d.current)
 			return
 		}
 		ls.drop(d)
 		d = nil
 	}
+	first := d == nil || !d.askedBy(n)
+	echoes := first && d != nil && now.Sub(d.askedAt) < echoGap
+	modest := want.Wait > 0 && first && !echoes && ls.fairness.count(now, n.id, want.Asker, k.guard.budget.Rate)
+	// Under a late stream every client misses through no fault of its own, and a flood of cold keys ranks last anyway.
+	modest = modest && !k.streamLate(now)
 	if d == nil {
-		if want.Wait == 0 || len(ls.demands) >= maxDemands {
+		if want.Wait == 0 || len(ls.demands) >= maxDemands && !modest {
 			return
 		}
-		d = &demand{key: want.Key, bucket: want.Bucket, need: want.Need, since: now}
+		d = &demand{key: want.Key, need: want.Need, since: now, besides: want.Besides}
 		ls.demands[want.Key], ls.all = d, append(ls.all, d)
 		heap.Push(&ls.queue, d)
 	}
-	d.askers = slices.DeleteFunc(d.askers, func(a asker) bool { return a.id == n.id })
+	a := asker{id: n.id, deadline: now.Add(want.Wait), weight: want.Weight}
+	if i := d.asker(n); i >= 0 {
+		a.echo, d.askers = d.askers[i].echo, slices.Delete(d.askers, i, i+1)
+	}
 	if want.Wait == 0 {
 		return
 	}
-	d.askers = append(d.askers, asker{n.id, now.Add(want.Wait), want.Holder})
-	if want.Weight > d.weight || d.askedAt == 0 {
-		d.weight, d.askedAt, d.timely = want.Weight, now, true
+	if echoes {
+		a.echo, d.weight = a.weight, max(d.weight, a.weight)
 	}
+	d.askers = append(d.askers, a)
+	if weight := d.totalWeight(); weight > d.weight || d.askedAt == 0 {
+		// A key of a multi-get is never timely. The call waits for all its keys, and their ranks must not part when that lapses.
+		d.weight, d.askedAt, d.timely = weight, now, want.Asker.Lot == 0
+	}
+	d.modest, d.lot = d.modest || modest, max(d.lot, want.Asker.Lot)
 	if d.state == queued {
 		if want.Need > d.need {
 			d.need, d.since = want.Need, now
@@ -98,8 +128,41 @@ func (k *Keeper) wanted(now clock.Instant, n *node, want *protocol.Want) {
 	}
 }
 
-func (d *demand) askedBy(n *node) bool {
-	return slices.ContainsFunc(d.askers, func(a asker) bool { return a.id == n.id })
+// linger is how long a served demand's result answers a node's want.
+func (k *Keeper) linger(d *demand, n *node, want *protocol.Want) time.Duration {
+	if want.Heard >= d.current.filledAt && (d.askedBy(n) || k.owns(n, keyspace.SlotOf([]byte(d.key)))) {
+		return resultLinger
+	}
+	return k.longestLinger(d.current)
+}
+
+func (k *Keeper) streamLate(now clock.Instant) bool { return now.Sub(k.proven.At) > stuckAge }
+
+func (k *Keeper) longestLinger(g *grant) time.Duration {
+	switch {
+	case len(g.fill.Row) > unheardLingerBytes:
+		return resultLinger
+	case k.streamLate(g.filledAt):
+		return max(unheardLinger, g.ownHorizonAt.Add(protocol.Usable-lingerMargin).Sub(g.filledAt))
+	}
+	return unheardLinger
+}
+
+// totalWeight is the weight of all askers together. A weight is the logarithm of a rate of reads, so the rates are added.
+func (d *demand) totalWeight() uint8 {
+	var sum uint64
+	for _, a := range d.askers {
+		if a.weight > a.echo {
+			sum += 1 << min(a.weight, 48) >> 1
+		}
+	}
+	return uint8(bits.Len64(sum))
+}
+
+func (d *demand) askedBy(n *node) bool { return d.asker(n) >= 0 }
+
+func (d *demand) asker(n *node) int {
+	return slices.IndexFunc(d.askers, func(a asker) bool { return a.id == n.id })
 }
 
 // awaited reports whether some read is still waiting.
@@ -134,14 +197,13 @@ func (k *Keeper) sweepLeases(now clock.Instant) {
 				ls.drop(d)
 			}
 		case served:
-			if now.Sub(d.current.filledAt) >= resultLinger {
+			if now.Sub(d.current.filledAt) >= k.longestLinger(d.current) {
 				ls.drop(d)
 			}
 		case leased, gone:
 		}
 		return d.state == gone
 	})
-	ls.forgetRests(now)
 	for id, g := range ls.grants {
 		if now.Sub(g.issuedAt) > protocol.Bound {
 			delete(ls.grants, id)
@@ -158,13 +220,14 @@ func (d *demand) worth() int {
 	return 2 * int(d.weight)
 }
 
-// queue puts the demand of most worth first, and among equals the one asked for last.
-type queue []*demand
+// queue puts the demands of modest clients first, then those of most worth, then of the highest
+// lot, and among equals the one asked for last.
+type queue struct{ ranked.Heap[*demand] }
 
 // best returns the first demand. Only those that get there need to have their age looked at.
 func (q *queue) best(now clock.Instant) *demand {
 	for {
-		d := (*q)[0]
+		d := q.Heap[0]
 		if !d.timely || now.Sub(d.askedAt) < timelyFor {
 			return d
 		}
@@ -173,58 +236,48 @@ func (q *queue) best(now clock.Instant) *demand {
 	}
 }
 
-func (q queue) Len() int { return len(q) }
+func (d *demand) Index() *int { return &d.index }
 
-func (q queue) Less(i, j int) bool {
-	if a, b := q[i].worth(), q[j].worth(); a != b {
-		return a > b
+func (d *demand) Before(other *demand) bool {
+	switch a, b := d, other; {
+	case a.modest != b.modest:
+		return a.modest
+	case a.worth() != b.worth():
+		return a.worth() > b.worth()
+	case a.lot != b.lot:
+		return a.lot > b.lot
+	default:
+		return a.askedAt > b.askedAt
 	}
-	return q[i].askedAt > q[j].askedAt
-}
-
-func (q queue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].index, q[j].index = i, j
-}
-
-func (q *queue) Push(item any) {
-	d, _ := item.(*demand)
-	d.index, *q = len(*q), append(*q, d)
-}
-
-func (q *queue) Pop() any {
-	last := len(*q) - 1
-	d := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
-	return d
 }
 
 // leases is the guard's bookkeeping of demands and of the grants made for them.
 type leases struct {
 	demands map[string]*demand
 	// all holds the demands in a repeatable order.
-	all    []*demand
-	queue  queue
-	parked []*demand
+	all      []*demand
+	queue    queue
+	parked   []*demand
+	fairness fairness
 	// recheck says that a probe has come in since parked demands were last looked at.
 	recheck bool
 
 	lastID origin.LeaseID
 	grants map[origin.LeaseID]*grant
-	// running are being filled, and unconfirmed wait for a probe to vouch for their member.
+	// running are being filled, and unconfirmed wait for a probe to confirm their member.
 	running, unconfirmed []*grant
+	window               fillWindow
 	// typical is a moving average of the time that fills take.
 	typical time.Duration
 	granted uint64
 	// lastMember got the last fill, so the next goes to another if it can.
 	lastMember int
-	// rests has the keys whose last unaided fill was of no use.
-	rests map[string]rest
 }
 
 func newLeases(seed uint64) leases {
-	return leases{demands: map[string]*demand{}, grants: map[origin.LeaseID]*grant{}, rests: map[string]rest{},
-		lastID: origin.LeaseID(seed)}
+	return leases{demands: map[string]*demand{}, grants: map[origin.LeaseID]*grant{}, window: fillWindow{size: narrowestWindow},
+		lastID:   origin.LeaseID(seed),
+		fairness: fairness{clients: map[clientID]*appetite{}}}
 }
 
 // awaitReplay reports whether a fill is waiting for replicas to move on.

@@ -1,55 +1,84 @@
 package keeper
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// feedWindow is how much a node is sent between two of its polls, so that a slow node costs
-// the keeper nothing but its place in the log.
-const feedWindow = 4 << 20
-
-// feedGap spaces the pieces of a feed that no read waits for. Without it, each read that hurries
-// the keeper would cost a packet to every node.
-const feedGap = heldGap
+const (
+	// feedWindow is how many bytes may be on their way to one node. A slow node gets no more until it says
+	// that it has applied them, so nothing queues up for it here.
+	feedWindow = 4 * protocol.PollAfterBytes
+	// feedTick paces all that no read waits for. At each multiple of it every keeper of a node reads its
+	// stream, probes once and feeds, so that they share their wake-ups and a peer gets one packet.
+	// A read that needs more asks for it, and waits for no tick.
+	feedTick = 20 * time.Millisecond
+	// A tick's feed comes after the stream has been read, and waits a little for the probe.
+	feedAfterTick, feedPatience = time.Millisecond, 4 * time.Millisecond
+)
 
 func (k *Keeper) polled(now clock.Instant, n *node, poll *protocol.Poll) {
 	if poll.Slots != nil {
-		n.slots = poll.Slots
+		n.slots, n.holdsAll = poll.Slots, !slices.ContainsFunc(poll.Slots[:], func(word uint64) bool { return ^word != 0 })
 	}
-	// A node whose place is before the log may since have got into it, through another keeper.
+	// A new Follow asks for the feed again from what the node has applied. A node that was too far
+	// behind for this log is also looked at anew, since the other keeper may have brought it up.
 	if poll.Follow != n.follow || n.scanned < k.log.base {
 		n.follow, n.sent, n.scanned = poll.Follow, poll.Applied, poll.Applied
+		n.unapplied.release(wal.Never)
+	} else if has := min(poll.Applied, k.log.checked); has > n.scanned {
+		// The other keeper has fed it further. A lower Applied is no reason to send anything again:
+		// the rest is still on its way.
+		n.sent, n.scanned = has, has
 	}
-	n.facts, n.unpolled, n.scoutFrom = poll.Facts, 0, poll.ScoutFrom
+	n.follows = poll.Follow != 0 && !poll.Listens
+	n.unapplied.release(poll.Applied)
+	n.facts, n.scoutFrom = poll.Facts, poll.ScoutFrom
+	k.nodes.passOn(poll.Drops)
+	k.noteGap(n, poll)
+	if ended := poll.WritersEnded; ended.LSN != 0 && ended.LSN < k.trust.straddled && poll.Facts == k.facts.Version() && k.ledger.History().Contains(ended) {
+		k.trust.writersEnded(k.facts.Catalog, nil, ended.LSN)
+	}
+	k.ledger.Beware(now, poll.Claimants)
+	if poll.Dial {
+		k.wantDial(now, n)
+	}
 	if poll.Partner != nil {
-		k.stream.partner, k.stream.partnerAt = *poll.Partner, now
+		k.heardOfPartner(now, poll.Partner)
 	}
-	if poll.Need == 0 || poll.Need <= k.log.checked {
-		n.owed = true
-		return
+	// A position from a primary must be past the token, or else come with a proof: see fresh.View.ByPrimary.
+	need, primary := poll.Need, k.ledger.Member(k.stream.member).Primary
+	if primary && need != 0 && need != wal.Never {
+		need++
 	}
-	n.need, n.needSince = max(n.need, poll.Need), now
-	// What a primary's stream has reached is often one byte short of a token: see cache.view.byPrimary.
-	if poll.Need == wal.Never || k.ledger.Member(k.stream.member).Primary {
+	if need != 0 {
+		n.need, n.needSince = max(n.need, need), now
+	}
+	if need <= k.log.checked {
+		n.reportDue, n.polled = true, poll.Sent
+	} else if need == wal.Never || primary || poll.Prove {
 		k.probes.urgeRound(now)
 	}
 }
 
-// report tells each node what it is owed, has not yet been fed, or is waiting for.
+// report sends each node the feed that is due, and a report without a feed if it is owed an answer.
 func (k *Keeper) report(now clock.Instant) {
 	k.nodes.followers, k.nodes.waiting = 0, 0
+	defer func() { k.nodes.shared = piece{} }()
 	for _, n := range k.nodes.list {
-		feed := k.nextFeed(now, n)
-		if feed != nil || n.owed {
-			n.owed = false
-			k.send(n, protocol.Message{Report: k.newReport(now, n, feed)})
+		n.reportDue = n.reportDue || k.dialed(n)
+		for feed := k.nextFeed(now, n); feed != nil || n.reportDue; feed = k.nextFeed(now, n) {
+			k.send(n, protocol.Message{Report: k.newReport(now, n, feed), Unawaited: !n.reportDue && n.need == 0})
+			n.reportDue, n.polled = false, 0
 		}
-		if n.follow != 0 {
+		if n.follows {
 			k.nodes.followers++
 		}
 		if n.need <= n.sent || n.provenAt >= n.needSince || now.Sub(n.needSince) > protocol.Bound {
@@ -62,86 +91,104 @@ func (k *Keeper) report(now clock.Instant) {
 
 // nextFeed returns nil unless there is something that the node should hear now.
 func (k *Keeper) nextFeed(now clock.Instant, n *node) *protocol.Feed {
-	l := &k.log
-	if n.follow == 0 || n.slots == nil || !l.ready() || n.scanned < l.base || n.scanned > l.checked {
+	l, state := &k.log, n.state(&k.log)
+	if state == listening || state == stranded {
 		return nil
 	}
-	if due := n.fedAt.Add(feedGap); now < due && !n.owed && n.need == 0 {
-		if n.scanned < l.checked {
+	due := n.fedAt.Add(-feedAfterTick).Next(feedTick).Add(feedAfterTick)
+	if l.holdsCommits() {
+		due = due.Add(feedPatience)
+	}
+	overdue := n.scanned < n.tickEnd && n.tickEnd <= l.checked
+	if state == following && now < due && !n.reportDue && !overdue {
+		if len(l.records) > 0 && n.scanned < min(l.checked, l.records[len(l.records)-1].End) {
 			k.wakeAt(due)
 		}
 		return nil
 	}
-	var commits []origin.Commit
-	to := l.checked
-	for _, r := range l.between(n.scanned, to) {
-		if n.unpolled > feedWindow {
-			to = n.scanned
-			break
-		}
-		if commit := r.forSlots(n); len(commit.Changes) > 0 || commit.Flush {
-			commits = append(commits, commit)
-			n.unpolled += protocol.CommitSize(commit)
-		}
-		n.scanned = r.End
-	}
+	p := k.cutPiece(n)
+	commits, to, bytes := p.commits, p.to, p.bytes
 	n.scanned = to
-	awaited := n.need != 0 && (to > n.sent || k.proven.At > n.provenAt && k.proven.Through <= to)
-	if commits == nil && !n.owed && !awaited {
+	awaited := state == awaiting && (to > n.sent || k.proven.At > n.provenAt && k.proven.Through <= to)
+	if commits == nil && !n.reportDue && !awaited {
 		return nil
 	}
-	feed := &protocol.Feed{Follow: n.follow, From: n.sent, To: to, Commits: commits}
-	n.sent, n.fedAt = to, now
+	feed := &protocol.Feed{Follow: n.follow, From: n.sent, To: to, Commits: commits, Bytes: bytes}
+	n.unapplied.take(to, bytes)
+	if n.sent = to; to == l.checked && bytes > 0 && now >= due {
+		n.fedAt, n.tickEnd = now, 0
+		if l.holdsCommits() {
+			n.tickEnd = l.records[len(l.records)-1].End
+		}
+	}
 	if k.proven.Through <= to {
 		feed.Horizon, n.provenAt = n.clock.before(k.proven.At), k.proven.At
 	}
 	return feed
 }
 
-func (r *record) forSlots(n *node) origin.Commit {
-	commit := r.Commit
-	if len(commit.Changes) == 1 && n.slots.Has(commit.Changes[0].Slot) {
-		return commit
-	}
-	commit.Changes = nil
-	for _, change := range r.Changes {
-		if n.slots.Has(change.Slot) {
-			commit.Changes = append(commit.Changes, change)
-		}
-	}
-	return commit
-}
-
 func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *protocol.Report {
 	report := &protocol.Report{
-		Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding, Budget: k.guard.budget,
+		Polled: n.polled, Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding, Budget: k.guard.budget,
 		Version: k.facts.Version(), FactsThrough: k.factsThrough, Durable: k.ledger.Durable(),
 		ProofAge: now.Sub(k.proven.At), Feed: feed, Scouted: k.scouted(n),
+		Drops: k.nodes.drops, Proofs: k.proofs(now), Claimants: k.ledger.Claimants(), Fitful: k.fits.fitful,
 	}
-	report.Run, report.Unanimous = k.ledger.Run(), n.clock.before(k.ledger.Unanimous())
-	report.Run.Seen = n.clock.before(report.Run.Seen)
+	n.unanimous = k.ledger.Unanimous()
+	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.clock.before(n.unanimous)
+	report.Incarnation.Seen = n.clock.before(report.Incarnation.Seen)
+	if k.trust.straddled != wal.Never {
+		report.WritersEnded = k.trust.straddled
+	}
+	report.Restart, report.CannotBridge = k.gaps.restart, k.gaps.failedUnder == k.stream.id && now < k.scout.retryAt
 	if report.ProofAge > currentLag {
 		report.Problem = k.problem(now)
 	} else if k.fillProblem != "" {
 		report.Problem = "fills fail: " + k.fillProblem
+	} else if len(k.probes.members) == 1 {
+		report.Problem = k.probes.members[0].address.problem()
 	}
 	if n.facts != report.Version && k.facts.Catalog != nil {
 		facts := k.facts
 		report.Facts, n.facts = &facts, report.Version
 	}
 	if k.log.ready() {
-		report.Source = &protocol.Source{Member: k.stream.member, Primary: k.ledger.Member(k.stream.member).Primary}
+		report.Source = k.source(now)
 		report.Base, report.Head = k.log.base, k.log.checked
 	}
 	return report
+}
+
+func (k *Keeper) proofs(now clock.Instant) protocol.Proofs {
+	switch age := now.Sub(k.ledger.Newest().At); {
+	case age >= maxProofAge:
+		return protocol.Lapsed
+	case age >= stuckAge:
+		return protocol.Stalled
+	}
+	return protocol.Flowing
+}
+
+var errNoAnswer = errors.New("it does not answer")
+
+// remedy names the command that ends the wait for a member, where one does.
+func (k *Keeper) remedy(member int) string {
+	switch {
+	case k.config.Spec.Patroni != "" && k.leader.err != nil:
+		return fmt.Sprintf("; and Patroni's key cannot speak for it: %v", k.leader.err)
+	case k.ledger.Quorum() || k.ledger.IsPrimary(member):
+		return ""
+	}
+	return fmt.Sprintf("; if it will not be promoted, run: freshet member out %d %s", k.config.Shard, k.config.Spec.Members[member].Name)
 }
 
 // problem explains a stale horizon.
 func (k *Keeper) problem(now clock.Instant) string {
 	if now.Sub(k.ledger.Newest().At) > currentLag {
 		for i, member := range k.config.Spec.Members {
-			if err := k.probes.members[i].err; err != nil && !member.Out {
-				return fmt.Sprintf("no proof of freshness: member %s: %v", member.Name, err)
+			if !k.answering(now, i) && k.ledger.Awaits(i, now.Add(-currentLag)) {
+				return fmt.Sprintf("no proof of freshness: member %s: %v%s", member.Name,
+					cmp.Or(k.probes.members[i].err, errNoAnswer), k.remedy(i))
 			}
 		}
 		if problem := k.ledger.Problem(); problem != "" {

@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/flaw"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // A shard's limit comes in two shares, and only a share's guard spends it. A keeper is that guard
-// while it holds the share's advisory lock on enough of the members (see proof.Ledger.Lockholders),
+// while it holds the share's advisory lock on enough of the members (see config.Shard.Locks),
 // which needs no coordinator and ends by itself when the keeper dies, freezes or is cut off.
 // Each keeper normally guards one share, so that misses go on while the other's changes hands.
 const (
@@ -25,7 +25,8 @@ const (
 	// busyFor is how long nodes spread their wants over both guards once one has had to wait.
 	busyFor = 2 * time.Second
 
-	// A keeper that is stuck with too few locks lets go, for longer the lower it ranks.
+	// Two keepers can each get some of the members' locks, and neither enough. After shortPatience they let
+	// go, and the lower one ranks the longer it stays away.
 	shortPatience = 250 * time.Millisecond
 	// isolatedYield gives the other keeper time to take over from one that nodes cannot reach.
 	isolatedYield = 1500 * time.Millisecond
@@ -57,8 +58,10 @@ type share struct {
 	// holding says that enough locks are believed in, and spending that they have been
 	// for long enough.
 	holding, spending bool
-	shortSince        clock.Instant
-	abstainUntil      clock.Instant
+	// heldUntil is how long they are believed in, as far as is known.
+	heldUntil    clock.Instant
+	shortSince   clock.Instant
+	abstainUntil clock.Instant
 }
 
 // lock is held without a break since an instant, and believed in until another.
@@ -117,10 +120,13 @@ func (g *guard) lose(member int) {
 func (k *Keeper) stepGuard(now clock.Instant) {
 	g := &k.guard
 	holding, budget := false, protocol.Budget{Busy: now < g.busyUntil}
+	// While no replica is current, only a keeper that streams from the primary can fill.
+	idle := k.partnerWell(now) && k.stream.partner.Primary && !k.anyReplica(now, k.replicaCurrent) &&
+		(k.stream.state == closed || k.stream.member != k.stream.partner.Member) && len(k.config.Spec.Members) > 1
 	for i, part := range split(k.config.Spec.OriginLimit) {
 		s := &g.shares[i]
 		s.part = part
-		if k.config.Superseded {
+		if k.config.Superseded || k.config.Trial || idle {
 			s.abstain(now, shortPatience)
 		}
 		k.stepShare(now, s)
@@ -131,21 +137,19 @@ func (k *Keeper) stepGuard(now clock.Instant) {
 	}
 	if holding != g.holding || budget != g.budget {
 		g.holding, g.budget = holding, budget
-		for _, n := range k.nodes.list {
-			n.owed = true
-		}
+		k.nodes.reportToAll()
 	}
 }
 
 func (k *Keeper) stepShare(now clock.Instant, s *share) {
-	held := make([]clock.Instant, 0, 8)
+	held, until := make([]clock.Instant, 0, 8), make([]clock.Instant, 0, 8)
 	for i, l := range s.locks {
-		if now < l.until && !k.config.Spec.Members[i].Out {
-			held = append(held, l.since)
+		if now < l.until && k.config.Spec.Votes(i) {
+			held, until = append(held, l.since), append(until, l.until)
 		}
 	}
 	slices.Sort(held)
-	needed := k.ledger.Lockholders()
+	needed := k.locksNeeded(now)
 	if s.holding = len(held) >= needed; s.holding || len(held) == 0 {
 		s.shortSince = now
 	} else if now.Sub(s.shortSince) > shortPatience {
@@ -153,6 +157,9 @@ func (k *Keeper) stepShare(now clock.Instant, s *share) {
 	}
 
 	settled := s.holding && (now.Sub(held[needed-1]) >= handover || flaw.On(flaw.Handover))
+	if slices.Sort(until); s.holding {
+		s.heldUntil = until[len(until)-needed]
+	}
 	if s.holding && !settled {
 		k.wakeAt(held[needed-1].Add(handover))
 	}
@@ -160,6 +167,17 @@ func (k *Keeper) stepShare(now clock.Instant, s *share) {
 	was := s.spending
 	s.spending = settled && s.limit > 0
 	s.refill(now, was && s.spending)
+}
+
+// locksNeeded is how many members' locks make this keeper a guard.
+func (k *Keeper) locksNeeded(now clock.Instant) int {
+	cautious := 0
+	for i := range k.config.Spec.Members {
+		if k.config.Spec.Votes(i) && (k.config.Adrift || k.config.Contested && k.answering(now, i)) {
+			cautious++
+		}
+	}
+	return max(k.config.Spec.Locks(), cautious)
 }
 
 // payer returns a share that can pay for a fill now, and otherwise arranges to look again.
@@ -179,8 +197,8 @@ func (k *Keeper) payer(now clock.Instant) *share {
 	return nil
 }
 
-// offerShare leaves the first share to the first keeper, and the second to the other. It does so
-// even under overload, which is when losing both at once would cost most.
+// offerShare has a keeper that holds both shares let one go for a moment, so that the other keeper can take it.
+// It does so even under overload, which is when losing both with one node would cost most.
 func (k *Keeper) offerShare(now clock.Instant) {
 	g := &k.guard
 	both := g.shares[0].holding && g.shares[1].holding

@@ -1,40 +1,53 @@
-// Package keeper looks after one shard on behalf of all cache nodes. It probes the members,
-// reads the stream, feeds the nodes, and, while it is the guard, grants the shard's fills.
+// Package keeper does all the talking to one shard's PostgreSQL servers (its members) for all cache
+// nodes. Two nodes run a keeper for each shard. It has three jobs:
+//
+//   - Probe. It keeps asking each member how much log it has (probes.go). Package proof turns the answers
+//     into proofs: "every write acknowledged before this time lies at or below this LSN".
+//   - Feed. It reads logical replication (stream.go) into a short log (log.go), holds each commit back
+//     until a probe has confirmed its source (validate.go), and then sends it to the nodes (feed.go).
+//   - Fill. A node that misses sends a want. All wants for one key make one demand (demand.go). The demand
+//     waits for a permit, which is one read of the shard's origin limit (allowance.go), and then gets a
+//     lease, which is one query on one member (lease.go). Only a keeper that holds an advisory lock may
+//     give out permits, and it is then called a guard (guard.go).
 //
 // A Keeper is a state machine without I/O, and is not safe for concurrent use. Its owner passes
 // it events, each with a clock reading taken after the event, then calls Step, which acts
 // through Effects. Any number of keepers may run for a shard at once: each is right on its own,
-// and at most one spends each share of the budget.
+// and at most one spends each share of the limit.
 package keeper
 
 import (
+	"cmp"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/proof"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/keeper/proof"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // Effects is how a keeper acts. No method may block or call the keeper.
 type Effects interface {
 	Send(to placement.NodeID, message protocol.Message)
-	// Probe must lead to exactly one Probed or ProbeFailed. Locks are the budget locks to
-	// hold on the member.
-	Probe(member int, locks origin.Locks)
+	// Probe must lead to exactly one Probed or ProbeFailed.
+	Probe(member int, question origin.Question)
+	// Redial makes a new connection to a member, and leads to Redialed with the same sent.
+	Redial(member int, sent clock.Instant)
 	// OpenStream leads to StreamStarted, StreamProgress and StreamEnded.
 	OpenStream(id StreamID, member int)
 	CloseStream(id StreamID)
-	// Confirm sets the position that the stream may acknowledge to its member.
+	// Confirm sets the position that the stream may acknowledge to its member. Zero is none.
 	Confirm(id StreamID, lsn wal.LSN)
-	// Nudge makes the primary log a record of the running transactions.
-	Nudge(primary int)
+	// ForceRecord makes the primary log a record of the running transactions.
+	ForceRecord(primary int)
 	// Fill reads a leased key, and leads to Filled.
 	Fill(lease origin.Lease)
+	// ReadLeader reads the keys of Patroni's that lie under a path, and leads to LeaderRead.
+	ReadLeader(path string)
 	Scouting
 }
 
@@ -46,8 +59,18 @@ type Config struct {
 	Rank int
 	// Nodes is the number of cache nodes.
 	Nodes int
+	// Placement says which nodes own a slot. If it is nil, all that hold one do.
+	Placement *placement.Map
+	// Trial says that the keeper only probes, to find out whether it could stand in for the others.
+	Trial bool
 	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.
 	Superseded bool
+	// Memory, if set, is shared with the node's other keepers. Only the first Config's counts.
+	Memory *Memory
+	// Adrift says that this node may have been removed from the cluster, so that the members could have
+	// changed without its knowing. It then spends only with the lock of every member. Contested says that
+	// some other node may be in that state, and this one then needs the lock of every member that answers.
+	Adrift, Contested bool
 }
 
 // Keeper is one keeper of one shard.
@@ -58,19 +81,27 @@ type Keeper struct {
 
 	ledger *proof.Ledger
 	probes probes
+	leader leaderKey
 	facts  protocol.Facts
 	// factsThrough is the last position at which facts were seen to hold.
 	factsThrough wal.LSN
 
 	stream stream
 	log    log
+	trust  trust
 	// proven is the newest proof that the log has reached.
 	proven proof.Proof
 	scout  scout
+	gaps   gaps
+	// charged is how much of memory the two logs held when it was last told.
+	memory  *Memory
+	charged int
 
 	nodes  nodes
 	guard  guard
 	leases leases
+	locked lockedTables
+	fits   fits
 	// fillProblem is why the last fill failed, if it did.
 	fillProblem string
 
@@ -85,8 +116,10 @@ const sweepInterval = 100 * time.Millisecond
 // New returns a keeper that knows nothing yet. The seed keeps its lease ids apart from other keepers'.
 func New(now clock.Instant, config Config, seed uint64, effects Effects) *Keeper {
 	members := len(config.Spec.Members)
+	memory := cmp.Or(config.Memory, new(Memory))
+	memory.keepers.Add(1)
 	return &Keeper{
-		config: config, effects: effects, started: now,
+		config: config, effects: effects, started: now, memory: memory,
 		ledger: proof.NewLedger(config.Spec),
 		probes: probes{members: make([]probe, members)},
 		nodes:  nodes{byID: map[placement.NodeID]*node{}},
@@ -96,9 +129,9 @@ func New(now clock.Instant, config Config, seed uint64, effects Effects) *Keeper
 }
 
 // Reconfigure changes the limit, the declaration, the marks, the rank or the node count.
-func (k *Keeper) Reconfigure(config Config) {
+func (k *Keeper) Reconfigure(now clock.Instant, config Config) {
 	k.config = config
-	k.ledger.Reconfigure(config.Spec)
+	k.ledger.Reconfigure(now, config.Spec)
 }
 
 // Receive takes a message from a node.
@@ -107,9 +140,8 @@ func (k *Keeper) Receive(now clock.Instant, from placement.NodeID, message proto
 	case message.Poll != nil:
 		k.polled(now, k.nodes.hear(now, from, message.Registration, message.Poll.Sent), message.Poll)
 	case message.Want != nil:
+		k.fits.wantedAt = now
 		k.wanted(now, k.nodes.hear(now, from, message.Registration, message.Want.Sent), message.Want)
-	case message.Filled != nil:
-		k.Filled(now, message.Filled.Lease, message.Filled.Fill)
 	case message.Notice != nil:
 		if message.Notice.Promoted != "" {
 			k.ledger.Announce(now, message.Notice.Promoted)
@@ -120,9 +152,10 @@ func (k *Keeper) Receive(now clock.Instant, from placement.NodeID, message proto
 
 // Step acts on the events so far, and returns when it should next be called if none come.
 func (k *Keeper) Step(now clock.Instant) clock.Instant {
+	k.fits.judge(now)
 	if now >= k.nextSweep {
 		k.nextSweep = now.Next(sweepInterval)
-		k.log.trim(now)
+		k.trimLog(now)
 		k.nodes.forgetSilent(now)
 		k.sweepLeases(now)
 		k.yieldIfIsolated(now)
@@ -130,13 +163,16 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 		k.steerStream(now)
 	}
 	k.wake = k.nextSweep
-	k.vet()
+	k.validate()
+	k.confirmStream()
 	k.stepScout(now)
 	k.stepGuard(now)
 	k.stepLeases(now)
 	k.report(now)
 	k.sendProbes(now)
-	return k.wake
+	k.redial(now)
+	k.readLeader(now)
+	return k.fits.expect(now, k.wake)
 }
 
 func (k *Keeper) wakeAt(at clock.Instant) { k.wake = min(k.wake, at) }

@@ -4,23 +4,23 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/flaw"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/proof"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/keeper/proof"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 const (
-	// flushPatience is how long a fill from a primary waits for some commit to flush its upper bound.
+	// A fill from a primary may show a commit that is not flushed yet, and is held back until it is. If no
+	// other commit flushes the log within flushPatience, the keeper makes the primary write a record.
 	flushPatience = 20 * time.Millisecond
-	// minLeaseTime is the least that a holder gets before the key is leased again.
+	// minLeaseTime is the least that a fill gets before the key is leased again. It doubles with every third lease.
 	minLeaseTime = 60 * time.Millisecond
-	// maxVouchAge leaves a fill enough of the staleness bound to be worth its permit.
-	maxVouchAge = protocol.Usable - 400*time.Millisecond
+	// maxProofAge leaves a fill enough of the staleness bound to be worth its permit.
+	maxProofAge = protocol.Usable - 400*time.Millisecond
 	// Replicas share the fills while they are within this much of each other.
 	evenLag = 250 * time.Millisecond
 	// A member whose probe has been out for this long gets fills only if no other can.
@@ -29,24 +29,25 @@ const (
 	confirmTime = time.Second
 )
 
-// grant is one lease, from its issue to its result.
+// grant is one attempt to fill a demand: a permit, and a lease that names the member and the deadline.
 type grant struct {
 	demand *demand
 	permit *permit
 	member int
 	lease  origin.Lease
 	terms  protocol.Terms
-	// vouchedAt is on the keeper's clock.
-	vouchedAt clock.Instant
-	holder    placement.NodeID // empty if the keeper fills
+	// The fill will reflect every write acknowledged before ownHorizonAt, on the keeper's clock.
+	ownHorizonAt clock.Instant
 
 	issuedAt, overdueAt, filledAt clock.Instant
 	fill                          origin.Fill
+	// lastCommit is as in protocol.Result.
+	lastCommit wal.LSN
 }
 
 func (k *Keeper) stepLeases(now clock.Instant) {
 	ls := &k.leases
-	if ls.recheck {
+	if k.locked.due(now, k.wakeAt) || ls.recheck {
 		ls.recheck = false
 		ls.unconfirmed = slices.DeleteFunc(ls.unconfirmed, func(g *grant) bool { return k.confirm(now, g) })
 		for _, d := range ls.parked {
@@ -57,15 +58,18 @@ func (k *Keeper) stepLeases(now clock.Instant) {
 		ls.parked = nil
 	}
 	k.grantQueued(now)
+	ls.window.out = 0
 	ls.running = slices.DeleteFunc(ls.running, func(g *grant) bool {
 		if g.demand.current != g || g.demand.state != leased {
 			return true
 		}
 		if now < g.overdueAt {
-			k.wakeAt(g.overdueAt)
+			if k.wakeAt(g.overdueAt); g.filledAt == 0 {
+				ls.window.out++
+			}
 			return false
 		}
-		// A late result is still taken: it is the bounds that make a fill safe, not the lease.
+		// Try again. If the first result still comes it is used, since its bounds say how fresh it is.
 		ls.enqueue(g.demand)
 		k.wakeAt(now)
 		return true
@@ -75,63 +79,75 @@ func (k *Keeper) stepLeases(now clock.Instant) {
 func (k *Keeper) grantQueued(now clock.Instant) {
 	ls := &k.leases
 	// With no fresh proof no fill could be served, so none is worth a permit.
-	for len(ls.queue) > 0 && now.Sub(k.ledger.Newest().At) < maxVouchAge {
+	for ls.queue.Len() > 0 && now.Sub(k.ledger.Newest().At) < maxProofAge {
+		if ls.window.out >= ls.window.size {
+			k.guard.busyUntil = now.Add(busyFor) // the other guard may have room
+			return
+		}
 		payer := k.payer(now)
 		if payer == nil {
 			return
 		}
 		d := ls.queue.best(now)
-		table, ok := k.facts.Table(d.key)
-		if !ok || table.Problem != "" || !d.awaited(now) {
+		table := k.facts.Table(d.key)
+		if table == nil || table.Problem != "" || !d.awaited(now) {
 			ls.drop(d)
 			continue
 		}
-		member, vouch, unaided := k.fillSource(now, d)
+		// The bucket comes from the same catalog as the lease's plan, since a split may have changed it since the want.
+		bucket, err := table.Bucket(d.key)
+		if err != nil {
+			ls.drop(d)
+			continue
+		}
+		member, basis := k.fillSource(now, d, table.Name)
 		if member < 0 {
 			ls.settle(d, parked)
 			ls.parked = append(ls.parked, d)
-			k.probes.round = max(k.probes.round, d.since)
+			if !k.locked.has(table.Name) {
+				k.probes.round = max(k.probes.round, d.since)
+			}
 			continue
 		}
-		k.grant(now, d, payer.take(now), table, member, vouch, unaided)
+		k.locked.try(now, table.Name, member)
+		k.grant(now, d, payer, table, bucket, member, basis)
 	}
 }
 
 // fillSource picks a member that is known to show what the demand needs, and the proof that it
-// has reached. Replicas come first, which spares a new primary. Failing all, it picks the primary
-// for an unaided fill, which may or may not reach the proof.
-func (k *Keeper) fillSource(now clock.Instant, d *demand) (member int, vouch proof.Proof, unaided bool) {
+// has reached. Replicas come first, which spares a new primary. It returns -1 if none will do.
+func (k *Keeper) fillSource(now clock.Instant, d *demand, table string) (member int, basis proof.Proof) {
 	member = -1
 	var bestScore clock.Instant
 	members := len(k.config.Spec.Members)
 	for turn := range members {
 		i := (k.leases.lastMember + 1 + turn) % members
-		if !k.answering(now, i) || !k.ledger.OnHistory(i) {
+		if !k.answering(now, i) || !k.ledger.OnHistory(i) || !k.ledger.SeenWithPrimary(i) || k.locked.bars(now, table, i) {
 			continue
 		}
 		m, shown := k.ledger.Member(i), k.shown(i)
 		if m.Primary && members == 1 {
-			// With no replica, nothing was ever seen anywhere that the primary does not show now.
-			// That is not so if replicas are merely marked out.
-			return i, proof.Proof{At: now}, false
+			// A shard of one server has no write that this server lacks, so the fill is as fresh as now. That does
+			// not hold if it has replicas which are marked out: a session may have read from one.
+			return i, proof.Proof{At: now}
 		}
-		reached := k.ledger.Within(shown)
-		if now.Sub(reached.At) >= maxVouchAge || shown < d.need && reached.At < d.since {
+		reached := k.reached(shown)
+		if now.Sub(reached.At) >= maxProofAge || shown < d.need && reached.At < d.since {
 			continue
 		}
-		score := reached.At
-		if p := &k.probes.members[i]; m.Primary || p.inFlight && now.Sub(p.sent) > slowProbe ||
+		score := reached.At.Add(-4 * k.probes.members[i].stretch())
+		if p := &k.probes.members[i]; m.Primary || p.inFlight && now.Sub(p.sent) > slowProbe+p.roundTrip ||
 			d.current != nil && d.current.lease.Member == k.config.Spec.Members[i].FillURL {
 			score = score.Add(-time.Second)
 		}
+		if protocol.Member(i+1) == d.besides {
+			score = score.Add(-2 * time.Second)
+		}
 		if member < 0 || score.Sub(bestScore) > evenLag {
-			member, vouch, bestScore = i, reached, score
+			member, basis, bestScore = i, reached, score
 		}
 	}
-	if member < 0 {
-		return k.lastResort(now, d), k.ledger.Newest(), true
-	}
-	return member, vouch, false
+	return member, basis
 }
 
 // shown is a position up to which every commit is visible on the member.
@@ -140,30 +156,33 @@ func (k *Keeper) shown(member int) wal.LSN {
 	if !m.Primary {
 		return m.Replayed
 	}
-	if _, vetted := k.vettingSample(); vetted && k.stream.member == member {
+	if _, validated := k.validatingSample(); validated && k.stream.member == member {
 		return k.log.checked
 	}
 	return 0
 }
 
-func (k *Keeper) grant(now clock.Instant, d *demand, permit *permit, table *origin.Table, member int, vouch proof.Proof, unaided bool) {
+func (k *Keeper) grant(now clock.Instant, d *demand, payer *share, table *origin.Table, bucket keyspace.Bucket, member int, basis proof.Proof) {
 	ls, m := &k.leases, k.ledger.Member(member)
 	ls.lastID++
 	ls.granted++
 	ls.lastMember = member
+	// A distant member needs a longer permit, but it must expire before another keeper can take the share over.
+	stretch := min(k.probes.members[member].stretch(), payer.heldUntil.Sub(now))
+	life := permitLife + stretch
 	g := &grant{
-		demand: d, permit: permit, member: member, vouchedAt: vouch.At, issuedAt: now,
-		overdueAt: now.Add(min(max(minLeaseTime, 4*ls.typical)<<min(d.attempts, 4), time.Second)),
+		demand: d, permit: payer.take(now, stretch), member: member, ownHorizonAt: basis.At, issuedAt: now,
+		overdueAt: now.Add(min(max(minLeaseTime+stretch, 4*ls.typical)<<min(d.attempts/3, 4), time.Second)),
 		lease: origin.Lease{
-			ID: ls.lastID, Shard: k.config.Shard, Key: d.key, Bucket: d.bucket, Plan: table.Plan,
+			ID: ls.lastID, Shard: k.config.Shard, Key: d.key, Bucket: bucket, Plan: table.Plan,
 			Member: k.config.Spec.Members[member].FillURL, Booted: m.Booted, Primary: m.Primary,
-			Unaided: unaided, Lifetime: permitLife,
+			Lifetime: life,
 			// The member read its clock before we received the sample, so this errs early.
-			Void: m.Clock + origin.ServerTime((now.Sub(m.Received) + permitLife).Microseconds()),
+			Void: m.Clock + origin.ServerTime((now.Sub(m.Received) + life).Microseconds()),
 		},
 		terms: protocol.Terms{
-			System: m.History.System, Timeline: m.History.Timeline, Fingerprint: k.facts.Catalog.Fingerprint,
-			Booted: k.ledger.Run().Booted, Through: vouch.Through, Trusted: !m.Primary && k.ledger.Quorum(),
+			Member: protocol.Member(member + 1), System: m.History.System, Timeline: m.History.Timeline, Fingerprint: k.facts.Catalog.Fingerprint,
+			Booted: k.ledger.Incarnation().Booted, Through: basis.Through, Trusted: !m.Primary && k.ledger.Quorum(),
 		},
 	}
 	if m.Primary {
@@ -172,17 +191,7 @@ func (k *Keeper) grant(now clock.Instant, d *demand, permit *permit, table *orig
 	ls.settle(d, leased)
 	d.current, ls.grants[g.lease.ID], ls.running = g, g, append(ls.running, g)
 	d.attempts++
-
-	// A client gets one try. After that the keeper does the fill itself, as it does an unaided
-	// one, so that clients do not all connect to the primary.
-	for _, a := range d.askers {
-		if n := k.nodes.byID[a.id]; n != nil && a.holder && a.deadline > now && d.attempts == 1 && !unaided {
-			g.holder = n.id
-			k.send(n, protocol.Message{Grant: &protocol.Grant{Lease: g.lease, Terms: g.terms,
-				Vouched: n.clock.before(g.vouchedAt), Shared: len(d.askers) > 1}})
-			return
-		}
-	}
+	ls.window.out++
 	k.effects.Fill(g.lease)
 }
 
@@ -195,6 +204,13 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 	}
 	delete(ls.grants, id)
 	g.fill, g.filledAt = fill, now
+	if g.demand.current == g && g.demand.state == leased {
+		ls.window.out--
+	}
+	ls.window.note(now, g, fill.Outcome == origin.Failed, k.probes.members[g.member].roundTrip)
+	if table, _ := keyspace.TableName(g.lease.Key); k.locked.note(now, table, g.member, fill) {
+		ls.recheck = true
+	}
 	if fill.Outcome != origin.Failed {
 		g.permit.end(now) // a failed query may still be on its way
 	}
@@ -204,19 +220,16 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 		g.overdueAt = min(g.overdueAt, now.Add(time.Duration(g.demand.attempts-1)*20*time.Millisecond))
 		k.fillProblem = fill.Error
 		return
-	case g.lease.Unaided && !k.helps(now, g):
-		g.overdueAt = now
 	case g.terms.Trusted:
 		k.publish(now, g)
 	default:
-		if g.lease.Unaided {
-			g.overdueAt = now.Add(confirmTime / 4) // a second fill would wait for the same probes
-		}
+		g.overdueAt = max(g.overdueAt, now.Add(minLeaseTime+2*k.probes.members[g.member].roundTrip)) // a second fill would wait for the same probes
 		ls.unconfirmed = append(ls.unconfirmed, g)
 		k.probes.urgeRound(now)
 	}
 	k.fillProblem = ""
-	ls.typical += (now.Sub(g.issuedAt) - ls.typical) / 16
+	// One fill that stalled must not make the next ones wait longer for their second lease.
+	ls.typical += (min(now.Sub(g.issuedAt), 2*ls.typical+minLeaseTime/4) - ls.typical) / 16
 }
 
 // confirm publishes a fill once later probes show that its member had not left the history,
@@ -229,31 +242,41 @@ func (k *Keeper) confirm(now clock.Instant, g *grant) bool {
 	durable := !g.lease.Primary || len(k.config.Spec.Members) == 1 || k.ledger.Received() >= g.fill.Upper || flaw.On(flaw.Durability)
 	if m := k.ledger.Member(g.member); !durable && m.Sent >= g.filledAt && m.Held < g.fill.Upper && now.Sub(g.filledAt) > flushPatience {
 		// The bound lies in log that no commit has had a reason to flush.
-		k.nudgePrimary(now, nudgeInterval)
+		k.forceRecordAtMostEvery(now, forceInterval)
 	}
-	if !durable || k.ledger.Newest().At < g.filledAt || g.lease.Unaided && !k.catalogHeld(g) {
+	if !durable || k.ledger.Newest().At < g.filledAt {
 		return false
+	}
+	if q := &k.probes.quiet; q.booted == g.lease.Booted {
+		g.lastCommit = q.since
 	}
 	k.publish(now, g)
 	return true
 }
 
-// publish gives a fill to every node that holds its key.
+// publish gives a fill to the nodes that asked for it and to its key's owners. Other holders catch up
+// from those at their own pace: pushing a cold start's fills to all of twenty nodes swamps them.
 func (k *Keeper) publish(now clock.Instant, g *grant) {
 	d := g.demand
 	slot := keyspace.SlotOf([]byte(d.key))
+	g.filledAt = now
 	for _, n := range k.nodes.list {
-		holds := n.slots != nil && n.slots.Has(slot) || d.askedBy(n)
-		if hasIt := g.terms.Trusted && n.id == g.holder; holds && !hasIt {
+		if k.owns(n, slot) || d.askedBy(n) {
 			k.sendResult(n, g)
 		}
 	}
 	if d.state != gone {
 		k.leases.settle(d, served)
-		d.current, g.filledAt = g, now
+		d.current = g
 	}
 }
 
+func (k *Keeper) owns(n *node, slot keyspace.Slot) bool {
+	return n.slots != nil && n.slots.Has(slot) && (k.config.Placement == nil || k.config.Placement.Owns(n.id, slot))
+}
+
 func (k *Keeper) sendResult(n *node, g *grant) {
-	k.send(n, protocol.Message{Result: g.terms.Result(g.lease, g.fill, n.clock.before(g.vouchedAt)), Unawaited: !g.demand.askedBy(n)})
+	result := g.terms.Result(g.lease, g.fill, n.clock.before(g.ownHorizonAt))
+	result.Published, result.LastCommit = g.filledAt, g.lastCommit
+	k.send(n, protocol.Message{Result: result, Unawaited: !g.demand.askedBy(n)})
 }

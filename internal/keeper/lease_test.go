@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // obliging is a lone primary that gives every lock, and notes the keys that it is asked for.
@@ -21,7 +21,7 @@ type obliging struct {
 	filled []string
 }
 
-func (o *obliging) Probe(_ int, locks origin.Locks)         { o.probed, o.locks = true, locks }
+func (o *obliging) Probe(_ int, q origin.Question)          { o.probed, o.locks = true, q.Locks }
 func (o *obliging) Send(placement.NodeID, protocol.Message) {}
 func (o *obliging) Fill(lease origin.Lease)                 { o.filled = append(o.filled, lease.Key) }
 
@@ -30,11 +30,12 @@ func TestNoPermitGoesToAReadWhoseDeadlineHasPassed(t *testing.T) {
 	now := clock.Instant(time.Hour)
 	k := New(now, Config{Spec: config.Shard{Members: []config.Member{{Name: "m"}}, OriginLimit: 100}, Nodes: 1}, 1, &o)
 	sample := origin.Sample{History: wal.History{System: 7, Timeline: 1}, Primary: true, Started: 1, Held: 100, Replayed: 100,
-		Catalog: &origin.Catalog{Tables: []origin.Table{{Table: keyspace.Table{Name: "trips"}}}}, Ownership: &origin.Ownership{}}
+		Catalog: tripsIn(1), Ownership: &origin.Ownership{}}
 	for end := now.Add(5 * time.Second); now < end; now = now.Add(time.Millisecond) {
 		if o.probed {
 			o.probed, sample.LockedAnew, sample.Locked = false, o.locks.Without(sample.Locked), o.locks
 			k.Probed(now, 0, sample)
+			k.Redialed(now, 0, now, sample.Booted, nil)
 		}
 		k.Step(now)
 	}
@@ -47,5 +48,26 @@ func TestNoPermitGoesToAReadWhoseDeadlineHasPassed(t *testing.T) {
 	k.Step(now.Add(2 * time.Microsecond))
 	if !slices.Equal(o.filled, []string{"trips:2"}) {
 		t.Errorf("permits went to %v", o.filled)
+	}
+}
+
+// tripsIn is a catalog whose one table is routed by modulo.
+func tripsIn(buckets int) *origin.Catalog {
+	table := keyspace.Table{Name: "trips", Key: []keyspace.KeyType{keyspace.Int64}, Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: buckets}}
+	return &origin.Catalog{Fingerprint: origin.Fingerprint(buckets), Tables: []origin.Table{{Table: table}}}
+}
+
+func TestALeaseNamesTheBucketThatItsCatalogGives(t *testing.T) {
+	d := &distant{script: newScript(config.AcksPrimary, "a")}
+	d.Keeper = New(d.now, d.config, 1, d)
+	d.samples[0].Locked = origin.Locks{true, true}
+	for _, buckets := range []int{1, 4} {
+		d.samples[0].Catalog = tripsIn(buckets)
+		d.pass(5 * time.Second)
+		d.last = origin.Lease{}
+		d.want("trips:7")
+		if d.last.Key != "trips:7" || int(d.last.Bucket) != 7%buckets {
+			t.Errorf("of %d buckets, the lease is %+v", buckets, d.last)
+		}
 	}
 }

@@ -5,33 +5,37 @@ import (
 	"sort"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // The log keeps commits so that a node can come over from the other keeper, or back from a
 // pause, without a gap.
 const (
-	logAge   = 20 * time.Second
-	logBytes = 64 << 20
+	logAge = 20 * time.Second
+	// feedAge is time enough for the nodes that follow to take a commit.
+	feedAge = time.Second
 )
 
 // log holds every commit of one stream that ends after base and no later than head.
 type log struct {
-	records    []record
-	bytes      int
+	records []record
+	// bytes is what the records hold, and rowBytes the part of that in rows.
+	bytes, rowBytes int
+	// The first bare records have been stripped of their rows.
+	bare       int
 	base, head wal.LSN
-	// checked is how far probes have vetted the stream, and so how far nodes may apply it.
+	// checked is how far probes have validated the stream, and so how far nodes may apply it.
 	// It is zero until the first probe of the source, and then lies from base to head.
 	checked wal.LSN
 }
 
 type record struct {
 	origin.Commit
-	size    int
-	arrived clock.Instant
+	size, rowBytes int
+	arrived        clock.Instant
 }
 
 func (l *log) append(now clock.Instant, commits []origin.Commit, through wal.LSN) {
@@ -40,8 +44,12 @@ func (l *log) append(now clock.Instant, commits []origin.Commit, through wal.LSN
 			continue
 		}
 		commit.Changes = lastChanges(commit.Changes)
-		r := record{commit, protocol.CommitSize(commit), now}
-		l.records, l.bytes, l.head = append(l.records, r), l.bytes+r.size, commit.End
+		r := record{Commit: commit, size: protocol.CommitSize(commit), arrived: now}
+		for i := range commit.Changes {
+			r.rowBytes += len(commit.Changes[i].Row)
+		}
+		l.records, l.head = append(l.records, r), commit.End
+		l.bytes, l.rowBytes = l.bytes+r.size, l.rowBytes+r.rowBytes
 	}
 	l.head = max(l.head, through)
 }
@@ -92,15 +100,26 @@ func (l *log) holdsCommits() bool {
 	return len(l.records) > 0 && l.records[len(l.records)-1].End > l.checked
 }
 
-func (l *log) trim(now clock.Instant) {
-	n := 0
-	for ; n < len(l.records); n++ {
-		r := &l.records[n]
-		if r.End > l.checked || l.bytes <= logBytes && now.Sub(r.arrived) < logAge {
-			break
-		}
-		l.base, l.bytes = r.End, l.bytes-r.size
+// dropWhile forgets records from the oldest on.
+func (l *log) dropWhile(drop func(*record) bool) {
+	for len(l.records) > 0 && drop(&l.records[0]) {
+		r := &l.records[0]
+		l.base, l.bytes, l.rowBytes, l.bare = r.End, l.bytes-r.size, l.rowBytes-r.rowBytes, max(0, l.bare-1)
+		l.records[0], l.records = record{}, l.records[1:]
 	}
-	clear(l.records[:n])
-	l.records = l.records[n:]
+}
+
+// shedRows turns the oldest rows into invalidations, until the log fits or has none left.
+func (l *log) shedRows(room int) {
+	for ; l.bytes > room && l.rowBytes > 0; l.bare++ {
+		r := &l.records[l.bare]
+		r.Changes = slices.Clone(r.Changes) // messages may share them
+		for i := range r.Changes {
+			if change := &r.Changes[i]; change.Op == origin.Put {
+				change.Op, change.Row = origin.Invalidate, nil
+			}
+		}
+		l.bytes, l.rowBytes = l.bytes-r.rowBytes, l.rowBytes-r.rowBytes
+		r.size, r.rowBytes = r.size-r.rowBytes, 0
+	}
 }

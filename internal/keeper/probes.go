@@ -4,15 +4,17 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/proof"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/keeper/proof"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 const (
 	probeInterval = 100 * time.Millisecond
+	// A member that is marked out is still asked, in case it is promoted.
+	outInterval = 500 * time.Millisecond
 	// Waiting reads bring probes forward, to at most one a member in urgentGap, or in awaitedGap if
 	// the stream has brought what they wait for. Commits that no read waits for are in less of a hurry.
 	urgentGap  = time.Millisecond
@@ -28,11 +30,19 @@ type probes struct {
 	// round is the latest instant for which someone wants a proof.
 	round    clock.Instant
 	forkedAt clock.Instant
+	// writer has been the primary's oldest write transaction since writerSince.
+	writer      origin.XID
+	writerSince clock.Instant
+	quiet       quiet
+	// received is what proof.Ledger.Received was when the stream's primary was last probed.
+	received wal.LSN
 }
 
 type probe struct {
 	sent     clock.Instant
 	inFlight bool
+	// roundTrip is about the shortest of the recent ones, and so shows the distance rather than the load.
+	roundTrip time.Duration
 	// err is why the last probe failed.
 	err error
 	// stalledSince is when a probe or its stream last showed the member further on than before.
@@ -41,6 +51,11 @@ type probe struct {
 	shunnedUntil clock.Instant
 	// refuses says that it has refused refuseAfter streams in a row, and started none since.
 	refuses bool
+	address address
+}
+
+func (p *probe) noteRoundTrip(took time.Duration) {
+	p.roundTrip = min(took, p.roundTrip+p.roundTrip/2+time.Millisecond)
 }
 
 func (p *probes) urgeRound(now clock.Instant) { p.round = now }
@@ -52,10 +67,14 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 		return
 	}
 	p := &k.probes.members[member]
-	p.inFlight, p.err = false, nil
+	if p.inFlight, p.err = false, nil; k.config.Spec.Members[member].Out {
+		k.ledger.ObserveOut(member, now, sample)
+		return
+	}
 	if sample.Replayed != k.ledger.Member(member).Replayed {
 		p.stalledSince = now
 	}
+	p.noteRoundTrip(now.Sub(p.sent))
 	k.guard.observe(member, p.sent, now, sample)
 
 	before := k.ledger.History()
@@ -64,7 +83,23 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 	} else if history := k.ledger.History(); !history.Equal(before) {
 		k.forked(now, history.Shared(before))
 	}
+	if k.ledger.IsPrimary(member) && sample.OldestWriter != k.probes.writer {
+		k.probes.writer, k.probes.writerSince = sample.OldestWriter, now
+	}
+	if len(k.probes.members) == 1 {
+		k.probes.quiet.observe(&sample)
+	}
 	k.learnFacts(member)
+	if k.ledger.OnHistory(member) {
+		// A replica that is replaying a writer's commit shows it as ended, and cannot say where that record ends.
+		if sample.Primary || sample.After <= sample.Replayed {
+			k.trust.writersEnded(sample.Catalog, sample.Straddled, max(sample.After, origin.PrimaryUpper(sample.Inserted)))
+		}
+		k.noteRestart(sample.Restart)
+	}
+	if sample.Overheld && member == k.stream.member {
+		k.StreamEnded(now, k.stream.id, errOverheld)
+	}
 	k.leases.recheck = true
 	if k.stream.state == closed || member == k.stream.member {
 		k.steerStream(now)
@@ -84,18 +119,19 @@ func (k *Keeper) ProbeFailed(_ clock.Instant, member int, err error) {
 func (k *Keeper) forked(now clock.Instant, shared wal.LSN) {
 	if shared == 0 || k.facts.Since > shared {
 		// The new timeline may reach the same epoch by other moves, so the version would not tell.
-		k.facts = protocol.Facts{}
+		k.facts, k.trust.renew = protocol.Facts{}, true
 	}
+	k.trust.forked(shared)
 	k.factsThrough = min(k.factsThrough, shared)
 	k.proven.Through, k.probes.forkedAt = min(k.proven.Through, shared), now
-	if shared < k.log.base {
+	// What a scout put in front of the log cannot be cut in the middle.
+	if k.gaps.forked(shared); shared < max(k.log.base, k.trust.scouted) {
 		k.closeStream(now)
 		k.log = log{}
 	}
 	k.log.checked = min(k.log.checked, shared)
 	for _, n := range k.nodes.list {
-		n.follow = 0
-		n.owed = true
+		n.follow, n.gap, n.reportDue = 0, origin.Restart{}, true
 	}
 	k.probes.urgeRound(now)
 }
@@ -111,7 +147,7 @@ func (k *Keeper) learnFacts(member int) {
 		if member != k.stream.member {
 			return
 		}
-	} else if m.Primary && k.facts.Catalog != nil && k.anyReplicaCurrent(m.Received) {
+	} else if m.Primary && k.facts.Catalog != nil && k.anyReplica(m.Received, k.replicaCurrent) {
 		return // a primary can show a commit later than its replicas do
 	}
 	seen := factsOf(m)
@@ -120,9 +156,8 @@ func (k *Keeper) learnFacts(member int) {
 		k.factsThrough = max(k.factsThrough, m.Replayed)
 	case m.Replayed >= k.facts.Since:
 		k.facts, k.factsThrough = seen, m.Replayed
-		for _, n := range k.nodes.list {
-			n.owed = true
-		}
+		k.trust.adopt(&m.Sample, k.log.head)
+		k.nodes.reportToAll()
 	}
 }
 
@@ -139,7 +174,7 @@ func (k *Keeper) answering(now clock.Instant, member int) bool {
 func (k *Keeper) sendProbes(now clock.Instant) {
 	for i := range k.probes.members {
 		p := &k.probes.members[i]
-		if p.inFlight || k.config.Spec.Members[i].Out {
+		if p.inFlight {
 			continue
 		}
 		if due := k.probeDue(now, i); due > now {
@@ -147,12 +182,20 @@ func (k *Keeper) sendProbes(now clock.Instant) {
 			continue
 		}
 		p.sent, p.inFlight = now, true
-		k.effects.Probe(i, k.guard.locksFor(now, i))
+		if k.config.Spec.Members[i].Out {
+			k.guard.lose(i)
+			k.effects.Probe(i, origin.Question{})
+		} else {
+			k.effects.Probe(i, origin.Question{Locks: k.guard.locksFor(now, i), DDL: k.asksForDDL(i)})
+		}
 	}
 }
 
 func (k *Keeper) probeDue(now clock.Instant, member int) clock.Instant {
 	p, m := &k.probes.members[member], k.ledger.Member(member)
+	if k.config.Spec.Members[member].Out {
+		return p.sent.Next(outInterval)
+	}
 	// Regular probes leave together, so that a proof is as new as its newest part.
 	regular := p.sent.Next(probeInterval)
 	if p.err != nil {
@@ -167,7 +210,7 @@ func (k *Keeper) probeDue(now clock.Instant, member int) clock.Instant {
 		return min(regular, p.sent.Add(urgentGap))
 	case k.leases.awaitReplay() && !m.Primary && m.Replayed < k.ledger.Newest().Through:
 		return again(urgentGap)
-	case !k.vettingNeeds(member):
+	case !k.validationNeeds(member):
 		return regular
 	case k.nodes.waiting > 0 || k.leases.awaitReplay():
 		return again(awaitedGap)

@@ -5,11 +5,30 @@ import (
 	"strings"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// A replica is current while it has replayed a proof that is at most this much older than the newest.
-const currentLag = time.Second
+// A shard's two streams should fail differently. A replica's outlives the primary, and the primary's
+// outlives late replay, so one keeper takes each. Which takes which follows from what the other
+// has: a promotion turns a replica's stream into the primary's. See journal/two-streams.md.
+const (
+	// A replica is current while it has replayed a proof that is at most this much older than the newest.
+	currentLag = time.Second
+	// A write transaction that has been open for longWriter would hold up a new slot.
+	longWriter = time.Second
+
+	// Leaving a source costs this keeper's log, so a poor one gets some time to recover.
+	poorSourceGrace = 2 * time.Second
+	// Leaving the shard's last stream costs every entry, which is as bad as several seconds of lag.
+	lastSourceGrace = 6 * time.Second
+	// But while no replica is current, not even a fill can be had without the primary's stream.
+	lateReplayGrace = 500 * time.Millisecond
+	// A muted stream is kept for mutedLife, which lets Patroni name a standby after a promotion. It then
+	// leaves once a replica has been current for mutedGrace. The first keeper waits twice as long for both.
+	mutedLife, mutedGrace = 3 * time.Second, time.Second
+)
 
 // heardFromAll keeps the first answer at start-up from deciding the source.
 func (k *Keeper) heardFromAll(now clock.Instant) bool {
@@ -21,58 +40,73 @@ func (k *Keeper) heardFromAll(now clock.Instant) bool {
 	return true
 }
 
-func (k *Keeper) sourceUnsafe() bool {
-	m := k.ledger.Member(k.stream.member)
-	return m.Started != k.stream.run || !k.ledger.OnHistory(k.stream.member) || m.Primary && couldChooseUs(m.SyncStandbys)
-}
-
-// couldChooseUs reports whether a primary might count our stream as a synchronous replica.
-func couldChooseUs(syncStandbys []string) bool {
-	return slices.ContainsFunc(syncStandbys, func(name string) bool {
+// couldChooseUs reports whether a member might count our stream as a synchronous replica. Such a
+// stream is muted: it confirms nothing, and so retains WAL for as long as it lasts.
+func (k *Keeper) couldChooseUs(member int) bool {
+	m := k.ledger.Member(member)
+	return m.Primary && slices.ContainsFunc(m.SyncStandbys, func(name string) bool {
 		return name == "*" || strings.HasPrefix(name, "freshet:")
 	})
 }
 
-// fitness orders the members as sources.
+// fitness orders the members as sources of a stream, worst first. The partner is the shard's other keeper.
 type fitness uint8
 
 const (
-	unfit    fitness = iota
-	refusing         // it went on refusing streams while it was shunned
+	unfit fitness = iota
+	// On a blocked member a new slot would wait for a long transaction. On the partner's, its slot can be copied at once.
+	blocked
+	// A refusing member has ended many streams in a row at once, even after a rest.
+	refusing
+	// sharedPrimary is read by the partner too, so a failover would end both streams.
+	sharedPrimary
 	laggingReplica
-	shunned // it has lately refused streams
-	primarySource
-	sharedReplica // the other keeper reads it too, so one failure would end both streams
-	ownReplica
+	mutedPrimary
+	// A shunned member has lately ended a few streams at once, and gets a rest.
+	shunned
+	sharedReplica
+	// The best source is of another kind than the partner's: the primary if that reads a replica, and a replica if
+	// that reads the primary.
+	sameKind
+	otherKind
 )
 
 func (k *Keeper) fitness(now clock.Instant, member int) fitness {
-	switch p, f := &k.probes.members[member], k.fitnessByProbes(now, member); {
+	s, p, f := &k.stream, &k.probes.members[member], k.fitnessByProbes(now, member)
+	switch hasSlot := s.state == open && s.member == member || s.partner.Member == member; {
+	case !hasSlot && k.partnerWell(now) && k.probes.writer != 0 && now.Sub(k.probes.writerSince) > longWriter:
+		return min(f, blocked)
 	case now >= p.shunnedUntil:
 		return f
 	case p.refuses:
 		return min(f, refusing)
-	default:
-		return min(f, shunned)
 	}
+	return min(f, shunned)
 }
 
 func (k *Keeper) fitnessByProbes(now clock.Instant, member int) fitness {
-	m := k.ledger.Member(member)
+	m, partner, wantsPrimary := k.ledger.Member(member), k.stream.partner, k.config.Rank == 1
+	if k.stream.partnerAt != 0 {
+		wantsPrimary = !partner.Primary // even if it is late, as both are while there are no proofs
+	}
+	shared := k.partnerWell(now) && partner.Member == member
 	switch {
 	case !k.answering(now, member) || !k.ledger.OnHistory(member):
 		return unfit
-	case m.Primary:
-		if couldChooseUs(m.SyncStandbys) || len(m.SyncStandbys) > 0 && !k.anyReplicaCurrent(now) {
-			return unfit
-		}
-		return primarySource
-	case !k.replicaCurrent(now, member):
+	case m.Primary && len(m.SyncStandbys) > 0 && !k.anyReplica(now, k.replicaReceives):
+		return unfit // none of its commits could be released
+	case m.Primary && shared:
+		return sharedPrimary
+	case k.couldChooseUs(member):
+		return mutedPrimary
+	case !m.Primary && !k.replicaCurrent(now, member):
 		return laggingReplica
-	case k.partnerWell(now) && k.stream.partner.Member == member:
+	case shared:
 		return sharedReplica
+	case m.Primary == wantsPrimary:
+		return otherKind
 	}
-	return ownReplica
+	return sameKind
 }
 
 func (k *Keeper) bestSource(now clock.Instant) int {
@@ -86,34 +120,72 @@ func (k *Keeper) bestSource(now clock.Instant) int {
 	return best
 }
 
-// worthMoving reports whether to give up the source for a better member. A working source is
-// left only while the other keeper can carry the nodes, and never by both keepers at once.
-func (k *Keeper) worthMoving(now clock.Instant, best int) bool {
-	have, better := k.fitness(now, k.stream.member), k.fitness(now, best)
-	switch {
-	case better <= have:
-		return false
-	case have <= laggingReplica:
-		return true
-	case better != ownReplica || !k.partnerWell(now):
-		return false
+// grace returns for how long another member must have been better before the source is given up
+// for it, and false if it is not to be. The two keepers never leave working sources together.
+func (k *Keeper) grace(now clock.Instant, best int) (time.Duration, bool) {
+	s, first := &k.stream, k.config.Rank == 0
+	switch have := k.fitness(now, s.member); {
+	case best < 0 || k.fitness(now, best) <= have:
+		return 0, false
+	case have == blocked:
+		return 0, true
+	case k.couldChooseUs(s.member) && have != unfit:
+		if first {
+			return 2 * mutedGrace, now.Sub(s.unmutedAt) > 2*mutedLife
+		}
+		return mutedGrace, now.Sub(s.unmutedAt) > mutedLife
+	case have == sharedPrimary || have > laggingReplica:
+		return poorSourceGrace, !first && k.partnerWell(now)
+	case have == laggingReplica && k.ledger.Member(best).Primary && (!first || k.config.Nodes == 1):
+		return lateReplayGrace, true
+	case s.state == open && !k.partnerWell(now) && k.answering(now, s.member):
+		return lastSourceGrace, true
 	}
-	return k.config.Rank > 0 || k.stream.partner.Member != k.stream.member
+	return poorSourceGrace, true
+}
+
+// source describes the stream, for nodes and through them for the other keeper.
+func (k *Keeper) source(now clock.Instant) *protocol.Source {
+	source := &protocol.Source{Member: k.stream.member, Primary: k.ledger.Member(k.stream.member).Primary,
+		Timeline: k.ledger.History().Timeline, Fingerprint: k.facts.Version().Fingerprint, WritersEnded: k.trust.straddled}
+	if k.config.Spec.Patroni != "" && k.missesMember(now) {
+		source.Trust = k.ledger.Trust()
+	}
+	return source
+}
+
+func (k *Keeper) heardOfPartner(now clock.Instant, partner *protocol.Source) {
+	k.stream.partner, k.stream.partnerAt = *partner, now
+	if k.ledger.History().Timeline != partner.Timeline {
+		return
+	}
+	k.ledger.Inherit(partner.Trust)
+	if catalog := k.trust.catalog; catalog != nil && catalog.Fingerprint == partner.Fingerprint {
+		k.trust.writersEnded(catalog, nil, partner.WritersEnded)
+	}
 }
 
 func (k *Keeper) partnerWell(now clock.Instant) bool { return now.Sub(k.stream.partnerAt) < answerAge }
 
 func (k *Keeper) replicaCurrent(now clock.Instant, member int) bool {
-	newest := k.ledger.Newest()
-	behind := newest.At.Sub(k.ledger.Within(k.ledger.Member(member).Replayed).At)
+	return k.replicaAt(now, member, k.ledger.Member(member).Replayed)
+}
+
+func (k *Keeper) replicaReceives(now clock.Instant, member int) bool {
+	return k.replicaAt(now, member, k.ledger.Member(member).Held)
+}
+
+// replicaAt reports whether a member is a replica that answers, and one of its positions is current.
+func (k *Keeper) replicaAt(now clock.Instant, member int, position wal.LSN) bool {
+	behind := k.ledger.Newest().At.Sub(k.ledger.Within(position).At)
 	// Until there are proofs to go by, a replica has the benefit of the doubt.
 	young := now.Sub(max(k.started, k.probes.forkedAt)) < currentLag
 	return k.answering(now, member) && k.ledger.IsReplica(member) && (behind < currentLag || young)
 }
 
-func (k *Keeper) anyReplicaCurrent(now clock.Instant) bool {
+func (k *Keeper) anyReplica(now clock.Instant, is func(clock.Instant, int) bool) bool {
 	for i := range k.config.Spec.Members {
-		if k.replicaCurrent(now, i) {
+		if is(now, i) {
 			return true
 		}
 	}

@@ -1,8 +1,8 @@
 package keeper
 
 import (
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
 )
 
 // Status describes a keeper.
@@ -11,6 +11,8 @@ type Status struct {
 	Source int
 	// Feeding says that nodes could follow this keeper and serve.
 	Feeding bool
+	// Proving says that its probes give proofs, whether or not it has a stream.
+	Proving bool
 	Guard   bool
 	// Granted counts leases, and Queued the keys that wait for one.
 	Granted uint64
@@ -29,7 +31,8 @@ type MemberStatus struct {
 func (k *Keeper) Status(now clock.Instant) Status {
 	status := Status{
 		Source: -1, Feeding: k.log.ready() && now.Sub(k.proven.At) < protocol.Usable, Guard: k.guard.holding,
-		Granted: k.leases.granted, Queued: len(k.leases.queue) + len(k.leases.parked),
+		Proving: k.proofs(now) == protocol.Flowing,
+		Granted: k.leases.granted, Queued: k.leases.queue.Len() + len(k.leases.parked),
 	}
 	if k.stream.state == open {
 		status.Source = k.stream.member
@@ -44,18 +47,22 @@ func (k *Keeper) Status(now clock.Instant) Status {
 
 func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	switch err := k.probes.members[member].err; {
+	case k.ledger.Usurps(now, member):
+		return "it is marked out, but has been promoted; mark it in, or stop it"
 	case k.config.Spec.Members[member].Out:
 		return ""
 	case err != nil:
 		return err.Error()
 	case !k.answering(now, member):
 		return "it does not answer"
+	case k.ledger.Member(member).Primary && k.probes.members[member].address.problem() != "":
+		return k.probes.members[member].address.problem()
 	case k.ledger.Astray(member):
 		return "it has replayed log that the primary has lost; promote it, or rebuild it"
 	case !k.ledger.OnHistory(member):
-		return "it is not on the newest timeline of this database system"
+		return "it is not on the newest timeline of this database system; make it follow the primary, or rebuild it"
 	case k.ledger.IsReplica(member) && !k.replicaCurrent(now, member):
-		return "it replays more than a second late"
+		return "it replays more than a second late; check its disk and network, its long queries, and recovery_min_apply_delay"
 	case k.ledger.Quorum() && !k.ledger.Witness(member):
 		return "it has not caught up since it started"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.Member(member).WeakCommits:

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/flaw"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/protocol"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // StreamID tells a keeper's streams apart, so that the last words of a closed one are ignored.
@@ -24,18 +24,15 @@ const (
 
 const (
 	// standbyPause is the pace of a keeper that no node follows.
-	standbyPause = 25 * time.Millisecond
+	standbyPause = probeInterval
 	reopenDelay  = 200 * time.Millisecond
-	// Leaving a source costs this keeper's log, so a poor one gets some time to recover.
-	poorSourceGrace = 2 * time.Second
-	// Leaving the shard's last stream costs every entry, which is as bad as several seconds of lag.
-	lastSourceGrace = 6 * time.Second
-	// A stream that we cannot confirm makes its member retain WAL.
-	unconfirmedLimit = 4 * time.Second
-	// The primary logs every nudge, so one that does not help is repeated ever more slowly, up to
+	// A stream that we cannot validate makes its member retain WAL. After a promotion it cannot be
+	// until another replica follows, which by default tries every 5 s.
+	unvalidatedLimit = 10 * time.Second
+	// Every forced record costs the primary a write, so one that does not help is repeated ever more slowly, up to
 	// the pace at which a busy primary writes the same record unasked.
-	nudgeInterval = 200 * time.Millisecond
-	slowestNudge  = 15 * time.Second
+	forceInterval  = 200 * time.Millisecond
+	slowestForcing = 15 * time.Second
 	// A stream that ends sooner than this after it was asked for, or began, doubles the delay before the next.
 	shortLife = time.Second
 	// After shunAfter such streams in a row, other members are preferred for shunTime. After
@@ -54,30 +51,46 @@ type stream struct {
 	member int
 	run    origin.ServerTime // the member's Started
 	err    error
+	// catalog is what the member showed, at shownAt, when the stream was asked for.
+	catalog *origin.Catalog
+	shownAt wal.LSN
+	// restart is its slot's first, which covers the time until a probe has looked at the slots.
+	restart origin.Restart
 	// failures counts the streams in a row that this run of the member ended at once.
 	failures int
 
 	confirmed wal.LSN
-	// confirmedAt is when confirmed was last seen to move, or to have nothing left to do.
-	confirmedAt   clock.Instant
-	lastConfirmed wal.LSN
+	// checkedAt is when the log's checked position was last seen to move, or to have nothing left to do.
+	checkedAt   clock.Instant
+	lastChecked wal.LSN
+	// unmutedAt is when the stream was asked for, or was last seen to be free to confirm.
+	unmutedAt clock.Instant
 	// goodAt is when the source was last seen to be as good as any.
 	goodAt   clock.Instant
-	nudgedAt clock.Instant
+	forcedAt clock.Instant
 
 	// partner is the other keeper's source, as last told by a node.
 	partner   protocol.Source
 	partnerAt clock.Instant
 }
 
+var errOverheld = errors.New("the slot held more WAL than four times max_wal_size; " +
+	"end the oldest open or prepared write transaction, or choose another limit with max_slot_wal_keep_size")
+
 // StreamStarted says that the stream will deliver every commit that ends after a position.
-func (k *Keeper) StreamStarted(now clock.Instant, id StreamID, at wal.LSN) {
+func (k *Keeper) StreamStarted(now clock.Instant, id StreamID, start origin.StreamStart) {
 	if s := &k.stream; id == s.id && s.state == opening {
 		s.state, s.since, s.err = open, now, nil
-		s.confirmed, s.confirmedAt, s.goodAt = 0, now, now
+		s.confirmed, s.checkedAt, s.goodAt = 0, now, now
 		p := &k.probes.members[s.member]
 		p.shunnedUntil, p.refuses = 0, false
-		k.log = log{base: at, head: at}
+		s.restart = origin.Restart{From: start.From, After: start.After}
+		k.log = log{base: start.After, head: start.After}
+		// A member that has restarted meanwhile may be replaying log from before that catalog.
+		if start.Copied || start.After < s.shownAt {
+			s.catalog = nil // nothing waited for its writers
+		}
+		k.trust.started(s.catalog, start.After)
 		k.proven.At = 0
 		k.probes.urgeRound(now)
 	}
@@ -91,24 +104,23 @@ func (k *Keeper) StreamProgress(now clock.Instant, id StreamID, commits []origin
 	if through > k.log.head {
 		k.probes.members[k.stream.member].stalledSince = now
 	}
-	k.log.append(now, commits, through)
+	k.log.append(now, k.trust.judge(commits), through)
 	if flaw.On(flaw.Confirm) {
 		k.effects.Confirm(id, k.log.head)
 	}
-	if k.log.bytes > 2*logBytes {
-		if k.log.trim(now); k.log.bytes > 2*logBytes {
-			k.StreamEnded(now, id, errors.New("too many commits were waiting for a probe"))
-		}
+	if k.trimLog(now); k.overfull() {
+		k.StreamEnded(now, id, errors.New("too many commits were waiting for a probe"))
 	}
 }
 
-// StreamPause is how long the stream may now be left unread, so that its commits come in batches.
+// StreamPause says that the stream may be left unread until the clock's next multiple of it, so that
+// its commits come in batches.
 func (k *Keeper) StreamPause() time.Duration {
 	switch {
 	case k.nodes.waiting > 0 || k.leases.awaitReplay() && k.ledger.Member(k.stream.member).Primary:
 		return 0
 	case k.nodes.followers > 0:
-		return heldGap
+		return feedTick
 	}
 	return standbyPause
 }
@@ -135,7 +147,7 @@ func (k *Keeper) closeStream(now clock.Instant) {
 	k.stream.state, k.stream.since = closed, now
 	k.log = log{}
 	for _, n := range k.nodes.list {
-		n.follow, n.owed = 0, true
+		n.follow, n.reportDue = 0, true
 	}
 }
 
@@ -147,55 +159,61 @@ func (k *Keeper) steerStream(now clock.Instant) {
 		if best >= 0 && k.ledger.Member(best).Started != s.run {
 			s.failures = 0
 		}
-		if best >= 0 && now.Sub(s.since) >= reopenDelay<<min(s.failures, 5) && k.heardFromAll(now) {
+		delay := k.reopenDelay(now)
+		if now.Sub(k.probes.forkedAt) < shortLife {
+			delay = 0 // a promotion ends any stream that it finds starting
+		}
+		if best >= 0 && now.Sub(s.since) >= delay && k.heardFromAll(now) && !k.config.Trial {
 			s.id++
-			s.state, s.since, s.goodAt = opening, now, now
+			s.state, s.since, s.goodAt, s.unmutedAt = opening, now, now, now
 			s.member, s.run = best, k.ledger.Member(best).Started
+			s.catalog, s.shownAt = k.ledger.Member(best).Catalog, k.ledger.Member(best).Replayed
 			k.effects.OpenStream(s.id, best)
-			k.nudge(now)
+			k.forceRecord(now)
 		}
 		return
 	}
-	if best < 0 || !k.worthMoving(now, best) {
+	if !k.couldChooseUs(s.member) {
+		s.unmutedAt = now
+	}
+	grace, poor := k.grace(now, best)
+	if !poor {
 		s.goodAt = now
 	}
-	if s.state == opening || s.confirmed != s.lastConfirmed || s.confirmed >= k.log.head {
-		s.lastConfirmed, s.confirmedAt = s.confirmed, now
+	if s.state == opening || k.log.checked != s.lastChecked || k.log.checked >= k.log.head {
+		s.lastChecked, s.checkedAt = k.log.checked, now
 	}
-	grace := poorSourceGrace
-	if s.state == open && !k.partnerWell(now) && k.answering(now, s.member) {
-		grace = lastSourceGrace
-	}
-	if k.sourceUnsafe() || now.Sub(s.goodAt) > grace || now.Sub(s.confirmedAt) > unconfirmedLimit {
+	unsafe := k.ledger.Member(s.member).Started != s.run || !k.ledger.OnHistory(s.member)
+	if unsafe || now.Sub(s.goodAt) > grace || now.Sub(s.checkedAt) > unvalidatedLimit {
 		k.closeStream(now)
 		return
 	}
-	k.nudge(now)
+	k.forceRecord(now)
 }
 
-// nudge gets the primary to write a record: a replica needs one to create a slot, and a probed
+// forceRecord gets the primary to write a record: a replica needs one to create a slot, and a probed
 // position inside an unfinished record needs one to be reached.
-func (k *Keeper) nudge(now clock.Instant) {
+func (k *Keeper) forceRecord(now clock.Instant) {
 	s, source := &k.stream, k.ledger.Member(k.stream.member)
-	interval := nudgeInterval
+	interval := forceInterval
 	if s.state == opening {
 		// A primary needs none, unless it was still a replica when the slot began to wait.
 		if source.Primary && now.Sub(s.since) < stuckAge {
 			return
 		}
-		interval = min(max(interval, now.Sub(s.since)/4), slowestNudge)
+		interval = min(max(interval, now.Sub(s.since)/4), slowestForcing)
 	} else if k.log.head < source.Replayed && !source.Primary || k.ledger.Newest().At.Sub(k.proven.At) < stuckAge {
 		return
 	} else {
-		interval = min(max(stuckAge, now.Sub(max(s.since, k.proven.At))/4), slowestNudge)
+		interval = min(max(stuckAge, now.Sub(max(s.since, k.proven.At))/4), slowestForcing)
 	}
-	k.nudgePrimary(now, interval)
+	k.forceRecordAtMostEvery(now, interval)
 }
 
-// nudgePrimary nudges, unless the last time was less than an interval ago.
-func (k *Keeper) nudgePrimary(now clock.Instant, interval time.Duration) {
-	if primary := k.ledger.Primary(); primary >= 0 && k.answering(now, primary) && now.Sub(k.stream.nudgedAt) >= interval {
-		k.stream.nudgedAt = now
-		k.effects.Nudge(primary)
+// forceRecordAtMostEvery forces a record, unless the last time was less than an interval ago.
+func (k *Keeper) forceRecordAtMostEvery(now clock.Instant, interval time.Duration) {
+	if primary := k.ledger.Primary(); primary >= 0 && k.answering(now, primary) && now.Sub(k.stream.forcedAt) >= interval {
+		k.stream.forcedAt = now
+		k.effects.ForceRecord(primary)
 	}
 }

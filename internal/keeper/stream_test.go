@@ -5,23 +5,24 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // pestered is a lone primary that answers probes, starts no stream, and counts what it would log.
 type pestered struct {
 	Effects
-	probed, opened  bool
-	stream          StreamID
-	streams, nudges int
+	probed, opened         bool
+	stream                 StreamID
+	streams, forcedRecords int
 }
 
-func (p *pestered) Probe(int, origin.Locks) { p.probed = true }
-func (p *pestered) CloseStream(StreamID)    {}
-func (p *pestered) Nudge(int)               { p.nudges++ }
+func (p *pestered) Probe(int, origin.Question) { p.probed = true }
+func (p *pestered) CloseStream(StreamID)       {}
+func (p *pestered) Redial(int, clock.Instant)  {}
+func (p *pestered) ForceRecord(int)            { p.forcedRecords++ }
 
 func (p *pestered) OpenStream(id StreamID, _ int) {
 	p.opened, p.stream = true, id
@@ -38,6 +39,7 @@ func (p *pestered) keep(refusal error) {
 		if p.probed {
 			p.probed = false
 			k.Probed(now, 0, sample)
+			k.Redialed(now, 0, now, sample.Booted, nil)
 		}
 		if p.opened && refusal != nil {
 			p.opened = false
@@ -47,10 +49,10 @@ func (p *pestered) keep(refusal error) {
 	}
 }
 
-func TestASlotThatWaitsIsNudgedEverMoreSlowly(t *testing.T) {
+func TestASlotThatWaitsHasRecordsForcedEverMoreSlowly(t *testing.T) {
 	var p pestered
-	if p.keep(nil); p.streams != 1 || p.nudges < 30 || p.nudges > 70 {
-		t.Errorf("%d streams and %d nudges in ten minutes", p.streams, p.nudges)
+	if p.keep(nil); p.streams != 1 || p.forcedRecords < 30 || p.forcedRecords > 70 {
+		t.Errorf("%d streams and %d forced records in ten minutes", p.streams, p.forcedRecords)
 	}
 }
 
@@ -61,21 +63,23 @@ func TestAStreamThatIsRefusedIsAskedForEverMoreSlowly(t *testing.T) {
 	}
 }
 
-// trio is a primary that no keeper may stream from, a replica that lags, and one that is current.
+// trio is a primary that refuses streams, a replica that lags, and one that is current.
 type trio struct {
 	Effects
 	probed  [3]bool
 	stream  StreamID
 	opening int
+	asked   bool
 }
 
 const lagging, current = 1, 2
 
-func (s *trio) Probe(member int, _ origin.Locks)   { s.probed[member] = true }
-func (s *trio) OpenStream(id StreamID, member int) { s.stream, s.opening = id, member }
-func (s *trio) CloseStream(StreamID)               {}
-func (s *trio) Confirm(StreamID, wal.LSN)          {}
-func (s *trio) Nudge(int)                          {}
+func (s *trio) Probe(member int, _ origin.Question) { s.probed[member] = true }
+func (s *trio) OpenStream(id StreamID, member int)  { s.stream, s.opening, s.asked = id, member, true }
+func (s *trio) CloseStream(StreamID)                {}
+func (s *trio) Confirm(StreamID, wal.LSN)           {}
+func (s *trio) Redial(int, clock.Instant)           {}
+func (s *trio) ForceRecord(int)                     {}
 
 // streamed runs a keeper for ten minutes, in which the current replica refuses so many streams. It
 // returns how long a stream was open on each member.
@@ -91,13 +95,15 @@ func (s *trio) streamed(refusals int) (streamed [3]time.Duration) {
 					Held: written, Replayed: replayed[i], SyncStandbys: []string{"*"}, Catalog: &origin.Catalog{}, Ownership: &origin.Ownership{}})
 			}
 		}
-		if s.opening == current && refusals > 0 {
+		if s.asked && s.opening == 0 {
+			k.StreamEnded(now, s.stream, errors.New("all replication slots are in use"))
+		} else if s.opening == current && refusals > 0 {
 			refusals--
 			k.StreamEnded(now, s.stream, errors.New("all replication slots are in use"))
 		} else if s.opening != 0 {
-			k.StreamStarted(now, s.stream, replayed[s.opening])
+			k.StreamStarted(now, s.stream, origin.StreamStart{After: replayed[s.opening]})
 		}
-		if s.opening = 0; k.stream.state == open {
+		if s.opening, s.asked = 0, false; k.stream.state == open {
 			k.StreamProgress(now, s.stream, nil, replayed[k.stream.member])
 			streamed[k.stream.member] += tick
 		}
@@ -121,12 +127,21 @@ func TestRefusalsDoNotHoldAKeeperOnALaggingReplica(t *testing.T) {
 	}
 }
 
-func TestAShardWithEveryMemberOutIsLeftAloneAndUnguarded(t *testing.T) {
+func TestAShardWithEveryMemberOutIsNeitherStreamedNorGuarded(t *testing.T) {
 	var p pestered
 	now := clock.Instant(time.Hour)
 	k := New(now, Config{Spec: config.Shard{Members: []config.Member{{Name: "m", Out: true}}, OriginLimit: 100}, Nodes: 1}, 1, &p)
 	k.Step(now)
-	if k.Step(now.Add(time.Second)); p.probed || p.opened || k.guard.holding {
-		t.Errorf("probed %v, streamed %v, guarding %v", p.probed, p.opened, k.guard.holding)
+	if k.Step(now.Add(time.Second)); p.opened || k.guard.holding {
+		t.Errorf("streamed %v, guarding %v", p.opened, k.guard.holding)
+	}
+}
+
+// Probes look at the slots only once a second. A node that lost its stream sooner could not have the gap bridged.
+func TestTheFirstFeedSaysWhereAScoutCouldStart(t *testing.T) {
+	s := newScript(config.AcksPrimary, "primary", "replica")
+	s.pass(time.Second)
+	if want := (origin.Restart{From: 99, After: 100}); s.horizon == 0 || s.restart != want {
+		t.Errorf("the first feed came with %+v, want %+v", s.restart, want)
 	}
 }

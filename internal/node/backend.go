@@ -1,38 +1,43 @@
 package node
 
 import (
-	"context"
-
-	"github.com/freshet/freshet/internal/admin"
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 // Ready implements admin.Backend.
 func (n *node) Ready() bool {
 	m := n.placement.Load()
+	return n.active(m) && n.ready.Load() && n.unwelcome(m) == ""
+}
+
+func (n *node) active(m *placement.Map) bool {
 	i, ok := m.Index(n.id)
-	return ok && m.Nodes[i].State == placement.Active && n.ready.Load()
+	return ok && m.Nodes[i].State == placement.Active
 }
 
 // Report implements admin.Backend.
 func (n *node) Report() admin.Report {
-	now, memory := clock.Now(), n.store.Stats()
+	now, memory := clock.Now(), n.memory.Stats()
 	report := admin.Report{
-		Entries: memory.Entries, MemoryBytes: memory.Bytes, MemoryLimit: memory.Limit, Evictions: memory.Evictions,
-		Connections: n.edge.Stats().Connections, PeerDropped: n.mesh.Dropped(),
+		Entries: memory.Entries, MemoryBytes: memory.Bytes, MemoryLimit: memory.Limit, SpareBytes: memory.SpareBytes, Short: n.memory.Short(), Evictions: memory.Evictions,
+		Connections: n.edge.Stats().Connections, PeerDropped: n.mesh.Dropped(), Traffic: n.meter.Counts(), Unwelcome: n.unwelcome(n.placement.Load()),
+	}
+	if settings := n.needRestart.Load(); settings != nil {
+		report.NeedRestart = *settings
 	}
 	report.Compared, report.Mismatched = n.cache.Samples()
 	for i, s := range n.cache.Status(now) {
 		shard := admin.ShardStatus{
-			Fresh: now.Sub(s.Horizon) < protocol.Usable, HorizonAge: now.Sub(max(s.Horizon, n.started)),
+			Fresh: s.Fresh, HorizonAge: now.Sub(max(s.Horizon, n.started)),
 			LagBytes: uint64(s.Lag), Timeline: uint32(s.Applied.Timeline), Applied: s.Applied.LSN.String(),
-			Guard: s.Guard, Problems: s.Problems,
-			Counts: admin.Counts{Reads: s.Hits + s.Waited + s.Refused, Hits: s.Hits, Refusals: s.Refused, Fills: s.Fills, Resets: s.Drops},
+			Guard: s.Guard, Buckets: s.Buckets, Unproven: s.Unproven, Distrusted: s.Distrusted, Problems: s.Problems,
+			Counts: admin.Counts{Reads: s.Hits + s.Waited + s.Refused, Hits: s.Hits, Refusals: s.Refused, Fills: s.Fills, Hops: s.Hops, Resets: s.Drops},
 		}
 		if r := n.keepers.get(keyspace.Shard(i)); r != nil {
 			r.describe(&shard)
@@ -64,31 +69,12 @@ func role(member keeper.MemberStatus) admin.Role {
 }
 
 // Explain implements admin.Backend.
-func (n *node) Explain(key string) admin.Explanation {
-	x := n.cache.Explain(clock.Now(), key)
-	return admin.Explanation{Routed: x.Routed, Bucket: x.Bucket, Shard: x.Shard, Version: x.Version, Served: x.Served, Reason: x.Reason}
-}
+func (n *node) Explain(key string) cache.Explanation { return n.cache.Explain(clock.Now(), key) }
 
-// Promoted implements admin.Backend.
-func (n *node) Promoted(_ context.Context, shard keyspace.Shard, member int) error {
-	spec := n.cluster.View().Spec
-	if err := cluster.CheckShard(spec, shard); err != nil || member >= len(spec.Shards[shard].Members) {
-		return cluster.ErrInvalid
-	}
-	n.notify(shard, protocol.Notice{Promoted: spec.Shards[shard].Members[member].Name})
-	return nil
-}
-
-// Moved implements admin.Backend.
-func (n *node) Moved(_ context.Context, shard keyspace.Shard) error {
-	n.notify(shard, protocol.Notice{})
-	return nil
-}
-
-// notify needs no acknowledgement: a notice only brings forward what the probes will find.
-func (n *node) notify(shard keyspace.Shard, notice protocol.Notice) {
+// Notify implements admin.Backend. It needs no acknowledgement, since the probes would find the change anyway.
+func (n *node) Notify(shard keyspace.Shard, promoted string) {
 	for _, id := range n.placement.Load().Keepers(shard) {
-		n.mesh.Send(id, protocol.Message{Shard: shard, Notice: &notice})
+		n.mesh.Send(id, protocol.Message{Shard: shard, Notice: &protocol.Notice{Promoted: promoted}})
 	}
 	n.mesh.Flush()
 }

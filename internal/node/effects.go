@@ -2,45 +2,72 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/stream"
-	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/reactor"
-	"github.com/freshet/freshet/internal/wal"
 )
 
-const nudgeTimeout = 2 * time.Second
+const forceTimeout = 2 * time.Second
 
 // Send implements keeper.Effects.
 func (r *runner) Send(to placement.NodeID, message protocol.Message) { r.node.mesh.Send(to, message) }
 
 // Probe implements keeper.Effects.
-func (r *runner) Probe(member int, locks origin.Locks) { r.probes[member].post(locks) }
+func (r *runner) Probe(member int, question origin.Question) { r.probes[member].post(question) }
 
 // Fill implements keeper.Effects.
 func (r *runner) Fill(lease origin.Lease) {
 	r.filler.Fill(lease, func(fill origin.Fill) {
-		// The callback must not block, and may come while the lock is still held.
-		go r.do(func(now clock.Instant) { r.keeper.Filled(now, lease.ID, fill) })
+		r.filled.mu.Lock()
+		defer r.filled.mu.Unlock()
+		if r.filled.list = append(r.filled.list, filledLease{lease.ID, fill}); len(r.filled.list) == 1 {
+			r.node.loop.Soon(r.takeFills)
+		}
 	})
 }
 
-// Nudge implements keeper.Effects.
-func (r *runner) Nudge(primary int) {
-	if !r.nudging.CompareAndSwap(false, true) {
+// filledLeases wait for the keeper, which takes a round trip's fills in one step.
+type filledLeases struct {
+	mu   sync.Mutex
+	list []filledLease
+}
+
+type filledLease struct {
+	id   origin.LeaseID
+	fill origin.Fill
+}
+
+func (r *runner) takeFills() {
+	r.filled.mu.Lock()
+	list := r.filled.list
+	r.filled.list = nil
+	r.filled.mu.Unlock()
+	r.do(func(now clock.Instant) {
+		for _, filled := range list {
+			r.keeper.Filled(now, filled.id, filled.fill)
+		}
+	})
+}
+
+// ForceRecord implements keeper.Effects.
+func (r *runner) ForceRecord(primary int) {
+	if !r.forcingRecord.CompareAndSwap(false, true) {
 		return
 	}
 	r.workers.Go(func() {
-		defer r.nudging.Store(false)
-		ctx, cancel := context.WithTimeout(r.ctx, nudgeTimeout)
+		defer r.forcingRecord.Store(false)
+		ctx, cancel := context.WithTimeout(r.ctx, forceTimeout)
 		defer cancel()
-		if err := stream.Nudge(ctx, r.target(primary)); err != nil {
-			r.logger.Debug("nudge failed", "error", err)
+		if err := stream.ForceRecord(ctx, r.target(primary)); err != nil {
+			r.logger.Debug("cannot force a WAL record", "member", r.target(primary).Config().Name, "error", err)
 		}
 	})
 }
@@ -49,12 +76,12 @@ func (r *runner) Nudge(primary int) {
 func (r *runner) OpenStream(id keeper.StreamID, member int) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	target := r.target(member)
-	sink := &streamSink{runner: r, id: id, cancel: cancel, logger: r.logger.With("member", target.Config().Name)}
+	sink := &streamSink{now: clock.Now, runner: r, id: id, cancel: cancel, logger: r.logger.With("member", target.Config().Name)}
 	r.stream = sink
 	target.Booted = r.booted[member]
 	r.goTask(func(task *reactor.Task) {
 		r.do(func(clock.Instant) { sink.task = task })
-		target.Task = task
+		target.Loop = task
 		err := stream.Run(ctx, target, sink)
 		if ctx.Err() != nil {
 			sink.logger.Info("stream closed")

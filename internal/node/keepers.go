@@ -8,11 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/changes"
 )
 
 // restartStagger keeps a shard's two streams from being reopened together, which would cost
@@ -21,8 +22,12 @@ const restartStagger = 3 * time.Second
 
 // keepers are the shards that this node keeps. Any goroutine may look, and one at a time changes them.
 type keepers struct {
-	running atomic.Pointer[map[keyspace.Shard]*runner]
-	view    *cluster.View
+	running  atomic.Pointer[map[keyspace.Shard]*runner]
+	view     *cluster.View
+	standIns map[keyspace.Shard]standIn
+	memory   keeper.Memory
+	pending  changes.Memory
+	patroni  patroniEtcd
 }
 
 func (ks *keepers) all() map[keyspace.Shard]*runner {
@@ -39,16 +44,17 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 	now, before, after := clock.Now(), ks.all(), map[keyspace.Shard]*runner{}
 	for i, spec := range view.Spec.Shards {
 		shard := keyspace.Shard(i)
-		rank := slices.Index(view.Map.Keepers(shard), n.id)
+		rank, trial := ks.rank(n.id, view, shard)
 		if rank < 0 {
 			continue
 		}
-		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Nodes: len(view.Map.Nodes)}
+		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Placement: view.Map, Memory: &ks.memory}
+		beCautious(&cfg, view)
 		r := before[shard]
 		switch {
-		case r == nil || !sameTables(r.spec, view.Spec) || r.staleAt != 0 && now >= r.staleAt:
+		case r == nil || !sameRouting(r.spec, view.Spec) || r.staleAt != 0 && now >= r.staleAt:
 			r = startRunner(n, view.Spec, cfg)
-		case sameMembers(r.spec.Shards[shard], spec):
+		case spec.SameMembers(r.spec.Shards[shard]):
 			r.staleAt = 0
 			r.reconfigure(cfg)
 		default:
@@ -56,7 +62,11 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			// Until its turn it goes on streaming, but spends only if that keeps the new keepers from it.
 			stale := r.config
 			stale.Superseded = stale.Superseded || !cluster.Overlap(stale.Spec, spec)
+			beCautious(&stale, view)
 			r.reconfigure(stale)
+		}
+		if tables := view.Spec.Tables; !reflect.DeepEqual(*r.tables.Load(), tables) {
+			r.tables.Store(&tables)
 		}
 		after[shard] = r
 	}
@@ -68,6 +78,13 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 	}
 }
 
+// beCautious keeps a keeper from spending beside one that has other members.
+func beCautious(cfg *keeper.Config, view *cluster.View) {
+	caution := view.Cautions[cfg.Shard]
+	cfg.Superseded = cfg.Superseded || caution == cluster.Withheld
+	cfg.Adrift, cfg.Contested = view.Adrift, caution == cluster.Contested
+}
+
 // restartStale replaces the keepers whose list of members has changed, when their turn has come.
 func (ks *keepers) restartStale(n *node, now clock.Instant) {
 	if slices.ContainsFunc(slices.Collect(maps.Values(ks.all())), func(r *runner) bool { return r.staleAt != 0 && now >= r.staleAt }) {
@@ -75,22 +92,18 @@ func (ks *keepers) restartStale(n *node, now clock.Instant) {
 	}
 }
 
-// sameTables reports whether a keeper would describe the tables alike under both. Adding a shard
+// sameRouting reports whether a keeper would route keys alike under both. Adding a shard
 // sets InitialShards, which only the set-up reads, and must not cost the other shards their entries.
-func sameTables(a, b config.Spec) bool {
+func sameRouting(a, b config.Spec) bool {
 	a.Routing.InitialShards, b.Routing.InitialShards = 0, 0
-	return reflect.DeepEqual(a.Tables, b.Tables) && reflect.DeepEqual(a.Routing, b.Routing) &&
+	return reflect.DeepEqual(a.Routing, b.Routing) &&
 		(len(a.Shards) == 1) == (len(b.Shards) == 1)
-}
-
-func sameMembers(a, b config.Shard) bool {
-	return slices.EqualFunc(a.Members, b.Members, func(a, b config.Member) bool { return a.URL == b.URL })
 }
 
 // feeding reports whether every keeper here could carry the nodes by itself.
 func (ks *keepers) feeding() bool {
 	for _, r := range ks.all() {
-		if !r.status().Feeding {
+		if !r.status().Feeding && !r.config.Trial {
 			return false
 		}
 	}
@@ -98,6 +111,7 @@ func (ks *keepers) feeding() bool {
 }
 
 func (ks *keepers) stopAll() {
+	defer ks.patroni.close()
 	for _, r := range ks.all() {
 		r.stop()
 	}

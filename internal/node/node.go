@@ -9,21 +9,25 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/freshet/freshet/internal/admin"
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/cluster/peer"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge"
-	"github.com/freshet/freshet/internal/edge/forward"
-	"github.com/freshet/freshet/internal/peer"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/protocol"
+	"github.com/freshet/freshet/internal/edge/meter"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/node/admin"
+	"github.com/freshet/freshet/internal/node/forward"
+	"github.com/freshet/freshet/internal/postgres/doctor"
 	"github.com/freshet/freshet/internal/reactor"
-	"github.com/freshet/freshet/internal/store"
 )
 
 // stopTimeout bounds a clean stop: the handover, then the last waiting reads.
@@ -31,22 +35,27 @@ const stopTimeout = 15 * time.Second
 
 type node struct {
 	id      placement.NodeID
-	config  *config.Node
+	config  *config.Live
 	logger  *slog.Logger
 	started clock.Instant
 
 	loop    *reactor.Loop
-	store   *store.Store
+	memory  *memory.Memory
 	cache   *cache.Cache
 	keepers keepers
 	mesh    *peer.Mesh[protocol.Message]
 	cluster *cluster.Cluster
 	edge    *edge.Server
+	meter   meter.Meter
 
 	// placement is the map that the cache has been configured with.
 	placement atomic.Pointer[placement.Map]
 	ready     atomic.Bool
 	ticker    *ticker
+
+	reloading sync.Mutex
+	// needRestart lists the settings that the last reload could not take.
+	needRestart atomic.Pointer[[]string]
 }
 
 // Run serves until ctx ends, then hands its slots and shards over and returns.
@@ -72,40 +81,50 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		}()
 	}
 
+	shared, err := newMemory(cfg)
+	if err != nil {
+		return err
+	}
 	loop, err := reactor.Start()
 	if err != nil {
 		return err
 	}
-	n := &node{id: placement.NodeID(cfg.Name), config: cfg, logger: logger, started: clock.Now(),
-		store: store.New(cfg.Memory), loop: loop}
-	defer n.store.Close()
+	n := &node{id: placement.NodeID(cfg.Name), config: config.NewLive(cfg), logger: logger, started: clock.Now(),
+		memory: shared.Memory, loop: loop}
+	defer n.memory.Close()
 	defer loop.Close()
-	n.ticker = newTicker(n)
+	n.ticker, n.keepers.standIns = newTicker(n), map[keyspace.Shard]standIn{}
 	n.mesh = peer.New(peer.Options[protocol.Message]{
-		Self: n.id, Secret: cfg.Auth.Peer.Reveal(), TLS: cfg.TLS, Loop: loop, Receive: n.receive,
-		Size: protocol.Message.Size, CanWait: protocol.Message.CanWait, Logger: logger,
+		Self: n.id, Credentials: peerCredentials(cfg), Loop: loop, Receive: n.receive,
+		Size: protocol.Message.Size, Shared: protocol.Message.Shared, Patience: protocol.Message.Patience, Logger: logger,
 	})
-	n.cache = cache.New(cache.Options{Self: n.id, Store: n.store, Seed: rand.Uint64(), Send: n.ask})
+	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Board: shared.Board, Seed: rand.Uint64(), Send: n.mesh.Send, Lose: n.logLoss})
 	defer n.mesh.Close()
 	serve(n.mesh.Serve, listeners[1])
 
-	if n.cluster, err = cluster.Join(ctx, cluster.Options{Config: cfg, Heard: n.mesh.Heard, Logger: logger}); err != nil {
-		return fmt.Errorf("join the cluster: %w", err)
+	options := cluster.Options{Config: cfg, Peers: peers{n.mesh, cfg}, Logger: logger, CheckChange: doctor.CheckChange}
+	if n.cluster, err = cluster.Join(ctx, options); err != nil {
+		return err
 	}
 	defer n.cluster.Close()
-	go n.cluster.ReloadOnHangup(ctx)
 	defer n.keepers.stopAll()
 	n.follow(n.cluster.View())
 
-	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Password: cfg.Auth.Read.Reveal(), TLS: cfg.TLS})
+	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Config: n.config})
 	defer forwarder.Close()
 	n.edge = edge.New(edge.Options{
 		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.mesh.Heard, AfterBatch: n.mesh.Flush,
-		Auth: edge.Auth{Read: cfg.Auth.Read.Reveal(), Fill: cfg.Auth.Fill.Reveal()}, TLS: cfg.TLS, Logger: logger,
+		Meter: &n.meter, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,
 	})
 	defer n.edge.Close()
+	go n.reloadOnHangup(ctx)
 	serve(n.edge.Serve, listeners[0])
-	http := admin.NewServer(admin.Options{Config: cfg, Backend: n, Cluster: n.cluster, Heard: n.mesh.Heard, Logger: logger})
+	stopSharing, err := n.share(cfg, shared)
+	if err != nil {
+		return err
+	}
+	defer stopSharing()
+	http := admin.NewServer(admin.Options{Config: n.config, Backend: n, Cluster: n.cluster, Heard: n.mesh.Heard, Logger: logger})
 	defer http.Close()
 	serve(http.Serve, listeners[2])
 	logger.Info("node started", "listen", cfg.Listen, "http", cfg.HTTP, "peer", cfg.Peer)
@@ -130,14 +149,6 @@ func (n *node) leave(ctx context.Context) {
 		n.logger.Warn("the handover did not finish; the other holders will carry this node's slots", "error", err)
 	}
 	n.edge.Drain(ctx)
-}
-
-// ask sends the cache's messages. The answer to one that hurries a keeper is not left to wait.
-func (n *node) ask(to placement.NodeID, message protocol.Message) {
-	if message.Poll != nil && message.Poll.Need != 0 {
-		n.loop.Expect()
-	}
-	n.mesh.Send(to, message)
 }
 
 // receive passes a batch of messages from one node to the keepers and the cache.

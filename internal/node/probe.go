@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres/probe"
 	"github.com/freshet/freshet/internal/reactor"
 )
@@ -14,17 +14,20 @@ import (
 // probeTimeout includes connecting, and reading a changed catalog.
 const probeTimeout = 2 * time.Second
 
-// requests carries a keeper's requests for one member's probes, each of which names the locks
-// to hold. There is one at a time.
+// requests carries a keeper's requests for one member's probes. There is one at a time.
 type requests struct {
-	waiting chan origin.Locks
+	waiting chan origin.Question
 	prober  atomic.Pointer[reactor.Task]
+	// reached is the origin.ServerTime that the last redial found, until the prober takes it.
+	reached atomic.Int64
+	// blind says that the last redial failed.
+	blind atomic.Bool
 }
 
-func newRequests() *requests { return &requests{waiting: make(chan origin.Locks, 1)} }
+func newRequests() *requests { return &requests{waiting: make(chan origin.Question, 1)} }
 
-func (q *requests) post(locks origin.Locks) {
-	q.waiting <- locks
+func (q *requests) post(question origin.Question) {
+	q.waiting <- question
 	if task := q.prober.Load(); task != nil {
 		task.Wake()
 	}
@@ -34,39 +37,58 @@ func (q *requests) post(locks origin.Locks) {
 func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 	requests.prober.Store(task)
 	defer context.AfterFunc(r.ctx, task.Wake)()
-	target := r.target(member)
-	target.Task = task
+	tables, target := r.tables.Load(), r.target(member)
+	target.Loop = task
 	prober, failing := probe.New(target), false
-	defer func() { prober.Close() }()
+	defer prober.Close()
+	logger := r.logger.With("member", target.Config().Name)
 	for r.ctx.Err() == nil {
 		if len(requests.waiting) == 0 {
 			task.Wait(time.Hour)
 			continue
 		}
-		locks := <-requests.waiting
+		question := <-requests.waiting
+		if latest := r.tables.Load(); latest != tables {
+			tables = latest
+			prober.SetTables(*latest)
+		}
+		prober.Follow(origin.ServerTime(requests.reached.Swap(0)))
 		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
-		sample, err := prober.Probe(ctx, locks)
+		sample, err := prober.Ask(ctx, question)
 		cancel()
-		if err == nil {
-			if failing {
-				r.logger.Info("member answers again", "member", target.Config().Name)
-			}
-			failing = false
-			r.do(func(now clock.Instant) {
-				r.booted[member] = sample.Booted
-				r.keeper.Probed(now, member, sample)
-			})
+		switch {
+		case err != nil && !failing && r.ctx.Err() == nil:
+			logger.Warn("probe failed", "error", err)
+		case err == nil && failing:
+			logger.Info("member answers again")
+		}
+		if failing = err != nil; failing {
+			r.do(func(now clock.Instant) { r.keeper.ProbeFailed(now, member, err) })
 			continue
 		}
-		if !failing && r.ctx.Err() == nil {
-			r.logger.Warn("probe failed", "member", target.Config().Name, "error", err)
+		if sample.Overheld {
+			logger.Warn("giving up a stream whose slot holds more WAL than four times max_wal_size")
 		}
-		failing = true
-		r.do(func(now clock.Instant) { r.keeper.ProbeFailed(now, member, err) })
-		if password := r.target(member).Password; password != target.Password {
-			prober.Close()
-			target.Password = password
-			prober = probe.New(target)
-		}
+		r.do(func(now clock.Instant) {
+			r.booted[member] = sample.Booted
+			r.keeper.Probed(now, member, sample)
+		})
 	}
+}
+
+// Redial implements keeper.Effects.
+func (r *runner) Redial(member int, sent clock.Instant) {
+	r.workers.Go(func() {
+		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
+		defer cancel()
+		target, requests := r.target(member), r.probes[member]
+		primary, err := probe.Redial(ctx, target)
+		if primary != 0 {
+			requests.reached.Store(int64(primary))
+		}
+		if wasBlind := requests.blind.Swap(err != nil); err != nil && !wasBlind && r.ctx.Err() == nil {
+			r.logger.Warn("a new connection failed, so a move of the member's address would go unnoticed", "member", target.Config().Name, "error", err)
+		}
+		r.do(func(now clock.Instant) { r.keeper.Redialed(now, member, sent, primary, err) })
+	})
 }

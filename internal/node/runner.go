@@ -7,15 +7,15 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/fill"
-	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -26,18 +26,25 @@ type runner struct {
 	spec   config.Spec
 	shard  keyspace.Shard
 	logger *slog.Logger
+	// tables replaces those of spec. A change costs no stream, which takes its catalog from the probes.
+	tables atomic.Pointer[[]config.Table]
 	// config is what the keeper was last told, and staleAt, if set, when to replace it. They belong to keepers.
 	config  keeper.Config
 	staleAt clock.Instant
 
-	ctx     context.Context //nolint:containedctx // the keeper's effects outlive the calls that start them
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
-	probes  []*requests
-	filler  *fill.Filler
-	nudging atomic.Bool
+	ctx           context.Context //nolint:containedctx // the keeper's effects outlive the calls that start them
+	cancel        context.CancelFunc
+	workers       sync.WaitGroup
+	probes        []*requests
+	filled        filledLeases
+	filler        *fill.Filler
+	forcingRecord atomic.Bool
+	// catalog is the keeper's, for its stream.
+	catalog atomic.Pointer[origin.Catalog]
 	// streamFailure was logged last. A stream that cannot start is tried several times a second.
 	streamFailure atomic.Pointer[string]
+
+	leader leaderReading
 
 	mu      sync.Mutex
 	keeper  *keeper.Keeper
@@ -51,8 +58,16 @@ type runner struct {
 
 func startRunner(n *node, spec config.Spec, cfg keeper.Config) *runner {
 	r := &runner{node: n, spec: spec, shard: cfg.Shard, config: cfg, logger: n.logger.With("shard", cfg.Shard)}
+	r.tables.Store(&spec.Tables)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.filler = fill.New(fill.Options{ApplicationName: "freshet:" + string(n.id) + ":fill", Password: n.cluster.Password})
+	var direct []string
+	for _, member := range cfg.Spec.Members {
+		direct = append(direct, member.URL)
+	}
+	r.filler = fill.New(fill.Options{
+		Run:    func(work func(postgres.Task)) { n.loop.Run(func(task *reactor.Task) { work(task) }) },
+		Direct: direct, ApplicationName: "freshet:" + string(n.id) + ":fill", Password: n.cluster.Password,
+	})
 	r.booted = map[int]origin.ServerTime{}
 	r.keeper = keeper.New(clock.Now(), cfg, rand.Uint64(), r)
 	for member := range cfg.Spec.Members {
@@ -67,7 +82,7 @@ func startRunner(n *node, spec config.Spec, cfg keeper.Config) *runner {
 
 func (r *runner) reconfigure(cfg keeper.Config) {
 	r.config = cfg
-	r.do(func(clock.Instant) { r.keeper.Reconfigure(cfg) })
+	r.do(func(now clock.Instant) { r.keeper.Reconfigure(now, cfg) })
 }
 
 func (r *runner) goTask(work func(*reactor.Task)) {
@@ -89,15 +104,13 @@ func (r *runner) step(event func(now clock.Instant)) {
 	}
 	now := clock.Now()
 	event(now)
+	r.catalog.Store(r.keeper.Catalog())
 	if wake := r.keeper.Step(now); r.timerAt == 0 || wake < r.timerAt {
 		r.timerAt = wake
 		r.timer.Reset(wake.Sub(now))
 	}
 	if r.stream != nil {
-		pause := r.keeper.StreamPause()
-		if r.stream.setPause(pause); pause == 0 {
-			r.node.loop.Expect()
-		}
+		r.stream.setPause(r.keeper.StreamPause())
 	}
 }
 
@@ -121,12 +134,15 @@ func (r *runner) stop() {
 	r.mu.Lock()
 	r.cancel()
 	r.timer.Stop()
+	r.keeper.Close()
 	r.mu.Unlock()
 	r.workers.Wait()
 	r.filler.Close()
 }
 
 func (r *runner) target(member int) postgres.Target {
-	return postgres.Target{Spec: r.spec, Shard: r.shard, Member: member, Node: string(r.node.id),
-		Password: r.node.cluster.Password(r.spec.Shards[r.shard].Members[member].URL)}
+	spec := r.spec
+	spec.Tables = *r.tables.Load()
+	return postgres.Target{Spec: spec, Shard: r.shard, Member: member, Node: string(r.node.id), Pending: &r.node.keepers.pending,
+		Password: r.node.cluster.Password}
 }

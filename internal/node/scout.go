@@ -3,12 +3,12 @@ package node
 import (
 	"context"
 
-	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/keeper"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/refusal"
 	"github.com/freshet/freshet/internal/postgres/scout"
-	"github.com/freshet/freshet/internal/wal"
 )
 
 // scouting is a runner's scout. It belongs to the runner's lock.
@@ -19,18 +19,21 @@ type scouting struct {
 }
 
 // OpenScout implements keeper.Effects.
-func (r *runner) OpenScout(id keeper.ScoutID, member int, after wal.LSN) {
+func (r *runner) OpenScout(id keeper.ScoutID, member int, request origin.ScoutRequest) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.scouting.cancel = cancel
 	target := r.target(member)
 	target.Booted = r.booted[member]
 	logger := r.logger.With("member", target.Config().Name)
 	r.workers.Go(func() {
-		err := scout.Run(ctx, target, after, scoutSink{r, id})
+		sink := &scoutSink{runner: r, id: id}
+		err := scout.Run(ctx, target, request, sink)
 		r.do(func(now clock.Instant) {
 			refused := refusal.Lasting(err)
 			if ctx.Err() != nil {
-				logger.Info("scout closed")
+				if sink.started {
+					logger.Info("scout closed")
+				}
 			} else if !refused || !r.scouting.refused {
 				logger.Warn("scout ended", "error", err)
 			}
@@ -45,15 +48,21 @@ func (r *runner) CloseScout() { r.scouting.cancel() }
 
 // scoutSink passes what one scout finds to its keeper.
 type scoutSink struct {
-	runner *runner
-	id     keeper.ScoutID
+	runner  *runner
+	id      keeper.ScoutID
+	started bool
 }
 
-func (s scoutSink) Started(start origin.ScoutStart) {
-	s.runner.logger.Info("the stream is behind, so a scout reads ahead of it", "after", start.After)
+func (s *scoutSink) Started(start origin.ScoutStart) {
+	s.started = true
+	s.runner.logger.Info("a scout reads the keys that the stream lacks", "after", start.After)
 	s.runner.do(func(now clock.Instant) { s.runner.keeper.ScoutStarted(now, s.id, start) })
 }
 
-func (s scoutSink) Progress(commits []origin.Commit, through wal.LSN) {
+func (s *scoutSink) Progress(commits []origin.Commit, through wal.LSN) {
 	s.runner.do(func(now clock.Instant) { s.runner.keeper.ScoutProgress(now, s.id, commits, through) })
+}
+
+func (s *scoutSink) Inside(from, to wal.LSN) {
+	s.runner.do(func(clock.Instant) { s.runner.keeper.ScoutInside(s.id, from, to) })
 }

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/keeper"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // streamSink passes one stream to its keeper.
@@ -23,6 +23,7 @@ type streamSink struct {
 
 	// pause is the keeper's StreamPause. Its fall to zero ends a rest.
 	pause atomic.Int64
+	now   func() clock.Instant
 	// task is set, under the runner's lock, before the stream starts.
 	task task
 }
@@ -37,10 +38,10 @@ type task interface {
 // bulkChanges is the size of a commit that takes too long to pass on from the loop.
 const bulkChanges = 1000
 
-func (s *streamSink) Started(at wal.LSN) {
+func (s *streamSink) Started(start origin.StreamStart) {
 	s.runner.streamFailure.Store(nil)
-	s.logger.Info("stream started", "at", at)
-	s.runner.do(func(now clock.Instant) { s.runner.keeper.StreamStarted(now, s.id, at) })
+	s.logger.Info("stream started", "at", start.After, "copied", start.Copied)
+	s.runner.do(func(now clock.Instant) { s.runner.keeper.StreamStarted(now, s.id, start) })
 }
 
 func (s *streamSink) Progress(commits []origin.Commit, through wal.LSN) {
@@ -49,6 +50,8 @@ func (s *streamSink) Progress(commits []origin.Commit, through wal.LSN) {
 	}
 	s.runner.do(func(now clock.Instant) { s.runner.keeper.StreamProgress(now, s.id, commits, through) })
 }
+
+func (s *streamSink) Catalog() *origin.Catalog { return s.runner.catalog.Load() }
 
 func (s *streamSink) Confirmable() wal.LSN { return wal.LSN(s.confirmable.Load()) }
 
@@ -60,11 +63,12 @@ func (s *streamSink) setPause(pause time.Duration) {
 
 // Rest implements stream.Pacer.
 func (s *streamSink) Rest() {
-	for began := time.Now(); ; {
-		left := time.Duration(s.pause.Load()) - time.Since(began)
-		if left <= 0 {
+	began := s.now()
+	for now := began; ; now = s.now() {
+		pause := time.Duration(s.pause.Load())
+		if pause == 0 || now >= began.Next(pause) {
 			return
 		}
-		s.task.Wait(left)
+		s.task.Wait(began.Next(pause).Sub(now))
 	}
 }

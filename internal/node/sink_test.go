@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
 )
 
 // sleeper is a task on the test's virtual clock.
@@ -33,7 +35,7 @@ func TestRestLastsThePauseUnlessAReadBeginsToWait(t *testing.T) {
 		"a read waited, earlier": {before: []time.Duration{pause, 0, pause}, want: pause},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			sink := &streamSink{task: make(sleeper, 1)}
+			sink := &streamSink{task: make(sleeper, 1), now: func() clock.Instant { return clock.Instant(time.Now().UnixNano()) }}
 			set := func(pauses []time.Duration) {
 				for _, pause := range pauses {
 					sink.setPause(pause)

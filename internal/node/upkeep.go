@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/clock"
 	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -82,7 +82,10 @@ func (r reader) Await(now clock.Instant, read *cache.Read, deadline clock.Instan
 func (n *node) doChores(ctx context.Context) {
 	chores, samples, decays := time.Tick(choreTick), time.Tick(sampleInterval), time.Tick(decayInterval)
 	view, changedAt, settled := n.cluster.View(), clock.Now(), false
+	ownership := n.cache.Ownership()
 	n.follow(view)
+	var heap heapBound
+	var scarce bool
 	for {
 		select {
 		case <-ctx.Done():
@@ -92,11 +95,14 @@ func (n *node) doChores(ctx context.Context) {
 			n.follow(view)
 		case <-chores:
 			now := clock.Now()
+			heap.adjust()
 			n.keepers.restartStale(n, now)
+			n.keepers.standIn(n, now)
+			ownership = n.watchBuckets(now, ownership)
 			if !settled && n.cache.Warm() {
 				settled = now.Sub(changedAt) > readyPatience || n.keepers.feeding() && n.cache.Serving(now)
 			}
-			if settled {
+			if settled && (n.active(view.Map) || n.unwelcome(view.Map) == "") {
 				n.cluster.Warm(view.Map.Target)
 				n.ready.Store(true)
 			}
@@ -105,7 +111,9 @@ func (n *node) doChores(ctx context.Context) {
 				n.logger.Error("an entry differed from the store, and was removed", "key", key)
 			}
 		case <-decays:
-			n.store.Decay()
+			n.memory.Decay()
+			scarce = copiesAreScarce(view.Map, n.memory.Stats(), scarce)
+			n.edge.SetOwnersOnly(scarce)
 		}
 	}
 }
@@ -114,8 +122,15 @@ func (n *node) doChores(ctx context.Context) {
 func (n *node) follow(view *cluster.View) {
 	n.mesh.SetPeers(view.Map.Nodes)
 	n.keepers.configure(n, view)
+	n.cluster.Following(view)
 	n.cache.Configure(clock.Now(), cache.Config{
 		Map: view.Map, Spec: view.Spec, BypassTables: view.Bypass.Tables, BypassShards: view.Bypass.Shards,
 	})
+	n.mesh.Flush()
 	n.placement.Store(view.Map)
+	var tables []string
+	for _, table := range view.Spec.Tables {
+		tables = append(tables, table.Name)
+	}
+	n.meter.SetTables(tables)
 }

@@ -6,22 +6,24 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/postgres/row"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/changes"
+	"github.com/freshet/freshet/internal/postgres/settings"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
-	"github.com/freshet/freshet/internal/reactor"
-	"github.com/freshet/freshet/internal/socket"
+	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
 const (
@@ -38,12 +40,15 @@ type Target struct {
 	Member int
 	// Node is the connecting node's name.
 	Node string
-	// Password, if set, replaces any that libpq's files and variables would supply.
-	Password string
+	// Password, if set, is asked for a URL's at each connection, so that a reload reaches them all. Its
+	// answer replaces any that libpq's files and variables would supply.
+	Password func(url string) string
+	// Pending, if set, is the memory in which streams and scouts hold open transactions. Otherwise each has its own.
+	Pending *changes.Memory
 	// Booted, if set, is the origin.Sample.Booted of the server that connections must reach.
 	Booted origin.ServerTime
-	// Task, if set, is the caller. Probes and streams then wait for the member on its loop.
-	Task *reactor.Task
+	// Loop, if set, is where probes and streams wait for the member.
+	Loop Loop
 }
 
 // Config returns the member's part of the configuration.
@@ -56,11 +61,12 @@ type Purpose string
 
 // The purposes of the tier's connections, fills aside.
 const (
-	Stream Purpose = "stream"
-	Scout  Purpose = "scout"
-	Probe  Purpose = "probe"
-	Nudge  Purpose = "nudge"
-	Doctor Purpose = "doctor"
+	Stream      Purpose = "stream"
+	Scout       Purpose = "scout"
+	Probe       Purpose = "probe"
+	Redial      Purpose = "redial"
+	ForceRecord Purpose = "nudge"
+	Doctor      Purpose = "doctor"
 )
 
 // ApplicationName is how a connection shows in pg_stat_activity.
@@ -68,8 +74,8 @@ func (t Target) ApplicationName(purpose Purpose) string {
 	return "freshet:" + t.Node + ":" + string(purpose)
 }
 
-// Session describes a connection to make.
-type Session struct {
+// ConnOptions describes a connection to make.
+type ConnOptions struct {
 	Purpose Purpose
 	// Replication asks for a WAL sender, which takes replication commands and simple queries.
 	Replication bool
@@ -81,27 +87,20 @@ type Session struct {
 	Wrap func(net.Conn) (net.Conn, error)
 }
 
-// commonSettings override whatever the role, the database or the URL would set.
-var commonSettings = map[string]string{
-	"default_transaction_read_only": "on",
-	// A position read in one statement bounds the next one's snapshot at this level only.
-	"default_transaction_isolation":       "read committed",
-	"idle_session_timeout":                "5s",
-	"idle_in_transaction_session_timeout": "5s",
-	"statement_timeout":                   "5s",
-	"client_connection_check_interval":    "500ms",
-	"jit":                                 "off",
-}
-
 // Connect opens a connection to the member. End it with Close.
-func (t Target) Connect(ctx context.Context, session Session) (*pgconn.PgConn, error) {
+func (t Target) Connect(ctx context.Context, session ConnOptions) (*pgconn.PgConn, error) {
 	cfg, err := t.ParseURL(t.Config().URL)
 	if err != nil {
 		return nil, err
 	}
-	maps.Copy(cfg.RuntimeParams, row.Settings())
-	maps.Copy(cfg.RuntimeParams, commonSettings)
-	maps.Copy(cfg.RuntimeParams, session.Settings)
+	// The server ignores case, so a PGTZ's timezone would compete with our TimeZone.
+	params := map[string]string{}
+	for _, layer := range []map[string]string{cfg.RuntimeParams, settings.With(session.Settings)} {
+		for name, value := range layer {
+			params[strings.ToLower(name)] = value
+		}
+	}
+	cfg.RuntimeParams = params
 	cfg.RuntimeParams["application_name"] = t.ApplicationName(session.Purpose)
 	delete(cfg.RuntimeParams, "replication")
 	if session.Replication {
@@ -109,27 +108,49 @@ func (t Target) Connect(ctx context.Context, session Session) (*pgconn.PgConn, e
 	} else if session.Physical {
 		cfg.RuntimeParams["replication"], t.Booted = "true", 0
 	}
-	if dial := cfg.DialFunc; session.Wrap != nil {
-		cfg.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			socket, err := dial(ctx, network, addr)
-			if err != nil {
-				return nil, err
-			}
-			return session.Wrap(socket)
-		}
+	if session.Wrap != nil {
+		WrapSockets(cfg, session.Wrap)
 	}
-	conn, err := pgconn.ConnectConfig(ctx, cfg)
+	conn, err := Dial(ctx, cfg)
 	if err != nil {
-		return nil, fmt.Errorf("connect: %w", err)
+		return nil, err
 	}
 	if err := t.checkServer(ctx, conn); err != nil {
 		Close(conn)
-		return nil, fmt.Errorf("connect: %w", err)
+		return nil, dialError{err}
 	}
 	return conn, nil
 }
 
-// checkServer keeps what was probed on one server from vouching for another's stream.
+// Dial is pgconn.ConnectConfig with an error of one line, fit to show in a status or to a client.
+func Dial(ctx context.Context, cfg *pgconn.Config) (*pgconn.PgConn, error) {
+	conn, err := pgconn.ConnectConfig(ctx, cfg)
+	if err != nil {
+		return nil, dialError{err}
+	}
+	return conn, nil
+}
+
+type dialError struct{ error }
+
+func (e dialError) Unwrap() error { return e.error }
+
+// Error gives each cause once. The driver has a line for each attempt, and tries an address with TLS and without.
+func (e dialError) Error() string {
+	cause := e.error
+	if failure, ok := errors.AsType[*pgconn.ConnectError](cause); ok {
+		cause = failure.Unwrap()
+	}
+	attempts := slices.Compact(strings.Split(cause.Error(), "\n"))
+	for i, attempt := range attempts {
+		if _, dial, ok := strings.Cut(attempt, "dial error: "); ok {
+			attempts[i] = dial // it names the address again
+		}
+	}
+	return "cannot connect: " + strings.Join(attempts, "; ")
+}
+
+// checkServer keeps what was probed on one server from validating another's stream.
 func (t Target) checkServer(ctx context.Context, conn *pgconn.PgConn) error {
 	if t.Booted == 0 {
 		return nil
@@ -147,8 +168,8 @@ func (t Target) ParseURL(url string) (*pgconn.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the member's URL: %w", err)
 	}
-	if t.Password != "" {
-		cfg.Password = t.Password
+	if t.Password != nil {
+		cfg.Password = cmp.Or(t.Password(url), cfg.Password)
 	}
 	if cfg.ConnectTimeout == 0 {
 		cfg.ConnectTimeout = connectTimeout
@@ -191,4 +212,12 @@ func Text(values [][]byte) []string {
 		text[i] = string(value)
 	}
 	return text
+}
+
+// SQLState returns the code of an error that a server reported, and "" for any other.
+func SQLState(err error) string {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return failure.Code
+	}
+	return ""
 }

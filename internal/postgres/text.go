@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // ParseSnapshot reads the text of a pg_snapshot, such as 10:20:10,14,15.

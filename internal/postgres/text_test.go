@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 func TestEveryFormOfSynchronousStandbyNamesIsRead(t *testing.T) {

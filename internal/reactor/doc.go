@@ -4,9 +4,8 @@
 // each socket a node does that several times for every packet. A Loop wakes once, and does all that
 // is due.
 //
-// It knows two kinds of socket. A client's always ends its sleep. Those of peers and members
-// belong to tasks, and while clients' batches come often they are read only when the loop is awake
-// anyway. A Task is ordinary blocking code, run as a coroutine, so it can read through TLS and
+// It knows two kinds of socket. Clients' are served first. Those of peers and members belong to
+// tasks. A Task is ordinary blocking code, run as a coroutine, so it can read through TLS and
 // decoders that know nothing of all this.
 //
 // Whatever runs on a loop delays all else on it. It may take a lock, but must not wait for the

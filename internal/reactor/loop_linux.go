@@ -8,18 +8,16 @@ import (
 )
 
 const (
-	// While clients' batches are less than pulseGap apart, they set the pace for tasks and timers.
-	// If the next batch does not come, those wait for pulseTimeout.
-	pulseGap     = 1500 * time.Microsecond
-	pulseTimeout = 2 * time.Millisecond
-	expectFor    = time.Millisecond
+	laterTime = time.Millisecond
 	// A loop that has slept for idleAfter gives its processor back to the runtime.
 	idleAfter = 5 * time.Millisecond
 	// After a round as long as longRound, tasks wait for their sockets by themselves for reliefTime.
 	// A probe that is read a round late shortens every permit by as much, so a loop that is swamped
-	// by misses would never get the fills that end them.
-	longRound  = 8 * time.Millisecond
-	reliefTime = 250 * time.Millisecond
+	// by misses would never get the fills that end them. That relief costs twice the CPU time, so the round must come
+	// within relapseTime of another long one: a single one is usually a pause of the machine.
+	longRound   = 8 * time.Millisecond
+	relapseTime = 25 * time.Millisecond
+	reliefTime  = 250 * time.Millisecond
 )
 
 // instant is the time since the process started.
@@ -35,21 +33,19 @@ func readClock() instant { return time.Since(processStart) }
 // where they say otherwise.
 type Loop struct {
 	*poller
-	// alone says that the process has a single processor, which the loop must not sit on.
-	alone bool
-	done  chan struct{}
+	// processors is how many the process has.
+	processors int32
+	done       chan struct{}
 	// busy adds up the time spent awake.
 	busy atomic.Int64
 	// swampedUntil is an instant.
 	swampedUntil atomic.Int64
-	// listenUntil is an instant.
-	listenUntil atomic.Int64
 
 	// Only the loop's goroutine touches these.
-	woke, yielded, lastBatch instant
-	// gap is a moving average of the time between clients' batches.
-	gap     time.Duration
-	running []func()
+	woke, yielded, lastLong instant
+	running                 []func()
+	// later is the jobs that give way to all other work.
+	later []func()
 
 	mu     sync.Mutex
 	posted []func()
@@ -65,7 +61,7 @@ func Start() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{poller: p, alone: runtime.GOMAXPROCS(0) == 1, done: make(chan struct{}), gap: idleAfter, woke: readClock()}
+	l := &Loop{poller: p, processors: int32(runtime.GOMAXPROCS(0)), done: make(chan struct{}), woke: readClock()}
 	go l.run()
 	return l, nil
 }
@@ -87,14 +83,26 @@ func (l *Loop) Post(job func()) {
 	l.interrupt()
 }
 
-// Expect says that a read is waiting for what a task's socket will bring. For a while that ends
-// the loop's sleep, as a client's batch does.
-func (l *Loop) Expect() { l.listenUntil.Store(int64(readClock() + expectFor)) }
+// Soon is Post for a job that may run anywhere. It gets a goroutine of its own while the loop is swamped.
+func (l *Loop) Soon(job func()) {
+	if l.Swamped() {
+		go job()
+	} else {
+		l.Post(job)
+	}
+}
 
 // Busy returns how long the loop has been awake so far.
 func (l *Loop) Busy() time.Duration { return time.Duration(l.busy.Load()) }
 
-func (l *Loop) swamped() bool { return readClock() < instant(l.swampedUntil.Load()) }
+// Swamped reports whether a round has lately been long.
+func (l *Loop) Swamped() bool { return readClock() < instant(l.swampedUntil.Load()) }
+
+// started counts the process's loops.
+var started atomic.Int32
+
+// crowded reports whether the loops could take every processor, and so must not sleep on one.
+func (l *Loop) crowded() bool { return started.Load() >= l.processors }
 
 // interrupt ends the loop's sleep. The caller holds the lock.
 func (l *Loop) interrupt() {
@@ -107,62 +115,86 @@ func (l *Loop) interrupt() {
 func (l *Loop) run() {
 	defer close(l.done)
 	defer l.close()
+	started.Add(1)
+	defer started.Add(-1)
 	for idle := true; ; {
 		now := readClock()
-		l.busy.Add(int64(now - l.woke))
-		if now-l.woke >= longRound {
-			l.swampedUntil.Store(int64(now + reliefTime))
-		}
-		pulsed := l.gap < pulseGap && now-l.lastBatch < pulseGap && now >= instant(l.listenUntil.Load())
-		timeout, ok := l.beginSleep(now, pulsed)
+		l.endRound(now)
+		timeout, ok := l.beginSleep(now)
 		if !ok {
 			return
 		}
-		if l.listenToTasks(!pulsed); timeout > 0 && (idle || l.alone) {
+		if timeout > 0 && (idle || l.crowded()) {
 			l.park(timeout)
 			l.yielded, timeout = readClock(), 0
 		}
 		ready := l.sleep(min(timeout, idleAfter))
 		l.woke = readClock()
-		idle = !pulsed && l.woke-now >= idleAfter
-		l.round(ready, pulsed)
+		idle = l.woke-now >= idleAfter
+		l.round(ready)
 		l.yield()
 	}
 }
 
+// endRound notes how long the loop was awake.
+func (l *Loop) endRound(now instant) {
+	l.busy.Add(int64(now - l.woke))
+	if now-l.woke >= longRound {
+		if l.lastLong != 0 && l.woke-l.lastLong < relapseTime {
+			l.swampedUntil.Store(int64(now + reliefTime))
+		}
+		l.lastLong = now
+	}
+}
+
 // beginSleep returns how long the loop may sleep, or false if it is to stop.
-func (l *Loop) beginSleep(now instant, pulsed bool) (time.Duration, bool) {
+func (l *Loop) beginSleep(now instant) (time.Duration, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case len(l.posted) > 0:
+	case len(l.posted) > 0 || len(l.later) > 0:
 		return 0, true
 	case l.closing:
 		return 0, false
-	case pulsed:
-		l.wakeBy = now + pulseTimeout
-	default:
-		l.wakeBy = max(l.timers.next(), now)
 	}
+	l.wakeBy = max(l.timers.next(), now)
 	return l.wakeBy - now, true
 }
 
 // round serves the clients first, so that their hits wait for nothing else.
-func (l *Loop) round(ready readiness, pulsed bool) {
+func (l *Loop) round(ready readiness) {
 	l.mu.Lock()
 	l.wakeBy = 0
 	l.mu.Unlock()
 	if ready.clients {
-		l.gap += (min(l.woke-l.lastBatch, idleAfter) - l.gap) / 8
-		l.lastBatch = l.woke
 		l.serveClients()
 	}
 	l.runPosted()
-	if pulsed || ready.tasks {
+	if ready.tasks {
 		l.serveTasks()
 	}
 	l.fireTimers()
 	l.runPosted()
+	l.runLater()
+}
+
+// Later has the loop call job once it has seen to all other work. However many there are, a round
+// spends on them only laterTime, or as long as on all else, so that neither kind starves. It may be called only on the loop.
+func (l *Loop) Later(job func()) { l.later = append(l.later, job) }
+
+func (l *Loop) runLater() {
+	if len(l.later) == 0 {
+		return
+	}
+	now := readClock()
+	end := now + max(laterTime, now-l.woke)
+	for range len(l.later) { // one that comes back waits for the next round
+		job := l.later[0]
+		l.later[0], l.later = nil, l.later[1:]
+		if job(); readClock() >= end {
+			return
+		}
+	}
 }
 
 func (l *Loop) runPosted() {
@@ -178,11 +210,11 @@ func (l *Loop) runPosted() {
 	}
 }
 
-// yield keeps the runtime from taking the loop for a goroutine that has run for 10 ms. It would
-// then take the loop's processor away, and poll every 20 µs for a while afterwards.
+// yield lets the goroutines that wait for the loop's processor run. It also keeps the runtime from taking the loop
+// for a goroutine that has run for 10 ms, and sending it a signal.
 func (l *Loop) yield() {
 	interval := 7 * time.Millisecond
-	if l.alone {
+	if l.crowded() {
 		interval = time.Millisecond // nothing else runs until a busy loop yields
 	}
 	if l.woke-l.yielded > interval {

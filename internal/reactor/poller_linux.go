@@ -36,34 +36,29 @@ func (e *epoll) control(op, fd int, events Events) error {
 }
 
 // poll collects the events that are there already.
-func (e *epoll) poll() {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.fd), uintptr(unsafe.Pointer(&e.events)), uintptr(len(e.events)), 0, 0, 0)
+func (e *epoll) poll() { e.wait(0) }
+
+// wait is poll after a sleep of whole milliseconds, which an event or a signal cuts short. It keeps
+// the processor, and does not tell the scheduler: that would wake the runtime's monitor, which then
+// polls sixty times before it rests again. The collector's signals still stop the loop.
+func (e *epoll) wait(timeout time.Duration) {
+	milliseconds := (timeout + time.Millisecond - 1) / time.Millisecond
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.fd), uintptr(unsafe.Pointer(&e.events)), uintptr(len(e.events)), uintptr(milliseconds), 0, 0)
 	if errno != 0 {
 		n = 0
 	}
 	e.ready = e.events[:n]
 }
 
-// wait is poll after a sleep of whole milliseconds, which an event cuts short.
-func (e *epoll) wait(timeout time.Duration) {
-	n, err := unix.EpollWait(e.fd, e.events[:], int((timeout+time.Millisecond-1)/time.Millisecond))
-	if !errors.Is(err, unix.EINTR) {
-		must(err)
-	}
-	e.ready = e.events[:max(n, 0)]
-}
-
 // poller is a loop's dealings with the kernel. Three epoll instances nest: the runtime's poller
-// watches gate, which watches clients while the loop is parked, which watches tasks while the loop
-// listens to them. They are nested once and then muted, because nesting makes the kernel visit
-// every socket within.
+// watches gate, which watches clients while the loop is parked, which watches tasks. The gate is nested once
+// and then muted, because nesting makes the kernel visit every socket within.
 type poller struct {
 	gate, clients, tasks epoll
 	// bell is an eventfd among the clients, by which other goroutines end a sleep.
-	bell      int
-	gateFile  *os.File
-	listening bool
-	handlers  map[int32]func(Events)
+	bell     int
+	gateFile *os.File
+	handlers map[int32]func(Events)
 
 	socketsMu sync.Mutex
 	sockets   map[int32]*socket
@@ -79,7 +74,7 @@ func newPoller() (*poller, error) {
 	err := errors.Join(errs[:]...)
 	if err == nil {
 		err = errors.Join(p.clients.control(unix.EPOLL_CTL_ADD, p.bell, Readable),
-			p.clients.control(unix.EPOLL_CTL_ADD, p.tasks.fd, 0), p.gate.control(unix.EPOLL_CTL_ADD, p.clients.fd, 0),
+			p.clients.control(unix.EPOLL_CTL_ADD, p.tasks.fd, Readable), p.gate.control(unix.EPOLL_CTL_ADD, p.clients.fd, 0),
 			unix.SetNonblock(p.gate.fd, true))
 	}
 	p.gateFile = os.NewFile(uintptr(p.gate.fd), "epoll")
@@ -121,17 +116,6 @@ func (p *poller) ring() {
 	_, _ = transfer(unix.SYS_WRITE, p.bell, one[:], 0)
 }
 
-func (p *poller) listenToTasks(listen bool) {
-	if listen == p.listening {
-		return
-	}
-	events := Events(0)
-	if p.listening = listen; listen {
-		events = Readable
-	}
-	must(p.clients.control(unix.EPOLL_CTL_MOD, p.tasks.fd, events))
-}
-
 // park waits in the runtime's poller. That is dearer than a sleep, but frees the processor.
 func (p *poller) park(timeout time.Duration) {
 	must(p.gate.control(unix.EPOLL_CTL_MOD, p.clients.fd, Readable))
@@ -150,12 +134,9 @@ type readiness struct{ clients, tasks bool }
 
 // sleep waits in the kernel.
 func (p *poller) sleep(timeout time.Duration) (ready readiness) {
-	if timeout > 0 {
-		p.clients.wait(timeout)
-	} else {
-		// A call that the scheduler hears of would wake the runtime's monitor after each park.
-		p.clients.poll()
-	}
+	p.clients.wait(timeout)
+	// Tasks do not queue behind a crowd of clients.
+	ready.tasks = len(p.clients.ready) == len(p.clients.events)
 	for _, event := range p.clients.ready {
 		switch int(event.Fd) {
 		case p.bell:
@@ -205,19 +186,6 @@ func Receive(fd int, buffer []byte) (int, syscall.Errno) {
 // Send writes what a socket will take, without waiting.
 func Send(fd int, buffer []byte) (int, syscall.Errno) {
 	return transfer(unix.SYS_SENDTO, fd, buffer, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-}
-
-// SendParts is Send for three buffers, one after another.
-func SendParts(fd int, parts [3][]byte) (int, syscall.Errno) {
-	var vector [len(parts)]unix.Iovec
-	for i, part := range parts {
-		vector[i].Base = unsafe.SliceData(part)
-		vector[i].SetLen(len(part))
-	}
-	message := unix.Msghdr{Iov: &vector[0]}
-	message.SetIovlen(len(vector))
-	n, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(fd), uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-	return max(int(n), 0), errno
 }
 
 // transfer does not tell the scheduler, which would prepare to run other goroutines meanwhile.

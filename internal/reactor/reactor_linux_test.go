@@ -162,8 +162,8 @@ func TestATaskThatHasLeftDoesNotHoldUpTheLoop(t *testing.T) {
 func TestATaskReadsWithoutALoopThatIsSwamped(t *testing.T) {
 	l, release := startLoop(t), make(chan struct{})
 	defer close(release)
-	l.Post(func() { time.Sleep(longRound) })
-	for deadline := time.Now().Add(10 * time.Second); l.swampedUntil.Load() == 0; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(10 * time.Second); l.swampedUntil.Load() == 0; time.Sleep(longRound) {
+		l.Post(func() { time.Sleep(longRound) })
 		if time.Now().After(deadline) {
 			t.Fatal("a long round went unnoticed")
 		}
@@ -209,7 +209,7 @@ func TestTimersFireInOrderAndNotOnceStopped(t *testing.T) {
 	}
 }
 
-func TestTasksAreServedWhileClientsSetThePaceAndAfter(t *testing.T) {
+func TestTasksAreServedWhileClientsAreBusyAndAfter(t *testing.T) {
 	l := startLoop(t)
 	client, clientsEnd := pair(t)
 	fd, err := Steal(client)
@@ -269,5 +269,38 @@ func TestIdleClientsDoNotMakeAParkDearer(t *testing.T) {
 	}
 	if crowded := fastestPark(); crowded > 5*alone {
 		t.Errorf("a park takes %v with no client, and %v with 900", alone, crowded)
+	}
+}
+
+func TestJobsForLaterGiveWayToOthers(t *testing.T) {
+	l, err := Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	ran, ranBefore := 0, make(chan int, 1)
+	l.Post(func() {
+		for range 10 {
+			l.Later(func() {
+				if ran++; ran == 1 {
+					l.Post(func() { ranBefore <- ran })
+				}
+				time.Sleep(50 * laterTime) // far longer than the rest of a round
+			})
+		}
+	})
+	if count := <-ranBefore; count > 5 {
+		t.Errorf("a posted job waited for %d jobs for later", count)
+	}
+}
+
+func TestOnePauseDoesNotSwampALoop(t *testing.T) {
+	l := &Loop{woke: time.Hour}
+	for round, after := range []time.Duration{0, relapseTime, relapseTime / 2} {
+		l.woke = max(l.woke, l.lastLong+after)
+		l.endRound(l.woke + longRound)
+		if swamped := l.swampedUntil.Load() != 0; swamped != (round == 2) {
+			t.Errorf("after long round %d, swamped is %v", round, swamped)
+		}
 	}
 }

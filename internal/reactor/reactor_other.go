@@ -5,6 +5,8 @@ package reactor
 import (
 	"net"
 	"time"
+
+	"github.com/freshet/freshet/internal/model/wake"
 )
 
 // Loop stands for the runtime's own scheduler.
@@ -16,8 +18,8 @@ func Start() (*Loop, error) { return new(Loop), nil }
 // Close does nothing.
 func (*Loop) Close() {}
 
-// Expect does nothing.
-func (*Loop) Expect() {}
+// Soon runs job on a goroutine of its own.
+func (*Loop) Soon(job func()) { go job() }
 
 // Timer is one of Go's.
 type Timer = time.Timer
@@ -36,12 +38,7 @@ type Task struct{ woken chan struct{} }
 func (*Loop) Run(work func(*Task)) { work(&Task{make(chan struct{}, 1)}) }
 
 // Wake ends the task's wait, or else its next one.
-func (t *Task) Wake() {
-	select {
-	case t.woken <- struct{}{}:
-	default:
-	}
-}
+func (t *Task) Wake() { wake.Up(t.woken) }
 
 // Wait returns after a Wake or the timeout.
 func (t *Task) Wait(timeout time.Duration) {

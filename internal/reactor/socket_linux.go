@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	beneath "github.com/freshet/freshet/internal/socket"
+	beneath "github.com/freshet/freshet/internal/reactor/socket"
 )
 
 const (
@@ -46,9 +46,6 @@ func Steal(conn net.Conn) (fd int, err error) {
 // Adopt takes a connection over, for use beneath any TLS. The result is an ordinary connection,
 // except while the task attends to it. After an error the connection is closed.
 func (t *Task) Adopt(conn net.Conn) (net.Conn, error) {
-	if t == nil {
-		return conn, nil
-	}
 	s := &socket{task: t, local: conn.LocalAddr(), remote: conn.RemoteAddr()}
 	var err error
 	if s.fd, err = Steal(conn); err != nil {
@@ -110,7 +107,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		}
 		if !attended {
 			s.block(unix.POLLIN, left)
-		} else if s.task.loop.swamped() {
+		} else if s.task.loop.Swamped() {
 			s.task.Leave()
 			s.block(unix.POLLIN, left)
 			s.pending.Store(true)

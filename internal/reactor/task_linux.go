@@ -8,8 +8,6 @@ import (
 
 // Task is a coroutine. It starts on the goroutine that called Run, goes on on the loop after each
 // wait, and comes back when it calls Leave. Only Wake may be called from outside it.
-//
-// Adopt, Attend and Leave do nothing on a nil Task, so code that takes one also works without.
 type Task struct {
 	loop  *Loop
 	next  func() (pause, bool)
@@ -90,7 +88,11 @@ func (t *Task) alert() bool {
 
 // Wake ends the task's wait, or else its next one.
 func (t *Task) Wake() {
-	if t.alert() {
+	switch {
+	case !t.alert():
+	case t.loop.Swamped():
+		t.handBack <- leaving
+	default:
 		t.loop.Post(t.resume)
 	}
 }
@@ -110,7 +112,7 @@ func (t *Task) Wait(timeout time.Duration) {
 
 // Leave takes the task off the loop until its next wait, so that it may block or work at length.
 func (t *Task) Leave() {
-	if t != nil && t.onLoop {
+	if t.onLoop {
 		t.yield(leaving)
 	}
 }

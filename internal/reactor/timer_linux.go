@@ -3,9 +3,13 @@ package reactor
 import (
 	"container/heap"
 	"time"
+
+	"github.com/freshet/freshet/internal/model/ranked"
 )
 
-// Timer calls a function on a loop. It may fire up to 2 ms late, to share a wake-up.
+const timerSlack = 2 * time.Millisecond
+
+// Timer calls a function on a loop. It may fire up to timerSlack late, to share a wake-up.
 type Timer struct {
 	loop *Loop
 	fire func()
@@ -27,7 +31,7 @@ func (t *Timer) Reset(d time.Duration) {
 	} else {
 		heap.Fix(&l.timers, t.place)
 	}
-	if at < l.wakeBy-pulseTimeout {
+	if at < l.wakeBy-timerSlack {
 		l.interrupt()
 	}
 }
@@ -48,7 +52,7 @@ func (l *Loop) fireTimers() {
 			l.mu.Unlock()
 			return
 		}
-		t := l.timers[0]
+		t := l.timers.Heap[0]
 		heap.Pop(&l.timers)
 		l.mu.Unlock()
 		t.fire()
@@ -56,31 +60,15 @@ func (l *Loop) fireTimers() {
 }
 
 // timers is a heap, with the earliest first.
-type timers []*Timer
+type timers struct{ ranked.Heap[*Timer] }
 
-func (h timers) next() instant {
-	if len(h) == 0 {
+func (h *timers) next() instant {
+	if h.Len() == 0 {
 		return never
 	}
-	return h[0].at
+	return h.Heap[0].at
 }
 
-func (h timers) Len() int           { return len(h) }
-func (h timers) Less(i, j int) bool { return h[i].at < h[j].at }
-
-func (h timers) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].place, h[j].place = i, j
-}
-
-func (h *timers) Push(item any) {
-	t, _ := item.(*Timer)
-	t.place, *h = len(*h), append(*h, t)
-}
-
-func (h *timers) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h, t.place = nil, (*h)[:last], -1
-	return t
-}
+// Before and Index make a Timer a ranked.Item.
+func (t *Timer) Before(other *Timer) bool { return t.at < other.at }
+func (t *Timer) Index() *int              { return &t.place }

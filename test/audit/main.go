@@ -91,7 +91,7 @@ func runTrials(ctx context.Context, args []string) error {
 
 			printing.Lock()
 			defer printing.Unlock()
-			fmt.Printf("%s, seed %d, %.0f s, in %s\n", t.Name, *seed, time.Since(began).Seconds(), dir)
+			fmt.Printf("%s %v, seed %d, %.0f s, in %s\n", t.Name, t.Flags, *seed, time.Since(began).Seconds(), dir)
 			if report != nil {
 				report.Print(os.Stdout)
 			}
@@ -127,6 +127,8 @@ func recordLoad(ctx context.Context, args []string) (err error) {
 	flags.IntVar(&load.Readers, "readers", load.Readers, "sessions that read")
 	flags.IntVar(&load.Writers, "writers", load.Writers, "sessions that read and write")
 	flags.Float64Var(&load.Hasty, "hasty", 0, "share of transactions with synchronous_commit off")
+	flags.Float64Var(&load.Lingering, "lingering", 0, "share of transactions that stay open for up to a second")
+	flags.BoolVar(&load.Web, "web", false, "commit and read in an HTTP service too")
 	flags.BoolVar(&load.Large, "large", false, "write rows of up to 2 MB, and read some slowly; use few keys")
 	flags.BoolVar(&load.Flood, "flood", false, "flood one key at a time through the Go client")
 	flags.BoolVar(&load.Deep, "deep", false, "send each node pipelines of 24,000 strict reads")

@@ -22,6 +22,7 @@ const clients = {
       get: async (key) => [await cache.get(key)],
       mget: (...keys) => cache.mget(keys),
       fcall: (fn, key, token) => cache.fcall_ro(fn, 1, key, token),
+      keyless: async (fn, ...args) => [await cache.fcall_ro(fn, 0, ...args)].flat(),
       set: async (key, value) => [await cache.set(key, value)],
     };
   },
@@ -46,6 +47,7 @@ const clients = {
       get: async (key) => [await cache.get(key)],
       mget: (...keys) => cache.mGet(keys),
       fcall: (fn, key, token) => cache.fCallRo(fn, { keys: [key], arguments: [token] }),
+      keyless: async (fn, ...args) => [await cache.fCallRo(fn, { arguments: args })].flat(),
       set: async (key, value) => [await cache.set(key, value)],
     };
   },

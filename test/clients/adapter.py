@@ -19,10 +19,16 @@ options = {
 nodes = [ClusterNode(host, int(port)) for host, port in (address.split(":") for address in addresses)]
 cache = RedisCluster(startup_nodes=nodes, **options)
 
+
+def as_list(reply):
+    return reply if isinstance(reply, list) else [reply]
+
+
 verbs = {
     "get": lambda key: [cache.get(key)],
     "mget": lambda *keys: cache.mget_nonatomic(keys),
     "fcall": lambda function, key, token: cache.fcall_ro(function, 1, key, token),
+    "keyless": lambda function, *args: as_list(cache.fcall_ro(function, 0, *args)),
     "set": lambda key, value: [cache.set(key, value)],
 }
 

@@ -3,6 +3,7 @@ package clients
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -112,6 +113,21 @@ func readsItsOwnWrites(t *testing.T, s *sandbox, c client, name string) {
 			t.Fatalf("wrote %s, and %s gave %q, %v", status, function, reply, err)
 		}
 		session = reply[1]
+	}
+
+	// The keys are of several slots and shards.
+	join, get := []string{"join", session}, []string{"get_many", ""}
+	for id := trips + 1; id <= trips+7; id++ {
+		join, get = append(join, s.write(t, id, name)), append(get, key(id))
+	}
+	joined, err := c("keyless", join...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	get[1] = joined[0]
+	reply, err := c("keyless", get...)
+	if err != nil || len(reply) != 8 || slices.ContainsFunc(reply[:7], func(row string) bool { return statusOf(row) != name }) {
+		t.Fatalf("wrote %s, and get_many gave %q, %v", name, reply, err)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // client makes one request in a library's usual way: get KEY, mget KEY..., fcall FUNCTION KEY
-// TOKEN or set KEY VALUE. A missing row is returned as "".
+// TOKEN, keyless FUNCTION ARGUMENT... or set KEY VALUE. A missing row is returned as "".
 type client func(verb string, args ...string) ([]string, error)
 
 // settings say how to configure a library.
@@ -85,6 +85,16 @@ func goRedis(t *testing.T, s settings, addrs []string) client {
 			return texts(cache.MGet(ctx, args...).Result())
 		case "fcall":
 			return texts(cache.FCallRO(ctx, args[0], args[1:2], args[2]).Slice())
+		case "keyless":
+			var rest []any
+			for _, arg := range args[1:] {
+				rest = append(rest, arg)
+			}
+			reply := cache.FCallRO(ctx, args[0], nil, rest...)
+			if text, ok := reply.Val().(string); ok {
+				return []string{text}, nil
+			}
+			return texts(reply.Slice())
 		default:
 			return nil, cache.Set(ctx, args[0], args[1], 0).Err()
 		}
@@ -133,6 +143,12 @@ func rueidisClient(t *testing.T, s settings, addrs []string) client {
 			return rows, err
 		case "fcall":
 			return cache.Do(ctx, cache.B().FcallRo().Function(args[0]).Numkeys(1).Key(args[1]).Arg(args[2]).Build()).AsStrSlice()
+		case "keyless":
+			reply := cache.Do(ctx, cache.B().FcallRo().Function(args[0]).Numkeys(0).Arg(args[1:]...).Build())
+			if text, err := reply.ToString(); err == nil {
+				return []string{text}, nil
+			}
+			return reply.AsStrSlice()
 		default:
 			return nil, cache.Do(ctx, cache.B().Set().Key(args[0]).Value(args[1]).Build()).Error()
 		}

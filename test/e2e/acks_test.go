@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 var async = layout{nodes: 2, store: pgtest.Options{Replicas: 2, Async: true}}
@@ -68,7 +68,7 @@ func TestLostAsyncReplicaStopsProofsUntilItIsMarkedOut(t *testing.T) {
 		if _, err := c.client.GetStrict(t.Context(), "trips:1"); !freshet.Retryable(err) {
 			t.Fatalf("%s may have been promoted, but a strict read gave %v", m.Name, err)
 		}
-		if status := c.command("status"); !strings.Contains(status, m.Name) {
+		if status := c.command("status"); !strings.Contains(status, "freshet member out 0 "+m.Name) {
 			t.Errorf("the status does not name %s:\n%s", m.Name, status)
 		}
 		c.command("member", "out", "0", m.Name)
@@ -81,6 +81,22 @@ func TestLostAsyncReplicaStopsProofsUntilItIsMarkedOut(t *testing.T) {
 	}
 	s.streamed(s.Replicas())
 	c.startLoad(c.toPrimary)
+}
+
+func TestAReplicaThatIsNeverPrimaryIsUsedButNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{nodes: 2, store: pgtest.Options{Replicas: 1, Async: true}})
+	s := c.shards[0]
+	s.listed[1].name += ", never_primary: true"
+	c.start(2)
+	s.streamed(s.Replicas())
+	s.streamed(s.Members[:1])
+	c.warm("trips:100")
+	s.Members[1].Kill()
+	time.Sleep(bound)
+	s.setRev(1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	c.kept("trips:100")
 }
 
 func TestWriteThatAFailoverLostIsReportedOnce(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -14,21 +13,37 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/config/tlstest"
-	"github.com/freshet/freshet/internal/sandbox/pgbin"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
-// fillsItself reads cold keys until the client has filled one of them.
-func (c *tier) fillsItself(client *freshet.Client) {
+// fills reads some cold keys.
+func (c *tier) fills() {
 	c.Helper()
-	id := 500
-	eventually(c.T, func() error {
-		id = min(id+1, 999)
+	for id := 500; id < 520; id++ {
+		c.reads(c.client.Get, tripKey(id), tripRow(id, 0))
+	}
+}
+
+func TestClientsWithDatabaseCredentialsOpenNoConnection(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum)
+	s := c.shards[0]
+	s.exec("CREATE ROLE app LOGIN; GRANT SELECT ON trips TO app")
+	c.awaitFresh()
+	for id := range 100 {
+		client, err := freshet.Connect(t.Context(), freshet.Options{Addrs: []string{c.nodes[0].addr}, DatabaseURL: "postgres://app@127.0.0.1"}) //nolint:staticcheck // as older programs do
+		check(t, err)
+		t.Cleanup(client.Close)
 		c.reads(client.Get, tripKey(id), tripRow(id, 0))
-		stats := client.Stats()
-		return complain(stats.Fills > stats.FailedFills+10, "the client fills nothing: %+v", stats)
-	})
+	}
+	for _, m := range s.Members {
+		// Each of two guards has up to three.
+		if open := pgtest.Value[int](t, m, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app' OR application_name LIKE 'freshet:%:fill'"); open > 6 {
+			t.Errorf("%s has %d connections for fills", m.Name, open)
+		}
+	}
 }
 
 // startPooler runs PgBouncer in transaction mode, with databases MEMBER for the tier and
@@ -65,17 +80,17 @@ func TestFillsAndTokensGoThroughPgBouncer(t *testing.T) {
 		c.start(l.nodes)
 		c.awaitFresh()
 		c.follows("trips:100", tripRow(100, 0))
-		c.fillsItself(c.connect(pooled("")))
+		c.fills()
 		c.startLoad(func(int) string { return pooled(s.Primary().Name+"_app") + "&default_query_exec_mode=simple_protocol" })
 	})
 }
 
 func TestMembersThatDemandTLSAndPasswordsAreServed(t *testing.T) {
 	t.Parallel()
-	const tierPassword, appPassword = "p@ss w/rd:'", "another"
+	const tierPassword = "p@ss w/rd:'"
 	c := prepare(t, quorum)
 	s := c.shards[0]
-	s.exec(fmt.Sprintf("ALTER ROLE freshet PASSWORD $$%s$$; CREATE ROLE app LOGIN PASSWORD '%s'; GRANT SELECT ON trips TO app", tierPassword, appPassword))
+	s.exec(fmt.Sprintf("ALTER ROLE freshet PASSWORD $$%s$$", tierPassword))
 	install, err := pgbin.Find()
 	check(t, err)
 	certificate := tlstest.New(t)
@@ -97,16 +112,8 @@ func TestMembersThatDemandTLSAndPasswordsAreServed(t *testing.T) {
 	c.awaitFresh()
 	c.command("doctor")
 	c.follows("trips:100", tripRow(100, 0))
-	c.fillsItself(c.connect("postgres://app:" + appPassword + "@127.0.0.1" + verified))
+	c.fills()
 	c.startLoad(c.toPrimary)
-
-	// A client with the wrong password is told why, and still answered.
-	wrong := c.connect("postgres://app:wrong@127.0.0.1" + verified)
-	c.reads(wrong.Get, "trips:200", tripRow(200, 0))
-	eventually(t, func() error {
-		stats := wrong.Stats()
-		return complain(strings.Contains(stats.LastFillError, "password"), "the failure is not explained: %+v", stats)
-	})
 
 	// A new password takes a reload, and no restart.
 	s.exec("ALTER ROLE freshet PASSWORD 'rotated'")

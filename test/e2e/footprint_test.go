@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 // The directory of its file is also each node's working, home and temporary directory.
@@ -37,7 +37,7 @@ func TestNodesKeepNothingOnDisk(t *testing.T) {
 			t.Errorf("the directory of %s holds %v", n.name, entries)
 		}
 	}
-	c.client = c.connect("")
+	c.client = c.connect()
 	c.awaitFresh()
 	c.warm("trips:1")
 	c.shards[0].setRev(1, 1)

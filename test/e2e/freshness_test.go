@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/sandbox"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/workload"
+	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/workload"
 )
 
 // wideSchema has an out-of-line column. An update that leaves it alone streams no whole row.

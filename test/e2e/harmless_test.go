@@ -2,12 +2,13 @@ package e2e
 
 import (
 	"context"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 const countTierSlots = "(SELECT count(*) FROM pg_replication_slots WHERE slot_name LIKE 'freshet%')"
@@ -183,5 +184,18 @@ func TestTierRetainsNoWALOfAnotherDatabaseOrWhenIdle(t *testing.T) {
 			return complain(laterLSN == lsn && laterXID == xid, "an idle primary logged %d bytes and used %d ids", laterLSN-lsn, laterXID-xid)
 		})
 		c.kept("trips:1")
+	})
+}
+
+func TestADatabaseIsDroppedUnderRunningNodesAsDocumented(t *testing.T) {
+	variants(t, bothSources, func(t *testing.T, l layout) {
+		c := deploy(t, l)
+		c.warm("trips:1")
+		other := pgtest.Connect(t, inDatabase(t, c.shards[0].Primary().DSN, "template1"))
+		for statement := range strings.Lines(documented(t, "postgresql.md", "DROP DATABASE")) {
+			_, err := other.Exec(t.Context(), strings.ReplaceAll(statement, "tramline", "postgres"))
+			check(t, err)
+		}
+		c.awaitStale()
 	})
 }

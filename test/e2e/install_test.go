@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/freshet/freshet/internal/sandbox"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 // doesTheMainJob has a program, far from the checkout, cache a row and follow its changes.
@@ -31,7 +31,7 @@ func doesTheMainJob(t *testing.T, program string) {
 	for _, n := range info.Nodes {
 		c.nodes = append(c.nodes, &node{Process: box, name: n.Name, addr: n.Addr, http: n.HTTP})
 	}
-	c.client = c.connect(info.FillURL)
+	c.client = c.connect()
 	primary, err := info.PrimaryFor(42)
 	check(t, err)
 

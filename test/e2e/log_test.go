@@ -20,7 +20,7 @@ func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 	check(t, cmd.Start())
 	t.Cleanup(func() { t.Log("the node ended with", cmd.Wait()) })
 
-	c.client = c.connect("")
+	c.client = c.connect()
 	c.shards[0].setRev(1, 1)
 	c.follows("trips:1", tripRow(1, 1))
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/sandbox/bintest"
+	"github.com/freshet/freshet/internal/lab/sandbox/bintest"
 )
 
 const (
@@ -18,10 +18,11 @@ const (
 	checkout = "../.."
 )
 
-var built = bintest.Binary{Race: true}
+var built, plain = bintest.Binary{Race: true}, bintest.Binary{}
 
 func TestMain(m *testing.M) {
 	defer built.Remove()
+	defer plain.Remove()
 	m.Run()
 }
 

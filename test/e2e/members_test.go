@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/admin"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/sandbox/relay"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 const swapLimit = 200
@@ -77,22 +77,27 @@ func startSwap(t *testing.T) *swap {
 
 func (w *swap) divertReplica() {
 	w.replicaValves = map[string]*relay.Valve{"n0": {}, "n1": {}}
-	upstream, err := url.Parse(w.all[1].url)
-	check(w.T, err)
-	between, err := relay.Listen(w.freeAddr(), func(_ context.Context, client net.Conn, _ func()) (relay.Route, error) {
+	w.all[1].url = w.divert(w.all[1].url, w.replicaValves)
+}
+
+// divert returns another URL of a member, with a valve on each named node's way.
+func (c *tier) divert(memberURL string, valves map[string]*relay.Valve) string {
+	upstream, err := url.Parse(memberURL)
+	check(c.T, err)
+	between, err := relay.Listen(c.freeAddr(), func(_ context.Context, client net.Conn, _ func()) (relay.Route, error) {
 		greeting := make([]byte, 4096)
 		size, err := client.Read(greeting)
 		route := relay.Route{Upstream: upstream.Host, Greeting: greeting[:size]}
-		for name, valve := range w.replicaValves {
+		for name, valve := range valves {
 			if bytes.Contains(route.Greeting, []byte("freshet:"+name+":")) {
 				route.Path = relay.Path{valve}
 			}
 		}
 		return route, err
 	})
-	check(w.T, err)
-	w.Cleanup(between.Close)
-	w.all[1].url = pgshard.TierURLAt(between.Addr())
+	check(c.T, err)
+	c.Cleanup(between.Close)
+	return pgshard.TierURLAt(between.Addr())
 }
 
 // waitFor makes the primary's commits wait for one of these members.

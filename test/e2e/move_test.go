@@ -7,25 +7,42 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
-// halfCopy is a move of bucket 0 that has not got to its take.
+// release gives buckets up, and returns the statement that takes them.
+func (s *shard) release(buckets string) (take string) {
+	s.t.Helper()
+	var receipt *int64
+	for receipt == nil {
+		receipt = pgtest.Value[*int64](s.t, s.Primary(), "SELECT freshet.release($1)", buckets)
+	}
+	return fmt.Sprintf("SELECT freshet.take('%s', %d)", buckets, *receipt)
+}
+
+func hasCode(err error, code string) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == code
+}
+
+const (
+	emptyTrips = "CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint)"
+	copyRow    = "INSERT INTO trips VALUES (0, 0)"
+)
+
+// halfCopy is a move of bucket 0, which has one row, that has not got to its release.
 type halfCopy struct {
 	*tier
-	to       *shard
-	copiedOn int64
+	from, to *shard
 }
 
 func newMove(t *testing.T, l layout) *halfCopy {
-	l.shards, l.settings, l.schema = 2, "routing: {by: modulo}", "CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint)"
+	l.shards, l.settings, l.schema = 2, "routing: {by: modulo}", emptyTrips
 	c := prepare(t, l)
-	return &halfCopy{tier: c, to: c.shards[1]}
-}
-
-func (h *halfCopy) begin(on *pgshard.Member) {
-	h.copiedOn = pgtest.Value[int64](h.T, on, "SELECT freshet.timeline()")
+	c.shards[0].exec(copyRow)
+	return &halfCopy{tier: c, from: c.shards[0], to: c.shards[1]}
 }
 
 // needsAnotherCopy fails unless the member, which has lost the copied row, takes the bucket only after a new copy.
@@ -34,39 +51,28 @@ func (h *halfCopy) needsAnotherCopy(on *pgshard.Member) {
 	if rows := pgtest.Value[int](h.T, on, "SELECT count(*) FROM trips"); rows != 0 {
 		h.Fatal("the copy survived, so this history shows nothing")
 	}
-	take := func(settings string) error {
-		return on.Exec(h.Context(), "SET freshet.replicas = 0; "+settings+"SELECT freshet.take('{0}', 2)")
+	take := "SET freshet.replicas = 0; " + h.from.release("{0}")
+	if err := on.Exec(h.Context(), take); !hasCode(err, "FR001") {
+		h.Fatalf("with a row missing, the take gave %v", err)
 	}
-	for _, settings := range []string{fmt.Sprintf("SET freshet.copied_on = %d; ", h.copiedOn), ""} {
-		err := take(settings)
-		if failure, ok := errors.AsType[*pgconn.PgError](err); !ok || failure.Code != "FR001" {
-			h.Fatalf("with a row missing, a take after %q gave %v", settings, err)
-		}
-	}
-	h.begin(on)
 	pgtest.Exec(h.T, on, copyRow)
-	check(h.T, take(fmt.Sprintf("SET freshet.copied_on = %d; ", h.copiedOn)))
+	pgtest.Exec(h.T, on, take)
 }
-
-const copyRow = "INSERT INTO trips VALUES (0, 0)"
 
 func TestTakeRefusesACopyThatARestoreCutShort(t *testing.T) {
 	variants(t, bothSources, func(t *testing.T, l layout) {
 		h := newMove(t, l)
 		restore := h.to.snapshot(h.to.Members...)
-		h.begin(h.to.Primary())
 		h.to.exec(copyRow)
 		restore()
 		h.needsAnotherCopy(h.to.Primary())
 	})
 }
 
-// The backup has whatever the first step might have written, and its recovery starts a timeline,
-// just as a failover that lost nothing would.
+// The backup's recovery starts a timeline, just as a failover that lost nothing would.
 func TestTakeRefusesABackupFromTheMiddleOfTheCopy(t *testing.T) {
 	t.Parallel()
 	h := newMove(t, quorum)
-	h.begin(h.to.Primary())
 	check(t, h.to.CatchUp(t.Context()))
 	restore := h.to.snapshot(h.to.Replicas()...)
 	h.to.exec(copyRow)
@@ -83,23 +89,53 @@ func TestTakeRefusesACopyFromAnotherPromotionToItsTimeline(t *testing.T) {
 	check(t, h.to.Primary().Stop(t.Context()))
 	h.to.set(second, "primary_conninfo", "")
 	pgtest.Exec(t, first, "SELECT pg_promote()")
-	h.begin(first)
 	pgtest.Exec(t, first, copyRow)
 	first.Kill()
 	pgtest.Exec(t, second, "SELECT pg_promote()")
 	h.needsAnotherCopy(second)
 }
 
-func TestMoveUnderTheFirstSetUpIsGuardedOnceThatIsUpgraded(t *testing.T) {
+func TestTakeRefusesAWriteThatTheOldShardsFailoverDiscarded(t *testing.T) {
 	t.Parallel()
-	c := newTier(t)
-	h := &halfCopy{tier: c, to: c.addShard(solo.with("CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint)", ""))}
-	h.to.exec(firstSetUp)
-	h.to.exec("SELECT freshet.release('{0}')")
-	c.setUp(h.to)
-	restore := h.to.snapshot(h.to.Primary())
-	h.begin(h.to.Primary())
-	h.to.exec(copyRow)
+	h := newMove(t, async)
+	check(t, h.from.CatchUp(t.Context()))
+	restore := h.from.snapshot(h.from.Replicas()...)
+	h.from.setRev(0, 1)
+	h.to.exec("INSERT INTO trips VALUES (0, 1)")
+	h.from.Primary().Kill()
 	restore()
-	h.needsAnotherCopy(h.to.Primary())
+	h.from.failOver()
+	h.from.exec("ALTER DATABASE postgres SET freshet.replicas = 0")
+	take := h.from.release("{0}")
+	if err := h.to.Primary().Exec(t.Context(), take); !hasCode(err, "FR001") {
+		t.Fatalf("with a discarded write in the copy, the take gave %v", err)
+	}
+	h.to.setRev(0, 0)
+	h.to.exec(take)
+}
+
+func TestACommitOnAShardThatDoesNotOwnItsKeyIsReported(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}"})
+	commit := func(s *shard, id int) error {
+		tx, err := pgtest.Connect(t, s.Primary().DSN).Begin(t.Context())
+		check(t, err)
+		_, err = tx.Exec(t.Context(), "UPDATE trips SET rev = rev + 1 WHERE id = $1", id)
+		check(t, err)
+		return c.client.NewSession().Commit(t.Context(), tx, tripKey(id))
+	}
+	reported := func(s *shard, id int) {
+		t.Helper()
+		if err := commit(s, id); !errors.Is(err, freshet.ErrWrongShard) || errors.Is(err, freshet.ErrNotCommitted) || freshet.Retryable(err) {
+			t.Errorf("got %v", err)
+		}
+		if rev := pgtest.Value[int](t, s.Primary(), "SELECT rev FROM trips WHERE id = $1", id); rev != 1 {
+			t.Errorf("the row has revision %d", rev)
+		}
+	}
+	reported(c.shards[0], 1)
+	c.shards[1].exec(c.shards[0].release("{0}"))
+	reported(c.shards[0], 2)
+	check(t, commit(c.shards[1], 2))
+	c.follows("trips:2", tripRow(2, 1))
 }

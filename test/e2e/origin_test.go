@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/admin"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 // stampede has several users of every reader ask for a key at the same moment.
@@ -36,7 +36,7 @@ func TestConcurrentMissesShareOneOriginRead(t *testing.T) {
 	s := c.shards[0]
 	readers := c.readers()
 	for range 3 {
-		readers = append(readers, c.connect(s.listed[0].url).Get)
+		readers = append(readers, c.connect().Get)
 	}
 	c.awaitFresh()
 

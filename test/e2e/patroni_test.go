@@ -3,10 +3,13 @@ package e2e
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -17,10 +20,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/freshet/freshet/internal/sandbox/pgbin"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/sandbox/proc"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/proc"
 )
 
 // documented returns the block of code in a page of the manual that contains a text.
@@ -48,9 +51,10 @@ type patroniShard struct {
 	*tier
 	install pgbin.Install
 	// home belongs to PostgreSQL's user.
-	home    string
-	members []*managed
-	leader  atomic.Pointer[managed]
+	home     string
+	etcdAddr string
+	members  []*managed
+	leader   atomic.Pointer[managed]
 }
 
 // localPatroniSettings is what the manual leaves to the reader, with short timeouts.
@@ -60,7 +64,7 @@ restapi: {listen: "%[2]s", connect_address: "%[2]s"}
 etcd3: {host: "%[3]s"}
 bootstrap:
   initdb: [{encoding: UTF8}, {auth: trust}, no-sync]
-  dcs: {ttl: 20, loop_wait: 1, retry_timeout: 9, postgresql: {parameters: {unix_socket_directories: ""}}}
+  dcs: {%[7]s, postgresql: {parameters: {unix_socket_directories: ""}}}
 postgresql:
   listen: "%[4]s"
   connect_address: "%[4]s"
@@ -72,7 +76,14 @@ postgresql:
 watchdog: {mode: "off"}
 `
 
-func startPatroni(c *tier, program, adminAddr string) *patroniShard {
+// These go under dcs. Patroni's defaults take 30 s to notice a death, and 10 s for each next step.
+const (
+	briskly        = "ttl: 20, loop_wait: 1, retry_timeout: 9"
+	asynchronously = ", synchronous_mode: false, synchronous_mode_strict: false"
+)
+
+func startPatroni(c *tier, program, dcs string) *patroniShard {
+	adminAddr := c.nodes[0].http + "," + c.nodes[1].http
 	install, err := pgbin.Find()
 	check(c.T, err)
 	home, remove, err := proc.TempDir("/tmp", "freshet-patroni-")
@@ -86,12 +97,12 @@ func startPatroni(c *tier, program, adminAddr string) *patroniShard {
 	callback := p.put("on-role-change", documented(c.T, "postgresql.md", "freshet promoted"))
 
 	etcdAddr, s := c.startEtcd(), &shard{t: c.T}
-	c.shards = append(c.shards, s)
+	c.shards, p.etcdAddr = append(c.shards, s), etcdAddr
 	for i := range 3 {
 		m := &managed{name: fmt.Sprint("m", i), addr: c.freeAddr(), api: c.freeAddr()}
 		m.dsn, m.dataDir = "postgres://postgres@"+m.addr+"/postgres", filepath.Join(home, m.name)
 		p.put(m.name+".d/1.yml", documented(c.T, "postgresql.md", "synchronous_mode_strict"))
-		local := p.put(m.name+".d/2.yml", fmt.Sprintf(localPatroniSettings, m.name, m.api, etcdAddr, m.addr, m.dataDir, callback))
+		local := p.put(m.name+".d/2.yml", fmt.Sprintf(localPatroniSettings, m.name, m.api, etcdAddr, m.addr, m.dataDir, callback, dcs))
 
 		cmd := install.Command("postgres") // for its user and environment
 		cmd.Path, cmd.Args = program, []string{program, filepath.Dir(local)}
@@ -155,9 +166,9 @@ func (p *patroniShard) awaitLeader(old *managed, replicas int) (leader *managed,
 			return err
 		}
 		defer conn.Close(ctx)
-		return conn.QueryRow(ctx, `SELECT application_name FROM pg_stat_replication WHERE sync_state = 'sync'
+		return conn.QueryRow(ctx, `SELECT application_name FROM pg_stat_replication WHERE (sync_state = 'sync' OR $2 AND application_name ~ '^m')
 			AND NOT pg_is_in_recovery() AND current_setting('synchronous_standby_names') <> '*'
-			AND (SELECT count(*) FROM pg_stat_replication WHERE application_name ~ '^m' AND state = 'streaming') = $1`, replicas).Scan(&heir)
+			AND (SELECT count(*) FROM pg_stat_replication WHERE application_name ~ '^m' AND state = 'streaming') = $1`, replicas, p.acks != "quorum").Scan(&heir)
 	}
 	eventually(p.T, func() error {
 		for _, leader = range p.members {
@@ -186,6 +197,20 @@ func (p *patroniShard) switchOver(from *managed, to string) {
 	})
 }
 
+// crashLevel crashes the primary while its replicas have all its log. Patroni promotes the synchronous
+// one, and strands the other if that had received more.
+func (p *patroniShard) crashLevel(m *managed, traffic *load) {
+	db := pgtest.Connect(p.T, m.dsn)
+	resume := traffic.holdWrites()
+	eventually(p.T, func() error {
+		var level bool
+		err := db.QueryRow(p.Context(), "SELECT bool_and(flush_lsn = pg_current_wal_lsn()) FROM pg_stat_replication WHERE application_name ~ '^m'").Scan(&level)
+		return cmp.Or(err, complain(level, "the replicas are not level"))
+	})
+	p.crash(m)
+	resume()
+}
+
 func (p *patroniShard) awaitCallback(m *managed) {
 	p.Helper()
 	eventually(p.T, func() error {
@@ -200,35 +225,190 @@ func TestPatroniSwitchoverAndFailoverKeepThePromisesUnderLoad(t *testing.T) {
 	c := newTier(t)
 	c.acks = "quorum"
 	c.plan(2)
-	p := startPatroni(c, program, c.nodes[0].http+","+c.nodes[1].http)
+	p := startPatroni(c, program, briskly)
 	first, heir := p.awaitLeader(nil, 2)
 	_, err := pgtest.Connect(t, first.dsn).Exec(t.Context(), tripsSchema+c.setupSQL(0))
 	check(t, err)
 	c.launch()
 	c.awaitFresh()
-	c.command("doctor")
+	if findings := c.command("doctor"); !strings.Contains(findings, `patroni: "shard0"`) {
+		t.Errorf("the doctor does not suggest Patroni's key:\n%s", findings)
+	}
 	traffic := c.startLoad(func(int) string { return p.leader.Load().dsn })
 	c.warm("trips:100")
 
 	p.switchOver(first, heir)
 	second, _ := p.awaitLeader(first, 2)
 	p.awaitCallback(second)
+	if findings := c.command("doctor"); strings.Contains(findings, "ALTER SYSTEM") || strings.Contains(findings, "waits for no replica") {
+		t.Errorf("the doctor would have Patroni's settings overridden:\n%s", findings)
+	}
 	traffic.flows()
 	c.kept("trips:100")
 
-	// Patroni promotes its synchronous replica, and strands the other if that had received more.
-	db := pgtest.Connect(t, second.dsn)
-	resume := traffic.holdWrites()
-	eventually(t, func() error {
-		var level bool
-		err := db.QueryRow(t.Context(), "SELECT bool_and(flush_lsn = pg_current_wal_lsn()) FROM pg_stat_replication WHERE application_name ~ '^m'").Scan(&level)
-		return cmp.Or(err, complain(level, "the replicas are not level"))
-	})
-	p.crash(second)
-	resume()
+	p.crashLevel(second, traffic)
 	third, _ := p.awaitLeader(second, 1)
 	p.awaitCallback(third)
 	traffic.flows()
 	c.kept("trips:100")
 	c.reads(c.client.GetStrict, "trips:101", tripRow(101, 0))
+}
+
+var patroniTiming = flag.String("patroni.timing", briskly, "the timeouts under dcs, for measuring outages")
+
+// deployPatroni starts a tier that reads Patroni's key, under load.
+func deployPatroni(t *testing.T, acks string) (*patroniShard, *load) {
+	t.Parallel()
+	program, dcs := optional(t, "patroni"), *patroniTiming
+	c := newTier(t)
+	if c.acks, c.program = acks, plain.Path(t); acks == "primary" {
+		dcs += asynchronously
+	}
+	c.plan(2)
+	p := startPatroni(c, program, dcs)
+	c.settings, c.shards[0].settings = fmt.Sprintf("patroni_etcd: {endpoints: ['http://%s']}", p.etcdAddr), "patroni: shard0\n    "
+	first, _ := p.awaitLeader(nil, 2)
+	_, err := pgtest.Connect(t, first.dsn).Exec(t.Context(), tripsSchema+c.setupSQL(0))
+	check(t, err)
+	c.launch()
+	c.awaitFresh()
+	if findings := c.command("doctor"); strings.Contains(findings, "Patroni's") {
+		t.Errorf("the doctor finds fault with Patroni's key:\n%s", findings)
+	}
+	c.warm("trips:100")
+	return p, c.startLoad(func(int) string { return p.leader.Load().dsn })
+}
+
+// outage reads a warm key throughout an event, and logs what that cost. The machine decides too
+// much of it for a limit.
+func (p *patroniShard) outage(what string, event func()) {
+	const gap = 5 * time.Millisecond
+	var (
+		mu                 sync.Mutex
+		failed, late       int
+		lastFailed, writes time.Time
+		reads              sync.WaitGroup
+	)
+	ctx, stop := context.WithCancel(p.Context())
+	defer stop()
+	for _, m := range p.members {
+		if conn, err := pgx.Connect(ctx, m.dsn); err == nil && m != p.leader.Load() {
+			reads.Go(func() {
+				defer conn.Close(context.Background())
+				for standby := true; conn.QueryRow(ctx, "SELECT pg_is_in_recovery()").Scan(&standby) == nil; time.Sleep(gap) {
+					if !standby {
+						writes = time.Now()
+						return
+					}
+				}
+			})
+		}
+	}
+	reads.Go(func() {
+		for tick := time.Tick(gap); ctx.Err() == nil; <-tick {
+			reads.Go(func() {
+				began := time.Now()
+				_, err := p.client.Get(p.Context(), "trips:100")
+				mu.Lock()
+				defer mu.Unlock()
+				if err != nil {
+					failed++
+				}
+				if took := time.Since(began); err != nil || took > 10*time.Millisecond {
+					if late++; err != nil || took > 250*time.Millisecond {
+						lastFailed = time.Now()
+					}
+				}
+			})
+		}
+	})
+	event()
+	stop()
+	reads.Wait()
+	p.Logf("%s: lost_s %.3f, of which refused %.3f", what, float64(late)*gap.Seconds(), float64(failed)*gap.Seconds())
+	if !writes.IsZero() && !lastFailed.IsZero() {
+		p.Logf("%s: the last long wait ended %.2f s after the promotion", what, lastFailed.Sub(writes).Seconds())
+	}
+}
+
+func TestPatronisKeySpeaksForAStoppedReplica(t *testing.T) {
+	p, traffic := deployPatroni(t, "primary")
+	stopped := p.members[0]
+	if stopped == p.leader.Load() {
+		stopped = p.members[1]
+	}
+	p.outage("a replica stops", func() {
+		p.crash(stopped)
+		traffic.flows()
+	})
+	// These keepers never hear from it.
+	for _, n := range p.nodes {
+		n.Stop(syscall.SIGTERM, patience)
+		n.Process = p.spawn(n.name, exec.Command(p.program, "node", "--config", n.file))
+		p.awaitFresh()
+	}
+	traffic.flows()
+	p.kept("trips:100")
+}
+
+// Keepers that start late find both former leaders in etcd's history, and that their promotions are over.
+func TestPatronisKeySpeaksForAFormerLeader(t *testing.T) {
+	p, traffic := deployPatroni(t, "primary")
+	leader, heir := p.awaitLeader(nil, 2)
+	var former *managed
+	for range 2 {
+		p.switchOver(leader, heir)
+		former = leader
+		leader, heir = p.awaitLeader(former, 2)
+		p.awaitHistory(leader)
+	}
+	for _, n := range p.nodes {
+		n.Kill()
+	}
+	for _, n := range p.nodes {
+		n.Process = p.spawn(n.name, exec.Command(p.program, "node", "--config", n.file))
+	}
+	p.awaitFresh()
+	traffic.flows()
+	p.crash(former)
+	eventually(t, func() error {
+		_, err := p.client.GetStrict(t.Context(), "trips:101") // which needs a proof from after the crash
+		return err
+	})
+}
+
+// awaitHistory waits until Patroni has recorded a member's promotion as the last.
+func (p *patroniShard) awaitHistory(m *managed) {
+	p.Helper()
+	eventually(p.T, func() error {
+		reply, err := http.Get("http://" + m.api + "/history")
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		history, err := io.ReadAll(reply.Body)
+		return cmp.Or(err, complain(strings.HasSuffix(strings.TrimSpace(string(history)), `"`+m.name+`"]]`), "the history is %s", history))
+	})
+}
+
+func TestPatronisKeySpeaksForADeadPrimary(t *testing.T) {
+	t.Parallel()
+	for _, acks := range []string{"primary", "quorum"} {
+		t.Run(acks, func(t *testing.T) {
+			p, traffic := deployPatroni(t, acks)
+			first, heir := p.awaitLeader(nil, 2)
+			p.outage("a switchover", func() {
+				p.switchOver(first, heir)
+				p.awaitLeader(first, 2)
+				traffic.flows()
+			})
+			second := p.leader.Load()
+			p.outage("a crash", func() {
+				p.crashLevel(second, traffic)
+				p.awaitLeader(second, 1)
+				traffic.flows()
+			})
+			p.kept("trips:100")
+		})
+	}
 }

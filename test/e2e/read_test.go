@@ -1,13 +1,9 @@
 package e2e
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
-	"strconv"
 	"strings"
 	"time"
 
@@ -29,44 +25,8 @@ func isReply(err error, code string) bool {
 
 // call sends one command on a connection of its own, and returns the strings in the reply.
 func call(addr string, args ...string) ([]string, error) {
-	conn, err := net.Dial("tcp", addr)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	request := fmt.Appendf(nil, "*%d\r\n", len(args))
-	for _, arg := range args {
-		request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(arg), arg)
-	}
-	_ = conn.SetDeadline(time.Now().Add(patience))
-	if _, err := conn.Write(request); err != nil {
-		return nil, err
-	}
-	var values []string
-	in := bufio.NewReader(conn)
-	for missing := 1; missing > 0; missing-- {
-		line, err := in.ReadString('\n')
-		if err != nil {
-			return nil, err
-		}
-		text := strings.TrimSpace(line[1:])
-		size, _ := strconv.Atoi(text)
-		switch {
-		case line[0] == '-':
-			return nil, redisError(text)
-		case line[0] == '*':
-			missing += size
-		case size < 0:
-			values = append(values, absent)
-		default:
-			value := make([]byte, size+len("\r\n"))
-			if _, err := io.ReadFull(in, value); err != nil {
-				return nil, err
-			}
-			values = append(values, string(value[:size]))
-		}
-	}
-	return values, nil
+	reply := pipelined(addr, [][]string{args})[0]
+	return reply.values, reply.err
 }
 
 // reader is any way to read a key, such as Client.Get or Session.GetStrict.

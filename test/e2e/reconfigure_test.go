@@ -2,12 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/admin"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 func TestTablesAndColumnsChangeWithoutARestart(t *testing.T) {
@@ -86,9 +87,9 @@ func TestShardIsAddedFilledAndRemovedAsDocumented(t *testing.T) {
 		resume := traffic.holdWrites()
 		rows := pgtest.Value[string](t, from.Primary(), "SELECT json_agg(trips)::text FROM trips WHERE id % 4 = 1")
 		to.exec("INSERT INTO trips SELECT * FROM json_populate_recordset(NULL::trips, $1)", rows)
-		epoch := pgtest.Value[int64](t, from.Primary(), "SELECT freshet.release('{1}')")
+		take := from.release("{1}")
 		c.reads(c.client.GetStrict, "trips:103", tripRow(103, 0))
-		to.exec(fmt.Sprintf("SELECT freshet.take('{1}', %d)", epoch))
+		to.exec(take)
 		owners[1].Store(to)
 		resume()
 
@@ -115,17 +116,51 @@ func TestShardIsAddedFilledAndRemovedAsDocumented(t *testing.T) {
 	c.follows("trips:101", tripRow(101, 2))
 }
 
+func TestALoneShardIsSplitAndGrowsWhileItsNodesRun(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{nodes: 2})
+	first := c.shards[0]
+	// The load's trips lie below the bound, and stay. Trip 600 moves.
+	traffic := c.startLoad(func(int) string { return first.Primary().DSN })
+	awaitBuckets := func(counts ...int) {
+		c.awaitStatus(func(status admin.Status) error {
+			has := func(shard admin.ShardStatus, count int) bool { return len(shard.Buckets) == count }
+			return complain(slices.EqualFunc(status.Shards, counts, has), "shards: %+v", status.Shards)
+		})
+	}
+
+	c.settings = "routing: {by: range, bounds: [500], initial_shards: 1}"
+	c.configure(c.nodes[0])
+	c.command("reload")
+	c.prints("has yet to be split", c.nodes[0], "doctor")
+	traffic.flows()
+	c.warm("trips:600")
+	first.exec("SET freshet.nodes_ready = on; " + c.setupSQL(0))
+	awaitBuckets(2)
+	c.warm("trips:600")
+
+	added := c.addShard(layout{schema: emptyTrips})
+	c.setUp(added)
+	c.reload()
+	awaitBuckets(2, 0)
+	added.exec("INSERT INTO trips SELECT id, 0 FROM generate_series(500, 999) id")
+	added.exec(first.release("{1}"))
+	added.setRev(600, 1)
+	c.follows("trips:600", tripRow(600, 1))
+	traffic.flows()
+}
+
 func TestAbandonedMoveServesTheBucketAgain(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}"})
 	s := c.shards[1]
 	c.warm("trips:1")
-	epoch := pgtest.Value[int64](t, s.Primary(), "SELECT freshet.release('{1}')")
+	s.release("{1}")
 	time.Sleep(bound)
 	if row, err := c.client.Get(t.Context(), "trips:1"); err == nil {
 		t.Fatalf("a bucket that nobody owns gave %s", row)
 	}
-	s.exec(fmt.Sprintf("SELECT freshet.take('{1}', %d)", epoch))
+	s.exec("SELECT freshet.seize('{1}')")
 	s.setRev(1, 1)
 	c.follows("trips:1", tripRow(1, 1))
 	c.warm("trips:1")

@@ -5,8 +5,8 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 // padding makes a few megabytes of log, so that what follows lies far beyond what came before.

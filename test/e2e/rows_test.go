@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 )
 
 func wideRow(id, rev, size int) string {
@@ -35,13 +35,12 @@ func TestLargeRowsAreServedUpToTheLimitAndRefusedPastIt(t *testing.T) {
 		resize(4, largest)
 		c.start(l.nodes)
 		c.awaitFresh()
-		lookAside := c.connect(c.shards[0].Primary().TierURL)
 
 		c.follows("trips:1", wideRow(1, 0, large))
 		c.warm("trips:1")
-		c.reads(lookAside.Get, "trips:2", wideRow(2, 0, large))
+		c.reads(c.client.Get, "trips:2", wideRow(2, 0, large))
 		c.rejects("trips:3", "larger than")
-		c.reads(lookAside.Get, "trips:4", wideRow(4, 0, largest))
+		c.reads(c.client.Get, "trips:4", wideRow(4, 0, largest))
 		c.follows("trips:4", wideRow(4, 0, largest))
 
 		resize(1, large+1)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 // migration is a change after which nothing else is written.
@@ -73,13 +74,12 @@ func TestPartitionChangesShowInBothPublicationModes(t *testing.T) {
 			migration{"DROP TABLE extra", "trips:201", absent},
 		)
 
-		// Published under their partitions' names, changes are refused until the set-up has run again.
 		s := c.shards[0]
 		s.exec("INSERT INTO trips VALUES (1, 0)")
+		s.exec("ALTER PUBLICATION freshet SET (publish_via_partition_root = true)")
+		time.Sleep(bound)
 		c.warm("trips:1", "trips:101")
-		s.exec("ALTER PUBLICATION freshet SET (publish_via_partition_root = false); UPDATE trips SET id = 101")
-		c.rejects("trips:1", "publish_via_partition_root")
-		c.setUp(s)
+		s.exec("UPDATE trips SET id = 101")
 		c.follows("trips:1", absent)
 		c.follows("trips:101", tripRow(101, 0))
 	})
@@ -119,6 +119,7 @@ func TestHousekeepingDropsNoEntry(t *testing.T) {
 			"VACUUM (FREEZE, ANALYZE)",
 			"CREATE INDEX CONCURRENTLY ON trips (rev)",
 			"REINDEX TABLE trips",
+			"ALTER TABLE trips OWNER TO analyst",
 			"ALTER TABLE trips ALTER rev SET DEFAULT 0",
 			"CREATE TABLE other (id int); TRUNCATE other",
 			c.setupSQL(0),
@@ -132,4 +133,18 @@ func TestHousekeepingDropsNoEntry(t *testing.T) {
 			c.kept("trips:1")
 		}
 	})
+}
+
+// Published by leaf, a partition's own filter would hide the write, and then go with no trace in the catalog.
+func TestABriefRowFilterOnAPartitionHidesNoWrite(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo.with(`CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint) PARTITION BY LIST (id);
+		CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1, 0)`, ""))
+	for i, role := range []string{"origin", "replica"} {
+		c.warm("trips:1")
+		c.shards[0].exec(fmt.Sprintf(`SET session_replication_role = %s; ALTER PUBLICATION freshet ADD TABLE rest WHERE (id > 1);
+			UPDATE trips SET rev = %d; ALTER PUBLICATION freshet SET TABLE trips`, role, i+1))
+		time.Sleep(bound)
+		c.reads(c.client.Get, "trips:1", tripRow(1, i+1))
+	}
 }

@@ -11,7 +11,7 @@ func TestAFrozenScoutHoldsUpNoShutdown(t *testing.T) {
 	const promised = 5 * time.Second
 	c := deploy(t, quorum)
 	s := c.shards[0]
-	m := s.Replicas()[0]
+	m := s.streamed(s.Replicas())
 	s.set(m, "fsync", "off") // the server's own work at shutdown is not the tier's doing
 	resumeSenders := s.starveSenders()
 	s.setRev(1, 1)

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 const scoutsSQL = "FROM pg_stat_replication WHERE application_name LIKE 'freshet:%:scout'"
@@ -21,9 +21,9 @@ func (s *shard) starveSenders() (resume func()) {
 	var senders []int
 	eventually(s.t, func() error {
 		senders = nil
-		for _, m := range s.Replicas() {
+		for _, m := range s.Members {
 			senders = append(senders, pgtest.Value[[]int](s.t, m, `SELECT ARRAY(SELECT pid FROM pg_stat_replication
-				WHERE application_name LIKE 'freshet:%:stream' AND flush_lsn IS NOT NULL)`)...)
+				WHERE application_name LIKE 'freshet:%:stream' AND write_lsn IS NOT NULL)`)...)
 		}
 		return complain(len(senders) == 2, "%d streams are open", len(senders))
 	})
@@ -76,7 +76,7 @@ func TestAMemberThatRefusesScoutsIsWarnedOfOnceAndStillServes(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, quorum)
 	s := c.shards[0]
-	for _, m := range s.Replicas() {
+	for _, m := range s.Members {
 		check(t, os.WriteFile(filepath.Join(m.DataDir, "pg_hba.conf"), []byte("host all all all trust\n"), 0o600))
 		s.set(m, "work_mem", "5MB") // which shows when it has reloaded
 	}

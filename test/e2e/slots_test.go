@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 func TestAKeeperTurnsFromReplicasThatHaveNoFreeSlot(t *testing.T) {

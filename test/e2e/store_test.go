@@ -12,10 +12,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/sandbox/pgproxy"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/sandbox/relay"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgproxy"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 )
 
 // tripsSchema starts every shard with the same rows, so an answer from the wrong shard is a stale one.
@@ -33,6 +33,8 @@ type layout struct {
 	schema string
 	// tables and acks are values in the nodes' files, and settings further lines.
 	tables, acks, settings string
+	// memory is each node's, and defaults to 128MB.
+	memory string
 	// watched puts a proxy in front of each member, to count reads and disturb streams.
 	watched bool
 }
@@ -59,9 +61,11 @@ type shard struct {
 	t      *testing.T
 	number int
 	// listed is what the configuration says of the members.
-	listed  []listing
-	audit   *pgproxy.Audit
-	streams pgproxy.Streams
+	listed []listing
+	// settings are further lines of the shard's, each with the indent of the next.
+	settings string
+	audit    *pgproxy.Audit
+	streams  pgproxy.Streams
 }
 
 type listing struct{ name, url, fillURL string }

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/admin"
-	"github.com/freshet/freshet/internal/sandbox/etcd"
-	"github.com/freshet/freshet/internal/sandbox/ports"
-	"github.com/freshet/freshet/internal/sandbox/proc"
+	"github.com/freshet/freshet/internal/lab/sandbox/etcd"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
+	"github.com/freshet/freshet/internal/lab/sandbox/proc"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 // tier is a cluster of node processes, run as an operator would: by files, signals and commands.
@@ -28,8 +28,11 @@ type tier struct {
 	ports ports.Claims
 
 	// These go into the nodes' files, at the next start or reload.
-	tables, acks, settings string
-	shards                 []*shard
+	tables, acks, settings, memory string
+	shards                         []*shard
+
+	// program, if set, is the binary that the nodes run.
+	program string
 
 	etcd   string // a line of the nodes' files, or empty
 	nodes  []*node
@@ -39,6 +42,8 @@ type tier struct {
 type node struct {
 	*proc.Process
 	name, file, addr, http, peer string
+	// settings are further lines of this node's file.
+	settings string
 }
 
 // deploy starts a layout's store and nodes, and returns once they answer from memory.
@@ -50,11 +55,31 @@ func deploy(t *testing.T, l layout) *tier {
 	return c
 }
 
+// deployWithLocal gives the first node a local socket, and returns a client that reads through it.
+func deployWithLocal(t *testing.T, l layout) (c *tier, client *freshet.Client, path string) {
+	dir, err := os.MkdirTemp("", "freshet-") // the test's own can be too long for a socket
+	check(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	path = filepath.Join(dir, "node.sock")
+	c = prepare(t, l)
+	c.plan(l.nodes)
+	c.nodes[0].settings = fmt.Sprintf("local: %s\n", path)
+	c.launch()
+	c.awaitFresh()
+	eventually(t, func() (err error) {
+		client, err = freshet.Connect(t.Context(), freshet.Options{Local: path})
+		return err
+	})
+	t.Cleanup(client.Close)
+	return c, client, path
+}
+
 // prepare starts a layout's store, and sets it up.
 func prepare(t *testing.T, l layout) *tier {
 	t.Helper()
 	c := newTier(t)
 	c.tables, c.acks, c.settings = cmp.Or(l.tables, c.tables), cmp.Or(l.acks, c.acks), l.settings
+	c.memory = l.memory
 	for range max(l.shards, 1) {
 		c.addShard(l)
 	}
@@ -87,7 +112,7 @@ func (c *tier) storeConfig() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "tables: [%s]\nacks: %s\n%s\nshards:\n", c.tables, c.acks, c.settings)
 	for _, s := range c.shards {
-		text.WriteString("  - members:\n")
+		text.WriteString("  - " + s.settings + "members:\n")
 		for _, m := range s.listed {
 			fmt.Fprintf(&text, "      - {name: %s, url: %q, fill_url: %q}\n", m.name, m.url, cmp.Or(m.fillURL, m.url))
 		}
@@ -102,7 +127,7 @@ func (c *tier) setupSQL(shard int) string {
 
 func (c *tier) setUp(s *shard) {
 	c.Helper()
-	s.exec(c.setupSQL(s.number))
+	s.exec("SET freshet.check_rows = off; " + c.setupSQL(s.number)) // tripsSchema puts every row on every shard
 }
 
 func (c *tier) startEtcd() string {
@@ -133,7 +158,7 @@ func (c *tier) launch() {
 	c.Helper()
 	for _, n := range c.nodes {
 		c.configure(n)
-		n.Process = c.spawn(n.name, exec.Command(binary(c.T), "node", "--config", n.file))
+		n.Process = c.spawn(n.name, exec.Command(cmp.Or(c.program, binary(c.T)), "node", "--config", n.file))
 	}
 	c.Cleanup(func() {
 		if c.Failed() {
@@ -145,7 +170,7 @@ func (c *tier) launch() {
 		var status admin.Status
 		return cmp.Or(c.nodes[0].fetch("/v1/status", &status), complain(len(status.Nodes) == len(c.nodes), "nodes: %v", status.Nodes))
 	})
-	c.client = c.connect("")
+	c.client = c.connect()
 }
 
 // spawn runs a program until the test ends, and shows its log if the test fails.
@@ -162,8 +187,8 @@ func (c *tier) spawn(name string, cmd *exec.Cmd) *proc.Process {
 }
 
 func (c *tier) configure(n *node) {
-	own := fmt.Sprintf("name: %s\nlisten: %s\nhttp: %s\npeer: %s\nmemory: 128MB\n", n.name, n.addr, n.http, n.peer)
-	n.file = c.writeFile(n.name+".yaml", own+c.etcd+c.storeConfig())
+	own := fmt.Sprintf("name: %s\nlisten: %s\nhttp: %s\npeer: %s\nmemory: %s\n", n.name, n.addr, n.http, n.peer, cmp.Or(c.memory, "128MB"))
+	n.file = c.writeFile(n.name+".yaml", own+n.settings+c.etcd+c.storeConfig())
 }
 
 // reload gives the present settings to the first node alone, which passes them on.
@@ -172,9 +197,9 @@ func (c *tier) reload() {
 	c.nodes[0].Signal(syscall.SIGHUP)
 }
 
-// connect returns a new client, which fills its own misses if it is given a database URL.
-func (c *tier) connect(databaseURL string) (client *freshet.Client) {
-	options := freshet.Options{DatabaseURL: databaseURL}
+// connect returns a new client.
+func (c *tier) connect() (client *freshet.Client) {
+	var options freshet.Options
 	for _, n := range c.nodes {
 		options.Addrs = append(options.Addrs, n.addr)
 	}

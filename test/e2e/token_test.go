@@ -6,17 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 // fcall reads a key with a token over RESP, retrying refusals.
 func (c *tier) fcall(n *node, key, token string) (reply []string, err error) {
 	c.Helper()
-	eventually(c.T, func() error {
-		reply, err = call(n.addr, "FCALL_RO", "get", "1", key, token)
-		return complain(!isReply(err, "TRYAGAIN"), "token %.60q: %v", token, err)
-	})
-	return reply, err
+	return c.function(n, "get", "1", key, token)
 }
 
 func TestOddTokensPoisonNothing(t *testing.T) {

@@ -6,43 +6,43 @@ import (
 	"testing"
 )
 
-// firstSetUp is what the first release printed for a lone shard that caches trips.
+// format2 is what the last release printed for the first of two shards that cache trips in four buckets.
 //
-//go:embed testdata/setup-format1.sql
-var firstSetUp string
+//go:embed testdata/setup-format2.sql
+var format2 string
 
-func TestFirstSetUpFormatIsServedAndUpgraded(t *testing.T) {
+func TestSetUpFormat2IsServedAndUpgradedInTheMiddleOfAMove(t *testing.T) {
 	t.Parallel()
 	c := newTier(t)
-	s := c.addShard(solo.watch())
-	s.exec(firstSetUp)
+	c.settings = "routing: {by: modulo, buckets: 4}"
+	const schema = emptyTrips + "; CREATE ROLE mover; GRANT SELECT ON trips TO mover"
+	from, to := c.addShard(solo.with(schema, "")), c.addShard(solo.with(schema, ""))
+	from.exec(format2 + "INSERT INTO trips VALUES (0, 0), (2, 0)")
+	to.exec(strings.Replace(format2, `"shard": 0`, `"shard": 1`, 1) + "INSERT INTO trips VALUES (1, 0)")
+	from.exec("GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO mover; GRANT INSERT, UPDATE ON ALL TABLES IN SCHEMA freshet TO mover")
 	c.start(1)
-	c.warm("trips:1", "trips:2")
+	c.warm("trips:0", "trips:1", "trips:2")
 	const warning = "set-up is from an older release"
 	if findings := c.command("doctor"); !strings.Contains(findings, warning) {
 		t.Errorf("the doctor does not ask for the upgrade:\n%s", findings)
 	}
+	token := c.tokenOf(to.Primary(), 1, 1)
+	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
+	from.exec("SELECT freshet.release('{2}')")
 
-	release := s.streams.Delay(patience)
-	first := c.tokenOf(s.Primary(), 1, 1)
-	if !strings.HasPrefix(first, "f1.0.1.1.") {
-		t.Fatalf("token %q is not of format 1", first)
+	for _, s := range c.shards {
+		s.exec(c.setupSQL(s.number))
 	}
-	c.reads(c.resume(first).Get, "trips:1", tripRow(1, 1))
-	release()
-
-	c.setUp(s)
+	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
+	from.exec("SET ROLE mover; SELECT freshet.release('{2}')")
+	take := from.release("{2}")
+	if err := to.Primary().Exec(t.Context(), take); !hasCode(err, "FR001") {
+		t.Fatalf("with no copy, the take gave %v", err)
+	}
+	to.exec("INSERT INTO trips VALUES (2, 0); SET freshet.copied_on = 1; SELECT freshet.timeline(); " + take)
+	c.reads(c.resume(c.tokenOf(to.Primary(), 2, 1)).Get, "trips:2", tripRow(2, 1))
+	c.follows("trips:0", tripRow(0, 0))
 	if findings := c.command("doctor"); strings.Contains(findings, warning) {
 		t.Errorf("after the upgrade:\n%s", findings)
 	}
-	second := c.tokenOf(s.Primary(), 2, 1)
-	if !strings.HasPrefix(second, "f1.0.100001.") {
-		t.Fatalf("token %q is not of format 2", second)
-	}
-	session := c.resume(first + "," + second)
-	eventually(t, func() error {
-		c.reads(session.Get, "trips:2", tripRow(2, 1))
-		return complain(session.Token() == "", "the token is still %q", session.Token())
-	})
-	c.reads(c.resume(first).Get, "trips:1", tripRow(1, 1))
 }

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/freshet/freshet/internal/resp"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/resp"
+	"github.com/freshet/freshet/internal/edge/wire"
 )
 
 // protocol is how to ask one kind of server for a row.

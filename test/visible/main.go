@@ -20,8 +20,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/freshet/freshet/internal/bench/trips"
-	"github.com/freshet/freshet/internal/sandbox"
+	"github.com/freshet/freshet/internal/lab/bench/trips"
+	"github.com/freshet/freshet/internal/lab/sandbox"
 )
 
 var (

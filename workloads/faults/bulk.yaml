@@ -8,6 +8,7 @@ min_shards: 4
 min_nodes: 4
 origin_limit: 4000
 cache_mb: 256
+shared_cpus: true
 
 data:
   active: 46875

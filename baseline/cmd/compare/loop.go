@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/freshet/freshet/internal/bench/traffic"
-	"github.com/freshet/freshet/internal/bench/trips"
+	"github.com/freshet/freshet/internal/lab/bench/traffic"
+	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
 
 const (

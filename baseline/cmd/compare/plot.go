@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/report"
 )
 
 const (

@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/bench"
-	"github.com/freshet/freshet/internal/bench/rig"
-	"github.com/freshet/freshet/internal/bench/traffic"
-	"github.com/freshet/freshet/internal/bench/trips"
-	"github.com/freshet/freshet/internal/bench/watch"
+	"github.com/freshet/freshet/internal/lab/bench"
+	"github.com/freshet/freshet/internal/lab/bench/rig"
+	"github.com/freshet/freshet/internal/lab/bench/traffic"
+	"github.com/freshet/freshet/internal/lab/bench/trips"
+	"github.com/freshet/freshet/internal/lab/bench/watch"
 )
 
 // withNodeProcs returns a program that runs freshet, with a GOMAXPROCS for its nodes alone. The

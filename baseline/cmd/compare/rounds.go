@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/freshet/freshet/internal/workload"
+	"github.com/freshet/freshet/internal/lab/workload"
 )
 
 func roundsCommand() *cobra.Command {
@@ -51,7 +51,7 @@ func roundsCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().AddFlagSet(shared)
-	cmd.Flags().StringSliceVar(&names, "systems", []string{null, "freshet", "memcached", "valkey", "rueidis"}, systemsHelp)
+	cmd.Flags().StringSliceVar(&names, "systems", []string{null, "freshet", "memcached", "valkey", "valkey-replicas", "rueidis", "rueidis-cache"}, systemsHelp)
 	cmd.Flags().IntVar(&rounds, "rounds", 3, "runs of each system on each workload")
 	cmd.Flags().StringVar(&out, "out", "bin/results", "`directory` for each run's JSON, which has a series for every second")
 	return cmd

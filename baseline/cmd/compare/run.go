@@ -6,17 +6,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"regexp"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/freshet/freshet/baseline/deployment"
-	"github.com/freshet/freshet/internal/bench"
-	"github.com/freshet/freshet/internal/bench/report"
-	"github.com/freshet/freshet/internal/bench/rig"
-	"github.com/freshet/freshet/internal/bench/traffic"
-	"github.com/freshet/freshet/internal/workload"
+	"github.com/freshet/freshet/internal/lab/bench"
+	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/rig"
+	"github.com/freshet/freshet/internal/lab/bench/traffic"
+	"github.com/freshet/freshet/internal/lab/workload"
 )
 
 // settings are the same for every system.
@@ -24,8 +24,11 @@ type settings struct {
 	binary, pin      string
 	scale            float64
 	warmup, duration float64
+	cacheMB          float64
+	apps, nodes      int
 	procs, nodeProcs int
 	preload          bool
+	tick             time.Duration
 }
 
 func (s *settings) flags() *pflag.FlagSet {
@@ -34,7 +37,11 @@ func (s *settings) flags() *pflag.FlagSet {
 	flags.Float64Var(&s.scale, "scale", 1, "multiplier of each shard's rows, rates and limits")
 	flags.Float64Var(&s.warmup, "warmup", 0, "`seconds` of warm-up (default: the file's)")
 	flags.Float64Var(&s.duration, "duration", 0, "`seconds` to measure, in workloads without faults (default: the file's)")
+	flags.Float64Var(&s.cacheMB, "cache-mb", 0, "replaces the file's cache_mb, for every system")
+	flags.IntVar(&s.apps, "apps", 1, "applications, each a client with its own connections")
+	flags.IntVar(&s.nodes, "nodes", 0, "cache servers (default: the file's min_nodes)")
 	flags.IntVar(&s.procs, "procs", 4, "GOMAXPROCS of the process with the generator and the client; 0 leaves Go's default")
+	flags.DurationVar(&s.tick, "tick", bench.DefaultTick, "how often the generator sends the calls that are due")
 	flags.IntVar(&s.nodeProcs, "node-procs", 0, "GOMAXPROCS of each Freshet node; 0 leaves Go's default, while each baseline process has one thread")
 	flags.StringVar(&s.pin, "pin", "", "confine the cache servers to these `processors`, such as 0-3")
 	flags.BoolVar(&s.preload, "preload", false, "before warm-up, cache as many rows as are active (those very rows, if none is cold), and time 1,000 goroutines that read them")
@@ -82,14 +89,15 @@ func runCommand() *cobra.Command {
 
 func hasFaults(w *workload.Workload) bool { return len(w.Timetable(w.MinShards, w.MinNodes)) > 0 }
 
-// shorten returns the text of a workload file with the chosen times.
-func (s settings) shorten(path string, w *workload.Workload) (string, error) {
+// adjust returns the text of a workload file with the chosen times and memory.
+func (s settings) adjust(path string, w *workload.Workload) (string, error) {
 	text, err := os.ReadFile(path)
-	set := func(key string, seconds float64) {
-		if seconds > 0 {
-			text = regexp.MustCompile(`(?m)^`+key+`:.*`).ReplaceAll(text, fmt.Appendf(nil, "%s: %g", key, seconds))
+	set := func(key string, value float64) {
+		if value > 0 && err == nil {
+			text, err = workload.Set(text, key, value)
 		}
 	}
+	set("cache_mb", s.cacheMB)
 	set("warmup_s", s.warmup)
 	if !hasFaults(w) {
 		set("duration_s", s.duration)
@@ -106,7 +114,7 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path string) (*o
 	if err != nil {
 		return nil, err
 	}
-	if l.Workload, err = s.shorten(path, w); err != nil {
+	if l.Workload, err = s.adjust(path, w); err != nil {
 		return nil, err
 	}
 	if l.Dir, err = os.MkdirTemp("", "freshet-compare-"); err != nil {
@@ -115,11 +123,14 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path string) (*o
 	if l.Binary, err = withNodeProcs(s.binary, s.nodeProcs, l.Dir); err != nil {
 		return nil, err
 	}
-	l.Scale, l.Shards, l.Nodes = s.scale, w.MinShards, w.MinNodes
+	l.Scale, l.Shards, l.Nodes = s.scale, w.MinShards, cmp.Or(s.nodes, w.MinNodes)
+	l.Apps, l.LocalReads = s.apps, sys.local && sys.server == ""
+	l.Tick = s.tick
 	l.Null, l.Blocking, l.Linger, l.Procs = name == null, sys.blocking, sys.linger, s.procs
 	if sys.server != "" {
 		l.Peer = func(ctx context.Context, store *rig.Rig, w *workload.Workload) (bench.Peer, error) {
-			o := deployment.Options{Server: sys.server, Count: l.Nodes, Linger: sys.linger, AutoPipeline: sys.autoPipeline, Dir: l.Dir}
+			o := deployment.Options{Server: sys.server, Count: l.Nodes, Linger: sys.linger, AutoPipeline: sys.autoPipeline,
+				ClientCache: sys.clientCache, Replicas: sys.replicas, Local: sys.local, Apps: s.apps, Dir: l.Dir}
 			return deployment.Start(ctx, o, store, w)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/report"
 )
 
 // p99Limit is the latency, in milliseconds, within which throughput counts.
@@ -135,6 +135,13 @@ func printTable(out io.Writer, all runs) {
 		{"p99, ms", "%.2f", p99},
 		{"Servers and stream, cores", "%.2f", nodeCores},
 		{"Client and bench, cores", "%.2f", benchCores},
+		{"PostgreSQL's probes, cores", "%.2f", func(o *outcome) float64 { return o.CPU.Store.Probes / seconds(o) }},
+		{"PostgreSQL's decoding, cores", "%.2f", func(o *outcome) float64 { return o.CPU.Store.Decoding / seconds(o) }},
+		{"PostgreSQL's fills, cores", "%.2f", func(o *outcome) float64 { return o.CPU.Store.Fills / seconds(o) }},
+	}
+	if chain := report.Chain.String(); first.Latency[chain].Count > 0 {
+		columns = append(columns, column{"A handler's p50, ms", "%.2f", func(o *outcome) float64 { return millis(o.Latency[chain].P50) }},
+			column{"A handler's p99, ms", "%.2f", func(o *outcome) float64 { return millis(o.Latency[chain].P99) }})
 	}
 	for i, f := range first.Faults {
 		columns = append(columns, column{fmt.Sprintf("lost_s, %s at %g s", f.Do, f.At), "%.3f", func(o *outcome) float64 { return o.Faults[i].Lost }})

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/bench/report"
-	"github.com/freshet/freshet/internal/workload"
+	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/workload"
 )
 
 // second returns a run of one second and 100,000 reads.

@@ -6,39 +6,48 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
-// read is what a caller asks about one key.
-type read struct {
+// query is what a caller asks about one key.
+type query struct {
 	Request
 	receiver            Receiver
 	ctx                 context.Context
 	key                 string
-	token               string
+	token               token.Sent
 	submitted, deadline instant
 	index               int32
 	slot                keyspace.Slot
+	lot                 read.Lot
 	// ctxDeadline says that the deadline is the context's rather than Options.Timeout.
 	ctxDeadline bool
 	// blocks says that a goroutine waits for the read.
 	blocks bool
 }
 
-// call is a read in the dispatcher's care. Callers never touch one, so under load its memory stays
-// with the loop's core.
+// call is a read in the dispatcher's care.
 type call struct {
-	read
+	query
 	place int // in Dispatcher.calls
 	// attempts are the gets that nodes have yet to answer.
 	attempts [2]attempt
 	// due is when, by the awake clock, the call is next considered for another attempt.
 	due instant
-	// declined are the latest nodes that would not answer, and refusal is the reason if any gave one.
-	declined [2]*node
+	// declined are the nodes that would not answer, latest first. Refusal is the reason if any gave
+	// one, and refusals is how many did.
+	declined [maxDeclines]*node
 	refusal  error
+	refusals uint8
 	waited   bool
+
+	// heldBy is the connection whose window the call waits for, in a list with before and after.
+	heldBy        *conn
+	before, after *call
 
 	// The calls that share a leader's get form a list behind it. A slice would outlast the read, and
 	// every spare call would come to have one.
@@ -46,34 +55,43 @@ type call struct {
 	followers              int
 }
 
+// A call pauses once maxDeclines nodes have declined it, and ends once maxRefusals have refused it.
+const maxDeclines, maxRefusals = 4, 2
+
 // shed lets go of the memory that a backlog has left behind.
 func (d *Dispatcher) shed() {
 	const kept = 8192
 	if len(d.calls) > kept/8 {
 		return
 	}
-	d.inbox.shed(kept)
+	if d.sender.TryLock() {
+		d.inbox.shed(kept)
+		d.sender.Unlock()
+	}
 	if extra := len(d.spare) - kept; extra > 0 {
 		d.spare = slices.Delete(d.spare, 0, extra/8)
 	}
 }
 
-func (d *Dispatcher) newCall(r *read) *call {
+func (d *Dispatcher) newCall(r *query) *call {
 	last := len(d.spare) - 1
 	if last < 0 {
-		return &call{read: *r}
+		return &call{query: *r}
 	}
 	c := d.spare[last]
-	d.spare, c.read = d.spare[:last], *r
+	d.spare, c.query = d.spare[:last], *r
 	return c
 }
 
 // attempt is one get on one connection. It is unused if conn is nil.
 type attempt struct {
-	conn    *conn
-	id      wire.ID
-	sent    instant // by the awake clock
+	conn *conn
+	id   wire.ID
+	sent instant // by the awake clock
+	left instant // by the real clock
+	// pending says that the node holds the get, which arrived then by its clock.
 	pending bool
+	arrived clock.Instant
 }
 
 // on returns the call's attempt on a connection, and its other one.
@@ -88,7 +106,7 @@ func (c *call) on(conn *conn) (this, other *attempt) {
 type ending struct {
 	call *call
 	row  []byte
-	// token is the session's next, if answered is set.
+	// token is the session's next, if answered is set. An error then says that a write was lost.
 	token    []byte
 	answered bool
 	// shared says that other calls end with the same row.
@@ -102,8 +120,7 @@ type endings struct {
 	// delivered are calls to reuse, once the lock is held again.
 	delivered []*call
 	// copied holds a shared row, which a callback is free to change.
-	copied  []byte
-	touched int
+	copied []byte
 }
 
 // end takes a call out of the dispatcher's care.
@@ -114,6 +131,7 @@ func (d *Dispatcher) end(out *endings, e ending) {
 			a.conn.abandon(a.id)
 		}
 	}
+	c.unhold()
 	last := len(d.calls) - 1
 	d.calls[c.place], d.calls[last].call.place = d.calls[last], c.place
 	d.calls[last], d.calls = watched{}, d.calls[:last]
@@ -136,7 +154,6 @@ func (d *Dispatcher) recycle(out *endings) {
 }
 
 func (d *Dispatcher) deliverAll(out *endings) {
-	out.touched += touchWaiters(out.list)
 	for i := range out.list {
 		e := &out.list[i]
 		c := e.call
@@ -154,19 +171,38 @@ func (d *Dispatcher) deliverAll(out *endings) {
 
 func (d *Dispatcher) deliver(e *ending) {
 	c := e.call
-	if e.answered && c.Session != nil {
+	switch {
+	case !e.answered || c.Session == nil:
+	case e.err != nil:
+		c.Session.Forget(c.token, e.token)
+	default:
 		c.Session.Advance(c.token, e.token)
 	}
-	if e.err != nil {
-		c.fail(e.err)
-	} else {
-		c.receiver.Receive(int(c.index), e.row, nil)
-	}
+	d.finish(&c.query, e.row, e.err, c.waited)
 }
 
-func (r *read) fail(err error) { r.receiver.Receive(int(r.index), nil, readError(r.key, err)) }
+// finish gives a read's result to its caller.
+func (d *Dispatcher) finish(q *query, row []byte, err error, waited bool) {
+	if err != nil {
+		row, err = nil, &readError{q.key, err}
+	}
+	if observe := d.options.Observe; observe != nil {
+		observe(Observation{Context: q.ctx, Key: q.key, Took: readClock() - q.submitted, Waited: waited, Err: err})
+	}
+	if q.blocks && row != nil {
+		row = KeepWithKey(row, q.key)
+	}
+	q.receiver.Receive(int(q.index), row, err)
+}
 
-func readError(key string, err error) error { return fmt.Errorf("freshet: get %q: %w", key, err) }
+// readError puts off its formatting, which would be most of the cost of shedding a read.
+type readError struct {
+	key   string
+	cause error
+}
+
+func (e *readError) Error() string { return fmt.Sprintf("freshet: get %q: %v", e.key, e.cause) }
+func (e *readError) Unwrap() error { return e.cause }
 
 // readOnly lends a string to a function that takes bytes and neither changes nor keeps them.
 func readOnly(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }

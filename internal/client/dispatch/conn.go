@@ -2,59 +2,74 @@ package dispatch
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet/internal/client/link"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/clock"
 )
 
 const (
-	pingEvery = 250 * time.Millisecond
+	// A connection is pinged every pingEvery, or every idlePingEvery if it has carried no get since the last.
+	pingEvery     = 250 * time.Millisecond
+	idlePingEvery = 2 * time.Second
 	// giveUpAfter is the silence that closes a connection. After a partition a new one works at
 	// once, where the old one would wait out TCP's backoff.
 	giveUpAfter = time.Second
-	// maxOutBytes stops one turn of the loop from queueing more than a link would accept.
+	// maxOutBytes stops one turn from queueing more than a link would accept.
 	maxOutBytes = 8 << 20
 )
 
 // conn is a link, and what has been asked on it.
 type conn struct {
 	*link.Link
-	node     *node
-	receiver receiver
-	// polled says that the loop reads the link. Only the loop touches it.
-	polled bool
-	// out holds frames for the loop to write, and writing those that it is writing.
+	node *node
+	// out holds frames for the next turn, and writing those of the last, while unwritten is set.
 	out, writing []byte
+	unwritten    atomic.Bool
 
 	// gets is indexed by id. An id is reused only after its answer, even if the call ended long
 	// before: otherwise a late answer would be taken for that of another key.
-	gets []get
-	free []wire.ID
+	gets   []get
+	free   []wire.ID
+	window window
+	// used says that since the last ping there has been a get, or one that might have come here.
+	used bool
 
 	// While owed is set, the node has sent nothing since asked, by the awake clock.
 	asked instant
 	owed  bool
 	// pinged is when the unanswered ping was sent, by the real clock, or zero.
-	pinged, nextPing instant
+	pinged, lastPing instant
+	// pingedSilent says that the node was silent then.
+	pingedSilent bool
+	// arrived is when, by the node's clock, it got the requests that it is now replying to.
+	arrived clock.Instant
 	// roundTrip follows the lowest recent ping times: the network's share, without queueing.
 	roundTrip time.Duration
+	// took has how long the last two pings or batches of replies took, queueing included, and timed when the later came.
+	took  [2]time.Duration
+	timed instant
 	// behind caches Link.Behind for the sweep at behindAt.
 	behind   bool
 	behindAt instant
 }
 
 type get struct {
-	call *call // nil once the call has ended
-	open bool
+	call          *call   // nil once the call has ended
+	sent          instant // by the awake clock
+	open, replied bool
 }
 
-func (c *conn) open(call *call) wire.ID {
+func (c *conn) open(call *call, awake instant) wire.ID {
 	if len(c.free) == 0 {
 		c.free, c.gets = append(c.free, wire.ID(len(c.gets))), append(c.gets, get{})
 	}
 	id := c.free[len(c.free)-1]
-	c.free, c.gets[id] = c.free[:len(c.free)-1], get{call: call, open: true}
+	c.free, c.gets[id] = c.free[:len(c.free)-1], get{call: call, sent: awake, open: true}
+	c.window.inFlight++
+	c.used = true
 	return id
 }
 
@@ -68,14 +83,20 @@ func (c *conn) caller(id wire.ID) *call {
 	return c.gets[id].call
 }
 
-// settle frees the id of an answered get, and reports whether there was such a get.
-func (c *conn) settle(id wire.ID) bool {
+// noteReply takes a get out of the window, and reports whether there is such a get.
+func (c *conn) noteReply(id wire.ID, awake instant) bool {
 	if uint(id) >= uint(len(c.gets)) || !c.gets[id].open {
 		return false
 	}
-	c.free, c.gets[id] = append(c.free, id), get{}
+	if g := &c.gets[id]; !g.replied {
+		g.replied = true
+		c.window.replied(awake - g.sent)
+	}
 	return true
 }
+
+// settle frees the id of an answered get.
+func (c *conn) settle(id wire.ID) { c.free, c.gets[id] = append(c.free, id), get{} }
 
 // expect notes that the node owes a reply.
 func (c *conn) expect(awake instant) {
@@ -95,16 +116,34 @@ func (c *conn) isBehind(now instant) bool {
 	if c.behindAt != now {
 		c.behind, c.behindAt = c.Behind(), now
 	}
-	return c.behind
+	return c.behind || c.unwritten.Load()
 }
 
 func (c *conn) ponged(now instant) {
 	if c.pinged == 0 {
 		return
 	}
-	// One slow ping must not make hedges late, so the estimate rises only by small steps.
-	c.roundTrip = min(now-c.pinged, c.roundTrip+c.roundTrip/4+50*time.Microsecond)
+	// One slow ping must not make hedges late, so the estimate rises only by small steps. A silent node's
+	// raises it not at all: one that stalls again and again would soon never count as silent.
+	most := c.roundTrip
+	if !c.pingedSilent {
+		most += c.roundTrip/4 + 50*time.Microsecond
+	}
+	c.roundTrip = min(now-c.pinged, most)
+	c.sampleSkew(c.pinged)
+	c.time(now, now-c.pinged)
 	c.pinged = 0
+}
+
+func (c *conn) time(now instant, took time.Duration) {
+	c.took, c.timed = [2]time.Duration{took, c.took[0]}, now
+}
+
+// sampleSkew compares clocks at the first reply to a request.
+func (c *conn) sampleSkew(sent instant) {
+	if c.arrived != 0 {
+		c.node.skew.sample(sent, c.arrived)
+	}
 }
 
 // watch pings a connection, and closes it if it is beyond hope.
@@ -113,9 +152,15 @@ func (d *Dispatcher) watch(c *conn) {
 	if c.silence(d.awake) > giveUpAfter && !c.isBehind(d.now) || unanswered > 4*d.options.MaxReads {
 		c.Close()
 	}
-	if c.pinged == 0 && d.now >= c.nextPing {
-		c.out = wire.AppendEmpty(c.out, wire.KindPing)
-		c.pinged, c.nextPing = d.now, d.now+pingEvery
+	pause := idlePingEvery
+	if c.used || c.node.silent {
+		pause = pingEvery
+	}
+	if c.pinged == 0 && (c.lastPing == 0 || d.now-c.lastPing >= pause) {
+		c.out = wire.AppendPing(c.out, c.node.shed)
+		c.pinged, c.lastPing, c.used, c.node.shed = d.now, d.now, false, 0
+		c.pingedSilent = c.node.silent
+		d.unsent.Store(true)
 	}
 	if c.pinged != 0 {
 		c.expect(d.awake)
@@ -123,7 +168,7 @@ func (d *Dispatcher) watch(c *conn) {
 }
 
 // drop forgets a connection that has ended, and sends its reads elsewhere.
-func (d *Dispatcher) drop(c *conn) {
+func (d *Dispatcher) drop(c *conn, out *endings) {
 	d.conns = slices.DeleteFunc(d.conns, func(other *conn) bool { return other == c })
 	if n := c.node; n.bulk == c {
 		n.bulk = nil
@@ -138,9 +183,12 @@ func (d *Dispatcher) drop(c *conn) {
 		if get.call != nil {
 			this, other := get.call.on(c)
 			*this = attempt{}
-			if other.conn == nil && d.route(get.call, silent) {
+			if other.conn == nil && d.place(get.call, out) {
 				d.stats.Retries++
 			}
 		}
+	}
+	for c.window.first != nil {
+		d.place(c.window.first, out)
 	}
 }

@@ -9,13 +9,17 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/client/link"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/wake"
 )
 
 const (
-	dialTimeout = time.Second
-	// redialAfter is the mean pause between dials of one address.
-	redialAfter = 150 * time.Millisecond
+	// A node that has accepted a connection gets handshakeTimeout. It may be working through a crowd
+	// of them, and to give up would waste its work and join the back of that crowd.
+	dialTimeout, handshakeTimeout = time.Second, 10 * time.Second
+	// redialAfter is the mean pause between dials of one address. It doubles with each failure, maxDoublings times.
+	redialAfter  = 150 * time.Millisecond
+	maxDoublings = 2
 	// A seed that led to a node which was connected already is left alone for longer.
 	reseedAfter = 2 * time.Second
 )
@@ -24,6 +28,7 @@ const (
 type address struct {
 	dialing, wanted bool
 	next            instant
+	failures        int
 	err             error
 }
 
@@ -54,12 +59,19 @@ func (d *Dispatcher) connect() {
 			}
 		}
 	}
-	for _, seed := range d.options.Seeds {
+	for _, seed := range d.seeds() {
 		if incomplete && !connected[seed] {
 			d.want(seed)
 		}
 	}
 	maps.DeleteFunc(d.addresses, func(_ string, a *address) bool { return !a.wanted && !a.dialing && d.now >= a.next })
+}
+
+func (d *Dispatcher) seeds() []string {
+	if d.near.Addr == "" {
+		return d.options.Seeds
+	}
+	return append([]string{d.near.Addr}, d.options.Seeds...)
 }
 
 func (d *Dispatcher) want(addr string) {
@@ -71,30 +83,40 @@ func (d *Dispatcher) want(addr string) {
 	a.wanted = true
 	if !a.dialing && d.now >= a.next {
 		a.dialing = true
-		d.workers.Go(func() { d.dial(addr, a) })
+		options := d.options.Link
+		// The machine's own node is cheaper to reach by its socket, and a container may have no other way.
+		// Every other try goes by TCP, since the address may have passed to a node that has no socket.
+		if addr == d.near.Addr && a.failures%2 == 0 {
+			options.Socket = d.options.Socket
+		}
+		d.workers.Go(func() { d.dial(addr, a, options) })
 	}
 }
 
 // dial makes a connection, and receives from it until it ends.
-func (d *Dispatcher) dial(addr string, a *address) {
-	ctx, cancel := context.WithTimeout(d.life, max(dialTimeout, d.options.Timeout))
-	l, topology, err := link.Dial(ctx, addr, d.options.Link)
+func (d *Dispatcher) dial(addr string, a *address, options link.Options) {
+	ctx, cancel := context.WithTimeout(d.life, max(handshakeTimeout, d.options.Timeout))
+	l, topology, err := link.Dial(ctx, addr, options)
 	cancel()
 
 	var c *conn
 	d.mu.Lock()
-	a.err, a.next = err, d.now+redialAfter/2+rand.N(redialAfter)
+	d.tick()
+	pause := redialAfter << min(a.failures, maxDoublings)
+	a.err, a.next = err, d.now+pause/2+rand.N(pause)
 	if err == nil {
+		a.failures = 0
 		if c = d.attach(addr, l, topology); c == nil {
 			l.Close()
 			a.next = d.now + reseedAfter
 		}
 	} else {
+		a.failures++
 		d.dialErr = err
 	}
 	a.dialing = false
 	d.mu.Unlock()
-	signal(d.dialed)
+	wake.Up(d.dialed)
 	if c != nil {
 		d.receive(c)
 	}
@@ -104,14 +126,13 @@ func (d *Dispatcher) dial(addr string, a *address) {
 // no use for it.
 func (d *Dispatcher) attach(addr string, l *link.Link, topology wire.Topology) *conn {
 	n := d.node(topology.Self)
-	c := &conn{Link: l, node: n}
-	c.receiver.Dispatcher, c.receiver.conn = d, c
+	c := &conn{Link: l, node: n, window: window{size: firstWindow}}
 	switch {
 	case d.life.Err() != nil:
 		return nil
 	case n.main == nil:
-		*n = node{main: c, bulk: n.bulk, addr: addr}
-		d.adopt(n, topology.Nodes)
+		*n = node{id: n.id, main: c, bulk: n.bulk, addr: addr, skew: n.skew}
+		d.adopt(n, topology)
 	case n.wantsBulk && n.bulk == nil:
 		n.bulk = c
 	default:
@@ -129,7 +150,7 @@ func (d *Dispatcher) seedsOutcome() (bool, error) {
 		return true, nil
 	}
 	var errs []error
-	for _, seed := range d.options.Seeds {
+	for _, seed := range d.seeds() {
 		a := d.addresses[seed]
 		if a == nil || a.err == nil {
 			return false, nil

@@ -4,13 +4,14 @@
 // answer is as good as another's, because each proves its own freshness. So routing, hedging and
 // retrying here decide only how soon a read ends, never whether it is right.
 //
-// Callers add reads to an inbox. One goroutine, the loop, takes them in batches, writes to all
-// links, and looks after overdue reads. One goroutine for each link receives the answers,
-// except when the loop is busy enough to collect them for less. A flooded slot gets a second
-// dispatcher for a while: see lane.go.
+// Callers add reads to an inbox. Whoever finds them due, a caller or a receiver, takes a turn at
+// sending them all (send.go). One goroutine for each link receives the answers and hands them to their
+// callers (receive.go). So a read on an idle connection involves no other goroutine until its answer.
+// One more, the loop, looks after overdue reads and the connections (loop.go).
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,60 +24,60 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/freshet/freshet/internal/client/link"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/placement"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // The ways in which a read fails, besides its context's. Package freshet explains each.
 var (
 	ErrRefused     = errors.New("no fresh answer in time")
 	ErrUnavailable = errors.New("no node answered")
-	ErrOverloaded  = errors.New("too many reads are waiting in this client")
+	ErrOverloaded  = errors.New("too many reads are waiting")
 	ErrInvalid     = errors.New("cannot be served")
 	ErrWriteLost   = errors.New("the store lost a write that this session had made or seen")
 	ErrClosed      = errors.New("the client is closed")
 )
 
-// Filler reads the origin under a lease, without blocking.
-type Filler interface {
-	Fill(lease origin.Lease, done func(origin.Fill))
-}
-
-// Options configure a Dispatcher. Package freshet explains them, and sets the defaults.
+// Options configure a Dispatcher. Package freshet explains them. Zero means the default.
 type Options struct {
 	Seeds []string
-	Link  link.Options
-	// Filler is nil for a client that leaves fills to the tier.
-	Filler     Filler
+	// Socket is the path of the local socket of the machine's own node, and Near is that node, if known.
+	Socket     string
+	Near       placement.Node
+	Link       link.Options
 	Timeout    time.Duration
 	HedgeAfter time.Duration
 	Linger     time.Duration
 	MaxReads   int
-	// A slot that has FloodReads reads in 50 ms, and soon does again, gets a lane. That ends LaneIdle
-	// after the flood.
-	FloodReads uint16
-	LaneIdle   time.Duration
+	Observe    func(Observation)
+	// hurries says that Linger was left to the dispatcher.
+	hurries bool
 }
 
-// Stats are counts since the start, except for the last two.
+func (o Options) withDefaults() Options {
+	// Larger options would mean no more, and would overflow the dispatcher's sums.
+	const forever, countless = 365 * 24 * time.Hour, 1 << 28
+	o.Timeout = min(cmp.Or(o.Timeout, time.Second), forever)
+	o.Link.Reach = max(dialTimeout, o.Timeout)
+	o.HedgeAfter = min(cmp.Or(o.HedgeAfter, 3*time.Millisecond), forever)
+	o.hurries = o.Linger == 0
+	o.Linger = max(cmp.Or(o.Linger, 300*time.Microsecond), 0)
+	o.MaxReads = min(cmp.Or(o.MaxReads, 1<<17), countless)
+	return o
+}
+
+// Stats are explained by package freshet.
 type Stats struct {
-	// Reads counts keys asked for, and Failed those that ended in an error.
-	Reads, Failed uint64
-	// Waited counts reads that a node could not answer at once.
-	Waited uint64
-	// Hedges counts reads sent to a second node while the first still had them, and Retries
-	// those sent again after a refusal, a redirection or a broken connection.
-	Hedges, Retries uint64
-	// Shared counts reads that needed no get of their own, as an identical one was about to be sent.
-	Shared uint64
-	// Fills counts leases taken, and FailedFills those that gave no answer.
-	Fills, FailedFills uint64
-	// LastFillError says why the latest of those failed.
-	LastFillError string
-	// Writes counts batches sent, each to one node.
-	Writes uint64
-	// Nodes is how many nodes are connected, and Avoided how many of those reads now go around.
-	Nodes, Avoided int
+	Reads, Failed, Waited, Hedges, Retries, Shared, Writes uint64
+	Nodes, Avoided                                         int
+}
+
+// Observation is explained by package freshet.
+type Observation struct {
+	Context context.Context
+	Key     string
+	Took    time.Duration
+	Waited  bool
+	Err     error
 }
 
 // instant is the time since the process started.
@@ -96,11 +97,15 @@ type Dispatcher struct {
 	life    context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
-	detour  atomic.Pointer[detour]
-	_       cpu.CacheLinePad // Callers read what is above.
-	// callCount is len(calls), for the other dispatcher. It falls before the calls are delivered.
-	callCount atomic.Int64
-	_         cpu.CacheLinePad
+	sender  sender
+	_       cpu.CacheLinePad
+	// gatherUntil is when new reads stop waiting for the reply to the last write. Unsent says that
+	// some connection has frames which must not wait.
+	gatherUntil atomic.Int64
+	unsent      atomic.Bool
+	// quick says that replies take under quickReply, and urgent that the inbox has a read which therefore does not gather.
+	quick, urgent atomic.Bool
+	_             cpu.CacheLinePad
 
 	// mu guards the rest, and all that it points to. It is taken once for a batch, and never
 	// held while writing to a link or calling a Receiver.
@@ -109,6 +114,13 @@ type Dispatcher struct {
 	// awake is a clock that stands still while this process is stalled. Nodes are judged by it,
 	// so that a pause here does not look like the failure of them all.
 	awake instant
+	// The timer wakes the loop at alarm. No call needs a look before nextSweep.
+	timer                        *time.Timer
+	alarm, nextSweep, nextUpkeep instant
+	// failed are calls that ended as they were admitted, for the loop to deliver.
+	failed endings
+	// admitting says that a turn holds the lock, and will itself write what is queued.
+	admitting bool
 	// calls are those that have been admitted and have not ended.
 	calls   []watched
 	spare   []*call
@@ -116,44 +128,47 @@ type Dispatcher struct {
 	nodes   map[placement.NodeID]*node
 	conns   []*conn
 	views   []*view
-	// unsent says that some connection has a get for the loop to write.
-	unsent bool
+	// taste seeds this client's own random order of the nodes. Near, the machine's own node, comes before them all.
+	taste maphash.Seed
+	near  placement.Node
 	// addresses has an element for each address worth dialling.
 	addresses map[string]*address
 	dialed    chan struct{} // signalled when a dial ends
 	// dialErr is that of the latest dial to fail.
 	dialErr error
-	// Hedging past slow nodes and hedging reads that wait have a budget each.
-	slowHedges, pendingHedges budget
-	heat                      heat
-	bigKeys                   map[string]struct{}
-	fills                     breaker
-	stats                     Stats
-	flood                     flood
-	// other is this dispatcher's lane, if any, or the dispatcher whose lane this is.
-	other *Dispatcher
+	// usualDelay follows how long replies take, from all nodes.
+	usualDelay time.Duration
+	// Hedging past slow nodes has a budget, and so has asking again for a read that one node holds or refuses.
+	slowHedges, secondOpinions budget
+	spread                     spread
+	bigKeys                    map[string]struct{}
+	stats                      Stats
 }
 
-func newDispatcher(life context.Context, options Options) *Dispatcher {
+func newDispatcher(options Options) *Dispatcher {
 	d := &Dispatcher{
-		options:       options,
-		wake:          make(chan struct{}, 1),
-		nodes:         map[placement.NodeID]*node{},
-		addresses:     map[string]*address{},
-		dialed:        make(chan struct{}, 1),
-		slowHedges:    maxBudget,
-		pendingHedges: maxBudget,
-		leaders:       leaders{seed: maphash.MakeSeed(), turn: 1},
-		bigKeys:       map[string]struct{}{},
+		options:        options,
+		wake:           make(chan struct{}, 1),
+		nodes:          map[placement.NodeID]*node{},
+		addresses:      map[string]*address{},
+		dialed:         make(chan struct{}, 1),
+		slowHedges:     maxBudget,
+		secondOpinions: maxBudget,
+		leaders:        leaders{seed: maphash.MakeSeed(), turn: 1},
+		near:           options.Near,
+		taste:          maphash.MakeSeed(),
+		timer:          time.NewTimer(0),
+		nextSweep:      never,
+		bigKeys:        map[string]struct{}{},
 	}
 	d.inbox.init()
-	d.life, d.stop = context.WithCancel(life)
+	d.life, d.stop = context.WithCancel(context.Background())
 	return d
 }
 
 // Start returns once a node has answered, or every seed has failed.
 func Start(ctx context.Context, options Options) (*Dispatcher, error) {
-	d := newDispatcher(context.Background(), options)
+	d := newDispatcher(options.withDefaults())
 	d.workers.Go(d.loop)
 	for {
 		select {
@@ -182,7 +197,8 @@ func (d *Dispatcher) Close() {
 // Stats returns the counts so far.
 func (d *Dispatcher) Stats() Stats {
 	d.mu.Lock()
-	stats, lane := d.stats, d.other
+	defer d.mu.Unlock()
+	stats := d.stats
 	for _, n := range d.nodes {
 		if n.main != nil {
 			stats.Nodes++
@@ -191,17 +207,5 @@ func (d *Dispatcher) Stats() Stats {
 			}
 		}
 	}
-	d.mu.Unlock()
-	if lane != nil {
-		stats.add(lane.counts())
-	}
 	return stats
-}
-
-// signal leaves a note in a channel of capacity one, unless there is one already.
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

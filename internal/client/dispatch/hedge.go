@@ -8,11 +8,17 @@ import (
 )
 
 const (
-	// A waiting call is looked at less often as it ages, but at least every maxNeglect.
+	// A call is first looked at when it may need a hedge, or after firstLook. It is then looked at
+	// less often as it ages, every sweepEvery to maxNeglect. One sweep costs less than a timer and a
+	// select for each read.
+	firstLook  = 3 * time.Millisecond
+	sweepEvery = time.Millisecond
 	maxNeglect = 50 * time.Millisecond
 	// After lastResort hedging delays a read goes to a second node even if that one is silent, or
 	// if the delay may be this process's own.
 	lastResort = 8
+	// A read that had maxHaste was not hurried, however slow the network is.
+	maxHaste = 250 * time.Millisecond
 	// One holder's refusal stands once the other has been silent for hiccup hedging delays.
 	hiccup = 32
 	// A node is shunned for shunFor once the other holder has answered shunAfter more of its
@@ -48,6 +54,7 @@ func (d *Dispatcher) health(n *node) health {
 // stalled notes that a node held or refused a read which another answered at once. That is how
 // a node looks when it is cut off from its peers, and has no proofs.
 func (d *Dispatcher) stalled(n *node) {
+	d.secondOpinions.refund()
 	if n.stalls++; n.stalls >= shunAfter {
 		n.stalls, n.shunnedUntil = 0, d.now+shunFor
 	}
@@ -65,6 +72,18 @@ const (
 // because of their bytes, and asking twice only doubles those.
 func (b *budget) waste(rowBytes int) { *b = max(*b-hedgeCost*budget(rowBytes>>14), 0) }
 
+// spend pays for one hedge, if it can.
+func (b *budget) spend() bool {
+	if *b < hedgeCost {
+		return false
+	}
+	*b -= hedgeCost
+	return true
+}
+
+// refund gives back the cost of a hedge that helped.
+func (b *budget) refund() { *b = min(*b+hedgeCost, maxBudget) }
+
 func (b *budget) earn() { *b = min(*b+1, maxBudget) }
 
 // watched is a call, and when a sweep should next look at it. Keeping that time outside the call
@@ -74,15 +93,34 @@ type watched struct {
 	look instant
 }
 
+// foresee puts the next sweep off, if the calls that needed it have ended. With many it is not worth finding out.
+func (d *Dispatcher) foresee() {
+	const few = 64
+	if len(d.calls) <= few {
+		next := never
+		for _, w := range d.calls {
+			next = min(next, w.look)
+		}
+		d.nextSweep = max(d.nextSweep, next)
+	}
+}
+
 // sweep ends the calls whose time is up, and tries the overdue ones elsewhere.
 func (d *Dispatcher) sweep(out *endings) {
+	next := never
 	// Backwards, because ending a call moves the last one into its place.
 	for i := len(d.calls) - 1; i >= 0; i-- {
-		if d.now < d.calls[i].look {
+		if d.now+sweepEvery/2 < d.calls[i].look {
+			next = min(next, d.calls[i].look)
 			continue
 		}
 		c := d.calls[i].call
-		d.calls[i].look = min(d.now+min((d.now-c.submitted)/4, maxNeglect), c.deadline)
+		look := min((d.now-c.submitted)/4, maxNeglect)
+		if c.due > d.awake {
+			look = min(look, c.due-d.awake)
+		}
+		d.calls[i].look = min(d.now+look, c.deadline)
+		next = min(next, d.calls[i].look)
 		// The context's timer can fire after d.now was read.
 		switch ended := c.ctx.Err(); {
 		case d.now >= c.deadline || errors.Is(ended, context.DeadlineExceeded):
@@ -93,22 +131,45 @@ func (d *Dispatcher) sweep(out *endings) {
 			d.overdue(c, out)
 		}
 	}
+	// A sweep holds the lock. If sweeps kept answers from being handled, a backlog would sustain itself.
+	if d.nextSweep = never; len(d.calls) > 0 {
+		d.nextSweep = max(next, d.now+max(sweepEvery, 5*(readClock()-d.now)))
+	}
 }
 
 func (d *Dispatcher) overdue(c *call, out *endings) {
 	unused, a := c.on(nil)
 	switch {
+	case c.heldBy != nil:
+		if n := c.heldBy.node; d.longSilent(n) && d.choose(c, shunned) != nil {
+			d.place(c, out)
+		}
 	case unused.conn != nil:
-		// Both holders have it.
+		d.passOver(c)
 	case a.conn == nil:
-		c.declined = [2]*node{}
-		if d.route(c, silent) {
+		clear(c.declined[:])
+		if d.place(c, out) {
 			d.stats.Retries++
 		}
 	case c.refusal != nil && d.longSilent(a.conn.node):
 		d.end(out, ending{call: c, err: c.refusal})
+	case c.refusal != nil && (a.pending || c.refusals >= maxRefusals):
+		// Two nodes have said that they cannot answer at once, so a third would say the same.
 	default:
 		d.hedge(c, a)
+	}
+}
+
+// passOver looks for a third node, for a call that two have. It gives up on the first if that is silent.
+func (d *Dispatcher) passOver(c *call) {
+	first, second := &c.attempts[0], &c.attempts[1]
+	if first.sent > second.sent {
+		first, second = second, first
+	}
+	if first.conn.node.silent && !second.pending && d.choose(c, shunned) != nil && d.slowHedges.spend() {
+		first.conn.abandon(first.id)
+		*first = attempt{}
+		d.hedge(c, second)
 	}
 }
 
@@ -125,7 +186,7 @@ func (d *Dispatcher) hedge(c *call, a *attempt) {
 	switch {
 	case conn.node.silent:
 	case a.pending:
-		payer = &d.pendingHedges
+		payer = &d.secondOpinions
 	case conn.isBehind(d.now):
 		// The answer may be here already, unread.
 		if payer = &d.slowHedges; !desperate {
@@ -134,7 +195,7 @@ func (d *Dispatcher) hedge(c *call, a *attempt) {
 	case conn == conn.node.main && conn.silence(d.awake) >= d.patience(conn):
 		conn.node.silent = true
 		// Its next frame ends the silence, and this makes sure that there will be one.
-		conn.nextPing = d.now
+		conn.lastPing = 0
 	default:
 		payer = &d.slowHedges
 	}
@@ -146,7 +207,7 @@ func (d *Dispatcher) hedge(c *call, a *attempt) {
 		worst = silent
 		// A holder that sent the call elsewhere may have come round since.
 		if c.refusal == nil {
-			c.declined = [2]*node{}
+			clear(c.declined[:])
 		}
 	}
 	if d.route(c, worst) {
@@ -166,10 +227,14 @@ func (d *Dispatcher) timeoutError(c *call) error {
 	case err != nil:
 	case c.waited:
 		err = ErrRefused
+	case c.heldBy != nil && !d.longSilent(c.heldBy.node) && c.heldBy.window.delay > standing:
+		err = errNodesBusy
 	case c.declined[0] != nil:
 		err = fmt.Errorf("%w: the nodes disagree on who holds the key", ErrUnavailable)
 	case c.attempts == [2]attempt{} && d.dialErr != nil && d.choose(c, silent) == nil:
 		err = because(ErrUnavailable, d.dialErr.Error())
+	case c.ctxDeadline && d.hurried(c):
+		return context.DeadlineExceeded
 	default:
 		err = ErrUnavailable
 	}
@@ -177,4 +242,16 @@ func (d *Dispatcher) timeoutError(c *call) error {
 		return fmt.Errorf("%w: %w", err, context.DeadlineExceeded)
 	}
 	return err
+}
+
+// hurried reports whether a call had too little time to show an outage, and some holder shows none.
+func (d *Dispatcher) hurried(c *call) bool {
+	for _, v := range d.views {
+		for _, n := range v.holdersOf(c.slot) {
+			if n.main != nil && max(n.main.silence(d.awake), min(d.now, c.deadline)-c.submitted) < min(lastResort*d.patience(n.main), maxHaste) {
+				return true
+			}
+		}
+	}
+	return false
 }

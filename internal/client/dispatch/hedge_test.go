@@ -3,14 +3,14 @@ package dispatch
 import (
 	"testing"
 
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/wire"
 )
 
 func TestOnlyBigRowsThatArriveInVainUseUpHedges(t *testing.T) {
 	r := receiver{Dispatcher: &Dispatcher{slowHedges: maxBudget}, conn: new(conn)}
 	hedgesAfter := func(answers, rowBytes int) budget {
 		for range answers {
-			frame := wire.AppendAnswer(nil, &wire.Answer{ID: r.conn.open(nil), Row: make([]byte, rowBytes)})
+			frame := wire.AppendAnswer(nil, &wire.Answer{ID: r.conn.open(nil, 0), Row: make([]byte, rowBytes)})
 			if err := r.answer(frame[wire.HeaderBytes:]); err != nil {
 				t.Fatal(err)
 			}

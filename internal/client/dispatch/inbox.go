@@ -2,45 +2,42 @@ package dispatch
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 const (
 	trayCount = 32
-	// parked is the bit of inbox.filled that says that the loop waits for a signal.
-	parked = 1 << trayCount
 	// Reads count towards the limit a batch at a time, so that callers seldom write to one word.
 	countEvery = 64
 )
 
-// inbox holds the reads that the loop has yet to take.
+// inbox holds the reads that a turn has yet to take.
 //
 // Each processor tends to have a tray to itself, so a thousand callers do not queue for one lock.
-// Reads lie side by side in a tray, so that the loop's core fetches many from the caller's at once.
+// Reads lie side by side in a tray, so that the sender's core fetches many from the caller's at once.
 type inbox struct {
 	// nearby holds *tray. A sync.Pool is the one way to have a value for each processor.
 	nearby sync.Pool
 	dealt  atomic.Uint32
-	// closed says that every tray is.
-	closed atomic.Bool
 	_      cpu.CacheLinePad
 	// filled has a bit for each tray with reads.
 	filled atomic.Uint64
 	size   atomic.Int64
 	trays  [trayCount]tray
-	// emptied has the memory that each tray gets next. Only the loop touches it.
-	emptied [trayCount][]read
+	// emptied has the memory that each tray gets next. Only the sender touches it.
+	emptied [trayCount][]query
 }
 
 type tray struct {
 	_      cpu.CacheLinePad
 	mu     sync.Mutex
-	reads  []read
+	reads  []query
 	number uint8
 	closed bool
 }
@@ -52,37 +49,40 @@ func (in *inbox) init() {
 	in.nearby.New = func() any { return &in.trays[in.dealt.Add(1)%trayCount] }
 }
 
-// push adds a read like first for each key, unless about limit are here already. It reports whether
-// the loop needs a signal.
-func (in *inbox) push(first *read, keys []string, limit int) (wake bool, err error) {
+// push adds a read like first for each key, unless about limit are here already.
+func (in *inbox) push(first *query, keys []string, limit int) error {
 	t := in.nearby.Get().(*tray)
 	in.nearby.Put(t)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.closed {
-		return false, ErrClosed
+		return ErrClosed
 	}
 	before := len(t.reads)
 	if more := counted(before+len(keys)) - counted(before); more > 0 {
 		if in.size.Load() >= int64(limit) {
-			return false, ErrOverloaded
+			return ErrOverloaded
 		}
 		in.size.Add(more)
 	}
+	t.reads = slices.Grow(t.reads, len(keys))[:before+len(keys)]
 	for i, key := range keys {
-		t.reads = append(t.reads, *first)
 		r := &t.reads[before+i]
+		*r = *first
 		r.index, r.key, r.slot = first.index+int32(i), key, keyspace.SlotOf(readOnly(key))
 	}
-	return before == 0 && in.filled.Or(1<<t.number) == parked, nil
+	if before == 0 {
+		in.filled.Or(1 << t.number)
+	}
+	return nil
 }
 
 // counted returns how many of a tray's reads count towards the limit.
 func counted(reads int) int64 { return int64(reads - reads%countEvery) }
 
 // take appends the reads of each tray that has any. The caller must clear them before the next take.
-func (in *inbox) take(dst [][]read) [][]read {
-	for filled := in.filled.Swap(0) &^ parked; filled != 0; filled &= filled - 1 {
+func (in *inbox) take(dst [][]query) [][]query {
+	for filled := in.filled.Swap(0); filled != 0; filled &= filled - 1 {
 		i := bits.TrailingZeros64(filled)
 		t := &in.trays[i]
 		t.mu.Lock()
@@ -107,8 +107,7 @@ func (in *inbox) shed(kept int) {
 	}
 }
 
-// park asks for a signal at the next push, unless there are reads already.
-func (in *inbox) park() bool { return in.filled.CompareAndSwap(0, parked) }
+func (in *inbox) waiting() bool { return in.filled.Load() != 0 }
 
 // close makes every later push fail.
 func (in *inbox) close() {
@@ -118,5 +117,4 @@ func (in *inbox) close() {
 		t.closed = true
 		t.mu.Unlock()
 	}
-	in.closed.Store(true)
 }

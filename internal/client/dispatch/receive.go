@@ -2,68 +2,56 @@ package dispatch
 
 import (
 	"fmt"
-	"sync"
+	"time"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 // receiver handles what one connection receives.
 type receiver struct {
 	*Dispatcher
 	conn *conn
-	// reading guards the rest. It is taken before Dispatcher.mu.
-	reading sync.Mutex
-	broken  bool
-	// These gather work to do once the lock is released.
-	ended  endings
-	leases []origin.Lease
-}
-
-// drain handles what has arrived, and reports whether there was anything. The caller holds
-// r.reading.
-func (r *receiver) drain() (received bool) {
-	for !r.broken {
-		frames, err := r.conn.Receive()
-		if err == nil && len(frames) == 0 {
-			return received
-		}
-		received, r.broken = true, err != nil || r.handleAll(frames) != nil
-	}
-	r.conn.Close()
-	return received
-}
-
-// poll is the loop's way to drain. It never waits for the connection's own goroutine.
-func (r *receiver) poll() bool {
-	if !r.reading.TryLock() {
-		return true
-	}
-	defer r.reading.Unlock()
-	return r.drain()
+	// ended gathers work to do once the lock is released.
+	ended endings
+	// awaited says that the batch has a reply to a call which no other node has answered.
+	awaited bool
+	// refusal is the error for the last reason that the node gave.
+	reason  string
+	refusal error
 }
 
 // receive runs until the connection ends.
 func (d *Dispatcher) receive(c *conn) {
-	r := &c.receiver
-	for broken := false; !broken; {
-		r.reading.Lock()
-		r.drain()
-		broken = r.broken
-		r.reading.Unlock()
-		// After an error here the next drain fails too.
-		_ = c.Await()
+	r := receiver{Dispatcher: d, conn: c}
+	for {
+		frames, err := c.Receive()
+		if err != nil || r.handleAll(frames) != nil {
+			break
+		}
+		d.sendAll()
 	}
+	c.Close()
 	d.mu.Lock()
-	d.drop(c)
+	d.tick()
+	d.drop(c, &r.ended)
 	d.mu.Unlock()
-	signal(d.wake)
+	d.sendAll()
+	d.deliverAll(&r.ended)
 }
 
-func (r *receiver) handleAll(frames []wire.Frame) (err error) {
+func (r *receiver) handleAll(frames []wire.Frame) error {
 	r.mu.Lock()
+	r.tick()
 	r.recycle(&r.ended)
-	r.ended.touched += r.conn.touchCallers(frames)
+	err := r.handleBatch(frames)
+	r.mu.Unlock()
+
+	r.deliverAll(&r.ended)
+	return err
+}
+
+func (r *receiver) handleBatch(frames []wire.Frame) (err error) {
 	r.conn.owed = false
 	if n := r.conn.node; n.main == r.conn {
 		n.silent = false
@@ -71,18 +59,20 @@ func (r *receiver) handleAll(frames []wire.Frame) (err error) {
 	for i := 0; i < len(frames) && err == nil; i++ {
 		err = r.handle(frames[i])
 	}
-	r.callCount.Store(int64(len(r.calls)))
-	unsent := r.unsent
-	r.mu.Unlock()
-
-	if unsent {
-		signal(r.wake)
+	if w := &r.conn.window; w.replies > 0 && r.awaited && r.conn == r.conn.node.main {
+		// Stalls must not make hedges late, so a sample counts only up to a limit, and not at all if a hedge beat it.
+		r.usualDelay += (min(w.quickest, 2*r.patience(r.conn), maxUsualDelay) - r.usualDelay) / 16
+		if quick := r.options.hurries && r.usualDelay < quickReply; quick != r.quick.Load() {
+			r.quick.Store(quick)
+		}
 	}
-	for _, lease := range r.leases {
-		r.fill(r.conn, lease)
+	r.awaited = false
+	if w := &r.conn.window; w.replies > 0 {
+		r.conn.time(r.now, w.quickest)
 	}
-	r.deliverAll(&r.ended)
-	r.leases = r.leases[:0]
+	r.conn.window.adapt(min(r.options.Timeout, time.Second) + 2*r.conn.roundTrip)
+	r.release(r.conn, &r.ended)
+	r.foresee()
 	return err
 }
 
@@ -92,20 +82,18 @@ func (r *receiver) handle(frame wire.Frame) error {
 		return r.answer(frame.Body)
 	case wire.KindPending:
 		return r.pending(frame.Body)
-	case wire.KindLease:
-		lease, err := wire.ParseLease(frame.Body)
-		if err == nil && r.options.Filler != nil {
-			r.leases = append(r.leases, lease)
-		}
-		return err
 	case wire.KindTopology:
 		topology, err := wire.ParseTopology(frame.Body)
 		if err == nil && r.conn == r.conn.node.main {
-			r.adopt(r.conn.node, topology.Nodes)
+			r.adopt(r.conn.node, topology)
 		}
 		return err
+	case wire.KindClock:
+		var err error
+		r.conn.arrived, err = wire.ParseClock(frame.Body)
+		return err
 	case wire.KindPong:
-		r.conn.ponged(readClock())
+		r.conn.ponged(r.now)
 	case wire.KindDrain:
 		if r.conn == r.conn.node.main {
 			r.conn.node.draining = true
@@ -121,9 +109,12 @@ func (r *receiver) pending(body []byte) error {
 	if err != nil {
 		return err
 	}
+	r.conn.noteReply(id, r.awake)
 	if c := r.conn.caller(id); c != nil {
 		this, _ := c.on(r.conn)
-		this.pending = true
+		r.awaited = true
+		this.pending, this.arrived = true, r.conn.arrived
+		r.conn.sampleSkew(this.left)
 		if !c.waited {
 			c.waited = true
 			r.stats.Waited += uint64(1 + c.followers)
@@ -138,32 +129,48 @@ func (r *receiver) answer(body []byte) error {
 		return err
 	}
 	c := r.conn.caller(answer.ID)
-	if !r.conn.settle(answer.ID) {
+	if !r.conn.noteReply(answer.ID, r.awake) {
 		return fmt.Errorf("%w: an answer to no get", wire.ErrMalformed)
 	}
+	r.conn.settle(answer.ID)
 	if c == nil {
 		r.slowHedges.waste(len(answer.Row))
 		return nil
 	}
 	this, other := c.on(r.conn)
-	waited := this.pending
+	r.awaited = true
+	waited, arrived := this.pending, this.arrived
+	if !waited {
+		arrived = r.conn.arrived
+		r.conn.sampleSkew(this.left)
+	}
 	*this = attempt{}
 
 	switch answer.Status {
-	case wire.Found, wire.Absent:
+	case read.Found, read.Absent:
+		if r.conn.node.skew.doubts(arrived, answer.Fresh) {
+			// Its next proof is near, so this is worth another try, as a redirection is.
+			c.waited = true
+			r.declined(c, other)
+			break
+		}
 		r.judge(c, waited, other)
 		r.noteSize(r.conn, c.key, len(answer.Row))
 		r.end(&r.ended, ending{call: c, row: answer.Row, token: answer.Token, answered: true})
-	case wire.Lost:
+	case read.Lost:
 		r.end(&r.ended, ending{call: c, token: answer.Token, answered: true, err: because(ErrWriteLost, answer.Reason)})
-	case wire.Invalid:
+	case read.Invalid:
 		r.end(&r.ended, ending{call: c, err: because(ErrInvalid, answer.Reason)})
-	case wire.Refused:
+	case read.Refused:
 		if answer.Reason != wire.NoRoomForRow {
-			c.refusal = because(ErrRefused, answer.Reason)
+			if first := c.declined[0]; c.refusal != nil && first != nil {
+				first.stalls = max(first.stalls-1, 0) // it is not the only one
+			}
+			c.refusal = r.refused(answer.Reason)
+			c.refusals++
 		}
 		r.declined(c, other)
-	case wire.Elsewhere:
+	case read.Elsewhere:
 		r.declined(c, other)
 	}
 	return nil
@@ -183,15 +190,30 @@ func (r *receiver) judge(c *call, waited bool, other *attempt) {
 
 // declined moves on from a node that will not answer a call.
 func (r *receiver) declined(c *call, other *attempt) {
-	c.declined = [2]*node{r.conn.node, c.declined[0]}
+	copy(c.declined[1:], c.declined[:])
+	c.declined[0] = r.conn.node
 	switch {
 	case other.conn != nil:
-	case r.route(c, silent):
+	case r.mayAskAgain(c) && r.route(c, silent):
 		r.stats.Retries++
 	case c.refusal != nil:
 		// Asking again at once would only add to the load that caused the refusal.
 		r.end(&r.ended, ending{call: c, err: c.refusal})
+	default:
+		c.due = r.awake + retryAfter
 	}
+}
+
+func (r *receiver) mayAskAgain(c *call) bool {
+	return c.declined[maxDeclines-1] == nil && (c.refusals == 0 || c.refusals < maxRefusals && r.secondOpinions.spend())
+}
+
+// refused returns the error for a reason. Refusals come in floods with one reason, which then share it.
+func (r *receiver) refused(reason string) error {
+	if r.refusal == nil || reason != r.reason {
+		r.reason, r.refusal = reason, because(ErrRefused, reason)
+	}
+	return r.refusal
 }
 
 func because(kind error, reason string) error {

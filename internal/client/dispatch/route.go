@@ -1,145 +1,162 @@
 package dispatch
 
 import (
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/placement"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 const (
 	// retryAfter is the pause after every holder has declined a read, or none was connected.
 	retryAfter = 2 * time.Millisecond
-	// A slot with more than hotReads reads in one upkeep interval is spread over both holders.
-	hotReads = 200
 	// Keys whose rows were over bigRowBytes use a node's second connection, so that they do not
 	// hold up small rows. At most maxBigKeys are remembered.
-	bigRowBytes = 64 << 10
-	maxBigKeys  = 4096
+	bigRowBytes   = 64 << 10
+	maxBigKeys    = 4096
+	maxUsualDelay = 100 * time.Millisecond
+	// A loaded node passes reads on to at most maxStandbys others, or as many as the client has reads enough for.
+	maxStandbys = 2
 	// bulkPatience is added to the hedging delay on that connection.
 	bulkPatience = 100 * time.Millisecond
 )
 
-// heat counts each slot's recent reads, and the gets that they needed.
-type heat struct {
-	slots [keyspace.Slots]struct{ reads, gets uint16 }
-	used  bool
-}
-
-// read counts one, and returns the slot's count.
-func (h *heat) read(slot keyspace.Slot) uint16 {
-	h.slots[slot].reads++
-	h.used = true
-	return h.slots[slot].reads
-}
-
-// second counts a get, and reports whether it should go to the slot's second holder.
-func (h *heat) second(slot keyspace.Slot) bool {
-	h.slots[slot].gets++
-	h.used = true
-	return h.slots[slot].gets > hotReads && h.slots[slot].gets%2 == 0
-}
-
-func (h *heat) cool() {
-	if h.used {
-		*h = heat{}
-	}
-}
-
-func (d *Dispatcher) admit(r *read, out *endings) {
+func (d *Dispatcher) admit(r *query, out *endings) {
 	c := d.newCall(r)
 	d.stats.Reads++
 	d.slowHedges.earn()
-	d.pendingHedges.earn()
-	if d.heat.read(c.slot) == d.options.FloodReads {
-		d.flooded(c.slot)
-	}
-	c.place, d.calls = len(d.calls), append(d.calls, watched{call: c, look: d.now + sweepEvery/2})
+	d.secondOpinions.earn()
+	look := min(d.now+min(d.options.HedgeAfter, firstLook), c.deadline)
+	c.place, d.calls, d.nextSweep = len(d.calls), append(d.calls, watched{c, look}), min(d.nextSweep, look)
 	switch {
-	case d.allCalls() > d.options.MaxReads:
+	case len(d.calls) > d.options.MaxReads:
 		d.end(out, ending{call: c, err: ErrOverloaded})
 	case d.now >= c.deadline:
 		d.end(out, ending{call: c, err: d.timeoutError(c)})
 	case d.leaders.join(c):
 		d.stats.Shared++
 	default:
-		d.route(c, silent)
+		d.place(c, out)
 	}
 }
 
-// route sends a call to one more node, in no worse health than worst. It reports whether there
-// was one.
-func (d *Dispatcher) route(c *call, worst health) bool {
-	n := d.choose(c, worst)
-	if n == nil {
+// place finds a node for a call that has none. It reports whether the call was sent.
+func (d *Dispatcher) place(c *call, out *endings) bool {
+	c.unhold()
+	switch conn := d.choose(c, silent); {
+	case conn == nil:
 		c.due = d.awake + retryAfter
-		return false
-	}
-	d.send(c, n)
-	return true
-}
-
-// choose picks the healthiest holder that has not seen the call. The views of a minority count
-// only if the majority's has no holder to offer.
-func (d *Dispatcher) choose(c *call, worst health) *node {
-	preferSecond := d.heat.second(c.slot)
-	for _, v := range d.views {
-		var best *node
-		bar := worst + 1
-		for _, i := range v.placement.Serving(c.slot) {
-			n := v.nodes[i]
-			if h := d.health(n); (h < bar || h == bar && best != nil && preferSecond) && !c.tried(n) {
-				best, bar = n, h
-			}
-		}
-		if best != nil {
-			return best
-		}
-	}
-	return nil
-}
-
-func (c *call) tried(n *node) bool {
-	for i := range placement.Copies {
-		if c.declined[i] == n || c.attempts[i].conn != nil && c.attempts[i].conn.node == n {
-			return true
-		}
+	case conn.window.load() == full:
+		d.hold(c, conn, out)
+	default:
+		d.send(c, conn)
+		return true
 	}
 	return false
 }
 
-func (d *Dispatcher) send(c *call, n *node) {
-	conn := n.main
-	if _, big := d.bigKeys[c.key]; big {
-		if n.wantsBulk = true; n.bulk != nil {
-			conn = n.bulk
+// route sends a call to one more node, in no worse health than worst, and with room in its window.
+// It reports whether there was one.
+func (d *Dispatcher) route(c *call, worst health) bool {
+	conn := d.choose(c, worst)
+	if conn == nil || conn.window.load() == full {
+		c.due = d.awake + max(retryAfter, (d.now-c.submitted)/4) // or a backlog's calls would be most of each sweep
+		return false
+	}
+	d.send(c, conn)
+	return true
+}
+
+// choose picks a holder that has not seen the call: the healthiest, and of those the first, unless another
+// relieves it. The views of a minority count only if the majority's has no holder to offer.
+func (d *Dispatcher) choose(c *call, worst health) (best *conn) {
+	_, big := d.bigKeys[c.key]
+	for _, v := range d.views {
+		bestHealth, standbys, most := worst, 0, max(maxStandbys, d.spread.nodes-1)
+		holders, divided := v.holdersOf(c.slot), 1
+		if v.placement.Copies > placement.Owners && d.near.ID == "" { // a local reader's misses must reach its own node
+			divided = min(d.spread.divided(d.now), len(holders))
+		}
+		for i, n := range holders {
+			if divided > 1 && i < divided {
+				n = holders[(i+int(c.slot))%divided]
+			}
+			h := d.health(n)
+			if h > bestHealth || c.tried(n) {
+				continue
+			}
+			conn := n.main
+			if big && n.bulk != nil {
+				conn = n.bulk
+			}
+			if best == nil || h < bestHealth {
+				best, bestHealth, standbys = conn, h, 0
+			} else if standbys++; standbys <= most && d.relieves(v, conn, best) {
+				best = conn
+			}
+			if bestHealth == healthy && (best.window.load() == light || standbys == most) {
+				break
+			}
+		}
+		if best != nil {
+			best.node.wantsBulk = best.node.wantsBulk || big
+			break
 		}
 	}
+	return best
+}
+
+// relieves reports whether a read should go to a standby, rather than to the connection that it has been offered to.
+//
+// With two copies a client talks to every node anyway. With more, reads that leave home lose their shared packets.
+// If it is the network that is slow, those packets slow it further, and every client ends up using every node.
+// So the standby must also have lately been twice as quick, unless the client has reads enough for several nodes.
+func (d *Dispatcher) relieves(v *view, standby, from *conn) bool {
+	a, b := &standby.window, &from.window
+	emptier := a.load() < b.load() || b.load() == full && a.held < b.held
+	if !emptier || v.placement.Copies <= placement.Owners || d.spread.nodes > 1 {
+		return emptier
+	}
+	standby.used = true // so that it is pinged often
+	return d.now-standby.timed < 2*pingEvery && 2*max(standby.took[0], standby.took[1]) < min(from.took[0], from.took[1])
+}
+
+func (c *call) tried(n *node) bool {
+	on := func(a *attempt) bool { return a.conn != nil && a.conn.node == n }
+	return on(&c.attempts[0]) || on(&c.attempts[1]) || c.declined[0] != nil && slices.Contains(c.declined[:], n)
+}
+
+func (d *Dispatcher) send(c *call, conn *conn) {
 	// The node gives up a little sooner than the client, so that its reason arrives in time.
 	left := c.deadline - d.now
 	get := wire.Get{
-		ID:    conn.open(c),
+		ID:    conn.open(c, d.awake),
 		Mode:  c.Mode,
-		Fills: conn.MayFill && d.options.Filler != nil && d.fills.allows(d.now),
 		Wait:  left - min(left/8, 20*time.Millisecond),
 		Key:   readOnly(c.key),
-		Token: readOnly(c.token),
+		Token: readOnly(c.token.Text),
+		Lot:   c.lot,
 	}
-	conn.out, d.unsent = wire.AppendGet(conn.out, &get), true
+	if len(conn.out) == 0 && !d.admitting {
+		d.unsent.Store(true)
+	}
+	conn.out = wire.AppendGet(conn.out, &get)
 	conn.expect(d.awake)
 	unused, _ := c.on(nil)
-	*unused = attempt{conn: conn, id: get.ID, sent: d.awake}
+	*unused = attempt{conn: conn, id: get.ID, sent: d.awake, left: d.now}
 	c.due = d.awake + d.patience(conn)
 }
 
-// patience is how long a get may go unanswered before another node is asked.
+// patience is how long a get may go unanswered before another node is asked. It grows while all
+// replies are slow: every node would otherwise look silent, and every read go to several.
 func (d *Dispatcher) patience(c *conn) time.Duration {
+	patience := d.options.HedgeAfter + max(c.roundTrip, 3*d.usualDelay)
 	if c != c.node.main {
-		return d.options.HedgeAfter + c.roundTrip + bulkPatience
+		patience += bulkPatience
 	}
-	return d.options.HedgeAfter + c.roundTrip
+	return patience
 }
 
 func (d *Dispatcher) noteSize(c *conn, key string, rowBytes int) {

@@ -2,7 +2,7 @@ package dispatch
 
 import "hash/maphash"
 
-// Reads of one key, in one mode and with one token, share a get if one turn of the loop takes them.
+// Reads of one key, in one mode and with one token, share a get if one turn takes them.
 // That get leaves after each of them began, so its answer is one that each could have had alone.
 //
 // Only a row or its absence is shared. If the leader ends in any other way, which may be due to its
@@ -24,12 +24,12 @@ func (l *leaders) forget() { l.turn++ }
 // join makes a call follow an identical one and reports true, or else remembers it as a leader.
 func (l *leaders) join(c *call) bool {
 	hash := uint64(c.slot)*3 + uint64(c.Mode)
-	if c.token != "" {
-		hash += maphash.String(l.seed, c.token)
+	if c.token.Text != "" {
+		hash += maphash.String(l.seed, c.token.Text)
 	}
 	entry := &l.table[hash%uint64(len(l.table))]
 	leader := entry.call
-	if entry.turn != l.turn || leader.key != c.key || leader.Mode != c.Mode || leader.token != c.token {
+	if entry.turn != l.turn || leader.key != c.key || leader.Mode != c.Mode || leader.token.Text != c.token.Text {
 		entry.call, entry.turn = c, l.turn
 		return false
 	}
@@ -62,6 +62,7 @@ func (d *Dispatcher) dismiss(out *endings, e ending) {
 			d.end(out, e)
 		} else if d.now < e.call.deadline {
 			e.call.refusal = nil // that was the leader's
+			// Placing it could end it, which a sweep that is under way does not expect.
 			d.route(e.call, silent)
 		}
 	}

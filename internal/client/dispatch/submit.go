@@ -1,16 +1,16 @@
 package dispatch
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wake"
 )
 
 // Receiver takes the result for keys[index]. The row is valid only during the call, which may run
@@ -19,18 +19,17 @@ type Receiver interface {
 	Receive(index int, row []byte, err error)
 }
 
-// Session is where a read gets its token, and leaves the next.
-type Session interface {
-	Token() string
-	// Advance notes that a node answered the token sent with the token next.
-	Advance(sent string, next []byte)
-}
+// ReceiverFunc is a function as a Receiver.
+type ReceiverFunc func(index int, row []byte, err error)
+
+// Receive implements Receiver.
+func (f ReceiverFunc) Receive(index int, row []byte, err error) { f(index, row, err) }
 
 // Request is what the keys of one submission have in common.
 type Request struct {
-	Mode wire.Mode
+	Mode read.Mode
 	// Session is nil for reads without one.
-	Session Session
+	Session *token.Session
 }
 
 // Submit starts a read of each key. The receiver may be called before it returns.
@@ -85,55 +84,66 @@ var waiterPool = sync.Pool{New: func() any {
 }}
 
 func (w *waiter) Receive(index int, row []byte, err error) {
-	w.results[index] = result{bytes.Clone(row), err}
+	w.results[index] = result{row, err}
 	if len(w.results) == 1 || w.missing.Add(-1) == 0 {
 		w.done <- struct{}{}
 	}
 }
 
+// submit and what it calls keep their frames small. A goroutine that was started for one read would
+// otherwise outgrow its first stack, which costs more than the rest of the call.
 func (d *Dispatcher) submit(ctx context.Context, request Request, receiver Receiver, blocks bool, keys []string) {
-	now := readClock()
-	r := read{Request: request, receiver: receiver, ctx: ctx, submitted: now, deadline: now + d.options.Timeout, blocks: blocks}
-	if deadline, ok := ctx.Deadline(); ok && deadline.Sub(processStart) < r.deadline {
+	var r query
+	r.Request, r.receiver, r.ctx, r.blocks, r.lot = request, receiver, ctx, blocks, read.DrawLot(len(keys))
+	d.begin(&r)
+	if ended := ctx.Err(); ended != nil || len(keys) == 0 || slices.ContainsFunc(keys, tooLong) {
+		d.sift(&r, keys, ended)
+	} else {
+		d.enqueue(&r, keys)
+	}
+}
+
+// begin gives a read its times and its token.
+func (d *Dispatcher) begin(r *query) {
+	r.submitted = readClock()
+	r.deadline = r.submitted + d.options.Timeout
+	if deadline, ok := r.ctx.Deadline(); ok && deadline.Sub(processStart) < r.deadline {
 		r.deadline, r.ctxDeadline = deadline.Sub(processStart), true
 	}
-	if request.Session != nil {
-		r.token = request.Session.Token()
+	if r.Session != nil {
+		r.token = r.Session.Begin()
 	}
-	ended := ctx.Err()
-	if ended != nil && errors.Is(ended, context.DeadlineExceeded) {
-		ended = fmt.Errorf("%w: %w", ErrUnavailable, ended)
-	}
-	if ended == nil && len(keys) > 0 && !slices.ContainsFunc(keys, tooLong) {
-		d.enqueue(r, keys...)
-		return
-	}
+}
+
+// sift ends the reads that cannot be made, and starts the others.
+func (d *Dispatcher) sift(r *query, keys []string, ended error) {
 	for index, key := range keys {
 		switch r.index, r.key = int32(index), key; {
 		case tooLong(key):
 			r.key = key[:32] + "..."
-			r.fail(fmt.Errorf("%w: a key may have at most %d bytes", ErrInvalid, keyspace.MaxKeyBytes))
+			d.finish(r, nil, fmt.Errorf("%w: a key may have at most %d bytes", ErrInvalid, keyspace.MaxKeyBytes), false)
 		case ended != nil:
-			r.fail(ended)
+			d.finish(r, nil, ended, false)
 		default:
-			d.enqueue(r, key)
+			d.enqueue(r, keys[index:index+1])
 		}
 	}
 }
 
 func tooLong(key string) bool { return len(key) > keyspace.MaxKeyBytes }
 
-func (d *Dispatcher) push(r *read, keys []string) error {
-	wake, err := d.inbox.push(r, keys, d.options.MaxReads)
-	if wake {
-		signal(d.wake)
-	}
-	return err
-}
-
-// failAll fails a read like r of each key, unless err is nil.
-func (r *read) failAll(keys []string, err error) {
-	for i := 0; err != nil && i < len(keys); i++ {
-		r.receiver.Receive(int(r.index)+i, nil, readError(keys[i], err))
+// enqueue starts a read like r of each key, with indexes from r's on. There must be a key.
+func (d *Dispatcher) enqueue(r *query, keys []string) {
+	switch err := d.inbox.push(r, keys, d.options.MaxReads); {
+	case err != nil:
+		for _, r.key = range keys {
+			d.finish(r, nil, err, false)
+			r.index++
+		}
+	case r.blocks:
+		d.sendWithCompany()
+	case d.due():
+		// A caller that does not wait may have more to ask, which the loop will find when it wakes.
+		wake.Up(d.wake)
 	}
 }

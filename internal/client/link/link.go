@@ -15,9 +15,10 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
-	"github.com/freshet/freshet/internal/client/rawio"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
 // ErrRejected is returned when a server answers the upgrade with an error that a retry would
@@ -34,16 +35,19 @@ const (
 
 // Options are the same for all of a client's links.
 type Options struct {
+	// Reach, if set, is how long a node's machine has to accept. The handshakes have as long as the context allows.
+	Reach    time.Duration
 	Password string
 	TLS      *tls.Config
+	// Socket, if set, is the path of the node's Unix socket. It is used in place of the address, and has no TLS.
+	Socket string
+	// Choices, if set, replaces all that with a list to try in turn, which is asked for at each dial.
+	Choices func() []Options
 }
 
 // Link is a connection that speaks package wire.
 type Link struct {
-	// MayFill says whether the node granted the right to fill.
-	MayFill bool
-
-	socket *socket
+	socket *socket.Eager
 	stream io.ReadWriter // the socket, or TLS over it
 	busy   atomic.Bool
 
@@ -53,12 +57,28 @@ type Link struct {
 }
 
 // Dial connects to a node, and returns the link with the node's view of the cluster.
-func Dial(ctx context.Context, addr string, options Options) (*Link, wire.Topology, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+func Dial(ctx context.Context, addr string, options Options) (l *Link, topology wire.Topology, err error) {
+	if options.Choices == nil {
+		return dial(ctx, addr, options)
+	}
+	for _, choice := range options.Choices() {
+		if l, topology, err = dial(ctx, addr, choice); !errors.Is(err, ErrRejected) {
+			break
+		}
+	}
+	return l, topology, err
+}
+
+func dial(ctx context.Context, addr string, options Options) (*Link, wire.Topology, error) {
+	network := "tcp"
+	if options.Socket != "" {
+		network, addr, options.TLS = "unix", options.Socket, nil
+	}
+	conn, err := (&net.Dialer{Timeout: options.Reach}).DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, wire.Topology{}, err
 	}
-	l := &Link{socket: newSocket(conn.(*net.TCPConn)), buffer: make([]byte, 0, bufferBytes)}
+	l := &Link{socket: socket.NewEager(conn, func() {}), buffer: make([]byte, 0, bufferBytes)}
 	l.stream = l.socket
 	if options.TLS != nil {
 		config := options.TLS.Clone()
@@ -76,7 +96,6 @@ func Dial(ctx context.Context, addr string, options Options) (*Link, wire.Topolo
 		l.Close()
 		return nil, wire.Topology{}, fmt.Errorf("node at %s: %w", addr, err)
 	}
-	l.socket.upgraded = true
 	return l, topology, nil
 }
 
@@ -94,11 +113,9 @@ func (l *Link) upgrade(password string) (wire.Topology, error) {
 	}
 	l.consumed = slices.Index(l.buffer, '\n') + 1
 	switch reply := string(l.buffer[:min(l.consumed, maxReplyBytes)]); {
-	case reply == wire.ReplyFill:
-		l.MayFill = true
-	case reply == wire.ReplyRead:
+	case strings.HasPrefix(reply, "+OK"):
 	case strings.HasPrefix(reply, "-WRONGPASS"), strings.HasPrefix(reply, "-NOAUTH"):
-		return wire.Topology{}, fmt.Errorf("%w: %q; set Options.Password to the read or fill secret", ErrRejected, strings.TrimSpace(reply))
+		return wire.Topology{}, fmt.Errorf("%w: %q; set Options.Password to the read secret", ErrRejected, strings.TrimSpace(reply))
 	default:
 		return wire.Topology{}, fmt.Errorf("replied %q to %s %s", strings.TrimSpace(reply), wire.Command, wire.Version)
 	}
@@ -113,21 +130,8 @@ func (l *Link) upgrade(password string) (wire.Topology, error) {
 	return wire.ParseTopology(frames[0].Body)
 }
 
-// Await waits until more has arrived. Call Receive until it has no frames first.
-func (l *Link) Await() error { return l.socket.raw.Await() }
-
-// WakeAt sets how many bytes must arrive to end an Await. If it reports true, another goroutine
-// may call Receive meanwhile to get them sooner.
-func (l *Link) WakeAt(bytes int) bool { return l.socket.raw.WakeAt(bytes) }
-
-// Receive returns the frames that have arrived, if any. They are valid until the next call.
-func (l *Link) Receive() ([]wire.Frame, error) {
-	frames, err := l.receive(bufferBytes)
-	if errors.Is(err, rawio.ErrWouldBlock) {
-		return nil, nil
-	}
-	return frames, err
-}
+// Receive waits for frames, which are valid until the next call.
+func (l *Link) Receive() ([]wire.Frame, error) { return l.receive(bufferBytes) }
 
 func (l *Link) receive(limit int) ([]wire.Frame, error) {
 	l.frames = l.frames[:0]
@@ -171,7 +175,7 @@ func (l *Link) read(size int) error {
 
 // Behind reports whether the node has sent something that this process has yet to handle. A
 // late answer is then not the node's fault.
-func (l *Link) Behind() bool { return l.socket.raw.Readable() || l.busy.Load() }
+func (l *Link) Behind() bool { return l.socket.Raw.Readable() || l.busy.Load() }
 
 // Write sends frames, or keeps a copy of them until the node reads again.
 func (l *Link) Write(frames []byte) error {
@@ -181,3 +185,11 @@ func (l *Link) Write(frames []byte) error {
 
 // Close ends the link at once, and makes Receive fail. Any goroutine may call it.
 func (l *Link) Close() { _ = l.socket.Close() }
+
+// buffered is a socket for TLS, which would make a system call for each record of 16 KiB.
+type buffered struct {
+	*socket.Eager
+	reader *bufio.Reader
+}
+
+func (b buffered) Read(p []byte) (int, error) { return b.reader.Read(p) }

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/client/link"
-	"github.com/freshet/freshet/internal/wire"
+	"github.com/freshet/freshet/internal/edge/wire"
 )
 
 // dial connects to a server that answers the upgrade with reply, and then reads nothing.
@@ -38,7 +38,7 @@ func dial(t *testing.T, reply []byte) (*link.Link, net.Conn, error) {
 	return l, server, err
 }
 
-var welcome = wire.AppendTopology([]byte(wire.ReplyRead), wire.Topology{Self: "node0"})
+var welcome = wire.AppendTopology([]byte(wire.Reply), wire.Topology{Self: "node0"})
 
 func TestWritesToANodeThatIsNotReadingReturnAndKeepTheirOrder(t *testing.T) {
 	l, server, err := dial(t, welcome)
@@ -77,8 +77,8 @@ func TestAServerThatIsNotANodeIsRefused(t *testing.T) {
 		"-ERR unknown command 'FRESHET'\r\n",
 		"HTTP/1.1 400 Bad Request\r\n",
 		strings.Repeat("x", 1000),
-		wire.ReplyRead + "\xff\xff\xff\xff\x08",
-		string(wire.AppendEmpty([]byte(wire.ReplyRead), wire.KindPong)),
+		wire.Reply + "\xff\xff\xff\xff\x08",
+		string(wire.AppendEmpty([]byte(wire.Reply), wire.KindPong)),
 	} {
 		if _, _, err := dial(t, []byte(reply)); err == nil {
 			t.Errorf("%.40q was accepted", reply)

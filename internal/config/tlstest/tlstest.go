@@ -2,9 +2,11 @@
 package tlstest
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -24,15 +26,38 @@ type Files struct{ Cert, Key string }
 // New writes a new certificate into a temporary directory.
 func New(t testing.TB) Files {
 	t.Helper()
+	return Until(t, time.Now().Add(time.Hour))
+}
+
+// Until is New for a certificate that expires at a given time.
+func Until(t testing.TB, expiry time.Time) Files {
+	t.Helper()
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return write(t, key, expiry)
+}
+
+// RSA is New with a key whose signatures are slow.
+func RSA(t testing.TB) Files {
+	t.Helper()
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return write(t, key, time.Now().Add(time.Hour))
+}
+
+func write(t testing.TB, key crypto.Signer, expiry time.Time) Files {
+	t.Helper()
 	must := func(err error) {
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	must(err)
 	template := &x509.Certificate{
-		NotAfter:    time.Now().Add(time.Hour),
+		NotAfter:    expiry,
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
 		IsCA:        true, BasicConstraintsValid: true,
 	}

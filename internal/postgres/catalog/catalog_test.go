@@ -8,12 +8,13 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/setup"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
 )
 
 const (
@@ -51,7 +52,7 @@ func connect(t testing.TB, m *pgshard.Member) *pgconn.PgConn {
 	return pgtest.Connect(t, m.TierURL).PgConn()
 }
 
-func load(t testing.TB, conn *pgconn.PgConn, spec config.Spec) *catalog.Schema {
+func load(t testing.TB, conn *pgconn.PgConn, spec config.Spec) *origin.Catalog {
 	t.Helper()
 	schema, err := catalog.Load(t.Context(), conn, spec)
 	if err != nil {
@@ -72,7 +73,7 @@ func prober(t testing.TB, conn *pgconn.PgConn, spec config.Spec) func() origin.F
 		if err != nil {
 			t.Fatal(err)
 		}
-		fingerprint, _, err := query.Parse(results[0].Rows[0])
+		fingerprint, _, err := query.Parse(postgres.Text(results[0].Rows[0]))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -93,6 +94,8 @@ func TestTheFingerprintSeesWhatTheStreamDoesNot(t *testing.T) {
 		"ALTER TABLE t ALTER more TYPE bigint",
 		"ALTER TABLE t ALTER more TYPE bigint USING more + 1",
 		"ALTER TABLE t DROP more",
+		"ALTER TABLE t RENAME status TO away; ALTER TABLE t RENAME away TO status",
+		"ALTER TABLE leaf REPLICA IDENTITY NOTHING; ALTER TABLE leaf REPLICA IDENTITY DEFAULT",
 		"ALTER TABLE t ADD brief int; ALTER TABLE t DROP brief",
 		"ALTER TABLE t RENAME TO away; ALTER TABLE away RENAME TO t",
 		"ALTER TABLE t DROP CONSTRAINT t_pkey; ALTER TABLE t ADD PRIMARY KEY (id)",
@@ -108,7 +111,7 @@ func TestTheFingerprintSeesWhatTheStreamDoesNot(t *testing.T) {
 		"CREATE TABLE leaf PARTITION OF high FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
 		"ALTER PUBLICATION freshet DROP TABLE t; ALTER PUBLICATION freshet ADD TABLE t",
 		"ALTER PUBLICATION freshet SET (publish = 'insert'); ALTER PUBLICATION freshet SET (publish = 'insert, update, delete, truncate')",
-		"ALTER PUBLICATION freshet SET TABLE t WHERE (id > 5); ALTER PUBLICATION freshet SET TABLE t",
+		"ALTER PUBLICATION freshet SET TABLE low WHERE (id > 5); ALTER PUBLICATION freshet SET TABLE t",
 		"ALTER PUBLICATION freshet RENAME TO away; ALTER PUBLICATION away RENAME TO freshet",
 		"ALTER TABLE t ENABLE ROW LEVEL SECURITY",
 		"REVOKE SELECT ON t FROM freshet",
@@ -124,8 +127,58 @@ func TestTheFingerprintSeesWhatTheStreamDoesNot(t *testing.T) {
 		if after == before {
 			t.Errorf("unnoticed: %s", change)
 		}
-		if loaded := load(t, conn, spec).Catalog().Fingerprint; loaded != after {
+		if loaded := load(t, conn, spec).Fingerprint; loaded != after {
 			t.Errorf("after %s: Load gives %x and the probe %x", change, loaded, after)
+		}
+	}
+}
+
+func TestAChangeOutdatesOnlyTheEntriesThatItCanMakeWrong(t *testing.T) {
+	t.Parallel()
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf("status", "notes", "span")
+	spec.Tables = append(spec.Tables, config.Table{Name: "bystander"})
+	install(t, primary, richSQL+"; CREATE TABLE bystander (id int PRIMARY KEY)", spec)
+	pgtest.Exec(t, primary, "ALTER PUBLICATION freshet SET (publish_via_partition_root = false); GRANT SELECT ON t TO freshet")
+	conn := connect(t, primary)
+	const nothing, absences, entries = origin.LosesNothing, origin.LosesAbsences, origin.LosesEntries
+	for _, c := range []struct {
+		change string
+		want   origin.Loss
+	}{
+		{"GRANT SELECT, UPDATE (status) ON t TO PUBLIC; GRANT SELECT ON low TO PUBLIC; GRANT USAGE ON TYPE mood TO PUBLIC", nothing},
+		{"CREATE ROLE heir; ALTER TABLE t OWNER TO heir; ALTER TABLE low OWNER TO heir; ALTER TYPE mood OWNER TO heir", nothing},
+		{"CREATE INDEX ON t (status); COMMENT ON TABLE t IS 'x'; ALTER TABLE t ALTER status SET DEFAULT 'new'", nothing},
+		{"ALTER TABLE t ALTER status TYPE varchar(20), ALTER status SET NOT NULL", nothing},
+		{"ALTER TABLE t ADD uncached int DEFAULT 1", nothing},
+		{"ALTER TABLE t DROP uncached", nothing},
+		{"ALTER TYPE mood ADD VALUE 'fair' BEFORE 'bad'", nothing},
+		{"ALTER TABLE low RENAME TO lower; ALTER TABLE lower REPLICA IDENTITY FULL", nothing},
+		{"CREATE TABLE other (id int PRIMARY KEY); ALTER PUBLICATION freshet ADD TABLE other", nothing},
+		{"CREATE TABLE top PARTITION OF t FOR VALUES FROM (200) TO (300)", absences},
+		{"REINDEX INDEX leaf_pkey", absences},
+		{"REINDEX TABLE CONCURRENTLY t", absences},
+		{"ALTER TYPE mood RENAME VALUE 'bad' TO 'poor'; ALTER TYPE mood RENAME VALUE 'poor' TO 'bad'", entries},
+		{"ALTER TYPE grade ADD VALUE 'c'", entries},
+		{"ALTER TYPE note DROP ATTRIBUTE text, ADD ATTRIBUTE text text", entries},
+		{"ALTER TABLE t ALTER status TYPE varchar(20) USING upper(status)", entries},
+		{"ALTER TABLE t DROP status, ADD status varchar(20)", entries},
+		{"ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id)", entries},
+		{"TRUNCATE leaf", entries},
+		{"ALTER TABLE t DETACH PARTITION top; ALTER TABLE t ATTACH PARTITION top FOR VALUES FROM (200) TO (300)", entries},
+		{"DROP TABLE top", entries},
+		{"ALTER PUBLICATION freshet DROP TABLE t; ALTER PUBLICATION freshet ADD TABLE t", entries},
+		// The event trigger has the table out of the publication meanwhile.
+		{"ALTER TABLE leaf REPLICA IDENTITY NOTHING; ALTER TABLE leaf REPLICA IDENTITY DEFAULT", entries},
+		{"ALTER TABLE t ENABLE ROW LEVEL SECURITY", entries},
+	} {
+		before := load(t, conn, spec).Tables
+		pgtest.Exec(t, primary, c.change)
+		after := load(t, conn, spec).Tables
+		if got, why := after[0].Outdates(&before[0]); got != c.want || before[0].Problem != "" {
+			t.Errorf("%s: loses %d (%s%s), want %d", c.change, got, why, before[0].Problem, c.want)
+		}
+		if got, why := after[1].Outdates(&before[1]); got != nothing {
+			t.Errorf("%s: another table is affected: %s", c.change, why)
 		}
 	}
 }
@@ -139,15 +192,11 @@ func TestRoutineWorkLeavesTheFingerprintAloneOnEveryMember(t *testing.T) {
 	want := probe()
 	for _, work := range []string{
 		"INSERT INTO t SELECT generate_series(0, 199); DELETE FROM t WHERE id > 5",
-		"GRANT SELECT, UPDATE (status) ON t TO PUBLIC; GRANT USAGE ON TYPE mood TO PUBLIC",
 		"VACUUM (FREEZE, ANALYZE)",
 		"VACUUM FULL pg_class, pg_type, pg_attribute, pg_enum, pg_inherits, pg_publication",
-		"CREATE INDEX ON t (status); COMMENT ON TABLE t IS 'x'; ALTER TABLE t ALTER status SET DEFAULT 'new'",
-		"REINDEX TABLE CONCURRENTLY t",
-		"ALTER TABLE t ADD uncached int",
+		"COMMENT ON TABLE t IS 'x'",
 		"CREATE TABLE other (id int); CREATE TYPE unused AS ENUM ('x')",
-		"SELECT freshet.release('{0}')",
-		setup.SQL(spec, 0, pgshard.TierRole),
+		"UPDATE freshet.shard SET epoch = epoch + 1",
 	} {
 		pgtest.Exec(t, primary, work)
 		if got := probe(); got != want {
@@ -164,11 +213,11 @@ func TestRoutineWorkLeavesTheFingerprintAloneOnEveryMember(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer walSender.Close(t.Context())
-	if got := load(t, walSender, spec).Catalog().Fingerprint; got != want || prober(t, walSender, spec)() != want {
+	if got := load(t, walSender, spec).Fingerprint; got != want || prober(t, walSender, spec)() != want {
 		t.Errorf("the replica has %x and the primary %x", got, want)
 	}
 	spec.Routing.Function = "abs"
-	if load(t, walSender, spec).Catalog().Fingerprint == want {
+	if load(t, walSender, spec).Fingerprint == want {
 		t.Error("the fingerprint does not cover the routing")
 	}
 }
@@ -181,17 +230,22 @@ func TestTheCatalogIsReadWhileATableIsLocked(t *testing.T) {
 		t.Fatal(err)
 	}
 	conn := connect(t, primary)
-	if got := load(t, conn, spec).Catalog(); got.Tables[0].Problem != "" || got.Fingerprint != prober(t, conn, spec)() {
+	if got := load(t, conn, spec); got.Tables[0].Problem != "" || got.Fingerprint != prober(t, conn, spec)() {
 		t.Errorf("got %+v", got)
 	}
 }
 
-func TestWhatTheStreamCannotVouchForIsRefusedByName(t *testing.T) {
+func TestWhatTheStreamCannotConfirmIsRefusedByName(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
 	conn := connect(t, primary)
 	rekey := func(definition string) string {
 		return "ALTER TABLE t DROP id; ALTER TABLE t ADD id " + definition
+	}
+	partitioned := func(keys string) string {
+		return `DROP TABLE t; CREATE TABLE t (id int NOT NULL, rev int NOT NULL) PARTITION BY LIST (id); CREATE TABLE part (LIKE t, ` + keys + `);
+			ALTER TABLE t ATTACH PARTITION part DEFAULT; ALTER TABLE t ADD PRIMARY KEY (id, rev);
+			GRANT SELECT ON t TO freshet; ALTER PUBLICATION freshet SET TABLE t;`
 	}
 	for _, c := range []struct {
 		change, want string
@@ -210,6 +264,11 @@ func TestWhatTheStreamCannotVouchForIsRefusedByName(t *testing.T) {
 		{change: "ALTER TABLE t ENABLE ROW LEVEL SECURITY", want: "row security"},
 		{change: "CREATE TABLE child () INHERITS (t)", want: `"child" inherits`},
 		{change: "CREATE TABLE p (LIKE t) PARTITION BY LIST (id); ALTER TABLE p ATTACH PARTITION t DEFAULT", want: "is a partition"},
+		{change: "CREATE ACCESS METHOD other TYPE TABLE HANDLER heap_tableam_handler; ALTER TABLE t SET ACCESS METHOD other", want: "not stored as a heap"},
+		{change: partitioned("PRIMARY KEY (rev, id), UNIQUE (id, rev)")},
+		{change: partitioned("PRIMARY KEY (id), UNIQUE (id, rev)"), want: `partition "part" has other columns`},
+		{change: partitioned("PRIMARY KEY (id, rev)") + "DROP EVENT TRIGGER freshet; ALTER PUBLICATION freshet ADD TABLE part WHERE (id > 0)", want: `row filter or column list for "part"`},
+		{change: partitioned("PRIMARY KEY (id, rev)") + "REVOKE SELECT ON t FROM freshet; GRANT SELECT (id, rev) ON t TO freshet", want: "which partition"},
 		{change: rekey("int"), want: "no primary key"},
 		{change: rekey("int PRIMARY KEY DEFERRABLE"), want: "deferrable"},
 		{change: rekey("numeric PRIMARY KEY"), want: "has type numeric"},
@@ -228,6 +287,10 @@ func TestWhatTheStreamCannotVouchForIsRefusedByName(t *testing.T) {
 		{change: "ALTER PUBLICATION freshet SET TABLE t (id)", want: "column list"},
 		{change: "DROP SCHEMA freshet CASCADE", want: "not set up"},
 		{change: "UPDATE freshet.shard SET format = 99", want: "upgrade the node"},
+		{change: "UPDATE freshet.shard SET format = 1", want: "too old; run the SQL"},
+		{change: "UPDATE freshet.shard SET format = 2, prefixes = '{t}'"},
+		{change: "UPDATE freshet.shard SET prefixes = '{t:0}'", want: "another routing"},
+		{change: "CREATE TYPE mood AS ENUM (); CREATE DOMAIN temper AS mood; " + rekey("temper PRIMARY KEY"), want: "domain over an enum"},
 		{change: "UPDATE freshet.shard SET buckets = 5", want: "has 5 buckets"},
 	} {
 		spec := specOf(c.columns...)
@@ -238,7 +301,7 @@ func TestWhatTheStreamCannotVouchForIsRefusedByName(t *testing.T) {
 			}
 			t.Fatal(err)
 		}
-		got := load(t, conn, spec).Catalog().Tables[0]
+		got := load(t, conn, spec).Tables[0]
 		if (got.Problem == "") != (c.want == "") || !strings.Contains(got.Problem, c.want) || (got.Plan == "") == (c.want == "") {
 			t.Errorf("after %s: got problem %q, want %q", c.change, got.Problem, c.want)
 		}
@@ -246,7 +309,7 @@ func TestWhatTheStreamCannotVouchForIsRefusedByName(t *testing.T) {
 
 	pgtest.Exec(t, primary, "CREATE DATABASE latin ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0")
 	latin := pgtest.Connect(t, primary.TierURL+"&dbname=latin").PgConn()
-	if got := load(t, latin, specOf()).Catalog().Tables[0].Problem; !strings.Contains(got, "encoding is LATIN1") {
+	if got := load(t, latin, specOf()).Tables[0].Problem; !strings.Contains(got, "encoding is LATIN1") {
 		t.Errorf("got problem %q", got)
 	}
 	if err := latin.Exec(t.Context(), catalog.Probe(specOf()).Prepare).Close(); !catalog.NotSetUp(err) {
@@ -259,7 +322,7 @@ func TestASingleShardNeedsNoRoutingForTextKeys(t *testing.T) {
 	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf()
 	spec.Shards = spec.Shards[:1]
 	install(t, primary, "CREATE TABLE t (name text PRIMARY KEY)", spec)
-	table := load(t, connect(t, primary), spec).Catalog().Tables[0]
+	table := load(t, connect(t, primary), spec).Tables[0]
 	if _, err := table.Bucket("t:ada"); err != nil {
 		t.Errorf("%v (%s)", err, table.Problem)
 	}
@@ -269,42 +332,13 @@ func TestOwnershipListsWhatAShardHasOrOnceHad(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
 	install(t, primary, plainSQL, specOf())
-	pgtest.Exec(t, primary, "SELECT freshet.release('{2}'), freshet.take('{3}', 7)")
+	pgtest.Exec(t, primary, "SELECT freshet.release('{2}'), freshet.seize('{3}', 7)")
 	got, err := catalog.LoadOwnership(t.Context(), connect(t, primary))
 	want := &origin.Ownership{Epoch: 8, Claims: []origin.Claim{
 		{Bucket: 0, Epoch: 1, Owned: true}, {Bucket: 2, Epoch: 2}, {Bucket: 3, Epoch: 8, Owned: true},
 	}}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v (%v), want %+v", got, err, want)
-	}
-}
-
-func TestABindingRefusesARelationOfAnotherShape(t *testing.T) {
-	t.Parallel()
-	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf()
-	install(t, primary, "CREATE TABLE t (id bigint PRIMARY KEY, a text, b text)", spec)
-	schema, relation := load(t, connect(t, primary), spec), pgtest.Value[uint32](t, primary, "SELECT 't'::regclass::oid")
-	id := catalog.StreamColumn{Name: "id", Type: 20, Identity: true}
-	text := func(name string) catalog.StreamColumn { return catalog.StreamColumn{Name: name, Type: 25} }
-	for name, columns := range map[string][]catalog.StreamColumn{
-		"a column less":    {id, text("a")},
-		"a column more":    {id, text("a"), text("b"), text("c")},
-		"names swapped":    {id, text("b"), text("a")},
-		"another type":     {id, text("a"), {Name: "b", Type: 17}},
-		"another identity": {{Name: "id", Type: 20}, {Name: "a", Type: 25, Identity: true}, text("b")},
-	} {
-		if _, err := schema.Bind(relation, columns); err == nil {
-			t.Errorf("%s: accepted", name)
-		}
-	}
-	bindings, err := schema.Bind(relation, []catalog.StreamColumn{id, text("a"), text("b")})
-	if err != nil {
-		t.Fatal(err)
-	}
-	tuple := [][]byte{[]byte("7"), {}, nil}
-	key, bucket, _ := bindings[0].Key(tuple)
-	if row, err := bindings[0].Row(tuple); key != "t:7" || bucket != 3 || string(row) != `{"id":7,"a":"","b":null}` {
-		t.Errorf("got %s in bucket %d: %s (%v)", key, bucket, row, err)
 	}
 }
 
@@ -336,5 +370,42 @@ func BenchmarkFingerprint(b *testing.B) {
 				probe()
 			}
 		})
+	}
+}
+
+func TestAnAddedColumnSaysWhatOldRowsHaveInIt(t *testing.T) {
+	t.Parallel()
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf()
+	install(t, primary, richSQL, spec)
+	conn := pgtest.Connect(t, primary.TierURL+"&timezone=UTC").PgConn()
+	for _, c := range []struct{ change, want string }{
+		{"ALTER TABLE t ADD a int", `,"a":null`},
+		{"ALTER TABLE t ADD b int DEFAULT 1; ALTER TABLE t ALTER b SET DEFAULT 2", `,"b":1`},
+		{"ALTER TABLE t ADD c int; ALTER TABLE t ALTER c SET DEFAULT 2", `,"c":null`},
+		{`ALTER TABLE t ADD d text DEFAULT 'NULL', ADD "e""" text DEFAULT 'a, "b"'`, `,"d":"NULL","e\"":"a, \"b\""`},
+		{`ALTER TABLE t ADD f jsonb DEFAULT '{"a": [1]}', ADD g int[] DEFAULT '{{1},{2}}'`, `,"f":{"a": [1]},"g":[[1],[2]]`},
+		{"ALTER TABLE t ADD h note DEFAULT ROW('', 'bad'), ADD i box DEFAULT '(1,1),(0,0)'", `,"h":{"text":"","mood":"bad"},"i":"(1,1),(0,0)"`},
+		{"ALTER TABLE t ADD j timestamptz DEFAULT '2024-01-01 01:00+01'", `,"j":"2024-01-01T00:00:00Z"`},
+		{"ALTER TABLE t ADD k float8 DEFAULT random()", ""},
+		{"ALTER TABLE t ADD l money DEFAULT 1", ""},
+		{"ALTER TABLE t ADD m int, DROP a", ""},
+		{"ALTER TABLE t ADD n int DEFAULT 1; CREATE TABLE top PARTITION OF t FOR VALUES FROM (200) TO (300)", ""},
+	} {
+		before := load(t, conn, spec).Tables[0]
+		pgtest.Exec(t, primary, c.change)
+		after, got := load(t, conn, spec).Tables[0], ""
+		if loss, _ := after.Outdates(&before); loss == origin.LosesColumns {
+			got = after.Added(&before)
+		} else if loss != origin.LosesEntries {
+			got = "no loss"
+		}
+		if got != c.want {
+			t.Errorf("%s: got %s, want %s", c.change, got, c.want)
+		}
+	}
+	// Old rows have values of their own in a column that is only newly cached.
+	narrow, wide := load(t, conn, specOf("status")).Tables[0], load(t, conn, specOf("status", "notes")).Tables[0]
+	if loss, _ := wide.Outdates(&narrow); loss != origin.LosesEntries {
+		t.Errorf("a wider list of columns loses %d", loss)
 	}
 }

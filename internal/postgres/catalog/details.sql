@@ -1,14 +1,29 @@
 -- The facts themselves, and details that cannot change unless a fact does.
 SELECT kind, hash, body FROM facts
 UNION ALL
+SELECT 'keys', 0, to_json(f) FROM (
+  SELECT oid, ARRAY(SELECT json_build_object('name', k.attname,
+      'at', (SELECT count(*) FROM pg_attribute WHERE attrelid = r.oid AND attnum BETWEEN 1 AND k.attnum - 1
+        AND NOT attisdropped AND attgenerated::text IN ('', (SELECT to_jsonb(p)->>'pubgencols' FROM pg_publication p WHERE pubname = 'freshet'))))
+    FROM pg_attribute k WHERE attrelid = r.oid AND attnum = ANY (r.key)) AS columns,
+    (SELECT json_object_agg(attname, attmissingval::text) FROM pg_attribute WHERE attrelid = r.oid AND atthasmissing) AS missing,
+    current_setting('server_version_num')::integer >= 180000 AND EXISTS (SELECT FROM pg_attribute, pg_publication p
+      WHERE attrelid = r.oid AND NOT attisdropped AND pubname = 'freshet' AND attgenerated::text NOT IN ('', to_jsonb(p)->>'pubgencols')) AS withheld
+  FROM relations r) f
+UNION ALL
 SELECT 'types', 0, to_json(f) FROM (
   SELECT oid, typname AS name, typtype AS kind, typbasetype AS base, ascii(typdelim::text) AS delimiter,
     CASE WHEN typoutput = 'array_out'::regproc THEN typelem END AS element,
     (SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid) AND t.oid >= 16384) AS bound,
+    ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid) AS labels,
     ARRAY(SELECT json_build_object('name', attname, 'type', atttypid) FROM pg_attribute
       WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS fields
   FROM pg_type t WHERE oid < 16384 AND typrelid = 0 OR oid IN (SELECT oid FROM used)) f
 UNION ALL
 SELECT 'database', 0, json_build_object(
   'encoding', current_setting('server_encoding'),
+  'money_digits', scale(0::money::numeric),
+  'other_currency', (SELECT min(setting) FROM pg_db_role_setting, unnest(setconfig) setting
+    WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+      AND starts_with(setting, 'lc_monetary=') AND setting <> 'lc_monetary=' || current_setting('lc_monetary')),
   'loose_collations', ARRAY(SELECT oid FROM pg_collation WHERE NOT collisdeterministic))

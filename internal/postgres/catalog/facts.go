@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/postgres"
 )
 
 //go:embed details.sql
@@ -21,6 +22,8 @@ type facts struct {
 	relations []relationFact
 	columns   []columnFact
 	published map[oid]publishedFact
+	keys      map[oid]keyFact
+	used      map[oid]usedFact
 	types     map[oid]typeFact
 	database  databaseFact
 	// shard is zero until the set-up SQL has run.
@@ -41,37 +44,67 @@ type relationFact struct {
 	// Config indexes the configured tables.
 	Config int
 	OID    oid
-	// Link is empty for the configured table itself.
-	Link          string
+	// Link is the xmin of its row in pg_inherits, and empty for the configured table itself.
+	Link string
+	// Changed is the xmin of its row in pg_class.
+	Changed       string
 	Name          string
 	Kind          string
 	Persistence   string
 	Identity      string
+	File, Method  oid
 	RowSecurity   bool `json:"row_security"`
 	Partition     bool
 	Reachable     bool
-	Key           []uint16
+	Key           []int16
+	KeyOID        oid `json:"key_oid"`
+	IndexFile     oid `json:"index_file"`
 	Deferrable    bool
 	KeyIsIdentity bool `json:"key_is_identity"`
 }
 
-// columnFact is a cached column or a key column.
+// keyFact has details of one relation's columns.
+type keyFact struct {
+	OID oid
+	// Columns are those of the primary key, in no order.
+	Columns []struct {
+		Name string
+		// At counts the columns that the stream sends before this one.
+		At int
+	}
+	// Missing has, as an array's text, the value of each column that old rows lack, unless that is NULL.
+	Missing map[string]string
+	// Withheld says that it has a generated column which is not published, on a server that minds.
+	Withheld bool
+}
+
+// columnFact is a column of a configured table. Only tableoid has a negative number.
 type columnFact struct {
 	Config    int
-	Number    uint16
+	Number    int16
 	Name      string
 	Type      oid
 	Collation oid
+	// Needed says that it is cached, or part of the key.
+	Needed    bool
 	Dropped   bool
 	Generated bool
 	Readable  bool
 }
 
 type publishedFact struct {
-	Relation oid
+	OID, Relation oid
+	// Changed is the xmin of the publication's own row.
+	Changed  string
 	Complete bool
 	ViaRoot  bool `json:"via_root"`
 	Filtered bool
+}
+
+// usedFact tells apart the versions of a user-defined type's labels or fields.
+type usedFact struct {
+	OID            oid
+	Labels, Fields []string
 }
 
 type typeFact struct {
@@ -81,6 +114,7 @@ type typeFact struct {
 	// Base, Element and Bound are the types inside a domain, an array and a user-defined range.
 	Base, Element, Bound oid
 	Delimiter            byte
+	Labels               []string
 	Fields               []struct {
 		Name string
 		Type oid
@@ -89,6 +123,10 @@ type typeFact struct {
 
 type databaseFact struct {
 	Encoding string
+	// MoneyDigits is how many decimals the database's own lc_monetary gives an amount.
+	MoneyDigits int `json:"money_digits"`
+	// OtherCurrency is a setting of lc_monetary that some roles have and others do not, if there is one.
+	OtherCurrency string `json:"other_currency"`
 	// LooseCollations are those under which different strings can be equal.
 	LooseCollations []oid `json:"loose_collations"`
 }
@@ -96,23 +134,25 @@ type databaseFact struct {
 type shardRow struct {
 	Format  int
 	Buckets int
+	// Prefixes holds each table's setup.Signature.
+	Prefixes []string
 }
 
 func readFacts(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*facts, error) {
 	// The planner expects recursion to yield many rows, and would spend longer compiling than running.
 	const noJIT = "SET LOCAL jit = off;\n"
-	rows, err := query(ctx, conn, noJIT+factsQuery(spec, shardFact)+detailsSQL)
+	rows, err := postgres.Query(ctx, conn, noJIT+factsQuery(spec, shardFact)+detailsSQL)
 	if NotSetUp(err) {
-		rows, err = query(ctx, conn, noJIT+factsQuery(spec, "")+detailsSQL)
+		rows, err = postgres.Query(ctx, conn, noJIT+factsQuery(spec, "")+detailsSQL)
 	}
 	if err != nil {
 		return nil, err
 	}
-	f := &facts{published: map[oid]publishedFact{}, types: map[oid]typeFact{}}
+	f := &facts{published: map[oid]publishedFact{}, keys: map[oid]keyFact{}, used: map[oid]usedFact{}, types: map[oid]typeFact{}}
 	for _, values := range rows {
-		hash, err := strconv.ParseInt(string(values[1]), 10, 64)
+		hash, err := strconv.ParseInt(values[1], 10, 64)
 		if err == nil {
-			err = f.add(string(values[0]), values[2])
+			err = f.add(values[0], []byte(values[2]))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", values[0], err)
@@ -125,34 +165,30 @@ func readFacts(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*fac
 func (f *facts) add(kind string, body []byte) (err error) {
 	switch kind {
 	case "relations":
-		var relation relationFact
-		err = json.Unmarshal(body, &relation)
-		f.relations = append(f.relations, relation)
+		f.relations = append(f.relations, decode[relationFact](body, &err))
 	case "columns":
-		var column columnFact
-		err = json.Unmarshal(body, &column)
-		f.columns = append(f.columns, column)
+		f.columns = append(f.columns, decode[columnFact](body, &err))
 	case "published":
-		var published publishedFact
-		err = json.Unmarshal(body, &published)
+		published := decode[publishedFact](body, &err)
 		f.published[published.Relation] = published
+	case "keys":
+		key := decode[keyFact](body, &err)
+		f.keys[key.OID] = key
+	case "used":
+		used := decode[usedFact](body, &err)
+		f.used[used.OID] = used
 	case "types":
-		var t typeFact
-		err = json.Unmarshal(body, &t)
+		t := decode[typeFact](body, &err)
 		f.types[t.OID] = t
 	case "database":
-		err = json.Unmarshal(body, &f.database)
+		f.database = decode[databaseFact](body, &err)
 	case "shard":
-		err = json.Unmarshal(body, &f.shard)
+		f.shard = decode[shardRow](body, &err)
 	}
 	return err
 }
 
-// query returns the rows of the last statement in sql.
-func query(ctx context.Context, conn *pgconn.PgConn, sql string) ([][][]byte, error) {
-	results, err := conn.Exec(ctx, sql).ReadAll()
-	if err != nil || len(results) == 0 {
-		return nil, err
-	}
-	return results[len(results)-1].Rows, nil
+func decode[Fact any](body []byte, err *error) (fact Fact) {
+	*err = json.Unmarshal(body, &fact)
+	return fact
 }

@@ -1,40 +1,38 @@
 -- Everything in the catalogs that decides what a cached row is, or whether its changes are
--- streamed. A row's xmin is included where a change and its reversal could hide writes, and
--- left out where a GRANT rewrites it. OFFSET 0 keeps each lookup a nested loop over an index.
+-- streamed. Each row's xmin is included, so that a change which was undone still shows.
+-- OFFSET 0 keeps each lookup a nested loop over an index.
 WITH RECURSIVE
   tree(config, wanted, oid, link) AS (
     SELECT w.config, w.wanted, c.oid, NULL::text
-    FROM (VALUES {{tables}}) w(config, schema, name, wanted),
+    FROM ({{tables}}) w(config, schema, name, wanted),
       LATERAL (SELECT oid FROM pg_class WHERE relname = w.name AND relnamespace = to_regnamespace(w.schema) OFFSET 0) c
     UNION ALL
     SELECT tree.config, NULL, i.inhrelid, i.xmin::text
-    FROM tree, LATERAL (SELECT inhrelid, xmin FROM pg_inherits WHERE inhparent = tree.oid OFFSET 0) i),
+    FROM tree, LATERAL (SELECT inhrelid, xmin FROM pg_inherits WHERE inhparent = tree.oid AND NOT inhdetachpending OFFSET 0) i),
   relations AS MATERIALIZED (
     SELECT tree.*, c.*, k.*
     FROM tree, LATERAL (
       SELECT relname AS name, relkind AS kind, relpersistence AS persistence, relfilenode AS file,
         relreplident AS identity, relrowsecurity AS row_security, relispartition AS partition,
-        has_schema_privilege(relnamespace, 'USAGE') AS reachable,
-        -- A rename rewrites the table's row type, and a GRANT does not.
-        (SELECT xmin FROM pg_type WHERE oid = reltype) AS named
+        relam AS method, has_schema_privilege(relnamespace, 'USAGE') AS reachable, xmin AS changed
       FROM pg_class WHERE oid = tree.oid OFFSET 0) c
     LEFT JOIN LATERAL (
       SELECT oid AS key_oid, conkey AS key, condeferrable AS deferrable,
+        (SELECT relfilenode FROM pg_class WHERE oid = conindid) AS index_file,
         c.identity = 'i' AND (SELECT indisreplident FROM pg_index WHERE indexrelid = conindid) AS key_is_identity
       FROM pg_constraint WHERE conrelid = tree.oid AND contype = 'p' OFFSET 0) k ON true),
   columns AS MATERIALIZED (
     SELECT r.config, a.*
     FROM relations r, LATERAL (
-      SELECT attnum AS number, attname AS name, atttypid AS type, atttypmod AS modifier, attcollation AS collation,
+      SELECT attnum AS number, attname AS name, atttypid AS type, attcollation AS collation, xmin AS changed,
         attisdropped AS dropped, attgenerated <> '' AS generated,
+        r.wanted IS NULL OR attname = ANY (r.wanted) OR attnum = ANY (r.key) AS needed,
         has_column_privilege(attrelid, attnum, 'SELECT') AS readable
-      FROM pg_attribute
-      WHERE attrelid = r.oid AND attnum > 0 AND (r.wanted IS NULL OR attname = ANY (r.wanted) OR attnum = ANY (r.key))
-      OFFSET 0) a
+      FROM pg_attribute WHERE attrelid = r.oid AND (attnum > 0 OR attname = 'tableoid') OFFSET 0) a
     WHERE r.link IS NULL),
   -- The user-defined types that the columns are made of. Built-in types never change.
   used(oid) AS (
-    SELECT type FROM columns WHERE type >= 16384
+    SELECT type FROM columns WHERE needed AND type >= 16384
     UNION
     SELECT d.refobjid
     FROM used, LATERAL (
@@ -49,7 +47,7 @@ WITH RECURSIVE
     UNION ALL
     SELECT 'used', hash_record_extended(f, 0), to_json(f), NULL FROM (
       SELECT oid,
-        ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = used.oid ORDER BY enumsortorder) AS labels,
+        ARRAY(SELECT oid || '.' || xmin FROM pg_enum WHERE enumtypid = used.oid ORDER BY enumsortorder) AS labels,
         ARRAY(SELECT xmin FROM pg_attribute WHERE attnum > 0
           AND attrelid = (SELECT typrelid FROM pg_type WHERE oid = used.oid) ORDER BY attnum) AS fields
       FROM used) f

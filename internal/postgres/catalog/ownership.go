@@ -8,13 +8,14 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
 )
 
 // LoadOwnership reads the shard's claims from one snapshot, in the order of their buckets.
 func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership, error) {
-	rows, err := query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned
+	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned
 		FROM freshet.shard s LEFT JOIN freshet.ownership o ON true ORDER BY o.bucket`)
 	switch {
 	case NotSetUp(err):
@@ -24,8 +25,8 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 	case len(rows) == 0:
 		return nil, errors.New("read ownership: freshet.shard is empty; " + runSetup)
 	}
-	number := func(text []byte, bits int) uint64 {
-		n, parseErr := strconv.ParseUint(string(text), 10, bits)
+	number := func(text string, bits int) uint64 {
+		n, parseErr := strconv.ParseUint(text, 10, bits)
 		if parseErr != nil {
 			err = parseErr
 		}
@@ -33,13 +34,13 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 	}
 	ownership := &origin.Ownership{Shard: keyspace.Shard(number(rows[0][0], 16)), Epoch: keyspace.Epoch(number(rows[0][1], 64))}
 	for _, values := range rows {
-		if values[2] == nil {
+		if values[2] == "" {
 			break // The shard has never had a bucket.
 		}
 		ownership.Claims = append(ownership.Claims, origin.Claim{
 			Bucket: keyspace.Bucket(number(values[2], 16)),
 			Epoch:  keyspace.Epoch(number(values[3], 64)),
-			Owned:  string(values[4]) == "t",
+			Owned:  values[4] == "t",
 		})
 	}
 	if err != nil {

@@ -7,7 +7,8 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres/fill"
 	"github.com/freshet/freshet/internal/postgres/row"
 	"github.com/freshet/freshet/internal/postgres/setup"
@@ -23,17 +24,22 @@ const (
 	logged           = "p"
 	identityNothing  = "n"
 	identityIndex    = "i"
+	identityFull     = "f"
 )
+
+// oldestFormat is that of the oldest set-up whose shards are served.
+const oldestFormat = 2
+
+// heapMethod is the oid of the built-in table access method.
+const heapMethod = 2
 
 // table is a table that can be served.
 type table struct {
-	keys keyspace.Table
-	plan fill.Plan
-	// relations holds the oids of the table and of its partitions at every depth.
-	relations []oid
-	// key is in the primary key's order, and columns in the order that encoder writes them.
+	keys      keyspace.Table
+	plan      fill.Plan
+	relations []origin.Relation
+	// key is in the primary key's order, and columns in the table's.
 	key, columns []columnFact
-	encoder      *row.Encoder
 }
 
 // checkShard reports what keeps every table of the shard from being served.
@@ -41,6 +47,8 @@ func (f *facts) checkShard(spec config.Spec) error {
 	switch {
 	case f.shard.Format == 0:
 		return errors.New("the shard is not set up; " + runSetup)
+	case f.shard.Format < oldestFormat:
+		return fmt.Errorf("the shard has set-up format %d, which is too old; %s", f.shard.Format, runSetup)
 	case f.shard.Format > setup.Format:
 		return fmt.Errorf("the shard has set-up format %d, and this node knows only %d; upgrade the node", f.shard.Format, setup.Format)
 	case f.shard.Buckets != spec.Routing.Buckets:
@@ -49,17 +57,18 @@ func (f *facts) checkShard(spec config.Spec) error {
 	return nil
 }
 
-func (f *facts) checkPublished(relation oid, name sqltext.Relation) error {
-	published, ok := f.published[relation]
+func (f *facts) checkPublished(tree []relationFact, name sqltext.Relation) error {
+	published, ok := f.published[tree[0].OID]
 	switch {
 	case !ok:
 		return fmt.Errorf("%s is not in publication %s; %s", name, setup.Publication, runSetup)
 	case !published.Complete:
 		return fmt.Errorf("publication %s leaves out some kinds of change; %s", setup.Publication, runSetup)
-	case published.Filtered:
-		return fmt.Errorf("publication %s has a row filter or column list for %s; %s", setup.Publication, name, runSetup)
-	case !published.ViaRoot:
-		return fmt.Errorf("publication %s has publish_via_partition_root off; %s", setup.Publication, runSetup)
+	}
+	for _, r := range tree {
+		if f.published[r.OID].Filtered {
+			return fmt.Errorf("publication %s has a row filter or column list for %s; %s", setup.Publication, sqltext.Identifier(r.Name), runSetup)
+		}
 	}
 	return nil
 }
@@ -77,6 +86,8 @@ func checkStorage(r relationFact) error {
 		return fmt.Errorf("%s is a partition; cache the partitioned table instead", name)
 	case r.Persistence != logged:
 		return fmt.Errorf("%s is unlogged, so its changes are not streamed; run ALTER TABLE %[1]s SET LOGGED", name)
+	case r.Kind == ordinaryTable && r.Method != heapMethod:
+		return fmt.Errorf("%s is not stored as a heap, so its changes may not be streamed; run ALTER TABLE %[1]s SET ACCESS METHOD heap", name)
 	case len(r.Key) == 0:
 		return fmt.Errorf("%s has no primary key; add one", name)
 	case r.Deferrable:
@@ -88,21 +99,19 @@ func checkStorage(r relationFact) error {
 }
 
 // table describes the configured table with the given index, or says why it cannot be served.
-func (f *facts) table(spec config.Spec, index int) (*table, error) {
+func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table, error) {
 	configured := spec.Tables[index]
-	t, name := &table{}, relationOf(configured)
+	t, name := &table{}, setup.RelationOf(configured)
 	var root relationFact
-	for _, r := range f.relations {
-		if r.Config != index {
-			continue
-		}
+	for _, r := range slices.Backward(tree) {
 		if err := checkStorage(r); err != nil {
 			return nil, err
 		}
-		if r.Link == "" {
-			root = r
+		if r.Identity == identityFull && f.keys[r.OID].Withheld {
+			return nil, fmt.Errorf("PostgreSQL rejects updates of %s, which has REPLICA IDENTITY FULL and a generated column that is not published; "+
+				"run ALTER TABLE %[1]s REPLICA IDENTITY DEFAULT", sqltext.Identifier(r.Name))
 		}
-		t.relations = append(t.relations, r.OID)
+		root = r
 	}
 	switch {
 	case f.database.Encoding != "UTF8":
@@ -114,30 +123,41 @@ func (f *facts) table(spec config.Spec, index int) (*table, error) {
 	case !root.Reachable:
 		return nil, fmt.Errorf("the tier's role may not use schema %q; %s", name.Schema, runSetup)
 	}
-	if err := cmp.Or(f.checkShard(spec), f.checkPublished(root.OID, name)); err != nil {
+	if err := cmp.Or(f.checkShard(spec), f.checkPublished(tree, name)); err != nil {
 		return nil, err
 	}
 	t.plan = fill.Plan{Relation: name, OID: uint32(root.OID), Partitioned: root.Kind == partitionedTable, Whole: len(configured.Columns) == 0}
 
-	columns, err := f.columnsOf(index)
+	columns, err := f.columnsOf(index, t.plan)
 	if err != nil {
 		return nil, err
 	}
 	if err := f.addKey(t, root.Key, columns); err != nil {
 		return nil, err
 	}
-	if err := f.addColumns(t, configured.Columns, columns); err != nil {
+	if err := cmp.Or(f.addRelations(t, tree), f.addColumns(t, configured.Columns, columns)); err != nil {
 		return nil, err
 	}
-	return t, t.addRouting(spec, configured)
+	return t, cmp.Or(t.addRouting(spec, configured), f.checkRouted(spec, configured))
+}
+
+// checkRouted reports a routing that the shard's rows have not been compared with. Format 2 records none.
+func (f *facts) checkRouted(spec config.Spec, configured config.Table) error {
+	if unsharded(spec) || f.shard.Format < setup.Format || slices.Contains(f.shard.Prefixes, setup.Signature(spec, configured)) {
+		return nil
+	}
+	return fmt.Errorf("the shard was set up with another routing for table %s, or none; correct the configuration, or %s", configured.Name, runSetup)
 }
 
 // columnsOf returns a table's cached columns and key columns, in the table's order.
-func (f *facts) columnsOf(index int) ([]columnFact, error) {
+func (f *facts) columnsOf(index int, plan fill.Plan) ([]columnFact, error) {
 	var columns []columnFact
 	for _, column := range f.columns {
 		switch {
-		case column.Config != index || column.Dropped:
+		case column.Config != index:
+		case column.Number < 0 && plan.Partitioned && !column.Readable:
+			return nil, fmt.Errorf("the tier's role may not read which partition of %s a row is in; %s", plan.Relation, runSetup)
+		case column.Number < 0 || column.Dropped || !column.Needed:
 		case column.Generated:
 			return nil, fmt.Errorf("column %q is generated, and the stream does not carry it; list the other columns under `columns`", column.Name)
 		case !column.Readable:
@@ -150,7 +170,7 @@ func (f *facts) columnsOf(index int) ([]columnFact, error) {
 	return columns, nil
 }
 
-func (f *facts) addKey(t *table, key []uint16, columns []columnFact) error {
+func (f *facts) addKey(t *table, key []int16, columns []columnFact) error {
 	for _, number := range key {
 		i := slices.IndexFunc(columns, func(c columnFact) bool { return c.Number == number })
 		if i < 0 {
@@ -164,6 +184,32 @@ func (f *facts) addKey(t *table, key []uint16, columns []columnFact) error {
 		t.keys.Key = append(t.keys.Key, kind)
 		t.plan.Key = append(t.plan.Key, fill.KeyColumn{Name: columns[i].Name, Type: kind})
 	}
+	return nil
+}
+
+// addRelations finds the key in the table and in each partition, which has columns in an order of its own.
+func (f *facts) addRelations(t *table, tree []relationFact) error {
+	var leaves []uint32
+	for _, r := range tree {
+		relation, own := origin.Relation{OID: uint32(r.OID)}, f.keys[r.OID].Columns
+		for _, column := range t.key {
+			for _, c := range own {
+				if c.Name == column.Name {
+					relation.KeyAt = append(relation.KeyAt, c.At)
+				}
+			}
+		}
+		if len(relation.KeyAt) != len(t.key) || len(own) != len(t.key) {
+			// The log names a row's old key by the partition's own primary key.
+			return fmt.Errorf("the primary key of partition %s has other columns than that of %s; drop it, and add one on the same columns",
+				sqltext.Identifier(r.Name), t.plan.Relation)
+		}
+		t.relations = append(t.relations, relation)
+		if r.Link != "" && r.Kind == ordinaryTable {
+			leaves = append(leaves, relation.OID)
+		}
+	}
+	t.plan.Leaves = fill.PackOIDs(leaves)
 	return nil
 }
 
@@ -182,23 +228,27 @@ func (f *facts) addColumns(t *table, wanted []string, columns []columnFact) erro
 			return fmt.Errorf("column %q uses %w; list the other columns under `columns`", column.Name, err)
 		}
 		t.columns = append(t.columns, column)
+		for _, id := range f.within(column.Type) {
+			if f.types[id].Kind == "c" && !slices.ContainsFunc(t.plan.Composites, func(c fill.Composite) bool { return c.OID == uint32(id) }) {
+				t.plan.Composites = append(t.plan.Composites, fill.Composite{OID: uint32(id), Fields: f.used[id].Fields})
+			}
+		}
 		t.plan.Columns = append(t.plan.Columns, fill.Column{
 			Column: row.Column{Name: column.Name, Type: rowType},
-			Number: column.Number,
+			Number: uint16(column.Number),
 			OID:    uint32(f.base(column.Type)),
 		})
 	}
-	t.encoder = t.plan.Encoder()
 	return nil
 }
 
 func (t *table) addRouting(spec config.Spec, configured config.Table) error {
 	k := &t.keys
-	k.Name, k.Routing = configured.Name, spec.Routing
+	k.Name, k.Routing = configured.Name, spec.RoutingOf(configured)
 	if configured.RouteBy != "" {
 		k.RouteColumn = slices.IndexFunc(t.key, func(c columnFact) bool { return c.Name == configured.RouteBy })
 		if k.RouteColumn < 0 {
-			return fmt.Errorf("route_by names %q, which is not in the primary key of %s", configured.RouteBy, t.plan.Relation)
+			return fmt.Errorf("route_by names %q, which is not in the primary key of %s; name a key column, or add that one to the key", configured.RouteBy, t.plan.Relation)
 		}
 	}
 	err := k.Routing.Fits(k.Key[k.RouteColumn])

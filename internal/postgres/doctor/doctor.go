@@ -15,8 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 const (
@@ -56,20 +55,15 @@ func Examine(ctx context.Context, spec config.Spec, password func(url string) st
 	shards := make([][]*member, len(spec.Shards))
 	var group errgroup.Group
 	group.SetLimit(parallelMembers)
-	for s, shard := range spec.Shards {
-		for i, configured := range shard.Members {
-			if configured.Out {
-				continue
-			}
-			m := &member{Member: configured, target: postgres.Target{
-				Spec: spec, Shard: keyspace.Shard(s), Member: i, Node: "doctor", Password: password(configured.URL),
-			}}
+	for s := range shards {
+		for _, target := range inService(spec, keyspace.Shard(s), password) {
+			m := &member{Member: target.Config(), target: target}
 			shards[s] = append(shards[s], m)
 			report.Members++
 			group.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 				defer cancel()
-				m.gather(ctx, password(configured.FillURL))
+				m.gather(ctx)
 				return nil
 			})
 		}
@@ -83,8 +77,13 @@ func Examine(ctx context.Context, spec config.Spec, password func(url string) st
 		judgeShard(report.at(fmt.Sprintf("shard %d", s)), spec, keyspace.Shard(s), members)
 	}
 	store, leads := report.at("store"), leadsOf(shards)
+	judgeTransport(store, spec)
 	judgeKeys(store, leads)
-	judgeOwnership(store, spec.Routing.Buckets, leads, len(leads) == len(shards))
+	buckets := spec.Routing.Buckets
+	if len(shards) == 1 && len(leads) == 1 && leads[0].record.Buckets == 1 {
+		buckets = 1 // the others come with the split
+	}
+	judgeOwnership(store, buckets, leads, len(leads) == len(shards))
 	if len(leads) > 1 {
 		placement(leads).check(ctx, store)
 	}

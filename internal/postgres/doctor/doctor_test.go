@@ -10,9 +10,9 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
 )
 
 // expect examines a store, which must have exactly one finding for each wanted piece of text.
@@ -44,7 +44,7 @@ func with(shard *shardtest.Shard, change func(*config.Shard)) config.Spec {
 
 func reconfigure(t *testing.T, m *pgshard.Member, setting, value string) {
 	t.Helper()
-	pgtest.Exec(t, m, set(setting, "'"+value+"'"))
+	pgtest.Exec(t, m, alterSystem(setting, "'"+value+"'"))
 	pgtest.Exec(t, m, "SELECT pg_reload_conf()")
 	shardtest.AwaitSQL(t, m, "SELECT current_setting('"+setting+"') = '"+value+"'")
 }
@@ -54,7 +54,7 @@ func TestAPlainServerIsToldWhatItLacks(t *testing.T) {
 	shard := shardtest.Start(t, pgtest.Options{Settings: map[string]string{
 		"wal_level": "replica", "max_wal_senders": "4", "max_slot_wal_keep_size": "-1",
 	}})
-	settings := []string{"fault: shard 0 member s0m0: wal_level is replica", "SET max_wal_senders = 8", "max_slot_wal_keep_size is unlimited"}
+	settings := []string{"fault: shard 0 member s0m0: wal_level is replica", "SET max_wal_senders = 10", "max_slot_wal_keep_size is unlimited"}
 	expect(t, shard.Spec, append(settings, "there is no table")...)
 	shard.Exec(shardtest.Trips)
 	expect(t, shard.Spec, append(settings, "freshet setup")...)
@@ -92,12 +92,20 @@ func TestSynchronousSettingsAreHeldToTheDeclaredAcks(t *testing.T) {
 		reconfigure(t, primary, "synchronous_standby_names", names)
 		expect(t, shard.Spec, want)
 	}
-	pgtest.Exec(t, primary, set("synchronous_standby_names", quorumSetting(shard.Spec.Shards[0])))
+	pgtest.Exec(t, primary, alterSystem("synchronous_standby_names", quorumSetting(shard.Spec.Shards[0])))
 	reconfigure(t, primary, "synchronous_commit", "remote_write")
 	expect(t, shard.Spec, "synchronous_commit is remote_write on s0m0")
 	reconfigure(t, shard.Members[1], "hot_standby_feedback", "off")
 	expect(t, with(shard, func(s *config.Shard) { s.Acks = config.AcksPrimary }),
 		"another value of acks", "s0m1: hot_standby_feedback is off")
+}
+
+func TestAPrimaryThatWaitsForReplicasNeedsOneListed(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+	expect(t, with(shard, func(s *config.Shard) { s.Acks, s.Members = config.AcksPrimary, s.Members[:1] }),
+		"fault: shard 0: s0m0 waits for synchronous replicas, and none is a member",
+		"another value of acks", "more standbys than", "more standbys than")
 }
 
 func TestMembersMustBeTheServersOfOneShard(t *testing.T) {
@@ -184,10 +192,10 @@ func TestEveryBucketNeedsExactlyOneOwner(t *testing.T) {
 	shards[0].Exec("SELECT freshet.release('{2,4}')")
 	gap := expect(t, spec, "shard 0 has released, and no shard has taken, 2 buckets")
 	_, fix, _ := strings.Cut(gap.Findings[0].Fix, ": ")
-	shards[1].Exec(fix)
+	shards[0].Exec(fix)
 	expect(t, spec)
 
-	shards[0].Exec("SELECT freshet.take('{1}', 9)")
+	shards[0].Exec("SELECT freshet.seize('{1}', 9)")
 	expect(t, spec, "shards 1 and 0 both own 1 bucket")
 	shards[1].Exec("SELECT freshet.release('{1}'); ALTER TABLE trips ALTER id TYPE int")
 	expect(t, spec, "the primary key of table trips differs between shards 0 and 1")

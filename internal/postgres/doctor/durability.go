@@ -12,8 +12,10 @@ import (
 // judgeDurability compares how the shard commits with the acks declared for it.
 func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member) {
 	quorum := shard.Acks == config.AcksQuorum
-	inService := func(name string) bool {
-		return slices.ContainsFunc(shard.Members, func(m config.Member) bool { return !m.Out && strings.EqualFold(m.Name, name) })
+	// Its stream shows commits that no client can see yet, and only a replica can tell when they can.
+	if len(shard.Members) == 1 && len(lead.sample.SyncStandbys) > 0 {
+		n.add(Fault, lead.Name+" waits for synchronous replicas, and none is a member, so its changes cannot be followed and nothing is cached",
+			"list its replicas under members")
 	}
 
 	for _, m := range probed {
@@ -22,9 +24,10 @@ func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member
 		if m == lead {
 			severity = Fault
 		}
-		fix := "on " + m.Name + ": " + set("synchronous_standby_names", quorumSetting(shard)) + reload
-		switch stranger := slices.IndexFunc(names, func(name string) bool { return !inService(name) }); {
-		case slices.Contains(names, "*") && m != lead: // where Patroni's strict mode leaves it
+		fix := m.server.remedy("on "+m.Name+": "+m.server.set("synchronous_standby_names", quorumSetting(shard)),
+			"patronictl edit-config --set synchronous_mode=true --set synchronous_mode_strict=true, and wait until patronictl list shows a synchronous replica")
+		switch stranger := slices.IndexFunc(names, func(name string) bool { return !shard.InService(name) }); {
+		case m != lead && (m.server.Patroni || slices.Contains(names, "*")): // the promotion will replace it
 		case slices.Contains(names, "*"):
 			if !quorum {
 				severity = Warning
@@ -39,7 +42,7 @@ func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member
 		}
 		if value := m.server.Settings["synchronous_commit"]; !durable(value, quorum) {
 			n.add(severity, fmt.Sprintf("synchronous_commit is %s on %s, so commits are not as durable as acks: %s declares", value, m.Name, shard.Acks),
-				"on "+m.Name+": "+set("synchronous_commit", "on")+reload)
+				"on "+m.Name+": "+m.server.set("synchronous_commit", "on"))
 		}
 	}
 
@@ -51,7 +54,7 @@ func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member
 	}
 	for _, m := range probed {
 		for _, standby := range m.server.Standbys {
-			if !inService(standby) && len(m.server.Standbys) > len(shard.Members)-1 {
+			if !shard.InService(standby) && len(m.server.Standbys) > len(shard.Members)-1 {
 				n.warn(fmt.Sprintf("%s has more standbys than the shard has replicas, %q among them; the tier would not notice its promotion", m.Name, standby),
 					"add it to members, unless it is a backup or is never promoted")
 			}

@@ -9,12 +9,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/probe"
 )
-
-const oldestVersion = 16_0000
 
 // member is what could be learned about one member. Each step is taken only if the one before allows.
 type member struct {
@@ -41,16 +39,24 @@ type server struct {
 	// ManyHosts says that the URL lists more than one server.
 	ManyHosts bool `json:"-"`
 
-	PID      uint32 `json:"pid"`
-	Version  int    `json:"version"`
-	Instance string `json:"instance"`
-	Replica  bool   `json:"replica"`
+	PID      uint32           `json:"pid"`
+	Version  postgres.Release `json:"version"`
+	Instance string           `json:"instance"`
+	Replica  bool             `json:"replica"`
 
 	Role        string `json:"role"`
 	Superuser   bool   `json:"superuser"`
 	Replication bool   `json:"replication"`
 
 	Settings map[string]string `json:"settings"`
+	// Patroni says that the server was started as Patroni starts it, which then owns its settings.
+	Patroni bool `json:"patroni"`
+	// Scope is cluster_name, which Patroni sets to its own.
+	Scope string `json:"scope"`
+	// Hidden lists the set-up's tables that have row security.
+	Hidden []string `json:"hidden"`
+	// ViaRoot says that the publication hides which partition a change is to.
+	ViaRoot bool `json:"via_root"`
 	// FreeSenders and FreeSlots count those that the tier holds as free.
 	FreeSenders int `json:"free_senders"`
 	FreeSlots   int `json:"free_slots"`
@@ -74,8 +80,9 @@ type table struct {
 }
 
 type shardRecord struct {
-	Format int  `json:"format"`
-	Quorum bool `json:"quorum"`
+	Format  int  `json:"format"`
+	Quorum  bool `json:"quorum"`
+	Buckets int  `json:"buckets"`
 }
 
 // serverSQL must work for any role, through a pooler, and on versions too old for the tier.
@@ -88,6 +95,11 @@ const serverSQL = `SELECT json_build_object(
   'settings', (SELECT json_object_agg(name, setting) FROM pg_settings WHERE name IN (
     'wal_level', 'fsync', 'hot_standby_feedback', 'primary_slot_name', 'max_slot_wal_keep_size', 'max_wal_senders',
     'max_replication_slots', 'recovery_min_apply_delay', 'synchronous_commit', 'synchronous_standby_names')),
+  'scope', current_setting('cluster_name'),
+  'patroni', (SELECT count(*) = 2 FROM pg_settings WHERE name IN ('cluster_name', 'wal_log_hints') AND source = 'command line'),
+  'hidden', (SELECT json_agg('freshet.' || relname) FROM pg_class WHERE relnamespace = to_regnamespace('freshet') AND relrowsecurity),
+  'via_root', EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
+    WHERE pubname = 'freshet' AND pubviaroot AND relkind = 'p'),
   'free_senders', current_setting('max_wal_senders')::int
     - (SELECT count(*) FROM pg_stat_replication WHERE application_name NOT LIKE 'freshet:%'),
   'free_slots', current_setting('max_replication_slots')::int
@@ -105,35 +117,35 @@ const serverSQL = `SELECT json_build_object(
     WHERE pubname = 'freshet')
 ) FROM pg_roles WHERE rolname = current_user`
 
-func (m *member) gather(ctx context.Context, fillPassword string) {
+func (m *member) gather(ctx context.Context) {
 	if m.server, m.serverErr = describe(ctx, m.target, m.URL); m.serverErr != nil {
 		return
 	}
 	if m.FillURL != "" && m.FillURL != m.URL {
-		filler := m.target
-		filler.Password = fillPassword
 		m.fill = new(server)
-		*m.fill, m.fillErr = describe(ctx, filler, m.FillURL)
+		*m.fill, m.fillErr = describe(ctx, m.target, m.FillURL)
 	}
-	if m.server.Pooled || m.server.Version < oldestVersion || !m.server.mayReplicate() {
+	if m.server.Pooled || m.server.Version.Check() != nil {
 		return
 	}
 
 	prober := probe.New(m.target)
 	defer prober.Close()
 	sample, err := prober.Probe(ctx, origin.Locks{})
-	if m.sampleErr = err; err != nil {
+	if err != nil {
+		if m.server.Superuser || m.server.Replication {
+			m.sampleErr = err // otherwise the role is the finding
+		}
 		return
 	}
-	m.sample = &sample
+	// A managed service may allow replication by other means than the role's attribute.
+	m.sample, m.server.Replication = &sample, true
 	if m.server.Replica {
 		m.scoutErr = tryScout(ctx, m.target)
 	}
 	// A shard without this record has a problem on every table, which is reported as such.
 	m.record, _ = readRecord(ctx, m.target)
 }
-
-func (s server) mayReplicate() bool { return s.Superuser || s.Replication }
 
 // describe connects with none of the tier's settings, which a pooler would refuse.
 func describe(ctx context.Context, target postgres.Target, url string) (server, error) {
@@ -142,7 +154,7 @@ func describe(ctx context.Context, target postgres.Target, url string) (server, 
 		return server{}, err
 	}
 	cfg.RuntimeParams["application_name"] = target.ApplicationName(postgres.Doctor)
-	conn, err := pgconn.ConnectConfig(ctx, cfg)
+	conn, err := postgres.Dial(ctx, cfg)
 	if err != nil {
 		return server{}, err
 	}
@@ -160,7 +172,7 @@ func describe(ctx context.Context, target postgres.Target, url string) (server, 
 }
 
 func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, error) {
-	conn, err := target.Connect(ctx, postgres.Session{Purpose: postgres.Doctor})
+	conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor})
 	if err != nil {
 		return nil, err
 	}

@@ -5,26 +5,26 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/freshet/freshet/internal/postgres"
 )
 
 // What the tier may hold on one member while a shard changes keepers and four nodes keep it.
 const (
-	neededSenders = 8 // a probe and a stream each
-	neededScouts  = 2 // senders, on a replica only
-	neededSlots   = 6 // a stream each, and two nudges
+	neededSenders = 10 // a probe and a stream each, and two for scouts and redials
+	neededSlots   = 6  // a stream each, and two to force records
 	// One keeper needs a probe and a stream, and a slot for the stream.
 	fewestSenders, fewestSlots = 2, 1
 )
 
 func judgeMember(n notes, m *member) {
 	s := m.server
+	release, unfit := errors.AsType[postgres.UnfitRelease](s.Version.Check())
 	switch {
 	case m.serverErr != nil:
-		n.fault("cannot connect: "+m.serverErr.Error(), connectionFix(m.serverErr, "url"))
+		n.fault(m.serverErr.Error(), connectionFix(m.serverErr, "url"))
 		return
-	case s.Version < oldestVersion:
-		n.fault(fmt.Sprintf("runs PostgreSQL %d", s.Version/1_0000), "upgrade to PostgreSQL 16 or newer")
+	case unfit:
+		n.fault(release.Problem(), release.Fix())
 		return
 	case s.Pooled:
 		n.fault("url goes through a connection pooler, which hides the session that streams, probes and holds the budget lock",
@@ -38,7 +38,7 @@ func judgeMember(n notes, m *member) {
 
 	switch {
 	case m.fillErr != nil:
-		n.fault("cannot connect to fill_url: "+m.fillErr.Error(), connectionFix(m.fillErr, "fill_url"))
+		n.fault("fill_url: "+m.fillErr.Error(), connectionFix(m.fillErr, "fill_url"))
 	case m.fill != nil && (m.fill.Instance != s.Instance || m.fill.ManyHosts):
 		n.fault("fill_url reaches another server or database than url",
 			"point fill_url at this member alone, not at a load balancer, or remove it")
@@ -49,11 +49,9 @@ func judgeMember(n notes, m *member) {
 }
 
 func connectionFix(err error, setting string) string {
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok {
-		return "check the host, port and sslmode in " + setting + ", and that the server is running; mark the member out if it is gone for good"
-	}
-	switch failure.Code {
+	switch postgres.SQLState(err) {
+	case "":
+		return "check the host, port and sslmode in " + setting + ", and that the server is running; if it will not be promoted, freshet member out SHARD MEMBER ends the wait for it"
 	case "28P01": // invalid_password, which is also all that the server says of a role that does not exist
 		return `run the output of freshet setup if the role is missing, set its password with \password in psql, and give that in database.password`
 	case "28000": // invalid_authorization_specification
@@ -77,7 +75,8 @@ func judgeRole(n notes, s server) {
 			"connect as the role that freshet setup creates")
 		return
 	case !s.Replication:
-		n.fault("role "+s.Role+" may not open replication connections", "on the primary: ALTER ROLE "+s.Role+" REPLICATION")
+		n.fault("role "+s.Role+" may not open replication connections",
+			"on the primary: ALTER ROLE "+s.Role+" REPLICATION; or on RDS, GRANT rds_replication TO "+s.Role)
 	}
 	for _, t := range s.Published {
 		if t.Writable && !s.Replica {
@@ -89,35 +88,31 @@ func judgeRole(n notes, s server) {
 
 func judgeSettings(n notes, s server) {
 	if level := s.Settings["wal_level"]; level != "logical" {
-		n.fault("wal_level is "+level+", so changes cannot be streamed", set("wal_level", "logical")+restart)
+		n.fault("wal_level is "+level+", so changes cannot be streamed", s.setAndRestart("wal_level", "logical"))
 	}
 	if s.Settings["fsync"] != "on" {
-		n.warn("fsync is off, so a power loss can undo writes that the cache has served", set("fsync", "on")+reload)
+		n.warn("fsync is off, so a power loss can undo writes that the cache has served", s.set("fsync", "on"))
 	}
-	senders := neededSenders
-	if s.Replica {
-		senders += neededScouts
-	}
-	judgeRoom(n, s, "max_wal_senders", s.FreeSenders, fewestSenders, senders)
+	judgeRoom(n, s, "max_wal_senders", s.FreeSenders, fewestSenders, neededSenders)
 	judgeRoom(n, s, "max_replication_slots", s.FreeSlots, fewestSlots, neededSlots)
 	if s.Settings["max_slot_wal_keep_size"] == "-1" {
 		n.warn("max_slot_wal_keep_size is unlimited, so the server has no limit of its own on the WAL that a slot holds",
-			set("max_slot_wal_keep_size", "'10GB'")+" (or what the disk can spare)"+reload)
+			s.set("max_slot_wal_keep_size", "'10GB'")+", or to what the disk can spare")
 	}
 	if !s.Replica {
 		return
 	}
 	if s.Settings["hot_standby_feedback"] != "on" {
 		n.warn("hot_standby_feedback is off, so a vacuum on the primary can end this replica's stream and cancel fills",
-			set("hot_standby_feedback", "on")+reload)
+			s.set("hot_standby_feedback", "on"))
 	}
 	if slot, shown := s.Settings["primary_slot_name"]; shown && slot == "" {
 		n.warn("this replica follows its primary without a slot, so its stream can end whenever it reconnects",
-			"create a physical slot on the primary, and name it in this replica's primary_slot_name")
+			s.remedy("create a physical slot on the primary, and name it in this replica's primary_slot_name", "patronictl edit-config --set postgresql.use_slots=true"))
 	}
 	if delay := s.Settings["recovery_min_apply_delay"]; delay != "0" {
 		n.warn("this replica applies commits "+delay+" ms late, which holds up its stream and its fills",
-			set("recovery_min_apply_delay", "0")+reload+", or mark the member out if it is never promoted")
+			"remove recovery_min_apply_delay from its settings, or mark the member out if it is never promoted")
 	}
 }
 
@@ -131,12 +126,26 @@ func judgeRoom(n notes, s server, setting string, free, fewest, needed int) {
 	}
 	limit, _ := strconv.Atoi(s.Settings[setting]) // the server has checked it
 	n.add(severity, fmt.Sprintf("%s leaves room for %d, and the tier uses up to %d", setting, free, needed),
-		set(setting, strconv.Itoa(limit+needed-free))+restart+", replicas first")
+		s.setAndRestart(setting, strconv.Itoa(limit+needed-free))+", replicas first")
 }
 
-const (
-	restart = " and restart PostgreSQL"
-	reload  = " and SELECT pg_reload_conf()"
-)
+// remedy chooses how to change a setting. Patroni would override ALTER SYSTEM, or be thwarted by it.
+func (s server) remedy(plain, patroni string) string {
+	if s.Patroni {
+		return patroni
+	}
+	return plain
+}
 
-func set(setting, value string) string { return "ALTER SYSTEM SET " + setting + " = " + value }
+func (s server) set(setting, value string) string {
+	return s.remedy(alterSystem(setting, value)+" and SELECT pg_reload_conf()", editConfig(setting, value))
+}
+
+func (s server) setAndRestart(setting, value string) string {
+	return s.remedy(alterSystem(setting, value)+" and restart PostgreSQL", editConfig(setting, value)+" and patronictl restart")
+}
+
+func alterSystem(setting, value string) string { return "ALTER SYSTEM SET " + setting + " = " + value }
+func editConfig(setting, value string) string {
+	return "patronictl edit-config --pg " + setting + "=" + value
+}

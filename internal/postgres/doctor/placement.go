@@ -9,8 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/fill"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
@@ -53,7 +52,7 @@ type connections map[*member]*pgconn.PgConn
 func (c connections) query(ctx context.Context, m *member, sql string) ([][]string, error) {
 	if c[m] == nil || c[m].IsClosed() {
 		// One connection may lie idle while others wait for slow members.
-		conn, err := m.target.Connect(ctx, postgres.Session{Purpose: postgres.Doctor, Settings: map[string]string{"idle_session_timeout": "1min"}})
+		conn, err := m.target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor, Settings: map[string]string{"idle_session_timeout": "1min"}})
 		if err != nil {
 			return nil, err
 		}
@@ -80,11 +79,11 @@ func (p placement) misplaced(ctx context.Context, conns connections, lead *membe
 	sought := 0
 	for _, row := range rows {
 		key, bucket, unreadable := table.Format(row)
-		if _, had := lead.claim(bucket); unreadable != nil || had {
+		if _, had := lead.sample.Ownership.Claim(bucket); unreadable != nil || had {
 			continue
 		}
 		at := slices.IndexFunc(p, func(m *member) bool {
-			claim, _ := m.claim(bucket)
+			claim, _ := m.sample.Ownership.Claim(bucket)
 			return claim.Owned
 		})
 		if sought++; at < 0 || sought > soughtRows {
@@ -104,23 +103,14 @@ func (p placement) misplaced(ctx context.Context, conns connections, lead *membe
 	return "", nil, err
 }
 
-func (m *member) claim(bucket keyspace.Bucket) (origin.Claim, bool) {
-	for _, claim := range m.sample.Ownership.Claims {
-		if claim.Bucket == bucket {
-			return claim, true
-		}
-	}
-	return origin.Claim{}, false
-}
-
 // selectKeys runs a query that is built from a table's key columns, and a statement that selects them.
 func (m *member) selectKeys(ctx context.Context, conns connections, name string, build func(columns []string, selection string) string) ([][]string, error) {
-	at := slices.IndexFunc(m.sample.Catalog.Tables, func(t origin.Table) bool { return t.Name == name && t.Problem == "" })
-	if at < 0 {
+	table := m.sample.Catalog.Table(name)
+	if table == nil || table.Problem != "" {
 		return nil, fmt.Errorf("shard %d cannot serve it", m.target.Shard)
 	}
 	var plan fill.Plan
-	if err := json.Unmarshal([]byte(m.sample.Catalog.Tables[at].Plan), &plan); err != nil {
+	if err := json.Unmarshal([]byte(table.Plan), &plan); err != nil {
 		return nil, err
 	}
 	var columns []string

@@ -4,11 +4,11 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/setup"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
 )
 
 // twoShards caches a table that both have, by modulo.
@@ -38,6 +38,6 @@ func TestRowsMustBeWhereTheRoutingLooks(t *testing.T) {
 
 	// Bucket 0 moves, and its old rows stay behind while the new shard deletes them.
 	shards[0].Exec("SELECT freshet.release('{0}')")
-	shards[1].Exec("SELECT freshet.take('{0}', 2)")
+	shards[1].Exec("SELECT freshet.seize('{0}', 2)")
 	expect(t, spec)
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/setup"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
@@ -26,6 +26,7 @@ func judgeShard(n notes, spec config.Spec, shard keyspace.Shard, members []*memb
 	}
 	judgeSetUp(n, spec, shard, lead)
 	judgeDurability(n, spec.Shards[shard], lead, probed)
+	suggestPatroni(n, spec.Shards[shard], lead)
 }
 
 // leading returns the probed member whose word counts: the primary of the newest timeline if possible.
@@ -71,6 +72,10 @@ func judgePlace(n notes, m, lead *member, earlier []*member) {
 
 func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member) {
 	rerun := fmt.Sprintf("run the output of freshet setup --shard %d on the primary", shard)
+	if hidden := lead.server.Hidden; len(hidden) > 0 {
+		n.fault("row security hides "+strings.Join(hidden, " and ")+" from the cache and from writers", rerun+", which turns that off")
+		return // all else would look as if there were no set-up
+	}
 	for _, t := range lead.sample.Catalog.Tables {
 		if t.Problem != "" {
 			// A table's problem ends with its fix.
@@ -80,7 +85,7 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member) {
 	}
 	for _, published := range lead.server.Published {
 		if name := published.relation(); published.Schema != "freshet" && !slices.ContainsFunc(spec.Tables, func(t config.Table) bool {
-			return sqltext.ParseRelation(cmp.Or(t.Relation, t.Name)) == name
+			return setup.RelationOf(t) == name
 		}) {
 			n.warn(fmt.Sprintf("%s is published but not cached, so its changes are streamed for nothing", name), rerun)
 		}
@@ -94,7 +99,13 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member) {
 		n.fault(fmt.Sprintf("this database was set up as shard %d", actual), "list the shards in the order of their numbers")
 	}
 	if record.Format < setup.Format {
-		n.warn("its set-up is from an older release, whose tokens and moves are less safe", rerun)
+		n.warn("its set-up is from an older release, which checks neither moves nor the keys of tokens", rerun)
+	}
+	if record.Buckets == 1 && spec.Routing.Buckets > 1 && len(spec.Shards) == 1 {
+		n.warn("its one bucket has yet to be split as routing says", "once the nodes have this file, "+rerun+", with PGOPTIONS='-c freshet.nodes_ready=on'")
+	}
+	if lead.server.ViaRoot {
+		n.warn("the publication has publish_via_partition_root on, so each write to a partitioned table costs a fill", rerun)
 	}
 	if record.Quorum != (spec.Shards[shard].Acks == config.AcksQuorum) {
 		n.warn("it was set up with another value of acks, which freshet.token goes by", rerun)

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // firstEpoch is that of the claims that the set-up SQL makes.
@@ -16,7 +16,7 @@ const firstEpoch = 1
 // leadsOf returns the leading member of each shard that has one and is set up.
 func leadsOf(shards [][]*member) (leads []*member) {
 	for _, members := range shards {
-		if lead := leading(members); lead != nil && lead.record != nil {
+		if lead := leading(members); lead != nil && lead.record != nil && len(lead.server.Hidden) == 0 {
 			leads = append(leads, lead)
 		}
 	}
@@ -72,18 +72,18 @@ func judgeOwnership(n notes, buckets int, leads []*member, complete bool) {
 				"set routing.initial_shards to the number that the store began with; on the shard that was added, DROP SCHEMA freshet CASCADE and set it up again"}
 		case len(owners) > 1:
 			t = trouble{fmt.Sprintf("shards %d and %d both own", owners[1].shard, owners[0].shard),
-				fmt.Sprintf("on the shard that should not have the rows (%d has the older claim): SELECT freshet.release(BUCKETS); then pass the result to freshet.take on the other", owners[1].shard)}
+				fmt.Sprintf("on the shard that should not have the rows (%d has the older claim): SELECT freshet.release(BUCKETS)", owners[1].shard)}
 		case len(owners) == 1 && owners[0].Epoch < all[0].Epoch:
 			t = trouble{fmt.Sprintf("shard %d's claim is older than shard %d's release of", owners[0].shard, all[0].shard),
-				fmt.Sprintf("on shard %d: SELECT freshet.take(BUCKETS, %d)", owners[0].shard, all[0].Epoch)}
+				fmt.Sprintf("if shard %d has the latest rows, there: SELECT freshet.seize(BUCKETS, %d)", owners[0].shard, all[0].Epoch)}
 		case len(owners) == 1 || !complete:
 			continue
 		case len(all) > 0:
 			t = trouble{fmt.Sprintf("shard %d has released, and no shard has taken,", all[0].shard),
-				fmt.Sprintf("once freshet.release returns an epoch, on the shard that has the rows: SELECT freshet.take(BUCKETS, %d)", all[0].Epoch)}
+				fmt.Sprintf("pass what freshet.release returns on shard %d to freshet.take on the new shard; or to abandon the move, on shard %[1]d: SELECT freshet.seize(BUCKETS)", all[0].shard)}
 		default:
 			t = trouble{"no shard has ever owned",
-				"list every shard in the configuration; or, on the shard that has the rows: SELECT freshet.take(BUCKETS, 1)"}
+				"list every shard in the configuration; or, on the shard that has the rows: SELECT freshet.seize(BUCKETS)"}
 		}
 		if affected[t] == nil {
 			troubles = append(troubles, t)

@@ -1,30 +1,31 @@
 package fill
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/row"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
-	"github.com/freshet/freshet/internal/wal"
 )
 
-// One round trip is beforeSQL, a lookup for each lease, and afterSQL. The bounds need statements
-// of their own, because a statement takes its snapshot before it evaluates anything. A server
-// can only go from replica to primary, so it was a primary throughout if it was one before, and a
-// replica throughout if it still is after its positions have been read.
+// One round trip is beforeSQL, a lookup for each lease, and afterSQL. The first and last read the LSNs that bound the
+// lookups' snapshots. They must be statements of their own, because a statement takes its snapshot before it evaluates anything.
+//
+// They also read the role. A server only ever goes from replica to primary. So it was a primary throughout if it was
+// one at the start, and a replica throughout if it still is at the end.
 const (
 	beforeSQL = `SELECT pg_is_in_recovery(),
-	CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, ` + sqltext.Booted
+	CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() END, ` + sqltext.Booted
 	afterSQL = `SELECT CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_insert_lsn() END,
 	pg_last_wal_replay_lsn(), pg_last_wal_receive_lsn(), pg_is_in_recovery()`
 )
@@ -34,6 +35,7 @@ var (
 	errVoid    = errors.New("the permit ended before the member ran the query")
 	errRole    = errors.New("the member does not have the role that the lease expects")
 	errServer  = errors.New("this is not the server that was probed; fill_url must lead to the same server as url, with no load balancer")
+	errFields  = errors.New("a composite type has changed since the lease was granted")
 	errReply   = errors.New("the member's reply is not in the expected form")
 
 	allBinary = []int16{pgproto3.BinaryFormat}
@@ -42,13 +44,14 @@ var (
 // bounds is what a member said of itself around a batch's lookups.
 type bounds struct {
 	primary, replica bool
+	sameFields       bool
 	booted           origin.ServerTime
 	lower, upper     wal.LSN
 }
 
-// run fills leases that share a task, and calls each one's done.
+// run fills leases that share a plan, and calls each one's done.
 func (c *conn) run(jobs []job) {
-	l, err := c.lookup(taskOf(jobs[0].lease))
+	l, err := c.lookup(jobs[0].lease.Plan)
 	if err != nil {
 		failAll(jobs, err)
 		return
@@ -56,36 +59,24 @@ func (c *conn) run(jobs []job) {
 	jobs, expired := splitExpired(jobs, clock.Now())
 	defer failAll(expired, errExpired) // Afterwards, as nothing may delay the query now.
 
-	batch := &pgconn.Batch{}
-	if c.pooled {
-		c.add(batch, "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY", nil, nil, nil)
-		c.add(batch, transactionSettings, nil, nil, nil)
-	}
-	c.add(batch, beforeSQL, nil, nil, allBinary)
-	sent := jobs[:0]
+	sent, parameters := jobs[:0], make([][][]byte, 0, len(jobs))
 	for _, j := range jobs {
-		parameters, err := l.parameters(j.lease)
-		if err != nil {
-			go j.done(failed(err))
-			continue
+		if values, err := l.parameters(j.lease); err != nil {
+			j.done(failed(err))
+		} else {
+			sent, parameters = append(sent, j), append(parameters, values)
 		}
-		c.add(batch, l.sql, parameters, l.formats, nil)
-		sent = append(sent, j)
 	}
 	if len(sent) == 0 {
 		return
 	}
-	c.add(batch, afterSQL, nil, nil, allBinary)
-	if c.pooled {
-		c.add(batch, "COMMIT", nil, nil, nil)
-	}
 
 	fills := make([]origin.Fill, len(sent))
-	b, err := c.exchange(batch, l, fills)
+	b, err := c.exchange(l, parameters, fills)
 	for i, j := range sent {
 		switch fill := fills[i]; {
 		case err != nil && fill.Outcome == origin.TooLarge:
-			j.done(fill) // It has no bounds, but another attempt would only end the same way.
+			j.done(fill) // It has no upper bound, but another attempt would only end the same way.
 		case err != nil:
 			j.done(failed(err))
 		case j.lease.Booted != 0 && j.lease.Booted != b.booted:
@@ -93,6 +84,8 @@ func (c *conn) run(jobs []job) {
 			c.broken = true // the next connection may be luckier
 		case j.lease.Primary && !b.primary, !j.lease.Primary && !b.replica:
 			j.done(failed(errRole))
+		case !b.sameFields:
+			j.done(failed(errFields))
 		default:
 			fill.Upper = b.upper
 			j.done(fill)
@@ -120,68 +113,93 @@ func (l *lookup) parameters(lease origin.Lease) ([][]byte, error) {
 	return parameters, nil
 }
 
-// exchange sends a batch and reads one result into each of fills.
-func (c *conn) exchange(batch *pgconn.Batch, l *lookup, fills []origin.Fill) (bounds, error) {
-	c.allow(silence)
-	results := c.pg.ExecBatch(context.Background(), batch)
-	var b bounds
-	// Only statements that return rows count, so a pooled batch starts with the settings.
-	index := -1
-	if c.pooled {
-		index--
-	}
-	for results.NextResult() {
-		result := results.ResultReader()
-		if len(result.FieldDescriptions()) == 0 {
-			_, _ = result.Close() // Any error comes again from results.Close.
-			continue
+// exchange runs a lookup with each list of parameters, and reads its result into fills.
+func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill) (bounds, error) {
+	r := results{conn: c, lookup: l, fills: fills, index: -1}
+	err := c.roundTrip(func(frontend *pgproto3.Frontend) {
+		if c.pooled {
+			c.add(begin, nil, nil, nil)
+			c.add(transactionSettings, nil, nil, nil)
+			r.index -= 2
 		}
-		isLookup := 0 <= index && index < len(fills)
-		if isLookup {
-			fills[index] = failed(errVoid)
+		c.add(l.before, nil, nil, allBinary)
+		for _, values := range parameters {
+			c.add(l.sql, values, l.formats, nil)
 		}
-		if result.NextRow() {
-			switch values := result.Values(); {
-			case index == -1 && len(values) == 3:
-				b.primary, b.lower, b.booted = !isTrue(values[0]), lsn(values[1]), origin.ServerTime(eightBytes(values[2]))
-			case isLookup:
-				fill := l.read(result.FieldDescriptions(), values)
-				// A primary flushes a commit before it shows it, so its position holds only for a settled row.
-				if !b.primary || fill.Outcome == origin.Found && string(values[settledColumn]) == "t" {
-					fill.Lower = b.lower
-				}
-				fills[index] = fill
-			case index == len(fills) && len(values) == 4:
-				b.replica = isTrue(values[3])
-				b.upper = origin.ReplicaUpper(lsn(values[1]), lsn(values[2]))
-				if b.primary {
-					b.upper = origin.PrimaryUpper(lsn(values[0]))
-				}
-			}
+		c.add(l.after, nil, nil, allBinary)
+		if c.pooled {
+			c.add("COMMIT", nil, nil, nil)
 		}
-		if _, err := result.Close(); err != nil {
-			if _, huge := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); huge && isLookup {
-				fills[index] = origin.Fill{Outcome: origin.TooLarge}
-			}
-			break
-		}
-		if index++; isLookup && len(fills) > 1 {
-			c.allow(silence)
+		frontend.SendSync(&pgproto3.Sync{})
+	}, r.take)
+	if _, huge := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); huge && r.inLookup() {
+		if fills[r.index] = (origin.Fill{Outcome: origin.TooLarge}); !r.primary {
+			fills[r.index].Lower = r.lower
 		}
 	}
-	err := results.Close()
-	if err == nil && b.upper == 0 {
+	if err == nil && r.upper == 0 {
 		err = errReply
 	}
-	return b, err
+	return r.bounds, err
+}
+
+// results follows the reply to an exchange.
+type results struct {
+	bounds
+	conn   *conn
+	lookup *lookup
+	fills  []origin.Fill
+	// index is that of the statement which is being answered. The first lookup's is zero.
+	index int
+	// misfit is why the description of the lookup's result does not suit the plan, and hasRow says that its row has come.
+	misfit error
+	hasRow bool
+}
+
+func (r *results) inLookup() bool { return 0 <= r.index && r.index < len(r.fills) }
+
+func (r *results) take(message pgproto3.BackendMessage) {
+	switch message := message.(type) {
+	case *pgproto3.RowDescription:
+		if r.inLookup() {
+			r.misfit = r.lookup.check(message.Fields)
+		}
+	case *pgproto3.DataRow:
+		r.takeRow(message.Values)
+	case *pgproto3.CommandComplete:
+		if r.inLookup() && !r.hasRow {
+			r.fills[r.index] = failed(errVoid)
+		}
+		if r.inLookup() && len(r.fills) > 1 {
+			r.conn.allow(silence)
+		}
+		r.index, r.misfit, r.hasRow = r.index+1, errReply, false
+	}
+}
+
+func (r *results) takeRow(values [][]byte) {
+	switch r.hasRow = true; {
+	case r.index == -1 && len(values) == 4:
+		r.sameFields = isTrue(values[3])
+		r.primary, r.lower, r.booted = !isTrue(values[0]), lsn(values[1]), origin.ServerTime(eightBytes(values[2]))
+	case r.inLookup() && r.misfit != nil:
+		r.fills[r.index] = failed(r.misfit)
+	case r.inLookup():
+		r.fills[r.index] = r.lookup.read(values)
+		r.fills[r.index].Lower = r.lower
+	case r.index == len(r.fills) && len(values) == 5:
+		r.sameFields = r.sameFields && isTrue(values[4])
+		r.replica = isTrue(values[3])
+		r.upper = origin.ReplicaUpper(lsn(values[1]), lsn(values[2]))
+		if r.primary {
+			r.upper = origin.PrimaryUpper(lsn(values[0]))
+		}
+	}
 }
 
 // read interprets a lookup's row.
-func (l *lookup) read(fields []pgconn.FieldDescription, values [][]byte) origin.Fill {
-	if err := l.check(fields); err != nil {
-		return failed(err)
-	}
-	if len(values) != len(fields) {
+func (l *lookup) read(values [][]byte) origin.Fill {
+	if len(values) != firstRowColumn+len(l.plan.Columns) {
 		return failed(errReply)
 	}
 	// A shard that has never had the bucket has no claim, which reads as epoch zero.
@@ -190,8 +208,12 @@ func (l *lookup) read(fields []pgconn.FieldDescription, values [][]byte) origin.
 	switch {
 	case string(values[ownedColumn]) != "t":
 		fill.Outcome = origin.NotOwned
-	case string(values[foundColumn]) != "t":
+	case values[foundColumn] == nil:
 		fill.Outcome = origin.Absent
+	case !l.inPlan(values[foundColumn]):
+		return failed(fmt.Errorf("%s has gained a partition since the lease was granted", l.plan.Relation))
+	case values[fitsColumn] == nil:
+		fill.Outcome = origin.TooLarge
 	default:
 		var err error
 		fill.Outcome = origin.Found
@@ -209,11 +231,9 @@ func (c *conn) reset(err error) {
 	// A prepared statement fails this way for good once its result has changed, also in a way
 	// that leaves the plan as it was, such as a longer varchar.
 	const featureNotSupported = "0A000"
-	failure, fromServer := errors.AsType[*pgconn.PgError](err)
-	c.broken = !fromServer || failure.Code == featureNotSupported
-	if c.usable() && c.pg.TxStatus() != 'I' {
-		c.allow(silence)
-		c.broken = c.pg.Exec(context.Background(), "ROLLBACK").Close() != nil
+	c.broken = c.broken || slices.Contains([]string{"", featureNotSupported}, postgres.SQLState(err))
+	if c.usable() && c.inTransaction {
+		c.exec("ROLLBACK")
 	}
 }
 

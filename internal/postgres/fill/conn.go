@@ -1,19 +1,24 @@
 package fill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/postgres/row"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/settings"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
+	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
 const (
@@ -31,64 +36,95 @@ const (
 // settingsSQL returns a statement that makes the fill's settings, for the session or for one
 // transaction.
 func settingsSQL(local bool) string {
-	settings := row.Settings()
-	maps.Copy(settings, map[string]string{
-		// Under a stricter level the row would be read in the snapshot of the first statement,
-		// which is older than the position which that statement returns.
-		"default_transaction_isolation": "read committed",
-		"default_transaction_read_only": "on",
+	all := settings.With(map[string]string{
 		// Fail rather than return what a policy lets through.
 		"row_security":      "off",
 		"statement_timeout": "900ms",
-		"lock_timeout":      "250ms",
+		// Other tables' fills wait meanwhile. The keeper tries again, with one key at a time.
+		"lock_timeout": "5ms",
 		// A plan made while the table was small must still be good when it is large.
 		"enable_seqscan": "off",
-		"jit":            "off",
 	})
 	var calls []string
-	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		calls = append(calls, fmt.Sprintf("pg_catalog.set_config('%s', %s, %t)", name, sqltext.Literal(settings[name]), local))
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		calls = append(calls, fmt.Sprintf("pg_catalog.set_config('%s', %s, %t)", name, sqltext.Literal(all[name]), local))
 	}
 	return "SELECT " + strings.Join(calls, ", ")
 }
 
 var sessionSettings, transactionSettings = settingsSQL(false), settingsSQL(true)
 
+// localSettings stands in for tcp_user_timeout on a Unix socket, from PostgreSQL 17 on.
+var localSettings = "SELECT pg_catalog.set_config(name, '" + settings.Patience.String() + "', false) " +
+	"FROM pg_catalog.pg_settings WHERE name = 'transaction_timeout'"
+
+// begin names the level, since a standby refuses every statement under a default of serializable.
+const begin = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
+
 // conn is one connection to a member. Its methods pass pgconn no context and use the socket's
 // deadline instead, which saves setting up a watcher for each round trip.
 type conn struct {
 	pg *pgconn.PgConn
+	// task must leave its loop before any use of pg but a roundTrip.
+	task postgres.Task
 	// pooled says that each transaction may get another session, which other clients share. So
 	// nothing is prepared, and settings are made anew each time.
 	pooled bool
 	// lookups has those that are ready to run.
-	lookups map[task]*lookup
+	lookups map[string]*lookup
 	// prepared holds the names of prepared statements, indexed by their SQL.
 	prepared map[string]string
 	// statements counts those ever prepared, which stay until the connection ends.
 	statements int
 	broken     bool
-	unwatch    func() bool
+	// unnamed is the SQL of the unnamed statement, within one round trip.
+	unnamed string
+	// inTransaction is as of the last round trip.
+	inTransaction bool
+	unwatch       func() bool
 }
 
-func connect(ctx context.Context, member string, options Options) (*conn, error) {
+// configure returns a configuration for a member, which may be behind a pooler.
+func configure(member string, options Options) (*pgconn.Config, error) {
+	config, err := pgconn.ParseConfig(member)
+	if err != nil {
+		return nil, err
+	}
+	if options.Password != nil {
+		config.Password = cmp.Or(options.Password(member), config.Password)
+	}
+	config.ValidateConnect = nil // The lease says which role the member must have.
+	// A pooler refuses most start-up parameters, so the other settings come later.
+	if slices.Contains(options.Direct, member) {
+		// A node may freeze before its first statement.
+		config.RuntimeParams["idle_session_timeout"] = settings.Patience.String()
+	}
+	config.RuntimeParams["client_encoding"] = "UTF8"
+	config.RuntimeParams["application_name"] = options.ApplicationName
+	return config, nil
+}
+
+func connect(ctx context.Context, task postgres.Task, member string, options Options) (*conn, error) {
+	task.Leave()
 	config, err := configure(member, options)
 	if err != nil {
 		return nil, err
 	}
+	postgres.WrapSockets(config, task.Adopt)
 	dialing, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	pg, err := pgconn.ConnectConfig(dialing, config)
+	pg, err := postgres.Dial(dialing, config)
 	if err != nil {
 		return nil, err
 	}
 	pg.Frontend().SetMaxBodyLen(maxMessageBytes)
-	socket := pg.Conn()
+	link := pg.Conn()
 	c := &conn{
 		pg:       pg,
-		lookups:  map[task]*lookup{},
+		task:     task,
+		lookups:  map[string]*lookup{},
 		prepared: map[string]string{},
-		unwatch:  context.AfterFunc(ctx, func() { socket.Close() }),
+		unwatch:  context.AfterFunc(ctx, func() { socket.Abort(link) }),
 	}
 	if err := c.start(); err != nil {
 		c.close()
@@ -100,40 +136,43 @@ func connect(ctx context.Context, member string, options Options) (*conn, error)
 func (c *conn) start() error {
 	// A pooler greets its clients with a process id of its own making.
 	c.allow(silence)
-	result := c.pg.ExecParams(context.Background(), "SELECT pg_catalog.pg_backend_pid()", nil, nil, nil, nil).Read()
-	if result.Err != nil {
-		return result.Err
+	results, err := c.pg.Exec(context.Background(), begin+"; SELECT pg_catalog.pg_backend_pid(); COMMIT").ReadAll()
+	if err != nil {
+		return err
 	}
-	c.pooled = len(result.Rows) != 1 || string(result.Rows[0][0]) != strconv.FormatUint(uint64(c.pg.PID()), 10)
-	if c.pooled {
+	if len(results) != 3 || len(results[1].Rows) != 1 {
+		return errReply
+	}
+	if c.pooled = string(results[1].Rows[0][0]) != strconv.FormatUint(uint64(c.pg.PID()), 10); c.pooled {
 		return nil
 	}
-	if err := c.pg.Exec(context.Background(), sessionSettings).Close(); err != nil {
-		return err
+	sql := sessionSettings
+	if _, local := c.pg.Conn().RemoteAddr().(*net.UnixAddr); local {
+		sql += "; " + localSettings
 	}
-	if err := c.prepare(beforeSQL); err != nil {
-		return err
-	}
-	return c.prepare(afterSQL)
+	return c.pg.Exec(context.Background(), begin+"; "+sql+"; COMMIT").Close()
 }
 
-// lookup returns a task's lookup, prepared on this connection.
-func (c *conn) lookup(t task) (*lookup, error) {
-	if l := c.lookups[t]; l != nil {
+// lookup returns a plan's lookup, prepared on this connection.
+func (c *conn) lookup(plan string) (*lookup, error) {
+	if l := c.lookups[plan]; l != nil {
 		return l, nil
 	}
-	l, err := compile(t)
+	c.task.Leave()
+	l, err := compile(plan)
 	if err != nil {
 		return nil, err
 	}
 	// The SQL is prepared again even if an earlier plan had the same, since a prepared statement
 	// fails for good once its result has another shape.
-	if !c.pooled {
-		if err := c.prepare(l.sql); err != nil {
-			return nil, err
+	for _, sql := range []string{l.sql, l.before, l.after} {
+		if !c.pooled && (sql == l.sql || c.prepared[sql] == "") {
+			if err := c.prepare(sql); err != nil {
+				return nil, err
+			}
 		}
 	}
-	c.lookups[t] = l
+	c.lookups[plan] = l
 	return l, nil
 }
 
@@ -148,12 +187,63 @@ func (c *conn) prepare(sql string) error {
 	return nil
 }
 
-// add appends a statement to a batch.
-func (c *conn) add(batch *pgconn.Batch, sql string, parameters [][]byte, parameterFormats, resultFormats []int16) {
-	if c.pooled {
-		batch.ExecParams(sql, parameters, nil, parameterFormats, resultFormats)
-	} else {
-		batch.ExecPrepared(c.prepared[sql], parameters, parameterFormats, resultFormats)
+// add appends a statement to the next round trip.
+func (c *conn) add(sql string, parameters [][]byte, parameterFormats, resultFormats []int16) {
+	frontend := c.pg.Frontend()
+	if c.pooled && sql != c.unnamed {
+		c.unnamed = sql
+		frontend.SendParse(&pgproto3.Parse{Query: sql})
+	}
+	frontend.SendBind(&pgproto3.Bind{PreparedStatement: c.prepared[sql], Parameters: parameters,
+		ParameterFormatCodes: parameterFormats, ResultFormatCodes: resultFormats})
+	frontend.SendDescribe(&pgproto3.Describe{ObjectType: 'P'})
+	frontend.SendExecute(&pgproto3.Execute{})
+}
+
+// roundTrip has write add messages that end in one Sync or Query, sends them, and passes those of
+// the reply to read. It goes around pgconn, which reads on goroutines of its own after a slow write or an error.
+func (c *conn) roundTrip(write func(*pgproto3.Frontend), read func(pgproto3.BackendMessage)) (failure error) {
+	c.allow(silence)
+	c.broken, c.unnamed = true, "" // until the member is ready again
+	if err := c.pg.SyncConn(context.Background()); err != nil {
+		return err
+	}
+	c.task.Attend(c.pg.Conn(), true)
+	defer c.task.Attend(c.pg.Conn(), false)
+	frontend := c.pg.Frontend()
+	write(frontend)
+	if err := frontend.Flush(); err != nil {
+		return fmt.Errorf("write: %w", err)
+	}
+	for {
+		message, err := frontend.Receive()
+		if err != nil {
+			return cmp.Or(failure, fmt.Errorf("read: %w", err))
+		}
+		switch message := message.(type) {
+		case *pgproto3.ErrorResponse:
+			if failure = pgconn.ErrorResponseToPgError(message); message.Severity == "FATAL" || message.SeverityUnlocalized == "FATAL" {
+				return failure
+			}
+		case *pgproto3.ReadyForQuery:
+			c.broken, c.inTransaction = false, message.TxStatus != 'I'
+			return failure
+		default:
+			read(message)
+		}
+	}
+}
+
+// exec runs a statement whose result does not matter, and breaks the connection if it fails.
+func (c *conn) exec(sql string) {
+	write := func(frontend *pgproto3.Frontend) { frontend.SendQuery(&pgproto3.Query{String: sql}) }
+	c.broken = c.roundTrip(write, func(pgproto3.BackendMessage) {}) != nil
+}
+
+// beat keeps the member from ending an unused session. A pooler's sessions are not ours to keep.
+func (c *conn) beat() {
+	if !c.pooled {
+		c.exec("-- ping")
 	}
 }
 
@@ -163,6 +253,7 @@ func (c *conn) allow(d time.Duration) { _ = c.pg.Conn().SetDeadline(time.Now().A
 func (c *conn) usable() bool { return !c.broken && !c.pg.IsClosed() && len(c.lookups) < maxLookups }
 
 func (c *conn) close() {
+	c.task.Leave()
 	c.unwatch()
 	c.allow(silence / 10)
 	_ = c.pg.Close(context.Background()) // The connection is gone either way.

@@ -1,4 +1,4 @@
-// Package fill reads rows from PostgreSQL under leases, for cache nodes and the Go client alike.
+// Package fill reads rows from PostgreSQL under leases.
 //
 // A lease causes at most one row to be looked up, and none once its permit has ended. The
 // result says between which two positions its snapshot lay, and whether the shard owned the
@@ -15,18 +15,23 @@ import (
 	"sync"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
 )
 
-// Options configure a Filler. The zero value connects as the lease's URL says.
+// Options configure a Filler. All but Run are optional.
 type Options struct {
+	// Run runs a connection's work as a task, and returns when that has. On a node's event loop a fill
+	// then wakes no thread.
+	Run func(work func(postgres.Task))
 	// ApplicationName labels the connections in pg_stat_activity.
 	ApplicationName string
-	Credentials     Credentials
-	// Password, if set, gives the password for a member's URL in place of Credentials.Password.
+	// Password, if set, gives the password for a member's URL.
 	// It is asked at each connection attempt.
 	Password func(member string) string
+	// Direct lists the URLs that are known to have no pooler in the way.
+	Direct []string
 	// MaxConnsPerMember defaults to 3. Connections are opened when leases queue up.
 	MaxConnsPerMember int
 	// IdleTimeout is how long an unused connection stays open. It defaults to a minute.
@@ -65,7 +70,7 @@ func New(options Options) *Filler {
 	return f
 }
 
-// Fill reads a lease's key. It returns at once, and calls done exactly once from another
+// Fill reads a lease's key. It returns at once, and calls done exactly once, from a task or another
 // goroutine. Other fills wait while done runs, so it must not block.
 func (f *Filler) Fill(lease origin.Lease, done func(origin.Fill)) {
 	now := clock.Now()
@@ -82,7 +87,10 @@ func (f *Filler) Close() {
 	f.workers.Wait()
 }
 
-func failed(err error) origin.Fill { return origin.Fill{Outcome: origin.Failed, Error: err.Error()} }
+func failed(err error) origin.Fill {
+	const lockNotAvailable = "55P03"
+	return origin.Fill{Outcome: origin.Failed, Error: err.Error(), Locked: postgres.SQLState(err) == lockNotAvailable}
+}
 
 func failAll(jobs []job, err error) {
 	for _, j := range jobs {

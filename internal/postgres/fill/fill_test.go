@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/fill"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/wal"
 )
 
 const firstRow = `{"id":1,"status":"new","rev":0}`
@@ -278,7 +278,7 @@ func TestAPoolersSessionsAreLeftAsTheyWereAndGiveTokens(t *testing.T) {
 func TestConnectionsAreFewAndCloseWhenIdle(t *testing.T) {
 	t.Parallel()
 	f := start(t, 0, plainSQL)
-	f.filler = fill.New(fill.Options{ApplicationName: "brief", MaxConnsPerMember: 2, IdleTimeout: 300 * time.Millisecond})
+	f.filler = fill.New(fill.Options{Run: onLoop(t), ApplicationName: "brief", MaxConnsPerMember: 2, IdleTimeout: 300 * time.Millisecond})
 	defer f.filler.Close()
 	const open = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'brief'"
 	for range 2 {

@@ -13,15 +13,17 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
+	"github.com/freshet/freshet/internal/lab/sandbox/proc"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/fill"
 	"github.com/freshet/freshet/internal/postgres/setup"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/sandbox/ports"
-	"github.com/freshet/freshet/internal/sandbox/proc"
+	"github.com/freshet/freshet/internal/reactor"
 )
 
 const plainSQL = `CREATE TABLE t (id bigint PRIMARY KEY, status varchar(10), rev bigint);
@@ -51,7 +53,7 @@ func start(t testing.TB, replicas int, schema string, columns ...string) *fixtur
 	f := &fixture{
 		Shard:  pgtest.Start(t, pgtest.Options{Replicas: replicas, Async: true, Settings: contrary}),
 		t:      t,
-		filler: fill.New(fill.Options{ApplicationName: "filler"}),
+		filler: fill.New(fill.Options{Run: onLoop(t), ApplicationName: "filler"}),
 	}
 	t.Cleanup(f.filler.Close)
 	f.spec = config.Spec{
@@ -81,7 +83,7 @@ func (f *fixture) replan() {
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	if f.table = schema.Catalog().Tables[0]; f.table.Problem != "" {
+	if f.table = schema.Tables[0]; f.table.Problem != "" {
 		f.t.Fatal(f.table.Problem)
 	}
 }
@@ -180,4 +182,14 @@ server_round_robin = 1
 	}
 	t.Fatal(pooler.Err())
 	return ""
+}
+
+// onLoop runs a filler's tasks as a node does.
+func onLoop(t testing.TB) func(func(postgres.Task)) {
+	loop, err := reactor.Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(loop.Close)
+	return func(work func(postgres.Task)) { loop.Run(func(task *reactor.Task) { work(task) }) }
 }

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/stream"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/wal"
 )
 
 const formTypes = `CREATE TYPE mood AS ENUM ('ok', 'not, ok');
@@ -70,10 +72,12 @@ var forms = []struct{ sqlType, value, json string }{
 type rowSink struct {
 	started chan struct{}
 	changes chan origin.Change
+	catalog *origin.Catalog
 }
 
-func (s rowSink) Started(wal.LSN)      { close(s.started) }
-func (s rowSink) Confirmable() wal.LSN { return wal.Never }
+func (s rowSink) Catalog() *origin.Catalog   { return s.catalog }
+func (s rowSink) Started(origin.StreamStart) { close(s.started) }
+func (s rowSink) Confirmable() wal.LSN       { return wal.Never }
 func (s rowSink) Progress(commits []origin.Commit, _ wal.LSN) {
 	for _, commit := range commits {
 		for _, change := range commit.Changes {
@@ -100,7 +104,11 @@ func TestEveryTypeHasOneFormFromFillAndStream(t *testing.T) {
 
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		sink, ended := rowSink{make(chan struct{}), make(chan origin.Change, 1)}, make(chan error, 1)
+		described, err := catalog.Load(ctx, pgtest.Connect(t, f.Primary().TierURL).PgConn(), f.spec)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sink, ended := rowSink{make(chan struct{}), make(chan origin.Change, 1), described}, make(chan error, 1)
 		go func() { ended <- stream.Run(ctx, postgres.Target{Spec: f.spec, Node: "n"}, sink) }()
 		select {
 		case <-sink.started:

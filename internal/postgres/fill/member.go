@@ -1,21 +1,27 @@
 package fill
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/clock"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/refusal"
+	"github.com/freshet/freshet/internal/postgres/settings"
 )
 
 const (
 	// maxQueue bounds the leases that wait for one member.
 	maxQueue = 4096
-	// maxBatch bounds the leases of one round trip, all of which wait for the last.
+	// maxBatch bounds the leases of one round trip, all of which wait for the last. Their queries must
+	// also fit in the sockets' buffers, since no result is read until all have been written.
 	maxBatch = 64
 	// redialPause follows a failed connection attempt.
 	redialPause = 100 * time.Millisecond
+	// beatInterval is how often an unused connection shows that its node is alive.
+	beatInterval = settings.Patience / 3
 )
 
 var errQueueFull = errors.New("too many fills are waiting for this member")
@@ -26,9 +32,9 @@ type member struct {
 	url     string
 	queue   []job
 	workers int
-	// sleeping holds the idle workers' alarms. The last to sleep is woken first, so that
+	// sleeping holds the idle workers. The last to sleep is woken first, so that
 	// connections left over from a burst stay unused and expire.
-	sleeping []chan struct{}
+	sleeping []*worker
 	// dialError is why the last connection attempt failed. None is made before redial.
 	dialError error
 	redial    clock.Instant
@@ -52,24 +58,24 @@ func (f *Filler) enqueue(j job, now clock.Instant) error {
 		return m.dialError
 	case len(m.sleeping) > 0:
 		last := len(m.sleeping) - 1
-		m.sleeping[last] <- struct{}{}
+		m.sleeping[last].task.Wake()
 		m.sleeping = m.sleeping[:last]
 	case m.workers == 0, len(m.queue) > 0 && m.workers < f.options.MaxConnsPerMember && now >= m.redial:
 		// A round trip takes less time than connecting, so one waiting lease is no reason to.
 		m.workers++
-		f.workers.Go(func() { f.work(m) })
+		f.workers.Go(func() { f.options.Run(func(task postgres.Task) { f.work(task, m) }) })
 	}
 	m.queue = append(m.queue, j)
 	return nil
 }
 
 // work serves a member's queue until it has been idle for long, or cannot connect.
-func (f *Filler) work(m *member) {
-	w := worker{alarm: make(chan struct{}, 1), idle: time.NewTimer(f.options.IdleTimeout)}
-	defer w.idle.Stop()
+func (f *Filler) work(task postgres.Task, m *member) {
+	defer context.AfterFunc(f.ctx, task.Wake)()
+	w := worker{task: task, usedAt: clock.Now()}
 	for {
 		// No lease is taken before there is a connection, as another worker may be free sooner.
-		c, err := connect(f.ctx, m.url, f.options)
+		c, err := connect(f.ctx, task, m.url, f.options)
 		if err != nil {
 			failAll(f.abandon(m, err), err)
 			return
@@ -79,7 +85,12 @@ func (f *Filler) work(m *member) {
 				c.close()
 				return
 			}
+			if len(w.batch) == 0 {
+				c.beat()
+				continue
+			}
 			c.run(w.batch)
+			w.usedAt = clock.Now()
 			clear(w.batch)
 		}
 		c.close()
@@ -88,50 +99,60 @@ func (f *Filler) work(m *member) {
 	}
 }
 
-// worker is what a goroutine of work keeps between batches.
+// worker is what a task of work keeps between batches.
 type worker struct {
-	alarm chan struct{}
-	idle  *time.Timer
+	task  postgres.Task
 	batch []job
+	// usedAt is when it last ran a batch.
+	usedAt clock.Instant
 }
 
-// take waits for leases and moves some to w.batch. If it returns false, the worker has retired.
+// take waits for leases and moves some to w.batch, or none if a beat is due. If it returns
+// false, the worker has retired.
 func (f *Filler) take(m *member, w *worker) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for len(m.queue) == 0 {
-		m.sleeping = append(m.sleeping, w.alarm)
-		f.mu.Unlock()
-		w.idle.Reset(f.options.IdleTimeout)
-		woken := false
-		select {
-		case <-w.alarm:
-			woken = true
-		case <-w.idle.C:
-		case <-f.ctx.Done():
+	place := len(m.sleeping)
+	if len(w.batch) == 0 {
+		place = 0 // a beat is no reason to be woken first
+	}
+	for w.batch = w.batch[:0]; len(m.queue) == 0; place = len(m.sleeping) {
+		if f.sleep(m, w, place) {
+			continue
 		}
-		f.mu.Lock()
-		if i := slices.Index(m.sleeping, w.alarm); i >= 0 {
-			m.sleeping = slices.Delete(m.sleeping, i, i+1)
-			if m.workers--; m.workers == 0 {
-				delete(f.members, m.url)
-			}
-			return false
-		} else if !woken {
-			<-w.alarm // It rang just as the wait ended.
+		if f.ctx.Err() == nil && clock.Now().Sub(w.usedAt) < f.options.IdleTimeout {
+			return true
 		}
+		if m.workers--; m.workers == 0 {
+			delete(f.members, m.url)
+		}
+		return false
 	}
 	// One error fails a whole batch, so each table has its own: a lock on one spares the rest.
-	first := taskOf(m.queue[0].lease)
-	w.batch = w.batch[:0]
+	first := m.queue[0].lease.Plan
 	m.queue = slices.DeleteFunc(m.queue, func(j job) bool {
-		taken := len(w.batch) < maxBatch && taskOf(j.lease) == first
+		taken := len(w.batch) < maxBatch && j.lease.Plan == first
 		if taken {
 			w.batch = append(w.batch, j)
 		}
 		return taken
 	})
 	return true
+}
+
+// sleep gives up the lock until a lease calls for the worker, which it reports, or a beat is due.
+func (f *Filler) sleep(m *member, w *worker, place int) (called bool) {
+	m.sleeping = slices.Insert(m.sleeping, place, w)
+	left := min(beatInterval, f.options.IdleTimeout)
+	for until := time.Now().Add(left); left > 0 && f.ctx.Err() == nil; left = time.Until(until) {
+		f.mu.Unlock()
+		w.task.Wait(left)
+		if f.mu.Lock(); !slices.Contains(m.sleeping, w) {
+			return true
+		}
+	}
+	m.sleeping = slices.DeleteFunc(m.sleeping, func(other *worker) bool { return other == w })
+	return false
 }
 
 // abandon retires a worker that could not connect, and returns the leases that nobody will serve.

@@ -1,30 +1,45 @@
 package fill
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
+	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/scan"
 	"github.com/freshet/freshet/internal/postgres/row"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
-// Plan tells a filler how to read one table on one shard. It holds names and no SQL, so a lease
-// can make its holder do nothing but read one row.
+// Plan tells a filler how to read one table on one shard.
 type Plan struct {
 	sqltext.Relation
 	OID         uint32 `json:"oid"`
 	Partitioned bool   `json:"partitioned,omitempty"`
+	// Leaves are the partitions that hold the rows, from PackOIDs.
+	Leaves []byte `json:"leaves,omitempty"`
+	// Composites are the composite types that the columns are made of.
+	Composites []Composite `json:"composites,omitempty"`
 	// Whole says that Columns are all that the table has, so that one more is a change.
 	Whole   bool        `json:"whole,omitempty"`
 	Key     []KeyColumn `json:"key"`
 	Columns []Column    `json:"columns"`
+}
+
+// Composite is one version of a composite type.
+type Composite struct {
+	OID uint32 `json:"oid"`
+	// Fields has the xmin of each field's row in pg_attribute.
+	Fields []string `json:"fields"`
 }
 
 // KeyColumn is a column of the primary key.
@@ -50,6 +65,24 @@ func (p Plan) String() string {
 	return string(text)
 }
 
+// PackOIDs stores ascending oids as their differences, since every lease carries them.
+func PackOIDs(oids []uint32) (packed []byte) {
+	var last uint32
+	for _, oid := range oids {
+		packed, last = binary.AppendUvarint(packed, uint64(oid-last)), oid
+	}
+	return packed
+}
+
+func unpackOIDs(packed []byte) (oids []uint32) {
+	var last uint32
+	for c := (scan.Cursor{Rest: packed}); len(c.Rest) > 0; {
+		last += uint32(c.Varint(math.MaxUint32))
+		oids = append(oids, last)
+	}
+	return oids
+}
+
 // Source names the table for a FROM clause.
 func (p Plan) Source() string {
 	if p.Partitioned {
@@ -71,78 +104,123 @@ func (p Plan) Encoder() *row.Encoder {
 const (
 	epochColumn = iota
 	ownedColumn
+	// foundColumn is NULL if there is no row, and otherwise names the partition, if any.
 	foundColumn
-	settledColumn
+	// fitsColumn is NULL, as are the row's own, if the row is sure to be too large.
+	fitsColumn
 	firstRowColumn
 )
 
-// task is what leases must share to be run by one statement.
-type task struct {
-	plan    string
-	unaided bool
-}
-
-func taskOf(lease origin.Lease) task { return task{lease.Plan, lease.Unaided} }
-
-// lookup is a task made ready to run. It is immutable.
+// lookup is a plan made ready to run. It is immutable.
 type lookup struct {
-	plan    Plan
-	sql     string
-	key     []keyspace.KeyType
-	encoder *row.Encoder
+	plan Plan
+	sql  string
+	key  []keyspace.KeyType
+	// before and after are beforeSQL and afterSQL, with one more column that says whether Composites still holds.
+	before, after string
+	leaves        []uint32
+	encoder       *row.Encoder
 	// formats has the wire format of each parameter. All but the first are text.
 	formats []int16
 	// at says where in the result each of the row's columns is.
 	at []int
 }
 
-func compile(t task) (*lookup, error) {
+func compile(plan string) (*lookup, error) {
 	l := &lookup{}
-	if err := json.Unmarshal([]byte(t.plan), &l.plan); err != nil {
+	if err := json.Unmarshal([]byte(plan), &l.plan); err != nil {
 		return nil, fmt.Errorf("read the lease's plan: %w", err)
 	}
 	p := l.plan
 	if len(p.Key) == 0 || len(p.Columns) == 0 {
 		return nil, errors.New("the lease's plan names no columns")
 	}
-	l.encoder = p.Encoder()
+	l.encoder, l.leaves = p.Encoder(), unpackOIDs(p.Leaves)
+	// A composite's text has no field names, and a result's description does not tell of them.
+	// No xmin comes back, so fields that are the same on both sides of the lookups were so in between.
+	unchanged := ", true"
+	for _, c := range p.Composites {
+		unchanged += fmt.Sprintf(` AND (SELECT coalesce(string_agg(a.xmin::text, ' ' ORDER BY attnum), '')
+  FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = %d AND attnum > 0) = %s`, c.OID, sqltext.Literal(strings.Join(c.Fields, " ")))
+	}
+	l.before, l.after = beforeSQL+unchanged, afterSQL+unchanged
+	found := "CASE WHEN t." + sqltext.Identifier(p.Key[0].Name) + " IS NOT NULL THEN 0 END"
+	if p.Partitioned {
+		found = "t.tableoid"
+	}
 
 	var columns, matches []string
+	sizes := []string{"0::bigint"}
 	for i, column := range p.Columns {
 		columns = append(columns, "t."+sqltext.Identifier(column.Name))
+		if size := column.leastBytes(); size != "" {
+			sizes = append(sizes, "coalesce("+size+", 0)")
+		}
 		l.at = append(l.at, firstRowColumn+i)
 	}
 	if p.Whole {
 		columns = []string{"t.*"}
 	}
 	for i, column := range p.Key {
-		matches = append(matches, fmt.Sprintf("t.%s = $%d::%s", sqltext.Identifier(column.Name), i+3, column.Type))
+		matches = append(matches, "t."+sqltext.Identifier(column.Name)+" = "+p.keyValue(column, i+3))
 		l.key = append(l.key, column.Type)
 	}
 	l.formats = append([]int16{pgproto3.BinaryFormat}, make([]int16, 1+len(p.Key))...)
-	settled := "false"
-	if t.unaided {
-		settled = sqltext.Settled("t")
-	}
 	// The permit is the outer side of both joins, and OFFSET keeps the planner from moving its
 	// test above them. So a void permit reads nothing and returns no row, and any other returns
 	// exactly one, with the claim and the row from one snapshot.
-	l.sql = fmt.Sprintf(`SELECT o.epoch, o.owned, t.%s IS NOT NULL, %s, %s
+	l.sql = fmt.Sprintf(`SELECT o.epoch, o.owned, %s, fitting.*
 FROM (SELECT WHERE clock_timestamp() < $1::timestamptz OFFSET 0) permit
 LEFT JOIN freshet.ownership o ON o.bucket = $2::integer
-LEFT JOIN %s t ON %s`,
-		sqltext.Identifier(p.Key[0].Name), settled, strings.Join(columns, ", "), p.Source(), strings.Join(matches, " AND "))
+LEFT JOIN %s t ON %s
+LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
+		found, p.Source(), strings.Join(matches, " AND "), strings.Join(columns, ", "), strings.Join(sizes, " + "), origin.MaxRowBytes)
 	return l, nil
+}
+
+// keyValue is an expression for a key column's value, given a parameter in the key's spelling.
+func (p Plan) keyValue(column KeyColumn, parameter int) string {
+	switch column.Type {
+	case keyspace.Bytes:
+		return fmt.Sprintf("decode($%d::text, 'hex')", parameter)
+	case keyspace.Enum:
+		// A cast of a label that the type lacks would fail the whole batch. This finds no row.
+		return fmt.Sprintf("(SELECT label FROM unnest(enum_range((NULL::%s).%s)) label WHERE format('%%s', label) = $%d::text)",
+			p.Relation, sqltext.Identifier(column.Name), parameter)
+	default:
+		return fmt.Sprintf("$%d::%s", parameter, column.Type)
+	}
+}
+
+// leastBytes is SQL for a size that the column's JSON has at least, or empty for a small type. It
+// reads only the value's header, so that a huge row is never unpacked or sent.
+func (c Column) leastBytes() string {
+	value := "t." + sqltext.Identifier(c.Name)
+	switch {
+	case c.OID == pgtype.TextOID || c.OID == pgtype.VarcharOID || c.OID == pgtype.ByteaOID:
+		return "octet_length(" + value + ")"
+	case c.OID == pgtype.JSONOID || c.OID == pgtype.JSONBOID || c.Element != nil:
+		return "pg_column_size(" + value + ") / 16" // the stored form of small numbers is longer than their text
+	}
+	return ""
+}
+
+// inPlan reports whether a row lies where the keeper is watching for changes. A partition can come
+// and go between two probes, and nothing would then remove a row that was read from it.
+func (l *lookup) inPlan(found []byte) bool {
+	oid, _ := strconv.ParseUint(string(found), 10, 32)
+	_, known := slices.BinarySearch(l.leaves, uint32(oid))
+	return known || !l.plan.Partitioned
 }
 
 // check compares a result's description with the plan. Names resolve afresh after a schema
 // change, so only oids and column numbers show that this is still the same table.
-func (l *lookup) check(fields []pgconn.FieldDescription) error {
+func (l *lookup) check(fields []pgproto3.FieldDescription) error {
 	same := len(fields) == firstRowColumn+len(l.plan.Columns)
 	for i := 0; same && i < len(l.plan.Columns); i++ {
 		got, want := &fields[firstRowColumn+i], &l.plan.Columns[i]
 		same = got.TableOID == l.plan.OID && got.TableAttributeNumber == want.Number &&
-			got.DataTypeOID == want.OID && got.Name == want.Name
+			got.DataTypeOID == want.OID && string(got.Name) == want.Name
 	}
 	if !same {
 		return fmt.Errorf("the schema of %s has changed since the lease was granted", l.plan.Relation)

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres/refusal"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
 )
 
 func TestAPrimaryResumesPastAllThatItHadFlushed(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
-	"github.com/freshet/freshet/internal/wal"
 )
 
 // loadHistory asks the member how it came to a timeline.

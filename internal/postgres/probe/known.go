@@ -8,19 +8,19 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
-	"github.com/freshet/freshet/internal/wal"
 )
 
 const notSetUp = "the shard is not set up; run the output of freshet setup on its primary"
 
-// marks are what a probe sees of the catalog and ownership: enough to tell that they changed.
-// An epoch names one ownership only on one history, hence the timeline and the session.
+// marks are the little that each probe reads of the catalog and the buckets: enough to tell that they changed. After a
+// failover or a restore the same epoch may stand for other buckets, so a new timeline or connection counts as a change too.
 type marks struct {
-	session     *session
+	session     *connection
 	timeline    wal.Timeline
 	setUp       bool
 	fingerprint origin.Fingerprint
@@ -34,16 +34,22 @@ type known struct {
 	marks     marks
 	catalog   *origin.Catalog
 	ownership *origin.Ownership
+	writers   writers
 }
 
 func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.Target, seen marks) error {
 	tables := k.catalog
 	if tables == nil || !seen.setUp || !k.marks.setUp || k.marks.fingerprint != seen.fingerprint || k.marks.epoch == 0 {
-		schema, err := catalog.Load(ctx, conn, target.Spec)
-		if err != nil {
+		var err error
+		if tables, err = catalog.Load(ctx, conn, target.Spec); err != nil {
 			return err
 		}
-		tables = schema.Catalog()
+	}
+	if seen.session != k.marks.session || seen.timeline != k.marks.timeline {
+		k.writers = writers{}
+	}
+	if err := k.writers.loaded(ctx, conn, tables); err != nil {
+		return err
 	}
 	if seen.setUp {
 		seen.fingerprint = tables.Fingerprint

@@ -4,10 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/postgres"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 var none, first, second, both = origin.Locks{}, origin.Locks{true, false}, origin.Locks{false, true}, origin.Locks{true, true}
@@ -37,37 +36,6 @@ func TestOneProberAtATimeHoldsEachLock(t *testing.T) {
 				t.Fatalf("%s, step %d: Locked %v, LockedAnew %v", m.Name, i, s.Locked, s.LockedAnew)
 			}
 		}
-	}
-}
-
-func TestSharesAndAnEarlierReleasesLockKeepEachOtherOut(t *testing.T) {
-	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{})
-	m := shard.Primary()
-	conn, err := shard.Target(m).Connect(t.Context(), postgres.Session{Purpose: postgres.Probe})
-	shardtest.Must(t, err)
-	defer postgres.Close(conn)
-	earlier := func(function string) bool {
-		rows, err := postgres.Query(t.Context(), conn, "SELECT "+function+"(1179800392, 1)")
-		shardtest.Must(t, err)
-		return rows[0][0] == "t"
-	}
-	a, b := open(t, shard, m), open(t, shard, m)
-	b.take(none)
-	for _, locks := range []origin.Locks{both, first, second} {
-		if a.take(locks).Locked != locks || earlier("pg_try_advisory_lock") {
-			t.Fatalf("an earlier release took the whole limit beside %v", locks)
-		}
-	}
-	a.take(none)
-	if !earlier("pg_try_advisory_lock") {
-		t.Fatal("an earlier release is kept out though no share is held")
-	}
-	if got := a.take(both).Locked; got != none {
-		t.Fatalf("got %v beside an earlier release", got)
-	}
-	if !earlier("pg_advisory_unlock") || b.take(both).Locked != both {
-		t.Fatal("a failed attempt left a lock behind")
 	}
 }
 

@@ -7,18 +7,19 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/refusal"
-	"github.com/freshet/freshet/internal/socket"
+	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
 // LockLifetime is how long a member keeps a silent prober's connection, and so its budget locks.
@@ -31,12 +32,14 @@ var ErrChanging = errors.New("the member changed during the probe")
 // Prober probes one member. Its methods must be called one at a time.
 type Prober struct {
 	target  postgres.Target
-	session *session
+	session *connection
 	// known outlives a session, so that reconnecting does not look like a change.
 	known known
 	// refused is why the member last turned a connection away. None is tried before retryAt.
 	refused error
 	retryAt time.Time
+	// slotsAt is when the slots were last looked at.
+	slotsAt time.Time
 }
 
 // New returns a prober, which connects when it is first used.
@@ -46,38 +49,49 @@ func New(target postgres.Target) *Prober { return &Prober{target: target} }
 // other. An error releases them all. Catalog and Ownership are the same pointers as before unless
 // they changed.
 func (p *Prober) Probe(ctx context.Context, locks origin.Locks) (origin.Sample, error) {
-	sample, lost, err := p.attempt(ctx, locks)
+	return p.Ask(ctx, origin.Question{Locks: locks})
+}
+
+// Ask is Probe, with all that a keeper can ask.
+func (p *Prober) Ask(ctx context.Context, question origin.Question) (origin.Sample, error) {
+	sample, lost, err := p.attempt(ctx, question)
 	if lost && ctx.Err() == nil {
 		// The member may have ended the session to restart, or because this process left it idle.
-		sample, _, err = p.attempt(ctx, locks)
+		sample, _, err = p.attempt(ctx, question)
 	}
 	if err != nil {
-		if ctx.Err() != nil {
-			err = context.Cause(ctx)
-		}
-		return origin.Sample{}, fmt.Errorf("probe %s: %w", p.target, err)
+		return origin.Sample{}, cmp.Or(context.Cause(ctx), err)
 	}
 	return sample, nil
+}
+
+// SetTables changes the tables that later samples describe.
+func (p *Prober) SetTables(tables []config.Table) {
+	p.target.Spec.Tables = tables
+	if s := p.session; s != nil {
+		s.query, s.setUp, s.retryAt = catalog.Probe(p.target.Spec), false, time.Time{}
+	}
+	p.known.marks.setUp = false
 }
 
 // Close ends the connection, which releases the locks.
 func (p *Prober) Close() {
 	if p.session != nil {
-		p.target.Task.Leave()
+		p.target.Caller().Leave()
 		postgres.Close(p.session.conn)
 		p.session = nil
 	}
 }
 
 // attempt probes once. Lost says that it had a session, which ended.
-func (p *Prober) attempt(ctx context.Context, locks origin.Locks) (sample origin.Sample, lost bool, err error) {
+func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample origin.Sample, lost bool, err error) {
 	reused := p.session != nil
 	if !reused {
 		if time.Now().Before(p.retryAt) {
 			return sample, false, p.refused
 		}
 		if p.session, err = connect(ctx, p.target); err != nil {
-			if refusal.Lasting(err) {
+			if _, unfit := errors.AsType[postgres.UnfitRelease](err); unfit || refusal.Lasting(err) {
 				p.refused, p.retryAt = err, time.Now().Add(refusal.Pause)
 			}
 			return sample, false, err
@@ -85,7 +99,7 @@ func (p *Prober) attempt(ctx context.Context, locks origin.Locks) (sample origin
 	}
 	conn := p.session.conn.Conn()
 	stop := context.AfterFunc(ctx, func() { socket.Abort(conn) })
-	sample, err = p.sample(ctx, locks)
+	sample, err = p.sample(ctx, question)
 	if intact := stop(); !intact && err == nil {
 		err = ctx.Err()
 	}
@@ -97,23 +111,30 @@ func (p *Prober) attempt(ctx context.Context, locks origin.Locks) (sample origin
 }
 
 // sample repeats the probe until it agrees with the catalog and ownership that were loaded before it.
-func (p *Prober) sample(ctx context.Context, locks origin.Locks) (origin.Sample, error) {
+func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.Sample, error) {
 	const maxLoads = 3
 	wasLocked := p.session.locked
 	for loads := 0; ; loads++ {
-		sample, seen, err := p.session.read(ctx, locks)
+		if p.known.marks.session == p.session {
+			if err := p.known.writers.look(ctx, p.session); err != nil {
+				return origin.Sample{}, err
+			}
+		}
+		sample, seen, err := p.session.read(ctx, question)
 		if err != nil {
 			return origin.Sample{}, err
 		}
 		if seen == p.known.marks {
 			sample.Catalog, sample.Ownership = p.known.catalog, p.known.ownership
 			sample.LockedAnew = sample.Locked.Without(wasLocked)
-			return sample, nil
+			sample.NextXID, sample.Straddled = origin.XID(p.known.writers.nextXID), p.known.writers.straddled
+			err = p.lookAtSlots(ctx, &sample)
+			return sample, err
 		}
 		if loads == maxLoads {
 			return origin.Sample{}, ErrChanging
 		}
-		p.target.Task.Leave()
+		p.target.Caller().Leave()
 		if err := p.known.load(ctx, p.session.conn, p.target, seen); err != nil {
 			return origin.Sample{}, err
 		}

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 type testProber struct {
@@ -107,7 +107,7 @@ func TestCatalogAndOwnershipAreReplacedOnlyWhenTheyChange(t *testing.T) {
 	}{
 		{"INSERT INTO trips VALUES (1)", false, false},
 		{"VACUUM ANALYZE trips", false, false},
-		{"GRANT SELECT ON trips TO PUBLIC", false, false},
+		{"GRANT SELECT ON trips TO PUBLIC", true, false},
 		{"SELECT freshet.release('{3}')", false, true},
 		{"ALTER TABLE trips ADD note text", true, false},
 		{"ALTER TABLE trips RENAME TO away; ALTER TABLE away RENAME TO trips", true, false},
@@ -223,7 +223,7 @@ func TestAProbeOutlastsAStallThatEndsItsNewSession(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	p := open(t, shard, shard.Primary())
-	var stalled *session
+	var stalled *connection
 	sample, err := p.Probe(stalling{t.Context(), func() {
 		if stalled == nil && p.session != nil {
 			stalled = p.session

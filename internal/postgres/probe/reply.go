@@ -3,8 +3,8 @@ package probe
 import (
 	"strconv"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // reply hands out the rows of a probe in order. After a mistake it gives zeros and keeps err.
@@ -45,14 +45,6 @@ func (r *reply) row(columns int) []string {
 	row := r.rows[0]
 	r.rows = r.rows[1:]
 	return row
-}
-
-func (r *reply) rawRow() [][]byte {
-	var values [][]byte
-	for _, text := range r.row(0) {
-		values = append(values, []byte(text))
-	}
-	return values
 }
 
 func (r *reply) number(text string) uint64 {

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // appendArray converts array output, such as {{1,NULL},{"a b",c}}, to nested JSON arrays.

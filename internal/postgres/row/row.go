@@ -7,7 +7,7 @@ package row
 import (
 	"fmt"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // ErrTooLarge marks a row whose JSON form is over the limit.
@@ -33,6 +33,7 @@ type Form string
 // The forms. String serves every type that has no better one.
 const (
 	String    Form = ""
+	Label     Form = "label"
 	Bool      Form = "bool"
 	Number    Form = "number"
 	JSON      Form = "json"
@@ -48,6 +49,9 @@ type Type struct {
 	// Element and Delimiter describe an Array. The delimiter is a comma unless set.
 	Element   *Type `json:"element,omitempty"`
 	Delimiter byte  `json:"delimiter,omitempty"`
+	// Labels, which are sorted, are all that a Label may be. A new label costs no entry, and it can be
+	// renamed before any probe has seen it. So a row must not be stored with one that is not known yet.
+	Labels []string `json:"labels,omitempty"`
 	// Fields describes an Object.
 	Fields []Column `json:"fields,omitempty"`
 }
@@ -95,6 +99,15 @@ func (e *Encoder) Encode(values [][]byte, at []int) ([]byte, error) {
 		}
 	}
 	return append(out, '}'), nil
+}
+
+// SoleMember takes the text of an array of one value, and returns what a column with that value adds to the end of a row.
+func SoleMember(column Column, delimiter byte, array []byte) (string, error) {
+	list, err := (&Type{Form: Array, Element: &column.Type, Delimiter: delimiter}).append(nil, array)
+	if err != nil {
+		return "", err
+	}
+	return string(append(appendLabel(nil, 1, column.Name), list[len("["):len(list)-len("]")]...)), nil
 }
 
 func appendLabel(dst []byte, index int, name string) []byte {

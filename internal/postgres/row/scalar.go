@@ -5,8 +5,9 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
+	"slices"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 var errMalformed = errors.New("the value does not have the form of its type")
@@ -27,6 +28,11 @@ func (t *Type) append(dst, text []byte) ([]byte, error) {
 	case len(text) > longestText:
 		return nil, ErrTooLarge
 	case t.Form == String:
+		return appendString(dst, text), nil
+	case t.Form == Label:
+		if _, known := slices.BinarySearch(t.Labels, string(text)); !known {
+			return nil, errors.New("its enum has changed since the catalog was read")
+		}
 		return appendString(dst, text), nil
 	case len(text) == 0:
 		return nil, errMalformed
@@ -55,7 +61,7 @@ func (t *Type) append(dst, text []byte) ([]byte, error) {
 		}
 		return append(base64.StdEncoding.AppendEncode(append(dst, '"'), raw), '"'), nil
 	default:
-		return nil, errors.New("unknown form " + string(t.Form) + "; upgrade the client")
+		return nil, errors.New("unknown form " + string(t.Form))
 	}
 }
 

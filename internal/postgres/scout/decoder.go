@@ -3,53 +3,88 @@ package scout
 import (
 	"errors"
 	"fmt"
+	"slices"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres/changes"
 )
 
-// maxKeys bounds the keys that a scout holds, in open transactions and in commits not yet taken.
-const maxKeys = 200_000
+const (
+	// maxOpen bounds the transactions and subtransactions that a scout follows at once.
+	maxOpen = 100_000
+	// The commits in the backlog's last recentLog bytes are kept apart. An entry that was filled during a gap
+	// then stays, unless its key has changed since.
+	recentLog = 8 << 20
+)
 
 var (
-	errTooManyKeys = fmt.Errorf("more than %d keys are changing at once", maxKeys)
-	// A fingerprint cannot show a change that was undone, such as of the replica identity, which
-	// decides whether the log has a row's old key. But every such change takes this lock.
-	errLocked = errors.New("a cached table was locked exclusively, as by ALTER TABLE or TRUNCATE")
+	errTooManyOpen = fmt.Errorf("more than %d subtransactions are open at once", maxOpen)
+	errCatalog     = errors.New("a catalog changed in log that no replica has")
 )
 
 // decoder collects the keys that each transaction changes, until it ends.
 type decoder struct {
 	tables *tables
-	// Commits up to after are of no interest.
-	after wal.LSN
-	// open has an element for each transaction and subtransaction that has touched a cached table.
-	open    map[origin.XID]writes
-	commits []origin.Commit
-	// keys counts the changes in open, and committed those in commits.
-	keys, committed int
+	memory *changes.Memory
+	// Commits up to After are of no interest.
+	origin.ScoutStart
+	// sameCatalog is the request's.
+	sameCatalog bool
+	// open has an element for each transaction and subtransaction that may have touched a cached table.
+	open map[origin.XID]*writes
+	// backlog gathers the commits up to Described but for the recent ones, and the last of them ended at backlogEnd. There may be
+	// any number of them, and none is of use before all are known.
+	backlog    changes.Set
+	backlogEnd wal.LSN
+	commits    []origin.Commit
 
 	tuples [][]byte
 	xids   []origin.XID
 }
 
 // writes is what one transaction or subtransaction has done.
+//
+// A scout knows each table as it is now. Earlier, a table may have had another file, or a replica identity
+// under which the log lacks a row's old key. Changing either locks the table exclusively, and writes
+// to pg_class or pg_index. So a transaction that did both names the table, and one that did only one is harmless.
 type writes struct {
-	changes []origin.Change
-	// err says why changes is incomplete. That matters only if it commits.
-	err error
+	changes.Set
+	locked  []string
+	altered bool
 }
 
-func newDecoder(tables *tables, after wal.LSN) *decoder {
-	return &decoder{tables: tables, after: after, open: map[origin.XID]writes{}}
+func newDecoder(tables *tables, start origin.ScoutStart, memory *changes.Memory) *decoder {
+	return &decoder{tables: tables, memory: memory, ScoutStart: start, open: map[origin.XID]*writes{}, backlog: memory.NewSet()}
 }
 
-// take returns the commits since it was last called.
+// close gives the decoder's memory back.
+func (d *decoder) close() {
+	d.backlog.Drop()
+	for _, w := range d.open {
+		w.Drop()
+	}
+}
+
+// take returns the commits since it was last called. The log must have been read as far as Described.
 func (d *decoder) take() []origin.Commit {
 	commits := d.commits
-	d.commits, d.committed = nil, 0
+	if summary := d.backlog.Commit(); !summary.Empty() {
+		summary.End = d.backlogEnd
+		commits = slices.Insert(commits, 0, summary)
+	}
+	d.commits = nil
 	return commits
+}
+
+func (d *decoder) writes(xid origin.XID) *writes {
+	w := d.open[xid]
+	if w == nil {
+		w = &writes{Set: d.memory.NewSet()}
+		d.open[xid] = w
+	}
+	return w
 }
 
 func (d *decoder) decode(r record) error {
@@ -68,75 +103,98 @@ func (d *decoder) decode(r record) error {
 	p, err := r.open()
 	if err != nil {
 		return err
+	} else if len(d.open) > maxOpen {
+		return errTooManyOpen
 	}
 	return handle(d, r, p)
 }
 
-func (d *decoder) write(r record, p payload) (err error) {
+func (d *decoder) write(r record, p payload) error {
+	if slices.Contains(d.tables.catalogs, p.file) {
+		d.writes(r.xid).altered = true
+	}
 	layouts := d.tables.layouts[p.file]
-	if len(layouts) == 0 || d.open[r.xid].err != nil {
+	if len(layouts) == 0 {
 		return nil
 	}
-	if d.tuples, err = r.tuples(p, d.tuples[:0]); err != nil {
-		d.spoil(r.xid, err)
-		return nil
-	}
-	for _, tuple := range d.tuples {
-		for i := range layouts {
-			change, err := layouts[i].change(tuple)
-			if errors.Is(err, keyspace.ErrKeyTooLong) {
-				continue
+	w := d.writes(r.xid)
+	tuples, unreadable := r.tuples(p, d.tuples[:0])
+	for i := range layouts {
+		err := unreadable
+		for j := 0; err == nil && j < len(tuples); j++ {
+			var change origin.Change
+			if change, err = layouts[i].change(tuples[j]); err == nil {
+				w.Add(change)
+			} else if errors.Is(err, keyspace.ErrKeyTooLong) {
+				err = nil
 			}
-			if d.keys+d.committed >= maxKeys {
-				err = errTooManyKeys
-			}
-			if err != nil {
-				d.spoil(r.xid, err)
-				return nil
-			}
-			d.open[r.xid] = writes{changes: append(d.open[r.xid].changes, change)}
-			d.keys++
+		}
+		if err != nil {
+			w.AddTable(origin.TableChange{Table: layouts[i].table.Name, Why: errNoKey.Error()})
 		}
 	}
+	d.tuples = tuples
 	return nil
 }
 
 func (d *decoder) lock(_ record, p payload) error {
-	for locks := p.main.array(12); len(locks.rest) > 0; {
-		if xid := locks.xid(); d.tables.relations[relation{locks.uint32(), locks.uint32()}] {
-			d.spoil(xid, errLocked)
+	for locks := p.main.array(12); len(locks.Rest) > 0; {
+		xid, locked := locks.xid(), relation{locks.uint32(), locks.uint32()}
+		for _, table := range d.tables.relations[locked] {
+			w := d.writes(xid)
+			if !slices.Contains(w.locked, table) {
+				w.locked = append(w.locked, table)
+			}
+			// If a catalog is itself rewritten, writes to its earlier file were not seen.
+			w.altered = w.altered || slices.Contains(catalogOIDs, locked.OID)
 		}
 	}
 	return p.main.err()
 }
 
-func (d *decoder) spoil(xid origin.XID, err error) {
-	d.keys -= len(d.open[xid].changes)
-	d.open[xid] = writes{err: err}
-}
-
 // end takes a commit or an abort. A commit lists the subtransactions that were not rolled back.
 func (d *decoder) end(r record, p payload) (err error) {
-	if d.xids, err = r.ended(p.main, d.xids[:0]); err != nil {
+	var altered bool
+	if d.xids, altered, err = r.ended(p.main, d.xids[:0]); err != nil {
 		return err
 	}
 	op := r.info & operationMask
-	wanted := (op == commit || op == commitPrepared) && r.end > d.after
-	var changes []origin.Change
+	wanted := (op == commit || op == commitPrepared) && r.end > d.After
+	if wanted && altered && d.sameCatalog {
+		return errCatalog
+	}
+	var all *writes
 	for _, xid := range d.xids {
 		w := d.open[xid]
-		delete(d.open, xid)
-		if d.keys -= len(w.changes); !wanted {
-			continue
+		switch delete(d.open, xid); {
+		case w == nil:
+		case !wanted:
+			w.Drop()
+		case all == nil:
+			all = w
+		default:
+			all.Take(&w.Set)
+			all.locked, all.altered = append(all.locked, w.locked...), all.altered || w.altered
 		}
-		if w.err != nil {
-			return w.err
-		}
-		changes = append(changes, w.changes...)
 	}
-	if len(changes) > 0 {
-		d.commits = append(d.commits, origin.Commit{End: r.end, XID: d.xids[len(d.xids)-1], Changes: changes})
-		d.committed += len(changes)
+	if all == nil {
+		return nil
+	}
+	for i := 0; all.altered && i < len(all.locked); i++ {
+		all.AddTable(origin.TableChange{Table: all.locked[i], Why: "the table was altered or truncated while the stream was away"})
+	}
+	if r.end <= d.Described && (r.end+recentLog <= d.Described || !all.Lists()) {
+		// What came before a table's change may have been misread, and must not reach a node without it.
+		for _, commit := range d.commits {
+			for _, change := range commit.Changes {
+				d.backlog.Add(change)
+			}
+		}
+		d.backlog.Take(&all.Set)
+		d.commits, d.backlogEnd = nil, r.end
+	} else if commit := all.Commit(); !commit.Empty() {
+		commit.End, commit.XID = r.end, d.xids[len(d.xids)-1]
+		d.commits = append(d.commits, commit)
 	}
 	return nil
 }

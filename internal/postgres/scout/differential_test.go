@@ -13,9 +13,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 var (
@@ -43,6 +43,8 @@ CREATE TABLE odd (n int, junk bool, id bigint PRIMARY KEY, body text);
 ALTER TABLE odd DROP junk;
 ALTER TABLE above ATTACH PARTITION odd FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 ALTER TABLE parted ATTACH PARTITION above FOR VALUES FROM (0) TO (MAXVALUE);
+CREATE TYPE mood AS ENUM ('calm', 'a:b', '');
+CREATE TABLE timed (body text, day date, n int, at timestamp, zoned timestamptz, sum bytea, mood mood, PRIMARY KEY (zoned, mood, day, sum, at));
 CREATE TABLE uncached (id bigint PRIMARY KEY, n int, body text)`
 
 // keyed gives a table's key columns, and their values for a number n.
@@ -52,6 +54,8 @@ var keyed = []struct{ table, columns, values string }{
 	{"named", "id", "repeat('é:', abs(n) % 100) || n"},
 	{"paired", "v, s, u", "repeat('%:', abs(n) % 80), n % 100, md5(n::text)::uuid"},
 	{"parted", "id", "n"},
+	{"timed", "zoned, mood, day, sum, at", `'2000-01-01Z'::timestamptz + n * interval '1.25 s', (enum_range(NULL::mood))[1 + abs(n) % 3],
+		'0001-01-01'::date + n, int4send(n), CASE n WHEN 0 THEN '-infinity' ELSE '2024-02-29'::timestamp + n * interval '1 day 1 us' END`},
 	{"uncached", "id", "n"},
 }
 
@@ -169,7 +173,7 @@ func TestScoutsAgreeWithTheStream(t *testing.T) {
 	}})
 	shard.Spec.Routing = keyspace.Routing{By: keyspace.Hash, Function: "crc32", Buckets: 10}
 	shard.Spec.Tables = []config.Table{{Name: "plain"}, {Name: "late"}, {Name: "named"}, {Name: "paired"}, {Name: "parted"},
-		{Name: "alias", Relation: "plain"}}
+		{Name: "timed"}, {Name: "alias", Relation: "plain"}}
 	shard.SetUp(variedTables)
 	logical := startStream(t, shard)
 
@@ -181,6 +185,7 @@ func TestScoutsAgreeWithTheStream(t *testing.T) {
 	var scouts []*reader
 	for step := range *stepsFlag {
 		if step%(*stepsFlag/5) == 0 {
+			logical.reach(shard.Flushed()) // commits from before a scout starts would come as one
 			scouts = append(scouts, startScout(t, shard, logical.position()))
 		}
 		all[random.IntN(writers)].step()

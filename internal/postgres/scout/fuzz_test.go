@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/postgres/changes"
 )
 
 const segmentBytes = 16 << 20
@@ -39,7 +40,7 @@ func captureLog(t testing.TB) capture {
 	} {
 		shard.Exec(sql)
 	}
-	conn, err := shard.Target(shard.Primary()).Connect(t.Context(), postgres.Session{Purpose: postgres.Scout})
+	conn, err := shard.Target(shard.Primary()).Connect(t.Context(), postgres.ConnOptions{Purpose: postgres.Scout})
 	shardtest.Must(t, err)
 	defer postgres.Close(conn)
 	end := shard.Flushed()
@@ -53,7 +54,7 @@ func captureLog(t testing.TB) capture {
 
 // read returns the commits in a log that arrives in pieces of a size, and how far it got.
 func (c capture) read(log []byte, pieceBytes int) ([]origin.Commit, wal.LSN, error) {
-	reader, d := newLogReader(c.start, segmentBytes), newDecoder(c.tables, 0)
+	reader, d := newLogReader(c.start, segmentBytes), newDecoder(c.tables, origin.ScoutStart{}, new(changes.Memory))
 	for piece := range slices.Chunk(log, pieceBytes) {
 		if err := reader.read(piece, d.decode); err != nil {
 			return d.take(), reader.through, err
@@ -95,9 +96,9 @@ func FuzzRecord(f *testing.F) {
 		return nil
 	}))
 	f.Fuzz(func(t *testing.T, by, info uint8, body []byte) {
-		d := newDecoder(c.tables, 0)
+		d := newDecoder(c.tables, origin.ScoutStart{}, new(changes.Memory))
 		_ = d.decode(record{end: 1, format: formats[0xD118], manager: manager(by), info: info, body: body})
-		for _, change := range d.open[0].changes {
+		for _, change := range d.writes(0).Commit().Changes {
 			if name, _ := keyspace.TableName(change.Key); name != "late" && name != "paired" || len(change.Key) > keyspace.MaxKeyBytes {
 				t.Errorf("got the key %q", change.Key)
 			}

@@ -6,11 +6,11 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
 	"github.com/freshet/freshet/internal/postgres/stream"
-	"github.com/freshet/freshet/internal/wal"
 )
 
 // reader runs a scout or a stream, and keeps what it is told.
@@ -23,16 +23,23 @@ type reader struct {
 	mu             sync.Mutex
 	after, through wal.LSN
 	commits        []origin.Commit
+	// firstCommits came with the first progress.
+	firstCommits []origin.Commit
 }
 
 type (
 	scoutSink  struct{ *reader }
-	streamSink struct{ *reader }
+	streamSink struct {
+		*reader
+		catalog *origin.Catalog
+	}
 )
 
-func (s scoutSink) Started(start origin.ScoutStart) { s.started(start.After) }
-func (s streamSink) Started(at wal.LSN)             { s.started(at) }
-func (s streamSink) Confirmable() wal.LSN           { return s.position() }
+func (s scoutSink) Started(start origin.ScoutStart)   { s.started(start.After) }
+func (scoutSink) Inside(_, _ wal.LSN)                 {}
+func (s streamSink) Catalog() *origin.Catalog         { return s.catalog }
+func (s streamSink) Started(start origin.StreamStart) { s.started(start.After) }
+func (s streamSink) Confirmable() wal.LSN             { return s.position() }
 
 func launch(t *testing.T, run func(context.Context, *reader) error) *reader {
 	ctx, stop := context.WithCancel(t.Context())
@@ -50,17 +57,21 @@ func replica(shard *shardtest.Shard) postgres.Target { return shard.Target(shard
 // startStream gives the replica the slot that a scout starts from.
 func startStream(t *testing.T, shard *shardtest.Shard) *reader {
 	t.Helper()
-	target := replica(shard)
-	r := launch(t, func(ctx context.Context, r *reader) error { return stream.Run(ctx, target, streamSink{r}) })
+	target, catalog := replica(shard), shard.Catalog()
+	r := launch(t, func(ctx context.Context, r *reader) error { return stream.Run(ctx, target, streamSink{r, catalog}) })
 	r.await("the stream has started", func() bool {
-		shardtest.Must(t, stream.Nudge(t.Context(), shard.Target(shard.Primary())))
+		shardtest.Must(t, stream.ForceRecord(t.Context(), shard.Target(shard.Primary())))
 		return r.position() > 0
 	})
 	return r
 }
 
 func launchScout(t *testing.T, target postgres.Target, after wal.LSN) *reader {
-	return launch(t, func(ctx context.Context, r *reader) error { return Run(ctx, target, after, scoutSink{r}) })
+	return ask(t, target, origin.ScoutRequest{Restart: origin.Restart{After: after}})
+}
+
+func ask(t *testing.T, target postgres.Target, request origin.ScoutRequest) *reader {
+	return launch(t, func(ctx context.Context, r *reader) error { return Run(ctx, target, request, scoutSink{r}) })
 }
 
 func startScout(t *testing.T, shard *shardtest.Shard, after wal.LSN) *reader {
@@ -83,6 +94,9 @@ func (r *reader) Progress(commits []origin.Commit, through wal.LSN) {
 		if commit.End <= r.through || commit.End > through {
 			r.t.Errorf("a commit ending at %s came between %s and %s", commit.End, r.through, through)
 		}
+	}
+	if r.through == r.after {
+		r.firstCommits = commits
 	}
 	r.through, r.commits = through, append(r.commits, commits...)
 }
@@ -138,4 +152,19 @@ func (r *reader) keys(after wal.LSN) map[wal.LSN][]string {
 		}
 	}
 	return keys
+}
+
+// found says in a word what the commits so far name: "nothing", "keys", "filter" or "table".
+func (r *reader) found() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case slices.ContainsFunc(r.commits, func(c origin.Commit) bool { return len(c.Tables) > 0 }):
+		return "table"
+	case slices.ContainsFunc(r.commits, func(c origin.Commit) bool { return c.Filter != nil }):
+		return "filter"
+	case len(r.commits) > 0:
+		return "keys"
+	}
+	return "nothing"
 }

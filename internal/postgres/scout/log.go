@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // The sizes and flags of xlog_internal.h and xlogrecord.h, on a 64-bit little-endian server.
@@ -16,6 +16,7 @@ const (
 	pageHeaderBytes     = 24
 	longPageHeaderBytes = 40 // on the first page of a segment
 	continuesRecord     = 0x0001
+	abandonsRecord      = 0x0008
 	recordHeaderBytes   = 24
 	checksumOffset      = 20
 	recordAlignment     = 8
@@ -86,13 +87,15 @@ func (l *logReader) read(data []byte, decode func(record) error) error {
 }
 
 func (l *logReader) checkPage(at wal.LSN) error {
-	header := cursor{rest: l.header}
-	magic, flags, _, address := header.uint16(), header.uint16(), header.uint32(), wal.LSN(header.number(8))
+	header := over(l.header)
+	magic, flags, _, address := header.uint16(), header.uint16(), header.uint32(), wal.LSN(header.Little(8))
 	var known bool
 	if l.format, known = formats[magic]; !known {
 		return fmt.Errorf("the log has the unknown version %#x", magic)
 	}
-	// A primary that crashed in mid-record starts the next page afresh.
+	if flags&abandonsRecord != 0 {
+		l.record = l.record[:0] // the primary crashed in mid-record, and started this page afresh
+	}
 	if address != at || at >= l.next && flags&continuesRecord != 0 != (len(l.record) > 0) {
 		return errors.New("a page does not follow from the one before")
 	}
@@ -124,10 +127,10 @@ func (l *logReader) extend(data []byte, decode func(record) error) (int, error) 
 func (l *logReader) size() int { return int(binary.LittleEndian.Uint32(l.record)) }
 
 func (l *logReader) finish(bytes []byte, end wal.LSN, decode func(record) error) error {
-	header, r := cursor{rest: bytes[4:]}, record{end: end, format: l.format, body: bytes[recordHeaderBytes:]}
+	header, r := over(bytes[4:]), record{end: end, format: l.format, body: bytes[recordHeaderBytes:]}
 	r.xid = header.xid()
-	previous := wal.LSN(header.number(8))
-	r.info, r.manager = header.uint8(), manager(header.uint8())
+	previous := wal.LSN(header.Little(8))
+	r.info, r.manager = header.Byte(), manager(header.Byte())
 	sum := crc32.Update(crc32.Checksum(r.body, castagnoli), castagnoli, bytes[:checksumOffset])
 	if sum != binary.LittleEndian.Uint32(bytes[checksumOffset:]) || l.previous != 0 && previous != l.previous {
 		return errors.New("a record fails its checksum, or does not follow from the one before")

@@ -1,6 +1,7 @@
 package scout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,9 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
-	"github.com/freshet/freshet/internal/wal"
 )
 
 // maxBacklog is the most log that a scout reads to get to its starting point.
@@ -23,38 +24,32 @@ type plan struct {
 	segmentBytes wal.LSN
 	// from is a record's start, before which no transaction that commits later than After has written.
 	from wal.LSN
-	// The tables were described as of some position up to describedAt. Until the scout has got
-	// there, it may yet meet the commit that gave them this shape.
-	describedAt wal.LSN
+	// forks end the earlier timelines that the scout has to read.
+	forks []wal.Position
 }
 
-// startSQL borrows the promise of a stream's slot: the log from restart_lsn on is kept, and has
-// the whole of every transaction that commits after confirmed_flush_lsn. It also makes sure that
-// the sender, which takes no SQL, is a process of this server.
-const startSQL = `SELECT restart_lsn, confirmed_flush_lsn, pg_size_bytes(current_setting('wal_segment_size'))
-FROM pg_replication_slots
+// senderSQL makes sure that the sender, which takes no SQL, is a process of this server.
+const senderSQL = `SELECT pg_size_bytes(current_setting('wal_segment_size')) FROM pg_stat_activity
+WHERE pid = %d AND application_name = current_setting('application_name')`
+
+// restartSQL borrows the origin.Restart of a stream's slot, which also keeps the log from there on.
+const restartSQL = `SELECT restart_lsn, confirmed_flush_lsn FROM pg_replication_slots
 WHERE starts_with(slot_name, 'freshet_') AND database = current_database()
   AND restart_lsn IS NOT NULL AND confirmed_flush_lsn IS NOT NULL
-  AND EXISTS (SELECT FROM pg_stat_activity WHERE pid = %d AND application_name = current_setting('application_name'))
 ORDER BY confirmed_flush_lsn LIMIT 1`
 
 // prepare returns a connection to a sender, and the plan for it.
-func prepare(ctx context.Context, target postgres.Target, after wal.LSN) (*pgconn.PgConn, plan, error) {
-	conn, err := target.Connect(ctx, postgres.Session{Purpose: postgres.Scout})
+func prepare(ctx context.Context, target postgres.Target, request origin.ScoutRequest) (*pgconn.PgConn, plan, error) {
+	conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Scout})
 	if err != nil {
 		return nil, plan{}, err
 	}
 	defer postgres.Close(conn)
-	if rows, err := postgres.Query(ctx, conn, "SELECT WHERE pg_is_in_recovery()"); err != nil {
-		return nil, plan{}, err
-	} else if len(rows) == 0 {
-		return nil, plan{}, errors.New("the member is a primary")
-	}
 	sender, err := Connect(ctx, target, postgres.Scout)
 	if err != nil {
 		return nil, plan{}, err
 	}
-	p := plan{ScoutStart: origin.ScoutStart{After: after}}
+	p := plan{ScoutStart: origin.ScoutStart{After: request.After}, from: request.From, forks: request.History.Forks}
 	if p.tables, p.Fingerprint, err = loadTables(ctx, conn, target.Spec); err == nil {
 		err = p.locate(ctx, conn, sender)
 	}
@@ -66,26 +61,31 @@ func prepare(ctx context.Context, target postgres.Target, after wal.LSN) (*pgcon
 }
 
 func (p *plan) locate(ctx context.Context, conn, sender *pgconn.PgConn) error {
-	slot, err := postgres.Query(ctx, conn, fmt.Sprintf(startSQL, sender.PID()))
-	if err != nil {
-		return fmt.Errorf("find a starting point: %w", err)
+	if p.from == 0 {
+		slot, err := postgres.Query(ctx, conn, restartSQL)
+		if err != nil || len(slot) != 1 {
+			return fmt.Errorf("find a starting point: %w", cmp.Or(err, errors.New("the member has no stream's slot")))
+		}
+		from, fromErr := wal.ParseLSN(slot[0][0])
+		confirmed, confirmedErr := wal.ParseLSN(slot[0][1])
+		if p.from, p.After = from, max(p.After, confirmed); fromErr != nil || confirmedErr != nil {
+			return errors.Join(fromErr, confirmedErr)
+		}
 	}
-	system, err := postgres.Query(ctx, sender, "IDENTIFY_SYSTEM")
-	if err != nil {
+	server, serverErr := postgres.Query(ctx, conn, fmt.Sprintf(senderSQL, sender.PID()))
+	system, systemErr := postgres.Query(ctx, sender, "IDENTIFY_SYSTEM")
+	if err := errors.Join(serverErr, systemErr); err != nil {
 		return fmt.Errorf("identify the system: %w", err)
 	}
-	if len(slot) != 1 || len(system) != 1 || len(system[0]) < 3 {
-		return errors.New("the member has no stream's slot to start from")
+	if len(server) != 1 || len(system) != 1 || len(system[0]) < 3 {
+		return errors.New("the sender is not on the server that was probed")
 	}
-	from, fromErr := wal.ParseLSN(slot[0][0])
-	confirmed, confirmedErr := wal.ParseLSN(slot[0][1])
-	segmentBytes, segmentErr := strconv.ParseUint(slot[0][2], 10, 32)
+	segmentBytes, segmentErr := strconv.ParseUint(server[0][0], 10, 32)
 	timeline, timelineErr := strconv.ParseUint(system[0][1], 10, 32)
 	held, heldErr := wal.ParseLSN(system[0][2])
-	p.from, p.After, p.describedAt = from, max(p.After, confirmed), held
-	p.segmentBytes, p.Timeline = wal.LSN(segmentBytes), wal.Timeline(timeline)
-	if p.After > from+maxBacklog {
-		return fmt.Errorf("an open transaction may have begun %d MB of log ago", (p.After-from)>>20)
+	p.segmentBytes, p.Timeline, p.Described = wal.LSN(segmentBytes), wal.Timeline(timeline), held
+	if p.Described > p.from+maxBacklog {
+		return fmt.Errorf("it would have to start %d MB of log ago", (p.Described-p.from)>>20)
 	}
-	return errors.Join(fromErr, confirmedErr, segmentErr, timelineErr, heldErr)
+	return errors.Join(segmentErr, timelineErr, heldErr)
 }

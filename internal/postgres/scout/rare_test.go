@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // startPartitioned gives a shard whose key is a domain, with one partition in a tablespace of its own.
@@ -59,7 +59,7 @@ func TestScoutsAgreeWithTheStreamOnRareRecords(t *testing.T) {
 	}
 }
 
-func TestEveryWayToReplaceAPartitionsFileEndsAScout(t *testing.T) {
+func TestEveryWayToReplaceAPartitionsFileNamesItsTable(t *testing.T) {
 	t.Parallel()
 	shard := startPartitioned(t, map[string]string{})
 	for _, sql := range []string{
@@ -70,14 +70,15 @@ func TestEveryWayToReplaceAPartitionsFileEndsAScout(t *testing.T) {
 		logical := startStream(t, shard)
 		scout := startScout(t, shard, logical.position())
 		shard.Exec(sql)
-		if err := scout.failure(); !errors.Is(err, errLocked) {
-			t.Errorf("%s: %v", sql, err)
+		if scout.reach(shard.Flushed()); scout.found() != "table" {
+			t.Errorf("%s: found %s", sql, scout.found())
 		}
+		scout.stop()
 		logical.stop()
 	}
 }
 
-func TestARecordThatACrashCutShortEndsAScout(t *testing.T) {
+func TestAScoutReadsPastARecordThatACrashCutShort(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, oneReplica)
 	scout := startScout(t, shard, startStream(t, shard).position())
@@ -88,11 +89,23 @@ func TestARecordThatACrashCutShortEndsAScout(t *testing.T) {
 	shard.Primary().Kill()
 	shardtest.Must(t, shard.Primary().Start(t.Context()))
 	shard.Exec("INSERT INTO trips VALUES (1)")
-	shardtest.Await(t, "it has ended or found the row", func() bool { return scout.ended() || len(scout.keys(0)) > 0 })
-	if !scout.ended() {
-		t.Skip("the primary's periodic record flushed the rest before the crash")
+	if scout.reach(shard.Flushed()); fmt.Sprint(slices.Collect(maps.Values(scout.keys(0)))) != "[[trips:1]]" {
+		t.Errorf("found %q", scout.keys(0))
 	}
-	if !strings.Contains(scout.err.Error(), "does not follow") || len(scout.keys(0)) > 0 {
-		t.Errorf("found %q and ended with %v", scout.keys(0), scout.err)
+}
+
+func TestAScoutThatIsToKeepToOneCatalogEndsBeforeAnyChangeOfIt(t *testing.T) {
+	t.Parallel()
+	shard := startPartitioned(t, map[string]string{})
+	shard.Exec("CREATE TYPE state AS ENUM ('paid')")
+	after := shard.Flushed()
+	startStream(t, shard)
+	scout := ask(t, replica(shard), origin.ScoutRequest{Restart: origin.Restart{After: after}, SameCatalog: true})
+	shard.Exec("INSERT INTO trips VALUES ('x', 0, 1)")
+	scout.reach(shard.Flushed())
+	// This locks no table.
+	shard.Exec("ALTER TYPE state RENAME VALUE 'paid' TO 'settled'")
+	if err := scout.failure(); !errors.Is(err, errCatalog) {
+		t.Errorf("it ended with %v", err)
 	}
 }

@@ -1,8 +1,8 @@
 package scout
 
 import (
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // manager is the part of PostgreSQL that wrote a record, numbered as in rmgrlist.h.
@@ -65,41 +65,41 @@ func (r record) open() (payload, error) {
 	)
 	var p payload
 	var announced, imageBytes, blockBytes, mainBytes int
-	c := cursor{rest: r.body}
-	for len(c.rest) > announced+mainBytes {
-		switch id := c.uint8(); {
+	c := over(r.body)
+	for len(c.Rest) > announced+mainBytes {
+		switch id := c.Byte(); {
 		case id == shortMainData:
-			mainBytes = int(c.uint8())
+			mainBytes = int(c.Byte())
 		case id == longMainData:
 			mainBytes = int(c.uint32())
 		case id == replicationOrigin:
-			c.take(2)
+			c.Take(2)
 		case id == topLevelXID:
-			c.take(4)
+			c.Take(4)
 		case id > lastBlock:
 			return p, errMalformed
 		default:
-			flags, data, image := c.uint8(), int(c.uint16()), 0
+			flags, data, image := c.Byte(), int(c.uint16()), 0
 			if flags&hasImage != 0 {
 				image, _ = int(c.uint16()), c.uint16()
-				if info := c.uint8(); info&imageHasHole != 0 && info&imageCompressed != 0 {
-					c.take(2)
+				if info := c.Byte(); info&imageHasHole != 0 && info&imageCompressed != 0 {
+					c.Take(2)
 				}
 			}
 			var f file
 			if flags&sameFile == 0 {
 				f = file{c.uint32(), c.uint32(), c.uint32()}
 			}
-			c.take(4) // the block's number
+			c.Take(4) // the block's number
 			if announced += image + data; id == 0 {
 				p.file, imageBytes, blockBytes = f, image, data
 			}
 		}
 	}
-	c.take(imageBytes)
-	p.block.rest = c.take(blockBytes)
-	c.take(announced - imageBytes - blockBytes)
-	p.main.rest = c.take(mainBytes)
+	c.Take(imageBytes)
+	p.block.Rest = c.Take(blockBytes)
+	c.Take(announced - imageBytes - blockBytes)
+	p.main.Rest = c.Take(mainBytes)
 	return p, c.err()
 }
 
@@ -116,28 +116,28 @@ func (r record) tuples(p payload, tuples [][]byte) ([][]byte, error) {
 		complete = p.main.uint16()&insertHasRow != 0
 		for range p.main.uint16() {
 			size := tupleHeaderBytes + int(p.block.uint16())
-			if tuples = append(tuples, p.block.take(size)); p.block.short {
+			if tuples = append(tuples, p.block.Take(size)); p.block.Short {
 				return nil, errMalformed
 			}
-			p.block.take(min(size%2, len(p.block.rest)))
+			p.block.Take(min(size%2, len(p.block.Rest)))
 		}
 	case operation == heapInsert:
-		p.main.take(2)
-		complete, tuples = p.main.uint8()&insertHasRow != 0, append(tuples, p.block.rest)
+		p.main.Take(2)
+		complete, tuples = p.main.Byte()&insertHasRow != 0, append(tuples, p.block.Rest)
 	case operation == heapDelete:
-		p.main.take(7)
-		flags := p.main.uint8()
+		p.main.Take(7)
+		flags := p.main.Byte()
 		if flags&deleteIsSpeculative != 0 {
 			return tuples, nil // an upsert takes back a row that nobody saw
 		}
-		complete, tuples = flags&deleteHasKey != 0, append(tuples, p.main.rest)
+		complete, tuples = flags&deleteHasKey != 0, append(tuples, p.main.Rest)
 	default:
-		p.main.take(7)
-		flags := p.main.uint8()
-		p.main.take(6)
-		complete, tuples = flags&(updateHasRow|updateIsPartial) == updateHasRow, append(tuples, p.block.rest)
+		p.main.Take(7)
+		flags := p.main.Byte()
+		p.main.Take(6)
+		complete, tuples = flags&(updateHasRow|updateIsPartial) == updateHasRow, append(tuples, p.block.Rest)
 		if flags&updateHasKey != 0 {
-			tuples = append(tuples, p.main.rest)
+			tuples = append(tuples, p.main.Rest)
 		}
 	}
 	if !complete {
@@ -146,14 +146,14 @@ func (r record) tuples(p payload, tuples [][]byte) ([][]byte, error) {
 	return tuples, p.main.err()
 }
 
-// ended returns the transaction and the subtransactions that a commit or an abort ends. The
-// parts and their flags are those of xact.h.
-func (r record) ended(main cursor, xids []origin.XID) ([]origin.XID, error) {
+// ended returns the transaction and the subtransactions that a commit or an abort ends, and whether
+// they changed a catalog. The parts and their flags are those of xact.h.
+func (r record) ended(main cursor, xids []origin.XID) (_ []origin.XID, altered bool, _ error) {
 	const (
 		hasParts                                               = 0x80
 		database, children, files, invalidations, stats, owner = 1 << 0, 1 << 1, 1 << 2, 1 << 3, 1 << 8, 1 << 4
 	)
-	main.take(8) // the time
+	main.Take(8) // the time
 	var parts uint32
 	if r.info&hasParts != 0 {
 		parts = main.uint32()
@@ -165,9 +165,9 @@ func (r record) ended(main cursor, xids []origin.XID) ([]origin.XID, error) {
 		return elements
 	}
 	if parts&database != 0 {
-		main.take(8)
+		main.Take(8)
 	}
-	for list := array(children, 4); len(list.rest) > 0; {
+	for list := array(children, 4); len(list.Rest) > 0; {
 		xids = append(xids, list.xid())
 	}
 	array(files, 12)
@@ -177,5 +177,5 @@ func (r record) ended(main cursor, xids []origin.XID) ([]origin.XID, error) {
 	if parts&owner != 0 {
 		top = main.xid() // a prepared transaction is ended by another
 	}
-	return append(xids, top), main.err()
+	return append(xids, top), parts&invalidations != 0, main.err()
 }

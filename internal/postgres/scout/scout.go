@@ -1,11 +1,10 @@
-// Package scout reads the keys that commits change from a replica's physical log, which costs
-// the replica far less than logical decoding and so is on time when that is not.
+// Package scout finds which keys each commit changes by reading a member's physical WAL. That costs the member far less than
+// logical decoding, and needs no slot. So it is on time when decoding is late, and can read a stretch for which no stream ran.
 //
 // When a Sink is told that the scout is through some LSN, it has been given every commit that
 // ends after the starting point and at or before that LSN, with at least the keys that it changed.
-// Whatever the scout cannot read ends it: nothing is skipped or guessed. It runs ahead of replay
-// and knows one catalog and one timeline, so its word counts only as far as a probe confirms those.
-// It holds no slot and confirms nothing.
+// Where it cannot read a key it names the table: nothing is skipped or guessed. It reads under one catalog and one
+// timeline, and cannot see them change, so the keeper uses its findings only as far as a probe has confirmed both.
 package scout
 
 import (
@@ -21,10 +20,11 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
-	"github.com/freshet/freshet/internal/socket"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/postgres/changes"
+	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
 // Sink receives what one scout finds. Its methods are called one at a time, and not after Run has returned.
@@ -33,6 +33,8 @@ type Sink interface {
 	// Progress hands over the commits, possibly none, that bring the scout through an LSN.
 	// Each of their changes is an Invalidate.
 	Progress(commits []origin.Commit, through wal.LSN)
+	// Inside says that the log so far ends inside a record: none ends after from and at or before to.
+	Inside(from, to wal.LSN)
 }
 
 // heartbeatInterval is well under half of wal_sender_timeout, so that only a member that is
@@ -43,30 +45,27 @@ var errShutdown = errors.New("the member is shutting down or has left the timeli
 
 // Connect opens a physical replication connection, which pg_hba.conf must allow on a line of its own.
 func Connect(ctx context.Context, target postgres.Target, purpose postgres.Purpose) (*pgconn.PgConn, error) {
-	return target.Connect(ctx, postgres.Session{
+	return target.Connect(ctx, postgres.ConnOptions{
 		Purpose: purpose, Physical: true,
 		// A frozen reader holds up the member's shutdown for this long. The promise is 5 s.
 		Settings: map[string]string{"wal_sender_timeout": "4s"},
 	})
 }
 
-// Run scouts on a replica that the tier streams from, until ctx ends or it can go no further, and
-// always returns an error. It starts at the given position, or at a later one that a stream has confirmed.
-func Run(ctx context.Context, target postgres.Target, after wal.LSN, sink Sink) error {
-	err := run(ctx, target, after, sink)
+// Run scouts on a member until ctx ends or it can go no further, and always returns an error.
+func Run(ctx context.Context, target postgres.Target, request origin.ScoutRequest, sink Sink) error {
+	sender, p, err := prepare(ctx, target, request)
+	if err == nil {
+		d := newDecoder(p.tables, p.ScoutStart, cmp.Or(target.Pending, new(changes.Memory)))
+		d.sameCatalog = request.SameCatalog
+		defer d.close()
+		err = follow(ctx, sender, p, d, sink)
+	}
 	return fmt.Errorf("scout on %s: %w", target, cmp.Or(context.Cause(ctx), err))
 }
 
-func run(ctx context.Context, target postgres.Target, after wal.LSN, sink Sink) error {
-	sender, p, err := prepare(ctx, target, after)
-	if err != nil {
-		return err
-	}
-	return follow(ctx, sender, p, sink)
-}
-
 // follow takes the sender's connection over, and reads the log.
-func follow(ctx context.Context, sender *pgconn.PgConn, p plan, sink Sink) error {
+func follow(ctx context.Context, sender *pgconn.PgConn, p plan, d *decoder, sink Sink) error {
 	defer socket.Abort(sender.Conn())
 	// SyncConn may send SQL, which a physical sender refuses. Without it pgconn may still have a read
 	// under way, so all reading must go through the frontend.
@@ -77,14 +76,19 @@ func follow(ctx context.Context, sender *pgconn.PgConn, p plan, sink Sink) error
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { socket.Abort(link.Conn) })()
 
-	log := newLogReader(p.from, p.segmentBytes)
-	link.Frontend.Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", log.at, p.Timeline)})
-	if err := link.Frontend.Flush(); err != nil {
-		return err
-	}
 	sink.Started(p.ScoutStart)
 	group.Go(func() error { return beat(ctx, link.Conn) })
-	group.Go(func() error { return receive(link.Frontend, log, p, sink) })
+	group.Go(func() error {
+		log := newLogReader(p.from, p.segmentBytes)
+		for _, fork := range p.forks {
+			if fork.LSN > max(p.from, log.at) {
+				if err := receive(link.Frontend, fork, log, d, sink); err != nil {
+					return err
+				}
+			}
+		}
+		return receive(link.Frontend, wal.Position{Timeline: p.Timeline, LSN: wal.Never}, log, d, sink)
+	})
 	return group.Wait()
 }
 
@@ -96,7 +100,7 @@ func beat(ctx context.Context, link net.Conn) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-time.After(heartbeatInterval):
-			message, _ := postgres.StatusUpdate(0, false).Encode(nil) // only a gigabyte is too large
+			message, _ := postgres.StatusUpdate(0, 0, false).Encode(nil) // only a gigabyte is too large
 			if _, err := link.Write(message); err != nil {
 				return err
 			}
@@ -104,9 +108,13 @@ func beat(ctx context.Context, link net.Conn) error {
 	}
 }
 
-func receive(link *pgproto3.Frontend, log *logReader, p plan, sink Sink) error {
+// receive reads one timeline, and returns nil once it has got to the end that it was given.
+func receive(link *pgproto3.Frontend, end wal.Position, log *logReader, d *decoder, sink Sink) error {
 	const dataHeaderBytes, keepaliveBytes = 25, 18
-	d := newDecoder(p.tables, p.After)
+	link.Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", log.at, end.Timeline)})
+	if err := link.Flush(); err != nil {
+		return err
+	}
 	for {
 		message, err := link.Receive()
 		if err != nil {
@@ -116,7 +124,16 @@ func receive(link *pgproto3.Frontend, log *logReader, p plan, sink Sink) error {
 		case *pgproto3.ErrorResponse:
 			return pgconn.ErrorResponseToPgError(m)
 		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
-			return errShutdown
+			if log.at != end.LSN {
+				return errShutdown
+			} else if done, copying := m.(*pgproto3.CopyDone); copying {
+				link.Send(done)
+				if err := link.Flush(); err != nil {
+					return err
+				}
+			}
+		case *pgproto3.ReadyForQuery:
+			return nil
 		case *pgproto3.CopyData:
 			switch data := m.Data; {
 			case len(data) == keepaliveBytes && data[0] == 'k':
@@ -129,8 +146,11 @@ func receive(link *pgproto3.Frontend, log *logReader, p plan, sink Sink) error {
 				if err := log.read(data[dataHeaderBytes:], d.decode); err != nil {
 					return fmt.Errorf("at %s: %w", log.at, err)
 				}
-				if log.at >= p.describedAt && log.through > p.After {
-					sink.Progress(d.take(), log.through)
+				if through := max(log.through, d.Described); log.at >= d.Described && through > d.After {
+					sink.Progress(d.take(), through)
+				}
+				if log.at >= d.Described && log.at > log.through && log.through != 0 {
+					sink.Inside(log.through, log.at)
 				}
 			}
 		}

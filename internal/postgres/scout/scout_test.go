@@ -2,16 +2,18 @@ package scout
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/refusal"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
 	"github.com/freshet/freshet/internal/postgres/stream"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
 )
 
 var oneReplica = pgtest.Options{Replicas: 1, Async: true}
@@ -24,7 +26,7 @@ func TestATransactionThatWasOpenLongBeforeIsSeenWhole(t *testing.T) {
 	shardtest.Must(t, err)
 	for range 3 {
 		shard.Exec("INSERT INTO trips SELECT max(id) + 1 FROM (SELECT id FROM trips UNION SELECT 1) ids; SELECT pg_switch_wal()")
-		shardtest.Must(t, stream.Nudge(t.Context(), shard.Target(shard.Primary())))
+		shardtest.Must(t, stream.ForceRecord(t.Context(), shard.Target(shard.Primary())))
 	}
 	shardtest.AwaitSQL(t, shard.Members[1], "SELECT confirmed_flush_lsn >= '"+shard.Flushed().String()+"' FROM pg_replication_slots")
 
@@ -37,31 +39,55 @@ func TestATransactionThatWasOpenLongBeforeIsSeenWhole(t *testing.T) {
 	}
 }
 
-func TestWhatAScoutCannotReadEndsItUnlessRolledBack(t *testing.T) {
+func TestAScoutNamesTheTableWhereItCannotNameKeysAndReadsOn(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.Start(t, oneReplica)
 	shard.Spec.Routing = keyspace.Routing{By: keyspace.Hash, Function: "crc32", Buckets: 10}
 	shard.SetUp(`CREATE TABLE trips (id text PRIMARY KEY, other int NOT NULL DEFAULT 0); INSERT INTO trips VALUES ('a', 1);
 		CREATE UNIQUE INDEX other ON trips (other)`)
 	startStream(t, shard)
-	for _, c := range []struct {
-		sql  string
-		want error
-	}{
-		{"INSERT INTO trips VALUES (repeat('compressed', 400), 2)", errNoKey},
-		{"ALTER TABLE trips REPLICA IDENTITY USING INDEX other; UPDATE trips SET id = 'b' WHERE id = 'a'; ALTER TABLE trips REPLICA IDENTITY DEFAULT", errLocked},
-		{"TRUNCATE trips", errLocked},
-		{"INSERT INTO trips SELECT n, n FROM generate_series(0, 200000) n", errTooManyKeys},
+	for _, c := range []struct{ sql, want string }{
+		{"INSERT INTO trips VALUES (repeat('compressed', 400), 2)", "table"},
+		{"ALTER TABLE trips REPLICA IDENTITY USING INDEX other; UPDATE trips SET id = 'b' WHERE id = 'a'; ALTER TABLE trips REPLICA IDENTITY DEFAULT", "table"},
+		{"TRUNCATE trips", "table"},
+		{"ALTER TABLE trips ALTER other SET DEFAULT 5", "nothing"},
+		{"DO $$ BEGIN LOCK trips; INSERT INTO trips VALUES ('c', -1); END $$", "keys"},
+		{"INSERT INTO trips SELECT n, n FROM generate_series(0, 110000) n", "filter"},
 	} {
 		shard.Settle()
 		scout := startScout(t, shard, shard.Flushed())
 		shard.Exec("BEGIN; SAVEPOINT s; " + c.sql + "; ROLLBACK TO s; COMMIT; CHECKPOINT")
-		scout.reach(shard.Flushed())
-
-		shard.Exec(c.sql)
-		if err := scout.failure(); !errors.Is(err, c.want) || len(scout.keys(0)) > 0 {
-			t.Errorf("%s: found %d commits and ended with %q, want none and %q", c.sql, len(scout.keys(0)), err, c.want)
+		if scout.reach(shard.Flushed()); scout.found() != "nothing" {
+			t.Errorf("%s: found %s in what was rolled back", c.sql, scout.found())
 		}
+		shard.Exec(c.sql)
+		if scout.reach(shard.Flushed()); scout.found() != c.want {
+			t.Errorf("%s: found %s, want %s", c.sql, scout.found(), c.want)
+		}
+		scout.stop()
+	}
+}
+
+func TestAScoutReadsFromARememberedRestartAcrossAPromotion(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true, Settings: map[string]string{"wal_keep_size": "1GB"}})
+	logical, m := startStream(t, shard), shard.Members[1]
+	lsn := func(sql string) wal.LSN { return wal.LSN(pgtest.Value[int64](t, m, sql)) }
+	request := origin.ScoutRequest{Restart: origin.Restart{
+		From: lsn("SELECT (restart_lsn - '0/0')::bigint FROM pg_replication_slots"), After: logical.position(),
+	}}
+	logical.stop()
+	shard.Exec("INSERT INTO trips VALUES (1); SELECT pg_switch_wal()")
+	shard.Exec("INSERT INTO trips VALUES (2)")
+	shard.Settle()
+	pgtest.Exec(t, m, "SELECT pg_promote()")
+	request.History.Forks = []wal.Position{{Timeline: 1, LSN: lsn("SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint")}}
+	pgtest.Exec(t, m, "INSERT INTO trips VALUES (3)")
+
+	scout := ask(t, replica(shard), request)
+	scout.reach(lsn("SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint"))
+	if got := fmt.Sprint(slices.SortedFunc(maps.Values(scout.keys(0)), slices.Compare)); got != "[[trips:1] [trips:2] [trips:3]]" {
+		t.Errorf("got %s, want the three commits", got)
 	}
 }
 
@@ -76,9 +102,6 @@ func TestAScoutConfirmsNothingAndEndsAtAPromotion(t *testing.T) {
 	pgtest.Exec(t, shard.Members[1], "SELECT pg_promote()")
 	if err := scout.failure(); !errors.Is(err, errShutdown) {
 		t.Errorf("at the promotion: %v", err)
-	}
-	if err := launchScout(t, replica(shard), 0).failure(); !strings.Contains(err.Error(), "is a primary") {
-		t.Errorf("on the new primary: %v", err)
 	}
 }
 

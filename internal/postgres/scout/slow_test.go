@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/postgres/changes"
 )
 
 // slowWriter returns from each write so late that pgconn starts to read in the background.
@@ -23,10 +25,10 @@ func TestAScoutStartsAfterASlowWrite(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
 	startStream(t, shard)
-	usual, p, err := prepare(t.Context(), replica(shard), 0)
+	usual, p, err := prepare(t.Context(), replica(shard), origin.ScoutRequest{})
 	shardtest.Must(t, err)
 	postgres.Close(usual)
-	sender, err := replica(shard).Connect(t.Context(), postgres.Session{
+	sender, err := replica(shard).Connect(t.Context(), postgres.ConnOptions{
 		Purpose: postgres.Scout, Physical: true,
 		Wrap: func(conn net.Conn) (net.Conn, error) { return slowWriter{conn}, nil },
 	})
@@ -34,7 +36,9 @@ func TestAScoutStartsAfterASlowWrite(t *testing.T) {
 	_, err = postgres.Query(t.Context(), sender, "IDENTIFY_SYSTEM")
 	shardtest.Must(t, err)
 
-	r := launch(t, func(ctx context.Context, r *reader) error { return follow(ctx, sender, p, scoutSink{r}) })
+	r := launch(t, func(ctx context.Context, r *reader) error {
+		return follow(ctx, sender, p, newDecoder(p.tables, p.ScoutStart, new(changes.Memory)), scoutSink{r})
+	})
 	shard.Exec("INSERT INTO trips (id) VALUES (1)")
 	r.reach(shard.Flushed())
 }

@@ -1,13 +1,14 @@
 package scout
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // A logged tuple has five bytes in place of the stored one's fixed header.
@@ -16,7 +17,12 @@ const tupleHeaderBytes, storedHeaderBytes = 5, 23
 var errNoKey = errors.New("a row's key is missing from the log, compressed or stored out of line")
 
 // column is how one column is stored. Bytes is negative if each value has a length of its own.
-type column struct{ Bytes, Alignment int }
+type column struct {
+	Name             string
+	Bytes, Alignment int
+	// Labels has an enum's labels, by the oids that are stored for them.
+	Labels map[uint32]string
+}
 
 // layout finds one table's keys in the tuples of one file.
 type layout struct {
@@ -38,25 +44,27 @@ func newLayout(table keyspace.Table, columns []column, key []int) layout {
 // change names a tuple's key. It fails with keyspace.ErrKeyTooLong for a row that has none.
 func (l *layout) change(tuple []byte) (origin.Change, error) {
 	const countMask, hasNulls = 0x07FF, 0x0001
-	c := cursor{rest: tuple}
+	c := over(tuple)
 	count, flags := int(c.uint16()&countMask), c.uint16()
-	present := c.take(int(c.uint8()) - storedHeaderBytes)
-	if c.short || count < len(l.columns) || flags&hasNulls != 0 && 8*len(present) < count {
+	present := c.Take(int(c.Byte()) - storedHeaderBytes)
+	if c.Short || count < len(l.columns) || flags&hasNulls != 0 && 8*len(present) < count {
 		return origin.Change{}, errNoKey
 	}
-	texts, found, size := make([]string, len(l.key)), 0, len(c.rest)
+	texts, found, size := make([]string, len(l.key)), 0, len(c.Rest)
 	for i, col := range l.columns {
 		if flags&hasNulls != 0 && present[i/8]&(1<<(i%8)) == 0 {
 			continue
 		}
 		// Padding is zeros, and a short value's first byte never is.
-		if offset := size - len(c.rest); col.Bytes > 0 || len(c.rest) > 0 && c.rest[0] == 0 {
-			c.take(alignUp(offset, col.Alignment) - offset)
+		if offset := size - len(c.Rest); col.Bytes > 0 || len(c.Rest) > 0 && c.Rest[0] == 0 {
+			c.Take(alignUp(offset, col.Alignment) - offset)
 		}
 		value, plain := c.value(col.Bytes)
-		if at := slices.Index(l.key, i); at >= 0 && plain && !c.short {
-			texts[at] = text(l.table.Key[at], value)
-			found++
+		if at := slices.Index(l.key, i); at >= 0 && plain && !c.Short {
+			var known bool
+			if texts[at], known = col.text(l.table.Key[at], value); known {
+				found++
+			}
 		}
 	}
 	if found < len(l.key) {
@@ -71,32 +79,41 @@ func (l *layout) change(tuple []byte) (origin.Change, error) {
 func (c *cursor) value(bytes int) (value []byte, plain bool) {
 	const outOfLine, pointerBytes = 0x01, 17
 	if bytes > 0 {
-		return c.take(bytes), true
+		return c.Take(bytes), true
 	}
-	switch first := c.uint8(); {
+	switch first := c.Byte(); {
 	case first == outOfLine:
-		return c.take(pointerBytes), false
+		return c.Take(pointerBytes), false
 	case first&1 != 0:
-		return c.take(int(first>>1) - 1), true
+		return c.Take(int(first>>1) - 1), true
 	default:
-		size := (uint64(first) | c.number(3)<<8) >> 2
-		return c.take(int(size) - 4), first&2 == 0
+		size := (uint64(first) | c.Little(3)<<8) >> 2
+		return c.Take(int(size) - 4), first&2 == 0
 	}
 }
 
-// text spells a value as PostgreSQL does.
-func text(kind keyspace.KeyType, value []byte) string {
-	c := cursor{rest: value}
+// text spells a value as a key does, and reports whether it could.
+func (col *column) text(kind keyspace.KeyType, value []byte) (string, bool) {
+	c := over(value)
 	switch kind {
 	case keyspace.Int16:
-		return strconv.Itoa(int(int16(c.uint16())))
+		return strconv.Itoa(int(int16(c.uint16()))), true
 	case keyspace.Int32:
-		return strconv.Itoa(int(int32(c.uint32())))
+		return strconv.Itoa(int(int32(c.uint32()))), true
 	case keyspace.Int64:
-		return strconv.FormatInt(int64(c.number(8)), 10)
+		return strconv.FormatInt(int64(c.Little(8)), 10), true
 	case keyspace.UUID:
-		return fmt.Sprintf("%x-%x-%x-%x-%x", c.take(4), c.take(2), c.take(2), c.take(2), c.take(6))
+		return fmt.Sprintf("%x-%x-%x-%x-%x", c.Take(4), c.Take(2), c.Take(2), c.Take(2), c.Take(6)), true
+	case keyspace.Date:
+		return kind.SpellTime(int64(int32(c.uint32()))), true
+	case keyspace.Timestamp, keyspace.TimestampTZ:
+		return kind.SpellTime(int64(c.Little(8))), true
+	case keyspace.Bytes:
+		return hex.EncodeToString(value), true
+	case keyspace.Enum:
+		label, known := col.Labels[c.uint32()]
+		return label, known
 	default:
-		return string(value)
+		return string(value), true
 	}
 }

@@ -12,22 +12,11 @@ $$;
 -- Names a stretch of the primary's life in which it cannot have lost a commit. PostgreSQL's own timeline
 -- (the first eight digits of a WAL file's name) can outlast a restore, and be given out twice. The
 -- server's start tells of those, and the statistics, which a crash discards, of a backend's crash.
--- The result fits an integer, and is never taken for a timeline of PostgreSQL's.
+-- A mover that copies "what has changed since" must start again when this changes on either shard.
 CREATE OR REPLACE FUNCTION freshet.timeline() RETURNS bigint LANGUAGE sql
   RETURN 1073741824 + ('x' || encode(sha256(convert_to(concat_ws(' ',
     left(pg_walfile_name(pg_current_wal_flush_lsn()), 8), extract(epoch FROM pg_postmaster_start_time()),
     extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time())), 'UTF8')), 'hex'))::bit(30)::bigint;
-
--- What freshet.timeline returned when the copying of moved rows began. Unless the session says, what it did
--- at the first set-up: a later one may have come between a failover and the take.
-DO $$
-BEGIN
-  IF to_regprocedure('freshet.copied_on()') IS NULL THEN
-    EXECUTE format($f$CREATE FUNCTION freshet.copied_on() RETURNS bigint LANGUAGE sql
-      RETURN coalesce(nullif(current_setting('freshet.copied_on', true), '')::bigint, %s)$f$, freshet.timeline());
-  END IF;
-END
-$$;
 
 -- Waits until no promotion could lose what has been committed so far. Returns whether one could
 -- still lose this transaction once it commits.
@@ -83,65 +72,155 @@ BEGIN
 END
 $$;
 
--- Gives buckets up, once writes to them have stopped. Returns the epoch to pass to freshet.take.
+-- What the cached tables hold in some buckets. It reads each table once, in full. Equal rows give
+-- equal digests, whatever the order of a shard's columns and the session's settings.
+CREATE OR REPLACE FUNCTION freshet.contents(buckets integer[])
+RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp SET row_security = off SET TimeZone = 'UTC' SET DateStyle = 'ISO, MDY'
+SET IntervalStyle = iso_8601 SET extra_float_digits = 1 SET bytea_output = hex SET lc_monetary = 'C' AS $$
+DECLARE
+  k freshet.keys;
+BEGIN
+  FOR k IN SELECT * FROM freshet.keys c WHERE c.names IS NOT NULL ORDER BY c.prefix LOOP
+    RETURN QUERY EXECUTE format(
+      'SELECT %1$L::text, %2$s, count(*), bit_xor(hashtextextended(ROW(%1$L, %3$s)::text COLLATE "C", 0)) FROM %4$s t WHERE %2$s = ANY (%5$L) GROUP BY 2 ORDER BY 2',
+      k.prefix, freshet.bucket_sql(k), (SELECT string_agg('t.' || quote_ident(attname), ', ' ORDER BY attname) FROM pg_attribute
+        WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND (k.columns IS NULL OR attname = ANY (k.columns || k.names))),
+      k.relation::regclass, buckets);
+  END LOOP;
+END
+$$;
+
+-- A receipt is the proof of a release, in one number. From the top, it has the release's epoch, 10 bits
+-- that depend on the epoch and the buckets, and 32 that also depend on the buckets' rows.
+CREATE OR REPLACE FUNCTION freshet.receipt(buckets integer[], epoch bigint, digest bigint) RETURNS bigint
+LANGUAGE sql IMMUTABLE
+  RETURN (SELECT (epoch << 42) | ((hashtextextended(named, 0) & 0x3FF) << 32) | (hashtextextended(named, digest) & 0xFFFFFFFF)
+    FROM (SELECT concat(epoch, ARRAY(SELECT DISTINCT unnest(buckets) ORDER BY 1)) COLLATE "C") AS release(named));
+
+-- Gives buckets up, once writes to them have stopped. Returns the receipt to pass to freshet.take.
 -- Nobody may take them while a failover could undo that. So where a commit does not wait for all
 -- replicas this returns NULL, and a second call, after the commit, waits for them.
 CREATE OR REPLACE FUNCTION freshet.release(buckets integer[]) RETURNS bigint
 LANGUAGE plpgsql AS $$
 DECLARE
   raised   bigint := freshet.begin_move(buckets) + 1;
-  at_risk  boolean := freshet.await_replicas();
+  at_risk  boolean;
+  fresh    boolean := EXISTS (SELECT FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned);
   stranger integer;
+  latest   bigint := (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 BEGIN
   SELECT b INTO stranger FROM unnest(buckets) b WHERE b NOT IN (SELECT bucket FROM freshet.ownership);
   IF FOUND THEN
     RAISE 'this shard has never owned bucket %', stranger;
   END IF;
-  UPDATE freshet.ownership SET owned = false, epoch = raised WHERE bucket = ANY (buckets) AND owned;
+  -- A bucket of an earlier release has another owner by now, and what is left of it here is stale.
+  SELECT bucket INTO stranger FROM freshet.ownership WHERE bucket = ANY (buckets) AND NOT owned AND (fresh OR epoch < latest);
   IF FOUND THEN
+    RAISE 'bucket % was released before the others; leave it out', stranger;
+  END IF;
+  at_risk := freshet.await_replicas();
+
+  IF fresh THEN
+    UPDATE freshet.ownership SET owned = false, epoch = raised WHERE bucket = ANY (buckets);
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
+    latest := raised;
     SET LOCAL freshet.releasing = on;
+    RAISE LOG 'freshet: % released buckets % at epoch %', session_user, buckets, raised;
+  END IF;
+  -- A repeated call changes nothing. A release under format 2 left no digest.
+  IF fresh OR EXISTS (SELECT FROM freshet.released WHERE bucket = ANY (buckets) AND digest IS NULL) THEN
+    -- From here on freshet.token refuses these buckets' keys. Rows that go unread get a digest that no copy has.
+    UPDATE freshet.released SET digest = CASE WHEN freshet.checks_rows() THEN 0 ELSE hashint4extended(bucket, 0) END
+      WHERE bucket = ANY (buckets);
+    IF freshet.checks_rows() THEN
+      UPDATE freshet.released r SET digest = c.digest
+        FROM (SELECT bucket, bit_xor(digest) FROM freshet.contents(buckets) GROUP BY 1) AS c(bucket, digest) WHERE r.bucket = c.bucket;
+    END IF;
   END IF;
   IF at_risk AND current_setting('freshet.releasing', true) = 'on' THEN
-    RAISE NOTICE 'released, but not yet on the replicas; commit, then call freshet.release again for the epoch';
+    RAISE NOTICE 'released, but not yet on the replicas; commit, then call freshet.release again for the receipt';
     RETURN NULL;
   END IF;
-  -- A repeated call changes nothing.
+  RETURN freshet.receipt(buckets, latest, (SELECT bit_xor(digest) FROM freshet.released WHERE bucket = ANY (buckets)));
+END
+$$;
+
+-- Reads the copy of some buckets ahead of their release, so that a take in the same session need not
+-- while their reads wait. A session ends with any crash or failover that could lose the copy.
+CREATE OR REPLACE FUNCTION freshet.prepare_take(buckets integer[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config('freshet.prepared', concat(buckets, ' ', coalesce(bit_xor(digest), 0)), false) FROM freshet.contents(buckets);
+END
+$$;
+
+-- Whether the rows that this session last read of some buckets are those of a receipt.
+CREATE OR REPLACE FUNCTION freshet.prepared_for(buckets integer[], receipt bigint) RETURNS boolean LANGUAGE sql
+  RETURN CASE WHEN split_part(current_setting('freshet.prepared', true), ' ', 1) = buckets::text
+    THEN receipt = freshet.receipt(buckets, receipt >> 42, split_part(current_setting('freshet.prepared'), ' ', 2)::bigint) ELSE false END;
+
+-- Takes buckets with no proof that their owner has let go, or that their rows are here. If it has not,
+-- the nodes serve neither. An epoch must be given if another shard has released them since this one did.
+CREATE OR REPLACE FUNCTION freshet.seize(buckets integer[], after_epoch bigint DEFAULT 0) RETURNS bigint
+LANGUAGE plpgsql STRICT AS $$
+DECLARE
+  raised bigint := greatest(freshet.begin_move(buckets), after_epoch) + 1;
+BEGIN
+  IF after_epoch >= 1 << 20 THEN
+    RAISE '% is not an epoch; a receipt is for freshet.take', after_epoch;
+  END IF;
+  INSERT INTO freshet.ownership AS o SELECT DISTINCT b, raised, true FROM unnest(buckets) b
+    ON CONFLICT (bucket) DO UPDATE SET epoch = raised, owned = true WHERE NOT o.owned OR o.epoch <= after_epoch;
+  IF FOUND THEN
+    UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
+    RAISE LOG 'freshet: % took buckets % at epoch %', session_user, buckets, raised;
+  END IF;
   RETURN (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 END
 $$;
 
--- Takes buckets over, once their rows are here and their release has committed. Returns the new epoch.
+-- Takes buckets over, if they have been released and their rows are here. Returns the new epoch.
+-- The receipt's parameter has the name that it had in format 2, since a function keeps its grants only with that.
 CREATE OR REPLACE FUNCTION freshet.take(buckets integer[], released_epoch bigint) RETURNS bigint
 LANGUAGE plpgsql AS $$
 DECLARE
-  raised bigint := greatest(freshet.begin_move(buckets), released_epoch) + 1;
-  later  freshet.ownership;
+  receipt  ALIAS FOR released_epoch;
+  released bigint := receipt >> 42;
+  mine     freshet.ownership;
 BEGIN
-  IF (released_epoch > 0) IS NOT TRUE THEN
-    RAISE 'pass the epoch that freshet.release returned on the old shard; if that was NULL, call it there again';
+  PERFORM freshet.begin_move(buckets);
+  IF (released > 0 AND receipt >> 32 = freshet.receipt(buckets, released, 0) >> 32) IS NOT TRUE THEN
+    RAISE 'pass the receipt that freshet.release returned on the old shard for exactly these buckets; if that was NULL, call it there again';
   END IF;
+  SELECT * INTO mine FROM freshet.ownership WHERE bucket = ANY (buckets) AND NOT owned AND epoch >= released;
+  IF mine.epoch = released THEN
+    RAISE 'this is the shard that released bucket %; run the take on the new shard', mine.bucket
+      USING HINT = 'To abandon the move, make sure that no other shard has taken the buckets, and call freshet.seize here.';
+  ELSIF mine.epoch > released THEN
+    RAISE 'this shard released bucket % at epoch %, after epoch %; pass the receipt of the latest release', mine.bucket, mine.epoch, released;
+  END IF;
+
+  -- A repeated call does not compare, since the shard may have had writes.
+  IF freshet.checks_rows() AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released)
+      AND NOT freshet.prepared_for(buckets, receipt) THEN
+    PERFORM freshet.prepare_take(buckets);
+    IF NOT freshet.prepared_for(buckets, receipt) THEN
+      RAISE 'the rows of these buckets are not those that the old shard released; copy them again, and call again'
+        USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.contents(%L) on both shards shows which differ. If none does, '
+          'the old shard was written to after the release: call freshet.seize there, and start the move again.', buckets);
+    END IF;
+  END IF;
+  PERFORM set_config('freshet.prepared', '', false);
   -- A take that a failover undoes can be repeated, as long as the rows are still here.
   PERFORM freshet.await_replicas();
-  -- A quorum's failover loses no row, but nothing here tells it from the recovery of a backup.
-  IF freshet.copied_on() <> freshet.timeline()
-      AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released_epoch) THEN
-    RAISE 'this shard has restarted, failed over or been restored since freshet.timeline() returned %, which may have discarded copied rows',
-      freshet.copied_on()
-      USING ERRCODE = 'FR001', HINT = format('Copy the rows again, unless the copy began after that. '
-        'Then SET freshet.copied_on = %s and call again.', freshet.timeline());
-  END IF;
-  SELECT * INTO later FROM freshet.ownership WHERE bucket = ANY (buckets) AND NOT owned AND epoch > released_epoch;
-  IF FOUND THEN
-    RAISE 'this shard released bucket % at epoch %, after epoch %; pass the epoch of the latest release',
-      later.bucket, later.epoch, released_epoch;
-  END IF;
-  INSERT INTO freshet.ownership AS o SELECT DISTINCT b, raised, true FROM unnest(buckets) b
-    ON CONFLICT (bucket) DO UPDATE SET epoch = raised, owned = true WHERE NOT o.owned OR o.epoch <= released_epoch;
-  IF FOUND THEN
-    UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
-  END IF;
-  RETURN (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
+  RETURN freshet.seize(buckets, released);
 END
 $$;
-REVOKE ALL ON FUNCTION freshet.begin_move, freshet.release, freshet.take FROM PUBLIC;
+
+DROP FUNCTION IF EXISTS freshet.copied_on();
+
+-- Whatever the default privileges are, every role may use the functions that change nothing. Each
+-- change of ownership goes through begin_move.
+GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO PUBLIC;
+REVOKE ALL ON FUNCTION freshet.begin_move, freshet.release, freshet.take, freshet.grant_reads, freshet.publish, freshet.follow_ddl FROM PUBLIC;

@@ -2,22 +2,122 @@ package setup_test
 
 import (
 	"fmt"
-	"syscall"
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/postgres/setup"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
 )
 
-func TestNoEpochIsGivenOutWhileAFailoverCouldUndoTheRelease(t *testing.T) {
+// release gives buckets up, and returns the statement that takes them.
+func release(t *testing.T, m *pgshard.Member, buckets string) (take string) {
+	t.Helper()
+	var receipt *int64
+	for receipt == nil {
+		receipt = pgtest.Value[*int64](t, m, "SELECT freshet.release('"+buckets+"')")
+	}
+	return fmt.Sprintf("SELECT freshet.take('%s', %d)", buckets, *receipt)
+}
+
+// expectRelease expects a receipt, whose top bits are the epoch.
+func expectRelease(t *testing.T, m *pgshard.Member, buckets, epoch string) {
+	t.Helper()
+	expect(t, m, "freshet.release('"+buckets+"') >> 42", epoch)
+}
+
+const copyDiffers = "not those that the old shard released"
+
+func TestAMoveSurvivesRetriesAndAnotherSetUp(t *testing.T) {
+	t.Parallel()
+	spec := specOf(2)
+	from, to := start(t, spec, 0), start(t, spec, 1)
+	expect(t, to, owned, "1@1 3@1 5@1 7@1")
+	const rows = "INSERT INTO trips VALUES (0, 'a'), (10, 'b')"
+	pgtest.Exec(t, from, rows)
+	pgtest.Exec(t, to, rows)
+	var take string
+	for range 2 {
+		take = release(t, from, "{0,2}")
+		expect(t, to, take, "3")
+		pgtest.Exec(t, from, setup.SQL(spec, 0, pgshard.TierRole))
+		expect(t, from, owned, "4@1 6@1")
+		expect(t, to, owned, "0@3 1@1 2@3 3@1 5@1 7@1")
+		expect(t, to, "SELECT epoch FROM freshet.shard", "3")
+		pgtest.Exec(t, from, "DELETE FROM trips")
+		pgtest.Exec(t, to, "DELETE FROM trips WHERE id = 0")
+	}
+	expect(t, from, release(t, to, "{0}"), "5")
+
+	expectError(t, to, take, "pass the receipt of the latest release")
+	expectError(t, to, "SELECT freshet.take('{4}', NULL)", "pass the receipt that freshet.release returned")
+	expectError(t, to, "SELECT freshet.release('{4}')", "never owned bucket 4")
+	expectError(t, to, "SELECT freshet.release('{0,1}')", "bucket 0 was released before the others")
+	for _, buckets := range []string{"{8}", "{-1}", "{}", "{1,NULL}"} {
+		expectError(t, to, "SELECT freshet.release('"+buckets+"')", "from 0 to 7")
+	}
+	for _, sql := range []string{"SELECT freshet.release('{1}')", "SELECT freshet.seize('{0}')", "UPDATE freshet.ownership SET owned = true"} {
+		expectError(t, to, "SET ROLE freshet; "+sql, "permission denied")
+	}
+	expectError(t, to, setup.SQL(spec, 0, pgshard.TierRole), "this database is shard 1")
+}
+
+func TestATakeNeedsProofOfTheReleaseAndOfTheCopy(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
+	pgtest.Exec(t, from, "ALTER TABLE trips ADD at timestamptz; INSERT INTO trips VALUES (0, 'a', '2024-02-29Z'), (8, 'b', NULL), (2, 'c', NULL)")
+	pgtest.Exec(t, to, "ALTER TABLE trips DROP status, ADD at timestamptz, ADD status text; INSERT INTO trips VALUES (1)")
+	expectError(t, to, "SELECT freshet.take('{0}', 3)", "pass the receipt")
+
+	take := release(t, from, "{0}")
+	expectError(t, to, strings.Replace(take, "{0}", "{0,4}", 1), "for exactly these buckets")
+	expectError(t, from, take, "this is the shard that released bucket 0")
+	for _, step := range []string{
+		"SELECT 'never copied'",
+		"INSERT INTO trips VALUES (0, '2024-02-29Z', 'a')",
+		"INSERT INTO trips VALUES (8, NULL, 'stale')",
+		"UPDATE trips SET status = 'b' WHERE id = 8; INSERT INTO trips VALUES (16)",
+	} {
+		pgtest.Exec(t, to, step)
+		expectError(t, to, take, copyDiffers)
+	}
+	expect(t, to, owned, "1@1 3@1 5@1 7@1")
+	pgtest.Exec(t, to, "DELETE FROM trips WHERE id = 16")
+	pgtest.Exec(t, to, "SET TimeZone = 'Asia/Tokyo'; SET DateStyle = German; "+take)
+	expectError(t, from, take, "this is the shard that released bucket 0")
+
+	// Rows that the release did not read are taken only on the mover's word, on both shards.
+	pgtest.Exec(t, from, "SET freshet.check_rows = off; SELECT freshet.release('{2}')")
+	take = release(t, from, "{2}")
+	expectError(t, to, take, copyDiffers)
+	pgtest.Exec(t, to, "SET freshet.check_rows = off; "+take)
+	expect(t, to, owned, "0@3 1@1 2@4 3@1 5@1 7@1")
+}
+
+func TestAPreparedTakeReadsNoRow(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
+	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0)")
+	pgtest.Exec(t, to, "INSERT INTO trips VALUES (0), (2)")
+	expectError(t, to, "SELECT freshet.prepare_take('{4}'); "+release(t, from, "{2}"), copyDiffers)
+
+	mover, locker := pgtest.Connect(t, to.DSN), pgtest.Connect(t, to.DSN)
+	_, err := mover.Exec(t.Context(), "SET lock_timeout = '1s'; SELECT freshet.prepare_take('{0}')")
+	shardtest.Must(t, err)
+	_, err = locker.Exec(t.Context(), "BEGIN; LOCK trips")
+	shardtest.Must(t, err)
+	_, err = mover.Exec(t.Context(), release(t, from, "{0}"))
+	shardtest.Must(t, err)
+}
+
+func TestNoReceiptIsGivenOutWhileAFailoverCouldUndoTheRelease(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2, Async: true})
 	primary, replica := shard.Primary(), shard.Members[2]
 	expect(t, primary, "coalesce(freshet.release('{0}'), freshet.release('{0}'))", "")
-	expect(t, primary, "freshet.release('{0}')", "2")
+	expectRelease(t, primary, "{0}", "2")
 
 	// The replica falls silent between the two calls' waits, and misses the release.
 	conn := pgtest.Connect(t, primary.DSN)
@@ -28,12 +128,12 @@ func TestNoEpochIsGivenOutWhileAFailoverCouldUndoTheRelease(t *testing.T) {
 	shardtest.Must(t, err)
 	expectError(t, primary, "SELECT freshet.release('{1}')", "only 1 of 2 replicas")
 	replica.Resume()
-	expect(t, primary, "freshet.release('{1}')", "3")
+	expectRelease(t, primary, "{1}", "3")
 }
 
 func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
-	for _, step := range []string{"release('{1}')", "take('{1}', 1)"} {
-		t.Run(step, func(t *testing.T) {
+	for _, step := range []string{"release('{1}')", "take('{1}', freshet.receipt('{1}', 1, 0))"} {
+		t.Run(step[:4], func(t *testing.T) {
 			t.Parallel()
 			shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2, Async: true})
 			primary := shard.Primary()
@@ -47,56 +147,11 @@ func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
 	}
 }
 
-func TestATakeAfterAFailoverNeedsACopyFromTheNewTimeline(t *testing.T) {
-	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
-	old, successor := shard.Members[0], shard.Members[1]
-	expect(t, old, "freshet.take('{0}', 5)", "6")
-	before := noteTimeline(t, old)
-	shardtest.AwaitSQL(t, successor, "SELECT epoch = 6 FROM freshet.shard")
-	old.Kill()
-	pgtest.Exec(t, successor, "SELECT pg_promote()")
-
-	const alone = "SET freshet.replicas = 0; "
-	pgtest.Exec(t, successor, alone+"SELECT freshet.take('{0}', 5)") // it survived, and so did its copy
-	expectError(t, successor, alone+"SELECT freshet.take('{1}', 7)", "may have discarded copied rows")
-	pgtest.Exec(t, successor, alone+setup.SQL(shard.Spec, 0, pgshard.TierRole))
-	expectError(t, successor, alone+"SELECT freshet.take('{1}', 7)", "may have discarded copied rows")
-	expectError(t, successor, alone+before+"SELECT freshet.take('{1}', 7)", "may have discarded copied rows")
-	expect(t, successor, "SELECT epoch FROM freshet.shard", "6")
-	pgtest.Exec(t, successor, alone+noteTimeline(t, successor)+"SELECT freshet.take('{1}', 7)")
-	expect(t, successor, "SELECT epoch FROM freshet.shard", "8")
-}
-
-// noteTimeline is the first step of a move. It returns the statement that goes before the take.
-func noteTimeline(t *testing.T, m *pgshard.Member) string {
-	t.Helper()
-	return fmt.Sprintf("SET freshet.copied_on = %d; ", pgtest.Value[int32](t, m, "SELECT freshet.timeline()"))
-}
-
-func TestATakeOutlastsACheckpointAndASetUpButNotABackendsCrash(t *testing.T) {
-	t.Parallel()
-	primary := start(t, specOf(2), 1)
-	noted := noteTimeline(t, primary)
-	pgtest.Exec(t, primary, "SELECT pg_switch_wal(); CHECKPOINT")
-	pgtest.Exec(t, primary, setup.SQL(specOf(2), 1, pgshard.TierRole))
-	pgtest.Exec(t, primary, "SET TimeZone = 'Asia/Tokyo'; SET DateStyle = German; "+noted+"SELECT freshet.take('{0}', 2)")
-
-	// The postmaster stays, but commits that were not flushed are gone.
-	pid := pgtest.Connect(t, primary.DSN).PgConn().PID()
-	shardtest.Must(t, syscall.Kill(int(pid), syscall.SIGKILL))
-	shardtest.Await(t, "the server has recovered", func() bool {
-		gone, err := pgshard.Value[bool](t.Context(), primary, "SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1)", pid)
-		return err == nil && gone
-	})
-	expectError(t, primary, noted+"SELECT freshet.take('{2}', 2)", "may have discarded copied rows")
-}
-
 func TestAQuorumReleasesInOneCall(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
 	shard.Members[2].Kill()
-	expect(t, shard.Primary(), "freshet.release('{0}')", "2")
+	expectRelease(t, shard.Primary(), "{0}", "2")
 }
 
 func TestWithoutAQuorumOneCallIsEnoughOnlyIfCommitsWaitForEveryReplica(t *testing.T) {
@@ -105,23 +160,25 @@ func TestWithoutAQuorumOneCallIsEnoughOnlyIfCommitsWaitForEveryReplica(t *testin
 	shard.Spec.Shards[0].Acks = config.AcksPrimary
 	shard.SetUp(shardtest.Trips)
 	primary := shard.Primary()
-	expect(t, primary, "freshet.release('{0}')", "")
+	expectRelease(t, primary, "{0}", "")
 
 	both := fmt.Sprintf("ANY 2 (%s, %s)", shard.Members[1].Name, shard.Members[2].Name)
 	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = '" + both + "'")
 	shard.Exec("SELECT pg_reload_conf()")
 	shardtest.AwaitSQL(t, primary, "SELECT current_setting('synchronous_standby_names') = '"+both+"'")
-	expect(t, primary, "freshet.release('{1}')", "3")
+	expectRelease(t, primary, "{1}", "3")
 }
 
-// These are the grants that a role needed under the first set-up.
-func TestARoleThatMayMoveBucketsNeedsNoOtherFunction(t *testing.T) {
+func TestTheManualsGrantsLetARoleMoveBuckets(t *testing.T) {
 	t.Parallel()
-	primary := start(t, specOf(1), 0)
-	pgtest.Exec(t, primary, `CREATE ROLE mover; GRANT ALL ON freshet.shard, freshet.ownership TO mover;
-		GRANT EXECUTE ON FUNCTION freshet.begin_move, freshet.release, freshet.take TO mover`)
-	pgtest.Exec(t, primary, "SET ROLE mover; SELECT freshet.take('{0}', freshet.release('{0}'))")
-	expect(t, primary, "SELECT epoch FROM freshet.ownership WHERE bucket = 0 AND owned", "3")
+	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
+	for _, m := range []*pgshard.Member{from, to} {
+		pgtest.Exec(t, m, `CREATE ROLE mover; GRANT SELECT ON trips TO mover; GRANT pg_read_all_stats TO mover;
+			GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO mover; GRANT INSERT, UPDATE ON ALL TABLES IN SCHEMA freshet TO mover`)
+	}
+	pgtest.Exec(t, from, "SET ROLE mover; SELECT freshet.release('{0}')")
+	pgtest.Exec(t, to, "SET ROLE mover; "+release(t, from, "{0}"))
+	expect(t, to, "SELECT epoch FROM freshet.ownership WHERE bucket = 0 AND owned", "3")
 }
 
 func TestAStandbyThatIsNoMemberDoesNotStandInForOne(t *testing.T) {

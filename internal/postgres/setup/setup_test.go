@@ -1,15 +1,20 @@
 package setup_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/setup"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
 const tripsSQL = "CREATE TABLE trips (id bigint PRIMARY KEY, status text)"
@@ -47,33 +52,6 @@ func expect(t *testing.T, m *pgshard.Member, expression, want string) {
 
 const owned = "SELECT string_agg(bucket || '@' || epoch, ' ' ORDER BY bucket) FROM freshet.ownership WHERE owned"
 
-func TestAMoveSurvivesRetriesAndAnotherSetUp(t *testing.T) {
-	t.Parallel()
-	spec := specOf(2)
-	from, to := start(t, spec, 0), start(t, spec, 1)
-	expect(t, to, owned, "1@1 3@1 5@1 7@1")
-	for range 2 {
-		expect(t, from, "freshet.release('{0,2}')", "2")
-		expect(t, to, "freshet.take('{0,2}', 2)", "3")
-		pgtest.Exec(t, from, setup.SQL(spec, 0, pgshard.TierRole))
-		expect(t, from, owned, "4@1 6@1")
-		expect(t, to, owned, "0@3 1@1 2@3 3@1 5@1 7@1")
-		expect(t, to, "SELECT epoch FROM freshet.shard", "3")
-	}
-	expect(t, to, "freshet.release('{0}')", "4")
-	expect(t, from, "freshet.take('{0}', 4)", "5")
-
-	expectError(t, to, "SELECT freshet.take('{0}', 2)", "pass the epoch of the latest release")
-	expectError(t, to, "SELECT freshet.take('{4}', NULL)", "pass the epoch that freshet.release returned")
-	expectError(t, to, "SELECT freshet.release('{4}')", "never owned bucket 4")
-	for _, buckets := range []string{"{8}", "{-1}", "{}", "{1,NULL}"} {
-		expectError(t, to, "SELECT freshet.release('"+buckets+"')", "from 0 to 7")
-	}
-	expectError(t, to, "SET ROLE freshet; SELECT freshet.release('{1}')", "permission denied")
-	expectError(t, to, "SET ROLE freshet; UPDATE freshet.ownership SET owned = true", "permission denied")
-	expectError(t, to, setup.SQL(spec, 0, pgshard.TierRole), "this database is shard 1")
-}
-
 func TestAStoreGrowsWithoutABucketGettingTwoOwners(t *testing.T) {
 	t.Parallel()
 	old, spec := start(t, specOf(2), 1), specOf(3)
@@ -81,7 +59,7 @@ func TestAStoreGrowsWithoutABucketGettingTwoOwners(t *testing.T) {
 	spec.Routing.InitialShards = 2
 	expect(t, start(t, spec, 2), owned, "")
 
-	expect(t, old, "freshet.release('{3,5}')", "2")
+	release(t, old, "{3,5}")
 	spec.Routing.Buckets = 12
 	expectError(t, old, setup.SQL(spec, 1, pgshard.TierRole), "do not split into 12")
 	spec.Routing.Buckets = 16
@@ -102,34 +80,21 @@ func TestBucketsAreNotSplitUnderRunningNodes(t *testing.T) {
 	expectError(t, primary, setup.SQL(spec, 0, pgshard.TierRole), "stop them first")
 }
 
-func TestSetUpNeverBreaksTheApplicationsWrites(t *testing.T) {
+func TestALoneBucketIsSplitUnderRunningNodesOnlyOnceTheyAreReady(t *testing.T) {
 	t.Parallel()
-	primary := pgtest.Start(t, pgtest.Options{}).Primary()
-	const generated = "g int GENERATED ALWAYS AS (v + 1) STORED"
-	for schema, want := range map[string]string{
-		"CREATE TABLE trips (v int)":                                                                         "no primary key",
-		"CREATE TABLE trips (v int PRIMARY KEY DEFERRABLE)":                                                  "deferrable",
-		"CREATE UNLOGGED TABLE trips (v int PRIMARY KEY)":                                                    "SET LOGGED",
-		"CREATE TABLE trips (v int PRIMARY KEY); ALTER TABLE trips REPLICA IDENTITY NOTHING":                 "replica identity",
-		"CREATE TABLE trips (v int, " + generated + " PRIMARY KEY)":                                          "generated column",
-		"CREATE TABLE trips (v int PRIMARY KEY, " + generated + "); ALTER TABLE trips REPLICA IDENTITY FULL": "generated column",
-		`CREATE TABLE trips (v int PRIMARY KEY) PARTITION BY LIST (v);
-		 CREATE TABLE rest PARTITION OF trips DEFAULT; ALTER TABLE rest REPLICA IDENTITY NOTHING`: "replica identity of public.rest",
-		// The child has no replica identity, so it must stay out of the publication.
-		"CREATE TABLE trips (v int PRIMARY KEY); CREATE TABLE child () INHERITS (trips); INSERT INTO child VALUES (5)": "",
-		// A column list in the publication would make this table's updates fail.
-		"CREATE TABLE trips (v int PRIMARY KEY, private text); ALTER TABLE trips REPLICA IDENTITY FULL": "",
-	} {
-		pgtest.Exec(t, primary, "DROP TABLE IF EXISTS trips CASCADE; "+schema)
-		spec := specOf(1)
-		spec.Tables[0].Columns = []string{"v"}
-		if sql := setup.SQL(spec, 0, pgshard.TierRole); want == "" {
-			pgtest.Exec(t, primary, sql)
-		} else {
-			expectError(t, primary, sql, want)
-		}
-		pgtest.Exec(t, primary, "INSERT INTO trips VALUES (1); UPDATE trips SET v = v + 1; DELETE FROM trips")
+	spec := specOf(1)
+	spec.Routing.Buckets = 1
+	primary := start(t, spec, 0)
+	if _, err := pgtest.Connect(t, primary.DSN).Exec(t.Context(), "SET application_name = 'freshet:n0:probe'"); err != nil {
+		t.Fatal(err)
 	}
+	const ready = "SET freshet.nodes_ready = on; "
+	grown := specOf(2)
+	grown.Routing.InitialShards = 1
+	expectError(t, primary, ready+setup.SQL(grown, 0, pgshard.TierRole), "stop them first")
+	expectError(t, primary, setup.SQL(specOf(1), 0, pgshard.TierRole), "unless they have its new routing")
+	pgtest.Exec(t, primary, ready+setup.SQL(specOf(1), 0, pgshard.TierRole))
+	expect(t, primary, "SELECT count(*)::text FROM freshet.ownership WHERE owned", "8")
 }
 
 func TestTheColumnThatSelectsAShardIsNotGuessed(t *testing.T) {
@@ -159,13 +124,71 @@ func TestNamesFromTheConfigurationStayNames(t *testing.T) {
 	expect(t, primary, "SELECT (rolreplication, rolsuper, rolcreaterole, rolbypassrls) FROM pg_roles WHERE rolname LIKE 'o''d%'", "(t,f,f,f)")
 }
 
-func TestSetUpRestoresThePublication(t *testing.T) {
+func TestTheSetUpRefusesARoutingThatMissesRows(t *testing.T) {
 	t.Parallel()
-	primary := start(t, specOf(1), 0)
-	pgtest.Exec(t, primary, `CREATE TABLE keyless (v int);
-		ALTER PUBLICATION freshet SET (publish = 'insert');
-		ALTER PUBLICATION freshet SET TABLE keyless, trips WHERE (id > 0)`)
-	pgtest.Exec(t, primary, setup.SQL(specOf(1), 0, pgshard.TierRole))
-	expect(t, primary, "SELECT string_agg(concat(tablename, rowfilter), ' ' ORDER BY tablename) FROM pg_publication_tables", "trips")
-	expect(t, primary, "SELECT pubupdate AND pubdelete AND pubtruncate FROM pg_publication", "true")
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf(2)
+	pgtest.Exec(t, primary, tripsSQL+"; INSERT INTO trips SELECT generate_series(0, 9998, 2) UNION SELECT 5001")
+	script := func() string { return setup.SQL(spec, 0, pgshard.TierRole) }
+	expectError(t, primary, script(), "has a row with id = 5001, which routing puts in bucket 1")
+	expect(t, primary, "to_regnamespace('freshet')", "")
+	pgtest.Exec(t, primary, "DELETE FROM trips WHERE id = 5001")
+	pgtest.Exec(t, primary, script())
+
+	// The copy for a move does not get in the way of the same set-up, but another routing is checked.
+	pgtest.Exec(t, primary, "INSERT INTO trips VALUES (1)")
+	pgtest.Exec(t, primary, script())
+	spec.Tables[0].Routing = config.TableRouting{By: keyspace.Hash, Function: "crc32"}
+	expectError(t, primary, script(), "make routing say where")
+	pgtest.Exec(t, primary, "SET freshet.check_rows = off; "+script())
+
+	spec.Tables[0].RouteBy = "status"
+	expectError(t, primary, script(), "route_by names status, which is not in the primary key")
+}
+
+func TestAnOwnerWithoutSuperuserIsToldWhatToAskFor(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, primary, `CREATE ROLE admin; CREATE ROLE app; CREATE SCHEMA rides; GRANT USAGE ON SCHEMA rides TO app;
+		CREATE TABLE rides.trips (id bigint PRIMARY KEY); ALTER TABLE rides.trips OWNER TO app`)
+	spec := specOf(1)
+	spec.Tables[0].Relation = "rides.trips"
+	script := "SET SESSION AUTHORIZATION admin; " + setup.SQL(spec, 0, "cache")
+	refusal, ok := errors.AsType[*pgconn.PgError](primary.Exec(t.Context(), script))
+	if !ok || refusal.Code != "42501" {
+		t.Fatalf("got %v", refusal)
+	}
+	_, grants, _ := strings.Cut(refusal.Message, "\n")
+	pgtest.Exec(t, primary, grants)
+	pgtest.Exec(t, primary, script)
+	pgtest.Exec(t, primary, script)
+	pgtest.Exec(t, primary, "SET ROLE cache; SELECT FROM rides.trips; SELECT freshet.token('trips:1')")
+	expect(t, primary, published, "trips")
+
+	// With no event trigger, a migration ends with a call.
+	pgtest.Exec(t, primary, `GRANT CREATE ON SCHEMA rides TO admin; SET SESSION AUTHORIZATION admin;
+		CREATE TABLE rides.next (id bigint PRIMARY KEY); DROP TABLE rides.trips; ALTER TABLE rides.next RENAME TO trips; SELECT freshet.publish()`)
+	pgtest.Exec(t, primary, "SET ROLE cache; SELECT FROM rides.trips")
+	expect(t, primary, published, "trips")
+}
+
+func TestASubscriberOfAllTablesGoesOn(t *testing.T) {
+	t.Parallel()
+	primary, subscriber := pgtest.Start(t, pgtest.Options{}).Primary(), pgtest.Start(t, pgtest.Options{Number: 1}).Primary()
+	pgtest.Exec(t, primary, tripsSQL+"; CREATE PUBLICATION everything FOR ALL TABLES")
+	pgtest.Exec(t, subscriber, tripsSQL)
+	pgtest.Exec(t, subscriber, "CREATE SUBSCRIPTION copy CONNECTION "+sqltext.Literal(primary.DSN)+" PUBLICATION everything")
+	arrives := func(id int) {
+		pgtest.Exec(t, primary, "INSERT INTO trips VALUES ($1)", id)
+		shardtest.AwaitSQL(t, subscriber, fmt.Sprintf("SELECT EXISTS (SELECT FROM trips WHERE id = %d)", id))
+	}
+	arrives(0)
+	script := setup.SQL(specOf(1), 0, pgshard.TierRole)
+	expectError(t, primary, script, "a subscriber that lacks them would stop")
+	arrives(1)
+
+	pgtest.Exec(t, subscriber, setup.SubscriberSQL())
+	pgtest.Exec(t, primary, "SET freshet.subscribers_ready = on; "+script)
+	pgtest.Exec(t, primary, script)
+	release(t, primary, "{7}")
+	arrives(2)
 }

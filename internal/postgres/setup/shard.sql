@@ -1,31 +1,20 @@
--- The shard's identity, and its own record of the buckets that it has or once had.
-CREATE SCHEMA IF NOT EXISTS freshet;
-
-CREATE TABLE IF NOT EXISTS freshet.shard (
-  id             integer PRIMARY KEY,
-  epoch          bigint  NOT NULL,  -- raised by every release and take
-  format         integer NOT NULL,
-  buckets        integer NOT NULL,
-  initial_shards integer NOT NULL,
-  quorum         boolean NOT NULL,  -- whether a commit counts only once a replica holds it
-  prefixes       text[]  NOT NULL   -- the names of the cached tables, as they begin a key
-) WITH (vacuum_truncate = false);
-
-CREATE TABLE IF NOT EXISTS freshet.ownership (
-  bucket integer PRIMARY KEY,
-  epoch  bigint  NOT NULL,
-  owned  boolean NOT NULL
-) WITH (vacuum_truncate = false);
-
+-- Fills in the shard's records, and makes the cache's role.
 DO $$
 DECLARE
-  setup jsonb := current_setting('freshet.setup');
-  tier  text  := setup->>'role';
-  have  freshet.shard;
-  want  freshet.shard := ROW(setup->>'shard', 1, setup->>'format', setup->>'buckets',
+  setup  jsonb := current_setting('freshet.setup');
+  tier   text  := setup->>'role';
+  have   freshet.shard;
+  want   freshet.shard := ROW(setup->>'shard', 1, setup->>'format', setup->>'buckets',
     setup->>'initial_shards', setup->>'quorum',
-    ARRAY(SELECT t->>'prefix' FROM jsonb_array_elements(setup->'tables') t));
+    ARRAY(SELECT t->>'signature' FROM jsonb_array_elements(setup->'tables') t));
+  mover  regrole;
+  hidden regclass;
 BEGIN
+  -- Row security, which some platforms turn on for every table, would hide these from the cache and from writers.
+  FOR hidden IN SELECT oid FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relrowsecurity LOOP
+    EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', hidden);
+  END LOOP;
+
   -- Readers go on; a second run of this script, or a move, waits.
   LOCK TABLE freshet.shard IN EXCLUSIVE MODE;
   SELECT * INTO have FROM freshet.shard;
@@ -38,7 +27,7 @@ BEGIN
     RAISE 'this shard has set-up format %, which is newer than this script; use a newer freshet', have.format;
   ELSIF have.id <> want.id THEN
     RAISE 'this database is shard %, not shard %; run the script from freshet setup --shard %', have.id, want.id, have.id;
-  ELSIF want.buckets % have.buckets <> 0 OR setup->>'by' = 'range' AND have.buckets NOT IN (1, want.buckets) THEN
+  ELSIF want.buckets % have.buckets <> 0 OR setup->'tables' @> '[{"method": "range"}]' AND have.buckets NOT IN (1, want.buckets) THEN
     RAISE 'this shard has % buckets, which do not split into %; set routing.buckets to %', have.buckets, want.buckets, have.buckets;
   ELSIF have.initial_shards <> want.initial_shards THEN
     RAISE 'the buckets were first spread over % shards, not %; set routing.initial_shards to %, so that added shards start with none',
@@ -49,15 +38,36 @@ BEGIN
 
   -- With a multiple of the old count, bucket b is part of the old bucket b % count, and stays put.
   IF have.buckets < want.buckets THEN
-    IF EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'freshet:%:probe') THEN
+    IF NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'freshet:%:probe') THEN
+      NULL; -- No node runs.
+    ELSIF have.buckets > 1 OR (setup->'shards')::integer > 1 THEN
       RAISE 'splitting % buckets into % would make the running nodes refuse this shard; stop them first, or set routing.buckets to %',
-        have.buckets, want.buckets, have.buckets;
+        have.buckets, want.buckets, have.buckets
+        USING HINT = 'Only a store of one shard and one bucket can be split under running nodes, before any shard is added to its file.';
+    ELSIF current_setting('freshet.nodes_ready', true) IS DISTINCT FROM 'on' THEN
+      RAISE 'the running nodes would refuse this shard unless they have its new routing'
+        USING HINT = 'Run freshet reload with this file. Then run this script with PGOPTIONS=''-c freshet.nodes_ready=on''.';
     END IF;
     INSERT INTO freshet.ownership
       SELECT b, epoch, owned FROM freshet.ownership, generate_series(bucket + have.buckets, want.buckets - 1, have.buckets) b;
     UPDATE freshet.ownership SET epoch = have.epoch + 1 WHERE owned;
     UPDATE freshet.shard SET buckets = want.buckets, epoch = epoch + 1 WHERE id = want.id;
   END IF;
+  INSERT INTO freshet.released SELECT generate_series(0, want.buckets - 1) ON CONFLICT DO NOTHING;
+
+  DELETE FROM freshet.tables WHERE true;
+  INSERT INTO freshet.tables SELECT * FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables');
+  -- The rows of these tables have yet to be compared with their routing.
+  PERFORM set_config('freshet.newly_routed', ARRAY(SELECT split_part(signature, ':', 1)
+    FROM (SELECT unnest(want.prefixes) EXCEPT SELECT unnest(have.prefixes)) AS changed(signature))::text, true);
+
+  -- Whoever could move buckets under format 2 still can.
+  FOR mover IN
+    SELECT grantee FROM pg_class, aclexplode(relacl)
+    WHERE oid = 'freshet.ownership'::regclass AND privilege_type = 'UPDATE' AND grantee <> 0 AND have.format < 3
+  LOOP
+    EXECUTE format('GRANT UPDATE ON freshet.released TO %s', mover);
+  END LOOP;
 
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = tier) THEN
     EXECUTE format('CREATE ROLE %I LOGIN REPLICATION', tier);
@@ -69,6 +79,6 @@ BEGIN
 END
 $$;
 
--- Every writer reads freshet.shard through freshet.token, and every filler reads freshet.ownership.
+-- Every writer reads these through freshet.token, and every filler reads freshet.ownership.
 GRANT USAGE ON SCHEMA freshet TO PUBLIC;
-GRANT SELECT ON freshet.shard, freshet.ownership TO PUBLIC;
+GRANT SELECT ON freshet.shard, freshet.ownership, freshet.tables, freshet.released TO PUBLIC;

@@ -1,7 +1,20 @@
+-- Whether this shard owns a bucket, and no release of it is under way. A release first touches the
+-- bucket's row in freshet.released, which shows at once in that row's xmax, and then reads the
+-- bucket's rows. So a write that committed before this returned true is in what the release read.
+CREATE OR REPLACE FUNCTION freshet.owns(bucket integer) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM freshet.ownership o JOIN freshet.released r USING (bucket), pg_snapshot_xmax(pg_current_snapshot()) unseen
+    WHERE o.bucket = owns.bucket AND o.owned AND CASE WHEN r.xmax = '0' THEN true
+      ELSE coalesce(pg_xact_status((unseen::text::bigint + age(unseen::xid) - age(r.xmax))::text::xid8), 'aborted') = 'aborted' END);
+END
+$$;
+
 -- Call this after COMMIT. Reads that carry the result see the commit, for the given keys or,
 -- with none, for the whole shard.
 CREATE OR REPLACE FUNCTION freshet.token(VARIADIC keys text[] DEFAULT '{}') RETURNS text
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   shard      freshet.shard;
   durability text := current_setting('synchronous_commit');
@@ -11,6 +24,12 @@ DECLARE
   whole      text;
   token      text;
   key        text;
+  k          freshet.keys;
+  parts      text[];
+  spelled    text;
+  home       integer;
+  -- A token for a misspelled key would protect no read. Covering the whole shard is always right.
+  widened    boolean := false;
 BEGIN
   IF pg_is_in_recovery() THEN
     RAISE 'freshet.token was called on a replica; call it on the connection that committed'
@@ -38,22 +57,56 @@ BEGIN
     to_hex((flushed - '0/0')::bigint));
 
   FOREACH key IN ARRAY coalesce(keys, '{}') LOOP
-    -- A token for a misspelled key would protect no read. Covering the whole shard is always
-    -- right, so that is the answer to an unknown table, and to what looks like a padded number
-    -- or a UUID in another form.
-    IF key IS NULL OR octet_length(key) > 96 OR strpos(key, ':') = 0
-        OR split_part(key, ':', 1) <> ALL (shard.prefixes)
-        OR key ~ ':([ +{]|-0|(0[0-9]+|[0-9A-Fa-f]{32})(:|$))| $'
-        OR key <> lower(key) AND key ~ ':[-0-9A-Fa-f]{36}(:|$)' THEN
-      RETURN whole;
-    END IF;
-    token := concat_ws(',', token,
-      whole || '.' || translate(encode(convert_to(key, 'UTF8'), 'base64'), E'+/=\n', '-_'));
-    IF length(token) > 512 THEN
-      RETURN whole;
+    <<checking>>
+    BEGIN
+      -- The commonest key takes a short cut, which saves a third of the call's time: a number, under modulo routing, in a bucket
+      -- that is owned and not being released. Should the table's key be no number, nodes take this one for the whole shard.
+      IF key ~ '^[^:]+:(0|[1-9][0-9]{0,17})$' THEN
+        home := split_part(key, ':', 2)::bigint % shard.buckets;
+        PERFORM FROM freshet.tables t, freshet.ownership o JOIN freshet.released r USING (bucket)
+          WHERE t.prefix = split_part(key, ':', 1) AND t.method = 'modulo' AND t.route_by IS NULL AND o.bucket = home AND o.owned AND r.xmax = '0';
+        EXIT checking WHEN FOUND;
+      END IF;
+
+      IF k.prefix IS DISTINCT FROM split_part(key, ':', 1) THEN
+        SELECT * INTO k FROM freshet.keys WHERE prefix = split_part(key, ':', 1);
+      END IF;
+      IF k.route IS NULL OR k.kinds IS NULL THEN
+        widened := true;
+        CONTINUE;
+      END IF;
+      parts := ARRAY[substr(key, length(k.prefix) + 2)];
+      IF cardinality(k.kinds) > 1 THEN
+        widened := widened OR parts[1] ~ '%(?!25|3A)';
+        parts := string_to_array(parts[1], ':');
+        FOR i IN 1 .. cardinality(parts) LOOP
+          parts[i] := replace(replace(parts[i], '%3A', ':'), '%25', '%');
+        END LOOP;
+      END IF;
+      IF (strpos(key, ':') > 0 AND cardinality(parts) = cardinality(k.kinds)) IS NOT TRUE THEN
+        widened := true;
+        -- What comes before a surplus colon is still in its place.
+        CONTINUE WHEN (k.route = 1 AND k.kinds[1] IN ('integer', 'uuid')) IS NOT TRUE;
+      END IF;
+      FOR i IN 1 .. cardinality(k.kinds) LOOP
+        spelled := freshet.spell(k.kinds[i], parts[i]);
+        widened := widened OR (spelled = parts[i]) IS NOT TRUE;
+        parts[i] := spelled;
+      END LOOP;
+
+      home := freshet.route(k.method, k.function, shard.buckets, k.bounds, k.kinds[k.route], parts[k.route]);
+      IF home IS NOT NULL AND NOT freshet.owns(home) THEN
+        RAISE 'no token: % is in bucket %, which shard % does not own. The transaction was committed and must not be retried', key, home, shard.id
+          USING ERRCODE = 'FR002', HINT = 'If it wrote that key here, the cache and the bucket''s owner may never see the write. '
+            'Check the application''s routing, and whether the bucket has moved.';
+      END IF;
+    END checking;
+
+    IF NOT widened THEN
+      token := concat_ws(',', token, whole || '.' || translate(encode(convert_to(key, 'UTF8'), 'base64'), E'+/=\n', '-_'));
+      widened := octet_length(key) > 96 OR length(token) > 512;
     END IF;
   END LOOP;
-  RETURN coalesce(token, whole);
+  RETURN CASE WHEN widened OR token IS NULL THEN whole ELSE token END;
 END
 $$;
-GRANT EXECUTE ON FUNCTION freshet.token TO PUBLIC;

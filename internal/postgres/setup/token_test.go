@@ -5,13 +5,15 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/setup"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/token"
-	"github.com/freshet/freshet/internal/wal"
 )
 
 func parse(t *testing.T, text string) []token.Part {
@@ -38,28 +40,44 @@ func TestAnApplicationsTokenCoversItsCommit(t *testing.T) {
 		t.Fatal(err)
 	}
 	part := parse(t, string(results[5].Rows[0][0]))[0]
-	run := token.RunOf(pgtest.Value[origin.ServerTime](t, primary, "SELECT "+sqltext.Booted))
-	if part.Run != run || !part.Exact || part.Shard != 1 || part.Epoch != 2 || part.Position.Timeline != 1 || part.Position.LSN <= written {
+	run := token.IncarnationOf(pgtest.Value[origin.ServerTime](t, primary, "SELECT "+sqltext.Booted))
+	if part.Incarnation != run || !part.Exact || part.Shard != 1 || part.Epoch != 2 || part.Position.Timeline != 1 || part.Position.LSN <= written {
 		t.Errorf("got %+v for a write at %s", part, written)
 	}
 }
 
 func TestATokenNamesKeysOnlyWhereItSafelyCan(t *testing.T) {
 	t.Parallel()
-	primary := start(t, specOf(1), 0)
-	long := "trips:???>>>é" + strings.Repeat("x", 82)
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf(1)
+	pgtest.Exec(t, primary, tripsSQL+`; CREATE TABLE pages (url text PRIMARY KEY); CREATE TABLE users (id uuid PRIMARY KEY);
+		CREATE TABLE stops (name text, at timestamptz, PRIMARY KEY (name, at)); CREATE TABLE files (day date, sum bytea, PRIMARY KEY (day, sum))`)
+	spec.Tables = append(spec.Tables, config.Table{Name: "pages"}, config.Table{Name: "users"}, config.Table{Name: "stops"}, config.Table{Name: "files"})
+	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+	long := "pages:???>>>é" + strings.Repeat("x", 82)
+	const stop = "stops:a%3Ab%25:2024-02-29T10%3A00%3A00.25Z"
 	for arguments, want := range map[string]string{
-		"'trips:0', 'trips:-7'":                        "trips:0 trips:-7",
-		"'" + long + "'":                               long,
-		"'trips:a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'": "trips:a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
+		"'trips:9', 'pages:42'":                                  "trips:9 pages:42",
+		"'trips:0', 'trips:-7'":                                  "trips:0 trips:-7",
+		"'" + long + "'":                                         long,
+		"'users:a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'":           "users:a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
+		"'pages:a:042', 'files:2024-02-29:00ff', '" + stop + "'": "pages:a:042 files:2024-02-29:00ff " + stop,
 		// The rest cover the whole shard.
-		"":                       "",
-		"NULL":                   "",
-		"'42'":                   "",
-		"'trip:42'":              "",
-		"'trips:1', 'trips:042'": "",
-		"'" + long + "x'":        "",
-		"'trips:A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'":                       "",
+		"'stops:a:2024-02-29T10:00:00Z'":         "",
+		"'stops:a:2024-02-29 10%3A00%3A00+00'":   "",
+		"'stops:a:2024-02-29T10%3A00%3A00.250Z'": "",
+		"'stops:5%:2024-02-29T10%3A00%3A00Z'":    "",
+		"'stops:a'":                              "",
+		"'files:2024-02-30:00'":                  "",
+		"'files:2024-02-29:FF'":                  "",
+		"'pages'":                                "",
+		"'trips:99999999999999999999'":           "",
+		"":                                       "",
+		"NULL":                                   "",
+		"'42'":                                   "",
+		"'trip:42'":                              "",
+		"'trips:1', 'trips:042'":                 "",
+		"'" + long + "x'":                        "",
+		"'users:A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'":                       "",
 		"VARIADIC ARRAY(SELECT 'trips:' || n FROM generate_series(1, 99) n)": "",
 	} {
 		var keys []string
@@ -100,5 +118,53 @@ func TestThereIsNoTokenForWhatWasNotAcknowledged(t *testing.T) {
 	}
 	if part := parse(t, pgtest.Value[string](t, promoted, "SELECT freshet.token()"))[0]; part.Position.Timeline != 2 {
 		t.Errorf("after a promotion the token has position %s", part.Position)
+	}
+}
+
+func TestThereIsNoTokenForAnotherShardsKey(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(2), 1)
+	const refusal = "The transaction was committed and must not be retried (SQLSTATE FR002)"
+	many := "VARIADIC ARRAY(SELECT 'trips:' || n FROM generate_series(1, 199, 2) n)"
+	for _, keys := range []string{"'trips:2'", "'trips:1', 'trips:2'", "'trips:02'", "'other:1', 'trips:-2'", many + " || '{trips:2}'"} {
+		expectError(t, primary, "SELECT freshet.token("+keys+")", refusal)
+	}
+	pgtest.Exec(t, primary, "SELECT freshet.token("+many+")")
+
+	// A write that commits after a release has read the rows would be missing from the new shard.
+	mover := pgtest.Connect(t, primary.DSN)
+	step := func(sql string) {
+		_, err := mover.Exec(t.Context(), sql)
+		shardtest.Must(t, err)
+	}
+	step("BEGIN; SAVEPOINT s; SELECT freshet.release('{3}'); RELEASE s")
+	expectError(t, primary, "SELECT freshet.token('trips:3')", refusal)
+	pgtest.Exec(t, primary, "SELECT freshet.token('trips:5')")
+	step("ROLLBACK")
+	pgtest.Exec(t, primary, "SELECT freshet.token('trips:3')")
+	step("SELECT freshet.release('{3}')")
+	expectError(t, primary, "SELECT freshet.token('trips:3')", refusal)
+}
+
+func TestASetUpUnderWayHoldsUpNeitherWritesNorTokens(t *testing.T) {
+	t.Parallel()
+	primary, spec := start(t, specOf(2), 0), specOf(2)
+	pgtest.Exec(t, primary, "CREATE TABLE riders (id bigint PRIMARY KEY)")
+	spec.Tables = append(spec.Tables, config.Table{Name: "riders"})
+	_, err := pgtest.Connect(t, primary.DSN).Exec(t.Context(), strings.TrimSuffix(setup.SQL(spec, 0, pgshard.TierRole), "COMMIT;\n"))
+	shardtest.Must(t, err)
+	pgtest.Exec(t, primary, `SET lock_timeout = '1s'; BEGIN; INSERT INTO trips VALUES (2); INSERT INTO riders VALUES (2); COMMIT;
+		SELECT freshet.token('trips:2', 'riders:2')`)
+}
+
+func TestTokensWorkWhereFunctionsAreNotPublicByDefault(t *testing.T) {
+	t.Parallel()
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf(1)
+	spec.Routing = keyspace.Routing{By: keyspace.Hash, Function: "xxhash64", Buckets: 8}
+	pgtest.Exec(t, primary, tripsSQL+"; CREATE ROLE app; ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC")
+	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+	pgtest.Exec(t, primary, "SET ROLE app; SELECT freshet.token('trips:2')")
+	for _, call := range []string{"release('{0}')", "seize('{0}')", "publish()"} {
+		expectError(t, primary, "SET ROLE app; SELECT freshet."+call, "permission denied for function")
 	}
 }

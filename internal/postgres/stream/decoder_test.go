@@ -1,29 +1,22 @@
 package stream
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"net"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres/changes"
 )
-
-// fixedCatalog is a real member's catalog that never changes.
-type fixedCatalog struct{ fixed *catalogView }
-
-func (c fixedCatalog) view() *catalogView                         { return c.fixed }
-func (c fixedCatalog) refresh(context.Context, []origin.XID) bool { return true }
 
 // message builds pgoutput's messages, for histories that a real member cannot be made to send on cue.
 type message []byte
@@ -34,21 +27,18 @@ func (m message) u64(n uint64) message  { return binary.BigEndian.AppendUint64(m
 func (m message) text(s string) message { return append(m, s...) }
 
 type script struct {
-	catalog fixedCatalog
+	catalog *origin.Catalog
 	oid     uint32
 }
 
 func newScript(t testing.TB) script {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
-	source := &memberCatalog{target: shard.Target(shard.Primary())}
-	defer source.close()
-	shardtest.Must(t, source.connect(t.Context()))
-	shardtest.Must(t, source.load(t.Context(), source.conn))
-	return script{fixedCatalog{source.view()}, pgtest.Value[uint32](t, shard.Primary(), "SELECT 'trips'::regclass::oid")}
+	return script{shard.Catalog(), pgtest.Value[uint32](t, shard.Primary(), "SELECT 'trips'::regclass::oid")}
 }
 
 func (s script) decoder(t testing.TB) *decoder {
-	d := newDecoder(s.catalog)
+	d := newDecoder(new(changes.Memory))
+	shardtest.Must(t, d.use(s.catalog))
 	feed(t, d, s.relation())
 	return d
 }
@@ -80,83 +70,25 @@ func segmentedEnding(xid uint32, end uint64) message {
 
 func feed(t testing.TB, d *decoder, messages ...message) {
 	for _, m := range messages {
-		if _, err := d.decode(context.Background(), &cursor{rest: m}); err != nil {
+		if _, err := d.decode(over(m)); err != nil {
 			t.Fatal(err)
 		}
 	}
 }
 
-// hiddenDDL is a primary that shows a transaction's DDL only to those who wait for it.
-type hiddenDDL struct {
-	fixedCatalog
-	xid   origin.XID
-	after *catalogView
-}
-
-func (c *hiddenDDL) refresh(_ context.Context, xids []origin.XID) bool {
-	if slices.Contains(xids, c.xid) {
-		c.fixed = c.after
-	}
-	return true
-}
-
-func TestARowKeepsItsOwnDDLThatThePrimaryHasYetToShow(t *testing.T) {
-	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{})
-	source := &memberCatalog{target: shard.Target(shard.Primary())}
-	defer source.close()
-	shardtest.Must(t, source.connect(t.Context()))
-	viewAfter := func(ddl string) *catalogView {
-		shard.Exec(ddl)
-		shardtest.Must(t, source.load(t.Context(), source.conn))
-		return source.view()
-	}
-	const xid = 7
-	before := viewAfter("ALTER TABLE trips DROP body")
-	d := newDecoder(&hiddenDDL{fixedCatalog{before}, xid, viewAfter("ALTER TABLE trips ADD body text")})
-
-	s := script{oid: pgtest.Value[uint32](t, shard.Primary(), "SELECT 'trips'::regclass::oid")}
-	feed(t, d, beginning(xid), s.relation(), s.insert(0, 1, "new"), ending(1))
-	if got := describe(d.finished(t.Context())); !slices.Equal(got, []string{`put trips:1 {"id":1,"body":"new"}`}) {
-		t.Errorf("got %s", got)
-	}
-}
-
-func TestOpenTransactionsShareOneMemoryBound(t *testing.T) {
+func TestEveryEndOfATransactionGivesItsMemoryBack(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)
 	d := s.decoder(t)
-	const transactions, rows = 12, 60_000
-	body := strings.Repeat("x", 100)
-	for xid := uint32(1); xid <= transactions; xid++ {
-		feed(t, d, segment(xid))
-		for id := range rows {
-			feed(t, d, s.insert(xid, id, body))
-		}
-		feed(t, d, message{kindStreamStop})
-		if d.openBytes > maxOpenBytes+smallTransactionBytes {
-			t.Fatalf("%d transactions hold %d bytes", xid, d.openBytes)
-		}
+	for xid := uint32(1); xid <= 3; xid++ {
+		feed(t, d, segment(xid), s.insert(xid, 1, "x"), message{kindStreamStop})
 	}
-
-	// However full the large ones have left it, a small transaction keeps its row.
-	feed(t, d, beginning(99), s.insert(0, 1, "small"), ending(1))
-	if got := describe(d.finished(t.Context())); len(got) != 1 || got[0] != `put trips:1 {"id":1,"body":"small"}` {
-		t.Errorf("got %s", got)
-	}
-
-	feed(t, d, message{kindStreamAbort}.u32(1).u32(1))
-	for xid := uint32(2); xid <= transactions; xid++ {
-		feed(t, d, segmentedEnding(xid, uint64(xid)))
-	}
-	commits := d.finished(t.Context())
-	for _, commit := range commits {
-		if !commit.Flush && len(commit.Changes) != rows {
-			t.Errorf("transaction %d lost changes without a Flush", commit.XID)
-		}
-	}
-	if commits[0].Flush || !commits[len(commits)-1].Flush || d.openBytes != 0 || len(d.streamed) != 0 {
-		t.Errorf("%d bytes and %d transactions are left", d.openBytes, len(d.streamed))
+	feed(t, d, beginning(4), s.insert(0, 1, "x"))
+	each := d.memory.Bytes() / 4
+	feed(t, d, ending(1), message{kindStreamAbort}.u32(1).u32(1), segmentedEnding(2, 2), beginning(5), s.insert(0, 1, "x"))
+	open := d.memory.Bytes()
+	if d.close(); each == 0 || open != 2*each || d.memory.Bytes() != 0 {
+		t.Errorf("a transaction takes %d bytes, two hold %d, and %d are left", each, open, d.memory.Bytes())
 	}
 }
 
@@ -165,6 +97,7 @@ func TestAKeepaliveInsideACommitDoesNotMoveTheStream(t *testing.T) {
 	s := newScript(t)
 	near, far := net.Pipe()
 	sink := &reader{t: t, through: 1}
+	sink.catalog.Store(s.catalog)
 	r := &receiver{link: newLink(near), sink: sink, decoder: s.decoder(t)}
 	data := func(m message) message { return append(message{'w'}.u64(0).u64(0).u64(0), m...) }
 	keepalive := func(at uint64) message { return message{'k'}.u64(at).u64(0).text("\x00") }
@@ -186,8 +119,8 @@ func TestAKeepaliveInsideACommitDoesNotMoveTheStream(t *testing.T) {
 		for _, b := range append(message{'d'}.u32(uint32(4+len(step.message))), step.message...) {
 			go func() { _, _ = far.Write([]byte{b}) }()
 			_, err := r.link.fill(r.feedbackDue)
-			shardtest.Must(t, errors.Join(err, r.drain(t.Context())))
-			r.deliver(t.Context())
+			shardtest.Must(t, errors.Join(err, r.drain()))
+			r.deliver()
 		}
 		if sink.position() != step.through {
 			t.Fatalf("step %d: through %s, want %s", i, sink.position(), step.through)
@@ -203,14 +136,14 @@ func FuzzDecoderSurvivesAnyMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
 		d := s.decoder(t)
 		for _, m := range [][]byte{first, second, third, ending(99)} {
-			if _, err := d.decode(t.Context(), &cursor{rest: m}); err != nil {
+			if _, err := d.decode(over(m)); err != nil {
 				if !errors.Is(err, errMalformed) {
 					t.Fatal(err)
 				}
 				break
 			}
 		}
-		for _, commit := range d.finished(t.Context()) {
+		for _, commit := range d.finished() {
 			for _, change := range commit.Changes {
 				if !strings.HasPrefix(change.Key, "trips:") || (change.Op == origin.Put) != (change.Row != nil) {
 					t.Fatalf("decoded %+v", change)
@@ -228,7 +161,7 @@ func BenchmarkDecode(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
 			feed(b, d, messages...)
-			d.finished(b.Context())
+			d.finished()
 		}
 	})
 	b.Run("a commit of a million rows", func(b *testing.B) {
@@ -240,7 +173,7 @@ func BenchmarkDecode(b *testing.B) {
 				feed(b, d, row)
 			}
 			feed(b, d, message{kindStreamStop}, segmentedEnding(1, 1))
-			d.finished(b.Context())
+			d.finished()
 		}
 	})
 }
@@ -265,9 +198,9 @@ func BenchmarkReach(b *testing.B) {
 	}
 }
 
-func BenchmarkNudge(b *testing.B) {
+func BenchmarkForceRecord(b *testing.B) {
 	shard := shardtest.StartWithTrips(b, pgtest.Options{})
 	for b.Loop() {
-		shardtest.Must(b, Nudge(b.Context(), shard.Target(shard.Primary())))
+		shardtest.Must(b, ForceRecord(b.Context(), shard.Target(shard.Primary())))
 	}
 }

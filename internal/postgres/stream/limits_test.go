@@ -1,47 +1,18 @@
 package stream
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgbin"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
 )
-
-func TestAForgottenTransactionCannotMakeASlotFillTheDisk(t *testing.T) {
-	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Settings: map[string]string{
-		"max_slot_wal_keep_size": "-1", "max_wal_size": "32MB", "min_wal_size": "32MB", "max_prepared_transactions": "1",
-	}})
-	const slots = "(SELECT count(*) FROM pg_replication_slots WHERE slot_name LIKE 'freshet%')"
-	var readers []*reader
-	for _, m := range shard.Members {
-		readers = append(readers, follow(t, shard, m))
-	}
-	shard.Exec("BEGIN; INSERT INTO trips VALUES (1); PREPARE TRANSACTION 'forgotten'")
-	for _, m := range shard.Members {
-		readers = append(readers, launch(t, shard, m)) // these wait for the transaction
-		shardtest.AwaitSQL(t, m, "SELECT "+slots+" = 2")
-	}
-	for i := range 10 {
-		shard.Exec(fmt.Sprintf("INSERT INTO trips VALUES (%d); SELECT pg_switch_wal()", i+2))
-	}
-	for _, r := range readers {
-		if err := r.ended(); !errors.Is(err, ErrRetention) {
-			t.Error(err)
-		}
-	}
-	for _, m := range shard.Members {
-		shardtest.AwaitSQL(t, m, "SELECT "+slots+" = 0")
-	}
-}
 
 func TestASlotHoldsBackNoVacuumOfTheApplicationsTables(t *testing.T) {
 	t.Parallel()

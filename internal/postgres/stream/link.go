@@ -11,16 +11,15 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
-	"github.com/freshet/freshet/internal/wal"
 )
 
 const (
 	headerBytes = 5
 	bufferBytes = 128 << 10
-	// maxMessageBytes is how much of one message is kept. A row may be a gigabyte, and of one
-	// that large only the key is of use.
+	// maxMessageBytes is the longest message that is held whole.
 	maxMessageBytes = 2 * origin.MaxRowBytes
 	writeTimeout    = 5 * time.Second
 )
@@ -34,9 +33,7 @@ type link struct {
 	// buffer[from:to] has been read and not yet returned.
 	from, to int
 	// wanted is the size of the incomplete message at from.
-	wanted int
-	// skip is how much of a cut message is still to be thrown away.
-	skip     int
+	wanted   int
 	deadline time.Time
 }
 
@@ -48,27 +45,34 @@ func newLink(socket net.Conn) *link {
 type frame struct {
 	kind byte
 	body []byte
+	// long is the size of a body over maxMessageBytes, which the caller must take with read.
+	long int
 }
 
-// next returns the next message if it has arrived, cut to maxMessageBytes.
+// next returns the next message if it has arrived.
 func (l *link) next() (frame, bool) {
-	skipped := min(l.skip, l.to-l.from)
-	l.from += skipped
-	l.skip -= skipped
-
 	unread := l.buffer[l.from:l.to]
 	l.wanted = headerBytes
 	if len(unread) < headerBytes {
 		return frame{}, false
 	}
 	size := max(headerBytes, 1+int(binary.BigEndian.Uint32(unread[1:])))
-	l.wanted = min(size, maxMessageBytes)
-	if len(unread) < l.wanted {
+	if size > maxMessageBytes {
+		l.from += headerBytes
+		return frame{kind: unread[0], long: size - headerBytes}, true
+	}
+	if l.wanted = size; len(unread) < size {
 		return frame{}, false
 	}
-	l.from += l.wanted
-	l.skip = size - l.wanted
-	return frame{kind: unread[0], body: unread[headerBytes:l.wanted]}, true
+	l.from += size
+	return frame{kind: unread[0], body: unread[headerBytes:size]}, true
+}
+
+// read takes bytes that have already arrived.
+func (l *link) read(p []byte) int {
+	n := copy(p, l.buffer[l.from:l.to])
+	l.from += n
+	return n
 }
 
 // fill reads the socket once, and reports whether anything came before the deadline.
@@ -94,18 +98,23 @@ func (l *link) fill(deadline time.Time) (bool, error) {
 	return n > 0, nil
 }
 
-// start sends the command that begins the stream. Its outcome arrives as a frame.
-func (l *link) start(command string) error {
-	return l.send(&pgproto3.Query{String: command})
+// report tells the member how far the stream has come. It names no flush position, and a sender that
+// has none is never counted as a synchronous replica.
+func (l *link) report(lsn wal.LSN) error { return l.send(postgres.StatusUpdate(lsn, 0, false)) }
+
+// confirm moves the slot on, and asks for a reply. That takes a flush position, so the same write
+// takes it back: synchronous_standby_names may become * before any probe shows it.
+func (l *link) confirm(lsn wal.LSN) error {
+	return l.send(postgres.StatusUpdate(0, lsn, false), postgres.StatusUpdate(lsn, 0, true))
 }
 
-// confirm sends a standby status update with one LSN as written, flushed and applied.
-func (l *link) confirm(lsn wal.LSN, askForReply bool) error {
-	return l.send(postgres.StatusUpdate(lsn, askForReply))
-}
-
-func (l *link) send(message pgproto3.FrontendMessage) error {
-	encoded, err := message.Encode(nil)
+func (l *link) send(messages ...pgproto3.FrontendMessage) (err error) {
+	var encoded []byte
+	for _, message := range messages {
+		if encoded, err = message.Encode(encoded); err != nil {
+			break
+		}
+	}
 	if err == nil {
 		err = l.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
 	}

@@ -10,16 +10,17 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 const (
 	noTierSlots   = "SELECT count(*) = 0 FROM pg_replication_slots WHERE temporary"
 	creationWaits = `SELECT count(*) = 1 FROM pg_stat_activity
-		WHERE application_name = 'freshet:test:stream' AND query LIKE 'CREATE_REPLICATION_SLOT%' AND wait_event IS NOT NULL`
+		WHERE application_name = 'freshet:test:stream' AND query LIKE '%pg_create_logical_replication_slot%' AND state = 'active'
+		AND pid IN (SELECT active_pid FROM pg_replication_slots)`
 )
 
 // If the stream learned its position only from the replies that it asks for twice a second,
@@ -32,7 +33,7 @@ func TestTheStreamPassesWritesThatItDoesNotCarry(t *testing.T) {
 	for _, m := range shard.Members {
 		r := follow(t, shard, m)
 		r.confirmable.Store(uint64(wal.Never))
-		shardtest.AwaitSQL(t, m, "SELECT count(flush_lsn) = 1 FROM pg_stat_replication WHERE application_name LIKE 'freshet:%'")
+		shardtest.AwaitSQL(t, m, "SELECT count(write_lsn) = 1 FROM pg_stat_replication WHERE application_name LIKE 'freshet:%'")
 		var flushed wal.LSN
 		rounds := 0
 		r.await("200 writes have been passed in turn", func() bool {
@@ -129,7 +130,7 @@ func TestTheStreamAcknowledgesOnlyWhatTheSinkAllows(t *testing.T) {
 	for _, confirmable := range []wal.LSN{0, commits[0].End - 1} {
 		r.confirmable.Store(uint64(confirmable))
 		shardtest.AwaitSQL(t, primary, fmt.Sprintf(`SELECT coalesce(reply_time > '%s' AND
-			coalesce(write_lsn, '0/0') = '%s' AND coalesce(flush_lsn, '0/0') = '%[2]s' AND coalesce(replay_lsn, '0/0') = '%[2]s', false)
+			coalesce(write_lsn, '0/0') = '%s' AND flush_lsn IS NULL AND replay_lsn IS NULL, false)
 			FROM pg_stat_replication`, time.Now().Format(time.RFC3339Nano), confirmable))
 		shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
 	}
@@ -205,11 +206,9 @@ func TestSlotCreationWaitsForAnOpenTransactionAndLeaksNothing(t *testing.T) {
 		// A client that is killed sends neither a cancel request nor a goodbye.
 		conn, err := shard.Target(m).Connect(t.Context(), session(shard.Target(m)))
 		shardtest.Must(t, err)
-		_, err = conn.Exec(t.Context(), armConnectionCheck).ReadAll()
-		shardtest.Must(t, err)
-		conn.Exec(context.Background(), createSlotCommand(slotName()))
+		conn.Exec(context.Background(), createSlotSQL(slotName(), time.Hour))
 		shardtest.AwaitSQL(t, m, creationWaits)
-		shardtest.Must(t, Nudge(t.Context(), shard.Target(shard.Primary())))
+		shardtest.Must(t, ForceRecord(t.Context(), shard.Target(shard.Primary())))
 		shardtest.Must(t, conn.Conn().Close())
 		shardtest.AwaitSQL(t, m, noTierSlots)
 	}
@@ -222,25 +221,25 @@ func TestSlotCreationWaitsForAnOpenTransactionAndLeaksNothing(t *testing.T) {
 	shardtest.AwaitSQL(t, shard.Primary(), noTierSlots)
 }
 
-func TestANudgeTakesNoTransactionIDAndLeavesNoSlot(t *testing.T) {
+func TestAForcedRecordTakesNoTransactionIDAndLeavesNoSlot(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Settings: map[string]string{"autovacuum": "off"}})
 	primary := shard.Primary()
 	before, flushed := pgtest.Value[int64](t, primary, "SELECT txid_current()"), shard.Flushed()
-	shardtest.Must(t, Nudge(t.Context(), shard.Target(primary)))
+	shardtest.Must(t, ForceRecord(t.Context(), shard.Target(primary)))
 	if shard.Flushed() <= flushed || !pgtest.Value[bool](t, primary, noTierSlots) {
-		t.Error("the nudge logged nothing, or left its slot")
+		t.Error("forcing a record logged nothing, or left its slot")
 	}
 	follow(t, shard, shard.Members[1])
 	if after := pgtest.Value[int64](t, primary, "SELECT txid_current()"); after != before+1 {
 		t.Errorf("%d transaction ids were taken", after-before-1)
 	}
-	if Nudge(t.Context(), shard.Target(shard.Members[1])) == nil {
-		t.Error("nudging a replica succeeded")
+	if ForceRecord(t.Context(), shard.Target(shard.Members[1])) == nil {
+		t.Error("forcing a record on a replica succeeded")
 	}
 }
 
-func TestANudgeCompletesARecordThatAnOpenTransactionLeftHalfFlushed(t *testing.T) {
+func TestAForcedRecordCompletesARecordThatAnOpenTransactionLeftHalfFlushed(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
 	r := follow(t, shard, shard.Members[1])
@@ -253,7 +252,7 @@ func TestANudgeCompletesARecordThatAnOpenTransactionLeftHalfFlushed(t *testing.T
 		}
 		return stuck%page == 0
 	})
-	shardtest.Must(t, Nudge(t.Context(), shard.Target(shard.Primary())))
+	shardtest.Must(t, ForceRecord(t.Context(), shard.Target(shard.Primary())))
 	if flushed := shard.Flushed(); flushed <= stuck {
 		t.Errorf("the flush LSN is still %s", flushed)
 	}

@@ -4,8 +4,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/freshet/freshet/internal/reactor"
-	"github.com/freshet/freshet/internal/socket"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
 // Pacer is a Sink that wants its commits in batches. A member sends about three packets for
@@ -26,7 +26,7 @@ type pacedSocket struct {
 	readBy  time.Time
 }
 
-func pace(task *reactor.Task) func(net.Conn) (net.Conn, error) {
+func pace(task postgres.Loop) func(net.Conn) (net.Conn, error) {
 	return func(conn net.Conn) (net.Conn, error) {
 		adopted, err := task.Adopt(conn)
 		return &pacedSocket{Conn: adopted}, err
@@ -34,7 +34,7 @@ func pace(task *reactor.Task) func(net.Conn) (net.Conn, error) {
 }
 
 // startPacing hands a connection to the task's loop, and lets a sink set its pace if it wants to.
-func startPacing(conn net.Conn, task *reactor.Task, sink Sink) {
+func startPacing(conn net.Conn, task postgres.Loop, sink Sink) {
 	if paced, ok := socket.Beneath(conn).(*pacedSocket); ok {
 		paced.pacer, _ = sink.(Pacer)
 		task.Attend(paced.Conn, true)

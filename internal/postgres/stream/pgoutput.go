@@ -2,11 +2,9 @@ package stream
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 
-	"github.com/freshet/freshet/internal/postgres/catalog"
-	"github.com/freshet/freshet/internal/postgres/sqltext"
+	"github.com/freshet/freshet/internal/model/scan"
 )
 
 var errMalformed = errors.New("malformed replication message")
@@ -28,55 +26,42 @@ const (
 	kindStreamAbort  = 'A'
 )
 
-// cursor reads the fields of a message without copying. Past the end it gives zeros and sets short.
-type cursor struct {
-	rest  []byte
-	short bool
-}
+// The kinds of value in a tuple. The last is our own.
+const valueNull, valueUnchanged, valueText, valueOmitted = 'n', 'u', 't', 'x'
 
-func (c *cursor) take(n int) []byte {
-	if n < 0 || n > len(c.rest) {
-		c.rest, c.short = nil, true
-		return nil
-	}
-	taken := c.rest[:n:n]
-	c.rest = c.rest[n:]
-	return taken
-}
+// cursor reads the fields of a message, whose numbers are big-endian.
+type cursor struct{ scan.Cursor }
 
-var zeros [8]byte
+func over(message []byte) *cursor { return &cursor{scan.Cursor{Rest: message}} }
 
-func (c *cursor) fixed(n int) []byte {
-	if taken := c.take(n); taken != nil {
-		return taken
-	}
-	return zeros[:n]
-}
-
-func (c *cursor) byte() byte     { return c.fixed(1)[0] }
-func (c *cursor) uint16() uint16 { return binary.BigEndian.Uint16(c.fixed(2)) }
-func (c *cursor) uint32() uint32 { return binary.BigEndian.Uint32(c.fixed(4)) }
-func (c *cursor) uint64() uint64 { return binary.BigEndian.Uint64(c.fixed(8)) }
+func (c *cursor) uint16() uint16 { return uint16(c.Big(2)) }
+func (c *cursor) uint32() uint32 { return uint32(c.Big(4)) }
+func (c *cursor) uint64() uint64 { return c.Big(8) }
 
 func (c *cursor) string() string {
-	text := c.take(bytes.IndexByte(c.rest, 0))
-	c.take(1)
+	text := c.Take(bytes.IndexByte(c.Rest, 0))
+	c.Take(1)
 	return string(text)
 }
 
 // description is a Relation message: a table as it was when the changes that follow were written.
 type description struct {
 	oid     uint32
-	name    sqltext.Relation
-	columns []catalog.StreamColumn
+	columns []column
+}
+
+type column struct {
+	name string
+	// identity says that the column is part of the replica identity.
+	identity bool
 }
 
 func (c *cursor) description() description {
-	d := description{oid: c.uint32(), name: sqltext.Relation{Schema: c.string(), Name: c.string()}}
-	c.byte() // the kind of replica identity
-	for n := c.uint16(); n > 0 && !c.short; n-- {
-		d.columns = append(d.columns, catalog.StreamColumn{Identity: c.byte()&1 != 0, Name: c.string(), Type: c.uint32()})
-		c.uint32() // the type modifier
+	d := description{oid: c.uint32()}
+	_, _, _ = c.string(), c.string(), c.Byte() // the schema, the name and the kind of replica identity
+	for n := c.uint16(); n > 0 && !c.Short; n-- {
+		d.columns = append(d.columns, column{identity: c.Byte()&1 != 0, name: c.string()})
+		c.Take(2 * 4) // the type and its modifier
 	}
 	return d
 }
@@ -85,8 +70,9 @@ func (c *cursor) description() description {
 type presence uint8
 
 const (
-	// missing is a value in the part of an oversized message that was cut off.
-	missing presence = iota
+	_ presence = iota // a column that the tuple lacks
+	// omitted stands for a long value of a long message.
+	omitted
 	null
 	// unchanged stands for an out-of-line value that an update did not touch.
 	unchanged
@@ -108,20 +94,25 @@ func (t tuple) at(i int) value {
 	return value{}
 }
 
+// lacks reports whether the tuple leaves a column's value unknown.
+func (t tuple) lacks(i int) bool { return t.at(i).presence != present && t.at(i).presence != null }
+
 // tuple reads as many of a row's values as the message holds, reusing the given tuple.
 func (c *cursor) tuple(t tuple) tuple {
 	t = t[:0]
 	for n := c.uint16(); n > 0; n-- {
 		var v value
-		switch c.byte() {
-		case 'n':
+		switch c.Byte() {
+		case valueNull:
 			v.presence = null
-		case 'u':
+		case valueUnchanged:
 			v.presence = unchanged
-		case 't':
-			v = value{present, c.take(int(c.uint32()))}
+		case valueOmitted:
+			v.presence = omitted
+		case valueText:
+			v = value{present, c.Take(int(c.uint32()))}
 		}
-		if c.short {
+		if c.Short {
 			break
 		}
 		t = append(t, v)

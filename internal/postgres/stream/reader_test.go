@@ -12,11 +12,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgshard"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // streamsEarly makes a member send any transaction of more than a few hundred rows in segments.
@@ -30,6 +30,7 @@ type reader struct {
 	done   chan struct{}
 	err    error
 
+	catalog     atomic.Pointer[origin.Catalog]
 	confirmable atomic.Uint64
 	// stalled, while locked, blocks Progress.
 	stalled sync.Mutex
@@ -44,6 +45,7 @@ func launch(t testing.TB, shard *shardtest.Shard, m *pgshard.Member) *reader {
 	ctx, cancel := context.WithCancel(t.Context())
 	r := &reader{t: t, shard: shard, cancel: cancel, done: make(chan struct{})}
 	target := shard.Target(m)
+	r.learn()
 	go func() {
 		defer close(r.done)
 		r.err = Run(ctx, target, r)
@@ -57,14 +59,15 @@ func follow(t testing.TB, shard *shardtest.Shard, m *pgshard.Member) *reader {
 	r := launch(t, shard, m)
 	r.await("the stream has started", func() bool {
 		if m != shard.Primary() {
-			shardtest.Must(t, Nudge(t.Context(), shard.Target(shard.Primary())))
+			shardtest.Must(t, ForceRecord(t.Context(), shard.Target(shard.Primary())))
 		}
 		return r.position() > 0
 	})
 	return r
 }
 
-func (r *reader) Started(at wal.LSN) {
+func (r *reader) Started(start origin.StreamStart) {
+	at := start.After
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.start, r.through = at, at
@@ -86,6 +89,11 @@ func (r *reader) Progress(commits []origin.Commit, through wal.LSN) {
 	}
 	r.through, r.commits = through, append(r.commits, commits...)
 }
+
+func (r *reader) Catalog() *origin.Catalog { return r.catalog.Load() }
+
+// learn gives the stream the present catalog, as a probe would.
+func (r *reader) learn() { r.catalog.Store(r.shard.Catalog()) }
 
 func (r *reader) Confirmable() wal.LSN { return wal.LSN(r.confirmable.Load()) }
 
@@ -148,8 +156,8 @@ func (r *reader) expect(sql string, want ...string) {
 func describe(commits []origin.Commit) (lines []string) {
 	ops := map[origin.Op]string{origin.Put: "put", origin.Delete: "delete", origin.Invalidate: "invalidate"}
 	for _, commit := range commits {
-		if commit.Flush {
-			lines = append(lines, "flush")
+		for _, table := range commit.Tables {
+			lines = append(lines, "table "+table.Table)
 		}
 		for _, change := range commit.Changes {
 			lines = append(lines, strings.TrimSpace(fmt.Sprintf("%s %s %s", ops[change.Op], change.Key, change.Row)))

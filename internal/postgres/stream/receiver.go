@@ -1,11 +1,10 @@
 package stream
 
 import (
-	"context"
 	"errors"
 	"time"
 
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 const (
@@ -50,10 +49,10 @@ type receiver struct {
 	firstRequest time.Duration
 }
 
-func (r *receiver) run(ctx context.Context) error {
+func (r *receiver) run() error {
 	for {
-		err := r.drain(ctx)
-		r.deliver(ctx) // what came before an error is still good
+		err := r.drain()
+		r.deliver() // what came before an error is still good
 		if err != nil {
 			return err
 		}
@@ -77,15 +76,25 @@ func (r *receiver) run(ctx context.Context) error {
 }
 
 // drain handles the messages that have already arrived.
-func (r *receiver) drain(ctx context.Context) error {
+func (r *receiver) drain() error {
+	if err := r.decoder.use(r.sink.Catalog()); err != nil {
+		return err
+	}
 	for {
 		frame, ok := r.link.next()
 		if !ok {
 			return nil
 		}
+		if frame.long > 0 {
+			var err error
+			inSegment := r.decoder.current != nil && !r.decoder.midCommit()
+			if frame.body, err = shorten(&longMessage{r, frame.long}, inSegment); err != nil {
+				return err
+			}
+		}
 		switch frame.kind {
 		case 'd': // CopyData
-			if err := r.handle(ctx, &cursor{rest: frame.body}); err != nil {
+			if err := r.handle(over(frame.body)); err != nil {
 				return err
 			}
 		case 'E':
@@ -96,11 +105,11 @@ func (r *receiver) drain(ctx context.Context) error {
 	}
 }
 
-func (r *receiver) handle(ctx context.Context, message *cursor) error {
-	switch message.byte() {
+func (r *receiver) handle(message *cursor) error {
+	switch message.Byte() {
 	case 'w': // XLogData, whose own positions say nothing about what has been sent
-		message.take(3 * 8)
-		end, err := r.decoder.decode(ctx, message)
+		message.Take(3 * 8)
+		end, err := r.decoder.decode(message)
 		r.through = max(r.through, end)
 		return err
 	case 'k':
@@ -113,8 +122,8 @@ func (r *receiver) handle(ctx context.Context, message *cursor) error {
 func (r *receiver) keepalive(message *cursor) error {
 	sent := wal.LSN(message.uint64())
 	at := time.Duration(message.uint64()) * time.Microsecond
-	asked := message.byte() != 0
-	if message.short {
+	asked := message.Byte() != 0
+	if message.Short {
 		return errMalformed
 	}
 	if !r.decoder.midCommit() {
@@ -133,8 +142,8 @@ func (r *receiver) keepalive(message *cursor) error {
 	return nil
 }
 
-func (r *receiver) deliver(ctx context.Context) {
-	if commits := r.decoder.finished(ctx); len(commits) > 0 || r.through > r.delivered {
+func (r *receiver) deliver() {
+	if commits := r.decoder.finished(); len(commits) > 0 || r.through > r.delivered {
 		r.delivered = r.through
 		r.sink.Progress(commits, r.through)
 	}
@@ -155,5 +164,9 @@ func (r *receiver) sendFeedback() error {
 	r.replyOwed = false
 	// The member announces its position whenever it idles past the confirmed one. Confirming
 	// more than has been delivered would silence the keepalives that carry the stream forward.
-	return r.link.confirm(min(r.sink.Confirmable(), r.delivered), due)
+	lsn := min(r.sink.Confirmable(), r.delivered)
+	if due {
+		return r.link.confirm(lsn)
+	}
+	return r.link.report(lsn)
 }

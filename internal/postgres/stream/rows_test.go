@@ -12,10 +12,11 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/keyspace"
-	"github.com/freshet/freshet/internal/origin"
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/changes"
 )
 
 func TestEveryKindOfWriteNamesItsKeys(t *testing.T) {
@@ -38,7 +39,7 @@ func TestEveryKindOfWriteNamesItsKeys(t *testing.T) {
 	r.expect("BEGIN; INSERT INTO trips VALUES (3); PREPARE TRANSACTION 'dropped'")
 	r.expect("ROLLBACK PREPARED 'dropped'")
 	r.expect("COMMIT PREPARED 'kept'", `put trips:2 {"id":2,"body":null}`)
-	r.expect("TRUNCATE trips; INSERT INTO trips VALUES (1)", "flush")
+	r.expect("TRUNCATE trips; INSERT INTO trips VALUES (1)", "table trips")
 }
 
 func TestCommitsComeInCommitOrderNotWriteOrder(t *testing.T) {
@@ -88,7 +89,7 @@ func TestKeysOutOfLineOrTooLongOrPastTheCut(t *testing.T) {
 	r.expect("UPDATE trips SET id = repeat('k', 1100)", "delete "+key)
 	r.expect("UPDATE trips SET n = 3")
 	r.expect("UPDATE trips SET id = 'k'", `put trips:k {"n":3}`)
-	r.expect(fmt.Sprintf("UPDATE trips SET blob = repeat('x', %d)", maxMessageBytes), "flush")
+	r.expect(fmt.Sprintf("UPDATE trips SET blob = repeat('x', %d)", maxMessageBytes), `put trips:k {"n":3}`)
 }
 
 func TestAMembersOwnSettingsDoNotChangeRows(t *testing.T) {
@@ -109,24 +110,35 @@ func TestAMembersOwnSettingsDoNotChangeRows(t *testing.T) {
 	}
 }
 
-func TestALargeTransactionKeepsRowsThenKeysThenNothing(t *testing.T) {
+func TestALargeTransactionKeepsRowsThenKeysThenAFilter(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, streamsEarly)
 	r := follow(t, shard, shard.Primary())
 
 	shard.Exec("INSERT INTO trips SELECT i, repeat('x', 1000) FROM generate_series(1, 6000) i")
-	changes, kept := r.take()[0].Changes, 0
-	for _, change := range changes {
+	list, kept := r.take()[0].Changes, 0
+	for _, change := range list {
 		kept += len(change.Row)
 	}
-	if len(changes) != 6000 || changes[0].Op != origin.Put || changes[5999].Op != origin.Invalidate || kept > maxTransactionRowBytes {
-		t.Errorf("%d changes with %d bytes of rows", len(changes), kept)
+	if len(list) != 6000 || list[0].Op != origin.Put || list[5999].Op != origin.Invalidate || kept > changes.MaxRowBytes {
+		t.Errorf("%d changes with %d bytes of rows", len(list), kept)
 	}
 
-	bulk := begin(t, shard, fmt.Sprintf("INSERT INTO trips SELECT -i FROM generate_series(0, %d) i", maxTransactionChanges))
+	bulk := begin(t, shard, fmt.Sprintf("INSERT INTO trips SELECT -i FROM generate_series(0, %d) i", changes.MaxKeys))
 	r.expect("UPDATE trips SET body = 'meanwhile' WHERE id = 1", `put trips:1 {"id":1,"body":"meanwhile"}`)
 	exec(t, bulk, "COMMIT")
-	r.expect("SELECT", "flush")
+	commit := r.take()[0]
+	for id := -changes.MaxKeys; id <= 0; id++ {
+		if commit.Filter == nil || len(commit.Tables) > 0 || !commit.Filter.Has(origin.HashKey(fmt.Append(nil, "trips:", id))) {
+			t.Fatalf("key %d is not in a filter", id)
+		}
+	}
+
+	// A long message in a segment has one more field.
+	shard.Exec(fmt.Sprintf("INSERT INTO trips SELECT generate_series(10001, 12000); UPDATE trips SET body = repeat('x', %d) WHERE id = 1", maxMessageBytes))
+	if lines := describe(r.take()); len(lines) != 2001 || lines[2000] != "invalidate trips:1" {
+		t.Errorf("got %d changes, ending with %.100s", len(lines), lines[len(lines)-1])
+	}
 }
 
 // Three sessions write their own ranges of keys, in large and small transactions that nest
@@ -161,9 +173,9 @@ func TestReplayingInterleavedTransactionsGivesTheTable(t *testing.T) {
 			}
 			exec(t, conns[i], "BEGIN")
 			depths[i] = 0
-			shardtest.Must(t, Nudge(t.Context(), shard.Target(shard.Primary())))
-			replay(t, mirror, r.take())
+			shardtest.Must(t, ForceRecord(t.Context(), shard.Target(shard.Primary())))
 			table := pgtest.Value[map[string]string](t, shard.Primary(), "SELECT coalesce(json_object_agg('trips:' || id, body), '{}') FROM trips")
+			replay(t, mirror, r.take(), table)
 			if !maps.Equal(mirror, table) {
 				t.Fatalf("step %d: the stream gives %d rows, which differ from the table's %d", step, len(mirror), len(table))
 			}
@@ -172,11 +184,14 @@ func TestReplayingInterleavedTransactionsGivesTheTable(t *testing.T) {
 	shardtest.AwaitSQL(t, shard.Primary(), "SELECT sum(stream_txns) > 10 FROM pg_stat_replication_slots")
 }
 
-func replay(t *testing.T, bodies map[string]string, commits []origin.Commit) {
+// replay applies commits as a node does, and fills what they invalidate from the table.
+func replay(t *testing.T, bodies map[string]string, commits []origin.Commit, table map[string]string) {
 	for _, commit := range commits {
 		for _, change := range commit.Changes {
 			delete(bodies, change.Key)
-			if change.Op == origin.Put {
+			if body, found := table[change.Key]; found && change.Op == origin.Invalidate {
+				bodies[change.Key] = body
+			} else if change.Op == origin.Put {
 				var row struct{ Body string }
 				shardtest.Must(t, json.Unmarshal(change.Row, &row))
 				bodies[change.Key] = row.Body

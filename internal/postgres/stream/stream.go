@@ -2,42 +2,47 @@
 //
 // When a Sink is told that the stream is through some LSN, it has been given every commit
 // that ends after the starting point and at or before that LSN, in order. A change that the
-// decoder cannot vouch for becomes an Invalidate or a Flush: it is never dropped and never
-// guessed. The member hears only the position that the Sink allows, and keeps nothing once
-// the connection ends.
+// decoder cannot read invalidates its key or, failing that, its table: it is never dropped and
+// never guessed. The stream decodes under the catalog that the Sink gives it, and
+// says which that was, so that the keeper can judge how far to trust each commit.
+//
+// The member hears only the position that the Sink allows, and keeps nothing once the connection ends.
 package stream
 
 import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/freshet/freshet/internal/origin"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
-	"github.com/freshet/freshet/internal/socket"
-	"github.com/freshet/freshet/internal/wal"
+	"github.com/freshet/freshet/internal/postgres/changes"
+	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
 // Sink receives one stream. Its methods are called one at a time, and not after Run has
 // returned. If one blocks for seconds, the member gives up on the stream.
 type Sink interface {
 	// Started gives the position after which no commit will be left out.
-	Started(at wal.LSN)
+	Started(origin.StreamStart)
 	// Progress hands over the commits, possibly none, that bring the stream through an LSN.
 	Progress(commits []origin.Commit, through wal.LSN)
+	// Catalog describes the tables, as well as is known now. It may be nil.
+	Catalog() *origin.Catalog
 	// Confirmable is the most that the member may be told is safe here. While it is zero the
 	// member keeps its WAL, and cannot count this stream as a synchronous replica.
 	Confirmable() wal.LSN
 }
 
-func session(target postgres.Target) postgres.Session {
-	return postgres.Session{
+func session(target postgres.Target) postgres.ConnOptions {
+	return postgres.ConnOptions{
 		Purpose:     postgres.Stream,
 		Replication: true,
-		Wrap:        pace(target.Task),
+		Wrap:        pace(target.Caller()),
 		// A frozen reader holds its slot, and the member's shutdown, for this long. The promise is 5 s.
 		Settings: map[string]string{"wal_sender_timeout": "4s"},
 	}
@@ -45,17 +50,10 @@ func session(target postgres.Target) postgres.Session {
 
 // Run streams from the target until ctx ends or the stream breaks, and always returns an error.
 // It calls Started once the member has made a slot, which waits for the write transactions that
-// are open and, on a replica, for Nudge.
+// are open and, on a replica, for ForceRecord. If that takes long, it copies another stream's.
 func Run(ctx context.Context, target postgres.Target, sink Sink) error {
-	slot := slotName()
-	ctx, end := context.WithCancelCause(ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() { end(watchRetention(ctx, target, slot)) })
-	err := run(ctx, target, slot, sink)
-	err = cmp.Or(context.Cause(ctx), err)
-	end(nil)
-	watcher.Wait()
-	return fmt.Errorf("stream from %s: %w", target, err)
+	err := run(ctx, target, slotName(), sink)
+	return fmt.Errorf("stream from %s: %w", target, cmp.Or(context.Cause(ctx), err))
 }
 
 func run(ctx context.Context, target postgres.Target, slot string, sink Sink) error {
@@ -66,13 +64,8 @@ func run(ctx context.Context, target postgres.Target, slot string, sink Sink) er
 	defer postgres.Close(conn)
 	defer context.AfterFunc(ctx, func() { socket.Abort(conn.Conn()) })()
 
-	start, err := createSlot(ctx, conn, slot)
+	start, err := createSoundSlot(ctx, conn, slot)
 	if err != nil {
-		return err
-	}
-	source := &memberCatalog{target: target}
-	defer source.close()
-	if err := source.load(ctx, conn); err != nil {
 		return err
 	}
 	link, err := startReplication(ctx, conn, slot)
@@ -80,10 +73,11 @@ func run(ctx context.Context, target postgres.Target, slot string, sink Sink) er
 		return err
 	}
 	sink.Started(start)
-	startPacing(link.socket, target.Task, sink)
-	defer target.Task.Leave()
-	r := &receiver{link: link, sink: sink, decoder: newDecoder(source), through: start, delivered: start}
-	return r.run(ctx)
+	startPacing(link.socket, target.Caller(), sink)
+	defer target.Caller().Leave()
+	r := &receiver{link: link, sink: sink, decoder: newDecoder(cmp.Or(target.Pending, new(changes.Memory))), through: start.After, delivered: start.After}
+	defer r.decoder.close()
+	return r.run()
 }
 
 // startReplication takes the socket over from conn, which must not be used again.
@@ -96,6 +90,6 @@ func startReplication(ctx context.Context, conn *pgconn.PgConn, slot string) (*l
 		return nil, fmt.Errorf("start replication: %w", err)
 	}
 	link := newLink(hijacked.Conn)
-	return link, link.start("START_REPLICATION SLOT " + slot +
-		" LOGICAL 0/0 (proto_version '2', streaming 'on', publication_names 'freshet')")
+	return link, link.send(&pgproto3.Query{String: "START_REPLICATION SLOT " + slot +
+		" LOGICAL 0/0 (proto_version '2', streaming 'on', publication_names 'freshet')"})
 }

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/postgres/shardtest"
-	"github.com/freshet/freshet/internal/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
 )
 
 // The reader times out on its socket twice a second, which must leave a TLS session usable.

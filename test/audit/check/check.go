@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/freshet/freshet/test/audit/history"
@@ -24,6 +25,7 @@ const (
 	Strict         Rule = "strict"
 	Linearizable   Rule = "linearizable"
 	Unwritten      Rule = "unwritten"
+	Columns        Rule = "columns"
 	Undurable      Rule = "undurable"
 	SilentLoss     Rule = "silent-loss"
 	FalseLoss      Rule = "false-loss"
@@ -34,6 +36,8 @@ const (
 	NoXID          Rule = "no-xid"
 	Slots          Rule = "slots"
 	Senders        Rule = "senders"
+	Connections    Rule = "connections"
+	HeldLock       Rule = "held-lock"
 	RetainedWAL    Rule = "retained-wal"
 	NotSynchronous Rule = "not-synchronous"
 	ShutdownDelay  Rule = "shutdown-delay"
@@ -132,6 +136,11 @@ func (r *Report) coverage(h *history.History, spent int) {
 			r.fail(Evidence, 0, "no %s read was answered", kind)
 		}
 	}
+	if h.LocalHits != nil {
+		if r.note("hits in each node's memory: %v", h.LocalHits); slices.Max(h.LocalHits) == 0 {
+			r.fail(Evidence, 0, "no read was answered from a node's memory")
+		}
+	}
 	signs := map[history.Sign]int{history.ReportedLosses: outcomes[history.Lost], history.SharedGets: h.Shared, history.SpentLimit: spent}
 	for _, s := range h.Samples {
 		signs[history.Scouts] += min(s.Scouts, 1)
@@ -142,6 +151,9 @@ func (r *Report) coverage(h *history.History, spent int) {
 			depths[read.Start] += 1 + read.Repeats
 		}
 		repeats[read.End/time.Second] += read.Repeats
+		if strings.Contains(read.Error, "too little CPU time") {
+			signs[history.ShedReads]++
+		}
 		if read.Slow {
 			signs[history.SlowRows]++
 		}

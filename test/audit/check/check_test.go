@@ -63,6 +63,19 @@ func (s *story) lossy() {
 	s.write(35, 35, 24_900, 25_000, history.Acknowledged, false).Session = 2
 }
 
+// unpublished adds a read that fails because the table was not published, which it was not until 1 s.
+func (s *story) unpublished(at int) {
+	s.Unpublished = []history.Span{{End: ms(1000)}}
+	read := s.read(history.Single, at, 0, 0)
+	read.Outcome, read.Error = history.Broken, "trips is not in publication freshet"
+}
+
+// addColumn adds one by 40 s, which the final read shows.
+func (s *story) addColumn() {
+	s.Added = []history.Span{{Start: ms(39_000), End: ms(40_000)}}
+	s.Reads[4].Added = 1
+}
+
 func TestPlantedRecordsBreakExactlyTheirRules(t *testing.T) {
 	const single, strict = history.Single, history.Strict
 	sample := func(s *story, samples ...history.Sample) { s.Samples = samples }
@@ -117,6 +130,28 @@ func TestPlantedRecordsBreakExactlyTheirRules(t *testing.T) {
 		{"a loss reported under quorum", func(s *story) { s.read(single, 500, 0, 1).Outcome = history.Lost }, []Rule{FalseLoss}},
 		{"a loss by a quorum store", func(s *story) { s.lossy(); s.Header.Quorum = true }, []Rule{Evidence}},
 		{"an error that is not retryable", func(s *story) { s.read(single, 500, 0, 0).Outcome = history.Broken }, []Rule{BadError}},
+		{"an error while the table is not published", func(s *story) { s.unpublished(2999) }, nil},
+		{"that error once it has been published", func(s *story) { s.unpublished(3000) }, []Rule{BadError}},
+		{"an added column missed within the bound", func(s *story) { s.addColumn(); s.read(single, 41_999, 40, 0) }, nil},
+		{"an added column missed", func(s *story) { s.addColumn(); s.read(single, 42_000, 40, 0) }, []Rule{Columns}},
+		{"an added column missed by a strict read", func(s *story) { s.addColumn(); s.read(strict, 40_000, 40, 0) }, []Rule{Columns}},
+		{"a column from the future", func(s *story) { s.addColumn(); s.read(single, 38_000, 40, 0).Added = 1 }, []Rule{Columns}},
+		{"a column that leaves a session", func(s *story) {
+			s.addColumn()
+			s.read(single, 39_100, 40, 2).Added = 1
+			s.read(single, 39_200, 40, 2)
+		}, []Rule{Columns}},
+		{"a column that leaves strict reads", func(s *story) {
+			s.addColumn()
+			s.read(strict, 39_100, 40, 0).Added = 1
+			s.read(strict, 39_200, 40, 0)
+		}, []Rule{Columns}},
+		{"a column that only another session has seen", func(s *story) {
+			s.addColumn()
+			s.read(single, 39_100, 40, 2).Added = 1
+			s.read(single, 39_200, 40, 3)
+		}, nil},
+		{"local clients that never hit", func(s *story) { s.LocalHits = []int{0, 0} }, []Rule{Evidence}},
 		{"a token with a line break", func(s *story) { s.read(single, 500, 10, 3).Next = "a\nb" }, []Rule{TokenForm}},
 		{"no recovery", func(s *story) { s.Reads[4].Outcome = history.Refused }, []Rule{Evidence, Recovery}},
 		{"every strict read refused", func(s *story) { s.Reads[2].Outcome = history.Refused }, []Rule{Evidence}},
@@ -135,7 +170,14 @@ func TestPlantedRecordsBreakExactlyTheirRules(t *testing.T) {
 			sample(s, history.Sample{Primary: true, NextXID: 5}, history.Sample{Primary: true, NextXID: 6})
 		}, []Rule{NoXID}},
 		{"a synchronous stream", func(s *story) { sample(s, history.Sample{Synchronous: 1}) }, []Rule{NotSynchronous}},
-		{"too many senders", func(s *story) { sample(s, history.Sample{Primary: true, Senders: 9}) }, []Rule{Senders}},
+		{"too many senders", func(s *story) { sample(s, history.Sample{Senders: 11}) }, []Rule{Senders}},
+		{"too many connections", func(s *story) { sample(s, history.Sample{Connections: mostConnections + 1}) }, []Rule{Connections}},
+		{"a lock held for a while", func(s *story) {
+			sample(s, slices.Repeat([]history.Sample{{Locking: []string{"3/7"}}}, mostLockedSamples)...)
+		}, nil},
+		{"a lock held for too long", func(s *story) {
+			sample(s, slices.Repeat([]history.Sample{{Locking: []string{"3/7"}}}, mostLockedSamples+1)...)
+		}, []Rule{HeldLock}},
 		{"too many slots", func(s *story) { sample(s, history.Sample{Slots: make([]int64, 7)}) }, []Rule{Slots}},
 		{"a lasting slot", func(s *story) { sample(s, history.Sample{Lasting: 1}) }, []Rule{Slots}},
 		{"a slot that stands still", func(s *story) {
@@ -147,6 +189,13 @@ func TestPlantedRecordsBreakExactlyTheirRules(t *testing.T) {
 		{"a slot that stands still after that", func(s *story) {
 			sample(s, history.Sample{LSN: 200}, history.Sample{At: time.Second, LSN: 150},
 				history.Sample{At: 62 * time.Second, LSN: 900, Slots: []int64{100}})
+		}, []Rule{RetainedWAL}},
+		{"a slot in a log that stands still", func(s *story) {
+			sample(s, history.Sample{LSN: 200}, history.Sample{At: 70 * time.Second, LSN: 200, Slots: []int64{100}})
+		}, nil},
+		{"a slot in a log that grows again", func(s *story) {
+			sample(s, history.Sample{LSN: 200}, history.Sample{At: 70 * time.Second, LSN: 200},
+				history.Sample{At: 131 * time.Second, LSN: 900, Slots: []int64{100}})
 		}, []Rule{RetainedWAL}},
 		{"a slow shutdown", func(s *story) { s.Shutdowns = []history.Shutdown{{Took: 5 * time.Second}} }, []Rule{ShutdownDelay}},
 	}

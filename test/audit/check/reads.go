@@ -77,6 +77,7 @@ func (r *Report) reads(h *history.History, keys map[int64]versions) {
 	slices.SortStableFunc(h.Reads, func(a, b history.Read) int { return cmp.Compare(a.End, b.End) })
 
 	var stalest time.Duration
+	shown := map[sessionKey][]history.Time{}
 	for i := range h.Reads {
 		read := &h.Reads[i]
 		for ; len(writes) > 0 && writes[0].End <= read.End; writes = writes[1:] {
@@ -87,7 +88,9 @@ func (r *Report) reads(h *history.History, keys map[int64]versions) {
 		}
 		switch read.Outcome {
 		case history.Broken:
-			r.fail(BadError, read.Start, "%s", describe(read))
+			if !unpublished(h, read) {
+				r.fail(BadError, read.Start, "%s", describe(read))
+			}
 		case history.Lost:
 			if h.Header.Quorum || !anyLost || read.Token == "" {
 				r.fail(FalseLoss, read.Start, "%s", describe(read))
@@ -97,6 +100,8 @@ func (r *Report) reads(h *history.History, keys map[int64]versions) {
 			}
 		case history.Answered:
 			r.tokenForm(read)
+			r.columns(read, h.Added)
+			r.columnsStay(read, shown)
 			if wasKept, known := kept[read.Row.Rev]; known && !wasKept && h.Header.Quorum {
 				r.fail(Undurable, read.Start, "a failover erased what was returned: %s", describe(read))
 			} else {
@@ -105,6 +110,12 @@ func (r *Report) reads(h *history.History, keys map[int64]versions) {
 		}
 	}
 	r.note("the stalest answer was %v behind, of %v allowed", stalest.Round(time.Millisecond), bound)
+}
+
+// unpublished reports whether a read failed because the table was not published, and said so.
+func unpublished(h *history.History, read *history.Read) bool {
+	return strings.Contains(read.Error, "publication") &&
+		slices.ContainsFunc(h.Unpublished, func(s history.Span) bool { return s.Start <= read.End && read.Start < s.End+bound })
 }
 
 // answer checks one answer, and returns for how long it had been out of date.
@@ -151,6 +162,45 @@ func (r *Report) answer(read *history.Read, vs versions, s *sessions) time.Durat
 		}
 	}
 	return 0
+}
+
+// columns checks that a row shows an added column as it would a write.
+func (r *Report) columns(read *history.Read, added []history.Span) {
+	if read.Row.Rev == 0 || read.Mode == history.Stored {
+		return
+	}
+	by := read.Start - bound
+	if read.Mode == history.Strict {
+		by = read.Start
+	}
+	least := sort.Search(len(added), func(i int) bool { return added[i].End > by })
+	most := sort.Search(len(added), func(i int) bool { return added[i].Start > read.End })
+	if read.Added < least || read.Added > most {
+		r.fail(Columns, read.Start, "%s; it has %d added columns, not %d to %d", describe(read), read.Added, least, most)
+	}
+}
+
+// columnsStay checks that a column which a session or a strict read has seen in a row does not go again.
+// Shown has when each column was first seen, and strict reads count as session zero.
+func (r *Report) columnsStay(read *history.Read, shown map[sessionKey][]history.Time) {
+	if read.Row.Rev == 0 || read.Mode == history.Stored {
+		return
+	}
+	follow := func(session history.Session, asOf history.Time, learns bool) {
+		at := sessionKey{session, read.Key}
+		if seen := shown[at]; len(seen) > read.Added && seen[read.Added] <= asOf {
+			r.fail(Columns, read.Start, "%s; it lacks column %d, which was seen by %.4f s", describe(read), read.Added+1, seen[read.Added].Seconds())
+		}
+		for learns && len(shown[at]) < read.Added {
+			shown[at] = append(shown[at], read.End)
+		}
+	}
+	if read.Session != 0 {
+		follow(read.Session, read.AsOf, !read.Borrowed)
+	}
+	if read.Mode == history.Strict {
+		follow(0, read.Start, true)
+	}
 }
 
 // tokenForm leaves out the size after a multi-get, whose tokens a Redis client joins itself.

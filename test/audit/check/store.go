@@ -13,7 +13,12 @@ const (
 	// restart position at records that it logs 15 s apart, so 30 s is usual.
 	mostRetention = time.Minute
 	// These are what docs/postgresql.md tells an operator to spare.
-	mostSlots, mostSenders, mostReplicaSenders = 6, 8, 10
+	mostSlots, mostSenders = 6, 10
+
+	// mostConnections allows four keepers three each for fills, and as many again while they reconnect.
+	mostConnections = 24
+	// mostLockedSamples stands for 10 s in which a member answered, so a frozen member adds nothing.
+	mostLockedSamples = 50
 
 	mostShutdown = 5 * time.Second
 )
@@ -54,10 +59,21 @@ func (r *Report) origin(h *history.History) (spent int) {
 	return spent
 }
 
+// standstill returns for how long a member's log did not grow between samples, as when it has no primary.
+func standstill(earlier []history.Sample, last history.Sample) (d time.Duration) {
+	for _, s := range slices.Backward(earlier) {
+		if s.LSN == last.LSN {
+			d += last.At - s.At
+		}
+		last = s
+	}
+	return d
+}
+
 func (r *Report) harm(h *history.History) {
 	past := map[string][]history.Sample{}
 	var retention, shutdown time.Duration
-	slots, senders := 0, 0
+	slots, senders, connections := 0, 0, 0
 	for _, s := range h.Samples {
 		earlier := past[s.Member]
 		if s.WithXID > 0 {
@@ -72,8 +88,17 @@ func (r *Report) harm(h *history.History) {
 		if slots = max(slots, len(s.Slots)); s.Lasting > 0 || len(s.Slots) > mostSlots {
 			r.fail(Slots, s.At, "%s has %d logical slots, and %d are not temporary", s.Member, len(s.Slots), s.Lasting)
 		}
-		if senders = max(senders, s.Senders); s.Senders > mostReplicaSenders || s.Primary && s.Senders > mostSenders {
+		if senders = max(senders, s.Senders); s.Senders > mostSenders {
 			r.fail(Senders, s.At, "%s runs %d WAL senders for the tier", s.Member, s.Senders)
+		}
+		if connections = max(connections, s.Connections); s.Connections > mostConnections {
+			r.fail(Connections, s.At, "%s has %d connections of the tier", s.Member, s.Connections)
+		}
+		for _, holder := range s.Locking {
+			free := func(before history.Sample) bool { return !slices.Contains(before.Locking, holder) }
+			if n := len(earlier) - mostLockedSamples; n >= 0 && !slices.ContainsFunc(earlier[n:], free) {
+				r.fail(HeldLock, s.At, "a transaction of the tier on %s has had the table locked since %.3f s", s.Member, earlier[n].At.Seconds())
+			}
 		}
 		// A member that has restarted replays its log again, and no temporary slot has survived.
 		if n := len(earlier); n > 0 && s.LSN < earlier[n-1].LSN {
@@ -82,7 +107,7 @@ func (r *Report) harm(h *history.History) {
 		if len(s.Slots) > 0 && !h.Header.ReadOnly {
 			oldest := slices.Min(s.Slots)
 			if i := sort.Search(len(earlier), func(i int) bool { return earlier[i].LSN > oldest }); i < len(earlier) {
-				age := s.At - earlier[i].At
+				age := s.At - earlier[i].At - standstill(earlier[i:], s)
 				if retention = max(retention, age); age > mostRetention {
 					r.fail(RetainedWAL, s.At, "a slot on %s holds the WAL of the last %v", s.Member, age.Round(time.Second))
 				}
@@ -95,6 +120,6 @@ func (r *Report) harm(h *history.History) {
 			r.fail(ShutdownDelay, 0, "%s took %v to shut down", s.Member, s.Took)
 		}
 	}
-	r.note("%d samples: at most %d senders and %d slots on a member, holding at most %v of WAL; the slowest of %d shutdowns took %v",
-		len(h.Samples), senders, slots, retention.Round(time.Second), len(h.Shutdowns), shutdown.Round(time.Millisecond))
+	r.note("%d samples: at most %d connections, %d senders and %d slots on a member, holding at most %v of WAL; the slowest of %d shutdowns took %v",
+		len(h.Samples), connections, senders, slots, retention.Round(time.Second), len(h.Shutdowns), shutdown.Round(time.Millisecond))
 }

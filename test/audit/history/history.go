@@ -44,6 +44,7 @@ const (
 	SlowRows       Sign = "large rows read slowly"
 	Floods         Sign = "seconds of flood"
 	DeepPipelines  Sign = "deep pipelines answered"
+	ShedReads      Sign = "reads shed for lack of CPU time"
 	SpentLimit     Sign = "shards with their limit spent"
 )
 
@@ -105,6 +106,8 @@ type Read struct {
 	Outcome    Outcome
 	Row        Row
 	Error      string `json:",omitempty"`
+	// Added is how many of History.Added the row shows.
+	Added int `json:",omitempty"`
 	// Slow marks a large row that its client was slow to take.
 	Slow bool `json:",omitempty"`
 	// Repeats counts further reads of the key in the same call that got the same reply.
@@ -135,6 +138,10 @@ type Sample struct {
 	WithXID, Synchronous int
 	// Senders counts the tier's WAL senders, of which Scouts are some.
 	Senders, Scouts int `json:",omitempty"`
+	// Connections counts the tier's backends that are not WAL senders.
+	Connections int `json:",omitempty"`
+	// Locking names the tier's transactions that hold a lock on the table.
+	Locking []string `json:",omitempty"`
 }
 
 // Lookups has the time of each key lookup in a member's log, in milliseconds of its wall clock.
@@ -149,6 +156,9 @@ type Fault struct {
 	Start, End Time
 	Error      string `json:",omitempty"`
 }
+
+// Span is a stretch of time.
+type Span struct{ Start, End Time }
 
 // Shutdown is the time that a member took for a fast shutdown.
 type Shutdown struct {
@@ -167,6 +177,12 @@ type History struct {
 	Lookups   []Lookups  `json:",omitempty"`
 	Faults    []Fault    `json:",omitempty"`
 	Shutdowns []Shutdown `json:",omitempty"`
+	// Unpublished has the times at which the table was taken out of a publication.
+	Unpublished []Span `json:",omitempty"`
+	// Added has the time that it took to add each column to all shards.
+	Added []Span `json:",omitempty"`
+	// LocalHits has, for each client of a node's memory, how many reads it answered from there.
+	LocalHits []int `json:",omitempty"`
 	// Shared is the Go clients' count of reads that shared another's request.
 	Shared int `json:",omitempty"`
 }
@@ -208,6 +224,9 @@ func (h *History) load(path string) error {
 		h.Lookups = append(h.Lookups, part.Lookups...)
 		h.Faults = append(h.Faults, part.Faults...)
 		h.Shutdowns = append(h.Shutdowns, part.Shutdowns...)
+		h.Unpublished = append(h.Unpublished, part.Unpublished...)
+		h.Added = append(h.Added, part.Added...)
+		h.LocalHits = append(h.LocalHits, part.LocalHits...)
 		h.Shared += part.Shared
 	}
 }

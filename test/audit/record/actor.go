@@ -2,9 +2,11 @@ package record
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet/test/audit/history"
@@ -21,6 +23,10 @@ type actor struct {
 	running bool
 	// crowded says that the actor is one of Load.Crowd.
 	crowded bool
+	// eager says that it pauses a tenth as long, and leaves out strict reads, which would hold it up.
+	eager bool
+	// scripted says that it belongs to a Script, whose steps may take long.
+	scripted bool
 	standing
 }
 
@@ -72,6 +78,9 @@ func (a *actor) run(ctx context.Context, writes bool) {
 func (a *actor) think() time.Duration {
 	if a.crowded {
 		return a.load.Think - a.log.Now()%a.load.Think
+	}
+	if a.eager {
+		return time.Duration(a.random.ExpFloat64() * float64(a.load.Think) / 10)
 	}
 	return time.Duration(a.random.ExpFloat64() * float64(a.load.Think))
 }
@@ -129,10 +138,10 @@ func (a *actor) readAny() {
 	if with.keys != nil && a.random.IntN(3) > 0 {
 		keys[0] = with.keys[a.random.IntN(len(with.keys))]
 	}
-	switch a.random.IntN(8) {
-	case 0, 1:
+	switch draw := a.random.IntN(8); {
+	case draw < 2 && !a.eager:
 		a.read(history.Strict, keys, with)
-	case 2:
+	case draw == 2:
 		for range 1 + a.random.IntN(6) {
 			if key := a.anyKey(); !slices.Contains(keys, key) {
 				keys = append(keys, key)
@@ -149,10 +158,11 @@ func (a *actor) read(mode history.Mode, keys []int64, with standing) (unanswered
 	patience := a.patience()
 	via := a.clients[a.random.IntN(len(a.clients))]
 	_, slow := via.(slowClient)
-	if _, deep := via.(deepClient); slow || deep {
+	if _, deep := via.(deepClient); slow || deep || a.scripted {
 		patience = slowTimeout
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	var took atomic.Int64
+	ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), tookKey{}, &took), patience)
 	defer cancel()
 	own := with.session == a.session && with.asOf == a.asOf
 	call := history.Read{
@@ -174,7 +184,11 @@ func (a *actor) read(mode history.Mode, keys []int64, with standing) (unanswered
 		r.Key, r.Outcome, r.Fresh = key, history.Answered, replies[i].fresh
 		if err != nil {
 			r.Outcome = via.classify(err)
-		} else if r.Row, err = decode(key, replies[i].row); err != nil {
+			// A caller that gave the tier little time to answer is not owed a retryable error.
+			if time.Duration(took.Load()) < readTimeout/2 && errors.Is(err, context.DeadlineExceeded) {
+				r.Outcome = history.Refused
+			}
+		} else if r.Row, r.Added, err = decode(key, replies[i].row); err != nil {
 			r.Outcome = history.Broken
 		}
 		if err != nil {

@@ -16,8 +16,8 @@ import (
 
 // The numbers of docs/protocol.md.
 const (
-	kindGet, kindAnswer, kindPending, kindLease = 1, 2, 3, 4
-	modeBounded, modeSession, modeStrict        = 0, 1, 2
+	kindGet, kindAnswer, kindPending     = 1, 2, 3
+	modeBounded, modeSession, modeStrict = 0, 1, 2
 
 	statusFound, statusAbsent, statusRefused, statusElsewhere, statusLost = 0, 1, 2, 3, 5
 
@@ -150,10 +150,10 @@ func (c *binaryClient) await() (answer, error) {
 			return answer{}, err
 		}
 		kind := frame[0]
-		if kind != kindAnswer && kind != kindPending && kind != kindLease {
+		if kind != kindAnswer && kind != kindPending {
 			continue
 		}
-		if kind == kindLease || len(frame) < 5 || binary.LittleEndian.Uint32(frame[1:]) != c.id {
+		if len(frame) < 5 || binary.LittleEndian.Uint32(frame[1:]) != c.id {
 			return answer{}, fmt.Errorf("%w: get %d met the frame %.40x", errProtocol, c.id, frame)
 		}
 		if kind == kindAnswer {

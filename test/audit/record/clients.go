@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -50,18 +51,36 @@ type goClient struct {
 	name string
 }
 
+// tookKey has a read's context carry an *atomic.Int64, for the time that a Go client had the read
+// before it failed. The recorder's own times include its waits for a processor.
+type tookKey struct{}
+
+func connectGo(ctx context.Context, name string, options freshet.Options) (goClient, error) {
+	options.Observe = func(o freshet.Observation) {
+		if took, ok := o.Context.Value(tookKey{}).(*atomic.Int64); ok && o.Err != nil {
+			took.Store(int64(o.Took))
+		}
+	}
+	c, err := freshet.Connect(ctx, options)
+	return goClient{c, name}, err
+}
+
 func (c goClient) String() string { return c.name }
 
 func (c goClient) read(ctx context.Context, q request) ([]reply, string) {
+	session, err := c.ResumeSession(q.token)
+	if err != nil {
+		return failAll(q, err), q.token
+	}
+	return c.readIn(ctx, session, q), session.Token()
+}
+
+func (c goClient) readIn(ctx context.Context, session *freshet.Session, q request) []reply {
 	var reader interface {
 		Get(context.Context, string) (freshet.Row, error)
 		GetStrict(context.Context, string) (freshet.Row, error)
 		GetMany(context.Context, []string) []freshet.Result
 	} = c.Client
-	session, err := c.ResumeSession(q.token)
-	if err != nil {
-		return failAll(q, err), q.token
-	}
 	if q.inSession {
 		reader = session
 	}
@@ -76,7 +95,7 @@ func (c goClient) read(ctx context.Context, q request) ([]reply, string) {
 			replies[i] = reply{row: result.Row, err: result.Err}
 		}
 	}
-	return replies, session.Token()
+	return replies
 }
 
 func (goClient) classify(err error) history.Outcome {
@@ -94,12 +113,16 @@ func (goClient) classify(err error) history.Outcome {
 type redisClient struct {
 	redis.UniversalClient
 	name string
+	// manyInOneCall says that the nodes have get_many and join.
+	manyInOneCall bool
 }
 
 func (c redisClient) String() string { return c.name }
 
 func (c redisClient) read(ctx context.Context, q request) ([]reply, string) {
 	switch {
+	case q.inSession && len(q.keys)%2 == 0 && c.manyInOneCall:
+		return c.callMany(ctx, q)
 	case q.inSession || q.strict:
 		return c.call(ctx, q)
 	case len(q.keys) == 1:
@@ -136,8 +159,7 @@ func (c redisClient) call(ctx context.Context, q request) ([]reply, string) {
 	for i, key := range q.keys {
 		pair, err := c.FCallRO(ctx, function, []string{key}, q.token).Slice()
 		if replies[i].err = err; err != nil {
-			if rest, lost := strings.CutPrefix(err.Error(), "LOST token="); lost {
-				token, _, _ := strings.Cut(rest, " ")
+			if token, lost := tokenAfterLoss(err); lost {
 				tokens = append(tokens, token)
 			}
 			continue
@@ -150,7 +172,44 @@ func (c redisClient) call(ctx context.Context, q request) ([]reply, string) {
 	if tokens == nil {
 		return replies, q.token
 	}
+	if len(tokens) > 1 && c.manyInOneCall {
+		if short, err := c.FCallRO(ctx, "join", nil, arguments(tokens)...).Text(); err == nil {
+			return replies, short
+		} else if c.classify(err) == history.Broken {
+			return failAll(q, err), q.token
+		}
+	}
 	return replies, strings.Join(tokens, ",")
+}
+
+// callMany reads all keys with one call, which gives one token.
+func (c redisClient) callMany(ctx context.Context, q request) ([]reply, string) {
+	values, err := c.FCallRO(ctx, "get_many", nil, arguments(append([]string{q.token}, q.keys...))...).Slice()
+	if err != nil {
+		if token, lost := tokenAfterLoss(err); lost {
+			return failAll(q, err), token
+		}
+		return failAll(q, err), q.token
+	}
+	replies := make([]reply, len(q.keys))
+	for i := range replies {
+		row, _ := values[i].(string)
+		replies[i].row = []byte(row)
+	}
+	return replies, fmt.Sprint(values[len(q.keys)])
+}
+
+func arguments(texts []string) (args []any) {
+	for _, text := range texts {
+		args = append(args, text)
+	}
+	return args
+}
+
+func tokenAfterLoss(err error) (token string, lost bool) {
+	rest, lost := strings.CutPrefix(err.Error(), "LOST token=")
+	token, _, _ = strings.Cut(rest, " ")
+	return token, lost
 }
 
 func (redisClient) classify(err error) history.Outcome {
@@ -187,20 +246,29 @@ func keyNames(keys []int64) (names []string) {
 	return names
 }
 
-func decode(key int64, text []byte) (history.Row, error) {
+// AddedColumn names the nth column that a trial adds. Every row has n in it.
+func AddedColumn(n int) string { return fmt.Sprint("added", n) }
+
+// decode also counts the added columns that a row shows.
+func decode(key int64, text []byte) (_ history.Row, added int, err error) {
 	if len(text) == 0 {
-		return history.Row{}, nil
+		return history.Row{}, 0, nil
 	}
 	var row struct {
 		ID           int64
 		Rev          history.Rev
 		Status, Body string
 	}
-	err := json.Unmarshal(text, &row)
+	err = json.Unmarshal(text, &row)
 	// The sandbox's bulk_txn sets the status alone.
 	torn := row.Status != fmt.Sprint(row.Rev) && !strings.HasPrefix(row.Status, "bulk-")
-	if err != nil || row.ID != key || row.Rev == 0 || torn {
-		return history.Row{}, fmt.Errorf("not a row of key %d: %.200s", key, text)
+	added = bytes.Count(text, []byte(`,"added`))
+	var ending []byte
+	for n := 1; n <= added; n++ {
+		ending = fmt.Appendf(ending, ",%q:%d", AddedColumn(n), n)
 	}
-	return history.Row{Rev: row.Rev, Body: fmt.Sprintf("%x", md5.Sum([]byte(row.Body)))}, nil
+	if err != nil || row.ID != key || row.Rev == 0 || torn || !bytes.HasSuffix(text, append(ending, '}')) {
+		return history.Row{}, 0, fmt.Errorf("not a row of key %d: %.100s ... %s", key, text, text[max(len(text)-100, 0):])
+	}
+	return history.Row{Rev: row.Rev, Body: fmt.Sprintf("%x", md5.Sum([]byte(row.Body)))}, added, nil
 }

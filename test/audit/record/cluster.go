@@ -11,14 +11,15 @@ type Cluster struct {
 	Nodes []struct {
 		Addr string `json:"addr"`
 		PID  int    `json:"pid"`
+		// Local, if set, is the socket through which the recorder also reads the node's memory.
+		Local string `json:"local"`
 	} `json:"nodes"`
 	Shards []struct {
 		Members []Member `json:"members"`
 	} `json:"shards"`
 	// Buckets is that of the modulo routing.
 	Buckets int64 `json:"buckets"`
-	// FillURL, for look-aside fills, and Password, the fill secret, are optional.
-	FillURL  string `json:"fill_url"`
+	// Password is the read secret, if there is one.
 	Password string `json:"password"`
 }
 
@@ -29,6 +30,12 @@ type Member struct {
 	Role string `json:"role"`
 	PID  int    `json:"pid"`
 }
+
+// The roles of a sandbox's members that are in service.
+const (
+	Primary = "primary"
+	Replica = "replica"
+)
 
 // ReadCluster reads a description.
 func ReadCluster(path string) (c Cluster, err error) {

@@ -7,7 +7,6 @@ package record
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -31,7 +30,7 @@ type Load struct {
 	Seed uint64
 	// The rows with ids below Keys are overwritten. Two operations in three go to those below HotKeys.
 	Keys, HotKeys int64
-	// Readers and Writers use all clients by turns. Each node also has three readers of its own.
+	// Readers and Writers use all clients by turns. Each node also has three readers of its own, and one of its memory.
 	Readers, Writers int
 	// Think is an actor's mean pause between operations.
 	Think time.Duration
@@ -47,6 +46,12 @@ type Load struct {
 	Flood bool
 	// Deep gives each node a reader whose pipelines hold more strict reads than may wait on a connection.
 	Deep bool
+	// Lingering is the share of transactions that stay open for up to a second after they have written.
+	Lingering float64
+	// Web makes the Go client's commits, and some reads, in an HTTP service behind a gateway.
+	Web bool
+	// Released keeps to the commands that the last release had.
+	Released bool
 }
 
 // DefaultLoad makes about 3,000 reads and 200 writes a second.
@@ -58,9 +63,12 @@ type Recorder struct {
 	log   *history.Log
 	store *store
 
-	helper         *freshet.Client
+	helper         goClient
+	unhedged       goClient
+	web            *web
 	shared, pinned []client
 	binary, slow   []client
+	local          []goClient
 	closers        []func()
 
 	revs, sessions atomic.Int64
@@ -97,7 +105,7 @@ func (r *Recorder) connect(ctx context.Context, c Cluster) (err error) {
 	logging.Disable()
 	stock := func(name string, c redis.UniversalClient) redisClient {
 		r.closers = append(r.closers, func() { c.Close() })
-		return redisClient{c, name}
+		return redisClient{c, name, !r.load.Released}
 	}
 	var addrs []string
 	for i, node := range c.Nodes {
@@ -118,15 +126,36 @@ func (r *Recorder) connect(ctx context.Context, c Cluster) (err error) {
 	r.shared = append(r.shared, stock("go-redis", redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs: addrs, Password: c.Password, RouteRandomly: true, ContextTimeoutEnabled: true,
 	})))
-	for _, kind := range []struct{ name, fillURL string }{{"go", ""}, {"go look-aside", c.FillURL}} {
-		r.helper, err = freshet.Connect(ctx, freshet.Options{Addrs: addrs, Password: c.Password, DatabaseURL: kind.fillURL})
+	for i, node := range c.Nodes {
+		if node.Local == "" {
+			continue
+		}
+		near, err := connectGo(ctx, fmt.Sprint("local to node", i), freshet.Options{Addrs: addrs, Password: c.Password, Local: node.Local})
+		if err != nil {
+			return err
+		}
+		r.local, r.closers = append(r.local, near), append(r.closers, near.Close)
+	}
+	if r.local != nil {
+		r.shared = append(r.shared, r.local[r.load.Seed%uint64(len(r.local))])
+	}
+	for _, name := range []string{"first go", "second go"} {
+		r.helper, err = connectGo(ctx, name, freshet.Options{Addrs: addrs, Password: c.Password})
 		if err != nil {
 			return err
 		}
 		r.closers = append(r.closers, r.helper.Close)
-		r.shared = append(r.shared, goClient{r.helper, kind.name})
+		r.shared = append(r.shared, r.helper)
 	}
-	return nil
+	if r.load.Web {
+		r.web = newWeb(r.helper.Client)
+		r.shared, r.closers = append(r.shared, webClient{goClient{r.helper.Client, "web"}, r.web}), append(r.closers, r.web.close)
+	}
+	patient := freshet.Options{Addrs: addrs, Password: c.Password, HedgeAfter: time.Minute, Timeout: slowTimeout}
+	if r.unhedged, err = connectGo(ctx, "go unhedged", patient); err == nil {
+		r.closers = append(r.closers, r.unhedged.Close)
+	}
+	return err
 }
 
 func (r *Recorder) newActor(clients ...client) *actor {
@@ -154,7 +183,8 @@ func (r *Recorder) unlock(keys []int64) {
 
 func (r *Recorder) populate(ctx context.Context) error {
 	for shard := range r.store.primaries {
-		const journal = "CREATE TABLE IF NOT EXISTS audit_journal (rev bigint); DELETE FROM audit_journal"
+		const journal = `CREATE TABLE IF NOT EXISTS audit_journal (rev bigint); DELETE FROM audit_journal;
+			CREATE TABLE IF NOT EXISTS audit_uploads (body text STORAGE EXTERNAL)`
 		if err := r.Exec(ctx, shard, journal); err != nil {
 			return err
 		}
@@ -175,19 +205,9 @@ func (r *Recorder) Exec(ctx context.Context, shard int, sql string) error {
 	return err
 }
 
-// Truncate empties a shard, as a recorded write. No bucket may be moving.
-func (r *Recorder) Truncate(shard int) error {
-	keys := r.keysOf(shard)
-	for _, key := range keys {
-		r.locks[key].Lock()
-	}
-	defer r.unlock(keys)
-	a := r.newActor(r.shared...)
-	if !a.write(truncate, keys) {
-		return errors.New("the truncation was not acknowledged")
-	}
-	a.read(history.Multi, keys[:min(len(keys), 8)], a.standing)
-	return nil
+// Query is Exec for a query of one row.
+func (r *Recorder) Query(ctx context.Context, shard int, sql string, into ...any) error {
+	return r.store.primary(shard).pool.QueryRow(ctx, sql).Scan(into...)
 }
 
 // Run applies the load until ctx ends. It then finds out what the store kept, and reads every key
@@ -208,6 +228,11 @@ func (r *Recorder) Run(ctx context.Context) error {
 		a := r.newActor(node)
 		all.Go(func() { a.run(ctx, false) })
 	}
+	for _, near := range r.local {
+		a := r.newActor(near)
+		a.eager = true
+		all.Go(func() { a.run(ctx, false) })
+	}
 	for _, node := range r.slow {
 		a := r.newActor(node)
 		all.Go(func() { a.readSlowly(ctx) })
@@ -222,6 +247,9 @@ func (r *Recorder) Run(ctx context.Context) error {
 	}
 	all.Wait()
 	r.log.Add(history.History{Shared: int(r.helper.Stats().Shared)})
+	for _, near := range r.local {
+		r.log.Add(history.History{LocalHits: []int{int(near.Stats().Local)}})
+	}
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recovery)
 	defer cancel()

@@ -19,7 +19,7 @@ type store struct {
 	members []*member
 
 	mu sync.Mutex
-	// primaries only ever move to a newer timeline, so a key's writes never return to an old history.
+	// primaries move only to a newer timeline, so a key's writes do not return to a deposed primary.
 	primaries []term
 	owners    map[int64]int
 }
@@ -73,6 +73,13 @@ func (s *store) primary(shard int) *member {
 	return s.primaries[shard].member
 }
 
+// ForgetTimeline lets a shard's writes go to an old primary again. No newer one may be running.
+func (r *Recorder) ForgetTimeline(shard int) {
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	r.store.primaries[shard].timeline = ""
+}
+
 // owner may be out of date. Each write checks it.
 func (s *store) owner(key int64) int {
 	s.mu.Lock()
@@ -98,8 +105,11 @@ const sampleSQL = `SELECT
 	(SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary),
 	(SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'freshet:%' AND backend_xid IS NOT NULL),
 	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%' AND sync_state <> 'async'),
-	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%'),
-	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%:scout' AND state = 'streaming')`
+	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%' AND application_name NOT LIKE '%:redial'),
+	(SELECT count(*) FROM pg_stat_replication WHERE application_name LIKE 'freshet:%:scout' AND state = 'streaming'),
+	(SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'freshet:%' AND backend_type = 'client backend'),
+	ARRAY(SELECT virtualtransaction FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE relation = 'trips'::regclass AND granted AND application_name LIKE 'freshet:%')`
 
 func (s *store) sample(ctx context.Context, m *member) (history.Sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -108,7 +118,8 @@ func (s *store) sample(ctx context.Context, m *member) (history.Sample, error) {
 	var timeline string
 	var owned []int64
 	err := m.pool.QueryRow(ctx, sampleSQL).Scan(&timeline, &sample.LSN, &sample.NextXID, &owned,
-		&sample.Slots, &sample.Lasting, &sample.WithXID, &sample.Synchronous, &sample.Senders, &sample.Scouts)
+		&sample.Slots, &sample.Lasting, &sample.WithXID, &sample.Synchronous, &sample.Senders, &sample.Scouts,
+		&sample.Connections, &sample.Locking)
 	if err != nil {
 		return sample, err
 	}

@@ -28,6 +28,7 @@ const (
 	rekey    change = "rekey"    // moves the first key's row to the second key
 	twice    change = "twice"    // deletes, inserts and touches each key
 	undo     change = "undo"     // touches, then rolls a rewrite back to a savepoint
+	spill    change = "spill"    // the same, with a large upload under the savepoint
 	abandon  change = "abandon"  // rewrites, and rolls back
 	truncate change = "truncate" // of all the shard's keys
 )
@@ -58,10 +59,14 @@ func (c change) queue(batch *pgx.Batch, keys []int64, rev history.Rev, body stri
 		batch.Queue(deleteSQL, keys)
 		batch.Queue(putSQL, keys, -rev, body)
 		batch.Queue(touchSQL, keys, rev)
-	case undo:
+	case undo, spill:
 		batch.Queue(touchSQL, keys, rev)
 		batch.Queue("SAVEPOINT s")
 		batch.Queue(putSQL, keys, -rev, body)
+		if c == spill {
+			batch.Queue("INSERT INTO audit_uploads VALUES (repeat('x', 9000000))")
+			batch.Queue("SELECT pg_sleep(0.5)")
+		}
 		batch.Queue("ROLLBACK TO s")
 	case truncate:
 		batch.Queue("TRUNCATE trips")
@@ -86,7 +91,15 @@ func randomBody(random *rand.Rand, load Load) string {
 // write runs a transaction on keys of one shard that the caller has locked, and reports whether it
 // was acknowledged.
 func (a *actor) write(kind change, keys []int64) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), writeTimeout)
+	var linger time.Duration
+	if a.running && a.load.Lingering > 0 && a.random.Float64() < a.load.Lingering {
+		linger = time.Duration(a.random.Int64N(int64(time.Second)))
+	}
+	patience := writeTimeout + linger
+	if a.scripted {
+		patience = slowTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	w := history.Write{Rev: history.Rev(a.revs.Add(1)), Kind: string(kind), Outcome: history.RolledBack}
 	conn, err := a.store.primary(a.store.owner(keys[0])).pool.Acquire(ctx)
@@ -102,6 +115,7 @@ func (a *actor) write(kind change, keys []int64) bool {
 	if w.Rows, err = a.apply(ctx, tx, kind, keys, w.Rev); err != nil {
 		return false
 	}
+	time.Sleep(linger)
 
 	hasty := a.running && a.random.Float64() < a.load.Hasty
 	if hasty {
@@ -115,15 +129,17 @@ func (a *actor) write(kind change, keys []int64) bool {
 		named = nil
 	}
 	w.Start = a.log.Now()
+	var covered bool
 	switch {
 	case kind == abandon:
 	case hasty || a.random.IntN(2) == 0: // Only the helper can tell that a commit is hasty.
-		w.Outcome, w.Token = a.commitWithHelper(ctx, tx, named)
+		w.Outcome, w.Token, covered = a.commitWithHelper(ctx, tx, named)
 	default:
 		w.Outcome, w.Token = commitWithSQL(ctx, tx, named)
+		covered = w.Token != ""
 	}
 	w.End = a.log.Now()
-	if w.Token != "" {
+	if covered {
 		w.Session = a.session
 		a.advance(a.token+","+w.Token, w.End, keys)
 	}
@@ -171,15 +187,26 @@ func scanRows(found pgx.Rows, into map[int64]history.Row) error {
 	return err
 }
 
-func (a *actor) commitWithHelper(ctx context.Context, tx pgx.Tx, keys []string) (history.Outcome, string) {
-	session := a.helper.NewSession()
-	switch err := session.Commit(ctx, tx, keys...); {
+// commitWithHelper also reports whether the helper said that its token covers the write.
+func (a *actor) commitWithHelper(ctx context.Context, tx pgx.Tx, keys []string) (_ history.Outcome, token string, covered bool) {
+	var err error
+	commit := func(session *freshet.Session) { err = session.Commit(ctx, tx, keys...) }
+	if a.web == nil {
+		session := a.helper.NewSession()
+		commit(session)
+		token = session.Token()
+	} else if next, failure := a.web.serve("", commit); failure != nil {
+		return history.Unknown, "", false
+	} else {
+		token = next
+	}
+	switch {
 	case err == nil, errors.Is(err, freshet.ErrNoToken):
-		return history.Acknowledged, session.Token()
+		return history.Acknowledged, token, err == nil
 	case errors.Is(err, freshet.ErrNotCommitted):
-		return history.RolledBack, ""
+		return history.RolledBack, "", false
 	default:
-		return history.Unknown, ""
+		return history.Unknown, "", false
 	}
 }
 

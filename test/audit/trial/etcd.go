@@ -62,19 +62,20 @@ type etcd struct {
 func (r *run) replaceEtcd(ctx context.Context) error {
 	url := func(port int) string { return fmt.Sprint("http://127.0.0.2:", port) }
 	r.etcd = &etcd{program: r.Etcd, data: filepath.Join(r.dir, "etcd"), clients: url(r.portBase + nodes), peers: url(r.portBase + nodes + 100)}
-	err := r.etcd.start(ctx)
-	for node := range nodes {
-		path := filepath.Join(r.dir, fmt.Sprintf("node%d.yaml", node))
-		file, unread := os.ReadFile(path)
-		file = regexp.MustCompile(`endpoints: \[.*\]`).ReplaceAll(file, fmt.Appendf(nil, "endpoints: [%q]", r.etcd.clients))
-		err = errors.Join(err, unread, os.WriteFile(path, file, 0o644))
-	}
-	return errors.Join(err, r.fault(ctx, "{do: all_nodes_kill, for_s: 1}"))
+	return errors.Join(r.etcd.start(ctx), r.restartWith(ctx, func(file []byte) []byte {
+		return regexp.MustCompile(`endpoints: \[.*\]`).ReplaceAll(file, fmt.Appendf(nil, "endpoints: [%q]", r.etcd.clients))
+	}))
 }
 
 func (e *etcd) start(ctx context.Context) error {
-	e.cmd = exec.Command(e.program, "--data-dir", e.data, "--log-outputs", e.data+"-own.log",
+	log, err := os.OpenFile(e.data+"-own.log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	e.cmd = exec.Command(e.program, "--data-dir", e.data,
 		"--listen-client-urls", e.clients, "--advertise-client-urls", e.clients, "--listen-peer-urls", e.peers)
+	e.cmd.Stderr = log
 	if err := e.cmd.Start(); err != nil {
 		return err
 	}

@@ -79,6 +79,12 @@ func (r *run) do(ctx context.Context, step string) (err error) {
 		err = r.crashBackend(ctx)
 	case step == promoteTwice:
 		err = r.promoteTwice(ctx)
+	case step == undoFailover:
+		err = r.undoFailover(ctx)
+	case step == leaveAlone:
+		err = r.leaveAlone(ctx)
+	case step == halfShowColumn:
+		err = r.halfShowColumn(ctx)
 	case step == restore:
 		err = r.restore(ctx)
 	case step == starveFirst:
@@ -91,6 +97,24 @@ func (r *run) do(ctx context.Context, step string) (err error) {
 		err = r.install(r.audited)
 	case step == setUpAgain:
 		err = r.setUpAgain(ctx)
+	case step == addColumn:
+		err = r.addColumn(ctx)
+	case step == anyStandby:
+		err = r.anyStandby(ctx)
+	case step == republish:
+		err = r.republish(ctx, afterASecond)
+	case step == publishYoung:
+		err = r.republish(ctx, r.underNewSlots)
+	case step == addColumnYoung:
+		err = r.underNewSlots(ctx, func() error { return r.addColumn(ctx) })
+	case step == spillSavepoint:
+		err = r.spillSavepoint()
+	case step == splitMultiGet:
+		err = r.splitMultiGet(ctx)
+	case step == moveEndpoint:
+		err = r.moveEndpoint(ctx)
+	case step == slipInMoves:
+		err = r.slipInMoves(ctx)
 	case step == truncate:
 		err = r.recorder.Truncate(0)
 	default:
@@ -121,7 +145,7 @@ func (r *run) connectPrimary(ctx context.Context) (*pgx.Conn, error) {
 		return nil, err
 	}
 	members := c.Shards[0].Members
-	return pgx.Connect(ctx, members[slices.IndexFunc(members, func(m record.Member) bool { return m.Role == "primary" })].DSN)
+	return pgx.Connect(ctx, members[slices.IndexFunc(members, func(m record.Member) bool { return m.Role == record.Primary })].DSN)
 }
 
 // crashBackend makes shard 0's primary recover in place, on the same timeline and under the same
@@ -152,9 +176,26 @@ func (r *run) crashBackend(ctx context.Context) error {
 // thus erases commits that the primary has shown: acknowledged ones if replication is asynchronous,
 // and otherwise those whose writers gave up waiting.
 func (r *run) crashAhead(ctx context.Context) error {
+	_, err := r.stopReplication(ctx)
+	time.Sleep(4 * time.Second)
+	return errors.Join(err, r.fault(ctx, "{do: primary_crash, shard: 0, promote_after_s: 0.2, for_s: 1}"))
+}
+
+// leaveAlone keeps shard 0's log from its replicas for longer than the bound.
+func (r *run) leaveAlone(ctx context.Context) error {
+	resume, err := r.stopReplication(ctx)
+	if resume != nil {
+		time.Sleep(5 * time.Second)
+		resume()
+	}
+	return err
+}
+
+// stopReplication freezes the senders to shard 0's replicas.
+func (r *run) stopReplication(ctx context.Context) (resume func(), err error) {
 	conn, err := r.connectPrimary(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer conn.Close(ctx)
 	var senders []int
@@ -162,8 +203,11 @@ func (r *run) crashAhead(ctx context.Context) error {
 	for _, pid := range senders {
 		err = errors.Join(err, syscall.Kill(pid, syscall.SIGSTOP))
 	}
-	time.Sleep(4 * time.Second)
-	return errors.Join(err, r.fault(ctx, "{do: primary_crash, shard: 0, promote_after_s: 0.2, for_s: 1}"))
+	return func() {
+		for _, pid := range senders {
+			_ = syscall.Kill(pid, syscall.SIGCONT) // A replica may have given it up.
+		}
+	}, err
 }
 
 // promoteTwice fails shard 0 over twice by hand, without pointing the last replica at the first

@@ -34,24 +34,36 @@ func (s Step) draw(random *rand.Rand) string {
 
 // The steps that are neither a sandbox's fault nor plain SQL.
 const (
-	truncate      = "TRUNCATE trips"
-	crashAhead    = "crash ahead of the replicas"
-	promoteTwice  = "promote two replicas to one timeline"
-	crashBackend  = "crash a backend of the primary"
-	restore       = "restore the primary from a snapshot"
-	starveFirst   = "stop the decoders of shard 0"
-	starveSecond  = "stop the decoders of shard 1"
-	throttleFirst = "let the decoders of shard 0 creep"
-	changeMembers = "mark, remove and add the replicas of shard 0 in quick turns"
-	leaveAllOut   = "try to leave every member of shard 0 out"
-	refuseFirst   = "let s0m1 refuse streams"
-	refuseSecond  = "let s0m2 refuse streams"
-	rollCall      = "see that every node runs"
-	snapshotEtcd  = "take a snapshot of etcd"
-	restoreEtcd   = "restore etcd from the snapshot"
-	duringMove    = "between the copy and the take of a move to shard 0: "
-	install       = "install the program under audit"
-	setUpAgain    = "run the set-up again"
+	truncate       = "TRUNCATE trips"
+	crashAhead     = "crash ahead of the replicas"
+	promoteTwice   = "promote two replicas to one timeline"
+	crashBackend   = "crash a backend of the primary"
+	restore        = "restore the primary from a snapshot"
+	undoFailover   = "fail shard 0 over, and go back to the old primary"
+	leaveAlone     = "keep the log of shard 0 from its replicas"
+	halfShowColumn = "add a column that the replicas of shard 0 show before its primary"
+	starveFirst    = "stop the decoders of shard 0"
+	starveSecond   = "stop the decoders of shard 1"
+	throttleFirst  = "let the decoders of shard 0 creep"
+	changeMembers  = "mark, remove and add the replicas of shard 0 in quick turns"
+	leaveAllOut    = "try to leave every member of shard 0 out"
+	refuseFirst    = "let s0m1 refuse streams"
+	refuseSecond   = "let s0m2 refuse streams"
+	rollCall       = "see that every node runs"
+	snapshotEtcd   = "take a snapshot of etcd"
+	restoreEtcd    = "restore etcd from the snapshot"
+	duringMove     = "between the copy and the take of a move to shard 0: "
+	install        = "install the program under audit"
+	setUpAgain     = "run the set-up again"
+	addColumn      = "add a column to every shard"
+	anyStandby     = "let any standby of shard 0 acknowledge, and take its replicas away"
+	republish      = "unpublish the table, and run the set-up"
+	publishYoung   = "unpublish the table, and run the set-up while new slots are made"
+	addColumnYoung = "add a column while new slots are made"
+	spillSavepoint = "roll back a savepoint that was spilled to disk"
+	splitMultiGet  = "answer a multi-get on both sides of a commit"
+	moveEndpoint   = "move the address of shard 0 to a promoted standby"
+	slipInMoves    = "make the slips of a move"
 )
 
 var (
@@ -102,6 +114,19 @@ var (
 		"{do: coordinator_down, for_s: $LONG}",
 		"{do: all_nodes_kill, for_s: $SHORT}",
 	}
+	lateReplay = []Step{
+		"{do: replay_lag, shards: [0, 1], delay_s: $SHORT, for_s: 8}",
+		"{do: replay_lag, shards: [0, 1], delay_s: $LONG, for_s: 12}",
+	}
+	gaps = []Step{
+		"{do: stream_cut, shards: [0, 1], for_s: $SHORT}",
+		"{do: stream_cut, shards: [0, 1], for_s: $LONG, lose_position: true}",
+		"{do: decode_stall, shards: [0, 1], for_s: $LONG}",
+	}
+	openTransactions = []Step{"{do: open_txn, shard: $SHARD, for_s: 10}", "{do: bulk_txn, shard: $SHARD, rows: 1000, hold_s: 1}"}
+	drops            = []Step{
+		"freshet drop --table trips", "freshet drop --shard $SHARD", "freshet bypass on --shard $SHARD", "freshet bypass off --shard 0 --shard 1",
+	}
 	nodeAdd = []Step{"{do: node_add}"}
 )
 
@@ -122,8 +147,10 @@ func All(seed uint64, overlap time.Duration) []Trial {
 	large := record.Load{Keys: 24, HotKeys: 8, Readers: 6, Writers: 6, Think: 100 * time.Millisecond, Large: true}
 	flood := usual
 	flood.HotKeys, flood.Flood = 3, true
-	deep := usual
-	deep.Deep = true
+	deep, swamping := usual, wide
+	deep.Deep, swamping.Deep = true, true
+	lingering, web := usual, usual
+	lingering.Lingering, lingering.Writers, lingering.HotKeys, web.Web = 0.5, 20, 200, true
 	away := dataFaults[0]
 	lossy := needing(primary, history.ReportedLosses)
 	starving := []Step{starveFirst, throttleFirst}
@@ -144,7 +171,8 @@ func All(seed uint64, overlap time.Duration) []Trial {
 		},
 		{
 			Name: "solo", Flags: []string{"--replicas", "0"}, Header: primary, Load: usual, For: overlap,
-			Lanes: [][]Step{slices.Concat(stalls, streamFaults), nodeFaults, slices.Concat(dataFaults, schemaChanges[:1], schemaChanges[2:])},
+			// A take refuses rows with other columns, so these are added to every shard.
+			Lanes: [][]Step{slices.Concat(stalls, streamFaults), nodeFaults, slices.Concat(dataFaults, []Step{addColumn}, schemaChanges[3:])},
 		},
 		{
 			Name: "schema", Header: quorum, Load: usual, For: overlap,
@@ -237,9 +265,65 @@ func All(seed uint64, overlap time.Duration) []Trial {
 			Name: "pipelines", Flags: []string{"--proxy-clients=false"}, Header: needing(quorum, history.DeepPipelines), Load: deep,
 			Lanes: [][]Step{{streamFaults[1], failovers[0], streamFaults[0]}, {nodeFaults[3], nodeFaults[1]}},
 		},
+		{
+			Name: "savepoints", Header: quorum, Load: usual, Settings: []string{"logical_decoding_work_mem = '64kB'"},
+			Lanes: [][]Step{slices.Repeat([]Step{spillSavepoint}, 6), {nodeFaults[3], nodeFaults[0]}},
+		},
+		{Name: "split-multi-gets", Header: quorum, Load: usual, Lanes: [][]Step{slices.Repeat([]Step{splitMultiGet}, 8)}},
+		{Name: "open-writers", Header: quorum, Load: lingering, Lanes: [][]Step{{republish, republish, republish}, {nodeFaults[2], nodeFaults[0]}}},
+		{Name: "endpoint", Flags: []string{"--async"}, Endpoint: true, Header: primary, Load: usual, Lanes: [][]Step{{moveEndpoint}}},
+		{Name: "slips", Header: quorum, Load: usual, Lanes: [][]Step{{away, slipInMoves}}},
+		{
+			Name: "drops", Header: needing(history.Header{Quorum: true, OriginLimit: 200}, history.SpentLimit), Load: wide, For: overlap,
+			Lanes: [][]Step{drops, slices.Concat(streamFaults, failovers, starving), nodeFaults},
+		},
+		{Name: "late-replay", Header: quorum, Load: usual, For: overlap, Lanes: [][]Step{lateReplay, store, nodeFaults, dataFaults}},
+		{
+			Name: "late-replay-async", Flags: []string{"--async"}, Header: primary, Load: usual, For: overlap,
+			Lanes: [][]Step{lateReplay, failovers, nodeFaults},
+		},
+		{Name: "late-replay-hasty", Header: quorum, Load: hasty, For: overlap, Lanes: [][]Step{lateReplay, {crashAhead, crashBackend}, schemaChanges}},
+		{Name: "any-standby", Header: quorum, Load: usual, Lanes: [][]Step{{anyStandby, failovers[4], anyStandby}}},
+		{
+			Name: "gaps", Header: quorum, Load: lingering, For: overlap,
+			Lanes: [][]Step{gaps, openTransactions, nodeFaults[:4], slices.Concat(replicaFaults, failovers[:2], dataFaults[:1], dataFaults[2:])},
+		},
+		{
+			Name: "columns", Header: quorum, Load: usual, For: overlap,
+			Lanes: [][]Step{{addColumn}, slices.Concat(lateReplay, gaps, streamFaults), failovers, nodeFaults},
+		},
+		{Name: "web", Header: quorum, Load: web, Lanes: [][]Step{{streamFaults[0], failovers[0], streamFaults[1]}, {nodeFaults[3], nodeFaults[0]}}},
+		// The shards are declared acks: quorum, and the record is judged as that of a store which may lose writes.
+		{Name: "undone-failover", Header: lossy, Load: usual, Lanes: [][]Step{{undoFailover}}},
+		{
+			// Under a quorum the replicas would vouch for the shard, and no scout be needed.
+			Name: "lone-primary", Flags: []string{"--acks", "primary"}, Header: needing(primary, history.Scouts), Load: usual, For: overlap,
+			Lanes: [][]Step{{leaveAlone, leaveAlone, leaveAlone, crashAhead}, {addColumn, dataFaults[0], dataFaults[2]}, nodeFaults[:4]},
+		},
+		{
+			Name: "half-shown", Header: quorum, Load: usual, For: overlap,
+			Lanes: [][]Step{{halfShowColumn}, {replicaFaults[1], lateReplay[0], streamFaults[0]}, nodeFaults[2:4]},
+		},
+		{Name: "young-slots", Header: quorum, Load: usual, Lanes: [][]Step{{publishYoung, addColumnYoung, publishYoung, addColumnYoung}}},
+		{
+			Name: "open-schema", Header: quorum, Load: lingering, For: overlap,
+			Lanes: [][]Step{{republish, addColumn, republish, truncate, schemaChanges[3]}, slices.Concat(gaps, lateReplay[:1]), nodeFaults[:4], replicaFaults},
+		},
+		{
+			Name: "gates", Flags: []string{"--cache-mb", "4", "--proxy-clients=false"}, Load: swamping,
+			Header: needing(history.Header{Quorum: true, OriginLimit: 200}, history.ShedReads),
+			Lanes: [][]Step{
+				{"{do: node_throttle, node: 0, share: 0.3, for_s: 30}"}, {"{do: node_throttle, node: 1, share: 0.15, for_s: 30}"},
+				{drops[0], streamFaults[0], drops[0], failovers[0]},
+			},
+		},
 	}
 	for i := range trials {
 		trials[i].Load.Seed = seed<<8 + uint64(i)
+		// Two seeds in a row run each trial with both layouts.
+		if (seed+uint64(i))%2 == 0 {
+			trials[i].Flags = append(trials[i].Flags, "--copies", "2")
+		}
 	}
 	return trials
 }

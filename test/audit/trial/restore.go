@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/freshet/freshet/test/audit/record"
 )
 
@@ -22,41 +24,82 @@ type server struct {
 
 // restore copies shard 0's primary, lets it run on, crashes it, and starts it from the copy, which
 // stays on its timeline. The shard must never have failed over.
-func (r *run) restore(ctx context.Context) (err error) {
-	if r.restored == nil {
-		if r.restored, err = r.adoptPrimary(ctx); err != nil {
-			return err
-		}
-	}
-	s := r.restored
-	snapshot := s.data + ".snapshot"
-	if out, err := s.command("pg_basebackup", "-d", s.DSN, "-D", snapshot, "-c", "fast", "--no-sync").CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, out)
+func (r *run) restore(ctx context.Context) error {
+	s, err := r.snapshot(ctx, 0)
+	if err != nil {
+		return err
 	}
 	time.Sleep(4 * time.Second)
+	err = s.rollBack(ctx, r.dir)
+	time.Sleep(3 * time.Second)
+	return err
+}
+
+// undoFailover fails shard 0 over by hand while its primary is frozen, and lets the successor and the
+// last replica acknowledge writes. Both then go back to before that, and the old primary wakes.
+// The shard must never have failed over.
+func (r *run) undoFailover(ctx context.Context) error {
+	heir, err := r.snapshot(ctx, 1)
+	if err != nil {
+		return err
+	}
+	last, err := r.snapshot(ctx, 2)
+	if err != nil {
+		return err
+	}
+	var pause errgroup.Group
+	pause.Go(func() error { return r.fault(ctx, "{do: primary_pause, shard: 0, for_s: 9}") })
+	time.Sleep(2 * time.Second)
+
+	const receivedSQL = "SELECT (pg_last_wal_receive_lsn() - '0/0')::bigint"
+	var ours, theirs int64
+	err = errors.Join(query(ctx, heir.Member, receivedSQL, &ours), query(ctx, last.Member, receivedSQL, &theirs))
+	if theirs > ours {
+		heir, last = last, heir
+	}
+	err = errors.Join(err, execute(ctx, heir.Member, "SELECT pg_promote()"), execute(ctx, last.Member, "ALTER SYSTEM SET primary_slot_name = ''",
+		fmt.Sprintf("ALTER SYSTEM SET primary_conninfo = '%s&application_name=%s'", heir.DSN, last.Name), "SELECT pg_reload_conf()"))
+	time.Sleep(5 * time.Second)
+	err = errors.Join(err, heir.rollBack(ctx, r.dir), last.rollBack(ctx, r.dir))
+	r.recorder.ForgetTimeline(0)
+	err = errors.Join(err, pause.Wait())
+	time.Sleep(8 * time.Second)
+	return err
+}
+
+// snapshot copies a member of shard 0, which the trial runs from then on.
+func (r *run) snapshot(ctx context.Context, member int) (s *server, err error) {
+	if r.adopted[member] == nil {
+		c, err := r.cluster()
+		if err != nil {
+			return nil, err
+		}
+		if r.adopted[member], err = adopt(ctx, c.Shards[0].Members[member]); err != nil {
+			return nil, err
+		}
+	}
+	s = r.adopted[member]
+	if out, err := s.command("pg_basebackup", "-d", s.DSN, "-D", s.data+".snapshot", "-c", "fast", "--no-sync").CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%w: %s", err, out)
+	}
+	return s, nil
+}
+
+// rollBack crashes the server, starts it from its snapshot, and waits until it answers.
+func (s *server) rollBack(ctx context.Context, logDir string) error {
 	s.crash()
-	if err := errors.Join(os.RemoveAll(s.data), os.Rename(snapshot, s.data), s.start(filepath.Join(r.dir, s.Name+".log"))); err != nil {
+	if err := errors.Join(os.RemoveAll(s.data), os.Rename(s.data+".snapshot", s.data), s.start(filepath.Join(logDir, s.Name+".log"))); err != nil {
 		return err
 	}
 	for execute(ctx, s.Member) != nil && ctx.Err() == nil {
 		time.Sleep(100 * time.Millisecond)
 	}
-	time.Sleep(3 * time.Second)
 	return ctx.Err()
 }
 
-func (r *run) adoptPrimary(ctx context.Context) (*server, error) {
-	c, err := r.cluster()
-	if err != nil {
-		return nil, err
-	}
-	conn, err := r.connectPrimary(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close(ctx)
-	s := &server{Member: c.Shards[0].Members[0]}
-	err = conn.QueryRow(ctx, "SELECT current_setting('data_directory'), setting FROM pg_config WHERE name = 'BINDIR'").Scan(&s.data, &s.programs)
+func adopt(ctx context.Context, m record.Member) (*server, error) {
+	s := &server{Member: m}
+	err := query(ctx, m, "SELECT current_setting('data_directory'), setting FROM pg_config WHERE name = 'BINDIR'", &s.data, &s.programs)
 	if err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ func decoders(ctx context.Context, m record.Member) (found []*os.Process) {
 	defer conn.Close(ctx)
 	var pids []int
 	_ = conn.QueryRow(ctx, `SELECT ARRAY(SELECT pid FROM pg_stat_replication
-		WHERE application_name LIKE 'freshet:%:stream' AND flush_lsn IS NOT NULL)`).Scan(&pids)
+		WHERE application_name LIKE 'freshet:%:stream' AND write_lsn IS NOT NULL)`).Scan(&pids)
 	for _, pid := range pids {
 		// A Process does not pass to a stranger when its number is used again.
 		if p, err := os.FindProcess(pid); err == nil {

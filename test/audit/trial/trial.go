@@ -45,6 +45,8 @@ type Trial struct {
 	Earlier string
 	// Etcd, if set, is the program that takes the place of the sandbox's etcd.
 	Etcd string
+	// Endpoint has the nodes know shard 0 by one address that can move.
+	Endpoint bool
 }
 
 // run is a trial in progress.
@@ -57,9 +59,14 @@ type run struct {
 	recorder             *record.Recorder
 	// gone names the members that a step stopped for good.
 	gone []string
-	// restored is shard 0's primary, once it has been started from a snapshot.
-	restored *server
+	// adopted has those members of shard 0 that are started from snapshots.
+	adopted  [3]*server
 	etcd     *etcd
+	endpoint *endpoint
+	// splits counts the multi-gets that were split, each among other nodes.
+	splits atomic.Int32
+	// columns counts those added.
+	columns int
 }
 
 // started counts the trials of this process.
@@ -90,12 +97,23 @@ func (t Trial) Run(ctx context.Context, binary, dir string) (err error) {
 		return err
 	}
 	defer stop()
-	defer func() { r.restored.crash() }()
+	defer func() {
+		for _, s := range r.adopted {
+			s.crash()
+		}
+	}()
 	defer func() { r.etcd.kill() }()
 	if t.Etcd != "" {
 		if err := r.replaceEtcd(ctx); err != nil {
 			return err
 		}
+	}
+	if t.Endpoint {
+		closeEndpoint, err := r.useEndpoint(ctx)
+		if err != nil {
+			return err
+		}
+		defer closeEndpoint() //nolint:errcheck // Nothing needs it any more.
 	}
 	if r.log, err = history.Create(filepath.Join(dir, HistoryFile)); err != nil {
 		return err
@@ -128,8 +146,10 @@ func (t Trial) Run(ctx context.Context, binary, dir string) (err error) {
 
 func (r *run) cluster() (record.Cluster, error) {
 	c, err := record.ReadCluster(filepath.Join(r.dir, "sandbox.json"))
-	if err == nil && r.restored != nil {
-		c.Shards[0].Members[0] = r.restored.Member
+	for i, s := range r.adopted {
+		if err == nil && s != nil {
+			c.Shards[0].Members[i] = s.Member
+		}
 	}
 	return c, err
 }
@@ -172,6 +192,16 @@ func (r *run) startSandbox(ctx context.Context) (stop func(), err error) {
 	}
 }
 
+// restartWith edits every node's file, and then starts them all again.
+func (r *run) restartWith(ctx context.Context, edit func(file []byte) []byte) (err error) {
+	for node := range nodes {
+		path := filepath.Join(r.dir, fmt.Sprintf("node%d.yaml", node))
+		file, unread := os.ReadFile(path)
+		err = errors.Join(err, unread, os.WriteFile(path, edit(file), 0o644))
+	}
+	return errors.Join(err, r.fault(ctx, "{do: all_nodes_kill, for_s: 1}"))
+}
+
 func execute(ctx context.Context, m record.Member, statements ...string) error {
 	conn, err := pgx.Connect(ctx, m.DSN)
 	if err != nil {
@@ -184,6 +214,15 @@ func execute(ctx context.Context, m record.Member, statements ...string) error {
 		}
 	}
 	return nil
+}
+
+func query(ctx context.Context, m record.Member, sql string, into ...any) error {
+	conn, err := pgx.Connect(ctx, m.DSN)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	return conn.QueryRow(ctx, sql).Scan(into...)
 }
 
 func (r *run) prepare(ctx context.Context, c record.Cluster) (err error) {

@@ -14,23 +14,15 @@ import (
 )
 
 // Upgrade returns a trial that starts with an earlier program and follows CHANGELOG.md to the one
-// under audit, with far more misses than the origin limit allows. Pauses pass the guards' work to
-// and fro while both programs run.
+// under audit, with far more misses than the origin limit allows. Sessions keep their tokens throughout.
 func Upgrade(seed uint64, earlier string) Trial {
 	load := record.DefaultLoad
-	load.Seed, load.Keys, load.HotKeys = seed, 4000, 1500
-	steps := []Step{install}
-	for node := range nodes {
-		steps = append(steps, Step(fmt.Sprintf("{do: node_restart, node: %d}", node)))
-		if node < nodes-1 {
-			steps = append(steps, Step(fmt.Sprintf("{do: node_pause, node: %d, for_s: $LONG}", node+1)),
-				Step(fmt.Sprintf("{do: node_pause, node: %d, for_s: $LONG}", node)))
-		}
-	}
+	load.Seed, load.Keys, load.HotKeys, load.Released = seed, 4000, 1500, true
+	steps := []Step{dataFaults[0], install, "{do: all_nodes_kill, for_s: 1}", nodeFaults[3], setUpAgain, failovers[0]}
 	return Trial{
 		Name: "upgrade", Earlier: earlier, Flags: []string{"--cache-mb", "4"}, Load: load,
 		Header: history.Header{Quorum: true, OriginLimit: 200},
-		Lanes:  [][]Step{append(steps, setUpAgain, failovers[0])},
+		Lanes:  [][]Step{steps},
 	}
 }
 
@@ -45,14 +37,18 @@ func (r *run) install(program string) error {
 
 func (r *run) setUpAgain(ctx context.Context) error {
 	for shard := range shards {
-		sql, err := exec.CommandContext(ctx, r.binary, "setup", "--config", filepath.Join(r.dir, "node0.yaml"), "--shard", fmt.Sprint(shard)).Output()
-		if err != nil {
-			return err
-		}
-		if err := r.recorder.Exec(ctx, shard, string(sql)); err != nil {
+		if err := r.setUp(ctx, shard); err != nil {
 			return err
 		}
 		time.Sleep(3 * time.Second)
 	}
 	return nil
+}
+
+func (r *run) setUp(ctx context.Context, shard int) error {
+	sql, err := exec.CommandContext(ctx, r.binary, "setup", "--config", filepath.Join(r.dir, "node0.yaml"), "--shard", fmt.Sprint(shard)).Output()
+	if err != nil {
+		return err
+	}
+	return r.recorder.Exec(ctx, shard, string(sql))
 }

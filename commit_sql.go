@@ -1,0 +1,63 @@
+package freshet
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// CommitSQL is Commit for package database/sql, and takes one more round trip. The transaction must
+// come from pgx's driver, github.com/jackc/pgx/v5/stdlib: no other shows that a commit's wait for a
+// replica was cancelled. With another, it is rolled back.
+func (s *Session) CommitSQL(ctx context.Context, tx *sql.Tx, keys ...string) error {
+	batch := sqlBatch{keys: keys}
+	_, err := tx.ExecContext(ctx, "COMMIT", &batch)
+	if batch.reply.committed {
+		_ = tx.Commit()
+	} else {
+		_ = tx.Rollback()
+	}
+	switch {
+	case batch.ran:
+		err = batch.err
+	case errors.Is(err, sql.ErrTxDone):
+		err = endedAlready(err)
+	case ctx.Err() != nil:
+		err = fmt.Errorf("%w: %w", ErrNotCommitted, ctx.Err())
+	default:
+		err = fmt.Errorf("%w: is the driver pgx's stdlib? %w", ErrNotCommitted, err)
+	}
+	return s.cover(batch.reply.token, err)
+}
+
+// sqlBatch sends Commit's batch. It poses as a pgx.QueryRewriter, which is the one way to the
+// connection of a sql.Tx.
+type sqlBatch struct {
+	keys  []string
+	ran   bool
+	reply commitReply
+	err   error
+}
+
+var errBatchRan = errors.New("the commit was sent in place of this statement")
+
+// RewriteQuery implements pgx.QueryRewriter.
+func (b *sqlBatch) RewriteQuery(ctx context.Context, conn *pgx.Conn, _ string, _ []any) (string, []any, error) {
+	b.ran = true
+	keyArray, err := encodeKeys(conn.TypeMap(), b.keys)
+	if err = cmp.Or(err, checkOpen(conn.PgConn())); err != nil {
+		b.err = fmt.Errorf("%w: %w", ErrNotCommitted, err)
+		return "", nil, errBatchRan
+	}
+	queueCommit(conn.PgConn().Frontend(), "", keyArray, true)
+	broken := b.reply.exchange(ctx, conn.PgConn())
+	if broken != nil {
+		_ = conn.Close(spent)
+	}
+	b.err = b.reply.verdict(broken)
+	return "", nil, errBatchRan
+}

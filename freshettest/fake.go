@@ -1,0 +1,129 @@
+// Package freshettest lets a test run code that reads from Freshet, with no cluster and no database.
+package freshettest
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/read"
+)
+
+// Fake is a node on loopback that answers as the test tells it to. Every key is absent at first, and
+// every read reflects every change at once. It is safe for concurrent use.
+type Fake struct {
+	// Client is a real client of this node.
+	Client *freshet.Client
+
+	t       testing.TB
+	mu      sync.Mutex
+	answers map[string]wire.Answer
+}
+
+// New starts a Fake, which stops when the test ends.
+func New(t testing.TB) *Fake {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	f := &Fake{t: t, answers: map[string]wire.Answer{}}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go f.serve(conn)
+		}
+	}()
+	f.Client, err = freshet.Connect(t.Context(), freshet.Options{Addrs: []string{listener.Addr().String()}, Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(f.Client.Close)
+	return f
+}
+
+// Set gives a key its row, a JSON object such as {"id":42,"status":"riding"}.
+func (f *Fake) Set(key, row string) {
+	f.t.Helper()
+	if !json.Valid([]byte(row)) || !strings.HasPrefix(strings.TrimSpace(row), "{") {
+		f.t.Fatalf("freshettest: the row of %q is not a JSON object", key)
+	}
+	f.put(key, wire.Answer{Status: read.Found, Row: []byte(row)})
+}
+
+// Delete makes a key absent.
+func (f *Fake) Delete(key string) { f.put(key, wire.Answer{Status: read.Absent}) }
+
+// Fail makes reads of a key fail with freshet.ErrRefused, ErrInvalid or ErrWriteLost, until the
+// next Set or Delete.
+func (f *Fake) Fail(key string, err error) {
+	f.t.Helper()
+	answer := wire.Answer{Reason: "the test said so"}
+	switch {
+	case errors.Is(err, freshet.ErrRefused):
+		answer.Status = read.Refused
+	case errors.Is(err, freshet.ErrInvalid):
+		answer.Status = read.Invalid
+	case errors.Is(err, freshet.ErrWriteLost):
+		answer.Status = read.Lost
+	default:
+		f.t.Fatalf("freshettest: a node cannot answer %q; use ErrRefused, ErrInvalid or ErrWriteLost", err)
+	}
+	f.put(key, answer)
+}
+
+func (f *Fake) put(key string, answer wire.Answer) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.answers[key] = answer
+}
+
+func (f *Fake) answer(get *wire.Get) wire.Answer {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	answer, known := f.answers[string(get.Key)]
+	if !known {
+		answer.Status = read.Absent
+	}
+	if answer.ID = get.ID; answer.Status != read.Lost {
+		answer.Token = get.Token
+	}
+	return answer
+}
+
+func (f *Fake) serve(conn net.Conn) {
+	defer conn.Close()
+	if _, err := io.ReadFull(conn, wire.AppendUpgrade(nil, "")); err != nil {
+		return
+	}
+	self := placement.Node{ID: "fake", Addr: conn.LocalAddr().String(), State: placement.Active}
+	reply := wire.AppendTopology([]byte(wire.Reply), wire.Topology{Self: self.ID, Nodes: []placement.Node{self}})
+	frames := bufio.NewScanner(conn)
+	frames.Split(func(data []byte, _ bool) (int, []byte, error) {
+		_, size, err := wire.Next(data)
+		if err != nil || size > len(data) {
+			return 0, nil, err
+		}
+		return size, data[:size], nil
+	})
+	for {
+		if _, err := conn.Write(reply); err != nil || !frames.Scan() {
+			return
+		}
+		var get wire.Get
+		if frame, _, _ := wire.Next(frames.Bytes()); frame.Kind == wire.KindGet && wire.ParseGet(frame.Body, &get) == nil {
+			reply = wire.AppendAnswer(reply[:0], new(f.answer(&get)))
+		} else {
+			reply = wire.AppendEmpty(reply[:0], wire.KindPong)
+		}
+	}
+}

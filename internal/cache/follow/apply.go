@@ -1,0 +1,175 @@
+package follow
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// bulkChanges is the size of a commit whose rows only replace entries. A smaller commit's rows
+// are stored unasked, since what was just written is soon read.
+const bulkChanges = 256
+
+// adoptFacts takes a report's catalog and claims on buckets (its facts) if they are newer than the node's, and
+// reports whether the two now have the same. A feed may be applied only under the facts that it was sent with.
+func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
+	have := s.Facts.Version()
+	if report.Version == have {
+		return s.Facts.Catalog != nil
+	}
+	// Facts are ordered by the position at which they were seen. At the very position of a change, a primary may
+	// show the facts from before it or after it, so there only those first seen no earlier than ours can be newer.
+	if since := s.Facts.Since; report.Facts == nil || report.FactsThrough < since ||
+		report.FactsThrough == since && report.Facts.Since < since {
+		return false
+	}
+	s.dropScouted()
+	if report.Version.Fingerprint != have.Fingerprint || s.Facts.Catalog == nil {
+		s.adoptCatalog(now, report.Facts)
+	}
+	s.Facts, s.next.FactsAt = *report.Facts, now
+	s.publish()
+	s.changeLayout(func(l *fresh.Layout) { l.Learn(s.id, s.Facts) })
+	return true
+}
+
+// skipTo goes on from a later position. The entries from before it stop being tracked, since their changes were missed.
+func (s *Shard) skipTo(lsn wal.LSN) {
+	s.dropShard(fresh.Cutoff{Floor: lsn}, "no keeper could continue the feed without a gap")
+	s.next.Applied = max(s.next.Applied, lsn)
+	s.publish()
+}
+
+func (s *Shard) apply(now clock.Instant, feed *protocol.Feed) {
+	v, l := &s.next, s.knowledge.Layout()
+	prefetched := 0
+	for c := range feed.Commits {
+		commit := &feed.Commits[c]
+		if commit.End <= v.Applied {
+			continue
+		}
+		if commit.Filter != nil {
+			v.Filters = append(slices.Clip(v.Filters), &fresh.Filtered{End: commit.End, Keys: commit.Filter})
+			s.fence.forget(commit.End)
+		}
+		for _, change := range commit.Tables {
+			s.dropTable(now, strings.Clone(change.Table), origin.LosesEntries, fresh.Cutoff{Floor: commit.End}, change.Why)
+		}
+		for i := range commit.Changes {
+			if prefetched == 0 {
+				prefetched = s.prefetch(commit.Changes[i:], feed.Commits[c+1:])
+			}
+			prefetched--
+			s.applyChange(l, commit, &commit.Changes[i])
+		}
+	}
+	v.Applied, v.Horizon = max(v.Applied, feed.To), max(v.Horizon, feed.Horizon)
+	v.ByPrimary = now.Sub(s.primaryAt) < protocol.Bound || v.Applied < s.copiedByPrimary
+	s.publish()
+}
+
+// prefetch fetches the entries of the first few changes, which go on in later commits, and returns how many.
+func (s *Shard) prefetch(changes []origin.Change, later []origin.Commit) int {
+	keys := make([]string, 0, memory.PrefetchKeys)
+	for len(keys) < cap(keys) && len(changes)+len(later) > 0 {
+		if len(changes) == 0 {
+			changes, later = later[0].Changes, later[1:]
+		} else {
+			keys, changes = append(keys, changes[0].Key), changes[1:]
+		}
+	}
+	s.memory.Prefetch(keys)
+	return len(keys)
+}
+
+// HeardPrimary must come before any use of a position that was checked on a primary.
+func (s *Shard) HeardPrimary(now clock.Instant) {
+	s.primaryAt = now
+	s.sayByPrimary()
+}
+
+func (s *Shard) sayByPrimary() {
+	if !s.next.ByPrimary {
+		s.next.ByPrimary = true
+		s.publish()
+	}
+}
+
+func (s *Shard) applyChange(l *fresh.Layout, commit *origin.Commit, change *origin.Change) {
+	at, unasked := commit.End, len(commit.Changes) < bulkChanges
+	s.fence.note(change.Key, at)
+	r := l.Route(change.Bucket)
+	if r == nil || r.Shard != s.id && !flaw.On(flaw.Ownership) {
+		s.noteUnclaimed(change)
+		return
+	}
+	table := s.Facts.Table(change.Key)
+	whole := change.Op != origin.Invalidate && table != nil && s.takesRows(commit, table) && s.follows(l, change.Slot) &&
+		(at >= r.From || flaw.On(flaw.Ownership))
+	meta := memory.Meta{Lower: at, Upper: at, Timeline: s.next.History.Timeline,
+		Generation: l.Generation, Bucket: change.Bucket, Absent: change.Op == origin.Delete}
+
+	s.memory.Update(change.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {
+		live := found && s.live(l, change.Slot, []byte(change.Key), &old)
+		switch {
+		case live && old.Lower >= at:
+			return old, nil, memory.Keep // a fill got there first
+		case !whole, !live && !unasked:
+			return old, nil, memory.Remove // also one that is not live, or it could yet be patched
+		case live && at >= old.Upper:
+			meta.OwnHorizon = old.OwnHorizon
+		}
+		// If the change lies between a fill's bounds, it may be older than the fill's row. It is stored all the same.
+		// A session that saw the fill has its upper bound in its token, and so waits until the feed is past that.
+		return meta, change.Row, memory.Write
+	})
+}
+
+// takesRows reports whether a commit's rows of a table may be stored. If it also changed rows that
+// it does not name, it may have changed these again.
+func (s *Shard) takesRows(commit *origin.Commit, table *origin.Table) bool {
+	return table.Problem == "" && s.drops.Of(table.Name).Cause != protocol.Distrusted &&
+		!slices.ContainsFunc(commit.Tables, func(c origin.TableChange) bool { return c.Table == table.Name })
+}
+
+// follows reports whether the feed that the node asked for covers a slot, and has since the node took the slot on.
+func (s *Shard) follows(l *fresh.Layout, slot keyspace.Slot) bool {
+	return l.Slots.HeldSince(slot, s.slots.Generation) && s.slots.Set.Has(slot)
+}
+
+// live reports whether an entry is this shard's and has not been dropped.
+func (s *Shard) live(l *fresh.Layout, slot keyspace.Slot, key []byte, meta *memory.Meta) bool {
+	return l.Owner(slot, meta) == &s.Published && s.next.Keeps(key, meta)
+}
+
+// applyScouted takes a report's piece, which may be nil, from either keeper.
+func (s *Shard) applyScouted(now clock.Instant, piece *protocol.Scouted) {
+	if piece != nil && (piece.From <= s.next.ScoutFrom() || flaw.On(flaw.ScoutGap)) {
+		s.next.Scout(piece)
+		s.publish()
+		s.scoutedAt = now
+	} else if now.Sub(s.scoutedAt) > protocol.Bound {
+		s.dropScouted()
+	}
+}
+
+// dropScouted must come before any change of facts or registration, and any fork below what was scouted.
+func (s *Shard) dropScouted() {
+	if s.next.Scouted.Active() {
+		s.next.Scouted = fresh.Scouted{}
+		s.publish()
+	}
+}
+
+// FactsCurrent reports whether the facts were seen to hold within the staleness bound before an instant. It needs no lock.
+func (s *Shard) FactsCurrent(at clock.Instant) bool {
+	return at.Sub(max(s.Published.Load().Horizon, clock.Instant(s.factsSeen.Load()))) < protocol.Usable
+}

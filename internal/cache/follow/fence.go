@@ -1,0 +1,138 @@
+package follow
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// fence closes the fill race:
+//
+//  1. A fill reads v7.
+//  2. The feed brings v8, which finds no entry, or is evicted again.
+//  3. The fill stores v7, and no later change would ever correct it.
+//
+// It remembers the last change to each of a fixed number of groups of keys, so it never
+// overflows. Two keys in one group cost a fill that is used but not stored.
+type fence struct {
+	// from is how far back the fence knows of changes.
+	from    wal.LSN
+	changed []wal.LSN
+}
+
+const fenceGroups = 4096
+
+func fenceGroup(key string) uint64 { return xxhash.Sum64String(key) % fenceGroups }
+
+func (f *fence) note(key string, at wal.LSN) {
+	if f.changed == nil {
+		f.changed = make([]wal.LSN, fenceGroups)
+	}
+	f.changed[fenceGroup(key)] = at
+}
+
+// Need returns the position of the feed's last change to a key, or a later one. An outside entry passes the
+// fence if its lower bound is at least that.
+func (s *Shard) Need(key string) wal.LSN {
+	if s.fence.changed == nil {
+		return s.fence.from
+	}
+	return max(s.fence.from, s.fence.changed[fenceGroup(key)])
+}
+
+func (f *fence) forget(before wal.LSN) { f.from = max(f.from, before) }
+
+func (f *fence) rewind(to wal.LSN) {
+	f.from = min(f.from, to)
+	for i, at := range f.changed {
+		f.changed[i] = min(at, to)
+	}
+}
+
+// Recognize gives an outside entry its Meta, if it was read under the history, catalog and
+// ownership that this node knows.
+func (s *Shard) Recognize(l *fresh.Layout, entry *protocol.Entry, ownHorizon clock.Instant) (memory.Meta, bool) {
+	if s.next.Solo && entry.Booted != s.next.Booted {
+		ownHorizon = 0 // its keeper may have yet to find that the address has moved
+	}
+	meta := memory.Meta{Lower: entry.Lower, Upper: entry.Upper, OwnHorizon: ownHorizon, Timeline: entry.Timeline,
+		Generation: l.Generation, Bucket: entry.Bucket, Absent: entry.Absent, TooLarge: entry.TooLarge}
+	r := l.Route(entry.Bucket)
+	return meta, r != nil && r.Shard == s.id && r.Epoch == entry.Epoch && s.next.Keeps([]byte(entry.Key), &meta) &&
+		entry.System == s.next.History.System && entry.Fingerprint == s.Facts.Version().Fingerprint &&
+		(s.undone == 0 || entry.Booted != s.undone) && s.heardOf(entry.Booted)
+}
+
+// Insert stores a recognized outside entry, unless it is behind the feed or the stored entry.
+func (s *Shard) Insert(l *fresh.Layout, entry *protocol.Entry, meta memory.Meta) {
+	slot := keyspace.SlotOf([]byte(entry.Key))
+	if !s.follows(l, slot) {
+		return
+	}
+	passes := meta.Lower >= s.Need(entry.Key)
+	s.memory.Update(entry.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {
+		live := found && s.live(l, slot, []byte(entry.Key), &old)
+		switch {
+		case flaw.On(flaw.Fence):
+		case live && old.Lower >= meta.Upper && old.Lower > meta.Lower:
+			old.OwnHorizon = max(old.OwnHorizon, meta.OwnHorizon)
+			return old, nil, memory.Amend
+		case !passes:
+			return old, nil, memory.Keep
+		case live && meta.Lower >= old.Upper:
+			meta.OwnHorizon = max(meta.OwnHorizon, old.OwnHorizon)
+		case live && (old.Lower > meta.Lower || old.OwnHorizon > meta.OwnHorizon):
+			return old, nil, memory.Keep
+		}
+		return meta, entry.Row, memory.Write
+	})
+}
+
+// RecognizeCopy is Recognize for an entry from another node. That node must have heard of every drop
+// of the table, and no change to the key may have come since, so the copy is as good as a stored entry.
+func (s *Shard) RecognizeCopy(l *fresh.Layout, entry *protocol.Entry, ownHorizon clock.Instant) (memory.Meta, bool) {
+	table, _ := keyspace.TableName(entry.Key)
+	meta, ok := s.Recognize(l, entry, ownHorizon)
+	if ok && entry.ByPrimary && entry.Lower > s.next.Applied {
+		s.copiedByPrimary = max(s.copiedByPrimary, entry.Lower)
+		s.sayByPrimary()
+	}
+	return meta, ok && entry.Drops >= s.drops.Of(table).Count && s.follows(l, keyspace.SlotOf([]byte(entry.Key))) &&
+		(meta.Lower >= s.Need(entry.Key) || flaw.On(flaw.Fence))
+}
+
+// InsertCopy stores an entry from another node, unless the node tracks one of its own.
+func (s *Shard) InsertCopy(entry *protocol.Entry) {
+	if s.Tracks(entry.Key) {
+		return
+	}
+	l := s.knowledge.Layout()
+	if meta, ok := s.RecognizeCopy(l, entry, 0); ok {
+		if entry.Wanted {
+			s.memory.CountMiss([]byte(entry.Key))
+		}
+		s.Insert(l, entry, meta)
+	}
+}
+
+// Tracks reports whether a key has an entry that is Tracked, so that all it can lack is a newer proof.
+func (s *Shard) Tracks(key string) bool {
+	ref, ok := s.memory.Peek([]byte(key))
+	if !ok {
+		return false
+	}
+	defer ref.Release()
+	return s.Tracked([]byte(key), ref)
+}
+
+// Tracked reports whether reads may use a key's entry, and the feed keeps it current.
+func (s *Shard) Tracked(key []byte, ref memory.Ref) bool {
+	l, meta := s.knowledge.Layout(), ref.Meta()
+	return s.live(l, ref.Slot(), key, &meta) && s.next.Tracks(key, &meta) && !s.next.Bypass && !l.Bypasses(key)
+}

@@ -1,0 +1,37 @@
+package follow
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// bridgePatience is how long a node waits for a keeper's scout to name the keys of a gap. A refill takes longer.
+const bridgePatience = 3 * time.Second
+
+// remember keeps two things that a future keeper will need and could not find out for itself: where a scout
+// may start reading, and by when the writers from before a table was published had ended.
+func (s *Shard) remember(report *protocol.Report) {
+	if s.restart.After < report.Restart.After && report.Restart.After <= s.next.Applied {
+		s.restart = report.Restart
+	}
+	if ended := report.WritersEnded; ended != 0 && (s.writersEnded.LSN == 0 || ended < s.writersEnded.LSN || !s.next.History.Contains(s.writersEnded)) {
+		s.writersEnded = wal.Position{Timeline: s.next.History.Timeline, LSN: ended}
+	}
+}
+
+// gap returns what a keeper needs to continue the feed from before its log, or nil if it need not or cannot.
+func (ks *Keepers) gap(k *Link) *protocol.Gap {
+	s := ks.shard
+	if !ks.stranded || s.restart.From == 0 || k.source != nil && k.base <= s.next.Applied {
+		return nil
+	}
+	return &protocol.Gap{From: s.restart.From, System: s.next.History.System, Timeline: s.next.History.Timeline, Booted: s.incarnation.Booted}
+}
+
+// awaitsBridge reports whether a keeper may yet close the gap that following it would leave.
+func (ks *Keepers) awaitsBridge(now clock.Instant, k *Link) bool {
+	return ks.gap(k) != nil && !k.cannotBridge && now.Sub(ks.gaplessAt) < bridgePatience
+}

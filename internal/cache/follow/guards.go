@@ -1,0 +1,145 @@
+package follow
+
+import (
+	"cmp"
+	"hash/crc32"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+)
+
+const (
+	// A keeper that has sent nothing for pollAfter, though a read waits on it, is polled. A healthy
+	// one is heard from sooner, so this costs it nothing.
+	pollAfter = 6 * time.Millisecond
+	// It is silent once a poll has been out for silentAfter and a few round trips.
+	silentAfter = 15 * time.Millisecond
+)
+
+// pulse tells a keeper that has stopped from one that has nothing to say.
+type pulse struct {
+	// awaited and polled are the first request of any kind, and the first poll that is answered
+	// at once, since the keeper was last heard.
+	awaited, polled clock.Instant
+	roundTrip       time.Duration
+	silent          bool
+}
+
+func (p *pulse) await(now clock.Instant) {
+	if p.awaited == 0 {
+		p.awaited = now
+	}
+}
+
+func (p *pulse) poll(now clock.Instant) {
+	if p.polled == 0 {
+		p.polled = now
+	}
+}
+
+func (p *pulse) hear() { p.awaited, p.polled, p.silent = 0, 0, false }
+
+// measure takes the poll that a report answers. The next message of any kind would not do: a keeper
+// that is followed sends one every moment, however far away it is.
+func (p *pulse) measure(now, polled clock.Instant) {
+	if polled != 0 {
+		// One answer that was held up must not slow the turn from a keeper that stops next.
+		p.roundTrip += (min(now.Sub(polled), 2*p.roundTrip+time.Millisecond, PollInterval) - p.roundTrip) / 8
+	}
+}
+
+// checkPulses turns from a keeper that has died, frozen or been cut off to the other, long before
+// its locks or its registration run out. A mistake costs a few repeated fills.
+func (ks *Keepers) checkPulses(now clock.Instant, waiting bool) {
+	for _, k := range ks.links {
+		switch p := &k.pulse; {
+		case p.silent:
+		case p.polled != 0:
+			if p.silent = now.Sub(p.polled) > silentAfter+3*p.roundTrip; p.silent {
+				ks.chooseKeepers(now)
+			}
+		case p.awaited != 0 && now.Sub(p.awaited) > pollAfter+p.roundTrip && waiting:
+			ks.pollKeeper(now, k, 0)
+		}
+	}
+}
+
+// standing orders keepers by how soon they would grant a fill, worst first.
+type standing uint8
+
+const (
+	noGuard standing = iota
+	silentGuard
+	// A newGuard has a lock, but may not spend until the permits of the last holder have run out.
+	newGuard
+	// A fitfulGuard spends, but its process keeps stalling.
+	fitfulGuard
+	spendingGuard
+)
+
+func (k *Link) standing() standing {
+	switch {
+	case !k.guard:
+		return noGuard
+	case k.pulse.silent:
+		return silentGuard
+	case k.budget.Rate == 0:
+		return newGuard
+	case k.fitful:
+		return fitfulGuard
+	}
+	return spendingGuard
+}
+
+// chooseGuards picks up to two keepers to ask for fills: the first of those with the best standing, and
+// another that is spending. If the choice changes, wants that went to any other keeper are sent again.
+func (ks *Keepers) chooseGuards(now clock.Instant) {
+	var first, second *Link
+	best := noGuard
+	for _, k := range ks.links {
+		if standing := k.standing(); standing > best {
+			if second = nil; best == fitfulGuard {
+				second = first
+			}
+			first, best = k, standing
+		} else if standing >= fitfulGuard && second == nil {
+			second = k
+		}
+	}
+	// While the feed comes from the primary, replay is probably late, and fills need the primary too. Only the
+	// keeper that streams from it knows which commits it shows, so that one gets all wants while it can cope.
+	var sole *Link
+	if second != nil && !first.budget.Busy && !second.budget.Busy {
+		for _, k := range []*Link{second, first} {
+			if k.source != nil && k.source.Primary && (k == ks.source || now < ks.hedge.until) {
+				sole = k
+			}
+		}
+	}
+	changed := first != ks.Guard || second != ks.otherGuard || sole != nil && sole != ks.soleGuard
+	if ks.Guard, ks.otherGuard, ks.soleGuard = first, second, sole; changed {
+		ks.readers.GuardsChanged(now)
+	}
+}
+
+// GuardFor picks the guard to ask for a key. Nodes agree on it, so their misses make one origin
+// read. It is the first, whose link is awake with the feed anyway, until one share is not enough.
+func (ks *Keepers) GuardFor(key string) *Link {
+	first, second := cmp.Or(ks.soleGuard, ks.Guard), ks.otherGuard
+	if second != nil && (first.budget.Busy || second.budget.Busy) &&
+		int(crc32.ChecksumIEEE([]byte(key))>>1)%(first.budget.Rate+second.budget.Rate) >= first.budget.Rate {
+		return second
+	}
+	return first
+}
+
+// IsGuard reports whether a keeper, which may be nil, is one to ask for fills.
+func (ks *Keepers) IsGuard(k *Link) bool {
+	return k != nil && (k == ks.soleGuard || ks.soleGuard == nil && (k == ks.Guard || k == ks.otherGuard))
+}
+
+// Busy reports whether wants have lately had to wait for this guard's permits.
+func (k *Link) Busy() bool { return k.budget.Busy }
+
+// Await notes that a read waits for the keeper's answer.
+func (k *Link) Await(now clock.Instant) { k.pulse.await(now) }

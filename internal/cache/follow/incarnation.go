@@ -1,0 +1,235 @@
+package follow
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// logIdentity tells which log a Shard follows, where the timeline's number cannot. An incarnation is one run of
+// a primary, from its start to its stop, and is named by the time at which it booted.
+type logIdentity struct {
+	// incarnation is the latest of the primary of the history, which was adopted at historyAt.
+	incarnation protocol.Incarnation
+	historyAt   clock.Instant
+	// Whatever still comes from the incarnation that booted at undone is ignored. superseded is the
+	// last that a keeper reported when the node already knew a later one.
+	undone, superseded origin.ServerTime
+	// abandoned is the last history that the node went back from.
+	abandoned wal.History
+	// heldAt is when the node learned how far the incarnation had flushed.
+	heldAt clock.Instant
+	// A later incarnation has been waiting since pendingAt to be shown to continue the log, unless that is zero.
+	pendingAt clock.Instant
+	// rewinds counts the times that the node went on from an earlier position.
+	rewinds int
+}
+
+// adoptLog brings the node onto the log that a report speaks of, and reports whether it could.
+//
+// The node judges for itself whether its entries still belong to that log, since the keepers
+// that fed it may be gone, and their successors know nothing of what came before.
+func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
+	history, incarnation := s.next.History, s.incarnation
+	adopted := s.adoptIncarnation(now, report)
+	s.retrace(history, incarnation)
+	if g := &s.next.Lineage; adopted && report.Incarnation.Booted == s.incarnation.Booted && report.Unanimous > g.Unanimous {
+		// Under a quorum hardly a read waits for this, so it can go out with the next feed.
+		if g.Unanimous = report.Unanimous; !s.next.Quorum {
+			s.publish()
+		}
+	}
+	return adopted
+}
+
+// adoptIncarnation finds restores. A timeline's number does not show them:
+//
+//  1. Incarnation A flushes as far as 200, and the node applies that.
+//  2. The primary is restored from a snapshot. Incarnation B takes up the log at 150.
+//  3. B writes other records from 150 to 200, which the node would skip as applied.
+//
+// So the node starts over when an incarnation lacks log that the last one had.
+func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) bool {
+	theirs, ours := report.Incarnation, &s.incarnation
+	switch {
+	case !s.adoptHistory(now, report):
+		// An older history: a member was promoted by mistake, and then marked out. That is certain once
+		// every member has answered since the node heard of its own history, and none has it.
+		if report.Unanimous <= s.historyAt {
+			return false
+		}
+		s.abandoned = s.next.History
+		s.startOver(now, report)
+	case theirs.Booted == ours.Booted:
+		// The same incarnation, which a keeper may only now have found to lack log.
+		// Its log also shrinks, any number of times, if its machine is rolled back, memory and all.
+		if theirs.Lost && !ours.Lost || theirs.Seen > s.heldAt && theirs.Held < ours.Held {
+			s.startOver(now, report)
+		}
+		if theirs.Held > ours.Held {
+			s.heldAt = now
+		}
+		if theirs.Seen > ours.Seen {
+			ours.Astray = theirs.Astray
+		}
+		ours.Resumed, ours.Held, ours.Seen = min(ours.Resumed, theirs.Resumed), max(ours.Held, theirs.Held), max(ours.Seen, theirs.Seen)
+	case theirs.Booted == 0: // The keeper has not heard from the primary.
+	case ours.Booted == 0 || theirs.Seen > s.next.BootedAt:
+		// A later one, since it answered once ours was known: a restart, or else B above.
+		if theirs.Lost || theirs.Undoes(*ours) {
+			s.startOver(now, report)
+		} else if !s.adoptRestart(now, report) {
+			return false
+		}
+	case s.continues(theirs):
+		// An earlier one, from a keeper that has yet to hear of a restart. Its feed is still good.
+		s.superseded = theirs.Booted
+	default: // A keeper still speaks of A above.
+		return false
+	}
+	if s.undone == ours.Booted {
+		s.undone = 0
+	}
+	return s.undone == 0 || theirs.Booted != s.undone
+}
+
+func (s *Shard) setIncarnation(now clock.Instant, incarnation protocol.Incarnation) {
+	s.incarnation, s.heldAt, s.pendingAt = incarnation, now, 0
+	s.next.Booted, s.next.BootedAt = incarnation.Booted, now
+}
+
+// witnessPatience is how long a node waits for a replica to show that a restarted primary has its log.
+const witnessPatience = time.Second
+
+// adoptRestart takes an incarnation that no probe has shown to lack log, and reports whether it could yet.
+//
+// It may be a restore all the same, which lost only what was written since the last probe, or has
+// since checkpointed and written as much again. So entries are kept only if a replica ran through the
+// restart with all that the node has applied, since it replays only what continues that. Without
+// one no stream has survived either, and the gap in the feed would cost the entries anyway.
+func (s *Shard) adoptRestart(now clock.Instant, report *protocol.Report) bool {
+	theirs, ours := report.Incarnation, s.incarnation
+	s.pendingAt = cmp.Or(s.pendingAt, now)
+	switch {
+	case ours.Booted == 0 || flaw.On(flaw.Continuity):
+	case theirs.Continues == ours.Booted && theirs.Witnessed >= s.next.Applied:
+	case s.next.Solo || theirs.Continues == 0 && report.Unanimous > s.pendingAt || now.Sub(s.pendingAt) > witnessPatience:
+		s.undone = ours.Booted
+		s.rewind(now, report.History, 0)
+	default:
+		return false
+	}
+	s.setIncarnation(now, theirs)
+	return true
+}
+
+// adoptHistory moves on to a newer history, and reports whether the node is now on this one.
+func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
+	v, history, seen := &s.next, report.History, report.Incarnation.Seen
+	if history.System == 0 || history.System == v.History.System && history.Timeline <= v.History.Timeline {
+		return history.System != 0 && history.Equal(v.History)
+	}
+	// The report may be late, or its keeper may not know, that the failover has been undone.
+	if history.Equal(s.abandoned) && seen <= s.historyAt && !flaw.On(flaw.Undone) {
+		return false
+	}
+	if seen != 0 && !flaw.On(flaw.Undone) {
+		v.Horizon = min(v.Horizon, seen)
+	}
+	s.rewind(now, history, history.Shared(v.History))
+	return true
+}
+
+// rewind continues on a history from the last position that it shares with what was applied.
+// Entries that reach past the fork are dropped by their own bounds. The others were true at
+// the fork, so the feed carries on from there.
+func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
+	v := &s.next
+	if v.ScoutFrom() > shared {
+		s.dropScouted()
+	}
+	if shared == 0 {
+		s.dropShard(fresh.Cutoff{Since: s.nextGeneration()}, "the primary has another log than before, as after a restore")
+		s.Facts, v.Horizon = protocol.Facts{}, 0
+		s.publish()
+	} else if v.Applied > shared {
+		s.tell(Loss{Why: "a failover discarded log that had been applied; only the entries from past the fork went"})
+	}
+	if s.Facts.Since > shared {
+		// The new timeline may reach the same epoch by other moves, so the version would not tell.
+		s.Facts = protocol.Facts{}
+	}
+	if v.History.System != 0 {
+		s.changeLayout(func(l *fresh.Layout) { l.Rewind(s.id, s.Facts, shared) })
+	}
+	v.History, s.historyAt, s.incarnation = history, now, protocol.Incarnation{}
+	s.lowerFloors(shared)
+	v.Applied, v.Settled = min(v.Applied, shared), min(v.Settled, shared)
+	s.durable = slices.DeleteFunc(s.durable, func(seen sighting) bool { return seen.lsn > shared })
+	s.fence.rewind(shared)
+	s.copiedByPrimary = min(s.copiedByPrimary, shared)
+	if s.restart.After > shared {
+		s.restart = origin.Restart{}
+	}
+	s.publish()
+	s.rewinds++
+}
+
+// continues reports whether the node's incarnation came after another, and has all its log.
+func (s *Shard) continues(other protocol.Incarnation) bool {
+	earlier := s.next.Lineage.Knows(other.Booted) || other.Booted < s.incarnation.Booted && !other.Lost
+	return earlier && !s.incarnation.Undoes(other)
+}
+
+// retrace records a change of timeline or incarnation in the lineage, by which package fresh judges whether a
+// token's position is still on the shard's log. It is given those that the node had before.
+func (s *Shard) retrace(history wal.History, before protocol.Incarnation) {
+	v, incarnation := &s.next, s.incarnation
+	forked := !v.History.Equal(history)
+	if forked {
+		if v.Lineage.Fork(v.History.Shared(history)); history.System != 0 && history.System != v.History.System {
+			v.Lineage.Replace(before.Held)
+		}
+	} else if incarnation.Booted == before.Booted && incarnation.Resumed == before.Resumed && incarnation.Lost == before.Lost &&
+		slices.Equal(incarnation.Astray, before.Astray) {
+		return
+	}
+	if incarnation.Booted != 0 {
+		// A promoted replica booted before its timeline began. If another member has been this
+		// timeline's primary, then both were promoted, and share nothing of it.
+		var began wal.LSN
+		if forks := v.History.Forks; len(forks) > 0 {
+			began = forks[len(forks)-1].LSN
+		}
+		if began != 0 && !forked && before.Booted != 0 && incarnation.Member != before.Member {
+			incarnation.Resumed = began
+		}
+		incarnation.Resumed = max(incarnation.Resumed, began)
+		v.Lineage.Follow(incarnation, v.History.Timeline)
+	}
+	s.publish()
+}
+
+// heardOf reports whether a keeper has told the node of the incarnation under which an entry was read. An
+// entry of a later incarnation may be of another log, and be fresh enough to hide that from a session.
+func (s *Shard) heardOf(booted origin.ServerTime) bool {
+	g := &s.next.Lineage
+	return booted == 0 || booted == s.superseded || g.Knows(booted) || s.next.Quorum && g.Current == 0
+}
+
+// startOver drops all that the node knows of the shard, whose positions now mean other records.
+func (s *Shard) startOver(now clock.Instant, report *protocol.Report) {
+	if s.incarnation.Booted != report.Incarnation.Booted {
+		s.undone = s.incarnation.Booted
+	}
+	s.rewind(now, report.History, 0)
+	s.setIncarnation(now, report.Incarnation)
+	s.incarnation.Lost = true // a keeper that finds out later brings no news
+}

@@ -1,0 +1,143 @@
+package follow
+
+import (
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+)
+
+const (
+	// switchLead is how much fresher another keeper must be, beyond one poll interval, to be
+	// followed instead. Two healthy keepers differ by less.
+	switchLead = 250 * time.Millisecond
+	// silentHandicap outweighs that, and the preference for a replica's stream.
+	silentHandicap = 4 * switchLead
+	// fitfulHandicap just outweighs them, so that a fitful keeper is still better than a late one.
+	fitfulHandicap = 3 * switchLead
+	// gapLead is how much fresher a keeper must be before it is worth losing every entry for.
+	gapLead = 800 * time.Millisecond
+	// gapPatience is how long that lead must last while another keeper could continue without a
+	// gap. When proofs resume after a failover, whichever keeper reports first seems far ahead.
+	gapPatience = 500 * time.Millisecond
+)
+
+// Reported takes a keeper's report.
+func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report) {
+	ks.heardAt = now
+	k.pulse.measure(now, report.Polled)
+	*k = Link{ID: k.ID, Heard: k.Heard, follow: k.follow, registered: report.Registered, pulse: k.pulse, guard: report.Guard, budget: report.Budget, problem: report.Problem, drops: report.Drops,
+		proofs: report.Proofs, claimants: report.Claimants, fitful: report.Fitful}
+	rewinds, unanimous := ks.shard.rewinds, ks.shard.next.Lineage.Unanimous
+	onLog := ks.shard.adoptLog(now, report)
+	if ks.shard.rewinds != rewinds {
+		// What the keepers offered was of the log before.
+		ks.source = nil
+		for _, k := range ks.links {
+			k.source = nil
+			k.follow++
+		}
+	}
+	if onLog && ks.shard.adoptFacts(now, report) {
+		k.source, k.base, k.head, k.provenAt = report.Source, report.Base, report.Head, now.Add(-report.ProofAge)
+		ks.shard.factsSeen.Store(max(ks.shard.factsSeen.Load(), int64(report.Incarnation.Seen)))
+		ks.shard.noteDurable(now, report.Durable)
+		if feed := report.Feed; feed != nil {
+			if feed.From <= ks.shard.next.Applied {
+				if report.Source.Primary {
+					ks.shard.HeardPrimary(now)
+				}
+				wasBehind := ks.Behind(now)
+				ks.shard.apply(now, feed)
+				ks.readers.Fed(now, feed, wasBehind)
+				if ks.unpolled += feed.Bytes; ks.unpolled >= protocol.PollAfterBytes {
+					ks.pollKeeper(now, k, 0) // which makes room for more
+					ks.unpolled = 0
+				}
+			} else if feed.Follow == k.follow {
+				k.follow++ // a piece was lost
+				ks.askAgain(now, k)
+			}
+		}
+		ks.shard.applyScouted(now, report.Scouted)
+		k.cannotBridge = report.CannotBridge
+		ks.shard.remember(report)
+	}
+	ks.adoptDrops(now, report.Drops)
+	ks.chooseKeepers(now)
+	if unanimous < ks.dialAskedAt && unanimous < ks.shard.next.Lineage.Unanimous {
+		ks.readers.GuardsChanged(now) // for the fills that waited for a dial
+	}
+}
+
+func (ks *Keepers) chooseKeepers(now clock.Instant) {
+	ks.chooseSource(now)
+	ks.chooseGuards(now)
+}
+
+// chooseSource follows the freshest keeper that can continue from the applied position, and
+// accepts a gap only when none can.
+func (ks *Keepers) chooseSource(now clock.Instant) {
+	var best, freshest *Link
+	// While all is well every node follows the same keeper, and the other has little to do. That
+	// is the one that streams from a replica, which spares the primary and will survive it.
+	usual := max(0, slices.IndexFunc(ks.links, func(k *Link) bool { return k.source != nil && !k.source.Primary }))
+	score := func(k *Link) clock.Instant {
+		at := k.provenAt
+		switch k {
+		case ks.links[usual]:
+			at = at.Add(ks.pollInterval + switchLead)
+		case ks.source:
+			at = at.Add(switchLead / 2)
+		}
+		if k.pulse.silent {
+			at = at.Add(-silentHandicap)
+		}
+		if k.fitful {
+			at = at.Add(-fitfulHandicap)
+		}
+		return at
+	}
+	reachable := ks.shard.next.Horizon
+	for _, k := range ks.links {
+		if k.source == nil {
+			continue
+		}
+		if freshest == nil || k.provenAt > freshest.provenAt {
+			freshest = k
+		}
+		if k.base <= ks.shard.next.Applied {
+			reachable = max(reachable, k.provenAt)
+			if best == nil || score(k) > score(best) {
+				best = k
+			}
+		}
+	}
+	gapPays := freshest != nil && now.Sub(freshest.provenAt) < protocol.Bound && freshest.provenAt.Sub(reachable) > gapLead
+	if !gapPays {
+		ks.gaplessAt = now
+	}
+	ks.stranded = best == nil || gapPays
+	if gapPays && (best == nil || now.Sub(ks.gaplessAt) > gapPatience) && !ks.awaitsBridge(now, freshest) {
+		if freshest.source.Primary {
+			ks.shard.HeardPrimary(now)
+		}
+		ks.shard.skipTo(freshest.head)
+		ks.followKeeper(now, freshest)
+	} else if best != nil && best != ks.source {
+		ks.followKeeper(now, best)
+	}
+}
+
+func (ks *Keepers) followKeeper(now clock.Instant, k *Link) {
+	ks.source = k
+	ks.askAgain(now, k)
+}
+
+func (ks *Keepers) askAgain(now clock.Instant, k *Link) {
+	ks.pollKeeper(now, k, 0)
+	if ks.readers.AwaitFeed() {
+		ks.pollKeeper(now, k, ks.asked)
+	}
+}

@@ -1,0 +1,165 @@
+// Package fresh holds the rules that say whether an entry may answer a read. They do no I/O, read no clock and take no lock.
+//
+// An entry's row was true at some position between two LSNs, Lower and Upper. It answers a read only if:
+//
+//  1. It has not been dropped, by a failover, a schema change or a move of its bucket: see Locate.
+//  2. It is known to have reflected every acknowledged write at some time in the last 2 s: see Evidence. That
+//     time is its horizon. Usually the entry is tracked: the feed has brought every change since Lower, and any
+//     change to this key would have replaced or removed it. It then has the shard's horizon, which each proof
+//     moves on. After a gap in the feed, an older entry has only the horizon of the fill that read it.
+//  3. If the read has a token, the entry is known to be current as far as the token's position. A horizon later than
+//     the read's arrival does as well, and is the only thing that does for a strict read: see Satisfy.
+package fresh
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Read is what the rules need to know of a read.
+type Read struct {
+	Key, Token []byte
+	Mode       read.Mode
+	// Arrived is a reading of the clock taken after the request was received.
+	Arrived clock.Instant
+}
+
+// Pass is what a read gets along with a value that may answer it. Token's buffer is reused.
+type Pass struct {
+	Token []byte
+	// FreshUntil is when the answer stops being within the staleness bound.
+	FreshUntil clock.Instant
+}
+
+// Hit reports whether an entry may answer a read, and of which shard it is. The caller holds the entry's lock,
+// or checks afterwards that the entry has not changed.
+func (k *Knowledge) Hit(slot keyspace.Slot, meta *memory.Meta, r *Read, pass *Pass) (keyspace.Shard, bool) {
+	l, v := k.Locate(slot, r.Key, meta)
+	if v == nil || v.Bypass || l.Bypasses(r.Key) || meta.Absent && l.DoubtsAbsence(r.Key) != "" {
+		return 0, false
+	}
+	var e Evidence
+	if v.Evidence(r.Key, meta, &e); l.Satisfy(v, &e, r, pass) {
+		return v.Shard, true
+	}
+	e, scouted := v.scoutedEvidence(meta, r.Key)
+	return v.Shard, scouted && l.Satisfy(v, &e, r, pass)
+}
+
+// Locate returns the view of an entry's shard, or nil if the entry has been dropped. The caller
+// holds the entry's lock, so no change that the view covers can still be on its way to the entry.
+func (k *Knowledge) Locate(slot keyspace.Slot, key []byte, meta *memory.Meta) (*Layout, *View) {
+	for {
+		l := k.Layout()
+		owner := l.Owner(slot, meta)
+		if owner == nil {
+			return l, nil
+		}
+		// The layout is published before any view that depends on it. So if the layout is still the same after
+		// the view was loaded, the view is not from after a move of this bucket or the loss of this slot.
+		if v := owner.Load(); l == k.Layout() {
+			if !v.Keeps(key, meta) {
+				return l, nil
+			}
+			return l, v
+		}
+	}
+}
+
+// Keeps reports whether an entry still counts: no drop of its shard or table covers it, and no failover has discarded its position.
+func (v *View) Keeps(key []byte, meta *memory.Meta) bool {
+	return meta.Generation >= v.cutoff(key, meta).Since && (meta.Timeline == v.History.Timeline ||
+		v.History.Contains(wal.Position{Timeline: meta.Timeline, LSN: meta.Upper}) || flaw.On(flaw.Fork))
+}
+
+// Tracks reports whether the feed has brought every change to an entry that the view keeps.
+func (v *View) Tracks(key []byte, meta *memory.Meta) bool {
+	return meta.Lower >= v.cutoff(key, meta).Floor
+}
+
+// Lower brings an entry's bounds down toward a position past its last change, as far as leaves it tracked.
+func (v *View) Lower(key []byte, meta *memory.Meta, to wal.LSN) {
+	to = max(to, v.cutoff(key, meta).Floor)
+	meta.Lower, meta.Upper = min(meta.Lower, to), min(meta.Upper, to)
+}
+
+// Evidence is what can be proved of one value.
+type Evidence struct {
+	// The value reflects every commit up to through, and every write acknowledged before fresh.
+	through wal.LSN
+	fresh   clock.Instant
+	// ownHorizon is the part of fresh that the value owes to its own fill.
+	ownHorizon clock.Instant
+	// version is a position that a session must not go back behind, once it has seen the value.
+	version wal.Position
+}
+
+// OwnEvidence is what is known of a row from its fill alone.
+func OwnEvidence(meta *memory.Meta) *Evidence {
+	return &Evidence{meta.Lower, meta.OwnHorizon, meta.OwnHorizon, versionOf(meta)}
+}
+
+func versionOf(meta *memory.Meta) wal.Position {
+	if flaw.On(flaw.UpperBound) {
+		return wal.Position{Timeline: meta.Timeline, LSN: meta.Lower}
+	}
+	return wal.Position{Timeline: meta.Timeline, LSN: meta.Upper}
+}
+
+// Evidence works out what is known of a stored entry: its OwnEvidence and, if it is tracked, the shard's position and horizon.
+func (v *View) Evidence(key []byte, meta *memory.Meta, into *Evidence) {
+	through, fresh := meta.Lower, meta.OwnHorizon
+	if c := v.cutoff(key, meta); meta.Lower >= c.Floor {
+		if through = max(through, v.Applied); v.Horizon > c.Proven {
+			fresh = max(fresh, v.Horizon)
+		}
+	}
+	// A hit would stall on the copy of a result that has just been written.
+	into.through, into.fresh, into.ownHorizon, into.version = through, fresh, meta.OwnHorizon, versionOf(meta)
+}
+
+// Usable is how long a proof lets the node serve.
+func (v *View) Usable() time.Duration {
+	if v.Solo {
+		return protocol.UsableAlone
+	}
+	return protocol.Usable
+}
+
+// Satisfy reports whether the evidence is enough for a read, and if so gives the pass its
+// token and its lifetime.
+func (l *Layout) Satisfy(v *View, e *Evidence, r *Read, pass *Pass) bool {
+	pass.FreshUntil = e.fresh.Add(v.Usable())
+	if r.Arrived >= pass.FreshUntil && !flaw.On(flaw.Horizon) {
+		return false
+	}
+	if r.Mode == read.Bounded || len(r.Token) == 0 && r.Mode == read.Session && e.version.LSN <= v.Settled {
+		pass.Token = pass.Token[:0]
+		return true
+	}
+	return l.satisfySession(v, e, r, pass)
+}
+
+// satisfySession holds the evidence against the read's token or its strictness, and writes the next token.
+func (l *Layout) satisfySession(v *View, e *Evidence, r *Read, pass *Pass) bool {
+	t, err := openSession(r)
+	defer t.close()
+	if err != nil || t.meets(l, v, doubtful) {
+		return false // Doubts or Demand says why
+	}
+	if t.settledBy(l, v, e) {
+		t.settle(l, v, max(e.through, e.version.LSN))
+	} else if r.Mode == read.Strict || t.need(l, v, e.through) != 0 {
+		return false
+	}
+	t.remember(l, v, e.version)
+	pass.Token = t.text(l, pass.Token[:0])
+	return true
+}

@@ -1,0 +1,97 @@
+package fresh
+
+import (
+	"fmt"
+
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// A failover to an asynchronous replica, or a restore, can discard a write that a token names. Its session must hear
+// of that before it gets an older row. So a read whose token has a lost part for its key fails with LOST, once, and
+// gets a token without that part. If the node cannot tell yet whether the part is lost, the read waits.
+
+// fateFor is a part's fate as far as it bears on a read from the view's shard.
+func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
+	written := l.View(part.Shard)
+	if written == nil {
+		return familiar
+	}
+	f, _ := written.judge(part, t.read.Arrived)
+	// If the key has moved here, the answer no longer depends on hearing from the part's shard,
+	// which may have failed over before the move. Only news from after the move rules that out.
+	unheard := written.Shard != v.Shard && !written.Quorum && part.Epoch < l.Epoch(v.Shard) && !flaw.On(flaw.MovedLoss) &&
+		written.Lineage.Unanimous < l.View(v.Shard).FactsAt && !written.implies(part, t.read.Arrived)
+	if f < doubtful && !unheard || !t.concerns(l, part) || written.Shard != v.Shard && !t.mayHaveBeenThere(l, part, f) {
+		return familiar
+	}
+	return max(f, doubtful)
+}
+
+// mayHaveBeenThere reports whether the read's key may have been on another shard when a part was made there.
+func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
+	bucket, err := l.Bucket(string(t.read.Key))
+	if err != nil {
+		return false
+	}
+	behind := part.Epoch > l.Epoch(part.Shard)
+	if claim, had := l.Facts[part.Shard].Ownership.Claim(bucket); had {
+		// The epochs of a lost log say nothing.
+		return behind || f >= doubtful || claim.Owned || claim.Epoch > part.Epoch
+	}
+	r := l.Route(bucket)
+	return behind && r != nil && r.Epoch > part.Epoch
+}
+
+// meets reports whether some part has this fate for the read, or a worse one.
+func (t *session) meets(l *Layout, v *View, f fate) bool {
+	for i := range t.parts {
+		if t.fateFor(l, v, &t.parts[i]) >= f {
+			return true
+		}
+	}
+	return false
+}
+
+// Doubts reports whether a read must wait for news before it can be served or told of a loss.
+func (l *Layout) Doubts(v *View, r *Read) bool {
+	if r.Mode == read.Bounded || len(r.Token) == 0 {
+		return false
+	}
+	t, _ := openSession(r) // Shorten has parsed it before
+	defer t.close()
+	return t.meets(l, v, doubtful) && !t.meets(l, v, lost)
+}
+
+// forgetLost cuts the parts that are lost for this read back to what is left, and says what they stood for.
+func (t *session) forgetLost(l *Layout, v *View) (loss string) {
+	for i := range t.parts {
+		part := &t.parts[i]
+		if t.fateFor(l, v, part) != lost {
+			continue
+		}
+		if len(part.Key) == 0 || !t.covers(part) {
+			loss = fmt.Sprintf("any row of shard %d", part.Shard)
+		} else if loss == "" {
+			loss = string(t.read.Key)
+		}
+		written := l.View(part.Shard)
+		_, end := written.judge(part, t.read.Arrived)
+		written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: min(end, part.Position.LSN)})
+		t.changed = true
+	}
+	return loss
+}
+
+// Demand returns the position that a read waits for, which is Never if only a new proof will do.
+// If the token has lost parts for this read, it returns the token to go on with and the report instead.
+func (l *Layout) Demand(v *View, r *Read) (need wal.LSN, next []byte, report string) {
+	t, _ := openSession(r) // Shorten has parsed it before
+	defer t.close()
+	if loss := t.forgetLost(l, v); loss != "" {
+		return 0, t.text(l, nil), "a failover or a restore may have undone what this session lately wrote or read of " + loss + "; this is reported once, so check its recent writes"
+	}
+	return t.demand(l, v), nil, ""
+}

@@ -1,0 +1,116 @@
+package fresh
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
+
+// reroute gives each bucket the claim with the highest epoch, unless two shards say that they own it.
+//
+// That is also how a move looks to a node that hears of the take before the release, which then costs
+// a moment's wait. To believe the later claim would make a take on the wrong shard a wrong answer.
+func (l *Layout) reroute() {
+	routes, owners := make([]Route, len(l.Routes)), make([]int, len(l.Routes))
+	for id, facts := range l.Facts {
+		if facts.Ownership == nil {
+			continue
+		}
+		for _, c := range facts.Ownership.Claims {
+			if missing := int(c.Bucket) + 1 - len(routes); missing > 0 {
+				routes, owners = append(routes, make([]Route, missing)...), append(owners, make([]int, missing)...)
+			}
+			if c.Owned {
+				owners[c.Bucket]++
+			}
+			switch r := &routes[c.Bucket]; {
+			case c.Epoch > r.Epoch:
+				r.Claim = Claim{keyspace.Shard(id), c.Epoch, c.Owned}
+			case c.Epoch == r.Epoch:
+				r.Owned = false // two shards' words conflict, so neither counts
+			}
+		}
+	}
+	l.Contested = nil
+	for b := range routes {
+		r := &routes[b]
+		if owners[b] > 1 {
+			r.Owned, l.Contested = false, append(l.Contested, keyspace.Bucket(b))
+		}
+		if b < len(l.Routes) && l.Routes[b].Claim == r.Claim {
+			*r = l.Routes[b]
+		} else if r.Owned {
+			r.Since, r.From = l.Generation, l.Facts[r.Shard].Since
+		}
+	}
+	l.Routes = routes
+}
+
+// Unrouted says why a bucket has no route.
+func (l *Layout) Unrouted(bucket keyspace.Bucket) string {
+	if _, contested := slices.BinarySearch(l.Contested, bucket); contested {
+		return "two shards say that they own the key; unless its range is moving just now, run freshet doctor"
+	}
+	return "no shard is known to own the key: its range is moving, or its shard is unreachable or not set up"
+}
+
+// Disputes says which of the buckets that a shard has the last word on, or contests, are not served.
+func (l *Layout) Disputes(id keyspace.Shard) (problems []string) {
+	if int(id) >= len(l.Facts) || l.Facts[id].Ownership == nil {
+		return nil
+	}
+	var contested, outdated, released keyspace.Buckets
+	for _, c := range l.Facts[id].Ownership.Claims {
+		_, twice := slices.BinarySearch(l.Contested, c.Bucket)
+		switch r := l.Routes[c.Bucket]; {
+		case r.Owned:
+		case c.Owned && twice:
+			contested = append(contested, c.Bucket)
+		case c.Owned:
+			outdated = append(outdated, c.Bucket)
+		case r.Shard == id && !twice:
+			released = append(released, c.Bucket)
+		}
+	}
+	note := func(buckets keyspace.Buckets, why string) {
+		if len(buckets) > 0 {
+			problems = append(problems, fmt.Sprintf("buckets %s are not served, since %s; if this lasts, run freshet doctor", buckets, why))
+		}
+	}
+	note(contested, "another shard also says that it owns them")
+	note(outdated, "another shard has released them since this one took them")
+	note(released, "this shard has released them and no other has taken them")
+	if id == 0 {
+		note(l.orphans(), "no shard in the configuration has ever owned them")
+	}
+	return problems
+}
+
+// orphans lists the buckets of which no shard knows, once all have been heard.
+func (l *Layout) orphans() (buckets keyspace.Buckets) {
+	count := 0
+	for _, table := range l.Tables {
+		count = table.Routing.Buckets
+	}
+	if slices.ContainsFunc(l.Facts, func(f protocol.Facts) bool { return f.Version().Epoch == 0 }) {
+		return nil
+	}
+	for b := range count {
+		if b >= len(l.Routes) || l.Routes[b].Epoch == 0 {
+			buckets = append(buckets, keyspace.Bucket(b))
+		}
+	}
+	return buckets
+}
+
+// DoubtsAbsence says why a key's row may exist although its bucket's owner has none, if it may.
+func (l *Layout) DoubtsAbsence(key []byte) string {
+	for table, why := range l.Misplaced {
+		if inTable(key, table) {
+			return why
+		}
+	}
+	return ""
+}

@@ -1,0 +1,225 @@
+package fresh
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// session is one read's token, parsed into parts. Each part names a position in one shard's log, and perhaps a key.
+//
+// A row satisfies a part in either of two ways. It is known to be current as far as the part's position. Or its horizon
+// is later than the read's arrival, so that it reflects whatever the session did before. The second way does not
+// look at the position at all. So it also serves strict reads, and tokens whose positions are of an unknown log or never come.
+type session struct {
+	read  Read
+	parts []token.Part
+	// changed says that parts is no longer what the read's token spells.
+	changed bool
+	// key is the read's key as parts spell it, once spelling has been called.
+	key []byte
+}
+
+var sessions = sync.Pool{New: func() any { return new(session) }}
+
+func openSession(r *Read) (t *session, err error) {
+	t, _ = sessions.Get().(*session)
+	t.read, t.changed, t.key = *r, false, t.key[:0]
+	t.parts, err = token.Parse(t.parts[:0], r.Token)
+	return t, err
+}
+
+func (t *session) close() {
+	t.read = Read{}
+	clear(t.parts)
+	sessions.Put(t)
+}
+
+// spelling returns the read's key as parts spell it, or nothing if it is too long for one.
+func (t *session) spelling() []byte {
+	if len(t.key) == 0 {
+		t.key, _ = token.EncodeKey(t.key, t.read.Key)
+	}
+	return t.key
+}
+
+// covers reports whether a part names the read's key, or no key.
+func (t *session) covers(part *token.Part) bool {
+	return len(part.Key) == 0 || bytes.Equal(part.Key, t.spelling())
+}
+
+// concerns reports whether a part speaks for the read's key. A writer's misspelt key might mean
+// any key, so it stands for its whole shard.
+func (t *session) concerns(l *Layout, part *token.Part) bool {
+	if t.covers(part) {
+		return true
+	}
+	key, _ := token.DecodeKey(nil, part.Key)
+	_, err := l.Bucket(string(key))
+	return err != nil
+}
+
+// need returns the position that the token demands of the key's shard, given that a value
+// reaches have: Never if no position will do, and zero if have is enough.
+func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
+	if flaw.On(flaw.Token) {
+		return 0
+	}
+	for i := range t.parts {
+		part := &t.parts[i]
+		asks := part.Position.LSN
+		if l.View(part.Shard) == nil {
+			return wal.Never // any read waits, so that any can shed it: see strays
+		} else if part.Shard != v.Shard {
+			// That shard may have taken the key, in a move that this node has not heard of.
+			if asks = wal.Never; part.Epoch <= l.Epoch(part.Shard) || flaw.On(flaw.Epoch) {
+				continue
+			}
+		} else if f, _ := v.judge(part, t.read.Arrived); f == foreign {
+			return wal.Never // any read settles it, or it would stay until its own key is read
+		} else if f != familiar {
+			asks = wal.Never
+		} else {
+			asks = v.Reach(asks)
+		}
+		if asks > max(have, need) && t.concerns(l, part) {
+			need = asks
+		}
+	}
+	return need
+}
+
+// demand returns the position that the read waits for, which is Never if only a new proof will do.
+func (t *session) demand(l *Layout, v *View) wal.LSN {
+	if t.read.Mode == read.Strict {
+		return wal.Never
+	}
+	return t.need(l, v, 0)
+}
+
+// AwaitsDial reports whether a read that demands a new proof must also wait for a new connection to
+// a lone member. The old connections may lead to a primary that its address has left.
+func (v *View) AwaitsDial(demand wal.LSN, arrived clock.Instant) bool {
+	return v.Solo && demand == wal.Never && v.Lineage.Unanimous < arrived
+}
+
+// settledBy reports whether a value is fresh as of the read's arrival, and so has all that any
+// session or strict read can have seen.
+func (t *session) settledBy(l *Layout, v *View, e *Evidence) bool {
+	if fresh := e.fresh >= t.read.Arrived; !fresh || !v.Solo {
+		return fresh
+	}
+	// What was proved before the node heard of this primary may be of one that the address had left.
+	since := max(t.read.Arrived, v.BootedAt)
+	if e.fresh < since || v.AwaitsDial(t.demand(l, v), t.read.Arrived) {
+		return false
+	} else if e.ownHorizon >= since {
+		return true
+	}
+	// A horizon covers what was flushed. A lone primary's fills also show commits with
+	// synchronous_commit off, which only another fill is sure to show again.
+	ahead := func(part token.Part) bool {
+		f, _ := v.judge(&part, t.read.Arrived)
+		return part.Shard == v.Shard && part.Position.LSN > e.through && (f == foreign || t.concerns(l, &part))
+	}
+	return t.read.Mode != read.Strict && !slices.ContainsFunc(t.parts, ahead)
+}
+
+// settle is called when a row was fresh as of the read's arrival. It moves the parts that name an unknown log, or a
+// position beyond covered, to covered on the log that the node follows. Later reads then need no new proof.
+func (t *session) settle(l *Layout, v *View, covered wal.LSN) {
+	for i := len(t.parts) - 1; i >= 0; i-- {
+		part := &t.parts[i]
+		if part.Shard != v.Shard {
+			continue
+		}
+		f, _ := v.judge(part, t.read.Arrived)
+		at := part.Position
+		if !v.History.Contains(at) {
+			at = wal.Position{Timeline: v.History.Timeline, LSN: covered}
+		}
+		at.LSN = min(at.LSN, covered)
+		if f == familiar && at == part.Position || f != foreign && !t.concerns(l, part) {
+			continue
+		}
+		if t.changed = true; f == familiar && at.Timeline == part.Position.Timeline {
+			part.Position = at
+		} else if v.place(part, at); at.LSN <= v.Settled {
+			// A node that knows no incarnation could not tell that from the part later.
+			t.parts = slices.Delete(t.parts, i, i+1)
+		}
+	}
+}
+
+// remember keeps the session from going back behind the value that it is about to see.
+func (t *session) remember(l *Layout, v *View, version wal.Position) {
+	if version.LSN <= v.Settled {
+		return
+	}
+	seen := token.Part{Shard: v.Shard, Epoch: l.Epoch(v.Shard), Key: t.spelling()}
+	v.place(&seen, version)
+	for i := range t.parts {
+		if p := &t.parts[i]; p.Shard == v.Shard && p.Incarnation == seen.Incarnation && p.Epoch >= seen.Epoch &&
+			p.Position.Timeline == seen.Position.Timeline && p.Position.LSN >= version.LSN && t.covers(p) {
+			return
+		}
+	}
+	t.parts, t.changed = append(t.parts, seen), true
+}
+
+// text writes the token out, less the parts that the staleness bound now implies.
+func (t *session) text(l *Layout, dst []byte) []byte {
+	kept := t.parts[:0]
+	for i := range t.parts {
+		part := &t.parts[i]
+		if v := l.View(part.Shard); v == nil || !v.implies(part, t.read.Arrived) {
+			kept = append(kept, *part)
+		}
+	}
+	kept = token.Compact(kept)
+	if !t.changed && len(kept) == len(t.parts) && len(kept) > 0 && len(t.read.Token) <= token.CompactBytes {
+		return append(dst, t.read.Token...)
+	}
+	return token.Append(dst, kept)
+}
+
+// LongToken is the length past which a token is not tried until it has been shortened.
+const LongToken = 8 * token.CompactBytes
+
+// Shorten returns the token that a read waits with. That one is parsed at every try, on a thread
+// that serves other reads too, so it must not have more parts than a session can come by.
+func (l *Layout) Shorten(strays *Strays, r *Read) ([]byte, error) {
+	most := token.MaxParts(len(l.Shards))
+	if last := strays.refused.Load(); last != nil && last.parts > most && bytes.Equal(last.text, r.Token) {
+		return nil, last.refusal(most)
+	}
+	t, err := openSession(r)
+	defer t.close()
+	if err != nil {
+		return nil, err
+	}
+	parts := token.Compact(t.parts)
+	if len(parts) > most {
+		last := &overgrown{bytes.Clone(r.Token), len(parts)}
+		strays.refused.Store(last)
+		return nil, last.refusal(most)
+	}
+	return token.Append(nil, strays.shed(l, parts, r.Arrived)), nil
+}
+
+// overgrown is a token of too many parts that do not merge.
+type overgrown struct {
+	text  []byte
+	parts int
+}
+
+func (o *overgrown) refusal(most int) error {
+	return fmt.Errorf("the token has %d parts that do not merge, and one of this cluster has at most %d; start a new session", o.parts, most)
+}

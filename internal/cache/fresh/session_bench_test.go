@@ -1,0 +1,44 @@
+package fresh
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+func BenchmarkSession(b *testing.B) {
+	l := new(Layout)
+	l.Resize([]*Shard{{}, {}, {}, {}})
+	for id := range keyspace.Shard(len(l.Shards)) {
+		v := &View{Shard: id, History: wal.History{System: 1, Timeline: 1}, Applied: 0x56d17d8, Settled: 0x5000000, Horizon: 1e9, Quorum: true}
+		v.Lineage.Follow(protocol.Incarnation{Booted: 1}, 1)
+		l.Shards[id].Store(v)
+		l.Facts[id] = protocol.Facts{Catalog: new(origin.Catalog), Ownership: &origin.Ownership{Epoch: 1}}
+	}
+	const own, other = "f1.0.100001.2147483650.56d1000.dHJpcHM6MTIzNDU2", "f1.1.100001.2147483650.56d1000.dHJpcHM6NjU0MzIx"
+	for _, c := range []struct {
+		name, token string
+		version     wal.LSN
+	}{
+		{"empty", "", 1}, {"gains a part", "", 0x56d1000}, {"drops a part", "f1.1.100001.2147483650.4000000.dHJpcHM6NjU0MzIx", 1},
+		{"keeps a part", other, 1}, {"reads its write", own, 0x56d1000}, {"swaps a part", "f1.1.100001.2147483650.4000000.dHJpcHM6NjU0MzIx", 0x56d1000},
+		{"keeps three", own + "," + other + ",f1.2.100001.2147483650.56d1000.dHJpcHM6NjU0MzIy", 1},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			r := &Read{Key: []byte("trips:123456"), Token: []byte(c.token), Mode: read.Session, Arrived: 1e9 + 1}
+			v, pass := l.View(0), new(Pass)
+			e := new(Evidence)
+			v.Evidence(r.Key, &memory.Meta{Lower: c.version, Upper: c.version, Timeline: 1}, e)
+			for b.Loop() {
+				if !l.Satisfy(v, e, r, pass) {
+					b.Fatal("not served")
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,73 @@
+package fresh
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// maxStrays bounds the memory of strays. To forget one only keeps it in its token for longer.
+const maxStrays = 16 << 10
+
+// Strays gets rid of token parts that name a shard or a run of a primary which this node does not know. Each makes
+// its session's reads wait for a new proof, and would stay in the token until the session read from that very shard.
+//
+// Such a part may be of a new shard or primary, so it cannot be dropped at once. But its write happened before this
+// node first saw the part, and 2 s after that every read reflects the write anyway. So Strays remembers those times.
+type Strays struct {
+	mu   sync.Mutex
+	seen map[stray]clock.Instant
+	// refused is the last token that had too many parts. Each key of a multi-get brings the same one.
+	refused atomic.Pointer[overgrown]
+}
+
+type stray struct {
+	shard       keyspace.Shard
+	incarnation token.Incarnation
+	position    wal.Position
+}
+
+// shed returns the parts less the strays that the staleness bound implies.
+func (s *Strays) shed(l *Layout, parts []token.Part, arrived clock.Instant) []token.Part {
+	unknown := func(part token.Part) bool {
+		v := l.View(part.Shard)
+		if v == nil {
+			return true
+		}
+		f, _ := v.judge(&part, arrived)
+		return f == foreign
+	}
+	if !slices.ContainsFunc(parts, unknown) {
+		return parts
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.seen == nil || len(s.seen) > maxStrays {
+		s.seen = map[stray]clock.Instant{}
+	}
+	return slices.DeleteFunc(parts, func(part token.Part) bool {
+		if !unknown(part) {
+			return false
+		}
+		name := stray{part.Shard, part.Incarnation, part.Position}
+		first, seen := s.seen[name]
+		if !seen {
+			s.seen[name] = arrived
+		}
+		// Until every member has answered, it may be of a primary whose loss is yet to be reported.
+		v := l.View(part.Shard)
+		return seen && arrived.Sub(first) > protocol.Bound && (v == nil || v.Lineage.Unanimous >= first && !v.mayYetLose(part.Position))
+	})
+}
+
+// mayYetLose reports whether the shard's log has a position that a failover could still discard.
+// A part there may be of an earlier run of the primary, and its session would have to be told.
+func (v *View) mayYetLose(at wal.Position) bool {
+	return v.History.Contains(at) && v.Settled < at.LSN && at.LSN <= max(v.Applied, v.Lineage.Resumed)
+}

@@ -1,0 +1,54 @@
+package fresh
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// The node started after the primary's restart, so it does not know the run that the part names.
+func TestAStrayStaysWhileAFailoverCouldDiscardIt(t *testing.T) {
+	const first = clock.Instant(time.Hour)
+	for _, test := range []struct {
+		name        string
+		at, settled wal.LSN
+		stays       bool
+	}{
+		{"on the primary alone", 150, 100, true},
+		{"on every member", 150, 150, false},
+		{"of another cluster's log", 9000, 100, false},
+	} {
+		var k Knowledge
+		shard := new(Shard)
+		l := k.Change(func(l *Layout) { l.Resize([]*Shard{shard}) })
+		k.Publish(shard, &View{History: wal.History{System: 7, Timeline: 1}, Settled: test.settled, Lineage: Lineage{Resumed: 200, Unanimous: first}})
+		part := token.Part{Incarnation: 5, Position: wal.Position{Timeline: 1, LSN: test.at}}
+		var strays Strays
+		strays.shed(l, []token.Part{part}, first)
+		if left := strays.shed(l, []token.Part{part}, first.Add(time.Minute)); (len(left) == 1) != test.stays {
+			t.Errorf("of a part that is %s, %v is left", test.name, left)
+		}
+	}
+}
+
+// Each key of a multi-get brings the same token, and the node's other reads wait while it is parsed.
+func TestATokenOfTooManyPartsIsParsedOnce(t *testing.T) {
+	parts := make([]token.Part, 2000)
+	for i := range parts {
+		parts[i] = token.Part{Shard: keyspace.Shard(i), Position: wal.Position{Timeline: 1, LSN: 1}}
+	}
+	var strays Strays
+	var first *overgrown
+	for range 3 {
+		_, err := new(Layout).Shorten(&strays, &Read{Key: []byte("t:1"), Mode: read.Session, Token: token.Append(nil, parts)})
+		if first = cmp.Or(first, strays.refused.Load()); err == nil || first == nil || strays.refused.Load() != first {
+			t.Fatalf("the token was accepted, or parsed again: %v", err)
+		}
+	}
+}

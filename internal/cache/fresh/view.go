@@ -1,0 +1,97 @@
+package fresh
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// View is what a read needs to know of a shard. It is immutable, and is published only after
+// the changes up to Applied are in memory.
+type View struct {
+	Shard   keyspace.Shard
+	History wal.History
+	// Booted names the incarnation of the history's primary, of which the node heard at BootedAt.
+	Booted   origin.ServerTime
+	BootedAt clock.Instant
+	Lineage  Lineage
+	// FactsAt is when the node last learned that the shard's catalog or buckets had changed.
+	FactsAt clock.Instant
+	// Fingerprint is that of the catalog under which the entries that count were stored, or found unchanged.
+	Fingerprint origin.Fingerprint
+	// The Cutoff applies to every entry, and Tables have their own besides.
+	Cutoff
+	Tables []Table
+	// Filters outdate entries that have yet to be removed.
+	Filters []*Filtered
+	// Tracked entries reflect every commit up to Applied.
+	Applied wal.LSN
+	// Horizon is an instant before which every acknowledged write is at or below Applied.
+	Horizon clock.Instant
+	// Settled was durable more than the staleness bound ago, so no token needs to name it.
+	Settled wal.LSN
+	// Solo says that the shard is one server, whose fills may be ahead of what it has flushed.
+	Solo bool
+	// Quorum says that the store is declared never to lose an acknowledged write.
+	Quorum bool
+	// ByPrimary says that positions have lately been checked on a primary, which flushes a catalog
+	// change before it shows it. So a position may have been reached under the catalog before.
+	ByPrimary bool
+	Bypass    bool
+	Scouted   Scouted `json:"-"`
+}
+
+// Shard holds a shard's latest View.
+type Shard struct {
+	atomic.Pointer[View]
+	// sharedByPrimary is what snapshots say of View.ByPrimary, and byPrimaryAt the horizon when that last held.
+	sharedByPrimary bool
+	byPrimaryAt     clock.Instant
+}
+
+// Reach returns how far an entry must be current to reflect all that showed at a position.
+// That may include a catalog change, which only a probe of a primary that found a higher position is sure to have seen.
+func (v *View) Reach(shown wal.LSN) wal.LSN {
+	if v.ByPrimary && shown != wal.Never {
+		return shown + 1
+	}
+	return shown
+}
+
+// SharedHorizon returns an entry's own horizon if another node may rely on it, or else zero. One from
+// before a lone member's address was found to have moved may be of the old primary. The view may be nil.
+func (v *View) SharedHorizon(own clock.Instant) clock.Instant {
+	if v == nil || v.Solo && own < v.BootedAt {
+		return 0
+	}
+	return own
+}
+
+// Export copies an entry, as of the position through which it is known to be current, and reports
+// whether it is tracked. It returns the zero Entry for one that has been dropped.
+func (k *Knowledge) Export(key []byte, ref memory.Ref) (_ protocol.Entry, tracked bool) {
+	meta := new(ref.Meta())
+	l, v := k.Locate(ref.Slot(), key, meta)
+	if v == nil {
+		return protocol.Entry{}, false
+	}
+	var e Evidence
+	v.Evidence(key, meta, &e)
+	through := e.through
+	var drops uint32
+	if t := v.Table(key); t != nil {
+		drops = t.Count
+	}
+	return protocol.Entry{
+		Key: string(key), Row: bytes.Clone(ref.Row()), Absent: meta.Absent, TooLarge: meta.TooLarge, Wanted: ref.Wanted(), ByPrimary: v.ByPrimary,
+		Shard: v.Shard, Bucket: meta.Bucket, Epoch: l.Routes[meta.Bucket].Epoch,
+		System: v.History.System, Timeline: v.History.Timeline, Fingerprint: v.Fingerprint, Drops: drops,
+		Booted: v.Booted, Lower: through, Upper: max(through, meta.Upper),
+	}, v.Tracks(key, meta)
+}

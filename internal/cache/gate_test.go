@@ -1,0 +1,150 @@
+package cache
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/read"
+)
+
+// pressed is a node with one shard, whose guard fills some keys a second.
+type pressed struct {
+	*lateFeed
+	heard
+	// Tick is called once in gap.
+	gap   time.Duration
+	fills int
+
+	lastKey int
+	// unfilled are the keys that were let wait.
+	unfilled []string
+	shed     map[read.Cause]int
+}
+
+func newPressed(gap time.Duration, fills int) *pressed {
+	return &pressed{lateFeed: newLateFeed(), gap: gap, fills: fills, lastKey: 10}
+}
+
+func (p *pressed) newRead(waiting int) *Read {
+	p.lastKey++
+	return &Read{Key: []byte("t:" + strconv.Itoa(p.lastKey)), Arrived: p.now, Waiting: waiting, Asker: read.Asker{Client: 1}}
+}
+
+// offer makes a greedy client's misses for a while, and returns how many were shed.
+func (p *pressed) offer(perSecond int, d time.Duration) (shed int) {
+	p.shed = map[read.Cause]int{}
+	for range d / p.gap {
+		p.now = p.now.Add(p.gap)
+		p.hear(&protocol.Feed{From: 100, To: 100, Horizon: p.now}, nil)
+		for range time.Duration(perSecond) * p.gap / time.Second {
+			r, answer := p.newRead(greedy), new(Answer)
+			if p.Try(r, answer) {
+				shed++
+				p.shed[answer.Cause]++
+			} else {
+				p.Await(p.now, r, p.now.Add(time.Second), &p.heard)
+				p.unfilled = append(p.unfilled, string(r.Key))
+			}
+		}
+		for range min(len(p.unfilled), int(time.Duration(p.fills)*p.gap/time.Second)) {
+			last := len(p.unfilled) - 1
+			p.Receive(p.now, "n", protocol.Message{Registration: p.shard(0).keepers.Registration,
+				Result: &protocol.Result{Outcome: origin.Absent, OwnHorizon: p.now, Entry: protocol.Entry{Key: p.unfilled[last], Absent: true,
+					Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: p.report.Incarnation.Booted, Lower: 100, Upper: 100}}})
+			p.unfilled = p.unfilled[:last]
+		}
+		p.Tick(p.now)
+	}
+	return shed
+}
+
+// greedy is how many reads a greedy client has waiting.
+const greedy = 5000
+
+const onTime, late = 10 * time.Millisecond, 50 * time.Millisecond
+
+func TestALateNodeLetsWaitLittleMoreThanItsShardAnswers(t *testing.T) {
+	p := newPressed(late, 200)
+	p.offer(3000, 3*time.Second)
+	before := p.Status(p.now)[0]
+	shed := p.offer(3000, 2*time.Second)
+	after := p.Status(p.now)[0]
+	if shed < 5200 || p.shed[read.Overload] != shed || after.Refused-before.Refused < uint64(shed) {
+		t.Errorf("of 6,000 misses %v were shed, and the status counts %d refusals", p.shed, after.Refused-before.Refused)
+	}
+	if answered := after.Waited - before.Waited; answered < 380 {
+		t.Errorf("%d reads were answered, with fills for 400", answered)
+	}
+
+	p.gap = onTime
+	p.offer(100, time.Second)
+	if shed := p.offer(100, time.Second); shed > 0 || p.pressure.gated.Load() {
+		t.Errorf("a second after the overload the gate is still there, and has shed %d", shed)
+	}
+}
+
+func TestNoReadIsShedWithoutBothABacklogAndAStrain(t *testing.T) {
+	for name, test := range map[string]struct {
+		gap   time.Duration
+		fills int
+		d     time.Duration
+	}{
+		"a node with time for its backlog":       {onTime, 200, 3 * time.Second},
+		"a late node whose shard keeps up":       {late, 3000, 3 * time.Second},
+		"a late node that has yet to refuse one": {late, 0, 900 * time.Millisecond},
+	} {
+		if shed := newPressed(test.gap, test.fills).offer(3000, test.d); shed > 0 {
+			t.Errorf("%s shed %d reads", name, shed)
+		}
+	}
+}
+
+func TestANewGateAdmitsAModestClientBehindAnothersBacklog(t *testing.T) {
+	p := newPressed(late, 200)
+	if p.offer(3000, 1300*time.Millisecond) == 0 {
+		t.Fatal("there is no gate yet")
+	}
+	for waiting, client := range map[int]read.Client{greedy: 0, 100: 1} {
+		if p.Await(p.now, p.newRead(waiting), p.now.Add(time.Second), &p.heard); p.wanted.Asker.Client != client {
+			t.Errorf("the guard is told that a client with %d waiting reads is number %d", waiting, p.wanted.Asker.Client)
+		}
+	}
+	if p.Try(p.newRead(100), new(Answer)) {
+		t.Errorf("it is refused, with %d waiting", p.shard(0).waiters.Load())
+	}
+}
+
+func TestAFullGateCostsNoAllocationAndAdmitsTheModestAndTheHot(t *testing.T) {
+	p := newPressed(late, 200)
+	p.offer(3000, 3*time.Second)
+	var answer Answer
+	r := p.newRead(greedy)
+	for !p.Try(r, &answer) {
+		p.Await(p.now, r, p.now.Add(time.Second), &p.heard)
+		r = p.newRead(greedy)
+	}
+	if p.Try(r, &answer) {
+		t.Error("a key that has missed twice gets no more room than one that missed once")
+	}
+	if p.Try(p.newRead(0), &answer) {
+		t.Error("a client with no other waiting read is refused")
+	}
+
+	reads := make([]*Read, 101)
+	for i := range reads {
+		reads[i] = p.newRead(greedy)
+	}
+	p.shard(0).mu.Lock() // a refusal that needed it would hang
+	defer p.shard(0).mu.Unlock()
+	if allocations := testing.AllocsPerRun(100, func() {
+		if !p.Try(reads[0], &answer) || answer.Status != Refused {
+			t.Error("a read was not refused")
+		}
+		reads = reads[1:]
+	}); allocations > 0 {
+		t.Errorf("a refusal made %v allocations", allocations)
+	}
+}

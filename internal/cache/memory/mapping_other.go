@@ -1,0 +1,6 @@
+//go:build !linux
+
+package memory
+
+func keepPagesSmall([]byte) {}
+func mergePages([]byte)     {}

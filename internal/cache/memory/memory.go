@@ -1,0 +1,252 @@
+// Package memory keeps rows in memory, within a hard byte limit and out of the collector's sight.
+//
+// A lookup returns what was last written under the key, or nothing. It never returns an earlier
+// write: when a row cannot be stored, the entry that it would have replaced goes too. Any entry
+// may be evicted during any write, but none is while the entries fill under three quarters of
+// their partition.
+//
+// Keys hash to partitions of up to 16 MB. Each has one lock and one block of memory, which holds
+// everything that counts against the limit:
+//
+//	| main arena ->          <- index | probation arena | misses |
+//
+// A Memory is safe for concurrent use.
+package memory
+
+import (
+	"bytes"
+	"hash/maphash"
+	"math"
+	"unsafe"
+
+	"github.com/dchest/siphash"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
+
+// partitionBytes is the greatest size of a partition, and as far as a cell can point. The least is
+// half of that, unless the whole store is smaller, which has room for the largest row. Larger
+// partitions have more of their rows in huge pages, but work on a whole one holds its lock for longer.
+const partitionBytes = wordBytes << (32 - tagBits)
+
+// Memory maps keys to a row and its Meta.
+type Memory struct {
+	partitions []*partition
+	hasher     hasher
+	limit      int64
+	policy     policy
+}
+
+// New returns a store that never holds more than limitBytes, bookkeeping included. The
+// operating system provides the memory as entries arrive.
+func New(limitBytes int64) *Memory {
+	return newStore(limitBytes, hasher{random: maphash.MakeSeed()})
+}
+
+// NewSeeded is New with evictions and scan order that depend only on the seed and the calls
+// made. It is for simulations.
+func NewSeeded(limitBytes int64, seed uint64) *Memory {
+	return newStore(limitBytes, hasher{keyed: true, key: [2]uint64{seed}})
+}
+
+func newStore(limit int64, h hasher) *Memory {
+	s := newPartitions(limit, h)
+	for _, p := range s.partitions {
+		p.control = &p.own
+		p.divide(allocate(p, s.partitionSize()))
+		p.slotCount.Store(minSlots)
+	}
+	return s
+}
+
+// newPartitions returns a Memory whose partitions have yet to be given memory and a control.
+func newPartitions(limit int64, h hasher) *Memory {
+	limit = max(limit, minPartitionBytes)
+	s := &Memory{partitions: make([]*partition, (limit+partitionBytes-1)/partitionBytes), hasher: h, limit: limit}
+	pages := new(merger)
+	for i := range s.partitions {
+		s.partitions[i] = &partition{hasher: h, merger: pages, policy: &s.policy}
+	}
+	return s
+}
+
+func (s *Memory) partitionSize() int { return int(s.limit / int64(len(s.partitions))) }
+
+// Ref is an entry whose lock is held. Release it soon, and before any other call on the store:
+// a writer that queued in between would wait for the first call and block the second.
+type Ref struct {
+	partition *partition
+	at        offset
+	now       tick
+}
+
+func (r Ref) record() record { return r.partition.record(r.at) }
+
+// Meta returns what was stored with the row.
+func (r Ref) Meta() Meta { return r.record().meta() }
+
+// ReadMeta is Meta without the copy of the result, on which a hit would stall.
+func (r Ref) ReadMeta(into *Meta) { r.record().readMeta(into) }
+
+// Slot is the key's. The entry remembers it, which spares a hit the checksum.
+func (r Ref) Slot() keyspace.Slot { return r.record().slot() }
+
+// Row returns the row, which is read-only and valid until Release.
+func (r Ref) Row() []byte { return r.record().row() }
+
+// Holds reports whether the entry has this row, or this absence.
+func (r Ref) Holds(absent bool, row []byte) bool {
+	return r.Meta().Absent == absent && bytes.Equal(r.Row(), row)
+}
+
+// Wanted reports whether somebody has asked for the entry.
+func (r Ref) Wanted() bool { return r.record().usage().wanted() }
+
+// Heat is the bit length of the key's recent use count, which Decay halves.
+func (r Ref) Heat() uint8 { return r.record().usage().decayed(r.now).heat() }
+
+// CountUse notes that somebody wants the entry. It reports whether that is news to eviction, which
+// it is at the first use and whenever the entry was about to go.
+func (r Ref) CountUse() (news bool) { return r.partition.countUses(r.at, r.now, 1) }
+
+// Release gives up the lock.
+func (r Ref) Release() { r.partition.mu.RUnlock() }
+
+// Peek looks a key up, and counts nothing. If it has an entry, the caller must Release it.
+func (s *Memory) Peek(key []byte) (Ref, bool) {
+	p, h := s.locate(key)
+	p.mu.RLock()
+	_, at, found := p.find(h, key)
+	if !found {
+		p.mu.RUnlock()
+		return Ref{}, false
+	}
+	return Ref{p, at, s.now()}, true
+}
+
+// CountMiss notes that somebody wants a key that has no entry. It returns how often that has lately
+// happened, up to a few times, which stands in for an entry's Heat.
+func (s *Memory) CountMiss(key []byte) (heat uint8) {
+	p, h := s.locate(key)
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return uint8(p.misses.add(h))
+}
+
+// Action is what Update does with an entry.
+type Action uint8
+
+const (
+	// Keep leaves things as they are.
+	Keep Action = iota
+	// Write stores the Meta and a copy of the row.
+	Write
+	// Remove drops the entry, if there is one.
+	Remove
+	// Amend replaces the Meta of an existing entry and keeps its row.
+	Amend
+)
+
+// Update shows decide the key's entry and carries out its decision, as one atomic step. decide
+// must not call the store. A rewritten entry keeps its heat. A new one for which no miss has
+// been counted lately is among the first to be evicted, until it is read.
+func (s *Memory) Update(key string, decide func(old Meta, found bool) (Meta, []byte, Action)) {
+	k := unsafe.Slice(unsafe.StringData(key), len(key)) // Only read; a copy would allocate.
+	p, h := s.locate(k)
+	p.lock()
+	defer p.unlock()
+	slot, at, found := p.find(h, k)
+	var old Meta
+	if found {
+		old = p.record(at).meta()
+	}
+	meta, row, action := decide(old, found)
+	switch {
+	case action == Write && found:
+		p.rewrite(slot, at, h, k, meta, row)
+	case action == Write:
+		p.insert(h, k, meta, row, s.now())
+	case action == Remove && found:
+		p.remove(slot, at)
+	case action == Amend && found:
+		p.amend(slot, at, h, k, meta)
+	}
+}
+
+// Decay halves every use count, without visiting them. Called every five seconds, it makes the Heat
+// of a key about 1 at a read in ten seconds, 3 or 4 at one a second, and 6 or 7 at ten a second.
+func (s *Memory) Decay() {
+	s.policy.tick.Add(1)
+	for _, p := range s.partitions {
+		if s.policy.owned.Load() != nil || p.ranked[spare].Load() != 0 {
+			p.reviewSome(s.now())
+		}
+	}
+}
+
+func (s *Memory) now() tick { return s.policy.now() }
+
+// Stats describes a store's contents.
+type Stats struct {
+	Entries int64
+	// Bytes is what the entries and the bookkeeping need, without space that awaits reuse.
+	Bytes int64
+	// SpareBytes is the part of Bytes that holds spare copies, and idle entries beside them.
+	SpareBytes int64
+	Limit      int64
+	// Evictions counts entries dropped to make room, and Oversized rows that could never fit.
+	Evictions, Oversized uint64
+}
+
+// Stats visits the partitions one by one, so its result is not a snapshot.
+func (s *Memory) Stats() Stats {
+	stats := Stats{Limit: s.limit}
+	for _, p := range s.partitions {
+		p.mu.RLock()
+		stats.Entries += int64(p.entries)
+		stats.Bytes += int64(p.main.live + p.probation.live + len(p.misses)*missSetBytes + p.slots()*wordBytes)
+		stats.SpareBytes += p.ranked[spare].Load()
+		stats.Evictions += p.evictions
+		stats.Oversized += p.oversized
+		p.mu.RUnlock()
+	}
+	return stats
+}
+
+// Close gives the memory back. From then on the store is empty and ignores writes.
+func (s *Memory) Close() {
+	for _, p := range s.partitions {
+		p.close()
+	}
+}
+
+// locate picks the partition from the hash's middle bits, which the index does not use.
+func (s *Memory) locate(key []byte) (*partition, hash) {
+	h := s.hasher.hash(key)
+	return s.partitions[uint64(h.low())>>tagBits*uint64(len(s.partitions))>>(32-tagBits)], h
+}
+
+// hash is a key's hash. From the top: 32 bits of index position, 22 of partition, 10 of tag.
+type hash uint64
+
+func (h hash) position() uint32 { return uint32(h >> 32) }
+func (h hash) low() uint32      { return uint32(h & math.MaxUint32) }
+func (h hash) tag() uint32      { return h.low() & tagMask }
+
+// fingerprint leaves the low two bits for a count.
+func (h hash) fingerprint() uint16 { return uint16(h.low() << 2) }
+
+// hasher resists keys that were chosen to collide. Go's own hash is quicker, but only a keyed one
+// is the same in another process.
+type hasher struct {
+	random maphash.Seed
+	keyed  bool
+	key    [2]uint64
+}
+
+func (h *hasher) hash(key []byte) hash {
+	if h.keyed {
+		return hash(siphash.Hash(h.key[0], h.key[1], key))
+	}
+	return hash(maphash.Bytes(h.random, key))
+}

@@ -1,0 +1,61 @@
+package cache
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+func (c *lateFeed) addColumn(since wal.LSN, initial string) {
+	c.alter(since, func(catalog *origin.Catalog) {
+		v := &catalog.Tables[0].Version
+		v.Columns = append(v.Columns, origin.Column{Initial: initial})
+	})
+}
+
+// patched returns what a read gets without a fill, or "".
+func (c *lateFeed) patched(key string) string {
+	c.shard(0).feed.Patch(key, keyspace.SlotOf([]byte(key)))
+	var answer Answer
+	if !c.Try(&Read{Key: []byte(key), Arrived: c.now}, &answer) {
+		return ""
+	}
+	return string(answer.Row)
+}
+
+func TestOnlyARowThatIsStillCurrentGetsItsAddedColumns(t *testing.T) {
+	bulk := changing(135, "t:1")
+	for len(bulk.Changes) < 1000 {
+		bulk.Changes = append(bulk.Changes, changing(135, "t:9").Changes...)
+	}
+	for name, h := range map[string]struct {
+		then func(*lateFeed)
+		want string
+	}{
+		"unchanged":                {func(c *lateFeed) { c.feed(140) }, `{,"a":1}`},
+		"after a second column":    {func(c *lateFeed) { c.addColumn(135, `,"b":2`); c.feed(140) }, `{,"a":1,"b":2}`},
+		"read between two columns": {func(c *lateFeed) { c.feed(130); c.patched("t:1"); c.addColumn(135, `,"b":2`); c.feed(140) }, `{,"a":1,"b":2}`},
+		"written since":            {func(c *lateFeed) { c.feed(140, changing(135, "t:1")) }, "{}"},
+		"changed in bulk":          {func(c *lateFeed) { c.feed(140, bulk) }, ""},
+		"in a filter": {func(c *lateFeed) {
+			c.feed(140, origin.Commit{End: 135, Filter: origin.NewFilter([]origin.KeyHash{origin.HashKey([]byte("t:1"))})})
+		}, ""},
+		"truncated":                    {func(c *lateFeed) { c.feed(140, origin.Commit{End: 135, Tables: []origin.TableChange{{Table: "t"}}}) }, ""},
+		"after a column with no value": {func(c *lateFeed) { c.addColumn(135, ""); c.feed(140) }, ""},
+	} {
+		c, _ := twoTables()
+		c.addColumn(130, `,"a":1`)
+		c.feed(129)
+		c.patched("t:1")
+		if ref, _ := c.memory.Peek([]byte("t:1")); string(ref.Row()) != "{}" {
+			t.Fatal("a row has the column before the feed has got to it")
+		} else {
+			ref.Release()
+		}
+		if h.then(c); c.patched("t:1") != h.want {
+			t.Errorf("%s: got %q, want %q", name, c.patched("t:1"), h.want)
+		}
+	}
+}

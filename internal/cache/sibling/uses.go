@@ -1,0 +1,77 @@
+package sibling
+
+import (
+	"sync"
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
+
+const (
+	// usesInterval is how often uses are reported. An entry outlasts that by far, even on probation.
+	usesInterval = 200 * time.Millisecond
+	// usesBytes bounds the keys of one interval. Leaving one out risks one origin read, after a node is lost.
+	usesBytes = 256 << 10
+)
+
+// uses holds the keys whose use is yet to be reported, end to end.
+type uses struct {
+	mu    sync.Mutex
+	keys  []byte
+	ends  []int
+	dueAt clock.Instant
+}
+
+// Used notes a read that was news to this node's eviction, and so may be to the owners'. That is an
+// entry's first, and one for each time that it was about to go. The caller may hold the entry's lock.
+func (s *Siblings) Used(key []byte) {
+	u := &s.uses
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(u.keys) < usesBytes {
+		u.keys = append(u.keys, key...)
+		u.ends = append(u.ends, len(u.keys))
+	}
+}
+
+// Tick reports uses when that is due. Calls must not overlap.
+func (s *Siblings) Tick(now clock.Instant) {
+	u, m := &s.uses, s.placement.Load()
+	if now < u.dueAt || m == nil {
+		return
+	}
+	u.dueAt = now.Next(usesInterval)
+	u.mu.Lock()
+	keys, ends := string(u.keys), u.ends
+	u.keys, u.ends = u.keys[:0], nil
+	u.mu.Unlock()
+	if len(ends) == 0 {
+		return
+	}
+
+	byNode, start := make([]protocol.Uses, len(m.Nodes)), 0
+	for _, end := range ends {
+		key := keys[start:end]
+		for _, i := range m.Owners(keyspace.SlotOf([]byte(key))) {
+			byNode[i].Keys = append(byNode[i].Keys, key)
+		}
+		start = end
+	}
+	for i, node := range m.Nodes {
+		if node.ID != s.Self && len(byNode[i].Keys) > 0 {
+			s.Send(node.ID, protocol.Message{Uses: &byNode[i], Unawaited: true})
+		}
+	}
+}
+
+// TakeUses counts another node's uses as if they had been here.
+func (s *Siblings) TakeUses(uses *protocol.Uses) {
+	for _, key := range uses.Keys {
+		if ref, ok := s.Memory.Peek([]byte(key)); ok {
+			ref.CountUse()
+			ref.Release()
+		}
+	}
+}

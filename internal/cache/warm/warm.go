@@ -1,0 +1,198 @@
+// Package warm copies the entries of newly held or owned slots from their other holders. It costs the origin
+// nothing, and is safe for the same reason as a fill: each entry must pass the fence.
+package warm
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
+)
+
+const (
+	// delay lets the other holders' feeds pass the point where this node's fence begins.
+	delay = 300 * time.Millisecond
+	// feedWait is how long warming waits for a shard that has no feed.
+	feedWait = 3 * time.Second
+	timeout  = 500 * time.Millisecond
+	maxTries = 3
+	// A reply ends after this many bytes, or after this many entries were looked at. Both nodes
+	// handle it on the thread that answers reads, so it must take well under a millisecond.
+	replyBytes   = 32 << 10
+	replyEntries = 1024
+)
+
+// Warmer asks for copies, and answers other nodes' requests. It is safe for concurrent use.
+type Warmer struct {
+	Self      placement.NodeID
+	Seed      uint64
+	Knowledge *fresh.Knowledge
+	Memory    *memory.Memory
+	Send      func(to placement.NodeID, message protocol.Message)
+	// Take stores those copies that may be stored.
+	Take func([]protocol.Entry)
+
+	mu          sync.Mutex
+	placement   *placement.Map
+	held, owned keyspace.SlotSet
+	// cold is the slots still to be copied, and failed the holders that did not answer.
+	cold   keyspace.SlotSet
+	failed []placement.NodeID
+	// pending says that there are cold slots. Copying starts at startAt, once there are feeds.
+	pending        bool
+	since, startAt clock.Instant
+	transfers      []*transfer
+	lastID         protocol.Registration
+}
+
+// transfer is one scan of another node.
+type transfer struct {
+	id     protocol.Registration
+	from   placement.NodeID
+	slots  *keyspace.SlotSet
+	cursor protocol.Cursor
+	asked  clock.Instant
+	tries  int
+}
+
+// Done reports whether the node has copied all that it can for the slots it holds.
+func (w *Warmer) Done() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.placement != nil && !w.pending
+}
+
+// Start takes a placement. A slot that the node has come to own is copied even if it held it before,
+// since it may have had few of its entries.
+func (w *Warmer) Start(now clock.Instant, m *placement.Map) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	held, owned := m.Held(w.Self), m.Owned(w.Self)
+	if w.placement = m; held == w.held && owned == w.owned {
+		return
+	}
+	for i := range w.cold {
+		w.cold[i] = held[i]&(w.cold[i]|^w.held[i]) | owned[i]&^w.owned[i]
+	}
+	w.held, w.owned = held, owned
+	w.pending, w.since, w.startAt = w.cold != keyspace.SlotSet{}, now, 0
+	w.transfers, w.failed = nil, nil
+}
+
+// Tick does what is due.
+func (w *Warmer) Tick(now clock.Instant) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.pending {
+		return
+	}
+	if w.startAt == 0 {
+		unfed := func(s *fresh.Shard) bool { return now.Sub(s.Load().Horizon) > protocol.Usable }
+		if slices.ContainsFunc(w.Knowledge.Layout().Shards, unfed) && now.Sub(w.since) < feedWait {
+			return
+		}
+		w.startAt = now.Add(delay)
+	}
+	if now < w.startAt {
+		return
+	}
+	if len(w.transfers) == 0 {
+		w.planTransfers()
+		w.pending = len(w.transfers) > 0
+	}
+	w.transfers = slices.DeleteFunc(w.transfers, func(t *transfer) bool {
+		if now.Sub(t.asked) < timeout {
+			return false
+		}
+		if t.tries++; t.tries > maxTries {
+			w.failed = append(w.failed, t.from)
+			return true
+		}
+		w.ask(now, t)
+		return false
+	})
+}
+
+// planTransfers gives each cold slot to its best other holder, and gives up on those with none.
+func (w *Warmer) planTransfers() {
+	for slot := range keyspace.Slot(keyspace.Slots) {
+		if !w.cold.Has(slot) {
+			continue
+		}
+		for _, i := range w.placement.Serving(slot) {
+			holder := w.placement.Nodes[i]
+			if holder.ID == w.Self || holder.State == placement.Joining || slices.Contains(w.failed, holder.ID) {
+				continue
+			}
+			at := slices.IndexFunc(w.transfers, func(t *transfer) bool { return t.from == holder.ID })
+			if at < 0 {
+				w.lastID++
+				at, w.transfers = len(w.transfers), append(w.transfers,
+					&transfer{id: protocol.Registration(w.Seed) + w.lastID, from: holder.ID, slots: new(keyspace.SlotSet)})
+			}
+			w.transfers[at].slots.Add(slot)
+			break
+		}
+	}
+	if len(w.transfers) == 0 {
+		w.cold = keyspace.SlotSet{}
+	}
+}
+
+func (w *Warmer) ask(now clock.Instant, t *transfer) {
+	if t.asked = now; w.Memory.Short() {
+		// Spare copies would only be thrown away.
+		owned := *t.slots
+		for i := range owned {
+			w.cold[i] &^= owned[i] &^ w.owned[i]
+			owned[i] &= w.owned[i]
+		}
+		t.slots = &owned
+	}
+	w.Send(t.from, protocol.Message{Registration: t.id, WarmAsk: &protocol.WarmAsk{Slots: t.slots, Cursor: t.cursor}})
+}
+
+// Replied takes a WarmReply.
+func (w *Warmer) Replied(now clock.Instant, from placement.NodeID, message protocol.Message) {
+	reply := message.WarmReply
+	w.Take(reply.Entries)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.transfers = slices.DeleteFunc(w.transfers, func(t *transfer) bool {
+		if t.id != message.Registration || t.from != from || t.cursor != reply.From {
+			return false
+		}
+		if t.cursor, t.tries = reply.Next, 0; !reply.Done {
+			w.ask(now, t)
+			return false
+		}
+		for i := range w.cold {
+			w.cold[i] &^= t.slots[i]
+		}
+		return true
+	})
+}
+
+// Asked answers a WarmAsk.
+func (w *Warmer) Asked(from placement.NodeID, message protocol.Message) {
+	ask := message.WarmAsk
+	reply, next := &protocol.WarmReply{From: ask.Cursor}, memory.Cursor(ask.Cursor)
+	for size, seen := 0, 0; !reply.Done && size < replyBytes && seen < replyEntries; {
+		next, reply.Done = w.Memory.Scan(next, func(key []byte, ref memory.Ref) {
+			seen++
+			if ask.Slots.Has(ref.Slot()) {
+				if entry, ok := w.Knowledge.Export(key, ref); ok {
+					reply.Entries, size = append(reply.Entries, entry), size+entry.Size()
+				}
+			}
+		})
+	}
+	reply.Next = protocol.Cursor(next)
+	w.Send(from, protocol.Message{Registration: message.Registration, WarmReply: reply})
+}

@@ -1,0 +1,266 @@
+// Package decode turns a row into a Go value. Package freshet states the rules.
+//
+// It is not encoding/json alone, because that matches no CurrentTripID to current_trip_id, and says
+// nothing of a field that it left empty: a trip whose deleted_at was passed over would look live.
+// Types that decode themselves, maps and interfaces are still left to that package.
+package decode
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Row decodes a row into the zero value that target points to.
+func Row(row []byte, target any) error {
+	v := reflect.ValueOf(target).Elem()
+	for v.Kind() == reflect.Pointer {
+		v = pointee(v)
+	}
+	if row = skipSpace(row); len(row) == 0 {
+		return errSyntax
+	}
+	d := decoderOf(v.Type())
+	if d.layout == nil {
+		return decodeJSON(row, v)
+	}
+	return d.layout.decode(row, v, true)
+}
+
+// decoder decodes one Go type.
+type decoder struct {
+	// value gets JSON text that is neither empty nor null.
+	value func(text []byte, v reflect.Value) error
+	// wantsNull says that the type decodes null too. Any other stays zero.
+	wantsNull bool
+	// layout is set for a struct that is decoded field by field.
+	layout *layout
+}
+
+func (d *decoder) decode(text []byte, v reflect.Value) error {
+	if string(text) == "null" && !d.wantsNull {
+		return nil
+	}
+	return d.value(text, v)
+}
+
+var decoders sync.Map // of reflect.Type to *decoder
+
+func decoderOf(t reflect.Type) *decoder {
+	known, ok := decoders.Load(t)
+	if !ok {
+		known, _ = decoders.LoadOrStore(t, builder{}.build(t))
+	}
+	return known.(*decoder)
+}
+
+// builder holds the decoders under construction, since a type may contain itself.
+type builder map[reflect.Type]*decoder
+
+func (b builder) build(t reflect.Type) *decoder {
+	if b[t] != nil {
+		return b[t]
+	}
+	d := &decoder{value: decodeJSON}
+	b[t] = d
+	switch kind, pointer := t.Kind(), reflect.PointerTo(t); {
+	case t == reflect.TypeFor[time.Time]():
+		d.value = decodeTime
+	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
+		d.value, d.wantsNull = decodeItself, true
+	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()), t == reflect.TypeFor[json.Number]():
+	case t.PkgPath() == "database/sql" && strings.HasPrefix(t.Name(), "Null"):
+		inner := b.build(t.Field(0).Type)
+		d.value = func(text []byte, v reflect.Value) error {
+			v.Field(1).SetBool(true)
+			return inner.decode(text, v.Field(0))
+		}
+	case kind == reflect.Pointer:
+		inner := b.build(t.Elem())
+		d.value = func(text []byte, v reflect.Value) error { return inner.decode(text, pointee(v)) }
+	case kind == reflect.Struct:
+		d.layout = newLayout(t, b.build)
+		d.value = func(text []byte, v reflect.Value) error { return d.layout.decode(text, v, false) }
+	case kind == reflect.Slice && t.Elem().Kind() != reflect.Uint8:
+		inner := b.build(t.Elem())
+		d.value = func(text []byte, v reflect.Value) error { return decodeSlice(text, v, inner) }
+	case kind == reflect.String:
+		d.value = decodeString
+	case reflect.Bool <= kind && kind <= reflect.Float64:
+		d.value = decodeScalar
+	}
+	return d
+}
+
+// match is what a row has for one field.
+type match struct {
+	column, value []byte
+	exact         bool
+	// rival is a second column that matches as loosely as the first.
+	rival []byte
+}
+
+// decode fills a struct. Only a whole row must have every field: a JSON column has no schema.
+func (l *layout) decode(text []byte, v reflect.Value, wholeRow bool) error {
+	if text[0] != '{' {
+		return mismatch(text, v)
+	}
+	var few [24]match
+	matches := append(few[:0], make([]match, len(l.fields))...)
+	var name [64]byte
+	members := items{rest: text[1:], end: '}'}
+	for members.next() {
+		if i, ok := l.exact[string(members.name)]; ok {
+			matches[i] = match{column: members.name, value: members.value, exact: true}
+		} else if i, ok := l.folded[string(fold(name[:0], members.name))]; ok && !matches[i].exact {
+			matches[i] = match{column: members.name, value: members.value, rival: matches[i].column}
+		}
+	}
+	if members.err != nil {
+		return members.err
+	}
+	for i := range l.fields {
+		switch f, m := &l.fields[i], &matches[i]; {
+		case m.rival != nil:
+			return fmt.Errorf("columns %q and %q both match field %s; name one in its db tag", m.rival, m.column, f.goName)
+		case m.value != nil:
+			if err := f.decoder.decode(m.value, f.in(v)); err != nil {
+				return fmt.Errorf("column %q: %w", m.column, err)
+			}
+		case wholeRow && !f.optional:
+			return fmt.Errorf(`no column %q for field %s, only %s; cache that column, or tag the field db:"column", db:"column,optional" or db:"-"`,
+				snakeCase(f.column), f.goName, columnsOf(text))
+		}
+	}
+	return nil
+}
+
+func columnsOf(row []byte) string {
+	var names []string
+	for members := (items{rest: row[1:], end: '}'}); members.next(); {
+		names = append(names, string(members.name))
+	}
+	return fmt.Sprintf("%q", names)
+}
+
+// snakeCase spells a field's name as its column probably is.
+func snakeCase(name string) string {
+	var words []byte
+	for i, c := range []byte(name) {
+		if i > 0 && 'A' <= c && c <= 'Z' && 'a' <= name[i-1] && name[i-1] <= 'z' {
+			words = append(words, '_')
+		}
+		words = append(words, c)
+	}
+	return string(bytes.ToLower(words))
+}
+
+func decodeSlice(text []byte, v reflect.Value, element *decoder) error {
+	if text[0] != '[' {
+		return mismatch(text, v)
+	}
+	elements := items{rest: text[1:], end: ']'}
+	count := 0
+	for counting := elements; counting.next(); {
+		count++
+	}
+	v.Set(reflect.MakeSlice(v.Type(), count, count))
+	for i := 0; elements.next(); i++ {
+		if err := element.decode(elements.value, v.Index(i)); err != nil {
+			return err
+		}
+	}
+	return elements.err
+}
+
+func decodeString(text []byte, v reflect.Value) error {
+	unquoted, ok := unquote(text)
+	if !ok {
+		return mismatch(text, v)
+	}
+	v.SetString(string(unquoted))
+	return nil
+}
+
+// decodeScalar also takes strings, which is how rows hold a numeric, or a float that is not a number.
+func decodeScalar(text []byte, v reflect.Value) error {
+	digits, isString := unquote(text)
+	if !isString {
+		digits = text
+	}
+	var err error
+	switch {
+	case v.CanInt():
+		var n int64
+		n, err = strconv.ParseInt(string(digits), 10, v.Type().Bits())
+		v.SetInt(n)
+	case v.CanUint():
+		var n uint64
+		n, err = strconv.ParseUint(string(digits), 10, v.Type().Bits())
+		v.SetUint(n)
+	case v.CanFloat():
+		var n float64
+		n, err = strconv.ParseFloat(string(digits), v.Type().Bits())
+		v.SetFloat(n)
+	case string(digits) == "true" || string(digits) == "false":
+		v.SetBool(digits[0] == 't')
+	default:
+		err = strconv.ErrSyntax
+	}
+	if err != nil {
+		return mismatch(text, v)
+	}
+	return nil
+}
+
+// decodeTime takes a timestamptz, or a timestamp or a date, which it reads as UTC.
+func decodeTime(text []byte, v reflect.Value) (err error) {
+	at := v.Addr().Interface().(*time.Time)
+	unquoted, _ := unquote(text)
+	switch {
+	case len(unquoted) == len(time.DateOnly):
+		*at, err = time.Parse(time.DateOnly, string(unquoted))
+	case len(unquoted) > len(time.DateOnly) && bytes.ContainsAny(unquoted[len(time.DateOnly):], "Z+-"):
+		err = at.UnmarshalText(unquoted)
+	default:
+		*at, err = time.Parse("2006-01-02T15:04:05", string(unquoted))
+	}
+	if err != nil {
+		return mismatch(text, v)
+	}
+	return nil
+}
+
+func decodeItself(text []byte, v reflect.Value) error {
+	return v.Addr().Interface().(json.Unmarshaler).UnmarshalJSON(text)
+}
+
+func decodeJSON(text []byte, v reflect.Value) error {
+	stream := json.NewDecoder(bytes.NewReader(text))
+	// Where the type is left open, a float64 would round bigints.
+	stream.UseNumber()
+	return stream.Decode(v.Addr().Interface())
+}
+
+// mismatch leaves the value out of its message, which may be logged.
+func mismatch(text []byte, v reflect.Value) error {
+	kind := "number"
+	switch text[0] {
+	case '"':
+		kind = "string"
+	case '{':
+		kind = "object"
+	case '[':
+		kind = "array"
+	case 't', 'f':
+		kind = "boolean"
+	}
+	return errors.New("this " + kind + " does not fit " + v.Type().String())
+}

@@ -1,0 +1,160 @@
+package dispatch
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/client/link"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/read"
+)
+
+// attachFullCopies connects a dispatcher to 20 nodes that hold every key, by links that lead nowhere.
+func attachFullCopies(d *Dispatcher) map[*conn]*receiver {
+	topology := wire.Topology{Copies: placement.All}
+	for i := range 20 {
+		topology.Nodes = append(topology.Nodes, placement.Node{ID: placement.NodeID(fmt.Sprint("n", i)), Addr: fmt.Sprint("n", i, ":1"), State: placement.Active})
+		d.addresses[topology.Nodes[i].Addr] = &address{dialing: true}
+	}
+	receivers := map[*conn]*receiver{}
+	for _, n := range slices.Clone(topology.Nodes) {
+		topology.Self = n.ID
+		c := d.attach(n.Addr, new(link.Link), topology)
+		receivers[c] = &receiver{Dispatcher: d, conn: c}
+	}
+	return receivers
+}
+
+// getsByNode makes ten reads a millisecond from 20 full copies, for five seconds of a made-up clock. Each
+// reply takes what delay says. It returns how many gets each node had in the last four, the first choice's first.
+func getsByNode(t *testing.T, delay func(home bool) time.Duration) []int {
+	d := newDispatcher(Options{}.withDefaults())
+	defer d.stop()
+	receivers := attachFullCopies(d)
+	ranked := d.views[0].holdersOf(0)
+	counts, replies, last := make([]int, len(ranked)), map[instant]map[*conn][]wire.Frame{}, map[*conn]instant{}
+	frame := func(text []byte) wire.Frame {
+		f, _, err := wire.Next(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return f
+	}
+	for now := time.Millisecond; now < 5*time.Second; now += time.Millisecond {
+		if d.now, d.awake = now, now; now == time.Second {
+			d.stats.Failed = 0 // the window has opened
+		}
+		for c := range maps.Keys(replies[now]) {
+			if err := receivers[c].handleBatch(replies[now][c]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for i := range 10 {
+			d.admit(&query{receiver: ignore{}, ctx: t.Context(), key: fmt.Sprint("t:", now, i), submitted: now, deadline: now + time.Second}, &d.failed)
+		}
+		for place, n := range ranked {
+			c := n.main
+			if now%upkeepEvery == 0 {
+				d.watch(c)
+			}
+			if len(c.out) == 0 {
+				continue
+			}
+			last[c] = max(last[c], now+delay(place == 0).Truncate(time.Millisecond))
+			if replies[last[c]] == nil {
+				replies[last[c]] = map[*conn][]wire.Frame{}
+			}
+			for len(c.out) > 0 {
+				request, size, _ := wire.Next(c.out)
+				reply, get := wire.AppendEmpty(nil, wire.KindPong), wire.Get{}
+				if c.out = c.out[size:]; request.Kind == wire.KindGet && wire.ParseGet(request.Body, &get) == nil {
+					reply = wire.AppendAnswer(nil, &wire.Answer{ID: get.ID, Status: read.Absent, Fresh: time.Second})
+					if now > time.Second {
+						counts[place]++
+					}
+				}
+				replies[last[c]][c] = append(replies[last[c]][c], frame(reply))
+			}
+		}
+	}
+	if d.stats.Failed > 0 {
+		t.Errorf("%d reads failed", d.stats.Failed)
+	}
+	return counts
+}
+
+func TestASlowNetworkDoesNotScatterReads(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, least := range []time.Duration{15 * time.Millisecond, 120 * time.Millisecond} {
+		counts := getsByNode(t, func(bool) time.Duration { return least + time.Duration(random.Int64N(int64(35*time.Millisecond))) })
+		if counts[0] < 36_000 || slices.Max(counts[1+maxStandbys:]) > 0 {
+			t.Errorf("with delays from %v, the nodes had %v gets", least, counts)
+		}
+	}
+}
+
+func TestASlowNodeIsRelievedByItsStandby(t *testing.T) {
+	counts := getsByNode(t, func(home bool) time.Duration {
+		if home {
+			return 100 * time.Millisecond
+		}
+		return time.Millisecond
+	})
+	if counts[1] < 30_000 || slices.Max(counts[2:]) > 0 {
+		t.Errorf("the nodes had %v gets", counts)
+	}
+}
+
+func TestABlockedCallerGathersOnlyWhileRepliesAreSlow(t *testing.T) {
+	for _, c := range []struct {
+		linger, reply time.Duration
+		gathers       bool
+	}{{0, quickReply / 2, false}, {0, 2 * quickReply, true}, {time.Millisecond, quickReply / 2, true}} {
+		d := newDispatcher(Options{Linger: c.linger}.withDefaults())
+		conn := d.attach("a:1", new(link.Link), wire.Topology{Self: "a", Nodes: []placement.Node{{ID: "a", Addr: "a:1", State: placement.Active}}})
+		r := &receiver{Dispatcher: d, conn: conn}
+		for range 100 {
+			conn.window.inFlight++
+			conn.window.replied(c.reply)
+			r.awaited = true
+			_ = r.handleBatch(nil)
+		}
+		d.gatherUntil.Store(int64(never))
+		d.sender.Lock() // so that the read stays to be looked at
+		d.enqueue(&query{receiver: ignore{}, blocks: true}, []string{"t:1"})
+		if d.due() == c.gathers {
+			t.Errorf("%+v: due is %t", c, d.due())
+		}
+	}
+}
+
+func TestOnlyABusyClientWithManyMissesDividesItsKeys(t *testing.T) {
+	for _, c := range []struct {
+		reads, waited uint64
+		nodes         int
+	}{{10_000, 5_000, 1}, {125_000, 2_000, 1}, {125_000, 7_000, 4}} {
+		d := newDispatcher(Options{}.withDefaults())
+		attachFullCopies(d)
+		d.now, d.stats.Reads, d.stats.Waited = time.Second, c.reads, c.waited
+		d.spread.review(d.now, &d.stats)
+		used := func() int {
+			chosen := map[*conn]bool{}
+			for slot := range keyspace.Slot(100) {
+				chosen[d.choose(&call{query: query{slot: slot}}, healthy)] = true
+			}
+			return len(chosen)
+		}
+		if got := used(); got != c.nodes {
+			t.Errorf("%+v: its keys went to %d nodes", c, got)
+		}
+		if d.now += divideFor; used() != 1 {
+			t.Errorf("%+v: it did not go home", c)
+		}
+	}
+}

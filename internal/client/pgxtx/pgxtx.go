@@ -1,0 +1,92 @@
+// Package pgxtx finds out three things about a pgx transaction that pgx has no way to ask.
+//
+// It only reads, and relies on names that pgx does not export. The tests of Session.Commit fail if
+// a new release of pgx changes them.
+package pgxtx
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Facts say what tx.Commit would do, and who will call it.
+type Facts struct {
+	// Savepoint says that the transaction is nested in another.
+	Savepoint bool
+	// CommitQuery is that of its pgx.TxOptions.
+	CommitQuery string
+	// InBeginFunc says that the caller runs inside the pgx.BeginFunc that owns the transaction.
+	InBeginFunc bool
+}
+
+// maxWrappers ends the search in a wrapper that refers to itself.
+const maxWrappers = 16
+
+// Inspect looks through the wrappers around a transaction, such as a pool's.
+func Inspect(tx pgx.Tx) (facts Facts) {
+	owners := beginFuncCalls()
+	value := reflect.ValueOf(tx)
+	for range maxWrappers {
+		if value.Kind() == reflect.Pointer {
+			facts.InBeginFunc = facts.InBeginFunc || bytes.Contains(owners, fmt.Appendf(nil, " %#x", value.Pointer()))
+			value = value.Elem()
+		}
+		if value.Kind() != reflect.Struct {
+			break
+		}
+		switch value.Type().String() {
+		case "pgx.dbSimulatedNestedTx":
+			facts.Savepoint = true
+			return facts
+		case "pgx.dbTx":
+			if query := value.FieldByName("commitQuery"); query.Kind() == reflect.String {
+				facts.CommitQuery = query.String()
+			}
+			return facts
+		}
+		value = wrapped(value)
+	}
+	return facts
+}
+
+// wrapped returns the first transaction among a struct's fields, or the zero Value.
+func wrapped(wrapper reflect.Value) reflect.Value {
+	for _, field := range wrapper.Fields() {
+		if field.Kind() == reflect.Interface {
+			field = field.Elem()
+		}
+		if field.IsValid() && field.Type().Implements(reflect.TypeFor[pgx.Tx]()) {
+			return field
+		}
+	}
+	return reflect.Value{}
+}
+
+// beginFuncCalls returns the lines of the caller's stack trace that are calls of pgx.BeginFunc.
+// Each shows the address of its transaction among the arguments.
+func beginFuncCalls() (calls []byte) {
+	if !mayBeInBeginFunc() {
+		return nil
+	}
+	for line := range bytes.Lines(debug.Stack()) {
+		if bytes.HasPrefix(line, []byte(beginFunc+"(")) {
+			calls = append(calls, line...)
+		}
+	}
+	return calls
+}
+
+const beginFunc = "github.com/jackc/pgx/v5.beginFuncExec"
+
+// mayBeInBeginFunc spares most commits the trace, which takes ten times as long, under a lock of the whole process.
+func mayBeInBeginFunc() bool {
+	var returns [128]uintptr
+	depth := runtime.Callers(0, returns[:])
+	return depth == len(returns) || slices.ContainsFunc(returns[:depth], func(pc uintptr) bool { return runtime.FuncForPC(pc-1).Name() == beginFunc })
+}

@@ -1,0 +1,190 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/placement"
+)
+
+const (
+	renewEvery = 500 * time.Millisecond
+	// objectionTime is how long a starting node waits for a running one to defend its name.
+	objectionTime = 300 * time.Millisecond
+	// evictAfter counts the renewals for which a node must stay unheard. Counting, rather than
+	// reading a clock, keeps a pause of this node from condemning the others.
+	evictAfter = 4
+	// driftAfter, and a check, are shorter than the least time in which a liveness key lapses.
+	driftAfter      = 1500 * time.Millisecond
+	driftCheckEvery = 200 * time.Millisecond
+)
+
+// agent deals with etcd for a node: it mirrors the records, and keeps the node's own up to date.
+type agent struct {
+	cluster *Cluster
+	state   *state
+	log     *slog.Logger
+	peers   Peers
+	prefix  string
+	process string
+	client  atomic.Pointer[clientv3.Client]
+
+	ctx       context.Context // ends with close
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+	connected atomic.Bool
+	// confirmed is a clock.Instant at which this node was still a member.
+	confirmed atomic.Int64
+	loads     atomic.Uint64 // counts the times that the records were read whole
+	asked     atomic.Bool   // for the name, since the records were last read whole
+	wake      chan struct{} // the wish has changed
+	startOver chan struct{} // the watch may have missed something
+	failed    chan error
+
+	// mu keeps a round of upkeep from undoing deregister.
+	mu sync.Mutex
+
+	// The rest belongs to join, and then to maintain.
+	lease lease
+	// unheard counts each node's silent rounds.
+	unheard map[placement.NodeID]int
+	// calm counts the renewals in a row that found every node in touch, by the revision of a key in formerDir.
+	calm map[int64]int
+	// replaces counts the nodes that ran when this one joined, if some had another file.
+	replaces int
+}
+
+func newAgent(c *Cluster, peers Peers) *agent {
+	a := &agent{
+		cluster: c, state: c.state, log: c.log, peers: peers,
+		prefix:    c.config.Load().Etcd.Prefix + "/",
+		process:   rand.Text(),
+		wake:      make(chan struct{}, 1),
+		startOver: make(chan struct{}, 1),
+		failed:    make(chan error, 1),
+	}
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	return a
+}
+
+// maintain keeps this node's records as they should be, and removes those of dead nodes.
+func (a *agent) maintain(ctx context.Context) {
+	tick := time.NewTicker(renewEvery)
+	defer tick.Stop()
+	for due := true; ; {
+		updated := a.state.read(func(*records) {})
+		err := a.upkeep(ctx, due)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case errors.Is(err, ErrNameInUse), errors.Is(err, ErrOtherCluster):
+			a.failed <- fmt.Errorf("node %q: %w", a.cluster.self, err)
+			return
+		case err != nil && !errors.Is(err, errRaced) && !errors.Is(err, errBehind):
+			a.setConnected(err)
+			updated = nil // try again at the next tick
+			// After an outage, the others need time to restore their liveness keys.
+			clear(a.unheard)
+			clear(a.calm)
+		case due:
+			a.setConnected(nil)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+			due = true
+		case <-updated:
+			due = false
+		case <-a.wake:
+			due = false
+		}
+	}
+}
+
+func (a *agent) upkeep(ctx context.Context, due bool) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, gone := a.cluster.wished(); gone {
+		return nil
+	}
+	var foreign, behind bool
+	if a.state.read(func(*records) { foreign = a.state.foreign }); foreign {
+		return ErrOtherCluster
+	}
+	began := clock.Now()
+	if due {
+		if err := a.renew(ctx); err != nil {
+			return err
+		}
+	}
+	if a.state.read(func(r *records) { behind = r.behind }); behind {
+		clear(a.unheard)
+		if err := a.putBack(ctx); err != nil {
+			return err
+		}
+	}
+	for _, step := range []func(context.Context) error{a.defendName, a.publishRecord, a.announce} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	if !due {
+		return nil
+	}
+	if a.loads.Load() >= a.lease.loadsDue {
+		a.confirmed.Store(int64(began))
+	}
+	for _, step := range []func(context.Context) error{a.evict, a.settle, a.converge, a.forgetNames} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// watchDrift sets View.Adrift. The others remove a node once neither they nor etcd hear from it. So a node that has lost
+// touch with etcd, and also with some node, must assume that it was removed until etcd tells it otherwise.
+func (a *agent) watchDrift(ctx context.Context) {
+	var since clock.Instant
+	for last := clock.Now(); sleep(ctx, driftCheckEvery); {
+		now, confirmed := clock.Now(), clock.Instant(a.confirmed.Load())
+		paused := now.Sub(last) > driftAfter
+		unheard := func(n placement.Node) bool { return n.ID != a.cluster.self && !a.peers.KnownBy(n.ID) }
+		if now.Sub(confirmed) > driftAfter && (paused || slices.ContainsFunc(a.cluster.View().Map.Nodes, unheard)) {
+			since = now
+		}
+		a.state.setAdrift(since > confirmed)
+		last = now
+	}
+}
+
+func (a *agent) setConnected(err error) {
+	if a.connected.Swap(err == nil) == (err == nil) {
+		return
+	}
+	if err != nil {
+		a.log.Warn("etcd does not answer; serving with the last known cluster", "error", err)
+	} else {
+		a.log.Info("etcd answers again")
+	}
+	a.state.notify()
+}
+
+func (a *agent) close() {
+	a.cancel()
+	a.running.Wait()
+	if client := a.client.Load(); client != nil {
+		_ = client.Close() // it reports only its own cancellation
+	}
+}

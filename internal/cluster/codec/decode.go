@@ -1,0 +1,128 @@
+package codec
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"reflect"
+	"unsafe"
+
+	"github.com/freshet/freshet/internal/model/scan"
+)
+
+// ErrMalformed says that the input is no encoded value of the type.
+var ErrMalformed = errors.New("malformed message")
+
+// Decoder reads values of one Codec from an input. The zero value has none.
+type Decoder struct {
+	input  scan.Cursor
+	arenas []arena
+}
+
+// arena is memory for the borrowed slices of one field.
+type arena struct {
+	data      unsafe.Pointer
+	used, cap int
+}
+
+// Reset turns to a new input. What was borrowed so far is no longer valid.
+func (d *Decoder) Reset(input []byte) {
+	d.input = scan.Cursor{Rest: input}
+	for i := range d.arenas {
+		d.arenas[i].used = 0
+	}
+}
+
+// More reports whether input is left.
+func (d *Decoder) More() bool { return len(d.input.Rest) > 0 }
+
+// Decode reads the next value, and sets every field of into.
+func (c *Codec[T]) Decode(d *Decoder, into *T) error {
+	if d.run(c.plan, unsafe.Pointer(into)); d.input.Short {
+		return ErrMalformed
+	}
+	return nil
+}
+
+func (d *Decoder) run(p *plan, value unsafe.Pointer) {
+	for i := range p.steps {
+		s := &p.steps[i]
+		switch at := unsafe.Add(value, s.offset); s.kind {
+		case reflect.Bool:
+			*(*bool)(at) = d.input.Byte() != 0
+		case reflect.Uint8:
+			*(*byte)(at) = d.input.Byte()
+		case reflect.Uint16:
+			*(*uint16)(at) = uint16(d.unsigned())
+		case reflect.Uint32:
+			*(*uint32)(at) = uint32(d.unsigned())
+		case reflect.Uint64:
+			*(*uint64)(at) = d.unsigned()
+		case reflect.Int:
+			*(*int)(at) = int(d.signed())
+		case reflect.Int64:
+			*(*int64)(at) = d.signed()
+		case reflect.String:
+			text := d.bytes(s.borrowed)
+			*(*string)(at) = unsafe.String(unsafe.SliceData(text), len(text))
+		case bytesKind:
+			*(*[]byte)(at) = d.bytes(s.borrowed)
+		case reflect.Pointer:
+			var to unsafe.Pointer
+			if d.input.Byte() != 0 {
+				to = reflect.New(s.elem.typ).UnsafePointer()
+				d.run(s.elem, to)
+			}
+			*(*unsafe.Pointer)(at) = to
+		case reflect.Slice:
+			slice := d.slice(s, d.length())
+			for j := 0; j < slice.len && !d.input.Short; j++ {
+				d.run(s.elem, unsafe.Add(slice.data, uintptr(j)*s.elem.size))
+			}
+			*(*sliceHeader)(at) = slice
+		}
+	}
+}
+
+func (d *Decoder) unsigned() uint64 { return d.input.Varint(math.MaxUint64) }
+
+func (d *Decoder) signed() int64 {
+	value := d.unsigned()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+// length is of something whose elements take at least a byte each, which bounds what input can allocate.
+func (d *Decoder) length() int { return int(d.input.Varint(uint64(len(d.input.Rest)))) }
+
+func (d *Decoder) bytes(borrowed bool) (b []byte) {
+	length := d.length()
+	if length == 0 {
+		return nil
+	}
+	if b = d.input.Take(length); borrowed {
+		return b
+	}
+	return bytes.Clone(b)
+}
+
+func (d *Decoder) slice(s *step, length int) sliceHeader {
+	allocate := func(length int) unsafe.Pointer {
+		return reflect.MakeSlice(reflect.SliceOf(s.elem.typ), length, length).UnsafePointer()
+	}
+	switch {
+	case length == 0:
+		return sliceHeader{}
+	case !s.borrowed:
+		return sliceHeader{allocate(length), length, length}
+	}
+	for len(d.arenas) <= s.arena {
+		d.arenas = append(d.arenas, arena{})
+	}
+	a := &d.arenas[s.arena]
+	if a.used+length > a.cap {
+		capacity := max(length, 2*a.cap)
+		*a = arena{data: allocate(capacity), cap: capacity}
+	}
+	a.used += length
+	return sliceHeader{unsafe.Add(a.data, uintptr(a.used-length)*s.elem.size), length, length}
+}

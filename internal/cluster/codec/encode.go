@@ -1,0 +1,67 @@
+package codec
+
+import (
+	"encoding/binary"
+	"reflect"
+	"unsafe"
+)
+
+// SpillBytes is how much an Encoder holds before it spills.
+const SpillBytes = 256 << 10
+
+// Encoder collects encoded values.
+type Encoder struct {
+	Buf []byte
+	// Spill, if set, is called between the elements of slices once Buf has passed SpillBytes. It may
+	// send Buf and shorten it, so that a huge value never needs a buffer of its size.
+	Spill func()
+}
+
+// sliceHeader is the layout of every slice.
+type sliceHeader struct {
+	data     unsafe.Pointer
+	len, cap int
+}
+
+// Encode appends a value.
+func (c *Codec[T]) Encode(e *Encoder, value *T) { e.Buf = e.run(e.Buf, c.plan, unsafe.Pointer(value)) }
+
+func (e *Encoder) run(b []byte, p *plan, value unsafe.Pointer) []byte {
+	for i := range p.steps {
+		s := &p.steps[i]
+		switch at := unsafe.Add(value, s.offset); s.kind {
+		case reflect.Bool, reflect.Uint8:
+			b = append(b, *(*byte)(at))
+		case reflect.Uint16:
+			b = binary.AppendUvarint(b, uint64(*(*uint16)(at)))
+		case reflect.Uint32:
+			b = binary.AppendUvarint(b, uint64(*(*uint32)(at)))
+		case reflect.Uint64:
+			b = binary.AppendUvarint(b, *(*uint64)(at))
+		case reflect.Int:
+			b = binary.AppendVarint(b, int64(*(*int)(at)))
+		case reflect.Int64:
+			b = binary.AppendVarint(b, *(*int64)(at))
+		case reflect.String, bytesKind: // a slice starts as a string does
+			text := *(*string)(at)
+			b = append(binary.AppendUvarint(b, uint64(len(text))), text...)
+		case reflect.Pointer:
+			if to := *(*unsafe.Pointer)(at); to == nil {
+				b = append(b, 0)
+			} else {
+				b = e.run(append(b, 1), s.elem, to)
+			}
+		case reflect.Slice:
+			slice := (*sliceHeader)(at)
+			b = binary.AppendUvarint(b, uint64(slice.len))
+			for j := range uintptr(slice.len) {
+				if b = e.run(b, s.elem, unsafe.Add(slice.data, j*s.elem.size)); len(b) >= SpillBytes && e.Spill != nil {
+					e.Buf = b
+					e.Spill()
+					b = e.Buf
+				}
+			}
+		}
+	}
+	return b
+}

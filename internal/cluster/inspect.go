@@ -1,0 +1,34 @@
+package cluster
+
+import (
+	"context"
+
+	"github.com/freshet/freshet/internal/config"
+)
+
+// Inspection is how a node's file stands to its cluster.
+type Inspection struct {
+	// Differences is empty if there is no cluster yet.
+	Differences []config.Difference
+	// Marked is the file's Spec, with the members that operators have marked out.
+	Marked config.Spec
+}
+
+// Inspect reaches etcd as a node would, if the file names one, and changes nothing. Marked is set even after an error.
+func Inspect(ctx context.Context, cfg *config.Node) (Inspection, error) {
+	found := Inspection{Marked: cfg.Spec}
+	if cfg.Etcd == nil {
+		return found, nil
+	}
+	client, reply, err := open(ctx, cfg.Etcd)
+	if err != nil {
+		return found, err
+	}
+	defer client.Close()
+	s := newState(nil)
+	r, err := &s.records, s.reset(0, changesOf(cfg.Etcd.Prefix+"/", reply))
+	if err != nil || r.spec == nil {
+		return found, err
+	}
+	return Inspection{cfg.Spec.Differences(*r.spec), marked(cfg.Spec, r.marks)}, r.checkStore(cfg)
+}

@@ -1,0 +1,153 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/freshet/freshet/internal/cluster/peer"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/placement"
+)
+
+// greetedAtOnce bounds the connections that a starting node opens to learn whether it is welcome.
+const greetedAtOnce = 32
+
+// join writes nothing to an existing cluster's records until it knows that they are this node's.
+func (a *agent) join(ctx context.Context) error {
+	cfg := a.cluster.config.Load()
+	var unreadable error
+	err := a.persist(ctx, func() error {
+		client, reply, err := open(ctx, cfg.Etcd)
+		if err == nil {
+			a.client.Store(client)
+			unreadable = a.state.reset(reply.Header.Revision, changesOf(a.prefix, reply))
+		}
+		return err
+	})
+	if err = errors.Join(err, unreadable); err != nil {
+		return err
+	}
+	a.connected.Store(true)
+	a.running.Go(func() { a.follow(a.ctx) })
+	a.running.Go(func() { a.checkWatch(a.ctx) })
+
+	var running []placement.NodeID
+	var postponed bool
+	for _, step := range []func() error{
+		func() (err error) {
+			if err := a.found(ctx); err != nil {
+				return err
+			}
+			if a.state.read(func(r *records) { err = r.checkStore(cfg) }); err != nil {
+				return err
+			}
+			running, err = a.greet(ctx)
+			return err
+		},
+		func() error { return a.claimName(ctx) },
+		func() error {
+			err := a.cluster.offer(ctx, cfg.Spec, occasion{joining: true, othersRun: len(running) > 0})
+			// Columns that the file leaves out must not be served meanwhile.
+			_, hides := cfg.Spec.Hides(a.cluster.View().Spec)
+			if postponed = errors.Is(err, ErrUnsettled) && !hides; postponed {
+				return nil
+			}
+			return err
+		},
+		func() error { return a.register(ctx) },
+	} {
+		if err := a.persist(ctx, step); err != nil {
+			return err
+		}
+	}
+	own := digest(cfg.Spec)
+	a.state.read(func(r *records) {
+		if slices.ContainsFunc(running, func(id placement.NodeID) bool { return r.loaded[id] != own }) {
+			a.replaces = len(running)
+		}
+	})
+	a.confirmed.Store(int64(clock.Now()))
+	a.running.Go(func() { a.maintain(a.ctx) })
+	a.running.Go(func() { a.watchDrift(a.ctx) })
+	if postponed {
+		a.running.Go(func() {
+			if err := a.cluster.Reload(a.ctx, cfg, IfEdited); err != nil {
+				a.log.Error("this file's shards and tables were not published", "error", err)
+			}
+		})
+	}
+	return nil
+}
+
+// checkStore refuses a cluster whose store has nothing to do with the file's, unless this node has
+// been part of it and the operator has edited its file.
+func (r *records) checkStore(cfg *config.Node) error {
+	last, offered := r.loaded[cfg.Self().ID], digest(cfg.Spec)
+	if edited := last != "" && last != offered; edited || r.spec.SharesDatabase(cfg.Spec) || slices.Contains(r.earlier, offered) {
+		return nil
+	}
+	return fmt.Errorf("%w: it caches none of the databases in this file; if they have moved, first reload a running node with this file", ErrOtherCluster)
+}
+
+// greet returns the nodes that run. It fails if there are some and none of them accepts this node.
+func (a *agent) greet(ctx context.Context) (running []placement.NodeID, err error) {
+	var others []placement.Node
+	var alive map[placement.NodeID]aliveRecord
+	a.state.read(func(r *records) {
+		others, alive = slices.DeleteFunc(r.members(), func(n placement.Node) bool { return n.ID == a.cluster.self }), maps.Clone(r.alive)
+	})
+	answers := make([]error, len(others))
+	var greeting errgroup.Group
+	greeting.SetLimit(greetedAtOnce)
+	for i, node := range others {
+		greeting.Go(func() error { answers[i] = a.peers.Greet(ctx, node); return nil })
+	}
+	_ = greeting.Wait()
+
+	for i, node := range others {
+		_, inTouch := alive[node.ID]
+		if answers[i] == nil || inTouch {
+			running = append(running, node.ID)
+		}
+		// A dead node's address may be another's by now, and one that leaves may have the secret before this one.
+		if answers[i] == nil || !inTouch || node.State == placement.Leaving || errors.Is(err, ErrOtherCluster) {
+			continue
+		}
+		if err = fmt.Errorf("reach the running node %q at %s: %w", node.ID, node.Peer, answers[i]); errors.Is(err, peer.ErrRejected) {
+			err = fmt.Errorf("%w, or this node has the wrong auth.peer or tls: %w", ErrOtherCluster, answers[i])
+		}
+	}
+	if slices.Contains(answers, nil) {
+		return running, nil
+	}
+	return running, err
+}
+
+// persist repeats a step of joining until it works, or cannot.
+func (a *agent) persist(ctx context.Context, step func() error) error {
+	var logged time.Time
+	for {
+		err, pause := step(), retryEvery
+		switch {
+		case err == nil, errors.Is(err, ErrNameInUse), errors.Is(err, ErrOtherCluster), errors.Is(err, ErrInvalid), refusesUser(err):
+			return err
+		case errors.Is(err, errRaced):
+			pause /= 25
+		case errors.Is(err, errBehind):
+			_ = a.putBack(ctx) // the next try shows whether it worked
+		case time.Since(logged) > 10*time.Second && ctx.Err() == nil:
+			logged = time.Now()
+			a.log.Warn("waiting to join the cluster", "error", err)
+		}
+		if !sleep(ctx, pause) {
+			return errors.Join(ctx.Err(), err)
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"context"
+
+	"github.com/freshet/freshet/internal/model/wake"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+)
+
+// aliveSeconds is how long a liveness key should outlast its node. etcd grants more if its elections
+// are slow, so no promise rests on this being the most.
+const aliveSeconds = 2
+
+// lease is the etcd lease of a node's liveness key.
+//
+// All its renewals share one stream. The library's KeepAliveOnce opens one each time, and logs in
+// for each: with etcd.user, that is a round of bcrypt on etcd twice a second for every node.
+type lease struct {
+	id     clientv3.LeaseID
+	stream pb.Lease_LeaseKeepAliveClient
+	hangUp context.CancelFunc
+	// missed says that the last renewal had no answer.
+	missed bool
+	// loadsDue is the value of agent.loads from which the records can be trusted after such a gap.
+	loadsDue uint64
+}
+
+// renew extends the liveness key's time, or starts afresh if that has run out.
+func (a *agent) renew(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if l := &a.lease; l.id != clientv3.NoLease {
+		var followed int64
+		a.state.read(func(r *records) { followed = r.revision })
+		reply, err := a.keepAlive(ctx)
+		// After any of these, etcd may have been replaced, or restored with the lease in it. The watch
+		// would then go on without a word, and miss every change up to the revision that it had reached.
+		if err == nil && (reply.GetTTL() <= 0 || l.missed || reply.GetHeader().GetRevision() < followed) {
+			l.loadsDue = a.loads.Load() + 1
+			wake.Up(a.startOver)
+		}
+		if l.missed = err != nil; err != nil || reply.GetTTL() > 0 {
+			return err
+		}
+	}
+	granted, err := a.client.Load().Grant(ctx, aliveSeconds)
+	if err == nil {
+		a.lease.id = granted.ID
+	}
+	return err
+}
+
+// keepAlive tries a new stream if the old one has ended, as it does when its member of etcd restarts.
+func (a *agent) keepAlive(ctx context.Context) (reply *pb.LeaseKeepAliveResponse, err error) {
+	l := &a.lease
+	if l.stream != nil {
+		if reply, err = l.exchange(ctx); err == nil || ctx.Err() != nil {
+			return reply, err
+		}
+		l.missed = true
+	}
+	var lifetime context.Context
+	lifetime, l.hangUp = context.WithCancel(clientv3.WithRequireLeader(a.ctx))
+	stop := context.AfterFunc(ctx, l.hangUp)
+	l.stream, err = clientv3.RetryLeaseClient(a.client.Load()).LeaseKeepAlive(lifetime, grpc.WaitForReady(true))
+	if stop(); err != nil {
+		l.hangUp()
+		l.stream = nil
+		return nil, err
+	}
+	return l.exchange(ctx)
+}
+
+func (l *lease) exchange(ctx context.Context) (reply *pb.LeaseKeepAliveResponse, err error) {
+	defer context.AfterFunc(ctx, l.hangUp)()
+	if err = l.stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(l.id)}); err == nil {
+		reply, err = l.stream.Recv()
+	}
+	if err != nil {
+		l.hangUp()
+		l.stream = nil
+	}
+	return reply, err
+}

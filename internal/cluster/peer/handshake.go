@@ -1,0 +1,253 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/reactor/socket"
+)
+
+// A connection starts like this:
+//
+//	dialer    "freshet-peer 2 NAME SCHEMA\n", in the clear, with " tls" before the line end if TLS is on
+//	both      the TLS handshake, if TLS is on
+//	dialer    a nonce
+//	acceptor  a nonce
+//	dialer    the number of its secrets, in one byte, and a proof for each
+//	acceptor  its proof, for a secret that both have
+//
+// The dialer proves itself first, so that a stranger who connects gets nothing to guess the
+// secret against.
+
+const (
+	helloWord     = "freshet-peer"
+	maxHelloBytes = 128
+)
+
+// refusal takes the place of the acceptor's nonce or proof. It has their length, and is no TLS record.
+var refusal = []byte("freshet-peer: connection refused")
+
+// ErrRejected says that a node answered, and that it and this one do not accept each other.
+var ErrRejected = errors.New("rejected")
+
+// Credentials are what nodes know each other by.
+type Credentials struct {
+	// Secrets must have one in common with the other node's. None is the same as an empty one.
+	Secrets []string
+	// TLS, if set, holds this node's certificate and the authorities that signed the others'.
+	TLS *tls.Config
+}
+
+func (c Credentials) secrets() []string {
+	if len(c.Secrets) == 0 {
+		return []string{""}
+	}
+	return c.Secrets
+}
+
+// inForce is a mesh's credentials. Connections that are made under them last no longer than valid.
+type inForce struct {
+	Credentials
+	valid  context.Context
+	revoke context.CancelFunc
+}
+
+// SetCredentials applies to new connections. Those that exist go on, unless a secret has been removed.
+// Then all are closed, and whoever still has a good secret connects again. Calls must not overlap.
+func (m *Mesh[M]) SetCredentials(c Credentials) {
+	next, old := &inForce{Credentials: c}, m.credentials.Load()
+	removed := func(secret string) bool { return !slices.Contains(c.secrets(), secret) }
+	if old != nil && !slices.ContainsFunc(old.secrets(), removed) {
+		next.valid, next.revoke = old.valid, old.revoke
+	} else if next.valid, next.revoke = context.WithCancel(m.ctx); old != nil {
+		defer old.revoke()
+	}
+	m.credentials.Store(next)
+}
+
+// Greet tries credentials on a node, and hangs up.
+func (m *Mesh[M]) Greet(ctx context.Context, c Credentials, node placement.Node) error {
+	conn, err := m.dial(ctx, c, node.ID, node.Peer, func() {})
+	if err == nil {
+		socket.Abort(conn)
+	}
+	return err
+}
+
+// transcript is what both proofs cover. It ties them to one connection between two named nodes.
+type transcript struct {
+	from, to               placement.NodeID
+	dialNonce, acceptNonce [32]byte
+	// session identifies the TLS session, so that a proof cannot be relayed into another.
+	session []byte
+}
+
+func (t *transcript) proof(secret, role string) []byte {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write(fmt.Appendf(nil, "%s %s %q %q %x %x %x", helloWord, role, t.from, t.to, t.dialNonce, t.acceptNonce, t.session))
+	return mac.Sum(nil)
+}
+
+func (t *transcript) startTLS(conn *tls.Conn) error {
+	if err := conn.HandshakeContext(context.Background()); err != nil {
+		if errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(tls.RecordHeaderError)) {
+			err = fmt.Errorf("%w: %w", ErrRejected, err)
+		}
+		return fmt.Errorf("start TLS (do all nodes have it, with certificates from tls.ca?): %w", err)
+	}
+	state := conn.ConnectionState()
+	var err error
+	t.session, err = state.ExportKeyingMaterial("EXPERIMENTAL "+helloWord, nil, 32)
+	return err
+}
+
+// expectProofs reads proofs, and returns the secret behind one of them.
+func (t *transcript) expectProofs(conn net.Conn, count int, secrets []string, role string) (string, error) {
+	proofs := make([]byte, count*sha256.Size)
+	if _, err := io.ReadFull(conn, proofs); err != nil {
+		return "", err
+	}
+	for proof := range slices.Chunk(proofs, sha256.Size) {
+		for _, secret := range secrets {
+			if hmac.Equal(proof, t.proof(secret, role)) {
+				return secret, nil
+			}
+		}
+	}
+	return "", fmt.Errorf("%w: %q and %q have no auth.peer in common, or the address is another node's", ErrRejected, t.from, t.to)
+}
+
+func (m *Mesh[M]) dial(ctx context.Context, c Credentials, to placement.NodeID, addr string, drained func()) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	keep := context.AfterFunc(ctx, func() { socket.Abort(raw) })
+	conn, err := m.greet(socket.NewEager(raw, drained), c, to, addr)
+	if !keep() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		socket.Abort(raw)
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return conn, nil
+}
+
+func (m *Mesh[M]) greet(conn net.Conn, c Credentials, to placement.NodeID, addr string) (net.Conn, error) {
+	t := transcript{from: m.options.Self, to: to}
+	line := fmt.Sprint(helloWord, " ", Format, " ", t.from, " ", m.codec.Schema)
+	if c.TLS != nil {
+		line += " tls"
+	}
+	if _, err := fmt.Fprintln(conn, line); err != nil {
+		return nil, err
+	}
+	if c.TLS != nil {
+		config := c.TLS.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+		secure := tls.Client(conn, config)
+		if err := t.startTLS(secure); err != nil {
+			return nil, err
+		}
+		conn = secure
+	}
+	_, _ = rand.Read(t.dialNonce[:]) // never fails
+	if _, err := conn.Write(t.dialNonce[:]); err != nil {
+		return nil, err
+	}
+	if _, err := io.ReadFull(conn, t.acceptNonce[:]); err != nil {
+		return nil, err
+	}
+	if bytes.Equal(t.acceptNonce[:], refusal) {
+		return nil, fmt.Errorf("%w: %q and %q differ in tls or in their release", ErrRejected, t.from, t.to)
+	}
+	proofs := []byte{byte(len(c.secrets()))}
+	for _, secret := range c.secrets() {
+		proofs = append(proofs, t.proof(secret, "dial")...)
+	}
+	if _, err := conn.Write(proofs); err != nil {
+		return nil, err
+	}
+	_, err := t.expectProofs(conn, 1, c.secrets(), "accept")
+	return conn, err
+}
+
+func (m *Mesh[M]) accept(conn net.Conn) (_ net.Conn, from placement.NodeID, err error) {
+	defer func() {
+		if errors.Is(err, ErrRejected) {
+			// The dialer must be able to tell this from a broken network, so it closes first.
+			_, _ = conn.Write(refusal)
+			_, _ = io.Copy(io.Discard, io.LimitReader(conn, 64<<10))
+		}
+	}()
+	if err := conn.SetDeadline(time.Now().Add(2 * silenceLimit)); err != nil {
+		return nil, "", err
+	}
+	c := m.credentials.Load()
+	if from, err = readHello(conn, m.codec.Schema, c.TLS != nil); err != nil {
+		return nil, "", err
+	}
+	t := transcript{from: from, to: m.options.Self}
+	if c.TLS != nil {
+		secure := tls.Server(conn, c.TLS)
+		if err := t.startTLS(secure); err != nil {
+			return nil, "", err
+		}
+		conn = secure
+	}
+	if _, err := io.ReadFull(conn, t.dialNonce[:]); err != nil {
+		return nil, "", err
+	}
+	_, _ = rand.Read(t.acceptNonce[:]) // never fails
+	if _, err := conn.Write(t.acceptNonce[:]); err != nil {
+		return nil, "", err
+	}
+	var count [1]byte
+	if _, err := io.ReadFull(conn, count[:]); err != nil {
+		return nil, "", err
+	}
+	secret, err := t.expectProofs(conn, int(count[0]), c.secrets(), "dial")
+	if err != nil {
+		return nil, "", err
+	}
+	_, err = conn.Write(t.proof(secret, "accept"))
+	return conn, from, err
+}
+
+// readHello reads a byte at a time, because what follows the line may belong to TLS.
+func readHello(conn io.Reader, schema uint64, secure bool) (placement.NodeID, error) {
+	var line []byte
+	for next := make([]byte, 1); len(line) < maxHelloBytes && next[0] != '\n'; line = append(line, next[0]) {
+		if _, err := io.ReadFull(conn, next); err != nil {
+			return "", err
+		}
+	}
+	words := strings.Fields(string(line))
+	switch {
+	case line[len(line)-1] != '\n' || len(words) < 3 || words[0] != helloWord:
+		return "", fmt.Errorf("%w: not a Freshet node; clients use the listen port", ErrRejected)
+	case words[1] != strconv.Itoa(Format):
+		return "", fmt.Errorf("%w: %q speaks node protocol %q, and this node %d", ErrRejected, words[2], words[1], Format)
+	case !slices.Contains(words[3:], strconv.FormatUint(schema, 10)):
+		return "", fmt.Errorf("%w: %q is a build with other messages", ErrRejected, words[2])
+	case slices.Contains(words[3:], "tls") != secure:
+		return "", fmt.Errorf("%w: only one of %q and this node has tls", ErrRejected, words[2])
+	}
+	return placement.NodeID(words[2]), nil
+}

@@ -1,0 +1,5 @@
+//go:build !race
+
+package peer
+
+const poisons = false

@@ -1,0 +1,99 @@
+package peer
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// messageOverhead stands for a message's fixed parts, so that small ones count too.
+	messageOverhead = 128
+	// batchBytes is where a backlog is cut into batches. The receiver needs a buffer for a whole one.
+	batchBytes = 256 << 10
+	largeBatch = 4 * batchBytes
+)
+
+// queue holds the messages that wait for one peer.
+type queue[M any] struct {
+	// total counts the bytes of all the mesh's queues.
+	total *atomic.Int64
+
+	mu      sync.Mutex
+	batches []batch[M]
+	bytes   int
+	closed  bool
+	// spare is the memory of a batch that has been written.
+	spare []M
+}
+
+type batch[M any] struct {
+	messages []M
+	// bytes is what they take on the wire, and own what they add to memory.
+	bytes, own int
+}
+
+func (q *queue[M]) push(message M, size, shared int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.closed {
+		return
+	}
+	if len(q.batches) == 0 || q.batches[len(q.batches)-1].bytes >= batchBytes {
+		q.batches, q.spare = append(q.batches, batch[M]{messages: q.spare}), nil
+	}
+	last := &q.batches[len(q.batches)-1]
+	last.messages, last.bytes = append(last.messages, message), last.bytes+size
+	last.own += size - shared
+	q.grow(size - shared)
+}
+
+func (q *queue[M]) grow(bytes int) {
+	q.bytes += bytes
+	q.total.Add(int64(bytes))
+}
+
+func (q *queue[M]) size() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes
+}
+
+// take removes the oldest batch. It has no messages if there is none.
+func (q *queue[M]) take() (first batch[M]) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.batches) == 0 {
+		return first
+	}
+	first = q.batches[0]
+	q.batches = slices.Delete(q.batches, 0, 1)
+	q.grow(-first.own)
+	return first
+}
+
+// recycle takes back the messages of a batch that nobody uses any more.
+func (q *queue[M]) recycle(messages []M) {
+	const mostSpare = 256
+	if clear(messages); cap(messages) <= mostSpare {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.spare = messages[:0]
+	}
+}
+
+// discard empties the queue, and returns how many messages it held.
+func (q *queue[M]) discard() (count int) {
+	for batch := q.take(); batch.messages != nil; batch = q.take() {
+		count += len(batch.messages)
+	}
+	return count
+}
+
+// close is discard for good.
+func (q *queue[M]) close() (count int) {
+	q.mu.Lock()
+	q.closed = true
+	q.mu.Unlock()
+	return q.discard()
+}

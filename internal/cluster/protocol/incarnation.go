@@ -1,0 +1,34 @@
+package protocol
+
+import (
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Incarnation is one incarnation of the primary of a history. The zero Incarnation says that none is known.
+//
+// A timeline's number does not prove that its log only ever grew. A primary restored from a disk
+// snapshot writes other records at the same positions, and so does the second of two replicas
+// that were promoted without hearing of each other.
+type Incarnation struct {
+	Member string
+	Booted origin.ServerTime
+	// The incarnation took up the log at or before Resumed, and has since flushed as far as Held.
+	Resumed, Held wal.LSN
+	// Lost says that the incarnation is known to lack log that the history once had.
+	Lost bool
+	// Continues is the Booted of the incarnation before, once a replica that ran under that one has answered
+	// under this one with no restart between. Witnessed is the most that such a replica holds.
+	Continues origin.ServerTime
+	Witnessed wal.LSN
+	// Astray names the replicas that still have that log.
+	Astray []string
+	// Seen is an instant after which it still answered.
+	Seen clock.Instant
+}
+
+// Undoes reports whether the incarnation lacks log that an earlier incarnation of the same history had.
+func (r Incarnation) Undoes(earlier Incarnation) bool {
+	return earlier.Booted != 0 && r.Booted != earlier.Booted && (r.Member != earlier.Member || r.Resumed < earlier.Held)
+}

@@ -1,0 +1,99 @@
+// Package protocol defines the messages between cache nodes and keepers.
+//
+// Any message may be lost, late, repeated or reordered without harm to an answer: each one
+// says which registration, history and positions it is about, and polls repair what is missing.
+// Messages are immutable once sent.
+package protocol
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
+
+const (
+	// Bound is how long after a write was acknowledged a read may still miss it.
+	Bound = 2 * time.Second
+	// Usable is how long a horizon lets a node serve. The rest of Bound covers clock drift.
+	Usable = Bound - 100*time.Millisecond
+	// UsableAlone is the same for a shard of one member. It also leaves keepers the time to find that
+	// the member's address has moved to another server, which no other member is there to show.
+	UsableAlone = Usable - 600*time.Millisecond
+)
+
+// Registration names one node process holding one set of slots. What a keeper sends under a
+// registration is complete for that set, and its instants are on that process's clock.
+type Registration uint64
+
+// Message is the envelope. Exactly one of its pointers is set.
+type Message struct {
+	Shard        keyspace.Shard
+	Registration Registration
+	// Unawaited says that no read is waiting for the message.
+	Unawaited bool
+
+	// From a node to a keeper.
+	Poll   *Poll
+	Want   *Want
+	Notice *Notice
+
+	// From a keeper to a node.
+	Report *Report
+	Result *Result
+
+	// Between the holders of a slot. Only hops use Shard.
+	WarmAsk   *WarmAsk
+	WarmReply *WarmReply
+	Hop       *Hop
+	HopReply  *HopReply
+	Uses      *Uses
+}
+
+// ForKeeper reports whether the message is addressed to a keeper rather than to a cache.
+func (m Message) ForKeeper() bool {
+	return m.Poll != nil || m.Want != nil || m.Notice != nil
+}
+
+// Patience is how long the message may wait to share a packet, and so a wake-up of its receiver.
+func (m Message) Patience() time.Duration {
+	switch {
+	case !m.Unawaited:
+		return 0
+	case m.Result != nil || m.Uses != nil:
+		return 25 * time.Millisecond // until the next tick of the feed
+	}
+	return 2 * time.Millisecond // until the node's other keepers have had their turn
+}
+
+// Shared is the part of Size that a keeper's log holds anyway, once for all nodes.
+func (m Message) Shared() int {
+	if m.Report == nil || m.Report.Feed == nil {
+		return 0
+	}
+	return m.Report.Feed.Bytes
+}
+
+// Size estimates the bytes that the message holds, for bounding queues.
+func (m Message) Size() int {
+	size := 200
+	if m.Report != nil {
+		size += m.Report.Scouted.size()
+	}
+	switch {
+	case m.Poll != nil && m.Poll.Slots != nil:
+		size += keyspace.Slots / 8
+	case m.Result != nil:
+		size += len(m.Result.Entry.Row)
+	case m.Report != nil && m.Report.Feed != nil:
+		size += m.Report.Feed.Bytes
+	case m.HopReply != nil:
+		size += m.HopReply.size()
+	case m.Uses != nil:
+		size += m.Uses.size()
+	case m.WarmReply != nil:
+		for i := range m.WarmReply.Entries {
+			size += m.WarmReply.Entries[i].Size()
+		}
+	}
+	return size
+}

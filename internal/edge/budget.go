@@ -1,0 +1,157 @@
+package edge
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// pool is memory that all connections share. Each may take only as much as it leaves free, so
+// however many are greedy, some is left for those that ask for little. See journal/node-memory.md.
+type pool struct {
+	limit int64
+	used  atomic.Int64
+	// wanted says that a connection was refused memory while others held much of it.
+	wanted atomic.Bool
+}
+
+// share is one connection's part of a pool.
+type share struct {
+	pool *pool
+	used atomic.Int64
+}
+
+// take adds bytes to the share, unless it would then be larger than what the pool has left.
+// The first free bytes are granted in any case.
+func (s *share) take(bytes, free int) bool {
+	own, all := s.used.Add(int64(bytes)), s.pool.used.Add(int64(bytes))
+	if own <= int64(free) || own <= s.pool.limit-all {
+		return true
+	}
+	if s.give(bytes); all-own > s.pool.limit/4 {
+		s.pool.wanted.Store(true)
+	}
+	return false
+}
+
+func (s *share) give(bytes int) {
+	s.used.Add(-int64(bytes))
+	s.pool.used.Add(-int64(bytes))
+}
+
+func (s *share) set(bytes int) {
+	if s.used.Load() != int64(bytes) { // idle connections leave the pool's cache line alone
+		s.pool.used.Add(int64(bytes) - s.used.Swap(int64(bytes)))
+	}
+}
+
+// replyBytes is the size of the replies that have been made and not sent.
+func (s *connection) replyBytes() int {
+	if len(s.queue.replies) == 0 {
+		return len(s.out.Buf)
+	}
+	return len(s.out.Buf) + s.queue.bytes + len(s.w.Buf)
+}
+
+// makeRoom prepares for so many more bytes of replies, and reports whether it may. Small ones always may.
+func (s *connection) makeRoom(bytes int) bool {
+	buffer := s.w.Buf
+	if s.replyBytes()+bytes <= lightBytes || len(buffer)+bytes <= cap(buffer) {
+		return true
+	}
+	// Left to append, a long reply would leave four times its size in garbage.
+	size := len(buffer) + max(bytes+lightBytes/16, min(len(buffer), origin.MaxRowBytes))
+	if !s.buffers.take(size-cap(buffer), 0) {
+		return false
+	}
+	s.w.Buf = append(make([]byte, 0, size), buffer...)
+	return true
+}
+
+// mustSendFirst reports whether memory is so short that a pipeline should pause, not be refused.
+func (s *connection) mustSendFirst() bool {
+	return s.replyBytes() > lightBytes/2 && s.buffers.used.Load()+2*maxUnsentBytes > s.buffers.pool.limit-s.buffers.pool.used.Load()
+}
+
+// account books what the connection keeps until its next step, with what its link keeps for it.
+func (s *connection) account(linkBytes int) {
+	if unsent := s.output(); len(unsent) > 0 && cap(s.out.Buf) > 2*len(unsent)+lightBytes {
+		// The buffer grew for another connection's replies, or for some that have been sent. To drop
+		// it would make an overloaded node grow a new one for every turn.
+		s.giveBack(slices.Clone(unsent))
+	}
+	held := linkBytes + cap(s.backlog) + cap(s.out.Buf) + int(s.mailbox.bytes.Load())
+	if len(s.queue.replies) > 0 {
+		held += s.queue.bytes + cap(s.w.Buf)
+	}
+	if s.buffers.set(held); held <= lightBytes {
+		s.shrinkBy.clear()
+	} else if !s.shrinkBy.isSet() {
+		s.shrinkBy.set(clock.Now(), hoardTimeout)
+	}
+	if limit := s.buffers.pool.limit; held > 0 && s.server.keptBuffers() > limit {
+		// Input and small replies are never refused, so enough connections can overdraw the pool.
+		s.server.evict(limit-limit/8, func(*connection) bool { return true })
+	}
+}
+
+// evictHoarders makes room for large replies again, if it was refused while others sat on it.
+func (s *Server) evictHoarders(now clock.Instant) {
+	if s.buffers.wanted.Swap(false) {
+		s.evict(s.buffers.limit/4, func(c *connection) bool { return c.shrinkBy.passed(now) })
+	}
+}
+
+// evict closes eligible connections, until the buffers are down to target. Those that have held much
+// for longest go first, since one that is being read from soon holds little again.
+func (s *Server) evict(target int64, eligible func(*connection) bool) {
+	s.evicting.Lock()
+	defer s.evicting.Unlock()
+	if s.keptBuffers() <= target {
+		return
+	}
+	type holder struct {
+		*connection
+		link            link
+		bytes, shrinkBy int64
+	}
+	var holders []holder
+	s.eachLink(func(c *connection, l link) {
+		if bytes := c.buffers.used.Load(); bytes > 0 && c.doomed == 0 && eligible(c) {
+			holders = append(holders, holder{c, l, bytes, cmp.Or(c.shrinkBy.at.Load(), math.MaxInt64)})
+		}
+	})
+	slices.SortFunc(holders, func(a, b holder) int {
+		return cmp.Or(cmp.Compare(a.shrinkBy, b.shrinkBy), cmp.Compare(b.bytes, a.bytes))
+	})
+	for _, h := range holders {
+		if s.keptBuffers() <= target {
+			return
+		}
+		h.doomed = h.bytes
+		s.doomed.Add(h.bytes)
+		s.counters.evicted.Add(1)
+		h.link.abort()
+	}
+}
+
+// keptBuffers leaves out the connections that have been evicted and are yet to close. Their memory
+// is not there to be taken, but nobody else need be evicted for it.
+func (s *Server) keptBuffers() int64 { return s.buffers.used.Load() - s.doomed.Load() }
+
+// freeBuffers follows the server's forgetting the connection, so that no later eviction finds it.
+func (s *connection) freeBuffers() {
+	// The cache keeps the connection's waiters until their deadlines, and with them all that they point to.
+	for _, r := range s.queue.replies {
+		*r = reply{}
+	}
+	s.queue, s.w, s.out.Buf, s.backlog, s.work = replyQueue{}, &s.out, nil, nil, nil
+	s.server.evicting.Lock()
+	defer s.server.evicting.Unlock()
+	s.buffers.set(0)
+	s.server.doomed.Add(-s.doomed)
+}

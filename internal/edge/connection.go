@@ -1,0 +1,332 @@
+package edge
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/edge/meter"
+	"github.com/freshet/freshet/internal/edge/resp"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
+)
+
+// connection is one client's protocol state. It does no I/O. Its link calls
+// step, sends the output, and reads more only while wantsInput. Only the mailbox, the deadlines and
+// the share of the buffers may be used by two goroutines at once.
+type connection struct {
+	server *Server
+	id     int
+	// Until mayRead is set, it may only greet and log in.
+	mayRead bool
+	// now is the time of the current step, and so is after all input arrived.
+	now clock.Instant
+	// work is borrowed from the start of a step until the output has been sent.
+	work *workspace
+	// sharedBatch, if set, already expects the step's keys, among those of other connections.
+	sharedBatch *cache.Batch
+
+	// backlog is input that has not been run: the start of a request or, if paused, whole ones.
+	backlog []byte
+	paused  bool
+	// misses counts the step's reads that had to wait. No request is run while the connection awaitsTurn.
+	misses     int
+	awaitsTurn atomic.Bool
+	// Until losingUntil the client is known to be losing reads. If turns are slow meanwhile, the link sets
+	// shedsExcess: misses past a turn's share are then refused, so that the hits behind them need not wait.
+	losingUntil clock.Instant
+	shedsExcess bool
+	// inputEnded says that the client has shut down its side, and ending that no more requests
+	// will be run. Replies that are owed are still sent.
+	inputEnded, ending bool
+
+	out resp.Writer
+	// sent is how much of out the link has written.
+	sent int
+	// w is where a RESP reply goes: out, or behind the last of the queue.
+	w     *resp.Writer
+	queue replyQueue
+	// waiting counts the waiters that have not been written out, answered or not.
+	waiting int
+	mailbox mailbox
+
+	name         string
+	authFailures int
+	// frames is set once the connection has upgraded to the Go client's protocol.
+	frames *frameState
+
+	// buffers is what the connection holds of the server's pool. It is evicted for holding too much,
+	// or for still holding more than a little at shrinkBy.
+	buffers  share
+	shrinkBy deadline
+	// doomed is what it held when it was evicted. The server's evicting lock guards it.
+	doomed int64
+
+	authBy, sendBy, closeBy deadline
+}
+
+// workspace is the memory that a connection needs only while it is busy. Sharing it keeps idle
+// connections small, and busy ones in the processor's cache.
+type workspace struct {
+	out      []byte
+	args     [][]byte
+	requests []request
+	gets     [prefetchBatch]wire.Get
+	// ends holds the offset in the input at which each get of a batch ends.
+	ends   [prefetchBatch]int
+	keys   [][]byte
+	read   cache.Read
+	answer cache.Answer
+	tally  cache.Tally
+	hits   meter.Batch
+	batch  cache.Batch
+}
+
+var workspaces = sync.Pool{New: func() any {
+	w := new(workspace)
+	w.read.Borrows, w.read.Tally = true, &w.tally
+	return w
+}}
+
+func newConnection(server *Server, now clock.Instant) *connection {
+	s := &connection{server: server, id: int(server.counters.accepted.Add(1)), mayRead: mayRead(server.options.Auth, "")}
+	s.buffers.pool = &server.buffers
+	s.mailbox.server, s.mailbox.buffers, s.mailbox.waits.pool = server, &s.buffers, &server.waits
+	s.out.Version = resp.RESP2
+	s.w = &s.out
+	if !s.mayRead {
+		s.authBy.set(now, authTimeout)
+	}
+	return s
+}
+
+// step collects the answers that have come, and runs the backlog and then input, which may be
+// empty, as far as the limits allow. It keeps no reference to input.
+func (s *connection) step(now clock.Instant, input []byte) {
+	s.now, s.misses = now, 0
+	s.borrow()
+	s.collect()
+	if len(s.backlog) == 0 {
+		s.backlog = append(s.backlog, s.run(input)...)
+	} else {
+		if len(s.backlog)+len(input) > cap(s.backlog) {
+			s.backlog = slices.Grow(s.backlog, max(len(s.backlog), len(input))) // append would leave more garbage
+		}
+		s.backlog = append(s.backlog, input...)
+		if rest := s.run(s.backlog); len(rest) < len(s.backlog)/2 {
+			s.backlog = bytes.Clone(rest) // a long request's buffer is not kept for the next one's start
+		} else {
+			s.backlog = rest
+		}
+	}
+	s.work.tally.Flush()
+	s.server.options.Meter.Flush(&s.work.hits, now)
+	if after := s.server.options.AfterBatch; after != nil {
+		after()
+	}
+	// The cache may have answered before Await returned.
+	s.collect()
+
+	noMoreRequests := s.inputEnded && !s.paused
+	if noMoreRequests || s.server.in(finishing) && (s.frames == nil || s.waiting == 0) {
+		s.ending = true
+	}
+	if s.ending || len(s.backlog) == 0 {
+		s.backlog, s.paused = nil, false
+	}
+}
+
+// run returns the input that it did not use.
+func (s *connection) run(input []byte) []byte {
+	s.paused = s.awaitsTurn.Load()
+	for len(input) > 0 && !s.ending && !s.paused {
+		var used int
+		if s.frames != nil {
+			used = s.runFrames(input)
+		} else if used = s.runPlainGets(input); used == 0 {
+			used = s.runCommands(input)
+		}
+		if used == 0 {
+			break
+		}
+		input = input[used:]
+	}
+	return input
+}
+
+// full reports whether a limit keeps the next request from being run.
+func (s *connection) full() bool {
+	return s.misses >= missesPerTurn && !s.shedsExcess || s.backedUp()
+}
+
+// backedUp reports whether too many replies have yet to be sent.
+func (s *connection) backedUp() bool {
+	if len(s.out.Buf) >= maxUnsentBytes || s.mustSendFirst() {
+		return true
+	}
+	if len(s.queue.replies) == 0 {
+		return false
+	}
+	return s.waiting >= maxWaitingReads || s.queue.bytes+len(s.w.Buf) >= maxHeldBytes
+}
+
+// canResume reports whether a step would run requests that a limit held back.
+func (s *connection) canResume() bool { return s.paused && !s.backedUp() }
+
+func (s *connection) wantsInput() bool { return !s.paused && !s.ending && !s.inputEnded }
+
+// endInput notes the end of the client's stream. A shell pipeline still expects its replies,
+// but a Go client has gone.
+func (s *connection) endInput() {
+	s.inputEnded = true
+	if s.frames != nil {
+		s.ending = true
+	}
+}
+
+// finished reports whether the connection has nothing more to send, now or later.
+func (s *connection) finished() bool {
+	return s.ending && len(s.queue.replies) == 0 && len(s.output()) == 0
+}
+
+// output returns the bytes to send, which are valid until the next call of another method.
+func (s *connection) output() []byte { return s.out.Buf[s.sent:] }
+
+// markSent notes that n more bytes of the output have been written. A link calls it at least once
+// after each step.
+func (s *connection) markSent(n int) {
+	if s.sent += n; s.sent >= len(s.out.Buf) {
+		s.giveBack(nil)
+	}
+}
+
+// giveBack returns the workspace with the output's buffer, and keeps only unsent.
+func (s *connection) giveBack(unsent []byte) {
+	if s.work != nil {
+		if buffers := s.buffers.pool; cap(s.out.Buf) <= 2*maxUnsentBytes || buffers.used.Load() < buffers.limit/4 {
+			s.work.out = s.out.Buf[:0] // nobody is charged for it
+		}
+		workspaces.Put(s.work)
+	}
+	s.work, s.out.Buf, s.sent = nil, unsent, 0
+}
+
+func (s *connection) borrow() {
+	if s.work == nil {
+		s.work = workspaces.Get().(*workspace)
+		s.out.Buf, s.sent, s.work.out = append(s.work.out, s.output()...), 0, nil
+	}
+}
+
+// fail ends a RESP connection with an error as its last reply.
+func (s *connection) fail(text string) {
+	s.borrow()
+	s.w.Error(text)
+	s.ending = true
+}
+
+// release gives up the connection's part in the cache. It may be called more than once.
+func (s *connection) release() {
+	s.mailbox.close()
+}
+
+// close is the link's last call.
+func (s *connection) close() {
+	s.release()
+	s.server.forget(s)
+	s.freeBuffers()
+}
+
+var (
+	keyTooLong   = fmt.Sprintf("the key is longer than %d bytes", keyspace.MaxKeyBytes)
+	tokenTooLong = token.ErrTooLong.Error()
+)
+
+// try answers a read at once if it can. The caller writes the answer out and Returns it before it
+// does anything else. If there is none, the caller passes a waiter to await.
+func (s *connection) try(key, sessionToken []byte, mode cache.Mode) *cache.Answer {
+	switch {
+	case len(key) > keyspace.MaxKeyBytes:
+		return &cache.Answer{Status: cache.Invalid, Reason: keyTooLong}
+	case len(sessionToken) > token.MaxBytes:
+		return &cache.Answer{Status: cache.Invalid, Reason: tokenTooLong}
+	}
+	read := &s.work.read
+	read.Key, read.Token, read.Mode, read.Arrived, read.Ordered = key, sessionToken, mode, s.now, s.frames == nil
+	read.Waiting = s.waiting
+	answer := &s.work.answer
+	if !s.server.options.Cache.Try(read, answer) {
+		return nil
+	}
+	if answer.Status == cache.Found && !s.makeRoom(len(answer.Row)) {
+		answer.Return()
+		*answer = s.server.shed(wire.NoRoomForRow)
+	}
+	if m := s.server.options.Meter; succeeded(answer) {
+		m.Hit(&s.work.hits, key)
+	} else {
+		m.End(m.Begin(key, mode, s.now), answer.Status, answer.Cause)
+	}
+	return answer
+}
+
+// await hands the read that try could not answer to the cache.
+func (s *connection) await(w *waiter, wait time.Duration, lot read.Lot) {
+	s.misses++
+	s.work.read.Asker = read.Asker{Client: read.Client(s.id), Lot: lot}
+	read := &s.work.read
+	w.metered = s.server.options.Meter.Begin(read.Key, read.Mode, s.now)
+	if s.enlist(w, len(read.Key)+len(read.Token)) {
+		s.server.options.Cache.Await(s.now, read, s.now.Add(wait), w)
+	}
+}
+
+// collect moves what has come to the mailbox into the output.
+func (s *connection) collect() {
+	if s.frames != nil {
+		s.announce()
+	}
+	if !s.mailbox.flagged.Load() {
+		return
+	}
+	answered := s.mailbox.take()
+	if s.frames != nil {
+		s.sendFrames(answered)
+	} else {
+		s.sendReplies(answered)
+	}
+}
+
+// overdue reports whether the connection has outlasted a deadline.
+func (s *connection) overdue(now clock.Instant) bool {
+	if s.authBy.passed(now) || s.sendBy.passed(now) {
+		s.server.counters.timedOut.Add(1)
+		return true
+	}
+	return s.closeBy.passed(now)
+}
+
+// deadline is an instant that the server's housekeeping watches. The zero value never passes.
+type deadline struct{ at atomic.Int64 }
+
+func (d *deadline) set(now clock.Instant, after time.Duration) { d.at.Store(int64(now.Add(after))) }
+
+func (d *deadline) clear() {
+	if d.isSet() {
+		d.at.Store(0)
+	}
+}
+
+func (d *deadline) isSet() bool { return d.at.Load() != 0 }
+
+func (d *deadline) passed(now clock.Instant) bool {
+	at := d.at.Load()
+	return at != 0 && clock.Instant(at) < now
+}

@@ -1,0 +1,81 @@
+package edge
+
+import (
+	"fmt"
+
+	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/model/token"
+)
+
+// maxJoinBytes bounds the tokens of one join. It fits the replies of 500 reads at their usual longest.
+const maxJoinBytes = 256 << 10
+
+// fcall serves FCALL_RO. Sessions borrow this command because every stock client already knows how to route it.
+func (s *connection) fcall(args [][]byte) {
+	name, keyCount, rest := string(args[1]), string(args[2]), args[3:]
+	mode := cache.Session
+	if name == "get_strict" || name == "get_many_strict" {
+		mode = cache.Strict
+	}
+	switch name {
+	case "get", "get_strict":
+		if keyCount != "1" || len(rest) < 1 || len(rest) > 2 {
+			s.w.Error("ERR usage: FCALL_RO " + name + " 1 key token; join several tokens with commas, and read several keys with get_many")
+		} else if len(rest) == 1 {
+			s.readOne(rest[0], nil, mode, asRowAndToken)
+		} else {
+			s.readOne(rest[0], rest[1], mode, asRowAndToken)
+		}
+	case "get_many", "get_many_strict":
+		// The keys are plain arguments, since clients refuse to send declared keys of several slots.
+		if keyCount != "0" || len(rest) < 2 {
+			s.w.Error("ERR usage: FCALL_RO " + name + " 0 token key...")
+		} else {
+			s.getMany(rest[1:], rest[0], mode)
+		}
+	case "join":
+		if keyCount != "0" {
+			s.w.Error("ERR usage: FCALL_RO join 0 token...")
+		} else {
+			s.join(rest)
+		}
+	default:
+		s.w.Error("ERR Function not found: Freshet has get, get_strict, get_many, get_many_strict and join")
+	}
+}
+
+func (s *connection) getMany(keys [][]byte, sessionToken []byte, mode cache.Mode) {
+	switch short, err := token.Join(string(sessionToken)); {
+	case err != nil:
+		s.w.Error("ERR " + err.Error())
+	case len(short)*len(keys) > maxRequestBytes: // Each key's read parses the token anew.
+		s.w.Error(fmt.Sprintf("ERR with a token of %d bytes, a command may name at most %d keys", len(short), maxRequestBytes/len(short)))
+	default:
+		s.readMany(keys, []byte(short), mode, asRowsThenToken)
+	}
+}
+
+func (s *connection) join(args [][]byte) {
+	tokens, size := make([]string, len(args)), 0
+	for i, arg := range args {
+		if size += len(arg); size > maxJoinBytes {
+			s.w.Error(fmt.Sprintf("ERR join takes at most %d bytes of tokens; join them in steps", maxJoinBytes))
+			return
+		}
+		tokens[i] = string(arg)
+	}
+	if short, err := token.Join(tokens...); err != nil {
+		s.w.Error("ERR " + err.Error())
+	} else {
+		s.w.Bulk([]byte(short))
+	}
+}
+
+// joinedToken covers the tokens of some answers.
+type joinedToken string
+
+func (t *joinedToken) add(next []byte) {
+	if len(next) > 0 && string(next) != string(*t) {
+		*t = joinedToken(token.Merge(string(*t), string(next)))
+	}
+}

@@ -1,0 +1,143 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/read"
+)
+
+// ID matches replies to a get. The client chooses it, and the node only echoes it.
+type ID uint32
+
+// Get asks for one key.
+type Get struct {
+	ID   ID
+	Mode read.Mode
+	// Wait is how long the node may hold the read, in whole milliseconds on the wire.
+	Wait time.Duration
+	// Key must be shorter than 64 kB.
+	Key   []byte
+	Token []byte
+	// Lot, if set, ends the frame, and the mode's byte has hasLot.
+	Lot read.Lot
+}
+
+const hasLot, lotBytes = 0x40, 2
+
+// Answer is the last reply to a get.
+type Answer struct {
+	ID     ID
+	Status read.Status
+	// Fresh is how long after the get was sent a Found or Absent answer stays within the
+	// staleness bound, in whole milliseconds on the wire. Negative is sent as zero.
+	Fresh time.Duration
+	// Token is the session's next token, and must be shorter than 64 kB.
+	Token []byte
+	// Row is sent with Found, and Reason with any other status.
+	Row    []byte
+	Reason string
+}
+
+const (
+	idBytes = 4
+	// Gets and answers start alike: an id, a byte, milliseconds, and the length of the first of
+	// the two byte strings that follow.
+	fixedBytes = idBytes + 1 + 2 + 2
+)
+
+func appendFixed(dst []byte, kind Kind, id ID, code byte, d time.Duration, first, second int) []byte {
+	dst = appendHeader(dst, kind, fixedBytes+first+second)
+	dst = append(binary.LittleEndian.AppendUint32(dst, uint32(id)), code)
+	dst = binary.LittleEndian.AppendUint16(dst, uint16(min(max(d.Milliseconds(), 0), math.MaxUint16)))
+	return binary.LittleEndian.AppendUint16(dst, uint16(first))
+}
+
+// split cuts out the two byte strings of a get or an answer.
+func split(body []byte) (first, second []byte, ok bool) {
+	if len(body) < fixedBytes {
+		return nil, nil, false
+	}
+	end := fixedBytes + int(binary.LittleEndian.Uint16(body[fixedBytes-2:]))
+	if end > len(body) {
+		return nil, nil, false
+	}
+	return body[fixedBytes:end:end], body[end:], true
+}
+
+func readFixed(body []byte) (ID, byte, time.Duration) {
+	milliseconds := binary.LittleEndian.Uint16(body[idBytes+1:])
+	return ID(binary.LittleEndian.Uint32(body)), body[idBytes], time.Duration(milliseconds) * time.Millisecond
+}
+
+// AppendGet appends a get's frame.
+func AppendGet(dst []byte, get *Get) []byte {
+	if get.Lot == 0 {
+		dst = appendFixed(dst, KindGet, get.ID, byte(get.Mode), get.Wait, len(get.Key), len(get.Token))
+		return append(append(dst, get.Key...), get.Token...)
+	}
+	dst = appendFixed(dst, KindGet, get.ID, byte(get.Mode)|hasLot, get.Wait, len(get.Key), len(get.Token)+lotBytes)
+	return binary.LittleEndian.AppendUint16(append(append(dst, get.Key...), get.Token...), uint16(get.Lot))
+}
+
+// ParseGet reads a get. It leaves the key and token for the cache to judge.
+func ParseGet(body []byte, get *Get) error {
+	key, token, ok := split(body)
+	if !ok || read.Mode(body[idBytes]&^hasLot) > read.Strict {
+		return malformed("get")
+	}
+	id, code, wait := readFixed(body)
+	*get = Get{ID: id, Mode: read.Mode(code &^ hasLot), Wait: wait, Key: key, Token: token}
+	if code&hasLot != 0 {
+		end := len(token) - lotBytes
+		if end < 0 || binary.LittleEndian.Uint16(token[end:]) == 0 {
+			return malformed("get")
+		}
+		get.Token, get.Lot = token[:end], read.Lot(binary.LittleEndian.Uint16(token[end:]))
+	}
+	return nil
+}
+
+// AppendAnswer appends an answer's frame.
+func AppendAnswer(dst []byte, answer *Answer) []byte {
+	row, reason := answer.Row, ""
+	if answer.Status != read.Found {
+		row, reason = nil, answer.Reason
+	}
+	dst = appendFixed(dst, KindAnswer, answer.ID, byte(answer.Status), answer.Fresh, len(answer.Token), len(row)+len(reason))
+	return append(append(append(dst, answer.Token...), row...), reason...)
+}
+
+// NoRoomForRow is the reason of a refusal when the node had the row, but too many reads got theirs
+// at one moment. Asking again is likely to be a hit.
+const NoRoomForRow = "too many rows are waiting to be sent on this connection"
+
+// ParseAnswer reads an answer.
+func ParseAnswer(body []byte, answer *Answer) error {
+	token, rest, ok := split(body)
+	if !ok || read.Status(body[idBytes]) > read.Lost {
+		return malformed("answer")
+	}
+	id, code, fresh := readFixed(body)
+	*answer = Answer{ID: id, Status: read.Status(code), Fresh: fresh, Token: token}
+	if answer.Status == read.Found {
+		answer.Row = rest
+	} else {
+		answer.Reason = string(rest)
+	}
+	return nil
+}
+
+// AppendPending appends the frame that says that a get has to wait.
+func AppendPending(dst []byte, id ID) []byte {
+	return binary.LittleEndian.AppendUint32(appendHeader(dst, KindPending, idBytes), uint32(id))
+}
+
+// ParsePending reads the id of the get that has to wait.
+func ParsePending(body []byte) (ID, error) {
+	if len(body) != idBytes {
+		return 0, malformed("pending")
+	}
+	return ID(binary.LittleEndian.Uint32(body)), nil
+}

@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/scan"
+)
+
+// maxNodes bounds the work that one frame can ask of a client.
+const maxNodes = 4096
+
+// Topology is a node's view of the cluster.
+type Topology struct {
+	// Self is the node that sent it.
+	Self placement.NodeID
+	// Nodes have only what a client needs to route: ID, Addr and State.
+	Nodes []placement.Node
+	// Copies is as in placement.Map. An older node sends none, which leaves it zero.
+	Copies int
+}
+
+// AppendTopology appends a topology's frame. In it a number is a varint, and text is a length and bytes.
+func AppendTopology(dst []byte, topology Topology) []byte {
+	var body []byte
+	number := func(n int) { body = binary.AppendUvarint(body, uint64(n)) }
+	text := func(s string) { body = append(binary.AppendUvarint(body, uint64(len(s))), s...) }
+	text(string(topology.Self))
+	number(len(topology.Nodes))
+	for _, node := range topology.Nodes {
+		text(string(node.ID))
+		text(node.Addr)
+		number(int(node.State))
+	}
+	number(topology.Copies)
+	return append(appendHeader(dst, KindTopology, len(body)), body...)
+}
+
+// ParseTopology reads a topology, which shares no memory with the body.
+func ParseTopology(body []byte) (Topology, error) {
+	f := scan.Cursor{Rest: body}
+	text := func() string { return string(f.Take(int(f.Varint(math.MaxInt32)))) }
+	topology := Topology{Self: placement.NodeID(text())}
+	for count := f.Varint(maxNodes); count > 0 && !f.Short; count-- {
+		topology.Nodes = append(topology.Nodes, placement.Node{
+			ID:    placement.NodeID(text()),
+			Addr:  text(),
+			State: placement.State(f.Varint(uint64(placement.Leaving))),
+		})
+	}
+	if len(f.Rest) > 0 {
+		topology.Copies = int(f.Varint(placement.All))
+	}
+	if f.Short {
+		return topology, malformed("topology")
+	}
+	return topology, nil
+}

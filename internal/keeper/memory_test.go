@@ -1,0 +1,96 @@
+package keeper
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// sharing returns keepers of one node, each with a stream.
+func sharing(count int) (keepers []*script) {
+	memory := new(Memory)
+	for range count {
+		s := newScript(config.AcksPrimary, "a", "b")
+		s.Keeper = New(s.now, Config{Spec: s.config.Spec, Nodes: 1, Memory: memory}, 1, s)
+		s.pass(time.Second)
+		keepers = append(keepers, s)
+	}
+	return keepers
+}
+
+// write streams one commit, and lets 10 ms pass.
+func (s *script) write(rows int, row []byte) {
+	commit := origin.Commit{End: s.samples[0].Held + 1, Catalog: s.Catalog(), Changes: make([]origin.Change, rows)}
+	for i := range commit.Changes {
+		commit.Changes[i] = origin.Change{Key: "trips:" + strconv.Itoa(i), Row: row}
+	}
+	for i := range s.samples {
+		s.samples[i].Held, s.samples[i].Replayed = commit.End, commit.End
+	}
+	s.StreamProgress(s.now, s.streamID, []origin.Commit{commit}, commit.End)
+	s.pass(10 * time.Millisecond)
+}
+
+func heldBy(keepers []*script) (bytes int) {
+	for _, s := range keepers {
+		for _, r := range s.log.records {
+			for _, change := range r.Changes {
+				bytes += 64 + len(change.Key) + len(change.Row)
+			}
+		}
+	}
+	return bytes
+}
+
+func TestTheLogsOfANodeShedRowsBeforeTheyForgetKeys(t *testing.T) {
+	keepers, row := sharing(16), make([]byte, 8<<10)
+	for range 1500 {
+		for _, s := range keepers {
+			s.write(4, row)
+		}
+	}
+	if held := heldBy(keepers); held > logBytes+1<<20 || held < logBytes/2 {
+		t.Errorf("the logs hold %d MB", held>>20)
+	}
+	for _, s := range keepers {
+		oldest, newest := s.log.records[0].Changes[0], s.log.records[len(s.log.records)-1].Changes[0]
+		if s.log.base != 100 || oldest.Op != origin.Invalidate || newest.Op != origin.Put {
+			t.Errorf("a log starts at %s with op %d, and ends with op %d", s.log.base, oldest.Op, newest.Op)
+		}
+	}
+}
+
+func TestAFloodOfKeysLeavesRoomForRowsAndForOtherShards(t *testing.T) {
+	keepers, row := sharing(4), make([]byte, 100)
+	flooded, quiet := keepers[0], keepers[1]
+	for range 500 {
+		flooded.write(2000, row)
+		quiet.write(1, row)
+	}
+	if held := heldBy(keepers); held > logBytes+1<<20 {
+		t.Errorf("the logs hold %d MB", held>>20)
+	}
+	if last := flooded.log.records[len(flooded.log.records)-10]; last.Changes[0].Op != origin.Put {
+		t.Error("the flooded shard's rows are shed before nodes can take them")
+	}
+	if quiet.log.base != 100 || quiet.log.records[0].Changes[0].Op != origin.Put {
+		t.Error("the quiet shard has paid for the flood")
+	}
+}
+
+func TestCommitsThatNoProbeValidatesEndTheStreamAtTheLimit(t *testing.T) {
+	keepers := sharing(1)
+	s := keepers[0]
+	s.silent[s.source] = true
+	for range 12 {
+		if s.write(100_000, nil); heldBy(keepers) > mostLogBytes {
+			t.Fatalf("the log holds %d MB", heldBy(keepers)>>20)
+		}
+	}
+	if s.stream.err == nil {
+		t.Error("the stream goes on")
+	}
+}

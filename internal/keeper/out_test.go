@@ -1,0 +1,37 @@
+package keeper
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/config"
+)
+
+func (s *script) markOut(member int, out bool) {
+	cfg := s.config
+	cfg.Spec.Members = slices.Clone(cfg.Spec.Members)
+	cfg.Spec.Members[member].Out = out
+	s.Reconfigure(s.now, cfg)
+}
+
+func (s *script) proving() bool { return s.now.Sub(s.ledger.Newest().At) <= 2*probeInterval }
+
+func TestAPromotionAfterTheMarkStopsProofsUntilThatMemberIsGone(t *testing.T) {
+	s := newScript(config.AcksPrimary, "a", "b", "c")
+	s.markOut(2, true)
+	if s.pass(time.Second); !s.proving() {
+		t.Fatal(s.ledger.Problem())
+	}
+	s.promote(2)
+	if s.pass(time.Second); s.proving() {
+		t.Fatal("the old primary still proves freshness")
+	}
+	s.silent[2] = true
+	if s.pass(5 * time.Second); s.proving() {
+		t.Fatal("a moment's silence undoes the promotion")
+	}
+	if s.pass(6 * time.Second); !s.proving() {
+		t.Fatal(s.ledger.Problem())
+	}
+}

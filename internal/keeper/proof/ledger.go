@@ -1,0 +1,320 @@
+package proof
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Member is the last that was heard from one server.
+type Member struct {
+	origin.Sample
+	// Sent is when the probe left, and zero before the first answer.
+	Sent     clock.Instant
+	Received clock.Instant
+	// firstHeard is when the server first answered since it started.
+	firstHeard      clock.Instant
+	seenWithPrimary bool
+
+	// A restart can lose what a replica had acknowledged. It counts again once it holds
+	// target, a primary's position sampled after suspectSince.
+	suspectSince clock.Instant
+	target       wal.LSN
+	caughtUp     bool
+
+	// A connection that was made at dialed reached the primary that booted at reached.
+	dialed  clock.Instant
+	reached origin.ServerTime
+	// addressAt is when a new connection last gave no sign that the address has left this server.
+	addressAt clock.Instant
+
+	stray      stray
+	usurpation usurpation
+	candidacy  candidacy
+}
+
+// Ledger keeps one shard's samples, history and proofs.
+type Ledger struct {
+	shard   config.Shard
+	members []Member
+	history wal.History
+	// historyAt is when the history was adopted.
+	historyAt   clock.Instant
+	incarnation protocol.Incarnation
+	restart     restart
+	proofs      proofs
+
+	// syncStandbys and weakCommits are the primary's settings when it was last seen.
+	syncStandbys []string
+	weakCommits  bool
+	// hadQuorum is Quorum at the last sample.
+	hadQuorum bool
+	// announced is a member that is said to be the new primary and has not answered since, or -1.
+	announced   int
+	announcedAt clock.Instant
+	// leadership is the last reading of Patroni's key, which began at leadershipAt.
+	leadership   origin.Leadership
+	leadershipAt clock.Instant
+	// markedAt is when a member was last marked out. It may have been the primary until then, so what
+	// the others said earlier is no longer all that there is to know.
+	markedAt clock.Instant
+	problem  string
+}
+
+// NewLedger starts with no knowledge of the shard.
+func NewLedger(shard config.Shard) *Ledger {
+	return &Ledger{shard: shard, members: make([]Member, len(shard.Members)), announced: -1,
+		problem: "no member has answered yet"}
+}
+
+// Reconfigure takes a new declaration for the same list of members.
+func (l *Ledger) Reconfigure(now clock.Instant, shard config.Shard) {
+	for i, member := range shard.Members {
+		if member.Out && !l.shard.Members[i].Out {
+			l.markedAt = now
+		}
+	}
+	if shard.Patroni != l.shard.Patroni {
+		l.leadership = origin.Leadership{}
+	}
+	l.shard = shard
+}
+
+// History is the newest that any member has shown.
+func (l *Ledger) History() wal.History { return l.history }
+
+// Member returns what is known of a member, until the next Observe.
+func (l *Ledger) Member(i int) *Member { return &l.members[i] }
+
+// Within returns the newest proof that a stream or member at this position has reached.
+func (l *Ledger) Within(reached wal.LSN) Proof { return l.proofs.within(reached) }
+
+// Newest returns the newest proof, reached or not.
+func (l *Ledger) Newest() Proof { return l.proofs.within(wal.Never) }
+
+// Problem says why the last sample gave no proof.
+func (l *Ledger) Problem() string { return l.problem }
+
+// Announce retires every other primary until the named member has answered a new probe.
+func (l *Ledger) Announce(now clock.Instant, name string) {
+	l.announced = slices.IndexFunc(l.shard.Members, func(m config.Member) bool { return m.Name == name && !m.Out })
+	l.announcedAt = now
+}
+
+// Observe records the answer to a probe, and any proof that it completes. It reports whether
+// the shard starts over, because positions seen so far may now stand for other records.
+func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Sample) (startOver bool) {
+	m := &l.members[i]
+	if m.Sent == 0 || m.Started != sample.Started {
+		m.suspect(received)
+		m.firstHeard, m.seenWithPrimary, m.addressAt = received, false, sent
+		m.stray.replayed, m.stray.restarted = 0, true
+	}
+	m.Sample, m.Sent, m.Received, m.usurpation = sample, sent, received, usurpation{}
+	m.account()
+	if i == l.announced && sent >= l.announcedAt {
+		l.announced = -1
+	}
+	l.learnHistory(received, sample.History)
+	startOver = l.abandonHistory(received)
+	if l.IsPrimary(i) {
+		if m.History.Equal(l.history) && l.learnIncarnation(i) {
+			startOver = true
+			l.forgetPositions()
+		}
+		l.learnFromPrimary(m)
+	}
+	quorum := l.Quorum()
+	if quorum && !l.hadQuorum {
+		// The settings, the declaration or a mark changed. What was acknowledged or served until
+		// now may be on the primary alone.
+		for i := range l.members {
+			l.members[i].suspect(received)
+		}
+	}
+	l.hadQuorum = quorum
+	for i := range l.members {
+		if m := &l.members[i]; m.target != 0 && m.Held >= m.target && l.OnHistory(i) {
+			m.caughtUp = true
+		}
+	}
+
+	l.prove(received)
+	return startOver
+}
+
+func (l *Ledger) prove(now clock.Instant) {
+	var proof Proof
+	if l.Quorum() {
+		proof, l.problem = l.proveByQuorum()
+	} else {
+		proof, l.problem = l.proveByAll()
+	}
+	if l.problem = cmp.Or(l.usurper(now), l.strangeLeader(), l.problem); l.problem == "" {
+		l.proofs = l.proofs.with(proof)
+	}
+}
+
+func (m *Member) suspect(now clock.Instant) { m.suspectSince, m.target, m.caughtUp = now, 0, false }
+
+func (l *Ledger) learnHistory(now clock.Instant, seen wal.History) {
+	if seen.System == l.history.System {
+		if seen.Timeline <= l.history.Timeline {
+			return
+		}
+	} else if voters := l.count(l.shard.Votes); 2*l.count(func(i int) bool { return l.shard.Votes(i) && l.members[i].History.System == seen.System }) <= voters {
+		return
+	} else {
+		// Members that answered before there was a majority may have shown a later timeline.
+		for i := range l.members {
+			if h := l.members[i].History; h.System == seen.System && h.Timeline > seen.Timeline && !l.shard.Members[i].Out {
+				seen = h
+			}
+		}
+	}
+	l.setHistory(now, seen)
+}
+
+func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
+	l.history, l.historyAt, l.incarnation = history, now, protocol.Incarnation{}
+	for i := range l.members {
+		l.members[i].stray = stray{}
+	}
+	l.forgetPositions()
+}
+
+// forgetPositions drops proofs and targets, whose numbers may now mean other records.
+func (l *Ledger) forgetPositions() {
+	l.proofs = nil
+	for i := range l.members {
+		l.members[i].target = 0
+	}
+}
+
+func (l *Ledger) learnFromPrimary(primary *Member) {
+	l.syncStandbys, l.weakCommits = primary.SyncStandbys, primary.WeakCommits
+	for i := range l.members {
+		m := &l.members[i]
+		m.seenWithPrimary = m.seenWithPrimary || m == primary || m.Sent != 0 && primary.Sent >= m.firstHeard
+		if m.target == 0 && m.Sent != 0 && primary.Sent >= m.suspectSince {
+			m.target = primary.Held
+		}
+	}
+}
+
+// Quorum reports whether two members are declared to hold every acknowledged write, and the
+// primary's settings allow only members in service to be the second.
+func (l *Ledger) Quorum() bool {
+	if l.shard.Acks != config.AcksQuorum || l.Solo() || l.weakCommits {
+		return false
+	}
+	stranger := func(name string) bool { return !l.shard.InService(name) }
+	return len(l.syncStandbys) > 0 && !slices.ContainsFunc(l.syncStandbys, stranger) || flaw.On(flaw.SyncNames)
+}
+
+// Downgraded reports whether a quorum is declared but cannot be relied on.
+func (l *Ledger) Downgraded() bool { return l.shard.Acks == config.AcksQuorum && !l.Quorum() }
+
+// Solo reports whether only one member is in service.
+func (l *Ledger) Solo() bool { return l.inService() == 1 }
+
+func (l *Ledger) inService() int { return l.count(func(int) bool { return true }) }
+
+// count counts the members in service that match.
+func (l *Ledger) count(match func(i int) bool) (n int) {
+	for i := range l.members {
+		if !l.shard.Members[i].Out && match(i) {
+			n++
+		}
+	}
+	return n
+}
+
+// OnHistory reports whether all that a member in service has replayed is part of the newest
+// history, so that its positions compare as plain numbers.
+func (l *Ledger) OnHistory(i int) bool {
+	m := &l.members[i]
+	if m.Sent == 0 || l.shard.Members[i].Out || m.History.System != l.history.System {
+		return false
+	}
+	if m.Primary {
+		return m.History.Equal(l.history) && (l.announced < 0 || l.announced == i) || flaw.On(flaw.Zombie)
+	}
+	return m.Replayed <= l.history.Shared(m.History) && !m.stray.astray
+}
+
+// IsPrimary reports whether the member is a primary of the newest history.
+func (l *Ledger) IsPrimary(i int) bool { return l.members[i].Primary && l.OnHistory(i) }
+
+// IsReplica reports whether the member is a replica on the newest history.
+func (l *Ledger) IsReplica(i int) bool { return !l.members[i].Primary && l.OnHistory(i) }
+
+// Primary returns the primary that answered last, or -1.
+func (l *Ledger) Primary() int {
+	primary := -1
+	for i := range l.members {
+		if l.IsPrimary(i) && (primary < 0 || l.members[i].Sent > l.members[primary].Sent) {
+			primary = i
+		}
+	}
+	return primary
+}
+
+// Replayed returns how far some replica has replayed.
+func (l *Ledger) Replayed() (lsn wal.LSN) {
+	for i := range l.members {
+		if l.IsReplica(i) {
+			lsn = max(lsn, l.members[i].Replayed)
+		}
+	}
+	return lsn
+}
+
+// Replicated returns how far commits no longer depend on a replica's acknowledgement: as far as
+// one has replayed, or as far as the primary has flushed if it waits for none.
+func (l *Ledger) Replicated() (lsn wal.LSN) {
+	for i := range l.members {
+		if m := &l.members[i]; l.IsReplica(i) || l.IsPrimary(i) && len(m.SyncStandbys) == 0 {
+			lsn = max(lsn, m.Replayed)
+		}
+	}
+	return lsn
+}
+
+// Received is like Replicated, but counts what a replica has on disk and has yet to replay.
+func (l *Ledger) Received() wal.LSN {
+	lsn := l.Replicated()
+	for i := range l.members {
+		if m := &l.members[i]; l.IsReplica(i) {
+			lsn = max(lsn, min(m.Held, l.history.Shared(m.History)))
+		}
+	}
+	return lsn
+}
+
+// Durable returns a position that no promotion can lose and that every later proof covers.
+func (l *Ledger) Durable() wal.LSN {
+	if l.Quorum() {
+		return l.Replicated()
+	}
+	lsn := wal.Never
+	for i := range l.members {
+		if m, listed := &l.members[i], l.shard.Members[i]; !listed.Out && (!listed.NeverPrimary || m.Primary) {
+			lsn = min(lsn, m.Replayed, l.history.Shared(m.History))
+		}
+	}
+	if lsn == wal.Never {
+		return 0
+	}
+	// Commits that wait for a replica are not acknowledged. Once marks are withdrawn, a quorum's proof may leave them out.
+	if len(l.members) > 1 {
+		lsn = min(lsn, l.Replicated())
+	}
+	return lsn
+}

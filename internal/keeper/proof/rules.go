@@ -1,0 +1,92 @@
+package proof
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// proveByQuorum uses all members but one. Two hold each acknowledged write, so one of those
+// asked does, and the highest of their positions covers it. No primary needs to be alive.
+func (l *Ledger) proveByQuorum() (Proof, string) {
+	witnesses := make([]*Member, 0, 8)
+	for i := range l.members {
+		if l.Witness(i) {
+			witnesses = append(witnesses, &l.members[i])
+		}
+	}
+	needed := l.inService() - 1
+	if len(witnesses) < needed {
+		return Proof{}, fmt.Sprintf("only %d of the %d members needed are on the newest timeline and caught up", len(witnesses), needed)
+	}
+	slices.SortFunc(witnesses, func(a, b *Member) int {
+		return cmp.Or(cmp.Compare(b.Sent, a.Sent), cmp.Compare(a.Held, b.Held))
+	})
+	proof := Proof{At: witnesses[needed-1].Sent}
+	for _, m := range witnesses[:needed] {
+		proof.Through = max(proof.Through, m.Held)
+	}
+	return proof, ""
+}
+
+// Witness reports whether a member's position counts towards a quorum.
+func (l *Ledger) Witness(i int) bool {
+	m := &l.members[i]
+	if !l.OnHistory(i) || l.twin(i) >= 0 {
+		return false
+	}
+	// What a replica has received beyond the fork may be of either timeline.
+	return m.Primary || (m.caughtUp || flaw.On(flaw.CatchUp)) && m.Held <= l.history.Shared(m.History)
+}
+
+// proveByAll uses the primary's position. A deposed primary answers too, so every other member
+// must show that it has not been promoted, or be excused from that.
+func (l *Ledger) proveByAll() (Proof, string) {
+	var (
+		through   wal.LSN
+		primaries int
+	)
+	for i, member := range l.shard.Members {
+		switch m := &l.members[i]; {
+		case member.Out:
+		case l.unpromotedAt(i) == 0:
+			return Proof{}, fmt.Sprintf("member %s has not answered", member.Name)
+		case m.Sent == 0:
+		case m.History.System != l.history.System:
+			return Proof{}, fmt.Sprintf("member %s belongs to another database system", member.Name)
+		case l.twin(i) >= 0:
+			return Proof{}, fmt.Sprintf("members %s and %s are the same server", member.Name, l.shard.Members[l.twin(i)].Name)
+		case m.History.Timeline == l.history.Timeline && !m.History.Equal(l.history):
+			return Proof{}, fmt.Sprintf("member %s has a different timeline %d", member.Name, m.History.Timeline)
+		case l.IsPrimary(i):
+			primaries++
+			through = m.Held
+		}
+	}
+	if primaries != 1 {
+		return Proof{}, fmt.Sprintf("timeline %d has %d primaries", l.history.Timeline, primaries)
+	}
+	at := l.heardAllAt()
+	if at == 0 {
+		return Proof{}, "not every member has answered since one was marked out"
+	}
+	if len(l.members) == 1 {
+		// Its address may have moved since the last dial. Nodes allow for this much of that.
+		at = min(at, l.members[0].addressAt.Add(protocol.Usable-protocol.UsableAlone))
+	}
+	return Proof{At: at, Through: through}, ""
+}
+
+// twin returns an earlier member that is the same running server as member i, or -1.
+func (l *Ledger) twin(i int) int {
+	for j := range i {
+		if m := &l.members[j]; m.Sent != 0 && m.Started == l.members[i].Started && !l.shard.Members[j].Out {
+			return j
+		}
+	}
+	return -1
+}

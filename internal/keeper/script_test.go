@@ -1,0 +1,107 @@
+package keeper
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// script runs a keeper against members whose answers a test sets, and one node that follows it.
+// The node's clock is the keeper's.
+type script struct {
+	Effects
+	*Keeper
+	now clock.Instant
+
+	// samples are the members' answers. A silent member keeps its probe waiting.
+	samples        []origin.Sample
+	silent, probed []bool
+	// dials has when the last dial of each member left, until that is answered.
+	dials map[int]clock.Instant
+	// source is the member being streamed, or -1.
+	source    int
+	streamID  StreamID
+	started   bool
+	confirmed wal.LSN
+	// horizon is the newest that the node has been fed.
+	horizon clock.Instant
+	// restart is what came with the first feed.
+	restart origin.Restart
+}
+
+// newScript starts with the first member as primary, and all of them at position 100.
+func newScript(acks config.Acks, names ...string) *script {
+	s := &script{now: clock.Instant(time.Hour), source: -1, dials: map[int]clock.Instant{}, silent: make([]bool, len(names)), probed: make([]bool, len(names))}
+	spec := config.Shard{Acks: acks, OriginLimit: 100}
+	for i, name := range names {
+		spec.Members = append(spec.Members, config.Member{Name: name})
+		s.samples = append(s.samples, origin.Sample{
+			History: wal.History{System: 7, Timeline: 1}, Primary: i == 0, Started: origin.ServerTime(1 + i), Booted: origin.ServerTime(1 + i),
+			Held: 100, Replayed: 100, Catalog: &origin.Catalog{}, Ownership: &origin.Ownership{},
+		})
+		if acks == config.AcksQuorum {
+			s.samples[i].SyncStandbys = names
+		}
+	}
+	s.Keeper = New(s.now, Config{Spec: spec, Nodes: 1}, 1, s)
+	return s
+}
+
+func (s *script) Probe(member int, q origin.Question) {
+	s.probed[member], s.samples[member].NoDDL = true, q.DDL
+}
+func (s *script) OpenStream(id StreamID, member int) {
+	s.streamID, s.source, s.started = id, member, false
+}
+func (s *script) CloseStream(StreamID)                  { s.source = -1 }
+func (s *script) Confirm(_ StreamID, lsn wal.LSN)       { s.confirmed = lsn }
+func (s *script) Redial(member int, sent clock.Instant) { s.dials[member] = sent }
+func (s *script) ForceRecord(int)                       {}
+
+func (s *script) Send(_ placement.NodeID, message protocol.Message) {
+	if report := message.Report; report != nil && report.Feed != nil {
+		if s.horizon == 0 {
+			s.restart = report.Restart
+		}
+		s.horizon = max(s.horizon, report.Feed.Horizon)
+	}
+}
+
+// pass lets time go by. The stream keeps up with its source, and brings no rows.
+func (s *script) pass(d time.Duration) {
+	for end := s.now.Add(d); s.now < end; s.now = s.now.Add(10 * time.Millisecond) {
+		for i, probed := range s.probed {
+			if probed && !s.silent[i] {
+				s.probed[i] = false
+				s.Probed(s.now, i, s.samples[i])
+			}
+			if sent, ok := s.dials[i]; ok && !s.silent[i] {
+				delete(s.dials, i)
+				s.Redialed(s.now, i, sent, s.samples[i].Booted, nil)
+			}
+		}
+		if s.source >= 0 && !s.started {
+			s.started = true
+			s.StreamStarted(s.now, s.streamID, origin.StreamStart{After: s.samples[s.source].Replayed, From: s.samples[s.source].Replayed - 1})
+		} else if s.source >= 0 {
+			s.StreamProgress(s.now, s.streamID, nil, s.samples[s.source].Replayed)
+		}
+		poll := &protocol.Poll{Sent: s.now, Slots: new(keyspace.SlotSet), Follow: 1, Applied: s.log.checked}
+		s.Receive(s.now, "node", protocol.Message{Poll: poll})
+		s.Step(s.now)
+	}
+}
+
+// promote makes a member the primary of the next timeline.
+func (s *script) promote(member int) {
+	m := &s.samples[member]
+	fork := wal.Position{Timeline: m.History.Timeline, LSN: m.Replayed}
+	m.Primary, m.Resumed = true, m.Replayed
+	m.History = wal.History{System: m.History.System, Timeline: fork.Timeline + 1, Forks: append(m.History.Forks, fork)}
+}

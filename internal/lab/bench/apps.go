@@ -1,0 +1,160 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/bench/traffic"
+	"github.com/freshet/freshet/internal/lab/workload"
+	"github.com/freshet/freshet/internal/model/token"
+)
+
+// apps is a traffic.Target of several Go clients. Each call goes to any of them, as behind a balancer.
+type apps []*freshet.Client
+
+// connect gives the applications the local sockets in turn, if there are any.
+func connect(ctx context.Context, d Driving, w *workload.Workload, o freshet.Options, sockets []string) (all apps, err error) {
+	o.Timeout, o.Linger = w.Timeout(), d.Linger
+	o.HedgeAfter = workload.Seconds(w.HedgeAfterMS / 1000).Duration()
+	for i := range max(1, d.Apps) {
+		if len(sockets) > 0 {
+			o.Local = sockets[i%len(sockets)]
+		}
+		c, err := freshet.Connect(ctx, o)
+		if err != nil {
+			all.Close()
+			return nil, err
+		}
+		all = append(all, c)
+	}
+	return all, nil
+}
+
+func (a apps) Close() {
+	for _, c := range a {
+		c.Close()
+	}
+}
+
+// localReads counts the keys that a target has answered from shared memory.
+func localReads(target traffic.Target) (keys int64) {
+	all, _ := target.(apps)
+	for _, c := range all {
+		keys += int64(c.Stats().Local)
+	}
+	return keys
+}
+
+func (a apps) pick() *freshet.Client { return a[rand.IntN(len(a))] }
+
+func (a apps) Get(ctx context.Context, key string) (freshet.Row, error) {
+	return a.pick().Get(ctx, key)
+}
+
+func (a apps) GetStrict(ctx context.Context, key string) (freshet.Row, error) {
+	return a.pick().GetStrict(ctx, key)
+}
+
+func (a apps) GetMany(ctx context.Context, keys []string) []freshet.Result {
+	return a.pick().GetMany(ctx, keys)
+}
+
+func (a apps) GetAsync(ctx context.Context, key string, done freshet.Callback) {
+	a.pick().GetAsync(ctx, key, done)
+}
+
+func (a apps) GetManyAsync(ctx context.Context, keys []string, each freshet.ManyCallback) {
+	a.pick().GetManyAsync(ctx, keys, each)
+}
+
+func (a apps) NewSession() traffic.Session {
+	if len(a) == 1 {
+		return a[0].NewSession()
+	}
+	return &traveller{apps: a}
+}
+
+// Save implements traffic.Portable.
+func (a apps) Save(session traffic.Session) string {
+	return session.(interface{ Token() string }).Token()
+}
+
+// Resume implements traffic.Portable.
+func (a apps) Resume(saved string) (traffic.Reader, error) { return a.pick().ResumeSession(saved) }
+
+// traveller is a session whose calls go to any application. It holds only the tokens that they
+// return, as the caller of a service does.
+type traveller struct {
+	apps   apps
+	tokens token.Session
+}
+
+func (t *traveller) Token() string { return t.tokens.Text() }
+
+// visit is the session as one application has resumed it.
+type visit struct {
+	*freshet.Session
+	from *traveller
+	sent token.Sent
+}
+
+func (t *traveller) visit() visit {
+	sent := t.tokens.Begin()
+	session, err := t.apps.pick().ResumeSession(sent.Text)
+	if err != nil {
+		panic("a session's own token is refused: " + err.Error())
+	}
+	return visit{session, t, sent}
+}
+
+// reply gives the token back. It must come before the caller learns the outcome.
+func (v visit) reply() { v.from.tokens.Advance(v.sent, []byte(v.Token())) }
+
+// Stay implements traffic.Traveller.
+func (t *traveller) Stay() (traffic.Reader, func()) {
+	v := t.visit()
+	return v, v.reply
+}
+
+func (t *traveller) Get(ctx context.Context, key string) (freshet.Row, error) {
+	v := t.visit()
+	defer v.reply()
+	return v.Get(ctx, key)
+}
+
+func (t *traveller) GetStrict(ctx context.Context, key string) (freshet.Row, error) {
+	v := t.visit()
+	defer v.reply()
+	return v.GetStrict(ctx, key)
+}
+
+func (t *traveller) GetMany(ctx context.Context, keys []string) []freshet.Result {
+	v := t.visit()
+	defer v.reply()
+	return v.GetMany(ctx, keys)
+}
+
+func (t *traveller) GetAsync(ctx context.Context, key string, done freshet.Callback) {
+	v := t.visit()
+	v.GetAsync(ctx, key, func(row freshet.Row, err error) {
+		v.reply()
+		done(row, err)
+	})
+}
+
+func (t *traveller) GetManyAsync(ctx context.Context, keys []string, each freshet.ManyCallback) {
+	v := t.visit()
+	v.GetManyAsync(ctx, keys, func(i int, row freshet.Row, err error) {
+		v.reply()
+		each(i, row, err)
+	})
+}
+
+func (t *traveller) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
+	v := t.visit()
+	defer v.reply()
+	return v.Commit(ctx, tx, keys...)
+}

@@ -1,0 +1,182 @@
+package bench_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/freshet/freshet/internal/lab/bench"
+	"github.com/freshet/freshet/internal/lab/bench/check"
+	"github.com/freshet/freshet/internal/lab/bench/fleet"
+	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/sandbox/bintest"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
+)
+
+// binary is freshet, built so that FRESHET_FLAW can switch off one of a node's rules.
+var binary = bintest.Binary{Tags: "freshet_flaws"}
+
+func TestMain(m *testing.M) {
+	defer binary.Remove()
+	os.Setenv(fleet.SecretVar, "only for these tests")
+	m.Run()
+}
+
+const sessionShares = "token_share: 0.5, repeat_share: 0.1, after_write_share: 0.02"
+
+// small is a workload in which few sessions meet often on few rows.
+func small(rest string) string {
+	return `{name: small, seed: 5, warmup_s: 1, min_shards: 1, min_nodes: 1, cache_mb: 16,
+sessions: {count: 4, ` + sessionShares + "}, " + rest + "}"
+}
+
+const ordinary = `origin_limit: 1000,
+data: {active: 200, cold: 2000, absent: 50, row_bytes: [{share: 0.9, min: 50, max: 500}, {share: 0.1, min: 3000, max: 4000}]},
+reads: {rate: 1000, zipf: 0.9, cold_share: 0.05, absent_share: 0.05, multi_share: 0.2, multi_size: [2, 8], strict_share: 0.02},
+writes: {rate: 100, zipf: 0.7, insert_share: 0.1, delete_share: 0.1, body_share: 0.3}, `
+
+func run(t *testing.T, l bench.Local) *report.Result {
+	t.Helper()
+	l.Scale, l.Nodes, l.Binary, l.Dir = 1, 2, binary.Path(t), t.TempDir()
+	l.Shards = max(1, l.Shards)
+	result, err := l.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestEachMissingRuleShowsAsItsViolation(t *testing.T) {
+	const lag = ordinary + "duration_s: 4, faults: [{at_s: 0, do: stream_delay, shards: [0], delay_s: 4, for_s: 4}]"
+	for _, c := range []struct {
+		flaw, workload string
+		want           check.Promise
+	}{
+		// Reads in sessions would refresh most stale rows before the bound was reached.
+		{"horizon", strings.Replace(small(lag), sessionShares, "token_share: 0", 1), check.BoundedStaleness},
+		{"token", small(lag), check.ReadYourWrites},
+		{"limit", small(strings.Replace(ordinary, "origin_limit: 1000", "origin_limit: 20", 1) + "duration_s: 2"), check.OriginLimit},
+		// Each write leaves a large body unchanged, so the stream cannot carry the row, and the
+		// next write races with its refill.
+		{"fence", small(`origin_limit: 4000, duration_s: 5,
+			data: {active: 2, cold: 0, absent: 0, row_bytes: [{share: 1, min: 20000, max: 20000}]},
+			reads: {rate: 2000, zipf: 0}, writes: {rate: 150, zipf: 0, body_share: 0}`), check.ReadYourWrites},
+	} {
+		t.Run(c.flaw, func(t *testing.T) {
+			t.Setenv("FRESHET_FLAW", c.flaw)
+			if result := run(t, bench.Local{Workload: c.workload}); result.Pass || result.Findings.Counts[c.want] == 0 {
+				t.Errorf("want a violation of %s:\n%s", c.want, result)
+			}
+		})
+	}
+}
+
+// Whole runs take turns: a run passes only if its generator keeps time, and two cores cannot carry several.
+func TestWritesAreFollowedThroughFailoverBulkAndMove(t *testing.T) {
+	result := run(t, bench.Local{Shards: 2, Driving: bench.Driving{Blocking: true}, Workload: small(ordinary + `duration_s: 7, faults: [
+		{at_s: 0, do: bulk_txn, shard: 1, rows: 2100, hold_s: 0.2},
+		{at_s: 0.5, do: primary_crash, shard: 0, promote_after_s: 0.5},
+		{at_s: 2, do: range_move, shard: 1, share: 0.3, to_shard: 0},
+		{at_s: 3, do: add_column, shards: [0, 1]},
+		{at_s: 4, do: node_kill, node: hottest, shard: 0}]`)})
+	writes := result.Series[0].Writes
+	if !result.Pass || result.Findings.Linearized == 0 || writes[len(writes)-1] == 0 {
+		t.Errorf("shard 0's writes by second: %v\n%s", writes, result)
+	}
+}
+
+func TestSessionsTravelBetweenApplications(t *testing.T) {
+	handlers := strings.Replace(ordinary, "multi_share: 0.2", "multi_share: 0.2, chain_share: 0.3", 1)
+	lag := small(handlers + "duration_s: 4, faults: [{at_s: 0, do: stream_delay, shards: [0], delay_s: 1, for_s: 4}]")
+	result := run(t, bench.Local{Driving: bench.Driving{Apps: 3}, Workload: lag})
+	if store := result.CPU.Store; !result.Pass || result.Latency["chain"].Count == 0 || store.Probes == 0 || store.Fills == 0 {
+		t.Errorf("got\n%s", result)
+	}
+}
+
+func TestApplicationsReadTheirNodesMemoryThroughItsLoss(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("local reads need Linux")
+	}
+	result := run(t, bench.Local{LocalReads: true, Driving: bench.Driving{Apps: 2},
+		Workload: small(ordinary + "duration_s: 4, faults: [{at_s: 1, do: node_kill, node: 0, for_s: 1}]")})
+	if !result.Pass || result.Local == 0 || result.Local >= 1 {
+		t.Errorf("got\n%s", result)
+	}
+}
+
+func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
+	const portsNeeded = 13
+	base := 12000
+	for !ports.AreFree("127.0.0.1", base, portsNeeded) {
+		base += portsNeeded
+	}
+	var claims ports.Claims
+	defer claims.Release()
+	for port := base; port < base+portsNeeded; port++ {
+		if _, err := claims.Exact("127.0.0.1", port); err != nil {
+			t.Fatal(err)
+		}
+	}
+	path := filepath.Join(t.TempDir(), "cluster.yaml")
+	text := fmt.Appendf(nil, `{etcd: a, nodes: [a, b], shards: [[a, b, c]], port_base: %d,
+		addresses: {a: 127.0.0.1, b: 127.0.0.1, c: 127.0.0.1}}`, base)
+	if err := os.WriteFile(path, text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cluster, err := fleet.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := cluster.Plan(small(ordinary+`duration_s: 6, faults: [
+		{at_s: 0, do: primary_crash, shard: 0, promote_after_s: 0.5, for_s: 1},
+		{at_s: 2, do: node_kill, node: 1, for_s: 1},
+		{at_s: 2, do: add_column, shards: [0]},
+		{at_s: 3, do: replay_lag, shards: [0], delay_s: 0.2, for_s: 1},
+		{at_s: 3, do: stream_delay, shards: [0], delay_s: 3, for_s: 3},
+		{at_s: 5, do: decode_stall, shards: [0], for_s: 0.5}]`), 1, time.Now().Add(20*time.Second))
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	plan.Run.Local = runtime.GOOS == "linux"
+
+	var parts []func(context.Context) (*report.Record, error)
+	for _, name := range []string{"a", "b", "c"} {
+		parts = append(parts, (&fleet.Host{Plan: plan, Name: name, Dir: t.TempDir(), Binary: binary.Path(t), Log: slog.New(slog.DiscardHandler)}).Serve)
+	}
+	for number := range 2 {
+		parts = append(parts, bench.Remote{Plan: plan, Generator: number, Generators: 2, Driving: bench.Driving{Apps: 2}}.Run)
+	}
+	records := make([]*report.Record, len(parts))
+	group, ctx := errgroup.WithContext(t.Context())
+	for i, part := range parts {
+		group.Go(func() (err error) {
+			records[i], err = part(ctx)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	whole, err := report.Merge(records)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := report.Judge(whole)
+	if err != nil {
+		t.Fatal(err)
+	}
+	writes := result.Series[0].Writes
+	if !result.Pass || plan.Run.Local && result.Local == 0 || result.Findings.HandedOver == 0 || result.OriginPeak == 0 || result.ReadsPerSecond < 900 || result.ReadsPerSecond > 1100 || writes[len(writes)-1] == 0 {
+		t.Errorf("writes by second: %v\n%s", writes, result)
+	}
+}

@@ -1,0 +1,156 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/bench/watch"
+	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/proc"
+	"github.com/freshet/freshet/internal/lab/workload"
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
+
+// node is a cache node on this host.
+type node struct {
+	host    *Host
+	number  int
+	process atomic.Pointer[proc.Process]
+}
+
+func (n *node) name() string { return fmt.Sprintf("node%d", n.number) }
+
+// spec describes the store to the tier, which reaches every member through its proxy.
+func (p *Plan) spec() config.Spec {
+	spec := config.Spec{
+		Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: sandbox.BucketsPerShard * p.Run.Shards},
+		Tables:  []config.Table{{Name: sandbox.Table, Relation: sandbox.Table}},
+	}
+	for shard := range p.Run.Shards {
+		s := config.Shard{Acks: config.AcksQuorum, OriginLimit: p.Workload.OriginLimit}
+		for number := range membersPerShard {
+			_, proxy := p.cluster.member(shard, number)
+			s.Members = append(s.Members, config.Member{Name: fmt.Sprintf("s%dm%d", shard, number), URL: pgshard.TierURLAt(proxy.String())})
+		}
+		spec.Shards = append(spec.Shards, s)
+	}
+	return spec
+}
+
+// configuration names the secrets by their variables, so that none reaches the disk.
+func (n *node) configuration() string {
+	h, spec := n.host, n.host.spec()
+	clients, web, peer := h.cluster.node(n.number)
+	var text strings.Builder
+	fmt.Fprintf(&text, `# Written by freshet sandbox host.
+name: %s
+listen: %q
+advertise: %q
+http: %q
+http_advertise: %q
+peer: %q
+peer_advertise: %q
+memory: %.0fMiB
+etcd: {endpoints: [%q], prefix: /freshet}
+database: {password: {env: SECRET_%s}}
+auth: {read: {env: SECRET_read}, fill: {env: SECRET_fill}, admin: {env: SECRET_admin}, peer: {env: SECRET_peer}}
+acks: quorum
+origin_limit: %d
+copies: %v
+routing: {by: modulo, buckets: %d}
+tables: [{name: %s}]
+shards:
+`, n.name(), clients.listen(), clients, web.listen(), web, peer.listen(), peer,
+		math.Ceil(h.Workload.CacheMB*float64(h.Run.Shards)/float64(h.Run.Nodes)), "http://"+h.cluster.etcd().String(),
+		pgshard.TierRole, h.Workload.OriginLimit, h.Run.CopiesOf(h.Workload), spec.Routing.Buckets, sandbox.Table)
+	for _, shard := range spec.Shards {
+		text.WriteString("  - members:\n")
+		for _, m := range shard.Members {
+			fmt.Fprintf(&text, "      - {name: %s, url: %q}\n", m.Name, m.URL)
+		}
+	}
+	if h.Run.Local {
+		fmt.Fprintf(&text, "local: %q\n", h.localSocket(n.number))
+	}
+	return text.String()
+}
+
+func (n *node) secrets() (env []string) {
+	for _, right := range []string{"read", "fill", "admin", "peer", pgshard.TierRole} {
+		env = append(env, "SECRET_"+right+"="+n.host.cluster.password(right))
+	}
+	return env
+}
+
+// start returns once the node is ready.
+func (n *node) start(ctx context.Context) error {
+	h := n.host
+	path := filepath.Join(h.Dir, n.name()+".yaml")
+	if err := os.WriteFile(path, []byte(n.configuration()), 0o644); err != nil {
+		return err
+	}
+	cmd := exec.Command(h.Binary, "node", "--config", path)
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, SecretVar+"=") })
+	cmd.Env = append(cmd.Env, n.secrets()...)
+	_, web, _ := h.cluster.node(n.number)
+	if err := await(ctx, "http://"+h.cluster.etcd().String()+"/health", func() bool { return true }); err != nil {
+		return fmt.Errorf("wait for etcd on %s: %w", h.cluster.Etcd, err)
+	}
+	p, err := proc.Start(cmd, filepath.Join(h.Dir, n.name()+".log"))
+	if err != nil {
+		return err
+	}
+	n.process.Store(p)
+	if err := await(ctx, "http://"+web.String()+"/readyz", p.Alive); err != nil {
+		return fmt.Errorf("%s did not become ready: %w; its log ends with:\n%s", n.name(), err, p.LogTail())
+	}
+	return nil
+}
+
+// prober ignores proxy settings, and keeps no connection to a node that may be killed.
+var prober = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// await polls a page until it is OK, for as long as there is hope.
+func await(ctx context.Context, url string, hope func() bool) error {
+	for {
+		response, err := prober.Get(url)
+		if err == nil {
+			why, _ := io.ReadAll(response.Body) // It only explains.
+			response.Body.Close()
+			if response.StatusCode == http.StatusOK {
+				return nil
+			}
+			err = fmt.Errorf("%s answers %s: %s", url, response.Status, bytes.TrimSpace(why))
+		}
+		if !hope() || !watch.Until(ctx, time.Now().Add(100*time.Millisecond)) {
+			return err
+		}
+	}
+}
+
+func (n *node) kill() {
+	if p := n.process.Load(); p.Alive() {
+		p.Kill()
+	}
+}
+
+func (n *node) crash(ctx context.Context, f workload.Fault) error {
+	n.kill()
+	if !n.host.outlast(ctx, f) {
+		return nil
+	}
+	return n.start(ctx)
+}

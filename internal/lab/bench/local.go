@@ -1,0 +1,278 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/rig"
+	"github.com/freshet/freshet/internal/lab/bench/traffic"
+	"github.com/freshet/freshet/internal/lab/bench/trips"
+	"github.com/freshet/freshet/internal/lab/bench/watch"
+	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/lab/workload"
+)
+
+// Local describes a run in a new sandbox on this machine.
+type Local struct {
+	// Workload is the text of a workload file.
+	Workload      string
+	Scale         float64
+	Shards, Nodes int
+	// Copies defaults to as many as the memory allows.
+	Copies config.Copies
+	// LocalReads has each application read a node's memory.
+	LocalReads bool
+	Driving
+	Store rig.Store
+	// Binary is the freshet program. It defaults to this one.
+	Binary string
+	// Dir receives the logs. By default they go to a temporary directory, kept only after a failure.
+	Dir string
+	// Null measures the bench itself: reads are answered without any cache.
+	Null bool
+	// Peer, if set, starts another cache in place of Freshet's nodes, once the rows are loaded. The
+	// rig's Info gives each member's TierURL, through which origin reads are counted, and through
+	// which streams are disturbed if their application_name is freshet:NAME:stream.
+	Peer func(ctx context.Context, store *rig.Rig, scaled *workload.Workload) (Peer, error)
+	// Ready, if set, is called before warm-up, when the cache is serving.
+	Ready func(ctx context.Context, store *rig.Rig, cache traffic.Target) error
+}
+
+// Peer is another cache, with its own servers, to compare with.
+type Peer interface {
+	traffic.Target
+	// Nodes lists the processes whose time counts as the cache's.
+	Nodes() []watch.Node
+	// Fault runs a fault of the nodes or the coordinator. With node: hottest, hotKey says which.
+	Fault(ctx context.Context, f workload.Fault, hotKey string) error
+	Close()
+}
+
+// Run runs the workload and returns the verdict. An error means that there is none.
+func (l Local) Run(ctx context.Context) (result *report.Result, err error) {
+	r := &localRun{Local: l, progress: progress{out: l.Progress}}
+	r.run = report.Run{Workload: l.Workload, Scale: l.Scale, Shards: l.Shards, Nodes: l.Nodes, Copies: l.Copies, Local: l.LocalReads, Generators: 1}
+	if r.workload, err = r.run.Scaled(); err != nil {
+		return nil, err
+	}
+	if r.Binary == "" {
+		if r.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	if r.Dir == "" {
+		if r.Dir, err = os.MkdirTemp("", "freshet-bench-"); err != nil {
+			return nil, err
+		}
+		defer func() {
+			if ctx.Err() != nil || result != nil && result.Pass {
+				os.RemoveAll(r.Dir)
+			} else {
+				r.say("the logs are in %s", r.Dir)
+			}
+		}()
+	}
+	r.say("starting %d shards and loading %d rows", l.Shards, l.Shards*(r.workload.Data.Active+r.workload.Data.Cold))
+	options := rig.Options{SharedCPUs: r.workload.SharedCPUs, Run: r.run, Dir: r.Dir, Binary: r.Binary, Store: l.Store, StoreOnly: l.Null || l.Peer != nil}
+	if r.rig, err = rig.Start(ctx, options, func(event string) { r.say("%s", event) }); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.rig.Close()) }()
+	r.origin = r.rig.OriginReads
+	return r.measure(ctx)
+}
+
+type localRun struct {
+	Local
+	progress
+	run       report.Run
+	workload  *workload.Workload
+	rig       *rig.Rig
+	generator *traffic.Generator
+	peer      Peer
+}
+
+func (r *localRun) startTarget(ctx context.Context) (_ traffic.Target, stop func(), err error) {
+	switch {
+	case r.Null:
+		return r.generator.Null(), func() {}, nil
+	case r.Peer != nil:
+		if r.peer, err = r.Peer(ctx, r.rig, r.workload); err != nil {
+			return nil, nil, err
+		}
+		return r.peer, r.peer.Close, nil
+	}
+	info, err := r.rig.Info(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	var options freshet.Options
+	var sockets []string
+	for _, n := range info.Nodes {
+		options.Addrs = append(options.Addrs, n.Addr)
+		sockets = append(sockets, n.Local)
+	}
+	c, err := connect(ctx, r.Driving, r.workload, options, sockets)
+	return c, c.Close, err
+}
+
+func (r *localRun) measure(ctx context.Context) (*report.Result, error) {
+	w := r.workload
+	r.generator = newGenerator(r.Driving, r.run, w, 0, r.rig.Route)
+	defer r.generator.Close()
+	target, stop, err := r.startTarget(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
+	if err := r.generator.Connect(ctx, target); err != nil {
+		return nil, err
+	}
+	if r.Ready != nil {
+		if err := r.Ready(ctx, r.rig, target); err != nil {
+			return nil, err
+		}
+	}
+
+	// Warm-up ends on a whole second, which is how the shards count origin reads.
+	r.run.Zero = time.Now().Add(w.Warmup.Duration() + 1200*time.Millisecond).Unix()
+	zero := time.Unix(r.run.Zero, 0)
+	r.generator.SetZero(zero)
+	r.say("warming up for %g s, then measuring for %g s", w.Warmup, w.Duration)
+	sent, seen, peerSeen := &report.Record{}, &report.Record{}, &report.Record{}
+	var faults []report.FaultRun
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		sent, err = drive(running, r.Driving, r.generator, r.run, &r.progress)
+		return err
+	})
+	group.Go(func() (err error) {
+		seen, err = r.rig.Watch(running, zero)
+		return err
+	})
+	group.Go(func() error {
+		faults = watch.RunFaults(running, zero, w.Timetable(r.Shards, r.Nodes), nil, r.fault)
+		return nil
+	})
+	if r.peer != nil {
+		peerSeen = watch.Run(running, watch.Options{Nodes: r.peer.Nodes, Zero: zero, Duration: w.Duration.Duration()})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if err := r.audit(ctx); err != nil {
+		sent.Problems = append(sent.Problems, "the store could not be compared with the writes: "+err.Error())
+	}
+	sent.Faults, sent.Findings = faults, r.generator.Checker.Findings()
+	seen.Run, peerSeen.Run = r.run, r.run
+	whole, err := report.Merge([]*report.Record{sent, seen, peerSeen})
+	if err != nil {
+		return nil, err
+	}
+	return report.Judge(whole)
+}
+
+func (r *localRun) fault(ctx context.Context, f workload.Fault) (err error) {
+	var hotKey string
+	if f.OnNode() && f.Node == workload.Hottest {
+		hotKey = r.generator.Hottest(f.Shard).CacheKey()
+	}
+	switch {
+	case f.Do == workload.BulkTxn:
+		info, err := r.rig.Info(ctx)
+		if err != nil {
+			return err
+		}
+		r.say("%s begins", f)
+		defer r.say("%s has ended", f)
+		return r.generator.Bulk(ctx, f, func(id trips.ID) bool { return owner(info, id) == f.Shard })
+	case f.Do == workload.AddColumn:
+		return r.addColumn(ctx, f)
+	case r.peer != nil && f.OnTier():
+		return r.peer.Fault(ctx, f, hotKey)
+	case hotKey != "":
+		if f.Node, err = r.rig.NodeServing(ctx, hotKey); err != nil {
+			return err
+		}
+	}
+	return r.rig.Fault(ctx, f)
+}
+
+// addColumn tells the checker of the column. A row whose range moves may show it once any shard that
+// it visits has it, and must if they all get it from this fault.
+func (r *localRun) addColumn(ctx context.Context, f workload.Fault) error {
+	var whole []int
+	for shard := range r.Shards {
+		homes := []int{shard}
+		for _, move := range r.workload.Timetable(r.Shards, r.Nodes) {
+			if move.Do == workload.RangeMove && move.Shard == shard {
+				homes = append(homes, move.ToShard)
+			}
+		}
+		count := len(homes)
+		if homes = slices.DeleteFunc(homes, func(home int) bool { return slices.Contains(f.Shards, home) }); len(homes) < count {
+			r.generator.Checker.Widening(shard, r.generator.Now())
+		}
+		if len(homes) == 0 {
+			whole = append(whole, shard)
+		}
+	}
+	if err := r.rig.Fault(ctx, f); err != nil {
+		return err
+	}
+	for _, shard := range whole {
+		r.generator.Checker.Widened(shard, r.generator.Now())
+	}
+	return nil
+}
+
+func owner(info sandbox.Info, id trips.ID) int {
+	if shard, moved := info.Moved[int(id)%info.Buckets]; moved {
+		return shard
+	}
+	return int(id) % len(info.Shards)
+}
+
+// audit compares each primary's own rows with what was written.
+func (r *localRun) audit(ctx context.Context) error {
+	info, err := r.rig.Info(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	audit := r.generator.Checker.NewAudit()
+	var group errgroup.Group
+	for shard, s := range info.Shards {
+		for _, m := range s.Members {
+			if m.Role != sandbox.Primary {
+				continue
+			}
+			group.Go(func() error {
+				err := trips.Scan(ctx, m.DSN, func(id trips.ID, rev trips.Rev, status string, size int) {
+					if owner(info, id) == shard {
+						audit.Stored(id, rev, status, size)
+					}
+				})
+				if err != nil {
+					return fmt.Errorf("read %s: %w", m.Name, err)
+				}
+				return nil
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	audit.Finish()
+	return nil
+}

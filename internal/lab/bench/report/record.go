@@ -1,0 +1,168 @@
+// Package report turns what a run recorded into figures and a verdict.
+//
+// A Record holds only counts, so the records of several machines add up to the record of the whole
+// run, and Judge gives the same verdict wherever it is called.
+package report
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/bench/check"
+	"github.com/freshet/freshet/internal/lab/workload"
+	"github.com/freshet/freshet/internal/model/placement"
+)
+
+// Run identifies a run. All its parts state the same.
+type Run struct {
+	// Workload is the text of the file.
+	Workload   string  `json:"workload"`
+	Scale      float64 `json:"scale"`
+	Shards     int     `json:"shards"`
+	Nodes      int     `json:"nodes"`
+	Generators int     `json:"generators"`
+	// Copies is zero unless it was asked for: see CopiesOf.
+	Copies config.Copies `json:"copies,omitzero"`
+	// Local says that applications read their nodes' memory.
+	Local bool `json:"local,omitempty"`
+	// Hosts counts the machines that run members or nodes. It is zero in a sandbox.
+	Hosts int `json:"hosts"`
+	// Zero is the whole second of Unix time at which warm-up ends.
+	Zero int64 `json:"zero_unix"`
+	// ClockError is the most that any machine's clock is off. It is zero on a single machine.
+	ClockError time.Duration `json:"clock_error_ns"`
+}
+
+// Scaled returns the workload at the run's scale.
+func (r Run) Scaled() (*workload.Workload, error) {
+	w, err := workload.Parse([]byte(r.Workload))
+	if err != nil {
+		return nil, err
+	}
+	if !(r.Scale > 0) || math.IsInf(r.Scale, 0) {
+		return nil, fmt.Errorf("the scale is %g; it must be above 0", r.Scale)
+	}
+	return w.Scaled(r.Scale), w.Fits(r.Shards, r.Nodes)
+}
+
+// CopiesOf returns the copies that were asked for, or else as many of the active rows as the memory has room for.
+func (r Run) CopiesOf(scaled *workload.Workload) config.Copies {
+	if asked := cmp.Or(r.Copies, config.Copies(scaled.Copies)); asked != 0 {
+		return asked
+	}
+	// An entry has a header, a key and three small columns besides the body. A fifth of the memory is for other rows.
+	const overhead, usable = 130, 0.8
+	var rowBytes float64
+	for _, class := range scaled.Data.RowBytes {
+		rowBytes += class.Share * float64(overhead+(class.Min+class.Max)/2)
+	}
+	fit := usable * scaled.CacheMB * (1 << 20) / (float64(scaled.Data.Active) * rowBytes)
+	if fit >= float64(r.Nodes) {
+		return config.AllCopies
+	}
+	return config.Copies(max(placement.Owners, fit))
+}
+
+// Record is what one or more parts of a run saw.
+type Record struct {
+	Run Run `json:"run"`
+	// Parts names the generators and hosts that contributed.
+	Parts    []string       `json:"parts"`
+	Traffic  *Tally         `json:"traffic,omitempty"`
+	Origin   []OriginReads  `json:"origin,omitempty"`
+	Faults   []FaultRun     `json:"faults,omitempty"`
+	Findings check.Findings `json:"findings"`
+	CPU      CPU            `json:"cpu_s"`
+	// LocalReads counts the keys, after warm-up, that were answered from a node's shared memory.
+	LocalReads int64    `json:"local_reads,omitempty"`
+	Samples    []Sample `json:"samples,omitempty"`
+	// Problems are reasons why the run proves less than it should. Any one fails it.
+	Problems []string `json:"problems,omitempty"`
+}
+
+// FaultRun is what became of one entry of the timetable.
+type FaultRun struct {
+	Index   int              `json:"index"`
+	Started workload.Seconds `json:"started_s"`
+	Ended   workload.Seconds `json:"ended_s"`
+	Error   string           `json:"error,omitempty"`
+}
+
+// CPU is processor time, in seconds, spent after warm-up.
+type CPU struct {
+	// Nodes covers the cache's server processes.
+	Nodes float64 `json:"nodes"`
+	// Bench covers the process with the client library, the writers and the checker.
+	Bench float64  `json:"bench"`
+	Store StoreCPU `json:"store"`
+}
+
+// StoreCPU covers the processes of PostgreSQL that serve the cache.
+type StoreCPU struct {
+	Probes   float64 `json:"probes"`
+	Decoding float64 `json:"decoding"`
+	Fills    float64 `json:"fills"`
+}
+
+// Sample is the resource use of a node or a member at one moment.
+type Sample struct {
+	At          workload.Seconds `json:"at_s"`
+	Name        string           `json:"name"`
+	RSS         int64            `json:"rss_bytes,omitempty"`
+	Goroutines  int              `json:"goroutines,omitempty"`
+	Slots       int              `json:"slots,omitempty"`
+	RetainedWAL int64            `json:"retained_wal_bytes,omitempty"`
+	// Connections counts those of the tier and of its look-aside clients.
+	Connections int `json:"connections,omitempty"`
+}
+
+// Merge adds up the records of one run.
+func Merge(parts []*Record) (*Record, error) {
+	if len(parts) == 0 {
+		return nil, errors.New("there are no records to merge")
+	}
+	whole := &Record{Run: parts[0].Run}
+	w, err := whole.Run.Scaled()
+	if err != nil {
+		return nil, err
+	}
+	whole.Traffic = NewTally(w, whole.Run.Shards)
+	for _, part := range parts {
+		whole.Run.Generators = max(whole.Run.Generators, part.Run.Generators)
+	}
+	for _, part := range parts {
+		run := part.Run
+		if run.Generators == 0 { // A host is not told.
+			run.Generators = whole.Run.Generators
+		}
+		if run != whole.Run {
+			return nil, fmt.Errorf("%v and %v are of different runs: give every part the same workload, scale, cluster and start time", parts[0].Parts, part.Parts)
+		}
+		for _, name := range part.Parts {
+			if slices.Contains(whole.Parts, name) {
+				return nil, fmt.Errorf("the record of %s is given twice", name)
+			}
+			whole.Parts = append(whole.Parts, name)
+		}
+		if err := whole.Traffic.Merge(part.Traffic); err != nil {
+			return nil, fmt.Errorf("record of %v: %w", part.Parts, err)
+		}
+		whole.Origin = append(whole.Origin, part.Origin...)
+		whole.Faults = append(whole.Faults, part.Faults...)
+		whole.Samples = append(whole.Samples, part.Samples...)
+		whole.Problems = append(whole.Problems, part.Problems...)
+		whole.Findings.Merge(part.Findings)
+		whole.LocalReads += part.LocalReads
+		whole.CPU.Nodes += part.CPU.Nodes
+		whole.CPU.Bench += part.CPU.Bench
+		whole.CPU.Store.Probes += part.CPU.Store.Probes
+		whole.CPU.Store.Decoding += part.CPU.Store.Decoding
+		whole.CPU.Store.Fills += part.CPU.Store.Fills
+	}
+	return whole, nil
+}

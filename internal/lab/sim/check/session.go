@@ -1,0 +1,85 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+)
+
+// Session is what one client session has written or read. The zero Session has seen nothing.
+type Session struct {
+	knows []knowledge
+	// told is when the session was last told of a loss.
+	told virtual.Time
+}
+
+// knowledge binds the session's reads that begin from since on.
+type knowledge struct {
+	version *pgmodel.Version
+	since   virtual.Time
+	wrote   bool
+}
+
+// Wrote notes a version that the session wrote.
+func (s *Session) Wrote(v *pgmodel.Version, now virtual.Time) { s.learn(knowledge{v, now, true}) }
+
+// Adopt notes that the session has taken in the token of another.
+func (s *Session) Adopt(other *Session, now virtual.Time) {
+	for _, k := range other.knows {
+		s.learn(knowledge{k.version, now, k.wrote})
+	}
+}
+
+func (s *Session) saw(read Read, v *pgmodel.Version, now virtual.Time) {
+	// The report of a loss also stands for the reads that were under way.
+	if !v.Record.Lost || read.Began > s.told {
+		s.learn(knowledge{version: v, since: now})
+	}
+}
+
+func (s *Session) learn(news knowledge) {
+	if !slices.ContainsFunc(s.knows, func(k knowledge) bool { return k.version == news.version && (k.wrote || !news.wrote) }) {
+		s.knows = append(s.knows, news)
+	}
+}
+
+// missed returns a version that the session had seen when a read began, and that v is a step back from.
+func (c *Checker) missed(read Read, v *pgmodel.Version) *pgmodel.Version {
+	if read.Session == nil {
+		return nil
+	}
+	for _, k := range read.Session.knows {
+		// Nothing on the surviving history follows a lost version, so a later write has to do.
+		if seen := k.version; seen.Key == v.Key && k.since <= read.Began && !v.Follows(seen) &&
+			(!seen.Record.Lost || v.Number < seen.Number && c.mustTell(read, k)) {
+			return seen
+		}
+	}
+	return nil
+}
+
+// mustTell reports whether a session that saw a lost version has to learn of the loss.
+func (c *Checker) mustTell(read Read, lost knowledge) bool {
+	switch r := lost.version.Record; {
+	case r.SeemedSafe && read.Began >= r.Flushed()+bound:
+		return false // its token may have shed the version
+	case !r.Undone():
+		return !r.Shard.Kind.Synchronous() // where the write was never acknowledged
+	case c.NodesForget:
+		return lost.wrote
+	}
+	return true
+}
+
+// Lost judges the answer that the store has lost a position of the session's token. The session
+// has been told, and is no longer owed what was lost. What survived, it still is.
+func (c *Checker) Lost(read Read, shards []*pgmodel.Shard) {
+	if !slices.ContainsFunc(shards, (*pgmodel.Shard).MayHaveLostWrites) {
+		c.Failf(ReadYourWrites, "a read of %s was told that a write was lost, but none can have been", read.Key.Name)
+		return
+	}
+	if s := read.Session; s != nil {
+		s.knows, s.told = slices.DeleteFunc(s.knows, func(k knowledge) bool { return k.version.Record.Lost }), c.loop.Now()
+	}
+}

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/placement"
+)
+
+// network carries messages between nodes, and queries between nodes and members.
+type network struct {
+	latency time.Duration
+	nodes   map[placement.NodeID]*node
+	// cuts counts the faults that stop traffic in one direction, and slow adds delay to a path.
+	cuts map[path]int
+	slow map[path]time.Duration
+	// weather is the chance that a message between nodes is lost, is repeated, or is held up.
+	weather float64
+	// ordered keeps every message in its order, as connections that never break do.
+	ordered bool
+	// watch, if set, sees every message that is sent.
+	watch func(from, to placement.NodeID, message protocol.Message)
+}
+
+// path leads from a node to another node, or both ways between a node and a member.
+type path struct {
+	from   *node
+	to     *node
+	member *pgmodel.Member
+}
+
+func newNetwork(loop *virtual.Loop) network {
+	return network{
+		latency: virtual.Pick(loop, ms/10, ms/2, 2*ms),
+		nodes:   map[placement.NodeID]*node{}, cuts: map[path]int{}, slow: map[path]time.Duration{},
+	}
+}
+
+func (w *World) isCut(p path) bool { return len(w.network.cuts) > 0 && w.network.cuts[p] > 0 }
+
+func (w *World) hop() time.Duration { return w.Around(w.network.latency) }
+
+// send carries a message to whichever process the node is running when it arrives.
+func (w *World) send(from *node, toID placement.NodeID, message protocol.Message) {
+	to, weather := w.network.nodes[toID], w.network.weather
+	if w.network.watch != nil {
+		w.network.watch(from.id, toID, message)
+	}
+	if w.isCut(path{from: from, to: to}) || w.Chance(weather) {
+		return
+	}
+	for again := true; again; again = w.Chance(weather) {
+		delay := w.hop()
+		if w.Chance(weather) {
+			delay = w.Between(0, virtual.Pick(w.Loop, 20*ms, 300*ms, 3*time.Second))
+		} else if w.network.ordered || w.Chance(0.98) {
+			// Most messages keep their order, as they do on one connection.
+			delay = max(delay, to.lastArrival-w.Now())
+			to.lastArrival = w.Now() + delay
+		}
+		w.After(delay, func() {
+			if p := to.process; p != nil {
+				p.do(func() { p.receive(from.id, message) })
+			}
+		})
+	}
+}
+
+// carry takes one leg of a query, which is lost if the path is cut.
+func (w *World) carry(n *node, m *pgmodel.Member, arrive func()) {
+	p := path{from: n, member: m}
+	if !w.isCut(p) {
+		w.After(w.hop()+w.Between(0, w.network.slow[p]), arrive)
+	}
+}

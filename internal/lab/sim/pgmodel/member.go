@@ -1,0 +1,238 @@
+package pgmodel
+
+import (
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Member is one server.
+type Member struct {
+	Name string
+	// Clock is its wall clock.
+	Clock virtual.Clock
+	// ReceiveDelay and ApplyDelay slow a replica down.
+	ReceiveDelay, ApplyDelay time.Duration
+
+	shard *Shard
+	loop  *virtual.Loop
+	// run tells one start from the next, and is zero while the server is down.
+	run     int
+	started origin.ServerTime
+	resumed wal.LSN
+	awake   virtual.Gate
+	// cuts counts what separates it from the other members.
+	cuts    int
+	primary bool
+
+	// barred says that the operator has promised not to promote it. Records from before
+	// unaccountable were counted as safe without it, or it has had and lost them.
+	barred        bool
+	unaccountable virtual.Time
+
+	log []*Record
+	// partial is how much it has of an unfinished record after the log.
+	partial wal.LSN
+	// Queries see the first shown records. The replay LSN follows a moment later.
+	shown, replayed int
+	// waiting are the commits that a primary has flushed and does not show yet.
+	waiting []*commit
+
+	upstream  *Member
+	receiving bool
+	// While a replica reconnects, its receive LSN is back at the start of the segment.
+	reconnecting, restarted bool
+
+	streams     []*Stream
+	lockHolders [origin.Shares]*Connection
+}
+
+// Up reports whether the server is running, if only paused.
+func (m *Member) Up() bool { return m.run != 0 }
+
+// IsPrimary reports whether it takes itself for a primary.
+func (m *Member) IsPrimary() bool { return m.primary }
+
+// Shard is the shard that it belongs to.
+func (m *Member) Shard() *Shard { return m.shard }
+
+func (m *Member) active() bool { return m.Up() && m.awake.IsOpen() }
+func (m *Member) tip() *Record { return m.log[len(m.log)-1] }
+
+func (m *Member) isPrefixOf(other *Member) bool {
+	return len(m.log) <= len(other.log) && other.log[len(m.log)-1] == m.tip()
+}
+
+// sharedWith counts the records with which both logs begin.
+func (m *Member) sharedWith(other *Member) (n int) {
+	for n < min(len(m.log), len(other.log)) && m.log[n] == other.log[n] {
+		n++
+	}
+	return n
+}
+
+func (m *Member) now() origin.ServerTime {
+	return origin.ServerTime(m.Clock.Read(m.loop.Now()).Microseconds())
+}
+
+// later does some of the server's own work, unless it has crashed by then.
+func (m *Member) later(d time.Duration, f func()) {
+	run := m.run
+	var step func()
+	step = func() {
+		if !m.awake.IsOpen() {
+			m.awake.Pass(step)
+		} else if m.run == run && m.Up() {
+			f()
+		}
+	}
+	m.loop.After(d, step)
+}
+
+func (m *Member) boot() {
+	m.shard.store.runs++
+	m.run = m.shard.store.runs
+	m.started = m.now() + origin.ServerTime(m.run)
+}
+
+// Crash stops the server at once. What it has flushed stays.
+func (m *Member) Crash() {
+	m.run, m.waiting, m.lockHolders, m.receiving, m.partial = 0, nil, [origin.Shares]*Connection{}, false, 0
+	for _, s := range slices.Clone(m.streams) {
+		s.Break()
+	}
+}
+
+// Start starts a server that is down, in the role that it had. A primary shows all that it
+// had flushed. A replica opens some way back and has to replay again.
+func (m *Member) Start() {
+	if m.Up() {
+		return
+	}
+	m.boot()
+	if m.primary {
+		m.shown, m.replayed = len(m.log), len(m.log)
+		m.resumed = m.tip().End + minRecordBytes/2 // its checkpoint starts after any part of a record
+		m.append(&Record{})
+		return
+	}
+	m.replayed = max(1, m.replayed-m.loop.IntN(20))
+	m.shown, m.reconnecting, m.restarted = m.replayed, true, true
+	m.later(m.loop.Between(0, 300*time.Millisecond), func() {
+		m.replay(len(m.log))
+		m.reconnecting, m.restarted = false, false
+		m.receive()
+	})
+}
+
+// Bar rules out the member's promotion, until Unbar.
+func (m *Member) Bar() { m.barred = true }
+
+// Unbar undoes Bar.
+func (m *Member) Unbar() { m.barred, m.unaccountable = false, m.loop.Now() }
+
+// Barred reports whether its promotion is ruled out.
+func (m *Member) Barred() bool { return m.barred }
+
+// Pause freezes the server until a matching Resume.
+func (m *Member) Pause() { m.awake.Shut() }
+
+// Resume undoes a Pause.
+func (m *Member) Resume() {
+	m.awake.Open()
+	m.shard.replicate()
+}
+
+// Separate cuts the server off from the other members until a matching Reunite.
+func (m *Member) Separate() { m.cuts++ }
+
+// Reunite undoes a Separate.
+func (m *Member) Reunite() {
+	m.cuts--
+	m.shard.replicate()
+}
+
+func (m *Member) promote() {
+	old := m.tip().history
+	next := &wal.History{
+		System: old.System, Timeline: old.Timeline + 1,
+		Forks: append(slices.Clip(old.Forks), wal.Position{Timeline: old.Timeline, LSN: m.tip().End}),
+	}
+	m.primary, m.upstream, m.reconnecting = true, nil, false
+	m.append(&Record{history: next})
+}
+
+func (m *Member) canReceive() bool {
+	from := m.upstream
+	return from != nil && from.primary && !m.restarted && m.active() && from.active() && m.cuts == 0 && from.cuts == 0 &&
+		!m.reconnecting && m.isPrefixOf(from)
+}
+
+// receive fetches what the upstream has flushed, acknowledges it and replays it.
+func (m *Member) receive() {
+	if m.receiving || !m.canReceive() {
+		return
+	}
+	from, run, count, partial := m.upstream, m.upstream.run, len(m.upstream.log), m.upstream.partial
+	if count == len(m.log) && partial <= m.partial {
+		// A replica that reconnects says again how far it is.
+		from.acknowledge(m.tip().End, false)
+		return
+	}
+	m.receiving = true
+	m.later(m.ReceiveDelay+m.loop.Around(500*time.Microsecond), func() {
+		m.receiving = false
+		if m.canReceive() && m.upstream == from && from.run == run && count >= len(m.log) {
+			for _, r := range from.log[len(m.log):count] {
+				r.Replicated = true
+				m.log = append(m.log, r)
+			}
+			m.partial = partial
+			m.later(m.ApplyDelay+m.loop.Around(300*time.Microsecond), func() { m.replay(count) })
+		}
+		m.receive()
+		if m.receiving {
+			m.upstream.acknowledge(m.tip().End, false)
+		}
+	})
+}
+
+// replay applies the first count records. The last shows before the replay LSN passes it.
+func (m *Member) replay(count int) {
+	if m.primary || count <= m.shown {
+		return
+	}
+	m.shown, m.replayed = count, count-1
+	finish := func() {
+		m.replayed = max(m.replayed, count)
+		m.decode()
+	}
+	if m.loop.Chance(0.2) {
+		m.later(m.loop.Around(time.Millisecond), finish)
+	} else {
+		finish()
+	}
+}
+
+// replayLSN and receiveLSN are a replica's positions. On a primary both are the flush LSN.
+func (m *Member) replayLSN() wal.LSN {
+	if m.primary {
+		return m.receiveLSN()
+	}
+	return m.log[m.replayed-1].End
+}
+
+func (m *Member) receiveLSN() wal.LSN {
+	// A receiver starts again only once there is nothing left to replay, or after a restart.
+	if m.reconnecting && (m.replayed == len(m.log) || m.restarted) {
+		const segment = 1 << 24
+		return m.tip().End / segment * segment
+	}
+	return m.tip().End + m.partial
+}
+
+// history is that of the last record replayed.
+func (m *Member) history() wal.History { return *m.log[m.shown-1].history }

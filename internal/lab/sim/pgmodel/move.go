@@ -1,0 +1,103 @@
+package pgmodel
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// Move starts to move a bucket, as a careful operator would, and reports whether it could:
+//
+//  1. the target gets a rough copy of the rows, which it does not own;
+//  2. the source releases the bucket;
+//  3. the target gets the final rows, and takes the bucket at a higher epoch;
+//  4. the source deletes its rows, whenever it gets round to it.
+//
+// It waits for each change of ownership to be safe from promotions, and repeats one that was lost.
+func (s *Store) Move(bucket keyspace.Bucket, to *Shard, done func()) bool {
+	from := s.owners[bucket]
+	if from == nil || from == to {
+		return false
+	}
+	s.owners[bucket] = nil
+	to.Primary.writeUnowned(bucket, from.Primary.tip().after, origin.Put)
+	from.settleClaim(bucket, nil, func(released contents) {
+		s.loop.After(s.loop.Between(0, 200*time.Millisecond), func() {
+			to.settleClaim(bucket, &released, func(contents) {
+				s.owners[bucket] = to
+				done()
+			})
+		})
+		s.loop.After(s.loop.Between(0, 400*time.Millisecond), func() {
+			from.Primary.writeUnowned(bucket, released, origin.Delete)
+		})
+	})
+	return true
+}
+
+// settleClaim takes a bucket with the contents of the shard that released it, or without them
+// releases it.
+func (s *Shard) settleClaim(bucket keyspace.Bucket, released *contents, done func(contents)) {
+	var r *Record
+	s.store.loop.Until(5*time.Millisecond, func() bool {
+		m := s.Primary
+		if r != nil && !r.Lost {
+			shown := !slices.ContainsFunc(m.waiting, func(c *commit) bool { return c.record == r })
+			if settled := shown && (r.Replicated || s.Kind == Solo); !settled {
+				return false
+			}
+			done(r.after)
+			return true
+		}
+		if m.writable() && !m.blocked(nil) {
+			r = m.writeClaim(bucket, released)
+		}
+		return false
+	})
+}
+
+func (m *Member) writeClaim(bucket keyspace.Bucket, released *contents) *Record {
+	r := &Record{moved: true, kind: tableCommit, after: m.tip().after}
+	ownership := *r.after.ownership
+	if released != nil {
+		ownership.Epoch = max(ownership.Epoch, released.ownership.Epoch)
+		r.after = r.after.with(released.bucket(bucket))
+		if m.loop.Chance(0.5) {
+			// The rows may be copied in the transaction that takes them, or silently before it.
+			for _, v := range released.bucket(bucket) {
+				r.Changes = append(r.Changes, change(v))
+			}
+		}
+	}
+	ownership.Epoch++
+	others := slices.DeleteFunc(slices.Clone(ownership.Claims), func(c origin.Claim) bool { return c.Bucket == bucket })
+	ownership.Claims = append(others, origin.Claim{Bucket: bucket, Epoch: ownership.Epoch, Owned: released != nil})
+	slices.SortFunc(ownership.Claims, func(a, b origin.Claim) int { return cmp.Compare(a.Bucket, b.Bucket) })
+	r.after.ownership = &ownership
+	m.commit(r, func(Receipt) {})
+	return r
+}
+
+// writeUnowned puts or deletes a bucket's rows on a shard that does not own it. Only the stream
+// tells of that, since no fill may return them.
+func (m *Member) writeUnowned(bucket keyspace.Bucket, source contents, op origin.Op) {
+	if !m.writable() || m.blocked(nil) || m.tip().after.claim(bucket).Owned {
+		return
+	}
+	r := &Record{kind: rowCommit}
+	for _, v := range source.bucket(bucket) {
+		c := change(v)
+		if op == origin.Delete {
+			c.Op, c.Row = op, nil
+		}
+		r.Changes = append(r.Changes, c)
+	}
+	m.commit(r, func(Receipt) {})
+}
+
+func (c contents) bucket(bucket keyspace.Bucket) []*Version {
+	return slices.DeleteFunc(slices.Clone(c.rows), func(v *Version) bool { return v.Key.Bucket != bucket })
+}

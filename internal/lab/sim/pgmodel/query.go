@@ -1,0 +1,171 @@
+package pgmodel
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+var (
+	errDown    = errors.New("connection refused")
+	errChanged = errors.New("the member changed during the query")
+)
+
+// sessionTimeout is how long a member keeps a silent connection, and so its advisory locks.
+const sessionTimeout = time.Second
+
+// Connection is a prober's connection. The zero Connection connects when it is first used.
+type Connection struct {
+	lastUsed virtual.Time
+	closed   bool
+}
+
+// Close ends the connection, as the member sees it.
+func (s *Connection) Close() { s.closed = true }
+
+// query runs two statements, which are now and then milliseconds apart. The second learns
+// whether the server is still the same one in the same role.
+func (m *Member) query(first func(), second func(err error)) {
+	m.awake.Pass(func() {
+		if !m.Up() {
+			second(errDown)
+			return
+		}
+		run, primary := m.run, m.primary
+		first()
+		if !m.loop.Chance(0.15) {
+			second(nil)
+			return
+		}
+		m.loop.After(m.loop.Around(2*time.Millisecond), func() {
+			m.awake.Pass(func() {
+				if m.run != run || m.primary != primary {
+					second(errChanged)
+				} else {
+					second(nil)
+				}
+			})
+		})
+	})
+}
+
+// Probe answers as package probe would.
+func (m *Member) Probe(session *Connection, question origin.Question, reply func(origin.Sample, error)) {
+	var s origin.Sample
+	var straddled bool
+	m.query(func() {
+		straddled = m.straddled(m.tip().after.catalog)
+		s.Locked, s.LockedAnew = m.setLocks(session, question.Locks)
+		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, func(c *commit) bool { return c.record.kind == tableCommit || c.record.MayAlter })
+		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
+		s.Booted, s.Resumed = m.started, m.resumed
+		s.Replayed, s.Held = m.replayLSN(), max(m.replayLSN(), m.receiveLSN())
+	}, func(err error) {
+		if err == nil && m.tip().history != m.log[m.shown-1].history {
+			err = errChanged // it holds log of a timeline that it has yet to replay
+		}
+		if err != nil {
+			session.Close()
+			reply(origin.Sample{}, err)
+			return
+		}
+		if m.primary {
+			s.Snapshot.Next = m.tip().nextXID
+			for _, c := range m.waiting {
+				if !c.unannounced() {
+					s.Snapshot.Running = append(s.Snapshot.Running, c.record.XID)
+				}
+			}
+			if open := m.tip().open; len(open) > 0 {
+				s.OldestWriter = open[0].xid
+			} else if len(m.waiting) > 0 {
+				s.OldestWriter = m.waiting[0].record.XID
+			}
+		}
+		seen := m.visible(nil)
+		s.Catalog, s.Ownership, s.History = seen.catalog, seen.ownership, m.history()
+		if s.NextXID = m.log[m.shown-1].nextXID; straddled || m.straddled(seen.catalog) {
+			s.Straddled = []string{TableName}
+		}
+		s.Restart = m.restart()
+		s.After = m.replicaUpper()
+		reply(s, nil)
+	})
+}
+
+// Dial answers as probe.Redial would.
+func (m *Member) Dial(reply func(primary origin.ServerTime, err error)) {
+	var primary origin.ServerTime
+	m.query(func() {
+		if m.primary {
+			primary = m.started
+		}
+	}, func(err error) { reply(primary, err) })
+}
+
+// DropLockHolders ends the sessions that hold budget locks, as an administrator might.
+func (m *Member) DropLockHolders() { clear(m.lockHolders[:]) }
+
+func (m *Member) setLocks(session *Connection, wanted origin.Locks) (locked, anew origin.Locks) {
+	for share, h := range m.lockHolders {
+		if h != nil && (h.closed || m.loop.Now()-h.lastUsed > sessionTimeout) {
+			h = nil
+		}
+		if anew[share] = wanted[share] && h == nil; anew[share] {
+			h = session
+		} else if !wanted[share] && h == session {
+			h = nil
+		}
+		m.lockHolders[share], locked[share] = h, h == session
+	}
+	session.lastUsed = m.loop.Now()
+	return locked, anew
+}
+
+// Fill answers as package fill would.
+func (m *Member) Fill(lease origin.Lease, reply func(origin.Fill)) {
+	var fill origin.Fill
+	m.query(func() { fill.Lower = m.replayLSN() }, func(err error) {
+		switch {
+		case err != nil:
+		case m.now() > lease.Void:
+			err = errors.New("the permit is void")
+		case m.primary != lease.Primary, m.started != lease.Booted:
+			err = errChanged
+		case slices.ContainsFunc(m.waiting, (*commit).unannounced):
+			reply(origin.Fill{Error: "the table is locked", Locked: true})
+			return
+		}
+		if err != nil {
+			reply(origin.Fill{Error: err.Error()})
+			return
+		}
+		m.shard.store.observer.OriginRead(m.shard)
+		key := m.shard.store.byName[lease.Key]
+		seen := m.visible(key)
+		claim := seen.claim(key.Bucket)
+		fill.Epoch, fill.Upper = claim.Epoch, m.replicaUpper()
+		switch {
+		case !claim.Owned:
+			fill.Outcome = origin.NotOwned
+		case seen.row(key).Absent:
+			fill.Outcome = origin.Absent
+		default:
+			fill.Outcome, fill.Row = origin.Found, seen.row(key).Row()
+		}
+		if m.primary {
+			fill.Lower = 0
+		}
+		reply(fill)
+	})
+}
+
+func (m *Member) replicaUpper() wal.LSN {
+	upper := origin.ReplicaUpper(m.replayLSN(), m.receiveLSN())
+	m.shard.bounded = max(m.shard.bounded, upper)
+	return upper
+}

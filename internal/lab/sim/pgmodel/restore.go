@@ -1,0 +1,86 @@
+package pgmodel
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+)
+
+// undoing is a loss of log that no new timeline number tells of.
+type undoing struct {
+	// firstAck is when a write was first acknowledged afterwards, or zero.
+	firstAck virtual.Time
+}
+
+// Undone reports whether the record was lost with no new timeline number to tell of it.
+func (r *Record) Undone() bool { return r.undoneBy != nil }
+
+// Flushed is when its primary flushed it.
+func (r *Record) Flushed() virtual.Time { return r.flushed }
+
+// undo discards the primary's log from an index on, unless that would undo a step of a move.
+func (s *Shard) undo(from int) bool {
+	dropped := s.Primary.log[from:]
+	if slices.ContainsFunc(dropped, func(r *Record) bool { return r.moved }) {
+		return false
+	}
+	u := new(undoing)
+	for _, r := range dropped {
+		r.Lost, r.SeemedSafe, r.undoneBy = true, true, u
+	}
+	s.undoings = append(s.undoings, u)
+	return true
+}
+
+// Snapshot notes what the members have on disk. Restoring that leaves them all down, and reports
+// whether the operator was willing to.
+func (s *Shard) Snapshot() (restore func() bool) {
+	primary, logs := s.Primary, map[*Member][]*Record{}
+	for _, m := range s.Members {
+		logs[m] = slices.Clone(m.log)
+	}
+	return func() bool {
+		if s.Primary != primary || !s.undo(len(logs[primary])) {
+			return false
+		}
+		for _, m := range s.Members {
+			m.Crash()
+			m.log = slices.Clone(logs[m])
+			m.shown, m.replayed = len(m.log), len(m.log)
+		}
+		return true
+	}
+}
+
+// PromoteAgain crashes the primary and promotes a replica that never followed it, which thus picks
+// the same timeline number. It reports whether it could.
+func (s *Shard) PromoteAgain(m *Member) bool {
+	old := s.Primary
+	if m.primary || m.barred || !m.active() || !m.isPrefixOf(old) ||
+		m.tip().history.Timeline+1 != old.tip().history.Timeline || !s.undo(len(m.log)) {
+		return false
+	}
+	old.Crash()
+	s.Primary = m
+	s.Promotions++
+	m.promote()
+	return true
+}
+
+// TakeBack undoes the last promotion in favour of the old primary, which never heard of it. The
+// other members are rewound to its timeline. It reports whether it could.
+func (s *Shard) TakeBack(old *Member) bool {
+	shared := old.sharedWith(s.Primary)
+	if old == s.Primary || !old.primary || !s.undo(shared) {
+		return false
+	}
+	for _, r := range old.log[shared:] {
+		r.Lost = false
+	}
+	s.firstAcks = slices.DeleteFunc(s.firstAcks, func(a firstAck) bool { return a.history == s.Primary.tip().history })
+	s.Primary = old
+	for _, m := range s.Members {
+		s.Rejoin(m)
+	}
+	return true
+}

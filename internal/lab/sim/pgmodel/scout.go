@@ -1,0 +1,79 @@
+package pgmodel
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Scout reads keys from all the log that a replica holds, replayed or not, on one timeline. It is
+// blind to a change of the catalog that no stream would hear of.
+type Scout struct {
+	Start origin.ScoutStart
+
+	member      *Member
+	run         int
+	sameCatalog bool
+	// next indexes the first record that it has not looked at.
+	next int
+}
+
+// restart returns the promise of the member's least advanced slot, or zero.
+func (m *Member) restart() (r origin.Restart) {
+	for _, s := range m.streams {
+		if s.started && (r.After == 0 || s.confirmed < r.After) {
+			r = origin.Restart{From: s.confirmed, After: s.confirmed}
+		}
+	}
+	return r
+}
+
+// NewScout returns nil unless the member is running, and has a slot if the request needs one.
+func (m *Member) NewScout(request origin.ScoutRequest) *Scout {
+	if request.From == 0 {
+		request.From, request.After = m.restart().From, max(request.After, m.restart().After)
+	}
+	if !m.active() || request.From == 0 {
+		return nil
+	}
+	start := origin.ScoutStart{After: request.After, Timeline: m.history().Timeline, Fingerprint: m.visible(nil).catalog.Fingerprint, Described: m.tip().End}
+	return &Scout{Start: start, member: m, run: m.run, sameCatalog: request.SameCatalog,
+		next: sort.Search(len(m.log), func(i int) bool { return m.log[i].End > start.After })}
+}
+
+// Read returns the commits since the last call, or false if the scout has ended.
+func (s *Scout) Read() (commits []origin.Commit, through wal.LSN, ok bool) {
+	m := s.member
+	if m.run != s.run || s.next == 0 {
+		return nil, 0, false
+	}
+	for ; m.active() && s.next < len(m.log); s.next++ {
+		r := m.log[s.next]
+		commit := r.KeysOnly()
+		switch {
+		case r.history.Timeline > s.Start.Timeline, s.sameCatalog && r.kind == tableCommit:
+			return nil, 0, false
+		case r.Empty():
+		case r.End <= s.Start.Described && len(commits) > 0:
+			summary := &commits[0]
+			summary.End, summary.Changes, summary.Tables = r.End, append(summary.Changes, commit.Changes...), slices.Concat(summary.Tables, r.Tables)
+			if r.Filter != nil {
+				summary.Tables = []origin.TableChange{{Table: TableName, Why: "too many keys"}}
+			}
+		default:
+			commits = append(commits, commit)
+		}
+	}
+	return commits, m.log[s.next-1].End, true
+}
+
+// Inside returns the end of the last whole record that the scout has read, and of the log that its member holds if it has read all.
+func (s *Scout) Inside() (from, to wal.LSN) {
+	m := s.member
+	if from = m.log[s.next-1].End; s.next < len(m.log) {
+		return from, from
+	}
+	return from, max(from, m.receiveLSN())
+}

@@ -1,0 +1,233 @@
+package pgmodel
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Kind is how a shard replicates, and what its operator declares.
+type Kind string
+
+const (
+	// Quorum waits for one of two named replicas, and declares it.
+	Quorum Kind = "quorum"
+	// Undeclared does the same under acks: primary.
+	Undeclared Kind = "undeclared"
+	// Wildcard declares a quorum, but lets any connection be the synchronous replica.
+	Wildcard Kind = "wildcard"
+	// Async has two replicas and waits for neither.
+	Async Kind = "async"
+	// Solo has no replica.
+	Solo Kind = "solo"
+)
+
+// Synchronous reports whether commits wait for a replica.
+func (k Kind) Synchronous() bool { return k != Async && k != Solo }
+
+// Shard is a primary, its replicas, and the operator who looks after them.
+type Shard struct {
+	Number  keyspace.Shard
+	Kind    Kind
+	Members []*Member
+	// Primary is the member promoted last. It may be down, and others may think they are primary.
+	Primary *Member
+	// StreamDelay is how far logical decoding runs behind, on every member.
+	StreamDelay time.Duration
+	// ShowDelay is how much longer than usual a commit may take to show on a primary.
+	ShowDelay  time.Duration
+	Promotions int
+	// Patroni is nil unless that is what promotes.
+	Patroni *Patroni
+	// Huge makes some transactions so large that they name their keys by a filter.
+	Huge bool
+
+	store        *Store
+	syncStandbys []string
+	// spare is a replica that the tier was not told about.
+	spare *Member
+	// firstAcks has the first acknowledgement on each timeline.
+	firstAcks []firstAck
+	undoings  []*undoing
+	// diverged says that some log, if only part of a record, may not have outlived a promotion.
+	diverged bool
+	// bounded is the highest position that a replica has given as a bound on what it showed. It can lie past all log.
+	bounded wal.LSN
+}
+
+type firstAck struct {
+	history *wal.History
+	at      virtual.Time
+}
+
+// MayHaveLostWrites reports whether log was lost, other than in a promotion that is declared to be safe.
+func (s *Shard) MayHaveLostWrites() bool {
+	return len(s.undoings) > 0 || s.Promotions > 0 && s.diverged && s.Kind != Quorum
+}
+
+func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
+	s := &Shard{Number: number, Kind: kind, store: store}
+	first := &Record{
+		// Transaction ids wrap around within a run.
+		Commit: origin.Commit{End: wal.LSN(1<<24 + store.loop.IntN(1000)), XID: math.MaxUint32 - origin.XID(store.loop.IntN(200))},
+		Shard:  s, Replicated: true, Acknowledged: true,
+		history: &wal.History{System: wal.SystemID(1000 + number), Timeline: 1},
+		after:   contents{catalog: store.newCatalog(origin.TableVersion{Shape: 1}), ownership: &origin.Ownership{Shard: number, Epoch: 1}},
+	}
+	first.nextXID = first.XID + 1
+	for i := range 3 {
+		m := s.newMember(fmt.Sprintf("s%dm%d", number, i), []*Record{first})
+		s.Members = append(s.Members, m)
+		if i == 0 {
+			s.Primary, m.primary = m, true
+		}
+		if kind == Solo {
+			break
+		}
+	}
+	switch kind {
+	case Quorum, Undeclared:
+		s.NameMembers()
+	case Wildcard:
+		s.syncStandbys = []string{"*"}
+	case Async, Solo:
+	}
+	return s
+}
+
+func (s *Shard) newMember(name string, log []*Record) *Member {
+	m := &Member{Name: name, Clock: virtual.NewClock(s.store.loop), shard: s, loop: s.store.loop, upstream: s.Primary}
+	m.log, m.shown, m.replayed = log, len(log), len(log)
+	m.boot()
+	return m
+}
+
+// Spec is what the tier is told about the shard.
+func (s *Shard) Spec(originLimit int) config.Shard {
+	spec := config.Shard{Acks: config.AcksPrimary, OriginLimit: originLimit}
+	if s.Kind == Quorum || s.Kind == Wildcard {
+		spec.Acks = config.AcksQuorum
+	}
+	if s.Patroni != nil {
+		spec.Patroni = "/service/shard"
+	}
+	for _, m := range s.Members {
+		spec.Members = append(spec.Members, config.Member{Name: m.Name, URL: m.Name, FillURL: m.Name, NeverPrimary: m.barred})
+	}
+	return spec
+}
+
+// Member finds a member by name, which is also its URL.
+func (s *Shard) Member(name string) *Member {
+	return s.Members[slices.IndexFunc(s.Members, func(m *Member) bool { return m.Name == name })]
+}
+
+// Promote makes a replica the primary, and reports whether the operator was willing to. The old
+// primary is not told. No promotion undoes a step of a move, or a write acknowledged by two
+// members; a careful one undoes nothing that any replica has.
+func (s *Shard) Promote(m *Member, careful bool) bool {
+	old := s.Primary
+	if m.primary || m.barred || !m.active() || !m.isPrefixOf(old) || m.tip().history != old.tip().history {
+		return false
+	}
+	dropped := old.log[len(m.log):]
+	if slices.ContainsFunc(dropped, func(r *Record) bool {
+		return r.Replicated && (careful || r.moved) || r.Acknowledged && s.Kind.Synchronous()
+	}) {
+		return false
+	}
+	s.diverged = s.diverged || len(dropped) > 0 || s.bounded > m.tip().End
+	for _, r := range dropped {
+		r.Lost, r.SeemedSafe = true, r.flushed <= m.unaccountable
+	}
+	if s.Kind.Synchronous() {
+		// Otherwise the old primary could go on acknowledging writes.
+		for _, other := range s.Members {
+			other.upstream = nil
+		}
+	}
+	if s.Patroni != nil {
+		s.Patroni.promotes(m)
+	}
+	s.Primary = m
+	s.Promotions++
+	m.promote()
+	return true
+}
+
+// Repoint tells a running replica to follow the primary. One that is past the fork cannot, and
+// goes on answering without an error.
+func (s *Shard) Repoint(m *Member) {
+	if m.primary || m.upstream == s.Primary {
+		return
+	}
+	m.upstream, m.reconnecting = s.Primary, true
+	m.later(30*time.Millisecond, func() {
+		m.reconnecting = false
+		m.receive()
+	})
+}
+
+// Rejoin makes a member follow the primary. If it has gone astray it is stopped and rewound.
+func (s *Shard) Rejoin(m *Member) {
+	switch {
+	case m == s.Primary:
+	case m.primary || !m.isPrefixOf(s.Primary):
+		m.Crash()
+		shared := m.sharedWith(s.Primary)
+		m.log, m.replayed = slices.Clone(m.log[:shared]), shared
+		m.primary, m.upstream = false, s.Primary
+	default:
+		s.Repoint(m)
+	}
+	m.Start()
+}
+
+// Replace rebuilds a replica from a backup that lacks the last records it had acknowledged.
+func (s *Shard) Replace(m *Member, missing int) {
+	if m.primary {
+		return
+	}
+	m.Crash()
+	m.unaccountable = m.loop.Now()
+	kept := max(1, len(m.log)-missing)
+	m.log, m.replayed = slices.Clone(m.log[:kept]), kept
+	m.Start()
+}
+
+// SwapInSpare has the primary wait for a new replica instead of one of the members, which is left
+// running. The spare takes a while to catch up.
+func (s *Shard) SwapInSpare(retired *Member, catchUp time.Duration) {
+	retired.upstream = nil
+	s.syncStandbys = slices.Clone(s.syncStandbys)
+	s.syncStandbys[slices.Index(s.syncStandbys, retired.Name)] = "spare"
+	s.store.loop.After(catchUp, func() {
+		s.spare = s.newMember("spare", slices.Clone(retired.log))
+		s.spare.receive()
+	})
+}
+
+// NameMembers has the primary wait for the members by name, as a manager does once they have joined.
+func (s *Shard) NameMembers() {
+	s.syncStandbys = []string{s.Members[0].Name, s.Members[1].Name, s.Members[2].Name}
+}
+
+// AcceptAnyStandby sets the list to *, as Patroni's strict mode does at a promotion.
+func (s *Shard) AcceptAnyStandby() { s.syncStandbys = []string{"*"} }
+
+// replicate lets every replica fetch what it lacks.
+func (s *Shard) replicate() {
+	for _, m := range s.Members {
+		m.receive()
+	}
+	if s.spare != nil {
+		s.spare.receive()
+	}
+}

@@ -1,0 +1,237 @@
+// Package pgmodel is a model of sharded PostgreSQL, as awkward as the real servers were measured
+// to be: a commit is streamed before it shows, a restarted primary shows what no replica has,
+// a new timeline reuses LSNs and transaction ids, and catalog changes leave the stream silent.
+//
+// It shares no logic with the tier. It keeps the truth that the checker judges answers by: every
+// Version of every key, and whether a promotion has discarded it.
+package pgmodel
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// TableName is the one table.
+const TableName = "trips"
+
+// Observer is told what the checker needs to know about the store.
+type Observer interface {
+	// Acknowledged is called when a primary reports a commit as a success.
+	Acknowledged(record *Record)
+	// OriginRead is called for each key that a member reads for the tier.
+	OriginRead(shard *Shard)
+	// Harmed is called when the tier has weakened the store.
+	Harmed(shard *Shard, how string)
+}
+
+// Store is all the shards.
+type Store struct {
+	Shards  []*Shard
+	Keys    []*Key
+	Routing keyspace.Routing
+
+	loop     *virtual.Loop
+	observer Observer
+	byName   map[string]*Key
+	versions []*Version
+	// owners is where the application writes each bucket: nil while the bucket moves.
+	owners []*Shard
+	// runs counts starts of servers.
+	runs int
+}
+
+// Key is a primary key, which may or may not have a row.
+type Key struct {
+	Name   string
+	Bucket keyspace.Bucket
+	// Versions has all there have been, oldest first, on whatever timeline.
+	Versions []*Version
+}
+
+// Version is one value of a key.
+type Version struct {
+	Key *Key
+	// Number is unique in the store, and rises with time.
+	Number int
+	Absent bool
+	// Previous is the version that this one overwrote.
+	Previous *Version
+	Record   *Record
+}
+
+// Row spells out the version's number, in rows of differing sizes.
+func (v *Version) Row() []byte {
+	if v.Absent {
+		return nil
+	}
+	const padding = "                                        "
+	row := strconv.AppendInt(make([]byte, 0, 48), int64(v.Number), 10)
+	return append(row, padding[:v.Number*7%len(padding)]...)
+}
+
+// Follows reports whether v is earlier itself, or overwrote it in one or more steps.
+func (v *Version) Follows(earlier *Version) bool {
+	for v != nil && v.Number > earlier.Number {
+		v = v.Previous
+	}
+	return v == earlier
+}
+
+// Record is one record of a log. Members that hold it share the pointer.
+type Record struct {
+	origin.Commit
+	Shard    *Shard
+	Versions []*Version
+	// Lost says that the record is not part of the shard's history: a promotion or a restore left it out,
+	// or a deposed primary wrote it.
+	Lost bool
+	// SeemedSafe says that it was lost although every member that could be promoted may once
+	// have had it.
+	SeemedSafe bool
+	// Replicated says that a replica has received it at some time.
+	Replicated   bool
+	Acknowledged bool
+
+	kind recordKind
+	// nextXID and open are as of the record's end, and ends is the open transaction that it commits.
+	nextXID origin.XID
+	open    []*Transaction
+	ends    *Transaction
+	// The stream lacks the changes of an unpublished commit, and has wrong rows for a mislabelled one.
+	unpublished, mislabelled bool
+	// moved says that it changes the ownership of a bucket.
+	moved    bool
+	flushed  virtual.Time
+	history  *wal.History
+	after    contents
+	undoneBy *undoing
+}
+
+// Position is where the record ends.
+func (r *Record) Position() wal.Position {
+	return wal.Position{Timeline: r.history.Timeline, LSN: r.End}
+}
+
+// Superseded returns when a write was first acknowledged on a history without this record.
+func (r *Record) Superseded() (virtual.Time, bool) {
+	if u := r.undoneBy; u != nil {
+		return u.firstAck, u.firstAck != 0
+	}
+	for _, ack := range r.Shard.firstAcks {
+		if !ack.history.Contains(r.Position()) && ack.history.Timeline > r.history.Timeline {
+			return ack.at, true
+		}
+	}
+	return 0, false
+}
+
+// recordKind is zero for a record of another database, or the start of a timeline.
+type recordKind uint8
+
+const (
+	// runningXacts is what a new slot waits for.
+	runningXacts recordKind = iota + 1
+	rowCommit
+	// tableCommit locks the whole table.
+	tableCommit
+)
+
+// contents is a shard's database at one position. It is immutable.
+type contents struct {
+	rows      []*Version
+	catalog   *origin.Catalog
+	ownership *origin.Ownership
+}
+
+func (c contents) row(key *Key) *Version {
+	return c.rows[slices.IndexFunc(c.rows, func(v *Version) bool { return v.Key == key })]
+}
+
+func (c contents) with(versions []*Version) contents {
+	c.rows = slices.Clone(c.rows)
+	for _, v := range versions {
+		if i := slices.IndexFunc(c.rows, func(old *Version) bool { return old.Key == v.Key }); i >= 0 {
+			c.rows[i] = v
+		} else {
+			c.rows = append(c.rows, v)
+		}
+	}
+	return c
+}
+
+func (c contents) claim(bucket keyspace.Bucket) origin.Claim {
+	for _, claim := range c.ownership.Claims {
+		if claim.Bucket == bucket {
+			return claim
+		}
+	}
+	return origin.Claim{}
+}
+
+// New builds a store with a shard of each kind given, and the keys 0 to keys-1, most with a row.
+func New(loop *virtual.Loop, observer Observer, kinds []Kind, buckets, keys int) *Store {
+	s := &Store{
+		Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: buckets},
+		loop:    loop, observer: observer, byName: map[string]*Key{},
+	}
+	for number, kind := range kinds {
+		s.Shards = append(s.Shards, newShard(s, keyspace.Shard(number), kind))
+	}
+	for bucket := range buckets {
+		shard := s.Shards[bucket%len(kinds)]
+		s.owners = append(s.owners, shard)
+		ownership := shard.Primary.log[0].after.ownership
+		ownership.Claims = append(ownership.Claims, origin.Claim{Bucket: keyspace.Bucket(bucket), Epoch: 1, Owned: true})
+	}
+	for id := range keys {
+		key := s.newKey(id)
+		s.Keys, s.byName[key.Name] = append(s.Keys, key), key
+		first := s.Owner(key).Primary.log[0]
+		first.after.rows = append(first.after.rows, s.newVersion(key, nil, first, id%7 == 6))
+	}
+	return s
+}
+
+// Owner is the shard that takes writes for a key, or nil while its bucket moves.
+func (s *Store) Owner(key *Key) *Shard { return s.owners[key.Bucket] }
+
+// VersionOf finds the version that a row spells out, or nil.
+func (s *Store) VersionOf(row []byte) *Version {
+	number, err := strconv.Atoi(string(bytes.TrimSpace(row)))
+	if err != nil || number < 0 || number >= len(s.versions) || !bytes.Equal(s.versions[number].Row(), row) {
+		return nil
+	}
+	return s.versions[number]
+}
+
+func (s *Store) newKey(id int) *Key {
+	return &Key{Name: TableName + ":" + strconv.Itoa(id), Bucket: keyspace.Bucket(id % s.Routing.Buckets)}
+}
+
+func (s *Store) newVersion(key *Key, previous *Version, record *Record, absent bool) *Version {
+	v := &Version{Key: key, Number: len(s.versions), Absent: absent, Previous: previous, Record: record}
+	s.versions, key.Versions, record.Versions = append(s.versions, v), append(key.Versions, v), append(record.Versions, v)
+	return v
+}
+
+func (s *Store) newCatalog(version origin.TableVersion) *origin.Catalog {
+	table := keyspace.Table{Name: TableName, Key: []keyspace.KeyType{keyspace.Int64}, Routing: s.Routing}
+	return &origin.Catalog{
+		Fingerprint: origin.Fingerprint(s.loop.Uint64()),
+		Tables:      []origin.Table{{Table: table, Plan: "plan", Version: version}},
+	}
+}
+
+func change(v *Version) origin.Change {
+	c := origin.Change{Key: v.Key.Name, Slot: keyspace.SlotOf([]byte(v.Key.Name)), Bucket: v.Key.Bucket, Row: v.Row()}
+	if v.Absent {
+		c.Op = origin.Delete
+	}
+	return c
+}

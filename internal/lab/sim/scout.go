@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/keeper"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// OpenScout implements keeper.Effects. The delay of decoding spares a scout, but some are slow
+// by themselves, and any may be refused or break.
+func (r *runner) OpenScout(id keeper.ScoutID, member int, request origin.ScoutRequest) {
+	w, m := r.world, r.probers[member].member
+	w.logf("%s opens a scout on %s after %v", r.node.id, m.Name, request.After)
+	r.scout = id
+	pace := virtual.Pick(w.Loop, 10*ms, 10*ms, 50*ms, time.Second)
+	var scout *pgmodel.Scout
+	var step func()
+	// The next step waits for the keeper, which keeps the events in order.
+	deliver := func(event func(now clock.Instant)) {
+		r.handle(func(now clock.Instant) {
+			if event(now); r.scout == id {
+				w.After(w.Around(pace), step)
+			}
+		})
+	}
+	end := func(now clock.Instant) { r.keeper.ScoutEnded(now, id) }
+	step = func() {
+		switch {
+		case w.isCut(path{from: r.node, member: m}):
+			deliver(func(clock.Instant) {})
+		case scout == nil:
+			if scout = m.NewScout(request); scout == nil || w.setup.NoScouts || w.Chance(0.05) {
+				deliver(end)
+			} else {
+				deliver(func(now clock.Instant) { r.keeper.ScoutStarted(now, id, scout.Start) })
+			}
+		default:
+			if commits, through, ok := scout.Read(); !ok || w.Chance(0.001) {
+				deliver(end)
+			} else {
+				from, to := scout.Inside()
+				deliver(func(now clock.Instant) {
+					r.keeper.ScoutProgress(now, id, commits, through)
+					r.keeper.ScoutInside(id, from, to)
+				})
+			}
+		}
+	}
+	w.After(w.Around(pace), step)
+}
+
+// CloseScout implements keeper.Effects.
+func (r *runner) CloseScout() {
+	r.world.logf("%s closes its scout", r.node.id)
+	r.scout = 0
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	largeFlag = flag.Bool("large", false, "also run 640 shards and 200 nodes")
+	seedFlag  = flag.Uint64("seed", 0, "replay this one seed, and print its story")
+	firstFlag = flag.Uint64("first", 1, "the first seed")
+	seedsFlag = flag.Uint64("seeds", 0, "how many seeds each scenario gets, instead of its usual number")
+)
+
+func TestMain(m *testing.M) {
+	// The live heap is tiny and all else is garbage, so the default pace spends most time collecting.
+	debug.SetGCPercent(1600)
+	os.Exit(m.Run())
+}
+
+type failure struct {
+	seed uint64
+	Result
+}
+
+// sweep runs seeds on all cores until enough have failed, and returns the failures by seed.
+func sweep(s Scenario, first, count uint64, enough int) (failures []failure, total Result) {
+	var (
+		taken   atomic.Uint64
+		mu      sync.Mutex
+		workers sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := taken.Add(1); i <= count; i = taken.Add(1) {
+				result := runSeed(s, first+i-1)
+				mu.Lock()
+				total.add(result)
+				if result.Violation != nil {
+					if failures = append(failures, failure{first + i - 1, result}); len(failures) >= enough {
+						taken.Add(count)
+					}
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	slices.SortFunc(failures, func(a, b failure) int { return int(a.seed - b.seed) })
+	return failures, total
+}
+
+func runSeed(s Scenario, seed uint64) Result {
+	defer func() {
+		if cause := recover(); cause != nil {
+			panic(fmt.Sprintf("scenario %s, -seed %d: %v", s.Name, seed, cause))
+		}
+	}()
+	return s.Run(seed, nil)
+}
+
+func (r *Result) add(other Result) {
+	r.Hits, r.Waited, r.Refused, r.Lost = r.Hits+other.Hits, r.Waited+other.Waited, r.Refused+other.Refused, r.Lost+other.Lost
+	r.Writes, r.Faults = r.Writes+other.Writes, r.Faults+other.Faults
+	r.Events, r.Elapsed = r.Events+other.Events, r.Elapsed+other.Elapsed
+}
+
+// keepsPromises runs a scenario's seeds, or those that the flags ask for.
+func keepsPromises(t *testing.T, s Scenario, seeds uint64) {
+	t.Helper()
+	if *seedFlag != 0 {
+		if violation := s.Run(*seedFlag, os.Stdout).Violation; violation != nil {
+			t.Fatal(violation)
+		}
+		return
+	}
+	if *seedsFlag != 0 {
+		seeds = *seedsFlag
+	} else if testing.Short() || raceDetector {
+		seeds = max(1, seeds/20)
+	}
+	failures, total := sweep(s, *firstFlag, seeds, 40)
+	for _, f := range failures {
+		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d", f.Violation, t.Name(), f.seed)
+	}
+	t.Logf("%d seeds, %v simulated in %d events: %+v", seeds, total.Elapsed, total.Events, total.Counts)
+	if total.Hits == 0 || total.Waited == 0 || total.Writes == 0 {
+		t.Error("the scenario exercises too little")
+	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Random, 2000)
+}
+
+func TestOverloadAmongRandomFaults(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Overload, 200)
+}
+
+func TestEndurance(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Endurance, 50)
+}
+
+func TestSameSeedTellsTheSameStory(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var first, second bytes.Buffer
+			traced := Random.Run(seed, &first)
+			Random.Run(seed, &second)
+			if !bytes.Equal(first.Bytes(), second.Bytes()) {
+				t.Errorf("two runs of seed %d differ", seed)
+			}
+			if plain := Random.Run(seed, nil); plain.Counts != traced.Counts || plain.Events != traced.Events {
+				t.Errorf("tracing changes seed %d from %+v to %+v", seed, plain, traced)
+			}
+		})
+	}
+}

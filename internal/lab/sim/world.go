@@ -1,0 +1,168 @@
+// Package sim runs the tier's real keepers, caches and stores against a model of PostgreSQL, on
+// virtual time, through faults drawn from a seed. One seed always gives the same run.
+//
+// Only what package node adds is replaced: sockets, timers, etcd and the PostgreSQL drivers.
+// Package check judges every answer. When the faults have ended, the tier must recover.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sim/check"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/placement"
+)
+
+const (
+	ms = time.Millisecond
+	// startUp is how long a new cluster gets before the first fault.
+	startUp = 1500 * ms
+)
+
+// Setup is the size of a world and the load on it.
+type Setup struct {
+	Shards               []pgmodel.Kind
+	Nodes, Buckets, Keys int
+	OriginLimit          int
+	// Copies is how many nodes hold a slot, if more than two.
+	Copies int
+	// Patroni manages every shard, and NeverPrimary declares that of each shard's third member.
+	Patroni, NeverPrimary bool
+	// Endpoint has the tier know each shard by one address, which leads to its last primary.
+	Endpoint bool
+	// Registered starts the nodes as Active, which spares a large cluster one change for each.
+	Registered bool
+	// StoreBytes is each node's memory.
+	StoreBytes int64
+	// Each client takes steps, Think apart. These shares of them are writes and
+	// strict reads, and the rest are session and plain reads.
+	Clients        int
+	Think          time.Duration
+	Writes, Strict float64
+	// Concurrent is the share of steps that a client does not wait for. About as many are multi-gets.
+	Concurrent float64
+	// WholeShards gives every write a token for its whole shard, which otherwise one in five gets.
+	WholeShards bool
+	// Unnamed gives writers tokens that name no incarnation.
+	Unnamed bool
+	// NoScouts has the members refuse physical replication.
+	NoScouts bool
+}
+
+// Scenario is a kind of run, of which each seed gives one instance.
+type Scenario struct {
+	Name  string
+	Setup func(*virtual.Loop) Setup
+	// Play starts on a cluster that is up, and injects faults while it lets time pass.
+	Play func(*World)
+}
+
+// Result is what came of a run.
+type Result struct {
+	// Violation is nil if every promise was kept.
+	Violation *check.Violation
+	Counts
+	Events  uint64
+	Elapsed virtual.Time
+}
+
+// Counts show how much a run has exercised.
+type Counts struct {
+	Hits, Waited, Refused, Lost, Writes, Faults int
+}
+
+// World is one cluster, its store and its clients.
+type World struct {
+	*virtual.Loop
+	setup   Setup
+	checker *check.Checker
+	store   *pgmodel.Store
+	spec    config.Spec
+
+	network    network
+	membership membership
+	nodes      []*node
+	clients    []*client
+	// unanswered counts the reads that wait on a living node.
+	unanswered int
+	// lasting counts faults that have not ended.
+	lasting int
+	// longest is how long a random fault may last.
+	longest time.Duration
+	quiet   bool
+	// floods counts the floods of reads that are under way.
+	floods int
+	// shed counts the reads that shards' gates turned away.
+	shed int
+	// unlucky holds when each key was last asked for by an unlucky read.
+	unlucky map[string]time.Duration
+
+	counts Counts
+	trace  io.Writer
+}
+
+// Run plays one seed of the scenario. It tells the story to trace, unless that is nil.
+func (s Scenario) Run(seed uint64, trace io.Writer) Result {
+	w := &World{unlucky: map[string]time.Duration{}, Loop: virtual.NewLoop(seed), longest: 4 * time.Second, trace: trace}
+	w.build(s.Setup(w.Loop))
+	w.pass(startUp)
+	s.Play(w)
+	w.checkRecovery()
+	return Result{w.checker.Violation, w.counts, w.Events(), w.Now()}
+}
+
+func (w *World) build(setup Setup) {
+	w.logf("setup %+v", setup)
+	w.setup, w.checker = setup, check.New(w.Loop, setup.OriginLimit)
+	w.store = pgmodel.New(w.Loop, w.checker, setup.Shards, setup.Buckets, setup.Keys)
+	w.spec = config.Spec{Routing: w.store.Routing, Tables: []config.Table{{Name: pgmodel.TableName}}}
+	for _, shard := range w.store.Shards {
+		if setup.Patroni {
+			shard.Patroni = new(pgmodel.Patroni)
+			shard.Patroni.Take(shard.Primary)
+		}
+		if setup.NeverPrimary && len(shard.Members) > 2 {
+			shard.Members[2].Bar()
+		}
+		spec := shard.Spec(setup.OriginLimit)
+		if setup.Endpoint {
+			spec.Members = spec.Members[:1]
+		}
+		w.spec.Shards = append(w.spec.Shards, spec)
+	}
+	w.network, w.membership.copies = newNetwork(w.Loop), setup.Copies
+	for range setup.Nodes {
+		w.addNode()
+	}
+	if setup.Registered {
+		for _, n := range w.nodes {
+			w.register(n, placement.Active)
+		}
+	}
+	for id := range setup.Clients {
+		c := &client{world: w, id: id, unlucky: id%2 == 0}
+		w.clients = append(w.clients, c)
+		c.think()
+	}
+}
+
+// pass lets time go by, unless a promise has already been broken.
+func (w *World) pass(d time.Duration) {
+	for ; d > 0 && w.checker.Violation == nil; d -= 50 * ms {
+		w.Run(min(d, 50*ms))
+	}
+}
+
+func (w *World) tracing() bool {
+	return w.trace != nil && w.checker != nil && w.checker.Violation == nil
+}
+
+func (w *World) logf(format string, args ...any) {
+	if w.trace != nil && (w.checker == nil || w.tracing()) {
+		fmt.Fprintf(w.trace, "%10.6f %s\n", w.Now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}

@@ -1,0 +1,86 @@
+package origin
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// LeaseID tells a keeper's leases apart.
+type LeaseID uint64
+
+// Lease lets a guard read one key from one member, once.
+type Lease struct {
+	ID     LeaseID
+	Shard  keyspace.Shard
+	Key    string
+	Bucket keyspace.Bucket
+	// Plan is the table's Table.Plan.
+	Plan string
+	// Member is where to read: a libpq URL without a password.
+	Member string
+	// Booted, if set, is the Sample.Booted that the member must have. Another server's positions
+	// may be of another log.
+	Booted ServerTime
+	// Primary is the role that the member must have.
+	Primary bool
+	// Lifetime is how long after receiving the lease the holder may still send its query.
+	Lifetime time.Duration
+	// Void is when the permit ends by the member's clock. A later query must read no row.
+	Void ServerTime
+}
+
+// Outcome is how a fill ended.
+type Outcome uint8
+
+const (
+	// Failed is a fill that gave no answer: an error, a void permit or the wrong role.
+	Failed Outcome = iota
+	// Found is a fill that read the row.
+	Found
+	// Absent is a fill that saw no row.
+	Absent
+	// NotOwned is a fill whose snapshot showed that the shard does not own the bucket.
+	NotOwned
+	// TooLarge is a fill whose row is over MaxRowBytes.
+	TooLarge
+)
+
+// Fill is what was read under a lease.
+type Fill struct {
+	Outcome Outcome
+	Row     []byte
+	// Lower is a replica's replay LSN, read in a statement before the row's. The snapshot held
+	// every commit up to it. On a primary it is zero, since that flushes a commit before it shows it.
+	Lower wal.LSN
+	// Upper is such that a member or stream that has reached it has every commit the snapshot
+	// held. See PrimaryUpper and ReplicaUpper.
+	Upper wal.LSN
+	// Epoch is that of the bucket's claim, in the row's snapshot.
+	Epoch keyspace.Epoch
+	// Error says why a fill failed, and Locked that it was for a lock on the table.
+	Error  string
+	Locked bool
+}
+
+// PrimaryUpper bounds what a primary showed, from its insert LSN read afterwards. Its flush LSN
+// would not do: a commit with synchronous_commit off shows before it is flushed. At the start of
+// a page the insert LSN lies beyond the page's header, where no flush ever ends.
+func PrimaryUpper(insert wal.LSN) wal.LSN {
+	const pageBytes, headerBytes = 8192, 24
+	if insert%pageBytes == headerBytes {
+		return insert - headerBytes
+	}
+	return insert
+}
+
+// ReplicaUpper bounds what a replica showed, from its positions read afterwards. A commit is
+// visible just before the replay LSN moves past it, so unless nothing is left to replay, the
+// bound is one byte into the next record.
+func ReplicaUpper(replay, receive wal.LSN) wal.LSN {
+	if receive == replay {
+		return replay
+	}
+	return replay + 1
+}

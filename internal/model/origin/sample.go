@@ -1,0 +1,161 @@
+package origin
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// ServerTime is a reading of a member's own wall clock, in microseconds since 1970.
+type ServerTime int64
+
+// Sample is a member's answer to a probe. The positions are read first, then the snapshot,
+// catalog and ownership, then After, and last the role and the history.
+type Sample struct {
+	History wal.History
+	// Primary is the member's role, which was the same before and after the positions were read.
+	Primary bool
+	// Started tells one run of the server from the next, and two servers apart.
+	Started ServerTime
+	// Booted is when the postmaster started. Unlike Started it outlasts the crash of a backend,
+	// which loses no flushed log, and every connection sees the same value.
+	Booted ServerTime
+	// Resumed is where a primary began to write after it booted, or a later position.
+	Resumed wal.LSN
+	Clock   ServerTime
+
+	// Held is how much log the member has: the flush LSN of a primary, and the higher of the
+	// receive and replay LSNs of a replica. All of it belongs to History.
+	Held wal.LSN
+	// Inserted is how far a primary has laid out its log, flushed or not.
+	Inserted wal.LSN
+	// Replayed is the replay LSN of a replica, and Held on a primary.
+	Replayed wal.LSN
+	// After is an upper bound for what Catalog and Ownership saw, as Fill.Upper is for a row.
+	After wal.LSN
+
+	// SyncStandbys lists the names in synchronous_standby_names, in lower case, "*" included.
+	SyncStandbys []string
+	// WeakCommits says that by default synchronous_commit waits for no replica's disk.
+	WeakCommits bool
+	// Snapshot is what a primary showed. It is unset on a replica.
+	Snapshot Snapshot
+	// NoDDL says that the probe looked, and no transaction was altering a cached table once Held had been read.
+	NoDDL bool
+	// OldestWriter is a primary's oldest open write transaction, and zero if there is none.
+	OldestWriter XID
+	// Locked are the budget locks that this probe's connection holds, and LockedAnew those of
+	// them that it did not at its previous probe.
+	Locked, LockedAnew Locks
+
+	Catalog   *Catalog
+	Ownership *Ownership
+	// NextXID had not been given out when the member already showed Catalog. A transaction with
+	// this id or a later one wrote nothing under an earlier catalog.
+	NextXID XID
+	// Straddled names the tables that may still have an open writer from before they were
+	// published as they are now. The stream lacks some changes of such a writer.
+	Straddled []string
+	// Overheld says that this node's stream makes the member keep too much log.
+	Overheld bool
+	// Restart is that of one of the tier's slots on the member, or zero.
+	Restart Restart
+}
+
+// Question is what a probe is to do besides taking a Sample.
+type Question struct {
+	// Locks are the budget locks to hold on the member.
+	Locks Locks
+	// DDL has a primary's probe find out Sample.NoDDL, which costs the server more.
+	DDL bool
+}
+
+// Shares is how many parts a shard's origin limit has. Each has its own budget lock.
+const Shares = 2
+
+// Locks is a set of budget locks, by share.
+type Locks [Shares]bool
+
+// Without returns those of the locks that are not among the others.
+func (l Locks) Without(others Locks) Locks {
+	for i := range l {
+		l[i] = l[i] && !others[i]
+	}
+	return l
+}
+
+// Snapshot is pg_current_snapshot(), with the ids cut to 32 bits.
+type Snapshot struct {
+	// Next is the first id that had not finished.
+	Next    XID
+	Running []XID
+}
+
+// Shows reports whether a recently committed transaction was visible.
+func (s Snapshot) Shows(xid XID) bool { return xid.Before(s.Next) && !slices.Contains(s.Running, xid) }
+
+// Fingerprint changes with any DDL that touches a cached table, harmless or not, even if it is undone.
+// It is the same on all members of a shard at one position, and covers the tables' configuration.
+type Fingerprint uint64
+
+// Catalog describes the cached tables on one shard.
+type Catalog struct {
+	Fingerprint Fingerprint
+	// Tables has one element for each configured table.
+	Tables []Table
+}
+
+// Table finds a table by its name. The catalog may be nil.
+func (c *Catalog) Table(name string) *Table {
+	for i := 0; c != nil && i < len(c.Tables); i++ {
+		if c.Tables[i].Name == name {
+			return &c.Tables[i]
+		}
+	}
+	return nil
+}
+
+// Table is one cached table.
+type Table struct {
+	keyspace.Table
+	Version TableVersion
+	// Plan tells a filler how to read the table. Only package fill looks inside.
+	Plan string
+	// Problem, if set, is why the table cannot be served, with the fix. Key may then be empty.
+	Problem string
+	// Relations are the table itself and its partitions at every depth.
+	Relations []Relation
+}
+
+// Relation is a table or partition as the stream sends it.
+type Relation struct {
+	OID uint32
+	// KeyAt gives the place of each key column among the columns that are sent.
+	KeyAt []int
+}
+
+// Ownership is a shard's own record of the buckets that it has or once had.
+type Ownership struct {
+	// Shard is the number that the set-up SQL gave the shard.
+	Shard keyspace.Shard
+	// Epoch is the highest epoch of Claims. Every release or take raises it.
+	Epoch  keyspace.Epoch
+	Claims []Claim
+}
+
+// Claim says that a shard took or released a bucket at an epoch.
+type Claim struct {
+	Bucket keyspace.Bucket
+	Epoch  keyspace.Epoch
+	Owned  bool
+}
+
+// smallestSegment divides the size of every segment of the log.
+const smallestSegment = 1 << 20
+
+// Explains reports whether a replica can have got to a position by following this primary. The
+// record that switches segments takes it to the segment's end, which the primary may still be flushing.
+func (s *Sample) Explains(replayed wal.LSN) bool {
+	return replayed <= s.Held || replayed%smallestSegment == 0 && replayed <= s.Inserted
+}

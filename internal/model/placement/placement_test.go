@@ -1,0 +1,163 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
+
+func active(count int) []Node {
+	nodes := make([]Node, count)
+	for i := range nodes {
+		nodes[i] = Node{ID: NodeID(fmt.Sprint("node", i)), State: Active, Seat: uint16(i)}
+	}
+	return nodes
+}
+
+func serving(m *Map, slot keyspace.Slot) (ids []NodeID) {
+	for _, i := range m.Serving(slot) {
+		ids = append(ids, m.Nodes[i].ID)
+	}
+	return ids
+}
+
+func TestSurvivorOfAPairRanksFirst(t *testing.T) {
+	for _, count := range []int{2, 3, 4, 7, 20} {
+		before := New(active(count))
+		for gone, node := range active(count) {
+			after := New(slices.Delete(active(count), gone, gone+1))
+			check := func(what string, was, is []NodeID) {
+				survivors := slices.DeleteFunc(slices.Clone(was), func(id NodeID) bool { return id == node.ID })
+				if len(is) != min(Owners, count-1) || !slices.Equal(is[:len(survivors)], survivors) {
+					t.Fatalf("%d nodes less %s: %s went from %v to %v", count, node.ID, what, was, is)
+				}
+			}
+			for slot := keyspace.Slot(0); slot < keyspace.Slots; slot += GroupSlots {
+				check("a slot", serving(before, slot), serving(after, slot))
+			}
+			for shard := range keyspace.Shard(100) {
+				check("a shard", before.Keepers(shard), after.Keepers(shard))
+			}
+		}
+	}
+}
+
+func TestSlotsSpreadEvenly(t *testing.T) {
+	m := New(active(20))
+	held := make([]int, 20)
+	for slot := range keyspace.Slot(keyspace.Slots) {
+		for _, i := range m.Serving(slot) {
+			held[i]++
+		}
+	}
+	mean := keyspace.Slots * Owners / 20
+	t.Logf("mean %d, least %d, most %d", mean, slices.Min(held), slices.Max(held))
+	if slices.Max(held) > mean*13/10 || slices.Min(held) < mean*7/10 {
+		t.Errorf("slots held: %v", held)
+	}
+}
+
+func TestSeatsSpreadKeepersEvenly(t *testing.T) {
+	busiest := func(nodes []Node, shards int) (most int) {
+		m, kept := New(nodes), map[NodeID]int{}
+		for shard := range keyspace.Shard(shards) {
+			for _, id := range m.Keepers(shard) {
+				kept[id]++
+				most = max(most, kept[id])
+			}
+		}
+		return most
+	}
+	for _, c := range []struct{ nodes, shards, most int }{{4, 4, 2}, {8, 16, 4}, {20, 64, 8}, {200, 640, 12}} {
+		nodes := active(c.nodes)
+		seated := busiest(nodes, c.shards)
+		for i := range nodes {
+			nodes[i].Seat = 0
+		}
+		t.Logf("%d nodes, %d shards: the busiest keeps %d, or %d by hash alone", c.nodes, c.shards, seated, busiest(nodes, c.shards))
+		if seated > c.most {
+			t.Errorf("%d nodes, %d shards: one keeps %d, want at most %d", c.nodes, c.shards, seated, c.most)
+		}
+	}
+}
+
+func TestJoiningNodeHoldsItsFutureSlotsButServesNone(t *testing.T) {
+	nodes := active(4)
+	settled := New(nodes)
+	nodes[3].State = Joining
+	m := New(nodes)
+	if m.Held("node3") != settled.Held("node3") || m.Held("node0") != New(nodes[:3]).Held("node0") {
+		t.Error("the newcomer must hold its future slots, and the others keep their present ones")
+	}
+	for slot := range keyspace.Slot(keyspace.Slots) {
+		if slices.Contains(serving(m, slot), "node3") {
+			t.Fatalf("it serves slot %d", slot)
+		}
+	}
+	if got := m.Keepers(3); len(got) != 3 || got[2] != "node3" {
+		t.Errorf("keepers of shard 3 are %v, want node3 third", got)
+	}
+	if m.Target != settled.Target || m.Version == settled.Version {
+		t.Error("turning Active must change the version and not the target")
+	}
+}
+
+func TestLeavingNodeServesWhileItsSuccessorsHold(t *testing.T) {
+	nodes := active(4)
+	before, after := New(nodes), New(nodes[:3])
+	nodes[3].State = Leaving
+	m := New(nodes)
+	if m.Held("node3") != before.Held("node3") || m.Held("node0") != after.Held("node0") || m.Target != after.Target {
+		t.Error("the leaver must keep its slots, and the others hold their future ones")
+	}
+}
+
+func TestColdClusterServesAndEmptyOneDoesNot(t *testing.T) {
+	if got := serving(New([]Node{{ID: "a"}}), 7); !slices.Equal(got, []NodeID{"a"}) {
+		t.Errorf("a lone joining node: %v", got)
+	}
+	if m := New(nil); len(m.Serving(7)) != 0 || len(m.Keepers(0)) != 0 || m.Held("a") != (keyspace.SlotSet{}) {
+		t.Error("an empty map places something")
+	}
+}
+
+func TestOrderOfNodesDoesNotMatter(t *testing.T) {
+	nodes := active(5)
+	slices.Reverse(nodes)
+	if a, b := New(nodes), New(active(5)); a.Version != b.Version || a.Held("node2") != b.Held("node2") {
+		t.Error("the maps differ")
+	}
+}
+
+func BenchmarkNew200Nodes(b *testing.B) {
+	nodes := active(200)
+	b.ReportAllocs()
+	for b.Loop() {
+		New(nodes)
+	}
+}
+
+func TestMoreCopiesKeepTheOwnersAndAddToThem(t *testing.T) {
+	nodes := append(active(7), Node{ID: "new", State: Joining, Seat: 7})
+	two := New(nodes)
+	for _, copies := range []int{3, 5, All} {
+		m := NewWithCopies(nodes, copies)
+		if m.Version == two.Version || !slices.Equal(m.Keepers(3), two.Keepers(3)) {
+			t.Errorf("%d copies have the version of two, or other keepers", copies)
+		}
+		for i, node := range m.Nodes {
+			held, owned := m.Held(node.ID), m.Owned(node.ID)
+			if owned != two.Held(node.ID) {
+				t.Errorf("with %d copies %s owns other slots than it holds with two", copies, node.ID)
+			}
+			for slot := keyspace.Slot(0); slot < keyspace.Slots; slot += GroupSlots {
+				if len(m.Serving(slot)) != min(copies, 7) || !slices.Equal(m.Owners(slot), two.Serving(slot)) ||
+					held.Has(slot) != slices.Contains(union(m.now.first(slot, m.Copies), m.target.first(slot, m.Copies)), i) || owned.Has(slot) != m.Owns(node.ID, slot) {
+					t.Fatalf("with %d copies slot %d is served by %v and held by %v", copies, slot, m.Serving(slot), union(m.now.first(slot, m.Copies), m.target.first(slot, m.Copies)))
+				}
+			}
+		}
+	}
+}

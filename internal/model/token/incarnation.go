@@ -1,0 +1,51 @@
+package token
+
+import (
+	"math"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Incarnation names one run of a primary, from its start to its stop. The zero Incarnation names none.
+//
+// A timeline's number does not name a log: a primary that is restored from a snapshot writes other
+// records at the same positions, and two promotions can pick one number. An incarnation writes one log.
+type Incarnation uint32
+
+const incarnationBits = 30
+
+// IncarnationOf names the incarnation that started at an instant. The SQL function freshet.token does the same.
+func IncarnationOf(booted origin.ServerTime) Incarnation {
+	return 1<<incarnationBits | Incarnation(booted)%(1<<incarnationBits)
+}
+
+// A part with no incarnation comes from a node that has heard from no primary yet.
+//
+//	                     EPOCH                      LOG
+//	with an incarnation  epoch * 100000 + timeline  incarnation * 2, plus 1 if exact
+//	without              epoch                      timeline
+const timelines = 100_000
+
+// fields returns a part's EPOCH and LOG. Numbers too large to share a field cost it its incarnation.
+func (p *Part) fields() (epoch, log uint64) {
+	if p.Incarnation == 0 || p.Position.Timeline >= timelines || p.Epoch >= math.MaxUint64/timelines {
+		return uint64(p.Epoch), uint64(p.Position.Timeline)
+	}
+	if log = 2 * uint64(p.Incarnation); p.Exact {
+		log++
+	}
+	return uint64(p.Epoch)*timelines + uint64(p.Position.Timeline), log
+}
+
+// setFields undoes fields, and reports whether it can have returned these.
+func (p *Part) setFields(epoch, log uint64) bool {
+	if log < 2<<incarnationBits {
+		p.Epoch, p.Position.Timeline = keyspace.Epoch(epoch), wal.Timeline(log)
+		return true
+	}
+	p.Epoch, p.Position.Timeline = keyspace.Epoch(epoch/timelines), wal.Timeline(epoch%timelines)
+	p.Incarnation, p.Exact = Incarnation(log/2), log%2 == 1
+	return p.Epoch < math.MaxUint64/timelines
+}

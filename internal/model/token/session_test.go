@@ -1,0 +1,129 @@
+package token_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/freshet/freshet/internal/model/token"
+)
+
+const (
+	at100 = "f1.0.100001.2147483650.100"
+	at90  = "f1.0.100001.2147483650.90"
+	other = "f1.1.100001.2147483650.5"
+)
+
+func holding(t testing.TB, text string) *token.Session {
+	t.Helper()
+	s := new(token.Session)
+	if err := s.Add(text); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestAnAnswerDoesNotLowerWhatAnotherReadReliedOn(t *testing.T) {
+	for _, answers := range [][]string{{at90, at100}, {at100, at90}, {"", at100}, {at100, ""}} {
+		s := holding(t, at100)
+		sent := s.Begin()
+		for _, next := range answers {
+			s.Advance(sent, []byte(next))
+		}
+		if s.Text() != at100 {
+			t.Errorf("the answers %q left %q", answers, s.Text())
+		}
+		if s.Advance(s.Begin(), []byte(at90)); s.Text() != at90 {
+			t.Errorf("a later read's answer left %q", s.Text())
+		}
+	}
+}
+
+// The second commit was flushed before the first one's token was taken, so their tokens are equal.
+func TestAnAnswerDoesNotLowerACommitThatCameDuringItsRead(t *testing.T) {
+	s := holding(t, at100)
+	sent := s.Begin()
+	if err := s.Add(at100); err != nil {
+		t.Fatal(err)
+	}
+	if s.Advance(sent, []byte(at90)); s.Text() != at100 {
+		t.Errorf("the session has %q", s.Text())
+	}
+}
+
+func TestALostPartIsNotBroughtBackByAnotherRead(t *testing.T) {
+	for _, lostFirst := range []bool{true, false} {
+		s := holding(t, at100+","+other)
+		sent := s.Begin()
+		if lostFirst {
+			s.Forget(sent, []byte(other))
+		}
+		s.Advance(sent, []byte(sent.Text))
+		if !lostFirst {
+			s.Forget(sent, []byte(other))
+		}
+		if s.Text() != other {
+			t.Errorf("the session has %q", s.Text())
+		}
+	}
+}
+
+func TestASessionThatIsNeverIdleShedsItsParts(t *testing.T) {
+	const overlap = 50
+	s := holding(t, at100)
+	var underWay []token.Sent
+	for read := range 4 * overlap {
+		if underWay = append(underWay, s.Begin()); len(underWay) > overlap {
+			s.Advance(underWay[0], fmt.Appendf(nil, "f1.1.100001.2147483650.%x", read))
+			underWay = underWay[1:]
+		}
+	}
+	if strings.Contains(s.Text(), at100) || s.Text() == "" {
+		t.Errorf("the session has %q", s.Text())
+	}
+}
+
+func BenchmarkSessionAdvance(b *testing.B) {
+	const (
+		one = "f1.0.100001.2147483650.56d1000.dHJpcHM6MTIzNDU2"
+		two = "f1.1.100001.2147483650.56d1000.dHJpcHM6NjU0MzIx"
+	)
+	for name, answers := range map[string][][]byte{
+		"empty": {nil}, "unchanged": {[]byte(one)}, "multi-get of two": {[]byte(one), []byte(two)},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			s := new(token.Session)
+			for b.Loop() {
+				sent := s.Begin()
+				for _, next := range answers {
+					s.Advance(sent, next)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkSessionVisit is what a request does with a session that came in a header.
+func BenchmarkSessionVisit(b *testing.B) {
+	var parts []string
+	for i := range 10 {
+		parts = append(parts, fmt.Sprintf("f1.%d.100001.2147483650.56d1000.dHJpcHM6MTIzNDU2", i))
+	}
+	for _, count := range []int{1, 10} {
+		text := strings.Join(parts[:count], ",")
+		next := []byte(text)
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				s := new(token.Session)
+				if s.Add(text) != nil {
+					b.Fatal("refused")
+				}
+				if s.Advance(s.Begin(), next); s.Text() != text {
+					b.Fatal(s.Text())
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// watchBuckets logs the moves since an earlier call, and rows that are not where routing looks. It
+// returns what to pass to the next call.
+func (n *node) watchBuckets(now clock.Instant, before []*origin.Ownership) []*origin.Ownership {
+	for _, problem := range n.cache.CheckPlacement(now) {
+		n.logger.Error("a row is on the wrong shard", "problem", problem)
+	}
+	after := n.cache.Ownership()
+	for shard := range min(len(before), len(after)) {
+		was, is := before[shard], after[shard]
+		if was == nil || is == nil || was == is {
+			continue
+		}
+		if released := without(was.Owned(), is.Owned()); len(released) > 0 {
+			n.logger.Info("a shard has given up buckets", "shard", shard, "buckets", released.String(), "epoch", is.Epoch)
+		}
+		if taken := without(is.Owned(), was.Owned()); len(taken) > 0 {
+			n.logger.Info("a shard has taken buckets", "shard", shard, "buckets", taken.String(), "epoch", is.Epoch)
+		}
+	}
+	return after
+}
+
+func without(buckets, others keyspace.Buckets) keyspace.Buckets {
+	return slices.DeleteFunc(buckets, func(b keyspace.Bucket) bool {
+		_, found := slices.BinarySearch(others, b)
+		return found
+	})
+}

@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// Load describes spec's tables as one snapshot shows them.
+func Load(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*origin.Catalog, error) {
+	f, err := readFacts(ctx, conn, spec)
+	if err != nil {
+		return nil, fmt.Errorf("read the catalog: %w", err)
+	}
+	catalog := &origin.Catalog{Fingerprint: origin.Fingerprint(f.hash ^ hashConfiguration(spec))}
+	spec = f.beforeSplit(spec)
+	for i, configured := range spec.Tables {
+		described := origin.Table{Table: keyspace.Table{Name: configured.Name, Routing: spec.RoutingOf(configured)}}
+		tree := f.tree(i)
+		if t, err := f.table(spec, i, tree); err != nil {
+			described.Problem = err.Error()
+			for _, r := range tree {
+				described.Relations = append(described.Relations, origin.Relation{OID: uint32(r.OID)})
+			}
+		} else {
+			described.Table, described.Plan, described.Relations = t.keys, t.plan.String(), t.relations
+			described.Version = f.version(t, tree)
+		}
+		described.Version.Publication = mark(described.Version.Publication, f.publicationMark(tree))
+		catalog.Tables = append(catalog.Tables, described)
+	}
+	return catalog, nil
+}
+
+// beforeSplit returns the description to go by. A lone shard with a single bucket has every key, whatever
+// the routing, so its nodes can be given a new routing first and the shard be split by it afterwards.
+func (f *facts) beforeSplit(spec config.Spec) config.Spec {
+	if unsharded(spec) && f.shard.Buckets == 1 && spec.Routing.Buckets > 1 {
+		spec.Routing, spec.Tables = keyspace.Routing{By: keyspace.Modulo, Buckets: 1}, slices.Clone(spec.Tables)
+		for i := range spec.Tables {
+			spec.Tables[i].Routing = config.TableRouting{}
+		}
+	}
+	return spec
+}
+
+// tree returns a configured table, if it exists, and then all that is below it, by oid.
+func (f *facts) tree(index int) (tree []relationFact) {
+	for _, r := range f.relations {
+		if r.Config == index {
+			tree = append(tree, r)
+		}
+	}
+	slices.SortFunc(tree, func(a, b relationFact) int {
+		return cmp.Or(cmp.Compare(min(len(a.Link), 1), min(len(b.Link), 1)), cmp.Compare(a.OID, b.OID))
+	})
+	return tree
+}

@@ -1,0 +1,104 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/row"
+)
+
+func mark(values ...any) origin.Mark {
+	return origin.Mark(xxhash.Sum64(fmt.Appendf(nil, "%#v", values)))
+}
+
+// version picks from the facts those that a table's cached rows depend on. It leaves out whatever
+// cannot change a value unless the table is also rewritten into a new file, such as a varchar's length.
+func (f *facts) version(t *table, tree []relationFact) origin.TableVersion {
+	v := origin.TableVersion{Shape: mark(t.keys, t.plan.Relation, t.plan.Whole)}
+	for i, r := range tree {
+		v.Index = mark(v.Index, r.OID, r.IndexFile)
+		part := mark(r.OID, r.Link, r.File, r.KeyOID, t.relations[i].KeyAt)
+		switch {
+		case i == 0:
+			v.Shape = mark(v.Shape, part)
+		case f.published[tree[0].OID].ViaRoot:
+			// The stream then hides a partition's replica identity, which may be changed and restored.
+			v.Parts = append(v.Parts, mark(part, r.Changed))
+		default:
+			v.Parts = append(v.Parts, part)
+		}
+	}
+	for i, column := range t.columns {
+		own := origin.TableVersion{Shape: mark(column.Number, column.Name, column.Type)}
+		f.addType(&own, column.Type)
+		v.Parts = append(v.Parts, own.Parts...)
+		v.Columns = append(v.Columns, origin.Column{Mark: own.Shape, Initial: f.initial(t, i, tree)})
+	}
+	for _, column := range t.key {
+		v.Shape = mark(v.Shape, column.Number, column.Name, column.Type)
+		f.addType(&v, column.Type)
+		// A rename waits for no writer, whose change then comes under the wrong key: as good as unpublished.
+		if labels := f.used[column.Type].Labels; len(labels) > 0 {
+			v.Publication = mark(v.Publication, labels)
+		}
+	}
+	slices.Sort(v.Parts)
+	v.Parts = slices.Compact(v.Parts)
+	return v
+}
+
+// initial returns a column's origin.Column.Initial. It goes by the value that PostgreSQL gives rows which
+// lack the column, never by the default, which may have changed since. Each partition has its own.
+func (f *facts) initial(t *table, index int, tree []relationFact) string {
+	column, id := t.plan.Columns[index], t.columns[index].Type
+	var values []string
+	for _, r := range tree {
+		if r.Kind == ordinaryTable {
+			values = append(values, cmp.Or(f.keys[r.OID].Missing[column.Name], "{NULL}"))
+		}
+	}
+	// The catalog is read in the database's own currency.
+	if !t.plan.Whole || len(slices.Compact(values)) != 1 || slices.Contains(f.within(id), moneyOID) {
+		return ""
+	}
+	member, _ := row.SoleMember(column.Column, f.types[id].Delimiter, []byte(values[0])) // empty if it is too large
+	return member
+}
+
+// addType adds a type, and all that it is made of.
+func (f *facts) addType(v *origin.TableVersion, id oid) {
+	used, ok := f.used[id]
+	if !ok {
+		return // built-in types never change
+	}
+	v.Shape = mark(v.Shape, id, used.Fields)
+	for _, label := range used.Labels {
+		v.Parts = append(v.Parts, mark(label))
+	}
+	t := f.types[id]
+	f.addType(v, t.Base)
+	f.addType(v, t.Element)
+	if t.Bound != 0 {
+		// A fill cannot check the labels inside a range's text, so there a new one counts too.
+		var bound origin.TableVersion
+		f.addType(&bound, t.Bound)
+		v.Shape = mark(v.Shape, bound)
+	}
+	for _, field := range t.Fields {
+		f.addType(v, field.Type)
+	}
+}
+
+// publicationMark covers the catalog rows that decide whether a table's changes are streamed.
+func (f *facts) publicationMark(tree []relationFact) (m origin.Mark) {
+	for _, r := range tree {
+		if published, ok := f.published[r.OID]; ok {
+			m = mark(m, published)
+		}
+	}
+	return m
+}

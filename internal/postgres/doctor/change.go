@@ -1,0 +1,114 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/catalog"
+)
+
+// changeTimeout is how long a member that may be gone holds up a change, such as its own marking out.
+const changeTimeout = time.Second
+
+// CheckChange asks the servers whether a change of the store's description is a slip that would
+// stop reads: one that takes a working primary out of service, or leaves buckets with no shard.
+func CheckChange(ctx context.Context, was, next config.Spec, password func(url string) string) error {
+	if len(next.Shards) < len(was.Shards) {
+		if err := checkCovered(ctx, next, password); err != nil {
+			return err
+		}
+	}
+	for s := range keyspace.Shard(min(len(was.Shards), len(next.Shards))) {
+		staying := inService(next, s, password)
+		leaving := slices.DeleteFunc(inService(was, s, password), func(t postgres.Target) bool {
+			return slices.ContainsFunc(staying, func(other postgres.Target) bool { return other.Config().URL == t.Config().URL })
+		})
+		// If another member is a primary too, the one that leaves was deposed, or promoted by mistake.
+		if i := slices.IndexFunc(ask(ctx, leaving), answer.isPrimary); i >= 0 &&
+			!slices.ContainsFunc(ask(ctx, staying), answer.isPrimary) {
+			return fmt.Errorf("%s answers as the primary, and no other member does; promote another first, or stop it", leaving[i])
+		}
+	}
+	return nil
+}
+
+func checkCovered(ctx context.Context, next config.Spec, password func(url string) string) error {
+	var members []postgres.Target
+	for s := range keyspace.Shard(len(next.Shards)) {
+		members = append(members, inService(next, s, password)...)
+	}
+	owned, heard := map[keyspace.Bucket]bool{}, make([]bool, len(next.Shards))
+	for i, a := range ask(ctx, members) {
+		if a.primary {
+			heard[members[i].Shard] = true
+			for _, bucket := range a.owned {
+				owned[bucket] = true
+			}
+		}
+	}
+	var orphans keyspace.Buckets
+	for b := range next.Routing.Buckets {
+		if !owned[keyspace.Bucket(b)] {
+			orphans = append(orphans, keyspace.Bucket(b))
+		}
+	}
+	switch silent := slices.Index(heard, false); {
+	case len(orphans) == 0:
+		return nil
+	case silent >= 0:
+		return fmt.Errorf("the primary of shard %d does not answer, so the shards that stay are not known to own every bucket; try again when it does", silent)
+	}
+	return fmt.Errorf("no shard that stays owns buckets %s; move them before you remove their shard", orphans)
+}
+
+func inService(spec config.Spec, shard keyspace.Shard, password func(url string) string) (targets []postgres.Target) {
+	for i, m := range spec.Shards[shard].Members {
+		if !m.Out {
+			targets = append(targets, postgres.Target{Spec: spec, Shard: shard, Member: i, Node: "doctor", Password: password})
+		}
+	}
+	return targets
+}
+
+// answer is what a member says of itself. It is zero if the member does not answer.
+type answer struct {
+	primary bool
+	owned   keyspace.Buckets
+}
+
+func (a answer) isPrimary() bool { return a.primary }
+
+func ask(ctx context.Context, members []postgres.Target) []answer {
+	answers := make([]answer, len(members))
+	var group errgroup.Group
+	group.SetLimit(parallelMembers)
+	for i, target := range members {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+			defer cancel()
+			conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor})
+			if err != nil {
+				return err
+			}
+			defer postgres.Close(conn)
+			rows, err := postgres.Query(ctx, conn, "SELECT WHERE NOT pg_is_in_recovery()")
+			if answers[i].primary = len(rows) == 1; !answers[i].primary {
+				return err
+			}
+			ownership, err := catalog.LoadOwnership(ctx, conn)
+			if err == nil {
+				answers[i].owned = ownership.Owned()
+			}
+			return err
+		})
+	}
+	_ = group.Wait() // an error leaves that member's answer empty
+	return answers
+}

@@ -1,0 +1,256 @@
+package probe
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/catalog"
+	"github.com/freshet/freshet/internal/postgres/settings"
+	"github.com/freshet/freshet/internal/postgres/sqltext"
+)
+
+// setUpRetry spaces out the attempts on a shard that is not set up, since the member logs each.
+const setUpRetry = time.Second
+
+// Each statement takes its snapshot when it starts, so only separate statements order a
+// position and a snapshot. The role is read on both sides of them. The receive LSN is read after
+// the replay LSN, as ReplicaUpper needs.
+const prepareSQL = `DEALLOCATE ALL;
+PREPARE freshet_positions AS SELECT pg_is_in_recovery(),
+  CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0',
+  coalesce(pg_last_wal_receive_lsn() - '0/0', 0),
+  (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
+  current_setting('synchronous_standby_names'), current_setting('synchronous_commit'),
+  CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END;
+PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE '0' END
+  FROM pg_current_snapshot() s, xid(pg_snapshot_xmin(s)) oldest`
+
+// A crash of one backend restarts the server and resets its positions, but the postmaster and its
+// start time stay. The statistics, which a crash discards, tell of it.
+//
+// A primary takes up the log at a checkpoint that has no length, written at shutdown or after
+// recovery. It stays the latest for some minutes.
+const startedSQL = `SELECT (extract(epoch FROM
+  greatest(pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time())) * 1000000)::bigint,
+  ` + sqltext.Booted + `, CASE WHEN redo_lsn = checkpoint_lsn THEN redo_lsn - '0/0' ELSE 0 END,
+  current_setting('server_version_num')
+FROM pg_control_checkpoint()`
+
+var errShape = errors.New("the member's reply has an unexpected shape")
+
+// connection is a connection to a member, with what stays true for as long as it lasts.
+type connection struct {
+	conn *pgconn.PgConn
+	// task must leave its loop before any use of conn but an exchange.
+	task    postgres.Loop
+	query   catalog.Query
+	watch   watch
+	started origin.ServerTime
+	booted  origin.ServerTime
+	resumed wal.LSN
+	locked  origin.Locks
+	history wal.History
+	// primary is the role at the last probe. Only a primary is asked for its snapshot.
+	primary bool
+
+	// setUp says that the catalog query works. Until it does, it is tried again at retryAt.
+	setUp   bool
+	retryAt time.Time
+
+	syncSetting  string
+	syncStandbys []string
+}
+
+func connect(ctx context.Context, target postgres.Target) (*connection, error) {
+	target.Caller().Leave()
+	lifetime := strconv.FormatInt(LockLifetime.Milliseconds(), 10)
+	conn, err := target.Connect(ctx, postgres.ConnOptions{
+		Purpose:     postgres.Probe,
+		Replication: true,
+		Wrap:        target.Caller().Adopt,
+		Settings: map[string]string{
+			"idle_session_timeout":                lifetime,
+			"idle_in_transaction_session_timeout": lifetime,
+			// A session that waits, for a lock or to write, is not idle but must not last either.
+			"lock_timeout":     lifetime,
+			"tcp_user_timeout": lifetime,
+			// A probe prints no row, and the catalog has to know the database's currency.
+			"lc_monetary": settings.Untouched,
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	rows, err := postgres.Query(ctx, conn, startedSQL)
+	r := reply{rows: rows}
+	run := r.row(4)
+	s := &connection{conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true,
+		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2]))}
+	release := postgres.Release(r.number(run[3]))
+	if err := cmp.Or(err, r.err, release.Check()); err != nil {
+		postgres.Close(conn)
+		return nil, err
+	}
+	return s, nil
+}
+
+// prepare readies the statements. It is not an error that the catalog's finds no set-up.
+func (s *connection) prepare(ctx context.Context) error {
+	s.task.Leave()
+	if _, err := postgres.Query(ctx, s.conn, prepareSQL); err != nil {
+		return err
+	}
+	_, err := postgres.Query(ctx, s.conn, s.query.Prepare+";"+s.query.Execute)
+	s.watch = watch{}
+	s.setUp, s.retryAt = err == nil, time.Now().Add(setUpRetry)
+	if catalog.NotSetUp(err) {
+		return nil
+	}
+	return err
+}
+
+// read takes a sample, all but its catalog and ownership, in one round trip.
+func (s *connection) read(ctx context.Context, question origin.Question) (origin.Sample, marks, error) {
+	if !s.setUp && !time.Now().Before(s.retryAt) {
+		if err := s.prepare(ctx); err != nil {
+			return origin.Sample{}, marks{}, err
+		}
+	}
+	if s.setUp {
+		if err := s.watch.aim(ctx, s); err != nil {
+			return origin.Sample{}, marks{}, err
+		}
+	}
+	r, err := s.exchange(ctx, s.script(question))
+	if err != nil {
+		return origin.Sample{}, marks{}, err
+	}
+
+	for share, wanted := range question.Locks {
+		if wanted != s.locked[share] {
+			s.locked[share] = r.row(1)[0] == "t" && wanted
+		}
+	}
+	before := r.positions()
+	sample := origin.Sample{
+		Primary: before.primary, Started: s.started, Booted: s.booted, Clock: before.clock,
+		Held: before.replayed, Replayed: before.replayed, Locked: s.locked,
+	}
+	if s.primary {
+		if row := r.row(2); before.primary && r.err == nil {
+			sample.Snapshot, r.err = postgres.ParseSnapshot(row[0])
+			sample.OldestWriter = origin.XID(r.number(row[1]))
+		}
+	}
+	noDDL := s.looksForDDL(question) && r.row(1)[0] == "f"
+	seen := marks{session: s, setUp: s.setUp}
+	if s.setUp && r.err == nil {
+		if !s.watch.take(r, s.query) && r.err == nil {
+			return s.read(ctx, question) // this time with the fingerprint
+		}
+		seen.fingerprint, seen.epoch = s.watch.fingerprint, s.watch.epoch
+		sample.NoDDL = noDDL && s.watch.watched == s.watch.fingerprint
+	}
+	after := r.positions()
+	identity := r.row(4)
+	system, timeline := wal.SystemID(r.number(identity[0])), wal.Timeline(r.number(identity[1]))
+	if r.err != nil {
+		return origin.Sample{}, marks{}, r.err
+	}
+
+	sample.After = after.replayed
+	if !sample.Primary {
+		sample.Held = max(before.replayed, before.received)
+		sample.After = origin.ReplicaUpper(after.replayed, after.received)
+	}
+	// IDENTIFY_SYSTEM counts only the log of the timeline that it names. If it gives less than
+	// was held before, what was held belongs to another timeline.
+	if identified, err := wal.ParseLSN(identity[2]); err != nil || identified < sample.Held || after.primary != before.primary {
+		return origin.Sample{}, marks{}, ErrChanging
+	}
+	if wasPrimary := s.primary; wasPrimary != sample.Primary {
+		if s.primary = sample.Primary; s.primary {
+			return s.read(ctx, question) // this time with a snapshot
+		}
+	}
+	if s.history.System != system || s.history.Timeline != timeline {
+		s.task.Leave()
+		if s.history, err = loadHistory(ctx, s.conn, system, timeline); err != nil {
+			return origin.Sample{}, marks{}, err
+		}
+	}
+	if after.syncSetting != s.syncSetting {
+		s.syncSetting = after.syncSetting
+		s.syncStandbys = postgres.ParseSyncStandbys(after.syncSetting)
+	}
+	sample.WeakCommits = after.commitSetting != "on" && after.commitSetting != "remote_apply"
+	if sample.Primary {
+		sample.Resumed, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.inserted
+	}
+	sample.History, sample.SyncStandbys, seen.timeline = s.history, s.syncStandbys, timeline
+	return sample, seen, nil
+}
+
+func (s *connection) looksForDDL(question origin.Question) bool {
+	return question.DDL && s.primary && s.setUp
+}
+
+// script lists the queries of one probe. The catalog's statement begins a query, and so a
+// transaction, which is when the server brings its own caches of the catalog up to date.
+func (s *connection) script(question origin.Question) []string {
+	first, second := lockSQL(s.locked, question.Locks)+"EXECUTE freshet_positions", "EXECUTE freshet_positions"
+	if s.primary {
+		first += ";EXECUTE freshet_snapshot"
+	}
+	if s.looksForDDL(question) {
+		first += ";" + catalog.ExecuteAltering
+	}
+	if s.setUp {
+		second = s.watch.statements(s.query) + ";" + second
+	}
+	return []string{first, second, "IDENTIFY_SYSTEM"}
+}
+
+// exchange sends the queries together and collects their rows. After an error the connection is
+// out of step and must be closed.
+func (s *connection) exchange(ctx context.Context, queries []string) (*reply, error) {
+	// After a slow write, pgconn may still be reading on a goroutine of its own.
+	if err := s.conn.SyncConn(ctx); err != nil {
+		return nil, err
+	}
+	s.task.Attend(s.conn.Conn(), true)
+	defer s.task.Attend(s.conn.Conn(), false)
+	frontend := s.conn.Frontend()
+	for _, query := range queries {
+		frontend.SendQuery(&pgproto3.Query{String: query})
+	}
+	if err := frontend.Flush(); err != nil {
+		return nil, fmt.Errorf("write: %w", err)
+	}
+	r := &reply{}
+	for pending := len(queries); pending > 0; {
+		message, err := frontend.Receive()
+		if err != nil {
+			return nil, fmt.Errorf("read: %w", err)
+		}
+		switch message := message.(type) {
+		case *pgproto3.DataRow:
+			r.rows = append(r.rows, postgres.Text(message.Values))
+		case *pgproto3.ErrorResponse:
+			return nil, pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.ReadyForQuery:
+			pending--
+		}
+	}
+	return r, nil
+}

@@ -1,0 +1,130 @@
+package probe
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
+)
+
+// lookInterval spaces the looks at open transactions, since pg_locks briefly stops all locking.
+const lookInterval = 20 * time.Millisecond
+
+const (
+	// A snapshot's xmax follows the last finished id, so an open writer may be at or above it.
+	nextXIDSQL = "SELECT x::text::bigint + age(x::xid) FROM pg_snapshot_xmax(pg_current_snapshot()) x"
+	// A virtual transaction id, unlike a process id, survives PREPARE TRANSACTION.
+	writersSQL = `SELECT relation, virtualtransaction FROM pg_locks WHERE mode = 'RowExclusiveLock' AND granted
+  AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
+	oldestXIDSQL = "SELECT pg_snapshot_xmin(pg_current_snapshot())"
+)
+
+// writers follows the transactions that began before a change of the catalog, on one connection
+// and timeline. Publishing a table does not wait for them, and the stream leaves out what they had
+// written by then. Nothing says when a table was published, so each counts as new at first sight.
+type writers struct {
+	// nextXID was read after the catalog was last loaded.
+	nextXID uint64
+	tables  map[string]*tableWriters
+	// straddled names those of the tables whose old writers may not have ended. It is immutable.
+	straddled []string
+	lookedAt  time.Time
+}
+
+type tableWriters struct {
+	*origin.Table
+	// nextXID is as of the first sight of this Version.Publication.
+	nextXID uint64
+	// open are the writers that a primary listed at its first look, if it has, and at each since.
+	listed, ended bool
+	open          []string
+}
+
+// loaded must be called after each load of the catalog.
+func (w *writers) loaded(ctx context.Context, conn *pgconn.PgConn, catalog *origin.Catalog) (err error) {
+	if w.nextXID, err = queryNumber(ctx, conn, nextXIDSQL); err != nil {
+		return err
+	}
+	tables := map[string]*tableWriters{}
+	for i := range catalog.Tables {
+		table := &catalog.Tables[i]
+		t := w.tables[table.Name]
+		if t == nil || t.Version.Publication != table.Version.Publication {
+			t = &tableWriters{nextXID: w.nextXID}
+		}
+		t.Table, tables[table.Name] = table, t
+	}
+	w.tables, w.lookedAt = tables, time.Time{}
+	w.list()
+	return nil
+}
+
+// look finds out which old writers have ended. A position that is read afterwards is past their
+// commits. Only a primary shows who writes to a table, so a replica waits for all transactions.
+func (w *writers) look(ctx context.Context, member *connection) (err error) {
+	if len(w.straddled) == 0 || time.Since(w.lookedAt) < lookInterval {
+		return nil
+	}
+	member.task.Leave()
+	var oldest uint64
+	var locks [][]string
+	if member.primary {
+		locks, err = postgres.Query(ctx, member.conn, writersSQL)
+	} else {
+		oldest, err = queryNumber(ctx, member.conn, oldestXIDSQL)
+	}
+	if err != nil {
+		return fmt.Errorf("list the open writers: %w", err)
+	}
+	holders := map[string][]string{}
+	for _, lock := range locks {
+		holders[lock[0]] = append(holders[lock[0]], lock[1])
+	}
+	for _, name := range w.straddled {
+		if t := w.tables[name]; member.primary {
+			t.narrow(holders)
+		} else {
+			t.ended = oldest >= t.nextXID
+		}
+	}
+	w.lookedAt = time.Now()
+	w.list()
+	return nil
+}
+
+// narrow takes the transactions that may write to each relation now.
+func (t *tableWriters) narrow(holders map[string][]string) {
+	var open []string
+	for _, r := range t.Relations {
+		for _, holder := range holders[fmt.Sprint(r.OID)] {
+			if !t.listed || slices.Contains(t.open, holder) {
+				open = append(open, holder)
+			}
+		}
+	}
+	t.listed, t.open, t.ended = true, open, len(open) == 0
+}
+
+func (w *writers) list() {
+	w.straddled = nil
+	for name, t := range w.tables {
+		if !t.ended {
+			w.straddled = append(w.straddled, name)
+		}
+	}
+}
+
+func queryNumber(ctx context.Context, conn *pgconn.PgConn, sql string) (uint64, error) {
+	rows, err := postgres.Query(ctx, conn, sql)
+	if len(rows) != 1 {
+		return 0, cmp.Or(err, errShape)
+	}
+	return strconv.ParseUint(rows[0][0], 10, 64)
+}

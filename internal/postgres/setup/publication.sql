@@ -1,0 +1,135 @@
+-- PostgreSQL rejects UPDATE and DELETE on a published table whose replica identity is missing or
+-- cannot be published. This says why that could befall a table or one of its partitions, with the
+-- fix, or returns NULL. It takes no lock. Whether a published table is served is for the nodes to say.
+CREATE OR REPLACE FUNCTION freshet.unpublishable(relation oid) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  WITH RECURSIVE tree(oid) AS (
+    SELECT relation
+    UNION ALL
+    SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid WHERE relispartition)
+  SELECT format(problem, c.oid::regclass)
+  FROM tree JOIN pg_class c USING (oid) LEFT JOIN pg_index k ON indrelid = c.oid AND indisprimary, LATERAL (SELECT CASE
+    WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary or partitioned table; cache the tables behind it instead'
+    WHEN relpersistence <> 'p' THEN '%s is unlogged, so its changes are not streamed; run ALTER TABLE %1$s SET LOGGED'
+    WHEN indexrelid IS NULL THEN '%s has no primary key; add one'
+    WHEN NOT indimmediate THEN 'the primary key of %s is deferrable; replace it with one that is not'
+    WHEN relreplident = 'n' OR relreplident = 'i' AND NOT indisreplident
+      THEN 'the replica identity of %s is not its primary key; run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT'
+    WHEN relreplident = 'f' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
+      THEN '%s has a virtual generated column and REPLICA IDENTITY FULL; run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT'
+  END) AS found(problem)
+  WHERE problem IS NOT NULL LIMIT 1
+$$;
+
+-- Lets the cache's role read what it caches of a table.
+CREATE OR REPLACE FUNCTION freshet.grant_reads(k freshet.keys) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT has_schema_privilege(k.reader, k.schema, 'USAGE') THEN
+    EXECUTE format('GRANT USAGE ON SCHEMA %I TO %I', k.schema, k.reader);
+  END IF;
+  -- The system columns tell a fill which partition a row is in, and whether a write to it is under way.
+  EXECUTE format('GRANT SELECT %s ON %s TO %I', (
+    SELECT '(' || string_agg(quote_ident(attname), ', ') || ')' FROM pg_attribute
+    WHERE attrelid = k.relation AND k.columns IS NOT NULL AND attname = ANY (k.columns || k.names || '{tableoid, xmin, xmax}')),
+    k.relation::regclass, k.reader);
+END
+$$;
+
+-- Makes the publication hold the tables that now have the cached tables' names, if it can do so
+-- without harm, and no others. Any change to it costs a refill, so what is right is left alone.
+CREATE OR REPLACE FUNCTION freshet.publish(among oid[] DEFAULT NULL) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  publication oid := (SELECT oid FROM pg_publication WHERE pubname = 'freshet' AND NOT puballtables);
+  wanted      oid[];
+  surplus     regclass;
+  k           freshet.keys;
+BEGIN
+  IF publication IS NULL THEN
+    RETURN;
+  END IF;
+  wanted := ARRAY(SELECT relation FROM freshet.keys
+    WHERE CASE WHEN among IS NULL OR relation = ANY (among) THEN freshet.unpublishable(relation) IS NULL END);
+  FOR surplus IN
+    SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication AND (among IS NULL OR ARRAY[prrelid, pg_partition_root(prrelid)] && among)
+      AND (prrelid <> ALL (wanted) OR prqual IS NOT NULL OR prattrs IS NOT NULL)
+  LOOP
+    EXECUTE format('ALTER PUBLICATION freshet DROP TABLE ONLY %s', surplus);
+    IF freshet.unpublishable(surplus) IS NOT NULL THEN
+      RAISE WARNING 'Freshet has stopped caching %, so that its updates go on working: %', surplus, freshet.unpublishable(surplus);
+    ELSIF pg_partition_root(surplus) <> surplus THEN
+      RAISE WARNING 'publication freshet lists no partition by itself, so % has been taken out', surplus;
+    END IF;
+  END LOOP;
+  wanted := ARRAY(SELECT unnest(wanted) EXCEPT SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication);
+  FOR k IN SELECT * FROM freshet.keys WHERE relation = ANY (wanted) LOOP
+    PERFORM freshet.grant_reads(k);
+    IF NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = publication AND prrelid = k.relation) THEN
+      EXECUTE format('ALTER PUBLICATION freshet ADD TABLE ONLY %s', k.relation::regclass);
+    END IF;
+  END LOOP;
+END
+$$;
+
+-- Keeps the publication right in the transaction that changes a table. It never fails a migration.
+CREATE OR REPLACE FUNCTION freshet.follow_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  changed oid[];
+BEGIN
+  changed := ARRAY(
+    SELECT unnest(ARRAY[objid, pg_partition_root(objid)]) FROM pg_event_trigger_ddl_commands()
+    WHERE classid = 'pg_class'::regclass AND schema_name NOT IN ('pg_temp', 'freshet')
+    UNION
+    SELECT c.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON relnamespace = objid WHERE classid = 'pg_namespace'::regclass
+    UNION
+    -- A partition that is listed by itself can have a filter, which may hide writes and then go without a trace.
+    SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+    WHERE TG_TAG = 'ALTER PUBLICATION' AND pubname = 'freshet' AND pg_partition_root(prrelid) <> prrelid
+      AND prrelid NOT IN (SELECT relation FROM freshet.keys));
+  IF changed <> '{}' THEN
+    PERFORM freshet.publish(array_remove(changed, NULL));
+  END IF;
+EXCEPTION WHEN OTHERS THEN
+  RAISE WARNING 'Freshet could not bring its publication up to date: %; run freshet doctor', SQLERRM;
+END
+$$;
+
+DO $$
+DECLARE
+  -- From 18 on, a table with a generated column in its replica identity needs that published.
+  generated boolean := current_setting('server_version_num')::integer >= 180000;
+  options   text := 'publish = ''insert, update, delete, truncate'', publish_via_partition_root = false'
+    || CASE WHEN generated THEN ', publish_generated_columns = stored' ELSE '' END;
+  pub       pg_publication;
+  problem   text;
+BEGIN
+  SELECT freshet.unpublishable(format('%I.%I', schema, name)::regclass) INTO problem FROM freshet.tables ORDER BY 1 NULLS LAST;
+  IF problem IS NOT NULL THEN
+    RAISE '%', problem;
+  END IF;
+  SELECT * INTO pub FROM pg_publication WHERE pubname = 'freshet';
+  IF NOT FOUND THEN
+    EXECUTE format('CREATE PUBLICATION freshet WITH (%s)', options);
+  ELSIF pub.puballtables OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = pub.oid) THEN
+    RAISE 'publication freshet covers whole schemas; run DROP PUBLICATION freshet, then this script again';
+  END IF;
+  PERFORM freshet.publish();
+  PERFORM freshet.grant_reads(k) FROM freshet.keys k;
+  IF NOT (pub.pubinsert AND pub.pubupdate AND pub.pubdelete AND pub.pubtruncate AND NOT pub.pubviaroot
+      AND (NOT generated OR to_jsonb(pub)->>'pubgencols' = 's')) THEN
+    EXECUTE format('ALTER PUBLICATION freshet SET (%s)', options);
+  END IF;
+
+  IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet') THEN
+    BEGIN
+      CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'CREATE TABLE', 'ALTER SCHEMA', 'ALTER PUBLICATION')
+        EXECUTE FUNCTION freshet.follow_ddl();
+      ALTER EVENT TRIGGER freshet ENABLE ALWAYS; -- also with session_replication_role = replica, as some migrations run
+    EXCEPTION WHEN insufficient_privilege THEN
+      RAISE WARNING 'this role may not create an event trigger; end each migration of a cached table with SELECT freshet.publish()';
+    END;
+  END IF;
+END
+$$;

@@ -1,0 +1,108 @@
+package setup_test
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/postgres/setup"
+)
+
+const published = `SELECT string_agg(concat(relname, pg_get_expr(prqual, prrelid)), ' ' ORDER BY relname)
+	FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid`
+
+const generated = "g int GENERATED ALWAYS AS (v + 1) STORED"
+
+func TestSetUpNeverBreaksTheApplicationsWrites(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	for schema, want := range map[string]string{
+		"CREATE TABLE trips (v int)":                                                         "no primary key",
+		"CREATE TABLE trips (v int PRIMARY KEY DEFERRABLE)":                                  "deferrable",
+		"CREATE UNLOGGED TABLE trips (v int PRIMARY KEY)":                                    "SET LOGGED",
+		"CREATE TABLE trips (v int PRIMARY KEY); ALTER TABLE trips REPLICA IDENTITY NOTHING": "replica identity",
+		`CREATE TABLE trips (v int PRIMARY KEY) PARTITION BY LIST (v);
+		 CREATE TABLE rest PARTITION OF trips DEFAULT; ALTER TABLE rest REPLICA IDENTITY NOTHING`: "replica identity of public.rest",
+		// These need their generated columns published.
+		"CREATE TABLE trips (v int, " + generated + " PRIMARY KEY)":                                          "",
+		"CREATE TABLE trips (v int PRIMARY KEY, " + generated + "); ALTER TABLE trips REPLICA IDENTITY FULL": "",
+		// The child has no replica identity, so it must stay out of the publication.
+		"CREATE TABLE trips (v int PRIMARY KEY); CREATE TABLE child () INHERITS (trips); INSERT INTO child VALUES (5)": "",
+		// A column list in the publication would make this table's updates fail.
+		"CREATE TABLE trips (v int PRIMARY KEY, private text); ALTER TABLE trips REPLICA IDENTITY FULL": "",
+	} {
+		pgtest.Exec(t, primary, "DROP SCHEMA IF EXISTS freshet CASCADE; DROP TABLE IF EXISTS trips CASCADE; "+schema)
+		spec := specOf(1)
+		spec.Tables[0].Columns = []string{"v"}
+		if sql := setup.SQL(spec, 0, pgshard.TierRole); want == "" {
+			pgtest.Exec(t, primary, sql)
+		} else {
+			expectError(t, primary, sql, want)
+		}
+		pgtest.Exec(t, primary, "INSERT INTO trips VALUES (1); UPDATE trips SET v = v + 1; DELETE FROM trips")
+	}
+}
+
+func TestNoLaterMigrationLetsThePublicationBreakWrites(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, primary, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app;
+		CREATE TABLE trips (v int PRIMARY KEY) PARTITION BY LIST (v); CREATE TABLE rest PARTITION OF trips DEFAULT`)
+	pgtest.Exec(t, primary, setup.SQL(specOf(1), 0, pgshard.TierRole))
+	type step struct{ migration, published string }
+	steps := []step{
+		{"ALTER TABLE rest REPLICA IDENTITY NOTHING", ""},
+		{"ALTER TABLE rest REPLICA IDENTITY FULL", "trips"},
+		{"RESET ROLE; ALTER PUBLICATION freshet ADD TABLE rest WHERE (v > 5)", "trips"},
+		{"ALTER TABLE trips ADD " + generated, "trips"},
+		{"ALTER TABLE rest REPLICA IDENTITY DEFAULT; ALTER TABLE trips DROP CONSTRAINT trips_pkey", ""},
+		{"ALTER TABLE trips ADD PRIMARY KEY (v) DEFERRABLE", ""},
+		{"ALTER TABLE trips DROP CONSTRAINT trips_pkey, ADD PRIMARY KEY (v)", "trips"},
+		{"CREATE UNIQUE INDEX other ON rest (v); ALTER TABLE rest REPLICA IDENTITY USING INDEX other; DROP INDEX other", ""},
+		{"ALTER TABLE rest REPLICA IDENTITY FULL", "trips"},
+	}
+	if pgtest.Value[int](t, primary, "SELECT current_setting('server_version_num')::integer") >= 18_0000 {
+		steps = append(steps, step{"ALTER TABLE trips ADD w int GENERATED ALWAYS AS (v * 2) VIRTUAL", ""})
+	}
+	for _, s := range steps {
+		t.Log(s.migration)
+		pgtest.Exec(t, primary, "SET ROLE app; "+s.migration+"; INSERT INTO trips VALUES (1); UPDATE trips SET v = v + 1; DELETE FROM trips")
+		expect(t, primary, published, s.published)
+	}
+}
+
+func TestATableThatTakesACachedTablesNameIsPublished(t *testing.T) {
+	t.Parallel()
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf(1)
+	spec.Tables[0].Relation, spec.Tables[0].Columns = "rides.trips", []string{"status"}
+	const columns = " (id bigint PRIMARY KEY, status text, private text);"
+	pgtest.Exec(t, primary, "CREATE ROLE app; GRANT CREATE ON DATABASE postgres TO app; SET ROLE app; CREATE SCHEMA rides; CREATE TABLE rides.trips"+columns)
+	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+	for _, migration := range []string{
+		"CREATE TABLE rides.next" + columns + "ALTER TABLE rides.trips RENAME TO old; ALTER TABLE rides.next RENAME TO trips",
+		"DROP TABLE rides.trips; CREATE TABLE rides.trips" + columns,
+		"CREATE SCHEMA next; CREATE TABLE next.trips" + columns + "ALTER SCHEMA rides RENAME TO old; ALTER SCHEMA next RENAME TO rides",
+	} {
+		t.Log(migration)
+		pgtest.Exec(t, primary, "SET ROLE app; "+migration)
+		expect(t, primary, "SELECT string_agg(prrelid::regclass::text, ' ') FROM pg_publication_rel", "rides.trips")
+		pgtest.Exec(t, primary, "SET ROLE freshet; SELECT id, status, tableoid, xmax FROM rides.trips")
+		expectError(t, primary, "SET ROLE freshet; SELECT private FROM rides.trips", "permission denied")
+	}
+}
+
+func TestSetUpRestoresThePublicationAndOtherwiseLeavesItAlone(t *testing.T) {
+	t.Parallel()
+	primary, script := start(t, specOf(1), 0), setup.SQL(specOf(1), 0, pgshard.TierRole)
+	pgtest.Exec(t, primary, `CREATE TABLE keyless (v int);
+		ALTER PUBLICATION freshet SET (publish = 'insert');
+		ALTER PUBLICATION freshet SET TABLE keyless, trips WHERE (id > 0)`)
+	pgtest.Exec(t, primary, script)
+	expect(t, primary, published, "trips")
+	expect(t, primary, "SELECT pubupdate AND pubdelete AND pubtruncate FROM pg_publication", "true")
+
+	const versions = "SELECT concat(p.xmin, ' ', r.xmin) FROM pg_publication p, pg_publication_rel r"
+	before := pgtest.Value[string](t, primary, versions)
+	pgtest.Exec(t, primary, script+"ALTER TABLE trips ADD more int; CREATE TABLE other (id int); CREATE TEMP TABLE trips (id int PRIMARY KEY)")
+	expect(t, primary, versions, before)
+}

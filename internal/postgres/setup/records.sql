@@ -1,0 +1,38 @@
+CREATE SCHEMA IF NOT EXISTS freshet;
+
+-- The shard's identity.
+CREATE TABLE IF NOT EXISTS freshet.shard (
+  id             integer PRIMARY KEY,
+  epoch          bigint  NOT NULL,  -- raised by every release and take
+  format         integer NOT NULL,
+  buckets        integer NOT NULL,
+  initial_shards integer NOT NULL,
+  quorum         boolean NOT NULL,  -- whether a commit counts only once a replica holds it
+  prefixes       text[]  NOT NULL   -- each cached table's name, a colon, and a digest of its routing
+) WITH (vacuum_truncate = false);
+
+-- The buckets that the shard has or once had.
+CREATE TABLE IF NOT EXISTS freshet.ownership (
+  bucket integer PRIMARY KEY,
+  epoch  bigint  NOT NULL,
+  owned  boolean NOT NULL
+) WITH (vacuum_truncate = false);
+
+-- The cached tables, as the configuration describes them.
+CREATE TABLE IF NOT EXISTS freshet.tables (
+  prefix   text PRIMARY KEY,  -- begins the table's keys
+  schema   name NOT NULL,
+  name     name NOT NULL,
+  columns  name[],            -- NULL for all
+  reader   name NOT NULL,     -- the cache's role
+  route_by name,              -- NULL for the key's first column
+  method   text NOT NULL,
+  function text,
+  bounds   text[]
+);
+
+-- What each bucket held when the shard last released it. Only a release touches a row here.
+CREATE TABLE IF NOT EXISTS freshet.released (
+  bucket integer PRIMARY KEY,
+  digest bigint
+);

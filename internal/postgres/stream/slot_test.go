@@ -1,0 +1,76 @@
+package stream
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres"
+)
+
+// acrossDDL has a slot be made, and commits DDL at the stage at which PostgreSQL would overlook that.
+func acrossDDL(t *testing.T, shard *shardtest.Shard, ddl string, create func()) {
+	t.Helper()
+	awaitedBySlot := func(xid string) {
+		shardtest.Await(t, "a slot waits for "+xid, func() bool {
+			return pgtest.Value[bool](t, shard.Primary(), "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND transactionid = '"+xid+"')")
+		})
+	}
+	open := func() (xid string, end func()) {
+		conn := begin(t, shard, "SELECT")
+		shardtest.Must(t, conn.QueryRow(t.Context(), "SELECT pg_current_xact_id()::xid::text").Scan(&xid))
+		return xid, func() { exec(t, conn, "COMMIT") }
+	}
+	first, endFirst := open()
+	create()
+	awaitedBySlot(first)
+	second, endSecond := open()
+	shard.Exec(ddl)
+	endFirst()
+	awaitedBySlot(second)
+	shard.Exec("INSERT INTO trips VALUES (1)")
+	endSecond()
+}
+
+func TestASlotThatWasMadeAcrossDDLIsNotUsed(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ before, ddl, row string }{
+		"published": {"ALTER PUBLICATION freshet DROP TABLE trips", "ALTER PUBLICATION freshet ADD TABLE trips", `{"id":2,"status":"live"}`},
+		"added":     {"SELECT", "ALTER TABLE trips ADD fare int DEFAULT 7", `{"id":2,"status":"live","fare":7}`},
+		"renamed":   {"SELECT", "ALTER TYPE state RENAME VALUE 'live' TO 'riding'", `{"id":2,"status":"riding"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard := shardtest.Start(t, pgtest.Options{})
+			shard.SetUp("CREATE TYPE state AS ENUM ('live'); CREATE TABLE trips (id int PRIMARY KEY, status state DEFAULT 'live')")
+			shard.Exec(c.before)
+			var r *reader
+			acrossDDL(t, shard, c.ddl, func() { r = launch(t, shard, shard.Primary()) })
+			r.await("the stream has started", func() bool { return r.position() > 0 })
+			r.take()
+			r.learn()
+			r.expect("INSERT INTO trips VALUES (2)", "put trips:2 "+c.row)
+		})
+	}
+}
+
+// Until its stream has checked it, a slot may be one that was made across DDL.
+func TestOnlyASlotThatStreamsIsCopied(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{})
+	shard.SetUp("CREATE TABLE trips (id int PRIMARY KEY)")
+	target := shard.Target(shard.Primary())
+	conn, err := target.Connect(t.Context(), session(target))
+	shardtest.Must(t, err)
+	defer postgres.Close(conn)
+	standing := func() bool {
+		rows, err := postgres.Query(t.Context(), conn, standingSQL)
+		shardtest.Must(t, err)
+		return len(rows) > 0
+	}
+	if _, err = createSlot(t.Context(), conn, slotName()); err != nil || standing() {
+		t.Fatalf("a slot that does not stream would be copied (%v)", err)
+	}
+	follow(t, shard, shard.Primary())
+	shardtest.Await(t, "the stream's slot would be copied", standing)
+}

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package store
-
-func keepPagesSmall([]byte) {}
-func mergePages([]byte)     {}

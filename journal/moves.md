@@ -1,0 +1,116 @@
+# Moves that check themselves
+
+Freshet moves no rows. An operator copies a bucket's rows to another shard, calls `freshet.release` on the old shard and `freshet.take`
+on the new one. At c2c423e the only thing that passed between the two was a small number, and the nodes believed whichever shard had the
+higher one. One slip gave wrong rows under a green status:
+
+| Slip | Result then |
+| --- | --- |
+| A take with no release | The bucket's rows read as absent. |
+| The same take again, on the old shard | Stale rows, for one's own writes too |
+| A take with no copy | Absent rows |
+| A write to the old shard after the move, or a token from the wrong shard | A token that protected nothing: 493 of 500 own-write reads were stale. |
+| `routing` is not how the application spreads its rows | Absent rows |
+
+The shards cannot talk to each other, so whatever proves a step must pass through the operator's hands.
+
+## The receipt
+
+| Option | Verdict |
+| --- | --- |
+| Check that the new shard has not restarted since the copy began (as before) | Says nothing of a copy that was never made, or of the old shard failing over. Refuses a good copy after any restart. |
+| Three steps: the new shard describes its copy, the old one compares and releases, the new one takes | Fails before any outage. But every script must change. |
+| The release names the new shard | Stops a second shard from taking the same receipt. Every script must change, and two owners can still come from a restore. |
+| **The release returns a digest of the rows, in the `bigint` that it returned anyway** | Chosen. A script that passes one result to the other call is checked with no change. |
+
+The number has the epoch, 10 bits for the release and its buckets, and 32 for the rows. A wrong copy passes once in four billion times.
+This guards against slips, not against the mover, who may write to the ownership table anyway.
+
+Comparing rows made two older rules needless. It does not matter why a copy differs, so a restore of the new shard, a failover of
+the old one and a bug in the copying all end in the same error.
+
+**The price is a scan** of each cached table on each shard, while writes to the buckets are stopped. A bucket's rows cannot be found by an
+index, and PostgreSQL 16 has none of the five common hashes, so those are written in PL/pgSQL. `TestSQLSpellsAndRoutesAsTheNodesDo` compares them with the
+nodes'. This is `go test -bench Checks ./internal/postgres/setup`: one run with no parallel workers, on PostgreSQL 18 and 32 shared
+cores at a load of 36. It reads 100,000 rows of 600 bytes, of which a tenth move.
+
+| Routing | For each row of the table |
+| --- | --- |
+| Modulo | 1.1 µs |
+| The hash of `PARTITION BY HASH` | 1.9 µs |
+| `crc32` | 8.5 µs |
+| `xxhash64` | 19 µs |
+
+So 10 million rows take from 11 s to 3 minutes of one core. Reads would wait for the take's scan, so `freshet.prepare_take` runs it earlier. Its
+result lives in the session, which cannot outlast a crash or failover that would lose rows. For larger tables, `freshet.check_rows = off` gives up the comparison. Use that only when a scan would stop writes for too long.
+
+**Wrong guess.** The first version read the rows and then marked the buckets as released. But a writer can fence itself by locking the bucket's
+ownership row, as the audit's do, and go on until the release. Its last writes would have been missing from the digest for good. The release now
+marks first.
+
+## Tokens
+
+`freshet.token` now works out each key's bucket, and refuses one that the shard does not own. That leaves a window. A write can commit
+after the release has taken its snapshot and before the release commits, which with a scan may be minutes.
+
+| Option | Verdict |
+| --- | --- |
+| Two calls, the first of which closes the buckets to tokens | Plain, but a script that calls once under a quorum breaks. |
+| An advisory lock for each bucket | A large move overflows the lock table, and a token in an idle transaction blocks the release. |
+| Read the `xmax` of the ownership row, which shows an uncommitted update | A writer's `FOR SHARE` looks the same. |
+| **Read the `xmax` of a row that only a release touches** | Chosen. It takes no lock, and works at any isolation level. |
+
+The function looks up the table's primary key at each call. Recording it at the set-up would be faster, and wrong after a migration.
+The fastest of 2,000 round trips with one key rose from 33 µs to 122 to 138 µs, in three alternating rounds on the same busy machine.
+A token for the whole shard costs what it did. A connection's first call took 15 ms, against 5.
+
+Timed part by part, the key's catalog lookup was 50 µs of that, the ownership check 20 and the routing 9. So a key that is a plain number, under
+modulo routing, now takes a short cut: one query confirms the routing and that the bucket is owned, and nothing is looked up in the catalog.
+The short cut can only accept. Whatever it does not confirm goes the long way, so a migration cannot make it refuse a right key or pass a wrong bucket.
+If the table's key is in fact no number, the token names a misspelled key, which nodes take for the whole shard.
+
+| Fastest of 4,000 round trips, µs, in three alternating rounds on a busy machine | | | |
+| --- | --- | --- | --- |
+| `SELECT $1` | 24 | 26 | 27 |
+| c2c423e's function, which checks no bucket | 52 | 50 | 51 |
+| The long way | 163 | 197 | 141 |
+| The short cut | 101 | 118 | 103 |
+
+## Splitting a lone shard
+
+A store that began as one shard has one bucket, and needs more before it can have a second shard. That used to mean stopping every node, because a node
+refuses a shard whose count of buckets differs from its file's.
+
+| Option | Verdict |
+| --- | --- |
+| Give a lone shard hundreds of buckets by default | Its owner has not yet chosen a routing, and our guess would bind the later shards. |
+| Let nodes hold two routings during any split | Every entry, token and claim would have to say which one it means. |
+| **Let nodes take the new routing first, and ignore it while the shard has one bucket** | Chosen. One bucket has every key under any routing, so there is never a doubt about an owner. The set-up then splits it in one transaction. |
+
+The split changes the catalog, so the shard's entries are dropped, as after an `ALTER TABLE`. One thing did not follow: a want carried its key's bucket from
+the node that missed. A want from before the split could be filled after it, and the row stored under bucket 0, where a move of its real bucket would not drop it.
+The keeper now takes the bucket from the catalog that it plans the fill with. A store of several buckets must still stop its nodes to split them.
+
+## Two owners
+The nodes used to believe the higher epoch. Now a bucket is served only if exactly one shard says that it owns it. A node that hears of a take before the
+release waits for the release, which is usually already known. But if the old shard fails in that instant, the bucket waits for it too.
+We considered telling the two cases apart by whether the old shard has been heard since. That serves wrong rows until it has been.
+
+## Rows on the wrong shard
+
+| Option | Verdict |
+| --- | --- |
+| Ask every shard before calling a row absent | Multiplies origin reads by the number of shards. |
+| Sample each table's keys from time to time | Reads outside the origin limit, and takes locks. |
+| Refuse absences once a shard streams a row of a bucket that it never owned | The copy for a move does just that, for hours, and so does a table that is kept on every shard. |
+| The same, unless the mover has announced the copy | Every script must change. |
+| **Ask the owner for that row, and refuse absences only if it lacks it** | Chosen. A copy is on the owner too. It costs at most a read a second. |
+| **Read every key at the set-up** | Chosen as well. It covers the rows that were there first. |
+
+What remains: rows that arrive while no node runs, or in a transaction whose rows the stream only invalidates, are found only by `freshet doctor`, or when
+another such row is streamed. A node that restarts forgets. And a row that is deleted just after it was copied looks misplaced until the next one is copied.
+
+## Changes of the configuration
+
+To remove a shard or a member is now put to the servers first, by the node that makes the change. It asks them directly, since a node that
+is starting has heard from no keeper. A server that does not answer within a second does not stand in the way of its own removal.

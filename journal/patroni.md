@@ -1,0 +1,55 @@
+# Letting Patroni's leader key speak for a member that is down
+
+**Problem.** Without a quorum, a member that does not answer may have been promoted. So one stopped replica, or the dead primary after a failover,
+made a shard refuse every read until an operator marked it out. Quorum shards met this too, since Patroni sets `synchronous_standby_names = '*'` at a promotion.
+
+**Options.**
+
+| | Why not |
+| --- | --- |
+| Assume that a silent member stays a replica | A partition then gives stale reads. |
+| Have Patroni's callback say who was promoted | It runs after the promotion, and may not run at all. |
+| Ask Patroni's REST API | It is down with the member. |
+| Read only who holds the key now | A member can take the key, lose it, and finish its promotion afterwards. |
+
+**Choice.** Read every write of the key, from etcd's history. Patroni writes a member's name there before it promotes it. So a member that was seen once, and has not held the key
+since, is still what it was. One that has held it must answer, until it has been seen as a primary. A pause, or history that was compacted, makes every member answer once more.
+`never_primary` is the same statement made by the operator, for any failover manager.
+
+Both are off by default: they are promises that Freshet cannot check.
+
+**Wrong guess.** A keeper was to need only its own readings. The simulator found, in one seed of a long sweep, a keeper that started after a replica had taken and lost the key.
+That replica was promoted 4 s later, out of reach, and a strict read was stale. Keepers now pass on who has held the key.
+
+## Keepers that start late
+
+Another seed restarted every keeper between the take and the promotion, so none was left to tell.
+
+| Option | Verdict |
+| --- | --- |
+| Keepers write the holders that they see to etcd | Misses a take while no keeper runs, or in the second before the last one dies. |
+| Every past holder in etcd's history must answer | Names every former primary, and none of them could be excused again. |
+| Believe the role in Patroni's member key | A member can write `replica` in the very cycle in which its promotion starts. |
+| **Past holders must answer, unless they have since written Patroni's `history` key** | Chosen. A leader adds its name there once it is a primary. The member that made the database is excused too. |
+
+A new keeper goes back 20,000 revisions, or to the last compaction. etcd reads every revision in a watch's range, whatever its key, so a watch from the beginning could stall an etcd that is never compacted.
+If the key was not written in that span, there is no watch. What remains is a promotion that stays under way for longer, with every keeper restarted meanwhile. Only a history without end could rule that out.
+The price is that a primary which retook the key without a promotion looks like one whose promotion is under way, so after a later failover it must answer, or be marked out.
+
+## Measured
+
+`go test ./test/e2e -run PatronisKey -v`, five runs on a crowded machine, with Patroni 3.0.2, `ttl` 20 and `loop_wait` 1.
+
+| | Asynchronous | Quorum |
+| --- | --- | --- |
+| A replica stops: `lost_s` | 0 to 0.085 | |
+| Switchover: `lost_s` | 0 to 0.215 | 0.02 to 0.535 |
+| The primary crashes | Hits resume 0.03 to 0.17 s after the promotion, which takes about 18 s | `lost_s` 0.45 to 1.235 |
+
+Only the asynchronous crash refused reads. The quorum crash misses its target of 0.25. Under `*` a proof needs the other replica, which took about 2.3 s to follow the new primary.
+
+A [scout on the new primary](two-streams.md#log-that-the-replicas-stream-cannot-reach) now covers that time. Five runs of the quorum case then lost 0.035 to 0.090 s in the crash, and 0.015 to 0.045 in the switchover.
+We cannot say how much of that is the scout's. The test counts late reads for half a minute, so it mostly measures the machine: with eight clusters at once, the builds before and after both lost 0 to 4 s, and neither refused a read.
+With Patroni's default timeouts, too, the other replica followed in time. The scout's gain shows where a replica does not: see `TestHitsGoOnWhileTheStreamedReplicaGetsNoLog`.
+
+One asynchronous switchover in ten, with those eight clusters, refused 0.3 s of reads, and ended 1.7 s after the promotion. It was not traced.

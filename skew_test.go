@@ -1,0 +1,93 @@
+package freshet_test
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/clock"
+)
+
+// hypervisor stands in front of a node, whose clock it shows as having lost some time.
+type hypervisor struct {
+	addr   string
+	hidden atomic.Int64
+}
+
+func underHypervisor(t *testing.T, n *node) *hypervisor {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	h, behind := &hypervisor{addr: listener.Addr().String()}, n.Addr
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go h.relay(client, behind)
+		}
+	}()
+	return h
+}
+
+func (h *hypervisor) relay(client net.Conn, addr string) {
+	defer client.Close()
+	node, err := net.Dial("tcp", addr)
+	if err != nil {
+		return
+	}
+	go func() { _, _ = io.Copy(node, client); _ = node.Close() }()
+	replies := bufio.NewReader(node)
+	for data, err := replies.ReadBytes('\n'); err == nil; _, err = io.ReadFull(replies, data) {
+		if frame, _, _ := wire.Next(data); frame.Kind == wire.KindClock {
+			now, _ := wire.ParseClock(frame.Body)
+			data = wire.AppendClock(nil, now-clock.Instant(h.hidden.Load()))
+		}
+		_, _ = client.Write(data)
+		header, _ := replies.Peek(wire.HeaderBytes)
+		_, size, _ := wire.Next(header)
+		data = make([]byte, size)
+	}
+}
+
+func TestANodeThatLostTimeIsNotBelievedUntilItHasANewProof(t *testing.T) {
+	for _, reconnects := range []bool{false, true} {
+		c := newCluster(t, 1)
+		n := c.nodes[0]
+		h := underHypervisor(t, n)
+		shown := &node{Node: n.Node}
+		shown.Addr = h.addr
+		c.announce(shown)
+		client, err := freshet.Connect(t.Context(), freshet.Options{Addrs: []string{h.addr}, Timeout: 500 * time.Millisecond})
+		check(t, err)
+		defer client.Close()
+		answered := func() bool { _, err := client.Get(t.Context(), "t:1"); return err == nil }
+		await(t, "a first answer", answered)
+
+		proved := clock.Now()
+		n.behave(func(_ *cache.Read, answer *cache.Answer) bool {
+			answer.Row, answer.FreshUntil = []byte("stale"), proved.Add(1900*time.Millisecond)
+			return true
+		})
+		if reconnects {
+			n.server.Close()
+		}
+		h.hidden.Store(int64(time.Minute))
+		if reconnects {
+			c.start(n)
+		}
+		await(t, "a refusal", func() bool {
+			row, err := client.Get(t.Context(), "t:1")
+			if row != nil {
+				t.Fatalf("got %s from a node whose proof is a minute old", row)
+			}
+			return errors.Is(err, freshet.ErrRefused)
+		})
+		n.script.Store(nil)
+		await(t, "an answer", answered)
+	}
+}

@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/node/admin"
+)
+
+func TestAnotherNodeStandsInForKeepersThatLoseTheStore(t *testing.T) {
+	// The keepers lose every member, or all but a primary that is then deposed.
+	variants(t, map[string]int{"every member": 0, "all but a deposed primary": 1}, func(t *testing.T, kept int) {
+		c := prepare(t, quorum)
+		s, valves := c.shards[0], map[string]*relay.Valve{"n0": {}, "n1": {}, "n2": {}, "n3": {}}
+		for i := kept; i < len(s.listed); i++ {
+			s.listed[i].url = c.divert(s.listed[i].url, valves)
+		}
+		c.start(len(valves))
+		c.awaitFresh()
+		c.warm("trips:1", "trips:100")
+		var status admin.Status
+		check(t, c.nodes[0].fetch("/v1/status", &status))
+		usual := status.Shards[0].Keepers[:2] // on a slow machine others may be standing in already
+
+		var heal []func()
+		for _, keeper := range usual {
+			heal = append(heal, valves[string(keeper)].Shut())
+		}
+		cut := time.Now()
+		if kept > 0 {
+			check(t, s.Promote(t.Context(), s.Replicas()[0]))
+		}
+		s.setRev(1, 1)
+		for _, key := range []string{"trips:1", "trips:500"} {
+			eventually(t, func() error {
+				row, err := c.client.GetStrict(t.Context(), key)
+				if err == nil && key == "trips:1" && string(row) != tripRow(1, 1) {
+					t.Fatalf("a strict read gave %s", row)
+				}
+				return err
+			})
+			t.Logf("%s was answered %s after the cut", key, time.Since(cut).Round(time.Millisecond))
+		}
+		c.awaitStatus(func(status admin.Status) error {
+			return complain(status.Shards[0].HorizonAge < time.Since(cut)/2, "%s does not follow the stand-in yet", status.Node)
+		})
+		c.kept("trips:100")
+		c.warm("trips:2")
+
+		for _, open := range heal {
+			open()
+		}
+		c.awaitStatus(func(status admin.Status) error {
+			return complain(slices.Equal(status.Shards[0].Keepers, usual), "the keepers are %v", status.Shards[0].Keepers)
+		})
+		c.kept("trips:2")
+		s.await(s.Primary(), fmt.Sprintf("SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name ~ ':(probe|stream)' AND application_name !~ '^freshet:(%s):')",
+			strings.Join([]string{string(usual[0]), string(usual[1])}, "|")))
+	})
+}
+
+func TestEntriesOutliveBothKeepers(t *testing.T) {
+	t.Parallel()
+	l := quorum
+	l.nodes, l.settings = 4, "copies: all"
+	c := deploy(t, l)
+	c.awaitFresh()
+	var status admin.Status
+	check(t, c.nodes[0].fetch("/v1/status", &status))
+	c.warm("trips:1", "trips:2")
+	c.nodes = slices.DeleteFunc(c.nodes, func(n *node) bool {
+		keeps := slices.Contains(status.Shards[0].Keepers[:2], placement.NodeID(n.name))
+		if keeps {
+			n.Kill()
+		}
+		return keeps
+	})
+	c.shards[0].setRev(1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	c.awaitFresh()
+	c.kept("trips:2")
+}

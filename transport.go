@@ -1,0 +1,57 @@
+package freshet
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+)
+
+// Transport is an http.RoundTripper that carries a session to services behind Client.Middleware.
+// It sends the session's token with each request and merges the response's token into the session,
+// so requests may overlap.
+//
+// Tokens name keys, so use it only for your own services. A redirect to another host gets none.
+type Transport struct {
+	// Base makes the requests. The default is http.DefaultTransport.
+	Base http.RoundTripper
+	// Session is for requests whose context carries none. A program that has no Client can use
+	// new(Session). A request with no session at all is passed on as it is.
+	Session *Session
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	base, session := t.Base, cmp.Or(SessionFrom(request.Context()), t.Session)
+	if base == nil {
+		base = http.DefaultTransport
+	}
+	if session == nil || redirectedAway(request) {
+		return base.RoundTrip(request)
+	}
+	if err := session.Add(headerToken(request.Header)); err != nil {
+		if request.Body != nil {
+			_ = request.Body.Close()
+		}
+		return nil, fmt.Errorf("the request's %s header: %w", TokenHeader, err)
+	}
+	sent := session.state.Begin()
+	request = request.Clone(request.Context())
+	if request.Header == nil {
+		request.Header = http.Header{}
+	}
+	request.Header.Set(TokenHeader, sent.Text)
+	response, err := base.RoundTrip(request)
+	if err == nil {
+		// The request has had its effect, and a malformed token covers no write.
+		_ = session.merge(carried{sent.Text, sent}, response.Header)
+	}
+	return response, err
+}
+
+func redirectedAway(request *http.Request) bool {
+	first := request
+	for first.Response != nil && first.Response.Request != nil {
+		first = first.Response.Request
+	}
+	return first.URL.Host != request.URL.Host
+}
