@@ -10,6 +10,7 @@ ones are in [docs/performance.md](../docs/performance.md).
 | [stream-source](stream-source.md) | Which members does a shard stream from? |
 | [two-streams](two-streams.md) | Why does one keeper stream from the primary? |
 | [patroni](patroni.md) | How do reads go on while a member is down, with no quorum? |
+| [removed](removed.md) | Which options were built, and taken out again? |
 | [quorum](quorum.md) | Why is `acks: quorum` not the default? |
 | [in-place-update](in-place-update.md) | Does a change replace an entry, or invalidate it? |
 | [two-copies](two-copies.md) | One copy of each entry, or two? |

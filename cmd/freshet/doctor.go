@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
@@ -34,7 +33,6 @@ fault, and with 0 if there are only warnings.`,
 			}
 			inspection, err := cluster.Inspect(cmd.Context(), node)
 			report := doctor.Examine(cmd.Context(), inspection.Marked, node.Password)
-			report.ExaminePatroni(cmd.Context(), inspection.Marked, func() (*clientv3.Client, error) { return cluster.Dial(node.EtcdOfPatroni()) })
 			report.Findings = append(report.Findings, clusterFindings(inspection.Differences, err)...)
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)

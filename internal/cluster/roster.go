@@ -100,7 +100,7 @@ func (r *records) admit(next config.Spec) (replaced []roster, err error) {
 	present, absent := r.markedSpec(), r.absent()
 	for i := range min(len(present.Shards), len(next.Shards)) {
 		from, to := present.Shards[i], next.Shards[i]
-		if from.Acks == to.Acks && from.Patroni == to.Patroni && slices.Equal(from.Members, to.Members) {
+		if from.Acks == to.Acks && slices.Equal(from.Members, to.Members) {
 			continue
 		}
 		was, is := rosterOf(i, from), rosterOf(i, to)

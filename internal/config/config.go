@@ -6,7 +6,6 @@
 package config
 
 import (
-	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -51,9 +50,7 @@ type Node struct {
 	Memory int64
 	// Etcd is nil for a single node.
 	Etcd *Etcd
-	// PatroniEtcd is nil unless Patroni has an etcd of its own.
-	PatroniEtcd *Etcd
-	Auth        Auth
+	Auth Auth
 	// TLS serves all three listeners and dials other nodes. It is nil if TLS is off.
 	TLS *tls.Config
 
@@ -82,9 +79,6 @@ type Etcd struct {
 func (n *Node) Self() placement.Node {
 	return placement.Node{ID: placement.NodeID(n.Name), Addr: n.Advertise, HTTP: n.HTTPAdvertise, Peer: n.PeerAdvertise}
 }
-
-// EtcdOfPatroni says where to read Patroni's keys, and is nil if the file does not.
-func (n *Node) EtcdOfPatroni() *Etcd { return cmp.Or(n.PatroniEtcd, n.Etcd) }
 
 // Password returns the password for a member's URL or FillURL: the one that the file had inside
 // that URL, or else database.password. If it is empty, libpq's usual sources apply.

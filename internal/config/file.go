@@ -14,7 +14,6 @@ type file struct {
 	Local         nodeText  `yaml:"local"`
 	Memory        string    `yaml:"memory"`
 	Etcd          *etcdFile `yaml:"etcd"`
-	PatroniEtcd   *etcdFile `yaml:"patroni_etcd"`
 	Database      struct {
 		Password *secretSource `yaml:"password"`
 	} `yaml:"database"`
@@ -33,7 +32,6 @@ type shardFile struct {
 	// URL stands for a single member.
 	URL         string   `yaml:"url"`
 	Members     []Member `yaml:"members"`
-	Patroni     string   `yaml:"patroni"`
 	Acks        Acks     `yaml:"acks"`
 	OriginLimit *int     `yaml:"origin_limit"`
 }

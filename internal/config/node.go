@@ -37,7 +37,6 @@ func (d *document) node(f *file) *Node {
 		TLS:      d.tls("tls", f.TLS, true),
 		password: d.secret("database.password", f.Database.Password),
 	}
-	n.PatroniEtcd = d.etcd("patroni_etcd", f.PatroniEtcd)
 	n.Spec, n.passwords = d.spec(f)
 	n.FromEnvironment = slices.Compact(d.environment)
 	if !nodeName.MatchString(n.Name) {

@@ -10,7 +10,7 @@ import (
 )
 
 // reloadable lists the file's top-level settings that a running node can take. Any other needs a restart.
-var reloadable = []string{"auth", "tls", "etcd", "patroni_etcd", "database", "acks", "origin_limit", "copies", "routing", "tables", "shards"}
+var reloadable = []string{"auth", "tls", "etcd", "database", "acks", "origin_limit", "copies", "routing", "tables", "shards"}
 
 // Reread loads the node's file again. It returns what a running node can make of it, and the
 // settings that have changed but keep their values until a restart.
@@ -28,7 +28,6 @@ func (n *Node) Reread() (next *Node, ignored []string, err error) {
 	}
 	next = new(*n)
 	next.Spec, next.password, next.passwords, next.FromEnvironment = read.Spec, read.password, read.passwords, read.FromEnvironment
-	next.PatroniEtcd = read.PatroniEtcd
 	if read.Auth.Off() == n.Auth.Off() {
 		next.Auth = read.Auth
 	} else {
@@ -59,7 +58,6 @@ func (n *Node) ChangedSecrets(earlier *Node) (settings []string) {
 		"auth.admin":         slices.Equal(n.Auth.Admin, earlier.Auth.Admin),
 		"auth.peer":          slices.Equal(n.Auth.Peer, earlier.Auth.Peer),
 		"auth.metrics":       slices.Equal(n.Auth.Metrics, earlier.Auth.Metrics),
-		"patroni_etcd":       n.PatroniEtcd.Equal(earlier.PatroniEtcd),
 		"tls":                sameTLS(n.TLS, earlier.TLS),
 		"database passwords": n.password == earlier.password && maps.Equal(n.passwords, earlier.passwords),
 	} {

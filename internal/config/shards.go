@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -47,9 +46,6 @@ func (d *document) spec(f *file) (Spec, map[string]Secret) {
 	}
 	for i, shard := range f.Shards {
 		spec.Shards = append(spec.Shards, list.shard(i, shard))
-		if shard.Patroni != "" && f.Etcd == nil && f.PatroniEtcd == nil {
-			d.fail(indexed("shards", i)+".patroni", "needs Patroni's etcd; add patroni_etcd: {endpoints: [...]}")
-		}
 	}
 	return spec, list.passwords
 }
@@ -128,12 +124,6 @@ func (l shardList) shard(number int, f shardFile) Shard {
 		Acks:        l.document.acks(setting+".acks", f.Acks, l.acks),
 		OriginLimit: l.originLimit(setting+".origin_limit", f.OriginLimit, l.limit),
 		Members:     f.Members,
-	}
-	if shard.Patroni = f.Patroni; f.Patroni != "" {
-		if !strings.HasPrefix(f.Patroni, "/") {
-			shard.Patroni = "/service/" + f.Patroni // Patroni's default namespace
-		}
-		shard.Patroni = path.Clean(shard.Patroni)
 	}
 	if f.URL != "" {
 		shard.Members = []Member{{URL: f.URL}}

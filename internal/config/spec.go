@@ -68,10 +68,6 @@ type Shard struct {
 	// OriginLimit is the most keys that the members together may be asked for in a second.
 	OriginLimit int      `yaml:"origin_limit" json:"origin_limit"`
 	Members     []Member `yaml:"members" json:"members"`
-	// Patroni is the path of the shard's keys in Patroni's etcd. With it, reads go on while a member is
-	// down, under either Acks. It is off by default because it declares that nothing else promotes, and
-	// a promotion by hand would give stale reads. Set it wherever Patroni uses etcd. See journal/patroni.md.
-	Patroni string `yaml:"patroni" json:"patroni,omitempty"`
 }
 
 // InService reports whether a member of that name is listed, and not marked out.
@@ -90,7 +86,7 @@ func (s Shard) SameMembers(other Shard) bool {
 }
 
 // byMajority reports whether a proof can do without some member that might be promoted.
-func (s Shard) byMajority() bool { return s.Acks == AcksQuorum || s.Patroni != "" }
+func (s Shard) byMajority() bool { return s.Acks == AcksQuorum }
 
 // Votes reports whether the advisory lock on a member counts towards the right to spend the origin limit.
 func (s Shard) Votes(member int) bool {

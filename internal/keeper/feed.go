@@ -46,7 +46,6 @@ func (k *Keeper) polled(now clock.Instant, n *node, poll *protocol.Poll) {
 	if ended := poll.WritersEnded; ended.LSN != 0 && ended.LSN < k.trust.straddled && poll.Facts == k.facts.Version() && k.ledger.History().Contains(ended) {
 		k.trust.writersEnded(k.facts.Catalog, nil, ended.LSN)
 	}
-	k.ledger.Beware(now, poll.Claimants)
 	if poll.Dial {
 		k.wantDial(now, n)
 	}
@@ -132,7 +131,7 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 		Polled: n.polled, Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding, Budget: k.guard.budget,
 		Version: k.facts.Version(), FactsThrough: k.factsThrough, Durable: k.ledger.Durable(),
 		ProofAge: now.Sub(k.proven.At), Feed: feed, Scouted: k.scouted(n),
-		Drops: k.nodes.drops, Proofs: k.proofs(now), Claimants: k.ledger.Claimants(), Fitful: k.fits.fitful,
+		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful,
 	}
 	n.unanimous = k.ledger.Unanimous()
 	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.clock.before(n.unanimous)
@@ -153,7 +152,7 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 		report.Facts, n.facts = &facts, report.Version
 	}
 	if k.log.ready() {
-		report.Source = k.source(now)
+		report.Source = k.source()
 		report.Base, report.Head = k.log.base, k.log.checked
 	}
 	return report
@@ -173,10 +172,7 @@ var errNoAnswer = errors.New("it does not answer")
 
 // remedy names the command that ends the wait for a member, where one does.
 func (k *Keeper) remedy(member int) string {
-	switch {
-	case k.config.Spec.Patroni != "" && k.leader.err != nil:
-		return fmt.Sprintf("; and Patroni's key cannot speak for it: %v", k.leader.err)
-	case k.ledger.Quorum() || k.ledger.IsPrimary(member):
+	if k.ledger.Quorum() || k.ledger.IsPrimary(member) {
 		return ""
 	}
 	return fmt.Sprintf("; if it will not be promoted, run: freshet member out %d %s", k.config.Shard, k.config.Spec.Members[member].Name)

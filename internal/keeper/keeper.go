@@ -46,8 +46,6 @@ type Effects interface {
 	ForceRecord(primary int)
 	// Fill reads a leased key, and leads to Filled.
 	Fill(lease origin.Lease)
-	// ReadLeader reads the keys of Patroni's that lie under a path, and leads to LeaderRead.
-	ReadLeader(path string)
 	Scouting
 }
 
@@ -81,7 +79,6 @@ type Keeper struct {
 
 	ledger *proof.Ledger
 	probes probes
-	leader leaderKey
 	facts  protocol.Facts
 	// factsThrough is the last position at which facts were seen to hold.
 	factsThrough wal.LSN
@@ -171,7 +168,6 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 	k.report(now)
 	k.sendProbes(now)
 	k.redial(now)
-	k.readLeader(now)
 	return k.fits.expect(now, k.wake)
 }
 

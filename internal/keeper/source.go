@@ -145,13 +145,9 @@ func (k *Keeper) grace(now clock.Instant, best int) (time.Duration, bool) {
 }
 
 // source describes the stream, for nodes and through them for the other keeper.
-func (k *Keeper) source(now clock.Instant) *protocol.Source {
-	source := &protocol.Source{Member: k.stream.member, Primary: k.ledger.Member(k.stream.member).Primary,
+func (k *Keeper) source() *protocol.Source {
+	return &protocol.Source{Member: k.stream.member, Primary: k.ledger.Member(k.stream.member).Primary,
 		Timeline: k.ledger.History().Timeline, Fingerprint: k.facts.Version().Fingerprint, WritersEnded: k.trust.straddled}
-	if k.config.Spec.Patroni != "" && k.missesMember(now) {
-		source.Trust = k.ledger.Trust()
-	}
-	return source
 }
 
 func (k *Keeper) heardOfPartner(now clock.Instant, partner *protocol.Source) {
@@ -159,7 +155,6 @@ func (k *Keeper) heardOfPartner(now clock.Instant, partner *protocol.Source) {
 	if k.ledger.History().Timeline != partner.Timeline {
 		return
 	}
-	k.ledger.Inherit(partner.Trust)
 	if catalog := k.trust.catalog; catalog != nil && catalog.Fingerprint == partner.Fingerprint {
 		k.trust.writersEnded(catalog, nil, partner.WritersEnded)
 	}

@@ -27,7 +27,6 @@ type keepers struct {
 	standIns map[keyspace.Shard]standIn
 	memory   keeper.Memory
 	pending  changes.Memory
-	patroni  patroniEtcd
 }
 
 func (ks *keepers) all() map[keyspace.Shard]*runner {
@@ -111,7 +110,6 @@ func (ks *keepers) feeding() bool {
 }
 
 func (ks *keepers) stopAll() {
-	defer ks.patroni.close()
 	for _, r := range ks.all() {
 		r.stop()
 	}

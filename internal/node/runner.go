@@ -44,8 +44,6 @@ type runner struct {
 	// streamFailure was logged last. A stream that cannot start is tried several times a second.
 	streamFailure atomic.Pointer[string]
 
-	leader leaderReading
-
 	mu      sync.Mutex
 	keeper  *keeper.Keeper
 	timer   *reactor.Timer

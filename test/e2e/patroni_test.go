@@ -3,13 +3,10 @@ package e2e
 import (
 	"cmp"
 	"context"
-	"flag"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -51,10 +48,9 @@ type patroniShard struct {
 	*tier
 	install pgbin.Install
 	// home belongs to PostgreSQL's user.
-	home     string
-	etcdAddr string
-	members  []*managed
-	leader   atomic.Pointer[managed]
+	home    string
+	members []*managed
+	leader  atomic.Pointer[managed]
 }
 
 // localPatroniSettings is what the manual leaves to the reader, with short timeouts.
@@ -78,8 +74,7 @@ watchdog: {mode: "off"}
 
 // These go under dcs. Patroni's defaults take 30 s to notice a death, and 10 s for each next step.
 const (
-	briskly        = "ttl: 20, loop_wait: 1, retry_timeout: 9"
-	asynchronously = ", synchronous_mode: false, synchronous_mode_strict: false"
+	briskly = "ttl: 20, loop_wait: 1, retry_timeout: 9"
 )
 
 func startPatroni(c *tier, program, dcs string) *patroniShard {
@@ -97,7 +92,7 @@ func startPatroni(c *tier, program, dcs string) *patroniShard {
 	callback := p.put("on-role-change", documented(c.T, "postgresql.md", "freshet promoted"))
 
 	etcdAddr, s := c.startEtcd(), &shard{t: c.T}
-	c.shards, p.etcdAddr = append(c.shards, s), etcdAddr
+	c.shards = append(c.shards, s)
 	for i := range 3 {
 		m := &managed{name: fmt.Sprint("m", i), addr: c.freeAddr(), api: c.freeAddr()}
 		m.dsn, m.dataDir = "postgres://postgres@"+m.addr+"/postgres", filepath.Join(home, m.name)
@@ -166,9 +161,9 @@ func (p *patroniShard) awaitLeader(old *managed, replicas int) (leader *managed,
 			return err
 		}
 		defer conn.Close(ctx)
-		return conn.QueryRow(ctx, `SELECT application_name FROM pg_stat_replication WHERE (sync_state = 'sync' OR $2 AND application_name ~ '^m')
+		return conn.QueryRow(ctx, `SELECT application_name FROM pg_stat_replication WHERE sync_state = 'sync'
 			AND NOT pg_is_in_recovery() AND current_setting('synchronous_standby_names') <> '*'
-			AND (SELECT count(*) FROM pg_stat_replication WHERE application_name ~ '^m' AND state = 'streaming') = $1`, replicas, p.acks != "quorum").Scan(&heir)
+			AND (SELECT count(*) FROM pg_stat_replication WHERE application_name ~ '^m' AND state = 'streaming') = $1`, replicas).Scan(&heir)
 	}
 	eventually(p.T, func() error {
 		for _, leader = range p.members {
@@ -231,9 +226,6 @@ func TestPatroniSwitchoverAndFailoverKeepThePromisesUnderLoad(t *testing.T) {
 	check(t, err)
 	c.launch()
 	c.awaitFresh()
-	if findings := c.command("doctor"); !strings.Contains(findings, `patroni: "shard0"`) {
-		t.Errorf("the doctor does not suggest Patroni's key:\n%s", findings)
-	}
 	traffic := c.startLoad(func(int) string { return p.leader.Load().dsn })
 	c.warm("trips:100")
 
@@ -252,163 +244,4 @@ func TestPatroniSwitchoverAndFailoverKeepThePromisesUnderLoad(t *testing.T) {
 	traffic.flows()
 	c.kept("trips:100")
 	c.reads(c.client.GetStrict, "trips:101", tripRow(101, 0))
-}
-
-var patroniTiming = flag.String("patroni.timing", briskly, "the timeouts under dcs, for measuring outages")
-
-// deployPatroni starts a tier that reads Patroni's key, under load.
-func deployPatroni(t *testing.T, acks string) (*patroniShard, *load) {
-	t.Parallel()
-	program, dcs := optional(t, "patroni"), *patroniTiming
-	c := newTier(t)
-	if c.acks, c.program = acks, plain.Path(t); acks == "primary" {
-		dcs += asynchronously
-	}
-	c.plan(2)
-	p := startPatroni(c, program, dcs)
-	c.settings, c.shards[0].settings = fmt.Sprintf("patroni_etcd: {endpoints: ['http://%s']}", p.etcdAddr), "patroni: shard0\n    "
-	first, _ := p.awaitLeader(nil, 2)
-	_, err := pgtest.Connect(t, first.dsn).Exec(t.Context(), tripsSchema+c.setupSQL(0))
-	check(t, err)
-	c.launch()
-	c.awaitFresh()
-	if findings := c.command("doctor"); strings.Contains(findings, "Patroni's") {
-		t.Errorf("the doctor finds fault with Patroni's key:\n%s", findings)
-	}
-	c.warm("trips:100")
-	return p, c.startLoad(func(int) string { return p.leader.Load().dsn })
-}
-
-// outage reads a warm key throughout an event, and logs what that cost. The machine decides too
-// much of it for a limit.
-func (p *patroniShard) outage(what string, event func()) {
-	const gap = 5 * time.Millisecond
-	var (
-		mu                 sync.Mutex
-		failed, late       int
-		lastFailed, writes time.Time
-		reads              sync.WaitGroup
-	)
-	ctx, stop := context.WithCancel(p.Context())
-	defer stop()
-	for _, m := range p.members {
-		if conn, err := pgx.Connect(ctx, m.dsn); err == nil && m != p.leader.Load() {
-			reads.Go(func() {
-				defer conn.Close(context.Background())
-				for standby := true; conn.QueryRow(ctx, "SELECT pg_is_in_recovery()").Scan(&standby) == nil; time.Sleep(gap) {
-					if !standby {
-						writes = time.Now()
-						return
-					}
-				}
-			})
-		}
-	}
-	reads.Go(func() {
-		for tick := time.Tick(gap); ctx.Err() == nil; <-tick {
-			reads.Go(func() {
-				began := time.Now()
-				_, err := p.client.Get(p.Context(), "trips:100")
-				mu.Lock()
-				defer mu.Unlock()
-				if err != nil {
-					failed++
-				}
-				if took := time.Since(began); err != nil || took > 10*time.Millisecond {
-					if late++; err != nil || took > 250*time.Millisecond {
-						lastFailed = time.Now()
-					}
-				}
-			})
-		}
-	})
-	event()
-	stop()
-	reads.Wait()
-	p.Logf("%s: lost_s %.3f, of which refused %.3f", what, float64(late)*gap.Seconds(), float64(failed)*gap.Seconds())
-	if !writes.IsZero() && !lastFailed.IsZero() {
-		p.Logf("%s: the last long wait ended %.2f s after the promotion", what, lastFailed.Sub(writes).Seconds())
-	}
-}
-
-func TestPatronisKeySpeaksForAStoppedReplica(t *testing.T) {
-	p, traffic := deployPatroni(t, "primary")
-	stopped := p.members[0]
-	if stopped == p.leader.Load() {
-		stopped = p.members[1]
-	}
-	p.outage("a replica stops", func() {
-		p.crash(stopped)
-		traffic.flows()
-	})
-	// These keepers never hear from it.
-	for _, n := range p.nodes {
-		n.Stop(syscall.SIGTERM, patience)
-		n.Process = p.spawn(n.name, exec.Command(p.program, "node", "--config", n.file))
-		p.awaitFresh()
-	}
-	traffic.flows()
-	p.kept("trips:100")
-}
-
-// Keepers that start late find both former leaders in etcd's history, and that their promotions are over.
-func TestPatronisKeySpeaksForAFormerLeader(t *testing.T) {
-	p, traffic := deployPatroni(t, "primary")
-	leader, heir := p.awaitLeader(nil, 2)
-	var former *managed
-	for range 2 {
-		p.switchOver(leader, heir)
-		former = leader
-		leader, heir = p.awaitLeader(former, 2)
-		p.awaitHistory(leader)
-	}
-	for _, n := range p.nodes {
-		n.Kill()
-	}
-	for _, n := range p.nodes {
-		n.Process = p.spawn(n.name, exec.Command(p.program, "node", "--config", n.file))
-	}
-	p.awaitFresh()
-	traffic.flows()
-	p.crash(former)
-	eventually(t, func() error {
-		_, err := p.client.GetStrict(t.Context(), "trips:101") // which needs a proof from after the crash
-		return err
-	})
-}
-
-// awaitHistory waits until Patroni has recorded a member's promotion as the last.
-func (p *patroniShard) awaitHistory(m *managed) {
-	p.Helper()
-	eventually(p.T, func() error {
-		reply, err := http.Get("http://" + m.api + "/history")
-		if err != nil {
-			return err
-		}
-		defer reply.Body.Close()
-		history, err := io.ReadAll(reply.Body)
-		return cmp.Or(err, complain(strings.HasSuffix(strings.TrimSpace(string(history)), `"`+m.name+`"]]`), "the history is %s", history))
-	})
-}
-
-func TestPatronisKeySpeaksForADeadPrimary(t *testing.T) {
-	t.Parallel()
-	for _, acks := range []string{"primary", "quorum"} {
-		t.Run(acks, func(t *testing.T) {
-			p, traffic := deployPatroni(t, acks)
-			first, heir := p.awaitLeader(nil, 2)
-			p.outage("a switchover", func() {
-				p.switchOver(first, heir)
-				p.awaitLeader(first, 2)
-				traffic.flows()
-			})
-			second := p.leader.Load()
-			p.outage("a crash", func() {
-				p.crashLevel(second, traffic)
-				p.awaitLeader(second, 1)
-				traffic.flows()
-			})
-			p.kept("trips:100")
-		})
-	}
 }

@@ -194,7 +194,6 @@ type Link struct {
 	proofs     protocol.Proofs
 	drops      protocol.Drops
 
-	claimants []string
 	// source is nil unless the keeper can feed on this node's history, from base to head.
 	source       *protocol.Source
 	base, head   wal.LSN
@@ -247,9 +246,6 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	}
 	poll.Follow, poll.Listens = k.follow, k != ks.source
 	for _, other := range ks.links {
-		if other != k {
-			poll.Claimants = append(poll.Claimants, other.claimants...)
-		}
 		if other != k && other.source != nil && !other.pulse.silent && now.Sub(other.provenAt) < gapLead && poll.Partner == nil {
 			poll.Partner = other.source
 		}

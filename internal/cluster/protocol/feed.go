@@ -46,8 +46,6 @@ type Poll struct {
 	Partner *Source
 	// Dial says that reads wait for Report.Unanimous, on a shard of one member.
 	Dial bool
-	// Claimants repeats those that the shard's other keepers report.
-	Claimants []string
 }
 
 // Source is the member that a keeper streams from, and what that keeper can pass on to a new one.
@@ -59,14 +57,6 @@ type Source struct {
 	Timeline     wal.Timeline
 	Fingerprint  origin.Fingerprint
 	WritersEnded wal.LSN
-	// Trust is set while a member does not answer.
-	Trust Trust
-}
-
-// Trust names the members that, as of a revision of Patroni's key, had not been promoted unseen.
-type Trust struct {
-	Revision  origin.LeaderRevision
-	Accounted []string
 }
 
 // Report is a keeper's state, with the next piece of feed if the node follows it.
@@ -98,8 +88,6 @@ type Report struct {
 	// Durable is a position that every later proof will cover.
 	Durable wal.LSN
 
-	// Claimants have held Patroni's key, and may yet finish a promotion. A keeper that started later cannot know.
-	Claimants []string
 	// Source is set while the keeper has a stream, and can feed from any position in Base to Head.
 	Source     *Source
 	Base, Head wal.LSN

@@ -36,7 +36,6 @@ type Member struct {
 
 	stray      stray
 	usurpation usurpation
-	candidacy  candidacy
 }
 
 // Ledger keeps one shard's samples, history and proofs.
@@ -58,9 +57,6 @@ type Ledger struct {
 	// announced is a member that is said to be the new primary and has not answered since, or -1.
 	announced   int
 	announcedAt clock.Instant
-	// leadership is the last reading of Patroni's key, which began at leadershipAt.
-	leadership   origin.Leadership
-	leadershipAt clock.Instant
 	// markedAt is when a member was last marked out. It may have been the primary until then, so what
 	// the others said earlier is no longer all that there is to know.
 	markedAt clock.Instant
@@ -79,9 +75,6 @@ func (l *Ledger) Reconfigure(now clock.Instant, shard config.Shard) {
 		if member.Out && !l.shard.Members[i].Out {
 			l.markedAt = now
 		}
-	}
-	if shard.Patroni != l.shard.Patroni {
-		l.leadership = origin.Leadership{}
 	}
 	l.shard = shard
 }
@@ -117,7 +110,6 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 		m.stray.replayed, m.stray.restarted = 0, true
 	}
 	m.Sample, m.Sent, m.Received, m.usurpation = sample, sent, received, usurpation{}
-	m.account()
 	if i == l.announced && sent >= l.announcedAt {
 		l.announced = -1
 	}
@@ -156,7 +148,7 @@ func (l *Ledger) prove(now clock.Instant) {
 	} else {
 		proof, l.problem = l.proveByAll()
 	}
-	if l.problem = cmp.Or(l.usurper(now), l.strangeLeader(), l.problem); l.problem == "" {
+	if l.problem = cmp.Or(l.usurper(now), l.problem); l.problem == "" {
 		l.proofs = l.proofs.with(proof)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -79,6 +80,19 @@ func (l *Ledger) proveByAll() (Proof, string) {
 		at = min(at, l.members[0].addressAt.Add(protocol.Usable-protocol.UsableAlone))
 	}
 	return Proof{At: at, Through: through}, ""
+}
+
+// unpromotedAt returns an instant at which a member had not been promoted since its last answer, or zero.
+func (l *Ledger) unpromotedAt(i int) clock.Instant {
+	if l.shard.Members[i].NeverPrimary && !l.IsPrimary(i) {
+		return clock.Never
+	}
+	return l.members[i].Sent
+}
+
+// Awaits reports whether a proof as new as an instant lacks an answer of the member's.
+func (l *Ledger) Awaits(i int, since clock.Instant) bool {
+	return !l.shard.Members[i].Out && l.unpromotedAt(i) < since
 }
 
 // twin returns an earlier member that is the same running server as member i, or -1.

@@ -32,10 +32,8 @@ type runner struct {
 	stopped bool
 	timerAt clock.Instant
 	probers []*prober
-	// leaderWrites counts those of Patroni's that the keeper has been told of.
-	leaderWrites int
-	stream       *connection
-	scout        keeper.ScoutID // zero if there is none
+	stream  *connection
+	scout   keeper.ScoutID // zero if there is none
 }
 
 // prober is one connection to a member. After an error it is replaced.
@@ -178,18 +176,6 @@ func (r *runner) Redial(member int, sent clock.Instant) {
 				})
 			})
 		})
-	})
-}
-
-// ReadLeader implements keeper.Effects. Patroni shares the tier's etcd.
-func (r *runner) ReadLeader(string) {
-	w := r.world
-	w.After(w.hop(), func() {
-		reading, err, back := origin.Leadership{}, errTimeout, 500*ms
-		if r.node.etcd.IsOpen() {
-			reading, err, back = r.shard.Patroni.Read(&r.leaderWrites), nil, w.hop()
-		}
-		w.After(back, func() { r.handle(func(now clock.Instant) { r.keeper.LeaderRead(now, reading, err) }) })
 	})
 }
 

@@ -30,8 +30,8 @@ type Setup struct {
 	OriginLimit          int
 	// Copies is how many nodes hold a slot, if more than two.
 	Copies int
-	// Patroni manages every shard, and NeverPrimary declares that of each shard's third member.
-	Patroni, NeverPrimary bool
+	// NeverPrimary declares that of each shard's third member.
+	NeverPrimary bool
 	// Endpoint has the tier know each shard by one address, which leads to its last primary.
 	Endpoint bool
 	// Registered starts the nodes as Active, which spares a large cluster one change for each.
@@ -121,10 +121,6 @@ func (w *World) build(setup Setup) {
 	w.store = pgmodel.New(w.Loop, w.checker, setup.Shards, setup.Buckets, setup.Keys)
 	w.spec = config.Spec{Routing: w.store.Routing, Tables: []config.Table{{Name: pgmodel.TableName}}}
 	for _, shard := range w.store.Shards {
-		if setup.Patroni {
-			shard.Patroni = new(pgmodel.Patroni)
-			shard.Patroni.Take(shard.Primary)
-		}
 		if setup.NeverPrimary && len(shard.Members) > 2 {
 			shard.Members[2].Bar()
 		}

@@ -23,9 +23,6 @@ const (
 	Confirm      Flaw = "confirm"      // a stream confirms all that it has received
 	SyncNames    Flaw = "sync-names"   // a declared quorum is believed whatever the settings say
 	CatchUp      Flaw = "catch-up"     // a restarted replica counts at once
-	Claimant     Flaw = "claimant"     // a member that has held Patroni's key need not answer
-	LookBack     Flaw = "look-back"    // a keeper does not ask who held Patroni's key before it started
-	Pause        Flaw = "pause"        // Patroni's key is believed through a pause
 	Dial         Flaw = "dial"         // a lone member speaks for its address with no new connection
 	Zombie       Flaw = "zombie"       // a primary of an older timeline still counts
 	Fingerprint  Flaw = "fingerprint"  // a position is checked without a fingerprint taken after it

@@ -51,8 +51,6 @@ type server struct {
 	Settings map[string]string `json:"settings"`
 	// Patroni says that the server was started as Patroni starts it, which then owns its settings.
 	Patroni bool `json:"patroni"`
-	// Scope is cluster_name, which Patroni sets to its own.
-	Scope string `json:"scope"`
 	// Hidden lists the set-up's tables that have row security.
 	Hidden []string `json:"hidden"`
 	// ViaRoot says that the publication hides which partition a change is to.
@@ -95,7 +93,6 @@ const serverSQL = `SELECT json_build_object(
   'settings', (SELECT json_object_agg(name, setting) FROM pg_settings WHERE name IN (
     'wal_level', 'fsync', 'hot_standby_feedback', 'primary_slot_name', 'max_slot_wal_keep_size', 'max_wal_senders',
     'max_replication_slots', 'recovery_min_apply_delay', 'synchronous_commit', 'synchronous_standby_names')),
-  'scope', current_setting('cluster_name'),
   'patroni', (SELECT count(*) = 2 FROM pg_settings WHERE name IN ('cluster_name', 'wal_log_hints') AND source = 'command line'),
   'hidden', (SELECT json_agg('freshet.' || relname) FROM pg_class WHERE relnamespace = to_regnamespace('freshet') AND relrowsecurity),
   'via_root', EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid

@@ -26,7 +26,6 @@ func judgeShard(n notes, spec config.Spec, shard keyspace.Shard, members []*memb
 	}
 	judgeSetUp(n, spec, shard, lead)
 	judgeDurability(n, spec.Shards[shard], lead, probed)
-	suggestPatroni(n, spec.Shards[shard], lead)
 }
 
 // leading returns the probed member whose word counts: the primary of the newest timeline if possible.

@@ -44,8 +44,6 @@ type Shard struct {
 	// ShowDelay is how much longer than usual a commit may take to show on a primary.
 	ShowDelay  time.Duration
 	Promotions int
-	// Patroni is nil unless that is what promotes.
-	Patroni *Patroni
 	// Huge makes some transactions so large that they name their keys by a filter.
 	Huge bool
 
@@ -115,9 +113,6 @@ func (s *Shard) Spec(originLimit int) config.Shard {
 	if s.Kind == Quorum || s.Kind == Wildcard {
 		spec.Acks = config.AcksQuorum
 	}
-	if s.Patroni != nil {
-		spec.Patroni = "/service/shard"
-	}
 	for _, m := range s.Members {
 		spec.Members = append(spec.Members, config.Member{Name: m.Name, URL: m.Name, FillURL: m.Name, NeverPrimary: m.barred})
 	}
@@ -152,9 +147,6 @@ func (s *Shard) Promote(m *Member, careful bool) bool {
 		for _, other := range s.Members {
 			other.upstream = nil
 		}
-	}
-	if s.Patroni != nil {
-		s.Patroni.promotes(m)
 	}
 	s.Primary = m
 	s.Promotions++
