@@ -175,7 +175,7 @@ func (k *Keeper) grant(now clock.Instant, d *demand, payer *share, table *origin
 		overdueAt: now.Add(min(max(minLeaseTime+stretch, 4*ls.typical)<<min(d.attempts/3, 4), time.Second)),
 		lease: origin.Lease{
 			ID: ls.lastID, Shard: k.config.Shard, Key: d.key, Bucket: bucket, Plan: table.Plan,
-			Member: k.config.Spec.Members[member].FillURL, Booted: m.Booted, Primary: m.Primary,
+			Member: k.config.Spec.Members[member].FillURL, Booted: m.Booted, Database: m.Database, Primary: m.Primary,
 			Lifetime: life,
 			// The member read its clock before we received the sample, so this errs early.
 			Void: m.Clock + origin.ServerTime((now.Sub(m.Received) + life).Microseconds()),

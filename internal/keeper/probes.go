@@ -125,7 +125,8 @@ func (k *Keeper) forked(now clock.Instant, shared wal.LSN) {
 	k.factsThrough = min(k.factsThrough, shared)
 	k.proven.Through, k.probes.forkedAt = min(k.proven.Through, shared), now
 	// What a scout put in front of the log cannot be cut in the middle.
-	if k.gaps.forked(shared); shared < max(k.log.base, k.trust.scouted) {
+	// A stream that is still opening may be in a database that has since been replaced.
+	if k.gaps.forked(shared); shared == 0 || shared < max(k.log.base, k.trust.scouted) {
 		k.closeStream(now)
 		k.log = log{}
 	}

@@ -78,7 +78,7 @@ func (r *runner) OpenStream(id keeper.StreamID, member int) {
 	target := r.target(member)
 	sink := &streamSink{now: clock.Now, runner: r, id: id, cancel: cancel, logger: r.logger.With("member", target.Config().Name)}
 	r.stream = sink
-	target.Booted = r.booted[member]
+	target.Probed = r.probed[member]
 	r.goTask(func(task *reactor.Task) {
 		r.do(func(clock.Instant) { sink.task = task })
 		target.Loop = task

@@ -7,6 +7,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/probe"
 	"github.com/freshet/freshet/internal/reactor"
 )
@@ -70,7 +71,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 			logger.Warn("giving up a stream whose slot holds more WAL than four times max_wal_size")
 		}
 		r.do(func(now clock.Instant) {
-			r.booted[member] = sample.Booted
+			r.probed[member] = postgres.IdentityOf(sample)
 			r.keeper.Probed(now, member, sample)
 		})
 	}

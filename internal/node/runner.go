@@ -48,8 +48,8 @@ type runner struct {
 	keeper  *keeper.Keeper
 	timer   *reactor.Timer
 	timerAt clock.Instant
-	// booted names the server that each member was at its last probe.
-	booted   map[int]origin.ServerTime
+	// probed is what each member was at its last probe.
+	probed   map[int]postgres.Identity
 	stream   *streamSink
 	scouting scouting
 }
@@ -66,7 +66,7 @@ func startRunner(n *node, spec config.Spec, cfg keeper.Config) *runner {
 		Run:    func(work func(postgres.Task)) { n.loop.Run(func(task *reactor.Task) { work(task) }) },
 		Direct: direct, ApplicationName: "freshet:" + string(n.id) + ":fill", Password: n.cluster.Password,
 	})
-	r.booted = map[int]origin.ServerTime{}
+	r.probed = map[int]postgres.Identity{}
 	r.keeper = keeper.New(clock.Now(), cfg, rand.Uint64(), r)
 	for member := range cfg.Spec.Members {
 		requests := newRequests()

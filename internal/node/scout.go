@@ -23,7 +23,7 @@ func (r *runner) OpenScout(id keeper.ScoutID, member int, request origin.ScoutRe
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.scouting.cancel = cancel
 	target := r.target(member)
-	target.Booted = r.booted[member]
+	target.Probed = r.probed[member]
 	logger := r.logger.With("member", target.Config().Name)
 	r.workers.Go(func() {
 		sink := &scoutSink{runner: r, id: id}

@@ -19,10 +19,8 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres/changes"
 	"github.com/freshet/freshet/internal/postgres/settings"
-	"github.com/freshet/freshet/internal/postgres/sqltext"
 	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
@@ -45,8 +43,8 @@ type Target struct {
 	Password func(url string) string
 	// Pending, if set, is the memory in which streams and scouts hold open transactions. Otherwise each has its own.
 	Pending *changes.Memory
-	// Booted, if set, is the origin.Sample.Booted of the server that connections must reach.
-	Booted origin.ServerTime
+	// Probed, if set, is what connections must reach.
+	Probed Identity
 	// Loop, if set, is where probes and streams wait for the member.
 	Loop Loop
 }
@@ -79,7 +77,7 @@ type ConnOptions struct {
 	Purpose Purpose
 	// Replication asks for a WAL sender, which takes replication commands and simple queries.
 	Replication bool
-	// Physical asks for one that sends the log itself. It takes no query, so Target.Booted is not checked.
+	// Physical asks for one that sends the log itself. It takes no query, so Target.Probed is not checked.
 	Physical bool
 	// Settings are applied on top of those that every connection has.
 	Settings map[string]string
@@ -106,7 +104,7 @@ func (t Target) Connect(ctx context.Context, session ConnOptions) (*pgconn.PgCon
 	if session.Replication {
 		cfg.RuntimeParams["replication"] = "database"
 	} else if session.Physical {
-		cfg.RuntimeParams["replication"], t.Booted = "true", 0
+		cfg.RuntimeParams["replication"], t.Probed = "true", Identity{}
 	}
 	if session.Wrap != nil {
 		WrapSockets(cfg, session.Wrap)
@@ -115,7 +113,7 @@ func (t Target) Connect(ctx context.Context, session ConnOptions) (*pgconn.PgCon
 	if err != nil {
 		return nil, err
 	}
-	if err := t.checkServer(ctx, conn); err != nil {
+	if err := t.Probed.check(ctx, conn); err != nil {
 		Close(conn)
 		return nil, dialError{err}
 	}
@@ -148,18 +146,6 @@ func (e dialError) Error() string {
 		}
 	}
 	return "cannot connect: " + strings.Join(attempts, "; ")
-}
-
-// checkServer keeps what was probed on one server from validating another's stream.
-func (t Target) checkServer(ctx context.Context, conn *pgconn.PgConn) error {
-	if t.Booted == 0 {
-		return nil
-	}
-	rows, err := Query(ctx, conn, fmt.Sprintf("SELECT true WHERE %s = %d", sqltext.Booted, t.Booted))
-	if err == nil && len(rows) == 0 {
-		return errors.New("this is not the server that was probed; it has just restarted, or url leads to a load balancer")
-	}
-	return err
 }
 
 // ParseURL prepares a connection to one of the member's URLs, with no settings of the tier's.

@@ -23,6 +23,8 @@ type Lease struct {
 	// Booted, if set, is the Sample.Booted that the member must have. Another server's positions
 	// may be of another log.
 	Booted ServerTime
+	// Database, if set, is the Sample.Database that the connection must be in.
+	Database wal.Database
 	// Primary is the role that the member must have.
 	Primary bool
 	// Lifetime is how long after receiving the lease the holder may still send its query.

@@ -21,6 +21,8 @@ type Sample struct {
 	// Booted is when the postmaster started. Unlike Started it outlasts the crash of a backend,
 	// which loses no flushed log, and every connection sees the same value.
 	Booted ServerTime
+	// Database is the one that had the URL's name when Replayed had been read. History.System covers it.
+	Database wal.Database
 	// Resumed is where a primary began to write after it booted, or a later position.
 	Resumed wal.LSN
 	Clock   ServerTime

@@ -25,18 +25,19 @@ import (
 // one at the start, and a replica throughout if it still is at the end.
 const (
 	beforeSQL = `SELECT pg_is_in_recovery(),
-	CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() END, ` + sqltext.Booted
+	CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() END, ` + sqltext.Booted + ", " + sqltext.Database
 	afterSQL = `SELECT CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_insert_lsn() END,
 	pg_last_wal_replay_lsn(), pg_last_wal_receive_lsn(), pg_is_in_recovery()`
 )
 
 var (
-	errExpired = errors.New("the lease ended before it could be sent")
-	errVoid    = errors.New("the permit ended before the member ran the query")
-	errRole    = errors.New("the member does not have the role that the lease expects")
-	errServer  = errors.New("this is not the server that was probed; fill_url must lead to the same server as url, with no load balancer")
-	errFields  = errors.New("a composite type has changed since the lease was granted")
-	errReply   = errors.New("the member's reply is not in the expected form")
+	errExpired  = errors.New("the lease ended before it could be sent")
+	errVoid     = errors.New("the permit ended before the member ran the query")
+	errRole     = errors.New("the member does not have the role that the lease expects")
+	errServer   = errors.New("this is not the server that was probed; fill_url must lead to the same server as url, with no load balancer")
+	errDatabase = errors.New("this is not the database that was probed; it has just been replaced, or fill_url leads to another than url")
+	errFields   = errors.New("a composite type has changed since the lease was granted")
+	errReply    = errors.New("the member's reply is not in the expected form")
 
 	allBinary = []int16{pgproto3.BinaryFormat}
 )
@@ -46,6 +47,7 @@ type bounds struct {
 	primary, replica bool
 	sameFields       bool
 	booted           origin.ServerTime
+	database         wal.Database
 	lower, upper     wal.LSN
 }
 
@@ -75,13 +77,16 @@ func (c *conn) run(jobs []job) {
 	b, err := c.exchange(l, parameters, fills)
 	for i, j := range sent {
 		switch fill := fills[i]; {
-		case err != nil && fill.Outcome == origin.TooLarge:
-			j.done(fill) // It has no upper bound, but another attempt would only end the same way.
-		case err != nil:
+		case err != nil && fill.Outcome != origin.TooLarge:
 			j.done(failed(err))
 		case j.lease.Booted != 0 && j.lease.Booted != b.booted:
 			j.done(failed(errServer))
 			c.broken = true // the next connection may be luckier
+		case j.lease.Database != 0 && j.lease.Database != b.database:
+			j.done(failed(errDatabase))
+			c.broken = true
+		case err != nil:
+			j.done(fill) // It has no upper bound, but another attempt would only end the same way.
 		case j.lease.Primary && !b.primary, !j.lease.Primary && !b.replica:
 			j.done(failed(errRole))
 		case !b.sameFields:
@@ -179,8 +184,8 @@ func (r *results) take(message pgproto3.BackendMessage) {
 
 func (r *results) takeRow(values [][]byte) {
 	switch r.hasRow = true; {
-	case r.index == -1 && len(values) == 4:
-		r.sameFields = isTrue(values[3])
+	case r.index == -1 && len(values) == 5:
+		r.database, r.sameFields = wal.Database(eightBytes(values[3])), isTrue(values[4])
 		r.primary, r.lower, r.booted = !isTrue(values[0]), lsn(values[1]), origin.ServerTime(eightBytes(values[2]))
 	case r.inLookup() && r.misfit != nil:
 		r.fills[r.index] = failed(r.misfit)

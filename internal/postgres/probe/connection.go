@@ -58,8 +58,11 @@ type connection struct {
 	started origin.ServerTime
 	booted  origin.ServerTime
 	resumed wal.LSN
-	locked  origin.Locks
-	history wal.History
+	// database had this name when the connection was made.
+	database wal.Database
+	name     string
+	locked   origin.Locks
+	history  wal.History
 	// primary is the role at the last probe. Only a primary is asked for its snapshot.
 	primary bool
 
@@ -97,7 +100,10 @@ func connect(ctx context.Context, target postgres.Target) (*connection, error) {
 	s := &connection{conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true,
 		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2]))}
 	release := postgres.Release(r.number(run[3]))
-	if err := cmp.Or(err, r.err, release.Check()); err != nil {
+	if err = cmp.Or(err, r.err, release.Check()); err == nil {
+		s.database, s.name, err = target.Database(ctx, conn)
+	}
+	if err != nil {
 		postgres.Close(conn)
 		return nil, err
 	}
@@ -143,7 +149,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	before := r.positions()
 	sample := origin.Sample{
-		Primary: before.primary, Started: s.started, Booted: s.booted, Clock: before.clock,
+		Primary: before.primary, Started: s.started, Booted: s.booted, Database: s.database, Clock: before.clock,
 		Held: before.replayed, Replayed: before.replayed, Locked: s.locked,
 	}
 	if s.primary {
@@ -163,9 +169,11 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	after := r.positions()
 	identity := r.row(4)
-	system, timeline := wal.SystemID(r.number(identity[0])), wal.Timeline(r.number(identity[1]))
+	system, timeline := wal.SystemOf(r.number(identity[0]), s.database), wal.Timeline(r.number(identity[1]))
 	if r.err != nil {
 		return origin.Sample{}, marks{}, r.err
+	} else if identity[3] != s.name {
+		return origin.Sample{}, marks{}, postgres.ErrRenamed
 	}
 
 	sample.After = after.replayed

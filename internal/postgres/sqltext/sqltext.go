@@ -66,3 +66,7 @@ func unquote(identifier string) string {
 
 // Booted is an expression for origin.Sample.Booted, which tells one server from another.
 const Booted = "(extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)::bigint"
+
+// Database is an expression for the oid of the session's database. It is read from the path of
+// pg_class, since looking it up by current_database() can find one that has just taken that name.
+const Database = "pg_catalog.split_part(pg_catalog.pg_relation_filepath('pg_catalog.pg_class'), '/', -2)::bigint"

@@ -43,7 +43,7 @@ func TestAStreamRefusesAServerThatWasNotProbed(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	target := shard.Target(shard.Primary())
-	target.Booted = 1
+	target.Probed.Booted = 1
 	if err := Run(t.Context(), target, &reader{t: t}); !strings.Contains(err.Error(), "load balancer") {
 		t.Error(err)
 	}
