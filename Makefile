@@ -11,7 +11,7 @@ MODULES = . baseline test/audit test/clients
 LINT_VERSION = v2.16.0
 GOLANGCI_LINT ?= $(shell command -v golangci-lint || echo $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION))
 
-.PHONY: build binary postgres test test-quick test-clients test-baseline compare roofline audit demo lint dist clean
+.PHONY: build binary postgres test test-quick test-clients test-baseline compare audit demo lint dist clean
 
 # Builds bin/freshet. Only the sandbox needs PostgreSQL, so the lack of one is no failure here.
 build: binary
@@ -55,12 +55,6 @@ ARGS ?= workloads/tramline.yaml $(addprefix workloads/faults/,failover.yaml lag.
 compare: postgres
 	CGO_ENABLED=0 $(GO) -C baseline build -o ../bin/compare ./cmd/compare
 	scripts/with-peers bin/compare $(ARGS)
-
-# Measures this machine's limits, and prints each critical path beside its floor. It needs Linux and
-# 6 GB of memory. For other shapes: make roofline ROOFLINEFLAGS=-help
-roofline: postgres
-	CGO_ENABLED=0 $(GO) build -o bin/ ./test/roofline/...
-	bin/roofline $(ROOFLINEFLAGS)
 
 # Checks the promises from outside, under faults. AUDITFLAGS='-seed 7' varies it.
 audit: postgres

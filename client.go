@@ -5,16 +5,12 @@ import (
 	"fmt"
 
 	"github.com/freshet/freshet/internal/client/dispatch"
-	"github.com/freshet/freshet/internal/client/local"
 	"github.com/freshet/freshet/internal/model/read"
 )
 
 // Client reads from a Freshet cluster. It is safe for concurrent use.
 type Client struct {
 	dispatcher *dispatch.Dispatcher
-	// local is nil without Options.Local.
-	local   *local.Reader
-	observe func(Observation)
 }
 
 // Connect returns a client as soon as one node answers, and an error if none does. From then on
@@ -24,29 +20,15 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("freshet: connect: %w", err)
 	}
-	c := &Client{observe: options.Observe}
-	if options.Local != "" {
-		c.local = local.Start(local.Options{Path: options.Local, Password: options.Password})
-		if settings.Near = c.local.Node(); settings.Near.Addr == "" && len(settings.Seeds) == 0 {
-			c.local.Close()
-			return nil, fmt.Errorf("freshet: connect: Options.Addrs is empty, and Options.Local has no node: %w", c.local.Problem())
-		}
-	}
-	if c.dispatcher, err = dispatch.Start(ctx, settings); err != nil {
-		c.local.Close()
+	dispatcher, err := dispatch.Start(ctx, settings)
+	if err != nil {
 		return nil, fmt.Errorf("freshet: connect: %w", err)
 	}
-	if c.local != nil {
-		c.local.Follow(c.dispatcher.Prefer) // its misses then bring the rows to its memory
-	}
-	return c, nil
+	return &Client{dispatcher: dispatcher}, nil
 }
 
 // Close ends waiting reads with ErrClosed, and closes all connections.
-func (c *Client) Close() {
-	c.local.Close()
-	c.dispatcher.Close()
-}
+func (c *Client) Close() { c.dispatcher.Close() }
 
 // Get returns a key's row, or nil if there is none. The answer reflects every write that was
 // acknowledged more than 2 s before the call.

@@ -1,4 +1,4 @@
-# The shape of `make roofline`: 40 applications that each read 10,000 single keys a second, ten to a node.
+# 40 applications that each read 10,000 single keys a second, ten to a node.
 # Run it with --apps 40.
 name: forty-apps
 seed: 3002

@@ -31,7 +31,7 @@ Cores for 2 million reads and 60,000 changes a second, with 20 nodes and 200 app
 | Full copies | 0.7 | 3.7 | 5.4 | 10 | 13.8 |
 | Full copies in shared memory | 2.3 | 0.1 | 0.4 | 2.8 | 4.7 |
 
-That is why there are [copies](copies.md) and [local reads](../docs/local-reads.md).
+That is why there are [copies](copies.md) and [local reads](local-reads.md).
 
 ## Rough trials
 

@@ -16,7 +16,6 @@ import (
 // planFlags are what every machine of a run must be given alike, besides the workload and scale.
 type planFlags struct {
 	cluster, startAt string
-	local            bool
 	cacheMB          float64
 	copies           config.Copies
 }
@@ -25,7 +24,6 @@ func (p *planFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&p.cacheMB, "cache-mb", 0, "replaces the workload's cache_mb: MiB for each shard at scale 1, on all nodes together")
 	cmd.Flags().Var(&p.copies, "copies", "nodes that hold each key (default: as many as the workload's memory allows)")
 	cmd.Flags().Lookup("copies").DefValue = ""
-	cmd.Flags().BoolVar(&p.local, "local", false, "each application reads the memory of a node on its machine")
 	cmd.Flags().StringVar(&p.cluster, "cluster", "", "`file` that says which machine runs what")
 	cmd.Flags().StringVar(&p.startAt, "start-at", "", "`time` at which warm-up begins, in Unix seconds or as 2030-01-02T15:04:05Z")
 }
@@ -43,7 +41,7 @@ func (p *planFlags) plan(workloadText string, scale float64) (*fleet.Plan, error
 	}
 	plan, err := cluster.Plan(workloadText, scale, start)
 	if err == nil {
-		plan.Run.Copies, plan.Run.Local = p.copies, p.local
+		plan.Run.Copies = p.copies
 	}
 	return plan, err
 }

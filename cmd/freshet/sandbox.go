@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
-	"runtime"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -31,7 +30,7 @@ func sandboxCommand() *cobra.Command {
 }
 
 func sandboxUpCommand(dir *string) *cobra.Command {
-	opts := sandbox.Options{Copies: config.AllCopies, Local: runtime.GOOS == "linux"}
+	opts := sandbox.Options{Copies: config.AllCopies}
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run PostgreSQL shards, etcd and cache nodes until interrupted",

@@ -29,8 +29,6 @@ import (
 type Options struct {
 	Self   placement.NodeID
 	Memory *memory.Memory
-	// Board, if set, is kept up to date for local readers.
-	Board *fresh.Board
 	// Seed must differ between runs of a node, so that one cannot take another's messages.
 	Seed uint64
 	// Send must not block or call the cache.
@@ -86,7 +84,6 @@ func New(options Options) *Cache {
 	if c.lose == nil {
 		c.lose = func(Loss) {}
 	}
-	c.knowledge.Board = options.Board
 	c.shards.Store(new([]*shard))
 	c.knowledge.Change(func(*fresh.Layout) {})
 	c.warmer = &warm.Warmer{Self: options.Self, Seed: c.seed, Knowledge: &c.knowledge, Memory: c.memory, Send: c.send, Take: c.takeCopies}

@@ -11,7 +11,6 @@ type file struct {
 	HTTPAdvertise nodeText  `yaml:"http_advertise"`
 	Peer          nodeText  `yaml:"peer"`
 	PeerAdvertise nodeText  `yaml:"peer_advertise"`
-	Local         nodeText  `yaml:"local"`
 	Memory        string    `yaml:"memory"`
 	Etcd          *etcdFile `yaml:"etcd"`
 	Database      struct {

@@ -150,7 +150,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.Admit(conn)
+			s.admit(conn)
 		case s.in(warning):
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -163,8 +163,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-// Admit serves a connection that was accepted elsewhere. One over a Unix socket needs no TLS.
-func (s *Server) Admit(conn net.Conn) {
+func (s *Server) admit(conn net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	excess := len(s.links) - s.options.MaxConnections
@@ -184,7 +183,7 @@ func (s *Server) Admit(conn net.Conn) {
 	if excess >= 0 {
 		connection.fail(refusal)
 	}
-	if _, local := conn.(*net.UnixConn); s.options.TLS != nil && !local {
+	if s.options.TLS != nil {
 		conn = secure(conn, s.options.TLS, connection)
 	}
 	link, adopted := s.loops.adopt(conn, connection)

@@ -81,16 +81,12 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		}()
 	}
 
-	shared, err := newMemory(cfg)
-	if err != nil {
-		return err
-	}
 	loop, err := reactor.Start()
 	if err != nil {
 		return err
 	}
 	n := &node{id: placement.NodeID(cfg.Name), config: config.NewLive(cfg), logger: logger, started: clock.Now(),
-		memory: shared.Memory, loop: loop}
+		memory: memory.New(cfg.Memory), loop: loop}
 	defer n.memory.Close()
 	defer loop.Close()
 	n.ticker, n.keepers.standIns = newTicker(n), map[keyspace.Shard]standIn{}
@@ -98,7 +94,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		Self: n.id, Credentials: peerCredentials(cfg), Loop: loop, Receive: n.receive,
 		Size: protocol.Message.Size, Shared: protocol.Message.Shared, Patience: protocol.Message.Patience, Logger: logger,
 	})
-	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Board: shared.Board, Seed: rand.Uint64(), Send: n.mesh.Send, Lose: n.logLoss})
+	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Seed: rand.Uint64(), Send: n.mesh.Send, Lose: n.logLoss})
 	defer n.mesh.Close()
 	serve(n.mesh.Serve, listeners[1])
 
@@ -119,11 +115,6 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	defer n.edge.Close()
 	go n.reloadOnHangup(ctx)
 	serve(n.edge.Serve, listeners[0])
-	stopSharing, err := n.share(cfg, shared)
-	if err != nil {
-		return err
-	}
-	defer stopSharing()
 	http := admin.NewServer(admin.Options{Config: n.config, Backend: n, Cluster: n.cluster, Heard: n.mesh.Heard, Logger: logger})
 	defer http.Close()
 	serve(http.Serve, listeners[2])

@@ -18,7 +18,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -129,8 +128,7 @@ func newDrill(t *testing.T, plan drillPlan) *drill {
 	l.store.Settings = map[string]string{
 		"logical_decoding_work_mem": "64kB", "max_prepared_transactions": "8", "TimeZone": "UTC", "fsync": "off",
 	}
-	var local *freshet.Client
-	d.tier, local, _ = deployWithLocal(t, l)
+	d.tier = deploy(t, l)
 	d.store, d.setUp = d.shards[0], d.setupSQL(0)
 	d.store.exec(drillOracle)
 
@@ -140,7 +138,7 @@ func newDrill(t *testing.T, plan drillPlan) *drill {
 		d.exec(w, "SET search_path = app; SET lock_timeout = '100ms'")
 		d.writers = append(d.writers, w)
 	}
-	d.readers = []drillReader{goReader("the Go client", d.client), goReader("a local client", local)}
+	d.readers = []drillReader{goReader("the Go client", d.client)}
 	for _, n := range d.nodes {
 		d.readers = append(d.readers, respReader(n))
 	}

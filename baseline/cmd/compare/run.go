@@ -124,7 +124,7 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path string) (*o
 		return nil, err
 	}
 	l.Scale, l.Shards, l.Nodes = s.scale, w.MinShards, cmp.Or(s.nodes, w.MinNodes)
-	l.Apps, l.LocalReads = s.apps, sys.local && sys.server == ""
+	l.Apps = s.apps
 	l.Tick = s.tick
 	l.Null, l.Blocking, l.Linger, l.Procs = name == null, sys.blocking, sys.linger, s.procs
 	if sys.server != "" {

@@ -12,7 +12,7 @@ type system struct {
 	server string
 	// blocking gives each call a goroutine, where the others use callbacks.
 	blocking, autoPipeline bool
-	// replicas and clientCache are as in deployment.Options, and local reads a Freshet node's memory or a replica's Unix socket.
+	// replicas and clientCache are as in deployment.Options, and local reads a replica's Unix socket.
 	replicas, clientCache, local bool
 	// linger is how long the client gathers reads. Zero leaves Freshet's default.
 	linger time.Duration
@@ -20,7 +20,7 @@ type system struct {
 
 const (
 	null        = "null"
-	systemsHelp = "null (the bench alone), freshet, freshet-blocking, freshet-local, memcached, valkey (one MGET for each batch), valkey-replicas, valkey-local, " +
+	systemsHelp = "null (the bench alone), freshet, freshet-blocking, memcached, valkey (one MGET for each batch), valkey-replicas, valkey-local, " +
 		"rueidis (Valkey, auto-pipelined) or rueidis-cache, each with an optional batching delay, as in valkey@1ms"
 )
 
@@ -28,7 +28,6 @@ var systems = map[string]system{
 	null:               {},
 	"freshet":          {},
 	"freshet-blocking": {blocking: true},
-	"freshet-local":    {local: true},
 	"valkey-replicas":  {server: "valkey", linger: time.Millisecond, replicas: true},
 	"valkey-local":     {server: "valkey", linger: time.Millisecond, replicas: true, local: true},
 	"rueidis-cache":    {server: "valkey", blocking: true, autoPipeline: true, clientCache: true},

@@ -72,7 +72,7 @@ func (s *Shard) View() *fresh.View { return &s.next }
 
 func (s *Shard) publish() {
 	v := s.next
-	s.knowledge.Publish(&s.Published, &v)
+	s.Published.Store(&v)
 }
 
 // Configure takes the shard's settings and the node's slots, and reports whether those have changed.

@@ -70,11 +70,8 @@ type Claim struct {
 
 // Knowledge is what a node knows of the cluster and its shards. It is safe for concurrent use.
 type Knowledge struct {
-	// Board, if set before the first Change, is kept up to date for other processes.
-	Board *Board
-
 	layout atomic.Pointer[Layout]
-	// mu orders changes of layout, and editions of the board. It is taken after a shard's lock, never before.
+	// mu orders changes of layout. It is taken after a shard's lock, never before.
 	mu sync.Mutex
 }
 
@@ -88,7 +85,6 @@ func (k *Knowledge) Change(change func(*Layout)) *Layout {
 	next := *cmp.Or(k.Layout(), &Layout{Slots: new(Slots)})
 	next.Generation++
 	change(&next)
-	k.nextEdition()
 	k.layout.Store(&next)
 	return &next
 }

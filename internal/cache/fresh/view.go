@@ -50,9 +50,6 @@ type View struct {
 // Shard holds a shard's latest View.
 type Shard struct {
 	atomic.Pointer[View]
-	// sharedByPrimary is what snapshots say of View.ByPrimary, and byPrimaryAt the horizon when that last held.
-	sharedByPrimary bool
-	byPrimaryAt     clock.Instant
 }
 
 // Reach returns how far an entry must be current to reflect all that showed at a position.

@@ -52,14 +52,13 @@ func NewSeeded(limitBytes int64, seed uint64) *Memory {
 func newStore(limit int64, h hasher) *Memory {
 	s := newPartitions(limit, h)
 	for _, p := range s.partitions {
-		p.control = &p.own
 		p.divide(allocate(p, s.partitionSize()))
 		p.slotCount.Store(minSlots)
 	}
 	return s
 }
 
-// newPartitions returns a Memory whose partitions have yet to be given memory and a control.
+// newPartitions returns a Memory whose partitions have yet to be given memory.
 func newPartitions(limit int64, h hasher) *Memory {
 	limit = max(limit, minPartitionBytes)
 	s := &Memory{partitions: make([]*partition, (limit+partitionBytes-1)/partitionBytes), hasher: h, limit: limit}

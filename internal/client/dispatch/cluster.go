@@ -91,7 +91,6 @@ func (d *Dispatcher) order(v *view) {
 	ranks := map[*node]uint64{}
 	for _, n := range v.nodes {
 		switch {
-		case n.id == d.near.ID:
 		case v.placement.Copies > placement.Owners:
 			ranks[n] = 1 | maphash.String(d.taste, string(n.id))
 		default:
@@ -110,16 +109,6 @@ func (d *Dispatcher) order(v *view) {
 		}
 		slices.SortStableFunc(holders, func(a, b *node) int { return cmp.Compare(ranks[a], ranks[b]) })
 		v.holders[group] = holders
-	}
-}
-
-// Prefer names the node at Options.Socket, which is the first choice for the slots that it holds.
-func (d *Dispatcher) Prefer(near placement.Node) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.near = near
-	for _, v := range d.views {
-		d.order(v)
 	}
 }
 

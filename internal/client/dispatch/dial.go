@@ -59,19 +59,12 @@ func (d *Dispatcher) connect() {
 			}
 		}
 	}
-	for _, seed := range d.seeds() {
+	for _, seed := range d.options.Seeds {
 		if incomplete && !connected[seed] {
 			d.want(seed)
 		}
 	}
 	maps.DeleteFunc(d.addresses, func(_ string, a *address) bool { return !a.wanted && !a.dialing && d.now >= a.next })
-}
-
-func (d *Dispatcher) seeds() []string {
-	if d.near.Addr == "" {
-		return d.options.Seeds
-	}
-	return append([]string{d.near.Addr}, d.options.Seeds...)
 }
 
 func (d *Dispatcher) want(addr string) {
@@ -84,11 +77,6 @@ func (d *Dispatcher) want(addr string) {
 	if !a.dialing && d.now >= a.next {
 		a.dialing = true
 		options := d.options.Link
-		// The machine's own node is cheaper to reach by its socket, and a container may have no other way.
-		// Every other try goes by TCP, since the address may have passed to a node that has no socket.
-		if addr == d.near.Addr && a.failures%2 == 0 {
-			options.Socket = d.options.Socket
-		}
 		d.workers.Go(func() { d.dial(addr, a, options) })
 	}
 }
@@ -150,7 +138,7 @@ func (d *Dispatcher) seedsOutcome() (bool, error) {
 		return true, nil
 	}
 	var errs []error
-	for _, seed := range d.seeds() {
+	for _, seed := range d.options.Seeds {
 		a := d.addresses[seed]
 		if a == nil || a.err == nil {
 			return false, nil

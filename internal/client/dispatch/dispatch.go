@@ -39,10 +39,7 @@ var (
 
 // Options configure a Dispatcher. Package freshet explains them. Zero means the default.
 type Options struct {
-	Seeds []string
-	// Socket is the path of the local socket of the machine's own node, and Near is that node, if known.
-	Socket     string
-	Near       placement.Node
+	Seeds      []string
 	Link       link.Options
 	Timeout    time.Duration
 	HedgeAfter time.Duration
@@ -128,9 +125,8 @@ type Dispatcher struct {
 	nodes   map[placement.NodeID]*node
 	conns   []*conn
 	views   []*view
-	// taste seeds this client's own random order of the nodes. Near, the machine's own node, comes before them all.
+	// taste seeds this client's own random order of the nodes.
 	taste maphash.Seed
-	near  placement.Node
 	// addresses has an element for each address worth dialling.
 	addresses map[string]*address
 	dialed    chan struct{} // signalled when a dial ends
@@ -155,7 +151,6 @@ func newDispatcher(options Options) *Dispatcher {
 		slowHedges:     maxBudget,
 		secondOpinions: maxBudget,
 		leaders:        leaders{seed: maphash.MakeSeed(), turn: 1},
-		near:           options.Near,
 		taste:          maphash.MakeSeed(),
 		timer:          time.NewTimer(0),
 		nextSweep:      never,

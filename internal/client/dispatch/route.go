@@ -76,7 +76,7 @@ func (d *Dispatcher) choose(c *call, worst health) (best *conn) {
 	for _, v := range d.views {
 		bestHealth, standbys, most := worst, 0, max(maxStandbys, d.spread.nodes-1)
 		holders, divided := v.holdersOf(c.slot), 1
-		if v.placement.Copies > placement.Owners && d.near.ID == "" { // a local reader's misses must reach its own node
+		if v.placement.Copies > placement.Owners {
 			divided = min(d.spread.divided(d.now), len(holders))
 		}
 		for i, n := range holders {

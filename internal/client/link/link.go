@@ -39,8 +39,6 @@ type Options struct {
 	Reach    time.Duration
 	Password string
 	TLS      *tls.Config
-	// Socket, if set, is the path of the node's Unix socket. It is used in place of the address, and has no TLS.
-	Socket string
 	// Choices, if set, replaces all that with a list to try in turn, which is asked for at each dial.
 	Choices func() []Options
 }
@@ -70,11 +68,7 @@ func Dial(ctx context.Context, addr string, options Options) (l *Link, topology 
 }
 
 func dial(ctx context.Context, addr string, options Options) (*Link, wire.Topology, error) {
-	network := "tcp"
-	if options.Socket != "" {
-		network, addr, options.TLS = "unix", options.Socket, nil
-	}
-	conn, err := (&net.Dialer{Timeout: options.Reach}).DialContext(ctx, network, addr)
+	conn, err := (&net.Dialer{Timeout: options.Reach}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, wire.Topology{}, err
 	}

@@ -15,14 +15,10 @@ import (
 // apps is a traffic.Target of several Go clients. Each call goes to any of them, as behind a balancer.
 type apps []*freshet.Client
 
-// connect gives the applications the local sockets in turn, if there are any.
-func connect(ctx context.Context, d Driving, w *workload.Workload, o freshet.Options, sockets []string) (all apps, err error) {
+func connect(ctx context.Context, d Driving, w *workload.Workload, o freshet.Options) (all apps, err error) {
 	o.Timeout, o.Linger = w.Timeout(), d.Linger
 	o.HedgeAfter = workload.Seconds(w.HedgeAfterMS / 1000).Duration()
-	for i := range max(1, d.Apps) {
-		if len(sockets) > 0 {
-			o.Local = sockets[i%len(sockets)]
-		}
+	for range max(1, d.Apps) {
 		c, err := freshet.Connect(ctx, o)
 		if err != nil {
 			all.Close()
@@ -37,15 +33,6 @@ func (a apps) Close() {
 	for _, c := range a {
 		c.Close()
 	}
-}
-
-// localReads counts the keys that a target has answered from shared memory.
-func localReads(target traffic.Target) (keys int64) {
-	all, _ := target.(apps)
-	for _, c := range all {
-		keys += int64(c.Stats().Local)
-	}
-	return keys
 }
 
 func (a apps) pick() *freshet.Client { return a[rand.IntN(len(a))] }

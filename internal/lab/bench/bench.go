@@ -84,12 +84,11 @@ func drive(ctx context.Context, d Driving, g *traffic.Generator, run report.Run,
 	running, stop := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	var atZero float64
-	var localAtZero int64
 	helpers.Go(func() {
 		if !watch.Until(running, zero) {
 			return
 		}
-		atZero, localAtZero = cpuSeconds(), localReads(g.Target())
+		atZero = cpuSeconds()
 		if d.Profile != nil && pprof.StartCPUProfile(d.Profile) == nil {
 			<-running.Done()
 			pprof.StopCPUProfile()
@@ -104,7 +103,7 @@ func drive(ctx context.Context, d Driving, g *traffic.Generator, run report.Run,
 	g.Checker.Sweep(g.Now())
 	return &report.Record{
 		Run: run, Parts: []string{fmt.Sprintf("generator %d", g.Share.Generator)},
-		Traffic: tally, CPU: report.CPU{Bench: atEnd - atZero}, LocalReads: localReads(g.Target()) - localAtZero,
+		Traffic: tally, CPU: report.CPU{Bench: atEnd - atZero},
 	}, err
 }
 

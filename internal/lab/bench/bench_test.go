@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -102,17 +101,6 @@ func TestSessionsTravelBetweenApplications(t *testing.T) {
 	}
 }
 
-func TestApplicationsReadTheirNodesMemoryThroughItsLoss(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("local reads need Linux")
-	}
-	result := run(t, bench.Local{LocalReads: true, Driving: bench.Driving{Apps: 2},
-		Workload: small(ordinary + "duration_s: 4, faults: [{at_s: 1, do: node_kill, node: 0, for_s: 1}]")})
-	if !result.Pass || result.Local == 0 || result.Local >= 1 {
-		t.Errorf("got\n%s", result)
-	}
-}
-
 func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
 	const portsNeeded = 13
 	base := 12000
@@ -147,8 +135,6 @@ func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	plan.Run.Local = runtime.GOOS == "linux"
-
 	var parts []func(context.Context) (*report.Record, error)
 	for _, name := range []string{"a", "b", "c"} {
 		parts = append(parts, (&fleet.Host{Plan: plan, Name: name, Dir: t.TempDir(), Binary: binary.Path(t), Log: slog.New(slog.DiscardHandler)}).Serve)
@@ -176,7 +162,7 @@ func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
 		t.Fatal(err)
 	}
 	writes := result.Series[0].Writes
-	if !result.Pass || plan.Run.Local && result.Local == 0 || result.Findings.HandedOver == 0 || result.OriginPeak == 0 || result.ReadsPerSecond < 900 || result.ReadsPerSecond > 1100 || writes[len(writes)-1] == 0 {
+	if !result.Pass || result.Findings.HandedOver == 0 || result.OriginPeak == 0 || result.ReadsPerSecond < 900 || result.ReadsPerSecond > 1100 || writes[len(writes)-1] == 0 {
 		t.Errorf("writes by second: %v\n%s", writes, result)
 	}
 }

@@ -29,8 +29,6 @@ type Local struct {
 	Shards, Nodes int
 	// Copies defaults to as many as the memory allows.
 	Copies config.Copies
-	// LocalReads has each application read a node's memory.
-	LocalReads bool
 	Driving
 	Store rig.Store
 	// Binary is the freshet program. It defaults to this one.
@@ -60,7 +58,7 @@ type Peer interface {
 // Run runs the workload and returns the verdict. An error means that there is none.
 func (l Local) Run(ctx context.Context) (result *report.Result, err error) {
 	r := &localRun{Local: l, progress: progress{out: l.Progress}}
-	r.run = report.Run{Workload: l.Workload, Scale: l.Scale, Shards: l.Shards, Nodes: l.Nodes, Copies: l.Copies, Local: l.LocalReads, Generators: 1}
+	r.run = report.Run{Workload: l.Workload, Scale: l.Scale, Shards: l.Shards, Nodes: l.Nodes, Copies: l.Copies, Generators: 1}
 	if r.workload, err = r.run.Scaled(); err != nil {
 		return nil, err
 	}
@@ -116,12 +114,10 @@ func (r *localRun) startTarget(ctx context.Context) (_ traffic.Target, stop func
 		return nil, nil, err
 	}
 	var options freshet.Options
-	var sockets []string
 	for _, n := range info.Nodes {
 		options.Addrs = append(options.Addrs, n.Addr)
-		sockets = append(sockets, n.Local)
 	}
-	c, err := connect(ctx, r.Driving, r.workload, options, sockets)
+	c, err := connect(ctx, r.Driving, r.workload, options)
 	return c, c.Close, err
 }
 

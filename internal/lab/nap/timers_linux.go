@@ -33,9 +33,6 @@ func newTimers() timers {
 	return timers{polled: polled, blocking: blocking, file: file, raw: rawio.New(file)}
 }
 
-// Precise reports whether sleeps end on time. If not, they may last a millisecond longer.
-func (t *timers) Precise() bool { return t.file != nil }
-
 func (t *timers) set(fd int, d time.Duration) bool {
 	if t.file == nil {
 		return false

@@ -9,9 +9,6 @@ type timers struct{}
 
 func newTimers() timers { return timers{} }
 
-// Precise reports whether sleeps end on time.
-func (timers) Precise() bool { return true }
-
 // Yield pauses, and leaves the processor to other goroutines.
 func (timers) Yield(d time.Duration) { time.Sleep(d) }
 

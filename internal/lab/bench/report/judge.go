@@ -32,8 +32,6 @@ type Result struct {
 	// OriginPeakAtMost allows for the error of the members' clocks.
 	OriginPeakAtMost int64 `json:"origin_peak_at_most"`
 
-	// Local is the share of keys that were answered from a node's shared memory.
-	Local           float64 `json:"local"`
 	ReadsPerSecond  float64 `json:"reads_per_s"`
 	WritesPerSecond float64 `json:"writes_per_s"`
 	CPU             CPU     `json:"cpu_s"`
@@ -81,7 +79,6 @@ func Judge(r *Record) (*Result, error) {
 		P50: t.Latencies[Single].Percentile(50), P99: t.Latencies[Single].Percentile(99), MultiP99: t.Latencies[Multi].Percentile(99),
 		OriginLimit:     w.OriginLimit,
 		Copies:          min(r.Run.CopiesOf(w).Count(), r.Run.Nodes),
-		Local:           ratio(r.LocalReads, total.Asked),
 		ReadsPerSecond:  ratio(total.Asked, end.Seconds()),
 		WritesPerSecond: ratio(total.Writes-total.Unacknowledged, end.Seconds()),
 		CPU:             r.CPU, ReadsPerCore: ratio(total.Asked-total.Refused, r.CPU.Nodes+r.CPU.Bench),

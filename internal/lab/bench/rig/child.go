@@ -80,7 +80,7 @@ func (c *child) Up(o Order, info *sandbox.Info) (err error) {
 		OriginLimit: w.OriginLimit, CacheMB: int(math.Ceil(w.CacheMB * float64(shards))),
 		Copies: o.Run.CopiesOf(w), Replicas: o.Store.Replicas, Async: o.Store.Async, Acks: o.Store.Acks,
 		NoScouts: w.NoScouts, Settings: w.StoreSettings(),
-		Local: o.Run.Local, Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
+		Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}
 	if o.StoreOnly {
 		opts.Nodes = 0
