@@ -46,8 +46,10 @@ func (p Position) String() string { return fmt.Sprintf("%d:%s", p.Timeline, p.LS
 type History struct {
 	System   SystemID
 	Timeline Timeline
-	// Forks says, oldest first, where the history leaves each ancestor timeline.
+	// Forks says, oldest first, where the history leaves each ancestor timeline. Their LSNs never go down.
 	Forks []Position
+	// Targeted lists the ancestors that it leaves at the target of a point-in-time recovery, and not at a promotion.
+	Targeted []Timeline
 }
 
 // End returns the last LSN of a timeline that belongs to the history: Never for the current
@@ -85,6 +87,20 @@ func (h History) Shared(other History) LSN {
 		}
 	}
 	return shared
+}
+
+// Began returns where the history's own timeline begins.
+func (h History) Began() LSN {
+	if len(h.Forks) == 0 {
+		return 0
+	}
+	return h.Forks[len(h.Forks)-1].LSN
+}
+
+// Descends reports whether the history leads through all of an earlier one's forks, and then leaves its timeline.
+func (h History) Descends(from History) bool {
+	n := len(from.Forks)
+	return h.System == from.System && len(h.Forks) > n && h.Forks[n].Timeline == from.Timeline && slices.Equal(h.Forks[:n], from.Forks)
 }
 
 // Equal reports whether two histories are the same.

@@ -36,6 +36,15 @@ func TestAPositionPastItsTimelinesForkIsNotInTheHistory(t *testing.T) {
 	}
 }
 
+func TestAHistoryDescendsOnlyFromThoseThatItLeadsThrough(t *testing.T) {
+	if !second.Descends(first) || !third.Descends(first) || !third.Descends(second) || !sibling.Descends(first) {
+		t.Error("an ancestor was not recognized")
+	}
+	if second.Descends(second) || first.Descends(second) || sibling.Descends(second) || second.Descends(History{System: 8, Timeline: 1}) {
+		t.Error("another history passed for an ancestor")
+	}
+}
+
 func TestAnLSNSurvivesPostgreSQLsNotation(t *testing.T) {
 	lsn, err := ParseLSN("16/B374D848")
 	if err != nil || lsn != 0x16_B374D848 || lsn.String() != "16/B374D848" {

@@ -249,11 +249,11 @@ func TestAProbeWaitsForNoLockOnACachedTable(t *testing.T) {
 }
 
 func TestAHistoryFileGivesItsForks(t *testing.T) {
-	forks, err := parseForks("1\t0/3000158\tno recovery target specified\n\n# a note\n3\t1/A0\tat restore point \"x\"\n")
+	forks, _, err := parseForks("1\t0/3000158\tno recovery target specified\n\n# a note\n3\t1/A0\tat restore point \"x\"\n")
 	if want := []wal.Position{{Timeline: 1, LSN: 0x3000158}, {Timeline: 3, LSN: 0x1000000A0}}; err != nil || !slices.Equal(forks, want) {
 		t.Errorf("got %v, %v", forks, err)
 	}
-	if _, err := parseForks("1\n"); err == nil {
+	if _, _, err := parseForks("1\n"); err == nil {
 		t.Error("a line with no LSN was accepted")
 	}
 }
