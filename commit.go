@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
@@ -37,10 +38,18 @@ func (s *Session) cover(token string, err error) error {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("freshet: commit: %w", err)
+		return commitError{err}
 	}
 	return nil
 }
+
+// commitError keeps a driver's claim that a retry is safe from pgconn.SafeToRetry. That claim is
+// about the step that failed, and not about the commit before it.
+type commitError struct{ cause error }
+
+func (e commitError) Error() string   { return "freshet: commit: " + e.cause.Error() }
+func (e commitError) Unwrap() error   { return e.cause }
+func (commitError) SafeToRetry() bool { return false }
 
 // commitStep is a statement of the batch that Commit sends.
 type commitStep int
@@ -84,21 +93,20 @@ func commit(ctx context.Context, tx pgx.Tx, keys []string) (token string, err er
 		return "", fmt.Errorf("%w: this is a savepoint; pass the outermost transaction", ErrNotCommitted)
 	}
 	conn := tx.Conn().PgConn()
-	keyArray, err := encodeKeys(tx.Conn().TypeMap(), keys)
+	batch, err := encodeCommit(tx.Conn().TypeMap(), facts.CommitQuery, keys, facts.InBeginFunc)
 	if err = cmp.Or(err, ctx.Err(), checkOpen(conn)); err != nil {
 		_ = tx.Rollback(ctx)
 		return "", fmt.Errorf("%w: %w", ErrNotCommitted, err)
 	}
 
 	var reply commitReply
-	queueCommit(conn.Frontend(), facts.CommitQuery, keyArray, facts.InBeginFunc)
-	broken := reply.exchange(ctx, conn)
+	broken := exchange(ctx, conn, batch, reply.note)
 	switch {
 	case broken != nil:
-		_ = conn.Close(spent)
 		_ = tx.Rollback(spent)
 	case reply.committed && facts.InBeginFunc:
 		// BeginFunc would report a closed transaction as a failure.
+		return reply.token, cmp.Or(reply.verdict(nil), checkTimeForBeginFunc(ctx))
 	case conn.TxStatus() == 'I':
 		// This closes tx, and returns a pool's connection.
 		_ = tx.Commit(spent)
@@ -108,28 +116,48 @@ func commit(ctx context.Context, tx pgx.Tx, keys []string) (token string, err er
 	return reply.token, reply.verdict(broken)
 }
 
+// checkTimeForBeginFunc fails if ctx is at its end. BeginFunc's own commit would then fail unsent,
+// and call the whole transaction safe to retry.
+func checkTimeForBeginFunc(ctx context.Context) error {
+	err := ctx.Err()
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < time.Millisecond {
+		err = cmp.Or(err, context.DeadlineExceeded)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNoToken, err)
+	}
+	return nil
+}
+
 func endedAlready(cause error) error {
 	return fmt.Errorf("%w: it had ended already; call this in place of tx.Commit: %w", ErrCommitUnknown, cause)
 }
 
-// queueCommit queues the statements of each commitStep, and perhaps reopenSQL.
-func queueCommit(frontend *pgproto3.Frontend, commitQuery string, keyArray []byte, reopen bool) {
+// encodeCommit returns the statements of each commitStep, and perhaps reopenSQL.
+func encodeCommit(types *pgtype.Map, commitQuery string, keys []string, reopen bool) (batch []byte, err error) {
+	keyArray, err := encodeKeys(types, keys)
+	add := func(message pgproto3.FrontendMessage) {
+		if err == nil {
+			batch, err = message.Encode(batch)
+		}
+	}
 	queue := func(sql string, parameters ...[]byte) {
-		frontend.SendParse(&pgproto3.Parse{Query: sql})
-		frontend.SendBind(&pgproto3.Bind{Parameters: parameters})
-		frontend.SendExecute(&pgproto3.Execute{})
+		add(&pgproto3.Parse{Query: sql})
+		add(&pgproto3.Bind{Parameters: parameters})
+		add(&pgproto3.Execute{})
 	}
 	closeCursor := &pgproto3.Close{ObjectType: 'P', Name: settingsCursor}
-	frontend.SendClose(closeCursor) // in case a cancelled batch left it open
+	add(closeCursor) // in case a cancelled batch left it open
 	queue(declareSQL)
 	queue(cmp.Or(commitQuery, "COMMIT"))
 	queue("FETCH ALL FROM " + settingsCursor)
-	frontend.SendClose(closeCursor)
+	add(closeCursor)
 	queue(tokenSQL, keyArray)
 	if reopen {
 		queue(reopenSQL)
 	}
-	frontend.SendSync(&pgproto3.Sync{})
+	add(&pgproto3.Sync{})
+	return batch, err
 }
 
 func checkOpen(conn *pgconn.PgConn) error {
@@ -168,44 +196,7 @@ type commitReply struct {
 	quorum     bool
 }
 
-// exchange speaks the protocol itself, because pgx shows notices only to a handler that was set
-// before the connection was made. It returns an error if the connection is no longer usable.
-func (r *commitReply) exchange(ctx context.Context, conn *pgconn.PgConn) error {
-	frontend := conn.Frontend()
-	done := false
-	receive := func(ctx context.Context) error {
-		message, err := conn.ReceiveMessage(ctx)
-		done = err == nil && r.note(message)
-		return err
-	}
-	// Watching the context costs more than a message does, so those that came together share a watch.
-	receiveBuffered := func() (err error) {
-		for err == nil && !done && frontend.ReadBufferLen() > 0 {
-			err = receive(context.Background())
-		}
-		return err
-	}
-	err := untilDone(ctx, conn, frontend.Flush)
-	for err == nil && !done {
-		if err = receive(ctx); err == nil {
-			err = untilDone(ctx, conn, receiveBuffered)
-		}
-	}
-	return err
-}
-
-// untilDone runs something that takes no context, and closes the connection if ctx ends first.
-func untilDone(ctx context.Context, conn *pgconn.PgConn, run func() error) error {
-	stop := context.AfterFunc(ctx, func() { _ = conn.Conn().Close() })
-	err := run()
-	if !stop() {
-		return ctx.Err()
-	}
-	return err
-}
-
-// note records a message, and reports whether it was the last.
-func (r *commitReply) note(message pgproto3.BackendMessage) bool {
+func (r *commitReply) note(message pgproto3.BackendMessage) {
 	switch m := message.(type) {
 	case *pgproto3.DataRow:
 		switch r.step {
@@ -227,23 +218,23 @@ func (r *commitReply) note(message pgproto3.BackendMessage) bool {
 		r.step++
 	case *pgproto3.ErrorResponse:
 		r.failure = pgconn.ErrorResponseToPgError(m)
-	case *pgproto3.ReadyForQuery:
-		return true
 	}
-	return false
 }
 
 // The SQLSTATEs with which freshet.token refuses a commit of too low a durability, and another shard's key.
 const notDurable, notOwned = "55000", "FR002"
 
+// rolledBackClass starts the SQLSTATEs on which applications repeat a transaction. After the commit
+// they are about the token's statement, and errors.As must not find them.
+const rolledBackClass = "40"
+
 func (r *commitReply) verdict(broken error) error {
-	// The driver's error would claim that a retry is safe, so only its cause is passed on.
-	if pgconn.SafeToRetry(broken) {
-		broken = cmp.Or(errors.Unwrap(broken), broken)
-	}
 	cause := broken
 	if r.failure != nil {
 		cause = r.failure
+		if r.committed && strings.HasPrefix(r.failure.Code, rolledBackClass) {
+			cause = errors.New(r.failure.Error())
+		}
 	}
 	switch {
 	case r.warning != "":

@@ -48,16 +48,11 @@ var errBatchRan = errors.New("the commit was sent in place of this statement")
 // RewriteQuery implements pgx.QueryRewriter.
 func (b *sqlBatch) RewriteQuery(ctx context.Context, conn *pgx.Conn, _ string, _ []any) (string, []any, error) {
 	b.ran = true
-	keyArray, err := encodeKeys(conn.TypeMap(), b.keys)
-	if err = cmp.Or(err, checkOpen(conn.PgConn())); err != nil {
+	batch, err := encodeCommit(conn.TypeMap(), "", b.keys, true)
+	if err = cmp.Or(err, ctx.Err(), checkOpen(conn.PgConn())); err != nil {
 		b.err = fmt.Errorf("%w: %w", ErrNotCommitted, err)
 		return "", nil, errBatchRan
 	}
-	queueCommit(conn.PgConn().Frontend(), "", keyArray, true)
-	broken := b.reply.exchange(ctx, conn.PgConn())
-	if broken != nil {
-		_ = conn.Close(spent)
-	}
-	b.err = b.reply.verdict(broken)
+	b.err = b.reply.verdict(exchange(ctx, conn.PgConn(), batch, b.reply.note))
 	return "", nil, errBatchRan
 }

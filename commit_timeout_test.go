@@ -1,0 +1,212 @@
+package freshet_test
+
+import (
+	"bytes"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+)
+
+// hookedConn lets a test decide when the write of a commit's batch happens.
+type hookedConn struct {
+	net.Conn
+	onCommit func(write func())
+}
+
+func (c hookedConn) Write(p []byte) (n int, err error) {
+	if !bytes.Contains(p, []byte("freshet.token")) {
+		return c.Conn.Write(p)
+	}
+	c.onCommit(func() { n, err = c.Conn.Write(p) })
+	return n, err
+}
+
+func hooked(t *testing.T, primary *pgshard.Member, onCommit func(write func())) *pgx.ConnConfig {
+	settings, err := pgx.ParseConfig(primary.DSN)
+	check(t, err)
+	settings.TLSConfig, settings.Fallbacks = nil, nil
+	settings.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		return hookedConn{conn, onCommit}, err
+	}
+	return settings
+}
+
+// committers insert a trip and commit it under ctx, in each way that there is. They return their backend.
+var committers = map[string]func(*testing.T, context.Context, *pgx.ConnConfig, ...string) (pid uint32, err error){
+	"Commit": func(t *testing.T, ctx context.Context, settings *pgx.ConnConfig, keys ...string) (pid uint32, err error) {
+		conn, err := pgx.ConnectConfig(t.Context(), settings)
+		check(t, err)
+		t.Cleanup(func() { _ = conn.Close(context.Background()) })
+		tx, err := conn.Begin(t.Context())
+		check(t, err)
+		check(t, tx.QueryRow(t.Context(), insertTrip, lastTrip.Add(1)).Scan(&pid))
+		return pid, new(freshet.Session).Commit(ctx, tx, keys...)
+	},
+	"CommitSQL": func(t *testing.T, ctx context.Context, settings *pgx.ConnConfig, keys ...string) (pid uint32, err error) {
+		db := sql.OpenDB(stdlib.GetConnector(*settings))
+		t.Cleanup(func() { _ = db.Close() })
+		tx, err := db.BeginTx(t.Context(), nil)
+		check(t, err)
+		check(t, tx.QueryRowContext(t.Context(), insertTrip, lastTrip.Add(1)).Scan(&pid))
+		return pid, new(freshet.Session).CommitSQL(ctx, tx, keys...)
+	},
+}
+
+const insertTrip = "INSERT INTO trips VALUES ($1) RETURNING pg_backend_pid()"
+
+// manyKeys overflow the buffers of a socket.
+func manyKeys() (keys []string) {
+	for i := range 2000 {
+		keys = append(keys, fmt.Sprint("notes:", i, strings.Repeat("x", 10_000)))
+	}
+	return keys
+}
+
+func TestCommitWhoseContextEnds(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 1, config.AcksQuorum)
+	primary := shard.Primary()
+	shard.Replicas()[0].Pause()
+	defer shard.Replicas()[0].Resume()
+
+	for name, commit := range committers {
+		for when, test := range map[string]struct {
+			onCommit func(write, cancel func())
+			keys     []string
+		}{
+			"as the batch has left": {onCommit: func(write, cancel func()) { write(); cancel() }},
+			// The first cancel request finds the backend idle.
+			"before the batch arrives": {onCommit: func(write, cancel func()) { cancel(); time.Sleep(200 * time.Millisecond); write() }},
+			"amid a long batch":        {onCommit: func(write, cancel func()) { time.AfterFunc(200*time.Millisecond, cancel); write() }, keys: manyKeys()},
+		} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				pid, err := commit(t, ctx, hooked(t, primary, func(write func()) { test.onCommit(write, cancel) }), test.keys...)
+				if !errors.Is(err, freshet.ErrCommitUnknown) || !errors.Is(err, context.Canceled) || pgconn.SafeToRetry(err) {
+					t.Errorf("got %v, safe to retry: %t", err, pgconn.SafeToRetry(err))
+				}
+				patience, stop := context.WithTimeout(t.Context(), 12*time.Second)
+				defer stop()
+				check(t, primary.Await(patience, "the backend to end", "SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1)", pid))
+			})
+		}
+	}
+
+	t.Run("keeps its place in the pool until the backend has replied", func(t *testing.T) {
+		w := begin(t, primary)
+		pid := w.Conn().PgConn().PID()
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			defer cancel()
+			_ = primary.Await(ctx, "the commit", "SELECT wait_event IS NOT DISTINCT FROM 'SyncRep' FROM pg_stat_activity WHERE pid = $1", pid)
+		}()
+		_ = w.expect(ctx, freshet.ErrCommitUnknown)
+		if !w.visible() {
+			t.Error("the commit still waits")
+		}
+	})
+}
+
+// brokenAfterCommit loses the reply to a commit.
+type brokenAfterCommit struct{ net.Conn }
+
+func (c brokenAfterCommit) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if bytes.Contains(p[:n], []byte("COMMIT")) {
+		return 0, safeToRetry{}
+	}
+	return n, err
+}
+
+type safeToRetry struct{}
+
+func (safeToRetry) Error() string     { return "the tunnel closed" }
+func (safeToRetry) SafeToRetry() bool { return true }
+
+func TestCommitNeverInvitesARepeatOfWhatCommitted(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 0, config.AcksPrimary)
+	primary := shard.Primary()
+	plain := hooked(t, primary, func(write func()) { write() })
+
+	for name, commit := range committers {
+		t.Run(name+" whose reply is lost", func(t *testing.T) {
+			settings := plain.Copy()
+			settings.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				conn, err := plain.DialFunc(ctx, network, addr)
+				return brokenAfterCommit{conn}, err
+			}
+			if _, err := commit(t, t.Context(), settings); !errors.Is(err, freshet.ErrCommitUnknown) || pgconn.SafeToRetry(err) {
+				t.Errorf("got %v, safe to retry: %t", err, pgconn.SafeToRetry(err))
+			}
+		})
+	}
+
+	t.Run("inside a BeginFunc whose context is at its end", func(t *testing.T) {
+		ctx := &endingContext{Context: t.Context()}
+		err := pgx.BeginFunc(ctx, pgtest.Connect(t, primary.DSN), func(tx pgx.Tx) error {
+			_, err := tx.Exec(ctx, insertTrip, lastTrip.Add(1))
+			check(t, err)
+			ctx.deadline = time.Now()
+			defer func() { ctx.Context = pastDeadline(t) }()
+			return new(freshet.Session).Commit(ctx, tx)
+		})
+		if !errors.Is(err, freshet.ErrNoToken) || pgconn.SafeToRetry(err) {
+			t.Errorf("got %v, safe to retry: %t", err, pgconn.SafeToRetry(err))
+		}
+	})
+
+	t.Run("whose token fails to serialize", func(t *testing.T) {
+		pgtest.Exec(t, primary, `DROP FUNCTION freshet.token; CREATE FUNCTION freshet.token(VARIADIC keys text[]) RETURNS text LANGUAGE plpgsql
+			AS 'BEGIN RAISE serialization_failure; END'`)
+		err := begin(t, primary).expect(t.Context(), freshet.ErrNoToken)
+		if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+			t.Errorf("a retry loop would find %s", failure.Code)
+		}
+	})
+}
+
+// endingContext has reached its deadline, and its timer is yet to fire.
+type endingContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c *endingContext) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
+
+func pastDeadline(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestCommitOfManyKeysBesideManyNotices(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 0, config.AcksPrimary)
+	pgtest.Exec(t, shard.Primary(), `CREATE FUNCTION chatter() RETURNS trigger LANGUAGE plpgsql AS
+			'BEGIN FOR i IN 1..2000 LOOP RAISE NOTICE ''%'', repeat(''x'', 10000); END LOOP; RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER chatter AFTER INSERT ON trips INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION chatter()`)
+	for name, commit := range committers {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		if _, err := commit(t, ctx, hooked(t, shard.Primary(), func(write func()) { write() }), manyKeys()...); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		cancel()
+	}
+}
