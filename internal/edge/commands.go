@@ -22,6 +22,8 @@ type command struct {
 	flag              string
 	// greeting allows the command before authentication.
 	greeting bool
+	// unbarred allows it whatever the connection's bar.
+	unbarred bool
 	run      func(s *connection, args [][]byte)
 }
 
@@ -51,7 +53,7 @@ func commandTable() map[string]*command {
 
 		{name: "hello", arity: -1, greeting: true, run: (*connection).hello},
 		{name: "auth", arity: -2, greeting: true, run: (*connection).auth},
-		{name: "quit", arity: -1, greeting: true, run: (*connection).quit},
+		{name: "quit", arity: -1, greeting: true, unbarred: true, run: (*connection).quit},
 		{name: strings.ToLower(wire.Command), arity: -2, greeting: true, run: (*connection).upgrade},
 		{name: "ping", arity: -1, run: (*connection).ping},
 		{name: "echo", arity: 2, run: (*connection).ping},
@@ -61,6 +63,9 @@ func commandTable() map[string]*command {
 		{name: "config", arity: -2, run: (*connection).config},
 		{name: "command", arity: -1, run: (*connection).describeCommands},
 		{name: "cluster", arity: -2, run: (*connection).cluster},
+		{name: "multi", arity: 1, unbarred: true, run: (*connection).multi},
+		{name: "exec", arity: 1, unbarred: true, run: (*connection).exec},
+		{name: "discard", arity: 1, unbarred: true, run: (*connection).discard},
 		// Both holders of a slot always answer, so these change nothing.
 		{name: "readonly", arity: 1, run: (*connection).ok},
 		{name: "readwrite", arity: 1, run: (*connection).ok},
@@ -170,6 +175,7 @@ func (s *connection) runCommand(c *command, args [][]byte) {
 	case len(args) == 0:
 	case !s.mayRead && (c == nil || !c.greeting):
 		s.w.Error(noAuth)
+	case s.refusesBarred(c):
 	case c == nil:
 		s.w.Error("ERR unknown command '" + word(args[0]) + "': Freshet reads rows with GET, MGET, EXISTS and FCALL_RO")
 	case len(args) != c.arity && (c.arity > 0 || len(args) < -c.arity):

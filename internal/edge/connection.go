@@ -59,6 +59,7 @@ type connection struct {
 
 	name         string
 	authFailures int
+	bar          bar
 	// frames is set once the connection has upgraded to the Go client's protocol.
 	frames *frameState
 

@@ -102,15 +102,23 @@ func (s *connection) client(args [][]byte) {
 		s.ok(args)
 	case sub == "tracking" && tracksNothing(args[2:]):
 		s.ok(args)
-	case sub == "tracking", sub == "caching":
-		s.w.Error("ERR Freshet sends no invalidations, so a client-side cache would go stale: turn it off")
+	case sub == "tracking":
+		s.w.Error(noInvalidations)
+	case sub == "caching":
+		s.bar = afterCaching
+		s.w.Error(noInvalidations)
+	case sub == "reply" && len(args) == 3 && word(args[2]) == "on":
+		s.ok(args)
+	case sub == "reply":
+		// The client would take the replies that it does not expect for those of later commands.
+		s.fail("ERR Freshet replies to every command, so CLIENT REPLY closes the connection")
 	default:
 		s.unknownSubcommand(args)
 	}
 }
 
 // tracksNothing accepts OFF, and ON OPTIN, which rueidis sends by default. Under OPTIN a client
-// caches only what follows CLIENT CACHING YES, and that is refused.
+// caches only what follows CLIENT CACHING YES, and both are refused.
 func tracksNothing(options [][]byte) bool {
 	var words string
 	for _, option := range options[:min(len(options), 4)] {

@@ -15,7 +15,7 @@ import (
 // runPlainGets runs the GETs at the start of input, and returns the bytes used. It parses a batch of keys first, so
 // that the cache can fetch their entries from RAM side by side. It is only a short cut: runCommands would do the same.
 func (s *connection) runPlainGets(input []byte) (used int) {
-	if !s.mayRead {
+	if !s.mayRead || s.bar != notBarred {
 		return 0
 	}
 	work := s.work
