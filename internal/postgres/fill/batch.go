@@ -37,6 +37,7 @@ var (
 	errServer   = errors.New("this is not the server that was probed; fill_url must lead to the same server as url, with no load balancer")
 	errDatabase = errors.New("this is not the database that was probed; it has just been replaced, or fill_url leads to another than url")
 	errFields   = errors.New("a composite type has changed since the lease was granted")
+	errIndex    = errors.New("the lookup used an index that is no longer maintained")
 	errReply    = errors.New("the member's reply is not in the expected form")
 
 	allBinary = []int16{pgproto3.BinaryFormat}
@@ -215,6 +216,8 @@ func (l *lookup) read(values [][]byte) origin.Fill {
 		fill.Outcome = origin.NotOwned
 	case values[foundColumn] == nil:
 		fill.Outcome = origin.Absent
+	case string(values[foundColumn]) == inDoubt:
+		return failed(errIndex)
 	case !l.inPlan(values[foundColumn]):
 		return failed(fmt.Errorf("%s has gained a partition since the lease was granted", l.plan.Relation))
 	case values[fitsColumn] == nil:

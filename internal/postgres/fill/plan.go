@@ -104,7 +104,7 @@ func (p Plan) Encoder() *row.Encoder {
 const (
 	epochColumn = iota
 	ownedColumn
-	// foundColumn is NULL if there is no row, and otherwise names the partition, if any.
+	// foundColumn is NULL if there is no row, inDoubt if that cannot be told, and otherwise names the partition, if any.
 	foundColumn
 	// fitsColumn is NULL, as are the row's own, if the row is sure to be too large.
 	fitsColumn
@@ -144,10 +144,11 @@ func compile(plan string) (*lookup, error) {
   FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = %d AND attnum > 0) = %s`, c.OID, sqltext.Literal(strings.Join(c.Fields, " ")))
 	}
 	l.before, l.after = beforeSQL+unchanged, afterSQL+unchanged
-	found := "CASE WHEN t." + sqltext.Identifier(p.Key[0].Name) + " IS NOT NULL THEN 0 END"
+	place, tables := "0", []uint32{p.OID}
 	if p.Partitioned {
-		found = "t.tableoid"
+		place, tables = "t.tableoid::bigint", l.leaves
 	}
+	found := fmt.Sprintf("CASE WHEN t.%s IS NOT NULL THEN %s WHEN %s THEN %s END", sqltext.Identifier(p.Key[0].Name), place, deadIndexSQL(tables), inDoubt)
 
 	var columns, matches []string
 	sizes := []string{"0::bigint"}
@@ -176,6 +177,23 @@ LEFT JOIN %s t ON %s
 LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
 		found, p.Source(), strings.Join(matches, " AND "), strings.Join(columns, ", "), strings.Join(sizes, " + "), origin.MaxRowBytes)
 	return l, nil
+}
+
+// inDoubt is no oid.
+const inDoubt = "-1"
+
+// deadIndexSQL says whether this transaction uses an index of some tables that writers no longer maintain.
+//
+// REINDEX and DROP INDEX CONCURRENTLY wait only for the primary's transactions. One on a replica keeps the plan
+// that it has, and the old index then lacks new versions of rows. Its lock keeps that index in the catalog, and
+// any snapshot that shows such a version shows the index dead. The CASE spares pg_locks while none is.
+func deadIndexSQL(tables []uint32) string {
+	oids := make([]string, len(tables))
+	for i, oid := range tables {
+		oids[i] = strconv.FormatUint(uint64(oid), 10)
+	}
+	return `EXISTS (SELECT FROM pg_index WHERE indrelid = ANY ('{` + strings.Join(oids, ",") + `}'::oid[])
+  AND CASE WHEN NOT indislive THEN indexrelid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()) END)`
 }
 
 // keyValue is an expression for a key column's value, given a parameter in the key's spelling.

@@ -1,0 +1,25 @@
+package fill
+
+import (
+	"context"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
+)
+
+// InOneTransaction fills leases as the lookups of one batch would, but lets the caller act between them.
+func InOneTransaction(ctx context.Context, task postgres.Task, member string, use func(fill func(origin.Lease) origin.Fill)) error {
+	c, err := connect(ctx, task, member, Options{})
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	c.exec(begin + "; SET idle_in_transaction_session_timeout = 0")
+	use(func(lease origin.Lease) (result origin.Fill) {
+		c.run([]job{{lease: lease, expires: clock.Never, done: func(fill origin.Fill) { result = fill }}})
+		task.Leave()
+		return result
+	})
+	return nil
+}
