@@ -26,7 +26,9 @@ type Monitor struct {
 	Drop func(now clock.Instant, wrong *protocol.Entry)
 
 	// These belong to Sample.
-	cursor  memory.Cursor
+	cursor memory.Cursor
+	// picked is the last key that was taken from the piece at cursor.
+	picked  string
 	suspect *suspect
 
 	mu sync.Mutex
@@ -90,17 +92,25 @@ func (m *Monitor) Sample(now clock.Instant) (wrong string) {
 	return wrong
 }
 
-// pick returns the next tracked entry of the scan, or the zero Entry.
+// piecesPerPick bounds the search through an empty memory.
+const piecesPerPick = 64
+
+// pick returns the next tracked entry of the scan, or the zero Entry. It takes each piece's in the order of their keys.
 func (m *Monitor) pick() (next protocol.Entry) {
-	cursor, done := m.Memory.Scan(m.cursor, func(key []byte, entry memory.Ref) {
-		if next.Key == "" && !entry.Meta().TooLarge {
-			if exported, tracked := m.Knowledge.Export(key, entry); tracked {
-				next = exported
+	for range piecesPerPick {
+		cursor, done := m.Memory.Scan(m.cursor, func(key []byte, entry memory.Ref) {
+			if string(key) > m.picked && (next.Key == "" || string(key) < next.Key) && !entry.Meta().TooLarge {
+				if exported, tracked := m.Knowledge.Export(key, entry); tracked {
+					next = exported
+				}
 			}
+		})
+		if m.picked = next.Key; next.Key != "" {
+			break
 		}
-	})
-	if m.cursor = cursor; done {
-		m.cursor = 0
+		if m.cursor = cursor; done {
+			m.cursor = 0
+		}
 	}
 	return next
 }
