@@ -70,7 +70,8 @@ const (
 	settingsCursor = "freshet_commit"
 	declareSQL     = "DECLARE " + settingsCursor + " NO SCROLL CURSOR WITH HOLD FOR SELECT " +
 		"pg_catalog.current_setting('synchronous_commit'), pg_catalog.set_config('client_min_messages', 'warning', true)"
-	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]), quorum FROM freshet.shard"
+	// tokenSQL's comment spares it the waits by which freshet.token makes up for seeing neither.
+	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */, quorum FROM freshet.shard"
 	// reopenSQL gives pgx.BeginFunc or database/sql something to commit.
 	reopenSQL = "BEGIN READ ONLY"
 )

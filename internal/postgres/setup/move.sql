@@ -1,14 +1,3 @@
--- How many standbys a move waits for, unless the session says otherwise. Those that are not members
--- count too, since nothing tells them apart, and one would otherwise stand in for a member that is down.
-DO $$
-BEGIN
-  EXECUTE format($f$CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql
-    RETURN coalesce(nullif(current_setting('freshet.replicas', true), '')::integer, %s)$f$,
-    greatest((current_setting('freshet.setup')::jsonb->'replicas')::integer, (SELECT count(*)
-      FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL)));
-END
-$$;
-
 -- Names a stretch of the primary's life in which it cannot have lost a commit. PostgreSQL's own timeline
 -- (the first eight digits of a WAL file's name) can outlast a restore, and be given out twice. The
 -- server's start tells of those, and the statistics, which a crash discards, of a backend's crash.
@@ -17,42 +6,6 @@ CREATE OR REPLACE FUNCTION freshet.timeline() RETURNS bigint LANGUAGE sql
   RETURN 1073741824 + ('x' || encode(sha256(convert_to(concat_ws(' ',
     left(pg_walfile_name(pg_current_wal_flush_lsn()), 8), extract(epoch FROM pg_postmaster_start_time()),
     extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time())), 'UTF8')), 'hex'))::bit(30)::bigint;
-
--- Waits until no promotion could lose what has been committed so far. Returns whether one could
--- still lose this transaction once it commits.
-CREATE OR REPLACE FUNCTION freshet.await_replicas() RETURNS boolean
-LANGUAGE plpgsql AS $$
-DECLARE
-  target   pg_lsn      := pg_current_wal_flush_lsn();
-  deadline timestamptz := clock_timestamp() + interval '10 s';
-  names    text        := current_setting('synchronous_standby_names');
-  -- How many standbys a commit waits for: "ANY 2 (a, b, c)" is two, and a plain list one.
-  awaited  integer     := coalesce(substring(lower(names) FROM '^(?:any|first)? *([0-9]+) *[(]')::integer, (names <> '')::integer);
-  holding  integer;
-  needed   integer;
-BEGIN
-  IF (SELECT quorum FROM freshet.shard) THEN
-    RETURN false;
-  END IF;
-  LOOP
-    -- A logical stream has a database, and a backup replays nothing.
-    PERFORM pg_stat_clear_snapshot();
-    SELECT count(*) FILTER (WHERE r.flush_lsn >= target), greatest(count(*), freshet.replicas()) INTO holding, needed
-      FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL;
-    IF holding >= needed THEN
-      -- The commit needs no help if it waits for them all, and nothing else can answer for one.
-      RETURN needed > 0 AND (awaited < needed OR EXISTS (
-        SELECT FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
-        WHERE (r.sync_state <> 'async') <> (a.datid IS NULL AND r.replay_lsn IS NOT NULL)));
-    ELSIF clock_timestamp() > deadline THEN
-      RAISE 'only % of % replicas hold this shard''s log, so a failover could undo the move; call again when they all do', holding, needed
-        USING ERRCODE = 'object_not_in_prerequisite_state',
-          HINT = 'If one is marked out, SET freshet.replicas to the number of the others. The caller needs pg_read_all_stats.';
-    END IF;
-    PERFORM pg_sleep(0.005);
-  END LOOP;
-END
-$$;
 
 -- Starts a change of ownership: checks the buckets, and makes other changes wait.
 CREATE OR REPLACE FUNCTION freshet.begin_move(moved integer[]) RETURNS bigint
@@ -105,8 +58,8 @@ CREATE OR REPLACE FUNCTION freshet.release(buckets integer[]) RETURNS bigint
 LANGUAGE plpgsql AS $$
 DECLARE
   raised   bigint := freshet.begin_move(buckets) + 1;
-  at_risk  boolean;
   fresh    boolean := EXISTS (SELECT FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned);
+  at_risk  boolean;
   stranger integer;
   latest   bigint := (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 BEGIN
@@ -119,14 +72,12 @@ BEGIN
   IF FOUND THEN
     RAISE 'bucket % was released before the others; leave it out', stranger;
   END IF;
-  at_risk := freshet.await_replicas();
 
   IF fresh THEN
+    SET LOCAL freshet.releasing = on;
     UPDATE freshet.ownership SET owned = false, epoch = raised WHERE bucket = ANY (buckets);
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
     latest := raised;
-    SET LOCAL freshet.releasing = on;
-    RAISE LOG 'freshet: % released buckets % at epoch %', session_user, buckets, raised;
   END IF;
   -- A repeated call changes nothing. A release under format 2 left no digest.
   IF fresh OR EXISTS (SELECT FROM freshet.released WHERE bucket = ANY (buckets) AND digest IS NULL) THEN
@@ -138,26 +89,61 @@ BEGIN
         FROM (SELECT bucket, bit_xor(digest) FROM freshet.contents(buckets) GROUP BY 1) AS c(bucket, digest) WHERE r.bucket = c.bucket;
     END IF;
   END IF;
+  at_risk := freshet.await_replicas();
+  IF fresh THEN
+    RAISE LOG 'freshet: % released buckets % at epoch %', session_user, buckets, raised;
+  END IF;
   IF at_risk AND current_setting('freshet.releasing', true) = 'on' THEN
     RAISE NOTICE 'released, but not yet on the replicas; commit, then call freshet.release again for the receipt';
     RETURN NULL;
   END IF;
+  SET LOCAL freshet.receipt_given = on;
   RETURN freshet.receipt(buckets, latest, (SELECT bit_xor(digest) FROM freshet.released WHERE bucket = ANY (buckets)));
 END
 $$;
+
+-- A receipt that is given before its release commits counts on that commit's wait for the replicas.
+-- The transaction may have stayed open since, so this looks at them again at its end.
+CREATE OR REPLACE FUNCTION freshet.end_release() RETURNS trigger
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('freshet.receipt_given', true) = 'on' THEN
+    IF freshet.await_replicas() OR current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
+      RAISE 'this commit would no longer wait for the replicas, so the release is undone; discard its receipt, and call again'
+        USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+  END IF;
+  RETURN NULL;
+END
+$$;
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.shard'::regclass AND tgname = 'end_release') THEN
+    CREATE CONSTRAINT TRIGGER end_release AFTER UPDATE ON freshet.shard INITIALLY DEFERRED
+      FOR EACH ROW WHEN (current_setting('freshet.releasing', true) = 'on') EXECUTE FUNCTION freshet.end_release();
+  END IF;
+END
+$$;
+
+-- Names some buckets and the files of the cached tables, which a restore from a dump or a TRUNCATE replaces.
+CREATE OR REPLACE FUNCTION freshet.copy_name(buckets integer[]) RETURNS text LANGUAGE sql STABLE
+  RETURN concat(buckets, ARRAY(SELECT pg_relation_filenode(coalesce(p.relid::oid, k.relation))
+    FROM freshet.keys k LEFT JOIN LATERAL pg_partition_tree(k.relation) p ON true ORDER BY 1));
 
 -- Reads the copy of some buckets ahead of their release, so that a take in the same session need not
 -- while their reads wait. A session ends with any crash or failover that could lose the copy.
 CREATE OR REPLACE FUNCTION freshet.prepare_take(buckets integer[]) RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+  copy text := freshet.copy_name(buckets);
 BEGIN
-  PERFORM set_config('freshet.prepared', concat(buckets, ' ', coalesce(bit_xor(digest), 0)), false) FROM freshet.contents(buckets);
+  PERFORM set_config('freshet.prepared', concat(copy, ' ', coalesce(bit_xor(digest), 0)), false) FROM freshet.contents(buckets);
 END
 $$;
 
 -- Whether the rows that this session last read of some buckets are those of a receipt.
 CREATE OR REPLACE FUNCTION freshet.prepared_for(buckets integer[], receipt bigint) RETURNS boolean LANGUAGE sql
-  RETURN CASE WHEN split_part(current_setting('freshet.prepared', true), ' ', 1) = buckets::text
+  RETURN CASE WHEN split_part(current_setting('freshet.prepared', true), ' ', 1) = freshet.copy_name(buckets)
     THEN receipt = freshet.receipt(buckets, receipt >> 42, split_part(current_setting('freshet.prepared'), ' ', 2)::bigint) ELSE false END;
 
 -- Takes buckets with no proof that their owner has let go, or that their rows are here. If it has not,
@@ -223,4 +209,13 @@ DROP FUNCTION IF EXISTS freshet.copied_on();
 -- Whatever the default privileges are, every role may use the functions that change nothing. Each
 -- change of ownership goes through begin_move.
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO PUBLIC;
-REVOKE ALL ON FUNCTION freshet.begin_move, freshet.release, freshet.take, freshet.grant_reads, freshet.publish, freshet.follow_ddl FROM PUBLIC;
+REVOKE ALL ON FUNCTION freshet.begin_move, freshet.flush_log, freshet.release, freshet.take, freshet.grant_reads, freshet.publish, freshet.follow_ddl FROM PUBLIC;
+DO $$
+DECLARE
+  mover regrole;
+BEGIN
+  FOR mover IN SELECT grantee FROM pg_proc, aclexplode(proacl) WHERE oid = 'freshet.begin_move'::regproc LOOP
+    EXECUTE format('GRANT EXECUTE ON FUNCTION freshet.flush_log TO %s', mover);
+  END LOOP;
+END
+$$;

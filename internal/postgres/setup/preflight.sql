@@ -15,6 +15,11 @@ BEGIN
     SELECT format('CREATE ROLE %I LOGIN REPLICATION', tier)
     WHERE NOT EXISTS (SELECT FROM pg_roles WHERE rolname = tier) AND NOT (me.rolsuper OR me.rolcreaterole AND me.rolreplication)
     UNION ALL
+    -- freshet.token looks at the replicas with this role's rights.
+    SELECT format('GRANT pg_read_all_stats TO %I', owner)
+    FROM coalesce((SELECT pg_get_userbyid(proowner) FROM pg_proc WHERE proname = 'await_quorum' AND pronamespace = to_regnamespace('freshet')), current_user) AS owner
+    WHERE (setup->'quorum')::boolean AND NOT pg_has_role(owner, 'pg_read_all_stats', 'USAGE')
+    UNION ALL
     -- Only an owner may publish a table, or replace what an earlier set-up made.
     SELECT format('GRANT %s TO %I', owner::regrole, current_user) FROM (
       SELECT relowner FROM jsonb_to_recordset(setup->'tables') AS t(schema name, name name)

@@ -29,7 +29,7 @@ const Publication = "freshet"
 var files embed.FS
 
 // parts are the script's files, in its order.
-var parts = []string{"preflight", "records", "shard", "hash", "route", "publication", "token", "move"}
+var parts = []string{"preflight", "records", "shard", "hash", "route", "publication", "durability", "token", "move"}
 
 func part(name string) string {
 	text, err := files.ReadFile(name + ".sql")
@@ -49,6 +49,7 @@ type parameters struct {
 	Buckets       int            `json:"buckets"`
 	Quorum        bool           `json:"quorum"`
 	Replicas      int            `json:"replicas"`
+	Members       []string       `json:"members"`
 	Role          string         `json:"role"`
 	Tables        []table        `json:"tables"`
 }
@@ -93,12 +94,16 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string) string {
 		Shards:        len(spec.Shards),
 		InitialShards: cmp.Or(spec.Routing.InitialShards, len(spec.Shards), 1),
 		Buckets:       spec.Routing.Buckets,
+		Members:       []string{},
 		Role:          role,
 		Tables:        []table{},
 	}
 	if int(shard) < len(spec.Shards) {
 		declared := spec.Shards[shard]
 		p.Quorum, p.Replicas = declared.Acks == config.AcksQuorum, max(0, len(declared.Members)-1)
+		for _, m := range declared.Members {
+			p.Members = append(p.Members, m.Name)
+		}
 	}
 	for _, t := range spec.Tables {
 		r := spec.RoutingOf(t)

@@ -64,7 +64,7 @@ func TestAStoreGrowsWithoutABucketGettingTwoOwners(t *testing.T) {
 	expectError(t, old, setup.SQL(spec, 1, pgshard.TierRole), "do not split into 12")
 	spec.Routing.Buckets = 16
 	pgtest.Exec(t, old, setup.SQL(spec, 1, pgshard.TierRole))
-	expect(t, old, owned, "1@3 7@3 9@3 15@3")
+	expect(t, old, owned, "1@1 7@1 9@1 15@1")
 }
 
 func TestBucketsAreNotSplitUnderRunningNodes(t *testing.T) {

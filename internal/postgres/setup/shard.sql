@@ -37,6 +37,7 @@ BEGIN
   END IF;
 
   -- With a multiple of the old count, bucket b is part of the old bucket b % count, and stays put.
+  -- Its claim keeps its epoch, since a higher one could outrank the shard that has the rows.
   IF have.buckets < want.buckets THEN
     IF NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'freshet:%:probe') THEN
       NULL; -- No node runs.
@@ -50,7 +51,6 @@ BEGIN
     END IF;
     INSERT INTO freshet.ownership
       SELECT b, epoch, owned FROM freshet.ownership, generate_series(bucket + have.buckets, want.buckets - 1, have.buckets) b;
-    UPDATE freshet.ownership SET epoch = have.epoch + 1 WHERE owned;
     UPDATE freshet.shard SET buckets = want.buckets, epoch = epoch + 1 WHERE id = want.id;
   END IF;
   INSERT INTO freshet.released SELECT generate_series(0, want.buckets - 1) ON CONFLICT DO NOTHING;

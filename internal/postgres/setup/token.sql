@@ -11,6 +11,22 @@ BEGIN
 END
 $$;
 
+-- Whether this transaction is about to write. A statement locks its tables before it runs, but gets a transaction id only
+-- with its first row, which for a data-modifying WITH may come last. Reading pg_locks is slow, so it is skipped if the
+-- client's query is only a SELECT of the token, perhaps after a COMMIT.
+CREATE OR REPLACE FUNCTION freshet.writing() RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  query text := lower(current_query());
+BEGIN
+  IF query ~ '^\s*(commit\s*;\s*)?select\s+freshet\.token\([^();]*\)[^();]*;?\s*$' THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (SELECT FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
+    WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND c.relkind IN ('r', 'p', 'f', 'v') AND c.relnamespace <> 'pg_catalog'::regnamespace);
+END
+$$;
+
 -- Call this after COMMIT. Reads that carry the result see the commit, for the given keys or,
 -- with none, for the whole shard.
 CREATE OR REPLACE FUNCTION freshet.token(VARIADIC keys text[] DEFAULT '{}') RETURNS text
@@ -18,6 +34,8 @@ LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   shard      freshet.shard;
   durability text := current_setting('synchronous_commit');
+  -- The Go client has seen for itself how its commit ran and ended. It says so in its query.
+  observed   boolean := coalesce(starts_with(current_query(), 'SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */'), false);
   flushed    pg_lsn;
   timeline   bigint;
   booted     bigint := extract(epoch FROM pg_postmaster_start_time()) * 1000000;
@@ -37,6 +55,9 @@ BEGIN
   ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN
     RAISE 'freshet.token was called in a transaction that has written; call it after an explicit COMMIT'
       USING ERRCODE = 'active_sql_transaction';
+  ELSIF freshet.writing() THEN
+    RAISE 'freshet.token was called in a statement or transaction that writes; call it after an explicit COMMIT'
+      USING ERRCODE = 'active_sql_transaction';
   END IF;
   SELECT * INTO STRICT shard FROM freshet.shard;
   IF durability = 'off' OR shard.quorum AND durability IN ('local', 'remote_write') THEN
@@ -47,8 +68,18 @@ BEGIN
       USING ERRCODE = 'object_not_in_prerequisite_state';
   END IF;
 
-  -- The first eight digits of a WAL file's name are its timeline.
+  IF NOT observed THEN
+    PERFORM freshet.await_disk();
+  END IF;
   flushed := pg_current_wal_flush_lsn();
+  IF shard.quorum AND NOT observed THEN
+    IF NOT freshet.await_quorum(flushed) THEN
+      RAISE 'no token: this shard is declared with acks: quorum, but too few synchronous replicas hold its log, so a failover could undo the commit'
+        USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+  END IF;
+
+  -- The first eight digits of a WAL file's name are its timeline.
   timeline := ('x' || left(pg_walfile_name(flushed), 8))::bit(32)::bigint;
   -- The server's start names its run, which tells this log from another with the same timeline.
   whole := concat_ws('.', 'f1', shard.id,

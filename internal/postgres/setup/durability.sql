@@ -1,0 +1,130 @@
+-- How many standbys a move waits for, unless the session says otherwise. Those that are not members
+-- count too, since nothing tells them apart, and one would otherwise stand in for a member that is down.
+DO $$
+DECLARE
+  setup jsonb := current_setting('freshet.setup');
+BEGIN
+  EXECUTE format($f$CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql
+    RETURN coalesce(nullif(current_setting('freshet.replicas', true), '')::integer, %s)$f$,
+    greatest((setup->'replicas')::integer, (SELECT count(*)
+      FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL)));
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.members() RETURNS text[] LANGUAGE sql RETURN %L::text[]',
+    ARRAY(SELECT lower(jsonb_array_elements_text(setup->'members'))));
+END
+$$;
+
+-- The receivers of this server's log. A logical stream or a backup cannot be promoted, but can acknowledge a commit.
+CREATE OR REPLACE FUNCTION freshet.receivers() RETURNS TABLE (flushed pg_lsn, synchronous boolean, promotable boolean)
+LANGUAGE sql STABLE AS $$
+  SELECT flush_lsn, sync_state IN ('sync', 'quorum'),
+    replay_lsn IS NOT NULL AND NOT EXISTS (SELECT FROM pg_catalog.pg_get_replication_slots() WHERE active_pid = pid AND slot_type = 'logical')
+  FROM pg_catalog.pg_stat_get_wal_senders()
+$$;
+
+-- How many standbys a commit waits for: "ANY 2 (a, b, c)" is two, and a plain list one.
+CREATE OR REPLACE FUNCTION freshet.awaited() RETURNS integer LANGUAGE sql STABLE
+  RETURN coalesce(substring(lower(current_setting('synchronous_standby_names')) FROM '^\s*(?:any|first)?\s*([0-9]+)\s*[(]')::integer,
+    (current_setting('synchronous_standby_names') <> '')::integer);
+
+-- Whether the shard is declared with acks: quorum, and its settings bear that out, as the nodes check them.
+CREATE OR REPLACE FUNCTION freshet.has_quorum() RETURNS boolean LANGUAGE sql STABLE
+  RETURN (SELECT quorum FROM freshet.shard) AND freshet.awaited() > 0
+    AND (SELECT reset_val IN ('on', 'remote_apply') FROM pg_settings WHERE name = 'synchronous_commit')
+    AND freshet.members() @> ARRAY(SELECT coalesce(replace(name[1], '""', '"'), name[2]) FROM regexp_matches(
+      regexp_replace(lower(current_setting('synchronous_standby_names')), '^\s*(?:any|first)?\s*[0-9]+\s*[(]', ''),
+      '"((?:[^"]|"")*)"|([^\s,()"]+)', 'g') AS name);
+
+-- Waits until the synchronous standbys hold the log up to a position. A commit that returns does not show that: its wait
+-- may have been cancelled, turned off by SET LOCAL, or ended by a setting that its session has yet to load.
+CREATE OR REPLACE FUNCTION freshet.await_quorum(target pg_lsn) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  deadline timestamptz := clock_timestamp() + interval '10 s';
+  needed   integer     := greatest(freshet.awaited(), 1);
+BEGIN
+  WHILE (SELECT count(*) FROM freshet.receivers() WHERE synchronous AND promotable AND flushed >= target) < needed LOOP
+    IF clock_timestamp() > deadline THEN
+      RETURN false;
+    END IF;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  RETURN true;
+END
+$$;
+
+-- Waits until the commits so far are on this server's disk, also those with synchronous_commit off. It takes no transaction id.
+CREATE OR REPLACE FUNCTION freshet.await_disk() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  target  pg_lsn      := pg_current_wal_insert_lsn();
+  began   timestamptz := clock_timestamp();
+  forcing boolean;
+  place   bigint;
+BEGIN
+  IF pg_current_wal_flush_lsn() >= target THEN
+    RETURN;
+  END IF;
+  -- The insert position skips the header of a page or a file that has no record yet.
+  place := (pg_walfile_name_offset(target)).file_offset;
+  target := target - CASE WHEN place = 40 THEN 40 WHEN place % current_setting('wal_block_size')::integer = 24 THEN 24 ELSE 0 END;
+  -- The log's end may be no commit, which nothing flushes on a quiet server. Before PostgreSQL 17 it cannot be forced
+  -- from here, but the WAL writer flushes any commit within three of its rounds.
+  forcing := current_setting('server_version_num')::integer >= 170000;
+  WHILE pg_current_wal_flush_lsn() < target LOOP
+    IF clock_timestamp() < began + (CASE WHEN forcing THEN interval '5 ms' ELSE 3 * current_setting('wal_writer_delay')::interval END) THEN
+      PERFORM pg_sleep(0.001);
+    ELSIF forcing THEN
+      PERFORM pg_logical_emit_message(false, 'freshet', '', true);
+    ELSE
+      RETURN;
+    END IF;
+  END LOOP;
+END
+$$;
+
+-- Flushes the whole log in the middle of a writing transaction, and returns where it ended. To restart an unlogged
+-- sequence writes its first page out, and so the log before it. No function does that before PostgreSQL 17.
+CREATE UNLOGGED SEQUENCE IF NOT EXISTS freshet.flusher;
+CREATE OR REPLACE FUNCTION freshet.flush_log() RETURNS pg_lsn
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  inserted pg_lsn := pg_current_wal_insert_lsn();
+BEGIN
+  ALTER SEQUENCE freshet.flusher RESTART;
+  RETURN inserted;
+END
+$$;
+
+-- Waits until no promotion could lose what has been committed so far, durably or not. Returns whether one could
+-- still lose this transaction once it commits.
+CREATE OR REPLACE FUNCTION freshet.await_replicas() RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  target   pg_lsn      := freshet.flush_log();
+  deadline timestamptz := clock_timestamp() + interval '10 s';
+  holding  integer;
+  needed   integer;
+  mixed    boolean;
+BEGIN
+  IF freshet.has_quorum() THEN
+    IF NOT freshet.await_quorum(target) THEN
+      RAISE 'too few synchronous replicas hold this shard''s log, so a failover could undo the move; call again when they do'
+        USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+    RETURN false;
+  END IF;
+  LOOP
+    SELECT count(*) FILTER (WHERE promotable AND flushed >= target), greatest(count(*) FILTER (WHERE promotable), freshet.replicas()),
+      count(*) FILTER (WHERE synchronous <> promotable) > 0 INTO holding, needed, mixed FROM freshet.receivers();
+    IF holding >= needed THEN
+      -- The commit needs no help if it waits for them all, and nothing else can answer for one.
+      RETURN needed > 0 AND (freshet.awaited() < needed OR mixed);
+    ELSIF clock_timestamp() > deadline THEN
+      RAISE 'only % of % replicas hold this shard''s log, so a failover could undo the move; call again when they all do', holding, needed
+        USING ERRCODE = 'object_not_in_prerequisite_state',
+          HINT = 'If one is marked out, SET freshet.replicas to the number of the others. The caller needs pg_read_all_stats.';
+    END IF;
+    PERFORM pg_sleep(0.005);
+  END LOOP;
+END
+$$;

@@ -1,0 +1,172 @@
+package setup_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres/setup"
+)
+
+// noWALWriter leaves asynchronous commits unflushed for as long as PostgreSQL can.
+var noWALWriter = map[string]string{"wal_writer_delay": "10s", "autovacuum": "off"}
+
+func run(t *testing.T, conn *pgx.Conn, sql string) {
+	t.Helper()
+	_, err := conn.Exec(t.Context(), sql)
+	shardtest.Must(t, err)
+}
+
+func setStandbyNames(t *testing.T, primary *pgshard.Member, names string) {
+	t.Helper()
+	pgtest.Exec(t, primary, "ALTER SYSTEM SET synchronous_standby_names = '"+names+"'")
+	pgtest.Exec(t, primary, "SELECT pg_reload_conf()")
+	shardtest.AwaitSQL(t, primary, "SELECT current_setting('synchronous_standby_names') = '"+names+"'")
+}
+
+func TestATakeWaitsForACopyThatWasCommittedAsynchronously(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true, Settings: noWALWriter})
+	primary, replica := shard.Primary(), shard.Members[1]
+	release(t, primary, "{1}")
+	const take = "SET freshet.check_rows = off; SELECT freshet.take('{1}', freshet.receipt('{1}', 9, 0))"
+	// The first asynchronous commit may wake the WAL writer, which then sleeps for a whole round.
+	const copyRow = "SET synchronous_commit = off; INSERT INTO trips (id) VALUES (%d)"
+	pgtest.Exec(t, primary, fmt.Sprintf(copyRow, 1001))
+	shardtest.AwaitSQL(t, primary, "SELECT flush_lsn >= pg_current_wal_insert_lsn() FROM pg_stat_replication")
+	replica.Pause()
+	pgtest.Exec(t, primary, fmt.Sprintf(copyRow, 2001))
+	expectError(t, primary, take, "only 0 of 1 replicas")
+	replica.Resume()
+	pgtest.Exec(t, primary, take)
+}
+
+func TestAMoveDoesNotTrustADeclaredQuorum(t *testing.T) {
+	for name, weaken := range map[string]func(*testing.T, *pgshard.Member, []*pgshard.Member){
+		"no names": func(t *testing.T, primary *pgshard.Member, _ []*pgshard.Member) { setStandbyNames(t, primary, "") },
+		"any name": func(t *testing.T, primary *pgshard.Member, _ []*pgshard.Member) { setStandbyNames(t, primary, "*") },
+		"a stranger": func(t *testing.T, primary *pgshard.Member, members []*pgshard.Member) {
+			setStandbyNames(t, primary, fmt.Sprintf(`ANY 1 (%s, "back up")`, members[1].Name))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+			shard.Members[2].Kill()
+			weaken(t, shard.Primary(), shard.Members)
+			expectError(t, shard.Primary(), "SELECT freshet.release('{1}')", "only 1 of 2 replicas")
+			expect(t, shard.Primary(), "SELECT epoch FROM freshet.shard", "1")
+		})
+	}
+}
+
+func TestAReleaseDoesNotCommitIfItsReceiptNoLongerHolds(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+	primary := shard.Primary()
+	mover := pgtest.Connect(t, primary.DSN)
+	run(t, mover, "BEGIN; SELECT freshet.release('{1}')")
+	setStandbyNames(t, primary, "")
+	if _, err := mover.Exec(t.Context(), "COMMIT"); err == nil {
+		t.Error("a release whose receipt was given committed without waiting for a replica")
+	}
+	expect(t, primary, "SELECT epoch FROM freshet.shard", "1")
+}
+
+func TestAPreparedTakeNoticesARestoreFromADump(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
+	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0)")
+	pgtest.Exec(t, to, "INSERT INTO trips VALUES (0)")
+	mover := pgtest.Connect(t, to.DSN)
+	run(t, mover, "SELECT freshet.prepare_take('{0}')")
+	pgtest.Exec(t, to, "DROP TABLE trips; "+tripsSQL)
+	if _, err := mover.Exec(t.Context(), release(t, from, "{0}")); err == nil || !strings.Contains(err.Error(), copyDiffers) {
+		t.Errorf("got error %v, want %q", err, copyDiffers)
+	}
+}
+
+func TestThereIsNoTokenInAWritingStatement(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	pgtest.Exec(t, primary, `INSERT INTO trips VALUES (1); CREATE SEQUENCE numbers; CREATE FUNCTION cancel() RETURNS text LANGUAGE sql
+		AS $$ WITH w AS (UPDATE trips SET status = 'cancelled') SELECT freshet.token() $$`)
+	for _, sql := range []string{
+		"WITH w AS (UPDATE trips SET status = 'cancelled') SELECT freshet.token('trips:1')",
+		"COMMIT; WITH w AS (DELETE FROM trips) SELECT freshet.token()",
+		"UPDATE trips SET status = freshet.token('trips:1')",
+		"SELECT cancel()",
+	} {
+		expectError(t, primary, sql, "after an explicit COMMIT")
+	}
+	pgtest.Exec(t, primary, "BEGIN; UPDATE trips SET status = 'done'; COMMIT; SELECT (SELECT count(*) FROM trips), freshet.token('trips:1')")
+}
+
+func TestATokenCoversACommitThatWasNotFlushed(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	conn := pgtest.Connect(t, primary.DSN)
+	for id := range 5 {
+		results, err := conn.PgConn().Exec(t.Context(), fmt.Sprintf(`BEGIN; SET LOCAL synchronous_commit = off; INSERT INTO trips VALUES (%d);
+			SELECT pg_current_wal_insert_lsn(); COMMIT; SELECT freshet.token()`, id)).ReadAll()
+		shardtest.Must(t, err)
+		written, err := wal.ParseLSN(string(results[3].Rows[0][0]))
+		shardtest.Must(t, err)
+		if part := parse(t, string(results[5].Rows[0][0]))[0]; part.Position.LSN <= written {
+			t.Errorf("got a token at %s for a commit after %s", part.Position.LSN, written)
+		}
+	}
+}
+
+func TestThereIsNoTokenForACommitThatNoReplicaHas(t *testing.T) {
+	const waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+	for name, c := range map[string]struct {
+		setting string
+		end     func(*testing.T, *pgshard.Member)
+	}{
+		"names cleared": {"on", func(t *testing.T, primary *pgshard.Member) { setStandbyNames(t, primary, "") }},
+		"cancelled": {"on", func(t *testing.T, primary *pgshard.Member) {
+			pgtest.Exec(t, primary, "SELECT pg_cancel_backend(pid) "+waiting)
+		}},
+		"local": {"local", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+			primary := shard.Primary()
+			pgtest.Exec(t, primary, "CREATE ROLE app; GRANT ALL ON trips TO app")
+			const write = "SET ROLE app; BEGIN; SET LOCAL synchronous_commit = %s; INSERT INTO trips (id) VALUES (%d); COMMIT; SELECT freshet.token()"
+			pgtest.Exec(t, primary, fmt.Sprintf(write, c.setting, 1001))
+			for _, replica := range shard.Replicas() {
+				replica.Kill()
+			}
+			result := make(chan error, 1)
+			go func() {
+				result <- primary.Exec(context.WithoutCancel(t.Context()), fmt.Sprintf(write, c.setting, 1002))
+			}()
+			if c.end != nil {
+				shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 "+waiting)
+				c.end(t, primary)
+			}
+			if err := <-result; err == nil || !strings.Contains(err.Error(), "no token") {
+				t.Errorf("got error %v, want no token", err)
+			}
+		})
+	}
+}
+
+func TestUnderAQuorumTheSetUpsRoleMustSeeTheReplicas(t *testing.T) {
+	t.Parallel()
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf(1)
+	spec.Shards[0].Acks = config.AcksQuorum
+	pgtest.Exec(t, primary, "CREATE ROLE owner; "+tripsSQL)
+	expectError(t, primary, "SET ROLE owner; "+setup.SQL(spec, 0, pgshard.TierRole), "GRANT pg_read_all_stats TO owner")
+}
