@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -161,7 +162,15 @@ func (s *waiting) answerFromMemory(w *waiter, slot keyspace.Slot) bool {
 		return false
 	}
 	var answer Answer
-	served := s.cache.serve(ref, slot, &w.Read, &answer) != nil
+	meta := ref.Meta()
+	served := s.cache.judge(&meta, slot, &w.Read, &answer) != nil
+	switch row := ref.Row(); {
+	case !served:
+	case len(row) == 0 || w.Room == nil || w.Room.Reserve(len(row)):
+		answer.setRow(statusOf(&meta), bytes.Clone(row))
+	default:
+		answer.setRefusal(Refused, refusal{read.Overload, "the client has no room for the row"})
+	}
 	ref.Release()
 	if served {
 		s.answer(w, answer)

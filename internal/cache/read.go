@@ -33,6 +33,8 @@ type Read struct {
 	Borrows bool
 	// Ordered says that other answers wait behind this one, so that it is better refused than slow.
 	Ordered bool
+	// Room, if set, is asked before a row is copied for a read that had to wait.
+	Room Room
 	// Tally, if set, is where Try counts a hit.
 	Tally *Tally
 	// Batch, if set, makes Try faster when Key is the next that it expects.
@@ -79,6 +81,12 @@ func (a *Answer) Return() {
 type Caller interface {
 	// Answer is called exactly once. The slices may be kept, but not changed.
 	Answer(Answer)
+}
+
+// Room is the memory of a read's client. It has the same duties as a Caller.
+type Room interface {
+	// Reserve reports whether the client can take a row of this size. If not, the read is refused.
+	Reserve(rowBytes int) bool
 }
 
 // Reader is the cache as a client connection sees it. It is safe for concurrent use.

@@ -38,6 +38,11 @@ func (s *share) take(bytes, free int) bool {
 	return false
 }
 
+// tryTake is take for memory that the connection can do without, and that nobody is evicted for.
+func (s *share) tryTake(bytes int) bool {
+	return s.used.Load()+2*int64(bytes) <= s.pool.limit-s.pool.used.Load() && s.take(bytes, 0)
+}
+
 func (s *share) give(bytes int) {
 	s.used.Add(-int64(bytes))
 	s.pool.used.Add(-int64(bytes))
@@ -84,7 +89,7 @@ func (s *connection) account(linkBytes int) {
 		// it would make an overloaded node grow a new one for every turn.
 		s.giveBack(slices.Clone(unsent))
 	}
-	held := linkBytes + cap(s.backlog) + cap(s.out.Buf) + int(s.mailbox.bytes.Load())
+	held := linkBytes + s.backlog.held() + cap(s.out.Buf) + int(s.mailbox.bytes.Load())
 	if len(s.queue.replies) > 0 {
 		held += s.queue.bytes + cap(s.w.Buf)
 	}
@@ -149,7 +154,7 @@ func (s *connection) freeBuffers() {
 	for _, r := range s.queue.replies {
 		*r = reply{}
 	}
-	s.queue, s.w, s.out.Buf, s.backlog, s.work = replyQueue{}, &s.out, nil, nil, nil
+	s.queue, s.w, s.out.Buf, s.backlog, s.work = replyQueue{}, &s.out, nil, backlog{}, nil
 	s.server.evicting.Lock()
 	defer s.server.evicting.Unlock()
 	s.buffers.set(0)

@@ -18,12 +18,19 @@ const slotMoving = "TRYAGAIN the key's slot is moving between nodes"
 
 func (s *Server) self() placement.NodeID { return placement.NodeID(s.options.Self) }
 
+func (s *Server) silent(id placement.NodeID) bool {
+	return id != s.self() && s.options.Heard != nil && !s.options.Heard(id)
+}
+
 // holders returns the slot's owners in the order that clients should prefer them. Both answer, so
 // a mistake about who is silent does no harm.
 func (s *Server) holders(m *placement.Map, slot keyspace.Slot) []int {
 	silent := func(node int) bool {
 		id := m.Nodes[node].ID
-		return id != s.self() && s.options.Heard != nil && !s.options.Heard(id)
+		if s.stranded.Load() {
+			return id == s.self()
+		}
+		return s.silent(id)
 	}
 	holders := m.Owners(slot)
 	if len(holders) == 2 && silent(holders[0]) && !silent(holders[1]) {
@@ -45,7 +52,11 @@ func (s *Server) redirect(slot keyspace.Slot) string {
 	if len(holders) == 0 || listed && m.Serves(self, slot) || !candidate && !s.in(warning) {
 		return slotMoving
 	}
-	node := describeNode(m.Nodes[holders[0]])
+	return moved(slot, m.Nodes[holders[0]])
+}
+
+func moved(slot keyspace.Slot, to placement.Node) string {
+	node := describeNode(to)
 	return fmt.Sprintf("MOVED %d %s:%d", slot, node.host, node.port)
 }
 

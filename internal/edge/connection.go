@@ -1,9 +1,8 @@
 package edge
 
 import (
-	"bytes"
+	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +32,7 @@ type connection struct {
 	// sharedBatch, if set, already expects the step's keys, among those of other connections.
 	sharedBatch *cache.Batch
 
-	// backlog is input that has not been run: the start of a request or, if paused, whole ones.
-	backlog []byte
+	backlog backlog
 	paused  bool
 	// misses counts the step's reads that had to wait. No request is run while the connection awaitsTurn.
 	misses     int
@@ -56,6 +54,11 @@ type connection struct {
 	// waiting counts the waiters that have not been written out, answered or not.
 	waiting int
 	mailbox mailbox
+	// rowBytes is the size of the largest recent row, which the next answers are expected to have.
+	rowBytes int
+	// forwards is the context of the reads that other nodes make for it, from the first one on.
+	forwards    context.Context
+	endForwards context.CancelFunc
 
 	name         string
 	authFailures int
@@ -114,18 +117,11 @@ func (s *connection) step(now clock.Instant, input []byte) {
 	s.now, s.misses = now, 0
 	s.borrow()
 	s.collect()
-	if len(s.backlog) == 0 {
-		s.backlog = append(s.backlog, s.run(input)...)
+	if s.backlog.len() == 0 {
+		s.backlog.add(s.run(input))
 	} else {
-		if len(s.backlog)+len(input) > cap(s.backlog) {
-			s.backlog = slices.Grow(s.backlog, max(len(s.backlog), len(input))) // append would leave more garbage
-		}
-		s.backlog = append(s.backlog, input...)
-		if rest := s.run(s.backlog); len(rest) < len(s.backlog)/2 {
-			s.backlog = bytes.Clone(rest) // a long request's buffer is not kept for the next one's start
-		} else {
-			s.backlog = rest
-		}
+		s.backlog.add(input)
+		s.backlog.keep(s.run(s.backlog.bytes()))
 	}
 	s.work.tally.Flush()
 	s.server.options.Meter.Flush(&s.work.hits, now)
@@ -139,8 +135,8 @@ func (s *connection) step(now clock.Instant, input []byte) {
 	if noMoreRequests || s.server.in(finishing) && (s.frames == nil || s.waiting == 0) {
 		s.ending = true
 	}
-	if s.ending || len(s.backlog) == 0 {
-		s.backlog, s.paused = nil, false
+	if s.ending || s.backlog.len() == 0 {
+		s.backlog, s.paused = backlog{}, false
 	}
 }
 
@@ -175,7 +171,14 @@ func (s *connection) backedUp() bool {
 	if len(s.queue.replies) == 0 {
 		return false
 	}
-	return s.waiting >= maxWaitingReads || s.queue.bytes+len(s.w.Buf) >= maxHeldBytes
+	return s.waiting >= maxWaitingReads || s.waiting*s.rowBytes >= maxExpectedBytes || s.queue.bytes+len(s.w.Buf) >= maxHeldBytes
+}
+
+func (s *connection) noteAnswer(answer *cache.Answer) {
+	s.rowBytes -= s.rowBytes / 4
+	if answer.Status == cache.Found {
+		s.rowBytes = max(s.rowBytes, len(answer.Row))
+	}
 }
 
 // canResume reports whether a step would run requests that a limit held back.
@@ -236,6 +239,9 @@ func (s *connection) fail(text string) {
 // release gives up the connection's part in the cache. It may be called more than once.
 func (s *connection) release() {
 	s.mailbox.close()
+	if s.endForwards != nil {
+		s.endForwards()
+	}
 }
 
 // close is the link's last call.
@@ -266,9 +272,11 @@ func (s *connection) try(key, sessionToken []byte, mode cache.Mode) *cache.Answe
 	if !s.server.options.Cache.Try(read, answer) {
 		return nil
 	}
-	if answer.Status == cache.Found && !s.makeRoom(len(answer.Row)) {
-		answer.Return()
-		*answer = s.server.shed(wire.NoRoomForRow)
+	if answer.Status == cache.Found {
+		if s.noteAnswer(answer); !s.makeRoom(len(answer.Row)) {
+			answer.Return()
+			*answer = s.server.shed(wire.NoRoomForRow)
+		}
 	}
 	if m := s.server.options.Meter; succeeded(answer) {
 		m.Hit(&s.work.hits, key)
@@ -285,7 +293,9 @@ func (s *connection) await(w *waiter, wait time.Duration, lot read.Lot) {
 	read := &s.work.read
 	w.metered = s.server.options.Meter.Begin(read.Key, read.Mode, s.now)
 	if s.enlist(w, len(read.Key)+len(read.Token)) {
+		read.Room = w
 		s.server.options.Cache.Await(s.now, read, s.now.Add(wait), w)
+		read.Room = nil
 	}
 }
 
@@ -318,6 +328,13 @@ func (s *connection) overdue(now clock.Instant) bool {
 type deadline struct{ at atomic.Int64 }
 
 func (d *deadline) set(now clock.Instant, after time.Duration) { d.at.Store(int64(now.Add(after))) }
+
+// hasten brings a deadline that is set forward, if it is later.
+func (d *deadline) hasten(now clock.Instant, after time.Duration) {
+	if d.at.Load() > int64(now.Add(after)) {
+		d.set(now, after)
+	}
+}
 
 func (d *deadline) clear() {
 	if d.isSet() {

@@ -42,10 +42,19 @@ const (
 	// maxWaitingReads pauses a RESP pipeline. A Go client has no such limit, or its reads of one
 	// sick shard would crowd out those of all others.
 	maxWaitingReads = 8192
+	// maxExpectedBytes pauses it too, if the answers that it waits for will be that large. Until another node
+	// has answered, its rows are expected to have unknownRowBytes.
+	maxExpectedBytes, unknownRowBytes = maxHeldBytes / 2, 256 << 10
+	// maxBacklogBytes of requests are taken from a client that is not reading its replies, readAheadBytes at a time.
+	maxBacklogBytes, readAheadBytes = 16 << 20, readBytes + maxRecordBytes
 
 	authTimeout = 10 * time.Second
-	// stallTimeout is how long a client may go without taking any of its replies.
-	stallTimeout = 5 * time.Second
+	// stallTimeout is how long a client may go without taking any of its replies. A RESP client has
+	// slowReaderTimeout, unless its rows are over largeRowBytes.
+	stallTimeout, slowReaderTimeout = 5 * time.Second, 5 * time.Minute
+	largeRowBytes                   = 512 << 10
+	// deadlockTimeout applies instead once no more of its requests can be taken either.
+	deadlockTimeout = 30 * time.Second
 	// lingerTimeout is how long input is discarded after the last reply. Closing with input
 	// unread resets the connection, and the client may then never see that reply.
 	lingerTimeout = 200 * time.Millisecond
@@ -71,6 +80,8 @@ const (
 	// besides its key and token.
 	waitingBytes = 32 << 20
 	waiterBytes  = 512
+	// forwardBytes is the further cost of a command that waits for other nodes, most of it a stack.
+	forwardBytes = 8 << 10
 )
 
 const (
@@ -81,6 +92,8 @@ const (
 	// A client counts as losing reads for losingTime after it, or the node, last shed one of them.
 	losingTime = time.Second
 	readBytes  = 32 << 10
+	// readAheadAfter is how long output is blocked before input is put aside.
+	readAheadAfter = 50 * time.Millisecond
 	// drainWarning lets gets that were sent before a Go client heard of the drain arrive.
 	drainWarning         = 250 * time.Millisecond
 	housekeepingInterval = 100 * time.Millisecond

@@ -14,7 +14,7 @@ type linkState uint8
 
 const (
 	open linkState = iota
-	// blocked links wait for the client to take their output, and do nothing else.
+	// blocked links wait for the client to take their output, and run no request.
 	blocked
 	// lingering links have sent everything, and discard input until it ends.
 	lingering
@@ -33,6 +33,8 @@ type loopLink struct {
 	// interest is the events that the link waits for, and watched says that its loop knows.
 	interest reactor.Events
 	watched  bool
+	// movedAt is when a blocked link last sent anything.
+	movedAt clock.Instant
 	// held says that input waits among the loop's shorts.
 	held    bool
 	aborted atomic.Bool
@@ -100,8 +102,10 @@ func (l *loopLink) handle(events reactor.Events) {
 	case l.state == closed:
 	case events&reactor.Broken != 0 || l.aborted.Load():
 		l.close()
-	case l.state == blocked:
+	case l.state == blocked && events&reactor.Writable != 0:
 		l.proceed()
+	case l.state == blocked:
+		l.readAhead()
 	case l.interest == reactor.Readable:
 		l.read()
 	}
@@ -125,6 +129,26 @@ func (l *loopLink) read() {
 		on.hold(l, input[:n])
 	default:
 		l.step(input[:n])
+	}
+}
+
+// readAhead puts input aside while the output is blocked.
+func (l *loopLink) readAhead() {
+	s, input := l.connection, l.loop.Load().input
+	if !s.mayReadAhead() {
+		l.watch(reactor.Writable)
+		return
+	}
+	switch n, errno := reactor.Receive(l.fd, input); {
+	case errno == unix.EAGAIN || errno == unix.EINTR:
+	case errno != 0:
+		l.close()
+	case n == 0:
+		s.endInput()
+	case l.tls != nil:
+		l.tls.open(s, input[:n], s.putAside)
+	default:
+		s.putAside(input[:n])
 	}
 }
 
@@ -174,10 +198,15 @@ func (l *loopLink) flush() bool {
 	if markSent(n); n < len(output) || len(s.output()) > 0 {
 		s.account(socketBytes + l.tls.held())
 		if n > 0 || l.state != blocked {
-			s.sendBy.set(clock.Now(), stallTimeout)
+			s.noteProgress()
+			l.movedAt = clock.Now()
 		}
-		l.state = blocked
-		l.watch(reactor.Writable)
+		// Housekeeping comes back to a blocked link. Most have moved by then, and need not read ahead.
+		if l.state = blocked; clock.Now().Sub(l.movedAt) < readAheadAfter {
+			l.watch(reactor.Writable)
+		} else {
+			l.watch(reactor.Writable | reactor.Readable)
+		}
 		return false
 	}
 	s.account(l.tls.held())

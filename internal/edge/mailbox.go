@@ -38,6 +38,8 @@ type waiter struct {
 	metered meter.Pending
 	// bytes is its part of mailbox.waits until it is answered, and then of mailbox.bytes.
 	bytes int
+	// reservedBytes is the size of a row that has been added to mailbox.bytes, and refusedBytes of one that could not be.
+	reservedBytes, refusedBytes int
 
 	// For RESP: the reply that it is part of, and its place in reply.known.
 	reply  *reply
@@ -78,7 +80,28 @@ func (s *Server) shed(reason string) cache.Answer {
 // dismiss undoes enlist, as a waiter's answer goes to the output.
 func (s *connection) dismiss(w *waiter) {
 	s.waiting--
+	s.noteAnswer(&w.answer)
+	s.rowBytes = max(s.rowBytes, w.refusedBytes)
 	s.mailbox.bytes.Add(-int64(w.bytes))
+}
+
+// Reserve implements cache.Room.
+func (w *waiter) Reserve(rowBytes int) bool {
+	m := w.mailbox
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.closed.Load() && w.reserve(rowBytes)
+}
+
+func (w *waiter) reserve(rowBytes int) bool {
+	m := w.mailbox
+	if m.bytes.Load()+int64(rowBytes) > maxHeldBytes || !m.buffers.take(rowBytes, lightBytes) {
+		w.refusedBytes = rowBytes
+		return false
+	}
+	w.reservedBytes = rowBytes
+	m.bytes.Add(int64(rowBytes))
+	return true
 }
 
 // Answer implements cache.Caller.
@@ -91,12 +114,16 @@ func (w *waiter) Answer(answer cache.Answer) {
 	if m.closed.Load() {
 		return
 	}
-	w.answer, w.bytes = answer, waiterBytes/2+len(answer.Row)+len(answer.Token)
-	if len(answer.Row) > 0 && (m.bytes.Load()+int64(w.bytes) > maxHeldBytes || !m.buffers.take(w.bytes, lightBytes)) {
-		w.answer, w.bytes = m.server.shed(wire.NoRoomForRow), waiterBytes/2
+	if len(answer.Row) > 0 && w.reservedBytes == 0 {
+		w.reserve(len(answer.Row))
+	}
+	if w.answer = answer; w.refusedBytes > 0 && answer.Status != cache.Invalid {
+		w.answer = m.server.shed(wire.NoRoomForRow)
 	}
 	m.server.options.Meter.End(w.metered, w.answer.Status, w.answer.Cause)
-	m.bytes.Add(int64(w.bytes))
+	rest := waiterBytes/2 + len(w.answer.Token)
+	m.bytes.Add(int64(rest))
+	w.bytes = w.reservedBytes + rest
 	m.answered = append(m.answered, w)
 	if !m.flagged.Swap(true) {
 		m.wake()

@@ -12,29 +12,36 @@ import (
 	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
-// netLink serves any net.Conn with two goroutines. The reader runs requests and writes their
-// replies itself, so a hit costs no hand-over. The other steps the connection when it is woken.
+// netLink serves any net.Conn with two goroutines. One steps the connection and writes its replies.
+// The other only reads, so it can go on while a write waits for the client.
 type netLink struct {
 	conn    net.Conn
 	wakeups chan struct{}
 
 	mu         sync.Mutex
 	connection *connection
-	// stepped lets a reader that the connection has paused look again.
-	stepped sync.Cond
+	// changed lets a reader that had to stop look again.
+	changed sync.Cond
+	// unseen says that the reader has left something for the next step.
+	unseen bool
+	// writingSince is set during a write, for which the lock is released.
+	writingSince clock.Instant
 	// done says that the connection will not be stepped again.
 	done bool
 }
 
 func startNetLink(conn net.Conn, s *connection) link {
 	l := &netLink{conn: conn, wakeups: make(chan struct{}, 1), connection: s}
-	l.stepped.L = &l.mu
+	l.changed.L = &l.mu
 	s.mailbox.wake = l.wake
 	s.server.tasks.Go(l.serve)
 	return l
 }
 
-func (l *netLink) wake() { wake.Up(l.wakeups) }
+func (l *netLink) wake() {
+	wake.Up(l.wakeups)
+	l.changed.Signal() // housekeeping's next call makes up for one that is missed
+}
 
 func (l *netLink) abort() {
 	socket.Abort(l.conn)
@@ -73,7 +80,7 @@ func (l *netLink) converse() {
 	s := l.connection
 	var reader sync.WaitGroup
 	reader.Go(l.read)
-	for l.step(nil, nil) {
+	for l.step() {
 		<-l.wakeups
 	}
 	s.release()
@@ -90,41 +97,55 @@ func (l *netLink) read() {
 	buffer := make([]byte, readBytes/16)
 	for {
 		n, err := l.conn.Read(buffer)
-		l.step(buffer[:n], err)
-		if err != nil {
+		if l.deliver(buffer[:n], err); err != nil {
 			return
 		}
 		if n == len(buffer) && n < readBytes {
 			buffer = make([]byte, 2*n)
 		}
-		l.mu.Lock()
-		for !l.done && !l.connection.wantsInput() {
-			l.stepped.Wait()
-		}
-		l.mu.Unlock()
 	}
 }
 
-// step passes the result of a read to the connection, and reports whether the connection goes on.
-func (l *netLink) step(input []byte, readErr error) bool {
+// deliver passes the result of a read to the connection, and waits until that wants more.
+func (l *netLink) deliver(input []byte, readErr error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	defer l.stepped.Signal()
 	if l.done {
-		return false
+		return
 	}
 	s := l.connection
+	if s.backlog.add(input); l.writingSince != 0 {
+		s.noteProgress()
+	}
+	l.unseen = true
 	if readErr != nil {
-		s.endInput()
+		if s.endInput(); !errors.Is(readErr, io.EOF) {
+			l.abort()
+		}
 	}
-	for again := true; again; again = !l.done && s.canResume() {
-		s.step(clock.Now(), input)
-		input = nil
-		broken := !l.flush() || readErr != nil && !errors.Is(readErr, io.EOF)
-		l.done = broken || s.finished() || s.closeBy.passed(s.now)
+	wake.Up(l.wakeups)
+	for readErr == nil && !l.done && !l.wantsInput() {
+		l.changed.Wait()
 	}
-	if l.done {
-		l.wake()
+}
+
+func (l *netLink) wantsInput() bool {
+	if l.writingSince != 0 {
+		return clock.Now().Sub(l.writingSince) >= readAheadAfter && l.connection.mayReadAhead()
+	}
+	return !l.unseen && l.connection.wantsInput()
+}
+
+// step reports whether the connection goes on.
+func (l *netLink) step() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer l.changed.Signal()
+	s := l.connection
+	for again := true; again; again = !l.done && (l.unseen || s.canResume()) {
+		l.unseen = false
+		s.step(clock.Now(), nil)
+		l.done = !l.flush() || s.finished() || s.closeBy.passed(s.now)
 	}
 	return !l.done
 }
@@ -138,11 +159,14 @@ func (l *netLink) flush() bool {
 		s.markSent(0)
 	}
 	for len(s.output()) > 0 {
-		s.sendBy.set(clock.Now(), stallTimeout) // making the replies took none of the client's time
+		s.noteProgress() // making the replies took none of the client's time
 		s.account(0)
 		output := s.output()
+		l.writingSince = clock.Now()
+		l.mu.Unlock()
 		n, err := l.conn.Write(output[:min(len(output), maxUnsentBytes)])
-		if err != nil {
+		l.mu.Lock()
+		if l.writingSince = 0; err != nil {
 			return false
 		}
 		s.markSent(n)

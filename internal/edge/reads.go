@@ -106,12 +106,12 @@ func (s *connection) readMany(keys [][]byte, sessionToken []byte, mode cache.Mod
 		case s.server.options.Forward == nil:
 			failure = "CROSSSLOT this node does not hold all of the keys: send one command for each slot"
 		default:
-			if w := expect(keys[i]); s.enlist(w, len(keys[i])) {
+			if w := expect(keys[i]); s.enlist(w, remote.cost(keys[i])) {
 				remote.keys, remote.waiters = append(remote.keys, string(keys[i])), append(remote.waiters, w)
 			}
 		}
 	}
-	s.server.forward(remote)
+	s.forward(remote)
 
 	switch {
 	case failure != "":
@@ -144,14 +144,27 @@ type forwarding struct {
 	waiters []*waiter
 }
 
-func (s *Server) forward(remote forwarding) {
+// cost is the memory that one more key takes while it waits.
+func (f *forwarding) cost(key []byte) int {
+	if len(f.keys) == 0 {
+		return forwardBytes + len(key) + len(f.token)
+	}
+	return len(key) + len(f.token)
+}
+
+func (s *connection) forward(remote forwarding) {
 	if len(remote.keys) == 0 {
 		return
 	}
-	s.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(s.ctx, redisWait)
+	if s.forwards == nil {
+		s.forwards, s.endForwards = context.WithCancel(s.server.ctx)
+		s.rowBytes = max(s.rowBytes, unknownRowBytes)
+	}
+	s.server.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(s.forwards, redisWait)
 		defer cancel()
-		for i, answer := range s.options.Forward(ctx, remote.keys, remote.token, remote.mode) {
+		reserve := func(i, rowBytes int) bool { return remote.waiters[i].Reserve(rowBytes) }
+		for i, answer := range s.server.options.Forward(ctx, remote.keys, remote.token, remote.mode, reserve) {
 			remote.waiters[i].Answer(answer)
 		}
 	})

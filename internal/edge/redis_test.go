@@ -137,7 +137,7 @@ func TestAReadArrivesWithItsLastByte(t *testing.T) {
 }
 
 func TestMGetForwardsOnlyTheKeysHeldElsewhere(t *testing.T) {
-	forward := func(_ context.Context, keys []string, _ string, _ cache.Mode) (answers []cache.Answer) {
+	forward := func(_ context.Context, keys []string, _ string, _ cache.Mode, _ func(int, int) bool) (answers []cache.Answer) {
 		for _, key := range keys {
 			answers = append(answers, cache.Answer{Row: []byte("remote-" + key)})
 		}

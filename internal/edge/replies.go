@@ -77,7 +77,7 @@ func (s *Server) errorFor(answer *cache.Answer, slot keyspace.Slot) string {
 	case cache.Elsewhere:
 		return s.redirect(slot)
 	default:
-		return "TRYAGAIN " + answer.Reason
+		return s.refusal(answer.Reason, slot)
 	}
 }
 

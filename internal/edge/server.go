@@ -40,6 +40,8 @@ type Options struct {
 	// Heard, if set, reports whether another node has been heard from lately. Stock clients are
 	// steered around a silent one, which saves them waiting for its membership to expire.
 	Heard func(placement.NodeID) bool
+	// LostKeepers, if set, reports whether there is a shard none of whose keepers is heard.
+	LostKeepers func(now clock.Instant) bool
 	// AfterBatch, if set, is called after each batch of requests, so that what they made the
 	// cache send can leave together.
 	AfterBatch func()
@@ -62,8 +64,9 @@ type Options struct {
 }
 
 // Forward makes reads on other nodes, and returns one answer for each key by the time that ctx
-// ends. The tokens of those that succeed cover them all together.
-type Forward func(ctx context.Context, keys []string, token string, mode cache.Mode) []cache.Answer
+// ends. The tokens of those that succeed cover them all together. It keeps the row of key i only if
+// reserve allows that.
+type Forward func(ctx context.Context, keys []string, token string, mode cache.Mode, reserve func(i, rowBytes int) bool) []cache.Answer
 
 // phase is how far a server is from stopping.
 type phase int32
@@ -96,6 +99,7 @@ type Server struct {
 	tasks  sync.WaitGroup
 
 	phase    atomic.Int32
+	stranded atomic.Bool
 	counters counters
 	// buffers and waits bound the memory of all connections together.
 	buffers, waits pool
@@ -275,6 +279,7 @@ func (s *Server) keepHouse() {
 	ticker := time.NewTicker(housekeepingInterval)
 	defer ticker.Stop()
 	var told *placement.Map
+	var stranding stranding
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -292,6 +297,7 @@ func (s *Server) keepHouse() {
 			}
 		})
 		s.evictHoarders(now)
+		stranding.check(s, now)
 		s.mu.Lock()
 		s.loops.balance(now, s.links)
 		s.mu.Unlock()

@@ -58,7 +58,7 @@ func unwrap(conn net.Conn) (net.Conn, *tlsLayer) {
 // detach gives the connection whatever came right behind the handshake.
 func (t *tlsLayer) detach(s *connection) {
 	t.detached = true
-	t.open(s, nil, func(input []byte) { s.backlog = append(s.backlog, input...) })
+	t.open(s, nil, s.backlog.add)
 }
 
 // open calls take with the input that the records complete.

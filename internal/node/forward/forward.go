@@ -56,7 +56,7 @@ func (o Options) choices() (choices []link.Options) {
 }
 
 // Read is an edge.Forward.
-func (f *Forwarder) Read(ctx context.Context, keys []string, sessionToken string, mode cache.Mode) []cache.Answer {
+func (f *Forwarder) Read(ctx context.Context, keys []string, sessionToken string, mode cache.Mode, reserve func(i, rowBytes int) bool) []cache.Answer {
 	answers := make([]cache.Answer, len(keys))
 	request := dispatch.Request{Mode: mode}
 	client, err := f.connect(ctx)
@@ -82,6 +82,8 @@ func (f *Forwarder) Read(ctx context.Context, keys []string, sessionToken string
 			answers[i].Status = cache.Absent
 		case size.Add(int64(len(row))) > edge.MaxReplyBytes:
 			answers[i] = edge.ReplyTooLarge
+		case !reserve(i, len(row)):
+			answers[i] = failed(dispatch.ErrOverloaded)
 		default:
 			answers[i] = cache.Answer{Status: cache.Found, Row: bytes.Clone(row)}
 		}

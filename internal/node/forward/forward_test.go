@@ -47,8 +47,17 @@ func forwarderTo(t *testing.T, password string) *Forwarder {
 	return f
 }
 
+func anyRow(int, int) bool { return true }
+
+func TestARowIsKeptOnlyOnceItIsReserved(t *testing.T) {
+	got := forwarderTo(t, "secret").Read(t.Context(), []string{"row:1", "big:1"}, "", cache.Bounded, func(i, rowBytes int) bool { return i == 0 && rowBytes == 2 })
+	if string(got[0].Row) != "{}" || got[1].Status != cache.Refused || got[1].Row != nil {
+		t.Fatalf("got %q, and status %v with %d bytes", got[0].Row, got[1].Status, len(got[1].Row))
+	}
+}
+
 func TestEachKeyKeepsItsOutcome(t *testing.T) {
-	got := forwarderTo(t, "secret").Read(t.Context(), []string{"row:1", "none:1", "bad:1"}, "", cache.Bounded)
+	got := forwarderTo(t, "secret").Read(t.Context(), []string{"row:1", "none:1", "bad:1"}, "", cache.Bounded, anyRow)
 	if string(got[0].Row) != "{}" || got[1].Status != cache.Absent || got[2].Status != cache.Invalid || !strings.Contains(got[2].Reason, "misspelled") {
 		t.Fatalf("got %+v", got)
 	}
@@ -56,7 +65,7 @@ func TestEachKeyKeepsItsOutcome(t *testing.T) {
 
 func TestNoMoreRowsAreKeptThanAReplyHolds(t *testing.T) {
 	outcomes := make(map[cache.Status]int)
-	for _, answer := range forwarderTo(t, "secret").Read(t.Context(), slices.Repeat([]string{"big:1"}, 6), "", cache.Bounded) {
+	for _, answer := range forwarderTo(t, "secret").Read(t.Context(), slices.Repeat([]string{"big:1"}, 6), "", cache.Bounded, anyRow) {
 		outcomes[answer.Status]++
 		if answer.Status == cache.Refused {
 			t.Log(answer.Reason)
@@ -71,7 +80,7 @@ func TestAFailureToConnectIsARefusal(t *testing.T) {
 	closed := forwarderTo(t, "secret")
 	closed.Close()
 	for _, f := range []*Forwarder{closed, forwarderTo(t, "wrong")} {
-		if got := f.Read(t.Context(), []string{"row:1"}, "", cache.Bounded); got[0].Status != cache.Refused {
+		if got := f.Read(t.Context(), []string{"row:1"}, "", cache.Bounded, anyRow); got[0].Status != cache.Refused {
 			t.Errorf("got %+v", got)
 		}
 	}
