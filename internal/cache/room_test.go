@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
-	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 )
 
@@ -18,13 +16,9 @@ func (r *roomFor) Reserve(rowBytes int) bool {
 }
 
 func TestARowIsCopiedOnlyForAClientWithRoomForIt(t *testing.T) {
-	const row = `{"id":3}`
+	const row = "{}"
 	c := newLateFeed()
-	c.feed(100)
-	terms := protocol.Terms{System: 1, Timeline: 1, Fingerprint: 1, Booted: c.report.Incarnation.Booted}
-	c.Receive(c.now, "n", protocol.Message{Registration: c.shard(0).keepers.Registration,
-		Result: terms.Result(origin.Lease{Key: "t:3"}, origin.Fill{Outcome: origin.Found, Row: []byte(row), Lower: 100}, c.now)})
-	c.feed(110)
+	c.feed(120, changing(120, "t:3"))
 	var h heard
 	room := roomFor(len(row))
 	for range 2 {
