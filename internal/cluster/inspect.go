@@ -30,5 +30,5 @@ func Inspect(ctx context.Context, cfg *config.Node) (Inspection, error) {
 	if err != nil || r.spec == nil {
 		return found, err
 	}
-	return Inspection{cfg.Spec.Differences(*r.spec), marked(cfg.Spec, r.marks)}, r.checkStore(cfg)
+	return Inspection{cfg.Spec.Differences(*r.spec), marked(cfg.Spec, r.marks)}, r.checkStore(cfg, false)
 }

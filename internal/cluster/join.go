@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,10 +46,8 @@ func (a *agent) join(ctx context.Context) error {
 			if err := a.found(ctx); err != nil {
 				return err
 			}
-			if a.state.read(func(r *records) { err = r.checkStore(cfg) }); err != nil {
-				return err
-			}
 			running, err = a.greet(ctx)
+			a.state.read(func(r *records) { err = cmp.Or(r.checkStore(cfg, len(running) > 0), err) })
 			return err
 		},
 		func() error { return a.claimName(ctx) },
@@ -86,11 +85,11 @@ func (a *agent) join(ctx context.Context) error {
 	return nil
 }
 
-// checkStore refuses a cluster whose store has nothing to do with the file's, unless this node has
-// been part of it and the operator has edited its file.
-func (r *records) checkStore(cfg *config.Node) error {
+// checkStore refuses a cluster whose store has nothing to do with the file's. A name that the cluster has
+// known does not show that the file is an edit, rather than another cluster's. It is taken for one only when all nodes have stopped.
+func (r *records) checkStore(cfg *config.Node, othersRun bool) error {
 	last, offered := r.loaded[cfg.Self().ID], digest(cfg.Spec)
-	if edited := last != "" && last != offered; edited || r.spec.SharesDatabase(cfg.Spec) || slices.Contains(r.earlier, offered) {
+	if edited := last != "" && last != offered; edited && !othersRun || r.spec.SharesDatabase(cfg.Spec) || slices.Contains(r.earlier, offered) {
 		return nil
 	}
 	return fmt.Errorf("%w: it caches none of the databases in this file; if they have moved, first reload a running node with this file", ErrOtherCluster)

@@ -75,11 +75,11 @@ func (r *records) newestFormer() (revision int64) {
 	return revision
 }
 
-// announce tells the others when this node's keepers have left the former rosters, and where they stand in.
+// announce tells the others when this node's keepers have left the former rosters and Spec, and where they stand in.
 func (a *agent) announce(ctx context.Context) error {
 	var newest int64
 	var view *View
-	a.state.read(func(r *records) { newest, view = r.newestFormer(), a.cluster.View() })
+	a.state.read(func(r *records) { newest, view = max(r.newestFormer(), r.revisions[specKey]), a.cluster.View() })
 	o := a.own()
 	next := o.alive
 	if following := a.cluster.following.Load(); following == nil || following == view {

@@ -70,7 +70,14 @@ func (c *Cluster) MarkOut(ctx context.Context, shard keyspace.Shard, member stri
 		case !out && stated.Out:
 			return next, nil, fmt.Errorf("%w: %q has out: true in the configuration; remove that and reload", ErrInvalid, member)
 		}
-		return next, []change{setMark(outKey(shard, stated), out)}, nil
+		key := outKey(shard, stated)
+		changes, subject := []change{setMark(key, out)}, subjectOf(key)
+		for mark := range r.marks {
+			if mark != key && subjectOf(mark) == subject {
+				changes = append(changes, remove(mark)) // it has the member's former name
+			}
+		}
+		return next, changes, nil
 	}
 	if err := c.askStore(ctx, plan); err != nil {
 		return err
@@ -155,11 +162,11 @@ func (c *Cluster) dropOrphanMarks(ctx context.Context) error {
 		for i, shard := range r.spec.Shards {
 			known[bypassShardKey(keyspace.Shard(i))] = true
 			for _, member := range shard.Members {
-				known[outKey(keyspace.Shard(i), member)] = true
+				known[subjectOf(outKey(keyspace.Shard(i), member))] = true
 			}
 		}
 		for key := range r.marks {
-			if !known[key] {
+			if !known[subjectOf(key)] {
 				orphans = append(orphans, key)
 			}
 		}

@@ -33,6 +33,7 @@ const (
 	loadedDir = "loaded/"
 	// marksDir holds the operator's marks. Only their keys matter.
 	marksDir = "marks/"
+	outDir   = marksDir + "out/"
 	// formerDir holds the rosters that have been replaced, for as long as a keeper may be using them.
 	// Marks have a key for each shard, so as not to hold each other up. A file has one for all, since
 	// a transaction may not have many. A key is emptied but never deleted, so its revision only grows.
@@ -48,7 +49,16 @@ func loadedKey(id placement.NodeID) string { return loadedDir + string(id) }
 
 // outKey depends on the URL, so that a spare which takes a member's name does not start as out.
 func outKey(shard keyspace.Shard, member config.Member) string {
-	return fmt.Sprintf("%sout/%d/%s/%x", marksDir, shard, member.Name, xxhash.Sum64String(member.URL))
+	return fmt.Sprintf("%s%d/%s/%x", outDir, shard, member.Name, xxhash.Sum64String(member.URL))
+}
+
+// subjectOf returns what a mark is on. That leaves out a member's name, which is only for people to
+// read: a default one changes when an earlier member is removed.
+func subjectOf(mark string) string {
+	if parts := strings.Split(mark, "/"); strings.HasPrefix(mark, outDir) && len(parts) == 5 {
+		return outDir + parts[2] + "/" + parts[4]
+	}
+	return mark
 }
 
 func formerShardKey(shard int) string { return fmt.Sprint(formerDir, "shard/", shard) }
@@ -69,7 +79,7 @@ type aliveRecord struct {
 	Process string `json:"process"`
 	// Asking is set by a process that wants the name, unless its holder objects.
 	Asking bool `json:"asking,omitempty"`
-	// Follows says that the node's keepers have left the rosters that were replaced up to this revision.
+	// Follows says that the node's keepers have left the rosters and the Spec that were replaced up to this revision.
 	Follows int64 `json:"follows,omitempty"`
 	// StandsIn lists the shards that the node keeps because their usual keepers cannot.
 	StandsIn []keyspace.Shard `json:"stands_in,omitempty"`

@@ -42,10 +42,12 @@ type roster struct {
 	Shard   int      `json:"shard"`
 	Servers []string `json:"servers"`
 	Locks   int      `json:"locks"`
+	// Database is where the locks are taken, since each database has its own. Older records have none.
+	Database string `json:"database,omitempty"`
 }
 
 func rosterOf(number int, shard config.Shard) roster {
-	r := roster{Shard: number, Locks: shard.Locks()}
+	r := roster{Shard: number, Locks: shard.Locks(), Database: shard.Members[0].Database()}
 	for i, m := range shard.Members {
 		if shard.Votes(i) {
 			r.Servers = append(r.Servers, m.Server())
@@ -56,7 +58,7 @@ func rosterOf(number int, shard config.Shard) roster {
 }
 
 func (r roster) equal(other roster) bool {
-	return r.Shard == other.Shard && r.Locks == other.Locks && slices.Equal(r.Servers, other.Servers)
+	return r.Shard == other.Shard && r.Locks == other.Locks && r.Database == other.Database && slices.Equal(r.Servers, other.Servers)
 }
 
 // beyond counts the servers that the other roster lacks.
@@ -72,6 +74,9 @@ func (r roster) beyond(other roster) (n int) {
 // overlaps reports whether two keepers could not both have enough locks, one under each roster. Each takes all it can
 // on the servers that only it has, and the rest of their needs must then exceed the servers that they share.
 func (r roster) overlaps(other roster) bool {
+	if r.Database != other.Database && r.Database != "" && other.Database != "" {
+		return false
+	}
 	own, others := r.beyond(other), other.beyond(r)
 	return max(0, r.Locks-own)+max(0, other.Locks-others) > len(r.Servers)-own
 }
@@ -80,11 +85,12 @@ func (r roster) overlaps(other roster) bool {
 // from spending the same share of its limit.
 func Overlap(a, b config.Shard) bool { return rosterOf(0, a).overlaps(rosterOf(0, b)) }
 
-// replacesOne reports whether one server takes the place of another, in a way that gives the shard
+// replacesOne reports whether one server or database takes the place of another, in a way that gives the shard
 // new keepers. Those spend nothing until every node has left the old roster.
 func replacesOne(was, is config.Shard) bool {
 	a, b := rosterOf(0, was), rosterOf(0, is)
-	return a.beyond(b) == 1 && b.beyond(a) == 1 && !was.SameMembers(is)
+	servers := a.beyond(b)
+	return servers == b.beyond(a) && (servers == 1 || servers == 0 && a.Database != b.Database) && !was.SameMembers(is)
 }
 
 // absent lists the nodes that are part of the cluster but out of touch with etcd.

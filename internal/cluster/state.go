@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -25,6 +26,11 @@ type View struct {
 	// Spec has the operator's out marks applied.
 	Spec   config.Spec
 	Bypass Bypass
+	// Cluster is the same pointer for as long as it says the same.
+	Cluster *placement.Cluster
+	// Settings is a digest of Spec and Bypass, which Decisions changes have led to.
+	Settings  protocol.Digest
+	Decisions protocol.Count
 	// Cautions lists the shards that need one.
 	Cautions map[keyspace.Shard]Caution
 	// Adrift says that this node may have been removed, so that changes of members no longer wait
@@ -37,6 +43,8 @@ type state struct {
 	log     *slog.Logger
 	view    atomic.Pointer[View]
 	changed chan struct{}
+	// changes is a protocol.Count, which moves too often to be in the view.
+	changes atomic.Int64
 
 	mu      sync.Mutex
 	records records
@@ -52,7 +60,7 @@ type state struct {
 func newState(log *slog.Logger) *state {
 	s := &state{log: log, left: map[int64]bool{}, changed: make(chan struct{}, 1), updated: make(chan struct{})}
 	s.records.clear()
-	s.view.Store(&View{Map: placement.New(nil)})
+	s.view.Store(&View{Map: placement.New(nil), Cluster: new(placement.Cluster)})
 	return s
 }
 
@@ -111,7 +119,13 @@ func (s *state) derive(changes []change) {
 	view := *old
 	if r.spec != nil && slices.ContainsFunc(changes, change.altersSpec) {
 		view.Spec, view.Bypass = r.markedSpec(), r.bypass()
+		view.Settings = r.settings()
 	}
+	if identity := r.identity(*old.Cluster); !identity.Equal(*old.Cluster) {
+		view.Cluster = &identity
+	}
+	view.Decisions = protocol.Count(r.edition.Decisions)
+	s.changes.Store(r.edition.Changes)
 	if nodes, copies := r.members(), view.Spec.Copies.Count(); !slices.Equal(nodes, old.Map.Nodes) || copies != old.Map.Copies {
 		view.Map = placement.NewWithCopies(nodes, copies)
 	}
@@ -200,11 +214,15 @@ func (r *records) standIns() (all map[keyspace.Shard][]placement.NodeID) {
 func (r *records) markedSpec() config.Spec { return marked(*r.spec, r.marks) }
 
 func marked(spec config.Spec, marks map[string]bool) config.Spec {
+	subjects := make(map[string]bool, len(marks))
+	for mark, set := range marks {
+		subjects[subjectOf(mark)] = subjects[subjectOf(mark)] || set
+	}
 	spec.Shards = slices.Clone(spec.Shards)
 	for i := range spec.Shards {
 		members := slices.Clone(spec.Shards[i].Members)
 		for j := range members {
-			members[j].Out = members[j].Out || marks[outKey(keyspace.Shard(i), members[j])]
+			members[j].Out = members[j].Out || subjects[subjectOf(outKey(keyspace.Shard(i), members[j]))]
 		}
 		spec.Shards[i].Members = members
 	}

@@ -8,6 +8,10 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // Difference is a setting that a file and the cluster do not agree on.
@@ -116,3 +120,19 @@ func (s Spec) SharesDatabase(other Spec) bool {
 		return slices.ContainsFunc(shard.Members, func(m Member) bool { return own[m.database()] })
 	})
 }
+
+// DatabaseNames returns what clients are told of the shard's members.
+func (s Shard) DatabaseNames() (names []placement.DatabaseName) {
+	for _, m := range s.Members {
+		names = append(names, placement.DatabaseName(xxhash.Sum64(fmt.Appendf(nil, "%q", m.database()))))
+	}
+	return names
+}
+
+// SharesDatabase reports whether two descriptions of a shard name a database in common.
+func (s Shard) SharesDatabase(other Shard) bool {
+	return Spec{Shards: []Shard{s}}.SharesDatabase(Spec{Shards: []Shard{other}})
+}
+
+// Database is the name of the database in the member's URL.
+func (m Member) Database() string { return m.database().name }

@@ -74,7 +74,7 @@ func (n *node) Explain(key string) cache.Explanation { return n.cache.Explain(cl
 // Notify implements admin.Backend. It needs no acknowledgement, since the probes would find the change anyway.
 func (n *node) Notify(shard keyspace.Shard, promoted string) {
 	for _, id := range n.placement.Load().Keepers(shard) {
-		n.mesh.Send(id, protocol.Message{Shard: shard, Notice: &protocol.Notice{Promoted: promoted}})
+		n.send(id, protocol.Message{Shard: shard, Notice: &protocol.Notice{Promoted: promoted}})
 	}
 	n.mesh.Flush()
 }

@@ -18,7 +18,7 @@ import (
 const forceTimeout = 2 * time.Second
 
 // Send implements keeper.Effects.
-func (r *runner) Send(to placement.NodeID, message protocol.Message) { r.node.mesh.Send(to, message) }
+func (r *runner) Send(to placement.NodeID, message protocol.Message) { r.node.send(to, message) }
 
 // Probe implements keeper.Effects.
 func (r *runner) Probe(member int, question origin.Question) { r.probes[member].post(question) }

@@ -22,8 +22,10 @@ const restartStagger = 3 * time.Second
 
 // keepers are the shards that this node keeps. Any goroutine may look, and one at a time changes them.
 type keepers struct {
-	running  atomic.Pointer[map[keyspace.Shard]*runner]
-	view     *cluster.View
+	running atomic.Pointer[map[keyspace.Shard]*runner]
+	view    *cluster.View
+	// outdated is what the keepers were last told: see editions.
+	outdated bool
 	standIns map[keyspace.Shard]standIn
 	memory   keeper.Memory
 	pending  changes.Memory
@@ -39,7 +41,7 @@ func (ks *keepers) all() map[keyspace.Shard]*runner {
 func (ks *keepers) get(shard keyspace.Shard) *runner { return ks.all()[shard] }
 
 func (ks *keepers) configure(n *node, view *cluster.View) {
-	ks.view = view
+	ks.view, ks.outdated = view, n.editions.outdated.Load()
 	now, before, after := clock.Now(), ks.all(), map[keyspace.Shard]*runner{}
 	for i, spec := range view.Spec.Shards {
 		shard := keyspace.Shard(i)
@@ -48,10 +50,12 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			continue
 		}
 		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Placement: view.Map, Memory: &ks.memory}
+		cfg.Superseded = ks.outdated
 		beCautious(&cfg, view)
 		r := before[shard]
 		switch {
-		case r == nil || !sameRouting(r.spec, view.Spec) || r.staleAt != 0 && now >= r.staleAt:
+		// A keeper that is left with none of the shard's databases would feed another's rows until its turn.
+		case r == nil || !sameRouting(r.spec, view.Spec) || !spec.SharesDatabase(r.config.Spec) || r.staleAt != 0 && now >= r.staleAt:
 			r = startRunner(n, view.Spec, cfg)
 		case spec.SameMembers(r.spec.Shards[shard]):
 			r.staleAt = 0
@@ -60,7 +64,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			r.staleAt = cmp.Or(r.staleAt, now.Add(time.Duration(rank)*restartStagger))
 			// Until its turn it goes on streaming, but spends only if that keeps the new keepers from it.
 			stale := r.config
-			stale.Superseded = stale.Superseded || !cluster.Overlap(stale.Spec, spec)
+			stale.Superseded = stale.Superseded || ks.outdated || !cluster.Overlap(stale.Spec, spec)
 			beCautious(&stale, view)
 			r.reconfigure(stale)
 		}
@@ -84,9 +88,11 @@ func beCautious(cfg *keeper.Config, view *cluster.View) {
 	cfg.Adrift, cfg.Contested = view.Adrift, caution == cluster.Contested
 }
 
-// restartStale replaces the keepers whose list of members has changed, when their turn has come.
-func (ks *keepers) restartStale(n *node, now clock.Instant) {
-	if slices.ContainsFunc(slices.Collect(maps.Values(ks.all())), func(r *runner) bool { return r.staleAt != 0 && now >= r.staleAt }) {
+// review replaces the keepers whose list of members has changed, when their turn has come, and tells all
+// whether the node is outdated.
+func (ks *keepers) review(n *node, now clock.Instant) {
+	if ks.outdated != n.editions.outdated.Load() ||
+		slices.ContainsFunc(slices.Collect(maps.Values(ks.all())), func(r *runner) bool { return r.staleAt != 0 && now >= r.staleAt }) {
 		ks.configure(n, ks.view)
 	}
 }

@@ -9,8 +9,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"os/signal"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
@@ -39,14 +42,15 @@ type node struct {
 	logger  *slog.Logger
 	started clock.Instant
 
-	loop    *reactor.Loop
-	memory  *memory.Memory
-	cache   *cache.Cache
-	keepers keepers
-	mesh    *peer.Mesh[protocol.Message]
-	cluster *cluster.Cluster
-	edge    *edge.Server
-	meter   meter.Meter
+	loop     *reactor.Loop
+	memory   *memory.Memory
+	cache    *cache.Cache
+	keepers  keepers
+	editions editions
+	mesh     *peer.Mesh[protocol.Message]
+	cluster  *cluster.Cluster
+	edge     *edge.Server
+	meter    meter.Meter
 
 	// placement is the map that the cache has been configured with.
 	placement atomic.Pointer[placement.Map]
@@ -60,6 +64,11 @@ type node struct {
 
 // Run serves until ctx ends, then hands its slots and shards over and returns.
 func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
+	// A reload that is asked for while the node is joining is done once it has joined.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+
 	var listeners [3]net.Listener
 	// Go would listen with Multipath TCP, whose sockets lack options such as packet filters.
 	var plainTCP net.ListenConfig
@@ -94,11 +103,11 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		Self: n.id, Credentials: peerCredentials(cfg), Loop: loop, Receive: n.receive,
 		Size: protocol.Message.Size, Shared: protocol.Message.Shared, Patience: protocol.Message.Patience, Logger: logger,
 	})
-	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Seed: rand.Uint64(), Send: n.mesh.Send, Lose: n.logLoss})
+	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss})
 	defer n.mesh.Close()
 	serve(n.mesh.Serve, listeners[1])
 
-	options := cluster.Options{Config: cfg, Peers: peers{n.mesh, cfg}, Logger: logger, CheckChange: doctor.CheckChange}
+	options := cluster.Options{Config: cfg, Peers: peers{n, cfg}, Logger: logger, CheckChange: doctor.CheckChange}
 	if n.cluster, err = cluster.Join(ctx, options); err != nil {
 		return err
 	}
@@ -109,11 +118,11 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Config: n.config})
 	defer forwarder.Close()
 	n.edge = edge.New(edge.Options{
-		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.mesh.Heard, AfterBatch: n.mesh.Flush,
+		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, AfterBatch: n.mesh.Flush,
 		Meter: &n.meter, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,
 	})
 	defer n.edge.Close()
-	go n.reloadOnHangup(ctx)
+	go n.reloadOnHangup(ctx, hangups)
 	serve(n.edge.Serve, listeners[0])
 	http := admin.NewServer(admin.Options{Config: n.config, Backend: n, Cluster: n.cluster, Heard: n.mesh.Heard, Logger: logger})
 	defer http.Close()
@@ -144,8 +153,14 @@ func (n *node) leave(ctx context.Context) {
 
 // receive passes a batch of messages from one node to the keepers and the cache.
 func (n *node) receive(from placement.NodeID, batch []protocol.Message) {
-	now := clock.Now()
-	for len(batch) > 0 {
+	now, accepted := clock.Now(), 0
+	for i := range batch {
+		if n.accept(now, from, &batch[i]) {
+			batch[accepted] = batch[i]
+			accepted++
+		}
+	}
+	for batch = batch[:accepted]; len(batch) > 0; {
 		run := 1
 		if first := batch[0]; !first.ForKeeper() {
 			n.cache.Receive(now, from, first)

@@ -6,19 +6,21 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/cluster/peer"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
-// peers is the mesh as a cluster.Peers, which greets with one file's credentials.
+// peers is a node's mesh as a cluster.Peers, which greets with one file's credentials.
 type peers struct {
-	*peer.Mesh[protocol.Message]
+	node *node
 	file *config.Node
 }
 
+func (p peers) Heard(id placement.NodeID) bool   { return p.node.serves(id) }
+func (p peers) KnownBy(id placement.NodeID) bool { return p.node.mesh.KnownBy(id) }
+
 func (p peers) Greet(ctx context.Context, node placement.Node) error {
-	return p.Mesh.Greet(ctx, peerCredentials(p.file), node)
+	return p.node.mesh.Greet(ctx, peerCredentials(p.file), node)
 }
 
 func peerCredentials(cfg *config.Node) peer.Credentials {
@@ -31,6 +33,9 @@ func peerCredentials(cfg *config.Node) peer.Credentials {
 
 // unwelcome says why the other nodes would not feed this one, if so. It must not take traffic then.
 func (n *node) unwelcome(m *placement.Map) string {
+	if n.editions.outdated.Load() {
+		return "it " + missedChange
+	}
 	i, listed := m.Index(n.id)
 	joining := !listed || m.Nodes[i].State == placement.Joining
 	// What other joining nodes think of this one counts only if there are no others.

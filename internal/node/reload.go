@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"slices"
-	"syscall"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/cluster/peer"
@@ -15,10 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/node/admin"
 )
 
-func (n *node) reloadOnHangup(ctx context.Context) {
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
-	defer signal.Stop(hangups)
+func (n *node) reloadOnHangup(ctx context.Context, hangups <-chan os.Signal) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -85,6 +80,7 @@ func (n *node) reload(ctx context.Context, publish cluster.Publish) (outcome adm
 	case len(left) > 0:
 		ignore(store, fmt.Sprintf("%s; %s", left[0], admin.DifferenceRemedy))
 	case differed:
+		n.cluster.AwaitSpec(ctx)
 		outcome.Took = append(outcome.Took, store)
 	}
 	return outcome
@@ -99,7 +95,7 @@ func (n *node) tryCredentials(ctx context.Context, old, next *config.Node) error
 		if other.ID == n.id || !n.mesh.KnownBy(other.ID) {
 			continue
 		}
-		if err := (peers{n.mesh, next}).Greet(ctx, other); errors.Is(err, peer.ErrRejected) {
+		if err := (peers{n, next}).Greet(ctx, other); errors.Is(err, peer.ErrRejected) {
 			return fmt.Errorf("node %q would reject this one: %w; keep the old auth.peer and authority listed until every node has the new", other.ID, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/reactor"
 )
@@ -96,7 +97,8 @@ func (n *node) doChores(ctx context.Context) {
 		case <-chores:
 			now := clock.Now()
 			heap.adjust()
-			n.keepers.restartStale(n, now)
+			n.compareEdition(now, protocol.Edition{})
+			n.keepers.review(n, now)
 			n.keepers.standIn(n, now)
 			ownership = n.watchBuckets(now, ownership)
 			if !settled && n.cache.Warm() {
@@ -120,6 +122,8 @@ func (n *node) doChores(ctx context.Context) {
 
 // follow brings the node into line with a view of the cluster.
 func (n *node) follow(view *cluster.View) {
+	n.editions.follow(clock.Now(), view)
+	n.mesh.SetCluster(view.Cluster.ID)
 	n.mesh.SetPeers(view.Map.Nodes)
 	n.keepers.configure(n, view)
 	n.cluster.Following(view)

@@ -22,7 +22,7 @@ import (
 
 // A connection starts like this:
 //
-//	dialer    "freshet-peer 2 NAME SCHEMA\n", in the clear, with " tls" before the line end if TLS is on
+//	dialer    "freshet-peer 2 NAME SCHEMA CLUSTER\n", in the clear, with " tls" before the line end if TLS is on
 //	both      the TLS handshake, if TLS is on
 //	dialer    a nonce
 //	acceptor  a nonce
@@ -77,6 +77,12 @@ func (m *Mesh[M]) SetCredentials(c Credentials) {
 	}
 	m.credentials.Store(next)
 }
+
+// SetCluster has new connections with the nodes of any other cluster refused. A node that has yet
+// to join one has no such limit.
+func (m *Mesh[M]) SetCluster(id placement.ClusterID) { m.cluster.Store(uint64(id)) }
+
+func clusterWord(id uint64) string { return "c" + strconv.FormatUint(id, 16) }
 
 // Greet tries credentials on a node, and hangs up.
 func (m *Mesh[M]) Greet(ctx context.Context, c Credentials, node placement.Node) error {
@@ -151,7 +157,7 @@ func (m *Mesh[M]) dial(ctx context.Context, c Credentials, to placement.NodeID, 
 
 func (m *Mesh[M]) greet(conn net.Conn, c Credentials, to placement.NodeID, addr string) (net.Conn, error) {
 	t := transcript{from: m.options.Self, to: to}
-	line := fmt.Sprint(helloWord, " ", Format, " ", t.from, " ", m.codec.Schema)
+	line := fmt.Sprint(helloWord, " ", Format, " ", t.from, " ", m.codec.Schema, " ", clusterWord(m.cluster.Load()))
 	if c.TLS != nil {
 		line += " tls"
 	}
@@ -175,7 +181,7 @@ func (m *Mesh[M]) greet(conn net.Conn, c Credentials, to placement.NodeID, addr 
 		return nil, err
 	}
 	if bytes.Equal(t.acceptNonce[:], refusal) {
-		return nil, fmt.Errorf("%w: %q and %q differ in tls or in their release", ErrRejected, t.from, t.to)
+		return nil, fmt.Errorf("%w: %q and %q differ in tls, in their release or in their cluster", ErrRejected, t.from, t.to)
 	}
 	proofs := []byte{byte(len(c.secrets()))}
 	for _, secret := range c.secrets() {
@@ -200,7 +206,7 @@ func (m *Mesh[M]) accept(conn net.Conn) (_ net.Conn, from placement.NodeID, err 
 		return nil, "", err
 	}
 	c := m.credentials.Load()
-	if from, err = readHello(conn, m.codec.Schema, c.TLS != nil); err != nil {
+	if from, err = readHello(conn, m.codec.Schema, m.cluster.Load(), c.TLS != nil); err != nil {
 		return nil, "", err
 	}
 	t := transcript{from: from, to: m.options.Self}
@@ -231,7 +237,7 @@ func (m *Mesh[M]) accept(conn net.Conn) (_ net.Conn, from placement.NodeID, err 
 }
 
 // readHello reads a byte at a time, because what follows the line may belong to TLS.
-func readHello(conn io.Reader, schema uint64, secure bool) (placement.NodeID, error) {
+func readHello(conn io.Reader, schema, cluster uint64, secure bool) (placement.NodeID, error) {
 	var line []byte
 	for next := make([]byte, 1); len(line) < maxHelloBytes && next[0] != '\n'; line = append(line, next[0]) {
 		if _, err := io.ReadFull(conn, next); err != nil {
@@ -246,6 +252,8 @@ func readHello(conn io.Reader, schema uint64, secure bool) (placement.NodeID, er
 		return "", fmt.Errorf("%w: %q speaks node protocol %q, and this node %d", ErrRejected, words[2], words[1], Format)
 	case !slices.Contains(words[3:], strconv.FormatUint(schema, 10)):
 		return "", fmt.Errorf("%w: %q is a build with other messages", ErrRejected, words[2])
+	case cluster != 0 && !slices.Contains(words[3:], clusterWord(cluster)) && !slices.Contains(words[3:], clusterWord(0)):
+		return "", fmt.Errorf("%w: %q belongs to another cluster, in which a node had this address", ErrRejected, words[2])
 	case slices.Contains(words[3:], "tls") != secure:
 		return "", fmt.Errorf("%w: only one of %q and this node has tls", ErrRejected, words[2])
 	}

@@ -66,6 +66,7 @@ type Mesh[M any] struct {
 	options     Options[M]
 	codec       *codec.Codec[M]
 	credentials atomic.Pointer[inForce]
+	cluster     atomic.Uint64   // a placement.ClusterID
 	ctx         context.Context // ends with Close
 	cancel      context.CancelFunc
 	running     sync.WaitGroup

@@ -274,7 +274,7 @@ func TestDialerRefusesAnAcceptorThatEchoesItsProof(t *testing.T) {
 	go func() {
 		if conn, err := listener.Accept(); err == nil {
 			defer conn.Close()
-			_, _ = readHello(conn, 0, false)
+			_, _ = readHello(conn, 0, 0, false)
 			_, _ = io.Copy(conn, conn)
 		}
 	}()
@@ -285,7 +285,7 @@ func TestDialerRefusesAnAcceptorThatEchoesItsProof(t *testing.T) {
 
 func TestOtherFirstLinesAreRejected(t *testing.T) {
 	for _, line := range []string{"\n", "GET / HTTP/1.1\r\n", "freshet-peer 1 a\n", "freshet-peer 2 a 8\n", "freshet-peer 2 a 7 tls\n", "freshet-peer 2 " + strings.Repeat("a", 1<<20)} {
-		if _, err := readHello(strings.NewReader(line), 7, false); !errors.Is(err, ErrRejected) {
+		if _, err := readHello(strings.NewReader(line), 7, 0, false); !errors.Is(err, ErrRejected) {
 			t.Errorf("%.20q: %v", line, err)
 		}
 	}

@@ -47,28 +47,45 @@ func (m *Mesh[M]) Serve(listener net.Listener) error {
 			continue
 		}
 		handshakes <- struct{}{}
-		if !m.spawn(func() { m.options.Loop.Run(func(task *reactor.Task) { m.serve(task, conn, handshakes) }) }) {
+		if !m.spawn(func() { m.admit(conn, handshakes) }) {
 			socket.Abort(conn)
 			<-handshakes
 		}
 	}
 }
 
-func (m *Mesh[M]) serve(task *reactor.Task, accepted net.Conn, handshakes <-chan struct{}) {
-	raw, err := task.Adopt(accepted)
-	if err != nil {
-		<-handshakes
-		m.options.Logger.Warn("cannot accept a node's connection", "error", err)
-		return
-	}
-	defer socket.Abort(raw)
-	defer context.AfterFunc(m.credentials.Load().valid, func() { socket.Abort(raw) })()
-	conn, from, err := m.accept(raw)
+// movable lets a connection's socket be replaced beneath its TLS.
+type movable struct{ net.Conn }
+
+// admit gives a connection to the loop only once it has proved itself. Until then it waits in the
+// runtime's poller, where it takes no thread.
+func (m *Mesh[M]) admit(accepted net.Conn, handshakes <-chan struct{}) {
+	valid := m.credentials.Load().valid
+	defer socket.Abort(accepted)
+	defer context.AfterFunc(valid, func() { socket.Abort(accepted) })()
+	beneath := &movable{accepted}
+	conn, from, err := m.accept(beneath)
 	<-handshakes
 	if err != nil {
-		m.logRejected(raw, err)
+		m.logRejected(accepted, err)
 		return
 	}
+	m.options.Loop.Run(func(task *reactor.Task) {
+		raw, err := task.Adopt(accepted)
+		if err != nil {
+			m.options.Logger.Warn("cannot accept a node's connection", "error", err)
+			return
+		}
+		defer socket.Abort(raw)
+		defer context.AfterFunc(valid, func() { socket.Abort(raw) })()
+		if beneath.Conn = raw; raw.SetDeadline(time.Now().Add(2*silenceLimit)) == nil {
+			m.serve(task, raw, conn, from)
+		}
+	})
+}
+
+// serve delivers what a node sends on conn, which is the adopted socket raw or TLS over it.
+func (m *Mesh[M]) serve(task *reactor.Task, raw, conn net.Conn, from placement.NodeID) {
 	s := m.addSender(from)
 	defer m.releaseSender(s)
 

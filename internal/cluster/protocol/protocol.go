@@ -29,6 +29,8 @@ type Registration uint64
 type Message struct {
 	Shard        keyspace.Shard
 	Registration Registration
+	// Edition is the sender's.
+	Edition Edition
 	// Unawaited says that no read is waiting for the message.
 	Unawaited bool
 

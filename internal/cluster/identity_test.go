@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestAMarkOutlastsTheShiftOfDefaultNames(t *testing.T) {
+	const a, b, c = `"postgres://u@a/app"`, `"postgres://u@b/app"`, `"postgres://u@c/app"`
+	file := func(members string) string { return "tables: [trips]\nshards: [{members: [" + members + "]}]\n" }
+	w := newWorld(t)
+	node := w.joinWith("n", w.addr(), file(a+", "+b+", "+c))
+	must(t, node.MarkOut(t.Context(), 0, "s0m2", true))
+	must(t, reload(node, w.config("n", w.addr(), file(a+", "+c))))
+	if members := node.View().Spec.Shards[0].Members; members[0].Out || !members[1].Out {
+		t.Fatalf("once the second member is removed, the others are %+v", members)
+	}
+	must(t, node.MarkOut(t.Context(), 0, "s0m1", false))
+	if member := node.View().Spec.Shards[0].Members[1]; member.Out {
+		t.Errorf("marked in under its new name, the member is %+v", member)
+	}
+}
+
+func TestNobodySpendsInAnotherDatabaseWhileANodeHasTheOldOne(t *testing.T) {
+	file := func(database string) string {
+		return "tables: [trips]\nshards: [{members: ['postgres://u@a/" + database + "', 'postgres://u@b/" + database + "']}]\n"
+	}
+	w := newWorld(t)
+	first, second := w.joinWith("a", w.addr(), file("app")), w.joinWith("b", w.addr(), file("app"))
+	second.Following(second.View())
+	must(t, reload(first, w.config("a", w.addr(), file("saved"))))
+	if caution := first.View().Cautions[0]; caution != Withheld {
+		t.Errorf("the caution is %d, though the two nodes' keepers take their locks in different databases", caution)
+	}
+	eventually(t, "the limit may be spent again", func() bool {
+		second.Following(second.View())
+		return first.View().Cautions == nil
+	})
+}
+
+func TestAClusterKeepsItsIdentityThroughARestartAndHasItsOwn(t *testing.T) {
+	w := newWorld(t)
+	first := w.join("a")
+	id := first.View().Cluster.ID
+	must(t, first.Leave(t.Context()))
+	first.Close()
+	if again := w.join("b").View().Cluster.ID; again != id || id == 0 {
+		t.Errorf("it was %d, and is %d", id, again)
+	}
+	other := w.joinWith("b", w.addr(), store+"etcd: {prefix: /other, endpoints: ['http://"+w.addr()+"']}\n")
+	if other.View().Cluster.ID == id {
+		t.Error("another cluster, whose file lists the same URLs, has it too")
+	}
+}
+
+func TestAKnownNameDoesNotLetAnotherClustersFileIn(t *testing.T) {
+	w := newWorld(t)
+	running, stopped := w.join("a"), w.join("b")
+	must(t, stopped.Leave(t.Context()))
+	stopped.Close()
+	_, err := w.tryJoin(t.Context(), w.config("b", w.addr(), strings.ReplaceAll(store, "/app", "/staging")))
+	if !errors.Is(err, ErrOtherCluster) {
+		t.Errorf("got %v, and the cluster caches %+v", err, running.View().Spec.Shards)
+	}
+}

@@ -1,0 +1,176 @@
+package node
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/placement"
+)
+
+// A node without etcd goes on with the records that it has, which is right only while nobody has changed them. So every
+// message carries its sender's edition, and keepers also post theirs on the members (probe.Notices). A node that learns
+// of a change which it has missed is outdated: it feeds no node, takes no feed and spends nothing, until it has caught up.
+const (
+	// editionGrace is how long a change may take to reach the nodes that are in touch with etcd.
+	editionGrace = time.Second
+	// A node that is in touch believes etcd again once it has not heard of a change for forgetNews.
+	forgetNews = 5 * time.Second
+	// lookEvery is how often a keeper that is out of touch looks at a member's notices.
+	lookEvery = 200 * time.Millisecond
+)
+
+// Why a report is void.
+const (
+	missedChange     = "has missed a change to the cluster's settings or nodes, and serves nothing until it reaches etcd; repair that, or stop it"
+	hasOtherSettings = "has other settings than this node; see that both reach etcd"
+)
+
+// editions compares a node's records with the others'. It is safe for concurrent use.
+type editions struct {
+	own      atomic.Pointer[ownEdition]
+	outdated atomic.Bool
+	// shared is the highest protocol.Count of changes in any message. While it keeps up with the store's,
+	// some node that is in touch with etcd hears this one, and so none removes it.
+	shared atomic.Int64
+
+	mu                 sync.Mutex
+	decisions, changes news
+	// lagging has the nodes that have lately shown older settings, and when.
+	lagging map[placement.NodeID]clock.Instant
+}
+
+// ownEdition is that of the view which the node acts on, but for Changes.
+type ownEdition struct {
+	protocol.Edition
+	// since is when Settings last changed.
+	since clock.Instant
+}
+
+// news is a count that others have reached, and this node had not.
+type news struct {
+	count       protocol.Count
+	first, last clock.Instant
+}
+
+// hear keeps to the oldest count that is still news, so that a stream of changes neither hides a delay nor looks like one.
+func (w *news) hear(now clock.Instant, count, own protocol.Count) {
+	if count <= own {
+		return
+	}
+	if w.last = now; w.count <= own {
+		w.count, w.first = count, now
+	}
+}
+
+func (w *news) missed(now clock.Instant, own protocol.Count, inTouch bool) bool {
+	if inTouch && now.Sub(w.last) > forgetNews {
+		*w = news{}
+	}
+	return w.count > own && (!inTouch || now.Sub(w.first) > editionGrace)
+}
+
+// follow takes the view that the node has begun to act on.
+func (e *editions) follow(now clock.Instant, view *cluster.View) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	next := &ownEdition{protocol.Edition{Cluster: view.Cluster.ID, Settings: view.Settings, Decisions: view.Decisions}, now}
+	if old := e.own.Load(); old == nil || old.Cluster != next.Cluster {
+		e.decisions, e.changes = news{}, news{}
+		e.shared.Store(0)
+	} else if old.Settings == next.Settings {
+		next.since = old.since
+	}
+	e.own.Store(next)
+}
+
+func (n *node) edition() protocol.Edition {
+	edition := n.editions.own.Load().Edition
+	edition.Changes = n.cluster.Changes()
+	return edition
+}
+
+// compareEdition takes counts that others have reached, if any, and judges anew whether the node is outdated.
+func (n *node) compareEdition(now clock.Instant, theirs protocol.Edition) {
+	e := &n.editions
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	own, inTouch := n.edition(), n.cluster.InTouch(now)
+	known := max(own.Changes, protocol.Count(e.shared.Load()))
+	if theirs.Cluster == own.Cluster {
+		e.decisions.hear(now, theirs.Decisions, own.Decisions)
+		e.changes.hear(now, theirs.Changes, known)
+	}
+	// Only a node that is adrift can have been removed by a change that is no decision.
+	outdated := e.decisions.missed(now, own.Decisions, inTouch) || e.changes.missed(now, known, inTouch) && n.cluster.View().Adrift
+	if was := e.outdated.Swap(outdated); outdated && !was {
+		n.logger.Error("this node " + missedChange)
+	} else if was && !outdated {
+		n.logger.Info("this node has caught up with the cluster")
+	}
+}
+
+// send is Mesh.Send, under the node's edition.
+func (n *node) send(to placement.NodeID, message protocol.Message) {
+	if !n.editions.outdated.Load() || void(&message, n.id, missedChange) {
+		message.Edition = n.edition()
+		n.mesh.Send(to, message)
+	}
+}
+
+// accept reports whether a message, which it may have voided, is to be delivered.
+func (n *node) accept(now clock.Instant, from placement.NodeID, message *protocol.Message) bool {
+	e, theirs := &n.editions, message.Edition
+	own := e.own.Load()
+	if own == nil || theirs.Cluster != own.Cluster {
+		return false
+	}
+	if int64(theirs.Changes) > e.shared.Load() {
+		e.shared.Store(int64(theirs.Changes)) // a lower one that overtakes it is put right by the next message
+	}
+	differs, newer := theirs.Settings != own.Settings, theirs.Decisions > own.Decisions
+	if differs && newer {
+		n.compareEdition(now, theirs)
+	}
+	switch {
+	case e.outdated.Load():
+		return void(message, n.id, missedChange)
+	case differs && !newer && now.Sub(own.since) > editionGrace:
+		e.noteLagging(now, from)
+		return void(message, from, hasOtherSettings)
+	}
+	return true
+}
+
+func (e *editions) noteLagging(now clock.Instant, id placement.NodeID) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.lagging == nil {
+		e.lagging = map[placement.NodeID]clock.Instant{}
+	}
+	e.lagging[id] = now
+}
+
+// serves is Mesh.Heard, but for nodes with older settings. Those are as good as silent: clients are
+// steered around them, and they are removed once their liveness keys have lapsed.
+func (n *node) serves(id placement.NodeID) bool {
+	e, now := &n.editions, clock.Now()
+	e.mu.Lock()
+	maps.DeleteFunc(e.lagging, func(_ placement.NodeID, at clock.Instant) bool { return now.Sub(at) > editionGrace })
+	_, lags := e.lagging[id]
+	e.mu.Unlock()
+	return !lags && n.mesh.Heard(id)
+}
+
+// void leaves of a report only its reason, and reports whether anything is left of the message. Polls
+// still pass, since they and their answers carry the editions.
+func void(message *protocol.Message, culprit placement.NodeID, why string) bool {
+	if r := message.Report; r != nil {
+		message.Report = &protocol.Report{Polled: r.Polled, Registered: r.Registered, Proofs: protocol.Lapsed, Problem: "node " + string(culprit) + " " + why}
+	}
+	return message.Report != nil || message.Poll != nil
+}

@@ -1,0 +1,66 @@
+package probe
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/reactor/socket"
+)
+
+// Notices is how keepers that are cut off from each other, and from etcd, still tell each other how new
+// their records are. Each holds a shared advisory lock for either count of its edition, with the cluster
+// as the first key and the count as the second. Nobody asks for more than a shared lock, so none waits.
+type Notices struct {
+	// posted is the edition whose locks this connection holds.
+	posted  protocol.Edition
+	session *connection
+}
+
+// noticeKeys returns the first keys of the locks for Decisions and for Changes.
+func noticeKeys(e protocol.Edition) (decisions, changes int32) {
+	decisions = int32(uint32(e.Cluster^e.Cluster>>32) >> 2 << 1)
+	return decisions, decisions + 1
+}
+
+func noticeSQL(function string, e protocol.Edition) string {
+	decisions, changes := noticeKeys(e)
+	return fmt.Sprintf("SELECT %[1]s(%[2]d, %[3]d), %[1]s(%[4]d, %[5]d);", function, decisions, int32(e.Decisions), changes, int32(e.Changes))
+}
+
+// Exchange follows a probe that worked. It posts the node's edition if that has changed. If look is set, it
+// returns the edition with the highest counts that are posted on the member, and otherwise the node's own.
+// An error releases the budget locks, as a probe's does.
+func (n *Notices) Exchange(ctx context.Context, p *Prober, own protocol.Edition, look bool) (protocol.Edition, error) {
+	var sql string
+	var rows int
+	if n.session != p.session || n.posted != own {
+		if sql, rows = noticeSQL("pg_try_advisory_lock_shared", own), 1; n.session == p.session {
+			sql, rows = sql+noticeSQL("pg_advisory_unlock_shared", n.posted), 2
+		}
+	}
+	if decisions, changes := noticeKeys(own); look {
+		sql += fmt.Sprintf(`SELECT coalesce(max(objid::bigint) FILTER (WHERE classid = %d), 0), coalesce(max(objid::bigint) FILTER (WHERE classid = %d), 0)
+FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND mode = 'ShareLock'`, decisions, changes)
+	}
+	if sql == "" {
+		return own, nil
+	}
+	conn := p.session.conn.Conn()
+	stop := context.AfterFunc(ctx, func() { socket.Abort(conn) })
+	r, err := p.session.exchange(ctx, []string{sql})
+	if intact := stop(); !intact || err != nil {
+		p.Close()
+		return own, cmp.Or(context.Cause(ctx), err)
+	}
+	n.posted, n.session = own, p.session
+	if look {
+		for range rows {
+			r.row(2)
+		}
+		highest := r.row(2)
+		own.Decisions, own.Changes = protocol.Count(r.number(highest[0])), protocol.Count(r.number(highest[1]))
+	}
+	return own, r.err
+}

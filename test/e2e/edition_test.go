@@ -1,0 +1,116 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+	"github.com/freshet/freshet/internal/node/admin"
+)
+
+// severable is a cluster of two nodes, whose second can be cut off from etcd and from the first.
+type severable struct {
+	*tier
+	etcdValve, peerValve relay.Valve
+}
+
+func (c *tier) through(upstream string, valve *relay.Valve) string {
+	between, err := relay.Listen(c.freeAddr(), relay.To(upstream, valve))
+	check(c.T, err)
+	c.Cleanup(between.Close)
+	return between.Addr()
+}
+
+func startSeverable(c *tier) *severable {
+	w := &severable{tier: c}
+	c.plan(2)
+	direct := c.etcd
+	etcdAddr := strings.TrimPrefix(strings.Split(direct, "'")[1], "http://")
+	for i, n := range c.nodes {
+		if n.settings = fmt.Sprintf("peer_advertise: %s\n", c.through(n.peer, &w.peerValve)); i == 1 {
+			c.etcd = strings.Replace(direct, etcdAddr, c.through(etcdAddr, &w.etcdValve), 1)
+		}
+		c.configure(n)
+		n.Process = c.spawn(n.name, exec.Command(binary(c.T), "node", "--config", n.file))
+	}
+	c.etcd = direct
+	c.awaitStatus(func(status admin.Status) error { return complain(len(status.Nodes) == 2, "nodes: %v", status.Nodes) })
+	c.awaitFresh()
+	c.client = c.connect()
+	return w
+}
+
+// awaitReply waits until a node's reply to a GET, be it a row or an error, has some text.
+func (c *tier) awaitReply(n *node, key, want string) {
+	c.Helper()
+	eventually(c.T, func() error {
+		reply, err := call(n.addr, "GET", key)
+		return complain(strings.Contains(fmt.Sprint(reply, err), want), "%s answers %v, %v", n.name, reply, err)
+	})
+}
+
+// awaitOutdated waits until a node refuses reads, and its status says why.
+func (c *tier) awaitOutdated(n *node) {
+	c.Helper()
+	c.awaitReply(n, "trips:1", "TRYAGAIN")
+	eventually(c.T, func() error {
+		var status admin.Status
+		return cmp.Or(n.fetch("/v1/status", &status), complain(strings.Contains(status.Unwelcome, "has missed a change"), "the status is %+v", status))
+	})
+}
+
+func TestANodeThatMissesAReloadServesNothingAndFeedsNoOther(t *testing.T) {
+	variants(t, map[string]bool{"without etcd": false, "without any node": true}, func(t *testing.T, alone bool) {
+		const schema = tripsSchema + "CREATE TABLE next (LIKE trips INCLUDING ALL); INSERT INTO next SELECT id, 7 FROM trips;"
+		c := prepare(t, layout{schema: schema, tables: "trips, next"})
+		w := startSeverable(c)
+		inTouch, cutOff := c.nodes[0], c.nodes[1]
+		c.warm("trips:1")
+		mend := []func(){w.etcdValve.Shut()}
+		if alone {
+			mend = append(mend, w.peerValve.Shut())
+		}
+		c.tables = "{name: trips, relation: next}"
+		c.configure(inTouch)
+		c.command("reload")
+		for id := range 3 {
+			for _, n := range c.nodes {
+				if reply, _ := call(n.addr, "GET", tripKey(id)); strings.Contains(fmt.Sprint(reply), `"rev":0`) {
+					t.Errorf("once the reload has ended, %s answers %v", n.name, reply)
+				}
+			}
+		}
+		c.awaitReply(inTouch, "trips:1", tripRow(1, 7))
+		c.awaitOutdated(cutOff)
+		if reply, err := http.Get("http://" + cutOff.http + "/readyz"); err != nil || reply.Body.Close() != nil || reply.StatusCode == http.StatusOK {
+			t.Errorf("the node that serves nothing is ready: %v", err)
+		}
+		eventually(t, func() error {
+			var status admin.Status
+			return cmp.Or(inTouch.fetch("/v1/status", &status), complain(len(status.Nodes) == 1, "clients are still sent to %v", status.Nodes))
+		})
+		for _, undo := range mend {
+			undo()
+		}
+		c.awaitReply(cutOff, "trips:1", tripRow(1, 7))
+		c.awaitFresh()
+	})
+}
+
+func TestARemovedKeeperThatStillReachesTheStoreLetsGoOfTheLimit(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	w, s := startSeverable(c), c.shards[0]
+	const guards = `(SELECT string_agg(application_name, ' ' ORDER BY application_name) FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE locktype = 'advisory' AND mode = 'ExclusiveLock')`
+	s.await(s.Primary(), "SELECT coalesce("+guards+" = 'freshet:n0:probe freshet:n1:probe', false)")
+	w.etcdValve.Shut()
+	w.peerValve.Shut()
+	s.await(s.Primary(), "SELECT coalesce("+guards+" = 'freshet:n0:probe freshet:n0:probe', false)")
+	c.awaitOutdated(c.nodes[1])
+	c.awaitReply(c.nodes[0], "trips:1", tripRow(1, 0))
+}
