@@ -105,7 +105,7 @@ func TestAPrimaryThatWaitsForReplicasNeedsOneListed(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
 	expect(t, with(shard, func(s *config.Shard) { s.Acks, s.Members = config.AcksPrimary, s.Members[:1] }),
 		"fault: shard 0: s0m0 waits for synchronous replicas, and none is a member",
-		"another value of acks", "more standbys than", "more standbys than")
+		"another value of acks", "is not listed", "is not listed")
 }
 
 func TestMembersMustBeTheServersOfOneShard(t *testing.T) {
@@ -120,7 +120,7 @@ func TestMembersMustBeTheServersOfOneShard(t *testing.T) {
 	expect(t, address(2, strings.Replace(shard.Members[2].TierURL, shard.Members[2].Addr, shard.Members[2].Addr+","+shard.Members[1].Addr, 1)), "several hosts")
 	expect(t, with(shard, func(s *config.Shard) { s.Members[1].FillURL = s.Members[2].URL }), "fill_url reaches another server")
 	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[1:] }), "no member is a primary")
-	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2] }), `"s0m2" among them`)
+	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2] }), `not listed, "s0m2"`)
 
 	shardtest.Must(t, shard.Promote(t.Context(), shard.Members[1]))
 	expect(t, shard.Spec, "s0m0 is a primary on timeline 1")

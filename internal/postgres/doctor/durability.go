@@ -52,13 +52,36 @@ func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member
 				"ALTER "+o.Owner+" RESET synchronous_commit")
 		}
 	}
+	judgeStandbys(n, shard, probed)
+}
+
+// judgeStandbys warns if the members together have more standbys than listed replicas account for. A replica
+// need not use its member's name, so each that answers, and whose name no standby has, excuses one stranger.
+func judgeStandbys(n notes, shard config.Shard, probed []*member) {
+	type stranger struct{ name, upstream string }
+	var (
+		strangers []stranger
+		names     []string
+	)
 	for _, m := range probed {
-		for _, standby := range m.server.Standbys {
-			if !shard.InService(standby) && len(m.server.Standbys) > len(shard.Members)-1 {
-				n.warn(fmt.Sprintf("%s has more standbys than the shard has replicas, %q among them; the tier would not notice its promotion", m.Name, standby),
-					"add it to members, unless it is a backup or is never promoted")
+		for _, name := range m.server.Standbys {
+			if names = append(names, name); !slices.ContainsFunc(shard.Members, func(listed config.Member) bool { return listed.Named(name) }) {
+				strangers = append(strangers, stranger{name, m.Name})
 			}
 		}
+	}
+	excused := 0
+	for _, m := range probed {
+		if !m.sample.Primary && !slices.ContainsFunc(names, m.Named) {
+			excused++
+		}
+	}
+	if len(strangers) <= excused {
+		return
+	}
+	for _, s := range strangers {
+		n.warn(fmt.Sprintf("%s has a standby that is not listed, %q; the tier would not notice its promotion", s.upstream, s.name),
+			"add it to members, unless it is a backup or is never promoted")
 	}
 }
 

@@ -1,0 +1,25 @@
+package doctor
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres/sqltext"
+)
+
+func TestAnUnlistedStandbyIsFoundWhicheverMemberItFollows(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2, Async: true})
+	listed, unlisted := shard.Members[1], shard.Members[2]
+	pgtest.Exec(t, unlisted, alterSystem("primary_slot_name", "''"))
+	pgtest.Exec(t, unlisted, alterSystem("primary_conninfo", sqltext.Literal(listed.DSN+"&application_name=s0m2")))
+	pgtest.Exec(t, unlisted, "SELECT pg_reload_conf()")
+	shardtest.AwaitSQL(t, listed, "SELECT EXISTS (SELECT FROM pg_stat_replication)")
+	shardtest.AwaitSQL(t, shard.Primary(), "SELECT count(*) = 1 FROM pg_stat_replication")
+
+	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2] }), `s0m1 has a standby that is not listed, "s0m2"`)
+	// Under acks: primary, members need not have the names that they use as replicas.
+	expect(t, with(shard, func(s *config.Shard) { s.Members[2].Name = "third" }), "slot")
+}
