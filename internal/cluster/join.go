@@ -89,8 +89,12 @@ func (a *agent) join(ctx context.Context) error {
 // known does not show that the file is an edit, rather than another cluster's. It is taken for one only when all nodes have stopped.
 func (r *records) checkStore(cfg *config.Node, othersRun bool) error {
 	last, offered := r.loaded[cfg.Self().ID], digest(cfg.Spec)
-	if edited := last != "" && last != offered; edited && !othersRun || r.spec.SharesDatabase(cfg.Spec) || slices.Contains(r.earlier, offered) {
+	edited := last != "" && last != offered
+	if edited && !othersRun || r.spec.SharesDatabase(cfg.Spec) || slices.Contains(r.earlier, offered) {
 		return nil
+	} else if edited {
+		return fmt.Errorf("%w: the running nodes cache none of the databases in this file; if they have moved, first reload one of those with it; or else %w",
+			ErrInvalid, ErrOtherCluster)
 	}
 	return fmt.Errorf("%w: it caches none of the databases in this file; if they have moved, first reload a running node with this file", ErrOtherCluster)
 }

@@ -77,13 +77,16 @@ func (r *records) newestFormer() (revision int64) {
 
 // announce tells the others when this node's keepers have left the former rosters and Spec, and where they stand in.
 func (a *agent) announce(ctx context.Context) error {
-	var newest int64
+	var former, spec int64
 	var view *View
-	a.state.read(func(r *records) { newest, view = max(r.newestFormer(), r.revisions[specKey]), a.cluster.View() })
+	a.state.read(func(r *records) { former, spec, view = r.newestFormer(), r.revisions[specKey], a.cluster.View() })
 	o := a.own()
 	next := o.alive
-	if following := a.cluster.following.Load(); following == nil || following == view {
-		next.Follows = max(next.Follows, newest)
+	switch a.cluster.following.Load() {
+	case nil:
+		next.Follows = max(next.Follows, former)
+	case view:
+		next.Follows = max(next.Follows, former, spec)
 	}
 	if shards := a.cluster.standsIn.Load(); shards != nil {
 		next.StandsIn = *shards
