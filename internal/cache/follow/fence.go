@@ -66,7 +66,7 @@ func (s *Shard) Recognize(l *fresh.Layout, entry *protocol.Entry, ownHorizon clo
 	r := l.Route(entry.Bucket)
 	return meta, r != nil && r.Shard == s.id && r.Epoch == entry.Epoch && s.next.Keeps([]byte(entry.Key), &meta) &&
 		entry.System == s.next.History.System && entry.Fingerprint == s.Facts.Version().Fingerprint &&
-		(s.undone == 0 || entry.Booted != s.undone) && s.heardOf(entry.Booted)
+		(s.undone == 0 || entry.Booted != s.undone) && s.heardOf(entry.Booted) && !s.next.Lineage.Discarded(entry.Booted, entry.Upper)
 }
 
 // Insert stores a recognized outside entry, unless it is behind the feed or the stored entry.

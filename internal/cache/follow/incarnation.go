@@ -37,9 +37,13 @@ type logIdentity struct {
 // The node judges for itself whether its entries still belong to that log, since the keepers
 // that fed it may be gone, and their successors know nothing of what came before.
 func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
-	history, incarnation := s.next.History, s.incarnation
+	before := s.incarnation
 	adopted := s.adoptIncarnation(now, report)
-	s.retrace(history, incarnation)
+	s.retrace(before)
+	if told := report.Lineage; told != nil && told.Of(s.incarnation.Booted, s.next.History) {
+		s.next.Lineage.Learn(told.Earlier)
+		s.publish()
+	}
 	if g := &s.next.Lineage; adopted && report.Incarnation.Booted == s.incarnation.Booted && report.Unanimous > g.Unanimous {
 		// Under a quorum hardly a read waits for this, so it can go out with the next feed.
 		if g.Unanimous = report.Unanimous; !s.next.Quorum {
@@ -77,7 +81,10 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 			s.heldAt = now
 		}
 		if theirs.Seen > ours.Seen {
-			ours.Astray = theirs.Astray
+			if ours.Astray, ours.Member = theirs.Astray, theirs.Member; ours.Unquorate == wal.Never {
+				ours.Unquorate = theirs.Held // The keeper may not have seen the time without a quorum.
+			}
+			ours.Unquorate = max(ours.Unquorate, theirs.Unquorate)
 		}
 		ours.Resumed, ours.Held, ours.Seen = min(ours.Resumed, theirs.Resumed), max(ours.Held, theirs.Held), max(ours.Seen, theirs.Seen)
 	case theirs.Booted == 0: // The keeper has not heard from the primary.
@@ -143,7 +150,16 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 	if seen != 0 && !flaw.On(flaw.Undone) {
 		v.Horizon = min(v.Horizon, seen)
 	}
-	s.rewind(now, history, history.Shared(v.History))
+	// Only a failover shows by its fork which entries still hold. The numbers of any other history may be those of
+	// another log: of a replica that is astray, of an archive, or of a timeline whose entries were dropped before.
+	shared := history.Shared(v.History)
+	if astray := len(s.incarnation.Astray) > 0; !flaw.On(flaw.Descent) &&
+		(astray || !history.Descends(v.History) || slices.Contains(history.Targeted, v.History.Timeline)) {
+		if shared = 0; astray {
+			s.undone = s.incarnation.Booted
+		}
+	}
+	s.rewind(now, history, shared)
 	return true
 }
 
@@ -169,6 +185,9 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	if v.History.System != 0 {
 		s.changeLayout(func(l *fresh.Layout) { l.Rewind(s.id, s.Facts, shared) })
 	}
+	if !history.Equal(v.History) {
+		v.Lineage.Fork(history)
+	}
 	v.History, s.historyAt, s.incarnation = history, now, protocol.Incarnation{}
 	s.lowerFloors(shared)
 	v.Applied, v.Settled = min(v.Applied, shared), min(v.Settled, shared)
@@ -188,33 +207,21 @@ func (s *Shard) continues(other protocol.Incarnation) bool {
 	return earlier && !s.incarnation.Undoes(other)
 }
 
-// retrace records a change of timeline or incarnation in the lineage, by which package fresh judges whether a
-// token's position is still on the shard's log. It is given those that the node had before.
-func (s *Shard) retrace(history wal.History, before protocol.Incarnation) {
-	v, incarnation := &s.next, s.incarnation
-	forked := !v.History.Equal(history)
-	if forked {
-		if v.Lineage.Fork(v.History.Shared(history)); history.System != 0 && history.System != v.History.System {
-			v.Lineage.Replace(before.Held)
-		}
-	} else if incarnation.Booted == before.Booted && incarnation.Resumed == before.Resumed && incarnation.Lost == before.Lost &&
-		slices.Equal(incarnation.Astray, before.Astray) {
-		return
+// retrace records a change of incarnation in the lineage, by which package fresh judges whether a token's
+// position is still on the shard's log. It is given the one that the node had before.
+func (s *Shard) retrace(before protocol.Incarnation) {
+	g, now := &s.next.Lineage, s.incarnation
+	changed := now.Booted != 0 && (g.Current == 0 || now.Booted != before.Booted || now.Lost != before.Lost ||
+		now.Start(s.next.History) != before.Start(s.next.History) || !slices.Equal(now.Astray, before.Astray))
+	if changed {
+		g.Follow(now)
 	}
-	if incarnation.Booted != 0 {
-		// A promoted replica booted before its timeline began. If another member has been this
-		// timeline's primary, then both were promoted, and share nothing of it.
-		var began wal.LSN
-		if forks := v.History.Forks; len(forks) > 0 {
-			began = forks[len(forks)-1].LSN
-		}
-		if began != 0 && !forked && before.Booted != 0 && incarnation.Member != before.Member {
-			incarnation.Resumed = began
-		}
-		incarnation.Resumed = max(incarnation.Resumed, began)
-		v.Lineage.Follow(incarnation, v.History.Timeline)
+	if !s.next.Quorum {
+		now.Unquorate = wal.Never
 	}
-	s.publish()
+	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate}); changed {
+		s.publish()
+	}
 }
 
 // heardOf reports whether a keeper has told the node of the incarnation under which an entry was read. An

@@ -193,6 +193,7 @@ type Link struct {
 	problem    string
 	proofs     protocol.Proofs
 	drops      protocol.Drops
+	told       telling
 
 	// source is nil unless the keeper can feed on this node's history, from base to head.
 	source       *protocol.Source
@@ -244,6 +245,7 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	if !k.registered {
 		poll.Slots = &ks.shard.slots.Set
 	}
+	poll.Lineage = ks.shard.lineageFor(now, k)
 	poll.Follow, poll.Listens = k.follow, k != ks.source
 	for _, other := range ks.links {
 		if other != k && other.source != nil && !other.pulse.silent && now.Sub(other.provenAt) < gapLead && poll.Partner == nil {

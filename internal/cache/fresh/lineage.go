@@ -5,55 +5,121 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
-	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// maxIncarnations is how many incarnations of a shard's primaries a node remembers.
-const maxIncarnations = 16
-
-// Lineage lists the runs of a shard's primaries (incarnations) that a node has seen, and how much of each one's
+// Lineage lists the runs of a shard's primaries (incarnations) that a node knows of, and how much of each one's
 // log has survived the failovers and restores since. A token names the run that it came from, so this
 // tells whether its write still exists.
 type Lineage struct {
-	// Incarnations is oldest first, and immutable once published.
-	Incarnations []incarnation
-	// Current is the last of incarnations, or zero if the history's primary has not been heard from. What it
-	// has of other incarnations' log ends at or before resumed.
-	Current token.Incarnation
-	Resumed wal.LSN
-	// Astray names the replicas that have another log than the primary from strayed on, under the
+	// runs is oldest first, and immutable once published. history is the one that they are measured against.
+	runs    []run
+	history wal.History
+	// Current is the last of the runs, or zero if the history's primary has not been heard from. Its Start is start,
+	// and what changes with every report is in progress.
+	Current  token.Incarnation
+	start    wal.Seam
+	progress Progress
+	// astray names the replicas that have another log than the primary from strayed on, under the
 	// same timeline number. If one is promoted, its history will not show what that discards.
-	Astray  []string
-	Strayed wal.LSN
-	// Replaced is where the log of another database system ended, until this one's primary has been heard from.
-	Replaced wal.LSN
+	astray  []string
+	strayed wal.LSN
+	// replaced is the last run of another database system, until this one's primary has been heard from.
+	replaced *protocol.Run
 	// Unanimous is an instant since which every member has answered, and shown no later incarnation or history.
 	Unanimous clock.Instant
 }
 
-type incarnation struct {
-	Name     token.Incarnation
-	Timeline wal.Timeline
-	// A token that a writer got from this run is lost if its position is past Wrote. One that a node made in this
-	// run's name is lost if it is past Kept. That may be later, since the node may not yet have heard of the next run.
-	Wrote, Kept wal.LSN
+// Progress is how the current run is doing.
+type Progress struct {
+	// It had flushed as far as Held, and no further, at some time after Seen.
+	Held wal.LSN
+	Seen clock.Instant
+	// Unquorate is as in protocol.Incarnation, and Durable is the highest of any protocol.Report.
+	Unquorate, Durable wal.LSN
 }
 
-func (g *Lineage) cut(wrote, kept wal.LSN) {
-	g.Incarnations = slices.Clone(g.Incarnations)
-	for i := range g.Incarnations {
-		r := &g.Incarnations[i]
-		r.Wrote, r.Kept = min(r.Wrote, wrote), min(r.Kept, kept)
+type run struct {
+	protocol.Run
+	name token.Incarnation
+	// shared is how much of its history the node's has.
+	shared wal.LSN
+	// hearsay says that only other nodes have seen it.
+	hearsay bool
+	// Tokens from before since are not its own, but from when the same server had another database in this one's place.
+	since wal.LSN
+}
+
+// Advance notes news of the current run.
+func (g *Lineage) Advance(progress Progress) { g.progress = progress }
+
+// Resumed is where the current run began to write, or a later position.
+func (g *Lineage) Resumed() wal.LSN { return g.start.Resumed }
+
+// Earlier returns the runs before the current one.
+func (g *Lineage) Earlier() (earlier []protocol.Run) {
+	for i, r := range g.runs {
+		if g.Current == 0 || i < len(g.runs)-1 {
+			earlier = append(earlier, r.Run)
+		}
+	}
+	return earlier
+}
+
+// Learn takes in what other nodes that follow the current run know of earlier ones.
+func (g *Lineage) Learn(earlier []protocol.Run) {
+	if g.Current == 0 {
+		return
+	}
+	merged, _ := protocol.Lineage{Earlier: g.Earlier()}.Merge(protocol.Lineage{Earlier: earlier})
+	runs := append(make([]run, len(merged.Earlier)+1-len(g.runs), len(merged.Earlier)+1), g.runs...)
+	for i, r := range merged.Earlier {
+		if runs[i].Run = r; runs[i].name == 0 {
+			runs[i].name, runs[i].hearsay = token.IncarnationOf(r.Booted), true
+		}
+	}
+	g.runs = runs
+	g.measure()
+}
+
+// measure works out afresh what the history has of each run. The store may go back to one that it had left.
+func (g *Lineage) measure() {
+	for i := range g.runs {
+		r := &g.runs[i]
+		if r.shared = r.History.Shared(g.history); g.upgraded(r) {
+			r.shared = wal.Never
+		}
 	}
 }
 
-// Fork notes a new history, which has the old one's log up to shared.
-func (g *Lineage) Fork(shared wal.LSN) {
-	g.cut(shared, shared)
-	g.Current = 0
+func (g *Lineage) upgraded(r *run) bool { return r.UpgradedTo != 0 && r.UpgradedTo == g.history.System }
+
+// edit makes the runs safe to change, and brings them up to date.
+func (g *Lineage) edit() {
+	if g.runs = slices.Clone(g.runs); g.Current == 0 {
+		return
+	}
+	for i := range g.runs {
+		if r := &g.runs[i]; r.History.Equal(g.history) {
+			r.Safe = max(r.Safe, g.progress.Durable)
+		}
+	}
+	current := &g.runs[len(g.runs)-1]
+	current.Held, current.Safe = g.progress.Held, max(g.progress.Unquorate, g.progress.Durable)
+}
+
+// Fork notes another history.
+func (g *Lineage) Fork(history wal.History) {
+	g.edit()
+	if g.replaced == nil && history.System != g.history.System && len(g.runs) > 0 {
+		last := g.runs[len(g.runs)-1].Run
+		last.History = g.history
+		g.replaced = &last
+	}
+	g.history, g.Current, g.progress = history, 0, Progress{}
+	g.measure()
 }
 
 // upgradeGap tells pg_upgrade from other ways to a new database system or a lower timeline. It takes
@@ -61,44 +127,75 @@ func (g *Lineage) Fork(shared wal.LSN) {
 // that end, and initdb near zero.
 const upgradeGap wal.LSN = 16 << 20
 
-// Replace notes that the new history is of another database system than the log which ended at end.
-func (g *Lineage) Replace(end wal.LSN) { g.Replaced = max(1, end) }
-
-// Follow notes the current incarnation.
-func (g *Lineage) Follow(next protocol.Incarnation, timeline wal.Timeline) {
-	if g.Replaced != 0 && next.Resumed >= g.Replaced+upgradeGap {
-		g.Incarnations = nil // Nothing of theirs is lost, so their parts are only foreign.
+// upgrade notes that the history's system has all that an old history had. What that had lost stays lost.
+func (g *Lineage) upgrade(old wal.History) {
+	for i := range g.runs {
+		r := &g.runs[i]
+		if r.UpgradedTo != old.System {
+			if shared := r.History.Shared(old); !r.outlives(old) {
+				r.cut(wal.SeamAt(shared), true)
+			}
+		}
+		r.UpgradedTo = g.history.System
 	}
-	g.Replaced = 0
-	name := token.IncarnationOf(next.Booted)
-	if name == g.Current {
-		next.Resumed = min(next.Resumed, g.Resumed)
-	}
-	if g.Current, g.Resumed = name, next.Resumed; next.Lost {
-		g.cut(g.Resumed, g.Resumed)
-	} else {
-		g.cut(g.Resumed, wal.Never)
-	}
-	if slices.Contains(g.Astray, next.Member) {
-		g.cut(g.Strayed, g.Strayed)
-	}
-	if len(g.Astray) == 0 {
-		g.Strayed = g.Resumed
-	}
-	g.Astray = next.Astray
-	g.Incarnations = slices.DeleteFunc(g.Incarnations, func(r incarnation) bool { return r.Name == name })
-	g.Incarnations = append(g.Incarnations[max(0, len(g.Incarnations)+1-maxIncarnations):], incarnation{name, timeline, wal.Never, wal.Never})
 }
 
-// Knows reports whether the node has seen the incarnation that booted at a time.
+// cut notes that a later run took up this one's log at a seam, and whether that is known to have discarded some.
+func (r *run) cut(seam wal.Seam, discarded bool) {
+	if r.Wrote = r.Wrote.Min(seam); discarded {
+		r.Kept = r.Kept.Min(seam)
+	}
+}
+
+// Follow notes the current incarnation, or that more is known of how it began.
+func (g *Lineage) Follow(next protocol.Incarnation) {
+	g.edit()
+	whole := wal.SeamAt(wal.Never)
+	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
+		name: token.IncarnationOf(next.Booted)}
+	if old := g.replaced; old != nil && old.Booted != next.Booted && old.History.System != g.history.System && next.Resumed >= old.Held+upgradeGap {
+		g.upgrade(old.History)
+	}
+	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
+		if r.Is(&current.Run) {
+			current.Start, current.since = current.Start.Min(r.Start), max(current.since, r.since)
+		} else if r.name == current.name {
+			current.since = max(current.since, r.Held+1)
+		}
+		return r.Is(&current.Run)
+	})
+	for i := range g.runs {
+		r := &g.runs[i]
+		if r.History.Equal(g.history) {
+			r.cut(current.Start, next.Lost)
+		}
+		if slices.Contains(g.astray, next.Member) && r.History.System == g.history.System {
+			r.cut(wal.SeamAt(g.strayed), true)
+		}
+	}
+	if len(g.astray) == 0 {
+		g.strayed = current.Start.Resumed
+	}
+	g.Current, g.start, g.astray, g.replaced = current.name, current.Start, next.Astray, nil
+	g.runs = append(g.runs[max(0, len(g.runs)+1-protocol.MaxRuns):], current)
+	g.measure()
+}
+
+// Knows reports whether the node has itself seen the incarnation that booted at a time.
 func (g *Lineage) Knows(booted origin.ServerTime) bool {
-	return g.find(token.IncarnationOf(booted)) != nil
+	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Booted == booted && !r.hearsay })
 }
 
-func (g *Lineage) find(name token.Incarnation) *incarnation {
-	for i := len(g.Incarnations) - 1; i >= 0; i-- {
-		if g.Incarnations[i].Name == name {
-			return &g.Incarnations[i]
+// Discarded reports whether a row that was read under an incarnation, before it had passed a position, may be of log that is gone.
+func (g *Lineage) Discarded(booted origin.ServerTime, upper wal.LSN) bool {
+	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Booted == booted && r.Kept.Lacks(upper) })
+}
+
+// find returns the run that a part names, or nil.
+func (g *Lineage) find(part *token.Part) *run {
+	for i := len(g.runs) - 1; i >= 0; i-- {
+		if r := &g.runs[i]; r.name == part.Incarnation && r.History.Timeline == part.Position.Timeline && part.Position.LSN >= r.since {
+			return r
 		}
 	}
 	return nil
@@ -106,94 +203,15 @@ func (g *Lineage) find(name token.Incarnation) *incarnation {
 
 // place moves a part to a position of the history, in the name of the last incarnation known to have it.
 func (v *View) place(part *token.Part, at wal.Position) {
-	part.Position, part.Incarnation, part.Exact = at, v.Lineage.Current, false
-	for _, r := range slices.Backward(v.Lineage.Incarnations) {
-		if r.Timeline == at.Timeline && at.LSN <= r.Kept {
-			part.Incarnation = r.Name
+	g := &v.Lineage
+	part.Position, part.Incarnation, part.Exact = at, g.Current, false
+	for i := len(g.runs) - 1; i >= 0; i-- {
+		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && !r.Kept.Lacks(at.LSN) {
+			part.Incarnation, part.Position.LSN = r.name, max(at.LSN, r.since)
 			return
 		}
 	}
 	if part.Incarnation != 0 {
 		part.Position.Timeline = v.History.Timeline
 	}
-}
-
-// fate is what a node can tell of a part's position.
-type fate uint8
-
-const (
-	// familiar: whatever the part stands for lies at or below its LSN, on the log that the node follows.
-	familiar fate = iota
-	// foreign: it may be of another log, so its LSN says nothing. It names no incarnation, or an unknown one.
-	foreign
-	// doubtful: it is lost, unless the node has yet to hear of something.
-	doubtful
-	// lost: the store has discarded it.
-	lost
-)
-
-// judge returns the fate of a part that a read brought, and where what is left of its log ends.
-func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
-	g, timeline := &v.Lineage, part.Position.Timeline
-	fork, onHistory := v.History.End(timeline)
-	end, r := fork, g.find(part.Incarnation)
-	known := r != nil && r.Timeline == timeline
-	switch {
-	case flaw.On(flaw.Incarnation):
-		known = onHistory
-	case known && part.Exact:
-		end = min(end, r.Wrote)
-	case known:
-		end = min(end, r.Kept)
-	case part.Exact && g.Current != 0:
-		end = min(end, g.Resumed)
-	}
-
-	switch {
-	case onHistory && part.Position.LSN <= end:
-	case known && g.Replaced != 0:
-		return doubtful, end
-	case r == nil && timeline > v.History.Timeline && part.Position.LSN < g.Resumed-min(g.Resumed, upgradeGap):
-		// It is from before an upgrade, which goes back to timeline 1.
-	case v.Quorum && (onHistory || flaw.On(flaw.Undone)):
-		// Past a fork the write itself survived, and only the position sampled after it did not.
-		// But no quorum stands against a restore, which ends a log before its fork, once the replicas
-		// have followed that too. Nor does it against a failover that is undone, timeline and all.
-		if known && onHistory && end < fork {
-			return lostIf(v.Horizon != 0), end
-		}
-		// Or else the node has yet to hear that the old primary is back, and has written there.
-		known = known && flaw.On(flaw.Undone)
-	case known:
-		return lost, end
-	case part.Exact:
-		return lostIf(g.Unanimous >= arrived), end
-	case 0 < timeline && timeline < v.History.Timeline: // timelines start at 1
-		return lost, end
-	}
-	if known && onHistory {
-		return familiar, end
-	}
-	return foreign, end
-}
-
-func lostIf(sure bool) fate {
-	if sure {
-		return lost
-	}
-	return doubtful
-}
-
-// implies reports whether the staleness bound asks for all that a part does.
-func (v *View) implies(part *token.Part, arrived clock.Instant) bool {
-	if part.Position.LSN > v.Settled {
-		return false
-	}
-	f, _ := v.judge(part, arrived)
-	if f != foreign {
-		return f == familiar
-	}
-	// An unknown incarnation may be a later one.
-	_, onHistory := v.History.End(part.Position.Timeline)
-	return onHistory && v.Lineage.Unanimous >= arrived
 }

@@ -16,7 +16,8 @@ func BenchmarkSession(b *testing.B) {
 	l.Resize([]*Shard{{}, {}, {}, {}})
 	for id := range keyspace.Shard(len(l.Shards)) {
 		v := &View{Shard: id, History: wal.History{System: 1, Timeline: 1}, Applied: 0x56d17d8, Settled: 0x5000000, Horizon: 1e9, Quorum: true}
-		v.Lineage.Follow(protocol.Incarnation{Booted: 1}, 1)
+		v.Lineage.Fork(v.History)
+		v.Lineage.Follow(protocol.Incarnation{Booted: 1})
 		l.Shards[id].Store(v)
 		l.Facts[id] = protocol.Facts{Catalog: new(origin.Catalog), Ownership: &origin.Ownership{Epoch: 1}}
 	}

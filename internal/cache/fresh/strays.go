@@ -69,5 +69,5 @@ func (s *Strays) shed(l *Layout, parts []token.Part, arrived clock.Instant) []to
 // mayYetLose reports whether the shard's log has a position that a failover could still discard.
 // A part there may be of an earlier run of the primary, and its session would have to be told.
 func (v *View) mayYetLose(at wal.Position) bool {
-	return v.History.Contains(at) && v.Settled < at.LSN && at.LSN <= max(v.Applied, v.Lineage.Resumed)
+	return v.History.Contains(at) && v.Settled < at.LSN && at.LSN <= max(v.Applied, v.Lineage.Resumed())
 }

@@ -24,6 +24,8 @@ type Poll struct {
 	// Facts is the version that the node has.
 	Facts FactsVersion
 	Drops Drops
+	// Lineage is sent now and then, and asks for what other nodes know.
+	Lineage *Lineage
 
 	Follow Follow
 	// Listens says that the node follows another keeper, and wants a feed from this one only for a Need.
@@ -67,6 +69,8 @@ type Report struct {
 	Registered  bool
 	History     wal.History
 	Incarnation Incarnation
+	// Lineage is attached when a node has asked, or another has brought news.
+	Lineage *Lineage
 	// Unanimous is an instant since which every member has answered, none with a rival history.
 	// A lone member has answered a new connection too.
 	Unanimous clock.Instant

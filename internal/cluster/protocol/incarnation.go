@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -12,10 +14,15 @@ import (
 // snapshot writes other records at the same positions, and so does the second of two replicas
 // that were promoted without hearing of each other.
 type Incarnation struct {
+	// Member is the server's address. It only matches it with an earlier Astray, since a server can move.
 	Member string
 	Booted origin.ServerTime
 	// The incarnation took up the log at or before Resumed, and has since flushed as far as Held.
 	Resumed, Held wal.LSN
+	// Recovered is where its replay of the log ended, or zero if it began after a clean stop. See wal.Seam.
+	Recovered wal.LSN
+	// Unquorate is past every write that it was seen to acknowledge with no quorum in force: Never while there is none.
+	Unquorate wal.LSN
 	// Lost says that the incarnation is known to lack log that the history once had.
 	Lost bool
 	// Continues is the Booted of the incarnation before, once a replica that ran under that one has answered
@@ -28,7 +35,12 @@ type Incarnation struct {
 	Seen clock.Instant
 }
 
+// Start returns where the incarnation took up a history's log. A promoted replica booted before its timeline began.
+func (r Incarnation) Start(history wal.History) wal.Seam {
+	return wal.Seam{Replayed: max(min(cmp.Or(r.Recovered, r.Resumed), r.Resumed), history.Began()), Resumed: max(r.Resumed, history.Began())}
+}
+
 // Undoes reports whether the incarnation lacks log that an earlier incarnation of the same history had.
 func (r Incarnation) Undoes(earlier Incarnation) bool {
-	return earlier.Booted != 0 && r.Booted != earlier.Booted && (r.Member != earlier.Member || r.Resumed < earlier.Held)
+	return earlier.Booted != 0 && r.Booted != earlier.Booted && r.Start(wal.History{}).Lacks(earlier.Held)
 }

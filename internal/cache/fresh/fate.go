@@ -1,0 +1,138 @@
+package fresh
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// fate is what a node can tell of a part's position.
+type fate uint8
+
+const (
+	// familiar: whatever the part stands for lies at or below its LSN, on the log that the node follows.
+	familiar fate = iota
+	// foreign: it may be of another log, so its LSN says nothing, but nothing shows that its write is gone.
+	foreign
+	// doubtful: it is lost, unless the node has yet to hear of something.
+	doubtful
+	// lost: the store has discarded it.
+	lost
+)
+
+// judge returns the fate of a part that a read brought, and where what is left of its log ends.
+//
+// A part is lost only on news that is later than the read. Until then the store may have gone back to the part's log.
+func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
+	g, at := &v.Lineage, part.Position
+	if end, onHistory := v.History.End(at.Timeline); flaw.On(flaw.Incarnation) && onHistory && at.LSN <= end {
+		return familiar, end
+	}
+	r := g.find(part)
+	if r == nil {
+		return v.judgeStranger(part, arrived)
+	}
+	seam := r.Kept
+	if part.Exact {
+		seam = r.Wrote
+	}
+	end := min(r.shared, seam.Replayed)
+	switch {
+	case at.LSN > r.shared && g.replaced != nil: // It may have been upgraded.
+		return doubtful, end
+	case at.LSN > r.shared && r.outlives(v.History) && !seam.Lacks(r.shared):
+		return foreign, end
+	case at.LSN > r.shared && flaw.On(flaw.Undone) && v.Quorum:
+		return foreign, end
+	case at.LSN > r.shared || seam.Lacks(at.LSN):
+		return lostIf(v.confirmed(arrived)), end
+	case g.upgraded(r):
+		return foreign, end
+	case part.Exact && r.name == g.Current && at.LSN > g.progress.Held && g.progress.Seen >= arrived:
+		// It no longer has what it had flushed: its machine was rolled back, memory and all.
+		return lostIf(v.confirmed(arrived)), g.progress.Held
+	}
+	return familiar, end
+}
+
+// outlives reports whether a history left the run's at a failover that kept all its acknowledged writes.
+// A token lies a little past its write, so one past that fork has lost nothing.
+func (r *run) outlives(history wal.History) bool {
+	fork, _ := history.End(r.History.Timeline)
+	return history.Descends(r.History) && (r.Safe <= fork && !slices.Contains(history.Targeted, r.History.Timeline) || flaw.On(flaw.Excuse))
+}
+
+// judgeStranger is judge for a part that names no run, or one that the node does not know. That may be a later one.
+func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
+	g, at := &v.Lineage, part.Position
+	fork, onHistory := v.History.End(at.Timeline)
+	verdict := lostIf(v.confirmed(arrived) && g.progress.Seen >= arrived)
+	if part.Exact && onHistory {
+		if r := g.writerOf(at.LSN); r != nil && (at.LSN <= fork || r.History.Timeline == at.Timeline) {
+			return verdict, min(fork, r.Start.Replayed)
+		}
+	}
+	switch {
+	case onHistory && at.LSN <= fork:
+	case at.Timeline > v.History.Timeline && at.LSN+upgradeGap < g.Resumed():
+		// It is from before an upgrade, which goes back to timeline 1.
+	case v.Quorum && (onHistory && v.failedOver(at.Timeline) || flaw.On(flaw.Undone)):
+	case part.Exact:
+		return verdict, fork
+	case at.Timeline > 0 && at.Timeline < v.History.Timeline: // timelines start at 1
+		return lostIf(v.confirmed(arrived)), fork
+	}
+	return foreign, fork
+}
+
+// writerOf returns the run that is known to have written the log just before a position, if any. No other can have flushed it.
+func (g *Lineage) writerOf(lsn wal.LSN) *run {
+	for i := range g.runs {
+		r := &g.runs[i]
+		current := g.Current != 0 && i == len(g.runs)-1
+		if r.Start.Lacks(lsn) && (current || lsn <= min(r.Held, r.shared, r.Wrote.Replayed) && !g.upgraded(r)) {
+			return r
+		}
+	}
+	return nil
+}
+
+// failedOver reports whether nothing shows that the history lost acknowledged writes when it left a timeline.
+func (v *View) failedOver(from wal.Timeline) bool {
+	for _, r := range slices.Backward(v.Lineage.runs) {
+		if r.History.Timeline == from && v.History.Descends(r.History) {
+			return r.outlives(v.History)
+		}
+	}
+	return !slices.Contains(v.History.Targeted, from)
+}
+
+// confirmed reports whether the log that the node follows has been shown to be the store's since an instant.
+// The address of a lone member may have moved under a proof.
+func (v *View) confirmed(since clock.Instant) bool {
+	return v.Lineage.Unanimous >= since || !v.Solo && v.Horizon >= since
+}
+
+func lostIf(sure bool) fate {
+	if sure {
+		return lost
+	}
+	return doubtful
+}
+
+// implies reports whether the staleness bound asks for all that a part does.
+func (v *View) implies(part *token.Part, arrived clock.Instant) bool {
+	if part.Position.LSN > v.Settled {
+		return false
+	}
+	f, _ := v.judge(part, arrived)
+	if f != foreign {
+		return f == familiar
+	}
+	// An unknown incarnation may be a later one.
+	_, onHistory := v.History.End(part.Position.Timeline)
+	return onHistory && v.Lineage.Unanimous >= arrived
+}

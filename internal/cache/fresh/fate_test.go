@@ -1,0 +1,129 @@
+package fresh
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+const (
+	firstRun, secondRun, thirdRun, unseenRun origin.ServerTime = 1e6, 2e6, 3e6, 4e6
+
+	arrival clock.Instant = 5
+)
+
+type event func(*View)
+
+// begins has a primary begin on a history, and flush as far as held.
+func begins(history wal.History, next protocol.Incarnation, held wal.LSN) event {
+	return func(v *View) {
+		if !history.Equal(v.History) {
+			v.Lineage.Fork(history)
+		}
+		v.History = history
+		v.Lineage.Follow(next)
+		v.Lineage.Advance(Progress{Held: held})
+	}
+}
+
+func advances(progress Progress) event { return func(v *View) { v.Lineage.Advance(progress) } }
+
+func forkAt(lsn wal.LSN, targeted ...wal.Timeline) wal.History {
+	return wal.History{System: 1, Timeline: 2, Forks: []wal.Position{{Timeline: 1, LSN: lsn}}, Targeted: targeted}
+}
+
+func TestTheFateOfAWritersToken(t *testing.T) {
+	original := wal.History{System: 1, Timeline: 1}
+	var (
+		start    = begins(original, protocol.Incarnation{Booted: firstRun, Resumed: 100}, 450)
+		failOver = begins(forkAt(500), protocol.Incarnation{Booted: thirdRun, Resumed: 500}, 900)
+		recovery = begins(forkAt(500, 1), protocol.Incarnation{Booted: thirdRun, Resumed: 500}, 900)
+		undo     = begins(original, protocol.Incarnation{Booted: firstRun, Resumed: 100, Lost: true}, 900)
+		restore  = begins(original, protocol.Incarnation{Booted: secondRun, Resumed: 200, Lost: true, Astray: []string{"b"}}, 700)
+		restart  = begins(original, protocol.Incarnation{Booted: thirdRun, Resumed: 800, Member: "renamed"}, 900)
+		// The restored primary had checkpointed when it was first seen.
+		seenLate = begins(original, protocol.Incarnation{Booted: secondRun, Recovered: 200, Resumed: 3000}, 3000)
+		promote  = begins(forkAt(500), protocol.Incarnation{Booted: thirdRun, Member: "b"}, 900)
+		upgrade  = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 64 << 20}, 65<<20)
+		dump     = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 800}, 900)
+		swap     = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: firstRun, Resumed: 64 << 20}, 65<<20)
+		noQuorum = advances(Progress{Held: 450, Unquorate: wal.Never})
+		newNode  = func(v *View) { *v = View{Quorum: true} }
+		told     = func(v *View) {
+			old := *v
+			*v = View{Quorum: true}
+			begins(old.History, protocol.Incarnation{Booted: old.Lineage.runs[len(old.Lineage.runs)-1].Booted, Resumed: 900}, 900)(v)
+			v.Lineage.Learn(old.Lineage.Earlier())
+		}
+	)
+	for name, c := range map[string]struct {
+		events   []event
+		writer   origin.ServerTime
+		timeline wal.Timeline
+		lsn      wal.LSN
+		want     fate
+	}{
+		"before a fork":                            {[]event{failOver}, firstRun, 1, 400, familiar},
+		"past a quorum's failover":                 {[]event{failOver}, firstRun, 1, 600, foreign},
+		"past a failover with no quorum in force":  {[]event{noQuorum, failOver}, firstRun, 1, 600, lost},
+		"past a failover, of an earlier lapse":     {[]event{advances(Progress{Unquorate: 300}), failOver}, firstRun, 1, 600, foreign},
+		"past a failover into a lapse":             {[]event{advances(Progress{Unquorate: 550}), failOver}, firstRun, 1, 540, lost},
+		"past a fork that discarded durable log":   {[]event{advances(Progress{Durable: 550}), failOver}, firstRun, 1, 540, lost},
+		"past a recovery's target":                 {[]event{recovery}, firstRun, 1, 600, lost},
+		"past a recovery's target, at a new node":  {[]event{newNode, recovery}, firstRun, 1, 600, lost},
+		"past a quorum's failover, at a new node":  {[]event{newNode, failOver}, firstRun, 1, 600, foreign},
+		"past a restore":                           {[]event{restore}, firstRun, 1, 400, lost},
+		"past a restore, at a new node":            {[]event{newNode, restore}, firstRun, 1, 400, lost},
+		"past a restore and a failover":            {[]event{restore, failOver}, firstRun, 1, 400, lost},
+		"of an unseen run, a restore and restart":  {[]event{restore, restart}, unseenRun, 1, 400, lost},
+		"of an unseen run before a restart":        {[]event{restore, restart}, unseenRun, 1, 750, foreign},
+		"past a restore, by the word of others":    {[]event{restore, restart, told}, firstRun, 1, 750, lost},
+		"with no quorum, by the word of others":    {[]event{noQuorum, failOver, told}, firstRun, 1, 600, lost},
+		"past a restore that was seen late":        {[]event{seenLate}, firstRun, 1, 400, lost},
+		"within a record that a crash tore":        {[]event{seenLate}, firstRun, 1, 2048, familiar},
+		"before a restart under another name":      {[]event{restart}, firstRun, 1, 700, familiar},
+		"of a restored log, and a replica astray":  {[]event{restore, promote}, secondRun, 1, 400, lost},
+		"of a failover that was undone":            {[]event{failOver, undo}, thirdRun, 2, 600, lost},
+		"of a primary that is back":                {[]event{noQuorum, failOver, undo}, firstRun, 1, 600, familiar},
+		"of a primary that is back, and restarted": {[]event{noQuorum, failOver, restart}, firstRun, 1, 600, familiar},
+		"of a timeline that no member has":         {nil, unseenRun, 2, 600, lost},
+		"before an upgrade":                        {[]event{upgrade}, firstRun, 1, 400, foreign},
+		"past a quorum's failover and an upgrade":  {[]event{failOver, upgrade}, firstRun, 1, 600, foreign},
+		"lost before an upgrade":                   {[]event{noQuorum, failOver, upgrade}, firstRun, 1, 600, lost},
+		"before a dump":                            {[]event{dump}, firstRun, 1, 400, lost},
+		"of a database that was swapped out":       {[]event{swap}, firstRun, 1, 450, lost},
+		"of the database that was swapped in":      {[]event{swap}, firstRun, 1, 460, familiar},
+	} {
+		v := &View{Quorum: true}
+		start(v)
+		for _, event := range c.events {
+			event(v)
+		}
+		part := &token.Part{Incarnation: token.IncarnationOf(c.writer), Exact: true, Position: wal.Position{Timeline: c.timeline, LSN: c.lsn}}
+		// The store may have gone back to the token's log, until there is news from after the read.
+		v.Horizon = arrival - 1
+		if got, _ := v.judge(part, arrival); got != min(c.want, doubtful) {
+			t.Errorf("%s: fate %d with no news, want %d", name, got, min(c.want, doubtful))
+		}
+		v.Horizon, v.Lineage.progress.Seen = arrival, arrival
+		if got, _ := v.judge(part, arrival); got != c.want {
+			t.Errorf("%s: fate %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestATokenPastTheEndOfItsOwnRunIsLost(t *testing.T) {
+	v := &View{Horizon: arrival}
+	begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: firstRun, Resumed: 100}, 0)(v)
+	part := &token.Part{Incarnation: token.IncarnationOf(firstRun), Exact: true, Position: wal.Position{Timeline: 1, LSN: 400}}
+	for seen, want := range map[clock.Instant]fate{arrival - 1: familiar, arrival: lost} {
+		v.Lineage.Advance(Progress{Held: 300, Seen: seen})
+		if got, _ := v.judge(part, arrival); got != want {
+			t.Errorf("with the primary seen at %d: fate %d, want %d", seen, got, want)
+		}
+	}
+}

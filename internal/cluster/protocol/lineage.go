@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// MaxRuns is how many incarnations of a shard's primaries the tier remembers.
+const MaxRuns = 16
+
+// Run is what is known of the log that one incarnation wrote, and of how much of it has survived. PostgreSQL keeps no
+// record of a restore that leaves the timeline as it is, nor of whether commits waited for a replica.
+type Run struct {
+	Booted  origin.ServerTime
+	History wal.History
+	// It wrote the log from Start to Held, if not further.
+	Start wal.Seam
+	Held  wal.LSN
+	// Wrote is where later incarnations of the same history took up the log, which decides a token that a writer got
+	// from this one. Kept is where one is known to have discarded some. That decides a token that a node made in this
+	// one's name, since the node may not yet have heard of the next.
+	Wrote, Kept wal.Seam
+	// A promotion at Safe or later has all that it acknowledged, by the word of a quorum that was seen to be in force.
+	// Safe is Never if there was none when it last answered.
+	Safe wal.LSN
+	// UpgradedTo is the database system that has its writes, at other positions, or zero.
+	UpgradedTo wal.SystemID
+}
+
+// Is reports whether two accounts are of the same run.
+func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History.Equal(other.History) }
+
+// Learn takes in another account of the same run, and reports whether that had news.
+func (r *Run) Learn(other *Run) bool {
+	wrote, kept, held, safe := r.Wrote, r.Kept, r.Held, r.Safe
+	switch {
+	case safe == wal.Never && held < other.Held:
+		r.Safe = other.Safe
+	case other.Safe != wal.Never || other.Held >= held:
+		r.Safe = max(safe, other.Safe)
+	}
+	r.Start, r.Held, r.Wrote, r.Kept = r.Start.Min(other.Start), max(held, other.Held), wrote.Min(other.Wrote), kept.Min(other.Kept)
+	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe
+}
+
+// Lineage is what nodes tell each other, through the keepers, of the runs before the present one. So a node that
+// starts after a loss can still report it. It holds only for the log of the incarnation that it names, and is immutable.
+type Lineage struct {
+	Booted  origin.ServerTime
+	History wal.History
+	// Earlier is oldest first, as far as that is known.
+	Earlier []Run
+}
+
+// Of reports whether the lineage is that of an incarnation.
+func (g Lineage) Of(booted origin.ServerTime, history wal.History) bool {
+	return g.Booted == booted && g.History.Equal(history)
+}
+
+// Merge adds what another lineage of the same incarnation knows, and reports whether that was anything.
+func (g Lineage) Merge(other Lineage) (_ Lineage, news bool) {
+	g.Earlier = slices.Clone(g.Earlier)
+	for _, theirs := range slices.Backward(other.Earlier) {
+		if i := slices.IndexFunc(g.Earlier, func(r Run) bool { return r.Is(&theirs) }); i >= 0 {
+			news = g.Earlier[i].Learn(&theirs) || news
+		} else if len(g.Earlier) < MaxRuns-1 {
+			g.Earlier, news = slices.Insert(g.Earlier, 0, theirs), true
+		}
+	}
+	return g, news
+}

@@ -1,0 +1,26 @@
+package wal
+
+// Seam is where one run of a primary took up the log of the runs before it. What they had flushed past it is gone.
+//
+// That is known only within bounds. A crash can leave half a record flushed, which recovery does not replay and the new
+// run writes after, so no write is lost though the log that was replayed ends short. Such a flush ends at a page boundary.
+type Seam struct {
+	// The run kept every whole record up to Replayed and none after it, and began to write at or before Resumed.
+	Replayed, Resumed LSN
+}
+
+// smallestPage divides every size of page that PostgreSQL can be built with.
+const smallestPage = 1024
+
+// SeamAt returns a seam that is known exactly, or only by its upper bound.
+func SeamAt(lsn LSN) Seam { return Seam{lsn, lsn} }
+
+// Lacks reports whether log that an earlier run had flushed as far as this is sure to be cut short.
+func (s Seam) Lacks(flushed LSN) bool {
+	return flushed > s.Resumed || flushed > s.Replayed && flushed%smallestPage != 0
+}
+
+// Min returns the seam that lacks what either of two does.
+func (s Seam) Min(other Seam) Seam {
+	return Seam{min(s.Replayed, other.Replayed), min(s.Resumed, other.Resumed)}
+}
