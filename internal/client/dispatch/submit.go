@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
@@ -107,11 +108,19 @@ func (d *Dispatcher) submit(ctx context.Context, request Request, receiver Recei
 func (d *Dispatcher) begin(r *query) {
 	r.submitted = readClock()
 	r.deadline = r.submitted + d.options.Timeout
-	if deadline, ok := r.ctx.Deadline(); ok && deadline.Sub(processStart) < r.deadline {
-		r.deadline, r.ctxDeadline = deadline.Sub(processStart), true
+	if deadline, ok := r.ctx.Deadline(); ok {
+		r.heed(deadline, time.Now())
 	}
 	if r.Session != nil {
 		r.token = r.Session.Begin()
+	}
+}
+
+// heed takes a context's deadline, if that is the earlier. One that has only a time of day is counted
+// from now, since the wall clock may have been set since the process started.
+func (r *query) heed(deadline, now time.Time) {
+	if at, left := now.Sub(processStart), deadline.Sub(now); left < r.deadline-at {
+		r.deadline, r.ctxDeadline = at+left, true
 	}
 }
 
