@@ -15,6 +15,9 @@ type fate uint8
 const (
 	// familiar: whatever the part stands for lies at or below its LSN, on the log that the node follows.
 	familiar fate = iota
+	// alien: it is of another store, and is passed on as it is. A read of its key still takes a new proof, since a
+	// server that was set up afresh may have just taken this shard's place.
+	alien
 	// foreign: it may be of another log, so its LSN says nothing, but nothing shows that its write is gone.
 	foreign
 	// doubtful: it is lost, unless the node has yet to hear of something.
@@ -32,7 +35,10 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return familiar, end
 	}
 	r := g.find(part)
-	if r == nil {
+	marked := part.Mark == 0 || part.Mark == v.Mark
+	if r == nil && !marked {
+		return alien, 0
+	} else if r == nil {
 		return v.judgeStranger(part, arrived)
 	}
 	seam := r.Kept
@@ -49,7 +55,7 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return foreign, end
 	case at.LSN > r.shared || seam.Lacks(at.LSN):
 		return lostIf(v.confirmed(arrived)), end
-	case g.upgraded(r):
+	case g.upgraded(r) || !marked: // of another database on the same server, or from before a new set-up
 		return foreign, end
 	case part.Exact && r.name == g.Current && at.LSN > g.progress.Held && g.progress.Seen >= arrived:
 		// It no longer has what it had flushed: its machine was rolled back, memory and all.

@@ -13,7 +13,7 @@ func MaxParts(shards int) int { return 128 + 16*shards }
 // Compact shortens parts in place, to a sorted list that asks for at least as much. Past
 // CompactBytes it trades keys for whole shards, where that saves the most first.
 //
-// Parts of different timelines or incarnations never merge: only a node knows how those compare.
+// Parts of different stores, timelines or incarnations never merge: only a node knows how those compare.
 func Compact(parts []Part) []Part {
 	if len(parts) < 2 {
 		return parts
@@ -90,7 +90,7 @@ func compareLogs(a, b *Part) int {
 	}
 	_, first := a.fields()
 	_, second := b.fields()
-	return cmp.Or(cmp.Compare(a.Position.Timeline, b.Position.Timeline), cmp.Compare(first, second))
+	return cmp.Or(cmp.Compare(a.Position.Timeline, b.Position.Timeline), cmp.Compare(first, second), cmp.Compare(a.Mark, b.Mark))
 }
 
 func sameLog(a, b Part) bool { return compareLogs(&a, &b) == 0 }

@@ -42,6 +42,7 @@ var (
 // Part is one position of a token.
 type Part struct {
 	Shard    keyspace.Shard
+	Mark     Mark
 	Epoch    keyspace.Epoch
 	Position wal.Position
 	// Incarnation is that of the primary, or zero if the part names none. Exact says that this very incarnation had flushed the
@@ -86,11 +87,12 @@ func (s *scanner) part(p *Part) error {
 	s.at += len(prefix) - 1
 	p.Shard = keyspace.Shard(s.number(10, math.MaxUint16))
 	epoch, log := s.number(10, math.MaxUint64), s.number(10, math.MaxUint32)
-	p.Position.LSN = wal.LSN(s.number(16, math.MaxUint64))
+	lsn := s.number(16, math.MaxUint64)
 	key := s.key()
 	if s.failed || !p.setFields(epoch, log) || s.at < len(s.text) && s.text[s.at] != ',' {
 		return ErrMalformed
 	}
+	p.setLSNField(lsn)
 	p.Key = key
 	return nil
 }
@@ -169,7 +171,7 @@ func (p *Part) appendTo(dst []byte) []byte {
 	dst = strconv.AppendUint(append(dst, prefix...), uint64(p.Shard), 10)
 	dst = strconv.AppendUint(append(dst, '.'), epoch, 10)
 	dst = strconv.AppendUint(append(dst, '.'), log, 10)
-	dst = strconv.AppendUint(append(dst, '.'), uint64(p.Position.LSN), 16)
+	dst = strconv.AppendUint(append(dst, '.'), p.lsnField(), 16)
 	if len(p.Key) > 0 {
 		dst = append(append(dst, '.'), p.Key...)
 	}
