@@ -160,7 +160,7 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 		k.steerStream(now)
 	}
 	k.wake = k.nextSweep
-	k.validate()
+	k.validate(now)
 	k.confirmStream()
 	k.stepScout(now)
 	k.stepGuard(now)

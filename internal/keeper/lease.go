@@ -122,7 +122,7 @@ func (k *Keeper) fillSource(now clock.Instant, d *demand, table string) (member 
 	members := len(k.config.Spec.Members)
 	for turn := range members {
 		i := (k.leases.lastMember + 1 + turn) % members
-		if !k.answering(now, i) || !k.ledger.OnHistory(i) || !k.ledger.SeenWithPrimary(i) || k.locked.bars(now, table, i) {
+		if !k.answering(now, i) || !k.ledger.OnHistory(i) || !k.ledger.Verified(i) || k.locked.bars(now, table, i) {
 			continue
 		}
 		m, shown := k.ledger.Member(i), k.shown(i)
@@ -182,7 +182,7 @@ func (k *Keeper) grant(now clock.Instant, d *demand, payer *share, table *origin
 		},
 		terms: protocol.Terms{
 			Member: protocol.Member(member + 1), System: m.History.System, Timeline: m.History.Timeline, Fingerprint: k.facts.Catalog.Fingerprint,
-			Booted: k.ledger.Incarnation().Booted, Through: basis.Through, Trusted: !m.Primary && k.ledger.Quorum(),
+			Booted: k.ledger.Incarnation().Booted, Through: basis.Through, Trusted: k.ledger.Suffices(member),
 		},
 	}
 	if m.Primary {
@@ -233,14 +233,15 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 }
 
 // confirm publishes a fill once later probes show that its member had not left the history,
-// and that a primary's row is as durable as the shard declares. It reports whether the wait is over.
+// and that its row is as durable as the shard declares. It reports whether the wait is over.
 func (k *Keeper) confirm(now clock.Instant, g *grant) bool {
 	if history := k.ledger.History(); history.System != g.terms.System || history.Timeline != g.terms.Timeline ||
 		now.Sub(g.filledAt) > confirmTime {
 		return true
 	}
-	durable := !g.lease.Primary || len(k.config.Spec.Members) == 1 || k.ledger.Received() >= g.fill.Upper || flaw.On(flaw.Durability)
-	if m := k.ledger.Member(g.member); !durable && m.Sent >= g.filledAt && m.Held < g.fill.Upper && now.Sub(g.filledAt) > flushPatience {
+	durable := (!g.lease.Primary || len(k.config.Spec.Members) == 1 || k.ledger.Received() >= g.fill.Upper) && k.secureAt(g.lease.Key, g.fill.Upper) ||
+		g.lease.Primary && flaw.On(flaw.Durability)
+	if m := k.ledger.Member(g.member); !durable && g.lease.Primary && m.Sent >= g.filledAt && m.Held < g.fill.Upper && now.Sub(g.filledAt) > flushPatience {
 		// The bound lies in log that no commit has had a reason to flush.
 		k.forceRecordAtMostEvery(now, forceInterval)
 	}

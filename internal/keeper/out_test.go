@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 )
 
@@ -17,7 +18,7 @@ func (s *script) markOut(member int, out bool) {
 
 func (s *script) proving() bool { return s.now.Sub(s.ledger.Newest().At) <= 2*probeInterval }
 
-func TestAPromotionAfterTheMarkStopsProofsUntilThatMemberIsGone(t *testing.T) {
+func TestAPromotionAfterTheMarkStopsProofsUntilTheOperatorNamesThePrimary(t *testing.T) {
 	s := newScript(config.AcksPrimary, "a", "b", "c")
 	s.markOut(2, true)
 	if s.pass(time.Second); !s.proving() {
@@ -28,10 +29,11 @@ func TestAPromotionAfterTheMarkStopsProofsUntilThatMemberIsGone(t *testing.T) {
 		t.Fatal("the old primary still proves freshness")
 	}
 	s.silent[2] = true
-	if s.pass(5 * time.Second); s.proving() {
-		t.Fatal("a moment's silence undoes the promotion")
+	if s.pass(time.Minute); s.proving() {
+		t.Fatal("silence undoes the promotion")
 	}
-	if s.pass(6 * time.Second); !s.proving() {
+	s.Receive(s.now, "node", protocol.Message{Notice: &protocol.Notice{Promoted: "a"}})
+	if s.pass(time.Second); !s.proving() {
 		t.Fatal(s.ledger.Problem())
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	probeInterval = 100 * time.Millisecond
-	// A member that is marked out is still asked, in case it is promoted.
+	// A member that is marked out is still asked, in case it is promoted, but less often while it does not answer.
 	outInterval = 500 * time.Millisecond
 	// Waiting reads bring probes forward, to at most one a member in urgentGap, or in awaitedGap if
 	// the stream has brought what they wait for. Commits that no read waits for are in less of a hurry.
@@ -36,6 +36,11 @@ type probes struct {
 	quiet       quiet
 	// received is what proof.Ledger.Received was when the stream's primary was last probed.
 	received wal.LSN
+	// nextFacts are the latest that a member has shown, which it did by since.
+	nextFacts struct {
+		version protocol.FactsVersion
+		since   wal.LSN
+	}
 }
 
 type probe struct {
@@ -68,7 +73,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 	}
 	p := &k.probes.members[member]
 	if p.inFlight, p.err = false, nil; k.config.Spec.Members[member].Out {
-		k.ledger.ObserveOut(member, now, sample)
+		k.ledger.ObserveOut(member, p.sent, now, sample)
 		return
 	}
 	if sample.Replayed != k.ledger.Member(member).Replayed {
@@ -90,7 +95,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 		k.probes.quiet.observe(&sample)
 	}
 	k.learnFacts(member)
-	if k.ledger.OnHistory(member) {
+	if k.ledger.OnHistory(member) && k.ledger.Verified(member) {
 		// A replica that is replaying a writer's commit shows it as ended, and cannot say where that record ends.
 		if sample.Primary || sample.After <= sample.Replayed {
 			k.trust.writersEnded(sample.Catalog, sample.Straddled, max(sample.After, origin.PrimaryUpper(sample.Inserted)))
@@ -122,6 +127,7 @@ func (k *Keeper) forked(now clock.Instant, shared wal.LSN) {
 		k.facts, k.trust.renew = protocol.Facts{}, true
 	}
 	k.trust.forked(shared)
+	k.probes.nextFacts.version = protocol.FactsVersion{}
 	k.factsThrough = min(k.factsThrough, shared)
 	k.proven.Through, k.probes.forkedAt = min(k.proven.Through, shared), now
 	// What a scout put in front of the log cannot be cut in the middle.
@@ -141,7 +147,7 @@ func (k *Keeper) forked(now clock.Instant, shared wal.LSN) {
 // position tells news from the view of a member that is merely behind.
 func (k *Keeper) learnFacts(member int) {
 	m := k.ledger.Member(member)
-	if !k.ledger.OnHistory(member) {
+	if !k.ledger.OnHistory(member) || !k.ledger.Verified(member) {
 		return
 	}
 	if k.stream.state == open {
@@ -155,7 +161,7 @@ func (k *Keeper) learnFacts(member int) {
 	switch {
 	case k.facts.Catalog != nil && seen.Version() == k.facts.Version():
 		k.factsThrough = max(k.factsThrough, m.Replayed)
-	case m.Replayed >= k.facts.Since:
+	case m.Replayed >= k.facts.Since && k.factsSecure(m):
 		k.facts, k.factsThrough = seen, m.Replayed
 		k.trust.adopt(&m.Sample, k.log.head)
 		k.nodes.reportToAll()
@@ -194,7 +200,7 @@ func (k *Keeper) sendProbes(now clock.Instant) {
 
 func (k *Keeper) probeDue(now clock.Instant, member int) clock.Instant {
 	p, m := &k.probes.members[member], k.ledger.Member(member)
-	if k.config.Spec.Members[member].Out {
+	if k.config.Spec.Members[member].Out && !k.ledger.Heeds(member) {
 		return p.sent.Next(outInterval)
 	}
 	// Regular probes leave together, so that a proof is as new as its newest part.
@@ -209,6 +215,8 @@ func (k *Keeper) probeDue(now clock.Instant, member int) clock.Instant {
 	switch {
 	case p.sent < k.probes.round:
 		return min(regular, p.sent.Add(urgentGap))
+	case k.config.Spec.Members[member].Out:
+		return regular
 	case k.leases.awaitReplay() && !m.Primary && m.Replayed < k.ledger.Newest().Through:
 		return again(urgentGap)
 	case !k.validationNeeds(member):

@@ -200,7 +200,7 @@ func (k *Keeper) scoutingSample() (*proof.Member, bool) {
 func (k *Keeper) speaksForScout(member int) bool {
 	m := k.ledger.Member(member)
 	// A member that fails its probe may be shutting down, and would first send a scout all its log.
-	return k.probes.members[member].err == nil && k.ledger.SeenWithPrimary(member) &&
+	return k.probes.members[member].err == nil && k.ledger.Verified(member) &&
 		k.ledger.OnHistory(member) && m.History.Equal(k.ledger.History()) && factsOf(m).Version() == k.facts.Version()
 }
 

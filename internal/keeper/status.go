@@ -47,8 +47,8 @@ func (k *Keeper) Status(now clock.Instant) Status {
 
 func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	switch err := k.probes.members[member].err; {
-	case k.ledger.Usurps(now, member):
-		return "it is marked out, but has been promoted; mark it in, or stop it"
+	case k.ledger.Usurps(member):
+		return "it is marked out, but has been promoted; mark it in, or run freshet promoted for the member that is the primary"
 	case k.config.Spec.Members[member].Out:
 		return ""
 	case err != nil:
@@ -57,12 +57,18 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 		return "it does not answer"
 	case k.ledger.Member(member).Primary && k.probes.members[member].address.problem() != "":
 		return k.probes.members[member].address.problem()
+	case k.ledger.Rival(member):
+		return "it is a second primary, and can acknowledge writes; make the wrong one a replica, or mark it out"
+	case k.ledger.Member(member).Primary && k.ledger.Member(member).History.Equal(k.ledger.History()) && !k.ledger.OnHistory(member):
+		return "another member has been announced as the primary, and has not answered since; if that one is lost, mark it out"
 	case k.ledger.Astray(member):
-		return "it has replayed log that the primary has lost; promote it, or rebuild it"
+		return "it has log that the primary has lost; promote it, or rebuild it"
 	case !k.ledger.OnHistory(member):
 		return "it is not on the newest timeline of this database system; make it follow the primary, or rebuild it"
 	case k.ledger.IsReplica(member) && !k.replicaCurrent(now, member):
 		return "it replays more than a second late; check its disk and network, its long queries, and recovery_min_apply_delay"
+	case !k.ledger.Verified(member):
+		return "it has replayed nothing new from the primary, so its log may be another; make it follow the primary, or rebuild it"
 	case k.ledger.Quorum() && !k.ledger.Witness(member):
 		return "it has not caught up since it started"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.Member(member).WeakCommits:

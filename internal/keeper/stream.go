@@ -154,6 +154,9 @@ func (k *Keeper) closeStream(now clock.Instant) {
 // steerStream opens a stream on the best member, and leaves one that is unsafe or poor.
 func (k *Keeper) steerStream(now clock.Instant) {
 	s := &k.stream
+	if k.ledger.AwaitsRecord() {
+		k.forceRecordAtMostEvery(now, forceInterval)
+	}
 	best := k.bestSource(now)
 	if s.state == closed {
 		if best >= 0 && k.ledger.Member(best).Started != s.run {

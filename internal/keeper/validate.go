@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"github.com/freshet/freshet/internal/keeper/proof"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 )
 
@@ -10,7 +11,7 @@ import (
 // A logical stream leaves three things out: its timeline, the promotion of its server (the source), and
 // changes to the catalog. A probe of the source shows all three, and any move of buckets. So commits
 // are held back until a probe has found the source past them, with none of those changed.
-func (k *Keeper) validate() {
+func (k *Keeper) validate(now clock.Instant) {
 	source, ok := k.validatingSample()
 	if !ok {
 		return
@@ -39,7 +40,8 @@ func (k *Keeper) validate() {
 				r.Commit = r.KeysOnly()
 				r.MayAlter = false
 			}
-			return source.Primary && !source.Snapshot.Shows(r.XID) && !flaw.On(flaw.Visibility)
+			return source.Primary && !source.Snapshot.Shows(r.XID) && !flaw.On(flaw.Visibility) ||
+				(!source.Primary || !flaw.On(flaw.Durability)) && k.awaitsSecurity(now, r)
 		})
 	}
 	if !l.ready() {
@@ -106,7 +108,7 @@ func (k *Keeper) validatingSample() (*proof.Member, bool) {
 	}
 	m := k.ledger.Member(k.stream.member)
 	return m, m.Sent >= k.stream.since && m.Started == k.stream.run &&
-		k.ledger.OnHistory(k.stream.member) && k.ledger.SeenWithPrimary(k.stream.member) && factsOf(m).Version() == k.facts.Version() &&
+		k.ledger.OnHistory(k.stream.member) && k.ledger.Verified(k.stream.member) && factsOf(m).Version() == k.facts.Version() &&
 		(!m.Primary || !k.replicaShowsNewerFacts())
 }
 
@@ -115,6 +117,6 @@ func (k *Keeper) validationNeeds(member int) bool {
 	if k.stream.state != open || k.log.checked == k.log.head {
 		return false
 	}
-	return member == k.stream.member ||
+	return member == k.stream.member || k.ledger.Awaited(member) && k.ledger.Secure() < k.log.head ||
 		k.ledger.Member(k.stream.member).Primary && k.ledger.Replayed() < k.log.head
 }

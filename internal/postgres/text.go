@@ -27,15 +27,17 @@ func ParseSnapshot(text string) (origin.Snapshot, error) {
 }
 
 var (
-	standbyList = regexp.MustCompile(`(?is)^\s*(?:any|first)?\s*\d+\s*\((.*)\)\s*$`)
+	standbyList = regexp.MustCompile(`(?is)^\s*(any|first)?\s*(\d+)\s*\((.*)\)\s*$`)
 	standbyName = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,"]+`)
 )
 
 // ParseSyncStandbys returns the names in a value of synchronous_standby_names that the server
-// has accepted. They are in lower case, since the server ignores case.
-func ParseSyncStandbys(setting string) (names []string) {
+// has accepted, and which of them it waits for. They are in lower case, since the server ignores case.
+func ParseSyncStandbys(setting string) (names []string, rule origin.SyncRule) {
+	rule = origin.SyncRule{Count: 1, InOrder: true}
 	if match := standbyList.FindStringSubmatch(setting); match != nil {
-		setting = match[1]
+		rule.Count, _ = strconv.Atoi(match[2])
+		rule.InOrder, setting = !strings.EqualFold(match[1], "any"), match[3]
 	}
 	for _, name := range standbyName.FindAllString(setting, -1) {
 		if name[0] == '"' {
@@ -43,5 +45,5 @@ func ParseSyncStandbys(setting string) (names []string) {
 		}
 		names = append(names, strings.ToLower(name))
 	}
-	return names
+	return names, rule
 }

@@ -18,8 +18,21 @@ func TestEveryFormOfSynchronousStandbyNamesIsRead(t *testing.T) {
 		`anyone, 2`:                 {"anyone", "2"},
 		`"any 1 (a)"`:               {"any 1 (a)"},
 	} {
-		if got := ParseSyncStandbys(setting); !slices.Equal(got, want) {
+		if got, _ := ParseSyncStandbys(setting); !slices.Equal(got, want) {
 			t.Errorf("%s: got %q, want %q", setting, got, want)
+		}
+	}
+}
+
+func TestSynchronousStandbyNamesSaysHowManyAndWhich(t *testing.T) {
+	for setting, want := range map[string]origin.SyncRule{
+		`a, b`:           {Count: 1, InOrder: true},
+		`2 (a,b,c)`:      {Count: 2, InOrder: true},
+		`first 1 (a, b)`: {Count: 1, InOrder: true},
+		`Any 12(a, b)`:   {Count: 12},
+	} {
+		if _, got := ParseSyncStandbys(setting); got != want {
+			t.Errorf("%s: got %+v, want %+v", setting, got, want)
 		}
 	}
 }

@@ -90,6 +90,7 @@ func TestAMemberThatIsPromotedWhileMarkedOutStopsTheProofs(t *testing.T) {
 	c := deploy(t, async)
 	s := c.shards[0]
 	marked := s.Members[2]
+	s.set(s.Primary(), "autovacuum", "off") // a commit of its own would make it a second primary
 	c.command("member", "out", "0", marked.Name)
 	time.Sleep(bound) // every keeper has heard of the mark
 	c.warm("trips:1")

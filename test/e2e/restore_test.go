@@ -126,6 +126,7 @@ func TestPromotionByMistakeIsUndoneByMarkingTheMemberOut(t *testing.T) {
 	c := deploy(t, async)
 	s := c.shards[0]
 	stray := s.Members[2]
+	s.set(s.Primary(), "autovacuum", "off") // a commit of its own would make it a second primary
 	pgtest.Exec(t, stray, "SELECT pg_promote()")
 	pgtest.Exec(t, stray, "UPDATE trips SET rev = 1 WHERE id = 1")
 	c.follows("trips:1", tripRow(1, 1))

@@ -8,13 +8,13 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// stray tracks whether a replica has replayed log that its primary has since lost, as after the primary was
+// stray tracks whether a replica has log that its primary has since lost, as after the primary was
 // restored from a snapshot. Such a replica is astray: it answers without error, and its positions would pass for current.
 type stray struct {
-	// replayed is the replica's position as of the primary's last answer, and so before the
+	// replayed and held are the replica's positions as of the primary's last answer, and so before the
 	// primary's next probe was sent.
-	replayed wal.LSN
-	astray   bool
+	replayed, held wal.LSN
+	astray         bool
 	// restarted says that it may have been rebuilt since it went astray.
 	restarted bool
 }
@@ -29,10 +29,6 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 	}
 	return incarnation
 }
-
-// SeenWithPrimary reports whether the history's primary has answered since a member started. Until
-// then the two may have been restored together, and nothing would tell their log from the one before.
-func (l *Ledger) SeenWithPrimary(i int) bool { return l.members[i].seenWithPrimary }
 
 // restart is how the present incarnation followed another.
 type restart struct {
@@ -52,36 +48,86 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	if incarnation.Booted != l.incarnation.Booted {
 		l.restart = restart{l.incarnation.Booted, l.incarnation.Seen, primary.Received}
 	}
-	lost, kept := incarnation.Undoes(l.incarnation), primary.Explains
-	if incarnation.Booted == l.incarnation.Booted {
+	same := incarnation.Booted == l.incarnation.Booted
+	if lost = incarnation.Undoes(l.incarnation); same {
 		// Within an incarnation the log shrinks only if the machine was rolled back, memory and all.
 		lost = incarnation.Held < l.incarnation.Held
 		incarnation.Lost, incarnation.Resumed = l.incarnation.Lost, min(incarnation.Resumed, l.incarnation.Resumed)
-	} else if lost {
+	}
+	kept := func(s *stray) bool { return primary.Explains(s.replayed) }
+	if lost && !same {
 		// What it has written since is not what the replicas had then. Without a loss, a replica past
 		// Resumed may simply have followed the new incarnation before the old one's last answer arrived.
-		kept = func(replayed wal.LSN) bool { return replayed <= incarnation.Resumed }
+		kept = func(s *stray) bool { return s.held <= incarnation.Resumed }
+	}
+	if l.primarySince == 0 || !same {
+		l.movedAt = 0
+	} else if incarnation.Held != l.incarnation.Held {
+		l.movedAt = primary.Received
+	}
+	if l.primarySince == 0 {
+		lost = l.learnFirstPrimary(primary)
+	} else if lost || !same {
+		// Resumed is a mere bound if it is the very end of the log.
+		if l.primarySince = primary.Received; lost || primary.Resumed >= primary.Held {
+			l.doubtAll(0)
+		} else {
+			l.doubtAll(primary.Resumed + checkpointBytes)
+		}
 	}
 	for j := range l.members {
 		m := &l.members[j]
-		if m.Primary || l.shard.Members[j].Out || !m.History.Equal(l.history) {
+		if m.Primary {
 			m.stray = stray{}
 			continue
 		}
-		if s := &m.stray; !kept(s.replayed) {
+		s := &m.stray
+		if ahead := l.verify(m, primary); ahead || m.History.Equal(l.history) && !kept(s) {
 			lost = lost || !s.astray
 			// If the old incarnation's last answer was late, the position may be from after the replica's own restore.
-			s.astray, s.restarted = true, s.restarted && m.suspectSince > l.incarnation.Seen
-		} else if s.restarted && s.replayed != 0 {
+			s.astray, s.restarted, m.descent = true, s.restarted && m.firstHeard > l.incarnation.Seen, descent{}
+		} else if s.restarted && l.Verified(j) {
 			s.astray = false
 		}
-		if m.stray.replayed = m.Replayed; m.stray.astray {
+		if s.replayed, s.held = m.Replayed, m.Held; s.astray {
 			incarnation.Astray = append(incarnation.Astray, l.shard.Members[j].Name)
 		}
 	}
 	incarnation.Lost = incarnation.Lost || lost
 	l.incarnation = incarnation
 	return lost
+}
+
+// learnFirstPrimary takes the first answer of a history's primary. It reports whether that may have been
+// promoted from another log than the last primary's, in which case the two differ before the fork.
+func (l *Ledger) learnFirstPrimary(primary *Member) (lost bool) {
+	follows := primary.descent.standing == verified
+	lost = primary.stray.astray || !follows && l.watchedSince != 0 && l.historyAt.Sub(l.watchedSince) > verifyTime
+	l.primarySince, l.watchedSince = primary.Received, 0
+	if lost {
+		l.forgetStrays()
+	}
+	for i := range l.members {
+		m := &l.members[i]
+		if m.stray.replayed, m.stray.held = 0, 0; !follows || m.descent.standing != verified {
+			m.descent = descent{}
+		}
+	}
+	return lost
+}
+
+// forgetStrays is for a new log, against which every replica must be verified anew.
+func (l *Ledger) forgetStrays() {
+	for i := range l.members {
+		l.members[i].stray, l.members[i].descent = stray{}, descent{}
+	}
+}
+
+// Beware takes a node's word that a replica was astray, which may be from before this keeper started.
+func (l *Ledger) Beware(i int) {
+	if m := &l.members[i]; !m.stray.astray && !m.Primary && !l.Verified(i) {
+		m.stray.astray, m.stray.restarted = true, true
+	}
 }
 
 // abandonHistory goes back from a history that no member in service has any more, such as that of
@@ -125,7 +171,10 @@ func (l *Ledger) Unanimous() clock.Instant {
 			return 0
 		}
 	}
-	at := min(l.incarnation.Seen, l.heardAllAt())
+	if l.dispute() != "" {
+		return 0
+	}
+	at := min(l.incarnation.Seen, l.heardAllAt(), l.heardOutAt())
 	if m := &l.members[0]; len(l.members) == 1 && !flaw.On(flaw.Dial) {
 		// No other member would show that its address has moved to a promoted standby.
 		if at = min(at, m.dialed); m.reached != l.incarnation.Booted {

@@ -19,8 +19,12 @@ type Member struct {
 	Sent     clock.Instant
 	Received clock.Instant
 	// firstHeard is when the server first answered since it started.
-	firstHeard      clock.Instant
-	seenWithPrimary bool
+	firstHeard clock.Instant
+	// promotedAt is when it first answered as a primary. commitsApart says that it has committed since its history was left.
+	promotedAt   clock.Instant
+	commitsApart bool
+	// committed is past every commit that it has shown as a primary.
+	committed wal.LSN
 
 	// A restart can lose what a replica had acknowledged. It counts again once it holds
 	// target, a primary's position sampled after suspectSince.
@@ -34,24 +38,32 @@ type Member struct {
 	// addressAt is when a new connection last gave no sign that the address has left this server.
 	addressAt clock.Instant
 
-	stray      stray
-	usurpation usurpation
+	descent descent
+	stray   stray
+	absence absence
 }
 
 // Ledger keeps one shard's samples, history and proofs.
 type Ledger struct {
 	shard   config.Shard
 	members []Member
+	// now is when the last answer came.
+	now     clock.Instant
 	history wal.History
 	// historyAt is when the history was adopted.
 	historyAt   clock.Instant
 	incarnation protocol.Incarnation
 	restart     restart
-	proofs      proofs
+	// primarySince is when the log was last found to have a new primary, or zero if the history's has not answered.
+	primarySince clock.Instant
+	// watchedSince is the same for the history before, until this one's primary has answered.
+	watchedSince clock.Instant
+	// movedAt is when this run of the primary was last seen to have moved, or zero.
+	movedAt clock.Instant
+	proofs  proofs
 
-	// syncStandbys and weakCommits are the primary's settings when it was last seen.
-	syncStandbys []string
-	weakCommits  bool
+	policy commitPolicy
+	secure wal.LSN
 	// hadQuorum is Quorum at the last sample.
 	hadQuorum bool
 	// announced is a member that is said to be the new primary and has not answered since, or -1.
@@ -73,7 +85,10 @@ func NewLedger(shard config.Shard) *Ledger {
 func (l *Ledger) Reconfigure(now clock.Instant, shard config.Shard) {
 	for i, member := range shard.Members {
 		if member.Out && !l.shard.Members[i].Out {
-			l.markedAt = now
+			l.markOut(now, &l.members[i])
+		}
+		if member.Out && l.announced == i {
+			l.announced = -1
 		}
 	}
 	l.shard = shard
@@ -94,22 +109,34 @@ func (l *Ledger) Newest() Proof { return l.proofs.within(wal.Never) }
 // Problem says why the last sample gave no proof.
 func (l *Ledger) Problem() string { return l.problem }
 
-// Announce retires every other primary until the named member has answered a new probe.
+// Announce takes the operator's word that a member is the primary. It retires every other until that one has
+// answered a new probe, and disowns those that are marked out.
 func (l *Ledger) Announce(now clock.Instant, name string) {
 	l.announced = slices.IndexFunc(l.shard.Members, func(m config.Member) bool { return m.Name == name && !m.Out })
-	l.announcedAt = now
+	if l.announcedAt = now; l.announced < 0 {
+		return
+	}
+	for i := range l.members {
+		if a := &l.members[i].absence; l.Usurps(i) {
+			a.disowned = a.leads
+		}
+	}
 }
+
+// Announced reports whether a member is said to be the primary, and has not answered since.
+func (l *Ledger) Announced(i int) bool { return l.announced == i }
 
 // Observe records the answer to a probe, and any proof that it completes. It reports whether
 // the shard starts over, because positions seen so far may now stand for other records.
 func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Sample) (startOver bool) {
 	m := &l.members[i]
-	if m.Sent == 0 || m.Started != sample.Started {
+	if l.now = received; m.Sent == 0 || m.Started != sample.Started {
 		m.suspect(received)
-		m.firstHeard, m.seenWithPrimary, m.addressAt = received, false, sent
-		m.stray.replayed, m.stray.restarted = 0, true
+		m.firstHeard, m.addressAt, m.descent = received, sent, descent{}
+		m.stray = stray{astray: m.stray.astray, restarted: true}
 	}
-	m.Sample, m.Sent, m.Received, m.usurpation = sample, sent, received, usurpation{}
+	l.noteCommits(m, &sample)
+	m.Sample, m.Sent, m.Received, m.absence = sample, sent, received, absence{}
 	if i == l.announced && sent >= l.announcedAt {
 		l.announced = -1
 	}
@@ -118,17 +145,17 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	if l.IsPrimary(i) {
 		if m.History.Equal(l.history) && l.learnIncarnation(i) {
 			startOver = true
-			l.forgetPositions()
+			l.forgetPositions(0)
 		}
-		l.learnFromPrimary(m)
+		l.learnFromPrimary(i)
+	} else if !m.Primary {
+		l.learnDescent(m)
 	}
 	quorum := l.Quorum()
 	if quorum && !l.hadQuorum {
 		// The settings, the declaration or a mark changed. What was acknowledged or served until
 		// now may be on the primary alone.
-		for i := range l.members {
-			l.members[i].suspect(received)
-		}
+		l.suspectAll()
 	}
 	l.hadQuorum = quorum
 	for i := range l.members {
@@ -136,20 +163,17 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 			m.caughtUp = true
 		}
 	}
+	if quorum {
+		l.learnSecure()
+	}
 
-	l.prove(received)
+	l.prove()
 	return startOver
 }
 
-func (l *Ledger) prove(now clock.Instant) {
-	var proof Proof
-	if l.Quorum() {
-		proof, l.problem = l.proveByQuorum()
-	} else {
-		proof, l.problem = l.proveByAll()
-	}
-	if l.problem = cmp.Or(l.usurper(now), l.problem); l.problem == "" {
-		l.proofs = l.proofs.with(proof)
+func (l *Ledger) suspectAll() {
+	for i := range l.members {
+		l.members[i].suspect(l.now)
 	}
 }
 
@@ -174,26 +198,30 @@ func (l *Ledger) learnHistory(now clock.Instant, seen wal.History) {
 }
 
 func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
-	l.history, l.historyAt, l.incarnation = history, now, protocol.Incarnation{}
-	for i := range l.members {
-		l.members[i].stray = stray{}
+	if precedes(l.history, history) {
+		l.watchedSince = cmp.Or(l.watchedSince, l.primarySince)
+	} else if l.history.System != 0 {
+		l.watchedSince = 0
+		l.forgetStrays()
 	}
-	l.forgetPositions()
+	l.forgetPositions(history.Shared(l.history))
+	l.history, l.historyAt, l.incarnation, l.primarySince = history, now, protocol.Incarnation{}, 0
 }
 
-// forgetPositions drops proofs and targets, whose numbers may now mean other records.
-func (l *Ledger) forgetPositions() {
-	l.proofs = nil
+// forgetPositions drops proofs and targets, whose numbers may now mean other records past shared.
+func (l *Ledger) forgetPositions(shared wal.LSN) {
+	l.proofs, l.secure = nil, min(l.secure, shared)
 	for i := range l.members {
 		l.members[i].target = 0
 	}
 }
 
-func (l *Ledger) learnFromPrimary(primary *Member) {
-	l.syncStandbys, l.weakCommits = primary.SyncStandbys, primary.WeakCommits
+func (l *Ledger) learnFromPrimary(member int) {
+	primary := &l.members[member]
+	primary.descent = descent{standing: verified}
+	l.learnPolicy(member)
 	for i := range l.members {
 		m := &l.members[i]
-		m.seenWithPrimary = m.seenWithPrimary || m == primary || m.Sent != 0 && primary.Sent >= m.firstHeard
 		if m.target == 0 && m.Sent != 0 && primary.Sent >= m.suspectSince {
 			m.target = primary.Held
 		}
@@ -203,12 +231,13 @@ func (l *Ledger) learnFromPrimary(primary *Member) {
 // Quorum reports whether two members are declared to hold every acknowledged write, and the
 // primary's settings allow only members in service to be the second.
 func (l *Ledger) Quorum() bool {
-	if l.shard.Acks != config.AcksQuorum || l.Solo() || l.weakCommits {
+	if l.shard.Acks != config.AcksQuorum || l.Solo() || l.policy.weak {
 		return false
 	}
-	stranger := func(name string) bool { return !l.shard.InService(name) }
-	return len(l.syncStandbys) > 0 && !slices.ContainsFunc(l.syncStandbys, stranger) || flaw.On(flaw.SyncNames)
+	return len(l.policy.names) > 0 && !slices.ContainsFunc(l.policy.names, l.stranger) || flaw.On(flaw.SyncNames)
 }
+
+func (l *Ledger) stranger(name string) bool { return !l.shard.InService(name) }
 
 // Downgraded reports whether a quorum is declared but cannot be relied on.
 func (l *Ledger) Downgraded() bool { return l.shard.Acks == config.AcksQuorum && !l.Quorum() }
@@ -261,7 +290,7 @@ func (l *Ledger) Primary() int {
 // Replayed returns how far some replica has replayed.
 func (l *Ledger) Replayed() (lsn wal.LSN) {
 	for i := range l.members {
-		if l.IsReplica(i) {
+		if l.IsReplica(i) && l.Verified(i) {
 			lsn = max(lsn, l.members[i].Replayed)
 		}
 	}
@@ -272,7 +301,7 @@ func (l *Ledger) Replayed() (lsn wal.LSN) {
 // one has replayed, or as far as the primary has flushed if it waits for none.
 func (l *Ledger) Replicated() (lsn wal.LSN) {
 	for i := range l.members {
-		if m := &l.members[i]; l.IsReplica(i) || l.IsPrimary(i) && len(m.SyncStandbys) == 0 {
+		if m := &l.members[i]; l.acknowledges(i) || l.IsPrimary(i) && len(m.SyncStandbys) == 0 {
 			lsn = max(lsn, m.Replayed)
 		}
 	}
@@ -283,9 +312,7 @@ func (l *Ledger) Replicated() (lsn wal.LSN) {
 func (l *Ledger) Received() wal.LSN {
 	lsn := l.Replicated()
 	for i := range l.members {
-		if m := &l.members[i]; l.IsReplica(i) {
-			lsn = max(lsn, min(m.Held, l.history.Shared(m.History)))
-		}
+		lsn = max(lsn, l.holds(i))
 	}
 	return lsn
 }
@@ -293,12 +320,14 @@ func (l *Ledger) Received() wal.LSN {
 // Durable returns a position that no promotion can lose and that every later proof covers.
 func (l *Ledger) Durable() wal.LSN {
 	if l.Quorum() {
-		return l.Replicated()
+		return min(l.Replicated(), l.Secure())
 	}
 	lsn := wal.Never
 	for i := range l.members {
 		if m, listed := &l.members[i], l.shard.Members[i]; !listed.Out && (!listed.NeverPrimary || m.Primary) {
-			lsn = min(lsn, m.Replayed, l.history.Shared(m.History))
+			if lsn = min(lsn, m.Replayed, l.history.Shared(m.History)); !l.Verified(i) {
+				return 0
+			}
 		}
 	}
 	if lsn == wal.Never {

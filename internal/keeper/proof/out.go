@@ -1,7 +1,6 @@
 package proof
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -9,39 +8,75 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// usurperSilence is how long a promoted member must stay silent before its mark is believed again.
-const usurperSilence = 10 * time.Second
+// outPatience is how long proofs wait for a member that is marked out, and has been answering.
+const outPatience = 300 * time.Millisecond
 
-// usurpation is the last time that a member answered as a primary while it was marked out.
-type usurpation struct {
-	history wal.History
-	at      clock.Instant
+// absence is what a member has shown since it was marked out.
+type absence struct {
+	// sent is when the last probe that it answered left.
+	sent clock.Instant
+	// leads is the history of which it was then the primary, and disowned one that the operator is known to have given up.
+	leads, disowned wal.History
+	// unsettled says that it may hold writes which only one member in service has.
+	unsettled bool
 }
 
-// ObserveOut takes the answer of a member that is marked out. No proof waits for it, but it may
-// show that the operator's word was broken.
-func (l *Ledger) ObserveOut(i int, received clock.Instant, sample origin.Sample) {
-	m := &l.members[i]
-	// A member that was marked out when it was known to be promoted has been disowned on purpose.
-	disowned := m.Primary && m.History.Equal(sample.History)
-	if m.usurpation = (usurpation{}); sample.Primary && !disowned {
-		m.usurpation = usurpation{sample.History, received}
+// markOut notes the operator's word. A member that is known to be a primary is disowned on purpose.
+func (l *Ledger) markOut(now clock.Instant, m *Member) {
+	l.markedAt, m.absence = now, absence{unsettled: true}
+	if m.Primary {
+		m.absence.disowned = m.History
 	}
 }
 
-// Usurps reports whether a member that is marked out may be acknowledging the shard's writes.
-func (l *Ledger) Usurps(now clock.Instant, i int) bool {
-	u := l.members[i].usurpation
-	return l.shard.Members[i].Out && u.at != 0 && now.Sub(u.at) < usurperSilence &&
-		u.history.System == l.history.System && u.history.Timeline >= l.history.Timeline
+// ObserveOut takes the answer of a member that is marked out, which may show that the operator's word was broken.
+func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.Sample) {
+	a := &l.members[i].absence
+	if l.now, a.sent, a.leads = received, sent, (wal.History{}); sample.Primary {
+		a.leads = sample.History
+	}
+	l.prove()
 }
 
-// usurper says which member does so, if any.
-func (l *Ledger) usurper(now clock.Instant) string {
-	for i, member := range l.shard.Members {
-		if l.Usurps(now, i) {
-			return fmt.Sprintf("member %s is marked out, but has been promoted; mark it in, or stop it", member.Name)
+// Usurps reports whether a member that is marked out may be acknowledging the shard's writes. Silence does not
+// end that, since it may only be cut off. The primary of an earlier part of the history was deposed before its mark.
+func (l *Ledger) Usurps(i int) bool {
+	a := &l.members[i].absence
+	if !l.shard.Members[i].Out || a.leads.Timeline == 0 || a.leads.System != l.history.System || a.leads.Equal(a.disowned) {
+		return false
+	}
+	return !precedes(a.leads, l.history)
+}
+
+// precedes reports whether a history leads to a later one by promotions.
+func precedes(earlier, later wal.History) bool {
+	n := len(earlier.Forks)
+	return n < len(later.Forks) && earlier.Equal(wal.History{System: later.System, Timeline: later.Forks[n].Timeline, Forks: later.Forks[:n]})
+}
+
+// Heeds reports whether proofs wait for a member although it is marked out.
+func (l *Ledger) Heeds(i int) bool {
+	sent := l.members[i].absence.sent
+	return l.shard.Members[i].Out && sent != 0 && l.now.Sub(sent) < outPatience
+}
+
+// heardOutAt returns an instant since which all those members have answered.
+func (l *Ledger) heardOutAt() clock.Instant {
+	at := clock.Never
+	for i := range l.members {
+		if l.Heeds(i) {
+			at = min(at, l.members[i].absence.sent)
 		}
 	}
-	return ""
+	return at
+}
+
+// unsettledMarks counts the members that have been marked out since every other last gave a proof together with a primary.
+func (l *Ledger) unsettledMarks() (n int) {
+	for i := range l.members {
+		if l.shard.Members[i].Out && l.members[i].absence.unsettled {
+			n++
+		}
+	}
+	return n
 }

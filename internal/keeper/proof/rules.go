@@ -11,16 +11,41 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
+func (l *Ledger) prove() {
+	var proof Proof
+	// A mark does not move the writes that the member shared with just one other. So the rest may do with fewer
+	// witnesses only after a primary has given a proof with all of them, and they have caught up with it.
+	marks := l.unsettledMarks()
+	if flaw.On(flaw.Mark) {
+		marks = 0
+	}
+	byAll := !l.Quorum() || marks > 0 && l.Primary() >= 0
+	if byAll {
+		proof, l.problem = l.proveByAll()
+	} else {
+		proof, l.problem = l.proveByQuorum(l.inService() - 1 + marks)
+	}
+	if l.problem = cmp.Or(l.dispute(), l.problem); l.problem != "" {
+		return
+	}
+	proof.At = min(proof.At, l.heardOutAt())
+	if l.proofs = l.proofs.with(proof); byAll && marks > 0 {
+		l.suspectAll()
+		for i := range l.members {
+			l.members[i].absence.unsettled = false
+		}
+	}
+}
+
 // proveByQuorum uses all members but one. Two hold each acknowledged write, so one of those
 // asked does, and the highest of their positions covers it. No primary needs to be alive.
-func (l *Ledger) proveByQuorum() (Proof, string) {
+func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 	witnesses := make([]*Member, 0, 8)
 	for i := range l.members {
 		if l.Witness(i) {
 			witnesses = append(witnesses, &l.members[i])
 		}
 	}
-	needed := l.inService() - 1
 	if len(witnesses) < needed {
 		return Proof{}, fmt.Sprintf("only %d of the %d members needed are on the newest timeline and caught up", len(witnesses), needed)
 	}

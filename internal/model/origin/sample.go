@@ -39,6 +39,12 @@ type Sample struct {
 
 	// SyncStandbys lists the names in synchronous_standby_names, in lower case, "*" included.
 	SyncStandbys []string
+	SyncRule     SyncRule
+	// Standbys are those that follow the member, and Receiving says that it follows another. Both may be 50 ms old.
+	Standbys  []Standby
+	Receiving bool
+	// Backlog says that a replica has asked for no log since it started, so it may have more on disk than Held.
+	Backlog bool
 	// WeakCommits says that by default synchronous_commit waits for no replica's disk.
 	WeakCommits bool
 	// Snapshot is what a primary showed. It is unset on a replica.
@@ -155,6 +161,9 @@ type Claim struct {
 
 // smallestSegment divides the size of every segment of the log.
 const smallestSegment = 1 << 20
+
+// EndsAt reports whether the member's log ends at a position where another log would hardly end by chance.
+func (s *Sample) EndsAt(lsn wal.LSN) bool { return s.Held == lsn && lsn%smallestSegment != 0 }
 
 // Explains reports whether a replica can have got to a position by following this primary. The
 // record that switches segments takes it to the segment's end, which the primary may still be flushing.

@@ -33,7 +33,8 @@ PREPARE freshet_positions AS SELECT pg_is_in_recovery(),
   current_setting('synchronous_standby_names'), current_setting('synchronous_commit'),
   CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END;
 PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE '0' END
-  FROM pg_current_snapshot() s, xid(pg_snapshot_xmin(s)) oldest`
+  FROM pg_current_snapshot() s, xid(pg_snapshot_xmin(s)) oldest;
+` + prepareStandbysSQL
 
 // A crash of one backend restarts the server and resets its positions, but the postmaster and its
 // start time stay. The statistics, which a crash discards, tell of it.
@@ -72,6 +73,8 @@ type connection struct {
 
 	syncSetting  string
 	syncStandbys []string
+	syncRule     origin.SyncRule
+	standbys     standbys
 }
 
 func connect(ctx context.Context, target postgres.Target) (*connection, error) {
@@ -137,7 +140,8 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 			return origin.Sample{}, marks{}, err
 		}
 	}
-	r, err := s.exchange(ctx, s.script(question))
+	withStandbys := s.standbys.due()
+	r, err := s.exchange(ctx, s.script(question, withStandbys))
 	if err != nil {
 		return origin.Sample{}, marks{}, err
 	}
@@ -159,6 +163,11 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		}
 	}
 	noDDL := s.looksForDDL(question) && r.row(1)[0] == "f"
+	if withStandbys {
+		if err := s.standbys.take(r); err != nil {
+			return origin.Sample{}, marks{}, err
+		}
+	}
 	seen := marks{session: s, setUp: s.setUp}
 	if s.setUp && r.err == nil {
 		if !s.watch.take(r, s.query) && r.err == nil {
@@ -178,7 +187,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 
 	sample.After = after.replayed
 	if !sample.Primary {
-		sample.Held = max(before.replayed, before.received)
+		sample.Held, sample.Backlog = max(before.replayed, before.received), before.received == 0
 		sample.After = origin.ReplicaUpper(after.replayed, after.received)
 	}
 	// IDENTIFY_SYSTEM counts only the log of the timeline that it names. If it gives less than
@@ -199,9 +208,10 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	if after.syncSetting != s.syncSetting {
 		s.syncSetting = after.syncSetting
-		s.syncStandbys = postgres.ParseSyncStandbys(after.syncSetting)
+		s.syncStandbys, s.syncRule = postgres.ParseSyncStandbys(after.syncSetting)
 	}
-	sample.WeakCommits = after.commitSetting != "on" && after.commitSetting != "remote_apply"
+	sample.WeakCommits, sample.SyncRule = s.standbys.weak(after.commitSetting), s.syncRule
+	sample.Standbys, sample.Receiving = s.standbys.list, s.standbys.receiving
 	if sample.Primary {
 		sample.Resumed, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.inserted
 	}
@@ -215,13 +225,16 @@ func (s *connection) looksForDDL(question origin.Question) bool {
 
 // script lists the queries of one probe. The catalog's statement begins a query, and so a
 // transaction, which is when the server brings its own caches of the catalog up to date.
-func (s *connection) script(question origin.Question) []string {
+func (s *connection) script(question origin.Question, withStandbys bool) []string {
 	first, second := lockSQL(s.locked, question.Locks)+"EXECUTE freshet_positions", "EXECUTE freshet_positions"
 	if s.primary {
 		first += ";EXECUTE freshet_snapshot"
 	}
 	if s.looksForDDL(question) {
 		first += ";" + catalog.ExecuteAltering
+	}
+	if withStandbys {
+		first += ";EXECUTE freshet_standbys"
 	}
 	if s.setUp {
 		second = s.watch.statements(s.query) + ";" + second

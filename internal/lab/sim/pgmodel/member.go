@@ -165,10 +165,26 @@ func (m *Member) promote() {
 	m.append(&Record{history: next})
 }
 
-func (m *Member) canReceive() bool {
+// connected reports whether it has a connection to its upstream, which a pause does not end.
+func (m *Member) connected() bool {
 	from := m.upstream
-	return from != nil && from.primary && !m.restarted && m.active() && from.active() && m.cuts == 0 && from.cuts == 0 &&
+	return from != nil && from.primary && !m.restarted && m.Up() && from.Up() && m.cuts == 0 && from.cuts == 0 &&
 		!m.reconnecting && m.isPrefixOf(from)
+}
+
+func (m *Member) canReceive() bool { return m.connected() && m.active() && m.upstream.active() }
+
+// counts reports whether a replica is synchronous, or else whether none is.
+func (m *Member) counts() bool {
+	names := m.shard.syncStandbys
+	return len(names) == 0 || slices.Contains(names, "*") || slices.Contains(names, m.Name)
+}
+
+// confirm tells the upstream how far the replica is.
+func (m *Member) confirm() {
+	if m.counts() {
+		m.upstream.acknowledge(m.tip().End, false)
+	}
 }
 
 // receive fetches what the upstream has flushed, acknowledges it and replays it.
@@ -179,7 +195,7 @@ func (m *Member) receive() {
 	from, run, count, partial := m.upstream, m.upstream.run, len(m.upstream.log), m.upstream.partial
 	if count == len(m.log) && partial <= m.partial {
 		// A replica that reconnects says again how far it is.
-		from.acknowledge(m.tip().End, false)
+		m.confirm()
 		return
 	}
 	m.receiving = true
@@ -187,7 +203,7 @@ func (m *Member) receive() {
 		m.receiving = false
 		if m.canReceive() && m.upstream == from && from.run == run && count >= len(m.log) {
 			for _, r := range from.log[len(m.log):count] {
-				r.Replicated = true
+				r.Replicated = r.Replicated || m.counts()
 				m.log = append(m.log, r)
 			}
 			m.partial = partial
@@ -195,7 +211,7 @@ func (m *Member) receive() {
 		}
 		m.receive()
 		if m.receiving {
-			m.upstream.acknowledge(m.tip().End, false)
+			m.confirm()
 		}
 	})
 }

@@ -62,6 +62,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		s.Locked, s.LockedAnew = m.setLocks(session, question.Locks)
 		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, func(c *commit) bool { return c.record.kind == tableCommit || c.record.MayAlter })
 		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
+		s.Standbys, s.Receiving, s.Backlog = m.standbys(), m.connected(), !m.primary && m.restarted
 		s.Booted, s.Resumed = m.started, m.resumed
 		s.Replayed, s.Held = m.replayLSN(), max(m.replayLSN(), m.receiveLSN())
 	}, func(err error) {
@@ -95,6 +96,15 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		s.After = m.replicaUpper()
 		reply(s, nil)
 	})
+}
+
+func (m *Member) standbys() (standbys []origin.Standby) {
+	for _, other := range append(slices.Clip(m.shard.Members), m.shard.spare) {
+		if other != nil && other.upstream == m && other.connected() {
+			standbys = append(standbys, origin.Standby{PID: origin.PID(other.run), Name: other.Name, Flushed: other.tip().End})
+		}
+	}
+	return standbys
 }
 
 // Dial answers as probe.Redial would.

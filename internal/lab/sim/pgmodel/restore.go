@@ -32,9 +32,9 @@ func (s *Shard) undo(from int) bool {
 	return true
 }
 
-// Snapshot notes what the members have on disk. Restoring that leaves them all down, and reports
+// Snapshot notes what the members have on disk, but for the spared. Restoring that leaves them all down, and reports
 // whether the operator was willing to.
-func (s *Shard) Snapshot() (restore func() bool) {
+func (s *Shard) Snapshot(spared ...*Member) (restore func() bool) {
 	primary, logs := s.Primary, map[*Member][]*Record{}
 	for _, m := range s.Members {
 		logs[m] = slices.Clone(m.log)
@@ -44,7 +44,9 @@ func (s *Shard) Snapshot() (restore func() bool) {
 			return false
 		}
 		for _, m := range s.Members {
-			m.Crash()
+			if m.Crash(); slices.Contains(spared, m) {
+				continue
+			}
 			m.log = slices.Clone(logs[m])
 			m.shown, m.replayed = len(m.log), len(m.log)
 		}
@@ -67,9 +69,19 @@ func (s *Shard) PromoteAgain(m *Member) bool {
 	return true
 }
 
-// TakeBack undoes the last promotion in favour of the old primary, which never heard of it. The
-// other members are rewound to its timeline. It reports whether it could.
+// TakeBack is Reinstate, after which the other members are rewound to the old primary's timeline.
 func (s *Shard) TakeBack(old *Member) bool {
+	if !s.Reinstate(old) {
+		return false
+	}
+	for _, m := range s.Members {
+		s.Rejoin(m)
+	}
+	return true
+}
+
+// Reinstate undoes the last promotion in favour of the old primary, which never heard of it. It reports whether it could.
+func (s *Shard) Reinstate(old *Member) bool {
 	shared := old.sharedWith(s.Primary)
 	if old == s.Primary || !old.primary || !s.undo(shared) {
 		return false
@@ -79,8 +91,5 @@ func (s *Shard) TakeBack(old *Member) bool {
 	}
 	s.firstAcks = slices.DeleteFunc(s.firstAcks, func(a firstAck) bool { return a.history == s.Primary.tip().history })
 	s.Primary = old
-	for _, m := range s.Members {
-		s.Rejoin(m)
-	}
 	return true
 }

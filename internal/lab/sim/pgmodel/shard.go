@@ -207,8 +207,14 @@ func (s *Shard) SwapInSpare(retired *Member, catchUp time.Duration) {
 }
 
 // NameMembers has the primary wait for the members by name, as a manager does once they have joined.
-func (s *Shard) NameMembers() {
-	s.syncStandbys = []string{s.Members[0].Name, s.Members[1].Name, s.Members[2].Name}
+func (s *Shard) NameMembers() { s.Await(s.Members...) }
+
+// Await has the primary wait for any one of these members, and for no other.
+func (s *Shard) Await(members ...*Member) {
+	s.syncStandbys = nil
+	for _, m := range members {
+		s.syncStandbys = append(s.syncStandbys, m.Name)
+	}
 }
 
 // AcceptAnyStandby sets the list to *, as Patroni's strict mode does at a promotion.

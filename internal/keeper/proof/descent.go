@@ -1,0 +1,112 @@
+package proof
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// After a restore, a replica may hold other records than its primary under the same timeline and positions. Once the
+// primary has written as much again, no number shows that. So a replica's rows count only when its log has been shown
+// to be the primary's: it has replayed a record that it received while this run of the primary was up, and each
+// record names the one before. It is also enough that it is first seen at the very byte where an idle primary stays.
+
+// standing is how much is known of a member's log.
+type standing uint8
+
+const (
+	unknown standing = iota
+	// plausible is no longer than the primary's, so the primary takes its acknowledgements.
+	plausible
+	// verified is the primary's.
+	verified
+)
+
+// descent is the evidence of one member's standing. The zero descent has none.
+type descent struct {
+	standing
+	// base is all that the replica had at first, and passed is a later position that it has replayed.
+	base, passed sighting
+	// A replica that was verified before the primary restarted is so again if it has no more than kept.
+	kept wal.LSN
+}
+
+type sighting struct {
+	lsn wal.LSN
+	at  clock.Instant
+}
+
+const (
+	// checkpointBytes is the most that the record of a shutdown takes, which replicas get before the primary stops.
+	checkpointBytes = 160
+	// verifyTime is ample for a replica that follows its primary to be verified.
+	verifyTime = time.Second
+)
+
+// Verified reports whether a member's log has been shown to be that of the history's primary. That outlasts the primary.
+func (l *Ledger) Verified(i int) bool {
+	return l.members[i].descent.standing == verified || flaw.On(flaw.Verify) && !l.Astray(i)
+}
+
+// AwaitsRecord reports whether a replica has caught up, and lacks only a new record by which to be verified.
+func (l *Ledger) AwaitsRecord() bool {
+	return l.count(func(i int) bool {
+		m := &l.members[i]
+		return m.descent.standing == plausible && m.descent.passed.at == 0 && m.Replayed == l.incarnation.Held
+	}) > 0
+}
+
+// acknowledges reports whether a member is a replica whose position may stand for commits of the primary.
+func (l *Ledger) acknowledges(i int) bool {
+	return l.IsReplica(i) && l.members[i].descent.standing != unknown
+}
+
+// doubtAll starts the verification anew, for a primary that may have another log from a position on.
+func (l *Ledger) doubtAll(from wal.LSN) {
+	for i := range l.members {
+		d := &l.members[i].descent
+		if d.standing == verified {
+			d.kept = wal.Never
+		}
+		*d = descent{kept: min(d.kept, from)}
+	}
+}
+
+// learnDescent takes the answer of a replica.
+func (l *Ledger) learnDescent(m *Member) {
+	switch d := &m.descent; {
+	case d.standing == verified || l.primarySince == 0 || m.Sent < l.primarySince:
+	case m.Held <= d.kept:
+		d.standing = verified
+	case m.Backlog:
+		d.kept = 0
+	case d.base.at == 0:
+		d.base, d.kept = sighting{m.Held, m.Received}, 0
+	case d.passed.at == 0 && m.Replayed > d.base.lsn:
+		d.passed = sighting{m.Replayed, m.Received}
+	}
+}
+
+// verify takes an answer of the primary, which shows that it was up through all that a replica answered earlier.
+// It reports whether that replica has received more than the primary has.
+func (l *Ledger) verify(m, primary *Member) (ahead bool) {
+	d := &m.descent
+	if d.standing == verified || m.Sent < l.primarySince || primary.Sent < m.firstHeard {
+		return false
+	}
+	before := func(s sighting) bool { return s.at != 0 && s.at <= primary.Sent }
+	sameHistory := m.History.Equal(l.history)
+	switch {
+	case before(d.base) && !primary.Explains(d.base.lsn):
+		*d = descent{}
+		return sameHistory
+	case before(d.passed) && primary.Explains(d.passed.lsn),
+		sameHistory && !m.Backlog && m.Replayed == m.Held && primary.EndsAt(m.Held) && l.movedAt <= m.firstHeard:
+		d.standing = verified
+	case before(d.base):
+		d.standing = plausible
+	}
+	return false
+}

@@ -1,0 +1,60 @@
+package proof
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// The number of a timeline does not say which primary's writes will survive: a failover may be undone, and a replica
+// that has missed some promotions takes a low number. So there is no proof while a second member may be acknowledging commits.
+
+// noteCommits takes a member's next answer, and remembers whether it has committed as the primary of another history.
+func (l *Ledger) noteCommits(m *Member, next *origin.Sample) {
+	same := m.Primary && next.Primary && m.History.Equal(next.History)
+	moved := m.Snapshot.Next != next.Snapshot.Next || !slices.Equal(m.Snapshot.Running, next.Snapshot.Running)
+	m.commitsApart = same && !m.History.Equal(l.history) && (m.commitsApart || moved && m.Sent > l.historyAt)
+	if moved || !same || m.Started != next.Started {
+		m.committed = max(next.Held, next.After, origin.PrimaryUpper(next.Inserted))
+	}
+	if !m.Primary && next.Primary {
+		m.promotedAt = l.now
+	}
+}
+
+// Rival reports whether a member in service may be acknowledging writes that proofs would not cover.
+func (l *Ledger) Rival(i int) bool {
+	m := &l.members[i]
+	switch {
+	case !m.Primary || l.shard.Members[i].Out || flaw.On(flaw.Rival):
+		return false
+	case m.History.Equal(l.history):
+		return l.count(func(j int) bool {
+			other := &l.members[j]
+			return other.Primary && other.History.Equal(l.history) && other.Started != m.Started &&
+				other.Sent > m.promotedAt && m.Sent > other.promotedAt
+		}) > 0
+	case l.Quorum():
+		// What it acknowledges together with a member in service, a witness shows by leaving the history.
+		return m.Sent > l.historyAt && m.CanAcknowledge() && (!m.WaitsForStandbys() || slices.ContainsFunc(m.SyncStandbys, l.stranger))
+	}
+	// Here every proof waits for its answer, so it does no harm until it shows a commit past the fork.
+	return m.committed > l.history.Shared(m.History) && (m.CanAcknowledge() || m.commitsApart)
+}
+
+// dispute says why the history's primary may not be the only one, if that is so.
+func (l *Ledger) dispute() string {
+	for i, member := range l.shard.Members {
+		switch {
+		case l.Usurps(i):
+			return fmt.Sprintf("member %s is marked out, but has been promoted; run freshet member in for it, "+
+				"or freshet promoted for the member that is the primary", member.Name)
+		case l.Rival(i):
+			return fmt.Sprintf("member %s is a second primary, on timeline %d, and can acknowledge writes; "+
+				"make the wrong one a replica, or run freshet member out for it", member.Name, l.members[i].History.Timeline)
+		}
+	}
+	return ""
+}

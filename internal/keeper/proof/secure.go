@@ -1,0 +1,100 @@
+package proof
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// A quorum declares that a promotion loses no acknowledged write. It may lose any other:
+//
+//  1. The primary waits for replica A. A commit reaches only replica B.
+//  2. B shows it to a session.
+//  3. The primary dies, A is promoted, and the session goes back.
+//
+// So rows are served only as far as the primary's synchronous_standby_names is seen to be satisfied.
+
+// commitPolicy is how the history's primary committed when it was last seen.
+type commitPolicy struct {
+	names []string
+	weak  bool
+	// awaited are the members that count, and needs is how many of them must hold a commit.
+	awaited []int
+	needs   int
+}
+
+func (l *Ledger) learnPolicy(primary int) {
+	m := &l.members[primary]
+	awaited := l.policy.awaited[:0]
+	for _, name := range m.SyncStandbys {
+		i := slices.IndexFunc(l.shard.Members, func(listed config.Member) bool { return listed.Named(name) })
+		if i >= 0 && i != primary && !slices.Contains(awaited, i) {
+			awaited = append(awaited, i)
+		}
+	}
+	if m.SyncRule.InOrder {
+		absent := func(i int) int {
+			if _, connected := l.standbyOf(m, i); connected {
+				return 0
+			}
+			return 1
+		}
+		slices.SortStableFunc(awaited, func(i, j int) int { return cmp.Compare(absent(i), absent(j)) })
+		awaited = awaited[:min(len(awaited), m.SyncRule.Needs())]
+	}
+	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits, awaited: awaited, needs: m.SyncRule.Needs()}
+}
+
+// standbyOf returns the connection to a server that has the name of member i.
+func (l *Ledger) standbyOf(server *Member, i int) (origin.Standby, bool) {
+	for _, standby := range server.Standbys {
+		if l.shard.Members[i].Named(standby.Name) {
+			return standby, true
+		}
+	}
+	return origin.Standby{}, false
+}
+
+func (l *Ledger) learnSecure() {
+	held, primary := make([]wal.LSN, 0, 8), l.Primary()
+	for _, i := range l.policy.awaited {
+		lsn := l.holds(i)
+		// The primary knows too, which helps if the replica is out of this keeper's reach.
+		if primary >= 0 && !l.Astray(i) {
+			standby, _ := l.standbyOf(&l.members[primary], i)
+			lsn = max(lsn, min(standby.Flushed, l.members[primary].Held))
+		}
+		held = append(held, lsn)
+	}
+	if slices.Sort(held); l.policy.needs > 0 && len(held) >= l.policy.needs {
+		l.secure = max(l.secure, held[len(held)-l.policy.needs])
+	}
+}
+
+// holds returns how much of the history a replica has on disk.
+func (l *Ledger) holds(i int) wal.LSN {
+	if !l.acknowledges(i) {
+		return 0
+	}
+	return min(l.members[i].Held, l.history.Shared(l.members[i].History))
+}
+
+// Secure returns how far rows may be served. Without a quorum that has no limit, and a session is told of what a failover takes back.
+func (l *Ledger) Secure() wal.LSN {
+	if !l.Quorum() || flaw.On(flaw.Secure) {
+		return wal.Never
+	}
+	return l.secure
+}
+
+// Awaited reports whether a member's position counts towards Secure.
+func (l *Ledger) Awaited(i int) bool { return slices.Contains(l.policy.awaited, i) }
+
+// Suffices reports whether all that a replica holds is secure under a quorum.
+func (l *Ledger) Suffices(i int) bool {
+	return l.Quorum() && l.IsReplica(i) && (l.policy.needs == 1 && l.Awaited(i) || flaw.On(flaw.Secure))
+}

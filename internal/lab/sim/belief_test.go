@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sim/check"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/flaw"
+)
+
+func (w *World) rouseClients() {
+	w.quiet = false
+	for _, c := range w.clients {
+		c.think()
+	}
+}
+
+// awaitOnly makes a replica the only synchronous one. No write is in flight until the keepers have seen that.
+func (w *World) awaitOnly(m *pgmodel.Member) {
+	w.quiet = true
+	w.pass(100 * ms)
+	m.Shard().Await(m)
+	w.pass(300 * ms)
+	w.rouseClients()
+}
+
+// beliefs are histories in which a member answers truthfully, and still must not be believed.
+var beliefs = []history{
+	{rule: flaw.Secure, breaks: []check.Promise{check.Answers}, Scenario: Scenario{"only the asynchronous replica has a commit", evicting(pgmodel.Quorum), func(w *World) {
+		shard, primary, a, b := w.firstShard()
+		if w.Chance(0.5) {
+			a = b
+		}
+		w.awaitOnly(a)
+		w.delay(a.Name+"'s log", &a.ReceiveDelay, w.span()/4, second)
+		w.pass(w.Between(0, second))
+		w.separateMember(a, 2*second)
+		w.pass(w.Between(0, second))
+		primary.Crash()
+		w.pass(w.Between(0, 3*second))
+		if !shard.Promote(a, true) {
+			w.checker.Failf(check.Recovery, "the synchronous replica cannot be promoted")
+		}
+		shard.NameMembers()
+		w.promoted(a, 500*ms)
+	}}},
+	{rule: flaw.Mark, breaks: stale, Scenario: Scenario{"a lost replica is marked out while the other lags", evicting(pgmodel.Quorum), func(w *World) {
+		shard, primary, a, b := w.firstShard()
+		w.separateMember(b, 5*second)
+		w.pass(second)
+		w.crashMember(a, 3*second)
+		shard.Await(primary, b)
+		w.pass(300 * ms)
+		w.markOut(a, 3*second)
+		w.last(4*second, shard.NameMembers, "the list leaves %s out", a.Name)
+	}}},
+	{rule: flaw.Verify, breaks: stale, Scenario: Scenario{"a replica that a restore left ahead comes back to new keepers", evicting(pgmodel.Quorum), func(w *World) {
+		shard, primary, a, b := w.firstShard()
+		w.quiet = true
+		w.pass(200 * ms)
+		restore := shard.Snapshot(b)
+		for range 50 + w.IntN(200) {
+			primary.Write(w.store.Keys, func(pgmodel.Receipt) {})
+			w.pass(5 * ms)
+		}
+		restore()
+		primary.Start()
+		a.Start()
+		for _, n := range w.nodes {
+			w.killNode(n, w.Between(0, 300*ms))
+		}
+		w.pass(second)
+		w.rouseClients()
+		w.pass(w.Between(500*ms, 3*second))
+		b.Start()
+		w.delay(a.Name+"'s replay", &a.ApplyDelay, virtual.Pick(w.Loop, 0, 2*second), 3*second)
+		w.last(3*second, func() { shard.Rejoin(b) }, "%s has another log", b.Name)
+	}}},
+}
+
+func TestBeliefs(t *testing.T) {
+	t.Parallel()
+	for _, h := range beliefs {
+		t.Run(h.Name, func(t *testing.T) {
+			t.Parallel()
+			keepsPromises(t, h.Scenario, 60)
+		})
+	}
+}
+
+func TestOneSynchronousReplicaAmidOtherFaults(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"one synchronous replica", writing(pgmodel.Quorum), func(w *World) {
+		_, _, a, b := w.firstShard()
+		a = virtual.Pick(w.Loop, a, b)
+		w.awaitOnly(a)
+		lag := func(w *World, t target) { w.delay(a.Name+"'s log", &a.ReceiveDelay, w.span()/4, t.d) }
+		cut := func(w *World, t target) { w.separateMember(t.member, t.d) }
+		w.playFaults(slices.Concat(nodeFaults, networkFaults, dataFaults, slices.Repeat([]faultKind{lag, cut}, 8)), 500*ms, 5*second)
+	}}, 200)
+}

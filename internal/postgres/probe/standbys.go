@@ -1,0 +1,66 @@
+package probe
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// standbysInterval lets every regular probe look at the standbys, and few of the urgent ones.
+const standbysInterval = 50 * time.Millisecond
+
+// prepareStandbysSQL reads who follows the member, whether it follows another, and the database's own
+// synchronous_commit. A role without pg_read_all_stats sees only the name of another role's connection, so
+// how far that has flushed comes from its slot.
+const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
+  (WITH sender AS MATERIALIZED (
+    SELECT pid, lower(application_name) AS name FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid)
+    WHERE datid IS NULL AND NOT starts_with(application_name, 'freshet:'))
+  SELECT coalesce(json_agg(json_build_object('PID', pid, 'Name', name, 'Flushed', coalesce(restart_lsn - '0/0', 0),
+    'Backup', name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')
+      OR coalesce(starts_with(slot_name, 'pg_basebackup_'), false)
+      OR pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP'))) ORDER BY pid), '[]')
+  FROM sender LEFT JOIN pg_get_replication_slots() ON active_pid = pid),
+  (pg_stat_get_wal_receiver()).pid IS NOT NULL,
+  coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
+    WHERE starts_with(setting, 'synchronous_commit=') AND setrole = 0
+      AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    ORDER BY setdatabase DESC LIMIT 1), '')`
+
+// errOverridden ends a session, because only a new one shows the default that applications now get.
+var errOverridden = errors.New("the database's synchronous_commit has changed")
+
+// standbys is what a connection last read with freshet_standbys.
+type standbys struct {
+	at        time.Time
+	list      []origin.Standby
+	receiving bool
+	// override is the synchronous_commit of ALTER DATABASE or ALTER ROLE ALL, if there is one.
+	override string
+}
+
+func (s *standbys) due() bool { return time.Since(s.at) >= standbysInterval }
+
+func (s *standbys) take(r *reply) error {
+	row := r.row(3)
+	if r.err != nil {
+		return r.err
+	}
+	if !s.at.IsZero() && row[2] != s.override {
+		return errOverridden
+	}
+	*s = standbys{at: time.Now(), receiving: row[1] == "t", override: row[2]}
+	return json.Unmarshal([]byte(row[0]), &s.list)
+}
+
+// weak reports whether applications' commits by default wait for no replica's disk, given the session's own setting.
+func (s *standbys) weak(own string) bool {
+	waits := func(value string) bool {
+		return slices.Contains([]string{"on", "true", "yes", "1", "remote_apply"}, strings.ToLower(value))
+	}
+	return !waits(own) || s.override != "" && !waits(s.override)
+}
