@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
@@ -71,7 +70,9 @@ const (
 	declareSQL     = "DECLARE " + settingsCursor + " NO SCROLL CURSOR WITH HOLD FOR SELECT " +
 		"pg_catalog.current_setting('synchronous_commit'), pg_catalog.set_config('client_min_messages', 'warning', true)"
 	// tokenSQL's comment spares it the waits by which freshet.token makes up for seeing neither.
-	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */, quorum FROM freshet.shard"
+	// The commit's own synchronous_commit is judged here, so the function must not see the session's.
+	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */, quorum FROM freshet.shard, " +
+		"pg_catalog.set_config('synchronous_commit', 'on', true)"
 	// reopenSQL gives pgx.BeginFunc or database/sql something to commit.
 	reopenSQL = "BEGIN READ ONLY"
 )
@@ -95,9 +96,9 @@ func commit(ctx context.Context, tx pgx.Tx, keys []string) (token string, err er
 	}
 	conn := tx.Conn().PgConn()
 	batch, err := encodeCommit(tx.Conn().TypeMap(), facts.CommitQuery, keys, facts.InBeginFunc)
-	if err = cmp.Or(err, ctx.Err(), checkOpen(conn)); err != nil {
+	if err = checkReady(ctx, conn, err); err != nil {
 		_ = tx.Rollback(ctx)
-		return "", fmt.Errorf("%w: %w", ErrNotCommitted, err)
+		return "", err
 	}
 
 	var reply commitReply
@@ -107,7 +108,7 @@ func commit(ctx context.Context, tx pgx.Tx, keys []string) (token string, err er
 		_ = tx.Rollback(spent)
 	case reply.committed && facts.InBeginFunc:
 		// BeginFunc would report a closed transaction as a failure.
-		return reply.token, cmp.Or(reply.verdict(nil), checkTimeForBeginFunc(ctx))
+		pgxtx.OutlastContext(tx.Conn())
 	case conn.TxStatus() == 'I':
 		// This closes tx, and returns a pool's connection.
 		_ = tx.Commit(spent)
@@ -115,19 +116,6 @@ func commit(ctx context.Context, tx pgx.Tx, keys []string) (token string, err er
 		_ = tx.Rollback(ctx)
 	}
 	return reply.token, reply.verdict(broken)
-}
-
-// checkTimeForBeginFunc fails if ctx is at its end. BeginFunc's own commit would then fail unsent,
-// and call the whole transaction safe to retry.
-func checkTimeForBeginFunc(ctx context.Context) error {
-	err := ctx.Err()
-	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < time.Millisecond {
-		err = cmp.Or(err, context.DeadlineExceeded)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrNoToken, err)
-	}
-	return nil
 }
 
 func endedAlready(cause error) error {
@@ -159,6 +147,17 @@ func encodeCommit(types *pgtype.Map, commitQuery string, keys []string, reopen b
 	}
 	add(&pgproto3.Sync{})
 	return batch, err
+}
+
+// checkReady returns the verdict on a commit that cannot be sent.
+func checkReady(ctx context.Context, conn *pgconn.PgConn, encoding error) error {
+	if conn.TxStatus() == 'I' {
+		return endedAlready(errors.New("a COMMIT or ROLLBACK was run as a statement"))
+	}
+	if err := cmp.Or(encoding, ctx.Err(), checkOpen(conn)); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotCommitted, err)
+	}
+	return nil
 }
 
 func checkOpen(conn *pgconn.PgConn) error {

@@ -1,7 +1,6 @@
 package freshet
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -49,8 +48,7 @@ var errBatchRan = errors.New("the commit was sent in place of this statement")
 func (b *sqlBatch) RewriteQuery(ctx context.Context, conn *pgx.Conn, _ string, _ []any) (string, []any, error) {
 	b.ran = true
 	batch, err := encodeCommit(conn.TypeMap(), "", b.keys, true)
-	if err = cmp.Or(err, ctx.Err(), checkOpen(conn.PgConn())); err != nil {
-		b.err = fmt.Errorf("%w: %w", ErrNotCommitted, err)
+	if b.err = checkReady(ctx, conn.PgConn(), err); b.err != nil {
 		return "", nil, errBatchRan
 	}
 	b.err = b.reply.verdict(exchange(ctx, conn.PgConn(), batch, b.reply.note))

@@ -301,8 +301,14 @@ func TestCommitDoesWhatTxCommitDoes(t *testing.T) {
 		_ = w.expect(t.Context(), freshet.ErrCommitUnknown)
 	})
 
-	t.Run("after a COMMIT statement", func(t *testing.T) {
-		check(t, begin(t, primary, "COMMIT").expect(t.Context(), nil))
+	t.Run("after a statement has ended it, cannot tell which", func(t *testing.T) {
+		for _, sql := range []string{"COMMIT", "ROLLBACK"} {
+			_ = begin(t, primary, sql).expect(t.Context(), freshet.ErrCommitUnknown)
+		}
+	})
+
+	t.Run("goes by the transaction's synchronous_commit, not the connection's", func(t *testing.T) {
+		check(t, begin(t, primary, "SET synchronous_commit = off", "SET LOCAL synchronous_commit = on").expect(t.Context(), nil))
 	})
 
 	t.Run("with a CommitQuery", func(t *testing.T) {
@@ -345,6 +351,7 @@ func TestCommitSQL(t *testing.T) {
 		"a deferred constraint": {statement: "INSERT INTO trips VALUES (-1, 7), (-2, 7)", want: freshet.ErrNotCommitted},
 		"a failed transaction":  {statement: "SELECT 1/0", want: freshet.ErrNotCommitted},
 		"a weak commit":         {statement: "SET LOCAL synchronous_commit = off", want: freshet.ErrUnacknowledged, stored: true},
+		"after a ROLLBACK":      {statement: "ROLLBACK", want: freshet.ErrCommitUnknown},
 		"after tx.Commit":       {before: (*sql.Tx).Commit, want: freshet.ErrCommitUnknown, stored: true},
 	} {
 		session, id := new(freshet.Session), lastTrip.Add(1)

@@ -158,17 +158,19 @@ func TestCommitNeverInvitesARepeatOfWhatCommitted(t *testing.T) {
 		})
 	}
 
-	t.Run("inside a BeginFunc whose context is at its end", func(t *testing.T) {
-		ctx := &endingContext{Context: t.Context()}
-		err := pgx.BeginFunc(ctx, pgtest.Connect(t, primary.DSN), func(tx pgx.Tx) error {
-			_, err := tx.Exec(ctx, insertTrip, lastTrip.Add(1))
-			check(t, err)
-			ctx.deadline = time.Now()
-			defer func() { ctx.Context = pastDeadline(t) }()
-			return new(freshet.Session).Commit(ctx, tx)
-		})
-		if !errors.Is(err, freshet.ErrNoToken) || pgconn.SafeToRetry(err) {
-			t.Errorf("got %v, safe to retry: %t", err, pgconn.SafeToRetry(err))
+	t.Run("inside a BeginFunc whose context then ends", func(t *testing.T) {
+		conn := pgtest.Connect(t, primary.DSN)
+		for _, db := range []beginner{conn, wrapping{conn}} {
+			ctx, cancel := context.WithCancel(t.Context())
+			check(t, pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error {
+				defer cancel()
+				_, err := tx.Exec(ctx, insertTrip, lastTrip.Add(1))
+				check(t, err)
+				return new(freshet.Session).Commit(ctx, tx)
+			}))
+			if _, err := conn.Exec(ctx, "SELECT 1"); !errors.Is(err, context.Canceled) {
+				t.Errorf("a later statement outlasts its context too: %v", err)
+			}
 		}
 	})
 
@@ -182,18 +184,16 @@ func TestCommitNeverInvitesARepeatOfWhatCommitted(t *testing.T) {
 	})
 }
 
-// endingContext has reached its deadline, and its timer is yet to fire.
-type endingContext struct {
-	context.Context
-	deadline time.Time
+type beginner interface {
+	Begin(context.Context) (pgx.Tx, error)
 }
 
-func (c *endingContext) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
+// wrapping begins transactions in a wrapper that is passed by value.
+type wrapping struct{ beginner }
 
-func pastDeadline(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 0)
-	t.Cleanup(cancel)
-	return ctx
+func (w wrapping) Begin(ctx context.Context) (pgx.Tx, error) {
+	tx, err := w.beginner.Begin(ctx)
+	return struct{ pgx.Tx }{tx}, err
 }
 
 func TestCommitOfManyKeysBesideManyNotices(t *testing.T) {

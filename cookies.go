@@ -10,8 +10,9 @@ import (
 
 const (
 	cookiePrefix = "freshet-"
-	// cookieSeconds is far past the staleness bound, after which reads reflect a write with no token.
-	cookieSeconds = 30
+	// cookieSeconds is the most that browsers allow. Until a read has shed a write from the token, that is
+	// the only record by which the user can be told of its loss.
+	cookieSeconds = 400 * 24 * 60 * 60
 )
 
 // CookieMiddleware is Middleware for browsers: it also keeps the session in cookies, so pages need

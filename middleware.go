@@ -20,6 +20,10 @@ const TokenHeader = "Freshet-Token"
 // replacesHeader is in a response whose token continues that of the request, and holds its digest.
 const replacesHeader = "Freshet-Token-Replaces"
 
+// locationHeader is in a request whose caller follows redirects itself, and then takes the place of Location.
+// A script cannot otherwise see a redirect, or the token in it.
+const locationHeader = "Freshet-Location"
+
 type sessionKey struct{}
 
 // WithSession returns a context that carries a session.
@@ -48,7 +52,7 @@ func (c *Client) Middleware(next http.Handler) http.Handler { return c.middlewar
 
 func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		received := headerToken(r.Header)
+		received := strings.Join(r.Header.Values(TokenHeader), ",")
 		session := SessionFrom(r.Context())
 		if outer := session; outer == nil {
 			session = c.NewSession()
@@ -56,8 +60,9 @@ func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 			session = c.NewSession()
 			_ = session.Add(outer.Token()) // A session's own token is well formed.
 		}
-		if session.Add(received) != nil {
+		if session.addLong(normalize(received)) != nil {
 			w.Header().Set(TokenHeader, "")
+			w.Header().Set(replacesHeader, digest(received))
 			http.Error(w, "malformed "+TokenHeader+" header", http.StatusBadRequest)
 			return
 		}
@@ -76,9 +81,27 @@ func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 
 // headerToken returns the token of a request or a response.
 func headerToken(header http.Header) string {
-	// A proxy may join repeated headers with a comma and a space.
-	parts := strings.FieldsFunc(strings.Join(header.Values(TokenHeader), ","), func(r rune) bool { return r == ',' || r == ' ' })
-	return strings.Join(parts, ",")
+	return normalize(strings.Join(header.Values(TokenHeader), ","))
+}
+
+// normalize drops empty parts, and the spaces with which a proxy may join repeated headers.
+func normalize(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r == ',' || r == ' ' }), ",")
+}
+
+// addLong is Add for a caller that only joins tokens, and so may outgrow their limit.
+func (s *Session) addLong(text string) error {
+	for len(text) > token.MaxBytes {
+		cut := strings.LastIndexByte(text[:token.MaxBytes], ',')
+		if cut < 0 {
+			break
+		}
+		if err := s.Add(text[:cut]); err != nil {
+			return err
+		}
+		text = text[cut+1:]
+	}
+	return s.Add(text)
 }
 
 // digest names a token in replacesHeader.
@@ -98,7 +121,7 @@ type carried struct {
 // only if those are all in the request.
 func (s *Session) carry(header string) carried {
 	sent := s.state.Begin()
-	if short, _ := token.Join(header); sent.Text != header && sent.Text != short {
+	if short, _ := token.Join(normalize(header)); sent.Text != header && sent.Text != short {
 		sent = token.Sent{}
 	}
 	return carried{header, sent}
@@ -176,7 +199,20 @@ func (w *tokenWriter) WriteHeader(status int) {
 	if status >= http.StatusOK || status == http.StatusSwitchingProtocols {
 		w.stamp()
 	}
+	if redirects(status) && w.request.Header.Get(locationHeader) != "" {
+		if header := w.Header(); header.Get("Location") != "" {
+			header.Set(locationHeader, header.Get("Location"))
+			header.Del("Location")
+			header.Set("Cache-Control", "no-store") // other callers could not follow it
+		}
+	}
 	w.ResponseWriter.WriteHeader(status)
+}
+
+func redirects(status int) bool {
+	return slices.Contains([]int{
+		http.StatusMovedPermanently, http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusPermanentRedirect,
+	}, status)
 }
 
 func (w *tokenWriter) Write(p []byte) (int, error) {

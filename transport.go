@@ -25,8 +25,15 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if base == nil {
 		base = http.DefaultTransport
 	}
-	if session == nil || redirectedAway(request) {
+	if session == nil {
 		return base.RoundTrip(request)
+	}
+	if redirectedAway(request) {
+		response, err := base.RoundTrip(request)
+		if err == nil {
+			_ = session.Add(headerToken(response.Header)) // the write may have been made there
+		}
+		return response, err
 	}
 	if err := session.Add(headerToken(request.Header)); err != nil {
 		if request.Body != nil {

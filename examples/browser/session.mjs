@@ -2,11 +2,14 @@
 // Requests may overlap: a response replaces only the tokens that its own request carried.
 export function newSession() {
   const held = new Set();
-  return async (url, options = {}) => {
+
+  async function send(url, options) {
     const sent = [...held];
-    const token = [...new Set(sent.flatMap((entry) => entry.parts))].join(",");
+    const token = join(sent.flatMap((entry) => entry.parts));
     const headers = new Headers(options.headers);
     headers.set("Freshet-Token", token);
+    // fetch would hide a redirect and its token, so the middleware is asked to leave the following to us.
+    if ((options.redirect ?? "follow") === "follow") headers.set("Freshet-Location", "?");
 
     const response = await fetch(url, { ...options, headers });
     // A response from a cache, or from a proxy's error page, did not start from our token.
@@ -16,7 +19,51 @@ export function newSession() {
     const next = response.headers.get("Freshet-Token");
     if (next) held.add({ parts: next.split(",") });
     return response;
+  }
+
+  return async (url, options = {}) => {
+    for (let redirects = 0; redirects <= 20; redirects++) {
+      const response = await send(url, options);
+      const location = response.headers.get("Freshet-Location");
+      if (location === null) return response;
+      await response.body?.cancel();
+
+      url = new URL(location, response.url);
+      options = afterRedirect(options, response.status);
+      if (url.origin !== new URL(response.url).origin) {
+        // Another origin gets neither tokens nor secrets.
+        for (const name of ["Authorization", "Cookie", "Proxy-Authorization"]) options.headers.delete(name);
+        const last = await fetch(url, options);
+        const next = last.headers.get("Freshet-Token");
+        if (next) held.add({ parts: next.split(",") });
+        return last;
+      }
+    }
+    throw new TypeError("too many redirects");
   };
+}
+
+// afterRedirect returns the options with which fetch itself would go on.
+function afterRedirect(options, status) {
+  const method = (options.method ?? "GET").toUpperCase();
+  const headers = new Headers(options.headers);
+  if (status === 303 ? method === "HEAD" : status > 303 || method !== "POST") return { ...options, headers };
+  for (const name of ["Type", "Encoding", "Language", "Location"]) headers.delete(`Content-${name}`);
+  return { ...options, headers, method: "GET", body: undefined };
+}
+
+// join keeps a token short enough for any proxy: past 2 KB, it names whole shards in place of keys.
+function join(parts) {
+  const token = [...new Set(parts)].join(",");
+  if (token.length <= 2048) return token;
+  const highest = new Map();
+  for (const part of parts) {
+    const fields = part.split(".");
+    const log = fields.slice(0, 4).join(".");
+    const lsn = BigInt(`0x${fields[4]}`);
+    if (lsn > (highest.get(log) ?? -1n)) highest.set(log, lsn);
+  }
+  return [...highest].map(([log, lsn]) => `${log}.${lsn.toString(16)}`).join(",");
 }
 
 // digest is the 64-bit FNV-1a hash, in hexadecimal.

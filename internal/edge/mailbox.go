@@ -95,7 +95,7 @@ func (w *waiter) Reserve(rowBytes int) bool {
 
 func (w *waiter) reserve(rowBytes int) bool {
 	m := w.mailbox
-	if m.bytes.Load()+int64(rowBytes) > maxHeldBytes || !m.buffers.take(rowBytes, lightBytes) {
+	if m.bytes.Load()+int64(rowBytes+waiterBytes/2) > maxHeldBytes || !m.buffers.take(rowBytes, lightBytes) {
 		w.refusedBytes = rowBytes
 		return false
 	}

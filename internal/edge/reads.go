@@ -58,7 +58,7 @@ func (s *connection) readOne(key, sessionToken []byte, mode cache.Mode, form for
 		form.write(s.w, answer)
 		answer.Return()
 	default:
-		s.w.Error(s.server.errorFor(answer, keyspace.SlotOf(key)))
+		s.w.Error(s.server.errorFor(answer, keyspace.SlotOf(key), form))
 	}
 }
 
@@ -98,11 +98,11 @@ func (s *connection) readMany(keys [][]byte, sessionToken []byte, mode cache.Mod
 			next.add(answer.Token)
 			answer.Return()
 			if len(s.w.Buf)-start > MaxReplyBytes {
-				failure = s.server.errorFor(&ReplyTooLarge, 0)
+				failure = s.server.errorFor(&ReplyTooLarge, 0, form)
 			}
-		case answer.Status != cache.Elsewhere || i == 0 && inOneSlot(keys):
+		case answer.Status != cache.Elsewhere || i == 0 && form.followsMoved() && inOneSlot(keys):
 			// A client that groups keys by slot follows MOVED, and corrects its map.
-			failure = s.server.errorFor(answer, keyspace.SlotOf(keys[i]))
+			failure = s.server.errorFor(answer, keyspace.SlotOf(keys[i]), form)
 		case s.server.options.Forward == nil:
 			failure = "CROSSSLOT this node does not hold all of the keys: send one command for each slot"
 		default:

@@ -149,6 +149,7 @@ func TestMGetForwardsOnlyTheKeysHeldElsewhere(t *testing.T) {
 		key, moved := h.keyHeldElsewhere()
 		c.check("GET "+key, moved)
 		c.check("MGET "+key+" "+key, moved)
+		c.check("FCALL_RO get_many 0  "+key, "[remote-"+key+" ]")
 	})
 }
 

@@ -20,6 +20,9 @@ const (
 	asCount
 )
 
+// followsMoved is false of a command that declares no key. redis-py would route it as before, again and again.
+func (f form) followsMoved() bool { return f != asRowsThenToken }
+
 func succeeded(answer *cache.Answer) bool {
 	return answer.Status == cache.Found || answer.Status == cache.Absent
 }
@@ -68,7 +71,7 @@ func (f form) finish(w *resp.Writer, found int, next joinedToken) {
 }
 
 // errorFor never uses CLUSTERDOWN or LOADING, which make clients give up on the whole node.
-func (s *Server) errorFor(answer *cache.Answer, slot keyspace.Slot) string {
+func (s *Server) errorFor(answer *cache.Answer, slot keyspace.Slot, f form) string {
 	switch answer.Status {
 	case cache.Invalid:
 		return "ERR " + answer.Reason
@@ -77,7 +80,7 @@ func (s *Server) errorFor(answer *cache.Answer, slot keyspace.Slot) string {
 	case cache.Elsewhere:
 		return s.redirect(slot)
 	default:
-		return s.refusal(answer.Reason, slot)
+		return s.refusal(answer.Reason, slot, f)
 	}
 }
 
@@ -153,7 +156,7 @@ func (s *connection) complete(r *reply) {
 		case r.many && w.answer.Status == cache.Elsewhere:
 			r.failure = slotMoving
 		default:
-			r.failure = s.server.errorFor(&w.answer, w.slot)
+			r.failure = s.server.errorFor(&w.answer, w.slot, r.form)
 		}
 	}
 	if r.failure != "" {

@@ -40,8 +40,8 @@ func (s *Server) hearsMost(m *placement.Map) bool {
 
 // refusal is TRYAGAIN, or from a stranded node MOVED. Only a slot's first owner sends clients on, so that two
 // stranded owners do not send them in a circle.
-func (s *Server) refusal(reason string, slot keyspace.Slot) string {
-	if s.stranded.Load() {
+func (s *Server) refusal(reason string, slot keyspace.Slot, f form) string {
+	if s.stranded.Load() && f.followsMoved() {
 		m := s.options.Topology()
 		if owners := m.Owners(slot); len(owners) > 1 && m.Nodes[owners[0]].ID == s.self() {
 			return moved(slot, m.Nodes[owners[1]])

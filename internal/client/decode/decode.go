@@ -2,7 +2,7 @@
 //
 // It is not encoding/json alone, because that matches no CurrentTripID to current_trip_id, and says
 // nothing of a field that it left empty: a trip whose deleted_at was passed over would look live.
-// Types that decode themselves, maps and interfaces are still left to that package.
+// Types that decode themselves and interfaces are still left to that package.
 package decode
 
 import (
@@ -29,7 +29,7 @@ func Row(row []byte, target any) error {
 	}
 	d := decoderOf(v.Type())
 	if d.layout == nil {
-		return decodeJSON(row, v)
+		return d.value(row, v)
 	}
 	return d.layout.decode(row, v, true)
 }
@@ -88,9 +88,12 @@ func (b builder) build(t reflect.Type) *decoder {
 	case kind == reflect.Struct:
 		d.layout = newLayout(t, b.build)
 		d.value = func(text []byte, v reflect.Value) error { return d.layout.decode(text, v, false) }
-	case kind == reflect.Slice && t.Elem().Kind() != reflect.Uint8:
+	case kind == reflect.Map && t.Elem().Kind() != reflect.Interface:
 		inner := b.build(t.Elem())
-		d.value = func(text []byte, v reflect.Value) error { return decodeSlice(text, v, inner) }
+		d.value = func(text []byte, v reflect.Value) error { return decodeMap(text, v, inner) }
+	case kind == reflect.Array || kind == reflect.Slice && t.Elem().Kind() != reflect.Uint8:
+		inner := b.build(t.Elem())
+		d.value = func(text []byte, v reflect.Value) error { return decodeList(text, v, inner) }
 	case kind == reflect.String:
 		d.value = decodeString
 	case reflect.Bool <= kind && kind <= reflect.Float64:
@@ -130,6 +133,8 @@ func (l *layout) decode(text []byte, v reflect.Value, wholeRow bool) error {
 		switch f, m := &l.fields[i], &matches[i]; {
 		case m.rival != nil:
 			return fmt.Errorf("columns %q and %q both match field %s; name one in its db tag", m.rival, m.column, f.goName)
+		case m.value != nil && f.unreachable:
+			return fmt.Errorf("column %q: field %s is behind an embedded pointer to an unexported struct; embed the struct itself", m.column, f.goName)
 		case m.value != nil:
 			if err := f.decoder.decode(m.value, f.in(v)); err != nil {
 				return fmt.Errorf("column %q: %w", m.column, err)
@@ -162,24 +167,6 @@ func snakeCase(name string) string {
 	return string(bytes.ToLower(words))
 }
 
-func decodeSlice(text []byte, v reflect.Value, element *decoder) error {
-	if text[0] != '[' {
-		return mismatch(text, v)
-	}
-	elements := items{rest: text[1:], end: ']'}
-	count := 0
-	for counting := elements; counting.next(); {
-		count++
-	}
-	v.Set(reflect.MakeSlice(v.Type(), count, count))
-	for i := 0; elements.next(); i++ {
-		if err := element.decode(elements.value, v.Index(i)); err != nil {
-			return err
-		}
-	}
-	return elements.err
-}
-
 func decodeString(text []byte, v reflect.Value) error {
 	unquoted, ok := unquote(text)
 	if !ok {
@@ -208,7 +195,9 @@ func decodeScalar(text []byte, v reflect.Value) error {
 	case v.CanFloat():
 		var n float64
 		n, err = strconv.ParseFloat(string(digits), v.Type().Bits())
-		v.SetFloat(n)
+		if v.SetFloat(n); !isString && rounds(string(digits), n, v.Type().Bits()) {
+			err = strconv.ErrRange
+		}
 	case string(digits) == "true" || string(digits) == "false":
 		v.SetBool(digits[0] == 't')
 	default:
@@ -218,6 +207,12 @@ func decodeScalar(text []byte, v reflect.Value) error {
 		return mismatch(text, v)
 	}
 	return nil
+}
+
+// rounds reports whether digits are an integer that n neither equals nor prints as.
+func rounds(digits string, n float64, bits int) bool {
+	_, err := strconv.ParseInt(digits, 10, 64)
+	return err == nil && digits != strconv.FormatFloat(n, 'f', 0, 64) && digits != strconv.FormatFloat(n, 'f', -1, bits)
 }
 
 // decodeTime takes a timestamptz, or a timestamp or a date, which it reads as UTC.

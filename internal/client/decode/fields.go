@@ -17,7 +17,9 @@ type field struct {
 	path   []int
 	// optional says that a row need not have the column.
 	optional bool
-	decoder  *decoder
+	// unreachable says that reflection cannot make the struct which holds it.
+	unreachable bool
+	decoder     *decoder
 }
 
 // layout finds a struct's fields by the names of columns.
@@ -59,14 +61,18 @@ func appendFields(fields []field, t reflect.Type, path []int, decoderOf func(ref
 		tag, options := tagOf(f)
 		at := append(slices.Clip(path), f.Index...)
 		inner := f.Type
-		if inner.Kind() == reflect.Pointer && f.IsExported() {
+		if inner.Kind() == reflect.Pointer {
 			inner = inner.Elem()
 		}
 		switch {
 		case tag == "-":
 		case f.Anonymous && tag == "" && inner.Kind() == reflect.Struct:
 			if len(at) < maxEmbedding {
+				first := len(fields)
 				fields = appendFields(fields, inner, at, decoderOf)
+				for i := first; i < len(fields) && inner != f.Type && !f.IsExported(); i++ {
+					fields[i].unreachable = true
+				}
 			}
 		case f.IsExported():
 			fields = append(fields, field{

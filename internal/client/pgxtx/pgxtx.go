@@ -1,7 +1,8 @@
-// Package pgxtx finds out three things about a pgx transaction that pgx has no way to ask.
+// Package pgxtx finds out three things about a pgx transaction that pgx has no way to ask, and
+// keeps pgx.BeginFunc from failing a transaction that has committed.
 //
-// It only reads, and relies on names that pgx does not export. The tests of Session.Commit fail if
-// a new release of pgx changes them.
+// It relies on names that pgx does not export. The tests of Session.Commit fail if a new release
+// of pgx changes them.
 package pgxtx
 
 import (
@@ -31,10 +32,17 @@ const maxWrappers = 16
 // Inspect looks through the wrappers around a transaction, such as a pool's.
 func Inspect(tx pgx.Tx) (facts Facts) {
 	owners := beginFuncCalls()
-	value := reflect.ValueOf(tx)
+	owned := func(address uintptr) {
+		facts.InBeginFunc = facts.InBeginFunc || bytes.Contains(owners, fmt.Appendf(nil, " %#x", address))
+	}
+	value := reflect.ValueOf(&tx).Elem()
 	for range maxWrappers {
+		if value.Kind() == reflect.Interface {
+			owned(value.InterfaceData()[1]) //nolint:staticcheck // nothing else gives the address of a wrapper that is passed by value
+			value = value.Elem()
+		}
 		if value.Kind() == reflect.Pointer {
-			facts.InBeginFunc = facts.InBeginFunc || bytes.Contains(owners, fmt.Appendf(nil, " %#x", value.Pointer()))
+			owned(value.Pointer())
 			value = value.Elem()
 		}
 		if value.Kind() != reflect.Struct {
@@ -58,10 +66,11 @@ func Inspect(tx pgx.Tx) (facts Facts) {
 // wrapped returns the first transaction among a struct's fields, or the zero Value.
 func wrapped(wrapper reflect.Value) reflect.Value {
 	for _, field := range wrapper.Fields() {
+		content := field
 		if field.Kind() == reflect.Interface {
-			field = field.Elem()
+			content = field.Elem()
 		}
-		if field.IsValid() && field.Type().Implements(reflect.TypeFor[pgx.Tx]()) {
+		if content.IsValid() && content.Type().Implements(reflect.TypeFor[pgx.Tx]()) {
 			return field
 		}
 	}
