@@ -170,3 +170,16 @@ func TestUnderAQuorumTheSetUpsRoleMustSeeTheReplicas(t *testing.T) {
 	pgtest.Exec(t, primary, "CREATE ROLE owner; "+tripsSQL)
 	expectError(t, primary, "SET ROLE owner; "+setup.SQL(spec, 0, pgshard.TierRole), "GRANT pg_read_all_stats TO owner")
 }
+
+func TestATakeDoesNotVouchForRowsThatItsOwnCommitCouldLose(t *testing.T) {
+	t.Parallel()
+	const copyAndTake = "INSERT INTO trips (id) VALUES (1001); SET freshet.check_rows = off; SELECT freshet.take('{1}', freshet.receipt('{1}', 9, 0))"
+	async := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	expectError(t, async.Primary(), copyAndTake, "commit the copy")
+	shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2}).Exec(copyAndTake)
+}
+
+func TestAReleaseRefusesToReadAnOldSnapshot(t *testing.T) {
+	t.Parallel()
+	expectError(t, start(t, specOf(2), 0), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT freshet.release('{0}')", "must see the latest rows")
+}

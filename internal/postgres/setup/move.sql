@@ -45,10 +45,11 @@ END
 $$;
 
 -- A receipt is the proof of a release, in one number. From the top, it has the release's epoch, 10 bits
--- that depend on the epoch and the buckets, and 32 that also depend on the buckets' rows.
+-- that depend on the epoch and the buckets, and 32 that also depend on the buckets' rows. All are inverted:
+-- the take of set-up format 2 would use a positive number as an epoch.
 CREATE OR REPLACE FUNCTION freshet.receipt(buckets integer[], epoch bigint, digest bigint) RETURNS bigint
 LANGUAGE sql IMMUTABLE
-  RETURN (SELECT (epoch << 42) | ((hashtextextended(named, 0) & 0x3FF) << 32) | (hashtextextended(named, digest) & 0xFFFFFFFF)
+  RETURN (SELECT ~((epoch << 42) | ((hashtextextended(named, 0) & 0x3FF) << 32) | (hashtextextended(named, digest) & 0xFFFFFFFF))
     FROM (SELECT concat(epoch, ARRAY(SELECT DISTINCT unnest(buckets) ORDER BY 1)) COLLATE "C") AS release(named));
 
 -- Gives buckets up, once writes to them have stopped. Returns the receipt to pass to freshet.take.
@@ -63,6 +64,11 @@ DECLARE
   stranger integer;
   latest   bigint := (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 BEGIN
+  -- An older snapshot would hide writes that have been given tokens.
+  IF freshet.checks_rows() AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+    RAISE 'freshet.release must see the latest rows; call it after SET default_transaction_isolation = ''read committed'''
+      USING ERRCODE = 'invalid_transaction_state';
+  END IF;
   SELECT b INTO stranger FROM unnest(buckets) b WHERE b NOT IN (SELECT bucket FROM freshet.ownership);
   IF FOUND THEN
     RAISE 'this shard has never owned bucket %', stranger;
@@ -74,7 +80,7 @@ BEGIN
   END IF;
 
   IF fresh THEN
-    SET LOCAL freshet.releasing = on;
+    SET LOCAL freshet.moving = on;
     UPDATE freshet.ownership SET owned = false, epoch = raised WHERE bucket = ANY (buckets);
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
     latest := raised;
@@ -93,23 +99,23 @@ BEGIN
   IF fresh THEN
     RAISE LOG 'freshet: % released buckets % at epoch %', session_user, buckets, raised;
   END IF;
-  IF at_risk AND current_setting('freshet.releasing', true) = 'on' THEN
+  IF at_risk AND current_setting('freshet.moving', true) = 'on' THEN
     RAISE NOTICE 'released, but not yet on the replicas; commit, then call freshet.release again for the receipt';
     RETURN NULL;
   END IF;
-  SET LOCAL freshet.receipt_given = on;
+  SET LOCAL freshet.counts_on_commit = on;
   RETURN freshet.receipt(buckets, latest, (SELECT bit_xor(digest) FROM freshet.released WHERE bucket = ANY (buckets)));
 END
 $$;
 
--- A receipt that is given before its release commits counts on that commit's wait for the replicas.
+-- A receipt that is given before its release commits counts on that commit's wait for the replicas, as does a take of uncommitted rows.
 -- The transaction may have stayed open since, so this looks at them again at its end.
-CREATE OR REPLACE FUNCTION freshet.end_release() RETURNS trigger
+CREATE OR REPLACE FUNCTION freshet.end_move() RETURNS trigger
 LANGUAGE plpgsql AS $$
 BEGIN
-  IF current_setting('freshet.receipt_given', true) = 'on' THEN
+  IF current_setting('freshet.counts_on_commit', true) = 'on' THEN
     IF freshet.await_replicas() OR current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
-      RAISE 'this commit would no longer wait for the replicas, so the release is undone; discard its receipt, and call again'
+      RAISE 'this commit would no longer wait for the replicas, so the transaction is undone; discard what it returned, and repeat it'
         USING ERRCODE = 'object_not_in_prerequisite_state';
     END IF;
   END IF;
@@ -118,9 +124,9 @@ END
 $$;
 DO $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.shard'::regclass AND tgname = 'end_release') THEN
-    CREATE CONSTRAINT TRIGGER end_release AFTER UPDATE ON freshet.shard INITIALLY DEFERRED
-      FOR EACH ROW WHEN (current_setting('freshet.releasing', true) = 'on') EXECUTE FUNCTION freshet.end_release();
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.shard'::regclass AND tgname = 'end_move') THEN
+    CREATE CONSTRAINT TRIGGER end_move AFTER UPDATE ON freshet.shard INITIALLY DEFERRED
+      FOR EACH ROW WHEN (current_setting('freshet.moving', true) = 'on') EXECUTE FUNCTION freshet.end_move();
   END IF;
 END
 $$;
@@ -144,25 +150,46 @@ $$;
 -- Whether the rows that this session last read of some buckets are those of a receipt.
 CREATE OR REPLACE FUNCTION freshet.prepared_for(buckets integer[], receipt bigint) RETURNS boolean LANGUAGE sql
   RETURN CASE WHEN split_part(current_setting('freshet.prepared', true), ' ', 1) = freshet.copy_name(buckets)
-    THEN receipt = freshet.receipt(buckets, receipt >> 42, split_part(current_setting('freshet.prepared'), ' ', 2)::bigint) ELSE false END;
+    THEN receipt = freshet.receipt(buckets, (~receipt) >> 42, split_part(current_setting('freshet.prepared'), ' ', 2)::bigint) ELSE false END;
+
+-- Claims buckets at an epoch, unless this shard has owned them since after_epoch. Returns the epoch of its claims.
+CREATE OR REPLACE FUNCTION freshet.claim(buckets integer[], after_epoch bigint, claimed bigint) RETURNS bigint
+LANGUAGE plpgsql AS $$
+DECLARE
+  raised bigint := greatest(freshet.begin_move(buckets) + 1, claimed);
+BEGIN
+  INSERT INTO freshet.ownership AS o SELECT DISTINCT b, claimed, true FROM unnest(buckets) b
+    ON CONFLICT (bucket) DO UPDATE SET epoch = claimed, owned = true WHERE NOT o.owned OR o.epoch <= after_epoch;
+  IF FOUND THEN
+    UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
+    RAISE LOG 'freshet: % took buckets % at epoch %', session_user, buckets, claimed;
+  END IF;
+  RETURN (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
+END
+$$;
 
 -- Takes buckets with no proof that their owner has let go, or that their rows are here. If it has not,
 -- the nodes serve neither. An epoch must be given if another shard has released them since this one did.
 CREATE OR REPLACE FUNCTION freshet.seize(buckets integer[], after_epoch bigint DEFAULT 0) RETURNS bigint
 LANGUAGE plpgsql STRICT AS $$
-DECLARE
-  raised bigint := greatest(freshet.begin_move(buckets), after_epoch) + 1;
 BEGIN
-  IF after_epoch >= 1 << 20 THEN
+  IF after_epoch NOT BETWEEN 0 AND 1 << 20 THEN
     RAISE '% is not an epoch; a receipt is for freshet.take', after_epoch;
   END IF;
-  INSERT INTO freshet.ownership AS o SELECT DISTINCT b, raised, true FROM unnest(buckets) b
-    ON CONFLICT (bucket) DO UPDATE SET epoch = raised, owned = true WHERE NOT o.owned OR o.epoch <= after_epoch;
-  IF FOUND THEN
-    UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
-    RAISE LOG 'freshet: % took buckets % at epoch %', session_user, buckets, raised;
-  END IF;
-  RETURN (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
+  RETURN freshet.claim(buckets, after_epoch, greatest(freshet.begin_move(buckets), after_epoch) + 1);
+END
+$$;
+
+-- Gives the operator's word that no other shard has this one's buckets. Until its primary restarts, nodes that
+-- remember no owner then serve them without having heard from every other shard.
+CREATE OR REPLACE FUNCTION freshet.confirm() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  raised bigint := freshet.begin_move('{0}') + 1;
+BEGIN
+  UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
+  INSERT INTO freshet.confirmed (shard, epoch) SELECT id, epoch FROM freshet.shard
+    ON CONFLICT (shard) DO UPDATE SET epoch = excluded.epoch, booted = DEFAULT, writer = DEFAULT;
 END
 $$;
 
@@ -172,7 +199,8 @@ CREATE OR REPLACE FUNCTION freshet.take(buckets integer[], released_epoch bigint
 LANGUAGE plpgsql AS $$
 DECLARE
   receipt  ALIAS FOR released_epoch;
-  released bigint := receipt >> 42;
+  released bigint := (~receipt) >> 42;
+  wrote    boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
   mine     freshet.ownership;
 BEGIN
   PERFORM freshet.begin_move(buckets);
@@ -199,8 +227,15 @@ BEGIN
   END IF;
   PERFORM set_config('freshet.prepared', '', false);
   -- A take that a failover undoes can be repeated, as long as the rows are still here.
-  PERFORM freshet.await_replicas();
-  RETURN freshet.seize(buckets, released);
+  IF freshet.await_replicas() AND wrote THEN
+    RAISE 'a failover could lose what this transaction has written; commit the copy, and call freshet.take in a transaction of its own'
+      USING ERRCODE = 'active_sql_transaction';
+  ELSIF wrote THEN
+    SET LOCAL freshet.moving = on;
+    SET LOCAL freshet.counts_on_commit = on;
+  END IF;
+  -- The claim follows just this release. So a later one, of which this shard cannot know, outranks it.
+  RETURN freshet.claim(buckets, released, released + 1);
 END
 $$;
 

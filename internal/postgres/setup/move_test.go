@@ -22,10 +22,10 @@ func release(t *testing.T, m *pgshard.Member, buckets string) (take string) {
 	return fmt.Sprintf("SELECT freshet.take('%s', %d)", buckets, *receipt)
 }
 
-// expectRelease expects a receipt, whose top bits are the epoch.
+// expectRelease expects a receipt, whose top bits are the epoch's, inverted.
 func expectRelease(t *testing.T, m *pgshard.Member, buckets, epoch string) {
 	t.Helper()
-	expect(t, m, "freshet.release('"+buckets+"') >> 42", epoch)
+	expect(t, m, "(~freshet.release('"+buckets+"')) >> 42", epoch)
 }
 
 const copyDiffers = "not those that the old shard released"
@@ -191,4 +191,42 @@ func TestAStandbyThatIsNoMemberDoesNotStandInForOne(t *testing.T) {
 	shard.Members[1].Kill()
 	shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 FROM pg_stat_replication")
 	expectError(t, primary, "SELECT freshet.release('{1}')", "only 1 of 2 replicas")
+}
+
+func TestATakeOfAReplacedReceiptDoesNotOutrankTheLaterRelease(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
+	replaced := release(t, from, "{0}")
+	pgtest.Exec(t, from, "SELECT freshet.seize('{0}')")
+	pgtest.Exec(t, to, release(t, from, "{2}"))
+	expectRelease(t, from, "{0}", "5")
+	expect(t, to, replaced, "3")
+	expect(t, to, "SELECT epoch FROM freshet.shard", "6")
+}
+
+// Format 2's take refuses only a number that is not positive, and uses any other as an epoch.
+func TestAReceiptIsNotTakenForAnEpoch(t *testing.T) {
+	t.Parallel()
+	expect(t, start(t, specOf(2), 0), "freshet.release('{0}') < 0", "true")
+}
+
+func TestANewTableIsCheckedInBucketsThatHaveMovedAway(t *testing.T) {
+	t.Parallel()
+	spec := specOf(2)
+	spec.Routing.InitialShards = 1
+	first := start(t, spec, 0)
+	pgtest.Exec(t, first, "INSERT INTO trips VALUES (1); CREATE TABLE riders (id bigint PRIMARY KEY); INSERT INTO riders VALUES (1)")
+	release(t, first, "{1}")
+	spec.Tables = append(spec.Tables, config.Table{Name: "riders"})
+	expectError(t, first, setup.SQL(spec, 0, pgshard.TierRole), "riders has a row with id = 1")
+	pgtest.Exec(t, first, "DELETE FROM riders")
+	pgtest.Exec(t, first, setup.SQL(spec, 0, pgshard.TierRole))
+}
+
+// A subscription locks a row before it updates it, which leaves the new row with an xmax.
+func TestABucketWhoseRecordsWereReplicatedGetsTokens(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(2), 0)
+	pgtest.Exec(t, primary, "SELECT FROM freshet.released FOR UPDATE; UPDATE freshet.released SET digest = 0")
+	pgtest.Exec(t, primary, "SELECT freshet.token('trips:2')")
 }

@@ -36,3 +36,11 @@ CREATE TABLE IF NOT EXISTS freshet.released (
   bucket integer PRIMARY KEY,
   digest bigint
 );
+
+-- Says that the claims up to an epoch were right in one run of the primary. A restore starts another run, or writes this row anew.
+CREATE TABLE IF NOT EXISTS freshet.confirmed (
+  shard  integer PRIMARY KEY,
+  epoch  bigint NOT NULL,
+  booted bigint NOT NULL DEFAULT extract(epoch FROM pg_postmaster_start_time()) * 1000000,
+  writer xid    NOT NULL DEFAULT pg_current_xact_id()::xid
+) WITH (vacuum_truncate = false);

@@ -111,7 +111,7 @@ CREATE OR REPLACE FUNCTION freshet.checks_rows() RETURNS boolean LANGUAGE sql ST
 DO $$
 DECLARE
   setup jsonb := current_setting('freshet.setup');
-  had   bigint := (SELECT count(*) FROM freshet.ownership);
+  home  integer[];
   k     freshet.keys;
   stray record;
 BEGIN
@@ -122,10 +122,13 @@ BEGIN
       RAISE 'the primary key of % has several columns; set route_by to the one that selects the shard', k.relation::regclass;
     END IF;
     -- An added shard, which has had no bucket, may have begun as a copy of another.
-    CONTINUE WHEN had IN (0, (setup->'buckets')::integer) OR NOT freshet.checks_rows()
+    CONTINUE WHEN NOT EXISTS (SELECT FROM freshet.ownership) OR NOT freshet.checks_rows()
       OR k.prefix <> ALL (current_setting('freshet.newly_routed')::text[]);
-    EXECUTE format('SELECT t.%I::text AS value, %s AS bucket FROM %s t WHERE %2$s NOT IN (SELECT bucket FROM freshet.ownership) LIMIT 1',
-      k.names[k.route], freshet.bucket_sql(k), k.relation::regclass) INTO stray;
+    -- A move leaves rows behind. But nothing shows that it took along those of a table that was not cached then.
+    home := ARRAY(SELECT bucket FROM freshet.ownership WHERE owned OR k.prefix = ANY (current_setting('freshet.known_before')::text[]));
+    CONTINUE WHEN cardinality(home) = (setup->'buckets')::integer;
+    EXECUTE format('SELECT t.%I::text AS value, %s AS bucket FROM %s t WHERE %2$s NOT IN (SELECT unnest($1)) LIMIT 1',
+      k.names[k.route], freshet.bucket_sql(k), k.relation::regclass) INTO stray USING home;
     IF stray.bucket IS NOT NULL THEN
       RAISE '% has a row with % = %, which routing puts in bucket % on another shard; make routing say where the application puts its rows',
         k.relation::regclass, quote_ident(k.names[k.route]), stray.value, stray.bucket

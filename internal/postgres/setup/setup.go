@@ -42,16 +42,17 @@ func part(name string) string {
 // parameters is everything that varies. The script reads it from one setting, which keeps
 // names from the configuration out of its dollar-quoted bodies.
 type parameters struct {
-	Format        int            `json:"format"`
-	Shard         keyspace.Shard `json:"shard"`
-	Shards        int            `json:"shards"`
-	InitialShards int            `json:"initial_shards"`
-	Buckets       int            `json:"buckets"`
-	Quorum        bool           `json:"quorum"`
-	Replicas      int            `json:"replicas"`
-	Members       []string       `json:"members"`
-	Role          string         `json:"role"`
-	Tables        []table        `json:"tables"`
+	Format        int               `json:"format"`
+	Shard         keyspace.Shard    `json:"shard"`
+	Shards        int               `json:"shards"`
+	InitialShards int               `json:"initial_shards"`
+	Buckets       int               `json:"buckets"`
+	Quorum        bool              `json:"quorum"`
+	Replicas      int               `json:"replicas"`
+	Members       []string          `json:"members"`
+	Moved         []keyspace.Bucket `json:"moved,omitempty"`
+	Role          string            `json:"role"`
+	Tables        []table           `json:"tables"`
 }
 
 // table is a row of freshet.tables, and its element of freshet.shard's prefixes.
@@ -86,8 +87,8 @@ func SubscriberSQL() string {
 }
 
 // SQL returns the script for one of spec's shards, to be run on its primary by the tables' owner.
-// The tier will connect as role.
-func SQL(spec config.Spec, shard keyspace.Shard, role string) string {
+// The tier will connect as role. A first set-up does not claim the buckets that have moved.
+func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.Bucket) string {
 	p := parameters{
 		Format:        Format,
 		Shard:         shard,
@@ -95,6 +96,7 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string) string {
 		InitialShards: cmp.Or(spec.Routing.InitialShards, len(spec.Shards), 1),
 		Buckets:       spec.Routing.Buckets,
 		Members:       []string{},
+		Moved:         moved,
 		Role:          role,
 		Tables:        []table{},
 	}

@@ -21,8 +21,10 @@ BEGIN
   IF NOT FOUND THEN
     INSERT INTO freshet.shard SELECT want.*;
     INSERT INTO freshet.ownership
-      SELECT b, want.epoch, true FROM generate_series(0, want.buckets - 1) b
+      SELECT b, want.epoch, moved IS NULL FROM generate_series(0, want.buckets - 1) b
+        LEFT JOIN jsonb_array_elements_text(setup->'moved') moved ON moved::integer = b
       WHERE b % want.initial_shards = want.id;
+    INSERT INTO freshet.confirmed (shard, epoch) VALUES (want.id, want.epoch) ON CONFLICT DO NOTHING;
   ELSIF have.format > want.format THEN
     RAISE 'this shard has set-up format %, which is newer than this script; use a newer freshet', have.format;
   ELSIF have.id <> want.id THEN
@@ -60,6 +62,7 @@ BEGIN
   -- The rows of these tables have yet to be compared with their routing.
   PERFORM set_config('freshet.newly_routed', ARRAY(SELECT split_part(signature, ':', 1)
     FROM (SELECT unnest(want.prefixes) EXCEPT SELECT unnest(have.prefixes)) AS changed(signature))::text, true);
+  PERFORM set_config('freshet.known_before', ARRAY(SELECT split_part(unnest(have.prefixes), ':', 1))::text, true);
 
   -- Whoever could move buckets under format 2 still can.
   FOR mover IN
@@ -81,4 +84,4 @@ $$;
 
 -- Every writer reads these through freshet.token, and every filler reads freshet.ownership.
 GRANT USAGE ON SCHEMA freshet TO PUBLIC;
-GRANT SELECT ON freshet.shard, freshet.ownership, freshet.tables, freshet.released TO PUBLIC;
+GRANT SELECT ON freshet.shard, freshet.ownership, freshet.tables, freshet.released, freshet.confirmed TO PUBLIC;

@@ -1,12 +1,13 @@
 -- Whether this shard owns a bucket, and no release of it is under way. A release first touches the
 -- bucket's row in freshet.released, which shows at once in that row's xmax, and then reads the
 -- bucket's rows. So a write that committed before this returned true is in what the release read.
+-- On a subscriber, a row has the xmax of the lock that its own writer took.
 CREATE OR REPLACE FUNCTION freshet.owns(bucket integer) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
   RETURN EXISTS (
     SELECT FROM freshet.ownership o JOIN freshet.released r USING (bucket), pg_snapshot_xmax(pg_current_snapshot()) unseen
-    WHERE o.bucket = owns.bucket AND o.owned AND CASE WHEN r.xmax = '0' THEN true
+    WHERE o.bucket = owns.bucket AND o.owned AND CASE WHEN r.xmax IN ('0', r.xmin) THEN true
       ELSE coalesce(pg_xact_status((unseen::text::bigint + age(unseen::xid) - age(r.xmax))::text::xid8), 'aborted') = 'aborted' END);
 END
 $$;
