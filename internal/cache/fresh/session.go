@@ -79,7 +79,7 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 			return wal.Never // any read waits, so that any can shed it: see strays
 		} else if part.Shard != v.Shard {
 			// That shard may have taken the key, in a move that this node has not heard of.
-			if asks = wal.Never; part.Epoch <= l.Epoch(part.Shard) || flaw.On(flaw.Epoch) {
+			if asks = wal.Never; l.knowsMovesBefore(part, t.read.Arrived) || flaw.On(flaw.Epoch) {
 				continue
 			}
 		} else if f, _ := v.judge(part, t.read.Arrived); f == foreign {
@@ -94,6 +94,16 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 		}
 	}
 	return need
+}
+
+// knowsMovesBefore reports whether the node has heard of every bucket that a part's shard had when the part was made.
+// A restore or a failover lets a shard use an epoch again, so that of a log which the node does not know says nothing.
+func (l *Layout) knowsMovesBefore(part *token.Part, arrived clock.Instant) bool {
+	if part.Epoch > l.Epoch(part.Shard) {
+		return false
+	}
+	f, _ := l.View(part.Shard).judge(part, arrived)
+	return f == familiar || f == lost
 }
 
 // demand returns the position that the read waits for, which is Never if only a new proof will do.
