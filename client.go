@@ -13,8 +13,8 @@ type Client struct {
 	dispatcher *dispatch.Dispatcher
 }
 
-// Connect returns a client as soon as one node answers, and an error if none does. From then on
-// the client reconnects by itself, and ctx no longer matters.
+// Connect returns a client within 0.2 s of the first node's answer, and an error if none answers or they are
+// of different clusters. From then on the client reconnects by itself, to that cluster only, and ctx no longer matters.
 func Connect(ctx context.Context, options Options) (*Client, error) {
 	settings, err := options.dispatch()
 	if err != nil {

@@ -24,11 +24,12 @@ import (
 
 // cluster is real edge servers on real sockets, in front of scripted caches.
 type cluster struct {
-	t      *testing.T
-	nodes  []*node
-	auth   config.Auth
-	tls    *tls.Config
-	copies int
+	t        *testing.T
+	nodes    []*node
+	auth     config.Auth
+	tls      *tls.Config
+	copies   int
+	identity placement.Cluster
 }
 
 // script decides a read. It returns false to make the read wait.
@@ -41,6 +42,7 @@ type node struct {
 	topology atomic.Pointer[placement.Map]
 	script   atomic.Pointer[script]
 	reads    atomic.Int64
+	accepted atomic.Int64
 	waiting  chan cache.Caller
 	// gate is locked to freeze the node's side of every connection.
 	gate sync.RWMutex
@@ -109,6 +111,7 @@ func (l gatedListener) Accept() (net.Conn, error) {
 			_ = conn.Close()
 		}(conn)
 	}
+	l.node.accepted.Add(1)
 	return gatedConn{conn, &l.node.gate}, err
 }
 
@@ -173,7 +176,8 @@ func (c *cluster) start(n *node) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	server := edge.New(edge.Options{Cache: n, Self: string(n.ID), Topology: n.topology.Load, Auth: c.auth, TLS: c.tls})
+	server := edge.New(edge.Options{Cache: n, Self: string(n.ID), Topology: n.topology.Load, Auth: c.auth, TLS: c.tls,
+		Cluster: func() *placement.Cluster { return &c.identity }})
 	go func() { _ = server.Serve(gatedListener{listener, n}) }()
 	n.server = server
 	c.t.Cleanup(server.Close)

@@ -12,9 +12,10 @@ import (
 // frameState is what a connection keeps for the Go client's protocol.
 type frameState struct {
 	// told is the placement that the client last heard of, and copies how many it was told to count on.
-	told   *placement.Map
-	copies int
-	warned bool
+	told    *placement.Map
+	copies  int
+	cluster *placement.Cluster
+	warned  bool
 	// clock is the last reading that the client was sent.
 	clock clock.Instant
 }
@@ -41,16 +42,16 @@ func (s *Server) SetOwnersOnly(on bool) { s.ownersOnly.Store(on) }
 
 // announce tells the client of a new placement or of a drain.
 func (s *connection) announce() {
-	current := s.server.options.Topology()
+	current, cluster := s.server.options.Topology(), s.server.options.Cluster()
 	copies := current.Copies
 	if s.server.ownersOnly.Load() {
 		copies = placement.Owners
 	}
-	if told := s.frames.told; current != told || copies != s.frames.copies {
-		if told == nil || current.Version != told.Version || copies != s.frames.copies {
-			s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: current.Nodes, Copies: copies})
+	if told := s.frames.told; current != told || copies != s.frames.copies || cluster != s.frames.cluster {
+		if told == nil || current.Version != told.Version || copies != s.frames.copies || cluster != s.frames.cluster {
+			s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: current.Nodes, Copies: copies, Cluster: *cluster})
 		}
-		s.frames.told, s.frames.copies = current, copies
+		s.frames.told, s.frames.copies, s.frames.cluster = current, copies, cluster
 	}
 	if !s.frames.warned && s.server.in(warning) {
 		s.frames.warned = true

@@ -37,6 +37,8 @@ type Options struct {
 	Self string
 	// Topology returns the current placement. It is called for each batch, so it must be cheap.
 	Topology func() *placement.Map
+	// Cluster, if set, returns what clients know the cluster by: the same pointer until that changes.
+	Cluster func() *placement.Cluster
 	// Heard, if set, reports whether another node has been heard from lately. Stock clients are
 	// steered around a silent one, which saves them waiting for its membership to expire.
 	Heard func(placement.NodeID) bool
@@ -124,6 +126,10 @@ func New(options Options) *Server {
 	}
 	if options.Auth == nil {
 		options.Auth = config.Auth{}
+	}
+	if options.Cluster == nil {
+		none := new(placement.Cluster)
+		options.Cluster = func() *placement.Cluster { return none }
 	}
 	if options.MaxConnections == 0 {
 		options.MaxConnections = MaxConnections

@@ -53,10 +53,10 @@ func (c *tier) awaitReply(n *node, key, want string) {
 	})
 }
 
-// awaitOutdated waits until a node refuses reads, and its status says why.
+// awaitOutdated waits until a node refuses reads, and it and its status say why.
 func (c *tier) awaitOutdated(n *node) {
 	c.Helper()
-	c.awaitReply(n, "trips:1", "TRYAGAIN")
+	c.awaitReply(n, "trips:1", "has missed a change")
 	eventually(c.T, func() error {
 		var status admin.Status
 		return cmp.Or(n.fetch("/v1/status", &status), complain(strings.Contains(status.Unwelcome, "has missed a change"), "the status is %+v", status))

@@ -262,13 +262,16 @@ func (ks *Keepers) Problem(now clock.Instant) string {
 		return "this node cannot reach the shard's keepers"
 	case ks.Guard != nil && ks.Guard.problem != "":
 		return ks.Guard.problem
-	case ks.Guard != nil:
+	case ks.Guard != nil && !ks.Guard.pulse.silent:
 		return ""
 	}
 	for _, k := range ks.links {
 		if k.problem != "" {
 			return k.problem
 		}
+	}
+	if ks.Guard != nil {
+		return ""
 	}
 	return "no keeper holds the origin budget"
 }

@@ -90,6 +90,11 @@ func (d *Dispatcher) dial(addr string, a *address, options link.Options) {
 	var c *conn
 	d.mu.Lock()
 	d.tick()
+	if err == nil {
+		if err = d.recognize(addr, topology.Cluster); err != nil {
+			l.Close()
+		}
+	}
 	pause := redialAfter << min(a.failures, maxDoublings)
 	a.err, a.next = err, d.now+pause/2+rand.N(pause)
 	if err == nil {
@@ -100,7 +105,10 @@ func (d *Dispatcher) dial(addr string, a *address, options link.Options) {
 		}
 	} else {
 		a.failures++
-		d.dialErr = err
+		// A stranger is more likely to be why no node answers than the addresses at which nothing does.
+		if errors.Is(err, errOtherCluster) || !d.stillStranger() {
+			d.dialErr = err
+		}
 	}
 	a.dialing = false
 	d.mu.Unlock()

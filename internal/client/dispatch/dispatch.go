@@ -130,6 +130,11 @@ type Dispatcher struct {
 	// addresses has an element for each address worth dialling.
 	addresses map[string]*address
 	dialed    chan struct{} // signalled when a dial ends
+	// cluster is the one that the client belongs to. beganUnnamed says that it has used nodes that name none.
+	cluster      placement.Cluster
+	beganUnnamed bool
+	// strangeSeed is a seed at which another cluster has answered.
+	strangeSeed string
 	// dialErr is that of the latest dial to fail.
 	dialErr error
 	// usualDelay follows how long replies take, from all nodes.
@@ -161,7 +166,7 @@ func newDispatcher(options Options) *Dispatcher {
 	return d
 }
 
-// Start returns once a node has answered, or every seed has failed.
+// Start returns once a node has answered and the other seeds have had a moment to, or every seed has failed.
 func Start(ctx context.Context, options Options) (*Dispatcher, error) {
 	d := newDispatcher(options.withDefaults())
 	d.workers.Go(d.loop)
@@ -174,7 +179,9 @@ func Start(ctx context.Context, options Options) (*Dispatcher, error) {
 		}
 		connected, err := d.seedsOutcome()
 		if connected {
-			return d, nil
+			if err = d.awaitSeeds(); err == nil {
+				return d, nil
+			}
 		}
 		if err != nil {
 			d.Close()

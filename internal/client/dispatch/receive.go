@@ -85,7 +85,9 @@ func (r *receiver) handle(frame wire.Frame) error {
 	case wire.KindTopology:
 		topology, err := wire.ParseTopology(frame.Body)
 		if err == nil && r.conn == r.conn.node.main {
-			r.adopt(r.conn.node, topology)
+			if err = r.recognize(r.conn.node.addr, topology.Cluster); err == nil {
+				r.adopt(r.conn.node, topology)
+			}
 		}
 		return err
 	case wire.KindClock:

@@ -19,6 +19,8 @@ type Topology struct {
 	Nodes []placement.Node
 	// Copies is as in placement.Map. An older node sends none, which leaves it zero.
 	Copies int
+	// Cluster is the sender's. An older node sends none.
+	Cluster placement.Cluster
 }
 
 // AppendTopology appends a topology's frame. In it a number is a varint, and text is a length and bytes.
@@ -34,6 +36,11 @@ func AppendTopology(dst []byte, topology Topology) []byte {
 		number(int(node.State))
 	}
 	number(topology.Copies)
+	body = binary.AppendUvarint(body, uint64(topology.Cluster.ID))
+	number(len(topology.Cluster.Databases))
+	for _, name := range topology.Cluster.Databases {
+		body = binary.AppendUvarint(body, uint64(name))
+	}
 	return append(appendHeader(dst, KindTopology, len(body)), body...)
 }
 
@@ -51,6 +58,12 @@ func ParseTopology(body []byte) (Topology, error) {
 	}
 	if len(f.Rest) > 0 {
 		topology.Copies = int(f.Varint(placement.All))
+	}
+	if len(f.Rest) > 0 {
+		topology.Cluster.ID = placement.ClusterID(f.Varint(math.MaxUint64))
+		for count := f.Varint(maxNodes); count > 0 && !f.Short; count-- {
+			topology.Cluster.Databases = append(topology.Cluster.Databases, placement.DatabaseName(f.Varint(math.MaxUint64)))
+		}
 	}
 	if f.Short {
 		return topology, malformed("topology")
