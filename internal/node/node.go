@@ -119,7 +119,8 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	defer forwarder.Close()
 	n.edge = edge.New(edge.Options{
 		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, AfterBatch: n.mesh.Flush,
-		Meter: &n.meter, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,
+		Cluster: func() *placement.Cluster { return n.cluster.View().Cluster },
+		Meter:   &n.meter, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,
 	})
 	defer n.edge.Close()
 	go n.reloadOnHangup(ctx, hangups)
