@@ -149,7 +149,11 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 	s.counts.fills.Add(1)
 	asked := wq.want.first
 	wq.want = want{seen: result.Lease}
+	bypassed := s.feed.View().Bypass || l.Bypasses([]byte(entry.Key))
 	s.waiting.dismiss(now, wq, func(w *waiter) bool {
+		if bypassed && usable && w.Arrived > result.Asked {
+			return false // the origin may have been read before this read came
+		}
 		var pass fresh.Pass
 		if usable && l.Satisfy(s.feed.View(), fresh.OwnEvidence(&meta), w.terms(), &pass) {
 			s.waiting.answer(w, answerWith(&meta, entry.Row, pass))

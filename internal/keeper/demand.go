@@ -75,6 +75,8 @@ const (
 type asker struct {
 	id       placement.NodeID
 	deadline clock.Instant
+	// sent is its last want's, on its own clock.
+	sent clock.Instant
 	// echo is the weight that the node had when its want was taken for an echo. Only a higher weight shows new reads.
 	weight, echo uint8
 }
@@ -104,8 +106,8 @@ func (k *Keeper) wanted(now clock.Instant, n *node, want *protocol.Want) {
 		ls.demands[want.Key], ls.all = d, append(ls.all, d)
 		heap.Push(&ls.queue, d)
 	}
-	a := asker{id: n.id, deadline: now.Add(want.Wait), weight: want.Weight}
-	if i := d.asker(n); i >= 0 {
+	a := asker{id: n.id, deadline: now.Add(want.Wait), sent: want.Sent, weight: want.Weight}
+	if i := indexOfAsker(d.askers, n); i >= 0 {
 		a.echo, d.askers = d.askers[i].echo, slices.Delete(d.askers, i, i+1)
 	}
 	if want.Wait == 0 {
@@ -159,10 +161,10 @@ func (d *demand) totalWeight() uint8 {
 	return uint8(bits.Len64(sum))
 }
 
-func (d *demand) askedBy(n *node) bool { return d.asker(n) >= 0 }
+func (d *demand) askedBy(n *node) bool { return indexOfAsker(d.askers, n) >= 0 }
 
-func (d *demand) asker(n *node) int {
-	return slices.IndexFunc(d.askers, func(a asker) bool { return a.id == n.id })
+func indexOfAsker(askers []asker, n *node) int {
+	return slices.IndexFunc(askers, func(a asker) bool { return a.id == n.id })
 }
 
 // awaited reports whether some read is still waiting.

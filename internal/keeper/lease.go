@@ -32,6 +32,8 @@ const (
 // grant is one attempt to fill a demand: a permit, and a lease that names the member and the deadline.
 type grant struct {
 	demand *demand
+	// askers are the demand's as they were at the grant.
+	askers []asker
 	permit *permit
 	member int
 	lease  origin.Lease
@@ -62,6 +64,9 @@ func (k *Keeper) stepLeases(now clock.Instant) {
 	ls.running = slices.DeleteFunc(ls.running, func(g *grant) bool {
 		if g.demand.current != g || g.demand.state != leased {
 			return true
+		}
+		if g.filledAt != 0 && g.fill.Outcome != origin.Failed {
+			return true // it awaits confirm, and a second fill would wait for the same probes
 		}
 		if now < g.overdueAt {
 			if k.wakeAt(g.overdueAt); g.filledAt == 0 {
@@ -171,7 +176,7 @@ func (k *Keeper) grant(now clock.Instant, d *demand, payer *share, table *origin
 	stretch := min(k.probes.members[member].stretch(), payer.heldUntil.Sub(now))
 	life := permitLife + stretch
 	g := &grant{
-		demand: d, permit: payer.take(now, stretch), member: member, ownHorizonAt: basis.At, issuedAt: now,
+		demand: d, askers: slices.Clone(d.askers), permit: payer.take(now, stretch), member: member, ownHorizonAt: basis.At, issuedAt: now,
 		overdueAt: now.Add(min(max(minLeaseTime+stretch, 4*ls.typical)<<min(d.attempts/3, 4), time.Second)),
 		lease: origin.Lease{
 			ID: ls.lastID, Shard: k.config.Shard, Key: d.key, Bucket: bucket, Plan: table.Plan,
@@ -223,7 +228,6 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 	case g.terms.Trusted:
 		k.publish(now, g)
 	default:
-		g.overdueAt = max(g.overdueAt, now.Add(minLeaseTime+2*k.probes.members[g.member].roundTrip)) // a second fill would wait for the same probes
 		ls.unconfirmed = append(ls.unconfirmed, g)
 		k.probes.urgeRound(now)
 	}
@@ -237,6 +241,9 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 func (k *Keeper) confirm(now clock.Instant, g *grant) bool {
 	if history := k.ledger.History(); history.System != g.terms.System || history.Timeline != g.terms.Timeline ||
 		now.Sub(g.filledAt) > confirmTime {
+		if d := g.demand; d.current == g && d.state == leased {
+			k.leases.enqueue(d)
+		}
 		return true
 	}
 	durable := (!g.lease.Primary || len(k.config.Spec.Members) == 1 || k.ledger.Received() >= g.fill.Upper) && k.secureAt(g.lease.Key, g.fill.Upper) ||
@@ -279,5 +286,8 @@ func (k *Keeper) owns(n *node, slot keyspace.Slot) bool {
 func (k *Keeper) sendResult(n *node, g *grant) {
 	result := g.terms.Result(g.lease, g.fill, n.clock.before(g.ownHorizonAt))
 	result.Published, result.LastCommit = g.filledAt, g.lastCommit
+	if i := indexOfAsker(g.askers, n); i >= 0 {
+		result.Asked = g.askers[i].sent
+	}
 	k.send(n, protocol.Message{Result: result, Unawaited: !g.demand.askedBy(n)})
 }

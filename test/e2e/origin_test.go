@@ -105,11 +105,9 @@ func TestBypassSendsEveryReadToTheOrigin(t *testing.T) {
 			return complain(status.Bypass.Covers("trips", 0), "bypass is off at %s", status.Node)
 		})
 		eventually(t, func() error { return complain(c.inMemory("trips:1") != nil, "the key is still served from memory") })
-		for range 3 {
+		for range 30 {
 			for _, read := range c.readers() {
-				// Reads that come together still share a fill, as does one that meets the monitor's sample.
 				before := s.originReads()
-				time.Sleep(200 * time.Millisecond)
 				c.reads(read, "trips:1", tripRow(1, 0))
 				if s.originReads() == before {
 					t.Fatal("a read was answered without the origin")

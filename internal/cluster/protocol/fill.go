@@ -83,6 +83,8 @@ type Result struct {
 	OwnHorizon clock.Instant
 	// LastCommit, unless zero, is past every commit that the fill saw. It may be below the entry's bounds.
 	LastCommit wal.LSN
+	// Asked is the Sent of the node's last want before the origin was read, or zero.
+	Asked clock.Instant
 	// Published is on the guard's clock.
 	Published clock.Instant
 	// ByPrimary says that the lower bound is a position that was checked on a primary.
