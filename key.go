@@ -41,16 +41,22 @@ func Date(t time.Time) pgtype.Date { return pgtype.Date{Time: t, Valid: true} }
 // Timestamp stands for the day and time that t shows in its own zone, as a value for Key.
 func Timestamp(t time.Time) pgtype.Timestamp { return pgtype.Timestamp{Time: t, Valid: true} }
 
+var valuer = reflect.TypeFor[driver.Valuer]()
+
 func spell(value any) string {
 	v := reflect.ValueOf(value)
-	if v.Kind() == reflect.Pointer && !v.IsNil() && v.Elem().Kind() != reflect.Struct {
+	// A pointer stands for what it points to, unless only the pointer knows its value.
+	if v.Kind() == reflect.Pointer && !v.IsNil() && (!v.Type().Implements(valuer) || v.Type().Elem().Implements(valuer)) {
 		return spell(v.Elem().Interface())
+	}
+	if v.Kind() == reflect.Struct && !v.Type().Implements(valuer) && v.CanConvert(reflect.TypeFor[time.Time]()) {
+		value = v.Convert(reflect.TypeFor[time.Time]()).Interface()
 	}
 	kind := keyspace.TimestampTZ
 	switch value.(type) {
-	case pgtype.Date, *pgtype.Date:
+	case pgtype.Date:
 		kind = keyspace.Date
-	case pgtype.Timestamp, *pgtype.Timestamp:
+	case pgtype.Timestamp:
 		kind = keyspace.Timestamp
 	}
 	if v.Kind() == reflect.Array && v.CanConvert(reflect.TypeFor[[16]byte]()) {

@@ -2,6 +2,7 @@ package freshet_test
 
 import (
 	"database/sql"
+	"database/sql/driver"
 	"fmt"
 	"testing"
 	"time"
@@ -22,19 +23,26 @@ func ExampleKey() {
 	// fares:2024-02-29:zone%3Aa
 }
 
+// rideID is stored with a prefix.
+type rideID int
+
+func (id *rideID) Value() (driver.Value, error) { return fmt.Sprint("r", int(*id)), nil }
+
 func TestKeySpellsEachKindOfValue(t *testing.T) {
 	type (
 		tripID uint32
 		city   string
+		moment time.Time
 		uuid   [16]byte
 	)
 	id, at := tripID(7), time.Date(2024, 2, 29, 10, 0, 0, 1999, time.UTC)
 	for want, values := range map[string][]any{
 		"t:7":                                    {7, int16(7), id, &id, sql.NullInt64{Int64: 7, Valid: true}},
+		"t:r7":                                   {new(rideID(7))},
 		"t:a:b":                                  {"a:b", city("a:b"), pgtype.Text{String: "a:b", Valid: true}},
 		"t:00ff":                                 {[]byte{0, 255}},
 		"t:a0000000-0000-0000-0000-000000000000": {uuid{0xA0}, &uuid{0xA0}, pgtype.UUID{Bytes: uuid{0xA0}, Valid: true}},
-		"t:2024-02-29T10:00:00.000001Z":          {at, &at, pgtype.Timestamptz{Time: at, Valid: true}},
+		"t:2024-02-29T10:00:00.000001Z":          {at, &at, moment(at), pgtype.Timestamptz{Time: at, Valid: true}},
 		"t:2024-02-29T10:00:00.000001":           {freshet.Timestamp(at)},
 		"t:-infinity":                            {pgtype.Date{InfinityModifier: pgtype.NegativeInfinity, Valid: true}},
 	} {

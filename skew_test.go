@@ -91,3 +91,30 @@ func TestANodeThatLostTimeIsNotBelievedUntilItHasANewProof(t *testing.T) {
 		await(t, "an answer", answered)
 	}
 }
+
+func TestANodeThatIsReplacedByOneWithALaterClockIsStillWatched(t *testing.T) {
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	h := underHypervisor(t, n)
+	shown := &node{Node: n.Node}
+	shown.Addr = h.addr
+	c.announce(shown)
+	client, err := freshet.Connect(t.Context(), freshet.Options{Addrs: []string{h.addr}, Timeout: 500 * time.Millisecond})
+	check(t, err)
+	defer client.Close()
+	answered := func() bool { _, err := client.Get(t.Context(), "t:1"); return err == nil }
+	await(t, "a first answer", answered)
+	n.server.Close()
+	h.hidden.Store(int64(-time.Hour))
+	c.start(n)
+	await(t, "the new node's answer", answered)
+
+	proved := clock.Now()
+	n.behave(func(_ *cache.Read, answer *cache.Answer) bool {
+		answer.FreshUntil = proved.Add(1900 * time.Millisecond)
+		return true
+	})
+	if h.hidden.Add(int64(time.Minute)); answered() {
+		t.Error("got a row from a node whose proof is a minute old")
+	}
+}

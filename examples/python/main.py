@@ -5,12 +5,14 @@
 """
 
 import json
+import re
 import sys
 from pathlib import Path
 
 import psycopg
 from psycopg import sql
 from redis.cluster import RedisCluster
+from redis.exceptions import ResponseError
 
 
 class Session:
@@ -33,13 +35,21 @@ class Session:
             results = db.execute(sql.SQL("COMMIT; SELECT freshet.token({})").format(key))
         finally:
             db.remove_notice_handler(listen)
+        if results.statusmessage != "COMMIT":
+            raise RuntimeError("the transaction had failed, and was rolled back")
         if warnings:
             raise RuntimeError(f"the commit may not be acknowledged: {warnings[0]}")
         results.nextset()
         self.token += "," + results.fetchone()[0]
 
     def get(self, key: str) -> dict | None:
-        row, self.token = self.cache.fcall_ro("get", 1, key, self.token)
+        try:
+            row, self.token = self.cache.fcall_ro("get", 1, key, self.token)
+        except ResponseError as error:
+            # A recent write may be gone. The caller hears of it once, and the session goes on.
+            if lost := re.match(r"LOST token=(\S*)", str(error)):
+                self.token = lost[1]
+            raise
         return None if row is None else json.loads(row)
 
 

@@ -23,9 +23,11 @@ class Session {
     const listen = (notice: { message?: string }) => (warning = notice.message);
     db.on("notice", listen);
     try {
-      const results = await db.query(`COMMIT; SELECT freshet.token(${db.escapeLiteral(key)})`);
+      const reply = await db.query(`COMMIT; SELECT freshet.token(${db.escapeLiteral(key)})`);
+      const [commit, select] = reply as unknown as pg.QueryResult[];
+      if (commit.command !== "COMMIT") throw new Error("the transaction had failed, and was rolled back");
       if (warning) throw new Error(`the commit may not be acknowledged: ${warning}`);
-      this.token += "," + (results as unknown as pg.QueryResult[])[1].rows[0].token;
+      this.token += "," + select.rows[0].token;
     } finally {
       db.off("notice", listen);
     }
@@ -33,9 +35,15 @@ class Session {
 
   // Await each call before the next, since each replaces the token.
   async get<Row>(key: string): Promise<Row | null> {
-    const [row, token] = (await this.cache.fcall_ro("get", 1, key, this.token)) as [string | null, string];
-    this.token = token;
-    return row === null ? null : JSON.parse(row);
+    try {
+      const [row, token] = (await this.cache.fcall_ro("get", 1, key, this.token)) as [string | null, string];
+      this.token = token;
+      return row === null ? null : JSON.parse(row);
+    } catch (error) {
+      // A recent write may be gone. The caller hears of it once, and the session goes on.
+      this.token = /^LOST token=(\S*)/.exec((error as Error).message)?.[1] ?? this.token;
+      throw error;
+    }
   }
 }
 

@@ -40,12 +40,15 @@ type conn struct {
 	// While owed is set, the node has sent nothing since asked, by the awake clock.
 	asked instant
 	owed  bool
+	// heard is when, by the awake clock, it was last seen to have sent any byte.
+	heard instant
 	// pinged is when the unanswered ping was sent, by the real clock, or zero.
 	pinged, lastPing instant
 	// pingedSilent says that the node was silent then.
 	pingedSilent bool
 	// arrived is when, by the node's clock, it got the requests that it is now replying to.
 	arrived clock.Instant
+	sampled bool
 	// roundTrip follows the lowest recent ping times: the network's share, without queueing.
 	roundTrip time.Duration
 	// took has how long the last two pings or batches of replies took, queueing included, and timed when the later came.
@@ -58,6 +61,7 @@ type conn struct {
 
 type get struct {
 	call          *call   // nil once the call has ended
+	key           string  // set then
 	sent          instant // by the awake clock
 	open, replied bool
 }
@@ -73,7 +77,11 @@ func (c *conn) open(call *call, awake instant) wire.ID {
 	return id
 }
 
-func (c *conn) abandon(id wire.ID) { c.gets[id].call = nil }
+func (c *conn) abandon(id wire.ID) {
+	if g := &c.gets[id]; g.call != nil {
+		g.call, g.key = nil, g.call.key
+	}
+}
 
 // caller returns the call that waits for a get, if any.
 func (c *conn) caller(id wire.ID) *call {
@@ -141,15 +149,23 @@ func (c *conn) time(now instant, took time.Duration) {
 
 // sampleSkew compares clocks at the first reply to a request.
 func (c *conn) sampleSkew(sent instant) {
-	if c.arrived != 0 {
-		c.node.skew.sample(sent, c.arrived)
+	if c.arrived == 0 {
+		return
 	}
+	if !c.sampled {
+		c.sampled = true
+		c.node.skew.reconnect(sent, c.arrived)
+	}
+	c.node.skew.sample(sent, c.arrived)
 }
 
 // watch pings a connection, and closes it if it is beyond hope.
 func (d *Dispatcher) watch(c *conn) {
 	unanswered := len(c.gets) - len(c.free)
-	if c.silence(d.awake) > giveUpAfter && !c.isBehind(d.now) || unanswered > 4*d.options.MaxReads {
+	if c.Heard() {
+		c.heard = d.awake
+	}
+	if min(c.silence(d.awake), d.awake-c.heard) > giveUpAfter && !c.isBehind(d.now) || unanswered > 4*d.options.MaxReads {
 		c.Close()
 	}
 	pause := idlePingEvery

@@ -83,7 +83,7 @@ func (d *Dispatcher) want(addr string) {
 
 // dial makes a connection, and receives from it until it ends.
 func (d *Dispatcher) dial(addr string, a *address, options link.Options) {
-	ctx, cancel := context.WithTimeout(d.life, max(handshakeTimeout, d.options.Timeout))
+	ctx, cancel := context.WithTimeout(d.life, handshakeTimeout)
 	l, topology, err := link.Dial(ctx, addr, options)
 	cancel()
 

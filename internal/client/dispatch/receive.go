@@ -134,8 +134,12 @@ func (r *receiver) answer(body []byte) error {
 	if !r.conn.noteReply(answer.ID, r.awake) {
 		return fmt.Errorf("%w: an answer to no get", wire.ErrMalformed)
 	}
+	key := r.conn.gets[answer.ID].key
 	r.conn.settle(answer.ID)
 	if c == nil {
+		if answer.Status == read.Found && key != "" {
+			r.noteSize(r.conn, key, len(answer.Row))
+		}
 		r.slowHedges.waste(len(answer.Row))
 		return nil
 	}

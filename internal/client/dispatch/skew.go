@@ -46,6 +46,12 @@ func (s *skew) sample(sent instant, arrived clock.Instant) {
 	s.sampled = max(s.sampled, sent)
 }
 
+// reconnect comes before a connection's first sample. The name may now be that of a node whose clock is far
+// ahead, and all of that lead could otherwise be lost unseen.
+func (s *skew) reconnect(sent instant, arrived clock.Instant) {
+	s.offset = min(s.offset, sent-time.Duration(arrived))
+}
+
 // doubts reports whether an answer may be too old, though the node gave it so much freshness as of
 // the request's arrival.
 func (s *skew) doubts(arrived clock.Instant, fresh time.Duration) bool {

@@ -48,6 +48,7 @@ type Link struct {
 	socket *socket.Eager
 	stream io.ReadWriter // the socket, or TLS over it
 	busy   atomic.Bool
+	heard  atomic.Bool
 
 	buffer   []byte
 	consumed int // how much of buffer has been handed out
@@ -68,7 +69,7 @@ func Dial(ctx context.Context, addr string, options Options) (l *Link, topology 
 }
 
 func dial(ctx context.Context, addr string, options Options) (*Link, wire.Topology, error) {
-	conn, err := (&net.Dialer{Timeout: options.Reach}).DialContext(ctx, "tcp", addr)
+	conn, err := reach(ctx, options.Reach, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) })
 	if err != nil {
 		return nil, wire.Topology{}, err
 	}
@@ -162,6 +163,7 @@ func (l *Link) read(size int) error {
 	l.busy.Store(n > 0)
 	l.buffer = l.buffer[:len(l.buffer)+n]
 	if n > 0 {
+		l.heard.Store(true)
 		return nil
 	}
 	return err
@@ -170,6 +172,9 @@ func (l *Link) read(size int) error {
 // Behind reports whether the node has sent something that this process has yet to handle. A
 // late answer is then not the node's fault.
 func (l *Link) Behind() bool { return l.socket.Raw.Readable() || l.busy.Load() }
+
+// Heard reports whether any byte has come since the last call, if only of part of a frame.
+func (l *Link) Heard() bool { return l.heard.Swap(false) }
 
 // Write sends frames, or keeps a copy of them until the node reads again.
 func (l *Link) Write(frames []byte) error {
