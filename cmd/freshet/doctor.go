@@ -9,6 +9,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/node/admin"
 	"github.com/freshet/freshet/internal/postgres/doctor"
 )
@@ -32,7 +33,11 @@ fault, and with 0 if there are only warnings.`,
 				return err
 			}
 			inspection, err := cluster.Inspect(cmd.Context(), node)
-			report := doctor.Examine(cmd.Context(), inspection.Marked, node.Password)
+			var owners origin.Owners
+			if err == nil {
+				owners, err = cluster.InspectOwners(cmd.Context(), node.Etcd)
+			}
+			report := doctor.Examine(cmd.Context(), inspection.Marked, node.Password, owners...)
 			report.Findings = append(report.Findings, clusterFindings(inspection.Differences, err)...)
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/doctor"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
@@ -23,7 +24,10 @@ func setupCommand() *cobra.Command {
 		Short: "Print the SQL that prepares a shard",
 		Long: `Print the SQL that prepares a shard: a role for the cache, a publication of the cached tables,
 and schema freshet. Run it on the shard's primary as a superuser or as the tables' owner, and again
-whenever the tables or acks in the configuration change. This command itself connects to nothing.`,
+whenever the tables or acks in the configuration change.
+
+It changes nothing itself. If routing.initial_shards is stated, it asks the other shards which of this
+one's first buckets have moved, so that a shard which is added again does not claim them.`,
 		Example: `  freshet setup --config freshet.yaml --shard 0 | psql -v ON_ERROR_STOP=1 "$PRIMARY_URL"`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -44,7 +48,13 @@ whenever the tables or acks in the configuration change. This command itself con
 			if role == "" {
 				return fmt.Errorf("the URL of shard %d names no user; add one, or pass --role", shard)
 			}
-			_, err = io.WriteString(cmd.OutOrStdout(), setup.SQL(spec, keyspace.Shard(shard), role))
+			// The secrets that the nodes log in with need not be at hand.
+			password := func(string) string { return "" }
+			if node, err := config.LoadShared(path); err == nil {
+				password = node.Password
+			}
+			moved := doctor.Moved(cmd.Context(), spec, keyspace.Shard(shard), password)
+			_, err = io.WriteString(cmd.OutOrStdout(), setup.SQL(spec, keyspace.Shard(shard), role, moved...))
 			return err
 		},
 	}

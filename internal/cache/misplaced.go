@@ -3,6 +3,7 @@ package cache
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ type inquiry struct {
 	answer atomic.Pointer[Answer]
 	// lacking is the last such key that its owner did not have.
 	lacking string
+	// excused says that the shard has been told of the answer.
+	excused bool
 }
 
 type shardTable struct {
@@ -32,18 +35,18 @@ type shardTable struct {
 
 func (q *inquiry) Answer(answer Answer) { q.answer.Store(&answer) }
 
-// CheckPlacement looks into rows that a shard streams although it has never owned their bucket. If
-// the owner has such a row too, it is a copy. If not, the routing is wrong, and the table's other
-// rows may be as hard to find. So none of them is reported absent until that row has gone, or a newer
-// one has turned out to be a copy. Calls must not overlap, and should come several times a second.
+// CheckPlacement looks into rows that a shard streams although it does not own their bucket. If the owner has such a
+// row too, it is a copy. If not, the routing may be wrong, and the table's other rows as hard to find.
+// So none of them is reported absent until that row has gone, or one that came with it or after it has turned out to be a copy.
+// Calls must not overlap, and should come several times a second.
 func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
 	inquiries, misplaced := map[shardTable]*inquiry{}, map[string]string{}
 	for _, s := range *c.shards.Load() {
-		var rows map[string]string
+		var rows map[string][]string
 		c.withShard(s.id, func(s *shard) { rows = s.feed.Unclaimed() })
-		for table, key := range rows {
+		for table, keys := range rows {
 			at := shardTable{s.id, table}
-			q := c.pursue(now, s.id, c.inquiries[at], key)
+			q := c.pursue(now, s.id, c.inquiries[at], keys)
 			if inquiries[at] = q; q.lacking != "" {
 				misplaced[table] = fmt.Sprintf("shard %d has %q, and routing looks for it on a shard that does not, so no row of %s is known to be absent; "+
 					"correct routing, or put the row in its place", s.id, q.lacking, table)
@@ -62,25 +65,31 @@ func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
 	return found
 }
 
-// pursue takes the answer to the last inquiry, if any, and starts the next when it is due.
-func (c *Cache) pursue(now clock.Instant, id keyspace.Shard, last *inquiry, key string) *inquiry {
-	next := &inquiry{key: key, asked: now}
+// pursue takes the answer to the last inquiry, if any, and starts the next when it is due. It goes through the keys from the newest.
+func (c *Cache) pursue(now clock.Instant, id keyspace.Shard, last *inquiry, keys []string) *inquiry {
+	next := &inquiry{key: keys[len(keys)-1], asked: now}
 	if last != nil {
-		switch answer := last.answer.Load(); {
+		answer := last.answer.Load()
+		switch {
 		case answer == nil:
-			return last
 		case answer.Status == Absent:
 			last.lacking = last.key
-		case answer.Status == Found:
-			last.lacking = ""
+		case answer.Status != Found:
+		case !last.excused:
+			last.excused = true
 			c.withShard(id, func(s *shard) { s.feed.Excuse(last.key) })
+		case !slices.Contains(keys, last.lacking):
+			last.lacking = ""
 		}
-		if now.Sub(last.asked) < inquiryInterval {
+		if answer == nil || now.Sub(last.asked) < inquiryInterval {
 			return last
+		}
+		if i := slices.Index(keys, last.key); i > 0 {
+			next.key = keys[i-1]
 		}
 		next.lacking = last.lacking
 	}
-	c.dispatch(now, &waiter{Read: Read{Key: []byte(key), Mode: Strict, Arrived: now}, caller: next, deadline: now.Add(inquiryInterval)})
+	c.dispatch(now, &waiter{Read: Read{Key: []byte(next.key), Mode: Strict, Arrived: now}, caller: next, deadline: now.Add(inquiryInterval)})
 	return next
 }
 

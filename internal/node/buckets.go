@@ -1,7 +1,10 @@
 package node
 
 import (
+	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -35,4 +38,28 @@ func without(buckets, others keyspace.Buckets) keyspace.Buckets {
 		_, found := slices.BinarySearch(others, b)
 		return found
 	})
+}
+
+// shareOwners joins what the cache and etcd have seen of the buckets' owners, once now and
+// then until the returned function is called.
+func (n *node) shareOwners() (stop func()) {
+	record := n.cluster.OwnersRecord()
+	n.cache.Recall(record.Read())
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for tick := time.Tick(choreTick); ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case <-tick:
+				if seen := n.cache.Recall(record.Read()); n.cluster.Connected() {
+					_ = record.Add(ctx, seen) // the next round tries again
+				}
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
 }

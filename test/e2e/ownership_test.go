@@ -101,3 +101,21 @@ func TestASlipTakesNeitherAShardNorAPrimaryOutOfService(t *testing.T) {
 	c.awaitFresh()
 	c.follows("trips:1", tripRow(1, 0))
 }
+
+func TestACopyWithARowThatWasDeletedSinceIsNoMistake(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.shards[1].exec("INSERT INTO trips VALUES (3, 0)")
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0), (3, 0), (5, 0)")
+	c.logs("a row is on the wrong shard")
+	c.follows("trips:2", absent)
+}
+
+func TestARowWrittenToABucketThatHasMovedAwayIsNotCalledAbsent(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo, buckets: 2, initial_shards: 1}", schema: emptyTrips})
+	c.shards[1].exec(c.shards[0].release("{1}"))
+	c.follows("trips:1", absent)
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	c.withholds("trips:1", `shard 0 has "trips:1"`)
+}

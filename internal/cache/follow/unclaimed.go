@@ -1,43 +1,71 @@
 package follow
 
 import (
-	"maps"
+	"slices"
 	"strings"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// unclaimed holds, by table, the key of the newest row that the shard has in a bucket which it has never owned.
-// It is a copy, as for a move, or else a row that the application routes otherwise than the cache does.
-type unclaimed map[string]string
+// maxUnclaimed is enough that a copy is not known only by rows which its source has since deleted.
+const maxUnclaimed = 16
+
+// unclaimed holds, by table, the newest rows that the shard has written in buckets which it does not own, oldest first.
+// They are copies, as for a move, or else rows that the application routes otherwise than the cache does.
+type unclaimed map[string][]strayRow
+
+type strayRow struct {
+	key    string
+	bucket keyspace.Bucket
+	// after is how far the feed had been applied when the row came.
+	after wal.LSN
+}
 
 func (s *Shard) noteUnclaimed(change *origin.Change) {
 	table, _ := keyspace.TableName(change.Key)
-	if _, had := s.Facts.Ownership.Claim(change.Bucket); !had && change.Op == origin.Put {
-		if s.unclaimed == nil {
-			s.unclaimed = unclaimed{}
-		}
-		s.unclaimed[strings.Clone(table)] = strings.Clone(change.Key)
-	} else {
-		s.Excuse(change.Key)
+	rows, known := s.unclaimed[table]
+	rows = slices.DeleteFunc(rows, func(r strayRow) bool { return r.key == change.Key })
+	// A write from before the facts may be from before the release.
+	if claim, had := s.Facts.Ownership.Claim(change.Bucket); !claim.Owned && change.Op == origin.Put && (!had || s.next.Applied >= s.Facts.Since) {
+		rows = append(slices.Delete(rows, 0, max(0, len(rows)+1-maxUnclaimed)), strayRow{strings.Clone(change.Key), change.Bucket, s.next.Applied})
+	} else if !known {
+		return
 	}
+	if s.unclaimed == nil {
+		s.unclaimed = unclaimed{}
+	}
+	s.unclaimed[strings.Clone(table)] = rows
 }
 
-// Excuse forgets an unclaimed row, which has gone or turned out to be a copy.
+// Excuse forgets a row that has turned out to be a copy, those that came with it, and the earlier ones of its bucket.
 func (s *Shard) Excuse(key string) {
-	if table, _ := keyspace.TableName(key); s.unclaimed[table] == key {
-		delete(s.unclaimed, table)
+	table, _ := keyspace.TableName(key)
+	rows := s.unclaimed[table]
+	if i := slices.IndexFunc(rows, func(r strayRow) bool { return r.key == key }); i >= 0 {
+		copied := rows[i]
+		s.unclaimed[table] = slices.DeleteFunc(rows, func(r strayRow) bool {
+			return r.after == copied.after || r.after < copied.after && r.bucket == copied.bucket
+		})
 	}
 }
 
-// Unclaimed returns the key of the newest such row of each table that has one.
-func (s *Shard) Unclaimed() map[string]string {
-	maps.DeleteFunc(s.unclaimed, func(_, key string) bool {
-		// A new routing, or a take, may have put the row in its place.
-		bucket, err := s.knowledge.Layout().Bucket(key)
-		_, had := s.Facts.Ownership.Claim(bucket)
-		return err != nil || had
-	})
-	return maps.Clone(s.unclaimed)
+// Unclaimed returns the keys of such rows, oldest first, for each table that has any.
+func (s *Shard) Unclaimed() map[string][]string {
+	keys := map[string][]string{}
+	for table, rows := range s.unclaimed {
+		kept := rows[:0]
+		for _, r := range rows {
+			// A new routing, or a take, may have put the row in its place.
+			bucket, err := s.knowledge.Layout().Bucket(r.key)
+			if claim, _ := s.Facts.Ownership.Claim(bucket); err == nil && !claim.Owned {
+				kept, keys[table] = append(kept, strayRow{r.key, bucket, r.after}), append(keys[table], r.key)
+			}
+		}
+		if s.unclaimed[table] = kept; len(kept) == 0 {
+			delete(s.unclaimed, table)
+		}
+	}
+	return keys
 }

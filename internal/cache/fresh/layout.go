@@ -32,6 +32,11 @@ type Layout struct {
 
 	// Contested lists the buckets that more than one shard says it owns. None of them is served.
 	Contested keyspace.Buckets
+	// Owners is what the cluster has seen of the buckets, and Doubted has those whose one claim it speaks against.
+	Owners  origin.Owners
+	Doubted map[keyspace.Bucket]Doubt
+	// confirmed is the result of confirmations that Doubted rests on.
+	confirmed []keyspace.Epoch
 
 	BypassTables []string
 	// Misplaced says, by table, why none of its rows may be reported absent.

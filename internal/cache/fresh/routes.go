@@ -4,11 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// reroute gives each bucket the claim with the highest epoch, unless two shards say that they own it.
+// reroute gives each bucket the claim with the highest epoch, unless two shards say that they own it, or it is in doubt.
 //
 // That is also how a move looks to a node that hears of the take before the release, which then costs
 // a moment's wait. To believe the later claim would make a take on the wrong shard a wrong answer.
@@ -35,10 +34,13 @@ func (l *Layout) reroute() {
 	}
 	l.Contested = nil
 	for b := range routes {
-		r := &routes[b]
 		if owners[b] > 1 {
-			r.Owned, l.Contested = false, append(l.Contested, keyspace.Bucket(b))
+			routes[b].Owned, l.Contested = false, append(l.Contested, keyspace.Bucket(b))
 		}
+	}
+	l.vet(routes)
+	for b := range routes {
+		r := &routes[b]
 		if b < len(l.Routes) && l.Routes[b].Claim == r.Claim {
 			*r = l.Routes[b]
 		} else if r.Owned {
@@ -52,6 +54,8 @@ func (l *Layout) reroute() {
 func (l *Layout) Unrouted(bucket keyspace.Bucket) string {
 	if _, contested := slices.BinarySearch(l.Contested, bucket); contested {
 		return "two shards say that they own the key; unless its range is moving just now, run freshet doctor"
+	} else if doubt := l.Doubted[bucket]; doubt != "" {
+		return fmt.Sprintf("shard %d claims the key's buckets, but %s; freshet status names the fix", l.Routes[bucket].Shard, doubt)
 	}
 	return "no shard is known to own the key: its range is moving, or its shard is unreachable or not set up"
 }
@@ -65,7 +69,7 @@ func (l *Layout) Disputes(id keyspace.Shard) (problems []string) {
 	for _, c := range l.Facts[id].Ownership.Claims {
 		_, twice := slices.BinarySearch(l.Contested, c.Bucket)
 		switch r := l.Routes[c.Bucket]; {
-		case r.Owned:
+		case r.Owned, l.Doubted[c.Bucket] != "":
 		case c.Owned && twice:
 			contested = append(contested, c.Bucket)
 		case c.Owned:
@@ -85,7 +89,7 @@ func (l *Layout) Disputes(id keyspace.Shard) (problems []string) {
 	if id == 0 {
 		note(l.orphans(), "no shard in the configuration has ever owned them")
 	}
-	return problems
+	return append(problems, l.doubts(id)...)
 }
 
 // orphans lists the buckets of which no shard knows, once all have been heard.
@@ -94,7 +98,7 @@ func (l *Layout) orphans() (buckets keyspace.Buckets) {
 	for _, table := range l.Tables {
 		count = table.Routing.Buckets
 	}
-	if slices.ContainsFunc(l.Facts, func(f protocol.Facts) bool { return f.Version().Epoch == 0 }) {
+	if slices.ContainsFunc(l.Facts, unheard) {
 		return nil
 	}
 	for b := range count {

@@ -133,7 +133,9 @@ var losses = []history{
 		w.pass(200 * ms)
 		w.cutFromMembers(w.nodes, shard.Members, 4*second)
 		w.failOver(shard, false, 0, 100*ms)
-		// A node that still remembers the old owner's claim serves neither. One that restarts has only the new one's.
+		// A node that still remembers the old owner's claim serves neither. One that restarts has only the new one's,
+		// which it serves on the operator's word.
+		w.store.Confirming = true
 		for _, n := range w.nodes {
 			if w.Chance(0.8) {
 				w.killNode(n, w.Between(0, 100*ms))

@@ -66,6 +66,7 @@ func (w *World) start(n *node) {
 	}
 	p := &process{world: w, node: n, clock: virtual.NewClock(w.Loop), store: memory.NewSeeded(w.setup.StoreBytes, w.Uint64())}
 	p.cache = cache.New(cache.Options{Self: n.id, Memory: p.store, Seed: w.Uint64(), Send: p.Send})
+	p.cache.Recall(w.owners)
 	n.process, p.changedAt = p, w.Now()
 	w.register(n, placement.Joining)
 	p.after(w.Between(0, idleTick), p.tick)
@@ -158,6 +159,7 @@ func (p *process) tick() {
 		r.timeOutProbes()
 	}
 	p.keepRegistered()
+	w.owners = p.cache.Recall(w.owners)
 	if w.Now() >= p.decayAt {
 		p.decayAt = w.Now() + decayInterval
 		p.store.Decay()

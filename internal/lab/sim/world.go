@@ -14,6 +14,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
@@ -85,8 +86,10 @@ type World struct {
 
 	network    network
 	membership membership
-	nodes      []*node
-	clients    []*client
+	// owners is etcd's record of the buckets.
+	owners  origin.Owners
+	nodes   []*node
+	clients []*client
 	// unanswered counts the reads that wait on a living node.
 	unanswered int
 	// lasting counts faults that have not ended.

@@ -35,3 +35,8 @@ func (b Buckets) String() string {
 	}
 	return strings.Join(runs, ",")
 }
+
+// SQL lists the buckets as an array.
+func (b Buckets) SQL() string {
+	return "ARRAY" + strings.ReplaceAll(fmt.Sprint([]Bucket(b)), " ", ",")
+}

@@ -147,9 +147,11 @@ type Relation struct {
 type Ownership struct {
 	// Shard is the number that the set-up SQL gave the shard.
 	Shard keyspace.Shard
-	// Epoch is the highest epoch of Claims. Every release or take raises it.
+	// Epoch is no lower than that of any claim. Every release or take raises it.
 	Epoch  keyspace.Epoch
 	Claims []Claim
+	// Confirmed is zero if the shard has no such record.
+	Confirmed Confirmation
 }
 
 // Claim says that a shard took or released a bucket at an epoch.

@@ -15,6 +15,7 @@ import (
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/setup"
+	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
 const (
@@ -336,9 +337,15 @@ func TestOwnershipListsWhatAShardHasOrOnceHad(t *testing.T) {
 	got, err := catalog.LoadOwnership(t.Context(), connect(t, primary))
 	want := &origin.Ownership{Epoch: 8, Claims: []origin.Claim{
 		{Bucket: 0, Epoch: 1, Owned: true}, {Bucket: 2, Epoch: 2}, {Bucket: 3, Epoch: 8, Owned: true},
-	}}
+	}, Confirmed: origin.Confirmation{Booted: pgtest.Value[origin.ServerTime](t, primary, "SELECT "+sqltext.Booted), Epoch: 1}}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v (%v), want %+v", got, err, want)
+	}
+
+	// A restore from a dump writes the same values, in another transaction.
+	pgtest.Exec(t, primary, "UPDATE freshet.confirmed SET epoch = epoch")
+	if got, err = catalog.LoadOwnership(t.Context(), connect(t, primary)); err != nil || got.Confirmed != (origin.Confirmation{}) {
+		t.Errorf("got %+v (%v), want no confirmation", got, err)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 // LoadOwnership reads the shard's claims from one snapshot, in the order of their buckets.
 func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership, error) {
-	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned
+	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regclass('freshet.confirmed') IS NOT NULL
 		FROM freshet.shard s LEFT JOIN freshet.ownership o ON true ORDER BY o.bucket`)
 	switch {
 	case NotSetUp(err):
@@ -42,6 +42,12 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			Epoch:  keyspace.Epoch(number(values[3], 64)),
 			Owned:  values[4] == "t",
 		})
+	}
+	if err == nil && rows[0][5] == "t" { // Format 2 lacks the table.
+		// A row that another transaction wrote was restored from a dump, or replicated.
+		if rows, err = postgres.Query(ctx, conn, "SELECT booted, epoch FROM freshet.confirmed WHERE xmin = writer"); len(rows) == 1 {
+			ownership.Confirmed = origin.Confirmation{Booted: origin.ServerTime(number(rows[0][0], 63)), Epoch: keyspace.Epoch(number(rows[0][1], 64))}
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read ownership: %w", err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
 )
@@ -48,7 +49,7 @@ func checkCovered(ctx context.Context, next config.Spec, password func(url strin
 	for i, a := range ask(ctx, members) {
 		if a.primary {
 			heard[members[i].Shard] = true
-			for _, bucket := range a.owned {
+			for _, bucket := range a.ownership.Owned() {
 				owned[bucket] = true
 			}
 		}
@@ -79,8 +80,8 @@ func inService(spec config.Spec, shard keyspace.Shard, password func(url string)
 
 // answer is what a member says of itself. It is zero if the member does not answer.
 type answer struct {
-	primary bool
-	owned   keyspace.Buckets
+	primary   bool
+	ownership *origin.Ownership
 }
 
 func (a answer) isPrimary() bool { return a.primary }
@@ -102,10 +103,7 @@ func ask(ctx context.Context, members []postgres.Target) []answer {
 			if answers[i].primary = len(rows) == 1; !answers[i].primary {
 				return err
 			}
-			ownership, err := catalog.LoadOwnership(ctx, conn)
-			if err == nil {
-				answers[i].owned = ownership.Owned()
-			}
+			answers[i].ownership, err = catalog.LoadOwnership(ctx, conn)
 			return err
 		})
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 const (
@@ -50,7 +51,8 @@ type Report struct {
 }
 
 // Examine checks every member that is not marked out. Password gives the password for a URL.
-func Examine(ctx context.Context, spec config.Spec, password func(url string) string) Report {
+// Remembered is what the nodes have seen of the buckets, by bucket.
+func Examine(ctx context.Context, spec config.Spec, password func(url string) string, remembered ...origin.Owner) Report {
 	report := Report{Shards: len(spec.Shards), Findings: []Finding{}}
 	shards := make([][]*member, len(spec.Shards))
 	var group errgroup.Group
@@ -83,7 +85,7 @@ func Examine(ctx context.Context, spec config.Spec, password func(url string) st
 	if len(shards) == 1 && len(leads) == 1 && leads[0].record.Buckets == 1 {
 		buckets = 1 // the others come with the split
 	}
-	judgeOwnership(store, buckets, leads, len(leads) == len(shards))
+	judgeOwnership(store, buckets, leads, len(leads) == len(shards), remembered)
 	if len(leads) > 1 {
 		placement(leads).check(ctx, store)
 	}

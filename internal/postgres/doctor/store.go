@@ -10,9 +10,6 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
-// firstEpoch is that of the claims that the set-up SQL makes.
-const firstEpoch = 1
-
 // leadsOf returns the leading member of each shard that has one and is set up.
 func leadsOf(shards [][]*member) (leads []*member) {
 	for _, members := range shards {
@@ -44,7 +41,8 @@ func judgeKeys(n notes, leads []*member) {
 }
 
 // judgeOwnership looks for buckets with several owners and, if every shard was heard, with none.
-func judgeOwnership(n notes, buckets int, leads []*member, complete bool) {
+// Remembered is what the nodes have seen of them.
+func judgeOwnership(n notes, buckets int, leads []*member, complete bool, remembered origin.Owners) {
 	type claim struct {
 		shard keyspace.Shard
 		origin.Claim
@@ -61,21 +59,31 @@ func judgeOwnership(n notes, buckets int, leads []*member, complete bool) {
 	// Buckets with the same trouble share one finding. BUCKETS stands for their list.
 	type trouble struct{ problem, fix string }
 	var troubles []trouble
-	affected := map[trouble][]int{}
+	affected := map[trouble]keyspace.Buckets{}
 	for bucket, all := range claims {
 		slices.SortStableFunc(all, func(a, b claim) int { return cmp.Compare(b.Epoch, a.Epoch) })
 		owners := slices.DeleteFunc(slices.Clone(all), func(c claim) bool { return !c.Owned })
+		var released keyspace.Epoch
+		if i := slices.IndexFunc(all, func(c claim) bool { return !c.Owned }); i >= 0 {
+			released = all[i].Epoch
+		}
+		if bucket < len(remembered) && (len(leads) > 1 || !complete) {
+			released = max(released, remembered[bucket].Released)
+		}
 		var t trouble
 		switch {
-		case len(owners) > 1 && owners[0].Epoch == firstEpoch:
+		case len(owners) > 1 && owners[0].Epoch == origin.FirstEpoch:
 			t = trouble{fmt.Sprintf("shards %d and %d were set up for different numbers of shards, and both own", owners[0].shard, owners[1].shard),
 				"set routing.initial_shards to the number that the store began with; on the shard that was added, DROP SCHEMA freshet CASCADE and set it up again"}
 		case len(owners) > 1:
 			t = trouble{fmt.Sprintf("shards %d and %d both own", owners[1].shard, owners[0].shard),
 				fmt.Sprintf("on the shard that should not have the rows (%d has the older claim): SELECT freshet.release(BUCKETS)", owners[1].shard)}
-		case len(owners) == 1 && owners[0].Epoch < all[0].Epoch:
-			t = trouble{fmt.Sprintf("shard %d's claim is older than shard %d's release of", owners[0].shard, all[0].shard),
-				fmt.Sprintf("if shard %d has the latest rows, there: SELECT freshet.seize(BUCKETS, %d)", owners[0].shard, all[0].Epoch)}
+		case len(owners) == 1 && owners[0].Epoch <= released:
+			t = trouble{fmt.Sprintf("shard %d's claim is no newer than the last release of", owners[0].shard),
+				fmt.Sprintf("if shard %d has the latest rows, there: SELECT freshet.seize(BUCKETS, %d)", owners[0].shard, released)}
+			if !complete {
+				t.fix = "bring back the shards that do not answer, since one may have the latest rows, and run freshet doctor again"
+			}
 		case len(owners) == 1 || !complete:
 			continue
 		case len(all) > 0:
@@ -88,10 +96,9 @@ func judgeOwnership(n notes, buckets int, leads []*member, complete bool) {
 		if affected[t] == nil {
 			troubles = append(troubles, t)
 		}
-		affected[t] = append(affected[t], bucket)
+		affected[t] = append(affected[t], keyspace.Bucket(bucket))
 	}
 	for _, t := range troubles {
-		array := "ARRAY" + strings.ReplaceAll(fmt.Sprint(affected[t]), " ", ",")
-		n.fault(t.problem+" "+plural(len(affected[t]), "bucket"), strings.Replace(t.fix, "BUCKETS", array, 1))
+		n.fault(t.problem+" "+plural(len(affected[t]), "bucket"), strings.Replace(t.fix, "BUCKETS", affected[t].SQL(), 1))
 	}
 }

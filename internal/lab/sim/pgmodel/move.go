@@ -73,8 +73,15 @@ func (m *Member) writeClaim(bucket keyspace.Bucket, released *contents) *Record 
 		}
 	}
 	ownership.Epoch++
+	claim := origin.Claim{Bucket: bucket, Epoch: ownership.Epoch}
+	if released != nil {
+		claim.Epoch, claim.Owned = released.claim(bucket).Epoch+1, true
+		if m.shard.store.Confirming {
+			ownership.Confirmed = origin.Confirmation{Booted: m.started, Epoch: ownership.Epoch}
+		}
+	}
 	others := slices.DeleteFunc(slices.Clone(ownership.Claims), func(c origin.Claim) bool { return c.Bucket == bucket })
-	ownership.Claims = append(others, origin.Claim{Bucket: bucket, Epoch: ownership.Epoch, Owned: released != nil})
+	ownership.Claims = append(others, claim)
 	slices.SortFunc(ownership.Claims, func(a, b origin.Claim) int { return cmp.Compare(a.Bucket, b.Bucket) })
 	r.after.ownership = &ownership
 	m.commit(r, func(Receipt) {})

@@ -35,6 +35,8 @@ type Store struct {
 	Shards  []*Shard
 	Keys    []*Key
 	Routing keyspace.Routing
+	// Confirming has the operator follow each take with freshet.confirm.
+	Confirming bool
 
 	loop     *virtual.Loop
 	observer Observer

@@ -1,0 +1,93 @@
+package fresh
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// booted names the run of every shard's primary.
+const booted origin.ServerTime = 77
+
+// news is what a shard says of bucket 0. Epoch zero means that it has never had it.
+type news struct {
+	shard     keyspace.Shard
+	epoch     keyspace.Epoch
+	owned     bool
+	confirmed origin.Confirmation
+}
+
+// nodeOfThreeShards returns the layout of a node that starts with a memory, and then hears some news.
+func nodeOfThreeShards(memory origin.Owners, heard ...news) *Layout {
+	var k Knowledge
+	shards := []*Shard{{}, {}, {}}
+	for id, s := range shards {
+		v := &View{Shard: keyspace.Shard(id), Booted: booted, History: wal.History{System: 7, Timeline: 1}}
+		v.Lineage.Fork(v.History)
+		v.Lineage.Follow(protocol.Incarnation{Booted: booted, Resumed: 100})
+		s.Store(v)
+	}
+	k.Change(func(l *Layout) { l.Resize(shards) })
+	k.Recall(memory)
+	for _, n := range heard {
+		ownership := &origin.Ownership{Shard: n.shard, Epoch: max(1, n.epoch), Confirmed: n.confirmed}
+		if n.epoch != 0 {
+			ownership.Claims = []origin.Claim{{Epoch: n.epoch, Owned: n.owned}}
+		}
+		k.Change(func(l *Layout) { l.Learn(n.shard, protocol.Facts{Catalog: new(origin.Catalog), Ownership: ownership}) })
+	}
+	return k.Layout()
+}
+
+func TestOnlyABucketInDoubtIsRefusedWhileAShardIsUnheard(t *testing.T) {
+	first := news{shard: 0, epoch: 1, owned: true}
+	released, taken := news{shard: 0, epoch: 2}, news{shard: 1, epoch: 3, owned: true}
+	with := func(n news, run origin.ServerTime, epoch keyspace.Epoch) news {
+		n.confirmed = origin.Confirmation{Booted: run, Epoch: epoch}
+		return n
+	}
+	start := []news{first, {shard: 1}, {shard: 2}}
+	for name, test := range map[string]struct {
+		// before is what an earlier node heard after start, and is nil if there was no such node.
+		before, now []news
+		want        Doubt
+	}{
+		"the owner as ever":                    {[]news{}, []news{first}, ""},
+		"a move since":                         {[]news{}, []news{released, taken}, ""},
+		"restored to before a release":         {[]news{released}, start, wentBack},
+		"restored to before an unseen release": {[]news{taken}, []news{first}, rivalUnheard},
+		"seized by mistake":                    {[]news{taken}, []news{taken}, rivalUnheard},
+		"seized and confirmed":                 {[]news{}, []news{with(taken, booted, 4)}, ""},
+		"a new shard with a first claim":       {[]news{}, []news{with(news{shard: 2, epoch: 1, owned: true}, booted, 1)}, rivalUnheard},
+		"no memory":                            {nil, []news{first}, neverVetted},
+		"no memory, all heard":                 {nil, start, ""},
+		"no memory, set up in this run":        {nil, []news{with(first, booted, 1)}, ""},
+		"no memory, set up in another run":     {nil, []news{with(first, booted-1, 1)}, neverVetted},
+		"no memory, taken since the set-up":    {nil, []news{with(taken, booted, 1)}, neverVetted},
+	} {
+		var memory origin.Owners
+		if test.before != nil {
+			memory = nodeOfThreeShards(nil, append(start[:3:3], test.before...)...).Owners
+		}
+		l := nodeOfThreeShards(memory, test.now...)
+		if got := l.Doubted[0]; got != test.want || (l.Route(0) != nil) != (got == "") {
+			t.Errorf("%s: the route is %v, and the doubt %q; want %q", name, l.Route(0), got, test.want)
+		}
+	}
+}
+
+func TestAnEpochOfAnUnknownRunMayHideAMove(t *testing.T) {
+	l := nodeOfThreeShards(nil, news{shard: 0, epoch: 1, owned: true}, news{shard: 1}, news{shard: 2, epoch: 3})
+	for run, want := range map[origin.ServerTime]wal.LSN{booted: 0, booted + 1: wal.Never} {
+		part := token.Part{Shard: 2, Epoch: 3, Incarnation: token.IncarnationOf(run), Exact: true, Position: wal.Position{Timeline: 1, LSN: 100}}
+		r := &Read{Key: []byte("trips:6"), Mode: read.Session, Token: token.Append(nil, []token.Part{part})}
+		if need, _, _ := l.Demand(l.View(0), r); need != want {
+			t.Errorf("a token of run %d demands %v of another shard, want %v", run, need, want)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package e2e
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/node/admin"
+)
+
+const fourBuckets = "routing: {by: modulo, buckets: 4, initial_shards: 2}"
+
+// restartNodes leaves no process that remembers anything.
+func (c *tier) restartNodes() {
+	c.Helper()
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.launch()
+}
+
+// remembers waits until etcd, if there is one, has heard of a bucket's owner.
+func (c *tier) remembers(bucket int, want origin.Tenure) {
+	c.Helper()
+	file, err := config.Load(c.nodes[0].file)
+	check(c.T, err)
+	eventually(c.T, func() error {
+		owners, err := cluster.InspectOwners(c.Context(), file.Etcd)
+		return complain(file.Etcd == nil || bucket < len(owners) && owners[bucket].Served == want, "etcd has %v, %v", owners, err)
+	})
+}
+
+// remedy returns the SQL that the status gives for a shard's buckets.
+func (c *tier) remedy(shard int) (sql string) {
+	c.Helper()
+	c.awaitStatus(func(status admin.Status) error {
+		sql = regexp.MustCompile(`SELECT freshet.seize.*confirm\(\)`).FindString(strings.Join(status.Shards[shard].Problems, "\n"))
+		return complain(sql != "", "no remedy in %q", status.Shards[shard].Problems)
+	})
+	return sql
+}
+
+func TestARestoredShardsOldClaimIsNotServedWhileTheOwnerIsDown(t *testing.T) {
+	variants(t, map[string]int{"without etcd": 1, "with etcd": 2}, func(t *testing.T, nodes int) {
+		c := prepare(t, layout{shards: 2, settings: fourBuckets})
+		old, owner := c.shards[0], c.shards[1]
+		restore := old.snapshot(old.Members...)
+		c.start(nodes)
+		c.awaitFresh()
+		owner.exec(old.release("{0}"))
+		owner.setRev(4, 1)
+		c.follows("trips:4", tripRow(4, 1))
+		c.remembers(0, origin.Tenure{Shard: 1, Epoch: 3})
+
+		owner.Primary().Kill()
+		restore()
+		c.restartNodes()
+		c.withholds("trips:4", "freshet status names the fix")
+		if nodes > 1 {
+			c.follows("trips:2", tripRow(2, 0))
+			if out, err := c.attempt(c.nodes[0], "doctor"); err == nil || !strings.Contains(out, "no newer than the last release") {
+				t.Errorf("freshet doctor: %v: %s", err, out)
+			}
+		}
+
+		// The operator gives the owner up for lost.
+		old.exec(c.remedy(0))
+		c.follows("trips:4", tripRow(4, 0))
+		c.follows("trips:2", tripRow(2, 0))
+	})
+}
+
+func TestNodesThatStartWhileAShardIsDownServeTheOthers(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: fourBuckets})
+	c.shards[1].Primary().Kill()
+	c.start(1)
+	c.follows("trips:2", tripRow(2, 0))
+}
+
+func TestAShardThatIsAddedAgainDoesNotClaimTheBucketsThatLeftIt(t *testing.T) {
+	t.Parallel()
+	l := layout{shards: 2, settings: fourBuckets}
+	c := prepare(t, l)
+	first := c.shards[0]
+	first.exec(c.shards[1].release("{1,3}"))
+	first.setRev(1, 1)
+	c.shards = c.shards[:1]
+
+	added := c.addShard(l)
+	c.setUp(added)
+	added.exec(first.release("{0}"))
+	added.setRev(4, 1)
+	c.settings = strings.Replace(fourBuckets, "4", "8", 1)
+	c.setUp(first)
+	c.setUp(added)
+	c.start(1)
+	c.follows("trips:1", tripRow(1, 1))
+	c.follows("trips:4", tripRow(4, 1))
+}
+
+func TestDoctorNamesTheFixForAClaimAtTheEpochOfARelease(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: fourBuckets})
+	c.shards[0].release("{0}")
+	c.shards[1].exec("SELECT freshet.seize('{0}'); UPDATE trips SET rev = 1")
+	const fix = "SELECT freshet.seize(ARRAY[0], 2)"
+	if out, err := c.attempt(c.nodes[0], "doctor"); err == nil || !strings.Contains(out, fix) {
+		t.Errorf("freshet doctor: %v: %s", err, out)
+	}
+	c.shards[1].exec(fix)
+	c.follows("trips:4", tripRow(4, 1))
+}
