@@ -102,10 +102,10 @@ func (l *link) fill(deadline time.Time) (bool, error) {
 // has none is never counted as a synchronous replica.
 func (l *link) report(lsn wal.LSN) error { return l.send(postgres.StatusUpdate(lsn, 0, false)) }
 
-// confirm moves the slot on, and asks for a reply. That takes a flush position, so the same write
-// takes it back: synchronous_standby_names may become * before any probe shows it.
-func (l *link) confirm(lsn wal.LSN) error {
-	return l.send(postgres.StatusUpdate(0, lsn, false), postgres.StatusUpdate(lsn, 0, true))
+// confirm moves the slot on to a boundary, reports lsn and asks for a reply. That takes a flush position, so the
+// same write takes it back: synchronous_standby_names may become * before any probe shows it.
+func (l *link) confirm(boundary, lsn wal.LSN) error {
+	return l.send(postgres.StatusUpdate(0, boundary, false), postgres.StatusUpdate(lsn, 0, true))
 }
 
 func (l *link) send(messages ...pgproto3.FrontendMessage) (err error) {

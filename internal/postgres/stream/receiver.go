@@ -39,7 +39,8 @@ type receiver struct {
 	// through is how far the stream has been decoded, and delivered how far the sink knows.
 	through, delivered wal.LSN
 	// prodded is how far it had come when it last fell quiet.
-	prodded wal.LSN
+	prodded    wal.LSN
+	boundaries boundaries
 
 	feedbackDue time.Time
 	replyOwed   bool
@@ -110,7 +111,7 @@ func (r *receiver) handle(message *cursor) error {
 	case 'w': // XLogData, whose own positions say nothing about what has been sent
 		message.Take(3 * 8)
 		end, err := r.decoder.decode(message)
-		r.through = max(r.through, end)
+		r.pass(end)
 		return err
 	case 'k':
 		return r.keepalive(message)
@@ -127,7 +128,7 @@ func (r *receiver) keepalive(message *cursor) error {
 		return errMalformed
 	}
 	if !r.decoder.midCommit() {
-		r.through = max(r.through, sent)
+		r.pass(sent)
 	}
 	if !asked {
 		return nil
@@ -140,6 +141,14 @@ func (r *receiver) keepalive(message *cursor) error {
 		return ErrShutdown
 	}
 	return nil
+}
+
+// pass moves the stream on to the end of a record, unless it is past that.
+func (r *receiver) pass(end wal.LSN) {
+	if end > r.through {
+		r.through = end
+		r.boundaries.add(end)
+	}
 }
 
 func (r *receiver) deliver() {
@@ -166,7 +175,7 @@ func (r *receiver) sendFeedback() error {
 	// more than has been delivered would silence the keepalives that carry the stream forward.
 	lsn := min(r.sink.Confirmable(), r.delivered)
 	if due {
-		return r.link.confirm(lsn)
+		return r.link.confirm(r.boundaries.reach(lsn), lsn)
 	}
 	return r.link.report(lsn)
 }

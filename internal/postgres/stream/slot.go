@@ -29,7 +29,11 @@ const (
 	blockerPoll = 100 * time.Millisecond
 )
 
-func slotName() string { return "freshet_" + strings.ToLower(rand.Text()) }
+// slotPrefix sets apart the slots that may be copied. Those of earlier releases begin with freshet_ too, but were neither
+// checked for DDL nor kept at a boundary.
+const slotPrefix = "freshet_s_"
+
+func slotName() string { return slotPrefix + strings.ToLower(rand.Text()) }
 
 // createSlotSQL calls the function, since the replication command ignores statement_timeout.
 func createSlotSQL(slot string, limit time.Duration) string {
@@ -39,7 +43,7 @@ func createSlotSQL(slot string, limit time.Duration) string {
 
 // standingSQL finds the slot of another stream that is furthest on. One that is not streaming yet may be unsound.
 const standingSQL = `SELECT slot_name FROM pg_replication_slots
-WHERE starts_with(slot_name, 'freshet_') AND temporary AND database = current_database()
+WHERE starts_with(slot_name, '` + slotPrefix + `') AND temporary AND database = current_database()
   AND confirmed_flush_lsn IS NOT NULL AND wal_status <> 'lost' AND NOT coalesce(conflicting, false)
   AND (SELECT starts_with(query, 'START_REPLICATION') FROM pg_stat_get_activity(active_pid) WHERE pid = active_pid)
 ORDER BY confirmed_flush_lsn DESC LIMIT 1`
