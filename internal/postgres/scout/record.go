@@ -88,7 +88,8 @@ func (r record) open() (payload, error) {
 			}
 			var f file
 			if flags&sameFile == 0 {
-				f = file{c.uint32(), c.uint32(), c.uint32()}
+				c.Take(4) // the tablespace
+				f = file{c.uint32(), c.uint32()}
 			}
 			c.Take(4) // the block's number
 			if announced += image + data; id == 0 {

@@ -17,8 +17,9 @@ import (
 	"github.com/freshet/freshet/internal/postgres/fill"
 )
 
-// file is how the log names the storage of a table or partition: a RelFileLocator.
-type file struct{ Tablespace, Database, Number uint32 }
+// file is how the log names the storage of a table or partition: a RelFileLocator, less its tablespace. That changes
+// with no trace in the tables' catalog when the whole database is moved. A namesake in another tablespace only adds keys.
+type file struct{ Database, Number uint32 }
 
 // relation is how the log names a table or partition in a lock.
 type relation struct{ Database, OID uint32 }
@@ -39,8 +40,8 @@ var catalogOIDs = []uint32{1259, 2610}
 // storageSQL describes some tables and partitions, each of which has columns in an order of its
 // own. Dropped columns keep their place.
 const storageSQL = `SELECT json_build_object('oid', c.oid::bigint,
-  'file', json_build_object('tablespace', coalesce(nullif(reltablespace, 0), dattablespace)::bigint,
-    'database', d.oid::bigint, 'number', CASE WHEN c.oid < 16384 THEN pg_relation_filenode(c.oid) ELSE relfilenode END::bigint),
+  'file', json_build_object('database', d.oid::bigint,
+    'number', CASE WHEN c.oid < 16384 THEN pg_relation_filenode(c.oid) ELSE relfilenode END::bigint),
   'columns', (SELECT json_agg(json_build_object('name', attname, 'bytes', attlen,
       'labels', (SELECT json_object_agg(oid, enumlabel) FROM pg_enum WHERE enumtypid = atttypid),
       'alignment', CASE attalign WHEN 'd' THEN 8 WHEN 'i' THEN 4 WHEN 's' THEN 2 ELSE 1 END) ORDER BY attnum)
