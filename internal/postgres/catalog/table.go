@@ -189,7 +189,8 @@ func (f *facts) addKey(t *table, key []int16, columns []columnFact) error {
 
 // addRelations finds the key in the table and in each partition, which has columns in an order of its own.
 func (f *facts) addRelations(t *table, tree []relationFact) error {
-	var leaves []uint32
+	var leaves, parents []uint32
+	var links []string
 	for _, r := range tree {
 		relation, own := origin.Relation{OID: uint32(r.OID)}, f.keys[r.OID].Columns
 		for _, column := range t.key {
@@ -205,11 +206,19 @@ func (f *facts) addRelations(t *table, tree []relationFact) error {
 				sqltext.Identifier(r.Name), t.plan.Relation)
 		}
 		t.relations = append(t.relations, relation)
-		if r.Link != "" && r.Kind == ordinaryTable {
+		if r.Link != "" {
+			links = append(links, r.Link)
+		}
+		if r.Kind == partitionedTable {
+			parents = append(parents, relation.OID)
+		} else {
 			leaves = append(leaves, relation.OID)
 		}
 	}
-	t.plan.Leaves = fill.PackOIDs(leaves)
+	if t.plan.Partitioned {
+		slices.Sort(parents)
+		t.plan.Leaves, t.plan.Parents, t.plan.Links = fill.PackOIDs(leaves), fill.PackOIDs(parents), fill.DigestLinks(links)
+	}
 	return nil
 }
 

@@ -216,8 +216,10 @@ func (l *lookup) read(values [][]byte) origin.Fill {
 		fill.Outcome = origin.NotOwned
 	case values[foundColumn] == nil:
 		fill.Outcome = origin.Absent
-	case string(values[foundColumn]) == inDoubt:
+	case string(values[foundColumn]) == deadIndex:
 		return failed(errIndex)
+	case string(values[foundColumn]) == otherLinks:
+		return failed(fmt.Errorf("the partitions of %s have changed since the lease was granted", l.plan.Relation))
 	case !l.inPlan(values[foundColumn]):
 		return failed(fmt.Errorf("%s has gained a partition since the lease was granted", l.plan.Relation))
 	case values[fitsColumn] == nil:

@@ -23,3 +23,15 @@ func InOneTransaction(ctx context.Context, task postgres.Task, member string, us
 	})
 	return nil
 }
+
+// WaitingForLocks fills a lease as if any wait for a lock were within its limit.
+func WaitingForLocks(ctx context.Context, task postgres.Task, lease origin.Lease, result *origin.Fill) error {
+	c, err := connect(ctx, task, lease.Member, Options{})
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	c.exec("SET lock_timeout = 0; SET statement_timeout = 0")
+	c.run([]job{{lease: lease, expires: clock.Never, done: func(fill origin.Fill) { *result = fill }}})
+	return nil
+}

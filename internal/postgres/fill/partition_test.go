@@ -1,10 +1,15 @@
 package fill_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/fill"
 )
 
 // Either could be gone again before a probe has seen it.
@@ -31,5 +36,41 @@ func TestAFillRefusesACompositeWhoseFieldsHaveChanged(t *testing.T) {
 	f.exec("ALTER TYPE spot RENAME ATTRIBUTE x TO east")
 	if got := f.fill(lease); got.Outcome != origin.Failed || !strings.Contains(got.Error, "composite type has changed") {
 		t.Errorf("got %+v", got)
+	}
+}
+
+// ATTACH PARTITION does not wait for a reader of the parent, whose plan then lacks the partition that its snapshot has.
+func TestARowThatLeftTheDefaultPartitionIsNotAbsent(t *testing.T) {
+	t.Parallel()
+	const move = `CREATE TABLE low (LIKE t INCLUDING ALL); WITH moved AS (DELETE FROM rest RETURNING *) INSERT INTO low TABLE moved;
+		ALTER TABLE %s ATTACH PARTITION low FOR VALUES FROM (0) TO (100)`
+	for parent, schema := range map[string]string{
+		"t":      "CREATE TABLE rest PARTITION OF t DEFAULT",
+		"middle": "CREATE TABLE middle PARTITION OF t FOR VALUES FROM (0) TO (1000) PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF middle DEFAULT",
+	} {
+		t.Run(parent, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, 0, "CREATE TABLE t (id bigint PRIMARY KEY) PARTITION BY RANGE (id); "+schema+"; INSERT INTO t VALUES (1)")
+			absent := func() {
+				if got := f.fill(f.lease(f.Primary(), "t:2")); got.Outcome != origin.Absent {
+					t.Errorf("a row that does not exist has outcome %d %s", got.Outcome, got.Error)
+				}
+			}
+			absent()
+			mover := pgtest.Connect(t, f.Primary().DSN).PgConn()
+			shardtest.Must(t, mover.Exec(t.Context(), "BEGIN;"+fmt.Sprintf(move, parent)).Close())
+			lease, got, ended := f.lease(f.Primary(), "t:1"), origin.Fill{}, make(chan error, 1)
+			go onLoop(t)(func(task postgres.Task) {
+				ended <- fill.WaitingForLocks(t.Context(), task, lease, &got)
+			})
+			shardtest.Must(t, mover.Exec(t.Context(), `DO $$ BEGIN
+				WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.001); END LOOP; END $$; COMMIT`).Close())
+			if shardtest.Must(t, <-ended); got.Outcome != origin.Failed {
+				t.Errorf("the row has outcome %d", got.Outcome)
+			}
+			f.replan()
+			f.expectRow(f.lease(f.Primary(), "t:1"), `{"id":1}`)
+			absent()
+		})
 	}
 }

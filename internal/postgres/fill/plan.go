@@ -1,7 +1,9 @@
 package fill
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,6 +29,9 @@ type Plan struct {
 	Partitioned bool   `json:"partitioned,omitempty"`
 	// Leaves are the partitions that hold the rows, from PackOIDs.
 	Leaves []byte `json:"leaves,omitempty"`
+	// Parents are the table and its partitions that are partitioned, likewise. Links is from DigestLinks.
+	Parents []byte `json:"parents,omitempty"`
+	Links   string `json:"links,omitempty"`
 	// Composites are the composite types that the columns are made of.
 	Composites []Composite `json:"composites,omitempty"`
 	// Whole says that Columns are all that the table has, so that one more is a change.
@@ -74,6 +79,14 @@ func PackOIDs(oids []uint32) (packed []byte) {
 	return packed
 }
 
+// DigestLinks stands for the xmins of the partitions' rows in pg_inherits, at every depth, in the order of their oids.
+func DigestLinks(xmins []string) string {
+	digest := sha256.Sum256([]byte(strings.Join(xmins, " ")))
+	return hex.EncodeToString(digest[:linkDigestBytes])
+}
+
+const linkDigestBytes = 8
+
 func unpackOIDs(packed []byte) (oids []uint32) {
 	var last uint32
 	for c := (scan.Cursor{Rest: packed}); len(c.Rest) > 0; {
@@ -104,7 +117,7 @@ func (p Plan) Encoder() *row.Encoder {
 const (
 	epochColumn = iota
 	ownedColumn
-	// foundColumn is NULL if there is no row, inDoubt if that cannot be told, and otherwise names the partition, if any.
+	// foundColumn is NULL if there is no row, deadIndex or otherLinks if that cannot be told, and otherwise names the partition, if any.
 	foundColumn
 	// fitsColumn is NULL, as are the row's own, if the row is sure to be too large.
 	fitsColumn
@@ -144,11 +157,12 @@ func compile(plan string) (*lookup, error) {
   FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = %d AND attnum > 0) = %s`, c.OID, sqltext.Literal(strings.Join(c.Fields, " ")))
 	}
 	l.before, l.after = beforeSQL+unchanged, afterSQL+unchanged
-	place, tables := "0", []uint32{p.OID}
+	place, tables, relinked := "0", []uint32{p.OID}, "false"
 	if p.Partitioned {
-		place, tables = "t.tableoid::bigint", l.leaves
+		place, tables, relinked = "t.tableoid::bigint", l.leaves, p.otherLinksSQL()
 	}
-	found := fmt.Sprintf("CASE WHEN t.%s IS NOT NULL THEN %s WHEN %s THEN %s END", sqltext.Identifier(p.Key[0].Name), place, deadIndexSQL(tables), inDoubt)
+	found := fmt.Sprintf("CASE WHEN t.%s IS NOT NULL THEN %s WHEN %s THEN %s WHEN %s THEN %s END",
+		sqltext.Identifier(p.Key[0].Name), place, deadIndexSQL(tables), deadIndex, relinked, otherLinks)
 
 	var columns, matches []string
 	sizes := []string{"0::bigint"}
@@ -179,8 +193,25 @@ LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
 	return l, nil
 }
 
-// inDoubt is no oid.
-const inDoubt = "-1"
+// These are no oids.
+const deadIndex, otherLinks = "-1", "-2"
+
+// otherLinksSQL says whether the lookup's snapshot has other partitions than the plan.
+//
+// ATTACH PARTITION does not wait for readers of the parent. So a lookup may search only the default partition,
+// with a snapshot in which its row has moved to the new one.
+func (p Plan) otherLinksSQL() string {
+	return fmt.Sprintf(`(SELECT encode(substr(sha256(coalesce(string_agg(xmin::text, ' ' ORDER BY inhrelid), '')::bytea), 1, %d), 'hex')
+  FROM pg_inherits WHERE inhparent = ANY (%s) AND NOT inhdetachpending) <> %s`, linkDigestBytes, oidArray(unpackOIDs(p.Parents)), sqltext.Literal(p.Links))
+}
+
+func oidArray(oids []uint32) string {
+	texts := make([]string, len(oids))
+	for i, oid := range oids {
+		texts[i] = strconv.FormatUint(uint64(oid), 10)
+	}
+	return "'{" + strings.Join(texts, ",") + "}'::oid[]"
+}
 
 // deadIndexSQL says whether this transaction uses an index of some tables that writers no longer maintain.
 //
@@ -188,11 +219,7 @@ const inDoubt = "-1"
 // that it has, and the old index then lacks new versions of rows. Its lock keeps that index in the catalog, and
 // any snapshot that shows such a version shows the index dead. The CASE spares pg_locks while none is.
 func deadIndexSQL(tables []uint32) string {
-	oids := make([]string, len(tables))
-	for i, oid := range tables {
-		oids[i] = strconv.FormatUint(uint64(oid), 10)
-	}
-	return `EXISTS (SELECT FROM pg_index WHERE indrelid = ANY ('{` + strings.Join(oids, ",") + `}'::oid[])
+	return `EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (` + oidArray(tables) + `)
   AND CASE WHEN NOT indislive THEN indexrelid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()) END)`
 }
 
