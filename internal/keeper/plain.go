@@ -34,6 +34,8 @@ type trust struct {
 	scouted wal.LSN
 	// straddled is the highest of the tables', and doubtful that of any doubt.
 	straddled, doubtful wal.LSN
+	// segmented is the end of the last commit that came in segments.
+	segmented wal.LSN
 }
 
 // doubt says up to where the log may lack some of a table's changed keys.
@@ -44,6 +46,10 @@ type doubt struct {
 	straddled wal.LSN
 	// misread is past the commits that were decoded under another version of the table.
 	misread wal.LSN
+	// Transactions before nextXID may have been open when the table last changed, or gained a partition. If one of those
+	// comes in segments and rolls back a savepoint, PostgreSQL can forget that change, and leave out the later writes
+	// to the table. The stream need not show the rollback, so each such commit counts as misread.
+	nextXID origin.XID
 }
 
 // xidSpan is how far nextXID may fall behind. Ids wrap around, so at twice that it would seem to lie ahead.
@@ -54,15 +60,19 @@ func (t *trust) adopt(sample *origin.Sample, head wal.LSN) {
 	if t.catalog != nil && !t.renew && t.catalog.Fingerprint == sample.Catalog.Fingerprint {
 		return
 	}
-	old, doubts := t.catalog, map[string]doubt{}
+	old, renewed, doubts := t.catalog, t.renew, map[string]doubt{}
 	for i, d := range t.tables {
 		doubts[old.Tables[i].Name] = d
 	}
-	*t = trust{catalog: sample.Catalog, nextXID: sample.NextXID, stale: head, scouted: t.scouted}
+	*t = trust{catalog: sample.Catalog, nextXID: sample.NextXID, stale: head, scouted: t.scouted, segmented: t.segmented}
 	for _, table := range t.catalog.Tables {
 		d := doubts[table.Name]
-		if was := old.Table(table.Name); was == nil || was.Version.Publication != table.Version.Publication {
+		was := old.Table(table.Name)
+		if was == nil || was.Version.Publication != table.Version.Publication {
 			d.straddled = wal.Never
+		}
+		if renewed || misreads(was, &table) || was.Version.Index != table.Version.Index {
+			d.nextXID, d.misread = sample.NextXID, max(d.misread, t.segmented)
 		}
 		t.tables = append(t.tables, d)
 	}
@@ -72,12 +82,28 @@ func (t *trust) adopt(sample *origin.Sample, head wal.LSN) {
 // misread notes that commits up to a position were decoded under another catalog, which may be nil.
 func (t *trust) misread(under *origin.Catalog, through wal.LSN) {
 	for i := range t.tables {
-		table, loss := &t.catalog.Tables[i], origin.LosesEntries
-		if was := under.Table(table.Name); was != nil {
-			loss, _ = table.Outdates(was)
-		}
-		if loss == origin.LosesEntries && !flaw.On(flaw.Misread) {
+		if table := &t.catalog.Tables[i]; misreads(under.Table(table.Name), table) && !flaw.On(flaw.Misread) {
 			t.tables[i].misread = max(t.tables[i].misread, through)
+		}
+	}
+	t.recount()
+}
+
+// misreads reports whether keys of a table may be missed under an earlier description, which may be nil.
+func misreads(was, table *origin.Table) bool {
+	if was == nil {
+		return true
+	}
+	loss, _ := table.Outdates(was)
+	return loss == origin.LosesEntries
+}
+
+// cameInSegments notes such a commit.
+func (t *trust) cameInSegments(commit *origin.Commit) {
+	t.segmented = commit.End
+	for i := range t.tables {
+		if d := &t.tables[i]; commit.XID.Before(d.nextXID) && commit.XID.Before(t.nextXID) {
+			d.misread = max(d.misread, commit.End)
 		}
 	}
 	t.recount()
@@ -111,7 +137,7 @@ func (t *trust) forked(shared wal.LSN) {
 // started is called for a new stream. PostgreSQL creates a slot only after all open writers have ended, so
 // nothing straddles the tables of the catalog that was shown before the slot was asked for.
 func (t *trust) started(shown *origin.Catalog, at wal.LSN) {
-	t.stale, t.scouted = 0, 0
+	t.stale, t.scouted, t.segmented = 0, 0, 0
 	for i := range t.tables {
 		t.tables[i].misread = 0
 	}
@@ -134,6 +160,9 @@ func (t *trust) judge(commits []origin.Commit) []origin.Commit {
 		foreign := t.catalog == nil || commit.Catalog == nil || commit.Catalog.Fingerprint != t.catalog.Fingerprint
 		if foreign {
 			t.misread(commit.Catalog, commit.End)
+		}
+		if commit.Segmented {
+			t.cameInSegments(&commit)
 		}
 		if (foreign || commit.XID.Before(t.nextXID)) && !flaw.On(flaw.Plain) {
 			commit = commit.KeysOnly()

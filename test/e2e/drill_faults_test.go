@@ -85,20 +85,12 @@ func (d *drill) endSenders() (release func()) {
 
 // stopSenders stops the processes that decode for the keepers, and gives scouts time to take over.
 func (d *drill) stopSenders() (resume func()) {
-	var senders []int
-	for _, m := range d.store.Members {
-		senders = append(senders, pgtest.Value[[]int](d.T, m, "SELECT ARRAY(SELECT pid"+drillStreams+" AND state <> 'startup')")...)
-	}
-	signal := func(signal syscall.Signal) {
-		for _, pid := range senders {
-			_ = syscall.Kill(pid, signal) // its stream may have ended
-		}
-	}
+	senders := d.store.senders()
 	d.note("%d senders are stopped", len(senders))
 	d.disturbed = true
-	signal(syscall.SIGSTOP)
+	signalAll(senders, syscall.SIGSTOP)
 	// A sender may have been stopped with a lock that the round needs.
-	wake := sync.OnceFunc(func() { signal(syscall.SIGCONT) })
+	wake := sync.OnceFunc(func() { signalAll(senders, syscall.SIGCONT) })
 	time.AfterFunc(8*time.Second, wake)
 	d.Cleanup(wake)
 	d.tick()

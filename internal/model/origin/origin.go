@@ -60,6 +60,8 @@ type Commit struct {
 	Tables []TableChange
 	// MayAlter is false only if the transaction is known to have run no DDL on a table.
 	MayAlter bool
+	// Segmented says that the member began to send the transaction before it had committed.
+	Segmented bool
 	// Catalog is the one that a stream decoded the commit under. It goes no further than the keeper.
 	Catalog *Catalog
 }
