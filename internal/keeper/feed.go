@@ -42,6 +42,7 @@ func (k *Keeper) polled(now clock.Instant, n *node, poll *protocol.Poll) {
 	n.unapplied.release(poll.Applied)
 	n.facts, n.scoutFrom = poll.Facts, poll.ScoutFrom
 	k.nodes.passOn(poll.Drops)
+	k.hearLineage(n, poll.Lineage)
 	k.noteGap(n, poll)
 	if ended := poll.WritersEnded; ended.LSN != 0 && ended.LSN < k.trust.straddled && poll.Facts == k.facts.Version() && k.ledger.History().Contains(ended) {
 		k.trust.writersEnded(k.facts.Catalog, nil, ended.LSN)
@@ -133,7 +134,7 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 		ProofAge: now.Sub(k.proven.At), Feed: feed, Scouted: k.scouted(n),
 		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful,
 	}
-	n.unanimous = k.ledger.Unanimous()
+	report.Lineage, n.unanimous = k.lineageFor(n), k.ledger.Unanimous()
 	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.clock.before(n.unanimous)
 	report.Incarnation.Seen = n.clock.before(report.Incarnation.Seen)
 	if k.trust.straddled != wal.Never {

@@ -25,6 +25,8 @@ type nodes struct {
 	shared piece
 	// drops are the latest that any of them has told of.
 	drops protocol.Drops
+	// lineage is all that they have told of the primary's earlier runs.
+	lineage protocol.Lineage
 }
 
 type node struct {
@@ -42,6 +44,8 @@ type node struct {
 
 	// reportDue says that a report should go out even if it has nothing new.
 	reportDue bool
+	// owedLineage says that the next is to carry the lineage.
+	owedLineage bool
 	// polled is the poll that it will answer, on the node's clock.
 	polled clock.Instant
 	// follow is the node's last number, and follows says that this keeper is its source.

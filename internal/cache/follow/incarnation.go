@@ -28,6 +28,8 @@ type logIdentity struct {
 	heldAt clock.Instant
 	// A later incarnation has been waiting since pendingAt to be shown to continue the log, unless that is zero.
 	pendingAt clock.Instant
+	// mostDurable is the highest position of this log that a keeper has called durable.
+	mostDurable wal.LSN
 	// rewinds counts the times that the node went on from an earlier position.
 	rewinds int
 }
@@ -39,6 +41,9 @@ type logIdentity struct {
 func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	before := s.incarnation
 	adopted := s.adoptIncarnation(now, report)
+	if adopted {
+		s.mostDurable = max(s.mostDurable, report.Durable)
+	}
 	s.retrace(before)
 	if told := report.Lineage; told != nil && told.Of(s.incarnation.Booted, s.next.History) {
 		s.next.Lineage.Learn(told.Earlier)
@@ -188,7 +193,7 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	if !history.Equal(v.History) {
 		v.Lineage.Fork(history)
 	}
-	v.History, s.historyAt, s.incarnation = history, now, protocol.Incarnation{}
+	v.History, s.historyAt, s.incarnation, s.mostDurable = history, now, protocol.Incarnation{}, 0
 	s.lowerFloors(shared)
 	v.Applied, v.Settled = min(v.Applied, shared), min(v.Settled, shared)
 	s.durable = slices.DeleteFunc(s.durable, func(seen sighting) bool { return seen.lsn > shared })
@@ -216,10 +221,7 @@ func (s *Shard) retrace(before protocol.Incarnation) {
 	if changed {
 		g.Follow(now)
 	}
-	if !s.next.Quorum {
-		now.Unquorate = wal.Never
-	}
-	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate}); changed {
+	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable}); changed {
 		s.publish()
 	}
 }

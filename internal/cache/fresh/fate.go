@@ -35,8 +35,7 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return familiar, end
 	}
 	r := g.find(part)
-	marked := part.Mark == 0 || part.Mark == v.Mark
-	if r == nil && !marked {
+	if r == nil && v.disowns(part) {
 		return alien, 0
 	} else if r == nil {
 		return v.judgeStranger(part, arrived)
@@ -55,13 +54,22 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return foreign, end
 	case at.LSN > r.shared || seam.Lacks(at.LSN):
 		return lostIf(v.confirmed(arrived)), end
-	case g.upgraded(r) || !marked: // of another database on the same server, or from before a new set-up
+	case g.upgraded(r) || v.disowns(part): // of another database on the same server, or from before a new set-up
 		return foreign, end
 	case part.Exact && r.name == g.Current && at.LSN > g.progress.Held && g.progress.Seen >= arrived:
 		// It no longer has what it had flushed: its machine was rolled back, memory and all.
 		return lostIf(v.confirmed(arrived)), g.progress.Held
 	}
 	return familiar, end
+}
+
+// disowns reports whether a part has the mark of another shard than the view's.
+func (v *View) disowns(part *token.Part) bool { return part.Mark != 0 && part.Mark != v.Mark }
+
+// alien reports whether a part is of another store, or of a shard that the node has yet to hear of.
+func (l *Layout) alien(part *token.Part) bool {
+	v := l.View(part.Shard)
+	return part.Mark != 0 && (v == nil || v.disowns(part) && v.Lineage.find(part) == nil)
 }
 
 // outlives reports whether a history left the run's at a failover that kept all its acknowledged writes.

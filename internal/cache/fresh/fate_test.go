@@ -87,6 +87,7 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"within a record that a crash tore":        {[]event{seenLate}, firstRun, 1, 2048, familiar},
 		"before a restart under another name":      {[]event{restart}, firstRun, 1, 700, familiar},
 		"of a restored log, and a replica astray":  {[]event{restore, promote}, secondRun, 1, 400, lost},
+		"of the log that such a replica has":       {[]event{restore, promote}, firstRun, 1, 400, familiar},
 		"of a failover that was undone":            {[]event{failOver, undo}, thirdRun, 2, 600, lost},
 		"of a primary that is back":                {[]event{noQuorum, failOver, undo}, firstRun, 1, 600, familiar},
 		"of a primary that is back, and restarted": {[]event{noQuorum, failOver, restart}, firstRun, 1, 600, familiar},

@@ -22,10 +22,11 @@ type Lineage struct {
 	Current  token.Incarnation
 	start    wal.Seam
 	progress Progress
-	// astray names the replicas that have another log than the primary from strayed on, under the
-	// same timeline number. If one is promoted, its history will not show what that discards.
-	astray  []string
-	strayed wal.LSN
+	// astray names the replicas that have another log than the primary from strayed on, where the run strayedAt
+	// began, under the same timeline number. If one is promoted, its history will not show what that discards.
+	astray    []string
+	strayedAt token.Incarnation
+	strayed   wal.Seam
 	// replaced is the last run of another database system, until this one's primary has been heard from.
 	replaced *protocol.Run
 	// Unanimous is an instant since which every member has answered, and shown no later incarnation or history.
@@ -140,6 +141,9 @@ func (g *Lineage) upgrade(old wal.History) {
 	}
 }
 
+// whole is the seam of a log that nothing has cut short.
+var whole = wal.SeamAt(wal.Never)
+
 // cut notes that a later run took up this one's log at a seam, and whether that is known to have discarded some.
 func (r *run) cut(seam wal.Seam, discarded bool) {
 	if r.Wrote = r.Wrote.Min(seam); discarded {
@@ -150,7 +154,6 @@ func (r *run) cut(seam wal.Seam, discarded bool) {
 // Follow notes the current incarnation, or that more is known of how it began.
 func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.edit()
-	whole := wal.SeamAt(wal.Never)
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
 		name: token.IncarnationOf(next.Booted)}
 	if old := g.replaced; old != nil && old.Booted != next.Booted && old.History.System != g.history.System && next.Resumed >= old.Held+upgradeGap {
@@ -169,16 +172,30 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 		if r.History.Equal(g.history) {
 			r.cut(current.Start, next.Lost)
 		}
-		if slices.Contains(g.astray, next.Member) && r.History.System == g.history.System {
-			r.cut(wal.SeamAt(g.strayed), true)
-		}
+	}
+	if slices.Contains(g.astray, next.Member) {
+		g.regain()
 	}
 	if len(g.astray) == 0 {
-		g.strayed = current.Start.Resumed
+		g.strayedAt, g.strayed = current.name, current.Start
 	}
 	g.Current, g.start, g.astray, g.replaced = current.name, current.Start, next.Astray, nil
 	g.runs = append(g.runs[max(0, len(g.runs)+1-protocol.MaxRuns):], current)
 	g.measure()
+}
+
+// regain notes that a replica which was astray has been promoted. That discards the runs since the restore,
+// and brings back the one that the restore had cut short.
+func (g *Lineage) regain() {
+	for i := range g.runs {
+		switch r := &g.runs[i]; {
+		case r.History.System != g.history.System:
+		case i+1 < len(g.runs) && g.runs[i+1].name == g.strayedAt && r.Wrote == g.strayed && r.Start.Resumed < g.strayed.Replayed:
+			r.Wrote, r.Kept = whole, whole
+		default:
+			r.cut(g.strayed, true)
+		}
+	}
 }
 
 // Knows reports whether the node has itself seen the incarnation that booted at a time.

@@ -75,7 +75,12 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 	for i := range t.parts {
 		part := &t.parts[i]
 		asks := part.Position.LSN
-		if l.View(part.Shard) == nil {
+		if l.alien(part) {
+			if t.covers(part) {
+				return wal.Never
+			}
+			continue
+		} else if l.View(part.Shard) == nil {
 			return wal.Never // any read waits, so that any can shed it: see strays
 		} else if part.Shard != v.Shard {
 			// That shard may have taken the key, in a move that this node has not heard of.
@@ -137,7 +142,7 @@ func (t *session) settledBy(l *Layout, v *View, e *Evidence) bool {
 	// synchronous_commit off, which only another fill is sure to show again.
 	ahead := func(part token.Part) bool {
 		f, _ := v.judge(&part, t.read.Arrived)
-		return part.Shard == v.Shard && part.Position.LSN > e.through && (f == foreign || t.concerns(l, &part))
+		return part.Shard == v.Shard && f != alien && part.Position.LSN > e.through && (f == foreign || t.concerns(l, &part))
 	}
 	return t.read.Mode != read.Strict && !slices.ContainsFunc(t.parts, ahead)
 }
@@ -156,7 +161,7 @@ func (t *session) settle(l *Layout, v *View, covered wal.LSN) {
 			at = wal.Position{Timeline: v.History.Timeline, LSN: covered}
 		}
 		at.LSN = min(at.LSN, covered)
-		if f == familiar && at == part.Position || f != foreign && !t.concerns(l, part) {
+		if f == alien || f == familiar && at == part.Position || f != foreign && !t.concerns(l, part) {
 			continue
 		}
 		if t.changed = true; f == familiar && at.Timeline == part.Position.Timeline {
@@ -173,10 +178,10 @@ func (t *session) remember(l *Layout, v *View, version wal.Position) {
 	if version.LSN <= v.Settled {
 		return
 	}
-	seen := token.Part{Shard: v.Shard, Epoch: l.Epoch(v.Shard), Key: t.spelling()}
+	seen := token.Part{Shard: v.Shard, Mark: v.Mark, Epoch: l.Epoch(v.Shard), Key: t.spelling()}
 	v.place(&seen, version)
 	for i := range t.parts {
-		if p := &t.parts[i]; p.Shard == v.Shard && p.Incarnation == seen.Incarnation && p.Epoch >= seen.Epoch &&
+		if p := &t.parts[i]; p.Shard == v.Shard && p.Mark == v.Mark && p.Incarnation == seen.Incarnation && p.Epoch >= seen.Epoch &&
 			p.Position.Timeline == seen.Position.Timeline && p.Position.LSN >= version.LSN && t.covers(p) {
 			return
 		}

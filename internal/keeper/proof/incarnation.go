@@ -43,13 +43,18 @@ func (l *Ledger) Astray(i int) bool { return l.members[i].stray.astray }
 // learnIncarnation takes the answer of a primary, and reports whether it shows that log was lost.
 func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	primary := &l.members[i]
-	incarnation := protocol.Incarnation{Member: l.shard.Members[i].Name, Booted: primary.Booted,
+	incarnation := protocol.Incarnation{Member: l.shard.Members[i].Server(), Booted: primary.Booted,
 		Resumed: primary.Resumed, Held: primary.Held, Seen: primary.Sent}
 	if incarnation.Booted != l.incarnation.Booted {
 		l.restart = restart{l.incarnation.Booted, l.incarnation.Seen, primary.Received}
 	}
 	same := incarnation.Booted == l.incarnation.Booted
+	if !same && l.incarnation.Booted != 0 && primary.rose {
+		// Another member has been this timeline's primary, and this one never followed it. Both were promoted, and share nothing of it.
+		incarnation.Resumed = l.history.Began()
+	}
 	if lost = incarnation.Undoes(l.incarnation); same {
+		incarnation.Unquorate = l.incarnation.Unquorate
 		// Within an incarnation the log shrinks only if the machine was rolled back, memory and all.
 		lost = incarnation.Held < l.incarnation.Held
 		incarnation.Lost, incarnation.Resumed = l.incarnation.Lost, min(incarnation.Resumed, l.incarnation.Resumed)
@@ -90,12 +95,21 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 			s.astray = false
 		}
 		if s.replayed, s.held = m.Replayed, m.Held; s.astray {
-			incarnation.Astray = append(incarnation.Astray, l.shard.Members[j].Name)
+			incarnation.Astray = append(incarnation.Astray, l.shard.Members[j].Server())
 		}
 	}
 	incarnation.Lost = incarnation.Lost || lost
 	l.incarnation = incarnation
 	return lost
+}
+
+// learnQuorum notes whether a quorum was in force at the primary's answer. A mark that comes after its death changes nothing.
+func (l *Ledger) learnQuorum() {
+	if r := &l.incarnation; !l.Quorum() {
+		r.Unquorate = wal.Never
+	} else if r.Unquorate == wal.Never {
+		r.Unquorate = r.Held
+	}
 }
 
 // learnFirstPrimary takes the first answer of a history's primary. It reports whether that may have been

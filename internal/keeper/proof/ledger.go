@@ -26,6 +26,9 @@ type Member struct {
 	// committed is past every commit that it has shown as a primary.
 	committed wal.LSN
 
+	// rose says that it is a primary, and at its answer before was a replica of an earlier timeline.
+	rose bool
+
 	// A restart can lose what a replica had acknowledged. It counts again once it holds
 	// target, a primary's position sampled after suspectSince.
 	suspectSince clock.Instant
@@ -136,6 +139,7 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 		m.stray = stray{astray: m.stray.astray, restarted: true}
 	}
 	l.noteCommits(m, &sample)
+	m.rose = m.Sent != 0 && !m.Primary && sample.Primary && sample.History.Descends(m.History)
 	m.Sample, m.Sent, m.Received, m.absence = sample, sent, received, absence{}
 	if i == l.announced && sent >= l.announcedAt {
 		l.announced = -1
@@ -148,6 +152,7 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 			l.forgetPositions(0)
 		}
 		l.learnFromPrimary(i)
+		l.learnQuorum()
 	} else if !m.Primary {
 		l.learnDescent(m)
 	}

@@ -129,7 +129,7 @@ func (m *Member) Start() {
 }
 
 // Bar rules out the member's promotion, until Unbar.
-func (m *Member) Bar() { m.barred = true }
+func (m *Member) Bar() { m.barred, m.shard.unsafe = true, true }
 
 // Unbar undoes Bar.
 func (m *Member) Unbar() { m.barred, m.unaccountable = false, m.loop.Now() }

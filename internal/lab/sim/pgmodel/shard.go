@@ -56,6 +56,9 @@ type Shard struct {
 	undoings  []*undoing
 	// diverged says that some log, if only part of a record, may not have outlived a promotion.
 	diverged bool
+	// unsafe says that a quorum's word may not cover a promotion. One discarded log that a synchronous replica had, which
+	// was acknowledged for all that anyone can know. Or a server that is not in service was able to acknowledge.
+	unsafe bool
 	// bounded is the highest position that a replica has given as a bound on what it showed. It can lie past all log.
 	bounded wal.LSN
 }
@@ -67,7 +70,7 @@ type firstAck struct {
 
 // MayHaveLostWrites reports whether log was lost, other than in a promotion that is declared to be safe.
 func (s *Shard) MayHaveLostWrites() bool {
-	return len(s.undoings) > 0 || s.Promotions > 0 && s.diverged && s.Kind != Quorum
+	return len(s.undoings) > 0 || s.Promotions > 0 && s.diverged && (s.Kind != Quorum || s.unsafe)
 }
 
 func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
@@ -141,6 +144,7 @@ func (s *Shard) Promote(m *Member, careful bool) bool {
 	s.diverged = s.diverged || len(dropped) > 0 || s.bounded > m.tip().End
 	for _, r := range dropped {
 		r.Lost, r.SeemedSafe = true, r.flushed <= m.unaccountable
+		s.unsafe = s.unsafe || r.Replicated
 	}
 	if s.Kind.Synchronous() {
 		// Otherwise the old primary could go on acknowledging writes.
@@ -218,7 +222,7 @@ func (s *Shard) Await(members ...*Member) {
 }
 
 // AcceptAnyStandby sets the list to *, as Patroni's strict mode does at a promotion.
-func (s *Shard) AcceptAnyStandby() { s.syncStandbys = []string{"*"} }
+func (s *Shard) AcceptAnyStandby() { s.syncStandbys, s.unsafe = []string{"*"}, true }
 
 // replicate lets every replica fetch what it lacks.
 func (s *Shard) replicate() {
