@@ -6,7 +6,7 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// Drop drops some tables' entries of a shard, here at once and on every other node through the shard's
+// Drop drops some tables' entries of a shard, here at once and on every other node that hears of it from the shard's
 // keepers. It does nothing, and reports so, unless the node has lately heard from one of them.
 func (c *Cache) Drop(now clock.Instant, id keyspace.Shard, tables ...string) (begun bool) {
 	c.withShard(id, func(s *shard) {
@@ -16,6 +16,19 @@ func (c *Cache) Drop(now clock.Instant, id keyspace.Shard, tables ...string) (be
 		}
 	})
 	return begun
+}
+
+// LastDrops returns the drops of a shard that this node knows of. It may have missed some unless it is in touch with a keeper.
+func (c *Cache) LastDrops(now clock.Instant, id keyspace.Shard) (drops protocol.Drops, inTouch bool) {
+	c.withShard(id, func(s *shard) { drops, inTouch = s.feed.Drops(), s.keepers.InTouch(now) })
+	return drops, inTouch
+}
+
+// TakeDrops carries out the drops that the cluster has recorded, unless the node has done so already.
+func (c *Cache) TakeDrops(now clock.Instant, drops map[keyspace.Shard]protocol.Drops) {
+	for id, tables := range drops {
+		c.withShard(id, func(s *shard) { s.keepers.TakeDrops(now, tables) })
+	}
 }
 
 // DropsSpread reports whether a keeper has passed all this node's drops of a shard on to the other nodes.

@@ -60,8 +60,6 @@ type agent struct {
 	unheard map[placement.NodeID]int
 	// calm counts the renewals in a row that found every node in touch, by the revision of a key in formerDir.
 	calm map[int64]int
-	// replaces counts the nodes that ran when this one joined, if some had another file.
-	replaces int
 }
 
 func newAgent(c *Cluster, peers Peers) *agent {
@@ -145,7 +143,7 @@ func (a *agent) upkeep(ctx context.Context, due bool) error {
 	if a.loads.Load() >= a.lease.loadsDue {
 		a.confirmed.Store(int64(began))
 	}
-	for _, step := range []func(context.Context) error{a.evict, a.settle, a.converge, a.forgetNames} {
+	for _, step := range []func(context.Context) error{a.evict, a.settle, a.forgetNames} {
 		if err := step(ctx); err != nil {
 			return err
 		}

@@ -84,9 +84,8 @@ type Cluster struct {
 	standsIn atomic.Pointer[[]keyspace.Shard]
 
 	reloading sync.Mutex
-	// offered is the digest of the last file that the cluster had no objection to.
-	offered string
-	// obstacle is why the file that every node has could not be published.
+	file      ownFile
+	// obstacle is why a file that was to be published could not be.
 	obstacle atomic.Pointer[error]
 }
 
@@ -95,7 +94,7 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 	cfg := options.Config
 	c := &Cluster{
 		self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self()},
-		changing: semaphore.NewWeighted(1), offered: digest(cfg.Spec), checkChange: options.CheckChange,
+		changing: semaphore.NewWeighted(1), file: loadedFile(cfg.Spec), checkChange: options.CheckChange,
 	}
 	c.config.Store(cfg)
 	c.state = newState(c.log)

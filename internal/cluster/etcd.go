@@ -140,15 +140,20 @@ var errRaced = errors.New("another node wrote first")
 
 // commit makes the changes, as a new edition if they count, or returns errRaced if a condition fails.
 func (a *agent) commit(ctx context.Context, conditions []clientv3.Cmp, changes ...change) error {
-	ops := a.operations(changes)
 	if !slices.ContainsFunc(changes, change.counts) {
-		return a.transact(ctx, conditions, ops)
+		return a.transact(ctx, conditions, a.operations(changes))
 	}
 	var behind bool
 	var version int64
-	if a.state.read(func(r *records) { behind, version = r.behind, r.editionVersion }); behind {
+	a.state.read(func(r *records) {
+		behind, version = r.behind, r.editionVersion
+		uncontested, counts := a.countMarks(r, changes)
+		conditions, changes = slices.Concat(conditions, uncontested), slices.Concat(changes, counts)
+	})
+	if behind {
 		return errBehind
 	}
+	ops := a.operations(changes)
 	// An etcd that has just lost records takes no change, which putting them back would undo.
 	intact := clientv3.Compare(clientv3.Version(a.prefix+editionKey), ">", version-1)
 	if slices.ContainsFunc(changes, change.altersSpec) {

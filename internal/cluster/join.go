@@ -40,7 +40,6 @@ func (a *agent) join(ctx context.Context) error {
 	a.running.Go(func() { a.checkWatch(a.ctx) })
 
 	var running []placement.NodeID
-	var postponed bool
 	for _, step := range []func() error{
 		func() (err error) {
 			if err := a.found(ctx); err != nil {
@@ -52,10 +51,11 @@ func (a *agent) join(ctx context.Context) error {
 		},
 		func() error { return a.claimName(ctx) },
 		func() error {
-			err := a.cluster.offer(ctx, cfg.Spec, occasion{joining: true, othersRun: len(running) > 0})
+			file := &a.cluster.file
+			err := a.cluster.offer(ctx, *file, occasion{cause: joining, alone: len(running) == 0})
 			// Columns that the file leaves out must not be served meanwhile.
 			_, hides := cfg.Spec.Hides(a.cluster.View().Spec)
-			if postponed = errors.Is(err, ErrUnsettled) && !hides; postponed {
+			if file.postponed = errors.Is(err, ErrUnsettled) && !errors.Is(err, errBehind) && !hides; file.postponed {
 				return nil
 			}
 			return err
@@ -66,29 +66,17 @@ func (a *agent) join(ctx context.Context) error {
 			return err
 		}
 	}
-	own := digest(cfg.Spec)
-	a.state.read(func(r *records) {
-		if slices.ContainsFunc(running, func(id placement.NodeID) bool { return r.loaded[id] != own }) {
-			a.replaces = len(running)
-		}
-	})
 	a.confirmed.Store(int64(clock.Now()))
 	a.running.Go(func() { a.maintain(a.ctx) })
 	a.running.Go(func() { a.watchDrift(a.ctx) })
-	if postponed {
-		a.running.Go(func() {
-			if err := a.cluster.Reload(a.ctx, cfg, IfEdited); err != nil {
-				a.log.Error("this file's shards and tables were not published", "error", err)
-			}
-		})
-	}
+	a.running.Go(func() { a.review(a.ctx) })
 	return nil
 }
 
 // checkStore refuses a cluster whose store has nothing to do with the file's. A name that the cluster has
 // known does not show that the file is an edit, rather than another cluster's. It is taken for one only when all nodes have stopped.
 func (r *records) checkStore(cfg *config.Node, othersRun bool) error {
-	last, offered := r.loaded[cfg.Self().ID], digest(cfg.Spec)
+	last, offered := r.files[cfg.Self().ID].Digest, digest(cfg.Spec)
 	edited := last != "" && last != offered
 	if edited && !othersRun || r.spec.SharesDatabase(cfg.Spec) || slices.Contains(r.earlier, offered) {
 		return nil

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
@@ -136,14 +138,14 @@ func setMark(key string, set bool) change {
 }
 
 func (c *Cluster) mark(ctx context.Context, set bool, keys ...string) error {
-	// etcd refuses a transaction with one key twice.
+	// etcd refuses a transaction with one key twice. Each mark takes two operations: see countMarks.
 	slices.Sort(keys)
-	for chunk := range slices.Chunk(slices.Compact(keys), maxOperations) {
+	for chunk := range slices.Chunk(slices.Compact(keys), maxOperations/2) {
 		var changes []change
 		for _, key := range chunk {
 			changes = append(changes, setMark(key, set))
 		}
-		if err := c.write(ctx, nil, changes...); err != nil {
+		if err := c.writePlanned(ctx, func(*records) ([]clientv3.Cmp, []change) { return nil, changes }); err != nil {
 			return err
 		}
 	}

@@ -29,8 +29,14 @@ const (
 	nodesDir = "nodes/"
 	// aliveDir holds an aliveRecord for each node, which lapses when the node stops renewing it.
 	aliveDir = "alive/"
-	// loadedDir holds, for each node name, a digest of the description that its file last had.
+	// filesDir holds a fileRecord for each node name.
+	filesDir = "files/"
+	// loadedDir is where the release before kept the digest alone.
 	loadedDir = "loaded/"
+	// youngKey is there for the first refoundedWithin of a set of records.
+	youngKey = "young"
+	// decidedDir holds a decision for each mark that has ever been set or removed, and for each table that has been dropped on a shard.
+	decidedDir = "decided/"
 	// marksDir holds the operator's marks. Only their keys matter.
 	marksDir = "marks/"
 	outDir   = marksDir + "out/"
@@ -45,6 +51,7 @@ const (
 
 func nodeKey(id placement.NodeID) string   { return nodesDir + string(id) }
 func aliveKey(id placement.NodeID) string  { return aliveDir + string(id) }
+func fileKey(id placement.NodeID) string   { return filesDir + string(id) }
 func loadedKey(id placement.NodeID) string { return loadedDir + string(id) }
 
 // outKey depends on the URL, so that a spare which takes a member's name does not start as out.
@@ -89,6 +96,9 @@ type specRecord struct {
 	config.Spec
 	// Earlier has the digests of the descriptions that this one follows, the newest last.
 	Earlier []string `json:"earlier,omitempty"`
+	Stamp   stamp    `json:"stamp,omitempty"`
+	// Deployed says that new nodes came with this description, so that those which replace them will not lack any of it by accident.
+	Deployed bool `json:"deployed,omitempty"`
 }
 
 type envelope[T any] struct {
@@ -117,7 +127,7 @@ func remove(key string) change { return change{key: key} }
 
 // counts reports whether the change makes a new edition.
 func (c change) counts() bool {
-	return c.key != editionKey && c.key != decisionsKey && !strings.HasPrefix(c.key, aliveDir)
+	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && !strings.HasPrefix(c.key, aliveDir)
 }
 
 func decode[T any](text []byte) (T, error) {
@@ -140,10 +150,12 @@ type records struct {
 	revisions map[string]int64
 
 	// spec outlives its key, so that nodes can restore it to an etcd that lost its data.
-	spec    *config.Spec
-	digest  string
-	earlier []string
-	edition edition
+	spec     *config.Spec
+	digest   string
+	earlier  []string
+	stamp    stamp
+	deployed bool
+	edition  edition
 	// These are the versions of editionKey and decisionsKey.
 	editionVersion, decisionsVersion int64
 	// stored has the text of every key that editions count.
@@ -153,7 +165,8 @@ type records struct {
 
 	nodes   map[placement.NodeID]nodeRecord
 	alive   map[placement.NodeID]aliveRecord
-	loaded  map[placement.NodeID]string
+	files   map[placement.NodeID]fileRecord
+	decided decisions
 	marks   map[string]bool
 	former  map[string][]roster
 	removed []roster
@@ -166,7 +179,8 @@ func (r *records) clear() {
 		revisions: map[string]int64{},
 		nodes:     map[placement.NodeID]nodeRecord{},
 		alive:     map[placement.NodeID]aliveRecord{},
-		loaded:    map[placement.NodeID]string{},
+		files:     map[placement.NodeID]fileRecord{},
+		decided:   decisions{},
 		marks:     map[string]bool{},
 		former:    map[string][]roster{},
 	}
@@ -188,8 +202,10 @@ func (r *records) apply(c change) (err error) {
 		return update(r.nodes, id, c.value)
 	case aliveDir:
 		return update(r.alive, id, c.value)
-	case loadedDir:
-		return update(r.loaded, id, c.value)
+	case filesDir, loadedDir:
+		return r.applyFile(id, c)
+	case decidedDir:
+		return update(r.decided, c.key, c.value)
 	case marksDir:
 		return update(r.marks, c.key, c.value)
 	case formerDir:
@@ -220,6 +236,7 @@ func (r *records) applySpec(text []byte) error {
 		return err
 	}
 	r.spec, r.digest, r.earlier = &spec.Spec, digest(spec.Spec), spec.Earlier
+	r.stamp, r.deployed = spec.Stamp, spec.Deployed
 	return nil
 }
 

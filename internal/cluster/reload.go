@@ -1,40 +1,56 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
-const (
-	// earlierSpecs is how many descriptions of the store the cluster can tell for old.
-	earlierSpecs = 100
-	// rememberedNames is how many names of nodes that have gone it keeps the files' digests for.
-	rememberedNames = 500
+// earlierSpecs is how many descriptions of the store the cluster can tell for old.
+const earlierSpecs = 100
+
+var (
+	errOldFile = errors.New("this file may lack later changes to the cluster's settings, so no restart or rollout publishes it; " +
+		"bring it up to date, or run freshet reload --publish to make it the cluster's")
+	// errOvertaken says that the Spec which a file was compared with is no longer the cluster's.
+	errOvertaken = errors.New("the cluster's settings have changed meanwhile")
 )
 
 // Publish says when a reload makes a file's Spec the cluster's.
 type Publish bool
 
 const (
-	// IfEdited publishes it if it has changed since this node last loaded it.
+	// IfEdited publishes it if it has been edited since the cluster's Spec changed.
 	IfEdited Publish = false
 	// Always publishes it even if it is older than the cluster's.
 	Always Publish = true
 )
 
+// cause is why a file is offered.
+type cause uint8
+
+const (
+	reloading cause = iota
+	joining
+	// repeating is a running node's own doing.
+	repeating
+)
+
 // occasion is how a file comes to be offered.
 type occasion struct {
+	cause   cause
 	publish Publish
-	// othersRun is set only for a node that is joining.
-	joining, othersRun bool
+	// alone says that the node is joining, and that no other runs.
+	alone bool
 }
 
 // Reconnect turns to other endpoints, credentials or certificates for etcd, if they work.
@@ -48,151 +64,122 @@ func (c *Cluster) Reload(ctx context.Context, cfg *config.Node, publish Publish)
 	defer c.reloading.Unlock()
 	old := c.config.Load()
 	c.config.Store(cfg.KeepingPasswords(old, c.View().Spec))
-	if digest(cfg.Spec) != c.offered || publish == Always {
+	file := loadedFile(cfg.Spec)
+	if file.digest != c.file.digest {
 		if err := keepsRouting(c.View().Spec, cfg.Spec); err != nil {
 			return err
 		}
 	}
 	switch {
 	case c.agent == nil:
-		err = c.publish(ctx, cfg.Spec, occasion{})
+		err = c.offer(ctx, file, occasion{publish: Always})
 	case c.Connected():
-		err = c.offer(ctx, cfg.Spec, occasion{publish: publish})
+		err = c.offer(ctx, file, occasion{publish: publish})
 	case len(c.Differences(cfg.Spec)) > 0:
 		err = errors.New("etcd does not answer; reload again when it does")
 	}
 	if err == nil {
-		c.offered = digest(cfg.Spec)
+		c.file = file
 	}
 	return err
 }
 
 // Differences compares a file's Spec with the cluster's.
 func (c *Cluster) Differences(file config.Spec) []config.Difference {
-	var stored *config.Spec
-	c.state.read(func(r *records) { stored = r.spec })
-	return file.Differences(*stored)
+	var stored config.Spec
+	c.state.read(func(*records) { stored = c.state.kept.spec })
+	return file.Differences(stored)
 }
 
-// Obstacle says why the cluster has not taken a file that all its nodes have, if it has tried.
-func (c *Cluster) Obstacle() error {
+// Obstacle says why the cluster does not take this node's file, unless it only waits for the other nodes to have it too.
+func (c *Cluster) Obstacle() (err error) {
 	if err := c.obstacle.Load(); err != nil {
 		return *err
 	}
-	return nil
+	loaded := digest(c.config.Load().Spec)
+	c.state.read(func(r *records) {
+		if loaded != r.digest && r.old(loaded) {
+			err = errOldFile
+		}
+	})
+	return err
 }
 
-// offer publishes a file's Spec if it is the operator's latest word, as far as one node can tell:
-//
-//   - the file was edited since this name last loaded it; or
-//   - the name is new, the cluster has not had the file before, and no other node runs or the
-//     file leaves out a column, which must not wait.
-//
-// So neither a restart nor a new machine with an old file undoes a change that was made through
-// another node. Any other file must wait until every node has it: see converge.
-func (c *Cluster) offer(ctx context.Context, spec config.Spec, at occasion) error {
-	offered := digest(spec)
-	var last, hidden string
-	var same, outdated, hides bool
-	c.state.read(func(r *records) {
-		last, same, outdated = r.loaded[c.self], r.digest == offered, r.outdated(offered)
-		hidden, hides = spec.Hides(*r.spec)
-	})
-	loaded, alone := put(loadedKey(c.self), offered), at.joining && !at.othersRun
-	switch {
-	case same:
-	case at.publish == Always, last != "" && last != offered, last == "" && !outdated && (alone || hides):
-		if err := keepsRouting(c.View().Spec, spec); err != nil && !alone {
+// offer publishes a file's Spec if it is the operator's latest word, and records that this node has it.
+func (c *Cluster) offer(ctx context.Context, file ownFile, at occasion) error {
+	for {
+		if at.cause == reloading {
+			waiting, cancel := context.WithTimeout(ctx, reloadPatience)
+			_ = c.state.await(waiting, func(r *records) bool { return !r.behind }) // offerOnce reports the failure
+			cancel()
+		}
+		if err := c.offerOnce(ctx, file, at); !errors.Is(err, errOvertaken) || !sleep(ctx, retryEvery/25) {
 			return err
 		}
-		return c.publish(ctx, spec, at, loaded)
-	case last == "" && hides:
-		return fmt.Errorf("%w: this file leaves out columns of %s that the cluster caches, and is older than the cluster's settings; "+
-			"bring it up to date, or give it to a running node and run freshet reload", ErrInvalid, hidden)
-	case at.joining:
-		c.log.Warn("this file differs from the cluster's settings; using the cluster's", "hint", "freshet status shows how")
 	}
-	if last == offered {
-		return nil
-	}
-	return c.write(ctx, nil, loaded)
 }
 
-// outdated reports whether the cluster has had a Spec, or some node a file with it, before the present one.
-func (r *records) outdated(digest string) bool {
-	for id, loaded := range r.loaded {
-		if loaded == digest && r.revisions[loadedKey(id)] < r.revisions[specKey] {
-			return true
-		}
-	}
-	return slices.Contains(r.earlier, digest)
-}
-
-// converge ends a rollout: it publishes this node's file once every node has started with that file since the last change.
-//
-// If the cluster has had that Spec before, this is either a rollback, or a few old nodes that have outlived the others.
-// It counts as a rollback only if there are now as many nodes as ran when this one joined.
-func (a *agent) converge(ctx context.Context) error {
-	c := a.cluster
-	if !c.reloading.TryLock() {
-		return nil
-	}
-	defer c.reloading.Unlock()
-	var own string
-	var agreed bool
-	a.state.read(func(r *records) {
-		own, agreed = r.loaded[c.self], r.nodes[c.self].ID != ""
-		for id := range r.nodes {
-			agreed = agreed && r.loaded[id] == own && r.revisions[loadedKey(id)] > r.revisions[specKey]
-		}
-		agreed = agreed && own != r.digest && (!r.outdated(own) || a.replaces > 0 && len(r.nodes) >= a.replaces)
+func (c *Cluster) offerOnce(ctx context.Context, file ownFile, at occasion) error {
+	var last fileRecord
+	var outcome verdict
+	var present stamp
+	var revision int64
+	var behind, unedited, everywhere bool
+	c.state.read(func(r *records) {
+		last, outcome, present, behind = r.files[c.self], r.judge(c.self, file.spec, file.digest, at), r.stamp, r.behind
+		revision = r.revisions[specKey]
+		unedited, everywhere = last.Digest == "" || last.Digest == file.digest, r.everyNodeHas(file.digest)
 	})
-	spec := c.config.Load().Spec
-	if !agreed || digest(spec) != own {
-		c.obstacle.Store(nil)
+	switch {
+	case behind:
+		return errBehind
+	case outcome == taken:
+		if err := keepsRouting(c.View().Spec, file.spec); err != nil && !at.alone {
+			return err
+		}
+		next := specRecord{Spec: file.spec, Stamp: stamp(rand.Text()), Deployed: unedited && (at.publish == IfEdited || everywhere)}
+		return c.publish(ctx, next, present, at, recordFile(c.self, fileRecord{Digest: file.digest, Under: next.Stamp}))
+	case outcome != inForce && at.cause == joining:
+		if hidden, hides := file.spec.Hides(c.View().Spec); hides && last.Digest != file.digest {
+			return fmt.Errorf("%w: this file leaves out columns of %s that the cluster caches, and may lack later changes to the cluster's settings; "+
+				"bring it up to date, or give it to a running node and run freshet reload --publish", ErrInvalid, hidden)
+		}
+		hint := "freshet status shows how; the file takes effect once every node has it"
+		if outcome == passedOver {
+			hint = errOldFile.Error()
+		}
+		c.log.Warn("this file differs from the cluster's settings; using the cluster's", "hint", hint)
+	}
+	record := fileRecord{Digest: file.digest, Under: present, Old: outcome != waiting}
+	if record == last || c.agent == nil {
 		return nil
 	}
-	err := keepsRouting(c.View().Spec, spec)
-	if err == nil {
-		// Like a node that is joining, this one has other things to do than wait.
-		err = c.publish(ctx, spec, occasion{joining: true, othersRun: true})
-	}
-	if !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrUnsettled) {
+	if err := c.write(ctx, []clientv3.Cmp{c.agent.unchanged(specKey, revision)}, recordFile(c.self, record)...); !errors.Is(err, errRaced) {
 		return err
 	}
-	if c.obstacle.Swap(&err) == nil {
-		a.log.Warn("every node has this file, but the cluster cannot take it", "error", err)
-	}
-	return nil
+	return errOvertaken
 }
 
-// forgetNames keeps the names of past nodes, which every rollout may add to, from filling etcd.
-func (a *agent) forgetNames(ctx context.Context) error {
-	var oldest []change
-	a.state.read(func(r *records) {
-		if len(r.loaded) <= len(r.nodes)+rememberedNames {
-			return
-		}
-		for id := range r.loaded {
-			if _, registered := r.nodes[id]; !registered {
-				oldest = append(oldest, change{key: loadedKey(id), revision: r.revisions[loadedKey(id)]})
-			}
-		}
-	})
-	if len(oldest) == 0 {
-		return nil
-	}
-	slices.SortFunc(oldest, func(a, b change) int { return cmp.Compare(a.revision, b.revision) })
-	return a.commit(ctx, nil, oldest[:maxOperations]...)
-}
-
-// publish replaces the cluster's Spec, and with it makes the other changes.
-func (c *Cluster) publish(ctx context.Context, spec config.Spec, at occasion, others ...change) error {
+// publish replaces a Spec of the cluster's, and with it makes the other changes.
+func (c *Cluster) publish(ctx context.Context, next specRecord, replaces stamp, at occasion, others []change) error {
 	// Whoever published last may not have got as far as this.
 	if err := c.dropOrphanMarks(ctx); err != nil {
 		return err
 	}
-	if err := c.writeSpec(ctx, spec, at, others); err != nil {
+	plan := func(r *records) (config.Spec, []change, error) {
+		spec := marked(next.Spec, r.marks)
+		if r.behind || r.stamp != replaces {
+			return spec, nil, errOvertaken
+		}
+		if i := slices.IndexFunc(spec.Shards, config.Shard.AllOut); i >= 0 {
+			return spec, nil, fmt.Errorf("%w: every member that this file leaves in shard %d is marked out; "+
+				"go back to the old file, and first run freshet member in", ErrInvalid, i)
+		}
+		earlier := append(slices.DeleteFunc(slices.Clone(r.earlier), func(d string) bool { return d == r.digest }), r.digest)
+		next.Earlier = earlier[max(0, len(earlier)-earlierSpecs):]
+		return spec, append(slices.Clone(others), put(specKey, next)), nil
+	}
+	if err := c.writeSpec(ctx, at, plan); err != nil {
 		return err
 	}
 	if c.agent != nil {
@@ -203,30 +190,23 @@ func (c *Cluster) publish(ctx context.Context, spec config.Spec, at occasion, ot
 
 // writeSpec does not make a node that is joining wait for earlier changes to settle, since that
 // takes a node that has joined.
-func (c *Cluster) writeSpec(ctx context.Context, spec config.Spec, at occasion, others []change) error {
-	plan := func(r *records) (config.Spec, []change, error) {
-		next := marked(spec, r.marks)
-		if i := slices.IndexFunc(next.Shards, config.Shard.AllOut); i >= 0 {
-			return next, nil, fmt.Errorf("%w: every member that this file leaves in shard %d is marked out; "+
-				"go back to the old file, and first run freshet member in", ErrInvalid, i)
-		}
-		earlier := append(slices.DeleteFunc(slices.Clone(r.earlier), func(d string) bool { return d == r.digest }), r.digest)
-		return next, append(others, put(specKey, specRecord{spec, earlier[max(0, len(earlier)-earlierSpecs):]})), nil
-	}
+func (c *Cluster) writeSpec(ctx context.Context, at occasion, plan func(*records) (config.Spec, []change, error)) error {
 	if err := c.askStore(ctx, plan); err != nil {
 		return err
 	}
 	switch {
-	case !at.joining:
+	case at.cause == reloading:
 		return c.writeMembers(ctx, formerFileKey, reloadPatience, plan)
-	case at.othersRun:
+	case !at.alone:
 		return c.writeMembers(ctx, formerFileKey, 0, plan)
 	}
 	// Any change is allowed. But nodes that are listed may only be out of reach, so their rosters are too.
 	var changes []change
+	var unchanged clientv3.Cmp
 	var err error
 	c.state.read(func(r *records) {
 		_, changes, err = plan(r)
+		unchanged = c.agent.unchanged(specKey, r.revisions[specKey])
 		if slices.ContainsFunc(r.members(), func(n placement.Node) bool { return n.ID != c.self }) {
 			changes = append(changes, put(formerFileKey, distinct(r.former[formerFileKey], rostersOf(r.markedSpec()))))
 		}
@@ -234,7 +214,7 @@ func (c *Cluster) writeSpec(ctx context.Context, spec config.Spec, at occasion, 
 	if err != nil {
 		return err
 	}
-	return c.write(ctx, nil, changes...)
+	return c.write(ctx, []clientv3.Cmp{unchanged}, changes...)
 }
 
 // keepsRouting refuses a change that would put keys in other buckets. That is easily done by

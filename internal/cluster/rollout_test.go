@@ -55,19 +55,27 @@ func newFleet(t *testing.T) *fleet {
 	return f
 }
 
-func TestARolloutUnderNewNamesEndsWithItsFileAndSoDoesARollback(t *testing.T) {
+func TestARolloutUnderNewNamesEndsWithItsFileAndARollbackWithACommand(t *testing.T) {
 	f := newFleet(t)
-	for _, step := range [][2]int{{1, 2}, {2, 1}} {
-		f.add(limited(step[1]))
+	roll := func(from, to int) {
+		f.add(limited(to))
 		f.removeOldest()
-		f.add(limited(step[1]))
-		f.stays(step[0])
+		f.add(limited(to))
+		f.stays(from)
 		if got := f.nodes[2].Differences(f.nodes[2].config.Load().Spec); len(got) != 1 || got[0].Setting != "shards[0].origin_limit" {
 			t.Errorf("the differences are %v", got)
 		}
 		f.removeOldest()
-		f.becomes(step[1])
 	}
+	roll(1, 2)
+	f.becomes(2)
+	roll(2, 1)
+	f.stays(2)
+	if err := f.nodes[0].Obstacle(); err == nil || !strings.Contains(err.Error(), "freshet reload --publish") {
+		t.Errorf("the obstacle is %v", err)
+	}
+	must(t, f.nodes[0].Reload(t.Context(), f.nodes[0].config.Load(), Always))
+	f.becomes(1)
 }
 
 func TestAnOldFileUndoesNothingWhoeverIsLeft(t *testing.T) {
@@ -114,7 +122,7 @@ func TestANewNodeNeverServesAColumnThatItsFileLeavesOut(t *testing.T) {
 	if got := w.joinWith("b", w.addr(), narrow).View().Spec.Tables[0].Columns; len(got) != 1 {
 		t.Fatalf("the columns are %q", got)
 	}
-	must(t, reload(a, w.config("a", w.addr(), limited(2))))
+	must(t, a.Reload(t.Context(), w.config("a", w.addr(), limited(2)), Always))
 	if _, err := w.tryJoin(t.Context(), w.config("c", w.addr(), narrow)); !errors.Is(err, ErrInvalid) || limit(a) != 2 {
 		t.Errorf("with an old file that is narrower: %v", err)
 	}
@@ -209,6 +217,6 @@ func TestTheNamesOfPastNodesDoNotFillEtcd(t *testing.T) {
 	w.join("a")
 	eventually(t, "the oldest are forgotten", func() bool {
 		reply, err := w.client.Get(t.Context(), "/freshet/loaded/", clientv3.WithPrefix())
-		return err == nil && reply.Count <= rememberedNames && string(reply.Kvs[0].Key) == "/freshet/loaded/a"
+		return err == nil && reply.Count <= rememberedNames && w.has("files/a")
 	})
 }

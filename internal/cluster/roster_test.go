@@ -202,6 +202,8 @@ func TestARestartChangesMembersInItsTurnOrWhenNoOtherNodeRuns(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.joinWith("a", w.addr(), storeOn("quorum", "xyz")), w.joinWith("b", w.addr(), storeOn("quorum", "xyz"))
 	must(t, reload(a, w.config("a", w.addr(), storeOn("quorum", "xyzv"))))
+	eventually(t, "b follows", func() bool { return inService(b) == "xyzv" })
+	must(t, reload(b, w.config("b", w.addr(), storeOn("quorum", "xyzv"))))
 	b.Close()
 	b = w.joinWith("b", w.addr(), storeOn("quorum", "xyv"))
 	if got := inService(b); got != "xyzv" {

@@ -26,6 +26,8 @@ type View struct {
 	// Spec has the operator's out marks applied.
 	Spec   config.Spec
 	Bypass Bypass
+	// Drops has the operator's last drop of each table, by shard.
+	Drops map[keyspace.Shard]protocol.Drops
 	// Cluster is the same pointer for as long as it says the same.
 	Cluster *placement.Cluster
 	// Settings is a digest of Spec and Bypass, which Decisions changes have led to.
@@ -101,7 +103,7 @@ func (s *state) applyLocked(revision int64, changes []change) error {
 // adopt reports whether the records are this cluster's, and no older than those seen before.
 func (s *state) adopt(changes []change) bool {
 	r := &s.records
-	if r.behind = s.kept.edition.newerThan(r.edition) || s.kept.stored[specKey] != nil && r.stored[specKey] == nil; r.behind || s.foreign {
+	if r.behind = s.kept.outranks(r) || len(s.kept.missingFrom(r)) > 0; r.behind || s.foreign {
 		return false
 	}
 	if founded := s.kept.edition.Founded; founded != 0 && founded != r.edition.Founded && !r.spec.SharesDatabase(s.view.Load().Spec) {
@@ -109,7 +111,7 @@ func (s *state) adopt(changes []change) bool {
 		return false
 	}
 	if s.kept.edition != r.edition || slices.ContainsFunc(changes, change.counts) {
-		s.kept = kept{r.edition, maps.Clone(r.stored)}
+		s.kept = r.keep()
 	}
 	return true
 }
@@ -118,7 +120,7 @@ func (s *state) derive(changes []change) {
 	r, old := &s.records, s.view.Load()
 	view := *old
 	if r.spec != nil && slices.ContainsFunc(changes, change.altersSpec) {
-		view.Spec, view.Bypass = r.markedSpec(), r.bypass()
+		view.Spec, view.Bypass, view.Drops = r.markedSpec(), r.bypass(), r.decided.drops()
 		view.Settings = r.settings()
 	}
 	if identity := r.identity(*old.Cluster); !identity.Equal(*old.Cluster) {
@@ -153,7 +155,9 @@ func (s *state) setAdrift(adrift bool) {
 }
 
 // altersSpec spares nodes from comparing a large Spec each time another node reports in.
-func (c change) altersSpec() bool { return c.key == specKey || strings.HasPrefix(c.key, marksDir) }
+func (c change) altersSpec() bool {
+	return c.key == specKey || strings.HasPrefix(c.key, marksDir) || strings.HasPrefix(c.key, decidedDir)
+}
 
 func (s *state) notify() {
 	s.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
@@ -18,13 +19,31 @@ const dropTimeout = 1500 * time.Millisecond
 // Drop implements admin.Backend.
 func (n *node) Drop(ctx context.Context, tables [][]string) error {
 	var failed, begun []keyspace.Shard
+	last := map[keyspace.Shard]protocol.Drops{}
 	for i, names := range tables {
-		if shard := keyspace.Shard(i); len(names) > 0 && n.cache.Drop(clock.Now(), shard, names...) {
-			begun = append(begun, shard)
-		} else if len(names) > 0 {
+		if len(names) == 0 {
+			continue
+		}
+		shard := keyspace.Shard(i)
+		known, inTouch := n.cache.LastDrops(clock.Now(), shard)
+		if !inTouch {
 			failed = append(failed, shard)
+			continue
+		}
+		begun = append(begun, shard)
+		for _, name := range names {
+			last[shard] = append(last[shard], known.Of(name))
 		}
 	}
+	if err := n.cluster.RecordDrops(ctx, last); err != nil {
+		for _, shard := range begun {
+			n.cache.Drop(clock.Now(), shard, tables[shard]...)
+		}
+		n.mesh.Flush()
+		return fmt.Errorf("the nodes that answer are dropping the entries, but one that does not could bring them back; "+
+			"run this again when etcd can record it: %w", err)
+	}
+	n.cache.TakeDrops(clock.Now(), n.cluster.View().Drops)
 	n.mesh.Flush()
 	for began := time.Now(); len(begun) > 0 && ctx.Err() == nil && time.Since(began) < dropTimeout; {
 		time.Sleep(5 * time.Millisecond)

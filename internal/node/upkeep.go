@@ -130,6 +130,7 @@ func (n *node) follow(view *cluster.View) {
 	n.cache.Configure(clock.Now(), cache.Config{
 		Map: view.Map, Spec: view.Spec, BypassTables: view.Bypass.Tables, BypassShards: view.Bypass.Shards,
 	})
+	n.cache.TakeDrops(clock.Now(), view.Drops)
 	n.mesh.Flush()
 	n.placement.Store(view.Map)
 	var tables []string

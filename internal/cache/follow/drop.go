@@ -165,6 +165,14 @@ func (ks *Keepers) Drop(now clock.Instant, cause protocol.Cause, tables ...strin
 	ks.poll(now)
 }
 
+// TakeDrops takes drops that the cluster has recorded, and passes on those that are news.
+func (ks *Keepers) TakeDrops(now clock.Instant, drops protocol.Drops) {
+	if _, news := ks.shard.drops.Merge(drops); len(news) > 0 {
+		ks.adoptDrops(now, news)
+		ks.poll(now)
+	}
+}
+
 // DropsSpread reports whether some keeper has repeated all the node's drops, and so has told the others.
 func (ks *Keepers) DropsSpread() bool {
 	return slices.ContainsFunc(ks.links, func(k *Link) bool {

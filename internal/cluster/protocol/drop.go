@@ -40,6 +40,12 @@ func (d Drop) After(known Drop) bool {
 	return d.Count > known.Count || d.Count == known.Count && d.Cause > known.Cause
 }
 
+// askedStep leaves room between the counts of recorded drops for those that nodes only pass on, and may have forgotten.
+const askedStep = 256
+
+// NextAsked is the count for an operator's drop that is recorded after this one.
+func (d Drop) NextAsked() uint32 { return (d.Count/askedStep + 1) * askedStep }
+
 // Drops holds the latest Drop of each table that has had one. It is immutable.
 type Drops []Drop
 
