@@ -47,6 +47,9 @@ type guard struct {
 	// retryAt is when each member is next asked for the locks that are not held.
 	retryAt   []clock.Instant
 	connected bool
+	// alone says that the keeper hears neither its partner nor half the nodes, and rivalSince since when it has been so with one share.
+	alone      bool
+	rivalSince clock.Instant
 	// spareSince is when a share became worth offering, and offerWait how long it must stay so.
 	spareSince, offeredAt clock.Instant
 	offerWait             time.Duration
@@ -198,14 +201,15 @@ func (k *Keeper) payer(now clock.Instant) *share {
 }
 
 // offerShare has a keeper that holds both shares let one go for a moment, so that the other keeper can take it.
-// It does so even under overload, which is when losing both with one node would cost most.
+// It does so even under overload, which is when losing both with one node would cost most. A keeper that is
+// alone offers one too, which is how it finds out whether another lives.
 func (k *Keeper) offerShare(now clock.Instant) {
 	g := &k.guard
 	both := g.shares[0].holding && g.shares[1].holding
 	if !both && now.Sub(g.offeredAt) > offerAfter {
 		g.offerWait = offerAfter // the last offer was taken, or the share would be back by now
 	}
-	if !both || !k.partnerWell(now) {
+	if !both || !k.partnerWell(now) && !g.alone {
 		g.spareSince = now
 	} else if now.Sub(g.spareSince) >= g.offerWait {
 		g.offeredAt, g.offerWait = now, min(2*g.offerWait, slowestOffer)
@@ -213,8 +217,8 @@ func (k *Keeper) offerShare(now clock.Instant) {
 	}
 }
 
-// yieldIfIsolated lets go of the locks once when most nodes fall silent. If they are dead
-// rather than out of reach, nobody takes over and this keeper carries on.
+// yieldIfIsolated lets go of the locks when most nodes fall silent, and again whenever another keeper then turns
+// out to have a share. If they are dead rather than out of reach, nobody takes over and this keeper carries on.
 func (k *Keeper) yieldIfIsolated(now clock.Instant) {
 	heard := 0
 	for _, n := range k.nodes.list {
@@ -223,15 +227,20 @@ func (k *Keeper) yieldIfIsolated(now clock.Instant) {
 		}
 	}
 	connected := 2*heard >= k.config.Nodes
+	g := &k.guard
+	g.alone = heard > 0 && !connected && !k.partnerWell(now)
+	if !g.alone || g.shares[0].holding == g.shares[1].holding {
+		g.rivalSince = now
+	}
 	// A keeper that hears not even its own node has been stalled, not cut off.
 	if heard == 0 {
-		k.guard.connected = false
+		g.connected = false
 		return
 	}
-	if k.guard.connected && !connected {
-		for i := range k.guard.shares {
-			k.guard.shares[i].abstain(now, isolatedYield)
+	if g.connected && !connected || now.Sub(g.rivalSince) > offerAfter {
+		for i := range g.shares {
+			g.shares[i].abstain(now, isolatedYield)
 		}
 	}
-	k.guard.connected = connected
+	g.connected = connected
 }
