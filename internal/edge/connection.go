@@ -171,7 +171,7 @@ func (s *connection) backedUp() bool {
 	if len(s.queue.replies) == 0 {
 		return false
 	}
-	return s.waiting >= maxWaitingReads || s.waiting*s.rowBytes >= maxExpectedBytes || s.queue.bytes+len(s.w.Buf) >= maxHeldBytes
+	return s.waiting >= maxWaitingReads || (s.waiting+1)*s.rowBytes > maxExpectedBytes || s.queue.bytes+len(s.w.Buf) >= maxHeldBytes
 }
 
 func (s *connection) noteAnswer(answer *cache.Answer) {

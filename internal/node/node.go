@@ -119,7 +119,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Config: n.config})
 	defer forwarder.Close()
 	n.edge = edge.New(edge.Options{
-		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, AfterBatch: n.mesh.Flush,
+		Cache: reader{n.cache, n.ticker}, Loop: loop, Self: cfg.Name, Topology: n.placement.Load, Forward: forwarder.Read, Heard: n.serves, LostKeepers: n.cache.LostKeepers, AfterBatch: n.mesh.Flush,
 		Cluster: func() *placement.Cluster { return n.cluster.View().Cluster },
 		Meter:   &n.meter, MaxConnections: clientLimit(cfg.Spec), Auth: n.config, TLS: n.config.ServerTLS(), Logger: logger,
 	})
