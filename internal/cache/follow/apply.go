@@ -35,7 +35,7 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 	if report.Version.Fingerprint != have.Fingerprint || s.Facts.Catalog == nil {
 		s.adoptCatalog(now, report.Facts)
 	}
-	s.Facts, s.next.FactsAt = *report.Facts, now
+	s.Facts, s.next.FactsAt, s.next.Badge = *report.Facts, now, report.Facts.Ownership.Badge
 	s.publish()
 	s.changeLayout(func(l *fresh.Layout) { l.Learn(s.id, s.Facts) })
 	return true

@@ -86,7 +86,7 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 			s.heldAt = now
 		}
 		if theirs.Seen > ours.Seen {
-			if ours.Astray, ours.Member = theirs.Astray, theirs.Member; ours.Unquorate == wal.Never {
+			if ours.Astray, ours.Member, ours.Heritage = theirs.Astray, theirs.Member, theirs.Heritage; ours.Unquorate == wal.Never {
 				ours.Unquorate = theirs.Held // The keeper may not have seen the time without a quorum.
 			}
 			ours.Unquorate = max(ours.Unquorate, theirs.Unquorate)
@@ -221,7 +221,7 @@ func (s *Shard) retrace(before protocol.Incarnation) {
 	if changed {
 		g.Follow(now)
 	}
-	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable}); changed {
+	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable, Heritage: now.Heritage}); changed {
 		s.publish()
 	}
 }

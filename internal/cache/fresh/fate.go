@@ -63,13 +63,13 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	return familiar, end
 }
 
-// disowns reports whether a part has the mark of another shard than the view's.
-func (v *View) disowns(part *token.Part) bool { return part.Mark != 0 && part.Mark != v.Mark }
+// disowns reports whether a part has the badge of another shard than the view's.
+func (v *View) disowns(part *token.Part) bool { return part.Badge != 0 && part.Badge != v.Badge }
 
 // alien reports whether a part is of another store, or of a shard that the node has yet to hear of.
 func (l *Layout) alien(part *token.Part) bool {
 	v := l.View(part.Shard)
-	return part.Mark != 0 && (v == nil || v.disowns(part) && v.Lineage.find(part) == nil)
+	return part.Badge != 0 && (v == nil || v.disowns(part) && v.Lineage.find(part) == nil)
 }
 
 // outlives reports whether a history left the run's at a failover that kept all its acknowledged writes.

@@ -95,6 +95,7 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"before an upgrade":                        {[]event{upgrade}, firstRun, 1, 400, foreign},
 		"past a quorum's failover and an upgrade":  {[]event{failOver, upgrade}, firstRun, 1, 600, foreign},
 		"lost before an upgrade":                   {[]event{noQuorum, failOver, upgrade}, firstRun, 1, 600, lost},
+		"before a dump into a longer log":          {[]event{advances(Progress{Held: 450, Heritage: 7}), upgrade}, firstRun, 1, 400, lost},
 		"before a dump":                            {[]event{dump}, firstRun, 1, 400, lost},
 		"of a database that was swapped out":       {[]event{swap}, firstRun, 1, 450, lost},
 		"of the database that was swapped in":      {[]event{swap}, firstRun, 1, 460, familiar},

@@ -28,7 +28,7 @@ type Lineage struct {
 	strayedAt token.Incarnation
 	strayed   wal.Seam
 	// replaced is the last run of another database system, until this one's primary has been heard from.
-	replaced *protocol.Run
+	replaced *run
 	// Unanimous is an instant since which every member has answered, and shown no later incarnation or history.
 	Unanimous clock.Instant
 }
@@ -40,15 +40,17 @@ type Progress struct {
 	Seen clock.Instant
 	// Unquorate is as in protocol.Incarnation, and Durable is the highest of any protocol.Report.
 	Unquorate, Durable wal.LSN
+	Heritage           origin.Heritage
 }
 
 type run struct {
 	protocol.Run
-	name token.Incarnation
+	name     token.Incarnation
+	heritage origin.Heritage
 	// shared is how much of its history the node's has.
 	shared wal.LSN
-	// hearsay says that only other nodes have seen it.
-	hearsay bool
+	// hearsay says that only other nodes have seen it, and restored that it is not known to have kept the log before it.
+	hearsay, restored bool
 	// Tokens from before since are not its own, but from when the same server had another database in this one's place.
 	since wal.LSN
 }
@@ -78,7 +80,7 @@ func (g *Lineage) Learn(earlier []protocol.Run) {
 	runs := append(make([]run, len(merged.Earlier)+1-len(g.runs), len(merged.Earlier)+1), g.runs...)
 	for i, r := range merged.Earlier {
 		if runs[i].Run = r; runs[i].name == 0 {
-			runs[i].name, runs[i].hearsay = token.IncarnationOf(r.Booted), true
+			runs[i].name, runs[i].hearsay, runs[i].restored = token.IncarnationOf(r.Booted), true, true
 		}
 	}
 	g.runs = runs
@@ -108,14 +110,14 @@ func (g *Lineage) edit() {
 		}
 	}
 	current := &g.runs[len(g.runs)-1]
-	current.Held, current.Safe = g.progress.Held, max(g.progress.Unquorate, g.progress.Durable)
+	current.heritage, current.Held, current.Safe = g.progress.Heritage, g.progress.Held, max(g.progress.Unquorate, g.progress.Durable)
 }
 
 // Fork notes another history.
 func (g *Lineage) Fork(history wal.History) {
 	g.edit()
 	if g.replaced == nil && history.System != g.history.System && len(g.runs) > 0 {
-		last := g.runs[len(g.runs)-1].Run
+		last := g.runs[len(g.runs)-1]
 		last.History = g.history
 		g.replaced = &last
 	}
@@ -127,6 +129,11 @@ func (g *Lineage) Fork(history wal.History) {
 // up the log at least one whole segment past the old one's end, where a restore takes it up before
 // that end, and initdb near zero.
 const upgradeGap wal.LSN = 16 << 20
+
+// upgradesTo reports whether another database system was made of this run's by pg_upgrade, with all its log.
+func (r *run) upgradesTo(next protocol.Incarnation) bool {
+	return r.Booted != next.Booted && next.Resumed >= r.Held+upgradeGap && (r.heritage == 0 || r.heritage == next.Heritage)
+}
 
 // upgrade notes that the history's system has all that an old history had. What that had lost stays lost.
 func (g *Lineage) upgrade(old wal.History) {
@@ -155,8 +162,8 @@ func (r *run) cut(seam wal.Seam, discarded bool) {
 func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.edit()
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
-		name: token.IncarnationOf(next.Booted)}
-	if old := g.replaced; old != nil && old.Booted != next.Booted && old.History.System != g.history.System && next.Resumed >= old.Held+upgradeGap {
+		name: token.IncarnationOf(next.Booted), restored: next.Lost}
+	if old := g.replaced; old != nil && old.History.System != g.history.System && old.upgradesTo(next) {
 		g.upgrade(old.History)
 	}
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
@@ -185,12 +192,12 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 }
 
 // regain notes that a replica which was astray has been promoted. That discards the runs since the restore,
-// and brings back the one that the restore had cut short.
+// and brings back the one that the restore had cut short. After two restores in a row, the replica may have either's log.
 func (g *Lineage) regain() {
 	for i := range g.runs {
 		switch r := &g.runs[i]; {
 		case r.History.System != g.history.System:
-		case i+1 < len(g.runs) && g.runs[i+1].name == g.strayedAt && r.Wrote == g.strayed && r.Start.Resumed < g.strayed.Replayed:
+		case i+1 < len(g.runs) && g.runs[i+1].name == g.strayedAt && r.Wrote == g.runs[i+1].Start && !r.restored:
 			r.Wrote, r.Kept = whole, whole
 		default:
 			r.cut(g.strayed, true)

@@ -178,10 +178,10 @@ func (t *session) remember(l *Layout, v *View, version wal.Position) {
 	if version.LSN <= v.Settled {
 		return
 	}
-	seen := token.Part{Shard: v.Shard, Mark: v.Mark, Epoch: l.Epoch(v.Shard), Key: t.spelling()}
+	seen := token.Part{Shard: v.Shard, Badge: v.Badge, Epoch: l.Epoch(v.Shard), Key: t.spelling()}
 	v.place(&seen, version)
 	for i := range t.parts {
-		if p := &t.parts[i]; p.Shard == v.Shard && p.Mark == v.Mark && p.Incarnation == seen.Incarnation && p.Epoch >= seen.Epoch &&
+		if p := &t.parts[i]; p.Shard == v.Shard && p.Badge == v.Badge && p.Incarnation == seen.Incarnation && p.Epoch >= seen.Epoch &&
 			p.Position.Timeline == seen.Position.Timeline && p.Position.LSN >= version.LSN && t.covers(p) {
 			return
 		}

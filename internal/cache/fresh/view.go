@@ -9,7 +9,6 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -17,7 +16,7 @@ import (
 // the changes up to Applied are in memory.
 type View struct {
 	Shard   keyspace.Shard
-	Mark    token.Mark
+	Badge   keyspace.Badge
 	History wal.History
 	// Booted names the incarnation of the history's primary, of which the node heard at BootedAt.
 	Booted   origin.ServerTime

@@ -23,6 +23,7 @@ type Incarnation struct {
 	Recovered wal.LSN
 	// Unquorate is past every write that it was seen to acknowledge with no quorum in force: Never while there is none.
 	Unquorate wal.LSN
+	Heritage  origin.Heritage
 	// Lost says that the incarnation is known to lack log that the history once had.
 	Lost bool
 	// Continues is the Booted of the incarnation before, once a replica that ran under that one has answered

@@ -44,7 +44,10 @@ func (l *Ledger) Astray(i int) bool { return l.members[i].stray.astray }
 func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	primary := &l.members[i]
 	incarnation := protocol.Incarnation{Member: l.shard.Members[i].Server(), Booted: primary.Booted,
-		Resumed: primary.Resumed, Held: primary.Held, Seen: primary.Sent}
+		Resumed: primary.Resumed, Recovered: primary.Recovered, Held: primary.Held, Seen: primary.Sent}
+	if primary.Ownership != nil {
+		incarnation.Heritage = primary.Ownership.Heritage
+	}
 	if incarnation.Booted != l.incarnation.Booted {
 		l.restart = restart{l.incarnation.Booted, l.incarnation.Seen, primary.Received}
 	}

@@ -25,7 +25,9 @@ type Sample struct {
 	Database wal.Database
 	// Resumed is where a primary began to write after it booted, or a later position.
 	Resumed wal.LSN
-	Clock   ServerTime
+	// Recovered is where a primary's replay of the log ended, or zero if it began after a clean stop.
+	Recovered wal.LSN
+	Clock     ServerTime
 
 	// Held is how much log the member has: the flush LSN of a primary, and the higher of the
 	// receive and replay LSNs of a replica. All of it belongs to History.
@@ -150,9 +152,15 @@ type Ownership struct {
 	// Epoch is no lower than that of any claim. Every release or take raises it.
 	Epoch  keyspace.Epoch
 	Claims []Claim
+	// Badge and Heritage are zero under the second format of the set-up.
+	Badge    keyspace.Badge
+	Heritage Heritage
 	// Confirmed is zero if the shard has no such record.
 	Confirmed Confirmation
 }
+
+// Heritage identifies the very row that holds a shard's badge. It outlives pg_upgrade, and not a dump or a new set-up.
+type Heritage uint64
 
 // Claim says that a shard took or released a bucket at an epoch.
 type Claim struct {

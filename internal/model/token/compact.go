@@ -90,7 +90,7 @@ func compareLogs(a, b *Part) int {
 	}
 	_, first := a.fields()
 	_, second := b.fields()
-	return cmp.Or(cmp.Compare(a.Position.Timeline, b.Position.Timeline), cmp.Compare(first, second), cmp.Compare(a.Mark, b.Mark))
+	return cmp.Or(cmp.Compare(a.Position.Timeline, b.Position.Timeline), cmp.Compare(first, second), cmp.Compare(a.Badge, b.Badge))
 }
 
 func sameLog(a, b Part) bool { return compareLogs(&a, &b) == 0 }

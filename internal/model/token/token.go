@@ -42,7 +42,7 @@ var (
 // Part is one position of a token.
 type Part struct {
 	Shard    keyspace.Shard
-	Mark     Mark
+	Badge    keyspace.Badge
 	Epoch    keyspace.Epoch
 	Position wal.Position
 	// Incarnation is that of the primary, or zero if the part names none. Exact says that this very incarnation had flushed the

@@ -43,10 +43,16 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			Owned:  values[4] == "t",
 		})
 	}
-	if err == nil && rows[0][5] == "t" { // Format 2 lacks the table.
+	if err == nil && rows[0][5] == "t" { // Format 2 lacks the tables.
 		// A row that another transaction wrote was restored from a dump, or replicated.
 		if rows, err = postgres.Query(ctx, conn, "SELECT booted, epoch FROM freshet.confirmed WHERE xmin = writer"); len(rows) == 1 {
 			ownership.Confirmed = origin.Confirmation{Booted: origin.ServerTime(number(rows[0][0], 63)), Epoch: keyspace.Epoch(number(rows[0][1], 64))}
+		}
+		if err == nil {
+			rows, err = postgres.Query(ctx, conn, "SELECT badge, b.tableoid, b.xmin FROM freshet.badge b JOIN freshet.shard s ON s.id = b.shard")
+		}
+		if err == nil && len(rows) == 1 {
+			ownership.Badge, ownership.Heritage = keyspace.Badge(number(rows[0][0], 16)), origin.Heritage(number(rows[0][1], 32)<<32|number(rows[0][2], 32))
 		}
 	}
 	if err != nil {

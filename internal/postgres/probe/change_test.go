@@ -27,7 +27,7 @@ func TestAPrimaryResumesPastAllThatItHadFlushed(t *testing.T) {
 		shardtest.Must(t, m.Start(t.Context()))
 		idle := shard.Flushed()
 		shard.Exec("INSERT INTO trips SELECT count(*) FROM trips")
-		if after := p.take(none); after.Booted == before.Booted || after.Resumed < before.Held || after.Resumed > idle {
+		if after := p.take(none); after.Booted == before.Booted || after.Resumed < before.Held || after.Resumed > idle || after.Recovered > after.Resumed {
 			t.Errorf("held %s, restarted at %s, and reports %+v", before.Held, idle, after)
 		}
 	}

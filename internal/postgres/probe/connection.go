@@ -31,7 +31,8 @@ PREPARE freshet_positions AS SELECT pg_is_in_recovery(),
   coalesce(pg_last_wal_receive_lsn() - '0/0', 0),
   (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
   current_setting('synchronous_standby_names'), current_setting('synchronous_commit'),
-  CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END;
+  CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END,
+  coalesce(pg_last_wal_replay_lsn() - '0/0', 0);
 PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE '0' END
   FROM pg_current_snapshot() s, xid(pg_snapshot_xmin(s)) oldest;
 ` + prepareStandbysSQL
@@ -213,7 +214,10 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	sample.WeakCommits, sample.SyncRule = s.standbys.weak(after.commitSetting), s.syncRule
 	sample.Standbys, sample.Receiving = s.standbys.list, s.standbys.receiving
 	if sample.Primary {
-		sample.Resumed, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.inserted
+		sample.Resumed, sample.Recovered, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.recovered, before.inserted
+		if began := s.history.Began(); began != 0 && before.recovered == began {
+			sample.Resumed = began // It was promoted in this run.
+		}
 	}
 	sample.History, sample.SyncStandbys, seen.timeline = s.history, s.syncStandbys, timeline
 	return sample, seen, nil

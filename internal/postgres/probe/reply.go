@@ -15,16 +15,16 @@ type reply struct {
 
 // positions is a row of the statement freshet_positions. On a primary, replayed is the flush LSN.
 type positions struct {
-	primary            bool
-	replayed, received wal.LSN
-	clock              origin.ServerTime
-	syncSetting        string
-	commitSetting      string
-	inserted           wal.LSN
+	primary             bool
+	replayed, received  wal.LSN
+	clock               origin.ServerTime
+	syncSetting         string
+	commitSetting       string
+	inserted, recovered wal.LSN
 }
 
 func (r *reply) positions() positions {
-	row := r.row(7)
+	row := r.row(8)
 	return positions{
 		primary:       row[0] == "f",
 		replayed:      wal.LSN(r.number(row[1])),
@@ -33,6 +33,7 @@ func (r *reply) positions() positions {
 		syncSetting:   row[4],
 		commitSetting: row[5],
 		inserted:      wal.LSN(r.number(row[6])),
+		recovered:     wal.LSN(r.number(row[7])),
 	}
 }
 

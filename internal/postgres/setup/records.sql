@@ -11,6 +11,12 @@ CREATE TABLE IF NOT EXISTS freshet.shard (
   prefixes       text[]  NOT NULL   -- each cached table's name, a colon, and a digest of its routing
 ) WITH (vacuum_truncate = false);
 
+-- A random number that tells this shard's tokens from another store's. The row is never updated.
+CREATE TABLE IF NOT EXISTS freshet.badge (
+  shard integer PRIMARY KEY,
+  badge integer NOT NULL DEFAULT 4096 + ('x' || left(gen_random_uuid()::text, 7))::bit(28)::integer % 61440
+) WITH (vacuum_truncate = false);
+
 -- The buckets that the shard has or once had.
 CREATE TABLE IF NOT EXISTS freshet.ownership (
   bucket integer PRIMARY KEY,

@@ -55,6 +55,7 @@ BEGIN
       SELECT b, epoch, owned FROM freshet.ownership, generate_series(bucket + have.buckets, want.buckets - 1, have.buckets) b;
     UPDATE freshet.shard SET buckets = want.buckets, epoch = epoch + 1 WHERE id = want.id;
   END IF;
+  INSERT INTO freshet.badge (shard) VALUES (want.id) ON CONFLICT DO NOTHING;
   INSERT INTO freshet.released SELECT generate_series(0, want.buckets - 1) ON CONFLICT DO NOTHING;
 
   DELETE FROM freshet.tables WHERE true;
@@ -84,4 +85,4 @@ $$;
 
 -- Every writer reads these through freshet.token, and every filler reads freshet.ownership.
 GRANT USAGE ON SCHEMA freshet TO PUBLIC;
-GRANT SELECT ON freshet.shard, freshet.ownership, freshet.tables, freshet.released, freshet.confirmed TO PUBLIC;
+GRANT SELECT ON freshet.shard, freshet.badge, freshet.ownership, freshet.tables, freshet.released, freshet.confirmed TO PUBLIC;

@@ -39,6 +39,7 @@ DECLARE
   observed   boolean := coalesce(starts_with(current_query(), 'SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */'), false);
   flushed    pg_lsn;
   timeline   bigint;
+  badge      bigint;
   booted     bigint := extract(epoch FROM pg_postmaster_start_time()) * 1000000;
   whole      text;
   token      text;
@@ -82,11 +83,14 @@ BEGIN
 
   -- The first eight digits of a WAL file's name are its timeline.
   timeline := ('x' || left(pg_walfile_name(flushed), 8))::bit(32)::bigint;
+  IF timeline < 100000 AND flushed < '10000/0' THEN
+    SELECT b.badge INTO badge FROM freshet.badge b JOIN freshet.shard s ON s.id = b.shard;
+  END IF;
   -- The server's start names its run, which tells this log from another with the same timeline.
   whole := concat_ws('.', 'f1', shard.id,
     CASE WHEN timeline < 100000 THEN concat(shard.epoch * 100000 + timeline, '.', 2147483649 + booted % 1073741824 * 2)
       ELSE concat(shard.epoch, '.', timeline) END,
-    to_hex((flushed - '0/0')::bigint));
+    to_hex((flushed - '0/0')::bigint | coalesce(badge << 48, 0)));
 
   FOREACH key IN ARRAY coalesce(keys, '{}') LOOP
     <<checking>>

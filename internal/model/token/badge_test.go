@@ -3,6 +3,7 @@ package token
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -12,15 +13,15 @@ func TestPartsOfDifferentStoresStayApart(t *testing.T) {
 		t.Errorf("joined to %q (%v)", joined, err)
 	}
 	parts, err := Parse(nil, []byte(theirs))
-	if err != nil || parts[0].Mark != 0xabcd || parts[0].Position.LSN != 8 {
+	if err != nil || parts[0].Badge != 0xabcd || parts[0].Position.LSN != 8 {
 		t.Errorf("parsed to %+v (%v)", parts, err)
 	}
 }
 
-func TestAPositionThatLeavesNoRoomForAMarkIsKeptWhole(t *testing.T) {
-	part := Part{Mark: LeastMark, Incarnation: IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: 1<<markShift + 8}}
+func TestAPositionThatLeavesNoRoomForABadgeIsKeptWhole(t *testing.T) {
+	part := Part{Badge: keyspace.LeastBadge, Incarnation: IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: 1<<badgeShift + 8}}
 	parts, err := Parse(nil, Append(nil, []Part{part}))
-	if err != nil || parts[0].Mark != 0 || parts[0].Position != part.Position {
+	if err != nil || parts[0].Badge != 0 || parts[0].Position != part.Position {
 		t.Errorf("parsed to %+v (%v)", parts, err)
 	}
 }
