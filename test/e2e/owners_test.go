@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"errors"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -113,4 +116,67 @@ func TestDoctorNamesTheFixForAClaimAtTheEpochOfARelease(t *testing.T) {
 	}
 	c.shards[1].exec(fix)
 	c.follows("trips:4", tripRow(4, 1))
+}
+
+func TestAWriteThatWasLostWithATakeIsReportedAfterTheMoveIsAbandoned(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: fourBuckets})
+	from, to := c.shards[0], c.shards[1]
+	restore := to.snapshot(to.Members...)
+	c.start(1)
+	c.awaitFresh()
+	to.exec(from.release("{0}"))
+	byKey, byShard := c.client.NewSession(), c.client.NewSession()
+	to.write(byKey, "UPDATE trips SET rev = 1 WHERE id = 4", "trips:4")
+	to.write(byShard, "UPDATE trips SET rev = 2 WHERE id = 4")
+	restore()
+	from.exec("SELECT freshet.seize('{0}')")
+	c.follows("trips:4", tripRow(4, 0))
+	for _, session := range []*freshet.Session{byKey, byShard} {
+		if row, err := c.answer(session.Get, "trips:4"); !errors.Is(err, freshet.ErrWriteLost) {
+			t.Errorf("got %q, %v; want a report of the loss", row, err)
+		}
+	}
+}
+
+// To a node, this is like a restart of the old shard with no move at all, after which it must serve.
+func TestAMoveAndARestoreThatNoNodeSawAreNoticed(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: fourBuckets})
+	old, owner := c.shards[0], c.shards[1]
+	restore := old.snapshot(old.Members...)
+	c.start(2)
+	c.remembers(0, origin.Tenure{Shard: 0, Epoch: 1})
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	owner.exec(old.release("{0}"))
+	owner.setRev(4, 1)
+	owner.Primary().Kill()
+	restore()
+	c.launch()
+	c.follows("trips:2", tripRow(2, 0))
+	var row freshet.Row
+	eventually(t, func() (err error) {
+		if row, err = c.client.Get(c.Context(), "trips:4"); err != nil && strings.Contains(err.Error(), "names the fix") {
+			return nil
+		}
+		return err
+	})
+	knownbug.Expect(t, "N36", complain(row == nil, "got %s from the restored shard", row))
+}
+
+func TestARowThatWasMisplacedWhileNoNodeRanIsNotCalledAbsent(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	c.start(1)
+	c.awaitFresh()
+	var refused bool
+	eventually(t, func() error {
+		_, err := c.client.Get(c.Context(), "trips:1")
+		refused = err != nil && strings.Contains(err.Error(), "is known to be absent")
+		return complain(err == nil || refused, "got %v", err)
+	})
+	knownbug.Expect(t, "K5", complain(refused, "a row on the wrong shard reads as absent"))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -42,7 +43,11 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
 		return behind || f >= doubtful || claim.Owned || claim.Epoch > part.Epoch
 	}
 	r := l.Route(bucket)
-	return behind && r != nil && r.Epoch > part.Epoch
+	if r == nil || r.Epoch == origin.FirstEpoch {
+		return false // It has never moved.
+	}
+	// The log that had the take may be lost, and the move abandoned since.
+	return behind && r.Epoch > part.Epoch || f >= doubtful && (behind || len(part.Key) > 0 || l.Owners[bucket].Latest.Shard == part.Shard)
 }
 
 // meets reports whether some part has this fate for the read, or a worse one.

@@ -55,9 +55,10 @@ func (l *Layout) vet(routes []Route) {
 			continue
 		}
 		for _, c := range facts.Ownership.Claims {
-			sighting := origin.Owner{Released: c.Epoch}
+			tenure := origin.Tenure{Shard: keyspace.Shard(id), Epoch: c.Epoch}
+			sighting := origin.Owner{Released: tenure}
 			if c.Owned {
-				sighting = origin.Owner{Latest: origin.Tenure{Shard: keyspace.Shard(id), Epoch: c.Epoch}}
+				sighting = origin.Owner{Latest: tenure}
 			}
 			seen[c.Bucket] = seen[c.Bucket].Join(sighting)
 		}
@@ -81,15 +82,15 @@ func (l *Layout) vet(routes []Route) {
 // doubt holds the only claim to own a bucket against what has been seen of it. Complete says that every shard has been heard.
 func (l *Layout) doubt(c Claim, seen origin.Owner, complete bool) Doubt {
 	confirmed := l.confirmed[c.Shard]
+	silent := func(s keyspace.Shard) bool { return int(s) < len(l.Facts) && unheard(l.Facts[s]) }
 	switch {
 	case len(l.Facts) == 1:
-	case c.Epoch <= seen.Released:
-		// Even if no shard has them now, one may take them at any time, out of this node's sight.
+	case seen.Outdates(origin.Tenure{Shard: c.Shard, Epoch: c.Epoch}, !silent(seen.Released.Shard)):
 		return wentBack
 	case complete:
 	case c.Epoch <= confirmed && confirmed > origin.FirstEpoch:
 		// An operator has said so. A first set-up cannot know what the other shards own.
-	case slices.ContainsFunc(seen.Holders(), func(s keyspace.Shard) bool { return int(s) < len(l.Facts) && unheard(l.Facts[s]) }):
+	case slices.ContainsFunc(seen.Holders(), silent):
 		return rivalUnheard
 	case seen.Served.Epoch == 0 && c.Epoch > confirmed:
 		return neverVetted

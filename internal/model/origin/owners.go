@@ -14,11 +14,11 @@ type Owners []Owner
 type Owner struct {
 	// Served is the latest claim that was beyond doubt, and Latest the latest of all.
 	Served, Latest Tenure
-	// Released is the epoch of the latest release.
-	Released keyspace.Epoch
+	// Released is the latest release.
+	Released Tenure
 }
 
-// Tenure is a shard's claim to own a bucket, or zero.
+// Tenure says that a shard took or released a bucket at an epoch, or is zero.
 type Tenure struct {
 	Shard keyspace.Shard
 	Epoch keyspace.Epoch
@@ -34,18 +34,25 @@ func (t Tenure) later(other Tenure) Tenure {
 
 // Join returns all that either has seen.
 func (o Owner) Join(other Owner) Owner {
-	return Owner{o.Served.later(other.Served), o.Latest.later(other.Latest), max(o.Released, other.Released)}
+	return Owner{o.Served.later(other.Served), o.Latest.later(other.Latest), o.Released.later(other.Released)}
 }
 
 // Highest returns the highest epoch that has been seen.
-func (o Owner) Highest() keyspace.Epoch { return max(o.Served.Epoch, o.Latest.Epoch, o.Released) }
+func (o Owner) Highest() keyspace.Epoch { return max(o.Served.Epoch, o.Latest.Epoch, o.Released.Epoch) }
+
+// Outdates reports whether the bucket has been released since a claim to own it. Even if no shard has it now, one
+// may take it at any time. Heard says that the shard which released it can speak for itself: a failover may have
+// undone that release, and it may have been repeated at a lower epoch.
+func (o Owner) Outdates(claim Tenure, heard bool) bool {
+	return claim.Epoch <= o.Released.Epoch && (claim.Shard == o.Released.Shard || !heard && claim != o.Served)
+}
 
 // Holders lists the shards that may still own the bucket, for all that has been seen.
 func (o Owner) Holders() (shards []keyspace.Shard) {
-	if o.Served.Epoch > o.Released {
+	if o.Served.Epoch != 0 && o.Served.Epoch >= o.Released.Epoch {
 		shards = append(shards, o.Served.Shard)
 	}
-	if o.Latest.Epoch > max(o.Released, o.Served.Epoch) {
+	if o.Latest.Epoch > max(o.Released.Epoch, o.Served.Epoch) {
 		shards = append(shards, o.Latest.Shard)
 	}
 	return shards

@@ -67,8 +67,9 @@ func judgeOwnership(n notes, buckets int, leads []*member, complete bool, rememb
 		if i := slices.IndexFunc(all, func(c claim) bool { return !c.Owned }); i >= 0 {
 			released = all[i].Epoch
 		}
-		if bucket < len(remembered) && (len(leads) > 1 || !complete) {
-			released = max(released, remembered[bucket].Released)
+		if bucket < len(remembered) && len(owners) == 1 && (len(leads) > 1 || !complete) &&
+			remembered[bucket].Outdates(origin.Tenure{Shard: owners[0].shard, Epoch: owners[0].Epoch}, complete) {
+			released = max(released, remembered[bucket].Released.Epoch)
 		}
 		var t trouble
 		switch {
