@@ -53,7 +53,7 @@ func loadTables(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*ta
 	if _, err := postgres.Query(ctx, conn, "BEGIN ISOLATION LEVEL REPEATABLE READ"); err != nil {
 		return nil, 0, err
 	}
-	described, err := catalog.Load(ctx, conn, spec)
+	described, err := catalog.LoadForKeys(ctx, conn, spec)
 	if err != nil {
 		return nil, 0, err
 	}
