@@ -396,7 +396,7 @@ func TestAnAddedColumnSaysWhatOldRowsHaveInIt(t *testing.T) {
 		{"ALTER TABLE t ADD h note DEFAULT ROW('', 'bad'), ADD i box DEFAULT '(1,1),(0,0)'", `,"h":{"text":"","mood":"bad"},"i":"(1,1),(0,0)"`},
 		{"ALTER TABLE t ADD j timestamptz DEFAULT '2024-01-01 01:00+01'", `,"j":"2024-01-01T00:00:00Z"`},
 		{"ALTER TABLE t ADD k float8 DEFAULT random()", ""},
-		{"ALTER TABLE t ADD l money DEFAULT 1", ""},
+		{"ALTER TABLE t ADD l money DEFAULT 1234, ADD tip money", `,"l":"$1,234.00","tip":null`},
 		{"ALTER TABLE t ADD m int, DROP a", ""},
 		{"ALTER TABLE t ADD n int DEFAULT 1; CREATE TABLE top PARTITION OF t FOR VALUES FROM (200) TO (300)", ""},
 	} {

@@ -18,8 +18,9 @@ SELECT 'types', 0, to_json(f) FROM (
     ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid) AS labels,
     ARRAY(SELECT json_build_object('name', attname, 'type', atttypid) FROM pg_attribute
       WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS fields
-  FROM pg_type t WHERE oid < 16384 AND typrelid = 0 OR oid IN (SELECT oid FROM used)) f
-UNION ALL
+  FROM pg_type t WHERE oid < 16384 AND typrelid = 0 OR oid IN (SELECT oid FROM used)) f;
+-- Values above are printed as in a row. The currency is the session's own.
+SET LOCAL lc_monetary TO DEFAULT;
 SELECT 'database', 0, json_build_object(
   'encoding', current_setting('server_encoding'),
   'money_digits', scale(0::money::numeric),

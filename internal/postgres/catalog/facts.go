@@ -47,7 +47,9 @@ type relationFact struct {
 	// Link is the xmin of its row in pg_inherits, and empty for the configured table itself.
 	Link string
 	// Changed is the xmin of its row in pg_class.
-	Changed       string
+	Changed string
+	// Manager is the extension, if any, that has taken over the table's rows.
+	Manager       string
 	Name          string
 	Kind          string
 	Persistence   string
@@ -140,10 +142,10 @@ type shardRow struct {
 
 func readFacts(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*facts, error) {
 	// The planner expects recursion to yield many rows, and would spend longer compiling than running.
-	const noJIT = "SET LOCAL jit = off;\n"
-	rows, err := postgres.Query(ctx, conn, noJIT+factsQuery(spec, shardFact)+detailsSQL)
+	const preamble = "SET LOCAL jit = off; SET LOCAL lc_monetary = 'C';\n"
+	rows, err := postgres.Query(ctx, conn, preamble+factsQuery(spec, shardFact)+detailsSQL)
 	if NotSetUp(err) {
-		rows, err = postgres.Query(ctx, conn, noJIT+factsQuery(spec, "")+detailsSQL)
+		rows, err = postgres.Query(ctx, conn, preamble+factsQuery(spec, "")+detailsSQL)
 	}
 	if err != nil {
 		return nil, err

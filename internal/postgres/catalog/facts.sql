@@ -14,7 +14,11 @@ WITH RECURSIVE
     FROM tree, LATERAL (
       SELECT relname AS name, relkind AS kind, relpersistence AS persistence, relfilenode AS file,
         relreplident AS identity, relrowsecurity AS row_security, relispartition AS partition,
-        relam AS method, has_schema_privilege(relnamespace, 'USAGE') AS reachable, xmin AS changed
+        relam AS method, has_schema_privilege(relnamespace, 'USAGE') AS reachable, xmin AS changed,
+        -- Citus marks so each table whose rows it has moved into shards. The cast keeps the lookup to the index by table.
+        (SELECT min((SELECT extname FROM pg_extension WHERE oid = refobjid)) FROM pg_depend
+          WHERE classid = 'pg_class'::regclass AND objid = tree.oid AND objsubid = 0
+            AND refclassid::bigint = 'pg_extension'::regclass::bigint AND deptype = 'n') AS manager
       FROM pg_class WHERE oid = tree.oid OFFSET 0) c
     LEFT JOIN LATERAL (
       SELECT oid AS key_oid, conkey AS key, condeferrable AS deferrable,

@@ -88,6 +88,9 @@ func checkStorage(r relationFact) error {
 		return fmt.Errorf("%s is unlogged, so its changes are not streamed; run ALTER TABLE %[1]s SET LOGGED", name)
 	case r.Kind == ordinaryTable && r.Method != heapMethod:
 		return fmt.Errorf("%s is not stored as a heap, so its changes may not be streamed; run ALTER TABLE %[1]s SET ACCESS METHOD heap", name)
+	case r.Manager != "":
+		return fmt.Errorf("%s is managed by extension %s, which keeps its rows where they are not streamed; "+
+			"make it a plain table, as with Citus's undistribute_table, or do not cache it", name, r.Manager)
 	case len(r.Key) == 0:
 		return fmt.Errorf("%s has no primary key; add one", name)
 	case r.Deferrable:

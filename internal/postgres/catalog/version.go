@@ -61,8 +61,7 @@ func (f *facts) initial(t *table, index int, tree []relationFact) string {
 			values = append(values, cmp.Or(f.keys[r.OID].Missing[column.Name], "{NULL}"))
 		}
 	}
-	// The catalog is read in the database's own currency.
-	if !t.plan.Whole || len(slices.Compact(values)) != 1 || slices.Contains(f.within(id), moneyOID) {
+	if !t.plan.Whole || len(slices.Compact(values)) != 1 {
 		return ""
 	}
 	member, _ := row.SoleMember(column.Column, f.types[id].Delimiter, []byte(values[0])) // empty if it is too large

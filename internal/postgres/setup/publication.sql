@@ -1,16 +1,23 @@
 -- PostgreSQL rejects UPDATE and DELETE on a published table whose replica identity is missing or
--- cannot be published. This says why that could befall a table or one of its partitions, with the
--- fix, or returns NULL. It takes no lock. Whether a published table is served is for the nodes to say.
+-- cannot be published, and a columnar one rejects INSERT. This says why that could befall a table or one of its
+-- partitions, or why its writes would not be in the log, with the fix. Otherwise it returns NULL.
+-- It takes no lock. Whether a published table is served is for the nodes to say.
 CREATE OR REPLACE FUNCTION freshet.unpublishable(relation oid) RETURNS text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   WITH RECURSIVE tree(oid) AS (
     SELECT relation
     UNION ALL
     SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid WHERE relispartition)
-  SELECT format(problem, c.oid::regclass)
-  FROM tree JOIN pg_class c USING (oid) LEFT JOIN pg_index k ON indrelid = c.oid AND indisprimary, LATERAL (SELECT CASE
+  SELECT format(problem, c.oid::regclass, extname)
+  FROM tree JOIN pg_class c USING (oid) LEFT JOIN pg_index k ON indrelid = c.oid AND indisprimary
+    LEFT JOIN (pg_depend JOIN pg_extension e ON refclassid = e.tableoid AND refobjid = e.oid)
+      ON classid = c.tableoid AND objid = c.oid AND objsubid = 0 AND deptype = 'n', LATERAL (SELECT CASE
     WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary or partitioned table; cache the tables behind it instead'
     WHEN relpersistence <> 'p' THEN '%s is unlogged, so its changes are not streamed; run ALTER TABLE %1$s SET LOGGED'
+    WHEN relkind = 'r' AND relam <> (SELECT oid FROM pg_am WHERE amname = 'heap')
+      THEN '%s is not stored as a heap, so its changes may not be streamed; run ALTER TABLE %1$s SET ACCESS METHOD heap'
+    WHEN extname IS NOT NULL
+      THEN '%s is managed by extension %s, which keeps its rows where they are not streamed; make it a plain table, or do not cache it'
     WHEN indexrelid IS NULL THEN '%s has no primary key; add one'
     WHEN NOT indimmediate THEN 'the primary key of %s is deferrable; replace it with one that is not'
     WHEN relreplident = 'n' OR relreplident = 'i' AND NOT indisreplident
@@ -55,6 +62,8 @@ BEGIN
     SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication AND (among IS NULL OR ARRAY[prrelid, pg_partition_root(prrelid)] && among)
       AND (prrelid <> ALL (wanted) OR prqual IS NOT NULL OR prattrs IS NOT NULL)
   LOOP
+    -- Each change calls this function again, through the event trigger.
+    CONTINUE WHEN NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = publication AND prrelid = surplus);
     EXECUTE format('ALTER PUBLICATION freshet DROP TABLE ONLY %s', surplus);
     IF freshet.unpublishable(surplus) IS NOT NULL THEN
       RAISE WARNING 'Freshet has stopped caching %, so that its updates go on working: %', surplus, freshet.unpublishable(surplus);
@@ -83,6 +92,10 @@ BEGIN
     WHERE classid = 'pg_class'::regclass AND schema_name NOT IN ('pg_temp', 'freshet')
     UNION
     SELECT c.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON relnamespace = objid WHERE classid = 'pg_namespace'::regclass
+    UNION
+    -- Citus's alter_table_set_access_method makes a new table, and puts it in the publications of the old.
+    SELECT prrelid FROM pg_event_trigger_ddl_commands() JOIN pg_publication_rel r ON r.tableoid = classid AND r.oid = objid
+    WHERE prrelid IN (SELECT relation FROM freshet.keys) AND freshet.unpublishable(prrelid) IS NOT NULL
     UNION
     -- A partition that is listed by itself can have a filter, which may hide writes and then go without a trace.
     SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid

@@ -106,3 +106,25 @@ func TestSetUpRestoresThePublicationAndOtherwiseLeavesItAlone(t *testing.T) {
 	pgtest.Exec(t, primary, script+"ALTER TABLE trips ADD more int; CREATE TABLE other (id int); CREATE TEMP TABLE trips (id int PRIMARY KEY)")
 	expect(t, primary, versions, before)
 }
+
+// Citus's columnar storage rejects inserts into a published table.
+func TestOnlyHeapsArePublished(t *testing.T) {
+	t.Parallel()
+	primary, script := pgtest.Start(t, pgtest.Options{}).Primary(), setup.SQL(specOf(1), 0, pgshard.TierRole)
+	pgtest.Exec(t, primary, `CREATE ACCESS METHOD columnar TYPE TABLE HANDLER heap_tableam_handler;
+		CREATE TABLE trips (v int PRIMARY KEY) PARTITION BY LIST (v); CREATE TABLE rest PARTITION OF trips DEFAULT USING columnar`)
+	expectError(t, primary, script, "rest SET ACCESS METHOD heap")
+	pgtest.Exec(t, primary, "ALTER TABLE rest SET ACCESS METHOD heap")
+	pgtest.Exec(t, primary, script)
+	for _, s := range []struct{ migration, published string }{
+		{"CREATE TABLE cold PARTITION OF trips FOR VALUES IN (1) USING columnar", ""},
+		{"ALTER PUBLICATION freshet ADD TABLE trips", ""},
+		{"ALTER TABLE cold SET ACCESS METHOD heap", "trips"},
+		{"ALTER PUBLICATION freshet ADD TABLE cold, rest", "trips"},
+		{"ALTER TABLE rest SET ACCESS METHOD columnar", ""},
+	} {
+		t.Log(s.migration)
+		pgtest.Exec(t, primary, s.migration)
+		expect(t, primary, published, s.published)
+	}
+}
