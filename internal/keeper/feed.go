@@ -47,6 +47,12 @@ func (k *Keeper) polled(now clock.Instant, n *node, poll *protocol.Poll) {
 	if ended := poll.WritersEnded; ended.LSN != 0 && ended.LSN < k.trust.straddled && poll.Facts == k.facts.Version() && k.ledger.History().Contains(ended) {
 		k.trust.writersEnded(k.facts.Catalog, nil, ended.LSN)
 	}
+	k.ledger.Inherit(poll.Census)
+	for i, member := range k.config.Spec.Members {
+		if len(poll.Astray) > 0 && slices.Contains(poll.Astray, member.Server()) {
+			k.ledger.Beware(i)
+		}
+	}
 	if poll.Dial {
 		k.wantDial(now, n)
 	}
@@ -132,7 +138,7 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 		Polled: n.polled, Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding, Budget: k.guard.budget,
 		Version: k.facts.Version(), FactsThrough: k.factsThrough, Durable: k.ledger.Durable(),
 		ProofAge: now.Sub(k.proven.At), Feed: feed, Scouted: k.scouted(n),
-		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful,
+		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful, Census: k.ledger.Census(),
 	}
 	report.Lineage, n.unanimous = k.lineageFor(n), k.ledger.Unanimous()
 	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.clock.before(n.unanimous)

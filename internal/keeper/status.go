@@ -73,6 +73,8 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 		return "it has not caught up since it started"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.Member(member).WeakCommits:
 		return "synchronous_commit is neither on nor remote_apply, so every member must answer, as under acks: primary"
+	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.NameBorrowed():
+		return "a standby follows it under another member's name, so every member must answer, as under acks: primary; give each its own application_name"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded():
 		return "synchronous_standby_names does not name only members in service, so every member must answer, as under acks: primary"
 	}

@@ -57,6 +57,7 @@ type Keepers struct {
 	dialAskedAt clock.Instant
 	// soleGuard, if set, gets every want: see chooseGuards.
 	soleGuard *Link
+	census    protocol.Census
 }
 
 // NewKeepers returns keepers that feed a shard, once they are configured.
@@ -238,6 +239,7 @@ func (ks *Keepers) pollKeeper(now clock.Instant, k *Link, need wal.LSN) {
 
 func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.Poll {
 	poll := &protocol.Poll{Sent: now, Facts: ks.shard.Facts.Version(), Drops: ks.shard.drops, Applied: ks.shard.next.Applied, Need: need, Prove: ks.shard.next.ByPrimary, ScoutFrom: ks.shard.next.ScoutFrom()}
+	poll.Census, poll.Astray = ks.census, ks.shard.incarnation.Astray
 	poll.Gap, poll.WritersEnded = ks.gap(k), ks.shard.writersEnded
 	if k.pulse.await(now); need == 0 {
 		k.pulse.poll(now)

@@ -48,6 +48,9 @@ type Poll struct {
 	Partner *Source
 	// Dial says that reads wait for Report.Unanimous, on a shard of one member.
 	Dial bool
+	// Census and Astray repeat the latest that the node was told, which a new keeper may be unable to see.
+	Census Census
+	Astray []string
 }
 
 // Source is the member that a keeper streams from, and what that keeper can pass on to a new one.
@@ -74,6 +77,7 @@ type Report struct {
 	// Unanimous is an instant since which every member has answered, none with a rival history.
 	// A lone member has answered a new connection too.
 	Unanimous clock.Instant
+	Census    Census
 	// Guard says that the keeper holds a share of the shard's budget.
 	Guard  bool
 	Budget Budget

@@ -44,6 +44,10 @@ type Member struct {
 	descent descent
 	stray   stray
 	absence absence
+
+	attachment attachment
+	// idleSince is when the primary was first seen with a standby of its name, while it followed nobody.
+	idleSince clock.Instant
 }
 
 // Ledger keeps one shard's samples, history and proofs.
@@ -67,6 +71,7 @@ type Ledger struct {
 
 	policy commitPolicy
 	secure wal.LSN
+	census census
 	// hadQuorum is Quorum at the last sample.
 	hadQuorum bool
 	// announced is a member that is said to be the new primary and has not answered since, or -1.
@@ -113,12 +118,13 @@ func (l *Ledger) Newest() Proof { return l.proofs.within(wal.Never) }
 func (l *Ledger) Problem() string { return l.problem }
 
 // Announce takes the operator's word that a member is the primary. It retires every other until that one has
-// answered a new probe, and disowns those that are marked out.
+// answered a new probe, and disowns those that are marked out or unlisted.
 func (l *Ledger) Announce(now clock.Instant, name string) {
 	l.announced = slices.IndexFunc(l.shard.Members, func(m config.Member) bool { return m.Name == name && !m.Out })
 	if l.announcedAt = now; l.announced < 0 {
 		return
 	}
+	l.forgetCensus()
 	for i := range l.members {
 		if a := &l.members[i].absence; l.Usurps(i) {
 			a.disowned = a.leads
@@ -172,6 +178,8 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 		l.learnSecure()
 	}
 
+	l.noteAttachment(i, sent, &sample)
+	l.takeCensus()
 	l.prove()
 	return startOver
 }
@@ -209,6 +217,9 @@ func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
 		l.watchedSince = 0
 		l.forgetStrays()
 	}
+	if l.history.System != 0 {
+		l.forgetCensus()
+	}
 	l.forgetPositions(history.Shared(l.history))
 	l.history, l.historyAt, l.incarnation, l.primarySince = history, now, protocol.Incarnation{}, 0
 }
@@ -236,7 +247,7 @@ func (l *Ledger) learnFromPrimary(member int) {
 // Quorum reports whether two members are declared to hold every acknowledged write, and the
 // primary's settings allow only members in service to be the second.
 func (l *Ledger) Quorum() bool {
-	if l.shard.Acks != config.AcksQuorum || l.Solo() || l.policy.weak {
+	if l.shard.Acks != config.AcksQuorum || l.Solo() || l.policy.weak || l.policy.borrowed {
 		return false
 	}
 	return len(l.policy.names) > 0 && !slices.ContainsFunc(l.policy.names, l.stranger) || flaw.On(flaw.SyncNames)

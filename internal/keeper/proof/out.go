@@ -35,6 +35,8 @@ func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.S
 	if l.now, a.sent, a.leads = received, sent, (wal.History{}); sample.Primary {
 		a.leads = sample.History
 	}
+	l.noteAttachment(i, sent, &sample)
+	l.takeCensus()
 	l.prove()
 }
 

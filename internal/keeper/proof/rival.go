@@ -56,5 +56,9 @@ func (l *Ledger) dispute() string {
 				"make the wrong one a replica, or run freshet member out for it", member.Name, l.members[i].History.Timeline)
 		}
 	}
+	if l.StandbyMissing() {
+		return "a standby that is not a member has left, and may have been promoted; start it again, list it as a member, " +
+			"or run freshet promoted for the member that is the primary"
+	}
 	return ""
 }

@@ -3,6 +3,7 @@ package proof
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/flaw"
@@ -22,6 +23,8 @@ import (
 type commitPolicy struct {
 	names []string
 	weak  bool
+	// borrowed says that a standby has connected under the name of another server, which is a member.
+	borrowed bool
 	// awaited are the members that count, and needs is how many of them must hold a commit.
 	awaited []int
 	needs   int
@@ -46,8 +49,33 @@ func (l *Ledger) learnPolicy(primary int) {
 		slices.SortStableFunc(awaited, func(i, j int) int { return cmp.Compare(absent(i), absent(j)) })
 		awaited = awaited[:min(len(awaited), m.SyncRule.Needs())]
 	}
-	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits, awaited: awaited, needs: m.SyncRule.Needs()}
+	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs()}
 }
+
+// borrowTime is longer than a connection outlasts its standby's end, unless the network is cut.
+const borrowTime = 300 * time.Millisecond
+
+// borrowsName reports whether a member's name is on two of a primary's connections, or on one while that member follows nobody.
+func (l *Ledger) borrowsName(primary *Member) (borrowed bool) {
+	for i, member := range l.shard.Members {
+		m, connections := &l.members[i], 0
+		for _, standby := range primary.Standbys {
+			if member.Named(standby.Name) && slices.Contains(primary.SyncStandbys, standby.Name) {
+				connections++
+			}
+		}
+		if connections == 0 || m.Receiving {
+			m.idleSince = 0
+		} else if m.idleSince == 0 {
+			m.idleSince = l.now
+		}
+		borrowed = borrowed || connections > 1 || m.idleSince != 0 && min(m.Sent, primary.Sent).Sub(m.idleSince) > borrowTime
+	}
+	return borrowed
+}
+
+// NameBorrowed reports whether that was so when the primary was last seen.
+func (l *Ledger) NameBorrowed() bool { return l.policy.borrowed }
 
 // standbyOf returns the connection to a server that has the name of member i.
 func (l *Ledger) standbyOf(server *Member, i int) (origin.Standby, bool) {

@@ -150,12 +150,16 @@ var alteredAlone = Scenario{"the catalog changes on a primary that seems alone",
 	setup.Registered = true
 	return setup
 }, func(w *World) {
-	shard, _, a, b := w.firstShard()
+	shard, old, a, b := w.firstShard()
 	w.pass(second)
 	other := a
 	if w.promoteAlone(5*second) == a {
 		other = b
 	}
+	// With the old primary out of the quorum, the heir's word alone is a proof.
+	shard.Await(a, b)
+	w.markOut(old, 7*second)
+	w.pass(500 * ms)
 	w.cutFromMembers([]*node{w.keeper(w.IntN(2))}, []*pgmodel.Member{other}, 5*second)
 	w.pass(w.Between(0, 2*second))
 	shard.Repoint(other)

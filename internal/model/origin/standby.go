@@ -27,8 +27,8 @@ type Standby struct {
 	Name string
 	// Flushed is how far it has confirmed the log. It is zero unless it uses a slot.
 	Flushed wal.LSN
-	// Backup says that it is a tool which copies the server or its log, and cannot be promoted.
-	Backup bool
+	// NeverPromoted says that it is a backup tool, or that its name declares as much.
+	NeverPromoted bool
 }
 
 // WaitsForStandbys reports whether, as a primary, the member by default acknowledges only what a standby has on disk.

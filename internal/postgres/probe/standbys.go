@@ -21,7 +21,8 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
     SELECT pid, lower(application_name) AS name FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid)
     WHERE datid IS NULL AND NOT starts_with(application_name, 'freshet:'))
   SELECT coalesce(json_agg(json_build_object('PID', pid, 'Name', name, 'Flushed', coalesce(restart_lsn - '0/0', 0),
-    'Backup', name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')
+    'NeverPromoted', strpos(name, 'never_promoted') > 0
+      OR name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')
       OR coalesce(starts_with(slot_name, 'pg_basebackup_'), false)
       OR pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP'))) ORDER BY pid), '[]')
   FROM sender LEFT JOIN pg_get_replication_slots() ON active_pid = pid),

@@ -12,14 +12,13 @@ import (
 
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
 // lookInterval spaces the looks at open transactions, since pg_locks briefly stops all locking.
 const lookInterval = 20 * time.Millisecond
 
 const (
-	// A snapshot's xmax follows the last finished id, so an open writer may be at or above it.
-	nextXIDSQL = "SELECT x::text::bigint + age(x::xid) FROM pg_snapshot_xmax(pg_current_snapshot()) x"
 	// A virtual transaction id, unlike a process id, survives PREPARE TRANSACTION.
 	writersSQL = `SELECT relation, virtualtransaction FROM pg_locks WHERE mode = 'RowExclusiveLock' AND granted
   AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
@@ -49,7 +48,7 @@ type tableWriters struct {
 
 // loaded must be called after each load of the catalog.
 func (w *writers) loaded(ctx context.Context, conn *pgconn.PgConn, catalog *origin.Catalog) (err error) {
-	if w.nextXID, err = queryNumber(ctx, conn, nextXIDSQL); err != nil {
+	if w.nextXID, err = queryNumber(ctx, conn, sqltext.NextXID); err != nil {
 		return err
 	}
 	tables := map[string]*tableWriters{}

@@ -64,6 +64,9 @@ func unquote(identifier string) string {
 	}, identifier)
 }
 
+// NextXID selects the first transaction id that has not been given out. A snapshot's xmax only follows the last that has finished.
+const NextXID = "SELECT x::text::bigint + age(x::xid) FROM pg_snapshot_xmax(pg_current_snapshot()) x"
+
 // Booted is an expression for origin.Sample.Booted, which tells one server from another.
 const Booted = "(extract(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)::bigint"
 

@@ -55,7 +55,7 @@ ORDER BY confirmed_flush_lsn DESC LIMIT 1`
 // out a whole table, for as long as it lasts. So a slot that was made across such DDL is made again.
 // A copy is as sound as its original, since it decodes from the same place.
 func createSoundSlot(ctx context.Context, conn *pgconn.PgConn, slot string) (origin.StreamStart, error) {
-	for {
+	for limit := settings.Patience; ; {
 		before, err := postgres.Query(ctx, conn, catalog.PublishedSQL)
 		if err != nil {
 			return origin.StreamStart{}, fmt.Errorf("read the catalog: %w", err)
@@ -66,7 +66,11 @@ func createSoundSlot(ctx context.Context, conn *pgconn.PgConn, slot string) (ori
 		}
 		after, err := postgres.Query(ctx, conn, catalog.PublishedSQL)
 		if err == nil && slices.EqualFunc(before, after, slices.Equal) {
-			return start, nil
+			var shown bool
+			if shown, err = awaitShown(ctx, conn, limit); shown {
+				return start, nil
+			}
+			limit *= 2
 		}
 		if err == nil {
 			_, err = postgres.Query(ctx, conn, "SELECT pg_drop_replication_slot("+sqltext.Literal(slot)+")")

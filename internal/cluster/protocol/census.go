@@ -1,0 +1,10 @@
+package protocol
+
+import "github.com/freshet/freshet/internal/model/wal"
+
+// Census counts a shard's standbys that are no members. One that has left shows nowhere, so nodes keep
+// the latest Census for new keepers. The zero Census says that none has been taken.
+type Census struct {
+	Timeline          wal.Timeline
+	Members, Unlisted int
+}

@@ -1,0 +1,276 @@
+package proof
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+func (s *story) mark(member int, out bool) {
+	shard := s.shard
+	shard.Members = slices.Clone(shard.Members)
+	shard.Members[member].Out = out
+	s.now++
+	s.Reconfigure(s.now, shard)
+}
+
+// rounds probes some members often enough for anything to settle.
+func (s *story) rounds(members ...int) {
+	for range 15 {
+		s.probe(members...)
+	}
+}
+
+// commit has a primary show one more transaction, which ends at a position.
+func (s *story) commit(member int, lsn wal.LSN) {
+	s.move(member, lsn)
+	s.samples[member].Snapshot.Next++
+}
+
+// restore takes the primary back to 60, from where it writes as far as a position.
+func (s *story) restore(to wal.LSN) {
+	s.samples[p].Booted = 1
+	s.rounds(p, a, b)
+	s.samples[p].Started, s.samples[p].Booted, s.samples[p].Resumed = 11, 2, 60
+	s.move(p, to)
+	s.probe(p)
+}
+
+func TestAPositionIsSecureOnceThePrimarysListIsSatisfied(t *testing.T) {
+	t.Parallel()
+	both := []origin.Standby{{Name: "a"}, {Name: "b"}}
+	for name, c := range map[string]struct {
+		names    []string
+		rule     origin.SyncRule
+		standbys []origin.Standby
+		want     wal.LSN
+	}{
+		"any one":                   {[]string{"p", "a", "b"}, origin.SyncRule{Count: 1}, both, 150},
+		"only the one behind":       {[]string{"a"}, origin.SyncRule{Count: 1}, both, 120},
+		"any two":                   {[]string{"p", "a", "b"}, origin.SyncRule{Count: 2}, both, 120},
+		"one name twice":            {[]string{"b", "b", "a"}, origin.SyncRule{Count: 2}, both, 120},
+		"the first":                 {[]string{"p", "a", "b"}, origin.SyncRule{Count: 1, InOrder: true}, both, 120},
+		"the first that is there":   {[]string{"p", "a", "b"}, origin.SyncRule{Count: 1, InOrder: true}, both[1:], 150},
+		"the primary knows of more": {[]string{"a"}, origin.SyncRule{Count: 1}, []origin.Standby{{Name: "a", Flushed: 140}}, 140},
+	} {
+		s := newStory(t, config.AcksQuorum)
+		s.samples[p].SyncStandbys, s.samples[p].SyncRule, s.samples[p].Standbys = c.names, c.rule, c.standbys
+		s.probe(p)
+		s.move(p, 200)
+		s.move(a, 120)
+		s.move(b, 150)
+		if s.probe(p, a, b); s.Secure() != c.want || s.Durable() > c.want || s.Suffices(b) != (c.want == 150) {
+			t.Errorf("%s: %v is secure, want %v; %v is durable; b suffices: %t", name, s.Secure(), c.want, s.Durable(), s.Suffices(b))
+		}
+	}
+}
+
+func TestAPrimaryThatRestartsAsAStandbyMakesNothingSecure(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.samples[p].Primary, s.samples[p].Started = false, 11
+	s.move(p, 150)
+	if s.rounds(p, a, b); s.Verified(p) || s.Secure() > 100 || s.Durable() > 100 {
+		t.Errorf("verified: %t; %v is secure, and %v durable", s.Verified(p), s.Secure(), s.Durable())
+	}
+}
+
+func TestMarkingTheDeadPrimaryOutLeavesBothReplicasNeeded(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.samples[p].SyncStandbys = []string{"a", "b"}
+	s.move(p, 150)
+	s.move(a, 150)
+	s.probe(p, a, b)
+	s.mark(p, true)
+	s.provesNothing(b)
+	s.proves(150, a, b)
+
+	// After the failover, the replica that lags still lacks what the other two acknowledged.
+	s.promote(a, 150)
+	s.samples[a].SyncStandbys = []string{"b"}
+	s.rounds(a, b)
+	s.provesNothing(b)
+	s.proves(150, a)
+}
+
+func TestMarkingAReplicaOutMakesTheOtherCatchUp(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.move(p, 150)
+	s.move(a, 150)
+	s.samples[p].SyncStandbys = []string{"p", "b"}
+	s.probe(p, a, b)
+	s.mark(a, true)
+	s.provesNothing(b)
+	s.rounds(p, b)
+	s.provesNothing(b)
+	s.move(b, 150)
+	s.proves(150, b)
+}
+
+func TestASecondPrimaryThatCommitsStopsProofsWhateverItsTimeline(t *testing.T) {
+	t.Parallel()
+	for _, timeline := range []wal.Timeline{1, 2} {
+		s := newStory(t, config.AcksPrimary)
+		s.samples[p].SyncStandbys = nil
+		s.promote(a, 100)
+		s.samples[a].History.Timeline = 3
+		if timeline == 2 {
+			s.promote(p, 100)
+		}
+		s.proves(100, p, a, b)
+		s.commit(p, 150)
+		if s.provesNothing(p, a, b); s.Unanimous() != 0 || !s.Rival(p) {
+			t.Errorf("on timeline %d: all agree since %v; a rival: %t", timeline, s.Unanimous(), s.Rival(p))
+		}
+		s.mark(p, true)
+		s.proves(100, a, b)
+	}
+}
+
+func TestADeposedPrimaryThatLacksItsStandbysStopsProofsOnlyIfItCommits(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.commit(p, 150)
+	s.promote(a, 100)
+	s.rounds(p, a, b)
+	s.proves(100, p, a, b)
+	s.commit(p, 200)
+	s.provesNothing(p, a, b)
+	s.provesNothing(p, a, b)
+}
+
+func TestAPrimaryThatAcknowledgesAloneVoidsAQuorumOfOtherMembers(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.samples[p].History.System, s.samples[p].Started = 8, 11
+	s.probe(p)
+	s.proves(100, a, b) // its commits wait for members that do not follow it
+	s.samples[p].SyncStandbys = nil
+	s.provesNothing(p, a, b)
+	s.provesNothing(a, b)
+}
+
+func TestTwoPrimariesOfOneTimelineVoidAQuorum(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.samples[a].Primary, s.samples[a].Started = true, 12 // its standby.signal was removed
+	s.rounds(p, a, b)
+	s.provesNothing(p, a, b)
+}
+
+func TestAMarkEndsTheWaitForAnAnnouncedMember(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.Announce(s.now, "a")
+	s.provesNothing(p, b)
+	s.mark(a, true)
+	s.proves(100, p, b)
+}
+
+func TestProofsWaitForAMarkedMemberThatAnswers(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.mark(b, true)
+	s.ObserveOut(b, s.now, s.now, s.samples[b])
+	s.provesNothing(p, a)
+	s.rounds(p, a)
+	s.proves(100, p, a)
+}
+
+func TestAMarkedMemberUsurpsWithALowerTimelineToo(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.mark(p, true)
+	s.mark(b, true)
+	s.promote(a, 100)
+	s.samples[a].History.Timeline = 3
+	s.probe(a)
+	if s.ObserveOut(p, s.now, s.now, s.samples[p]); s.Usurps(p) {
+		t.Error("the deposed primary usurps")
+	}
+	s.promote(b, 100)
+	s.ObserveOut(b, s.now, s.now, s.samples[b])
+	s.rounds(a)
+	s.provesNothing(a)
+}
+
+func TestAReplicaThatHasOnlyReceivedLostLogIsAstray(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.samples[a].Replayed = 50
+	s.restore(150)
+	s.move(a, 100)
+	if s.rounds(p, a, b); !s.Astray(a) || s.Verified(a) {
+		t.Errorf("astray: %t, verified: %t", s.Astray(a), s.Verified(a))
+	}
+}
+
+func TestAnAstrayReplicaHoldsNoNewWrite(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.samples[p].SyncStandbys = nil
+	s.restore(80)
+	if s.rounds(p, a, b); s.Durable() > 60 {
+		t.Errorf("%v is durable, though the replicas share only 60 with the primary", s.Durable())
+	}
+}
+
+func TestAReplicaStaysAstrayThroughMarksAndRestarts(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.restore(150)
+	s.mark(b, true)
+	s.rounds(p, a)
+	s.mark(b, false)
+	s.samples[b].Started += 10
+	if s.rounds(p, a, b); !s.Astray(b) || s.OnHistory(b) {
+		t.Errorf("astray: %t, on the history: %t", s.Astray(b), s.OnHistory(b))
+	}
+}
+
+func TestANewKeeperVerifiesOnlyAReplicaThatReplaysSomethingNew(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.Ledger = NewLedger(s.shard)
+	s.move(p, 200)
+	s.samples[a].Replayed, s.samples[b].Replayed, s.samples[b].Backlog = 80, 80, true
+	s.rounds(p, a, b)
+	s.move(a, 100) // which it had received before
+	s.move(b, 150) // from its own disk
+	if s.rounds(p, a, b); s.Verified(a) || s.Verified(b) {
+		t.Fatalf("verified: %t and %t", s.Verified(a), s.Verified(b))
+	}
+	s.move(a, 150)
+	s.rounds(p, a, b)
+	if s.rounds(a, b); !s.Verified(a) {
+		t.Error("a replica that follows is not verified, or not for longer than the primary lives")
+	}
+}
+
+func TestReplicasStayVerifiedThroughARestartOfThePrimary(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.rounds(p, a, b)
+	s.samples[p].Booted, s.samples[p].Resumed = 2, 100
+	s.move(p, 200)
+	s.probe(p)
+	if s.probe(a); !s.Verified(a) {
+		t.Error("it must reconnect first")
+	}
+}
+
+func TestPromotingAnAstrayReplicaStartsOver(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.restore(150)
+	s.rounds(p, a, b)
+	s.promote(a, 100)
+	if !s.Observe(a, s.now+1, s.now+2, s.samples[a]) || !s.Incarnation().Lost {
+		t.Errorf("the logs differ before the fork, but the incarnation is %+v", s.Incarnation())
+	}
+}

@@ -1,0 +1,161 @@
+package proof
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// The standbys have one name, as they do by default. The third is no member.
+var standbyA, standbyB, unlisted = origin.Standby{PID: 1}, origin.Standby{PID: 2}, origin.Standby{PID: 3}
+
+func (s *story) connect(standbys ...origin.Standby) {
+	s.samples[p].Standbys = standbys
+	s.rounds(p, a, b)
+}
+
+func newCensus(t *testing.T, acks config.Acks, standbys ...origin.Standby) *story {
+	s := newStory(t, acks)
+	s.samples[a].Receiving, s.samples[b].Receiving = true, true
+	s.connect(standbys...)
+	s.proves(100, p, a, b)
+	return s
+}
+
+func TestAnUnlistedStandbyThatLeavesStopsProofs(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*story){
+		"it returns":           func(s *story) { s.connect(standbyA, standbyB, origin.Standby{PID: 4}) },
+		"the primary is named": func(s *story) { s.Announce(s.now, "p") },
+	} {
+		s := newCensus(t, config.AcksPrimary, standbyA, standbyB, unlisted)
+		s.samples[p].Standbys = []origin.Standby{standbyA, standbyB}
+		s.provesNothing(p, a, b)
+		s.rounds(p, a, b)
+		if s.provesNothing(p, a, b); s.Unanimous() != 0 {
+			t.Error("all agree, so its tokens would be called lost")
+		}
+		end(s)
+		if s.rounds(p, a, b); s.Problem() != "" {
+			t.Errorf("after %s: %s", name, s.Problem())
+		}
+	}
+}
+
+func TestAnUnlistedStandbyOfAReplicaCountsToo(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksQuorum, standbyA, standbyB)
+	s.samples[b].Standbys = []origin.Standby{unlisted}
+	s.rounds(p, a, b)
+	s.samples[b].Standbys = nil
+	s.provesNothing(b, p, a)
+}
+
+func TestConnectionsThatAreNoUnlistedStandbysMayLeave(t *testing.T) {
+	t.Parallel()
+	for name, play := range map[string]func(*story){
+		"a backup": func(s *story) {
+			s.connect(standbyA, standbyB, origin.Standby{PID: 3, NeverPromoted: true})
+			s.connect(standbyA, standbyB)
+		},
+		"a member's old connection lingers beside its new one": func(s *story) {
+			s.connect(standbyA, standbyB, origin.Standby{PID: 4})
+			s.connect(standbyA, origin.Standby{PID: 4})
+		},
+		"a member's old connection lingers alone": func(s *story) {
+			s.samples[b].Receiving = false
+			s.connect(standbyA, standbyB)
+			s.connect(standbyA)
+		},
+		"a member stops following beside an unlisted standby": func(s *story) {
+			s.connect(standbyA, standbyB, unlisted)
+			s.samples[b].Receiving = false
+			s.connect(standbyA, unlisted)
+		},
+	} {
+		s := newCensus(t, config.AcksPrimary, standbyA, standbyB)
+		if play(s); s.Problem() != "" {
+			t.Errorf("%s: %s", name, s.Problem())
+		}
+	}
+}
+
+func TestAQuorumWithAnUnlistedStandbyOutlivesAnyMember(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksQuorum, standbyA, standbyB, unlisted)
+	s.samples[p].Standbys = []origin.Standby{standbyA, unlisted}
+	s.rounds(p, a)
+	s.proves(100, p, a)
+
+	s = newCensus(t, config.AcksQuorum, standbyA, standbyB, unlisted)
+	s.samples[a].Receiving, s.samples[b].Receiving = false, false
+	s.rounds(a, b)
+	s.proves(100, a, b)
+	s.promote(a, 100)
+	s.rounds(a, b)
+	s.proves(100, a, b)
+}
+
+func TestANewKeeperInheritsAMissingStandbyUnlessItIsNowListed(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, standbyA, standbyB, unlisted)
+	s.connect(standbyA, standbyB)
+	told := s.Census()
+	s.Ledger = NewLedger(s.shard)
+	s.Inherit(told)
+	s.rounds(p, a, b)
+	s.provesNothing(p, a, b)
+
+	shard := s.shard
+	shard.Members = append(slices.Clone(shard.Members), config.Member{Name: "c", Out: true})
+	s.Ledger = NewLedger(shard)
+	s.Inherit(told)
+	s.rounds(p, a, b)
+	s.proves(100, p, a, b)
+}
+
+// If every node restarts, nothing remembers the standby.
+func TestAnUnlistedStandbyThatLeftBeforeAnyNodeStartedStopsProofs(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, standbyA, standbyB, unlisted)
+	s.connect(standbyA, standbyB)
+	s.Ledger = NewLedger(s.shard)
+	var err error
+	if s.rounds(p, a, b); s.Problem() == "" {
+		err = errors.New("the old primary proves freshness, though the standby may have been promoted")
+	}
+	knownbug.Expect(t, "K1", err)
+}
+
+func TestABorrowedNameVoidsTheQuorum(t *testing.T) {
+	t.Parallel()
+	named := []origin.Standby{{PID: 1, Name: "a"}, {PID: 2, Name: "b"}}
+	for name, borrow := range map[string]func(*story){
+		"beside its member":     func(s *story) { s.connect(append(named, origin.Standby{PID: 3, Name: "b"})...) },
+		"instead of its member": func(s *story) { s.samples[b].Receiving = false; s.connect(named[0], origin.Standby{PID: 3, Name: "b"}) },
+		"from the primary":      func(s *story) { s.connect(append(named, origin.Standby{PID: 3, Name: "p"})...) },
+	} {
+		s := newCensus(t, config.AcksQuorum, named...)
+		if borrow(s); s.Quorum() {
+			t.Errorf("a name is borrowed %s, and the quorum stands", name)
+		}
+		s.provesNothing(a, b)
+	}
+}
+
+// To the keepers, a primary that they cannot reach is a dead one.
+func TestAQuorumEndsWhenItsSettingsChangeOutOfSight(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.samples[p].SyncStandbys = nil
+	s.commit(p, 150)
+	var err error
+	if s.probe(a, b); s.Newest() == (Proof{s.now, 100}) {
+		err = errors.New("the replicas prove freshness without a write that the primary acknowledged alone")
+	}
+	knownbug.Expect(t, "K8", err)
+}

@@ -1,0 +1,50 @@
+package probe
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+func TestAProbeListsTheStandbysButNotTheTiersOwnConnections(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	primary, replica := open(t, shard, shard.Primary()), shard.Members[1]
+	for _, name := range []string{"freshet:n0:scout", "pg_receivewal", "DR_never_promoted"} {
+		conn, err := pgconn.Connect(t.Context(), shard.Primary().DSN+"&replication=true&application_name="+name)
+		shardtest.Must(t, err)
+		defer conn.Close(t.Context())
+	}
+	written := shard.Flushed()
+	sample := primary.until("the replica's slot to show its position", func(s origin.Sample) bool {
+		return slices.ContainsFunc(s.Standbys, func(standby origin.Standby) bool { return standby.Flushed >= written })
+	})
+	for _, standby := range sample.Standbys {
+		if len(sample.Standbys) != 3 || standby.NeverPromoted == (standby.Name == replica.Name) || sample.Receiving {
+			t.Fatalf("the primary has standbys %+v, and is receiving: %t", sample.Standbys, sample.Receiving)
+		}
+	}
+	if s := open(t, shard, replica).take(none); !s.Receiving || s.Backlog || len(s.Standbys) > 0 {
+		t.Errorf("replica: %+v", s)
+	}
+	replica.Kill()
+	primary.until("the replica to have left", func(s origin.Sample) bool { return len(s.Standbys) == 2 })
+}
+
+func TestAProbeSeesTheDatabasesSynchronousCommitChange(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	p := open(t, shard, shard.Primary())
+	p.take(none)
+	database := pgtest.Value[string](t, shard.Primary(), "SELECT current_database()::text")
+	shard.Exec("ALTER ROLE freshet SET synchronous_commit = on")
+	shard.Exec("ALTER DATABASE " + database + " SET synchronous_commit = local")
+	p.until("weak commits", func(s origin.Sample) bool { return s.WeakCommits })
+	shard.Exec("ALTER DATABASE " + database + " RESET synchronous_commit")
+	p.until("durable commits", func(s origin.Sample) bool { return !s.WeakCommits })
+}

@@ -1,0 +1,28 @@
+# K1: An unlisted standby, or a member that is marked out, is promoted while the old primary lives
+
+## Found by
+The manual listed both as exceptions. An independent tester (a model) wrote the scripts.
+
+## How it showed
+Plain and strict reads missed the promoted server's write, and its token got `LOST`.
+
+## Cause
+Proofs asked only members in service, and probes did not look at the standbys.
+
+## Fix
+**Marked out.** Work after c2c423e probed such a member twice a second, and believed its mark again after 10 s of silence. Now proofs and `LOST` wait for it as long as it answers within 300 ms,
+and a promotion that was seen stands until `freshet member in` or `freshet promoted`.
+
+**Unlisted.** Probes list each member's standbys. Once one that no member accounts for has left, there is no proof until it is back or listed, a member is promoted, or `freshet promoted` names the primary.
+Backup tools are exempt, and so is a standby with `never_promoted` in its name. Nodes pass the count on to new keepers. They are counted and not matched, since standbys need not have their members' names, and
+the role cannot see their addresses. Refusing for as long as one is connected was rejected: adding a replica would stop all reads.
+
+**Still open.** Nothing shows the promotion of a marked member that the keepers cannot reach, or of a standby that no running node has seen connected. A standby that is cut off seems connected until `wal_sender_timeout`.
+The first two look exactly like a server that is down or does not exist. Keeping the count in etcd would close the case in which all nodes restart; that was not tried.
+
+## Cost
+Stopping an unlisted standby, a removed member included, stops the shard's reads until the command is run. Each regular probe runs one more statement. A marked member that answers is probed like the others.
+
+## Test
+`TestAnUnlistedStandbyThatIsPromotedStopsTheProofs`, `TestAnUnlistedStandbyThatLeavesStopsProofs` (it fails with the flaw `unlisted`), `TestProofsWaitForAMarkedMemberThatAnswers` and
+`TestAPromotionAfterTheMarkStopsProofsUntilTheOperatorNamesThePrimary`. `TestAnUnlistedStandbyThatLeftBeforeAnyNodeStartedStopsProofs` is expected to fail.

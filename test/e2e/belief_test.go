@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+)
+
+func TestAnUnlistedStandbyThatIsPromotedStopsTheProofs(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.shards[0]
+	unlisted := s.Members[2]
+	s.listed = s.listed[:2]
+	c.start(2)
+	c.warm("trips:1")
+	c.neverStale("trips:1", tripRow(1, 0)) // for longer than a count must last
+
+	pgtest.Exec(t, unlisted, "SELECT pg_promote()")
+	pgtest.Exec(t, unlisted, "UPDATE trips SET rev = 1 WHERE id = 1")
+	c.awaitStale()
+	c.refuses(c.client.GetStrict, "trips:1", time.Second)
+	if status := c.command("status"); !strings.Contains(status, "a standby that is not a member has left") {
+		t.Errorf("the status does not say why:\n%s", status)
+	}
+	c.command("promoted", "0", s.Members[0].Name)
+	c.awaitFresh()
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 0))
+}
+
+func TestACommitThatOnlyTheAsynchronousReplicaHasIsNotServed(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, quorum)
+	s := c.shards[0]
+	primary, synchronous, other := s.Members[0], s.Members[1], s.Members[2]
+	s.set(primary, "synchronous_standby_names", synchronous.Name)
+	c.start(1)
+	c.warm("trips:1")
+
+	s.set(synchronous, "primary_conninfo", "")
+	s.await(synchronous, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
+	s.holdsCommit("UPDATE trips SET rev = 1 WHERE id IN (1, 2)")
+	s.await(other, "SELECT rev = 1 FROM trips WHERE id = 1")
+	c.neverStale("trips:1", tripRow(1, 0))
+	c.neverStale("trips:2", tripRow(2, 0))
+}
