@@ -19,6 +19,9 @@ type pool struct {
 	wanted atomic.Bool
 }
 
+// busy reports whether connections hold more than they do in ordinary use.
+func (p *pool) busy() bool { return p.used.Load() >= p.limit/4 }
+
 // share is one connection's part of a pool.
 type share struct {
 	pool *pool
@@ -70,7 +73,7 @@ func (s *connection) makeRoom(bytes int) bool {
 	}
 	// Left to append, a long reply would leave four times its size in garbage.
 	size := len(buffer) + max(bytes+lightBytes/16, min(len(buffer), origin.MaxRowBytes))
-	if !s.buffers.take(size-cap(buffer), 0) {
+	if s.buffers.pool.busy() && heapIsOverdrawn() || !s.buffers.take(size-cap(buffer), 0) {
 		return false
 	}
 	s.w.Buf = append(make([]byte, 0, size), buffer...)

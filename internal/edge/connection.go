@@ -214,7 +214,7 @@ func (s *connection) markSent(n int) {
 // giveBack returns the workspace with the output's buffer, and keeps only unsent.
 func (s *connection) giveBack(unsent []byte) {
 	if s.work != nil {
-		if buffers := s.buffers.pool; cap(s.out.Buf) <= 2*maxUnsentBytes || buffers.used.Load() < buffers.limit/4 {
+		if cap(s.out.Buf) <= 2*maxUnsentBytes || !s.buffers.pool.busy() {
 			s.work.out = s.out.Buf[:0] // nobody is charged for it
 		}
 		workspaces.Put(s.work)

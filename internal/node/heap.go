@@ -6,9 +6,10 @@ import (
 	"slices"
 )
 
-// heapBytes is what Go may use, of the 300 MB that a node needs besides its entries. Those are
-// outside the heap. See journal/node-memory.md for who gets how much.
-const heapBytes = 200 << 20
+// heapBytes is the least that Go may use, of the 300 MB that a node needs besides its entries. Those are
+// outside the heap. It leaves room for the program itself, and for a collector that falls behind.
+// See journal/node-memory.md for who gets how much.
+const heapBytes = 128 << 20
 
 // otherBytes allows for what the limit counts besides objects: stacks, fragments and the collector's tables.
 const otherBytes = 40 << 20
