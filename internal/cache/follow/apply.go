@@ -108,7 +108,7 @@ func (s *Shard) applyChange(l *fresh.Layout, commit *origin.Commit, change *orig
 	s.fence.note(change.Key, at)
 	r := l.Route(change.Bucket)
 	if r == nil || r.Shard != s.id && !flaw.On(flaw.Ownership) {
-		s.noteUnclaimed(change)
+		s.noteUnclaimed(change, at)
 		return
 	}
 	table := s.Facts.Table(change.Key)

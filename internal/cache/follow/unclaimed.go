@@ -19,17 +19,16 @@ type unclaimed map[string][]strayRow
 type strayRow struct {
 	key    string
 	bucket keyspace.Bucket
-	// after is how far the feed had been applied when the row came.
-	after wal.LSN
+	commit wal.LSN
 }
 
-func (s *Shard) noteUnclaimed(change *origin.Change) {
+func (s *Shard) noteUnclaimed(change *origin.Change, at wal.LSN) {
 	table, _ := keyspace.TableName(change.Key)
 	rows, known := s.unclaimed[table]
 	rows = slices.DeleteFunc(rows, func(r strayRow) bool { return r.key == change.Key })
 	// A write from before the facts may be from before the release.
-	if claim, had := s.Facts.Ownership.Claim(change.Bucket); !claim.Owned && change.Op == origin.Put && (!had || s.next.Applied >= s.Facts.Since) {
-		rows = append(slices.Delete(rows, 0, max(0, len(rows)+1-maxUnclaimed)), strayRow{strings.Clone(change.Key), change.Bucket, s.next.Applied})
+	if claim, had := s.Facts.Ownership.Claim(change.Bucket); !claim.Owned && change.Op == origin.Put && (!had || at > s.Facts.Since) {
+		rows = append(slices.Delete(rows, 0, max(0, len(rows)+1-maxUnclaimed)), strayRow{strings.Clone(change.Key), change.Bucket, at})
 	} else if !known {
 		return
 	}
@@ -39,14 +38,14 @@ func (s *Shard) noteUnclaimed(change *origin.Change) {
 	s.unclaimed[strings.Clone(table)] = rows
 }
 
-// Excuse forgets a row that has turned out to be a copy, those that came with it, and the earlier ones of its bucket.
+// Excuse forgets a row that has turned out to be a copy, those of its commit, and the earlier ones of its bucket.
 func (s *Shard) Excuse(key string) {
 	table, _ := keyspace.TableName(key)
 	rows := s.unclaimed[table]
 	if i := slices.IndexFunc(rows, func(r strayRow) bool { return r.key == key }); i >= 0 {
 		copied := rows[i]
 		s.unclaimed[table] = slices.DeleteFunc(rows, func(r strayRow) bool {
-			return r.after == copied.after || r.after < copied.after && r.bucket == copied.bucket
+			return r.commit == copied.commit || r.commit < copied.commit && r.bucket == copied.bucket
 		})
 	}
 }
@@ -60,7 +59,7 @@ func (s *Shard) Unclaimed() map[string][]string {
 			// A new routing, or a take, may have put the row in its place.
 			bucket, err := s.knowledge.Layout().Bucket(r.key)
 			if claim, _ := s.Facts.Ownership.Claim(bucket); err == nil && !claim.Owned {
-				kept, keys[table] = append(kept, strayRow{r.key, bucket, r.after}), append(keys[table], r.key)
+				kept, keys[table] = append(kept, strayRow{r.key, bucket, r.commit}), append(keys[table], r.key)
 			}
 		}
 		if s.unclaimed[table] = kept; len(kept) == 0 {

@@ -179,7 +179,15 @@ func TestATakeDoesNotVouchForRowsThatItsOwnCommitCouldLose(t *testing.T) {
 	shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2}).Exec(copyAndTake)
 }
 
-func TestAReleaseRefusesToReadAnOldSnapshot(t *testing.T) {
+func TestAReceiptCoversAWriteThatTheReleasesSnapshotLacks(t *testing.T) {
 	t.Parallel()
-	expectError(t, start(t, specOf(2), 0), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT freshet.release('{0}')", "must see the latest rows")
+	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
+	mover := pgtest.Connect(t, from.DSN)
+	run(t, mover, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+	pgtest.Exec(t, from, "BEGIN; INSERT INTO trips VALUES (0); COMMIT; SELECT freshet.token('trips:0')")
+	run(t, mover, "SELECT freshet.release('{0}'); COMMIT")
+	take := release(t, from, "{0}")
+	expectError(t, to, take, copyDiffers)
+	pgtest.Exec(t, to, "INSERT INTO trips VALUES (0)")
+	pgtest.Exec(t, to, take)
 }

@@ -61,14 +61,11 @@ DECLARE
   raised   bigint := freshet.begin_move(buckets) + 1;
   fresh    boolean := EXISTS (SELECT FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned);
   at_risk  boolean;
+  -- Whether this transaction's snapshot is from before the release, and so may lack writes that got tokens.
+  blind    boolean;
   stranger integer;
   latest   bigint := (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 BEGIN
-  -- An older snapshot would hide writes that have been given tokens.
-  IF freshet.checks_rows() AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
-    RAISE 'freshet.release must see the latest rows; call it after SET default_transaction_isolation = ''read committed'''
-      USING ERRCODE = 'invalid_transaction_state';
-  END IF;
   SELECT b INTO stranger FROM unnest(buckets) b WHERE b NOT IN (SELECT bucket FROM freshet.ownership);
   IF FOUND THEN
     RAISE 'this shard has never owned bucket %', stranger;
@@ -85,8 +82,12 @@ BEGIN
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
     latest := raised;
   END IF;
-  -- A repeated call changes nothing. A release under format 2 left no digest.
-  IF fresh OR EXISTS (SELECT FROM freshet.released WHERE bucket = ANY (buckets) AND digest IS NULL) THEN
+  blind := current_setting('freshet.moving', true) = 'on' AND freshet.checks_rows()
+    AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+  -- A repeated call changes nothing, unless the release was blind or under format 2, and left no digest.
+  IF blind THEN
+    UPDATE freshet.released SET digest = NULL WHERE bucket = ANY (buckets) AND fresh;
+  ELSIF fresh OR EXISTS (SELECT FROM freshet.released WHERE bucket = ANY (buckets) AND digest IS NULL) THEN
     -- From here on freshet.token refuses these buckets' keys. Rows that go unread get a digest that no copy has.
     UPDATE freshet.released SET digest = CASE WHEN freshet.checks_rows() THEN 0 ELSE hashint4extended(bucket, 0) END
       WHERE bucket = ANY (buckets);
@@ -99,8 +100,8 @@ BEGIN
   IF fresh THEN
     RAISE LOG 'freshet: % released buckets % at epoch %', session_user, buckets, raised;
   END IF;
-  IF at_risk AND current_setting('freshet.moving', true) = 'on' THEN
-    RAISE NOTICE 'released, but not yet on the replicas; commit, then call freshet.release again for the receipt';
+  IF blind OR at_risk AND current_setting('freshet.moving', true) = 'on' THEN
+    RAISE NOTICE 'released; commit, then call freshet.release again for the receipt';
     RETURN NULL;
   END IF;
   SET LOCAL freshet.counts_on_commit = on;
