@@ -75,7 +75,9 @@ func (c *conn) run(jobs []job) {
 	}
 
 	fills := make([]origin.Fill, len(sent))
-	b, err := c.exchange(l, parameters, fills)
+	var kept room
+	b, err := c.exchange(l, parameters, fills, &kept)
+	kept.release()
 	for i, j := range sent {
 		switch fill := fills[i]; {
 		case err != nil && fill.Outcome != origin.TooLarge:
@@ -120,8 +122,8 @@ func (l *lookup) parameters(lease origin.Lease) ([][]byte, error) {
 }
 
 // exchange runs a lookup with each list of parameters, and reads its result into fills.
-func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill) (bounds, error) {
-	r := results{conn: c, lookup: l, fills: fills, index: -1}
+func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, kept *room) (bounds, error) {
+	r := results{conn: c, lookup: l, fills: fills, kept: kept, index: -1}
 	err := c.roundTrip(func(frontend *pgproto3.Frontend) {
 		if c.pooled {
 			c.add(begin, nil, nil, nil)
@@ -155,6 +157,7 @@ type results struct {
 	conn   *conn
 	lookup *lookup
 	fills  []origin.Fill
+	kept   *room
 	// index is that of the statement which is being answered. The first lookup's is zero.
 	index int
 	// misfit is why the description of the lookup's result does not suit the plan, and hasRow says that its row has come.
@@ -190,6 +193,8 @@ func (r *results) takeRow(values [][]byte) {
 		r.primary, r.lower, r.booted = !isTrue(values[0]), lsn(values[1]), origin.ServerTime(eightBytes(values[2]))
 	case r.inLookup() && r.misfit != nil:
 		r.fills[r.index] = failed(r.misfit)
+	case r.inLookup() && !r.kept.take(values):
+		r.fills[r.index] = failed(errNoRoom)
 	case r.inLookup():
 		r.fills[r.index] = r.lookup.read(values)
 		r.fills[r.index].Lower = r.lower
