@@ -68,6 +68,27 @@ func TestAPositionIsSecureOnceThePrimarysListIsSatisfied(t *testing.T) {
 	}
 }
 
+func TestThePrimaryVouchesOnlyForAStandbyThatCannotTell(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	expect := func(voucher int, when string, members ...int) {
+		t.Helper()
+		if s.rounds(members...); s.Voucher() != voucher {
+			t.Errorf("%s, the voucher is %d", when, s.Voucher())
+		}
+	}
+	s.samples[a].Receiving, s.samples[b].Receiving = true, true
+	s.samples[p].SyncRule.InOrder, s.samples[p].Standbys = true, []origin.Standby{{PID: 1, Name: "a"}, {PID: 2, Name: "b"}}
+	expect(-1, "while all is well", p, a, b)
+	s.move(p, 200)
+	expect(-1, "while the first standby is stalled", p, a, b)
+	expect(p, "while it has no slot and is out of reach", p, b)
+	s.samples[p].Standbys[0] = origin.Standby{PID: 3, Name: "a", Flushed: 100}
+	expect(p, "while it catches up on a new connection", p, a, b)
+	s.samples[p].Standbys[0].Flushed = 200
+	expect(-1, "once its slot shows that it has", p, b)
+}
+
 func TestAPrimaryThatRestartsAsAStandbyMakesNothingSecure(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, config.AcksQuorum)

@@ -29,7 +29,8 @@ type attachment struct {
 	standbys       []origin.Standby
 	receiving      bool
 	// named says that it has been seen to connect under its name.
-	named bool
+	named     bool
+	streaming streaming
 }
 
 // connection identifies a standby's connection to a member.

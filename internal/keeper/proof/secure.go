@@ -28,6 +28,15 @@ type commitPolicy struct {
 	// awaited are the members that count, and needs is how many of them must hold a commit.
 	awaited []int
 	needs   int
+	// obscure says that the positions of the awaited members may not tell what the primary has acknowledged.
+	obscure bool
+}
+
+// streaming tracks whether a standby's connection has caught up. Until then the primary passes it over, and does not say so to this role.
+type streaming struct {
+	pid    origin.PID
+	target wal.LSN
+	seen   bool
 }
 
 func (l *Ledger) learnPolicy(primary int) {
@@ -39,7 +48,8 @@ func (l *Ledger) learnPolicy(primary int) {
 			awaited = append(awaited, i)
 		}
 	}
-	if m.SyncRule.InOrder {
+	choice := m.SyncRule.InOrder && len(awaited) > m.SyncRule.Needs()
+	if choice {
 		absent := func(i int) int {
 			if _, connected := l.standbyOf(m, i); connected {
 				return 0
@@ -47,9 +57,20 @@ func (l *Ledger) learnPolicy(primary int) {
 			return 1
 		}
 		slices.SortStableFunc(awaited, func(i, j int) int { return cmp.Compare(absent(i), absent(j)) })
-		awaited = awaited[:min(len(awaited), m.SyncRule.Needs())]
+		awaited = awaited[:m.SyncRule.Needs()]
 	}
 	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs()}
+	for _, i := range awaited {
+		standby, connected := l.standbyOf(m, i)
+		s := &l.members[i].attachment.streaming
+		if s.pid != standby.PID || s.target == 0 {
+			*s = streaming{pid: standby.PID, target: m.Held}
+		}
+		s.seen, s.target = s.seen || max(l.holds(i), standby.Flushed) >= s.target, m.Held
+		if connected && (choice && !s.seen || standby.Flushed == 0 && !l.attached(i)) {
+			l.policy.obscure = true
+		}
+	}
 }
 
 // borrowTime is longer than a connection outlasts its standby's end, unless the network is cut.
@@ -118,6 +139,18 @@ func (l *Ledger) Secure() wal.LSN {
 	}
 	return l.secure
 }
+
+// Voucher returns the primary if only that can tell what is secure, by showing a commit. Otherwise it returns -1, since
+// a primary also shows a commit whose wait was cancelled.
+func (l *Ledger) Voucher() int {
+	if !l.policy.obscure || !l.Quorum() {
+		return -1
+	}
+	return l.Primary()
+}
+
+// Vouched notes that the Voucher shows every commit up to a position.
+func (l *Ledger) Vouched(through wal.LSN) { l.secure = max(l.secure, min(through, l.Received())) }
 
 // Awaited reports whether a member's position counts towards Secure.
 func (l *Ledger) Awaited(i int) bool { return slices.Contains(l.policy.awaited, i) }

@@ -56,6 +56,19 @@ var beliefs = []history{
 		w.markOut(a, 3*second)
 		w.last(4*second, shard.NameMembers, "the list leaves %s out", a.Name)
 	}}},
+	{rule: flaw.Rival, breaks: stale, Scenario: Scenario{"the old primary is reinstated beside the promoted replica", writing(pgmodel.Async), func(w *World) {
+		shard, primary, a, _ := w.firstShard()
+		primary.Pause()
+		w.pass(50 * ms)
+		shard.Promote(a, false)
+		w.pass(w.Between(500*ms, 3*second))
+		a.Pause()
+		w.pass(10 * ms) // for its last acknowledgements to arrive
+		shard.Reinstate(primary)
+		a.Resume()
+		primary.Resume()
+		w.promoted(primary, 4*second)
+	}}},
 	{rule: flaw.Verify, breaks: stale, Scenario: Scenario{"a replica that a restore left ahead comes back to new keepers", evicting(pgmodel.Quorum), func(w *World) {
 		shard, primary, a, b := w.firstShard()
 		w.quiet = true
@@ -90,11 +103,28 @@ func TestBeliefs(t *testing.T) {
 	}
 }
 
+func TestReadsGoOnWhileTheSynchronousReplicaIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"out of reach", evicting(pgmodel.Quorum), func(w *World) {
+		_, _, a, _ := w.firstShard()
+		a.Slotless = w.Chance(0.5)
+		w.awaitOnly(a)
+		w.cutFromMembers(w.nodes, []*pgmodel.Member{a}, 8*second)
+		w.pass(5 * second)
+		before := w.counts
+		w.pass(2 * second)
+		if refused, served := w.counts.Refused-before.Refused, w.counts.Hits+w.counts.Waited-before.Hits-before.Waited; refused > served/10 {
+			w.checker.Failf(check.Recovery, "%d reads were refused, and %d served", refused, served)
+		}
+	}}, 20)
+}
+
 func TestOneSynchronousReplicaAmidOtherFaults(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"one synchronous replica", writing(pgmodel.Quorum), func(w *World) {
 		_, _, a, b := w.firstShard()
 		a = virtual.Pick(w.Loop, a, b)
+		a.Slotless = w.Chance(0.5)
 		w.awaitOnly(a)
 		lag := func(w *World, t target) { w.delay(a.Name+"'s log", &a.ReceiveDelay, w.span()/4, t.d) }
 		cut := func(w *World, t target) { w.separateMember(t.member, t.d) }

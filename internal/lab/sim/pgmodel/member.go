@@ -16,6 +16,8 @@ type Member struct {
 	Clock virtual.Clock
 	// ReceiveDelay and ApplyDelay slow a replica down.
 	ReceiveDelay, ApplyDelay time.Duration
+	// Slotless says that it follows its upstream without a slot, so that this cannot show how far it is.
+	Slotless bool
 
 	shard *Shard
 	loop  *virtual.Loop

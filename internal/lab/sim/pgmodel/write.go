@@ -212,7 +212,8 @@ func (m *Member) finish(c *commit) {
 		return // the operator fenced this primary while the acknowledgement was on its way
 	}
 	r.Acknowledged = true
-	if s := m.shard; !slices.ContainsFunc(s.firstAcks, func(a firstAck) bool { return a.history == r.history }) {
+	// A primary whose promotion has been undone supersedes nothing.
+	if s := m.shard; r.history.Timeline <= s.Primary.tip().history.Timeline && !slices.ContainsFunc(s.firstAcks, func(a firstAck) bool { return a.history == r.history }) {
 		s.firstAcks = append(s.firstAcks, firstAck{r.history, m.loop.Now()})
 	}
 	for _, u := range m.shard.undoings {
