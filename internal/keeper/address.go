@@ -8,13 +8,14 @@ import (
 )
 
 // A managed service moves its writer's address to a promoted standby, and the old primary may live
-// on with the connections that it has. Only a new connection shows that. So a primary's address is
-// dialed again and again, and a lone member's also whenever a read must not miss any write.
+// on with the connections that it has. Only a new connection shows that, or a replica's address moving to a
+// server that may be promoted. So each address is dialed again and again, and a lone member's also
+// whenever a read must not miss any write.
 const (
 	// loneRedial, plus the time that a dial takes, must fit between protocol.UsableAlone and the staleness bound.
 	loneRedial = 400 * time.Millisecond
 	// listedRedial is for a shard whose other members show a promotion sooner.
-	listedRedial = 5 * time.Second
+	listedRedial = 2 * time.Second
 	// passingFailures is how many dials in a row may fail before that is reported.
 	passingFailures = 2
 )
@@ -69,9 +70,8 @@ func (k *Keeper) redial(now clock.Instant) {
 		interval = loneRedial
 	}
 	for i := range k.probes.members {
-		// A lone address may have led to the old primary once more, after that became a replica.
 		p, m := &k.probes.members[i], k.ledger.Member(i)
-		if p.err != nil || m.Sent == 0 || !m.Primary && !lone || k.config.Spec.Members[i].Out {
+		if p.err != nil || m.Sent == 0 || k.config.Spec.Members[i].Out {
 			continue
 		}
 		// Waiting reads share one dial at a time. A regular one does not wait for the last, which may hang.

@@ -108,9 +108,14 @@ func (r *runner) Redial(member int, sent clock.Instant) {
 		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
 		defer cancel()
 		target, requests := r.target(member), r.probes[member]
-		primary, err := probe.Redial(ctx, target)
-		if primary != 0 {
-			requests.reached.Store(int64(primary))
+		booted, isPrimary, err := probe.Redial(ctx, target)
+		// A lone address may lead to the old primary once more, after that has become a replica.
+		if err == nil && (isPrimary || len(r.probes) > 1) {
+			requests.reached.Store(int64(booted))
+		}
+		var primary origin.ServerTime
+		if isPrimary {
+			primary = booted
 		}
 		if wasBlind := requests.blind.Swap(err != nil); err != nil && !wasBlind && r.ctx.Err() == nil {
 			r.logger.Warn("a new connection failed, so a move of the member's address would go unnoticed", "member", target.Config().Name, "error", err)

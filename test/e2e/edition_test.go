@@ -114,3 +114,18 @@ func TestARemovedKeeperThatStillReachesTheStoreLetsGoOfTheLimit(t *testing.T) {
 	c.awaitOutdated(c.nodes[1])
 	c.awaitReply(c.nodes[0], "trips:1", tripRow(1, 0))
 }
+
+func TestACutOffNodeGivesWayToAClusterThatWasFoundedAnew(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	w := startSeverable(c)
+	w.etcdValve.Shut()
+	first := c.nodes[0]
+	first.Kill()
+	c.awaitReply(c.nodes[1], "trips:1", tripRow(1, 0)) // by itself, without etcd
+	c.etcd = strings.Replace(c.etcd, "{", "{prefix: /empty, ", 1)
+	c.configure(first)
+	first.Process = c.spawn(first.name, exec.Command(binary(t), "node", "--config", first.file))
+	c.awaitOutdated(c.nodes[1])
+	c.awaitReply(first, "trips:1", tripRow(1, 0))
+}

@@ -1,9 +1,16 @@
 package e2e
 
 import (
+	"context"
+	"net"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 )
 
 func TestAClientKeepsToItsClusterThroughALossOfAllItsState(t *testing.T) {
@@ -35,4 +42,28 @@ func TestAClientKeepsToItsClusterThroughALossOfAllItsState(t *testing.T) {
 	}
 	c.awaitFresh()
 	c.follows("trips:1", tripRow(1, 0))
+}
+
+func TestAReplicasAddressIsFollowedToAnotherServer(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{store: pgtest.Options{Replicas: 2, Async: true}})
+	s := c.shards[0]
+	var replica atomic.Pointer[pgshard.Member]
+	replica.Store(s.Members[1])
+	endpoint, err := relay.Listen(c.freeAddr(), func(context.Context, net.Conn, func()) (relay.Route, error) {
+		return relay.Route{Upstream: replica.Load().Addr}, nil
+	})
+	check(t, err)
+	t.Cleanup(endpoint.Close)
+	s.listed = []listing{s.listed[0], {name: s.listed[1].name, url: pgshard.TierURLAt(endpoint.Addr())}}
+	c.start(1)
+	c.awaitFresh()
+	c.warm("trips:1")
+
+	heir := s.Members[2]
+	replica.Store(heir)
+	s.await(heir, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'freshet:n0:probe')")
+	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	pgtest.Exec(t, heir, "UPDATE trips SET rev = 1 WHERE id = 1")
+	c.follows("trips:1", tripRow(1, 1))
 }

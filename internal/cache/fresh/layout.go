@@ -29,6 +29,8 @@ type Layout struct {
 	Facts  []protocol.Facts
 	Routes []Route
 	Tables map[string]*origin.Table
+	// otherKeys has the other ways in which shards describe a table's key, as during a migration.
+	otherKeys map[string][]*origin.Table
 
 	// Contested lists the buckets that more than one shard says it owns. None of them is served.
 	Contested keyspace.Buckets
@@ -100,6 +102,7 @@ func (l *Layout) Resize(shards []*Shard) {
 	shrunk := copy(facts, l.Facts) < len(l.Facts)
 	if l.Shards, l.Facts = shards, facts; shrunk {
 		l.reroute()
+		l.compareKeys()
 	}
 }
 
@@ -144,6 +147,7 @@ func (l *Layout) Learn(id keyspace.Shard, facts protocol.Facts) {
 		tables[table.Name] = table
 	}
 	l.Tables = tables
+	l.compareKeys()
 }
 
 // Rewind takes the facts of a shard whose log now continues from an earlier position.
@@ -205,7 +209,33 @@ func (l *Layout) Bucket(key string) (keyspace.Bucket, error) {
 	if len(table.Key) == 0 {
 		return 0, TableProblem(table.Problem)
 	}
-	return table.Bucket(key)
+	bucket, err := table.Bucket(key)
+	for _, other := range l.otherKeys[name] {
+		switch theirs, unfit := other.Bucket(key); {
+		case unfit != nil:
+		case err != nil:
+			bucket, err = theirs, nil
+		case theirs != bucket:
+			return 0, TableProblem(fmt.Sprintf("the shards' types for the key of table %s differ, and route this key differently; make them the same", name))
+		}
+	}
+	return bucket, err
+}
+
+// compareKeys works out otherKeys afresh.
+func (l *Layout) compareKeys() {
+	l.otherKeys = map[string][]*origin.Table{}
+	for _, facts := range l.Facts {
+		for i := 0; facts.Catalog != nil && i < len(facts.Catalog.Tables); i++ {
+			table := &facts.Catalog.Tables[i]
+			same := func(t *origin.Table) bool {
+				return t.RouteColumn == table.RouteColumn && slices.Equal(t.Key, table.Key)
+			}
+			if known := l.Tables[table.Name]; known != nil && len(table.Key) > 0 && !same(known) && !slices.ContainsFunc(l.otherKeys[table.Name], same) {
+				l.otherKeys[table.Name] = append(l.otherKeys[table.Name], table)
+			}
+		}
+	}
 }
 
 // TableProblem is why a table's keys cannot even be read. It lasts only until the shards' catalogs change.

@@ -2,33 +2,34 @@ package probe
 
 import (
 	"context"
-	"strconv"
 
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
-// Redial finds out where a member's URL leads now. It returns the origin.Sample.Booted of the primary
-// that answers a new connection, or zero for a replica.
-func Redial(ctx context.Context, target postgres.Target) (origin.ServerTime, error) {
+// Redial finds out where a member's URL leads now. It returns the origin.Sample.Booted of the server
+// that answers a new connection, and its role.
+func Redial(ctx context.Context, target postgres.Target) (booted origin.ServerTime, primary bool, err error) {
 	// A WAL sender is to be had even when applications have used up max_connections.
 	conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Redial, Replication: true})
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	defer postgres.Close(conn)
-	rows, err := postgres.Query(ctx, conn, "SELECT "+sqltext.Booted+" WHERE NOT pg_is_in_recovery()")
-	if err != nil || len(rows) == 0 {
-		return 0, err
+	rows, err := postgres.Query(ctx, conn, "SELECT "+sqltext.Booted+", pg_is_in_recovery()")
+	if err != nil {
+		return 0, false, err
 	}
-	booted, err := strconv.ParseInt(rows[0][0], 10, 64)
-	return origin.ServerTime(booted), err
+	r := reply{rows: rows}
+	row := r.row(2)
+	booted = origin.ServerTime(r.number(row[0]))
+	return booted, row[1] == "f", r.err
 }
 
-// Follow takes a result of Redial. If that is another primary, the next probe connects anew.
-func (p *Prober) Follow(primary origin.ServerTime) {
-	if p.session != nil && primary != 0 && primary != p.session.booted {
+// Follow takes a result of Redial. If that is another server, the next probe connects anew.
+func (p *Prober) Follow(booted origin.ServerTime) {
+	if p.session != nil && booted != 0 && booted != p.session.booted {
 		p.Close()
 	}
 }

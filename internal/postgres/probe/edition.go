@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/reactor/socket"
@@ -12,11 +13,17 @@ import (
 // Notices is how keepers that are cut off from each other, and from etcd, still tell each other how new
 // their records are. Each holds a shared advisory lock for either count of its edition, with the cluster
 // as the first key and the count as the second. Nobody asks for more than a shared lock, so none waits.
+//
+// One more lock names the cluster. Another cluster in the same database may be what became of this one after
+// etcd lost its data, and counts as being any number of changes ahead.
 type Notices struct {
 	// posted is the edition whose locks this connection holds.
 	posted  protocol.Edition
 	session *connection
 }
+
+// clusterKey is the first key of the lock that names the cluster. It follows that of the budget locks.
+const clusterKey = 1179800393
 
 // noticeKeys returns the first keys of the locks for Decisions and for Changes.
 func noticeKeys(e protocol.Edition) (decisions, changes int32) {
@@ -26,7 +33,8 @@ func noticeKeys(e protocol.Edition) (decisions, changes int32) {
 
 func noticeSQL(function string, e protocol.Edition) string {
 	decisions, changes := noticeKeys(e)
-	return fmt.Sprintf("SELECT %[1]s(%[2]d, %[3]d), %[1]s(%[4]d, %[5]d);", function, decisions, int32(e.Decisions), changes, int32(e.Changes))
+	return fmt.Sprintf("SELECT %[1]s(%[2]d, %[3]d), %[1]s(%[4]d, %[5]d), %[1]s(%[6]d, %[2]d);",
+		function, decisions, int32(e.Decisions), changes, int32(e.Changes), clusterKey)
 }
 
 // Exchange follows a probe that worked. It posts the node's edition if that has changed. If look is set, it
@@ -41,8 +49,9 @@ func (n *Notices) Exchange(ctx context.Context, p *Prober, own protocol.Edition,
 		}
 	}
 	if decisions, changes := noticeKeys(own); look {
-		sql += fmt.Sprintf(`SELECT coalesce(max(objid::bigint) FILTER (WHERE classid = %d), 0), coalesce(max(objid::bigint) FILTER (WHERE classid = %d), 0)
-FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND mode = 'ShareLock'`, decisions, changes)
+		sql += fmt.Sprintf(`SELECT coalesce(max(objid::bigint) FILTER (WHERE classid = %[1]d), 0), coalesce(max(objid::bigint) FILTER (WHERE classid = %[2]d), 0),
+  bool_or(classid = %[3]d AND objid <> %[1]d AND database = %[4]d)
+FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND mode = 'ShareLock'`, decisions, changes, clusterKey, p.session.database)
 	}
 	if sql == "" {
 		return own, nil
@@ -59,8 +68,11 @@ FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND mode = 'ShareLock
 		for range rows {
 			r.row(2)
 		}
-		highest := r.row(2)
+		highest := r.row(3)
 		own.Decisions, own.Changes = protocol.Count(r.number(highest[0])), protocol.Count(r.number(highest[1]))
+		if highest[2] == "t" {
+			own.Changes = math.MaxInt64
+		}
 	}
 	return own, r.err
 }
