@@ -1,0 +1,28 @@
+# N16: clients, and a node's own `MGET`, moved to another cluster that took a dead node's address
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+A Go client gave the other store's row in 600 of 600 reads. A healthy node's `MGET` gave it for a third of the keys.
+
+## Cause
+No handshake named the cluster. The client took whoever answered, dialled all of that node's peers, and let them outvote its own.
+
+## Fix
+A topology carries the cluster's id, which etcd keeps and running nodes put back. A client keeps to its first, and `Connect` fails if its addresses disagree.
+Nodes check the id in their handshake and in every message, since two clusters can have the same names and secret.
+
+No id survives both an emptied etcd and a full stop. So a topology also has hashes of shard 0's URLs, and a client takes a new id from one of its own addresses, once
+no old node is connected, if a URL is the same. An id made from the URLs alone was rejected: `postgres://db/app` is the same text in many deployments. The system identifier
+was too: a clone has it, and an upgrade changes it.
+
+Still open: released Go clients and stock Redis clients cannot check an id. Only a different `auth.read` for each cluster protects them.
+
+## Cost
+`Connect` waits up to 0.2 s for its other addresses. If a single node, or a cluster whose etcd was emptied, restarts with all of shard 0's URLs changed, running clients
+refuse it and must connect anew. So must those that meet only nodes of the last release after a rollback.
+
+## Test
+`TestAClientKeepsToItsClusterThroughALossOfAllItsState` got the other cluster's row while nodes sent no id. `TestAnotherClusterAtADeadNodesAddressIsNotRead`,
+`TestAddressesOfTwoClustersAreRefused` and `TestANodeOfAnotherClusterIsRejectedThoughNamesAndSecretsAgree` cover the rules; they need the new fields, so they were not run before.
