@@ -83,9 +83,10 @@ type Keeper struct {
 	// factsThrough is the last position at which facts were seen to hold.
 	factsThrough wal.LSN
 
-	stream stream
-	log    log
-	trust  trust
+	stream    stream
+	log       log
+	trust     trust
+	retention retention
 	// proven is the newest proof that the log has reached.
 	proven proof.Proof
 	scout  scout
@@ -158,6 +159,7 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 		k.yieldIfIsolated(now)
 		k.offerShare(now)
 		k.steerStream(now)
+		k.releaseLog(now)
 	}
 	k.wake = k.nextSweep
 	k.validate(now)

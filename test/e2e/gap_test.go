@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -83,7 +84,22 @@ func TestAGapThatNoScoutCanReadCostsTheEntriesAndNoAnswer(t *testing.T) {
 func TestReadsGoOnWhenThePrimaryDiesInsideARecord(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, quorum)
-	s := c.shards[0]
+	c.killPrimaryInsideARecord()
+	c.kept("trips:1")
+	c.reads(c.client.Get, "trips:2", tripRow(2, 0))
+}
+
+func TestReadsGoOnWithoutScoutsWhenThePrimaryDiesInsideARecord(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum)
+	c.shards[0].refuseScouts()
+	c.killPrimaryInsideARecord()
+	knownbug.Expect(t, "K9", c.inMemory("trips:1"))
+}
+
+// killPrimaryInsideARecord warms trips:1 first, and returns once any proof from before the death is too old.
+func (c *tier) killPrimaryInsideARecord() {
+	t, s := c.T, c.shards[0]
 	c.warm("trips:1")
 	time.Sleep(bound) // both keepers have seen the replicas with their primary
 	// Whole pages are flushed, and the record's last one waits for a commit, or for a keeper to force one.
@@ -108,8 +124,6 @@ func TestReadsGoOnWhenThePrimaryDiesInsideARecord(t *testing.T) {
 	if time.Sleep(2 * bound); !torn() {
 		t.Skip("the primary flushed more before it died")
 	}
-	c.kept("trips:1")
-	c.reads(c.client.Get, "trips:2", tripRow(2, 0))
 }
 
 // The streamed replica lacks the primary's last commit, and does not follow the other once that is promoted.

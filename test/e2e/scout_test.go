@@ -72,14 +72,19 @@ func TestUnchangedKeysStayInMemoryWhileNothingIsDecoded(t *testing.T) {
 	}
 }
 
+// refuseScouts takes the replication line out of each member's pg_hba.conf.
+func (s *shard) refuseScouts() {
+	for _, m := range s.Members {
+		check(s.t, os.WriteFile(filepath.Join(m.DataDir, "pg_hba.conf"), []byte("host all all all trust\n"), 0o600))
+		s.set(m, "work_mem", "5MB") // which shows when it has reloaded
+	}
+}
+
 func TestAMemberThatRefusesScoutsIsWarnedOfOnceAndStillServes(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, quorum)
 	s := c.shards[0]
-	for _, m := range s.Members {
-		check(t, os.WriteFile(filepath.Join(m.DataDir, "pg_hba.conf"), []byte("host all all all trust\n"), 0o600))
-		s.set(m, "work_mem", "5MB") // which shows when it has reloaded
-	}
+	s.refuseScouts()
 	c.warm("trips:10")
 	s.starveSenders()
 	s.setRev(10, 1)
