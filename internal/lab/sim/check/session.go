@@ -62,7 +62,7 @@ func (c *Checker) missed(read Read, v *pgmodel.Version) *pgmodel.Version {
 // mustTell reports whether a session that saw a lost version has to learn of the loss.
 func (c *Checker) mustTell(read Read, lost knowledge) bool {
 	switch r := lost.version.Record; {
-	case r.SeemedSafe && read.Began >= r.Flushed()+bound:
+	case r.SeemedSafe && read.Began >= r.Flushed()+bound && (c.NodesForget || r.Outlived(bound)):
 		return false // its token may have shed the version
 	case !r.Undone():
 		return !r.Shard.Kind.Synchronous() // where the write was never acknowledged

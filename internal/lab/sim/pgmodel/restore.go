@@ -2,6 +2,7 @@ package pgmodel
 
 import (
 	"slices"
+	"time"
 
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 )
@@ -10,6 +11,8 @@ import (
 type undoing struct {
 	// firstAck is when a write was first acknowledged afterwards, or zero.
 	firstAck virtual.Time
+	// stopped is when a restore stopped every member, or zero.
+	stopped virtual.Time
 }
 
 // Undone reports whether the record was lost with no new timeline number to tell of it.
@@ -17,6 +20,11 @@ func (r *Record) Undone() bool { return r.undoneBy != nil }
 
 // Flushed is when its primary flushed it.
 func (r *Record) Flushed() virtual.Time { return r.flushed }
+
+// Outlived reports whether its primary may have run on for so long after flushing it.
+func (r *Record) Outlived(by time.Duration) bool {
+	return r.undoneBy == nil || r.undoneBy.stopped == 0 || r.undoneBy.stopped >= r.flushed+by
+}
 
 // undo discards the primary's log from an index on, unless that would undo a step of a move.
 func (s *Shard) undo(from int) bool {
@@ -43,6 +51,7 @@ func (s *Shard) Snapshot(spared ...*Member) (restore func() bool) {
 		if s.Primary != primary || !s.undo(len(logs[primary])) {
 			return false
 		}
+		s.undoings[len(s.undoings)-1].stopped = s.store.loop.Now()
 		for _, m := range s.Members {
 			if m.Crash(); slices.Contains(spared, m) {
 				continue
