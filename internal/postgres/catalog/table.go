@@ -129,7 +129,8 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 	if err := cmp.Or(f.checkShard(spec), f.checkPublished(tree, name)); err != nil {
 		return nil, err
 	}
-	t.plan = fill.Plan{Relation: name, OID: uint32(root.OID), Partitioned: root.Kind == partitionedTable, Whole: len(configured.Columns) == 0}
+	t.plan = fill.Plan{Relation: name, OID: uint32(root.OID), KeyOID: uint32(root.KeyOID),
+		Partitioned: root.Kind == partitionedTable, Whole: len(configured.Columns) == 0}
 
 	columns, err := f.columnsOf(index, t.plan)
 	if err != nil {
@@ -185,7 +186,7 @@ func (f *facts) addKey(t *table, key []int16, columns []columnFact) error {
 		}
 		t.key = append(t.key, columns[i])
 		t.keys.Key = append(t.keys.Key, kind)
-		t.plan.Key = append(t.plan.Key, fill.KeyColumn{Name: columns[i].Name, Type: kind})
+		t.plan.Key = append(t.plan.Key, fill.KeyColumn{Name: columns[i].Name, Type: kind, Number: uint16(number)})
 	}
 	return nil
 }
@@ -212,16 +213,14 @@ func (f *facts) addRelations(t *table, tree []relationFact) error {
 		if r.Link != "" {
 			links = append(links, r.Link)
 		}
-		if r.Kind == partitionedTable {
+		if r.Link == "" || r.Kind == partitionedTable {
 			parents = append(parents, relation.OID)
 		} else {
 			leaves = append(leaves, relation.OID)
 		}
 	}
-	if t.plan.Partitioned {
-		slices.Sort(parents)
-		t.plan.Leaves, t.plan.Parents, t.plan.Links = fill.PackOIDs(leaves), fill.PackOIDs(parents), fill.DigestLinks(links)
-	}
+	slices.Sort(parents)
+	t.plan.Leaves, t.plan.Parents, t.plan.Links = fill.PackOIDs(leaves), fill.PackOIDs(parents), fill.DigestLinks(links)
 	return nil
 }
 

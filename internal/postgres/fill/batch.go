@@ -37,6 +37,7 @@ var (
 	errServer   = errors.New("this is not the server that was probed; fill_url must lead to the same server as url, with no load balancer")
 	errDatabase = errors.New("this is not the database that was probed; it has just been replaced, or fill_url leads to another than url")
 	errFields   = errors.New("a composite type has changed since the lease was granted")
+	errKey      = errors.New("the table's primary key has changed since the lease was granted")
 	errIndex    = errors.New("the lookup used an index that is no longer maintained")
 	errReply    = errors.New("the member's reply is not in the expected form")
 
@@ -45,11 +46,11 @@ var (
 
 // bounds is what a member said of itself around a batch's lookups.
 type bounds struct {
-	primary, replica bool
-	sameFields       bool
-	booted           origin.ServerTime
-	database         wal.Database
-	lower, upper     wal.LSN
+	primary, replica    bool
+	sameFields, sameKey bool
+	booted              origin.ServerTime
+	database            wal.Database
+	lower, upper        wal.LSN
 }
 
 // run fills leases that share a plan, and calls each one's done.
@@ -94,6 +95,8 @@ func (c *conn) run(jobs []job) {
 			j.done(failed(errRole))
 		case !b.sameFields:
 			j.done(failed(errFields))
+		case !b.sameKey && fill.Outcome != origin.Failed:
+			j.done(failed(errKey))
 		default:
 			fill.Upper = b.upper
 			j.done(fill)
@@ -198,8 +201,8 @@ func (r *results) takeRow(values [][]byte) {
 	case r.inLookup():
 		r.fills[r.index] = r.lookup.read(values)
 		r.fills[r.index].Lower = r.lower
-	case r.index == len(r.fills) && len(values) == 5:
-		r.sameFields = r.sameFields && isTrue(values[4])
+	case r.index == len(r.fills) && len(values) == 6:
+		r.sameFields, r.sameKey = r.sameFields && isTrue(values[4]), isTrue(values[5])
 		r.replica = isTrue(values[3])
 		r.upper = origin.ReplicaUpper(lsn(values[1]), lsn(values[2]))
 		if r.primary {
@@ -224,7 +227,7 @@ func (l *lookup) read(values [][]byte) origin.Fill {
 	case string(values[foundColumn]) == deadIndex:
 		return failed(errIndex)
 	case string(values[foundColumn]) == otherLinks:
-		return failed(fmt.Errorf("the partitions of %s have changed since the lease was granted", l.plan.Relation))
+		return failed(fmt.Errorf("the partitions or children of %s have changed since the lease was granted", l.plan.Relation))
 	case !l.inPlan(values[foundColumn]):
 		return failed(fmt.Errorf("%s has gained a partition since the lease was granted", l.plan.Relation))
 	case values[fitsColumn] == nil:

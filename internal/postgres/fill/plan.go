@@ -29,15 +29,17 @@ type Plan struct {
 	Partitioned bool   `json:"partitioned,omitempty"`
 	// Leaves are the partitions that hold the rows, from PackOIDs.
 	Leaves []byte `json:"leaves,omitempty"`
-	// Parents are the table and its partitions that are partitioned, likewise. Links is from DigestLinks.
+	// Parents are the table and those of its partitions that are partitioned, likewise. Links is from DigestLinks.
 	Parents []byte `json:"parents,omitempty"`
 	Links   string `json:"links,omitempty"`
 	// Composites are the composite types that the columns are made of.
 	Composites []Composite `json:"composites,omitempty"`
 	// Whole says that Columns are all that the table has, so that one more is a change.
-	Whole   bool        `json:"whole,omitempty"`
-	Key     []KeyColumn `json:"key"`
-	Columns []Column    `json:"columns"`
+	Whole bool        `json:"whole,omitempty"`
+	Key   []KeyColumn `json:"key"`
+	// KeyOID is that of the primary key's constraint.
+	KeyOID  uint32   `json:"key_oid"`
+	Columns []Column `json:"columns"`
 }
 
 // Composite is one version of a composite type.
@@ -49,8 +51,9 @@ type Composite struct {
 
 // KeyColumn is a column of the primary key.
 type KeyColumn struct {
-	Name string           `json:"name"`
-	Type keyspace.KeyType `json:"type"`
+	Name   string           `json:"name"`
+	Type   keyspace.KeyType `json:"type"`
+	Number uint16           `json:"n"`
 }
 
 // Column is a cached column, with what a result must say of it.
@@ -130,6 +133,7 @@ type lookup struct {
 	sql  string
 	key  []keyspace.KeyType
 	// before and after are beforeSQL and afterSQL, with one more column that says whether Composites still holds.
+	// The last also says whether the key does.
 	before, after string
 	leaves        []uint32
 	encoder       *row.Encoder
@@ -156,13 +160,13 @@ func compile(plan string) (*lookup, error) {
 		unchanged += fmt.Sprintf(` AND (SELECT coalesce(string_agg(a.xmin::text, ' ' ORDER BY attnum), '')
   FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = %d AND attnum > 0) = %s`, c.OID, sqltext.Literal(strings.Join(c.Fields, " ")))
 	}
-	l.before, l.after = beforeSQL+unchanged, afterSQL+unchanged
-	place, tables, relinked := "0", []uint32{p.OID}, "false"
+	l.before, l.after = beforeSQL+unchanged, afterSQL+unchanged+", "+p.sameKeySQL()
+	place, tables := "0", []uint32{p.OID}
 	if p.Partitioned {
-		place, tables, relinked = "t.tableoid::bigint", l.leaves, p.otherLinksSQL()
+		place, tables = "t.tableoid::bigint", l.leaves
 	}
 	found := fmt.Sprintf("CASE WHEN t.%s IS NOT NULL THEN %s WHEN %s THEN %s WHEN %s THEN %s END",
-		sqltext.Identifier(p.Key[0].Name), place, deadIndexSQL(tables), deadIndex, relinked, otherLinks)
+		sqltext.Identifier(p.Key[0].Name), place, deadIndexSQL(tables), deadIndex, p.otherLinksSQL(), otherLinks)
 
 	var columns, matches []string
 	sizes := []string{"0::bigint"}
@@ -196,13 +200,25 @@ LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
 // These are no oids.
 const deadIndex, otherLinks = "-1", "-2"
 
-// otherLinksSQL says whether the lookup's snapshot has other partitions than the plan.
+// otherLinksSQL says whether the lookup's snapshot has other partitions or children than the plan.
 //
 // ATTACH PARTITION does not wait for readers of the parent. So a lookup may search only the default partition,
 // with a snapshot in which its row has moved to the new one.
 func (p Plan) otherLinksSQL() string {
 	return fmt.Sprintf(`(SELECT encode(substr(sha256(coalesce(string_agg(xmin::text, ' ' ORDER BY inhrelid), '')::bytea), 1, %d), 'hex')
   FROM pg_inherits WHERE inhparent = ANY (%s) AND NOT inhdetachpending) <> %s`, linkDigestBytes, oidArray(unpackOIDs(p.Parents)), sqltext.Literal(p.Links))
+}
+
+// sameKeySQL says whether a key still means what the plan takes it to. A result's description tells only of cached
+// columns. The lookups' lock keeps the key as it is until their transaction ends, and a new type needs a new constraint.
+func (p Plan) sameKeySQL() string {
+	sql := fmt.Sprintf("EXISTS (SELECT FROM pg_constraint WHERE oid = %d)", p.KeyOID)
+	for _, key := range p.Key {
+		if !slices.ContainsFunc(p.Columns, func(c Column) bool { return c.Number == key.Number }) {
+			sql += fmt.Sprintf(" AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = %d AND attnum = %d AND attname = %s)", p.OID, key.Number, sqltext.Literal(key.Name))
+		}
+	}
+	return sql
 }
 
 func oidArray(oids []uint32) string {
