@@ -91,6 +91,7 @@ var drillChanges = []drillChange{
 	withExtra("column added with odd text", `text DEFAULT E'"{a,b}" \\ é\n'`),
 	withExtra("column added with an array", `text[] DEFAULT '{{"a b",NULL},{"NULL","\""}}'`),
 	withExtra("column added with the time", "timestamptz NOT NULL DEFAULT now()"),
+	withExtra("column added with money", "money DEFAULT $U"),
 	withExtra("column added with a label", "state DEFAULT 'live'"),
 	withExtra("column added with its domain's default", "grade"),
 	withExtra("column added with a rewrite", "bigint DEFAULT nextval('uids')"),
@@ -143,6 +144,7 @@ var drillChanges = []drillChange{
 		do: `CREATE TABLE copy (LIKE $T INCLUDING DEFAULTS INCLUDING STORAGE, PRIMARY KEY (id)); INSERT INTO copy TABLE $T; UPDATE copy SET rev = $U;
 			ALTER TABLE $T RENAME TO original; ALTER TABLE copy RENAME TO $N`,
 		undo: "DROP TABLE $T; ALTER TABLE original RENAME TO $N"},
+	selfUndoing(drillChange{name: "partitioned tables swapped", on: "legs hops", setUp: true, do: swapped("ALTER TABLE %s RENAME TO %s", "legs", "hops", "spare")}),
 	{name: "schemas swapped", on: "fares", gentle: true, setUp: true,
 		do: `CREATE SCHEMA billing_copy; CREATE TABLE billing_copy.fares (LIKE $T INCLUDING DEFAULTS INCLUDING STORAGE, PRIMARY KEY (a, b));
 			INSERT INTO billing_copy.fares TABLE $T; UPDATE billing_copy.fares SET rev = $U;
@@ -156,6 +158,11 @@ var drillChanges = []drillChange{
 		do: "CREATE TABLE legs_3 PARTITION OF $T FOR VALUES FROM (24) TO (32)", undo: "DROP TABLE legs_3"},
 	{name: "loaded partition attached", on: "legs", gentle: true, adds: true,
 		do: loadThree, undo: "ALTER TABLE $T DETACH PARTITION legs_3; DROP TABLE legs_3"},
+	{name: "rows moved out of a default partition", on: "legs",
+		do: `CREATE TABLE legs_2_new (LIKE legs_2_rest INCLUDING DEFAULTS INCLUDING STORAGE);
+			WITH moved AS (DELETE FROM legs_2_rest WHERE a < 3 RETURNING *) INSERT INTO legs_2_new TABLE moved;
+			ALTER TABLE legs_2 ATTACH PARTITION legs_2_new FOR VALUES IN (0, 1, 2)`,
+		undo: `ALTER TABLE legs_2 DETACH PARTITION legs_2_new; INSERT INTO legs_2_rest TABLE legs_2_new; DROP TABLE legs_2_new`},
 	{name: "partition detached", on: "legs", detaches: true, do: "ALTER TABLE $T DETACH PARTITION $L", undo: attachOne},
 	{name: "partition replaced by a copy", on: "legs", do: `CREATE TABLE copy (LIKE $T INCLUDING DEFAULTS INCLUDING STORAGE);
 		INSERT INTO copy SELECT (jsonb_populate_record(NULL::copy, to_jsonb(l) || '{"rev": $U}')).* FROM $L l WHERE a < 3;

@@ -97,6 +97,7 @@ type drill struct {
 	readers []drillReader
 	// writers[0] also runs the changes, and oracle only looks.
 	writers []*drillWriter
+	loader  *drillWriter
 	oracle  *pgx.Conn
 	setUp   string
 	serial  int
@@ -133,11 +134,12 @@ func newDrill(t *testing.T, plan drillPlan) *drill {
 	d.store.exec(drillOracle)
 
 	d.oracle = pgtest.Connect(t, d.store.Primary().DSN)
-	for number := range drillWriters {
+	for number := range drillWriters + 1 {
 		w := &drillWriter{Conn: pgtest.Connect(t, d.store.Primary().DSN), number: number}
 		d.exec(w, "SET search_path = app; SET lock_timeout = '100ms'")
 		d.writers = append(d.writers, w)
 	}
+	d.writers, d.loader = d.writers[:drillWriters], d.writers[drillWriters]
 	d.readers = []drillReader{goReader("the Go client", d.client)}
 	for _, n := range d.nodes {
 		d.readers = append(d.readers, respReader(n))
@@ -183,6 +185,10 @@ func (d *drill) round(number int) {
 
 	disturb, calm := d.disturbance(), func() {}
 	early := d.chance(40) && (!d.plan.scouts || d.chance(30))
+	finishLoad := func() {}
+	if d.chance(40) {
+		finishLoad = d.beginLoad()
+	}
 	if early {
 		calm = disturb()
 	}
@@ -203,6 +209,7 @@ func (d *drill) round(number int) {
 	}
 	d.look()
 	d.finishAll()
+	finishLoad()
 	d.look()
 	calm()
 	d.disturbed = false

@@ -45,6 +45,8 @@ var drillTables = []drillTable{
 		key:    func(n int) string { return fmt.Sprintf("%c:1970-01-01T00%%3A%02d%%3A00Z", 'a'+n/32, n%32) }},
 	{name: "legs", relation: "app.legs", keyColumns: "a, b", keyOfN: "n / 32, n % 32", number: "(a * 32 + b)",
 		key: pairKey, partitioned: true},
+	{name: "hops", relation: "app.hops", keyColumns: "a, b", keyOfN: "n / 32, n % 32", number: "(a * 32 + b)",
+		key: pairKey, partitioned: true},
 }
 
 // partition names the table that holds a zone's rows.
@@ -178,6 +180,23 @@ func (d *drill) nest(w *drillWriter, steps func()) {
 		d.exec(w, "ROLLBACK TO "+name)
 	} else if d.chance(50) {
 		d.exec(w, "RELEASE "+name)
+	}
+}
+
+// beginLoad opens a transaction that holds no lock on a cached table, so that its savepoint spans the round's changes.
+// Once the writers have finished, its load fails, and it writes in their place.
+func (d *drill) beginLoad() (finish func()) {
+	w := d.loader
+	// With a new file, the decoder has to look the table up, which is when it notices a rollback.
+	d.exec(w, "TRUNCATE staging")
+	d.exec(w, "BEGIN; INSERT INTO uploads VALUES (''); SAVEPOINT load; INSERT INTO staging VALUES (0)")
+	return func() {
+		d.exec(w, "INSERT INTO staging SELECT generate_series(1, 1000); ROLLBACK TO load")
+		for i := 0; i < drillWriters && w.open(); i++ {
+			w.number = i
+			d.try(w, d.rowWrite(w))
+		}
+		d.finish(w)
 	}
 }
 

@@ -28,19 +28,28 @@ CREATE TABLE app.totals (kind app.kind, minute timestamptz, LIKE app.template IN
   mood app.mood DEFAULT 'paid', span app.state_range DEFAULT '[paid,cancelled)', CONSTRAINT totals_key PRIMARY KEY (kind, minute));
 CREATE TABLE billing.fares (filler int, a int, b int, LIKE app.template INCLUDING ALL, CONSTRAINT fares_key PRIMARY KEY (a, b));
 
--- Partition 0 has partitions of its own, partition 2 has its columns in another order, and there is no partition 3.
+-- Partition 0 has partitions of its own, partition 2 has only a default one with its columns in another order, and there is no partition 3.
 CREATE TABLE app.legs (a int, b int, LIKE app.template INCLUDING ALL, CONSTRAINT legs_key PRIMARY KEY (a, b))
   PARTITION BY RANGE (b);
 CREATE TABLE app.legs_0 PARTITION OF app.legs FOR VALUES FROM (0) TO (8) PARTITION BY HASH (a);
 CREATE TABLE app.legs_0_even PARTITION OF app.legs_0 FOR VALUES WITH (MODULUS 2, REMAINDER 0);
 CREATE TABLE app.legs_0_odd PARTITION OF app.legs_0 FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 CREATE TABLE app.legs_1 PARTITION OF app.legs FOR VALUES FROM (8) TO (16);
-CREATE TABLE app.legs_2 (gone int, LIKE app.template INCLUDING ALL, b int NOT NULL, a int NOT NULL);
-ALTER TABLE app.legs_2 DROP gone;
-ALTER TABLE app.legs ATTACH PARTITION app.legs_2 FOR VALUES FROM (16) TO (24);
+CREATE TABLE app.legs_2 PARTITION OF app.legs FOR VALUES FROM (16) TO (24) PARTITION BY LIST (a);
+CREATE TABLE app.legs_2_rest (gone int, LIKE app.template INCLUDING ALL, b int NOT NULL, a int NOT NULL);
+ALTER TABLE app.legs_2_rest DROP gone;
+ALTER TABLE app.legs_2 ATTACH PARTITION app.legs_2_rest DEFAULT;
 
--- This one is not cached.
+-- This one can take the place of legs.
+CREATE TABLE app.hops (a int, b int, LIKE app.template INCLUDING ALL, CONSTRAINT hops_key PRIMARY KEY (a, b))
+  PARTITION BY RANGE (b);
+CREATE TABLE app.hops_0 PARTITION OF app.hops FOR VALUES FROM (0) TO (8);
+CREATE TABLE app.hops_1 PARTITION OF app.hops FOR VALUES FROM (8) TO (16);
+CREATE TABLE app.hops_2 PARTITION OF app.hops FOR VALUES FROM (16) TO (24);
+
+-- These are not cached.
 CREATE TABLE app.uploads (body text STORAGE EXTERNAL);
+CREATE TABLE app.staging (n int);
 -- This one's row shows how far the tier has got.
 CREATE TABLE app.ticks (id bigint PRIMARY KEY, rev bigint);
 INSERT INTO app.ticks VALUES (0, 0);
@@ -50,4 +59,5 @@ INSERT INTO app.trips (id, rev) SELECT n, 0 FROM app.first_rows;
 INSERT INTO app.stops (id, rev) SELECT lpad(n::text, 36, '_'), 0 FROM app.first_rows;
 INSERT INTO app.totals (kind, minute, rev) SELECT (enum_range(NULL::app.kind))[1 + n / 32], to_timestamp(n % 32 * 60), 0 FROM app.first_rows;
 INSERT INTO billing.fares (a, b, rev) SELECT n / 32, n % 32, 0 FROM app.first_rows;
+INSERT INTO app.hops (a, b, rev) SELECT n / 32, n % 32, 0 FROM app.first_rows;
 INSERT INTO app.legs (a, b, rev) SELECT n / 32, n % 32, 0 FROM app.first_rows;
