@@ -48,7 +48,7 @@ func (k *Keeper) Status(now clock.Instant) Status {
 func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	switch err := k.probes.members[member].err; {
 	case k.ledger.Usurps(member):
-		return "it is marked out, but has been promoted; mark it in, or run freshet promoted for the member that is the primary"
+		return "it is marked out, but has been promoted; if that was a mistake, stop it and run freshet promoted for the primary, and otherwise mark it in"
 	case k.config.Spec.Members[member].Out:
 		return ""
 	case err != nil:

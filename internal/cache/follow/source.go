@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -26,7 +25,9 @@ const (
 
 // Reported takes a keeper's report.
 func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report) {
-	ks.heardAt, ks.census = now, cmp.Or(report.Census, ks.census)
+	if ks.heardAt = now; report.Census.Members != 0 {
+		ks.census = report.Census
+	}
 	k.pulse.measure(now, report.Polled)
 	*k = Link{ID: k.ID, Heard: k.Heard, follow: k.follow, registered: report.Registered, pulse: k.pulse, guard: report.Guard, budget: report.Budget, problem: report.Problem, drops: report.Drops,
 		proofs: report.Proofs, fitful: report.Fitful, told: k.told}

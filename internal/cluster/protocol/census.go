@@ -7,4 +7,6 @@ import "github.com/freshet/freshet/internal/model/wal"
 type Census struct {
 	Timeline          wal.Timeline
 	Members, Unlisted int
+	// Disowned are the histories of the members that were known to be primaries when they were marked out.
+	Disowned []wal.History
 }

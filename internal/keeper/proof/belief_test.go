@@ -295,3 +295,52 @@ func TestPromotingAnAstrayReplicaStartsOver(t *testing.T) {
 		t.Errorf("the logs differ before the fork, but the incarnation is %+v", s.Incarnation())
 	}
 }
+
+func TestAPrimaryThatCrashesAndIsPromotedAgainLosesNothing(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.rounds(p, a, b)
+	s.samples[p].Primary, s.samples[p].Started, s.samples[p].Backlog = false, 11, true
+	s.rounds(p, a, b)
+	s.promote(p, 100)
+	if s.Observe(p, s.now+1, s.now+2, s.samples[p]) || s.Incarnation().Lost || !s.Verified(a) {
+		t.Errorf("the incarnation is %+v; a replica is verified: %t", s.Incarnation(), s.Verified(a))
+	}
+}
+
+func TestPromotingAReplicaThatHasNotFollowedSinceItsRestartStartsOver(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.rounds(p, a, b)
+	s.move(p, 200)
+	s.samples[a].Started = 12
+	s.rounds(p, a, b)
+	s.promote(a, 100)
+	if !s.Observe(a, s.now+1, s.now+2, s.samples[a]) {
+		t.Error("it may have come back with another log, and the entries stay")
+	}
+}
+
+func TestANewKeeperBelievesTheMarkOfAPrimaryOnceToldOrOnceThatHasStopped(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.promote(b, 100)
+	s.probe(b)
+	s.mark(b, true)
+	s.rounds(p, a)
+	told := s.Census()
+	restart := func() {
+		s.Ledger = NewLedger(s.shard)
+		s.rounds(p, a)
+		s.ObserveOut(b, s.now, s.now, s.samples[b])
+		s.rounds(p, a)
+		s.provesNothing(p, a)
+	}
+	restart()
+	s.Inherit(told)
+	s.proves(100, p, a)
+
+	restart()
+	s.now = s.now.Add(usurperSilence)
+	s.proves(100, p, a)
+}

@@ -141,11 +141,12 @@ func (l *Ledger) Census() protocol.Census {
 	if !l.census.taken {
 		return protocol.Census{}
 	}
-	return protocol.Census{Timeline: l.history.Timeline, Members: len(l.members), Unlisted: l.census.unlisted}
+	return protocol.Census{Timeline: l.history.Timeline, Members: len(l.members), Unlisted: l.census.unlisted, Disowned: l.disowned()}
 }
 
-// Inherit takes another keeper's Census, which counts only until this one has its own.
+// Inherit takes another keeper's Census, whose count matters only until this one has its own.
 func (l *Ledger) Inherit(told protocol.Census) {
+	l.inheritDisowned(told.Disowned)
 	if c := &l.census; told.Unlisted > 0 && !c.taken {
 		c.inherited = told
 		l.takeCensus()

@@ -31,6 +31,8 @@ type descent struct {
 	base, passed sighting
 	// A replica that was verified before the primary restarted is so again if it has no more than kept.
 	kept wal.LSN
+	// former says that it was verified before it restarted, and has had no primary to be verified by since.
+	former bool
 }
 
 type sighting struct {
@@ -62,6 +64,9 @@ func (l *Ledger) AwaitsRecord() bool {
 func (l *Ledger) acknowledges(i int) bool {
 	return l.IsReplica(i) && l.members[i].descent.standing != unknown
 }
+
+// restarted returns the descent of a member's next run.
+func (d descent) restarted() descent { return descent{former: d.former || d.standing == verified} }
 
 // doubtAll starts the verification anew, for a primary that may have another log from a position on.
 func (l *Ledger) doubtAll(from wal.LSN) {
@@ -96,6 +101,7 @@ func (l *Ledger) verify(m, primary *Member) (ahead bool) {
 	if d.standing == verified || m.Sent < l.primarySince || primary.Sent < m.firstHeard {
 		return false
 	}
+	d.former = d.former && primary.Sent.Sub(m.firstHeard) < verifyTime
 	before := func(s sighting) bool { return s.at != 0 && s.at <= primary.Sent }
 	sameHistory := m.History.Equal(l.history)
 	switch {

@@ -141,7 +141,7 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	m := &l.members[i]
 	if l.now = received; m.Sent == 0 || m.Started != sample.Started {
 		m.suspect(received)
-		m.firstHeard, m.addressAt, m.descent = received, sent, descent{}
+		m.firstHeard, m.addressAt, m.descent = received, sent, m.descent.restarted()
 		m.stray = stray{astray: m.stray.astray, restarted: true}
 	}
 	l.noteCommits(m, &sample)

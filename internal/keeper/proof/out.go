@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -8,8 +9,12 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// outPatience is how long proofs wait for a member that is marked out, and has been answering.
-const outPatience = 300 * time.Millisecond
+const (
+	// outPatience is how long proofs wait for a member that is marked out, and has been answering.
+	outPatience = 300 * time.Millisecond
+	// usurperSilence is how long one that may have been promoted before its mark must stay silent for the mark to be believed.
+	usurperSilence = 10 * time.Second
+)
 
 // absence is what a member has shown since it was marked out.
 type absence struct {
@@ -17,6 +22,9 @@ type absence struct {
 	sent clock.Instant
 	// leads is the history of which it was then the primary, and disowned one that the operator is known to have given up.
 	leads, disowned wal.History
+	// broke says that it is known to have been promoted, or to have committed, since its mark. replica says that it was none then.
+	broke, replica bool
+	committed      origin.XID
 	// unsettled says that it may hold writes which only one member in service has.
 	unsettled bool
 }
@@ -27,27 +35,50 @@ func (l *Ledger) markOut(now clock.Instant, m *Member) {
 	if m.Primary {
 		m.absence.disowned = m.History
 	}
+	m.absence.replica = m.Sent != 0 && !m.Primary
 }
 
 // ObserveOut takes the answer of a member that is marked out, which may show that the operator's word was broken.
 func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.Sample) {
 	a := &l.members[i].absence
-	if l.now, a.sent, a.leads = received, sent, (wal.History{}); sample.Primary {
-		a.leads = sample.History
+	if l.now, a.sent = received, sent; sample.Primary {
+		a.broke = a.broke || a.replica || a.leads.Equal(sample.History) && a.committed != sample.Snapshot.Next
+		a.leads, a.committed = sample.History, sample.Snapshot.Next
+	} else {
+		a.leads, a.broke, a.replica = wal.History{}, false, true
 	}
 	l.noteAttachment(i, sent, &sample)
 	l.takeCensus()
 	l.prove()
 }
 
-// Usurps reports whether a member that is marked out may be acknowledging the shard's writes. Silence does not
-// end that, since it may only be cut off. The primary of an earlier part of the history was deposed before its mark.
+// Usurps reports whether a member that is marked out may be acknowledging the shard's writes. If it has broken
+// its mark, silence does not end that, since it may only be cut off. The primary of an earlier part of the history was deposed before its mark.
 func (l *Ledger) Usurps(i int) bool {
 	a := &l.members[i].absence
 	if !l.shard.Members[i].Out || a.leads.Timeline == 0 || a.leads.System != l.history.System || a.leads.Equal(a.disowned) {
 		return false
 	}
-	return !precedes(a.leads, l.history)
+	return !precedes(a.leads, l.history) && (a.broke || l.now.Sub(a.sent) < usurperSilence)
+}
+
+// disowned lists the histories that marked members lead with the operator's knowledge.
+func (l *Ledger) disowned() (histories []wal.History) {
+	for i := range l.members {
+		if a := &l.members[i].absence; l.shard.Members[i].Out && a.disowned.Timeline != 0 {
+			histories = append(histories, a.disowned)
+		}
+	}
+	return histories
+}
+
+// inheritDisowned takes another keeper's list, for the members that this one has only known as primaries.
+func (l *Ledger) inheritDisowned(histories []wal.History) {
+	for i := range l.members {
+		if a := &l.members[i].absence; !a.replica && slices.ContainsFunc(histories, a.leads.Equal) {
+			a.disowned = a.leads
+		}
+	}
 }
 
 // precedes reports whether a history leads to a later one by promotions.

@@ -49,8 +49,8 @@ func (l *Ledger) dispute() string {
 	for i, member := range l.shard.Members {
 		switch {
 		case l.Usurps(i):
-			return fmt.Sprintf("member %s is marked out, but has been promoted; run freshet member in for it, "+
-				"or freshet promoted for the member that is the primary", member.Name)
+			return fmt.Sprintf("member %s is marked out, but has been promoted; if that was a mistake, stop it and run freshet promoted "+
+				"for the member that is the primary, and otherwise run freshet member in for it", member.Name)
 		case l.Rival(i):
 			return fmt.Sprintf("member %s is a second primary, on timeline %d, and can acknowledge writes; "+
 				"make the wrong one a replica, or run freshet member out for it", member.Name, l.members[i].History.Timeline)
