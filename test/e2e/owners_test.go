@@ -180,3 +180,15 @@ func TestARowThatWasMisplacedWhileNoNodeRanIsNotCalledAbsent(t *testing.T) {
 	})
 	knownbug.Expect(t, "K5", complain(refused, "a row on the wrong shard reads as absent"))
 }
+
+func TestASetUpThatIsDroppedAndMadeAgainAtOnceIsNoticed(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{settings: "routing: {by: modulo, buckets: 4}"})
+	added := c.addShard(solo)
+	c.setUp(added)
+	c.settings = "routing: {by: modulo, buckets: 4, initial_shards: 1}"
+	c.start(1)
+	c.withholds("trips:1", "two shards say that they own")
+	added.exec("BEGIN; DROP SCHEMA freshet CASCADE; " + c.setupSQL(1))
+	c.follows("trips:1", tripRow(1, 0))
+}

@@ -34,7 +34,7 @@ var factsSQL string
 // shardFact is the one fact that cannot be asked for before the set-up SQL has run.
 const shardFact = `UNION ALL
     SELECT 'shard', hash_record_extended(f, 0), to_json(f), epoch
-    FROM freshet.shard s, LATERAL (SELECT id, format, buckets, prefixes) f`
+    FROM freshet.shard s, LATERAL (SELECT s.tableoid, id, format, buckets, prefixes) f`
 
 // plannerSettings keep the probe to index lookups, whatever the statistics say. It has no
 // parameters, so it is planned once.
