@@ -31,6 +31,9 @@ func (r *records) settings() protocol.Digest {
 	for mark := range r.marks {
 		sum ^= xxhash.Sum64String(mark)
 	}
+	for key := range r.decided {
+		sum ^= xxhash.Sum64(append([]byte(key), r.stored[key]...))
+	}
 	return protocol.Digest(sum)
 }
 
@@ -42,13 +45,13 @@ func (c *Cluster) InTouch(now clock.Instant) bool {
 	return c.agent == nil || now.Sub(clock.Instant(c.agent.confirmed.Load())) <= driftAfter
 }
 
-// AwaitSpec returns once every node has taken the latest Spec, or must have stopped answering for lack of it.
-func (c *Cluster) AwaitSpec(ctx context.Context) {
+// AwaitDecisions returns once every node has taken the latest Spec, marks and drops, or must have stopped answering for lack of them.
+func (c *Cluster) AwaitDecisions(ctx context.Context) {
 	if c.agent == nil {
 		return
 	}
 	var revision int64
-	c.state.read(func(r *records) { revision = r.revisions[specKey] })
+	c.state.read(func(r *records) { revision = r.revisions[decisionsKey] })
 	ctx, cancel := context.WithTimeout(ctx, noticeTime)
 	defer cancel()
 	_ = c.state.await(ctx, func(r *records) bool { return r.allFollow(revision) }) // the time limit is as good an end

@@ -75,18 +75,18 @@ func (r *records) newestFormer() (revision int64) {
 	return revision
 }
 
-// announce tells the others when this node's keepers have left the former rosters and Spec, and where they stand in.
+// announce tells the others when this node's keepers have left the former rosters and taken the last decision, and where they stand in.
 func (a *agent) announce(ctx context.Context) error {
-	var former, spec int64
+	var former, decided int64
 	var view *View
-	a.state.read(func(r *records) { former, spec, view = r.newestFormer(), r.revisions[specKey], a.cluster.View() })
+	a.state.read(func(r *records) { former, decided, view = r.newestFormer(), r.revisions[decisionsKey], a.cluster.View() })
 	o := a.own()
 	next := o.alive
 	switch a.cluster.following.Load() {
 	case nil:
 		next.Follows = max(next.Follows, former)
 	case view:
-		next.Follows = max(next.Follows, former, spec)
+		next.Follows = max(next.Follows, former, decided)
 	}
 	if shards := a.cluster.standsIn.Load(); shards != nil {
 		next.StandsIn = *shards

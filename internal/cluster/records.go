@@ -86,7 +86,7 @@ type aliveRecord struct {
 	Process string `json:"process"`
 	// Asking is set by a process that wants the name, unless its holder objects.
 	Asking bool `json:"asking,omitempty"`
-	// Follows says that the node's keepers have left the rosters and the Spec that were replaced up to this revision.
+	// Follows says that the node's keepers have left the rosters that were replaced, and taken the decisions, up to this revision.
 	Follows int64 `json:"follows,omitempty"`
 	// StandsIn lists the shards that the node keeps because their usual keepers cannot.
 	StandsIn []keyspace.Shard `json:"stands_in,omitempty"`

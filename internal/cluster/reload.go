@@ -75,11 +75,13 @@ func (c *Cluster) Reload(ctx context.Context, cfg *config.Node, publish Publish)
 		err = c.offer(ctx, file, occasion{publish: Always})
 	case c.Connected():
 		err = c.offer(ctx, file, occasion{publish: publish})
-	case len(c.Differences(cfg.Spec)) > 0:
+	// The cluster may have moved on from the Spec that this node knows.
+	case len(c.Differences(cfg.Spec)) > 0, file.digest != c.file.digest, publish == Always:
 		err = errors.New("etcd does not answer; reload again when it does")
 	}
 	if err == nil {
 		c.file = file
+		c.obstacle.Store(nil)
 	}
 	return err
 }

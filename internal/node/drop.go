@@ -13,7 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// dropTimeout is how long an operator's drop waits to be passed on. The command itself waits a little longer.
+// dropTimeout is how long an operator's drop waits to be passed on.
 const dropTimeout = 1500 * time.Millisecond
 
 // Drop implements admin.Backend.
@@ -51,6 +51,9 @@ func (n *node) Drop(ctx context.Context, tables [][]string) error {
 	}
 	if failed = append(failed, begun...); len(failed) > 0 {
 		return fmt.Errorf("the entries of shards %v may not have been dropped on every node: their keepers do not answer", failed)
+	}
+	if len(last) > 0 {
+		n.cluster.AwaitDecisions(ctx)
 	}
 	return nil
 }

@@ -78,9 +78,13 @@ func (n *node) reload(ctx context.Context, publish cluster.Publish) (outcome adm
 	case err != nil:
 		ignore(store, err)
 	case len(left) > 0:
-		ignore(store, fmt.Sprintf("%s; %s", left[0], admin.DifferenceRemedy))
+		remedy := admin.DifferenceRemedy
+		if obstacle := n.cluster.Obstacle(); obstacle != nil {
+			remedy = obstacle.Error()
+		}
+		ignore(store, fmt.Sprintf("%s; %s", left[0], remedy))
 	case differed:
-		n.cluster.AwaitSpec(ctx)
+		n.cluster.AwaitDecisions(ctx)
 		outcome.Took = append(outcome.Took, store)
 	}
 	return outcome

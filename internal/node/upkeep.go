@@ -126,11 +126,11 @@ func (n *node) follow(view *cluster.View) {
 	n.mesh.SetCluster(view.Cluster.ID)
 	n.mesh.SetPeers(view.Map.Nodes)
 	n.keepers.configure(n, view)
-	n.cluster.Following(view)
 	n.cache.Configure(clock.Now(), cache.Config{
 		Map: view.Map, Spec: view.Spec, BypassTables: view.Bypass.Tables, BypassShards: view.Bypass.Shards,
 	})
 	n.cache.TakeDrops(clock.Now(), view.Drops)
+	n.cluster.Following(view)
 	n.mesh.Flush()
 	n.placement.Store(view.Map)
 	var tables []string

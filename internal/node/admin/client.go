@@ -101,6 +101,9 @@ func (e unsettledError) Error() string { return string(e) }
 
 // SetBypass turns bypass on or off for tables and shards.
 func (c Client) SetBypass(ctx context.Context, which cluster.Bypass, on bool) error {
+	if !on {
+		c.patience = settleTimeout // for the drop
+	}
 	return post(ctx, c, "/v1/bypass", bypassBody{Bypass: which, On: &on})
 }
 

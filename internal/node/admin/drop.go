@@ -19,6 +19,7 @@ type dropBody struct {
 
 // Drop drops the entries of some tables on some shards, on every node. An empty list means all.
 func (c Client) Drop(ctx context.Context, tables []string, shards []keyspace.Shard) error {
+	c.patience = settleTimeout
 	return post(ctx, c, "/v1/drop", dropBody{tables, shards})
 }
 

@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/freshet/freshet/internal/node/admin"
+)
+
+func TestADropReachesANodeThatIsAwayThoughTheOnlyOtherRestarts(t *testing.T) {
+	variants(t, map[string]bool{"cut off": false, "paused too": true}, func(t *testing.T, paused bool) {
+		c := prepare(t, solo)
+		w := startSeverable(c)
+		dropper, away := c.nodes[0], c.nodes[1]
+		c.warm("trips:1")
+		for id := 2; id < 500; id++ {
+			c.warm(tripKey(id)) // so that the monitor is unlikely to be what finds the entry
+		}
+		// No stream tells of this change.
+		c.shards[0].exec("CREATE EXTENSION pg_surgery")
+		c.shards[0].exec("SELECT heap_force_kill('trips', array(SELECT ctid FROM trips WHERE id = 1))")
+		mend := w.peerValve.Shut()
+		c.prints("does not hear", dropper, "status")
+		if paused {
+			away.Pause()
+		}
+		if out, err := c.attempt(dropper, "drop", "--table", "trips"); err != nil {
+			t.Fatal(out, err)
+		}
+		dropper.Kill()
+		mend()
+		dropper.Process = c.spawn(dropper.name, exec.Command(binary(t), "node", "--config", dropper.file))
+		if paused {
+			eventually(t, dropper.ready)
+			away.Resume()
+		}
+		for _, n := range []*node{away, dropper} {
+			eventually(t, func() error {
+				row, err := c.answer(overRESP(n.addr), "trips:1")
+				if len(row) > 0 {
+					t.Fatalf("%s serves %s", n.name, row)
+				}
+				return err
+			})
+		}
+	})
+}
+
+func TestADropThatEtcdCannotRecordSaysSo(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	w := startSeverable(c)
+	c.warm("trips:1")
+	defer w.etcdValve.Shut()()
+	if out, err := c.attempt(c.nodes[1], "drop", "--table", "trips"); err == nil || !strings.Contains(out, "run this again") {
+		t.Errorf("the drop said %q (%v)", out, err)
+	}
+	c.awaitStatus(func(status admin.Status) error {
+		return complain(status.Shards[0].Resets > 0, "%s has dropped nothing", status.Node)
+	})
+}
+
+func TestAHangupDuringAJoinIsNotLost(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	w := startSeverable(c)
+	late := c.nodes[1]
+	late.Stop(syscall.SIGTERM, patience)
+	mend := w.etcdValve.Shut()
+	late.Process = c.spawn("late", exec.Command(binary(t), "node", "--config", late.file))
+	eventually(t, func() error { return complain(strings.Contains(late.LogTail(), "waiting to join"), "the node is not waiting") })
+	text, err := os.ReadFile(late.file)
+	check(t, err)
+	c.writeFile(late.name+".yaml", fmt.Sprintf("%s\norigin_limit: 777\n", text))
+	late.Signal(syscall.SIGHUP)
+	mend()
+	c.prints("of 777", c.nodes[0], "status")
+}
