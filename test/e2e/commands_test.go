@@ -7,45 +7,46 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/node/admin"
 )
 
-func TestADropReachesANodeThatIsAwayThoughTheOnlyOtherRestarts(t *testing.T) {
+func TestADropHoldsOnANodeThatIsAwayAndOnOneThatRestarts(t *testing.T) {
 	variants(t, map[string]bool{"cut off": false, "paused too": true}, func(t *testing.T, paused bool) {
 		c := prepare(t, solo)
 		w := startSeverable(c)
 		dropper, away := c.nodes[0], c.nodes[1]
-		c.warm("trips:1")
 		for id := 2; id < 500; id++ {
 			c.warm(tripKey(id)) // so that the monitor is unlikely to be what finds the entry
 		}
-		// No stream tells of this change.
 		c.shards[0].exec("CREATE EXTENSION pg_surgery")
-		c.shards[0].exec("SELECT heap_force_kill('trips', array(SELECT ctid FROM trips WHERE id = 1))")
+		c.warm("trips:1")
 		mend := w.peerValve.Shut()
 		c.prints("does not hear", dropper, "status")
+		c.awaitReply(away, "trips:1", tripRow(1, 0))
+		// No stream tells of this change.
+		c.shards[0].exec("SELECT heap_force_kill('trips', array(SELECT ctid FROM trips WHERE id = 1))")
 		if paused {
 			away.Pause()
 		}
 		if out, err := c.attempt(dropper, "drop", "--table", "trips"); err != nil {
 			t.Fatal(out, err)
 		}
+		if paused {
+			away.Resume()
+		}
+		for began := time.Now(); time.Since(began) < time.Second; {
+			if row, _ := overRESP(away.addr)(t.Context(), "trips:1"); len(row) > 0 {
+				t.Fatalf("the node that is away serves %s", row)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
 		dropper.Kill()
 		mend()
 		dropper.Process = c.spawn(dropper.name, exec.Command(binary(t), "node", "--config", dropper.file))
-		if paused {
-			eventually(t, dropper.ready)
-			away.Resume()
-		}
-		for _, n := range []*node{away, dropper} {
-			eventually(t, func() error {
-				row, err := c.answer(overRESP(n.addr), "trips:1")
-				if len(row) > 0 {
-					t.Fatalf("%s serves %s", n.name, row)
-				}
-				return err
-			})
+		for _, n := range c.nodes {
+			c.reads(overRESP(n.addr), "trips:1", "")
 		}
 	})
 }
