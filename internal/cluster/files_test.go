@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/embed"
+
 	"github.com/freshet/freshet/internal/config"
 )
 
@@ -221,6 +223,55 @@ func TestAReloadRightAfterEtcdLostItsDataTakesEffect(t *testing.T) {
 	r := w.newRoute()
 	a, b := w.joinWith("a", r.addr, file("x", 1)), w.joinWith("b", r.addr, file("x", 1))
 	w.lose(r, func() {})
-	eventually(t, "the reload is accepted", func() bool { return reload(b, w.config("b", r.addr, file("xy", 1))) == nil })
+	w.reloadUntilTaken(b, r, file("xy", 1))
 	eventually(t, "the edit is in force", func() bool { return inService(a) == "xy" })
+}
+
+// snapshot copies the etcd behind a route, and returns what restores it.
+func (w *world) snapshot(r *route) (restore func()) {
+	live, copied := w.etcd.Config().Dir, filepath.Join(w.t.TempDir(), "snapshot")
+	restart := func(dir string, meanwhile func()) {
+		r.leadTo("")
+		w.stopEtcd()
+		meanwhile()
+		w.startEtcd(func(cfg *embed.Config) { cfg.Dir = dir })
+		r.leadTo(w.addr())
+	}
+	restart(live, func() { must(w.t, os.CopyFS(copied, os.DirFS(live))) })
+	return func() { restart(copied, func() {}) }
+}
+
+// reloadUntilTaken waits out the time in which a node takes etcd to be away.
+func (w *world) reloadUntilTaken(c *Cluster, r *route, text string) {
+	w.t.Helper()
+	cfg := w.config(string(c.self), r.addr, text)
+	eventually(w.t, "the file is taken", func() bool { return reload(c, cfg) == nil && len(c.Differences(cfg.Spec)) == 0 })
+}
+
+func TestAnUneditedFileUndoesNothingAfterEtcdWasRestored(t *testing.T) {
+	w := newWorld(t)
+	r := w.newRoute()
+	a, b := w.joinWith("a", r.addr, file("x", 1)), w.joinWith("b", r.addr, file("x", 1))
+	restore := w.snapshot(r)
+	w.reloadUntilTaken(a, r, file("x", 2))
+	w.reloadUntilTaken(b, r, file("x", 2))
+	w.reloadUntilTaken(a, r, file("xy", 2))
+	restore()
+	b.Close()
+	b = w.joinWith("b", r.addr, file("x", 2))
+	eventually(t, "the records are back", func() bool { return inService(b) == "xy" })
+	if time.Sleep(3 * renewEvery); inService(a) != "xy" {
+		t.Errorf("the members are %s", inService(a))
+	}
+}
+
+func TestAShardCanBeAddedAfterEtcdWasRestoredToBeforeTheSplit(t *testing.T) {
+	w := newWorld(t)
+	r := w.newRoute()
+	a := w.joinWith("a", r.addr, store)
+	restore := w.snapshot(r)
+	const split = "routing: {by: modulo, buckets: 8, initial_shards: 1}\n"
+	w.reloadUntilTaken(a, r, store+split)
+	restore()
+	w.reloadUntilTaken(a, r, store+"  - postgres://u@c/app\n"+split)
 }

@@ -73,7 +73,9 @@ func TestAHangupDuringAJoinIsNotLost(t *testing.T) {
 	late.Stop(syscall.SIGTERM, patience)
 	mend := w.etcdValve.Shut()
 	late.Process = c.spawn("late", exec.Command(binary(t), "node", "--config", late.file))
-	eventually(t, func() error { return complain(strings.Contains(late.LogTail(), "waiting to join"), "the node is not waiting") })
+	eventually(t, func() error {
+		return complain(strings.Contains(late.LogTail(), "waiting to join"), "the node is not waiting")
+	})
 	text, err := os.ReadFile(late.file)
 	check(t, err)
 	c.writeFile(late.name+".yaml", fmt.Sprintf("%s\norigin_limit: 777\n", text))
