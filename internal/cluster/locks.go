@@ -79,7 +79,9 @@ func (r *records) newestFormer() (revision int64) {
 func (a *agent) announce(ctx context.Context) error {
 	var former, decided int64
 	var view *View
-	a.state.read(func(r *records) { former, decided, view = r.newestFormer(), r.revisions[decisionsKey], a.cluster.View() })
+	a.state.read(func(r *records) {
+		former, decided, view = r.newestFormer(), r.revisions[decisionsKey], a.cluster.View()
+	})
 	o := a.own()
 	next := o.alive
 	switch a.cluster.following.Load() {
