@@ -17,9 +17,10 @@ Three cases needed more.
 
 - **Narrower `columns`** must not wait, so they are published at once. If the cluster has had that file before, the node refuses to start.
 - **After a full stop** the first node is every node. The record of the settings lists the digests of the last 100, so an old file is known for old.
-- **A rollback** brings a known old file on every node, and so does a stale machine that outlives the rest. The first replaces as many nodes as ran when it began.
-  Our first rule counted only the nodes with another file, and `TestAnOldFileUndoesNothingWhoeverIsLeft` undid a change with it. Scaling down to nothing
-  but stale nodes of the same number still is a rollback: nothing tells the two apart.
+- **A rollback** brings a known old file on every node, and so does a stale machine that outlives the rest. Two rules that counted nodes each undid a change
+  ([TC2](bugs/TC2.md)). Nothing tells the two apart, so a rollback takes `freshet reload --publish`.
+
+Whether an edit came before or after the last change is no longer guessed: see [TC1](bugs/TC1.md).
 
 ## Two clusters on one etcd
 
@@ -36,6 +37,7 @@ Under the default prefix they merged, and after a staging node's reload producti
 When etcd restarted empty, every node registered anew, every slot moved and every shard refilled. Marks were lost. Now each transaction touches one key, whose
 version etcd counts, so writers need not take turns. A node that finds a lower count than it has seen keeps its view, and writes its copy of the records back.
 If a new node has founded a cluster in the empty etcd meanwhile, the elder wins, but only for a minute: after that it is the returning node that is stale.
+The marks of both are kept either way: see [E24](bugs/E24.md).
 
 ## Logins
 
