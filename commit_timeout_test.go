@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -209,4 +210,21 @@ func TestCommitOfManyKeysBesideManyNotices(t *testing.T) {
 		}
 		cancel()
 	}
+}
+
+// A backend that is told to quit says so in a warning, as one does whose wait for a replica is cancelled.
+func TestACrashDuringTheCommitLeavesItUnknown(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 0, config.AcksPrimary)
+	primary := shard.Primary()
+	pgtest.Exec(t, primary, `CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(60); RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER dawdle AFTER INSERT ON trips INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION dawdle()`)
+	w := begin(t, primary)
+	pid := w.Conn().PgConn().PID()
+	go func() {
+		if primary.Await(t.Context(), "the commit", "SELECT wait_event IS NOT DISTINCT FROM 'PgSleep' FROM pg_stat_activity WHERE pid = $1", pid) == nil {
+			_ = syscall.Kill(int(pid), syscall.SIGQUIT)
+		}
+	}()
+	_ = w.expect(t.Context(), freshet.ErrCommitUnknown)
 }

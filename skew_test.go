@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/clock"
 )
 
@@ -19,13 +20,15 @@ import (
 type hypervisor struct {
 	addr   string
 	hidden atomic.Int64
+	// wallAhead is how wrong the node's wall clock was before.
+	wallAhead time.Duration
 }
 
-func underHypervisor(t *testing.T, n *node) *hypervisor {
+func underHypervisor(t *testing.T, n *node, wallAhead time.Duration) *hypervisor {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	h, behind := &hypervisor{addr: listener.Addr().String()}, n.Addr
+	h, behind := &hypervisor{addr: listener.Addr().String(), wallAhead: wallAhead}, n.Addr
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
 			go h.relay(client, behind)
@@ -45,7 +48,11 @@ func (h *hypervisor) relay(client net.Conn, addr string) {
 	for data, err := replies.ReadBytes('\n'); err == nil; _, err = io.ReadFull(replies, data) {
 		if frame, _, _ := wire.Next(data); frame.Kind == wire.KindClock {
 			now, _ := wire.ParseClock(frame.Body)
-			data = wire.AppendClock(nil, now-clock.Instant(h.hidden.Load()))
+			hidden := time.Duration(h.hidden.Load())
+			wall, first := wire.ParseWallClock(frame.Body)
+			if data = wire.AppendClock(nil, now.Add(-hidden)); first {
+				data = wire.AppendFirstClock(nil, now.Add(-hidden), wall.Add(h.wallAhead-hidden))
+			}
 		}
 		_, _ = client.Write(data)
 		header, _ := replies.Peek(wire.HeaderBytes)
@@ -58,7 +65,7 @@ func TestANodeThatLostTimeIsNotBelievedUntilItHasANewProof(t *testing.T) {
 	for _, reconnects := range []bool{false, true} {
 		c := newCluster(t, 1)
 		n := c.nodes[0]
-		h := underHypervisor(t, n)
+		h := underHypervisor(t, n, 0)
 		shown := &node{Node: n.Node}
 		shown.Addr = h.addr
 		c.announce(shown)
@@ -95,7 +102,7 @@ func TestANodeThatLostTimeIsNotBelievedUntilItHasANewProof(t *testing.T) {
 func TestANodeThatIsReplacedByOneWithALaterClockIsStillWatched(t *testing.T) {
 	c := newCluster(t, 1)
 	n := c.nodes[0]
-	h := underHypervisor(t, n)
+	h := underHypervisor(t, n, 0)
 	shown := &node{Node: n.Node}
 	shown.Addr = h.addr
 	c.announce(shown)
@@ -117,4 +124,37 @@ func TestANodeThatIsReplacedByOneWithALaterClockIsStillWatched(t *testing.T) {
 	if h.hidden.Add(int64(time.Minute)); answered() {
 		t.Error("got a row from a node whose proof is a minute old")
 	}
+}
+
+// readJustAfterAPause is a new client's read of a node that has lost a minute since its last proof.
+func readJustAfterAPause(t *testing.T, wallAhead time.Duration) (stale error) {
+	c := newCluster(t, 1)
+	n := c.nodes[0]
+	h := underHypervisor(t, n, wallAhead)
+	shown := &node{Node: n.Node}
+	shown.Addr = h.addr
+	c.announce(shown)
+	proved := clock.Now()
+	n.behave(func(_ *cache.Read, answer *cache.Answer) bool {
+		answer.FreshUntil = proved.Add(1900 * time.Millisecond)
+		return true
+	})
+	h.hidden.Store(int64(time.Minute))
+	client, err := freshet.Connect(t.Context(), freshet.Options{Addrs: []string{h.addr}, Timeout: 500 * time.Millisecond})
+	check(t, err)
+	defer client.Close()
+	if row, _ := client.Get(t.Context(), "t:1"); row != nil {
+		stale = errors.New("got a row from a node whose proof is a minute old")
+	}
+	n.script.Store(nil)
+	await(t, "an answer under a new proof", func() bool { _, err := client.Get(t.Context(), "t:1"); return err == nil })
+	return stale
+}
+
+func TestANewClientDoubtsANodeWhoseWallClockIsBehind(t *testing.T) {
+	check(t, readJustAfterAPause(t, 0))
+}
+
+func TestAPauseIsHiddenFromAClientThatHasNoClockToCompare(t *testing.T) {
+	knownbug.Expect(t, "K7", readJustAfterAPause(t, time.Minute))
 }

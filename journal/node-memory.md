@@ -28,7 +28,7 @@ but only after somebody was in fact refused.
 | Reads that wait | 32 |
 | The keepers' logs, and the queues to other nodes | 64 and 48 |
 
-They are rarely all full together. Go's memory limit is 200 MiB, or half above the live heap plus 40 MiB if that is more. It was first a quarter above.
+They are rarely all full together. Go's memory limit is 128 MiB (200 until [CI1](bugs/CI1.md)), or half above the live heap plus 40 MiB if that is more. It was first a quarter above.
 At the real size the live heap reached 204 MB, the collector never stopped, and it took 45% of each node's time. Following the latest
 size then let a burst's garbage raise the limit, and the test reached 323 MB, so it goes by the least of the last two seconds.
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -83,6 +84,7 @@ func FuzzConnection(f *testing.F) {
 	f.Add(slices.Concat(wire.AppendUpgrade(nil, ""), getFrame(1, "hit:1"), getFrame(2, "miss:1"),
 		wire.AppendEmpty(nil, wire.KindPing)))
 	h := newHarness(f, Options{})
+	h.wallClock = func() time.Time { return time.Unix(1, 0) }
 	f.Fuzz(func(t *testing.T, input []byte) {
 		lower := bytes.ToLower(input)
 		if len(input) > 1000 || bytes.Contains(lower, []byte("big")) || bytes.Contains(lower, []byte("wide")) {

@@ -122,10 +122,14 @@ func (s *connection) shedByClient(reads uint64) {
 
 // tellClock lets the client notice a pause that this machine's clock did not count.
 func (s *connection) tellClock() {
-	if s.frames.clock != s.now {
-		s.frames.clock = s.now
+	switch s.frames.clock {
+	case s.now:
+	case 0:
+		s.out.Buf = wire.AppendFirstClock(s.out.Buf, s.now, s.server.wallClock())
+	default:
 		s.out.Buf = wire.AppendClock(s.out.Buf, s.now)
 	}
+	s.frames.clock = s.now
 }
 
 func (s *connection) get(get *wire.Get) {

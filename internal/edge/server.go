@@ -95,6 +95,7 @@ type Server struct {
 	options    Options
 	commands   map[string]*command
 	loops      *loops
+	wallClock  func() time.Time
 	// ctx ends on Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -137,6 +138,7 @@ func New(options Options) *Server {
 	s := &Server{
 		options:   options,
 		commands:  commandTable(),
+		wallClock: time.Now,
 		loops:     newLoops(options.Loop),
 		links:     make(map[*connection]link),
 		passwords: make(map[*connection]string),

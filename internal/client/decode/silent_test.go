@@ -1,10 +1,12 @@
 package decode_test
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 
 	"github.com/freshet/freshet/internal/client/decode"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 func TestNoValueIsCutOrRoundedSilently(t *testing.T) {
@@ -32,4 +34,13 @@ func TestArraysAndMapsFollowTheSameRules(t *testing.T) {
 	if want := (row{[1]stop{{PlaceID: 1}}, map[int]*stop{7: {PlaceID: 2}, 8: nil}, 1 << 60, 1 << 53}); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
+}
+
+func TestTextIsNotTakenForBytea(t *testing.T) {
+	var got struct{ Status []byte }
+	var broken error
+	if err := decode.Row([]byte(`{"status":"done"}`), &got); err == nil && string(got.Status) != "done" {
+		broken = fmt.Errorf("the text done gave %q", got.Status)
+	}
+	knownbug.Expect(t, "TB7", broken)
 }

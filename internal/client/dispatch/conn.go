@@ -49,6 +49,8 @@ type conn struct {
 	// arrived is when, by the node's clock, it got the requests that it is now replying to.
 	arrived clock.Instant
 	sampled bool
+	// wallSent is when the node sent its first reply, were both wall clocks right, or zero.
+	wallSent instant
 	// roundTrip follows the lowest recent ping times: the network's share, without queueing.
 	roundTrip time.Duration
 	// took has how long the last two pings or batches of replies took, queueing included, and timed when the later came.
@@ -154,7 +156,9 @@ func (c *conn) sampleSkew(sent instant) {
 	}
 	if !c.sampled {
 		c.sampled = true
-		c.node.skew.reconnect(sent, c.arrived)
+		if c.node.skew.reconnect(sent, c.arrived); c.wallSent != 0 {
+			c.node.skew.meet(c.arrived, sent-c.wallSent)
+		}
 	}
 	c.node.skew.sample(sent, c.arrived)
 }

@@ -91,6 +91,9 @@ func (r *receiver) handle(frame wire.Frame) error {
 		}
 		return err
 	case wire.KindClock:
+		if wall, ok := wire.ParseWallClock(frame.Body); ok {
+			r.conn.wallSent = readClock() - time.Since(wall)
+		}
 		var err error
 		r.conn.arrived, err = wire.ParseClock(frame.Body)
 		return err

@@ -52,6 +52,14 @@ func (s *skew) reconnect(sent instant, arrived clock.Instant) {
 	s.offset = min(s.offset, sent-time.Duration(arrived))
 }
 
+// meet is for a node that has no sample yet, and whose wall clock is at least so far behind. It may have lost that
+// time just now. If its wall clock is only wrong, the cost is a wait for its next proof.
+func (s *skew) meet(arrived clock.Instant, behind time.Duration) {
+	if s.sampled == 0 && behind > skewSlack {
+		s.woke, s.lost = arrived, behind
+	}
+}
+
 // doubts reports whether an answer may be too old, though the node gave it so much freshness as of
 // the request's arrival.
 func (s *skew) doubts(arrived clock.Instant, fresh time.Duration) bool {
