@@ -20,8 +20,6 @@ const (
 	editionGrace = time.Second
 	// A node that is in touch believes etcd again once it has not heard of a change for forgetNews.
 	forgetNews = 5 * time.Second
-	// lookEvery is how often a keeper that is out of touch looks at a member's notices.
-	lookEvery = 200 * time.Millisecond
 )
 
 // Why a report is void.

@@ -42,7 +42,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 	target.Loop = task
 	prober, failing := probe.New(target), false
 	defer prober.Close()
-	var notices notices
+	notices := notices{watchedAt: clock.Now()}
 	logger := r.logger.With("member", target.Config().Name)
 	for r.ctx.Err() == nil {
 		if len(requests.waiting) == 0 {
@@ -79,27 +79,6 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 			r.keeper.Probed(now, member, sample)
 		})
 	}
-}
-
-// notices are one prober's dealings with probe.Notices.
-type notices struct {
-	probe.Notices
-	lookedAt clock.Instant
-}
-
-// exchange comes before the keeper gets a sample, so that a node which wakes up outdated proves nothing.
-func (s *notices) exchange(ctx context.Context, n *node, prober *probe.Prober) error {
-	if n.config.Load().Etcd == nil {
-		return nil
-	}
-	now := clock.Now()
-	look := !n.cluster.InTouch(now) && now.Sub(s.lookedAt) >= lookEvery
-	highest, err := s.Exchange(ctx, prober, n.edition(), look)
-	if look && err == nil {
-		s.lookedAt = now
-		n.compareEdition(clock.Now(), highest)
-	}
-	return err
 }
 
 // Redial implements keeper.Effects.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 	"github.com/freshet/freshet/internal/node/admin"
@@ -128,4 +129,28 @@ func TestACutOffNodeGivesWayToAClusterThatWasFoundedAnew(t *testing.T) {
 	first.Process = c.spawn(first.name, exec.Command(binary(t), "node", "--config", first.file))
 	c.awaitOutdated(c.nodes[1])
 	c.awaitReply(first, "trips:1", tripRow(1, 0))
+}
+
+func TestACutOffNodeDoesNotServeAServerThatTheClusterHasLeft(t *testing.T) {
+	variants(t, map[string]bool{"running": false, "frozen": true}, func(t *testing.T, frozen bool) {
+		c, next := prepare(t, solo), prepare(t, solo)
+		next.shards[0].exec("UPDATE trips SET rev = 7")
+		w := startSeverable(c)
+		inTouch, cutOff := c.nodes[0], c.nodes[1]
+		c.warm("trips:1")
+		w.etcdValve.Shut()
+		w.peerValve.Shut()
+		if frozen {
+			cutOff.Pause()
+		}
+		c.shards[0].listed = next.shards[0].listed
+		c.configure(inTouch)
+		c.command("reload")
+		c.awaitReply(inTouch, "trips:1", tripRow(1, 7))
+		if cutOff.Resume(); !frozen {
+			time.Sleep(bound)
+		}
+		c.refuses(overRESP(cutOff.addr), "trips:1", 3*time.Second)
+		c.awaitReply(cutOff, "trips:1", "missed a change")
+	})
 }
