@@ -179,7 +179,7 @@ var errNoAnswer = errors.New("it does not answer")
 
 // remedy names the command that ends the wait for a member, where one does.
 func (k *Keeper) remedy(member int) string {
-	if k.ledger.Quorum() && !k.ledger.Announced(member) || k.ledger.IsPrimary(member) {
+	if k.ledger.Quorum() && !k.ledger.Marked() && !k.ledger.Announced(member) || k.ledger.IsPrimary(member) {
 		return ""
 	}
 	return fmt.Sprintf("; if it will not be promoted, run: freshet member out %d %s", k.config.Shard, k.config.Spec.Members[member].Name)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -24,6 +25,17 @@ func TestAnUnlistedStandbyThatIsPromotedStopsTheProofs(t *testing.T) {
 	c.refuses(c.client.GetStrict, "trips:1", time.Second)
 	if status := c.command("status"); !strings.Contains(status, "a standby that is not a member has left") {
 		t.Errorf("the status does not say why:\n%s", status)
+	}
+
+	// A keeper that starts learns of it from a node that still runs.
+	for _, n := range c.nodes {
+		n.Kill()
+		n.Process = c.spawn(n.name, exec.Command(binary(t), "node", "--config", n.file))
+		eventually(t, func() error {
+			_, err := call(n.addr, "GET", "trips:1")
+			return complain(err != nil && strings.Contains(err.Error(), "has left"), "%s answers %v", n.name, err)
+		})
+		c.refuses(c.client.GetStrict, "trips:1", 3*time.Second)
 	}
 	c.command("promoted", "0", s.Members[0].Name)
 	c.awaitFresh()

@@ -115,7 +115,26 @@ func TestMarkingTheDeadPrimaryOutLeavesBothReplicasNeeded(t *testing.T) {
 	s.samples[a].SyncStandbys = []string{"b"}
 	s.rounds(a, b)
 	s.provesNothing(b)
-	s.proves(150, a)
+	s.proves(150, a, b)
+}
+
+func TestThePrimaryIsNoWitnessAloneIfTheReplicaMayHaveAMarkedPartner(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.samples[p].SyncStandbys = []string{"a"}
+	s.mark(b, true)
+	s.rounds(p, a)
+	s.provesNothing(p)
+	for _, follows := range []bool{false, true} {
+		if follows {
+			s.promote(a, 100)
+			s.samples[b].History = s.samples[a].History
+		}
+		s.probe(p)
+		if s.ObserveOut(b, s.now, s.now, s.samples[b]); (s.Newest().At == s.now) == follows {
+			t.Errorf("the marked member follows the replica: %t; the proof is %+v at %v", follows, s.Newest(), s.now)
+		}
+	}
 }
 
 func TestMarkingAReplicaOutMakesTheOtherCatchUp(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 type absence struct {
 	// sent is when the last probe that it answered left.
 	sent clock.Instant
+	// elsewhere says that it then showed a history which does not lead to the ledger's.
+	elsewhere bool
 	// leads is the history of which it was then the primary, and disowned one that the operator is known to have given up.
 	leads, disowned wal.History
 	// broke says that it is known to have been promoted, or to have committed, since its mark. replica says that it was none then.
@@ -41,6 +43,7 @@ func (l *Ledger) markOut(now clock.Instant, m *Member) {
 // ObserveOut takes the answer of a member that is marked out, which may show that the operator's word was broken.
 func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.Sample) {
 	a := &l.members[i].absence
+	a.elsewhere = !sample.History.Equal(l.history) && !precedes(sample.History, l.history)
 	if l.now, a.sent = received, sent; sample.Primary {
 		a.broke = a.broke || a.replica || a.leads.Equal(sample.History) && a.committed != sample.Snapshot.Next
 		a.leads, a.committed = sample.History, sample.Snapshot.Next
@@ -103,6 +106,26 @@ func (l *Ledger) heardOutAt() clock.Instant {
 	}
 	return at
 }
+
+// unpartneredAt returns an instant at which no replica in service had been promoted with a marked member as its
+// standby. Those two would hold a write that no witness has. So either the replicas or the marked members must answer.
+func (l *Ledger) unpartneredAt() clock.Instant {
+	replicas, marked := clock.Never, clock.Never
+	for i := range l.members {
+		switch m := &l.members[i]; {
+		case l.shard.Members[i].Out && m.absence.elsewhere:
+			marked = 0
+		case l.shard.Members[i].Out:
+			marked = min(marked, m.absence.sent)
+		case !l.IsPrimary(i):
+			replicas = min(replicas, m.Sent)
+		}
+	}
+	return max(replicas, marked)
+}
+
+// Marked reports whether any member is marked out.
+func (l *Ledger) Marked() bool { return l.inService() < len(l.members) }
 
 // unsettledMarks counts the members that have been marked out since every other last gave a proof together with a primary.
 func (l *Ledger) unsettledMarks() (n int) {

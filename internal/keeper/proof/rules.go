@@ -52,7 +52,7 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 	slices.SortFunc(witnesses, func(a, b *Member) int {
 		return cmp.Or(cmp.Compare(b.Sent, a.Sent), cmp.Compare(a.Held, b.Held))
 	})
-	proof := Proof{At: witnesses[needed-1].Sent}
+	proof := Proof{At: min(witnesses[needed-1].Sent, l.unpartneredAt())}
 	for _, m := range witnesses[:needed] {
 		proof.Through = max(proof.Through, m.Held)
 	}

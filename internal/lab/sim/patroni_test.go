@@ -156,7 +156,8 @@ var alteredAlone = Scenario{"the catalog changes on a primary that seems alone",
 	if w.promoteAlone(5*second) == a {
 		other = b
 	}
-	// With the old primary out of the quorum, the heir's word alone is a proof.
+	// With the old primary out of the quorum and answering, a proof can do without the other replica.
+	old.Start()
 	shard.Await(a, b)
 	w.markOut(old, 7*second)
 	w.pass(500 * ms)

@@ -130,6 +130,9 @@ func (w *World) build(setup Setup) {
 		spec := shard.Spec(setup.OriginLimit)
 		if setup.Endpoint {
 			spec.Members = spec.Members[:1]
+			for _, m := range shard.Members {
+				m.Hidden = true
+			}
 		}
 		w.spec.Shards = append(w.spec.Shards, spec)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
@@ -65,7 +66,8 @@ func judgeStandbys(n notes, shard config.Shard, probed []*member) {
 	)
 	for _, m := range probed {
 		for _, name := range m.server.Standbys {
-			if names = append(names, name); !slices.ContainsFunc(shard.Members, func(listed config.Member) bool { return listed.Named(name) }) {
+			exempt := slices.ContainsFunc(m.sample.Standbys, func(s origin.Standby) bool { return s.NeverPromoted && strings.EqualFold(s.Name, name) })
+			if names = append(names, name); !exempt && !slices.ContainsFunc(shard.Members, func(listed config.Member) bool { return listed.Named(name) }) {
 				strangers = append(strangers, stranger{name, m.Name})
 			}
 		}
@@ -80,8 +82,8 @@ func judgeStandbys(n notes, shard config.Shard, probed []*member) {
 		return
 	}
 	for _, s := range strangers {
-		n.warn(fmt.Sprintf("%s has a standby that is not listed, %q; the tier would not notice its promotion", s.upstream, s.name),
-			"add it to members, unless it is a backup or is never promoted")
+		n.warn(fmt.Sprintf("%s has a standby that is not listed, %q; reads are refused once it leaves, and stale if it is promoted unseen", s.upstream, s.name),
+			"add it to members, or if it is never promoted, put never_promoted in its application_name")
 	}
 }
 

@@ -18,6 +18,8 @@ type Member struct {
 	ReceiveDelay, ApplyDelay time.Duration
 	// Slotless says that it follows its upstream without a slot, so that this cannot show how far it is.
 	Slotless bool
+	// Hidden says that its upstream does not list it, as when a managed service replicates the disk.
+	Hidden bool
 
 	shard *Shard
 	loop  *virtual.Loop
