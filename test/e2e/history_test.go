@@ -138,6 +138,24 @@ func TestAFailoverToAReplicaThatLacksAQuorumsWriteIsALoss(t *testing.T) {
 	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 }
 
+// The old primary still has a replica to wait for, so it goes on acknowledging writes after the promotion.
+func TestWritesThatADeposedPrimaryAcknowledgedAreALoss(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum)
+	s := c.shards[0]
+	old, heir, loyal := s.Members[0], s.Members[1], s.Members[2]
+	s.set(heir, "synchronous_standby_names", "")
+	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	loser := c.tokenOf(old, 1, 1)
+	c.awaitStale()
+
+	old.Kill()
+	loyal.Kill()
+	c.command("member", "out", "0", old.Name)
+	c.command("member", "out", "0", loyal.Name)
+	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+}
+
 func TestARestartUnderAnotherNameLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, solo)

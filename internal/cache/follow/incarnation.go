@@ -45,6 +45,9 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 		s.mostDurable = max(s.mostDurable, report.Durable)
 	}
 	s.retrace(before)
+	if adopted && report.Overrun.LSN != 0 && s.next.Lineage.Overran(report.Overrun) {
+		s.publish()
+	}
 	if told := report.Lineage; told != nil && told.Of(s.incarnation.Booted, s.next.History) {
 		s.next.Lineage.Learn(told.Earlier)
 		s.publish()

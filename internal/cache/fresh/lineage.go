@@ -87,6 +87,17 @@ func (g *Lineage) Learn(earlier []protocol.Run) {
 	g.measure()
 }
 
+// Overran notes that a quorum had a position of an earlier timeline, and reports whether that is news.
+func (g *Lineage) Overran(at wal.Position) (news bool) {
+	for i, r := range g.runs {
+		if r.History.Timeline == at.Timeline && g.history.Descends(r.History) && r.Safe < at.LSN {
+			g.edit()
+			g.runs[i].Safe, news = at.LSN, true
+		}
+	}
+	return news
+}
+
 // measure works out afresh what the history has of each run. The store may go back to one that it had left.
 func (g *Lineage) measure() {
 	for i := range g.runs {

@@ -23,8 +23,8 @@ func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
 	f, _ := written.judge(part, t.read.Arrived)
 	// If the key has moved here, the answer no longer depends on hearing from the part's shard,
 	// which may have failed over before the move. Only news from after the move rules that out.
-	unheard := written.Shard != v.Shard && !written.Quorum && part.Epoch < l.Epoch(v.Shard) && !flaw.On(flaw.MovedLoss) &&
-		written.Lineage.Unanimous < l.View(v.Shard).FactsAt && !written.implies(part, t.read.Arrived)
+	unheard := written.Shard != v.Shard && part.Epoch < l.Epoch(v.Shard) && !flaw.On(flaw.MovedLoss) &&
+		!written.confirmed(l.View(v.Shard).FactsAt) && !written.implies(part, t.read.Arrived)
 	if f < doubtful && !unheard || !t.concerns(l, part) || written.Shard != v.Shard && !t.mayHaveBeenThere(l, part, f) {
 		return familiar
 	}

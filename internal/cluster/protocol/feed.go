@@ -95,6 +95,8 @@ type Report struct {
 	Drops        Drops
 	// Durable is a position that every later proof will cover.
 	Durable wal.LSN
+	// Overrun, unless zero, is past a fork of the history, and a quorum of that timeline had it.
+	Overrun wal.Position
 
 	// Source is set while the keeper has a stream, and can feed from any position in Base to Head.
 	Source     *Source
