@@ -69,11 +69,15 @@ func (sh *shard) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	// The set-up SQL needs to know how many shards there are, but not where.
+	// The set-up SQL needs this shard's members, and only the number of the other shards.
+	var members []config.Member
+	for _, m := range sh.pg.Members {
+		members = append(members, config.Member{Name: m.Name})
+	}
 	spec := config.Spec{
 		Routing: sh.sandbox.routing(),
 		Tables:  []config.Table{{Name: Table, Relation: Table}},
-		Shards:  slices.Repeat([]config.Shard{{Acks: opts.Acks, Members: make([]config.Member, 1+opts.Replicas)}}, opts.Shards),
+		Shards:  slices.Repeat([]config.Shard{{Acks: opts.Acks, Members: members}}, opts.Shards),
 	}
 	for _, sql := range []string{CreateTable, createEvents, setup.SQL(spec, keyspace.Shard(sh.number), pgshard.TierRole)} {
 		if err := sh.pg.Primary().Exec(ctx, sql); err != nil {
