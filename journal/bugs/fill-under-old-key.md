@@ -19,3 +19,4 @@ One lookup in `pg_constraint` for each batch, and one in `pg_inherits` for each 
 
 ## Test
 `TestAFillRefusesATableWhoseKeyHasChanged`. Without the fix all four cases gave a row or an absence.
+`TestAFillUnderThePlanFromBeforeAnyRandomChangeIsRightOrFails`, written afterwards, tries every change of the random histories in this way, and found no more.
