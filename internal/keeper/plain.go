@@ -64,7 +64,7 @@ func (t *trust) adopt(sample *origin.Sample, head wal.LSN) {
 	for i, d := range t.tables {
 		doubts[old.Tables[i].Name] = d
 	}
-	*t = trust{catalog: sample.Catalog, nextXID: sample.NextXID, stale: head, scouted: t.scouted, segmented: t.segmented}
+	*t = trust{catalog: sample.Catalog, nextXID: sample.NextXID, stale: max(t.stale, head), scouted: t.scouted, segmented: t.segmented}
 	for _, table := range t.catalog.Tables {
 		d := doubts[table.Name]
 		was := old.Table(table.Name)
@@ -96,6 +96,19 @@ func misreads(was, table *origin.Table) bool {
 	}
 	loss, _ := table.Outdates(was)
 	return loss == origin.LosesEntries
+}
+
+// unsettled notes that up to a position, the source may have decoded some tables under DDL that no probe can see yet.
+func (t *trust) unsettled(tables []string, through wal.LSN) {
+	if len(tables) == 0 {
+		return
+	}
+	for i := range t.tables {
+		if d := &t.tables[i]; slices.Contains(tables, t.catalog.Tables[i].Name) {
+			d.misread, t.stale = max(d.misread, through), max(t.stale, through)
+		}
+	}
+	t.recount()
 }
 
 // cameInSegments notes such a commit.

@@ -95,6 +95,9 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 		k.probes.quiet.observe(&sample)
 	}
 	k.learnFacts(member)
+	if sample.Primary && member == k.stream.member {
+		k.trust.unsettled(sample.Unsettled, sample.Replayed)
+	}
 	if k.ledger.OnHistory(member) && k.ledger.Verified(member) {
 		// A replica that is replaying a writer's commit shows it as ended, and cannot say where that record ends.
 		if sample.Primary || sample.After <= sample.Replayed {

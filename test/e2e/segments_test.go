@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 // When PostgreSQL sends a transaction in segments and meets a savepoint that has been rolled back meanwhile, it also
@@ -51,7 +52,16 @@ func TestAWriteAfterARolledBackSavepointIsSeenInANewPartitionOrTable(t *testing.
 		for id := 1; id <= straddledRows; id++ {
 			c.reads(c.client.Get, tripKey(id), tripRow(id, 1))
 		}
+		c.requireNoneMended()
 	})
+}
+
+// requireNoneMended fails if the nodes' monitor found a wrong entry, and so hid it from the test.
+func (c *tier) requireNoneMended() {
+	c.Helper()
+	if wrong := c.total(func(status admin.Status) uint64 { return status.Mismatched }); wrong > 0 {
+		c.Errorf("the nodes themselves found %d wrong entries", wrong)
+	}
 }
 
 // senders lists the processes that decode for the keepers.

@@ -67,6 +67,9 @@ type Sample struct {
 	// Straddled names the tables that may still have an open writer from before they were
 	// published as they are now. The stream lacks some changes of such a writer.
 	Straddled []string
+	// Unsettled names the tables that DDL, which waits for no writer, was changing once Replayed had been read. A primary
+	// may have logged its commit, and decode later writes under it, while Catalog is still that from before.
+	Unsettled []string
 	// Overheld says that this node's stream makes the member keep too much log.
 	Overheld bool
 	// Restart is that of one of the tier's slots on the member, or zero.
@@ -136,6 +139,8 @@ type Table struct {
 	Problem string
 	// Relations are the table itself and its partitions at every depth.
 	Relations []Relation
+	// Types are the oids of the user-defined types that its key and cached columns are made of.
+	Types []uint32
 }
 
 // Relation is a table or partition as the stream sends it.

@@ -46,12 +46,24 @@ func (f *facts) describe(spec config.Spec) *origin.Catalog {
 			}
 		} else {
 			described.Table, described.Plan, described.Relations = t.keys, t.plan.String(), t.relations
-			described.Version = f.version(t, tree)
+			described.Version, described.Types = f.version(t, tree), f.userTypes(t)
 		}
 		described.Version.Publication = mark(described.Version.Publication, f.publicationMark(tree))
 		catalog.Tables = append(catalog.Tables, described)
 	}
 	return catalog
+}
+
+// userTypes lists the user-defined types that a table's key and cached columns are made of.
+func (f *facts) userTypes(t *table) (types []uint32) {
+	for _, column := range slices.Concat(t.key, t.columns) {
+		for _, id := range f.within(column.Type) {
+			if id >= firstUserOID && !slices.Contains(types, uint32(id)) {
+				types = append(types, uint32(id))
+			}
+		}
+	}
+	return types
 }
 
 // beforeSplit returns the description to go by. A lone shard with a single bucket has every key, whatever

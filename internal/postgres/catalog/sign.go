@@ -11,7 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/postgres"
 )
 
-// ExecuteSign returns one value, which differs from the last if the fingerprint or the epoch may.
+// ExecuteSign returns one value, which differs from the last if the fingerprint or the epoch may, or if something has become Unsettled.
 // Its cost does not grow with the number of partitions or columns.
 //
 // The server parses a prepared statement again once a relation that it names has been invalidated,
@@ -25,7 +25,7 @@ const ExecuteSign = "EXECUTE freshet_sign"
 const ExecuteAltering = "EXECUTE freshet_altering"
 
 // DeallocateSign undoes PrepareSign.
-const DeallocateSign = "DEALLOCATE freshet_sign; DEALLOCATE freshet_altering"
+const DeallocateSign = "DEALLOCATE freshet_sign; DEALLOCATE freshet_altering; DEALLOCATE freshet_unsettled"
 
 const (
 	watchedSQL = `SELECT (SELECT bit_xor(hash) FROM facts), 0,
@@ -49,14 +49,14 @@ SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database W
     WHERE xmax <> '0' AND age(xmax) <= age(pg_snapshot_xmin(pg_current_snapshot())::xid))`
 
 	signSQL = `PREPARE freshet_sign AS SELECT concat_ws(' ', 'now'::timestamptz, (SELECT xmin FROM freshet.shard),
-  (SELECT concat_ws(' ', p.xmin, (SELECT sum(oid::bigint) FROM pg_publication_rel WHERE prpubid = p.oid))
+  (SELECT concat_ws(' ', p.xmin, p.xmax, (SELECT sum(oid::bigint + xmax::text::bigint) FROM pg_publication_rel WHERE prpubid = p.oid))
     FROM pg_publication p WHERE pubname = 'freshet')%s)
 WHERE true OR ARRAY[%s] IS NULL`
 
-	sumOfXmins = ",\n  (SELECT sum(xmin::text::bigint) FROM "
+	sumOfIDs = ",\n  (SELECT sum(xmin::text::bigint + xmax::text::bigint) FROM "
 )
 
-// PrepareSign readies ExecuteSign and ExecuteAltering on a connection that does not have them, and returns the fingerprint that it watches.
+// PrepareSign readies ExecuteSign, ExecuteAltering and ExecuteUnsettled on a connection that does not have them, and returns the fingerprint that it watches.
 func (q Query) PrepareSign(ctx context.Context, conn *pgconn.PgConn) (origin.Fingerprint, error) {
 	rows, err := postgres.Query(ctx, conn, q.facts+watchedSQL)
 	if err != nil {
@@ -67,16 +67,17 @@ func (q Query) PrepareSign(ctx context.Context, conn *pgconn.PgConn) (origin.Fin
 	relations, enums, composites, partitioned := rows[0][2], rows[0][3], rows[0][4], rows[0][5] == "t"
 	var direct string
 	if enums != "{}" {
-		direct += sumOfXmins + "pg_enum WHERE enumtypid = ANY ('" + enums + "'))"
+		direct += sumOfIDs + "pg_enum WHERE enumtypid = ANY ('" + enums + "'))"
 	}
 	if composites != "{}" {
-		direct += sumOfXmins + "pg_attribute WHERE attrelid = ANY ('" + composites + "') AND attnum > 0)"
+		direct += sumOfIDs + "pg_attribute WHERE attrelid = ANY ('" + composites + "') AND attnum > 0)"
 	}
 	if partitioned {
-		direct += sumOfXmins + "pg_inherits WHERE inhdetachpending)"
+		direct += sumOfIDs + "pg_inherits WHERE inhdetachpending OR xmax <> '0')"
 	}
 	altering := fmt.Sprintf(alteringSQL, rows[0][6], composites, enums, rows[0][7])
-	if _, err := postgres.Query(ctx, conn, fmt.Sprintf(signSQL, direct, relations)+";"+altering); err != nil {
+	unsettled := fmt.Sprintf(unsettledSQL, rows[0][6], enums, composites)
+	if _, err := postgres.Query(ctx, conn, fmt.Sprintf(signSQL, direct, relations)+";"+altering+";"+unsettled); err != nil {
 		return 0, fmt.Errorf("prepare the sign: %w", err)
 	}
 	fingerprint, _, err := q.Parse(rows[0][:2])

@@ -128,6 +128,7 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 			sample.Catalog, sample.Ownership = p.known.catalog, p.known.ownership
 			sample.LockedAnew = sample.Locked.Without(wasLocked)
 			sample.NextXID, sample.Straddled = origin.XID(p.known.writers.nextXID), p.known.writers.straddled
+			sample.Unsettled = p.session.watch.unsettled.Tables(sample.Catalog)
 			err = p.lookAtSlots(ctx, &sample)
 			return sample, err
 		}

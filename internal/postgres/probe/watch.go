@@ -24,6 +24,8 @@ type watch struct {
 	fingerprint origin.Fingerprint
 	epoch       keyspace.Epoch
 	dueAt       time.Time
+	// unsettled was read with them. While there is any, each probe takes all three.
+	unsettled catalog.Unsettled
 	// due says that the probe under way takes them.
 	due bool
 }
@@ -46,8 +48,8 @@ func (w *watch) aim(ctx context.Context, s *connection) (err error) {
 
 // statements returns what the next probe asks about the catalog.
 func (w *watch) statements(query catalog.Query) string {
-	if w.due = !time.Now().Before(w.dueAt); w.due {
-		return catalog.ExecuteSign + ";" + query.Execute
+	if w.due = w.unsettled.Any || !time.Now().Before(w.dueAt); w.due {
+		return catalog.ExecuteSign + ";" + catalog.ExecuteUnsettled + ";" + query.Execute
 	}
 	return catalog.ExecuteSign
 }
@@ -57,6 +59,7 @@ func (w *watch) take(r *reply, query catalog.Query) bool {
 	sign := r.row(1)[0]
 	if w.due && r.err == nil {
 		w.sign, w.dueAt = sign, time.Now().Add(fingerprintInterval)
+		w.unsettled = catalog.ParseUnsettled(r.row(1)[0])
 		w.fingerprint, w.epoch, r.err = query.Parse(r.row(2))
 	} else if sign != w.sign {
 		w.dueAt = time.Time{}
