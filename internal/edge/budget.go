@@ -41,9 +41,10 @@ func (s *share) take(bytes, free int) bool {
 	return false
 }
 
-// tryTake is take for memory that the connection can do without, and that nobody is evicted for.
+// tryTake is take for memory that the connection can do without. It leaves half of the pool for replies,
+// since one that is refused would have steady readers evicted.
 func (s *share) tryTake(bytes int) bool {
-	return s.used.Load()+2*int64(bytes) <= s.pool.limit-s.pool.used.Load() && s.take(bytes, 0)
+	return s.pool.used.Load()+int64(bytes) <= s.pool.limit/2 && s.take(bytes, 0)
 }
 
 func (s *share) give(bytes int) {

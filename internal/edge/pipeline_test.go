@@ -32,10 +32,11 @@ func TestReadingAheadIsBounded(t *testing.T) {
 		h := newHarness(t, options)
 		for range 4 {
 			s, now := h.detached(), clock.Now()
+			s.noteProgress()
 			for s.mayReadAhead() {
 				s.putAside(make([]byte, readBytes))
 			}
-			if s.backlog.held() > maxBacklogBytes || s.backlog.held() != int(s.buffers.used.Load()) || h.buffers.used.Load() > h.buffers.limit {
+			if s.backlog.held() > maxBacklogBytes || s.backlog.held() != int(s.buffers.used.Load()) || h.buffers.used.Load() > h.buffers.limit/2 {
 				t.Errorf("a backlog of %d bytes is booked as %d, of %d in all", s.backlog.held(), s.buffers.used.Load(), h.buffers.used.Load())
 			}
 			if s.overdue(now.Add(stallTimeout)) || !s.overdue(clock.Now().Add(deadlockTimeout+1)) {

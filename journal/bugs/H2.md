@@ -16,4 +16,4 @@ Commit 8e69c2d fixed it. Clients open no connection, and the member ends a fill 
 Nodes make all fills.
 
 ## Test
-`TestTheClientImportsNoneOfTheServer`, and the tests in internal/postgres/fill/session_test.go. They were not run against the old code.
+`TestTheClientImportsNoneOfTheServer`, and the tests in test/e2e/frozen_test.go. They were not run against the old code.

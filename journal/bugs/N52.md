@@ -14,7 +14,7 @@ After 50 ms of that, up to 16 MiB of requests are put aside, charged to the pool
 Outside Linux, the goroutine that reads no longer writes.
 
 ## Cost
-Outside Linux each request passes between two goroutines. A client that sends more than fits is closed after 30 s, not 5.
+Outside Linux each request passes between two goroutines. All connections together put aside 24 MiB, so that replies keep half of the pool. A client that sends more than fits is closed after 30 s, not 5.
 
 ## Test
 `TestTheLongestPipelineMayBeSentBeforeAnyReplyIsRead` and `TestReadingAheadIsBounded`. The first fails without reading ahead.
