@@ -37,6 +37,9 @@ func (r *records) settings() protocol.Digest {
 	return protocol.Digest(sum)
 }
 
+// FirstView is the cluster as this node found it, before it had offered its file.
+func (c *Cluster) FirstView() *View { return c.state.first.Load() }
+
 // Changes counts the changes to the cluster's records that this node has seen.
 func (c *Cluster) Changes() protocol.Count { return protocol.Count(c.state.changes.Load()) }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 func TestAMarkOutlastsTheShiftOfDefaultNames(t *testing.T) {
@@ -63,4 +65,16 @@ func TestAKnownNameDoesNotLetAnotherClustersFileIn(t *testing.T) {
 	if !errors.Is(err, ErrOtherCluster) {
 		t.Errorf("got %v, and the cluster caches %+v", err, running.View().Spec.Shards)
 	}
+}
+
+func TestAKnownNameDoesNotLetAnotherClustersFileInWhileAllNodesAreStopped(t *testing.T) {
+	w := newWorld(t)
+	stopped := w.join("a")
+	must(t, stopped.Leave(t.Context()))
+	stopped.Close()
+	var broken error
+	if _, err := w.tryJoin(t.Context(), w.config("a", w.addr(), strings.ReplaceAll(store, "/app", "/staging"))); err == nil {
+		broken = errors.New("the file of another store has become the cluster's")
+	}
+	knownbug.Expect(t, "TC11", broken)
 }

@@ -42,8 +42,10 @@ type View struct {
 
 // state holds the records, and derives the view from them.
 type state struct {
-	log     *slog.Logger
-	view    atomic.Pointer[View]
+	log  *slog.Logger
+	view atomic.Pointer[View]
+	// first is the earliest view that had a Spec.
+	first   atomic.Pointer[View]
 	changed chan struct{}
 	// changes is a protocol.Count, which moves too often to be in the view.
 	changes atomic.Int64
@@ -139,7 +141,9 @@ func (s *state) derive(changes []change) {
 		view.Cautions = r.cautions(s.left)
 	}
 	if view.Map != old.Map || !reflect.DeepEqual(view, *old) {
-		s.view.Store(&view)
+		if s.view.Store(&view); r.spec != nil {
+			s.first.CompareAndSwap(nil, &view)
+		}
 		wake.Up(s.changed)
 	}
 }

@@ -15,6 +15,7 @@ import (
 // A node without etcd goes on with the records that it has, which is right only while nobody has changed them. So every
 // message carries its sender's edition, and keepers also post theirs on the members (probe.Notices). A node that learns
 // of a change which it has missed is outdated: it feeds no node, takes no feed and spends nothing, until it has caught up.
+// So is one that has lost etcd and most nodes.
 const (
 	// editionGrace is how long a change may take to reach the nodes that are in touch with etcd.
 	editionGrace = time.Second
@@ -24,7 +25,7 @@ const (
 
 // Why a report is void.
 const (
-	missedChange     = "has missed a change to the cluster's settings or nodes, and serves nothing until it reaches etcd; repair that, or stop it"
+	missedChange     = "has missed a change to the cluster's settings or nodes, or hears too few nodes to tell; it serves nothing until it reaches etcd"
 	hasOtherSettings = "has other settings than this node; see that both reach etcd"
 )
 
@@ -38,6 +39,8 @@ type editions struct {
 
 	mu                 sync.Mutex
 	decisions, changes news
+	// amongAt is when the node was last in touch with etcd, or with half of the nodes.
+	amongAt clock.Instant
 	// lagging has the nodes that have lately shown older settings, and when.
 	lagging map[placement.NodeID]clock.Instant
 }
@@ -79,6 +82,7 @@ func (e *editions) follow(now clock.Instant, view *cluster.View) {
 	next := &ownEdition{protocol.Edition{Cluster: view.Cluster.ID, Settings: view.Settings, Decisions: view.Decisions}, now}
 	if old := e.own.Load(); old == nil || old.Cluster != next.Cluster {
 		e.decisions, e.changes = news{}, news{}
+		e.amongAt = now
 		e.shared.Store(0)
 	} else if old.Settings == next.Settings {
 		next.since = old.since
@@ -105,6 +109,11 @@ func (n *node) compareEdition(now clock.Instant, theirs protocol.Edition) {
 	}
 	// Only a node that is adrift can have been removed by a change that is no decision.
 	outdated := e.decisions.missed(now, own.Decisions, inTouch) || e.changes.missed(now, known, inTouch) && n.cluster.View().Adrift
+	// The others may be a majority that has left this node behind, together with the servers that it reaches.
+	if inTouch || n.standing() >= half {
+		e.amongAt = now
+	}
+	outdated = outdated || now.Sub(e.amongAt) > staleSigns
 	if was := e.outdated.Swap(outdated); outdated && !was {
 		n.logger.Error("this node " + missedChange)
 	} else if was && !outdated {

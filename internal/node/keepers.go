@@ -41,9 +41,7 @@ func (ks *keepers) all() map[keyspace.Shard]*runner {
 func (ks *keepers) get(shard keyspace.Shard) *runner { return ks.all()[shard] }
 
 func (ks *keepers) configure(n *node, view *cluster.View) {
-	if ks.view != nil {
-		n.leaveNotices(ks.view, view)
-	}
+	n.leaveNotices(cmp.Or(ks.view, n.cluster.FirstView()), view)
 	ks.view, ks.outdated = view, n.editions.outdated.Load()
 	now, before, after := clock.Now(), ks.all(), map[keyspace.Shard]*runner{}
 	for i, spec := range view.Spec.Shards {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -55,7 +56,7 @@ func (s *notices) exchange(ctx context.Context, n *node, prober *probe.Prober) e
 			s.blinkedAt = now
 		}
 	}
-	if s.blinkedAt != 0 && (now.Sub(s.blinkedAt) < staleSigns || !n.hearsMost()) {
+	if s.blinkedAt != 0 && (now.Sub(s.blinkedAt) < staleSigns || n.standing() < majority) {
 		prober.Close()
 		return errBlinked
 	}
@@ -63,15 +64,22 @@ func (s *notices) exchange(ctx context.Context, n *node, prober *probe.Prober) e
 	return nil
 }
 
-// hearsMost reports whether the node is one of a majority.
-func (n *node) hearsMost() bool {
+// standing is what share of the cluster a node is in touch with, itself included. A minority is negative.
+type standing int
+
+const (
+	half standing = iota
+	majority
+)
+
+func (n *node) standing() standing {
 	nodes, heard := n.cluster.View().Map.Nodes, 0
 	for _, other := range nodes {
 		if other.ID == n.id || n.mesh.KnownBy(other.ID) {
 			heard++
 		}
 	}
-	return 2*heard > len(nodes)
+	return standing(cmp.Compare(2*heard, len(nodes)))
 }
 
 // leaveNotices tells the nodes that still use servers which a new view has left. A shard's keepers do that, and any

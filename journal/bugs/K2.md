@@ -14,10 +14,17 @@ By the notices of [N40](N40.md). A removal raises the count that keepers post on
 that has lost etcd and some peer, and finds that count ahead of all that it has heard, lets go of its locks and refuses until it reaches etcd. So does one that finds
 another cluster's keepers in its database.
 
-Still open: a node that loses etcd, its peers and the members at once, and gets only its old members back after they have all been replaced.
+That was not enough where a `url` moves to another server, since no keeper stayed behind to post anything: a test got the old server's rows. Holding such a change for a while after a
+removal was tried, and missed a node that was cut off just before the reload. Now notices stay on a server for 4 s after it has left the configuration, and a node that has not looked for 1.5 s
+trusts no member until it hears etcd or most nodes. A node without etcd that is in a minority refuses in any case.
+
+Still open: half of the nodes or more, cut off together with a server that the others cannot reach and replace. To those nodes that is the same as etcd being down and the others dead,
+when reads must go on.
 
 ## Cost
-As for N40. Of two clusters on one database, a node that has lost both etcd and a peer refuses.
+As for N40. With etcd down, reads also stop once over half of the nodes are lost. Of two clusters on one database, a node that has lost both etcd and a peer refuses.
 
 ## Test
 `TestARemovedKeeperThatStillReachesTheStoreLetsGoOfTheLimit` and `TestACutOffNodeGivesWayToAClusterThatWasFoundedAnew`. Without the change the node kept its lock, and went on serving.
+`TestACutOffNodeDoesNotServeAServerThatTheClusterHasLeft`, `TestANodeThatStartsWithAnotherServerTellsOneThatIsCutOff` and `TestANodeWithoutEtcdRefusesWhileItIsInAMinority` each failed before their rule.
+`TestOneOfTwoNodesThatIsCutOffWithItsServerStopsServing` shows what is open.

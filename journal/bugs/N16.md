@@ -26,3 +26,4 @@ refuse it and must connect anew. So must those that meet only nodes of the last 
 ## Test
 `TestAClientKeepsToItsClusterThroughALossOfAllItsState` got the other cluster's row while nodes sent no id. `TestAnotherClusterAtADeadNodesAddressIsNotRead`,
 `TestAddressesOfTwoClustersAreRefused` and `TestANodeOfAnotherClusterIsRejectedThoughNamesAndSecretsAgree` cover the rules; they need the new fields, so they were not run before.
+`TestARedisClientGetsNoRowFromAnotherClusterAtItsNodesAddress` shows what is open.

@@ -13,7 +13,7 @@ A node took the catalog from whichever keeper reported last. Nothing compared se
 Every message carries a digest of its sender's settings and marks, and the count of decisions behind them. A node voids what comes under other settings, steers clients away
 from the sender, and removes it. A node that hears of a decision which it lacks refuses all reads and feeds nobody until it has reached etcd.
 
-That leaves a node which hears no other, but reaches the store and some clients. Refusing whenever etcd and a peer are both gone would break "reads go on while etcd is down".
+That leaves a node which hears no other, but reaches the store and some clients. Refusing whenever etcd and any peer are both gone would break "reads go on while etcd is down".
 So keepers post their counts on the members as shared advisory locks, and one that is out of touch with etcd reads them from `pg_locks`. A reload reports
 success once every node has the change, or has had the time to stop.
 

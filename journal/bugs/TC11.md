@@ -17,3 +17,4 @@ A file that moves every database must first reach a running node by a reload, or
 
 ## Test
 `TestAKnownNameDoesNotLetAnotherClustersFileIn`. Before the change the node joined.
+`TestAKnownNameDoesNotLetAnotherClustersFileInWhileAllNodesAreStopped` shows what is open.

@@ -12,11 +12,11 @@ Five separate omissions.
 
 ## Fix
 A file that leaves out a column takes effect with its first node. A reload names what needs a restart, and fails. No error quotes a value that could be a secret.
-The middleware's token does not spell keys. `AUTH` fails where no secret is set.
+The token of a response that may be cached in public names shards, not keys. `AUTH` fails where no secret is set.
 
 ## Cost
 Clients of a node without `auth` must send no password.
 
 ## Test
-`TestANewNodeNeverServesAColumnThatItsFileLeavesOut`, `TestAReloadSaysWhatItIgnored`, `TestMistakesDoNotQuoteSecrets`, and the checks in `middleware_test.go` and
+`TestANewNodeNeverServesAColumnThatItsFileLeavesOut`, `TestAReloadSaysWhatItIgnored`, `TestMistakesDoNotQuoteSecrets`, `TestNoKeyReachesASharedCache` and a check in
 `internal/edge/server_test.go`. The testers' five scripts hold. It was fixed in 8e69c2d; the tests were not seen to fail.

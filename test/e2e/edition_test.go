@@ -9,11 +9,14 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 	"github.com/freshet/freshet/internal/node/admin"
 )
 
-// severable is a cluster of two nodes, whose second can be cut off from etcd and from the first.
+// severable is a cluster whose second node can be cut off from etcd, and whose nodes can be from each other.
 type severable struct {
 	*tier
 	etcdValve, peerValve relay.Valve
@@ -26,12 +29,15 @@ func (c *tier) through(upstream string, valve *relay.Valve) string {
 	return between.Addr()
 }
 
-func startSeverable(c *tier) *severable {
+func startSeverable(c *tier) *severable { return startSeverableOf(c, 2) }
+
+func startSeverableOf(c *tier, nodes int) *severable {
 	w := &severable{tier: c}
-	c.plan(2)
+	c.plan(nodes)
 	direct := c.etcd
 	etcdAddr := strings.TrimPrefix(strings.Split(direct, "'")[1], "http://")
 	for i, n := range c.nodes {
+		c.etcd = direct
 		if n.settings = fmt.Sprintf("peer_advertise: %s\n", c.through(n.peer, &w.peerValve)); i == 1 {
 			c.etcd = strings.Replace(direct, etcdAddr, c.through(etcdAddr, &w.etcdValve), 1)
 		}
@@ -39,7 +45,9 @@ func startSeverable(c *tier) *severable {
 		n.Process = c.spawn(n.name, exec.Command(binary(c.T), "node", "--config", n.file))
 	}
 	c.etcd = direct
-	c.awaitStatus(func(status admin.Status) error { return complain(len(status.Nodes) == 2, "nodes: %v", status.Nodes) })
+	c.awaitStatus(func(status admin.Status) error {
+		return complain(len(status.Nodes) == nodes, "nodes: %v", status.Nodes)
+	})
 	c.awaitFresh()
 	c.client = c.connect()
 	return w
@@ -58,6 +66,11 @@ func (c *tier) awaitReply(n *node, key, want string) {
 func (c *tier) awaitOutdated(n *node) {
 	c.Helper()
 	c.awaitReply(n, "trips:1", "has missed a change")
+	c.awaitUnwelcome(n)
+}
+
+func (c *tier) awaitUnwelcome(n *node) {
+	c.Helper()
 	eventually(c.T, func() error {
 		var status admin.Status
 		return cmp.Or(n.fetch("/v1/status", &status), complain(strings.Contains(status.Unwelcome, "has missed a change"), "the status is %+v", status))
@@ -152,5 +165,66 @@ func TestACutOffNodeDoesNotServeAServerThatTheClusterHasLeft(t *testing.T) {
 		}
 		c.refuses(overRESP(cutOff.addr), "trips:1", 3*time.Second)
 		c.awaitReply(cutOff, "trips:1", "missed a change")
+	})
+}
+
+// cutOffWithItsServer leaves the second node only the shard's server, which the others have lost and replaced.
+func cutOffWithItsServer(t *testing.T, nodes int) (*tier, *node) {
+	c, next := prepare(t, solo), prepare(t, solo)
+	next.shards[0].exec("UPDATE trips SET rev = 7")
+	s, valves := c.shards[0], map[string]*relay.Valve{"n0": {}, "n2": {}}
+	s.listed[0].url = c.divert(s.listed[0].url, valves)
+	w := startSeverableOf(c, nodes)
+	for _, valve := range []*relay.Valve{&w.etcdValve, &w.peerValve, valves["n0"], valves["n2"]} {
+		valve.Shut()
+	}
+	s.listed = next.shards[0].listed
+	c.configure(c.nodes[0])
+	c.command("reload")
+	return c, c.nodes[1]
+}
+
+func TestANodeWithoutEtcdRefusesWhileItIsInAMinority(t *testing.T) {
+	t.Parallel()
+	c, cutOff := cutOffWithItsServer(t, 3)
+	c.awaitUnwelcome(cutOff)
+}
+
+func TestOneOfTwoNodesThatIsCutOffWithItsServerStopsServing(t *testing.T) {
+	t.Parallel()
+	c, cutOff := cutOffWithItsServer(t, 2)
+	c.awaitReply(c.nodes[0], "trips:1", tripRow(1, 7))
+	time.Sleep(bound)
+	row, err := call(cutOff.addr, "GET", "trips:1")
+	knownbug.Expect(t, "K2", complain(err != nil, "it answers %s from the server that the cluster has left", row))
+}
+
+func TestANodeThatStartsWithAnotherServerTellsOneThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	c, next := prepare(t, solo), prepare(t, solo)
+	w := startSeverable(c)
+	first := c.nodes[0]
+	w.etcdValve.Shut()
+	w.peerValve.Shut()
+	first.Kill()
+	c.awaitLapse(c.nodes[1])
+	c.shards[0].listed = next.shards[0].listed
+	c.configure(first)
+	first.Process = c.spawn(first.name, exec.Command(binary(t), "node", "--config", first.file))
+	c.awaitOutdated(c.nodes[1])
+}
+
+// awaitLapse waits until a node's liveness key is gone.
+func (c *tier) awaitLapse(n *node) {
+	c.Helper()
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{strings.Split(c.etcd, "'")[1]}})
+	check(c.T, err)
+	defer client.Close()
+	eventually(c.T, func() error {
+		reply, err := client.Get(c.Context(), "/freshet/alive/"+n.name)
+		if err != nil {
+			return err
+		}
+		return complain(reply.Count == 0, "%s is still in touch", n.name)
 	})
 }

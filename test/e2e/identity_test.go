@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
@@ -66,4 +67,17 @@ func TestAReplicasAddressIsFollowedToAnotherServer(t *testing.T) {
 	pgtest.Exec(t, heir, "SELECT pg_promote()")
 	pgtest.Exec(t, heir, "UPDATE trips SET rev = 1 WHERE id = 1")
 	c.follows("trips:1", tripRow(1, 1))
+}
+
+func TestARedisClientGetsNoRowFromAnotherClusterAtItsNodesAddress(t *testing.T) {
+	t.Parallel()
+	c, other := deploy(t, solo), prepare(t, solo)
+	c.nodes[0].Kill()
+	other.shards[0].setRev(1, 7)
+	other.plan(1)
+	other.nodes[0].addr = c.nodes[0].addr
+	other.launch()
+	other.awaitFresh()
+	row, err := overRESP(c.nodes[0].addr)(t.Context(), "trips:1")
+	knownbug.Expect(t, "N16", complain(err != nil, "got %s", row))
 }
