@@ -159,9 +159,9 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 		v.Horizon = min(v.Horizon, seen)
 	}
 	// Only a failover shows by its fork which entries still hold. The numbers of any other history may be those of
-	// another log: of a replica that is astray, of an archive, or of a timeline whose entries were dropped before.
+	// another log: one that a restore cut short, that of an archive, or that of a timeline whose entries were dropped before.
 	shared := history.Shared(v.History)
-	if astray := len(s.incarnation.Astray) > 0; astray || !history.Descends(v.History) || slices.Contains(history.Targeted, v.History.Timeline) {
+	if astray := len(s.incarnation.Astray) > 0 || v.Lineage.Shadowed(shared); astray || !history.Descends(v.History) || slices.Contains(history.Targeted, v.History.Timeline) {
 		if shared = 0; astray {
 			s.undone = s.incarnation.Booted
 		}

@@ -51,6 +51,10 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		upgrade  = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 64 << 20}, 65<<20)
 		dump     = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 800}, 900)
 		swap     = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: firstRun, Resumed: 64 << 20}, 65<<20)
+		far      = advances(Progress{Held: 64 << 20})
+		again    = func(history wal.History, at wal.LSN) event {
+			return begins(history, protocol.Incarnation{Booted: thirdRun, Resumed: at}, at)
+		}
 		noQuorum = advances(Progress{Held: 450, Unquorate: wal.Never})
 		newNode  = func(v *View) { *v = View{Quorum: true} }
 		told     = func(v *View) {
@@ -88,6 +92,13 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"before a restart under another name":      {[]event{restart}, firstRun, 1, 700, familiar},
 		"of a restored log, and a replica astray":  {[]event{restore, promote}, secondRun, 1, 400, lost},
 		"of the log that such a replica has":       {[]event{restore, promote}, firstRun, 1, 400, familiar},
+		"of a restore, and then the original":      {[]event{far, restore, again(original, 64<<20+100)}, secondRun, 1, 400, lost},
+		"of the original, which is back":           {[]event{far, restore, again(original, 64<<20+100)}, firstRun, 1, 400, familiar},
+		"of a restore, and then a later copy":      {[]event{far, restore, again(original, 32<<20)}, secondRun, 1, 400, lost},
+		"of a restore, and then a promoted copy":   {[]event{far, restore, again(forkAt(32<<20), 32<<20)}, secondRun, 1, 400, lost},
+		"of a restore, and then another":           {[]event{far, restore, again(original, 500)}, secondRun, 1, 400, lost},
+		"of a restore, and then a restart":         {[]event{far, restore, again(original, 8<<20)}, secondRun, 1, 400, familiar},
+		"of a restore, and then a failover":        {[]event{far, restore, failOver}, secondRun, 1, 400, familiar},
 		"of a failover that was undone":            {[]event{failOver, undo}, thirdRun, 2, 600, lost},
 		"of a primary that is back":                {[]event{noQuorum, failOver, undo}, firstRun, 1, 600, familiar},
 		"of a primary that is back, and restarted": {[]event{noQuorum, failOver, restart}, firstRun, 1, 600, familiar},

@@ -185,6 +185,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 		}
 		return r.Is(&current.Run)
 	})
+	g.suspectReturn(&current)
 	for i := range g.runs {
 		r := &g.runs[i]
 		if r.History.Equal(g.history) {
