@@ -1,0 +1,32 @@
+# K4: A lost write can get no LOST (partly open)
+
+## Found by
+The manual listed it as an exception.
+
+## How it showed
+After a restore or a failover, a session got the surviving row silently, in four listed cases.
+
+## Cause
+PostgreSQL keeps no record of a restore that keeps the timeline. What nodes had seen ended with them, and tokens shed old positions.
+
+## Fix
+Closed:
+
+- A restore that is first seen after a checkpoint. `pg_last_wal_replay_lsn()` says where a recovered primary began. A crash can tear a record, so a position at a page boundary is spared.
+- A node that starts later. Nodes pass on the runs that they know, through the keepers.
+- An unknown run whose position a known one wrote.
+- A restore or a lossy failover under a quorum: see [N29](N29.md) and [N30](N30.md).
+- A loss before an upgrade, and a dump into a server with a longer log, which passed for an upgrade. The badge's row keeps its table's oid and its `xmin` only through `pg_upgrade`.
+
+Open, as listed in the manual:
+
+- A position that has left the token. To keep one for each shard for ever would close it, but tokens are promised to empty.
+- A restore that no running node saw, and of which the server has no trace. It answers every query as it would after a restart, and a restart must give no `LOST`.
+  Keeping the runs in etcd would narrow this to restores that no node ever saw. That was not tried.
+
+## Cost
+Each node sends its list of runs to each keeper once a second.
+
+## Test
+`TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported` and `TestNodesTellNewOnesOfALoss`. The simulator fails with the flaw `hearsay`.
+Expected to fail: `TestARestoreOfAWriteThatHasLeftTheTokenIsReported` and `TestARestoreAndARestartThatNoNodeSawAreReported`.

@@ -1,0 +1,21 @@
+# W6: LOST comes on another key than the one that lost its write (partly open)
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+A lost part for a whole shard was reported on the next key read, and the key that lost its write then read silently. Sessions also shed writes that were under 2 s old when the primary died.
+
+## Cause
+Such a part names no key. Positions were shed by the clock alone.
+
+## Fix
+A position is shed only once the primary has answered 2 s after it was durable. The report says that it is about any row of the shard, and comes before any older row.
+
+The key itself is open. It is in neither the token nor the surviving log, so to report on it means to report on every key of the shard, which is false for all the others.
+
+## Cost
+Tokens stay longer while the primary is down.
+
+## Test
+`TestAWriteThatItsPrimaryDidNotOutliveIsReported`, and the simulator's checker now holds restores to it. Expected to fail: `TestALossOfAWholeShardsTokenIsReportedOnTheKeyThatLostIt`.

@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+)
+
+// untold describes a read that should have heard of a loss, or is nil if it did.
+func (c *tier) untold(session *freshet.Session, key string) error {
+	row, err := c.answer(session.Get, key)
+	return complain(errors.Is(err, freshet.ErrWriteLost), "%s is %s (%v), with no word of its lost write", key, row, err)
+}
+
+func TestALossOfAWholeShardsTokenIsReportedOnTheKeyThatLostIt(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	restore := s.snapshot(s.Primary())
+	c.start(1)
+	s.exec(padding)
+	s.setRev(1, 1)
+	session := c.resume(pgtest.Value[string](t, s.Primary(), "SELECT freshet.token()"))
+	restore()
+	c.follows("trips:1", tripRow(1, 0))
+	check(t, c.untold(session, "trips:2"))
+	knownbug.Expect(t, "W6", c.untold(session, "trips:1"))
+}
+
+func TestARestoreOfAWriteThatHasLeftTheTokenIsReported(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	restore := s.snapshot(s.Primary())
+	c.start(1)
+	s.exec(padding)
+	session := c.resume(c.tokenOf(s.Primary(), 1, 1))
+	eventually(t, func() error {
+		c.reads(session.Get, "trips:1", tripRow(1, 1))
+		return complain(session.Token() == "", "the token is still %q", session.Token())
+	})
+	restore()
+	c.follows("trips:1", tripRow(1, 0))
+	knownbug.Expect(t, "K4", c.untold(session, "trips:1"))
+}
+
+func TestARestoreAndARestartThatNoNodeSawAreReported(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	restore := s.snapshot(s.Primary())
+	loser := c.tokenOf(s.Primary(), 1, 1)
+	restore()
+	s.exec(padding)
+	s.restart(s.Primary())
+	c.start(1)
+	knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
+}
+
+func TestACrashThatLosesAnAsynchronousCommitIsReportedToItsReader(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	s := c.shards[0]
+	s.set(s.Primary(), "wal_writer_delay", "10s")
+	c.reads(c.client.GetStrict, "trips:2", tripRow(2, 0))
+	s.exec("SET synchronous_commit = off; UPDATE trips SET rev = 1 WHERE id = 1")
+	session := c.client.NewSession()
+	c.reads(session.Get, "trips:1", tripRow(1, 1))
+	s.Primary().Kill()
+	check(t, s.Primary().Start(t.Context()))
+	var broken error
+	if pgtest.Value[int](t, s.Primary(), "SELECT rev FROM trips WHERE id = 1") == 0 {
+		c.follows("trips:1", tripRow(1, 0))
+		broken = c.untold(session, "trips:1")
+	}
+	knownbug.Expect(t, "D12", broken)
+}
