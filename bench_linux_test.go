@@ -33,8 +33,7 @@ const serveVariable = "FRESHET_BENCHMARK_NODES"
 // serving describes the nodes of a benchmark.
 type serving struct {
 	nodes, rowBytes int
-	// full gives every node every slot.
-	full, tls bool
+	tls             bool
 	// loses closes one node when the measurement starts.
 	loses bool
 	// work is added to each read, of which a node then does one at a time.
@@ -45,7 +44,7 @@ var usual = serving{nodes: 4, rowBytes: 400}
 
 func TestMain(m *testing.M) {
 	var s serving
-	if _, err := fmt.Sscan(os.Getenv(serveVariable), &s.nodes, &s.rowBytes, &s.full, &s.tls, &s.loses, &s.work); err == nil {
+	if _, err := fmt.Sscan(os.Getenv(serveVariable), &s.nodes, &s.rowBytes, &s.tls, &s.loses, &s.work); err == nil {
 		serveConstantRows(s)
 		return
 	}
@@ -99,9 +98,6 @@ func serveConstantRows(s serving) {
 		nodes = append(nodes, placement.Node{ID: placement.NodeID(fmt.Sprint("node", i)), Addr: listener.Addr().String(), State: placement.Active})
 	}
 	topology := placement.New(nodes)
-	if s.full {
-		topology = placement.NewWithCopies(nodes, placement.All)
-	}
 	config, _ := s.configs()
 	var last *edge.Server
 	for i, listener := range listeners {
@@ -138,7 +134,7 @@ var benchmarkKeys = func() (keys [1 << 16]string) {
 // startNodes returns a node's address, and a way to ask for the CPU time of them all.
 func startNodes(b *testing.B, s serving) (addr string, cpu func() time.Duration) {
 	nodes := exec.CommandContext(b.Context(), os.Args[0])
-	nodes.Env = append(os.Environ(), fmt.Sprintf("%s=%d %d %t %t %t %d", serveVariable, s.nodes, s.rowBytes, s.full, s.tls, s.loses, s.work))
+	nodes.Env = append(os.Environ(), fmt.Sprintf("%s=%d %d %t %t %d", serveVariable, s.nodes, s.rowBytes, s.tls, s.loses, s.work))
 	if s.work > 0 && s.nodes == 1 {
 		nodes.Env = append(nodes.Env, "GOMAXPROCS=1")
 	}

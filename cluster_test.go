@@ -28,7 +28,6 @@ type cluster struct {
 	nodes    []*node
 	auth     config.Auth
 	tls      *tls.Config
-	copies   int
 	identity placement.Cluster
 }
 
@@ -165,7 +164,7 @@ func mapOf(members ...*node) *placement.Map {
 
 // announce tells every node who the members are.
 func (c *cluster) announce(members ...*node) {
-	m := placement.NewWithCopies(mapOf(members...).Nodes, c.copies)
+	m := mapOf(members...)
 	for _, n := range c.nodes {
 		n.topology.Store(m)
 	}

@@ -8,65 +8,10 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/model/placement"
 )
 
-// withFullCopies has every node hold every slot.
-func withFullCopies(c *cluster) { c.copies = placement.All }
-
-// home returns the node that a client's reads go to.
-func (c *cluster) home(client *freshet.Client) *node {
-	c.t.Helper()
-	var before []int64
-	for _, n := range c.nodes {
-		before = append(before, n.reads.Load())
-	}
-	const reads = 100
-	for i := range reads {
-		mustRead(c.t, client, fmt.Sprint("trips:", i))
-	}
-	for i, n := range c.nodes {
-		if n.reads.Load()-before[i] > reads/2 {
-			return n
-		}
-	}
-	c.t.Fatal("no node had most of the reads")
-	return nil
-}
-
-func TestWithFullCopiesEachClientStaysWithOneNode(t *testing.T) {
-	c := newCluster(t, 4, withFullCopies)
-	homes := map[*node]bool{}
-	for range 16 {
-		client := c.connect(freshet.Options{HedgeAfter: time.Minute})
-		home := c.home(client)
-		if homes[home] = true; c.home(client) != home {
-			t.Error("a client moved")
-		}
-	}
-	if len(homes) < 2 {
-		t.Error("all clients chose one node")
-	}
-}
-
-func TestWithFullCopiesAnyOneNodeIsEnough(t *testing.T) {
-	for survivor := range 4 {
-		c := newCluster(t, 4, withFullCopies)
-		client := c.connect(freshet.Options{})
-		for i, n := range c.nodes {
-			if i != survivor {
-				n.pause(t)
-			}
-		}
-		mustRead(t, client, "t:1")
-		if stats := client.Stats(); stats.Retries > 0 {
-			t.Errorf("the read waited for a connection to be given up: %+v", stats)
-		}
-	}
-}
-
 func TestARefusedReadGoesToTwoNodesAtMost(t *testing.T) {
-	c := newCluster(t, 4, withFullCopies)
+	c := newCluster(t, 4)
 	for _, n := range c.nodes {
 		n.behave(answerWith(cache.Refused, "the origin limit"))
 	}
@@ -102,7 +47,7 @@ func TestReadsGatherOnlyBehindARequestInFlight(t *testing.T) {
 }
 
 func TestWhenAllNodesAreSlowReadsDoNotGoToAll(t *testing.T) {
-	c := newCluster(t, 8, withFullCopies)
+	c := newCluster(t, 8)
 	for _, n := range c.nodes {
 		n.behave(func(*cache.Read, *cache.Answer) bool {
 			time.Sleep(20 * time.Millisecond)

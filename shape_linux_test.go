@@ -172,13 +172,13 @@ func BenchmarkApplications(b *testing.B) {
 	for _, shape := range []struct{ nodes, applications int }{{4, 40}, {20, 12}, {4, 4}} {
 		for _, way := range []string{"none", "none, goroutine", "callback", "goroutine"} {
 			b.Run(fmt.Sprintf("%dx%d/%s", shape.nodes, shape.applications, way), func(b *testing.B) {
-				runApplications(b, serving{nodes: shape.nodes, rowBytes: 570, full: true}, shape.applications, application{Way: way, Rate: 10_000})
+				runApplications(b, serving{nodes: shape.nodes, rowBytes: 570}, shape.applications, application{Way: way, Rate: 10_000})
 			})
 		}
 	}
 	for _, rate := range []float64{300, 10_000} {
 		b.Run(fmt.Sprintf("handlers/%v", rate), func(b *testing.B) {
-			runApplications(b, serving{nodes: 4, rowBytes: 570, full: true}, 1, application{Way: "three in a row", Rate: rate})
+			runApplications(b, serving{nodes: 4, rowBytes: 570}, 1, application{Way: "three in a row", Rate: rate})
 		})
 	}
 }
@@ -194,10 +194,6 @@ func BenchmarkOverload(b *testing.B) {
 
 // BenchmarkLostNode loses one of eight such nodes, while 24 applications use 70% of them.
 func BenchmarkLostNode(b *testing.B) {
-	for _, full := range []bool{false, true} {
-		b.Run(fmt.Sprint("full=", full), func(b *testing.B) {
-			s := serving{nodes: 8, rowBytes: 570, full: full, loses: true, work: 20 * time.Microsecond}
-			runApplications(b, s, 24, application{Way: "callback", Rate: 0.7 * 8 * 47_000 / 24})
-		})
-	}
+	s := serving{nodes: 8, rowBytes: 570, loses: true, work: 20 * time.Microsecond}
+	runApplications(b, s, 24, application{Way: "callback", Rate: 0.7 * 8 * 47_000 / 24})
 }

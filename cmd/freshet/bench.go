@@ -30,7 +30,6 @@ func benchCommand() *cobra.Command {
 			}
 			local.Workload, local.Progress = text, cmd.ErrOrStderr()
 			local.Shards, local.Nodes = cmp.Or(local.Shards, w.MinShards), cmp.Or(local.Nodes, w.MinNodes)
-			local.Copies = shared.copies
 			if local.Store.Replicas == 0 {
 				local.Store.Replicas = sandbox.NoReplicas
 			}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/bench/fleet"
 )
 
@@ -17,13 +16,10 @@ import (
 type planFlags struct {
 	cluster, startAt string
 	cacheMB          float64
-	copies           config.Copies
 }
 
 func (p *planFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&p.cacheMB, "cache-mb", 0, "replaces the workload's cache_mb: MiB for each shard at scale 1, on all nodes together")
-	cmd.Flags().Var(&p.copies, "copies", "nodes that hold each key (default: as many as the workload's memory allows)")
-	cmd.Flags().Lookup("copies").DefValue = ""
 	cmd.Flags().StringVar(&p.cluster, "cluster", "", "`file` that says which machine runs what")
 	cmd.Flags().StringVar(&p.startAt, "start-at", "", "`time` at which warm-up begins, in Unix seconds or as 2030-01-02T15:04:05Z")
 }
@@ -39,11 +35,7 @@ func (p *planFlags) plan(workloadText string, scale float64) (*fleet.Plan, error
 	if err != nil {
 		return nil, err
 	}
-	plan, err := cluster.Plan(workloadText, scale, start)
-	if err == nil {
-		plan.Run.Copies = p.copies
-	}
-	return plan, err
+	return cluster.Plan(workloadText, scale, start)
 }
 
 func sandboxHostCommand(dir *string) *cobra.Command {

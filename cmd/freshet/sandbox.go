@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
 	"github.com/freshet/freshet/internal/lab/sandbox/ports"
@@ -30,7 +29,7 @@ func sandboxCommand() *cobra.Command {
 }
 
 func sandboxUpCommand(dir *string) *cobra.Command {
-	opts := sandbox.Options{Copies: config.AllCopies}
+	var opts sandbox.Options
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run PostgreSQL shards, etcd and cache nodes until interrupted",
@@ -60,7 +59,6 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 	flags.IntVar(&opts.PortBase, "port-base", 0, "client port of the first node (default 7400, or any if that is taken)")
 	flags.IntVar(&opts.OriginLimit, "origin-limit", sandbox.DefaultOriginLimit, "keys a second that all nodes together may read from a shard")
 	flags.IntVar(&opts.CacheMB, "cache-mb", 0, "cache memory of all nodes together (default 256 for each)")
-	flags.Var(&opts.Copies, "copies", "nodes that hold each key")
 	flags.IntVar(&opts.Replicas, "replicas", 2, "replicas in each shard")
 	flags.BoolVar(&opts.Async, "async", false, "acknowledge writes without waiting for a replica")
 	flags.StringVar((*string)(&opts.Acks), "acks", "", "durability declared to the nodes: quorum or primary (default: what the shards provide)")

@@ -87,7 +87,7 @@ func New(options Options) *Cache {
 	c.shards.Store(new([]*shard))
 	c.knowledge.Change(func(*fresh.Layout) {})
 	c.warmer = &warm.Warmer{Self: options.Self, Seed: c.seed, Knowledge: &c.knowledge, Memory: c.memory, Send: c.send, Take: c.takeCopies}
-	c.siblings = &sibling.Siblings{Self: options.Self, Life: protocol.Registration(c.seed), Knowledge: &c.knowledge, Memory: c.memory, Send: c.send}
+	c.siblings = &sibling.Siblings{Self: options.Self, Memory: c.memory, Send: c.send}
 	c.Monitor = &monitor.Monitor{Knowledge: &c.knowledge, Memory: c.memory, Want: c.wantSample, Drop: c.dropMismatched}
 	return c
 }
@@ -137,14 +137,6 @@ func (c *Cache) Receive(now clock.Instant, from placement.NodeID, message protoc
 		c.warmer.Asked(from, message)
 	case message.WarmReply != nil:
 		c.warmer.Replied(now, from, message)
-	case message.Hop != nil:
-		c.answerHop(now, from, message)
-	case message.HopReply != nil:
-		if message.Registration != c.siblings.Life {
-			return
-		}
-		c.withShard(message.Shard, func(s *shard) { s.fills.hopped(now, from, message.HopReply) })
-		c.takeCopies(message.HopReply.Fills)
 	case message.Uses != nil:
 		c.siblings.TakeUses(message.Uses)
 	default:

@@ -74,24 +74,14 @@ func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
 	if want.Wait == 0 {
 		return again
 	}
-	if w.sent == 0 {
-		if until := s.seekOwner(now, wq); until != 0 {
-			return until
-		}
-	}
 	if s.keepers.Guard == nil {
 		return soon
 	}
 	want.Weight = uint8(bits.Len(uint(len(wq.waiters))))
-	var heat uint8
 	if ref, ok := s.cache.memory.Peek(wq.waiters[0].Key); ok {
-		heat = ref.Heat()
+		want.Weight += ref.Heat()
 		ref.Release()
 	}
-	if wq.hop.reply != nil {
-		heat = max(heat, wq.hop.reply.Heat)
-	}
-	want.Weight += heat
 	if w.sent == 0 {
 		w.to, w.first = s.keepers.GuardFor(wq.key), now
 	}
@@ -141,7 +131,6 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 			s.cache.memory.CountMiss([]byte(entry.Key)) // another node's reader wants it
 		}
 		s.feed.Insert(l, entry, meta)
-		s.cache.siblings.Filled(entry.Key)
 	}
 	if wq == nil {
 		return

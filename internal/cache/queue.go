@@ -45,7 +45,6 @@ type queue struct {
 	closed  bool
 	onFeed  bool
 	want    want
-	hop     hop
 	// deadline is no later than any of its waiters'.
 	opened, retryAt, deadline clock.Instant
 	// due and place are the agenda's.
@@ -72,9 +71,6 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 		w.Asker.Client = 0 // The guard hears of few of this client's misses, and would take it for modest.
 	}
 	wq := s.queue(now, key, slot, bucket)
-	if s.answerFromCopy(w, wq) {
-		return
-	}
 	wq.waiters, wq.deadline = append(wq.waiters, w), min(wq.deadline, w.deadline)
 	s.waiters.Add(1)
 
@@ -236,7 +232,7 @@ func (s *waiting) retry(now clock.Instant, wq *queue) {
 		if w.need <= s.feed.View().Applied {
 			w.patience = 0
 		}
-		return s.answerFromMemory(w, wq.slot) || s.answerFromCopy(w, wq)
+		return s.answerFromMemory(w, wq.slot)
 	})
 }
 
@@ -269,7 +265,7 @@ func (s *waiting) GuardsChanged(now clock.Instant) {
 
 // Fed retries the queues that a piece of feed may have helped.
 func (s *waiting) Fed(now clock.Instant, feed *protocol.Feed, wasBehind bool) {
-	if s.releaseHops(now); len(s.queues) == 0 {
+	if len(s.queues) == 0 {
 		return
 	}
 	if wasBehind && !s.keepers.Behind(now) {

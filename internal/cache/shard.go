@@ -26,17 +26,16 @@ type shard struct {
 	// traffic belongs to Tick.
 	traffic traffic
 
-	mu       sync.Mutex
-	feed     *follow.Shard
-	keepers  *follow.Keepers
-	waiting  waiting
-	fills    fills
-	heldHops []heldHop
+	mu      sync.Mutex
+	feed    *follow.Shard
+	keepers *follow.Keepers
+	waiting waiting
+	fills   fills
 }
 
 type counts struct {
 	// Reads that the gate turned away are shed, and not among the refused.
-	hits, waited, refused, shed, fills, hops atomic.Uint64
+	hits, waited, refused, shed, fills atomic.Uint64
 }
 
 func newShard(c *Cache, id keyspace.Shard) *shard {
@@ -86,7 +85,6 @@ func (s *shard) tick(now clock.Instant) (waiting bool) {
 	defer s.mu.Unlock()
 	s.keepers.Tick(now, s.waiters.Load() > 0)
 	s.waiting.tick(now)
-	s.releaseHops(now)
 	return s.waiters.Load() > 0
 }
 

@@ -130,8 +130,8 @@ func (s *state) derive(changes []change) {
 	}
 	view.Decisions = protocol.Count(r.edition.Decisions)
 	s.changes.Store(r.edition.Changes)
-	if nodes, copies := r.members(), view.Spec.Copies.Count(); !slices.Equal(nodes, old.Map.Nodes) || copies != old.Map.Copies {
-		view.Map = placement.NewWithCopies(nodes, copies)
+	if nodes := r.members(); !slices.Equal(nodes, old.Map.Nodes) {
+		view.Map = placement.New(nodes)
 	}
 	if standIns := r.standIns(); !reflect.DeepEqual(standIns, view.Map.StandIns) {
 		view.Map = new(*view.Map)

@@ -21,7 +21,6 @@ type file struct {
 
 	Acks        Acks             `yaml:"acks"`
 	OriginLimit *int             `yaml:"origin_limit"`
-	Copies      string           `yaml:"copies"`
 	Routing     keyspace.Routing `yaml:"routing"`
 	Tables      []Table          `yaml:"tables"`
 	Shards      []shardFile      `yaml:"shards"`

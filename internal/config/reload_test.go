@@ -116,7 +116,7 @@ func TestRereadTakesSecretsAndNamesWhatNeedsARestart(t *testing.T) {
 	const etcd = "etcd: {endpoints: ['http://e:1']}\n"
 	for _, c := range []struct{ before, after, took, ignored string }{
 		{"", "", "", ""},
-		{auth + secured, auth + secured + "origin_limit: 5\ncopies: all", "", ""},
+		{auth + secured, auth + secured + "origin_limit: 5", "", ""},
 		{auth, strings.Replace(auth, "read: r", "read: [n, r]", 1), "auth.read", ""},
 		{secured, "tls: " + tlstest.New(t).YAML(), "tls", ""},
 		{"", "database: {password: p}", "database passwords", ""},

@@ -22,7 +22,7 @@ var (
 
 // spec returns the store's description, and the passwords that it took out of the URLs.
 func (d *document) spec(f *file) (Spec, map[string]Secret) {
-	spec := Spec{Routing: d.routing(f), Tables: d.tables(f.Tables), Copies: d.copies(f.Copies)}
+	spec := Spec{Routing: d.routing(f), Tables: d.tables(f.Tables)}
 	for i, t := range spec.Tables {
 		setting := indexed("tables", i) + ".routing"
 		if _, stated := d.lines[setting]; !stated {

@@ -25,7 +25,6 @@ const (
 type Spec struct {
 	Routing keyspace.Routing `json:"routing"`
 	Tables  []Table          `json:"tables"`
-	Copies  Copies           `json:"copies,omitzero"`
 	// Shards is indexed by shard number.
 	Shards []Shard `json:"shards"`
 }

@@ -22,7 +22,7 @@ func (s *Server) silent(id placement.NodeID) bool {
 	return id != s.self() && s.options.Heard != nil && !s.options.Heard(id)
 }
 
-// holders returns the slot's owners in the order that clients should prefer them. Both answer, so
+// holders returns the slot's holders in the order that clients should prefer them. Both answer, so
 // a mistake about who is silent does no harm.
 func (s *Server) holders(m *placement.Map, slot keyspace.Slot) []int {
 	silent := func(node int) bool {
@@ -32,7 +32,7 @@ func (s *Server) holders(m *placement.Map, slot keyspace.Slot) []int {
 		}
 		return s.silent(id)
 	}
-	holders := m.Owners(slot)
+	holders := m.Serving(slot)
 	if len(holders) == 2 && silent(holders[0]) && !silent(holders[1]) {
 		return []int{holders[1], holders[0]}
 	}

@@ -13,7 +13,6 @@ import (
 type frameState struct {
 	// told is the placement that the client last heard of, and copies how many it was told to count on.
 	told    *placement.Map
-	copies  int
 	cluster *placement.Cluster
 	warned  bool
 	// clock is the last reading that the client was sent.
@@ -37,21 +36,14 @@ func (s *connection) upgrade(args [][]byte) {
 	}
 }
 
-// SetOwnersOnly says whether Go clients are told of two copies, however many there are.
-func (s *Server) SetOwnersOnly(on bool) { s.ownersOnly.Store(on) }
-
 // announce tells the client of a new placement or of a drain.
 func (s *connection) announce() {
 	current, cluster := s.server.options.Topology(), s.server.options.Cluster()
-	copies := current.Copies
-	if s.server.ownersOnly.Load() {
-		copies = placement.Owners
-	}
-	if told := s.frames.told; current != told || copies != s.frames.copies || cluster != s.frames.cluster {
-		if told == nil || current.Version != told.Version || copies != s.frames.copies || cluster != s.frames.cluster {
-			s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: current.Nodes, Copies: copies, Cluster: *cluster})
+	if told := s.frames.told; current != told || cluster != s.frames.cluster {
+		if told == nil || current.Version != told.Version || cluster != s.frames.cluster {
+			s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: current.Nodes, Cluster: *cluster})
 		}
-		s.frames.told, s.frames.copies, s.frames.cluster = current, copies, cluster
+		s.frames.told, s.frames.cluster = current, cluster
 	}
 	if !s.frames.warned && s.server.in(warning) {
 		s.frames.warned = true

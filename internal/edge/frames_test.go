@@ -84,26 +84,6 @@ func TestAnIdleClientHearsOfANewPlacement(t *testing.T) {
 	})
 }
 
-func TestAClientIsToldOfTwoCopiesWhileMoreDoNotFit(t *testing.T) {
-	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
-		c := h.dialFrames("", wire.Reply)
-		expect := func(copies int) {
-			t.Helper()
-			c.write(wire.AppendEmpty(nil, wire.KindPing))
-			if got, err := wire.ParseTopology(c.frame(wire.KindTopology)); got.Copies != copies {
-				t.Fatalf("got %+v, %v; want %d copies", got, err, copies)
-			}
-			c.frame(wire.KindPong)
-		}
-		h.topology.Store(placement.NewWithCopies(activeNodes(5), 4))
-		expect(4)
-		h.SetOwnersOnly(true)
-		expect(placement.Owners)
-		h.SetOwnersOnly(false)
-		expect(4)
-	})
-}
-
 func TestTheCacheIsToldWhoseAMissIs(t *testing.T) {
 	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
 		h.dialFrames("", wire.Reply).write(wire.AppendGet(nil, &wire.Get{Wait: time.Second, Key: []byte("miss:1"), Lot: 7}))

@@ -91,11 +91,10 @@ type link interface {
 
 // Server serves clients. It is safe for concurrent use.
 type Server struct {
-	ownersOnly atomic.Bool
-	options    Options
-	commands   map[string]*command
-	loops      *loops
-	wallClock  func() time.Time
+	options   Options
+	commands  map[string]*command
+	loops     *loops
+	wallClock func() time.Time
 	// ctx ends on Close.
 	ctx    context.Context
 	cancel context.CancelFunc

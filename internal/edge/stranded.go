@@ -43,7 +43,7 @@ func (s *Server) hearsMost(m *placement.Map) bool {
 func (s *Server) refusal(reason string, slot keyspace.Slot, f form) string {
 	if s.stranded.Load() && f.followsMoved() {
 		m := s.options.Topology()
-		if owners := m.Owners(slot); len(owners) > 1 && m.Nodes[owners[0]].ID == s.self() {
+		if owners := m.Serving(slot); len(owners) > 1 && m.Nodes[owners[0]].ID == s.self() {
 			return moved(slot, m.Nodes[owners[1]])
 		}
 	}

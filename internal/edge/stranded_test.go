@@ -23,7 +23,7 @@ func TestANodeThatIsCutOffSendsStockClientsAway(t *testing.T) {
 		for i := 0; ; i++ {
 			key := fmt.Sprint("busy:", i)
 			slot := keyspace.SlotOf([]byte(key))
-			if owners := m.Owners(slot); owners[rank] == 0 {
+			if owners := m.Serving(slot); owners[rank] == 0 {
 				return string(h.converse(encode("GET "+key), 100)), fmt.Sprintf("-MOVED %d %s\r\n", slot, m.Nodes[owners[1]].Addr)
 			}
 		}

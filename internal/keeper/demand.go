@@ -20,7 +20,7 @@ const (
 	// maxDemands bounds the queue. Nodes repeat a want that was dropped.
 	maxDemands = 100_000
 	// A result answers any want of its key for resultLinger. For unheardLinger it answers a node that has
-	// not had it: the want crossed it on the way, or it was sent only to the owners. Only small rows are kept so long.
+	// not had it: the want crossed it on the way, or it was sent before the node held the slot. Only small rows are kept so long.
 	resultLinger       = 50 * time.Millisecond
 	unheardLinger      = 500 * time.Millisecond
 	unheardLingerBytes = 4 << 10
@@ -132,7 +132,7 @@ func (k *Keeper) wanted(now clock.Instant, n *node, want *protocol.Want) {
 
 // linger is how long a served demand's result answers a node's want.
 func (k *Keeper) linger(d *demand, n *node, want *protocol.Want) time.Duration {
-	if want.Heard >= d.current.filledAt && (d.askedBy(n) || k.owns(n, keyspace.SlotOf([]byte(d.key)))) {
+	if want.Heard >= d.current.filledAt && (d.askedBy(n) || n.holds(keyspace.SlotOf([]byte(d.key)))) {
 		return resultLinger
 	}
 	return k.longestLinger(d.current)

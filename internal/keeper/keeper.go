@@ -57,8 +57,6 @@ type Config struct {
 	Rank int
 	// Nodes is the number of cache nodes.
 	Nodes int
-	// Placement says which nodes own a slot. If it is nil, all that hold one do.
-	Placement *placement.Map
 	// Trial says that the keeper only probes, to find out whether it could stand in for the others.
 	Trial bool
 	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.

@@ -262,14 +262,13 @@ func (k *Keeper) confirm(now clock.Instant, g *grant) bool {
 	return true
 }
 
-// publish gives a fill to the nodes that asked for it and to its key's owners. Other holders catch up
-// from those at their own pace: pushing a cold start's fills to all of twenty nodes swamps them.
+// publish gives a fill to the nodes that asked for it and to its key's holders.
 func (k *Keeper) publish(now clock.Instant, g *grant) {
 	d := g.demand
 	slot := keyspace.SlotOf([]byte(d.key))
 	g.filledAt = now
 	for _, n := range k.nodes.list {
-		if k.owns(n, slot) || d.askedBy(n) {
+		if n.holds(slot) || d.askedBy(n) {
 			k.sendResult(n, g)
 		}
 	}
@@ -279,9 +278,7 @@ func (k *Keeper) publish(now clock.Instant, g *grant) {
 	}
 }
 
-func (k *Keeper) owns(n *node, slot keyspace.Slot) bool {
-	return n.slots != nil && n.slots.Has(slot) && (k.config.Placement == nil || k.config.Placement.Owns(n.id, slot))
-}
+func (n *node) holds(slot keyspace.Slot) bool { return n.slots != nil && n.slots.Has(slot) }
 
 func (k *Keeper) sendResult(n *node, g *grant) {
 	result := g.terms.Result(g.lease, g.fill, n.clock.before(g.ownHorizonAt))

@@ -25,7 +25,7 @@ func (n *node) active(m *placement.Map) bool {
 func (n *node) Report() admin.Report {
 	now, memory := clock.Now(), n.memory.Stats()
 	report := admin.Report{
-		Entries: memory.Entries, MemoryBytes: memory.Bytes, MemoryLimit: memory.Limit, SpareBytes: memory.SpareBytes, Short: n.memory.Short(), Evictions: memory.Evictions,
+		Entries: memory.Entries, MemoryBytes: memory.Bytes, MemoryLimit: memory.Limit, Evictions: memory.Evictions,
 		Connections: n.edge.Stats().Connections, PeerDropped: n.mesh.Dropped(), Traffic: n.meter.Counts(), Unwelcome: n.unwelcome(n.placement.Load()),
 	}
 	if settings := n.needRestart.Load(); settings != nil {
@@ -37,7 +37,7 @@ func (n *node) Report() admin.Report {
 			Fresh: s.Fresh, HorizonAge: now.Sub(max(s.Horizon, n.started)),
 			LagBytes: uint64(s.Lag), Timeline: uint32(s.Applied.Timeline), Applied: s.Applied.LSN.String(),
 			Guard: s.Guard, Buckets: s.Buckets, Unproven: s.Unproven, Distrusted: s.Distrusted, Problems: s.Problems,
-			Counts: admin.Counts{Reads: s.Hits + s.Waited + s.Refused, Hits: s.Hits, Refusals: s.Refused, Fills: s.Fills, Hops: s.Hops, Resets: s.Drops},
+			Counts: admin.Counts{Reads: s.Hits + s.Waited + s.Refused, Hits: s.Hits, Refusals: s.Refused, Fills: s.Fills, Resets: s.Drops},
 		}
 		if r := n.keepers.get(keyspace.Shard(i)); r != nil {
 			r.describe(&shard)

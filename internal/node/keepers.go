@@ -50,7 +50,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		if rank < 0 {
 			continue
 		}
-		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Placement: view.Map, Memory: &ks.memory}
+		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Memory: &ks.memory}
 		cfg.Superseded = ks.outdated
 		beCautious(&cfg, view)
 		r := before[shard]

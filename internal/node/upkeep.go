@@ -86,7 +86,6 @@ func (n *node) doChores(ctx context.Context) {
 	ownership := n.cache.Ownership()
 	n.follow(view)
 	var heap heapBound
-	var scarce bool
 	for {
 		select {
 		case <-ctx.Done():
@@ -114,8 +113,6 @@ func (n *node) doChores(ctx context.Context) {
 			}
 		case <-decays:
 			n.memory.Decay()
-			scarce = copiesAreScarce(view.Map, n.memory.Stats(), scarce)
-			n.edge.SetOwnersOnly(scarce)
 		}
 	}
 }

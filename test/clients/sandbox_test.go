@@ -41,7 +41,7 @@ func startSandbox(t *testing.T, nodes int) *sandbox {
 	}
 	s := &sandbox{info: filepath.Join(dir, "sandbox.json")}
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	startFreshet(t, "sandbox", "up", "--dir", dir, "--shards", "1", "--nodes", fmt.Sprint(nodes), "--copies", "2")
+	startFreshet(t, "sandbox", "up", "--dir", dir, "--shards", "1", "--nodes", fmt.Sprint(nodes))
 
 	var info struct {
 		Nodes []struct {

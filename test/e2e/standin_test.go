@@ -67,21 +67,29 @@ func TestAnotherNodeStandsInForKeepersThatLoseTheStore(t *testing.T) {
 func TestEntriesOutliveBothKeepers(t *testing.T) {
 	t.Parallel()
 	l := quorum
-	l.nodes, l.settings = 4, "copies: all"
+	l.nodes = 4
 	c := deploy(t, l)
 	c.awaitFresh()
 	var status admin.Status
 	check(t, c.nodes[0].fetch("/v1/status", &status))
-	c.warm("trips:1", "trips:2")
+	keeps := func(id placement.NodeID) bool { return slices.Contains(status.Shards[0].Keepers[:2], id) }
+	var ids []int // of rows that the other two nodes hold
+	for id := 0; len(ids) < 2; id++ {
+		var e admin.Explanation
+		if check(t, c.nodes[0].fetch("/v1/explain?key="+tripKey(id), &e)); !slices.ContainsFunc(e.Holders, keeps) {
+			ids = append(ids, id)
+		}
+	}
+	changed, unchanged := ids[0], ids[1]
+	c.warm(tripKey(changed), tripKey(unchanged))
 	c.nodes = slices.DeleteFunc(c.nodes, func(n *node) bool {
-		keeps := slices.Contains(status.Shards[0].Keepers[:2], placement.NodeID(n.name))
-		if keeps {
+		if keeps(placement.NodeID(n.name)) {
 			n.Kill()
 		}
-		return keeps
+		return !n.Alive()
 	})
-	c.shards[0].setRev(1, 1)
-	c.follows("trips:1", tripRow(1, 1))
+	c.shards[0].setRev(changed, 1)
+	c.follows(tripKey(changed), tripRow(changed, 1))
 	c.awaitFresh()
-	c.kept("trips:2")
+	c.kept(tripKey(unchanged))
 }

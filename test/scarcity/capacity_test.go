@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox"
 	"github.com/freshet/freshet/internal/lab/shardtest"
-	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // The rows here are large and the nodes have one processor each, so that one machine can overload them.
@@ -32,10 +30,10 @@ type tier struct {
 	keys []string
 }
 
-func newTier(b *testing.B, nodes int, copies config.Copies) *tier {
+func newTier(b *testing.B, nodes int) *tier {
 	binary.Path(b) // which should be built with all processors
 	b.Setenv("GOMAXPROCS", "1")
-	t := &tier{B: b, box: up(b, sandbox.Options{Shards: 1, Nodes: nodes, Copies: copies})}
+	t := &tier{B: b, box: up(b, sandbox.Options{Shards: 1, Nodes: nodes})}
 	execute(b, t.box, fmt.Sprintf("INSERT INTO %s (id, body) SELECT generate_series(0, %d), repeat('x', %d)", sandbox.Table, rows-1, rowBytes))
 	for id := range rows {
 		t.keys = append(t.keys, freshet.Key(sandbox.Table, id))
@@ -146,7 +144,7 @@ func timeline(steps []tally) (means []int64) {
 
 // BenchmarkOverload offers one node a multiple of its capacity for 5 s, and then half of it.
 func BenchmarkOverload(b *testing.B) {
-	t := newTier(b, 1, 0)
+	t := newTier(b, 1)
 	for _, times := range []float64{2, 10} {
 		b.Run(fmt.Sprint(times, "x"), func(b *testing.B) {
 			capacity := t.capacity(2 * time.Second)
@@ -173,19 +171,15 @@ func BenchmarkOverload(b *testing.B) {
 
 // BenchmarkKill kills one of six nodes that are at 70% of what they sustain. It needs about 16 processors.
 func BenchmarkKill(b *testing.B) {
-	for _, copies := range []config.Copies{placement.Owners, placement.All} {
-		b.Run(fmt.Sprint("copies=", copies), func(b *testing.B) {
-			t := newTier(b, 6, copies)
-			capacity, victim := t.sustained(), t.box.Info().Nodes[1].PID
-			killed := make(chan error)
-			time.AfterFunc(6*time.Second, func() { killed <- syscall.Kill(victim, syscall.SIGKILL) })
-			steps := t.offer(at(0.7*capacity, 11*time.Second))
-			shardtest.Must(b, <-killed)
-			b.Log("mean ms, around the kill:", timeline(steps[55:75]))
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(capacity, "capacity/s")
-			b.ReportMetric(lost(steps[9:59]), "lost_s-before")
-			b.ReportMetric(lost(steps[59:109]), "lost_s")
-		})
-	}
+	t := newTier(b, 6)
+	capacity, victim := t.sustained(), t.box.Info().Nodes[1].PID
+	killed := make(chan error)
+	time.AfterFunc(6*time.Second, func() { killed <- syscall.Kill(victim, syscall.SIGKILL) })
+	steps := t.offer(at(0.7*capacity, 11*time.Second))
+	shardtest.Must(b, <-killed)
+	b.Log("mean ms, around the kill:", timeline(steps[55:75]))
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(capacity, "capacity/s")
+	b.ReportMetric(lost(steps[9:59]), "lost_s-before")
+	b.ReportMetric(lost(steps[59:109]), "lost_s")
 }

@@ -1,6 +1,6 @@
 # Tramline's load, with more cold rows, while one transaction updates a million of them.
-# The client does not hedge, which in bulk.yaml would hide that one of the keepers stalls. With two copies
-# it reads every node. The limits cover 10 s each, so that a short stall is not diluted as much.
+# The client does not hedge, which in bulk.yaml would hide that one of the keepers stalls.
+# The limits cover 10 s each, so that a short stall is not diluted as much.
 name: bulk-unhedged
 seed: 2005
 warmup_s: 30
@@ -10,7 +10,6 @@ min_nodes: 4
 origin_limit: 4000
 cache_mb: 256
 hedge_after_ms: 500
-copies: 2
 
 data:
   active: 46875

@@ -176,11 +176,6 @@ func (s *Memory) Update(key string, decide func(old Meta, found bool) (Meta, []b
 // of a key about 1 at a read in ten seconds, 3 or 4 at one a second, and 6 or 7 at ten a second.
 func (s *Memory) Decay() {
 	s.policy.tick.Add(1)
-	for _, p := range s.partitions {
-		if s.policy.owned.Load() != nil || p.ranked[spare].Load() != 0 {
-			p.reviewSome(s.now())
-		}
-	}
 }
 
 func (s *Memory) now() tick { return s.policy.now() }
@@ -190,9 +185,7 @@ type Stats struct {
 	Entries int64
 	// Bytes is what the entries and the bookkeeping need, without space that awaits reuse.
 	Bytes int64
-	// SpareBytes is the part of Bytes that holds spare copies, and idle entries beside them.
-	SpareBytes int64
-	Limit      int64
+	Limit int64
 	// Evictions counts entries dropped to make room, and Oversized rows that could never fit.
 	Evictions, Oversized uint64
 }
@@ -204,7 +197,6 @@ func (s *Memory) Stats() Stats {
 		p.mu.RLock()
 		stats.Entries += int64(p.entries)
 		stats.Bytes += int64(p.main.live + p.probation.live + len(p.misses)*missSetBytes + p.slots()*wordBytes)
-		stats.SpareBytes += p.ranked[spare].Load()
 		stats.Evictions += p.evictions
 		stats.Oversized += p.oversized
 		p.mu.RUnlock()

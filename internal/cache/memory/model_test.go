@@ -129,9 +129,7 @@ func checkLayout(t *rapid.T, p *partition) {
 			t.Fatalf("counted %d live bytes in %+v", live, a)
 		}
 	}
-	for r := range p.ranked {
-		if ranked[r] != p.ranked[r].Load() {
-			t.Fatalf("counted %d bytes of rank %d, want %d", ranked[r], r, p.ranked[r].Load())
-		}
+	if ranked[unwanted] != p.unwantedBytes.Load() {
+		t.Fatalf("counted %d unwanted bytes, want %d", ranked[unwanted], p.unwantedBytes.Load())
 	}
 }

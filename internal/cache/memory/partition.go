@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
-
-	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 const (
@@ -36,8 +34,8 @@ type partition struct {
 	policy *policy
 
 	probation, main arena
-	// ranked is the size of the records in main of each low rank.
-	ranked               [wanted]atomic.Int64
+	// unwantedBytes is the size of the records in main that nobody has asked for.
+	unwantedBytes        atomic.Int64
 	entries              int
 	evictions, oversized uint64
 	// huge is how much of memory, from its start, has been given huge pages.
@@ -106,9 +104,9 @@ func (p *partition) insert(h hash, key []byte, meta Meta, row []byte, now tick) 
 	if p.closed {
 		return
 	}
-	u := p.policy.reviewed(firstUsage(p.misses.count(h), now), keyspace.SlotOf(key))
+	u := firstUsage(p.misses.count(h), now)
 	a := p.arenaFor(u, recordSize(key, meta, row))
-	if a != nil && p.indexFull() {
+	if p.indexFull() {
 		p.growIndex()
 	}
 	p.append(a, h, key, meta, row, u)
@@ -118,7 +116,7 @@ func (p *partition) insert(h hash, key []byte, meta Meta, row []byte, now tick) 
 func (p *partition) rewrite(slot int, at offset, h hash, key []byte, meta Meta, row []byte) {
 	r, a := p.record(at), p.arenaOf(at)
 	r.setUsage(r.usage().decayed(p.policy.now()))
-	u, old, size := p.review(at), r.size(), recordSize(key, meta, row)
+	u, old, size := r.usage(), r.size(), recordSize(key, meta, row)
 	room := old
 	for room < size && a.continuesAt(at, at+room) && p.record(at+room).dead() {
 		room += p.record(at + room).size()
@@ -149,11 +147,8 @@ func (p *partition) amend(slot int, at offset, h hash, key []byte, meta Meta) {
 	p.rewrite(slot, at, h, key, meta, bytes.Clone(r.row())) // making room may overwrite the original
 }
 
-// append stores a key that has no entry, unless the arena is nil. The index must have room.
+// append stores a key that has no entry. The index must have room.
 func (p *partition) append(a *arena, h hash, key []byte, meta Meta, row []byte, u usage) {
-	if a == nil {
-		return
-	}
 	size := recordSize(key, meta, row)
 	if size > a.capacity() || len(key) > maxKeyBytes {
 		p.oversized++

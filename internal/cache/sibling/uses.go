@@ -24,7 +24,7 @@ type uses struct {
 	dueAt clock.Instant
 }
 
-// Used notes a read that was news to this node's eviction, and so may be to the owners'. That is an
+// Used notes a read that was news to this node's eviction, and so may be to the other holder's. That is an
 // entry's first, and one for each time that it was about to go. The caller may hold the entry's lock.
 func (s *Siblings) Used(key []byte) {
 	u := &s.uses
@@ -54,7 +54,7 @@ func (s *Siblings) Tick(now clock.Instant) {
 	byNode, start := make([]protocol.Uses, len(m.Nodes)), 0
 	for _, end := range ends {
 		key := keys[start:end]
-		for _, i := range m.Owners(keyspace.SlotOf([]byte(key))) {
+		for _, i := range m.Serving(keyspace.SlotOf([]byte(key))) {
 			byNode[i].Keys = append(byNode[i].Keys, key)
 		}
 		start = end

@@ -38,9 +38,9 @@ type Warmer struct {
 	// Take stores those copies that may be stored.
 	Take func([]protocol.Entry)
 
-	mu          sync.Mutex
-	placement   *placement.Map
-	held, owned keyspace.SlotSet
+	mu        sync.Mutex
+	placement *placement.Map
+	held      keyspace.SlotSet
 	// cold is the slots still to be copied, and failed the holders that did not answer.
 	cold   keyspace.SlotSet
 	failed []placement.NodeID
@@ -68,19 +68,18 @@ func (w *Warmer) Done() bool {
 	return w.placement != nil && !w.pending
 }
 
-// Start takes a placement. A slot that the node has come to own is copied even if it held it before,
-// since it may have had few of its entries.
+// Start takes a placement.
 func (w *Warmer) Start(now clock.Instant, m *placement.Map) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	held, owned := m.Held(w.Self), m.Owned(w.Self)
-	if w.placement = m; held == w.held && owned == w.owned {
+	held := m.Held(w.Self)
+	if w.placement = m; held == w.held {
 		return
 	}
 	for i := range w.cold {
-		w.cold[i] = held[i]&(w.cold[i]|^w.held[i]) | owned[i]&^w.owned[i]
+		w.cold[i] = held[i] & (w.cold[i] | ^w.held[i])
 	}
-	w.held, w.owned = held, owned
+	w.held = held
 	w.pending, w.since, w.startAt = w.cold != keyspace.SlotSet{}, now, 0
 	w.transfers, w.failed = nil, nil
 }
@@ -146,15 +145,7 @@ func (w *Warmer) planTransfers() {
 }
 
 func (w *Warmer) ask(now clock.Instant, t *transfer) {
-	if t.asked = now; w.Memory.Short() {
-		// Spare copies would only be thrown away.
-		owned := *t.slots
-		for i := range owned {
-			w.cold[i] &^= owned[i] &^ w.owned[i]
-			owned[i] &= w.owned[i]
-		}
-		t.slots = &owned
-	}
+	t.asked = now
 	w.Send(t.from, protocol.Message{Registration: t.id, WarmAsk: &protocol.WarmAsk{Slots: t.slots, Cursor: t.cursor}})
 }
 

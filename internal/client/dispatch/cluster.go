@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"hash/maphash"
 	"maps"
 	"slices"
 	"time"
@@ -57,22 +56,22 @@ func (d *Dispatcher) node(id placement.NodeID) *node {
 
 // adopt takes note of a node's topology.
 func (d *Dispatcher) adopt(from *node, topology wire.Topology) {
-	members, copies := topology.Nodes, max(topology.Copies, placement.Owners)
+	members := topology.Nodes
 	slices.SortFunc(members, func(a, b placement.Node) int { return cmp.Compare(a.ID, b.ID) })
 	known := slices.IndexFunc(d.views, func(v *view) bool {
-		return v.placement.Copies == copies && slices.Equal(v.placement.Nodes, members)
+		return slices.Equal(v.placement.Nodes, members)
 	})
 	if known >= 0 {
 		from.view = d.views[known]
 	} else {
-		from.view = &view{placement: placement.NewWithCopies(members, copies)}
+		from.view = &view{placement: placement.New(members)}
 		for _, member := range from.view.placement.Nodes {
 			from.view.nodes = append(from.view.nodes, d.node(member.ID))
 			if a := d.addresses[member.Addr]; a != nil {
 				a.next, a.failures = 0, 0
 			}
 		}
-		d.order(from.view)
+		from.view.findHolders()
 		// First, so that the newest wins a tie.
 		d.views = slices.Insert(d.views, 0, from.view)
 	}
@@ -82,33 +81,11 @@ func (d *Dispatcher) adopt(from *node, topology wire.Topology) {
 
 func (v *view) holdersOf(slot keyspace.Slot) []*node { return v.holders[slot/placement.GroupSlots] }
 
-// order decides which holder a read goes to first.
-//
-// With more than two copies a client ranks the nodes once, at random, for all slots. Its reads then
-// share packets and wake-ups on the way to one node, its home, and different clients have different
-// homes. Two copies have too little in common for that, so the slot's own order stands.
-func (d *Dispatcher) order(v *view) {
-	ranks := map[*node]uint64{}
-	for _, n := range v.nodes {
-		switch {
-		case v.placement.Copies > placement.Owners:
-			ranks[n] = 1 | maphash.String(d.taste, string(n.id))
-		default:
-			ranks[n] = 1
-		}
-	}
-	ranked := slices.SortedFunc(slices.Values(v.nodes), func(a, b *node) int { return cmp.Compare(ranks[a], ranks[b]) })
+func (v *view) findHolders() {
 	for group := range v.holders {
-		serving := v.placement.Serving(keyspace.Slot(group * placement.GroupSlots))
-		if v.holders[group] = ranked; len(serving) == len(ranked) && v.placement.Copies > placement.Owners {
-			continue
+		for _, index := range v.placement.Serving(keyspace.Slot(group * placement.GroupSlots)) {
+			v.holders[group] = append(v.holders[group], v.nodes[index])
 		}
-		holders := make([]*node, len(serving))
-		for i, index := range serving {
-			holders[i] = v.nodes[index]
-		}
-		slices.SortStableFunc(holders, func(a, b *node) int { return cmp.Compare(ranks[a], ranks[b]) })
-		v.holders[group] = holders
 	}
 }
 

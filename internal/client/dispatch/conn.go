@@ -53,9 +53,6 @@ type conn struct {
 	wallSent instant
 	// roundTrip follows the lowest recent ping times: the network's share, without queueing.
 	roundTrip time.Duration
-	// took has how long the last two pings or batches of replies took, queueing included, and timed when the later came.
-	took  [2]time.Duration
-	timed instant
 	// behind caches Link.Behind for the sweep at behindAt.
 	behind   bool
 	behindAt instant
@@ -141,12 +138,7 @@ func (c *conn) ponged(now instant) {
 	}
 	c.roundTrip = min(now-c.pinged, most)
 	c.sampleSkew(c.pinged)
-	c.time(now, now-c.pinged)
 	c.pinged = 0
-}
-
-func (c *conn) time(now instant, took time.Duration) {
-	c.took, c.timed = [2]time.Duration{took, c.took[0]}, now
 }
 
 // sampleSkew compares clocks at the first reply to a request.

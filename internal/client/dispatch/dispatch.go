@@ -125,8 +125,6 @@ type Dispatcher struct {
 	nodes   map[placement.NodeID]*node
 	conns   []*conn
 	views   []*view
-	// taste seeds this client's own random order of the nodes.
-	taste maphash.Seed
 	// addresses has an element for each address worth dialling.
 	addresses map[string]*address
 	dialed    chan struct{} // signalled when a dial ends
@@ -141,7 +139,6 @@ type Dispatcher struct {
 	usualDelay time.Duration
 	// Hedging past slow nodes has a budget, and so has asking again for a read that one node holds or refuses.
 	slowHedges, secondOpinions budget
-	spread                     spread
 	bigKeys                    map[string]struct{}
 	stats                      Stats
 }
@@ -156,7 +153,6 @@ func newDispatcher(options Options) *Dispatcher {
 		slowHedges:     maxBudget,
 		secondOpinions: maxBudget,
 		leaders:        leaders{seed: maphash.MakeSeed(), turn: 1},
-		taste:          maphash.MakeSeed(),
 		timer:          time.NewTimer(0),
 		nextSweep:      never,
 		bigKeys:        map[string]struct{}{},

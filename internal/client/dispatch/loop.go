@@ -65,7 +65,6 @@ func (d *Dispatcher) upkeep() {
 	for _, c := range d.conns {
 		d.watch(c)
 	}
-	d.spread.review(d.now, &d.stats)
 	d.shed()
 	d.connect()
 }

@@ -67,9 +67,6 @@ func (r *receiver) handleBatch(frames []wire.Frame) (err error) {
 		}
 	}
 	r.awaited = false
-	if w := &r.conn.window; w.replies > 0 {
-		r.conn.time(r.now, w.quickest)
-	}
 	r.conn.window.adapt(min(r.options.Timeout, time.Second) + 2*r.conn.roundTrip)
 	r.release(r.conn, &r.ended)
 	r.foresee()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/edge/wire"
-	"github.com/freshet/freshet/internal/model/placement"
 )
 
 const (
@@ -17,8 +16,6 @@ const (
 	bigRowBytes   = 64 << 10
 	maxBigKeys    = 4096
 	maxUsualDelay = 100 * time.Millisecond
-	// A loaded node passes reads on to at most maxStandbys others, or as many as the client has reads enough for.
-	maxStandbys = 2
 	// bulkPatience is added to the hedging delay on that connection.
 	bulkPatience = 100 * time.Millisecond
 )
@@ -74,15 +71,8 @@ func (d *Dispatcher) route(c *call, worst health) bool {
 func (d *Dispatcher) choose(c *call, worst health) (best *conn) {
 	_, big := d.bigKeys[c.key]
 	for _, v := range d.views {
-		bestHealth, standbys, most := worst, 0, max(maxStandbys, d.spread.nodes-1)
-		holders, divided := v.holdersOf(c.slot), 1
-		if v.placement.Copies > placement.Owners {
-			divided = min(d.spread.divided(d.now), len(holders))
-		}
-		for i, n := range holders {
-			if divided > 1 && i < divided {
-				n = holders[(i+int(c.slot))%divided]
-			}
+		bestHealth := worst
+		for _, n := range v.holdersOf(c.slot) {
 			h := d.health(n)
 			if h > bestHealth || c.tried(n) {
 				continue
@@ -92,11 +82,11 @@ func (d *Dispatcher) choose(c *call, worst health) (best *conn) {
 				conn = n.bulk
 			}
 			if best == nil || h < bestHealth {
-				best, bestHealth, standbys = conn, h, 0
-			} else if standbys++; standbys <= most && d.relieves(v, conn, best) {
+				best, bestHealth = conn, h
+			} else if conn.relieves(best) {
 				best = conn
 			}
-			if bestHealth == healthy && (best.window.load() == light || standbys == most) {
+			if bestHealth == healthy && best.window.load() == light {
 				break
 			}
 		}
@@ -108,19 +98,10 @@ func (d *Dispatcher) choose(c *call, worst health) (best *conn) {
 	return best
 }
 
-// relieves reports whether a read should go to a standby, rather than to the connection that it has been offered to.
-//
-// With two copies a client talks to every node anyway. With more, reads that leave home lose their shared packets.
-// If it is the network that is slow, those packets slow it further, and every client ends up using every node.
-// So the standby must also have lately been twice as quick, unless the client has reads enough for several nodes.
-func (d *Dispatcher) relieves(v *view, standby, from *conn) bool {
-	a, b := &standby.window, &from.window
-	emptier := a.load() < b.load() || b.load() == full && a.held < b.held
-	if !emptier || v.placement.Copies <= placement.Owners || d.spread.nodes > 1 {
-		return emptier
-	}
-	standby.used = true // so that it is pinged often
-	return d.now-standby.timed < 2*pingEvery && 2*max(standby.took[0], standby.took[1]) < min(from.took[0], from.took[1])
+// relieves reports whether a read should go to this connection, rather than to one that it has been offered to.
+func (c *conn) relieves(other *conn) bool {
+	a, b := &c.window, &other.window
+	return a.load() < b.load() || b.load() == full && a.held < b.held
 }
 
 func (c *call) tried(n *node) bool {

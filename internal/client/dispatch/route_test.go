@@ -3,22 +3,20 @@ package dispatch
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/client/link"
 	"github.com/freshet/freshet/internal/edge/wire"
-	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
 )
 
-// attachFullCopies connects a dispatcher to 20 nodes that hold every key, by links that lead nowhere.
-func attachFullCopies(d *Dispatcher) map[*conn]*receiver {
-	topology := wire.Topology{Copies: placement.All}
-	for i := range 20 {
+// attachPair connects a dispatcher to two nodes, which both hold every key, by links that lead nowhere.
+func attachPair(d *Dispatcher) map[*conn]*receiver {
+	var topology wire.Topology
+	for i := range 2 {
 		topology.Nodes = append(topology.Nodes, placement.Node{ID: placement.NodeID(fmt.Sprint("n", i)), Addr: fmt.Sprint("n", i, ":1"), State: placement.Active})
 		d.addresses[topology.Nodes[i].Addr] = &address{dialing: true}
 	}
@@ -31,12 +29,12 @@ func attachFullCopies(d *Dispatcher) map[*conn]*receiver {
 	return receivers
 }
 
-// getsByNode makes ten reads a millisecond from 20 full copies, for five seconds of a made-up clock. Each
+// getsByNode makes ten reads a millisecond of one slot, for five seconds of a made-up clock. Each
 // reply takes what delay says. It returns how many gets each node had in the last four, the first choice's first.
 func getsByNode(t *testing.T, delay func(home bool) time.Duration) []int {
 	d := newDispatcher(Options{}.withDefaults())
 	defer d.stop()
-	receivers := attachFullCopies(d)
+	receivers := attachPair(d)
 	ranked := d.views[0].holdersOf(0)
 	counts, replies, last := make([]int, len(ranked)), map[instant]map[*conn][]wire.Frame{}, map[*conn]instant{}
 	frame := func(text []byte) wire.Frame {
@@ -89,16 +87,6 @@ func getsByNode(t *testing.T, delay func(home bool) time.Duration) []int {
 	return counts
 }
 
-func TestASlowNetworkDoesNotScatterReads(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, least := range []time.Duration{15 * time.Millisecond, 120 * time.Millisecond} {
-		counts := getsByNode(t, func(bool) time.Duration { return least + time.Duration(random.Int64N(int64(35*time.Millisecond))) })
-		if counts[0] < 36_000 || slices.Max(counts[1+maxStandbys:]) > 0 {
-			t.Errorf("with delays from %v, the nodes had %v gets", least, counts)
-		}
-	}
-}
-
 func TestASlowNodeIsRelievedByItsStandby(t *testing.T) {
 	counts := getsByNode(t, func(home bool) time.Duration {
 		if home {
@@ -106,7 +94,7 @@ func TestASlowNodeIsRelievedByItsStandby(t *testing.T) {
 		}
 		return time.Millisecond
 	})
-	if counts[1] < 30_000 || slices.Max(counts[2:]) > 0 {
+	if counts[1] < 30_000 {
 		t.Errorf("the nodes had %v gets", counts)
 	}
 }
@@ -130,31 +118,6 @@ func TestABlockedCallerGathersOnlyWhileRepliesAreSlow(t *testing.T) {
 		d.enqueue(&query{receiver: ignore{}, blocks: true}, []string{"t:1"})
 		if d.due() == c.gathers {
 			t.Errorf("%+v: due is %t", c, d.due())
-		}
-	}
-}
-
-func TestOnlyABusyClientWithManyMissesDividesItsKeys(t *testing.T) {
-	for _, c := range []struct {
-		reads, waited uint64
-		nodes         int
-	}{{10_000, 5_000, 1}, {125_000, 2_000, 1}, {125_000, 7_000, 4}} {
-		d := newDispatcher(Options{}.withDefaults())
-		attachFullCopies(d)
-		d.now, d.stats.Reads, d.stats.Waited = time.Second, c.reads, c.waited
-		d.spread.review(d.now, &d.stats)
-		used := func() int {
-			chosen := map[*conn]bool{}
-			for slot := range keyspace.Slot(100) {
-				chosen[d.choose(&call{query: query{slot: slot}}, healthy)] = true
-			}
-			return len(chosen)
-		}
-		if got := used(); got != c.nodes {
-			t.Errorf("%+v: its keys went to %d nodes", c, got)
-		}
-		if d.now += divideFor; used() != 1 {
-			t.Errorf("%+v: it did not go home", c)
 		}
 	}
 }

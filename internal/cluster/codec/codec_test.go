@@ -95,9 +95,6 @@ func TestOnlyAFeedsChangesAndCopiesDependOnTheInput(t *testing.T) {
 		if want.WarmReply != nil {
 			want.WarmReply.Entries, got.WarmReply.Entries = nil, nil
 		}
-		if want.HopReply != nil {
-			want.HopReply.Fills, got.HopReply.Fills = nil, nil
-		}
 		if d.Reset(encode(random(seed + 1))); messages.Decode(&d, new(protocol.Message)) != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("seed %d: the message changed with the input", seed)
 		}

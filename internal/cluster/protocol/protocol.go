@@ -43,11 +43,9 @@ type Message struct {
 	Report *Report
 	Result *Result
 
-	// Between the holders of a slot. Only hops use Shard.
+	// Between the holders of a slot.
 	WarmAsk   *WarmAsk
 	WarmReply *WarmReply
-	Hop       *Hop
-	HopReply  *HopReply
 	Uses      *Uses
 }
 
@@ -88,8 +86,6 @@ func (m Message) Size() int {
 		size += len(m.Result.Entry.Row)
 	case m.Report != nil && m.Report.Feed != nil:
 		size += m.Report.Feed.Bytes
-	case m.HopReply != nil:
-		size += m.HopReply.size()
 	case m.Uses != nil:
 		size += m.Uses.size()
 	case m.WarmReply != nil:

@@ -17,8 +17,6 @@ type Topology struct {
 	Self placement.NodeID
 	// Nodes have only what a client needs to route: ID, Addr and State.
 	Nodes []placement.Node
-	// Copies is as in placement.Map. An older node sends none, which leaves it zero.
-	Copies int
 	// Cluster is the sender's. An older node sends none.
 	Cluster placement.Cluster
 }
@@ -35,7 +33,6 @@ func AppendTopology(dst []byte, topology Topology) []byte {
 		text(node.Addr)
 		number(int(node.State))
 	}
-	number(topology.Copies)
 	body = binary.AppendUvarint(body, uint64(topology.Cluster.ID))
 	number(len(topology.Cluster.Databases))
 	for _, name := range topology.Cluster.Databases {
@@ -55,9 +52,6 @@ func ParseTopology(body []byte) (Topology, error) {
 			Addr:  text(),
 			State: placement.State(f.Varint(uint64(placement.Leaving))),
 		})
-	}
-	if len(f.Rest) > 0 {
-		topology.Copies = int(f.Varint(placement.All))
 	}
 	if len(f.Rest) > 0 {
 		topology.Cluster.ID = placement.ClusterID(f.Varint(math.MaxUint64))

@@ -75,7 +75,7 @@ var samples = []message{
 	{Kind: wire.KindAnswer, Answer: wire.Answer{ID: 7, Status: read.Found, Fresh: 1800 * time.Millisecond, Token: []byte("f1.0.1.1.2a"), Row: []byte(`{"id":42}`)}},
 	{Kind: wire.KindAnswer, Answer: wire.Answer{ID: 1 << 31, Status: read.Refused, Token: []byte{}, Reason: "origin limit"}},
 	{Kind: wire.KindPending, Pending: 7},
-	{Kind: wire.KindTopology, Topology: wire.Topology{Self: "a", Copies: 3, Nodes: []placement.Node{{ID: "a", Addr: "a:1", State: placement.Leaving}, {ID: "b", Addr: "b:1"}}}},
+	{Kind: wire.KindTopology, Topology: wire.Topology{Self: "a", Nodes: []placement.Node{{ID: "a", Addr: "a:1", State: placement.Leaving}, {ID: "b", Addr: "b:1"}}}},
 	{Kind: wire.KindClock, Clock: 1 << 50},
 	{Kind: wire.KindPing},
 }

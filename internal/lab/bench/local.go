@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/bench/report"
 	"github.com/freshet/freshet/internal/lab/bench/rig"
 	"github.com/freshet/freshet/internal/lab/bench/traffic"
@@ -27,8 +26,6 @@ type Local struct {
 	Workload      string
 	Scale         float64
 	Shards, Nodes int
-	// Copies defaults to as many as the memory allows.
-	Copies config.Copies
 	Driving
 	Store rig.Store
 	// Binary is the freshet program. It defaults to this one.
@@ -58,7 +55,7 @@ type Peer interface {
 // Run runs the workload and returns the verdict. An error means that there is none.
 func (l Local) Run(ctx context.Context) (result *report.Result, err error) {
 	r := &localRun{Local: l, progress: progress{out: l.Progress}}
-	r.run = report.Run{Workload: l.Workload, Scale: l.Scale, Shards: l.Shards, Nodes: l.Nodes, Copies: l.Copies, Generators: 1}
+	r.run = report.Run{Workload: l.Workload, Scale: l.Scale, Shards: l.Shards, Nodes: l.Nodes, Generators: 1}
 	if r.workload, err = r.run.Scaled(); err != nil {
 		return nil, err
 	}

@@ -97,7 +97,6 @@ memory: {{.MemoryMB}}MiB
 etcd: {endpoints: ["http://{{.Etcd}}"], prefix: /freshet}
 acks: {{.Options.Acks}}
 origin_limit: {{.Options.OriginLimit}}
-copies: {{.Options.Copies}}
 routing: {by: modulo, buckets: {{.Info.Buckets}}}
 tables: [{name: ` + Table + `}]
 shards:

@@ -46,8 +46,6 @@ type Options struct {
 	OriginLimit int
 	// CacheMB is the memory of the first Nodes nodes together. The default is 256 for each.
 	CacheMB int
-	// Copies is how many nodes hold each slot.
-	Copies config.Copies
 	// Binary is the freshet program that runs the nodes. It defaults to this one.
 	Binary string
 	// NodeCPUs are the nodes' processors. They default to those of this process, and so of the store.

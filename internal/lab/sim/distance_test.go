@@ -17,7 +17,7 @@ func TestASlowNetworkIsNotSentAFeedTwice(t *testing.T) {
 	t.Parallel()
 	setup := func(l *virtual.Loop) Setup {
 		setup := busy(pgmodel.Quorum)(l)
-		setup.Nodes, setup.Copies, setup.Registered, setup.StoreBytes = 4, 4, true, 256<<10
+		setup.Nodes, setup.Registered, setup.StoreBytes = 4, true, 256<<10
 		setup.Keys, setup.Clients, setup.Think, setup.Writes, setup.Strict, setup.OriginLimit = 100, 100, 20*ms, 0.3, 0, 2000
 		return setup
 	}

@@ -218,7 +218,7 @@ func TestNodesAgreeOnAGuardAfterOneOfThemHeardItLate(t *testing.T) {
 
 func TestAStarvedNodeShedsAndStillFillsAtTheLimit(t *testing.T) {
 	play(t, func(*virtual.Loop) Setup {
-		return Setup{Shards: []pgmodel.Kind{pgmodel.Quorum}, Nodes: 3, Copies: placement.All, Registered: true, Buckets: 4, Keys: 2000, OriginLimit: 100,
+		return Setup{Shards: []pgmodel.Kind{pgmodel.Quorum}, Nodes: 3, Registered: true, Buckets: 4, Keys: 2000, OriginLimit: 100,
 			StoreBytes: 8 << 20, Clients: 4, Think: 20 * ms, Writes: 0.3}
 	}, func(w *World) {
 		w.pass(3 * second)

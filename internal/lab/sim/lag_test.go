@@ -17,17 +17,17 @@ import (
 // One shard at a quarter of the main job's size.
 const lagKeys, lagReadRate, lagLimit, lagNodes = 11_719, 7812, 1000, 4
 
-// lagShape is who reads which nodes. With full copies an application stays with one node.
+// lagShape is who reads which nodes.
 type lagShape struct {
-	skew         float64
-	copies, apps int
+	skew float64
+	apps int
 }
 
 // BenchmarkLag reports what 10 s of late streams cost, in seconds of traffic. The time is
 // virtual, so it compares the guard's policies without a machine's noise.
 func BenchmarkLag(b *testing.B) {
-	for _, shape := range []lagShape{{0.9, 2, 1}, {0.9, lagNodes, 1}, {0.9, lagNodes, 8}, {0.6, lagNodes, 8}, {1.2, lagNodes, 8}} {
-		b.Run(fmt.Sprintf("zipf=%v,copies=%d,apps=%d", shape.skew, shape.copies, shape.apps), func(b *testing.B) {
+	for _, shape := range []lagShape{{0.9, 1}, {0.9, 8}, {0.6, 8}, {1.2, 8}} {
+		b.Run(fmt.Sprintf("zipf=%v,apps=%d", shape.skew, shape.apps), func(b *testing.B) {
 			var tally lagTally
 			for seed := range uint64(b.N) {
 				if violation := lagScenario(shape, &tally).Run(seed, nil).Violation; violation != nil {
@@ -40,23 +40,6 @@ func BenchmarkLag(b *testing.B) {
 	}
 }
 
-// A read that waits for a fill has no time for a hop as well, and a hedge is no second reader.
-func TestFullCopiesLoseNoMoreToALateStreamThanTwo(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("it makes half a million reads")
-	}
-	t.Parallel()
-	var two, full lagTally
-	for copies, tally := range map[int]*lagTally{2: &two, lagNodes: &full} {
-		if violation := lagScenario(lagShape{0.9, copies, 1}, tally).Run(1, nil).Violation; violation != nil {
-			t.Fatal(violation)
-		}
-	}
-	if two.refused == 0 || full.late > two.late*108/100 {
-		t.Errorf("full copies lost %+v, and two lost %+v", full, two)
-	}
-}
-
 type lagTally struct{ late, refused int }
 
 func lagScenario(shape lagShape, tally *lagTally) Scenario {
@@ -66,7 +49,7 @@ func lagScenario(shape lagShape, tally *lagTally) Scenario {
 		cumulative[rank] = sum
 	}
 	return Scenario{"lag", func(*virtual.Loop) Setup {
-		return Setup{Shards: []pgmodel.Kind{pgmodel.Quorum}, Nodes: lagNodes, Copies: shape.copies, Registered: true, Buckets: 4, Keys: lagKeys,
+		return Setup{Shards: []pgmodel.Kind{pgmodel.Quorum}, Nodes: lagNodes, Registered: true, Buckets: 4, Keys: lagKeys,
 			OriginLimit: lagLimit, StoreBytes: 8 << 20, Clients: 1, Think: 10 * ms, Writes: 1, NoScouts: true}
 	}, func(w *World) {
 		w.network.latency = ms / 2
@@ -75,13 +58,6 @@ func lagScenario(shape lagShape, tally *lagTally) Scenario {
 				key := w.store.Keys[sort.SearchFloat64s(cumulative, w.Float64()*sum)]
 				app := w.IntN(shape.apps)
 				r := &hedgedRead{world: w, key: key, holders: w.holders(key), began: w.Now(), tally: tally, asker: read.Asker{Client: read.Client(1 + app)}}
-				if shape.copies == lagNodes {
-					r.holders = []*node{w.nodes[app%lagNodes], w.nodes[(app+1)%lagNodes]}
-					// A busy application passes some reads to a third node, where its connection misses far less.
-					if w.Chance(0.2) {
-						r.holders[0] = w.nodes[(app+2)%lagNodes]
-					}
-				}
 				// The other keys of a multi-get are mostly hits, or of other shards.
 				if w.Chance(0.2) {
 					r.asker.Lot = read.Lot(1 + w.IntN(math.MaxUint16))

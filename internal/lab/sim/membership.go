@@ -12,14 +12,13 @@ import (
 type membership struct {
 	nodes  []placement.Node
 	bypass []keyspace.Shard
-	copies int
 	// current is nil after a change, until somebody asks.
 	current *placement.Map
 }
 
 func (m *membership) view() *placement.Map {
 	if m.current == nil {
-		m.current = placement.NewWithCopies(m.nodes, m.copies)
+		m.current = placement.New(m.nodes)
 	}
 	return m.current
 }

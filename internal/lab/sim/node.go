@@ -39,12 +39,11 @@ type node struct {
 
 // process does for one cache and its keepers what package node does.
 type process struct {
-	hopsSent int
-	world    *World
-	node     *node
-	clock    virtual.Clock
-	store    *memory.Memory
-	cache    *cache.Cache
+	world *World
+	node  *node
+	clock virtual.Clock
+	store *memory.Memory
+	cache *cache.Cache
 	// runners is ordered by shard.
 	runners []*runner
 
@@ -99,9 +98,6 @@ func (p *process) after(d time.Duration, f func()) { p.world.After(d, func() { p
 
 // Send implements part of keeper.Effects, and serves the cache too.
 func (p *process) Send(to placement.NodeID, message protocol.Message) {
-	if message.Hop != nil {
-		p.hopsSent++
-	}
 	p.world.send(p.node, to, message)
 }
 
@@ -132,7 +128,7 @@ func (p *process) follow() {
 	var runners []*runner
 	for _, shard := range w.store.Shards {
 		r, rank := p.runner(shard.Number), slices.Index(view.Keepers(shard.Number), p.node.id)
-		cfg := keeper.Config{Shard: shard.Number, Spec: w.spec.Shards[shard.Number], Rank: rank, Nodes: len(view.Nodes), Placement: view}
+		cfg := keeper.Config{Shard: shard.Number, Spec: w.spec.Shards[shard.Number], Rank: rank, Nodes: len(view.Nodes)}
 		switch {
 		case rank < 0 && r != nil:
 			r.stop()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
@@ -54,8 +55,12 @@ func (w *World) starve(n *node, shard *pgmodel.Shard, d time.Duration) {
 	w.flood(d)
 	w.stampede(shard, d)
 	w.throttleNode(n, 70*ms, d)
+	keys := w.store.Keys
+	if held := slices.DeleteFunc(slices.Clone(keys), func(key *pgmodel.Key) bool { return !slices.Contains(w.holders(key), n) }); len(held) > 0 {
+		keys = held
+	}
 	w.Until(ms, func() bool {
-		w.readOnce(n, virtual.Pick(w.Loop, w.store.Keys...), virtual.Pick(w.Loop, cache.Bounded, cache.Strict), func(*request, cache.Answer) {})
+		w.readOnce(n, virtual.Pick(w.Loop, keys...), virtual.Pick(w.Loop, cache.Bounded, cache.Strict), func(*request, cache.Answer) {})
 		return w.Now() >= until
 	})
 }

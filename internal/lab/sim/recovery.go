@@ -8,7 +8,6 @@ import (
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
-	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
@@ -90,9 +89,7 @@ func (w *World) recheck(r *recheck) {
 		if answer.Status != cache.Found && answer.Status != cache.Absent {
 			return
 		}
-		// A node that does not own the key need not keep it when its memory is short.
-		spared := q.process.store.Short() && !w.membership.view().Owns(r.node.id, keyspace.SlotOf([]byte(r.key.Name)))
-		if r.passed = (q.hit || spared) && r.mode == cache.Bounded; r.mode == cache.Strict {
+		if r.passed = q.hit && r.mode == cache.Bounded; r.mode == cache.Strict {
 			r.mode = cache.Bounded
 			w.recheck(r)
 		}

@@ -40,12 +40,6 @@ func (p *process) describe(m protocol.Message) string {
 			text += "copy " + describeEntry(entry) + "; "
 		}
 		return text
-	case m.Hop != nil:
-		return text + "hop " + m.Hop.Key
-	case m.HopReply != nil && m.HopReply.Entry != nil:
-		return text + fmt.Sprintf("owner has %s ownHorizon=%v and %d more", describeEntry(*m.HopReply.Entry), age(m.HopReply.OwnHorizon), len(m.HopReply.Fills))
-	case m.HopReply != nil:
-		return text + fmt.Sprintf("owner lacks %s, and has %d more", m.HopReply.Key, len(m.HopReply.Fills))
 	case m.Uses != nil:
 		return text + fmt.Sprint("uses ", m.Uses.Keys)
 	case m.WarmAsk != nil:

@@ -29,8 +29,6 @@ type Setup struct {
 	Shards               []pgmodel.Kind
 	Nodes, Buckets, Keys int
 	OriginLimit          int
-	// Copies is how many nodes hold a slot, if more than two.
-	Copies int
 	// NeverPrimary declares that of each shard's third member.
 	NeverPrimary bool
 	// Endpoint has the tier know each shard by one address, which leads to its last primary.
@@ -136,7 +134,7 @@ func (w *World) build(setup Setup) {
 		}
 		w.spec.Shards = append(w.spec.Shards, spec)
 	}
-	w.network, w.membership.copies = newNetwork(w.Loop), setup.Copies
+	w.network = newNetwork(w.Loop)
 	for range setup.Nodes {
 		w.addNode()
 	}

@@ -188,7 +188,6 @@ func (w *Workload) check() error {
 	var p problems
 	r, s, d := w.Reads, w.Sessions, w.Data
 	p.unless(w.Duration > 0 && w.TimeoutMS > 0, "duration_s and timeout_ms must be above 0")
-	p.unless(w.Copies == 0 || w.Copies >= 2, "copies must be at least 2")
 	p.unless(w.OriginLimit > 0 && w.CacheMB > 0, "origin_limit and cache_mb must be above 0")
 	p.unless(d.Active > 0 && s.Count > 0 && r.Rate > 0, "data.active, sessions.count and reads.rate must be above 0")
 	p.unless(d.Churn == ChurnRandom || d.Churn == ChurnLatest, "data.churn is %q; use random or latest", d.Churn)

@@ -31,8 +31,6 @@ type Workload struct {
 	OriginLimit int     `yaml:"origin_limit"`
 	CacheMB     float64 `yaml:"cache_mb"`
 	TimeoutMS   float64 `yaml:"timeout_ms"`
-	// Copies, if set, is how many nodes hold each key unless the run says otherwise.
-	Copies int `yaml:"copies"`
 	// HedgeAfterMS, if set, replaces the Go client's default. SharedCPUs lets the store use every processor.
 	HedgeAfterMS float64 `yaml:"hedge_after_ms"`
 	SharedCPUs   bool    `yaml:"shared_cpus"`

@@ -1,8 +1,7 @@
 // Package placement says which nodes hold a slot and which keep a shard.
 //
 // Every slot and every shard ranks the nodes in an order that does not depend on who else is
-// in the cluster. A shard's keepers are its first two nodes, and so are a slot's owners. If there
-// are more copies, the next nodes hold the slot too, as far as they have memory to spare. So one
+// in the cluster. A shard's keepers are its first two nodes, and so are a slot's holders. So one
 // node's arrival or departure changes at most one of any slot's holders, and the others keep their order.
 //
 // There are two placements: the one in force now, over Active and Leaving nodes, and the
@@ -12,7 +11,6 @@ package placement
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -22,10 +20,8 @@ import (
 )
 
 const (
-	// Owners is how many nodes own a slot, and how many keep a shard. It is the least number of copies.
+	// Owners is how many nodes hold a slot, and how many keep a shard.
 	Owners = 2
-	// All is the number of copies at which every node holds every slot.
-	All = math.MaxUint16
 	// GroupSlots is how many adjacent slots are placed together, which bounds CLUSTER SLOTS
 	// at 1,024 ranges.
 	GroupSlots = 16
@@ -37,9 +33,7 @@ const (
 type Map struct {
 	// Nodes is sorted by ID.
 	Nodes []Node
-	// Copies is how many nodes hold a slot, if there are so many.
-	Copies int
-	// Version is a hash of Nodes and Copies. It tells maps apart, but does not order them.
+	// Version is a hash of Nodes. It tells maps apart, but does not order them.
 	Version uint64
 	// Target is a hash of the target's members. It stays the same when a node turns Active.
 	Target uint64
@@ -56,12 +50,9 @@ type layout struct {
 	holders [groups][]int
 }
 
-// New places slots and shards on the nodes, whose order does not matter, with two copies.
-func New(nodes []Node) *Map { return NewWithCopies(nodes, Owners) }
-
-// NewWithCopies is New for any number of copies. Fewer than two are taken for two.
-func NewWithCopies(nodes []Node, copies int) *Map {
-	m := &Map{Nodes: slices.Clone(nodes), Copies: min(max(copies, Owners), All)}
+// New places slots and shards on the nodes, whose order does not matter.
+func New(nodes []Node) *Map {
+	m := &Map{Nodes: slices.Clone(nodes)}
 	slices.SortFunc(m.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 
 	var all, target []byte
@@ -75,9 +66,6 @@ func NewWithCopies(nodes []Node, copies int) *Map {
 			m.target.members = append(m.target.members, i)
 			target = fmt.Appendf(target, "%q %d\n", n.ID, n.Seat)
 		}
-	}
-	if m.Copies > Owners {
-		all = fmt.Appendln(all, m.Copies)
 	}
 	m.Version, m.Target = xxhash.Sum64(all), xxhash.Sum64(target)
 
@@ -93,7 +81,7 @@ func NewWithCopies(nodes []Node, copies int) *Map {
 func (m *Map) place(l *layout) {
 	for group := range l.holders {
 		salt := mix(uint64(group) + 1)
-		l.holders[group] = best(l.members, m.Copies, func(i int) uint64 { return mix(m.seeds[i] ^ salt) })
+		l.holders[group] = best(l.members, Owners, func(i int) uint64 { return mix(m.seeds[i] ^ salt) })
 	}
 }
 
@@ -111,31 +99,11 @@ func (m *Map) Serves(node int, slot keyspace.Slot) bool {
 	return slices.Contains(m.Serving(slot), node)
 }
 
-// Owners returns the first two of those Serving. They keep the slot's entries when memory is short.
-func (m *Map) Owners(slot keyspace.Slot) []int { return m.now.first(slot, Owners) }
-
-// Owns reports whether a node owns a slot now, or will in the target.
-func (m *Map) Owns(id NodeID, slot keyspace.Slot) bool {
-	is := func(i int) bool { return m.Nodes[i].ID == id }
-	return slices.ContainsFunc(m.now.first(slot, Owners), is) || slices.ContainsFunc(m.target.first(slot, Owners), is)
-}
-
 // Held returns the slots that a node serves now or will serve in the target.
-func (m *Map) Held(id NodeID) keyspace.SlotSet { return m.slots(id, m.Copies) }
-
-// Owned returns those of them that it Owns.
-func (m *Map) Owned(id NodeID) keyspace.SlotSet { return m.slots(id, Owners) }
-
-func (l *layout) first(slot keyspace.Slot, count int) []int {
-	holders := l.holders[slot/GroupSlots]
-	return slices.Clip(holders[:min(count, len(holders))])
-}
-
-// slots returns those for which a node is among the first so many, now or in the target.
-func (m *Map) slots(id NodeID, count int) (set keyspace.SlotSet) {
+func (m *Map) Held(id NodeID) (set keyspace.SlotSet) {
 	i, ok := m.Index(id)
 	for first := keyspace.Slot(0); ok && first < keyspace.Slots; first += GroupSlots {
-		if slices.Contains(m.now.first(first, count), i) || slices.Contains(m.target.first(first, count), i) {
+		if slices.Contains(m.now.holders[first/GroupSlots], i) || slices.Contains(m.target.holders[first/GroupSlots], i) {
 			for offset := range keyspace.Slot(GroupSlots) {
 				set.Add(first + offset)
 			}

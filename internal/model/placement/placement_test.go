@@ -138,26 +138,3 @@ func BenchmarkNew200Nodes(b *testing.B) {
 		New(nodes)
 	}
 }
-
-func TestMoreCopiesKeepTheOwnersAndAddToThem(t *testing.T) {
-	nodes := append(active(7), Node{ID: "new", State: Joining, Seat: 7})
-	two := New(nodes)
-	for _, copies := range []int{3, 5, All} {
-		m := NewWithCopies(nodes, copies)
-		if m.Version == two.Version || !slices.Equal(m.Keepers(3), two.Keepers(3)) {
-			t.Errorf("%d copies have the version of two, or other keepers", copies)
-		}
-		for i, node := range m.Nodes {
-			held, owned := m.Held(node.ID), m.Owned(node.ID)
-			if owned != two.Held(node.ID) {
-				t.Errorf("with %d copies %s owns other slots than it holds with two", copies, node.ID)
-			}
-			for slot := keyspace.Slot(0); slot < keyspace.Slots; slot += GroupSlots {
-				if len(m.Serving(slot)) != min(copies, 7) || !slices.Equal(m.Owners(slot), two.Serving(slot)) ||
-					held.Has(slot) != slices.Contains(union(m.now.first(slot, m.Copies), m.target.first(slot, m.Copies)), i) || owned.Has(slot) != m.Owns(node.ID, slot) {
-					t.Fatalf("with %d copies slot %d is served by %v and held by %v", copies, slot, m.Serving(slot), union(m.now.first(slot, m.Copies), m.target.first(slot, m.Copies)))
-				}
-			}
-		}
-	}
-}

@@ -38,7 +38,6 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	m.gauge("entries", float64(s.Entries), "Entries in memory.")
 	m.gauge("memory_bytes", float64(s.MemoryBytes), "Memory that entries take.")
-	m.gauge("memory_spare_bytes", float64(s.SpareBytes), "The part of that which holds copies of other nodes' slots.")
 	m.gauge("memory_limit_bytes", float64(s.MemoryLimit), "The limit on the entries' memory.")
 	m.gauge("connections", float64(s.Connections), "Open client connections.")
 	m.gauge("bypassed_tables", float64(len(s.Bypass.Tables)), "Tables whose reads all go to the origin.")
@@ -97,7 +96,6 @@ func collectShard(m series, s ShardStatus, self placement.NodeID) {
 	m.counter("shard_hits", s.Hits, "Reads answered from memory.")
 	m.counter("shard_refusals", s.Refusals, "Reads refused with a retryable error.")
 	m.counter("shard_fills", s.Fills, "Origin reads made for this node.")
-	m.counter("shard_hops", s.Hops, "Misses that another node answered.")
 	m.counter("shard_resets", s.Resets, "Times that the entries of the shard, or of one of its tables, were dropped.")
 	m.counter("shard_permits", s.Spent, "Permits issued as the guard.")
 	for _, member := range s.Members {

@@ -53,10 +53,6 @@ func PrintStatus(w io.Writer, replies []Reply[Status]) error {
 			formatRate(s.Rates.Reads), s.Rates.HitRate(), formatRate(s.Rates.Refusals),
 			formatRate(s.Rates.Spent)+" of "+humanize.Comma(int64(s.Limit)), cmp.Or(string(s.Guard), "none"), strings.Join(members, " "), s.Buckets.String())
 	}
-	if len(answered) > placement.Owners {
-		row()
-		row(describeCopies(answered))
-	}
 	findings = slices.Concat(shardFindings(shards), refusalFindings(total, refusals), findings)
 	if len(answered) > 0 {
 		findings = append(findings, answered[0].bypassFindings()...)

@@ -40,7 +40,6 @@ func (s *Server) status() Status {
 		Ready:   s.options.Backend.Ready(),
 		Etcd:    EtcdUnreachable,
 		Bypass:  view.Bypass,
-		Copies:  view.Spec.Copies,
 		Report:  s.options.Backend.Report(),
 	}
 	status.Differences = s.options.Cluster.Differences(cfg.Spec)

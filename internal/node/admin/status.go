@@ -20,8 +20,6 @@ type Status struct {
 	Etcd    Etcd             `json:"etcd"`
 	Nodes   []NodeStatus     `json:"nodes"`
 	Bypass  cluster.Bypass   `json:"bypass"`
-	// Copies is how many nodes hold each slot, if there are so many.
-	Copies config.Copies `json:"copies"`
 	// Differences lists the first few settings in which the node's file and the cluster disagree, and
 	// Obstacle says why the cluster has not taken a file that every node has.
 	Differences []config.Difference `json:"differences,omitempty"`
@@ -65,10 +63,6 @@ type Report struct {
 	Entries     int64 `json:"entries"`
 	MemoryBytes int64 `json:"memory_bytes"`
 	MemoryLimit int64 `json:"memory_limit"`
-	// SpareBytes is the part of MemoryBytes that holds copies of slots which the node does not own.
-	SpareBytes int64 `json:"spare_bytes"`
-	// Short says that such a copy has lately found no room.
-	Short bool `json:"memory_short"`
 	// Evictions counts entries removed to make room.
 	Evictions uint64 `json:"evictions"`
 	// Connections is the number of open client connections.
@@ -141,8 +135,6 @@ type Counts struct {
 	Hits     uint64 `json:"hits"`
 	Refusals uint64 `json:"refusals"`
 	Fills    uint64 `json:"fills"`
-	// Hops counts the misses that another node answered.
-	Hops uint64 `json:"hops"`
 	// Resets counts the times that entries of the shard were dropped.
 	Resets uint64 `json:"resets"`
 }

@@ -320,10 +320,6 @@ func All(seed uint64, overlap time.Duration) []Trial {
 	}
 	for i := range trials {
 		trials[i].Load.Seed = seed<<8 + uint64(i)
-		// Two seeds in a row run each trial with both layouts.
-		if (seed+uint64(i))%2 == 0 {
-			trials[i].Flags = append(trials[i].Flags, "--copies", "2")
-		}
 	}
 	return trials
 }

@@ -69,13 +69,12 @@ database: {password: {env: SECRET_%s}}
 auth: {read: {env: SECRET_read}, fill: {env: SECRET_fill}, admin: {env: SECRET_admin}, peer: {env: SECRET_peer}}
 acks: quorum
 origin_limit: %d
-copies: %v
 routing: {by: modulo, buckets: %d}
 tables: [{name: %s}]
 shards:
 `, n.name(), clients.listen(), clients, web.listen(), web, peer.listen(), peer,
 		math.Ceil(h.Workload.CacheMB*float64(h.Run.Shards)/float64(h.Run.Nodes)), "http://"+h.cluster.etcd().String(),
-		pgshard.TierRole, h.Workload.OriginLimit, h.Run.CopiesOf(h.Workload), spec.Routing.Buckets, sandbox.Table)
+		pgshard.TierRole, h.Workload.OriginLimit, spec.Routing.Buckets, sandbox.Table)
 	for _, shard := range spec.Shards {
 		text.WriteString("  - members:\n")
 		for _, m := range shard.Members {

@@ -26,9 +26,7 @@ type Result struct {
 	P99         Millis  `json:"p99_ms"`
 	MultiP99    Millis  `json:"multi_p99_ms"`
 	OriginLimit int     `json:"origin_limit"`
-	// Copies is how many of the nodes held each key.
-	Copies     int   `json:"copies"`
-	OriginPeak int64 `json:"origin_peak"`
+	OriginPeak  int64   `json:"origin_peak"`
 	// OriginPeakAtMost allows for the error of the members' clocks.
 	OriginPeakAtMost int64 `json:"origin_peak_at_most"`
 
@@ -78,7 +76,6 @@ func Judge(r *Record) (*Result, error) {
 		Absorbed: r.absorbed(AllShards, 0, end), Refused: ratio(total.Refused, total.Asked),
 		P50: t.Latencies[Single].Percentile(50), P99: t.Latencies[Single].Percentile(99), MultiP99: t.Latencies[Multi].Percentile(99),
 		OriginLimit:     w.OriginLimit,
-		Copies:          min(r.Run.CopiesOf(w).Count(), r.Run.Nodes),
 		ReadsPerSecond:  ratio(total.Asked, end.Seconds()),
 		WritesPerSecond: ratio(total.Writes-total.Unacknowledged, end.Seconds()),
 		CPU:             r.CPU, ReadsPerCore: ratio(total.Asked-total.Refused, r.CPU.Nodes+r.CPU.Bench),

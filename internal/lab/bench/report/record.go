@@ -5,17 +5,14 @@
 package report
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/workload"
-	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // Run identifies a run. All its parts state the same.
@@ -26,8 +23,6 @@ type Run struct {
 	Shards     int     `json:"shards"`
 	Nodes      int     `json:"nodes"`
 	Generators int     `json:"generators"`
-	// Copies is zero unless it was asked for: see CopiesOf.
-	Copies config.Copies `json:"copies,omitzero"`
 	// Hosts counts the machines that run members or nodes. It is zero in a sandbox.
 	Hosts int `json:"hosts"`
 	// Zero is the whole second of Unix time at which warm-up ends.
@@ -46,24 +41,6 @@ func (r Run) Scaled() (*workload.Workload, error) {
 		return nil, fmt.Errorf("the scale is %g; it must be above 0", r.Scale)
 	}
 	return w.Scaled(r.Scale), w.Fits(r.Shards, r.Nodes)
-}
-
-// CopiesOf returns the copies that were asked for, or else as many of the active rows as the memory has room for.
-func (r Run) CopiesOf(scaled *workload.Workload) config.Copies {
-	if asked := cmp.Or(r.Copies, config.Copies(scaled.Copies)); asked != 0 {
-		return asked
-	}
-	// An entry has a header, a key and three small columns besides the body. A fifth of the memory is for other rows.
-	const overhead, usable = 130, 0.8
-	var rowBytes float64
-	for _, class := range scaled.Data.RowBytes {
-		rowBytes += class.Share * float64(overhead+(class.Min+class.Max)/2)
-	}
-	fit := usable * scaled.CacheMB * (1 << 20) / (float64(scaled.Data.Active) * rowBytes)
-	if fit >= float64(r.Nodes) {
-		return config.AllCopies
-	}
-	return config.Copies(max(placement.Owners, fit))
 }
 
 // Record is what one or more parts of a run saw.

@@ -78,7 +78,7 @@ func (c *child) Up(o Order, info *sandbox.Info) (err error) {
 	opts := sandbox.Options{
 		Dir: o.Dir, Binary: o.Binary, Shards: shards, Nodes: o.Run.Nodes, NodeCPUs: o.NodeCPUs,
 		OriginLimit: w.OriginLimit, CacheMB: int(math.Ceil(w.CacheMB * float64(shards))),
-		Copies: o.Run.CopiesOf(w), Replicas: o.Store.Replicas, Async: o.Store.Async, Acks: o.Store.Acks,
+		Replicas: o.Store.Replicas, Async: o.Store.Async, Acks: o.Store.Acks,
 		NoScouts: w.NoScouts, Settings: w.StoreSettings(),
 		Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}

@@ -1,0 +1,32 @@
+package cache
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// A primary flushes a catalog change before it shows it:
+//
+//  1. A change that rewrites every row ends at 200. A probe of the primary finds that position, and the old catalog.
+//  2. A holder is fed as far as 200, and knows that such a position does not answer a token for 200.
+//  3. It passes its old row on, as of 200, to a node whose own feed comes from a replica.
+func TestACopyAsOfAPositionFromAPrimaryDoesNotAnswerATokenForIt(t *testing.T) {
+	owner := newLateFeed()
+	owner.report.Source = &protocol.Source{Primary: true}
+	owner.feed(200)
+	ref, _ := owner.memory.Peek([]byte("t:1"))
+	copied, _ := owner.knowledge.Export([]byte("t:1"), ref)
+	ref.Release()
+
+	c := newLateFeed()
+	c.feed(110, origin.Commit{End: 110, Changes: []origin.Change{{Key: "t:1", Op: origin.Invalidate}}})
+	c.takeFromSibling(copied)
+	c.expect(t, "copied", "t:1", 199, true)
+	c.expect(t, "copied", "t:1", 200, false)
+	c.feed(150)
+	c.expect(t, "with its own feed still short of that", "t:1", 200, false)
+	c.feed(200)
+	c.expect(t, "once a replica has shown the same catalog there", "t:1", 200, true)
+}
