@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"slices"
@@ -24,6 +25,8 @@ import (
 const (
 	// silence is how long a member may take to send the next result before it counts as frozen.
 	silence = time.Second
+	// progressBytes is less than a packet holds, and more than most whole replies.
+	progressBytes = 1 << 10
 	// connectTimeout allows for a TLS handshake and SCRAM on a busy server.
 	connectTimeout = 2 * time.Second
 	// maxMessageBytes keeps a huge row out of memory. It is well above the text of a row whose
@@ -111,6 +114,11 @@ func connect(ctx context.Context, task postgres.Task, member string, options Opt
 		return nil, err
 	}
 	postgres.WrapSockets(config, task.Adopt)
+	replies := new(patientReader)
+	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
+		replies.Reader = r
+		return pgproto3.NewFrontend(replies, w)
+	}
 	dialing, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	pg, err := postgres.Dial(dialing, config)
@@ -126,6 +134,7 @@ func connect(ctx context.Context, task postgres.Task, member string, options Opt
 		prepared: map[string]string{},
 		unwatch:  context.AfterFunc(ctx, func() { socket.Abort(link) }),
 	}
+	replies.conn = c
 	if err := c.start(); err != nil {
 		c.close()
 		return nil, fmt.Errorf("start a session on %s: %w", config.Host, err)
@@ -249,6 +258,21 @@ func (c *conn) beat() {
 
 // allow gives the member this long to answer. A socket that refuses is closed, and fails the read.
 func (c *conn) allow(d time.Duration) { _ = c.pg.Conn().SetDeadline(time.Now().Add(d)) }
+
+// patientReader renews the member's time while a large reply keeps arriving, be it the link or this node that is slow.
+type patientReader struct {
+	io.Reader
+	// conn is nil during the login.
+	conn *conn
+}
+
+func (r *patientReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if n >= progressBytes && r.conn != nil {
+		r.conn.allow(silence)
+	}
+	return n, err
+}
 
 func (c *conn) usable() bool { return !c.broken && !c.pg.IsClosed() && len(c.lookups) < maxLookups }
 

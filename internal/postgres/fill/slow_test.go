@@ -1,0 +1,62 @@
+package fill_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+)
+
+// trickle relays connections to a member. It takes replies at once, and passes them on at 640 KB a second.
+func trickle(t *testing.T, m *pgshard.Member) (url string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	shardtest.Must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	relay := func(client net.Conn) {
+		defer client.Close()
+		server, err := net.Dial("tcp", m.Addr)
+		if err != nil {
+			return
+		}
+		pieces := make(chan []byte, 4096)
+		go func() {
+			defer server.Close()
+			_, _ = io.Copy(server, client)
+		}()
+		go func() {
+			defer close(pieces)
+			for {
+				piece := make([]byte, 16<<10)
+				n, err := server.Read(piece)
+				if pieces <- piece[:n]; err != nil {
+					return
+				}
+			}
+		}()
+		for piece := range pieces {
+			time.Sleep(time.Duration(len(piece)) * time.Second / 640_000)
+			_, _ = client.Write(piece) // the filler may have gone
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go relay(client)
+		}
+	}()
+	return pgshard.TierURLAt(listener.Addr().String())
+}
+
+func TestARowThatKeepsArrivingIsNotTakenForSilence(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	f := start(t, 0, fmt.Sprintf("CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1, repeat('x', %d))", size))
+	lease := f.lease(f.Primary(), "t:1")
+	lease.Member = trickle(t, f.Primary())
+	if got := f.fill(lease); len(got.Row) < size {
+		t.Errorf("got %d bytes %s", len(got.Row), got.Error)
+	}
+}
