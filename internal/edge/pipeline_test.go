@@ -109,3 +109,17 @@ func TestForwardedRowsAreChargedBeforeTheyAreKept(t *testing.T) {
 		t.Errorf("%d and %d bytes are still booked", h.buffers.used.Load(), h.waits.used.Load())
 	}
 }
+
+// TRYAGAIN would invite the client to have the rows read again.
+func TestAColdMGetOfTooManyBytesIsAnError(t *testing.T) {
+	h := newHarness(t, Options{})
+	s := h.detached()
+	s.stepThrough(encode("MGET" + strings.Repeat(" miss:1", 18)))
+	(<-h.awaited).Answer(cache.Answer{Status: cache.Refused})
+	for len(h.awaited) > 0 {
+		(<-h.awaited).Answer(cache.Answer{Row: bigRow})
+	}
+	if s.step(1, nil); !strings.HasPrefix(string(s.output()), "-ERR the reply would be over") {
+		t.Errorf("got %.100q", s.output())
+	}
+}

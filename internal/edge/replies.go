@@ -148,7 +148,19 @@ func (s *connection) sendReplies(answered []*waiter) {
 	}
 }
 
+// tooLarge reports whether the rows that have come, kept or not, are more than a reply may have.
+func (r *reply) tooLarge() bool {
+	size := len(r.known)
+	for _, w := range r.waiters {
+		size += w.reservedBytes + w.refusedBytes
+	}
+	return r.many && r.form != asCount && size > MaxReplyBytes
+}
+
 func (s *connection) complete(r *reply) {
+	if r.failure == "" && r.tooLarge() {
+		r.failure = s.server.errorFor(&ReplyTooLarge, 0, r.form)
+	}
 	for _, w := range r.waiters {
 		s.dismiss(w)
 		switch {

@@ -11,9 +11,10 @@ A batch of fills keeps up to 64 rows until it ends, on each of many connections.
 
 ## Fix
 Later code reached 326 to 334 MB, but nothing in a fill bounded its bytes. Now a batch keeps 256 KiB, and all of a process's batches 32 MiB more. A row past that fails its fill, which is tried again.
+An `MGET` whose answers pass 16 MiB gets `ERR`, so that it is not retried.
 
 ## Cost
-A dropped row spends another permit. The `MGET` still gets `TRYAGAIN`, not `ERR`, while its rows are not cached.
+A dropped row spends another permit. Fills go on after the reply is known to be too large.
 
 ## Test
-`TestBatchesKeepOnlySoManyBytesOfRows`, which kept all 192 MB before. The tester's case peaks at 267 to 277 MB, the entries included.
+`TestBatchesKeepOnlySoManyBytesOfRows`, which kept all 192 MB before, and `TestAColdMGetOfTooManyBytesIsAnError`, which got `TRYAGAIN`. The tester's case peaks at 267 to 277 MB, the entries included.
