@@ -30,6 +30,9 @@ func TestALoneAddressIsFollowedToAPromotedStandby(t *testing.T) {
 		check(t, err)
 		t.Cleanup(endpoint.Close)
 		s.listed = []listing{{name: "writer", url: pgshard.TierURLAt(endpoint.Addr())}}
+		// Many services do not show their standby, so its leaving must not be what stops the proofs.
+		s.set(s.Members[1], "primary_conninfo", s.Primary().DSN+"&application_name=never_promoted")
+		s.await(s.Primary(), "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'never_promoted')")
 		check(t, s.CatchUp(t.Context()))
 		c.start(nodes)
 		c.awaitFresh()

@@ -42,6 +42,24 @@ func TestAnUnlistedStandbyThatIsPromotedStopsTheProofs(t *testing.T) {
 	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 0))
 }
 
+func TestTwoPrimariesThatBothCommitStopTheProofsUntilOneIsMarkedOut(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, async)
+	s := c.shards[0]
+	stray := s.Members[2]
+	c.warm("trips:1")
+	pgtest.Exec(t, stray, "SELECT pg_promote()")
+	pgtest.Exec(t, stray, "UPDATE trips SET rev = 1 WHERE id = 1")
+	s.setRev(1, 2)
+	c.refuses(c.client.GetStrict, "trips:1", bound)
+	c.refuses(c.client.Get, "trips:1", time.Second)
+	if status := c.command("status"); !strings.Contains(status, "second primary") {
+		t.Errorf("the status does not say why:\n%s", status)
+	}
+	c.command("member", "out", "0", stray.Name)
+	c.follows("trips:1", tripRow(1, 2))
+}
+
 func TestACommitThatOnlyTheAsynchronousReplicaHasIsNotServed(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, quorum)

@@ -77,7 +77,7 @@ func TestThePrimaryVouchesOnlyForAStandbyThatCannotTell(t *testing.T) {
 			t.Errorf("%s, the voucher is %d", when, s.Voucher())
 		}
 	}
-	s.samples[a].Receiving, s.samples[b].Receiving = true, true
+	s.samples[a].Receiver, s.samples[b].Receiver = 1, 2
 	s.samples[p].SyncRule.InOrder, s.samples[p].Standbys = true, []origin.Standby{{PID: 1, Name: "a"}, {PID: 2, Name: "b"}}
 	expect(-1, "while all is well", p, a, b)
 	s.move(p, 200)
@@ -362,4 +362,56 @@ func TestANewKeeperBelievesTheMarkOfAPrimaryOnceToldOrOnceThatHasStopped(t *test
 	restart()
 	s.now = s.now.Add(usurperSilence)
 	s.proves(100, p, a)
+}
+
+func TestAPrimaryThatWasSilentAtItsMarkStopsProofsWhileItTakesWrites(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.samples[p].SyncStandbys = nil
+	s.promote(a, 100)
+	s.rounds(a, b)
+	s.rounds(a, b)
+	s.mark(p, true)
+	s.ObserveOut(p, s.now, s.now, s.samples[p])
+	s.rounds(a, b)
+	s.proves(100, a, b)
+	s.commit(p, 150)
+	s.ObserveOut(p, s.now, s.now, s.samples[p])
+	s.rounds(a, b)
+	s.provesNothing(a, b)
+	s.now = s.now.Add(usurperSilence)
+	s.proves(100, a, b)
+}
+
+func TestWhatOnlyThePrimaryVouchesForIsServedAsWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.samples[p].SyncStandbys, s.samples[p].Standbys = []string{"a"}, []origin.Standby{{PID: 1, Name: "a"}}
+	s.samples[a].Receiver = 1
+	s.rounds(p, a, b)
+	s.move(p, 150)
+	s.move(b, 150)
+	s.rounds(p, b)
+	if s.Vouched(150); s.Secure() != 150 || s.Durable() > 100 || s.Incarnation().Unquorate < 150 {
+		t.Errorf("%v is secure and %v durable, in incarnation %+v", s.Secure(), s.Durable(), s.Incarnation())
+	}
+}
+
+func TestAReplicaIsNotVerifiedByLogThatItMayHaveFromAnotherWhichIsNot(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.Ledger = NewLedger(s.shard)
+	s.move(p, 200)
+	s.move(a, 150)
+	s.samples[a].Standbys = []origin.Standby{{PID: 1, Name: "b"}}
+	s.rounds(p, a, b)
+	s.move(b, 150)
+	if s.rounds(p, a, b); s.Verified(b) {
+		t.Fatal("it has only what its upstream had")
+	}
+	s.move(a, 200)
+	s.move(b, 200)
+	if s.rounds(p, a, b); !s.Verified(a) || !s.Verified(b) {
+		t.Errorf("verified: %t and %t", s.Verified(a), s.Verified(b))
+	}
 }

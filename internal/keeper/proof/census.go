@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -13,21 +14,27 @@ import (
 // A standby that is no member may be promoted too, and nobody can ask it. But it first leaves the member that it
 // follows. So once one has left there is no proof, until it is back or listed, or the operator names the primary.
 //
-// A connection need not carry its member's name, so the unlisted standbys are counted: they are the
-// connections for which no member accounts.
+// A connection that has a member's name is that member's. The others are counted against the members that use no
+// name of their own. A member's old connection can linger beside its new one until wal_sender_timeout, so the
+// number of unlisted standbys rises only with a connection whose arrival no member explains.
 
 const (
 	// censusAge is how long a member's answer counts.
 	censusAge = 500 * time.Millisecond
 	// censusSteady is how long a count must last, since members answer at different moments.
 	censusSteady = time.Second
+	// lingerLimit is twice the default wal_sender_timeout.
+	lingerLimit = 2 * time.Minute
 )
 
 // attachment is a member's part in replication, which is also known while it is marked out.
 type attachment struct {
 	sent, received clock.Instant
 	standbys       []origin.Standby
-	receiving      bool
+	// deposed says that it is the primary of another history, whose standbys may have left it unnoticed.
+	deposed bool
+	// counted is its receiver at the last steady count.
+	receiver, counted origin.PID
 	// named says that it has been seen to connect under its name.
 	named     bool
 	streaming streaming
@@ -39,55 +46,55 @@ type connection struct {
 	pid    origin.PID
 }
 
-// count is how many connections belong to no member: at least, and at most if the silent members have none.
+// count is how many connections belong to no member: at least, and at most if only the members that say so have one.
 type count struct{ least, most int }
 
 type census struct {
-	// present are the connections of the last count, which has been the same since an instant.
+	// present are the connections without a member's name. They and their count have been the same since an instant.
 	present []connection
 	count   count
 	since   clock.Instant
-	// accounted are known to be members', since they were there when no other was. suspects are the rest, as of the last steady count.
-	accounted, suspects []connection
-	// unlisted standbys are known of, and expected is count.most with all of them there.
-	unlisted, expected int
-	// missing says that one of them has left.
-	missing bool
-	// taken says that this keeper has had a steady count, and so needs no other keeper's.
-	taken     bool
+	// counted are those of the last steady count, and taken says that there has been one.
+	counted []connection
+	taken   bool
+	// unlisted standbys are known of, and missing says that one of them has left.
+	unlisted int
+	missing  bool
+	// inherited is what nodes have told of the count before this keeper's.
 	inherited protocol.Census
 }
 
 func (l *Ledger) noteAttachment(i int, sent clock.Instant, sample *origin.Sample) {
 	a := &l.members[i].attachment
-	a.sent, a.received, a.standbys, a.receiving = sent, l.now, sample.Standbys, sample.Receiving
+	a.sent, a.received, a.standbys, a.receiver = sent, l.now, sample.Standbys, sample.Receiver
+	a.deposed = sample.Primary && !sample.History.Equal(l.history)
 }
 
 func (l *Ledger) attached(i int) bool { return l.now.Sub(l.members[i].attachment.received) < censusAge }
 
-// countStandbys returns the connections to the members that answer, and the instant since which those all have.
+// countStandbys looks at the members that answer, and returns an instant since which they all have.
 func (l *Ledger) countStandbys(primary int) (present []connection, n count, at clock.Instant) {
 	at = clock.Never
-	var names []string
 	for i := range l.members {
-		if a := &l.members[i].attachment; l.attached(i) {
-			at = min(at, a.sent)
-			for _, standby := range a.standbys {
-				if !standby.NeverPromoted {
-					present, names = append(present, connection{i, standby.PID}), append(names, standby.Name)
-				}
+		a := &l.members[i].attachment
+		if !l.attached(i) || a.deposed {
+			continue
+		}
+		at = min(at, a.sent)
+		for _, standby := range a.standbys {
+			if j := slices.IndexFunc(l.shard.Members, func(m config.Member) bool { return m.Named(standby.Name) }); j >= 0 {
+				l.members[j].attachment.named = true
+			} else if !standby.NeverPromoted {
+				present = append(present, connection{i, standby.PID})
 			}
 		}
 	}
 	n = count{len(present), len(present)}
-	for i, member := range l.shard.Members {
-		a := &l.members[i].attachment
-		named := i != primary && slices.ContainsFunc(names, member.Named)
-		switch a.named = a.named || named; {
-		case named && !l.attached(i), l.attached(i) && a.receiving:
-			n.least, n.most = n.least-1, n.most-1
-		case !l.attached(i) && !a.named:
-			n.least--
+	for i := range l.members {
+		if a := &l.members[i].attachment; i != primary && !a.named {
+			if n.least--; l.attached(i) && a.receiver != 0 {
+				n.most--
+			}
 		}
 	}
 	return present, count{max(0, n.least), max(0, n.most)}, at
@@ -104,34 +111,53 @@ func (l *Ledger) takeCensus() {
 	if n != c.count || !slices.Equal(present, c.present) || c.since == 0 {
 		c.present, c.count, c.since = present, n, l.now
 	}
-	if told := c.inherited; !c.taken && told.Timeline == l.history.Timeline {
+	inherits := !c.taken && c.inherited.Timeline == l.history.Timeline
+	if inherits {
 		// A member that has been added since is taken for one of them.
-		if unlisted := told.Unlisted - max(0, len(l.members)-told.Members); unlisted > c.unlisted {
-			c.unlisted, c.expected, c.suspects = unlisted, unlisted, []connection{{member: -1}}
-		}
+		c.unlisted = max(0, c.inherited.Unlisted-max(0, len(l.members)-c.inherited.Members))
 	}
-	c.missing = n.most < c.expected && slices.ContainsFunc(c.suspects, func(s connection) bool { return !slices.Contains(present, s) })
-	if c.missing && !c.taken {
+	if c.missing = n.most < c.unlisted; c.missing && inherits {
 		l.proofs = nil // made before the other keeper's census came
 	}
-	if at.Sub(c.since) < censusSteady {
+	steady := at.Sub(c.since)
+	if steady < censusSteady {
 		return
 	}
-	if c.taken = true; c.missing {
-		return
+	arrivals := l.unexplainedArrivals()
+	switch {
+	case steady > lingerLimit, !c.taken && !inherits:
+		arrivals = n.least
+	case inherits:
+		arrivals = c.inherited.Members - len(l.members) // those that have been removed, and still follow
 	}
-	// A member's old connection can linger beside its new one, or after it has stopped. That one is accounted for.
-	if n.most == 0 {
-		c.accounted = present
+	c.unlisted = max(c.unlisted, min(n.least, c.unlisted+arrivals))
+	c.counted, c.taken = present, true
+}
+
+// unexplainedArrivals counts the connections since the last steady count, less one for each member that has made one.
+func (l *Ledger) unexplainedArrivals() (n int) {
+	for _, conn := range l.census.present {
+		if !slices.Contains(l.census.counted, conn) {
+			n++
+		}
 	}
-	c.suspects = slices.DeleteFunc(slices.Clone(present), func(s connection) bool { return slices.Contains(c.accounted, s) })
-	if c.unlisted, c.expected = min(len(c.suspects), max(n.least, min(c.unlisted, n.most))), n.most; c.unlisted == 0 {
-		c.expected = 0
+	for i := range l.members {
+		a := &l.members[i].attachment
+		if !a.named && a.receiver != 0 && a.receiver != a.counted {
+			n--
+		}
+		a.counted = a.receiver
 	}
+	return n
 }
 
 // forgetCensus is for when the primary has changed, or is known not to have.
-func (l *Ledger) forgetCensus() { l.census = census{accounted: l.census.accounted, taken: true} }
+func (l *Ledger) forgetCensus() {
+	l.census = census{taken: true}
+	for i := range l.members {
+		l.members[i].attachment.counted = 0
+	}
+}
 
 // StandbyMissing reports whether a standby that is no member has left.
 func (l *Ledger) StandbyMissing() bool { return l.census.missing && !flaw.On(flaw.Unlisted) }
@@ -147,7 +173,7 @@ func (l *Ledger) Census() protocol.Census {
 // Inherit takes another keeper's Census, whose count matters only until this one has its own.
 func (l *Ledger) Inherit(told protocol.Census) {
 	l.inheritDisowned(told.Disowned)
-	if c := &l.census; told.Unlisted > 0 && !c.taken {
+	if c := &l.census; !c.taken && told.Members > 0 && (told.Unlisted >= c.inherited.Unlisted || told.Timeline > c.inherited.Timeline) {
 		c.inherited = told
 		l.takeCensus()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
@@ -20,7 +21,7 @@ func (s *story) connect(standbys ...origin.Standby) {
 
 func newCensus(t *testing.T, acks config.Acks, standbys ...origin.Standby) *story {
 	s := newStory(t, acks)
-	s.samples[a].Receiving, s.samples[b].Receiving = true, true
+	s.samples[a].Receiver, s.samples[b].Receiver = 1, 2
 	s.connect(standbys...)
 	s.proves(100, p, a, b)
 	return s
@@ -46,6 +47,19 @@ func TestAnUnlistedStandbyThatLeavesStopsProofs(t *testing.T) {
 	}
 }
 
+func TestAStandbyThatTookALostMembersPlaceIsCountedInTheEnd(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, standbyA, standbyB)
+	s.samples[b].Receiver = 0
+	s.connect(standbyA, unlisted)
+	s.samples[b].Receiver = 4
+	for end := s.now.Add(lingerLimit + time.Second); s.now < end; {
+		s.connect(standbyA, unlisted, origin.Standby{PID: 4})
+	}
+	s.connect(standbyA, origin.Standby{PID: 4})
+	s.provesNothing(p, a, b)
+}
+
 func TestAnUnlistedStandbyOfAReplicaCountsToo(t *testing.T) {
 	t.Parallel()
 	s := newCensus(t, config.AcksQuorum, standbyA, standbyB)
@@ -63,17 +77,40 @@ func TestConnectionsThatAreNoUnlistedStandbysMayLeave(t *testing.T) {
 			s.connect(standbyA, standbyB)
 		},
 		"a member's old connection lingers beside its new one": func(s *story) {
+			s.samples[b].Receiver = 4
 			s.connect(standbyA, standbyB, origin.Standby{PID: 4})
 			s.connect(standbyA, origin.Standby{PID: 4})
 		},
+		"it lingers beside an unlisted standby too, and the keeper is replaced": func(s *story) {
+			s.connect(standbyA, standbyB, unlisted)
+			s.samples[b].Receiver = 4
+			s.connect(standbyA, standbyB, unlisted, origin.Standby{PID: 4})
+			told := s.Census()
+			s.Ledger = NewLedger(s.shard)
+			s.Inherit(told)
+			s.connect(standbyA, standbyB, unlisted, origin.Standby{PID: 4})
+			s.connect(standbyA, unlisted, origin.Standby{PID: 4})
+		},
+		"a new keeper finds a member's old connection": func(s *story) {
+			s.Ledger, s.samples[b].Receiver = NewLedger(s.shard), 0
+			s.connect(standbyA, standbyB)
+			s.connect(standbyA)
+		},
+		"a deposed primary still has its standbys' connections": func(s *story) {
+			s.promote(a, 100)
+			s.samples[a].Receiver, s.samples[a].Standbys, s.samples[b].Receiver = 0, []origin.Standby{{PID: 5}}, 5
+			s.rounds(a, b)
+			s.rounds(p, a, b)
+			s.connect()
+		},
 		"a member's old connection lingers alone": func(s *story) {
-			s.samples[b].Receiving = false
+			s.samples[b].Receiver = 0
 			s.connect(standbyA, standbyB)
 			s.connect(standbyA)
 		},
 		"a member stops following beside an unlisted standby": func(s *story) {
 			s.connect(standbyA, standbyB, unlisted)
-			s.samples[b].Receiving = false
+			s.samples[b].Receiver = 0
 			s.connect(standbyA, unlisted)
 		},
 	} {
@@ -92,7 +129,7 @@ func TestAQuorumWithAnUnlistedStandbyOutlivesAnyMember(t *testing.T) {
 	s.proves(100, p, a)
 
 	s = newCensus(t, config.AcksQuorum, standbyA, standbyB, unlisted)
-	s.samples[a].Receiving, s.samples[b].Receiving = false, false
+	s.samples[a].Receiver, s.samples[b].Receiver = 0, 0
 	s.rounds(a, b)
 	s.proves(100, a, b)
 	s.promote(a, 100)
@@ -136,7 +173,7 @@ func TestABorrowedNameVoidsTheQuorum(t *testing.T) {
 	named := []origin.Standby{{PID: 1, Name: "a"}, {PID: 2, Name: "b"}}
 	for name, borrow := range map[string]func(*story){
 		"beside its member":     func(s *story) { s.connect(append(named, origin.Standby{PID: 3, Name: "b"})...) },
-		"instead of its member": func(s *story) { s.samples[b].Receiving = false; s.connect(named[0], origin.Standby{PID: 3, Name: "b"}) },
+		"instead of its member": func(s *story) { s.samples[b].Receiver = 0; s.connect(named[0], origin.Standby{PID: 3, Name: "b"}) },
 		"from the primary":      func(s *story) { s.connect(append(named, origin.Standby{PID: 3, Name: "p"})...) },
 	} {
 		s := newCensus(t, config.AcksQuorum, named...)

@@ -89,9 +89,19 @@ func (l *Ledger) learnDescent(m *Member) {
 		d.kept = 0
 	case d.base.at == 0:
 		d.base, d.kept = sighting{m.Held, m.Received}, 0
-	case d.passed.at == 0 && m.Replayed > d.base.lsn:
+	case d.passed.at == 0 && m.Replayed > max(d.base.lsn, l.relayed(m)):
 		d.passed = sighting{m.Replayed, m.Received}
 	}
+}
+
+// relayed returns how far a replica may have got by following another that is not verified.
+func (l *Ledger) relayed(follower *Member) (lsn wal.LSN) {
+	for i := range l.members {
+		if m := &l.members[i]; m != follower && !m.Primary && len(m.Standbys) > 0 && !l.Verified(i) && m.History.Equal(follower.History) {
+			lsn = max(lsn, m.Held)
+		}
+	}
+	return lsn
 }
 
 // verify takes an answer of the primary, which shows that it was up through all that a replica answered earlier.

@@ -110,7 +110,7 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 func (l *Ledger) learnQuorum() {
 	if r := &l.incarnation; !l.Quorum() {
 		r.Unquorate = wal.Never
-	} else if r.Unquorate == wal.Never {
+	} else if r.Unquorate == wal.Never || l.policy.obscure {
 		r.Unquorate = r.Held
 	}
 }

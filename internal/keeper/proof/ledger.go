@@ -70,8 +70,9 @@ type Ledger struct {
 	proofs  proofs
 
 	policy commitPolicy
-	secure wal.LSN
-	census census
+	// The list is seen to be satisfied up to secure. Up to vouched there is only the primary's word for that.
+	secure, vouched wal.LSN
+	census          census
 	// hadQuorum is Quorum at the last sample.
 	hadQuorum bool
 	// announced is a member that is said to be the new primary and has not answered since, or -1.
@@ -226,7 +227,7 @@ func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
 
 // forgetPositions drops proofs and targets, whose numbers may now mean other records past shared.
 func (l *Ledger) forgetPositions(shared wal.LSN) {
-	l.proofs, l.secure = nil, min(l.secure, shared)
+	l.proofs, l.secure, l.vouched = nil, min(l.secure, shared), min(l.vouched, shared)
 	for i := range l.members {
 		l.members[i].target = 0
 	}
@@ -336,7 +337,7 @@ func (l *Ledger) Received() wal.LSN {
 // Durable returns a position that no promotion can lose and that every later proof covers.
 func (l *Ledger) Durable() wal.LSN {
 	if l.Quorum() {
-		return min(l.Replicated(), l.Secure())
+		return min(l.Replicated(), l.secure)
 	}
 	lsn := wal.Never
 	for i := range l.members {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -27,14 +28,16 @@ type absence struct {
 	// broke says that it is known to have been promoted, or to have committed, since its mark. replica says that it was none then.
 	broke, replica bool
 	committed      origin.XID
+	// writes says that it has committed while it could acknowledge.
+	writes bool
 	// unsettled says that it may hold writes which only one member in service has.
 	unsettled bool
 }
 
-// markOut notes the operator's word. A member that is known to be a primary is disowned on purpose.
+// markOut notes the operator's word. A member that answers as a primary is disowned on purpose.
 func (l *Ledger) markOut(now clock.Instant, m *Member) {
 	l.markedAt, m.absence = now, absence{unsettled: true}
-	if m.Primary {
+	if m.Primary && now.Sub(m.Received) < protocol.Bound {
 		m.absence.disowned = m.History
 	}
 	m.absence.replica = m.Sent != 0 && !m.Primary
@@ -45,10 +48,11 @@ func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.S
 	a := &l.members[i].absence
 	a.elsewhere = !sample.History.Equal(l.history) && !precedes(sample.History, l.history)
 	if l.now, a.sent = received, sent; sample.Primary {
-		a.broke = a.broke || a.replica || a.leads.Equal(sample.History) && a.committed != sample.Snapshot.Next
+		moved := a.leads.Equal(sample.History) && a.committed != sample.Snapshot.Next
+		a.broke, a.writes = a.broke || a.replica || moved, a.writes || moved && sample.CanAcknowledge()
 		a.leads, a.committed = sample.History, sample.Snapshot.Next
 	} else {
-		a.leads, a.broke, a.replica = wal.History{}, false, true
+		a.leads, a.broke, a.writes, a.replica = wal.History{}, false, false, true
 	}
 	l.noteAttachment(i, sent, &sample)
 	l.takeCensus()
@@ -56,13 +60,18 @@ func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.S
 }
 
 // Usurps reports whether a member that is marked out may be acknowledging the shard's writes. If it has broken
-// its mark, silence does not end that, since it may only be cut off. The primary of an earlier part of the history was deposed before its mark.
+// its mark, silence does not end that, since it may only be cut off. The primary of an earlier part of the history
+// was deposed before its mark, unless it goes on to take writes.
 func (l *Ledger) Usurps(i int) bool {
 	a := &l.members[i].absence
 	if !l.shard.Members[i].Out || a.leads.Timeline == 0 || a.leads.System != l.history.System || a.leads.Equal(a.disowned) {
 		return false
 	}
-	return !precedes(a.leads, l.history) && (a.broke || l.now.Sub(a.sent) < usurperSilence)
+	heard := l.now.Sub(a.sent) < usurperSilence
+	if precedes(a.leads, l.history) {
+		return a.writes && heard
+	}
+	return a.broke || heard
 }
 
 // disowned lists the histories that marked members lead with the operator's knowledge.

@@ -49,7 +49,7 @@ func (l *Ledger) dispute() string {
 	for i, member := range l.shard.Members {
 		switch {
 		case l.Usurps(i):
-			return fmt.Sprintf("member %s is marked out, but has been promoted; if that was a mistake, stop it and run freshet promoted "+
+			return fmt.Sprintf("member %s is marked out, but has been promoted or takes writes; if that was a mistake, stop it and run freshet promoted "+
 				"for the member that is the primary, and otherwise run freshet member in for it", member.Name)
 		case l.Rival(i):
 			return fmt.Sprintf("member %s is a second primary, on timeline %d, and can acknowledge writes; "+

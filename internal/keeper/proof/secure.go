@@ -67,7 +67,8 @@ func (l *Ledger) learnPolicy(primary int) {
 			*s = streaming{pid: standby.PID, target: m.Held}
 		}
 		s.seen, s.target = s.seen || max(l.holds(i), standby.Flushed) >= s.target, m.Held
-		if connected && (choice && !s.seen || standby.Flushed == 0 && !l.attached(i)) {
+		allSuffice := l.policy.needs == 1 && len(awaited) == l.inService()-1
+		if connected && !allSuffice && (choice && !s.seen || standby.Flushed == 0 && !l.attached(i)) {
 			l.policy.obscure = true
 		}
 	}
@@ -85,7 +86,7 @@ func (l *Ledger) borrowsName(primary *Member) (borrowed bool) {
 				connections++
 			}
 		}
-		if connections == 0 || m.Receiving {
+		if connections == 0 || m.Receiver != 0 {
 			m.idleSince = 0
 		} else if m.idleSince == 0 {
 			m.idleSince = l.now
@@ -137,7 +138,7 @@ func (l *Ledger) Secure() wal.LSN {
 	if !l.Quorum() || flaw.On(flaw.Secure) {
 		return wal.Never
 	}
-	return l.secure
+	return max(l.secure, l.vouched)
 }
 
 // Voucher returns the primary if only that can tell what is secure, by showing a commit. Otherwise it returns -1, since
@@ -149,8 +150,9 @@ func (l *Ledger) Voucher() int {
 	return l.Primary()
 }
 
-// Vouched notes that the Voucher shows every commit up to a position.
-func (l *Ledger) Vouched(through wal.LSN) { l.secure = max(l.secure, min(through, l.Received())) }
+// Vouched notes that the Voucher shows every commit up to a position. Such rows are served as if there were no
+// quorum: they stay in tokens, and a session is told if a failover takes one back.
+func (l *Ledger) Vouched(through wal.LSN) { l.vouched = max(l.vouched, min(through, l.Received())) }
 
 // Awaited reports whether a member's position counts towards Secure.
 func (l *Ledger) Awaited(i int) bool { return slices.Contains(l.policy.awaited, i) }

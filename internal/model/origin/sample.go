@@ -42,9 +42,9 @@ type Sample struct {
 	// SyncStandbys lists the names in synchronous_standby_names, in lower case, "*" included.
 	SyncStandbys []string
 	SyncRule     SyncRule
-	// Standbys are those that follow the member, and Receiving says that it follows another. Both may be 50 ms old.
-	Standbys  []Standby
-	Receiving bool
+	// Standbys are those that follow the member, and Receiver is the process by which it follows another, or zero. Both may be 50 ms old.
+	Standbys []Standby
+	Receiver PID
 	// Backlog says that a replica has asked for no log since it started, so it may have more on disk than Held.
 	Backlog bool
 	// WeakCommits says that by default synchronous_commit waits for no replica's disk.

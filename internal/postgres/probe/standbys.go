@@ -23,10 +23,11 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
   SELECT coalesce(json_agg(json_build_object('PID', pid, 'Name', name, 'Flushed', coalesce(restart_lsn - '0/0', 0),
     'NeverPromoted', strpos(name, 'never_promoted') > 0
       OR name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')
-      OR coalesce(starts_with(slot_name, 'pg_basebackup_'), false)
-      OR pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP'))) ORDER BY pid), '[]')
+      OR coalesce(starts_with(slot_name, 'pg_basebackup_'), false),
+    'Backup', pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP')),
+    'Copying', name IN (SELECT name FROM sender JOIN pg_stat_get_progress_info('BASEBACKUP') USING (pid))) ORDER BY pid), '[]')
   FROM sender LEFT JOIN pg_get_replication_slots() ON active_pid = pid),
-  (pg_stat_get_wal_receiver()).pid IS NOT NULL,
+  coalesce((pg_stat_get_wal_receiver()).pid, 0),
   coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
     WHERE starts_with(setting, 'synchronous_commit=') AND setrole = 0
       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
@@ -37,9 +38,9 @@ var errOverridden = errors.New("the database's synchronous_commit has changed")
 
 // standbys is what a connection last read with freshet_standbys.
 type standbys struct {
-	at        time.Time
-	list      []origin.Standby
-	receiving bool
+	at       time.Time
+	list     []origin.Standby
+	receiver origin.PID
 	// override is the synchronous_commit of ALTER DATABASE or ALTER ROLE ALL, if there is one.
 	override string
 }
@@ -54,8 +55,21 @@ func (s *standbys) take(r *reply) error {
 	if !s.at.IsZero() && row[2] != s.override {
 		return errOverridden
 	}
-	*s = standbys{at: time.Now(), receiving: row[1] == "t", override: row[2]}
-	return json.Unmarshal([]byte(row[0]), &s.list)
+	var senders []struct {
+		origin.Standby
+		// Backup says that it is a base backup, and Copying that it has the name of one.
+		Backup, Copying bool
+	}
+	err, earlier := json.Unmarshal([]byte(row[0]), &senders), s.list
+	*s = standbys{at: time.Now(), receiver: origin.PID(r.number(row[1])), override: row[2]}
+	for _, sender := range senders {
+		// A base backup has two connections of one name, which a standby that was there before may have too.
+		if sender.Backup || sender.Copying && !slices.ContainsFunc(earlier, func(e origin.Standby) bool { return e.PID == sender.PID && !e.NeverPromoted }) {
+			sender.NeverPromoted = true
+		}
+		s.list = append(s.list, sender.Standby)
+	}
+	return err
 }
 
 // weak reports whether applications' commits by default wait for no replica's disk, given the session's own setting.

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
 )
 
 func TestAProbeListsTheStandbysButNotTheTiersOwnConnections(t *testing.T) {
@@ -25,15 +27,44 @@ func TestAProbeListsTheStandbysButNotTheTiersOwnConnections(t *testing.T) {
 		return slices.ContainsFunc(s.Standbys, func(standby origin.Standby) bool { return standby.Flushed >= written })
 	})
 	for _, standby := range sample.Standbys {
-		if len(sample.Standbys) != 3 || standby.NeverPromoted == (standby.Name == replica.Name) || sample.Receiving {
-			t.Fatalf("the primary has standbys %+v, and is receiving: %t", sample.Standbys, sample.Receiving)
+		if len(sample.Standbys) != 3 || standby.NeverPromoted == (standby.Name == replica.Name) || sample.Receiver != 0 {
+			t.Fatalf("the primary has standbys %+v, and receiver %d", sample.Standbys, sample.Receiver)
 		}
 	}
-	if s := open(t, shard, replica).take(none); !s.Receiving || s.Backlog || len(s.Standbys) > 0 {
+	if s := open(t, shard, replica).take(none); s.Receiver == 0 || s.Backlog || len(s.Standbys) > 0 {
 		t.Errorf("replica: %+v", s)
 	}
 	replica.Kill()
 	primary.until("the replica to have left", func(s origin.Sample) bool { return len(s.Standbys) == 2 })
+}
+
+func TestBothConnectionsOfANamedBackupAreNeverPromoted(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	p := open(t, shard, shard.Primary())
+	var pids []uint32
+	connect := func() *pgconn.PgConn {
+		conn, err := pgconn.Connect(t.Context(), shard.Primary().DSN+"&replication=true&application_name=nightly")
+		shardtest.Must(t, err)
+		t.Cleanup(func() { postgres.Close(conn) })
+		pids = append(pids, conn.PID())
+		return conn
+	}
+	expect := func(want ...bool) {
+		t.Helper()
+		p.until(fmt.Sprint("standbys that are never promoted: ", want), func(s origin.Sample) bool {
+			exempt := func(pid uint32) bool {
+				return slices.Contains(s.Standbys, origin.Standby{PID: origin.PID(pid), Name: "nightly", NeverPromoted: true})
+			}
+			return len(s.Standbys) == len(want) && slices.EqualFunc(pids, want, func(pid uint32, w bool) bool { return exempt(pid) == w })
+		})
+	}
+	connect()
+	expect(false)
+	connect().Exec(t.Context(), "BASE_BACKUP (CHECKPOINT 'fast')") // It is not read, and so never ends.
+	expect(false, true)
+	connect()
+	expect(false, true, true)
 }
 
 func TestAProbeSeesTheDatabasesSynchronousCommitChange(t *testing.T) {

@@ -62,7 +62,9 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		s.Locked, s.LockedAnew = m.setLocks(session, question.Locks)
 		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, func(c *commit) bool { return c.record.kind == tableCommit || c.record.MayAlter })
 		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
-		s.Standbys, s.Receiving, s.Backlog = m.standbys(), m.connected(), !m.primary && m.restarted
+		if s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted; m.connected() {
+			s.Receiver = origin.PID(m.run)
+		}
 		s.Booted, s.Resumed = m.started, m.resumed
 		s.Replayed, s.Held = m.replayLSN(), max(m.replayLSN(), m.receiveLSN())
 	}, func(err error) {

@@ -1,0 +1,21 @@
+# TD7: A member's lingering connection was counted as an unlisted standby, and stopped the shard
+
+## Found by
+An independent tester (a model), attacking the fix of [K1](K1.md).
+
+## How it showed
+After a failover across a partition, all reads were refused with every member healthy, until `freshet promoted`.
+
+## Cause
+A walsender outlives a lost link until `wal_sender_timeout`. Each connection beyond one for each member was unlisted, unless it was in a set of known ones, which a new keeper lacked and each count replaced.
+
+## Fix
+The set is gone. A connection with a member's name is that member's, and those of a deposed primary are ignored. A member without a name of its own has one connection even if it says that it has none. The number of
+unlisted standbys rises only with a connection whose arrival no member's new receiver explains, or after two steady minutes. A new keeper starts from the last one's number.
+
+## Cost
+An unlisted standby that uses a member's name is not counted. One that arrives while a nameless member is away is counted two minutes after that is back. If all nodes start while a nameless replica with no slot
+has two connections, the end of the old one still stops reads until `freshet promoted`.
+
+## Test
+`TestConnectionsThatAreNoUnlistedStandbysMayLeave` and `TestAStandbyThatTookALostMembersPlaceIsCountedInTheEnd`. The tester's scripts showed the bug before, and hold now.
