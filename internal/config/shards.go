@@ -138,8 +138,6 @@ func (l shardList) shard(number int, f shardFile) Shard {
 		l.fail(setting, "acks: quorum needs at least 2 members; list the replicas, or use acks: primary")
 	case shard.AllOut():
 		l.fail(setting, "every member is out, but the primary cannot be")
-	case !slices.ContainsFunc(shard.Members, func(m Member) bool { return !m.Out && !m.NeverPrimary }):
-		l.fail(setting, "every member in service is never_primary, but the primary cannot be")
 	}
 
 	names, servers := map[string]bool{}, map[string]bool{}

@@ -88,9 +88,7 @@ func (s Shard) SameMembers(other Shard) bool {
 func (s Shard) byMajority() bool { return s.Acks == AcksQuorum }
 
 // Votes reports whether the advisory lock on a member counts towards the right to spend the origin limit.
-func (s Shard) Votes(member int) bool {
-	return !s.Members[member].Out && (s.byMajority() || !s.Members[member].NeverPrimary)
-}
+func (s Shard) Votes(member int) bool { return !s.Members[member].Out }
 
 // Locks is how many of those locks a keeper needs. It is all of them where a proof needs all those members to answer anyway,
 // and otherwise a majority. Either way two keepers cannot both have enough, even while they disagree about which members are out.
@@ -119,10 +117,6 @@ type Member struct {
 	FillURL string `yaml:"fill_url" json:"fill_url"`
 	// Out is the operator's word that the server is not the primary and will not become it.
 	Out bool `yaml:"out" json:"out,omitempty"`
-	// NeverPrimary is the operator's word that this replica is never promoted. Reads then go on while it is down, and
-	// unlike one that is Out it still serves fills. It is off by default because a promotion out of the keepers' sight would
-	// give stale reads. Set it on a replica that nothing can promote, such as one with Patroni's nofailover tag. See journal/patroni.md.
-	NeverPrimary bool `yaml:"never_primary" json:"never_primary,omitempty"`
 }
 
 // Named reports whether a name is the member's. PostgreSQL compares standbys' names without regard to case.

@@ -83,22 +83,6 @@ func TestLostAsyncReplicaStopsProofsUntilItIsMarkedOut(t *testing.T) {
 	c.startLoad(c.toPrimary)
 }
 
-func TestAReplicaThatIsNeverPrimaryIsUsedButNotWaitedFor(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, layout{nodes: 2, store: pgtest.Options{Replicas: 1, Async: true}})
-	s := c.shards[0]
-	s.listed[1].name += ", never_primary: true"
-	c.start(2)
-	s.streamed(s.Replicas())
-	s.streamed(s.Members[:1])
-	c.warm("trips:100")
-	s.Members[1].Kill()
-	time.Sleep(bound)
-	s.setRev(1, 1)
-	c.follows("trips:1", tripRow(1, 1))
-	c.kept("trips:100")
-}
-
 func TestWriteThatAFailoverLostIsReportedOnce(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{nodes: 2, store: pgtest.Options{Replicas: 1, Async: true}})

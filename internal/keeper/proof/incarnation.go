@@ -208,7 +208,7 @@ func (l *Ledger) heardAllAt() clock.Instant {
 	at := clock.Never
 	for i, member := range l.shard.Members {
 		if !member.Out {
-			at = min(at, l.unpromotedAt(i))
+			at = min(at, l.members[i].Sent)
 		}
 	}
 	if at < l.markedAt {

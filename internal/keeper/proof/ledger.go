@@ -341,7 +341,7 @@ func (l *Ledger) Durable() wal.LSN {
 	}
 	lsn := wal.Never
 	for i := range l.members {
-		if m, listed := &l.members[i], l.shard.Members[i]; !listed.Out && (!listed.NeverPrimary || m.Primary) {
+		if m := &l.members[i]; !l.shard.Members[i].Out {
 			if lsn = min(lsn, m.Replayed, l.history.Shared(m.History)); !l.Verified(i) {
 				return 0
 			}

@@ -70,7 +70,7 @@ func (l *Ledger) Witness(i int) bool {
 }
 
 // proveByAll uses the primary's position. A deposed primary answers too, so every other member
-// must show that it has not been promoted, or be excused from that.
+// must show that it has not been promoted.
 func (l *Ledger) proveByAll() (Proof, string) {
 	var (
 		through   wal.LSN
@@ -79,9 +79,8 @@ func (l *Ledger) proveByAll() (Proof, string) {
 	for i, member := range l.shard.Members {
 		switch m := &l.members[i]; {
 		case member.Out:
-		case l.unpromotedAt(i) == 0:
-			return Proof{}, fmt.Sprintf("member %s has not answered", member.Name)
 		case m.Sent == 0:
+			return Proof{}, fmt.Sprintf("member %s has not answered", member.Name)
 		case m.History.System != l.history.System:
 			return Proof{}, fmt.Sprintf("member %s belongs to another database system", member.Name)
 		case l.twin(i) >= 0:
@@ -107,17 +106,9 @@ func (l *Ledger) proveByAll() (Proof, string) {
 	return Proof{At: at, Through: through}, ""
 }
 
-// unpromotedAt returns an instant at which a member had not been promoted since its last answer, or zero.
-func (l *Ledger) unpromotedAt(i int) clock.Instant {
-	if l.shard.Members[i].NeverPrimary && !l.IsPrimary(i) {
-		return clock.Never
-	}
-	return l.members[i].Sent
-}
-
 // Awaits reports whether a proof as new as an instant lacks an answer of the member's.
 func (l *Ledger) Awaits(i int, since clock.Instant) bool {
-	return !l.shard.Members[i].Out && l.unpromotedAt(i) < since
+	return !l.shard.Members[i].Out && l.members[i].Sent < since
 }
 
 // twin returns an earlier member that is the same running server as member i, or -1.

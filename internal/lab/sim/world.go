@@ -29,8 +29,6 @@ type Setup struct {
 	Shards               []pgmodel.Kind
 	Nodes, Buckets, Keys int
 	OriginLimit          int
-	// NeverPrimary declares that of each shard's third member.
-	NeverPrimary bool
 	// Endpoint has the tier know each shard by one address, which leads to its last primary.
 	Endpoint bool
 	// Registered starts the nodes as Active, which spares a large cluster one change for each.
@@ -122,9 +120,6 @@ func (w *World) build(setup Setup) {
 	w.store = pgmodel.New(w.Loop, w.checker, setup.Shards, setup.Buckets, setup.Keys)
 	w.spec = config.Spec{Routing: w.store.Routing, Tables: []config.Table{{Name: pgmodel.TableName}}}
 	for _, shard := range w.store.Shards {
-		if setup.NeverPrimary && len(shard.Members) > 2 {
-			shard.Members[2].Bar()
-		}
 		spec := shard.Spec(setup.OriginLimit)
 		if setup.Endpoint {
 			spec.Members = spec.Members[:1]

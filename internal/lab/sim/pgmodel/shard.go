@@ -117,7 +117,7 @@ func (s *Shard) Spec(originLimit int) config.Shard {
 		spec.Acks = config.AcksQuorum
 	}
 	for _, m := range s.Members {
-		spec.Members = append(spec.Members, config.Member{Name: m.Name, URL: m.Name, FillURL: m.Name, NeverPrimary: m.barred})
+		spec.Members = append(spec.Members, config.Member{Name: m.Name, URL: m.Name, FillURL: m.Name})
 	}
 	return spec
 }
