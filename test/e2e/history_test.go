@@ -56,24 +56,31 @@ func (s *shard) restart(m *pgshard.Member) {
 // PostgreSQL then writes a history whose forks go backwards.
 func TestARecoveryToBeforeAFailoverDiscardsWhatFollowed(t *testing.T) {
 	t.Parallel()
-	c := prepare(t, solo)
+	c := prepare(t, quorum)
 	s := c.shards[0]
+	first := s.Primary()
 	recoverToGood := s.backUp()
-	c.start(1)
+	c.start(quorum.nodes)
 	s.exec("SELECT pg_create_restore_point('good')")
 	s.exec(padding)
-	mistake := c.tokenOf(s.Primary(), 1, 1)
-	s.nextTimeline()
+	mistake := c.tokenOf(first, 1, 1)
 	c.follows("trips:1", tripRow(1, 1))
+	c.warm("trips:1")
+	s.failOver()
+	s.setRev(2, 1)
+	c.follows("trips:2", tripRow(2, 1))
 
 	recoverToGood()
+	// The replicas cannot follow such a history.
+	s.set(first, "synchronous_standby_names", "")
+	for _, m := range s.Members[1:] {
+		m.Kill()
+		c.command("member", "out", "0", m.Name)
+	}
 	c.follows("trips:1", tripRow(1, 0))
 	c.isToldOnce(mistake, "trips:1", tripRow(1, 0))
-	s.setRev(1, 2)
+	pgtest.Exec(t, first, "UPDATE trips SET rev = 2 WHERE id = 1")
 	c.follows("trips:1", tripRow(1, 2))
-	s.exec(padding)
-	c.replaceNodes()
-	c.isToldOnce(mistake, "trips:1", tripRow(1, 2))
 }
 
 func TestAQuorumDoesNotExcuseWhatARecoveryDiscards(t *testing.T) {
