@@ -28,5 +28,5 @@ Open, as listed in the manual:
 Each node sends its list of runs to each keeper once a second.
 
 ## Test
-`TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported` and `TestNodesTellNewOnesOfALoss`. The simulator fails with the flaw `hearsay`.
+`TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported` and `TestNodesTellNewOnesOfALoss`. Both got the old row before the fix. The simulator fails with the flaw `hearsay`.
 Expected to fail: `TestARestoreOfAWriteThatHasLeftTheTokenIsReported` and `TestARestoreAndARestartThatNoNodeSawAreReported`.

@@ -17,4 +17,4 @@ The verdict stays with the run, so a later change of `acks` neither hides a loss
 A failover while a named member is marked out, or under `*`, can give a false alarm, as under `acks: primary`. The simulator's checker now allows that.
 
 ## Test
-`TestAQuorumThatIsNotInForceExcusesNothing`, and `TestTheFateOfAWritersToken`.
+`TestAQuorumThatIsNotInForceExcusesNothing`, and `TestTheFateOfAWritersToken`. The first got the old row before the fix.

@@ -17,4 +17,4 @@ or if a deposed primary's synchronous replica has replayed past it. So a promoti
 If a synchronous replica had log that the promoted one lacks, no one can know whether it was acknowledged, so that can be a false alarm. The simulator's checker now allows it.
 
 ## Test
-`TestAQuorumDoesNotExcuseWhatARecoveryDiscards`, `TestAFailoverToAReplicaThatLacksAQuorumsWriteIsALoss` and `TestWritesThatADeposedPrimaryAcknowledgedAreALoss`. The simulator's recoveries fail with the flaw `excuse`.
+`TestAQuorumDoesNotExcuseWhatARecoveryDiscards`, `TestAFailoverToAReplicaThatLacksAQuorumsWriteIsALoss` and `TestWritesThatADeposedPrimaryAcknowledgedAreALoss`. Each got the old row before its fix. The simulator's recoveries fail with the flaw `excuse`.
