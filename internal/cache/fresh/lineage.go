@@ -185,15 +185,16 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 		}
 		return r.Is(&current.Run)
 	})
-	g.suspectReturn(&current)
+	if slices.Contains(g.astray, next.Member) {
+		g.regain()
+	} else {
+		g.suspectReturn(&current)
+	}
 	for i := range g.runs {
 		r := &g.runs[i]
 		if r.History.Equal(g.history) {
 			r.cut(current.Start, next.Lost)
 		}
-	}
-	if slices.Contains(g.astray, next.Member) {
-		g.regain()
 	}
 	if len(g.astray) == 0 {
 		g.strayedAt, g.strayed = current.name, current.Start
