@@ -11,19 +11,20 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
-// disturbance picks what hinders the tier during a round.
-func (d *drill) disturbance() (begin func() (end func())) {
+// disturbance picks what hinders the tier during a round, and whether that begins before the change.
+func (d *drill) disturbance() (begin func() (end func()), early bool) {
+	early = d.chance(40) && (!d.plan.scouts || d.chance(30))
 	switch roll := d.IntN(100); {
 	case roll < 25 || d.plan.scouts && roll < 85:
-		return d.stopSenders
+		return d.stopSenders, early
 	case roll < 40 || d.plan.scouts:
-		return d.endSenders
+		return d.endSenders, early || d.chance(70)
 	case roll < 65 && len(d.store.Replicas()) > 0:
-		return d.pauseReplay
+		return d.pauseReplay, early
 	case roll >= 88 && len(d.nodes) > 1:
-		return d.restartNode
+		return d.restartNode, early
 	}
-	return func() func() { return func() {} }
+	return func() func() { return func() {} }, early
 }
 
 // restartNode kills a node. The next copies the other's entries, and is a keeper that has seen nothing.

@@ -183,16 +183,20 @@ func (d *drill) round(number int) {
 	d.store.exec("SELECT pg_log_standby_snapshot()")
 	stopReading := d.readInBackground()
 
-	disturb, calm := d.disturbance(), func() {}
-	early := d.chance(40) && (!d.plan.scouts || d.chance(30))
+	disturb, early := d.disturbance()
+	calm := func() {}
+	if d.chance(50) {
+		d.sweepAll() // the decoder then remembers every partition
+	}
 	finishLoad := func() {}
-	if d.chance(40) {
+	if d.chance(50) {
 		finishLoad = d.beginLoad()
 	}
 	if early {
 		calm = disturb()
 	}
 	d.mingle(d.writers)
+	d.straddle()
 	d.migrate(change)
 	if second := pickOne(d, d.deck); second.suits(d.table) && d.chance(15) {
 		d.migrate(second)
@@ -203,8 +207,10 @@ func (d *drill) round(number int) {
 	}
 	d.mingle(d.writers)
 	if len(d.inEffect) > 0 && d.chance(50) && (!d.plan.scouts || d.chance(30)) {
+		d.straddle()
 		d.makeWay(d.inEffect[len(d.inEffect)-1])
 		d.undo()
+		d.look()
 		d.mingle(d.writers)
 	}
 	d.look()
@@ -216,6 +222,9 @@ func (d *drill) round(number int) {
 	d.tick()
 
 	unanswered := d.compare(patience, readKinds...)
+	// A decoder that has gone astray shows only at the next write.
+	d.sweepAll()
+	unanswered = cmp.Or(unanswered, d.compare(patience, plainRead))
 	mended := d.mend()
 	unanswered = cmp.Or(unanswered, d.compare(patience, readKinds...))
 	stopReading()
@@ -243,6 +252,15 @@ func (d *drill) mingle(writers []*drillWriter) {
 	}
 	if d.chance(70) {
 		d.look()
+	}
+}
+
+// straddle may leave writes open for the next change to pass.
+func (d *drill) straddle() {
+	for _, w := range d.writers[1:] {
+		if d.chance(40) {
+			d.sweepOpen(w)
+		}
 	}
 }
 

@@ -125,6 +125,26 @@ func (d *drill) rowWrite(w *drillWriter) string {
 	})
 }
 
+// sweep returns a statement that changes all those rows of the round's table that meet a condition. Random writes
+// alone seldom meet a cached row at the right moment.
+func (d *drill) sweep(condition string) string {
+	return fmt.Sprintf("UPDATE %s SET rev = %d, note = NULL WHERE %s", d.table.relation, d.unique(), condition)
+}
+
+// sweepAll commits a change of every row. No writer may have a transaction.
+func (d *drill) sweepAll() { d.commit(func() { d.try(d.writers[0], d.sweep("true")) }) }
+
+// sweepOpen has a writer change all its rows, and leaves the transaction open.
+func (d *drill) sweepOpen(w *drillWriter) {
+	if w.prepared != "" {
+		return
+	}
+	if !w.open() {
+		d.exec(w, "BEGIN")
+	}
+	d.try(w, d.sweep(fmt.Sprintf("%s %% %d = %d", d.table.number, drillWriters, w.number)))
+}
+
 // upload returns a statement that passes the decoder's memory with values that are stored out of
 // line, in a table that is not cached. The largest has more pieces than the decoder reads back from
 // its disk at once.
@@ -192,10 +212,7 @@ func (d *drill) beginLoad() (finish func()) {
 	d.exec(w, "BEGIN; INSERT INTO uploads VALUES (''); SAVEPOINT load; INSERT INTO staging VALUES (0)")
 	return func() {
 		d.exec(w, "INSERT INTO staging SELECT generate_series(1, 1000); ROLLBACK TO load")
-		for i := 0; i < drillWriters && w.open(); i++ {
-			w.number = i
-			d.try(w, d.rowWrite(w))
-		}
+		d.try(w, d.sweep("true"))
 		d.finish(w)
 	}
 }
