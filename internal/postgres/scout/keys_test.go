@@ -1,0 +1,49 @@
+package scout
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+func TestAScoutReadsKeysInAwkwardPlaces(t *testing.T) {
+	t.Parallel()
+	var wide strings.Builder
+	for i := range 69 {
+		fmt.Fprintf(&wide, ", c%d int", i)
+	}
+	id := strings.Repeat("k", 36)
+	for name, c := range map[string]struct {
+		schema, write string
+		want          []string
+	}{
+		"a partition's key has another order": {`CREATE TABLE trips (trip int NOT NULL, rider int NOT NULL, n int) PARTITION BY LIST (trip);
+			CREATE TABLE part (LIKE trips, PRIMARY KEY (rider, trip), UNIQUE (trip, rider));
+			ALTER TABLE trips ATTACH PARTITION part DEFAULT; ALTER TABLE trips ADD PRIMARY KEY (trip, rider); INSERT INTO trips VALUES (1, 2)`,
+			"UPDATE trips SET n = 1", []string{"trips:1:2"}},
+		"a text key in a wide row": {"CREATE TABLE trips (id text PRIMARY KEY" + wide.String() + "); INSERT INTO trips VALUES ('" + id + "')",
+			"DELETE FROM trips", []string{"trips:" + id}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard := shardtest.Start(t, pgtest.Options{})
+			shard.Spec.Routing = keyspace.Routing{By: keyspace.Hash, Function: "crc32", Buckets: 10}
+			shard.SetUp(c.schema)
+			before := shard.Flushed()
+			shard.Exec(c.write)
+			end := shard.Flushed()
+			scout := ask(t, shard.Target(shard.Primary()), origin.ScoutRequest{Restart: origin.Restart{From: before, After: before}})
+			scout.reach(end)
+			if got := slices.Concat(slices.Collect(maps.Values(scout.keys(0)))...); !slices.Equal(got, c.want) {
+				t.Errorf("it found %s: %q, want %q", scout.found(), got, c.want)
+			}
+		})
+	}
+}
