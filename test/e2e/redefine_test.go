@@ -24,23 +24,23 @@ func (c *tier) allRead(table string, row func(id int) string) {
 func withRev(rev int) func(int) string { return func(id int) string { return tripRow(id, rev) } }
 
 func TestRowsWrittenJustBeforeASchemaChangeAreNotKeptInTheirOldShape(t *testing.T) {
-	const write = "UPDATE trips SET rev = 7 WHERE id <= 50;"
+	const write, alter = "UPDATE trips SET rev = 7 WHERE id <= 50;", "ALTER TABLE trips DROP old"
 	variants(t, map[string][]string{
-		"in its transaction": {write + "ALTER TABLE trips ALTER rev TYPE int USING rev * 100"},
-		// The change shows while the write is still to be flushed, and so to be streamed.
-		"asynchronously": {"SET synchronous_commit = off", write, "ALTER TABLE trips ALTER rev TYPE int USING rev * 100"},
+		"in its transaction": {write + alter},
+		// The change shows while the write is still to be flushed, and so to be streamed. The first commit wakes the WAL writer.
+		"asynchronously": {"SET synchronous_commit = off", "INSERT INTO migrations VALUES (1)", "SELECT pg_sleep(0.1)", write, alter},
 	}, func(t *testing.T, statements []string) {
-		l := solo
-		l.store.Settings = map[string]string{"wal_writer_delay": "1s"}
+		l := solo.with(tripsSchema+"ALTER TABLE trips ADD old int; CREATE TABLE migrations (n int)", "")
+		l.store.Settings = map[string]string{"wal_writer_delay": "10s"}
 		c := deploy(t, l)
 		c.warm("trips:1")
 		migrator := pgtest.Connect(t, c.shards[0].Primary().DSN).PgConn()
 		for _, sql := range statements {
 			check(t, migrator.Exec(t.Context(), sql).Close())
 		}
-		c.reads(c.client.GetStrict, "trips:999", tripRow(999, 0))
+		c.follows("trips:999", tripRow(999, 0))
 		c.shards[0].setRev(999, 1)
-		c.allRead("trips", withRev(700))
+		c.allRead("trips", withRev(7))
 	})
 }
 
