@@ -221,12 +221,9 @@ func (d *drill) round(number int) {
 	d.disturbed = false
 	d.tick()
 
-	unanswered := d.compare(patience, readKinds...)
-	// A decoder that has gone astray shows only at the next write.
-	d.sweepAll()
-	unanswered = cmp.Or(unanswered, d.compare(patience, plainRead))
+	unanswered := d.compareAroundSweep()
 	mended := d.mend()
-	unanswered = cmp.Or(unanswered, d.compare(patience, readKinds...))
+	unanswered = cmp.Or(unanswered, d.compareAroundSweep())
 	stopReading()
 	d.looking.Wait()
 	answered, wrong := d.record.judge(began)
@@ -239,6 +236,13 @@ func (d *drill) round(number int) {
 	if !mended {
 		d.startOver()
 	}
+}
+
+// compareAroundSweep compares every key, and again after a write, at which a decoder that has gone astray first shows it.
+func (d *drill) compareAroundSweep() error {
+	unanswered := d.compare(patience, readKinds...)
+	d.sweepAll()
+	return cmp.Or(unanswered, d.compare(patience, plainRead))
 }
 
 // mingle lets writers take a few steps.
@@ -338,10 +342,19 @@ func (d *drill) undo() (undone bool) {
 	return undone
 }
 
-// mend takes back the round's changes, and reports whether every table must now be served.
+// mend takes back the round's changes, and reports whether every table must now be served. One kind of transaction
+// spans each step, with nothing else going on that could empty the table and so hide a wrong entry.
 func (d *drill) mend() bool {
 	for len(d.inEffect) > 0 {
-		if !d.undo() {
+		finish := d.finishAll
+		if d.inEffect[len(d.inEffect)-1].gentle && d.chance(60) {
+			d.straddle()
+		} else {
+			finish = d.beginLoad()
+		}
+		undone := d.undo()
+		d.look()
+		if finish(); !undone && !d.undo() {
 			return false
 		}
 	}
