@@ -30,6 +30,8 @@ func TestAScoutReadsKeysInAwkwardPlaces(t *testing.T) {
 			"UPDATE trips SET n = 1", []string{"trips:1:2"}},
 		"a text key in a wide row": {"CREATE TABLE trips (id text PRIMARY KEY" + wide.String() + "); INSERT INTO trips VALUES ('" + id + "')",
 			"DELETE FROM trips", []string{"trips:" + id}},
+		"a row is older than its key's column": {`CREATE TABLE trips (n int); INSERT INTO trips VALUES (0);
+			ALTER TABLE trips ADD id int DEFAULT 5, ADD PRIMARY KEY (id)`, "UPDATE trips SET n = 1", []string{"trips:5"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -45,5 +47,19 @@ func TestAScoutReadsKeysInAwkwardPlaces(t *testing.T) {
 				t.Errorf("it found %s: %q, want %q", scout.found(), got, c.want)
 			}
 		})
+	}
+}
+
+func TestAScoutReadsPastABacklogOfMoreKeysThanItLists(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	before := shard.Flushed()
+	for lot := range 3 {
+		shard.Exec(fmt.Sprintf("INSERT INTO trips SELECT %d + generate_series(1, 70000)", lot*70_000))
+	}
+	end := shard.Flushed()
+	scout := ask(t, shard.Target(shard.Primary()), origin.ScoutRequest{Restart: origin.Restart{From: before, After: before}})
+	if scout.reach(end); scout.found() != "filter" {
+		t.Errorf("the scout found %s", scout.found())
 	}
 }
