@@ -200,7 +200,7 @@ func (t *trust) amend(commits []origin.Commit, from, to wal.LSN) []origin.Commit
 			d.straddled = 0
 			why = "the table changed under the stream"
 		}
-		if until := max(d.straddled, d.misread); from < until && t.catalog.Tables[i].Problem == "" {
+		if until := max(d.straddled, d.misread); from < until && t.catalog.Tables[i].Followed() {
 			commits = append(commits, origin.Commit{End: min(to, until), Tables: []origin.TableChange{{Table: t.catalog.Tables[i].Name, Why: why}}})
 		}
 	}

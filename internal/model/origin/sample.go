@@ -143,6 +143,10 @@ type Table struct {
 	Types []uint32
 }
 
+// Followed reports whether the table's changes must be read. One with a Problem keeps its Plan if
+// another session may serve it under the same fingerprint.
+func (t *Table) Followed() bool { return t.Problem == "" || t.Plan != "" }
+
 // Relation is a table or partition as the stream sends it.
 type Relation struct {
 	OID uint32

@@ -19,21 +19,6 @@ func Load(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*origin.C
 	if err != nil {
 		return nil, fmt.Errorf("read the catalog: %w", err)
 	}
-	return f.describe(spec), nil
-}
-
-// LoadForKeys is Load for a reader of keys alone. It refuses no table for the currency, which depends on the
-// session and is not in the fingerprint. So it lacks no table that any other session serves under that fingerprint.
-func LoadForKeys(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*origin.Catalog, error) {
-	f, err := readFacts(ctx, conn, spec)
-	if err != nil {
-		return nil, fmt.Errorf("read the catalog: %w", err)
-	}
-	f.database.MoneyDigits, f.database.OtherCurrency = 2, ""
-	return f.describe(spec), nil
-}
-
-func (f *facts) describe(spec config.Spec) *origin.Catalog {
 	catalog := &origin.Catalog{Fingerprint: origin.Fingerprint(f.hash ^ hashConfiguration(spec))}
 	spec = f.beforeSplit(spec)
 	for i, configured := range spec.Tables {
@@ -47,11 +32,12 @@ func (f *facts) describe(spec config.Spec) *origin.Catalog {
 		} else {
 			described.Table, described.Plan, described.Relations = t.keys, t.plan.String(), t.relations
 			described.Version, described.Types = f.version(t, tree), f.userTypes(t)
+			described.Problem = f.currencyProblem(t)
 		}
 		described.Version.Publication = mark(described.Version.Publication, f.publicationMark(tree))
 		catalog.Tables = append(catalog.Tables, described)
 	}
-	return catalog
+	return catalog, nil
 }
 
 // userTypes lists the user-defined types that a table's key and cached columns are made of.

@@ -91,10 +91,6 @@ func (f *facts) rowType(id oid) (row.Type, error) {
 		return row.Type{}, fmt.Errorf("the row type of a system catalog (oid %d)", id)
 	case t.OID < firstUserOID && (strings.HasPrefix(t.Name, "reg") || t.Name == "aclitem"):
 		return row.Type{}, fmt.Errorf("type %s, whose text changes when another object is renamed", t.Name)
-	case t.OID == moneyOID && f.database.MoneyDigits != 2:
-		return row.Type{}, fmt.Errorf("type money, which is printed with 2 decimals, while the database's lc_monetary gives it %d", f.database.MoneyDigits)
-	case t.OID == moneyOID && f.database.OtherCurrency != "":
-		return row.Type{}, fmt.Errorf("type money, whose amounts depend on the role, since some have %s", f.database.OtherCurrency)
 	case t.Element != 0:
 		element, err := f.rowType(t.Element)
 		return row.Type{Form: row.Array, Element: &element, Delimiter: f.types[t.Element].Delimiter}, err
@@ -115,4 +111,22 @@ func (f *facts) rowType(id oid) (row.Type, error) {
 		return object, nil
 	}
 	return row.Type{Form: forms[t.OID]}, nil
+}
+
+// currencyProblem says why a table's amounts of money could be wrong, if they could. It depends on the session and is not in
+// the fingerprint, so two keepers may disagree. The table therefore keeps its plan, and its changes are followed.
+func (f *facts) currencyProblem(t *table) string {
+	i := slices.IndexFunc(t.columns, func(c columnFact) bool { return slices.Contains(f.within(c.Type), moneyOID) })
+	var why string
+	switch {
+	case i < 0:
+		return ""
+	case f.database.MoneyDigits != 2:
+		why = fmt.Sprint("which is printed with 2 decimals, while the database's lc_monetary gives it ", f.database.MoneyDigits)
+	case f.database.OtherCurrency != "":
+		why = "whose amounts depend on the role, since some have " + f.database.OtherCurrency
+	default:
+		return ""
+	}
+	return fmt.Sprintf("column %q uses type money, %s; list the other columns under `columns`", t.columns[i].Name, why)
 }

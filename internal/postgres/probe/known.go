@@ -78,7 +78,7 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 func unserved(loaded *origin.Catalog) *origin.Catalog {
 	tables := slices.Clone(loaded.Tables)
 	for i := range tables {
-		tables[i].Problem = cmp.Or(tables[i].Problem, notSetUp)
+		tables[i].Problem, tables[i].Plan = cmp.Or(tables[i].Problem, notSetUp), ""
 	}
 	return &origin.Catalog{Tables: tables}
 }

@@ -53,7 +53,7 @@ func loadTables(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*ta
 	if _, err := postgres.Query(ctx, conn, "BEGIN ISOLATION LEVEL REPEATABLE READ"); err != nil {
 		return nil, 0, err
 	}
-	described, err := catalog.LoadForKeys(ctx, conn, spec)
+	described, err := catalog.Load(ctx, conn, spec)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -66,7 +66,7 @@ func loadTables(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*ta
 		ts.catalogs = append(ts.catalogs, c.File)
 	}
 	for _, table := range described.Tables {
-		if table.Problem != "" {
+		if !table.Followed() {
 			continue // it is not served under this fingerprint
 		}
 		if err := ts.load(ctx, conn, table, catalogs); err != nil {

@@ -13,7 +13,7 @@ import (
 // schema is a catalog made ready for decoding. It is immutable.
 type schema struct {
 	catalog *origin.Catalog
-	// tables are those that have no Problem.
+	// tables are those that are Followed.
 	tables []*table
 	// places has an element for every relation in the catalog, which is empty if none is served from it.
 	places map[uint32][]place
@@ -35,7 +35,7 @@ func newSchema(catalog *origin.Catalog) (*schema, error) {
 	s := &schema{catalog: catalog, places: map[uint32][]place{}}
 	for i := 0; catalog != nil && i < len(catalog.Tables); i++ {
 		t := &table{Table: &catalog.Tables[i]}
-		if t.Problem == "" {
+		if t.Followed() {
 			if err := json.Unmarshal([]byte(t.Plan), &t.plan); err != nil {
 				return nil, fmt.Errorf("read the plan of table %s: %w", t.Name, err)
 			}
@@ -43,7 +43,7 @@ func newSchema(catalog *origin.Catalog) (*schema, error) {
 		}
 		for _, r := range t.Relations {
 			places := s.places[r.OID]
-			if t.Problem == "" {
+			if t.Followed() {
 				places = append(places, place{t, r.KeyAt})
 			}
 			s.places[r.OID] = places
