@@ -415,3 +415,17 @@ func TestAReplicaIsNotVerifiedByLogThatItMayHaveFromAnotherWhichIsNot(t *testing
 		t.Errorf("verified: %t and %t", s.Verified(a), s.Verified(b))
 	}
 }
+
+func TestAPromotionAfterAllMembersHaveRestartedStartsOver(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.rounds(p, a, b)
+	for i := range s.samples {
+		s.samples[i].Primary, s.samples[i].Started = false, origin.ServerTime(11+i)
+	}
+	s.rounds(p, a, b)
+	s.promote(p, 100)
+	if !s.Observe(p, s.now+1, s.now+2, s.samples[p]) {
+		t.Error("they may have been restored from another log, and the entries stay")
+	}
+}

@@ -118,8 +118,8 @@ func (l *Ledger) learnQuorum() {
 // learnFirstPrimary takes the first answer of a history's primary. It reports whether that may have been
 // promoted from another log than the last primary's, in which case the two differ before the fork.
 func (l *Ledger) learnFirstPrimary(primary *Member) (lost bool) {
-	// Patroni starts a crashed primary as a standby, and promotes it again.
-	follows := primary.descent.standing == verified || primary.descent.former
+	// Patroni starts a crashed primary as a standby, and promotes it again. With no replica left running, that may be a restore.
+	follows := primary.descent.standing == verified || primary.descent.former && l.count(l.Verified) > 0
 	lost = primary.stray.astray || !follows && l.watchedSince != 0 && l.historyAt.Sub(l.watchedSince) > verifyTime
 	l.primarySince, l.watchedSince = primary.Received, 0
 	if lost {

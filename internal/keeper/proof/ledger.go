@@ -212,7 +212,7 @@ func (l *Ledger) learnHistory(now clock.Instant, seen wal.History) {
 }
 
 func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
-	if precedes(l.history, history) {
+	if history.Descends(l.history) {
 		l.watchedSince = cmp.Or(l.watchedSince, l.primarySince)
 	} else if l.history.System != 0 {
 		l.watchedSince = 0

@@ -46,7 +46,7 @@ func (l *Ledger) markOut(now clock.Instant, m *Member) {
 // ObserveOut takes the answer of a member that is marked out, which may show that the operator's word was broken.
 func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.Sample) {
 	a := &l.members[i].absence
-	a.elsewhere = !sample.History.Equal(l.history) && !precedes(sample.History, l.history)
+	a.elsewhere = !sample.History.Equal(l.history) && !l.history.Descends(sample.History)
 	if l.now, a.sent = received, sent; sample.Primary {
 		moved := a.leads.Equal(sample.History) && a.committed != sample.Snapshot.Next
 		a.broke, a.writes = a.broke || a.replica || moved, a.writes || moved && sample.CanAcknowledge()
@@ -68,7 +68,7 @@ func (l *Ledger) Usurps(i int) bool {
 		return false
 	}
 	heard := l.now.Sub(a.sent) < usurperSilence
-	if precedes(a.leads, l.history) {
+	if l.history.Descends(a.leads) {
 		return a.writes && heard
 	}
 	return a.broke || heard
@@ -91,12 +91,6 @@ func (l *Ledger) inheritDisowned(histories []wal.History) {
 			a.disowned = a.leads
 		}
 	}
-}
-
-// precedes reports whether a history leads to a later one by promotions.
-func precedes(earlier, later wal.History) bool {
-	n := len(earlier.Forks)
-	return n < len(later.Forks) && earlier.Equal(wal.History{System: later.System, Timeline: later.Forks[n].Timeline, Forks: later.Forks[:n]})
 }
 
 // Heeds reports whether proofs wait for a member although it is marked out.
