@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 // withCopy prepares a shard whose rows are in database live, and has a copy of that in database
@@ -84,5 +86,33 @@ func TestAFillURLThatLeadsToACopyFillsNothing(t *testing.T) {
 	eventually(t, func() error {
 		status := c.command("status")
 		return complain(strings.Contains(status, "fill_url leads to another"), "the status is:\n%s", status)
+	})
+}
+
+// The oid, the catalog and the files' numbers are then all as before, and a scout finds no changed key in the gap.
+func TestADatabaseThatIsMadeAgainWithItsOidLosesItsEntries(t *testing.T) {
+	variants(t, map[string]string{"logged": "wal_log", "copied": "file_copy"}, func(t *testing.T, strategy string) {
+		c, s := withCopy(t, layout{acks: "primary"})
+		c.start(1)
+		c.awaitFresh()
+		c.warm("trips:1", "trips:2")
+		time.Sleep(bound) // the node has learnt where a scout could start
+
+		oid := pgtest.Value[uint32](t, s.Primary(), "SELECT oid FROM pg_database WHERE datname = 'live'")
+		s.exec("ALTER DATABASE live ALLOW_CONNECTIONS false")
+		conn := pgtest.Connect(t, s.Primary().DSN)
+		eventually(t, func() error {
+			s.exec("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = 'live'")
+			_, err := conn.Exec(t.Context(), "DROP DATABASE live")
+			return err
+		})
+		s.exec(fmt.Sprintf("CREATE DATABASE live TEMPLATE saved STRATEGY %s OID %d", strategy, oid))
+		c.awaitStatus(func(status admin.Status) error {
+			return complain(status.Shards[0].Resets > 0, "no entry was dropped")
+		})
+		c.follows("trips:1", tripRow(1, 7))
+		if log := c.nodes[0].LogTail(); strings.Contains(log, "an entry differed from the store") {
+			t.Errorf("only the monitor noticed:\n%s", log)
+		}
 	})
 }

@@ -21,6 +21,7 @@ const (
 
 var (
 	errTooManyOpen = fmt.Errorf("more than %d subtransactions are open at once", maxOpen)
+	errRecreated   = errors.New("the database was dropped, and made again with the same oid")
 	errCatalog     = errors.New("a catalog changed in log that no replica has")
 )
 
@@ -97,6 +98,8 @@ func (d *decoder) decode(r record) error {
 		handle = (*decoder).end
 	case r.manager == standbyManager && op == standbyLock:
 		handle = (*decoder).lock
+	case r.manager == databaseManager && (op == databaseCopy || op == databaseCreate) && r.end > d.After:
+		handle = (*decoder).create
 	default:
 		return nil
 	}
@@ -148,6 +151,17 @@ func (d *decoder) lock(_ record, p payload) error {
 			// If a catalog is itself rewritten, writes to its earlier file were not seen.
 			w.altered = w.altered || slices.Contains(catalogOIDs, locked.OID)
 		}
+	}
+	return p.main.err()
+}
+
+// create fails at the making of the scout's own database, which replaces every row and names none. A copy of
+// a database to itself is only a move to another tablespace.
+func (d *decoder) create(r record, p payload) error {
+	made, _ := p.main.uint32(), p.main.uint32()
+	moved := r.info&operationMask == databaseCopy && p.main.uint32() == made
+	if !moved && slices.ContainsFunc(d.tables.catalogs, func(f file) bool { return f.Database == made }) {
+		return errRecreated
 	}
 	return p.main.err()
 }

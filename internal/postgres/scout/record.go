@@ -11,6 +11,7 @@ type manager uint8
 const (
 	logManager         manager = 0
 	transactionManager manager = 1
+	databaseManager    manager = 4
 	standbyManager     manager = 8
 	heap2Manager       manager = 9
 	heapManager        manager = 10
@@ -26,6 +27,9 @@ const (
 	abort          = 0x20
 	commitPrepared = 0x30
 	abortPrepared  = 0x40
+
+	databaseCopy   = 0x00
+	databaseCreate = 0x10
 
 	standbyLock = 0x00
 
