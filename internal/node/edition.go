@@ -37,10 +37,16 @@ type editions struct {
 	// some node that is in touch with etcd hears this one, and so none removes it.
 	shared atomic.Int64
 
+	// wokeAt is the clock.Instant at which a pause without etcd ended. It is zero again once etcd has answered, or a keeper
+	// that has proofs, and so was watching meanwhile.
+	wokeAt atomic.Int64
+
 	mu                 sync.Mutex
 	decisions, changes news
 	// amongAt is when the node was last in touch with etcd, or with half of the nodes.
 	amongAt clock.Instant
+	// judgedAt is the last compareEdition, of which there are several a second.
+	judgedAt clock.Instant
 	// lagging has the nodes that have lately shown older settings, and when.
 	lagging map[placement.NodeID]clock.Instant
 }
@@ -82,7 +88,7 @@ func (e *editions) follow(now clock.Instant, view *cluster.View) {
 	next := &ownEdition{protocol.Edition{Cluster: view.Cluster.ID, Settings: view.Settings, Decisions: view.Decisions}, now}
 	if old := e.own.Load(); old == nil || old.Cluster != next.Cluster {
 		e.decisions, e.changes = news{}, news{}
-		e.amongAt = now
+		e.amongAt, e.judgedAt = now, now
 		e.shared.Store(0)
 	} else if old.Settings == next.Settings {
 		next.since = old.since
@@ -102,6 +108,12 @@ func (n *node) compareEdition(now clock.Instant, theirs protocol.Edition) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	own, inTouch := n.edition(), n.cluster.InTouch(now)
+	if inTouch {
+		e.wokeAt.Store(0)
+	} else if now.Sub(e.judgedAt) > longestBlink {
+		e.wokeAt.Store(int64(now))
+	}
+	e.judgedAt = max(e.judgedAt, now)
 	known := max(own.Changes, protocol.Count(e.shared.Load()))
 	if theirs.Cluster == own.Cluster {
 		e.decisions.hear(now, theirs.Decisions, own.Decisions)
@@ -138,6 +150,10 @@ func (n *node) accept(now clock.Instant, from placement.NodeID, message *protoco
 	}
 	if int64(theirs.Changes) > e.shared.Load() {
 		e.shared.Store(int64(theirs.Changes)) // a lower one that overtakes it is put right by the next message
+	}
+	if woke := e.wokeAt.Load(); woke != 0 && from != n.id && now.Sub(clock.Instant(woke)) > staleSigns &&
+		message.Report != nil && message.Report.Proofs == protocol.Flowing {
+		e.wokeAt.CompareAndSwap(woke, 0)
 	}
 	differs, newer := theirs.Settings != own.Settings, theirs.Decisions > own.Decisions
 	if differs && newer {

@@ -27,7 +27,7 @@ const (
 	staleSigns = 1200 * time.Millisecond
 )
 
-var errBlinked = errors.New("this node may have missed a change of members, and trusts none until it reaches etcd or most other nodes")
+var errBlinked = errors.New("this node may have missed a change of members, and trusts none until it reaches etcd or most other nodes, of which a keeper must have been running meanwhile")
 
 // notices are one prober's dealings with probe.Notices.
 type notices struct {
@@ -56,7 +56,7 @@ func (s *notices) exchange(ctx context.Context, n *node, prober *probe.Prober) e
 			s.blinkedAt = now
 		}
 	}
-	if s.blinkedAt != 0 && (now.Sub(s.blinkedAt) < staleSigns || n.standing() < majority) {
+	if !inTouch && n.editions.wokeAt.Load() != 0 || s.blinkedAt != 0 && (now.Sub(s.blinkedAt) < staleSigns || n.standing() < majority) {
 		prober.Close()
 		return errBlinked
 	}

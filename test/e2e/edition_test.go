@@ -228,3 +228,35 @@ func (c *tier) awaitLapse(n *node) {
 		return complain(reply.Count == 0, "%s is still in touch", n.name)
 	})
 }
+
+func TestNodesThatWerePausedTogetherDoNotVouchForEachOther(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	c.plan(2)
+	var valve relay.Valve
+	etcdAddr := strings.TrimPrefix(strings.Split(c.etcd, "'")[1], "http://")
+	c.etcd = strings.Replace(c.etcd, etcdAddr, c.through(etcdAddr, &valve), 1)
+	c.launch()
+	c.awaitFresh()
+	mend := valve.Shut()
+	pause := func(nodes ...*node) {
+		for _, n := range nodes {
+			n.Pause()
+		}
+		time.Sleep(2 * bound) // for as long as a notice stays
+		for _, n := range nodes {
+			n.Resume()
+		}
+	}
+
+	pause(c.nodes[0])
+	s := c.shards[0]
+	s.await(s.Primary(), "SELECT count(DISTINCT application_name) = 2 FROM pg_stat_activity WHERE application_name LIKE 'freshet:%:stream'")
+	c.awaitReply(c.nodes[0], "trips:1", tripRow(1, 0))
+
+	pause(c.nodes...)
+	c.refuses(overRESP(c.nodes[0].addr), "trips:1", 2*bound)
+	c.awaitReply(c.nodes[0], "trips:1", "may have missed a change")
+	mend()
+	c.awaitReply(c.nodes[0], "trips:1", tripRow(1, 0))
+}
