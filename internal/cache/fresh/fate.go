@@ -15,7 +15,7 @@ type fate uint8
 const (
 	// familiar: whatever the part stands for lies at or below its LSN, on the log that the node follows.
 	familiar fate = iota
-	// alien: it is of another store, and is passed on as it is. A read of its key still takes a new proof, since a
+	// alien: it is of another store, and is passed on as it is. A read of its key takes a new proof at first, since a
 	// server that was set up afresh may have just taken this shard's place.
 	alien
 	// foreign: it may be of another log, so its LSN says nothing, but nothing shows that its write is gone.
@@ -65,12 +65,6 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 
 // disowns reports whether a part has the badge of another shard than the view's.
 func (v *View) disowns(part *token.Part) bool { return part.Badge != 0 && part.Badge != v.Badge }
-
-// alien reports whether a part is of another store, or of a shard that the node has yet to hear of.
-func (l *Layout) alien(part *token.Part) bool {
-	v := l.View(part.Shard)
-	return part.Badge != 0 && (v == nil || v.disowns(part) && v.Lineage.find(part) == nil)
-}
 
 // outlives reports whether a history left the run's at a failover that kept all its acknowledged writes.
 // A token lies a little past its write, so one past that fork has lost nothing.

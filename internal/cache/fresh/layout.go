@@ -40,6 +40,10 @@ type Layout struct {
 	// confirmed is the result of confirmations that Doubted rests on.
 	confirmed []keyspace.Epoch
 
+	// badges are all that the shards have had, and aliens is shared by every layout.
+	badges []badge
+	aliens *aliens
+
 	BypassTables []string
 	// Misplaced says, by table, why none of its rows may be reported absent.
 	Misplaced map[string]string
@@ -89,7 +93,7 @@ func (k *Knowledge) Layout() *Layout { return k.layout.Load() }
 func (k *Knowledge) Change(change func(*Layout)) *Layout {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	next := *cmp.Or(k.Layout(), &Layout{Slots: new(Slots)})
+	next := *cmp.Or(k.Layout(), &Layout{Slots: new(Slots), aliens: new(aliens)})
 	next.Generation++
 	change(&next)
 	k.layout.Store(&next)
@@ -133,6 +137,7 @@ func (l *Layout) Learn(id keyspace.Shard, facts protocol.Facts) {
 	known := l.Facts[id].Version().Fingerprint
 	l.Facts = slices.Clone(l.Facts)
 	l.Facts[id] = facts
+	l.noteBadge(id, facts)
 	l.reroute()
 	if facts.Catalog == nil || facts.Catalog.Fingerprint == known {
 		return

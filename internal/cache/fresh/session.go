@@ -76,7 +76,7 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 		part := &t.parts[i]
 		asks := part.Position.LSN
 		if l.alien(part) {
-			if t.covers(part) {
+			if t.covers(part) && l.aliens.recent(part, t.read.Arrived) {
 				return wal.Never
 			}
 			continue

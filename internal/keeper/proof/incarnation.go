@@ -1,7 +1,10 @@
 package proof
 
 import (
+	"slices"
+
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -108,11 +111,20 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 
 // learnQuorum notes whether a quorum was in force at the primary's answer. A mark that comes after its death changes nothing.
 func (l *Ledger) learnQuorum() {
-	if r := &l.incarnation; !l.Quorum() {
+	if r := &l.incarnation; !l.Quorum() && !l.strangersAbsent() {
 		r.Unquorate = wal.Never
 	} else if r.Unquorate == wal.Never || l.policy.obscure {
 		r.Unquorate = r.Held
 	}
+}
+
+// strangersAbsent reports whether a quorum lacks only that the primary names servers out of service, of which none is connected.
+func (l *Ledger) strangersAbsent() bool {
+	p, primary := &l.policy, &l.members[l.Primary()]
+	acknowledges := func(s origin.Standby) bool {
+		return l.stranger(s.Name) && (slices.Contains(p.names, s.Name) || slices.Contains(p.names, "*"))
+	}
+	return l.shard.Acks == config.AcksQuorum && !p.weak && !p.borrowed && len(p.names) > 0 && !slices.ContainsFunc(primary.Standbys, acknowledges)
 }
 
 // learnFirstPrimary takes the first answer of a history's primary. It reports whether that may have been

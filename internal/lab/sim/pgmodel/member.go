@@ -133,7 +133,7 @@ func (m *Member) Start() {
 }
 
 // Bar rules out the member's promotion, until Unbar.
-func (m *Member) Bar() { m.barred, m.shard.unsafe = true, true }
+func (m *Member) Bar() { m.barred, m.shard.unsafe = true, m.shard.unsafe || m.connected() }
 
 // Unbar undoes Bar.
 func (m *Member) Unbar() { m.barred, m.unaccountable = false, m.loop.Now() }
@@ -187,6 +187,7 @@ func (m *Member) counts() bool {
 // confirm tells the upstream how far the replica is.
 func (m *Member) confirm() {
 	if m.counts() {
+		m.shard.unsafe = m.shard.unsafe || m.barred
 		m.upstream.acknowledge(m.tip().End, false)
 	}
 }

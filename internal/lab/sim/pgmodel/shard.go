@@ -222,7 +222,7 @@ func (s *Shard) Await(members ...*Member) {
 }
 
 // AcceptAnyStandby sets the list to *, as Patroni's strict mode does at a promotion.
-func (s *Shard) AcceptAnyStandby() { s.syncStandbys, s.unsafe = []string{"*"}, true }
+func (s *Shard) AcceptAnyStandby() { s.syncStandbys = []string{"*"} }
 
 // replicate lets every replica fetch what it lacks.
 func (s *Shard) replicate() {
