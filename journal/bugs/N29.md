@@ -14,7 +14,7 @@ Keepers report how far each run acknowledged with no quorum in force, as of the 
 The verdict stays with the run, so a later change of `acks` neither hides a loss nor invents one.
 
 ## Cost
-A failover while a named member is marked out, or under `*`, can give a false alarm, as under `acks: primary`. The simulator's checker now allows that.
+A failover while a synchronous standby that is not in service is connected can give a false alarm, as under `acks: primary`. The simulator's checker now allows that.
 
 ## Test
 `TestAQuorumThatIsNotInForceExcusesNothing`, and `TestTheFateOfAWritersToken`. The first got the old row before the fix.

@@ -14,8 +14,8 @@ The set-up draws a badge for each shard, and tokens carry it in the top 16 bits 
 would not do, since a dump or an upgrade changes it. A part with another badge is left alone, unless it names a run that the node knows.
 
 ## Cost
-Tokens are up to nine characters longer a part, and `freshet.token` reads one more row. A read waits for a new proof if another store's part covers its key. Parts of a shard that was removed or
-set up afresh stay in a token, and get no `LOST`, if no running node knows their run. Past 256 TiB of WAL, tokens have no badge.
+Tokens are up to nine characters longer a part, and `freshet.token` reads one more row. For 2 s, a read waits for a new proof if another store's part covers its key. Parts of a shard that was removed or
+set up afresh stay in a token, and get no `LOST`, if no running node knows them: see [TE2](TE2.md). Past 256 TiB of WAL, tokens have no badge.
 
 ## Test
 `TestAnotherStoresTokenIsPassedOnAsItIs`. With the badge left out of `freshet.token`, one token was shed and the other got `LOST`.
