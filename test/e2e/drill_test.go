@@ -294,8 +294,12 @@ func (d *drill) migrate(c drillChange) {
 	}
 	w, before := d.writers[0], d.inEffect
 	if c.alone || d.chance(50) {
+		sql := c.do
+		if !c.alone && d.chance(60) {
+			sql = d.sweep(d.rowsOf(w)) + "; " + sql
+		}
 		d.commit(func() {
-			if d.try(w, c.do) || c.alone {
+			if d.try(w, sql) || c.alone {
 				d.inEffect = append(d.inEffect, c)
 			}
 		})

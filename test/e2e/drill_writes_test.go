@@ -142,7 +142,12 @@ func (d *drill) sweepOpen(w *drillWriter) {
 	if !w.open() {
 		d.exec(w, "BEGIN")
 	}
-	d.try(w, d.sweep(fmt.Sprintf("%s %% %d = %d", d.table.number, drillWriters, w.number)))
+	d.try(w, d.sweep(d.rowsOf(w)))
+}
+
+// rowsOf is the condition for a writer's rows in the round's table.
+func (d *drill) rowsOf(w *drillWriter) string {
+	return fmt.Sprintf("%s %% %d = %d", d.table.number, drillWriters, w.number)
 }
 
 // upload returns a statement that passes the decoder's memory with values that are stored out of
@@ -174,7 +179,7 @@ func (d *drill) write(w *drillWriter) {
 	case roll < 65:
 		d.try(w, d.upload())
 	case roll < 70:
-		d.try(w, fmt.Sprintf("SELECT FROM %s WHERE %s %% %d = %d FOR UPDATE", d.table.relation, d.table.number, drillWriters, w.number))
+		d.try(w, fmt.Sprintf("SELECT FROM %s WHERE %s FOR UPDATE", d.table.relation, d.rowsOf(w)))
 	case roll < 80:
 		d.try(w, fmt.Sprintf("DO $$ BEGIN %s; %s; %s EXCEPTION WHEN raise_exception THEN %s; END $$", d.rowWrite(w), d.upload(),
 			pickOne(d, []string{"", "RAISE 'undo';", "PERFORM pg_sleep(0.05); RAISE 'undo';"}), d.rowWrite(w)))
