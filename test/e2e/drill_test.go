@@ -302,6 +302,7 @@ func (d *drill) migrate(c drillChange) {
 			if d.try(w, sql) || c.alone {
 				d.inEffect = append(d.inEffect, c)
 			}
+			time.Sleep(drillGlance / 2) // so that a probe is likely to find this commit last in the log
 		})
 		return
 	}
