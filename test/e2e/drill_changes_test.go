@@ -62,6 +62,8 @@ const (
 
 var swapKeyColumns = swapped("ALTER TABLE $T RENAME %s TO %s", "a", "b", "spare")
 
+var swapParents = swapped("ALTER TABLE %s RENAME TO %s", "legs", "hops", "spare")
+
 var drillChanges = []drillChange{
 	{name: "none", gentle: true},
 	{name: "none", gentle: true},
@@ -144,7 +146,9 @@ var drillChanges = []drillChange{
 		do: `CREATE TABLE copy (LIKE $T INCLUDING DEFAULTS INCLUDING STORAGE, PRIMARY KEY (id)); INSERT INTO copy TABLE $T; UPDATE copy SET rev = $U;
 			ALTER TABLE $T RENAME TO original; ALTER TABLE copy RENAME TO $N`,
 		undo: "DROP TABLE $T; ALTER TABLE original RENAME TO $N"},
-	selfUndoing(drillChange{name: "partitioned tables swapped", on: "legs hops", setUp: true, do: swapped("ALTER TABLE %s RENAME TO %s", "legs", "hops", "spare")}),
+	selfUndoing(drillChange{name: "partitioned tables swapped", on: "legs hops", setUp: true, do: swapParents}),
+	// The trigger publishes them anew, and the server then describes their partitions again.
+	selfUndoing(drillChange{name: "partitioned tables swapped with no trigger", on: "legs hops", do: "ALTER EVENT TRIGGER freshet DISABLE; " + swapParents}),
 	{name: "schemas swapped", on: "fares", gentle: true, setUp: true,
 		do: `CREATE SCHEMA billing_copy; CREATE TABLE billing_copy.fares (LIKE $T INCLUDING DEFAULTS INCLUDING STORAGE, PRIMARY KEY (a, b));
 			INSERT INTO billing_copy.fares TABLE $T; UPDATE billing_copy.fares SET rev = $U;
