@@ -12,8 +12,8 @@ its own. Each reading of the code found one more. A list of such cases was not c
 
 ## How it works
 
-`test/e2e/drill_test.go` runs *rounds* on five small tables: keyed by a number, by text, by two columns, by an enum and a time, and one
-with partitions. The first is cached twice, with other columns. A round takes one of about 75 changes of the catalog. It makes the change alone or inside a transaction, and may take it
+`test/e2e/drill_test.go` runs *rounds* on six small tables: keyed by a number, by text, by two columns, by an enum and a time, and two
+with partitions. The first is cached twice, with other columns. A round takes one of about 80 changes of the catalog. It makes the change alone or inside a transaction, and may take it
 back, while four connections write through savepoints, exception blocks and prepared transactions. Decoding may be stopped, the
 streams ended, replay paused, or a node restarted.
 
@@ -45,7 +45,7 @@ decoding in nearly every round, mostly after the change, and fails if it never s
 | --- | --- | --- |
 | A token read 17 ms after `ALTER TYPE ... RENAME ATTRIBUTE` had the old field names | 1 round of 390; 134 of 960 reads in a test aimed at it | A fill checked the table's columns against its plan, but took a composite's field names from the plan. Fixed in 3ca1a2c. |
 
-Since that fix, no run has had a wrong answer:
+After that fix, none of these runs had a wrong answer:
 
 | Commit | PostgreSQL | Rounds | Answers compared |
 | --- | --- | --- | --- |
@@ -56,3 +56,29 @@ Since that fix, no run has had a wrong answer:
 | a45b8ce | 16.14 | 240 | 5.4 million |
 | 08475b0 | 17.10 | 240 | 5.7 million |
 | 08475b0, but for test code | 18.6 | 135 | 3.1 million |
+
+## With a fix taken out
+
+A later round took each of these fixes out of a copy, and ran 90 rounds at seed 1. The histories as they were then missed most. Random writes seldom met a cached row at the
+right moment, and something else in the round often emptied the table, which hid the wrong entry. So rounds now also change every row before and after they compare,
+leave such writes open across a change, span a change with a savepoint that fails, and pause after a migration. They also swap two partitioned tables, and have a default partition.
+
+| Taken out | First round that failed |
+| --- | --- |
+| N1: rows in the log at a change of the catalog go out as keys | 2, `solo` |
+| W8: a subtransaction's segments give only keys | 16, `solo` |
+| W1: both the rule of plain transactions and the wait for writers | 18, `quorum` |
+| N3: relations are bound again for each catalog | 20, `solo` |
+| TA3: a commit in segments names the tables that changed | 29, `solo` |
+| N2: a slot that was made across DDL is made again | 87, `solo` |
+| Of W1, only the test of a transaction's id | 43, `scouts`; none on the other two plans |
+| Of W1, only the wait for writers | None on `quorum` or `scouts`. Two slightly earlier drafts found it, in rounds 16 and 17 of `quorum`. |
+
+So the ten rounds of `make test` would miss most of these, and each has a test of its own. On the whole code, the extended histories found [one new bug](bugs/fill-under-old-key.md).
+Since its fix, no run has had a wrong answer. Each of these had 85 rounds on each of the three plans, and compared over 6 million answers:
+
+| Code | Histories | PostgreSQL and seed |
+| --- | --- | --- |
+| dde6272 | Before a migration had a write in its own statement | 18 at 2, 16.14 at 3, 17.10 at 4 |
+| 267961d | Before the pause, and the swap with no trigger | 18 at 5, 16.14 at 6, 17.10 at 7 |
+| 1f54960 | As they are | 18 at 8 |
