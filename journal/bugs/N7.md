@@ -22,3 +22,5 @@ One lookup in `pg_index` for each absent row and partition.
 
 ## Test
 `TestALookupInAnIndexThatIsNoLongerMaintainedGivesNoAbsence` holds the rebuild between its last two steps. Without the fix all three cases gave an absence.
+
+TG2 has since moved this check out of the lookups.

@@ -18,3 +18,5 @@ One index scan of the table's rows in `pg_inherits` for each absent row. After a
 
 ## Test
 `TestARowThatLeftTheDefaultPartitionIsNotAbsent`, for a partition of the table and of a partition. Without the fix both gave an absence.
+
+TG2 has since moved this check out of the lookups.

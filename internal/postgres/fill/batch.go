@@ -39,6 +39,7 @@ var (
 	errFields   = errors.New("a composite type has changed since the lease was granted")
 	errKey      = errors.New("the table's primary key has changed since the lease was granted")
 	errIndex    = errors.New("the lookup used an index that is no longer maintained")
+	errLinks    = errors.New("the table's partitions or children have changed since the lease was granted")
 	errReply    = errors.New("the member's reply is not in the expected form")
 
 	allBinary = []int16{pgproto3.BinaryFormat}
@@ -46,11 +47,12 @@ var (
 
 // bounds is what a member said of itself around a batch's lookups.
 type bounds struct {
-	primary, replica    bool
-	sameFields, sameKey bool
-	booted              origin.ServerTime
-	database            wal.Database
-	lower, upper        wal.LSN
+	primary, replica      bool
+	sameFields, sameKey   bool
+	deadIndex, otherLinks bool
+	booted                origin.ServerTime
+	database              wal.Database
+	lower, upper          wal.LSN
 }
 
 // run fills leases that share a plan, and calls each one's done.
@@ -97,6 +99,10 @@ func (c *conn) run(jobs []job) {
 			j.done(failed(errFields))
 		case !b.sameKey && fill.Outcome != origin.Failed:
 			j.done(failed(errKey))
+		case b.deadIndex && fill.Outcome == origin.Absent:
+			j.done(failed(errIndex))
+		case b.otherLinks && fill.Outcome == origin.Absent:
+			j.done(failed(errLinks))
 		default:
 			fill.Upper = b.upper
 			j.done(fill)
@@ -183,7 +189,7 @@ func (r *results) take(message pgproto3.BackendMessage) {
 			r.fills[r.index] = failed(errVoid)
 		}
 		if r.inLookup() && len(r.fills) > 1 {
-			r.conn.allow(silence)
+			r.conn.renew()
 		}
 		r.index, r.misfit, r.hasRow = r.index+1, errReply, false
 	}
@@ -191,7 +197,8 @@ func (r *results) take(message pgproto3.BackendMessage) {
 
 func (r *results) takeRow(values [][]byte) {
 	switch r.hasRow = true; {
-	case r.index == -1 && len(values) == 5:
+	case r.index == -1 && len(values) == 6:
+		r.otherLinks = isTrue(values[5])
 		r.database, r.sameFields = wal.Database(eightBytes(values[3])), isTrue(values[4])
 		r.primary, r.lower, r.booted = !isTrue(values[0]), lsn(values[1]), origin.ServerTime(eightBytes(values[2]))
 	case r.inLookup() && r.misfit != nil:
@@ -201,7 +208,8 @@ func (r *results) takeRow(values [][]byte) {
 	case r.inLookup():
 		r.fills[r.index] = r.lookup.read(values)
 		r.fills[r.index].Lower = r.lower
-	case r.index == len(r.fills) && len(values) == 6:
+	case r.index == len(r.fills) && len(values) == 8:
+		r.deadIndex, r.otherLinks = isTrue(values[6]), r.otherLinks || isTrue(values[7])
 		r.sameFields, r.sameKey = r.sameFields && isTrue(values[4]), isTrue(values[5])
 		r.replica = isTrue(values[3])
 		r.upper = origin.ReplicaUpper(lsn(values[1]), lsn(values[2]))
@@ -224,10 +232,6 @@ func (l *lookup) read(values [][]byte) origin.Fill {
 		fill.Outcome = origin.NotOwned
 	case values[foundColumn] == nil:
 		fill.Outcome = origin.Absent
-	case string(values[foundColumn]) == deadIndex:
-		return failed(errIndex)
-	case string(values[foundColumn]) == otherLinks:
-		return failed(fmt.Errorf("the partitions or children of %s have changed since the lease was granted", l.plan.Relation))
 	case !l.inPlan(values[foundColumn]):
 		return failed(fmt.Errorf("%s has gained a partition since the lease was granted", l.plan.Relation))
 	case values[fitsColumn] == nil:

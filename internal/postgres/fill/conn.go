@@ -84,7 +84,9 @@ type conn struct {
 	unnamed string
 	// inTransaction is as of the last round trip.
 	inTransaction bool
-	unwatch       func() bool
+	// askedAt is when the present question was sent.
+	askedAt time.Time
+	unwatch func() bool
 }
 
 // configure returns a configuration for a member, which may be behind a pooler.
@@ -257,7 +259,15 @@ func (c *conn) beat() {
 }
 
 // allow gives the member this long to answer. A socket that refuses is closed, and fails the read.
-func (c *conn) allow(d time.Duration) { _ = c.pg.Conn().SetDeadline(time.Now().Add(d)) }
+func (c *conn) allow(d time.Duration) {
+	c.askedAt = time.Now()
+	_ = c.pg.Conn().SetDeadline(c.askedAt.Add(d))
+}
+
+// renew gives a member that is answering more time, but not without end: its backend holds the table's lock meanwhile.
+func (c *conn) renew() {
+	_ = c.pg.Conn().SetDeadline(time.Now().Add(min(silence, settings.Patience-time.Since(c.askedAt))))
+}
 
 // patientReader renews the member's time while a large reply keeps arriving, be it the link or this node that is slow.
 type patientReader struct {
@@ -269,7 +279,7 @@ type patientReader struct {
 func (r *patientReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	if n >= progressBytes && r.conn != nil {
-		r.conn.allow(silence)
+		r.conn.renew()
 	}
 	return n, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/fill"
 )
 
@@ -44,13 +45,20 @@ func TestARowThatLeftTheDefaultPartitionIsNotAbsent(t *testing.T) {
 	t.Parallel()
 	const move = `CREATE TABLE low (LIKE t INCLUDING ALL); WITH moved AS (DELETE FROM rest RETURNING *) INSERT INTO low TABLE moved;
 		ALTER TABLE %s ATTACH PARTITION low FOR VALUES FROM (0) TO (100)`
-	for parent, schema := range map[string]string{
-		"t":      "CREATE TABLE rest PARTITION OF t DEFAULT",
-		"middle": "CREATE TABLE middle PARTITION OF t FOR VALUES FROM (0) TO (1000) PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF middle DEFAULT",
+	const flat = "CREATE TABLE rest PARTITION OF t DEFAULT"
+	for name, c := range map[string]struct {
+		parent, schema string
+		// newer gives the lease the plan from after the move, as a replica that lags may get it.
+		newer bool
+	}{
+		"flat":        {"t", flat, false},
+		"newer lease": {"t", flat, true},
+		"nested": {"middle", `CREATE TABLE middle PARTITION OF t FOR VALUES FROM (0) TO (1000) PARTITION BY RANGE (id);
+			CREATE TABLE rest PARTITION OF middle DEFAULT`, false},
 	} {
-		t.Run(parent, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := start(t, 0, "CREATE TABLE t (id bigint PRIMARY KEY) PARTITION BY RANGE (id); "+schema+"; INSERT INTO t VALUES (1)")
+			f := start(t, 0, "CREATE TABLE t (id bigint PRIMARY KEY) PARTITION BY RANGE (id); "+c.schema+"; INSERT INTO t VALUES (1)")
 			absent := func() {
 				if got := f.fill(f.lease(f.Primary(), "t:2")); got.Outcome != origin.Absent {
 					t.Errorf("a row that does not exist has outcome %d %s", got.Outcome, got.Error)
@@ -58,7 +66,12 @@ func TestARowThatLeftTheDefaultPartitionIsNotAbsent(t *testing.T) {
 			}
 			absent()
 			mover := pgtest.Connect(t, f.Primary().DSN).PgConn()
-			shardtest.Must(t, mover.Exec(t.Context(), "BEGIN;"+fmt.Sprintf(move, parent)).Close())
+			shardtest.Must(t, mover.Exec(t.Context(), "BEGIN;"+fmt.Sprintf(move, c.parent)).Close())
+			if c.newer {
+				moved, err := catalog.Load(t.Context(), mover, f.spec)
+				shardtest.Must(t, err)
+				f.table = moved.Tables[0]
+			}
 			lease, got, ended := f.lease(f.Primary(), "t:1"), origin.Fill{}, make(chan error, 1)
 			go onLoop(t)(func(task postgres.Task) {
 				ended <- fill.WaitingForLocks(t.Context(), task, lease, &got)

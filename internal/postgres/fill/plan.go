@@ -120,7 +120,7 @@ func (p Plan) Encoder() *row.Encoder {
 const (
 	epochColumn = iota
 	ownedColumn
-	// foundColumn is NULL if there is no row, deadIndex or otherLinks if that cannot be told, and otherwise names the partition, if any.
+	// foundColumn is NULL if there is no row, and otherwise names the partition, if any.
 	foundColumn
 	// fitsColumn is NULL, as are the row's own, if the row is sure to be too large.
 	fitsColumn
@@ -133,7 +133,7 @@ type lookup struct {
 	sql  string
 	key  []keyspace.KeyType
 	// before and after are beforeSQL and afterSQL, with one more column that says whether Composites still holds.
-	// The last also says whether the key does.
+	// The last also says whether the key does, and both whether absences are in doubt.
 	before, after string
 	leaves        []uint32
 	encoder       *row.Encoder
@@ -160,13 +160,25 @@ func compile(plan string) (*lookup, error) {
 		unchanged += fmt.Sprintf(` AND (SELECT coalesce(string_agg(a.xmin::text, ' ' ORDER BY attnum), '')
   FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = %d AND attnum > 0) = %s`, c.OID, sqltext.Literal(strings.Join(c.Fields, " ")))
 	}
-	l.before, l.after = beforeSQL+unchanged, afterSQL+unchanged+", "+p.sameKeySQL()
 	place, tables := "0", []uint32{p.OID}
 	if p.Partitioned {
 		place, tables = "t.tableoid::bigint", l.leaves
 	}
-	found := fmt.Sprintf("CASE WHEN t.%s IS NOT NULL THEN %s WHEN %s THEN %s WHEN %s THEN %s END",
-		sqltext.Identifier(p.Key[0].Name), place, deadIndexSQL(tables), deadIndex, p.otherLinksSQL(), otherLinks)
+	// A lookup in a partitioned table is planned anew each time, and these checks grow with the partitions. So a lookup
+	// that finds no row only leaves a note for the rest of its transaction, and the last statement then makes them.
+	found := fmt.Sprintf("CASE WHEN t.%s IS NOT NULL THEN %s WHEN set_config('freshet.absent', 'on', true) = '' THEN NULL END",
+		sqltext.Identifier(p.Key[0].Name), place)
+	// A replica may be behind its lease, and catch up during a lookup. That hides a row only if it leaves a default partition.
+	behind := ", false"
+	if p.Partitioned {
+		behind = fmt.Sprintf(", CASE WHEN EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = ANY (%s) AND partdefid <> 0) THEN %s END",
+			oidArray(unpackOIDs(p.Parents)), p.otherLinksSQL())
+	}
+	l.before = beforeSQL + unchanged + behind
+	l.after = afterSQL + unchanged + ", " + p.sameKeySQL()
+	for _, doubt := range []string{deadIndexSQL(tables), p.otherLinksSQL()} {
+		l.after += ", CASE WHEN current_setting('freshet.absent', true) = 'on' THEN " + doubt + " END"
+	}
 
 	var columns, matches []string
 	sizes := []string{"0::bigint"}
@@ -197,10 +209,8 @@ LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
 	return l, nil
 }
 
-// These are no oids.
-const deadIndex, otherLinks = "-1", "-2"
-
-// otherLinksSQL says whether the lookup's snapshot has other partitions or children than the plan.
+// otherLinksSQL says whether the table has other partitions or children than the plan. No xmin comes back, so if
+// they are the same after the lookups, they were so during them.
 //
 // ATTACH PARTITION does not wait for readers of the parent. So a lookup may search only the default partition,
 // with a snapshot in which its row has moved to the new one.

@@ -11,8 +11,8 @@ import (
 	"github.com/freshet/freshet/internal/lab/shardtest"
 )
 
-// trickle relays connections to a member. It takes replies at once, and passes them on at 640 KB a second.
-func trickle(t *testing.T, m *pgshard.Member) (url string) {
+// trickle relays connections to a member. It takes replies at once, and passes them on slowly.
+func trickle(t *testing.T, m *pgshard.Member, bytesPerSecond time.Duration) (url string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	shardtest.Must(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -38,7 +38,7 @@ func trickle(t *testing.T, m *pgshard.Member) (url string) {
 			}
 		}()
 		for piece := range pieces {
-			time.Sleep(time.Duration(len(piece)) * time.Second / 640_000)
+			time.Sleep(time.Duration(len(piece)) * time.Second / bytesPerSecond)
 			_, _ = client.Write(piece) // the filler may have gone
 		}
 	}
@@ -55,8 +55,19 @@ func TestARowThatKeepsArrivingIsNotTakenForSilence(t *testing.T) {
 	const size = 1 << 20
 	f := start(t, 0, fmt.Sprintf("CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1, repeat('x', %d))", size))
 	lease := f.lease(f.Primary(), "t:1")
-	lease.Member = trickle(t, f.Primary())
+	lease.Member = trickle(t, f.Primary(), 640_000)
 	if got := f.fill(lease); len(got.Row) < size {
 		t.Errorf("got %d bytes %s", len(got.Row), got.Error)
+	}
+}
+
+// The member's backend may be waiting to write the row, with the table's lock.
+func TestARowThatTakesTooLongIsGivenUp(t *testing.T) {
+	t.Parallel()
+	f := start(t, 0, "CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1, repeat('x', 1000000))")
+	lease := f.lease(f.Primary(), "t:1")
+	lease.Member = trickle(t, f.Primary(), 100_000)
+	if got := f.fill(lease); got.Row != nil || got.Error == "" {
+		t.Errorf("a fill that took ten seconds got %d bytes", len(got.Row))
 	}
 }
