@@ -30,7 +30,7 @@ func (c *Client) ResumeSession(token string) (*Session, error) {
 }
 
 // Token returns all that the session has to remember, as ASCII text that is safe in an HTTP
-// header. It is empty once everything that the session wrote or saw is old enough.
+// header. Each read drops what is old enough for every read to reflect, so it can become empty.
 func (s *Session) Token() string { return s.state.Text() }
 
 // Add makes the session cover another token as well, such as one from SELECT freshet.token(...).

@@ -4,6 +4,9 @@ Why Freshet is built as it is. Each file has a problem, the options, what was me
 Its figures belong to the commit and machine that it names, and are not kept up to date: the current
 ones are in [docs/performance.md](../docs/performance.md).
 
+[bugs/](bugs) has a file for each bug, named by its id: who found it, how it showed, its cause, the fix, what that cost, and its test.
+The open ones are the README's [known issues](../README.md#known-issues).
+
 | The design | Question |
 | --- | --- |
 | [prior-work](prior-work.md) | What is taken from other caches, and what is rejected? |
