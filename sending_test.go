@@ -12,11 +12,16 @@ import (
 
 func TestARefusedReadGoesToTwoNodesAtMost(t *testing.T) {
 	c := newCluster(t, 4)
+	// Each of two nodes believes that it holds everything, so the key has four holders to try.
+	key := keyOn(c.nodes[0])
 	for _, n := range c.nodes {
+		if !holds(n.topology.Load(), n.ID, []byte(key)) {
+			n.topology.Store(mapOf(n))
+		}
 		n.behave(answerWith(cache.Refused, "the origin limit"))
 	}
 	client := c.connect(freshet.Options{HedgeAfter: time.Minute})
-	if _, err := client.Get(t.Context(), "t:1"); !freshet.Retryable(err) || c.reads() != 2 {
+	if _, err := client.Get(t.Context(), key); !freshet.Retryable(err) || c.reads() != 2 {
 		t.Errorf("got %v from %d nodes", err, c.reads())
 	}
 }

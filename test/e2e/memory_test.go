@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -79,13 +81,11 @@ func TestANodeJoinsWithNoOriginRead(t *testing.T) {
 	c := deploy(t, l)
 	c.stream(0, rows)
 	// A commit from before a slow keeper first saw the table only invalidates, so its rows may be on no node.
-	held := int64(rows)
-	c.awaitStatus(func(status admin.Status) error {
-		held = min(held, status.Entries)
-		return nil
-	})
-	if held < int64(rows)-400 {
-		t.Fatalf("the nodes have only %d of %d rows", held, rows)
+	for from := 0; c.total(func(s admin.Status) uint64 { return uint64(s.Entries) }) < uint64(l.nodes*rows); from++ {
+		if from == 400 {
+			t.Fatalf("the nodes lack more than the first %d of %d rows", from, rows)
+		}
+		c.warm(tripKey(from))
 	}
 
 	n := &node{name: "joiner", addr: c.freeAddr(), http: c.freeAddr(), peer: c.freeAddr()}
@@ -109,12 +109,27 @@ func TestANodeJoinsWithNoOriginRead(t *testing.T) {
 	}
 	took := time.Since(began)
 	slices.Sort(waits)
-	c.readRange(c.client.Get, 0, rows, max(1, rows/1000))
+	var members []placement.Node
+	for _, member := range status.Nodes {
+		members = append(members, member.Node)
+	}
+	slots, own := placement.New(members).Held(status.Node), 0
+	for id := range rows {
+		if !slots.Has(keyspace.SlotOf([]byte(tripKey(id)))) {
+			continue
+		}
+		if own++; id%max(1, rows/1000) == 0 {
+			eventually(t, func() error {
+				values, err := call(n.addr, "GET", tripKey(id))
+				return complain(err == nil && values[0] != absent, "the new node has %q for %s (%v)", values, tripKey(id), err)
+			})
+		}
+	}
 	fills := c.shards[0].originReads() - before
 	t.Logf("%d MB in %d entries were copied in %v, with %d origin reads; the other nodes' p99 was %v",
 		status.MemoryBytes/1e6, status.Entries, took.Round(10*time.Millisecond), fills, waits[len(waits)*99/100])
 	// Each of the three monitors reads one row a second.
-	if monitors := 3 * int(2+time.Since(began).Seconds()); status.Entries < held/2 || fills > monitors+rows-int(held) {
-		t.Errorf("want two thirds of the %d entries, and %d origin reads besides those of rows that no node had", held, monitors)
+	if monitors := 3 * int(2+time.Since(began).Seconds()); own < rows/2 || status.Entries != int64(own) || fills > monitors {
+		t.Errorf("want the %d entries of its slots, and at most %d origin reads", own, monitors)
 	}
 }

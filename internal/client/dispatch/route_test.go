@@ -3,6 +3,7 @@ package dispatch
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -29,9 +30,9 @@ func attachPair(d *Dispatcher) map[*conn]*receiver {
 	return receivers
 }
 
-// getsByNode makes ten reads a millisecond of one slot, for five seconds of a made-up clock. Each
+// getsByNode makes so many reads a second of one slot, for five seconds of a made-up clock. Each
 // reply takes what delay says. It returns how many gets each node had in the last four, the first choice's first.
-func getsByNode(t *testing.T, delay func(home bool) time.Duration) []int {
+func getsByNode(t *testing.T, perSecond int, delay func(home bool) time.Duration) []int {
 	d := newDispatcher(Options{}.withDefaults())
 	defer d.stop()
 	receivers := attachPair(d)
@@ -44,6 +45,7 @@ func getsByNode(t *testing.T, delay func(home bool) time.Duration) []int {
 		}
 		return f
 	}
+	made := 0
 	for now := time.Millisecond; now < 5*time.Second; now += time.Millisecond {
 		if d.now, d.awake = now, now; now == time.Second {
 			d.stats.Failed = 0 // the window has opened
@@ -53,8 +55,8 @@ func getsByNode(t *testing.T, delay func(home bool) time.Duration) []int {
 				t.Fatal(err)
 			}
 		}
-		for i := range 10 {
-			d.admit(&query{receiver: ignore{}, ctx: t.Context(), key: fmt.Sprint("t:", now, i), submitted: now, deadline: now + time.Second}, &d.failed)
+		for ; made < perSecond*int(now.Milliseconds())/1000; made++ {
+			d.admit(&query{receiver: ignore{}, ctx: t.Context(), key: fmt.Sprint("t:", made), submitted: now, deadline: now + time.Second}, &d.failed)
 		}
 		for place, n := range ranked {
 			c := n.main
@@ -87,8 +89,24 @@ func getsByNode(t *testing.T, delay func(home bool) time.Duration) []int {
 	return counts
 }
 
+// Reads leave their first holder only once it has lightLoad of them in flight. Slowness alone neither moves nor doubles them.
+func TestASlowNetworkDoesNotScatterReads(t *testing.T) {
+	const jitter = 35 * time.Millisecond
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, least := range []time.Duration{15 * time.Millisecond, 120 * time.Millisecond} {
+		delay := func(bool) time.Duration { return least + time.Duration(random.Int64N(int64(jitter))) }
+		light := int(lightLoad * time.Second / (least + jitter))
+		if counts := getsByNode(t, light, delay); counts[0] < 4*light*9/10 || counts[1] > 4*light/10 {
+			t.Errorf("with delays from %v and %d reads a second, the nodes had %v gets", least, light, counts)
+		}
+		if counts := getsByNode(t, 10_000, delay); counts[0] < counts[1] || counts[0]+counts[1] > 40_400 {
+			t.Errorf("with delays from %v, 40,000 reads took %v gets", least, counts)
+		}
+	}
+}
+
 func TestASlowNodeIsRelievedByItsStandby(t *testing.T) {
-	counts := getsByNode(t, func(home bool) time.Duration {
+	counts := getsByNode(t, 10_000, func(home bool) time.Duration {
 		if home {
 			return 100 * time.Millisecond
 		}
