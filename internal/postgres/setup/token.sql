@@ -12,19 +12,39 @@ BEGIN
 END
 $$;
 
--- Whether this transaction is about to write. A statement locks its tables before it runs, but gets a transaction id only
--- with its first row, which for a data-modifying WITH may come last. Reading pg_locks is slow, so it is skipped if the
--- client's query is only a SELECT of the token, perhaps after a COMMIT.
-CREATE OR REPLACE FUNCTION freshet.writing() RETURNS boolean
+-- Whether the client's whole query is a SELECT of the token, perhaps after a COMMIT. Nothing in it then runs after the call.
+CREATE OR REPLACE FUNCTION freshet.called_alone() RETURNS boolean LANGUAGE sql STABLE
+  RETURN regexp_replace(lower(current_query()), $re$"(\w+)"|"[^"]*"|'[^']*'|--[^\n\r]*|/\*(?:[^*]|\*+[^*/])*\*+/$re$, ' \1 ', 'g')
+    ~ $re$(?x) ^\s* (?:commit\s*;\s*)? select\s+ (?:\*\s*from\s+)? freshet\s*\.\s*token\s*
+      \( (?:[^();] | \( (?:[^();] | \( [^();]* \))* \))* \)
+      (?:\s*::\s*text)? (?:\s*(?:as\s+)?\w+)? [\s;]*$ $re$;
+
+-- Raises an error if this transaction has written, or is about to. A statement locks its tables before it runs,
+-- but gets a transaction id only with its first row, which for a data-modifying WITH may come last.
+CREATE OR REPLACE FUNCTION freshet.refuse_writer() RETURNS void
 LANGUAGE plpgsql AS $$
-DECLARE
-  query text := lower(current_query());
 BEGIN
-  IF query ~ '^\s*(commit\s*;\s*)?select\s+freshet\.token\([^();]*\)[^();]*;?\s*$' THEN
-    RETURN false;
+  IF pg_current_xact_id_if_assigned() IS NOT NULL OR EXISTS (SELECT FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
+      WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND c.relkind IN ('r', 'p', 'f', 'v') AND c.relnamespace <> 'pg_catalog'::regnamespace) THEN
+    RAISE 'freshet.token was called in a statement or transaction that writes; call it after an explicit COMMIT, as a query of its own'
+      USING ERRCODE = 'active_sql_transaction';
   END IF;
-  RETURN EXISTS (SELECT FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
-    WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND c.relkind IN ('r', 'p', 'f', 'v') AND c.relnamespace <> 'pg_catalog'::regnamespace);
+END
+$$;
+
+-- Keeps this transaction from committing a write. COMMIT runs the query of a cursor WITH HOLD, after any deferred
+-- triggers. To make the transaction read-only would not do: that ends with a savepoint or an EXCEPTION block.
+CREATE OR REPLACE FUNCTION freshet.forbid_writes() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM freshet.refuse_writer();
+  IF current_setting('freshet.writes_forbidden', true) IS DISTINCT FROM 'on' THEN
+    IF EXISTS (SELECT FROM pg_cursors WHERE name = 'freshet_token') THEN
+      EXECUTE 'CLOSE freshet_token';
+    END IF;
+    EXECUTE 'DECLARE freshet_token NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.refuse_writer() WHERE pg_current_xact_id_if_assigned() IS NOT NULL';
+    SET LOCAL freshet.writes_forbidden = on;
+  END IF;
 END
 $$;
 
@@ -57,9 +77,9 @@ BEGIN
   ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN
     RAISE 'freshet.token was called in a transaction that has written; call it after an explicit COMMIT'
       USING ERRCODE = 'active_sql_transaction';
-  ELSIF freshet.writing() THEN
-    RAISE 'freshet.token was called in a statement or transaction that writes; call it after an explicit COMMIT'
-      USING ERRCODE = 'active_sql_transaction';
+  ELSIF (observed OR freshet.called_alone()) IS NOT TRUE THEN
+    -- After a call of its own, a driver without autocommit goes on to its next write in the same transaction.
+    PERFORM freshet.forbid_writes();
   END IF;
   SELECT * INTO STRICT shard FROM freshet.shard;
   IF durability = 'off' OR shard.quorum AND durability IN ('local', 'remote_write') THEN

@@ -1,10 +1,13 @@
 package setup_test
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -167,4 +170,72 @@ func TestTokensWorkWhereFunctionsAreNotPublicByDefault(t *testing.T) {
 	for _, call := range []string{"release('{0}')", "seize('{0}')", "publish()"} {
 		expectError(t, primary, "SET ROLE app; SELECT freshet."+call, "permission denied for function")
 	}
+}
+
+func TestNoWriteCommitsBehindItsToken(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	const write = "UPDATE trips SET status = 'cancelled'"
+	pgtest.Exec(t, primary, `INSERT INTO trips VALUES (1, 'live');
+		CREATE FUNCTION cancel() RETURNS integer LANGUAGE plpgsql AS $$ BEGIN `+write+`; RETURN 1; END $$;
+		CREATE VIEW cancelling AS SELECT cancel();
+		CREATE PROCEDURE hasty() LANGUAGE plpgsql AS $$ BEGIN PERFORM freshet.token(); `+write+`; COMMIT; END $$;
+		CREATE FUNCTION careful() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN freshet.token(); EXCEPTION WHEN OTHERS THEN RETURN ''; END $$;
+		CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM freshet.token(); RETURN NEW; END $$;
+		CREATE TRIGGER stamp BEFORE INSERT ON trips FOR EACH STATEMENT EXECUTE FUNCTION stamp()`)
+	conn := pgtest.Connect(t, primary.DSN)
+	for _, queries := range [][]string{
+		{"SELECT freshet.token('trips:1'), cancel()"},
+		{"SELECT freshet.token('trips:1') FROM cancelling"},
+		{"SELECT freshet.token('trips:1') /* */, cancel() /* */"},
+		{`SELECT freshet.token('trips:1') AS "--", cancel()`},
+		{"WITH t AS MATERIALIZED (SELECT freshet.token('trips:1')) SELECT t, cancel() FROM t"},
+		{"SELECT freshet.token('trips:1'); " + write},
+		{"BEGIN; SELECT freshet.token('trips:1'); " + write + "; COMMIT"},
+		{"BEGIN", "SELECT freshet.token('trips:1'), cancel()", "COMMIT"},
+		{"BEGIN; SAVEPOINT s; SELECT freshet.token(); RELEASE s", write, "COMMIT"},
+		{"SELECT careful(), cancel()"},
+		{"CALL hasty()"},
+		{"INSERT INTO trips VALUES (2, 'live')"},
+	} {
+		var err error
+		for _, sql := range queries {
+			_, err = conn.Exec(t.Context(), sql)
+		}
+		if err == nil || !strings.Contains(err.Error(), "after an explicit COMMIT") {
+			t.Errorf("%q: got error %v, want a refusal", queries, err)
+		}
+		expect(t, primary, "SELECT string_agg(status, ' ') FROM trips", "live")
+		run(t, conn, "UPDATE trips SET status = 'live'")
+	}
+	run(t, conn, "DO $$ BEGIN FOR i IN 1..3 LOOP "+write+"; COMMIT; PERFORM freshet.token(), careful(); COMMIT; END LOOP; END $$")
+}
+
+// Such a driver opens a transaction for the call, and leaves it open.
+func TestADriverWithoutAutocommitWritesOnAfterAToken(t *testing.T) {
+	t.Parallel()
+	conn := pgtest.Connect(t, start(t, specOf(1), 0).DSN)
+	for id, call := range []string{
+		"SELECT freshet.token('trips:1')",
+		"select freshet.token('pages:it''s (a; b');",
+		`/* app=rides */ SELECT "freshet"."token"(VARIADIC CAST(ARRAY[concat('trips:', 1)] AS text[])) AS "token_1"`,
+		"-- name: Token :one\nSELECT freshet.token()::text\n",
+		"SELECT * FROM freshet.token('trips:1')",
+	} {
+		for _, sql := range []string{"BEGIN", call, fmt.Sprintf("INSERT INTO trips VALUES (%d)", id), "COMMIT"} {
+			run(t, conn, sql)
+		}
+	}
+}
+
+func TestATokenThatIsAskedForAloneBeforeItsWriteIsRefused(t *testing.T) {
+	t.Parallel()
+	conn := pgtest.Connect(t, start(t, specOf(1), 0).DSN)
+	run(t, conn, "BEGIN")
+	run(t, conn, "SELECT freshet.token('trips:1')")
+	var broken error
+	if _, err := conn.Exec(t.Context(), "INSERT INTO trips VALUES (1); COMMIT"); err == nil {
+		broken = errors.New("the write committed, and the token of its transaction does not cover it")
+	}
+	knownbug.Expect(t, "TE4", broken)
 }
