@@ -58,26 +58,32 @@ LANGUAGE plpgsql AS $$
 DECLARE
   target  pg_lsn      := pg_current_wal_insert_lsn();
   began   timestamptz := clock_timestamp();
-  forcing boolean;
-  place   bigint;
+  page    integer     := current_setting('wal_block_size');
+  place   integer;
+  filled  pg_lsn;  -- the end of the target's page
 BEGIN
   IF pg_current_wal_flush_lsn() >= target THEN
     RETURN;
   END IF;
   -- The insert position skips the header of a page or a file that has no record yet.
   place := (pg_walfile_name_offset(target)).file_offset;
-  target := target - CASE WHEN place = 40 THEN 40 WHEN place % current_setting('wal_block_size')::integer = 24 THEN 24 ELSE 0 END;
-  -- The log's end may be no commit, which nothing flushes on a quiet server. Before PostgreSQL 17 it cannot be forced
-  -- from here, but the WAL writer flushes any commit within three of its rounds.
-  forcing := current_setting('server_version_num')::integer >= 170000;
+  target := target - CASE WHEN place = 40 THEN 40 WHEN place % page = 24 THEN 24 ELSE 0 END;
+  filled := target + (page - (target - '0/0') % page) % page;
   WHILE pg_current_wal_flush_lsn() < target LOOP
-    IF clock_timestamp() < began + (CASE WHEN forcing THEN interval '5 ms' ELSE 3 * current_setting('wal_writer_delay')::interval END) THEN
-      PERFORM pg_sleep(0.001);
-    ELSIF forcing THEN
+    -- The log's end may be no commit, which nothing flushes on a quiet server.
+    IF clock_timestamp() < began + interval '5 ms' THEN
+      NULL;
+    ELSIF current_setting('server_version_num')::integer >= 170000 THEN
       PERFORM pg_logical_emit_message(false, 'freshet', '', true);
-    ELSE
-      RETURN;
+      CONTINUE;
+    -- Before that version only the WAL writer can be made to. It flushes every full page, and when idle looks every 25 rounds.
+    ELSIF pg_current_wal_insert_lsn() < filled THEN
+      PERFORM pg_logical_emit_message(false, 'freshet', repeat(' ', (filled - target)::integer));
+    ELSIF clock_timestamp() > began + interval '10 s' + 25 * current_setting('wal_writer_delay')::interval THEN
+      RAISE 'no token: the WAL writer has not flushed the log, so a crash could undo the commit; call again when it has'
+        USING ERRCODE = 'object_not_in_prerequisite_state';
     END IF;
+    PERFORM pg_sleep(0.001);
   END LOOP;
 END
 $$;
@@ -85,6 +91,7 @@ $$;
 -- Flushes the whole log in the middle of a writing transaction, and returns where it ended. To restart an unlogged
 -- sequence writes its first page out, and so the log before it. No function does that before PostgreSQL 17.
 CREATE UNLOGGED SEQUENCE IF NOT EXISTS freshet.flusher;
+GRANT SELECT ON SEQUENCE freshet.flusher TO PUBLIC; -- pg_dump reads it
 CREATE OR REPLACE FUNCTION freshet.flush_log() RETURNS pg_lsn
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -115,14 +116,7 @@ func TestATokenCoversACommitThatWasNotFlushed(t *testing.T) {
 	primary := start(t, specOf(1), 0)
 	conn := pgtest.Connect(t, primary.DSN)
 	for id := range 5 {
-		results, err := conn.PgConn().Exec(t.Context(), fmt.Sprintf(`BEGIN; SET LOCAL synchronous_commit = off; INSERT INTO trips VALUES (%d);
-			SELECT pg_current_wal_insert_lsn(); COMMIT; SELECT freshet.token()`, id)).ReadAll()
-		shardtest.Must(t, err)
-		written, err := wal.ParseLSN(string(results[3].Rows[0][0]))
-		shardtest.Must(t, err)
-		if part := parse(t, string(results[5].Rows[0][0]))[0]; part.Position.LSN <= written {
-			t.Errorf("got a token at %s for a commit after %s", part.Position.LSN, written)
-		}
+		shardtest.Must(t, tokenAfterAsynchronousCommit(t, conn, id))
 	}
 }
 
@@ -190,4 +184,54 @@ func TestAReceiptCoversAWriteThatTheReleasesSnapshotLacks(t *testing.T) {
 	expectError(t, to, take, copyDiffers)
 	pgtest.Exec(t, to, "INSERT INTO trips VALUES (0)")
 	pgtest.Exec(t, to, take)
+}
+
+// tokenAfterAsynchronousCommit returns the token's error, or else checks that it covers the commit.
+func tokenAfterAsynchronousCommit(t *testing.T, conn *pgx.Conn, id int) error {
+	t.Helper()
+	results, err := conn.PgConn().Exec(t.Context(), fmt.Sprintf(`BEGIN; SET LOCAL synchronous_commit = off; INSERT INTO trips VALUES (%d);
+		SELECT pg_current_wal_insert_lsn(); COMMIT; SELECT freshet.token()`, id)).ReadAll()
+	if err != nil {
+		return err
+	}
+	written, err := wal.ParseLSN(string(results[3].Rows[0][0]))
+	shardtest.Must(t, err)
+	if part := parse(t, string(results[5].Rows[0][0]))[0]; part.Position.LSN <= written {
+		t.Errorf("got a token at %s for a commit after %s", part.Position.LSN, written)
+	}
+	return nil
+}
+
+func TestAStalledWALWriterLeadsToNoEarlyToken(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Settings: map[string]string{"autovacuum": "off", "wal_writer_delay": "10ms"}})
+	primary := shard.Primary()
+	conn := pgtest.Connect(t, primary.DSN)
+	writer := pgtest.Value[int](t, primary, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'")
+	// A writer that is stopped in the middle of a flush would hold up everyone.
+	shardtest.Await(t, "the WAL writer to stop while idle", func() bool {
+		shardtest.Must(t, syscall.Kill(writer, syscall.SIGCONT))
+		shardtest.AwaitSQL(t, primary, "SELECT wait_event = 'WalWriterMain' FROM pg_stat_activity WHERE backend_type = 'walwriter'")
+		shardtest.Must(t, syscall.Kill(writer, syscall.SIGSTOP))
+		return pgtest.Value[bool](t, primary, "SELECT wait_event IS NOT DISTINCT FROM 'WalWriterMain' FROM pg_stat_activity WHERE pid = $1", writer)
+	})
+	// PostgreSQL 16 has no other way to flush the log.
+	err := tokenAfterAsynchronousCommit(t, conn, 1001)
+	if err != nil && (shard.Version() > 16 || !strings.Contains(err.Error(), "the WAL writer has not flushed")) {
+		t.Error(err)
+	}
+	shardtest.Must(t, syscall.Kill(writer, syscall.SIGCONT))
+	shardtest.Must(t, tokenAfterAsynchronousCommit(t, conn, 1002))
+}
+
+func TestATokenIsGivenWhileTheLogEndsInAnOpenTransaction(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	other, conn := pgtest.Connect(t, primary.DSN), pgtest.Connect(t, primary.DSN)
+	run(t, other, "BEGIN")
+	run(t, conn, "BEGIN READ ONLY")
+	for id := range 5 {
+		run(t, other, fmt.Sprintf("INSERT INTO trips VALUES (%d)", id))
+		run(t, conn, "SELECT freshet.token()")
+	}
 }

@@ -192,3 +192,13 @@ func TestASubscriberOfAllTablesGoesOn(t *testing.T) {
 	release(t, primary, "{7}")
 	arrives(2)
 }
+
+// pg_dump reads every table and sequence of a database, whoever made them.
+func TestTheDatabasesOwnerCanReadAllThatTheSetUpMakes(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	pgtest.Exec(t, primary, "CREATE ROLE owner")
+	expect(t, primary, `SELECT string_agg(relname, ' ') FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relkind <> 'i'
+		AND (relrowsecurity OR NOT has_schema_privilege('owner', relnamespace, 'USAGE') OR NOT has_table_privilege('owner', oid, 'SELECT'))`, "")
+	pgtest.Exec(t, primary, "SET ROLE owner; SELECT last_value, is_called FROM freshet.flusher")
+}
