@@ -60,9 +60,9 @@ type Keepers struct {
 	census    protocol.Census
 }
 
-// NewKeepers returns keepers that feed a shard, once they are configured.
+// NewKeepers returns keepers that feed a shard, once they are configured. They may be ticked before that.
 func NewKeepers(shard *Shard, readers Readers, send func(placement.NodeID, protocol.Message)) *Keepers {
-	return &Keepers{shard: shard, readers: readers, send: send}
+	return &Keepers{shard: shard, readers: readers, send: send, pollInterval: PollInterval}
 }
 
 // Register asks anew for a feed, of the shard's present slots.

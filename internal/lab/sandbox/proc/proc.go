@@ -94,7 +94,7 @@ func (p *Process) Err() error {
 	return fmt.Errorf("%s: %s; %s ends with:\n%s", p.program, p.cmd.ProcessState, p.log, p.LogTail())
 }
 
-// LogTail returns the last lines of the log.
+// LogTail returns the last lines of the log, or the first of a Go program's crash.
 func (p *Process) LogTail() string {
 	const most = 12
 	text, err := os.ReadFile(p.log)
@@ -102,6 +102,12 @@ func (p *Process) LogTail() string {
 		return err.Error()
 	}
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	// The cause of a crash is at the top of its trace.
+	if crash := slices.IndexFunc(lines, func(line string) bool {
+		return strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ")
+	}); crash >= 0 {
+		return strings.Join(lines[crash:min(len(lines), crash+4*most)], "\n")
+	}
 	return strings.Join(lines[max(0, len(lines)-most):], "\n")
 }
 
