@@ -132,7 +132,7 @@ func (l *lookup) parameters(lease origin.Lease) ([][]byte, error) {
 
 // exchange runs a lookup with each list of parameters, and reads its result into fills.
 func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, kept *room) (bounds, error) {
-	r := results{conn: c, lookup: l, fills: fills, kept: kept, index: -1}
+	r := results{lookup: l, fills: fills, kept: kept, index: -1}
 	err := c.roundTrip(func(frontend *pgproto3.Frontend) {
 		if c.pooled {
 			c.add(begin, nil, nil, nil)
@@ -163,7 +163,6 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 // results follows the reply to an exchange.
 type results struct {
 	bounds
-	conn   *conn
 	lookup *lookup
 	fills  []origin.Fill
 	kept   *room
@@ -187,9 +186,6 @@ func (r *results) take(message pgproto3.BackendMessage) {
 	case *pgproto3.CommandComplete:
 		if r.inLookup() && !r.hasRow {
 			r.fills[r.index] = failed(errVoid)
-		}
-		if r.inLookup() && len(r.fills) > 1 {
-			r.conn.renew()
 		}
 		r.index, r.misfit, r.hasRow = r.index+1, errReply, false
 	}

@@ -23,10 +23,8 @@ import (
 )
 
 const (
-	// silence is how long a member may take to send the next result before it counts as frozen.
+	// silence is how long a member may keep a read waiting before it counts as frozen.
 	silence = time.Second
-	// progressBytes is less than a packet holds, and more than most whole replies.
-	progressBytes = 1 << 10
 	// connectTimeout allows for a TLS handshake and SCRAM on a busy server.
 	connectTimeout = 2 * time.Second
 	// maxMessageBytes keeps a huge row out of memory. It is well above the text of a row whose
@@ -264,12 +262,8 @@ func (c *conn) allow(d time.Duration) {
 	_ = c.pg.Conn().SetDeadline(c.askedAt.Add(d))
 }
 
-// renew gives a member that is answering more time, but not without end: its backend holds the table's lock meanwhile.
-func (c *conn) renew() {
-	_ = c.pg.Conn().SetDeadline(time.Now().Add(min(silence, settings.Patience-time.Since(c.askedAt))))
-}
-
-// patientReader renews the member's time while a large reply keeps arriving, be it the link or this node that is slow.
+// patientReader counts as silence only the time that it waits, and not what this node spends on the rows so far.
+// The whole reply has a limit too, since the member's backend holds the table's lock meanwhile.
 type patientReader struct {
 	io.Reader
 	// conn is nil during the login.
@@ -277,11 +271,11 @@ type patientReader struct {
 }
 
 func (r *patientReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	if n >= progressBytes && r.conn != nil {
-		r.conn.renew()
+	if c := r.conn; c != nil {
+		now := time.Now()
+		_ = c.pg.Conn().SetReadDeadline(now.Add(min(silence, settings.Patience-now.Sub(c.askedAt))))
 	}
-	return n, err
+	return r.Reader.Read(p)
 }
 
 func (c *conn) usable() bool { return !c.broken && !c.pg.IsClosed() && len(c.lookups) < maxLookups }

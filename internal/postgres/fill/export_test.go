@@ -3,6 +3,8 @@ package fill
 import (
 	"context"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
@@ -22,6 +24,20 @@ func InOneTransaction(ctx context.Context, task postgres.Task, member string, us
 		return result
 	})
 	return nil
+}
+
+// Query passes each row of a result to a function, as a batch does.
+func Query(ctx context.Context, task postgres.Task, member, sql string, take func()) error {
+	c, err := connect(ctx, task, member, Options{})
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	return c.roundTrip(func(f *pgproto3.Frontend) { f.SendQuery(&pgproto3.Query{String: sql}) }, func(message pgproto3.BackendMessage) {
+		if _, ok := message.(*pgproto3.DataRow); ok {
+			take()
+		}
+	})
 }
 
 // WaitingForLocks fills a lease as if any wait for a lock were within its limit.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/fill"
 )
 
 // trickle relays connections to a member. It takes replies at once, and passes them on slowly.
@@ -59,6 +61,23 @@ func TestARowThatKeepsArrivingIsNotTakenForSilence(t *testing.T) {
 	if got := f.fill(lease); len(got.Row) < size {
 		t.Errorf("got %d bytes %s", len(got.Row), got.Error)
 	}
+}
+
+// Encoding a large row can take a starved node that long.
+func TestTimeSpentOnARowIsNotTakenForSilence(t *testing.T) {
+	t.Parallel()
+	f, rows := start(t, 0, plainSQL), 0
+	onLoop(t)(func(task postgres.Task) {
+		// The end of the second row cannot have been read along with the first.
+		err := fill.Query(t.Context(), task, f.Primary().TierURL, "SELECT repeat('x', size) FROM unnest('{100, 50000}'::int[]) size", func() {
+			if rows++; rows == 1 {
+				time.Sleep(1100 * time.Millisecond)
+			}
+		})
+		if err != nil || rows != 2 {
+			t.Errorf("got %d rows (%v)", rows, err)
+		}
+	})
 }
 
 // The member's backend may be waiting to write the row, with the table's lock.
