@@ -115,10 +115,20 @@ func (m *Member) launch() (*proc.Process, error) {
 		return nil, err
 	}
 	p, err := proc.Start(m.shard.install.Command("postgres", "-D", m.DataDir), m.Log)
-	if err == nil {
-		m.process = p
+	if err != nil {
+		return nil, err
 	}
-	return p, err
+	// A reload's signal would kill a server that has yet to set its handlers. It does so before it writes its id.
+	for m.process = p; p.Alive() && m.pidFile()[0] != strconv.Itoa(p.PID()); {
+		time.Sleep(time.Millisecond)
+	}
+	return p, nil
+}
+
+// pidFile returns the lines of postmaster.pid, or one empty line.
+func (m *Member) pidFile() []string {
+	text, _ := os.ReadFile(filepath.Join(m.DataDir, "postmaster.pid"))
+	return strings.Split(string(text), "\n")
 }
 
 // Stop shuts the member down cleanly, which waits for its replication clients to catch up. If
@@ -171,8 +181,7 @@ func (m *Member) halt(signal syscall.Signal, patience time.Duration) {
 // freeSharedMemory removes the System V segment that a killed server leaves behind, of which
 // a machine has a limited number. The seventh line of postmaster.pid holds its key and id.
 func (m *Member) freeSharedMemory() {
-	text, _ := os.ReadFile(filepath.Join(m.DataDir, "postmaster.pid"))
-	if lines := strings.Split(string(text), "\n"); len(lines) >= 7 {
+	if lines := m.pidFile(); len(lines) >= 7 {
 		if fields := strings.Fields(lines[6]); len(fields) == 2 {
 			if id, err := strconv.Atoi(fields[1]); err == nil {
 				_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil)

@@ -2,6 +2,8 @@ package pgshard_test
 
 import (
 	"context"
+	"errors"
+	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -72,5 +74,20 @@ func TestFailoverLosesNoAcknowledgedWrite(t *testing.T) {
 				t.Fatalf("primary %s: the rows of %s sum to %d, the new primary's to %d", round.name, m.Name, got, want)
 			}
 		}
+	}
+}
+
+// An election reconfigures every replica, also one that another fault is just starting.
+func TestAMemberMayBeReconfiguredWhileItStarts(t *testing.T) {
+	t.Parallel()
+	m := pgtest.Start(t, pgtest.Options{Replicas: 1}).Replicas()[0]
+	m.Kill()
+	started := make(chan error, 1)
+	go func() { started <- m.Start(t.Context()) }()
+	for m.PID() == 0 && len(started) == 0 {
+		runtime.Gosched()
+	}
+	if err := errors.Join(m.SetApplyDelay(0), <-started); err != nil {
+		t.Error(err)
 	}
 }
