@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres"
 )
 
 // A replica's new slot waits for a record of the running transactions, which may lie behind a vacuum's.
@@ -17,17 +20,85 @@ func TestMakingASlotHoldsUpNoReplay(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true, Settings: map[string]string{"hot_standby_feedback": "off"}})
 	replica := shard.Members[1]
 	r := launch(t, shard, replica)
-	shardtest.Await(t, "a slot is being made", func() bool { return r.position() > 0 || pgtest.Value[bool](t, replica, creationWaits) })
+	shardtest.Await(t, "a slot is being made", func() bool { return r.position() > 0 || !pgtest.Value[bool](t, replica, noTierSlots) })
 	for _, sql := range []string{"INSERT INTO trips VALUES (1), (2)", "DELETE FROM trips WHERE id = 1", "VACUUM trips", "INSERT INTO trips VALUES (3)"} {
 		shard.Exec(sql)
 	}
 	replayed := fmt.Sprintf("SELECT pg_last_wal_replay_lsn() >= '%s'", shard.Flushed())
-	var broken error
-	shardtest.Await(t, "replay goes on or waits", func() bool {
-		if pgtest.Value[bool](t, replica, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot')") {
-			broken = errors.New("replay waits for the snapshot of the statement that makes the slot")
+	shardtest.Await(t, "replay goes on", func() bool {
+		if pgtest.Value[bool](t, replica, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot')
+			AND EXISTS (SELECT FROM pg_stat_activity JOIN pg_replication_slots ON pid = active_pid WHERE backend_xmin IS NOT NULL AND confirmed_flush_lsn IS NULL)`) {
+			t.Fatal("replay waits for the snapshot of the statement that makes the slot")
 		}
-		return broken != nil || pgtest.Value[bool](t, replica, replayed)
+		return pgtest.Value[bool](t, replica, replayed)
 	})
-	knownbug.Expect(t, "slot-snapshot", broken)
+}
+
+// abandon has a slot be made by a node that then freezes: it neither cancels nor closes.
+func abandon(t *testing.T, shard *shardtest.Shard, m *pgshard.Member) {
+	t.Helper()
+	conn, err := shard.Target(m).Connect(t.Context(), session(shard.Target(m)))
+	shardtest.Must(t, err)
+	done := make(chan struct{})
+	t.Cleanup(func() { <-done; postgres.Close(conn) })
+	go func() {
+		defer close(done)
+		_, _ = commandSlot(t.Context(), conn, slotName(), time.Second) // the member may end it in any way
+	}()
+	shardtest.Await(t, "the slot is begun", func() bool {
+		select {
+		case <-done:
+			return true
+		default:
+			return pgtest.Value[bool](t, m, creationWaits)
+		}
+	})
+}
+
+func TestAMemberEndsTheMakingOfASlotForAFrozenNode(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	primary, replica := shard.Primary(), shard.Members[1]
+	begin(t, shard, "INSERT INTO trips VALUES (1)")
+	abandon(t, shard, primary) // it waits for the transaction
+	shardtest.AwaitSQL(t, primary, noTierSlots)
+
+	shard.Settle()
+	shardtest.Must(t, replica.Exec(t.Context(), "SELECT pg_wal_replay_pause()"))
+	shardtest.AwaitSQL(t, replica, "SELECT pg_get_wal_replay_pause_state() = 'paused'")
+	abandon(t, shard, replica) // it waits for log
+	shardtest.AwaitSQL(t, replica, noTierSlots)
+
+	abandon(t, shard, replica) // it goes on to wait for the transaction
+	shardtest.Must(t, replica.Exec(t.Context(), "SELECT pg_wal_replay_resume()"))
+	shardtest.Must(t, ForceRecord(t.Context(), shard.Target(primary)))
+	if pgtest.Value[bool](t, replica, "SELECT current_setting('transaction_timeout', true) IS NOT NULL") {
+		shardtest.AwaitSQL(t, replica, noTierSlots)
+		return
+	}
+	var broken error
+	shardtest.Await(t, "the slot is dropped or overdue", func() bool {
+		if pgtest.Value[bool](t, replica, creationWaits+" AND now() - query_start > '5s'") {
+			broken = errors.New("the slot outlives its limit")
+		}
+		return broken != nil || pgtest.Value[bool](t, replica, noTierSlots)
+	})
+	knownbug.Expect(t, "frozen-slot", broken)
+}
+
+func TestAnAttemptAtASlotThatRunsOutLeavesNoneAndTheNextWorks(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	target := shard.Target(shard.Primary())
+	conn, err := target.Connect(t.Context(), session(target))
+	shardtest.Must(t, err)
+	defer postgres.Close(conn)
+	open, slot := begin(t, shard, "INSERT INTO trips VALUES (1)"), slotName()
+	if start, err := attemptSlot(t.Context(), conn, slot, copyAfter); start != 0 || err != nil || !pgtest.Value[bool](t, shard.Primary(), noTierSlots) {
+		t.Fatalf("beside an open transaction: start %s, error %v, or a slot was left", start, err)
+	}
+	exec(t, open, "COMMIT")
+	if start, err := attemptSlot(t.Context(), conn, slot, shardtest.Patience); start == 0 || err != nil {
+		t.Fatalf("after it: start %s, error %v", start, err)
+	}
 }

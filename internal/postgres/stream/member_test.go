@@ -19,7 +19,7 @@ import (
 const (
 	noTierSlots   = "SELECT count(*) = 0 FROM pg_replication_slots WHERE temporary"
 	creationWaits = `SELECT count(*) = 1 FROM pg_stat_activity
-		WHERE application_name = 'freshet:test:stream' AND query LIKE '%pg_create_logical_replication_slot%' AND state = 'active'
+		WHERE application_name = 'freshet:test:stream' AND query LIKE 'CREATE_REPLICATION_SLOT%' AND state = 'active'
 		AND pid IN (SELECT active_pid FROM pg_replication_slots)`
 )
 
@@ -206,10 +206,11 @@ func TestSlotCreationWaitsForAnOpenTransactionAndLeaksNothing(t *testing.T) {
 		// A client that is killed sends neither a cancel request nor a goodbye.
 		conn, err := shard.Target(m).Connect(t.Context(), session(shard.Target(m)))
 		shardtest.Must(t, err)
-		conn.Exec(context.Background(), createSlotSQL(slotName(), time.Hour))
+		socket := conn.Conn()
+		go func() { _, _ = commandSlot(t.Context(), conn, slotName(), time.Hour) }() // it ends with the socket
 		shardtest.AwaitSQL(t, m, creationWaits)
 		shardtest.Must(t, ForceRecord(t.Context(), shard.Target(shard.Primary())))
-		shardtest.Must(t, conn.Conn().Close())
+		shardtest.Must(t, socket.Close())
 		shardtest.AwaitSQL(t, m, noTierSlots)
 	}
 

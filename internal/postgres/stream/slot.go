@@ -35,12 +35,6 @@ const slotPrefix = "freshet_s_"
 
 func slotName() string { return slotPrefix + strings.ToLower(rand.Text()) }
 
-// createSlotSQL calls the function, since the replication command ignores statement_timeout.
-func createSlotSQL(slot string, limit time.Duration) string {
-	return fmt.Sprintf(`SET LOCAL lock_timeout = 0; SET LOCAL statement_timeout = %d;
-		SELECT lsn FROM pg_create_logical_replication_slot('%s', 'pgoutput', true)`, limit.Milliseconds(), slot)
-}
-
 // standingSQL finds the slot of another stream that is furthest on. One that is not streaming yet may be unsound.
 const standingSQL = `SELECT slot_name FROM pg_replication_slots
 WHERE starts_with(slot_name, '` + slotPrefix + `') AND temporary AND database = current_database()
@@ -66,8 +60,10 @@ func createSoundSlot(ctx context.Context, conn *pgconn.PgConn, slot string) (ori
 		}
 		after, err := postgres.Query(ctx, conn, catalog.PublishedSQL)
 		if err == nil && slices.EqualFunc(before, after, slices.Equal) {
+			// A new slot can start after a commit that a primary does not show yet, as when that waits for a replica. No stream
+			// would carry it, and a fill would not see it. Nothing says which transactions have logged their commit, so all must end.
 			var shown bool
-			if shown, err = awaitShown(ctx, conn, limit); shown {
+			if shown, err = awaitWriters(ctx, conn, onPrimary, limit); shown {
 				return start, nil
 			}
 			limit *= 2
@@ -89,7 +85,7 @@ func createSoundSlot(ctx context.Context, conn *pgconn.PgConn, slot string) (ori
 func createSlot(ctx context.Context, conn *pgconn.PgConn, slot string) (start origin.StreamStart, err error) {
 	standing, err := postgres.Query(ctx, conn, standingSQL)
 	if len(standing) > 0 {
-		if start.After, err = queryLSN(ctx, conn, createSlotSQL(slot, copyAfter)); postgres.SQLState(err) == queryCanceled {
+		if start.After, err = attemptSlot(ctx, conn, slot, copyAfter); err == nil && start.After == 0 {
 			start.Copied = true
 			start.After, err = queryLSN(ctx, conn, fmt.Sprintf("SELECT lsn FROM pg_copy_logical_replication_slot(%s, '%s', true)",
 				sqltext.Literal(standing[0][0]), slot))
@@ -100,7 +96,7 @@ func createSlot(ctx context.Context, conn *pgconn.PgConn, slot string) (start or
 		if blocker, err = oldestWriter(ctx, conn); err != nil {
 			break
 		}
-		if start.After, err = queryLSN(ctx, conn, createSlotSQL(slot, limit)); postgres.SQLState(err) == queryCanceled {
+		if start.After, err = attemptSlot(ctx, conn, slot, limit); err == nil && start.After == 0 {
 			err = outwait(ctx, conn, blocker)
 		}
 	}

@@ -10,12 +10,15 @@ import (
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
-// awaitShown waits until the member shows every commit that it has logged so far, and reports whether it did in time.
-//
-// A new slot can start after a commit that a primary does not show yet, as when that waits for a replica. No stream
-// would carry it, and a fill would not see it. Nothing says which transactions have logged their commit, so all must end.
-func awaitShown(ctx context.Context, conn *pgconn.PgConn, limit time.Duration) (bool, error) {
-	next, err := postgres.Query(ctx, conn, sqltext.NextXID+" WHERE NOT pg_is_in_recovery()")
+// role is a condition in SQL on what the member is.
+type role string
+
+const onPrimary, onReplica role = "NOT pg_is_in_recovery()", "pg_is_in_recovery()"
+
+// awaitWriters waits until the write transactions that are open now have ended, and reports whether they did in time.
+// On a member that has another role it does not wait.
+func awaitWriters(ctx context.Context, conn *pgconn.PgConn, on role, limit time.Duration) (bool, error) {
+	next, err := postgres.Query(ctx, conn, sqltext.NextXID+" WHERE "+string(on))
 	if len(next) == 0 {
 		return err == nil, err
 	}
