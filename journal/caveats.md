@@ -202,7 +202,7 @@ TCP's timers are monotonic, and every connection now sets keepalives and `tcp_us
 | --- | --- | --- |
 | A table lock and a snapshot, in a fill of large rows | `statement_timeout` does not interrupt a blocked write. | `tcp_user_timeout`, which also counts a closed window. A Unix socket has none, and gets `transaction_timeout`, which PostgreSQL 16 lacks. |
 | Idle connections for fills | They had none. | `idle_session_timeout`, and a live node pings. |
-| A slot that waited for an open transaction | The replication command ignores `statement_timeout`, and the server expects no word while it waits. | The SQL function, which obeys it. The wait goes on with no slot. |
+| A slot that waited for an open transaction | The replication command ignores `statement_timeout`, and the server expects no word while it waits. | A cancel request, and [the member's other timers](bugs/slot-snapshot.md). The wait goes on with no slot. |
 
 The slot's limit doubles at each attempt, or writers that always overlap for 5 s would keep a shard from ever having a stream.
 

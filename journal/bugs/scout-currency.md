@@ -16,7 +16,7 @@ A stream skips such tables too. If a role was given another currency and one kee
 A table that is refused only for its currency keeps its plan, and streams and scouts read its changes. No other refusal depends on the session.
 The first fix had only the scout ignore the currency, which left the stream.
 
-A change of `lc_monetary` is still noticed only when the catalog is next read, as after DDL or a restart. Putting it in the fingerprint would refuse good tables, since a probe's session keeps its old value.
+A change of `lc_monetary` itself is [late-currency](late-currency.md).
 
 ## Cost
 None.

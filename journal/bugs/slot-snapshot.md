@@ -1,4 +1,4 @@
-# slot-snapshot: making a slot on a replica can hold up its replay (open)
+# slot-snapshot: making a slot on a replica held up its replay
 
 ## Found by
 A developer (a model), in a run of a tester's checker under faults.
@@ -7,14 +7,23 @@ A developer (a model), in a run of a tester's checker under faults.
 Replicas logged a recovery conflict with a stream's session, and replay stood for 5.0 and 5.8 s. Two promotions hung for 30 s, perhaps for the same reason.
 
 ## Cause
-`SELECT pg_create_logical_replication_slot` holds a snapshot while it waits for replay, and replay of a vacuum's record waits for that snapshot. The statement's limit ends it: 5 s, doubled at each attempt.
+The fix of [H1](H1.md) made slots with `SELECT pg_create_logical_replication_slot`, because that obeys `statement_timeout`. It holds a snapshot while it waits for replay,
+and replay of a vacuum's record waits for that snapshot. By the source, it is worse before PostgreSQL 16.10 and 17.6: a replica's wait for a transaction cannot be interrupted there, so neither wait would end.
 
 ## Fix
-None. `CREATE_REPLICATION_SLOT` takes no snapshot, but obeys no `statement_timeout`, so a frozen node would again keep a slot behind an open write (H1).
-A shorter first limit on replicas would shorten the wait. Neither was tried, for lack of time.
+Slots are made with `CREATE_REPLICATION_SLOT` again, which takes no snapshot. The node ends a slow attempt with a cancel request. If it is frozen, the member ends the attempt 2 s later:
+
+| The command waits | Ended by |
+| --- | --- |
+| For anything, from PostgreSQL 17 on | `transaction_timeout`. The command runs inside `BEGIN` for that. |
+| For log | `wal_sender_timeout`. The command turns it off, and a status update that is sent behind the command turns it on again. |
+| For a transaction, on a primary | `lock_timeout` |
+| For a transaction, on a replica of PostgreSQL 16 | Nothing: it polls, and waits for no lock. So a replica's open writers are first awaited with no slot. What remains is [frozen-slot](frozen-slot.md). |
 
 ## Cost
-None.
+A start on a replica waits once more for the open writers. A frozen node's unfinished slot lasts 7 s, up from 5.
+By the source, a replica older than 16.9 or 17.5 counts a writer of a crashed primary as open until the next commit, and its first slot waits for that.
 
 ## Test
-`TestMakingASlotHoldsUpNoReplay`, which is expected to fail.
+`TestMakingASlotHoldsUpNoReplay`, which fails with the SQL function. `TestAMemberEndsTheMakingOfASlotForAFrozenNode` fails without the timers.
+`TestAnAttemptAtASlotThatRunsOutLeavesNoneAndTheNextWorks` covers the cancel request.

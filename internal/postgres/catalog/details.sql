@@ -24,7 +24,5 @@ SET LOCAL lc_monetary TO DEFAULT;
 SELECT 'database', 0, json_build_object(
   'encoding', current_setting('server_encoding'),
   'money_digits', scale(0::money::numeric),
-  'other_currency', (SELECT min(setting) FROM pg_db_role_setting, unnest(setconfig) setting
-    WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-      AND starts_with(setting, 'lc_monetary=') AND setting <> 'lc_monetary=' || current_setting('lc_monetary')),
+  'other_currency', (SELECT min(setting) FROM ({{currencies}}) f WHERE setting <> 'lc_monetary=' || current_setting('lc_monetary')),
   'loose_collations', ARRAY(SELECT oid FROM pg_collation WHERE NOT collisdeterministic))

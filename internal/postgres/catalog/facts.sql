@@ -63,4 +63,6 @@ WITH RECURSIVE
         SELECT oid, prrelid AS relation, prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered
         FROM pg_publication_rel WHERE prpubid = p.oid OFFSET 0) r
       WHERE pubname = 'freshet') f
+    UNION ALL
+    SELECT 'currency', hash_record_extended(f, 0), to_json(f), NULL FROM ({{currencies}}) f
     {{shard}})

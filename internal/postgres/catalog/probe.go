@@ -109,7 +109,7 @@ func factsQuery(spec config.Spec, shard string) string {
 }
 
 func factsOf(tables, shard string) string {
-	return strings.NewReplacer("{{tables}}", tables, "{{shard}}", shard).Replace(factsSQL)
+	return strings.NewReplacer("{{tables}}", tables, "{{shard}}", shard).Replace(withCurrencies(factsSQL))
 }
 
 // PublishedSQL returns one value, which changes with any DDL that touches a published table, cached

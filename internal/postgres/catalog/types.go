@@ -113,7 +113,7 @@ func (f *facts) rowType(id oid) (row.Type, error) {
 	return row.Type{Form: forms[t.OID]}, nil
 }
 
-// currencyProblem says why a table's amounts of money could be wrong, if they could. It depends on the session and is not in
+// currencyProblem says why a table's amounts of money could be wrong, if they could. The session's and the server's own currency are not in
 // the fingerprint, so two keepers may disagree. The table therefore keeps its plan, and its changes are followed.
 func (f *facts) currencyProblem(t *table) string {
 	i := slices.IndexFunc(t.columns, func(c columnFact) bool { return slices.Contains(f.within(c.Type), moneyOID) })

@@ -45,7 +45,7 @@ PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE
 const startedSQL = `SELECT (extract(epoch FROM
   greatest(pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time())) * 1000000)::bigint,
   ` + sqltext.Booted + `, CASE WHEN redo_lsn = checkpoint_lsn THEN redo_lsn - '0/0' ELSE 0 END,
-  current_setting('server_version_num')
+  current_setting('server_version_num'), ` + catalog.Currencies + `
 FROM pg_control_checkpoint()`
 
 var errShape = errors.New("the member's reply has an unexpected shape")
@@ -60,6 +60,8 @@ type connection struct {
 	started origin.ServerTime
 	booted  origin.ServerTime
 	resumed wal.LSN
+	// currencies is what catalog.Currencies was when the connection was made.
+	currencies string
 	// database had this name when the connection was made.
 	database wal.Database
 	name     string
@@ -100,8 +102,8 @@ func connect(ctx context.Context, target postgres.Target) (*connection, error) {
 	}
 	rows, err := postgres.Query(ctx, conn, startedSQL)
 	r := reply{rows: rows}
-	run := r.row(4)
-	s := &connection{conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true,
+	run := r.row(5)
+	s := &connection{conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true, currencies: run[4],
 		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2]))}
 	release := postgres.Release(r.number(run[3]))
 	if err = cmp.Or(err, r.err, release.Check()); err == nil {

@@ -3,6 +3,7 @@ package probe
 import (
 	"cmp"
 	"context"
+	"errors"
 	"reflect"
 	"slices"
 
@@ -16,6 +17,9 @@ import (
 )
 
 const notSetUp = "the shard is not set up; run the output of freshet setup on its primary"
+
+// errCurrency ends a session, since only a new one takes the new setting.
+var errCurrency = errors.New("a role's or the database's lc_monetary changed during the probe")
 
 // marks are the little that each probe reads of the catalog and the buckets: enough to tell that they changed. After a
 // failover or a restore the same epoch may stand for other buckets, so a new timeline or connection counts as a change too.
@@ -43,6 +47,9 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 		var err error
 		if tables, err = catalog.Load(ctx, conn, target.Spec); err != nil {
 			return err
+		}
+		if now, err := postgres.Query(ctx, conn, "SELECT "+catalog.Currencies); len(now) != 1 || now[0][0] != seen.session.currencies {
+			return cmp.Or(err, errCurrency)
 		}
 	}
 	if seen.session != k.marks.session || seen.timeline != k.marks.timeline {

@@ -1,11 +1,14 @@
 package probe
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 func TestMoneyIsRefusedWhereItWouldBePrintedWithOtherDecimals(t *testing.T) {
@@ -26,4 +29,54 @@ func TestMoneyIsRefusedWhereItWouldBePrintedWithOtherDecimals(t *testing.T) {
 	if got := problem(); !strings.Contains(got, "lc_monetary gives it 0") {
 		t.Errorf("with yen: got problem %q", got)
 	}
+}
+
+// POSIX is the one locale besides C that every machine has. A session that kept its old currency would judge each step wrongly.
+func TestTheNextProbeShowsAChangeOfARolesOrTheDatabasesCurrency(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{Replicas: 1, Settings: map[string]string{"lc_monetary": "C"}})
+	shard.SetUp("CREATE TABLE trips (id int PRIMARY KEY, fare money); CREATE ROLE abroad")
+	primary, replica := open(t, shard, shard.Primary()), open(t, shard, shard.Members[1])
+	var last origin.Fingerprint
+	for _, step := range []struct {
+		sql     string
+		refused bool
+	}{
+		{"SELECT", false},
+		{"ALTER ROLE abroad SET lc_monetary = 'POSIX'", true},
+		{"ALTER DATABASE postgres SET lc_monetary = 'POSIX'", false},
+		{"ALTER DATABASE postgres RESET lc_monetary", true},
+		{"DROP ROLE abroad", false},
+	} {
+		shard.Exec(step.sql)
+		shard.Settle()
+		ours, theirs := primary.take(none).Catalog, replica.take(none).Catalog
+		if (ours.Tables[0].Problem != "") != step.refused || theirs.Tables[0].Problem != ours.Tables[0].Problem {
+			t.Errorf("after %s: the problems are %q and %q", step.sql, ours.Tables[0].Problem, theirs.Tables[0].Problem)
+		}
+		if ours.Fingerprint == last || theirs.Fingerprint != ours.Fingerprint {
+			t.Errorf("after %s: the fingerprint went from %d to %d, and to %d on the replica", step.sql, last, ours.Fingerprint, theirs.Fingerprint)
+		}
+		last = ours.Fingerprint
+	}
+}
+
+func TestTheNextProbeShowsAChangeOfTheServersCurrency(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{Settings: map[string]string{"lc_monetary": "C"}})
+	shard.SetUp("CREATE TABLE trips (id int PRIMARY KEY, fare money); CREATE ROLE home; ALTER ROLE home SET lc_monetary = 'C'")
+	running := open(t, shard, shard.Primary())
+	running.take(none)
+	shard.Exec("ALTER SYSTEM SET lc_monetary = 'POSIX'")
+	shard.Exec("SELECT pg_reload_conf()")
+	shardtest.AwaitSQL(t, shard.Primary(), "SELECT current_setting('lc_monetary') = 'POSIX'")
+	problem := open(t, shard, shard.Primary()).take(none).Catalog.Tables[0].Problem
+	if problem == "" {
+		t.Fatal("a new prober serves the table")
+	}
+	var broken error
+	if running.take(none).Catalog.Tables[0].Problem == "" {
+		broken = fmt.Errorf("the table is still served, though %s", problem)
+	}
+	knownbug.Expect(t, "server-currency", broken)
 }
