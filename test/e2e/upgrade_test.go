@@ -34,7 +34,7 @@ func TestSetUpFormat2IsServedAndUpgradedInTheMiddleOfAMove(t *testing.T) {
 		s.exec(c.setupSQL(s.number))
 	}
 	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
-	from.exec("SET ROLE mover; SELECT freshet.release('{2}')")
+	from.exec("SET ROLE mover; SELECT freshet.release('{2}'), freshet.seize('{0}'), freshet.confirm()")
 	take := from.release("{2}")
 	if err := to.Primary().Exec(t.Context(), take); !hasCode(err, "FR001") {
 		t.Fatalf("with no copy, the take gave %v", err)

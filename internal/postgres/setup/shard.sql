@@ -70,7 +70,7 @@ BEGIN
     SELECT grantee FROM pg_class, aclexplode(relacl)
     WHERE oid = 'freshet.ownership'::regclass AND privilege_type = 'UPDATE' AND grantee <> 0 AND have.format < 3
   LOOP
-    EXECUTE format('GRANT UPDATE ON freshet.released TO %s', mover);
+    EXECUTE format('GRANT UPDATE ON freshet.released TO %1$s; GRANT INSERT, UPDATE ON freshet.confirmed TO %1$s', mover);
   END LOOP;
 
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = tier) THEN
