@@ -41,8 +41,8 @@ cores at a load of 36. It reads 100,000 rows of 600 bytes, of which a tenth move
 | `crc32` | 8.5 µs |
 | `xxhash64` | 19 µs |
 
-So 10 million rows take from 11 s to 3 minutes of one core. Reads would wait for the take's scan, so `freshet.prepare_take` runs it earlier. Its
-result lives in the session, which cannot outlast a crash or failover that would lose rows. For larger tables, `freshet.check_rows = off` gives up the comparison. Use that only when a scan would stop writes for too long.
+So 10 million rows take from 11 s to 3 minutes of one core. Reads of the buckets wait for the take's scan. To run that earlier
+[proved unsound](bugs/early-scan.md). For larger tables, `freshet.check_rows = off` gives up the comparison. Use that only when a scan would stop writes for too long.
 
 **Wrong guess.** The first version read the rows and then marked the buckets as released. But a writer can fence itself by locking the bucket's
 ownership row, as the audit's do, and go on until the release. Its last writes would have been missing from the digest for good. The release now

@@ -97,10 +97,6 @@ func (m *move) switchOwner(ctx context.Context, copied versions) (taken bool, er
 		return false, err
 	}
 	err = m.to.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		// This spares the buckets' readers the take's scan.
-		if _, err := conn.Exec(ctx, "SELECT freshet.prepare_take($1)", m.buckets); err != nil {
-			return err
-		}
 		receipt, err := m.release(ctx)
 		if err != nil {
 			return err

@@ -82,16 +82,25 @@ func TestAReleaseDoesNotCommitIfItsReceiptNoLongerHolds(t *testing.T) {
 	expect(t, primary, "SELECT epoch FROM freshet.shard", "1")
 }
 
-func TestAPreparedTakeNoticesARestoreFromADump(t *testing.T) {
+func TestATakeSeesEveryChangeToTheCopyBeforeIt(t *testing.T) {
 	t.Parallel()
 	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
 	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0)")
-	pgtest.Exec(t, to, "INSERT INTO trips VALUES (0)")
-	mover := pgtest.Connect(t, to.DSN)
-	run(t, mover, "SELECT freshet.prepare_take('{0}')")
-	pgtest.Exec(t, to, "DROP TABLE trips; "+tripsSQL)
-	if _, err := mover.Exec(t.Context(), release(t, from, "{0}")); err == nil || !strings.Contains(err.Error(), copyDiffers) {
-		t.Errorf("got error %v, want %q", err, copyDiffers)
+	take, mover := release(t, from, "{0}"), pgtest.Connect(t, to.DSN)
+	for _, c := range []struct{ before, change, want string }{
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT", "DELETE FROM trips", "READ COMMITTED"},
+		{"BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT", "UPDATE trips SET status = 'stale'", "READ COMMITTED"},
+		{"BEGIN; SELECT freshet.contents('{0}')", "DELETE FROM trips", copyDiffers},
+		{"BEGIN; " + take + "; ROLLBACK", "UPDATE trips SET status = 'stale'", copyDiffers},
+		{"SELECT freshet.contents('{0}')", "DROP TABLE trips; " + tripsSQL, copyDiffers},
+	} {
+		pgtest.Exec(t, to, "DELETE FROM trips; INSERT INTO trips VALUES (0)")
+		run(t, mover, c.before)
+		pgtest.Exec(t, to, c.change)
+		if _, err := mover.Exec(t.Context(), take); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s, then %s: got error %v, want %q", c.before, c.change, err, c.want)
+		}
+		run(t, mover, "ROLLBACK")
 	}
 }
 

@@ -44,6 +44,10 @@ BEGIN
 END
 $$;
 
+-- Whether this transaction reads the tables as they were at its first query.
+CREATE OR REPLACE FUNCTION freshet.keeps_snapshot() RETURNS boolean LANGUAGE sql STABLE
+  RETURN current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+
 -- A receipt is the proof of a release, in one number. From the top, it has the release's epoch, 10 bits
 -- that depend on the epoch and the buckets, and 32 that also depend on the buckets' rows. All are inverted:
 -- the take of set-up format 2 would use a positive number as an epoch.
@@ -82,8 +86,7 @@ BEGIN
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
     latest := raised;
   END IF;
-  blind := current_setting('freshet.moving', true) = 'on' AND freshet.checks_rows()
-    AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+  blind := current_setting('freshet.moving', true) = 'on' AND freshet.checks_rows() AND freshet.keeps_snapshot();
   -- A repeated call changes nothing, unless the release was blind or under format 2, and left no digest.
   IF blind THEN
     UPDATE freshet.released SET digest = NULL WHERE bucket = ANY (buckets) AND fresh;
@@ -131,27 +134,6 @@ BEGIN
   END IF;
 END
 $$;
-
--- Names some buckets and the files of the cached tables, which a restore from a dump or a TRUNCATE replaces.
-CREATE OR REPLACE FUNCTION freshet.copy_name(buckets integer[]) RETURNS text LANGUAGE sql STABLE
-  RETURN concat(buckets, ARRAY(SELECT pg_relation_filenode(coalesce(p.relid::oid, k.relation))
-    FROM freshet.keys k LEFT JOIN LATERAL pg_partition_tree(k.relation) p ON true ORDER BY 1));
-
--- Reads the copy of some buckets ahead of their release, so that a take in the same session need not
--- while their reads wait. A session ends with any crash or failover that could lose the copy.
-CREATE OR REPLACE FUNCTION freshet.prepare_take(buckets integer[]) RETURNS void
-LANGUAGE plpgsql AS $$
-DECLARE
-  copy text := freshet.copy_name(buckets);
-BEGIN
-  PERFORM set_config('freshet.prepared', concat(copy, ' ', coalesce(bit_xor(digest), 0)), false) FROM freshet.contents(buckets);
-END
-$$;
-
--- Whether the rows that this session last read of some buckets are those of a receipt.
-CREATE OR REPLACE FUNCTION freshet.prepared_for(buckets integer[], receipt bigint) RETURNS boolean LANGUAGE sql
-  RETURN CASE WHEN split_part(current_setting('freshet.prepared', true), ' ', 1) = freshet.copy_name(buckets)
-    THEN receipt = freshet.receipt(buckets, (~receipt) >> 42, split_part(current_setting('freshet.prepared'), ' ', 2)::bigint) ELSE false END;
 
 -- Claims buckets at an epoch, unless this shard has owned them since after_epoch. Returns the epoch of its claims.
 CREATE OR REPLACE FUNCTION freshet.claim(buckets integer[], after_epoch bigint, claimed bigint) RETURNS bigint
@@ -217,16 +199,16 @@ BEGIN
   END IF;
 
   -- A repeated call does not compare, since the shard may have had writes.
-  IF freshet.checks_rows() AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released)
-      AND NOT freshet.prepared_for(buckets, receipt) THEN
-    PERFORM freshet.prepare_take(buckets);
-    IF NOT freshet.prepared_for(buckets, receipt) THEN
+  IF freshet.checks_rows() AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released) THEN
+    IF freshet.keeps_snapshot() THEN
+      RAISE 'this transaction may not see the copy as it is now; call freshet.take after BEGIN ISOLATION LEVEL READ COMMITTED'
+        USING ERRCODE = 'invalid_transaction_state';
+    ELSIF receipt <> freshet.receipt(buckets, released, (SELECT coalesce(bit_xor(digest), 0) FROM freshet.contents(buckets))) THEN
       RAISE 'the rows of these buckets are not those that the old shard released; copy them again, and call again'
         USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.contents(%L) on both shards shows which differ. If none does, '
           'the old shard was written to after the release: call freshet.seize there, and start the move again.', buckets);
     END IF;
   END IF;
-  PERFORM set_config('freshet.prepared', '', false);
   -- A take that a failover undoes can be repeated, as long as the rows are still here.
   IF freshet.await_replicas() AND wrote THEN
     RAISE 'a failover could lose what this transaction has written; commit the copy, and call freshet.take in a transaction of its own'

@@ -96,22 +96,6 @@ func TestATakeNeedsProofOfTheReleaseAndOfTheCopy(t *testing.T) {
 	expect(t, to, owned, "0@3 1@1 2@4 3@1 5@1 7@1")
 }
 
-func TestAPreparedTakeReadsNoRow(t *testing.T) {
-	t.Parallel()
-	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
-	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0)")
-	pgtest.Exec(t, to, "INSERT INTO trips VALUES (0), (2)")
-	expectError(t, to, "SELECT freshet.prepare_take('{4}'); "+release(t, from, "{2}"), copyDiffers)
-
-	mover, locker := pgtest.Connect(t, to.DSN), pgtest.Connect(t, to.DSN)
-	_, err := mover.Exec(t.Context(), "SET lock_timeout = '1s'; SELECT freshet.prepare_take('{0}')")
-	shardtest.Must(t, err)
-	_, err = locker.Exec(t.Context(), "BEGIN; LOCK trips")
-	shardtest.Must(t, err)
-	_, err = mover.Exec(t.Context(), release(t, from, "{0}"))
-	shardtest.Must(t, err)
-}
-
 func TestNoReceiptIsGivenOutWhileAFailoverCouldUndoTheRelease(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2, Async: true})
