@@ -1,12 +1,14 @@
 package keeper
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // filledButUnconfirmed has a replica fill a key that is wanted for long, just as the primary falls silent.
@@ -41,5 +43,55 @@ func TestAFillThatNoProbeConfirmsIsRepeated(t *testing.T) {
 	d.silent[0] = false
 	if d.pass(time.Second); len(d.lives) < 2 {
 		t.Error("the key was not leased again")
+	}
+}
+
+// filledPastTheFlush has a lone primary fill a key just after a transaction has ended, while 50 bytes of its log are not flushed.
+func filledPastTheFlush(t *testing.T) *distant {
+	d := &distant{script: newScript(config.AcksPrimary, "a")}
+	d.Keeper = New(d.now, d.config, 1, d)
+	d.samples[0].Locked, d.samples[0].Catalog = origin.Locks{true, true}, tripsIn(1)
+	d.pass(2 * time.Second)
+	d.samples[0].Inserted = 150
+	d.samples[0].Snapshot.Next++
+	d.fillAnew(t, 150)
+	if d.pass(300 * time.Millisecond); d.leases.demands["trips:1"].state == served {
+		t.Fatal("a row was served that a crash may take back")
+	}
+	return d
+}
+
+func (d *distant) fillAnew(t *testing.T, upper wal.LSN) {
+	leases := len(d.lives)
+	d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: fmt.Sprint("trips:", leases+1), Wait: 3 * time.Second}})
+	if d.Step(d.now); len(d.lives) != leases+1 {
+		t.Fatalf("%d leases for one want", len(d.lives)-leases)
+	}
+	d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Upper: upper})
+}
+
+func TestALonePrimarysFillWaitsUntilItsCommitsAreFlushed(t *testing.T) {
+	d := filledPastTheFlush(t)
+	if d.stream.forcedAt < d.now.Add(-300*time.Millisecond) {
+		t.Error("the primary was not made to flush")
+	}
+	d.samples[0].Held, d.samples[0].Replayed = 150, 150
+	if d.pass(100 * time.Millisecond); d.leases.demands["trips:1"].state != served {
+		t.Error("the flush did not release the fill")
+	}
+	d.samples[0].Inserted = 200 // by an open transaction
+	d.fillAnew(t, 200)
+	if d.pass(20 * time.Millisecond); d.leases.demands["trips:2"].state != served {
+		t.Error("a fill waits for log that has no commit")
+	}
+}
+
+// The crash of a backend takes the unflushed log with it, and leaves the postmaster running.
+func TestAFillIsNotReleasedByLogThatWasWrittenAfterACrash(t *testing.T) {
+	d := filledPastTheFlush(t)
+	d.samples[0].Started++
+	d.samples[0].Held, d.samples[0].Replayed = 150, 150
+	if d.pass(300 * time.Millisecond); d.leases.demands["trips:1"].state == served {
+		t.Error("a row from before the crash was served")
 	}
 }

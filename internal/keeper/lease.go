@@ -36,8 +36,10 @@ type grant struct {
 	askers []asker
 	permit *permit
 	member int
-	lease  origin.Lease
-	terms  protocol.Terms
+	// run is the member's Started at the grant.
+	run   origin.ServerTime
+	lease origin.Lease
+	terms protocol.Terms
 	// The fill will reflect every write acknowledged before ownHorizonAt, on the keeper's clock.
 	ownHorizonAt clock.Instant
 
@@ -176,7 +178,7 @@ func (k *Keeper) grant(now clock.Instant, d *demand, payer *share, table *origin
 	stretch := min(k.probes.members[member].stretch(), payer.heldUntil.Sub(now))
 	life := permitLife + stretch
 	g := &grant{
-		demand: d, askers: slices.Clone(d.askers), permit: payer.take(now, stretch), member: member, ownHorizonAt: basis.At, issuedAt: now,
+		demand: d, askers: slices.Clone(d.askers), permit: payer.take(now, stretch), member: member, run: m.Started, ownHorizonAt: basis.At, issuedAt: now,
 		overdueAt: now.Add(min(max(minLeaseTime+stretch, 4*ls.typical)<<min(d.attempts/3, 4), time.Second)),
 		lease: origin.Lease{
 			ID: ls.lastID, Shard: k.config.Shard, Key: d.key, Bucket: bucket, Plan: table.Plan,
@@ -239,27 +241,39 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 // confirm publishes a fill once later probes show that its member had not left the history,
 // and that its row is as durable as the shard declares. It reports whether the wait is over.
 func (k *Keeper) confirm(now clock.Instant, g *grant) bool {
+	m := k.ledger.Member(g.member)
+	// A primary that has crashed may have lost what it showed, and written other log in its place.
 	if history := k.ledger.History(); history.System != g.terms.System || history.Timeline != g.terms.Timeline ||
-		now.Sub(g.filledAt) > confirmTime {
+		g.lease.Primary && m.Started != g.run || now.Sub(g.filledAt) > confirmTime {
 		if d := g.demand; d.current == g && d.state == leased {
 			k.leases.enqueue(d)
 		}
 		return true
 	}
-	durable := (!g.lease.Primary || len(k.config.Spec.Members) == 1 || k.ledger.Received() >= g.fill.Upper) && k.secureAt(g.lease.Key, g.fill.Upper) ||
-		g.lease.Primary && flaw.On(flaw.Durability)
-	if m := k.ledger.Member(g.member); !durable && g.lease.Primary && m.Sent >= g.filledAt && m.Held < g.fill.Upper && now.Sub(g.filledAt) > flushPatience {
+	kept, upper := k.ledger.Received(), g.fill.Upper
+	if len(k.config.Spec.Members) == 1 {
+		kept = m.Held
+	}
+	var lastCommit wal.LSN
+	if q := &k.probes.quiet; q.run == g.run && q.since != 0 && m.Sent >= g.filledAt {
+		lastCommit, upper = q.since, min(upper, q.since)
+	}
+	durable := (!g.lease.Primary || kept >= upper) && k.secureAt(g.lease.Key, g.fill.Upper) || g.lease.Primary && flaw.On(flaw.Durability)
+	if !durable && g.lease.Primary && m.Sent >= g.filledAt && m.Held < upper && now.Sub(g.filledAt) > flushPatience {
 		// The bound lies in log that no commit has had a reason to flush.
 		k.forceRecordAtMostEvery(now, forceInterval)
 	}
 	if !durable || k.ledger.Newest().At < g.filledAt {
 		return false
 	}
-	if q := &k.probes.quiet; q.booted == g.lease.Booted {
-		g.lastCommit = q.since
-	}
+	g.lastCommit = lastCommit
 	k.publish(now, g)
 	return true
+}
+
+// awaitFlush reports whether a fill is held back until a primary has flushed more.
+func (ls *leases) awaitFlush(member int, held wal.LSN) bool {
+	return slices.ContainsFunc(ls.unconfirmed, func(g *grant) bool { return g.member == member && g.lease.Primary && held < g.fill.Upper })
 }
 
 // publish gives a fill to the nodes that asked for it and to its key's holders.

@@ -220,7 +220,7 @@ func (k *Keeper) probeDue(now clock.Instant, member int) clock.Instant {
 		return min(regular, p.sent.Add(urgentGap))
 	case k.config.Spec.Members[member].Out:
 		return regular
-	case k.leases.awaitReplay() && !m.Primary && m.Replayed < k.ledger.Newest().Through:
+	case k.leases.awaitReplay() && !m.Primary && m.Replayed < k.ledger.Newest().Through, k.leases.awaitFlush(member, m.Held):
 		return again(urgentGap)
 	case !k.validationNeeds(member):
 		return regular

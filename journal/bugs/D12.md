@@ -1,20 +1,22 @@
-# D12: A session can go back after reading an asynchronous commit (open)
+# D12: A session could go back after reading an asynchronous commit
 
 ## Found by
 A review (a model), as a contradiction between the journal and a commit.
 
 ## How it showed
-A session reads a commit with `synchronous_commit = off` from a lone primary, which crashes before it has flushed that. The session gets the older row with no `LOST`.
+A session read a commit with `synchronous_commit = off` from a lone primary, which crashed before it had flushed that. The session got the older row with no `LOST`.
 
 ## Cause
-A fill is bounded by the insert position, which keeps sessions in order while the primary runs. After a crash, a read's position past the surviving log is not taken for a loss.
+Only a shard with replicas held a primary's fill back until its log was on disk. After a crash, a read's position past the surviving log is not taken for a loss, since an open transaction's records put it there too.
 
 ## Fix
-None. Any unflushed record puts the insert position there, such as one of an open transaction, so `LOST` would follow plain restarts. PostgreSQL does not say whether a commit is among them.
-Holding each fill until its position is flushed would close it. An idle primary may not flush for 15 s, so fills would have to make it log. That was not tried.
+A lone primary's fill waits as well, until the flush has passed its bound or the end of the last transaction. If no commit brings that about within 20 ms, the keeper [nudges](../../docs/postgresql.md#what-freshet-does-to-a-member) the primary.
+Holding was [once rejected](../soak-and-audit.md) because an idle primary may not flush for 15 s, and the nudge answers that.
+
+A primary's fill is also dropped if the server has crashed since its lease. Log that was written afterwards would otherwise pass for the flush.
 
 ## Cost
-None.
+A miss that meets unflushed log waits for the next commit or nudge. Nudges are at least 200 ms apart. One needs a free replication slot, and without that the miss is refused until the primary flushes by itself.
 
 ## Test
-Expected to fail: `TestACrashThatLosesAnAsynchronousCommitIsReportedToItsReader`.
+`TestAnAsynchronousCommitThatWasReadOutlivesACrash`, `TestALonePrimarysFillWaitsUntilItsCommitsAreFlushed` and `TestAFillIsNotReleasedByLogThatWasWrittenAfterACrash`. All failed before the fix.

@@ -60,7 +60,7 @@ func TestARestoreAndARestartThatNoNodeSawAreReported(t *testing.T) {
 	knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
 }
 
-func TestACrashThatLosesAnAsynchronousCommitIsReportedToItsReader(t *testing.T) {
+func TestAnAsynchronousCommitThatWasReadOutlivesACrash(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, solo)
 	s := c.shards[0]
@@ -71,10 +71,12 @@ func TestACrashThatLosesAnAsynchronousCommitIsReportedToItsReader(t *testing.T) 
 	c.reads(session.Get, "trips:1", tripRow(1, 1))
 	s.Primary().Kill()
 	check(t, s.Primary().Start(t.Context()))
-	var broken error
-	if pgtest.Value[int](t, s.Primary(), "SELECT rev FROM trips WHERE id = 1") == 0 {
-		c.follows("trips:1", tripRow(1, 0))
-		broken = c.untold(session, "trips:1")
+	if rev := pgtest.Value[int](t, s.Primary(), "SELECT rev FROM trips WHERE id = 1"); rev != 1 {
+		t.Fatalf("the crash took the row back to revision %d, after the session had read the next", rev)
 	}
-	knownbug.Expect(t, "D12", broken)
+	eventually(t, func() error {
+		_, err := c.answer(session.Get, "trips:1")
+		return err
+	})
+	c.reads(session.Get, "trips:1", tripRow(1, 1))
 }
