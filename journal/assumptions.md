@@ -159,5 +159,4 @@ the RESP parser and greeting.
   a round trip for each read could tell. The keeper's check misses the first 50 ms of a pause.
 - A rollback of a machine's memory keeps the postmaster's start time, and goes unnoticed without replicas.
 - Some restores cost a session its write with no `LOST`: see [K4](bugs/K4.md).
-- A writer with `synchronous_commit = off` can make a session go back if a primary that serves fills crashes: see [D12](bugs/D12.md).
 - A `routing` that is stated wrongly is found only by `freshet doctor`, and only if its sample has a misplaced row.

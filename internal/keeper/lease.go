@@ -227,7 +227,7 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 		g.overdueAt = min(g.overdueAt, now.Add(time.Duration(g.demand.attempts-1)*20*time.Millisecond))
 		k.fillProblem = fill.Error
 		return
-	case g.terms.Trusted:
+	case g.terms.Trusted && k.ledger.Release(g.member, fill.Upper):
 		k.publish(now, g)
 	default:
 		ls.unconfirmed = append(ls.unconfirmed, g)

@@ -16,7 +16,7 @@ The quorum is void while a listed name is on two of the primary's connections, o
 A name that is borrowed from a member which does not answer is not noticed either.
 
 ## Cost
-A replica's old connection can linger beside its new one until `wal_sender_timeout`, if it has no slot. The shard then acts as under `acks: primary`.
+A replica's old connection can linger until `wal_sender_timeout`. The shard then acts as under `acks: primary`, unless the keeper [saw that connection end](lingering-name.md).
 
 ## Test
 `TestABorrowedNameVoidsTheQuorum` and `TestAProbeSeesTheDatabasesSynchronousCommitChange`, which fail without their checks. `TestAQuorumEndsWhenItsSettingsChangeOutOfSight` is expected to fail.

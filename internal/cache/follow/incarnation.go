@@ -92,6 +92,8 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 			if ours.Astray, ours.Member, ours.Heritage = theirs.Astray, theirs.Member, theirs.Heritage; ours.Unquorate == wal.Never {
 				ours.Unquorate = theirs.Held // The keeper may not have seen the time without a quorum.
 			}
+		}
+		if theirs.Seen > ours.Seen || theirs.Unquorate != wal.Never {
 			ours.Unquorate = max(ours.Unquorate, theirs.Unquorate)
 		}
 		ours.Resumed, ours.Held, ours.Seen = min(ours.Resumed, theirs.Resumed), max(ours.Held, theirs.Held), max(ours.Seen, theirs.Seen)

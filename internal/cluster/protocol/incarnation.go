@@ -21,7 +21,8 @@ type Incarnation struct {
 	Resumed, Held wal.LSN
 	// Recovered is where its replay of the log ended, or zero if it began after a clean stop. See wal.Seam.
 	Recovered wal.LSN
-	// Unquorate is past every write that it was seen to acknowledge with no quorum in force: Never while there is none.
+	// Unquorate is past every write that it was seen to acknowledge with no quorum in force, or that was served under a list of standbys
+	// which has since changed. It is Never while there is no quorum.
 	Unquorate wal.LSN
 	Heritage  origin.Heritage
 	// Lost says that the incarnation is known to lack log that the history once had.

@@ -38,6 +38,7 @@ type attachment struct {
 	// named says that it has been seen to connect under its name.
 	named     bool
 	streaming streaming
+	link      link
 }
 
 // connection identifies a standby's connection to a member.

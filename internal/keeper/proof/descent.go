@@ -33,6 +33,8 @@ type descent struct {
 	kept wal.LSN
 	// former says that it was verified before it restarted, and has had no primary to be verified by since.
 	former bool
+	// unseen says that it last followed a server which does not answer or is not in service.
+	unseen bool
 }
 
 type sighting struct {
@@ -56,7 +58,7 @@ func (l *Ledger) Verified(i int) bool {
 func (l *Ledger) AwaitsRecord() bool {
 	return l.count(func(i int) bool {
 		m := &l.members[i]
-		return m.descent.standing == plausible && m.descent.passed.at == 0 && m.Replayed == l.incarnation.Held
+		return m.descent.standing == plausible && !m.descent.unseen && m.descent.passed.at == 0 && m.Replayed == l.incarnation.Held
 	}) > 0
 }
 
@@ -80,18 +82,45 @@ func (l *Ledger) doubtAll(from wal.LSN) {
 }
 
 // learnDescent takes the answer of a replica.
-func (l *Ledger) learnDescent(m *Member) {
-	switch d := &m.descent; {
-	case d.standing == verified || l.primarySince == 0 || m.Sent < l.primarySince:
+func (l *Ledger) learnDescent(i int) {
+	m := &l.members[i]
+	d := &m.descent
+	if d.standing == verified || l.primarySince == 0 || m.Sent < l.primarySince {
+		return
+	}
+	// What it has received since its last answer came from the server that it followed then, or follows now.
+	unseen := d.unseen
+	if m.Receiver != 0 {
+		d.unseen = l.followsUnseen(i)
+	}
+	switch {
 	case m.Held <= d.kept:
 		d.standing = verified
 	case m.Backlog:
 		d.kept = 0
-	case d.base.at == 0:
+	case d.base.at == 0, (unseen || d.unseen) && d.passed.at == 0 && m.Held > d.base.lsn:
 		d.base, d.kept = sighting{m.Held, m.Received}, 0
 	case d.passed.at == 0 && m.Replayed > max(d.base.lsn, l.relayed(m)):
 		d.passed = sighting{m.Replayed, m.Received}
 	}
+}
+
+// followsUnseen reports whether the members that answer have no connection that could be a replica's.
+func (l *Ledger) followsUnseen(follower int) bool {
+	unexplained := 1
+	for i := range l.members {
+		m := &l.members[i]
+		if i == follower || l.shard.Members[i].Out || !l.IsPrimary(i) && !l.attached(i) {
+			continue
+		}
+		if _, connected := l.standbyOf(m, follower); connected {
+			return false
+		}
+		if unexplained -= len(m.Standbys); m.Receiver != 0 {
+			unexplained++
+		}
+	}
+	return unexplained > 0
 }
 
 // relayed returns how far a replica may have got by following another that is not verified.

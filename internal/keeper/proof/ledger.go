@@ -72,7 +72,9 @@ type Ledger struct {
 	policy commitPolicy
 	// The list is seen to be satisfied up to secure. Up to vouched there is only the primary's word for that.
 	secure, vouched wal.LSN
-	census          census
+	// released is the highest bound of a fill that was served on one replica's word.
+	released wal.LSN
+	census   census
 	// hadQuorum is Quorum at the last sample.
 	hadQuorum bool
 	// announced is a member that is said to be the new primary and has not answered since, or -1.
@@ -161,7 +163,7 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 		l.learnFromPrimary(i)
 		l.learnQuorum()
 	} else if !m.Primary {
-		l.learnDescent(m)
+		l.learnDescent(i)
 	}
 	quorum := l.Quorum()
 	if quorum && !l.hadQuorum {
@@ -228,6 +230,7 @@ func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
 // forgetPositions drops proofs and targets, whose numbers may now mean other records past shared.
 func (l *Ledger) forgetPositions(shared wal.LSN) {
 	l.proofs, l.secure, l.vouched = nil, min(l.secure, shared), min(l.vouched, shared)
+	l.released = min(l.released, shared)
 	for i := range l.members {
 		l.members[i].target = 0
 	}

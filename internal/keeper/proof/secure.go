@@ -41,7 +41,7 @@ type streaming struct {
 
 func (l *Ledger) learnPolicy(primary int) {
 	m := &l.members[primary]
-	awaited := l.policy.awaited[:0]
+	var awaited []int
 	for _, name := range m.SyncStandbys {
 		i := slices.IndexFunc(l.shard.Members, func(listed config.Member) bool { return listed.Named(name) })
 		if i >= 0 && i != primary && !slices.Contains(awaited, i) {
@@ -58,6 +58,10 @@ func (l *Ledger) learnPolicy(primary int) {
 		}
 		slices.SortStableFunc(awaited, func(i, j int) int { return cmp.Compare(absent(i), absent(j)) })
 		awaited = awaited[:m.SyncRule.Needs()]
+	}
+	// The list may have changed at any time since the last probe, so what has been served may not satisfy it.
+	if m.SyncRule.Needs() > l.policy.needs || slices.ContainsFunc(l.policy.awaited, func(i int) bool { return !slices.Contains(awaited, i) }) {
+		l.incarnation.Unquorate = max(l.incarnation.Unquorate, l.secure, l.released)
 	}
 	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs()}
 	for _, i := range awaited {
@@ -77,14 +81,19 @@ func (l *Ledger) learnPolicy(primary int) {
 // borrowTime is longer than a connection outlasts its standby's end, unless the network is cut.
 const borrowTime = 300 * time.Millisecond
 
-// borrowsName reports whether a member's name is on two of a primary's connections, or on one while that member follows nobody.
+// borrowsName reports whether a member's name is on two of a primary's live connections, or on one while that member follows nobody.
 func (l *Ledger) borrowsName(primary *Member) (borrowed bool) {
 	for i, member := range l.shard.Members {
 		m, connections := &l.members[i], 0
+		link, last := &m.attachment.link, origin.PID(0)
+		link.noteReceiver(l.now, m.Receiver)
 		for _, standby := range primary.Standbys {
-			if member.Named(standby.Name) && slices.Contains(primary.SyncStandbys, standby.Name) {
-				connections++
+			if member.Named(standby.Name) && slices.Contains(primary.SyncStandbys, standby.Name) && !link.lingers(standby.PID) {
+				connections, last = connections+1, standby.PID
 			}
+		}
+		if connections == 1 {
+			link.noteSender(min(m.Sent, primary.Sent), last)
 		}
 		if connections == 0 || m.Receiver != 0 {
 			m.idleSince = 0
@@ -160,4 +169,13 @@ func (l *Ledger) Awaited(i int) bool { return slices.Contains(l.policy.awaited, 
 // Suffices reports whether all that a replica holds is secure under a quorum.
 func (l *Ledger) Suffices(i int) bool {
 	return l.Quorum() && l.IsReplica(i) && (l.policy.needs == 1 && l.Awaited(i) || flaw.On(flaw.Secure))
+}
+
+// Release reports whether a replica's fill may be served at once, and if so notes its upper bound.
+func (l *Ledger) Release(i int, upper wal.LSN) bool {
+	if !l.Suffices(i) {
+		return false
+	}
+	l.released = max(l.released, min(upper, l.history.Shared(l.members[i].History)))
+	return true
 }

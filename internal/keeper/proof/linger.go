@@ -1,0 +1,46 @@
+package proof
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// link pairs a member's receiver with the primary's sender. When the network loses their connection, the sender
+// lingers until wal_sender_timeout under the member's name, but can acknowledge nothing more.
+type link struct {
+	receiver, sender origin.PID
+	// They have been seen together since an instant, and steady says that this was for censusSteady.
+	since  clock.Instant
+	steady bool
+	ended  []endedSender
+}
+
+type endedSender struct {
+	pid origin.PID
+	at  clock.Instant
+}
+
+func (k *link) noteReceiver(now clock.Instant, receiver origin.PID) {
+	k.ended = slices.DeleteFunc(k.ended, func(e endedSender) bool { return now.Sub(e.at) > lingerLimit })
+	if receiver == k.receiver {
+		return
+	}
+	if k.steady {
+		k.ended = append(k.ended, endedSender{k.sender, now})
+	}
+	*k = link{receiver: receiver, ended: k.ended}
+}
+
+// noteSender takes the only live connection with the member's name, and an instant since which both servers have answered.
+func (k *link) noteSender(at clock.Instant, sender origin.PID) {
+	if sender != k.sender || k.since == 0 {
+		k.sender, k.since = sender, at
+	}
+	k.steady = k.receiver != 0 && at.Sub(k.since) >= censusSteady
+}
+
+func (k *link) lingers(sender origin.PID) bool {
+	return slices.ContainsFunc(k.ended, func(e endedSender) bool { return e.pid == sender })
+}
