@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
@@ -146,5 +147,28 @@ func TestAFullGateCostsNoAllocationAndAdmitsTheModestAndTheHot(t *testing.T) {
 		reads = reads[1:]
 	}); allocations > 0 {
 		t.Errorf("a refusal made %v allocations", allocations)
+	}
+}
+
+// One late moment makes a gate, and the misses of a locked table then keep it for as long as the lock lasts.
+func TestAGateThatOneTableFillsAdmitsTheMissesOfAnother(t *testing.T) {
+	p := newPressed(late, 0)
+	p.knowledge.Change(func(l *fresh.Layout) {
+		other := *l.Tables["t"]
+		other.Name = "u"
+		l.Tables = map[string]*origin.Table{"t": l.Tables["t"], "u": &other}
+	})
+	p.offer(300, 1500*time.Millisecond)
+	p.gap = onTime
+	if p.offer(300, 2*time.Second) == 0 {
+		t.Fatal("there is no gate")
+	}
+	var answer Answer
+	for r := p.newRead(greedy); !p.Try(r, &answer); r = p.newRead(greedy) {
+		p.Await(p.now, r, p.now.Add(time.Second), &p.heard)
+	}
+	r := p.newRead(greedy)
+	if r.Key[0] = 'u'; p.Try(r, &answer) {
+		t.Errorf("%s is refused: %s", r.Key, answer.Reason)
 	}
 }
