@@ -13,7 +13,12 @@ import (
 )
 
 func TestADropHoldsOnANodeThatIsAwayAndOnOneThatRestarts(t *testing.T) {
-	variants(t, map[string]bool{"cut off": false, "paused too": true}, func(t *testing.T, paused bool) {
+	// With restartFirst, no other node remembers the drop by the time that the one which is away can hear of it.
+	type story struct{ paused, restartFirst bool }
+	variants(t, map[string]story{
+		"cut off": {}, "paused too": {paused: true},
+		"cut off until the restart": {restartFirst: true}, "paused until the restart": {paused: true, restartFirst: true},
+	}, func(t *testing.T, s story) {
 		c := prepare(t, solo)
 		w := startSeverable(c)
 		dropper, away := c.nodes[0], c.nodes[1]
@@ -27,24 +32,33 @@ func TestADropHoldsOnANodeThatIsAwayAndOnOneThatRestarts(t *testing.T) {
 		c.awaitReply(away, "trips:1", tripRow(1, 0))
 		// No stream tells of this change.
 		c.shards[0].exec("SELECT heap_force_kill('trips', array(SELECT ctid FROM trips WHERE id = 1))")
-		if paused {
+		if s.paused {
 			away.Pause()
 		}
 		if out, err := c.attempt(dropper, "drop", "--table", "trips"); err != nil {
 			t.Fatal(out, err)
 		}
-		if paused {
-			away.Resume()
+		restart := func() {
+			dropper.Kill()
+			mend()
+			dropper.Process = c.spawn(dropper.name, exec.Command(binary(t), "node", "--config", dropper.file))
 		}
+		if s.restartFirst {
+			restart()
+		}
+		if s.restartFirst && s.paused {
+			eventually(t, dropper.ready)
+		}
+		away.Resume()
 		for began := time.Now(); time.Since(began) < time.Second; {
 			if row, _ := overRESP(away.addr)(t.Context(), "trips:1"); len(row) > 0 {
 				t.Fatalf("the node that is away serves %s", row)
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
-		dropper.Kill()
-		mend()
-		dropper.Process = c.spawn(dropper.name, exec.Command(binary(t), "node", "--config", dropper.file))
+		if !s.restartFirst {
+			restart()
+		}
 		for _, n := range c.nodes {
 			c.reads(overRESP(n.addr), "trips:1", "")
 		}
