@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
@@ -85,18 +86,37 @@ func TestMissesGoOnWhileAKeeperIsLost(t *testing.T) {
 }
 
 // The feed is all that strict reads have here, for the limit allows one fill a second.
+var sourceCutOff = Scenario{"the source is cut off", bypassed(1), func(w *World) {
+	w.pass(second)
+	w.quiet = true // a write may remove an entry
+	w.readAround(nil, cache.Bounded, 100*ms, 4*second, ignore)
+	w.pass(5 * second)
+	lost := w.keeper(0)
+	w.readAround(lost, cache.Strict, 10*ms, 500*ms, w.within(100*ms))
+	w.pass(w.Between(0, 100*ms))
+	w.cutFromNodes(lost, true, true, second)
+}}
+
 func TestReadsThatWaitForAFeedTurnToTheOtherKeeper(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"the source is cut off", bypassed(1), func(w *World) {
-		w.pass(second)
-		w.quiet = true // a write may remove an entry
-		w.readAround(nil, cache.Bounded, 100*ms, 4*second, ignore)
-		w.pass(5 * second)
-		lost := w.keeper(0)
-		w.readAround(lost, cache.Strict, 10*ms, 500*ms, w.within(100*ms))
-		w.pass(w.Between(0, 100*ms))
-		w.cutFromNodes(lost, true, true, second)
-	}}, 20)
+	keepsPromises(t, sourceCutOff, 20)
+}
+
+// About one seed in 300 of that test meets a slow probe by chance.
+func TestReadsThatWaitForTheLastFeedDoNotWaitForItsSlowMember(t *testing.T) {
+	t.Parallel()
+	var broken error
+	slow := Scenario{Setup: sourceCutOff.Setup, Play: func(w *World) {
+		sourceCutOff.Play(w)
+		last := w.keeper(1)
+		w.network.slow[path{from: last, member: last.process.runners[0].stream.member}] = 150 * ms
+	}}
+	if violation := slow.Run(1, nil).Violation; violation != nil && violation.Promise != check.Recovery {
+		t.Fatal(violation)
+	} else if violation != nil {
+		broken = violation
+	}
+	knownbug.Expect(t, "K11", broken)
 }
 
 func TestAKeeperThatReturnsGetsAShareEvenUnderOverload(t *testing.T) {
