@@ -58,7 +58,8 @@ type Shard struct {
 	diverged bool
 	// unsafe says that a quorum's word may not cover a promotion. One discarded log that a synchronous replica had, which
 	// was acknowledged for all that anyone can know. Or a server that is not in service was able to acknowledge.
-	unsafe bool
+	// What comes after the last promotion excuses nothing.
+	unsafe, promotedUnsafely bool
 	// bounded is the highest position that a replica has given as a bound on what it showed. It can lie past all log.
 	bounded wal.LSN
 }
@@ -70,7 +71,7 @@ type firstAck struct {
 
 // MayHaveLostWrites reports whether log was lost, other than in a promotion that is declared to be safe.
 func (s *Shard) MayHaveLostWrites() bool {
-	return len(s.undoings) > 0 || s.Promotions > 0 && s.diverged && (s.Kind != Quorum || s.unsafe)
+	return len(s.undoings) > 0 || s.Promotions > 0 && s.diverged && (s.Kind != Quorum || s.promotedUnsafely)
 }
 
 func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
@@ -152,7 +153,7 @@ func (s *Shard) Promote(m *Member, careful bool) bool {
 			other.upstream = nil
 		}
 	}
-	s.Primary = m
+	s.Primary, s.promotedUnsafely = m, s.unsafe
 	s.Promotions++
 	m.promote()
 	return true
