@@ -52,7 +52,7 @@ func (s *shard) configure(now clock.Instant, cfg Config, held *fresh.Slots) {
 		s.keepers.Register(protocol.Registration(s.cache.seed + uint64(held.Generation)))
 		s.fills.forgetWants()
 	}
-	s.keepers.Configure(now, cfg.Map.Keepers(s.id), len(cfg.Spec.Shards))
+	s.keepers.Configure(now, cfg.Map.Keepers(s.id), cfg.Map.Relieved(s.id), len(cfg.Spec.Shards))
 	s.waiting.GuardsChanged(now)
 }
 
@@ -64,7 +64,7 @@ func (s *shard) retire() {
 	for _, wq := range slices.Clone(s.waiting.all.Heap) {
 		s.waiting.reroute(wq)
 	}
-	s.keepers.Configure(0, nil, 0)
+	s.keepers.Configure(0, nil, nil, 0)
 }
 
 func (s *shard) receive(now clock.Instant, from placement.NodeID, message protocol.Message) {

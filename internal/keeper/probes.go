@@ -52,6 +52,8 @@ type probe struct {
 	err error
 	// stalledSince is when a probe or its stream last showed the member further on than before.
 	stalledSince clock.Instant
+	// slotAt is when it last showed a slot of the tier, which a new stream can copy.
+	slotAt clock.Instant
 	// shunnedUntil is when a member that refused streams is worth another try.
 	shunnedUntil clock.Instant
 	// refuses says that it has refused refuseAfter streams in a row, and started none since.
@@ -78,6 +80,9 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 	}
 	if sample.Replayed != k.ledger.Member(member).Replayed {
 		p.stalledSince = now
+	}
+	if sample.Restart.After != 0 {
+		p.slotAt = now
 	}
 	p.noteRoundTrip(now.Sub(p.sent))
 	k.guard.observe(member, p.sent, now, sample)

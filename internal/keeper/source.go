@@ -7,6 +7,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -18,6 +19,8 @@ const (
 	currentLag = time.Second
 	// A write transaction that has been open for longWriter would hold up a new slot.
 	longWriter = time.Second
+	// Probes look at the slots once a second. One that they saw is taken to be there for slotLife.
+	slotLife = 2500 * time.Millisecond
 
 	// Leaving a source costs this keeper's log, so a poor one gets some time to recover.
 	poorSourceGrace = 2 * time.Second
@@ -30,11 +33,15 @@ const (
 	mutedLife, mutedGrace = 3 * time.Second, time.Second
 )
 
-// heardFromAll keeps the first answer at start-up from deciding the source.
+// heardFromAll keeps the first answer at start-up from deciding the source. A keeper that is to relieve another also waits to hear of its partner.
 func (k *Keeper) heardFromAll(now clock.Instant) bool {
+	late := now.Sub(k.started) > time.Second
+	if k.config.Rank >= placement.Owners && k.stream.partnerAt == 0 {
+		return late
+	}
 	for i, member := range k.config.Spec.Members {
 		if !member.Out && k.ledger.Member(i).Sent == 0 && k.probes.members[i].err == nil {
-			return now.Sub(k.started) > time.Second
+			return late
 		}
 	}
 	return true
@@ -73,7 +80,9 @@ const (
 
 func (k *Keeper) fitness(now clock.Instant, member int) fitness {
 	s, p, f := &k.stream, &k.probes.members[member], k.fitnessByProbes(now, member)
-	switch hasSlot := s.state == open && s.member == member || s.partner.Member == member; {
+	// A slot that was merely seen is reason to try a member, but none to leave a stream that works.
+	seen := s.state != open && now.Sub(p.slotAt) < slotLife
+	switch hasSlot := seen || s.state == open && s.member == member || s.partner.Member == member; {
 	case !hasSlot && k.partnerWell(now) && k.probes.writer != 0 && now.Sub(k.probes.writerSince) > longWriter:
 		return min(f, blocked)
 	case now >= p.shunnedUntil:

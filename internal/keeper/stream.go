@@ -144,6 +144,7 @@ func (k *Keeper) closeStream(now clock.Instant) {
 		return
 	}
 	k.effects.CloseStream(k.stream.id)
+	k.probes.members[k.stream.member].slotAt = 0 // it may have been this stream's
 	k.stream.state, k.stream.since = closed, now
 	k.log = log{}
 	for _, n := range k.nodes.list {

@@ -145,6 +145,9 @@ func TestRestartsBesideAnOpenTransactionCostNoEntry(t *testing.T) {
 		n.Stop(syscall.SIGTERM, patience)
 		n.Process = c.spawn(n.name, exec.Command(binary(t), "node", "--config", n.file))
 		settle()
+		// With both streams on one member, its restart would leave no slot to copy.
+		s.streamed(s.Replicas())
+		s.streamed([]*pgshard.Member{s.Primary()})
 	}
 	for _, m := range s.Replicas() {
 		check(t, m.Stop(t.Context()))

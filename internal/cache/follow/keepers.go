@@ -41,6 +41,7 @@ type Keepers struct {
 	pollInterval time.Duration
 	nextPoll     atomic.Int64
 	links        []*Link
+	relieved     []placement.NodeID
 	// source is the keeper being followed, and the guards are those that grant fills. Any may be nil.
 	source, Guard, otherGuard *Link
 	// unpolled is the bytes of feed since the last poll that they led to.
@@ -74,12 +75,13 @@ func (ks *Keepers) Register(registration protocol.Registration) {
 	}
 }
 
-// Configure takes the list of keepers, and the number of shards in the store.
-func (ks *Keepers) Configure(now clock.Instant, ids []placement.NodeID, shards int) {
+// Configure takes the list of keepers, those of them that are handing over, and the number of shards in the store.
+func (ks *Keepers) Configure(now clock.Instant, ids, relieved []placement.NodeID, shards int) {
 	// Upkeep grows with the number of shards, so a large store is polled less often.
 	if ks.pollInterval = PollInterval; shards > 128 {
 		ks.pollInterval *= 2
 	}
+	ks.relieved = relieved
 	ks.setKeepers(now, ids)
 	ks.heardAt = cmp.Or(ks.heardAt, now)
 	ks.poll(now)
@@ -249,12 +251,22 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	}
 	poll.Lineage = ks.shard.lineageFor(now, k)
 	poll.Follow, poll.Listens = k.follow, k != ks.source
+	poll.Partner = ks.partner(now, k)
+	return poll
+}
+
+// partner returns the source that a keeper's own should differ from. In a handover that is the one which stays: the
+// newcomer then takes the other's place, and can copy its slot while that lasts.
+func (ks *Keepers) partner(now clock.Instant, k *Link) (source *protocol.Source) {
 	for _, other := range ks.links {
-		if other != k && other.source != nil && !other.pulse.silent && now.Sub(other.provenAt) < gapLead && poll.Partner == nil {
-			poll.Partner = other.source
+		if other != k && other.source != nil && !other.pulse.silent && now.Sub(other.provenAt) < gapLead {
+			if !slices.Contains(ks.relieved, other.ID) {
+				return other.source
+			}
+			source = cmp.Or(source, other.source)
 		}
 	}
-	return poll
+	return source
 }
 
 // Problem explains a refusal.

@@ -120,6 +120,16 @@ func (m *Map) UsualKeepers(shard keyspace.Shard) (ids []NodeID) {
 	return ids
 }
 
+// Relieved returns those of the shard's keepers that the target does without.
+func (m *Map) Relieved(shard keyspace.Shard) (ids []NodeID) {
+	for _, i := range m.keepers(&m.now, shard) {
+		if !slices.Contains(m.keepers(&m.target, shard), i) {
+			ids = append(ids, m.Nodes[i].ID)
+		}
+	}
+	return ids
+}
+
 // Keepers returns the usual keepers, followed by stand-ins.
 func (m *Map) Keepers(shard keyspace.Shard) []NodeID {
 	return union(m.UsualKeepers(shard), m.StandIns[shard])
