@@ -18,7 +18,7 @@ Three cases needed more.
 - **Narrower `columns`** must not wait, so they are published at once. If the cluster has had that file before, the node refuses to start.
 - **After a full stop** the first node is every node. The record of the settings lists the digests of the last 100, so an old file is known for old.
 - **A rollback** brings a known old file on every node, and so does a stale machine that outlives the rest. Two rules that counted nodes each undid a change
-  ([TC2](bugs/TC2.md)). Nothing tells the two apart, so a rollback takes `freshet reload --publish`.
+  ([TC2](bugs/TC2.md)). Nothing tells the two apart, so a rollback that could do harm takes `freshet reload --publish`, and nodes refuse where either guess could give wrong answers ([TF4](bugs/TF4.md)).
 
 Whether an edit came before or after the last change is no longer guessed: see [TC1](bugs/TC1.md).
 

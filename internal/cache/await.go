@@ -91,6 +91,13 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 	// A Redis client's later replies queue behind this one, so its read is refused rather than left to wait for a
 	// move. A doubt about its token is worth waiting for, since the next round of probes settles it.
 	if now >= w.deadline || w.Ordered && reason != inDoubt || !c.limbo.add(w) {
+		if reason == noFacts {
+			c.withShard(0, func(s *shard) {
+				if problem := s.keepers.Problem(now); problem != "" {
+					reason += "; shard 0: " + problem
+				}
+			})
+		}
 		if reason == inDoubt {
 			w.refuse(read.ShardProblem, reason)
 		} else {

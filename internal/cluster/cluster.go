@@ -85,6 +85,8 @@ type Cluster struct {
 
 	reloading sync.Mutex
 	file      ownFile
+	// replaces is how many nodes ran when this one joined, or zero if none of them had the cluster's Spec in its file.
+	replaces int
 	// obstacle is why a file that was to be published could not be.
 	obstacle atomic.Pointer[error]
 }
@@ -94,7 +96,7 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 	cfg := options.Config
 	c := &Cluster{
 		self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self()},
-		changing: semaphore.NewWeighted(1), file: loadedFile(cfg.Spec), checkChange: options.CheckChange,
+		changing: semaphore.NewWeighted(1), file: loadedFile(cfg), checkChange: options.CheckChange,
 	}
 	c.config.Store(cfg)
 	c.state = newState(c.log)

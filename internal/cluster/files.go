@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -10,7 +13,7 @@ import (
 
 // The cluster takes a file's Spec only if the file was written after the present Spec took effect. Clocks cannot tell that,
 // so whenever the Spec changes, each node reads its file and records what was there already. A node that was away at
-// the time cannot know, and takes its file for old. Only the operator's word publishes an old file.
+// the time cannot know, and takes its file for old. An old file is published by the operator's word, or by a rollback that can do no harm.
 
 // stamp tells one publication of a Spec from every other, even of the same Spec.
 type stamp string
@@ -22,6 +25,35 @@ type fileRecord struct {
 	Under stamp `json:"under"`
 	// Old says that the file may have been written before that Spec took effect.
 	Old bool `json:"old,omitempty"`
+	// Late says that the file differs from that Spec and came to the node after it, so that it may also be the newer.
+	Late bool `json:"late,omitempty"`
+	// Objects is what the file has against that Spec: see dispute.go.
+	Objects objection `json:"objects,omitempty"`
+	// Tables has those that the node's file had, and the cluster did not, when the file was last known to be the older.
+	Tables []tableID `json:"tables,omitempty"`
+	// Home tells the node from another cluster's that has the same name.
+	Home string `json:"home,omitempty"`
+}
+
+// tableID stands for a table's name together with the rows that it leads to.
+type tableID string
+
+func tableIDs(spec config.Spec) (ids []tableID) {
+	for _, t := range spec.Tables {
+		ids = append(ids, tableID(fmt.Sprintf("%x", xxhash.Sum64(fmt.Appendf(nil, "%q %q", t.Name, t.Relation)))))
+	}
+	return ids
+}
+
+// tablesBeyond returns those of some tables that a Spec lacks.
+func tablesBeyond(spec config.Spec, ids []tableID) (beyond []tableID) {
+	own := tableIDs(spec)
+	for _, id := range ids {
+		if !slices.Contains(own, id) {
+			beyond = append(beyond, id)
+		}
+	}
+	return beyond
 }
 
 // applyFile takes a change under filesDir, or under loadedDir, which counts until the node has written the other.
@@ -81,13 +113,14 @@ const (
 	passedOver
 )
 
-// judge says what is to become of a node's file, whose Spec has the digest offered.
-func (r *records) judge(id placement.NodeID, spec config.Spec, offered string, at occasion) verdict {
+// judge says what is to become of a node's file.
+func (r *records) judge(id placement.NodeID, file ownFile, at occasion) verdict {
 	last, known := r.files[id]
-	switch edited := known && last.Digest != offered; {
-	case offered == r.digest:
+	_, hides := file.spec.Hides(*r.spec)
+	switch edited := known && last.Digest != file.digest; {
+	case file.digest == r.digest && (at.publish == IfEdited || r.rival() == ""):
 		return inForce
-	case at.publish == Always:
+	case at.publish == Always, at.alone && r.approved == approval{file.digest, r.stamp}:
 		return taken
 	// A node that is asked to reload has been there, though it may not have got to its file yet.
 	case edited && last.Under != r.stamp && at.cause != reloading:
@@ -96,14 +129,80 @@ func (r *records) judge(id placement.NodeID, spec config.Spec, offered string, a
 	case edited && last.Digest == r.digest && at.cause != repeating:
 		return taken
 	// Any other file may come from a copy that never had the latest changes.
-	case r.old(offered), spec.Loosens(*r.spec) && (edited || !r.deployed):
+	case r.old(file.digest), r.predatedBy(file) && (!hides || r.risks(file.spec)):
+		return r.judgeRollback(id, file, at)
+	case file.spec.Loosens(*r.spec) && (edited || !r.deployed), r.revives(file.spec):
 		return passedOver
-	case edited:
-		return taken
-	}
 	// Columns that the file leaves out must not wait.
-	if _, hides := spec.Hides(*r.spec); hides || at.alone || at.cause == repeating && r.everyNodeHas(offered) {
+	case edited, hides, at.alone, at.cause == repeating && r.everyNodeHas(file.digest):
 		return taken
 	}
 	return waiting
+}
+
+// judgeRollback is judge for an old file. On every node, that is either a rollback, or stale machines that have outlived the
+// others. It counts as a rollback if it has replaced as many nodes, and could do no harm if it were not one.
+func (r *records) judgeRollback(id placement.NodeID, file ownFile, at occasion) verdict {
+	// Settings that were edited in place are often missing from what new nodes get, so only members come back from that.
+	meant := r.deployed || r.spec.Misleads(file.spec) && r.spec.SameButForMembers(file.spec)
+	_, hides := file.spec.Hides(*r.spec)
+	switch {
+	case !meant, hides, r.risks(file.spec), !r.late(id, file.digest):
+		return passedOver
+	case !r.everyNodeHas(file.digest), !r.everyNodeIsLate(), at.cause != repeating && at.replaces > 0:
+		return waiting
+	case at.replaces > 0 && len(r.nodes) >= at.replaces:
+		return taken
+	}
+	return passedOver
+}
+
+// risks reports whether a Spec could give wrong answers, or show too much, if it replaced the cluster's by mistake.
+func (r *records) risks(spec config.Spec) bool {
+	return spec.Loosens(*r.spec) || len(tablesBeyond(*r.spec, tableIDs(spec))) > 0
+}
+
+// revives reports whether a Spec has a table, or a relation for one, that the cluster has left behind.
+func (r *records) revives(spec config.Spec) bool {
+	return slices.ContainsFunc(tablesBeyond(*r.spec, tableIDs(spec)), func(id tableID) bool {
+		for _, file := range r.files {
+			if slices.Contains(file.Tables, id) {
+				return true
+			}
+		}
+		return slices.Contains(r.retired, id)
+	})
+}
+
+// late reports whether a file came to a node after the present Spec took effect.
+func (r *records) late(id placement.NodeID, digest string) bool {
+	last, known := r.files[id]
+	return digest != r.digest && (!known || last.Digest != digest || last.Late && last.Under == r.stamp)
+}
+
+// everyNodeIsLate reports whether no node speaks for the present Spec, by having it in its file or by having seen it replace its file's.
+func (r *records) everyNodeIsLate() bool {
+	for id := range r.nodes {
+		if file := r.files[id]; !file.Late || file.Under != r.stamp {
+			return false
+		}
+	}
+	return true
+}
+
+// recordOf returns the record of a node's file that is not published.
+func (r *records) recordOf(id placement.NodeID, file ownFile, outcome verdict) fileRecord {
+	record := fileRecord{Digest: file.digest, Under: r.stamp, Old: outcome != waiting, Late: r.late(id, file.digest), Home: file.home}
+	if record.Tables = r.files[id].Tables; !record.Late {
+		record.Tables = tablesBeyond(*r.spec, tableIDs(file.spec))
+	}
+	// Once the old nodes are gone, files that differ from each other may wait for ever.
+	stuck := outcome != waiting || r.everyNodeIsLate() && !r.everyNodeHas(file.digest)
+	switch {
+	case r.rivalledBy(id, file):
+		record.Objects, record.Late, record.Tables = always, true, r.files[id].Tables
+	case record.Late && stuck && r.spec.Misleads(file.spec):
+		record.Objects = unlessVouched
+	}
+	return record
 }

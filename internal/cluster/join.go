@@ -46,7 +46,12 @@ func (a *agent) join(ctx context.Context) error {
 				return err
 			}
 			running, err = a.greet(ctx)
-			a.state.read(func(r *records) { err = cmp.Or(r.checkStore(cfg, len(running) > 0), err) })
+			a.state.read(func(r *records) {
+				err = cmp.Or(r.checkStore(cfg, len(running) > 0), err)
+				if slices.ContainsFunc(running, func(id placement.NodeID) bool { return r.files[id].Digest == r.digest }) {
+					a.cluster.replaces = len(running)
+				}
+			})
 			return err
 		},
 		func() error { return a.claimName(ctx) },
@@ -66,6 +71,7 @@ func (a *agent) join(ctx context.Context) error {
 			return err
 		}
 	}
+	a.cluster.noteReign()
 	a.confirmed.Store(int64(clock.Now()))
 	a.running.Go(func() { a.maintain(a.ctx) })
 	a.running.Go(func() { a.watchDrift(a.ctx) })
@@ -73,18 +79,20 @@ func (a *agent) join(ctx context.Context) error {
 	return nil
 }
 
-// checkStore refuses a cluster whose store has nothing to do with the file's. A name that the cluster has
-// known does not show that the file is an edit, rather than another cluster's. It is taken for one only when all nodes have stopped.
+// checkStore refuses a cluster whose store has nothing to do with the file's. A name that the cluster has known does not show that
+// the file is an edit, rather than another cluster's. It is taken for one only if all nodes have stopped, and this one is where it was.
 func (r *records) checkStore(cfg *config.Node, othersRun bool) error {
-	last, offered := r.files[cfg.Self().ID].Digest, digest(cfg.Spec)
-	edited := last != "" && last != offered
-	if edited && !othersRun || r.spec.SharesDatabase(cfg.Spec) || slices.Contains(r.earlier, offered) {
+	last, file := r.files[cfg.Self().ID], loadedFile(cfg)
+	edited := last.Digest != "" && last.Digest != file.digest
+	switch {
+	case edited && !othersRun && last.Home == file.home, r.spec.SharesDatabase(cfg.Spec), slices.Contains(r.earlier, file.digest):
 		return nil
-	} else if edited {
+	case edited && othersRun:
 		return fmt.Errorf("%w: the running nodes cache none of the databases in this file; if they have moved, first reload one of those with it; or else %w",
 			ErrInvalid, ErrOtherCluster)
 	}
-	return fmt.Errorf("%w: it caches none of the databases in this file; if they have moved, first reload a running node with this file", ErrOtherCluster)
+	return fmt.Errorf("%w: it caches none of the databases in this file; if they have moved, first reload a running node with this file, "+
+		"or stop all nodes and give them a new etcd.prefix", ErrOtherCluster)
 }
 
 // greet returns the nodes that run. It fails if there are some and none of them accepts this node.

@@ -33,6 +33,8 @@ const (
 	filesDir = "files/"
 	// loadedDir is where the release before kept the digest alone.
 	loadedDir = "loaded/"
+	// approvedKey holds an approval.
+	approvedKey = "approved"
 	// youngKey is there for the first refoundedWithin of a set of records.
 	youngKey = "young"
 	// decidedDir holds a decision for each mark that has ever been set or removed, and for each table that has been dropped on a shard.
@@ -96,9 +98,18 @@ type specRecord struct {
 	config.Spec
 	// Earlier has the digests of the descriptions that this one follows, the newest last.
 	Earlier []string `json:"earlier,omitempty"`
-	Stamp   stamp    `json:"stamp,omitempty"`
+	// Retired has the tables that those had, and this one lacks.
+	Retired []tableID `json:"retired,omitempty"`
+	Stamp   stamp     `json:"stamp,omitempty"`
 	// Deployed says that new nodes came with this description, so that those which replace them will not lack any of it by accident.
 	Deployed bool `json:"deployed,omitempty"`
+}
+
+// approval is the operator's word to publish a file that cannot take effect while nodes run.
+type approval struct {
+	Digest string `json:"digest"`
+	// Under is the Spec that the file is to replace.
+	Under stamp `json:"under"`
 }
 
 type envelope[T any] struct {
@@ -153,8 +164,10 @@ type records struct {
 	spec     *config.Spec
 	digest   string
 	earlier  []string
+	retired  []tableID
 	stamp    stamp
 	deployed bool
+	approved approval
 	edition  edition
 	// These are the versions of editionKey and decisionsKey.
 	editionVersion, decisionsVersion int64
@@ -218,6 +231,10 @@ func (r *records) apply(c change) (err error) {
 		r.removed = nil
 	case c.key == removedKey:
 		r.removed, err = decode[[]roster](c.value)
+	case c.key == approvedKey && c.value == nil:
+		r.approved = approval{}
+	case c.key == approvedKey:
+		r.approved, err = decode[approval](c.value)
 	case c.key == specKey && c.value != nil:
 		err = r.applySpec(c.value)
 	}
@@ -236,7 +253,7 @@ func (r *records) applySpec(text []byte) error {
 		return err
 	}
 	r.spec, r.digest, r.earlier = &spec.Spec, digest(spec.Spec), spec.Earlier
-	r.stamp, r.deployed = spec.Stamp, spec.Deployed
+	r.stamp, r.deployed, r.retired = spec.Stamp, spec.Deployed, spec.Retired
 	return nil
 }
 

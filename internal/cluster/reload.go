@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,8 +17,11 @@ import (
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
-// earlierSpecs is how many descriptions of the store the cluster can tell for old.
-const earlierSpecs = 100
+// The cluster can tell this many descriptions of the store, and this many tables, for old.
+const (
+	earlierSpecs  = 100
+	retiredTables = 1000
+)
 
 var (
 	errOldFile = errors.New("this file may lack later changes to the cluster's settings, so no restart or rollout publishes it; " +
@@ -51,6 +56,8 @@ type occasion struct {
 	publish Publish
 	// alone says that the node is joining, and that no other runs.
 	alone bool
+	// replaces is Cluster.replaces.
+	replaces int
 }
 
 // Reconnect turns to other endpoints, credentials or certificates for etcd, if they work.
@@ -64,10 +71,13 @@ func (c *Cluster) Reload(ctx context.Context, cfg *config.Node, publish Publish)
 	defer c.reloading.Unlock()
 	old := c.config.Load()
 	c.config.Store(cfg.KeepingPasswords(old, c.View().Spec))
-	file := loadedFile(cfg.Spec)
-	if file.digest != c.file.digest {
+	file := loadedFile(cfg)
+	if file.digest == c.file.digest {
+		file.reigned = c.file.reigned
+	}
+	if file.digest != c.file.digest || publish == Always {
 		if err := keepsRouting(c.View().Spec, cfg.Spec); err != nil {
-			return err
+			return c.approve(ctx, file, publish, err)
 		}
 	}
 	switch {
@@ -81,9 +91,23 @@ func (c *Cluster) Reload(ctx context.Context, cfg *config.Node, publish Publish)
 	}
 	if err == nil {
 		c.file = file
+		c.noteReign()
 		c.obstacle.Store(nil)
 	}
 	return err
+}
+
+// approve keeps the operator's word for a file that running nodes cannot take, since an old file would not be taken at a start either.
+func (c *Cluster) approve(ctx context.Context, file ownFile, publish Publish, refusal error) error {
+	if publish != Always || c.agent == nil {
+		return refusal
+	}
+	var present stamp
+	c.state.read(func(r *records) { present = r.stamp })
+	if err := c.write(ctx, nil, put(approvedKey, approval{file.digest, present})); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w. The cluster has noted this file, and takes it as it is if you now stop all nodes and start one with it", refusal)
 }
 
 // Differences compares a file's Spec with the cluster's.
@@ -100,7 +124,8 @@ func (c *Cluster) Obstacle() (err error) {
 	}
 	loaded := digest(c.config.Load().Spec)
 	c.state.read(func(r *records) {
-		if loaded != r.digest && r.old(loaded) {
+		own := r.files[c.self]
+		if waits := own.Digest == loaded && own.Under == r.stamp && !own.Old; loaded != r.digest && r.old(loaded) && !waits {
 			err = errOldFile
 		}
 	})
@@ -122,25 +147,34 @@ func (c *Cluster) offer(ctx context.Context, file ownFile, at occasion) error {
 }
 
 func (c *Cluster) offerOnce(ctx context.Context, file ownFile, at occasion) error {
-	var last fileRecord
+	var last, record fileRecord
 	var outcome verdict
 	var present stamp
 	var revision int64
 	var behind, unedited, everywhere bool
+	at.replaces = c.replaces
 	c.state.read(func(r *records) {
-		last, outcome, present, behind = r.files[c.self], r.judge(c.self, file.spec, file.digest, at), r.stamp, r.behind
-		revision = r.revisions[specKey]
+		last, outcome, present, behind = r.files[c.self], r.judge(c.self, file, at), r.stamp, r.behind
+		revision, record = r.revisions[specKey], r.recordOf(c.self, file, outcome)
 		unedited, everywhere = last.Digest == "" || last.Digest == file.digest, r.everyNodeHas(file.digest)
 	})
+	var refusal error
 	switch {
 	case behind:
 		return errBehind
 	case outcome == taken:
-		if err := keepsRouting(c.View().Spec, file.spec); err != nil && !at.alone {
-			return err
+		if !at.alone {
+			refusal = keepsRouting(c.View().Spec, file.spec)
 		}
-		next := specRecord{Spec: file.spec, Stamp: stamp(rand.Text()), Deployed: unedited && (at.publish == IfEdited || everywhere)}
-		return c.publish(ctx, next, present, at, recordFile(c.self, fileRecord{Digest: file.digest, Under: next.Stamp}))
+		if refusal == nil {
+			next := specRecord{Spec: file.spec, Stamp: stamp(rand.Text()), Deployed: unedited && (at.publish == IfEdited || everywhere)}
+			refusal = c.publish(ctx, next, present, at, recordFile(c.self, fileRecord{Digest: file.digest, Under: next.Stamp, Home: file.home}))
+		}
+		if at.cause != repeating || !unedited || !errors.Is(refusal, ErrInvalid) {
+			return refusal
+		}
+		// A rollout has ended with a file that the cluster cannot take. The node goes on offering it.
+		record.Old = last.Old
 	case outcome != inForce && at.cause == joining:
 		if hidden, hides := file.spec.Hides(c.View().Spec); hides && last.Digest != file.digest {
 			return fmt.Errorf("%w: this file leaves out columns of %s that the cluster caches, and may lack later changes to the cluster's settings; "+
@@ -152,12 +186,11 @@ func (c *Cluster) offerOnce(ctx context.Context, file ownFile, at occasion) erro
 		}
 		c.log.Warn("this file differs from the cluster's settings; using the cluster's", "hint", hint)
 	}
-	record := fileRecord{Digest: file.digest, Under: present, Old: outcome != waiting}
-	if record == last || c.agent == nil {
-		return nil
+	if reflect.DeepEqual(record, last) || c.agent == nil {
+		return refusal
 	}
 	if err := c.write(ctx, []clientv3.Cmp{c.agent.unchanged(specKey, revision)}, recordFile(c.self, record)...); !errors.Is(err, errRaced) {
-		return err
+		return cmp.Or(err, refusal)
 	}
 	return errOvertaken
 }
@@ -177,8 +210,8 @@ func (c *Cluster) publish(ctx context.Context, next specRecord, replaces stamp, 
 			return spec, nil, fmt.Errorf("%w: every member that this file leaves in shard %d is marked out; "+
 				"go back to the old file, and first run freshet member in", ErrInvalid, i)
 		}
-		earlier := append(slices.DeleteFunc(slices.Clone(r.earlier), func(d string) bool { return d == r.digest }), r.digest)
-		next.Earlier = earlier[max(0, len(earlier)-earlierSpecs):]
+		next.Earlier = remember(r.earlier, r.overruled(), earlierSpecs)
+		next.Retired = remember(tablesBeyond(next.Spec, r.retired), tablesBeyond(next.Spec, tableIDs(*r.spec)), retiredTables)
 		return spec, append(slices.Clone(others), put(specKey, next)), nil
 	}
 	if err := c.writeSpec(ctx, at, plan); err != nil {
@@ -188,6 +221,12 @@ func (c *Cluster) publish(ctx context.Context, next specRecord, replaces stamp, 
 		c.log.Info("published this file's shards and tables to the cluster")
 	}
 	return c.dropOrphanMarks(ctx)
+}
+
+// remember moves or adds some items to the end of a list, and keeps the last few.
+func remember[T comparable](list, items []T, keep int) []T {
+	list = append(slices.DeleteFunc(slices.Clone(list), func(item T) bool { return slices.Contains(items, item) }), items...)
+	return list[max(0, len(list)-keep):]
 }
 
 // writeSpec does not make a node that is joining wait for earlier changes to settle, since that

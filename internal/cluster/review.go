@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -17,17 +18,34 @@ const rememberedNames = 500
 // ownFile is what a node knows of its file.
 type ownFile struct {
 	// spec is the last that the node loaded and the cluster had no objection to.
-	spec   config.Spec
-	digest string
-	// seen differs from digest once the node has found another Spec in the file, and not loaded it.
-	seen string
+	spec    config.Spec
+	digest  string
+	written time.Time
+	home    string
+	// reigned says that the node has seen spec published, and has not seen it superseded.
+	reigned bool
+	// unloaded is another Spec that the node has found in the file, and not loaded.
+	unloaded *ownFile
 	// postponed says that the node has joined before its edit could be published.
 	postponed bool
 }
 
-func loadedFile(spec config.Spec) ownFile {
-	loaded := digest(spec)
-	return ownFile{spec: spec, digest: loaded, seen: loaded}
+func loadedFile(cfg *config.Node) ownFile {
+	host, _ := os.Hostname() // without it, the address alone must do
+	return ownFile{spec: cfg.Spec, digest: digest(cfg.Spec), written: cfg.Written, home: host + " " + cfg.PeerAdvertise}
+}
+
+// noteReign keeps ownFile.reigned true.
+func (c *Cluster) noteReign() {
+	c.state.read(func(r *records) {
+		switch {
+		case r.behind:
+		case c.file.digest == r.digest:
+			c.file.reigned = r.stamp != "" && !r.founding()
+		case r.follows(c.file.digest):
+			c.file.reigned = false
+		}
+	})
 }
 
 // review keeps the record of this node's file true. It is apart from maintain, since it waits for the disk and the store.
@@ -73,17 +91,28 @@ func (c *Cluster) reviewFile(ctx context.Context, due bool) error {
 	if !member {
 		return nil
 	}
+	c.noteReign()
 	changed := known && last.Under != present
 	if changed {
 		// A file that cannot be loaded now must be edited before it can.
 		if now, _, err := c.config.Load().Reread(); err == nil {
-			c.file.seen = digest(now.Spec)
+			if c.file.unloaded = new(loadedFile(now)); c.file.unloaded.digest == c.file.digest {
+				c.file.unloaded = nil
+			}
 		}
 		c.file.postponed = false
 	}
-	switch unloaded := c.file.seen != c.file.digest; {
-	case changed, unloaded && last.Digest != c.file.seen:
-		return c.write(ctx, nil, recordFile(c.self, fileRecord{Digest: c.file.seen, Under: present, Old: true})...)
+	switch seen, unloaded := *cmp.Or(c.file.unloaded, &c.file), c.file.unloaded != nil; {
+	case changed, unloaded && last.Digest != seen.digest:
+		record := fileRecord{Digest: seen.digest, Under: present, Old: true, Home: seen.home}
+		c.state.read(func(r *records) {
+			if r.rivalledBy(c.self, seen) {
+				record.Late, record.Objects = true, always
+			} else {
+				record.Tables = tablesBeyond(*r.spec, tableIDs(seen.spec))
+			}
+		})
+		return c.write(ctx, nil, recordFile(c.self, record)...)
 	case unloaded, !due:
 		return nil
 	}

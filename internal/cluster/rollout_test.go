@@ -55,27 +55,19 @@ func newFleet(t *testing.T) *fleet {
 	return f
 }
 
-func TestARolloutUnderNewNamesEndsWithItsFileAndARollbackWithACommand(t *testing.T) {
+func TestARolloutUnderNewNamesEndsWithItsFileAndSoDoesARollback(t *testing.T) {
 	f := newFleet(t)
-	roll := func(from, to int) {
-		f.add(limited(to))
+	for _, step := range [][2]int{{1, 2}, {2, 1}} {
+		f.add(limited(step[1]))
 		f.removeOldest()
-		f.add(limited(to))
-		f.stays(from)
+		f.add(limited(step[1]))
+		f.stays(step[0])
 		if got := f.nodes[2].Differences(f.nodes[2].config.Load().Spec); len(got) != 1 || got[0].Setting != "shards[0].origin_limit" {
 			t.Errorf("the differences are %v", got)
 		}
 		f.removeOldest()
+		f.becomes(step[1])
 	}
-	roll(1, 2)
-	f.becomes(2)
-	roll(2, 1)
-	f.stays(2)
-	if err := f.nodes[0].Obstacle(); err == nil || !strings.Contains(err.Error(), "freshet reload --publish") {
-		t.Errorf("the obstacle is %v", err)
-	}
-	must(t, f.nodes[0].Reload(t.Context(), f.nodes[0].config.Load(), Always))
-	f.becomes(1)
 }
 
 func TestAnOldFileUndoesNothingWhoeverIsLeft(t *testing.T) {

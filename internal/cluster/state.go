@@ -35,6 +35,8 @@ type View struct {
 	Decisions protocol.Count
 	// Cautions lists the shards that need one.
 	Cautions map[keyspace.Shard]Caution
+	// Dispute, unless it is empty, says why no read may be answered: see dispute.go. It follows a node's name.
+	Dispute string
 	// Adrift says that this node may have been removed, so that changes of members no longer wait
 	// for it. Its keepers must then hold the lock of every member.
 	Adrift bool
@@ -128,7 +130,7 @@ func (s *state) derive(changes []change) {
 	if identity := r.identity(*old.Cluster); !identity.Equal(*old.Cluster) {
 		view.Cluster = &identity
 	}
-	view.Decisions = protocol.Count(r.edition.Decisions)
+	view.Decisions, view.Dispute = protocol.Count(r.edition.Decisions), r.dispute()
 	s.changes.Store(r.edition.Changes)
 	if nodes := r.members(); !slices.Equal(nodes, old.Map.Nodes) {
 		view.Map = placement.New(nodes)

@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/placement"
 )
@@ -34,7 +35,9 @@ const (
 type Node struct {
 	// Path is the file that was loaded.
 	Path string
-	Name string
+	// Written is when the file was last changed, or zero if that is not known.
+	Written time.Time
+	Name    string
 
 	// Listen, HTTP and Peer are the addresses to bind.
 	Listen, HTTP, Peer string
@@ -93,7 +96,11 @@ func (flags Flags) Load(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return flags.parse(path, text)
+	node, err := flags.parse(path, text)
+	if info, unknown := os.Stat(path); err == nil && unknown == nil {
+		node.Written = info.ModTime()
+	}
+	return node, err
 }
 
 // Parse is Load for text that has been read already. Path is used in messages, and its

@@ -27,6 +27,7 @@ func (n *Node) Reread() (next *Node, ignored []string, err error) {
 		}
 	}
 	next = new(*n)
+	next.Written = read.Written
 	next.Spec, next.password, next.passwords, next.FromEnvironment = read.Spec, read.password, read.passwords, read.FromEnvironment
 	if read.Auth.Off() == n.Auth.Off() {
 		next.Auth = read.Auth

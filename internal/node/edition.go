@@ -56,6 +56,16 @@ type ownEdition struct {
 	protocol.Edition
 	// since is when Settings last changed.
 	since clock.Instant
+	// dispute is the view's.
+	dispute string
+}
+
+// refusal says why the node feeds no other, takes no feed and spends nothing, or is empty.
+func (e *editions) refusal() string {
+	if e.outdated.Load() {
+		return missedChange
+	}
+	return e.own.Load().dispute
 }
 
 // news is a count that others have reached, and this node had not.
@@ -85,7 +95,7 @@ func (w *news) missed(now clock.Instant, own protocol.Count, inTouch bool) bool 
 func (e *editions) follow(now clock.Instant, view *cluster.View) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	next := &ownEdition{protocol.Edition{Cluster: view.Cluster.ID, Settings: view.Settings, Decisions: view.Decisions}, now}
+	next := &ownEdition{protocol.Edition{Cluster: view.Cluster.ID, Settings: view.Settings, Decisions: view.Decisions}, now, view.Dispute}
 	if old := e.own.Load(); old == nil || old.Cluster != next.Cluster {
 		e.decisions, e.changes = news{}, news{}
 		e.amongAt, e.judgedAt = now, now
@@ -135,7 +145,7 @@ func (n *node) compareEdition(now clock.Instant, theirs protocol.Edition) {
 
 // send is Mesh.Send, under the node's edition.
 func (n *node) send(to placement.NodeID, message protocol.Message) {
-	if !n.editions.outdated.Load() || void(&message, n.id, missedChange) {
+	if why := n.editions.refusal(); why == "" || void(&message, n.id, why) {
 		message.Edition = n.edition()
 		n.mesh.Send(to, message)
 	}
@@ -159,9 +169,9 @@ func (n *node) accept(now clock.Instant, from placement.NodeID, message *protoco
 	if differs && newer {
 		n.compareEdition(now, theirs)
 	}
-	switch {
-	case e.outdated.Load():
-		return void(message, n.id, missedChange)
+	switch why := e.refusal(); {
+	case why != "":
+		return void(message, n.id, why)
 	case differs && !newer && now.Sub(own.since) > editionGrace:
 		e.noteLagging(now, from)
 		return void(message, from, hasOtherSettings)

@@ -42,7 +42,7 @@ func (ks *keepers) get(shard keyspace.Shard) *runner { return ks.all()[shard] }
 
 func (ks *keepers) configure(n *node, view *cluster.View) {
 	n.leaveNotices(cmp.Or(ks.view, n.cluster.FirstView()), view)
-	ks.view, ks.outdated = view, n.editions.outdated.Load()
+	ks.view, ks.outdated = view, n.editions.refusal() != ""
 	now, before, after := clock.Now(), ks.all(), map[keyspace.Shard]*runner{}
 	for i, spec := range view.Spec.Shards {
 		shard := keyspace.Shard(i)
@@ -92,7 +92,7 @@ func beCautious(cfg *keeper.Config, view *cluster.View) {
 // review replaces the keepers whose list of members has changed, when their turn has come, and tells all
 // whether the node is outdated.
 func (ks *keepers) review(n *node, now clock.Instant) {
-	if ks.outdated != n.editions.outdated.Load() ||
+	if ks.outdated != (n.editions.refusal() != "") ||
 		slices.ContainsFunc(slices.Collect(maps.Values(ks.all())), func(r *runner) bool { return r.staleAt != 0 && now >= r.staleAt }) {
 		ks.configure(n, ks.view)
 	}

@@ -25,15 +25,22 @@ const (
 	longestBlink = 1500 * time.Millisecond
 	// For staleSigns after a pause, a node seems to hear those whose last words were waiting in its sockets.
 	staleSigns = 1200 * time.Millisecond
+	// Running nodes put their records back within putBackTime of an emptied etcd's return.
+	putBackTime = 5 * time.Second
 )
 
 var errBlinked = errors.New("this node may have missed a change of members, and trusts none until it reaches etcd or most other nodes, of which a keeper must have been running meanwhile")
+
+var errFoundedBeside = errors.New("this cluster is new, and another's nodes use the database; it waits a few seconds for them to put back what etcd may have lost")
 
 // notices are one prober's dealings with probe.Notices.
 type notices struct {
 	probe.Notices
 	// watchedAt is the last time that the node was in touch, or looked. blinkedAt, if set, ended a gap in that.
 	watchedAt, blinkedAt clock.Instant
+	// began is when the prober did, and sole says that it has found no other cluster on its member.
+	began clock.Instant
+	sole  bool
 }
 
 // exchange comes before the keeper gets a sample, so that a node which wakes up outdated proves nothing.
@@ -44,10 +51,17 @@ func (s *notices) exchange(ctx context.Context, n *node, prober *probe.Prober) e
 	now := clock.Now()
 	inTouch, unwatched := n.cluster.InTouch(now), now.Sub(s.watchedAt)
 	look := !inTouch && unwatched >= lookEvery
-	highest, err := s.Exchange(ctx, prober, n.edition(), look)
-	switch {
-	case err != nil:
+	// A node that has found etcd empty may have an old file, while the nodes that know better are on their way.
+	founding := !s.sole && now.Sub(s.began) < putBackTime && n.cluster.Young()
+	highest, err := s.Exchange(ctx, prober, n.edition(), look || founding)
+	if err != nil {
 		return err
+	}
+	if s.sole = !founding || highest.Changes != probe.AnotherCluster; !s.sole {
+		prober.Close()
+		return errFoundedBeside
+	}
+	switch {
 	case inTouch:
 		s.watchedAt, s.blinkedAt = now, 0
 	case look:

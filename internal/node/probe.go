@@ -42,7 +42,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 	target.Loop = task
 	prober, failing := probe.New(target), false
 	defer prober.Close()
-	notices := notices{watchedAt: clock.Now()}
+	notices := notices{watchedAt: clock.Now(), began: clock.Now()}
 	logger := r.logger.With("member", target.Config().Name)
 	for r.ctx.Err() == nil {
 		if len(requests.waiting) == 0 {

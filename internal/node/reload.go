@@ -72,7 +72,7 @@ func (n *node) reload(ctx context.Context, publish cluster.Publish) (outcome adm
 		n.logger.Warn("closed clients' connections, whose secret has been removed", "connections", closed)
 	}
 	const store = "shards, tables and limits"
-	differed := len(n.cluster.Differences(next.Spec)) > 0
+	differed := len(n.cluster.Differences(next.Spec)) > 0 || publish == cluster.Always && n.cluster.View().Dispute != ""
 	err = n.cluster.Reload(ctx, next, publish)
 	switch left := n.cluster.Differences(next.Spec); {
 	case err != nil:

@@ -119,6 +119,9 @@ func (n *node) doChores(ctx context.Context) {
 
 // follow brings the node into line with a view of the cluster.
 func (n *node) follow(view *cluster.View) {
+	if was := n.editions.own.Load(); view.Dispute != "" && (was == nil || was.dispute != view.Dispute) {
+		n.logger.Error("this node " + view.Dispute)
+	}
 	n.editions.follow(clock.Now(), view)
 	n.mesh.SetCluster(view.Cluster.ID)
 	n.mesh.SetPeers(view.Map.Nodes)

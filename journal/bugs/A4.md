@@ -13,7 +13,7 @@ Only a name that the cluster knew could publish a file.
 A new file is published once every node has it: see [rollouts](../rollouts.md). [TC2](TC2.md) and [TC8](TC8.md) were faults of the first version of that rule.
 
 ## Cost
-A rollback needs `freshet reload --publish`. So does a rollout that unlists a member after the settings were last changed by an edit in place, since its file may never have had that edit.
+A rollback that [could do harm](TF4.md) needs `freshet reload --publish`. So does a rollout that unlists a member after the settings were last changed by an edit in place, since its file may never have had that edit.
 
 ## Test
-`TestARolloutUnderNewNamesEndsWithItsFileAndARollbackWithACommand` failed when nodes did not offer their files again. `TestARolloutUnderNewNamesChangesTheLimitAndTheColumns` uses real processes.
+`TestARolloutUnderNewNamesEndsWithItsFileAndSoDoesARollback` failed when nodes did not offer their files again. `TestARolloutUnderNewNamesChangesTheLimitAndTheColumns` uses real processes.

@@ -16,7 +16,7 @@ A lease in etcd says whether a new set is young enough to give way. One that hol
 
 Closing the old etcd to commands during a move was the other idea. It needs a command to reopen it, and does nothing for the other three ways.
 
-The settings themselves are not merged. If both sides changed them, one side's stand, and the other's file shows as old.
+The settings themselves are not merged. If both sides changed them, one side's stand, and the other's file shows as old. If it contradicts them, the nodes refuse: see [TF6](TF6.md).
 
 ## Cost
 One small record for each mark that has ever been set.

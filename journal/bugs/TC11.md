@@ -10,11 +10,11 @@ A staging node that had a production node's name, etcd prefix and peer secret pu
 Any other file under a remembered name counted as an edit, which skipped the check for a database in common.
 
 ## Fix
-That holds only while no other node runs. Still open: once all nodes have stopped, such a file cannot be told from the operator's moving every database, which the manual allows.
+That holds only while no other node runs, and only for a node with the host name and peer address that the name last had. Then it is the same node, and its file has been edited.
 
 ## Cost
-A file that moves every database must first reach a running node by a reload, or all nodes must stop.
+A file that moves every database must first reach a running node by a reload, or all nodes must stop. If their addresses change too, it needs a new `etcd.prefix`.
 
 ## Test
 `TestAKnownNameDoesNotLetAnotherClustersFileIn`. Before the change the node joined.
-`TestAKnownNameDoesNotLetAnotherClustersFileInWhileAllNodesAreStopped` shows what is open.
+`TestAKnownNameDoesNotLetAnotherClustersFileInWhileAllNodesAreStopped` failed before the second rule. As an expected failure it had given both nodes one address, which is the edit that the manual allows.

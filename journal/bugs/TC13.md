@@ -16,7 +16,7 @@ Recorded counts rise by 256, so that they are news to a node that remembers drop
 Confirmation by every listed node would need no etcd, but misses a node that was removed while frozen.
 
 A node that is away learns that it has missed a change from etcd, from another node, or from the notices that running keepers post on the members. If no other keeper runs when it wakes,
-it can serve the entries until it has heard from etcd. That was reasoned, and not seen.
+it serves nothing until it has heard from etcd, by the rule of [TF5](TF5.md). `TestANodeThatSleptThroughADropServesNothingThoughNoOtherIsLeftToTellIt` checks that.
 
 ## Cost
 Without etcd a drop is still passed on, but the command fails. With a node that does not answer it takes 4 s longer. A node that is cut off from etcd during a drop refuses reads until it is back.

@@ -15,7 +15,7 @@ An old file is published only by `freshet reload --publish`, or by an edit of a 
 No better count exists: with one node, a rollback and a stale machine beside a restart are the same events. Letting the returning node restore its file would let any straggler undo a rollout.
 
 ## Cost
-A rollback under new names takes one command.
+A rollback under new names took one command. That caused [TF4](TF4.md), whose fix lets a harmless one through again.
 
 ## Test
-`TestARestartOfTheOnlyUpToDateNodeIsNoRollback` failed on the commit before the fix. The test of rollbacks now demands the command, and that the node names it.
+`TestARestartOfTheOnlyUpToDateNodeIsNoRollback` failed on the commit before the fix.

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 	"github.com/freshet/freshet/internal/node/admin"
@@ -79,8 +77,7 @@ func (c *tier) awaitUnwelcome(n *node) {
 
 func TestANodeThatMissesAReloadServesNothingAndFeedsNoOther(t *testing.T) {
 	variants(t, map[string]bool{"without etcd": false, "without any node": true}, func(t *testing.T, alone bool) {
-		const schema = tripsSchema + "CREATE TABLE next (LIKE trips INCLUDING ALL); INSERT INTO next SELECT id, 7 FROM trips;"
-		c := prepare(t, layout{schema: schema, tables: "trips, next"})
+		c := prepare(t, layout{schema: withNext, tables: "trips, next"})
 		w := startSeverable(c)
 		inTouch, cutOff := c.nodes[0], c.nodes[1]
 		c.warm("trips:1")
@@ -217,9 +214,7 @@ func TestANodeThatStartsWithAnotherServerTellsOneThatIsCutOff(t *testing.T) {
 // awaitLapse waits until a node's liveness key is gone.
 func (c *tier) awaitLapse(n *node) {
 	c.Helper()
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{strings.Split(c.etcd, "'")[1]}})
-	check(c.T, err)
-	defer client.Close()
+	client := c.etcdClient()
 	eventually(c.T, func() error {
 		reply, err := client.Get(c.Context(), "/freshet/alive/"+n.name)
 		if err != nil {

@@ -22,6 +22,9 @@ type Notices struct {
 	session *connection
 }
 
+// AnotherCluster is the count of changes that stands for another cluster in the same database.
+const AnotherCluster protocol.Count = math.MaxInt64
+
 // clusterKey is the first key of the lock that names the cluster. It follows that of the budget locks.
 const clusterKey = 1179800393
 
@@ -71,7 +74,7 @@ FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND mode = 'ShareLock
 		highest := r.row(3)
 		own.Decisions, own.Changes = protocol.Count(r.number(highest[0])), protocol.Count(r.number(highest[1]))
 		if highest[2] == "t" {
-			own.Changes = math.MaxInt64
+			own.Changes = AnotherCluster
 		}
 	}
 	return own, r.err

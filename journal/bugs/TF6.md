@@ -1,0 +1,30 @@
+# TF6: after etcd had been emptied, a node with an old file founded the settings
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+The node served an old relation's rows: for good if the others had been stopped, though their files were newer, and otherwise until they had reached etcd.
+
+## Cause
+The first node's file became the cluster's. Any other file that came later was taken for the start of a rollout, and waited for the founder to go.
+
+## Fix
+A file that was written before the founding is no rollout. If it contradicts the founder's, all nodes refuse until the operator publishes one. The same holds for a node whose published
+settings are replaced by some that do not descend from them, as when two etcds have diverged. A new cluster that finds another's keepers in its database
+waits 5 s, in which running nodes put their records back.
+
+Telling the two apart by the cluster's age was rejected, since a rollout in the first minute would have stopped reads.
+
+Still open: no running node knows better. A stale node that is alone in an emptied or restored etcd sees exactly what a first start, or a plain restart, sees. Freshet may not write to the store,
+and a file on the node's own disk would lack the same changes. A file that is written anew at each start also passes for a rollout, and shows only in `freshet status`.
+
+## Cost
+Nodes of a new cluster whose files contradict each other refuse, where they used the first one's. So does a first rollout whose file is dated before the founding.
+A new cluster on a database that another uses serves 5 s later.
+
+## Test
+`TestAStaleFileThatFoundsTheClusterAnewIsNotServedBesideANewerOne` and `TestAStaleNodeThatFindsEtcdEmptyWaitsForTheRunningOnes` (real processes),
+`TestFilesThatContradictEachOtherAfterEtcdWasEmptiedStopTheCluster`, `TestAFileFromBeforeEtcdWasEmptiedIsNoRollout` and `TestEditsOnBothSidesOfAMoveToAnotherEtcdStopTheCluster` failed before the change.
+A first version of the second stopped the stale node cleanly, and passed without the fix, since the running node then kept the whole origin limit.
+`TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe` and `TestAMarkDoesNotComeBackWithASnapshotWhileNoNodeRuns` show what is open.
