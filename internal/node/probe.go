@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/reactor"
 )
 
-// probeTimeout includes connecting, and reading a changed catalog.
+// probeTimeout is for each step of a probe. Most have one, but the first takes about twenty round trips.
 const probeTimeout = 2 * time.Second
 
 // requests carries a keeper's requests for one member's probes. There is one at a time.
@@ -55,12 +56,17 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 			prober.SetTables(*latest)
 		}
 		prober.Follow(origin.ServerTime(requests.reached.Swap(0)))
-		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
+		ctx, cancel := context.WithCancelCause(r.ctx)
+		limit := time.AfterFunc(probeTimeout, func() { cancel(context.DeadlineExceeded) })
+		prober.Progress = func() { limit.Reset(probeTimeout) }
 		sample, err := prober.Ask(ctx, question)
 		if err == nil {
 			err = notices.exchange(ctx, r.node, prober)
 		}
-		cancel()
+		if limit.Stop(); err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		cancel(nil)
 		switch {
 		case err != nil && !failing && r.ctx.Err() == nil:
 			logger.Warn("probe failed", "error", err)

@@ -13,6 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 // stallReplay stops all replay, and returns once no replica can serve a fill or prove freshness.
@@ -185,21 +186,35 @@ func delayed(delay time.Duration) relay.Pump {
 	}
 }
 
+// deployAfar puts the nodes a round trip of some length from every member.
+func deployAfar(t *testing.T, l layout, roundTrip time.Duration) *tier {
+	c := prepare(t, l)
+	s := c.shards[0]
+	for i, m := range s.Members {
+		between, err := relay.Listen(c.freeAddr(), func(context.Context, net.Conn, func()) (relay.Route, error) {
+			return relay.Route{Upstream: m.Addr, Up: delayed(roundTrip / 2), Down: delayed(roundTrip / 2)}, nil
+		})
+		check(t, err)
+		t.Cleanup(between.Close)
+		s.listed[i].url = pgshard.TierURLAt(between.Addr())
+	}
+	c.start(l.nodes)
+	return c
+}
+
 func TestFillsWorkAcrossADistance(t *testing.T) {
 	variants(t, bothSources, func(t *testing.T, l layout) {
-		c := prepare(t, l)
-		s := c.shards[0]
-		for i, m := range s.Members {
-			between, err := relay.Listen(c.freeAddr(), func(context.Context, net.Conn, func()) (relay.Route, error) {
-				return relay.Route{Upstream: m.Addr, Up: delayed(45 * time.Millisecond), Down: delayed(45 * time.Millisecond)}, nil
-			})
-			check(t, err)
-			t.Cleanup(between.Close)
-			s.listed[i].url = pgshard.TierURLAt(between.Addr())
-		}
-		c.start(l.nodes)
+		c := deployAfar(t, l, 90*time.Millisecond)
 		for id := range 10 {
 			c.reads(c.client.Get, tripKey(id), tripRow(id, 0))
 		}
+	})
+}
+
+// A connection's first probe takes about twenty round trips.
+func TestAMemberIsProbedThoughTheFirstProbeTakesSeconds(t *testing.T) {
+	t.Parallel()
+	deployAfar(t, solo, 130*time.Millisecond).awaitStatus(func(status admin.Status) error {
+		return complain(len(status.Shards) == 1 && status.Shards[0].Fresh, "%s has %+v", status.Node, status.Shards)
 	})
 }

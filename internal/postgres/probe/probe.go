@@ -40,6 +40,9 @@ type Prober struct {
 	retryAt time.Time
 	// slotsAt is when the slots were last looked at.
 	slotsAt time.Time
+
+	// Progress, if set, is called between the steps of a probe that has to connect, or to load the catalog.
+	Progress func()
 }
 
 // New returns a prober, which connects when it is first used.
@@ -96,6 +99,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 			}
 			return sample, false, err
 		}
+		p.progress()
 	}
 	conn := p.session.conn.Conn()
 	stop := context.AfterFunc(ctx, func() { socket.Abort(conn) })
@@ -136,9 +140,17 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 			return origin.Sample{}, ErrChanging
 		}
 		p.target.Caller().Leave()
+		p.progress()
 		if err := p.known.load(ctx, p.session.conn, p.target, seen); err != nil {
 			return origin.Sample{}, err
 		}
+		p.progress()
+	}
+}
+
+func (p *Prober) progress() {
+	if p.Progress != nil {
+		p.Progress()
 	}
 }
 
