@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 func markedOut(text, member string) string {
@@ -225,6 +227,33 @@ func TestAFileFromBeforeEtcdWasEmptiedIsNoRollout(t *testing.T) {
 	current.stop()
 	stale.keeps("xy", 1)
 	awaitDispute(t, false, stale.Cluster)
+}
+
+// lostWith is for TF6, which stays open where nothing that runs remembers what etcd has lost.
+func lostWith(t *testing.T, c *Cluster) {
+	var broken error
+	if inService(c) != "xy" && c.View().Dispute == "" {
+		broken = errors.New("the cluster serves without a member that can be promoted")
+	}
+	knownbug.Expect(t, "TF6", broken)
+}
+
+func TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe(t *testing.T) {
+	_, stale := emptied(t, file("x", 1), file("xy", 1))
+	stale.start()
+	lostWith(t, stale.Cluster)
+}
+
+func TestAMarkDoesNotComeBackWithASnapshotWhileNoNodeRuns(t *testing.T) {
+	w := newWorld(t)
+	r := w.newRoute()
+	a := w.joinWith("a", r.addr, file("xy", 1))
+	must(t, a.MarkOut(t.Context(), 0, "y", true))
+	restore := w.snapshot(r)
+	eventually(t, "y is marked in", func() bool { return a.MarkOut(t.Context(), 0, "y", false) == nil })
+	a.Close()
+	restore()
+	lostWith(t, w.joinWith("a", r.addr, file("xy", 1)))
 }
 
 func TestEditsOnBothSidesOfAMoveToAnotherEtcdStopTheCluster(t *testing.T) {

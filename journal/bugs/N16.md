@@ -18,6 +18,7 @@ no old node is connected, if a URL is the same. An id made from the URLs alone w
 was too: a clone has it, and an upgrade changes it.
 
 Still open: released Go clients and stock Redis clients cannot check an id. Only a different `auth.read` for each cluster protects them.
+No node can fix that: such a client sends the other cluster the same bytes as that cluster's own clients do.
 
 ## Cost
 `Connect` waits up to 0.2 s for its other addresses. If a single node, or a cluster whose etcd was emptied, restarts with all of shard 0's URLs changed, running clients
