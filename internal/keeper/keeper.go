@@ -85,6 +85,7 @@ type Keeper struct {
 	log       log
 	trust     trust
 	retention retention
+	unawaited unawaited
 	// proven is the newest proof that the log has reached.
 	proven proof.Proof
 	scout  scout
@@ -161,7 +162,7 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 	}
 	k.wake = k.nextSweep
 	k.validate(now)
-	k.confirmStream()
+	k.confirmStream(now)
 	k.stepScout(now)
 	k.stepGuard(now)
 	k.stepLeases(now)

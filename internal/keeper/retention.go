@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -31,4 +32,30 @@ func (k *Keeper) releaseLog(now clock.Instant) {
 		k.forceRecordAtMostEvery(now, forceInterval)
 	}
 	*r = retention{now, held}
+}
+
+// unawaited finds positions of a primary for which no commit waits, or ever will, so that confirming one acknowledges nothing.
+// A commit counts as open while it waits for a replica. So that holds once every transaction that had begun by a position has ended.
+type unawaited struct {
+	stream StreamID
+	lsn    wal.LSN
+	// next, which was chosen at chosenAt, takes its place when no transaction before unused is open.
+	next     wal.LSN
+	unused   origin.XID
+	chosenAt clock.Instant
+}
+
+// advance returns such a position, no later than a limit, or zero. It moves once in releaseInterval,
+// since for an instant each confirmation may take a real standby's place.
+func (u *unawaited) advance(now clock.Instant, s *stream, primary *origin.Sample, limit wal.LSN) wal.LSN {
+	if u.stream != s.id {
+		*u = unawaited{stream: s.id}
+	}
+	if u.next == 0 && now.Sub(max(u.chosenAt, s.unmutedAt)) >= releaseInterval {
+		u.next, u.unused, u.chosenAt = min(limit, primary.Replayed), primary.UnusedXID, now
+	}
+	if u.next != 0 && (primary.OldestWriter == 0 || !primary.OldestWriter.Before(u.unused)) {
+		u.lsn, u.next = u.next, 0
+	}
+	return min(u.lsn, limit)
 }

@@ -48,7 +48,7 @@ func (k *Keeper) heardFromAll(now clock.Instant) bool {
 }
 
 // couldChooseUs reports whether a member might count our stream as a synchronous replica. Such a
-// stream is muted: it confirms nothing, and so retains WAL for as long as it lasts.
+// stream is muted: it confirms seldom, and only what is unawaited.
 func (k *Keeper) couldChooseUs(member int) bool {
 	m := k.ledger.Member(member)
 	return m.Primary && slices.ContainsFunc(m.SyncStandbys, func(name string) bool {

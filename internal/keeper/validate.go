@@ -73,15 +73,15 @@ func (k *Keeper) asksForDDL(member int) bool {
 
 // confirmStream tells the source how far the stream has been validated, so that it can recycle its WAL.
 // If synchronous_standby_names could match this stream, a confirmation might acknowledge a client's
-// commit. The stream then reports no position at all, which keeps PostgreSQL from counting it.
-func (k *Keeper) confirmStream() {
+// commit. The stream then reports only a position for which no commit can be waiting.
+func (k *Keeper) confirmStream(now clock.Instant) {
 	s := &k.stream
 	if s.state != open {
 		return
 	}
 	confirmed := max(s.confirmed, min(k.log.checked, k.ledger.Received()))
 	if k.couldChooseUs(s.member) {
-		confirmed = 0
+		confirmed = k.unawaited.advance(now, s, &k.ledger.Member(s.member).Sample, confirmed)
 	}
 	if confirmed != s.confirmed {
 		s.confirmed = confirmed

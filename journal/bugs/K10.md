@@ -11,7 +11,7 @@ A slot moves on only at a list of running transactions, and keeps up to three of
 
 ## Fix
 While the log grows by over 64 KiB in 7 s, the first keeper has the primary log such a list. The manual says 30 s again. In one run of 100 s of steady writes to a
-quorum shard, the oldest WAL that any slot held was 7.4 s old. A slot that must not confirm is [U4](U4.md).
+quorum shard, the oldest WAL that any slot held was 7.4 s old. A slot under a wildcard is [U4](U4.md).
 
 ## Cost
 A short connection and a temporary slot on a busy primary every 7 s. An idle one stays idle.

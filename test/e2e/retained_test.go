@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
@@ -50,8 +49,34 @@ func TestASlotOnAPrimaryWithAWildcardLetsGoOfItsLog(t *testing.T) {
 		s.setRev(1, rev)
 		c.follows("trips:1", tripRow(1, rev))
 	}
-	held := pgtest.Value[int](t, s.Primary(), "SELECT count(*) FROM pg_replication_slots WHERE temporary AND confirmed_flush_lsn < $1::text::pg_lsn", written)
-	knownbug.Expect(t, "U4", complain(held == 0, "%d slots have confirmed nothing since %s", held, written))
+	eventually(t, func() error {
+		s.exec("CHECKPOINT")
+		held := pgtest.Value[bool](t, s.Primary(), "SELECT coalesce(min(restart_lsn) < $1::text::pg_lsn, true) FROM pg_replication_slots WHERE temporary", written)
+		return complain(!held, "there is no slot, or one keeps the log from before %s", written)
+	})
+	c.warm("trips:1")
+}
+
+// Both replicas have the commit, and the stream passes it since its table is not cached. A confirmation would be the third.
+func TestLettingGoOfTheLogAcknowledgesNoCommit(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum)
+	s := c.shards[0]
+	s.exec("CREATE TABLE elsewhere (n int)")
+	for _, m := range s.Replicas() {
+		s.stall(m)
+	}
+	s.streamed([]*pgshard.Member{s.Primary()})
+	s.set(s.Primary(), "synchronous_standby_names", "ANY 3 (*)")
+	acknowledged := s.holdsCommit("INSERT INTO elsewhere VALUES (1)")
+	select {
+	case err := <-acknowledged:
+		t.Fatalf("the commit returned (%v) with two of three standbys", err)
+	case <-time.After(10 * time.Second): // in all, over two of a muted stream's intervals
+	}
+	s.set(s.Primary(), "synchronous_standby_names", "*")
+	s.exec("INSERT INTO elsewhere VALUES (2)")
+	check(t, <-acknowledged)
 }
 
 func freeze(t *testing.T, pid int) {

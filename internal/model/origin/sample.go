@@ -55,6 +55,8 @@ type Sample struct {
 	NoDDL bool
 	// OldestWriter is a primary's oldest open write transaction, and zero if there is none.
 	OldestWriter XID
+	// UnusedXID is the first id that a primary had not given out once Replayed had been read.
+	UnusedXID XID
 	// Locked are the budget locks that this probe's connection holds, and LockedAnew those of
 	// them that it did not at its previous probe.
 	Locked, LockedAnew Locks

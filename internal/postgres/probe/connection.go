@@ -33,7 +33,7 @@ PREPARE freshet_positions AS SELECT pg_is_in_recovery(),
   current_setting('synchronous_standby_names'), current_setting('synchronous_commit'),
   CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END,
   coalesce(pg_last_wal_replay_lsn() - '0/0', 0);
-PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE '0' END
+PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE '0' END, pg_snapshot_xmin(s)::text::bigint + age(oldest)
   FROM pg_current_snapshot() s, xid(pg_snapshot_xmin(s)) oldest;
 ` + prepareStandbysSQL
 
@@ -160,9 +160,9 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		Held: before.replayed, Replayed: before.replayed, Locked: s.locked,
 	}
 	if s.primary {
-		if row := r.row(2); before.primary && r.err == nil {
+		if row := r.row(3); before.primary && r.err == nil {
 			sample.Snapshot, r.err = postgres.ParseSnapshot(row[0])
-			sample.OldestWriter = origin.XID(r.number(row[1]))
+			sample.OldestWriter, sample.UnusedXID = origin.XID(r.number(row[1])), origin.XID(r.number(row[2]))
 		}
 	}
 	noDDL := s.looksForDDL(question) && r.row(1)[0] == "f"

@@ -41,6 +41,8 @@ type receiver struct {
 	// prodded is how far it had come when it last fell quiet.
 	prodded    wal.LSN
 	boundaries boundaries
+	// confirmed is the boundary that the slot was last moved to.
+	confirmed wal.LSN
 
 	feedbackDue time.Time
 	replyOwed   bool
@@ -175,7 +177,13 @@ func (r *receiver) sendFeedback() error {
 	// more than has been delivered would silence the keepalives that carry the stream forward.
 	lsn := min(r.sink.Confirmable(), r.delivered)
 	if due {
-		return r.link.confirm(r.boundaries.reach(lsn), lsn)
+		// Each is named once, since the member may count the stream as a replica while it has one.
+		boundary := r.boundaries.reach(lsn)
+		if boundary <= r.confirmed {
+			boundary = 0
+		}
+		r.confirmed = max(r.confirmed, boundary)
+		return r.link.confirm(boundary, lsn)
 	}
 	return r.link.report(lsn)
 }

@@ -77,7 +77,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 			return
 		}
 		if m.primary {
-			s.Snapshot.Next = m.tip().nextXID
+			s.Snapshot.Next, s.UnusedXID = m.tip().nextXID, m.tip().nextXID
 			for _, c := range m.waiting {
 				if !c.unannounced() {
 					s.Snapshot.Running = append(s.Snapshot.Running, c.record.XID)
@@ -85,8 +85,11 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 			}
 			if open := m.tip().open; len(open) > 0 {
 				s.OldestWriter = open[0].xid
-			} else if len(m.waiting) > 0 {
-				s.OldestWriter = m.waiting[0].record.XID
+			}
+			for _, c := range m.waiting {
+				if s.OldestWriter == 0 || c.record.XID.Before(s.OldestWriter) {
+					s.OldestWriter = c.record.XID
+				}
 			}
 		}
 		seen := m.visible(nil)
