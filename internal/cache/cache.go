@@ -74,6 +74,8 @@ type Cache struct {
 	// inquiries belongs to CheckPlacement.
 	inquiries map[shardTable]*inquiry
 	siblings  *sibling.Siblings
+	// pasts are for the shards of the first Configure.
+	pasts []protocol.Past
 }
 
 var _ Reader = (*Cache)(nil)
@@ -118,6 +120,7 @@ func (c *Cache) Configure(now clock.Instant, cfg Config) {
 		l.BypassTables = cfg.BypassTables
 	})
 	c.shards.Store(&shards)
+	c.pasts = nil
 	for _, s := range shards {
 		s.configure(now, cfg, after.Slots)
 	}

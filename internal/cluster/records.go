@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -20,7 +21,7 @@ const Format = 1
 const (
 	// specKey holds the store's description.
 	specKey = "spec"
-	// editionKey holds an edition. Every change to a key outside aliveDir touches it.
+	// editionKey holds an edition. Every change to a key outside aliveDir and pastDir touches it.
 	editionKey = "edition"
 	// decisionsKey holds the edition's count of changes to the marks and the description.
 	decisionsKey = "decisions"
@@ -29,6 +30,8 @@ const (
 	nodesDir = "nodes/"
 	// aliveDir holds an aliveRecord for each node, which lapses when the node stops renewing it.
 	aliveDir = "alive/"
+	// pastDir holds a protocol.Past for each shard that has one. A running node writes it again if it is lost.
+	pastDir = "past/"
 	// filesDir holds a fileRecord for each node name.
 	filesDir = "files/"
 	// loadedDir is where the release before kept the digest alone.
@@ -138,7 +141,7 @@ func remove(key string) change { return change{key: key} }
 
 // counts reports whether the change makes a new edition.
 func (c change) counts() bool {
-	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && !strings.HasPrefix(c.key, aliveDir)
+	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && !strings.HasPrefix(c.key, aliveDir) && !strings.HasPrefix(c.key, pastDir)
 }
 
 func decode[T any](text []byte) (T, error) {
@@ -181,6 +184,7 @@ type records struct {
 	files   map[placement.NodeID]fileRecord
 	decided decisions
 	marks   map[string]bool
+	pasts   map[string]protocol.Past
 	former  map[string][]roster
 	removed []roster
 }
@@ -195,6 +199,7 @@ func (r *records) clear() {
 		files:     map[placement.NodeID]fileRecord{},
 		decided:   decisions{},
 		marks:     map[string]bool{},
+		pasts:     map[string]protocol.Past{},
 		former:    map[string][]roster{},
 	}
 }
@@ -221,6 +226,8 @@ func (r *records) apply(c change) (err error) {
 		return update(r.decided, c.key, c.value)
 	case marksDir:
 		return update(r.marks, c.key, c.value)
+	case pastDir:
+		return update(r.pasts, c.key, c.value)
 	case formerDir:
 		return update(r.former, c.key, c.value)
 	}

@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -45,21 +43,9 @@ func without(buckets, others keyspace.Buckets) keyspace.Buckets {
 func (n *node) shareOwners() (stop func()) {
 	record := n.cluster.OwnersRecord()
 	n.cache.Recall(record.Read())
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() {
-		for tick := time.Tick(choreTick); ctx.Err() == nil; {
-			select {
-			case <-ctx.Done():
-			case <-tick:
-				if seen := n.cache.Recall(record.Read()); n.cluster.Connected() {
-					_ = record.Add(ctx, seen) // the next round tries again
-				}
-			}
+	return repeat(choreTick, func(ctx context.Context) {
+		if seen := n.cache.Recall(record.Read()); n.cluster.Connected() {
+			_ = record.Add(ctx, seen) // the next round tries again
 		}
 	})
-	return func() {
-		cancel()
-		running.Wait()
-	}
 }

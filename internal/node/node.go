@@ -114,6 +114,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	defer n.cluster.Close()
 	defer n.keepers.stopAll()
 	defer n.shareOwners()()
+	defer n.sharePasts()()
 	n.follow(n.cluster.View())
 
 	forwarder := forward.New(forward.Options{Addr: cfg.Advertise, Config: n.config})

@@ -17,12 +17,15 @@ and a promotion that was seen stands until `freshet member in` or `freshet promo
 Backup tools are exempt, and so is a standby with `never_promoted` in its name. Nodes pass the count on to new keepers. They are counted and not matched, since standbys need not have their members' names, and
 the role cannot see their addresses. Refusing for as long as one is connected was rejected: adding a replica would stop all reads.
 
-**Still open.** Nothing shows the promotion of a marked member that the keepers cannot reach, or of a standby that no running node has seen connected. A standby that is cut off seems connected until `wal_sender_timeout`.
-The first two look exactly like a server that is down or does not exist. Keeping the count in etcd would close the case in which all nodes restart; that was not tried.
+**All nodes restart.** A shard's first keeper copies the count to etcd's `past/SHARD` within half a second, and a node that starts takes it as a lower bound. Taking it as exact, like a running node's, would have hidden
+a standby that came meanwhile for two minutes. The count now names its database system, so another store does not inherit it.
+
+**Still open.** Nothing shows the promotion of a marked member that the keepers cannot reach, or of a standby that no node has seen connected. A standby that is cut off seems connected until `wal_sender_timeout`.
+These look exactly like a server that is down, does not exist, or is idle, beside which a healthy shard must be served. A node without etcd stores nothing, so its restart loses the count.
 
 ## Cost
-Stopping an unlisted standby, a removed member included, stops the shard's reads until the command is run. Each regular probe runs one more statement. A marked member that answers is probed like the others.
+Stopping an unlisted standby, a removed member included, stops the shard's reads until the command is run, even if no node ran at the time. Each regular probe runs one more statement. A marked member that answers is probed like the others.
 
 ## Test
 `TestAnUnlistedStandbyThatIsPromotedStopsTheProofs`, `TestAnUnlistedStandbyThatLeavesStopsProofs` (it fails with the flaw `unlisted`), `TestProofsWaitForAMarkedMemberThatAnswers` and
-`TestAPromotionAfterTheMarkStopsProofsUntilTheOperatorNamesThePrimary`. `TestAnUnlistedStandbyThatLeftBeforeAnyNodeStartedStopsProofs` is expected to fail.
+`TestAPromotionAfterTheMarkStopsProofsUntilTheOperatorNamesThePrimary`. `TestAnUnlistedStandbyThatIsPromotedWhileNoNodeRunsStopsTheProofs` got the old primary's row without etcd's record. `TestAnUnlistedStandbyThatLeftBeforeAnyNodeStartedStopsProofs` is expected to fail.

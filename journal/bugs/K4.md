@@ -14,6 +14,7 @@ Closed:
 
 - A restore that is first seen after a checkpoint. `pg_last_wal_replay_lsn()` says where a recovered primary began. A crash can tear a record, so a position at a page boundary is spared.
 - A node that starts later. Nodes pass on the runs that they know, through the keepers.
+- A restart of all nodes. etcd's `past/SHARD` keeps the runs, and holds for as long as that run of the primary does.
 - An unknown run whose position a known one wrote.
 - A restore or a lossy failover under a quorum: see [N29](N29.md) and [N30](N30.md).
 - A loss before an upgrade, and a dump into a server with a longer log, which passed for an upgrade. The badge's row keeps its table's oid and its `xmin` only through `pg_upgrade`.
@@ -21,12 +22,13 @@ Closed:
 Open, as listed in the manual:
 
 - A position that has left the token. To keep one for each shard for ever would close it, but tokens are promised to empty.
-- A restore that no running node saw, and of which the server has no trace. It answers every query as it would after a restart, and a restart must give no `LOST`.
-  Keeping the runs in etcd would narrow this to restores that no node ever saw. That was not tried.
+- A restore that no node saw, and of which the server has no trace. It answers every query as it would after a restart, and a restart must give no `LOST`.
+- A restore that nodes saw, if they then all stop and either have no etcd or find another run of the primary. That run may be a second restore, from the original log, which brings the write back.
+  So the record is not applied to it, since that could give a false `LOST`.
 
 ## Cost
-Each node sends its list of runs to each keeper once a second.
+Each node sends its list of runs to each keeper once a second. A shard's record in etcd is written when its primary changes.
 
 ## Test
-`TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported` and `TestNodesTellNewOnesOfALoss`. Both got the old row before the fix. The simulator fails with the flaw `hearsay`.
+`TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported` and `TestNodesTellNewOnesOfALoss`. Both got the old row before the fix, as did `TestALossIsReportedAfterAllNodesHaveRestarted`. The simulator fails with the flaw `hearsay`.
 Expected to fail: `TestARestoreOfAWriteThatHasLeftTheTokenIsReported` and `TestARestoreAndARestartThatNoNodeSawAreReported`.

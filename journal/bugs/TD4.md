@@ -13,7 +13,7 @@ Only the keeper that saw the mark knew that the promotion came before it, and th
 Nodes pass that on to new keepers. If none knows, 10 s of silence end the refusal, unless the member was seen to be promoted or to commit since its mark. The refusal names the remedy for a mistake first.
 
 ## Cost
-If all nodes restart while the stray still runs, reads are refused until it is stopped or `freshet promoted` is run.
+If a node without etcd restarts while the stray still runs, reads are refused until it is stopped or `freshet promoted` is run.
 
 ## Test
 `TestANewKeeperBelievesTheMarkOfAPrimaryOnceToldOrOnceThatHasStopped`, whose last step failed before.

@@ -1,4 +1,4 @@
-# TD7: A member's lingering connection was counted as an unlisted standby, and stopped the shard
+# TD7: A member's lingering connection was counted as an unlisted standby, and stopped the shard (partly open)
 
 ## Found by
 An independent tester (a model), attacking the fix of [K1](K1.md).
@@ -15,7 +15,7 @@ unlisted standbys rises only with a connection whose arrival no member's new rec
 
 ## Cost
 An unlisted standby that uses a member's name is not counted. One that arrives while a nameless member is away is counted two minutes after that is back. If all nodes start while a nameless replica with no slot
-has two connections, the end of the old one still stops reads until `freshet promoted`.
+has two connections, the end of the old one still stops reads until `freshet promoted`. To a first keeper that is exactly an unlisted standby which leaves, and serving on would be wrong if that were promoted.
 
 ## Test
-`TestConnectionsThatAreNoUnlistedStandbysMayLeave` and `TestAStandbyThatTookALostMembersPlaceIsCountedInTheEnd`. The tester's scripts showed the bug before, and hold now.
+`TestConnectionsThatAreNoUnlistedStandbysMayLeave` and `TestAStandbyThatTookALostMembersPlaceIsCountedInTheEnd`. The tester's scripts showed the bug before, and hold now. `TestTheFirstKeeperOutlivesANamelessMembersOldConnection` is expected to fail.

@@ -13,6 +13,7 @@ Such a part names no key. Positions were shed by the clock alone.
 A position is shed only once the primary has answered 2 s after it was durable. The report says that it is about any row of the shard, and comes before any older row.
 
 The key itself is open. It is in neither the token nor the surviving log, so to report on it means to report on every key of the shard, which is false for all the others.
+A lost write of key 1 and one of key 2 can leave the same token and the same surviving log. A read of key 1 must then get `LOST` in the first history, and need not in the second.
 
 ## Cost
 Tokens stay longer while the primary is down.

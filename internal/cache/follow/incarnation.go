@@ -32,6 +32,8 @@ type logIdentity struct {
 	mostDurable wal.LSN
 	// rewinds counts the times that the node went on from an earlier position.
 	rewinds int
+	// recalled is a lineage from before the node started, until it meets that incarnation.
+	recalled *protocol.Lineage
 }
 
 // adoptLog brings the node onto the log that a report speaks of, and reports whether it could.
@@ -48,10 +50,10 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	if adopted && report.Overrun.LSN != 0 && s.next.Lineage.Overran(report.Overrun) {
 		s.publish()
 	}
-	if told := report.Lineage; told != nil && told.Of(s.incarnation.Booted, s.next.History) {
-		s.next.Lineage.Learn(told.Earlier)
-		s.publish()
+	if s.learnLineage(s.recalled) {
+		s.recalled = nil
 	}
+	s.learnLineage(report.Lineage)
 	if g := &s.next.Lineage; adopted && report.Incarnation.Booted == s.incarnation.Booted && report.Unanimous > g.Unanimous {
 		// Under a quorum hardly a read waits for this, so it can go out with the next feed.
 		if g.Unanimous = report.Unanimous; !s.next.Quorum {

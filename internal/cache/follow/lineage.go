@@ -25,5 +25,30 @@ func (s *Shard) lineageFor(now clock.Instant, k *Link) *protocol.Lineage {
 		return nil
 	}
 	k.told = telling{now, booted}
-	return &protocol.Lineage{Booted: booted, History: s.next.History, Earlier: s.next.Lineage.Earlier()}
+	return new(s.lineage())
+}
+
+func (s *Shard) lineage() protocol.Lineage {
+	return protocol.Lineage{Booted: s.incarnation.Booted, History: s.next.History, Earlier: s.next.Lineage.Earlier()}
+}
+
+// learnLineage takes in what others know of the earlier runs, and reports whether that holds for the node's incarnation.
+func (s *Shard) learnLineage(told *protocol.Lineage) bool {
+	if told == nil || told.Booted == 0 || !told.Of(s.incarnation.Booted, s.next.History) {
+		return false
+	}
+	s.next.Lineage.Learn(told.Earlier)
+	s.publish()
+	return true
+}
+
+// Past returns what later nodes could not find out by themselves.
+func (ks *Keepers) Past() protocol.Past {
+	return protocol.Past{Census: ks.census, Lineage: ks.shard.lineage()}
+}
+
+// Recall takes the Past of an earlier node, as if that still ran. It must come before Configure.
+func (ks *Keepers) Recall(past protocol.Past) {
+	ks.census, ks.shard.recalled = past.Census, &past.Lineage
+	ks.census.Recalled = true
 }

@@ -112,7 +112,7 @@ func (l *Ledger) takeCensus() {
 	if n != c.count || !slices.Equal(present, c.present) || c.since == 0 {
 		c.present, c.count, c.since = present, n, l.now
 	}
-	inherits := !c.taken && c.inherited.Timeline == l.history.Timeline
+	inherits := !c.taken && c.inherited.System == l.history.System && c.inherited.Timeline == l.history.Timeline
 	if inherits {
 		// A member that has been added since is taken for one of them.
 		c.unlisted = max(0, c.inherited.Unlisted-max(0, len(l.members)-c.inherited.Members))
@@ -126,7 +126,7 @@ func (l *Ledger) takeCensus() {
 	}
 	arrivals := l.unexplainedArrivals()
 	switch {
-	case steady > lingerLimit, !c.taken && !inherits:
+	case steady > lingerLimit, !c.taken && (!inherits || c.inherited.Recalled):
 		arrivals = n.least
 	case inherits:
 		arrivals = c.inherited.Members - len(l.members) // those that have been removed, and still follow
@@ -168,13 +168,18 @@ func (l *Ledger) Census() protocol.Census {
 	if !l.census.taken {
 		return protocol.Census{}
 	}
-	return protocol.Census{Timeline: l.history.Timeline, Members: len(l.members), Unlisted: l.census.unlisted, Disowned: l.disowned()}
+	return protocol.Census{System: l.history.System, Timeline: l.history.Timeline, Members: len(l.members), Unlisted: l.census.unlisted, Disowned: l.disowned()}
 }
 
 // Inherit takes another keeper's Census, whose count matters only until this one has its own.
 func (l *Ledger) Inherit(told protocol.Census) {
 	l.inheritDisowned(told.Disowned)
-	if c := &l.census; !c.taken && told.Members > 0 && (told.Unlisted >= c.inherited.Unlisted || told.Timeline > c.inherited.Timeline) {
+	c := &l.census
+	better := told.Unlisted >= c.inherited.Unlisted || told.Timeline > c.inherited.Timeline || told.System != c.inherited.System
+	if c.inherited.Members > 0 && told.Recalled != c.inherited.Recalled {
+		better = !told.Recalled
+	}
+	if !c.taken && told.Members > 0 && better {
 		c.inherited = told
 		l.takeCensus()
 	}

@@ -155,7 +155,7 @@ func TestANewKeeperInheritsAMissingStandbyUnlessItIsNowListed(t *testing.T) {
 	s.proves(100, p, a, b)
 }
 
-// If every node restarts, nothing remembers the standby.
+// Without etcd, nothing remembers the standby through a restart of the node.
 func TestAnUnlistedStandbyThatLeftBeforeAnyNodeStartedStopsProofs(t *testing.T) {
 	t.Parallel()
 	s := newCensus(t, config.AcksPrimary, standbyA, standbyB, unlisted)
@@ -166,6 +166,63 @@ func TestAnUnlistedStandbyThatLeftBeforeAnyNodeStartedStopsProofs(t *testing.T) 
 		err = errors.New("the old primary proves freshness, though the standby may have been promoted")
 	}
 	knownbug.Expect(t, "K1", err)
+}
+
+// The old connection of a member without a name looks like an unlisted standby, unless a running node has an earlier count.
+func TestTheFirstKeeperOutlivesANamelessMembersOldConnection(t *testing.T) {
+	t.Parallel()
+	problemAfter := func(inherits bool) error {
+		s := newCensus(t, config.AcksPrimary, standbyA, standbyB)
+		told := s.Census()
+		if s.Ledger, s.samples[b].Receiver = NewLedger(s.shard), 4; inherits {
+			s.Inherit(told)
+		}
+		s.connect(standbyA, standbyB, origin.Standby{PID: 4})
+		if s.connect(standbyA, origin.Standby{PID: 4}); s.Problem() != "" {
+			return errors.New(s.Problem())
+		}
+		return nil
+	}
+	if err := problemAfter(true); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "TD7", problemAfter(false))
+}
+
+func TestARecalledCensusHidesNoStandbyThatCameSince(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, standbyA, standbyB, unlisted)
+	told := s.Census()
+	told.Recalled = true
+	s.Ledger = NewLedger(s.shard)
+	s.Inherit(told)
+	s.connect(standbyA, standbyB, unlisted, origin.Standby{PID: 4})
+	s.connect(standbyA, standbyB, unlisted)
+	s.provesNothing(p, a, b)
+}
+
+func TestARunningNodesCensusOutranksARecalledOne(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, standbyA, standbyB)
+	told, recalled := s.Census(), s.Census()
+	recalled.Unlisted, recalled.Recalled = 1, true
+	s.Ledger = NewLedger(s.shard)
+	s.Inherit(recalled)
+	s.Inherit(told)
+	s.Inherit(recalled)
+	s.rounds(p, a, b)
+	s.proves(100, p, a, b)
+}
+
+func TestTheCensusOfAnotherDatabaseIsNotInherited(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, standbyA, standbyB, unlisted)
+	told := s.Census()
+	told.System++
+	s.Ledger = NewLedger(s.shard)
+	s.Inherit(told)
+	s.connect(standbyA, standbyB)
+	s.proves(100, p, a, b)
 }
 
 func TestABorrowedNameVoidsTheQuorum(t *testing.T) {
