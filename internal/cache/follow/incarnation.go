@@ -87,6 +87,9 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 		if theirs.Lost && !ours.Lost || theirs.Seen > s.heldAt && theirs.Held < ours.Held {
 			s.startOver(now, report)
 		}
+		if theirs.Lost && !theirs.Doubted {
+			ours.Doubted = false
+		}
 		if theirs.Held > ours.Held {
 			s.heldAt = now
 		}
@@ -222,7 +225,7 @@ func (s *Shard) continues(other protocol.Incarnation) bool {
 // position is still on the shard's log. It is given the one that the node had before.
 func (s *Shard) retrace(before protocol.Incarnation) {
 	g, now := &s.next.Lineage, s.incarnation
-	changed := now.Booted != 0 && (g.Current == 0 || now.Booted != before.Booted || now.Lost != before.Lost ||
+	changed := now.Booted != 0 && (g.Current == 0 || now.Booted != before.Booted || now.Lost != before.Lost || now.Doubted != before.Doubted ||
 		now.Start(s.next.History) != before.Start(s.next.History) || !slices.Equal(now.Astray, before.Astray))
 	if changed {
 		g.Follow(now)
@@ -241,10 +244,12 @@ func (s *Shard) heardOf(booted origin.ServerTime) bool {
 
 // startOver drops all that the node knows of the shard, whose positions now mean other records.
 func (s *Shard) startOver(now clock.Instant, report *protocol.Report) {
-	if s.incarnation.Booted != report.Incarnation.Booted {
+	theirs := report.Incarnation
+	if s.incarnation.Booted != theirs.Booted {
 		s.undone = s.incarnation.Booted
+		theirs.Doubted = theirs.Doubted && !theirs.Undoes(s.incarnation)
 	}
 	s.rewind(now, report.History, 0)
-	s.setIncarnation(now, report.Incarnation)
+	s.setIncarnation(now, theirs)
 	s.incarnation.Lost = true // a keeper that finds out later brings no news
 }

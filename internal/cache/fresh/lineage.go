@@ -193,7 +193,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	for i := range g.runs {
 		r := &g.runs[i]
 		if r.History.Equal(g.history) {
-			r.cut(current.Start, next.Lost)
+			r.cut(current.Start, next.Lost && !next.Doubted)
 		}
 	}
 	if len(g.astray) == 0 {

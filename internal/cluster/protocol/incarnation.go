@@ -27,6 +27,9 @@ type Incarnation struct {
 	Heritage  origin.Heritage
 	// Lost says that the incarnation is known to lack log that the history once had.
 	Lost bool
+	// Doubted says that it is Lost only because its timeline may have forked from another log than the last
+	// primary's. That says nothing against earlier runs on its own timeline.
+	Doubted bool
 	// Continues is the Booted of the incarnation before, once a replica that ran under that one has answered
 	// under this one with no restart between. Witnessed is the most that such a replica holds.
 	Continues origin.ServerTime

@@ -76,8 +76,9 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	} else if incarnation.Held != l.incarnation.Held {
 		l.movedAt = primary.Received
 	}
+	var doubted bool
 	if l.primarySince == 0 {
-		lost = l.learnFirstPrimary(primary)
+		doubted, lost = l.learnFirstPrimary(primary), false
 	} else if lost || !same {
 		// Resumed is a mere bound if it is the very end of the log.
 		if l.primarySince = primary.Received; lost || primary.Resumed >= primary.Held {
@@ -104,9 +105,10 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 			incarnation.Astray = append(incarnation.Astray, l.shard.Members[j].Server())
 		}
 	}
-	incarnation.Lost = incarnation.Lost || lost
+	incarnation.Doubted = !lost && (doubted || same && l.incarnation.Doubted)
+	incarnation.Lost = incarnation.Lost || lost || doubted
 	l.incarnation = incarnation
-	return lost
+	return lost || doubted
 }
 
 // learnQuorum notes whether a quorum was in force at the primary's answer. A mark that comes after its death changes nothing.
