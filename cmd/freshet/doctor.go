@@ -37,7 +37,7 @@ fault, and with 0 if there are only warnings.`,
 			if err == nil {
 				owners, err = cluster.InspectOwners(cmd.Context(), node.Etcd)
 			}
-			report := doctor.Examine(cmd.Context(), inspection.Marked, node.Password, owners...)
+			report := doctor.Examine(cmd.Context(), inspection.Marked, node.Password, owners.Buckets...)
 			report.Findings = append(report.Findings, clusterFindings(inspection.Differences, err)...)
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)

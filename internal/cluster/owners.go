@@ -60,11 +60,11 @@ func (o *OwnersRecord) Add(ctx context.Context, seen origin.Owners) error {
 // InspectOwners reads the record without joining the cluster.
 func InspectOwners(ctx context.Context, cfg *config.Etcd) (origin.Owners, error) {
 	if cfg == nil {
-		return nil, nil
+		return origin.Owners{}, nil
 	}
 	client, reply, err := open(ctx, cfg)
 	if err != nil {
-		return nil, err
+		return origin.Owners{}, err
 	}
 	defer client.Close()
 	for _, c := range changesOf(cfg.Prefix+"/", reply) {
@@ -72,12 +72,12 @@ func InspectOwners(ctx context.Context, cfg *config.Etcd) (origin.Owners, error)
 			return decodeOwners(c.value)
 		}
 	}
-	return nil, nil
+	return origin.Owners{}, nil
 }
 
 func decodeOwners(text []byte) (owners origin.Owners, err error) {
 	if text == nil {
-		return nil, nil
+		return origin.Owners{}, nil
 	}
 	packed, err := decode[[]byte](text)
 	if err == nil {
@@ -87,7 +87,7 @@ func decodeOwners(text []byte) (owners origin.Owners, err error) {
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read etcd key %q: %w", ownersKey, err)
+		return origin.Owners{}, fmt.Errorf("read etcd key %q: %w", ownersKey, err)
 	}
 	return owners, nil
 }

@@ -15,13 +15,18 @@ With no memory, a node needs to hear every shard, or the claimant's record that 
 
 The first version held every remembered release against every claim. The simulator showed that to refuse a bucket for good, when a failover undid two releases and they were repeated in the other order.
 
-**Still open:** a move and a restore that no node saw, followed by a start while the new shard is down. The nodes then see exactly what they would after a plain restart of the old shard.
-To refuse that would let one dead shard stop all the others after every power cut.
+A move and a restore while no node ran look like a plain restart of the old shard. So the nodes also record the last run of each shard that they followed.
+A node that finds another run refuses that shard until it has heard all the others, or `freshet.confirm()` is called.
+
+**Still open:** a running node that is frozen or cut off through both the move and the restore. It sees what it would after a plain restart or failover.
+To refuse that would make every failover wait for every other shard, and was not built.
 
 ## Cost
 A lone node that starts while a shard is down refuses the shards that have restarted since their set-up, until `freshet.confirm()`. After a restore to before a move, or a failover that undoes a release, the bucket waits for the operator.
+If the nodes and the primaries all restart and one shard stays down, every other shard needs `freshet.confirm()`.
 One more record in etcd, and one more table in schema `freshet`.
 
 ## Test
 `TestARestoredShardsOldClaimIsNotServedWhileTheOwnerIsDown`, which got the old row without the check, with and without etcd, and `TestOnlyABucketInDoubtIsRefusedWhileAShardIsUnheard`.
-`TestAMoveAndARestoreThatNoNodeSawAreNoticed` shows what is open. The simulator has the memory, but its restores still undo no move.
+`TestAMoveAndARestoreThatNoNodeSawAreNoticed` got the old row without the record of runs, and `TestARunThatNoNodeFollowedIsInDoubtWhileAShardIsUnheard` checks that rule.
+`TestAMoveAndARestoreWhileTheNodesWereFrozenAreNoticed` shows what is open. The simulator has the memory, but its restores still undo no move.

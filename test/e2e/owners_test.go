@@ -32,7 +32,7 @@ func (c *tier) remembers(bucket int, want origin.Tenure) {
 	check(c.T, err)
 	eventually(c.T, func() error {
 		owners, err := cluster.InspectOwners(c.Context(), file.Etcd)
-		return complain(file.Etcd == nil || bucket < len(owners) && owners[bucket].Served == want, "etcd has %v, %v", owners, err)
+		return complain(file.Etcd == nil || bucket < len(owners.Buckets) && owners.Buckets[bucket].Served == want, "etcd has %v, %v", owners, err)
 	})
 }
 
@@ -63,7 +63,6 @@ func TestARestoredShardsOldClaimIsNotServedWhileTheOwnerIsDown(t *testing.T) {
 		c.restartNodes()
 		c.withholds("trips:4", "freshet status names the fix")
 		if nodes > 1 {
-			c.follows("trips:2", tripRow(2, 0))
 			if out, err := c.attempt(c.nodes[0], "doctor"); err == nil || !strings.Contains(out, "no newer than the last release") {
 				t.Errorf("freshet doctor: %v: %s", err, out)
 			}
@@ -155,7 +154,25 @@ func TestAMoveAndARestoreThatNoNodeSawAreNoticed(t *testing.T) {
 	owner.Primary().Kill()
 	restore()
 	c.launch()
+	c.withholds("trips:4", "while no node followed it")
+	old.release("{0}")
+	old.exec("SELECT freshet.confirm()")
 	c.follows("trips:2", tripRow(2, 0))
+}
+
+func TestAMoveAndARestoreWhileTheNodesWereFrozenAreNoticed(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: fourBuckets})
+	old, owner := c.shards[0], c.shards[1]
+	restore := old.snapshot(old.Members...)
+	c.start(1)
+	c.awaitFresh()
+	c.nodes[0].Pause()
+	owner.exec(old.release("{0}"))
+	owner.setRev(4, 1)
+	owner.Primary().Kill()
+	restore()
+	c.nodes[0].Resume()
 	var row freshet.Row
 	eventually(t, func() (err error) {
 		if row, err = c.client.Get(c.Context(), "trips:4"); err != nil && strings.Contains(err.Error(), "names the fix") {

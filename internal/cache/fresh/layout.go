@@ -37,8 +37,10 @@ type Layout struct {
 	// Owners is what the cluster has seen of the buckets, and Doubted has those whose one claim it speaks against.
 	Owners  origin.Owners
 	Doubted map[keyspace.Bucket]Doubt
-	// confirmed is the result of confirmations that Doubted rests on.
+	// Doubted rests on these, which are indexed by shard.
+	runs      []origin.Run
 	confirmed []keyspace.Epoch
+	watched   []bool
 
 	// badges are all that the shards have had, and aliens is shared by every layout.
 	badges []badge

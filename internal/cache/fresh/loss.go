@@ -47,7 +47,7 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
 		return false // It has never moved.
 	}
 	// The log that had the take may be lost, and the move abandoned since.
-	return behind && r.Epoch > part.Epoch || f >= doubtful && (behind || len(part.Key) > 0 || l.Owners[bucket].Latest.Shard == part.Shard)
+	return behind && r.Epoch > part.Epoch || f >= doubtful && (behind || len(part.Key) > 0 || l.Owners.Buckets[bucket].Latest.Shard == part.Shard)
 }
 
 // meets reports whether some part has this fate for the read, or a worse one.

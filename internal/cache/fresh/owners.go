@@ -16,18 +16,50 @@ const (
 	wentBack     Doubt = "they have been released since this shard's claim, so it may have been restored"
 	rivalUnheard Doubt = "a shard that was last seen to own them has not been heard"
 	neverVetted  Doubt = "no owner is remembered, and a shard that may have taken them has not been heard"
+	unwatched    Doubt = "this shard has restarted or been restored while no node followed it, and a shard that may have taken them has not been heard"
 )
 
 // Recall takes in what other nodes, or this one's earlier runs, have seen of the buckets. It also notices
 // that a primary's run has been learned, so it should be called several times a second.
 func (k *Knowledge) Recall(seen origin.Owners) {
 	l := k.Layout()
-	if _, grown := l.Owners.Join(seen); grown || len(l.Doubted) > 0 && !slices.Equal(l.confirmed, l.confirmations()) {
+	if _, grown := l.Owners.Join(seen); grown || !slices.Equal(l.runs, l.presentRuns()) {
 		k.Change(func(l *Layout) {
 			l.Owners, _ = l.Owners.Join(seen)
 			l.reroute()
 		})
 	}
+}
+
+// presentRuns returns each shard's run, or zero while that is unknown.
+func (l *Layout) presentRuns() []origin.Run {
+	runs := make([]origin.Run, len(l.Facts))
+	for id, facts := range l.Facts {
+		if v := l.View(keyspace.Shard(id)); !unheard(facts) && v != nil && v.Booted != 0 {
+			runs[id] = origin.Run{Booted: v.Booted, Heritage: facts.Ownership.Heritage}
+		}
+	}
+	return runs
+}
+
+// watch works out which shards cannot have been restored, unseen, to before a move. It returns the runs to remember.
+// This node follows a shard from run to run, once it has heard all shards or found that one in a run that is vouched for.
+func (l *Layout) watch(complete bool) []origin.Watch {
+	runs := l.presentRuns()
+	watches, watched, before := make([]origin.Watch, len(runs)), make([]bool, len(runs)), make([]origin.Run, len(runs))
+	copy(watches, l.Owners.Watches)
+	copy(watched, l.watched)
+	copy(before, l.runs)
+	for id, run := range runs {
+		known, was := run != origin.Run{}, watched[id]
+		watched[id] = was || complete || l.confirmed[id] > 0 || known && run == watches[id].Run
+		// Only a change is recorded, or two nodes that see different runs would take turns for ever.
+		if watched[id] && known && run != watches[id].Run && (!was || run != before[id]) {
+			watches[id] = origin.Watch{Run: run, Number: watches[id].Number + 1}
+		}
+	}
+	l.runs, l.watched = runs, watched
+	return watches
 }
 
 // confirmations returns, for each shard, the epoch up to which its claims are confirmed for its primary's present run.
@@ -48,8 +80,8 @@ func unheard(facts protocol.Facts) bool {
 
 // vet takes away the routes that are in doubt, and remembers the present claims.
 func (l *Layout) vet(routes []Route) {
-	seen := make(origin.Owners, len(routes))
-	copy(seen, l.Owners)
+	seen := make([]origin.Owner, len(routes))
+	copy(seen, l.Owners.Buckets)
 	for id, facts := range l.Facts {
 		if facts.Ownership == nil {
 			continue
@@ -65,6 +97,7 @@ func (l *Layout) vet(routes []Route) {
 	}
 	l.Doubted, l.confirmed = map[keyspace.Bucket]Doubt{}, l.confirmations()
 	complete := !slices.ContainsFunc(l.Facts, unheard)
+	watches := l.watch(complete)
 	for b := range routes {
 		r := &routes[b]
 		if !r.Owned {
@@ -76,7 +109,7 @@ func (l *Layout) vet(routes []Route) {
 			seen[b] = seen[b].Join(origin.Owner{Served: origin.Tenure{Shard: r.Shard, Epoch: r.Epoch}})
 		}
 	}
-	l.Owners, _ = l.Owners.Join(seen)
+	l.Owners, _ = l.Owners.Join(origin.Owners{Buckets: seen, Watches: watches})
 }
 
 // doubt holds the only claim to own a bucket against what has been seen of it. Complete says that every shard has been heard.
@@ -94,18 +127,20 @@ func (l *Layout) doubt(c Claim, seen origin.Owner, complete bool) Doubt {
 		return rivalUnheard
 	case seen.Served.Epoch == 0 && c.Epoch > confirmed:
 		return neverVetted
+	case !l.watched[c.Shard]:
+		return unwatched
 	}
 	return ""
 }
 
 // doubts says which of a shard's buckets are in doubt, and how to end that.
 func (l *Layout) doubts(id keyspace.Shard) (problems []string) {
-	for _, doubt := range []Doubt{wentBack, rivalUnheard, neverVetted} {
+	for _, doubt := range []Doubt{wentBack, rivalUnheard, neverVetted, unwatched} {
 		var buckets keyspace.Buckets
 		var highest keyspace.Epoch
 		for b, why := range l.Doubted {
 			if why == doubt && l.Routes[b].Shard == id {
-				buckets, highest = append(buckets, b), max(highest, l.Owners[b].Highest())
+				buckets, highest = append(buckets, b), max(highest, l.Owners.Buckets[b].Highest())
 			}
 		}
 		if slices.Sort(buckets); len(buckets) > 0 {

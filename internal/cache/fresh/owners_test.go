@@ -72,7 +72,7 @@ func TestOnlyABucketInDoubtIsRefusedWhileAShardIsUnheard(t *testing.T) {
 	} {
 		var memory origin.Owners
 		if test.before != nil {
-			memory = nodeOfThreeShards(nil, append(start[:3:3], test.before...)...).Owners
+			memory = nodeOfThreeShards(origin.Owners{}, append(start[:3:3], test.before...)...).Owners
 		}
 		l := nodeOfThreeShards(memory, test.now...)
 		if got := l.Doubted[0]; got != test.want || (l.Route(0) != nil) != (got == "") {
@@ -81,8 +81,32 @@ func TestOnlyABucketInDoubtIsRefusedWhileAShardIsUnheard(t *testing.T) {
 	}
 }
 
+func TestARunThatNoNodeFollowedIsInDoubtWhileAShardIsUnheard(t *testing.T) {
+	first := news{shard: 0, epoch: 1, owned: true}
+	memory := nodeOfThreeShards(origin.Owners{}, first, news{shard: 1}, news{shard: 2}).Owners
+	restarted := nodeOfThreeShards(memory, first)
+	for _, run := range []origin.Run{{Booted: booted + 1}, {Booted: booted, Heritage: 5}} {
+		other := origin.Owners{Buckets: memory.Buckets, Watches: []origin.Watch{{Run: run, Number: 2}}}
+		if got := nodeOfThreeShards(other, first).Doubted[0]; got != unwatched {
+			t.Errorf("with a memory of run %v, the doubt is %q", run, got)
+		}
+	}
+
+	// A node that follows the shard serves on through a failover, and records the new run.
+	var k Knowledge
+	k.layout.Store(restarted)
+	promoted := *restarted.View(0)
+	promoted.Booted = booted - 1
+	restarted.Shards[0].Store(&promoted)
+	k.Recall(memory)
+	joined, _ := memory.Join(k.Layout().Owners)
+	if l := k.Layout(); l.Route(0) == nil || joined.Watches[0].Run.Booted != promoted.Booted {
+		t.Errorf("after a failover the doubt is %q, and the memory %v", l.Doubted[0], joined.Watches)
+	}
+}
+
 func TestAnEpochOfAnUnknownRunMayHideAMove(t *testing.T) {
-	l := nodeOfThreeShards(nil, news{shard: 0, epoch: 1, owned: true}, news{shard: 1}, news{shard: 2, epoch: 3})
+	l := nodeOfThreeShards(origin.Owners{}, news{shard: 0, epoch: 1, owned: true}, news{shard: 1}, news{shard: 2, epoch: 3})
 	for run, want := range map[origin.ServerTime]wal.LSN{booted: 0, booted + 1: wal.Never} {
 		part := token.Part{Shard: 2, Epoch: 3, Incarnation: token.IncarnationOf(run), Exact: true, Position: wal.Position{Timeline: 1, LSN: 100}}
 		r := &Read{Key: []byte("trips:6"), Mode: read.Session, Token: token.Append(nil, []token.Part{part})}

@@ -1,14 +1,40 @@
 package origin
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// Owners is what has been seen of each bucket's claims, indexed by bucket. It is kept outside the shards, since one
+// Owners is what has been seen of the buckets' claims. It is kept outside the shards, since one
 // that is restored forgets its moves, and one that is down cannot object. It is immutable, and its epochs only rise.
-type Owners []Owner
+type Owners struct {
+	// Buckets is indexed by bucket, and Watches by shard.
+	Buckets []Owner
+	Watches []Watch
+}
+
+// Run is a stretch of a shard's life without a restore, which would restart its primary or write its records anew.
+type Run struct {
+	Booted   ServerTime
+	Heritage Heritage
+}
+
+// Watch is the last run of a shard that the nodes have followed.
+type Watch struct {
+	Run Run
+	// Number counts those runs. Their starts do not order them, since a promoted replica may be older than its primary.
+	Number uint64
+}
+
+// Join returns the later of the two.
+func (w Watch) Join(other Watch) Watch {
+	if cmp.Or(cmp.Compare(other.Number, w.Number), cmp.Compare(other.Run.Booted, w.Run.Booted), cmp.Compare(other.Run.Heritage, w.Run.Heritage)) > 0 {
+		return other
+	}
+	return w
+}
 
 // Owner is what has been seen of one bucket's claims.
 type Owner struct {
@@ -60,16 +86,25 @@ func (o Owner) Holders() (shards []keyspace.Shard) {
 
 // Join returns all that either has seen, and whether that is more than the receiver has.
 func (o Owners) Join(others Owners) (_ Owners, grown bool) {
-	for b, other := range others {
-		if b < len(o) && o[b].Join(other) == o[b] {
+	buckets, moreBuckets := joinEach(o.Buckets, others.Buckets)
+	watches, moreWatches := joinEach(o.Watches, others.Watches)
+	return Owners{buckets, watches}, moreBuckets || moreWatches
+}
+
+func joinEach[T interface {
+	comparable
+	Join(T) T
+}](ours, others []T) (_ []T, grown bool) {
+	for i, other := range others {
+		if i < len(ours) && ours[i].Join(other) == ours[i] {
 			continue
 		}
 		if !grown {
-			o, grown = append(slices.Clone(o), make(Owners, max(0, len(others)-len(o)))...), true
+			ours, grown = append(slices.Clone(ours), make([]T, max(0, len(others)-len(ours)))...), true
 		}
-		o[b] = o[b].Join(other)
+		ours[i] = ours[i].Join(other)
 	}
-	return o, grown
+	return ours, grown
 }
 
 // Confirmation is the word of the set-up, or of an operator, that a shard's claims up to an epoch were right in one

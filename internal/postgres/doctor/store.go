@@ -42,7 +42,7 @@ func judgeKeys(n notes, leads []*member) {
 
 // judgeOwnership looks for buckets with several owners and, if every shard was heard, with none.
 // Remembered is what the nodes have seen of them.
-func judgeOwnership(n notes, buckets int, leads []*member, complete bool, remembered origin.Owners) {
+func judgeOwnership(n notes, buckets int, leads []*member, complete bool, remembered []origin.Owner) {
 	type claim struct {
 		shard keyspace.Shard
 		origin.Claim
