@@ -40,8 +40,8 @@ func TestConcurrentMissesShareOneOriginRead(t *testing.T) {
 	}
 	c.awaitFresh()
 
-	// The monitor's samples, and a lease given again because its holder was slow, also read the
-	// origin. Neither is the rule, so most keys must cost exactly one read, and none one for each reader.
+	// The monitors also read the origin, the more the longer this takes, and they say how often. A lease
+	// that is given again because its member was slow must be the exception.
 	const keys = 200
 	costs := map[int]int{}
 	for id := range keys {
@@ -50,9 +50,10 @@ func TestConcurrentMissesShareOneOriginRead(t *testing.T) {
 		c.warm(tripKey(id))
 		costs[s.originReads()-before]++
 	}
-	t.Logf("keys, by the origin reads that they cost: %v", costs)
-	if costs[1] < keys*3/4 || s.originReads() > keys*3/2 {
-		t.Errorf("%d keys cost %d origin reads", keys, s.originReads())
+	samples := int(c.total(func(s admin.Status) uint64 { return s.Compared }))
+	t.Logf("keys, by the origin reads that they cost: %v, of which %d were samples", costs, samples)
+	if fills := s.originReads() - samples; fills > keys+keys/6 {
+		t.Errorf("%d keys cost %d origin reads", keys, fills)
 	}
 }
 
