@@ -126,9 +126,7 @@ func (m *member) gather(ctx context.Context) {
 		return
 	}
 
-	prober := probe.New(m.target)
-	defer prober.Close()
-	sample, err := prober.Probe(ctx, origin.Locks{})
+	sample, err := probe.Once(ctx, m.target)
 	if err != nil {
 		if m.server.Superuser || m.server.Replication {
 			m.sampleErr = err // otherwise the role is the finding

@@ -80,9 +80,9 @@ type connection struct {
 	standbys     standbys
 }
 
-func connect(ctx context.Context, target postgres.Target) (*connection, error) {
+func connect(ctx context.Context, target postgres.Target, silence time.Duration) (*connection, error) {
 	target.Caller().Leave()
-	lifetime := strconv.FormatInt(LockLifetime.Milliseconds(), 10)
+	lifetime := strconv.FormatInt(silence.Milliseconds(), 10)
 	conn, err := target.Connect(ctx, postgres.ConnOptions{
 		Purpose:     postgres.Probe,
 		Replication: true,

@@ -19,6 +19,7 @@ import (
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/refusal"
+	"github.com/freshet/freshet/internal/postgres/settings"
 	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
@@ -33,6 +34,8 @@ var ErrChanging = errors.New("the member changed during the probe")
 type Prober struct {
 	target  postgres.Target
 	session *connection
+	// lifetime is how long the member keeps the session while it is silent.
+	lifetime time.Duration
 	// known outlives a session, so that reconnecting does not look like a change.
 	known known
 	// refused is why the member last turned a connection away. None is tried before retryAt.
@@ -46,7 +49,14 @@ type Prober struct {
 }
 
 // New returns a prober, which connects when it is first used.
-func New(target postgres.Target) *Prober { return &Prober{target: target} }
+func New(target postgres.Target) *Prober { return &Prober{target: target, lifetime: LockLifetime} }
+
+// Once samples a member on a connection of its own. That takes no lock, and so may be silent for as long as any other.
+func Once(ctx context.Context, target postgres.Target) (origin.Sample, error) {
+	p := &Prober{target: target, lifetime: settings.Patience}
+	defer p.Close()
+	return p.Probe(ctx, origin.Locks{})
+}
 
 // Probe samples the member. It tries to take or keep the given budget locks, and releases any
 // other. An error releases them all. Catalog and Ownership are the same pointers as before unless
@@ -93,7 +103,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 		if time.Now().Before(p.retryAt) {
 			return sample, false, p.refused
 		}
-		if p.session, err = connect(ctx, p.target); err != nil {
+		if p.session, err = connect(ctx, p.target, p.lifetime); err != nil {
 			if _, unfit := errors.AsType[postgres.UnfitRelease](err); unfit || refusal.Lasting(err) {
 				p.refused, p.retryAt = err, time.Now().Add(refusal.Pause)
 			}
