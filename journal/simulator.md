@@ -154,3 +154,13 @@ About 150,000 runs after that fix had two more failures, so a clean million is n
 
 After those fixes, 84,000 runs had no wrong answer and one failure that is **still open**. In seed 60020798 of `TestRandomFaultsWithMoreCopies/random`, with `synchronous_standby_names` set to a wildcard,
 a slot on the primary still retains log 10 s after the last fault. It does so before those fixes too.
+
+## A quarter of a million more
+
+28 scenarios ran on seeds from 710,000,000 up, at about 75 runs a second on 8 crowded cores. The last two rows ran before their commits were rebased.
+
+| Code | Runs | Failures |
+| --- | --- | --- |
+| 2895406 | 56,000 | None |
+| The changes of a227992 | 140,000 | One: a [false `LOST`](bugs/doubted-promotion.md), whose seed fails at 2895406 too |
+| The changes of 81c994e | 56,000 | None |
