@@ -171,7 +171,7 @@ func (c *cluster) announce(members ...*node) {
 }
 
 func (c *cluster) start(n *node) {
-	listener, err := net.Listen("tcp", n.Addr)
+	listener, err := ports.Listen(n.Addr)
 	if err != nil {
 		c.t.Fatal(err)
 	}

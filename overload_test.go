@@ -12,6 +12,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
 
 // The node takes 200 µs or more for a read, so in a read's 4 s it can serve under half of those offered.
@@ -111,7 +112,7 @@ func TestRedialsBackOffAndWaitForASlowHandshake(t *testing.T) {
 		c := newCluster(t, 2)
 		client := c.connect(freshet.Options{Timeout: time.Second})
 		c.nodes[1].server.Close()
-		listener, err := net.Listen("tcp", c.nodes[1].Addr)
+		listener, err := ports.Listen(c.nodes[1].Addr)
 		check(t, err)
 		var dials atomic.Int64
 		go func() {

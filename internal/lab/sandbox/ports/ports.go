@@ -14,7 +14,6 @@ import (
 	"os"
 	"strconv"
 	"sync"
-	"syscall"
 )
 
 const (
@@ -54,14 +53,10 @@ func (c *Claims) Exact(host string, port int) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("claim port %d: %w", port, err)
 	}
-	listener, err := net.Listen("tcp", addr)
+	listener, err := Listen(addr)
 	if err != nil {
 		claim.Close()
 		return "", fmt.Errorf("claim port %d: %w", port, err)
-	}
-	// A child that is being forked holds a copy of the socket, which a mere close would leave listening.
-	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) })
 	}
 	listener.Close()
 

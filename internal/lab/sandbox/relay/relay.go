@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
 
 // Valve stops traffic. The zero value is open, and safe for concurrent use.
@@ -118,7 +120,7 @@ type Relay struct {
 
 // Listen starts a relay on addr.
 func Listen(addr string, router Router) (*Relay, error) {
-	listener, err := net.Listen("tcp", addr)
+	listener, err := ports.Listen(addr)
 	if err != nil {
 		return nil, err
 	}
