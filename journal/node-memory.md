@@ -61,5 +61,4 @@ Under a control group's cap of `memory` (256 MiB) plus 300 MB, with 1,000 connec
 - **Closing whoever holds much for a second.** Existing tests failed at once: one honest client with 16 MB of replies on a slow machine is no problem
   while nobody else wants the memory.
 
-An idle TLS connection keeps a buffer as large as the largest record that it has received, up to 16 KiB, and is charged for it. So about 3,000
-TLS clients that have all sent large requests fill the pool, and some are closed.
+An idle TLS connection used to keep a buffer as large as the largest record that it had received, so about 3,000 could fill the pool. [TI1](bugs/TI1.md) frees it.

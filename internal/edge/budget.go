@@ -16,11 +16,14 @@ type pool struct {
 	limit int64
 	used  atomic.Int64
 	// wanted says that a connection was refused memory while others held much of it.
-	wanted atomic.Bool
+	// cramped says that one had to do without.
+	wanted, cramped atomic.Bool
 }
 
 // busy reports whether connections hold more than they do in ordinary use.
 func (p *pool) busy() bool { return p.used.Load() >= p.limit/4 }
+
+func (p *pool) free() int64 { return p.limit - p.used.Load() }
 
 // share is one connection's part of a pool.
 type share struct {
@@ -44,7 +47,11 @@ func (s *share) take(bytes, free int) bool {
 // tryTake is take for memory that the connection can do without. It leaves half of the pool for replies,
 // since one that is refused would have steady readers evicted.
 func (s *share) tryTake(bytes int) bool {
-	return s.pool.used.Load()+int64(bytes) <= s.pool.limit/2 && s.take(bytes, 0)
+	if s.pool.used.Load()+int64(bytes) > s.pool.limit/2 {
+		s.pool.cramped.Store(true)
+		return false
+	}
+	return s.take(bytes, 0)
 }
 
 func (s *share) give(bytes int) {
@@ -83,7 +90,17 @@ func (s *connection) makeRoom(bytes int) bool {
 
 // mustSendFirst reports whether memory is so short that a pipeline should pause, not be refused.
 func (s *connection) mustSendFirst() bool {
-	return s.replyBytes() > lightBytes/2 && s.buffers.used.Load()+2*maxUnsentBytes > s.buffers.pool.limit-s.buffers.pool.used.Load()
+	return s.replyBytes() > lightBytes/2 && s.buffers.used.Load()+2*maxUnsentBytes > s.buffers.pool.free()
+}
+
+// mustCollectFirst reports whether a pipeline should pause until some of its waiting reads have answers, because more
+// of them, or their rows, could be refused a share of a pool. It leaves a margin for one more command, and for the
+// output's spare capacity.
+func (s *connection) mustCollectFirst() bool {
+	waits := s.mailbox.waits.used.Load()
+	replies := int64(s.replyBytes()) + max(int64(s.waiting*s.rowBytes), s.mailbox.bytes.Load())
+	return waits > lightBytes && 2*waits > s.mailbox.waits.pool.free() ||
+		replies > lightBytes && 3*replies+int64(s.backlog.held()) > s.buffers.pool.free()
 }
 
 // account books what the connection keeps until its next step, with what its link keeps for it.
@@ -102,6 +119,11 @@ func (s *connection) account(linkBytes int) {
 	} else if !s.shrinkBy.isSet() {
 		s.shrinkBy.set(clock.Now(), hoardTimeout)
 	}
+	if heldUp := s.paused || s.waiting > 0 || s.sendBy.isSet(); held <= crumbBytes || heldUp {
+		s.finishBy.clear()
+	} else if !s.finishBy.isSet() {
+		s.finishBy.set(clock.Now(), hoardTimeout)
+	}
 	if limit := s.buffers.pool.limit; held > 0 && s.server.keptBuffers() > limit {
 		// Input and small replies are never refused, so enough connections can overdraw the pool.
 		s.server.evict(limit-limit/8, func(*connection) bool { return true })
@@ -109,9 +131,13 @@ func (s *connection) account(linkBytes int) {
 }
 
 // evictHoarders makes room for large replies again, if it was refused while others sat on it.
+// Reading ahead can wait, and displaces only requests that have long stalled.
 func (s *Server) evictHoarders(now clock.Instant) {
 	if s.buffers.wanted.Swap(false) {
-		s.evict(s.buffers.limit/4, func(c *connection) bool { return c.shrinkBy.passed(now) })
+		s.evict(s.buffers.limit/4, func(c *connection) bool { return c.shrinkBy.passed(now) || c.finishBy.passed(now) })
+	}
+	if s.buffers.cramped.Swap(false) {
+		s.evict(s.buffers.limit/8, func(c *connection) bool { return c.finishBy.passed(now.Add(-stallTimeout)) })
 	}
 }
 

@@ -34,9 +34,10 @@ type connection struct {
 
 	backlog backlog
 	paused  bool
-	// misses counts the step's reads that had to wait. No request is run while the connection awaitsTurn.
-	misses     int
-	awaitsTurn atomic.Bool
+	// misses counts the step's reads that had to wait, and worked what it has used of workPerTurn.
+	// No request is run while the connection awaitsTurn.
+	misses, worked int
+	awaitsTurn     atomic.Bool
 	// Until losingUntil the client is known to be losing reads. If turns are slow meanwhile, the link sets
 	// shedsExcess: misses past a turn's share are then refused, so that the hits behind them need not wait.
 	losingUntil clock.Instant
@@ -67,9 +68,9 @@ type connection struct {
 	frames *frameState
 
 	// buffers is what the connection holds of the server's pool. It is evicted for holding too much,
-	// or for still holding more than a little at shrinkBy.
-	buffers  share
-	shrinkBy deadline
+	// for still holding more than a little at shrinkBy, or for not having finished a request by finishBy.
+	buffers            share
+	shrinkBy, finishBy deadline
 	// doomed is what it held when it was evicted. The server's evicting lock guards it.
 	doomed int64
 
@@ -114,7 +115,7 @@ func newConnection(server *Server, now clock.Instant) *connection {
 // step collects the answers that have come, and runs the backlog and then input, which may be
 // empty, as far as the limits allow. It keeps no reference to input.
 func (s *connection) step(now clock.Instant, input []byte) {
-	s.now, s.misses = now, 0
+	s.now, s.misses, s.worked = now, 0, 0
 	s.borrow()
 	s.collect()
 	if s.backlog.len() == 0 {
@@ -154,13 +155,14 @@ func (s *connection) run(input []byte) []byte {
 			break
 		}
 		input = input[used:]
+		s.finishBy.clear()
 	}
 	return input
 }
 
 // full reports whether a limit keeps the next request from being run.
 func (s *connection) full() bool {
-	return s.misses >= missesPerTurn && !s.shedsExcess || s.backedUp()
+	return s.misses >= missesPerTurn && !s.shedsExcess || s.worked >= workPerTurn || s.backedUp()
 }
 
 // backedUp reports whether too many replies have yet to be sent.
@@ -171,7 +173,8 @@ func (s *connection) backedUp() bool {
 	if len(s.queue.replies) == 0 {
 		return false
 	}
-	return s.waiting >= maxWaitingReads || (s.waiting+1)*s.rowBytes > maxExpectedBytes || s.queue.bytes+len(s.w.Buf) >= maxHeldBytes
+	return s.waiting >= maxWaitingReads || (s.waiting+1)*s.rowBytes > maxExpectedBytes || s.queue.bytes+len(s.w.Buf) >= maxHeldBytes ||
+		s.mustCollectFirst()
 }
 
 func (s *connection) noteAnswer(answer *cache.Answer) {
@@ -272,7 +275,8 @@ func (s *connection) try(key, sessionToken []byte, mode cache.Mode) *cache.Answe
 	if !s.server.options.Cache.Try(read, answer) {
 		return nil
 	}
-	if answer.Status == cache.Found {
+	if s.worked += workPerKey; answer.Status == cache.Found {
+		s.worked += len(answer.Row)
 		if s.noteAnswer(answer); !s.makeRoom(len(answer.Row)) {
 			answer.Return()
 			*answer = s.server.shed(wire.NoRoomForRow)

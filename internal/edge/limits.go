@@ -72,6 +72,9 @@ const (
 	// closed if the pool is wanted.
 	lightBytes   = 64 << 10
 	hoardTimeout = time.Second
+	// So is one that has been in the middle of a request for as long, unless it holds no more than crumbBytes.
+	// All connections' crumbs together leave the pool short of busy.
+	crumbBytes = buffersBytes / 4 / MaxConnections
 	// socketBytes is how much the kernel takes for a client that does not read. It counts against a
 	// container's limit, and would otherwise be megabytes.
 	socketBytes = 128 << 10
@@ -89,6 +92,9 @@ const (
 	prefetchBatch = 64
 	// missesPerTurn is how many reads that have to wait a connection may make before others get their turn.
 	missesPerTurn = 32
+	// workPerTurn is the same for the bytes of the rows that it looks up, with workPerKey more for each key.
+	// The output is no measure of that: a command may count its rows, or fail at its last key.
+	workPerTurn, workPerKey = 4 * maxUnsentBytes, 64
 	// A client counts as losing reads for losingTime after it, or the node, last shed one of them.
 	losingTime = time.Second
 	readBytes  = 32 << 10

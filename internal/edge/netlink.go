@@ -153,8 +153,8 @@ func (l *netLink) step() bool {
 // flush writes in pieces, so that a slow client which makes progress is not taken for stalled.
 func (l *netLink) flush() bool {
 	s := l.connection
-	defer s.sendBy.clear()
 	defer s.account(0)
+	defer s.sendBy.clear()
 	if len(s.output()) == 0 {
 		s.markSent(0)
 	}

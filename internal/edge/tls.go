@@ -17,9 +17,10 @@ type tlsLayer struct {
 	shaking, detached bool
 	// turn is set while the handshake has one.
 	turn *turns
-	// owner is charged for received, the most that the tls.Conn has had to keep of its input.
+	// owner is charged for received, what the tls.Conn keeps of its input.
 	owner    *connection
 	received int
+	input    *tlsInput
 	// unread and unsent are records. The latter is borrowed only while there are some.
 	unread []byte
 	unsent *bytes.Buffer
@@ -57,7 +58,7 @@ func unwrap(conn net.Conn) (net.Conn, *tlsLayer) {
 
 // detach gives the connection whatever came right behind the handshake.
 func (t *tlsLayer) detach(s *connection) {
-	t.detached = true
+	t.detached, t.input = true, inputOf(t.secured)
 	t.open(s, nil, s.backlog.add)
 }
 
@@ -65,9 +66,9 @@ func (t *tlsLayer) detach(s *connection) {
 func (t *tlsLayer) open(s *connection, records []byte, take func(input []byte)) {
 	input := borrowBuffer()
 	defer tlsBuffers.Put(input)
-	t.unread, t.received = records, max(t.received, min(len(records), maxRecordBytes))
+	t.unread = records
 	_, err := input.ReadFrom(t.secured)
-	t.unread = nil
+	t.unread, t.received = nil, t.input.trim()
 	switch {
 	case err == nil:
 		s.endInput()
