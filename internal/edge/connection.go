@@ -66,6 +66,8 @@ type connection struct {
 	bar          bar
 	// frames is set once the connection has upgraded to the Go client's protocol.
 	frames *frameState
+	// behalf is that of the get that is being run.
+	behalf read.Behalf
 
 	// buffers is what the connection holds of the server's pool. It is evicted for holding too much,
 	// for still holding more than a little at shrinkBy, or for not having finished a request by finishBy.
@@ -270,7 +272,9 @@ func (s *connection) try(key, sessionToken []byte, mode cache.Mode) *cache.Answe
 	}
 	read := &s.work.read
 	read.Key, read.Token, read.Mode, read.Arrived, read.Ordered = key, sessionToken, mode, s.now, s.frames == nil
-	read.Waiting = s.waiting
+	if read.Waiting = s.waiting; s.behalf.Client != 0 {
+		read.Waiting = int(s.behalf.Waiting)
+	}
 	answer := &s.work.answer
 	if !s.server.options.Cache.Try(read, answer) {
 		return nil
@@ -293,7 +297,7 @@ func (s *connection) try(key, sessionToken []byte, mode cache.Mode) *cache.Answe
 // await hands the read that try could not answer to the cache.
 func (s *connection) await(w *waiter, wait time.Duration, lot read.Lot) {
 	s.misses++
-	s.work.read.Asker = read.Asker{Client: read.Client(s.id), Lot: lot}
+	s.work.read.Asker = read.Asker{Client: read.Client(s.id).For(s.behalf), Lot: lot}
 	read := &s.work.read
 	w.metered = s.server.options.Meter.Begin(read.Key, read.Mode, s.now)
 	if s.enlist(w, len(read.Key)+len(read.Token)) {

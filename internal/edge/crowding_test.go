@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 func TestIdleTLSConnectionsHoldNothing(t *testing.T) {
@@ -74,7 +75,7 @@ func TestALonePipelineOfForwardedReadsIsSlowedAndNotRefused(t *testing.T) {
 	} {
 		// The other nodes answer only once the pipeline has stopped.
 		asked := make(chan chan struct{}, test.count)
-		h := newHarness(t, Options{Forward: func(context.Context, []string, string, cache.Mode, func(int, int) bool) []cache.Answer {
+		h := newHarness(t, Options{Forward: func(context.Context, []string, string, cache.Mode, read.Behalf, func(int, int) bool) []cache.Answer {
 			answer := make(chan struct{})
 			asked <- answer
 			<-answer

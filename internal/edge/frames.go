@@ -126,6 +126,7 @@ func (s *connection) tellClock() {
 
 func (s *connection) get(get *wire.Get) {
 	s.tellClock()
+	s.behalf = get.Behalf
 	if answer := s.try(get.Key, get.Token, get.Mode); answer != nil {
 		s.sendAnswer(get.ID, s.now, answer)
 		answer.Return()

@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 func TestTheLongestPipelineMayBeSentBeforeAnyReplyIsRead(t *testing.T) {
@@ -87,7 +88,7 @@ func TestAPipelineOfWaitsForLargeRowsIsSlowedAndNotRefused(t *testing.T) {
 
 func TestForwardedRowsAreChargedBeforeTheyAreKept(t *testing.T) {
 	var kept atomic.Int64
-	h := newHarness(t, Options{Forward: func(ctx context.Context, keys []string, _ string, _ cache.Mode, reserve func(int, int) bool) []cache.Answer {
+	h := newHarness(t, Options{Forward: func(ctx context.Context, keys []string, _ string, _ cache.Mode, _ read.Behalf, reserve func(int, int) bool) []cache.Answer {
 		for i := range keys {
 			if reserve(i, len(bigRow)) {
 				kept.Add(int64(len(bigRow)))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/freshet/freshet/internal/cache"
@@ -160,11 +161,12 @@ func (s *connection) forward(remote forwarding) {
 		s.forwards, s.endForwards = context.WithCancel(s.server.ctx)
 		s.rowBytes = max(s.rowBytes, unknownRowBytes)
 	}
+	behalf := read.Behalf{Client: read.Client(s.id), Waiting: uint16(min(s.waiting, math.MaxUint16))}
 	s.server.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(s.forwards, redisWait)
 		defer cancel()
 		reserve := func(i, rowBytes int) bool { return remote.waiters[i].Reserve(rowBytes) }
-		for i, answer := range s.server.options.Forward(ctx, remote.keys, remote.token, remote.mode, reserve) {
+		for i, answer := range s.server.options.Forward(ctx, remote.keys, remote.token, remote.mode, behalf, reserve) {
 			remote.waiters[i].Answer(answer)
 		}
 	})

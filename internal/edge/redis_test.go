@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/read"
 )
 
 func TestEachCommandHasItsReply(t *testing.T) {
@@ -137,7 +138,7 @@ func TestAReadArrivesWithItsLastByte(t *testing.T) {
 }
 
 func TestMGetForwardsOnlyTheKeysHeldElsewhere(t *testing.T) {
-	forward := func(_ context.Context, keys []string, _ string, _ cache.Mode, _ func(int, int) bool) (answers []cache.Answer) {
+	forward := func(_ context.Context, keys []string, _ string, _ cache.Mode, _ read.Behalf, _ func(int, int) bool) (answers []cache.Answer) {
 		for _, key := range keys {
 			answers = append(answers, cache.Answer{Row: []byte("remote-" + key)})
 		}

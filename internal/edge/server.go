@@ -27,6 +27,7 @@ import (
 	"github.com/freshet/freshet/internal/edge/meter"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -68,7 +69,7 @@ type Options struct {
 // Forward makes reads on other nodes, and returns one answer for each key by the time that ctx
 // ends. The tokens of those that succeed cover them all together. It keeps the row of key i only if
 // reserve allows that.
-type Forward func(ctx context.Context, keys []string, token string, mode cache.Mode, reserve func(i, rowBytes int) bool) []cache.Answer
+type Forward func(ctx context.Context, keys []string, token string, mode cache.Mode, behalf read.Behalf, reserve func(i, rowBytes int) bool) []cache.Answer
 
 // phase is how far a server is from stopping.
 type phase int32

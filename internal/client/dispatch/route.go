@@ -113,12 +113,13 @@ func (d *Dispatcher) send(c *call, conn *conn) {
 	// The node gives up a little sooner than the client, so that its reason arrives in time.
 	left := c.deadline - d.now
 	get := wire.Get{
-		ID:    conn.open(c, d.awake),
-		Mode:  c.Mode,
-		Wait:  left - min(left/8, 20*time.Millisecond),
-		Key:   readOnly(c.key),
-		Token: readOnly(c.token.Text),
-		Lot:   c.lot,
+		ID:     conn.open(c, d.awake),
+		Mode:   c.Mode,
+		Wait:   left - min(left/8, 20*time.Millisecond),
+		Key:    readOnly(c.key),
+		Token:  readOnly(c.token.Text),
+		Lot:    c.lot,
+		Behalf: c.Behalf,
 	}
 	if len(conn.out) == 0 && !d.admitting {
 		d.unsent.Store(true)

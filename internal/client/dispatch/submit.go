@@ -31,6 +31,8 @@ type Request struct {
 	Mode read.Mode
 	// Session is nil for reads without one.
 	Session *token.Session
+	// Behalf is set by a node that forwards.
+	Behalf read.Behalf
 }
 
 // Submit starts a read of each key. The receiver may be called before it returns.

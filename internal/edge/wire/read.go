@@ -20,11 +20,15 @@ type Get struct {
 	// Key must be shorter than 64 kB.
 	Key   []byte
 	Token []byte
-	// Lot, if set, ends the frame, and the mode's byte has hasLot.
-	Lot read.Lot
+	// Lot and Behalf, if set, end the frame, and the mode's byte has hasLot and hasBehalf.
+	Lot    read.Lot
+	Behalf read.Behalf
 }
 
-const hasLot, lotBytes = 0x40, 2
+const (
+	hasLot, lotBytes       = 0x40, 2
+	hasBehalf, behalfBytes = 0x20, 4 + 2
+)
 
 // Answer is the last reply to a get.
 type Answer struct {
@@ -73,22 +77,35 @@ func readFixed(body []byte) (ID, byte, time.Duration) {
 
 // AppendGet appends a get's frame.
 func AppendGet(dst []byte, get *Get) []byte {
-	if get.Lot == 0 {
-		dst = appendFixed(dst, KindGet, get.ID, byte(get.Mode), get.Wait, len(get.Key), len(get.Token))
-		return append(append(dst, get.Key...), get.Token...)
+	code, end := byte(get.Mode), make([]byte, 0, lotBytes+behalfBytes)
+	if get.Lot != 0 {
+		code, end = code|hasLot, binary.LittleEndian.AppendUint16(end, uint16(get.Lot))
 	}
-	dst = appendFixed(dst, KindGet, get.ID, byte(get.Mode)|hasLot, get.Wait, len(get.Key), len(get.Token)+lotBytes)
-	return binary.LittleEndian.AppendUint16(append(append(dst, get.Key...), get.Token...), uint16(get.Lot))
+	if get.Behalf.Client != 0 {
+		code, end = code|hasBehalf, binary.LittleEndian.AppendUint32(end, uint32(get.Behalf.Client))
+		end = binary.LittleEndian.AppendUint16(end, get.Behalf.Waiting)
+	}
+	dst = appendFixed(dst, KindGet, get.ID, code, get.Wait, len(get.Key), len(get.Token)+len(end))
+	return append(append(append(dst, get.Key...), get.Token...), end...)
 }
 
 // ParseGet reads a get. It leaves the key and token for the cache to judge.
 func ParseGet(body []byte, get *Get) error {
 	key, token, ok := split(body)
-	if !ok || read.Mode(body[idBytes]&^hasLot) > read.Strict {
+	if !ok || read.Mode(body[idBytes]&^(hasLot|hasBehalf)) > read.Strict {
 		return malformed("get")
 	}
 	id, code, wait := readFixed(body)
-	*get = Get{ID: id, Mode: read.Mode(code &^ hasLot), Wait: wait, Key: key, Token: token}
+	*get = Get{ID: id, Mode: read.Mode(code &^ (hasLot | hasBehalf)), Wait: wait, Key: key, Token: token}
+	if code&hasBehalf != 0 {
+		end := len(token) - behalfBytes
+		if end < 0 || binary.LittleEndian.Uint32(token[end:]) == 0 {
+			return malformed("get")
+		}
+		get.Behalf = read.Behalf{Client: read.Client(binary.LittleEndian.Uint32(token[end:])), Waiting: binary.LittleEndian.Uint16(token[end+4:])}
+		token = token[:end]
+		get.Token = token
+	}
 	if code&hasLot != 0 {
 		end := len(token) - lotBytes
 		if end < 0 || binary.LittleEndian.Uint16(token[end:]) == 0 {

@@ -72,6 +72,7 @@ func decode(data []byte) (message, error) {
 var samples = []message{
 	{Kind: wire.KindGet, Get: wire.Get{ID: 7, Mode: read.Strict, Wait: time.Second, Key: []byte("trips:42"), Token: []byte("f1.0.1.1.2a")}},
 	{Kind: wire.KindGet, Get: wire.Get{ID: 8, Mode: read.Session, Wait: time.Second, Key: []byte("trips:43"), Token: []byte("f1.0.1.1.2a"), Lot: 513}},
+	{Kind: wire.KindGet, Get: wire.Get{ID: 9, Mode: read.Session, Wait: time.Second, Key: []byte("trips:44"), Token: []byte("f1.0.1.1.2a"), Lot: 514, Behalf: read.Behalf{Client: 70000, Waiting: 300}}},
 	{Kind: wire.KindAnswer, Answer: wire.Answer{ID: 7, Status: read.Found, Fresh: 1800 * time.Millisecond, Token: []byte("f1.0.1.1.2a"), Row: []byte(`{"id":42}`)}},
 	{Kind: wire.KindAnswer, Answer: wire.Answer{ID: 1 << 31, Status: read.Refused, Token: []byte{}, Reason: "origin limit"}},
 	{Kind: wire.KindPending, Pending: 7},

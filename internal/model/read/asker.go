@@ -11,6 +11,19 @@ type Asker struct {
 // Client tells a node's connections apart. Zero is the node itself, or a client that is not to be preferred.
 type Client uint32
 
+// Behalf says whose read a node forwards, since all that it forwards share one connection. It is zero for any other read.
+type Behalf struct {
+	// Client is one of the forwarding node's, and Waiting counts its reads that wait there.
+	Client  Client
+	Waiting uint16
+}
+
+// For returns the client that a connection's read counts as. Two may rarely count as one.
+func (c Client) For(behalf Behalf) Client {
+	const scatter = 0x9e3779b1
+	return c + behalf.Client*scatter
+}
+
 // Lot is a random number that all keys of one multi-get share, and zero for a lone read. When the origin limit
 // falls short, guards fill the highest first. So every shard turns away the same few calls, rather than a few keys of each.
 type Lot uint16

@@ -17,6 +17,7 @@ import (
 	"github.com/freshet/freshet/internal/client/link"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge"
+	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
@@ -56,9 +57,9 @@ func (o Options) choices() (choices []link.Options) {
 }
 
 // Read is an edge.Forward.
-func (f *Forwarder) Read(ctx context.Context, keys []string, sessionToken string, mode cache.Mode, reserve func(i, rowBytes int) bool) []cache.Answer {
+func (f *Forwarder) Read(ctx context.Context, keys []string, sessionToken string, mode cache.Mode, behalf read.Behalf, reserve func(i, rowBytes int) bool) []cache.Answer {
 	answers := make([]cache.Answer, len(keys))
-	request := dispatch.Request{Mode: mode}
+	request := dispatch.Request{Mode: mode, Behalf: behalf}
 	client, err := f.connect(ctx)
 	if err == nil && mode != cache.Bounded {
 		request.Session = new(token.Session)
