@@ -45,6 +45,9 @@ func (k *Keeper) Status(now clock.Instant) Status {
 	return status
 }
 
+// mayHoldWrites ends each remedy that could lead to the loss of a member's log.
+const mayHoldWrites = "; before you rewind or rebuild a server, save the acknowledged writes that only it may have"
+
 func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	switch err := k.probes.members[member].err; {
 	case k.ledger.Usurps(member):
@@ -58,17 +61,17 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	case k.ledger.Member(member).Primary && k.probes.members[member].address.problem() != "":
 		return k.probes.members[member].address.problem()
 	case k.ledger.Rival(member):
-		return "it is a second primary, and can acknowledge writes; make the wrong one a replica, or mark it out"
+		return "it is a second primary, and can acknowledge writes; mark the wrong one out, or make it a replica" + mayHoldWrites
 	case k.ledger.Member(member).Primary && k.ledger.Member(member).History.Equal(k.ledger.History()) && !k.ledger.OnHistory(member):
 		return "another member has been announced as the primary, and has not answered since; if that one is lost, mark it out"
 	case k.ledger.Astray(member):
-		return "it has log that the primary has lost; promote it, or rebuild it"
+		return "it has log that the primary has lost; promote it, or rebuild it" + mayHoldWrites
 	case !k.ledger.OnHistory(member):
-		return "it is not on the newest timeline of this database system; make it follow the primary, or rebuild it"
+		return "it is not on the newest timeline of this database system, which may be that of a mistaken promotion; run freshet doctor" + mayHoldWrites
 	case k.ledger.IsReplica(member) && !k.replicaCurrent(now, member):
 		return "it replays more than a second late; check its disk and network, its long queries, and recovery_min_apply_delay"
 	case !k.ledger.Verified(member):
-		return "it has replayed nothing new from the primary, so its log may be another; make it follow the primary, or rebuild it"
+		return "it has replayed nothing new from the primary, so its log may be another; make it follow the primary, or rebuild it" + mayHoldWrites
 	case k.ledger.Quorum() && !k.ledger.Witness(member):
 		return "it has not caught up since it started"
 	case k.ledger.IsPrimary(member) && k.ledger.Newest().At.Sub(k.ledger.Within(k.ledger.Secure()).At) > currentLag:

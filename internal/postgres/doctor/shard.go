@@ -19,7 +19,7 @@ func judgeShard(n notes, spec config.Spec, shard keyspace.Shard, members []*memb
 		return // each member has said why
 	}
 	if !lead.sample.Primary && len(probed) == len(members) {
-		n.fault("no member is a primary", "add the primary to members, or promote a replica")
+		n.fault("no member is a primary", "add the primary to members, or promote the replica that has the most WAL")
 	}
 	for i, m := range probed {
 		judgePlace(n, m, lead, probed[:i])
@@ -45,6 +45,11 @@ func leading(members []*member) *member {
 	return lead
 }
 
+// chooseASide names no member. A higher timeline may be a mistaken promotion, and the log does not say which commits were acknowledged.
+const chooseASide = "either side may hold acknowledged writes that the other lacks, whatever its timeline, and a rewind discards them; " +
+	"keep the side that the application writes to; stop writes to the other, back up its members, and copy over the writes that only they have; " +
+	"only then rejoin them with pg_rewind or a new base backup"
+
 // judgePlace checks that a member is a distinct copy of the leading one.
 func judgePlace(n notes, m, lead *member, earlier []*member) {
 	if twin := slices.IndexFunc(earlier, func(other *member) bool {
@@ -62,10 +67,10 @@ func judgePlace(n notes, m, lead *member, earlier []*member) {
 	case m.sample.Primary:
 		n.fault(fmt.Sprintf("member %s is a primary on timeline %d, though %s is on timeline %d",
 			m.Name, m.sample.History.Timeline, lead.Name, lead.sample.History.Timeline),
-			"stop "+m.Name+", and rejoin it as a replica with pg_rewind")
+			chooseASide)
 	case m.sample.Replayed > m.sample.History.Shared(lead.sample.History):
 		n.fault(fmt.Sprintf("member %s has replayed writes that %s's timeline left behind", m.Name, lead.Name),
-			"rejoin "+m.Name+" with pg_rewind or a new base backup")
+			chooseASide)
 	}
 }
 
