@@ -8,6 +8,8 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 func TestTheSetUpIsAdvisedOnlyWhereItHelps(t *testing.T) {
@@ -72,5 +74,52 @@ func TestAServerOffThisMachineMustBeVerified(t *testing.T) {
 		if got := report.Count(Warning) == 1; got != want {
 			t.Errorf("%s: got %v", url, report.Findings)
 		}
+	}
+}
+
+func TestNoServerIsNamedForARewindOnItsTimelineAlone(t *testing.T) {
+	at := func(name string, primary bool, started origin.ServerTime, history wal.History) *member {
+		return &member{Member: config.Member{Name: name}, sample: &origin.Sample{History: history, Primary: primary, Started: started, Held: 900, Replayed: 900}}
+	}
+	old := wal.History{Timeline: 1}
+	members := []*member{at("real", true, 1, old), at("witness", false, 2, old), at("mistaken", true, 3, wal.History{Timeline: 2})}
+	var report Report
+	for i, m := range members {
+		judgePlace(report.at("shard 0"), m, leading(members), members[:i])
+	}
+	if report.Count(Fault) != 2 {
+		t.Fatalf("got %v", report.Findings)
+	}
+	for _, f := range report.Findings {
+		caution, _, _ := strings.Cut(f.Fix, "pg_rewind")
+		named := slices.ContainsFunc(members, func(m *member) bool { return strings.Contains(f.Fix, m.Name) })
+		if named || !strings.Contains(caution, "acknowledged writes") || !strings.Contains(caution, "back up") {
+			t.Errorf("%s: the fix is %q", f.Problem, f.Fix)
+		}
+	}
+}
+
+func TestBucketsAreNotGivenBackToAShardThatHasLostTheirRows(t *testing.T) {
+	t.Parallel()
+	shards, spec := twoShards(t, shardtest.Trips, "")
+	shards[0].Exec("SELECT freshet.release('{2}')")
+	if fix := expect(t, spec, "no shard has taken").Findings[0].Fix; !strings.Contains(fix, "on the shard that has the latest rows") {
+		t.Errorf("with no owner remembered, the fix is %q", fix)
+	}
+
+	// The nodes saw a take that shard 1 no longer has.
+	taken := origin.Tenure{Shard: 1, Epoch: 3}
+	remembered := []origin.Owner{2: {Served: taken, Latest: taken, Released: origin.Tenure{Shard: 0, Epoch: 2}}}
+	examine := func() []Finding {
+		return Examine(t.Context(), spec, func(string) string { return "" }, remembered...).Findings
+	}
+	findings := examine()
+	if len(findings) != 1 || !strings.Contains(findings[0].Fix, "if shard 1 has the latest rows, there: SELECT freshet.seize(ARRAY[2], 3)") {
+		t.Fatalf("got %v", findings)
+	}
+	_, sql, _ := strings.Cut(findings[0].Fix, ": ")
+	shards[1].Exec(sql)
+	if findings = examine(); len(findings) > 0 {
+		t.Errorf("after the fix: %v", findings)
 	}
 }

@@ -67,9 +67,12 @@ func judgeOwnership(n notes, buckets int, leads []*member, complete bool, rememb
 		if i := slices.IndexFunc(all, func(c claim) bool { return !c.Owned }); i >= 0 {
 			released = all[i].Epoch
 		}
-		if bucket < len(remembered) && len(owners) == 1 && (len(leads) > 1 || !complete) &&
-			remembered[bucket].Outdates(origin.Tenure{Shard: owners[0].shard, Epoch: owners[0].Epoch}, complete) {
-			released = max(released, remembered[bucket].Released.Epoch)
+		var seen origin.Owner
+		if bucket < len(remembered) {
+			seen = remembered[bucket]
+		}
+		if len(owners) == 1 && (len(leads) > 1 || !complete) && seen.Outdates(origin.Tenure{Shard: owners[0].shard, Epoch: owners[0].Epoch}, complete) {
+			released = max(released, seen.Released.Epoch)
 		}
 		var t trouble
 		switch {
@@ -87,9 +90,14 @@ func judgeOwnership(n notes, buckets int, leads []*member, complete bool, rememb
 			}
 		case len(owners) == 1 || !complete:
 			continue
+		case len(all) > 0 && seen.Latest.Epoch > released:
+			t = trouble{fmt.Sprintf("shard %d has lost its claim, as by a failover, a restore or a new set-up, to", seen.Latest.Shard),
+				fmt.Sprintf("other shards' copies may be outdated or deleted, so repeat freshet.take only if these rows have not been written since the move; "+
+					"otherwise, if shard %d has the latest rows, there: SELECT freshet.seize(BUCKETS, %d)", seen.Latest.Shard, seen.Highest())}
 		case len(all) > 0:
 			t = trouble{fmt.Sprintf("shard %d has released, and no shard has taken,", all[0].shard),
-				fmt.Sprintf("pass what freshet.release returns on shard %d to freshet.take on the new shard; or to abandon the move, on shard %[1]d: SELECT freshet.seize(BUCKETS)", all[0].shard)}
+				fmt.Sprintf("if these rows have not been written since, pass what freshet.release returns on shard %d to freshet.take on the new shard; "+
+					"otherwise, or to abandon the move, on the shard that has the latest rows: SELECT freshet.seize(BUCKETS, %d)", all[0].shard, max(released, seen.Highest()))}
 		default:
 			t = trouble{"no shard has ever owned",
 				"list every shard in the configuration; or, on the shard that has the rows: SELECT freshet.seize(BUCKETS)"}
