@@ -110,21 +110,20 @@ func (a *agent) greet(ctx context.Context) (running []placement.NodeID, err erro
 	}
 	_ = greeting.Wait()
 
+	accepted := slices.Contains(answers, nil)
 	for i, node := range others {
 		_, inTouch := alive[node.ID]
 		if answers[i] == nil || inTouch {
 			running = append(running, node.ID)
 		}
 		// A dead node's address may be another's by now, and one that leaves may have the secret before this one.
-		if answers[i] == nil || !inTouch || node.State == placement.Leaving || errors.Is(err, ErrOtherCluster) {
+		if accepted || !inTouch || node.State == placement.Leaving || errors.Is(err, ErrOtherCluster) {
 			continue
 		}
-		if err = fmt.Errorf("reach the running node %q at %s: %w", node.ID, node.Peer, answers[i]); errors.Is(err, peer.ErrRejected) {
+		err = fmt.Errorf("reach the running node %q at %s: %w", node.ID, node.Peer, answers[i])
+		if errors.Is(err, peer.ErrRejected) && a.renews(ctx, node.ID) {
 			err = fmt.Errorf("%w, or this node has the wrong auth.peer or tls: %w", ErrOtherCluster, answers[i])
 		}
-	}
-	if slices.Contains(answers, nil) {
-		return running, nil
 	}
 	return running, err
 }

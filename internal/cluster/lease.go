@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"context"
+	"time"
 
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wake"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -50,6 +52,26 @@ func (a *agent) renew(ctx context.Context) error {
 		a.lease.id = granted.ID
 	}
 	return err
+}
+
+// renews waits out the time that another node's lease has left, and reports whether it was extended. A dead node's key lasts until then.
+func (a *agent) renews(ctx context.Context, id placement.NodeID) bool {
+	secondsLeft := func() int64 {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		client := a.client.Load()
+		key, err := client.Get(ctx, a.prefix+aliveKey(id))
+		if err != nil || len(key.Kvs) == 0 {
+			return 0
+		}
+		reply, err := client.TimeToLive(ctx, clientv3.LeaseID(key.Kvs[0].Lease))
+		if err != nil {
+			return 0
+		}
+		return reply.TTL // rounded down
+	}
+	left := secondsLeft()
+	return left > 0 && sleep(ctx, time.Duration(left)*time.Second) && secondsLeft() > 0
 }
 
 // keepAlive tries a new stream if the old one has ended, as it does when its member of etcd restarts.
