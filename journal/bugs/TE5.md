@@ -1,7 +1,7 @@
 # TE5: the set-up broke `pg_dump` by the database's owner
 
 ## Found by
-An independent tester (a model).
+An independent tester (a model). A second one found it too, as TJ9. Its script passes with the fix.
 
 ## How it showed
 After a superuser's set-up, `pg_dump` failed on the sequence `freshet.flusher`.

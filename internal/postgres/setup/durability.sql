@@ -1,13 +1,22 @@
+-- The connected standbys. A role without pg_read_all_stats sees no position, so to it every physical
+-- stream is one, unless its name says otherwise. The list is as old as the transaction's view of the statistics.
+CREATE OR REPLACE FUNCTION freshet.standbys() RETURNS TABLE (name text, flushed pg_lsn, hidden boolean)
+LANGUAGE sql STABLE AS $$
+  SELECT lower(r.application_name), flush_lsn, r.state IS NULL
+  FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
+  WHERE a.datid IS NULL AND (replay_lsn IS NOT NULL OR r.state IS NULL AND NOT starts_with(r.application_name, 'freshet:')
+    AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup'))
+$$;
+
 -- How many standbys a move waits for, unless the session says otherwise. Those that are not members
 -- count too, since nothing tells them apart, and one would otherwise stand in for a member that is down.
 DO $$
 DECLARE
   setup jsonb := current_setting('freshet.setup');
 BEGIN
-  EXECUTE format($f$CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql
-    RETURN coalesce(nullif(current_setting('freshet.replicas', true), '')::integer, %s)$f$,
-    greatest((setup->'replicas')::integer, (SELECT count(*)
-      FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL)));
+  PERFORM pg_stat_clear_snapshot();
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql RETURN %s',
+    greatest((setup->'replicas')::integer, (SELECT count(*) FROM freshet.standbys())));
   EXECUTE format('CREATE OR REPLACE FUNCTION freshet.members() RETURNS text[] LANGUAGE sql RETURN %L::text[]',
     ARRAY(SELECT lower(jsonb_array_elements_text(setup->'members'))));
 END
@@ -109,11 +118,24 @@ LANGUAGE plpgsql AS $$
 DECLARE
   target   pg_lsn      := freshet.flush_log();
   deadline timestamptz := clock_timestamp() + interval '10 s';
+  -- The session's word for which standbys may be promoted, or for how many. The shard does not know who is marked out.
+  named    text[]      := ARRAY(SELECT DISTINCT lower(btrim(name))
+    FROM string_to_table(current_setting('freshet.in_service', true), ',') name WHERE btrim(name) <> '');
+  expected integer     := coalesce(nullif(cardinality(named), 0), nullif(current_setting('freshet.replicas', true), '')::integer, freshet.replicas());
+  remedy   CONSTANT text := 'SET freshet.in_service to the application_name of every replica that may be promoted, with commas between.';
   holding  integer;
   needed   integer;
   mixed    boolean;
+  blind    boolean;
+  lacking  text;
 BEGIN
-  IF freshet.has_quorum() THEN
+  IF 'walreceiver' = ANY (named) THEN
+    RAISE 'any standby may be called walreceiver; give each its own application_name in primary_conninfo'
+      USING ERRCODE = 'object_not_in_prerequisite_state';
+  ELSIF named = '{}' AND expected <> 0 AND expected < freshet.replicas() THEN
+    RAISE 'freshet.replicas does not say which % of the % replicas count, so one that is marked out could answer for another', expected, freshet.replicas()
+      USING ERRCODE = 'object_not_in_prerequisite_state', HINT = remedy;
+  ELSIF named = '{}' AND freshet.has_quorum() THEN
     IF NOT freshet.await_quorum(target) THEN
       RAISE 'too few synchronous replicas hold this shard''s log, so a failover could undo the move; call again when they do'
         USING ERRCODE = 'object_not_in_prerequisite_state';
@@ -121,17 +143,27 @@ BEGIN
     RETURN false;
   END IF;
   LOOP
-    SELECT count(*) FILTER (WHERE promotable AND flushed >= target), greatest(count(*) FILTER (WHERE promotable), freshet.replicas()),
+    PERFORM pg_stat_clear_snapshot();
+    SELECT count(*) FILTER (WHERE promotable AND flushed >= target), greatest(count(*) FILTER (WHERE promotable), expected),
       count(*) FILTER (WHERE synchronous <> promotable) > 0 INTO holding, needed, mixed FROM freshet.receivers();
-    IF holding >= needed THEN
+    blind := EXISTS (SELECT FROM freshet.standbys() WHERE hidden);
+    lacking := (SELECT min(n) FROM unnest(named) n WHERE n NOT IN (SELECT name FROM freshet.standbys() WHERE flushed >= target));
+    IF holding >= needed AND NOT blind AND lacking IS NULL THEN
       -- The commit needs no help if it waits for them all, and nothing else can answer for one.
-      RETURN needed > 0 AND (freshet.awaited() < needed OR mixed);
-    ELSIF clock_timestamp() > deadline THEN
+      RETURN needed > 0 AND (freshet.awaited() < needed OR mixed OR named <> '{}');
+    ELSIF clock_timestamp() <= deadline THEN
+      PERFORM pg_sleep(0.005);
+    ELSIF blind THEN
+      RAISE 'this role cannot see whether the standbys hold this shard''s log; call again after GRANT pg_read_all_stats TO %', quote_ident(current_user)
+        USING ERRCODE = 'object_not_in_prerequisite_state';
+    ELSIF lacking IS NOT NULL THEN
+      RAISE 'no standby with the application_name % holds this shard''s log, so a failover could undo the move; call again when it does', lacking
+        USING ERRCODE = 'object_not_in_prerequisite_state';
+    ELSE
       RAISE 'only % of % replicas hold this shard''s log, so a failover could undo the move; call again when they all do', holding, needed
         USING ERRCODE = 'object_not_in_prerequisite_state',
-          HINT = 'If one is marked out, SET freshet.replicas to the number of the others. The caller needs pg_read_all_stats.';
+          HINT = 'If one is marked out, ' || remedy || ' If none may be, SET freshet.replicas = 0.';
     END IF;
-    PERFORM pg_sleep(0.005);
   END LOOP;
 END
 $$;

@@ -244,3 +244,44 @@ func TestATokenIsGivenWhileTheLogEndsInAnOpenTransaction(t *testing.T) {
 		run(t, conn, "SELECT freshet.token()")
 	}
 }
+
+const takeUnchecked = "SET freshet.check_rows = off; SELECT freshet.take('{1}', freshet.receipt('{1}', 9, 0))"
+
+func TestARoleThatCannotSeeTheStandbysDoesNotMoveBuckets(t *testing.T) {
+	t.Parallel()
+	shard := pgtest.Start(t, pgtest.Options{Replicas: 1, Async: true})
+	primary := shard.Primary()
+	shardtest.AwaitSQL(t, primary, "SELECT count(replay_lsn) = 1 FROM pg_stat_replication")
+	const asOwner = "SET ROLE owner; "
+	pgtest.Exec(t, primary, "CREATE ROLE owner; CREATE ROLE cache; ALTER DATABASE postgres OWNER TO owner; "+asOwner+tripsSQL)
+	pgtest.Exec(t, primary, asOwner+setup.SQL(specOf(1), 0, "cache"))
+	expect(t, primary, "freshet.replicas()", "1")
+	// As if the standby had come after the set-up.
+	expectError(t, primary, asOwner+"SET freshet.replicas = 0; "+takeUnchecked, "GRANT pg_read_all_stats TO owner")
+	pgtest.Exec(t, primary, "GRANT pg_read_all_stats TO owner")
+	pgtest.Exec(t, primary, asOwner+takeUnchecked)
+}
+
+func TestAMemberThatIsMarkedOutDoesNotVouchForAMove(t *testing.T) {
+	for name, c := range map[string]struct {
+		async, outAtSetUp bool
+		setting, want     string
+	}{
+		"counted":        {async: true, setting: "SET freshet.replicas = 1; ", want: "does not say which"},
+		"named":          {async: true, setting: "SET freshet.in_service = 'NAME'; ", want: "no standby with the application_name"},
+		"default name":   {async: true, setting: "SET freshet.in_service = walreceiver; ", want: "its own application_name"},
+		"quorum, named":  {setting: "SET freshet.in_service = 'NAME'; ", want: "no standby with the application_name"},
+		"quorum, set-up": {outAtSetUp: true, want: "only 1 of 2 replicas"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard := shardtest.Start(t, pgtest.Options{Replicas: 2, Async: c.async})
+			primary, inService := shard.Primary(), shard.Members[1]
+			shard.Spec.Shards[0].Members[2].Out = c.outAtSetUp
+			shard.SetUp(shardtest.Trips)
+			inService.Kill()
+			shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 AND count(replay_lsn) = 1 FROM pg_stat_replication")
+			expectError(t, primary, strings.ReplaceAll(c.setting, "NAME", inService.Name)+takeUnchecked, c.want)
+		})
+	}
+}

@@ -125,7 +125,7 @@ func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
 			shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 FROM pg_stat_replication")
 			expectError(t, primary, "SELECT freshet."+step, "only 1 of 2 replicas")
 			expect(t, primary, "SELECT epoch FROM freshet.shard", "1")
-			shard.Exec("SET freshet.replicas = 1; SELECT freshet." + step)
+			shard.Exec("SET freshet.in_service = '" + shard.Members[1].Name + "'; SELECT freshet." + step)
 			expect(t, primary, "SELECT epoch FROM freshet.shard", "2")
 		})
 	}

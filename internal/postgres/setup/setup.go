@@ -104,7 +104,9 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.
 		declared := spec.Shards[shard]
 		p.Quorum, p.Replicas = declared.Acks == config.AcksQuorum, max(0, len(declared.Members)-1)
 		for _, m := range declared.Members {
-			p.Members = append(p.Members, m.Name)
+			if !m.Out {
+				p.Members = append(p.Members, m.Name)
+			}
 		}
 	}
 	for _, t := range spec.Tables {
