@@ -35,6 +35,7 @@ DECLARE
   k freshet.keys;
 BEGIN
   FOR k IN SELECT * FROM freshet.keys c WHERE c.names IS NOT NULL ORDER BY c.prefix LOOP
+    PERFORM freshet.require_buckets(k);
     RETURN QUERY EXECUTE format(
       'SELECT %1$L::text, %2$s, count(*), bit_xor(hashtextextended(ROW(%1$L, %3$s)::text COLLATE "C", 0)) FROM %4$s t WHERE %2$s = ANY (%5$L) GROUP BY 2 ORDER BY 2',
       k.prefix, freshet.bucket_sql(k), (SELECT string_agg('t.' || quote_ident(attname), ', ' ORDER BY attname) FROM pg_attribute

@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
@@ -213,4 +214,32 @@ func TestABucketWhoseRecordsWereReplicatedGetsTokens(t *testing.T) {
 	primary := start(t, specOf(2), 0)
 	pgtest.Exec(t, primary, "SELECT FROM freshet.released FOR UPDATE; UPDATE freshet.released SET digest = 0")
 	pgtest.Exec(t, primary, "SELECT freshet.token('trips:2')")
+}
+
+func TestNoBucketMovesWhileATablesRoutingDoesNotFitIt(t *testing.T) {
+	t.Parallel()
+	spec := specOf(1)
+	spec.Routing.InitialShards = 1
+	primary := start(t, spec, 0)
+	pgtest.Exec(t, primary, "CREATE TABLE riders (id uuid PRIMARY KEY); INSERT INTO riders VALUES (md5('')::uuid)")
+	spec.Tables = append(spec.Tables, config.Table{Name: "riders"})
+	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+	const unfit = "does not fit the key of public.riders"
+	expectError(t, primary, "SELECT freshet.release('{1}')", unfit)
+	spec.Shards = make([]config.Shard, 2)
+	expectError(t, primary, setup.SQL(spec, 0, pgshard.TierRole), unfit)
+	spec.Tables[1].Routing = config.TableRouting{By: keyspace.Hash, Function: "crc32"}
+	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+	release(t, primary, "{1}")
+}
+
+func TestANewRoutingIsCheckedInBucketsThatHaveMovedAway(t *testing.T) {
+	t.Parallel()
+	spec := specOf(2)
+	spec.Routing.InitialShards = 1
+	first := start(t, spec, 0)
+	pgtest.Exec(t, first, "INSERT INTO trips SELECT generate_series(0, 800, 8)")
+	release(t, first, "{1}")
+	spec.Tables[0].Routing = config.TableRouting{By: keyspace.Hash, Function: "crc32"}
+	expectError(t, first, setup.SQL(spec, 0, pgshard.TierRole), "which routing puts in bucket 1")
 }

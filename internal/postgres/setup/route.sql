@@ -107,6 +107,20 @@ CREATE OR REPLACE FUNCTION freshet.bucket_sql(k freshet.keys) RETURNS text LANGU
 CREATE OR REPLACE FUNCTION freshet.checks_rows() RETURNS boolean LANGUAGE sql STABLE
   RETURN coalesce(nullif(current_setting('freshet.check_rows', true), '')::boolean, true);
 
+-- Fails if a table's rows are in no bucket, since a check of buckets would pass over them. One row shows that for all.
+CREATE OR REPLACE FUNCTION freshet.require_buckets(k freshet.keys) RETURNS void
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  unfit boolean;
+BEGIN
+  EXECUTE format('SELECT %s IS NULL FROM %s t LIMIT 1', freshet.bucket_sql(k), k.relation::regclass) INTO unfit;
+  IF unfit THEN
+    RAISE 'routing by % does not fit the key of %, so its rows are in no bucket; give the table a routing of its own, or stop caching it, and run the set-up', k.method, k.relation::regclass
+      USING HINT = 'While nodes run, reload them without the table first.';
+  END IF;
+END
+$$;
+
 -- A row that is not where the routing looks for it would be reported as absent.
 DO $$
 DECLARE
@@ -121,10 +135,14 @@ BEGIN
     ELSIF k.route_by IS NULL AND cardinality(k.names) > 1 AND (setup->'shards')::integer > 1 THEN
       RAISE 'the primary key of % has several columns; set route_by to the one that selects the shard', k.relation::regclass;
     END IF;
+    -- A lone shard serves a table whatever its buckets are, and a key of an unknown kind is never served.
+    IF (setup->'shards')::integer > 1 AND k.kinds[k.route] IS NOT NULL AND freshet.checks_rows() THEN
+      PERFORM freshet.require_buckets(k);
+    END IF;
     -- An added shard, which has had no bucket, may have begun as a copy of another.
     CONTINUE WHEN NOT EXISTS (SELECT FROM freshet.ownership) OR NOT freshet.checks_rows()
       OR k.prefix <> ALL (current_setting('freshet.newly_routed')::text[]);
-    -- A move leaves rows behind. But nothing shows that it took along those of a table that was not cached then.
+    -- A move leaves rows behind. But nothing shows that it took along those of a table that was not cached then, or was routed otherwise.
     home := ARRAY(SELECT bucket FROM freshet.ownership WHERE owned OR k.prefix = ANY (current_setting('freshet.known_before')::text[]));
     CONTINUE WHEN cardinality(home) = (setup->'buckets')::integer;
     EXECUTE format('SELECT t.%I::text AS value, %s AS bucket FROM %s t WHERE %2$s NOT IN (SELECT unnest($1)) LIMIT 1',

@@ -63,7 +63,8 @@ BEGIN
   -- The rows of these tables have yet to be compared with their routing.
   PERFORM set_config('freshet.newly_routed', ARRAY(SELECT split_part(signature, ':', 1)
     FROM (SELECT unnest(want.prefixes) EXCEPT SELECT unnest(have.prefixes)) AS changed(signature))::text, true);
-  PERFORM set_config('freshet.known_before', ARRAY(SELECT split_part(unnest(have.prefixes), ':', 1))::text, true);
+  -- Format 2 recorded bare names, so those tables are taken to have kept their routing.
+  PERFORM set_config('freshet.known_before', coalesce(have.prefixes, '{}')::text, true);
 
   -- Whoever could move buckets under format 2 still can.
   FOR mover IN
