@@ -1,7 +1,7 @@
 # early-scan: `take` vouched for a copy that had changed since it was read
 
 ## Found by
-An independent tester (a model), as a lead. A second one showed it on running nodes, as TJ12: a move was called off, and its copy deleted, after `prepare_take`.
+An independent tester (a model), as a lead. A second one showed it on running nodes, as TJ12: a move was called off, and its copy deleted, after `prepare_take`. With that call left out, the take in its script fails with FR001.
 
 ## How it showed
 A row was deleted on the new shard between `freshet.prepare_take` and `freshet.take`. The take passed, and the row read as absent.
