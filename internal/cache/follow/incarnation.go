@@ -22,7 +22,7 @@ type logIdentity struct {
 	// Whatever still comes from the incarnation that booted at undone is ignored. superseded is the
 	// last that a keeper reported when the node already knew a later one.
 	undone, superseded origin.ServerTime
-	// abandoned is the last history that the node went back from.
+	// abandoned is the last history that the node went back from, or left for another system.
 	abandoned wal.History
 	// heldAt is when the node learned how far the incarnation had flushed.
 	heldAt clock.Instant
@@ -158,9 +158,12 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 	if history.System == 0 || history.System == v.History.System && history.Timeline <= v.History.Timeline {
 		return history.System != 0 && history.Equal(v.History)
 	}
-	// The report may be late, or its keeper may not know, that the failover has been undone.
+	// The report may be late, or its keeper may not know, that the failover has been undone or the database replaced.
 	if history.Equal(s.abandoned) && seen <= s.historyAt && !flaw.On(flaw.Undone) {
 		return false
+	}
+	if v.History.System != 0 && history.System != v.History.System {
+		s.abandoned = v.History
 	}
 	if seen != 0 && !flaw.On(flaw.Undone) {
 		v.Horizon = min(v.Horizon, seen)
