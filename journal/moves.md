@@ -108,7 +108,7 @@ We considered telling the two cases apart by whether the old shard has been hear
 | **Read every key at the set-up** | Chosen as well. It covers the rows that were there first. |
 
 What remains: rows that arrive while no node runs, or in a transaction whose rows the stream only invalidates, are found only by `freshet doctor`, or when
-another such row is streamed. A node that restarts forgets. And a row that is deleted just after it was copied looks misplaced until the next one is copied.
+another such row is streamed. A node that restarts forgets. And a copy that keeps a deleted row for long looks misplaced until the next row is copied: see [TH7](bugs/TH7.md).
 
 ## Changes of the configuration
 

@@ -120,6 +120,9 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 	if result.ByPrimary {
 		s.feed.HeardPrimary(now)
 	}
+	if result.Outcome == origin.Vacant {
+		s.feed.Vacated(result)
+	}
 	meta, usable := s.feed.Recognize(l, entry, result.OwnHorizon)
 	if result.LastCommit != 0 {
 		s.feed.View().Lower([]byte(entry.Key), &meta, max(result.LastCommit, s.feed.Need(entry.Key)))

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,9 +9,11 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // inquiryInterval bounds the reads that CheckPlacement makes, for each table of a shard.
@@ -22,6 +25,9 @@ type inquiry struct {
 	asked clock.Instant
 	// answer is set once, by whichever goroutine answers the read.
 	answer atomic.Pointer[Answer]
+	// answered is when an answer of Absent was first seen, and judged says that it has been weighed.
+	answered clock.Instant
+	judged   bool
 	// lacking is the last such key that its owner did not have.
 	lacking string
 	// excused says that the shard has been told of the answer.
@@ -38,13 +44,24 @@ func (q *inquiry) Answer(answer Answer) { q.answer.Store(&answer) }
 // CheckPlacement looks into rows that a shard streams although it does not own their bucket. If the owner has such a
 // row too, it is a copy. If not, the routing may be wrong, and the table's other rows as hard to find.
 // So none of them is reported absent until that row has gone, or one that came with it or after it has turned out to be a copy.
+// A row that its owner has just deleted is no sign of that, since a copy lags. It puts only its own key in doubt.
 // Calls must not overlap, and should come several times a second.
 func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
-	inquiries, misplaced := map[shardTable]*inquiry{}, map[string]string{}
+	inquiries, misplaced, lingering := map[shardTable]*inquiry{}, map[string]string{}, map[string]string{}
 	for _, s := range *c.shards.Load() {
 		var rows map[string][]string
 		c.withShard(s.id, func(s *shard) { rows = s.feed.Unclaimed() })
 		for table, keys := range rows {
+			keys = slices.DeleteFunc(keys, func(key string) bool {
+				deleted, _ := c.ownersFeed(now, key)
+				if deleted {
+					lingering[key] = fmt.Sprintf("shard %d still has %q, which its owner has just deleted", s.id, key)
+				}
+				return deleted
+			})
+			if len(keys) == 0 {
+				continue
+			}
 			at := shardTable{s.id, table}
 			q := c.pursue(now, s.id, c.inquiries[at], keys)
 			if inquiries[at] = q; q.lacking != "" {
@@ -54,6 +71,9 @@ func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
 		}
 	}
 	c.inquiries = inquiries
+	if !maps.Equal(c.knowledge.Layout().Lingering, lingering) {
+		c.knowledge.Change(func(l *fresh.Layout) { l.Lingering = lingering })
+	}
 	if before := c.knowledge.Layout().Misplaced; !maps.Equal(before, misplaced) {
 		c.knowledge.Change(func(l *fresh.Layout) { l.Misplaced = misplaced })
 		for table, why := range misplaced {
@@ -73,7 +93,7 @@ func (c *Cache) pursue(now clock.Instant, id keyspace.Shard, last *inquiry, keys
 		switch {
 		case answer == nil:
 		case answer.Status == Absent:
-			last.lacking = last.key
+			c.judgeAbsence(now, last)
 		case answer.Status != Found:
 		case !last.excused:
 			last.excused = true
@@ -81,16 +101,46 @@ func (c *Cache) pursue(now clock.Instant, id keyspace.Shard, last *inquiry, keys
 		case !slices.Contains(keys, last.lacking):
 			last.lacking = ""
 		}
-		if answer == nil || now.Sub(last.asked) < inquiryInterval {
+		if answer == nil || answer.Status == Absent && !last.judged || now.Sub(last.asked) < inquiryInterval {
 			return last
 		}
 		if i := slices.Index(keys, last.key); i > 0 {
 			next.key = keys[i-1]
 		}
-		next.lacking = last.lacking
+		if next.lacking = last.lacking; answer.Status != Found {
+			c.askIfStillThere(now, id, last.key)
+		}
 	}
 	c.dispatch(now, &waiter{Read: Read{Key: []byte(next.key), Mode: Strict, Arrived: now}, caller: next, deadline: now.Add(inquiryInterval)})
 	return next
+}
+
+// judgeAbsence counts a row as lacking, once the owner's feed has had time to bring a deletion of it, and has not.
+func (c *Cache) judgeAbsence(now clock.Instant, q *inquiry) {
+	q.answered = cmp.Or(q.answered, now)
+	deleted, horizon := c.ownersFeed(now, q.key)
+	if q.judged = deleted || horizon >= q.answered || now.Sub(q.answered) >= inquiryInterval; q.judged && !deleted {
+		q.lacking = q.key
+	}
+}
+
+// ownersFeed reports whether a key's owner has just deleted it, and the horizon of that knowledge.
+func (c *Cache) ownersFeed(now clock.Instant, key string) (deleted bool, horizon clock.Instant) {
+	l := c.knowledge.Layout()
+	bucket, err := l.Bucket(key)
+	if r := l.Route(bucket); err == nil && r != nil {
+		c.withShard(r.Shard, func(s *shard) { deleted, horizon = s.feed.JustDeleted(now, key), s.feed.View().Horizon })
+	}
+	return deleted, horizon
+}
+
+// askIfStillThere looks for a row on the shard that streamed it. The result goes to follow.Shard.Vacated.
+func (c *Cache) askIfStillThere(now clock.Instant, id keyspace.Shard, key string) {
+	c.withShard(id, func(s *shard) {
+		if guard := s.keepers.Guard; guard != nil {
+			s.keepers.Send(guard, protocol.Message{Want: &protocol.Want{Sent: now, Key: key, Need: wal.Never, Wait: inquiryInterval, Heard: guard.Heard}})
+		}
+	})
 }
 
 // neverAbsent is the caller of a read whose table has misplaced rows.

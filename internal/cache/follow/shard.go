@@ -32,6 +32,7 @@ type Shard struct {
 	losses
 	patches   map[string]*patch
 	unclaimed unclaimed
+	deleted   deletions
 
 	// copiedByPrimary is the highest position that came in a copy from a node which was fed by a primary.
 	// It is in doubt only until this node's own feed gets there, or nodes would keep each other doubting.

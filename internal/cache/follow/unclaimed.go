@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -20,15 +22,17 @@ type strayRow struct {
 	key    string
 	bucket keyspace.Bucket
 	commit wal.LSN
+	// heard is when the feed brought it.
+	heard clock.Instant
 }
 
-func (s *Shard) noteUnclaimed(change *origin.Change, at wal.LSN) {
+func (s *Shard) noteUnclaimed(now clock.Instant, change *origin.Change, at wal.LSN) {
 	table, _ := keyspace.TableName(change.Key)
 	rows, known := s.unclaimed[table]
 	rows = slices.DeleteFunc(rows, func(r strayRow) bool { return r.key == change.Key })
 	// A write from before the facts may be from before the release.
 	if claim, had := s.Facts.Ownership.Claim(change.Bucket); !claim.Owned && change.Op == origin.Put && (!had || at > s.Facts.Since) {
-		rows = append(slices.Delete(rows, 0, max(0, len(rows)+1-maxUnclaimed)), strayRow{strings.Clone(change.Key), change.Bucket, at})
+		rows = append(slices.Delete(rows, 0, max(0, len(rows)+1-maxUnclaimed)), strayRow{strings.Clone(change.Key), change.Bucket, at, now})
 	} else if !known {
 		return
 	}
@@ -50,6 +54,14 @@ func (s *Shard) Excuse(key string) {
 	}
 }
 
+// Vacated forgets a row that a later fill did not find on this shard. The feed does not bring every deletion.
+func (s *Shard) Vacated(result *protocol.Result) {
+	table, _ := keyspace.TableName(result.Entry.Key)
+	if rows, known := s.unclaimed[table]; known && result.Entry.System == s.next.History.System {
+		s.unclaimed[table] = slices.DeleteFunc(rows, func(r strayRow) bool { return r.key == result.Entry.Key && r.heard < result.OwnHorizon })
+	}
+}
+
 // Unclaimed returns the keys of such rows, oldest first, for each table that has any.
 func (s *Shard) Unclaimed() map[string][]string {
 	keys := map[string][]string{}
@@ -59,7 +71,7 @@ func (s *Shard) Unclaimed() map[string][]string {
 			// A new routing, or a take, may have put the row in its place.
 			bucket, err := s.knowledge.Layout().Bucket(r.key)
 			if claim, _ := s.Facts.Ownership.Claim(bucket); err == nil && !claim.Owned {
-				kept, keys[table] = append(kept, strayRow{r.key, bucket, r.commit}), append(keys[table], r.key)
+				kept, keys[table] = append(kept, strayRow{r.key, bucket, r.commit, r.heard}), append(keys[table], r.key)
 			}
 		}
 		if s.unclaimed[table] = kept; len(kept) == 0 {

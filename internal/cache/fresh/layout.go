@@ -49,6 +49,8 @@ type Layout struct {
 	BypassTables []string
 	// Misplaced says, by table, why none of its rows may be reported absent.
 	Misplaced map[string]string
+	// Lingering says the same of single keys, which their owner has just deleted and another shard still has.
+	Lingering map[string]string
 }
 
 // Slots is the set that this node holds.

@@ -116,5 +116,5 @@ func (l *Layout) DoubtsAbsence(key []byte) string {
 			return why
 		}
 	}
-	return ""
+	return l.Lingering[string(key)]
 }

@@ -82,7 +82,8 @@ func (c *conn) run(jobs []job) {
 	b, err := c.exchange(l, parameters, fills, &kept)
 	kept.release()
 	for i, j := range sent {
-		switch fill := fills[i]; {
+		fill := fills[i]
+		switch noRow := fill.Outcome == origin.Absent || fill.Outcome == origin.Vacant; {
 		case err != nil && fill.Outcome != origin.TooLarge:
 			j.done(failed(err))
 		case j.lease.Booted != 0 && j.lease.Booted != b.booted:
@@ -99,9 +100,9 @@ func (c *conn) run(jobs []job) {
 			j.done(failed(errFields))
 		case !b.sameKey && fill.Outcome != origin.Failed:
 			j.done(failed(errKey))
-		case b.deadIndex && fill.Outcome == origin.Absent:
+		case b.deadIndex && noRow:
 			j.done(failed(errIndex))
-		case b.otherLinks && fill.Outcome == origin.Absent:
+		case b.otherLinks && noRow:
 			j.done(failed(errLinks))
 		default:
 			fill.Upper = b.upper
@@ -224,6 +225,8 @@ func (l *lookup) read(values [][]byte) origin.Fill {
 	epoch, _ := strconv.ParseUint(string(values[epochColumn]), 10, 64)
 	fill := origin.Fill{Epoch: keyspace.Epoch(epoch)}
 	switch {
+	case string(values[ownedColumn]) != "t" && values[foundColumn] == nil:
+		fill.Outcome = origin.Vacant
 	case string(values[ownedColumn]) != "t":
 		fill.Outcome = origin.NotOwned
 	case values[foundColumn] == nil:

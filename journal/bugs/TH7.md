@@ -1,0 +1,25 @@
+# TH7: the copy of a normal move made nodes refuse absent keys of every bucket
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+A subscription copied a bucket of short-lived rows, and was half a second late now and then. About half of 600 reads of absent keys in other buckets were refused.
+
+## Cause
+One "absent" from the owner was proof of wrong routing, although the owner may have deleted the row after it was copied.
+
+## Fix
+A node remembers the keys that each shard deleted in the last 30 s. Such a row on another shard puts only its own key in doubt. The owner's "absent" counts
+only once its feed has had time to bring the deletion. The tester's case now answers all 600.
+
+A grace period for every row was considered, and would have let misrouted rows read as absent for that long.
+
+**What remains:** the table's absences are still refused, until a copied row is found on the owner, if the copy is over 30 s or 16,384 deletions behind, or the node did not see the deletion row by row.
+
+## Cost
+With several shards, a map write for each deletion, and up to 32,768 hashes and times for each shard. The refusal for a misplaced row begins a poll or two later, and a second at most.
+If rows are deleted on their owner and then written to a wrong shard, only the last 16 are refused for those 30 s.
+
+## Test
+`TestALateCopyOfADeletedRowHoldsUpOnlyItsOwnKey`.
