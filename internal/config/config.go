@@ -87,6 +87,9 @@ func (n *Node) Password(memberURL string) string {
 	return n.password.Reveal()
 }
 
+// firstRealYear tells a file's date from the placeholders of reproducible builds, such as 1970 and 1980.
+const firstRealYear = 2020
+
 // Load reads a file, with the secrets and certificates that it names.
 func Load(path string) (*Node, error) { return Flags{}.Load(path) }
 
@@ -97,7 +100,7 @@ func (flags Flags) Load(path string) (*Node, error) {
 		return nil, err
 	}
 	node, err := flags.parse(path, text)
-	if info, unknown := os.Stat(path); err == nil && unknown == nil {
+	if info, unknown := os.Stat(path); err == nil && unknown == nil && info.ModTime().Year() >= firstRealYear {
 		node.Written = info.ModTime()
 	}
 	return node, err

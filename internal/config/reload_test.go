@@ -172,3 +172,21 @@ func TestDifferencesNameEachSetting(t *testing.T) {
 		t.Errorf("it hides columns of %q", table)
 	}
 }
+
+func TestAPlaceholderForAFilesDateIsNoDate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f.yaml")
+	if err := os.WriteFile(path, []byte(store), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	lately := time.Now().Add(-time.Hour).Truncate(time.Second)
+	for date, want := range map[time.Time]time.Time{time.Unix(1, 0): {}, time.Date(1980, 1, 1, 0, 0, 0, 0, time.UTC): {}, lately: lately} {
+		if err := os.Chtimes(path, date, date); err != nil {
+			t.Fatal(err)
+		}
+		if node, err := config.Load(path); err != nil {
+			t.Fatal(err)
+		} else if !node.Written.Equal(want) {
+			t.Errorf("a file of %v was written at %v", date, node.Written)
+		}
+	}
+}

@@ -31,3 +31,7 @@ A frozen `doctor` keeps a WAL sender on each member for 5 s, and not for 1.
 
 ## Test
 `TestACallerThatTakesNoLockMayStallForLongerThanOneLasts`, which failed with a session of 1 s. The new test of shared misses failed, with 407 reads, when each lease was made overdue at once.
+
+## Seen since
+With a load average of 72 on 32 cores, `TestSessionsTravelBetweenApplications` failed once, with no violation: its generator sent 6.9% of calls over 100 ms late, and the bench fails a run at 1%.
+That is the bench's verdict on a machine that cannot carry the load, so the limit stays.
