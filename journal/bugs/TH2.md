@@ -1,0 +1,25 @@
+# TH2: Replacing a replica in one reload stopped the shard's reads
+
+## Found by
+Two independent testers (models), as TH2 and TJ5. No release had it.
+
+## How it showed
+A new replica took an old one's place in `members`. Every read was then refused with "a standby that is not a member has left", although all were connected and listed.
+
+## Cause
+The new replica had been counted as unlisted. The next keeper lowered the count by the growth of the list, which was zero.
+
+## Fix
+The census names the members, by a hash of name and URL. The count falls only when an added member is seen to follow, and no further than the connections that are left over.
+A replaced member that still follows is now counted. If a standby was already missing, or the count comes from etcd, only a longer list excuses it, as before: a swap must not hide a promotion.
+The variant in which a member goes without its name for a while is [TJ11](TJ11.md).
+
+**Still open.** Renaming a connected unlisted standby to `never_promoted` is taken for its leaving. Letting the new connection stand for the old one was considered and not built:
+the keepers would see the same if the standby was promoted and another, which has that name, came back. The refusal names `freshet promoted`, which ends it.
+
+## Cost
+The census carries a hash for each member, in reports, polls and etcd's `past/SHARD`. A swap while a standby is missing, or while no node runs, still needs `freshet promoted`.
+
+## Test
+`TestAStandbyMayTakeAMembersPlace` and `TestAReplacedMemberThatStillFollowsIsCounted` failed before. `TestReplacingAMemberExcusesNoStandbyThatHasLeft` guards the other side.
+`TestAnUnlistedStandbyMayBeRenamedNeverPromoted` is expected to fail.
