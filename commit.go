@@ -91,8 +91,8 @@ func commit(ctx context.Context, tx pgx.Tx, keys []string) (token string, err er
 		return "", endedAlready(err)
 	}
 	facts := pgxtx.Inspect(tx)
-	if facts.Savepoint {
-		return "", fmt.Errorf("%w: this is a savepoint; pass the outermost transaction", ErrNotCommitted)
+	if !facts.Outermost {
+		return "", fmt.Errorf("%w: this is a savepoint, or a wrapper that does not pass on LargeObjects; pass the outermost transaction", ErrNotCommitted)
 	}
 	conn := tx.Conn().PgConn()
 	batch, err := encodeCommit(tx.Conn().TypeMap(), facts.CommitQuery, keys, facts.InBeginFunc)

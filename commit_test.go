@@ -328,11 +328,37 @@ func TestCommitDoesWhatTxCommitDoes(t *testing.T) {
 		w := begin(t, primary)
 		savepoint, err := w.Begin(t.Context())
 		check(t, err)
-		if err := w.session.Commit(t.Context(), struct{ pgx.Tx }{savepoint}); !errors.Is(err, freshet.ErrNotCommitted) || w.visible() {
-			t.Error(err)
+		for _, wrapper := range []pgx.Tx{
+			struct{ pgx.Tx }{savepoint}, &unit{parent: &unit{Tx: w.Tx}, Tx: savepoint}, &unit{Tx: savepoint}, opaque{savepoint},
+		} {
+			if err := w.session.Commit(t.Context(), wrapper); !errors.Is(err, freshet.ErrNotCommitted) || w.visible() {
+				t.Fatalf("%T: %v", wrapper, err)
+			}
+		}
+		check(t, w.session.Commit(t.Context(), &unit{Tx: w.Tx}))
+		if !w.visible() {
+			t.Error("the outermost transaction was not committed")
 		}
 	})
+
+	t.Run("inside BeginFunc, in a wrapper with a parent", func(t *testing.T) {
+		w := begin(t, primary)
+		check(t, pgx.BeginFunc(t.Context(), w.pool, func(tx pgx.Tx) error {
+			return w.session.Commit(t.Context(), &unit{parent: &unit{Tx: w.Tx}, Tx: tx})
+		}))
+	})
 }
+
+// unit is a wrapper whose first transaction is not the one that it stands for.
+type unit struct {
+	parent *unit
+	pgx.Tx
+}
+
+// opaque is a wrapper that does not tell which transaction it stands for.
+type opaque struct{ pgx.Tx }
+
+func (opaque) LargeObjects() pgx.LargeObjects { return pgx.LargeObjects{} }
 
 func TestCommitSQL(t *testing.T) {
 	t.Parallel()

@@ -18,8 +18,8 @@ import (
 
 // Facts say what tx.Commit would do, and who will call it.
 type Facts struct {
-	// Savepoint says that the transaction is nested in another.
-	Savepoint bool
+	// Outermost says that the transaction is surely not nested in another. The other facts are known only then.
+	Outermost bool
 	// CommitQuery is that of its pgx.TxOptions.
 	CommitQuery string
 	// InBeginFunc says that the caller runs inside the pgx.BeginFunc that owns the transaction.
@@ -31,9 +31,24 @@ const maxWrappers = 16
 
 // Inspect looks through the wrappers around a transaction, such as a pool's.
 func Inspect(tx pgx.Tx) (facts Facts) {
+	// A wrapper's fields do not say which of them it stands for. But it passes this call on, and pgx's answer holds the receiver.
+	own := reflect.ValueOf(tx.LargeObjects()).FieldByName("tx")
+	if !own.IsValid() || own.IsNil() || own.Elem().Type().String() != "*pgx.dbTx" {
+		return facts
+	}
+	facts.Outermost = true
+	if query := own.Elem().Elem().FieldByName("commitQuery"); query.Kind() == reflect.String {
+		facts.CommitQuery = query.String()
+	}
+	facts.InBeginFunc = inBeginFunc(tx)
+	return facts
+}
+
+// inBeginFunc reports whether a pgx.BeginFunc among the callers owns tx, or a transaction that it wraps.
+func inBeginFunc(tx pgx.Tx) (found bool) {
 	owners := beginFuncCalls()
 	owned := func(address uintptr) {
-		facts.InBeginFunc = facts.InBeginFunc || bytes.Contains(owners, fmt.Appendf(nil, " %#x", address))
+		found = found || bytes.Contains(owners, fmt.Appendf(nil, " %#x", address))
 	}
 	value := reflect.ValueOf(&tx).Elem()
 	for range maxWrappers {
@@ -48,33 +63,27 @@ func Inspect(tx pgx.Tx) (facts Facts) {
 		if value.Kind() != reflect.Struct {
 			break
 		}
-		switch value.Type().String() {
-		case "pgx.dbSimulatedNestedTx":
-			facts.Savepoint = true
-			return facts
-		case "pgx.dbTx":
-			if query := value.FieldByName("commitQuery"); query.Kind() == reflect.String {
-				facts.CommitQuery = query.String()
-			}
-			return facts
-		}
 		value = wrapped(value)
 	}
-	return facts
+	return found
 }
 
-// wrapped returns the first transaction among a struct's fields, or the zero Value.
-func wrapped(wrapper reflect.Value) reflect.Value {
-	for _, field := range wrapper.Fields() {
+// wrapped returns the transaction that a struct embeds, or else the first among its fields, or the zero Value.
+func wrapped(wrapper reflect.Value) (first reflect.Value) {
+	for declared, field := range wrapper.Fields() {
 		content := field
 		if field.Kind() == reflect.Interface {
 			content = field.Elem()
 		}
-		if content.IsValid() && content.Type().Implements(reflect.TypeFor[pgx.Tx]()) {
+		switch {
+		case !content.IsValid() || !content.Type().Implements(reflect.TypeFor[pgx.Tx]()):
+		case declared.Anonymous:
 			return field
+		case !first.IsValid():
+			first = field
 		}
 	}
-	return reflect.Value{}
+	return first
 }
 
 // beginFuncCalls returns the lines of the caller's stack trace that are calls of pgx.BeginFunc.
