@@ -64,6 +64,28 @@ func TestTheTokenOfAWriteSurvivesItsRedirect(t *testing.T) {
 	}
 }
 
+func TestTheExampleSendsARequestObjectAsFetchDoes(t *testing.T) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/echo", echo)
+	routes.Handle("/307", http.RedirectHandler("/echo", http.StatusTemporaryRedirect))
+	routes.Handle("/303", http.RedirectHandler("/echo", http.StatusSeeOther))
+	routes.Handle("/away", http.RedirectHandler(serve(t, http.HandlerFunc(echo)).String(), http.StatusTemporaryRedirect))
+	got := browse(t, new(freshet.Client).Middleware(routes), `
+		const write = { method: "POST", body: "form", headers: { Authorization: "secret" } };
+		for (const [path, own, options] of [
+			["/echo", write], ["/307", write], ["/303", write], ["/away", write], ["/307", write, { method: "PUT" }],
+			["/307", { headers: write.headers }], ["/307", { ...write, redirect: "manual" }], ["/echo", { signal: AbortSignal.abort() }],
+		]) {
+			const outcome = (send) => send(new Request(process.argv[1] + path, own), options)
+				.then(async (r) => r.status + " " + await r.text(), (error) => error.name);
+			const [got, want] = [await outcome(session), await outcome(fetch)];
+			console.log(got === want ? "same" : path + ": got " + got + ", want " + want);
+		}`)
+	if got != strings.TrimSpace(strings.Repeat("same\n", 8)) {
+		t.Error(got)
+	}
+}
+
 func TestTransportKeepsTheTokenOfAWriteAtTheHostOfARedirect(t *testing.T) {
 	other, session := serve(t, new(freshet.Client).Middleware(adding(t, onShard1))), resume(t, new(freshet.Client), onShard0)
 	caller := &http.Client{Transport: &freshet.Transport{Session: session}}

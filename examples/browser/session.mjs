@@ -22,6 +22,7 @@ export function newSession() {
   }
 
   return async (url, options = {}) => {
+    if (url instanceof Request) [url, options] = await unpack(url, options);
     for (let redirects = 0; redirects <= 20; redirects++) {
       const response = await send(url, options);
       const location = response.headers.get("Freshet-Location");
@@ -41,6 +42,17 @@ export function newSession() {
     }
     throw new TypeError("too many redirects");
   };
+}
+
+// unpack returns the URL and options that a Request stands for. It reads the body, which a redirect may need again.
+async function unpack(input, options) {
+  const request = new Request(input, options);
+  const all = { referrer: input.referrer, referrerPolicy: input.referrerPolicy, ...options };
+  for (const name of ["method", "headers", "signal", "redirect", "credentials", "mode", "cache", "integrity", "keepalive"]) {
+    all[name] = request[name];
+  }
+  if (!["GET", "HEAD"].includes(request.method)) all.body = await request.blob();
+  return [request.url, all];
 }
 
 // afterRedirect returns the options with which fetch itself would go on.
