@@ -195,7 +195,7 @@ func decodeScalar(text []byte, v reflect.Value) error {
 	case v.CanFloat():
 		var n float64
 		n, err = strconv.ParseFloat(string(digits), v.Type().Bits())
-		if v.SetFloat(n); !isString && rounds(string(digits), n, v.Type().Bits()) {
+		if v.SetFloat(n); rounds(string(digits), n, v.Type().Bits()) {
 			err = strconv.ErrRange
 		}
 	case string(digits) == "true" || string(digits) == "false":
@@ -211,8 +211,8 @@ func decodeScalar(text []byte, v reflect.Value) error {
 
 // rounds reports whether digits are an integer that n neither equals nor prints as.
 func rounds(digits string, n float64, bits int) bool {
-	_, err := strconv.ParseInt(digits, 10, 64)
-	return err == nil && digits != strconv.FormatFloat(n, 'f', 0, 64) && digits != strconv.FormatFloat(n, 'f', -1, bits)
+	integer := strings.TrimLeft(digits, "-0123456789") == ""
+	return integer && digits != strconv.FormatFloat(n, 'f', 0, 64) && digits != strconv.FormatFloat(n, 'f', -1, bits)
 }
 
 // decodeTime takes a timestamptz, or a timestamp or a date, which it reads as UTC.
