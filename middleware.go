@@ -91,17 +91,12 @@ func normalize(text string) string {
 
 // addLong is Add for a caller that only joins tokens, and so may outgrow their limit.
 func (s *Session) addLong(text string) error {
-	for len(text) > token.MaxBytes {
-		cut := strings.LastIndexByte(text[:token.MaxBytes], ',')
-		if cut < 0 {
-			break
-		}
-		if err := s.Add(text[:cut]); err != nil {
+	for _, piece := range token.Split(text) {
+		if err := s.Add(piece); err != nil {
 			return err
 		}
-		text = text[cut+1:]
 	}
-	return s.Add(text)
+	return nil
 }
 
 // digest names a token in replacesHeader.

@@ -7,12 +7,13 @@
 import json
 import re
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
 from psycopg import sql
 from redis.cluster import RedisCluster
-from redis.exceptions import ResponseError
+from redis.exceptions import RedisClusterException, RedisError, ResponseError
 
 
 class Session:
@@ -41,6 +42,10 @@ class Session:
             raise RuntimeError(f"the commit may not be acknowledged: {warnings[0]}")
         results.nextset()
         self.token += "," + results.fetchone()[0]
+        if len(self.token) > 2048:
+            # The commit stands even if this fails, and the next one tries again.
+            with suppress(RedisError, RedisClusterException):
+                self.token = self.cache.fcall_ro("join", 0, self.token)
 
     def get(self, key: str) -> dict | None:
         try:

@@ -31,6 +31,12 @@ class Session {
     } finally {
       db.off("notice", listen);
     }
+    if (this.token.length > 2048) {
+      // The commit stands even if this fails, and the next one tries again.
+      const long = this.token;
+      const short = (await this.cache.fcall_ro("join", 0, long).catch(() => long)) as string;
+      if (this.token === long) this.token = short;
+    }
   }
 
   // Await each call before the next, since each replaces the token.

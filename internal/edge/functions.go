@@ -56,13 +56,13 @@ func (s *connection) getMany(keys [][]byte, sessionToken []byte, mode cache.Mode
 }
 
 func (s *connection) join(args [][]byte) {
-	tokens, size := make([]string, len(args)), 0
-	for i, arg := range args {
+	tokens, size := make([]string, 0, len(args)), 0
+	for _, arg := range args {
 		if size += len(arg); size > maxJoinBytes {
 			s.w.Error(fmt.Sprintf("ERR join takes at most %d bytes of tokens; join them in steps", maxJoinBytes))
 			return
 		}
-		tokens[i] = string(arg)
+		tokens = append(tokens, token.Split(string(arg))...)
 	}
 	if short, err := token.Join(tokens...); err != nil {
 		s.w.Error("ERR " + err.Error())

@@ -35,6 +35,13 @@ func TestAStockClientReadsManyOfItsOwnWritesWithAShortToken(t *testing.T) {
 	joined, err := c.function(c.nodes[0], append([]string{"join", "0"}, tokens...)...)
 	check(t, err)
 	session := joined[0]
+	// A session that only commits outgrows the limit of one token.
+	long := strings.Repeat(","+tokens[0], 2*token.MaxBytes/len(tokens[0])) + "," + tokens[1]
+	both, err := token.Join(tokens[:2]...)
+	check(t, err)
+	if short, err := c.function(c.nodes[0], "join", "0", long); err != nil || short[0] != both {
+		t.Errorf("a long session gave %.300q (%v), want %q", short, err, both)
+	}
 	for i, n := range slices.Concat(c.nodes, c.nodes) {
 		reply, err := c.function(n, append([]string{[]string{"get_many", "get_many_strict"}[i/3], "0", session}, append(keys, "trips:-1")...)...)
 		if err != nil || len(reply) != len(keys)+2 || !slices.Equal(reply[:len(keys)], want) {
