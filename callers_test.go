@@ -5,12 +5,14 @@ import (
 	"hash/fnv"
 	"io"
 	"net/http"
+	"net/http/cookiejar"
 	"net/http/httptest"
 	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 // browse runs a script in which call is the example's fetch, and returns what it prints.
@@ -146,4 +148,32 @@ func TestACookieOutlastsAnAbsence(t *testing.T) {
 	if cookies := response.Result().Cookies(); len(cookies) != 1 || cookies[0].MaxAge < 365*24*3600 {
 		t.Errorf("got %v", cookies)
 	}
+}
+
+func TestOverlappingResponsesLeaveCookiesThatAProxyTakes(t *testing.T) {
+	const requests, shards, nginxLineBytes = 24, 10, 8 << 10
+	jar, err := cookiejar.New(nil)
+	check(t, err)
+	request := httptest.NewRequest(http.MethodGet, "http://example.com/", nil)
+	service := func(moment int) http.Handler {
+		var parts []string
+		for shard := range shards {
+			parts = append(parts, fmt.Sprintf("f1.%d.100001.3787152995.9da7%012x", shard, 0x18915f0+moment))
+		}
+		return new(freshet.Client).CookieMiddleware(adding(t, strings.Join(parts, ",")))
+	}
+	// All were sent before the first response came, so none has a cookie.
+	for moment := range requests {
+		response := httptest.NewRecorder()
+		service(moment).ServeHTTP(response, request)
+		jar.SetCookies(request.URL, response.Result().Cookies())
+	}
+	for _, cookie := range jar.Cookies(request.URL) {
+		request.AddCookie(cookie)
+	}
+	var broken error
+	if size := len(request.Header.Get("Cookie")); size > nginxLineBytes {
+		broken = fmt.Errorf("the next request has %d bytes of cookies", size)
+	}
+	knownbug.Expect(t, "TI2", broken)
 }

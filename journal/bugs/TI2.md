@@ -1,0 +1,26 @@
+# TI2: the cookies of overlapping responses lock a browser out (open)
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+A page made 24 requests at once, each of which read live rows on 10 shards. The browser then held 10 KB of cookies, and nginx with its default settings answered every request with 400.
+
+## Cause
+Each response sets a cookie of a new name with its whole token, and nothing bounds their sum. Only the middleware removes them, and no request reaches it any more. Since TB8 they last 400 days.
+
+## Fix
+None yet. These were thought through, and not built:
+
+- Naming a cookie by its content, or setting only what the request lacked. One response could then remove a position that another still relies on: the case in the comment of `token.Session`.
+  And responses that saw different positions would still add up.
+- A fixed number of names. A slow read would overwrite a write's token.
+- A short life for what came only from reads, so that an overflow ends by itself. A gateway cannot tell from a token which parts are writes, and a short life for those is TB8 again.
+  The token's header would have to say. This is the likeliest way.
+- Having the middleware remember each browser's recent cookies, and merge them. That needs state in the service, and fails where responses arrive out of order.
+
+## Cost
+None.
+
+## Test
+`TestOverlappingResponsesLeaveCookiesThatAProxyTakes`, which is expected to fail.
