@@ -35,10 +35,22 @@ func TestEntriesOutliveARestartOnlyOnAReplicasWord(t *testing.T) {
 	for witnessed, kept := range map[wal.LSN]bool{0: false, 99: false, 100: true} {
 		c := newLateFeed()
 		c.primaryHolds(80, &protocol.Feed{From: 100, To: 100})
-		c.report.Incarnation = protocol.Incarnation{Member: "m0", Booted: 2e6, Resumed: 90, Continues: 1e6, Witnessed: witnessed}
+		c.report.Incarnation = protocol.Incarnation{Member: "m0", Booted: 2e6, Resumed: 90, Continues: 1e6, Witnessed: witnessed, Inherited: 80}
 		for range 200 {
 			c.primaryHolds(100, &protocol.Feed{To: 100})
 		}
 		c.expect(t, fmt.Sprint("with a replica at ", witnessed), "t:1", 0, kept)
+	}
+}
+
+func TestAReplicaThatCaughtUpOnlyAfterARestartSavesNoEntry(t *testing.T) {
+	for inherited, kept := range map[wal.LSN]bool{0: false, 99: false, 100: true} {
+		c := newLateFeed()
+		c.primaryHolds(100, &protocol.Feed{From: 100, To: 100})
+		c.report.Incarnation = protocol.Incarnation{Member: "m0", Booted: 2e6, Resumed: 300, Continues: 1e6, Witnessed: 300, Inherited: inherited}
+		for range 200 {
+			c.primaryHolds(300, &protocol.Feed{To: 300})
+		}
+		c.expect(t, fmt.Sprint("with a replica that had ", inherited), "t:1", 0, kept)
 	}
 }

@@ -28,6 +28,8 @@ type logIdentity struct {
 	heldAt clock.Instant
 	// A later incarnation has been waiting since pendingAt to be shown to continue the log, unless that is zero.
 	pendingAt clock.Instant
+	// followed is how much of the incarnation's log was applied. What is applied beyond that came from a replica, and may be a later one's.
+	followed wal.LSN
 	// mostDurable is the highest position of this log that a keeper has called durable.
 	mostDurable wal.LSN
 	// rewinds counts the times that the node went on from an earlier position.
@@ -42,6 +44,9 @@ type logIdentity struct {
 // that fed it may be gone, and their successors know nothing of what came before.
 func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	before := s.incarnation
+	if theirs := &report.Incarnation; s.next.Applied <= before.Held || theirs.Booted == before.Booted && theirs.Seen > before.Seen {
+		s.followed = min(s.next.Applied, before.Held)
+	}
 	adopted := s.adoptIncarnation(now, report)
 	if adopted {
 		s.mostDurable = max(s.mostDurable, report.Durable)
@@ -134,14 +139,15 @@ const witnessPatience = time.Second
 //
 // It may be a restore all the same, which lost only what was written since the last probe, or has
 // since checkpointed and written as much again. So entries are kept only if a replica ran through the
-// restart with all that the node has applied, since it replays only what continues that. Without
-// one no stream has survived either, and the gap in the feed would cost the entries anyway.
+// restart with all that the node has applied, since it replays only what continues that. One that
+// caught up only afterwards shows nothing. Without a replica no stream has survived either,
+// and the gap in the feed would cost the entries anyway.
 func (s *Shard) adoptRestart(now clock.Instant, report *protocol.Report) bool {
 	theirs, ours := report.Incarnation, s.incarnation
 	s.pendingAt = cmp.Or(s.pendingAt, now)
 	switch {
 	case ours.Booted == 0 || flaw.On(flaw.Continuity):
-	case theirs.Continues == ours.Booted && theirs.Witnessed >= s.next.Applied:
+	case theirs.Continues == ours.Booted && theirs.Witnessed >= s.next.Applied && theirs.Inherited >= s.followed:
 	case s.next.Solo || theirs.Continues == 0 && report.Unanimous > s.pendingAt || now.Sub(s.pendingAt) > witnessPatience:
 		s.undone = ours.Booted
 		s.rewind(now, report.History, 0)
@@ -206,6 +212,7 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 		v.Lineage.Fork(history)
 	}
 	v.History, s.historyAt, s.incarnation, s.mostDurable = history, now, protocol.Incarnation{}, 0
+	s.followed = min(s.followed, shared)
 	s.lowerFloors(shared)
 	v.Applied, v.Settled = min(v.Applied, shared), min(v.Settled, shared)
 	s.durable = slices.DeleteFunc(s.durable, func(seen sighting) bool { return seen.lsn > shared })

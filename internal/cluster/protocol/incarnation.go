@@ -34,6 +34,8 @@ type Incarnation struct {
 	// under this one with no restart between. Witnessed is the most that such a replica holds.
 	Continues origin.ServerTime
 	Witnessed wal.LSN
+	// Inherited is the most that such a replica is known to have had from the incarnation before. The rest may be of another log.
+	Inherited wal.LSN
 	// Astray names the replicas that still have that log.
 	Astray []string
 	// Seen is an instant after which it still answered.

@@ -20,6 +20,11 @@ type stray struct {
 	astray         bool
 	// restarted says that it may have been rebuilt since it went astray.
 	restarted bool
+	// It went astray when another run replaced the one that booted at from, which may yet return. It held at when it was last found ahead.
+	from origin.ServerTime
+	at   wal.LSN
+	// regained says that the primary may have got back the log that it had lost.
+	regained bool
 }
 
 // Incarnation is the latest incarnation of the history's primary.
@@ -28,6 +33,7 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 	for i := range l.members {
 		if m := &l.members[i]; incarnation.Booted != 0 && l.IsReplica(i) && m.firstHeard <= r.lastSeen && m.Sent >= r.noticed {
 			incarnation.Continues, incarnation.Witnessed = r.before, max(incarnation.Witnessed, m.Held)
+			incarnation.Inherited = max(incarnation.Inherited, m.inherited)
 		}
 	}
 	return incarnation
@@ -53,6 +59,12 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	}
 	if incarnation.Booted != l.incarnation.Booted {
 		l.restart = restart{l.incarnation.Booted, l.incarnation.Seen, primary.Received}
+		for j := range l.members {
+			m := &l.members[j]
+			if m.inherited = 0; l.Verified(j) {
+				m.inherited = min(m.Held, l.sourced(m))
+			}
+		}
 	}
 	same := incarnation.Booted == l.incarnation.Booted
 	if !same && l.incarnation.Booted != 0 && primary.rose {
@@ -90,15 +102,23 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	for j := range l.members {
 		m := &l.members[j]
 		if m.Primary {
-			m.stray = stray{}
+			m.stray, m.supply = stray{}, supply{}
 			continue
 		}
+		m.confirmSupply(primary)
 		s := &m.stray
 		if ahead := l.verify(m, primary); ahead || m.History.Equal(l.history) && !kept(s) {
-			lost = lost || !s.astray
+			if s.at, s.regained = m.Held, false; !s.astray {
+				if lost, s.from = true, 0; !same {
+					s.from = l.incarnation.Booted
+				}
+			}
 			// If the old incarnation's last answer was late, the position may be from after the replica's own restore.
 			s.astray, s.restarted, m.descent = true, s.restarted && m.firstHeard > l.incarnation.Seen, descent{}
-		} else if s.restarted && l.Verified(j) {
+		} else if s.astray && !same && s.held <= s.at {
+			// It took no record of the run that lacked its log. One that did may have both logs, and needs rebuilding.
+			s.regained, m.descent = true, descent{}
+		} else if (s.restarted || s.regained || s.from != 0 && s.from == incarnation.Booted) && l.Verified(j) {
 			s.astray = false
 		}
 		if s.replayed, s.held = m.Replayed, m.Held; s.astray {
@@ -133,7 +153,8 @@ func (l *Ledger) strangersAbsent() bool {
 // promoted from another log than the last primary's, in which case the two differ before the fork.
 func (l *Ledger) learnFirstPrimary(primary *Member) (lost bool) {
 	// Patroni starts a crashed primary as a standby, and promotes it again. With no replica left running, that may be a restore.
-	follows := primary.descent.standing == verified || primary.descent.former && l.count(l.Verified) > 0
+	follows := primary.descent.standing == verified && l.sourced(primary) >= l.history.Began() ||
+		primary.descent.former && l.count(l.Verified) > 0
 	lost = primary.stray.astray || !follows && l.watchedSince != 0 && l.historyAt.Sub(l.watchedSince) > verifyTime
 	l.primarySince, l.watchedSince = primary.Received, 0
 	if lost {

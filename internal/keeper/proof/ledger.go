@@ -42,8 +42,11 @@ type Member struct {
 	addressAt clock.Instant
 
 	descent descent
+	supply  supply
 	stray   stray
 	absence absence
+	// inherited is how much it was known to have of the log of the primary's run before this one.
+	inherited wal.LSN
 
 	attachment attachment
 	// idleSince is when the primary was first seen with a standby of its name, while it followed nobody.
@@ -145,8 +148,9 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	if l.now = received; m.Sent == 0 || m.Started != sample.Started {
 		m.suspect(received)
 		m.firstHeard, m.addressAt, m.descent = received, sent, m.descent.restarted()
-		m.stray = stray{astray: m.stray.astray, restarted: true}
+		m.stray, m.supply = stray{astray: m.stray.astray, restarted: true}, supply{}
 	}
+	m.learnSupply(received, &sample)
 	l.noteCommits(m, &sample)
 	m.rose = m.Sent != 0 && !m.Primary && sample.Primary && sample.History.Descends(m.History)
 	m.Sample, m.Sent, m.Received, m.absence = sample, sent, received, absence{}

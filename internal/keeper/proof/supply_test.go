@@ -1,0 +1,82 @@
+package proof
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// lagging is a shard whose primary is at 200 and whose replica a is verified, at 110. That has a receiver, unless that is zero.
+func lagging(t *testing.T, receiver origin.PID) *story {
+	s := newStory(t, config.AcksPrimary)
+	s.samples[p].Booted, s.samples[p].Resumed, s.samples[a].Receiver = 1, 100, receiver
+	s.samples[p].Standbys = []origin.Standby{{PID: 1}, {PID: 2}}
+	s.rounds(p, a, b)
+	s.move(p, 200)
+	s.move(a, 110)
+	if s.rounds(p, a, b); !s.Verified(a) {
+		t.Fatal("the replica is not verified")
+	}
+	return s
+}
+
+func TestAPromotionIsDoubtedIfTheReplicaCaughtUpOverANewConnectionUnseen(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		before, after     origin.PID
+		heard, wantDoubts bool
+	}{
+		"over its old connection":       {before: 5, after: 5},
+		"while the primary answered":    {after: 6, heard: true},
+		"after it had lost its link":    {after: 6, wantDoubts: true},
+		"after its link had lain still": {before: 5, after: 6, wantDoubts: true},
+	} {
+		s := lagging(t, c.before)
+		s.rounds(a, b)
+		s.samples[a].Receiver = c.after
+		s.move(a, 200)
+		if s.rounds(a, b); c.heard {
+			s.rounds(p, a, b)
+		}
+		s.promote(a, 200)
+		s.samples[a].Booted = 2
+		if s.probe(a); s.Incarnation().Doubted != c.wantDoubts {
+			t.Errorf("it caught up %s, and the incarnation is %+v", name, s.Incarnation())
+		}
+	}
+}
+
+func TestAReplicaWitnessesARestartOnlyWithWhatItHadBefore(t *testing.T) {
+	t.Parallel()
+	for receiver, want := range map[origin.PID]wal.LSN{5: 200, 6: 110} {
+		s := lagging(t, 5)
+		s.rounds(a, b)
+		s.samples[a].Receiver = receiver
+		s.move(a, 200)
+		s.probe(a)
+		s.samples[p].Booted, s.samples[p].Resumed = 2, 300
+		s.move(p, 400)
+		s.move(a, 400)
+		s.rounds(p, a, b)
+		if got := s.Incarnation(); got.Continues != 1 || got.Witnessed != 400 || got.Inherited != want {
+			t.Errorf("with receiver %d the incarnation is %+v, want %d inherited", receiver, got, want)
+		}
+	}
+}
+
+func TestAReplicaThatNeverFollowedARestoreInheritsNothingOfIt(t *testing.T) {
+	t.Parallel()
+	s := lagging(t, 0)
+	s.samples[p].Booted, s.samples[p].Resumed = 2, 120
+	s.move(p, 150)
+	s.rounds(p, a, b)
+	s.samples[p].Booted, s.samples[p].Resumed = 3, 200
+	s.move(p, 400)
+	s.move(a, 400)
+	s.rounds(p, a, b)
+	if got := s.Incarnation(); got.Continues != 2 || got.Inherited != 0 {
+		t.Errorf("the incarnation is %+v", got)
+	}
+}
