@@ -159,3 +159,23 @@ func TestAnUnlistedStandbyMayBeRenamedNeverPromoted(t *testing.T) {
 	s.connect(namedA, oldB, origin.Standby{PID: 4, Name: "never_promoted", NeverPromoted: true})
 	knownbug.Expect(t, "TH2", s.missesNone())
 }
+
+// The new member has a connection of its own, so it is not the standby that left.
+func TestAnotherReplicaIsNotTakenForAStandbyThatHasLeft(t *testing.T) {
+	t.Parallel()
+	const c = b + 1
+	s := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted)
+	s.connect(namedA, oldB)
+	s.misses(true)
+	s.relist(s.shard.Members[b], config.Member{Name: "c"})
+	s.samples[p].Standbys = []origin.Standby{namedA, oldB, successor}
+	for range 30 {
+		s.probe(p, a, b)
+		s.Observe(c, s.now, s.now, s.samples[b])
+	}
+	var broken error
+	if !s.StandbyMissing() {
+		broken = errors.New("the standby that left is forgotten")
+	}
+	knownbug.Expect(t, "TL1", broken)
+}
