@@ -297,3 +297,16 @@ func TestARoutingCanBeRolledBackAsTheRefusalsAdvise(t *testing.T) {
 		t.Errorf("%d buckets", got)
 	}
 }
+
+func TestARolloutAfterAnEditReplacesAMember(t *testing.T) {
+	f := fleetWith(t, file("xy", 1))
+	f.editAll(file("xy", 2))
+	f.roll(file("xz", 2))
+	c := f.nodes[0]
+	eventually(t, "the rollout has ended", func() bool { return inService(c) == "xz" || c.View().Dispute != "" })
+	var broken error
+	if dispute := c.View().Dispute; dispute != "" {
+		broken = errors.New("a node " + dispute)
+	}
+	knownbug.Expect(t, "TK2", broken)
+}

@@ -16,10 +16,11 @@ A member with `out: true` at the set-up is no part of a quorum.
 
 Naming those that are out was rejected: a marked member with another `application_name` would still have counted. With the names of those in service, such a mistake is a refusal.
 
-Marks are in etcd, where SQL cannot see them. So under `acks: quorum`, a mover who names nobody after `freshet member out` still counts on the marked member, if `synchronous_standby_names` lists it.
+**What remains (open):** marks are in etcd, where SQL cannot see them. So under `acks: quorum`, a mover who names nobody after `freshet member out` still counts on the marked member, if `synchronous_standby_names` lists it.
 
 ## Cost
 Scripts that lower `freshet.replicas` must change, and replicas need names of their own for such a move. With names, a release always takes two calls.
 
 ## Test
 `TestAMemberThatIsMarkedOutDoesNotVouchForAMove`. `TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut` now names the replica that it counted.
+`TestAMemberThatIsMarkedOutAfterTheSetUpIsNoPartOfAMovesQuorum` is expected to fail. It sets no mark, since a mark leaves no trace on the shard.

@@ -2,6 +2,7 @@ package setup_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -284,4 +286,21 @@ func TestAMemberThatIsMarkedOutDoesNotVouchForAMove(t *testing.T) {
 			expectError(t, primary, strings.ReplaceAll(c.setting, "NAME", inService.Name)+takeUnchecked, c.want)
 		})
 	}
+}
+
+// freshet member out writes only to etcd, so to the shard such a member is one that was in service at the set-up.
+func TestAMemberThatIsMarkedOutAfterTheSetUpIsNoPartOfAMovesQuorum(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+	primary, inService := shard.Primary(), shard.Members[1]
+	inService.Kill()
+	shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 AND count(replay_lsn) = 1 FROM pg_stat_replication")
+	pgtest.Exec(t, primary, "INSERT INTO trips (id) VALUES (1001)")
+	var broken error
+	if err := primary.Exec(t.Context(), takeUnchecked); err == nil {
+		broken = errors.New("the take passed, though the only replica in service lacks the copy")
+	} else if !strings.Contains(err.Error(), "replicas") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "TJ2", broken)
 }
