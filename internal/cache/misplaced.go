@@ -44,26 +44,33 @@ func (q *inquiry) Answer(answer Answer) { q.answer.Store(&answer) }
 // CheckPlacement looks into rows that a shard streams although it does not own their bucket. If the owner has such a
 // row too, it is a copy. If not, the routing may be wrong, and the table's other rows as hard to find.
 // So none of them is reported absent until that row has gone, or one that came with it or after it has turned out to be a copy.
-// A row that its owner has just deleted is no sign of that, since a copy lags. It puts only its own key in doubt.
+// A row that its owner has just deleted is no sign of that, since a copy lags. It puts only its own key in doubt,
+// unless there are more such rows than the shard can name.
 // Calls must not overlap, and should come several times a second.
 func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
 	inquiries, misplaced, lingering := map[shardTable]*inquiry{}, map[string]string{}, map[string]string{}
 	for _, s := range *c.shards.Load() {
 		var rows map[string][]string
-		c.withShard(s.id, func(s *shard) { rows = s.feed.Unclaimed() })
+		crowded := map[string]bool{}
+		c.withShard(s.id, func(s *shard) {
+			rows = s.feed.Unclaimed()
+			for table := range rows {
+				crowded[table] = s.feed.Crowded(table)
+			}
+		})
 		for table, keys := range rows {
 			keys = slices.DeleteFunc(keys, func(key string) bool {
 				deleted, _ := c.ownersFeed(now, key)
 				if deleted {
 					lingering[key] = fmt.Sprintf("shard %d still has %q, which its owner has just deleted", s.id, key)
 				}
-				return deleted
+				return deleted && !crowded[table]
 			})
 			if len(keys) == 0 {
 				continue
 			}
 			at := shardTable{s.id, table}
-			q := c.pursue(now, s.id, c.inquiries[at], keys)
+			q := c.pursue(now, s.id, c.inquiries[at], keys, crowded[table])
 			if inquiries[at] = q; q.lacking != "" {
 				misplaced[table] = fmt.Sprintf("shard %d has %q, and routing looks for it on a shard that does not, so no row of %s is known to be absent; "+
 					"correct routing, or put the row in its place", s.id, q.lacking, table)
@@ -86,12 +93,14 @@ func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
 }
 
 // pursue takes the answer to the last inquiry, if any, and starts the next when it is due. It goes through the keys from the newest.
-func (c *Cache) pursue(now clock.Instant, id keyspace.Shard, last *inquiry, keys []string) *inquiry {
+func (c *Cache) pursue(now clock.Instant, id keyspace.Shard, last *inquiry, keys []string, crowded bool) *inquiry {
 	next := &inquiry{key: keys[len(keys)-1], asked: now}
 	if last != nil {
 		answer := last.answer.Load()
 		switch {
 		case answer == nil:
+		case answer.Status == Absent && crowded:
+			last.lacking, last.judged = last.key, true
 		case answer.Status == Absent:
 			c.judgeAbsence(now, last)
 		case answer.Status != Found:

@@ -24,15 +24,26 @@ type strayRow struct {
 	commit wal.LSN
 	// heard is when the feed brought it.
 	heard clock.Instant
+	// crowded says that an older row was forgotten, to make room, while this one was held.
+	crowded bool
 }
 
 func (s *Shard) noteUnclaimed(now clock.Instant, change *origin.Change, at wal.LSN) {
 	table, _ := keyspace.TableName(change.Key)
 	rows, known := s.unclaimed[table]
-	rows = slices.DeleteFunc(rows, func(r strayRow) bool { return r.key == change.Key })
+	same := func(r strayRow) bool { return r.key == change.Key }
+	i := slices.IndexFunc(rows, same)
+	crowded := i >= 0 && rows[i].crowded
+	rows = slices.DeleteFunc(rows, same)
 	// A write from before the facts may be from before the release.
 	if claim, had := s.Facts.Ownership.Claim(change.Bucket); !claim.Owned && change.Op == origin.Put && (!had || at > s.Facts.Since) {
-		rows = append(slices.Delete(rows, 0, max(0, len(rows)+1-maxUnclaimed)), strayRow{strings.Clone(change.Key), change.Bucket, at, now})
+		rows = append(rows, strayRow{key: strings.Clone(change.Key), bucket: change.Bucket, commit: at, heard: now, crowded: crowded})
+		if len(rows) > maxUnclaimed {
+			rows = slices.Delete(rows, 0, 1)
+			for i := range rows {
+				rows[i].crowded = true
+			}
+		}
 	} else if !known {
 		return
 	}
@@ -62,6 +73,11 @@ func (s *Shard) Vacated(result *protocol.Result) {
 	}
 }
 
+// Crowded reports whether the table may have more such rows than Unclaimed names.
+func (s *Shard) Crowded(table string) bool {
+	return slices.ContainsFunc(s.unclaimed[table], func(r strayRow) bool { return r.crowded })
+}
+
 // Unclaimed returns the keys of such rows, oldest first, for each table that has any.
 func (s *Shard) Unclaimed() map[string][]string {
 	keys := map[string][]string{}
@@ -71,7 +87,8 @@ func (s *Shard) Unclaimed() map[string][]string {
 			// A new routing, or a take, may have put the row in its place.
 			bucket, err := s.knowledge.Layout().Bucket(r.key)
 			if claim, _ := s.Facts.Ownership.Claim(bucket); err == nil && !claim.Owned {
-				kept, keys[table] = append(kept, strayRow{r.key, bucket, r.commit, r.heard}), append(keys[table], r.key)
+				r.bucket = bucket
+				kept, keys[table] = append(kept, r), append(keys[table], r.key)
 			}
 		}
 		if s.unclaimed[table] = kept; len(kept) == 0 {
