@@ -179,3 +179,27 @@ func TestAnotherReplicaIsNotTakenForAStandbyThatHasLeft(t *testing.T) {
 	}
 	knownbug.Expect(t, "TL1", broken)
 }
+
+func (s *story) rename(i int, name string) {
+	shard := s.shard
+	shard.Members = slices.Clone(shard.Members)
+	shard.Members[i].Name = name
+	s.Reconfigure(s.now, shard)
+}
+
+func TestARenamedMemberIsNoUnlistedStandby(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	s.rename(b, "c")
+	s.rounds(p, a, b)
+	s.connect(namedA, oldB)
+	s.samples[b].Receiver++
+	s.connect(namedA, successor)
+	s.misses(false)
+
+	s = newCensus(t, config.AcksPrimary, namedA, oldB, unlisted)
+	s.connect(namedA, oldB)
+	s.rename(b, "c")
+	s.rounds(p, a, b)
+	s.misses(true)
+}

@@ -144,7 +144,7 @@ BEGIN
   END IF;
   LOOP
     PERFORM pg_stat_clear_snapshot();
-    SELECT count(*) FILTER (WHERE promotable AND flushed >= target), greatest(count(*) FILTER (WHERE promotable), expected),
+    SELECT count(*) FILTER (WHERE promotable AND flushed >= target), greatest(count(*) FILTER (WHERE promotable AND named = '{}'), expected),
       count(*) FILTER (WHERE synchronous <> promotable) > 0 INTO holding, needed, mixed FROM freshet.receivers();
     blind := EXISTS (SELECT FROM freshet.standbys() WHERE hidden);
     lacking := (SELECT min(n) FROM unnest(named) n WHERE n NOT IN (SELECT name FROM freshet.standbys() WHERE flushed >= target));

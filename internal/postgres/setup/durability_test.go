@@ -304,3 +304,15 @@ func TestAMemberThatIsMarkedOutAfterTheSetUpIsNoPartOfAMovesQuorum(t *testing.T)
 	}
 	knownbug.Expect(t, "TJ2", broken)
 }
+
+func TestAMoveDoesNotWaitForAStandbyThatIsNotInService(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{Replicas: 2, Async: true})
+	primary, inService, late := shard.Primary(), shard.Members[1], shard.Members[2]
+	shard.SetUp(shardtest.Trips)
+	shardtest.AwaitSQL(t, primary, "SELECT count(replay_lsn) = 2 FROM pg_stat_replication")
+	late.Pause()
+	defer late.Resume()
+	pgtest.Exec(t, primary, "CREATE TABLE later ()")
+	pgtest.Exec(t, primary, "SET freshet.in_service = '"+inService.Name+"'; "+takeUnchecked)
+}
