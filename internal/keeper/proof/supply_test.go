@@ -1,9 +1,11 @@
 package proof
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -79,4 +81,22 @@ func TestAReplicaThatNeverFollowedARestoreInheritsNothingOfIt(t *testing.T) {
 	if got := s.Incarnation(); got.Continues != 2 || got.Inherited != 0 {
 		t.Errorf("the incarnation is %+v", got)
 	}
+}
+
+// The replica keeps its receiver, while the relay that it follows may have turned to a restored primary.
+func TestAPromotionIsDoubtedIfTheReplicaCaughtUpThroughARelayUnseen(t *testing.T) {
+	t.Parallel()
+	s := lagging(t, 5)
+	s.samples[p].Standbys = []origin.Standby{{PID: 3, Name: "never_promoted", NeverPromoted: true}, oldB}
+	s.rounds(p, a, b)
+	s.rounds(a, b)
+	s.move(a, 200)
+	s.rounds(a, b)
+	s.promote(a, 200)
+	s.samples[a].Booted = 2
+	var broken error
+	if s.probe(a); !s.Incarnation().Doubted {
+		broken = errors.New("log of unknown origin counts as the old primary's")
+	}
+	knownbug.Expect(t, "TL4", broken)
 }
