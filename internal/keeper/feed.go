@@ -142,7 +142,7 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 	}
 	report.Lineage, n.unanimous = k.lineageFor(n), k.ledger.Unanimous()
 	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.clock.before(n.unanimous)
-	report.Overrun = k.ledger.Overrun()
+	report.Overrun, report.Doubts = k.ledger.Overrun(), k.facts.Catalog.Doubts()
 	report.Incarnation.Seen = n.clock.before(report.Incarnation.Seen)
 	if k.trust.straddled != wal.Never {
 		report.WritersEnded = k.trust.straddled

@@ -100,6 +100,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 		k.probes.quiet.observe(&sample)
 	}
 	k.learnFacts(member)
+	k.learnDoubts(member)
 	if sample.Primary && member == k.stream.member {
 		k.trust.unsettled(sample.Unsettled, sample.Replayed)
 	}
@@ -173,6 +174,16 @@ func (k *Keeper) learnFacts(member int) {
 		k.facts, k.factsThrough = seen, m.Replayed
 		k.trust.adopt(&m.Sample, k.log.head)
 		k.nodes.reportToAll()
+	}
+}
+
+// learnDoubts goes by the primary's settings, since they are the writers'.
+func (k *Keeper) learnDoubts(member int) {
+	if m := k.ledger.Member(member); k.ledger.IsPrimary(member) && k.facts.Catalog != nil && factsOf(m).Version() == k.facts.Version() {
+		if catalog := k.facts.Catalog.WithDoubts(m.Catalog.Doubts()); catalog != k.facts.Catalog {
+			k.facts.Catalog = catalog
+			k.nodes.reportToAll()
+		}
 	}
 }
 

@@ -35,10 +35,15 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 	if report.Version.Fingerprint != have.Fingerprint || s.Facts.Catalog == nil {
 		s.adoptCatalog(now, report.Facts)
 	}
-	s.Facts, s.next.FactsAt, s.next.Badge = *report.Facts, now, report.Facts.Ownership.Badge
+	s.next.FactsAt, s.next.Badge = now, report.Facts.Ownership.Badge
+	s.setFacts(*report.Facts)
+	return true
+}
+
+func (s *Shard) setFacts(facts protocol.Facts) {
+	s.Facts = facts
 	s.publish()
 	s.changeLayout(func(l *fresh.Layout) { l.Learn(s.id, s.Facts) })
-	return true
 }
 
 // skipTo goes on from a later position. The entries from before it stop being tracked, since their changes were missed.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -196,6 +197,7 @@ type Link struct {
 	problem    string
 	proofs     protocol.Proofs
 	drops      protocol.Drops
+	doubts     []origin.Doubt
 	told       telling
 
 	// source is nil unless the keeper can feed on this node's history, from base to head.

@@ -30,7 +30,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	}
 	k.pulse.measure(now, report.Polled)
 	*k = Link{ID: k.ID, Heard: k.Heard, follow: k.follow, registered: report.Registered, pulse: k.pulse, guard: report.Guard, budget: report.Budget, problem: report.Problem, drops: report.Drops,
-		proofs: report.Proofs, fitful: report.Fitful, told: k.told}
+		proofs: report.Proofs, fitful: report.Fitful, doubts: report.Doubts, told: k.told}
 	rewinds, unanimous := ks.shard.rewinds, ks.shard.next.Lineage.Unanimous
 	onLog := ks.shard.adoptLog(now, report)
 	if ks.shard.rewinds != rewinds {
@@ -42,6 +42,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		}
 	}
 	if onLog && ks.shard.adoptFacts(now, report) {
+		ks.adoptDoubts(now)
 		k.source, k.base, k.head, k.provenAt = report.Source, report.Base, report.Head, now.Add(-report.ProofAge)
 		ks.shard.factsSeen.Store(max(ks.shard.factsSeen.Load(), int64(report.Incarnation.Seen)))
 		ks.shard.noteDurable(now, report.Durable)

@@ -93,6 +93,8 @@ type Report struct {
 	FactsThrough wal.LSN
 	Facts        *Facts
 	Drops        Drops
+	// Doubts are in every report, since they change under one version.
+	Doubts []origin.Doubt
 	// Durable is a position that every later proof will cover.
 	Durable wal.LSN
 	// Overrun, unless zero, is past a fork of the history, and a quorum of that timeline had it.

@@ -114,7 +114,7 @@ func (f *facts) rowType(id oid) (row.Type, error) {
 }
 
 // currencyProblem says why a table's amounts of money could be wrong, if they could. The session's and the server's own currency are not in
-// the fingerprint, so two keepers may disagree. The table therefore keeps its plan, and its changes are followed.
+// the fingerprint, so this is an origin.Doubt: the table keeps its plan, and its changes are followed.
 func (f *facts) currencyProblem(t *table) string {
 	i := slices.IndexFunc(t.columns, func(c columnFact) bool { return slices.Contains(f.within(c.Type), moneyOID) })
 	var why string

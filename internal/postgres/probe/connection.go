@@ -32,7 +32,7 @@ PREPARE freshet_positions AS SELECT pg_is_in_recovery(),
   (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
   current_setting('synchronous_standby_names'), current_setting('synchronous_commit'),
   CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END,
-  coalesce(pg_last_wal_replay_lsn() - '0/0', 0);
+  coalesce(pg_last_wal_replay_lsn() - '0/0', 0), current_setting('lc_monetary');
 PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE '0' END, pg_snapshot_xmin(s)::text::bigint + age(oldest)
   FROM pg_current_snapshot() s, xid(pg_snapshot_xmin(s)) oldest;
 ` + prepareStandbysSQL
@@ -171,7 +171,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 			return origin.Sample{}, marks{}, err
 		}
 	}
-	seen := marks{session: s, setUp: s.setUp}
+	seen := marks{session: s, setUp: s.setUp, currency: before.currency}
 	if s.setUp && r.err == nil {
 		if !s.watch.take(r, s.query) && r.err == nil {
 			return s.read(ctx, question) // this time with the fingerprint

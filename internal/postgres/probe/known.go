@@ -29,6 +29,8 @@ type marks struct {
 	setUp       bool
 	fingerprint origin.Fingerprint
 	epoch       keyspace.Epoch
+	// currency is the session's lc_monetary, which follows the server's own.
+	currency string
 }
 
 // known is the catalog and ownership last loaded.
@@ -43,7 +45,7 @@ type known struct {
 
 func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.Target, seen marks) error {
 	tables := k.catalog
-	if tables == nil || !seen.setUp || !k.marks.setUp || k.marks.fingerprint != seen.fingerprint || k.marks.epoch == 0 {
+	if tables == nil || !seen.setUp || !k.marks.setUp || k.marks.fingerprint != seen.fingerprint || k.marks.epoch == 0 || k.marks.currency != seen.currency {
 		var err error
 		if tables, err = catalog.Load(ctx, conn, target.Spec); err != nil {
 			return err

@@ -1,11 +1,9 @@
 package probe
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -74,9 +72,5 @@ func TestTheNextProbeShowsAChangeOfTheServersCurrency(t *testing.T) {
 	if problem == "" {
 		t.Fatal("a new prober serves the table")
 	}
-	var broken error
-	if running.take(none).Catalog.Tables[0].Problem == "" {
-		broken = fmt.Errorf("the table is still served, though %s", problem)
-	}
-	knownbug.Expect(t, "server-currency", broken)
+	shardtest.Await(t, "the running prober to refuse the table", func() bool { return running.take(none).Catalog.Tables[0].Problem == problem })
 }

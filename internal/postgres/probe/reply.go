@@ -20,11 +20,12 @@ type positions struct {
 	clock               origin.ServerTime
 	syncSetting         string
 	commitSetting       string
+	currency            string
 	inserted, recovered wal.LSN
 }
 
 func (r *reply) positions() positions {
-	row := r.row(8)
+	row := r.row(9)
 	return positions{
 		primary:       row[0] == "f",
 		replayed:      wal.LSN(r.number(row[1])),
@@ -34,6 +35,7 @@ func (r *reply) positions() positions {
 		commitSetting: row[5],
 		inserted:      wal.LSN(r.number(row[6])),
 		recovered:     wal.LSN(r.number(row[7])),
+		currency:      row[8],
 	}
 }
 
