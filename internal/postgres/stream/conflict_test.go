@@ -37,7 +37,7 @@ func TestMakingASlotHoldsUpNoReplay(t *testing.T) {
 // abandon has a slot be made by a node that then freezes: it neither cancels nor closes.
 func abandon(t *testing.T, shard *shardtest.Shard, m *pgshard.Member) {
 	t.Helper()
-	conn, err := shard.Target(m).Connect(t.Context(), session(shard.Target(m)))
+	conn, err := connect(t.Context(), shard.Target(m))
 	shardtest.Must(t, err)
 	done := make(chan struct{})
 	t.Cleanup(func() { <-done; postgres.Close(conn) })
@@ -90,7 +90,7 @@ func TestAnAttemptAtASlotThatRunsOutLeavesNoneAndTheNextWorks(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	target := shard.Target(shard.Primary())
-	conn, err := target.Connect(t.Context(), session(target))
+	conn, err := connect(t.Context(), target)
 	shardtest.Must(t, err)
 	defer postgres.Close(conn)
 	open, slot := begin(t, shard, "INSERT INTO trips VALUES (1)"), slotName()
@@ -100,5 +100,22 @@ func TestAnAttemptAtASlotThatRunsOutLeavesNoneAndTheNextWorks(t *testing.T) {
 	exec(t, open, "COMMIT")
 	if start, err := attemptSlot(t.Context(), conn, slot, shardtest.Patience); start == 0 || err != nil {
 		t.Fatalf("after it: start %s, error %v", start, err)
+	}
+}
+
+func TestTheRolesTransactionTimeoutDoesNotEndAStream(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	primary := shard.Primary()
+	if pgtest.Value[bool](t, primary, "SELECT current_setting('transaction_timeout', true) IS NULL") {
+		t.Skip("PostgreSQL 16 has no transaction_timeout")
+	}
+	begin(t, shard, "INSERT INTO trips VALUES (1)")
+	shard.Exec("ALTER ROLE freshet SET transaction_timeout = '2s'")
+	conn, err := connect(t.Context(), shard.Target(primary))
+	shardtest.Must(t, err)
+	defer postgres.Close(conn)
+	if _, err := attemptSlot(t.Context(), conn, slotName(), 3*time.Second); err != nil {
+		t.Errorf("a wait that outlasts the role's limit: %v", err)
 	}
 }

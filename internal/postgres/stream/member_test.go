@@ -204,7 +204,7 @@ func TestSlotCreationWaitsForAnOpenTransactionAndLeaksNothing(t *testing.T) {
 	open := begin(t, shard, "INSERT INTO trips VALUES (1)")
 	for _, m := range shard.Members {
 		// A client that is killed sends neither a cancel request nor a goodbye.
-		conn, err := shard.Target(m).Connect(t.Context(), session(shard.Target(m)))
+		conn, err := connect(t.Context(), shard.Target(m))
 		shardtest.Must(t, err)
 		socket := conn.Conn()
 		go func() { _, _ = commandSlot(t.Context(), conn, slotName(), time.Hour) }() // it ends with the socket

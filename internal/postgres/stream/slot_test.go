@@ -60,7 +60,7 @@ func TestOnlyASlotThatStreamsIsCopied(t *testing.T) {
 	shard := shardtest.Start(t, pgtest.Options{})
 	shard.SetUp("CREATE TABLE trips (id int PRIMARY KEY)")
 	target := shard.Target(shard.Primary())
-	conn, err := target.Connect(t.Context(), session(target))
+	conn, err := connect(t.Context(), target)
 	shardtest.Must(t, err)
 	defer postgres.Close(conn)
 	standing := func() bool {
