@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -116,7 +117,9 @@ func (m *move) switchOwner(ctx context.Context, copied versions) (taken bool, er
 func (m *move) release(ctx context.Context) (receipt *int64, err error) {
 	err = m.from.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) (err error) {
 		for err == nil && receipt == nil || hasCode(err, lacksReplicas) { // nil until the replicas have the release
-			err = conn.QueryRow(ctx, "SELECT freshet.release($1)", m.buckets).Scan(&receipt)
+			if err = m.from.nameReplicas(ctx, conn); err == nil {
+				err = conn.QueryRow(ctx, "SELECT freshet.release($1)", m.buckets).Scan(&receipt)
+			}
 		}
 		return err
 	})
@@ -125,6 +128,9 @@ func (m *move) release(ctx context.Context) (receipt *int64, err error) {
 
 func (m *move) take(ctx context.Context, conn *pgx.Conn, receipt int64) (taken bool, _ error) {
 	for {
+		if err := m.to.nameReplicas(ctx, conn); err != nil {
+			return false, err
+		}
 		switch _, err := conn.Exec(ctx, "SELECT freshet.take($1, $2)", m.buckets, receipt); {
 		case hasCode(err, copyDiffers):
 			return false, nil
@@ -132,6 +138,19 @@ func (m *move) take(ctx context.Context, conn *pgx.Conn, receipt int64) (taken b
 			return err == nil, err
 		}
 	}
+}
+
+// nameReplicas lets a move under a quorum go on while a member is down, as an operator would. The
+// sandbox then promotes no replica that lacks an acknowledged commit.
+func (sh *shard) nameReplicas(ctx context.Context, conn *pgx.Conn) error {
+	var names []string
+	for _, m := range sh.replicas() {
+		if m.healthy() && !sh.sandbox.opts.Async {
+			names = append(names, m.Name)
+		}
+	}
+	_, err := conn.Exec(ctx, "SELECT set_config('freshet.in_service', $1, false)", strings.Join(names, ","))
+	return err
 }
 
 // The SQLSTATEs with which a step of a move gives up waiting for a replica, or asks for a new copy.

@@ -111,16 +111,25 @@ BEGIN
 END
 $$;
 
+-- The replicas that may be promoted, if the session names them. The shard does not know who is marked out.
+CREATE OR REPLACE FUNCTION freshet.in_service() RETURNS text[] LANGUAGE sql STABLE
+  RETURN ARRAY(SELECT DISTINCT lower(btrim(name))
+    FROM string_to_table(current_setting('freshet.in_service', true), ',') name WHERE btrim(name) <> '');
+
+-- Whether a release may count on its commit's wait for a quorum. A copy never may: if a member that is marked
+-- out answers and a failover follows, an undone release only stops reads, but an undone copy loses rows.
+CREATE OR REPLACE FUNCTION freshet.quorum_keeps_release() RETURNS boolean LANGUAGE sql STABLE
+  RETURN freshet.in_service() = '{}' AND freshet.has_quorum()
+    AND (SELECT count(*) FROM freshet.receivers() WHERE synchronous AND promotable) >= freshet.awaited();
+
 -- Waits until no promotion could lose what has been committed so far, durably or not. Returns whether one could
--- still lose this transaction once it commits.
+-- still lose this transaction once it commits. A quorum is not enough, since a member that is marked out may be part of it.
 CREATE OR REPLACE FUNCTION freshet.await_replicas() RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
   target   pg_lsn      := freshet.flush_log();
   deadline timestamptz := clock_timestamp() + interval '10 s';
-  -- The session's word for which standbys may be promoted, or for how many. The shard does not know who is marked out.
-  named    text[]      := ARRAY(SELECT DISTINCT lower(btrim(name))
-    FROM string_to_table(current_setting('freshet.in_service', true), ',') name WHERE btrim(name) <> '');
+  named    text[]      := freshet.in_service();
   expected integer     := coalesce(nullif(cardinality(named), 0), nullif(current_setting('freshet.replicas', true), '')::integer, freshet.replicas());
   remedy   CONSTANT text := 'SET freshet.in_service to the application_name of every replica that may be promoted, with commas between.';
   holding  integer;
@@ -135,17 +144,16 @@ BEGIN
   ELSIF named = '{}' AND expected <> 0 AND expected < freshet.replicas() THEN
     RAISE 'freshet.replicas does not say which % of the % replicas count, so one that is marked out could answer for another', expected, freshet.replicas()
       USING ERRCODE = 'object_not_in_prerequisite_state', HINT = remedy;
-  ELSIF named = '{}' AND freshet.has_quorum() THEN
-    IF NOT freshet.await_quorum(target) THEN
-      RAISE 'too few synchronous replicas hold this shard''s log, so a failover could undo the move; call again when they do'
-        USING ERRCODE = 'object_not_in_prerequisite_state';
-    END IF;
-    RETURN false;
   END IF;
   LOOP
     PERFORM pg_stat_clear_snapshot();
     SELECT count(*) FILTER (WHERE promotable AND flushed >= target), greatest(count(*) FILTER (WHERE promotable AND named = '{}'), expected),
       count(*) FILTER (WHERE synchronous <> promotable) > 0 INTO holding, needed, mixed FROM freshet.receivers();
+    -- Under a quorum the members are known by name, so no other standby can stand in for one.
+    IF named = '{}' AND expected <> 0 AND freshet.has_quorum() THEN
+      holding := least(holding, needed - (cardinality(freshet.members()) - 1)
+        + (SELECT count(DISTINCT name) FROM freshet.standbys() WHERE flushed >= target AND name = ANY (freshet.members())));
+    END IF;
     blind := EXISTS (SELECT FROM freshet.standbys() WHERE hidden);
     lacking := (SELECT min(n) FROM unnest(named) n WHERE n NOT IN (SELECT name FROM freshet.standbys() WHERE flushed >= target));
     IF holding >= needed AND NOT blind AND lacking IS NULL THEN
@@ -162,7 +170,7 @@ BEGIN
     ELSE
       RAISE 'only % of % replicas hold this shard''s log, so a failover could undo the move; call again when they all do', holding, needed
         USING ERRCODE = 'object_not_in_prerequisite_state',
-          HINT = 'If one is marked out, ' || remedy || ' If none may be, SET freshet.replicas = 0.';
+          HINT = 'If one is marked out or will not be promoted, ' || remedy || ' If none may be, SET freshet.replicas = 0.';
     END IF;
   END LOOP;
 END

@@ -2,7 +2,6 @@ package setup_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -11,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -181,7 +179,9 @@ func TestATakeDoesNotVouchForRowsThatItsOwnCommitCouldLose(t *testing.T) {
 	const copyAndTake = "INSERT INTO trips (id) VALUES (1001); SET freshet.check_rows = off; SELECT freshet.take('{1}', freshet.receipt('{1}', 9, 0))"
 	async := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
 	expectError(t, async.Primary(), copyAndTake, "commit the copy")
-	shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2}).Exec(copyAndTake)
+	// A member that is marked out could acknowledge this one.
+	expectError(t, shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2}).Primary(), copyAndTake, "commit the copy")
+	shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1}).Exec(copyAndTake)
 }
 
 func TestAReceiptCoversAWriteThatTheReleasesSnapshotLacks(t *testing.T) {
@@ -296,13 +296,20 @@ func TestAMemberThatIsMarkedOutAfterTheSetUpIsNoPartOfAMovesQuorum(t *testing.T)
 	inService.Kill()
 	shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 AND count(replay_lsn) = 1 FROM pg_stat_replication")
 	pgtest.Exec(t, primary, "INSERT INTO trips (id) VALUES (1001)")
-	var broken error
-	if err := primary.Exec(t.Context(), takeUnchecked); err == nil {
-		broken = errors.New("the take passed, though the only replica in service lacks the copy")
-	} else if !strings.Contains(err.Error(), "replicas") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "TJ2", broken)
+	expectError(t, primary, takeUnchecked, "only 1 of 2 replicas")
+}
+
+func TestUnderAQuorumAStandbyThatCameAfterTheSetUpStandsInForNoMember(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{Replicas: 2})
+	primary, member := shard.Primary(), shard.Members[1]
+	shard.Spec.Shards[0].Members = shard.Spec.Shards[0].Members[:2]
+	setStandbyNames(t, primary, member.Name)
+	shard.SetUp(shardtest.Trips)
+	pgtest.Exec(t, primary, "CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql RETURN 1")
+	member.Kill()
+	shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 AND count(replay_lsn) = 1 FROM pg_stat_replication")
+	expectError(t, primary, "SET statement_timeout = '30s'; "+takeUnchecked, "only 0 of 1 replicas")
 }
 
 func TestAMoveDoesNotWaitForAStandbyThatIsNotInService(t *testing.T) {

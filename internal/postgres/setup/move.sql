@@ -101,6 +101,7 @@ BEGIN
     END IF;
   END IF;
   at_risk := freshet.await_replicas();
+  at_risk := at_risk AND NOT freshet.quorum_keeps_release();
   IF fresh THEN
     RAISE LOG 'freshet: % released buckets % at epoch %', session_user, buckets, raised;
   END IF;
@@ -117,9 +118,13 @@ $$;
 -- The transaction may have stayed open since, so this looks at them again at its end.
 CREATE OR REPLACE FUNCTION freshet.end_move() RETURNS trigger
 LANGUAGE plpgsql AS $$
+DECLARE
+  at_risk boolean;
 BEGIN
   IF current_setting('freshet.counts_on_commit', true) = 'on' THEN
-    IF freshet.await_replicas() OR current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
+    at_risk := freshet.await_replicas();
+    IF at_risk AND (current_setting('freshet.copying', true) = 'on' OR NOT freshet.quorum_keeps_release())
+        OR current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
       RAISE 'this commit would no longer wait for the replicas, so the transaction is undone; discard what it returned, and repeat it'
         USING ERRCODE = 'object_not_in_prerequisite_state';
     END IF;
@@ -205,7 +210,9 @@ BEGIN
       RAISE 'this transaction may not see the copy as it is now; call freshet.take after BEGIN ISOLATION LEVEL READ COMMITTED'
         USING ERRCODE = 'invalid_transaction_state';
     ELSIF receipt <> freshet.receipt(buckets, released, (SELECT coalesce(bit_xor(digest), 0) FROM freshet.contents(buckets))) THEN
-      RAISE 'the rows of these buckets are not those that the old shard released; copy them again, and call again'
+      -- A failover or a restore can undo a take, and leave no trace of it here. The old shard's rows may then be outdated or deleted.
+      RAISE 'the rows of these buckets are not those that the old shard released. If this shard took them before, and has been written to since, '
+          'a new copy would lose those writes: run SELECT freshet.seize(%, %) here instead. Otherwise copy them again, and call again', quote_literal(buckets), released
         USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.contents(%L) on both shards shows which differ. If none does, '
           'the old shard was written to after the release: call freshet.seize there, and start the move again.', buckets);
     END IF;
@@ -216,6 +223,7 @@ BEGIN
       USING ERRCODE = 'active_sql_transaction';
   ELSIF wrote THEN
     SET LOCAL freshet.moving = on;
+    SET LOCAL freshet.copying = on;
     SET LOCAL freshet.counts_on_commit = on;
   END IF;
   -- The claim follows just this release. So a later one, of which this shard cannot know, outranks it.

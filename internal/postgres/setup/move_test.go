@@ -135,8 +135,19 @@ func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
 func TestAQuorumReleasesInOneCall(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
-	shard.Members[2].Kill()
 	expectRelease(t, shard.Primary(), "{0}", "2")
+}
+
+func TestATakeThatIsRepeatedAfterWritesDoesNotAdviseToOverwriteThem(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
+	take := release(t, from, "{0}")
+	// To the shard, this is what a write looks like after a failover has undone the take.
+	pgtest.Exec(t, to, "INSERT INTO trips VALUES (0)")
+	const remedy = "SELECT freshet.seize('{0}', 2)"
+	expectError(t, to, take, "a new copy would lose those writes: run "+remedy)
+	expect(t, to, remedy, "3")
+	expect(t, to, take, "3")
 }
 
 func TestWithoutAQuorumOneCallIsEnoughOnlyIfCommitsWaitForEveryReplica(t *testing.T) {
