@@ -45,6 +45,8 @@ type Sample struct {
 	// Standbys are those that follow the member, and Receiver is the process by which it follows another, or zero. Both may be 50 ms old.
 	Standbys []Standby
 	Receiver PID
+	// Slot is its primary_slot_name.
+	Slot string
 	// Backlog says that a replica has asked for no log since it started, so it may have more on disk than Held.
 	Backlog bool
 	// WeakCommits says that by default synchronous_commit waits for no replica's disk.

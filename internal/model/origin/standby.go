@@ -20,11 +20,16 @@ func (r SyncRule) Needs() int { return max(1, r.Count) }
 // PID is the process id of a server's backend.
 type PID int32
 
+// NeverPromotedName is the part of an application_name by which a standby declares that it is never promoted.
+const NeverPromotedName = "never_promoted"
+
 // Standby is a physical replication connection to a member, other than the tier's own.
 type Standby struct {
 	PID PID
 	// Name is its application_name, in lower case.
 	Name string
+	// Slot is the lasting replication slot that it uses, if any.
+	Slot string
 	// Flushed is how far it has confirmed the log. It is zero unless it uses a slot.
 	Flushed wal.LSN
 	// NeverPromoted says that it is a backup tool, or that its name declares as much.

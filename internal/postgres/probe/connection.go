@@ -214,7 +214,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		s.syncStandbys, s.syncRule = postgres.ParseSyncStandbys(after.syncSetting)
 	}
 	sample.WeakCommits, sample.SyncRule = s.standbys.weak(after.commitSetting), s.syncRule
-	sample.Standbys, sample.Receiver = s.standbys.list, s.standbys.receiver
+	sample.Standbys, sample.Receiver, sample.Slot = s.standbys.list, s.standbys.receiver, s.standbys.slot
 	if sample.Primary {
 		sample.Resumed, sample.Recovered, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.recovered, before.inserted
 		if began := s.history.Began(); began != 0 && before.recovered == began {

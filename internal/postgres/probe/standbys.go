@@ -13,7 +13,7 @@ import (
 // standbysInterval lets every regular probe look at the standbys, and few of the urgent ones.
 const standbysInterval = 50 * time.Millisecond
 
-// prepareStandbysSQL reads who follows the member, whether it follows another, and the database's own
+// prepareStandbysSQL reads who follows the member, whether and through which slot it follows another, and the database's own
 // synchronous_commit. A role without pg_read_all_stats sees only the name of another role's connection, so
 // how far that has flushed comes from its slot.
 const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
@@ -21,7 +21,8 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
     SELECT pid, lower(application_name) AS name FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid)
     WHERE datid IS NULL AND NOT starts_with(application_name, 'freshet:'))
   SELECT coalesce(json_agg(json_build_object('PID', pid, 'Name', name, 'Flushed', coalesce(restart_lsn - '0/0', 0),
-    'NeverPromoted', strpos(name, 'never_promoted') > 0
+    'Slot', CASE WHEN NOT temporary THEN slot_name END,
+    'NeverPromoted', strpos(name, '` + origin.NeverPromotedName + `') > 0
       OR name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')
       OR coalesce(starts_with(slot_name, 'pg_basebackup_'), false),
     'Backup', pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP')),
@@ -31,7 +32,8 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
   coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
     WHERE starts_with(setting, 'synchronous_commit=') AND setrole = 0
       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-    ORDER BY setdatabase DESC LIMIT 1), '')`
+    ORDER BY setdatabase DESC LIMIT 1), ''),
+  current_setting('primary_slot_name')`
 
 // errOverridden ends a session, because only a new one shows the default that applications now get.
 var errOverridden = errors.New("the database's synchronous_commit has changed")
@@ -41,6 +43,7 @@ type standbys struct {
 	at       time.Time
 	list     []origin.Standby
 	receiver origin.PID
+	slot     string
 	// override is the synchronous_commit of ALTER DATABASE or ALTER ROLE ALL, if there is one.
 	override string
 }
@@ -48,7 +51,7 @@ type standbys struct {
 func (s *standbys) due() bool { return time.Since(s.at) >= standbysInterval }
 
 func (s *standbys) take(r *reply) error {
-	row := r.row(3)
+	row := r.row(4)
 	if r.err != nil {
 		return r.err
 	}
@@ -61,7 +64,7 @@ func (s *standbys) take(r *reply) error {
 		Backup, Copying bool
 	}
 	err, earlier := json.Unmarshal([]byte(row[0]), &senders), s.list
-	*s = standbys{at: time.Now(), receiver: origin.PID(r.number(row[1])), override: row[2]}
+	*s = standbys{at: time.Now(), receiver: origin.PID(r.number(row[1])), override: row[2], slot: row[3]}
 	for _, sender := range senders {
 		// A base backup has two connections of one name, which a standby that was there before may have too.
 		if sender.Backup || sender.Copying && !slices.ContainsFunc(earlier, func(e origin.Standby) bool { return e.PID == sender.PID && !e.NeverPromoted }) {

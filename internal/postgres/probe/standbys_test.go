@@ -31,8 +31,14 @@ func TestAProbeListsTheStandbysButNotTheTiersOwnConnections(t *testing.T) {
 			t.Fatalf("the primary has standbys %+v, and receiver %d", sample.Standbys, sample.Receiver)
 		}
 	}
-	if s := open(t, shard, replica).take(none); s.Receiver == 0 || s.Backlog || len(s.Standbys) > 0 {
+	s := open(t, shard, replica).take(none)
+	if s.Receiver == 0 || s.Backlog || len(s.Standbys) > 0 || s.Slot == "" {
 		t.Errorf("replica: %+v", s)
+	}
+	for _, standby := range sample.Standbys {
+		if (standby.Slot == s.Slot) != (standby.Name == replica.Name) {
+			t.Errorf("the replica has slot %q, and the primary has standby %+v", s.Slot, standby)
+		}
 	}
 	replica.Kill()
 	primary.until("the replica to have left", func(s origin.Sample) bool { return len(s.Standbys) == 2 })
