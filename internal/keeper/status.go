@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
 )
 
@@ -45,8 +46,10 @@ func (k *Keeper) Status(now clock.Instant) Status {
 	return status
 }
 
-// mayHoldWrites ends each remedy that could lead to the loss of a member's log.
-const mayHoldWrites = "; before you rewind or rebuild a server, save the acknowledged writes that only it may have"
+func (k *Keeper) primaryAnswers(now clock.Instant) bool {
+	primary := k.ledger.Primary()
+	return primary >= 0 && k.answering(now, primary)
+}
 
 func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	switch err := k.probes.members[member].err; {
@@ -60,18 +63,26 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 		return "it does not answer"
 	case k.ledger.Member(member).Primary && k.probes.members[member].address.problem() != "":
 		return k.probes.members[member].address.problem()
+	case k.ledger.History().System == 0:
+		return "" // Too few members agree yet for any to be judged.
+	case k.ledger.Reverted(member):
+		return proof.RevertedProblem
 	case k.ledger.Rival(member):
-		return "it is a second primary, and can acknowledge writes; mark the wrong one out, or make it a replica" + mayHoldWrites
+		return "it is a second primary, and can acknowledge writes; mark the wrong one out, or make it a replica" + proof.MayHoldWrites
 	case k.ledger.Member(member).Primary && k.ledger.Member(member).History.Equal(k.ledger.History()) && !k.ledger.OnHistory(member):
 		return "another member has been announced as the primary, and has not answered since; if that one is lost, mark it out"
 	case k.ledger.Astray(member):
-		return "it has log that the primary has lost; promote it, or rebuild it" + mayHoldWrites
+		return "it has log that the primary has lost; promote it, or rebuild it" + proof.MayHoldWrites
 	case !k.ledger.OnHistory(member):
-		return "it is not on the newest timeline of this database system, which may be that of a mistaken promotion; run freshet doctor" + mayHoldWrites
+		return "it is not on the newest timeline of this database system, which may be that of a mistaken promotion; run freshet doctor" + proof.MayHoldWrites
 	case k.ledger.IsReplica(member) && !k.replicaCurrent(now, member):
 		return "it replays more than a second late; check its disk and network, its long queries, and recovery_min_apply_delay"
+	case !k.ledger.Verified(member) && !k.primaryAnswers(now):
+		return "its log cannot be checked until a primary answers"
+	case k.ledger.Quorum() && k.ledger.Adrift(member) && !k.primaryAnswers(now):
+		return proof.AdriftProblem
 	case !k.ledger.Verified(member):
-		return "it has replayed nothing new from the primary, so its log may be another; make it follow the primary, or rebuild it" + mayHoldWrites
+		return "it has replayed nothing new from the primary, so its log may be another; make it follow the primary, or rebuild it" + proof.MayHoldWrites
 	case k.ledger.Quorum() && !k.ledger.Witness(member):
 		return "it has not caught up since it started"
 	case k.ledger.IsPrimary(member) && k.ledger.Newest().At.Sub(k.ledger.Within(k.ledger.Secure()).At) > currentLag:

@@ -1,4 +1,4 @@
-# TH9: Under a quorum, a restore to before the last failover is not followed (open)
+# TH9: Under a quorum, a restore to before the last failover is not followed
 
 ## Found by
 An independent tester (a model).
@@ -8,13 +8,15 @@ The primary was restored from a snapshot of an earlier timeline, and both replic
 can acknowledge none until a replica is rebuilt.
 
 ## Cause
-The ledger takes it for a deposed primary, and the two replicas prove freshness. It leaves a history only when every member has.
+The ledger took it for a deposed primary, and the two replicas proved freshness. It leaves a history only when every member has.
 
 ## Fix
-None was tried, for lack of time. The ledger could make no proof while the member that was the history's primary answers as the primary of an earlier one, and no other primary is known.
+There is no proof while the member that last led the history answers as the primary of another (`Ledger.Reverted`). That covers an earlier timeline, a timeline number that is used again, and a restored dump.
+It ends when the replicas are rebuilt or marked out, or one is promoted. A keeper that starts later never had a primary to verify the replicas by, and so proves nothing either.
 
 ## Cost
-None.
+Reads are refused until the operator has chosen one of the two logs.
 
 ## Test
-`TestNoProofOutlivesARestoreOfThePrimaryToAnEarlierTimeline` is expected to fail.
+`TestNoProofOutlivesARestoreOfThePrimaryToAnEarlierTimeline`, and on real servers `TestReplicasProveNothingOnceThePrimaryIsRestoredToBeforeTheFailover`. Both failed before.
+`TestAPrimaryThatAcknowledgesAloneVoidsAQuorumOfOtherMembers` expected proofs beside a primary that a dump had replaced, which is this bug. It now deposes that primary first.

@@ -187,12 +187,24 @@ func TestADeposedPrimaryThatLacksItsStandbysStopsProofsOnlyIfItCommits(t *testin
 func TestAPrimaryThatAcknowledgesAloneVoidsAQuorumOfOtherMembers(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, config.AcksQuorum)
+	s.promote(a, 100)
+	s.probe(a)
 	s.samples[p].History.System, s.samples[p].Started = 8, 11
 	s.probe(p)
 	s.proves(100, a, b) // its commits wait for members that do not follow it
 	s.samples[p].SyncStandbys = nil
 	s.provesNothing(p, a, b)
 	s.provesNothing(a, b)
+}
+
+func TestAPrimaryThatIsReplacedByAnotherSystemVoidsAQuorumOfItsReplicas(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.samples[p].History.System, s.samples[p].Started = 8, 11
+	s.provesNothing(p, a, b)
+	s.promote(a, 100)
+	s.rounds(p, a, b)
+	s.proves(100, a, b)
 }
 
 func TestTwoPrimariesOfOneTimelineVoidAQuorum(t *testing.T) {

@@ -75,7 +75,7 @@ func (l *Ledger) doubtAll(from wal.LSN) {
 	for i := range l.members {
 		d := &l.members[i].descent
 		if d.standing == verified {
-			d.kept = wal.Never
+			d.kept = l.members[i].supply.sourced()
 		}
 		*d = descent{kept: min(d.kept, from)}
 	}

@@ -32,8 +32,10 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 	incarnation, r := l.incarnation, l.restart
 	for i := range l.members {
 		if m := &l.members[i]; incarnation.Booted != 0 && l.IsReplica(i) && m.firstHeard <= r.lastSeen && m.Sent >= r.noticed {
-			incarnation.Continues, incarnation.Witnessed = r.before, max(incarnation.Witnessed, m.Held)
-			incarnation.Inherited = max(incarnation.Inherited, m.inherited)
+			// Nodes may have rows from any replica, so a witness needs as much of the old log as the furthest had.
+			if incarnation.Continues = r.before; l.Verified(i) && m.inherited >= r.bequest {
+				incarnation.Witnessed, incarnation.Inherited = max(incarnation.Witnessed, m.Held), m.inherited
+			}
 		}
 	}
 	return incarnation
@@ -44,6 +46,8 @@ type restart struct {
 	// The one that booted at before still answered at lastSeen, and its successor was first heard from at noticed.
 	before            origin.ServerTime
 	lastSeen, noticed clock.Instant
+	// bequest is the most that a replica had of its log.
+	bequest wal.LSN
 }
 
 // Astray reports whether a replica holds log that the primary has lost.
@@ -58,13 +62,7 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 		incarnation.Heritage = primary.Ownership.Heritage
 	}
 	if incarnation.Booted != l.incarnation.Booted {
-		l.restart = restart{l.incarnation.Booted, l.incarnation.Seen, primary.Received}
-		for j := range l.members {
-			m := &l.members[j]
-			if m.inherited = 0; l.Verified(j) {
-				m.inherited = min(m.Held, l.sourced(m))
-			}
-		}
+		l.restart = restart{l.incarnation.Booted, l.incarnation.Seen, primary.Received, l.bequeath()}
 	}
 	same := incarnation.Booted == l.incarnation.Booted
 	if !same && l.incarnation.Booted != 0 && primary.rose {
@@ -93,7 +91,8 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 		doubted, lost = l.learnFirstPrimary(primary), false
 	} else if lost || !same {
 		// Resumed is a mere bound if it is the very end of the log.
-		if l.primarySince = primary.Received; lost || primary.Resumed >= primary.Held {
+		if l.primarySince = primary.Received; lost || primary.Resumed >= primary.Held ||
+			!joins(incarnation.Start(l.history), max(l.incarnation.Held, l.restart.bequest)) {
 			l.doubtAll(0)
 		} else {
 			l.doubtAll(primary.Resumed + checkpointBytes)
@@ -105,7 +104,7 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 			m.stray, m.supply = stray{}, supply{}
 			continue
 		}
-		m.confirmSupply(primary)
+		l.confirmSupply(j, primary)
 		s := &m.stray
 		if ahead := l.verify(m, primary); ahead || m.History.Equal(l.history) && !kept(s) {
 			if s.at, s.regained = m.Held, false; !s.astray {
@@ -127,7 +126,7 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	}
 	incarnation.Doubted = !lost && (doubted || same && l.incarnation.Doubted)
 	incarnation.Lost = incarnation.Lost || lost || doubted
-	l.incarnation = incarnation
+	l.incarnation, l.leader = incarnation, i
 	return lost || doubted
 }
 
@@ -152,9 +151,9 @@ func (l *Ledger) strangersAbsent() bool {
 // learnFirstPrimary takes the first answer of a history's primary. It reports whether that may have been
 // promoted from another log than the last primary's, in which case the two differ before the fork.
 func (l *Ledger) learnFirstPrimary(primary *Member) (lost bool) {
-	// Patroni starts a crashed primary as a standby, and promotes it again. With no replica left running, that may be a restore.
-	follows := primary.descent.standing == verified && l.sourced(primary) >= l.history.Began() ||
-		primary.descent.former && l.count(l.Verified) > 0
+	// Patroni starts a crashed primary as a standby, and promotes it again. Unless a replica had all its log, that may be a restore.
+	follows := primary.descent.standing == verified && primary.supply.sourced() >= l.history.Began() ||
+		primary.descent.former && l.history.Began() <= l.bequeath()
 	lost = primary.stray.astray || !follows && l.watchedSince != 0 && l.historyAt.Sub(l.watchedSince) > verifyTime
 	l.primarySince, l.watchedSince = primary.Received, 0
 	if lost {

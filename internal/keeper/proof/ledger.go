@@ -64,6 +64,8 @@ type Ledger struct {
 	historyAt   clock.Instant
 	incarnation protocol.Incarnation
 	restart     restart
+	// leader is the member that last answered as the history's primary, unless primarySince is zero.
+	leader int
 	// primarySince is when the log was last found to have a new primary, or zero if the history's has not answered.
 	primarySince clock.Instant
 	// watchedSince is the same for the history before, until this one's primary has answered.

@@ -1,11 +1,10 @@
 package proof
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 func TestNoProofOutlivesARestoreOfThePrimaryToAnEarlierTimeline(t *testing.T) {
@@ -27,9 +26,21 @@ func TestNoProofOutlivesARestoreOfThePrimaryToAnEarlierTimeline(t *testing.T) {
 
 	s.samples[a] = snapshot
 	s.samples[a].Primary, s.samples[a].Started, s.samples[a].Booted = true, 20, 20
-	var err error
-	if s.rounds(a, p, b); s.Newest() == (Proof{s.now, 400}) {
-		err = errors.New("the replicas still prove the log that their primary has discarded")
+	s.provesNothing(a, p, b)
+	s.rounds(p, b)
+	s.provesNothing(p, b)
+
+	s.samples[p].Primary = true
+	s.samples[p].History = wal.History{System: 7, Timeline: 3, Forks: []wal.Position{{Timeline: 1, LSN: 100}, {Timeline: 2, LSN: 400}}}
+	s.rounds(a, p, b)
+	s.proves(400, p, b)
+}
+
+func TestNoMemberIsARivalBeforeAHistoryIsKnown(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.Ledger, s.samples[p].SyncStandbys = NewLedger(s.shard), nil
+	if s.rounds(p); s.Rival(p) {
+		t.Error(s.Problem())
 	}
-	knownbug.Expect(t, "TH9", err)
 }

@@ -28,7 +28,7 @@ func (l *Ledger) noteCommits(m *Member, next *origin.Sample) {
 func (l *Ledger) Rival(i int) bool {
 	m := &l.members[i]
 	switch {
-	case !m.Primary || l.shard.Members[i].Out || flaw.On(flaw.Rival):
+	case !m.Primary || l.shard.Members[i].Out || l.history.System == 0 || flaw.On(flaw.Rival):
 		return false
 	case m.History.Equal(l.history):
 		return l.count(func(j int) bool {
@@ -44,6 +44,20 @@ func (l *Ledger) Rival(i int) bool {
 	return m.committed > l.history.Shared(m.History) && (m.CanAcknowledge() || m.commitsApart)
 }
 
+// Reverted reports whether the history's last primary now leads another history. It was not deposed, but restored or replaced,
+// and the replicas may have just the log that the operator meant to discard.
+func (l *Ledger) Reverted(i int) bool {
+	m := &l.members[i]
+	return l.primarySince != 0 && l.leader == i && !l.shard.Members[i].Out && m.Primary && !m.History.Equal(l.history)
+}
+
+// MayHoldWrites ends each remedy that could lead to the loss of a member's log.
+const MayHoldWrites = "; before you rewind or rebuild a server, save the acknowledged writes that only it may have"
+
+// RevertedProblem explains Reverted to the operator.
+const RevertedProblem = "it was the primary, and has come back with another history, as after a restore; " +
+	"to keep that, mark the replicas out or rebuild them, and otherwise promote one" + MayHoldWrites
+
 // dispute says why the history's primary may not be the only one, if that is so.
 func (l *Ledger) dispute() string {
 	for i, member := range l.shard.Members {
@@ -51,9 +65,11 @@ func (l *Ledger) dispute() string {
 		case l.Usurps(i):
 			return fmt.Sprintf("member %s is marked out, but has been promoted or takes writes; if that was a mistake, stop it and run freshet promoted "+
 				"for the member that is the primary, and otherwise run freshet member in for it", member.Name)
+		case l.Reverted(i):
+			return fmt.Sprintf("member %s: %s", member.Name, RevertedProblem)
 		case l.Rival(i):
 			return fmt.Sprintf("member %s is a second primary, on timeline %d, and can acknowledge writes; "+
-				"make the wrong one a replica, or run freshet member out for it", member.Name, l.members[i].History.Timeline)
+				"run freshet member out for the wrong one, or make it a replica"+MayHoldWrites, member.Name, l.members[i].History.Timeline)
 		}
 	}
 	if l.StandbyMissing() {

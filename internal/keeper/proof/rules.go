@@ -47,6 +47,11 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 		}
 	}
 	if len(witnesses) < needed {
+		for i, member := range l.shard.Members {
+			if l.OnHistory(i) && l.Adrift(i) {
+				return Proof{}, fmt.Sprintf("member %s: %s", member.Name, AdriftProblem)
+			}
+		}
 		return Proof{}, fmt.Sprintf("only %d of the %d members needed are on the newest timeline and caught up", len(witnesses), needed)
 	}
 	slices.SortFunc(witnesses, func(a, b *Member) int {
@@ -59,10 +64,14 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 	return proof, ""
 }
 
+// AdriftProblem explains Adrift to the operator.
+const AdriftProblem = "it has a new connection or new log that the primary has not accounted for, and that may have been restored; " +
+	"make the primary reachable, or promote a replica"
+
 // Witness reports whether a member's position counts towards a quorum.
 func (l *Ledger) Witness(i int) bool {
 	m := &l.members[i]
-	if !l.OnHistory(i) || l.twin(i) >= 0 {
+	if !l.OnHistory(i) || l.twin(i) >= 0 || l.Adrift(i) {
 		return false
 	}
 	// What a replica has received beyond the fork may be of either timeline.

@@ -1,20 +1,27 @@
 package proof
 
 import (
+	"cmp"
+
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// A verified replica has only a prefix of the primary's log. While no keeper hears the primary, it may be restored to a
-// point past that prefix, and the replica then follows the other log without complaint. So what a replica gains
-// in such a time counts as the old run's only if it came over a connection that is as old as that run's last answer.
+// A verified replica has only a prefix of the primary's log. While no keeper hears the primary, it may be restored. A replica
+// that is behind the restore then follows the other log without complaint, and one that is ahead confirms it without moving.
+// So in such a time a replica speaks for the old run only while its connection is one that this run showed as its own.
 
 // supply tracks where a replica's log comes from.
 type supply struct {
 	// receiver is the one that it had when the primary last answered, and was last known to be of use at usedAt.
 	receiver origin.PID
 	usedAt   clock.Instant
+	// direct says that the primary showed that connection. Any other may be to a relay, which can turn to another log.
+	direct bool
+	// connectedAt is when it first showed a newer receiver, and gainedAt when it last showed more log of unknown origin.
+	// Each is zero once the primary has answered a later probe.
+	connectedAt, gainedAt clock.Instant
 	// unsourced is where its log begins to be of unknown origin, or zero.
 	unsourced wal.LSN
 }
@@ -22,36 +29,70 @@ type supply struct {
 // learnSupply takes a member's answer, before that replaces the last.
 func (m *Member) learnSupply(received clock.Instant, next *origin.Sample) {
 	s := &m.supply
+	if next.Receiver != 0 && next.Receiver != m.Receiver {
+		s.connectedAt = received
+	}
 	switch {
 	case m.Primary || min(next.Held, next.History.Shared(m.History)) <= m.Held:
-	case s.receiver != 0 && next.Receiver == s.receiver:
+	case s.direct && next.Receiver == s.receiver:
 		s.usedAt = received
-	case s.receiver != 0 && received.Sub(s.usedAt) < verifyTime: // the last that it brought
-	case s.unsourced == 0:
-		s.unsourced = m.Held
+	case received.Sub(s.usedAt) < verifyTime: // too soon for a restore
+	default:
+		s.unsourced, s.gainedAt = cmp.Or(s.unsourced, m.Held), received
 	}
 }
 
-// confirmSupply takes an answer of the primary, which accounts for what the replica held before the probe was sent.
-func (m *Member) confirmSupply(primary *Member) {
+// confirmSupply takes an answer of the primary, which accounts for what a replica showed before the probe was sent.
+func (l *Ledger) confirmSupply(i int, primary *Member) {
+	m := &l.members[i]
 	s := &m.supply
-	if m.Held <= m.stray.held {
-		s.unsourced = 0
-	} else if s.unsourced != 0 {
+	if s.gainedAt <= primary.Sent {
+		s.unsourced, s.gainedAt = 0, 0
+	} else {
 		s.unsourced = max(s.unsourced, m.stray.held)
 	}
-	if m.Received.Sub(primary.Sent) < verifyTime {
-		s.receiver, s.usedAt = m.Receiver, primary.Sent
+	if s.connectedAt <= primary.Sent {
+		s.receiver, s.usedAt, s.connectedAt = m.Receiver, primary.Sent, 0
+		s.direct = m.Receiver != 0 && l.sender(primary, i) != 0
 	}
+}
+
+// sender returns a primary's live connection with the name of member i, or zero.
+func (l *Ledger) sender(primary *Member, i int) origin.PID {
+	for _, standby := range primary.Standbys {
+		if l.shard.Members[i].Named(standby.Name) && !l.members[i].attachment.link.lingers(standby.PID) {
+			return standby.PID
+		}
+	}
+	return 0
 }
 
 // sourced returns how far a verified member's log can only be that of the primary's last known run. It is Never if all is.
-func (l *Ledger) sourced(member *Member) wal.LSN {
-	lsn := wal.Never
+func (s *supply) sourced() wal.LSN { return cmp.Or(s.unsourced, wal.Never) }
+
+// Adrift reports whether a replica may have turned to a run of the primary that has not answered.
+func (l *Ledger) Adrift(i int) bool {
+	m := &l.members[i]
+	return !m.Primary && (m.supply.connectedAt != 0 || m.supply.gainedAt != 0)
+}
+
+// pageHeaderBytes is the most that can lie between the end of one record and the start of the next.
+const pageHeaderBytes = 40
+
+// joins reports whether a run took up the log just where the last was known to end. Otherwise the log may have been restored,
+// and written again by a run that no keeper saw.
+func joins(start wal.Seam, end wal.LSN) bool {
+	return start.Replayed <= end+pageHeaderBytes && end <= start.Resumed+checkpointBytes
+}
+
+// bequeath notes what each replica has of the primary's last run, and returns the most that one has.
+func (l *Ledger) bequeath() (most wal.LSN) {
 	for i := range l.members {
-		if m := &l.members[i]; m.supply.unsourced != 0 && (m == member || !m.Primary && len(m.Standbys) > 0) {
-			lsn = min(lsn, m.supply.unsourced)
+		m := &l.members[i]
+		if m.inherited = 0; !m.Primary && l.Verified(i) {
+			m.inherited = min(m.Held, m.supply.sourced())
 		}
+		most = max(most, m.inherited)
 	}
-	return lsn
+	return most
 }

@@ -1,11 +1,9 @@
 package proof
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -14,7 +12,7 @@ import (
 func lagging(t *testing.T, receiver origin.PID) *story {
 	s := newStory(t, config.AcksPrimary)
 	s.samples[p].Booted, s.samples[p].Resumed, s.samples[a].Receiver = 1, 100, receiver
-	s.samples[p].Standbys = []origin.Standby{{PID: 1}, {PID: 2}}
+	s.samples[p].Standbys = []origin.Standby{{PID: 1, Name: "a"}, {PID: 2}}
 	s.rounds(p, a, b)
 	s.move(p, 200)
 	s.move(a, 110)
@@ -60,6 +58,7 @@ func TestAReplicaWitnessesARestartOnlyWithWhatItHadBefore(t *testing.T) {
 		s.probe(a)
 		s.samples[p].Booted, s.samples[p].Resumed = 2, 300
 		s.move(p, 400)
+		s.rounds(p, a, b)
 		s.move(a, 400)
 		s.rounds(p, a, b)
 		if got := s.Incarnation(); got.Continues != 1 || got.Witnessed != 400 || got.Inherited != want {
@@ -94,9 +93,74 @@ func TestAPromotionIsDoubtedIfTheReplicaCaughtUpThroughARelayUnseen(t *testing.T
 	s.rounds(a, b)
 	s.promote(a, 200)
 	s.samples[a].Booted = 2
-	var broken error
 	if s.probe(a); !s.Incarnation().Doubted {
-		broken = errors.New("log of unknown origin counts as the old primary's")
+		t.Error("log of unknown origin counts as the old primary's")
 	}
-	knownbug.Expect(t, "TL4", broken)
+}
+
+func TestAReplicaThatMayFollowAnUnseenRunIsNoWitness(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		receiver origin.PID
+		held     wal.LSN
+		proves   bool
+	}{
+		"it goes on over its connection": {1, 150, true},
+		"its connection has ended":       {0, 100, true},
+		"it has connected anew":          {3, 100, false},
+		"it has log from an archive":     {0, 150, false},
+	} {
+		s := newCensus(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
+		s.rounds(a, b)
+		s.samples[a].Receiver = c.receiver
+		s.move(a, c.held)
+		if s.rounds(a, b); (s.Newest().At == s.now) != c.proves {
+			t.Errorf("%s, and the proof at %v is %+v", name, s.now, s.Newest())
+		}
+		s.samples[a].Receiver = 4
+		s.move(p, c.held)
+		s.rounds(p, a, b)
+		s.proves(c.held, a, b)
+	}
+}
+
+// The primary is last heard at 100, and replica a gets 200 from it. A run that nobody sees may have come before the next.
+func TestEntriesOutliveARestartOnlyIfTheLogIsShownToBeTheSame(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		resumed, a, b wal.LSN
+		witnessed     bool
+	}{
+		"the log goes on where it ended":        {200, 200, 100, true},
+		"it goes on from further":               {900, 200, 100, false},
+		"the replica then follows it":           {900, 1000, 100, true},
+		"only a replica that lagged follows it": {900, 200, 1000, false},
+	} {
+		s := newCensus(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
+		s.samples[p].Booted, s.samples[p].Resumed = 1, 100
+		s.rounds(p, a, b)
+		s.move(a, 200)
+		s.rounds(a, b)
+		s.samples[p].Booted, s.samples[p].Resumed = 2, c.resumed
+		s.move(p, 1000)
+		s.rounds(p, a, b)
+		s.move(a, c.a)
+		s.move(b, c.b)
+		if s.rounds(p, a, b); (s.Incarnation().Witnessed >= 200) != c.witnessed || s.Verified(a) != c.witnessed {
+			t.Errorf("%s: verified is %t, in %+v", name, s.Verified(a), s.Incarnation())
+		}
+	}
+}
+
+func TestAPrimaryThatIsPromotedAgainWithLogOfUnknownOriginIsDoubted(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.rounds(p, a, b)
+	s.samples[p].Primary, s.samples[p].Started, s.samples[p].Booted, s.samples[p].Backlog = false, 11, 2, true
+	s.move(p, 900)
+	s.rounds(p, a, b)
+	s.promote(p, 900)
+	if s.probe(p); !s.Incarnation().Doubted || s.Verified(a) {
+		t.Errorf("the incarnation is %+v; a replica is verified: %t", s.Incarnation(), s.Verified(a))
+	}
 }

@@ -63,7 +63,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, func(c *commit) bool { return c.record.kind == tableCommit || c.record.MayAlter })
 		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
 		if s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted; m.connected() {
-			s.Receiver = origin.PID(m.run)
+			s.Receiver = origin.PID(m.run<<16 + m.upstream.run)
 		}
 		s.Booted, s.Resumed = m.started, m.resumed
 		s.Replayed, s.Held = m.replayLSN(), max(m.replayLSN(), m.receiveLSN())
