@@ -179,7 +179,8 @@ func TestARestoreThatARelayHidesDropsTheEntries(t *testing.T) {
 	pgtest.Exec(t, heir, "SELECT pg_promote()")
 	c.command("member", "out", "0", primary.Name)
 	c.command("member", "out", "0", current.Name)
-	c.follows("trips:1", tripRow(1, 0))
+	c.awaitFresh()
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 0))
 }
 
 func TestReplicasProveNothingOnceThePrimaryIsRestoredToBeforeTheFailover(t *testing.T) {
