@@ -18,7 +18,7 @@ import (
 //	Column        Value
 //	an integer    any integer
 //	text, enum    a string
-//	uuid          any [16]byte, such as a uuid.UUID; or a pgtype.UUID
+//	uuid          a [16]byte, such as a uuid.UUID; or a pgtype.UUID
 //	bytea         a []byte
 //	timestamptz   a time.Time, or a pgtype.Timestamptz
 //	timestamp     Timestamp(t), or a pgtype.Timestamp
@@ -59,11 +59,11 @@ func spell(value any) string {
 	case pgtype.Timestamp:
 		kind = keyspace.Timestamp
 	}
-	if v.Kind() == reflect.Array && v.CanConvert(reflect.TypeFor[[16]byte]()) {
+	plain, err := driver.DefaultParameterConverter.ConvertValue(value)
+	if _, isText := plain.(string); !isText && v.Kind() == reflect.Array && v.CanConvert(reflect.TypeFor[[16]byte]()) {
 		u := v.Convert(reflect.TypeFor[[16]byte]()).Interface().([16]byte)
 		return fmt.Sprintf("%x-%x-%x-%x-%x", u[:4], u[4:6], u[6:8], u[8:10], u[10:])
 	}
-	plain, err := driver.DefaultParameterConverter.ConvertValue(value)
 	switch plain := plain.(type) {
 	case int64:
 		return strconv.FormatInt(plain, 10)

@@ -28,6 +28,11 @@ type rideID int
 
 func (id *rideID) Value() (driver.Value, error) { return fmt.Sprint("r", int(*id)), nil }
 
+// userID has the shape of a UUID, but is stored as text.
+type userID [16]byte
+
+func (id userID) Value() (driver.Value, error) { return fmt.Sprintf("usr_%x", id[:1]), nil }
+
 func TestKeySpellsEachKindOfValue(t *testing.T) {
 	type (
 		tripID uint32
@@ -39,6 +44,7 @@ func TestKeySpellsEachKindOfValue(t *testing.T) {
 	for want, values := range map[string][]any{
 		"t:7":                                    {7, int16(7), id, &id, sql.NullInt64{Int64: 7, Valid: true}},
 		"t:r7":                                   {new(rideID(7))},
+		"t:usr_a0":                               {userID{0xA0}, &userID{0xA0}},
 		"t:a:b":                                  {"a:b", city("a:b"), pgtype.Text{String: "a:b", Valid: true}},
 		"t:00ff":                                 {[]byte{0, 255}},
 		"t:a0000000-0000-0000-0000-000000000000": {uuid{0xA0}, &uuid{0xA0}, pgtype.UUID{Bytes: uuid{0xA0}, Valid: true}},
