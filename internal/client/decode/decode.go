@@ -7,6 +7,7 @@ package decode
 
 import (
 	"bytes"
+	"database/sql"
 	"encoding"
 	"encoding/json"
 	"errors"
@@ -16,6 +17,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // Row decodes a row into the zero value that target points to.
@@ -28,10 +31,10 @@ func Row(row []byte, target any) error {
 		return errSyntax
 	}
 	d := decoderOf(v.Type())
-	if d.layout == nil {
+	if d.columns == nil {
 		return d.value(row, v)
 	}
-	return d.layout.decode(row, v, true)
+	return d.columns.decode(row, v, true)
 }
 
 // decoder decodes one Go type.
@@ -40,8 +43,8 @@ type decoder struct {
 	value func(text []byte, v reflect.Value) error
 	// wantsNull says that the type decodes null too. Any other stays zero.
 	wantsNull bool
-	// layout is set for a struct that is decoded field by field.
-	layout *layout
+	// columns is set for a struct that takes a whole row field by field.
+	columns *layout
 }
 
 func (d *decoder) decode(text []byte, v reflect.Value) error {
@@ -73,6 +76,8 @@ func (b builder) build(t reflect.Type) *decoder {
 	switch kind, pointer := t.Kind(), reflect.PointerTo(t); {
 	case t == reflect.TypeFor[time.Time]():
 		d.value = decodeTime
+	case t == reflect.TypeFor[pgtype.Numeric]():
+		d.value = decodeNumeric
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
 		d.value, d.wantsNull = decodeItself, true
 	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()), t == reflect.TypeFor[json.Number]():
@@ -86,8 +91,12 @@ func (b builder) build(t reflect.Type) *decoder {
 		inner := b.build(t.Elem())
 		d.value = func(text []byte, v reflect.Value) error { return inner.decode(text, pointee(v)) }
 	case kind == reflect.Struct:
-		d.layout = newLayout(t, b.build)
-		d.value = func(text []byte, v reflect.Value) error { return d.layout.decode(text, v, false) }
+		d.columns = newLayout(t, columnNames, b.build)
+		if members := newLayout(t, memberNames, b.build); pointer.Implements(reflect.TypeFor[sql.Scanner]()) {
+			d.value = scanJSON
+		} else {
+			d.value = func(text []byte, v reflect.Value) error { return members.decode(text, v, false) }
+		}
 	case kind == reflect.Map && t.Elem().Kind() != reflect.Interface:
 		inner := b.build(t.Elem())
 		d.value = func(text []byte, v reflect.Value) error { return decodeMap(text, v, inner) }
@@ -231,6 +240,25 @@ func decodeTime(text []byte, v reflect.Value) (err error) {
 		return mismatch(text, v)
 	}
 	return nil
+}
+
+// decodeNumeric is needed because that type's own JSON is a number, and a row's is a string.
+func decodeNumeric(text []byte, v reflect.Value) error {
+	if digits, isString := unquote(text); isString {
+		text = digits
+	}
+	if v.Addr().Interface().(*pgtype.Numeric).Scan(string(text)) != nil {
+		return errors.New("this value does not fit " + v.Type().String())
+	}
+	return nil
+}
+
+// scanJSON gives a struct an object or an array as database/sql would give it a JSON column. Its fields need not be the object's.
+func scanJSON(text []byte, v reflect.Value) error {
+	if text[0] != '{' && text[0] != '[' {
+		return mismatch(text, v)
+	}
+	return v.Addr().Interface().(sql.Scanner).Scan(bytes.Clone(text))
 }
 
 func decodeItself(text []byte, v reflect.Value) error {

@@ -13,6 +13,8 @@ import (
 type field struct {
 	// column is the name in its tag, or else its Go name.
 	column string
+	// alias is a second name, which counts if no other field has it.
+	alias  string
 	goName string
 	path   []int
 	// optional says that a row need not have the column.
@@ -29,9 +31,9 @@ type layout struct {
 	exact, folded map[string]int
 }
 
-func newLayout(t reflect.Type, decoderOf func(reflect.Type) *decoder) *layout {
+func newLayout(t reflect.Type, names naming, decoderOf func(reflect.Type) *decoder) *layout {
 	l := &layout{exact: map[string]int{}, folded: map[string]int{}}
-	fields := appendFields(nil, t, nil, decoderOf)
+	fields := appendFields(nil, t, nil, names, decoderOf)
 	// As in Go, an outer field hides an embedded one.
 	slices.SortStableFunc(fields, func(a, b field) int { return cmp.Compare(len(a.path), len(b.path)) })
 	var shared []string
@@ -50,15 +52,23 @@ func newLayout(t reflect.Type, decoderOf func(reflect.Type) *decoder) *layout {
 	for _, folded := range shared {
 		delete(l.folded, folded)
 	}
+	for i, f := range l.fields {
+		folded := string(fold(nil, []byte(f.alias)))
+		if _, taken := l.folded[folded]; !taken && f.alias != "" {
+			l.folded[folded] = i
+		}
+	}
 	return l
 }
 
 // maxEmbedding ends the search in a struct that embeds a pointer to itself.
 const maxEmbedding = 8
 
-func appendFields(fields []field, t reflect.Type, path []int, decoderOf func(reflect.Type) *decoder) []field {
+func appendFields(fields []field, t reflect.Type, path []int, names naming, decoderOf func(reflect.Type) *decoder) []field {
 	for f := range t.Fields() {
-		tag, options := tagOf(f)
+		db := strings.Split(f.Tag.Get("db"), ",")
+		json, _, _ := strings.Cut(f.Tag.Get("json"), ",")
+		tag, alias := names(db[0], json)
 		at := append(slices.Clip(path), f.Index...)
 		inner := f.Type
 		if inner.Kind() == reflect.Pointer {
@@ -69,26 +79,35 @@ func appendFields(fields []field, t reflect.Type, path []int, decoderOf func(ref
 		case f.Anonymous && tag == "" && inner.Kind() == reflect.Struct:
 			if len(at) < maxEmbedding {
 				first := len(fields)
-				fields = appendFields(fields, inner, at, decoderOf)
+				fields = appendFields(fields, inner, at, names, decoderOf)
 				for i := first; i < len(fields) && inner != f.Type && !f.IsExported(); i++ {
 					fields[i].unreachable = true
 				}
 			}
 		case f.IsExported():
 			fields = append(fields, field{
-				column: cmp.Or(tag, f.Name), goName: f.Name, path: at,
-				optional: slices.Contains(options, "optional"), decoder: decoderOf(f.Type),
+				column: cmp.Or(tag, f.Name), alias: alias, goName: f.Name, path: at,
+				optional: slices.Contains(db[1:], "optional"), decoder: decoderOf(f.Type),
 			})
 		}
 	}
 	return fields
 }
 
-// tagOf returns the name in a field's db tag, or else in its json tag, and the db tag's options.
-func tagOf(f reflect.StructField) (name string, options []string) {
-	db := strings.Split(f.Tag.Get("db"), ",")
-	json, _, _ := strings.Cut(f.Tag.Get("json"), ",")
-	return cmp.Or(db[0], json), db[1:]
+// naming picks a field's names from those in its two tags. An empty name stands for the field's own, and "-" for none.
+type naming func(db, json string) (name, alias string)
+
+func columnNames(db, json string) (name, alias string) { return cmp.Or(db, json), "" }
+
+// memberNames is for a struct inside a column. That may be JSON, or a composite type whose members have the db tags' names.
+func memberNames(db, json string) (name, alias string) {
+	switch {
+	case db == "-":
+		return json, ""
+	case json == "-":
+		return cmp.Or(db, json), ""
+	}
+	return json, db
 }
 
 // fold appends a name in lower case and without separators, so that CurrentTripID is current_trip_id.
