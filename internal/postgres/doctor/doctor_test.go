@@ -200,3 +200,13 @@ func TestEveryBucketNeedsExactlyOneOwner(t *testing.T) {
 	shards[1].Exec("SELECT freshet.release('{1}'); ALTER TABLE trips ALTER id TYPE int")
 	expect(t, spec, "the primary key of table trips differs between shards 0 and 1")
 }
+
+func TestNoFixLeavesCommitsWaitingForNamesThatNoReplicaHas(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	renamed := with(shard, func(s *config.Shard) { s.Members[1].Name = "east" })
+	reconfigure(t, shard.Primary(), "synchronous_standby_names", "*")
+	expect(t, renamed, "first give each replica its member's name")
+	reconfigure(t, shard.Primary(), "synchronous_standby_names", "ANY 1 (s0m0, east)")
+	expect(t, renamed, "fault: shard 0: every commit on s0m0 waits")
+}

@@ -10,6 +10,8 @@ import (
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
+const nameReplicas = "give each replica its member's name, as application_name in its primary_conninfo"
+
 // judgeDurability compares how the shard commits with the acks declared for it.
 func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member) {
 	quorum := shard.Acks == config.AcksQuorum
@@ -19,13 +21,26 @@ func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member
 			"list its replicas under members")
 	}
 
+	connected := lead.server.Standbys
+	if names := lead.sample.SyncStandbys; len(names) > 0 && len(connected) > 0 && !slices.ContainsFunc(names, func(name string) bool {
+		return name == "*" || slices.ContainsFunc(connected, func(standby string) bool { return strings.EqualFold(standby, name) })
+	}) {
+		n.add(Fault, fmt.Sprintf("every commit on %s waits, since its synchronous_standby_names has none of its standbys, which are %q", lead.Name, connected),
+			"start a replica that it names, or "+nameReplicas)
+	}
+	// A list of names that no replica goes by would stop all commits.
+	first := "first " + nameReplicas + "; then "
+	if slices.ContainsFunc(connected, shard.InService) {
+		first = ""
+	}
+
 	for _, m := range probed {
 		// A replica's settings take effect when it is promoted, and a failover tool may set them then.
 		severity, names := Warning, m.sample.SyncStandbys
 		if m == lead {
 			severity = Fault
 		}
-		fix := m.server.remedy("on "+m.Name+": "+m.server.set("synchronous_standby_names", quorumSetting(shard)),
+		fix := m.server.remedy(first+"on "+m.Name+": "+m.server.set("synchronous_standby_names", quorumSetting(shard)),
 			"patronictl edit-config --set synchronous_mode=true --set synchronous_mode_strict=true, and wait until patronictl list shows a synchronous replica")
 		switch stranger := slices.IndexFunc(names, func(name string) bool { return !shard.InService(name) }); {
 		case m != lead && (m.server.Patroni || slices.Contains(names, "*")): // the promotion will replace it
