@@ -81,6 +81,34 @@ BEGIN
 END
 $$;
 
+-- A dump or a migration that adds a table to the publication would fail if the trigger below had just done so. This takes the table
+-- out first. It has only the query's text to go by, so that trigger puts back whatever the command does not.
+CREATE OR REPLACE FUNCTION freshet.make_way() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+DECLARE
+  alters  text := 'alter\s+publication\s+"?freshet\M"?\s*';
+  adds    integer := regexp_count(current_query(), alters || 'add\M', 1, 'i');
+  callers text;
+  named   oid[];
+BEGIN
+  GET DIAGNOSTICS callers = PG_CONTEXT;
+  IF adds = 0 OR adds < regexp_count(current_query(), alters, 1, 'i') OR regexp_count(callers, 'freshet\.(publish|make_way)\(') > 1
+      OR NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A') THEN
+    RETURN;
+  END IF;
+  named := ARRAY(SELECT DISTINCT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid,
+      regexp_matches(current_query(), alters || '(add\M[^;]*)', 'gi') command
+    WHERE pubname = 'freshet' AND prrelid IN (SELECT relation FROM freshet.keys) AND EXISTS (
+      SELECT FROM regexp_matches(command[1], '"((?:[^"]|"")+)"|([\w$]+)', 'g') word WHERE relname = coalesce(replace(word[1], '""', '"'), lower(word[2]))));
+  IF named <> '{}' THEN
+    EXECUTE 'ALTER PUBLICATION freshet DROP TABLE ONLY ' || array_to_string(named::regclass[], ', ONLY ');
+    PERFORM set_config('freshet.made_way', named::text, true);
+  END IF;
+EXCEPTION WHEN OTHERS THEN
+  RAISE WARNING 'Freshet could not make way in its publication: %', SQLERRM;
+END
+$$;
+
 -- Keeps the publication right in the transaction that changes a table. It never fails a migration.
 CREATE OR REPLACE FUNCTION freshet.follow_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -100,7 +128,10 @@ BEGIN
     -- A partition that is listed by itself can have a filter, which may hide writes and then go without a trace.
     SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
     WHERE TG_TAG = 'ALTER PUBLICATION' AND pubname = 'freshet' AND pg_partition_root(prrelid) <> prrelid
-      AND prrelid NOT IN (SELECT relation FROM freshet.keys));
+      AND prrelid NOT IN (SELECT relation FROM freshet.keys)
+    UNION
+    SELECT unnest(nullif(current_setting('freshet.made_way', true), '')::oid[]));
+  PERFORM set_config('freshet.made_way', '', true);
   IF changed <> '{}' THEN
     PERFORM freshet.publish(array_remove(changed, NULL));
   END IF;
@@ -135,14 +166,18 @@ BEGIN
     EXECUTE format('ALTER PUBLICATION freshet SET (%s)', options);
   END IF;
 
-  IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet') THEN
-    BEGIN
+  BEGIN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet') THEN
       CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'CREATE TABLE', 'ALTER SCHEMA', 'ALTER PUBLICATION')
         EXECUTE FUNCTION freshet.follow_ddl();
       ALTER EVENT TRIGGER freshet ENABLE ALWAYS; -- also with session_replication_role = replica, as some migrations run
-    EXCEPTION WHEN insufficient_privilege THEN
-      RAISE WARNING 'this role may not create an event trigger; end each migration of a cached table with SELECT freshet.publish()';
-    END;
-  END IF;
+    END IF;
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet_make_way') THEN
+      CREATE EVENT TRIGGER freshet_make_way ON ddl_command_start WHEN TAG IN ('ALTER PUBLICATION') EXECUTE FUNCTION freshet.make_way();
+      ALTER EVENT TRIGGER freshet_make_way ENABLE ALWAYS;
+    END IF;
+  EXCEPTION WHEN insufficient_privilege THEN
+    RAISE WARNING 'this role may not create an event trigger; end each migration of a cached table with SELECT freshet.publish()';
+  END;
 END
 $$;

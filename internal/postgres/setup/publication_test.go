@@ -128,3 +128,28 @@ func TestOnlyHeapsArePublished(t *testing.T) {
 		expect(t, primary, published, s.published)
 	}
 }
+
+// A dump does the same, with each statement as a query of its own.
+func TestAMigrationMayPublishATableThatTheTriggerHasPublished(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	const (
+		create = "CREATE TABLE trips (v int); ALTER TABLE trips ADD PRIMARY KEY (v)"
+		add    = "ALTER PUBLICATION freshet ADD TABLE ONLY public.trips"
+	)
+	pgtest.Exec(t, primary, create+"; CREATE PUBLICATION other")
+	pgtest.Exec(t, primary, setup.SQL(specOf(1), 0, pgshard.TierRole))
+	for _, queries := range [][]string{
+		{"DROP TABLE trips; " + create, add},
+		{"DROP TABLE trips; " + create + `; alter publication "freshet" add table "trips"`},
+		{add + "; ALTER PUBLICATION other ADD TABLE trips"},
+		{"ALTER PUBLICATION freshet DROP TABLE trips; " + add},
+	} {
+		for _, query := range queries {
+			pgtest.Exec(t, primary, query)
+		}
+		if got := pgtest.Value[string](t, primary, published+" WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet')"); got != "trips" {
+			t.Errorf("after %q: published are %q", queries, got)
+		}
+	}
+}
