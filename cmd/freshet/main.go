@@ -39,6 +39,7 @@ func newRoot() *cobra.Command {
 		promotedCommand(),
 		movedCommand(),
 		memberCommand(),
+		stoppedCommand(),
 		bypassCommand(),
 		dropCommand(),
 		versionCommand(),

@@ -60,6 +60,10 @@ type agent struct {
 	unheard map[placement.NodeID]int
 	// calm counts the renewals in a row that found every node in touch, by the revision of a key in formerDir.
 	calm map[int64]int
+	// harmless does the same for straysKey.
+	harmless map[int64]int
+	// joined is the opposite of aliveRecord.Starting.
+	joined bool
 }
 
 func newAgent(c *Cluster, peers Peers) *agent {
@@ -94,6 +98,7 @@ func (a *agent) maintain(ctx context.Context) {
 			// After an outage, the others need time to restore their liveness keys.
 			clear(a.unheard)
 			clear(a.calm)
+			clear(a.harmless)
 		case due:
 			a.setConnected(nil)
 		}
@@ -132,7 +137,7 @@ func (a *agent) upkeep(ctx context.Context, due bool) error {
 			return err
 		}
 	}
-	for _, step := range []func(context.Context) error{a.defendName, a.publishRecord, a.announce} {
+	for _, step := range []func(context.Context) error{a.defendName, a.reviewStrays, a.publishRecord, a.announce} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -143,7 +148,7 @@ func (a *agent) upkeep(ctx context.Context, due bool) error {
 	if a.loads.Load() >= a.lease.loadsDue {
 		a.confirmed.Store(int64(began))
 	}
-	for _, step := range []func(context.Context) error{a.evict, a.settle, a.forgetNames} {
+	for _, step := range []func(context.Context) error{a.evict, a.settle, a.forgetStrays, a.forgetNames} {
 		if err := step(ctx); err != nil {
 			return err
 		}

@@ -45,6 +45,8 @@ type Options struct {
 	Logger *slog.Logger
 	// CheckChange, if set, may ask the store about a change of its description, and refuse it.
 	CheckChange CheckChange
+	// CheckReach, if set, is asked before a change that silent nodes could learn of only from the store.
+	CheckReach CheckReach
 }
 
 // CheckChange is given the store's description before and after a change, marks included.
@@ -67,6 +69,7 @@ type Cluster struct {
 	config      atomic.Pointer[config.Node]
 	state       *state
 	checkChange CheckChange
+	checkReach  CheckReach
 	// agent is nil for a single node.
 	agent *agent
 
@@ -96,7 +99,7 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 	cfg := options.Config
 	c := &Cluster{
 		self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self()},
-		changing: semaphore.NewWeighted(1), file: loadedFile(cfg), checkChange: options.CheckChange,
+		changing: semaphore.NewWeighted(1), file: loadedFile(cfg), checkChange: options.CheckChange, checkReach: options.CheckReach,
 	}
 	c.config.Store(cfg)
 	c.state = newState(c.log)

@@ -54,6 +54,7 @@ type world struct {
 	silent   sync.Map // the nodes that nobody hears
 	deaf     sync.Map // the nodes that hear nobody
 	running  sync.Map // the last Cluster of each name
+	reach    CheckReach
 }
 
 // network is the peer network as one node has it.
@@ -120,7 +121,7 @@ func (w *world) config(name, etcdAddr, text string) *config.Node {
 }
 
 func (w *world) tryJoin(ctx context.Context, cfg *config.Node) (*Cluster, error) {
-	c, err := Join(ctx, Options{Config: cfg, Logger: slog.New(slog.DiscardHandler), Peers: network{w, cfg}})
+	c, err := Join(ctx, Options{Config: cfg, Logger: slog.New(slog.DiscardHandler), Peers: network{w, cfg}, CheckReach: w.reach})
 	if err == nil {
 		w.t.Cleanup(c.Close)
 		w.running.Store(c.self, c)

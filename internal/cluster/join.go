@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,32 +40,40 @@ func (a *agent) join(ctx context.Context) error {
 	a.running.Go(func() { a.follow(a.ctx) })
 	a.running.Go(func() { a.checkWatch(a.ctx) })
 
-	var running []placement.NodeID
+	var alone, waits bool
 	for _, step := range []func() error{
 		func() (err error) {
-			if err := a.found(ctx); err != nil {
-				return err
+			if err = a.found(ctx); err == nil {
+				alone, err = a.meet(ctx)
 			}
-			running, err = a.greet(ctx)
-			a.state.read(func(r *records) {
-				err = cmp.Or(r.checkStore(cfg, len(running) > 0), err)
-				if slices.ContainsFunc(running, func(id placement.NodeID) bool { return r.files[id].Digest == r.digest }) {
-					a.cluster.replaces = len(running)
-				}
-			})
 			return err
 		},
 		func() error { return a.claimName(ctx) },
-		func() error {
+		func() error { return a.reviewStrays(ctx) },
+		func() (err error) {
+			if waits {
+				if err := cmp.Or(a.renew(ctx), a.defendName(ctx)); err != nil {
+					return err
+				}
+			}
+			defer a.keepRenewing(ctx)()
+			if waits {
+				if alone, err = a.meet(ctx); err != nil {
+					return err
+				}
+			}
 			file := &a.cluster.file
-			err := a.cluster.offer(ctx, *file, occasion{cause: joining, alone: len(running) == 0})
+			err = a.cluster.offer(ctx, *file, occasion{cause: joining, alone: alone})
+			// A node that is alone may bring any change, and would lose that right by joining first.
+			waits = alone && errors.Is(err, errUntold)
 			// Columns that the file leaves out must not be served meanwhile.
 			_, hides := cfg.Spec.Hides(a.cluster.View().Spec)
-			if file.postponed = errors.Is(err, ErrUnsettled) && !errors.Is(err, errBehind) && !hides; file.postponed {
+			if file.postponed = errors.Is(err, ErrUnsettled) && !errors.Is(err, errBehind) && !hides && !waits; file.postponed {
 				return nil
 			}
 			return err
 		},
+		func() error { a.joined = true; return a.announce(ctx) },
 		func() error { return a.register(ctx) },
 	} {
 		if err := a.persist(ctx, step); err != nil {
@@ -77,6 +86,32 @@ func (a *agent) join(ctx context.Context) error {
 	a.running.Go(func() { a.watchDrift(a.ctx) })
 	a.running.Go(func() { a.review(a.ctx) })
 	return nil
+}
+
+// meet reports whether no other node runs. It fails if this one may not join, or cannot tell yet.
+func (a *agent) meet(ctx context.Context) (alone bool, err error) {
+	cfg := a.cluster.config.Load()
+	running, err := a.greet(ctx)
+	a.state.read(func(r *records) {
+		// Nodes that do not answer may be dead, though their liveness keys have yet to lapse.
+		err = cmp.Or(r.checkStore(cfg, len(running) > 0 && err == nil), err)
+		if slices.ContainsFunc(running, func(id placement.NodeID) bool { return r.files[id].Digest == r.digest }) {
+			a.cluster.replaces = len(running)
+		}
+	})
+	return len(running) == 0, err
+}
+
+// keepRenewing keeps the liveness key of a node that has yet to join, until the returned function is called.
+func (a *agent) keepRenewing(ctx context.Context) (stop func()) {
+	wanted, cancel := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		for sleep(wanted, renewEvery) {
+			_ = a.renew(ctx) // a key that lapses is put back
+		}
+	})
+	return func() { cancel(); renewing.Wait() }
 }
 
 // checkStore refuses a cluster whose store has nothing to do with the file's. A name that the cluster has known does not show that
@@ -100,7 +135,8 @@ func (a *agent) greet(ctx context.Context) (running []placement.NodeID, err erro
 	var others []placement.Node
 	var alive map[placement.NodeID]aliveRecord
 	a.state.read(func(r *records) {
-		others, alive = slices.DeleteFunc(r.members(), func(n placement.Node) bool { return n.ID == a.cluster.self }), maps.Clone(r.alive)
+		others = slices.DeleteFunc(r.members(), func(n placement.Node) bool { return n.ID == a.cluster.self || r.alive[n.ID].Starting })
+		alive = maps.Clone(r.alive)
 	})
 	answers := make([]error, len(others))
 	var greeting errgroup.Group

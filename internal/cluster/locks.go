@@ -84,6 +84,7 @@ func (a *agent) announce(ctx context.Context) error {
 	})
 	o := a.own()
 	next := o.alive
+	next.Starting = false
 	switch a.cluster.following.Load() {
 	case nil:
 		next.Follows = max(next.Follows, former)
@@ -93,7 +94,7 @@ func (a *agent) announce(ctx context.Context) error {
 	if shards := a.cluster.standsIn.Load(); shards != nil {
 		next.StandsIn = *shards
 	}
-	if o.alive.Process != a.process || next.Follows == o.alive.Follows && slices.Equal(next.StandsIn, o.alive.StandsIn) {
+	if o.alive.Process != a.process || !o.alive.Starting && next.Follows == o.alive.Follows && slices.Equal(next.StandsIn, o.alive.StandsIn) {
 		return nil
 	}
 	key := aliveKey(a.cluster.self)

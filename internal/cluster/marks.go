@@ -84,7 +84,7 @@ func (c *Cluster) MarkOut(ctx context.Context, shard keyspace.Shard, member stri
 	if err := c.askStore(ctx, plan); err != nil {
 		return err
 	}
-	return c.writeMembers(ctx, formerShardKey(int(shard)), markPatience, plan)
+	return c.writeMembers(ctx, formerShardKey(int(shard)), markPatience, plan, shard)
 }
 
 // askStore returns ErrInvalid for a change that the servers themselves speak against.

@@ -28,7 +28,7 @@ func (a *agent) own() (o own) {
 
 func (a *agent) putAlive(ctx context.Context, o own, asking bool) error {
 	key := aliveKey(a.cluster.self)
-	return a.commit(ctx, []clientv3.Cmp{a.unchanged(key, o.aliveRevision)}, put(key, aliveRecord{Process: a.process, Asking: asking}))
+	return a.commit(ctx, []clientv3.Cmp{a.unchanged(key, o.aliveRevision)}, put(key, aliveRecord{Process: a.process, Asking: asking, Starting: !a.joined}))
 }
 
 // claimName takes the liveness key. One that is there already belongs to a running node, or to
@@ -145,7 +145,9 @@ func (a *agent) evict(ctx context.Context) error {
 		unheard[id] = a.unheard[id] + 1
 		if revision, ok := lapsed[id]; ok && unheard[id] > evictAfter {
 			conditions, rosters := a.rostersOfRemoved()
-			err := a.commit(ctx, append(conditions, a.unchanged(aliveKey(id), 0), a.unchanged(nodeKey(id), revision)), remove(nodeKey(id)), rosters)
+			unchanged, strays := a.withStray(id)
+			conditions = append(conditions, unchanged, a.unchanged(aliveKey(id), 0), a.unchanged(nodeKey(id), revision))
+			err := a.commit(ctx, conditions, remove(nodeKey(id)), rosters, strays)
 			if err == nil {
 				a.log.Warn("removed a silent node from the cluster", "peer", id)
 			}

@@ -52,6 +52,8 @@ const (
 	formerFileKey = formerDir + "file"
 	// removedKey holds the rosters that nodes had when they were removed for silence. They may still run.
 	removedKey = "removed"
+	// straysKey holds the strays, the oldest first.
+	straysKey = "strays"
 )
 
 func nodeKey(id placement.NodeID) string   { return nodesDir + string(id) }
@@ -91,6 +93,8 @@ type aliveRecord struct {
 	Process string `json:"process"`
 	// Asking is set by a process that wants the name, unless its holder objects.
 	Asking bool `json:"asking,omitempty"`
+	// Starting says that the process has yet to join, and so serves nothing.
+	Starting bool `json:"starting,omitempty"`
 	// Follows says that the node's keepers have left the rosters that were replaced, and taken the decisions, up to this revision.
 	Follows int64 `json:"follows,omitempty"`
 	// StandsIn lists the shards that the node keeps because their usual keepers cannot.
@@ -187,6 +191,7 @@ type records struct {
 	pasts   map[string]protocol.Past
 	former  map[string][]roster
 	removed []roster
+	strays  []stray
 }
 
 func (r *records) clear() {
@@ -238,6 +243,10 @@ func (r *records) apply(c change) (err error) {
 		r.removed = nil
 	case c.key == removedKey:
 		r.removed, err = decode[[]roster](c.value)
+	case c.key == straysKey && c.value == nil:
+		r.strays = nil
+	case c.key == straysKey:
+		r.strays, err = decode[[]stray](c.value)
 	case c.key == approvedKey && c.value == nil:
 		r.approved = approval{}
 	case c.key == approvedKey:

@@ -241,6 +241,9 @@ func (c *Cluster) writeSpec(ctx context.Context, at occasion, plan func(*records
 	case !at.alone:
 		return c.writeMembers(ctx, formerFileKey, 0, plan)
 	}
+	if err := c.checkTold(ctx); err != nil {
+		return err
+	}
 	// Any change is allowed. But nodes that are listed may only be out of reach, so their rosters are too.
 	var changes []change
 	var unchanged clientv3.Cmp

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
@@ -166,11 +168,16 @@ func rostersOf(spec config.Spec) (all []roster) {
 }
 
 // writeMembers is write for changes that can alter a roster. From the latest records, plan
-// returns the changes and the Spec that they lead to, marks applied.
-func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Duration, plan func(*records) (config.Spec, []change, error)) error {
+// returns the changes and the Spec that they lead to, marks applied. They concern the named shards, or else all.
+func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Duration, plan func(*records) (config.Spec, []change, error), shards ...keyspace.Shard) error {
 	// The patience starts when the first try has failed, and is not spent on waiting for that.
 	giveUp := sync.OnceValue(func() <-chan time.Time { return time.After(patience) })
+	var untold error
+	var called time.Time
 	for {
+		if time.Since(called) > renewEvery {
+			untold, called = c.checkTold(ctx, shards...), time.Now()
+		}
 		if err := c.takeTurn(ctx); err != nil {
 			return err
 		}
@@ -184,7 +191,7 @@ func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Du
 				conditions, former, err = c.agent.guard(r, key, next)
 			}
 		})
-		if err == nil {
+		if err = cmp.Or(err, untold); err == nil {
 			err = c.write(ctx, conditions, slices.Concat(changes, former)...)
 		}
 		c.changing.Release(1)
@@ -193,6 +200,7 @@ func (c *Cluster) writeMembers(ctx context.Context, key string, patience time.Du
 		}
 		select {
 		case <-updated:
+		case <-time.After(2 * renewEvery): // members that answer again change no record
 		case <-giveUp():
 			return err
 		case <-ctx.Done():

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -165,7 +164,7 @@ func TestACutOffNodeDoesNotServeAServerThatTheClusterHasLeft(t *testing.T) {
 	})
 }
 
-// cutOffWithItsServer leaves the second node only the shard's server, which the others have lost and replaced.
+// cutOffWithItsServer leaves the second node only the shard's server, which the others have lost. The first node's file replaces it.
 func cutOffWithItsServer(t *testing.T, nodes int) (*tier, *node) {
 	c, next := prepare(t, solo), prepare(t, solo)
 	next.shards[0].exec("UPDATE trips SET rev = 7")
@@ -177,23 +176,46 @@ func cutOffWithItsServer(t *testing.T, nodes int) (*tier, *node) {
 	}
 	s.listed = next.shards[0].listed
 	c.configure(c.nodes[0])
-	c.command("reload")
 	return c, c.nodes[1]
 }
 
 func TestANodeWithoutEtcdRefusesWhileItIsInAMinority(t *testing.T) {
 	t.Parallel()
 	c, cutOff := cutOffWithItsServer(t, 3)
+	c.command("reload")
 	c.awaitUnwelcome(cutOff)
 }
 
-func TestOneOfTwoNodesThatIsCutOffWithItsServerStopsServing(t *testing.T) {
+func TestAServerIsNotReplacedWhileHalfOfTheNodesMayStillServeIt(t *testing.T) {
 	t.Parallel()
 	c, cutOff := cutOffWithItsServer(t, 2)
+	if out, err := c.attempt(c.nodes[0], "reload"); err == nil || !strings.Contains(out, `["n1"]`) || !strings.Contains(out, "freshet stopped") {
+		t.Fatalf("the reload gave %v: %s", err, out)
+	}
+	if row, err := call(c.nodes[0].addr, "GET", "trips:1"); err == nil {
+		t.Errorf("the node that has lost the server answers %s", row)
+	}
+	cutOff.Kill()
+	c.command("stopped", cutOff.name)
+	c.command("reload")
 	c.awaitReply(c.nodes[0], "trips:1", tripRow(1, 7))
-	time.Sleep(bound)
-	row, err := call(cutOff.addr, "GET", "trips:1")
-	knownbug.Expect(t, "K2", complain(err != nil, "it answers %s from the server that the cluster has left", row))
+}
+
+func TestANodeDoesNotStartWithAnotherServerWhileHalfOfTheNodesMayStillServeTheOld(t *testing.T) {
+	variants(t, map[string]bool{"the other is said to have stopped": false, "the other restarts": true}, func(t *testing.T, restarts bool) {
+		c, cutOff := cutOffWithItsServer(t, 2)
+		first := c.nodes[0]
+		first.Kill()
+		first.Process = c.spawn(first.name, exec.Command(binary(t), "node", "--config", first.file))
+		c.logs("freshet stopped")
+		if cutOff.Kill(); restarts {
+			c.configure(cutOff)
+			cutOff.Process = c.spawn(cutOff.name, exec.Command(binary(t), "node", "--config", cutOff.file))
+		} else {
+			c.command("stopped", cutOff.name)
+		}
+		c.awaitReply(first, "trips:1", tripRow(1, 7))
+	})
 }
 
 func TestANodeThatStartsWithAnotherServerTellsOneThatIsCutOff(t *testing.T) {

@@ -28,6 +28,8 @@ const (
 	// settleTimeout covers the removal of a dead node, and then the wait for the others.
 	settleTimeout = 15 * time.Second
 	reloadTimeout = 2 * settleTimeout
+	// markTimeout also covers a node's waits for silent members and nodes.
+	markTimeout = 3 * callTimeout
 )
 
 // Client calls the API of a cluster.
@@ -85,6 +87,7 @@ func (c Client) Moved(ctx context.Context, shard keyspace.Shard) error {
 // earlier change, it keeps asking for a while.
 func (c Client) MarkOut(ctx context.Context, shard keyspace.Shard, member string, out bool) error {
 	path := fmt.Sprintf("/v1/shards/%d/members/%s", shard, url.PathEscape(member))
+	c.patience = markTimeout
 	for began := time.Now(); ; {
 		// The node waits a little before it refuses, which paces this loop.
 		err := post(ctx, c, path, outBody{Out: &out})

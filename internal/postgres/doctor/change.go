@@ -40,6 +40,30 @@ func CheckChange(ctx context.Context, was, next config.Spec, password func(url s
 	return nil
 }
 
+// CheckReach is a cluster.CheckReach. A proof needs every member in service, or under a quorum all but one.
+func CheckReach(ctx context.Context, asker string, spec config.Spec, shards []keyspace.Shard, password func(url string) string) error {
+	var members []postgres.Target
+	lacking := map[keyspace.Shard]int{}
+	for _, s := range shards {
+		serving := inService(spec, s, password)
+		if members, lacking[s] = append(members, serving...), 1; spec.Shards[s].Acks == config.AcksQuorum {
+			lacking[s] = min(2, len(serving))
+		}
+	}
+	for i := range members {
+		members[i].Node = asker
+	}
+	for i, a := range ask(ctx, members) {
+		if a.given {
+			lacking[members[i].Shard]--
+		}
+	}
+	if i := slices.IndexFunc(shards, func(s keyspace.Shard) bool { return lacking[s] > 0 }); i >= 0 {
+		return fmt.Errorf("too few members of shard %d answer", shards[i])
+	}
+	return nil
+}
+
 func checkCovered(ctx context.Context, next config.Spec, password func(url string) string) error {
 	var members []postgres.Target
 	for s := range keyspace.Shard(len(next.Shards)) {
@@ -80,6 +104,7 @@ func inService(spec config.Spec, shard keyspace.Shard, password func(url string)
 
 // answer is what a member says of itself. It is zero if the member does not answer.
 type answer struct {
+	given     bool
 	primary   bool
 	ownership *origin.Ownership
 }
@@ -100,7 +125,7 @@ func ask(ctx context.Context, members []postgres.Target) []answer {
 			}
 			defer postgres.Close(conn)
 			rows, err := postgres.Query(ctx, conn, "SELECT WHERE NOT pg_is_in_recovery()")
-			if answers[i].primary = len(rows) == 1; !answers[i].primary {
+			if answers[i].given, answers[i].primary = err == nil, len(rows) == 1; !answers[i].primary {
 				return err
 			}
 			answers[i].ownership, err = catalog.LoadOwnership(ctx, conn)
