@@ -47,6 +47,8 @@ type Options struct {
 	CheckChange CheckChange
 	// CheckReach, if set, is asked before a change that silent nodes could learn of only from the store.
 	CheckReach CheckReach
+	// OtherPrimary, if set, is asked about a file that differs from the one which founded the cluster.
+	OtherPrimary OtherPrimary
 }
 
 // CheckChange is given the store's description before and after a change, marks included.
@@ -64,12 +66,13 @@ type Peers interface {
 
 // Cluster is one node's membership. It is safe for concurrent use.
 type Cluster struct {
-	self        placement.NodeID
-	log         *slog.Logger
-	config      atomic.Pointer[config.Node]
-	state       *state
-	checkChange CheckChange
-	checkReach  CheckReach
+	self         placement.NodeID
+	log          *slog.Logger
+	config       atomic.Pointer[config.Node]
+	state        *state
+	checkChange  CheckChange
+	checkReach   CheckReach
+	otherPrimary OtherPrimary
 	// agent is nil for a single node.
 	agent *agent
 
@@ -99,7 +102,7 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 	cfg := options.Config
 	c := &Cluster{
 		self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self()},
-		changing: semaphore.NewWeighted(1), file: loadedFile(cfg), checkChange: options.CheckChange, checkReach: options.CheckReach,
+		changing: semaphore.NewWeighted(1), file: loadedFile(cfg), checkChange: options.CheckChange, checkReach: options.CheckReach, otherPrimary: options.OtherPrimary,
 	}
 	c.config.Store(cfg)
 	c.state = newState(c.log)

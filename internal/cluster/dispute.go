@@ -1,15 +1,21 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // Sometimes nothing shows whether a file or the cluster's Spec is the operator's last word. If reads would
 // be wrong in the one case, the nodes do not guess: they refuse every read until the operator settles it.
+
+// dateGrain is how far a file's date may lag behind the moment at which it was written.
+const dateGrain = time.Second
 
 // objection says when a file that contradicts the cluster's Spec stops the cluster.
 type objection string
@@ -55,9 +61,25 @@ func (c *Cluster) Young() (young bool) {
 func (r *records) founding() bool { return r.stamp != "" && len(r.earlier) == 0 }
 
 // predatedBy reports whether a file was there before the founding Spec was, so that it is no rollout that began since.
-// A clock that is wrong makes a rollout wait for the operator, or lets such a file pass for one.
+// The opposite shows nothing, since a file may be written anew at each start: see belies.
 func (r *records) predatedBy(file ownFile) bool {
-	return r.founding() && !file.written.IsZero() && file.written.UnixMicro() < r.edition.Founded
+	return r.founding() && !file.written.IsZero() && file.written.Add(dateGrain).UnixMicro() < r.edition.Founded
+}
+
+// belies reports whether reads under the founding Spec are wrong right now, if a file is right. No date can then
+// clear the founder, whose own file may be a stale one that an emptied etcd took on trust.
+func (r *records) belies(file ownFile) bool {
+	return r.founding() && (file.promoted || r.spec.Redirects(file.spec))
+}
+
+// OtherPrimary reports whether a file has a member in service that answers as a primary, and is none of a Spec's.
+type OtherPrimary func(ctx context.Context, spec, file config.Spec, password func(url string) string) bool
+
+// listsAnotherPrimary asks the store only where belies needs the answer.
+func (c *Cluster) listsAnotherPrimary(ctx context.Context, file ownFile) bool {
+	var open bool
+	c.state.read(func(r *records) { open = r.founding() && r.spec.Misleads(file.spec) && !r.rivalledBy(c.self, file) })
+	return open && c.otherPrimary != nil && c.otherPrimary(ctx, c.View().Spec, file.spec, c.Password)
 }
 
 // follows reports whether the records show that the present Spec came after another. Those of the release before cannot say.
@@ -73,7 +95,7 @@ func (r *records) follows(digest string) bool {
 // rivalledBy reports whether a node's file has as good a claim as the Spec, and contradicts it.
 func (r *records) rivalledBy(id placement.NodeID, file ownFile) bool {
 	last := r.files[id]
-	claims := r.predatedBy(file) || file.reigned && !r.follows(file.digest) ||
+	claims := r.predatedBy(file) || r.belies(file) || file.reigned && !r.follows(file.digest) ||
 		last.Objects == always && last.Digest == file.digest && last.Under == r.stamp
 	return claims && (r.spec.Misleads(file.spec) || len(tablesBeyond(file.spec, tableIDs(*r.spec))) > 0)
 }

@@ -299,14 +299,45 @@ func TestARoutingCanBeRolledBackAsTheRefusalsAdvise(t *testing.T) {
 }
 
 func TestARolloutAfterAnEditReplacesAMember(t *testing.T) {
-	f := fleetWith(t, file("xy", 1))
+	for name, edits := range map[string][]string{
+		"the edit was of a limit":      {file("xy", 2)},
+		"the edits added another, too": {file("xyw", 1), file("xyw", 2)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := fleetWith(t, file("xy", 1))
+			for _, edit := range edits {
+				f.editAll(edit)
+			}
+			members := strings.Replace(inService(f.nodes[len(f.nodes)-1]), "y", "z", 1)
+			f.roll(file(members, 2))
+			f.serves(members)
+		})
+	}
+}
+
+func TestARolloutReplacesAMemberThatAnEditAddedOnceThatIsMarkedOut(t *testing.T) {
+	f := fleetWith(t, file("x", 1))
+	f.editAll(file("xy", 1))
+	eventually(t, "y is marked out", func() bool { return f.nodes[0].MarkOut(t.Context(), 0, "y", true) == nil })
+	f.roll(file("xz", 1))
+	f.serves("xz")
+}
+
+func TestARolloutUndoesNoSafeguardOfAnEarlierEdit(t *testing.T) {
+	f := fleetWith(t, file("x", 1))
+	f.editAll(file("xy", 1))
 	f.editAll(file("xy", 2))
 	f.roll(file("xz", 2))
-	c := f.nodes[0]
-	eventually(t, "the rollout has ended", func() bool { return inService(c) == "xz" || c.View().Dispute != "" })
-	var broken error
-	if dispute := c.View().Dispute; dispute != "" {
-		broken = errors.New("a node " + dispute)
-	}
-	knownbug.Expect(t, "TK2", broken)
+	awaitDispute(t, true, f.nodes...)
+}
+
+func TestAFileThatIsWrittenAtEachStartStillContradictsAStaleFounder(t *testing.T) {
+	next := withTables("{name: trips, relation: next}", 1)
+	current, stale := emptied(t, file("x", 1), next)
+	stale.start()
+	current.write(next)
+	current.start()
+	awaitDispute(t, true, stale.Cluster, current.Cluster)
+	stale.stop()
+	eventually(t, "the file that is left is published", func() bool { return tablesOf(current.Cluster) == "trips=next" && current.View().Dispute == "" })
 }

@@ -131,13 +131,31 @@ func (r *records) judge(id placement.NodeID, file ownFile, at occasion) verdict 
 	// Any other file may come from a copy that never had the latest changes.
 	case r.old(file.digest), r.predatedBy(file) && (!hides || r.risks(file.spec)):
 		return r.judgeRollback(id, file, at)
-	case file.spec.Loosens(*r.spec) && (edited || !r.deployed), r.revives(file.spec):
+	case edited && file.spec.Loosens(*r.spec), r.undoesEdits(file.spec), r.revives(file.spec):
 		return passedOver
 	// Columns that the file leaves out must not wait.
 	case edited, hides, at.alone, at.cause == repeating && r.everyNodeHas(file.digest):
 		return taken
 	}
 	return waiting
+}
+
+// undoesEdits reports whether a Spec lacks a safeguard that came by an edit in place. New nodes' files may lack that by accident, and any
+// other only on purpose. A member that the operator has marked out is no safeguard.
+func (r *records) undoesEdits(spec config.Spec) bool {
+	return !r.deployed && slices.ContainsFunc(spec.Lacks(r.markedSpec()), func(s config.Safeguard) bool {
+		return r.edited == nil || slices.Contains(r.edited, s)
+	})
+}
+
+// editedWith returns specRecord.Edited for an edit in place.
+func (r *records) editedWith(next config.Spec) []config.Safeguard {
+	if !r.deployed && r.edited == nil {
+		return nil
+	}
+	edited := append(append([]config.Safeguard{}, r.edited...), r.spec.Lacks(next)...)
+	slices.Sort(edited)
+	return slices.Compact(edited)
 }
 
 // judgeRollback is judge for an old file. On every node, that is either a rollback, or stale machines that have outlived the

@@ -110,6 +110,8 @@ type specRecord struct {
 	Stamp   stamp     `json:"stamp,omitempty"`
 	// Deployed says that new nodes came with this description, so that those which replace them will not lack any of it by accident.
 	Deployed bool `json:"deployed,omitempty"`
+	// Edited has the safeguards that came by edits in place since the last description that was Deployed. It is nil if those are not known.
+	Edited []config.Safeguard `json:"edited,omitzero"`
 }
 
 // approval is the operator's word to publish a file that cannot take effect while nodes run.
@@ -174,6 +176,7 @@ type records struct {
 	retired  []tableID
 	stamp    stamp
 	deployed bool
+	edited   []config.Safeguard
 	approved approval
 	edition  edition
 	// These are the versions of editionKey and decisionsKey.
@@ -269,7 +272,7 @@ func (r *records) applySpec(text []byte) error {
 		return err
 	}
 	r.spec, r.digest, r.earlier = &spec.Spec, digest(spec.Spec), spec.Earlier
-	r.stamp, r.deployed, r.retired = spec.Stamp, spec.Deployed, spec.Retired
+	r.stamp, r.deployed, r.edited, r.retired = spec.Stamp, spec.Deployed, spec.Edited, spec.Retired
 	return nil
 }
 

@@ -152,7 +152,7 @@ func (c *Cluster) offerOnce(ctx context.Context, file ownFile, at occasion) erro
 	var present stamp
 	var revision int64
 	var behind, unedited, everywhere bool
-	at.replaces = c.replaces
+	at.replaces, file.promoted = c.replaces, c.listsAnotherPrimary(ctx, file)
 	c.state.read(func(r *records) {
 		last, outcome, present, behind = r.files[c.self], r.judge(c.self, file, at), r.stamp, r.behind
 		revision, record = r.revisions[specKey], r.recordOf(c.self, file, outcome)
@@ -211,6 +211,9 @@ func (c *Cluster) publish(ctx context.Context, next specRecord, replaces stamp, 
 				"go back to the old file, and first run freshet member in", ErrInvalid, i)
 		}
 		next.Earlier = remember(r.earlier, r.overruled(), earlierSpecs)
+		if !next.Deployed {
+			next.Edited = r.editedWith(next.Spec)
+		}
 		next.Retired = remember(tablesBeyond(next.Spec, r.retired), tablesBeyond(next.Spec, tableIDs(*r.spec)), retiredTables)
 		return spec, append(slices.Clone(others), put(specKey, next)), nil
 	}

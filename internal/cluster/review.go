@@ -24,6 +24,8 @@ type ownFile struct {
 	home    string
 	// reigned says that the node has seen spec published, and has not seen it superseded.
 	reigned bool
+	// promoted says that spec has just been found to list a primary which the cluster does not follow.
+	promoted bool
 	// unloaded is another Spec that the node has found in the file, and not loaded.
 	unloaded *ownFile
 	// postponed says that the node has joined before its edit could be published.

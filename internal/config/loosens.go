@@ -1,38 +1,71 @@
 package config
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 )
 
+// Safeguard names one thing in a description that keeps reads right, or columns hidden: a shard, a wait for
+// one member or for all, or a table's list of columns.
+type Safeguard string
+
 // Loosens reports whether this description, in the place of another, would have proofs wait for fewer
 // members, or let readers see more columns. If that comes about by mistake, no read is refused for it.
-func (s Spec) Loosens(other Spec) bool {
-	_, widens := other.Hides(s)
-	return widens || len(s.Shards) < len(other.Shards) || s.overlooks(other)
+func (s Spec) Loosens(other Spec) bool { return len(s.Lacks(other)) > 0 }
+
+// Lacks returns the safeguards of another description that this one does without.
+func (s Spec) Lacks(other Spec) (lacking []Safeguard) {
+	for _, table := range other.Tables {
+		if _, widens := (Spec{Tables: []Table{table}}).Hides(s); widens {
+			lacking = append(lacking, Safeguard("columns "+table.Name))
+		}
+	}
+	for i, theirs := range other.Shards {
+		own := Shard{Acks: AcksQuorum}
+		if i < len(s.Shards) {
+			own = s.Shards[i]
+		} else {
+			lacking = append(lacking, Safeguard(fmt.Sprint("shard ", i)))
+		}
+		lacking = append(lacking, own.overlooks(i, theirs)...)
+	}
+	return lacking
 }
 
 // Misleads reports whether reads under this description could be wrong, if the other is the true one.
 func (s Spec) Misleads(truth Spec) bool {
-	return s.overlooks(truth) || slices.ContainsFunc(s.Tables, func(own Table) bool {
-		return slices.ContainsFunc(truth.Tables, func(t Table) bool { return t.Name == own.Name && t.Relation != own.Relation })
+	for i := range min(len(s.Shards), len(truth.Shards)) {
+		if len(s.Shards[i].overlooks(i, truth.Shards[i])) > 0 {
+			return true
+		}
+	}
+	return s.Redirects(truth)
+}
+
+// Redirects reports whether two descriptions have a table's name stand for different relations.
+func (s Spec) Redirects(other Spec) bool {
+	return slices.ContainsFunc(s.Tables, func(own Table) bool {
+		return slices.ContainsFunc(other.Tables, func(t Table) bool { return t.Name == own.Name && t.Relation != own.Relation })
 	})
 }
 
-// overlooks reports whether proofs would do without a member that the other description has them wait for.
-func (s Spec) overlooks(other Spec) bool {
-	for i := range min(len(s.Shards), len(other.Shards)) {
-		is, was := s.Shards[i], other.Shards[i]
-		if is.byMajority() && !was.byMajority() {
-			return true
-		}
-		for _, member := range was.Members {
-			if !member.Out && !slices.ContainsFunc(is.Members, func(m Member) bool { return !m.Out && m.database() == member.database() }) {
-				return true
-			}
+// overlooks returns what proofs would do without, of all that another description of the shard has them wait for.
+func (s Shard) overlooks(number int, other Shard) (lacking []Safeguard) {
+	if s.byMajority() && !other.byMajority() {
+		lacking = append(lacking, Safeguard(fmt.Sprint("acks ", number)))
+	}
+	for _, member := range other.Members {
+		if !member.Out && !s.Awaits(member) {
+			lacking = append(lacking, Safeguard(fmt.Sprintf("member %d %s/%s", number, member.Server(), member.Database())))
 		}
 	}
-	return false
+	return lacking
+}
+
+// Awaits reports whether the shard has a member's database in service.
+func (s Shard) Awaits(member Member) bool {
+	return slices.ContainsFunc(s.Members, func(m Member) bool { return !m.Out && m.database() == member.database() })
 }
 
 // SameButForMembers reports whether two descriptions differ at most in the shards' members and acks.

@@ -107,7 +107,10 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	defer n.mesh.Close()
 	serve(n.mesh.Serve, listeners[1])
 
-	options := cluster.Options{Config: cfg, Peers: peers{n, cfg}, Logger: logger, CheckChange: doctor.CheckChange, CheckReach: doctor.CheckReach}
+	options := cluster.Options{
+		Config: cfg, Peers: peers{n, cfg}, Logger: logger,
+		CheckChange: doctor.CheckChange, CheckReach: doctor.CheckReach, OtherPrimary: doctor.OtherPrimary,
+	}
 	if n.cluster, err = cluster.Join(ctx, options); err != nil {
 		return err
 	}

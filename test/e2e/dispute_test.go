@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
 )
 
@@ -156,4 +157,34 @@ func TestANodeThatSleptThroughADropServesNothingThoughNoOtherIsLeftToTellIt(t *t
 		}
 		return complain(status.Shards[0].Resets > 0, "the node has dropped nothing")
 	})
+}
+
+func TestAStaleFounderIsNotServedBesideANewFileThatListsAnotherPrimary(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{store: pgtest.Options{Replicas: 1, Async: true}})
+	s := c.shards[0]
+	all, heir := s.listed, s.Members[1]
+	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	pgtest.Exec(t, heir, "UPDATE trips SET rev = 1 WHERE id = 1")
+	c.plan(2)
+	stale, current := c.nodes[0], c.nodes[1]
+	s.listed = all[:1]
+	c.configure(stale)
+	c.run(stale)
+	s.listed = all
+	c.configure(current)
+	c.run(current)
+	for _, n := range c.nodes {
+		c.awaitReply(n, "trips:1", "freshet reload --publish")
+	}
+}
+
+func TestAFirstRolloutThatGivesThePrimaryAnotherAddressStopsNoRead(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, async)
+	s := c.shards[0]
+	s.listed[0].url = c.divert(s.listed[0].url, nil)
+	added := c.newNode("second")
+	eventually(t, added.ready)
+	c.awaitReply(added, "trips:1", tripRow(1, 0))
 }

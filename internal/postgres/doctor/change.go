@@ -54,7 +54,7 @@ func CheckReach(ctx context.Context, asker string, spec config.Spec, shards []ke
 		members[i].Node = asker
 	}
 	for i, a := range ask(ctx, members) {
-		if a.given {
+		if a.given() {
 			lacking[members[i].Shard]--
 		}
 	}
@@ -62,6 +62,24 @@ func CheckReach(ctx context.Context, asker string, spec config.Spec, shards []ke
 		return fmt.Errorf("too few members of shard %d answer", shards[i])
 	}
 	return nil
+}
+
+// OtherPrimary is a cluster.OtherPrimary. One server may have two addresses, so servers are told apart by when they started.
+func OtherPrimary(ctx context.Context, spec, file config.Spec, password func(url string) string) bool {
+	var others []postgres.Target
+	for s := range keyspace.Shard(min(len(spec.Shards), len(file.Shards))) {
+		others = append(others, slices.DeleteFunc(inService(file, s, password), func(t postgres.Target) bool { return spec.Shards[s].Awaits(t.Config()) })...)
+	}
+	for i, other := range ask(ctx, others) {
+		if !other.primary {
+			continue
+		}
+		own := ask(ctx, inService(spec, others[i].Shard, password))
+		if slices.ContainsFunc(own, answer.given) && !slices.ContainsFunc(own, func(a answer) bool { return a.started == other.started }) {
+			return true
+		}
+	}
+	return false
 }
 
 func checkCovered(ctx context.Context, next config.Spec, password func(url string) string) error {
@@ -104,11 +122,12 @@ func inService(spec config.Spec, shard keyspace.Shard, password func(url string)
 
 // answer is what a member says of itself. It is zero if the member does not answer.
 type answer struct {
-	given     bool
+	started   string
 	primary   bool
 	ownership *origin.Ownership
 }
 
+func (a answer) given() bool     { return a.started != "" }
 func (a answer) isPrimary() bool { return a.primary }
 
 func ask(ctx context.Context, members []postgres.Target) []answer {
@@ -124,9 +143,12 @@ func ask(ctx context.Context, members []postgres.Target) []answer {
 				return err
 			}
 			defer postgres.Close(conn)
-			rows, err := postgres.Query(ctx, conn, "SELECT WHERE NOT pg_is_in_recovery()")
-			if answers[i].given, answers[i].primary = err == nil, len(rows) == 1; !answers[i].primary {
+			rows, err := postgres.Query(ctx, conn, "SELECT extract(epoch FROM pg_postmaster_start_time()), pg_is_in_recovery()")
+			if err != nil {
 				return err
+			}
+			if answers[i].started, answers[i].primary = rows[0][0], rows[0][1] == "f"; !answers[i].primary {
+				return nil
 			}
 			answers[i].ownership, err = catalog.LoadOwnership(ctx, conn)
 			return err
