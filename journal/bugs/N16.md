@@ -18,7 +18,16 @@ no old node is connected, if a URL is the same. An id made from the URLs alone w
 was too: a clone has it, and an upgrade changes it.
 
 Still open: released Go clients and stock Redis clients cannot check an id. Only a different `auth.read` for each cluster protects them.
-No node can fix that: such a client sends the other cluster the same bytes as that cluster's own clients do.
+No node can fix that. Take two histories, in each of which a node of cluster B, on a new machine with its own etcd and store, gets address X and the secret that cluster A has.
+
+1. A's only node had X and died. A client that was set up for A connects to X and sends `GET trips:1`. It must get no row.
+2. A never existed. A client that was set up for B, with the same address and secret, does the same. It must get B's row.
+
+No process of A runs in either, and B shares no disk, etcd or database with A, so nothing that A could have left reaches B. The client's bytes are the same too: on a new connection
+a stock client sends only what its settings hold, and checks only a certificate against the name that it dialled. So B's inputs are equal, and a refusal in the first history is one in the second,
+where a healthy cluster would never serve. A different secret, host name or authority separates them, but each is a setting of the client.
+
+Having A's surviving nodes warn whoever has the address was rejected. It misses the history above, loses the race with the first read, and lets any holder of a read secret stop a node.
 
 ## Cost
 `Connect` waits up to 0.2 s for its other addresses. If a single node, or a cluster whose etcd was emptied, restarts with all of shard 0's URLs changed, running clients

@@ -16,15 +16,21 @@ waits 5 s, in which running nodes put their records back.
 
 Telling the two apart by the cluster's age was rejected, since a rollout in the first minute would have stopped reads.
 
+A file that is written anew at each start has a late date, and is then just what a first rollout brings. So where reads are wrong at once if the file is right, the date no longer matters:
+it has another relation, or lists a server that answers as a primary and is none of the founder's. A member that is not yet promoted is an unlisted standby, which the keepers watch.
+Publishing the union of both files at once was rejected, since it would put two primaries into a shard whose `url` moves.
+A date now counts only if it is a second before the founding. File systems' clocks are coarse, and `TestARoutingCanBeRolledBackAsTheRefusalsAdvise` once failed in the way that a file dated too early gives.
+
 Still open: no running node knows better. A stale node that is alone in an emptied or restored etcd sees exactly what a first start, or a plain restart, sees. Freshet may not write to the store,
-and a file on the node's own disk would lack the same changes. A file that is written anew at each start also passes for a rollout, and shows only in `freshet status`.
+and a file on the node's own disk would lack the same changes.
 
 ## Cost
 Nodes of a new cluster whose files contradict each other refuse, where they used the first one's. So does a first rollout whose file is dated before the founding.
-A new cluster on a database that another uses serves 5 s later.
+So does a first rollout that changes a relation, until it ends. A new cluster on a database that another uses serves 5 s later.
 
 ## Test
 `TestAStaleFileThatFoundsTheClusterAnewIsNotServedBesideANewerOne` and `TestAStaleNodeThatFindsEtcdEmptyWaitsForTheRunningOnes` (real processes),
 `TestFilesThatContradictEachOtherAfterEtcdWasEmptiedStopTheCluster`, `TestAFileFromBeforeEtcdWasEmptiedIsNoRollout` and `TestEditsOnBothSidesOfAMoveToAnotherEtcdStopTheCluster` failed before the change.
+So did `TestAFileThatIsWrittenAtEachStartStillContradictsAStaleFounder` and `TestAStaleFounderIsNotServedBesideANewFileThatListsAnotherPrimary`, before the rule that needs no date.
 A first version of the second stopped the stale node cleanly, and passed without the fix, since the running node then kept the whole origin limit.
 `TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe` and `TestAMarkDoesNotComeBackWithASnapshotWhileNoNodeRuns` show what is open.

@@ -12,10 +12,12 @@ The file leaves out a member, so it loosens settings that were last changed by a
 so it contradicts them. The nodes cannot tell it from a stale machine's file, and either choice could leave out a server that can be promoted. The refusal came with 0f35181.
 
 ## Fix
-None: the bug is open, and no fix was tried. The manual now names the case. While old nodes still run, `freshet status` says that the file will not be published, but not that reads will stop.
+What new nodes' files may lack by accident is only what edits in place have added. The record of the settings now lists those safeguards (`Edited`), and a rollout is passed over
+only if it drops one of them. A member that is marked out is no safeguard. Records from before lack the list, so there every safeguard counts until the next rollout.
 
 ## Cost
-No reads from the end of such a rollout until the command, which the refusal names.
+A rollout that swaps out the very member that an edit added, with no mark, still ends in the refusal that names `freshet reload --publish`. That is meant: its file is what
+a stale copy with one more member looks like, and taking that would unlist a server that can be promoted.
 
 ## Test
-`TestARolloutAfterAnEditReplacesAMember`, which is expected to fail.
+`TestARolloutAfterAnEditReplacesAMember` and `TestARolloutReplacesAMemberThatAnEditAddedOnceThatIsMarkedOut` fail without the change. `TestARolloutUndoesNoSafeguardOfAnEarlierEdit` keeps the refusal.
