@@ -23,8 +23,8 @@ func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
 	f, _ := written.judge(part, t.read.Arrived)
 	// If the key has moved here, the answer no longer depends on hearing from the part's shard,
 	// which may have failed over before the move. Only news from after the move rules that out.
-	// A take that the node has not seen has the same epoch as the seizure that abandons it.
-	later := part.Epoch < l.Epoch(v.Shard) || part.Epoch == l.Epoch(v.Shard) && part.Epoch > l.Epoch(part.Shard)
+	// A take that the node has not seen may have a higher epoch than the seizure that abandons it.
+	later := part.Epoch < l.Epoch(v.Shard) || part.Epoch > l.Epoch(part.Shard)
 	unheard := written.Shard != v.Shard && later && !flaw.On(flaw.MovedLoss) &&
 		!written.confirmed(l.View(v.Shard).FactsAt) && !written.implies(part, t.read.Arrived)
 	if f < doubtful && !unheard || !t.concerns(l, part) || written.Shard != v.Shard && !t.mayHaveBeenThere(l, part, f) {
@@ -49,7 +49,7 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
 		return false // It has never moved.
 	}
 	// The log that had the take may be lost, and the move abandoned since.
-	return behind && r.Epoch >= part.Epoch || f >= doubtful && (behind || len(part.Key) > 0 || l.Owners.Buckets[bucket].Latest.Shard == part.Shard)
+	return behind || f >= doubtful && (len(part.Key) > 0 || l.Owners.Buckets[bucket].Latest.Shard == part.Shard)
 }
 
 // meets reports whether some part has this fate for the read, or a worse one.

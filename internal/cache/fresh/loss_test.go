@@ -1,11 +1,9 @@
 package fresh
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -28,12 +26,10 @@ func TestAReadWaitsForAShardWhoseUnseenTakeWasAbandoned(t *testing.T) {
 		r := &Read{Key: []byte("t:0"), Mode: read.Session, Arrived: now, Token: token.Append(nil, []token.Part{part})}
 		return l.Doubts(l.View(0), r)
 	}
-	if waits(1) || !waits(3) {
-		t.Fatalf("a write from before the take makes the read wait: %t; one from after it: %t", waits(1), waits(3))
+	// Other moves may have taken shard 1 to a higher epoch.
+	for epoch, want := range map[keyspace.Epoch]bool{1: false, 3: true, 5: true} {
+		if got := waits(epoch); got != want {
+			t.Errorf("a write at epoch %d makes the read wait: %t, want %t", epoch, got, want)
+		}
 	}
-	var err error
-	if !waits(5) {
-		err = errors.New("the read does not wait if the silent shard had reached a higher epoch")
-	}
-	knownbug.Expect(t, "abandoned-take", err)
 }
