@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -85,5 +87,43 @@ func TestTokensFromSQLJoinAcrossShardsAndThenEmpty(t *testing.T) {
 		}
 		releases = nil
 		return complain(token == "", "the token is still %q", token)
+	})
+}
+
+func TestATokenThatIsAskedForBeforeItsWriteCoversIt(t *testing.T) {
+	variants(t, bothSources, func(t *testing.T, l layout) {
+		c := deploy(t, l.watch())
+		s := c.shards[0]
+		c.warm("trips:0", "trips:1", "trips:2")
+		db := pgtest.Connect(t, s.Primary().DSN)
+		const call, write = "SELECT freshet.token($1)", "UPDATE trips SET rev = 1 WHERE id = $1"
+		for id, commit := range map[int]func(id int, token *string) error{
+			1: func(id int, token *string) error {
+				return pgx.BeginFunc(t.Context(), db, func(tx pgx.Tx) error {
+					check(t, tx.QueryRow(t.Context(), call, pgx.QueryExecModeSimpleProtocol, tripKey(id)).Scan(token))
+					_, err := tx.Exec(t.Context(), write, id)
+					return err
+				})
+			},
+			2: func(id int, token *string) error {
+				var pipeline pgx.Batch
+				pipeline.Queue(call, tripKey(id)).QueryRow(func(row pgx.Row) error { return row.Scan(token) })
+				pipeline.Queue(write, id)
+				return db.SendBatch(t.Context(), &pipeline).Close()
+			},
+		} {
+			release := s.streams.Delay(time.Hour)
+			var token string
+			check(t, commit(id, &token))
+			// A read of another key must not use the token up.
+			session := c.resume(token)
+			c.reads(session.Get, "trips:0", tripRow(0, 0))
+			c.reads(session.Get, tripKey(id), tripRow(id, 1))
+			release()
+			eventually(t, func() error {
+				c.reads(session.Get, tripKey(id), tripRow(id, 1))
+				return complain(session.Token() == "", "the token is still %q", session.Token())
+			})
+		}
 	})
 }

@@ -37,6 +37,10 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	r := g.find(part)
 	if r == nil && v.disowns(part) {
 		return alien, 0
+	} else if part.Open() && part.Incarnation == g.Current {
+		return familiar, wal.Never
+	} else if part.Open() {
+		return foreign, wal.Never
 	} else if r == nil {
 		return v.judgeStranger(part, arrived)
 	}

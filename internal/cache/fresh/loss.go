@@ -17,7 +17,7 @@ import (
 // fateFor is a part's fate as far as it bears on a read from the view's shard.
 func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
 	written := l.View(part.Shard)
-	if written == nil {
+	if written == nil || part.Open() {
 		return familiar
 	}
 	f, _ := written.judge(part, t.read.Arrived)

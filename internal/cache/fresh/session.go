@@ -91,6 +91,9 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 			return wal.Never // any read settles it, or it would stay until its own key is read
 		} else if f != familiar {
 			asks = wal.Never
+		} else if part.Open() && asks > max(have, v.Applied) && !v.Solo {
+			// Its position may never come. A lone primary answers any such demand with a proof, and is spared a new connection.
+			asks = wal.Never
 		} else {
 			asks = v.Reach(asks)
 		}
@@ -135,16 +138,8 @@ func (t *session) settledBy(l *Layout, v *View, e *Evidence) bool {
 	since := max(t.read.Arrived, v.BootedAt)
 	if e.fresh < since || v.AwaitsDial(t.demand(l, v), t.read.Arrived) {
 		return false
-	} else if e.ownHorizon >= since {
-		return true
 	}
-	// A horizon covers what was flushed. A lone primary's fills also show commits with
-	// synchronous_commit off, which only another fill is sure to show again.
-	ahead := func(part token.Part) bool {
-		f, _ := v.judge(&part, t.read.Arrived)
-		return part.Shard == v.Shard && f != alien && part.Position.LSN > e.through && (f == foreign || t.concerns(l, &part))
-	}
-	return t.read.Mode != read.Strict && !slices.ContainsFunc(t.parts, ahead)
+	return t.read.Mode != read.Strict || e.ownHorizon >= since
 }
 
 // settle is called when a row was fresh as of the read's arrival. It moves the parts that name an unknown log, or a
@@ -156,6 +151,12 @@ func (t *session) settle(l *Layout, v *View, covered wal.LSN) {
 			continue
 		}
 		f, _ := v.judge(part, t.read.Arrived)
+		if part.Open() {
+			if f != alien && v.Lineage.Current != 0 && (f == foreign || part.Position.LSN > covered) {
+				part.Incarnation, part.Position.LSN, t.changed = v.Lineage.Current, covered, true
+			}
+			continue
+		}
 		at := part.Position
 		if !v.History.Contains(at) {
 			at = wal.Position{Timeline: v.History.Timeline, LSN: covered}

@@ -90,7 +90,8 @@ func compareLogs(a, b *Part) int {
 	}
 	_, first := a.fields()
 	_, second := b.fields()
-	return cmp.Or(cmp.Compare(a.Position.Timeline, b.Position.Timeline), cmp.Compare(first, second), cmp.Compare(a.Badge, b.Badge))
+	// Timeline 0 wraps round, so that an open part stays last, where freshet.token puts it.
+	return cmp.Or(cmp.Compare(a.Position.Timeline-1, b.Position.Timeline-1), cmp.Compare(first, second), cmp.Compare(a.Badge, b.Badge))
 }
 
 func sameLog(a, b Part) bool { return compareLogs(&a, &b) == 0 }

@@ -53,6 +53,10 @@ type Part struct {
 	Key []byte
 }
 
+// Open reports whether a part stands for whatever its token's transaction went on to commit, which is usually nothing.
+// So it is never lost. It has no timeline, and its LSN is beyond any log until a read lowers that.
+func (p *Part) Open() bool { return p.Incarnation != 0 && p.Position.Timeline == 0 }
+
 // Parse appends the parts of text to dst. Their keys point into text. On an error it returns
 // dst as it was.
 func Parse(dst []Part, text []byte) ([]Part, error) {

@@ -57,6 +57,8 @@ DECLARE
   durability text := current_setting('synchronous_commit');
   -- The Go client has seen for itself how its commit ran and ended. It says so in its query.
   observed   boolean := coalesce(starts_with(current_query(), 'SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */'), false);
+  -- Whether the transaction may yet commit a write. Only a simple query that began it is sure to end it.
+  unfinished boolean := NOT observed AND statement_timestamp() <> transaction_timestamp();
   flushed    pg_lsn;
   timeline   bigint;
   badge      bigint;
@@ -80,6 +82,7 @@ BEGIN
   ELSIF (observed OR freshet.called_alone()) IS NOT TRUE THEN
     -- After a call of its own, a driver without autocommit goes on to its next write in the same transaction.
     PERFORM freshet.forbid_writes();
+    unfinished := false;
   END IF;
   SELECT * INTO STRICT shard FROM freshet.shard;
   IF durability = 'off' OR shard.quorum AND durability IN ('local', 'remote_write') THEN
@@ -163,6 +166,13 @@ BEGIN
       widened := octet_length(key) > 96 OR length(token) > 512;
     END IF;
   END LOOP;
-  RETURN CASE WHEN widened OR token IS NULL THEN whole ELSE token END;
+  token := CASE WHEN widened OR token IS NULL THEN whole ELSE token END;
+  IF unfinished THEN
+    -- An open part, on timeline 0, covers all that is committed before it is first read with. Its position never comes,
+    -- and differs from call to call, since nodes note when they first saw a part.
+    token := token || concat_ws('.', ',f1', shard.id, shard.epoch * 100000, 2147483648 + booted % 1073741824 * 2,
+      to_hex((1::bigint << 47) | (extract(epoch FROM clock_timestamp()) * 1000000)::bigint % (1::bigint << 47) | coalesce(badge << 48, 0)));
+  END IF;
+  RETURN token;
 END
 $$;

@@ -1,13 +1,11 @@
 package setup_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -85,8 +83,9 @@ func TestATokenNamesKeysOnlyWhereItSafelyCan(t *testing.T) {
 	} {
 		var keys []string
 		for _, part := range parse(t, pgtest.Value[string](t, primary, "SELECT freshet.token("+arguments+")")) {
-			key, _ := token.DecodeKey(nil, part.Key)
-			keys = append(keys, string(key))
+			if key, _ := token.DecodeKey(nil, part.Key); !part.Open() {
+				keys = append(keys, string(key))
+			}
 		}
 		if got := strings.Join(keys, " "); got != want {
 			t.Errorf("token(%s) names %q, want %q", arguments, got, want)
@@ -228,14 +227,25 @@ func TestADriverWithoutAutocommitWritesOnAfterAToken(t *testing.T) {
 	}
 }
 
-func TestATokenThatIsAskedForAloneBeforeItsWriteIsRefused(t *testing.T) {
+func TestATokenIsOpenOnlyIfItsTransactionCanStillWrite(t *testing.T) {
 	t.Parallel()
 	conn := pgtest.Connect(t, start(t, specOf(1), 0).DSN)
-	run(t, conn, "BEGIN")
-	run(t, conn, "SELECT freshet.token('trips:1')")
-	var broken error
-	if _, err := conn.Exec(t.Context(), "INSERT INTO trips VALUES (1); COMMIT"); err == nil {
-		broken = errors.New("the write committed, and the token of its transaction does not cover it")
+	const call = "SELECT freshet.token('trips:1')"
+	last := func(sql string) token.Part {
+		results, err := conn.PgConn().Exec(t.Context(), sql).ReadAll()
+		shardtest.Must(t, err)
+		parts := parse(t, string(results[len(results)-1].Rows[0][0]))
+		return parts[len(parts)-1]
 	}
-	knownbug.Expect(t, "TE4", broken)
+	exact := last(call)
+	run(t, conn, "BEGIN")
+	open, again := last(call), last(call)
+	if !open.Open() || open.Incarnation != exact.Incarnation || open.Badge != exact.Badge || open.Epoch != exact.Epoch || open.Position == again.Position {
+		t.Errorf("got %+v and %+v within a transaction, and %+v before it", open, again, exact)
+	}
+	for _, sql := range []string{"COMMIT; " + call, call, "BEGIN; " + call, call + ", 1"} {
+		if part := last(sql); part.Open() {
+			t.Errorf("%s: got %+v, although no write can follow", sql, part)
+		}
+	}
 }
