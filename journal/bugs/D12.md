@@ -15,6 +15,8 @@ Holding was [once rejected](../soak-and-audit.md) because an idle primary may no
 
 A primary's fill is also dropped if the server has crashed since its lease. Log that was written afterwards would otherwise pass for the flush.
 
+A session's read used to need a fill of its own if its token was ahead of a lone primary's proof. That rule is gone, since a proof now covers every commit that a fill has shown.
+
 ## Cost
 A miss that meets unflushed log waits for the next commit or nudge. Nudges are at least 200 ms apart. One needs a free replication slot, and without that the miss is refused until the primary flushes by itself.
 
