@@ -71,7 +71,7 @@ func (t *trust) adopt(sample *origin.Sample, head wal.LSN) {
 		if was == nil || was.Version.Publication != table.Version.Publication {
 			d.straddled = wal.Never
 		}
-		if renewed || misreads(was, &table) || was.Version.Index != table.Version.Index {
+		if renewed || misreads(old, &table) || was.Version.Index != table.Version.Index {
 			d.nextXID, d.misread = sample.NextXID, max(d.misread, t.segmented)
 		}
 		t.tables = append(t.tables, d)
@@ -82,20 +82,32 @@ func (t *trust) adopt(sample *origin.Sample, head wal.LSN) {
 // misread notes that commits up to a position were decoded under another catalog, which may be nil.
 func (t *trust) misread(under *origin.Catalog, through wal.LSN) {
 	for i := range t.tables {
-		if table := &t.catalog.Tables[i]; misreads(under.Table(table.Name), table) && !flaw.On(flaw.Misread) {
+		if table := &t.catalog.Tables[i]; misreads(under, table) && !flaw.On(flaw.Misread) {
 			t.tables[i].misread = max(t.tables[i].misread, through)
 		}
 	}
 	t.recount()
 }
 
-// misreads reports whether keys of a table may be missed under an earlier description, which may be nil.
-func misreads(was, table *origin.Table) bool {
+// misreads reports whether keys of a table may be missed under an earlier catalog, which may be nil.
+func misreads(under *origin.Catalog, table *origin.Table) bool {
+	was := under.Table(table.Name)
 	if was == nil {
 		return true
+	} else if loss, _ := table.Outdates(was); loss == origin.LosesEntries {
+		return true
 	}
-	loss, _ := table.Outdates(was)
-	return loss == origin.LosesEntries
+	// A stream guesses that a relation is a new partition only if its catalog has it in no table.
+	gained := map[uint32]bool{}
+	for _, r := range table.Relations {
+		gained[r.OID] = true
+	}
+	for _, r := range was.Relations {
+		delete(gained, r.OID)
+	}
+	return len(gained) > 0 && slices.ContainsFunc(under.Tables, func(other origin.Table) bool {
+		return slices.ContainsFunc(other.Relations, func(r origin.Relation) bool { return gained[r.OID] })
+	})
 }
 
 // unsettled notes that up to a position, the source may have decoded some tables under DDL that no probe can see yet.
