@@ -8,7 +8,7 @@ CREATE TABLE IF NOT EXISTS freshet.shard (
   buckets        integer NOT NULL,
   initial_shards integer NOT NULL,
   quorum         boolean NOT NULL,  -- whether a commit counts only once a replica holds it
-  prefixes       text[]  NOT NULL   -- each cached table's name, a colon, and a digest of its routing
+  prefixes       text[]  NOT NULL   -- each cached table's name, a colon, and a digest of its routing or a mark of its routing column
 ) WITH (vacuum_truncate = false);
 
 -- A random number that tells this shard's tokens from another store's. The row is never updated.

@@ -9,7 +9,17 @@ DECLARE
     ARRAY(SELECT t->>'signature' FROM jsonb_array_elements(setup->'tables') t));
   mover  regrole;
   hidden regclass;
+  -- With no route_by, a table is routed by its key's first column. That is the same column for as long as it keeps its name or its number.
+  firsts text[] := ARRAY(
+    SELECT unnest(ARRAY[format('%s:@%s', t.prefix, attname), format('%s:#%s.%s', t.prefix, attrelid, attnum)])
+    FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables') t
+      JOIN pg_constraint ON conrelid = to_regclass(format('%I.%I', t.schema, t.name)) AND contype = 'p'
+      JOIN pg_attribute ON attrelid = conrelid AND attnum = conkey[1]
+    WHERE t.route_by IS NULL ORDER BY 1);
+  signed text[] := want.prefixes;
 BEGIN
+  want.prefixes := signed || firsts;
+
   -- Row security, which some platforms turn on for every table, would hide these from the cache and from writers.
   FOR hidden IN SELECT oid FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relrowsecurity LOOP
     EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', hidden);
@@ -61,8 +71,10 @@ BEGIN
   DELETE FROM freshet.tables WHERE true;
   INSERT INTO freshet.tables SELECT * FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables');
   -- The rows of these tables have yet to be compared with their routing.
-  PERFORM set_config('freshet.newly_routed', ARRAY(SELECT split_part(signature, ':', 1)
-    FROM (SELECT unnest(want.prefixes) EXCEPT SELECT unnest(have.prefixes)) AS changed(signature))::text, true);
+  PERFORM set_config('freshet.newly_routed', ARRAY(
+    SELECT split_part(signature, ':', 1) FROM (SELECT unnest(signed) EXCEPT SELECT unnest(have.prefixes)) AS changed(signature)
+    UNION
+    SELECT split_part(mark, ':', 1) FROM unnest(have.prefixes) mark WHERE mark ~ '^[^:]*:[@#]' GROUP BY 1 HAVING NOT bool_or(mark = ANY (firsts)))::text, true);
   -- Format 2 recorded bare names, so those tables are taken to have kept their routing.
   PERFORM set_config('freshet.known_before', coalesce(have.prefixes, '{}')::text, true);
 
