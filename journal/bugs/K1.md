@@ -20,12 +20,19 @@ the role cannot see their addresses. Refusing for as long as one is connected wa
 **All nodes restart.** A shard's first keeper copies the count to etcd's `past/SHARD` within half a second, and a node that starts takes it as a lower bound. Taking it as exact, like a running node's, would have hidden
 a standby that came meanwhile for two minutes. The count now names its database system, so another store does not inherit it.
 
-**Still open.** Nothing shows the promotion of a marked member that the keepers cannot reach, or of a standby that no node has seen connected. A standby that is cut off seems connected until `wal_sender_timeout`.
+**Cut off.** The roll of [TL1](TL1.md) has since replaced the count. A standby whose slot confirms none of the waiting log for a second counts as gone, until it confirms more. A clone that has
+a member's name is told apart by the slot.
+
+**Still open.** Nothing shows the promotion of a marked member that the keepers cannot reach, or of a standby that no node has seen connected. A standby that is cut off seems connected for a second, and until `wal_sender_timeout` if it has no slot or the primary writes nothing.
 These look exactly like a server that is down, does not exist, or is idle, beside which a healthy shard must be served. A node without etcd stores nothing, so its restart loses the count.
 
 ## Cost
 Stopping an unlisted standby, a removed member included, stops the shard's reads until the command is run, even if no node ran at the time. Each regular probe runs one more statement. A marked member that answers is probed like the others.
 
+An unlisted standby with a slot that stalls stops the proofs after a second, for as long as it stalls.
+
 ## Test
 `TestAnUnlistedStandbyThatIsPromotedStopsTheProofs`, `TestAnUnlistedStandbyThatLeavesStopsProofs` (it fails with the flaw `unlisted`), `TestProofsWaitForAMarkedMemberThatAnswers` and
 `TestAPromotionAfterTheMarkStopsProofsUntilTheOperatorNamesThePrimary`. `TestAnUnlistedStandbyThatIsPromotedWhileNoNodeRunsStopsTheProofs` got the old primary's row without etcd's record. `TestAnUnlistedStandbyThatLeftBeforeAnyNodeStartedStopsProofs` is expected to fail.
+
+`TestAStandbyThatFallsSilentStopsProofs`, `TestACloneWithAMembersNameIsToldApartByItsSlot` and, on real servers, `TestAnUnlistedStandbyThatIsCutOffStopsTheProofs` failed before the roll.

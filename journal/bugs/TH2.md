@@ -14,7 +14,9 @@ The census names the members, by a hash of name and URL. The count falls only wh
 A replaced member that still follows is now counted. If a standby was already missing, or the count comes from etcd, only a longer list excuses it, as before: a swap must not hide a promotion.
 The variant in which a member goes without its name for a while is [TJ11](TJ11.md).
 
-**Still open.** Renaming a connected unlisted standby to `never_promoted` is taken for its leaving. Letting the new connection stand for the old one was considered and not built:
+The roll of [TL1](TL1.md) has since replaced the count. It follows a renaming to `never_promoted` by the slot, or by the suffix `_never_promoted` on the old name.
+
+**Still open.** Any other such renaming of a standby without a slot is taken for its leaving. Letting the new connection stand for the old one was considered and not built:
 the keepers would see the same if the standby was promoted and another, which has that name, came back. The refusal names `freshet promoted`, which ends it.
 
 ## Cost
@@ -22,4 +24,4 @@ The census carries a hash for each member, in reports, polls and etcd's `past/SH
 
 ## Test
 `TestAStandbyMayTakeAMembersPlace` and `TestAReplacedMemberThatStillFollowsIsCounted` failed before. `TestReplacingAMemberExcusesNoStandbyThatHasLeft` guards the other side.
-`TestAnUnlistedStandbyMayBeRenamedNeverPromoted` is expected to fail.
+`TestAnUnlistedStandbyMayBeRenamedNeverPromoted` failed before the roll. `TestAnUnlistedStandbyWithoutASlotMayTakeAnyNeverPromotedName` is expected to fail.

@@ -1,4 +1,4 @@
-# TJ4: Removing a lost replica stops the shard's reads up to a minute later
+# TJ4: Removing a lost replica stops the shard's reads up to a minute later (open without a slot)
 
 ## Found by
 An independent tester (a model).
@@ -10,11 +10,13 @@ A replica's machine was lost, and it was taken out of `members`. When `wal_sende
 The lingering connection is counted as a removed member that still follows.
 
 ## Fix
-None: it is open. Not counting a removed member that had stopped answering was considered and not built. One that only the keepers cannot reach looks the same, and its promotion would then give stale reads
-in place of a refusal that names its remedy. Not tried: having the reload wait or refuse while the connection lingers.
+The connection of a member that was away when it was removed may end, unless its slot confirms more log. One that only the keepers cannot reach does confirm more, and becomes an unlisted standby.
+
+**Still open.** Without a slot the role sees no sign of life, so the refusal stays: serving on would be wrong if a live one were promoted. So it does if no running node saw the replica as a member.
 
 ## Cost
-The operator waits for the connection to end before the removal, or runs `freshet promoted` after it has.
+A removed member that is cut off from both the keepers and its primary is taken to be lost, like one that is marked out ([K1](K1.md)).
 
 ## Test
-`TestALostMemberMayBeRemovedWhileItsConnectionLingers` is expected to fail.
+`TestALostMemberMayBeRemovedWhileItsConnectionLingers` and, on real servers, `TestALostReplicaMayBeRemovedWhileItsConnectionLingers` failed before. `TestARemovedMemberThatIsOnlyOutOfReachIsAStranger` guards the other side.
+`TestALostMemberWithoutASlotMayBeRemovedWhileItsConnectionLingers` is expected to fail.

@@ -1,32 +1,33 @@
 package proof
 
 import (
+	"fmt"
 	"hash/fnv"
 	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
-// A standby that is no member may be promoted too, and nobody can ask it. But it first leaves the member that it
-// follows. So once one has left there is no proof, until it is back or listed, or the operator names the primary.
+// A standby that is no member, a stranger, may be promoted too, and nobody can ask it. But it first leaves the member that
+// it follows. So once one has left there is no proof, until it is back or listed, or the operator names the primary.
 //
-// A connection that has a member's name is that member's. The others are counted against the members that use no
-// name of their own. A member's old connection can linger beside its new one until wal_sender_timeout, so the
-// number of unlisted standbys rises only with a connection whose arrival no member explains.
-// It falls only when a member turns out to have one of the counted connections.
+// The census is a roll that gives each connection an owner (census_match.go). A new roll replaces the last once it
+// has been steady, and later keepers go on from it.
 
 const (
 	// censusAge is how long a member's answer counts.
 	censusAge = 500 * time.Millisecond
-	// censusSteady is how long a count must last, since members answer at different moments.
+	// censusSteady is how long a roll must last, since members answer at different moments.
 	censusSteady = time.Second
 	// lingerLimit is twice the default wal_sender_timeout.
 	lingerLimit = 2 * time.Minute
+	// returnLimit is how long a standby with PostgreSQL's defaultName and no slot may take to return. By default it tries every 5 s.
+	returnLimit = 20 * time.Second
+	defaultName = "walreceiver"
 )
 
 // attachment is a member's part in replication, which is also known while it is marked out.
@@ -34,142 +35,82 @@ type attachment struct {
 	sent, received clock.Instant
 	standbys       []origin.Standby
 	// deposed says that it is the primary of another history, whose standbys may have left it unnoticed.
-	deposed bool
-	// counted is its receiver at the last steady count.
-	receiver, counted origin.PID
-	receiverSince     clock.Instant
-	// named says that it connects under its name. That was last seen of namedReceiver, beside so many unlisted standbys.
-	named         bool
-	namedReceiver origin.PID
-	namedBeside   int
-	// excused says that the last steady count allowed it a connection without its name.
-	excused bool
-	// added says that the inherited census did not list it, and that no steady count has seen it follow.
-	added     bool
+	deposed  bool
+	receiver origin.PID
+	// slot is the one that it is set to follow through.
+	slot      string
+	pulses    []pulse
 	streaming streaming
 	link      link
 }
 
-// connection identifies a standby's connection to a member.
-type connection struct {
-	member int
-	pid    origin.PID
-}
-
-// count is how many connections belong to no member: at least, and at most if only the members that say so have one.
-type count struct{ least, most int }
-
 type census struct {
-	// present are the connections without a member's name. They and their count have been the same since an instant.
-	present []connection
-	count   count
-	since   clock.Instant
-	// counted are those of the last steady count, and taken says that there has been one.
-	counted []connection
-	taken   bool
-	// unlisted standbys are known of, and missing says that one of them has left.
-	unlisted int
-	missing  bool
-	// whole says that none was missing at the last steady count.
-	whole bool
-	// inherited is what nodes have told of the count before this keeper's.
+	// roll is the last steady one, and taken says that this keeper has had one.
+	roll  protocol.Roll
+	taken bool
+	// next is the roll as it would be now, which it has been since an instant.
+	next  protocol.Roll
+	since clock.Instant
+	// wholeAt is when no stranger was last known to be missing, or the primary did not answer.
+	wholeAt clock.Instant
+	// inherited is what nodes have told of the census before this keeper's.
 	inherited protocol.Census
 }
 
 func (l *Ledger) noteAttachment(i int, sent clock.Instant, sample *origin.Sample) {
 	a := &l.members[i].attachment
-	if a.receiver != sample.Receiver {
-		a.receiverSince = l.now
-	}
-	a.sent, a.received, a.standbys, a.receiver = sent, l.now, sample.Standbys, sample.Receiver
+	a.sent, a.received, a.standbys, a.receiver, a.slot = sent, l.now, sample.Standbys, sample.Receiver, sample.Slot
 	a.deposed = sample.Primary && !sample.History.Equal(l.history)
+	a.pulses = takePulses(a.pulses, sent, sample)
 }
 
 func (l *Ledger) attached(i int) bool { return l.now.Sub(l.members[i].attachment.received) < censusAge }
 
 func (l *Ledger) follows(i int) bool { return l.attached(i) && l.members[i].attachment.receiver != 0 }
 
-// noteName takes a connection with a member's name, from a probe that left at an instant.
-func (l *Ledger) noteName(i int, sent clock.Instant) {
-	a := &l.members[i].attachment
-	if a.named, a.namedBeside = true, l.census.unlisted; sent.Sub(a.receiverSince) > borrowTime {
-		a.namedReceiver = a.receiver
-	}
-}
-
-// nameShown reports whether a member that answers has a connection with the name of member i.
-func (l *Ledger) nameShown(i int) bool {
-	for j := range l.members {
-		a := &l.members[j].attachment
-		if l.attached(j) && !a.deposed && slices.ContainsFunc(a.standbys, func(s origin.Standby) bool { return l.shard.Members[i].Named(s.Name) }) {
-			return true
-		}
-	}
-	return false
-}
-
-// countStandbys looks at the members that answer, and returns an instant since which they all have.
-func (l *Ledger) countStandbys(primary int) (present []connection, n count, at clock.Instant) {
+// connections lists those of the members that answer, and returns an instant since which they all have.
+func (l *Ledger) connections() (all []*pulse, at clock.Instant) {
 	at = clock.Never
 	for i := range l.members {
-		a := &l.members[i].attachment
-		if !l.attached(i) || a.deposed {
-			continue
-		}
-		at = min(at, a.sent)
-		for _, standby := range a.standbys {
-			if j := slices.IndexFunc(l.shard.Members, func(m config.Member) bool { return m.Named(standby.Name) }); j >= 0 {
-				l.noteName(j, a.sent)
-			} else if !standby.NeverPromoted {
-				present = append(present, connection{i, standby.PID})
+		if a := &l.members[i].attachment; l.attached(i) && !a.deposed {
+			at = min(at, a.sent)
+			for j := range a.pulses {
+				all = append(all, &a.pulses[j])
 			}
 		}
 	}
-	n = count{len(present), len(present)}
-	for i := range l.members {
-		if a := &l.members[i].attachment; i != primary && !a.named {
-			if n.least--; l.follows(i) {
-				n.most--
-			}
-		}
-	}
-	return present, count{max(0, n.least), max(0, n.most)}, at
+	return all, at
 }
 
 // takeCensus leaves all as it is while the primary does not answer, so that a quorum outlasts that.
 func (l *Ledger) takeCensus() {
 	c, primary := &l.census, l.Primary()
 	if primary < 0 || !l.attached(primary) {
-		c.since = l.now
+		c.since, c.wholeAt = l.now, l.now
 		return
 	}
-	present, n, at := l.countStandbys(primary)
-	if n != c.count || !slices.Equal(present, c.present) || c.since == 0 {
-		c.present, c.count, c.since = present, n, l.now
+	if !c.taken {
+		c.roll = l.inheritedRoll()
 	}
-	inherits := !c.taken && c.inherited.System == l.history.System && c.inherited.Timeline == l.history.Timeline
-	if inherits {
-		c.unlisted = max(c.inherited.Unlisted-l.listedSince(), min(c.inherited.Unlisted, n.most))
+	if !c.taken || !l.StandbyMissing() {
+		c.wholeAt = l.now
 	}
-	if c.missing = n.most < c.unlisted; c.missing && inherits {
+	connections, at := l.connections()
+	next := l.match(c.roll, connections, primary)
+	if c.since == 0 || !slices.Equal(next.Seats, c.next.Seats) || !slices.Equal(next.Strangers, c.next.Strangers) || !slices.Equal(next.Others, c.next.Others) {
+		c.next, c.since = next, l.now
+	}
+	if at.Sub(c.since) >= censusSteady {
+		c.roll, c.taken = c.next, true
+		for _, conn := range connections {
+			if slices.ContainsFunc(c.roll.Seats, func(s protocol.Seat) bool { return s.Connection == conn.Connection }) {
+				conn.watchFrom(l.now)
+			}
+		}
+	}
+	if _, missing := l.missingStandby(); missing && !c.taken {
 		l.proofs = nil // made before the other keeper's census came
 	}
-	steady := at.Sub(c.since)
-	if steady < censusSteady || l.dropName() {
-		return
-	}
-	l.placeAdded()
-	arrivals := l.unexplainedArrivals()
-	switch {
-	case steady > lingerLimit, !c.taken && (!inherits || c.inherited.Recalled):
-		arrivals = n.least
-	case inherits:
-		ids := l.memberIDs()
-		// Those that have been removed may still follow.
-		arrivals = len(slices.DeleteFunc(slices.Clone(c.inherited.Members), func(id protocol.MemberID) bool { return slices.Contains(ids, id) }))
-	}
-	c.unlisted = max(c.unlisted, min(n.least, c.unlisted+arrivals))
-	c.counted, c.taken, c.whole = present, true, n.most >= c.unlisted
 }
 
 func (l *Ledger) memberIDs() []protocol.MemberID {
@@ -182,91 +123,94 @@ func (l *Ledger) memberIDs() []protocol.MemberID {
 	return ids
 }
 
-// listedSince marks the members that have been added, and returns how many of the inherited standbys they may be.
-// One that has left can only be listed in addition, since a server that replaces a member says nothing of it.
-func (l *Ledger) listedSince() (n int) {
-	told := &l.census.inherited
-	for i, id := range l.memberIDs() {
-		a := &l.members[i].attachment
-		if a.added = !slices.Contains(told.Members, id); a.added && (a.named || l.follows(i)) {
-			n++
+// inheritedRoll returns the last keeper's roll for this one's list of members.
+func (l *Ledger) inheritedRoll() protocol.Roll {
+	told, ids := &l.census.inherited, l.memberIDs()
+	roll := protocol.Roll{Seats: make([]protocol.Seat, len(ids))}
+	if told.System != l.history.System || told.Timeline != l.history.Timeline {
+		return roll
+	}
+	roll.Strangers = append(slices.Clone(told.Strangers), make([]protocol.Stranger, max(0, told.Unlisted-len(told.Strangers)))...)
+	roll.Others = slices.Clone(told.Others)
+	for was, seat := range told.Seats {
+		if i := slices.Index(ids, told.Members[was]); i >= 0 {
+			roll.Seats[i] = seat
+		} else if seat.Away && seat.Slot != "" {
+			roll.Others = append(roll.Others, seat.Connection) // If the removed member is alive, its slot will show that.
 		}
 	}
-	if told.Missing || told.Recalled {
-		return max(0, len(l.members)-len(told.Members))
+	for i, id := range ids {
+		listed := slices.IndexFunc(roll.Strangers, func(s protocol.Stranger) bool { return l.shard.Members[i].Named(s.Name) })
+		if listed >= 0 && !slices.Contains(told.Members, id) {
+			roll.Strangers = slices.Delete(roll.Strangers, listed, listed+1)
+		}
 	}
-	return n
+	return roll
 }
 
-// placeAdded lets an added member that answers late have a counted connection, unless one of those has left.
-func (l *Ledger) placeAdded() {
-	c := &l.census
-	left := slices.ContainsFunc(c.counted, func(conn connection) bool { return !slices.Contains(c.present, conn) })
-	for i := range l.members {
-		if a := &l.members[i].attachment; a.added && (a.named || l.follows(i)) {
-			if a.added = false; c.whole && !left && c.count.most < c.unlisted {
-				c.unlisted--
-			}
-		}
-	}
-}
-
-// dropName finds a member that has connected anew without its name, while the count rose. It must then be taken again.
-func (l *Ledger) dropName() bool {
-	c := &l.census
-	for i := range l.members {
-		a := &l.members[i].attachment
-		if a.named && l.follows(i) && a.receiver != a.namedReceiver && c.count.least > a.namedBeside && !c.missing && !l.nameShown(i) {
-			a.named, c.unlisted = false, min(c.unlisted, c.count.most-1)
-			return true
-		}
-	}
-	return false
-}
-
-// unexplainedArrivals counts the connections since the last steady count, less one for each member that has made one.
-// A member that has shown its name no longer explains another connection, which thus counts too.
-func (l *Ledger) unexplainedArrivals() (n int) {
-	for _, conn := range l.census.present {
-		if !slices.Contains(l.census.counted, conn) {
-			n++
-		}
-	}
-	for i := range l.members {
-		a := &l.members[i].attachment
-		if !a.named && a.receiver != 0 && a.receiver != a.counted {
-			n--
-		}
-		if a.named && a.excused {
-			n++
-		}
-		a.counted, a.excused = a.receiver, !a.named
-	}
-	return n
-}
-
-// forgetCensus is for when the primary has changed, or is known not to have.
+// forgetCensus is for when the primary has changed, or is known not to have. The strangers that are still there are enrolled anew.
 func (l *Ledger) forgetCensus() {
-	l.census = census{taken: true}
-	for i := range l.members {
-		a := &l.members[i].attachment
-		a.counted, a.added = 0, false
+	c := &l.census
+	if !c.taken {
+		c.roll = l.inheritedRoll()
 	}
+	roll := protocol.Roll{Seats: c.roll.Seats, Others: slices.Clone(c.roll.Others)}
+	connections, _ := l.connections()
+	for _, conn := range connections {
+		if conn.silent && !slices.Contains(roll.Others, conn.Connection) {
+			conn.watchFrom(l.now)
+			roll.Others = append(roll.Others, conn.Connection)
+		}
+	}
+	*c = census{roll: roll, taken: true}
+}
+
+// missingStandby returns a stranger that has left. Its return counts only once that is steady, since the connection may prove to be a member's.
+func (l *Ledger) missingStandby() (protocol.Stranger, bool) {
+	for _, strangers := range [...][]protocol.Stranger{l.census.roll.Strangers, l.census.next.Strangers} {
+		if i := slices.IndexFunc(strangers, func(s protocol.Stranger) bool { return s.Gone }); i >= 0 {
+			return strangers[i], !flaw.On(flaw.Unlisted)
+		}
+	}
+	return protocol.Stranger{}, false
 }
 
 // StandbyMissing reports whether a standby that is no member has left.
-func (l *Ledger) StandbyMissing() bool { return l.census.missing && !flaw.On(flaw.Unlisted) }
+func (l *Ledger) StandbyMissing() bool {
+	_, missing := l.missingStandby()
+	return missing
+}
+
+// censusProblem says which standby is missing, if one is.
+func (l *Ledger) censusProblem() string {
+	standby, missing := l.missingStandby()
+	if !missing {
+		return ""
+	}
+	remedy := "start it again, list it as a member under that name, or run"
+	if standby.Untraceable {
+		remedy = "nothing would tell it from another, so if it was not, run"
+	}
+	return fmt.Sprintf("a standby that is not a member has left or fallen silent, and may have been promoted (application_name %q, slot %q); "+
+		"%s freshet promoted for the member that is the primary", standby.Name, standby.Slot, remedy)
+}
 
 // Census returns what a later keeper cannot find out by itself, or the zero Census if this one does not know yet.
 func (l *Ledger) Census() protocol.Census {
-	if !l.census.taken {
+	c := &l.census
+	if !c.taken {
 		return protocol.Census{}
 	}
+	roll := c.roll
+	roll.Seats = slices.Clone(roll.Seats)
+	for i := range roll.Seats {
+		roll.Seats[i].Away = !l.follows(i)
+	}
 	return protocol.Census{System: l.history.System, Timeline: l.history.Timeline, Members: l.memberIDs(),
-		Unlisted: l.census.unlisted, Missing: l.census.missing, Disowned: l.disowned()}
+		Roll: roll, Unlisted: len(roll.Strangers), Disowned: l.disowned()}
 }
 
-// Inherit takes another keeper's Census, whose count matters only until this one has its own.
+// Inherit takes another keeper's Census, whose roll matters only until this one has its own.
 func (l *Ledger) Inherit(told protocol.Census) {
 	l.inheritDisowned(told.Disowned)
 	c := &l.census
@@ -274,7 +218,7 @@ func (l *Ledger) Inherit(told protocol.Census) {
 	if len(c.inherited.Members) > 0 && told.Recalled != c.inherited.Recalled {
 		better = !told.Recalled
 	}
-	if !c.taken && len(told.Members) > 0 && better {
+	if !c.taken && len(told.Members) > 0 && len(told.Seats) <= len(told.Members) && better {
 		c.inherited = told
 		l.takeCensus()
 	}

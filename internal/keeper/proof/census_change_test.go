@@ -4,10 +4,12 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 var successor = origin.Standby{PID: 5, Name: "c"}
@@ -140,44 +142,144 @@ func TestAStandbyDoesNotPassForANamedMemberWhoseConnectionIsLost(t *testing.T) {
 	s.misses(true)
 }
 
-// Its old connection looks like that of a removed member which still follows, and may be promoted.
+// loseAndRemove takes b out of the members while the primary still has its connection.
+func loseAndRemove(t *testing.T, slot string, flushed wal.LSN) *story {
+	s := newStory(t, config.AcksPrimary)
+	s.samples[a].Receiver, s.samples[b].Receiver, s.samples[b].Slot = 1, 2, slot
+	s.connect(namedA, origin.Standby{PID: 2, Name: "b", Slot: slot, Flushed: flushed})
+	s.rounds(p, a)
+	s.relist()
+	s.rounds(p, a)
+	return s
+}
+
 func TestALostMemberMayBeRemovedWhileItsConnectionLingers(t *testing.T) {
 	t.Parallel()
-	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	s := loseAndRemove(t, "b", 100)
+	s.move(p, 150)
+	s.move(a, 150)
 	s.rounds(p, a)
 	s.relist()
 	s.rounds(p, a)
 	s.samples[p].Standbys = []origin.Standby{namedA}
 	s.rounds(p, a)
+	s.proves(150, p, a)
+}
+
+func TestARemovedMemberThatIsOnlyOutOfReachIsAStranger(t *testing.T) {
+	t.Parallel()
+	s := loseAndRemove(t, "b", 90)
+	s.samples[p].Standbys = []origin.Standby{namedA, {PID: 2, Name: "b", Slot: "b", Flushed: 100}}
+	s.rounds(p, a)
+	s.samples[p].Standbys = []origin.Standby{namedA}
+	s.provesNothing(p, a)
+}
+
+// Its old connection looks like that of a removed member which still follows, and may be promoted.
+func TestALostMemberWithoutASlotMayBeRemovedWhileItsConnectionLingers(t *testing.T) {
+	t.Parallel()
+	s := loseAndRemove(t, "", 0)
+	s.samples[p].Standbys = []origin.Standby{namedA}
+	s.rounds(p, a)
 	knownbug.Expect(t, "TJ4", s.missesNone())
 }
 
-// That looks like one standby's promotion, and another's arrival.
 func TestAnUnlistedStandbyMayBeRenamedNeverPromoted(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		slot, name, nextSlot string
+		same                 bool
+	}{{"dr", "never_promoted", "dr", true}, {"", "dr_never_promoted", "", true}, {"dr", "never_promoted", "other", false}, {"", "other_never_promoted", "", false}} {
+		s := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Name: "dr", Slot: c.slot})
+		s.connect(namedA, oldB, origin.Standby{PID: 4, Name: c.name, Slot: c.nextSlot, NeverPromoted: true})
+		s.misses(!c.same)
+		s.connect(namedA, oldB)
+		s.misses(!c.same)
+	}
+}
+
+// That looks like one standby's promotion, and another's arrival.
+func TestAnUnlistedStandbyWithoutASlotMayTakeAnyNeverPromotedName(t *testing.T) {
 	t.Parallel()
 	s := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted)
 	s.connect(namedA, oldB, origin.Standby{PID: 4, Name: "never_promoted", NeverPromoted: true})
 	knownbug.Expect(t, "TH2", s.missesNone())
 }
 
-// The new member has a connection of its own, so it is not the standby that left.
-func TestAnotherReplicaIsNotTakenForAStandbyThatHasLeft(t *testing.T) {
-	t.Parallel()
-	const c = b + 1
-	s := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted)
-	s.connect(namedA, oldB)
-	s.misses(true)
-	s.relist(s.shard.Members[b], config.Member{Name: "c"})
-	s.samples[p].Standbys = []origin.Standby{namedA, oldB, successor}
+// withNewMember has a fourth member answer too, as a replica that uses a slot.
+func (s *story) withNewMember(slot string, standbys ...origin.Standby) {
+	sample := s.samples[b]
+	s.samples[p].Standbys, sample.Slot = standbys, slot
 	for range 30 {
 		s.probe(p, a, b)
-		s.Observe(c, s.now, s.now, s.samples[b])
+		s.Observe(b+1, s.now, s.now, sample)
 	}
+}
+
+func TestAnotherReplicaIsNotTakenForAStandbyThatHasLeft(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		left, next  origin.Standby
+		builtBefore bool
+	}{
+		{unlisted, successor, false},
+		{unlisted, origin.Standby{PID: 5}, false},
+		{unlisted, successor, true},
+		{origin.Standby{PID: 3, Slot: "dr"}, origin.Standby{PID: 5, Slot: "c"}, true},
+		{origin.Standby{PID: 3, Slot: "dr"}, origin.Standby{PID: 5}, true},
+	} {
+		s := newCensus(t, config.AcksPrimary, namedA, oldB, c.left)
+		if s.connect(namedA, oldB); c.builtBefore {
+			s.connect(namedA, oldB, c.next)
+		}
+		s.misses(true)
+		s.relist(s.shard.Members[b], config.Member{Name: "c"})
+		s.rounds(p, a, b)
+		s.misses(true)
+		s.connect(namedA, oldB, c.next)
+		s.misses(true)
+		s.withNewMember(c.next.Slot, namedA, oldB, c.next)
+		s.misses(true)
+		c.left.PID = 6
+		s.withNewMember(c.next.Slot, namedA, oldB, c.next, c.left)
+		s.misses(false)
+	}
+}
+
+func TestAStandbyWithNeitherNameNorSlotIsKnownAgainOnlyAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"walreceiver", "dr"} {
+		for _, away := range []time.Duration{6 * time.Second, time.Minute} {
+			s := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Name: name})
+			for end := s.now.Add(away); s.now < end; {
+				s.connect(namedA, oldB)
+			}
+			s.relist(s.shard.Members[b])
+			s.connect(namedA, oldB, origin.Standby{PID: 4, Name: name})
+			s.misses(name == "walreceiver" && away == time.Minute)
+		}
+	}
+}
+
+// Without a slot, only its name tells a standby from another.
+func TestAnotherStandbyOfTheSameNameIsNotTakenForOneThatHasLeft(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted)
+	s.connect(namedA, oldB)
 	var broken error
-	if !s.StandbyMissing() {
+	if s.connect(namedA, oldB, origin.Standby{PID: 5}); !s.StandbyMissing() {
 		broken = errors.New("the standby that left is forgotten")
 	}
 	knownbug.Expect(t, "TL1", broken)
+}
+
+func TestAStandbyThatHasLeftIsKnownByItsSlotOnceItIsListed(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Slot: "dr"})
+	s.connect(namedA, oldB)
+	s.relist(s.shard.Members[b], config.Member{Name: "c"})
+	s.withNewMember("dr", namedA, oldB, origin.Standby{PID: 5, Slot: "dr"})
+	s.misses(false)
 }
 
 func (s *story) rename(i int, name string) {

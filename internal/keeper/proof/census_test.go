@@ -139,8 +139,8 @@ func TestAQuorumWithAnUnlistedStandbyOutlivesAnyMember(t *testing.T) {
 
 func TestANewKeeperInheritsAMissingStandbyUnlessItIsNowListed(t *testing.T) {
 	t.Parallel()
-	s := newCensus(t, config.AcksPrimary, standbyA, standbyB, unlisted)
-	s.connect(standbyA, standbyB)
+	s := newCensus(t, config.AcksPrimary, namedA, oldB, successor)
+	s.connect(namedA, oldB)
 	told := s.Census()
 	s.Ledger = NewLedger(s.shard)
 	s.Inherit(told)

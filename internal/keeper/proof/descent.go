@@ -113,10 +113,15 @@ func (l *Ledger) followsUnseen(follower int) bool {
 		if i == follower || l.shard.Members[i].Out || !l.IsPrimary(i) && !l.attached(i) {
 			continue
 		}
-		if _, connected := l.standbyOf(m, follower); connected {
-			return false
+		for _, standby := range m.Standbys {
+			if standby.NeverPromoted && !declared(standby.Name) {
+				continue // a backup
+			}
+			if unexplained--; l.shard.Members[follower].Named(standby.Name) {
+				return false
+			}
 		}
-		if unexplained -= len(m.Standbys); m.Receiver != 0 {
+		if m.Receiver != 0 {
 			unexplained++
 		}
 	}

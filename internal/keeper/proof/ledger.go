@@ -106,9 +106,6 @@ func (l *Ledger) Reconfigure(now clock.Instant, shard config.Shard) {
 		if member.Out && l.announced == i {
 			l.announced = -1
 		}
-		if member.Name != l.shard.Members[i].Name {
-			l.members[i].attachment.named = false
-		}
 	}
 	l.shard = shard
 }

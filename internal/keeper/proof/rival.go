@@ -72,9 +72,5 @@ func (l *Ledger) dispute() string {
 				"run freshet member out for the wrong one, or make it a replica"+MayHoldWrites, member.Name, l.members[i].History.Timeline)
 		}
 	}
-	if l.StandbyMissing() {
-		return "a standby that is not a member has left, and may have been promoted; start it again, list it as a member, " +
-			"or run freshet promoted for the member that is the primary"
-	}
-	return ""
+	return l.censusProblem()
 }

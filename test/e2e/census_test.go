@@ -1,0 +1,110 @@
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+	"github.com/freshet/freshet/internal/node/admin"
+)
+
+// followThrough has a standby reach its primary through a valve.
+func (c *tier) followThrough(s *shard, standby *pgshard.Member, valve *relay.Valve) {
+	old := pgtest.Value[int](c.T, standby, "SELECT coalesce(max(pid), 0) FROM pg_stat_wal_receiver")
+	s.set(standby, "primary_conninfo", s.Primary().DSNAt(c.through(s.Primary().Addr, valve))+"&application_name="+standby.Name)
+	eventually(c.T, func() error {
+		pid := pgtest.Value[int](c.T, standby, "SELECT coalesce(max(pid), 0) FROM pg_stat_wal_receiver WHERE status = 'streaming'")
+		return complain(pid != 0 && pid != old, "%s has receiver %d", standby.Name, pid)
+	})
+}
+
+// relist gives the first shard these members, and waits until its keepers have them.
+func (c *tier) relist(members ...listing) {
+	c.shards[0].listed = members
+	c.reload()
+	c.awaitStatus(func(status admin.Status) error {
+		got := status.Shards[0].Members
+		return complain(len(got) == 0 || len(got) == len(members), "%s has members %+v", status.Node, got)
+	})
+}
+
+func (c *tier) awaitMissing(standby *pgshard.Member) {
+	c.Helper()
+	eventually(c.T, func() error {
+		_, err := call(c.nodes[0].addr, "GET", "trips:1")
+		return complain(err != nil && strings.Contains(err.Error(), "has left") && strings.Contains(err.Error(), standby.Name), "the node answers %v", err)
+	})
+}
+
+func TestANewMemberDoesNotEndTheRefusalForAPromotedStandby(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.shards[0]
+	all, added, unlisted := slices.Clone(s.listed), s.Members[1], s.Members[2]
+	check(t, added.Stop(t.Context()))
+	s.listed = all[:1]
+	c.start(2)
+	c.awaitPast(func(past protocol.Past) bool { return past.Census.Unlisted == 1 })
+	pgtest.Exec(t, unlisted, "SELECT pg_promote()")
+	pgtest.Exec(t, unlisted, "UPDATE trips SET rev = 1 WHERE id = 1")
+	c.awaitStale()
+
+	check(t, added.Start(t.Context()))
+	c.refuses(c.client.GetStrict, "trips:1", bound)
+	c.relist(all[:2]...)
+	c.awaitPast(func(past protocol.Past) bool { return len(past.Census.Members) == 2 })
+	c.refuses(c.client.GetStrict, "trips:1", bound)
+	c.awaitMissing(unlisted)
+
+	c.relist(all...)
+	c.command("member", "out", "0", s.Members[0].Name)
+	c.follows("trips:1", tripRow(1, 1))
+}
+
+func TestAnUnlistedStandbyThatIsCutOffStopsTheProofs(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.shards[0]
+	unlisted, valve := s.Members[2], new(relay.Valve)
+	s.listed = s.listed[:2]
+	s.set(s.Primary(), "wal_sender_timeout", "0")
+	c.followThrough(s, unlisted, valve)
+	c.start(2)
+	c.awaitPast(func(past protocol.Past) bool { return past.Census.Unlisted == 1 })
+	reopen := valve.Shut()
+	s.setRev(1, 1)
+	c.awaitStale()
+	c.awaitMissing(unlisted)
+	reopen()
+	c.follows("trips:1", tripRow(1, 1))
+}
+
+func TestALostReplicaMayBeRemovedWhileItsConnectionLingers(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.shards[0]
+	lost, valve := s.Members[2], new(relay.Valve)
+	s.set(s.Primary(), "wal_sender_timeout", "0")
+	c.followThrough(s, lost, valve)
+	c.start(2)
+	c.warm("trips:1")
+	c.neverStale("trips:1", tripRow(1, 0)) // for longer than a roll must last
+	valve.Shut()
+	lost.Kill()
+	c.awaitStale()
+
+	c.relist(s.listed[:2]...)
+	s.setRev(1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	c.neverStale("trips:1", tripRow(1, 1))
+	if !pgtest.Value[bool](t, s.Primary(), "SELECT count(pg_terminate_backend(pid, 30000)) = 1 FROM pg_stat_replication WHERE application_name = '"+lost.Name+"'") {
+		t.Fatal("the connection did not linger")
+	}
+	s.setRev(1, 2)
+	c.follows("trips:1", tripRow(1, 2))
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 2))
+}
