@@ -150,6 +150,26 @@ func TestACookieOutlastsAnAbsence(t *testing.T) {
 	}
 }
 
+func TestNoCookieIsLargerThanABrowserKeeps(t *testing.T) {
+	var parts []string
+	for shard := range 120 {
+		parts = append(parts, fmt.Sprintf("f1.%d.100001.3787152995.9da70000018915f0", shard))
+	}
+	client, response := new(freshet.Client), httptest.NewRecorder()
+	client.CookieMiddleware(adding(t, strings.Join(parts, ","))).ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/", nil))
+	next := httptest.NewRequest(http.MethodGet, "/", nil)
+	for _, cookie := range response.Result().Cookies() {
+		if len(cookie.String()) <= 4096 {
+			next.AddCookie(cookie)
+		}
+	}
+	client.CookieMiddleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if kept := strings.Count(freshet.SessionFrom(r.Context()).Token(), "f1."); kept != len(parts) {
+			t.Errorf("the next request has %d of %d parts", kept, len(parts))
+		}
+	})).ServeHTTP(httptest.NewRecorder(), next)
+}
+
 func TestOverlappingResponsesLeaveCookiesThatAProxyTakes(t *testing.T) {
 	const requests, shards, nginxLineBytes = 24, 10, 8 << 10
 	jar, err := cookiejar.New(nil)

@@ -10,6 +10,8 @@ import (
 
 const (
 	cookiePrefix = "freshet-"
+	// cookieBytes leaves room for a name and attributes. A browser silently drops a cookie of over 4,096 bytes.
+	cookieBytes = 3900
 	// cookieSeconds is the most that browsers allow. Until a read has shed a write from the token, that is
 	// the only record by which the user can be told of its loss.
 	cookieSeconds = 400 * 24 * 60 * 60
@@ -42,7 +44,9 @@ func (w *tokenWriter) replaceCookies(text string) {
 		})
 	}
 	if text != "" {
-		set(cookiePrefix+rand.Text()[:8], token.WithoutKeys(text), cookieSeconds)
+		for _, piece := range token.Split(token.WithoutKeys(text), cookieBytes) {
+			set(cookiePrefix+rand.Text()[:8], piece, cookieSeconds)
+		}
 	}
 	for _, name := range w.cookies {
 		set(name, "", -1)

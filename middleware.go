@@ -91,7 +91,7 @@ func normalize(text string) string {
 
 // addLong is Add for a caller that only joins tokens, and so may outgrow their limit.
 func (s *Session) addLong(text string) error {
-	for _, piece := range token.Split(text) {
+	for _, piece := range token.Split(text, token.MaxBytes) {
 		if err := s.Add(piece); err != nil {
 			return err
 		}

@@ -62,7 +62,7 @@ func (s *connection) join(args [][]byte) {
 			s.w.Error(fmt.Sprintf("ERR join takes at most %d bytes of tokens; join them in steps", maxJoinBytes))
 			return
 		}
-		tokens = append(tokens, token.Split(string(arg))...)
+		tokens = append(tokens, token.Split(string(arg), token.MaxBytes)...)
 	}
 	if short, err := token.Join(tokens...); err != nil {
 		s.w.Error("ERR " + err.Error())

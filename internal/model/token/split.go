@@ -2,11 +2,11 @@ package token
 
 import "strings"
 
-// Split cuts a list of parts that has outgrown MaxBytes into tokens that have not. What has no comma
+// Split cuts a list of parts that has outgrown a limit into tokens that have not. What has no comma
 // to cut at stays too long, for Parse to refuse.
-func Split(text string) (tokens []string) {
-	for len(text) > MaxBytes {
-		cut := strings.LastIndexByte(text[:MaxBytes], ',')
+func Split(text string, limit int) (tokens []string) {
+	for len(text) > limit {
+		cut := strings.LastIndexByte(text[:limit], ',')
 		if cut < 0 {
 			break
 		}
