@@ -17,6 +17,14 @@ var typeNames = map[KeyType]string{
 	Date: "date", Timestamp: "timestamp", TimestampTZ: "timestamptz", Bytes: "bytea", Enum: "enum",
 }
 
+// Kind is like String, but the same for integers of every width, which are routed alike.
+func (k KeyType) Kind() string {
+	if k.bits() != 0 {
+		return Int32.String()
+	}
+	return k.String()
+}
+
 // bits is the width of an integer type, and zero for the others.
 func (k KeyType) bits() int {
 	switch k {

@@ -6,29 +6,33 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 func TestAMigrationDoesNotRouteATableByAnotherColumn(t *testing.T) {
 	t.Parallel()
 	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf()
+	spec.Routing.By, spec.Routing.Bounds = keyspace.Range, []string{"10", "20", "30"}
 	conn, script := connect(t, primary), setup.SQL(spec, 0, pgshard.TierRole)
 	const rekey = "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY "
 	for migration, refused := range map[string]bool{
-		rekey + "(rev, id)":             true,
-		rekey + "(rev)":                 true,
-		rekey + "(id, rev)":             false,
-		"ALTER TABLE t RENAME id TO nr": false,
+		rekey + "(rev, id)":                true,
+		rekey + "(rev)":                    true,
+		rekey + "(id, rev)":                false,
+		"ALTER TABLE t ALTER id TYPE text": true,
+		"ALTER TABLE t ALTER id TYPE int":  false,
+		"ALTER TABLE t RENAME id TO nr":    false,
 		"CREATE TABLE next (rev int, id bigint PRIMARY KEY); DROP TABLE t; ALTER TABLE next RENAME TO t": false,
 	} {
-		install(t, primary, plainSQL+"; INSERT INTO t (id, rev) VALUES (2, 1)", spec)
+		install(t, primary, plainSQL+"; INSERT INTO t (id, rev) VALUES (2, 11)", spec)
 		pgtest.Exec(t, primary, migration)
 		if problem := load(t, conn, spec).Tables[0].Problem; refused != strings.Contains(problem, "route_by") || !refused && problem != "" {
 			t.Errorf("after %s: the problem is %q", migration, problem)
 		}
 	}
 
-	install(t, primary, plainSQL+"; INSERT INTO t (id, rev) VALUES (2, 1)", spec)
+	install(t, primary, plainSQL+"; INSERT INTO t (id, rev) VALUES (2, 11)", spec)
 	pgtest.Exec(t, primary, rekey+"(rev)")
 	if err := primary.Exec(t.Context(), script); err == nil || !strings.Contains(err.Error(), "on another shard") {
 		t.Errorf("the set-up, with a row that the new column puts elsewhere: %v", err)

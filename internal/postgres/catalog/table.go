@@ -143,21 +143,25 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 	if err := cmp.Or(f.addRelations(t, tree), f.addColumns(t, configured.Columns, columns)); err != nil {
 		return nil, err
 	}
-	return t, cmp.Or(t.addRouting(spec, configured), f.checkRouted(spec, configured, t))
+	if err := t.addRouting(spec, configured); err != nil {
+		return nil, err
+	}
+	return t, f.checkRouted(spec, configured, t)
 }
 
 // checkRouted reports a routing that the shard's rows have not been compared with. Format 2 records none.
 func (f *facts) checkRouted(spec config.Spec, configured config.Table, t *table) error {
-	recorded, first := f.shard.Prefixes, t.key[0]
-	byName, byNumber := configured.Name+":@"+first.Name, fmt.Sprintf("%s:#%d.%d", configured.Name, t.plan.OID, first.Number)
+	recorded, column, kind := f.shard.Prefixes, t.key[t.keys.RouteColumn], t.keys.Key[t.keys.RouteColumn].Kind()
+	byName := fmt.Sprintf("%s:@%s %s", configured.Name, kind, column.Name)
+	byNumber := fmt.Sprintf("%s:#%s %d.%d", configured.Name, kind, t.plan.OID, column.Number)
 	switch {
 	case unsharded(spec) || f.shard.Format < setup.Format:
 	case !slices.Contains(recorded, setup.Signature(spec, configured)):
 		return fmt.Errorf("the shard was set up with another routing for table %s, or none; correct the configuration, or %s", configured.Name, runSetup)
 	case slices.ContainsFunc(recorded, func(mark string) bool { return strings.HasPrefix(mark, configured.Name+":@") }) &&
 		!slices.Contains(recorded, byName) && !slices.Contains(recorded, byNumber):
-		return fmt.Errorf("the primary key of %s now begins with %q, which is not the column that its rows were placed by; "+
-			"name that one in route_by if it is still in the key, and %s", t.plan.Relation, first.Name, runSetup)
+		return fmt.Errorf("%s would now be routed by %s column %q, but its rows were placed by another column or type; "+
+			"make route_by and routing say where they are, and %s", t.plan.Relation, kind, column.Name, runSetup)
 	}
 	return nil
 }

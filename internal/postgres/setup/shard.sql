@@ -1,3 +1,27 @@
+-- The cached tables that exist, with their primary keys as they are now, so that a migration
+-- needs no new set-up. A domain has the output function of its base type.
+DO $$
+BEGIN
+  -- To replace the view would lock it, and hold up every token until this script ends.
+  IF to_regclass('freshet.keys') IS NULL THEN
+    CREATE VIEW freshet.keys AS
+      SELECT t.*, c.oid AS relation, k.names, k.kinds,
+        CASE WHEN t.route_by IS NULL THEN 1 ELSE array_position(k.names, t.route_by) END AS route
+      FROM freshet.tables t,
+        LATERAL (SELECT oid FROM pg_class WHERE relname = t.name
+          AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = t.schema) OFFSET 0) c,
+        LATERAL (
+          SELECT array_agg(attname) AS names, array_agg(CASE (SELECT typoutput::text FROM pg_type WHERE oid = atttypid)
+            WHEN 'int8out' THEN 'integer' WHEN 'int4out' THEN 'integer' WHEN 'int2out' THEN 'integer'
+            WHEN 'textout' THEN 'text' WHEN 'varcharout' THEN 'text' WHEN 'uuid_out' THEN 'uuid' WHEN 'enum_out' THEN 'enum'
+            WHEN 'byteaout' THEN 'bytea' WHEN 'date_out' THEN 'date'
+            WHEN 'timestamp_out' THEN 'timestamp' WHEN 'timestamptz_out' THEN 'timestamptz' END) AS kinds
+          FROM unnest((SELECT conkey FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p')) number,
+            LATERAL (SELECT attname, atttypid FROM pg_attribute WHERE attrelid = c.oid AND attnum = number OFFSET 0) a) k;
+  END IF;
+END
+$$;
+
 -- Fills in the shard's records, and makes the cache's role.
 DO $$
 DECLARE
@@ -9,17 +33,9 @@ DECLARE
     ARRAY(SELECT t->>'signature' FROM jsonb_array_elements(setup->'tables') t));
   mover  regrole;
   hidden regclass;
-  -- With no route_by, a table is routed by its key's first column. That is the same column for as long as it keeps its name or its number.
-  firsts text[] := ARRAY(
-    SELECT unnest(ARRAY[format('%s:@%s', t.prefix, attname), format('%s:#%s.%s', t.prefix, attrelid, attnum)])
-    FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables') t
-      JOIN pg_constraint ON conrelid = to_regclass(format('%I.%I', t.schema, t.name)) AND contype = 'p'
-      JOIN pg_attribute ON attrelid = conrelid AND attnum = conkey[1]
-    WHERE t.route_by IS NULL ORDER BY 1);
   signed text[] := want.prefixes;
+  marks  text[];
 BEGIN
-  want.prefixes := signed || firsts;
-
   -- Row security, which some platforms turn on for every table, would hide these from the cache and from writers.
   FOR hidden IN SELECT oid FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relrowsecurity LOOP
     EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', hidden);
@@ -27,6 +43,12 @@ BEGIN
 
   -- Readers go on; a second run of this script, or a move, waits.
   LOCK TABLE freshet.shard IN EXCLUSIVE MODE;
+  DELETE FROM freshet.tables WHERE true;
+  INSERT INTO freshet.tables SELECT * FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables');
+  -- Rows stay where the routing looks for them while its column keeps its kind, and its name or its number.
+  marks := ARRAY(SELECT unnest(ARRAY[format('%s:@%s %s', prefix, kinds[route], attname), format('%s:#%s %s.%s', prefix, kinds[route], relation, attnum)])
+    FROM freshet.keys JOIN pg_attribute ON attrelid = relation AND attname = names[route] ORDER BY 1);
+  want.prefixes := signed || marks;
   SELECT * INTO have FROM freshet.shard;
   IF NOT FOUND THEN
     INSERT INTO freshet.shard SELECT want.*;
@@ -68,13 +90,11 @@ BEGIN
   INSERT INTO freshet.badge (shard) VALUES (want.id) ON CONFLICT DO NOTHING;
   INSERT INTO freshet.released SELECT generate_series(0, want.buckets - 1) ON CONFLICT DO NOTHING;
 
-  DELETE FROM freshet.tables WHERE true;
-  INSERT INTO freshet.tables SELECT * FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables');
   -- The rows of these tables have yet to be compared with their routing.
   PERFORM set_config('freshet.newly_routed', ARRAY(
     SELECT split_part(signature, ':', 1) FROM (SELECT unnest(signed) EXCEPT SELECT unnest(have.prefixes)) AS changed(signature)
     UNION
-    SELECT split_part(mark, ':', 1) FROM unnest(have.prefixes) mark WHERE mark ~ '^[^:]*:[@#]' GROUP BY 1 HAVING NOT bool_or(mark = ANY (firsts)))::text, true);
+    SELECT split_part(mark, ':', 1) FROM unnest(have.prefixes) mark WHERE mark ~ '^[^:]*:[@#]' GROUP BY 1 HAVING NOT bool_or(mark = ANY (marks)))::text, true);
   -- Format 2 recorded bare names, so those tables are taken to have kept their routing.
   PERFORM set_config('freshet.known_before', coalesce(have.prefixes, '{}')::text, true);
 
