@@ -33,6 +33,9 @@ func (a *agent) join(ctx context.Context) error {
 		}
 		return err
 	})
+	if err == nil {
+		err = a.persist(ctx, func() error { return a.checkPrefix(ctx) })
+	}
 	if err = errors.Join(err, unreadable); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 // Format is the version of the records in etcd. Each value is {"format": 1, "value": ...}.
 const Format = 1
 
-// The keys, below the configured prefix.
+// The keys, below the configured prefix. Each directory must also be in dirs.
 const (
 	// specKey holds the store's description.
 	specKey = "spec"

@@ -90,6 +90,7 @@ func (s *state) reset(revision int64, all []change) error {
 
 func (s *state) applyLocked(revision int64, changes []change) error {
 	var errs []error
+	changes = slices.DeleteFunc(changes, func(c change) bool { return nested(c.key) })
 	for _, c := range changes {
 		if err := s.records.apply(c); err != nil {
 			errs = append(errs, fmt.Errorf("read etcd key %q: %w", c.key, err))
