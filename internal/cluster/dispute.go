@@ -34,7 +34,7 @@ func (r *records) dispute() string {
 		objector = r.objector(unlessVouched)
 	}
 	if objector == "" {
-		return ""
+		return r.doubt()
 	}
 	return fmt.Sprintf("serves nothing, because node %s's file contradicts the cluster's settings and may be the newer; freshet status shows how. "+
 		"Run freshet reload --publish on a node whose file is right, or bring that file up to date and reload it", objector)

@@ -229,31 +229,60 @@ func TestAFileFromBeforeEtcdWasEmptiedIsNoRollout(t *testing.T) {
 	awaitDispute(t, false, stale.Cluster)
 }
 
-// lostWith is for TF6, which stays open where nothing that runs remembers what etcd has lost.
-func lostWith(t *testing.T, c *Cluster) {
+// TF6 stays open where nothing that runs remembers what etcd has lost.
+func TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe(t *testing.T) {
+	_, stale := emptied(t, file("x", 1), file("xy", 1))
+	stale.start()
 	var broken error
-	if inService(c) != "xy" && c.View().Dispute == "" {
+	if inService(stale.Cluster) != "xy" && stale.View().Dispute == "" {
 		broken = errors.New("the cluster serves without a member that can be promoted")
 	}
 	knownbug.Expect(t, "TF6", broken)
 }
 
-func TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe(t *testing.T) {
-	_, stale := emptied(t, file("x", 1), file("xy", 1))
-	stale.start()
-	lostWith(t, stale.Cluster)
-}
-
-func TestAMarkDoesNotComeBackWithASnapshotWhileNoNodeRuns(t *testing.T) {
+// marking returns a node behind a route, which has marked a member out and keeps a vigil.
+func marking(t *testing.T) (*world, *route, *Cluster) {
 	w := newWorld(t)
 	r := w.newRoute()
 	a := w.joinWith("a", r.addr, file("xy", 1))
 	must(t, a.MarkOut(t.Context(), 0, "y", true))
-	restore := w.snapshot(r)
-	eventually(t, "y is marked in", func() bool { return a.MarkOut(t.Context(), 0, "y", false) == nil })
+	eventually(t, "there is a vigil", func() bool { return w.has(vigilKey) })
+	return w, r, a
+}
+
+func TestAMarkDoesNotComeBackWithASnapshotWhileNoNodeRuns(t *testing.T) {
+	for members, out := range map[string]bool{"xy": false, "x": true} {
+		t.Run(members, func(t *testing.T) {
+			w, r, a := marking(t)
+			restore := w.snapshot(r)
+			eventually(t, "y is marked in", func() bool { return a.MarkOut(t.Context(), 0, "y", false) == nil })
+			a.Close()
+			restore()
+			a = w.joinWith("a", r.addr, file("xy", 1))
+			if dispute := a.View().Dispute; !strings.Contains(dispute, "freshet member in 0 y") {
+				t.Fatalf("the cluster has %s, and the dispute %q", inService(a), dispute)
+			}
+			eventually(t, "the word is taken", func() bool { return a.MarkOut(t.Context(), 0, "y", out) == nil })
+			if inService(a) != members || a.View().Dispute != "" {
+				t.Errorf("the cluster has %s, and the dispute %q", inService(a), a.View().Dispute)
+			}
+		})
+	}
+}
+
+func TestAMarkStandsIfEtcdOrSomeNodeHasRunThroughout(t *testing.T) {
+	w, r, a := marking(t)
+	stands := func(c *Cluster) {
+		t.Helper()
+		if inService(c) != "x" || c.View().Dispute != "" {
+			t.Fatalf("the cluster has %s, and the dispute %q", inService(c), c.View().Dispute)
+		}
+	}
 	a.Close()
-	restore()
-	lostWith(t, w.joinWith("a", r.addr, file("xy", 1)))
+	a = w.joinWith("a", r.addr, file("xy", 1))
+	stands(a)
+	w.snapshot(r) // which restarts etcd
+	stands(w.joinWith("b", r.addr, file("xy", 1)))
 }
 
 func TestEditsOnBothSidesOfAMoveToAnotherEtcdStopTheCluster(t *testing.T) {

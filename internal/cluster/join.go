@@ -51,6 +51,7 @@ func (a *agent) join(ctx context.Context) error {
 			}
 			return err
 		},
+		func() error { return a.checkVigil(ctx, alone) },
 		func() error { return a.claimName(ctx) },
 		func() error { return a.reviewStrays(ctx) },
 		func() (err error) {
@@ -88,6 +89,7 @@ func (a *agent) join(ctx context.Context) error {
 	a.running.Go(func() { a.maintain(a.ctx) })
 	a.running.Go(func() { a.watchDrift(a.ctx) })
 	a.running.Go(func() { a.review(a.ctx) })
+	a.running.Go(func() { a.keepVigil(a.ctx) })
 	return nil
 }
 

@@ -54,6 +54,9 @@ const (
 	removedKey = "removed"
 	// straysKey holds the strays, the oldest first.
 	straysKey = "strays"
+	// vigilKey holds a vigil, which is about one etcd and so is not put back. doubtedKey holds doubts.
+	vigilKey   = "vigil"
+	doubtedKey = "doubted"
 )
 
 func nodeKey(id placement.NodeID) string   { return nodesDir + string(id) }
@@ -147,7 +150,8 @@ func remove(key string) change { return change{key: key} }
 
 // counts reports whether the change makes a new edition.
 func (c change) counts() bool {
-	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && !strings.HasPrefix(c.key, aliveDir) && !strings.HasPrefix(c.key, pastDir)
+	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && c.key != vigilKey &&
+		!strings.HasPrefix(c.key, aliveDir) && !strings.HasPrefix(c.key, pastDir)
 }
 
 func decode[T any](text []byte) (T, error) {
@@ -161,6 +165,14 @@ func decode[T any](text []byte) (T, error) {
 	}
 	err := json.Unmarshal(outer.Value, &value)
 	return value, err
+}
+
+// decodeOrZero is decode for a key that may have been deleted.
+func decodeOrZero[T any](text []byte) (value T, err error) {
+	if text == nil {
+		return value, nil
+	}
+	return decode[T](text)
 }
 
 // records is the decoded content of the keys.
@@ -195,6 +207,8 @@ type records struct {
 	former  map[string][]roster
 	removed []roster
 	strays  []stray
+	vigil   vigil
+	doubted doubts
 }
 
 func (r *records) clear() {
@@ -242,18 +256,16 @@ func (r *records) apply(c change) (err error) {
 	switch {
 	case c.key == editionKey, c.key == decisionsKey:
 		err = r.applyEdition(c)
-	case c.key == removedKey && c.value == nil:
-		r.removed = nil
 	case c.key == removedKey:
-		r.removed, err = decode[[]roster](c.value)
-	case c.key == straysKey && c.value == nil:
-		r.strays = nil
+		r.removed, err = decodeOrZero[[]roster](c.value)
 	case c.key == straysKey:
-		r.strays, err = decode[[]stray](c.value)
-	case c.key == approvedKey && c.value == nil:
-		r.approved = approval{}
+		r.strays, err = decodeOrZero[[]stray](c.value)
+	case c.key == vigilKey:
+		r.vigil, err = decodeOrZero[vigil](c.value)
+	case c.key == doubtedKey:
+		r.doubted, err = decodeOrZero[doubts](c.value)
 	case c.key == approvedKey:
-		r.approved, err = decode[approval](c.value)
+		r.approved, err = decodeOrZero[approval](c.value)
 	case c.key == specKey && c.value != nil:
 		err = r.applySpec(c.value)
 	}

@@ -1,0 +1,129 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// An etcd that is restored while no node runs brings back marks that have since been withdrawn, and no record shows that.
+// But etcd starts every lease's time afresh when it gets a leader, as it must after a restore. So two leases that were granted
+// apart have different times left only for as long as etcd has run on. Running nodes, which would notice a restore, replace a pair
+// that has drawn level. A starting node that finds one doubts every member's mark, until the operator repeats it.
+
+const (
+	// vigilSeconds is the time of both leases, which is longer than any pause of a cluster.
+	vigilSeconds = 365 * 24 * 60 * 60
+	// vigilGap is the time between their grants. etcd reports whole seconds.
+	vigilGap = 3 * time.Second
+)
+
+type vigil struct {
+	Early clientv3.LeaseID `json:"early,string"`
+	Late  clientv3.LeaseID `json:"late,string"`
+}
+
+// doubts has the count of each doubted mark's decision, which a repetition raises.
+type doubts map[string]uint32
+
+func (r *records) outMarks() doubts {
+	marks := doubts{}
+	for mark := range r.marks {
+		if strings.HasPrefix(mark, outDir) {
+			marks[mark] = r.decided[decidedDir+mark].Count
+		}
+	}
+	return marks
+}
+
+// doubt says why the cluster must not serve, or is empty.
+func (r *records) doubt() string {
+	for _, mark := range slices.Sorted(maps.Keys(r.doubted)) {
+		if r.marks[mark] && r.decided[decidedDir+mark].Count == r.doubted[mark] {
+			shard, rest, _ := strings.Cut(strings.TrimPrefix(mark, outDir), "/")
+			member, _, _ := strings.Cut(rest, "/")
+			return fmt.Sprintf("serves nothing, because etcd was restarted or restored while no node ran, and may have brought back a mark that was withdrawn. "+
+				"Run freshet member out %[1]s %[2]s if that member is still not to be promoted, or else freshet member in %[1]s %[2]s", shard, member)
+		}
+	}
+	return ""
+}
+
+// unbroken reports whether etcd has kept its leader since the leases were granted.
+func (a *agent) unbroken(ctx context.Context, v vigil) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	// In this order, a slow answer cannot open a gap.
+	early, err := a.client.Load().TimeToLive(ctx, v.Early)
+	if err != nil {
+		return false, err
+	}
+	late, err := a.client.Load().TimeToLive(ctx, v.Late)
+	return err == nil && early.TTL > 0 && late.TTL > early.TTL, err
+}
+
+// keepVigil has the first node that is in touch renew the vigil, while some member is marked out.
+func (a *agent) keepVigil(ctx context.Context) {
+	for sleep(ctx, renewEvery) {
+		var old vigil
+		var wanted bool
+		a.state.read(func(r *records) {
+			old, wanted = r.vigil, a.connected.Load() && !r.behind && !a.state.foreign && len(r.outMarks()) > 0
+			for id, alive := range r.alive {
+				wanted = wanted && (id >= a.cluster.self || alive.Starting)
+			}
+		})
+		if !wanted {
+			continue
+		}
+		if unbroken, err := a.unbroken(ctx, old); err == nil && !unbroken {
+			a.replaceVigil(ctx, old)
+		}
+	}
+}
+
+// replaceVigil leaves any failure to the next round.
+func (a *agent) replaceVigil(ctx context.Context, old vigil) {
+	ctx, cancel := context.WithTimeout(ctx, vigilGap+2*requestTimeout)
+	defer cancel()
+	client := a.client.Load()
+	early, err := client.Grant(ctx, vigilSeconds)
+	if err != nil || !sleep(ctx, vigilGap) {
+		return
+	}
+	unused := vigil{Early: early.ID}
+	if late, err := client.Grant(ctx, vigilSeconds); err == nil {
+		if unused.Late = late.ID; a.commit(ctx, nil, put(vigilKey, unused)) == nil {
+			unused = old
+		}
+	}
+	_, _ = client.Revoke(ctx, unused.Early)
+	_, _ = client.Revoke(ctx, unused.Late)
+}
+
+// checkVigil doubts the marks if etcd may have gone back unseen. Nodes that run get the time to show that it has not.
+func (a *agent) checkVigil(ctx context.Context, alone bool) error {
+	var found vigil
+	var marks doubts
+	a.state.read(func(r *records) { found, marks = r.vigil, r.outMarks() })
+	if len(marks) == 0 || found == (vigil{}) {
+		return nil
+	}
+	unbroken, err := a.unbroken(ctx, found)
+	if unbroken || err != nil {
+		return err
+	}
+	if !alone {
+		waiting, cancel := context.WithTimeout(ctx, 3*vigilGap)
+		defer cancel()
+		if a.state.await(waiting, func(r *records) bool { return r.vigil != found || len(r.outMarks()) == 0 }) == nil {
+			return nil
+		}
+	}
+	return a.commit(ctx, nil, put(doubtedKey, marks))
+}
