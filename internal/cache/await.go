@@ -77,7 +77,7 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 		}
 		if r := l.Route(bucket); r == nil {
 			reason = l.Unrouted(bucket)
-		} else if s := c.shard(r.Shard); s == nil {
+		} else if s := c.shard(r.Shard); s == nil || l.Withholds(s.feed.Published.Load()) {
 			reason = l.Unrouted(bucket)
 		} else if l.Doubts(s.feed.Published.Load(), w.terms()) {
 			if reason = inDoubt; s.feed.Published.Load().Solo {

@@ -160,6 +160,7 @@ func (c *Cache) Tick(now clock.Instant) (waiting bool) {
 	c.warmer.Tick(now)
 	waiting = c.stepSweep() || waiting
 	c.siblings.Tick(now)
+	c.knowledge.Review()
 	waiting = c.retryLimbo(now) || waiting
 	c.reviewPressure(now, waiting)
 	return waiting

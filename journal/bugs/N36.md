@@ -18,15 +18,17 @@ The first version held every remembered release against every claim. The simulat
 A move and a restore while no node ran look like a plain restart of the old shard. So the nodes also record the last run of each shard that they followed.
 A node that finds another run refuses that shard until it has heard all the others, or `freshet.confirm()` is called.
 
-**Still open:** a running node that is frozen or cut off through both the move and the restore. It sees what it would after a plain restart or failover.
-To refuse that would make every failover wait for every other shard, and was not built.
+A running node that is frozen or cut off through both is no better off. So a node has followed a shard into a new run only if that continues the log, and the shard was heard in the last 2 s.
+Otherwise the shard is withheld until every other has been heard since, another node has recorded that run, or `freshet.confirm()` is called. Its entries are kept meanwhile,
+since in a healthy cluster that lasts one poll, and taking its routes away would have emptied the cache at every slow failover.
 
 ## Cost
 A lone node that starts while a shard is down refuses the shards that have restarted since their set-up, until `freshet.confirm()`. After a restore to before a move, or a failover that undoes a release, the bucket waits for the operator.
 If the nodes and the primaries all restart and one shard stays down, every other shard needs `freshet.confirm()`.
+A running node does the same to a shard that restarts, or takes 2 s to fail over, while another is down. With all shards up, reads resume up to a poll later.
 One more record in etcd, and one more table in schema `freshet`.
 
 ## Test
 `TestARestoredShardsOldClaimIsNotServedWhileTheOwnerIsDown`, which got the old row without the check, with and without etcd, and `TestOnlyABucketInDoubtIsRefusedWhileAShardIsUnheard`.
 `TestAMoveAndARestoreThatNoNodeSawAreNoticed` got the old row without the record of runs, and `TestARunThatNoNodeFollowedIsInDoubtWhileAShardIsUnheard` checks that rule.
-`TestAMoveAndARestoreWhileTheNodesWereFrozenAreNoticed` shows what is open. The simulator has the memory, but its restores still undo no move.
+`TestAMoveAndARestoreWhileTheNodesWereFrozenAreNoticed` got the old row without the last rule, which `TestARunThatARunningNodeMissedIsWithheldUntilEveryShardHasBeenHeardSince` also checks. The simulator has the memory, but its restores still undo no move.

@@ -173,14 +173,16 @@ func TestAMoveAndARestoreWhileTheNodesWereFrozenAreNoticed(t *testing.T) {
 	owner.Primary().Kill()
 	restore()
 	c.nodes[0].Resume()
-	var row freshet.Row
-	eventually(t, func() (err error) {
-		if row, err = c.client.Get(c.Context(), "trips:4"); err != nil && strings.Contains(err.Error(), "names the fix") {
-			return nil
+	eventually(t, func() error {
+		row, err := c.client.Get(c.Context(), "trips:4")
+		if err == nil {
+			t.Fatalf("got %s from the restored shard", row)
 		}
-		return err
+		return complain(strings.Contains(err.Error(), "while no node followed it"), "got %v", err)
 	})
-	knownbug.Expect(t, "N36", complain(row == nil, "got %s from the restored shard", row))
+	old.release("{0}")
+	old.exec("SELECT freshet.confirm()")
+	c.follows("trips:2", tripRow(2, 0))
 }
 
 func TestARowThatWasMisplacedWhileNoNodeRanIsNotCalledAbsent(t *testing.T) {

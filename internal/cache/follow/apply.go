@@ -36,7 +36,14 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 		s.adoptCatalog(now, report.Facts)
 	}
 	s.next.FactsAt, s.next.Badge = now, report.Facts.Ownership.Badge
+	before := s.Facts.Ownership
 	s.setFacts(*report.Facts)
+	if before != nil && before.Heritage != s.Facts.Ownership.Heritage {
+		// Its records were written anew, as from a dump. That is another run, though of the same server.
+		s.noteNewRun(now, false)
+		s.next.BootedAt = now
+		s.publish()
+	}
 	return true
 }
 
@@ -179,5 +186,5 @@ func (s *Shard) dropScouted() {
 
 // FactsCurrent reports whether the facts were seen to hold within the staleness bound before an instant. It needs no lock.
 func (s *Shard) FactsCurrent(at clock.Instant) bool {
-	return at.Sub(max(s.Published.Load().Horizon, clock.Instant(s.factsSeen.Load()))) < protocol.Usable
+	return at.Sub(s.Published.Heard()) < protocol.Usable
 }

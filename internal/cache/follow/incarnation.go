@@ -128,8 +128,21 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 }
 
 func (s *Shard) setIncarnation(now clock.Instant, incarnation protocol.Incarnation) {
+	if incarnation.Booted != s.next.Booted {
+		s.noteNewRun(now, true)
+	}
 	s.incarnation, s.heldAt, s.pendingAt = incarnation, now, 0
 	s.next.Booted, s.next.BootedAt = incarnation.Booted, now
+}
+
+// noteNewRun records a lapse, unless the new run continues the log and the node has been in touch throughout.
+// A node that is starting can go by what it has just heard of the other shards.
+func (s *Shard) noteNewRun(now clock.Instant, continues bool) {
+	if heard := s.Published.Heard(); heard == 0 {
+		s.next.Lapse = now.Add(-protocol.Usable)
+	} else if !continues || now.Sub(heard) >= protocol.Usable {
+		s.next.Lapse = now
+	}
 }
 
 // witnessPatience is how long a node waits for a replica to show that a restarted primary has its log.
@@ -191,6 +204,7 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 // the fork, so the feed carries on from there.
 func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	v := &s.next
+	s.noteNewRun(now, shared != 0)
 	if v.ScoutFrom() > shared {
 		s.dropScouted()
 	}

@@ -6,7 +6,6 @@ package follow
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
@@ -50,8 +49,6 @@ type Shard struct {
 	durable []sighting
 	// primaryAt is the last feed or fill that came from a primary, and scoutedAt the last piece from a scout.
 	primaryAt, scoutedAt clock.Instant
-	// factsSeen is the clock.Instant at which a keeper with these facts last heard from the primary. A horizon needs a stream too.
-	factsSeen atomic.Int64
 }
 
 type sighting struct {

@@ -44,7 +44,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	if onLog && ks.shard.adoptFacts(now, report) {
 		ks.adoptDoubts(now)
 		k.source, k.base, k.head, k.provenAt = report.Source, report.Base, report.Head, now.Add(-report.ProofAge)
-		ks.shard.factsSeen.Store(max(ks.shard.factsSeen.Load(), int64(report.Incarnation.Seen)))
+		ks.shard.Published.SeeFacts(report.Incarnation.Seen)
 		ks.shard.noteDurable(now, report.Durable)
 		if feed := report.Feed; feed != nil {
 			if feed.From <= ks.shard.next.Applied {

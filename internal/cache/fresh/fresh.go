@@ -137,7 +137,7 @@ func (v *View) Usable() time.Duration {
 // token and its lifetime.
 func (l *Layout) Satisfy(v *View, e *Evidence, r *Read, pass *Pass) bool {
 	pass.FreshUntil = e.fresh.Add(v.Usable())
-	if r.Arrived >= pass.FreshUntil && !flaw.On(flaw.Horizon) {
+	if r.Arrived >= pass.FreshUntil && !flaw.On(flaw.Horizon) || l.Withholds(v) {
 		return false
 	}
 	if r.Mode == read.Bounded || len(r.Token) == 0 && r.Mode == read.Session && e.version.LSN <= v.Settled {

@@ -12,7 +12,11 @@ import (
 // keyedBy returns a layout whose shards have reported in turn, each with its own type for the key of table t.
 func keyedBy(routing keyspace.Routing, types ...keyspace.KeyType) *Layout {
 	l := &Layout{Slots: new(Slots)}
-	l.Resize([]*Shard{new(Shard), new(Shard)})
+	shards := []*Shard{{}, {}}
+	for _, s := range shards {
+		s.Store(new(View))
+	}
+	l.Resize(shards)
 	for id, kind := range types {
 		table := origin.Table{Table: keyspace.Table{Name: "t", Key: []keyspace.KeyType{kind}, Routing: routing}}
 		l.Learn(keyspace.Shard(id), protocol.Facts{Catalog: &origin.Catalog{Fingerprint: 1, Tables: []origin.Table{table}}, Ownership: &origin.Ownership{}})

@@ -37,10 +37,8 @@ type Layout struct {
 	// Owners is what the cluster has seen of the buckets, and Doubted has those whose one claim it speaks against.
 	Owners  origin.Owners
 	Doubted map[keyspace.Bucket]Doubt
-	// Doubted rests on these, which are indexed by shard.
-	runs      []origin.Run
-	confirmed []keyspace.Epoch
-	watched   []bool
+	// Doubted rests on contacts, which is indexed by shard.
+	contacts []contact
 
 	// badges are all that the shards have had, and aliens is shared by every layout.
 	badges []badge

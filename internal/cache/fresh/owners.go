@@ -16,14 +16,14 @@ const (
 	wentBack     Doubt = "they have been released since this shard's claim, so it may have been restored"
 	rivalUnheard Doubt = "a shard that was last seen to own them has not been heard"
 	neverVetted  Doubt = "no owner is remembered, and a shard that may have taken them has not been heard"
-	unwatched    Doubt = "this shard has restarted or been restored while no node followed it, and a shard that may have taken them has not been heard"
+	unwatched    Doubt = "this shard has restarted or been restored while no node followed it, and a shard that may have taken them has not been heard since"
 )
 
 // Recall takes in what other nodes, or this one's earlier runs, have seen of the buckets. It also notices
-// that a primary's run has been learned, so it should be called several times a second.
+// what has been heard of the shards, so it should be called several times a second.
 func (k *Knowledge) Recall(seen origin.Owners) {
 	l := k.Layout()
-	if _, grown := l.Owners.Join(seen); grown || !slices.Equal(l.runs, l.presentRuns()) {
+	if _, grown := l.Owners.Join(seen); grown || !slices.Equal(l.contacts, l.presentContacts()) {
 		k.Change(func(l *Layout) {
 			l.Owners, _ = l.Owners.Join(seen)
 			l.reroute()
@@ -31,55 +31,14 @@ func (k *Knowledge) Recall(seen origin.Owners) {
 	}
 }
 
-// presentRuns returns each shard's run, or zero while that is unknown.
-func (l *Layout) presentRuns() []origin.Run {
-	runs := make([]origin.Run, len(l.Facts))
-	for id, facts := range l.Facts {
-		if v := l.View(keyspace.Shard(id)); !unheard(facts) && v != nil && v.Booted != 0 {
-			runs[id] = origin.Run{Booted: v.Booted, Heritage: facts.Ownership.Heritage}
-		}
-	}
-	return runs
-}
-
-// watch works out which shards cannot have been restored, unseen, to before a move. It returns the runs to remember.
-// This node follows a shard from run to run, once it has heard all shards or found that one in a run that is vouched for.
-func (l *Layout) watch(complete bool) []origin.Watch {
-	runs := l.presentRuns()
-	watches, watched, before := make([]origin.Watch, len(runs)), make([]bool, len(runs)), make([]origin.Run, len(runs))
-	copy(watches, l.Owners.Watches)
-	copy(watched, l.watched)
-	copy(before, l.runs)
-	for id, run := range runs {
-		known, was := run != origin.Run{}, watched[id]
-		watched[id] = was || complete || l.confirmed[id] > 0 || known && run == watches[id].Run
-		// Only a change is recorded, or two nodes that see different runs would take turns for ever.
-		if watched[id] && known && run != watches[id].Run && (!was || run != before[id]) {
-			watches[id] = origin.Watch{Run: run, Number: watches[id].Number + 1}
-		}
-	}
-	l.runs, l.watched = runs, watched
-	return watches
-}
-
-// confirmations returns, for each shard, the epoch up to which its claims are confirmed for its primary's present run.
-func (l *Layout) confirmations() []keyspace.Epoch {
-	epochs := make([]keyspace.Epoch, len(l.Facts))
-	for id, facts := range l.Facts {
-		if o, v := facts.Ownership, l.View(keyspace.Shard(id)); o != nil && v != nil && v.Booted == o.Confirmed.Booted {
-			epochs[id] = o.Confirmed.Epoch
-		}
-	}
-	return epochs
-}
-
 // unheard also holds for a shard that is not set up.
 func unheard(facts protocol.Facts) bool {
 	return facts.Ownership == nil || facts.Ownership.Epoch == 0 && len(facts.Ownership.Claims) == 0
 }
 
-// vet takes away the routes that are in doubt, and remembers the present claims.
-func (l *Layout) vet(routes []Route) {
+// vet takes away the routes that are in doubt, and remembers the present claims and these runs.
+// Rivals has the epochs at which silent shards last claimed buckets that another now does.
+func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, watches []origin.Watch) {
 	seen := make([]origin.Owner, len(routes))
 	copy(seen, l.Owners.Buckets)
 	for id, facts := range l.Facts {
@@ -95,39 +54,43 @@ func (l *Layout) vet(routes []Route) {
 			seen[c.Bucket] = seen[c.Bucket].Join(sighting)
 		}
 	}
-	l.Doubted, l.confirmed = map[keyspace.Bucket]Doubt{}, l.confirmations()
+	l.Doubted = map[keyspace.Bucket]Doubt{}
 	complete := !slices.ContainsFunc(l.Facts, unheard)
-	watches := l.watch(complete)
 	for b := range routes {
 		r := &routes[b]
 		if !r.Owned {
 			continue
 		}
-		if doubt := l.doubt(r.Claim, seen[b], complete); doubt != "" {
+		switch doubt := l.doubt(r.Claim, seen[b], rivals[keyspace.Bucket(b)], complete); {
+		case doubt == "":
+			seen[b] = seen[b].Serve(origin.Tenure{Shard: r.Shard, Epoch: r.Epoch})
+		case doubt == unwatched:
+			l.Doubted[keyspace.Bucket(b)] = doubt // That is usually brief, so Withholds spares the entries.
+		default:
 			r.Owned, l.Doubted[keyspace.Bucket(b)] = false, doubt
-		} else {
-			seen[b] = seen[b].Join(origin.Owner{Served: origin.Tenure{Shard: r.Shard, Epoch: r.Epoch}})
 		}
 	}
 	l.Owners, _ = l.Owners.Join(origin.Owners{Buckets: seen, Watches: watches})
 }
 
 // doubt holds the only claim to own a bucket against what has been seen of it. Complete says that every shard has been heard.
-func (l *Layout) doubt(c Claim, seen origin.Owner, complete bool) Doubt {
-	confirmed := l.confirmed[c.Shard]
+func (l *Layout) doubt(c Claim, seen origin.Owner, rival keyspace.Epoch, complete bool) Doubt {
+	confirmed, tenure := l.contacts[c.Shard].confirmed, origin.Tenure{Shard: c.Shard, Epoch: c.Epoch}
+	// A first set-up cannot know what the other shards own.
+	byOperator := c.Epoch <= confirmed && confirmed > origin.FirstEpoch
 	silent := func(s keyspace.Shard) bool { return int(s) < len(l.Facts) && unheard(l.Facts[s]) }
 	switch {
 	case len(l.Facts) == 1:
-	case seen.Outdates(origin.Tenure{Shard: c.Shard, Epoch: c.Epoch}, !silent(seen.Released.Shard)):
+	case seen.Outdates(tenure, !silent(seen.Released.Shard)):
 		return wentBack
-	case complete:
-	case c.Epoch <= confirmed && confirmed > origin.FirstEpoch:
-		// An operator has said so. A first set-up cannot know what the other shards own.
-	case slices.ContainsFunc(seen.Holders(), silent):
+	case rival != 0 && (c.Epoch <= rival || !byOperator && tenure != seen.Served):
 		return rivalUnheard
-	case seen.Served.Epoch == 0 && c.Epoch > confirmed:
+	case byOperator:
+	case !complete && slices.ContainsFunc(seen.Holders(), silent):
+		return rivalUnheard
+	case !complete && seen.Served.Epoch == 0 && c.Epoch > confirmed:
 		return neverVetted
-	case !l.watched[c.Shard]:
+	case !l.contacts[c.Shard].watched:
 		return unwatched
 	}
 	return ""

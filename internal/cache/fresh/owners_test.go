@@ -2,8 +2,10 @@ package fresh
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
@@ -112,6 +114,65 @@ func TestAnEpochOfAnUnknownRunMayHideAMove(t *testing.T) {
 		r := &Read{Key: []byte("trips:6"), Mode: read.Session, Token: token.Append(nil, []token.Part{part})}
 		if need, _, _ := l.Demand(l.View(0), r); need != want {
 			t.Errorf("a token of run %d demands %v of another shard, want %v", run, need, want)
+		}
+	}
+}
+
+// running returns a node that has heard all three shards at an instant.
+func running(at clock.Instant) *Knowledge {
+	var k Knowledge
+	k.layout.Store(nodeOfThreeShards(origin.Owners{}, news{shard: 0, epoch: 1, owned: true}, news{shard: 1}, news{shard: 2}))
+	hear(&k, at, 0, 1, 2)
+	return &k
+}
+
+func hear(k *Knowledge, at clock.Instant, shards ...keyspace.Shard) {
+	for _, id := range shards {
+		k.Layout().Shards[id].SeeFacts(at)
+	}
+	k.Recall(origin.Owners{})
+}
+
+func TestARunThatARunningNodeMissedIsWithheldUntilEveryShardHasBeenHeardSince(t *testing.T) {
+	const start = clock.Instant(time.Hour)
+	k, woke := running(start), start.Add(time.Minute)
+	before := *k.Layout().Route(0)
+	v := *k.Layout().View(0)
+	v.Booted, v.BootedAt, v.Lapse = booted+1, woke, woke
+	k.Layout().Shards[0].Store(&v)
+	if !k.Layout().Withholds(&v) {
+		t.Error("the new run is served before the routes have been made anew")
+	}
+	hear(k, woke, 0, 1)
+	if l := k.Layout(); !l.Withholds(&v) || l.Withholds(l.View(1)) || l.Doubted[0] != unwatched || l.Owners.Watches[0].Run.Booted != booted {
+		t.Errorf("with a shard unheard, the doubt is %q, and the memory %v", l.Doubted[0], l.Owners.Watches)
+	}
+	hear(k, woke, 2)
+	if l := k.Layout(); l.Withholds(&v) || *l.Route(0) != before || l.Owners.Watches[0].Run.Booted != v.Booted {
+		t.Errorf("with all heard, the doubt is %q, the route %v, and the memory %v", l.Doubted[0], l.Route(0), l.Owners.Watches)
+	}
+}
+
+func TestOnlyAConfirmedHigherClaimOutranksASilentShards(t *testing.T) {
+	const start = clock.Instant(time.Hour)
+	for name, test := range map[string]struct {
+		epoch, confirmed keyspace.Epoch
+		served           bool
+	}{
+		"seized and confirmed": {2, 3, true},
+		"only seized":          {2, 0, false},
+		"at the same epoch":    {1, 3, false},
+	} {
+		k := running(start)
+		ownership := &origin.Ownership{Shard: 1, Epoch: 3, Claims: []origin.Claim{{Epoch: test.epoch, Owned: true}},
+			Confirmed: origin.Confirmation{Booted: booted, Epoch: test.confirmed}}
+		k.Change(func(l *Layout) { l.Learn(1, protocol.Facts{Catalog: new(origin.Catalog), Ownership: ownership}) })
+		for i, answers := range [][]keyspace.Shard{{0, 1, 2}, {1, 2}, {0, 1, 2}} {
+			hear(k, start.Add(time.Duration(i)*time.Minute), answers...)
+			l, silent := k.Layout(), len(answers) < 3
+			if r := l.Route(0); (r != nil) != (silent && test.served) || r != nil && r.Shard != 1 || r != nil && !l.Owners.Buckets[0].SeizedFrom(0) {
+				t.Errorf("%s: while shards %v answer, the route is %v, and the memory %v", name, answers, r, l.Owners.Buckets)
+			}
 		}
 	}
 }

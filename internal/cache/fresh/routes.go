@@ -11,7 +11,10 @@ import (
 //
 // That is also how a move looks to a node that hears of the take before the release, which then costs
 // a moment's wait. To believe the later claim would make a take on the wrong shard a wrong answer.
+// But a silent shard's last claim only puts another's in doubt, which an operator can end.
 func (l *Layout) reroute() {
+	watches := l.watch()
+	claimed, rivals := l.claimedLately(), map[keyspace.Bucket]keyspace.Epoch{}
 	routes, owners := make([]Route, len(l.Routes)), make([]int, len(l.Routes))
 	for id, facts := range l.Facts {
 		if facts.Ownership == nil {
@@ -21,7 +24,10 @@ func (l *Layout) reroute() {
 			if missing := int(c.Bucket) + 1 - len(routes); missing > 0 {
 				routes, owners = append(routes, make([]Route, missing)...), append(owners, make([]int, missing)...)
 			}
-			if c.Owned {
+			if c.Owned && l.contacts[id].silent && claimed[c.Bucket] {
+				rivals[c.Bucket] = max(rivals[c.Bucket], c.Epoch)
+				continue
+			} else if c.Owned {
 				owners[c.Bucket]++
 			}
 			switch r := &routes[c.Bucket]; {
@@ -38,7 +44,7 @@ func (l *Layout) reroute() {
 			routes[b].Owned, l.Contested = false, append(l.Contested, keyspace.Bucket(b))
 		}
 	}
-	l.vet(routes)
+	l.vet(routes, rivals, watches)
 	for b := range routes {
 		r := &routes[b]
 		if b < len(l.Routes) && l.Routes[b].Claim == r.Claim {
@@ -48,6 +54,19 @@ func (l *Layout) reroute() {
 		}
 	}
 	l.Routes = routes
+}
+
+// claimedLately returns the buckets that shards which are not silent say they own.
+func (l *Layout) claimedLately() map[keyspace.Bucket]bool {
+	claimed := map[keyspace.Bucket]bool{}
+	for id, facts := range l.Facts {
+		if facts.Ownership != nil && !l.contacts[id].silent {
+			for _, bucket := range facts.Ownership.Owned() {
+				claimed[bucket] = true
+			}
+		}
+	}
+	return claimed
 }
 
 // Unrouted says why a bucket has no route.

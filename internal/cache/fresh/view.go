@@ -22,6 +22,8 @@ type View struct {
 	Booted   origin.ServerTime
 	BootedAt clock.Instant
 	Lineage  Lineage
+	// Lapse is when the node last found the shard in a run that it had not followed from the one before: see Withholds.
+	Lapse clock.Instant
 	// FactsAt is when the node last learned that the shard's catalog or buckets had changed.
 	FactsAt clock.Instant
 	// Fingerprint is that of the catalog under which the entries that count were stored, or found unchanged.
@@ -51,6 +53,16 @@ type View struct {
 // Shard holds a shard's latest View.
 type Shard struct {
 	atomic.Pointer[View]
+	// factsSeen is the clock.Instant at which a keeper with the node's facts last heard from the primary. A horizon needs a stream too.
+	factsSeen atomic.Int64
+}
+
+// SeeFacts notes that the facts which the node has learned held at an instant. Calls must not overlap.
+func (s *Shard) SeeFacts(at clock.Instant) { s.factsSeen.Store(max(s.factsSeen.Load(), int64(at))) }
+
+// Heard returns the last instant at which the shard's facts are known to have held.
+func (s *Shard) Heard() clock.Instant {
+	return max(s.Load().Horizon, clock.Instant(s.factsSeen.Load()))
 }
 
 // Reach returns how far an entry must be current to reflect all that showed at a position.

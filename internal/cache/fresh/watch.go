@@ -1,0 +1,90 @@
+package fresh
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// While a node is out of touch, a shard can release a bucket and be restored to before that. It then looks as it
+// would after a restart, and only the shard that took the bucket can tell. So a run of a shard that the node did
+// not follow from the one before is served only once something vouches for it: news from all the other shards,
+// another node's record of that run, or the operator's word.
+
+// contact is what the routes take from a shard's view. A change of it makes them anew.
+type contact struct {
+	// run is zero while it is unknown.
+	run origin.Run
+	// confirmed is the epoch up to which the shard's claims are confirmed for that run.
+	confirmed keyspace.Epoch
+	// watched says that the shard cannot have been restored, unseen, to before a move. That is as of the view's lapse.
+	watched bool
+	lapse   clock.Instant
+	// silent says that the shard was last heard more than the staleness bound before another.
+	silent bool
+}
+
+// Withholds reports whether a shard's rows may not be served, since nothing has vouched for its run. Its entries are kept.
+func (l *Layout) Withholds(v *View) bool {
+	if len(l.Facts) == 1 {
+		return false
+	}
+	return int(v.Shard) >= len(l.contacts) || !l.contacts[v.Shard].watched || l.contacts[v.Shard].lapse != v.Lapse
+}
+
+// Review notices what has been heard of the shards, while any is withheld. It is cheap otherwise.
+func (k *Knowledge) Review() {
+	l := k.Layout()
+	if slices.ContainsFunc(l.Shards, func(s *Shard) bool { return l.Withholds(s.Load()) }) {
+		k.Recall(origin.Owners{})
+	}
+}
+
+// presentContacts goes by the shards' latest views.
+func (l *Layout) presentContacts() []contact {
+	contacts, heard := make([]contact, len(l.Facts)), make([]clock.Instant, len(l.Facts))
+	if len(contacts) == 0 {
+		return nil
+	}
+	for id, s := range l.Shards {
+		heard[id] = s.Heard()
+	}
+	oldest, newest := slices.Min(heard), slices.Max(heard)
+	complete := !slices.ContainsFunc(l.Facts, unheard)
+	for id, facts := range l.Facts {
+		c, v := &contacts[id], l.Shards[id].Load()
+		c.lapse, c.silent = v.Lapse, newest.Sub(heard[id]) > protocol.Bound
+		if !unheard(facts) && v.Booted != 0 && v.BootedAt >= v.Lapse {
+			c.run = origin.Run{Booted: v.Booted, Heritage: facts.Ownership.Heritage}
+			if v.Booted == facts.Ownership.Confirmed.Booted {
+				c.confirmed = facts.Ownership.Confirmed.Epoch
+			}
+		}
+		followed := id < len(l.contacts) && l.contacts[id].watched && l.contacts[id].lapse == v.Lapse
+		recorded := id < len(l.Owners.Watches) && c.run != origin.Run{} && c.run == l.Owners.Watches[id].Run
+		c.watched = followed || recorded || c.confirmed > 0 || complete && oldest >= v.Lapse
+	}
+	return contacts
+}
+
+// watch takes the present contacts, and returns the runs to remember.
+func (l *Layout) watch() []origin.Watch {
+	contacts := l.presentContacts()
+	watches, before := make([]origin.Watch, len(contacts)), make([]contact, len(contacts))
+	copy(watches, l.Owners.Watches)
+	copy(before, l.contacts)
+	for id, c := range contacts {
+		// Only a change is recorded, or two nodes that see different runs would take turns for ever.
+		if !c.watched || c.run == (origin.Run{}) || before[id].watched && c.run == before[id].run {
+			continue
+		}
+		if w, badge := &watches[id], l.Facts[id].Ownership.Badge; c.run != w.Run || badge != w.Badge {
+			*w = origin.Watch{Run: c.run, Number: w.Number + 1, Badge: badge}
+		}
+	}
+	l.contacts = contacts
+	return watches
+}
