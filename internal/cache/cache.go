@@ -71,8 +71,9 @@ type Cache struct {
 	pressure  pressure
 	strays    fresh.Strays
 	warmer    *warm.Warmer
-	// inquiries belongs to CheckPlacement.
+	// inquiries and adopted belong to CheckPlacement. The second has the keys that the cluster knows to be misplaced.
 	inquiries map[shardTable]*inquiry
+	adopted   map[shardTable]string
 	siblings  *sibling.Siblings
 	// pasts are for the shards of the first Configure.
 	pasts []protocol.Past
@@ -82,7 +83,7 @@ var _ Reader = (*Cache)(nil)
 
 // New returns a cache that holds no slot until it is configured.
 func New(options Options) *Cache {
-	c := &Cache{memory: options.Memory, seed: options.Seed, send: options.Send, lose: options.Lose}
+	c := &Cache{memory: options.Memory, seed: options.Seed, send: options.Send, lose: options.Lose, adopted: map[shardTable]string{}}
 	if c.lose == nil {
 		c.lose = func(Loss) {}
 	}

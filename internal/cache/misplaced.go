@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -44,11 +45,13 @@ func (q *inquiry) Answer(answer Answer) { q.answer.Store(&answer) }
 // CheckPlacement looks into rows that a shard streams although it does not own their bucket. If the owner has such a
 // row too, it is a copy. If not, the routing may be wrong, and the table's other rows as hard to find.
 // So none of them is reported absent until that row has gone, or one that came with it or after it has turned out to be a copy.
-// A row that its owner has just deleted is no sign of that, since a copy lags. It puts only its own key in doubt,
+// A row that its owner has just deleted is no sign of that, since a copy lags. It puts only its own key in doubt, for as long as it stays,
 // unless there are more such rows than the shard can name.
 // Calls must not overlap, and should come several times a second.
 func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
 	inquiries, misplaced, lingering := map[shardTable]*inquiry{}, map[string]string{}, map[string]string{}
+	held, lingered := map[shardTable][]string{}, c.knowledge.Layout().Lingering
+	c.adoptMisplaced(now)
 	for _, s := range *c.shards.Load() {
 		var rows map[string][]string
 		crowded := map[string]bool{}
@@ -59,25 +62,31 @@ func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
 			}
 		})
 		for table, keys := range rows {
+			at := shardTable{s.id, table}
+			held[at] = slices.Clone(keys)
 			keys = slices.DeleteFunc(keys, func(key string) bool {
 				deleted, _ := c.ownersFeed(now, key)
-				if deleted {
-					lingering[key] = fmt.Sprintf("shard %d still has %q, which its owner has just deleted", s.id, key)
+				if deleted || lingered[key] != "" {
+					lingering[key] = fmt.Sprintf("shard %d still has %q, which its owner has deleted", s.id, key)
 				}
 				return deleted && !crowded[table]
 			})
 			if len(keys) == 0 {
 				continue
 			}
-			at := shardTable{s.id, table}
 			q := c.pursue(now, s.id, c.inquiries[at], keys, crowded[table])
 			if inquiries[at] = q; q.lacking != "" {
-				misplaced[table] = fmt.Sprintf("shard %d has %q, and routing looks for it on a shard that does not, so no row of %s is known to be absent; "+
-					"correct routing, or put the row in its place", s.id, q.lacking, table)
+				misplaced[table] = origin.Misplaced{Shard: s.id, Table: table, Key: q.lacking}.Problem()
 			}
 		}
 	}
 	c.inquiries = inquiries
+	c.shareMisplaced(held)
+	for _, m := range c.knowledge.Layout().Owners.Misplaced {
+		if m.Key != "" && c.shard(m.Shard) != nil {
+			misplaced[m.Table] = cmp.Or(misplaced[m.Table], m.Problem())
+		}
+	}
 	if !maps.Equal(c.knowledge.Layout().Lingering, lingering) {
 		c.knowledge.Change(func(l *fresh.Layout) { l.Lingering = lingering })
 	}
@@ -128,6 +137,7 @@ func (c *Cache) pursue(now clock.Instant, id keyspace.Shard, last *inquiry, keys
 func (c *Cache) judgeAbsence(now clock.Instant, q *inquiry) {
 	q.answered = cmp.Or(q.answered, now)
 	deleted, horizon := c.ownersFeed(now, q.key)
+	deleted = deleted || c.knowledge.Layout().Lingering[q.key] != ""
 	if q.judged = deleted || horizon >= q.answered || now.Sub(q.answered) >= inquiryInterval; q.judged && !deleted {
 		q.lacking = q.key
 	}

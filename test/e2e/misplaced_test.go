@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
@@ -69,11 +71,74 @@ func TestAVeryLateCopyOfADeletedRowHoldsUpOnlyItsOwnKey(t *testing.T) {
 	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
 
 	// A node remembers the deletion for 30 s.
-	var broken error
-	for end := time.Now().Add(45 * time.Second); broken == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if _, err := c.client.Get(c.Context(), "trips:2"); err != nil && strings.Contains(err.Error(), `shard 0 has "trips:1"`) {
-			broken = err
+	for end := time.Now().Add(45 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if _, err := c.client.Get(c.Context(), "trips:2"); err != nil && strings.Contains(err.Error(), `"trips:1"`) {
+			t.Fatal(err)
 		}
 	}
-	knownbug.Expect(t, "TH7", broken)
+	c.withholds("trips:1", `"trips:1"`)
+	c.shards[0].exec("TRUNCATE trips")
+	c.follows("trips:1", absent)
+}
+
+func TestALateCopyOfManyDeletedRowsHoldsUpOnlyTheirOwnKeys(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	const insert = "INSERT INTO trips SELECT id, 0 FROM generate_series(1, 39, 2) id"
+	c.shards[1].exec(insert)
+	c.follows("trips:1", tripRow(1, 0))
+	c.shards[1].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
+	c.shards[0].exec(insert)
+	c.withholds("trips:1", `"trips:`)
+	_, err := c.client.Get(c.Context(), "trips:2")
+	knownbug.Expect(t, "TH7", err)
+}
+
+func TestEveryNodeAndEveryLaterOneKnowsOfAMisplacedRow(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, nodes: 3, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	for id := range 20 {
+		c.withholds(tripKey(id), `shard 0 has "trips:1"`)
+	}
+	file, err := config.Load(c.nodes[0].file)
+	check(t, err)
+	eventually(t, func() error {
+		owners, err := cluster.InspectOwners(c.Context(), file.Etcd)
+		return complain(len(owners.Misplaced) > 0, "etcd has %v, %v", owners, err)
+	})
+
+	c.restartNodes()
+	eventually(t, func() error {
+		_, err := c.client.Get(c.Context(), "trips:1")
+		if err == nil {
+			t.Fatal("after a restart, the row reads as absent")
+		}
+		return complain(strings.Contains(err.Error(), `shard 0 has "trips:1"`), "got %v", err)
+	})
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.shards[0].exec("DELETE FROM trips")
+	c.launch()
+	for id := range 20 {
+		c.reads(c.client.Get, tripKey(id), absent)
+	}
+}
+
+func TestAMisplacedRowIsNoticedThoughTheFeedDoesNotCarryIt(t *testing.T) {
+	variants(t, map[string]string{
+		"with DDL":        "INSERT INTO trips VALUES (1, 0); ALTER TABLE trips ALTER rev SET DEFAULT 0",
+		"among very many": "INSERT INTO trips SELECT CASE id WHEN 220000 THEN 1 ELSE id END, 0 FROM generate_series(2, 240000, 2) id",
+	}, func(t *testing.T, write string) {
+		c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+		c.warm("trips:1", "trips:2")
+		c.shards[0].exec(write)
+		c.withholds("trips:1", `shard 0 has "trips:1"`)
+		c.shards[0].exec("DELETE FROM trips WHERE id = 1")
+		c.follows("trips:1", absent)
+	})
 }

@@ -36,7 +36,7 @@ func (s *Shard) noteUnclaimed(now clock.Instant, change *origin.Change, at wal.L
 	crowded := i >= 0 && rows[i].crowded
 	rows = slices.DeleteFunc(rows, same)
 	// A write from before the facts may be from before the release.
-	if claim, had := s.Facts.Ownership.Claim(change.Bucket); !claim.Owned && change.Op == origin.Put && (!had || at > s.Facts.Since) {
+	if claim, had := s.Facts.Ownership.Claim(change.Bucket); !claim.Owned && change.Leaves() && (!had || at > s.Facts.Since) {
 		rows = append(rows, strayRow{key: strings.Clone(change.Key), bucket: change.Bucket, commit: at, heard: now, crowded: crowded})
 		if len(rows) > maxUnclaimed {
 			rows = slices.Delete(rows, 0, 1)
@@ -53,6 +53,18 @@ func (s *Shard) noteUnclaimed(now clock.Instant, change *origin.Change, at wal.L
 	s.unclaimed[strings.Clone(table)] = rows
 }
 
+// Suspect takes a row that another node saw written. It reports false while it cannot tell which buckets the shard owns.
+func (s *Shard) Suspect(now clock.Instant, key string) bool {
+	if s.Facts.Ownership == nil {
+		return false
+	}
+	if bucket, err := s.knowledge.Layout().Bucket(key); err == nil {
+		// It belongs to no commit that the feed will bring.
+		s.noteUnclaimed(now, &origin.Change{Key: key, Bucket: bucket, Op: origin.Invalidate}, wal.Never)
+	}
+	return true
+}
+
 // Excuse forgets a row that has turned out to be a copy, those of its commit, and the earlier ones of its bucket.
 func (s *Shard) Excuse(key string) {
 	table, _ := keyspace.TableName(key)
@@ -60,7 +72,7 @@ func (s *Shard) Excuse(key string) {
 	if i := slices.IndexFunc(rows, func(r strayRow) bool { return r.key == key }); i >= 0 {
 		copied := rows[i]
 		s.unclaimed[table] = slices.DeleteFunc(rows, func(r strayRow) bool {
-			return r.commit == copied.commit || r.commit < copied.commit && r.bucket == copied.bucket
+			return r.commit == copied.commit || r.commit < copied.commit && copied.commit != wal.Never && r.bucket == copied.bucket
 		})
 	}
 }

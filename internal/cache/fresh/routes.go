@@ -135,5 +135,10 @@ func (l *Layout) DoubtsAbsence(key []byte) string {
 			return why
 		}
 	}
+	for _, m := range l.Owners.Misplaced {
+		if m.Key != "" && int(m.Shard) < len(l.Shards) && inTable(key, m.Table) {
+			return m.Problem()
+		}
+	}
 	return l.Lingering[string(key)]
 }

@@ -31,8 +31,13 @@ type Change struct {
 	Slot   keyspace.Slot
 	Bucket keyspace.Bucket
 	Op     Op
-	Row    []byte `codec:"borrowable"`
+	// Gone says that an Invalidate stands for a deletion.
+	Gone bool
+	Row  []byte `codec:"borrowable"`
 }
+
+// Leaves reports whether the change may leave a row under its key.
+func (c *Change) Leaves() bool { return c.Op != Delete && !c.Gone }
 
 // TableChange says that rows of a table changed whose keys are not known.
 type TableChange struct {
@@ -73,7 +78,8 @@ func (c *Commit) Empty() bool { return len(c.Changes) == 0 && c.Filter == nil &&
 func (c Commit) KeysOnly() Commit {
 	c.Changes = slices.Clone(c.Changes)
 	for i := range c.Changes {
-		c.Changes[i].Op, c.Changes[i].Row = Invalidate, nil
+		change := &c.Changes[i]
+		change.Op, change.Gone, change.Row = Invalidate, !change.Leaves(), nil
 	}
 	return c
 }

@@ -44,6 +44,8 @@ type Set struct {
 	hashes []origin.KeyHash
 	hashed []string
 	tables []origin.TableChange
+	// samples stays when the keys are given up.
+	samples samples
 }
 
 // NewSet returns an empty set.
@@ -63,6 +65,8 @@ func (s *Set) Add(change origin.Change) {
 		used = 0
 	}
 	if s.hashes != nil || len(s.list) >= MaxKeys || used >= memoryForKeys {
+		s.sampleList()
+		s.samples.add(change)
 		s.addHashes([]string{table}, origin.HashKey([]byte(change.Key)))
 		return
 	}
@@ -71,6 +75,13 @@ func (s *Set) Add(change origin.Change) {
 	}
 	s.list, s.rowBytes = append(s.list, change), s.rowBytes+len(change.Row)
 	s.resize(s.bytes + changeBytes + len(change.Key) + len(change.Row))
+}
+
+// sampleList comes before the list is given up.
+func (s *Set) sampleList() {
+	for _, change := range s.list {
+		s.samples.add(change)
+	}
 }
 
 func (s *Set) addHashes(tables []string, hashes ...origin.KeyHash) {
@@ -88,12 +99,12 @@ func (s *Set) addHashes(tables []string, hashes ...origin.KeyHash) {
 		note(table)
 	}
 	s.list, s.keysOnly, s.hashes = nil, true, append(s.hashes, hashes...)
-	if s.resize(hashBytes * len(s.hashes)); s.bytes >= smallBytes && s.memory.Bytes() >= memoryForHashes {
+	if s.resize(hashBytes*len(s.hashes) + changeBytes*len(s.samples)); s.bytes >= smallBytes && s.memory.Bytes() >= memoryForHashes {
 		for _, table := range s.hashed {
 			s.AddTable(origin.TableChange{Table: table, Why: "open transactions changed too many rows to name them"})
 		}
 		s.hashes, s.hashed = nil, nil
-		s.resize(0)
+		s.resize(changeBytes * len(s.samples))
 	}
 }
 
@@ -120,6 +131,12 @@ func (s *Set) Take(other *Set) {
 		s.AddTable(table)
 	}
 	if taken.hashes != nil {
+		s.sampleList()
+	}
+	for _, change := range taken.samples {
+		s.samples.add(change)
+	}
+	if taken.hashes != nil {
 		s.addHashes(taken.hashed, taken.hashes...)
 	}
 	for _, change := range taken.list {
@@ -135,6 +152,9 @@ func (s *Set) Commit() origin.Commit {
 			table, _ := keyspace.TableName(change.Key)
 			return s.Names(table)
 		})
+	}
+	if len(s.samples) > 0 {
+		commit.Changes = append(s.samples.list(), commit.Changes...)
 	}
 	if s.hashes != nil {
 		commit.Filter = origin.NewFilter(s.hashes)

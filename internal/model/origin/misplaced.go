@@ -1,0 +1,40 @@
+package origin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
+
+// Misplaced names a row of a table that a shard has and its owner lacks. The stream shows
+// such a row once, to the nodes that hold its key, so this is how other and later nodes know.
+type Misplaced struct {
+	Shard keyspace.Shard
+	Table string
+	// Key is empty once the row has gone.
+	Key string
+	// Number counts the changes of Key.
+	Number uint64
+}
+
+// Problem is why no row of the table may be reported absent.
+func (m Misplaced) Problem() string {
+	return fmt.Sprintf("shard %d has %q, and routing looks for it on a shard that does not, so no row of %s is known to be absent; "+
+		"correct routing, or put the row in its place", m.Shard, m.Key, m.Table)
+}
+
+// joinMisplaced keeps the latest word for each shard and table.
+func joinMisplaced(ours, others []Misplaced) (_ []Misplaced, grown bool) {
+	for _, other := range others {
+		i := slices.IndexFunc(ours, func(m Misplaced) bool { return m.Shard == other.Shard && m.Table == other.Table })
+		if i < 0 {
+			ours, grown = append(slices.Clip(ours), other), true
+		} else if cmp.Or(cmp.Compare(other.Number, ours[i].Number), cmp.Compare(other.Key, ours[i].Key)) > 0 {
+			ours, grown = slices.Clone(ours), true
+			ours[i] = other
+		}
+	}
+	return ours, grown
+}
