@@ -107,8 +107,8 @@ We considered telling the two cases apart by whether the old shard has been hear
 | **Ask the owner for that row, and refuse absences only if it lacks it** | Chosen. A copy is on the owner too. It costs at most a read a second. |
 | **Read every key at the set-up** | Chosen as well. It covers the rows that were there first. |
 
-What remains: rows that arrive while no node runs, or in a transaction whose rows the stream only invalidates, are found only by `freshet doctor`, or when
-another such row is streamed. A node that restarts forgets. And a copy that keeps a deleted row for long looks misplaced until the next row is copied: see [TH7](bugs/TH7.md).
+What remains: rows that arrive while no node runs are found only by `freshet doctor`, or when
+another such row is streamed: see [K5](bugs/K5.md). And a copy that brings a deleted row very late looks misplaced until the next row is copied: see [TH7](bugs/TH7.md).
 
 ## Changes of the configuration
 

@@ -18,7 +18,9 @@ A grace period for every row was considered, and would have let misrouted rows r
 That first fix was weaker than the code before it: of rows that were deleted on their owner and then written to a wrong shard, only the last 16 were refused,
 and the others read as absent for 30 s. So once a table's 16 remembered rows overflow, a recent deletion excuses none of them, and the owner's "absent" refuses the table's absences as it did before.
 
-**What remains (open):** the table's absences are still refused, until a copied row is found on the owner, if the copy is over 30 s or 16,384 deletions behind, or the node did not see the deletion row by row,
+A row that arrives within those 30 s now stays excused for as long as the shard has it.
+
+**What remains (open):** the table's absences are still refused, until a copied row is found on the owner, if the row arrives over 30 s or 16,384 deletions after its deletion, or the node did not see the deletion row by row,
 or the copy is late and has more than 16 rows that have yet to be checked. A node cannot tell the first two from misplaced rows. The last needs every such key to be remembered, which was not tried.
 
 ## Cost
@@ -27,4 +29,4 @@ A busy copy of short-lived rows overflows the 16, and so still meets this bug.
 
 ## Test
 `TestALateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` and `TestManyRowsThatLeaveTheirOwnerForAWrongShardDoNotReadAsAbsent`.
-`TestAVeryLateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` is expected to fail.
+`TestAVeryLateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` failed while the excuse expired. `TestALateCopyOfManyDeletedRowsHoldsUpOnlyTheirOwnKeys` is expected to fail.

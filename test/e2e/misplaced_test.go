@@ -112,13 +112,7 @@ func TestEveryNodeAndEveryLaterOneKnowsOfAMisplacedRow(t *testing.T) {
 	})
 
 	c.restartNodes()
-	eventually(t, func() error {
-		_, err := c.client.Get(c.Context(), "trips:1")
-		if err == nil {
-			t.Fatal("after a restart, the row reads as absent")
-		}
-		return complain(strings.Contains(err.Error(), `shard 0 has "trips:1"`), "got %v", err)
-	})
+	c.neverServes("trips:1", `shard 0 has "trips:1"`)
 	for _, n := range c.nodes {
 		n.Kill()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -33,6 +34,18 @@ func (c *tier) remembers(bucket int, want origin.Tenure) {
 	eventually(c.T, func() error {
 		owners, err := cluster.InspectOwners(c.Context(), file.Etcd)
 		return complain(file.Etcd == nil || bucket < len(owners.Buckets) && owners.Buckets[bucket].Served == want, "etcd has %v, %v", owners, err)
+	})
+}
+
+// neverServes is like withholds, and fails if the key is answered before that.
+func (c *tier) neverServes(key, reason string) {
+	c.Helper()
+	eventually(c.T, func() error {
+		row, err := c.client.Get(c.Context(), key)
+		if err == nil {
+			c.Fatalf("%s gives %q", key, row)
+		}
+		return complain(strings.Contains(err.Error(), reason), "%s gives %v", key, err)
 	})
 }
 
@@ -173,16 +186,41 @@ func TestAMoveAndARestoreWhileTheNodesWereFrozenAreNoticed(t *testing.T) {
 	owner.Primary().Kill()
 	restore()
 	c.nodes[0].Resume()
-	eventually(t, func() error {
-		row, err := c.client.Get(c.Context(), "trips:4")
-		if err == nil {
-			t.Fatalf("got %s from the restored shard", row)
-		}
-		return complain(strings.Contains(err.Error(), "while no node followed it"), "got %v", err)
-	})
+	c.neverServes("trips:4", "while no node followed it")
 	old.release("{0}")
 	old.exec("SELECT freshet.confirm()")
 	c.follows("trips:2", tripRow(2, 0))
+}
+
+func TestATemplateCopyFromBeforeAMoveIsNotTakenForTheSameRun(t *testing.T) {
+	variants(t, map[string]int{"without etcd": 1, "with etcd": 2}, func(t *testing.T, nodes int) {
+		c := prepare(t, layout{shards: 2, settings: fourBuckets})
+		old, owner := c.shards[0], c.shards[1]
+		conn := pgtest.Connect(t, inDatabase(t, old.Primary().DSN, "template1"))
+		run := func(sql string) {
+			eventually(t, func() error {
+				_, err := conn.Exec(t.Context(), sql)
+				return err
+			})
+		}
+		run("CREATE DATABASE backup TEMPLATE postgres")
+		c.start(nodes)
+		c.awaitFresh()
+		c.remembers(0, origin.Tenure{Shard: 0, Epoch: 1})
+		for _, n := range c.nodes {
+			n.Kill()
+		}
+		owner.exec(old.release("{0}"))
+		owner.setRev(4, 1)
+		owner.Primary().Kill()
+		run("DROP DATABASE postgres WITH (FORCE)")
+		run("ALTER DATABASE backup RENAME TO postgres")
+		c.launch()
+		c.neverServes("trips:4", "names the fix")
+		old.release("{0}")
+		old.exec("SELECT freshet.confirm()")
+		c.follows("trips:2", tripRow(2, 0))
+	})
 }
 
 func TestARowThatWasMisplacedWhileNoNodeRanIsNotCalledAbsent(t *testing.T) {

@@ -58,7 +58,7 @@ func (l *Layout) presentContacts() []contact {
 		c, v := &contacts[id], l.Shards[id].Load()
 		c.lapse, c.silent = v.Lapse, newest.Sub(heard[id]) > protocol.Bound
 		if !unheard(facts) && v.Booted != 0 && v.BootedAt >= v.Lapse {
-			c.run = origin.Run{Booted: v.Booted, Heritage: facts.Ownership.Heritage}
+			c.run = origin.Run{Booted: v.Booted, Heritage: facts.Ownership.Heritage, System: v.History.System}
 			if v.Booted == facts.Ownership.Confirmed.Booted {
 				c.confirmed = facts.Ownership.Confirmed.Epoch
 			}

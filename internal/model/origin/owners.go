@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // Owners is what has been seen of the buckets' claims. It is kept outside the shards, since one
@@ -17,10 +18,11 @@ type Owners struct {
 	Misplaced []Misplaced `json:",omitempty"`
 }
 
-// Run is a stretch of a shard's life without a restore, which would restart its primary or write its records anew.
+// Run is a stretch of a shard's life without a restore, which would restart its primary, write its records anew or make another database.
 type Run struct {
 	Booted   ServerTime
 	Heritage Heritage
+	System   wal.SystemID
 }
 
 // Watch is the last run of a shard that the nodes have followed.
@@ -34,7 +36,8 @@ type Watch struct {
 
 // Join returns the later of the two.
 func (w Watch) Join(other Watch) Watch {
-	if cmp.Or(cmp.Compare(other.Number, w.Number), cmp.Compare(other.Run.Booted, w.Run.Booted), cmp.Compare(other.Run.Heritage, w.Run.Heritage)) > 0 {
+	if cmp.Or(cmp.Compare(other.Number, w.Number), cmp.Compare(other.Run.Booted, w.Run.Booted), cmp.Compare(other.Run.Heritage, w.Run.Heritage),
+		cmp.Compare(other.Run.System, w.Run.System)) > 0 {
 		return other
 	}
 	return w

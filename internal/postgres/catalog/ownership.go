@@ -44,8 +44,11 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 		})
 	}
 	if err == nil && rows[0][5] == "t" { // Format 2 lacks the tables.
-		// A row that another transaction wrote was restored from a dump, or replicated.
-		if rows, err = postgres.Query(ctx, conn, "SELECT booted, epoch FROM freshet.confirmed WHERE xmin = writer"); len(rows) == 1 {
+		// A row that another transaction wrote was restored from a dump, or replicated. One that is older
+		// than the database's own entry came with a template, or with a database that has since taken this name.
+		if rows, err = postgres.Query(ctx, conn, `SELECT booted, epoch FROM freshet.confirmed c, pg_catalog.pg_database d
+			WHERE c.xmin = writer AND datname = pg_catalog.current_database()
+				AND pg_catalog.age(d.xmin) NOT BETWEEN 0 AND pg_catalog.age(writer)::bigint - 1`); len(rows) == 1 {
 			ownership.Confirmed = origin.Confirmation{Booted: origin.ServerTime(number(rows[0][0], 63)), Epoch: keyspace.Epoch(number(rows[0][1], 64))}
 		}
 		if err == nil {
