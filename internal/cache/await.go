@@ -26,7 +26,7 @@ const (
 )
 
 const (
-	inDoubt = "this node cannot yet tell whether the store has lost a write that the token names"
+	inDoubt = "this node cannot yet tell whether the store has lost a write that the token names; if that write's shard is gone for good, start a new session"
 	noFacts = "this node has not yet heard from any shard"
 )
 

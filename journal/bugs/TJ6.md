@@ -1,4 +1,4 @@
-# TJ6: The recipe for a lost shard's buckets does not end the refusals (open)
+# TJ6: The recipe for a lost shard's buckets does not end the refusals (partly open)
 
 ## Found by
 An independent tester (a model).
@@ -8,14 +8,18 @@ A lost shard's buckets were seized on another, and the nodes restarted one at a 
 After a stop of all nodes plain reads worked, but a session that had written on the lost shard was refused in place of `LOST`. No answer was wrong.
 
 ## Cause
-`reroute` counts a shard's last claim however long it has been silent. A restarted node probably gets that claim from the others; this was not traced. `fateFor` waits for news of the shard on which the session wrote.
+`reroute` counts a shard's last claim however long it has been silent. A restarted node gets that claim from the keepers. `fateFor` waits for news of the shard on which the session wrote.
 
 ## Fix
-None was tried. A confirmed claim with a higher epoch could outrank that of a shard which has been silent since, and make that shard's parts `LOST`. That needs the age of facts in the routes,
-and a mistake there would turn a refusal into a wrong answer. The README says to stop all nodes.
+The last claim of a shard that has been silent for 2 s longer than another no longer contests a bucket. It puts the other claim in doubt, as it would on a node that had just started, unless that has
+a higher epoch and is confirmed or has been served. `freshet status` prints the remedy. If the shard answers again, the bucket is contested again.
+
+**What remains (open):** the session is refused, and is told to start anew. `LOST` for it was built: the record of owners kept who was replaced with no release seen, and a part of that shard
+was lost on those keys while it stayed silent. That worked on real servers, but the simulator's "a node hears of a move but not of the failover before it" got a false `LOST`.
+To a node, a seizure looks like a confirmed take whose release it missed. The shard would have to record which it was, in a new table. That was not built.
 
 ## Cost
 None.
 
 ## Test
-`TestALostShardsBucketsAreServedOnceTheyAreSeized` is expected to fail. It also checks that plain reads are served after all nodes have stopped.
+`TestALostShardsBucketsAreServedOnceTheyAreSeized`, whose last step is expected to fail, and `TestOnlyAConfirmedHigherClaimOutranksASilentShards`.

@@ -63,7 +63,7 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 		}
 		switch doubt := l.doubt(r.Claim, seen[b], rivals[keyspace.Bucket(b)], complete); {
 		case doubt == "":
-			seen[b] = seen[b].Serve(origin.Tenure{Shard: r.Shard, Epoch: r.Epoch})
+			seen[b] = seen[b].Join(origin.Owner{Served: origin.Tenure{Shard: r.Shard, Epoch: r.Epoch}})
 		case doubt == unwatched:
 			l.Doubted[keyspace.Bucket(b)] = doubt // That is usually brief, so Withholds spares the entries.
 		default:

@@ -170,7 +170,7 @@ func TestOnlyAConfirmedHigherClaimOutranksASilentShards(t *testing.T) {
 		for i, answers := range [][]keyspace.Shard{{0, 1, 2}, {1, 2}, {0, 1, 2}} {
 			hear(k, start.Add(time.Duration(i)*time.Minute), answers...)
 			l, silent := k.Layout(), len(answers) < 3
-			if r := l.Route(0); (r != nil) != (silent && test.served) || r != nil && r.Shard != 1 || r != nil && !l.Owners.Buckets[0].SeizedFrom(0) {
+			if r := l.Route(0); (r != nil) != (silent && test.served) || r != nil && r.Shard != 1 {
 				t.Errorf("%s: while shards %v answer, the route is %v, and the memory %v", name, answers, r, l.Owners.Buckets)
 			}
 		}

@@ -78,11 +78,8 @@ func (l *Layout) watch() []origin.Watch {
 	copy(before, l.contacts)
 	for id, c := range contacts {
 		// Only a change is recorded, or two nodes that see different runs would take turns for ever.
-		if !c.watched || c.run == (origin.Run{}) || before[id].watched && c.run == before[id].run {
-			continue
-		}
-		if w, badge := &watches[id], l.Facts[id].Ownership.Badge; c.run != w.Run || badge != w.Badge {
-			*w = origin.Watch{Run: c.run, Number: w.Number + 1, Badge: badge}
+		if c.watched && c.run != (origin.Run{}) && c.run != watches[id].Run && (!before[id].watched || c.run != before[id].run) {
+			watches[id] = origin.Watch{Run: c.run, Number: watches[id].Number + 1}
 		}
 	}
 	l.contacts = contacts

@@ -30,8 +30,6 @@ type Watch struct {
 	Run Run
 	// Number counts those runs. Their starts do not order them, since a promoted replica may be older than its primary.
 	Number uint64
-	// Badge tells the shard's tokens from another store's, even if it never answers again.
-	Badge keyspace.Badge `json:",omitzero"`
 }
 
 // Join returns the later of the two.
@@ -49,8 +47,6 @@ type Owner struct {
 	Served, Latest Tenure
 	// Released is the latest release.
 	Released Tenure
-	// Ousted is the latest claim that was served, and then replaced by another shard's with no release.
-	Ousted Tenure `json:",omitzero"`
 }
 
 // Tenure says that a shard took or released a bucket at an epoch, or is zero.
@@ -69,20 +65,7 @@ func (t Tenure) later(other Tenure) Tenure {
 
 // Join returns all that either has seen.
 func (o Owner) Join(other Owner) Owner {
-	return Owner{o.Served.later(other.Served), o.Latest.later(other.Latest), o.Released.later(other.Released), o.Ousted.later(other.Ousted)}
-}
-
-// Serve records that a claim is beyond doubt.
-func (o Owner) Serve(claim Tenure) Owner {
-	if was := o.Served; was.Shard != claim.Shard && was.Epoch < claim.Epoch && was.Epoch > o.Released.Epoch {
-		o.Ousted = o.Ousted.later(was)
-	}
-	return o.Join(Owner{Served: claim})
-}
-
-// SeizedFrom reports whether a shard was ousted from the bucket, and no release has been seen since.
-func (o Owner) SeizedFrom(shard keyspace.Shard) bool {
-	return o.Ousted.Shard == shard && o.Ousted.Epoch > o.Released.Epoch
+	return Owner{o.Served.later(other.Served), o.Latest.later(other.Latest), o.Released.later(other.Released)}
 }
 
 // Highest returns the highest epoch that has been seen.
