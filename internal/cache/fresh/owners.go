@@ -61,10 +61,10 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 		if !r.Owned {
 			continue
 		}
-		switch doubt := l.doubt(r.Claim, seen[b], rivals[keyspace.Bucket(b)], complete); {
-		case doubt == "":
+		switch doubt := l.doubt(r.Claim, seen[b], rivals[keyspace.Bucket(b)], complete); doubt {
+		case "":
 			seen[b] = seen[b].Join(origin.Owner{Served: origin.Tenure{Shard: r.Shard, Epoch: r.Epoch}})
-		case doubt == unwatched:
+		case unwatched:
 			l.Doubted[keyspace.Bucket(b)] = doubt // That is usually brief, so Withholds spares the entries.
 		default:
 			r.Owned, l.Doubted[keyspace.Bucket(b)] = false, doubt
