@@ -142,6 +142,9 @@ func (k *Keeper) Receive(now clock.Instant, from placement.NodeID, message proto
 	case message.Notice != nil:
 		if message.Notice.Promoted != "" {
 			k.ledger.Announce(now, message.Notice.Promoted)
+			if id := message.Notice.ID; id != 0 && k.config.Spec.InService(message.Notice.Promoted) {
+				k.effects.Send(from, protocol.Message{Shard: k.config.Shard, Receipt: &protocol.Receipt{Notice: id}})
+			}
 		}
 		k.probes.urgeRound(now)
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -70,11 +69,3 @@ func role(member keeper.MemberStatus) admin.Role {
 
 // Explain implements admin.Backend.
 func (n *node) Explain(key string) cache.Explanation { return n.cache.Explain(clock.Now(), key) }
-
-// Notify implements admin.Backend. It needs no acknowledgement, since the probes would find the change anyway.
-func (n *node) Notify(shard keyspace.Shard, promoted string) {
-	for _, id := range n.placement.Load().Keepers(shard) {
-		n.send(id, protocol.Message{Shard: shard, Notice: &protocol.Notice{Promoted: promoted}})
-	}
-	n.mesh.Flush()
-}

@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/node/admin"
 )
 
@@ -107,4 +108,38 @@ func TestALostReplicaMayBeRemovedWhileItsConnectionLingers(t *testing.T) {
 	s.setRev(1, 2)
 	c.follows("trips:1", tripRow(1, 2))
 	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 2))
+}
+
+func TestAnAnnouncementThatNoKeeperTakesFails(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.shards[0]
+	toEtcd := new(relay.Valve)
+	c.plan(3)
+	c.etcd = "etcd: {endpoints: ['http://" + c.through(c.startEtcd(), toEtcd) + "']}\n"
+	c.launch()
+	c.awaitFresh()
+	c.command("member", "out", "0", s.Members[2].Name)
+	eventually(t, func() error {
+		out, err := c.attempt(c.nodes[0], "promoted", "0", s.Members[2].Name)
+		return complain(err != nil && strings.Contains(out, "member in"), "for a member that is marked out: %s (%v)", out, err)
+	})
+
+	var keepers []placement.NodeID
+	c.awaitStatus(func(status admin.Status) error {
+		keepers = status.Shards[0].Keepers
+		return complain(len(keepers) == 2, "the keepers are %v", keepers)
+	})
+	toEtcd.Shut() // so that nobody replaces them
+	var other *node
+	for _, n := range c.nodes {
+		if slices.Contains(keepers, placement.NodeID(n.name)) {
+			n.Kill()
+		} else {
+			other = n
+		}
+	}
+	if out, err := c.attempt(other, "promoted", "0", s.Members[0].Name); err == nil || !strings.Contains(out, "no keeper") {
+		t.Errorf("with no keeper: %s (%v)", out, err)
+	}
 }

@@ -174,7 +174,15 @@ func (f Facts) Table(key string) *origin.Table {
 type Notice struct {
 	// Promoted names the new primary, if there is one.
 	Promoted string
+	// ID, unless it is zero, asks for a Receipt.
+	ID NoticeID
 }
+
+// NoticeID is drawn at random.
+type NoticeID uint64
+
+// Receipt says that a keeper has taken the word that a member is the primary.
+type Receipt struct{ Notice NoticeID }
 
 // CommitSize estimates the bytes that a commit holds.
 func CommitSize(commit origin.Commit) int {

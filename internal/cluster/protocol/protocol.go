@@ -40,8 +40,9 @@ type Message struct {
 	Notice *Notice
 
 	// From a keeper to a node.
-	Report *Report
-	Result *Result
+	Report  *Report
+	Result  *Result
+	Receipt *Receipt
 
 	// Between the holders of a slot.
 	WarmAsk   *WarmAsk

@@ -67,8 +67,9 @@ func (n *fakeNode) Explain(string) cache.Explanation {
 	return cache.Explanation{Routed: true, Shard: 1, Bucket: 1, Version: "0/10", Reason: "the horizon is 5 s old"}
 }
 
-func (n *fakeNode) Notify(shard keyspace.Shard, promoted string) {
-	_ = n.tell(fmt.Sprintf("notify %d %q", shard, promoted))
+func (n *fakeNode) Notify(shard keyspace.Shard) { _ = n.tell(fmt.Sprintf(`notify %d ""`, shard)) }
+func (n *fakeNode) Announce(_ context.Context, shard keyspace.Shard, primary string) error {
+	return n.tell(fmt.Sprintf("notify %d %q", shard, primary))
 }
 func (n *fakeNode) Drop(_ context.Context, tables [][]string) error {
 	return n.tell(fmt.Sprint("drop ", tables))

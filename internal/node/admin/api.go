@@ -77,16 +77,19 @@ func ParseShard(text string) (keyspace.Shard, error) {
 	return keyspace.Shard(number), nil
 }
 
-func (s *Server) promoted(_ *http.Request, shard keyspace.Shard, body promotedBody) error {
-	_, err := cluster.FindMember(s.options.Cluster.View().Spec, shard, body.Member)
-	if err == nil {
-		s.options.Backend.Notify(shard, body.Member)
+func (s *Server) promoted(r *http.Request, shard keyspace.Shard, body promotedBody) error {
+	spec := s.options.Cluster.View().Spec
+	if _, err := cluster.FindMember(spec, shard, body.Member); err != nil {
+		return err
 	}
-	return err
+	if !spec.Shards[shard].InService(body.Member) {
+		return fmt.Errorf("member %s is marked out; first run: freshet member in %d %s", body.Member, shard, shellWord(body.Member))
+	}
+	return s.options.Backend.Announce(r.Context(), shard, body.Member)
 }
 
 func (s *Server) moved(_ *http.Request, shard keyspace.Shard, _ struct{}) error {
-	s.options.Backend.Notify(shard, "")
+	s.options.Backend.Notify(shard)
 	return nil
 }
 

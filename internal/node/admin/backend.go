@@ -24,8 +24,10 @@ type Backend interface {
 	Report() Report
 	// Explain describes a key without reading the origin.
 	Explain(key string) cache.Explanation
-	// Notify has a shard's keepers probe it now. Promoted names its new primary, or is empty after a move of buckets.
-	Notify(shard keyspace.Shard, promoted string)
+	// Notify has a shard's keepers probe it now.
+	Notify(shard keyspace.Shard)
+	// Announce tells them which member is the primary, and fails if none takes that.
+	Announce(ctx context.Context, shard keyspace.Shard, primary string) error
 	// Drop drops the entries of some tables, which are listed by shard, on every node.
 	Drop(ctx context.Context, tables [][]string) error
 	// Reload loads the node's file again.
