@@ -134,6 +134,15 @@ func TestCommit(t *testing.T) {
 		}
 	})
 
+	t.Run("of a transaction that wrote nothing gets a token", func(t *testing.T) {
+		w := begin(t, primary)
+		check(t, w.Rollback(t.Context()))
+		var err error
+		w.Tx, err = w.pool.BeginTx(t.Context(), pgx.TxOptions{AccessMode: pgx.ReadOnly})
+		check(t, err)
+		check(t, w.expect(t.Context(), nil))
+	})
+
 	t.Run("of a failed transaction is a failure", func(t *testing.T) {
 		w := begin(t, primary)
 		_, _ = w.Exec(t.Context(), "SELECT 1/0")
@@ -224,6 +233,23 @@ func TestCommit(t *testing.T) {
 			_ = w.expect(t.Context(), freshet.ErrUnacknowledged)
 		})
 	}
+
+	t.Run("of a retry that finds its write done is not acknowledged before that write", func(t *testing.T) {
+		first := begin(t, primary, "SET LOCAL synchronous_commit = local")
+		_ = first.expect(t.Context(), freshet.ErrUnacknowledged)
+		var err error
+		first.Tx, err = first.pool.Begin(t.Context())
+		check(t, err)
+		_, err = first.Exec(t.Context(), "INSERT INTO trips VALUES ($1) ON CONFLICT (id) DO NOTHING", first.id)
+		check(t, err)
+		pid := first.Conn().PgConn().PID()
+		go func() {
+			if primary.Await(t.Context(), "the token", "SELECT wait_event IS NOT DISTINCT FROM 'PgSleep' FROM pg_stat_activity WHERE pid = $1", pid) == nil {
+				_ = primary.Exec(t.Context(), "SELECT pg_cancel_backend($1)", pid)
+			}
+		}()
+		_ = first.expect(t.Context(), freshet.ErrUnacknowledged)
+	})
 
 	t.Run("that is abandoned may have committed", func(t *testing.T) {
 		w := begin(t, primary)

@@ -57,6 +57,8 @@ DECLARE
   durability text := current_setting('synchronous_commit');
   -- The Go client has seen for itself how its commit ran and ended. It says so in its query.
   observed   boolean := coalesce(starts_with(current_query(), 'SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */'), false);
+  -- Its commit has waited for the log before it, unless it wrote nothing.
+  awaited    boolean := observed AND current_setting('freshet.wrote_nothing', true) IS DISTINCT FROM 'true';
   -- Whether the transaction may yet commit a write. Only a simple query that began it is sure to end it.
   unfinished boolean := NOT observed AND statement_timestamp() <> transaction_timestamp();
   flushed    pg_lsn;
@@ -93,11 +95,11 @@ BEGIN
       USING ERRCODE = 'object_not_in_prerequisite_state';
   END IF;
 
-  IF NOT observed THEN
+  IF NOT awaited THEN
     PERFORM freshet.await_disk();
   END IF;
   flushed := pg_current_wal_flush_lsn();
-  IF shard.quorum AND NOT observed THEN
+  IF shard.quorum AND NOT awaited THEN
     IF NOT freshet.await_quorum(flushed) THEN
       RAISE 'no token: this shard is declared with acks: quorum, but too few synchronous replicas hold its log, so a failover could undo the commit'
         USING ERRCODE = 'object_not_in_prerequisite_state';
