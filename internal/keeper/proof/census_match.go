@@ -313,5 +313,7 @@ func (m *matching) excused(c *pulse) bool {
 	case c.Slot != "":
 		return !c.moved && (former < 0 || !m.last.Seats[former].Guessed)
 	}
-	return m.now.Sub(c.watchedAt) < lingerLimit && slices.ContainsFunc(m.next.Seats, func(s protocol.Seat) bool { return s.Name == c.Name })
+	// A guess for a member that was never seen to follow is void once that has turned out to use another name.
+	void := former >= 0 && m.last.Seats[former].Receiver <= 0
+	return m.now.Sub(c.watchedAt) < lingerLimit && slices.ContainsFunc(m.next.Seats, func(s protocol.Seat) bool { return s.Name == c.Name || s.Guessed && !void })
 }

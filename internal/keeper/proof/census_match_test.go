@@ -152,3 +152,18 @@ func TestABackupDoesNotPassForTheConnectionOfAReplicaThatFollowsAnUnseenServer(t
 		}
 	}
 }
+
+func TestAWrongGuessMakesNoStrangerOfAMembersOldConnection(t *testing.T) {
+	t.Parallel()
+	ofA, ofB := origin.Standby{PID: 1, Name: "x"}, origin.Standby{PID: 2, Name: "y"}
+	for _, first := range [][]origin.Standby{{ofA, ofB}, {ofB, ofA}} {
+		s := newCensus(t, config.AcksPrimary, first...)
+		s.samples[b].Receiver = 3
+		s.connect(ofA, ofB, origin.Standby{PID: 3, Name: "y"})
+		s.rounds(p, a, b)
+		s.samples[a].Receiver, s.samples[b].Receiver = 4, 5 // The primary has restarted.
+		s.connect(origin.Standby{PID: 4, Name: "x"}, origin.Standby{PID: 5, Name: "y"})
+		s.rounds(p, a, b)
+		s.misses(false)
+	}
+}
