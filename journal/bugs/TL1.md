@@ -16,7 +16,7 @@ or without one by its name, so neither another standby's arrival nor another mem
 Addresses, start times and reply times need `pg_read_all_stats`, which the role lacks, and a receiver does not show its own port. So among connections with neither a slot nor a member's name the owners are still guessed.
 
 **Still open.** A different standby with the same slot, or with no slot and the same name, passes for the one that left. PostgreSQL shows the role the same for both. For the default name, which is no sign of
-identity, that is now limited to 20 s. Refusing after each reconnection would close it, but would stop a shard after every restart of its primary. That was not built.
+identity, that is now limited to 20 s. Refusing after each reconnection would close it, but would stop a shard after every restart of its primary. That was not built. A standby without a slot can also pass for a member that is away, if that member's connection was guessed.
 
 ## Cost
 A standby that left without a slot, and is listed under another name than it had, needs `freshet promoted`. So does one with the default name and no slot that stays away for 20 s.
