@@ -17,25 +17,6 @@ import (
 // securePatience is how long a streamed commit waits to become secure before it goes out as keys only.
 const securePatience = 250 * time.Millisecond
 
-// askVoucher takes the primary's word for the log up to a position, if the replicas cannot give theirs. The end
-// of one commit's wait speaks for all before it, also for those that the stream does not carry.
-func (k *Keeper) askVoucher(limit wal.LSN) {
-	voucher := k.ledger.Voucher()
-	if voucher < 0 {
-		return
-	}
-	primary := k.ledger.Member(voucher)
-	if limit = min(limit, primary.Held); primary.OldestWriter == 0 && len(primary.Snapshot.Running) == 0 {
-		k.ledger.Vouched(limit)
-	}
-	for _, r := range k.log.between(max(k.ledger.Secure(), k.trust.scouted), limit) {
-		if !primary.Snapshot.Shows(r.XID) {
-			return
-		}
-		k.ledger.Vouched(r.End)
-	}
-}
-
 // awaitsSecurity reports whether a commit must be held back, and strips one that has waited for too long.
 func (k *Keeper) awaitsSecurity(now clock.Instant, r *record) bool {
 	if r.End <= k.ledger.Secure() {

@@ -86,7 +86,8 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	case k.ledger.Quorum() && !k.ledger.Witness(member):
 		return "it has not caught up since it started"
 	case k.ledger.IsPrimary(member) && k.ledger.Newest().At.Sub(k.ledger.Within(k.ledger.Secure()).At) > currentLag:
-		return "the replicas in its synchronous_standby_names lack log that it has, so the rows that this may change are refused; repair them, or change the list"
+		return "the replicas in its synchronous_standby_names are not seen to have all its log, so the rows that this may change are refused; " +
+			"repair them, or change the list; if its commits do return, run the output of freshet setup again"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.Member(member).WeakCommits:
 		return "synchronous_commit is neither on nor remote_apply, so every member must answer, as under acks: primary"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.NameBorrowed():

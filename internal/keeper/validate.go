@@ -31,7 +31,6 @@ func (k *Keeper) validate(now clock.Instant) {
 		}
 	}
 	if limit >= l.base {
-		k.askVoucher(limit)
 		// A primary also streams a commit a moment before queries can see it. Waiting until the probe's
 		// snapshot sees it means that any later fill from the primary has every commit up to checked.
 		l.checked = l.advance(max(l.base, l.checked), limit, func(r *record) bool {
@@ -118,6 +117,6 @@ func (k *Keeper) validationNeeds(member int) bool {
 	if k.stream.state != open || k.log.checked == k.log.head {
 		return false
 	}
-	return member == k.stream.member || (k.ledger.Awaited(member) || k.ledger.Voucher() == member) && k.ledger.Secure() < k.log.head ||
+	return member == k.stream.member || k.ledger.Awaited(member) && k.ledger.Secure() < k.log.head ||
 		k.ledger.Member(k.stream.member).Primary && k.ledger.Replayed() < k.log.head
 }

@@ -48,13 +48,14 @@ func TestAPositionIsSecureOnceThePrimarysListIsSatisfied(t *testing.T) {
 		standbys []origin.Standby
 		want     wal.LSN
 	}{
-		"any one":                   {[]string{"p", "a", "b"}, origin.SyncRule{Count: 1}, both, 150},
-		"only the one behind":       {[]string{"a"}, origin.SyncRule{Count: 1}, both, 120},
-		"any two":                   {[]string{"p", "a", "b"}, origin.SyncRule{Count: 2}, both, 120},
-		"one name twice":            {[]string{"b", "b", "a"}, origin.SyncRule{Count: 2}, both, 120},
-		"the first":                 {[]string{"p", "a", "b"}, origin.SyncRule{Count: 1, InOrder: true}, both, 120},
-		"the first that is there":   {[]string{"p", "a", "b"}, origin.SyncRule{Count: 1, InOrder: true}, both[1:], 150},
-		"the primary knows of more": {[]string{"a"}, origin.SyncRule{Count: 1}, []origin.Standby{{Name: "a", Flushed: 140}}, 140},
+		"any one":                     {[]string{"p", "a", "b"}, origin.SyncRule{Count: 1}, both, 150},
+		"only the one behind":         {[]string{"a"}, origin.SyncRule{Count: 1}, both, 120},
+		"any two":                     {[]string{"p", "a", "b"}, origin.SyncRule{Count: 2}, both, 120},
+		"one name twice":              {[]string{"b", "b", "a"}, origin.SyncRule{Count: 2}, both, 120},
+		"the first":                   {[]string{"p", "a", "b"}, origin.SyncRule{Count: 1, InOrder: true}, both, 120},
+		"the first that is there":     {[]string{"p", "a", "b"}, origin.SyncRule{Count: 1, InOrder: true}, both[1:], 150},
+		"the first that is streaming": {[]string{"p", "a", "b"}, origin.SyncRule{Count: 1, InOrder: true}, []origin.Standby{{Name: "a", PassedOver: true}, {Name: "b"}}, 150},
+		"the primary knows of more":   {[]string{"a"}, origin.SyncRule{Count: 1}, []origin.Standby{{Name: "a", Flushed: 140}}, 140},
 	} {
 		s := newStory(t, config.AcksQuorum)
 		s.samples[p].SyncStandbys, s.samples[p].SyncRule, s.samples[p].Standbys = c.names, c.rule, c.standbys
@@ -66,27 +67,6 @@ func TestAPositionIsSecureOnceThePrimarysListIsSatisfied(t *testing.T) {
 			t.Errorf("%s: %v is secure, want %v; %v is durable; b suffices: %t", name, s.Secure(), c.want, s.Durable(), s.Suffices(b))
 		}
 	}
-}
-
-func TestThePrimaryVouchesOnlyForAStandbyThatCannotTell(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, config.AcksQuorum)
-	expect := func(voucher int, when string, members ...int) {
-		t.Helper()
-		if s.rounds(members...); s.Voucher() != voucher {
-			t.Errorf("%s, the voucher is %d", when, s.Voucher())
-		}
-	}
-	s.samples[a].Receiver, s.samples[b].Receiver = 1, 2
-	s.samples[p].SyncRule.InOrder, s.samples[p].Standbys = true, []origin.Standby{{PID: 1, Name: "a"}, {PID: 2, Name: "b"}}
-	expect(-1, "while all is well", p, a, b)
-	s.move(p, 200)
-	expect(-1, "while the first standby is stalled", p, a, b)
-	expect(p, "while it has no slot and is out of reach", p, b)
-	s.samples[p].Standbys[0] = origin.Standby{PID: 3, Name: "a", Flushed: 100}
-	expect(p, "while it catches up on a new connection", p, a, b)
-	s.samples[p].Standbys[0].Flushed = 200
-	expect(-1, "once its slot shows that it has", p, b)
 }
 
 func TestAPrimaryThatRestartsAsAStandbyMakesNothingSecure(t *testing.T) {
@@ -395,17 +375,16 @@ func TestAPrimaryThatWasSilentAtItsMarkStopsProofsWhileItTakesWrites(t *testing.
 	s.proves(100, a, b)
 }
 
-func TestWhatOnlyThePrimaryVouchesForIsServedAsWithoutAQuorum(t *testing.T) {
+func TestWhatOnlyThePrimaryAndAnAsynchronousReplicaHaveIsNotSecure(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, config.AcksQuorum)
 	s.samples[p].SyncStandbys, s.samples[p].Standbys = []string{"a"}, []origin.Standby{{PID: 1, Name: "a"}}
 	s.samples[a].Receiver = 1
 	s.rounds(p, a, b)
-	s.move(p, 150)
+	s.commit(p, 150)
 	s.move(b, 150)
-	s.rounds(p, b)
-	if s.Vouched(150); s.Secure() != 150 || s.Durable() > 100 || s.Incarnation().Unquorate < 150 {
-		t.Errorf("%v is secure and %v durable, in incarnation %+v", s.Secure(), s.Durable(), s.Incarnation())
+	if s.rounds(p, b); s.Secure() != 100 || s.Durable() > 100 {
+		t.Errorf("%v is secure, and %v durable", s.Secure(), s.Durable())
 	}
 }
 

@@ -89,9 +89,9 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	var doubted bool
 	if l.primarySince == 0 {
 		doubted, lost = l.learnFirstPrimary(primary), false
-	} else if lost || !same {
+	} else if doubted = same && l.severed(primary); lost || doubted || !same {
 		// Resumed is a mere bound if it is the very end of the log.
-		if l.primarySince = primary.Received; lost || primary.Resumed >= primary.Held ||
+		if l.primarySince = primary.Received; lost || doubted || primary.Resumed >= primary.Held ||
 			!joins(incarnation.Start(l.history), max(l.incarnation.Held, l.restart.bequest)) {
 			l.doubtAll(0)
 		} else {
@@ -105,6 +105,7 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 			continue
 		}
 		l.confirmSupply(j, primary)
+		l.learnSender(j, primary)
 		s := &m.stray
 		if ahead := l.verify(m, primary); ahead || m.History.Equal(l.history) && !kept(s) {
 			if s.at, s.regained = m.Held, false; !s.astray {
@@ -134,7 +135,7 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 func (l *Ledger) learnQuorum() {
 	if r := &l.incarnation; !l.Quorum() && !l.strangersAbsent() {
 		r.Unquorate = wal.Never
-	} else if r.Unquorate == wal.Never || l.policy.obscure {
+	} else if r.Unquorate == wal.Never {
 		r.Unquorate = r.Held
 	}
 }

@@ -17,7 +17,8 @@ import (
 //  2. B shows it to a session.
 //  3. The primary dies, A is promoted, and the session goes back.
 //
-// So rows are served only as far as the primary's synchronous_standby_names is seen to be satisfied.
+// So rows are served only as far as the primary's synchronous_standby_names is seen to be satisfied. That the primary
+// shows a commit is no evidence, since it also shows one whose wait was cancelled.
 
 // commitPolicy is how the history's primary committed when it was last seen.
 type commitPolicy struct {
@@ -28,15 +29,6 @@ type commitPolicy struct {
 	// awaited are the members that count, and needs is how many of them must hold a commit.
 	awaited []int
 	needs   int
-	// obscure says that the positions of the awaited members may not tell what the primary has acknowledged.
-	obscure bool
-}
-
-// streaming tracks whether a standby's connection has caught up. Until then the primary passes it over, and does not say so to this role.
-type streaming struct {
-	pid    origin.PID
-	target wal.LSN
-	seen   bool
 }
 
 func (l *Ledger) learnPolicy(primary int) {
@@ -48,10 +40,9 @@ func (l *Ledger) learnPolicy(primary int) {
 			awaited = append(awaited, i)
 		}
 	}
-	choice := m.SyncRule.InOrder && len(awaited) > m.SyncRule.Needs()
-	if choice {
+	if m.SyncRule.InOrder && len(awaited) > m.SyncRule.Needs() {
 		absent := func(i int) int {
-			if _, connected := l.standbyOf(m, i); connected {
+			if slices.ContainsFunc(m.Standbys, func(s origin.Standby) bool { return l.shard.Members[i].Named(s.Name) && !s.PassedOver }) {
 				return 0
 			}
 			return 1
@@ -64,18 +55,6 @@ func (l *Ledger) learnPolicy(primary int) {
 		l.incarnation.Unquorate = max(l.incarnation.Unquorate, l.secure, l.released)
 	}
 	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs()}
-	for _, i := range awaited {
-		standby, connected := l.standbyOf(m, i)
-		s := &l.members[i].attachment.streaming
-		if s.pid != standby.PID || s.target == 0 {
-			*s = streaming{pid: standby.PID, target: m.Held}
-		}
-		s.seen, s.target = s.seen || max(l.holds(i), standby.Flushed) >= s.target, m.Held
-		allSuffice := l.policy.needs == 1 && len(awaited) == l.inService()-1
-		if connected && !allSuffice && (choice && !s.seen || standby.Flushed == 0 && !l.attached(i)) {
-			l.policy.obscure = true
-		}
-	}
 }
 
 // borrowTime is longer than a connection outlasts its standby's end, unless the network is cut.
@@ -147,21 +126,8 @@ func (l *Ledger) Secure() wal.LSN {
 	if !l.Quorum() || flaw.On(flaw.Secure) {
 		return wal.Never
 	}
-	return max(l.secure, l.vouched)
+	return l.secure
 }
-
-// Voucher returns the primary if only that can tell what is secure, by showing a commit. Otherwise it returns -1, since
-// a primary also shows a commit whose wait was cancelled.
-func (l *Ledger) Voucher() int {
-	if !l.policy.obscure || !l.Quorum() {
-		return -1
-	}
-	return l.Primary()
-}
-
-// Vouched notes that the Voucher shows every commit up to a position. Such rows are served as if there were no
-// quorum: they stay in tokens, and a session is told if a failover takes one back.
-func (l *Ledger) Vouched(through wal.LSN) { l.vouched = max(l.vouched, min(through, l.Received())) }
 
 // Awaited reports whether a member's position counts towards Secure.
 func (l *Ledger) Awaited(i int) bool { return slices.Contains(l.policy.awaited, i) }
@@ -179,3 +145,5 @@ func (l *Ledger) Release(i int, upper wal.LSN) bool {
 	l.released = max(l.released, min(upper, l.history.Shared(l.members[i].History)))
 	return true
 }
+
+type streaming struct{}

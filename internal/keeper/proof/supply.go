@@ -2,6 +2,7 @@ package proof
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -24,6 +25,10 @@ type supply struct {
 	connectedAt, gainedAt clock.Instant
 	// unsourced is where its log begins to be of unknown origin, or zero.
 	unsourced wal.LSN
+	// sender is the primary's connection with its name, since senderAt. owned says that it has shown a receiver since.
+	sender   origin.PID
+	senderAt clock.Instant
+	owned    bool
 }
 
 // learnSupply takes a member's answer, before that replaces the last.
@@ -55,6 +60,36 @@ func (l *Ledger) confirmSupply(i int, primary *Member) {
 		s.receiver, s.usedAt, s.connectedAt = m.Receiver, primary.Sent, 0
 		s.direct = m.Receiver != 0 && l.sender(primary, i) != 0
 	}
+}
+
+// learnSender takes an answer of the primary. While a member is silent, another server may be acknowledging commits
+// under its name. So it counts again only once it has shown a connection of its own, and has caught up.
+func (l *Ledger) learnSender(i int, primary *Member) {
+	m := &l.members[i]
+	s := &m.supply
+	s.owned = s.owned || m.Receiver != 0 && m.Sent >= s.senderAt
+	doubtful := s.sender != 0 && !s.owned
+	if sender := l.sender(primary, i); sender != s.sender {
+		s.sender, s.senderAt, s.owned = sender, primary.Received, false
+		doubtful = doubtful || sender != 0
+	}
+	if doubtful && slices.ContainsFunc(primary.SyncStandbys, l.shard.Members[i].Named) {
+		m.suspect(l.now)
+	}
+}
+
+// severed takes an answer of the primary's present run. It reports whether that was silent, has lost every connection that
+// it had to a replica, and has other log than before. That is all that shows of a machine which is rolled back with its memory.
+func (l *Ledger) severed(primary *Member) bool {
+	if primary.Received.Sub(l.incarnation.Seen) < verifyTime || primary.Held == l.incarnation.Held {
+		return false
+	}
+	had := func(i int) bool { return l.members[i].supply.direct }
+	kept := func(i int) bool {
+		m := &l.members[i]
+		return had(i) && m.Receiver == m.supply.receiver && l.sender(primary, i) == m.supply.sender
+	}
+	return l.count(had) > 0 && l.count(kept) == 0
 }
 
 // sender returns a primary's live connection with the name of member i, or zero.

@@ -164,3 +164,43 @@ func TestAPrimaryThatIsPromotedAgainWithLogOfUnknownOriginIsDoubted(t *testing.T
 		t.Errorf("the incarnation is %+v; a replica is verified: %t", s.Incarnation(), s.Verified(a))
 	}
 }
+
+func TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness(t *testing.T) {
+	t.Parallel()
+	named := origin.Standby{PID: 1, Name: "a"}
+	s := newCensus(t, config.AcksQuorum, named, origin.Standby{PID: 2, Name: "b"})
+	s.samples[p].Standbys, s.samples[b].Receiver = []origin.Standby{named, {PID: 3, Name: "b"}}, 0
+	s.rounds(p, a)
+	s.commit(p, 150) // which the borrower acknowledges, just before the primary dies
+	s.rounds(a, b)
+	s.provesNothing(a, b)
+
+	s.samples[p].Standbys[1].PID, s.samples[b].Receiver = 4, 4
+	s.move(a, 150)
+	s.move(b, 150)
+	s.rounds(p, a, b)
+	s.proves(150, a, b)
+}
+
+func TestAPrimaryThatLostEveryConnectionInASilenceIsDoubted(t *testing.T) {
+	t.Parallel()
+	standbys := []origin.Standby{{PID: 1, Name: "a"}, {PID: 2, Name: "b"}}
+	for name, c := range map[string]struct {
+		left   []origin.Standby
+		held   wal.LSN
+		doubts bool
+	}{
+		"its log has grown, and no connection is left": {nil, 300, true},
+		"one is left":               {standbys[1:], 300, false},
+		"its log ends where it did": {nil, 100, false},
+	} {
+		s := newCensus(t, config.AcksQuorum, standbys...)
+		s.rounds(a, b)
+		s.samples[p].Standbys = c.left
+		s.move(p, c.held)
+		startOver := s.Observe(p, s.now+1, s.now+2, s.samples[p])
+		if startOver != c.doubts || s.Incarnation().Doubted != c.doubts || s.Verified(a) == c.doubts {
+			t.Errorf("%s: start over is %t and verified %t, in %+v", name, startOver, s.Verified(a), s.Incarnation())
+		}
+	}
+}

@@ -45,33 +45,17 @@ func TestWhatWasServedUnderTheListBeforeIsNotCoveredByTheQuorumsWord(t *testing.
 	}
 }
 
-// A cancelled commit looks like an acknowledged one, and either list may have been in force when a commit was made.
+// Either list may have been in force when a commit was made.
 func TestNoUnacknowledgedCommitIsSecure(t *testing.T) {
-	for name, play := range map[string]func(*story){
-		"its wait was cancelled": func(s *story) {
-			s.samples[p].Standbys = []origin.Standby{{PID: 1, Name: "a"}}
-			s.commit(p, 150)
-			s.move(b, 150)
-			if s.rounds(p, b); s.Voucher() == p {
-				s.Vouched(150)
-			}
-		},
-		"the list has just changed": func(s *story) {
-			s.samples[p].SyncStandbys = []string{"b"}
-			s.move(p, 150)
-			s.move(a, 150)
-			s.probe(a)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStory(t, config.AcksQuorum)
-			s.samples[p].SyncStandbys, s.samples[a].Receiver = []string{"a"}, 1
-			s.rounds(p, a, b)
-			var err error
-			if play(s); s.Secure() > 100 {
-				err = errors.New("a strict read may see a commit that a failover will take back")
-			}
-			knownbug.Expect(t, "TD9", err)
-		})
+	s := newStory(t, config.AcksQuorum)
+	s.samples[p].SyncStandbys, s.samples[a].Receiver = []string{"a"}, 1
+	s.rounds(p, a, b)
+	s.samples[p].SyncStandbys = []string{"b"}
+	s.move(p, 150)
+	s.move(a, 150)
+	var err error
+	if s.probe(a); s.Secure() > 100 {
+		err = errors.New("a strict read may see a commit that a failover will take back")
 	}
+	knownbug.Expect(t, "TD9", err)
 }

@@ -107,7 +107,6 @@ func TestReadsGoOnWhileTheSynchronousReplicaIsOutOfReach(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"out of reach", evicting(pgmodel.Quorum), func(w *World) {
 		_, _, a, _ := w.firstShard()
-		a.Slotless = w.Chance(0.5)
 		w.awaitOnly(a)
 		w.cutFromMembers(w.nodes, []*pgmodel.Member{a}, 8*second)
 		w.pass(5 * second)
@@ -124,7 +123,6 @@ func TestOneSynchronousReplicaAmidOtherFaults(t *testing.T) {
 	keepsPromises(t, Scenario{"one synchronous replica", writing(pgmodel.Quorum), func(w *World) {
 		_, _, a, b := w.firstShard()
 		a = virtual.Pick(w.Loop, a, b)
-		a.Slotless = w.Chance(0.5)
 		w.awaitOnly(a)
 		lag := func(w *World, t target) { w.delay(a.Name+"'s log", &a.ReceiveDelay, w.span()/4, t.d) }
 		cut := func(w *World, t target) { w.separateMember(t.member, t.d) }

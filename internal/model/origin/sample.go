@@ -42,7 +42,7 @@ type Sample struct {
 	// SyncStandbys lists the names in synchronous_standby_names, in lower case, "*" included.
 	SyncStandbys []string
 	SyncRule     SyncRule
-	// Standbys are those that follow the member, and Receiver is the process by which it follows another, or zero. Both may be 50 ms old.
+	// Standbys are those that follow the member, and may be 50 ms old. Receiver is the process by which it followed another once Held had been read, or zero.
 	Standbys []Standby
 	Receiver PID
 	// Slot is its primary_slot_name.

@@ -30,8 +30,10 @@ type Standby struct {
 	Name string
 	// Slot is the lasting replication slot that it uses, if any.
 	Slot string
-	// Flushed is how far it has confirmed the log. It is zero unless it uses a slot.
+	// Flushed is how far it has confirmed the log. It is zero unless it uses a slot, or the set-up's function tells.
 	Flushed wal.LSN
+	// PassedOver says that commits are known not to wait for it yet, since it is catching up.
+	PassedOver bool
 	// NeverPromoted says that it is a backup tool, or that its name declares as much.
 	NeverPromoted bool
 }

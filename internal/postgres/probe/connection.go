@@ -32,7 +32,7 @@ PREPARE freshet_positions AS SELECT pg_is_in_recovery(),
   (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
   current_setting('synchronous_standby_names'), current_setting('synchronous_commit'),
   CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END,
-  coalesce(pg_last_wal_replay_lsn() - '0/0', 0), current_setting('lc_monetary');
+  coalesce(pg_last_wal_replay_lsn() - '0/0', 0), current_setting('lc_monetary'), coalesce((pg_stat_get_wal_receiver()).pid, 0);
 PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE '0' END, pg_snapshot_xmin(s)::text::bigint + age(oldest)
   FROM pg_current_snapshot() s, xid(pg_snapshot_xmin(s)) oldest;
 ` + prepareStandbysSQL
@@ -167,7 +167,11 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	noDDL := s.looksForDDL(question) && r.row(1)[0] == "f"
 	if withStandbys {
-		if err := s.standbys.take(r); err != nil {
+		confirmed := s.asksConfirmations()
+		if err = s.standbys.take(r); err == nil && confirmed {
+			err = s.standbys.takeConfirmations(r)
+		}
+		if err != nil {
 			return origin.Sample{}, marks{}, err
 		}
 	}
@@ -214,7 +218,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		s.syncStandbys, s.syncRule = postgres.ParseSyncStandbys(after.syncSetting)
 	}
 	sample.WeakCommits, sample.SyncRule = s.standbys.weak(after.commitSetting), s.syncRule
-	sample.Standbys, sample.Receiver, sample.Slot = s.standbys.list, s.standbys.receiver, s.standbys.slot
+	sample.Standbys, sample.Receiver, sample.Slot = s.standbys.list, after.receiver, s.standbys.slot
 	if sample.Primary {
 		sample.Resumed, sample.Recovered, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.recovered, before.inserted
 		if began := s.history.Began(); began != 0 && before.recovered == began {
@@ -229,6 +233,10 @@ func (s *connection) looksForDDL(question origin.Question) bool {
 	return question.DDL && s.primary && s.setUp
 }
 
+func (s *connection) asksConfirmations() bool {
+	return s.primary && len(s.syncStandbys) > 0 && s.standbys.confirms
+}
+
 // script lists the queries of one probe. The catalog's statement begins a query, and so a
 // transaction, which is when the server brings its own caches of the catalog up to date.
 func (s *connection) script(question origin.Question, withStandbys bool) []string {
@@ -240,7 +248,9 @@ func (s *connection) script(question origin.Question, withStandbys bool) []strin
 		first += ";" + catalog.ExecuteAltering
 	}
 	if withStandbys {
-		first += ";EXECUTE freshet_standbys"
+		if first += ";EXECUTE freshet_standbys"; s.asksConfirmations() {
+			first += ";" + confirmationsSQL
+		}
 	}
 	if s.setUp {
 		second = s.watch.statements(s.query) + ";" + second

@@ -22,10 +22,11 @@ type positions struct {
 	commitSetting       string
 	currency            string
 	inserted, recovered wal.LSN
+	receiver            origin.PID
 }
 
 func (r *reply) positions() positions {
-	row := r.row(9)
+	row := r.row(10)
 	return positions{
 		primary:       row[0] == "f",
 		replayed:      wal.LSN(r.number(row[1])),
@@ -36,6 +37,7 @@ func (r *reply) positions() positions {
 		inserted:      wal.LSN(r.number(row[6])),
 		recovered:     wal.LSN(r.number(row[7])),
 		currency:      row[8],
+		receiver:      origin.PID(r.number(row[9])),
 	}
 }
 

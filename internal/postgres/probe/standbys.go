@@ -13,7 +13,7 @@ import (
 // standbysInterval lets every regular probe look at the standbys, and few of the urgent ones.
 const standbysInterval = 50 * time.Millisecond
 
-// prepareStandbysSQL reads who follows the member, whether and through which slot it follows another, and the database's own
+// prepareStandbysSQL reads who follows the member, through which slot it follows another, and the database's own
 // synchronous_commit. A role without pg_read_all_stats sees only the name of another role's connection, so
 // how far that has flushed comes from its slot.
 const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
@@ -28,7 +28,7 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
     'Backup', pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP')),
     'Copying', name IN (SELECT name FROM sender JOIN pg_stat_get_progress_info('BASEBACKUP') USING (pid))) ORDER BY pid), '[]')
   FROM sender LEFT JOIN pg_get_replication_slots() ON active_pid = pid),
-  coalesce((pg_stat_get_wal_receiver()).pid, 0),
+  ` + confirmationsExistSQL + `,
   coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
     WHERE starts_with(setting, 'synchronous_commit=') AND setrole = 0
       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
@@ -40,12 +40,13 @@ var errOverridden = errors.New("the database's synchronous_commit has changed")
 
 // standbys is what a connection last read with freshet_standbys.
 type standbys struct {
-	at       time.Time
-	list     []origin.Standby
-	receiver origin.PID
-	slot     string
+	at   time.Time
+	list []origin.Standby
+	slot string
 	// override is the synchronous_commit of ALTER DATABASE or ALTER ROLE ALL, if there is one.
 	override string
+	// confirms says that confirmationsSQL works.
+	confirms bool
 }
 
 func (s *standbys) due() bool { return time.Since(s.at) >= standbysInterval }
@@ -64,7 +65,7 @@ func (s *standbys) take(r *reply) error {
 		Backup, Copying bool
 	}
 	err, earlier := json.Unmarshal([]byte(row[0]), &senders), s.list
-	*s = standbys{at: time.Now(), receiver: origin.PID(r.number(row[1])), override: row[2], slot: row[3]}
+	*s = standbys{at: time.Now(), confirms: row[1] == "t", override: row[2], slot: row[3]}
 	for _, sender := range senders {
 		// A base backup has two connections of one name, which a standby that was there before may have too.
 		if sender.Backup || sender.Copying && !slices.ContainsFunc(earlier, func(e origin.Standby) bool { return e.PID == sender.PID && !e.NeverPromoted }) {

@@ -16,8 +16,6 @@ type Member struct {
 	Clock virtual.Clock
 	// ReceiveDelay and ApplyDelay slow a replica down.
 	ReceiveDelay, ApplyDelay time.Duration
-	// Slotless says that it follows its upstream without a slot, so that this cannot show how far it is.
-	Slotless bool
 	// Hidden says that its upstream does not list it, as when a managed service replicates the disk.
 	Hidden bool
 

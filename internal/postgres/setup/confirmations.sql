@@ -1,0 +1,7 @@
+-- How far each receiver has confirmed this server's log, and whether commits pass it over, as they do one that is catching up.
+-- The nodes' role cannot see that by itself. It is empty unless its owner has pg_read_all_stats.
+CREATE OR REPLACE FUNCTION freshet.confirmations() RETURNS TABLE (pid integer, flushed pg_lsn, passed_over boolean)
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT pid, flush_lsn, flush_lsn IS NULL OR state NOT IN ('streaming', 'stopping') FROM pg_stat_get_wal_senders() WHERE state IS NOT NULL
+$$;
+GRANT EXECUTE ON FUNCTION freshet.confirmations() TO PUBLIC;
