@@ -236,7 +236,8 @@ func (k *Keeper) probeDue(now clock.Instant, member int) clock.Instant {
 		return min(regular, p.sent.Add(urgentGap))
 	case k.config.Spec.Members[member].Out:
 		return regular
-	case k.leases.awaitReplay() && !m.Primary && m.Replayed < k.ledger.Newest().Through, k.leases.awaitFlush(member, m.Held):
+	case k.leases.awaitReplay() && !m.Primary && m.Replayed < k.ledger.Newest().Through, k.leases.awaitFlush(member, m.Held),
+		k.leases.awaitSecurity(k.ledger.Secure()):
 		return again(urgentGap)
 	case !k.validationNeeds(member):
 		return regular

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -18,7 +19,8 @@ import (
 //  3. The primary dies, A is promoted, and the session goes back.
 //
 // So rows are served only as far as the primary's synchronous_standby_names is seen to be satisfied. That the primary
-// shows a commit is no evidence, since it also shows one whose wait was cancelled.
+// shows a commit is no evidence, since it also shows one whose wait was cancelled. And since the list may have just
+// changed, it counts only if the primary still has it afterwards.
 
 // commitPolicy is how the history's primary committed when it was last seen.
 type commitPolicy struct {
@@ -29,6 +31,9 @@ type commitPolicy struct {
 	// awaited are the members that count, and needs is how many of them must hold a commit.
 	awaited []int
 	needs   int
+	// The awaited members held satisfied by an instant. That is secure if the primary still has the list afterwards.
+	satisfied   wal.LSN
+	satisfiedAt clock.Instant
 }
 
 func (l *Ledger) learnPolicy(primary int) {
@@ -50,11 +55,20 @@ func (l *Ledger) learnPolicy(primary int) {
 		slices.SortStableFunc(awaited, func(i, j int) int { return cmp.Compare(absent(i), absent(j)) })
 		awaited = awaited[:m.SyncRule.Needs()]
 	}
-	// The list may have changed at any time since the last probe, so what has been served may not satisfy it.
-	if m.SyncRule.Needs() > l.policy.needs || slices.ContainsFunc(l.policy.awaited, func(i int) bool { return !slices.Contains(awaited, i) }) {
+	// What has been served may not satisfy a new list.
+	changed := m.SyncRule.Needs() > l.policy.needs || slices.ContainsFunc(l.policy.awaited, func(i int) bool { return !slices.Contains(awaited, i) })
+	if changed {
 		l.incarnation.Unquorate = max(l.incarnation.Unquorate, l.secure, l.released)
 	}
+	before := l.policy
 	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs()}
+	switch {
+	case changed || before.satisfiedAt < l.primarySince:
+	case before.satisfiedAt > m.Sent:
+		l.policy.satisfied, l.policy.satisfiedAt = before.satisfied, before.satisfiedAt
+	case l.Quorum():
+		l.secure = max(l.secure, before.satisfied)
+	}
 }
 
 // borrowTime is longer than a connection outlasts its standby's end, unless the network is cut.
@@ -108,8 +122,18 @@ func (l *Ledger) learnSecure() {
 		}
 		held = append(held, lsn)
 	}
-	if slices.Sort(held); l.policy.needs > 0 && len(held) >= l.policy.needs {
-		l.secure = max(l.secure, held[len(held)-l.policy.needs])
+	if slices.Sort(held); l.policy.needs > 0 && len(held) >= l.policy.needs && l.policy.satisfied <= l.secure {
+		l.policy.satisfied, l.policy.satisfiedAt = held[len(held)-l.policy.needs], l.now
+	}
+	// What every replica has is secure under any list.
+	everywhere := wal.Never
+	for i := range l.members {
+		if !l.shard.Members[i].Out && (i != l.leader || l.IsReplica(i)) {
+			everywhere = min(everywhere, l.holds(i))
+		}
+	}
+	if everywhere != wal.Never {
+		l.secure = max(l.secure, everywhere)
 	}
 }
 
@@ -129,17 +153,14 @@ func (l *Ledger) Secure() wal.LSN {
 	return l.secure
 }
 
-// Awaited reports whether a member's position counts towards Secure.
-func (l *Ledger) Awaited(i int) bool { return slices.Contains(l.policy.awaited, i) }
-
-// Suffices reports whether all that a replica holds is secure under a quorum.
+// Suffices reports whether a replica alone satisfied the primary's list when that was last seen.
 func (l *Ledger) Suffices(i int) bool {
-	return l.Quorum() && l.IsReplica(i) && (l.policy.needs == 1 && l.Awaited(i) || flaw.On(flaw.Secure))
+	return l.Quorum() && l.IsReplica(i) && (l.policy.needs == 1 && slices.Contains(l.policy.awaited, i) || flaw.On(flaw.Secure))
 }
 
 // Release reports whether a replica's fill may be served at once, and if so notes its upper bound.
 func (l *Ledger) Release(i int, upper wal.LSN) bool {
-	if !l.Suffices(i) {
+	if alone := l.inService() == 2 && !l.shard.Members[l.leader].Out; !l.Suffices(i) || upper > l.Secure() && !alone {
 		return false
 	}
 	l.released = max(l.released, min(upper, l.history.Shared(l.members[i].History)))
