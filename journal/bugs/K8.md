@@ -12,11 +12,16 @@ Keepers checked only the names in the primary's list, and `synchronous_commit` a
 ## Fix
 The quorum is void while a listed name is on two of the primary's connections, or on one while that member follows nobody. Probes read the database's own `synchronous_commit`, and reconnect when it changes.
 
-**Still open.** The keepers cannot see a change while they cannot reach the primary. To them that is a dead primary, through which a quorum promises to serve, so no check can close it: it is what `acks: quorum` declares.
-A name that is borrowed from a member which does not answer is not noticed either.
+A name could also be borrowed from a member that did not answer. When that came back and the primary was gone, it witnessed without the borrower's writes. Now a member whose name is on a new connection
+counts again only once it has shown a receiver of its own, and has caught up.
+
+**Still open, and no fix is possible.** Take two histories that are the same until the primary is cut off from the keepers and the replicas. In the first it is dead. In the second it lives, its list is cleared or a borrower
+connects, and it acknowledges a write. Nothing leaves the primary in either, so every signal that a node could get, old or new, is the same. A quorum promises hits in the first, and the same hit is stale in the second.
+A lease would need the primary to stop its own commits, which PostgreSQL cannot be made to do by a role that only reads. Whoever changes the list could also remove a trigger that did so.
+If the replicas are still connected, the second history looks like a primary that only the keepers have lost, through which a quorum also promises to serve. A setting leaves no trace in the log. Reads then miss only what both replicas have yet to receive.
 
 ## Cost
 A replica's old connection can linger until `wal_sender_timeout`. The shard then acts as under `acks: primary`, unless the keeper [saw that connection end](lingering-name.md).
 
 ## Test
-`TestABorrowedNameVoidsTheQuorum` and `TestAProbeSeesTheDatabasesSynchronousCommitChange`, which fail without their checks. `TestAQuorumEndsWhenItsSettingsChangeOutOfSight` is expected to fail.
+`TestABorrowedNameVoidsTheQuorum`, `TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness` and `TestAProbeSeesTheDatabasesSynchronousCommitChange`, which fail without their checks. `TestAQuorumEndsWhenItsSettingsChangeOutOfSight` is expected to fail.

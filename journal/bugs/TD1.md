@@ -14,7 +14,7 @@ In those two cases only, a commit is also secure once the primary shows it and a
 The first attempt took the log between shown commits for secure too. The simulator then served a row that only the asynchronous replica had.
 
 ## Cost
-A primary also shows a commit whose wait was cancelled, or that it recovered in a restart. In those two cases such a commit can be served, and a failover can take it back. Its readers then get `LOST`: see [TD9](TD9.md).
+A primary also shows a commit whose wait was cancelled, or that it recovered in a restart. In those two cases such a commit can be served, and a failover can take it back. So the fix of [TD9](TD9.md) has replaced this one.
 
 ## Test
-`TestThePrimaryVouchesOnlyForAStandbyThatCannotTell`, and `TestReadsGoOnWhileTheSynchronousReplicaIsOutOfReach`, which fails if the primary never vouches.
+`TestReadsGoOnWhileTheSynchronousReplicaIsOutOfReach`, and the tests of TD9.

@@ -1,4 +1,4 @@
-# TD9: The primary vouched for a commit whose wait was cancelled (partly open)
+# TD9: The primary vouched for a commit whose wait was cancelled
 
 ## Found by
 An independent tester (a model), attacking the fix of [TD1](TD1.md).
@@ -10,14 +10,16 @@ The synchronous replica had no slot and was frozen. A session read a cancelled c
 What the primary vouched for counted as durable under the quorum.
 
 ## Fix
-Such rows are served as if there were no quorum: they stay in tokens, and a failover that takes one back gives `LOST`.
+At first such rows were served as if there were no quorum, so that sessions got `LOST`. A strict read without a token could still go back. It was argued that the primary answers alike for a cancelled commit
+and for one that a replica out of reach has confirmed. That held only for what the role may ask by itself.
 
-**Still open.** A strict read without a token can see such a commit, and after the failover the older row. In one history the synchronous replica is healthy but out of the keepers' reach, and has acknowledged the commit.
-In the other it is frozen, and the wait was cancelled. Without a slot, all that the role may ask of the primary has the same answer in both. A strict read must return the row in the first and must not in the second.
-Only a refusal suits both, which was [TD1](TD1.md). The same holds for a moment after [a change of the list](list-change.md).
+The primary no longer vouches. The set-up makes `freshet.confirmations()`, which gives each standby's confirmed position, and says whether commits pass it over. Without that function the changed keys are refused, and `status` names the set-up.
+
+The same could happen just after [a change of the list](list-change.md). A position is now secure once every replica has it, or once the primary still shows the list that it satisfied, in a probe that left afterwards.
 
 ## Cost
-Such rows stay in tokens for longer.
+Under `quorum`, a miss on a shard that is being written waits for a round or two of probes, as under `acks: primary`. When the primary dies or is cut off, the keys of unconfirmed commits that some replica lacks are refused,
+until that has them or one is promoted. A primary with a synchronous list gets one more small query, at most 20 times a second from each keeper.
 
 ## Test
-`TestWhatOnlyThePrimaryVouchesForIsServedAsWithoutAQuorum`. The tester's script showed the bug before, and holds now. `TestNoUnacknowledgedCommitIsSecure` is expected to fail.
+`TestASynchronousReplicaOutOfReachCountsAsFarAsItHasConfirmed` got the cancelled row before, on real servers. `TestNoUnacknowledgedCommitIsSecure` failed before. `TestReadsGoOnWhileTheFirstOfTheListIsPassedOver` keeps TD1 fixed.
