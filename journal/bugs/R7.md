@@ -11,7 +11,13 @@ Patroni sets `synchronous_standby_names = '*'` until it has chosen a replica. An
 `acks: primary`, and the dead old primary must answer.
 
 ## Fix
-Open. Reading Patroni's leader key closed it only for those who set an option, and [was taken out](../removed.md).
+While the new primary's list is just `*` and no stranger is connected, proofs need every member but the old primary, if that has been silent since the promotion and waited only for members when last seen (`Ledger.excused`).
+The new primary has each of its own writes, and the old one can take a write only with a replica that would show it.
+
+Reading Patroni's leader key was tried first. It closed this only for those who set an option, and [was taken out](../removed.md).
+
+## Cost
+None. A keeper that starts in those seconds never saw the old primary, and still waits for the list.
 
 ## Test
-`TestUnchangedKeysStayHitsUntilAReplicaFollowsTheNewPrimary`, in the simulator, is expected to fail.
+`TestUnchangedKeysStayHitsUntilAReplicaFollowsTheNewPrimary`, in the simulator, failed before. `TestANewPrimaryThatTakesAnyStandbyDoesWithoutTheOldOne` holds the limits of the rule.

@@ -38,10 +38,9 @@ type attachment struct {
 	deposed  bool
 	receiver origin.PID
 	// slot is the one that it is set to follow through.
-	slot      string
-	pulses    []pulse
-	streaming streaming
-	link      link
+	slot   string
+	pulses []pulse
+	link   link
 }
 
 type census struct {

@@ -75,8 +75,8 @@ type Ledger struct {
 	proofs  proofs
 
 	policy commitPolicy
-	// The list is seen to be satisfied up to secure. Up to vouched there is only the primary's word for that.
-	secure, vouched wal.LSN
+	// The list is seen to be satisfied up to secure.
+	secure wal.LSN
 	// released is the highest bound of a fill that was served on one replica's word.
 	released wal.LSN
 	census   census
@@ -235,8 +235,7 @@ func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
 
 // forgetPositions drops proofs and targets, whose numbers may now mean other records past shared.
 func (l *Ledger) forgetPositions(shared wal.LSN) {
-	l.proofs, l.secure, l.vouched = nil, min(l.secure, shared), min(l.vouched, shared)
-	l.released = min(l.released, shared)
+	l.proofs, l.secure, l.released = nil, min(l.secure, shared), min(l.released, shared)
 	for i := range l.members {
 		l.members[i].target = 0
 	}

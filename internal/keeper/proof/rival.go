@@ -36,7 +36,7 @@ func (l *Ledger) Rival(i int) bool {
 			return other.Primary && other.History.Equal(l.history) && other.Started != m.Started &&
 				other.Sent > m.promotedAt && m.Sent > other.promotedAt
 		}) > 0
-	case l.Quorum():
+	case l.Quorum(), l.excused(i):
 		// What it acknowledges together with a member in service, a witness shows by leaving the history.
 		return m.Sent > l.historyAt && m.CanAcknowledge() && (!m.WaitsForStandbys() || slices.ContainsFunc(m.SyncStandbys, l.stranger))
 	}

@@ -19,7 +19,7 @@ func (l *Ledger) prove() {
 	if flaw.On(flaw.Mark) {
 		marks = 0
 	}
-	byAll := !l.Quorum() || marks > 0 && l.Primary() >= 0
+	byAll := !l.Quorum() && l.count(l.excused) == 0 || marks > 0 && l.Primary() >= 0
 	if byAll {
 		proof, l.problem = l.proveByAll()
 	} else {

@@ -166,5 +166,3 @@ func (l *Ledger) Release(i int, upper wal.LSN) bool {
 	l.released = max(l.released, min(upper, l.history.Shared(l.members[i].History)))
 	return true
 }
-
-type streaming struct{}

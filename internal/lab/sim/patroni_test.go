@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 )
@@ -84,11 +82,9 @@ func TestUnchangedKeysStayHitsUntilAReplicaFollowsTheNewPrimary(t *testing.T) {
 		}
 	}
 	// Without a scout there would be none. Some of the model's are refused, break, or are too slow.
-	var err error
 	if hits < seeds*reads*2/3 {
-		err = fmt.Errorf("%d of %d reads were hits", hits, seeds*reads)
+		t.Errorf("%d of %d reads were hits", hits, seeds*reads)
 	}
-	knownbug.Expect(t, "R7", err)
 }
 
 // crashUneven kills the primary when its last write has reached only the replica that is not streamed from.
