@@ -111,19 +111,30 @@ func (l *Ledger) standbyOf(server *Member, i int) (origin.Standby, bool) {
 	return origin.Standby{}, false
 }
 
-func (l *Ledger) learnSecure() {
-	held, primary := make([]wal.LSN, 0, 8), l.Primary()
-	for _, i := range l.policy.awaited {
-		lsn := l.holds(i)
-		// The primary knows too, which helps if the replica is out of this keeper's reach.
-		if primary >= 0 && !l.Astray(i) {
-			standby, _ := l.standbyOf(&l.members[primary], i)
-			lsn = max(lsn, min(standby.Flushed, l.members[primary].Held))
-		}
-		held = append(held, lsn)
+// satisfiedBy returns how far the primary's list is satisfied, given how far each member is.
+func (p *commitPolicy) satisfiedBy(position func(member int) wal.LSN) wal.LSN {
+	held := make([]wal.LSN, 0, 8)
+	for _, i := range p.awaited {
+		held = append(held, position(i))
 	}
-	if slices.Sort(held); l.policy.needs > 0 && len(held) >= l.policy.needs && l.policy.satisfied <= l.secure {
-		l.policy.satisfied, l.policy.satisfiedAt = held[len(held)-l.policy.needs], l.now
+	if slices.Sort(held); p.needs == 0 || len(held) < p.needs {
+		return 0
+	}
+	return held[len(held)-p.needs]
+}
+
+func (l *Ledger) learnSecure() {
+	// The primary tells what a replica has confirmed just before it tells its list. That helps if the replica is out of reach.
+	p, primary := &l.policy, l.Primary()
+	confirmed := func(i int) wal.LSN {
+		if primary < 0 || l.Astray(i) {
+			return 0
+		}
+		standby, _ := l.standbyOf(&l.members[primary], i)
+		return min(standby.Flushed, l.members[primary].Held)
+	}
+	if l.secure = max(l.secure, p.satisfiedBy(confirmed)); p.satisfied <= l.secure {
+		p.satisfied, p.satisfiedAt = p.satisfiedBy(func(i int) wal.LSN { return max(l.holds(i), confirmed(i)) }), l.now
 	}
 	// What every replica has is secure under any list.
 	everywhere := wal.Never
