@@ -54,3 +54,17 @@ func TestAReplicaThatCaughtUpOnlyAfterARestartSavesNoEntry(t *testing.T) {
 		c.expect(t, fmt.Sprint("with a replica that had ", inherited), "t:1", 0, kept)
 	}
 }
+
+// The keeper that reports the restart may never have reached the replica whose rows the node has.
+func TestAWitnessNeedsWhatTheReplicasGotWhileThePrimaryWasSilent(t *testing.T) {
+	for inherited, kept := range map[wal.LSN]bool{80: false, 100: true} {
+		c := newLateFeed()
+		c.report.Incarnation.Supplied = 100
+		c.primaryHolds(80, &protocol.Feed{From: 100, To: 100})
+		c.report.Incarnation = protocol.Incarnation{Member: "m0", Booted: 2e6, Resumed: 300, Continues: 1e6, Witnessed: 300, Inherited: inherited}
+		for range 200 {
+			c.primaryHolds(300, &protocol.Feed{To: 300})
+		}
+		c.expect(t, fmt.Sprint("with a replica that had ", inherited), "t:1", 0, kept)
+	}
+}

@@ -106,6 +106,7 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 		if theirs.Seen > ours.Seen || theirs.Unquorate != wal.Never {
 			ours.Unquorate = max(ours.Unquorate, theirs.Unquorate)
 		}
+		ours.Supplied = max(ours.Supplied, theirs.Supplied)
 		ours.Resumed, ours.Held, ours.Seen = min(ours.Resumed, theirs.Resumed), max(ours.Held, theirs.Held), max(ours.Seen, theirs.Seen)
 	case theirs.Booted == 0: // The keeper has not heard from the primary.
 	case ours.Booted == 0 || theirs.Seen > s.next.BootedAt:
@@ -160,7 +161,7 @@ func (s *Shard) adoptRestart(now clock.Instant, report *protocol.Report) bool {
 	s.pendingAt = cmp.Or(s.pendingAt, now)
 	switch {
 	case ours.Booted == 0 || flaw.On(flaw.Continuity):
-	case theirs.Continues == ours.Booted && theirs.Witnessed >= s.next.Applied && theirs.Inherited >= s.followed:
+	case theirs.Continues == ours.Booted && theirs.Witnessed >= s.next.Applied && theirs.Inherited >= max(s.followed, ours.Supplied):
 	case s.next.Solo || theirs.Continues == 0 && report.Unanimous > s.pendingAt || now.Sub(s.pendingAt) > witnessPatience:
 		s.undone = ours.Booted
 		s.rewind(now, report.History, 0)

@@ -36,6 +36,8 @@ type Incarnation struct {
 	Witnessed wal.LSN
 	// Inherited is the most that such a replica is known to have had from the incarnation before. The rest may be of another log.
 	Inherited wal.LSN
+	// Supplied is the most that a replica is known to have of this one's log. That passes Held while only the replicas answer.
+	Supplied wal.LSN
 	// Astray names the replicas that still have that log.
 	Astray []string
 	// Seen is an instant after which it still answered.

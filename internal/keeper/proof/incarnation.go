@@ -31,6 +31,9 @@ type stray struct {
 func (l *Ledger) Incarnation() protocol.Incarnation {
 	incarnation, r := l.incarnation, l.restart
 	for i := range l.members {
+		if incarnation.Booted != 0 && l.Verified(i) {
+			incarnation.Supplied = max(incarnation.Supplied, min(l.holds(i), l.members[i].supply.sourced()))
+		}
 		if m := &l.members[i]; incarnation.Booted != 0 && l.IsReplica(i) && m.firstHeard <= r.lastSeen && m.Sent >= r.noticed {
 			// Nodes may have rows from any replica, so a witness needs as much of the old log as the furthest had.
 			if incarnation.Continues = r.before; l.Verified(i) && m.inherited >= r.bequest {

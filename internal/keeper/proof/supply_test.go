@@ -140,7 +140,9 @@ func TestEntriesOutliveARestartOnlyIfTheLogIsShownToBeTheSame(t *testing.T) {
 		s.samples[p].Booted, s.samples[p].Resumed = 1, 100
 		s.rounds(p, a, b)
 		s.move(a, 200)
-		s.rounds(a, b)
+		if s.rounds(a, b); s.Incarnation().Supplied != 200 {
+			t.Fatalf("the incarnation is %+v", s.Incarnation())
+		}
 		s.samples[p].Booted, s.samples[p].Resumed = 2, c.resumed
 		s.move(p, 1000)
 		s.rounds(p, a, b)
