@@ -97,16 +97,17 @@ BEGIN
 END
 $$;
 
--- Flushes the whole log in the middle of a writing transaction, and returns where it ended. To restart an unlogged
+-- Flushes the whole log in the middle of a writing transaction, and returns where it ended. To create an unlogged
 -- sequence writes its first page out, and so the log before it. No function does that before PostgreSQL 17.
-CREATE UNLOGGED SEQUENCE IF NOT EXISTS freshet.flusher;
-GRANT SELECT ON SEQUENCE freshet.flusher TO PUBLIC; -- pg_dump reads it
+-- The sequence is not kept, since a promotion can leave one unreadable. Callers hold the lock of begin_move.
+DROP SEQUENCE IF EXISTS freshet.flusher;
 CREATE OR REPLACE FUNCTION freshet.flush_log() RETURNS pg_lsn
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   inserted pg_lsn := pg_current_wal_insert_lsn();
 BEGIN
-  ALTER SEQUENCE freshet.flusher RESTART;
+  CREATE UNLOGGED SEQUENCE freshet.flusher;
+  DROP SEQUENCE freshet.flusher;
   RETURN inserted;
 END
 $$;
