@@ -200,6 +200,4 @@ func TestTheDatabasesOwnerCanReadAllThatTheSetUpMakes(t *testing.T) {
 	pgtest.Exec(t, primary, "CREATE ROLE owner")
 	expect(t, primary, `SELECT string_agg(relname, ' ') FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relkind <> 'i'
 		AND (relrowsecurity OR NOT has_schema_privilege('owner', relnamespace, 'USAGE') OR NOT has_table_privilege('owner', oid, 'SELECT'))`, "")
-	expect(t, primary, `SELECT count(*) FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relkind IN ('r', 'S')
-		AND NOT has_table_privilege('owner', oid, 'SELECT')`, "0")
 }
