@@ -26,6 +26,14 @@ Open, as listed in the manual:
 - A restore that nodes saw, if they then all stop and either have no etcd or find another run of the primary. That run may be a second restore, from the original log, which brings the write back.
   So the record is not applied to it, since that could give a false `LOST`.
 
+Why two of these cannot be closed:
+
+- *A position that has left the token.* Two sessions have empty tokens, and only one of them made the lost write. Their reads are the same bytes, and only one may get `LOST`.
+  The only cure is a token that never empties, with a part for every shard that the session ever wrote to.
+- *A restore that leaves no trace.* Take one history in which the token's write is restored away and the log grows back, and one in which the server only restarts. The same later statements can leave both with
+  the same positions, timeline and start time. The row tells nothing, since in the second history a later write may have put the old value back. Only a record in the store, made by each run before its first token, would differ.
+  That is possible in principle, but `freshet.token` would have to write, and it is also called in read-only transactions. It was not tried.
+
 ## Cost
 Each node sends its list of runs to each keeper once a second. A shard's record in etcd is written when its primary changes.
 

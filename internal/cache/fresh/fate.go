@@ -46,7 +46,7 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	}
 	seam := r.Kept
 	if part.Exact {
-		seam = r.Wrote
+		seam = r.branch()
 	}
 	end := min(r.shared, seam.Replayed)
 	switch {
@@ -87,10 +87,16 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 			return verdict, min(fork, r.Start.Replayed)
 		}
 	}
+	// An upgrade goes back to timeline 1, and takes up the log well past the old one's end.
+	upgraded := at.LSN+upgradeGap < g.Resumed()
+	if len(v.History.Forks) > 0 {
+		upgraded = at.LSN+upgradeGap < v.History.Forks[0].LSN
+	}
 	switch {
+	case part.Exact && onHistory && at.LSN < v.History.Start(at.Timeline) && !upgraded:
+		return verdict, 0 // Its timeline was given up, and another has taken the number.
 	case onHistory && at.LSN <= fork:
-	case at.Timeline > v.History.Timeline && at.LSN+upgradeGap < g.Resumed():
-		// It is from before an upgrade, which goes back to timeline 1.
+	case at.Timeline > v.History.Timeline && upgraded:
 	case v.Quorum && (onHistory && v.failedOver(at.Timeline) || flaw.On(flaw.Undone)):
 	case part.Exact:
 		return verdict, fork
@@ -104,8 +110,7 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 func (g *Lineage) writerOf(lsn wal.LSN) *run {
 	for i := range g.runs {
 		r := &g.runs[i]
-		current := g.Current != 0 && i == len(g.runs)-1
-		if r.Start.Lacks(lsn) && (current || lsn <= min(r.Held, r.shared, r.Wrote.Replayed) && !g.upgraded(r)) {
+		if r.Start.Lacks(lsn) && (g.isCurrent(i) || lsn <= min(r.Held, r.shared, r.Wrote.Replayed) && !g.upgraded(r)) {
 			return r
 		}
 	}

@@ -51,6 +51,8 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		upgrade  = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 64 << 20}, 65<<20)
 		dump     = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 800}, 900)
 		swap     = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: firstRun, Resumed: 64 << 20}, 65<<20)
+		template = begins(wal.History{System: 1 + wal.SystemOf(0, 7), Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 64 << 20}, 65<<20)
+		swapLate = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: firstRun, Resumed: 100, Held: 600}, 900)
 		far      = advances(Progress{Held: 64 << 20})
 		again    = func(history wal.History, at wal.LSN) event {
 			return begins(history, protocol.Incarnation{Booted: thirdRun, Resumed: at}, at)
@@ -111,6 +113,12 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"before a dump into a longer log":          {[]event{advances(Progress{Held: 450, Heritage: 7}), upgrade}, firstRun, 1, 400, lost},
 		"before a dump":                            {[]event{dump}, firstRun, 1, 400, lost},
 		"of a database that was swapped out":       {[]event{swap}, firstRun, 1, 450, lost},
+		"of that, after its last probe":            {[]event{swapLate}, firstRun, 1, 600, lost},
+		"of that, at a node that is told":          {[]event{swapLate, told}, firstRun, 1, 600, lost},
+		"of its successor, once that was seen":     {[]event{swapLate, told}, firstRun, 1, 610, familiar},
+		"of that, by the word of others":           {[]event{swap, told}, firstRun, 1, 450, lost},
+		"of its successor, by the word of others":  {[]event{swap, told}, firstRun, 1, 800, familiar},
+		"before a copy from a template":            {[]event{template}, firstRun, 1, 400, lost},
 		"of the database that was swapped in":      {[]event{swap}, firstRun, 1, 460, familiar},
 	} {
 		v := &View{Quorum: true}

@@ -47,6 +47,8 @@ type run struct {
 	protocol.Run
 	name     token.Incarnation
 	heritage origin.Heritage
+	// member is its server's address, if the node has seen it itself.
+	member string
 	// shared is how much of its history the node's has.
 	shared wal.LSN
 	// hearsay says that only other nodes have seen it, and restored that it is not known to have kept the log before it.
@@ -105,7 +107,24 @@ func (g *Lineage) measure() {
 		if r.shared = r.History.Shared(g.history); g.upgraded(r) {
 			r.shared = wal.Never
 		}
+		// The databases that one server has served in turn share its name and its log, so their positions give their order.
+		r.since = 0
+		for j := range g.runs {
+			if before := &g.runs[j]; j != i && before.name == r.name && !g.isCurrent(j) && (g.isCurrent(i) || before.Held < r.Held) {
+				r.since = max(r.since, before.end()+1)
+			}
+		}
 	}
+}
+
+func (g *Lineage) isCurrent(i int) bool { return g.Current != 0 && i == len(g.runs)-1 }
+
+// end is past all that the run wrote, as far as is known.
+func (r *run) end() wal.LSN {
+	if r.Wrote == whole {
+		return r.Held
+	}
+	return max(r.Held, r.Wrote.Replayed)
 }
 
 func (g *Lineage) upgraded(r *run) bool { return r.UpgradedTo != 0 && r.UpgradedTo == g.history.System }
@@ -120,6 +139,7 @@ func (g *Lineage) edit() {
 			r.Safe = max(r.Safe, g.progress.Durable)
 		}
 	}
+	g.pinStart()
 	current := &g.runs[len(g.runs)-1]
 	current.heritage, current.Held, current.Safe = g.progress.Heritage, g.progress.Held, max(g.progress.Unquorate, g.progress.Durable)
 }
@@ -142,8 +162,9 @@ func (g *Lineage) Fork(history wal.History) {
 const upgradeGap wal.LSN = 16 << 20
 
 // upgradesTo reports whether another database system was made of this run's by pg_upgrade, with all its log.
-func (r *run) upgradesTo(next protocol.Incarnation) bool {
-	return r.Booted != next.Booted && next.Resumed >= r.Held+upgradeGap && (r.heritage == 0 || r.heritage == next.Heritage)
+// A copy from a template has the same heritage, but stays on the same servers.
+func (r *run) upgradesTo(system wal.SystemID, next protocol.Incarnation) bool {
+	return !system.SameServers(r.History.System) && r.Booted != next.Booted && next.Resumed >= r.Held+upgradeGap && (r.heritage == 0 || r.heritage == next.Heritage)
 }
 
 // upgrade notes that the history's system has all that an old history had. What that had lost stays lost.
@@ -173,27 +194,36 @@ func (r *run) cut(seam wal.Seam, discarded bool) {
 func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.edit()
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
-		name: token.IncarnationOf(next.Booted), restored: next.Lost}
-	if old := g.replaced; old != nil && old.History.System != g.history.System && old.upgradesTo(next) {
+		name: token.IncarnationOf(next.Booted), member: next.Member, restored: next.Lost}
+	if old := g.replaced; old != nil && old.upgradesTo(g.history.System, next) {
 		g.upgrade(old.History)
+	}
+	// A second primary, started from a copy of this one, has answered in between.
+	known := slices.IndexFunc(g.runs, func(r run) bool { return r.Is(&current.Run) })
+	returned := known >= 0 && g.runs[known].cutShort()
+	if returned {
+		g.goBackTo(known)
 	}
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
 		if r.Is(&current.Run) {
-			current.Start, current.since = current.Start.Min(r.Start), max(current.since, r.since)
-		} else if r.name == current.name {
-			current.since = max(current.since, r.Held+1)
+			current.Start = current.Start.Min(r.Start)
 		}
 		return r.Is(&current.Run)
 	})
 	if slices.Contains(g.astray, next.Member) {
 		g.regain()
-	} else {
+	} else if !returned && (known < 0 || !g.wentBack()) {
 		g.suspectReturn(&current)
 	}
+	// After a return, the log that the run is said to lack is that of the forsaken ones.
+	discarded := next.Lost && !next.Doubted && !g.wentBack()
 	for i := range g.runs {
 		r := &g.runs[i]
 		if r.History.Equal(g.history) {
-			r.cut(current.Start, next.Lost && !next.Doubted)
+			r.cut(current.Start, discarded)
+		} else if g.replaced != nil && r.Booted == next.Booted {
+			// The database that this one replaces may have taken writes until now.
+			r.cut(wal.SeamAt(max(r.Held, next.Held)), false)
 		}
 	}
 	if len(g.astray) == 0 {
@@ -207,16 +237,21 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 // regain notes that a replica which was astray has been promoted. That discards the runs since the restore,
 // and brings back the one that the restore had cut short. After two restores in a row, the replica may have either's log.
 func (g *Lineage) regain() {
-	for i := range g.runs {
-		switch r := &g.runs[i]; {
-		case r.History.System != g.history.System:
-		case i+1 < len(g.runs) && g.runs[i+1].name == g.strayedAt && r.Wrote == g.runs[i+1].Start && !r.restored:
-			r.Wrote, r.Kept = whole, whole
-		default:
+	back := slices.IndexFunc(g.runs, func(r run) bool { return r.name == g.strayedAt }) - 1
+	if back >= 0 && g.runs[back].History.System == g.history.System && g.runs[back].Wrote == g.runs[back+1].Start && !g.runs[back].restored {
+		g.goBackTo(back)
+	} else {
+		back = -1
+	}
+	for i := back + 1; i < len(g.runs); i++ {
+		if r := &g.runs[i]; r.History.System == g.history.System {
 			r.cut(g.strayed, true)
 		}
 	}
 }
+
+// wentBack reports whether the last run that the lineage has is forsaken.
+func (g *Lineage) wentBack() bool { return len(g.runs) > 0 && g.runs[len(g.runs)-1].Forsaken() }
 
 // Knows reports whether the node has itself seen the incarnation that booted at a time.
 func (g *Lineage) Knows(booted origin.ServerTime) bool {
@@ -229,13 +264,18 @@ func (g *Lineage) Discarded(booted origin.ServerTime, upper wal.LSN) bool {
 }
 
 // find returns the run that a part names, or nil.
-func (g *Lineage) find(part *token.Part) *run {
+func (g *Lineage) find(part *token.Part) (found *run) {
 	for i := len(g.runs) - 1; i >= 0; i-- {
-		if r := &g.runs[i]; r.name == part.Incarnation && r.History.Timeline == part.Position.Timeline && part.Position.LSN >= r.since {
+		r := &g.runs[i]
+		if r.name != part.Incarnation || r.History.Timeline != part.Position.Timeline || part.Position.LSN < r.since {
+			continue
+		} else if g.isCurrent(i) {
 			return r
+		} else if found == nil || r.since > found.since {
+			found = r
 		}
 	}
-	return nil
+	return found
 }
 
 // place moves a part to a position of the history, in the name of the last incarnation known to have it.

@@ -10,16 +10,22 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// The write was made at 300 on a timeline 2 that was given up. The present timeline 2 begins at 500.
+// The write was made at 300 on a timeline 2 that was given up. The present timeline 2 begins later.
 func TestANewNodeFindsAWriteOnAReusedTimelineLost(t *testing.T) {
 	t.Parallel()
-	v := &View{Horizon: arrival}
-	begins(forkAt(500), protocol.Incarnation{Booted: thirdRun, Resumed: 500}, 900)(v)
-	v.Lineage.Advance(Progress{Held: 900, Seen: arrival})
-	part := &token.Part{Incarnation: token.IncarnationOf(unseenRun), Exact: true, Position: wal.Position{Timeline: 2, LSN: 300}}
-	var err error
-	if got, _ := v.judge(part, arrival); got != lost {
-		err = fmt.Errorf("fate %d, want %d", got, lost)
+	judge := func(began wal.LSN) error {
+		v := &View{Horizon: arrival}
+		begins(forkAt(began), protocol.Incarnation{Booted: thirdRun, Resumed: began}, began+400)(v)
+		v.Lineage.Advance(Progress{Held: began + 400, Seen: arrival})
+		part := &token.Part{Incarnation: token.IncarnationOf(unseenRun), Exact: true, Position: wal.Position{Timeline: 2, LSN: 300}}
+		if got, _ := v.judge(part, arrival); got != lost {
+			return fmt.Errorf("with timeline 2 from %s: fate %d, want %d", began, got, lost)
+		}
+		return nil
 	}
-	knownbug.Expect(t, "TH8", err)
+	if err := judge(500); err != nil {
+		t.Error(err)
+	}
+	// There is room for an upgrade in between.
+	knownbug.Expect(t, "TH8", judge(64<<20))
 }

@@ -16,42 +16,156 @@ const (
 	switchBytes = 16<<20 + stopBytes
 )
 
+// cutShort reports whether a later run discarded some of the run's log.
+func (r *run) cutShort() bool { return r.Wrote.Lacks(r.Held) }
+
+// branch is where the surviving log leaves the run's.
+func (r *run) branch() wal.Seam {
+	if r.Forsaken() {
+		return r.Kept
+	}
+	return r.Wrote
+}
+
 // shadows reports whether a restore cut the run's log short, and a copy of it may have ended at a position past that.
 func (r *run) shadows(history wal.History, at wal.LSN) bool {
-	return r.History.Equal(history) && r.Wrote.Lacks(r.Held) && r.Wrote.Resumed < at && at <= r.Held+stopBytes
+	return r.History.Equal(history) && r.cutShort() && r.branch().Resumed < at && at <= r.Held+stopBytes
 }
+
+// endsNear reports whether a position is where the run's log would end if it had been idle since its last probe.
+func (r *run) endsNear(at wal.LSN) bool { return r.Held <= at && at <= r.Held+stopBytes }
 
 // Shadowed reports whether a position of the history that the node follows is in the shadow of a restore.
 func (g *Lineage) Shadowed(at wal.LSN) bool {
 	return slices.ContainsFunc(g.runs, func(r run) bool { return r.shadows(g.history, at) })
 }
 
-// suspectReturn takes the next run. If that begins in a shadow, and is no plain restart or failover
-// of the last one, it may be a copy of the log that was cut short. All that was written since is then taken for lost.
+// suspectReturn takes the next run. If that continues a log which was cut short, that log is back. If it begins in a shadow,
+// and is no plain restart or failover of the last one, it may have either log. Both are then taken for lost.
 func (g *Lineage) suspectReturn(next *run) {
 	if len(g.runs) == 0 {
 		return
 	}
 	last := g.runs[len(g.runs)-1]
+	for _, r := range g.runs {
+		if r.History.Equal(next.History) && !next.History.Descends(last.History) {
+			last = r // It has gone back to an earlier timeline.
+		}
+	}
 	seam, restored := next.Start, next.Start.Lacks(last.Held)
 	if !next.History.Equal(last.History) {
 		seam, restored = wal.SeamAt(next.History.Shared(last.History)), slices.Contains(next.History.Targeted, last.History.Timeline)
 	}
 	at := seam.Replayed
+	for i, old := range slices.Backward(g.runs) {
+		if old.History.Equal(last.History) && g.continues(i, &last, next, at, restored) {
+			g.goBackTo(i).cut(seam, true)
+			return
+		}
+	}
+	if restored && g.beganAt(last.History, at) {
+		return
+	}
 	for i := range g.runs {
-		old := &g.runs[i]
-		// To begin at the very end of the old log is hardly chance.
-		returned := at >= old.Held && at > last.Held+stopBytes
-		if !old.shadows(last.History, at) || !restored && !returned && at <= last.Held+switchBytes {
+		old := g.runs[i]
+		if !old.shadows(last.History, at) || !restored && at <= last.Held+switchBytes {
 			continue
 		}
 		for j := range g.runs {
 			if j != i && g.runs[j].History.Equal(last.History) {
-				g.runs[j].cut(old.Wrote, true)
+				g.runs[j].cut(old.branch(), true)
 			}
 		}
-		if returned {
-			old.Wrote, old.Kept = seam, seam
+	}
+}
+
+// beganAt reports whether a run of the surviving log began at this very byte, as it does if a copy was made of the stopped server.
+func (g *Lineage) beganAt(history wal.History, at wal.LSN) bool {
+	return slices.ContainsFunc(g.runs, func(r run) bool { return r.History.Equal(history) && r.Start.Replayed == at && r.Wrote.Replayed >= at })
+}
+
+// continues reports whether the next run, which begins at a position, does so on the log of one that was cut short.
+func (g *Lineage) continues(i int, last, next *run, at wal.LSN, restored bool) bool {
+	old := &g.runs[i]
+	switch {
+	case at < old.Held || at <= old.branch().Resumed:
+		return false
+	case old.cutShort() && next.member != "" && next.member == old.member && next.member != last.member:
+		// Its own server has restarted, while a copy ran elsewhere.
+		return old.endsNear(at) || !last.endsNear(at) && at <= old.Held+switchBytes
+	case !restored && at <= last.Held+stopBytes, restored && g.beganAt(last.History, at):
+		return false
+	}
+	// To begin at the very end of the old log is hardly chance. If the last log is longer, that must hold to the byte.
+	return old.cutShort() && old.endsNear(at) && !restored ||
+		i+1 < len(g.runs) && g.runs[i+1].Start.Replayed == at && g.runs[i+1].cutShort() && g.runs[i+1].History.Equal(old.History)
+}
+
+// goBackTo notes that the store has the whole log of a run again, and returns that run.
+func (g *Lineage) goBackTo(i int) *run {
+	back, branch := g.runs[i], g.runs[i].branch()
+	back.Wrote, back.Kept = whole, whole
+	if g.runs[i].Forsaken() {
+		// The order of the others says nothing of its log, so it is like one more restore.
+		g.runs = slices.Delete(g.runs, i, i+1)
+		for j := range g.runs {
+			if r := &g.runs[j]; r.History.Equal(back.History) {
+				r.cut(branch, true)
+			}
+		}
+		g.runs = append(g.runs, back)
+		return &g.runs[len(g.runs)-1]
+	}
+	g.runs[i] = back
+	var (
+		line   []*run
+		undone []wal.LSN
+		parted = whole
+	)
+	for j := range g.runs {
+		r := &g.runs[j]
+		if !r.History.Equal(back.History) {
+			continue
+		} else if j > i && !r.Forsaken() {
+			parted = parted.Min(r.Start)
+			r.Wrote, r.Kept = wal.Seam{}, parted
+		}
+		if r.Forsaken() {
+			undone = append(undone, r.Start.Replayed)
+		} else {
+			line = append(line, r)
+		}
+	}
+	mend(line, undone)
+	return &g.runs[i]
+}
+
+// pinStart lowers the start of the current run to where it is held to have cut the log short. The node may have
+// that only from others, or by suspicion, and mend needs it once another run has cut the log shorter still.
+func (g *Lineage) pinStart() {
+	current := &g.runs[len(g.runs)-1]
+	for _, r := range slices.Backward(g.runs[:len(g.runs)-1]) {
+		if r.History.Equal(current.History) && !r.Forsaken() {
+			if r.cutShort() {
+				current.Start = current.Start.Min(r.Wrote)
+			}
+			return
+		}
+	}
+}
+
+// mend takes runs that followed each other, and gives them back the log that forsaken ones had cut at some positions.
+func mend(line []*run, undone []wal.LSN) {
+	wrote, kept := whole, whole
+	for i, r := range slices.Backward(line) {
+		if slices.Contains(undone, r.Wrote.Replayed) {
+			r.Wrote = wrote
+		}
+		if slices.Contains(undone, r.Kept.Replayed) {
+			r.Kept = kept
+		}
+		if wrote = wrote.Min(r.Start); i > 0 && r.Start.Lacks(line[i-1].Held) {
+			kept = kept.Min(r.Start)
 		}
 	}
 }

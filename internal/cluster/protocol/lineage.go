@@ -32,6 +32,10 @@ type Run struct {
 // Is reports whether two accounts are of the same run.
 func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History.Equal(other.History) }
 
+// Forsaken reports whether the store has gone back to a log from before the run, so that none of what it wrote counts,
+// nor what it discarded. Its Wrote is then zero, and Kept is where the two logs part.
+func (r *Run) Forsaken() bool { return r.Wrote == wal.Seam{} }
+
 // Learn takes in another account of the same run, and reports whether that had news.
 func (r *Run) Learn(other *Run) bool {
 	wrote, kept, held, safe := r.Wrote, r.Kept, r.Held, r.Safe
@@ -61,13 +65,42 @@ func (g Lineage) Of(booted origin.ServerTime, history wal.History) bool {
 
 // Merge adds what another lineage of the same incarnation knows, and reports whether that was anything.
 func (g Lineage) Merge(other Lineage) (_ Lineage, news bool) {
-	g.Earlier = slices.Clone(g.Earlier)
+	g.Earlier, other.Earlier = g.correctedBy(other), other.correctedBy(g)
 	for _, theirs := range slices.Backward(other.Earlier) {
-		if i := slices.IndexFunc(g.Earlier, func(r Run) bool { return r.Is(&theirs) }); i >= 0 {
+		if i := g.index(&theirs); i >= 0 {
 			news = g.Earlier[i].Learn(&theirs) || news
 		} else if len(g.Earlier) < MaxRuns-1 {
 			g.Earlier, news = slices.Insert(g.Earlier, 0, theirs), true
 		}
 	}
 	return g, news
+}
+
+func (g Lineage) index(run *Run) int {
+	return slices.IndexFunc(g.Earlier, func(r Run) bool { return r.Is(run) })
+}
+
+// correctedBy returns a copy of the earlier runs. A node that saw a restore, but missed that the log came back, takes too much for
+// lost. So if a fuller account knows a run to be forsaken, that account says what is left of those which the run had cut.
+func (g Lineage) correctedBy(fuller Lineage) []Run {
+	runs := slices.Clone(g.Earlier)
+	var undone []wal.LSN
+	for _, r := range runs {
+		if i := fuller.index(&r); i < 0 {
+			return runs
+		} else if fuller.Earlier[i].Forsaken() && !r.Forsaken() {
+			undone = append(undone, r.Start.Replayed)
+		}
+	}
+	for i := range runs {
+		r := &runs[i]
+		theirs := &fuller.Earlier[fuller.index(r)]
+		if slices.Contains(undone, r.Wrote.Replayed) && !theirs.Forsaken() {
+			r.Wrote = theirs.Wrote
+		}
+		if slices.Contains(undone, r.Kept.Replayed) {
+			r.Kept = theirs.Kept
+		}
+	}
+	return runs
 }

@@ -66,6 +66,16 @@ func (h History) End(t Timeline) (LSN, bool) {
 	return 0, false
 }
 
+// Start returns where one of the history's timelines begins.
+func (h History) Start(t Timeline) (start LSN) {
+	for _, fork := range h.Forks {
+		if fork.Timeline < t {
+			start = fork.LSN
+		}
+	}
+	return start
+}
+
 // Contains reports whether everything written up to p is part of the history.
 func (h History) Contains(p Position) bool {
 	end, ok := h.End(p.Timeline)

@@ -1,0 +1,93 @@
+package fresh
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Run 1 is copied at 10,000 and writes on to 20,000, and run 2 from there to 90,000. Run 3 starts from the copy.
+func TestALogThatReturnsBringsBackAllItsRuns(t *testing.T) {
+	original := wal.History{System: 1, Timeline: 1}
+	runs := func(booted origin.ServerTime, member string, from, to wal.LSN, lost bool, astray ...string) event {
+		return begins(original, protocol.Incarnation{Booted: booted, Member: member, Resumed: from, Lost: lost, Astray: astray}, to)
+	}
+	second, copied := runs(2, "a", 20_000, 90_000, true), runs(3, "b", 10_000, 30_000, true, "c")
+	for name, events := range map[string][]event{
+		"the two answer in turn":      {copied, second, copied, second},
+		"the original restarts":       {copied, runs(4, "a", 90_100, 95_000, false)},
+		"it had written on, unseen":   {copied, runs(4, "a", 200_000, 210_000, false)},
+		"the copy has written more":   {runs(3, "b", 10_000, 300_000, true), runs(4, "a", 90_100, 95_000, true)},
+		"the copy restarts":           {copied, second, runs(5, "b", 30_000, 31_000, true), second},
+		"a later copy is restored":    {runs(3, "a", 10_000, 30_000, true), runs(4, "a", 90_000, 95_000, false)},
+		"that copy is restored twice": {copied, runs(4, "c", 90_000, 95_000, false), runs(5, "c", 90_000, 92_000, true)},
+		"it is restored after a failover": {runs(3, "a", 10_000, 30_000, true), begins(forkAt(30_000), protocol.Incarnation{Booted: 5}, 40_000),
+			runs(4, "a", 90_000, 95_000, true)},
+		"a paused node misses the return": {copied, func(v *View) {
+			paused := *v
+			runs(4, "a", 90_100, 95_000, false)(v)
+			runs(5, "d", 95_000, 99_000, false)(v)
+			runs(5, "d", 95_000, 99_000, false)(&paused)
+			stale := paused.Lineage.Earlier()
+			paused.Lineage.Learn(v.Lineage.Earlier())
+			paused.Lineage.Learn(stale)
+			*v = paused
+		}},
+		"a replica that has it is used": {copied, begins(forkAt(90_000), protocol.Incarnation{Booted: 4, Member: "c"}, 95_000)},
+	} {
+		v := &View{Horizon: arrival}
+		for _, event := range append([]event{runs(1, "a", 100, 20_000, false), runs(2, "a", 20_000, 90_000, false)}, events...) {
+			event(v)
+		}
+		for _, c := range []struct {
+			booted origin.ServerTime
+			lsn    wal.LSN
+			want   fate
+		}{{1, 15_000, familiar}, {2, 50_000, familiar}, {3, 15_000, lost}} {
+			for _, exact := range []bool{true, false} {
+				part := &token.Part{Incarnation: token.IncarnationOf(c.booted), Exact: exact, Position: wal.Position{Timeline: 1, LSN: c.lsn}}
+				if got, _ := v.judge(part, arrival); got != c.want {
+					t.Errorf("%s: %+v has fate %d, want %d", name, part, got, c.want)
+				}
+			}
+		}
+	}
+}
+
+func TestACopyThatIsKeptAfterAllDiscardsFromWhereItWasMade(t *testing.T) {
+	v := &View{Horizon: arrival}
+	primary := protocol.Incarnation{Booted: 1, Member: "a", Resumed: 100}
+	copied, restarted := protocol.Incarnation{Booted: 2, Member: "b", Resumed: 10_000, Lost: true}, protocol.Incarnation{Booted: 3, Member: "b", Resumed: 30_000}
+	held := map[origin.ServerTime]wal.LSN{1: 90_000, 2: 30_000, 3: 31_000}
+	for _, next := range []protocol.Incarnation{primary, copied, restarted, primary, restarted} {
+		begins(wal.History{System: 1, Timeline: 1}, next, held[next.Booted])(v)
+	}
+	for lsn, want := range map[wal.LSN]fate{5_000: familiar, 15_000: lost} {
+		part := &token.Part{Incarnation: token.IncarnationOf(primary.Booted), Exact: true, Position: wal.Position{Timeline: 1, LSN: lsn}}
+		if got, _ := v.judge(part, arrival); got != want {
+			t.Errorf("a write at %d has fate %d, want %d", lsn, got, want)
+		}
+	}
+}
+
+// A node that starts late sees only a bound on where the restored run began.
+func TestAReturnLeavesLostWhatAnEarlierRestoreDiscarded(t *testing.T) {
+	history := wal.History{System: 1, Timeline: 1}
+	early, v := &View{}, &View{Horizon: arrival}
+	begins(history, protocol.Incarnation{Booted: 1, Resumed: 100}, 60_000)(early)
+	begins(history, protocol.Incarnation{Booted: 2, Resumed: 50_000, Lost: true}, 90_000)(early)
+	restored := begins(history, protocol.Incarnation{Booted: 2, Resumed: 90_000}, 90_000)
+	restored(v)
+	v.Lineage.Learn(early.Lineage.Earlier())
+	begins(history, protocol.Incarnation{Booted: 3, Resumed: 10_000, Lost: true}, 20_000)(v)
+	restored(v)
+	for lsn, want := range map[wal.LSN]fate{45_000: familiar, 55_000: lost} {
+		part := &token.Part{Incarnation: token.IncarnationOf(1), Exact: true, Position: wal.Position{Timeline: 1, LSN: lsn}}
+		if got, _ := v.judge(part, arrival); got != want {
+			t.Errorf("a write at %d has fate %d, want %d", lsn, got, want)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
+)
+
+// setAside copies a lone primary's disk. The copy can be restored after another.
+func (s *shard) setAside() (restore func()) {
+	s.t.Helper()
+	m := s.Primary()
+	check(s.t, m.Stop(s.t.Context()))
+	output(s.t, exec.Command("cp", "-a", m.DataDir, m.DataDir+".aside"))
+	check(s.t, m.Start(s.t.Context()))
+	return func() {
+		s.t.Helper()
+		m.Kill()
+		check(s.t, os.RemoveAll(m.DataDir))
+		check(s.t, os.Rename(m.DataDir+".aside", m.DataDir))
+		check(s.t, m.Start(s.t.Context()))
+	}
+}
+
+// restoreTwice goes back to before a write, and then on to a copy that has it. It returns the
+// tokens of that write, to trip 1, and of one between the two restores, to trip 2.
+func (c *tier) restoreTwice(seen bool) (survivor, loser string) {
+	c.Helper()
+	s := c.shards[0]
+	toEarly := s.snapshot(s.Primary())
+	c.start(1)
+	survivor = c.tokenOf(s.Primary(), 1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	s.exec(padding)
+	if !seen {
+		c.nodes[0].Pause()
+	}
+	toLate := s.setAside()
+	if !seen {
+		// The copy now lies in the middle of what the node will know of the log.
+		s.restart(s.Primary())
+		c.nodes[0].Resume()
+	}
+	s.setRev(3, 1)
+	c.follows("trips:3", tripRow(3, 1))
+
+	toEarly()
+	loser = c.tokenOf(s.Primary(), 2, 1)
+	s.exec(padding + "; DROP TABLE padding; " + padding)
+	s.setRev(4, 1)
+	c.follows("trips:4", tripRow(4, 1))
+	toLate()
+	c.follows("trips:2", tripRow(2, 0))
+	return survivor, loser
+}
+
+func TestAWriteThatASecondRestoreBringsBackIsNotLost(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	survivor, loser := c.restoreTwice(true)
+	c.reads(c.resume(survivor).Get, "trips:1", tripRow(1, 1))
+	c.isToldOnce(loser, "trips:2", tripRow(2, 0))
+}
+
+func TestAWriteThatAnUnknownCopyBringsBackIsNotLost(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	survivor, loser := c.restoreTwice(false)
+	c.isToldOnce(loser, "trips:2", tripRow(2, 0))
+	_, err := c.answer(c.resume(survivor).Get, "trips:1")
+	knownbug.Expect(t, "returned-log", complain(!errors.Is(err, freshet.ErrWriteLost), "a write that is there was reported lost: %v", err))
+}
