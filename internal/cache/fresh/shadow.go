@@ -97,8 +97,15 @@ func (g *Lineage) continues(i int, last, next *run, at wal.LSN, restored bool) b
 		return false
 	}
 	// To begin at the very end of the old log is hardly chance. If the last log is longer, that must hold to the byte.
-	return old.cutShort() && old.endsNear(at) && !restored ||
-		i+1 < len(g.runs) && g.runs[i+1].Start.Replayed == at && g.runs[i+1].cutShort() && g.runs[i+1].History.Equal(old.History)
+	if old.cutShort() && old.endsNear(at) && !restored {
+		return true
+	}
+	for _, after := range g.runs[i+1:] {
+		if after.History.Equal(old.History) && after.Forsaken() == old.Forsaken() {
+			return after.Start.Replayed == at && after.cutShort() && (!old.Forsaken() || old.endsNear(at))
+		}
+	}
+	return false
 }
 
 // goBackTo notes that the store has the whole log of a run again, and returns that run.
