@@ -15,6 +15,7 @@ A return *forsakes* the runs in between: what they wrote is lost, and what they 
 elsewhere, or a run begins at the very end of one of its runs. In a merge, an account that knows a run to be forsaken corrects one that does not, if it knows all that one's runs.
 
 Our first version worked the cuts out again from where each run began. A node that starts late knows only a bound on that, so it brought back writes that an earlier restore had discarded. A run's start is now lowered to the cut that it made.
+It also trusted the order of the runs, although a merge put those that a node had missed first. They now go in their place.
 
 **Still open:** a copy that ends at no position that the nodes know, where both logs have records. Either log can have led there, and the probes show nothing of a log's content, so the writes of both are reported.
 

@@ -79,14 +79,20 @@ func (g *Lineage) Learn(earlier []protocol.Run) {
 		return
 	}
 	merged, _ := protocol.Lineage{Earlier: g.Earlier()}.Merge(protocol.Lineage{Earlier: earlier})
-	runs := append(make([]run, len(merged.Earlier)+1-len(g.runs), len(merged.Earlier)+1), g.runs...)
+	runs := make([]run, len(merged.Earlier), len(merged.Earlier)+1)
 	for i, r := range merged.Earlier {
-		if runs[i].Run = r; runs[i].name == 0 {
-			runs[i].name, runs[i].hearsay, runs[i].restored = token.IncarnationOf(r.Booted), true, true
+		runs[i] = run{name: token.IncarnationOf(r.Booted), hearsay: true, restored: true}
+		if own := g.index(&r); own >= 0 {
+			runs[i] = g.runs[own]
 		}
+		runs[i].Run = r
 	}
-	g.runs = runs
+	g.runs = append(runs, g.runs[len(g.runs)-1])
 	g.measure()
+}
+
+func (g *Lineage) index(of *protocol.Run) int {
+	return slices.IndexFunc(g.runs, func(r run) bool { return r.Is(of) })
 }
 
 // Overran notes that a quorum had a position of an earlier timeline, and reports whether that is news.
@@ -199,7 +205,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 		g.upgrade(old.History)
 	}
 	// A second primary, started from a copy of this one, has answered in between.
-	known := slices.IndexFunc(g.runs, func(r run) bool { return r.Is(&current.Run) })
+	known := g.index(&current.Run)
 	returned := known >= 0 && g.runs[known].cutShort()
 	if returned {
 		g.goBackTo(known)

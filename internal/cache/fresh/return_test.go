@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
@@ -91,5 +92,28 @@ func TestAReturnLeavesLostWhatAnEarlierRestoreDiscarded(t *testing.T) {
 		if got, _ := v.judge(part, arrival); got != want {
 			t.Errorf("a write at %d has fate %d, want %d", lsn, got, want)
 		}
+	}
+}
+
+func TestRunsThatANodeMissedAreLearntInTheirOrder(t *testing.T) {
+	history := wal.History{System: 1, Timeline: 1}
+	follow := func(runs ...origin.ServerTime) *Lineage {
+		v := &View{}
+		for _, booted := range runs {
+			begins(history, protocol.Incarnation{Booted: booted, Resumed: wal.LSN(booted) * 1000}, wal.LSN(booted)*1000+500)(v)
+		}
+		return &v.Lineage
+	}
+	g := follow(2, 5, 7)
+	g.Learn(follow(6, 7).Earlier())
+	g.Learn(follow(1, 2, 3, 4, 7).Earlier())
+	var order []origin.ServerTime
+	for _, r := range g.runs {
+		if order = append(order, r.Booted); g.Knows(r.Booted) != slices.Contains([]origin.ServerTime{2, 5, 7}, r.Booted) {
+			t.Errorf("run %d is taken to have been seen: %t", r.Booted, g.Knows(r.Booted))
+		}
+	}
+	if !slices.IsSorted(order) || len(order) != 7 {
+		t.Errorf("the runs are %v", order)
 	}
 }

@@ -165,10 +165,10 @@ func (g *Lineage) pinStart() {
 func mend(line []*run, undone []wal.LSN) {
 	wrote, kept := whole, whole
 	for i, r := range slices.Backward(line) {
-		if slices.Contains(undone, r.Wrote.Replayed) {
+		if slices.Contains(undone, r.Wrote.Replayed) && wrote.Replayed > r.Wrote.Replayed {
 			r.Wrote = wrote
 		}
-		if slices.Contains(undone, r.Kept.Replayed) {
+		if slices.Contains(undone, r.Kept.Replayed) && kept.Replayed > r.Kept.Replayed {
 			r.Kept = kept
 		}
 		if wrote = wrote.Min(r.Start); i > 0 && r.Start.Lacks(line[i-1].Held) {

@@ -66,11 +66,20 @@ func (g Lineage) Of(booted origin.ServerTime, history wal.History) bool {
 // Merge adds what another lineage of the same incarnation knows, and reports whether that was anything.
 func (g Lineage) Merge(other Lineage) (_ Lineage, news bool) {
 	g.Earlier, other.Earlier = g.correctedBy(other), other.correctedBy(g)
-	for _, theirs := range slices.Backward(other.Earlier) {
+	next := 0
+	for _, theirs := range other.Earlier {
 		if i := g.index(&theirs); i >= 0 {
-			news = g.Earlier[i].Learn(&theirs) || news
-		} else if len(g.Earlier) < MaxRuns-1 {
-			g.Earlier, news = slices.Insert(g.Earlier, 0, theirs), true
+			news, next = g.Earlier[i].Learn(&theirs) || news, i+1
+			continue
+		}
+		// Only the servers' clocks can order two runs that no account has together.
+		for next < len(g.Earlier) && g.Earlier[next].Booted < theirs.Booted && other.index(&g.Earlier[next]) < 0 {
+			next++
+		}
+		if len(g.Earlier) < MaxRuns-1 {
+			g.Earlier, next, news = slices.Insert(g.Earlier, next, theirs), next+1, true
+		} else if next > 0 {
+			g.Earlier, news = slices.Insert(g.Earlier, next, theirs)[1:], true
 		}
 	}
 	return g, news
