@@ -118,6 +118,9 @@ replica whose receive position differed from its replay position bounded a fill 
 so no next record came, and an asynchronous failover forked exactly there. A node cannot tell that from the loss of such a commit, and
 [the guarantees](../docs/guarantees.md#lost-writes) allow the alarm. The checker now allows it too, and only when a replica has given a bound that lies past the promoted log.
 
+The checker also allows `LOST` after a quorum's promotion if a server out of service could acknowledge, or a synchronous replica's log was dropped. When that was added, at 8e583b6, it counted `*` as such a server, and so hid false alarms:
+without the allowance, seeds 104, 634 and 1022 of `TestRandomFaultsWhileThePrimaryIsAlone` fail there, with no record dropped. Today the checker no longer counts `*`, and 1,200 seeds of that test pass with no allowance at all.
+
 ## What the next 1.2 million seeds found
 
 - **A mark made a proof of earlier answers** (Patroni, seeds 4107650 and 4161964 at 9dcbda1). Nodes were cut off from a member while it was promoted, took writes and was deposed. Once it was marked out, the other members'
