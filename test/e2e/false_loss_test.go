@@ -74,3 +74,30 @@ func TestAWriteThatAnUnknownCopyBringsBackIsNotLost(t *testing.T) {
 	_, err := c.answer(c.resume(survivor).Get, "trips:1")
 	knownbug.Expect(t, "returned-log", complain(!errors.Is(err, freshet.ErrWriteLost), "a write that is there was reported lost: %v", err))
 }
+
+// The timeline's number and the token's position look alike in both histories.
+func TestANewNodeTellsAReusedTimelineFromAnUpgrade(t *testing.T) {
+	variants(t, map[string]bool{"undone": false, "upgraded": true}, func(t *testing.T, upgraded bool) {
+		c := prepare(t, solo)
+		s := c.shards[0]
+		restore := s.snapshot(s.Primary())
+		s.nextTimeline()
+		token := c.tokenOf(s.Primary(), 1, 1)
+		if upgraded {
+			check(t, s.Primary().Upgrade(t.Context()))
+		} else {
+			restore()
+		}
+		for rev := range 3 {
+			s.setRev(2, rev)
+			s.exec("SELECT pg_switch_wal()")
+		}
+		s.nextTimeline()
+		c.start(1)
+		if upgraded {
+			c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
+		} else {
+			c.isToldOnce(token, "trips:1", tripRow(1, 0))
+		}
+	})
+}

@@ -87,11 +87,7 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 			return verdict, min(fork, r.Start.Replayed)
 		}
 	}
-	// An upgrade goes back to timeline 1, and takes up the log well past the old one's end.
-	upgraded := at.LSN+upgradeGap < g.Resumed()
-	if len(v.History.Forks) > 0 {
-		upgraded = at.LSN+upgradeGap < v.History.Forks[0].LSN
-	}
+	upgraded := v.mayPrecedeUpgrade(part)
 	switch {
 	case part.Exact && onHistory && at.LSN < v.History.Start(at.Timeline) && !upgraded:
 		return verdict, 0 // Its timeline was given up, and another has taken the number.
@@ -104,6 +100,16 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 		return lostIf(v.confirmed(arrived)), fork
 	}
 	return foreign, fork
+}
+
+// mayPrecedeUpgrade reports whether a part can be from before an upgrade, which goes back to timeline 1 and takes up the log well past the old one's end.
+func (v *View) mayPrecedeUpgrade(part *token.Part) bool {
+	if part.Badge != 0 && v.Birthplace == v.History.System {
+		return false
+	} else if len(v.History.Forks) > 0 {
+		return part.Position.LSN+upgradeGap < v.History.Forks[0].LSN
+	}
+	return part.Position.LSN+upgradeGap < v.Lineage.Resumed()
 }
 
 // writerOf returns the run that is known to have written the log just before a position, if any. No other can have flushed it.

@@ -26,6 +26,6 @@ func TestANewNodeFindsAWriteOnAReusedTimelineLost(t *testing.T) {
 	if err := judge(500); err != nil {
 		t.Error(err)
 	}
-	// There is room for an upgrade in between.
+	// There is room for an upgrade in between, and no badge rules one out.
 	knownbug.Expect(t, "TH8", judge(64<<20))
 }

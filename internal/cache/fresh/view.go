@@ -18,6 +18,8 @@ type View struct {
 	Shard   keyspace.Shard
 	Badge   keyspace.Badge
 	History wal.History
+	// Birthplace is the database system in which the badge was drawn, or zero if that is not known.
+	Birthplace wal.SystemID
 	// Booted names the incarnation of the history's primary, of which the node heard at BootedAt.
 	Booted   origin.ServerTime
 	BootedAt clock.Instant

@@ -168,6 +168,8 @@ type Ownership struct {
 	// Badge and Heritage are zero under the second format of the set-up.
 	Badge    keyspace.Badge
 	Heritage Heritage
+	// Native says that the badge was drawn in this very database system, and has not come through pg_upgrade.
+	Native bool
 	// Confirmed is zero if the shard has no such record.
 	Confirmed Confirmation
 }

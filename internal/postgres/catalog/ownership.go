@@ -52,10 +52,13 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			ownership.Confirmed = origin.Confirmation{Booted: origin.ServerTime(number(rows[0][0], 63)), Epoch: keyspace.Epoch(number(rows[0][1], 64))}
 		}
 		if err == nil {
-			rows, err = postgres.Query(ctx, conn, "SELECT badge, b.tableoid, b.xmin FROM freshet.badge b JOIN freshet.shard s ON s.id = b.shard")
+			// The set-up makes the table and its row in one transaction. An upgrade makes the table again, and keeps the row.
+			rows, err = postgres.Query(ctx, conn, `SELECT badge, b.tableoid, b.xmin, b.xmin = t.xmin
+				FROM freshet.badge b JOIN freshet.shard s ON s.id = b.shard JOIN pg_catalog.pg_type t ON t.typrelid = b.tableoid`)
 		}
 		if err == nil && len(rows) == 1 {
 			ownership.Badge, ownership.Heritage = keyspace.Badge(number(rows[0][0], 16)), origin.Heritage(number(rows[0][1], 32)<<32|number(rows[0][2], 32))
+			ownership.Native = rows[0][3] == "t"
 		}
 	}
 	if err != nil {
