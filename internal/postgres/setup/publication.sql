@@ -130,6 +130,11 @@ BEGIN
     WHERE TG_TAG = 'ALTER PUBLICATION' AND pubname = 'freshet' AND pg_partition_root(prrelid) <> prrelid
       AND prrelid NOT IN (SELECT relation FROM freshet.keys)
     UNION
+    -- A drop is not among the commands, and may have been of the partition that kept a table out.
+    SELECT c.oid FROM freshet.tables t JOIN pg_class c ON relname = t.name AND relnamespace = to_regnamespace(quote_ident(t.schema))
+    WHERE TG_TAG = 'DROP TABLE' AND relkind = 'p'
+      AND c.oid NOT IN (SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = 'freshet')
+    UNION
     SELECT unnest(nullif(current_setting('freshet.made_way', true), '')::oid[]));
   PERFORM set_config('freshet.made_way', '', true);
   IF changed <> '{}' THEN
@@ -167,8 +172,9 @@ BEGIN
   END IF;
 
   BEGIN
-    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet') THEN
-      CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'CREATE TABLE', 'ALTER SCHEMA', 'ALTER PUBLICATION')
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'DROP TABLE' = ANY (evttags)) THEN
+      DROP EVENT TRIGGER IF EXISTS freshet;
+      CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'CREATE TABLE', 'DROP TABLE', 'ALTER SCHEMA', 'ALTER PUBLICATION')
         EXECUTE FUNCTION freshet.follow_ddl();
       ALTER EVENT TRIGGER freshet ENABLE ALWAYS; -- also with session_replication_role = replica, as some migrations run
     END IF;

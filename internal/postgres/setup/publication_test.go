@@ -153,3 +153,16 @@ func TestAMigrationMayPublishATableThatTheTriggerHasPublished(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppingAnUnfitPartitionPublishesItsTableAgain(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, primary, "CREATE TABLE trips (v int PRIMARY KEY) PARTITION BY LIST (v)")
+	pgtest.Exec(t, primary, setup.SQL(specOf(1), 0, pgshard.TierRole))
+	for _, step := range [][2]string{{"CREATE UNLOGGED TABLE unfit PARTITION OF trips DEFAULT", ""}, {"DROP TABLE unfit", "trips"}} {
+		pgtest.Exec(t, primary, step[0])
+		if got := pgtest.Value[string](t, primary, "SELECT coalesce(("+published+"), '')"); got != step[1] {
+			t.Errorf("after %s: published are %q", step[0], got)
+		}
+	}
+}

@@ -1,0 +1,19 @@
+# TM4: dropping an unfit partition did not publish its table again
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+An unlogged partition took its table out of the publication. After `DROP TABLE` of that partition, the table stayed refused until the next set-up.
+
+## Cause
+The event trigger did not run for a drop.
+
+## Fix
+It does now, and publishes each cached partitioned table that is out and has become fit.
+
+## Cost
+Each `DROP TABLE` runs the trigger's query.
+
+## Test
+`TestDroppingAnUnfitPartitionPublishesItsTableAgain`, which failed before.
