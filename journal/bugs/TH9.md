@@ -20,3 +20,4 @@ Reads are refused until the operator has chosen one of the two logs.
 ## Test
 `TestNoProofOutlivesARestoreOfThePrimaryToAnEarlierTimeline`, and on real servers `TestReplicasProveNothingOnceThePrimaryIsRestoredToBeforeTheFailover`. Both failed before.
 `TestAPrimaryThatAcknowledgesAloneVoidsAQuorumOfOtherMembers` expected proofs beside a primary that a dump had replaced, which is this bug. It now deposes that primary first.
+The test on real servers failed once on a loaded machine. It counted the 2 s from when the restored server took queries, and the keepers reached that about 0.1 s later. No write was acknowledged in between, so it now waits for the refusal to begin.

@@ -140,6 +140,10 @@ func TestAReplicaWithDiscardedLogIsNoWitnessOfARestart(t *testing.T) {
 			s.await(other, "SELECT to_regclass('padding') IS NOT NULL")
 		}
 		hidden.open()
+		eventually(t, func() error { // Until the keepers reach it, it is a dead primary.
+			status := c.command("status")
+			return complain(strings.Contains(status, primary.Name+"(primary)"), "%s", status)
+		})
 		c.neverStale("trips:1", tripRow(1, 0))
 		c.neverStale("trips:1", tripRow(1, 0)) // also once the streams have moved
 	})
@@ -199,6 +203,7 @@ func TestReplicasProveNothingOnceThePrimaryIsRestoredToBeforeTheFailover(t *test
 
 	primary := s.Primary()
 	s.restoreFrom(early, primary)
+	c.awaitStale() // Until the keepers reach it, it is a dead primary, which has acknowledged nothing.
 	c.neverStale("trips:1", tripRow(1, 0))
 	if status := c.command("status"); !strings.Contains(status, "has come back with another history") {
 		t.Errorf("the status does not say why:\n%s", status)
