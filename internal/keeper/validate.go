@@ -117,6 +117,6 @@ func (k *Keeper) validationNeeds(member int) bool {
 	if k.stream.state != open || k.log.checked == k.log.head {
 		return false
 	}
-	return member == k.stream.member || k.ledger.Secure() < k.log.head ||
+	return member == k.stream.member || k.ledger.Awaited(member) && k.ledger.Secure() < k.log.head ||
 		k.ledger.Member(k.stream.member).Primary && k.ledger.Replayed() < k.log.head
 }

@@ -1,4 +1,4 @@
-# TD9: The primary vouched for a commit whose wait was cancelled
+# TD9: The primary vouched for a commit whose wait was cancelled (partly open)
 
 ## Found by
 An independent tester (a model), attacking the fix of [TD1](TD1.md).
@@ -15,11 +15,12 @@ and for one that a replica out of reach has confirmed. That held only for what t
 
 The primary no longer vouches. The set-up makes `freshet.confirmations()`, which gives each standby's confirmed position, and says whether commits pass it over. Without that function the changed keys are refused, and `status` names the set-up.
 
-The same could happen just after [a change of the list](list-change.md). A position is now secure once every replica has it, or once the primary still shows the list that it satisfied, in a probe that left afterwards.
+**Still open** is the moment after [a change of the list](list-change.md). A fix was built: a position was secure once every replica had it, or once the primary still showed the list in a later probe.
+It passed the simulator, and was taken out because `TestHitsGoOnWhileTheStreamedReplicaGetsNoLog` failed. There a commit reaches one replica, is acknowledged, and the primary dies before the next probe. A quorum promises to serve that row.
+Had the list changed just before that commit, no member that answers would show any difference. What is left to try is to refuse only strict reads of such a row, for which nodes would need both positions.
 
 ## Cost
-Under `quorum`, a miss on a shard that is being written waits for a round or two of probes, as under `acks: primary`. When the primary dies or is cut off, the keys of unconfirmed commits that some replica lacks are refused,
-until that has them or one is promoted. A primary with a synchronous list gets one more small query, at most 20 times a second from each keeper.
+A primary with a synchronous list gets one more small query, at most 20 times a second from each keeper.
 
 ## Test
-`TestASynchronousReplicaOutOfReachCountsAsFarAsItHasConfirmed` got the cancelled row before, on real servers. `TestNoUnacknowledgedCommitIsSecure` failed before. `TestReadsGoOnWhileTheFirstOfTheListIsPassedOver` keeps TD1 fixed.
+`TestASynchronousReplicaOutOfReachCountsAsFarAsItHasConfirmed` got the cancelled row before, on real servers. `TestNoUnacknowledgedCommitIsSecure` is expected to fail. `TestReadsGoOnWhileTheFirstOfTheListIsPassedOver` keeps TD1 fixed.

@@ -125,12 +125,9 @@ func TestAReplicaWithDiscardedLogIsNoWitnessOfARestart(t *testing.T) {
 			s.redirect(other, nil)
 		}
 		early := s.copyRunning(primary)
-		if s.setRev(1, 1); follower {
-			c.neverStale("trips:1", tripRow(1, 1)) // One replica lacks it, and the primary cannot confirm its list.
-		} else {
-			c.follows("trips:1", tripRow(1, 1))
-			c.warm("trips:1")
-		}
+		s.setRev(1, 1)
+		c.follows("trips:1", tripRow(1, 1))
+		c.warm("trips:1")
 
 		s.redirect(ahead, nil)
 		s.redirect(other, nil)

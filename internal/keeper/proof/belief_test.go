@@ -59,12 +59,11 @@ func TestAPositionIsSecureOnceThePrimarysListIsSatisfied(t *testing.T) {
 	} {
 		s := newStory(t, config.AcksQuorum)
 		s.samples[p].SyncStandbys, s.samples[p].SyncRule, s.samples[p].Standbys = c.names, c.rule, c.standbys
-		s.samples[a].Receiver, s.samples[b].Receiver = 1, 2
 		s.probe(p)
 		s.move(p, 200)
 		s.move(a, 120)
 		s.move(b, 150)
-		if s.rounds(p, a, b); s.Secure() != c.want || s.Durable() > c.want || s.Suffices(b) != (c.want == 150) {
+		if s.probe(p, a, b); s.Secure() != c.want || s.Durable() > c.want || s.Suffices(b) != (c.want == 150) {
 			t.Errorf("%s: %v is secure, want %v; %v is durable; b suffices: %t", name, s.Secure(), c.want, s.Durable(), s.Suffices(b))
 		}
 	}

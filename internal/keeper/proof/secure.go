@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -19,8 +18,7 @@ import (
 //  3. The primary dies, A is promoted, and the session goes back.
 //
 // So rows are served only as far as the primary's synchronous_standby_names is seen to be satisfied. That the primary
-// shows a commit is no evidence, since it also shows one whose wait was cancelled. And since the list may have just
-// changed, it counts only if the primary still has it afterwards.
+// shows a commit is no evidence, since it also shows one whose wait was cancelled.
 
 // commitPolicy is how the history's primary committed when it was last seen.
 type commitPolicy struct {
@@ -31,9 +29,6 @@ type commitPolicy struct {
 	// awaited are the members that count, and needs is how many of them must hold a commit.
 	awaited []int
 	needs   int
-	// The awaited members held satisfied by an instant. That is secure if the primary still has the list afterwards.
-	satisfied   wal.LSN
-	satisfiedAt clock.Instant
 }
 
 func (l *Ledger) learnPolicy(primary int) {
@@ -55,20 +50,11 @@ func (l *Ledger) learnPolicy(primary int) {
 		slices.SortStableFunc(awaited, func(i, j int) int { return cmp.Compare(absent(i), absent(j)) })
 		awaited = awaited[:m.SyncRule.Needs()]
 	}
-	// What has been served may not satisfy a new list.
-	changed := m.SyncRule.Needs() > l.policy.needs || slices.ContainsFunc(l.policy.awaited, func(i int) bool { return !slices.Contains(awaited, i) })
-	if changed {
+	// The list may have changed at any time since the last probe, so what has been served may not satisfy it.
+	if m.SyncRule.Needs() > l.policy.needs || slices.ContainsFunc(l.policy.awaited, func(i int) bool { return !slices.Contains(awaited, i) }) {
 		l.incarnation.Unquorate = max(l.incarnation.Unquorate, l.secure, l.released)
 	}
-	before := l.policy
 	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs()}
-	switch {
-	case changed || before.satisfiedAt < l.primarySince:
-	case before.satisfiedAt > m.Sent:
-		l.policy.satisfied, l.policy.satisfiedAt = before.satisfied, before.satisfiedAt
-	case l.Quorum():
-		l.secure = max(l.secure, before.satisfied)
-	}
 }
 
 // borrowTime is longer than a connection outlasts its standby's end, unless the network is cut.
@@ -111,40 +97,19 @@ func (l *Ledger) standbyOf(server *Member, i int) (origin.Standby, bool) {
 	return origin.Standby{}, false
 }
 
-// satisfiedBy returns how far the primary's list is satisfied, given how far each member is.
-func (p *commitPolicy) satisfiedBy(position func(member int) wal.LSN) wal.LSN {
-	held := make([]wal.LSN, 0, 8)
-	for _, i := range p.awaited {
-		held = append(held, position(i))
-	}
-	if slices.Sort(held); p.needs == 0 || len(held) < p.needs {
-		return 0
-	}
-	return held[len(held)-p.needs]
-}
-
 func (l *Ledger) learnSecure() {
-	// The primary tells what a replica has confirmed just before it tells its list. That helps if the replica is out of reach.
-	p, primary := &l.policy, l.Primary()
-	confirmed := func(i int) wal.LSN {
-		if primary < 0 || l.Astray(i) {
-			return 0
+	held, primary := make([]wal.LSN, 0, 8), l.Primary()
+	for _, i := range l.policy.awaited {
+		lsn := l.holds(i)
+		// The primary knows too, which helps if the replica is out of this keeper's reach.
+		if primary >= 0 && !l.Astray(i) {
+			standby, _ := l.standbyOf(&l.members[primary], i)
+			lsn = max(lsn, min(standby.Flushed, l.members[primary].Held))
 		}
-		standby, _ := l.standbyOf(&l.members[primary], i)
-		return min(standby.Flushed, l.members[primary].Held)
+		held = append(held, lsn)
 	}
-	if l.secure = max(l.secure, p.satisfiedBy(confirmed)); p.satisfied <= l.secure {
-		p.satisfied, p.satisfiedAt = p.satisfiedBy(func(i int) wal.LSN { return max(l.holds(i), confirmed(i)) }), l.now
-	}
-	// What every replica has is secure under any list.
-	everywhere := wal.Never
-	for i := range l.members {
-		if !l.shard.Members[i].Out && (i != l.leader || l.IsReplica(i)) {
-			everywhere = min(everywhere, l.holds(i))
-		}
-	}
-	if everywhere != wal.Never {
-		l.secure = max(l.secure, everywhere)
+	if slices.Sort(held); l.policy.needs > 0 && len(held) >= l.policy.needs {
+		l.secure = max(l.secure, held[len(held)-l.policy.needs])
 	}
 }
 
@@ -164,14 +129,17 @@ func (l *Ledger) Secure() wal.LSN {
 	return l.secure
 }
 
-// Suffices reports whether a replica alone satisfied the primary's list when that was last seen.
+// Awaited reports whether a member's position counts towards Secure.
+func (l *Ledger) Awaited(i int) bool { return slices.Contains(l.policy.awaited, i) }
+
+// Suffices reports whether all that a replica holds is secure under a quorum.
 func (l *Ledger) Suffices(i int) bool {
-	return l.Quorum() && l.IsReplica(i) && (l.policy.needs == 1 && slices.Contains(l.policy.awaited, i) || flaw.On(flaw.Secure))
+	return l.Quorum() && l.IsReplica(i) && (l.policy.needs == 1 && l.Awaited(i) || flaw.On(flaw.Secure))
 }
 
 // Release reports whether a replica's fill may be served at once, and if so notes its upper bound.
 func (l *Ledger) Release(i int, upper wal.LSN) bool {
-	if alone := l.inService() == 2 && !l.shard.Members[l.leader].Out; !l.Suffices(i) || upper > l.Secure() && !alone {
+	if !l.Suffices(i) {
 		return false
 	}
 	l.released = max(l.released, min(upper, l.history.Shared(l.members[i].History)))
