@@ -16,11 +16,12 @@ elsewhere, or a run begins at the very end of one of its runs. In a merge, an ac
 
 Our first version worked the cuts out again from where each run began. A node that starts late knows only a bound on that, so it brought back writes that an earlier restore had discarded. A run's start is now lowered to the cut that it made.
 It also trusted the order of the runs, although a merge put those that a node had missed first. They now go in their place.
+And it took any restore at a forsaken run's address for that run's return.
 
 **Still open:** a copy that ends at no position that the nodes know, where both logs have records. Either log can have led there, and the probes show nothing of a log's content, so the writes of both are reported.
 
 ## Cost
-Two logs that end at the same byte by chance are taken for one, and a loss then goes unreported.
+Two logs that end at the same byte by chance are taken for one, and a loss then goes unreported. So is a copy that is moved to the original's address, if it wrote unseen at the last and ends within 16 MB past the original.
 
 ## Test
 All cases of `TestALogThatReturnsBringsBackAllItsRuns` get a false `LOST` without the fix, and so does `TestAWriteThatASecondRestoreBringsBackIsNotLost`. `TestAWriteThatAnUnknownCopyBringsBackIsNotLost` is expected to fail.

@@ -39,6 +39,7 @@ func TestALogThatReturnsBringsBackAllItsRuns(t *testing.T) {
 		}},
 		"a copy has come and gone before": {copied, runs(4, "a", 90_000, 95_000, false), runs(5, "a", 10_000, 300_000, true),
 			runs(6, "a", 90_000, 95_000, true)},
+		"the copy's server is restored": {copied, runs(4, "a", 90_000, 95_000, false), runs(5, "b", 90_000, 92_000, true)},
 		"a replica that has it is used": {copied, begins(forkAt(90_000), protocol.Incarnation{Booted: 4, Member: "c"}, 95_000)},
 	} {
 		v := &View{Horizon: arrival}

@@ -90,9 +90,10 @@ func (g *Lineage) continues(i int, last, next *run, at wal.LSN, restored bool) b
 	switch {
 	case at < old.Held || at <= old.branch().Resumed:
 		return false
-	case old.cutShort() && next.member != "" && next.member == old.member && next.member != last.member:
-		// Its own server has restarted, while a copy ran elsewhere.
-		return old.endsNear(at) || !last.endsNear(at) && at <= old.Held+switchBytes
+	case old.cutShort() && next.member != "" && next.member == old.member && next.member != last.member &&
+		(old.endsNear(at) || !old.Forsaken() && last.Held+stopBytes < at && at <= old.Held+switchBytes):
+		// Its own server has restarted, while a copy ran elsewhere. Short of the copy's end, it may have been given that log.
+		return true
 	case !restored && at <= last.Held+stopBytes, restored && g.beganAt(last.History, at):
 		return false
 	}
