@@ -26,6 +26,7 @@ but only after somebody was in fact refused.
 | --- | --- |
 | Unfinished requests and unsent replies, with 128 KiB for each blocked socket's share of the kernel | 48 |
 | Reads that wait | 32 |
+| Rows that are being read from PostgreSQL ([TM2](bugs/TM2.md)) | 44 |
 | The keepers' logs, and the queues to other nodes | 64 and 48 |
 
 They are rarely all full together. Go's memory limit is 128 MiB (200 until [CI1](bugs/CI1.md)), or half above the live heap plus 40 MiB if that is more. It was first a quarter above.

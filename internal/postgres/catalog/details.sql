@@ -6,7 +6,9 @@ SELECT 'keys', 0, to_json(f) FROM (
       'at', (SELECT count(*) FROM pg_attribute WHERE attrelid = r.oid AND attnum BETWEEN 1 AND k.attnum - 1
         AND NOT attisdropped AND attgenerated::text IN ('', (SELECT to_jsonb(p)->>'pubgencols' FROM pg_publication p WHERE pubname = 'freshet'))))
     FROM pg_attribute k WHERE attrelid = r.oid AND attnum = ANY (r.key)) AS columns,
-    (SELECT json_object_agg(attname, attmissingval::text) FROM pg_attribute WHERE attrelid = r.oid AND atthasmissing) AS missing,
+    -- A long value is given as null, for unknown, since every node holds every shard's catalog.
+    (SELECT json_object_agg(attname, CASE WHEN octet_length(attmissingval::text) <= 4096 THEN attmissingval::text END)
+      FROM pg_attribute WHERE attrelid = r.oid AND atthasmissing) AS missing,
     current_setting('server_version_num')::integer >= 180000 AND EXISTS (SELECT FROM pg_attribute, pg_publication p
       WHERE attrelid = r.oid AND NOT attisdropped AND pubname = 'freshet' AND attgenerated::text NOT IN ('', to_jsonb(p)->>'pubgencols')) AS withheld
   FROM relations r) f

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -58,13 +57,17 @@ func (f *facts) initial(t *table, index int, tree []relationFact) string {
 	var values []string
 	for _, r := range tree {
 		if r.Kind == ordinaryTable {
-			values = append(values, cmp.Or(f.keys[r.OID].Missing[column.Name], "{NULL}"))
+			value, has := f.keys[r.OID].Missing[column.Name]
+			if !has {
+				value = "{NULL}"
+			}
+			values = append(values, value)
 		}
 	}
 	if !t.plan.Whole || len(slices.Compact(values)) != 1 {
 		return ""
 	}
-	member, _ := row.SoleMember(column.Column, f.types[id].Delimiter, []byte(values[0])) // empty if it is too large
+	member, _ := row.SoleMember(column.Column, f.types[id].Delimiter, []byte(values[0])) // empty if the value is unknown
 	return member
 }
 

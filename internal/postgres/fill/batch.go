@@ -14,6 +14,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/room"
 	"github.com/freshet/freshet/internal/postgres/row"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
@@ -78,9 +79,9 @@ func (c *conn) run(jobs []job) {
 	}
 
 	fills := make([]origin.Fill, len(sent))
-	var kept room
+	var kept room.Room
 	b, err := c.exchange(l, parameters, fills, &kept)
-	kept.release()
+	kept.Release()
 	for i, j := range sent {
 		fill := fills[i]
 		switch noRow := fill.Outcome == origin.Absent || fill.Outcome == origin.Vacant; {
@@ -132,7 +133,7 @@ func (l *lookup) parameters(lease origin.Lease) ([][]byte, error) {
 }
 
 // exchange runs a lookup with each list of parameters, and reads its result into fills.
-func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, kept *room) (bounds, error) {
+func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, kept *room.Room) (bounds, error) {
 	r := results{lookup: l, fills: fills, kept: kept, index: -1}
 	err := c.roundTrip(func(frontend *pgproto3.Frontend) {
 		if c.pooled {
@@ -150,7 +151,7 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 		}
 		frontend.SendSync(&pgproto3.Sync{})
 	}, r.take)
-	if _, huge := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); huge && r.inLookup() {
+	if errors.Is(err, errHugeRow) && r.inLookup() {
 		if fills[r.index] = (origin.Fill{Outcome: origin.TooLarge}); !r.primary {
 			fills[r.index].Lower = r.lower
 		}
@@ -166,7 +167,7 @@ type results struct {
 	bounds
 	lookup *lookup
 	fills  []origin.Fill
-	kept   *room
+	kept   *room.Room
 	// index is that of the statement which is being answered. The first lookup's is zero.
 	index int
 	// misfit is why the description of the lookup's result does not suit the plan, and hasRow says that its row has come.
@@ -184,6 +185,10 @@ func (r *results) take(message pgproto3.BackendMessage) {
 		}
 	case *pgproto3.DataRow:
 		r.takeRow(message.Values)
+	case *unreadRow:
+		if r.hasRow = true; r.inLookup() {
+			r.fills[r.index] = failed(room.ErrFull)
+		}
 	case *pgproto3.CommandComplete:
 		if r.inLookup() && !r.hasRow {
 			r.fills[r.index] = failed(errVoid)
@@ -200,10 +205,8 @@ func (r *results) takeRow(values [][]byte) {
 		r.primary, r.lower, r.booted = !isTrue(values[0]), lsn(values[1]), origin.ServerTime(eightBytes(values[2]))
 	case r.inLookup() && r.misfit != nil:
 		r.fills[r.index] = failed(r.misfit)
-	case r.inLookup() && !r.kept.take(values):
-		r.fills[r.index] = failed(errNoRoom)
 	case r.inLookup():
-		r.fills[r.index] = r.lookup.read(values)
+		r.fills[r.index] = r.lookup.read(values, r.kept)
 		r.fills[r.index].Lower = r.lower
 	case r.index == len(r.fills) && len(values) == 8:
 		r.deadIndex, r.otherLinks = isTrue(values[6]), r.otherLinks || isTrue(values[7])
@@ -217,7 +220,7 @@ func (r *results) takeRow(values [][]byte) {
 }
 
 // read interprets a lookup's row.
-func (l *lookup) read(values [][]byte) origin.Fill {
+func (l *lookup) read(values [][]byte, kept *room.Room) origin.Fill {
 	if len(values) != firstRowColumn+len(l.plan.Columns) {
 		return failed(errReply)
 	}
@@ -238,7 +241,7 @@ func (l *lookup) read(values [][]byte) origin.Fill {
 	default:
 		var err error
 		fill.Outcome = origin.Found
-		if fill.Row, err = l.encoder.Encode(values, l.at); errors.Is(err, row.ErrTooLarge) {
+		if fill.Row, err = l.encoder.Encode(values, l.at, kept); errors.Is(err, row.ErrTooLarge) {
 			fill.Outcome = origin.TooLarge
 		} else if err != nil {
 			return failed(fmt.Errorf("encode a row of %s: %w", l.plan.Relation, err))

@@ -1,6 +1,7 @@
 package fill
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/settings"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
@@ -27,9 +27,6 @@ const (
 	silence = time.Second
 	// connectTimeout allows for a TLS handshake and SCRAM on a busy server.
 	connectTimeout = 2 * time.Second
-	// maxMessageBytes keeps a huge row out of memory. It is well above the text of a row whose
-	// JSON form is within the limit.
-	maxMessageBytes = 4 * origin.MaxRowBytes
 	// maxLookups bounds the statements that a connection gathers over many schema changes.
 	maxLookups = 1024
 )
@@ -65,7 +62,8 @@ const begin = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
 // conn is one connection to a member. Its methods pass pgconn no context and use the socket's
 // deadline instead, which saves setting up a watcher for each round trip.
 type conn struct {
-	pg *pgconn.PgConn
+	pg      *pgconn.PgConn
+	replies *replies
 	// task must leave its loop before any use of pg but a roundTrip.
 	task postgres.Task
 	// pooled says that each transaction may get another session, which other clients share. So
@@ -114,9 +112,10 @@ func connect(ctx context.Context, task postgres.Task, member string, options Opt
 		return nil, err
 	}
 	postgres.WrapSockets(config, task.Adopt)
-	replies := new(patientReader)
+	patient, replies := new(patientReader), new(replies)
 	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
-		replies.Reader = r
+		patient.Reader = r
+		replies.in, replies.left = bufio.NewReaderSize(patient, bufferBytes), 0
 		return pgproto3.NewFrontend(replies, w)
 	}
 	dialing, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -129,12 +128,13 @@ func connect(ctx context.Context, task postgres.Task, member string, options Opt
 	link := pg.Conn()
 	c := &conn{
 		pg:       pg,
+		replies:  replies,
 		task:     task,
 		lookups:  map[string]*lookup{},
 		prepared: map[string]string{},
 		unwatch:  context.AfterFunc(ctx, func() { socket.Abort(link) }),
 	}
-	replies.conn = c
+	patient.conn = c
 	if err := c.start(); err != nil {
 		c.close()
 		return nil, fmt.Errorf("start a session on %s: %w", config.Host, err)
@@ -224,8 +224,9 @@ func (c *conn) roundTrip(write func(*pgproto3.Frontend), read func(pgproto3.Back
 	if err := frontend.Flush(); err != nil {
 		return fmt.Errorf("write: %w", err)
 	}
+	defer c.replies.room.Release()
 	for {
-		message, err := frontend.Receive()
+		message, err := c.replies.receive(frontend)
 		if err != nil {
 			return cmp.Or(failure, fmt.Errorf("read: %w", err))
 		}

@@ -2,10 +2,12 @@ package fill_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/room"
 )
 
 // It is not parallel, since the room is the process's.
@@ -30,4 +32,25 @@ func TestBatchesKeepOnlySoManyBytesOfRows(t *testing.T) {
 		t.Errorf("of %d rows of %d bytes, %d were kept and %d refused", rows, rowBytes, found, refused)
 	}
 	f.expectRow(f.lease(f.Primary(), "t:1"), `{"id":1,"body":"`+strings.Repeat("x", rowBytes)+`"}`)
+}
+
+func TestARowIsNotReceivedWithoutRoom(t *testing.T) {
+	f := start(t, 0, `CREATE TABLE t (id bigint PRIMARY KEY, body jsonb);
+		INSERT INTO t VALUES (1, '1'), (2, to_jsonb(repeat('x', 12000000)))`)
+	small, large := f.lease(f.Primary(), "t:1"), f.lease(f.Primary(), "t:2")
+	var others room.Room
+	defer others.Release()
+	for others.Take(1 << 20) {
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.expectFailure(large, "too many large rows")
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > origin.MaxRowBytes {
+		t.Errorf("refusing it took %d bytes", after.TotalAlloc-before.TotalAlloc)
+	}
+	f.expectRow(small, `{"id":1,"body":1}`)
+	others.Release()
+	if got := f.fill(large); got.Outcome != origin.TooLarge {
+		t.Errorf("with room, got outcome %d %s", got.Outcome, got.Error)
+	}
 }

@@ -3,96 +3,111 @@ package row
 import (
 	"bytes"
 	"cmp"
-
-	"github.com/freshet/freshet/internal/model/origin"
 )
 
-// appendArray converts array output, such as {{1,NULL},{"a b",c}}, to nested JSON arrays.
-func (t *Type) appendArray(dst, text []byte) ([]byte, error) {
+// item is the text of a value, which is nil for NULL.
+type item struct {
+	text []byte
+	// copied says that the text is the writer's own, and may be overwritten.
+	copied bool
+}
+
+// putArray converts array output, such as {{1,NULL},{"a b",c}}, to nested JSON arrays.
+func (w *writer) putArray(t *Type, v item) {
 	// Bounds that do not start at one come first, as in [0:1]={a,b}. JSON has no place for them.
-	if bytes.HasPrefix(text, []byte("[")) {
-		_, text, _ = bytes.Cut(text, []byte("="))
+	if bytes.HasPrefix(v.text, []byte("[")) {
+		_, v.text, _ = bytes.Cut(v.text, []byte("="))
 	}
-	if t.Element == nil || !bytes.HasPrefix(text, []byte("{")) || !bytes.HasSuffix(text, []byte("}")) {
-		return nil, errMalformed
+	if t.Element == nil || !bytes.HasPrefix(v.text, []byte("{")) || !bytes.HasSuffix(v.text, []byte("}")) {
+		w.fail(errMalformed)
 	}
 	delimiter := cmp.Or(t.Delimiter, ',')
-	for len(text) > 0 {
-		switch text[0] {
+	for len(v.text) > 0 && w.err == nil {
+		switch first := v.text[0]; first {
 		case '{':
-			dst, text = append(dst, '['), text[1:]
+			w.put('[')
 		case '}':
-			dst, text = append(dst, ']'), text[1:]
+			w.put(']')
 		case delimiter:
-			dst, text = append(dst, ','), text[1:]
+			w.put(',')
 		default:
-			element, rest, err := cutItem(text, delimiter, '}')
-			if err != nil {
-				return nil, err
+			element := w.cut(&v, delimiter, '}')
+			if first != '"' && string(element.text) == "NULL" {
+				element.text = nil
 			}
-			if text[0] != '"' && string(element) == "NULL" {
-				element = nil
-			}
-			if dst, err = t.Element.append(dst, element); err != nil {
-				return nil, err
-			}
-			if len(dst) > origin.MaxRowBytes {
-				return nil, ErrTooLarge
-			}
-			text = rest
+			w.putValue(t.Element, element)
+			continue
 		}
+		v.text = v.text[1:]
 	}
-	return dst, nil
 }
 
-// appendObject converts a composite's output, such as (1,,"a b"), where nothing stands for NULL.
-func (t *Type) appendObject(dst, text []byte) ([]byte, error) {
-	dst = append(dst, '{')
+// putObject converts a composite's output, such as (1,,"a b"), where nothing stands for NULL.
+func (w *writer) putObject(t *Type, v item) {
+	w.put('{')
 	before := byte('(')
 	if len(t.Fields) == 0 {
-		text = bytes.TrimPrefix(text, []byte("("))
+		v.text = bytes.TrimPrefix(v.text, []byte("("))
 	}
 	for i := range t.Fields {
-		if len(text) < 2 || text[0] != before {
-			return nil, errMalformed
+		if w.err != nil || len(v.text) < 2 || v.text[0] != before {
+			w.fail(errMalformed)
+			return
 		}
-		field, rest, err := cutItem(text[1:], ',', ')')
-		if err != nil {
-			return nil, err
-		}
-		if dst, err = t.Fields[i].append(appendLabel(dst, i, t.Fields[i].Name), field); err != nil {
-			return nil, err
-		}
-		text, before = rest, ','
+		v.text, before = v.text[1:], ','
+		w.putLabel(i, t.Fields[i].Name)
+		w.putValue(&t.Fields[i].Type, w.cut(&v, ',', ')'))
 	}
-	if string(text) != ")" {
-		return nil, errMalformed
+	if string(v.text) != ")" {
+		w.fail(errMalformed)
 	}
-	return append(dst, '}'), nil
+	w.put('}')
 }
 
-// cutItem takes the element or field that begins text. It is nil if empty and unquoted.
-func cutItem(text []byte, delimiter, closer byte) (item, rest []byte, err error) {
+// cut takes the element or field that begins a list. It is NULL if empty and unquoted.
+func (w *writer) cut(list *item, delimiter, closer byte) item {
+	text, first := list.text, item{copied: list.copied}
 	if text[0] != '"' {
 		for i, c := range text {
 			if c == delimiter || c == closer {
-				if i > 0 {
-					item = text[:i]
+				if list.text = text[i:]; i > 0 {
+					first.text = text[:i]
 				}
-				return item, text[i:], nil
+				return first
 			}
 		}
-		return nil, nil, errMalformed
+		w.fail(errMalformed)
+		return item{}
 	}
 	// Arrays escape with a backslash. Composites double the character instead.
-	item = []byte{}
-	for i := 1; i+1 < len(text); i++ {
+	for i, escapes := 1, 0; i+1 < len(text); i++ {
 		if c := text[i]; c == '\\' || c == '"' && text[i+1] == '"' {
-			i++
+			i, escapes = i+1, escapes+1
 		} else if c == '"' {
-			return item, text[i+1:], nil
+			first.text, list.text = text[1:i], text[i+1:]
+			return w.unescape(first, escapes)
 		}
-		item = append(item, text[i])
 	}
-	return nil, nil, errMalformed
+	w.fail(errMalformed)
+	return item{}
+}
+
+// unescape works in place where it may, so that a value is copied once however deep it lies.
+func (w *writer) unescape(v item, escapes int) item {
+	if escapes == 0 {
+		return v
+	}
+	plain := v.text[:0]
+	if !v.copied {
+		if plain = w.allocate(len(v.text) - escapes); plain == nil {
+			return item{}
+		}
+	}
+	for i := 0; i < len(v.text); i++ {
+		if v.text[i] == '\\' || v.text[i] == '"' {
+			i++
+		}
+		plain = append(plain, v.text[i])
+	}
+	return item{plain, true}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/room"
 )
 
 // ErrTooLarge marks a row whose JSON form is over the limit.
@@ -65,8 +66,6 @@ type Column struct {
 // Encoder encodes rows of one shape. It is safe for concurrent use.
 type Encoder struct {
 	columns []Column
-	// labels holds each column's quoted name and colon, after a comma for all but the first.
-	labels [][]byte
 	// overhead is the size of a row beyond its values' text, if none needs escaping.
 	overhead int
 }
@@ -74,45 +73,42 @@ type Encoder struct {
 // NewEncoder returns an encoder whose objects have the given columns, in that order.
 func NewEncoder(columns []Column) *Encoder {
 	e := &Encoder{columns: columns, overhead: len("{}")}
-	for i, column := range columns {
-		label := appendLabel(nil, i, column.Name)
-		e.labels = append(e.labels, label)
-		e.overhead += len(label) + len("null")
+	for _, column := range columns {
+		e.overhead += len(column.Name) + len(`,"":null`)
 	}
 	return e
 }
 
 // Encode returns a new JSON object for a row. Column i is values[at[i]], and nil is NULL.
-func (e *Encoder) Encode(values [][]byte, at []int) ([]byte, error) {
+// The object's memory is added to kept. If there is no room for the work, the error is room.ErrFull.
+func (e *Encoder) Encode(values [][]byte, at []int, kept *room.Room) ([]byte, error) {
 	size := e.overhead
 	for _, i := range at {
 		size += len(values[i])
 	}
-	out := append(make([]byte, 0, min(size, origin.MaxRowBytes)), '{')
-	for i := range e.columns {
-		var err error
-		if out, err = e.columns[i].append(append(out, e.labels[i]...), values[at[i]]); err != nil {
-			return nil, fmt.Errorf("column %q: %w", e.columns[i].Name, err)
-		}
-		if len(out) >= origin.MaxRowBytes {
-			return nil, ErrTooLarge
+	before, w := kept.Bytes(), writer{room: kept}
+	w.out = w.allocate(min(size, origin.MaxRowBytes))
+	w.put('{')
+	for i := 0; i < len(e.columns) && w.err == nil; i++ {
+		w.putLabel(i, e.columns[i].Name)
+		if w.putValue(&e.columns[i].Type, item{text: values[at[i]]}); w.err != nil {
+			w.err = fmt.Errorf("column %q: %w", e.columns[i].Name, w.err)
 		}
 	}
-	return append(out, '}'), nil
+	if w.put('}'); w.err != nil {
+		w.out = nil
+	}
+	kept.Shrink(before + cap(w.out))
+	return w.out, w.err
 }
 
 // SoleMember takes the text of an array of one value, and returns what a column with that value adds to the end of a row.
 func SoleMember(column Column, delimiter byte, array []byte) (string, error) {
-	list, err := (&Type{Form: Array, Element: &column.Type, Delimiter: delimiter}).append(nil, array)
-	if err != nil {
-		return "", err
+	w := writer{}
+	w.putLabel(1, column.Name)
+	label := len(w.out)
+	if w.putArray(&Type{Element: &column.Type, Delimiter: delimiter}, item{text: array}); w.err != nil {
+		return "", w.err
 	}
-	return string(append(appendLabel(nil, 1, column.Name), list[len("["):len(list)-len("]")]...)), nil
-}
-
-func appendLabel(dst []byte, index int, name string) []byte {
-	if index > 0 {
-		dst = append(dst, ',')
-	}
-	return append(appendString(dst, []byte(name)), ':')
+	return string(w.out[:label]) + string(w.out[label+len("["):len(w.out)-len("]")]), nil
 }

@@ -4,16 +4,21 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"runtime"
+	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/room"
 )
 
 // The form of each type is tested against a real server, in package fill.
 
 func encode(t Type, text []byte) ([]byte, error) {
-	return NewEncoder([]Column{{"v", t}}).Encode([][]byte{text}, []int{0})
+	var kept room.Room
+	defer kept.Release()
+	return NewEncoder([]Column{{"v", t}}).Encode([][]byte{text}, []int{0}, &kept)
 }
 
 var pair = Type{Form: Object, Fields: []Column{{"a", Type{}}, {"b", Type{Form: Bytes}}}}
@@ -58,8 +63,33 @@ func BenchmarkEncode(b *testing.B) {
 	values, at := [][]byte{[]byte("1234567"), []byte("riding"), bytes.Repeat([]byte("x"), 400), []byte("7")}, []int{0, 1, 2, 3}
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := encoder.Encode(values, at); err != nil {
+		var kept room.Room
+		if _, err := encoder.Encode(values, at, &kept); err != nil {
 			b.Fatal(err)
+		}
+		kept.Release()
+	}
+}
+
+func TestEncodingAllocatesLittleMoreThanTheLimitAndOneCopy(t *testing.T) {
+	const size = 4_000_000
+	list := Type{Form: Array, Element: &Type{}}
+	for name, c := range map[string]struct {
+		Type
+		text string
+	}{
+		"escapes": {Type{}, strings.Repeat("\x01", size)},
+		"bytea":   {Type{Form: Bytes}, `\x` + strings.Repeat("00", size)},
+		"array":   {list, `{"\"` + strings.Repeat("\x01", size) + `"}`},
+		"nested":  {Type{Form: Object, Fields: []Column{{"a", list}}}, `("{""\\""` + strings.Repeat("\x01", size) + `""}")`},
+	} {
+		text := []byte(c.text)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := encode(c.Type, text)
+		runtime.ReadMemStats(&after)
+		if used := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, ErrTooLarge) || used > 3*origin.MaxRowBytes || string(text) != c.text {
+			t.Errorf("%s: allocated %d bytes (%v), or changed its input", name, used, err)
 		}
 	}
 }

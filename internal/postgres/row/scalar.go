@@ -6,90 +6,117 @@ import (
 	"encoding/hex"
 	"errors"
 	"slices"
-
-	"github.com/freshet/freshet/internal/model/origin"
 )
 
-var errMalformed = errors.New("the value does not have the form of its type")
+var (
+	errMalformed = errors.New("the value does not have the form of its type")
+	errLabel     = errors.New("its enum has changed since the catalog was read")
+)
 
-// longestText is more than the text of any scalar whose JSON form is within the limit. The
-// worst case is bytea, which shrinks by a third. Checking first spares encoding a huge value.
-const longestText = 2 * origin.MaxRowBytes
+// longestWord is more than the text of any label or timestamp, which are copied without taking room.
+const longestWord = 1 << 10
 
-// append adds the JSON form of one value.
-func (t *Type) append(dst, text []byte) ([]byte, error) {
-	switch {
+// putValue adds the JSON form of one value.
+func (w *writer) putValue(t *Type, v item) {
+	switch text := v.text; {
 	case text == nil:
-		return append(dst, "null"...), nil
+		w.putWord("null")
 	case t.Form == Array:
-		return t.appendArray(dst, text)
+		w.putArray(t, v)
 	case t.Form == Object:
-		return t.appendObject(dst, text)
-	case len(text) > longestText:
-		return nil, ErrTooLarge
+		w.putObject(t, v)
 	case t.Form == String:
-		return appendString(dst, text), nil
+		w.putString(text)
+	case len(text) > longestWord && (t.Form == Label || t.Form == Timestamp):
+		w.fail(errMalformed)
 	case t.Form == Label:
 		if _, known := slices.BinarySearch(t.Labels, string(text)); !known {
-			return nil, errors.New("its enum has changed since the catalog was read")
+			w.fail(errLabel)
 		}
-		return appendString(dst, text), nil
+		w.putString(text)
 	case len(text) == 0:
-		return nil, errMalformed
-	}
-	switch t.Form {
-	case Bool:
-		if text[0] == 't' {
-			return append(dst, "true"...), nil
-		}
-		return append(dst, "false"...), nil
-	case Number:
-		if last := text[len(text)-1]; last < '0' || last > '9' {
-			return appendString(dst, text), nil // NaN or Infinity, for which JSON has no number.
-		}
-		return append(dst, text...), nil
-	case JSON:
-		return append(dst, text...), nil
-	case Timestamp:
-		text = bytes.Replace(text, []byte(" "), []byte("T"), 1)
-		return appendString(dst, bytes.Replace(text, []byte("+00"), []byte("Z"), 1)), nil
-	case Bytes:
-		digits, isHex := bytes.CutPrefix(text, []byte(`\x`))
-		raw, err := hex.AppendDecode(nil, digits)
-		if !isHex || err != nil {
-			return nil, errMalformed
-		}
-		return append(base64.StdEncoding.AppendEncode(append(dst, '"'), raw), '"'), nil
+		w.fail(errMalformed)
 	default:
-		return nil, errors.New("unknown form " + string(t.Form))
+		w.putScalar(t.Form, text)
 	}
 }
 
-// appendString quotes UTF-8 text, escaping only what JSON requires.
-func appendString(dst, text []byte) []byte {
+// putScalar adds a value of a form whose text is never empty.
+func (w *writer) putScalar(form Form, text []byte) {
+	switch form {
+	case Bool:
+		if text[0] == 't' {
+			w.putWord("true")
+		} else {
+			w.putWord("false")
+		}
+	case Number:
+		if last := text[len(text)-1]; last < '0' || last > '9' {
+			w.putString(text) // NaN or Infinity, for which JSON has no number.
+		} else {
+			w.put(text...)
+		}
+	case JSON:
+		w.put(text...)
+	case Timestamp:
+		text = bytes.Replace(text, []byte(" "), []byte("T"), 1)
+		w.putString(bytes.Replace(text, []byte("+00"), []byte("Z"), 1))
+	case Bytes:
+		w.putBytes(text)
+	default:
+		w.fail(errors.New("unknown form " + string(form)))
+	}
+}
+
+// putBytes turns hex into base64, a piece at a time.
+func (w *writer) putBytes(text []byte) {
+	digits, isHex := bytes.CutPrefix(text, []byte(`\x`))
+	if !isHex {
+		w.fail(errMalformed)
+	}
+	w.put('"')
+	var raw [3 * 128]byte // base64 pads no multiple of three
+	for piece := range slices.Chunk(digits, hex.EncodedLen(len(raw))) {
+		n, err := hex.Decode(raw[:], piece)
+		if err != nil {
+			w.fail(errMalformed)
+		}
+		if !w.fits(base64.StdEncoding.EncodedLen(n)) {
+			return
+		}
+		w.out = base64.StdEncoding.AppendEncode(w.out, raw[:n])
+	}
+	w.put('"')
+}
+
+// putString quotes UTF-8 text, escaping only what JSON requires.
+func (w *writer) putString(text []byte) {
 	const digits = "0123456789abcdef"
-	dst = append(dst, '"')
+	w.put('"')
 	copied := 0
 	for i, c := range text {
 		if !escaped[c] {
 			continue
 		}
-		dst = append(dst, text[copied:i]...)
+		if w.put(text[copied:i]...); w.err != nil {
+			return
+		}
 		copied = i + 1
 		switch c {
 		case '"', '\\':
-			dst = append(dst, '\\', c)
+			w.put('\\', c)
 		case '\n':
-			dst = append(dst, `\n`...)
+			w.put('\\', 'n')
 		case '\r':
-			dst = append(dst, `\r`...)
+			w.put('\\', 'r')
 		case '\t':
-			dst = append(dst, `\t`...)
+			w.put('\\', 't')
 		default:
-			dst = append(dst, '\\', 'u', '0', '0', digits[c>>4], digits[c&15])
+			w.put('\\', 'u', '0', '0', digits[c>>4], digits[c&15])
 		}
 	}
-	return append(append(dst, text[copied:]...), '"')
+	w.put(text[copied:]...)
+	w.put('"')
 }
 
 var escaped = func() (table [256]bool) {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres/room"
 )
 
 // The sizes and flags of xlog_internal.h and xlogrecord.h, on a 64-bit little-endian server.
@@ -21,8 +23,11 @@ const (
 	checksumOffset      = 20
 	recordAlignment     = 8
 
-	// maxRecordBytes bounds a scout's memory. PostgreSQL's own limit is a gigabyte.
-	maxRecordBytes = 64 << 20
+	// maxRecordBytes is PostgreSQL's own limit.
+	maxRecordBytes = 1 << 30
+	// headBytes is how much of a record is held without taking room. It is more than a heap record has before its old row.
+	headBytes     = 128 << 10
+	managerOffset = 17
 )
 
 // format is what differs between the versions of the log that a scout can read.
@@ -51,6 +56,12 @@ type logReader struct {
 	format format
 	// header and record are those in the making.
 	header, record []byte
+	// taken is how much of that record has come, with its padding, and sum is the checksum of its body so far.
+	taken int
+	sum   uint32
+	// held is how much of it is to be kept, and room is for more than headBytes.
+	held int
+	room room.Room
 }
 
 // newLogReader starts at the head of the page, which tells the log's version.
@@ -94,7 +105,7 @@ func (l *logReader) checkPage(at wal.LSN) error {
 		return fmt.Errorf("the log has the unknown version %#x", magic)
 	}
 	if flags&abandonsRecord != 0 {
-		l.record = l.record[:0] // the primary crashed in mid-record, and started this page afresh
+		l.forget() // the primary crashed in mid-record, and started this page afresh
 	}
 	if address != at || at >= l.next && flags&continuesRecord != 0 != (len(l.record) > 0) {
 		return errors.New("a page does not follow from the one before")
@@ -107,31 +118,60 @@ func (l *logReader) extend(data []byte, decode func(record) error) (int, error) 
 	if len(l.record) == 0 {
 		l.began = l.at
 	}
-	size := recordHeaderBytes
-	if len(l.record) >= recordHeaderBytes {
-		size = l.size()
+	if l.taken < recordHeaderBytes {
+		n := min(len(data), recordHeaderBytes-l.taken)
+		if l.record, l.taken = append(l.record, data[:n]...), l.taken+n; l.taken < recordHeaderBytes {
+			return n, nil
+		} else if err := l.begin(); err != nil || l.size() > recordHeaderBytes {
+			return n, err
+		}
+		return n, l.finish(l.at+wal.LSN(n), decode)
 	}
-	n := min(len(data), alignUp(size, recordAlignment)-len(l.record))
-	if l.record = append(l.record, data[:n]...); len(l.record) < recordHeaderBytes {
+	padded := alignUp(l.size(), recordAlignment)
+	n := min(len(data), padded-l.taken)
+	body := data[:max(0, min(n, l.size()-l.taken))]
+	l.sum = crc32.Update(l.sum, castagnoli, body)
+	l.record = append(l.record, body[:min(len(body), l.held-len(l.record))]...)
+	if l.taken += n; l.taken < padded {
 		return n, nil
 	}
-	if size = l.size(); size < recordHeaderBytes || size > maxRecordBytes {
-		return 0, fmt.Errorf("a record has %d bytes", size)
+	return n, l.finish(l.at+wal.LSN(n), decode)
+}
+
+// begin decides from a record's header how much of it to hold. Lists of transactions and locks are needed whole.
+// Other long records are of no interest, or end in an old row, of which only the key is.
+func (l *logReader) begin() error {
+	size, by := l.size(), manager(l.record[managerOffset])
+	switch l.held = min(size, headBytes); {
+	case size < recordHeaderBytes || size > maxRecordBytes:
+		return fmt.Errorf("a record has %d bytes", size)
+	case size <= headBytes:
+	case l.room.Take(size):
+		l.held, l.record = size, slices.Grow(l.record, size-len(l.record))
+	case by == transactionManager || by == standbyManager:
+		return fmt.Errorf("a record has %d bytes: %w", size, room.ErrFull)
 	}
-	if len(l.record) < alignUp(size, recordAlignment) {
-		return n, nil
+	return nil
+}
+
+// forget drops the record in the making.
+func (l *logReader) forget() {
+	if l.record, l.taken, l.sum = l.record[:0], 0, 0; l.room.Bytes() > 0 {
+		l.record = nil
+		l.room.Release()
 	}
-	return n, l.finish(l.record[:size], l.at+wal.LSN(n), decode)
 }
 
 func (l *logReader) size() int { return int(binary.LittleEndian.Uint32(l.record)) }
 
-func (l *logReader) finish(bytes []byte, end wal.LSN, decode func(record) error) error {
-	header, r := over(bytes[4:]), record{end: end, format: l.format, body: bytes[recordHeaderBytes:]}
+func (l *logReader) finish(end wal.LSN, decode func(record) error) error {
+	defer l.forget()
+	bytes := l.record
+	header, r := over(bytes[4:]), record{end: end, format: l.format, body: bytes[recordHeaderBytes:], cut: l.size() - len(bytes)}
 	r.xid = header.xid()
 	previous := wal.LSN(header.Little(8))
 	r.info, r.manager = header.Byte(), manager(header.Byte())
-	sum := crc32.Update(crc32.Checksum(r.body, castagnoli), castagnoli, bytes[:checksumOffset])
+	sum := crc32.Update(l.sum, castagnoli, bytes[:checksumOffset])
 	if sum != binary.LittleEndian.Uint32(bytes[checksumOffset:]) || l.previous != 0 && previous != l.previous {
 		return errors.New("a record fails its checksum, or does not follow from the one before")
 	}
@@ -139,6 +179,6 @@ func (l *logReader) finish(bytes []byte, end wal.LSN, decode func(record) error)
 		end = alignUp(end, l.segmentBytes)
 		l.next = end
 	}
-	l.record, l.previous, l.through = l.record[:0], l.began, end
+	l.previous, l.through = l.began, end
 	return decode(r)
 }

@@ -49,6 +49,8 @@ type record struct {
 	manager manager
 	info    uint8
 	body    []byte
+	// cut is how many bytes of its main data the body lacks.
+	cut int
 }
 
 func (c *cursor) xid() origin.XID { return origin.XID(c.uint32()) }
@@ -70,7 +72,7 @@ func (r record) open() (payload, error) {
 	var p payload
 	var announced, imageBytes, blockBytes, mainBytes int
 	c := over(r.body)
-	for len(c.Rest) > announced+mainBytes {
+	for len(c.Rest) > 0 && len(c.Rest)+r.cut > announced+mainBytes {
 		switch id := c.Byte(); {
 		case id == shortMainData:
 			mainBytes = int(c.Byte())
@@ -104,7 +106,7 @@ func (r record) open() (payload, error) {
 	c.Take(imageBytes)
 	p.block.Rest = c.Take(blockBytes)
 	c.Take(announced - imageBytes - blockBytes)
-	p.main.Rest = c.Take(mainBytes)
+	p.main.Rest = c.Take(mainBytes - r.cut)
 	return p, c.err()
 }
 

@@ -80,6 +80,7 @@ func follow(ctx context.Context, sender *pgconn.PgConn, p plan, d *decoder, sink
 	group.Go(func() error { return beat(ctx, link.Conn) })
 	group.Go(func() error {
 		log := newLogReader(p.from, p.segmentBytes)
+		defer log.forget()
 		for _, fork := range p.forks {
 			if fork.LSN > max(p.from, log.at) {
 				if err := receive(link.Frontend, fork, log, d, sink); err != nil {

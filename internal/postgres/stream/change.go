@@ -101,8 +101,8 @@ func (d *decoder) keyed(b *binding, row tuple, op origin.Op, keyOnly bool) (orig
 		for _, v := range row {
 			d.texts = append(d.texts, v.text)
 		}
-		// If the row cannot be encoded, a fill will report why.
-		if change.Row, err = b.table.encoder.Encode(d.texts, b.row); err == nil {
+		// If the row cannot be encoded, a fill will read it or report why.
+		if change.Row, err = b.table.encoder.Encode(d.texts, b.row, &d.room); err == nil {
 			change.Op = op
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/changes"
+	"github.com/freshet/freshet/internal/postgres/room"
 )
 
 // decoder assembles pgoutput's messages into commits.
@@ -24,6 +25,8 @@ type decoder struct {
 	memory   *changes.Memory
 
 	commits []origin.Commit
+	// room is that of the rows since commits were last handed over. A commit has left memory by then.
+	room room.Room
 
 	// These are scratch space for one change.
 	oldRow, newRow tuple
@@ -48,6 +51,7 @@ func newDecoder(memory *changes.Memory) *decoder {
 
 // close gives back the memory of the open transactions.
 func (d *decoder) close() {
+	d.room.Release()
 	if d.midCommit() {
 		d.whole.Drop()
 	}
@@ -165,5 +169,6 @@ func (d *decoder) commit(t *transaction, m *cursor) wal.LSN {
 func (d *decoder) finished() []origin.Commit {
 	commits := d.commits
 	d.commits = nil
+	d.room.Release()
 	return commits
 }

@@ -38,6 +38,7 @@ func newScript(t testing.TB) script {
 
 func (s script) decoder(t testing.TB) *decoder {
 	d := newDecoder(new(changes.Memory))
+	t.Cleanup(d.close)
 	shardtest.Must(t, d.use(s.catalog))
 	feed(t, d, s.relation())
 	return d

@@ -14,12 +14,15 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/room"
 )
 
 const (
 	headerBytes = 5
-	bufferBytes = 128 << 10
-	// maxMessageBytes is the longest message that is held whole.
+	// dataHeaderBytes is the size of XLogData before its pgoutput message.
+	dataHeaderBytes = 1 + 3*8
+	bufferBytes     = 128 << 10
+	// maxMessageBytes is the longest message that is held whole, if there is room.
 	maxMessageBytes = 2 * origin.MaxRowBytes
 	writeTimeout    = 5 * time.Second
 )
@@ -30,6 +33,8 @@ const (
 type link struct {
 	socket net.Conn
 	buffer []byte
+	// room is that of a buffer over bufferBytes.
+	room room.Room
 	// buffer[from:to] has been read and not yet returned.
 	from, to int
 	// wanted is the size of the incomplete message at from.
@@ -45,7 +50,7 @@ func newLink(socket net.Conn) *link {
 type frame struct {
 	kind byte
 	body []byte
-	// long is the size of a body over maxMessageBytes, which the caller must take with read.
+	// long is the size of a body that cannot be held, which the caller must take with read.
 	long int
 }
 
@@ -57,7 +62,10 @@ func (l *link) next() (frame, bool) {
 		return frame{}, false
 	}
 	size := max(headerBytes, 1+int(binary.BigEndian.Uint32(unread[1:])))
-	if size > maxMessageBytes {
+	if len(unread) < size && size > bufferBytes && len(unread) < changeHeadBytes {
+		return frame{}, false // its kind is not known yet
+	}
+	if size > maxMessageBytes || size > bufferBytes && isChange(unread) && !l.makeRoom(size) {
 		l.from += headerBytes
 		return frame{kind: unread[0], long: size - headerBytes}, true
 	}
@@ -66,6 +74,20 @@ func (l *link) next() (frame, bool) {
 	}
 	l.from += size
 	return frame{kind: unread[0], body: unread[headerBytes:size]}, true
+}
+
+// makeRoom reports whether the buffer may grow to a size.
+func (l *link) makeRoom(size int) bool {
+	return size <= l.room.Bytes() || l.room.Take(size-l.room.Bytes())
+}
+
+// changeHeadBytes is enough of a message for isChange.
+const changeHeadBytes = headerBytes + dataHeaderBytes + 1
+
+// isChange reports whether a message is about a row. Only those can be shortened. The others need no more than a few bytes for each relation or column.
+func isChange(head []byte) bool {
+	kind := head[changeHeadBytes-1]
+	return head[0] == 'd' && head[headerBytes] == 'w' && (kind == kindInsert || kind == kindUpdate || kind == kindDelete)
 }
 
 // read takes bytes that have already arrived.
@@ -79,7 +101,9 @@ func (l *link) read(p []byte) int {
 func (l *link) fill(deadline time.Time) (bool, error) {
 	unread := l.buffer[l.from:l.to]
 	if size := max(l.wanted, bufferBytes); size != len(l.buffer) {
-		l.buffer = make([]byte, size)
+		if l.buffer = make([]byte, size); size == bufferBytes {
+			l.room.Release()
+		}
 		l.from, l.to = 0, copy(l.buffer, unread)
 	} else if l.from > 0 {
 		l.from, l.to = 0, copy(l.buffer, unread)

@@ -4,10 +4,15 @@ import (
 	"bufio"
 	"encoding/binary"
 	"io"
+	"slices"
 )
 
-// maxKeptValueBytes is the longest value that is kept of a long message. Any key is shorter.
-const maxKeptValueBytes = 4 << 10
+const (
+	// maxKeptValueBytes is the longest value that is kept of a long message. Any key is shorter.
+	maxKeptValueBytes = 4 << 10
+	// maxKeptBytes is where only the values of keys are kept.
+	maxKeptBytes = 64 << 10
+)
 
 // longMessage reads the body of a message that is too long to be held, as it arrives.
 type longMessage struct {
@@ -33,7 +38,7 @@ func (m *longMessage) Read(p []byte) (int, error) {
 
 // shorten returns a change without its long values. A row may be a gigabyte, which is often in a
 // column that is not cached. Its key and other columns are still of use, wherever they lie.
-func shorten(message io.Reader, inSegment bool) (short []byte, err error) {
+func (d *decoder) shorten(message io.Reader) (short []byte, err error) {
 	in := bufio.NewReader(message)
 	keep := func(n int) (kept cursor) {
 		short = append(short, make([]byte, n)...)
@@ -42,20 +47,28 @@ func shorten(message io.Reader, inSegment bool) (short []byte, err error) {
 		}
 		return *over(short[len(short)-n:])
 	}
-	keep(1 + 3*8 + 1 + 4) // XLogData's header, the kind of change and the relation
-	if inSegment {
-		keep(4)
+	keep(dataHeaderBytes + 1) // and the kind of change
+	if d.current == nil {
+		return nil, errMalformed
+	} else if !d.midCommit() {
+		keep(4) // the writer
+	}
+	relation := new(keep(4)).uint32()
+	var bindings []binding
+	if err == nil {
+		bindings, err = d.bindings(relation)
 	}
 	for err == nil {
 		if _, end := in.Peek(1); end == io.EOF {
 			return short, nil
 		}
 		keep(1) // which tuple this is
-		for columns := new(keep(2)).uint16(); columns > 0 && err == nil; columns-- {
+		for i, columns := 0, int(new(keep(2)).uint16()); i < columns && err == nil; i++ {
 			if keep(1).Rest[0] != valueText {
 				continue
 			}
-			if size := int(binary.BigEndian.Uint32(keep(4).Rest)); size <= maxKeptValueBytes {
+			wanted := len(short) < maxKeptBytes || slices.ContainsFunc(bindings, func(b binding) bool { return slices.Contains(b.key, i) })
+			if size := int(binary.BigEndian.Uint32(keep(4).Rest)); wanted && size <= maxKeptValueBytes {
 				keep(size)
 			} else if short = append(short[:len(short)-5], valueOmitted); err == nil {
 				_, err = in.Discard(size)

@@ -90,8 +90,7 @@ func (r *receiver) drain() error {
 		}
 		if frame.long > 0 {
 			var err error
-			inSegment := r.decoder.current != nil && !r.decoder.midCommit()
-			if frame.body, err = shorten(&longMessage{r, frame.long}, inSegment); err != nil {
+			if frame.body, err = r.decoder.shorten(&longMessage{r, frame.long}); err != nil {
 				return err
 			}
 		}

@@ -89,6 +89,7 @@ func run(ctx context.Context, target postgres.Target, slot string, sink Sink) er
 	defer target.Caller().Leave()
 	r := &receiver{link: link, sink: sink, decoder: newDecoder(cmp.Or(target.Pending, new(changes.Memory))), through: start.After, delivered: start.After}
 	defer r.decoder.close()
+	defer link.room.Release()
 	return r.run()
 }
 
