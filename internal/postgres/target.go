@@ -64,6 +64,7 @@ const (
 	Probe       Purpose = "probe"
 	Redial      Purpose = "redial"
 	ForceRecord Purpose = "nudge"
+	Watchdog    Purpose = "timer"
 	Doctor      Purpose = "doctor"
 )
 

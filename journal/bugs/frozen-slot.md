@@ -1,4 +1,4 @@
-# frozen-slot: on PostgreSQL 16, a replica can keep a frozen node's unfinished slot (open)
+# frozen-slot: on PostgreSQL 16, a replica can keep a frozen node's unfinished slot
 
 ## Found by
 A developer (a model), in PostgreSQL's source, while fixing [slot-snapshot](slot-snapshot.md).
@@ -11,16 +11,20 @@ transaction ends. It holds WAL, but no snapshot and no lock. A node that dies or
 That wait is a polling loop in `XactLockTableWait`. Of the timers, only `transaction_timeout` ends it, which came with 17. In 17 before 17.6 the loop takes no interrupt at all.
 
 ## Fix
-None. These were weighed against the source, and not built:
+On such a replica, each attempt first starts a watchdog: a second session that runs on the server until the attempt is overdue, and then cancels it if the slot is unfinished.
+It needs no other node. It sleeps in transactions of 10 ms, so no snapshot lasts longer than that. The attempt's end stops it.
+If the member refuses that session, or the role may not use PL/pgSQL, the attempt goes ahead without it, as it did before.
+
+These had been weighed against the source:
 
 | Option | Verdict |
 | --- | --- |
 | The SQL function, with a short limit | It holds up replay, and writers that overlap for longer would prevent any stream. |
 | Leave `statement_timeout` running with a Parse message | A WAL sender refuses the extended protocol. |
-| A second session that sleeps and then cancels the first | `pg_sleep` holds a snapshot too. |
+| A second session that sleeps and then cancels the first | `pg_sleep` holds a snapshot too. That is true of one long sleep only, and this is the fix. |
 
 ## Cost
-None.
+One more connection to a replica of PostgreSQL 16 while it makes a slot. Replay of a vacuum may wait 10 ms for it.
 
 ## Test
-The last step of `TestAMemberEndsTheMakingOfASlotForAFrozenNode`, which is expected to fail on 16.
+The last step of `TestAMemberEndsTheMakingOfASlotForAFrozenNode`, on 16, and `TestAReplicaKeepsNoWatchdogOnceItsSlotIsMade`.

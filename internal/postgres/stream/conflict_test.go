@@ -1,12 +1,10 @@
 package stream
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -39,11 +37,12 @@ func abandon(t *testing.T, shard *shardtest.Shard, m *pgshard.Member) {
 	t.Helper()
 	conn, err := connect(t.Context(), shard.Target(m))
 	shardtest.Must(t, err)
-	done := make(chan struct{})
+	slot, done := slotName(), make(chan struct{})
+	t.Cleanup(startWatchdog(t.Context(), shard.Target(m), conn, slot, time.Second))
 	t.Cleanup(func() { <-done; postgres.Close(conn) })
 	go func() {
 		defer close(done)
-		_, _ = commandSlot(t.Context(), conn, slotName(), time.Second) // the member may end it in any way
+		_, _ = commandSlot(t.Context(), conn, slot, time.Second) // the member may end it in any way
 	}()
 	shardtest.Await(t, "the slot is begun", func() bool {
 		select {
@@ -72,18 +71,7 @@ func TestAMemberEndsTheMakingOfASlotForAFrozenNode(t *testing.T) {
 	abandon(t, shard, replica) // it goes on to wait for the transaction
 	shardtest.Must(t, replica.Exec(t.Context(), "SELECT pg_wal_replay_resume()"))
 	shardtest.Must(t, ForceRecord(t.Context(), shard.Target(primary)))
-	if pgtest.Value[bool](t, replica, "SELECT current_setting('transaction_timeout', true) IS NOT NULL") {
-		shardtest.AwaitSQL(t, replica, noTierSlots)
-		return
-	}
-	var broken error
-	shardtest.Await(t, "the slot is dropped or overdue", func() bool {
-		if pgtest.Value[bool](t, replica, creationWaits+" AND now() - query_start > '5s'") {
-			broken = errors.New("the slot outlives its limit")
-		}
-		return broken != nil || pgtest.Value[bool](t, replica, noTierSlots)
-	})
-	knownbug.Expect(t, "frozen-slot", broken)
+	shardtest.AwaitSQL(t, replica, noTierSlots)
 }
 
 func TestAnAttemptAtASlotThatRunsOutLeavesNoneAndTheNextWorks(t *testing.T) {
@@ -94,11 +82,11 @@ func TestAnAttemptAtASlotThatRunsOutLeavesNoneAndTheNextWorks(t *testing.T) {
 	shardtest.Must(t, err)
 	defer postgres.Close(conn)
 	open, slot := begin(t, shard, "INSERT INTO trips VALUES (1)"), slotName()
-	if start, err := attemptSlot(t.Context(), conn, slot, copyAfter); start != 0 || err != nil || !pgtest.Value[bool](t, shard.Primary(), noTierSlots) {
+	if start, err := attemptSlot(t.Context(), target, conn, slot, copyAfter); start != 0 || err != nil || !pgtest.Value[bool](t, shard.Primary(), noTierSlots) {
 		t.Fatalf("beside an open transaction: start %s, error %v, or a slot was left", start, err)
 	}
 	exec(t, open, "COMMIT")
-	if start, err := attemptSlot(t.Context(), conn, slot, shardtest.Patience); start == 0 || err != nil {
+	if start, err := attemptSlot(t.Context(), target, conn, slot, shardtest.Patience); start == 0 || err != nil {
 		t.Fatalf("after it: start %s, error %v", start, err)
 	}
 }
@@ -115,7 +103,24 @@ func TestTheRolesTransactionTimeoutDoesNotEndAStream(t *testing.T) {
 	conn, err := connect(t.Context(), shard.Target(primary))
 	shardtest.Must(t, err)
 	defer postgres.Close(conn)
-	if _, err := attemptSlot(t.Context(), conn, slotName(), 3*time.Second); err != nil {
+	if _, err := attemptSlot(t.Context(), shard.Target(primary), conn, slotName(), 3*time.Second); err != nil {
 		t.Errorf("a wait that outlasts the role's limit: %v", err)
 	}
+}
+
+func TestAReplicaKeepsNoWatchdogOnceItsSlotIsMade(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	replica := shard.Members[1]
+	conn, err := connect(t.Context(), shard.Target(replica))
+	shardtest.Must(t, err)
+	defer postgres.Close(conn)
+	const watchdogs = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'freshet:test:timer'"
+	needed := pgtest.Value[int](t, replica, "SELECT (current_setting('transaction_timeout', true) IS NULL)::int")
+	stop := startWatchdog(t.Context(), shard.Target(replica), conn, slotName(), time.Hour)
+	if got := pgtest.Value[int](t, replica, watchdogs); got != needed {
+		t.Errorf("%d watchdogs run, want %d", got, needed)
+	}
+	stop()
+	shardtest.AwaitSQL(t, replica, "SELECT ("+watchdogs+") = 0")
 }

@@ -48,13 +48,13 @@ ORDER BY confirmed_flush_lsn DESC LIMIT 1`
 // all commits. If one of those was DDL, the slot may decode under the catalog from before it, and leave
 // out a whole table, for as long as it lasts. So a slot that was made across such DDL is made again.
 // A copy is as sound as its original, since it decodes from the same place.
-func createSoundSlot(ctx context.Context, conn *pgconn.PgConn, slot string) (origin.StreamStart, error) {
+func createSoundSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string) (origin.StreamStart, error) {
 	for limit := settings.Patience; ; {
 		before, err := postgres.Query(ctx, conn, catalog.PublishedSQL)
 		if err != nil {
 			return origin.StreamStart{}, fmt.Errorf("read the catalog: %w", err)
 		}
-		start, err := createSlot(ctx, conn, slot)
+		start, err := createSlot(ctx, target, conn, slot)
 		if err != nil || start.Copied {
 			return start, err
 		}
@@ -82,10 +82,10 @@ func createSoundSlot(ctx context.Context, conn *pgconn.PgConn, slot string) (ori
 // Creation waits for the write transactions that are open, and holds WAL meanwhile. The member
 // cannot tell whether a node that waits so is frozen. So each attempt has a time limit, and a long
 // transaction is waited out with no slot. The limit doubles, for where those always overlap.
-func createSlot(ctx context.Context, conn *pgconn.PgConn, slot string) (start origin.StreamStart, err error) {
+func createSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string) (start origin.StreamStart, err error) {
 	standing, err := postgres.Query(ctx, conn, standingSQL)
 	if len(standing) > 0 {
-		if start.After, err = attemptSlot(ctx, conn, slot, copyAfter); err == nil && start.After == 0 {
+		if start.After, err = attemptSlot(ctx, target, conn, slot, copyAfter); err == nil && start.After == 0 {
 			start.Copied = true
 			start.After, err = queryLSN(ctx, conn, fmt.Sprintf("SELECT lsn FROM pg_copy_logical_replication_slot(%s, '%s', true)",
 				sqltext.Literal(standing[0][0]), slot))
@@ -96,7 +96,7 @@ func createSlot(ctx context.Context, conn *pgconn.PgConn, slot string) (start or
 		if blocker, err = oldestWriter(ctx, conn); err != nil {
 			break
 		}
-		if start.After, err = attemptSlot(ctx, conn, slot, limit); err == nil && start.After == 0 {
+		if start.After, err = attemptSlot(ctx, target, conn, slot, limit); err == nil && start.After == 0 {
 			err = outwait(ctx, conn, blocker)
 		}
 	}

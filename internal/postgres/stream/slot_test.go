@@ -68,7 +68,7 @@ func TestOnlyASlotThatStreamsIsCopied(t *testing.T) {
 		shardtest.Must(t, err)
 		return len(rows) > 0
 	}
-	if _, err = createSlot(t.Context(), conn, slotName()); err != nil || standing() {
+	if _, err = createSlot(t.Context(), target, conn, slotName()); err != nil || standing() {
 		t.Fatalf("a slot that does not stream would be copied (%v)", err)
 	}
 	follow(t, shard, shard.Primary())

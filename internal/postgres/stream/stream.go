@@ -76,7 +76,7 @@ func run(ctx context.Context, target postgres.Target, slot string, sink Sink) er
 	defer postgres.Close(conn)
 	defer context.AfterFunc(ctx, func() { socket.Abort(conn.Conn()) })()
 
-	start, err := createSoundSlot(ctx, conn, slot)
+	start, err := createSoundSlot(ctx, target, conn, slot)
 	if err != nil {
 		return err
 	}
