@@ -36,11 +36,6 @@ type probes struct {
 	quiet       quiet
 	// received is what proof.Ledger.Received was when the stream's primary was last probed.
 	received wal.LSN
-	// nextFacts are the latest that a member has shown, which it did by since.
-	nextFacts struct {
-		version protocol.FactsVersion
-		since   wal.LSN
-	}
 }
 
 type probe struct {
@@ -57,8 +52,9 @@ type probe struct {
 	// shunnedUntil is when a member that refused streams is worth another try.
 	shunnedUntil clock.Instant
 	// refuses says that it has refused refuseAfter streams in a row, and started none since.
-	refuses bool
-	address address
+	refuses  bool
+	address  address
+	sighting sighting
 }
 
 func (p *probe) noteRoundTrip(took time.Duration) {
@@ -99,7 +95,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 	if len(k.probes.members) == 1 {
 		k.probes.quiet.observe(&sample)
 	}
-	k.learnFacts(member)
+	k.learnFacts(now, member)
 	k.learnDoubts(member)
 	if sample.Primary && member == k.stream.member {
 		k.trust.unsettled(sample.Unsettled, sample.Replayed)
@@ -107,7 +103,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 	if k.ledger.OnHistory(member) && k.ledger.Verified(member) {
 		// A replica that is replaying a writer's commit shows it as ended, and cannot say where that record ends.
 		if sample.Primary || sample.After <= sample.Replayed {
-			k.trust.writersEnded(sample.Catalog, sample.Straddled, max(sample.After, origin.PrimaryUpper(sample.Inserted)))
+			k.trust.writersEnded(sample.Catalog, sample.Straddled, sample.After)
 		}
 		k.noteRestart(sample.Restart)
 	}
@@ -136,7 +132,9 @@ func (k *Keeper) forked(now clock.Instant, shared wal.LSN) {
 		k.facts, k.trust.renew = protocol.Facts{}, true
 	}
 	k.trust.forked(shared)
-	k.probes.nextFacts.version = protocol.FactsVersion{}
+	for i := range k.probes.members {
+		k.probes.members[i].sighting = sighting{}
+	}
 	k.factsThrough = min(k.factsThrough, shared)
 	k.proven.Through, k.probes.forkedAt = min(k.proven.Through, shared), now
 	// What a scout put in front of the log cannot be cut in the middle.
@@ -154,7 +152,7 @@ func (k *Keeper) forked(now clock.Instant, shared wal.LSN) {
 
 // learnFacts adopts a changed catalog or ownership, from the source if there is one. The
 // position tells news from the view of a member that is merely behind.
-func (k *Keeper) learnFacts(member int) {
+func (k *Keeper) learnFacts(now clock.Instant, member int) {
 	m := k.ledger.Member(member)
 	if !k.ledger.OnHistory(member) || !k.ledger.Verified(member) {
 		return
@@ -166,12 +164,10 @@ func (k *Keeper) learnFacts(member int) {
 	} else if m.Primary && k.facts.Catalog != nil && k.anyReplica(m.Received, k.replicaCurrent) {
 		return // a primary can show a commit later than its replicas do
 	}
-	seen := factsOf(m)
-	switch {
-	case k.facts.Catalog != nil && seen.Version() == k.facts.Version():
+	if k.facts.Catalog != nil && factsOf(m).Version() == k.facts.Version() {
 		k.factsThrough = max(k.factsThrough, m.Replayed)
-	case m.Replayed >= k.facts.Since && k.factsSecure(m):
-		k.facts, k.factsThrough = seen, m.Replayed
+	} else if seen, durable := k.durableFacts(now, member); durable && m.Replayed >= k.facts.Since {
+		k.facts, k.factsThrough, k.probes.members[member].sighting = seen, m.Replayed, sighting{}
 		k.trust.adopt(&m.Sample, k.log.head)
 		k.nodes.reportToAll()
 	}
@@ -237,7 +233,7 @@ func (k *Keeper) probeDue(now clock.Instant, member int) clock.Instant {
 	case k.config.Spec.Members[member].Out:
 		return regular
 	case k.leases.awaitReplay() && !m.Primary && m.Replayed < k.ledger.Newest().Through, k.leases.awaitFlush(member, m.Held),
-		k.leases.awaitSecurity(k.ledger.Secure()):
+		k.leases.awaitSecurity(k.ledger.Secure()), k.factsAwaitFlush(member):
 		return again(urgentGap)
 	case !k.validationNeeds(member):
 		return regular

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -45,13 +44,4 @@ func (k *Keeper) secureAt(key string, at wal.LSN) bool {
 		return len(r.Tables) > 0 || r.Filter != nil && r.Filter.Has(hash) ||
 			slices.ContainsFunc(r.Changes, func(c origin.Change) bool { return c.Key == key })
 	})
-}
-
-// factsSecure reports whether the other facts that a member shows may be given to nodes, which put a new column into their rows.
-func (k *Keeper) factsSecure(m *proof.Member) bool {
-	next := &k.probes.nextFacts
-	if version := factsOf(m).Version(); next.version != version {
-		next.version, next.since = version, min(m.After, m.Held)
-	}
-	return m.Primary || k.facts.Catalog == nil || next.since <= k.ledger.Secure()
 }

@@ -167,7 +167,7 @@ func (k *Keeper) steerStream(now clock.Instant) {
 		if now.Sub(k.probes.forkedAt) < shortLife {
 			delay = 0 // a promotion ends any stream that it finds starting
 		}
-		if best >= 0 && now.Sub(s.since) >= delay && k.heardFromAll(now) && !k.config.Trial {
+		if best >= 0 && now.Sub(s.since) >= delay && k.heardFromAll(now) && k.facts.Catalog != nil && !k.config.Trial {
 			s.id++
 			s.state, s.since, s.goodAt, s.unmutedAt = opening, now, now, now
 			s.member, s.run = best, k.ledger.Member(best).Started

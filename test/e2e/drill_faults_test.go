@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"os/exec"
 	"slices"
 	"sync"
@@ -114,5 +115,35 @@ func (d *drill) stopSenders() (resume func()) {
 func (d *drill) scouting() bool {
 	return slices.ContainsFunc(d.store.Replicas(), func(m *pgshard.Member) bool {
 		return pgtest.Value[bool](d.T, m, "SELECT count(*) > 0 "+scoutsSQL+" AND state = 'streaming'")
+	})
+}
+
+// migrateUnflushed makes a change with synchronous_commit off, and has it read before any durable commit follows.
+// The keeper that streams from the replica is mostly paused meanwhile, so that the other's word counts alone.
+func (d *drill) migrateUnflushed(c drillChange) {
+	const pause = 800 * time.Millisecond
+	w, source := d.writers[0], d.store.Replicas()[0]
+	paused := slices.IndexFunc(d.nodes, func(n *node) bool {
+		return pgtest.Value[bool](d.T, source, "SELECT count(*) > 0"+drillStreams+" AND application_name LIKE 'freshet:"+n.name+":%'")
+	})
+	if paused < 0 || d.chance(20) {
+		paused = d.IntN(len(d.nodes))
+	}
+	by, keys := d.readers[1+(paused+1)%len(d.nodes)], d.record.keysOf(d.table)
+	d.commit(func() {
+		d.note("%s is paused", d.nodes[paused].name)
+		d.nodes[paused].Pause()
+		d.exec(w, "SET synchronous_commit = off")
+		if d.try(w, c.do) || c.alone {
+			d.inEffect = append(d.inEffect, c)
+		}
+		d.exec(w, "RESET synchronous_commit")
+		ctx, cancel := context.WithTimeout(d.Context(), pause)
+		defer cancel()
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			d.record.read(ctx, by, plainRead, keys)
+		}
+		d.nodes[paused].Resume()
+		d.tick() // which makes the change durable
 	})
 }

@@ -48,9 +48,10 @@ const (
 // A long run: go test ./test/e2e -run RandomHistories -timeout 0 -drill.rounds 500 -drill.seed 7
 func TestRandomHistoriesLeaveNoWrongRow(t *testing.T) {
 	variants(t, map[string]drillPlan{
-		"solo":   {stream: 1, layout: solo},
-		"quorum": {stream: 2, layout: quorum},
-		"scouts": {stream: 3, layout: quorum, scouts: true},
+		"solo":      {stream: 1, layout: solo},
+		"quorum":    {stream: 2, layout: quorum},
+		"scouts":    {stream: 3, layout: quorum, scouts: true},
+		"unflushed": {stream: 4, layout: layout{nodes: 2, store: pgtest.Options{Replicas: 1}}, unflushed: true},
 	}, func(t *testing.T, plan drillPlan) {
 		d := newDrill(t, plan)
 		for round := range *drillRounds {
@@ -66,6 +67,8 @@ type drillPlan struct {
 	layout layout
 	// scouts stops decoding in every round, mostly after its change, so that scouts name the keys.
 	scouts bool
+	// unflushed commits most changes with synchronous_commit off, while a keeper is paused.
+	unflushed bool
 }
 
 // A change that the server always rejects would test nothing.
@@ -291,6 +294,10 @@ func (d *drill) migrate(c drillChange) {
 	// Not every role may create the event trigger, and without it more changes reach the tier.
 	if len(d.inEffect) == 0 || c.guarded {
 		d.exec(d.writers[0], "ALTER EVENT TRIGGER freshet "+map[bool]string{true: "ENABLE ALWAYS", false: "DISABLE"}[c.guarded || d.chance(50)])
+	}
+	if d.plan.unflushed && d.chance(80) {
+		d.migrateUnflushed(c)
+		return
 	}
 	w, before := d.writers[0], d.inEffect
 	if c.alone || d.chance(50) {

@@ -36,7 +36,7 @@ type Sample struct {
 	Inserted wal.LSN
 	// Replayed is the replay LSN of a replica, and Held on a primary.
 	Replayed wal.LSN
-	// After is an upper bound for what Catalog and Ownership saw, as Fill.Upper is for a row.
+	// After is an upper bound for what Catalog and Ownership saw, as Fill.Upper is for a row. On a primary it may not be flushed.
 	After wal.LSN
 
 	// SyncStandbys lists the names in synchronous_standby_names, in lower case, "*" included.

@@ -132,3 +132,18 @@ func TestAReplicaIsNeverAheadOfItsPrimaryThroughSwitchesOfSegments(t *testing.T)
 	}
 	t.Logf("the replica was past the primary's flush position %d times", overtaken)
 }
+
+func TestAPrimarysBoundCoversDDLThatIsNotFlushed(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Settings: map[string]string{"wal_writer_delay": "10s"}})
+	p := open(t, shard, shard.Primary())
+	// The first commit may wake the WAL writer.
+	for _, column := range []string{"first", "second"} {
+		before := p.take(none)
+		shard.Exec("SET synchronous_commit = off; ALTER TABLE trips ADD " + column + " int")
+		after := p.take(none)
+		if after.Catalog.Fingerprint == before.Catalog.Fingerprint || after.After < origin.PrimaryUpper(after.Inserted) {
+			t.Errorf("the log ends at %s, and the bound of the catalog is %s", after.Inserted, after.After)
+		}
+	}
+}

@@ -192,7 +192,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		return origin.Sample{}, marks{}, postgres.ErrRenamed
 	}
 
-	sample.After = after.replayed
+	sample.After = max(after.replayed, origin.PrimaryUpper(after.inserted))
 	if !sample.Primary {
 		sample.Held, sample.Backlog = max(before.replayed, before.received), before.received == 0
 		sample.After = origin.ReplicaUpper(after.replayed, after.received)

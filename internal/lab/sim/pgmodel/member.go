@@ -38,10 +38,12 @@ type Member struct {
 	log []*Record
 	// partial is how much it has of an unfinished record after the log.
 	partial wal.LSN
-	// Queries see the first shown records. The replay LSN follows a moment later.
+	// Queries see the first shown records. The replay LSN follows a moment later, and on a primary so does the flush LSN.
 	shown, replayed int
 	// waiting are the commits that a primary has flushed and does not show yet.
 	waiting []*commit
+	// asynchronous are those that it showed without a wait, and that no acknowledged commit has followed.
+	asynchronous []*Record
 
 	upstream  *Member
 	receiving bool
@@ -102,6 +104,7 @@ func (m *Member) boot() {
 
 // Crash stops the server at once. What it has flushed stays.
 func (m *Member) Crash() {
+	m.loseUnflushed()
 	m.run, m.waiting, m.lockHolders, m.receiving, m.partial = 0, nil, [origin.Shares]*Connection{}, false, 0
 	for _, s := range slices.Clone(m.streams) {
 		s.Break()
@@ -195,7 +198,7 @@ func (m *Member) receive() {
 	if m.receiving || !m.canReceive() {
 		return
 	}
-	from, run, count, partial := m.upstream, m.upstream.run, len(m.upstream.log), m.upstream.partial
+	from, run, count, partial := m.upstream, m.upstream.run, m.upstream.flushed(), m.upstream.partial
 	if count == len(m.log) && partial <= m.partial {
 		// A replica that reconnects says again how far it is.
 		m.confirm()
@@ -250,7 +253,7 @@ func (m *Member) receiveLSN() wal.LSN {
 		const segment = 1 << 24
 		return m.tip().End / segment * segment
 	}
-	return m.tip().End + m.partial
+	return m.log[m.flushed()-1].End + m.partial
 }
 
 // history is that of the last record replayed.

@@ -78,6 +78,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		}
 		if m.primary {
 			s.Snapshot.Next, s.UnusedXID = m.tip().nextXID, m.tip().nextXID
+			s.Inserted = m.tip().End
 			for _, c := range m.waiting {
 				if !c.unannounced() {
 					s.Snapshot.Running = append(s.Snapshot.Running, c.record.XID)
@@ -98,7 +99,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 			s.Straddled = []string{TableName}
 		}
 		s.Restart = m.restart()
-		s.After = m.replicaUpper()
+		s.After = m.upper()
 		reply(s, nil)
 	})
 }
@@ -163,7 +164,7 @@ func (m *Member) Fill(lease origin.Lease, reply func(origin.Fill)) {
 		key := m.shard.store.byName[lease.Key]
 		seen := m.visible(key)
 		claim := seen.claim(key.Bucket)
-		fill.Epoch, fill.Upper = claim.Epoch, m.replicaUpper()
+		fill.Epoch, fill.Upper = claim.Epoch, m.upper()
 		switch {
 		case !claim.Owned:
 			fill.Outcome = origin.NotOwned
@@ -179,8 +180,12 @@ func (m *Member) Fill(lease origin.Lease, reply func(origin.Fill)) {
 	})
 }
 
-func (m *Member) replicaUpper() wal.LSN {
+// upper bounds what the member has shown.
+func (m *Member) upper() wal.LSN {
 	upper := origin.ReplicaUpper(m.replayLSN(), m.receiveLSN())
+	if m.primary {
+		upper = max(upper, m.tip().End)
+	}
 	m.shard.bounded = max(m.shard.bounded, upper)
 	return upper
 }

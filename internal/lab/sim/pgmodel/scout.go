@@ -49,7 +49,7 @@ func (s *Scout) Read() (commits []origin.Commit, through wal.LSN, ok bool) {
 	if m.run != s.run || s.next == 0 {
 		return nil, 0, false
 	}
-	for ; m.active() && s.next < len(m.log); s.next++ {
+	for ; m.active() && s.next < m.flushed(); s.next++ {
 		r := m.log[s.next]
 		commit := r.KeysOnly()
 		switch {

@@ -31,8 +31,14 @@ type commit struct {
 
 const minRecordBytes = 32
 
-// append flushes a record on a primary. Fields that are unset carry over from the last one.
+// append flushes a record on a primary.
 func (m *Member) append(r *Record) {
+	m.insert(r)
+	m.flush()
+}
+
+// insert adds a record to a primary's log. Fields that are unset carry over from the last one.
+func (m *Member) insert(r *Record) {
 	last := m.tip()
 	r.Shard, r.Lost, r.flushed = m.shard, m != m.shard.Primary, m.loop.Now()
 	m.shard.diverged = m.shard.diverged || r.Lost
@@ -49,9 +55,7 @@ func (m *Member) append(r *Record) {
 		r.after = last.after
 	}
 	m.log, m.partial = append(m.log, r), 0
-	m.shown, m.replayed = len(m.log), len(m.log)
-	m.decode()
-	m.shard.replicate()
+	m.shown = len(m.log)
 }
 
 func (m *Member) writable() bool { return m.primary && m.active() }
@@ -67,7 +71,7 @@ func (m *Member) WriteElsewhere() {
 func (m *Member) FlushPartOfRecord() {
 	if m.writable() {
 		m.partial, m.shard.diverged = minRecordBytes/2, true
-		m.shard.replicate()
+		m.flush()
 	}
 }
 
@@ -156,8 +160,17 @@ func (m *Member) Truncate(done func(Receipt)) bool { return m.rewriteTable(true,
 func (m *Member) Alter(done func(Receipt)) bool { return m.rewriteTable(false, done) }
 
 func (m *Member) rewriteTable(truncate bool, done func(Receipt)) bool {
+	r := m.rewrite(truncate)
+	if r != nil {
+		m.commit(r, done)
+	}
+	return r != nil
+}
+
+// rewrite makes the record of a change to every row, for the caller to commit, or returns nil if it cannot.
+func (m *Member) rewrite(truncate bool) *Record {
 	if !m.writable() || m.blocked(nil) || truncate && len(m.tip().open) > 0 {
-		return false
+		return nil
 	}
 	r, before := &Record{kind: tableCommit}, m.tip().after
 	for _, old := range before.rows {
@@ -178,8 +191,7 @@ func (m *Member) rewriteTable(truncate bool, done func(Receipt)) bool {
 		}
 		r.after.catalog = m.shard.store.newCatalog(version)
 	}
-	m.commit(r, done)
-	return true
+	return r
 }
 
 func (m *Member) commit(r *Record, done func(Receipt)) {
@@ -211,6 +223,7 @@ func (m *Member) finish(c *commit) {
 	if r.Lost && m.shard.Kind.Synchronous() {
 		return // the operator fenced this primary while the acknowledgement was on its way
 	}
+	m.acknowledgeAsynchronous(r)
 	r.Acknowledged = true
 	// A primary whose promotion has been undone supersedes nothing.
 	if s := m.shard; r.history.Timeline <= s.Primary.tip().history.Timeline && !slices.ContainsFunc(s.firstAcks, func(a firstAck) bool { return a.history == r.history }) {
