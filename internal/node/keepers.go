@@ -25,10 +25,11 @@ type keepers struct {
 	running atomic.Pointer[map[keyspace.Shard]*runner]
 	view    *cluster.View
 	// outdated is what the keepers were last told: see editions.
-	outdated bool
-	standIns map[keyspace.Shard]standIn
-	memory   keeper.Memory
-	pending  changes.Memory
+	outdated  bool
+	farewells farewells
+	standIns  map[keyspace.Shard]standIn
+	memory    keeper.Memory
+	pending   changes.Memory
 }
 
 func (ks *keepers) all() map[keyspace.Shard]*runner {
@@ -41,7 +42,7 @@ func (ks *keepers) all() map[keyspace.Shard]*runner {
 func (ks *keepers) get(shard keyspace.Shard) *runner { return ks.all()[shard] }
 
 func (ks *keepers) configure(n *node, view *cluster.View) {
-	n.leaveNotices(cmp.Or(ks.view, n.cluster.FirstView()), view)
+	ks.farewells.follow(n, cmp.Or(ks.view, n.cluster.FirstView()), view)
 	ks.view, ks.outdated = view, n.editions.refusal() != ""
 	now, before, after := clock.Now(), ks.all(), map[keyspace.Shard]*runner{}
 	for i, spec := range view.Spec.Shards {

@@ -4,15 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster"
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
-	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/probe"
 )
 
@@ -94,40 +88,4 @@ func (n *node) standing() standing {
 		}
 	}
 	return standing(cmp.Compare(2*heard, len(nodes)))
-}
-
-// leaveNotices tells the nodes that still use servers which a new view has left. A shard's keepers do that, and any
-// other node that turns out not to hear them.
-func (n *node) leaveNotices(was, is *cluster.View) {
-	if was.Settings == is.Settings || n.config.Load().Etcd == nil {
-		return
-	}
-	for i := range min(len(was.Spec.Shards), len(is.Spec.Shards)) {
-		shard := keyspace.Shard(i)
-		for member, left := range was.Spec.Shards[i].Members {
-			if slices.ContainsFunc(is.Spec.Shards[i].Members, func(m config.Member) bool { return m.URL == left.URL || m.Server() == left.Server() }) {
-				continue
-			}
-			go func() {
-				if keepers := is.Map.Keepers(shard); !slices.Contains(keepers, n.id) {
-					if time.Sleep(staleSigns); slices.ContainsFunc(keepers, n.mesh.Heard) {
-						return
-					}
-				}
-				n.postFarewell(postgres.Target{Spec: was.Spec, Shard: shard, Member: member, Node: string(n.id), Password: n.cluster.Password})
-			}()
-		}
-	}
-}
-
-func (n *node) postFarewell(target postgres.Target) {
-	ctx, cancel := context.WithTimeout(context.Background(), farewell)
-	defer cancel()
-	prober := probe.New(target)
-	defer prober.Close()
-	for notices := new(probe.Notices); ctx.Err() == nil; time.Sleep(lookEvery) {
-		if _, err := prober.Ask(ctx, origin.Question{}); err == nil {
-			_, _ = notices.Exchange(ctx, prober, n.edition(), false) // the next round tries again
-		}
-	}
 }

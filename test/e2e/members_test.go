@@ -234,3 +234,21 @@ func TestMarksInQuickSuccessionWaitRatherThanFail(t *testing.T) {
 	}
 	c.startLoad(c.toPrimary)
 }
+
+func TestAMemberThatIsRemovedAgainAndAgainKeepsItsWALSenders(t *testing.T) {
+	t.Parallel()
+	const spare = 10 // what docs/postgresql.md asks for
+	c := deploy(t, layout{nodes: 2, store: pgtest.Options{Replicas: 2, Async: true}})
+	s := c.shards[0]
+	all := s.listed
+	for range spare {
+		for _, s.listed = range [][]listing{all[:2], all} {
+			c.configure(c.nodes[0])
+			c.command("reload")
+			if senders := pgtest.Value[int](t, s.Members[2],
+				"SELECT count(*) FROM pg_stat_replication WHERE application_name NOT LIKE '%:redial'"); senders > spare {
+				t.Fatalf("the member runs %d WAL senders", senders)
+			}
+		}
+	}
+}
