@@ -6,6 +6,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -41,7 +42,11 @@ type known struct {
 	catalog   *origin.Catalog
 	ownership *origin.Ownership
 	writers   writers
+	loadedAt  time.Time
 }
+
+// unwatched reports whether it is time to load the catalog of a shard without a set-up again. No mark shows a change there.
+func (k *known) unwatched() bool { return !k.marks.setUp && time.Since(k.loadedAt) >= setUpRetry }
 
 func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.Target, seen marks) error {
 	tables := k.catalog
@@ -73,7 +78,7 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 		tables = unserved(tables)
 	}
 
-	k.marks = seen
+	k.marks, k.loadedAt = seen, time.Now()
 	if !reflect.DeepEqual(tables, k.catalog) {
 		k.catalog = tables
 	}

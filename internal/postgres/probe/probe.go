@@ -138,7 +138,7 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 		if err != nil {
 			return origin.Sample{}, err
 		}
-		if seen == p.known.marks {
+		if seen == p.known.marks && (loads > 0 || !p.known.unwatched()) {
 			sample.Catalog, sample.Ownership = p.known.catalog, p.known.ownership
 			sample.LockedAnew = sample.Locked.Without(wasLocked)
 			sample.NextXID, sample.Straddled = origin.XID(p.known.writers.nextXID), p.known.writers.straddled

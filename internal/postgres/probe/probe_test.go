@@ -271,3 +271,15 @@ func BenchmarkProbe(b *testing.B) {
 		})
 	}
 }
+
+func TestATablesProblemIsKeptCurrentWithoutASetUp(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{})
+	p := open(t, shard, shard.Primary())
+	has := func(problem string) {
+		p.until(problem, func(s origin.Sample) bool { return strings.Contains(s.Catalog.Tables[0].Problem, problem) })
+	}
+	has("there is no table")
+	shard.Exec(shardtest.Trips)
+	has("freshet setup")
+}
