@@ -38,6 +38,9 @@ fault, and with 0 if there are only warnings.`,
 				owners, err = cluster.InspectOwners(cmd.Context(), node.Etcd)
 			}
 			report := doctor.Examine(cmd.Context(), inspection.Marked, node.Password, owners.Buckets...)
+			if len(inspection.Differences) > 0 {
+				report.DoubtFile()
+			}
 			report.Findings = append(report.Findings, clusterFindings(inspection.Differences, err)...)
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)

@@ -68,11 +68,11 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	case k.ledger.Reverted(member):
 		return proof.RevertedProblem
 	case k.ledger.Rival(member):
-		return "it is a second primary, and can acknowledge writes; mark the wrong one out, or make it a replica" + proof.MayHoldWrites
+		return k.ledger.RivalProblem(member)
 	case k.ledger.Member(member).Primary && k.ledger.Member(member).History.Equal(k.ledger.History()) && !k.ledger.OnHistory(member):
 		return "another member has been announced as the primary, and has not answered since; if that one is lost, mark it out"
 	case k.ledger.Astray(member):
-		return "it has log that the primary has lost; promote it, or rebuild it" + proof.MayHoldWrites
+		return "it has log that the primary has lost; rebuild it, or stop the primary and then promote it" + proof.MayHoldWrites
 	case !k.ledger.OnHistory(member):
 		return "it is not on the newest timeline of this database system, which may be that of a mistaken promotion; run freshet doctor" + proof.MayHoldWrites
 	case k.ledger.IsReplica(member) && !k.replicaCurrent(now, member):

@@ -55,8 +55,19 @@ func (l *Ledger) Reverted(i int) bool {
 const MayHoldWrites = "; before you rewind or rebuild a server, save the acknowledged writes that only it may have"
 
 // RevertedProblem explains Reverted to the operator.
-const RevertedProblem = "it was the primary, and has come back with another history, as after a restore; " +
-	"to keep that, mark the replicas out or rebuild them, and otherwise promote one" + MayHoldWrites
+const RevertedProblem = "it was the primary, and has come back with another history, as after a restore or pg_upgrade; " +
+	"to keep that, mark the replicas out or rebuild them, and otherwise stop it and then promote one" + MayHoldWrites
+
+// RivalProblem explains Rival to the operator.
+func (l *Ledger) RivalProblem(i int) string {
+	history := l.members[i].History
+	if history.System != l.history.System {
+		return "it is the primary of another database system than the other members, as after pg_upgrade or a restore from a dump; " +
+			"if the application writes to it, mark the others out until they are its replicas, and otherwise mark it out" + MayHoldWrites
+	}
+	return fmt.Sprintf("it is a second primary, on timeline %d, and can acknowledge writes; "+
+		"stop the wrong one and run freshet member out for it, or make it a replica"+MayHoldWrites, history.Timeline)
+}
 
 // dispute says why the history's primary may not be the only one, if that is so.
 func (l *Ledger) dispute() string {
@@ -68,8 +79,7 @@ func (l *Ledger) dispute() string {
 		case l.Reverted(i):
 			return fmt.Sprintf("member %s: %s", member.Name, RevertedProblem)
 		case l.Rival(i):
-			return fmt.Sprintf("member %s is a second primary, on timeline %d, and can acknowledge writes; "+
-				"run freshet member out for the wrong one, or make it a replica"+MayHoldWrites, member.Name, l.members[i].History.Timeline)
+			return fmt.Sprintf("member %s: %s", member.Name, l.RivalProblem(i))
 		}
 	}
 	return l.censusProblem()

@@ -66,7 +66,7 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 
 // AdriftProblem explains Adrift to the operator.
 const AdriftProblem = "it has a new connection or new log that the primary has not accounted for, and that may have been restored; " +
-	"make the primary reachable, or promote a replica"
+	"make the primary reachable, or make sure that it has stopped and then promote the replica that has the most WAL"
 
 // Witness reports whether a member's position counts towards a quorum.
 func (l *Ledger) Witness(i int) bool {

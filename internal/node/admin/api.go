@@ -10,6 +10,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/shell"
 )
 
 // The bodies of requests and replies.
@@ -83,7 +84,7 @@ func (s *Server) promoted(r *http.Request, shard keyspace.Shard, body promotedBo
 		return err
 	}
 	if !spec.Shards[shard].InService(body.Member) {
-		return fmt.Errorf("member %s is marked out; first run: freshet member in %d %s", body.Member, shard, shellWord(body.Member))
+		return fmt.Errorf("member %s is marked out; first run: freshet member in %d %s", body.Member, shard, shell.Word(body.Member))
 	}
 	return s.options.Backend.Announce(r.Context(), shard, body.Member)
 }

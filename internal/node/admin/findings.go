@@ -11,12 +11,16 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/shell"
 )
 
 // certificateWarning is how long before its end a certificate is pointed out.
 const certificateWarning = 14 * 24 * time.Hour
 
-const askKeepers = "Run freshet status, which has the remedy from the shard's keepers."
+const (
+	askKeepers = "Run freshet status, which has the remedy from the shard's keepers."
+	askDoctor  = "Run freshet doctor, which names the fix."
+)
 
 // Finding is something that needs an operator's attention.
 type Finding struct {
@@ -122,7 +126,7 @@ func sentence(text string) string { return strings.ToUpper(text[:1]) + text[1:] 
 func (s Status) bypassFindings() (findings []Finding) {
 	const problem = "it is bypassed, so its reads go to the origin"
 	for _, name := range s.Bypass.Tables {
-		findings = append(findings, Finding{Bypassed, "table " + name, problem, "End that with: freshet bypass off --table " + shellWord(name)})
+		findings = append(findings, Finding{Bypassed, "table " + name, problem, "End that with: freshet bypass off --table " + shell.Word(name)})
 	}
 	for _, shard := range s.Bypass.Shards {
 		findings = append(findings, Finding{Bypassed, fmt.Sprint("shard ", shard), problem, fmt.Sprint("End that with: freshet bypass off --shard ", shard)})
@@ -162,17 +166,17 @@ func (s ShardStatus) Findings() (findings []Finding) {
 		problems = slices.DeleteFunc(problems, func(p string) bool { return m.Problem != "" && strings.Contains(p, m.Problem) })
 		f := Finding{Health: health, Problem: "member " + m.Name + ": " + cmp.Or(m.Problem, "it does not answer")}
 		switch {
-		case m.Role != Unreachable:
+		case m.Role != Unreachable || m.Out: // its problem has the remedy
 		case s.Fresh:
 			f.Remedy = "Reads go on, but one more failure may stop them. Repair the member."
 		default:
 			f.Problem = "no proof of freshness without " + f.Problem
-			f.Remedy = fmt.Sprintf("Repair it. If it is not the primary any more and will not be promoted, run: freshet member out %d %s", s.Shard, shellWord(m.Name))
+			f.Remedy = fmt.Sprintf("Repair it. If it is not the primary any more and will not be promoted, run: freshet member out %d %s", s.Shard, shell.Word(m.Name))
 		}
 		findings = append(findings, f)
 	}
 	for _, problem := range problems {
-		f := Finding{Health: health, Problem: problem, Remedy: "Run freshet doctor, which names the fix."}
+		f := Finding{Health: health, Problem: problem, Remedy: askDoctor}
 		if !s.Fresh && !s.probed() {
 			f.Remedy = askKeepers
 		}
@@ -181,15 +185,11 @@ func (s ShardStatus) Findings() (findings []Finding) {
 		}
 	}
 	if !s.Fresh && len(findings) == 0 {
-		findings = append(findings, Finding{Health: Stale, Problem: "no recent proof of freshness", Remedy: askKeepers})
+		f := Finding{Health: Stale, Problem: "no recent proof of freshness", Remedy: askKeepers}
+		if s.probed() {
+			f.Remedy = askDoctor
+		}
+		findings = append(findings, f)
 	}
 	return findings
-}
-
-// shellWord quotes a name, if need be, for a command that the operator may paste.
-func shellWord(name string) string {
-	if strings.Trim(name, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_.-") == "" {
-		return name
-	}
-	return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
 }

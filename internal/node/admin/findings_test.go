@@ -66,3 +66,10 @@ func TestLatencyIsOfRecentAnswersAlone(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestStatusDoesNotSendTheOperatorToStatus(t *testing.T) {
+	got := ShardStatus{Members: []MemberStatus{{Name: "pg0", Role: Primary}}}.Findings()
+	if len(got) != 1 || !strings.Contains(got[0].Remedy, "freshet doctor") {
+		t.Errorf("got %v", got)
+	}
+}

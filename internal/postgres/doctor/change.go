@@ -19,8 +19,11 @@ import (
 const changeTimeout = time.Second
 
 // CheckChange asks the servers whether a change of the store's description is a slip that would
-// stop reads: one that takes a working primary out of service, or leaves buckets with no shard.
+// stop reads: one that takes a working primary out of service, lists it under another shard, or leaves buckets with no shard.
 func CheckChange(ctx context.Context, was, next config.Spec, password func(url string) string) error {
+	if err := checkNumbers(ctx, was, next, password); err != nil {
+		return err
+	}
 	if len(next.Shards) < len(was.Shards) {
 		if err := checkCovered(ctx, next, password); err != nil {
 			return err
@@ -82,6 +85,22 @@ func OtherPrimary(ctx context.Context, spec, file config.Spec, password func(url
 	return false
 }
 
+// checkNumbers asks each server that is new to its shard which shard it was set up as.
+func checkNumbers(ctx context.Context, was, next config.Spec, password func(url string) string) error {
+	var arriving []postgres.Target
+	for s := range keyspace.Shard(len(next.Shards)) {
+		arriving = append(arriving, slices.DeleteFunc(inService(next, s, password), func(t postgres.Target) bool {
+			return int(s) < len(was.Shards) && slices.ContainsFunc(was.Shards[s].Members, func(m config.Member) bool { return m.URL == t.Config().URL })
+		})...)
+	}
+	for i, a := range ask(ctx, arriving) {
+		if a.ownership != nil && a.ownership.Shard != arriving[i].Shard {
+			return fmt.Errorf("%s was set up as shard %d; list the shards in the order of their numbers, and set up a new one before you list it", arriving[i], a.ownership.Shard)
+		}
+	}
+	return nil
+}
+
 func checkCovered(ctx context.Context, next config.Spec, password func(url string) string) error {
 	var members []postgres.Target
 	for s := range keyspace.Shard(len(next.Shards)) {
@@ -111,13 +130,15 @@ func checkCovered(ctx context.Context, next config.Spec, password func(url strin
 	return fmt.Errorf("no shard that stays owns buckets %s; move them before you remove their shard", orphans)
 }
 
-func inService(spec config.Spec, shard keyspace.Shard, password func(url string) string) (targets []postgres.Target) {
-	for i, m := range spec.Shards[shard].Members {
-		if !m.Out {
-			targets = append(targets, postgres.Target{Spec: spec, Shard: shard, Member: i, Node: "doctor", Password: password})
-		}
+func listed(spec config.Spec, shard keyspace.Shard, password func(url string) string) (targets []postgres.Target) {
+	for i := range spec.Shards[shard].Members {
+		targets = append(targets, postgres.Target{Spec: spec, Shard: shard, Member: i, Node: "doctor", Password: password})
 	}
 	return targets
+}
+
+func inService(spec config.Spec, shard keyspace.Shard, password func(url string) string) []postgres.Target {
+	return slices.DeleteFunc(listed(spec, shard, password), func(t postgres.Target) bool { return t.Config().Out })
 }
 
 // answer is what a member says of itself. It is zero if the member does not answer.

@@ -50,18 +50,22 @@ type Report struct {
 	Findings []Finding `json:"findings"`
 }
 
-// Examine checks every member that is not marked out. Password gives the password for a URL.
+// Examine checks every member that is not marked out, and that no other is a primary. Password gives the password for a URL.
 // Remembered is what the nodes have seen of the buckets, by bucket.
 func Examine(ctx context.Context, spec config.Spec, password func(url string) string, remembered ...origin.Owner) Report {
 	report := Report{Shards: len(spec.Shards), Findings: []Finding{}}
-	shards := make([][]*member, len(spec.Shards))
+	shards, marked := make([][]*member, len(spec.Shards)), make([][]*member, len(spec.Shards))
 	var group errgroup.Group
 	group.SetLimit(parallelMembers)
 	for s := range shards {
-		for _, target := range inService(spec, keyspace.Shard(s), password) {
+		for _, target := range listed(spec, keyspace.Shard(s), password) {
 			m := &member{Member: target.Config(), target: target}
-			shards[s] = append(shards[s], m)
-			report.Members++
+			if m.Out {
+				marked[s] = append(marked[s], m)
+			} else {
+				shards[s] = append(shards[s], m)
+				report.Members++
+			}
 			group.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 				defer cancel()
@@ -76,7 +80,9 @@ func Examine(ctx context.Context, spec config.Spec, password func(url string) st
 		for _, m := range members {
 			judgeMember(report.at(m.target.String()), m)
 		}
-		judgeShard(report.at(fmt.Sprintf("shard %d", s)), spec, keyspace.Shard(s), members)
+		shard := report.at(fmt.Sprintf("shard %d", s))
+		judgePrimary(shard, members, marked[s])
+		judgeShard(shard, spec, keyspace.Shard(s), members)
 	}
 	store, leads := report.at("store"), leadsOf(shards)
 	judgeTransport(store, spec)
@@ -90,6 +96,15 @@ func Examine(ctx context.Context, spec config.Spec, password func(url string) st
 		placement(leads).check(ctx, store)
 	}
 	return report
+}
+
+// DoubtFile makes every fix depend on a file that differs from the cluster's settings. By an outdated
+// one, a set-up would unpublish a cached table, and a seize would take the buckets of a shard that it lacks.
+func (r *Report) DoubtFile() {
+	for i := range r.Findings {
+		r.Findings[i].Fix = "this file differs from the cluster's settings, so bring it up to date and run freshet doctor again; " +
+			"only if it is to replace them, " + r.Findings[i].Fix
+	}
 }
 
 // Count returns how many findings have the given severity.

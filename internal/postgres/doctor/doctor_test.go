@@ -92,7 +92,7 @@ func TestSynchronousSettingsAreHeldToTheDeclaredAcks(t *testing.T) {
 		reconfigure(t, primary, "synchronous_standby_names", names)
 		expect(t, shard.Spec, want)
 	}
-	pgtest.Exec(t, primary, alterSystem("synchronous_standby_names", quorumSetting(shard.Spec.Shards[0])))
+	pgtest.Exec(t, primary, alterSystem("synchronous_standby_names", quorumSetting(shard.Spec.Shards[0], 1)))
 	reconfigure(t, primary, "synchronous_commit", "remote_write")
 	expect(t, shard.Spec, "synchronous_commit is remote_write on s0m0")
 	reconfigure(t, shard.Members[1], "hot_standby_feedback", "off")
@@ -124,7 +124,10 @@ func TestMembersMustBeTheServersOfOneShard(t *testing.T) {
 
 	shardtest.Must(t, shard.Promote(t.Context(), shard.Members[1]))
 	expect(t, shard.Spec, "s0m0 is a primary on timeline 1")
-	expect(t, with(shard, func(s *config.Shard) { s.Members[0].Out = true }))
+	marked := with(shard, func(s *config.Shard) { s.Members[0].Out = true })
+	expect(t, marked, "s0m0 is marked out, but runs as a primary")
+	shard.Members[0].Kill()
+	expect(t, marked)
 }
 
 func TestAReplicaThatWasAheadOfThePromotedOneIsStranded(t *testing.T) {

@@ -22,16 +22,19 @@ func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member
 	}
 
 	connected := lead.server.Standbys
-	if names := lead.sample.SyncStandbys; len(names) > 0 && len(connected) > 0 && !slices.ContainsFunc(names, func(name string) bool {
-		return name == "*" || slices.ContainsFunc(connected, func(standby string) bool { return strings.EqualFold(standby, name) })
-	}) {
+	if len(lead.sample.SyncStandbys) > 0 && len(connected) > 0 && !slices.ContainsFunc(connected, lead.awaits) {
 		n.add(Fault, fmt.Sprintf("every commit on %s waits, since its synchronous_standby_names has none of its standbys, which are %q", lead.Name, connected),
 			"start a replica that it names, or "+nameReplicas)
 	}
 	// A list of names that no replica goes by would stop all commits.
-	first := "first " + nameReplicas + "; then "
-	if slices.ContainsFunc(connected, shard.InService) {
-		first = ""
+	copies := lead.sample.SyncRule.Needs()
+	var first, waking string
+	if count(connected, shard.InService) < copies {
+		first = "first " + nameReplicas + ", and see it in pg_stat_replication, or this stops commits; then "
+	}
+	// A weak synchronous_commit may be what keeps commits going while the replicas are down.
+	if len(lead.sample.SyncStandbys) > 0 && count(connected, lead.awaits) < copies {
+		waking = "first bring back the replicas in synchronous_standby_names, or this stops commits; then "
 	}
 
 	for _, m := range probed {
@@ -40,8 +43,9 @@ func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member
 		if m == lead {
 			severity = Fault
 		}
-		fix := m.server.remedy(first+"on "+m.Name+": "+m.server.set("synchronous_standby_names", quorumSetting(shard)),
-			"patronictl edit-config --set synchronous_mode=true --set synchronous_mode_strict=true, and wait until patronictl list shows a synchronous replica")
+		fix := m.server.remedy(first+"on "+m.Name+": "+m.server.set("synchronous_standby_names", quorumSetting(shard, max(copies, m.sample.SyncRule.Needs()))),
+			"first see that patronictl list shows a streaming replica, or this stops commits; then "+
+				"patronictl edit-config --set synchronous_mode=true --set synchronous_mode_strict=true, and wait until patronictl list shows a synchronous replica")
 		switch stranger := slices.IndexFunc(names, func(name string) bool { return !shard.InService(name) }); {
 		case m != lead && (m.server.Patroni || slices.Contains(names, "*")): // the promotion will replace it
 		case slices.Contains(names, "*"):
@@ -53,22 +57,34 @@ func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member
 		case len(names) == 0:
 			n.add(severity, "acks is quorum, but as primary "+m.Name+" waits for no replica", fix+"; or declare acks: primary")
 		case stranger >= 0:
-			n.add(severity, fmt.Sprintf("acks is quorum, but synchronous_standby_names on %s names %s, which is not a member in service", m.Name, names[stranger]),
-				"add it to members, or give the members the names that they use as replicas (application_name)")
+			fix = "add it to members, or give the members the names that they use as replicas (application_name)"
+			if slices.ContainsFunc(shard.Members, func(listed config.Member) bool { return listed.Named(names[stranger]) }) {
+				fix = "mark it in once it is back as a replica"
+			}
+			n.add(severity, fmt.Sprintf("acks is quorum, but synchronous_standby_names on %s names %s, which is not a member in service", m.Name, names[stranger]), fix)
 		}
 		if value := m.server.Settings["synchronous_commit"]; !durable(value, quorum) {
 			n.add(severity, fmt.Sprintf("synchronous_commit is %s on %s, so commits are not as durable as acks: %s declares", value, m.Name, shard.Acks),
-				"on "+m.Name+": "+m.server.set("synchronous_commit", "on"))
+				waking+"on "+m.Name+": "+m.server.set("synchronous_commit", "on"))
 		}
 	}
 
 	for _, o := range lead.server.Overrides {
 		if !durable(o.Value, quorum) {
 			n.warn(fmt.Sprintf("%s has synchronous_commit = %s, so the promises do not cover its writes", o.Owner, o.Value),
-				"ALTER "+o.Owner+" RESET synchronous_commit")
+				waking+"ALTER "+o.Owner+" RESET synchronous_commit")
 		}
 	}
 	judgeStandbys(n, shard, probed)
+}
+
+// awaits reports whether a member's synchronous_standby_names matches a standby.
+func (m *member) awaits(standby string) bool {
+	return slices.ContainsFunc(m.sample.SyncStandbys, func(name string) bool { return name == "*" || strings.EqualFold(standby, name) })
+}
+
+func count(names []string, counts func(string) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !counts(name) }))
 }
 
 // judgeStandbys warns if the members together have more standbys than listed replicas account for. A replica
@@ -98,7 +114,7 @@ func judgeStandbys(n notes, shard config.Shard, probed []*member) {
 	}
 	for _, s := range strangers {
 		n.warn(fmt.Sprintf("%s has a standby that is not listed, %q; reads are refused once it leaves, and stale if it is promoted unseen", s.upstream, s.name),
-			"add it to members, or if it is never promoted, put never_promoted in its application_name")
+			"add it to members, or if it is never promoted and no synchronous_standby_names has its name, put never_promoted in its application_name")
 	}
 }
 
@@ -114,12 +130,12 @@ func durable(value string, quorum bool) bool {
 }
 
 // quorumSetting is a value of synchronous_standby_names that is right on every member.
-func quorumSetting(shard config.Shard) string {
+func quorumSetting(shard config.Shard, copies int) string {
 	var names []string
 	for _, m := range shard.Members {
 		if !m.Out {
 			names = append(names, sqltext.Identifier(m.Name))
 		}
 	}
-	return sqltext.Literal("ANY 1 (" + strings.Join(names, ", ") + ")")
+	return sqltext.Literal(fmt.Sprintf("ANY %d (%s)", copies, strings.Join(names, ", ")))
 }

@@ -51,7 +51,8 @@ func judgeMember(n notes, m *member) {
 func connectionFix(err error, setting string) string {
 	switch postgres.SQLState(err) {
 	case "":
-		return "check the host, port and sslmode in " + setting + ", and that the server is running; if it will not be promoted, freshet member out SHARD MEMBER ends the wait for it"
+		return "check the host, port and sslmode in " + setting + ", and that the server is running; " +
+			"if it is not the primary and will not be promoted, freshet member out SHARD MEMBER ends the wait for it"
 	case "28P01": // invalid_password, which is also all that the server says of a role that does not exist
 		return `run the output of freshet setup if the role is missing, set its password with \password in psql, and give that in database.password`
 	case "28000": // invalid_authorization_specification
@@ -81,7 +82,8 @@ func judgeRole(n notes, s server) {
 	for _, t := range s.Published {
 		if t.Writable && !s.Replica {
 			n.warn(fmt.Sprintf("role %s may write to %s", s.Role, t.relation()),
-				fmt.Sprintf("REVOKE INSERT, UPDATE, DELETE, TRUNCATE ON %s FROM %s, or connect as a role that does not own it", t.relation(), s.Role))
+				fmt.Sprintf("connect as a role of the cache's own, which does not own the table; "+
+					"or if nothing else writes as this one, REVOKE INSERT, UPDATE, DELETE, TRUNCATE ON %s FROM %s", t.relation(), s.Role))
 		}
 	}
 }
@@ -97,7 +99,8 @@ func judgeSettings(n notes, s server) {
 	judgeRoom(n, s, "max_replication_slots", s.FreeSlots, fewestSlots, neededSlots)
 	if s.Settings["max_slot_wal_keep_size"] == "-1" {
 		n.warn("max_slot_wal_keep_size is unlimited, so the server has no limit of its own on the WAL that a slot holds",
-			s.set("max_slot_wal_keep_size", "'10GB'")+", or to what the disk can spare")
+			s.set("max_slot_wal_keep_size", "'10GB'")+", or to what the disk can spare; "+
+				"a slot that is further behind is lost, and its replica or subscriber with it, so first look at pg_replication_slots")
 	}
 	if !s.Replica {
 		return
@@ -126,7 +129,7 @@ func judgeRoom(n notes, s server, setting string, free, fewest, needed int) {
 	}
 	limit, _ := strconv.Atoi(s.Settings[setting]) // the server has checked it
 	n.add(severity, fmt.Sprintf("%s leaves room for %d, and the tier uses up to %d", setting, free, needed),
-		s.setAndRestart(setting, strconv.Itoa(limit+needed-free))+", replicas first")
+		s.setAndRestart(setting, strconv.Itoa(limit+needed-free))+"; do so first on each replica that has less, since it would stop replaying")
 }
 
 // remedy chooses how to change a setting. Patroni would override ALTER SYSTEM, or be thwarted by it.

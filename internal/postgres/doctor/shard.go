@@ -18,9 +18,6 @@ func judgeShard(n notes, spec config.Spec, shard keyspace.Shard, members []*memb
 	if lead == nil {
 		return // each member has said why
 	}
-	if !lead.sample.Primary && len(probed) == len(members) {
-		n.fault("no member is a primary", "add the primary to members, or promote the replica that has the most WAL")
-	}
 	for i, m := range probed {
 		judgePlace(n, m, lead, probed[:i])
 	}
@@ -63,7 +60,8 @@ func judgePlace(n notes, m, lead *member, earlier []*member) {
 	case m == lead:
 	case m.sample.History.System != lead.sample.History.System:
 		n.fault(fmt.Sprintf("members %s and %s are not copies of one database system", lead.Name, m.Name),
-			"list only a primary and its physical replicas in one shard")
+			"list only a primary and its physical replicas in one shard; after pg_upgrade or a restore from a dump, "+
+				"mark the old replicas out, and keep their data until you are sure of the new primary")
 	case m.sample.Primary:
 		n.fault(fmt.Sprintf("member %s is a primary on timeline %d, though %s is on timeline %d",
 			m.Name, m.sample.History.Timeline, lead.Name, lead.sample.History.Timeline),
@@ -76,6 +74,20 @@ func judgePlace(n notes, m, lead *member, earlier []*member) {
 
 func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member) {
 	rerun := fmt.Sprintf("run the output of freshet setup --shard %d on the primary", shard)
+	// The file may be older than that of the nodes.
+	var surplus []string
+	for _, published := range lead.server.Published {
+		if name := published.relation(); published.Schema != "freshet" && !slices.ContainsFunc(spec.Tables, func(t config.Table) bool {
+			return setup.RelationOf(t) == name
+		}) {
+			surplus = append(surplus, name.String())
+		}
+	}
+	var unless string
+	if len(surplus) > 0 {
+		unless = "if no node caches " + strings.Join(surplus, " or ") + ", which this unpublishes, "
+	}
+	rerun = unless + rerun
 	if hidden := lead.server.Hidden; len(hidden) > 0 {
 		n.fault("row security hides "+strings.Join(hidden, " and ")+" from the cache and from writers", rerun+", which turns that off")
 		return // all else would look as if there were no set-up
@@ -84,15 +96,14 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member) {
 		if t.Problem != "" {
 			// A table's problem ends with its fix.
 			problem, fix, _ := strings.Cut(t.Problem, "; ")
+			if strings.Contains(fix, "freshet setup") {
+				fix = unless + fix
+			}
 			n.fault(fmt.Sprintf("table %s cannot be served: %s", t.Name, problem), cmp.Or(fix, rerun))
 		}
 	}
-	for _, published := range lead.server.Published {
-		if name := published.relation(); published.Schema != "freshet" && !slices.ContainsFunc(spec.Tables, func(t config.Table) bool {
-			return setup.RelationOf(t) == name
-		}) {
-			n.warn(fmt.Sprintf("%s is published but not cached, so its changes are streamed for nothing", name), rerun)
-		}
+	for _, name := range surplus {
+		n.warn(name+" is published but not cached under this file, so its changes may be streamed for nothing", rerun)
 	}
 
 	record := lead.record

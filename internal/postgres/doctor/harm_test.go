@@ -1,0 +1,82 @@
+package doctor
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+)
+
+func TestNoPromotionIsAdvisedWhileThePrimaryMayRun(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	marked := with(shard, func(s *config.Shard) { s.Members[0].Out = true })
+	unlisted := with(shard, func(s *config.Shard) { s.Members = s.Members[1:] })
+	expect(t, marked, "freshet member in 0 s0m0")
+	expect(t, unlisted, "promote nothing")
+
+	shardtest.Must(t, shard.Primary().Stop(t.Context()))
+	shardtest.AwaitSQL(t, shard.Members[1], "SELECT count(*) = 0 FROM pg_stat_wal_receiver")
+	expect(t, marked, "make sure that it has stopped and cannot start again, and only then promote")
+
+	shardtest.Must(t, shard.Members[0].Start(t.Context()))
+	pgtest.Exec(t, shard.Members[1], "SELECT pg_promote()")
+	expect(t, marked, "fault: shard 0: member s0m0 is marked out, but runs as a primary beside s0m1")
+}
+
+func TestNoFixMakesCommitsWaitForReplicasThatAreDown(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	primary := shard.Primary()
+	shard.Exec("CREATE ROLE batch; ALTER ROLE batch SET synchronous_commit = local")
+	shardtest.Must(t, shard.Members[1].Stop(t.Context()))
+	shardtest.AwaitSQL(t, primary, "SELECT count(*) = 0 FROM pg_stat_replication")
+	const down, caution = "that the server is running", "or this stops commits"
+	reconfigure(t, primary, "synchronous_commit", "local")
+	for _, f := range expect(t, shard.Spec, down, "synchronous_commit is local", "RESET synchronous_commit").Findings[1:] {
+		if !strings.Contains(f.Fix, caution) {
+			t.Errorf("%s: the fix is %q", f.Problem, f.Fix)
+		}
+	}
+	pgtest.Exec(t, primary, "DROP ROLE batch")
+	reconfigure(t, primary, "synchronous_standby_names", "")
+	reconfigure(t, primary, "synchronous_commit", "on")
+	expect(t, shard.Spec, down, caution)
+}
+
+func TestNoFixLowersTheNumberOfCopies(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+	reconfigure(t, shard.Primary(), "synchronous_standby_names", "ANY 2 (*)")
+	expect(t, shard.Spec, "synchronous_standby_names = 'ANY 2 (")
+}
+
+func TestASetUpThatWouldUnpublishATableSaysSo(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	stale := shard.Spec
+	shard.Spec.Tables = []config.Table{stale.Tables[0], {Name: "stops"}}
+	shard.SetUp("CREATE TABLE stops (id int PRIMARY KEY)")
+	expect(t, stale, `if no node caches "public"."stops", which this unpublishes`)
+}
+
+func TestAChangeMayNotListAShardUnderAnotherNumber(t *testing.T) {
+	t.Parallel()
+	_, spec := twoShards(t, shardtest.Trips, "")
+	swapped, lone, doubled := spec, spec, spec
+	swapped.Shards = []config.Shard{spec.Shards[1], spec.Shards[0]}
+	lone.Shards, doubled.Shards = spec.Shards[:1], []config.Shard{spec.Shards[0], spec.Shards[0]}
+	change := func(was, next config.Spec) error {
+		return CheckChange(t.Context(), was, next, func(string) string { return "" })
+	}
+	for _, slip := range [][2]config.Spec{{spec, swapped}, {lone, doubled}} {
+		// A member that is slow to answer holds up no change.
+		shardtest.Await(t, "the refusal", func() bool {
+			err := change(slip[0], slip[1])
+			return err != nil && strings.Contains(err.Error(), "was set up as shard")
+		})
+	}
+	shardtest.Must(t, change(lone, spec))
+}
