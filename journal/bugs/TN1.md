@@ -11,7 +11,7 @@ A struct that pgx had written to a `jsonb` column came back with fields empty an
 The `db` tag was preferred at every depth, although JSON is written by the `json` tag. A member may be missing from JSON, so nothing was reported.
 
 ## Fix
-Inside a column a field has both names, since a row does not say whether the column is JSON or composite. A `sql.Scanner` struct is given the JSON, as `database/sql` would.
+Inside a column either kind of tag can count ([TP2](TP2.md)), since a row does not say whether the column is JSON or composite. A `sql.Scanner` struct is given the JSON, as `database/sql` would.
 `NULL` still gives a `json.RawMessage` the text `null`: a row has the same for both kinds of null, and c2c423e did so too.
 
 ## Cost

@@ -92,10 +92,16 @@ func (b builder) build(t reflect.Type) *decoder {
 		d.value = func(text []byte, v reflect.Value) error { return inner.decode(text, pointee(v)) }
 	case kind == reflect.Struct:
 		d.columns = newLayout(t, columnNames, b.build)
-		if members := newLayout(t, memberNames, b.build); pointer.Implements(reflect.TypeFor[sql.Scanner]()) {
+		if members := newLayout(t, jsonNames, b.build); pointer.Implements(reflect.TypeFor[sql.Scanner]()) {
 			d.value = scanJSON
 		} else {
-			d.value = func(text []byte, v reflect.Value) error { return members.decode(text, v, false) }
+			d.value = func(text []byte, v reflect.Value) error {
+				// A row does not say whether a column is JSON, or a composite type whose members have the db tags' names.
+				if text[0] == '{' && d.columns.fits(text) > members.fits(text) {
+					return d.columns.decode(text, v, false)
+				}
+				return members.decode(text, v, false)
+			}
 		}
 	case kind == reflect.Map && t.Elem().Kind() != reflect.Interface:
 		inner := b.build(t.Elem())

@@ -13,8 +13,6 @@ import (
 type field struct {
 	// column is the name in its tag, or else its Go name.
 	column string
-	// alias is a second name, which counts if no other field has it.
-	alias  string
 	goName string
 	path   []int
 	// optional says that a row need not have the column.
@@ -52,12 +50,6 @@ func newLayout(t reflect.Type, names naming, decoderOf func(reflect.Type) *decod
 	for _, folded := range shared {
 		delete(l.folded, folded)
 	}
-	for i, f := range l.fields {
-		folded := string(fold(nil, []byte(f.alias)))
-		if _, taken := l.folded[folded]; !taken && f.alias != "" {
-			l.folded[folded] = i
-		}
-	}
 	return l
 }
 
@@ -68,7 +60,7 @@ func appendFields(fields []field, t reflect.Type, path []int, names naming, deco
 	for f := range t.Fields() {
 		db := strings.Split(f.Tag.Get("db"), ",")
 		json, _, _ := strings.Cut(f.Tag.Get("json"), ",")
-		tag, alias := names(db[0], json)
+		tag := names(db[0], json)
 		at := append(slices.Clip(path), f.Index...)
 		inner := f.Type
 		if inner.Kind() == reflect.Pointer {
@@ -86,7 +78,7 @@ func appendFields(fields []field, t reflect.Type, path []int, names naming, deco
 			}
 		case f.IsExported():
 			fields = append(fields, field{
-				column: cmp.Or(tag, f.Name), alias: alias, goName: f.Name, path: at,
+				column: cmp.Or(tag, f.Name), goName: f.Name, path: at,
 				optional: slices.Contains(db[1:], "optional"), decoder: decoderOf(f.Type),
 			})
 		}
@@ -94,20 +86,22 @@ func appendFields(fields []field, t reflect.Type, path []int, names naming, deco
 	return fields
 }
 
-// naming picks a field's names from those in its two tags. An empty name stands for the field's own, and "-" for none.
-type naming func(db, json string) (name, alias string)
+// naming picks a field's name from those in its two tags. An empty name stands for the field's own, and "-" for none.
+type naming func(db, json string) string
 
-func columnNames(db, json string) (name, alias string) { return cmp.Or(db, json), "" }
+func columnNames(db, json string) string { return cmp.Or(db, json) }
+func jsonNames(_, json string) string    { return json }
 
-// memberNames is for a struct inside a column. That may be JSON, or a composite type whose members have the db tags' names.
-func memberNames(db, json string) (name, alias string) {
-	switch {
-	case db == "-":
-		return json, ""
-	case json == "-":
-		return cmp.Or(db, json), ""
+// fits counts the members of an object that have a field.
+func (l *layout) fits(object []byte) (count int) {
+	var name [64]byte
+	for members := (items{rest: object[1:], end: '}'}); members.next(); {
+		_, exact := l.exact[string(members.name)]
+		if _, folded := l.folded[string(fold(name[:0], members.name))]; exact || folded {
+			count++
+		}
 	}
-	return json, db
+	return count
 }
 
 // fold appends a name in lower case and without separators, so that CurrentTripID is current_trip_id.

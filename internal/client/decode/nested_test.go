@@ -43,3 +43,22 @@ func TestANumericFitsPgxsType(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+func TestTagsThatCrossPutNoValueInAnotherField(t *testing.T) {
+	type user struct {
+		PublicID int `db:"public_id" json:"id"`
+		ID       int `db:"id" json:"-"`
+	}
+	type price struct {
+		Gross int `db:"amount" json:"gross"`
+		Net   int `db:"net" json:"amount"`
+	}
+	var got struct {
+		User            user
+		JSON, Composite price
+	}
+	err := decode.Row([]byte(`{"user":{"id":9},"json":{"gross":120,"amount":100},"composite":{"amount":120,"net":100}}`), &got)
+	if err != nil || got.User != (user{PublicID: 9}) || got.JSON != (price{120, 100}) || got.Composite != got.JSON {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
