@@ -11,7 +11,7 @@ The trigger publishes a cached table as soon as it has its primary key, and `ALT
 
 ## Fix
 A second trigger takes a cached table out just before a command that adds it. PL/pgSQL cannot see a command's arguments before it runs, so it goes by the query's text, and the first trigger puts back what the command did not.
-It does nothing if the query also alters the publication in another way, since a `DROP TABLE` there would then fail. A command that is built inside a function is not seen, and fails as before.
+A query with several such commands is [TP4](TP4.md). A command that is built inside a function is not seen, and fails as before.
 
 Publishing only at commit was rejected: it would help only a restore that is one transaction.
 

@@ -86,20 +86,24 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.make_way() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
-  alters  text := 'alter\s+publication\s+"?freshet\M"?\s*';
-  adds    integer := regexp_count(current_query(), alters || 'add\M', 1, 'i');
+  -- A query may have several such commands, so the session counts them.
+  counted text[] := string_to_array(current_setting('freshet.altered', true), ' ');
+  query   text   := extract(epoch FROM statement_timestamp());
+  nth     integer := CASE WHEN counted[1] = query THEN counted[2]::integer + 1 ELSE 1 END;
+  added   text;
   callers text;
   named   oid[];
 BEGIN
   GET DIAGNOSTICS callers = PG_CONTEXT;
-  IF adds = 0 OR adds < regexp_count(current_query(), alters, 1, 'i') OR regexp_count(callers, 'freshet\.(publish|make_way)\(') > 1
-      OR NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A') THEN
+  IF regexp_count(callers, 'freshet\.(publish|make_way)\(') > 1 OR NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A') THEN
     RETURN;
   END IF;
-  named := ARRAY(SELECT DISTINCT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid,
-      regexp_matches(current_query(), alters || '(add\M[^;]*)', 'gi') command
+  PERFORM set_config('freshet.altered', query || ' ' || nth, false);
+  added := substring(regexp_substr(regexp_replace(current_query(), '--[^\n]*', '', 'g'), '\malter\s+publication\M[^;]*', 1, nth, 'i')
+    FROM '(?i)^alter\s+publication\s*"?freshet\M"?\s*add\M(.*)');
+  named := ARRAY(SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
     WHERE pubname = 'freshet' AND prrelid IN (SELECT relation FROM freshet.keys) AND EXISTS (
-      SELECT FROM regexp_matches(command[1], '"((?:[^"]|"")+)"|([\w$]+)', 'g') word WHERE relname = coalesce(replace(word[1], '""', '"'), lower(word[2]))));
+      SELECT FROM regexp_matches(added, '"((?:[^"]|"")+)"|([\w$]+)', 'g') word WHERE relname = coalesce(replace(word[1], '""', '"'), lower(word[2]))));
   IF named <> '{}' THEN
     EXECUTE 'ALTER PUBLICATION freshet DROP TABLE ONLY ' || array_to_string(named::regclass[], ', ONLY ');
     PERFORM set_config('freshet.made_way', named::text, true);

@@ -144,6 +144,7 @@ func TestAMigrationMayPublishATableThatTheTriggerHasPublished(t *testing.T) {
 		{"DROP TABLE trips; " + create + `; alter publication "freshet" add table "trips"`},
 		{add + "; ALTER PUBLICATION other ADD TABLE trips"},
 		{"ALTER PUBLICATION freshet DROP TABLE trips; " + add},
+		{"ALTER PUBLICATION freshet DROP TABLE trips; ALTER TABLE trips RENAME TO old; " + create + "; " + add + "; ALTER PUBLICATION freshet OWNER TO CURRENT_USER"},
 	} {
 		for _, query := range queries {
 			pgtest.Exec(t, primary, query)
