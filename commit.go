@@ -64,15 +64,16 @@ const (
 // SET LOCAL synchronous_commit is gone after COMMIT, so freshet.token cannot see it. And a cancelled
 // wait for a replica shows only as a warning, which client_min_messages could hide.
 //
-// A transaction that wrote nothing waits for no replica, though it may be a retry that found its write done by a commit
-// which none has. So freshet.token is told of that, and then waits itself.
+// A transaction that logs nothing waits for no replica, though it may be a retry that found its write done by a commit
+// which none has. So freshet.token is told where the log ended, and sees to it that so much is durable.
 //
 // COMMIT runs the query of a cursor WITH HOLD at just that moment, and keeps its row.
 const (
 	settingsCursor = "freshet_commit"
 	declareSQL     = "DECLARE " + settingsCursor + " NO SCROLL CURSOR WITH HOLD FOR SELECT " +
 		"pg_catalog.current_setting('synchronous_commit'), pg_catalog.set_config('client_min_messages', 'warning', true), " +
-		"pg_catalog.set_config('freshet.wrote_nothing', (pg_catalog.pg_current_xact_id_if_assigned() IS NULL)::pg_catalog.text, false)"
+		"pg_catalog.set_config('freshet.commit', pg_catalog.concat_ws(' ', pg_catalog.current_setting('synchronous_commit'), " +
+		"CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_current_wal_insert_lsn() END), false)"
 	// tokenSQL's comment spares it the waits by which freshet.token makes up for seeing neither.
 	// The commit's own synchronous_commit is judged here, so the function must not see the session's.
 	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */, quorum FROM freshet.shard, " +
@@ -193,12 +194,11 @@ type commitReply struct {
 	// failure is the error of that statement.
 	failure *pgconn.PgError
 
-	durability   string
-	wroteNothing bool
-	warning      string
-	committed    bool
-	token        string
-	quorum       bool
+	durability string
+	warning    string
+	committed  bool
+	token      string
+	quorum     bool
 }
 
 func (r *commitReply) note(message pgproto3.BackendMessage) {
@@ -206,7 +206,7 @@ func (r *commitReply) note(message pgproto3.BackendMessage) {
 	case *pgproto3.DataRow:
 		switch r.step {
 		case stepSettings:
-			r.durability, r.wroteNothing = string(m.Values[0]), string(m.Values[2]) == "true"
+			r.durability = string(m.Values[0])
 		case stepToken:
 			r.token, r.quorum = string(m.Values[0]), string(m.Values[1]) == "t"
 		}
@@ -256,8 +256,6 @@ func (r *commitReply) verdict(broken error) error {
 		return fmt.Errorf("%w: its synchronous_commit could not be read: %w", ErrUnacknowledged, cause)
 	case r.weak():
 		return fmt.Errorf("%w: it ran with synchronous_commit = %s; set that to on", ErrUnacknowledged, r.durability)
-	case r.token == "" && r.wroteNothing && cause != nil:
-		return fmt.Errorf("%w: it wrote nothing itself, and earlier commits were not seen to be durable: %w", ErrUnacknowledged, cause)
 	case r.token == "":
 		return fmt.Errorf("%w: %w", ErrNoToken, cmp.Or(cause, errors.New("freshet.shard is empty; run the SQL of freshet setup")))
 	}

@@ -242,6 +242,8 @@ func TestCommit(t *testing.T) {
 		check(t, err)
 		_, err = first.Exec(t.Context(), "INSERT INTO trips VALUES ($1) ON CONFLICT (id) DO NOTHING", first.id)
 		check(t, err)
+		_, err = first.Exec(t.Context(), "SELECT pg_current_xact_id()") // as a column's default may; it logs nothing
+		check(t, err)
 		pid := first.Conn().PgConn().PID()
 		go func() {
 			if primary.Await(t.Context(), "the token", "SELECT wait_event IS NOT DISTINCT FROM 'PgSleep' FROM pg_stat_activity WHERE pid = $1", pid) == nil {

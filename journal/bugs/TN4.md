@@ -10,13 +10,12 @@ Under `acks: quorum`, with the replicas stalled, a commit ran out of time. Its r
 A transaction that writes nothing logs no commit, and so waits for no replica. `Commit` told `freshet.token` that it had waited.
 
 ## Fix
-The client also tells it whether the transaction had an id. If not, the function waits for the disk and the quorum itself.
+The client notes where the log ended just before its commit, and `freshet.token` sees that so much is on disk and, under a quorum, on the replicas. After a commit that logged anything, it is.
 
-A transaction that takes an id but logs nothing, as by writing only to a temporary table, still waits for nobody. It has no write of its own to keep, and `COMMIT` does the same.
-To check every commit against `pg_stat_replication` was considered and not built: that copies the state of all backends, for each write.
+The first fix waited only if the transaction had no id, which left [TP3](TP3.md).
 
 ## Cost
-A commit that wrote nothing now waits for the log before it, for up to 10 s. The session keeps the setting `freshet.wrote_nothing`.
+Under a quorum, each `Commit` reads `pg_stat_get_wal_senders()` once. A commit that logged nothing, or whose wait was cancelled, waits for the log before it for up to 10 s. The session keeps the setting `freshet.commit`.
 
 ## Test
 `TestCommit`'s case of a retry, which got no error before. The tester's script now holds.

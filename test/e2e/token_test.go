@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // fcall reads a key with a token over RESP, retrying refusals.
@@ -126,4 +127,21 @@ func TestATokenThatIsAskedForBeforeItsWriteCoversIt(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestAnOpenTokenHoldsUpOnlyItsFirstReadAndItsOwnKeys(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum.watch())
+	s := c.shards[0]
+	c.warm("trips:0", "trips:1")
+	defer s.streams.Delay(time.Hour)()
+	session := c.resume(c.tokenOf(s.Primary(), 1, 1))
+	c.reads(session.Get, "trips:1", tripRow(1, 1))
+	parts, err := token.Parse(nil, []byte(session.Token()))
+	check(t, err)
+	for _, part := range parts {
+		if len(part.Key) == 0 || part.Unread() {
+			t.Errorf("the token %s still speaks for other keys", session.Token())
+		}
+	}
 }

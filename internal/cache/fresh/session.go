@@ -97,7 +97,8 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 		} else {
 			asks = v.Reach(asks)
 		}
-		if asks > max(have, need) && t.concerns(l, part) {
+		// Any read lowers an open part, or it would stay until its own key is read.
+		if asks > max(have, need) && (part.Unread() || t.concerns(l, part)) {
 			need = asks
 		}
 	}

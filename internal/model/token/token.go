@@ -57,6 +57,12 @@ type Part struct {
 // So it is never lost. It has no timeline, and its LSN is beyond any log until a read lowers that.
 func (p *Part) Open() bool { return p.Incarnation != 0 && p.Position.Timeline == 0 }
 
+// unread is set in the LSN with which freshet.token makes an open part.
+const unread wal.LSN = 1 << 47
+
+// Unread reports whether a part is open, and no read has lowered it yet.
+func (p *Part) Unread() bool { return p.Open() && p.Position.LSN&unread != 0 }
+
 // Parse appends the parts of text to dst. Their keys point into text. On an error it returns
 // dst as it was.
 func Parse(dst []Part, text []byte) ([]Part, error) {

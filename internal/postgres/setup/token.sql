@@ -48,6 +48,28 @@ BEGIN
 END
 $$;
 
+-- Waits until the commits so far are durable, or with a position, those before it. A commit that logs nothing waits for no replica,
+-- although it may be a retry that has found its write done. After any other, this has nothing to wait for. It returns a flush position past them.
+CREATE OR REPLACE FUNCTION freshet.await_durable(target pg_lsn, quorum boolean) RETURNS pg_lsn
+LANGUAGE plpgsql AS $$
+DECLARE
+  flushed pg_lsn := pg_current_wal_flush_lsn();
+BEGIN
+  IF (flushed >= target) IS NOT TRUE THEN
+    PERFORM freshet.await_disk();
+    flushed := pg_current_wal_flush_lsn();
+    target := flushed;
+  END IF;
+  IF quorum THEN
+    IF NOT freshet.await_quorum(target) THEN
+      RAISE 'no token: this shard is declared with acks: quorum, but too few synchronous replicas hold its log, so a failover could undo the commit'
+        USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+  END IF;
+  RETURN flushed;
+END
+$$;
+
 -- Call this after COMMIT. Reads that carry the result see the commit, for the given keys or,
 -- with none, for the whole shard.
 CREATE OR REPLACE FUNCTION freshet.token(VARIADIC keys text[] DEFAULT '{}') RETURNS text
@@ -57,8 +79,8 @@ DECLARE
   durability text := current_setting('synchronous_commit');
   -- The Go client has seen for itself how its commit ran and ended. It says so in its query.
   observed   boolean := coalesce(starts_with(current_query(), 'SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */'), false);
-  -- Its commit has waited for the log before it, unless it wrote nothing.
-  awaited    boolean := observed AND current_setting('freshet.wrote_nothing', true) IS DISTINCT FROM 'true';
+  -- It has noted that commit's synchronous_commit, and where the log ended just before.
+  noted      text[]  := string_to_array(current_setting('freshet.commit', true), ' ');
   -- Whether the transaction may yet commit a write. Only a simple query that began it is sure to end it.
   unfinished boolean := NOT observed AND statement_timestamp() <> transaction_timestamp();
   flushed    pg_lsn;
@@ -66,6 +88,7 @@ DECLARE
   badge      bigint;
   booted     bigint := extract(epoch FROM pg_postmaster_start_time()) * 1000000;
   whole      text;
+  opened     text;
   token      text;
   key        text;
   k          freshet.keys;
@@ -95,15 +118,17 @@ BEGIN
       USING ERRCODE = 'object_not_in_prerequisite_state';
   END IF;
 
-  IF NOT awaited THEN
-    PERFORM freshet.await_disk();
-  END IF;
-  flushed := pg_current_wal_flush_lsn();
-  IF shard.quorum AND NOT awaited THEN
-    IF NOT freshet.await_quorum(flushed) THEN
-      RAISE 'no token: this shard is declared with acks: quorum, but too few synchronous replicas hold its log, so a failover could undo the commit'
-        USING ERRCODE = 'object_not_in_prerequisite_state';
-    END IF;
+  IF NOT observed THEN
+    flushed := freshet.await_durable(NULL, shard.quorum);
+  ELSIF noted[2] IS NOT NULL AND noted[1] <> 'off' AND (noted[1] IN ('on', 'remote_apply') OR NOT shard.quorum) THEN
+    -- The client refuses a weaker commit itself.
+    BEGIN
+      flushed := freshet.await_durable(noted[2]::pg_lsn, shard.quorum);
+    EXCEPTION WHEN query_canceled THEN
+      RAISE 'no token: the wait for the log before the commit to become durable was cancelled' USING ERRCODE = 'object_not_in_prerequisite_state';
+    END;
+  ELSE
+    flushed := pg_current_wal_flush_lsn();
   END IF;
 
   -- The first eight digits of a WAL file's name are its timeline.
@@ -172,8 +197,9 @@ BEGIN
   IF unfinished THEN
     -- An open part, on timeline 0, covers all that is committed before it is first read with. Its position never comes,
     -- and differs from call to call, since nodes note when they first saw a part.
-    token := token || concat_ws('.', ',f1', shard.id, shard.epoch * 100000, 2147483648 + booted % 1073741824 * 2,
+    opened := concat_ws('.', 'f1', shard.id, shard.epoch * 100000, 2147483648 + booted % 1073741824 * 2,
       to_hex((1::bigint << 47) | (extract(epoch FROM clock_timestamp()) * 1000000)::bigint % (1::bigint << 47) | coalesce(badge << 48, 0)));
+    token := token || ',' || CASE WHEN length(token) <= 250 THEN replace(token, whole, opened) ELSE opened END;
   END IF;
   RETURN token;
 END
