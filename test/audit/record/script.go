@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/freshet/freshet/test/audit/history"
 )
 
@@ -46,11 +48,17 @@ func (a *actor) mustWrite(kind change, keys []int64) error {
 	return nil
 }
 
-// CoverShard adds a token for all that the shard's primary has flushed.
+// CoverShard adds a token for all that the shard's primary has flushed, whether or not the replicas hold it. The Go client
+// gets such a token when a stranger commits right after it does. This is its query, since any other waits for the replicas.
 func (s *Script) CoverShard(ctx context.Context) error {
 	var token string
 	a := s.actor
-	err := a.store.primary(s.shard).pool.QueryRow(ctx, "SELECT freshet.token()").Scan(&token)
+	err := pgx.BeginFunc(ctx, a.store.primary(s.shard).pool, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "SET LOCAL freshet.wrote_nothing = false"); err != nil {
+			return err
+		}
+		return tx.QueryRow(ctx, "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */", []string{}).Scan(&token)
+	})
 	a.advance(a.token+","+token, a.log.Now(), s.keys)
 	return err
 }
