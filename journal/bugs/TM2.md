@@ -26,6 +26,9 @@ Package `room` is one budget of 44 MiB for a process, from which every reader ta
 | Control characters, one shard | 491 | 95 |
 | Legal rows of 3 MB, 32 shards | 345 | 199 |
 
+That was not enough. With reads and updates of 3 MB rows on 48 shards at once, a node still reached 553 MB. A heap profile showed 161 MB of streams' buffers whose room had been
+given back: each decoder's scratch space pointed into its last message. Decoders now clear that, and the same load reached 282 MB.
+
 Each shard still costs its connections' fixed buffers: an idle node had 31 MB with one shard, and 46 with 32.
 
 ## Cost
@@ -33,4 +36,4 @@ A burst of large rows has more fills tried again, and more large updates cost a 
 
 ## Test
 `TestMissesOfLargeRowsKeepANodeWithinItsMemory` (410 MB before), `TestARowIsNotReceivedWithoutRoom`, `TestEncodingAllocatesLittleMoreThanTheLimitAndOneCopy`,
-`TestAStreamWithNoRoomForALargeRowNamesItsKey` and `TestAScoutReadsPastRecordsThatItCannotHold`.
+`TestAStreamWithNoRoomForALargeRowNamesItsKey`, `TestADecoderKeepsNoPartOfAMessage` and `TestAScoutReadsPastRecordsThatItCannotHold`.

@@ -136,6 +136,7 @@ func (d *decoder) write(r record, p payload) error {
 			w.AddTable(origin.TableChange{Table: layouts[i].table.Name, Why: errNoKey.Error()})
 		}
 	}
+	clear(tuples) // or they would keep a long record alive after its room has gone
 	d.tuples = tuples
 	return nil
 }

@@ -25,7 +25,7 @@ func (d *decoder) change(kind byte, m *cursor) error {
 
 	// An update carries the old row only if the key changed or is stored out of line, or if
 	// the replica identity is the whole row.
-	d.oldRow, d.newRow = d.oldRow[:0], d.newRow[:0]
+	defer d.forgetMessage()
 	marker := m.Byte()
 	hasOld := marker == 'K' || marker == 'O'
 	if hasOld {
@@ -66,6 +66,14 @@ func (d *decoder) change(kind byte, m *cursor) error {
 		}
 	}
 	return nil
+}
+
+// forgetMessage empties the scratch space, which would keep a long message's buffer alive after its room has gone.
+func (d *decoder) forgetMessage() {
+	clear(d.oldRow)
+	clear(d.newRow)
+	clear(d.texts)
+	d.oldRow, d.newRow, d.texts = d.oldRow[:0], d.newRow[:0], d.texts[:0]
 }
 
 // keyed makes the change that a tuple stands for, or an Invalidate if the tuple is not enough.

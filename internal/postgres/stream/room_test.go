@@ -2,8 +2,10 @@ package stream
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
+	"weak"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -33,5 +35,20 @@ func TestAStreamWithNoRoomForALargeRowNamesItsKey(t *testing.T) {
 	shard.Exec("INSERT INTO trips (id, c0) VALUES (3, repeat('x', 1000000))")
 	if lines := describe(r.take()); len(lines) != 1 || !strings.HasPrefix(lines[0], "put trips:3 ") {
 		t.Errorf("with room, got %.100q", lines)
+	}
+}
+
+// Its room has been given back by then, and a quiet stream would hold the memory for good.
+func TestADecoderKeepsNoPartOfAMessage(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	d, insert := s.decoder(t), s.insert(0, 1, strings.Repeat("x", 1000))
+	held := weak.Make(&insert[0])
+	feed(t, d, beginning(1), insert, ending(9))
+	if runtime.GC(); held.Value() != nil {
+		t.Error("the message is still in memory")
+	}
+	if commits := d.finished(); len(commits) != 1 {
+		t.Errorf("got %d commits", len(commits))
 	}
 }
