@@ -10,10 +10,12 @@ After `pg_restore --clean --no-acl` under running nodes, `status` went on saying
 Without a readable set-up a probe has no fingerprint of the catalog, so it kept what it had loaded in the middle of the restore. The first guess, that missing grants hide the table, was wrong.
 
 ## Fix
-A probe of a shard without a set-up loads the catalog again once a second. A keeper with no problem to name sends the operator to `doctor`.
+Until a shard is set up, keepers report only that, which stays true. `doctor` still names each table's own problem, and a keeper with no problem to name sends the operator to it.
+
+A first attempt loaded the catalog again every second. It passed the probe's test and failed on running nodes: without a fingerprint, keepers do not pass a new catalog on.
 
 ## Cost
-One catalog query a second for each probe, until the shard is set up.
+None.
 
 ## Test
-`TestATablesProblemIsKeptCurrentWithoutASetUp` and `TestStatusDoesNotSendTheOperatorToStatus` failed before.
+`TestAProblemThatNoMarkWatchesIsNotKept` and `TestStatusDoesNotSendTheOperatorToStatus` failed before.

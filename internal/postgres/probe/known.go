@@ -6,7 +6,6 @@ import (
 	"errors"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -42,11 +41,9 @@ type known struct {
 	catalog   *origin.Catalog
 	ownership *origin.Ownership
 	writers   writers
-	loadedAt  time.Time
+	// once says that nothing is kept beyond one sample.
+	once bool
 }
-
-// unwatched reports whether it is time to load the catalog of a shard without a set-up again. No mark shows a change there.
-func (k *known) unwatched() bool { return !k.marks.setUp && time.Since(k.loadedAt) >= setUpRetry }
 
 func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.Target, seen marks) error {
 	tables := k.catalog
@@ -75,10 +72,10 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 			return err
 		}
 	} else {
-		tables = unserved(tables)
+		tables = k.unserved(tables)
 	}
 
-	k.marks, k.loadedAt = seen, time.Now()
+	k.marks = seen
 	if !reflect.DeepEqual(tables, k.catalog) {
 		k.catalog = tables
 	}
@@ -89,10 +86,13 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 }
 
 // unserved gives every table a problem, for a catalog whose fingerprint is not being watched.
-func unserved(loaded *origin.Catalog) *origin.Catalog {
+// Nothing would show that a table's own problem has ended, so only a single sample tells of that.
+func (k *known) unserved(loaded *origin.Catalog) *origin.Catalog {
 	tables := slices.Clone(loaded.Tables)
 	for i := range tables {
-		tables[i].Problem, tables[i].Plan = cmp.Or(tables[i].Problem, notSetUp), ""
+		if tables[i].Plan = ""; !k.once || tables[i].Problem == "" {
+			tables[i].Problem = notSetUp
+		}
 	}
 	return &origin.Catalog{Tables: tables}
 }

@@ -53,7 +53,7 @@ func New(target postgres.Target) *Prober { return &Prober{target: target, lifeti
 
 // Once samples a member on a connection of its own. That takes no lock, and so may be silent for as long as any other.
 func Once(ctx context.Context, target postgres.Target) (origin.Sample, error) {
-	p := &Prober{target: target, lifetime: settings.Patience}
+	p := &Prober{target: target, lifetime: settings.Patience, known: known{once: true}}
 	defer p.Close()
 	return p.Probe(ctx, origin.Locks{})
 }
@@ -138,7 +138,7 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 		if err != nil {
 			return origin.Sample{}, err
 		}
-		if seen == p.known.marks && (loads > 0 || !p.known.unwatched()) {
+		if seen == p.known.marks {
 			sample.Catalog, sample.Ownership = p.known.catalog, p.known.ownership
 			sample.LockedAnew = sample.Locked.Without(wasLocked)
 			sample.NextXID, sample.Straddled = origin.XID(p.known.writers.nextXID), p.known.writers.straddled

@@ -272,14 +272,12 @@ func BenchmarkProbe(b *testing.B) {
 	}
 }
 
-func TestATablesProblemIsKeptCurrentWithoutASetUp(t *testing.T) {
+func TestAProblemThatNoMarkWatchesIsNotKept(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.Start(t, pgtest.Options{})
 	p := open(t, shard, shard.Primary())
-	has := func(problem string) {
-		p.until(problem, func(s origin.Sample) bool { return strings.Contains(s.Catalog.Tables[0].Problem, problem) })
+	// Keepers hold on to this sample's catalog until there is a set-up, also once the table exists.
+	if got := p.take(both).Catalog.Tables[0].Problem; got != notSetUp {
+		t.Errorf("got %q", got)
 	}
-	has("there is no table")
-	shard.Exec(shardtest.Trips)
-	has("freshet setup")
 }
