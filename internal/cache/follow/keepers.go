@@ -276,14 +276,15 @@ func (ks *Keepers) Problem(now clock.Instant) string {
 	switch {
 	case ks.Silent(now):
 		return "this node cannot reach the shard's keepers"
-	case ks.Guard != nil && ks.Guard.problem != "":
-		return ks.Guard.problem
 	case ks.Guard != nil && !ks.Guard.pulse.silent:
-		return ""
+		return ks.Guard.problem
 	}
-	for _, k := range ks.links {
-		if k.problem != "" {
-			return k.problem
+	// What a silent keeper said last may be long past.
+	for _, silent := range []bool{false, true} {
+		for _, k := range ks.links {
+			if k.problem != "" && k.pulse.silent == silent {
+				return k.problem
+			}
 		}
 	}
 	if ks.Guard != nil {
