@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
@@ -369,4 +370,26 @@ func TestAFileThatIsWrittenAtEachStartStillContradictsAStaleFounder(t *testing.T
 	awaitDispute(t, true, stale.Cluster, current.Cluster)
 	stale.stop()
 	eventually(t, "the file that is left is published", func() bool { return tablesOf(current.Cluster) == "trips=next" && current.View().Dispute == "" })
+}
+
+func TestARolloutShowsNoColumnsOfATableThatAnEditAddedWithoutThem(t *testing.T) {
+	f := fleetWith(t, withTables("trips, riders", 1))
+	f.editAll(withTables("riders", 1))
+	f.editAll(withTables("{name: trips, columns: [id]}, riders", 1))
+	stale := f.config("c", f.addr(), withTables("trips, riders", 2)).Spec
+	f.nodes[0].state.read(func(r *records) {
+		if !r.undoesEdits(stale) {
+			t.Errorf("a file that shows all columns undoes none of %q", r.edited)
+		}
+	})
+}
+
+func TestADoubtedMarkIsNamedAsItsMemberIsNow(t *testing.T) {
+	member := config.Member{Name: "s0m2", URL: "postgres://y/app"}
+	mark := outKey(0, member)
+	member.Name = "s0m1"
+	r := &records{spec: &config.Spec{Shards: []config.Shard{{Members: []config.Member{member}}}}, marks: map[string]bool{mark: true}, doubted: doubts{mark: 0}}
+	if doubt := r.doubt(); !strings.Contains(doubt, "member out 0 s0m1") {
+		t.Error(doubt)
+	}
 }

@@ -153,7 +153,7 @@ func (r *records) editedWith(next config.Spec) []config.Safeguard {
 	if !r.deployed && r.edited == nil {
 		return nil
 	}
-	edited := append(append([]config.Safeguard{}, r.edited...), r.spec.Lacks(next)...)
+	edited := append(append([]config.Safeguard{}, r.edited...), r.spec.WithAllColumns(next.Tables).Lacks(next)...)
 	slices.Sort(edited)
 	return slices.Compact(edited)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/freshet/freshet/internal/model/keyspace"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -47,6 +48,14 @@ func (r *records) doubt() string {
 		if r.marks[mark] && r.decided[decidedDir+mark].Count == r.doubted[mark] {
 			shard, rest, _ := strings.Cut(strings.TrimPrefix(mark, outDir), "/")
 			member, _, _ := strings.Cut(rest, "/")
+			// A default name changes when an earlier member is removed.
+			for i := 0; r.spec != nil && i < len(r.spec.Shards); i++ {
+				for _, m := range r.spec.Shards[i].Members {
+					if subjectOf(outKey(keyspace.Shard(i), m)) == subjectOf(mark) {
+						member = m.Name
+					}
+				}
+			}
 			return fmt.Sprintf("serves nothing, because etcd was restarted or restored while no node ran, and may have brought back a mark that was withdrawn. "+
 				"Run freshet member out %[1]s %[2]s if that member is still not to be promoted, or else freshet member in %[1]s %[2]s", shard, member)
 		}

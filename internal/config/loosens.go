@@ -33,6 +33,17 @@ func (s Spec) Lacks(other Spec) (lacking []Safeguard) {
 	return lacking
 }
 
+// WithAllColumns returns this description with those of some tables that it lacks, each cached whole.
+func (s Spec) WithAllColumns(tables []Table) Spec {
+	s.Tables = slices.Clone(s.Tables)
+	for _, table := range tables {
+		if !slices.ContainsFunc(s.Tables, func(own Table) bool { return own.Name == table.Name }) {
+			s.Tables = append(s.Tables, Table{Name: table.Name})
+		}
+	}
+	return s
+}
+
 // Misleads reports whether reads under this description could be wrong, if the other is the true one.
 func (s Spec) Misleads(truth Spec) bool {
 	for i := range min(len(s.Shards), len(truth.Shards)) {
