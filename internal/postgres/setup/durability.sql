@@ -99,7 +99,7 @@ $$;
 
 -- Flushes the whole log in the middle of a writing transaction, and returns where it ended. To create an unlogged
 -- sequence writes its first page out, and so the log before it. No function does that before PostgreSQL 17.
--- The sequence is not kept, since a promotion can leave one unreadable. Callers hold the lock of begin_move.
+-- The sequence is rolled back, since a promotion can leave one unreadable, and an event trigger may forbid a drop. Callers hold the lock of begin_move.
 DROP SEQUENCE IF EXISTS freshet.flusher;
 CREATE OR REPLACE FUNCTION freshet.flush_log() RETURNS pg_lsn
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -107,7 +107,8 @@ DECLARE
   inserted pg_lsn := pg_current_wal_insert_lsn();
 BEGIN
   CREATE UNLOGGED SEQUENCE freshet.flusher;
-  DROP SEQUENCE freshet.flusher;
+  RAISE SQLSTATE 'FR000';
+EXCEPTION WHEN SQLSTATE 'FR000' THEN
   RETURN inserted;
 END
 $$;

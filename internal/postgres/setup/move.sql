@@ -179,6 +179,7 @@ BEGIN
   UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
   INSERT INTO freshet.confirmed (shard, epoch) SELECT id, epoch FROM freshet.shard
     ON CONFLICT (shard) DO UPDATE SET epoch = excluded.epoch, booted = DEFAULT, writer = DEFAULT;
+  UPDATE freshet.confirmed SET writer = xmin WHERE writer <> xmin; -- under a savepoint, the row has that one's id
 END
 $$;
 
@@ -191,6 +192,7 @@ DECLARE
   released bigint := (~receipt) >> 42;
   wrote    boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
   mine     freshet.ownership;
+  here     record;
 BEGIN
   PERFORM freshet.begin_move(buckets);
   IF (released > 0 AND receipt >> 32 = freshet.receipt(buckets, released, 0) >> 32) IS NOT TRUE THEN
@@ -209,10 +211,13 @@ BEGIN
     IF freshet.keeps_snapshot() THEN
       RAISE 'this transaction may not see the copy as it is now; call freshet.take after BEGIN ISOLATION LEVEL READ COMMITTED'
         USING ERRCODE = 'invalid_transaction_state';
-    ELSIF receipt <> freshet.receipt(buckets, released, (SELECT coalesce(bit_xor(digest), 0) FROM freshet.contents(buckets))) THEN
+    END IF;
+    SELECT coalesce(sum(rows), 0) AS rows, coalesce(bit_xor(digest), 0) AS digest INTO here FROM freshet.contents(buckets);
+    IF receipt <> freshet.receipt(buckets, released, here.digest) THEN
       -- A failover or a restore can undo a take, and leave no trace of it here. The old shard's rows may then be outdated or deleted.
-      RAISE 'the rows of these buckets are not those that the old shard released. If this shard took them before, and has been written to since, '
-          'a new copy would lose those writes: run SELECT freshet.seize(%, %) here instead. Otherwise copy them again, and call again', quote_literal(buckets), released
+      RAISE 'the rows of these buckets are not those that the old shard released. %', CASE WHEN here.rows = 0 THEN 'This shard has none: copy them, and call again'
+        ELSE format('This shard has %s. If it took them before, still has that whole copy, and has been written to since, '
+          'a new copy would lose those writes: run SELECT freshet.seize(%L, %s) here instead. Otherwise copy them again, and call again', here.rows, buckets, released) END
         USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.contents(%L) on both shards shows which differ. If none does, '
           'the old shard was written to after the release: call freshet.seize there, and start the move again.', buckets);
     END IF;

@@ -254,3 +254,27 @@ func TestANewRoutingIsCheckedInBucketsThatHaveMovedAway(t *testing.T) {
 	spec.Tables[0].Routing = config.TableRouting{By: keyspace.Hash, Function: "crc32"}
 	expectError(t, first, setup.SQL(spec, 0, pgshard.TierRole), "which routing puts in bucket 1")
 }
+
+func TestATakeDoesNotAdviseToSeizeBucketsWhoseRowsAreNotThere(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
+	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0)")
+	if err := to.Exec(t.Context(), release(t, from, "{0}")); err == nil || strings.Contains(err.Error(), "seize") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAMoveDropsNothingThatAGuardCouldForbid(t *testing.T) {
+	t.Parallel()
+	from := start(t, specOf(2), 0)
+	pgtest.Exec(t, from, `CREATE FUNCTION guard() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no drops''; END';
+		CREATE EVENT TRIGGER guard ON sql_drop EXECUTE FUNCTION guard()`)
+	release(t, from, "{0}")
+}
+
+func TestAConfirmationCountsUnderASavepoint(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(2), 0)
+	pgtest.Exec(t, primary, "BEGIN; SAVEPOINT s; SELECT freshet.confirm(); COMMIT")
+	expect(t, primary, "SELECT xmin = writer FROM freshet.confirmed", "true")
+}

@@ -57,6 +57,9 @@ BEGIN
         LEFT JOIN jsonb_array_elements_text(setup->'moved') moved ON moved::integer = b
       WHERE b % want.initial_shards = want.id;
     INSERT INTO freshet.confirmed (shard, epoch) VALUES (want.id, want.epoch) ON CONFLICT DO NOTHING;
+    IF FOUND THEN
+      UPDATE freshet.confirmed SET writer = xmin WHERE writer <> xmin; -- as in freshet.confirm
+    END IF;
   ELSIF have.format > want.format THEN
     RAISE 'this shard has set-up format %, which is newer than this script; use a newer freshet', have.format;
   ELSIF have.id <> want.id THEN
