@@ -276,11 +276,6 @@ func (ls *leases) awaitFlush(member int, held wal.LSN) bool {
 	return slices.ContainsFunc(ls.unconfirmed, func(g *grant) bool { return g.member == member && g.lease.Primary && held < g.fill.Upper })
 }
 
-// awaitSecurity reports whether a fill may be held back until more of the log is secure.
-func (ls *leases) awaitSecurity(secure wal.LSN) bool {
-	return slices.ContainsFunc(ls.unconfirmed, func(g *grant) bool { return secure < g.fill.Upper })
-}
-
 // publish gives a fill to the nodes that asked for it and to its key's holders.
 func (k *Keeper) publish(now clock.Instant, g *grant) {
 	d := g.demand

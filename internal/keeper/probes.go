@@ -233,7 +233,7 @@ func (k *Keeper) probeDue(now clock.Instant, member int) clock.Instant {
 	case k.config.Spec.Members[member].Out:
 		return regular
 	case k.leases.awaitReplay() && !m.Primary && m.Replayed < k.ledger.Newest().Through, k.leases.awaitFlush(member, m.Held),
-		k.leases.awaitSecurity(k.ledger.Secure()), k.factsAwaitFlush(member):
+		k.factsAwaitFlush(member):
 		return again(urgentGap)
 	case !k.validationNeeds(member):
 		return regular
