@@ -14,7 +14,11 @@ One failure is left. In seed 10232 of `TestReadsThatWaitForAFeedTurnToTheOtherKe
 A stream is trusted only as far as a probe of its own member, since it does not say that its server was deposed. With one keeper lost there is no other stream to ask.
 
 ## Fix
-8e69c2d put the sibling's limit back, and has `bulk.yaml` share its processors again. The slow probe stays open, and no fix was tried. It delays a read, and gives no wrong answer.
+8e69c2d put the sibling's limit back, and has `bulk.yaml` share its processors again. The slow probe stays open. It delays a read, and gives no wrong answer.
+
+One attempt let a newer answer of another member validate the stream. Between replicas only, it left the test failing. For any two members the test passed, and so did the five
+tests of random faults and failovers that there was time for. It was not kept: that answer cannot show that the source has been promoted, or that a primary source shows a commit
+to its queries, and `validate` needs both. No wrong answer was produced, so this is an argument and no proof.
 
 | At 2895406 | Seeds | Failures |
 | --- | --- | --- |
