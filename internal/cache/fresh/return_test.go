@@ -118,3 +118,32 @@ func TestRunsThatANodeMissedAreLearntInTheirOrder(t *testing.T) {
 		t.Errorf("the runs are %v", order)
 	}
 }
+
+// Run 1 writes on to its end, and run 3 starts from an early copy of it. Run 4 only carries run 3 on.
+func TestAPlainRestartOrFailoverAfterARestoreBringsNoLogBack(t *testing.T) {
+	const segment wal.LSN = 16 << 20
+	original := wal.History{System: 1, Timeline: 1}
+	runs := func(booted origin.ServerTime, member string, from, to wal.LSN) event {
+		return begins(original, protocol.Incarnation{Booted: booted, Member: member, Resumed: from, Lost: booted == 3}, to)
+	}
+	promoted := func(at wal.LSN) event {
+		return begins(forkAt(at), protocol.Incarnation{Booted: 4, Member: "a"}, at+500)
+	}
+	for name, events := range map[string][]event{
+		"both logs switch segments at a restart": {runs(1, "a", 100, 90_000), runs(2, "a", segment+160, segment+9000), runs(3, "a", 10_000, 30_000), runs(4, "a", segment+160, segment+500)},
+		"the first log ended on a switch":        {runs(1, "a", 100, segment), runs(3, "a", 10_000, 30_000), runs(4, "a", segment+160, segment+500)},
+		"the first server is promoted":           {runs(1, "a", 100, 90_000), runs(3, "b", 10_000, 30_000), promoted(200_000)},
+		"it is promoted after a switch":          {runs(1, "a", 100, segment), runs(3, "b", 10_000, 30_000), promoted(segment + 160)},
+	} {
+		v := &View{Horizon: arrival}
+		for _, event := range events {
+			event(v)
+		}
+		for booted, want := range map[origin.ServerTime]fate{1: lost, 3: familiar} {
+			part := &token.Part{Incarnation: token.IncarnationOf(booted), Exact: true, Position: wal.Position{Timeline: 1, LSN: 15_000}}
+			if got, _ := v.judge(part, arrival); got != want {
+				t.Errorf("%s: the write of run %d has fate %d, want %d", name, booted, got, want)
+			}
+		}
+	}
+}

@@ -35,6 +35,12 @@ func (r *run) shadows(history wal.History, at wal.LSN) bool {
 // endsNear reports whether a position is where the run's log would end if it had been idle since its last probe.
 func (r *run) endsNear(at wal.LSN) bool { return r.Held <= at && at <= r.Held+stopBytes }
 
+// mayStopAt reports whether a clean shutdown could take the run's log to a position. With archiving it switches
+// segments, so that any two logs end at the same byte.
+func (r *run) mayStopAt(at wal.LSN) bool {
+	return at <= r.Held+stopBytes || at <= r.Held+switchBytes && at%wal.SmallestSegment <= stopBytes
+}
+
 // Shadowed reports whether a position of the history that the node follows is in the shadow of a restore.
 func (g *Lineage) Shadowed(at wal.LSN) bool {
 	return slices.ContainsFunc(g.runs, func(r run) bool { return r.shadows(g.history, at) })
@@ -87,14 +93,17 @@ func (g *Lineage) beganAt(history wal.History, at wal.LSN) bool {
 // continues reports whether the next run, which begins at a position, does so on the log of one that was cut short.
 func (g *Lineage) continues(i int, last, next *run, at wal.LSN, restored bool) bool {
 	old := &g.runs[i]
+	restarted, plain := next.History.Equal(last.History), !restored && last.mayStopAt(at)
 	switch {
 	case at < old.Held || at <= old.branch().Resumed:
 		return false
+	case !restarted && plain:
+		return false
 	case old.cutShort() && next.member != "" && next.member == old.member && next.member != last.member &&
-		(old.endsNear(at) || !old.Forsaken() && last.Held+stopBytes < at && at <= old.Held+switchBytes):
+		(old.endsNear(at) || restarted && !old.Forsaken() && last.Held+stopBytes < at && at <= old.Held+switchBytes):
 		// Its own server has restarted, while a copy ran elsewhere. Short of the copy's end, it may have been given that log.
 		return true
-	case !restored && at <= last.Held+stopBytes, restored && g.beganAt(last.History, at):
+	case plain, restored && g.beganAt(last.History, at):
 		return false
 	}
 	// To begin at the very end of the old log is hardly chance. If the last log is longer, that must hold to the byte.

@@ -184,14 +184,11 @@ type Claim struct {
 	Owned  bool
 }
 
-// smallestSegment divides the size of every segment of the log.
-const smallestSegment = 1 << 20
-
 // EndsAt reports whether the member's log ends at a position where another log would hardly end by chance.
-func (s *Sample) EndsAt(lsn wal.LSN) bool { return s.Held == lsn && lsn%smallestSegment != 0 }
+func (s *Sample) EndsAt(lsn wal.LSN) bool { return s.Held == lsn && lsn%wal.SmallestSegment != 0 }
 
 // Explains reports whether a replica can have got to a position by following this primary. The
 // record that switches segments takes it to the segment's end, which the primary may still be flushing.
 func (s *Sample) Explains(replayed wal.LSN) bool {
-	return replayed <= s.Held || replayed%smallestSegment == 0 && replayed <= s.Inserted
+	return replayed <= s.Held || replayed%wal.SmallestSegment == 0 && replayed <= s.Inserted
 }

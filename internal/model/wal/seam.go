@@ -12,6 +12,9 @@ type Seam struct {
 // smallestPage divides every size of page that PostgreSQL can be built with.
 const smallestPage = 1024
 
+// SmallestSegment divides the size of every segment of the log.
+const SmallestSegment = 1 << 20
+
 // SeamAt returns a seam that is known exactly, or only by its upper bound.
 func SeamAt(lsn LSN) Seam { return Seam{lsn, lsn} }
 
