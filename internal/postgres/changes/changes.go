@@ -28,9 +28,9 @@ const (
 )
 
 // Memory is shared by the sets of one node. The zero Memory is ready, and safe for concurrent use.
-type Memory struct{ bytes atomic.Int64 }
+type Memory struct{ bytes, sampled atomic.Int64 }
 
-// Bytes is what the sets hold together.
+// Bytes is what the sets hold together, besides their samples.
 func (m *Memory) Bytes() int { return int(m.bytes.Load()) }
 
 // Set is the changes of one transaction, or of several. Each must end with Commit, Drop or a Take.
@@ -66,7 +66,7 @@ func (s *Set) Add(change origin.Change) {
 	}
 	if s.hashes != nil || len(s.list) >= MaxKeys || used >= memoryForKeys {
 		s.sampleList()
-		s.samples.add(change)
+		s.sample(change)
 		s.addHashes([]string{table}, origin.HashKey([]byte(change.Key)))
 		return
 	}
@@ -80,7 +80,7 @@ func (s *Set) Add(change origin.Change) {
 // sampleList comes before the list is given up.
 func (s *Set) sampleList() {
 	for _, change := range s.list {
-		s.samples.add(change)
+		s.sample(change)
 	}
 }
 
@@ -99,12 +99,12 @@ func (s *Set) addHashes(tables []string, hashes ...origin.KeyHash) {
 		note(table)
 	}
 	s.list, s.keysOnly, s.hashes = nil, true, append(s.hashes, hashes...)
-	if s.resize(hashBytes*len(s.hashes) + changeBytes*len(s.samples)); s.bytes >= smallBytes && s.memory.Bytes() >= memoryForHashes {
+	if s.resize(hashBytes * len(s.hashes)); s.bytes >= smallBytes && s.memory.Bytes() >= memoryForHashes {
 		for _, table := range s.hashed {
 			s.AddTable(origin.TableChange{Table: table, Why: "open transactions changed too many rows to name them"})
 		}
 		s.hashes, s.hashed = nil, nil
-		s.resize(changeBytes * len(s.samples))
+		s.resize(0)
 	}
 }
 
@@ -133,8 +133,8 @@ func (s *Set) Take(other *Set) {
 	if taken.hashes != nil {
 		s.sampleList()
 	}
-	for _, change := range taken.samples {
-		s.samples.add(change)
+	for _, change := range taken.samples.list() {
+		s.sample(change)
 	}
 	if taken.hashes != nil {
 		s.addHashes(taken.hashed, taken.hashes...)
@@ -153,7 +153,7 @@ func (s *Set) Commit() origin.Commit {
 			return s.Names(table)
 		})
 	}
-	if len(s.samples) > 0 {
+	if s.samples.bytes > 0 {
 		commit.Changes = append(s.samples.list(), commit.Changes...)
 	}
 	if s.hashes != nil {
@@ -166,6 +166,7 @@ func (s *Set) Commit() origin.Commit {
 // Drop empties the set.
 func (s *Set) Drop() {
 	s.resize(0)
+	s.chargeSamples(-s.samples.bytes)
 	*s = s.memory.NewSet()
 }
 

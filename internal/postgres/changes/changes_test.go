@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -50,5 +51,24 @@ func TestSetsSayLessAsTheyFillTheirMemoryAndLeaveNothingOut(t *testing.T) {
 	}
 	if got := fmt.Sprint(forms); got != "[rows keys keys filter filter filter table]" || memory.Bytes() != 0 {
 		t.Errorf("got %s, with %d bytes left", got, memory.Bytes())
+	}
+}
+
+func TestManyBucketsDoNotCostABulkTransactionItsTables(t *testing.T) {
+	memory := new(Memory)
+	set := memory.NewSet()
+	const tables = 12
+	for table := range tables {
+		for id := range 120_000 {
+			set.Add(origin.Change{Key: fmt.Sprintf("t%d:%060d", table, id), Bucket: keyspace.Bucket(id % 65536)})
+		}
+	}
+	commit, bytes, sampled := set.Commit(), 0, map[string]bool{}
+	for _, change := range commit.Changes {
+		table, _ := keyspace.TableName(change.Key)
+		bytes, sampled[table] = bytes+len(change.Key), true
+	}
+	if len(commit.Tables) > 0 || bytes > 4<<20 || len(sampled) != tables || memory.Bytes() != 0 {
+		t.Errorf("%d tables are dropped, %d have samples, whose keys take %d bytes, and %d bytes are left", len(commit.Tables), len(sampled), bytes, memory.Bytes())
 	}
 }
