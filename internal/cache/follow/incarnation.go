@@ -32,6 +32,8 @@ type logIdentity struct {
 	followed wal.LSN
 	// mostDurable is the highest position of this log that a keeper has called durable.
 	mostDurable wal.LSN
+	// currentAt is when a keeper last knew a member of a quorum to be current. That needs neither a primary nor a stream.
+	currentAt clock.Instant
 	// rewinds counts the times that the node went on from an earlier position.
 	rewinds int
 	// recalled is a lineage from before the node started, until it meets that incarnation.
@@ -136,12 +138,12 @@ func (s *Shard) setIncarnation(now clock.Instant, incarnation protocol.Incarnati
 	s.next.Booted, s.next.BootedAt = incarnation.Booted, now
 }
 
-// noteNewRun records a lapse, unless the new run continues the log and the node has been in touch throughout.
+// noteNewRun records a lapse, unless nothing shows the new run to have another log, and the node has been in touch throughout.
 // A node that is starting can go by what it has just heard of the other shards.
 func (s *Shard) noteNewRun(now clock.Instant, continues bool) {
 	if heard := s.Published.Heard(); heard == 0 {
 		s.next.Lapse = now.Add(-protocol.Usable)
-	} else if !continues || now.Sub(heard) >= protocol.Usable {
+	} else if !continues || now.Sub(max(heard, s.currentAt)) >= protocol.Usable {
 		s.next.Lapse = now
 	}
 }
@@ -164,6 +166,7 @@ func (s *Shard) adoptRestart(now clock.Instant, report *protocol.Report) bool {
 	case theirs.Continues == ours.Booted && theirs.Witnessed >= s.next.Applied && theirs.Inherited >= max(s.followed, ours.Supplied):
 	case s.next.Solo || theirs.Continues == 0 && report.Unanimous > s.pendingAt || now.Sub(s.pendingAt) > witnessPatience:
 		s.undone = ours.Booted
+		s.noteNewRun(now, true)
 		s.rewind(now, report.History, 0)
 	default:
 		return false
@@ -196,6 +199,7 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 			s.undone = s.incarnation.Booted
 		}
 	}
+	s.noteNewRun(now, shared != 0)
 	s.rewind(now, history, shared)
 	return true
 }
@@ -205,7 +209,6 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 // the fork, so the feed carries on from there.
 func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	v := &s.next
-	s.noteNewRun(now, shared != 0)
 	if v.ScoutFrom() > shared {
 		s.dropScouted()
 	}
@@ -274,6 +277,7 @@ func (s *Shard) startOver(now clock.Instant, report *protocol.Report) {
 		s.undone = s.incarnation.Booted
 		theirs.Doubted = theirs.Doubted && !theirs.Undoes(s.incarnation)
 	}
+	s.noteNewRun(now, false)
 	s.rewind(now, report.History, 0)
 	s.setIncarnation(now, theirs)
 	s.incarnation.Lost = true // a keeper that finds out later brings no news

@@ -45,6 +45,9 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		ks.adoptDoubts(now)
 		k.source, k.base, k.head, k.provenAt = report.Source, report.Base, report.Head, now.Add(-report.ProofAge)
 		ks.shard.Published.SeeFacts(report.Incarnation.Seen)
+		if ks.shard.next.Quorum && report.Proofs != protocol.Lapsed {
+			ks.shard.currentAt = max(ks.shard.currentAt, report.Polled)
+		}
 		ks.shard.noteDurable(now, report.Durable)
 		if feed := report.Feed; feed != nil {
 			if feed.From <= ks.shard.next.Applied {
