@@ -71,9 +71,9 @@ type Cache struct {
 	pressure  pressure
 	strays    fresh.Strays
 	warmer    *warm.Warmer
-	// inquiries and adopted belong to CheckPlacement. The second has the keys that the cluster knows to be misplaced.
+	// inquiries and adopted belong to CheckPlacement. The second has the rows that the cluster knows to be misplaced.
 	inquiries map[shardTable]*inquiry
-	adopted   map[shardTable]string
+	adopted   map[shardTable]adoption
 	siblings  *sibling.Siblings
 	// pasts are for the shards of the first Configure.
 	pasts []protocol.Past
@@ -83,7 +83,7 @@ var _ Reader = (*Cache)(nil)
 
 // New returns a cache that holds no slot until it is configured.
 func New(options Options) *Cache {
-	c := &Cache{memory: options.Memory, seed: options.Seed, send: options.Send, lose: options.Lose, adopted: map[shardTable]string{}}
+	c := &Cache{memory: options.Memory, seed: options.Seed, send: options.Send, lose: options.Lose, adopted: map[shardTable]adoption{}}
 	if c.lose == nil {
 		c.lose = func(Loss) {}
 	}

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -48,9 +47,9 @@ func (q *inquiry) Answer(answer Answer) { q.answer.Store(&answer) }
 // A row that its owner has just deleted is no sign of that, since a copy lags. It puts only its own key in doubt, for as long as it stays,
 // unless there are more such rows than the shard can name.
 // Calls must not overlap, and should come several times a second.
-func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
+func (c *Cache) CheckPlacement(now clock.Instant) (news []string) {
 	inquiries, misplaced, lingering := map[shardTable]*inquiry{}, map[string]string{}, map[string]string{}
-	held, lingered := map[shardTable][]string{}, c.knowledge.Layout().Lingering
+	found, lingered := map[shardTable]origin.Misplaced{}, c.knowledge.Layout().Lingering
 	c.adoptMisplaced(now)
 	for _, s := range *c.shards.Load() {
 		var rows map[string][]string
@@ -63,11 +62,14 @@ func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
 		})
 		for table, keys := range rows {
 			at := shardTable{s.id, table}
-			held[at] = slices.Clone(keys)
+			unexplained := crowded[table]
 			keys = slices.DeleteFunc(keys, func(key string) bool {
 				deleted, _ := c.ownersFeed(now, key)
 				if deleted || lingered[key] != "" {
-					lingering[key] = fmt.Sprintf("shard %d still has %q, which its owner has deleted", s.id, key)
+					late := origin.Misplaced{Shard: s.id, Table: table, Key: key, Lingers: true}
+					lingering[key], found[at] = late.Problem(), cmp.Or(found[at], late)
+				} else {
+					unexplained = true
 				}
 				return deleted && !crowded[table]
 			})
@@ -75,15 +77,18 @@ func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
 				continue
 			}
 			q := c.pursue(now, s.id, c.inquiries[at], keys, crowded[table])
-			if inquiries[at] = q; q.lacking != "" {
-				misplaced[table] = origin.Misplaced{Shard: s.id, Table: table, Key: q.lacking}.Problem()
+			if inquiries[at] = q; !unexplained {
+				q.lacking = ""
+			} else if q.lacking != "" {
+				found[at] = origin.Misplaced{Shard: s.id, Table: table, Key: q.lacking}
+				misplaced[table] = found[at].Problem()
 			}
 		}
 	}
 	c.inquiries = inquiries
-	c.shareMisplaced(held)
+	c.shareMisplaced(now, found)
 	for _, m := range c.knowledge.Layout().Owners.Misplaced {
-		if m.Key != "" && c.shard(m.Shard) != nil {
+		if m.Key != "" && !m.Lingers && c.shard(m.Shard) != nil {
 			misplaced[m.Table] = cmp.Or(misplaced[m.Table], m.Problem())
 		}
 	}
@@ -94,11 +99,11 @@ func (c *Cache) CheckPlacement(now clock.Instant) (found []string) {
 		c.knowledge.Change(func(l *fresh.Layout) { l.Misplaced = misplaced })
 		for table, why := range misplaced {
 			if before[table] == "" {
-				found = append(found, why)
+				news = append(news, why)
 			}
 		}
 	}
-	return found
+	return news
 }
 
 // pursue takes the answer to the last inquiry, if any, and starts the next when it is due. It goes through the keys from the newest.

@@ -76,6 +76,11 @@ func (s *shard) status(now clock.Instant) ShardStatus {
 			status.Problems = append(status.Problems, why)
 		}
 	}
+	for _, m := range l.Owners.Misplaced {
+		if m.Shard == s.id && m.Key != "" && !slices.Contains(status.Problems, m.Problem()) {
+			status.Problems = append(status.Problems, m.Problem())
+		}
+	}
 	if s.feed.Facts.Catalog != nil {
 		for _, table := range s.feed.Facts.Catalog.Tables {
 			if table.Problem != "" {

@@ -136,3 +136,79 @@ func TestAMisplacedRowIsNoticedThoughTheFeedDoesNotCarryIt(t *testing.T) {
 		c.follows("trips:1", absent)
 	})
 }
+
+// recordsMisplaced waits until etcd names a row.
+func (c *tier) recordsMisplaced(key string) {
+	c.Helper()
+	file, err := config.Load(c.nodes[0].file)
+	check(c.T, err)
+	eventually(c.T, func() error {
+		owners, err := cluster.InspectOwners(c.Context(), file.Etcd)
+		return complain(len(owners.Misplaced) > 0 && owners.Misplaced[0].Key == key, "etcd has %v, %v", owners.Misplaced, err)
+	})
+}
+
+// deployWithALateCopy leaves trips:1 on shard 0, just after its owner has deleted it.
+func deployWithALateCopy(t *testing.T) *tier {
+	c := deploy(t, layout{shards: 2, nodes: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	c.shards[1].exec("INSERT INTO trips VALUES (1, 0)")
+	c.follows("trips:1", tripRow(1, 0))
+	c.shards[1].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	c.withholds("trips:1", `"trips:1"`)
+	return c
+}
+
+func TestLaterNodesKnowOfARowThatLeftItsOwnerForAWrongShard(t *testing.T) {
+	t.Parallel()
+	c := deployWithALateCopy(t)
+	c.recordsMisplaced("trips:1")
+	c.restartNodes()
+	c.neverServes("trips:1", `"trips:1"`)
+	c.shards[0].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
+}
+
+func TestAnOldLateCopyDoesNotProlongTheRefusalForAnotherRow(t *testing.T) {
+	t.Parallel()
+	c := deployWithALateCopy(t)
+	time.Sleep(31 * time.Second) // A node remembers the deletion for 30 s, and nothing shows when it forgets.
+	c.shards[0].exec("INSERT INTO trips VALUES (3, 0)")
+	c.withholds("trips:2", `"trips:3"`)
+	c.shards[0].exec("DELETE FROM trips WHERE id = 3")
+	c.follows("trips:2", absent)
+	c.withholds("trips:1", `"trips:1"`)
+}
+
+func TestAMisplacedRowIsRememberedWhileItsTableIsUnfit(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, nodes: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	c.recordsMisplaced("trips:1")
+	for _, s := range c.shards {
+		s.exec("ALTER TABLE trips DROP CONSTRAINT trips_pkey")
+	}
+	c.restartNodes()
+	c.withholds("trips:1", "primary key")
+	c.awaitFresh()
+	for _, s := range c.shards {
+		s.exec("ALTER TABLE trips ADD PRIMARY KEY (id)")
+	}
+	c.neverServes("trips:1", `shard 0 has "trips:1"`)
+}
+
+func TestPuttingAMisplacedRowInItsPlaceEndsTheRefusalThoughItsShardIsLost(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, nodes: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	c.recordsMisplaced("trips:1")
+	c.shards[0].Primary().Kill()
+	c.restartNodes()
+	c.neverServes("trips:3", `shard 0 has "trips:1"`)
+	c.shards[1].exec("INSERT INTO trips VALUES (1, 0)")
+	c.follows("trips:3", absent)
+}

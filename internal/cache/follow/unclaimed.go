@@ -1,9 +1,11 @@
 package follow
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
+	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -39,7 +41,11 @@ func (s *Shard) noteUnclaimed(now clock.Instant, change *origin.Change, at wal.L
 	if claim, had := s.Facts.Ownership.Claim(change.Bucket); !claim.Owned && change.Leaves() && (!had || at > s.Facts.Since) {
 		rows = append(rows, strayRow{key: strings.Clone(change.Key), bucket: change.Bucket, commit: at, heard: now, crowded: crowded})
 		if len(rows) > maxUnclaimed {
-			rows = slices.Delete(rows, 0, 1)
+			oldest := 0
+			if slices.ContainsFunc(s.knowledge.Layout().Owners.Misplaced, func(m origin.Misplaced) bool { return m.Shard == s.id && m.Key == rows[0].key }) {
+				oldest++ // To forget the row that the cluster remembers would say that it has gone.
+			}
+			rows = slices.Delete(rows, oldest, oldest+1)
 			for i := range rows {
 				rows[i].crowded = true
 			}
@@ -53,16 +59,27 @@ func (s *Shard) noteUnclaimed(now clock.Instant, change *origin.Change, at wal.L
 	s.unclaimed[strings.Clone(table)] = rows
 }
 
-// Suspect takes a row that another node saw written. It reports false while it cannot tell which buckets the shard owns.
+// Suspect takes a row that another node saw written. It reports false while the row's table cannot be routed.
 func (s *Shard) Suspect(now clock.Instant, key string) bool {
-	if s.Facts.Ownership == nil {
-		return false
-	}
-	if bucket, err := s.knowledge.Layout().Bucket(key); err == nil {
+	l := s.knowledge.Layout()
+	bucket, err := l.Bucket(key)
+	if err == nil {
 		// It belongs to no commit that the feed will bring.
 		s.noteUnclaimed(now, &origin.Change{Key: key, Bucket: bucket, Op: origin.Invalidate}, wal.Never)
 	}
-	return true
+	return !unroutable(l, key, err)
+}
+
+// unroutable reports whether an error of Layout.Bucket says nothing of the row, since its table is unfit or not cached just now.
+func unroutable(l *fresh.Layout, key string, err error) bool {
+	table, _ := keyspace.TableName(key)
+	return l.Tables[table] == nil || errors.As(err, new(fresh.TableProblem))
+}
+
+// Holds reports whether such a row is still thought to be on the shard.
+func (s *Shard) Holds(key string) bool {
+	table, _ := keyspace.TableName(key)
+	return slices.ContainsFunc(s.unclaimed[table], func(r strayRow) bool { return r.key == key })
 }
 
 // Excuse forgets a row that has turned out to be a copy, those of its commit, and the earlier ones of its bucket.
@@ -90,17 +107,19 @@ func (s *Shard) Crowded(table string) bool {
 	return slices.ContainsFunc(s.unclaimed[table], func(r strayRow) bool { return r.crowded })
 }
 
-// Unclaimed returns the keys of such rows, oldest first, for each table that has any.
+// Unclaimed returns the keys of such rows, oldest first, for each table that has any and can be routed.
 func (s *Shard) Unclaimed() map[string][]string {
-	keys := map[string][]string{}
+	keys, l := map[string][]string{}, s.knowledge.Layout()
 	for table, rows := range s.unclaimed {
 		kept := rows[:0]
 		for _, r := range rows {
 			// A new routing, or a take, may have put the row in its place.
-			bucket, err := s.knowledge.Layout().Bucket(r.key)
+			bucket, err := l.Bucket(r.key)
 			if claim, _ := s.Facts.Ownership.Claim(bucket); err == nil && !claim.Owned {
 				r.bucket = bucket
 				kept, keys[table] = append(kept, r), append(keys[table], r.key)
+			} else if unroutable(l, r.key, err) {
+				kept = append(kept, r)
 			}
 		}
 		if s.unclaimed[table] = kept; len(kept) == 0 {

@@ -136,7 +136,7 @@ func (l *Layout) DoubtsAbsence(key []byte) string {
 		}
 	}
 	for _, m := range l.Owners.Misplaced {
-		if m.Key != "" && int(m.Shard) < len(l.Shards) && inTable(key, m.Table) {
+		if m.Key != "" && int(m.Shard) < len(l.Shards) && inTable(key, m.Table) && (!m.Lingers || m.Key == string(key)) {
 			return m.Problem()
 		}
 	}
