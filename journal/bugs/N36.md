@@ -25,7 +25,7 @@ since in a healthy cluster that lasts one poll, and taking its routes away would
 ## Cost
 A lone node that starts while a shard is down refuses the shards that have restarted since their set-up, until `freshet.confirm()`. After a restore to before a move, or a failover that undoes a release, the bucket waits for the operator.
 If the nodes and the primaries all restart and one shard stays down, every other shard needs `freshet.confirm()`.
-A running node does the same to a shard that restarts, or takes 2 s to fail over, while another is down. With all shards up, reads resume up to a poll later.
+A running node does the same to a shard that is unheard for 2 s across a restart or failover, while another is down (see TR9). With all shards up, reads resume up to a poll later.
 One more record in etcd, and one more table in schema `freshet`.
 
 ## Test

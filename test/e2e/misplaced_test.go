@@ -192,8 +192,8 @@ func TestAMisplacedRowIsRememberedWhileItsTableIsUnfit(t *testing.T) {
 		s.exec("ALTER TABLE trips DROP CONSTRAINT trips_pkey")
 	}
 	c.restartNodes()
-	c.withholds("trips:1", "primary key")
-	c.awaitFresh()
+	c.neverServes("trips:1", "primary key")
+	time.Sleep(time.Second) // Nothing shows that the nodes have left the record alone.
 	for _, s := range c.shards {
 		s.exec("ALTER TABLE trips ADD PRIMARY KEY (id)")
 	}
