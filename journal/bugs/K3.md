@@ -16,13 +16,13 @@ A machine that is rolled back with its memory keeps its run's name. A token past
 can have the very same token, so no answer is right for both. That part is open. A token that `freshet.token` makes
 could differ only by drawing a random number, and no node could tell which numbers the surviving log has unless each were written into it.
 
-A rollback that no probe saw still breaks the primary's connections. So the shard starts over if the primary was silent for a second, has other log than before, and has lost every connection that it had to a replica under a member's name (`Ledger.severed`).
-Its replicas must then be verified again. This was tested in the ledger only, since no machine could be rolled back.
+A rollback that no probe saw still breaks the primary's connections. For a while the shard started over if the primary was silent for a second, had other log than before, and had lost every connection to a replica.
+Ordinary faults look the same, so that rule was taken out again ([TS3](TS3.md)).
 
-Still open are a shard with no such replica, and a second unseen rollback in one run, for which nodes get no new signal. Both have a fix left to try: after any break of a probe's session, read again a piece of the physical log that was seen before.
+So rows can stay stale after a rollback that no probe saw. A fix is left to try: after any break of a probe's session, read again a piece of the physical log that was seen before.
 
 ## Cost
-A restart with no such replica empties the shard. So does a partition that outlasts all of a primary's replication connections, if it wrote meanwhile.
+A restart with no such replica empties the shard.
 
 ## Test
-The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRunIsLost`, and `TestAPrimaryThatLostEveryConnectionInASilenceIsDoubted`, which failed before. Expected to fail: `TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed`.
+The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRunIsLost`. Expected to fail: `TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed` and `TestARollbackThatNoProbeSawDropsTheEntries`.

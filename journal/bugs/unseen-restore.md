@@ -17,7 +17,7 @@ stayed verified if it had no more than the new run began with.
 - A replica that has a new connection, or log of unknown origin, is no witness until the primary has answered a later probe (`Ledger.Adrift`).
 - Replicas stay verified through a restart only if the new run begins just where the old log was known to end (`joins`). Otherwise they must replay a new record.
 - A witness of a restart must be verified, and have had as much of the old log as any replica that either keeper saw (`Incarnation.Supplied`, a new field of reports).
-- A primary that is started as a standby and promoted again is believed only if a replica had all its log.
+- A primary that is started as a standby and promoted again is believed only if a replica had all its log, or follows it ([TS2](TS2.md)).
 
 ## Cost
 Under `quorum`, reads are refused if a replica reconnects while the keepers cannot reach the primary, until they can or a replica is promoted. So they are while such a primary takes writes, if a replica follows another or lacks its name.

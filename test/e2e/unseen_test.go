@@ -149,6 +149,40 @@ func TestAReplicaWithDiscardedLogIsNoWitnessOfARestart(t *testing.T) {
 	})
 }
 
+// But for the restore, this is what Patroni does with a crashed primary.
+func TestARestoredPrimaryThatIsPromotedAgainDropsTheEntries(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, quorum)
+	s := c.shards[0]
+	primary, hidden := s.Members[0], c.curtain(s, 0)
+	c.start(2)
+	early := s.copyRunning(primary)
+	s.setRev(1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	c.warm("trips:1")
+	c.awaitWitnesses()
+
+	hidden.close()
+	s.redirect(s.Members[1], nil)
+	s.redirect(s.Members[2], nil)
+	s.restoreFrom(early, primary)
+	s.exec(outgrow)
+	check(t, primary.Stop(t.Context()))
+	check(t, os.WriteFile(filepath.Join(primary.DataDir, "standby.signal"), nil, 0o644))
+	check(t, primary.Start(t.Context()))
+	pgtest.Exec(t, primary, "SELECT pg_promote()")
+	c.command("member", "out", "0", s.Members[1].Name)
+	s.set(primary, "synchronous_standby_names", "")
+	hidden.open()
+	eventually(t, func() error {
+		status := c.command("status")
+		return complain(strings.Contains(status, primary.Name+"(primary)"), "%s", status)
+	})
+	c.command("member", "out", "0", s.Members[2].Name)
+	c.awaitFresh()
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 0))
+}
+
 func TestARestoreThatARelayHidesDropsTheEntries(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, layout{store: pgtest.Options{Replicas: 3, Async: true}})

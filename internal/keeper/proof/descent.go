@@ -50,8 +50,9 @@ const (
 )
 
 // Verified reports whether a member's log has been shown to be that of the history's primary. That outlasts the primary.
+// None is while the primary awaits an heir, so that nothing of its log meets the entries of the last.
 func (l *Ledger) Verified(i int) bool {
-	return l.members[i].descent.standing == verified || flaw.On(flaw.Verify) && !l.Astray(i)
+	return l.members[i].descent.standing == verified && !l.awaitsHeir() || flaw.On(flaw.Verify) && !l.Astray(i)
 }
 
 // AwaitsRecord reports whether a replica has caught up, and lacks only a new record by which to be verified.

@@ -27,8 +27,11 @@ type stray struct {
 	regained bool
 }
 
-// Incarnation is the latest incarnation of the history's primary.
+// Incarnation is the latest incarnation of the history's primary. One that awaits an heir counts as not heard from.
 func (l *Ledger) Incarnation() protocol.Incarnation {
+	if l.awaitsHeir() {
+		return protocol.Incarnation{}
+	}
 	incarnation, r := l.incarnation, l.restart
 	for i := range l.members {
 		if incarnation.Booted != 0 && l.Verified(i) {
@@ -91,10 +94,10 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	}
 	var doubted bool
 	if l.primarySince == 0 {
-		doubted, lost = l.learnFirstPrimary(primary), false
-	} else if doubted = same && l.severed(primary); lost || doubted || !same {
+		doubted, lost = l.learnFirstPrimary(i), false
+	} else if lost || !same {
 		// Resumed is a mere bound if it is the very end of the log.
-		if l.primarySince = primary.Received; lost || doubted || primary.Resumed >= primary.Held ||
+		if l.primarySince = primary.Received; lost || primary.Resumed >= primary.Held ||
 			!joins(incarnation.Start(l.history), max(l.incarnation.Held, l.restart.bequest)) {
 			l.doubtAll(0)
 		} else {
@@ -128,6 +131,11 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 			incarnation.Astray = append(incarnation.Astray, l.shard.Members[j].Server())
 		}
 	}
+	if lost || doubted {
+		l.succession = succession{}
+	} else {
+		doubted = l.judgeSuccession(primary)
+	}
 	incarnation.Doubted = !lost && (doubted || same && l.incarnation.Doubted)
 	incarnation.Lost = incarnation.Lost || lost || doubted
 	l.incarnation, l.leader = incarnation, i
@@ -154,11 +162,16 @@ func (l *Ledger) strangersAbsent() bool {
 
 // learnFirstPrimary takes the first answer of a history's primary. It reports whether that may have been
 // promoted from another log than the last primary's, in which case the two differ before the fork.
-func (l *Ledger) learnFirstPrimary(primary *Member) (lost bool) {
-	// Patroni starts a crashed primary as a standby, and promotes it again. Unless a replica had all its log, that may be a restore.
+func (l *Ledger) learnFirstPrimary(i int) (lost bool) {
+	primary := &l.members[i]
 	follows := primary.descent.standing == verified && primary.supply.sourced() >= l.history.Began() ||
 		primary.descent.former && l.history.Began() <= l.bequeath()
-	lost = primary.stray.astray || !follows && l.watchedSince != 0 && l.historyAt.Sub(l.watchedSince) > verifyTime
+	lost = primary.stray.astray || l.awaitsHeir()
+	if !lost && !follows && l.watchedSince != 0 && l.historyAt.Sub(l.watchedSince) > verifyTime {
+		if lost = true; i == l.leader {
+			l.succession, lost = succession{primary.Received, max(l.lastHeld, l.restart.bequest)}, false
+		}
+	}
 	l.primarySince, l.watchedSince = primary.Received, 0
 	if lost {
 		l.forgetStrays()

@@ -64,6 +64,9 @@ type Ledger struct {
 	historyAt   clock.Instant
 	incarnation protocol.Incarnation
 	restart     restart
+	succession  succession
+	// lastHeld is how far the last primary of an earlier history was seen to have flushed.
+	lastHeld wal.LSN
 	// leader is the member that last answered as the history's primary, unless primarySince is zero.
 	leader int
 	// primarySince is when the log was last found to have a new primary, or zero if the history's has not answered.
@@ -230,6 +233,7 @@ func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
 		l.forgetCensus()
 	}
 	l.forgetPositions(history.Shared(l.history))
+	l.lastHeld = cmp.Or(l.incarnation.Held, l.lastHeld)
 	l.history, l.historyAt, l.incarnation, l.primarySince = history, now, protocol.Incarnation{}, 0
 }
 

@@ -82,5 +82,8 @@ func (l *Ledger) dispute() string {
 			return fmt.Sprintf("member %s: %s", member.Name, l.RivalProblem(i))
 		}
 	}
+	if l.awaitsHeir() {
+		return "the primary was restarted and promoted again, and no replica has followed it yet"
+	}
 	return l.censusProblem()
 }

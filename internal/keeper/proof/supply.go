@@ -42,9 +42,21 @@ func (m *Member) learnSupply(received clock.Instant, next *origin.Sample) {
 	case s.direct && next.Receiver == s.receiver:
 		s.usedAt = received
 	case received.Sub(s.usedAt) < verifyTime: // too soon for a restore
+	case m.sawShutdown(received, next):
 	default:
 		s.unsourced, s.gainedAt = cmp.Or(s.unsourced, m.Held), received
 	}
+}
+
+// A shutdown ends with a checkpoint's record, which may come after those of the transactions that it aborted.
+const leastShutdownBytes, mostShutdownBytes = 120, 8192
+
+// sawShutdown reports whether the primary's own connection has just ended, with as much log as a shutdown ends with.
+// That comes long after the probes' sessions have ended, and no probe is quick enough to see it with its receiver.
+func (m *Member) sawShutdown(received clock.Instant, next *origin.Sample) bool {
+	gain := next.Held - m.Held
+	return m.supply.direct && m.Receiver == m.supply.receiver && next.Receiver == 0 && received.Sub(m.Received) < verifyTime &&
+		leastShutdownBytes <= gain && gain <= mostShutdownBytes
 }
 
 // confirmSupply takes an answer of the primary, which accounts for what a replica showed before the probe was sent.
@@ -76,20 +88,6 @@ func (l *Ledger) learnSender(i int, primary *Member) {
 	if doubtful && slices.ContainsFunc(primary.SyncStandbys, l.shard.Members[i].Named) {
 		m.suspect(l.now)
 	}
-}
-
-// severed takes an answer of the primary's present run. It reports whether that was silent, has lost every connection that
-// it had to a replica, and has other log than before. That is all that shows of a machine which is rolled back with its memory.
-func (l *Ledger) severed(primary *Member) bool {
-	if primary.Received.Sub(l.incarnation.Seen) < verifyTime || primary.Held == l.incarnation.Held {
-		return false
-	}
-	had := func(i int) bool { return l.members[i].supply.direct }
-	kept := func(i int) bool {
-		m := &l.members[i]
-		return had(i) && m.Receiver == m.supply.receiver && l.sender(primary, i) == m.supply.sender
-	}
-	return l.count(had) > 0 && l.count(kept) == 0
 }
 
 // sender returns a primary's live connection with the name of member i, or zero.

@@ -1,9 +1,11 @@
 package proof
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -154,19 +156,6 @@ func TestEntriesOutliveARestartOnlyIfTheLogIsShownToBeTheSame(t *testing.T) {
 	}
 }
 
-func TestAPrimaryThatIsPromotedAgainWithLogOfUnknownOriginIsDoubted(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, config.AcksQuorum)
-	s.rounds(p, a, b)
-	s.samples[p].Primary, s.samples[p].Started, s.samples[p].Booted, s.samples[p].Backlog = false, 11, 2, true
-	s.move(p, 900)
-	s.rounds(p, a, b)
-	s.promote(p, 900)
-	if s.probe(p); !s.Incarnation().Doubted || s.Verified(a) {
-		t.Errorf("the incarnation is %+v; a replica is verified: %t", s.Incarnation(), s.Verified(a))
-	}
-}
-
 func TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness(t *testing.T) {
 	t.Parallel()
 	named := origin.Standby{PID: 1, Name: "a"}
@@ -184,25 +173,58 @@ func TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness(t *testing.T) {
 	s.proves(150, a, b)
 }
 
-func TestAPrimaryThatLostEveryConnectionInASilenceIsDoubted(t *testing.T) {
+// That is what a long partition leaves, or the crash of one of its processes.
+func TestAPrimaryThatLostEveryConnectionInASilenceKeepsItsEntries(t *testing.T) {
 	t.Parallel()
-	standbys := []origin.Standby{{PID: 1, Name: "a"}, {PID: 2, Name: "b"}}
+	if startsOverOnceSevered(t) {
+		t.Error("the shard starts over")
+	}
+}
+
+// A machine that is rolled back with its memory, and writes as much again, shows just the same.
+func TestARollbackThatNoProbeSawDropsTheEntries(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if !startsOverOnceSevered(t) {
+		broken = errors.New("the entries of the discarded log stay")
+	}
+	knownbug.Expect(t, "K3", broken)
+}
+
+func startsOverOnceSevered(t *testing.T) bool {
+	s := newCensus(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
+	s.rounds(a, b)
+	s.samples[p].Standbys = nil
+	s.move(p, 300)
+	return s.Observe(p, s.now+1, s.now+2, s.samples[p])
+}
+
+// The probes' sessions end first. The last record comes seconds later, and its sender exits at once.
+func TestReplicasStayWitnessesThroughASlowShutdown(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
-		left   []origin.Standby
-		held   wal.LSN
-		doubts bool
+		held           wal.LSN
+		idle, ordinary bool
 	}{
-		"its log has grown, and no connection is left": {nil, 300, true},
-		"one is left":               {standbys[1:], 300, false},
-		"its log ends where it did": {nil, 100, false},
+		"the checkpoint":                   {held: 220, ordinary: true},
+		"aborts and the checkpoint":        {held: 900, ordinary: true},
+		"more than a shutdown writes":      {held: 100_000},
+		"as much, with no connection left": {held: 220, idle: true},
 	} {
-		s := newCensus(t, config.AcksQuorum, standbys...)
+		s := newCensus(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
 		s.rounds(a, b)
-		s.samples[p].Standbys = c.left
-		s.move(p, c.held)
-		startOver := s.Observe(p, s.now+1, s.now+2, s.samples[p])
-		if startOver != c.doubts || s.Incarnation().Doubted != c.doubts || s.Verified(a) == c.doubts {
-			t.Errorf("%s: start over is %t and verified %t, in %+v", name, startOver, s.Verified(a), s.Incarnation())
+		if s.samples[a].Receiver, s.samples[b].Receiver = 0, 0; c.idle {
+			s.probe(a, b)
+		}
+		s.move(a, c.held)
+		s.move(b, c.held)
+		if s.rounds(a, b); (s.Newest().At == s.now) != c.ordinary {
+			t.Errorf("they got %s, and the proof at %v is %+v", name, s.now, s.Newest())
+		}
+		s.promote(a, c.held)
+		s.samples[a].Booted = 2
+		if s.probe(a); s.Incarnation().Doubted == c.ordinary {
+			t.Errorf("they got %s, and the incarnation is %+v", name, s.Incarnation())
 		}
 	}
 }

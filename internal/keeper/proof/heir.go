@@ -1,0 +1,45 @@
+package proof
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Patroni recovers a crashed primary alone, starts it as a standby, and promotes it again. Its timeline then forks past all
+// that a replica has, as it would after a restore. An heir tells the two apart: a replica that ran throughout with all of
+// the old log. It can replay only what continues that.
+
+// succession is the wait for an heir. The zero succession waits for none.
+type succession struct {
+	// since is when the primary first answered again, and estate is the most that was seen of its old log.
+	since  clock.Instant
+	estate wal.LSN
+}
+
+// heirPatience is how long an heir may take to follow and be verified. There is no proof meanwhile.
+const heirPatience = 1500 * time.Millisecond
+
+func (l *Ledger) awaitsHeir() bool { return l.succession.since != 0 }
+
+// judgeSuccession takes an answer of the primary, and reports whether the wait has ended with no heir.
+func (l *Ledger) judgeSuccession(primary *Member) (failed bool) {
+	if !l.awaitsHeir() {
+		return false
+	}
+	mayInherit := func(i int) bool {
+		m := &l.members[i]
+		return l.IsReplica(i) && m.firstHeard <= l.succession.since && m.inherited >= l.succession.estate
+	}
+	inherits := func(i int) bool { return mayInherit(i) && l.members[i].descent.standing == verified }
+	switch {
+	case l.count(inherits) > 0:
+	case l.count(mayInherit) == 0, primary.Sent.Sub(l.succession.since) > heirPatience:
+		failed = true
+	default:
+		return false
+	}
+	l.succession = succession{}
+	return failed
+}
