@@ -21,4 +21,5 @@ The roll of [TL1](TL1.md) has since replaced the count, and leaves this open. Ra
 was guessed to be an unlisted standby's. Letting the old connection stand in would hide a promotion for as long as it lingers.
 
 ## Test
-`TestConnectionsThatAreNoUnlistedStandbysMayLeave` and `TestAStandbyThatTookALostMembersPlaceIsCountedInTheEnd`. The tester's scripts showed the bug before, and hold now. `TestTheFirstKeeperOutlivesANamelessMembersOldConnection` is expected to fail.
+`TestConnectionsThatAreNoUnlistedStandbysMayLeave` and `TestAStandbyThatTookALostMembersPlaceIsCountedInTheEnd`. The tester's scripts showed the bug before, and hold now. `TestTheFirstKeeperOutlivesANamelessMembersOldConnection`,
+`TestANamelessMemberMayReconnectOutOfTheKeepersReach` and `TestANamelessMembersOldConnectionMayEndBesideAStandbyWithoutASlot` are expected to fail, one for each trigger.

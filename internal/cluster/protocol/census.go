@@ -34,15 +34,18 @@ type Roll struct {
 
 // Connection identifies a standby's connection to a member. The zero Connection is an unknown one.
 type Connection struct {
+	// PID is of the server that started at Booted. Another run of it, as in a container, may use the same one.
 	PID        origin.PID
+	Booted     origin.ServerTime
 	Name, Slot string
 }
 
 // Seat is the connection that a member has, or had last.
 type Seat struct {
 	Connection
-	// Receiver is the member's end of it, if that has been seen.
-	Receiver origin.PID
+	// Receiver is the member's end of it, if that has been seen, and ReceiverBooted is when the member had started.
+	Receiver       origin.PID
+	ReceiverBooted origin.ServerTime
 	// Guessed says that neither its name nor its slot shows it to be this member's.
 	Guessed bool
 	// Away says that the member does not answer, or follows nobody.
@@ -56,4 +59,6 @@ type Stranger struct {
 	Gone bool
 	// Untraceable says that it has neither a name nor a slot, and has been gone for so long that a like one may be another.
 	Untraceable bool
+	// Prompt says that this connection has confirmed part of a segment, so that it is no archiver's.
+	Prompt bool
 }

@@ -37,6 +37,7 @@ type attachment struct {
 	// deposed says that it is the primary of another history, whose standbys may have left it unnoticed.
 	deposed  bool
 	receiver origin.PID
+	booted   origin.ServerTime
 	// slot is the one that it is set to follow through.
 	slot   string
 	pulses []pulse
@@ -59,7 +60,7 @@ type census struct {
 func (l *Ledger) noteAttachment(i int, sent clock.Instant, sample *origin.Sample) {
 	a := &l.members[i].attachment
 	a.sent, a.received, a.standbys, a.receiver, a.slot = sent, l.now, sample.Standbys, sample.Receiver, sample.Slot
-	a.deposed = sample.Primary && !sample.History.Equal(l.history)
+	a.booted, a.deposed = sample.Booted, sample.Primary && !sample.History.Equal(l.history)
 	a.pulses = takePulses(a.pulses, sent, sample)
 }
 
@@ -81,10 +82,15 @@ func (l *Ledger) connections() (all []*pulse, at clock.Instant) {
 	return all, at
 }
 
-// takeCensus leaves all as it is while the primary does not answer, so that a quorum outlasts that.
+func (l *Ledger) primaryAttached() bool {
+	primary := l.Primary()
+	return primary >= 0 && l.attached(primary)
+}
+
+// takeCensus leaves all as it is while the primary does not answer, since members lose their connections then. See unwatchedProblem.
 func (l *Ledger) takeCensus() {
 	c, primary := &l.census, l.Primary()
-	if primary < 0 || !l.attached(primary) {
+	if !l.primaryAttached() {
 		c.since, c.wholeAt = l.now, l.now
 		return
 	}
@@ -192,6 +198,26 @@ func (l *Ledger) censusProblem() string {
 	}
 	return fmt.Sprintf("a standby that is not a member has left or fallen silent, and may have been promoted (application_name %q, slot %q); "+
 		"%s freshet promoted for the member that is the primary", standby.Name, standby.Slot, remedy)
+}
+
+// unwatchedProblem names a stranger that no member shows while the primary does not answer, if there is one.
+// Replicas alone prove nothing then, since it may have taken over from the primary.
+func (l *Ledger) unwatchedProblem() string {
+	if l.primaryAttached() || flaw.On(flaw.Unlisted) {
+		return ""
+	}
+	roll := l.census.roll
+	if !l.census.taken {
+		roll = l.inheritedRoll()
+	}
+	connections, _ := l.connections()
+	for _, standby := range roll.Strangers {
+		if !slices.ContainsFunc(connections, func(c *pulse) bool { return c.Connection == standby.Connection && !c.silent }) {
+			return fmt.Sprintf("the primary does not answer, and a standby that is not a member may have been promoted (application_name %q, slot %q); "+
+				"bring the primary back, promote a member, or list that standby", standby.Name, standby.Slot)
+		}
+	}
+	return ""
 }
 
 // Census returns what a later keeper cannot find out by itself, or the zero Census if this one does not know yet.

@@ -64,10 +64,10 @@ func (l *Ledger) match(last protocol.Roll, connections []*pulse, primary int) pr
 	m.seat(m.whileAway)
 	m.findStrangers()
 	for _, c := range m.free {
-		if m.excused(c) {
+		if m.excused(c, primary) {
 			m.next.Others = append(m.next.Others, c.Connection)
 		} else if !c.neverPromoted {
-			m.next.Strangers = append(m.next.Strangers, protocol.Stranger{Connection: c.Connection})
+			m.next.Strangers = append(m.next.Strangers, protocol.Stranger{Connection: c.Connection, Prompt: c.prompt})
 		}
 	}
 	return m.next
@@ -103,7 +103,7 @@ func (m *matching) seat(judge func(i int, c *pulse) fit) {
 		})
 		switch {
 		case m.follows(i):
-			seat.Receiver = m.members[i].attachment.receiver
+			seat.Receiver, seat.ReceiverBooted = m.members[i].attachment.receiver, m.members[i].attachment.booted
 		case m.attached(i):
 			seat.Receiver = endedReceiver
 		case !m.own(i, c):
@@ -116,7 +116,8 @@ func (m *matching) seat(judge func(i int, c *pulse) fit) {
 
 // settled reports whether a member's receiver has been given a connection, and seeking whether it has one that has not.
 func (m *matching) settled(i int) bool {
-	return m.follows(i) && m.last.Seats[i].Receiver == m.members[i].attachment.receiver
+	seat, a := &m.last.Seats[i], &m.members[i].attachment
+	return m.follows(i) && seat.Receiver == a.receiver && seat.ReceiverBooted == a.booted
 }
 
 func (m *matching) seeking(i int) bool { return m.follows(i) && !m.settled(i) }
@@ -142,10 +143,11 @@ func (m *matching) hasSlot(i int, c *pulse) bool {
 	return known && slot != "" && slot == c.Slot
 }
 
-// couldBe reports whether nothing speaks against a connection's being a member's.
+// couldBe reports whether nothing speaks against a connection's being a member's. A slot does, unless the member is known to use it.
 func (m *matching) couldBe(i int, c *pulse) bool {
 	named := slices.IndexFunc(m.shard.Members, func(member config.Member) bool { return member.Named(c.Name) })
-	return m.slotAgrees(i, c) && (named == i || named < 0 && !c.neverPromoted)
+	slot, _ := m.slotOf(i)
+	return slot == c.Slot && (named == i || named < 0 && !c.neverPromoted)
 }
 
 func (m *matching) wasSeated(c *pulse) bool {
@@ -252,15 +254,18 @@ func (m *matching) trade(ended *protocol.Connection, c *pulse) {
 	*ended = c.Connection
 }
 
-// whileAway leaves its connection to a member that is not seen to follow. One that has never been may have any new one.
+// whileAway leaves its connection to a member that is not seen to follow. One that has never been may have one with
+// neither a slot nor a name: if that was there at the first census, or would otherwise pass for a stranger that has left.
 func (m *matching) whileAway(i int, c *pulse) fit {
 	seat := &m.next.Seats[i]
 	if m.own(i, c) {
 		return best.when(!seat.Guessed || m.slotAgrees(i, c))
 	}
 	unknown := seat.Receiver == 0 && (seat.PID == 0 || seat.Guessed) && (!m.attached(i) || !m.census.taken)
-	returns := slices.ContainsFunc(m.next.Strangers, func(s protocol.Stranger) bool { return resembles(s.Connection, c) })
-	return max(poor.when(c.Slot == ""), fair.when(!returns)).when(unknown && m.isNew(c) && m.couldBe(i, c) && !c.neverPromoted)
+	anonymous := c.Slot == "" && (c.Name == defaultName || c.Name == "")
+	counted := slices.ContainsFunc(m.next.Strangers, func(s protocol.Stranger) bool { return s.PID == 0 })
+	mistakable := slices.ContainsFunc(m.next.Strangers, func(s protocol.Stranger) bool { return s.Gone && resembles(s.Connection, c) })
+	return best.when(unknown && anonymous && (!m.census.taken && !counted || mistakable) && m.isNew(c) && m.couldBe(i, c) && !c.neverPromoted)
 }
 
 // findStrangers gives each its connection, and drops those that have come back as never promoted.
@@ -287,7 +292,8 @@ func (m *matching) findStrangers() {
 		case declared(c.Name):
 			m.next.Others = append(m.next.Others, c.Connection)
 		default:
-			strangers = append(strangers, protocol.Stranger{Connection: c.Connection, Gone: c.silent || s.Gone && !c.lively()})
+			c.prompt = c.prompt || s.Prompt && c.Connection == s.Connection
+			strangers = append(strangers, protocol.Stranger{Connection: c.Connection, Gone: c.silent || s.Gone && !c.lively(), Prompt: c.prompt})
 		}
 	}
 	m.next.Strangers = strangers
@@ -297,12 +303,14 @@ func (m *matching) findStrangers() {
 func declared(name string) bool { return strings.Contains(name, origin.NeverPromotedName) }
 
 // excused reports whether a connection that nobody has taken is no stranger's.
-func (m *matching) excused(c *pulse) bool {
+func (m *matching) excused(c *pulse, primary int) bool {
 	if declared(c.Name) {
 		return true
 	}
+	// A clone has the name of the member that it was copied from. So a name excuses only what that member may have left behind.
+	lingers := m.now.Sub(c.watchedAt) < lingerLimit
 	for i, member := range m.shard.Members {
-		if member.Named(c.Name) && !c.neverPromoted && (m.slotAgrees(i, c) || !m.follows(i)) {
+		if member.Named(c.Name) && !c.neverPromoted && m.slotAgrees(i, c) && lingers && (i != primary || m.wasSeated(c) || m.wasOther(c)) {
 			return true
 		}
 	}
@@ -315,5 +323,5 @@ func (m *matching) excused(c *pulse) bool {
 	}
 	// A guess for a member that was never seen to follow is void once that has turned out to use another name.
 	void := former >= 0 && m.last.Seats[former].Receiver <= 0
-	return m.now.Sub(c.watchedAt) < lingerLimit && slices.ContainsFunc(m.next.Seats, func(s protocol.Seat) bool { return s.Name == c.Name || s.Guessed && !void })
+	return lingers && slices.ContainsFunc(m.next.Seats, func(s protocol.Seat) bool { return s.Name == c.Name || s.Guessed && !void })
 }

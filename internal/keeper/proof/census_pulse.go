@@ -12,12 +12,8 @@ import (
 
 // A connection outlives its standby, or the link to it, until wal_sender_timeout. Its slot shows that sooner.
 
-const (
-	// silenceLimit is how long a standby may confirm nothing while there is log to confirm.
-	silenceLimit = time.Second
-	// smallestSegment divides the size of any WAL segment. Tools that archive the log confirm only whole segments.
-	smallestSegment = 1 << 20
-)
+// silenceLimit is how long a standby may confirm nothing while there is log to confirm.
+const silenceLimit = time.Second
 
 // pulse is a connection with its signs of life.
 type pulse struct {
@@ -30,6 +26,8 @@ type pulse struct {
 	// moved says that it has confirmed more log since watchedAt.
 	watchedAt clock.Instant
 	moved     bool
+	// prompt says that it has confirmed part of a segment, which tools that archive the log do not. So it owes more at a segment's end too.
+	prompt bool
 }
 
 func (p *pulse) watchFrom(now clock.Instant) { p.watchedAt, p.moved = now, false }
@@ -41,14 +39,17 @@ func (p *pulse) lively() bool { return !p.silent && (p.moved || p.owesSince == 0
 func takePulses(before []pulse, sent clock.Instant, sample *origin.Sample) []pulse {
 	pulses := make([]pulse, len(sample.Standbys))
 	for i, standby := range sample.Standbys {
-		p := pulse{Connection: protocol.Connection{PID: standby.PID, Name: standby.Name, Slot: standby.Slot}, flushed: standby.Flushed, watchedAt: sent}
+		p := pulse{Connection: protocol.Connection{PID: standby.PID, Booted: sample.Booted, Name: standby.Name, Slot: standby.Slot}, flushed: standby.Flushed, watchedAt: sent}
 		if j := slices.IndexFunc(before, func(old pulse) bool { return old.Connection == p.Connection }); j >= 0 {
 			p = before[j]
 		}
+		// A slot that is behind may stand where it was before this connection.
+		whole := standby.Flushed%wal.SmallestSegment == 0
+		p.prompt = p.prompt || !whole && (p.flushed != standby.Flushed || p.flushed >= sample.Held)
 		if p.flushed != standby.Flushed {
 			p.flushed, p.moved, p.owesSince = standby.Flushed, true, 0
 		}
-		if p.flushed >= sample.Held || p.flushed%smallestSegment == 0 {
+		if p.flushed >= sample.Held || p.flushed == 0 || whole && !p.prompt {
 			p.owesSince = 0
 		} else if p.owesSince == 0 {
 			p.owesSince = sent

@@ -121,14 +121,14 @@ func TestConnectionsThatAreNoUnlistedStandbysMayLeave(t *testing.T) {
 	}
 }
 
-func TestAQuorumWithAnUnlistedStandbyOutlivesAnyMember(t *testing.T) {
+func TestAQuorumOutlivesAReplicaBesideAnUnlistedStandbyAndThePrimaryWithoutOne(t *testing.T) {
 	t.Parallel()
 	s := newCensus(t, config.AcksQuorum, standbyA, standbyB, unlisted)
 	s.samples[p].Standbys = []origin.Standby{standbyA, unlisted}
 	s.rounds(p, a)
 	s.proves(100, p, a)
 
-	s = newCensus(t, config.AcksQuorum, standbyA, standbyB, unlisted)
+	s = newCensus(t, config.AcksQuorum, standbyA, standbyB, origin.Standby{PID: 3, Name: "dr_never_promoted", NeverPromoted: true})
 	s.samples[a].Receiver, s.samples[b].Receiver = 0, 0
 	s.rounds(a, b)
 	s.proves(100, a, b)

@@ -24,6 +24,7 @@ func (l *Ledger) prove() {
 		proof, l.problem = l.proveByAll()
 	} else {
 		proof, l.problem = l.proveByQuorum(l.inService() - 1 + marks)
+		l.problem = cmp.Or(l.problem, l.unwatchedProblem())
 	}
 	if l.problem = cmp.Or(l.dispute(), l.problem); l.problem != "" {
 		return

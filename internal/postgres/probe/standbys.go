@@ -25,8 +25,7 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
     'NeverPromoted', strpos(name, '` + origin.NeverPromotedName + `') > 0
       OR name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')
       OR coalesce(starts_with(slot_name, 'pg_basebackup_'), false),
-    'Backup', pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP')),
-    'Copying', name IN (SELECT name FROM sender JOIN pg_stat_get_progress_info('BASEBACKUP') USING (pid))) ORDER BY pid), '[]')
+    'Backup', pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP'))) ORDER BY pid), '[]')
   FROM sender LEFT JOIN pg_get_replication_slots() ON active_pid = pid),
   ` + confirmationsExistSQL + `,
   coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
@@ -42,7 +41,9 @@ var errOverridden = errors.New("the database's synchronous_commit has changed")
 type standbys struct {
 	at   time.Time
 	list []origin.Standby
-	slot string
+	// backups are those of the list that have taken a base backup.
+	backups []origin.Standby
+	slot    string
 	// override is the synchronous_commit of ALTER DATABASE or ALTER ROLE ALL, if there is one.
 	override string
 	// confirms says that confirmationsSQL works.
@@ -61,14 +62,20 @@ func (s *standbys) take(r *reply) error {
 	}
 	var senders []struct {
 		origin.Standby
-		// Backup says that it is a base backup, and Copying that it has the name of one.
-		Backup, Copying bool
+		// Backup says that it is sending a base backup. That ends before the client has read it all.
+		Backup bool
 	}
-	err, earlier := json.Unmarshal([]byte(row[0]), &senders), s.list
+	err, earlier, backups := json.Unmarshal([]byte(row[0]), &senders), s.list, s.backups
 	*s = standbys{at: time.Now(), confirms: row[1] == "t", override: row[2], slot: row[3]}
 	for _, sender := range senders {
+		if sender.Backup || slices.ContainsFunc(backups, func(b origin.Standby) bool { return b.PID == sender.PID }) {
+			s.backups = append(s.backups, sender.Standby)
+		}
+	}
+	for _, sender := range senders {
 		// A base backup has two connections of one name, which a standby that was there before may have too.
-		if sender.Backup || sender.Copying && !slices.ContainsFunc(earlier, func(e origin.Standby) bool { return e.PID == sender.PID && !e.NeverPromoted }) {
+		before := slices.ContainsFunc(earlier, func(e origin.Standby) bool { return e.PID == sender.PID && !e.NeverPromoted })
+		if slices.ContainsFunc(s.backups, func(b origin.Standby) bool { return b.PID == sender.PID || b.Name == sender.Name && !before }) {
 			sender.NeverPromoted = true
 		}
 		s.list = append(s.list, sender.Standby)

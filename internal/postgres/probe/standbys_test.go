@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -84,4 +85,30 @@ func TestAProbeSeesTheDatabasesSynchronousCommitChange(t *testing.T) {
 	p.until("weak commits", func(s origin.Sample) bool { return s.WeakCommits })
 	shard.Exec("ALTER DATABASE " + database + " RESET synchronous_commit")
 	p.until("durable commits", func(s origin.Sample) bool { return !s.WeakCommits })
+}
+
+func TestABackupIsNeverPromotedAfterItsLastByteIsSent(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	p := open(t, shard, shard.Primary())
+	connect := func(name string) *pgconn.PgConn {
+		conn, err := pgconn.Connect(t.Context(), shard.Primary().DSN+"&replication=true&application_name="+name)
+		shardtest.Must(t, err)
+		t.Cleanup(func() { postgres.Close(conn) })
+		return conn
+	}
+	backup := connect("nightly")
+	exempt := origin.Standby{PID: origin.PID(backup.PID()), Name: "nightly", NeverPromoted: true}
+	result := backup.Exec(t.Context(), "BASE_BACKUP (CHECKPOINT 'fast')")
+	p.until("the backup", func(s origin.Sample) bool { return slices.Contains(s.Standbys, exempt) })
+	shardtest.Must(t, result.Close())
+	connect("later") // A list that has this one was read after the backup's end.
+	if s := p.until("a later list", func(s origin.Sample) bool { return len(s.Standbys) == 2 }); !slices.Contains(s.Standbys, exempt) {
+		t.Fatalf("standbys: %+v", s.Standbys)
+	}
+	var broken error
+	if s := open(t, shard, shard.Primary()).take(none); !slices.Contains(s.Standbys, exempt) {
+		broken = fmt.Errorf("a new probe takes the backup for a standby: %+v", s.Standbys)
+	}
+	knownbug.Expect(t, "TQ5", broken)
 }

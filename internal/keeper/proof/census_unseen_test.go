@@ -1,0 +1,209 @@
+package proof
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// connectWithoutB is connect while b does not answer.
+func (s *story) connectWithoutB(standbys ...origin.Standby) {
+	s.samples[p].Standbys = standbys
+	s.rounds(p, a)
+	s.rounds(p, a)
+}
+
+func TestACloneOfThePrimaryIsAStranger(t *testing.T) {
+	t.Parallel()
+	for _, slot := range []string{"dr", ""} {
+		s := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Name: "p", Slot: slot})
+		s.connect(namedA, oldB)
+		s.misses(true)
+	}
+}
+
+func TestACloneOfAMemberThatIsDownIsAStranger(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	s.connectWithoutB(namedA, origin.Standby{PID: 3, Name: "b", Slot: "dr"})
+	s.connectWithoutB(namedA)
+	s.misses(true)
+}
+
+func TestACloneWithoutASlotIsAStrangerOnceItOutlastsAnyLostConnection(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	for end := s.now.Add(lingerLimit + 2*time.Second); s.now < end; {
+		s.connect(namedA, oldB, origin.Standby{PID: 3, Name: "b"})
+	}
+	s.connect(namedA, oldB)
+	s.misses(true)
+}
+
+func TestAStandbyDoesNotPassForAMemberThatHasNeverAnswered(t *testing.T) {
+	t.Parallel()
+	for _, standby := range []origin.Standby{{PID: 3, Name: "dr", Slot: "dr"}, {PID: 3, Name: "dr"}, {PID: 3, Name: defaultName, Slot: "dr"}, {PID: 3, Name: defaultName}} {
+		for _, late := range []bool{false, true} {
+			s := newCensus(t, config.AcksPrimary, namedA, oldB)
+			if s.Ledger = NewLedger(s.shard); late {
+				s.connectWithoutB(namedA)
+			}
+			s.connectWithoutB(namedA, standby)
+			s.connectWithoutB(namedA)
+			s.misses(late || standby.Name != defaultName || standby.Slot != "")
+		}
+	}
+}
+
+func TestAMemberThatFollowsBeforeItAnswersIsNoStranger(t *testing.T) {
+	t.Parallel()
+	for _, slot := range []string{"", "b"} {
+		s := newCensus(t, config.AcksPrimary, namedA, oldB)
+		s.Ledger, s.samples[b].Slot = NewLedger(s.shard), slot
+		s.connectWithoutB(namedA)
+		s.connectWithoutB(namedA, origin.Standby{PID: 2, Name: defaultName, Slot: slot})
+		s.rounds(p, a, b)
+		s.connectWithoutB(namedA)
+		s.misses(false)
+	}
+}
+
+func TestACountedStandbyIsFoundWhileAMemberIsDown(t *testing.T) {
+	t.Parallel()
+	for _, standby := range []origin.Standby{{PID: 3, Name: "dr", Slot: "dr"}, {PID: 3, Name: defaultName}} {
+		var told protocol.Census
+		if err := json.Unmarshal([]byte(`{"System": 7, "Timeline": 1, "Members": [1, 2, 3], "Unlisted": 1}`), &told); err != nil {
+			t.Fatal(err)
+		}
+		s := newCensus(t, config.AcksPrimary, namedA, oldB)
+		s.Ledger = NewLedger(s.shard)
+		s.Inherit(told)
+		s.connectWithoutB(namedA, standby)
+		s.misses(false)
+		s.connectWithoutB(namedA)
+		s.misses(true)
+	}
+}
+
+// cutAtSegmentEnd has a standby confirm each position, and nothing of the log that follows a whole segment.
+func cutAtSegmentEnd(t *testing.T, newKeeper bool, positions ...wal.LSN) *story {
+	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	for _, lsn := range positions {
+		s.move(p, lsn)
+		s.connect(namedA, oldB, origin.Standby{PID: 3, Slot: "dr", Flushed: lsn})
+	}
+	if s.misses(false); newKeeper {
+		s.relist(s.shard.Members[b])
+		s.rounds(p, a, b)
+	}
+	s.move(p, 16<<20+100)
+	s.rounds(p, a, b)
+	return s
+}
+
+func TestAStandbyThatIsCutOffAfterASegmentSwitchIsSilent(t *testing.T) {
+	t.Parallel()
+	for _, newKeeper := range []bool{false, true} {
+		cutAtSegmentEnd(t, newKeeper, 100, 16<<20).misses(true)
+	}
+}
+
+// It looks like a tool that archives the log, which confirms nothing until the next segment is full.
+func TestAStandbyThatWasOnlySeenAtASegmentsEndIsSilentOnceCutOff(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if !cutAtSegmentEnd(t, false, 16<<20).StandbyMissing() {
+		broken = errors.New("the cut is not noticed")
+	}
+	knownbug.Expect(t, "K1", broken)
+}
+
+// It looks like that member's new connection, or one that it has lost.
+func TestACloneWithAMembersNameAndNoSlotIsAStrangerAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	s.connect(namedA, oldB, origin.Standby{PID: 3, Name: "b"})
+	var broken error
+	if s.connect(namedA, oldB); !s.StandbyMissing() {
+		broken = errors.New("the clone has left unnoticed")
+	}
+	knownbug.Expect(t, "TL1", broken)
+}
+
+// In a container, each run of a server gives out the same process ids.
+func TestAServerThatRestartsMayUseItsProcessIDsAgain(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, standbyA, standbyB)
+	s.connectWithoutB(standbyA)
+	s.samples[b].Booted++
+	s.connect(standbyA, origin.Standby{PID: 4})
+	s.rounds(p, a, b)
+	s.misses(false)
+
+	s = newCensus(t, config.AcksPrimary, standbyA, standbyB, unlisted)
+	s.samples[p].Booted++
+	s.samples[a].Receiver, s.samples[b].Receiver = 4, 5
+	s.connect(standbyA, standbyB, unlisted)
+	s.rounds(p, a, b)
+	s.misses(false)
+	s.connect(standbyB, unlisted)
+	s.misses(true)
+}
+
+func TestAQuorumDoesNotOutliveThePrimaryOfAnUnlistedStandby(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*story){
+		"the primary returns":  func(s *story) { s.rounds(p, a, b) },
+		"a member is promoted": func(s *story) { s.promote(a, 100); s.rounds(a, b) },
+	} {
+		s := newCensus(t, config.AcksQuorum, namedA, oldB, unlisted)
+		s.rounds(a, b)
+		if s.provesNothing(a, b); !strings.Contains(s.Problem(), "not a member") {
+			t.Errorf("the problem is %q", s.Problem())
+		}
+		if end(s); s.Problem() != "" {
+			t.Errorf("after %s: %s", name, s.Problem())
+		}
+	}
+}
+
+func TestAQuorumOutlivesThePrimaryWhileAnUnlistedStandbyFollowsAReplica(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksQuorum, namedA, oldB)
+	s.samples[b].Standbys = []origin.Standby{unlisted}
+	s.rounds(p, a, b)
+	s.rounds(a, b)
+	s.proves(100, a, b)
+	s.samples[b].Standbys = nil
+	s.provesNothing(b, a)
+}
+
+// Its new connection looks like that of a standby which has just been built.
+func TestANamelessMemberMayReconnectOutOfTheKeepersReach(t *testing.T) {
+	t.Parallel()
+	s, renewed := newCensus(t, config.AcksPrimary, namedA, standbyB), origin.Standby{PID: 4}
+	s.connectWithoutB(namedA, standbyB)
+	s.connectWithoutB(namedA, standbyB, renewed)
+	s.connectWithoutB(namedA, renewed)
+	knownbug.Expect(t, "TD7", s.missesNone())
+}
+
+// The member's lost connection had been guessed to be the standby's.
+func TestANamelessMembersOldConnectionMayEndBesideAStandbyWithoutASlot(t *testing.T) {
+	t.Parallel()
+	ofB, stranger, renewed := origin.Standby{PID: 2, Name: "x"}, origin.Standby{PID: 3, Name: "y"}, origin.Standby{PID: 4, Name: "x"}
+	s := newCensus(t, config.AcksPrimary, namedA, stranger, ofB)
+	s.samples[b].Receiver = 4
+	s.connect(namedA, stranger, ofB, renewed)
+	s.connect(namedA, stranger, renewed)
+	s.rounds(p, a, b)
+	knownbug.Expect(t, "TD7", s.missesNone())
+}

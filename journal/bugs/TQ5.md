@@ -1,0 +1,21 @@
+# TQ5: A named backup that was read slowly stopped the shard (partly open)
+
+## Found by
+An independent tester (a model), who was asked to break the roll of [TL1](TL1.md).
+
+## How it showed
+`pg_basebackup` with its own `application_name` ended well, and reads were then refused until `freshet promoted`.
+
+## Cause
+The server stops showing a backup's progress once it has sent the last byte. The connection lasts until the client has read that, and then looked like a standby's.
+
+## Fix
+A probe remembers which connections have taken a backup, for as long as they last.
+
+**Still open.** A probe that connects after the last byte was sent has no such memory, and PostgreSQL shows the role nothing else. Passing the memory on in the roll was not tried.
+
+## Cost
+None.
+
+## Test
+`TestABackupIsNeverPromotedAfterItsLastByteIsSent` failed before. Its last step, with a new probe, is expected to fail.
