@@ -145,3 +145,14 @@ func TestAnOpenTokenHoldsUpOnlyItsFirstReadAndItsOwnKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOpenPartLeavesATokenThoughItsShardIsNeverRead(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}"})
+	session := c.resume(c.tokenOf(c.shards[1].Primary(), 1, 1))
+	eventually(t, func() error {
+		c.reads(session.Get, "trips:0", tripRow(0, 0))
+		return complain(session.Token() == "", "the token is still %q", session.Token())
+	})
+	c.reads(session.Get, "trips:1", tripRow(1, 1))
+}
