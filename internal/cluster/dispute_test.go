@@ -393,3 +393,20 @@ func TestADoubtedMarkIsNamedAsItsMemberIsNow(t *testing.T) {
 		t.Error(doubt)
 	}
 }
+
+func TestAMarkDoesNotComeBackWithASnapshotFromBeforeItsVigil(t *testing.T) {
+	w, r, a := marking(t)
+	a.Close()
+	_, err := w.client.Delete(t.Context(), "/freshet/"+vigilKey)
+	must(t, err)
+	restore := w.snapshot(r)
+	a = w.joinWith("a", r.addr, file("xy", 1))
+	eventually(t, "y is marked in", func() bool { return a.MarkOut(t.Context(), 0, "y", false) == nil })
+	a.Close()
+	restore()
+	var broken error
+	if a = w.joinWith("a", r.addr, file("xy", 1)); inService(a) != "xy" && a.View().Dispute == "" {
+		broken = errors.New("the cluster serves under a mark that was withdrawn")
+	}
+	knownbug.Expect(t, "TF6", broken)
+}

@@ -17,3 +17,4 @@ A write to the new database before any node has seen it gets a false alarm. To a
 
 ## Test
 The cases "of that, after its last probe" and "of that, at a node that is told" of `TestTheFateOfAWritersToken` fail without the fix.
+`TestAWriteToANewDatabaseBeforeAnyNodeHasSeenItIsNotLost` shows the false alarm, and is expected to fail.

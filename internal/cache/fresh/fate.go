@@ -107,9 +107,9 @@ func (v *View) mayPrecedeUpgrade(part *token.Part) bool {
 	if part.Badge != 0 && v.Birthplace == v.History.System {
 		return false
 	} else if len(v.History.Forks) > 0 {
-		return part.Position.LSN+upgradeGap < v.History.Forks[0].LSN
+		return part.Position.LSN+v.Lineage.segment() < v.History.Forks[0].LSN
 	}
-	return part.Position.LSN+upgradeGap < v.Lineage.Resumed()
+	return part.Position.LSN+v.Lineage.segment() < v.Lineage.Resumed()
 }
 
 // writerOf returns the run that is known to have written the log just before a position, if any. No other can have flushed it.

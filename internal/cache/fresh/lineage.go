@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
@@ -28,7 +29,8 @@ type Lineage struct {
 	strayedAt token.Incarnation
 	strayed   wal.Seam
 	// replaced is the last run of another database system, until this one's primary has been heard from.
-	replaced *run
+	replaced     *run
+	segmentBytes wal.LSN
 	// Unanimous is an instant since which every member has answered, and shown no later incarnation or history.
 	Unanimous clock.Instant
 }
@@ -162,15 +164,18 @@ func (g *Lineage) Fork(history wal.History) {
 	g.measure()
 }
 
-// upgradeGap tells pg_upgrade from other ways to a new database system or a lower timeline. It takes
-// up the log at least one whole segment past the old one's end, where a restore takes it up before
-// that end, and initdb near zero.
-const upgradeGap wal.LSN = 16 << 20
+// segment is the size of a file of the log, which is PostgreSQL's default until a primary has told it.
+//
+// It tells pg_upgrade from other ways to a new database system or a lower timeline. That takes up the log at least
+// one whole segment past the old one's end, where a restore takes it up before that end, and initdb near zero.
+func (g *Lineage) segment() wal.LSN { return cmp.Or(g.segmentBytes, 16<<20) }
 
-// upgradesTo reports whether another database system was made of this run's by pg_upgrade, with all its log.
-// A copy from a template has the same heritage, but stays on the same servers.
-func (r *run) upgradesTo(system wal.SystemID, next protocol.Incarnation) bool {
-	return !system.SameServers(r.History.System) && r.Booted != next.Booted && next.Resumed >= r.Held+upgradeGap && (r.heritage == 0 || r.heritage == next.Heritage)
+// upgrades reports whether the history's database system was made of a run's by pg_upgrade, with all its log.
+// A copy from a template has the same heritage, but stays on the same servers. A system that has run before was made before.
+func (g *Lineage) upgrades(r *run, next protocol.Incarnation) bool {
+	system := g.history.System
+	return !system.SameServers(r.History.System) && r.Booted != next.Booted && next.Resumed >= r.Held+g.segment() &&
+		(r.heritage == 0 || r.heritage == next.Heritage) && !slices.ContainsFunc(g.runs, func(r run) bool { return r.History.System == system })
 }
 
 // upgrade notes that the history's system has all that an old history had. What that had lost stays lost.
@@ -199,9 +204,10 @@ func (r *run) cut(seam wal.Seam, discarded bool) {
 // Follow notes the current incarnation, or that more is known of how it began.
 func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.edit()
+	g.segmentBytes = next.Segment
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
 		name: token.IncarnationOf(next.Booted), member: next.Member, restored: next.Lost}
-	if old := g.replaced; old != nil && old.upgradesTo(g.history.System, next) {
+	if old := g.replaced; old != nil && g.upgrades(old, next) {
 		g.upgrade(old.History)
 	}
 	// A second primary, started from a copy of this one, has answered in between.

@@ -9,12 +9,11 @@ import (
 // A restore leaves two logs at the same positions of one timeline: the one that it cut short, and the one written since.
 // Those positions are the restore's shadow. A later run that begins there may have either log, since copies of the first may remain.
 
-const (
-	// stopBytes is ample for what an idle server logs between its last probe and the end of its shutdown.
-	stopBytes wal.LSN = 4096
-	// switchBytes is ample if the shutdown also switches segments.
-	switchBytes = 16<<20 + stopBytes
-)
+// stopBytes is ample for what an idle server logs between its last probe and the end of its shutdown.
+const stopBytes wal.LSN = 4096
+
+// switchBytes is ample if the shutdown also switches segments.
+func (g *Lineage) switchBytes() wal.LSN { return g.segment() + stopBytes }
 
 // cutShort reports whether a later run discarded some of the run's log.
 func (r *run) cutShort() bool { return r.Wrote.Lacks(r.Held) }
@@ -35,10 +34,10 @@ func (r *run) shadows(history wal.History, at wal.LSN) bool {
 // endsNear reports whether a position is where the run's log would end if it had been idle since its last probe.
 func (r *run) endsNear(at wal.LSN) bool { return r.Held <= at && at <= r.Held+stopBytes }
 
-// mayStopAt reports whether a clean shutdown could take the run's log to a position. With archiving it switches
+// mayStopAt reports whether a clean shutdown could take a run's log to a position. With archiving it switches
 // segments, so that any two logs end at the same byte.
-func (r *run) mayStopAt(at wal.LSN) bool {
-	return at <= r.Held+stopBytes || at <= r.Held+switchBytes && at%wal.SmallestSegment <= stopBytes
+func (g *Lineage) mayStopAt(r *run, at wal.LSN) bool {
+	return at <= r.Held+stopBytes || at <= r.Held+g.switchBytes() && at%g.segment() <= stopBytes
 }
 
 // Shadowed reports whether a position of the history that the node follows is in the shadow of a restore.
@@ -74,7 +73,7 @@ func (g *Lineage) suspectReturn(next *run) {
 	}
 	for i := range g.runs {
 		old := g.runs[i]
-		if !old.shadows(last.History, at) || !restored && at <= last.Held+switchBytes {
+		if !old.shadows(last.History, at) || !restored && at <= last.Held+g.switchBytes() {
 			continue
 		}
 		for j := range g.runs {
@@ -93,14 +92,14 @@ func (g *Lineage) beganAt(history wal.History, at wal.LSN) bool {
 // continues reports whether the next run, which begins at a position, does so on the log of one that was cut short.
 func (g *Lineage) continues(i int, last, next *run, at wal.LSN, restored bool) bool {
 	old := &g.runs[i]
-	restarted, plain := next.History.Equal(last.History), !restored && last.mayStopAt(at)
+	restarted, plain := next.History.Equal(last.History), !restored && g.mayStopAt(last, at)
 	switch {
 	case at < old.Held || at <= old.branch().Resumed:
 		return false
 	case !restarted && plain:
 		return false
 	case old.cutShort() && next.member != "" && next.member == old.member && next.member != last.member &&
-		(old.endsNear(at) || restarted && !old.Forsaken() && last.Held+stopBytes < at && at <= old.Held+switchBytes):
+		(old.endsNear(at) || restarted && !old.Forsaken() && last.Held+stopBytes < at && at <= old.Held+g.switchBytes()):
 		// Its own server has restarted, while a copy ran elsewhere. Short of the copy's end, it may have been given that log.
 		return true
 	case plain, restored && g.beganAt(last.History, at):

@@ -25,6 +25,8 @@ type Incarnation struct {
 	// which has since changed. It is Never while there is no quorum.
 	Unquorate wal.LSN
 	Heritage  origin.Heritage
+	// Segment is the size of a file of its log.
+	Segment wal.LSN
 	// Lost says that the incarnation is known to lack log that the history once had.
 	Lost bool
 	// Doubted says that it is Lost only because its timeline may have forked from another log than the last

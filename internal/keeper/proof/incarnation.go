@@ -63,7 +63,7 @@ func (l *Ledger) Astray(i int) bool { return l.members[i].stray.astray }
 func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	primary := &l.members[i]
 	incarnation := protocol.Incarnation{Member: l.shard.Members[i].Server(), Booted: primary.Booted,
-		Resumed: primary.Resumed, Recovered: primary.Recovered, Held: primary.Held, Seen: primary.Sent}
+		Resumed: primary.Resumed, Recovered: primary.Recovered, Held: primary.Held, Segment: primary.Segment, Seen: primary.Sent}
 	if primary.Ownership != nil {
 		incarnation.Heritage = primary.Ownership.Heritage
 	}

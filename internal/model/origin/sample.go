@@ -34,6 +34,8 @@ type Sample struct {
 	Held wal.LSN
 	// Inserted is how far a primary has laid out its log, flushed or not.
 	Inserted wal.LSN
+	// Segment is the size of a file of the log.
+	Segment wal.LSN
 	// Replayed is the replay LSN of a replica, and Held on a primary.
 	Replayed wal.LSN
 	// After is an upper bound for what Catalog and Ownership saw, as Fill.Upper is for a row. On a primary it may not be flushed.

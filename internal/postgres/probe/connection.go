@@ -45,7 +45,7 @@ PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE
 const startedSQL = `SELECT (extract(epoch FROM
   greatest(pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time())) * 1000000)::bigint,
   ` + sqltext.Booted + `, CASE WHEN redo_lsn = checkpoint_lsn THEN redo_lsn - '0/0' ELSE 0 END,
-  current_setting('server_version_num'), ` + catalog.Currencies + `
+  current_setting('server_version_num'), ` + catalog.Currencies + `, pg_size_bytes(current_setting('wal_segment_size'))
 FROM pg_control_checkpoint()`
 
 var errShape = errors.New("the member's reply has an unexpected shape")
@@ -60,6 +60,7 @@ type connection struct {
 	started origin.ServerTime
 	booted  origin.ServerTime
 	resumed wal.LSN
+	segment wal.LSN
 	// currencies is what catalog.Currencies was when the connection was made.
 	currencies string
 	// database had this name when the connection was made.
@@ -102,8 +103,8 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 	}
 	rows, err := postgres.Query(ctx, conn, startedSQL)
 	r := reply{rows: rows}
-	run := r.row(5)
-	s := &connection{conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true, currencies: run[4],
+	run := r.row(6)
+	s := &connection{segment: wal.LSN(r.number(run[5])), conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true, currencies: run[4],
 		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2]))}
 	release := postgres.Release(r.number(run[3]))
 	if err = cmp.Or(err, r.err, release.Check()); err == nil {
@@ -157,7 +158,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	before := r.positions()
 	sample := origin.Sample{
 		Primary: before.primary, Started: s.started, Booted: s.booted, Database: s.database, Clock: before.clock,
-		Held: before.replayed, Replayed: before.replayed, Locked: s.locked,
+		Held: before.replayed, Replayed: before.replayed, Locked: s.locked, Segment: s.segment,
 	}
 	if s.primary {
 		if row := r.row(3); before.primary && r.err == nil {
