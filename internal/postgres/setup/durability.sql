@@ -52,7 +52,10 @@ DECLARE
   needed   integer     := greatest(freshet.awaited(), 1);
 BEGIN
   WHILE (SELECT count(*) FROM freshet.receivers() WHERE synchronous AND promotable AND flushed >= target) < needed LOOP
-    IF clock_timestamp() > deadline THEN
+    IF NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN
+      RAISE 'no token: the role that ran the set-up cannot see whether the replicas hold the log; run GRANT pg_read_all_stats TO %', quote_ident(current_user)
+        USING ERRCODE = 'object_not_in_prerequisite_state';
+    ELSIF clock_timestamp() > deadline THEN
       RETURN false;
     END IF;
     PERFORM pg_sleep(0.001);

@@ -99,7 +99,7 @@ BEGIN
     RETURN;
   END IF;
   PERFORM set_config('freshet.altered', query || ' ' || nth, false);
-  added := substring(regexp_substr(regexp_replace(current_query(), '--[^\n]*', '', 'g'), '\malter\s+publication\M[^;]*', 1, nth, 'i')
+  added := substring(regexp_substr(regexp_replace(current_query(), '--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/', ' ', 'g'), '\malter\s+publication\M[^;]*', 1, nth, 'i')
     FROM '(?i)^alter\s+publication\s*"?freshet\M"?\s*add\M(.*)');
   named := ARRAY(SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
     WHERE pubname = 'freshet' AND prrelid IN (SELECT relation FROM freshet.keys) AND EXISTS (

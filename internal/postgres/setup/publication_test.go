@@ -142,6 +142,7 @@ func TestAMigrationMayPublishATableThatTheTriggerHasPublished(t *testing.T) {
 	for _, queries := range [][]string{
 		{"DROP TABLE trips; " + create, add},
 		{"DROP TABLE trips; " + create + `; alter publication "freshet" add table "trips"`},
+		{"/* alter publication; */ " + add},
 		{add + "; ALTER PUBLICATION other ADD TABLE trips"},
 		{"ALTER PUBLICATION freshet DROP TABLE trips; " + add},
 		{"ALTER PUBLICATION freshet DROP TABLE trips; ALTER TABLE trips RENAME TO old; " + create + "; " + add + "; ALTER PUBLICATION freshet OWNER TO CURRENT_USER"},

@@ -54,7 +54,7 @@ func (s *Script) CoverShard(ctx context.Context) error {
 	var token string
 	a := s.actor
 	err := pgx.BeginFunc(ctx, a.store.primary(s.shard).pool, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, "SET LOCAL freshet.wrote_nothing = false"); err != nil {
+		if _, err := tx.Exec(ctx, "SET LOCAL freshet.commit = ''"); err != nil {
 			return err
 		}
 		return tx.QueryRow(ctx, "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */", []string{}).Scan(&token)
