@@ -207,3 +207,29 @@ func TestANamelessMembersOldConnectionMayEndBesideAStandbyWithoutASlot(t *testin
 	s.rounds(p, a, b)
 	knownbug.Expect(t, "TD7", s.missesNone())
 }
+
+// In each, a listed replica's connection looks like that of a clone which has taken a member's name.
+func TestAListedReplicaIsNotTakenForAClone(t *testing.T) {
+	t.Parallel()
+	t.Run("it follows through a new slot, and stops before it has answered again", func(t *testing.T) {
+		s := newCensus(t, config.AcksQuorum, namedA, oldB)
+		s.connectWithoutB(namedA)
+		s.connectWithoutB(namedA, origin.Standby{PID: 3, Name: "b", Slot: "b"})
+		s.connectWithoutB(namedA)
+		knownbug.Expect(t, "TV1", s.missesNone())
+	})
+	t.Run("its lost connection lingers for minutes", func(t *testing.T) {
+		s, again := newCensus(t, config.AcksQuorum, namedA, oldB), origin.Standby{PID: 3, Name: "b"}
+		s.samples[b].Receiver++
+		for end := s.now.Add(lingerLimit + 2*time.Second); s.now < end; {
+			s.connect(namedA, oldB, again)
+		}
+		s.connect(namedA, again)
+		knownbug.Expect(t, "TV2", s.missesNone())
+	})
+	t.Run("it has the primary's name", func(t *testing.T) {
+		s := newCensus(t, config.AcksPrimary, namedA, origin.Standby{PID: 2, Name: "p"})
+		s.connectWithoutB(namedA)
+		knownbug.Expect(t, "TV3", s.missesNone())
+	})
+}
