@@ -138,11 +138,15 @@ func TestRowsThatCannotBeSentYetAreBounded(t *testing.T) {
 	onBothLinks(t, Options{}, func(t *testing.T, h *harness) {
 		c := h.dial()
 		c.send(slices.Repeat([]string{"GET miss:1"}, 17)...)
-		first := receive(t, h.awaited)
-		for range 16 {
-			receive(t, h.awaited).Answer(cache.Answer{Row: bigRow})
+		// All must have begun before any is answered, since a connection that holds many rows runs no further request.
+		var reads []awaited
+		for range 17 {
+			reads = append(reads, receive(t, h.awaited))
 		}
-		first.found()
+		for _, read := range reads[1:] {
+			read.Answer(cache.Answer{Row: bigRow})
+		}
+		reads[0].found()
 		c.expect(slices.Concat([]string{"miss:1"}, slices.Repeat([]string{"xxx..."}, 15), []string{"-TRYAGAIN too many rows..."})...)
 	})
 }

@@ -1,7 +1,7 @@
 # blamed-primary: `status` called the only primary a second one
 
 ## Found by
-A lead of an independent tester (a model), reproduced by the fixer (a model).
+A lead of an independent tester (a model), which we reproduced.
 
 ## How it showed
 The nodes started while the only replica was down. `freshet status` said that the primary was a second one, to be marked out or made a replica.

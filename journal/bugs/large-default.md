@@ -17,4 +17,4 @@ The catalog's query leaves out a value whose text is over 4 KiB. Such a column i
 Adding such a column drops the table's entries.
 
 ## Test
-`TestALargeDefaultStaysOutOfTheCatalog`. `TestAnAddedColumnTakesACachedRowToItsLimitAndNoFurther` is the lead's, and passed before.
+`TestALargeDefaultStaysOutOfTheCatalog`. `TestAnAddedColumnTakesACachedRowToItsLimitAndNoFurther` tries the tester's first guess, and passed before.

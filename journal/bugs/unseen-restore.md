@@ -1,7 +1,7 @@
 # unseen-restore: Replicas vouched for log that a restore out of the keepers' sight had discarded
 
 ## Found by
-Leads of an independent tester (a model), staged on real servers by the fixer (a model).
+Leads of an independent tester (a model), which we staged on real servers.
 
 ## How it showed
 The primary of a quorum shard was cut off from the nodes, and restored. Reads gave a discarded row in two ways.
