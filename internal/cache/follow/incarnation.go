@@ -133,6 +133,7 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 func (s *Shard) setIncarnation(now clock.Instant, incarnation protocol.Incarnation) {
 	if incarnation.Booted != s.next.Booted {
 		s.noteNewRun(now, true)
+		s.next.Lineage.Conferred = now.Add(conferTime)
 	}
 	s.incarnation, s.heldAt, s.pendingAt = incarnation, now, 0
 	s.next.Booted, s.next.BootedAt = incarnation.Booted, now

@@ -12,6 +12,9 @@ import (
 // retellAge is how often a node repeats its lineage to a keeper, since messages can be lost.
 const retellAge = time.Second
 
+// conferTime is how long it may take until a keeper has passed on the lineages of the other nodes.
+const conferTime = 2 * retellAge
+
 // telling is the last time that a keeper was sent the lineage, and of which incarnation.
 type telling struct {
 	at     clock.Instant

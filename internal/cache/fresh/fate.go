@@ -48,7 +48,7 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	if part.Exact {
 		seam = r.branch()
 	}
-	end := min(r.shared, seam.Replayed)
+	end := min(r.shared, seam.Replayed, r.suspected.Replayed)
 	switch {
 	case at.LSN > r.shared && g.replaced != nil: // It may have been upgraded.
 		return doubtful, end
@@ -56,6 +56,10 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return foreign, end
 	case at.LSN > r.shared && flaw.On(flaw.Undone) && v.Quorum:
 		return foreign, end
+	case at.LSN > r.shared && r.UpgradedTo != 0 && r.History.System != v.History.System,
+		at.LSN <= r.shared && !seam.Lacks(at.LSN) && r.suspected.Lacks(at.LSN):
+		// The node may have missed what others saw: the rollback of that upgrade, or the end of the last run.
+		return lostIf(v.confirmed(max(arrived, g.Conferred))), end
 	case at.LSN > r.shared || seam.Lacks(at.LSN):
 		return lostIf(v.confirmed(arrived)), end
 	case g.upgraded(r) || v.disowns(part): // of another database on the same server, or from before a new set-up

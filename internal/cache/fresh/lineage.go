@@ -33,6 +33,8 @@ type Lineage struct {
 	segmentBytes wal.LSN
 	// Unanimous is an instant since which every member has answered, and shown no later incarnation or history.
 	Unanimous clock.Instant
+	// Conferred is when the other nodes will have told what they know of the runs before the current one.
+	Conferred clock.Instant
 }
 
 // Progress is how the current run is doing.
@@ -53,6 +55,8 @@ type run struct {
 	member string
 	// shared is how much of its history the node's has.
 	shared wal.LSN
+	// suspected is where the current run may have left its log, for all that the nodes have seen.
+	suspected wal.Seam
 	// hearsay says that only other nodes have seen it, and restored that it is not known to have kept the log before it.
 	hearsay, restored bool
 	// Tokens from before since are not its own, but from when the same server had another database in this one's place.
@@ -90,7 +94,32 @@ func (g *Lineage) Learn(earlier []protocol.Run) {
 		runs[i].Run = r
 	}
 	g.runs = append(runs, g.runs[len(g.runs)-1])
+	g.learnUpgrade()
 	g.measure()
+}
+
+// learnUpgrade extends an upgrade to runs that its witness did not know, or that this node took for replaced because it missed
+// the last ones before the upgrade. Only the word on the very last counts: a node that missed that may take an old backup for the whole.
+func (g *Lineage) learnUpgrade() {
+	last := len(g.runs) - 1
+	for last >= 0 && g.runs[last].History.System == g.history.System {
+		last--
+	}
+	if last < 0 || !g.upgraded(&g.runs[last]) {
+		return
+	}
+	for i := range last {
+		r := &g.runs[i]
+		if g.upgraded(r) || r.History.System == g.history.System {
+			continue
+		}
+		for _, later := range g.runs[i+1 : last+1] {
+			if later.History.Equal(r.History) && !later.Forsaken() {
+				r.cut(later.Start, later.Start.Lacks(r.Held))
+			}
+		}
+		r.upgrade(g.runs[last].History, g.history.System)
+	}
 }
 
 func (g *Lineage) index(of *protocol.Run) int {
@@ -110,6 +139,7 @@ func (g *Lineage) Overran(at wal.Position) (news bool) {
 
 // measure works out afresh what the history has of each run. The store may go back to one that it had left.
 func (g *Lineage) measure() {
+	g.weighSuspicions()
 	for i := range g.runs {
 		r := &g.runs[i]
 		if r.shared = r.History.Shared(g.history); g.upgraded(r) {
@@ -154,6 +184,7 @@ func (g *Lineage) edit() {
 
 // Fork notes another history.
 func (g *Lineage) Fork(history wal.History) {
+	g.affirm()
 	g.edit()
 	if g.replaced == nil && history.System != g.history.System && len(g.runs) > 0 {
 		last := g.runs[len(g.runs)-1]
@@ -178,17 +209,12 @@ func (g *Lineage) upgrades(r *run, next protocol.Incarnation) bool {
 		(r.heritage == 0 || r.heritage == next.Heritage) && !slices.ContainsFunc(g.runs, func(r run) bool { return r.History.System == system })
 }
 
-// upgrade notes that the history's system has all that an old history had. What that had lost stays lost.
-func (g *Lineage) upgrade(old wal.History) {
-	for i := range g.runs {
-		r := &g.runs[i]
-		if r.UpgradedTo != old.System {
-			if shared := r.History.Shared(old); !r.outlives(old) {
-				r.cut(wal.SeamAt(shared), true)
-			}
-		}
-		r.UpgradedTo = g.history.System
+// upgrade notes that a system has all that an old history had of the run. What that had lost stays lost.
+func (r *run) upgrade(old wal.History, to wal.SystemID) {
+	if r.UpgradedTo != old.System && !r.outlives(old) {
+		r.cut(wal.SeamAt(r.History.Shared(old)), true)
 	}
+	r.UpgradedTo = to
 }
 
 // whole is the seam of a log that nothing has cut short.
@@ -203,12 +229,17 @@ func (r *run) cut(seam wal.Seam, discarded bool) {
 
 // Follow notes the current incarnation, or that more is known of how it began.
 func (g *Lineage) Follow(next protocol.Incarnation) {
+	if g.Current != token.IncarnationOf(next.Booted) {
+		g.affirm()
+	}
 	g.edit()
 	g.segmentBytes = next.Segment
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
 		name: token.IncarnationOf(next.Booted), member: next.Member, restored: next.Lost}
 	if old := g.replaced; old != nil && g.upgrades(old, next) {
-		g.upgrade(old.History)
+		for i := range g.runs {
+			g.runs[i].upgrade(old.History, g.history.System)
+		}
 	}
 	// A second primary, started from a copy of this one, has answered in between.
 	known := g.index(&current.Run)
@@ -272,7 +303,7 @@ func (g *Lineage) Knows(booted origin.ServerTime) bool {
 
 // Discarded reports whether a row that was read under an incarnation, before it had passed a position, may be of log that is gone.
 func (g *Lineage) Discarded(booted origin.ServerTime, upper wal.LSN) bool {
-	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Booted == booted && r.Kept.Lacks(upper) })
+	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Booted == booted && r.Kept.Min(r.suspected).Lacks(upper) })
 }
 
 // find returns the run that a part names, or nil.
@@ -295,7 +326,7 @@ func (v *View) place(part *token.Part, at wal.Position) {
 	g := &v.Lineage
 	part.Position, part.Incarnation, part.Exact = at, g.Current, false
 	for i := len(g.runs) - 1; i >= 0; i-- {
-		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && !r.Kept.Lacks(at.LSN) {
+		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && !r.Kept.Min(r.suspected).Lacks(at.LSN) {
 			part.Incarnation, part.Position.LSN = r.name, max(at.LSN, r.since)
 			return
 		}

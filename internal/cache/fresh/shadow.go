@@ -3,6 +3,7 @@ package fresh
 import (
 	"slices"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -75,12 +76,55 @@ func (g *Lineage) suspectReturn(next *run) {
 		old := g.runs[i]
 		if !old.shadows(last.History, at) || !restored && at <= last.Held+g.switchBytes() {
 			continue
+		} else if !restored {
+			// Other nodes may have seen more of the last run.
+			g.runs[g.index(&last.Run)].Suspect(protocol.Suspicion{Branch: old.branch(), Unless: at - g.switchBytes()})
+			continue
 		}
 		for j := range g.runs {
 			if j != i && g.runs[j].History.Equal(last.History) {
 				g.runs[j].cut(old.branch(), true)
 			}
 		}
+	}
+}
+
+// weighSuspicions works out where the suspicions that no node has lifted would cut each run.
+func (g *Lineage) weighSuspicions() {
+	for i := range g.runs {
+		g.runs[i].suspected = whole
+	}
+	for i, last := range g.runs {
+		if last.Suspicion.Unless == 0 || g.reach(i) >= last.Suspicion.Unless {
+			continue
+		}
+		for j := range g.runs {
+			if r := &g.runs[j]; !g.isCurrent(j) && r.History.Equal(last.History) {
+				r.suspected = r.suspected.Min(last.Suspicion.Branch)
+			}
+		}
+	}
+}
+
+// reach returns how far a run's log was seen to get before the current run, through any plain restarts.
+func (g *Lineage) reach(i int) wal.LSN {
+	reach := g.runs[i].Held
+	for j := i + 1; j < len(g.runs) && !g.isCurrent(j); j++ {
+		r := &g.runs[j]
+		if r.History.Equal(g.runs[i].History) && !r.Forsaken() && !r.Start.Lacks(reach) && r.Start.Replayed <= reach+g.switchBytes() {
+			reach = max(reach, r.Held)
+		}
+	}
+	return reach
+}
+
+// affirm turns the suspicions that stand into cuts, once the run that they are about has ended.
+func (g *Lineage) affirm() {
+	g.runs = slices.Clone(g.runs)
+	for i := range g.runs {
+		r := &g.runs[i]
+		r.cut(r.suspected, true)
+		r.Suspicion, r.suspected = protocol.Suspicion{}, whole
 	}
 }
 

@@ -55,8 +55,31 @@ func TestARestartOrAnUpgradeLosesNothingWithAnySizeOfSegment(t *testing.T) {
 }
 
 func TestANodeThatMissesMuchLogAfterARestoreSuspectsNoSecondOne(t *testing.T) {
-	paused := new(story).runs(1, 1, 60*megabyte).runs(1, 2, 1000).runs(1, 3, 20*megabyte+5000)
-	knownbug.Expect(t, "TT3", paused.expect(2, 1000, false))
+	restored := func() *story { return new(story).runs(1, 1, 60*megabyte).runs(1, 2, 1000) }
+	for name, missed := range map[string]func(*story){
+		"log":               func(s *story) { s.Lineage.Advance(Progress{Held: 20 * megabyte}) },
+		"log and a restart": func(s *story) { s.runs(1, 5, 1600).Lineage.Advance(Progress{Held: 20 * megabyte}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			awake, paused, fresh := restored(), restored().runs(1, 3, 20*megabyte+5000), new(story).runs(1, 3, 20*megabyte+5000)
+			missed(awake)
+			awake.runs(1, 3, 20*megabyte+5000)
+			suspicious := paused.Lineage.Earlier()
+			fresh.Lineage.Learn(suspicious)
+			// If no node saw more, the new run may have either log. That outlasts it.
+			report(t, fresh.expect(2, 1000, true), restored().runs(1, 3, 20*megabyte+5000).runs(1, 4, 20*megabyte+5500).expect(2, 1000, true))
+			if paused.Lineage.Conferred = arrival + 1; paused.expect(2, 1000, false) != nil {
+				t.Error("the paused node reports a loss before it has heard the others")
+			}
+			paused.Lineage.Conferred = arrival
+			for _, s := range []*story{awake, paused, fresh} {
+				s.Lineage.Learn(awake.Lineage.Earlier())
+				s.Lineage.Learn(suspicious)
+				report(t, s.expect(2, 1000, false), s.expect(1, 60*megabyte, true))
+			}
+			report(t, paused.runs(1, 4, 20*megabyte+5500).expect(2, 1000, false))
+		})
+	}
 }
 
 func TestANodeThatMissesTheRollbackOfAnUpgradeLearnsOfTheNext(t *testing.T) {
@@ -64,7 +87,17 @@ func TestANodeThatMissesTheRollbackOfAnUpgradeLearnsOfTheNext(t *testing.T) {
 	paused := new(story).runs(1, 1, 1000).runs(2, 2, 64*megabyte).runs(3, 4, 64*megabyte)
 	report(t, awake.expect(1, 1000, false))
 	paused.Lineage.Learn(awake.Lineage.Earlier())
-	knownbug.Expect(t, "TT5", paused.expect(1, 1000, false))
+	report(t, paused.expect(1, 1000, false), paused.expect(2, 64*megabyte, true), paused.expect(3, 1500, false))
+}
+
+func TestAnUpgradeOfAnOldBackupIsNotTakenForAWholeOneOnAnothersWord(t *testing.T) {
+	// One node missed the run that the backup lacks.
+	awake := new(story).runs(1, 1, 1000).runs(1, 2, 80*megabyte).runs(2, 3, 64*megabyte)
+	awake.Lineage.Learn(new(story).runs(1, 1, 1000).runs(2, 3, 64*megabyte).Lineage.Earlier())
+	// One missed the restore, which the other saw without knowing what it discarded.
+	paused := new(story).runs(1, 1, 80*megabyte).runs(2, 3, 64*megabyte)
+	paused.Lineage.Learn(new(story).runs(1, 2, 1000).runs(2, 3, 64*megabyte).Lineage.Earlier())
+	report(t, awake.expect(2, 80*megabyte, true), paused.expect(1, 80*megabyte, true), paused.expect(2, 1000, false))
 }
 
 func TestAWriteToANewDatabaseBeforeAnyNodeHasSeenItIsNotLost(t *testing.T) {

@@ -27,6 +27,15 @@ type Run struct {
 	Safe wal.LSN
 	// UpgradedTo is the database system that has its writes, at other positions, or zero.
 	UpgradedTo wal.SystemID
+	// Suspicion is about the present run, and zero if there is none.
+	Suspicion Suspicion
+}
+
+// Suspicion says that the present run began further on than an earlier one was seen to get, where a discarded log also had records.
+// So it may have that log, which parts from the earlier run's at Branch. A node that saw the run get as far as Unless lifts the suspicion.
+type Suspicion struct {
+	Branch wal.Seam
+	Unless wal.LSN
 }
 
 // Is reports whether two accounts are of the same run.
@@ -38,7 +47,8 @@ func (r *Run) Forsaken() bool { return r.Wrote == wal.Seam{} }
 
 // Learn takes in another account of the same run, and reports whether that had news.
 func (r *Run) Learn(other *Run) bool {
-	wrote, kept, held, safe := r.Wrote, r.Kept, r.Held, r.Safe
+	wrote, kept, held, safe, suspicion := r.Wrote, r.Kept, r.Held, r.Safe, r.Suspicion
+	r.Suspect(other.Suspicion)
 	switch {
 	case safe == wal.Never && held < other.Held:
 		r.Safe = other.Safe
@@ -46,7 +56,16 @@ func (r *Run) Learn(other *Run) bool {
 		r.Safe = max(safe, other.Safe)
 	}
 	r.Start, r.Held, r.Wrote, r.Kept = r.Start.Min(other.Start), max(held, other.Held), wrote.Min(other.Wrote), kept.Min(other.Kept)
-	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe
+	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe || r.Suspicion != suspicion
+}
+
+// Suspect adds to the run's suspicion.
+func (r *Run) Suspect(s Suspicion) {
+	if own := r.Suspicion; own.Unless == 0 {
+		r.Suspicion = s
+	} else if s.Unless != 0 {
+		r.Suspicion = Suspicion{own.Branch.Min(s.Branch), max(own.Unless, s.Unless)}
+	}
 }
 
 // Lineage is what nodes tell each other, through the keepers, of the runs before the present one. So a node that
