@@ -15,10 +15,14 @@ at least 16 MB past such a token. So the token is spared only if it lies that fa
 
 Nor is it spared if its badge was drawn in the present database system. The badge's row then has the same `xmin` as its table's row in `pg_type`, which an upgrade makes anew.
 
-**Still open:** a token that lies that far back, in a database that has been upgraded since its set-up, or still has the last release's set-up. Nothing in it records where the upgrade took up the log.
+A writer's token now also names its database system, by a digest of the system identifier and the database's oid. An upgrade changes that, so a token that has the present digest is never spared.
+
+**Still open, and it cannot be closed:** a token that an earlier set-up made. It has a timeline, a position and a run's name, and those can be the same in two histories. In one the write was on a timeline 2
+that was given up. In the other it was on a timeline 2 from before an upgrade, and is kept. Both end in an upgraded database on a later timeline 2, which keeps no record of where the upgrade took up the log.
+No new signal reaches a token that was made before it existed.
 
 ## Cost
-The node protocol has one more field.
+The node protocol has one more field. Each part that `freshet.token` makes is 14 bytes longer, and the function reads the control file. Two systems have one digest once in 80,000 times.
 
 ## Test
-`TestANewNodeTellsAReusedTimelineFromAnUpgrade` and `TestANewNodeFindsAWriteOnAReusedTimelineLost` fail without the fix. The latter's last step is expected to fail.
+`TestANewNodeTellsAReusedTimelineFromAnUpgrade` and `TestANewNodeFindsAWriteOnAReusedTimelineLost` fail without the fix. The former's case "undone after an upgrade" failed without the digest. The latter's last step, with a token of an earlier set-up, is expected to fail.

@@ -12,9 +12,15 @@ Both databases' tokens name one run. Those past the old one's last probe were ta
 ## Fix
 They count as the old one's up to where a node first saw the new one. Nodes agree on the earliest such position.
 
+That gave a false alarm for a write to the new database before any node had seen it. So a writer's token now [names its database](TH8.md), and the position decides only for one that does not.
+
+**Still open, and it cannot be closed:** that false alarm, for a token that an earlier set-up made. The last write to the old database and the first to the new one can get the very same token,
+depending on when the two changed places. The server keeps no record of that position once its WAL is recycled, and only one of the writes is lost.
+
 ## Cost
-A write to the new database before any node has seen it gets a false alarm. To avoid that, a token would have to name its database, and running nodes would take such a token for one of an unknown run.
+A write to a copy of the database on the same server, with the same badge, is reported lost for as long as the nodes find the original under the name in their `url`.
 
 ## Test
 The cases "of that, after its last probe" and "of that, at a node that is told" of `TestTheFateOfAWritersToken` fail without the fix.
-`TestAWriteToANewDatabaseBeforeAnyNodeHasSeenItIsNotLost` shows the false alarm, and is expected to fail.
+`TestOnlyWritesToTheOldDatabaseAreLostInASwapThatNodesSeeLate` got the false alarm without the digest.
+The last step of `TestAWriteToANewDatabaseBeforeAnyNodeHasSeenItIsNotLost`, with a token of an earlier set-up, is expected to fail.

@@ -1,4 +1,4 @@
-# TT3: a paused node's suspicion of a second restore spreads to all (open)
+# TT3: a paused node's suspicion of a second restore spreads to all
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [returned-log](returned-log.md).
@@ -10,10 +10,13 @@ After a restore, one node was paused through 20 MB of WAL and a plain restart. A
 The restart lay among the positions of the discarded log, and further past the last one that this node had seen than a shutdown goes. Nodes merge what they know by the shortest cut.
 
 ## Fix
-None was built. A node could hold its suspicion back until it has heard how far the others saw that run go.
+A suspicion is no longer a cut. It travels beside the run that it doubts, with the position that would lift it, and each node weighs it against the furthest that any node saw that run get.
+It becomes a cut only when the next run ends. For the first 2 s of a run, a read that it would fail waits for the other nodes' accounts.
+
+If no node saw the run get that far, the new run can really have either log. That is [returned-log](returned-log.md).
 
 ## Cost
-None.
+Such a `LOST` comes up to 2 s later. A run has one more field, between nodes and in etcd.
 
 ## Test
-`TestANodeThatMissesMuchLogAfterARestoreSuspectsNoSecondOne` is expected to fail. It shows the paused node's verdict.
+`TestANodeThatMissesMuchLogAfterARestoreSuspectsNoSecondOne` failed before, as did the tester's script. It used to have only the paused node, which alone cannot know, and now has the others too.

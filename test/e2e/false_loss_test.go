@@ -75,11 +75,41 @@ func TestAWriteThatAnUnknownCopyBringsBackIsNotLost(t *testing.T) {
 	knownbug.Expect(t, "returned-log", complain(!errors.Is(err, freshet.ErrWriteLost), "a write that is there was reported lost: %v", err))
 }
 
+func TestOnlyWritesToTheOldDatabaseAreLostInASwapThatNodesSeeLate(t *testing.T) {
+	t.Parallel()
+	c, s := withCopy(t, solo)
+	c.start(1)
+	c.follows("trips:1", tripRow(1, 0))
+	write := func(rev int) (token string) {
+		conn := s.connect("live")
+		_, err := conn.Exec(t.Context(), "UPDATE trips SET rev = $1 WHERE id = 1", rev)
+		check(t, err)
+		check(t, conn.QueryRow(t.Context(), "SELECT freshet.token('trips:1')").Scan(&token))
+		check(t, conn.Close(t.Context()))
+		return token
+	}
+	c.nodes[0].Pause()
+	loser := write(1)
+	s.exec("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = 'live'")
+	s.exec("ALTER DATABASE live RENAME TO retired")
+	s.exec("ALTER DATABASE saved RENAME TO live")
+	survivor := write(8)
+	s.exec(padding)
+	c.nodes[0].Resume()
+	c.reads(c.resume(survivor).Get, "trips:1", tripRow(1, 8))
+	c.isToldOnce(loser, "trips:1", tripRow(1, 8))
+	c.isToldOnce(c.resume(loser+","+survivor).Token(), "trips:1", tripRow(1, 8))
+}
+
 // The timeline's number and the token's position look alike in both histories.
 func TestANewNodeTellsAReusedTimelineFromAnUpgrade(t *testing.T) {
-	variants(t, map[string]bool{"undone": false, "upgraded": true}, func(t *testing.T, upgraded bool) {
+	type story struct{ upgradedBefore, upgraded bool }
+	variants(t, map[string]story{"undone": {}, "upgraded": {upgraded: true}, "undone after an upgrade": {upgradedBefore: true}}, func(t *testing.T, story story) {
 		c := prepare(t, solo)
-		s := c.shards[0]
+		s, upgraded := c.shards[0], story.upgraded
+		if story.upgradedBefore {
+			check(t, s.Primary().Upgrade(t.Context()))
+		}
 		restore := s.snapshot(s.Primary())
 		s.nextTimeline()
 		token := c.tokenOf(s.Primary(), 1, 1)

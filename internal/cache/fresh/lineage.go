@@ -310,7 +310,7 @@ func (g *Lineage) Discarded(booted origin.ServerTime, upper wal.LSN) bool {
 func (g *Lineage) find(part *token.Part) (found *run) {
 	for i := len(g.runs) - 1; i >= 0; i-- {
 		r := &g.runs[i]
-		if r.name != part.Incarnation || r.History.Timeline != part.Position.Timeline || part.Position.LSN < r.since {
+		if r.name != part.Incarnation || r.History.Timeline != part.Position.Timeline || !r.inDatabase(part) {
 			continue
 		} else if g.isCurrent(i) {
 			return r
@@ -321,10 +321,18 @@ func (g *Lineage) find(part *token.Part) (found *run) {
 	return found
 }
 
+// inDatabase reports whether a part is of the run's database. Its position has to tell if it names none.
+func (r *run) inDatabase(part *token.Part) bool {
+	if part.Database != 0 {
+		return part.Database == token.DatabaseOf(r.History.System)
+	}
+	return part.Position.LSN >= r.since
+}
+
 // place moves a part to a position of the history, in the name of the last incarnation known to have it.
 func (v *View) place(part *token.Part, at wal.Position) {
 	g := &v.Lineage
-	part.Position, part.Incarnation, part.Exact = at, g.Current, false
+	part.Position, part.Incarnation, part.Exact, part.Database = at, g.Current, false, 0
 	for i := len(g.runs) - 1; i >= 0; i-- {
 		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && !r.Kept.Min(r.suspected).Lacks(at.LSN) {
 			part.Incarnation, part.Position.LSN = r.name, max(at.LSN, r.since)

@@ -13,19 +13,20 @@ import (
 // The write was made at 300 on a timeline 2 that was given up. The present timeline 2 begins later.
 func TestANewNodeFindsAWriteOnAReusedTimelineLost(t *testing.T) {
 	t.Parallel()
-	judge := func(began wal.LSN) error {
+	judge := func(began wal.LSN, database token.Database) error {
 		v := &View{Horizon: arrival}
 		begins(forkAt(began), protocol.Incarnation{Booted: thirdRun, Resumed: began}, began+400)(v)
 		v.Lineage.Advance(Progress{Held: began + 400, Seen: arrival})
-		part := &token.Part{Incarnation: token.IncarnationOf(unseenRun), Exact: true, Position: wal.Position{Timeline: 2, LSN: 300}}
+		part := &token.Part{Incarnation: token.IncarnationOf(unseenRun), Exact: true, Database: database, Position: wal.Position{Timeline: 2, LSN: 300}}
 		if got, _ := v.judge(part, arrival); got != lost {
 			return fmt.Errorf("with timeline 2 from %s: fate %d, want %d", began, got, lost)
 		}
 		return nil
 	}
-	if err := judge(500); err != nil {
-		t.Error(err)
+	report(t, judge(500, 0), judge(64<<20, token.DatabaseOf(1)))
+	if judge(64<<20, token.DatabaseOf(2)) == nil {
+		t.Error("a write that may be from before an upgrade is reported lost")
 	}
-	// There is room for an upgrade in between, and no badge rules one out.
-	knownbug.Expect(t, "TH8", judge(64<<20))
+	// There is room for an upgrade in between, and the token of an earlier set-up does not rule one out.
+	knownbug.Expect(t, "TH8", judge(64<<20, 0))
 }

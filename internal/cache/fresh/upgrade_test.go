@@ -102,6 +102,14 @@ func TestAnUpgradeOfAnOldBackupIsNotTakenForAWholeOneOnAnothersWord(t *testing.T
 
 func TestAWriteToANewDatabaseBeforeAnyNodeHasSeenItIsNotLost(t *testing.T) {
 	s := new(story).runs(1, 1, 1000)
-	begins(wal.History{System: 1 + wal.SystemOf(0, 7), Timeline: 1}, protocol.Incarnation{Booted: 1, Resumed: 1000, Held: 9000}, 9000)(&s.View)
+	successor := 1 + wal.SystemOf(0, 7)
+	begins(wal.History{System: successor, Timeline: 1}, protocol.Incarnation{Booted: 1, Resumed: 1000, Held: 9000}, 9000)(&s.View)
+	for system, want := range map[wal.SystemID]fate{1: lost, successor: familiar} {
+		part := &token.Part{Incarnation: token.IncarnationOf(1), Exact: true, Database: token.DatabaseOf(system), Position: wal.Position{Timeline: 1, LSN: 8100}}
+		if got, _ := s.judge(part, arrival); got != want {
+			t.Errorf("a write to system %d has fate %d, want %d", system, got, want)
+		}
+	}
+	// The token of an earlier set-up names no database.
 	knownbug.Expect(t, "TO8", s.expect(1, 8000, false))
 }

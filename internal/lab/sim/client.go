@@ -149,6 +149,7 @@ func (c *client) committed(receipt pgmodel.Receipt, byKey bool) {
 	part := token.Part{Shard: receipt.Record.Shard.Number, Epoch: receipt.Epoch, Position: receipt.Position}
 	if !c.world.setup.Unnamed {
 		part.Incarnation, part.Exact = token.IncarnationOf(receipt.Booted), true
+		part.Database = token.DatabaseOf(receipt.Record.System())
 	}
 	for _, v := range receipt.Record.Versions {
 		if byKey {

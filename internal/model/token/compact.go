@@ -13,7 +13,7 @@ func MaxParts(shards int) int { return 128 + 16*shards }
 // Compact shortens parts in place, to a sorted list that asks for at least as much. Past
 // CompactBytes it trades keys for whole shards, where that saves the most first.
 //
-// Parts of different stores, timelines or incarnations never merge: only a node knows how those compare.
+// Parts of different stores, databases, timelines or incarnations never merge: only a node knows how those compare.
 func Compact(parts []Part) []Part {
 	if len(parts) < 2 {
 		return parts
@@ -91,7 +91,7 @@ func compareLogs(a, b *Part) int {
 	_, first := a.fields()
 	_, second := b.fields()
 	// Timeline 0 wraps round, so that an open part stays last, where freshet.token puts it.
-	return cmp.Or(cmp.Compare(a.Position.Timeline-1, b.Position.Timeline-1), cmp.Compare(first, second), cmp.Compare(a.Badge, b.Badge))
+	return cmp.Or(cmp.Compare(a.Position.Timeline-1, b.Position.Timeline-1), cmp.Compare(first, second), cmp.Compare(a.Badge, b.Badge), cmp.Compare(a.Database, b.Database))
 }
 
 func sameLog(a, b Part) bool { return compareLogs(&a, &b) == 0 }

@@ -1,8 +1,6 @@
 package token
 
 import (
-	"math"
-
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -26,17 +24,22 @@ func IncarnationOf(booted origin.ServerTime) Incarnation {
 //	                     EPOCH                      LOG
 //	with an incarnation  epoch * 100000 + timeline  incarnation * 2, plus 1 if exact
 //	without              epoch                      timeline
+//
+// A part with an incarnation adds its Database, times databaseUnit, to EPOCH.
 const timelines = 100_000
 
 // fields returns a part's EPOCH and LOG. Numbers too large to share a field cost it its incarnation.
 func (p *Part) fields() (epoch, log uint64) {
-	if p.Incarnation == 0 || p.Position.Timeline >= timelines || p.Epoch >= math.MaxUint64/timelines {
+	if p.Incarnation == 0 || p.Position.Timeline >= timelines || p.Epoch >= leastDatabase*databaseUnit/timelines {
 		return uint64(p.Epoch), uint64(p.Position.Timeline)
 	}
 	if log = 2 * uint64(p.Incarnation); p.Exact {
 		log++
 	}
-	return uint64(p.Epoch)*timelines + uint64(p.Position.Timeline), log
+	if epoch = uint64(p.Epoch)*timelines + uint64(p.Position.Timeline); epoch < databaseUnit {
+		epoch += uint64(p.Database) * databaseUnit
+	}
+	return epoch, log
 }
 
 // setFields undoes fields, and reports whether it can have returned these.
@@ -45,7 +48,12 @@ func (p *Part) setFields(epoch, log uint64) bool {
 		p.Epoch, p.Position.Timeline = keyspace.Epoch(epoch), wal.Timeline(log)
 		return true
 	}
+	if epoch >= (leastDatabase+databases)*databaseUnit {
+		return false
+	} else if epoch >= leastDatabase*databaseUnit {
+		p.Database, epoch = Database(epoch/databaseUnit), epoch%databaseUnit
+	}
 	p.Epoch, p.Position.Timeline = keyspace.Epoch(epoch/timelines), wal.Timeline(epoch%timelines)
 	p.Incarnation, p.Exact = Incarnation(log/2), log%2 == 1
-	return p.Epoch < math.MaxUint64/timelines
+	return true
 }

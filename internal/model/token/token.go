@@ -49,6 +49,7 @@ type Part struct {
 	// position. Otherwise it is the last that a node knew of, and the log may be its successor's.
 	Incarnation Incarnation
 	Exact       bool
+	Database    Database
 	// Key is in the form that EncodeKey gives, and empty for a part that covers the whole shard.
 	Key []byte
 }

@@ -86,6 +86,7 @@ DECLARE
   flushed    pg_lsn;
   timeline   bigint;
   badge      bigint;
+  database   numeric;
   booted     bigint := extract(epoch FROM pg_postmaster_start_time()) * 1000000;
   whole      text;
   opened     text;
@@ -136,9 +137,14 @@ BEGIN
   IF timeline < 100000 AND flushed < '10000/0' THEN
     SELECT b.badge INTO badge FROM freshet.badge b JOIN freshet.shard s ON s.id = b.shard;
   END IF;
+  -- A digest of the servers' system identifier and the database's oid tells this database from one that it replaced, or was upgraded from.
+  IF shard.epoch < 1000000000 AND has_function_privilege('pg_catalog.pg_control_system()'::regprocedure::oid, 'EXECUTE') THEN
+    SELECT 100000 + (system_identifier + 11400714819323198485 * d.oid::bigint) % 18446744073709551616 % 79999 INTO database
+      FROM pg_catalog.pg_control_system(), pg_catalog.pg_database d WHERE datname = current_database();
+  END IF;
   -- The server's start names its run, which tells this log from another with the same timeline.
   whole := concat_ws('.', 'f1', shard.id,
-    CASE WHEN timeline < 100000 THEN concat(shard.epoch * 100000 + timeline, '.', 2147483649 + booted % 1073741824 * 2)
+    CASE WHEN timeline < 100000 THEN concat(coalesce(database * 100000000000000, 0) + shard.epoch * 100000 + timeline, '.', 2147483649 + booted % 1073741824 * 2)
       ELSE concat(shard.epoch, '.', timeline) END,
     to_hex((flushed - '0/0')::bigint | coalesce(badge << 48, 0)));
 

@@ -115,6 +115,9 @@ type Record struct {
 	undoneBy *undoing
 }
 
+// System is the database system that wrote the record.
+func (r *Record) System() wal.SystemID { return r.history.System }
+
 // Position is where the record ends.
 func (r *Record) Position() wal.Position {
 	return wal.Position{Timeline: r.history.Timeline, LSN: r.End}
