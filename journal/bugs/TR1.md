@@ -17,4 +17,5 @@ A table's record is ended or replaced no sooner than 10 s after its last change 
 After a restart a late copy refuses its table's absences until it goes. A refusal that recurs can last 10 s longer. The record still names one row for each shard and table.
 
 ## Test
-`TestLaterNodesKnowOfARowThatLeftItsOwnerForAWrongShard`. The pace has no test.
+`TestLaterNodesKnowOfARowThatLeftItsOwnerForAWrongShard`.
+`TestABusyCopyChangesTheRecordOnlyAFewTimesAMinute` counts 600 changes in a minute without the limit on their rate.
