@@ -247,7 +247,10 @@ func marking(t *testing.T) (*world, *route, *Cluster) {
 	r := w.newRoute()
 	a := w.joinWith("a", r.addr, file("xy", 1))
 	must(t, a.MarkOut(t.Context(), 0, "y", true))
-	eventually(t, "there is a vigil", func() bool { return w.has(vigilKey) })
+	eventually(t, "there is a vigil", func() (kept bool) {
+		a.state.read(func(r *records) { kept = r.vigil.Late > 0 })
+		return kept
+	})
 	return w, r, a
 }
 
@@ -395,18 +398,17 @@ func TestADoubtedMarkIsNamedAsItsMemberIsNow(t *testing.T) {
 }
 
 func TestAMarkDoesNotComeBackWithASnapshotFromBeforeItsVigil(t *testing.T) {
-	w, r, a := marking(t)
+	w := newWorld(t)
+	r := w.newRoute()
+	a := w.joinWith("a", r.addr, file("xy", 1))
+	must(t, a.MarkOut(t.Context(), 0, "y", true))
 	a.Close()
-	_, err := w.client.Delete(t.Context(), "/freshet/"+vigilKey)
-	must(t, err)
 	restore := w.snapshot(r)
 	a = w.joinWith("a", r.addr, file("xy", 1))
 	eventually(t, "y is marked in", func() bool { return a.MarkOut(t.Context(), 0, "y", false) == nil })
 	a.Close()
 	restore()
-	var broken error
 	if a = w.joinWith("a", r.addr, file("xy", 1)); inService(a) != "xy" && a.View().Dispute == "" {
-		broken = errors.New("the cluster serves under a mark that was withdrawn")
+		t.Error("the cluster serves under a mark that was withdrawn")
 	}
-	knownbug.Expect(t, "TF6", broken)
 }

@@ -178,6 +178,9 @@ func (a *agent) operations(changes []change) (ops []clientv3.Op) {
 			ops = append(ops, clientv3.OpPut(a.prefix+c.key, string(c.value)))
 		}
 	}
+	if slices.ContainsFunc(changes, func(c change) bool { return c.value != nil && strings.HasPrefix(c.key, outDir) }) {
+		ops = append(ops, a.ensureVigil())
+	}
 	return ops
 }
 

@@ -48,7 +48,7 @@ func TestEtcdHoldsNoPasswordAndEveryRecordHasAFormat(t *testing.T) {
 	must(t, w.join("a").MarkOut(t.Context(), 0, "s0m1", true))
 	reply, err := w.client.Get(t.Context(), "/", clientv3.WithPrefix())
 	must(t, err)
-	if reply.Count != 10 {
+	if reply.Count != 11 {
 		t.Errorf("%d records, want one of each kind", reply.Count)
 	}
 	for _, kv := range reply.Kvs {

@@ -63,6 +63,13 @@ func (r *records) doubt() string {
 	return ""
 }
 
+// ensureVigil goes with each mark, so that only those of an earlier release lack a vigil. The one that it writes is broken.
+func (a *agent) ensureVigil() clientv3.Op {
+	const noSuchLease = -1
+	broken := a.operations([]change{put(vigilKey, vigil{noSuchLease, noSuchLease})})
+	return clientv3.OpTxn([]clientv3.Cmp{a.unchanged(vigilKey, 0)}, broken, nil)
+}
+
 // unbroken reports whether etcd has kept its leader since the leases were granted.
 func (a *agent) unbroken(ctx context.Context, v vigil) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -76,13 +83,13 @@ func (a *agent) unbroken(ctx context.Context, v vigil) (bool, error) {
 	return err == nil && early.TTL > 0 && late.TTL > early.TTL, err
 }
 
-// keepVigil has the first node that is in touch renew the vigil, while some member is marked out.
+// keepVigil has the first node that is in touch renew the vigil. It does not wait for a mark, which would be in doubt until then.
 func (a *agent) keepVigil(ctx context.Context) {
 	for sleep(ctx, renewEvery) {
 		var old vigil
 		var wanted bool
 		a.state.read(func(r *records) {
-			old, wanted = r.vigil, a.connected.Load() && !r.behind && !a.state.foreign && len(r.outMarks()) > 0
+			old, wanted = r.vigil, a.connected.Load() && !r.behind && !a.state.foreign
 			for id, alive := range r.alive {
 				wanted = wanted && (id >= a.cluster.self || alive.Starting)
 			}

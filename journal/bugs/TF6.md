@@ -21,18 +21,31 @@ it has another relation, or lists a server that answers as a primary and is none
 Publishing the union of both files at once was rejected, since it would put two primaries into a shard whose `url` moves.
 A date now counts only if it is a second before the founding. File systems' clocks are coarse, and `TestARoutingCanBeRolledBackAsTheRefusalsAdvise` once failed in the way that a file dated too early gives.
 
-A snapshot could also bring back a mark that had been withdrawn. No record can show that, but etcd starts every lease's time afresh when it gets a leader. While a member is marked out, the nodes
+A snapshot could also bring back a mark that had been withdrawn. No record can show that, but etcd starts every lease's time afresh when it gets a leader. The nodes
 keep two leases that were granted 3 s apart (`cluster/vigil.go`). A starting node that finds them level, with no running node to replace them, refuses until each mark is repeated or withdrawn.
 The raft term was rejected, since `etcdutl snapshot restore` starts it again. Dropping the marks was too, since one may keep a corrupt replica out.
-This misses a snapshot from the first 4 s of a cluster's first mark, and has not been tried with etcd's option to persist leases' checkpoints.
+A mark that comes before the first pair is written together with a broken pair, so no snapshot has it without one. This has not been tried with etcd's option to persist leases' checkpoints.
 
 Still open: no running node knows better. A stale node that is alone in an emptied or restored etcd sees exactly what a first start, or a restart of everything, sees.
-A refusal there would make each of those wait for an operator. Freshet may not write to the store,
-and a file on the node's own disk would lack the same changes.
+Take two histories, in which node B starts on a new machine, with a file that lists only member x, and finds etcd empty.
+
+1. There has never been a cluster. B must serve.
+2. Node A ran, was given member y or a bypass, and has stopped. Then etcd was emptied. B must not serve by its file.
+
+No witness separates them:
+
+| Witness | Why not |
+| --- | --- |
+| The other nodes | None runs. Any that does is already heard. |
+| B's disk | It is new. An old one would lack A's changes, though it could show that some cluster had existed. That was not built, since a node has no place to write to. |
+| Locks, sessions and temporary slots in the store | They end with A. They are already used while A runs. |
+| A row or a permanent slot in the store | Freshet promises to leave neither. It would also be missing if A could not reach x when it took the change. |
+
+With a restore in place of the emptying, the first history is a restart of etcd and all nodes with no change since the snapshot. So only an operator's word at every first start, and after every such restart, would be safe.
 
 ## Cost
 Nodes of a new cluster whose files contradict each other refuse, where they used the first one's. So does a first rollout whose file is dated before the founding.
-So does a cluster with a marked member after a restart of etcd and all nodes, until the mark is repeated. So does a first rollout that changes a relation, until it ends. A new cluster on a database that another uses serves 5 s later.
+So does a cluster with a marked member after a restart of etcd and all nodes, or if all stop within 4 s of its founding, until the mark is repeated. One node asks etcd about the leases four times a second, marks or not. So does a first rollout that changes a relation, until it ends. A new cluster on a database that another uses serves 5 s later.
 
 ## Test
 `TestAStaleFileThatFoundsTheClusterAnewIsNotServedBesideANewerOne` and `TestAStaleNodeThatFindsEtcdEmptyWaitsForTheRunningOnes` (real processes),
@@ -40,4 +53,5 @@ So does a cluster with a marked member after a restart of etcd and all nodes, un
 So did `TestAFileThatIsWrittenAtEachStartStillContradictsAStaleFounder` and `TestAStaleFounderIsNotServedBesideANewFileThatListsAnotherPrimary`, before the rule that needs no date.
 A first version of the second stopped the stale node cleanly, and passed without the fix, since the running node then kept the whole origin limit.
 `TestAMarkDoesNotComeBackWithASnapshotWhileNoNodeRuns` was an expected failure before the leases. They were also tried with real processes and `etcdutl snapshot restore`.
+`TestAMarkDoesNotComeBackWithASnapshotFromBeforeItsVigil` failed before a mark came with a pair.
 `TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe` shows what is open.
