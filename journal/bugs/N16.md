@@ -27,6 +27,8 @@ No process of A runs in either, and B shares no disk, etcd or database with A, s
 a stock client sends only what its settings hold, and checks only a certificate against the name that it dialled. So B's inputs are equal, and a refusal in the first history is one in the second,
 where a healthy cluster would never serve. A different secret, host name or authority separates them, but each is a setting of the client.
 
+Refusing a connection that has not asked this node for its slots would not help either. phpredis asks one node, and reads from the others without a word, as `redis-cli` does.
+
 Having A's surviving nodes warn whoever has the address was rejected. It misses the history above, loses the race with the first read, and lets any holder of a read secret stop a node.
 
 ## Cost

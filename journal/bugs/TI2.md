@@ -16,7 +16,7 @@ None yet. These were thought through, and not built:
   And responses that saw different positions would still add up.
 - A fixed number of names. A slow read would overwrite a write's token.
 - A short life for what came only from reads, so that an overflow ends by itself. A gateway cannot tell from a token which parts are writes, and a short life for those is TB8 again.
-  The token's header would have to say. This is the likeliest way.
+  A part's *log* does say whether it came from `freshet.token`. But a session that only saw a lost write is promised `LOST` too, and would miss it once its cookie had expired. And overlapping responses would each still repeat the writes.
 - Having the middleware remember each browser's recent cookies, and merge them. That needs state in the service, and fails where responses arrive out of order.
 
 ## Cost
