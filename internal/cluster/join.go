@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/freshet/freshet/internal/cluster/peer"
@@ -97,13 +98,19 @@ func (a *agent) join(ctx context.Context) error {
 func (a *agent) meet(ctx context.Context) (alone bool, err error) {
 	cfg := a.cluster.config.Load()
 	running, err := a.greet(ctx)
+	var sameSpec clientv3.Cmp
 	a.state.read(func(r *records) {
+		sameSpec = a.unchanged(specKey, r.revisions[specKey])
 		// Nodes that do not answer may be dead, though their liveness keys have yet to lapse.
 		err = cmp.Or(r.checkStore(cfg, len(running) > 0 && err == nil), err)
 		if slices.ContainsFunc(running, func(id placement.NodeID) bool { return r.files[id].Digest == r.digest }) {
 			a.cluster.replaces = len(running)
 		}
 	})
+	if errors.Is(err, ErrOtherCluster) {
+		// A node that has just joined may have brought the same file.
+		err = cmp.Or(a.transact(ctx, []clientv3.Cmp{sameSpec}, nil), err)
+	}
 	return len(running) == 0, err
 }
 

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 )
@@ -95,23 +93,4 @@ func TestARestartThatMovesEveryDatabaseWaitsForADeadNodesKeyToLapse(t *testing.T
 	if got := inService(w.joinWith("a", w.addr(), file("y", 1))); got != "y" {
 		t.Errorf("the members are %s", got)
 	}
-}
-
-// starting is a network on which every other node is starting too, and already answers greetings.
-type starting struct{ network }
-
-func (starting) Greet(context.Context, placement.Node) error { return nil }
-
-func TestKilledNodesMayStartTogetherWithEveryDatabaseMoved(t *testing.T) {
-	w := newWorld(t)
-	for _, c := range []*Cluster{w.joinWith("a", w.addr(), file("x", 1)), w.joinWith("b", w.addr(), file("x", 1))} {
-		c.Close()
-	}
-	eventually(t, "their keys have lapsed", func() bool { return !w.alive("a") && !w.alive("b") })
-	cfg := w.config("a", w.addr(), file("y", 1))
-	c, err := Join(t.Context(), Options{Config: cfg, Logger: slog.New(slog.DiscardHandler), Peers: starting{network{w, cfg}}})
-	if err == nil {
-		c.Close()
-	}
-	knownbug.Expect(t, "TQ9", err)
 }

@@ -106,7 +106,6 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	})
 	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss})
 	defer n.mesh.Close()
-	serve(n.mesh.Serve, listeners[1])
 
 	options := cluster.Options{
 		Config: cfg, Peers: peers{n, cfg}, Logger: logger,
@@ -116,6 +115,8 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		return err
 	}
 	defer n.cluster.Close()
+	// Others take a node that answers their greeting for one that serves, so a starting node does not answer.
+	serve(n.mesh.Serve, listeners[1])
 	defer n.keepers.stopAll()
 	defer n.shareOwners()()
 	defer n.sharePasts()()
