@@ -28,13 +28,17 @@ type Result struct {
 //
 // Beyond what encoding/json takes, a numeric fits a Go number, a date or timestamp fits a time.Time
 // (as UTC), and the Null types of database/sql work.
+//
+// Only a []byte takes a bytea, and it takes no text. That is checked for a row as a read gave it. A
+// copy is bare JSON, which does not say which of the two a string is.
 func Decode[T any](row Row, err error) (*T, error) {
 	if err != nil || row == nil {
 		return nil, err
 	}
 	value := new(T)
-	if err := decode.Row(row, value); err != nil {
-		if key, known := dispatch.KeyOf(row); known {
+	key, columns := dispatch.Label(row)
+	if err := decode.Typed(row, columns, value); err != nil {
+		if key != "" {
 			return nil, fmt.Errorf("freshet: decode %q into %T: %w", key, *value, err)
 		}
 		return nil, fmt.Errorf("freshet: decode a row into %T: %w", *value, err)

@@ -1,11 +1,13 @@
 package edge
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/edge/wire"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/column"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
@@ -17,7 +19,22 @@ type frameState struct {
 	warned  bool
 	// clock is the last reading that the client was sent.
 	clock clock.Instant
+	// table is that of the last get.
+	table string
+	// described has the tables whose types the client has been told, and what that was drawn from.
+	described map[string]typeSpan
 }
+
+// asked is what an answer needs of its get.
+type asked struct {
+	id      wire.ID
+	arrived clock.Instant
+	table   string
+	types   *column.Type
+}
+
+// typeSpan is the types of all tables when a get arrived, and when it was answered. Its row may be of either.
+type typeSpan struct{ before, after *column.Type }
 
 // upgrade serves FRESHET version [password].
 func (s *connection) upgrade(args [][]byte) {
@@ -31,7 +48,7 @@ func (s *connection) upgrade(args [][]byte) {
 		s.w.Error(noAuth)
 	default:
 		s.out.Buf = append(s.out.Buf, wire.Reply...)
-		s.frames = new(frameState)
+		s.frames = &frameState{described: map[string]typeSpan{}}
 		s.announce()
 	}
 }
@@ -127,8 +144,13 @@ func (s *connection) tellClock() {
 func (s *connection) get(get *wire.Get) {
 	s.tellClock()
 	s.behalf = get.Behalf
+	table, _, _ := bytes.Cut(get.Key, []byte(":"))
+	if string(table) != s.frames.table {
+		s.frames.table = string(table)
+	}
+	question := asked{get.ID, s.now, s.frames.table, s.server.options.Types()}
 	if answer := s.try(get.Key, get.Token, get.Mode); answer != nil {
-		s.sendAnswer(get.ID, s.now, answer)
+		s.sendAnswer(question, answer)
 		answer.Return()
 		return
 	}
@@ -136,20 +158,23 @@ func (s *connection) get(get *wire.Get) {
 		s.losingUntil = s.now.Add(losingTime)
 		refusal, m := s.server.shed("this node has too little CPU time for its misses"), s.server.options.Meter
 		m.End(m.Begin(get.Key, get.Mode, s.now), refusal.Status, refusal.Cause)
-		s.sendAnswer(get.ID, s.now, &refusal)
+		s.sendAnswer(question, &refusal)
 		return
 	}
 	s.out.Buf = wire.AppendPending(s.out.Buf, get.ID)
-	s.await(&waiter{id: get.ID, arrived: s.now}, min(get.Wait, maxWait), get.Lot)
+	s.await(&waiter{asked: question}, min(get.Wait, maxWait), get.Lot)
 }
 
 // sendAnswer counts freshness from the get's arrival. The client counts it from when it sent the
 // get, which is earlier, and so errs on the safe side.
-func (s *connection) sendAnswer(id wire.ID, arrived clock.Instant, answer *cache.Answer) {
+func (s *connection) sendAnswer(question asked, answer *cache.Answer) {
+	if answer.Status == cache.Found {
+		s.describe(question)
+	}
 	frame := wire.Answer{
-		ID:     id,
+		ID:     question.id,
 		Status: answer.Status,
-		Fresh:  answer.FreshUntil.Sub(arrived),
+		Fresh:  answer.FreshUntil.Sub(question.arrived),
 		Token:  answer.Token,
 		Row:    answer.Row,
 		Reason: answer.Reason,
@@ -157,9 +182,18 @@ func (s *connection) sendAnswer(id wire.ID, arrived clock.Instant, answer *cache
 	s.out.Buf = wire.AppendAnswer(s.out.Buf, &frame)
 }
 
+// describe tells the client the type of the row that follows, unless it knows.
+func (s *connection) describe(question asked) {
+	table, span := question.table, typeSpan{question.types, s.server.options.Types()}
+	if len(span.before.Members)+len(span.after.Members) > 0 && s.frames.described[table] != span {
+		s.frames.described[table] = span
+		s.out.Buf = wire.AppendTypes(s.out.Buf, table, span.before.Members[table].Or(span.after.Members[table]))
+	}
+}
+
 func (s *connection) sendFrames(answered []*waiter) {
 	for _, w := range answered {
-		s.sendAnswer(w.id, w.arrived, &w.answer)
+		s.sendAnswer(w.asked, &w.answer)
 		s.dismiss(w)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/edge/meter"
 	"github.com/freshet/freshet/internal/edge/wire"
-	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
 )
@@ -47,8 +46,7 @@ type waiter struct {
 	slot   keyspace.Slot
 
 	// For the Go client.
-	id      wire.ID
-	arrived clock.Instant
+	asked asked
 }
 
 // enlist makes the connection expect an answer for w. If a limit forbids that, it gives the answer

@@ -26,6 +26,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge/meter"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/column"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/reactor"
@@ -40,6 +41,8 @@ type Options struct {
 	Topology func() *placement.Map
 	// Cluster, if set, returns what clients know the cluster by: the same pointer until that changes.
 	Cluster func() *placement.Cluster
+	// Types, if set, describes all tables' rows: the same pointer until that changes. It is called for each read of a Go client.
+	Types func() *column.Type
 	// Heard, if set, reports whether another node has been heard from lately. Stock clients are
 	// steered around a silent one, which saves them waiting for its membership to expire.
 	Heard func(placement.NodeID) bool
@@ -131,6 +134,10 @@ func New(options Options) *Server {
 	if options.Cluster == nil {
 		none := new(placement.Cluster)
 		options.Cluster = func() *placement.Cluster { return none }
+	}
+	if options.Types == nil {
+		none := new(column.Type)
+		options.Types = func() *column.Type { return none }
 	}
 	if options.MaxConnections == 0 {
 		options.MaxConnections = MaxConnections

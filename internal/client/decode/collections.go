@@ -2,11 +2,14 @@ package decode
 
 import (
 	"encoding/json"
+	"fmt"
 	"reflect"
+
+	"github.com/freshet/freshet/internal/model/column"
 )
 
 // decodeList fills a slice, or an array of just the right length.
-func decodeList(text []byte, v reflect.Value, element *decoder) error {
+func decodeList(text []byte, of column.Type, v reflect.Value, element *decoder) error {
 	if text[0] != '[' {
 		return mismatch(text, v)
 	}
@@ -21,7 +24,7 @@ func decodeList(text []byte, v reflect.Value, element *decoder) error {
 		return mismatch(text, v)
 	}
 	for i := 0; elements.next(); i++ {
-		if err := element.decode(elements.value, v.Index(i)); err != nil {
+		if err := element.decode(elements.value, of, v.Index(i)); err != nil {
 			return err
 		}
 	}
@@ -29,7 +32,7 @@ func decodeList(text []byte, v reflect.Value, element *decoder) error {
 }
 
 // decodeMap leaves the keys to encoding/json.
-func decodeMap(text []byte, v reflect.Value, element *decoder) error {
+func decodeMap(text []byte, of column.Type, v reflect.Value, element *decoder) error {
 	members := reflect.New(reflect.MapOf(v.Type().Key(), reflect.TypeFor[json.RawMessage]())).Elem()
 	if decodeJSON(text, members) != nil {
 		return mismatch(text, v)
@@ -37,7 +40,7 @@ func decodeMap(text []byte, v reflect.Value, element *decoder) error {
 	v.Set(reflect.MakeMapWithSize(v.Type(), members.Len()))
 	for key, member := range members.Seq2() {
 		value := reflect.New(v.Type().Elem()).Elem()
-		if err := element.decode(member.Bytes(), value); err != nil {
+		if err := element.decode(member.Bytes(), of.Members[fmt.Sprint(key)], value); err != nil {
 			return err
 		}
 		v.SetMapIndex(key, value)

@@ -19,10 +19,15 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/freshet/freshet/internal/model/column"
 )
 
-// Row decodes a row into the zero value that target points to.
-func Row(row []byte, target any) error {
+// Row decodes a row of unknown type into the zero value that target points to.
+func Row(row []byte, target any) error { return Typed(row, column.Type{}, target) }
+
+// Typed is Row for a row of a given type.
+func Typed(row []byte, of column.Type, target any) error {
 	v := reflect.ValueOf(target).Elem()
 	for v.Kind() == reflect.Pointer {
 		v = pointee(v)
@@ -32,26 +37,42 @@ func Row(row []byte, target any) error {
 	}
 	d := decoderOf(v.Type())
 	if d.columns == nil {
-		return d.value(row, v)
+		return d.value(row, of, v)
 	}
-	return d.columns.decode(row, v, true)
+	return d.columns.decode(row, of, v, true)
 }
 
 // decoder decodes one Go type.
 type decoder struct {
 	// value gets JSON text that is neither empty nor null.
-	value func(text []byte, v reflect.Value) error
+	value valueFunc
+	// reads is the kind that it takes a string for. It is zero if that is up to the type, or to one within it.
+	reads column.Kinds
 	// wantsNull says that the type decodes null too. Any other stays zero.
 	wantsNull bool
 	// columns is set for a struct that takes a whole row field by field.
 	columns *layout
 }
 
-func (d *decoder) decode(text []byte, v reflect.Value) error {
-	if string(text) == "null" && !d.wantsNull {
+type valueFunc func(text []byte, of column.Type, v reflect.Value) error
+
+// leaf is for a Go type that has no parts to decode.
+func leaf(decode func(text []byte, v reflect.Value) error) valueFunc {
+	return func(text []byte, _ column.Type, v reflect.Value) error { return decode(text, v) }
+}
+
+func (d *decoder) decode(text []byte, of column.Type, v reflect.Value) error {
+	switch other := of.Kinds &^ (d.reads | column.JSON); {
+	case string(text) == "null" && !d.wantsNull:
 		return nil
+	case text[0] != '"' || d.reads == 0 || other == 0:
+		return d.value(text, of, v)
+	case other != of.Kinds:
+		return errors.New("its type is being changed to or from bytea, or differs between shards")
+	case other == column.Bytes:
+		return fmt.Errorf("a bytea does not fit %s; use []byte", v.Type())
 	}
-	return d.value(text, v)
+	return fmt.Errorf("only a bytea fits %s; use string", v.Type())
 }
 
 var decoders sync.Map // of reflect.Type to *decoder
@@ -71,48 +92,50 @@ func (b builder) build(t reflect.Type) *decoder {
 	if b[t] != nil {
 		return b[t]
 	}
-	d := &decoder{value: decodeJSON}
+	d := &decoder{value: leaf(decodeJSON)}
 	b[t] = d
 	switch kind, pointer := t.Kind(), reflect.PointerTo(t); {
 	case t == reflect.TypeFor[time.Time]():
-		d.value = decodeTime
+		d.value, d.reads = leaf(decodeTime), column.Plain
 	case t == reflect.TypeFor[pgtype.Numeric]():
-		d.value = decodeNumeric
+		d.value, d.reads = leaf(decodeNumeric), column.Plain
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
-		d.value, d.wantsNull = decodeItself, true
+		d.value, d.wantsNull = leaf(decodeItself), true
 	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()), t == reflect.TypeFor[json.Number]():
 	case t.PkgPath() == "database/sql" && strings.HasPrefix(t.Name(), "Null"):
 		inner := b.build(t.Field(0).Type)
-		d.value = func(text []byte, v reflect.Value) error {
+		d.value = func(text []byte, of column.Type, v reflect.Value) error {
 			v.Field(1).SetBool(true)
-			return inner.decode(text, v.Field(0))
+			return inner.decode(text, of, v.Field(0))
 		}
 	case kind == reflect.Pointer:
 		inner := b.build(t.Elem())
-		d.value = func(text []byte, v reflect.Value) error { return inner.decode(text, pointee(v)) }
+		d.value = func(text []byte, of column.Type, v reflect.Value) error { return inner.decode(text, of, pointee(v)) }
 	case kind == reflect.Struct:
 		d.columns = newLayout(t, columnNames, b.build)
 		if members := newLayout(t, jsonNames, b.build); pointer.Implements(reflect.TypeFor[sql.Scanner]()) {
-			d.value = scanJSON
+			d.value = leaf(scanJSON)
 		} else {
-			d.value = func(text []byte, v reflect.Value) error {
+			d.value = func(text []byte, of column.Type, v reflect.Value) error {
 				// A row does not say whether a column is JSON, or a composite type whose members have the db tags' names.
 				if text[0] == '{' && d.columns.fits(text) > members.fits(text) {
-					return d.columns.decode(text, v, false)
+					return d.columns.decode(text, of, v, false)
 				}
-				return members.decode(text, v, false)
+				return members.decode(text, of, v, false)
 			}
 		}
 	case kind == reflect.Map && t.Elem().Kind() != reflect.Interface:
 		inner := b.build(t.Elem())
-		d.value = func(text []byte, v reflect.Value) error { return decodeMap(text, v, inner) }
+		d.value = func(text []byte, of column.Type, v reflect.Value) error { return decodeMap(text, of, v, inner) }
 	case kind == reflect.Array || kind == reflect.Slice && t.Elem().Kind() != reflect.Uint8:
 		inner := b.build(t.Elem())
-		d.value = func(text []byte, v reflect.Value) error { return decodeList(text, v, inner) }
+		d.value = func(text []byte, of column.Type, v reflect.Value) error { return decodeList(text, of, v, inner) }
+	case kind == reflect.Slice:
+		d.reads = column.Bytes
 	case kind == reflect.String:
-		d.value = decodeString
+		d.value, d.reads = leaf(decodeString), column.Plain
 	case reflect.Bool <= kind && kind <= reflect.Float64:
-		d.value = decodeScalar
+		d.value, d.reads = leaf(decodeScalar), column.Plain
 	}
 	return d
 }
@@ -126,7 +149,7 @@ type match struct {
 }
 
 // decode fills a struct. Only a whole row must have every field: a JSON column has no schema.
-func (l *layout) decode(text []byte, v reflect.Value, wholeRow bool) error {
+func (l *layout) decode(text []byte, of column.Type, v reflect.Value, wholeRow bool) error {
 	if text[0] != '{' {
 		return mismatch(text, v)
 	}
@@ -151,7 +174,7 @@ func (l *layout) decode(text []byte, v reflect.Value, wholeRow bool) error {
 		case m.value != nil && f.unreachable:
 			return fmt.Errorf("column %q: field %s is behind an embedded pointer to an unexported struct; embed the struct itself", m.column, f.goName)
 		case m.value != nil:
-			if err := f.decoder.decode(m.value, f.in(v)); err != nil {
+			if err := f.decoder.decode(m.value, of.Members[string(m.column)], f.in(v)); err != nil {
 				return fmt.Errorf("column %q: %w", m.column, err)
 			}
 		case wholeRow && !f.optional:

@@ -39,7 +39,8 @@ func TestArraysAndMapsFollowTheSameRules(t *testing.T) {
 	}
 }
 
-func TestTextIsNotTakenForBytea(t *testing.T) {
+// A copy of a row has lost the types that came with it.
+func TestTextIsNotTakenForByteaInACopyOfARow(t *testing.T) {
 	var got struct{ Status []byte }
 	var broken error
 	if err := decode.Row([]byte(`{"status":"done"}`), &got); err == nil && string(got.Status) != "done" {

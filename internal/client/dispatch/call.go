@@ -106,12 +106,12 @@ func (c *call) on(conn *conn) (this, other *attempt) {
 type ending struct {
 	call *call
 	row  []byte
+	// columns is the type of the row.
+	columns typeID
 	// token is the session's next, if answered is set. An error then says that a write was lost.
 	token    []byte
 	answered bool
-	// shared says that other calls end with the same row.
-	shared bool
-	err    error
+	err      error
 }
 
 // endings collects results while the lock is held.
@@ -119,7 +119,7 @@ type endings struct {
 	list []ending
 	// delivered are calls to reuse, once the lock is held again.
 	delivered []*call
-	// copied holds a shared row, which a callback is free to change.
+	// copied holds the row of a callback, which is free to change it.
 	copied []byte
 }
 
@@ -138,7 +138,6 @@ func (d *Dispatcher) end(out *endings, e ending) {
 	if e.err != nil {
 		d.stats.Failed++
 	}
-	e.shared = e.shared || c.followers > 0
 	out.list = append(out.list, e)
 	if c.leader != nil {
 		c.leave()
@@ -157,9 +156,10 @@ func (d *Dispatcher) deliverAll(out *endings) {
 	for i := range out.list {
 		e := &out.list[i]
 		c := e.call
-		if e.shared && len(e.row) > 0 && !c.blocks {
-			out.copied = append(out.copied[:0], e.row...)
-			e.row = out.copied
+		if e.row != nil && c.blocks {
+			e.row, _ = labelled(nil, e.row, c.key, e.columns)
+		} else if e.row != nil {
+			e.row, out.copied = labelled(out.copied, e.row, c.key, e.columns)
 		}
 		d.deliver(e)
 		*c = call{}
@@ -188,9 +188,6 @@ func (d *Dispatcher) finish(q *query, row []byte, err error, waited bool) {
 	}
 	if observe := d.options.Observe; observe != nil {
 		observe(Observation{Context: q.ctx, Key: q.key, Took: readClock() - q.submitted, Waited: waited, Err: err})
-	}
-	if q.blocks && row != nil {
-		row = KeepWithKey(row, q.key)
 	}
 	q.receiver.Receive(int(q.index), row, err)
 }

@@ -34,6 +34,8 @@ type conn struct {
 	gets   []get
 	free   []wire.ID
 	window window
+	// types is what the node has last said of each table's rows.
+	types map[string]typeID
 	// used says that since the last ping there has been a get, or one that might have come here.
 	used bool
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
 )
 
@@ -94,6 +95,8 @@ func (r *receiver) handle(frame wire.Frame) error {
 		var err error
 		r.conn.arrived, err = wire.ParseClock(frame.Body)
 		return err
+	case wire.KindTypes:
+		return r.noteTypes(frame.Body)
 	case wire.KindPong:
 		r.conn.ponged(r.now)
 	case wire.KindDrain:
@@ -104,6 +107,17 @@ func (r *receiver) handle(frame wire.Frame) error {
 		// A newer node may send kinds that this client can do without.
 	}
 	return nil
+}
+
+func (r *receiver) noteTypes(body []byte) error {
+	tables, err := wire.ParseTypes(body)
+	if r.conn.types == nil {
+		r.conn.types = map[string]typeID{}
+	}
+	for table, row := range tables {
+		r.conn.types[table] = identify(row)
+	}
+	return err
 }
 
 func (r *receiver) pending(body []byte) error {
@@ -162,7 +176,8 @@ func (r *receiver) answer(body []byte) error {
 		}
 		r.judge(c, waited, other)
 		r.noteSize(r.conn, c.key, len(answer.Row))
-		r.end(&r.ended, ending{call: c, row: answer.Row, token: answer.Token, answered: true})
+		table, _ := keyspace.TableName(c.key)
+		r.end(&r.ended, ending{call: c, row: answer.Row, columns: r.conn.types[table], token: answer.Token, answered: true})
 	case read.Lost:
 		r.end(&r.ended, ending{call: c, token: answer.Token, answered: true, err: because(ErrWriteLost, answer.Reason)})
 	case read.Invalid:

@@ -1,28 +1,59 @@
 package dispatch
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
 
-// A row that a caller keeps has its key behind it, in its spare capacity, then the key's length and
-// keyMark. That is how Decode, which is given only the row, names the key in an error.
-const (
-	keyMark      = 0xfe // in no UTF-8 text
-	trailerBytes = 3
+	"github.com/freshet/freshet/internal/model/column"
 )
 
-// KeepWithKey returns such a copy of a row.
-func KeepWithKey(row []byte, key string) []byte {
-	kept := make([]byte, len(row)+len(key)+trailerBytes)
-	copy(kept, row) // so that the compiler does not clear it first
-	kept = append(kept[:len(row)], key...)
-	return append(binary.LittleEndian.AppendUint16(kept, uint16(len(key))), keyMark)[:len(row)]
+// A row that a caller gets has a label behind it, in its spare capacity: its key, its typeID, the key's length and labelMark.
+// That is how Decode, which is given only the row, knows its columns' types and names the key in an error.
+const (
+	labelMark    = 0xfe // in no UTF-8 text
+	trailerBytes = 4 + 2 + 1
+)
+
+// typeID is an index into knownTypes. The zero ID says nothing.
+type typeID uint32
+
+// knownTypes only grows, since a row may outlive its client. It has one entry for each shape that a table has had.
+var knownTypes = struct {
+	sync.RWMutex
+	list []column.Type
+}{list: []column.Type{{}}}
+
+func identify(row column.Type) typeID {
+	knownTypes.Lock()
+	defer knownTypes.Unlock()
+	i := slices.IndexFunc(knownTypes.list, row.Equal)
+	if i < 0 {
+		i, knownTypes.list = len(knownTypes.list), append(knownTypes.list, row)
+	}
+	return typeID(i)
 }
 
-// KeyOf returns the key of a row from Wait. It reports false for any other row, or one that was changed.
-func KeyOf(row []byte) (string, bool) {
+// labelled returns a copy of a row with its label. It uses buffer if that is large enough.
+func labelled(buffer, row []byte, key string, id typeID) (copied, grown []byte) {
+	size := len(row) + len(key) + trailerBytes
+	buffer = append(append(slices.Grow(buffer[:0], size), row...), key...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(id))
+	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(len(key))), labelMark)
+	return buffer[:len(row):size], buffer
+}
+
+// Label returns the key and the type of a row that a receiver got. They are zero for any other row, or one that was appended to.
+func Label(row []byte) (key string, columns column.Type) {
 	spare := row[len(row):cap(row)]
 	size := len(spare) - trailerBytes
-	if size < 0 || spare[len(spare)-1] != keyMark || int(binary.LittleEndian.Uint16(spare[size:])) != size {
-		return "", false
+	if size < 0 || spare[len(spare)-1] != labelMark || int(binary.LittleEndian.Uint16(spare[size+4:])) != size {
+		return "", column.Type{}
 	}
-	return string(spare[:size]), true
+	knownTypes.RLock()
+	defer knownTypes.RUnlock()
+	if id := binary.LittleEndian.Uint32(spare[size:]); int(id) < len(knownTypes.list) {
+		columns = knownTypes.list[id]
+	}
+	return string(spare[:size]), columns
 }

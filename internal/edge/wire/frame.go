@@ -58,6 +58,8 @@ const (
 	// KindClock has the node's clock at the arrival of each get or ping whose first reply follows,
 	// until the next KindClock.
 	KindClock
+	// KindTypes describes a table's rows in the answers that follow.
+	KindTypes
 )
 
 const (
