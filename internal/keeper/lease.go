@@ -188,7 +188,7 @@ func (k *Keeper) grant(now clock.Instant, d *demand, payer *share, table *origin
 			Void: m.Clock + origin.ServerTime((now.Sub(m.Received) + life).Microseconds()),
 		},
 		terms: protocol.Terms{
-			Member: protocol.Member(member + 1), System: m.History.System, Timeline: m.History.Timeline, Fingerprint: k.facts.Catalog.Fingerprint,
+			Member: protocol.Member(member + 1), System: m.History.System, Timeline: m.History.Timeline, Fingerprint: k.facts.Catalog.FingerprintOf(table.Name),
 			Booted: k.ledger.Incarnation().Booted, Through: basis.Through, Trusted: k.ledger.Suffices(member),
 		},
 	}

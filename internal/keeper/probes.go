@@ -55,6 +55,8 @@ type probe struct {
 	refuses  bool
 	address  address
 	sighting sighting
+	// witness is its latest sample that showed the keeper's facts.
+	witness proof.Member
 }
 
 func (p *probe) noteRoundTrip(took time.Duration) {
@@ -132,9 +134,7 @@ func (k *Keeper) forked(now clock.Instant, shared wal.LSN) {
 		k.facts, k.trust.renew = protocol.Facts{}, true
 	}
 	k.trust.forked(shared)
-	for i := range k.probes.members {
-		k.probes.members[i].sighting = sighting{}
-	}
+	k.forgetSightings()
 	k.factsThrough = min(k.factsThrough, shared)
 	k.proven.Through, k.probes.forkedAt = min(k.proven.Through, shared), now
 	// What a scout put in front of the log cannot be cut in the middle.
@@ -150,29 +150,6 @@ func (k *Keeper) forked(now clock.Instant, shared wal.LSN) {
 	k.probes.urgeRound(now)
 }
 
-// learnFacts adopts a changed catalog or ownership, from the source if there is one. The
-// position tells news from the view of a member that is merely behind.
-func (k *Keeper) learnFacts(now clock.Instant, member int) {
-	m := k.ledger.Member(member)
-	if !k.ledger.OnHistory(member) || !k.ledger.Verified(member) {
-		return
-	}
-	if k.stream.state == open {
-		if member != k.stream.member {
-			return
-		}
-	} else if m.Primary && k.facts.Catalog != nil && k.anyReplica(m.Received, k.replicaCurrent) {
-		return // a primary can show a commit later than its replicas do
-	}
-	if k.facts.Catalog != nil && factsOf(m).Version() == k.facts.Version() {
-		k.factsThrough = max(k.factsThrough, m.Replayed)
-	} else if seen, durable := k.durableFacts(now, member); durable && m.Replayed >= k.facts.Since {
-		k.facts, k.factsThrough, k.probes.members[member].sighting = seen, m.Replayed, sighting{}
-		k.trust.adopt(&m.Sample, k.log.head)
-		k.nodes.reportToAll()
-	}
-}
-
 // learnDoubts goes by the primary's settings, since they are the writers'.
 func (k *Keeper) learnDoubts(member int) {
 	if m := k.ledger.Member(member); k.ledger.IsPrimary(member) && k.facts.Catalog != nil && factsOf(m).Version() == k.facts.Version() {
@@ -181,11 +158,6 @@ func (k *Keeper) learnDoubts(member int) {
 			k.nodes.reportToAll()
 		}
 	}
-}
-
-// factsOf returns the facts that a member showed in its last sample.
-func factsOf(m *proof.Member) protocol.Facts {
-	return protocol.Facts{Catalog: m.Catalog, Ownership: m.Ownership, Since: m.After}
 }
 
 // answering reports whether a member's last probe succeeded, recently.

@@ -22,6 +22,8 @@ type script struct {
 	// samples are the members' answers. A silent member keeps its probe waiting.
 	samples        []origin.Sample
 	silent, probed []bool
+	// altering says that a probe which looks for DDL finds some.
+	altering bool
 	// dials has when the last dial of each member left, until that is answered.
 	dials map[int]clock.Instant
 	// source is the member being streamed, or -1.
@@ -54,7 +56,7 @@ func newScript(acks config.Acks, names ...string) *script {
 }
 
 func (s *script) Probe(member int, q origin.Question) {
-	s.probed[member], s.samples[member].NoDDL = true, q.DDL
+	s.probed[member], s.samples[member].NoDDL = true, q.DDL && !s.altering
 }
 func (s *script) OpenStream(id StreamID, member int) {
 	s.streamID, s.source, s.started = id, member, false

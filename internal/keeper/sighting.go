@@ -2,57 +2,116 @@ package keeper
 
 import (
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
-	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// sighting is a member's first sample with other facts than the keeper's.
+// sighting is of other facts than the keeper's, on one member. The zero value is none.
 //
 // Nodes put a new column into their rows, and track the fills from Facts.Since on. So facts are held back, as rows
 // are, until they are as durable as the shard declares. That a primary shows them is no evidence: with
 // synchronous_commit off it does so before the flush, and a crash may then write other log in their place.
+//
+// Still newer facts wait their turn, or a long migration would keep the keeper from adopting any.
 type sighting struct {
-	version protocol.FactsVersion
-	run     origin.ServerTime
-	// after is the sample's After.
+	// last is the latest sample that showed the facts, and after the After of the first.
+	last  proof.Member
 	after wal.LSN
-	// waitingSince is when the wait for a flush began, which may have been for earlier facts.
-	waitingSince clock.Instant
+	// again says that they are not the same sample.
+	again bool
+	at    clock.Instant
 }
 
-// durableFacts returns the facts of a member's last sample, and whether they may be given to nodes yet.
-func (k *Keeper) durableFacts(now clock.Instant, member int) (protocol.Facts, bool) {
-	m, s := k.ledger.Member(member), &k.probes.members[member].sighting
-	facts := factsOf(m)
-	first := s.version != facts.Version() || s.run != m.Started
-	if first {
-		if !k.factsAwaitFlush(member) {
-			s.waitingSince = now
-		}
-		s.version, s.run, s.after = facts.Version(), m.Started, m.After
+// learnFacts adopts a changed catalog or ownership, from the source if there is one. The
+// position tells news from the view of a member that is merely behind.
+func (k *Keeper) learnFacts(now clock.Instant, member int) {
+	m, p := k.ledger.Member(member), &k.probes.members[member]
+	s, version := &p.sighting, factsOf(m).Version()
+	if !k.speaksForFacts(member) {
+		*s = sighting{}
+		return
 	}
-	if k.factsAwaitFlush(member) {
-		if first {
+	if !sameRun(&s.last, m) {
+		*s = sighting{}
+	} else {
+		if factsOf(&s.last).Version() == version {
+			s.last, s.again = *m, true
+		}
+		k.adoptSighted(now, member)
+	}
+	if k.facts.Catalog != nil && version == k.facts.Version() {
+		k.factsThrough, p.witness, *s = max(k.factsThrough, m.Replayed), *m, sighting{}
+	} else if s.last.Catalog == nil {
+		*s = sighting{last: *m, after: m.After, at: now}
+		if k.adoptSighted(now, member); k.factsAwaitFlush(member) {
 			k.probes.urgeRound(now)
 		}
-		if now.Sub(s.waitingSince) > flushPatience {
+	}
+}
+
+// speaksForFacts reports whether the keeper takes facts from a member.
+func (k *Keeper) speaksForFacts(member int) bool {
+	m := k.ledger.Member(member)
+	switch {
+	case !k.ledger.OnHistory(member) || !k.ledger.Verified(member):
+		return false
+	case k.stream.state == open:
+		return member == k.stream.member
+	}
+	// A primary can show a commit later than its replicas do.
+	return !m.Primary || k.facts.Catalog == nil || !k.anyReplica(m.Received, k.replicaCurrent)
+}
+
+// adoptSighted takes the facts of a member's sighting, once they are durable and if they are news.
+func (k *Keeper) adoptSighted(now clock.Instant, member int) {
+	p := &k.probes.members[member]
+	s := p.sighting
+	if k.factsAwaitFlush(member) {
+		if now.Sub(s.at) > flushPatience {
 			k.forceRecordAtMostEvery(now, forceInterval)
 		}
-		return facts, false
-	}
-	if m.Primary {
-		facts.Since = max(s.after, k.facts.Since) // the last sample's bound may not be flushed
+		return
 	}
 	bound := s.after
-	if !first {
-		bound = min(bound, m.Held) // a replica's After can lie past all log
+	if s.again {
+		bound = min(bound, s.last.Held) // a replica's After can lie past all log
 	}
-	return facts, k.facts.Catalog == nil || bound <= k.ledger.Secure()
+	if s.last.Replayed < k.facts.Since {
+		p.sighting = sighting{}
+		return
+	} else if k.facts.Catalog != nil && bound > k.ledger.Secure() {
+		return
+	}
+	facts := factsOf(&s.last)
+	if s.last.Primary {
+		facts.Since = max(s.after, k.facts.Since) // the last sample's bound may not be flushed
+	}
+	k.forgetSightings()
+	k.facts, k.factsThrough, p.witness = facts, s.last.Replayed, s.last
+	k.trust.adopt(&s.last.Sample, k.log.head)
+	k.nodes.reportToAll()
+}
+
+func (k *Keeper) forgetSightings() {
+	for i := range k.probes.members {
+		p := &k.probes.members[i]
+		p.sighting, p.witness = sighting{}, proof.Member{}
+	}
 }
 
 // factsAwaitFlush reports whether a primary has shown facts that may not be on its disk yet.
 func (k *Keeper) factsAwaitFlush(member int) bool {
 	m, s := k.ledger.Member(member), &k.probes.members[member].sighting
-	return m.Primary && m.Started == s.run && m.Held < s.after
+	return m.Primary && m.Started == s.last.Started && m.Held < s.after
+}
+
+// sameRun reports whether an earlier sample, which may be unset, is of the run and role of a later one.
+func sameRun(earlier, later *proof.Member) bool {
+	return earlier.Catalog != nil && earlier.Started == later.Started && earlier.Primary == later.Primary
+}
+
+// factsOf returns the facts that a member showed in a sample.
+func factsOf(m *proof.Member) protocol.Facts {
+	return protocol.Facts{Catalog: m.Catalog, Ownership: m.Ownership, Since: m.After}
 }

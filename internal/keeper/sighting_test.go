@@ -1,10 +1,12 @@
 package keeper
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -69,5 +71,61 @@ func TestUnderAQuorumFactsWaitUntilTheyAreSecure(t *testing.T) {
 		if s.pass(300 * time.Millisecond); s.facts.Catalog.Fingerprint != 1 {
 			t.Errorf("secure facts were not adopted from %s", name)
 		}
+	}
+}
+
+// migrate has every member show another catalog at each probe. A primary has flushed it by the next.
+func (s *script) migrate(d time.Duration) {
+	for range d / (10 * time.Millisecond) {
+		at := s.samples[0].Held + 10
+		for i := range s.samples {
+			s.reach(i, at)
+			s.showAltered(i, origin.Fingerprint(at), at)
+		}
+		s.samples[0].After += 5
+		s.pass(10 * time.Millisecond)
+	}
+}
+
+// streamFromPrimary makes the first member the source of an open stream.
+func (s *script) streamFromPrimary() {
+	s.pass(time.Second)
+	s.stream.member, s.source, s.stream.run = 0, 0, s.samples[0].Started
+}
+
+func (s *script) lapse() error {
+	if age := s.now.Sub(s.horizon); age > time.Second {
+		return fmt.Errorf("the horizon is %s old", age)
+	}
+	return nil
+}
+
+func TestProofsGoOnThroughALongMigration(t *testing.T) {
+	for _, s := range []*script{newScript(config.AcksPrimary, "a"), newScript(config.AcksPrimary, "a", "b"), newScript(config.AcksQuorum, "a", "b", "c")} {
+		s.pass(time.Second)
+		if s.migrate(3 * time.Second); s.lapse() != nil {
+			t.Errorf("with %d members, %v", len(s.samples), s.lapse())
+		}
+	}
+}
+
+func TestProofsGoOnThroughALongMigrationWhenNoReplicaStreams(t *testing.T) {
+	s := newScript(config.AcksPrimary, "a", "b")
+	s.streamFromPrimary()
+	s.migrate(3 * time.Second)
+	knownbug.Expect(t, "TU1", s.lapse())
+}
+
+// The primary has flushed a change at 120 that it does not show yet, and a later one that it does.
+func TestAReplicaThatIsBehindTheFactsRulesOutNoHiddenChange(t *testing.T) {
+	s := newScript(config.AcksPrimary, "a", "b")
+	s.streamFromPrimary()
+	s.reach(1, 150)
+	s.showAltered(1, 2, 150)
+	s.reach(0, 200)
+	s.showAltered(0, 1, 200)
+	s.altering = true
+	if s.pass(time.Second); s.facts.Since != 200 || s.log.checked >= 120 {
+		t.Errorf("the facts are %+v, and the stream is checked up to %d", s.facts, s.log.checked)
 	}
 }

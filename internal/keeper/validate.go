@@ -25,9 +25,11 @@ func (k *Keeper) validate(now clock.Instant) {
 		// A primary streams a commit that no replica has yet, and that a promotion would erase.
 		limit = min(limit, k.ledger.Received())
 		// It also flushes DDL before it shows it, and a replica may show that to a session meanwhile.
-		// Only a replica that has got further, or a look at the primary's locks, rules that out.
+		// Only a replica that has got further and shows the same facts, or a look at the primary's locks, rules that out.
 		if len(k.probes.members) > 1 && !source.NoDDL && !flaw.On(flaw.HalfShown) {
-			limit = min(limit, k.ledger.Replayed())
+			if limit = min(limit, k.ledger.Replayed()); k.ledger.Replayed() < k.facts.Since {
+				limit = min(limit, l.checked)
+			}
 		}
 	}
 	if limit >= l.base {
@@ -100,13 +102,16 @@ func (k *Keeper) replicaShowsNewerFacts() bool {
 	return false
 }
 
-// validatingSample returns the source's last answer to a probe, and whether it can validate the stream:
-// it must be from after the stream began, of the same run of the server, and show the catalog that nodes are given.
+// validatingSample returns the source's last answer to a probe that showed the facts that nodes are given, and whether
+// it can validate the stream: it must be from after the stream began, and of the same run of the server.
 func (k *Keeper) validatingSample() (*proof.Member, bool) {
 	if k.stream.state != open {
 		return nil, false
 	}
 	m := k.ledger.Member(k.stream.member)
+	if earlier := &k.probes.members[k.stream.member].witness; factsOf(m).Version() != k.facts.Version() && sameRun(earlier, m) {
+		m = earlier
+	}
 	return m, m.Sent >= k.stream.since && m.Started == k.stream.run &&
 		k.ledger.OnHistory(k.stream.member) && k.ledger.Verified(k.stream.member) && factsOf(m).Version() == k.facts.Version() &&
 		(!m.Primary || !k.replicaShowsNewerFacts())

@@ -1,4 +1,4 @@
-# TU1: a long run of DDL on one cached table stops all reads of its shard (open)
+# TU1: a long run of DDL on one cached table stops all reads of its shard (open in part)
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [TM3](TM3.md).
@@ -7,13 +7,28 @@ An independent tester (a model), who was asked to break the fix of [TM3](TM3.md)
 A script added 730 partitions, each in its own transaction. From 1.3 s until it ended, every read of the shard was refused, hits of another table too.
 
 ## Cause
-A probe counts only if the catalog is the same before and after it, and gives up after three tries. Since [TM3](TM3.md), each new catalog also restarts the wait for a flush.
+Three steps each needed the whole catalog to stand still.
+
+1. A probe counted only if the catalog was the same before and after its load. After three tries it closed its session, and so lost the budget locks.
+2. Since [TM3](TM3.md), each new catalog restarted the keeper's wait for a flush.
+3. A node took a fill only under the very fingerprint that it was granted under, and stored none from before the last change of any table.
 
 ## Fix
-None was built, for lack of time. A probe would have to count for the tables whose part of the catalog stood still.
+1. A catalog comes from one snapshot, so it needs only positions from before it and a bound from after it. A probe that finds it changed again takes those from its two readings.
+2. The keeper adopts the facts that it has been waiting for, though newer ones have shown, and validates the stream by the last sample that showed them. That is the same as if the later samples were still on their way.
+3. Fills and copies carry the fingerprint of their own table, and the fence forgets only the tables that changed.
+
+With only the first two, hits went on, but the tester's `storm.py` still had its misses refused on a lone primary and on a pair. With all three, its nine runs (three layouts; `GRANT`, new partitions, `TRUNCATE`; 1 ms apart) had no refusal.
+
+Considered and not built: setting the restless table aside, so that the fingerprint stands still. Keepers would disagree on when, and that table's hits would stop.
+
+**What is left.** A primary's stream is trusted only as far as a replica shows the same catalog, which none does during such a migration. So it still stops a shard that has replicas, if no keeper streams from one.
+A look at the primary's locks cannot stand in: it counts only for a catalog that has been watched since the probe before.
 
 ## Cost
-None.
+A probe that meets a second change is no slower than before. During such a migration, all tables' streamed rows only invalidate, and misses took up to 0.4 s and strict reads up to 0.7 s, at a load of 70 on 32 cores.
+The node protocol gains `Table.Others`.
 
 ## Test
-`TestALongMigrationOfOneTableCostsTheHitsOfAnotherNothing` is expected to fail.
+`TestALongMigrationOfOneTableLeavesAnotherServed` and `TestProofsGoOnThroughALongMigration` fail without the fix. `TestALongMigrationAmidOtherFaults` has the simulator check the promises meanwhile.
+`TestProofsGoOnThroughALongMigrationWhenNoReplicaStreams` is expected to fail.

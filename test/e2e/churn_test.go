@@ -1,33 +1,37 @@
 package e2e
 
 import (
+	"context"
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
-func TestALongMigrationOfOneTableCostsTheHitsOfAnotherNothing(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, solo.with(tripsSchema+"CREATE TABLE riders (id int PRIMARY KEY); CREATE ROLE guest", "trips, riders"))
-	c.warm("trips:1")
-	migration := pgtest.Connect(t, c.shards[0].Primary().DSN).PgConn()
-	running := migration.Exec(t.Context(), `DO $$ BEGIN WHILE clock_timestamp() < statement_timestamp() + '4 s' LOOP
-		GRANT SELECT ON riders TO guest; COMMIT; REVOKE SELECT ON riders FROM guest; COMMIT; END LOOP; END $$`)
-	ended := make(chan error)
-	go func() { ended <- running.Close() }()
-	var refusal error
-	for pace := time.Tick(20 * time.Millisecond); ; {
-		select {
-		case err := <-ended:
+func TestALongMigrationOfOneTableLeavesAnotherServed(t *testing.T) {
+	variants(t, bothSources, func(t *testing.T, l layout) {
+		c := deploy(t, l.with(tripsSchema+"CREATE TABLE riders (id int PRIMARY KEY); CREATE ROLE guest", "trips, riders"))
+		c.warm("trips:1")
+		ctx, stop := context.WithCancel(t.Context())
+		ended := make(chan struct{})
+		running := pgtest.Connect(t, c.shards[0].Primary().DSN).PgConn().Exec(ctx, `DO $$ BEGIN LOOP
+			GRANT SELECT ON riders TO guest; COMMIT; REVOKE SELECT ON riders FROM guest; COMMIT; END LOOP; END $$`)
+		go func() { _ = running.Close(); close(ended) }()
+		defer func() { stop(); <-ended }()
+
+		// Hits go on for longer than any proof from before the migration lasts.
+		pace := time.Tick(20 * time.Millisecond)
+		for began := time.Now(); time.Since(began) < 2*bound; <-pace {
+			_, err := c.client.Get(t.Context(), "trips:1")
 			check(t, err)
-			knownbug.Expect(t, "TU1", refusal)
-			return
-		case <-pace:
-			if refusal == nil {
-				_, refusal = c.client.Get(t.Context(), "trips:1")
-			}
 		}
-	}
+		c.shards[0].setRev(1, 1)
+		c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1))
+		c.reads(c.client.Get, "trips:2", tripRow(2, 0)) // a miss
+		select {
+		case <-ended:
+			t.Error("the migration ended early")
+		default:
+		}
+	})
 }

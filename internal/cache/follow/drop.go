@@ -49,16 +49,18 @@ func (s *Shard) adoptCatalog(now clock.Instant, facts *protocol.Facts) {
 	// A fill from a member that has not yet replayed the change must not be tracked past it.
 	// Nor does what was proved under other facts speak for entries stored under these.
 	cutoff := fresh.Cutoff{Since: s.nextGeneration(), Floor: max(facts.Since, s.next.Applied), Proven: s.next.Horizon}
-	s.next.Fingerprint, s.writersEnded = facts.Catalog.Fingerprint, wal.Position{}
+	s.next.Catalog, s.writersEnded = facts.Catalog, wal.Position{}
 	if s.Facts.Catalog == nil {
 		s.next.Horizon, cutoff.Proven = 0, 0
 		s.dropShard(cutoff, "a failover may have undone a change to the catalog")
 		return
 	}
-	// Such a fill may also have met a catalog that no probe saw, whatever these two say of its table.
-	s.fence.forget(facts.Since)
 	for i := range facts.Catalog.Tables {
 		table := &facts.Catalog.Tables[i]
+		if facts.Catalog.FingerprintOf(table.Name) != s.Facts.Catalog.FingerprintOf(table.Name) {
+			// Such a fill may also have met a version of the table that no probe saw, whatever these two say of it.
+			s.fence.forgetTable(table.Name, facts.Since)
+		}
 		loss, why := origin.LosesEntries, "the table is newly cached"
 		if old := s.Facts.Catalog.Table(table.Name); old != nil {
 			if loss, why = table.Outdates(old); loss == origin.LosesColumns {

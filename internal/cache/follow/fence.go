@@ -21,8 +21,9 @@ import (
 // It remembers the last change to each of a fixed number of groups of keys, so it never
 // overflows. Two keys in one group cost a fill that is used but not stored.
 type fence struct {
-	// from is how far back the fence knows of changes.
+	// from is how far back the fence knows of changes, and altered a later such position for some tables.
 	from    wal.LSN
+	altered map[string]wal.LSN
 	changed []wal.LSN
 }
 
@@ -40,22 +41,34 @@ func (f *fence) note(key string, at wal.LSN) {
 // Need returns the position of the feed's last change to a key, or a later one. An outside entry passes the
 // fence if its lower bound is at least that.
 func (s *Shard) Need(key string) wal.LSN {
+	table, _ := keyspace.TableName(key)
+	from := max(s.fence.from, s.fence.altered[table])
 	if s.fence.changed == nil {
-		return s.fence.from
+		return from
 	}
-	return max(s.fence.from, s.fence.changed[fenceGroup(key)])
+	return max(from, s.fence.changed[fenceGroup(key)])
 }
 
 func (f *fence) forget(before wal.LSN) { f.from = max(f.from, before) }
 
+func (f *fence) forgetTable(name string, before wal.LSN) {
+	if f.altered == nil {
+		f.altered = map[string]wal.LSN{}
+	}
+	f.altered[name] = max(f.altered[name], before)
+}
+
 func (f *fence) rewind(to wal.LSN) {
 	f.from = min(f.from, to)
+	for name, at := range f.altered {
+		f.altered[name] = min(at, to)
+	}
 	for i, at := range f.changed {
 		f.changed[i] = min(at, to)
 	}
 }
 
-// Recognize gives an outside entry its Meta, if it was read under the history, catalog and
+// Recognize gives an outside entry its Meta, if it was read under the history, definition of its table and
 // ownership that this node knows.
 func (s *Shard) Recognize(l *fresh.Layout, entry *protocol.Entry, ownHorizon clock.Instant) (memory.Meta, bool) {
 	if s.next.Solo && entry.Booted != s.next.Booted {
@@ -64,8 +77,9 @@ func (s *Shard) Recognize(l *fresh.Layout, entry *protocol.Entry, ownHorizon clo
 	meta := memory.Meta{Lower: entry.Lower, Upper: entry.Upper, OwnHorizon: ownHorizon, Timeline: entry.Timeline,
 		Generation: l.Generation, Bucket: entry.Bucket, Absent: entry.Absent, TooLarge: entry.TooLarge}
 	r := l.Route(entry.Bucket)
+	table, _ := keyspace.TableName(entry.Key)
 	return meta, r != nil && r.Shard == s.id && r.Epoch == entry.Epoch && s.next.Keeps([]byte(entry.Key), &meta) &&
-		entry.System == s.next.History.System && entry.Fingerprint == s.Facts.Version().Fingerprint &&
+		entry.System == s.next.History.System && entry.Fingerprint == s.Facts.Catalog.FingerprintOf(table) &&
 		(s.undone == 0 || entry.Booted != s.undone) && s.heardOf(entry.Booted) && !s.next.Lineage.Discarded(entry.Booted, entry.Upper)
 }
 

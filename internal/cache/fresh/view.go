@@ -28,8 +28,8 @@ type View struct {
 	Lapse clock.Instant
 	// FactsAt is when the node last learned that the shard's catalog or buckets had changed.
 	FactsAt clock.Instant
-	// Fingerprint is that of the catalog under which the entries that count were stored, or found unchanged.
-	Fingerprint origin.Fingerprint
+	// Catalog is that under which the entries that count were stored, or found unchanged.
+	Catalog *origin.Catalog
 	// The Cutoff applies to every entry, and Tables have their own besides.
 	Cutoff
 	Tables []Table
@@ -100,10 +100,11 @@ func (k *Knowledge) Export(key []byte, ref memory.Ref) (_ protocol.Entry, tracke
 	if t := v.Table(key); t != nil {
 		drops = t.Count
 	}
+	table, _ := keyspace.TableName(string(key))
 	return protocol.Entry{
 		Key: string(key), Row: bytes.Clone(ref.Row()), Absent: meta.Absent, TooLarge: meta.TooLarge, Wanted: ref.Wanted(), ByPrimary: v.ByPrimary,
 		Shard: v.Shard, Bucket: meta.Bucket, Epoch: l.Routes[meta.Bucket].Epoch,
-		System: v.History.System, Timeline: v.History.Timeline, Fingerprint: v.Fingerprint, Drops: drops,
+		System: v.History.System, Timeline: v.History.Timeline, Fingerprint: v.Catalog.FingerprintOf(table), Drops: drops,
 		Booted: v.Booted, Lower: through, Upper: max(through, meta.Upper),
 	}, v.Tracks(key, meta)
 }

@@ -43,9 +43,10 @@ type Want struct {
 
 // Terms are what the guard knew of the member when it granted a lease.
 type Terms struct {
-	Member      Member
-	System      wal.SystemID
-	Timeline    wal.Timeline
+	Member   Member
+	System   wal.SystemID
+	Timeline wal.Timeline
+	// Fingerprint is that of the key's table.
 	Fingerprint origin.Fingerprint
 	// Booted names the Incarnation of the primary.
 	Booted origin.ServerTime
@@ -107,8 +108,9 @@ type Entry struct {
 	Bucket keyspace.Bucket
 	Epoch  keyspace.Epoch
 
-	System      wal.SystemID
-	Timeline    wal.Timeline
+	System   wal.SystemID
+	Timeline wal.Timeline
+	// Fingerprint is that of the key's table.
 	Fingerprint origin.Fingerprint
 	// Booted names the last Incarnation that the entry's sender knew of.
 	Booted origin.ServerTime

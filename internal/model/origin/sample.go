@@ -135,10 +135,20 @@ func (c *Catalog) Table(name string) *Table {
 	return nil
 }
 
+// FingerprintOf is like Fingerprint for one table: DDL on another's relations leaves it alone. It is zero for a table that is not cached.
+func (c *Catalog) FingerprintOf(name string) Fingerprint {
+	if t := c.Table(name); t != nil {
+		return c.Fingerprint ^ t.Others
+	}
+	return 0
+}
+
 // Table is one cached table.
 type Table struct {
 	keyspace.Table
 	Version TableVersion
+	// Others is the part of the catalog's fingerprint that only other tables account for.
+	Others Fingerprint
 	// Plan tells a filler how to read the table. Only package fill looks inside.
 	Plan string
 	// Problem, if set, is why the table cannot be served, with the fix. Key may then be empty.

@@ -18,7 +18,9 @@ var detailsSQL string
 
 // facts is one snapshot of the catalogs. Its fields follow facts.sql and details.sql.
 type facts struct {
-	hash      uint64
+	hash uint64
+	// own has, for each configured table, the part of hash that is due to its relations and columns.
+	own       map[int]uint64
 	relations []relationFact
 	columns   []columnFact
 	published map[oid]publishedFact
@@ -150,26 +152,30 @@ func readFacts(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*fac
 	if err != nil {
 		return nil, err
 	}
-	f := &facts{published: map[oid]publishedFact{}, keys: map[oid]keyFact{}, used: map[oid]usedFact{}, types: map[oid]typeFact{}}
+	f := &facts{own: map[int]uint64{}, published: map[oid]publishedFact{}, keys: map[oid]keyFact{}, used: map[oid]usedFact{}, types: map[oid]typeFact{}}
 	for _, values := range rows {
 		hash, err := strconv.ParseInt(values[1], 10, 64)
 		if err == nil {
-			err = f.add(values[0], []byte(values[2]))
+			err = f.add(values[0], uint64(hash), []byte(values[2]))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", values[0], err)
 		}
-		f.hash ^= uint64(hash)
 	}
 	return f, nil
 }
 
-func (f *facts) add(kind string, body []byte) (err error) {
+func (f *facts) add(kind string, hash uint64, body []byte) (err error) {
+	f.hash ^= hash
 	switch kind {
 	case "relations":
-		f.relations = append(f.relations, decode[relationFact](body, &err))
+		relation := decode[relationFact](body, &err)
+		f.relations = append(f.relations, relation)
+		f.own[relation.Config] ^= hash
 	case "columns":
-		f.columns = append(f.columns, decode[columnFact](body, &err))
+		column := decode[columnFact](body, &err)
+		f.columns = append(f.columns, column)
+		f.own[column.Config] ^= hash
 	case "published":
 		published := decode[publishedFact](body, &err)
 		f.published[published.Relation] = published

@@ -21,8 +21,13 @@ func Load(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*origin.C
 	}
 	catalog := &origin.Catalog{Fingerprint: origin.Fingerprint(f.hash ^ hashConfiguration(spec))}
 	spec = f.beforeSplit(spec)
+	var all uint64
+	for _, own := range f.own {
+		all ^= own
+	}
 	for i, configured := range spec.Tables {
 		described := origin.Table{Table: keyspace.Table{Name: configured.Name, Routing: spec.RoutingOf(configured)}}
+		described.Others = origin.Fingerprint(all ^ f.own[i])
 		tree := f.tree(i)
 		if t, err := f.table(spec, i, tree); err != nil {
 			described.Problem = err.Error()

@@ -33,6 +33,14 @@ type marks struct {
 	currency string
 }
 
+// follow reports whether nothing but DDL and moves of buckets lies between earlier marks and these.
+func (m marks) follow(earlier marks) bool {
+	if m.epoch != 0 && earlier.epoch != 0 {
+		m.fingerprint, m.epoch = earlier.fingerprint, earlier.epoch
+	}
+	return m == earlier
+}
+
 // known is the catalog and ownership last loaded.
 type known struct {
 	// marks are those of the probe before the load. If a probe after it saw the same, the load

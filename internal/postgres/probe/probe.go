@@ -26,7 +26,7 @@ import (
 // LockLifetime is how long a member keeps a silent prober's connection, and so its budget locks.
 const LockLifetime = time.Second
 
-// ErrChanging says that the member changed its role, timeline or catalog under a probe.
+// ErrChanging says that the member changed its role, timeline or set-up under a probe.
 // The next probe is likely to work.
 var ErrChanging = errors.New("the member changed during the probe")
 
@@ -124,10 +124,14 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	return sample, err != nil && (connectionEnded(err) || reused && catalog.NotSetUp(err)), err
 }
 
-// sample repeats the probe until it agrees with the catalog and ownership that were loaded before it.
+// sample reads the member, and loads its catalog and ownership if they are not those that are known.
+//
+// A load is followed by another reading. If that finds them changed again, as it always would during a long
+// migration, the sample keeps the positions from before the load, and takes its upper bound from after it.
 func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.Sample, error) {
 	const maxLoads = 3
 	wasLocked := p.session.locked
+	var before reading
 	for loads := 0; ; loads++ {
 		if p.known.marks.session == p.session {
 			if err := p.known.writers.look(ctx, p.session); err != nil {
@@ -138,15 +142,14 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 		if err != nil {
 			return origin.Sample{}, err
 		}
-		if seen == p.known.marks {
-			sample.Catalog, sample.Ownership = p.known.catalog, p.known.ownership
-			sample.LockedAnew = sample.Locked.Without(wasLocked)
-			sample.NextXID, sample.Straddled = origin.XID(p.known.writers.nextXID), p.known.writers.straddled
-			sample.Unsettled = p.session.watch.unsettled.Tables(sample.Catalog)
-			err = p.lookAtSlots(ctx, &sample)
-			return sample, err
-		}
-		if loads == maxLoads {
+		now := reading{sample, p.session.watch.unsettled}
+		switch {
+		case seen == p.known.marks:
+			return p.complete(ctx, now, wasLocked)
+		case loads > 0 && seen.follow(p.known.marks) && now.Primary == before.Primary:
+			before.After, before.Clock, before.Locked = now.After, now.Clock, now.Locked
+			return p.complete(ctx, before, wasLocked)
+		case loads == maxLoads:
 			return origin.Sample{}, ErrChanging
 		}
 		p.target.Caller().Leave()
@@ -155,7 +158,25 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 			return origin.Sample{}, err
 		}
 		p.progress()
+		before = now
 	}
+}
+
+// reading is a sample that has yet to be given its catalog and ownership.
+type reading struct {
+	origin.Sample
+	unsettled catalog.Unsettled
+}
+
+// complete adds what is known to a reading.
+func (p *Prober) complete(ctx context.Context, r reading, wasLocked origin.Locks) (origin.Sample, error) {
+	sample := r.Sample
+	sample.Catalog, sample.Ownership = p.known.catalog, p.known.ownership
+	sample.LockedAnew = sample.Locked.Without(wasLocked)
+	sample.NextXID, sample.Straddled = origin.XID(p.known.writers.nextXID), p.known.writers.straddled
+	sample.Unsettled = r.unsettled.Tables(sample.Catalog)
+	err := p.lookAtSlots(ctx, &sample)
+	return sample, err
 }
 
 func (p *Prober) progress() {
