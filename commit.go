@@ -73,7 +73,8 @@ const (
 	declareSQL     = "DECLARE " + settingsCursor + " NO SCROLL CURSOR WITH HOLD FOR SELECT " +
 		"pg_catalog.current_setting('synchronous_commit'), pg_catalog.set_config('client_min_messages', 'warning', true), " +
 		"pg_catalog.set_config('freshet.commit', pg_catalog.concat_ws(' ', pg_catalog.current_setting('synchronous_commit'), " +
-		"CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_current_wal_insert_lsn() END), false)"
+		"CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_current_wal_insert_lsn() END), false), " +
+		"pg_catalog.pg_current_xact_id_if_assigned()"
 	// tokenSQL's comment spares it the waits by which freshet.token makes up for seeing neither.
 	// The commit's own synchronous_commit is judged here, so the function must not see the session's.
 	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */, quorum FROM freshet.shard, " +
@@ -195,10 +196,12 @@ type commitReply struct {
 	failure *pgconn.PgError
 
 	durability string
-	warning    string
-	committed  bool
-	token      string
-	quorum     bool
+	// wrote says that the transaction had an id. That does not show that it logged anything.
+	wrote     bool
+	warning   string
+	committed bool
+	token     string
+	quorum    bool
 }
 
 func (r *commitReply) note(message pgproto3.BackendMessage) {
@@ -206,7 +209,7 @@ func (r *commitReply) note(message pgproto3.BackendMessage) {
 	case *pgproto3.DataRow:
 		switch r.step {
 		case stepSettings:
-			r.durability = string(m.Values[0])
+			r.durability, r.wrote = string(m.Values[0]), m.Values[len(m.Values)-1] != nil
 		case stepToken:
 			r.token, r.quorum = string(m.Values[0]), string(m.Values[1]) == "t"
 		}
@@ -233,6 +236,9 @@ const notDurable, notOwned = "55000", "FR002"
 // they are about the token's statement, and errors.As must not find them.
 const rolledBackClass = "40"
 
+// interruptedClass starts the SQLSTATEs of a cancelled statement, and of a server that is stopping.
+const interruptedClass = "57"
+
 func (r *commitReply) verdict(broken error) error {
 	cause := broken
 	if r.failure != nil {
@@ -256,10 +262,15 @@ func (r *commitReply) verdict(broken error) error {
 		return fmt.Errorf("%w: its synchronous_commit could not be read: %w", ErrUnacknowledged, cause)
 	case r.weak():
 		return fmt.Errorf("%w: it ran with synchronous_commit = %s; set that to on", ErrUnacknowledged, r.durability)
-	case r.token == "":
-		return fmt.Errorf("%w: %w", ErrNoToken, cmp.Or(cause, errors.New("freshet.shard is empty; run the SQL of freshet setup")))
+	case r.token != "":
+		return nil
 	}
-	return nil
+	// Only freshet.token can tell that the commit waited for the replicas, or wait in its place.
+	cause = cmp.Or(cause, errors.New("freshet.shard is empty; run the SQL of freshet setup"))
+	if !r.wrote || broken != nil || r.failure != nil && strings.HasPrefix(r.failure.Code, interruptedClass) {
+		return fmt.Errorf("%w: it was not confirmed that the log up to it is durable: %w", ErrUnacknowledged, cause)
+	}
+	return fmt.Errorf("%w: %w", ErrNoToken, cause)
 }
 
 // weak reports whether the commit was less durable than the shard is declared to be. Without a

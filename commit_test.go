@@ -232,26 +232,26 @@ func TestCommit(t *testing.T) {
 			whileWaiting(w, func(pid uint32) { _ = primary.Exec(t.Context(), "SELECT "+function+"($1)", pid) })
 			_ = w.expect(t.Context(), freshet.ErrUnacknowledged)
 		})
-	}
 
-	t.Run("of a retry that finds its write done is not acknowledged before that write", func(t *testing.T) {
-		first := begin(t, primary, "SET LOCAL synchronous_commit = local")
-		_ = first.expect(t.Context(), freshet.ErrUnacknowledged)
-		var err error
-		first.Tx, err = first.pool.Begin(t.Context())
-		check(t, err)
-		_, err = first.Exec(t.Context(), "INSERT INTO trips VALUES ($1) ON CONFLICT (id) DO NOTHING", first.id)
-		check(t, err)
-		_, err = first.Exec(t.Context(), "SELECT pg_current_xact_id()") // as a column's default may; it logs nothing
-		check(t, err)
-		pid := first.Conn().PgConn().PID()
-		go func() {
-			if primary.Await(t.Context(), "the token", "SELECT wait_event IS NOT DISTINCT FROM 'PgSleep' FROM pg_stat_activity WHERE pid = $1", pid) == nil {
-				_ = primary.Exec(t.Context(), "SELECT pg_cancel_backend($1)", pid)
-			}
-		}()
-		_ = first.expect(t.Context(), freshet.ErrUnacknowledged)
-	})
+		t.Run("of a retry that finds its write done is not acknowledged before that write, after "+function, func(t *testing.T) {
+			first := begin(t, primary, "SET LOCAL synchronous_commit = local")
+			_ = first.expect(t.Context(), freshet.ErrUnacknowledged)
+			var err error
+			first.Tx, err = first.pool.Begin(t.Context())
+			check(t, err)
+			_, err = first.Exec(t.Context(), "INSERT INTO trips VALUES ($1) ON CONFLICT (id) DO NOTHING", first.id)
+			check(t, err)
+			_, err = first.Exec(t.Context(), "SELECT pg_current_xact_id()") // as a column's default may; it logs nothing
+			check(t, err)
+			pid := first.Conn().PgConn().PID()
+			go func() {
+				if primary.Await(t.Context(), "the token", "SELECT wait_event IS NOT DISTINCT FROM 'PgSleep' FROM pg_stat_activity WHERE pid = $1", pid) == nil {
+					_ = primary.Exec(t.Context(), "SELECT "+function+"($1)", pid)
+				}
+			}()
+			_ = first.expect(t.Context(), freshet.ErrUnacknowledged)
+		})
+	}
 
 	t.Run("that is abandoned may have committed", func(t *testing.T) {
 		w := begin(t, primary)
@@ -275,6 +275,11 @@ func TestCommitOnAShardWithoutReplicas(t *testing.T) {
 	if err := w.expect(t.Context(), freshet.ErrNoToken); !w.visible() {
 		t.Errorf("without the set-up, not committed: %v", err)
 	}
+	// Nothing has then waited for the commits before a transaction that wrote nothing.
+	var err error
+	w.Tx, err = w.pool.Begin(t.Context())
+	check(t, err)
+	_ = w.expect(t.Context(), freshet.ErrUnacknowledged)
 }
 
 func TestCommitDoesWhatTxCommitDoes(t *testing.T) {
