@@ -31,11 +31,11 @@ func (c *Cluster) RecordPast(ctx context.Context, shard keyspace.Shard, past pro
 	if past.Lineage.Booted == 0 {
 		past.Lineage = stored.Lineage // The primary has not answered.
 	}
-	// Most shards have nothing to remember, and need no record.
+	// A lone server that has never been restored needs no record.
 	if len(past.Lineage.Earlier) == 0 {
 		past.Lineage = protocol.Lineage{}
 	}
-	if past.Census.Unlisted == 0 && len(past.Census.Disowned) == 0 {
+	if len(past.Census.Members) < 2 && past.Census.Unlisted == 0 && len(past.Census.Disowned) == 0 {
 		past.Census = protocol.Census{}
 	}
 	record := put(key, past)

@@ -23,6 +23,9 @@ a standby that came meanwhile for two minutes. The count now names its database 
 **Cut off.** The roll of [TL1](TL1.md) has since replaced the count. A standby whose slot confirms none of the waiting log for a second counts as gone, until it confirms more. A clone that has
 a member's name is told apart by the slot.
 
+That also holds at the end of a WAL segment, where a standby used to pass for an archiver. An archiver with a name of its own must now declare `never_promoted`.
+`TestAStandbyThatWasOnlySeenAtASegmentsEndIsSilentOnceCutOff` failed before.
+
 **The primary dies.** Under `quorum`, replicas went on proving freshness while a standby of the dead primary was promoted. Now they prove nothing while the primary does not answer, unless every unlisted standby
 is seen to follow one of them. So such a shard has no hits until a member is promoted. `TestAQuorumDoesNotOutliveThePrimaryOfAnUnlistedStandby` failed before, and an older test that asked for those hits now declares its standby `never_promoted`.
 

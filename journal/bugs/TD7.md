@@ -17,8 +17,8 @@ unlisted standbys rises only with a connection whose arrival no member's new rec
 An unlisted standby that uses a member's name is not counted. One that arrives while a nameless member is away is counted two minutes after that is back. If all nodes start while a nameless replica with no slot
 has two connections, the end of the old one still stops reads until `freshet promoted`. To a first keeper that is exactly an unlisted standby which leaves, and serving on would be wrong if that were promoted.
 
-The roll of [TL1](TL1.md) has since replaced the count, and leaves this open. Random histories in the ledger showed the same refusal if such a replica reconnects out of the keepers' reach, or if its connection
-was guessed to be an unlisted standby's. Letting the old connection stand in would hide a promotion for as long as it lingers.
+The rule of [TL1](TL1.md) has since replaced the count. A tie outlives a restart of all nodes if there is etcd, and a tied connection may end while its replica is out of reach. A connection that was never tied still
+stops reads when it ends, since it may be an unlisted standby's: one that no node saw in use, one that came and went out of reach, or one that was found beside an unlisted standby that looks the same.
 
 ## Test
 `TestConnectionsThatAreNoUnlistedStandbysMayLeave` and `TestAStandbyThatTookALostMembersPlaceIsCountedInTheEnd`. The tester's scripts showed the bug before, and hold now. `TestTheFirstKeeperOutlivesANamelessMembersOldConnection`,

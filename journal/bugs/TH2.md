@@ -14,14 +14,14 @@ The census names the members, by a hash of name and URL. The count falls only wh
 A replaced member that still follows is now counted. If a standby was already missing, or the count comes from etcd, only a longer list excuses it, as before: a swap must not hide a promotion.
 The variant in which a member goes without its name for a while is [TJ11](TJ11.md).
 
-The roll of [TL1](TL1.md) has since replaced the count. It follows a renaming to `never_promoted` by the slot, or by the suffix `_never_promoted` on the old name.
+The roll of [TL1](TL1.md) has since replaced the count.
 
-**Still open.** Any other such renaming of a standby without a slot is taken for its leaving. Letting the new connection stand for the old one was considered and not built:
-the keepers would see the same if the standby was promoted and another, which has that name, came back. The refusal names `freshet promoted`, which ends it.
+**Still open.** Renaming a standby to `never_promoted` ends its connection. The keepers would see the same if it was promoted and another, with that name, took its slot. An earlier roll followed some renamings, and so
+had that hole. The refusal names `freshet promoted`, which ends it.
 
 ## Cost
 The census carries a hash for each member, in reports, polls and etcd's `past/SHARD`. A swap while a standby is missing, or while no node runs, still needs `freshet promoted`.
 
 ## Test
 `TestAStandbyMayTakeAMembersPlace` and `TestAReplacedMemberThatStillFollowsIsCounted` failed before. `TestReplacingAMemberExcusesNoStandbyThatHasLeft` guards the other side.
-`TestAnUnlistedStandbyMayBeRenamedNeverPromoted` failed before the roll. `TestAnUnlistedStandbyWithoutASlotMayTakeAnyNeverPromotedName` is expected to fail.
+`TestAnUnlistedStandbyMayBeRenamedNeverPromoted` is expected to fail.

@@ -10,18 +10,24 @@ An unlisted standby was promoted, and reads were refused. After a reload that ad
 Standbys are counted, not matched. While one is missing, `listedSince` takes any added member for it. The renaming was [TL3](TL3.md), and is fixed.
 
 ## Fix
-The count is replaced by a roll that gives each connection an owner. The role can read a connection's name and slot, and a member's `primary_slot_name` and receiver. A standby that has left is known again only by its slot,
-or without one by its name, so neither another standby's arrival nor another member's listing ends the refusal. Nodes and etcd pass the whole roll on. The special cases of TD7, TH2, TH3, TJ11 and TL3 are gone.
+First the count became a roll that gave each connection an owner, by slot, name or guess, and knew a standby again by its slot or name. Three rounds of patches to those guesses each bred new bugs (TQ1 to TQ3, TV1 to TV3).
 
-Addresses, start times and reply times need `pg_read_all_stats`, which the role lacks, and a receiver does not show its own port. So among connections with neither a slot nor a member's name the owners are still guessed.
+Now there is one rule. A receiver makes one connection, so when some receivers can have made only as many connections as they are, those are members', for life. Any other is a stranger's, and when it ends there is
+no proof until a member is promoted or the operator names the primary. Guessing, trading, returning, renaming, listing by name and the two-minute excuse are gone. etcd keeps the ties of every shard that has a replica.
 
-**Still open.** A different standby with the same slot, or with no slot and the same name, passes for the one that left. PostgreSQL shows the role the same for both. For the default name, which is no sign of
-identity, that is now limited to 20 s. Refusing after each reconnection would close it, but would stop a shard after every restart of its primary. That was not built. A standby without a slot can also pass for a member that is away, if that member's connection was guessed.
+Start times and addresses would tie more connections, but need `pg_read_all_stats`, which the role lacks. A first version gave a silent member's connection no time unless it had a slot. The simulator
+then refused for good after restarts of replicas that have only their names, so such a connection has 30 s.
+
+Reading the old code showed one more hole: a new keeper that heard a deposed primary first dropped the inherited strangers when it learned the newer timeline.
+
+**Still open.** A standby that has the name and the slot of a member out of reach shows exactly what that member would. If neither has a slot, that lasts 30 s. The rule also assumes that a receiver's connection
+is among those shown, and that one with its member's name is its own. So a replica with neither a slot nor that name can be given a stranger's, if it follows an unlisted server or the stranger has the name.
 
 ## Cost
-A standby that left without a slot, and is listed under another name than it had, needs `freshet promoted`. So does one with the default name and no slot that stays away for 20 s.
-Reports, polls and etcd's `past/SHARD` carry a name and a slot for each connection. A record that has only a count is still read.
+An unlisted standby that reconnects, also after a restart of its primary, needs `freshet promoted`. So does a replica's connection that ends before it is tied ([TD7](TD7.md), [TV1](TV1.md)).
+etcd's `past/SHARD` is written when a replica connects or goes away. Earlier records are still read.
 
 ## Test
-`TestAnotherReplicaIsNotTakenForAStandbyThatHasLeft` and, on real servers, `TestANewMemberDoesNotEndTheRefusalForAPromotedStandby` failed before.
-`TestAWrongGuessChangesNoVerdict` covers the guesses. `TestAnotherStandbyOfTheSameNameIsNotTakenForOneThatHasLeft` is expected to fail.
+`TestNoHistoryHidesAnUnlistedStandbyThatHasLeft` and `TestNoHistoryOfMembersAloneIsRefused` play seeded histories against the truth, and both failed before the rule. So did `TestNoLaterConnectionIsTakenForAStandbyThatHasLeft`,
+`TestACloneWithAMembersNameAndNoSlotIsAStrangerAtOnce`, `TestANewKeeperThatFirstHearsADeposedPrimaryInheritsAMissingStandby` and, on real servers, `TestAnotherStandbyWithItsNameAndSlotDoesNotEndTheRefusalForAPromotedOne`.
+The last step of `TestACloneWithTheNameOfAMemberThatIsDownIsAStranger` is expected to fail.

@@ -12,10 +12,12 @@ The server stops showing a backup's progress once it has sent the last byte. The
 ## Fix
 A probe remembers which connections have taken a backup, for as long as they last.
 
-**Still open.** A probe that connects after the last byte was sent has no such memory, and PostgreSQL shows the role nothing else. Passing the memory on in the roll was not tried.
+The roll passes that on to later keepers.
+
+**Still open.** If no keeper has recorded the backup before its last byte was sent, PostgreSQL shows the role nothing that tells it from a standby.
 
 ## Cost
 None.
 
 ## Test
-`TestABackupIsNeverPromotedAfterItsLastByteIsSent` failed before. Its last step, with a new probe, is expected to fail.
+`TestABackupIsNeverPromotedAfterItsLastByteIsSent` failed before. Its last step, with a new probe, is expected to fail. `TestANewKeeperKnowsABackupThatHasSentItsLastByte` failed before the roll had backups.

@@ -14,6 +14,8 @@ A connection that has once confirmed part of a segment always owes the rest. The
 
 A connection that was only ever seen at a segment's end still looks like an archiver's. That is listed under K1. Dropping the exemption would stop the reads of every shard with an archiver under a name of its own.
 
+The exception for archivers has since been removed ([K1](K1.md)).
+
 ## Cost
 One more field for each unlisted standby in reports and in etcd's `past/SHARD`.
 

@@ -1,4 +1,4 @@
-# TV1: a member that rejoins through a new slot passes for an unlisted standby (open)
+# TV1: a member that rejoins through a new slot passes for an unlisted standby (partly open)
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [TQ1](TQ1.md).
@@ -10,10 +10,12 @@ An old primary was rebuilt with its own name and a new slot, and stopped before 
 The slot in the member's last answer, however old, is taken for its present one.
 
 ## Fix
-None was built. To forget that slot would let a clone with the name of a member that is down pass for it again. The fix that caused this stays, since it ended stale reads and this is a refusal that a command ends.
+A connection with a silent member's name waits for that member if its slot is the member's last, or is named for the member ([TL1](TL1.md)).
+
+**Still open.** With any other new slot, the keepers see exactly a clone of that member which has a slot of its own ([TQ1](TQ1.md)), and may be promoted.
 
 ## Cost
 None.
 
 ## Test
-One case of `TestAListedReplicaIsNotTakenForAClone` is expected to fail.
+One case of `TestAListedReplicaIsNotTakenForAClone` failed before. Its last step is expected to fail.

@@ -1,4 +1,4 @@
-# TV2: a named replica's lost connection becomes an unlisted standby after two minutes (open)
+# TV2: a named replica's lost connection becomes an unlisted standby after two minutes
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [TQ1](TQ1.md).
@@ -10,10 +10,10 @@ With `wal_sender_timeout` over two minutes, a replica without a slot lost power 
 A member's name excuses a second connection for a fixed two minutes.
 
 ## Fix
-None was built. The limit could follow the member's `wal_sender_timeout`. The fix that caused this stays, since it ended stale reads and this is a refusal that a command ends.
+A connection that has been tied to a member stays so for life ([TL1](TL1.md)).
 
 ## Cost
 None.
 
 ## Test
-One case of `TestAListedReplicaIsNotTakenForAClone` is expected to fail.
+One case of `TestAListedReplicaIsNotTakenForAClone` failed before.

@@ -1,4 +1,4 @@
-# TV3: a listed replica with the primary's name and no slot passes for an unlisted standby (open)
+# TV3: a listed replica with the primary's name and no slot passes for an unlisted standby
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [TQ1](TQ1.md).
@@ -10,10 +10,10 @@ It had kept the primary's `cluster_name`. After `freshet member out` and its sto
 A connection with one member's name is never given to another member.
 
 ## Fix
-None was built. A member that follows and has no other connection could take one with the primary's name. The fix that caused this stays, since it ended stale reads and this is a refusal that a command ends.
+A member's receiver is tied to the only connection that it can have made, whatever that is named ([TL1](TL1.md)).
 
 ## Cost
 None.
 
 ## Test
-One case of `TestAListedReplicaIsNotTakenForAClone` is expected to fail.
+One case of `TestAListedReplicaIsNotTakenForAClone` failed before.

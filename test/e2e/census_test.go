@@ -66,6 +66,36 @@ func TestANewMemberDoesNotEndTheRefusalForAPromotedStandby(t *testing.T) {
 	c.follows("trips:1", tripRow(1, 1))
 }
 
+func TestAnotherStandbyWithItsNameAndSlotDoesNotEndTheRefusalForAPromotedOne(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.shards[0]
+	next, unlisted := s.Members[1], s.Members[2]
+	s.set(next, "primary_conninfo", "")
+	s.set(next, "primary_slot_name", unlisted.Name)
+	eventually(t, func() error {
+		standbys := pgtest.Value[int](t, s.Members[0], "SELECT count(*) FROM pg_stat_replication")
+		return complain(standbys == 1, "%d standbys are connected", standbys)
+	})
+	s.listed = s.listed[:1]
+	c.start(2)
+	c.awaitPast(func(past protocol.Past) bool { return past.Census.Unlisted == 1 })
+	pgtest.Exec(t, unlisted, "SELECT pg_promote()")
+	pgtest.Exec(t, unlisted, "UPDATE trips SET rev = 1 WHERE id = 1")
+	c.awaitStale()
+
+	s.set(next, "primary_conninfo", s.Members[0].DSN+"&application_name="+unlisted.Name)
+	c.awaitPast(func(past protocol.Past) bool {
+		return slices.ContainsFunc(past.Census.Strangers, func(s protocol.Stranger) bool { return !s.Gone && s.Slot == unlisted.Name }) &&
+			pgtest.Value[bool](t, next, "SELECT EXISTS (SELECT FROM pg_stat_wal_receiver)")
+	})
+	c.refuses(c.client.GetStrict, "trips:1", bound)
+	c.awaitMissing(unlisted)
+
+	c.command("promoted", "0", s.Members[0].Name)
+	c.awaitFresh()
+}
+
 func TestAnUnlistedStandbyThatIsCutOffStopsTheProofs(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, async)

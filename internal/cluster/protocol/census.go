@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -28,11 +30,18 @@ type Roll struct {
 	// Seats has one for each member.
 	Seats     []Seat
 	Strangers []Stranger
-	// Others may end at any time: they are what a member has left behind, or are declared never to be promoted.
+	// Others may end at any time: they are what a member has left behind, or have taken a backup.
 	Others []Connection
+	// Waived may end unless they confirm more log: the operator has given them up.
+	Waived []Connection
 }
 
-// Connection identifies a standby's connection to a member. The zero Connection is an unknown one.
+// Clone returns a Roll whose lists may be changed.
+func (r Roll) Clone() Roll {
+	return Roll{Seats: slices.Clone(r.Seats), Strangers: slices.Clone(r.Strangers), Others: slices.Clone(r.Others), Waived: slices.Clone(r.Waived)}
+}
+
+// Connection is a standby's connection to a member. The zero Connection is an unknown one.
 type Connection struct {
 	// PID is of the server that started at Booted. Another run of it, as in a container, may use the same one.
 	PID        origin.PID
@@ -40,25 +49,28 @@ type Connection struct {
 	Name, Slot string
 }
 
-// Seat is the connection that a member has, or had last.
+// Is reports whether two are the same connection, which may take up its slot late.
+func (c Connection) Is(other Connection) bool {
+	return c.PID == other.PID && c.Booted == other.Booted && c.Name == other.Name
+}
+
+// Seat is the connection that was last tied to a member.
 type Seat struct {
 	Connection
-	// Receiver is the member's end of it, if that has been seen, and ReceiverBooted is when the member had started.
+	// Receiver is the member's end of it, and ReceiverBooted is when the member had started.
 	Receiver       origin.PID
 	ReceiverBooted origin.ServerTime
-	// Guessed says that neither its name nor its slot shows it to be this member's.
-	Guessed bool
+	// Pooled says that it was tied together with other members' connections, which nothing tells apart.
+	Pooled bool `json:"Guessed"`
 	// Away says that the member does not answer, or follows nobody.
 	Away bool
 }
 
-// Stranger is a standby that is no member, with the connection that it has, or had last.
+// Stranger is a connection that has not been tied to a member.
 type Stranger struct {
 	Connection
-	// Gone says that it has left, or fallen silent.
+	// Gone says that no member shows it, or that it has fallen silent.
 	Gone bool
-	// Untraceable says that it has neither a name nor a slot, and has been gone for so long that a like one may be another.
-	Untraceable bool
-	// Prompt says that this connection has confirmed part of a segment, so that it is no archiver's.
-	Prompt bool
+	// Not are the members that are known not to have made it.
+	Not []MemberID
 }

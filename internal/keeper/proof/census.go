@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -10,76 +11,102 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // A standby that is no member, a stranger, may be promoted too, and nobody can ask it. But it first leaves the member that
-// it follows. So once one has left there is no proof, until it is back or listed, or the operator names the primary.
+// it follows. So once a stranger's connection has ended there is no proof, until a member is promoted or the operator names
+// the primary. Whoever connects later may be another server.
 //
-// The census is a roll that gives each connection an owner (census_match.go). A new roll replaces the last once it
-// has been steady, and later keepers go on from it.
+// The census is a roll of the connections that are members' and of those that are not (census_match.go). Later keepers go on from it.
 
 const (
 	// censusAge is how long a member's answer counts.
 	censusAge = 500 * time.Millisecond
-	// censusSteady is how long a roll must last, since members answer at different moments.
+	// censusSteady is how long a connection has to be tied to a member, since members answer at different moments.
 	censusSteady = time.Second
-	// lingerLimit is twice the default wal_sender_timeout.
-	lingerLimit = 2 * time.Minute
-	// returnLimit is how long a standby with PostgreSQL's defaultName and no slot may take to return. By default it tries every 5 s.
-	returnLimit = 20 * time.Second
-	defaultName = "walreceiver"
+	// nameGrace is how long one with only the name of a member that does not answer has instead.
+	nameGrace = 30 * time.Second
+	// listLag is more than the age of the list of standbys in an answer.
+	listLag = 150 * time.Millisecond
 )
+
+// process names one of a server's. Another run of that server, as in a container, may use the same PID.
+type process struct {
+	pid    origin.PID
+	booted origin.ServerTime
+}
 
 // attachment is a member's part in replication, which is also known while it is marked out.
 type attachment struct {
-	sent, received clock.Instant
-	standbys       []origin.Standby
-	// deposed says that it is the primary of another history, whose standbys may have left it unnoticed.
-	deposed  bool
-	receiver origin.PID
-	booted   origin.ServerTime
+	// It has kept answering since attachedAt.
+	sent, received, attachedAt clock.Instant
+	// leads is the history of which it is the primary, if it is one.
+	leads wal.History
+	// It first showed this receiver at receiverAt, and did not have it yet at priorAt.
+	receiver            process
+	receiverAt, priorAt clock.Instant
 	// slot is the one that it is set to follow through.
 	slot   string
-	pulses []pulse
+	pulses []*pulse
 	link   link
 }
 
 type census struct {
-	// roll is the last steady one, and taken says that this keeper has had one.
-	roll  protocol.Roll
+	roll protocol.Roll
+	// taken says that the roll is this keeper's own, which it is once the primary has answered for a while since an instant.
 	taken bool
-	// next is the roll as it would be now, which it has been since an instant.
-	next  protocol.Roll
 	since clock.Instant
-	// wholeAt is when no stranger was last known to be missing, or the primary did not answer.
-	wholeAt clock.Instant
+	// endedAt is when a connection was last found to have ended.
+	endedAt clock.Instant
 	// inherited is what nodes have told of the census before this keeper's.
 	inherited protocol.Census
 }
 
 func (l *Ledger) noteAttachment(i int, sent clock.Instant, sample *origin.Sample) {
 	a := &l.members[i].attachment
-	a.sent, a.received, a.standbys, a.receiver, a.slot = sent, l.now, sample.Standbys, sample.Receiver, sample.Slot
-	a.booted, a.deposed = sample.Booted, sample.Primary && !sample.History.Equal(l.history)
-	a.pulses = takePulses(a.pulses, sent, sample)
+	if !l.attached(i) {
+		a.attachedAt = l.now
+	}
+	if a.takePulses(sent, l.now, sample) {
+		l.census.endedAt = l.now
+	}
+	if receiver := (process{sample.Receiver, sample.Booted}); receiver != a.receiver {
+		a.receiver, a.receiverAt, a.priorAt = receiver, l.now, a.sent
+	}
+	if a.sent, a.received, a.slot, a.leads = sent, l.now, sample.Slot, (wal.History{}); sample.Primary {
+		a.leads = sample.History
+	}
 }
 
 func (l *Ledger) attached(i int) bool { return l.now.Sub(l.members[i].attachment.received) < censusAge }
 
-func (l *Ledger) follows(i int) bool { return l.attached(i) && l.members[i].attachment.receiver != 0 }
+func (l *Ledger) follows(i int) bool {
+	return l.attached(i) && l.members[i].attachment.receiver.pid != 0
+}
 
 // connections lists those of the members that answer, and returns an instant since which they all have.
+// It leaves out a deposed primary, whose standbys may have left it unnoticed.
 func (l *Ledger) connections() (all []*pulse, at clock.Instant) {
 	at = clock.Never
 	for i := range l.members {
-		if a := &l.members[i].attachment; l.attached(i) && !a.deposed {
-			at = min(at, a.sent)
-			for j := range a.pulses {
-				all = append(all, &a.pulses[j])
+		if a := &l.members[i].attachment; l.attached(i) {
+			if at = min(at, a.sent); a.leads.Timeline == 0 || a.leads.Equal(l.history) {
+				all = append(all, a.pulses...)
 			}
 		}
 	}
 	return all, at
+}
+
+// lastShown finds a connection in the members' last answers, however old.
+func (l *Ledger) lastShown(c protocol.Connection) *pulse {
+	for i := range l.members {
+		if p := findPulse(l.members[i].attachment.pulses, c); p != nil {
+			return p
+		}
+	}
+	return nil
 }
 
 func (l *Ledger) primaryAttached() bool {
@@ -89,41 +116,33 @@ func (l *Ledger) primaryAttached() bool {
 
 // takeCensus leaves all as it is while the primary does not answer, since members lose their connections then. See unwatchedProblem.
 func (l *Ledger) takeCensus() {
-	c, primary := &l.census, l.Primary()
+	c := &l.census
 	if !l.primaryAttached() {
-		c.since, c.wholeAt = l.now, l.now
+		c.since = 0
 		return
 	}
-	if !c.taken {
-		c.roll = l.inheritedRoll()
+	if c.taken {
+		c.roll = l.match(c.roll)
+		return
 	}
-	if !c.taken || !l.StandbyMissing() {
-		c.wholeAt = l.now
-	}
-	connections, at := l.connections()
-	next := l.match(c.roll, connections, primary)
-	if c.since == 0 || !slices.Equal(next.Seats, c.next.Seats) || !slices.Equal(next.Strangers, c.next.Strangers) || !slices.Equal(next.Others, c.next.Others) {
-		c.next, c.since = next, l.now
-	}
-	if at.Sub(c.since) >= censusSteady {
-		c.roll, c.taken = c.next, true
-		for _, conn := range connections {
-			if slices.ContainsFunc(c.roll.Seats, func(s protocol.Seat) bool { return s.Connection == conn.Connection }) {
-				conn.watchFrom(l.now)
-			}
-		}
-	}
-	if _, missing := l.missingStandby(); missing && !c.taken {
+	c.roll, c.since = l.match(l.inheritedRoll()), cmp.Or(c.since, l.now)
+	if l.StandbyMissing() {
 		l.proofs = nil // made before the other keeper's census came
 	}
+	_, at := l.connections()
+	c.taken = at.Sub(c.since) >= censusSteady
+}
+
+func (l *Ledger) memberID(i int) protocol.MemberID {
+	h, m := fnv.New64a(), l.shard.Members[i]
+	_, _ = h.Write([]byte(m.Name + "\x00" + m.URL))
+	return protocol.MemberID(h.Sum64())
 }
 
 func (l *Ledger) memberIDs() []protocol.MemberID {
 	ids := make([]protocol.MemberID, len(l.members))
-	for i, m := range l.shard.Members {
-		h := fnv.New64a()
-		_, _ = h.Write([]byte(m.Name + "\x00" + m.URL))
-		ids[i] = protocol.MemberID(h.Sum64())
+	for i := range ids {
+		ids[i] = l.memberID(i)
 	}
 	return ids
 }
@@ -132,22 +151,30 @@ func (l *Ledger) memberIDs() []protocol.MemberID {
 func (l *Ledger) inheritedRoll() protocol.Roll {
 	told, ids := &l.census.inherited, l.memberIDs()
 	roll := protocol.Roll{Seats: make([]protocol.Seat, len(ids))}
-	if told.System != l.history.System || told.Timeline != l.history.Timeline {
+	if told.System != l.history.System {
 		return roll
 	}
-	roll.Strangers = append(slices.Clone(told.Strangers), make([]protocol.Stranger, max(0, told.Unlisted-len(told.Strangers)))...)
-	roll.Others = slices.Clone(told.Others)
+	if roll.Others = slices.Clone(told.Others); told.Timeline == l.history.Timeline {
+		roll.Strangers = append(slices.Clone(told.Strangers), make([]protocol.Stranger, max(0, told.Unlisted-len(told.Strangers)))...)
+		roll.Waived = slices.Clone(told.Waived)
+	}
+	poolSplit := false
 	for was, seat := range told.Seats {
-		if i := slices.Index(ids, told.Members[was]); i >= 0 {
+		switch i := slices.Index(ids, told.Members[was]); {
+		case i >= 0:
 			roll.Seats[i] = seat
-		} else if seat.Away && seat.Slot != "" {
-			roll.Others = append(roll.Others, seat.Connection) // If the removed member is alive, its slot will show that.
+		case seat.Away && seat.Slot != "":
+			roll.Waived = append(roll.Waived, seat.Connection) // If the removed member is alive, its slot will show that.
+		case seat.Pooled:
+			poolSplit = true
 		}
 	}
-	for i, id := range ids {
-		listed := slices.IndexFunc(roll.Strangers, func(s protocol.Stranger) bool { return l.shard.Members[i].Named(s.Name) })
-		if listed >= 0 && !slices.Contains(told.Members, id) {
-			roll.Strangers = slices.Delete(roll.Strangers, listed, listed+1)
+	if poolSplit { // Any of the pool's connections may be the removed member's.
+		roll.Others = nil
+		for i := range roll.Seats {
+			if roll.Seats[i].Pooled {
+				roll.Seats[i] = protocol.Seat{}
+			}
 		}
 	}
 	return roll
@@ -159,23 +186,20 @@ func (l *Ledger) forgetCensus() {
 	if !c.taken {
 		c.roll = l.inheritedRoll()
 	}
-	roll := protocol.Roll{Seats: c.roll.Seats, Others: slices.Clone(c.roll.Others)}
+	c.roll.Strangers, c.taken = nil, true
 	connections, _ := l.connections()
 	for _, conn := range connections {
-		if conn.silent && !slices.Contains(roll.Others, conn.Connection) {
-			conn.watchFrom(l.now)
-			roll.Others = append(roll.Others, conn.Connection)
+		if conn.shownAt, conn.moved = l.now, false; conn.silent && !slices.ContainsFunc(c.roll.Waived, conn.Is) {
+			c.roll.Waived = append(slices.Clip(c.roll.Waived), conn.Connection)
 		}
 	}
-	*c = census{roll: roll, taken: true}
 }
 
-// missingStandby returns a stranger that has left. Its return counts only once that is steady, since the connection may prove to be a member's.
+// missingStandby returns a stranger that has left.
 func (l *Ledger) missingStandby() (protocol.Stranger, bool) {
-	for _, strangers := range [...][]protocol.Stranger{l.census.roll.Strangers, l.census.next.Strangers} {
-		if i := slices.IndexFunc(strangers, func(s protocol.Stranger) bool { return s.Gone }); i >= 0 {
-			return strangers[i], !flaw.On(flaw.Unlisted)
-		}
+	strangers := l.census.roll.Strangers
+	if i := slices.IndexFunc(strangers, func(s protocol.Stranger) bool { return s.Gone }); i >= 0 {
+		return strangers[i], !flaw.On(flaw.Unlisted)
 	}
 	return protocol.Stranger{}, false
 }
@@ -192,12 +216,9 @@ func (l *Ledger) censusProblem() string {
 	if !missing {
 		return ""
 	}
-	remedy := "start it again, list it as a member under that name, or run"
-	if standby.Untraceable {
-		remedy = "nothing would tell it from another, so if it was not, run"
-	}
 	return fmt.Sprintf("a standby that is not a member has left or fallen silent, and may have been promoted (application_name %q, slot %q); "+
-		"%s freshet promoted for the member that is the primary", standby.Name, standby.Slot, remedy)
+		"if it was not, run freshet promoted for the member that is the primary; so that it may come and go, "+
+		"list it as a member and give it that member's name and a slot, or put %s in its application_name", standby.Name, standby.Slot, origin.NeverPromotedName)
 }
 
 // unwatchedProblem names a stranger that no member shows while the primary does not answer, if there is one.
@@ -212,7 +233,7 @@ func (l *Ledger) unwatchedProblem() string {
 	}
 	connections, _ := l.connections()
 	for _, standby := range roll.Strangers {
-		if !slices.ContainsFunc(connections, func(c *pulse) bool { return c.Connection == standby.Connection && !c.silent }) {
+		if c := findPulse(connections, standby.Connection); c == nil || c.silent {
 			return fmt.Sprintf("the primary does not answer, and a standby that is not a member may have been promoted (application_name %q, slot %q); "+
 				"bring the primary back, promote a member, or list that standby", standby.Name, standby.Slot)
 		}
@@ -226,13 +247,8 @@ func (l *Ledger) Census() protocol.Census {
 	if !c.taken {
 		return protocol.Census{}
 	}
-	roll := c.roll
-	roll.Seats = slices.Clone(roll.Seats)
-	for i := range roll.Seats {
-		roll.Seats[i].Away = !l.follows(i)
-	}
 	return protocol.Census{System: l.history.System, Timeline: l.history.Timeline, Members: l.memberIDs(),
-		Roll: roll, Unlisted: len(roll.Strangers), Disowned: l.disowned()}
+		Roll: c.roll, Unlisted: len(c.roll.Strangers), Disowned: l.disowned()}
 }
 
 // Inherit takes another keeper's Census, whose roll matters only until this one has its own.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
@@ -184,22 +183,8 @@ func TestALostMemberWithoutASlotMayBeRemovedWhileItsConnectionLingers(t *testing
 	knownbug.Expect(t, "TJ4", s.missesNone())
 }
 
-func TestAnUnlistedStandbyMayBeRenamedNeverPromoted(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		slot, name, nextSlot string
-		same                 bool
-	}{{"dr", "never_promoted", "dr", true}, {"", "dr_never_promoted", "", true}, {"dr", "never_promoted", "other", false}, {"", "other_never_promoted", "", false}} {
-		s := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Name: "dr", Slot: c.slot})
-		s.connect(namedA, oldB, origin.Standby{PID: 4, Name: c.name, Slot: c.nextSlot, NeverPromoted: true})
-		s.misses(!c.same)
-		s.connect(namedA, oldB)
-		s.misses(!c.same)
-	}
-}
-
 // That looks like one standby's promotion, and another's arrival.
-func TestAnUnlistedStandbyWithoutASlotMayTakeAnyNeverPromotedName(t *testing.T) {
+func TestAnUnlistedStandbyMayBeRenamedNeverPromoted(t *testing.T) {
 	t.Parallel()
 	s := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted)
 	s.connect(namedA, oldB, origin.Standby{PID: 4, Name: "never_promoted", NeverPromoted: true})
@@ -242,44 +227,34 @@ func TestAnotherReplicaIsNotTakenForAStandbyThatHasLeft(t *testing.T) {
 		s.misses(true)
 		c.left.PID = 6
 		s.withNewMember(c.next.Slot, namedA, oldB, c.next, c.left)
-		s.misses(false)
+		s.misses(true)
 	}
 }
 
-func TestAStandbyWithNeitherNameNorSlotIsKnownAgainOnlyAtOnce(t *testing.T) {
+func TestNoLaterConnectionIsTakenForAStandbyThatHasLeft(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"walreceiver", "dr"} {
-		for _, away := range []time.Duration{6 * time.Second, time.Minute} {
-			s := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Name: name})
-			for end := s.now.Add(away); s.now < end; {
-				s.connect(namedA, oldB)
-			}
-			s.relist(s.shard.Members[b])
-			s.connect(namedA, oldB, origin.Standby{PID: 4, Name: name})
-			s.misses(name == "walreceiver" && away == time.Minute)
+	for _, slot := range []string{"", "dr"} {
+		for _, name := range []string{"dr", "dr_never_promoted"} {
+			s, next := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Name: "dr", Slot: slot}), origin.Standby{PID: 5, Name: name, Slot: slot}
+			next.NeverPromoted = name != "dr"
+			s.connect(namedA, oldB, next)
+			s.misses(true)
+			s.Announce(s.now, "p")
+			s.connect(namedA, oldB, next)
+			s.misses(false)
+			s.connect(namedA, oldB)
+			s.misses(!next.NeverPromoted)
 		}
 	}
 }
 
-// Without a slot, only its name tells a standby from another.
-func TestAnotherStandbyOfTheSameNameIsNotTakenForOneThatHasLeft(t *testing.T) {
-	t.Parallel()
-	s := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted)
-	s.connect(namedA, oldB)
-	var broken error
-	if s.connect(namedA, oldB, origin.Standby{PID: 5}); !s.StandbyMissing() {
-		broken = errors.New("the standby that left is forgotten")
-	}
-	knownbug.Expect(t, "TL1", broken)
-}
-
-func TestAStandbyThatHasLeftIsKnownByItsSlotOnceItIsListed(t *testing.T) {
+func TestANewMemberThatTakesItsSlotIsNotTakenForAStandbyThatHasLeft(t *testing.T) {
 	t.Parallel()
 	s := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Slot: "dr"})
 	s.connect(namedA, oldB)
 	s.relist(s.shard.Members[b], config.Member{Name: "c"})
 	s.withNewMember("dr", namedA, oldB, origin.Standby{PID: 5, Slot: "dr"})
-	s.misses(false)
+	s.misses(true)
 }
 
 func (s *story) rename(i int, name string) {

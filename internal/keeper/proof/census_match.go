@@ -1,327 +1,227 @@
 package proof
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/clock"
 )
 
-// Each connection has one owner, and keeps it. A member has one for each receiver that it starts: the one with its name or
-// its slot, or for lack of those, one that came with that receiver. Any other new connection is a stranger's, and a
-// stranger is known again by its slot, or else by its name.
-//
-// PostgreSQL shows the role nothing else that ties the two ends together. So connections that came at the same time
-// can be guessed wrongly. That shows when the wrong one ends, and their owners then trade them.
+// A receiver makes one connection, and shows only once it has. So if some receivers can have made only as many
+// connections as they are, those are all members'. They are then tied, for as long as they last. Nothing is guessed: any
+// other connection is a stranger's, and no later one stands in for it.
 
-// endedReceiver stands for the receiver of a connection that a member is known to have given up.
-const endedReceiver origin.PID = -1
+// mostEnded bounds the roll while a stranger keeps reconnecting. One that has ended is enough for a refusal.
+const mostEnded = 16
 
-// fit says how well a connection suits an owner.
-type fit int
+// evidence says why a connection may be a receiver's. Only those with the strongest are candidates.
+type evidence int
 
 const (
-	unfit fit = iota
-	poor
-	fair
-	good
-	best
+	noEvidence evidence = iota
+	// neitherHasSlot is all that there is for a replica that does not use its member's name.
+	neitherHasSlot
+	// sameName needs no slot, since a connection has its slot only while it streams.
+	sameName
+	sameSlot
 )
 
-func (f fit) when(condition bool) fit {
-	if condition {
-		return f
-	}
-	return unfit
+// claim is a receiver without a tie, and the connections that it can have made.
+type claim struct {
+	member     int
+	evidence   evidence
+	candidates []*pulse
 }
 
 // matching makes a roll from the last.
 type matching struct {
 	*Ledger
-	last, next protocol.Roll
-	// free are the connections that have no owner yet, and open the members that have no connection yet.
-	free []*pulse
-	open []int
+	protocol.Roll
+	// shown are the connections of the members that answer, which all have since the instant at.
+	shown []*pulse
+	at    clock.Instant
 }
 
-func (l *Ledger) match(last protocol.Roll, connections []*pulse, primary int) protocol.Roll {
-	m := matching{Ledger: l, last: last, free: slices.Clone(connections),
-		next: protocol.Roll{Seats: slices.Clone(last.Seats), Strangers: slices.Clone(last.Strangers)}}
-	for i := range l.members {
-		if m.next.Seats[i].Away = false; i != primary {
-			m.open = append(m.open, i)
-		}
+func (l *Ledger) match(last protocol.Roll) protocol.Roll {
+	m := matching{Ledger: l, Roll: last.Clone()}
+	m.shown, m.at = l.connections()
+	m.followConnections()
+	for m.tie() {
 	}
-	m.next.Seats[primary] = protocol.Seat{}
-
-	m.seat(m.proven)
-	m.seat(func(i int, c *pulse) fit { return best.when(m.settled(i) && m.own(i, c)) })
-	m.seat(m.reconnected)
-	m.seat(m.guess)
-	m.correctGuesses()
-	m.seat(m.whileAway)
-	m.findStrangers()
-	for _, c := range m.free {
-		if m.excused(c, primary) {
-			m.next.Others = append(m.next.Others, c.Connection)
-		} else if !c.neverPromoted {
-			m.next.Strangers = append(m.next.Strangers, protocol.Stranger{Connection: c.Connection, Prompt: c.prompt})
-		}
-	}
-	return m.next
+	m.enrol()
+	return m.Roll
 }
 
-// take removes the free connection that fits best, and returns nil if none does.
-func (m *matching) take(judge func(*pulse) fit) *pulse {
-	at, top := -1, unfit
-	for i, c := range m.free {
-		if f := judge(c); f > top {
-			at, top = i, f
+// followConnections brings what the roll has up to date.
+func (m *matching) followConnections() {
+	for i := range m.Seats {
+		m.Seats[i].Away = !m.follows(i)
+	}
+	m.Others = slices.DeleteFunc(m.Others, func(c protocol.Connection) bool { return m.census.taken && m.lastShown(c) == nil })
+	m.Waived = slices.DeleteFunc(m.Waived, func(c protocol.Connection) bool {
+		p := m.lastShown(c)
+		return p == nil && m.census.taken || p != nil && p.moved
+	})
+	for _, c := range m.shown {
+		if c.backup && !m.tied(c.Connection) {
+			m.Others = append(m.Others, c.Connection)
+			m.dismiss(c)
 		}
 	}
-	if at < 0 {
-		return nil
+	for k := range m.Strangers {
+		s := &m.Strangers[k]
+		c := findPulse(m.shown, s.Connection)
+		s.Gone = c == nil || c.silent || s.Gone && !c.lively()
 	}
-	c := m.free[at]
-	m.free = slices.Delete(m.free, at, at+1)
-	return c
-}
-
-// seat lets each open member take a connection. A stranger that had it was that member.
-func (m *matching) seat(judge func(i int, c *pulse) fit) {
-	m.open = slices.DeleteFunc(m.open, func(i int) bool {
-		c := m.take(func(c *pulse) fit { return judge(i, c) })
-		if c == nil {
+	ended := 0
+	m.Strangers = slices.DeleteFunc(m.Strangers, func(s protocol.Stranger) bool {
+		if !m.census.taken || m.lastShown(s.Connection) != nil {
 			return false
 		}
-		seat := &m.next.Seats[i]
-		first := m.follows(i) && seat.Receiver == 0 && (seat.PID == 0 || seat.Guessed)
-		m.next.Strangers = slices.DeleteFunc(m.next.Strangers, func(s protocol.Stranger) bool {
-			return s.Connection == c.Connection || first && s.Gone && c.Slot != "" && s.Slot == c.Slot
-		})
-		switch {
-		case m.follows(i):
-			seat.Receiver, seat.ReceiverBooted = m.members[i].attachment.receiver, m.members[i].attachment.booted
-		case m.attached(i):
-			seat.Receiver = endedReceiver
-		case !m.own(i, c):
-			seat.Receiver = 0
-		}
-		seat.Connection, seat.Guessed = c.Connection, !m.shard.Members[i].Named(c.Name) && !m.hasSlot(i, c)
-		return true
+		ended++
+		return ended > mostEnded
 	})
 }
 
-// settled reports whether a member's receiver has been given a connection, and seeking whether it has one that has not.
-func (m *matching) settled(i int) bool {
-	seat, a := &m.last.Seats[i], &m.members[i].attachment
-	return m.follows(i) && seat.Receiver == a.receiver && seat.ReceiverBooted == a.booted
+func (m *matching) tied(c protocol.Connection) bool {
+	return slices.ContainsFunc(m.Seats, func(s protocol.Seat) bool { return s.Is(c) }) || slices.ContainsFunc(m.Others, c.Is)
 }
 
-func (m *matching) seeking(i int) bool { return m.follows(i) && !m.settled(i) }
-
-func (m *matching) own(i int, c *pulse) bool { return m.next.Seats[i].Connection == c.Connection }
-
-// slotOf returns the slot that a member uses, if that is known.
-func (m *matching) slotOf(i int) (slot string, known bool) {
-	if a := &m.members[i].attachment; a.received != 0 {
-		return a.slot, true
-	}
-	seat := &m.last.Seats[i]
-	return seat.Slot, seat.Receiver != 0 || seat.PID != 0 && !seat.Guessed
+func (m *matching) stranger(c *pulse) int {
+	return slices.IndexFunc(m.Strangers, func(s protocol.Stranger) bool { return s.Is(c.Connection) })
 }
 
-func (m *matching) slotAgrees(i int, c *pulse) bool {
-	slot, known := m.slotOf(i)
-	return !known || slot == c.Slot
+func (m *matching) dismiss(c *pulse) {
+	m.Strangers = slices.DeleteFunc(m.Strangers, func(s protocol.Stranger) bool { return s.Is(c.Connection) })
 }
 
-func (m *matching) hasSlot(i int, c *pulse) bool {
-	slot, known := m.slotOf(i)
-	return known && slot != "" && slot == c.Slot
+// seeking reports whether a member has a receiver without a tie.
+func (m *matching) seeking(i int) bool {
+	seat, receiver := &m.Seats[i], m.members[i].attachment.receiver
+	return m.follows(i) && (seat.Receiver != receiver.pid || seat.ReceiverBooted != receiver.booted)
 }
 
-// couldBe reports whether nothing speaks against a connection's being a member's. A slot does, unless the member is known to use it.
-func (m *matching) couldBe(i int, c *pulse) bool {
-	named := slices.IndexFunc(m.shard.Members, func(member config.Member) bool { return member.Named(c.Name) })
-	slot, _ := m.slotOf(i)
-	return slot == c.Slot && (named == i || named < 0 && !c.neverPromoted)
-}
-
-func (m *matching) wasSeated(c *pulse) bool {
-	return slices.ContainsFunc(m.last.Seats, func(s protocol.Seat) bool { return s.Connection == c.Connection })
-}
-
-func (m *matching) wasStrange(c *pulse) bool {
-	return slices.ContainsFunc(m.last.Strangers, func(s protocol.Stranger) bool { return s.Connection == c.Connection })
-}
-
-func (m *matching) wasOther(c *pulse) bool { return slices.Contains(m.last.Others, c.Connection) }
-
-func (m *matching) isNew(c *pulse) bool { return !m.wasSeated(c) && !m.wasStrange(c) && !m.wasOther(c) }
-
-// resembles reports whether a connection has the slot that an earlier one had, or both have none and the same name.
-func resembles(earlier protocol.Connection, c *pulse) bool {
-	return earlier.PID != 0 && earlier.Slot == c.Slot && (c.Slot != "" || earlier.Name == c.Name)
-}
-
-// proven finds a member's connection by its name or its slot.
-func (m *matching) proven(i int, c *pulse) fit {
-	seat := &m.last.Seats[i]
-	named := m.shard.Members[i].Named(c.Name) && m.slotAgrees(i, c) && !c.neverPromoted
-	// Another server may take over the slot of a member that is down.
-	slotted := m.hasSlot(i, c) && (m.seeking(i) || seat.Name == c.Name || seat.Receiver == 0)
+func (m *matching) evidence(i int, c *pulse) evidence {
+	a, k := &m.members[i].attachment, m.stranger(c)
 	switch {
-	case !named && !slotted, m.wasOther(c) && !slotted:
-		return unfit
-	case m.own(i, c):
-		return best.when(!m.seeking(i) || seat.Receiver == 0 || slotted)
-	}
-	return max(poor, fair.when(m.isNew(c)), good.when(named && m.isNew(c)))
-}
-
-// reconnected finds a new connection that is like a member's last.
-func (m *matching) reconnected(i int, c *pulse) fit {
-	seat := &m.last.Seats[i]
-	lost := m.seeking(i) && seat.Receiver != 0 || !m.attached(i) && !slices.ContainsFunc(m.free, func(c *pulse) bool { return m.own(i, c) })
-	return best.when(lost && m.isNew(c) && m.couldBe(i, c) && seat.PID != 0 && seat.Name == c.Name)
-}
-
-// guess finds some connection for a member that has just been seen to follow.
-func (m *matching) guess(i int, c *pulse) fit {
-	switch {
-	case !m.seeking(i) || !m.couldBe(i, c):
-		return unfit
-	case m.own(i, c) && m.last.Seats[i].Receiver == 0:
-		return best
+	case m.tied(c.Connection), c.absentAt > a.receiverAt.Add(listLag), k >= 0 && slices.Contains(m.Strangers[k].Not, m.memberID(i)):
+	case c.Slot != "":
+		if c.Slot == a.slot {
+			return sameSlot
+		}
 	case c.neverPromoted:
-		return fair
-	case m.isNew(c):
-		return max(good, best.when(!slices.ContainsFunc(m.last.Strangers, func(s protocol.Stranger) bool { return resembles(s.Connection, c) })))
+	case m.shard.Members[i].Named(c.Name):
+		return sameName
+	case a.slot == "":
+		return neitherHasSlot
 	}
-	return max(poor.when(m.own(i, c) || m.wasOther(c)), fair.when(m.wasStrange(c)))
+	return noEvidence
 }
 
-// correctGuesses is for a member whose receiver has outlasted the connection that it was guessed to have.
-func (m *matching) correctGuesses() {
-	m.open = slices.DeleteFunc(m.open, func(i int) bool {
-		seat := &m.next.Seats[i]
-		if !seat.Guessed || !m.settled(i) {
-			return false
+// claims lists the receivers whose connections must be among those shown: each was there before all members
+// last listed theirs, and still there after the last one ended. Those with the best evidence come first.
+func (m *matching) claims() (claims []claim) {
+	// A receiver can outlast its connection, so one that has ended is a candidate too.
+	connections := slices.Clip(m.shown)
+	for _, s := range m.Strangers {
+		if s.PID != 0 && findPulse(m.shown, s.Connection) == nil {
+			connections = append(connections, &pulse{Connection: s.Connection})
 		}
-		c := m.take(func(c *pulse) fit {
-			return max(poor, fair.when(!m.wasStrange(c))).when(m.couldBe(i, c) && !m.isNew(c))
-		})
-		if c != nil {
-			m.trade(&seat.Connection, c)
-		}
-		return c != nil
-	})
-	// Likewise, the connection that has ended may be that of a member which no longer has its receiver, and not a stranger's.
-	for k := range m.next.Strangers {
-		s := &m.next.Strangers[k]
-		if s.Gone || s.Slot != "" || slices.ContainsFunc(m.free, func(c *pulse) bool { return c.Connection == s.Connection || m.isNew(c) && resembles(s.Connection, c) }) {
+	}
+	for i := range m.members {
+		if a := &m.members[i].attachment; !m.seeking(i) || m.at < a.receiverAt.Add(listLag) || a.sent < m.census.endedAt {
 			continue
 		}
-		for i, seat := range m.last.Seats {
-			at := slices.IndexFunc(m.free, func(c *pulse) bool { return c.Connection == seat.Connection })
-			if at >= 0 && seat.Guessed && seat.Receiver != 0 && !m.settled(i) && !m.isStrange(m.free[at]) {
-				m.trade(&s.Connection, m.free[at])
-				break
+		next := claim{member: i, evidence: neitherHasSlot}
+		for _, c := range connections {
+			if e := m.evidence(i, c); e > next.evidence {
+				next.evidence, next.candidates = e, []*pulse{c}
+			} else if e == next.evidence {
+				next.candidates = append(next.candidates, c)
 			}
 		}
-	}
-}
-
-func (m *matching) isStrange(c *pulse) bool {
-	return slices.ContainsFunc(m.next.Strangers, func(s protocol.Stranger) bool { return s.Connection == c.Connection })
-}
-
-// trade gives an owner another's connection, for the one that has ended.
-func (m *matching) trade(ended *protocol.Connection, c *pulse) {
-	for i := range m.next.Seats {
-		if seat := &m.next.Seats[i]; seat.Connection == c.Connection {
-			seat.Connection = *ended
+		if len(next.candidates) > 0 {
+			claims = append(claims, next)
 		}
 	}
-	for i := range m.next.Strangers {
-		if s := &m.next.Strangers[i]; s.Connection == c.Connection {
-			s.Connection = *ended
-		}
-	}
-	*ended = c.Connection
+	slices.SortStableFunc(claims, func(x, y claim) int {
+		return cmp.Or(cmp.Compare(y.evidence, x.evidence), cmp.Compare(len(x.candidates), len(y.candidates)))
+	})
+	return claims
 }
 
-// whileAway leaves its connection to a member that is not seen to follow. One that has never been may have one with
-// neither a slot nor a name: if that was there at the first census, or would otherwise pass for a stranger that has left.
-func (m *matching) whileAway(i int, c *pulse) fit {
-	seat := &m.next.Seats[i]
-	if m.own(i, c) {
-		return best.when(!seat.Guessed || m.slotAgrees(i, c))
-	}
-	unknown := seat.Receiver == 0 && (seat.PID == 0 || seat.Guessed) && (!m.attached(i) || !m.census.taken)
-	anonymous := c.Slot == "" && (c.Name == defaultName || c.Name == "")
-	counted := slices.ContainsFunc(m.next.Strangers, func(s protocol.Stranger) bool { return s.PID == 0 })
-	mistakable := slices.ContainsFunc(m.next.Strangers, func(s protocol.Stranger) bool { return s.Gone && resembles(s.Connection, c) })
-	return best.when(unknown && anonymous && (!m.census.taken && !counted || mistakable) && m.isNew(c) && m.couldBe(i, c) && !c.neverPromoted)
-}
-
-// findStrangers gives each its connection, and drops those that have come back as never promoted.
-func (m *matching) findStrangers() {
-	var strangers []protocol.Stranger
-	for _, s := range m.next.Strangers {
-		c := m.take(func(c *pulse) fit {
-			switch {
-			case c.Connection == s.Connection:
-				return best
-			case s.Untraceable, m.isStrange(c):
-				return unfit
-			case declared(c.Name):
-				renamed := c.Slot == "" && c.Name == s.Name+"_"+origin.NeverPromotedName
-				return poor.when(m.isNew(c) && s.PID != 0 && s.Slot == c.Slot && (c.Slot != "" || renamed))
-			}
-			// It may have been guessed wrongly which of two like connections a member has left behind.
-			return fair.when(!c.neverPromoted && (resembles(s.Connection, c) || s.PID == 0) && (m.isNew(c) || !s.Gone && c.Slot == ""))
+// tie seats the first connections that are all members', and reports whether there were any.
+func (m *matching) tie() bool {
+	claims := m.claims()
+	for _, first := range claims {
+		group := slices.DeleteFunc(slices.Clone(claims), func(other claim) bool {
+			return slices.ContainsFunc(other.candidates, func(c *pulse) bool { return !slices.Contains(first.candidates, c) })
 		})
-		switch {
-		case c == nil:
-			late := s.Name == defaultName && s.Slot == "" && m.now.Sub(m.census.wholeAt) > returnLimit
-			strangers = append(strangers, protocol.Stranger{Connection: s.Connection, Gone: true, Untraceable: s.Untraceable || late})
-		case declared(c.Name):
-			m.next.Others = append(m.next.Others, c.Connection)
-		default:
-			c.prompt = c.prompt || s.Prompt && c.Connection == s.Connection
-			strangers = append(strangers, protocol.Stranger{Connection: c.Connection, Gone: c.silent || s.Gone && !c.lively(), Prompt: c.prompt})
+		ended := slices.ContainsFunc(first.candidates, func(c *pulse) bool { return !slices.Contains(m.shown, c) })
+		if ended || len(group) < len(first.candidates) {
+			continue
 		}
-	}
-	m.next.Strangers = strangers
-}
-
-// declared reports whether a standby's name says that it is never promoted.
-func declared(name string) bool { return strings.Contains(name, origin.NeverPromotedName) }
-
-// excused reports whether a connection that nobody has taken is no stranger's.
-func (m *matching) excused(c *pulse, primary int) bool {
-	if declared(c.Name) {
+		for k, c := range first.candidates {
+			seat, receiver := &m.Seats[group[k].member], m.members[group[k].member].attachment.receiver
+			if seat.PID != 0 {
+				m.Others = append(m.Others, seat.Connection)
+			}
+			*seat = protocol.Seat{Connection: c.Connection, Receiver: receiver.pid, ReceiverBooted: receiver.booted, Pooled: len(first.candidates) > 1}
+			m.dismiss(c)
+		}
 		return true
 	}
-	// A clone has the name of the member that it was copied from. So a name excuses only what that member may have left behind.
-	lingers := m.now.Sub(c.watchedAt) < lingerLimit
+	return false
+}
+
+// enrol makes a stranger of each connection that has had its time to be tied, and notes whose it cannot be.
+func (m *matching) enrol() {
+	for _, c := range m.shown {
+		due := c.shownAt.Add(censusSteady)
+		if m.at < due || c.neverPromoted || m.tied(c.Connection) || slices.ContainsFunc(m.Waived, c.Is) || m.awaitsMember(c) {
+			continue
+		}
+		k := m.stranger(c)
+		if k < 0 {
+			// A record that only counts strangers leaves them blank, for the first census to fill in.
+			if k = slices.IndexFunc(m.Strangers, func(s protocol.Stranger) bool { return s.PID == 0 && !m.census.taken }); k < 0 {
+				k, m.Strangers = len(m.Strangers), append(m.Strangers, protocol.Stranger{})
+			}
+			m.Strangers[k] = protocol.Stranger{Connection: c.Connection, Gone: c.silent}
+		}
+		s := &m.Strangers[k]
+		for i := range m.members {
+			a, id := &m.members[i].attachment, m.memberID(i)
+			if (a.priorAt >= due || m.attached(i) && !m.seeking(i)) && !slices.Contains(s.Not, id) {
+				s.Not = append(slices.Clip(s.Not), id)
+			}
+		}
+	}
+}
+
+// awaitsMember reports whether a connection has the name and the slot of a member that has yet to say if it is its own.
+// A slot serves one standby, but any clone may have the name, so without a slot the member must answer soon.
+func (m *matching) awaitsMember(c *pulse) bool {
 	for i, member := range m.shard.Members {
-		if member.Named(c.Name) && !c.neverPromoted && m.slotAgrees(i, c) && lingers && (i != primary || m.wasSeated(c) || m.wasOther(c)) {
+		a, seat := &m.members[i].attachment, &m.Seats[i]
+		if m.attached(i) && a.sent.Sub(a.attachedAt) >= censusSteady {
+			continue
+		}
+		slots := []string{a.slot, seat.Slot, slotNamedFor(member)}
+		if c.Slot != "" && slices.Contains(slots, c.Slot) && (member.Named(c.Name) || c.Name == seat.Name) ||
+			cmp.Or(c.Slot, a.slot, seat.Slot) == "" && member.Named(c.Name) && m.now.Sub(c.shownAt) < nameGrace {
 			return true
 		}
 	}
-	former := slices.IndexFunc(m.last.Seats, func(s protocol.Seat) bool { return s.Connection == c.Connection })
-	switch {
-	case former < 0 && !m.wasOther(c):
-		return false
-	case c.Slot != "":
-		return !c.moved && (former < 0 || !m.last.Seats[former].Guessed)
-	}
-	// A guess for a member that was never seen to follow is void once that has turned out to use another name.
-	void := former >= 0 && m.last.Seats[former].Receiver <= 0
-	return lingers && slices.ContainsFunc(m.next.Seats, func(s protocol.Seat) bool { return s.Name == c.Name || s.Guessed && !void })
+	return false
 }
+
+// slotNamedFor spells a member's name as a slot's can be, as Patroni does.
+func slotNamedFor(member config.Member) string {
+	return slotSpelling.Replace(strings.ToLower(member.Name))
+}
+
+var slotSpelling = strings.NewReplacer("-", "_", ".", "_")

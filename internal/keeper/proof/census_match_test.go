@@ -41,12 +41,21 @@ func TestAStandbyThatFallsSilentStopsProofs(t *testing.T) {
 	s.proves(300, p, a, b)
 }
 
-func TestAnArchiverThatConfirmsWholeSegmentsIsNotSilent(t *testing.T) {
+func TestAnArchiverThatIsDeclaredMayConfirmWholeSegments(t *testing.T) {
 	t.Parallel()
-	s := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Slot: "archive", Flushed: 16 << 20})
+	s := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Slot: "archive", Flushed: 16 << 20, NeverPromoted: true})
 	s.move(p, 17<<20)
 	s.rounds(p, a, b)
 	s.proves(17<<20, p, a, b)
+}
+
+func TestANewKeeperKnowsABackupThatHasSentItsLastByte(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB, origin.Standby{PID: 3, Name: "nightly", NeverPromoted: true, Backup: true})
+	s.relist(s.shard.Members[b])
+	s.connect(namedA, oldB, origin.Standby{PID: 3, Name: "nightly"})
+	s.connect(namedA, oldB)
+	s.misses(false)
 }
 
 func TestABackupUnderAMembersNameIsNotThatMember(t *testing.T) {
@@ -83,45 +92,60 @@ func TestAStandbyDoesNotPassForANamelessMemberThatHasASlot(t *testing.T) {
 	s.misses(true)
 }
 
-// Nothing says which connection is whose, so each order makes other guesses wrong.
-func TestAWrongGuessChangesNoVerdict(t *testing.T) {
+// Nothing says which connection is whose, so none is a member's until there are no more of them than of receivers.
+func TestConnectionsThatNothingTellsApartAreAllWatched(t *testing.T) {
 	t.Parallel()
-	for _, names := range [][3]string{{"x", "x", "x"}, {"x", "y", "z"}} {
-		for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
-			of := func(owner int, pid origin.PID) origin.Standby { return origin.Standby{PID: pid, Name: names[owner]} }
-			ofA, ofB, stranger := of(0, 1), of(1, 2), of(2, 3)
-			for name, play := range map[string]func(*story){
-				"the stranger leaves and returns": func(s *story) {
-					s.connect(ofA, ofB)
-					s.misses(true)
-					s.connect(ofA, ofB, of(2, 6))
-				},
-				"a member stops and starts": func(s *story) {
-					s.samples[b].Receiver = 0
-					s.connect(ofA, stranger)
-					s.misses(false)
-					s.samples[b].Receiver = 4
-					s.connect(ofA, stranger, of(1, 4))
-				},
-				"the primary restarts": func(s *story) {
-					s.samples[a].Receiver, s.samples[b].Receiver = 4, 5
-					s.connect(of(2, 6), of(1, 5), of(0, 4))
-				},
-			} {
-				all := []origin.Standby{ofA, ofB, stranger}
-				s := newCensus(t, config.AcksPrimary, all[order[0]], all[order[1]], all[order[2]])
-				play(s)
-				for end := s.now.Add(lingerLimit + time.Second); s.now < end; {
-					s.rounds(p, a, b)
-				}
-				if census := s.Census(); s.StandbyMissing() || census.Unlisted != 1 {
-					t.Errorf("%s, with names %v in order %v: %+v", name, names, order, census)
-				}
-				s.connect(slices.DeleteFunc(slices.Clone(s.samples[p].Standbys), func(c origin.Standby) bool { return c.PID == 3 || c.PID == 6 })...)
-				s.misses(true)
-			}
-		}
+	all := []origin.Standby{standbyA, standbyB, unlisted}
+	for leaves := range all {
+		s, rest := newCensus(t, config.AcksPrimary, all...), slices.Delete(slices.Clone(all), leaves, leaves+1)
+		s.connect(rest...)
+		s.misses(true)
+		s.Announce(s.now, "p")
+		s.connect(rest...)
+		s.samples[a].Receiver, s.samples[b].Receiver = 0, 0
+		s.connect()
+		s.misses(false)
 	}
+}
+
+func TestARemovedMemberIsWatchedWhicheverConnectionOfAPoolIsItsOwn(t *testing.T) {
+	t.Parallel()
+	for _, rest := range []origin.Standby{standbyA, standbyB} {
+		s := newCensus(t, config.AcksPrimary, standbyA, standbyB)
+		s.relist()
+		s.rounds(p, a)
+		s.connectWithoutB(rest)
+		s.misses(true)
+	}
+}
+
+func TestAStandbyThatKeepsReconnectingDoesNotSwellTheRoll(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	for pid := range origin.PID(3 * mostEnded) {
+		s.connect(namedA, oldB, origin.Standby{PID: 3 + pid, Name: "dr"})
+	}
+	if s.misses(true); s.Census().Unlisted > mostEnded+1 {
+		t.Errorf("the roll has %d strangers", s.Census().Unlisted)
+	}
+}
+
+func TestARecordOfGuessedSeatsIsInherited(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, standbyB)
+	told := protocol.Census{Members: s.memberIDs()}
+	if err := json.Unmarshal([]byte(`{"System": 7, "Timeline": 1, "Unlisted": 1, "Others": [{"PID": 8}],
+		"Seats": [{}, {"PID": 1, "Name": "a", "Receiver": 1}, {"PID": 2, "Receiver": 2, "Guessed": true}],
+		"Strangers": [{"PID": 3, "Gone": false, "Untraceable": false, "Prompt": true}]}`), &told); err != nil {
+		t.Fatal(err)
+	}
+	s.Ledger = NewLedger(s.shard)
+	s.Inherit(told)
+	s.connect(namedA, standbyB, unlisted, origin.Standby{PID: 8})
+	s.connect(namedA, unlisted)
+	s.misses(false)
+	s.connect(namedA)
+	s.misses(true)
 }
 
 func TestARecordThatOnlyCountsStandbysIsInherited(t *testing.T) {
@@ -153,7 +177,7 @@ func TestABackupDoesNotPassForTheConnectionOfAReplicaThatFollowsAnUnseenServer(t
 	}
 }
 
-func TestAWrongGuessMakesNoStrangerOfAMembersOldConnection(t *testing.T) {
+func TestAPoolMakesNoStrangerOfAMembersOldConnection(t *testing.T) {
 	t.Parallel()
 	ofA, ofB := origin.Standby{PID: 1, Name: "x"}, origin.Standby{PID: 2, Name: "y"}
 	for _, first := range [][]origin.Standby{{ofA, ofB}, {ofB, ofA}} {

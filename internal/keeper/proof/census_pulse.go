@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,44 +19,50 @@ const silenceLimit = time.Second
 // pulse is a connection with its signs of life.
 type pulse struct {
 	protocol.Connection
-	neverPromoted bool
-	flushed       wal.LSN
+	neverPromoted, backup bool
+	// Its server last answered without it at absentAt, if ever. It has been watched since shownAt.
+	absentAt, shownAt clock.Instant
+	flushed           wal.LSN
 	// owesSince is since when it has been behind and has confirmed nothing, or zero. silent says that this is too long.
 	owesSince clock.Instant
 	silent    bool
-	// moved says that it has confirmed more log since watchedAt.
-	watchedAt clock.Instant
-	moved     bool
-	// prompt says that it has confirmed part of a segment, which tools that archive the log do not. So it owes more at a segment's end too.
-	prompt bool
+	// moved says that it has confirmed more log since shownAt.
+	moved bool
 }
-
-func (p *pulse) watchFrom(now clock.Instant) { p.watchedAt, p.moved = now, false }
 
 // lively reports whether it has confirmed log, or has none to confirm.
 func (p *pulse) lively() bool { return !p.silent && (p.moved || p.owesSince == 0) }
 
-// takePulses returns those of a member's standbys, given the ones from its answer before.
-func takePulses(before []pulse, sent clock.Instant, sample *origin.Sample) []pulse {
-	pulses := make([]pulse, len(sample.Standbys))
+func findPulse(pulses []*pulse, c protocol.Connection) *pulse {
+	if i := slices.IndexFunc(pulses, func(p *pulse) bool { return p.Is(c) }); i >= 0 {
+		return pulses[i]
+	}
+	return nil
+}
+
+// takePulses takes a member's next answer, and reports whether a connection has ended.
+func (a *attachment) takePulses(sent, received clock.Instant, sample *origin.Sample) (ended bool) {
+	pulses, kept := make([]*pulse, len(sample.Standbys)), 0
 	for i, standby := range sample.Standbys {
-		p := pulse{Connection: protocol.Connection{PID: standby.PID, Booted: sample.Booted, Name: standby.Name, Slot: standby.Slot}, flushed: standby.Flushed, watchedAt: sent}
-		if j := slices.IndexFunc(before, func(old pulse) bool { return old.Connection == p.Connection }); j >= 0 {
-			p = before[j]
+		connection := protocol.Connection{PID: standby.PID, Booted: sample.Booted, Name: standby.Name}
+		p := findPulse(a.pulses, connection)
+		if p == nil {
+			p = &pulse{Connection: connection, flushed: standby.Flushed, absentAt: a.sent, shownAt: received}
+		} else {
+			kept++
 		}
-		// A slot that is behind may stand where it was before this connection.
-		whole := standby.Flushed%wal.SmallestSegment == 0
-		p.prompt = p.prompt || !whole && (p.flushed != standby.Flushed || p.flushed >= sample.Held)
 		if p.flushed != standby.Flushed {
 			p.flushed, p.moved, p.owesSince = standby.Flushed, true, 0
 		}
-		if p.flushed >= sample.Held || p.flushed == 0 || whole && !p.prompt {
+		if p.flushed >= sample.Held || p.flushed == 0 {
 			p.owesSince = 0
 		} else if p.owesSince == 0 {
 			p.owesSince = sent
 		}
-		p.neverPromoted, p.silent = standby.NeverPromoted, p.owesSince != 0 && sent.Sub(p.owesSince) >= silenceLimit
+		p.Slot, p.neverPromoted, p.backup = cmp.Or(standby.Slot, p.Slot), standby.NeverPromoted, standby.Backup
+		p.silent = p.owesSince != 0 && sent.Sub(p.owesSince) >= silenceLimit
 		pulses[i] = p
 	}
-	return pulses
+	ended, a.pulses = kept < len(a.pulses), pulses
+	return ended
 }

@@ -30,7 +30,7 @@ func newCensus(t *testing.T, acks config.Acks, standbys ...origin.Standby) *stor
 func TestAnUnlistedStandbyThatLeavesStopsProofs(t *testing.T) {
 	t.Parallel()
 	for name, end := range map[string]func(*story){
-		"it returns":           func(s *story) { s.connect(standbyA, standbyB, origin.Standby{PID: 4}) },
+		"a member is promoted": func(s *story) { s.promote(a, 100); s.shard.Members[p].Out = true; s.rounds(a, b) },
 		"the primary is named": func(s *story) { s.Announce(s.now, "p") },
 	} {
 		s := newCensus(t, config.AcksPrimary, standbyA, standbyB, unlisted)
@@ -92,7 +92,8 @@ func TestConnectionsThatAreNoUnlistedStandbysMayLeave(t *testing.T) {
 			s.connect(standbyA, unlisted, origin.Standby{PID: 4})
 		},
 		"a new keeper finds a member's old connection": func(s *story) {
-			s.Ledger, s.samples[b].Receiver = NewLedger(s.shard), 0
+			s.samples[b].Receiver = 0
+			s.relist(s.shard.Members[b])
 			s.connect(standbyA, standbyB)
 			s.connect(standbyA)
 		},
@@ -123,7 +124,8 @@ func TestConnectionsThatAreNoUnlistedStandbysMayLeave(t *testing.T) {
 
 func TestAQuorumOutlivesAReplicaBesideAnUnlistedStandbyAndThePrimaryWithoutOne(t *testing.T) {
 	t.Parallel()
-	s := newCensus(t, config.AcksQuorum, standbyA, standbyB, unlisted)
+	s := newCensus(t, config.AcksQuorum, standbyA, standbyB)
+	s.connect(standbyA, standbyB, unlisted)
 	s.samples[p].Standbys = []origin.Standby{standbyA, unlisted}
 	s.rounds(p, a)
 	s.proves(100, p, a)
@@ -137,7 +139,7 @@ func TestAQuorumOutlivesAReplicaBesideAnUnlistedStandbyAndThePrimaryWithoutOne(t
 	s.proves(100, a, b)
 }
 
-func TestANewKeeperInheritsAMissingStandbyUnlessItIsNowListed(t *testing.T) {
+func TestANewKeeperInheritsAMissingStandbyEvenIfItsNameIsNowListed(t *testing.T) {
 	t.Parallel()
 	s := newCensus(t, config.AcksPrimary, namedA, oldB, successor)
 	s.connect(namedA, oldB)
@@ -152,7 +154,20 @@ func TestANewKeeperInheritsAMissingStandbyUnlessItIsNowListed(t *testing.T) {
 	s.Ledger = NewLedger(shard)
 	s.Inherit(told)
 	s.rounds(p, a, b)
-	s.proves(100, p, a, b)
+	s.provesNothing(p, a, b)
+}
+
+func TestANewKeeperThatFirstHearsADeposedPrimaryInheritsAMissingStandby(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	s.promote(a, 100)
+	for _, standbys := range [][]origin.Standby{{{PID: 7, Name: "dr", Slot: "dr"}}, nil} {
+		s.samples[a].Standbys = standbys
+		s.rounds(a, b)
+	}
+	s.relist(s.shard.Members[b])
+	s.rounds(p, a, b)
+	s.misses(true)
 }
 
 // Without etcd, nothing remembers the standby through a restart of the node.
@@ -168,7 +183,7 @@ func TestAnUnlistedStandbyThatLeftBeforeAnyNodeStartedStopsProofs(t *testing.T) 
 	knownbug.Expect(t, "K1", err)
 }
 
-// The old connection of a member without a name looks like an unlisted standby, unless a running node has an earlier count.
+// The old connection of a member without a name looks like an unlisted standby, unless a running node or etcd knows it.
 func TestTheFirstKeeperOutlivesANamelessMembersOldConnection(t *testing.T) {
 	t.Parallel()
 	problemAfter := func(inherits bool) error {

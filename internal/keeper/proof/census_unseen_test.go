@@ -50,7 +50,7 @@ func TestACloneWithoutASlotIsAStrangerOnceItOutlastsAnyLostConnection(t *testing
 
 func TestAStandbyDoesNotPassForAMemberThatHasNeverAnswered(t *testing.T) {
 	t.Parallel()
-	for _, standby := range []origin.Standby{{PID: 3, Name: "dr", Slot: "dr"}, {PID: 3, Name: "dr"}, {PID: 3, Name: defaultName, Slot: "dr"}, {PID: 3, Name: defaultName}} {
+	for _, standby := range []origin.Standby{{PID: 3, Name: "dr", Slot: "dr"}, {PID: 3, Name: "dr"}, {PID: 3, Name: "walreceiver", Slot: "dr"}, {PID: 3, Name: "walreceiver"}} {
 		for _, late := range []bool{false, true} {
 			s := newCensus(t, config.AcksPrimary, namedA, oldB)
 			if s.Ledger = NewLedger(s.shard); late {
@@ -58,7 +58,7 @@ func TestAStandbyDoesNotPassForAMemberThatHasNeverAnswered(t *testing.T) {
 			}
 			s.connectWithoutB(namedA, standby)
 			s.connectWithoutB(namedA)
-			s.misses(late || standby.Name != defaultName || standby.Slot != "")
+			s.misses(true)
 		}
 	}
 }
@@ -69,7 +69,7 @@ func TestAMemberThatFollowsBeforeItAnswersIsNoStranger(t *testing.T) {
 		s := newCensus(t, config.AcksPrimary, namedA, oldB)
 		s.Ledger, s.samples[b].Slot = NewLedger(s.shard), slot
 		s.connectWithoutB(namedA)
-		s.connectWithoutB(namedA, origin.Standby{PID: 2, Name: defaultName, Slot: slot})
+		s.connectWithoutB(namedA, origin.Standby{PID: 2, Name: "walreceiver", Slot: slot})
 		s.rounds(p, a, b)
 		s.connectWithoutB(namedA)
 		s.misses(false)
@@ -78,7 +78,7 @@ func TestAMemberThatFollowsBeforeItAnswersIsNoStranger(t *testing.T) {
 
 func TestACountedStandbyIsFoundWhileAMemberIsDown(t *testing.T) {
 	t.Parallel()
-	for _, standby := range []origin.Standby{{PID: 3, Name: "dr", Slot: "dr"}, {PID: 3, Name: defaultName}} {
+	for _, standby := range []origin.Standby{{PID: 3, Name: "dr", Slot: "dr"}, {PID: 3, Name: "walreceiver"}} {
 		var told protocol.Census
 		if err := json.Unmarshal([]byte(`{"System": 7, "Timeline": 1, "Members": [1, 2, 3], "Unlisted": 1}`), &told); err != nil {
 			t.Fatal(err)
@@ -116,26 +116,37 @@ func TestAStandbyThatIsCutOffAfterASegmentSwitchIsSilent(t *testing.T) {
 	}
 }
 
-// It looks like a tool that archives the log, which confirms nothing until the next segment is full.
 func TestAStandbyThatWasOnlySeenAtASegmentsEndIsSilentOnceCutOff(t *testing.T) {
 	t.Parallel()
-	var broken error
-	if !cutAtSegmentEnd(t, false, 16<<20).StandbyMissing() {
-		broken = errors.New("the cut is not noticed")
-	}
-	knownbug.Expect(t, "K1", broken)
+	cutAtSegmentEnd(t, false, 16<<20).misses(true)
 }
 
-// It looks like that member's new connection, or one that it has lost.
 func TestACloneWithAMembersNameAndNoSlotIsAStrangerAtOnce(t *testing.T) {
 	t.Parallel()
 	s := newCensus(t, config.AcksPrimary, namedA, oldB)
 	s.connect(namedA, oldB, origin.Standby{PID: 3, Name: "b"})
-	var broken error
-	if s.connect(namedA, oldB); !s.StandbyMissing() {
-		broken = errors.New("the clone has left unnoticed")
+	s.connect(namedA, oldB)
+	s.misses(true)
+}
+
+// It looks like that member, which may have reconnected out of the keepers' reach.
+func TestACloneWithTheNameOfAMemberThatIsDownIsAStranger(t *testing.T) {
+	t.Parallel()
+	missedAfter := func(stay time.Duration) error {
+		s := newCensus(t, config.AcksPrimary, namedA, oldB)
+		s.connectWithoutB(namedA)
+		for end := s.now.Add(stay); s.now < end; {
+			s.connectWithoutB(namedA, origin.Standby{PID: 3, Name: "b"})
+		}
+		if s.connectWithoutB(namedA); !s.StandbyMissing() {
+			return errors.New("the clone has left unnoticed")
+		}
+		return nil
 	}
-	knownbug.Expect(t, "TL1", broken)
+	if err := missedAfter(nameGrace + time.Second); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "TL1", missedAfter(3*time.Second))
 }
 
 // In a container, each run of a server gives out the same process ids.
@@ -152,9 +163,6 @@ func TestAServerThatRestartsMayUseItsProcessIDsAgain(t *testing.T) {
 	s.samples[p].Booted++
 	s.samples[a].Receiver, s.samples[b].Receiver = 4, 5
 	s.connect(standbyA, standbyB, unlisted)
-	s.rounds(p, a, b)
-	s.misses(false)
-	s.connect(standbyB, unlisted)
 	s.misses(true)
 }
 
@@ -186,17 +194,19 @@ func TestAQuorumOutlivesThePrimaryWhileAnUnlistedStandbyFollowsAReplica(t *testi
 	s.provesNothing(b, a)
 }
 
-// Its new connection looks like that of a standby which has just been built.
+// If its new connection ends too before it has answered, that looks like a standby which was built and promoted.
 func TestANamelessMemberMayReconnectOutOfTheKeepersReach(t *testing.T) {
 	t.Parallel()
 	s, renewed := newCensus(t, config.AcksPrimary, namedA, standbyB), origin.Standby{PID: 4}
 	s.connectWithoutB(namedA, standbyB)
 	s.connectWithoutB(namedA, standbyB, renewed)
 	s.connectWithoutB(namedA, renewed)
+	s.misses(false)
+	s.connectWithoutB(namedA)
 	knownbug.Expect(t, "TD7", s.missesNone())
 }
 
-// The member's lost connection had been guessed to be the standby's.
+// The two were found connected, and nothing told them apart.
 func TestANamelessMembersOldConnectionMayEndBesideAStandbyWithoutASlot(t *testing.T) {
 	t.Parallel()
 	ofB, stranger, renewed := origin.Standby{PID: 2, Name: "x"}, origin.Standby{PID: 3, Name: "y"}, origin.Standby{PID: 4, Name: "x"}
@@ -216,6 +226,9 @@ func TestAListedReplicaIsNotTakenForAClone(t *testing.T) {
 		s.connectWithoutB(namedA)
 		s.connectWithoutB(namedA, origin.Standby{PID: 3, Name: "b", Slot: "b"})
 		s.connectWithoutB(namedA)
+		s.misses(false)
+		s.connectWithoutB(namedA, origin.Standby{PID: 4, Name: "b", Slot: "other"})
+		s.connectWithoutB(namedA)
 		knownbug.Expect(t, "TV1", s.missesNone())
 	})
 	t.Run("its lost connection lingers for minutes", func(t *testing.T) {
@@ -225,11 +238,11 @@ func TestAListedReplicaIsNotTakenForAClone(t *testing.T) {
 			s.connect(namedA, oldB, again)
 		}
 		s.connect(namedA, again)
-		knownbug.Expect(t, "TV2", s.missesNone())
+		s.misses(false)
 	})
 	t.Run("it has the primary's name", func(t *testing.T) {
 		s := newCensus(t, config.AcksPrimary, namedA, origin.Standby{PID: 2, Name: "p"})
 		s.connectWithoutB(namedA)
-		knownbug.Expect(t, "TV3", s.missesNone())
+		s.misses(false)
 	})
 }

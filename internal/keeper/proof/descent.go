@@ -1,10 +1,12 @@
 package proof
 
 import (
+	"strings"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -115,7 +117,7 @@ func (l *Ledger) followsUnseen(follower int) bool {
 			continue
 		}
 		for _, standby := range m.Standbys {
-			if standby.NeverPromoted && !declared(standby.Name) {
+			if standby.NeverPromoted && !strings.Contains(standby.Name, origin.NeverPromotedName) {
 				continue // a backup
 			}
 			if unexplained--; l.shard.Members[follower].Named(standby.Name) {

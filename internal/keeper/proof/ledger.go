@@ -229,7 +229,7 @@ func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
 		l.watchedSince = 0
 		l.forgetStrays()
 	}
-	if l.history.System != 0 {
+	if l.census.taken { // An inherited one names its timeline.
 		l.forgetCensus()
 	}
 	l.forgetPositions(history.Shared(l.history))

@@ -2,15 +2,18 @@ package proof
 
 import (
 	"slices"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
-	"github.com/freshet/freshet/internal/model/origin"
 )
+
+// lingerLimit is twice the default wal_sender_timeout.
+const lingerLimit = 2 * time.Minute
 
 // link pairs a member's receiver with the primary's sender. When the network loses their connection, the sender
 // lingers until wal_sender_timeout under the member's name, but can acknowledge nothing more.
 type link struct {
-	receiver, sender origin.PID
+	receiver, sender process
 	// They have been seen together since an instant, and steady says that this was for censusSteady.
 	since  clock.Instant
 	steady bool
@@ -18,11 +21,11 @@ type link struct {
 }
 
 type endedSender struct {
-	pid origin.PID
-	at  clock.Instant
+	process
+	at clock.Instant
 }
 
-func (k *link) noteReceiver(now clock.Instant, receiver origin.PID) {
+func (k *link) noteReceiver(now clock.Instant, receiver process) {
 	k.ended = slices.DeleteFunc(k.ended, func(e endedSender) bool { return now.Sub(e.at) > lingerLimit })
 	if receiver == k.receiver {
 		return
@@ -34,13 +37,13 @@ func (k *link) noteReceiver(now clock.Instant, receiver origin.PID) {
 }
 
 // noteSender takes the only live connection with the member's name, and an instant since which both servers have answered.
-func (k *link) noteSender(at clock.Instant, sender origin.PID) {
+func (k *link) noteSender(at clock.Instant, sender process) {
 	if sender != k.sender || k.since == 0 {
 		k.sender, k.since = sender, at
 	}
-	k.steady = k.receiver != 0 && at.Sub(k.since) >= censusSteady
+	k.steady = k.receiver.pid != 0 && at.Sub(k.since) >= censusSteady
 }
 
-func (k *link) lingers(sender origin.PID) bool {
-	return slices.ContainsFunc(k.ended, func(e endedSender) bool { return e.pid == sender })
+func (k *link) lingers(sender process) bool {
+	return slices.ContainsFunc(k.ended, func(e endedSender) bool { return e.process == sender })
 }

@@ -38,6 +38,25 @@ func TestALingeringConnectionExcusesNoOtherAndNotForEver(t *testing.T) {
 	}
 }
 
+// In a container, each run of a server gives out the same process ids.
+func TestALingeringConnectionIsToldByItsServersRuns(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksQuorum, namedA, oldB)
+	s.samples[b].Booted++
+	s.samples[p].Standbys = []origin.Standby{namedA, oldB, newB}
+	if s.rounds(b, p, a); s.NameBorrowed() {
+		t.Error("the replica's old connection is taken for another server's")
+	}
+
+	s = newCensus(t, config.AcksQuorum, namedA, oldB)
+	s.samples[b].Receiver = 3
+	s.connect(namedA, newB)
+	s.samples[p].Booted++
+	if s.connect(namedA, oldB, origin.Standby{PID: 4, Name: "b"}); !s.NameBorrowed() {
+		t.Error("a live connection is taken for one that the primary's last run had")
+	}
+}
+
 func TestAConnectionThatIsSeenBeforeItsReceiverIsNotTakenForDead(t *testing.T) {
 	t.Parallel()
 	s := newCensus(t, config.AcksQuorum, namedA, oldB)

@@ -64,11 +64,12 @@ const borrowTime = 300 * time.Millisecond
 func (l *Ledger) borrowsName(primary *Member) (borrowed bool) {
 	for i, member := range l.shard.Members {
 		m, connections := &l.members[i], 0
-		link, last := &m.attachment.link, origin.PID(0)
-		link.noteReceiver(l.now, m.Receiver)
+		link, last := &m.attachment.link, process{}
+		link.noteReceiver(l.now, process{m.Receiver, m.Booted})
 		for _, standby := range primary.Standbys {
-			if member.Named(standby.Name) && slices.Contains(primary.SyncStandbys, standby.Name) && !link.lingers(standby.PID) {
-				connections, last = connections+1, standby.PID
+			sender := process{standby.PID, primary.Booted}
+			if member.Named(standby.Name) && slices.Contains(primary.SyncStandbys, standby.Name) && !link.lingers(sender) {
+				connections, last = connections+1, sender
 			}
 		}
 		if connections == 1 {

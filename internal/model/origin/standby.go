@@ -36,6 +36,8 @@ type Standby struct {
 	PassedOver bool
 	// NeverPromoted says that it is a backup tool, or that its name declares as much.
 	NeverPromoted bool
+	// Backup says that it has been seen to take a base backup.
+	Backup bool
 }
 
 // WaitsForStandbys reports whether, as a primary, the member by default acknowledges only what a standby has on disk.

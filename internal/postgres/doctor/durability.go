@@ -87,25 +87,23 @@ func count(names []string, counts func(string) bool) int {
 	return len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !counts(name) }))
 }
 
-// judgeStandbys warns if the members together have more standbys than listed replicas account for. A replica
-// need not use its member's name, so each that answers, and whose name no standby has, excuses one stranger.
+// judgeStandbys warns if the members together have more standbys than listed replicas account for. Each accounts for
+// one: one with its name, or if it answers and no standby has that, any other. A clone may have any member's name.
 func judgeStandbys(n notes, shard config.Shard, probed []*member) {
 	type stranger struct{ name, upstream string }
-	var (
-		strangers []stranger
-		names     []string
-	)
+	var strangers []stranger
 	for _, m := range probed {
 		for _, name := range m.server.Standbys {
-			exempt := slices.ContainsFunc(m.sample.Standbys, func(s origin.Standby) bool { return s.NeverPromoted && strings.EqualFold(s.Name, name) })
-			if names = append(names, name); !exempt && !slices.ContainsFunc(shard.Members, func(listed config.Member) bool { return listed.Named(name) }) {
+			if !slices.ContainsFunc(m.sample.Standbys, func(s origin.Standby) bool { return s.NeverPromoted && strings.EqualFold(s.Name, name) }) {
 				strangers = append(strangers, stranger{name, m.Name})
 			}
 		}
 	}
 	excused := 0
-	for _, m := range probed {
-		if !m.sample.Primary && !slices.ContainsFunc(names, m.Named) {
+	for _, listed := range shard.Members {
+		if own := slices.IndexFunc(strangers, func(s stranger) bool { return listed.Named(s.name) && s.upstream != listed.Name }); own >= 0 {
+			strangers = slices.Delete(strangers, own, own+1)
+		} else if slices.ContainsFunc(probed, func(m *member) bool { return m.Name == listed.Name && !m.sample.Primary }) {
 			excused++
 		}
 	}
@@ -113,7 +111,7 @@ func judgeStandbys(n notes, shard config.Shard, probed []*member) {
 		return
 	}
 	for _, s := range strangers {
-		n.warn(fmt.Sprintf("%s has a standby that is not listed, %q; reads are refused once it leaves, and stale if it is promoted unseen", s.upstream, s.name),
+		n.warn(fmt.Sprintf("%s has a standby that is not listed, %q; reads are refused once it leaves or reconnects, until you run freshet promoted, and stale if it is promoted unseen", s.upstream, s.name),
 			"add it to members, or if it is never promoted and no synchronous_standby_names has its name, put never_promoted in its application_name")
 	}
 }

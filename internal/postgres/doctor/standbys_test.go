@@ -22,4 +22,6 @@ func TestAnUnlistedStandbyIsFoundWhicheverMemberItFollows(t *testing.T) {
 	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2] }), `s0m1 has a standby that is not listed, "s0m2"`)
 	// Under acks: primary, members need not have the names that they use as replicas.
 	expect(t, with(shard, func(s *config.Shard) { s.Members[2].Name = "third" }), "slot")
+	// A clone has the name of the server that it was copied from.
+	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2]; s.Members[1].Name = "s0m2" }), `is not listed, "s0m1"`, `is not listed, "s0m2"`)
 }

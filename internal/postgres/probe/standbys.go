@@ -41,9 +41,7 @@ var errOverridden = errors.New("the database's synchronous_commit has changed")
 type standbys struct {
 	at   time.Time
 	list []origin.Standby
-	// backups are those of the list that have taken a base backup.
-	backups []origin.Standby
-	slot    string
+	slot string
 	// override is the synchronous_commit of ALTER DATABASE or ALTER ROLE ALL, if there is one.
 	override string
 	// confirms says that confirmationsSQL works.
@@ -60,25 +58,21 @@ func (s *standbys) take(r *reply) error {
 	if !s.at.IsZero() && row[2] != s.override {
 		return errOverridden
 	}
-	var senders []struct {
-		origin.Standby
-		// Backup says that it is sending a base backup. That ends before the client has read it all.
-		Backup bool
-	}
-	err, earlier, backups := json.Unmarshal([]byte(row[0]), &senders), s.list, s.backups
+	var senders []origin.Standby
+	err, earlier := json.Unmarshal([]byte(row[0]), &senders), s.list
 	*s = standbys{at: time.Now(), confirms: row[1] == "t", override: row[2], slot: row[3]}
-	for _, sender := range senders {
-		if sender.Backup || slices.ContainsFunc(backups, func(b origin.Standby) bool { return b.PID == sender.PID }) {
-			s.backups = append(s.backups, sender.Standby)
-		}
+	for i := range senders {
+		// The server stops showing a backup before the client has read it all.
+		sender := &senders[i]
+		sender.Backup = sender.Backup || slices.ContainsFunc(earlier, func(e origin.Standby) bool { return e.PID == sender.PID && e.Backup })
 	}
 	for _, sender := range senders {
 		// A base backup has two connections of one name, which a standby that was there before may have too.
 		before := slices.ContainsFunc(earlier, func(e origin.Standby) bool { return e.PID == sender.PID && !e.NeverPromoted })
-		if slices.ContainsFunc(s.backups, func(b origin.Standby) bool { return b.PID == sender.PID || b.Name == sender.Name && !before }) {
+		if sender.Backup || !before && slices.ContainsFunc(senders, func(b origin.Standby) bool { return b.Backup && b.Name == sender.Name }) {
 			sender.NeverPromoted = true
 		}
-		s.list = append(s.list, sender.Standby)
+		s.list = append(s.list, sender)
 	}
 	return err
 }

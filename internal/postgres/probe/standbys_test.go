@@ -61,7 +61,7 @@ func TestBothConnectionsOfANamedBackupAreNeverPromoted(t *testing.T) {
 		t.Helper()
 		p.until(fmt.Sprint("standbys that are never promoted: ", want), func(s origin.Sample) bool {
 			exempt := func(pid uint32) bool {
-				return slices.Contains(s.Standbys, origin.Standby{PID: origin.PID(pid), Name: "nightly", NeverPromoted: true})
+				return slices.ContainsFunc(s.Standbys, func(c origin.Standby) bool { return c.PID == origin.PID(pid) && c.NeverPromoted })
 			}
 			return len(s.Standbys) == len(want) && slices.EqualFunc(pids, want, func(pid uint32, w bool) bool { return exempt(pid) == w })
 		})
@@ -98,7 +98,7 @@ func TestABackupIsNeverPromotedAfterItsLastByteIsSent(t *testing.T) {
 		return conn
 	}
 	backup := connect("nightly")
-	exempt := origin.Standby{PID: origin.PID(backup.PID()), Name: "nightly", NeverPromoted: true}
+	exempt := origin.Standby{PID: origin.PID(backup.PID()), Name: "nightly", NeverPromoted: true, Backup: true}
 	result := backup.Exec(t.Context(), "BASE_BACKUP (CHECKPOINT 'fast')")
 	p.until("the backup", func(s origin.Sample) bool { return slices.Contains(s.Standbys, exempt) })
 	shardtest.Must(t, result.Close())
