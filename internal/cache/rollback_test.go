@@ -11,6 +11,20 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
+func TestAKeeperThatHasMissedARollbackIsNotFollowed(t *testing.T) {
+	c := newLateFeed()
+	c.primaryHolds(200, &protocol.Feed{To: 200, Commits: []origin.Commit{changing(200, "t:1")}})
+	c.expect(t, "before the rollback", "t:1", 0, true)
+	c.report.Incarnation.Rollbacks = 1
+	c.primaryHolds(300, nil)
+	c.expect(t, "after it", "t:1", 0, false)
+	for rollbacks, hit := range []bool{false, true} {
+		c.report.Incarnation.Rollbacks = protocol.Count(rollbacks)
+		c.primaryHolds(300, &protocol.Feed{To: 300, Commits: []origin.Commit{changing(200, "t:1")}})
+		c.expect(t, "once it is fed again", "t:1", 0, hit)
+	}
+}
+
 func TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed(t *testing.T) {
 	c := newLateFeed()
 	c.primaryHolds(200, &protocol.Feed{To: 200, Commits: []origin.Commit{changing(200, "t:1")}})

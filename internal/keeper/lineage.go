@@ -8,6 +8,7 @@ func (k *Keeper) hearLineage(from *node, told *protocol.Lineage) {
 		return
 	}
 	from.owedLineage = true
+	k.ledger.HearOfRollbacks(told)
 	var news bool
 	if known := &k.nodes.lineage; known.Of(told.Booted, told.History) {
 		*known, news = known.Merge(*told)

@@ -88,10 +88,12 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 		}
 		s.abandoned = s.next.History
 		s.startOver(now, report)
+	case theirs.Booted == ours.Booted && theirs.Rollbacks < ours.Rollbacks:
+		return false // The keeper still has the log from before.
 	case theirs.Booted == ours.Booted:
 		// The same incarnation, which a keeper may only now have found to lack log.
 		// Its log also shrinks, any number of times, if its machine is rolled back, memory and all.
-		if theirs.Lost && !ours.Lost || theirs.Seen > s.heldAt && theirs.Held < ours.Held {
+		if theirs.Lost && !ours.Lost || theirs.Rollbacks > ours.Rollbacks || theirs.Seen > s.heldAt && theirs.Held < ours.Held {
 			s.startOver(now, report)
 		}
 		if theirs.Lost && !theirs.Doubted {

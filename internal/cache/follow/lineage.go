@@ -15,24 +15,25 @@ const retellAge = time.Second
 // conferTime is how long it may take until a keeper has passed on the lineages of the other nodes.
 const conferTime = 2 * retellAge
 
-// telling is the last time that a keeper was sent the lineage, and of which incarnation.
+// telling is the last time that a keeper was sent the lineage, of which incarnation, and after how many of its rollbacks.
 type telling struct {
-	at     clock.Instant
-	booted origin.ServerTime
+	at        clock.Instant
+	booted    origin.ServerTime
+	rollbacks protocol.Count
 }
 
 // lineageFor returns what to tell a keeper of the primary's earlier runs, or nil if it has lately been told.
 func (s *Shard) lineageFor(now clock.Instant, k *Link) *protocol.Lineage {
-	booted := s.incarnation.Booted
-	if booted == 0 || k.registered && k.told.booted == booted && now.Sub(k.told.at) < retellAge || flaw.On(flaw.Hearsay) {
+	booted, rollbacks := s.incarnation.Booted, s.incarnation.Rollbacks
+	if booted == 0 || k.registered && k.told.booted == booted && k.told.rollbacks == rollbacks && now.Sub(k.told.at) < retellAge || flaw.On(flaw.Hearsay) {
 		return nil
 	}
-	k.told = telling{now, booted}
+	k.told = telling{now, booted, rollbacks}
 	return new(s.lineage())
 }
 
 func (s *Shard) lineage() protocol.Lineage {
-	return protocol.Lineage{Booted: s.incarnation.Booted, History: s.next.History, Earlier: s.next.Lineage.Earlier()}
+	return protocol.Lineage{Booted: s.incarnation.Booted, History: s.next.History, Rollbacks: s.incarnation.Rollbacks, Earlier: s.next.Lineage.Earlier()}
 }
 
 // learnLineage takes in what others know of the earlier runs, and reports whether that holds for the node's incarnation.

@@ -29,6 +29,8 @@ type Incarnation struct {
 	Segment wal.LSN
 	// Lost says that the incarnation is known to lack log that the history once had.
 	Lost bool
+	// Rollbacks counts the times that its machine is known to have been rolled back, memory and all.
+	Rollbacks Count
 	// Doubted says that it is Lost only because its timeline may have forked from another log than the last
 	// primary's. That says nothing against earlier runs on its own timeline.
 	Doubted bool

@@ -73,6 +73,8 @@ func (r *Run) Suspect(s Suspicion) {
 type Lineage struct {
 	Booted  origin.ServerTime
 	History wal.History
+	// Rollbacks is as in Incarnation. A keeper that has not noticed one learns of it here.
+	Rollbacks Count
 	// Earlier is oldest first, as far as that is known.
 	Earlier []Run
 }

@@ -54,6 +54,8 @@ type restart struct {
 	lastSeen, noticed clock.Instant
 	// bequest is the most that a replica had of its log.
 	bequest wal.LSN
+	// since is what has been heard of rollbacks since.
+	since rollbacks
 }
 
 // Astray reports whether a replica holds log that the primary has lost.
@@ -68,8 +70,9 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 		incarnation.Heritage = primary.Ownership.Heritage
 	}
 	if incarnation.Booted != l.incarnation.Booted {
-		l.restart = restart{l.incarnation.Booted, l.incarnation.Seen, primary.Received, l.bequeath()}
+		l.restart = restart{l.incarnation.Booted, l.incarnation.Seen, primary.Received, l.bequeath(), rollbacks{}}
 	}
+	incarnation.Rollbacks = l.countRollbacks(primary)
 	same := incarnation.Booted == l.incarnation.Booted
 	if !same && l.incarnation.Booted != 0 && primary.rose {
 		// Another member has been this timeline's primary, and this one never followed it. Both were promoted, and share nothing of it.
@@ -77,8 +80,7 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	}
 	if lost = incarnation.Undoes(l.incarnation); same {
 		incarnation.Unquorate = l.incarnation.Unquorate
-		// Within an incarnation the log shrinks only if the machine was rolled back, memory and all.
-		lost = incarnation.Held < l.incarnation.Held
+		lost = incarnation.Rollbacks > l.incarnation.Rollbacks
 		incarnation.Lost, incarnation.Resumed = l.incarnation.Lost, min(incarnation.Resumed, l.incarnation.Resumed)
 	}
 	kept := func(s *stray) bool { return primary.Explains(s.replayed) }

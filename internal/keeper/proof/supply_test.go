@@ -1,11 +1,10 @@
 package proof
 
 import (
-	"errors"
 	"testing"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -176,25 +175,30 @@ func TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness(t *testing.T) {
 // That is what a long partition leaves, or the crash of one of its processes.
 func TestAPrimaryThatLostEveryConnectionInASilenceKeepsItsEntries(t *testing.T) {
 	t.Parallel()
-	if startsOverOnceSevered(t) {
+	if startsOverOnceSevered(t, origin.Tally{Probes: 100}, 0) || startsOverOnceSevered(t, origin.Tally{Since: 1}, 0) {
 		t.Error("the shard starts over")
 	}
 }
 
-// A machine that is rolled back with its memory, and writes as much again, shows just the same.
+// A machine that is rolled back with its memory, and writes as much again, shows just the same but for its tally.
 func TestARollbackThatNoProbeSawDropsTheEntries(t *testing.T) {
 	t.Parallel()
-	var broken error
-	if !startsOverOnceSevered(t) {
-		broken = errors.New("the entries of the discarded log stay")
+	if !startsOverOnceSevered(t, origin.Tally{Probes: 99}, 0) {
+		t.Error("the entries of the discarded log stay")
 	}
-	knownbug.Expect(t, "K3", broken)
+	if !startsOverOnceSevered(t, origin.Tally{Probes: 100}, 1) {
+		t.Error("they stay if another keeper has noticed, and made up the tally")
+	}
 }
 
-func startsOverOnceSevered(t *testing.T) bool {
+// startsOverOnceSevered has a primary that had answered 100 probes come back with a tally, after a node has told of some rollbacks.
+func startsOverOnceSevered(t *testing.T, tally origin.Tally, told protocol.Count) bool {
 	s := newCensus(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
+	s.samples[p].Tally.Probes = 100
+	s.probe(p)
 	s.rounds(a, b)
-	s.samples[p].Standbys = nil
+	s.HearOfRollbacks(&protocol.Lineage{Booted: s.Incarnation().Booted, History: s.History(), Rollbacks: told})
+	s.samples[p].Standbys, s.samples[p].Tally = nil, tally
 	s.move(p, 300)
 	return s.Observe(p, s.now+1, s.now+2, s.samples[p])
 }

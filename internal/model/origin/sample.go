@@ -28,6 +28,8 @@ type Sample struct {
 	// Recovered is where a primary's replay of the log ended, or zero if it began after a clean stop.
 	Recovered wal.LSN
 	Clock     ServerTime
+	// Tally is a primary's, and may be 50 ms old.
+	Tally Tally
 
 	// Held is how much log the member has: the flush LSN of a primary, and the higher of the
 	// receive and replay LSNs of a replica. All of it belongs to History.

@@ -79,6 +79,8 @@ type connection struct {
 	syncStandbys []string
 	syncRule     origin.SyncRule
 	standbys     standbys
+	// tally is read along with the standbys.
+	tally origin.Tally
 }
 
 func connect(ctx context.Context, target postgres.Target, silence time.Duration) (*connection, error) {
@@ -120,7 +122,7 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 // prepare readies the statements. It is not an error that the catalog's finds no set-up.
 func (s *connection) prepare(ctx context.Context) error {
 	s.task.Leave()
-	if _, err := postgres.Query(ctx, s.conn, prepareSQL); err != nil {
+	if _, err := postgres.Query(ctx, s.conn, prepareSQL+";"+fmt.Sprintf(prepareTallySQL, s.database)); err != nil {
 		return err
 	}
 	_, err := postgres.Query(ctx, s.conn, s.query.Prepare+";"+s.query.Execute)
@@ -168,6 +170,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	noDDL := s.looksForDDL(question) && r.row(1)[0] == "f"
 	if withStandbys {
+		s.takeTally(r)
 		confirmed := s.asksConfirmations()
 		if err = s.standbys.take(r); err == nil && confirmed {
 			err = s.standbys.takeConfirmations(r)
@@ -222,6 +225,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	sample.Standbys, sample.Receiver, sample.Slot = s.standbys.list, after.receiver, s.standbys.slot
 	if sample.Primary {
 		sample.Resumed, sample.Recovered, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.recovered, before.inserted
+		sample.Tally = s.tally
 		if began := s.history.Began(); began != 0 && before.recovered == began {
 			sample.Resumed = began // It was promoted in this run.
 		}
@@ -249,7 +253,7 @@ func (s *connection) script(question origin.Question, withStandbys bool) []strin
 		first += ";" + catalog.ExecuteAltering
 	}
 	if withStandbys {
-		if first += ";EXECUTE freshet_standbys"; s.asksConfirmations() {
+		if first += ";EXECUTE freshet_tally;EXECUTE freshet_standbys"; s.asksConfirmations() {
 			first += ";" + confirmationsSQL
 		}
 	}
