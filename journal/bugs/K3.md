@@ -12,17 +12,26 @@ A restart was taken to continue the log unless positions showed otherwise.
 ## Fix
 Entries outlive a restart only if a replica ran through it with all that the node had applied. That closes every restore which restarts PostgreSQL.
 
-A machine that is rolled back with its memory keeps its run's name. A token past the end of its own run's log now gets `LOST`. Once the log has grown back, the old write and a new one
-can have the very same token, so no answer is right for both. That part is open. A token that `freshet.token` makes
-could differ only by drawing a random number, and no node could tell which numbers the surviving log has unless each were written into it.
+A machine that is rolled back with its memory keeps its run's name. A token past the end of its own run's log now gets `LOST`.
 
 A rollback that no probe saw still breaks the primary's connections. For a while the shard started over if the primary was silent for a second, had other log than before, and had lost every connection to a replica.
 Ordinary faults look the same, so that rule was taken out again ([TS3](TS3.md)).
 
-So rows can stay stale after a rollback that no probe saw. A fix is left to try: after any break of a probe's session, read again a piece of the physical log that was seen before.
+The primary now counts the probes itself. Each regular probe scans the catalog `pg_ts_template`, and reads the server's statistic of such scans. That lives in the machine's memory and goes back with it,
+and an application's writes do not make it up. A keeper that finds it lower, with no reset since, starts the shard over. Its own probes could hide the drop from the other keeper,
+so nodes pass the count of rollbacks on, and follow no keeper that has a lower one. To read a piece of the physical log again was not chosen: that needs scouts, and WAL that is still there.
+
+**Still open:**
+
+- Rows can stay stale if no keeper probed the primary both between the snapshot and the rollback, and after it. The same goes if `track_counts` is off, or statistics are reset before the first probe after it.
+- A session gets no `LOST` once the log has grown back to its token. Take a history in which the write came before the rollback, and one in which the same write comes after it, from the same memory. In the first,
+  something else fills the log meanwhile. The machine's state is all that `freshet.token` can read, so both tokens can be the same bytes, and only one write is lost. Fresh randomness would tell the tokens apart,
+  but not which one the surviving log has, unless the database keeps a record of each. Freshet may not write one. For `track_commit_timestamp`, see [K4](K4.md).
 
 ## Cost
-A restart with no such replica empties the shard.
+A restart with no such replica empties the shard. A probe runs one more small statement, at most 20 times a second. The node protocol has two more fields.
 
 ## Test
-The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRunIsLost`. Expected to fail: `TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed` and `TestARollbackThatNoProbeSawDropsTheEntries`.
+The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRunIsLost`. `TestARollbackThatNoProbeSawDropsTheEntries` and `TestAKeeperThatHasMissedARollbackIsNotFollowed` fail without the tally.
+`TestRowsDoNotOutliveARollbackThatNoProbeSaw` imitates a rollback on a real server, by pinning its start time. Without the tally it got a stale row in one run of two, since that also takes a scout that succeeds.
+No real virtual machine was rolled back. Expected to fail: `TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed`.

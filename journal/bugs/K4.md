@@ -29,10 +29,16 @@ Open, as listed in the manual:
 Why two of these cannot be closed:
 
 - *A position that has left the token.* Two sessions have empty tokens, and only one of them made the lost write. Their reads are the same bytes, and only one may get `LOST`.
-  The only cure is a token that never empties, with a part for every shard that the session ever wrote to.
+  The only cure is a token that never empties, with a part for every shard that the session ever wrote to. A restore can go back any distance, so no time limit will do, and one position for several shards gives false alarms.
+  **That was built, and failed.** A settled part lost its key and stayed. A session that has written on 64 shards then carries 3,509 bytes for ever, so three overlapping responses' cookies pass nginx's 8 KB.
+  It also broke the promise that tokens empty, and three tests of it.
 - *A restore that leaves no trace.* Take one history in which the token's write is restored away and the log grows back, and one in which the server only restarts. The same later statements can leave both with
-  the same positions, timeline and start time. The row tells nothing, since in the second history a later write may have put the old value back. Only a record in the store, made by each run before its first token, would differ.
-  That is possible in principle, but `freshet.token` would have to write, and it is also called in read-only transactions. It was not tried.
+  the same positions, timeline and start time. The row tells nothing, since in the second history a later write may have put the old value back. Only a record in the store would differ.
+  The WAL is recycled, and a crash discards the statistics. Freshet promises to write nothing itself, and `freshet.token` is also called in read-only transactions. So with PostgreSQL's default settings no signal is left.
+  With `track_commit_timestamp = on`, the server keeps each commit's time until vacuum has frozen it. A token could name a transaction and its time, and a keeper could look that up.
+  **That was not tried.** It needs a restart of every server, a longer token, and a new kind of origin read.
+
+A token that was asked for before its write cannot report the write's loss either. It is the same bytes whether or not its transaction went on to write, and most do not, so `LOST` would be false for those.
 
 ## Cost
 Each node sends its list of runs to each keeper once a second. A shard's record in etcd is written when its primary changes.

@@ -15,6 +15,13 @@ A position is shed only once the primary has answered 2 s after it was durable. 
 The key itself is open. It is in neither the token nor the surviving log, so to report on it means to report on every key of the shard, which is false for all the others.
 A lost write of key 1 and one of key 2 can leave the same token and the same surviving log. A read of key 1 must then get `LOST` in the first history, and need not in the second.
 
+No new signal helps. The lost transaction may have reached no node. It may have written any set of keys, and a token of 512 bytes cannot tell all such sets apart.
+So some sessions would have to be told on every key, which takes a token that lists all the keys on which they have been told.
+
+**A failed attempt** did just that. The token kept the lost part, and gained a mark for each key on which it was reported. That passed the test below, which reads two keys.
+With 40 other keys read first, 11 got `LOST` though they had lost nothing. The marks then outgrew 512 bytes and were folded, and the key that had lost its write read silently again.
+To keep every mark only moves that to the 32 KiB at which a token is refused, and fails the session's first read of each key until then. To wait for an acknowledgement is what happens today: taking the error's token is one.
+
 ## Cost
 Tokens stay longer while the primary is down.
 

@@ -19,6 +19,15 @@ It also trusted the order of the runs, although a merge put those that a node ha
 And it took any restore at a forsaken run's address for that run's return.
 
 **Still open:** a copy that ends at no position that the nodes know, where both logs have records. Either log can have led there, and the probes show nothing of a log's content, so the writes of both are reported.
+So is a restart there, if no node saw the segment of log before it written ([TT3](TT3.md)).
+
+No new signal closes that in general. Let the first log and the second each be written while no node can reach the server, with a token from each at position 100, and let a snapshot that ends at 200 be restored.
+In one history it is of the first log. In the other the two logs have each other's transactions, and it is of the second. Nodes have seen the same, the tokens are the same, and so are the rows, positions and transaction ids
+of the restored server. Recovery has written a new checkpoint and discarded the statistics. Yet each token is lost in just one of the histories, so one of them gets a false alarm or none gets a true one.
+Only a record of the run in the store would differ: see [K4](K4.md).
+
+Two narrower cases could be told apart, and were not built. The copy of a stopped server has the time of its last checkpoint, but a wrong clock would then hide a real loss.
+And a node that streamed both logs could keep a digest of each, without bound.
 
 ## Cost
 Two logs that end at the same byte by chance are taken for one, and a loss then goes unreported. So is a copy that is moved to the original's address, if it wrote unseen at the last and ends within 16 MB past the original.

@@ -10,5 +10,5 @@ type Tally struct {
 
 // Forgets reports whether the server no longer knows of probes that an earlier tally had.
 func (t Tally) Forgets(earlier Tally) bool {
-	return t.Since == earlier.Since && t.Probes < earlier.Probes
+	return t.Since < earlier.Since || t.Since == earlier.Since && t.Probes < earlier.Probes
 }
