@@ -132,6 +132,7 @@ func TestSynchronousReplicasThatAreNotListedLeaveThePrimaryServed(t *testing.T) 
 
 	// The primary streams a commit that waits for its replica, but no reader can see it yet.
 	s.Members[1].Kill()
+	c.command("promoted", "0", s.Members[0].Name) // or else all reads are refused, since that replica is not listed
 	acknowledged := s.holdsCommit("UPDATE trips SET rev = 1 WHERE id = 100")
 	c.neverStale("trips:100", tripRow(100, 0))
 	check(t, s.Members[1].Start(t.Context()))
