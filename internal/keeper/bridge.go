@@ -14,12 +14,13 @@ const (
 )
 
 // clockBridge translates a time on the keeper's clock into one on a node's, without comparing the two clocks.
+// It is finer than arrivals and reaches further back, but a short hidden pause misleads it. So it dates no proof.
 //
-// Say a node sent a poll at S by its clock, and it arrived here at R by ours. A proof that was 30 ms old
+// Say a node sent a poll at S by its clock, and it arrived here at R by ours. An answer that was 30 ms old
 // at R is then from no earlier than S - 30 ms by the node's clock, since the poll left before it arrived.
 //
 // That needs our clock to have counted those 30 ms. A hypervisor can freeze this machine and hide the
-// pause, and an old proof would then pass for new. The node's clock gives that away by jumping ahead of ours.
+// pause, and an old answer would then pass for new. The node's clock gives that away by jumping ahead of ours.
 type clockBridge struct {
 	pairs [8]struct{ sent, received clock.Instant }
 	next  int

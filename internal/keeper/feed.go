@@ -128,7 +128,7 @@ func (k *Keeper) nextFeed(now clock.Instant, n *node) *protocol.Feed {
 		}
 	}
 	if k.proven.Through <= to {
-		feed.Horizon, n.provenAt = n.clock.before(k.proven.At), k.proven.At
+		feed.Horizon, n.provenAt = n.arrivals.before(k.proven.At), k.proven.At
 	}
 	return feed
 }
@@ -141,7 +141,7 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful, Census: k.ledger.Census(),
 	}
 	report.Lineage, n.unanimous = k.lineageFor(n), k.ledger.Unanimous()
-	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.clock.before(n.unanimous)
+	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.arrivals.before(n.unanimous)
 	report.Overrun, report.Doubts = k.ledger.Overrun(), k.facts.Catalog.Doubts()
 	report.Incarnation.Seen = n.clock.before(report.Incarnation.Seen)
 	if k.trust.straddled != wal.Never {

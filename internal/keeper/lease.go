@@ -295,7 +295,7 @@ func (k *Keeper) publish(now clock.Instant, g *grant) {
 func (n *node) holds(slot keyspace.Slot) bool { return n.slots != nil && n.slots.Has(slot) }
 
 func (k *Keeper) sendResult(n *node, g *grant) {
-	result := g.terms.Result(g.lease, g.fill, n.clock.before(g.ownHorizonAt))
+	result := g.terms.Result(g.lease, g.fill, n.arrivals.before(g.ownHorizonAt))
 	result.Published, result.LastCommit = g.filledAt, g.lastCommit
 	if i := indexOfAsker(g.askers, n); i >= 0 {
 		result.Asked = g.askers[i].sent

@@ -41,6 +41,7 @@ type node struct {
 	// firstSent is when the registration's first message was sent, on the node's clock.
 	firstSent clock.Instant
 	clock     clockBridge
+	arrivals  arrivals
 
 	// reportDue says that a report should go out even if it has nothing new.
 	reportDue bool
@@ -112,6 +113,7 @@ func (ns *nodes) hear(now clock.Instant, id placement.NodeID, registration proto
 	}
 	n.heard = now
 	n.clock.note(sent, now)
+	n.arrivals.note(sent, now)
 	return n
 }
 

@@ -225,6 +225,6 @@ func (k *Keeper) scouted(n *node) *protocol.Scouted {
 	if ahead := k.scout.ahead; ahead != nil {
 		horizon = min(horizon, ahead.probed)
 	}
-	piece.Horizon = n.clock.before(horizon)
+	piece.Horizon = n.arrivals.before(horizon)
 	return piece
 }
