@@ -129,8 +129,7 @@ func (ks *Keepers) Hurry(now, arrived clock.Instant, need wal.LSN) bool {
 			ks.askOthers(now, need)
 		}
 	}
-	if !ks.watching() {
-		ks.checkFeed(now)
+	if ks.checkFeed(now); !ks.watching() {
 		ks.hedge.need, ks.hedge.since = need, now
 	}
 	return true
