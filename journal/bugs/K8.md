@@ -20,6 +20,9 @@ connects, and it acknowledges a write. Nothing leaves the primary in either, so 
 A lease would need the primary to stop its own commits, which PostgreSQL cannot be made to do by a role that only reads. Whoever changes the list could also remove a trigger that did so.
 If the replicas are still connected, the second history looks like a primary that only the keepers have lost, through which a quorum also promises to serve. A setting leaves no trace in the log. Reads then miss only what both replicas have yet to receive.
 
+The argument was checked again, also for strict reads alone. The two histories are still the same to every node and replica, and the manual promises that reads go on in the first.
+Asking the primary for each strict read would close that part, and would refuse all strict reads from a primary's failure until the promotion. No code was written for it.
+
 ## Cost
 A replica's old connection can linger until `wal_sender_timeout`. The shard then acts as under `acks: primary`, unless the keeper [saw that connection end](lingering-name.md).
 

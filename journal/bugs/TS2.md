@@ -17,5 +17,6 @@ Meanwhile it gives no proof, calls no member verified and names no run, so that 
 Misses and strict reads wait until a replica has followed. The shard is still emptied if every replica lacked log that a probe had seen on the primary.
 
 ## Test
+A second crash during the wait was suspected, and did no harm on real servers: `TestASecondCrashOfAPrimaryThatWasPromotedAgainLosesNoWrite` passed as it was written.
 `TestAPrimaryThatIsPromotedAgainKeepsItsEntriesIfAReplicaFollowsIt` failed before. `TestAPrimaryThatIsPromotedAgainWithLogOfUnknownOriginIsDoubted` wanted the verdict at once. It now wants it within 2 s, with nothing in use before.
 `TestARestoredPrimaryThatIsPromotedAgainDropsTheEntries` plays the restore on real servers. Under Patroni, 5 crashes of 5 cost no fill and no refusal.
