@@ -147,14 +147,14 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 			return false // the origin may have been read before this read came
 		}
 		var pass fresh.Pass
-		if usable && l.Satisfy(s.feed.View(), fresh.OwnEvidence(&meta), w.terms(), &pass) {
+		if usable && l.Satisfy(s.feed.View(), fresh.OwnEvidence(&meta, result.Certain), w.terms(), &pass) {
 			s.waiting.answer(w, answerWith(&meta, entry.Row, pass))
 			return true
 		}
 		if s.waiting.answerFromMemory(w, wq.slot) {
 			return true
 		}
-		if !usable || w.Arrived < asked && w.need != wal.Never && w.need <= entry.Lower {
+		if !usable || w.Mode == Strict && !result.Certain || w.Arrived < asked && w.need != wal.Never && w.need <= entry.Lower {
 			wq.want.notBefore = now.Add(uselessPause)
 		}
 		return false

@@ -41,7 +41,7 @@ func TestAnOversizedFillFailsOnlyTheReadsThatItIsFreshEnoughFor(t *testing.T) {
 		var h heard
 		c.Await(c.now, &Read{Key: []byte("t:3"), Mode: test.mode, Token: test.token, Arrived: c.now}, c.now.Add(time.Second), &h)
 		c.Receive(c.now, "n", protocol.Message{Registration: c.shard(0).keepers.Registration,
-			Result: &protocol.Result{Outcome: origin.TooLarge, OwnHorizon: c.now.Add(-test.age), Entry: protocol.Entry{Key: "t:3", TooLarge: true,
+			Result: &protocol.Result{Outcome: origin.TooLarge, Certain: true, OwnHorizon: c.now.Add(-test.age), Entry: protocol.Entry{Key: "t:3", TooLarge: true,
 				Epoch: test.epoch, System: 1, Timeline: 1, Fingerprint: test.fingerprint, Booted: c.report.Incarnation.Booted, Lower: 100, Upper: 100}}})
 		if failed := len(h.answers) > 0; failed != test.fails || failed && h.answers[0].Status != Invalid {
 			t.Errorf("%s got %+v", name, h.answers)

@@ -232,7 +232,13 @@ func (s *waiting) retry(now clock.Instant, wq *queue) {
 		if w.need <= s.feed.View().Applied {
 			w.patience = 0
 		}
-		return s.answerFromMemory(w, wq.slot)
+		if s.answerFromMemory(w, wq.slot) {
+			return true
+		}
+		if horizon := s.feed.View().Horizon; w.Mode == Strict && now < w.patience && horizon >= w.Arrived {
+			s.keepers.Hurry(now, horizon+1, wal.Never) // The next round of probes may make its row certain.
+		}
+		return false
 	})
 }
 

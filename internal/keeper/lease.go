@@ -47,6 +47,7 @@ type grant struct {
 	fill                          origin.Fill
 	// lastCommit is as in protocol.Result.
 	lastCommit wal.LSN
+	certain    bool
 }
 
 func (k *Keeper) stepLeases(now clock.Instant) {
@@ -227,7 +228,7 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 		g.overdueAt = min(g.overdueAt, now.Add(time.Duration(g.demand.attempts-1)*20*time.Millisecond))
 		k.fillProblem = fill.Error
 		return
-	case g.terms.Trusted && k.ledger.Release(g.member, fill.Upper):
+	case !k.awaitsCertainty(now, g) && k.releases(g):
 		k.publish(now, g)
 	default:
 		ls.unconfirmed = append(ls.unconfirmed, g)
@@ -236,6 +237,11 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 	k.fillProblem = ""
 	// One fill that stalled must not make the next ones wait longer for their second lease.
 	ls.typical += (min(now.Sub(g.issuedAt), 2*ls.typical+minLeaseTime/4) - ls.typical) / 16
+}
+
+// releases reports whether a fill may be served on its replica's word.
+func (k *Keeper) releases(g *grant) bool {
+	return g.terms.Trusted && k.ledger.Release(g.member, g.fill.Upper)
 }
 
 // confirm publishes a fill once later probes show that its member had not left the history,
@@ -250,6 +256,12 @@ func (k *Keeper) confirm(now clock.Instant, g *grant) bool {
 		}
 		return true
 	}
+	if k.awaitsCertainty(now, g) {
+		return false
+	} else if k.releases(g) {
+		k.publish(now, g)
+		return true
+	}
 	kept, upper := k.ledger.Received(), g.fill.Upper
 	if len(k.config.Spec.Members) == 1 {
 		kept = m.Held
@@ -258,7 +270,7 @@ func (k *Keeper) confirm(now clock.Instant, g *grant) bool {
 	if q := &k.probes.quiet; q.run == g.run && q.since != 0 && m.Sent >= g.filledAt {
 		lastCommit, upper = q.since, min(upper, q.since)
 	}
-	durable := (!g.lease.Primary || kept >= upper) && k.secureAt(g.lease.Key, g.fill.Upper) || g.lease.Primary && flaw.On(flaw.Durability)
+	durable := (!g.lease.Primary || kept >= upper) && k.unchangedSince(k.ledger.Secure(), g.lease.Key, g.fill.Upper) || g.lease.Primary && flaw.On(flaw.Durability)
 	if !durable && g.lease.Primary && m.Sent >= g.filledAt && m.Held < upper && now.Sub(g.filledAt) > flushPatience {
 		// The bound lies in log that no commit has had a reason to flush.
 		k.forceRecordAtMostEvery(now, forceInterval)
@@ -280,7 +292,7 @@ func (ls *leases) awaitFlush(member int, held wal.LSN) bool {
 func (k *Keeper) publish(now clock.Instant, g *grant) {
 	d := g.demand
 	slot := keyspace.SlotOf([]byte(d.key))
-	g.filledAt = now
+	g.filledAt, g.certain = now, k.certain(g)
 	for _, n := range k.nodes.list {
 		if n.holds(slot) || d.askedBy(n) {
 			k.sendResult(n, g)
@@ -296,7 +308,7 @@ func (n *node) holds(slot keyspace.Slot) bool { return n.slots != nil && n.slots
 
 func (k *Keeper) sendResult(n *node, g *grant) {
 	result := g.terms.Result(g.lease, g.fill, n.arrivals.before(g.ownHorizonAt))
-	result.Published, result.LastCommit = g.filledAt, g.lastCommit
+	result.Published, result.LastCommit, result.Certain = g.filledAt, g.lastCommit, g.certain
 	if i := indexOfAsker(g.askers, n); i >= 0 {
 		result.Asked = g.askers[i].sent
 	}

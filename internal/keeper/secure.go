@@ -29,9 +29,24 @@ func (k *Keeper) awaitsSecurity(now clock.Instant, r *record) bool {
 	return false
 }
 
-// secureAt reports whether no failover can take back what a key was at a position.
-func (k *Keeper) secureAt(key string, at wal.LSN) bool {
-	secure, l := k.ledger.Secure(), &k.log
+// certain reports whether a strict read may see a fill.
+func (k *Keeper) certain(g *grant) bool {
+	return !k.ledger.Quorum() || k.unchangedSince(k.ledger.Certain(), g.lease.Key, g.fill.Upper)
+}
+
+// awaitsCertainty reports whether a fill is held back for a strict read, and asks for the probes that it needs.
+// Other reads may be waiting for it too, so it goes out in the end.
+func (k *Keeper) awaitsCertainty(now clock.Instant, g *grant) bool {
+	if g.demand.need != wal.Never || now.Sub(g.filledAt) >= securePatience || k.certain(g) {
+		return false
+	}
+	k.probes.round = max(k.probes.round, k.ledger.UncertainSince(g.fill.Upper))
+	return true
+}
+
+// unchangedSince reports whether a key was the same at a position as at one that no failover can take back.
+func (k *Keeper) unchangedSince(secure wal.LSN, key string, at wal.LSN) bool {
+	l := &k.log
 	if at <= secure {
 		return true
 	}

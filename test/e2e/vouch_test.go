@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
@@ -49,4 +50,36 @@ func TestReadsGoOnWhileTheFirstOfTheListIsPassedOver(t *testing.T) {
 	c.start(2)
 	s.setRev(1, 1)
 	c.follows("trips:1", tripRow(1, 1))
+}
+
+// The keepers cannot know that the list has changed, and a failover to the replica that it now names would take the commit back.
+func TestAStrictReadSeesNoCommitThatOnlyTheFormerSynchronousReplicaHas(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, quorum)
+	s := c.shards[0]
+	primary, former, heir := s.Members[0], s.Members[1], s.Members[2]
+	s.set(primary, "synchronous_standby_names", former.Name)
+	hidden := c.curtain(s, 0)
+	c.start(2)
+	c.warm("trips:1", "trips:2")
+	c.awaitWitnesses()
+
+	s.redirect(heir, nil)
+	s.setRev(1, 1)
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1)) // One replica is enough while the primary answers.
+	time.Sleep(bound)                                     // both keepers have seen that
+
+	hidden.close()
+	s.set(primary, "synchronous_standby_names", heir.Name)
+	acknowledged := s.holdsCommit("UPDATE trips SET rev = 2 WHERE id = 1")
+	s.await(former, "SELECT rev = 2 FROM trips WHERE id = 1")
+	c.follows("trips:1", tripRow(1, 2))
+	c.refuses(c.client.GetStrict, "trips:1", time.Millisecond)
+	c.reads(c.client.GetStrict, "trips:2", tripRow(2, 0))
+	c.reads(c.client.GetStrict, "trips:3", tripRow(3, 0))
+
+	hidden.open()
+	s.redirect(heir, primary)
+	check(t, <-acknowledged)
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 2))
 }

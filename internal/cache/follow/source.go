@@ -35,7 +35,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	onLog := ks.shard.adoptLog(now, report)
 	if ks.shard.rewinds != rewinds {
 		// What the keepers offered was of the log before.
-		ks.source = nil
+		ks.source, ks.shard.next.Certain = nil, 0
 		for _, k := range ks.links {
 			k.source = nil
 			k.follow++
@@ -49,6 +49,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 			ks.shard.currentAt = max(ks.shard.currentAt, report.Polled)
 		}
 		ks.shard.noteDurable(now, report.Durable)
+		ks.shard.next.Certain = max(ks.shard.next.Certain, report.Certain) // It is published with the feed.
 		if feed := report.Feed; feed != nil {
 			if feed.From <= ks.shard.next.Applied {
 				if report.Source.Primary {

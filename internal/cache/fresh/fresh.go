@@ -9,6 +9,7 @@
 //     moves on. After a gap in the feed, an older entry has only the horizon of the fill that read it.
 //  3. If the read has a token, the entry is known to be current as far as the token's position. A horizon later than
 //     the read's arrival does as well, and is the only thing that does for a strict read: see Satisfy.
+//  4. If the read is strict, no failover that keeps a quorum's word can take the row back: see View.Certain.
 package fresh
 
 import (
@@ -99,11 +100,13 @@ type Evidence struct {
 	ownHorizon clock.Instant
 	// version is a position that a session must not go back behind, once it has seen the value.
 	version wal.Position
+	// certain is as in protocol.Result.
+	certain bool
 }
 
 // OwnEvidence is what is known of a row from its fill alone.
-func OwnEvidence(meta *memory.Meta) *Evidence {
-	return &Evidence{meta.Lower, meta.OwnHorizon, meta.OwnHorizon, versionOf(meta)}
+func OwnEvidence(meta *memory.Meta, certain bool) *Evidence {
+	return &Evidence{meta.Lower, meta.OwnHorizon, meta.OwnHorizon, versionOf(meta), certain}
 }
 
 func versionOf(meta *memory.Meta) wal.Position {
@@ -149,6 +152,9 @@ func (l *Layout) Satisfy(v *View, e *Evidence, r *Read, pass *Pass) bool {
 
 // satisfySession holds the evidence against the read's token or its strictness, and writes the next token.
 func (l *Layout) satisfySession(v *View, e *Evidence, r *Read, pass *Pass) bool {
+	if r.Mode == read.Strict && v.Quorum && !e.certain && e.version.LSN > v.Certain {
+		return false
+	}
 	t, err := openSession(r)
 	defer t.close()
 	if err != nil || t.meets(l, v, doubtful) {

@@ -41,6 +41,8 @@ type View struct {
 	Horizon clock.Instant
 	// Settled was durable more than the staleness bound ago, so no token needs to name it.
 	Settled wal.LSN
+	// Certain is as in protocol.Report.
+	Certain wal.LSN
 	// Solo says that the shard is one server, whose fills may be ahead of what it has flushed.
 	Solo bool
 	// Quorum says that the store is declared never to lose an acknowledged write.

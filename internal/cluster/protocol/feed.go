@@ -97,6 +97,8 @@ type Report struct {
 	Doubts []origin.Doubt
 	// Durable is a position that every later proof will cover.
 	Durable wal.LSN
+	// Certain is how far strict reads may see the log under acks: quorum.
+	Certain wal.LSN
 	// Overrun, unless zero, is past a fork of the history, and a quorum of that timeline had it.
 	Overrun wal.Position
 

@@ -84,6 +84,8 @@ type Result struct {
 	OwnHorizon clock.Instant
 	// LastCommit, unless zero, is past every commit that the fill saw. It may be below the entry's bounds.
 	LastCommit wal.LSN
+	// Certain says that a strict read may see the row, even if its bounds are past Report.Certain.
+	Certain bool
 	// Asked is the Sent of the node's last want before the origin was read, or zero.
 	Asked clock.Instant
 	// Published is on the guard's clock.

@@ -81,8 +81,9 @@ type Ledger struct {
 	// The list is seen to be satisfied up to secure.
 	secure wal.LSN
 	// released is the highest bound of a fill that was served on one replica's word.
-	released wal.LSN
-	census   census
+	released  wal.LSN
+	certainty certainty
+	census    census
 	// hadQuorum is Quorum at the last sample.
 	hadQuorum bool
 	// announced is a member that is said to be the new primary and has not answered since, or -1.
@@ -187,7 +188,7 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 		}
 	}
 	if quorum {
-		l.learnSecure()
+		l.learnCertain(i, l.learnSecure())
 	}
 
 	l.noteAttachment(i, sent, &sample)
@@ -240,6 +241,7 @@ func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
 // forgetPositions drops proofs and targets, whose numbers may now mean other records past shared.
 func (l *Ledger) forgetPositions(shared wal.LSN) {
 	l.proofs, l.secure, l.released = nil, min(l.secure, shared), min(l.released, shared)
+	l.certainty = certainty{through: min(l.certainty.through, shared)}
 	for i := range l.members {
 		l.members[i].target = 0
 	}

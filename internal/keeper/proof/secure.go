@@ -98,7 +98,8 @@ func (l *Ledger) standbyOf(server *Member, i int) (origin.Standby, bool) {
 	return origin.Standby{}, false
 }
 
-func (l *Ledger) learnSecure() {
+// learnSecure returns how far the present list is satisfied.
+func (l *Ledger) learnSecure() (satisfied wal.LSN) {
 	held, primary := make([]wal.LSN, 0, 8), l.Primary()
 	for _, i := range l.policy.awaited {
 		lsn := l.holds(i)
@@ -110,8 +111,10 @@ func (l *Ledger) learnSecure() {
 		held = append(held, lsn)
 	}
 	if slices.Sort(held); l.policy.needs > 0 && len(held) >= l.policy.needs {
-		l.secure = max(l.secure, held[len(held)-l.policy.needs])
+		satisfied = held[len(held)-l.policy.needs]
 	}
+	l.secure = max(l.secure, satisfied)
+	return satisfied
 }
 
 // holds returns how much of the history a replica has on disk.

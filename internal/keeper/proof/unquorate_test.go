@@ -1,11 +1,9 @@
 package proof
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -45,17 +43,35 @@ func TestWhatWasServedUnderTheListBeforeIsNotCoveredByTheQuorumsWord(t *testing.
 	}
 }
 
-// Either list may have been in force when a commit was made.
-func TestNoUnacknowledgedCommitIsSecure(t *testing.T) {
+// The keeper learns of the change only with its next probe, and b may be promoted without what a alone has.
+func TestNoUnacknowledgedCommitIsCertain(t *testing.T) {
 	s := newStory(t, config.AcksQuorum)
 	s.samples[p].SyncStandbys, s.samples[a].Receiver = []string{"a"}, 1
 	s.rounds(p, a, b)
 	s.samples[p].SyncStandbys = []string{"b"}
 	s.move(p, 150)
 	s.move(a, 150)
-	var err error
-	if s.probe(a); s.Secure() > 100 {
-		err = errors.New("a strict read may see a commit that a failover will take back")
+	for _, member := range []int{a, b, p, a, p, p} {
+		if s.probe(member); s.Certain() != 100 {
+			t.Fatalf("strict reads see as far as %v, and a failover may keep only 100", s.Certain())
+		}
 	}
-	knownbug.Expect(t, "TD9", err)
+	s.move(b, 150)
+	if s.probe(b); s.Certain() != 150 {
+		t.Errorf("every replica has 150, and %v is certain", s.Certain())
+	}
+}
+
+func TestACommitOnOneReplicaIsCertainOnceThePrimaryStillShowsItsList(t *testing.T) {
+	s := newStory(t, config.AcksQuorum)
+	s.samples[p].SyncStandbys, s.samples[a].Receiver = []string{"a"}, 1
+	s.rounds(p, a, b)
+	s.move(p, 150)
+	s.move(a, 150)
+	if s.probe(p, a, b); s.Secure() != 150 || s.Certain() != 100 || s.UncertainSince(150) == 0 {
+		t.Fatalf("%v is secure and %v certain, and no probe of the primary has left since", s.Secure(), s.Certain())
+	}
+	if s.probe(p); s.Certain() != 150 {
+		t.Errorf("%v is certain", s.Certain())
+	}
 }
