@@ -14,7 +14,7 @@ Such a fill is released only if its replica still suffices, and the ledger notes
 A node takes that position from either keeper. It used to take it only from the one that had seen the primary last.
 
 Serving only what the primary had at its last probe was considered and rejected: each crash of a primary would refuse the keys of its last 100 ms until the promotion.
-A strict read without a token can still see the commit, and then not: see [TD9](TD9.md). A change that no probe sees is [K8](K8.md).
+A strict read does not see the commit: see [TD9](TD9.md). A change that no probe sees is [K8](K8.md).
 
 ## Cost
 A failover to a replica that lacks what the former synchronous one had served can give a false alarm, as without a quorum.
