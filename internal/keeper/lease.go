@@ -228,7 +228,7 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 		g.overdueAt = min(g.overdueAt, now.Add(time.Duration(g.demand.attempts-1)*20*time.Millisecond))
 		k.fillProblem = fill.Error
 		return
-	case !k.awaitsCertainty(now, g) && k.releases(g):
+	case !fill.Archived && !k.awaitsCertainty(now, g) && k.releases(g):
 		k.publish(now, g)
 	default:
 		ls.unconfirmed = append(ls.unconfirmed, g)
@@ -256,7 +256,7 @@ func (k *Keeper) confirm(now clock.Instant, g *grant) bool {
 		}
 		return true
 	}
-	if k.awaitsCertainty(now, g) {
+	if k.awaitsBound(now, g) || k.awaitsCertainty(now, g) {
 		return false
 	} else if k.releases(g) {
 		k.publish(now, g)

@@ -61,6 +61,8 @@ type Fill struct {
 	// Upper is such that a member or stream that has reached it has every commit the snapshot
 	// held. See PrimaryUpper and ReplicaUpper.
 	Upper wal.LSN
+	// Archived says that Upper is past all that the replica has received, in case it was replaying a commit from an archive.
+	Archived bool
 	// Epoch is that of the bucket's claim, in the row's snapshot.
 	Epoch keyspace.Epoch
 	// Error says why a fill failed, and Locked that it was for a lock on the table.
@@ -81,7 +83,8 @@ func PrimaryUpper(insert wal.LSN) wal.LSN {
 
 // ReplicaUpper bounds what a replica showed, from its positions read afterwards. A commit is
 // visible just before the replay LSN moves past it, so unless nothing is left to replay, the
-// bound is one byte into the next record.
+// bound is one byte into the next record. Log from an archive does not count as received, so
+// receive must be zero if the replica may have been replaying that.
 func ReplicaUpper(replay, receive wal.LSN) wal.LSN {
 	if receive == replay {
 		return replay

@@ -24,10 +24,13 @@ import (
 //
 // They also read the role. A server only ever goes from replica to primary. So it was a primary throughout if it was
 // one at the start, and a replica throughout if it still is at the end.
+//
+// A replica ends its receiver before it turns to an archive. So the receiver is looked for between the snapshots and the replay LSN.
 const (
 	beforeSQL = `SELECT pg_is_in_recovery(),
 	CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() END, ` + sqltext.Booted + ", " + sqltext.Database
-	afterSQL = `SELECT CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_insert_lsn() END,
+	afterSQL = `SELECT CASE WHEN current_setting('restore_command') <> '' THEN (pg_stat_get_wal_receiver()).pid IS NULL END,
+	CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_insert_lsn() END,
 	pg_last_wal_replay_lsn(), pg_last_wal_receive_lsn(), pg_is_in_recovery()`
 )
 
@@ -54,6 +57,7 @@ type bounds struct {
 	booted                origin.ServerTime
 	database              wal.Database
 	lower, upper          wal.LSN
+	archived              bool
 }
 
 // run fills leases that share a plan, and calls each one's done.
@@ -106,7 +110,7 @@ func (c *conn) run(jobs []job) {
 		case b.otherLinks && noRow:
 			j.done(failed(errLinks))
 		default:
-			fill.Upper = b.upper
+			fill.Upper, fill.Archived = b.upper, b.archived
 			j.done(fill)
 		}
 	}
@@ -208,13 +212,16 @@ func (r *results) takeRow(values [][]byte) {
 	case r.inLookup():
 		r.fills[r.index] = r.lookup.read(values, r.kept)
 		r.fills[r.index].Lower = r.lower
-	case r.index == len(r.fills) && len(values) == 8:
+	case r.index == len(r.fills) && len(values) == 9:
+		restores, values := isTrue(values[0]), values[1:]
 		r.deadIndex, r.otherLinks = isTrue(values[6]), r.otherLinks || isTrue(values[7])
 		r.sameFields, r.sameKey = r.sameFields && isTrue(values[4]), isTrue(values[5])
 		r.replica = isTrue(values[3])
 		r.upper = origin.ReplicaUpper(lsn(values[1]), lsn(values[2]))
 		if r.primary {
 			r.upper = origin.PrimaryUpper(lsn(values[0]))
+		} else if replayed := lsn(values[1]); restores && r.upper == replayed {
+			r.upper, r.archived = origin.ReplicaUpper(replayed, 0), true
 		}
 	}
 }

@@ -32,7 +32,8 @@ PREPARE freshet_positions AS SELECT pg_is_in_recovery(),
   (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
   current_setting('synchronous_standby_names'), current_setting('synchronous_commit'),
   CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END,
-  coalesce(pg_last_wal_replay_lsn() - '0/0', 0), current_setting('lc_monetary'), coalesce((pg_stat_get_wal_receiver()).pid, 0);
+  coalesce(pg_last_wal_replay_lsn() - '0/0', 0), current_setting('lc_monetary'), coalesce((pg_stat_get_wal_receiver()).pid, 0),
+  current_setting('restore_command') <> '';
 PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE '0' END, pg_snapshot_xmin(s)::text::bigint + age(oldest)
   FROM pg_current_snapshot() s, xid(pg_snapshot_xmin(s)) oldest;
 ` + prepareStandbysSQL
@@ -199,6 +200,9 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	sample.After = max(after.replayed, origin.PrimaryUpper(after.inserted))
 	if !sample.Primary {
 		sample.Held, sample.Backlog = max(before.replayed, before.received), before.received == 0
+		if after.restores && (before.receiver == 0 || before.receiver != after.receiver) {
+			after.received = 0 // It ends its receiver before it turns to the archive.
+		}
 		sample.After = origin.ReplicaUpper(after.replayed, after.received)
 	}
 	// IDENTIFY_SYSTEM counts only the log of the timeline that it names. If it gives less than

@@ -23,10 +23,12 @@ type positions struct {
 	currency            string
 	inserted, recovered wal.LSN
 	receiver            origin.PID
+	// restores says that the server has a restore_command.
+	restores bool
 }
 
 func (r *reply) positions() positions {
-	row := r.row(10)
+	row := r.row(11)
 	return positions{
 		primary:       row[0] == "f",
 		replayed:      wal.LSN(r.number(row[1])),
@@ -38,6 +40,7 @@ func (r *reply) positions() positions {
 		recovered:     wal.LSN(r.number(row[7])),
 		currency:      row[8],
 		receiver:      origin.PID(r.number(row[9])),
+		restores:      row[10] == "t",
 	}
 }
 
