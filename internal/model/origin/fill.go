@@ -49,6 +49,8 @@ const (
 	TooLarge
 	// Vacant is NotOwned, from a fill that also saw no row.
 	Vacant
+	// LeftBehind is NotOwned, from a fill that saw a row whose writer began before the bucket's release.
+	LeftBehind
 )
 
 // Fill is what was read under a lease.
@@ -91,3 +93,6 @@ func ReplicaUpper(replay, receive wal.LSN) wal.LSN {
 	}
 	return replay + 1
 }
+
+// Foreign reports whether the shard did not own the key.
+func (o Outcome) Foreign() bool { return o == NotOwned || o == Vacant || o == LeftBehind }

@@ -14,8 +14,6 @@ type Owners struct {
 	// Buckets is indexed by bucket, and Watches by shard.
 	Buckets []Owner
 	Watches []Watch
-	// Misplaced has at most one row for each shard and table.
-	Misplaced []Misplaced `json:",omitempty"`
 }
 
 // Run is a stretch of a shard's life without a restore, which would restart its primary, write its records anew or make another database.
@@ -93,8 +91,7 @@ func (o Owner) Holders() (shards []keyspace.Shard) {
 func (o Owners) Join(others Owners) (_ Owners, grown bool) {
 	buckets, moreBuckets := joinEach(o.Buckets, others.Buckets)
 	watches, moreWatches := joinEach(o.Watches, others.Watches)
-	misplaced, moreMisplaced := joinMisplaced(o.Misplaced, others.Misplaced)
-	return Owners{buckets, watches, misplaced}, moreBuckets || moreWatches || moreMisplaced
+	return Owners{buckets, watches}, moreBuckets || moreWatches
 }
 
 func joinEach[T interface {
