@@ -29,7 +29,8 @@ class Session:
         warnings = []
 
         def listen(notice):
-            warnings.append(notice.message_primary)
+            if notice.source_file == "syncrep.c":
+                warnings.append(notice.message_primary)
 
         db.add_notice_handler(listen)
         try:

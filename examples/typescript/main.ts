@@ -20,7 +20,9 @@ class Session {
   async commit(db: pg.Client, key: string): Promise<void> {
     // If the wait for a replica is cancelled, PostgreSQL reports success with only a warning.
     let warning: string | undefined;
-    const listen = (notice: { message?: string }) => (warning = notice.message);
+    const listen = (notice: { file?: string; message?: string }) => {
+      if (notice.file === "syncrep.c") warning = notice.message;
+    };
     db.on("notice", listen);
     try {
       const reply = await db.query(`COMMIT; SELECT freshet.token(${db.escapeLiteral(key)})`);

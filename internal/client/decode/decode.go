@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -100,7 +101,9 @@ func (b builder) build(t reflect.Type) *decoder {
 	case t == reflect.TypeFor[pgtype.Numeric]():
 		d.value, d.reads = leaf(decodeNumeric), column.Plain
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
-		d.value, d.wantsNull = leaf(decodeItself), true
+		if d.value, d.wantsNull = leaf(decodeItself), true; kind == reflect.Struct {
+			d.preferDBTags(newLayout(t, columnNames, b.build))
+		}
 	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()), t == reflect.TypeFor[json.Number]():
 	case t.PkgPath() == "database/sql" && strings.HasPrefix(t.Name(), "Null"):
 		inner := b.build(t.Field(0).Type)
@@ -138,6 +141,20 @@ func (b builder) build(t reflect.Type) *decoder {
 		d.value, d.reads = leaf(decodeScalar), column.Plain
 	}
 	return d
+}
+
+// preferDBTags passes over a struct's UnmarshalJSON where its db tags name other columns than that would look for.
+func (d *decoder) preferDBTags(columns *layout) {
+	if !slices.ContainsFunc(columns.fields, func(f field) bool { return f.dbOnly }) {
+		return
+	}
+	d.columns = columns
+	d.value = func(text []byte, of column.Type, v reflect.Value) error {
+		if text[0] == '{' && columns.needsDBTags(text) {
+			return columns.decode(text, of, v, false)
+		}
+		return decodeItself(text, v)
+	}
 }
 
 // match is what a row has for one field.

@@ -17,6 +17,8 @@ type field struct {
 	path   []int
 	// optional says that a row need not have the column.
 	optional bool
+	// dbOnly says that its db tag has a name which encoding/json would not match.
+	dbOnly bool
 	// unreachable says that reflection cannot make the struct which holds it.
 	unreachable bool
 	decoder     *decoder
@@ -80,6 +82,7 @@ func appendFields(fields []field, t reflect.Type, path []int, names naming, deco
 			fields = append(fields, field{
 				column: cmp.Or(tag, f.Name), goName: f.Name, path: at,
 				optional: slices.Contains(db[1:], "optional"), decoder: decoderOf(f.Type),
+				dbOnly: db[0] != "" && !strings.EqualFold(db[0], cmp.Or(json, f.Name)),
 			})
 		}
 	}
@@ -102,6 +105,16 @@ func (l *layout) fits(object []byte) (count int) {
 		}
 	}
 	return count
+}
+
+// needsDBTags reports whether an object has a member that only a db tag names.
+func (l *layout) needsDBTags(object []byte) bool {
+	for members := (items{rest: object[1:], end: '}'}); members.next(); {
+		if i, ok := l.exact[string(members.name)]; ok && l.fields[i].dbOnly {
+			return true
+		}
+	}
+	return false
 }
 
 // fold appends a name in lower case and without separators, so that CurrentTripID is current_trip_id.

@@ -1,6 +1,7 @@
 package decode_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"testing"
@@ -47,4 +48,43 @@ func TestTextIsNotTakenForByteaInACopyOfARow(t *testing.T) {
 		broken = fmt.Errorf("the text done gave %q", got.Status)
 	}
 	knownbug.Expect(t, "TB7", broken)
+}
+
+// model has the tags and the method that an HTTP API needs, beside those for its table.
+type model struct {
+	FareCents int `db:"fare_cents" json:"fareCents"`
+}
+
+func (m *model) UnmarshalJSON(text []byte) error {
+	type plain model
+	return json.Unmarshal(text, (*plain)(m))
+}
+
+// doubled has a method that understands its row.
+type doubled struct {
+	FareCents int `db:"fare_cents" json:"fare_cents"`
+}
+
+func (d *doubled) UnmarshalJSON(text []byte) error {
+	type plain doubled
+	defer func() { d.FareCents *= 2 }()
+	return json.Unmarshal(text, (*plain)(d))
+}
+
+func TestUnmarshalJSONIsNotGivenColumnsThatOnlyDBTagsName(t *testing.T) {
+	var row model
+	if err := decode.Row([]byte(`{"fare_cents":5}`), &row); err != nil || row.FareCents != 5 {
+		t.Errorf("a row gave %+v, %v", row, err)
+	}
+	if err := decode.Row([]byte(`{"id":5}`), &row); err == nil {
+		t.Error("a row without the column was decoded")
+	}
+	var nested struct{ Composite, JSON model }
+	if err := decode.Row([]byte(`{"composite":{"fare_cents":5},"json":{"fareCents":6}}`), &nested); err != nil || nested.Composite.FareCents != 5 || nested.JSON.FareCents != 6 {
+		t.Errorf("columns gave %+v, %v", nested, err)
+	}
+	var own doubled
+	if err := decode.Row([]byte(`{"fare_cents":5}`), &own); err != nil || own.FareCents != 10 {
+		t.Errorf("a type whose tags agree gave %+v, %v", own, err)
+	}
 }

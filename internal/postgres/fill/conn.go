@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,14 +46,13 @@ func settingsSQL(local bool) string {
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		calls = append(calls, fmt.Sprintf("pg_catalog.set_config('%s', %s, %t)", name, sqltext.Literal(all[name]), local))
 	}
+	// Nothing else ends a wait for the rest of a batch while the peer, which may be a pooler, is alive. PostgreSQL 16 lacks it.
+	calls = append(calls, fmt.Sprintf("CASE WHEN pg_catalog.current_setting('transaction_timeout', true) IS NOT NULL "+
+		"THEN pg_catalog.set_config('transaction_timeout', '%s', %t) END", settings.Patience, local))
 	return "SELECT " + strings.Join(calls, ", ")
 }
 
 var sessionSettings, transactionSettings = settingsSQL(false), settingsSQL(true)
-
-// localSettings stands in for tcp_user_timeout on a Unix socket, from PostgreSQL 17 on.
-var localSettings = "SELECT pg_catalog.set_config(name, '" + settings.Patience.String() + "', false) " +
-	"FROM pg_catalog.pg_settings WHERE name = 'transaction_timeout'"
 
 // begin names the level, since a standby refuses every statement under a default of serializable.
 const begin = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
@@ -155,11 +153,7 @@ func (c *conn) start() error {
 	if c.pooled = string(results[1].Rows[0][0]) != strconv.FormatUint(uint64(c.pg.PID()), 10); c.pooled {
 		return nil
 	}
-	sql := sessionSettings
-	if _, local := c.pg.Conn().RemoteAddr().(*net.UnixAddr); local {
-		sql += "; " + localSettings
-	}
-	return c.pg.Exec(context.Background(), begin+"; "+sql+"; COMMIT").Close()
+	return c.pg.Exec(context.Background(), begin+"; "+sessionSettings+"; COMMIT").Close()
 }
 
 // lookup returns a plan's lookup, prepared on this connection.

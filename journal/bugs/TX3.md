@@ -1,0 +1,23 @@
+# TX3: a frozen node's fill keeps its lock behind a pooler, or on a Unix socket (open in part)
+
+## Found by
+An independent tester (a model).
+
+## How it showed
+Fills went through a PgBouncer that reached PostgreSQL by its Unix socket. A node was stopped in the fill of a 3 MB row. After 40 s the backend still waited to write, with the table's lock, and `ALTER TABLE` timed out.
+
+## Cause
+Only `tcp_user_timeout` ends a backend that waits to write, and it does nothing on a Unix socket. Nor did anything end a pooled backend that waited for the rest of a batch, since its peer is alive.
+
+## Fix
+Every fill now has a `transaction_timeout`, from PostgreSQL 17 on. That ends the wait for the rest of a batch.
+
+It was meant to end the wait to write too, as the code and the manual had assumed for Unix sockets. It does not: the tester's script still fails. `ProcessClientWriteInterrupt` heeds only a request to terminate.
+
+Not built: a cursor `WITH HOLD`, which would give up the lock before any row is sent but copy every row; and other nodes that terminate such a backend, which would not help a lone node.
+
+## Cost
+One more setting in each pooled transaction.
+
+## Test
+`TestAPooledFillThatIsHalfSentGivesUpItsLock` fails without the fix, and is expected to fail on PostgreSQL 16. `TestAFillThatIsNeverReadOverAUnixSocketGivesUpItsLock` is expected to fail.
