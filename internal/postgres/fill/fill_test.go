@@ -3,6 +3,7 @@ package fill_test
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -272,7 +273,7 @@ func TestAPoolersSessionsAreLeftAsTheyWereAndGiveTokens(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := fmt.Sprintf("%s", results[3].Rows[0]); !strings.HasPrefix(got, "[f1.0.100001.") || !strings.HasSuffix(got, " escape 0]") {
+		if got := fmt.Sprintf("%s", results[3].Rows[0]); !regexp.MustCompile(`^\[f1\.0\.\d{6}0{8}100001\..* escape 0]$`).MatchString(got) {
 			t.Errorf("got %s", got)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -58,7 +59,7 @@ func TestPositionsAtTheEndsOfPagesAndSegmentsAreReached(t *testing.T) {
 		t.Helper()
 		var token string
 		shardtest.Must(t, conn.QueryRow(t.Context(), "SELECT freshet.token()").Scan(&token))
-		if !strings.HasPrefix(token, "f1.0.100001.") {
+		if !regexp.MustCompile(`^f1\.0\.\d{6}0{8}100001\.`).MatchString(token) {
 			t.Fatalf("token %s is not of timeline 1", token)
 		}
 		for _, r := range readers {
