@@ -31,7 +31,7 @@ A transaction that began before a release, and committed after it, is told from 
 
 ## Cost
 Until a table is scanned, the first read of an absent key costs one origin read on every shard, and is refused if one of them cannot answer. A node that restarts asks again.
-The scan takes a 32nd of the limit, so a large table stays in that state. The main job on 4 shards absorbed 97.7% in place of 98.9%, with a scan at twice that pace.
+The scan takes a 32nd of the limit, so a large table stays in that state. The main job on 4 shards absorbed 98.1% in place of 98.9%.
 Rows that a move left behind look misplaced once they are rewritten, as by an `UPDATE` or a restore from a dump. That refuses the keys that their owner has since deleted.
 
 ## Test
