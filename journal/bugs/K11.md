@@ -20,6 +20,10 @@ One attempt let a newer answer of another member validate the stream. Between re
 tests of random faults and failovers that there was time for. It was not kept: that answer cannot show that the source has been promoted, or that a primary source shows a commit
 to its queries, and `validate` needs both. No wrong answer was produced, so this is an argument and no proof.
 
+A second attempt was narrower. A primary's proof was no longer capped by its own probe, if a verified replica had replayed as far and showed the same catalog. The slow test then passed, and so did
+seeds 10,001 to 10,600 of its sibling, of which one failed without it. But with one write added, the read took 108 ms again, since only the source's probe validates new log.
+It also failed `TestAPrimarysStreamIsNoFresherThanItsLastProbe`. It was not kept: it loosens a rule against wrong answers, and helps only an idle shard.
+
 | At 2895406 | Seeds | Failures |
 | --- | --- | --- |
 | `TestMissesGoOnWhileAKeeperIsLost`, at 150 ms | 1 to 3,000, for each of three faults | 0 |
