@@ -45,6 +45,8 @@ type Layout struct {
 	// badges are all that the shards have had, and aliens is shared by every layout.
 	badges []badge
 	aliens *aliens
+	// removed has the last views of shards that have left.
+	removed []*View
 
 	BypassTables []string
 }
@@ -102,6 +104,7 @@ func (k *Knowledge) Change(change func(*Layout)) *Layout {
 
 // Resize takes the list of shards, which only grows or shrinks at its end.
 func (l *Layout) Resize(shards []*Shard) {
+	l.noteRemoved(l.Shards[min(len(shards), len(l.Shards)):])
 	facts := make([]protocol.Facts, len(shards))
 	shrunk := copy(facts, l.Facts) < len(l.Facts)
 	if l.Shards, l.Facts = shards, facts; shrunk {

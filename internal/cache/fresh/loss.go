@@ -2,6 +2,7 @@ package fresh
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -17,7 +18,9 @@ import (
 // fateFor is a part's fate as far as it bears on a read from the view's shard.
 func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
 	written := l.View(part.Shard)
-	if written == nil || part.Open() {
+	if l.lostBeforeRemoval(part) && t.concerns(l, part) {
+		return lost
+	} else if written == nil || part.Open() {
 		return familiar
 	}
 	f, _ := written.judge(part, t.read.Arrived)
@@ -74,7 +77,7 @@ func (l *Layout) Doubts(v *View, r *Read) bool {
 
 // forgetLost cuts the parts that are lost for this read back to what is left, and says what they stood for.
 func (t *session) forgetLost(l *Layout, v *View) (loss string) {
-	for i := range t.parts {
+	for i := len(t.parts) - 1; i >= 0; i-- {
 		part := &t.parts[i]
 		if t.fateFor(l, v, part) != lost {
 			continue
@@ -84,10 +87,13 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 		} else if loss == "" {
 			loss = string(t.read.Key)
 		}
+		if t.changed = true; l.lostBeforeRemoval(part) {
+			t.parts = slices.Delete(t.parts, i, i+1)
+			continue
+		}
 		written := l.View(part.Shard)
 		_, end := written.judge(part, t.read.Arrived)
 		written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: min(end, part.Position.LSN)})
-		t.changed = true
 	}
 	return loss
 }

@@ -1,0 +1,65 @@
+package fresh
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+func TestALossIsReportedAfterItsShardHasBeenRemoved(t *testing.T) {
+	const now = clock.Instant(time.Hour)
+	sick := &View{Shard: 1}
+	begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: firstRun, Resumed: 100}, 450)(sick)
+	sick.Lineage.Advance(Progress{Held: 450, Unquorate: wal.Never})
+	begins(forkAt(500), protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(sick)
+	shards := []*Shard{new(Shard), new(Shard)}
+	shards[0].Store(new(View))
+	shards[1].Store(sick)
+	node := func(had int) *Layout {
+		return new(Knowledge).Change(func(l *Layout) {
+			l.Resize(shards[:had])
+			l.Resize(shards[:1])
+			l.Tables = map[string]*origin.Table{"t": {Table: keyspace.Table{
+				Name: "t", Key: []keyspace.KeyType{keyspace.Int64}, Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1},
+			}}}
+		})
+	}
+	// The session reads another key for longer than the bound, and then its own.
+	told := func(l *Layout, run origin.ServerTime, at wal.Position) bool {
+		key, _ := token.EncodeKey(nil, []byte("t:1"))
+		r := &Read{Mode: read.Session, Token: token.Append(nil, []token.Part{{Shard: 1, Incarnation: token.IncarnationOf(run), Exact: true, Position: at, Key: key}})}
+		var strays Strays
+		for i, key := range []string{"t:2", "t:2", "t:1"} {
+			r.Key, r.Arrived = []byte(key), now.Add(time.Duration(i)*time.Minute)
+			r.Token, _ = l.Shorten(&strays, r)
+			if _, next, loss := l.Demand(l.View(0), r); loss != "" {
+				if key != "t:1" || len(next) > 0 {
+					t.Errorf("a read of %s was told, and goes on with %q", key, next)
+				}
+				return true
+			}
+		}
+		return false
+	}
+	l, gone := node(2), wal.Position{Timeline: 1, LSN: 600}
+	if !told(l, firstRun, gone) {
+		t.Error("a write past the fork is not reported")
+	}
+	if told(l, firstRun, wal.Position{Timeline: 1, LSN: 400}) || told(l, secondRun, wal.Position{Timeline: 2, LSN: 1000}) {
+		t.Error("a write that survives is reported")
+	}
+	var broken error
+	if !told(node(1), firstRun, gone) {
+		broken = errors.New("a node that started after the removal reports nothing")
+	}
+	knownbug.Expect(t, "TY6", broken)
+}
