@@ -95,3 +95,27 @@ func TestAFillIsNotReleasedByLogThatWasWrittenAfterACrash(t *testing.T) {
 		t.Error("a row from before the crash was served")
 	}
 }
+
+// Replica c shows the commit from 100 to 160 just before its replay position moves. The synchronous replica has only its first bytes.
+func TestAFillIsNotSecureWhileItsCommitIsHalfReceived(t *testing.T) {
+	d := &distant{script: newScript(config.AcksQuorum, "a", "b", "c")}
+	d.Keeper = New(d.now, d.config, 1, d)
+	for i := range d.samples {
+		d.samples[i].Locked, d.samples[i].Catalog, d.samples[i].SyncStandbys = origin.Locks{true, true}, tripsIn(1), []string{"b"}
+	}
+	d.pass(2 * time.Second)
+	d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:1", Wait: 3 * time.Second}})
+	d.Step(d.now)
+	g := d.leases.grants[d.last.ID]
+	g.member, g.terms.Trusted = 2, false
+	d.reach(0, 160)
+	d.samples[0].Inserted, d.samples[1].Held, d.samples[2].Held = 160, 120, 160
+	d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: origin.ReplicaUpper(100, 160)})
+	if d.pass(50 * time.Millisecond); g.demand.state == served {
+		t.Fatal("a row was served that the synchronous replica may lack")
+	}
+	d.samples[1].Held = 160
+	if d.pass(200 * time.Millisecond); g.demand.state != served {
+		t.Error("the row was not served once the whole record was secure")
+	}
+}

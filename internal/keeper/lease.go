@@ -45,6 +45,8 @@ type grant struct {
 
 	issuedAt, overdueAt, filledAt clock.Instant
 	fill                          origin.Fill
+	// end is the lowest that secureBound has found.
+	end wal.LSN
 	// lastCommit is as in protocol.Result.
 	lastCommit wal.LSN
 	certain    bool
@@ -270,7 +272,7 @@ func (k *Keeper) confirm(now clock.Instant, g *grant) bool {
 	if q := &k.probes.quiet; q.run == g.run && q.since != 0 && m.Sent >= g.filledAt {
 		lastCommit, upper = q.since, min(upper, q.since)
 	}
-	durable := (!g.lease.Primary || kept >= upper) && k.unchangedSince(k.ledger.Secure(), g.lease.Key, g.fill.Upper) || g.lease.Primary && flaw.On(flaw.Durability)
+	durable := (!g.lease.Primary || kept >= upper) && k.unchangedSince(k.ledger.Secure(), g.lease.Key, k.secureBound(g)) || g.lease.Primary && flaw.On(flaw.Durability)
 	if !durable && g.lease.Primary && m.Sent >= g.filledAt && m.Held < upper && now.Sub(g.filledAt) > flushPatience {
 		// The bound lies in log that no commit has had a reason to flush.
 		k.forceRecordAtMostEvery(now, forceInterval)

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,9 +30,45 @@ func (k *Keeper) awaitsSecurity(now clock.Instant, r *record) bool {
 	return false
 }
 
+// recordEnd returns a position past the whole record in which a member's upper bound lies, or Never if none is known
+// yet. Replicas receive the log in any pieces, so one that holds a record's first byte may lack the rest.
+// The member showed what the bound is for no later than at.
+func (k *Keeper) recordEnd(upper wal.LSN, member int, at clock.Instant) wal.LSN {
+	if !origin.WithinRecord(upper) {
+		return upper
+	}
+	end := wal.Never
+	consider := func(lsn wal.LSN) {
+		if lsn >= upper {
+			end = min(end, lsn)
+		}
+	}
+	for i := range k.probes.members {
+		switch m := k.ledger.Member(i); {
+		case !k.ledger.OnHistory(i):
+		case m.Primary:
+			consider(origin.PrimaryUpper(m.Inserted))
+		default:
+			if consider(m.Replayed); i == member && m.Sent >= at && m.Receiver != 0 {
+				consider(m.Held) // it replays only whole records
+			}
+		}
+	}
+	if later := k.log.between(upper, k.log.checked); len(later) > 0 {
+		consider(later[0].End)
+	}
+	return end
+}
+
+// secureBound returns how far the log must be secure for a fill's row to be.
+func (k *Keeper) secureBound(g *grant) wal.LSN {
+	g.end = min(cmp.Or(g.end, wal.Never), k.recordEnd(g.fill.Upper, g.member, g.filledAt))
+	return g.end
+}
+
 // certain reports whether a strict read may see a fill.
 func (k *Keeper) certain(g *grant) bool {
-	return !k.ledger.Quorum() || k.unchangedSince(k.ledger.Certain(), g.lease.Key, g.fill.Upper)
+	return !k.ledger.Quorum() || k.unchangedSince(k.ledger.Certain(), g.lease.Key, k.secureBound(g))
 }
 
 // awaitsCertainty reports whether a fill is held back for a strict read, and asks for the probes that it needs.
@@ -40,7 +77,7 @@ func (k *Keeper) awaitsCertainty(now clock.Instant, g *grant) bool {
 	if g.demand.need != wal.Never || now.Sub(g.filledAt) >= securePatience || k.certain(g) {
 		return false
 	}
-	k.probes.round = max(k.probes.round, k.ledger.UncertainSince(g.fill.Upper))
+	k.probes.round = max(k.probes.round, k.ledger.UncertainSince(k.secureBound(g)))
 	return true
 }
 

@@ -18,9 +18,9 @@ type sighting struct {
 	// last is the latest sample that showed the facts, and after the After of the first.
 	last  proof.Member
 	after wal.LSN
-	// again says that they are not the same sample.
-	again bool
-	at    clock.Instant
+	// end is past the whole record in which after lies.
+	end wal.LSN
+	at  clock.Instant
 }
 
 // learnFacts adopts a changed catalog or ownership, from the source if there is one. The
@@ -36,14 +36,16 @@ func (k *Keeper) learnFacts(now clock.Instant, member int) {
 		*s = sighting{}
 	} else {
 		if factsOf(&s.last).Version() == version {
-			s.last, s.again = *m, true
+			if s.last = *m; !m.Primary {
+				s.end = min(s.end, m.Held) // a replica's After can lie past all log
+			}
 		}
 		k.adoptSighted(now, member)
 	}
 	if k.facts.Catalog != nil && version == k.facts.Version() {
 		k.factsThrough, p.witness, *s = max(k.factsThrough, m.Replayed), *m, sighting{}
 	} else if s.last.Catalog == nil {
-		*s = sighting{last: *m, after: m.After, at: now}
+		*s = sighting{last: *m, after: m.After, end: wal.Never, at: now}
 		if k.adoptSighted(now, member); k.factsAwaitFlush(member) {
 			k.probes.urgeRound(now)
 		}
@@ -66,6 +68,7 @@ func (k *Keeper) speaksForFacts(member int) bool {
 // adoptSighted takes the facts of a member's sighting, once they are durable and if they are news.
 func (k *Keeper) adoptSighted(now clock.Instant, member int) {
 	p := &k.probes.members[member]
+	p.sighting.end = min(p.sighting.end, k.recordEnd(p.sighting.after, member, p.sighting.at))
 	s := p.sighting
 	if k.factsAwaitFlush(member) {
 		if now.Sub(s.at) > flushPatience {
@@ -73,14 +76,10 @@ func (k *Keeper) adoptSighted(now clock.Instant, member int) {
 		}
 		return
 	}
-	bound := s.after
-	if s.again {
-		bound = min(bound, s.last.Held) // a replica's After can lie past all log
-	}
 	if s.last.Replayed < k.facts.Since {
 		p.sighting = sighting{}
 		return
-	} else if k.facts.Catalog != nil && bound > k.ledger.Secure() {
+	} else if k.facts.Catalog != nil && s.end > k.ledger.Secure() {
 		return
 	}
 	facts := factsOf(&s.last)

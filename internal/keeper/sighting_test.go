@@ -129,3 +129,22 @@ func TestAReplicaThatIsBehindTheFactsRulesOutNoHiddenChange(t *testing.T) {
 		t.Errorf("the facts are %+v, and the stream is checked up to %d", s.facts, s.log.checked)
 	}
 }
+
+func TestFactsAreNotSecureWhileTheirCommitIsHalfReceived(t *testing.T) {
+	s := newScript(config.AcksQuorum, "a", "b", "c")
+	for i := range s.samples {
+		s.samples[i].SyncStandbys = []string{"b"}
+	}
+	s.pass(time.Second)
+	s.stream.member, s.source, s.stream.run = 2, 2, s.samples[2].Started
+	s.reach(0, 160)
+	s.samples[0].Inserted, s.samples[1].Held, s.samples[2].Held = 160, 120, 160
+	s.showAltered(2, 1, origin.ReplicaUpper(100, 160))
+	if s.pass(150 * time.Millisecond); s.facts.Catalog.Fingerprint != 0 {
+		t.Fatal("facts were adopted that a failover may take back")
+	}
+	s.samples[1].Held = 160
+	if s.pass(250 * time.Millisecond); s.facts.Catalog.Fingerprint != 1 {
+		t.Error("secure facts were not adopted")
+	}
+}

@@ -94,5 +94,8 @@ func ReplicaUpper(replay, receive wal.LSN) wal.LSN {
 	return replay + 1
 }
 
+// WithinRecord reports whether a bound is one that ReplicaUpper put into the next record. No record ends at an odd position.
+func WithinRecord(upper wal.LSN) bool { return upper%2 == 1 }
+
 // Foreign reports whether the shard did not own the key.
 func (o Outcome) Foreign() bool { return o == NotOwned || o == Vacant || o == LeftBehind }
