@@ -10,10 +10,11 @@ An unlogged partition took its table out of the publication. After `DROP TABLE` 
 The event trigger did not run for a drop.
 
 ## Fix
-It does now, and publishes each cached partitioned table that is out and has become fit.
+It does now, and publishes each cached partitioned table that is out and has become fit. The first fix covered only `DROP TABLE`. A tester then saw the same after `DROP SCHEMA`,
+so the trigger also runs for the other commands that can take a partition with them: `DROP SCHEMA`, `DROP OWNED`, `DROP EXTENSION` and `DROP ACCESS METHOD`.
 
 ## Cost
-Each `DROP TABLE` runs the trigger's query.
+Each such command runs the trigger's query.
 
 ## Test
-`TestDroppingAnUnfitPartitionPublishesItsTableAgain`, which failed before.
+`TestDroppingAnUnfitPartitionPublishesItsTableAgain`, which failed before, for the first three commands.

@@ -136,7 +136,7 @@ BEGIN
     UNION
     -- A drop is not among the commands, and may have been of the partition that kept a table out.
     SELECT c.oid FROM freshet.tables t JOIN pg_class c ON relname = t.name AND relnamespace = to_regnamespace(quote_ident(t.schema))
-    WHERE TG_TAG = 'DROP TABLE' AND relkind = 'p'
+    WHERE starts_with(TG_TAG, 'DROP') AND relkind = 'p'
       AND c.oid NOT IN (SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = 'freshet')
     UNION
     SELECT unnest(nullif(current_setting('freshet.made_way', true), '')::oid[]));
@@ -176,9 +176,10 @@ BEGIN
   END IF;
 
   BEGIN
-    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'DROP TABLE' = ANY (evttags)) THEN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'DROP OWNED' = ANY (evttags)) THEN
       DROP EVENT TRIGGER IF EXISTS freshet;
-      CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'CREATE TABLE', 'DROP TABLE', 'ALTER SCHEMA', 'ALTER PUBLICATION')
+      CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'CREATE TABLE', 'ALTER SCHEMA', 'ALTER PUBLICATION',
+        'DROP TABLE', 'DROP SCHEMA', 'DROP OWNED', 'DROP EXTENSION', 'DROP ACCESS METHOD')
         EXECUTE FUNCTION freshet.follow_ddl();
       ALTER EVENT TRIGGER freshet ENABLE ALWAYS; -- also with session_replication_role = replica, as some migrations run
     END IF;

@@ -161,7 +161,12 @@ func TestDroppingAnUnfitPartitionPublishesItsTableAgain(t *testing.T) {
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
 	pgtest.Exec(t, primary, "CREATE TABLE trips (v int PRIMARY KEY) PARTITION BY LIST (v)")
 	pgtest.Exec(t, primary, setup.SQL(specOf(1), 0, pgshard.TierRole))
-	for _, step := range [][2]string{{"CREATE UNLOGGED TABLE unfit PARTITION OF trips DEFAULT", ""}, {"DROP TABLE unfit", "trips"}} {
+	for _, step := range [][2]string{
+		{"CREATE UNLOGGED TABLE unfit PARTITION OF trips DEFAULT", ""}, {"DROP TABLE unfit", "trips"},
+		{"CREATE SCHEMA old; CREATE UNLOGGED TABLE old.unfit PARTITION OF trips DEFAULT", ""}, {"DROP SCHEMA old CASCADE", "trips"},
+		{"CREATE ROLE loader; CREATE UNLOGGED TABLE unfit PARTITION OF trips DEFAULT; ALTER TABLE unfit OWNER TO loader", ""}, {"DROP OWNED BY loader", "trips"},
+		{"DROP SCHEMA freshet CASCADE", "trips"},
+	} {
 		pgtest.Exec(t, primary, step[0])
 		if got := pgtest.Value[string](t, primary, "SELECT coalesce(("+published+"), '')"); got != step[1] {
 			t.Errorf("after %s: published are %q", step[0], got)
