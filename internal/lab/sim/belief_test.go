@@ -112,10 +112,32 @@ func TestReadsGoOnWhileTheSynchronousReplicaIsOutOfReach(t *testing.T) {
 		w.pass(5 * second)
 		before := w.counts
 		w.pass(2 * second)
-		if refused, served := w.counts.Refused-before.Refused, w.counts.Hits+w.counts.Waited-before.Hits-before.Waited; refused > served/10 {
+		if refused, served := w.counts.Refused-before.Refused, w.counts.Hits+w.counts.Waited-before.Hits-before.Waited; refused > served/25 {
 			w.checker.Failf(check.Recovery, "%d reads were refused, and %d served", refused, served)
 		}
 	}}, 20)
+}
+
+// Nobody can tell how far that replica is, so changed keys are refused until it is back. No answer may be taken back by its promotion.
+func TestASynchronousReplicaOutOfReachThatThePrimaryCannotMeasure(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"out of reach, without a slot", evicting(pgmodel.Quorum), func(w *World) {
+		shard, primary, a, _ := w.firstShard()
+		a.Slotless = true
+		w.awaitOnly(a)
+		w.cutFromMembers(w.nodes, []*pgmodel.Member{a}, 8*second)
+		w.pass(w.Between(0, 5*second))
+		w.delay(a.Name+"'s log", &a.ReceiveDelay, second, 2*second)
+		w.pass(w.Between(0, 2*second))
+		if w.Chance(0.5) {
+			primary.Crash()
+			if !shard.Promote(a, true) {
+				w.checker.Failf(check.Recovery, "the synchronous replica cannot be promoted")
+			}
+			shard.NameMembers()
+			w.promoted(a, 500*ms)
+		}
+	}}, 40)
 }
 
 func TestOneSynchronousReplicaAmidOtherFaults(t *testing.T) {
@@ -123,6 +145,7 @@ func TestOneSynchronousReplicaAmidOtherFaults(t *testing.T) {
 	keepsPromises(t, Scenario{"one synchronous replica", writing(pgmodel.Quorum), func(w *World) {
 		_, _, a, b := w.firstShard()
 		a = virtual.Pick(w.Loop, a, b)
+		a.Slotless = w.Chance(0.5)
 		w.awaitOnly(a)
 		lag := func(w *World, t target) { w.delay(a.Name+"'s log", &a.ReceiveDelay, w.span()/4, t.d) }
 		cut := func(w *World, t target) { w.separateMember(t.member, t.d) }

@@ -282,7 +282,10 @@ func (w *World) judge(q *request, answer cache.Answer) {
 		return
 	case cache.Invalid:
 		w.checker.Failf(check.Answers, "a read of %s was called invalid: %s", q.Key.Name, answer.Reason)
-	case cache.Refused, cache.Elsewhere:
+	case cache.Elsewhere:
+		w.counts.Redirected++
+		return
+	case cache.Refused:
 		w.counts.Refused++
 		return
 	}

@@ -69,7 +69,7 @@ type Result struct {
 
 // Counts show how much a run has exercised.
 type Counts struct {
-	Hits, Waited, Refused, Lost, Writes, Faults int
+	Hits, Waited, Refused, Redirected, Lost, Writes, Faults int
 }
 
 // World is one cluster, its store and its clients.

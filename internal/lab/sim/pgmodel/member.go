@@ -16,6 +16,8 @@ type Member struct {
 	Clock virtual.Clock
 	// ReceiveDelay and ApplyDelay slow a replica down.
 	ReceiveDelay, ApplyDelay time.Duration
+	// Slotless says that it follows without a slot, under a set-up that lacks freshet.confirmations. Its upstream then cannot show how far it is.
+	Slotless bool
 	// Hidden says that its upstream does not list it, as when a managed service replicates the disk.
 	Hidden bool
 

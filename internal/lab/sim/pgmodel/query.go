@@ -108,7 +108,11 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 func (m *Member) standbys() (standbys []origin.Standby) {
 	for _, other := range append(slices.Clip(m.shard.Members), m.shard.spare) {
 		if other != nil && !other.Hidden && other.upstream == m && other.connected() {
-			standbys = append(standbys, origin.Standby{PID: origin.PID(other.run), Name: other.Name, Flushed: other.tip().End})
+			standby := origin.Standby{PID: origin.PID(other.run), Name: other.Name}
+			if !other.Slotless {
+				standby.Flushed = other.tip().End
+			}
+			standbys = append(standbys, standby)
 		}
 	}
 	return standbys
