@@ -171,8 +171,9 @@ func TestAStoreTooLargeForEtcdIsRefusedByName(t *testing.T) {
 		for i := range shards {
 			fmt.Fprintf(&file, "  - members: [postgres://u@a%[1]d.%[2]s/app, postgres://u@b%[1]d.%[2]s/app]\n", i, strings.Repeat("zone.", 28))
 		}
+		cfg := w.config("a", w.addr(), file.String()) // This takes several times as long as the join.
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		_, err := Join(ctx, Options{Config: w.config("a", w.addr(), file.String()), Logger: slog.New(slog.DiscardHandler)})
+		_, err := Join(ctx, Options{Config: cfg, Logger: slog.New(slog.DiscardHandler)})
 		if cancel(); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "max-request-bytes") {
 			t.Errorf("%d shards: %v", shards, err)
 		}
