@@ -1,6 +1,8 @@
 package keeper
 
 import (
+	"fmt"
+
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -54,7 +56,7 @@ func (k *Keeper) primaryAnswers(now clock.Instant) bool {
 func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	switch err := k.probes.members[member].err; {
 	case k.ledger.Usurps(member):
-		return "it is marked out, but has been promoted; if that was a mistake, stop it and run freshet promoted for the primary, and otherwise mark it in"
+		return k.ledger.UsurperProblem(member)
 	case k.config.Spec.Members[member].Out:
 		return ""
 	case err != nil:
@@ -67,6 +69,8 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 		return "" // Too few members agree yet for any to be judged.
 	case k.ledger.Reverted(member):
 		return proof.RevertedProblem
+	case k.ledger.ForkProblem() != "":
+		return fmt.Sprintf("it is on timeline %d, and no member is seen to be the primary of the newest; run freshet doctor", k.ledger.Member(member).History.Timeline)
 	case k.ledger.Rival(member):
 		return k.ledger.RivalProblem(member)
 	case k.ledger.Member(member).Primary && k.ledger.Member(member).History.Equal(k.ledger.History()) && !k.ledger.OnHistory(member):

@@ -11,10 +11,10 @@ Since [TP3](TP3.md) every commit is checked against the replicas' positions, whi
 
 ## Fix
 The function fails at once, and names the grant. The manual says that the role must keep it. To skip the check instead would bring back TN4.
-`freshet doctor` does not look at this right yet.
+`freshet doctor` reports it too.
 
 ## Cost
 None for a token that has nothing to wait for.
 
 ## Test
-`TestATokenNamesTheRightThatTheSetUpsRoleHasLost`, which got the wrong cause before.
+`TestATokenNamesTheRightThatTheSetUpsRoleHasLost`, which got the wrong cause before. `TestTheRightThatTokensNeedIsChecked` covers `doctor`.

@@ -74,6 +74,16 @@ func (l *Ledger) Usurps(i int) bool {
 	return a.broke || heard
 }
 
+// UsurperProblem explains Usurps to the operator.
+func (l *Ledger) UsurperProblem(i int) string {
+	seen := "was last seen as a primary"
+	if l.members[i].absence.replica {
+		seen = "has been promoted"
+	}
+	return "it is marked out, but " + seen + "; if it is the shard's one right primary, run freshet member in for it; " +
+		"otherwise stop it, and run freshet promoted for the member that is"
+}
+
 // disowned lists the histories that marked members lead with the operator's knowledge.
 func (l *Ledger) disowned() (histories []wal.History) {
 	for i := range l.members {

@@ -74,8 +74,7 @@ func (l *Ledger) dispute() string {
 	for i, member := range l.shard.Members {
 		switch {
 		case l.Usurps(i):
-			return fmt.Sprintf("member %s is marked out, but has been promoted or takes writes; if that was a mistake, stop it and run freshet promoted "+
-				"for the member that is the primary, and otherwise run freshet member in for it", member.Name)
+			return fmt.Sprintf("member %s: %s", member.Name, l.UsurperProblem(i))
 		case l.Reverted(i):
 			return fmt.Sprintf("member %s: %s", member.Name, RevertedProblem)
 		case l.Rival(i):

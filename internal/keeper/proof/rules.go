@@ -27,6 +27,7 @@ func (l *Ledger) prove() {
 		l.problem = cmp.Or(l.problem, l.unwatchedProblem())
 	}
 	if l.problem = cmp.Or(l.dispute(), l.problem); l.problem != "" {
+		l.problem = cmp.Or(l.ForkProblem(), l.problem)
 		return
 	}
 	proof.At = min(proof.At, l.heardOutAt())

@@ -1,6 +1,8 @@
 package doctor
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -79,4 +81,32 @@ func TestAChangeMayNotListAShardUnderAnotherNumber(t *testing.T) {
 		})
 	}
 	shardtest.Must(t, change(lone, spec))
+}
+
+func TestAReplicaOfATimelineWithNoPrimaryIsNamed(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	replica := shard.Members[1]
+	pgtest.Exec(t, replica, "SELECT pg_promote()")
+	shardtest.Must(t, replica.Stop(t.Context()))
+	shardtest.Must(t, os.WriteFile(filepath.Join(replica.DataDir, "standby.signal"), nil, 0o644))
+	shardtest.Must(t, replica.Start(t.Context()))
+	const parted = "member s0m1 follows timeline 2, whose primary is not seen, and member s0m0 has gone on with timeline 1"
+	expect(t, shard.Spec, parted, "is a primary on timeline 1")
+	expect(t, shard.Spec, "run freshet member out 0 s0m1", "is a primary on timeline 1")
+	marked := with(shard, func(s *config.Shard) { s.Members[0].Out = true })
+	expect(t, marked, parted)
+
+	shardtest.Must(t, replica.Stop(t.Context()))
+	expect(t, marked, "that the server is running", "it may have been deposed by s0m1")
+}
+
+func TestTheRightThatTokensNeedIsChecked(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	shard.Exec(`CREATE ROLE "Owner"; GRANT USAGE ON SCHEMA freshet TO "Owner"; ALTER FUNCTION freshet.await_quorum OWNER TO "Owner"`)
+	const grant = `GRANT pg_read_all_stats TO "Owner"`
+	expect(t, shard.Spec, grant)
+	shard.Exec(grant)
+	expect(t, shard.Spec)
 }

@@ -119,6 +119,10 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member) {
 	if record.Buckets == 1 && spec.Routing.Buckets > 1 && len(spec.Shards) == 1 {
 		n.warn("its one bucket has yet to be split as routing says", "once the nodes have this file, "+rerun+", with PGOPTIONS='-c freshet.nodes_ready=on'")
 	}
+	if owner := lead.server.BlindOwner; owner != "" && record.Quorum {
+		n.fault("role "+owner+", which ran the set-up, cannot see whether the replicas hold the log, so writers get no tokens",
+			"on the primary: GRANT pg_read_all_stats TO "+owner)
+	}
 	if lead.server.ViaRoot {
 		n.warn("the publication has publish_via_partition_root on, so each write to a partitioned table costs a fill", rerun)
 	}
