@@ -39,7 +39,8 @@ func (p placement) check(ctx context.Context, n notes) {
 					"run freshet doctor again")
 			} else if owner != nil {
 				n.fault(fmt.Sprintf("%q is on shard %d, but routing sends it to shard %d, which has no such row", key, lead.target.Shard, owner.target.Shard),
-					"make routing and route_by say where the application puts its rows; ignore this if a move is copying the row")
+					fmt.Sprintf("if it is an outdated copy, as on a shard that began as a clone, delete shard %d's copies of other shards' rows, except those that a move is copying; "+
+						"otherwise make routing and route_by say where the application puts its rows", lead.target.Shard))
 			}
 		}
 		conns.close()

@@ -35,6 +35,10 @@ func TestRowsMustBeWhereTheRoutingLooks(t *testing.T) {
 	expect(t, spec, `fault: store: "trips:o'd:1001" is on shard 0, but routing sends it to shard 1`)
 	shards[1].Exec(`INSERT INTO trips VALUES ('o''d', 1001)`)
 	expect(t, spec)
+	shards[1].Exec(`DELETE FROM trips WHERE id = 1001`)
+	expect(t, spec, "delete shard 0's copies")
+	shards[0].Exec(`DELETE FROM trips WHERE id = 1001`)
+	expect(t, spec)
 
 	// Bucket 0 moves, and its old rows stay behind while the new shard deletes them.
 	shards[0].Exec("SELECT freshet.release('{0}')")
