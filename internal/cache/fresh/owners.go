@@ -98,6 +98,10 @@ func (l *Layout) doubt(c Claim, seen origin.Owner, rival keyspace.Epoch, complet
 
 // doubts says which of a shard's buckets are in doubt, and how to end that.
 func (l *Layout) doubts(id keyspace.Shard) (problems []string) {
+	var first string
+	if o := l.Facts[id].Ownership; o != nil && o.Badge == 0 { // That set-up has neither function.
+		first = fmt.Sprintf(" the output of freshet setup --shard %d, and then", id)
+	}
 	for _, doubt := range []Doubt{wentBack, rivalUnheard, neverVetted, unwatched} {
 		var buckets keyspace.Buckets
 		var highest keyspace.Epoch
@@ -108,7 +112,7 @@ func (l *Layout) doubts(id keyspace.Shard) (problems []string) {
 		}
 		if slices.Sort(buckets); len(buckets) > 0 {
 			problems = append(problems, fmt.Sprintf("buckets %s are not served, since %s; bring every shard back and finish any move, or, "+
-				"if this shard has their latest rows, run on its primary: SELECT freshet.seize(%s, %d), freshet.confirm()", buckets, doubt, buckets.SQL(), highest))
+				"if this shard has their latest rows, run on its primary%s: SELECT freshet.seize(%s, %d), freshet.confirm()", buckets, doubt, first, buckets.SQL(), highest))
 		}
 	}
 	return problems

@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -173,6 +174,17 @@ func TestOnlyAConfirmedHigherClaimOutranksASilentShards(t *testing.T) {
 			if r := l.Route(0); (r != nil) != (silent && test.served) || r != nil && r.Shard != 1 {
 				t.Errorf("%s: while shards %v answer, the route is %v, and the memory %v", name, answers, r, l.Owners.Buckets)
 			}
+		}
+	}
+}
+
+func TestAShardWithTheOlderSetUpIsToldToRunThatBeforeASeize(t *testing.T) {
+	l := nodeOfThreeShards(origin.Owners{}, news{shard: 0, epoch: 1, owned: true})
+	for badge, older := range map[keyspace.Badge]bool{0: true, 9: false} {
+		l.Facts[0].Ownership.Badge = badge
+		got := strings.Join(l.doubts(0), "")
+		if before, _, found := strings.Cut(got, "freshet.seize"); !found || strings.Contains(before, "freshet setup --shard 0") != older {
+			t.Errorf("with badge %d: %s", badge, got)
 		}
 	}
 }
