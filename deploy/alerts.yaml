@@ -75,7 +75,7 @@ groups:
         expr: freshet_etcd_connected == 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot reach etcd"}
+        annotations: {summary: "{{ $labels.instance }} cannot reach etcd, or etcd is out of space"}
 
       - alert: FreshetSilentPeers
         expr: freshet_nodes_silent > 0

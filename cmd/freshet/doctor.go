@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"strings"
@@ -41,7 +42,7 @@ fault, and with 0 if there are only warnings.`,
 			if len(inspection.Differences) > 0 {
 				report.DoubtFile()
 			}
-			report.Findings = append(report.Findings, clusterFindings(inspection.Differences, err)...)
+			report.Findings = append(report.Findings, clusterFindings(inspection.Differences, cmp.Or(err, inspection.Alarm))...)
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 			} else {

@@ -43,6 +43,7 @@ type agent struct {
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
 	connected atomic.Bool
+	full      atomic.Bool // etcd is out of space
 	// confirmed is a clock.Instant at which this node was still a member.
 	confirmed atomic.Int64
 	loads     atomic.Uint64 // counts the times that the records were read whole

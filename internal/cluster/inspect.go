@@ -12,6 +12,8 @@ type Inspection struct {
 	Differences []config.Difference
 	// Marked is the file's Spec, with the members that operators have marked out.
 	Marked config.Spec
+	// Alarm says that etcd takes no writes, and ends with the fix.
+	Alarm error
 }
 
 // Inspect reaches etcd as a node would, if the file names one, and changes nothing. Marked is set even after an error.
@@ -25,10 +27,14 @@ func Inspect(ctx context.Context, cfg *config.Node) (Inspection, error) {
 		return found, err
 	}
 	defer client.Close()
+	if isFull(ctx, client) {
+		found.Alarm = errFull
+	}
 	s := newState(nil)
 	r, err := &s.records, s.reset(0, changesOf(cfg.Etcd.Prefix+"/", reply))
 	if err != nil || r.spec == nil {
 		return found, err
 	}
-	return Inspection{cfg.Spec.Differences(*r.spec), marked(cfg.Spec, r.marks)}, r.checkStore(cfg, false)
+	found.Differences, found.Marked = cfg.Spec.Differences(*r.spec), marked(cfg.Spec, r.marks)
+	return found, r.checkStore(cfg, false)
 }

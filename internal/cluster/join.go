@@ -43,6 +43,7 @@ func (a *agent) join(ctx context.Context) error {
 	a.connected.Store(true)
 	a.running.Go(func() { a.follow(a.ctx) })
 	a.running.Go(func() { a.checkWatch(a.ctx) })
+	a.running.Go(func() { a.watchSpace(a.ctx) })
 
 	var alone, waits bool
 	for _, step := range []func() error{

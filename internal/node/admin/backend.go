@@ -38,6 +38,7 @@ type Backend interface {
 type Cluster interface {
 	View() *cluster.View
 	Connected() bool
+	EtcdFull() bool
 	Differences(file config.Spec) []config.Difference
 	Obstacle() error
 	MarkOut(ctx context.Context, shard keyspace.Shard, member string, out bool) error

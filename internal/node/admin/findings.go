@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
@@ -90,6 +91,9 @@ func (s Status) nodeFindings() (findings []Finding) {
 	if s.Etcd == EtcdUnreachable {
 		add("it cannot reach etcd, so it does not see new marks, nodes or shards", "Repair etcd or the way to it, and restart no node meanwhile.")
 	}
+	if s.Etcd == EtcdFull {
+		add("etcd is out of space, so nodes, settings and marks cannot change", "Restart no node meanwhile. "+sentence(cluster.SpaceRemedy))
+	}
 	if s.Unwelcome != "" {
 		add("it is not ready: "+s.Unwelcome, "")
 	}
@@ -116,7 +120,11 @@ func (s Status) nodeFindings() (findings []Finding) {
 		}
 	}
 	if len(silent) > 0 {
-		add("it does not hear "+names(silent), "A dead node is removed within seconds. If this lasts, check the peer port, auth.peer and the certificates.")
+		remedy := "A dead node is removed within seconds. If this lasts, check the peer port, auth.peer and the certificates."
+		if s.Etcd == EtcdFull || s.Etcd == EtcdUnreachable {
+			remedy = "A dead node cannot be removed until etcd is repaired."
+		}
+		add("it does not hear "+names(silent), remedy)
 	}
 	return findings
 }

@@ -73,3 +73,10 @@ func TestStatusDoesNotSendTheOperatorToStatus(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestAFullEtcdIsNamedAndThePeerPortIsNotBlamed(t *testing.T) {
+	s := Status{Etcd: EtcdFull, Nodes: []NodeStatus{{}}}
+	if got := fmt.Sprint(s.nodeFindings()); !strings.Contains(got, "etcdctl alarm disarm") || strings.Contains(got, "within seconds") {
+		t.Errorf("got %s", got)
+	}
+}

@@ -34,7 +34,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.with("version", s.Version).with("node", string(s.Node)).gauge("build_info", 1, "The node's name and version.")
 	m.gauge("ready", flag(s.Ready), "Whether the node is warm and serving.")
 	if s.Etcd != EtcdNone {
-		m.gauge("etcd_connected", flag(s.Etcd == EtcdConnected), "Whether etcd answers.")
+		m.gauge("etcd_connected", flag(s.Etcd == EtcdConnected), "Whether etcd answers, and has room for writes.")
 	}
 	m.gauge("entries", float64(s.Entries), "Entries in memory.")
 	m.gauge("memory_bytes", float64(s.MemoryBytes), "Memory that entries take.")

@@ -52,6 +52,8 @@ func (s *Server) status() Status {
 	}
 	if cfg.Etcd == nil {
 		status.Etcd = EtcdNone
+	} else if s.options.Cluster.EtcdFull() {
+		status.Etcd = EtcdFull
 	} else if s.options.Cluster.Connected() {
 		status.Etcd = EtcdConnected
 	}

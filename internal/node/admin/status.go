@@ -48,6 +48,7 @@ type Etcd string
 const (
 	EtcdConnected   Etcd = "connected"
 	EtcdUnreachable Etcd = "unreachable"
+	EtcdFull        Etcd = "full"
 	EtcdNone        Etcd = "none"
 )
 
