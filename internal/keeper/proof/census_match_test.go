@@ -191,3 +191,27 @@ func TestAPoolMakesNoStrangerOfAMembersOldConnection(t *testing.T) {
 		s.misses(false)
 	}
 }
+
+// A sender lets go of its slot at the end of the old timeline, and takes it again once the replica has replayed that far.
+func TestAReplicaWithOldTimelineToReplayIsNoStranger(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"b", "walreceiver"} {
+		for _, first := range []string{"b", ""} {
+			s := newStory(t, config.AcksPrimary)
+			s.samples[a].Receiver, s.samples[b].Slot = 1, "b"
+			s.connect(namedA)
+			s.promote(a, 100)
+			s.shard.Members[p].Out, s.samples[a].Receiver, s.samples[b].Receiver = true, 0, 2
+			s.samples[a].Standbys = []origin.Standby{{PID: 2, Name: name, Slot: first}}
+			s.probe(a, b)
+			for _, slot := range []string{"", "", "b"} {
+				s.samples[a].Standbys = []origin.Standby{{PID: 2, Name: name, Slot: slot}}
+				s.rounds(a, b)
+				s.misses(false)
+			}
+			s.samples[a].Standbys, s.samples[b].Receiver = nil, 0
+			s.rounds(a, b)
+			s.misses(false)
+		}
+	}
+}
