@@ -203,7 +203,10 @@ func (k *Keeper) problem(now clock.Instant) string {
 	switch {
 	case k.stream.state == open:
 		return "the stream is behind"
-	case k.stream.err != nil:
+	case k.stream.state == opening && k.probes.writer != 0 && now.Sub(max(k.stream.since, k.probes.writerSince)) > longWriter:
+		return fmt.Sprintf("the stream cannot start until write transaction %d has ended on the primary; "+
+			"until then, a table that an open transaction has changed can be read only from a current replica", k.probes.writer)
+	case k.stream.err != nil && k.bestSource(now) >= 0:
 		return fmt.Sprintf("no stream: %v", k.stream.err)
 	case k.stream.state == opening:
 		return "the stream is starting; an open write transaction delays that"

@@ -135,7 +135,7 @@ func (k *Keeper) fillSource(now clock.Instant, d *demand, table string) (member 
 		if !k.answering(now, i) || !k.ledger.OnHistory(i) || !k.ledger.Verified(i) || k.locked.bars(now, table, i) {
 			continue
 		}
-		m, shown := k.ledger.Member(i), k.shown(i)
+		m, shown := k.ledger.Member(i), k.shown(i, table)
 		if m.Primary && members == 1 {
 			// A shard of one server has no write that this server lacks, so the fill is as fresh as now. That does
 			// not hold if it has replicas which are marked out: a session may have read from one.
@@ -158,18 +158,6 @@ func (k *Keeper) fillSource(now clock.Instant, d *demand, table string) (member 
 		}
 	}
 	return member, basis
-}
-
-// shown is a position up to which every commit is visible on the member.
-func (k *Keeper) shown(member int) wal.LSN {
-	m := k.ledger.Member(member)
-	if !m.Primary {
-		return m.Replayed
-	}
-	if _, validated := k.validatingSample(); validated && k.stream.member == member {
-		return k.log.checked
-	}
-	return 0
 }
 
 func (k *Keeper) grant(now clock.Instant, d *demand, payer *share, table *origin.Table, bucket keyspace.Bucket, member int, basis proof.Proof) {
@@ -196,7 +184,7 @@ func (k *Keeper) grant(now clock.Instant, d *demand, payer *share, table *origin
 		},
 	}
 	if m.Primary {
-		g.terms.Shown = k.shown(member)
+		g.terms.Shown = k.shown(member, table.Name)
 	}
 	ls.settle(d, leased)
 	d.current, ls.grants[g.lease.ID], ls.running = g, g, append(ls.running, g)

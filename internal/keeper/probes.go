@@ -180,7 +180,7 @@ func (k *Keeper) sendProbes(now clock.Instant) {
 			k.guard.lose(i)
 			k.effects.Probe(i, origin.Question{})
 		} else {
-			k.effects.Probe(i, origin.Question{Locks: k.guard.locksFor(now, i), DDL: k.asksForDDL(i)})
+			k.effects.Probe(i, origin.Question{Locks: k.guard.locksFor(now, i), DDL: k.asksForDDL(i), Shown: k.asksForShown(now, i)})
 		}
 	}
 }

@@ -76,3 +76,21 @@ func TestTwoKeepersReportDifferentFactsAtOnePosition(t *testing.T) {
 		w.alterSlowly(shard)
 	}}, 200)
 }
+
+func TestThePrimaryFillsWithoutAStreamOnceItsReplicasAreMarkedOut(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"no stream and no replica", func(l *virtual.Loop) Setup {
+		setup := reading(pgmodel.Undeclared)(l)
+		setup.Writes = 0.02
+		return setup
+	}, func(w *World) {
+		shard, primary, a, b := w.firstShard()
+		w.straddle(shard, 8*second)
+		w.breakStreams(primary, a, b)
+		w.delay("showing", &shard.ShowDelay, second, 6*second)
+		w.pass(w.Between(500*ms, 2*second))
+		w.markOut(a, 5*second)
+		w.markOut(b, 5*second)
+		w.pass(5 * second)
+	}}, 100)
+}

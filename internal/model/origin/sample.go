@@ -59,6 +59,8 @@ type Sample struct {
 	Snapshot Snapshot
 	// NoDDL says that the probe looked, and no transaction was altering a cached table once Held had been read.
 	NoDDL bool
+	// Shown has, for each table, a position up to which a primary shows every commit that changed it. It is immutable, and unset unless asked for.
+	Shown map[string]wal.LSN
 	// OldestWriter is a primary's oldest open write transaction, and zero if there is none.
 	OldestWriter XID
 	// UnusedXID is the first id that a primary had not given out once Replayed had been read.
@@ -90,6 +92,8 @@ type Question struct {
 	Locks Locks
 	// DDL has a primary's probe find out Sample.NoDDL, which costs the server more.
 	DDL bool
+	// Shown does the same for Sample.Shown.
+	Shown bool
 }
 
 // Shares is how many parts a shard's origin limit has. Each has its own budget lock.

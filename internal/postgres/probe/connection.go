@@ -80,6 +80,7 @@ type connection struct {
 	syncStandbys []string
 	syncRule     origin.SyncRule
 	standbys     standbys
+	showing      showing
 	// tally is read along with the standbys.
 	tally origin.Tally
 }

@@ -113,7 +113,10 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	}
 	conn := p.session.conn.Conn()
 	stop := context.AfterFunc(ctx, func() { socket.Abort(conn) })
-	sample, err = p.sample(ctx, question)
+	question.DDL = question.DDL || question.Shown && p.session.showing.due()
+	if sample, err = p.sample(ctx, question); err == nil && question.Shown {
+		err = p.session.showing.look(ctx, p.session, &sample)
+	}
 	if intact := stop(); !intact && err == nil {
 		err = ctx.Err()
 	}

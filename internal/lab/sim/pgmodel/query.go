@@ -61,7 +61,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 	m.query(func() {
 		straddled = m.straddled(m.tip().after.catalog)
 		s.Locked, s.LockedAnew = m.setLocks(session, question.Locks)
-		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, func(c *commit) bool { return c.record.kind == tableCommit || c.record.MayAlter })
+		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, (*commit).alters)
 		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
 		if s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted; m.connected() {
 			s.Receiver = origin.PID(m.run<<16 + m.upstream.run)
@@ -96,6 +96,12 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		}
 		seen := m.visible(nil)
 		s.Catalog, s.Ownership, s.History = seen.catalog, seen.ownership, m.history()
+		if question.Shown && m.primary && !slices.ContainsFunc(m.waiting, (*commit).alters) {
+			s.Shown = map[string]wal.LSN{TableName: s.Held}
+			for _, c := range m.waiting {
+				s.Shown[TableName] = min(s.Shown[TableName], c.record.End-1)
+			}
+		}
 		if s.NextXID = m.log[m.shown-1].nextXID; straddled || m.straddled(seen.catalog) {
 			s.Straddled = []string{TableName}
 		}
@@ -104,6 +110,8 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		reply(s, nil)
 	})
 }
+
+func (c *commit) alters() bool { return c.record.kind == tableCommit || c.record.MayAlter }
 
 func (m *Member) standbys() (standbys []origin.Standby) {
 	for _, other := range append(slices.Clip(m.shard.Members), m.shard.spare) {

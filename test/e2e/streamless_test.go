@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/node/admin"
+)
+
+// loneNodeAndPair has a lone node, which streams from the replica and so has no slot to copy on the primary.
+var loneNodeAndPair = layout{store: pgtest.Options{Replicas: 1, Async: true}}.with(tripsSchema+
+	"CREATE TABLE riders (id int PRIMARY KEY); INSERT INTO riders VALUES (1); CREATE TABLE jobs (id int)", "trips, riders")
+
+// retireReplica marks the replica out and stops it. It returns once the node says that a transaction holds up its next stream.
+func (c *tier) retireReplica(s *shard) {
+	c.Helper()
+	c.command("member", "out", "0", s.Replicas()[0].Name)
+	s.Replicas()[0].Kill()
+	c.awaitStale()
+	c.awaitStatus(func(status admin.Status) error {
+		problems := fmt.Sprint(status.Shards[0].Problems)
+		return complain(strings.Contains(problems, "until write transaction"), "the problems are %s", problems)
+	})
+}
+
+func TestAPrimaryWithoutReplicasOrAStreamServesBesideAnOpenTransaction(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, loneNodeAndPair)
+	s := c.shards[0]
+	s.streamed(s.Replicas())
+	job := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	check(t, job.Exec(t.Context(), "BEGIN; INSERT INTO jobs VALUES (1); INSERT INTO riders VALUES (2)").Close())
+	c.retireReplica(s)
+
+	session := c.client.NewSession()
+	for rev := 1; rev <= 3; rev++ {
+		s.write(session, fmt.Sprintf("UPDATE trips SET rev = %d WHERE id = 1", rev), "trips:1")
+		c.reads(session.Get, "trips:1", tripRow(1, rev))
+	}
+	s.setRev(1, 4)
+	c.follows("trips:1", tripRow(1, 4))
+
+	_, err := c.client.Get(t.Context(), "riders:1")
+	knownbug.Expect(t, "TW1", err)
+	check(t, job.Exec(t.Context(), "COMMIT").Close())
+	c.follows("riders:2", `{"id":2}`)
+}
+
+// The writer's backend stalls between its commit record and showing it. A wait for a standby that is not there brings it to that point.
+func TestAPrimaryIsNotReadBehindWhatAMarkedReplicaHasShown(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, loneNodeAndPair)
+	s := c.shards[0]
+	s.streamed(s.Replicas())
+	s.set(s.Primary(), "synchronous_standby_names", "nobody")
+	s.exec("CHECKPOINT") // the checkpointer is what turns waiting on
+	writer := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	backend := []int{int(writer.PID())}
+	writer.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id = 1")
+	s.await(s.Primary(), fmt.Sprintf("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = %d)", backend[0]))
+	signalAll(backend, syscall.SIGSTOP)
+	defer signalAll(backend, syscall.SIGCONT)
+	s.set(s.Primary(), "synchronous_standby_names", "")
+	c.follows("trips:1", tripRow(1, 1))
+	session := c.client.NewSession()
+	c.reads(session.Get, "trips:1", tripRow(1, 1))
+
+	c.retireReplica(s)
+	c.reads(session.Get, "riders:1", `{"id":1}`)
+	c.refuses(session.Get, "trips:1", bound)
+	signalAll(backend, syscall.SIGCONT)
+	c.reads(session.Get, "trips:1", tripRow(1, 1))
+}
