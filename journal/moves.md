@@ -104,11 +104,11 @@ We considered telling the two cases apart by whether the old shard has been hear
 | Sample each table's keys from time to time | Reads outside the origin limit, and takes locks. |
 | Refuse absences once a shard streams a row of a bucket that it never owned | The copy for a move does just that, for hours, and so does a table that is kept on every shard. |
 | The same, unless the mover has announced the copy | Every script must change. |
-| Ask the owner for that row, and refuse absences only if it lacks it | A copy is on the owner too. But only a few rows can be checked, and the others hide. |
-| **Ask another shard only where it may have such rows** | Chosen. It refuses only the keys that are really there, so a copy needs no excuse. |
+| **Ask the owner for that row, and refuse absences only if it lacks it** | Chosen. A copy is on the owner too. It costs at most a read a second. |
 | **Read every key at the set-up** | Chosen as well. It covers the rows that were there first. |
 
-[K5](bugs/K5.md) has the rule, its cost and what remains.
+What remains: rows that arrive while no node runs are found only by `freshet doctor`, or when
+another such row is streamed: see [K5](bugs/K5.md). And a copy that brings a deleted row very late looks misplaced until the next row is copied: see [TH7](bugs/TH7.md).
 
 ## Changes of the configuration
 

@@ -43,6 +43,9 @@ type waiter struct {
 
 // Await implements Reader.
 func (c *Cache) Await(now clock.Instant, read *Read, deadline clock.Instant, caller Caller) {
+	if why := c.knowledge.Layout().DoubtsAbsence(read.Key); why != "" {
+		caller = neverAbsent{caller, why}
+	}
 	w := &waiter{Read: *read, caller: caller, deadline: deadline}
 	w.Key, w.Token = bytes.Clone(read.Key), nil
 	if read.Mode != Bounded {

@@ -71,7 +71,9 @@ type Cache struct {
 	pressure  pressure
 	strays    fresh.Strays
 	warmer    *warm.Warmer
-	absences  absences
+	// inquiries and adopted belong to CheckPlacement. The second has the rows that the cluster knows to be misplaced.
+	inquiries map[shardTable]*inquiry
+	adopted   map[shardTable]adoption
 	siblings  *sibling.Siblings
 	// pasts are for the shards of the first Configure.
 	pasts []protocol.Past
@@ -81,8 +83,7 @@ var _ Reader = (*Cache)(nil)
 
 // New returns a cache that holds no slot until it is configured.
 func New(options Options) *Cache {
-	c := &Cache{memory: options.Memory, seed: options.Seed, send: options.Send, lose: options.Lose}
-	c.absences.asked = map[question]clock.Instant{}
+	c := &Cache{memory: options.Memory, seed: options.Seed, send: options.Send, lose: options.Lose, adopted: map[shardTable]adoption{}}
 	if c.lose == nil {
 		c.lose = func(Loss) {}
 	}
@@ -110,7 +111,7 @@ func (c *Cache) Configure(now clock.Instant, cfg Config) {
 	kept := copy(shards, old)
 	for id := range shards {
 		if id >= kept {
-			shards[id] = newShard(now, c, keyspace.Shard(id))
+			shards[id] = newShard(c, keyspace.Shard(id))
 		}
 		published[id] = &shards[id].feed.Published
 	}
@@ -162,7 +163,6 @@ func (c *Cache) Tick(now clock.Instant) (waiting bool) {
 	c.siblings.Tick(now)
 	c.knowledge.Review()
 	waiting = c.retryLimbo(now) || waiting
-	waiting = c.settleAbsences(now) || waiting
 	c.reviewPressure(now, waiting)
 	return waiting
 }

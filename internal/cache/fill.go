@@ -120,10 +120,8 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 	if result.ByPrimary {
 		s.feed.HeardPrimary(now)
 	}
-	if result.Outcome.Foreign() {
-		if s.feed.Looked(now, result); s.waiting.queues[entry.Key] == nil {
-			s.counts.fills.Add(1)
-		}
+	if result.Outcome == origin.Vacant {
+		s.feed.Vacated(result)
 	}
 	meta, usable := s.feed.Recognize(l, entry, result.OwnHorizon)
 	if result.LastCommit != 0 {

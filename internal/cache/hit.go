@@ -21,7 +21,7 @@ func (c *Cache) tryUnlocked(read *Read, answer *Answer) bool {
 		return false
 	}
 	s := c.judge(&entry.Meta, entry.Slot, read, answer)
-	if s == nil || entry.Meta.Absent && c.doubtsAbsence(read) {
+	if s == nil {
 		return false
 	}
 	// The shard's view was read after the entry, and may cover a change to it, unless the entry still holds.
@@ -62,7 +62,7 @@ func (c *Cache) tryLocked(read *Read, answer *Answer) bool {
 	ref.ReadMeta(&meta)
 	s, status := c.judge(&meta, slot, read, answer), statusOf(&meta)
 	switch {
-	case s == nil, meta.Absent && c.doubtsAbsence(read):
+	case s == nil:
 		heat := ref.Heat()
 		ref.Release()
 		return c.shed(read, heat, answer)

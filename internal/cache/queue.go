@@ -176,10 +176,6 @@ func (s *waiting) answerFromMemory(w *waiter, slot keyspace.Slot) bool {
 
 func (s *waiting) answer(w *waiter, answer Answer) {
 	s.counts.waited.Add(1)
-	if answer.Status == Absent && s.cache.doubtsAbsence(&w.Read) {
-		s.cache.absences.hold(w, answer)
-		return
-	}
 	w.caller.Answer(answer)
 }
 

@@ -23,8 +23,6 @@ type shard struct {
 	waiters atomic.Int64
 	counts  counts
 	gate    atomic.Pointer[gate]
-	// since is when the node began to follow the shard.
-	since clock.Instant
 	// traffic belongs to Tick.
 	traffic traffic
 
@@ -40,8 +38,8 @@ type counts struct {
 	hits, waited, refused, shed, fills atomic.Uint64
 }
 
-func newShard(now clock.Instant, c *Cache, id keyspace.Shard) *shard {
-	s := &shard{cache: c, id: id, since: now, feed: follow.NewShard(id, &c.knowledge, c.memory, c.lose)}
+func newShard(c *Cache, id keyspace.Shard) *shard {
+	s := &shard{cache: c, id: id, feed: follow.NewShard(id, &c.knowledge, c.memory, c.lose)}
 	s.waiting, s.fills = waiting{shard: s, queues: map[string]*queue{}}, fills{s}
 	s.keepers = follow.NewKeepers(s.feed, &s.waiting, c.send)
 	if int(id) < len(c.pasts) {

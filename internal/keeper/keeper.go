@@ -90,7 +90,6 @@ type Keeper struct {
 	proven proof.Proof
 	scout  scout
 	gaps   gaps
-	survey survey
 	// charged is how much of memory the two logs held when it was last told.
 	memory  *Memory
 	charged int
@@ -170,7 +169,6 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 	k.stepScout(now)
 	k.stepGuard(now)
 	k.stepLeases(now)
-	k.stepSurvey()
 	k.report(now)
 	k.sendProbes(now)
 	k.redial(now)
@@ -181,8 +179,5 @@ func (k *Keeper) wakeAt(at clock.Instant) { k.wake = min(k.wake, at) }
 
 func (k *Keeper) send(to *node, message protocol.Message) {
 	message.Shard, message.Registration = k.config.Shard, to.registration
-	if r := message.Result; r != nil && r.Outcome.Foreign() {
-		k.noteLookup(r)
-	}
 	k.effects.Send(to.id, message)
 }

@@ -156,8 +156,7 @@ func (k *Keeper) grace(now clock.Instant, best int) (time.Duration, bool) {
 // source describes the stream, for nodes and through them for the other keeper.
 func (k *Keeper) source() *protocol.Source {
 	return &protocol.Source{Member: k.stream.member, Primary: k.ledger.Member(k.stream.member).Primary,
-		Timeline: k.ledger.History().Timeline, Fingerprint: k.facts.Version().Fingerprint, WritersEnded: k.trust.straddled,
-		Strays: k.survey.strays, Surveyed: k.survey.through, Booted: k.ledger.Incarnation().Booted, Epoch: k.facts.Version().Epoch}
+		Timeline: k.ledger.History().Timeline, Fingerprint: k.facts.Version().Fingerprint, WritersEnded: k.trust.straddled}
 }
 
 func (k *Keeper) heardOfPartner(now clock.Instant, partner *protocol.Source) {
@@ -165,7 +164,6 @@ func (k *Keeper) heardOfPartner(now clock.Instant, partner *protocol.Source) {
 	if k.ledger.History().Timeline != partner.Timeline {
 		return
 	}
-	k.inheritSurvey(partner)
 	if catalog := k.trust.catalog; catalog != nil && catalog.Fingerprint == partner.Fingerprint {
 		k.trust.writersEnded(catalog, nil, partner.WritersEnded)
 	}

@@ -3,28 +3,18 @@ package node
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
-// misplacedPause paces the log of each shard's misplaced rows.
-const misplacedPause = time.Minute
-
-// logMisplaced logs rows that are not where routing looks, and keeps in logged when it last did so for each shard.
-func (n *node) logMisplaced(now clock.Instant, logged map[int]clock.Instant) {
-	for shard, problem := range n.cache.Misplaced() {
-		if at, before := logged[shard]; problem != "" && (!before || now.Sub(at) >= misplacedPause) {
-			logged[shard] = now
-			n.logger.Warn("a row is on the wrong shard, or is the copy of a deleted one", "problem", problem)
-		}
+// watchBuckets logs the moves since an earlier call, and rows that are not where routing looks. It
+// returns what to pass to the next call.
+func (n *node) watchBuckets(now clock.Instant, before []*origin.Ownership) []*origin.Ownership {
+	for _, problem := range n.cache.CheckPlacement(now) {
+		n.logger.Error("a row is on the wrong shard", "problem", problem)
 	}
-}
-
-// watchBuckets logs the moves since an earlier call, and returns what to pass to the next.
-func (n *node) watchBuckets(before []*origin.Ownership) []*origin.Ownership {
 	after := n.cache.Ownership()
 	for shard := range min(len(before), len(after)) {
 		was, is := before[shard], after[shard]

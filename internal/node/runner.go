@@ -38,7 +38,6 @@ type runner struct {
 	probes        []*requests
 	filled        filledLeases
 	filler        *fill.Filler
-	scans         chan scanJob
 	forcingRecord atomic.Bool
 	// catalog is the keeper's, for its stream.
 	catalog atomic.Pointer[origin.Catalog]
@@ -67,8 +66,7 @@ func startRunner(n *node, spec config.Spec, cfg keeper.Config) *runner {
 		Run:    func(work func(postgres.Task)) { n.loop.Run(func(task *reactor.Task) { work(task) }) },
 		Direct: direct, ApplicationName: "freshet:" + string(n.id) + ":fill", Password: n.cluster.Password,
 	})
-	r.probed, r.scans = map[int]postgres.Identity{}, make(chan scanJob, 1)
-	r.workers.Go(r.scanLoop)
+	r.probed = map[int]postgres.Identity{}
 	r.keeper = keeper.New(clock.Now(), cfg, rand.Uint64(), r)
 	for member := range cfg.Spec.Members {
 		requests := newRequests()
@@ -109,7 +107,6 @@ func (r *runner) step(event func(now clock.Instant)) {
 		r.timerAt = wake
 		r.timer.Reset(wake.Sub(now))
 	}
-	r.offerScan(now)
 	if r.stream != nil {
 		r.stream.setPause(r.keeper.StreamPause())
 	}

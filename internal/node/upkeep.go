@@ -83,7 +83,7 @@ func (r reader) Await(now clock.Instant, read *cache.Read, deadline clock.Instan
 func (n *node) doChores(ctx context.Context) {
 	chores, samples, decays := time.Tick(choreTick), time.Tick(sampleInterval), time.Tick(decayInterval)
 	view, changedAt, settled := n.cluster.View(), clock.Now(), false
-	ownership, misplacedAt := n.cache.Ownership(), map[int]clock.Instant{}
+	ownership := n.cache.Ownership()
 	n.follow(view)
 	var heap heapBound
 	for {
@@ -99,8 +99,7 @@ func (n *node) doChores(ctx context.Context) {
 			n.compareEdition(now, protocol.Edition{})
 			n.keepers.review(n, now)
 			n.keepers.standIn(n, now)
-			ownership = n.watchBuckets(ownership)
-			n.logMisplaced(now, misplacedAt)
+			ownership = n.watchBuckets(now, ownership)
 			if !settled && n.cache.Warm() {
 				settled = now.Sub(changedAt) > readyPatience || n.keepers.feeding() && n.cache.Serving(now)
 			}

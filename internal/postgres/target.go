@@ -61,7 +61,6 @@ type Purpose string
 const (
 	Stream      Purpose = "stream"
 	Scout       Purpose = "scout"
-	Survey      Purpose = "survey"
 	Probe       Purpose = "probe"
 	Redial      Purpose = "redial"
 	ForceRecord Purpose = "nudge"

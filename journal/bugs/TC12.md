@@ -12,8 +12,6 @@ They kept one such row for each table, and its absence on the owner was the whol
 ## Fix
 They keep the last 16 and ask for one a second. One that the owner has clears those of its commit, and the earlier ones of its bucket. Clearing the whole bucket was tried first, and hid rows that were misplaced just after a copy.
 
-That guard has since been replaced, along with the tests of its workings: see [K5](K5.md).
-
 ## Cost
 The refusal still lasts until a copied row is found, usually a second.
 

@@ -13,8 +13,6 @@ A node forgot such a row only when its feed named that key again, and asked only
 Unless the owner has the row, the node also reads it on the shard that streamed it, and forgets it if a later snapshot lacks it. A fill has a new outcome for that, `Vacant`.
 Forgetting rows at each gap would have been simpler, but would have called them absent while they were still there.
 
-That guard has since been replaced, along with the tests of its workings: see [K5](K5.md).
-
 ## Cost
 One more origin read a second for each table and shard, while there is such a row. The 16 remembered rows are cleared at one a second.
 

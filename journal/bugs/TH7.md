@@ -10,12 +10,23 @@ A subscription copied a bucket of short-lived rows, and was half a second late n
 One "absent" from the owner was proof of wrong routing, although the owner may have deleted the row after it was copied.
 
 ## Fix
-A row on another shard now refuses only its own key: see [K5](K5.md).
+A node remembers the keys that each shard deleted in the last 30 s. Such a row on another shard puts only its own key in doubt. The owner's "absent" counts
+only once its feed has had time to bring the deletion. The tester's case now answers all 600.
 
-The first fix remembered each shard's deletions for 30 s, to tell late copies from mistakes. It failed for later copies, and for more than 16 rows.
+A grace period for every row was considered, and would have let misrouted rows read as absent for that long.
+
+That first fix was weaker than the code before it: of rows that were deleted on their owner and then written to a wrong shard, only the last 16 were refused,
+and the others read as absent for 30 s. So once a table's 16 remembered rows overflow, a recent deletion excuses none of them, and the owner's "absent" refuses the table's absences as it did before.
+
+A row that arrives within those 30 s now stays excused for as long as the shard has it.
+
+**What remains (open):** the table's absences are still refused, until a copied row is found on the owner, if the row arrives over 30 s or 16,384 deletions after its deletion, or the node did not see the deletion row by row,
+or the copy is late and has more than 16 rows that have yet to be checked. A node cannot tell the first two from misplaced rows. The last needs every such key to be remembered, which was not tried.
 
 ## Cost
-The key of a deleted row is refused for as long as the copy has it.
+With several shards, a map write for each deletion, and up to 32,768 hashes and times for each shard. The refusal for a misplaced row begins a poll or two later, and a second at most.
+A busy copy of short-lived rows overflows the 16, and so still meets this bug.
 
 ## Test
-`TestALateCopyOfDeletedRowsHoldsUpOnlyTheirOwnKeys`. Its case of many rows was an expected failure before.
+`TestALateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` and `TestManyRowsThatLeaveTheirOwnerForAWrongShardDoNotReadAsAbsent`.
+`TestAVeryLateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` failed while the excuse expired. `TestALateCopyOfManyDeletedRowsHoldsUpOnlyTheirOwnKeys` is expected to fail.

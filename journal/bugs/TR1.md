@@ -13,10 +13,9 @@ It passed for a late copy, and those were only in a node's memory.
 A late copy is recorded in etcd too, marked so that it refuses only its own key. A node that did not see the deletion finds the owner without the row, and records it as misplaced.
 A table's record is ended or replaced no sooner than 10 s after its last change but one, since a busy copy had rewritten it 76 times in a minute.
 
-That guard has since been replaced, along with the tests of its workings: see [K5](K5.md).
-
 ## Cost
 After a restart a late copy refuses its table's absences until it goes. A refusal that recurs can last 10 s longer. The record still names one row for each shard and table.
 
 ## Test
-`TestAMisplacedRowDoesNotHideBehindOneThatIsPutRight` restarts the nodes.
+`TestLaterNodesKnowOfARowThatLeftItsOwnerForAWrongShard`.
+`TestABusyCopyChangesTheRecordOnlyAFewTimesAMinute` counts 600 changes in a minute without the limit on their rate.

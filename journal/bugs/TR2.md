@@ -12,10 +12,8 @@ A key that could not be routed was forgotten, and a forgotten row counted as gon
 ## Fix
 Such a row is kept until its table can be routed again. The recorded row is never forgotten to make room. A node also asks the owner for a recorded row while the shard that had it is unheard, so putting it in its place ends the refusal though that shard is lost.
 
-That guard has since been replaced, along with the tests of its workings: see [K5](K5.md).
-
 ## Cost
 None.
 
 ## Test
-`TestAMisplacedRowIsRememberedWhileItsTableIsUnfit` and `TestTheRefusalForALostShardsRowsEndsWhenItsBucketsAreSeized`.
+`TestAMisplacedRowIsRememberedWhileItsTableIsUnfit` and `TestPuttingAMisplacedRowInItsPlaceEndsTheRefusalThoughItsShardIsLost`.

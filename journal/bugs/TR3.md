@@ -12,10 +12,8 @@ The finding was carried on for as long as the shard had any row that it does not
 ## Fix
 It is carried on only while the shard has such a row that is no late copy.
 
-That guard has since been replaced, along with the tests of its workings: see [K5](K5.md).
-
 ## Cost
 None.
 
 ## Test
-`TestALateCopyOfDeletedRowsHoldsUpOnlyTheirOwnKeys`.
+`TestAnOldLateCopyDoesNotProlongTheRefusalForAnotherRow`.

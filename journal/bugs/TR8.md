@@ -12,10 +12,8 @@ K5's samples, one key for each table and bucket, had no bound, and were charged 
 ## Fix
 Samples have 4 MB of their own. A table gets at most 4,096, and 16 even when that memory is full.
 
-That guard has since been replaced, along with the tests of its workings: see [K5](K5.md).
-
 ## Cost
-A misplaced row in a bucket that has no sample is not noticed.
+A misplaced row in a bucket that has no sample is not noticed. That is part of K5's open rest. Sampling only the buckets that the shard does not own would narrow it, and was not tried.
 
 ## Test
 `TestManyBucketsDoNotCostABulkTransactionItsTables` lost all 12 tables without the fix.

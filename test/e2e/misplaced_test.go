@@ -1,267 +1,235 @@
 package e2e
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/node/admin"
 )
 
-// In these tests, shard 0 owns the even ids and shard 1 the odd ones.
-func twoEmptyShards(nodes int) layout {
-	return layout{shards: 2, nodes: nodes, settings: "routing: {by: modulo}", schema: emptyTrips}
-}
+func TestALateCopyOfADeletedRowHoldsUpOnlyItsOwnKey(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	c.shards[1].exec("INSERT INTO trips VALUES (1, 0)")
+	c.follows("trips:1", tripRow(1, 0))
+	c.shards[1].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
 
-func onShardZero(key string) string { return fmt.Sprintf("shard 0 has %q", key) }
-
-// surveyed waits until a read of a new absent key of bucket 1 costs shard 0 no fill.
-func (c *tier) surveyed() {
-	c.Helper()
-	fills := func(status admin.Status) uint64 { return status.Shards[0].Fills }
-	id := 9_000_001
-	eventually(c.T, func() error {
-		before := c.total(fills)
-		id += 4
-		c.reads(c.client.Get, tripKey(id), absent)
-		return complain(c.total(fills) == before, "shard 0 is still asked for shard 1's absent keys")
-	})
-}
-
-func TestALateCopyOfDeletedRowsHoldsUpOnlyTheirOwnKeys(t *testing.T) {
-	variants(t, map[string]int{"one row": 1, "many rows": 39}, func(t *testing.T, last int) {
-		c := deploy(t, twoEmptyShards(1))
-		c.warm("trips:1", "trips:2")
-		insert := fmt.Sprintf("INSERT INTO trips SELECT id, 0 FROM generate_series(1, %d, 2) id", last)
-		c.shards[1].exec(insert)
-		c.follows("trips:1", tripRow(1, 0))
-		c.shards[1].exec("DELETE FROM trips")
-		c.follows("trips:1", absent)
-
-		c.shards[0].exec(insert)
-		c.withholds("trips:1", `shard 0`)
-		for id := 1; id <= last; id += 2 {
-			c.neverServes(tripKey(id), onShardZero(tripKey(id)))
-		}
-		c.reads(c.client.Get, "trips:2", absent)
-		c.reads(c.client.Get, "trips:41", absent)
-		c.shards[0].exec("DELETE FROM trips")
-		c.follows("trips:1", absent)
-	})
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	c.withholds("trips:1", `"trips:1"`)
+	c.reads(c.client.Get, "trips:2", absent)
+	c.reads(c.client.Get, "trips:3", absent)
+	if strings.Contains(c.nodes[0].LogTail(), "wrong shard") {
+		t.Error("the copy was logged as a mistake")
+	}
+	c.shards[0].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
 }
 
 func TestTheRefusalEndsThoughTheFeedDoesNotNameTheMisplacedRowsDeletion(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, twoEmptyShards(1))
-	c.warm("trips:1")
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:2")
 	c.shards[0].exec("INSERT INTO trips VALUES (1, 0), (3, 0)")
-	c.withholds("trips:1", onShardZero("trips:1"))
+	c.withholds("trips:2", `shard 0 has "trips:`)
+	c.shards[0].exec("TRUNCATE trips")
+	c.follows("trips:2", absent)
+}
+
+func TestManyRowsThatLeaveTheirOwnerForAWrongShardDoNotReadAsAbsent(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	const insert = "INSERT INTO trips SELECT id, 0 FROM generate_series(1, 39, 2) id"
+	c.shards[1].exec(insert)
+	c.follows("trips:1", tripRow(1, 0))
+	c.shards[1].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
+
+	c.shards[0].exec(insert)
+	start := time.Now()
+	c.withholds("trips:1", `shard 0 has "trips:`)
+	if took := time.Since(start); took > 25*time.Second {
+		t.Errorf("the first row read as absent for %v, until its deletion was forgotten", took)
+	}
+	c.shards[0].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
+}
+
+func TestAVeryLateCopyOfADeletedRowHoldsUpOnlyItsOwnKey(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	c.shards[1].exec("INSERT INTO trips VALUES (1, 0)")
+	c.follows("trips:1", tripRow(1, 0))
+	c.shards[1].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+
+	// A node remembers the deletion for 30 s.
+	for end := time.Now().Add(45 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if _, err := c.client.Get(c.Context(), "trips:2"); err != nil && strings.Contains(err.Error(), `"trips:1"`) {
+			t.Fatal(err)
+		}
+	}
+	c.withholds("trips:1", `"trips:1"`)
 	c.shards[0].exec("TRUNCATE trips")
 	c.follows("trips:1", absent)
-	c.surveyed()
 }
 
-func TestARowThatWasMisplacedWhileNoNodeRanIsNotCalledAbsent(t *testing.T) {
-	variants(t, map[string]int{"without etcd": 1, "with etcd": 3}, func(t *testing.T, nodes int) {
-		c := prepare(t, layout{shards: 2, settings: fourBuckets, schema: emptyTrips})
-		// The scan takes several stretches, and the row is at neither end.
-		c.shards[0].exec("INSERT INTO trips SELECT CASE id WHEN 102 THEN 103 ELSE id END, 0 FROM generate_series(2, 220, 2) id")
-		c.start(nodes)
-		c.neverServes("trips:103", onShardZero("trips:103"))
-		c.surveyed()
-		c.neverServes("trips:103", onShardZero("trips:103"))
-		for _, n := range c.nodes {
-			c.restart(n)
-			c.neverServes("trips:103", onShardZero("trips:103"))
-		}
+func TestALateCopyOfManyDeletedRowsHoldsUpOnlyTheirOwnKeys(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	const insert = "INSERT INTO trips SELECT id, 0 FROM generate_series(1, 39, 2) id"
+	c.shards[1].exec(insert)
+	c.follows("trips:1", tripRow(1, 0))
+	c.shards[1].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
+	c.shards[0].exec(insert)
+	c.withholds("trips:1", `"trips:`)
+	_, err := c.client.Get(c.Context(), "trips:2")
+	knownbug.Expect(t, "TH7", err)
+}
 
-		for _, n := range c.nodes {
-			n.Kill()
-		}
-		c.shards[0].exec("DELETE FROM trips WHERE id = 103")
-		c.launch()
-		c.reads(c.client.Get, "trips:103", absent)
+func TestEveryNodeAndEveryLaterOneKnowsOfAMisplacedRow(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, nodes: 3, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	for id := range 20 {
+		c.withholds(tripKey(id), `shard 0 has "trips:1"`)
+	}
+	file, err := config.Load(c.nodes[0].file)
+	check(t, err)
+	eventually(t, func() error {
+		owners, err := cluster.InspectOwners(c.Context(), file.Etcd)
+		return complain(len(owners.Misplaced) > 0, "etcd has %v, %v", owners, err)
 	})
+
+	c.restartNodes()
+	c.neverServes("trips:1", `shard 0 has "trips:1"`)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	c.shards[0].exec("DELETE FROM trips")
+	c.launch()
+	for id := range 20 {
+		c.reads(c.client.Get, tripKey(id), absent)
+	}
 }
 
-func TestAMisplacedRowIsNoticedAmongOtherWrites(t *testing.T) {
-	const copies = "INSERT INTO trips SELECT id, 0 FROM generate_series(%d, 240001, 2) id"
-	variants(t, map[string]struct{ owner, other string }{
-		"with DDL":                {other: "INSERT INTO trips VALUES (1, 0); ALTER TABLE trips ALTER rev SET DEFAULT 0"},
-		"among very many":         {other: "INSERT INTO trips SELECT CASE id WHEN 220000 THEN 1 ELSE id END, 0 FROM generate_series(2, 240000, 2) id"},
-		"among a few copies":      {fmt.Sprintf(copies, 239901), "INSERT INTO trips VALUES (1, 0); " + fmt.Sprintf(copies, 239901)},
-		"among very many copies":  {fmt.Sprintf(copies, 3), fmt.Sprintf(copies, 3) + "; INSERT INTO trips VALUES (1, 0)"},
-		"by a rewrite of the key": {other: "INSERT INTO trips VALUES (0, 0); ALTER TABLE trips ALTER id TYPE bigint USING id + 1"},
-	}, func(t *testing.T, writes struct{ owner, other string }) {
-		c := deploy(t, twoEmptyShards(1))
-		if writes.owner != "" {
-			c.shards[1].exec(writes.owner)
-		}
+func TestAMisplacedRowIsNoticedThoughTheFeedDoesNotCarryIt(t *testing.T) {
+	variants(t, map[string]string{
+		"with DDL":        "INSERT INTO trips VALUES (1, 0); ALTER TABLE trips ALTER rev SET DEFAULT 0",
+		"among very many": "INSERT INTO trips SELECT CASE id WHEN 220000 THEN 1 ELSE id END, 0 FROM generate_series(2, 240000, 2) id",
+	}, func(t *testing.T, write string) {
+		c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
 		c.warm("trips:1", "trips:2")
-		c.shards[0].exec(writes.other)
-		c.shards[0].exec("INSERT INTO trips VALUES (-2, 0)")
-		c.follows("trips:-2", tripRow(-2, 0))
-		c.staysWithheld("trips:1")
+		c.shards[0].exec(write)
+		c.withholds("trips:1", `shard 0 has "trips:1"`)
 		c.shards[0].exec("DELETE FROM trips WHERE id = 1")
 		c.follows("trips:1", absent)
 	})
 }
 
-// staysWithheld reads a key for longer than a node keeps any one answer of shard 0 that has the row.
-func (c *tier) staysWithheld(key string) {
+// recordsMisplaced waits until etcd names a row.
+func (c *tier) recordsMisplaced(key string) {
 	c.Helper()
-	c.withholds(key, "shard 0")
-	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		c.neverServes(key, onShardZero(key))
-	}
+	file, err := config.Load(c.nodes[0].file)
+	check(c.T, err)
+	eventually(c.T, func() error {
+		owners, err := cluster.InspectOwners(c.Context(), file.Etcd)
+		return complain(len(owners.Misplaced) > 0 && owners.Misplaced[0].Key == key, "etcd has %v, %v", owners.Misplaced, err)
+	})
 }
 
-func TestAMisplacedRowDoesNotHideBehindOneThatIsPutRight(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, twoEmptyShards(2))
-	c.warm("trips:1", "trips:3")
-	c.shards[0].exec("INSERT INTO trips VALUES (1, 0), (3, 0)")
-	c.withholds("trips:3", "shard 0")
-	c.shards[1].exec("INSERT INTO trips VALUES (3, 0)")
-	c.follows("trips:3", tripRow(3, 0))
-	c.staysWithheld("trips:1")
-	c.restartNodes()
-	c.staysWithheld("trips:1")
+// deployWithALateCopy leaves trips:1 on shard 0, just after its owner has deleted it.
+func deployWithALateCopy(t *testing.T) *tier {
+	c := deploy(t, layout{shards: 2, nodes: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	c.shards[1].exec("INSERT INTO trips VALUES (1, 0)")
+	c.follows("trips:1", tripRow(1, 0))
+	c.shards[1].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	c.withholds("trips:1", `"trips:1"`)
+	return c
+}
 
+func TestLaterNodesKnowOfARowThatLeftItsOwnerForAWrongShard(t *testing.T) {
+	t.Parallel()
+	c := deployWithALateCopy(t)
+	c.recordsMisplaced("trips:1")
+	c.restartNodes()
+	c.neverServes("trips:1", `"trips:1"`)
 	c.shards[0].exec("DELETE FROM trips")
 	c.follows("trips:1", absent)
-	c.surveyed()
 }
 
-func TestWhatAMoveLeftBehindIsToldFromWhatWasWrittenSince(t *testing.T) {
+func TestAnOldLateCopyDoesNotProlongTheRefusalForAnotherRow(t *testing.T) {
 	t.Parallel()
-	c := prepare(t, layout{shards: 2, settings: fourBuckets, schema: emptyTrips})
-	old, owner := c.shards[0], c.shards[1]
-	const rows = "INSERT INTO trips VALUES (2, 0), (4, 0)"
-	old.exec(rows)
-	owner.exec(rows)
-	owner.exec(old.release("{0,2}"))
-	owner.exec("DELETE FROM trips")
-	old.exec("INSERT INTO trips VALUES (6, 0)")
-	c.start(1)
-	c.neverServes("trips:6", onShardZero("trips:6"))
-	c.reads(c.client.Get, "trips:4", absent)
-	c.surveyed()
-	c.reads(c.client.Get, "trips:4", absent)
-	c.staysWithheld("trips:6")
-}
-
-func TestAWriteThatOutlastsTheReleaseIsNotTakenForARowLeftBehind(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, layout{shards: 2, settings: fourBuckets, schema: emptyTrips})
-	old, owner := c.shards[0], c.shards[1]
-	old.exec("INSERT INTO trips VALUES (8, 0)")
-	owner.exec("INSERT INTO trips VALUES (8, 0)")
-	c.warm("trips:4")
-	late := pgtest.Connect(t, old.Primary().DSN)
-	_, err := late.Exec(t.Context(), "BEGIN; INSERT INTO trips VALUES (4, 0)")
-	check(t, err)
-	owner.exec(old.release("{0}"))
-	owner.exec("DELETE FROM trips")
-	c.follows("trips:8", absent)
-	_, err = late.Exec(t.Context(), "COMMIT")
-	check(t, err)
-	c.staysWithheld("trips:4")
-	c.reads(c.client.Get, "trips:8", absent)
-}
-
-func TestAnotherShardsAnswerIsKeptUntilItsRowChanges(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, twoEmptyShards(1))
-	c.shards[0].exec("INSERT INTO trips SELECT id, 0 FROM generate_series(2, 200000, 2) id") // too many to be scanned soon
-	c.start(1)
-	c.awaitFresh()
-	fills := func(status admin.Status) uint64 { return status.Shards[0].Fills }
-	eventually(t, func() error {
-		c.reads(c.client.Get, "trips:1", absent)
-		before := c.total(fills)
-		time.Sleep(bound) // An answer that the feed does not keep is over by then.
-		c.reads(c.client.Get, "trips:1", absent)
-		return complain(before > 0 && c.total(fills) == before, "shard 0 was asked %d times, and then %d", before, c.total(fills))
-	})
-	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
-	c.staysWithheld("trips:1")
+	c := deployWithALateCopy(t)
+	time.Sleep(31 * time.Second) // A node remembers the deletion for 30 s, and nothing shows when it forgets.
+	c.shards[0].exec("INSERT INTO trips VALUES (3, 0)")
+	c.withholds("trips:2", `"trips:3"`)
+	c.shards[0].exec("DELETE FROM trips WHERE id = 3")
+	c.follows("trips:2", absent)
+	c.withholds("trips:1", `"trips:1"`)
 }
 
 func TestAMisplacedRowIsRememberedWhileItsTableIsUnfit(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, twoEmptyShards(2))
+	c := deploy(t, layout{shards: 2, nodes: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
 	c.warm("trips:1", "trips:2")
 	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	c.recordsMisplaced("trips:1")
 	for _, s := range c.shards {
 		s.exec("ALTER TABLE trips DROP CONSTRAINT trips_pkey")
 	}
 	c.restartNodes()
 	c.neverServes("trips:1", "primary key")
+	time.Sleep(time.Second) // Nothing shows that the nodes have left the record alone.
 	for _, s := range c.shards {
 		s.exec("ALTER TABLE trips ADD PRIMARY KEY (id)")
 	}
-	c.neverServes("trips:1", onShardZero("trips:1"))
+	c.neverServes("trips:1", `shard 0 has "trips:1"`)
 }
 
-func TestAShardThatWasSurveyedHoldsUpNoOthersAbsencesWhenItIsLost(t *testing.T) {
+func TestPuttingAMisplacedRowInItsPlaceEndsTheRefusalThoughItsShardIsLost(t *testing.T) {
 	t.Parallel()
-	// With one node, its answer shows what the only keeper knows. A second would learn that a poll later.
-	c := deploy(t, twoEmptyShards(1))
-	c.surveyed()
-	c.shards[0].Primary().Kill()
-	c.withholds("trips:2", "")
-	c.reads(c.client.Get, "trips:3", absent)
-}
-
-func TestTheRefusalForALostShardsRowsEndsWhenItsBucketsAreSeized(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, twoEmptyShards(2))
+	c := deploy(t, layout{shards: 2, nodes: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
 	c.warm("trips:1", "trips:2")
 	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
-	c.withholds("trips:1", onShardZero("trips:1"))
+	c.recordsMisplaced("trips:1")
 	c.shards[0].Primary().Kill()
 	c.restartNodes()
-	c.neverServes("trips:1", "shard 0 may have it")
+	c.neverServes("trips:3", `shard 0 has "trips:1"`)
 	c.shards[1].exec("INSERT INTO trips VALUES (1, 0)")
-	c.follows("trips:1", tripRow(1, 0))
-	c.shards[1].exec("SELECT freshet.seize('{0}', 5); SELECT freshet.confirm()")
 	c.follows("trips:3", absent)
 }
 
-// An application that reads absent keys faster than the origin limit allows on every shard must still be served.
-func TestAMisplacedRowIsNotCalledAbsentInAFloodOfAbsentKeys(t *testing.T) {
+func TestAWriteThatCommitsJustAfterItsBucketsReleaseIsNotCalledAbsent(t *testing.T) {
 	t.Parallel()
-	l := twoEmptyShards(1)
-	l.settings += "\norigin_limit: 100"
-	c := prepare(t, l)
-	c.shards[0].exec("INSERT INTO trips SELECT id, 0 FROM generate_series(2, 200000, 2) id UNION ALL SELECT 199999, 0")
-	c.start(1)
-	c.neverServes("trips:199999", onShardZero("trips:199999"))
-	id, answered := 1_000_001, false
-	for end := time.Now().Add(20 * time.Second); !answered && time.Now().Before(end); {
-		var keys []string
-		for ; len(keys) < 20; id += 2 {
-			keys = append(keys, tripKey(id))
-		}
-		c.client.GetMany(c.Context(), keys) // only the load matters
-		_, err := c.client.Get(c.Context(), "trips:199999")
-		answered = err == nil
-	}
-	knownbug.Expect(t, "K5", complain(!answered, "the row reads as absent"))
-}
-
-func TestARowThatIsMisplacedWhileItsShardHasNoStreamIsNotCalledAbsent(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, twoEmptyShards(1))
-	c.surveyed()
-	allow := c.shards[0].loseStreams()
-	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
-	time.Sleep(bound)
-	_, meanwhile := c.client.Get(c.Context(), "trips:1")
-	allow()
-	c.staysWithheld("trips:1")
-	knownbug.Expect(t, "K5", complain(meanwhile != nil, "the row read as absent until the stream was back"))
+	c := deploy(t, layout{shards: 2, settings: fourBuckets, schema: emptyTrips})
+	old, owner := c.shards[0], c.shards[1]
+	c.warm("trips:4")
+	late := pgtest.Connect(t, old.Primary().DSN)
+	_, err := late.Exec(t.Context(), "BEGIN; INSERT INTO trips VALUES (4, 0)")
+	check(t, err)
+	c.nodes[0].Pause() // so that no probe falls between the release and the commit
+	take := old.release("{0}")
+	_, err = late.Exec(t.Context(), "COMMIT")
+	check(t, err)
+	owner.exec(take)
+	owner.exec("INSERT INTO trips VALUES (8, 0)")
+	c.nodes[0].Resume()
+	c.reads(c.client.GetStrict, "trips:8", tripRow(8, 0))
+	_, err = c.client.GetStrict(t.Context(), "trips:4")
+	knownbug.Expect(t, "UB2", complain(err != nil, "a row that only the old shard has reads as absent"))
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 // withholds waits until reads of a key are refused for a reason.
@@ -49,17 +50,19 @@ func TestNoRowIsCalledAbsentWhileOneIsOnTheWrongShard(t *testing.T) {
 	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
 	c.shards[1].exec("INSERT INTO trips VALUES (1, 0)")
 	c.warm("trips:1", "trips:3")
+	reads := func(status admin.Status) uint64 { return status.Shards[1].Reads }
 
 	// A copy, as for a move, is no mistake.
+	before := c.total(reads)
 	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
-	c.follows("trips:3", absent)
+	eventually(t, func() error { return complain(c.total(reads) > before, "the owner has not been asked for the row") })
+	c.reads(c.client.Get, "trips:3", absent)
 
 	c.shards[0].exec("INSERT INTO trips VALUES (3, 0), (5, 0)")
 	const reason = `shard 0 has "trips:`
-	for _, key := range []string{"trips:3", "trips:5"} {
+	for _, key := range []string{"trips:3", "trips:5", "trips:7"} {
 		c.withholds(key, reason)
 	}
-	c.reads(c.client.Get, "trips:7", absent)
 	c.reads(c.client.Get, "trips:1", tripRow(1, 0))
 	c.prints(reason, c.nodes[0], "status")
 	c.logs("a row is on the wrong shard")
@@ -104,9 +107,8 @@ func TestACopyWithARowThatWasDeletedSinceIsNoMistake(t *testing.T) {
 	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
 	c.shards[1].exec("INSERT INTO trips VALUES (3, 0)")
 	c.shards[0].exec("INSERT INTO trips VALUES (1, 0), (3, 0), (5, 0)")
-	c.withholds("trips:5", `shard 0 has "trips:5"`)
 	c.logs("a row is on the wrong shard")
-	c.reads(c.client.Get, "trips:2", absent)
+	c.follows("trips:2", absent)
 }
 
 func TestARowWrittenToABucketThatHasMovedAwayIsNotCalledAbsent(t *testing.T) {

@@ -74,7 +74,6 @@ func (s *Shard) apply(now clock.Instant, feed *protocol.Feed) {
 		if commit.Filter != nil {
 			v.Filters = append(slices.Clip(v.Filters), &fresh.Filtered{End: commit.End, Keys: commit.Filter})
 			s.fence.forget(commit.End)
-			s.foreign.doubtAll()
 		}
 		for _, change := range commit.Tables {
 			s.dropTable(now, strings.Clone(change.Table), origin.LosesEntries, fresh.Cutoff{Floor: commit.End}, change.Why)
@@ -84,7 +83,7 @@ func (s *Shard) apply(now clock.Instant, feed *protocol.Feed) {
 				prefetched = s.prefetch(commit.Changes[i:], feed.Commits[c+1:])
 			}
 			prefetched--
-			s.applyChange(l, commit, &commit.Changes[i])
+			s.applyChange(now, l, commit, &commit.Changes[i])
 		}
 	}
 	v.Applied, v.Horizon = max(v.Applied, feed.To), max(v.Horizon, feed.Horizon)
@@ -119,13 +118,16 @@ func (s *Shard) sayByPrimary() {
 	}
 }
 
-func (s *Shard) applyChange(l *fresh.Layout, commit *origin.Commit, change *origin.Change) {
+func (s *Shard) applyChange(now clock.Instant, l *fresh.Layout, commit *origin.Commit, change *origin.Change) {
 	at, unasked := commit.End, len(commit.Changes) < bulkChanges
 	s.fence.note(change.Key, at)
 	r := l.Route(change.Bucket)
 	if r == nil || r.Shard != s.id && !flaw.On(flaw.Ownership) {
-		s.noteForeign(change, at)
+		s.noteUnclaimed(now, change, at)
 		return
+	}
+	if change.Op != origin.Put && len(l.Shards) > 1 {
+		s.deleted.note(now, change.Key)
 	}
 	table := s.Facts.Table(change.Key)
 	whole := change.Op != origin.Invalidate && table != nil && s.takesRows(commit, table) && s.follows(l, change.Slot) &&

@@ -29,8 +29,9 @@ type Shard struct {
 	next      fresh.View
 	Facts     protocol.Facts
 	losses
-	patches map[string]*patch
-	foreign foreign
+	patches   map[string]*patch
+	unclaimed unclaimed
+	deleted   deletions
 
 	// copiedByPrimary is the highest position that came in a copy from a node which was fed by a primary.
 	// It is in doubt only until this node's own feed gets there, or nodes would keep each other doubting.

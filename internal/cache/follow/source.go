@@ -44,9 +44,6 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	if onLog && ks.shard.adoptFacts(now, report) {
 		ks.adoptDoubts(now)
 		k.source, k.base, k.head, k.provenAt = report.Source, report.Base, report.Head, now.Add(-report.ProofAge)
-		if k.source != nil && (k == ks.source || ks.source == nil) {
-			ks.shard.foreign.strays.Store(&k.source.Strays)
-		}
 		ks.shard.Published.SeeFacts(report.Incarnation.Seen)
 		if ks.shard.next.Quorum && report.Proofs != protocol.Lapsed {
 			ks.shard.currentAt = max(ks.shard.currentAt, report.Polled)

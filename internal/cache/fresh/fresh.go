@@ -43,7 +43,7 @@ type Pass struct {
 // or checks afterwards that the entry has not changed.
 func (k *Knowledge) Hit(slot keyspace.Slot, meta *memory.Meta, r *Read, pass *Pass) (keyspace.Shard, bool) {
 	l, v := k.Locate(slot, r.Key, meta)
-	if v == nil || v.Bypass || l.Bypasses(r.Key) {
+	if v == nil || v.Bypass || l.Bypasses(r.Key) || meta.Absent && l.DoubtsAbsence(r.Key) != "" {
 		return 0, false
 	}
 	var e Evidence

@@ -39,8 +39,6 @@ type Layout struct {
 	Doubted map[keyspace.Bucket]Doubt
 	// Doubted rests on contacts, which is indexed by shard.
 	contacts []contact
-	// served counts the buckets that are routed to each shard.
-	served map[keyspace.Shard]int
 
 	// badges are all that the shards have had, and aliens is shared by every layout.
 	badges []badge
@@ -49,6 +47,10 @@ type Layout struct {
 	removed []*View
 
 	BypassTables []string
+	// Misplaced says, by table, why none of its rows may be reported absent.
+	Misplaced map[string]string
+	// Lingering says the same of single keys, which their owner has just deleted and another shard still has.
+	Lingering map[string]string
 }
 
 // Slots is the set that this node holds.

@@ -45,12 +45,8 @@ func (l *Layout) reroute() {
 		}
 	}
 	l.vet(routes, rivals, watches)
-	l.served = map[keyspace.Shard]int{}
 	for b := range routes {
 		r := &routes[b]
-		if r.Owned {
-			l.served[r.Shard]++
-		}
 		if b < len(l.Routes) && l.Routes[b].Claim == r.Claim {
 			*r = l.Routes[b]
 		} else if r.Owned {
@@ -132,15 +128,17 @@ func (l *Layout) orphans() (buckets keyspace.Buckets) {
 	return buckets
 }
 
-// GivenUp reports whether a shard is silent, and other shards serve every bucket of a key's table, as after a seizure.
-func (l *Layout) GivenUp(id keyspace.Shard, key string) bool {
-	if int(id) >= len(l.contacts) || !l.contacts[id].silent || l.served[id] > 0 {
-		return false
+// DoubtsAbsence says why a key's row may exist although its bucket's owner has none, if it may.
+func (l *Layout) DoubtsAbsence(key []byte) string {
+	for table, why := range l.Misplaced {
+		if inTable(key, table) {
+			return why
+		}
 	}
-	served := 0
-	for _, buckets := range l.served {
-		served += buckets
+	for _, m := range l.Owners.Misplaced {
+		if m.Key != "" && int(m.Shard) < len(l.Shards) && inTable(key, m.Table) && (!m.Lingers || m.Key == string(key)) {
+			return m.Problem()
+		}
 	}
-	name, _ := keyspace.TableName(key)
-	return l.Tables[name] != nil && served >= l.Tables[name].Routing.Buckets
+	return l.Lingering[string(key)]
 }

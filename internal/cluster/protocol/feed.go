@@ -62,11 +62,6 @@ type Source struct {
 	Timeline     wal.Timeline
 	Fingerprint  origin.Fingerprint
 	WritersEnded wal.LSN
-	// Strays holds as of Surveyed, in this run of the primary and at this epoch of its claims.
-	Strays   []origin.Strays
-	Surveyed wal.LSN
-	Booted   origin.ServerTime
-	Epoch    keyspace.Epoch
 }
 
 // Report is a keeper's state, with the next piece of feed if the node follows it.

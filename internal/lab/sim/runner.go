@@ -87,9 +87,6 @@ func (r *runner) handle(event func(now clock.Instant)) {
 func (r *runner) step() {
 	now := r.now()
 	wake := r.keeper.Step(now)
-	if scan := r.keeper.NextScan(now); scan != nil {
-		r.scan(scan)
-	}
 	if r.timerAt > now && wake >= r.timerAt {
 		return
 	}
@@ -98,21 +95,6 @@ func (r *runner) step() {
 		if r.timerAt == wake {
 			r.handle(func(clock.Instant) {})
 		}
-	})
-}
-
-// scan reads a stretch, and gives up on it if no answer comes.
-func (r *runner) scan(scan *origin.Scan) {
-	w, m, done := r.world, r.probers[scan.Member].member, false
-	finish := func(stretch *origin.Stretch) {
-		if !done {
-			done = true
-			r.handle(func(now clock.Instant) { r.keeper.Scanned(now, stretch) })
-		}
-	}
-	w.After(probeTimeout, func() { finish(nil) })
-	w.carry(r.node, m, func() {
-		m.Scan(scan, func(stretch *origin.Stretch) { w.carry(r.node, m, func() { finish(stretch) }) })
 	})
 }
 

@@ -49,8 +49,6 @@ const (
 	TooLarge
 	// Vacant is NotOwned, from a fill that also saw no row.
 	Vacant
-	// LeftBehind is NotOwned, from a fill that saw a row whose writer began before the bucket's release.
-	LeftBehind
 )
 
 // Fill is what was read under a lease.
@@ -96,6 +94,3 @@ func ReplicaUpper(replay, receive wal.LSN) wal.LSN {
 
 // WithinRecord reports whether a bound is one that ReplicaUpper put into the next record. No record ends at an odd position.
 func WithinRecord(upper wal.LSN) bool { return upper%2 == 1 }
-
-// Foreign reports whether the shard did not own the key.
-func (o Outcome) Foreign() bool { return o == NotOwned || o == Vacant || o == LeftBehind }

@@ -46,42 +46,6 @@ type TableChange struct {
 	Why string
 }
 
-// FilteredTable is a table with changed keys that are too many to list.
-type FilteredTable struct {
-	Table string
-	// Written has a bit for each bucket in which a change may have left a row.
-	Written []uint64
-}
-
-// Note takes a change of the table.
-func (t *FilteredTable) Note(change *Change) {
-	if change.Leaves() {
-		t.add(int(change.Bucket/64), 1<<(change.Bucket%64))
-	}
-}
-
-// Join takes other changes of the table.
-func (t *FilteredTable) Join(other FilteredTable) {
-	for i, word := range other.Written {
-		t.add(i, word)
-	}
-}
-
-func (t *FilteredTable) add(i int, word uint64) {
-	t.Written = append(t.Written, make([]uint64, max(0, i+1-len(t.Written)))...)
-	t.Written[i] |= word
-}
-
-// Buckets lists those of Written.
-func (t *FilteredTable) Buckets() (buckets keyspace.Buckets) {
-	for b := range 64 * len(t.Written) {
-		if t.Written[b/64]>>(b%64)&1 != 0 {
-			buckets = append(buckets, keyspace.Bucket(b))
-		}
-	}
-	return buckets
-}
-
 // XID is a transaction id as the stream carries it, without its epoch.
 type XID uint32
 
@@ -97,8 +61,6 @@ type Commit struct {
 	Changes []Change `codec:"borrowable"`
 	// Filter, if set, has changed keys that are too many to list.
 	Filter Filter
-	// Filtered has the tables of those keys.
-	Filtered []FilteredTable
 	// Tables are those of which any row may have changed, besides Changes.
 	Tables []TableChange
 	// MayAlter is false only if the transaction is known to have run no DDL on a table.

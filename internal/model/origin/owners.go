@@ -14,6 +14,8 @@ type Owners struct {
 	// Buckets is indexed by bucket, and Watches by shard.
 	Buckets []Owner
 	Watches []Watch
+	// Misplaced has at most one row for each shard and table.
+	Misplaced []Misplaced `json:",omitempty"`
 }
 
 // Run is a stretch of a shard's life without a restore, which would restart its primary, write its records anew or make another database.
@@ -91,7 +93,8 @@ func (o Owner) Holders() (shards []keyspace.Shard) {
 func (o Owners) Join(others Owners) (_ Owners, grown bool) {
 	buckets, moreBuckets := joinEach(o.Buckets, others.Buckets)
 	watches, moreWatches := joinEach(o.Watches, others.Watches)
-	return Owners{buckets, watches}, moreBuckets || moreWatches
+	misplaced, moreMisplaced := joinMisplaced(o.Misplaced, others.Misplaced)
+	return Owners{buckets, watches, misplaced}, moreBuckets || moreWatches || moreMisplaced
 }
 
 func joinEach[T interface {

@@ -28,9 +28,9 @@ const (
 )
 
 // Memory is shared by the sets of one node. The zero Memory is ready, and safe for concurrent use.
-type Memory struct{ bytes atomic.Int64 }
+type Memory struct{ bytes, sampled atomic.Int64 }
 
-// Bytes is what the sets hold together.
+// Bytes is what the sets hold together, besides their samples.
 func (m *Memory) Bytes() int { return int(m.bytes.Load()) }
 
 // Set is the changes of one transaction, or of several. Each must end with Commit, Drop or a Take.
@@ -40,10 +40,12 @@ type Set struct {
 	keysOnly        bool
 
 	list []origin.Change
-	// hashes replaces list for good, and hashed has the tables of its keys.
+	// hashes replaces list for good, and hashed names the tables of its keys.
 	hashes []origin.KeyHash
-	hashed []origin.FilteredTable
+	hashed []string
 	tables []origin.TableChange
+	// samples stays when the keys are given up.
+	samples samples
 }
 
 // NewSet returns an empty set.
@@ -63,8 +65,9 @@ func (s *Set) Add(change origin.Change) {
 		used = 0
 	}
 	if s.hashes != nil || len(s.list) >= MaxKeys || used >= memoryForKeys {
-		s.hashedTable(table).Note(&change)
-		s.addHashes(origin.HashKey([]byte(change.Key)))
+		s.sampleList()
+		s.sample(change)
+		s.addHashes([]string{table}, origin.HashKey([]byte(change.Key)))
 		return
 	}
 	if change.Op == origin.Put && (s.rowBytes+len(change.Row) > MaxRowBytes || used >= memoryForRows) {
@@ -74,24 +77,31 @@ func (s *Set) Add(change origin.Change) {
 	s.resize(s.bytes + changeBytes + len(change.Key) + len(change.Row))
 }
 
-func (s *Set) hashedTable(name string) *origin.FilteredTable {
-	i := slices.IndexFunc(s.hashed, func(t origin.FilteredTable) bool { return t.Table == name })
-	if i < 0 {
-		i, s.hashed = len(s.hashed), append(s.hashed, origin.FilteredTable{Table: name})
+// sampleList comes before the list is given up.
+func (s *Set) sampleList() {
+	for _, change := range s.list {
+		s.sample(change)
 	}
-	return &s.hashed[i]
 }
 
-func (s *Set) addHashes(hashes ...origin.KeyHash) {
+func (s *Set) addHashes(tables []string, hashes ...origin.KeyHash) {
+	note := func(table string) {
+		if !slices.Contains(s.hashed, table) {
+			s.hashed = append(s.hashed, table)
+		}
+	}
 	for _, change := range s.list {
 		table, _ := keyspace.TableName(change.Key)
-		s.hashedTable(table).Note(&change)
+		note(table)
 		s.hashes = append(s.hashes, origin.HashKey([]byte(change.Key)))
+	}
+	for _, table := range tables {
+		note(table)
 	}
 	s.list, s.keysOnly, s.hashes = nil, true, append(s.hashes, hashes...)
 	if s.resize(hashBytes * len(s.hashes)); s.bytes >= smallBytes && s.memory.Bytes() >= memoryForHashes {
 		for _, table := range s.hashed {
-			s.AddTable(origin.TableChange{Table: table.Table, Why: "open transactions changed too many rows to name them"})
+			s.AddTable(origin.TableChange{Table: table, Why: "open transactions changed too many rows to name them"})
 		}
 		s.hashes, s.hashed = nil, nil
 		s.resize(0)
@@ -121,10 +131,13 @@ func (s *Set) Take(other *Set) {
 		s.AddTable(table)
 	}
 	if taken.hashes != nil {
-		for _, table := range taken.hashed {
-			s.hashedTable(table.Table).Join(table)
-		}
-		s.addHashes(taken.hashes...)
+		s.sampleList()
+	}
+	for _, change := range taken.samples.list() {
+		s.sample(change)
+	}
+	if taken.hashes != nil {
+		s.addHashes(taken.hashed, taken.hashes...)
 	}
 	for _, change := range taken.list {
 		s.Add(change)
@@ -140,8 +153,11 @@ func (s *Set) Commit() origin.Commit {
 			return s.Names(table)
 		})
 	}
+	if s.samples.bytes > 0 {
+		commit.Changes = append(s.samples.list(), commit.Changes...)
+	}
 	if s.hashes != nil {
-		commit.Filter, commit.Filtered = origin.NewFilter(s.hashes), s.hashed
+		commit.Filter = origin.NewFilter(s.hashes)
 	}
 	s.Drop()
 	return commit
@@ -150,6 +166,7 @@ func (s *Set) Commit() origin.Commit {
 // Drop empties the set.
 func (s *Set) Drop() {
 	s.resize(0)
+	s.chargeSamples(-s.samples.bytes)
 	*s = s.memory.NewSet()
 }
 

@@ -63,13 +63,12 @@ func TestManyBucketsDoNotCostABulkTransactionItsTables(t *testing.T) {
 			set.Add(origin.Change{Key: fmt.Sprintf("t%d:%060d", table, id), Bucket: keyspace.Bucket(id % 65536)})
 		}
 	}
-	commit := set.Commit()
-	if len(commit.Tables) > 0 || len(commit.Changes) > 0 || len(commit.Filtered) != tables || memory.Bytes() != 0 {
-		t.Errorf("%d tables are dropped, %d are named, %d keys are kept, and %d bytes are left", len(commit.Tables), len(commit.Filtered), len(commit.Changes), memory.Bytes())
+	commit, bytes, sampled := set.Commit(), 0, map[string]bool{}
+	for _, change := range commit.Changes {
+		table, _ := keyspace.TableName(change.Key)
+		bytes, sampled[table] = bytes+len(change.Key), true
 	}
-	for _, table := range commit.Filtered {
-		if buckets := len(table.Buckets()); buckets != 65536 {
-			t.Errorf("%s was written in %d buckets", table.Table, buckets)
-		}
+	if len(commit.Tables) > 0 || bytes > 4<<20 || len(sampled) != tables || memory.Bytes() != 0 {
+		t.Errorf("%d tables are dropped, %d have samples, whose keys take %d bytes, and %d bytes are left", len(commit.Tables), len(sampled), bytes, memory.Bytes())
 	}
 }

@@ -237,8 +237,6 @@ func (l *lookup) read(values [][]byte, kept *room.Room) origin.Fill {
 	switch {
 	case string(values[ownedColumn]) != "t" && values[foundColumn] == nil:
 		fill.Outcome = origin.Vacant
-	case string(values[ownedColumn]) == "f":
-		fill.Outcome = origin.LeftBehind
 	case string(values[ownedColumn]) != "t":
 		fill.Outcome = origin.NotOwned
 	case values[foundColumn] == nil:

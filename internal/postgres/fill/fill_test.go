@@ -23,7 +23,6 @@ func TestEachLeaseOfABatchGetsItsOwnOutcome(t *testing.T) {
 	eachRoute(t, func(t *testing.T, route func(*pgshard.Member) string) {
 		f := start(t, 0, plainSQL+", (2, 'moved', 0)")
 		f.exec("SELECT freshet.release('{2}'); DELETE FROM freshet.ownership WHERE bucket = 3")
-		f.exec("INSERT INTO t VALUES (6, 'late', 0), (7, 'stray', 0)")
 		member := route(f.Primary())
 		cases := []struct {
 			key    string
@@ -32,9 +31,7 @@ func TestEachLeaseOfABatchGetsItsOwnOutcome(t *testing.T) {
 		}{
 			{key: "t:1", want: fmt.Sprint(origin.Found, " 1 ", firstRow)},
 			{key: "t:5", want: fmt.Sprint(origin.Absent, " 1 ")},
-			{key: "t:2", want: fmt.Sprint(origin.LeftBehind, " 2 ")},
-			{key: "t:6", want: fmt.Sprint(origin.NotOwned, " 2 ")},
-			{key: "t:7", want: fmt.Sprint(origin.NotOwned, " 0 ")},
+			{key: "t:2", want: fmt.Sprint(origin.NotOwned, " 2 ")},
 			{key: "t:3", want: fmt.Sprint(origin.Vacant, " 0 ")},
 			{key: "t:01", want: `must be spelled "t:1"`},
 			{"t:1", func(l *origin.Lease) { l.Void = origin.ServerTime(time.Now().UnixMicro()) }, "permit ended"},

@@ -119,7 +119,6 @@ func (p Plan) Encoder() *row.Encoder {
 // The columns of a lookup's result. The row's own follow these.
 const (
 	epochColumn = iota
-	// ownedColumn is false for a row that is no newer than its bucket's release, and NULL for any other that is not owned.
 	ownedColumn
 	// foundColumn is NULL if there is no row, and otherwise names the partition, if any.
 	foundColumn
@@ -201,7 +200,7 @@ func compile(plan string) (*lookup, error) {
 	// The permit is the outer side of both joins, and OFFSET keeps the planner from moving its
 	// test above them. So a void permit reads nothing and returns no row, and any other returns
 	// exactly one, with the claim and the row from one snapshot.
-	l.sql = fmt.Sprintf(`SELECT o.epoch, CASE WHEN o.owned THEN true WHEN age(t.xmin) NOT BETWEEN 0 AND age(o.xmin) - 1 AND NOT o.owned THEN false END, %s, fitting.*
+	l.sql = fmt.Sprintf(`SELECT o.epoch, o.owned, %s, fitting.*
 FROM (SELECT WHERE clock_timestamp() < $1::timestamptz OFFSET 0) permit
 LEFT JOIN freshet.ownership o ON o.bucket = $2::integer
 LEFT JOIN %s t ON %s

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
-	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -179,10 +178,6 @@ func (m *Member) Fill(lease origin.Lease, reply func(origin.Fill)) {
 		claim := seen.claim(key.Bucket)
 		fill.Epoch, fill.Upper = claim.Epoch, m.upper()
 		switch {
-		case !claim.Owned && !seen.has(key):
-			fill.Outcome = origin.Vacant
-		case !claim.Owned && claim.Epoch != 0:
-			fill.Outcome = origin.LeftBehind
 		case !claim.Owned:
 			fill.Outcome = origin.NotOwned
 		case seen.row(key).Absent:
@@ -195,30 +190,6 @@ func (m *Member) Fill(lease origin.Lease, reply func(origin.Fill)) {
 		}
 		reply(fill)
 	})
-}
-
-// Scan answers as package survey would, in one stretch, which is nil after an error. No row is written after its release.
-func (m *Member) Scan(scan *origin.Scan, reply func(*origin.Stretch)) {
-	m.query(func() {}, func(err error) {
-		if err != nil || m.now() > scan.Void {
-			reply(nil)
-			return
-		}
-		for range scan.Keys {
-			m.shard.store.observer.OriginRead(m.shard)
-		}
-		stretch := &origin.Stretch{Buckets: map[keyspace.Bucket]bool{}}
-		for _, key := range m.shard.store.Keys {
-			if claim, had := scan.Ownership.Claim(key.Bucket); !claim.Owned && m.visible(key).has(key) {
-				stretch.Buckets[key.Bucket] = !had
-			}
-		}
-		reply(stretch)
-	})
-}
-
-func (c contents) has(key *Key) bool {
-	return slices.ContainsFunc(c.rows, func(v *Version) bool { return v.Key == key && !v.Absent })
 }
 
 // upper bounds what the member has shown.
