@@ -255,7 +255,12 @@ func (r *commitReply) verdict(broken error) error {
 	case !r.committed:
 		return fmt.Errorf("%w: %w", ErrNotCommitted, cmp.Or(cause, pgx.ErrTxCommitRollback))
 	case r.failure != nil && r.failure.Code == notOwned:
-		return fmt.Errorf("%w: %w: %w", ErrNoToken, ErrWrongShard, cause)
+		// The function has waited for the log, unless the commit was too weak. No row says whether the shard has a quorum.
+		outcome := ErrNoToken
+		if r.weak() {
+			outcome = ErrUnacknowledged
+		}
+		return fmt.Errorf("%w: %w: %w", outcome, ErrWrongShard, cause)
 	case r.failure != nil && r.failure.Code == notDurable:
 		return fmt.Errorf("%w: %w", ErrUnacknowledged, cause)
 	case r.durability == "":

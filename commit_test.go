@@ -270,6 +270,12 @@ func TestCommitOnAShardWithoutReplicas(t *testing.T) {
 	check(t, begin(t, shard.Primary(), "SET LOCAL synchronous_commit = local").expect(t.Context(), nil))
 	_ = begin(t, shard.Primary(), "SET LOCAL synchronous_commit = off").expect(t.Context(), freshet.ErrUnacknowledged)
 
+	pgtest.Exec(t, shard.Primary(), "SELECT freshet.release('{0}')")
+	if err := begin(t, shard.Primary(), "SET LOCAL synchronous_commit = off").expect(t.Context(), freshet.ErrUnacknowledged, "trips:1"); !errors.Is(err, freshet.ErrWrongShard) {
+		t.Errorf("a weak commit of another shard's key: %v", err)
+	}
+	_ = begin(t, shard.Primary()).expect(t.Context(), freshet.ErrNoToken, "trips:1")
+
 	pgtest.Exec(t, shard.Primary(), "DROP SCHEMA freshet CASCADE")
 	w := begin(t, shard.Primary())
 	if err := w.expect(t.Context(), freshet.ErrNoToken); !w.visible() {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // misfit complains unless a row is refused for a T, with these words.
@@ -33,6 +34,8 @@ func TestDecodeTellsTextFromBytea(t *testing.T) {
 			misfit[struct{ Status []byte }](row, `column "status": only a bytea fits`),
 			misfit[struct{ Stop struct{ Name *[]byte } }](row, "only a bytea fits"),
 			misfit[struct{ Photo string }](row, `column "photo": a bytea does not fit`),
+			misfit[struct{ Photo pgtype.Text }](row, "a bytea does not fit"),
+			misfit[struct{ Extra []byte }](row, "use json.RawMessage"),
 			misfit[struct{ Photo int }](row, "a bytea does not fit"),
 			misfit[struct{ Photos []string }](row, "a bytea does not fit"),
 			misfit[struct{ Stop map[string]string }](row, "a bytea does not fit"),

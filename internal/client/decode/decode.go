@@ -66,6 +66,8 @@ func (d *decoder) decode(text []byte, of column.Type, v reflect.Value) error {
 	switch other := of.Kinds &^ (d.reads | column.JSON); {
 	case string(text) == "null" && !d.wantsNull:
 		return nil
+	case d.reads == column.Bytes && of.Kinds&column.JSON != 0:
+		return fmt.Errorf("only a bytea fits %s; use json.RawMessage for a JSON column", v.Type())
 	case text[0] != '"' || d.reads == 0 || other == 0:
 		return d.value(text, of, v)
 	case other != of.Kinds:
@@ -100,6 +102,8 @@ func (b builder) build(t reflect.Type) *decoder {
 		d.value, d.reads = leaf(decodeTime), column.Plain
 	case t == reflect.TypeFor[pgtype.Numeric]():
 		d.value, d.reads = leaf(decodeNumeric), column.Plain
+	case t == reflect.TypeFor[pgtype.Text]():
+		d.value, d.reads = leaf(decodeItself), column.Plain
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
 		if d.value, d.wantsNull = leaf(decodeItself), true; kind == reflect.Struct {
 			d.preferDBTags(newLayout(t, columnNames, b.build))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/freshet/freshet/internal/client/decode"
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/column"
 )
 
 func TestNoValueIsCutOrRoundedSilently(t *testing.T) {
@@ -86,5 +87,19 @@ func TestUnmarshalJSONIsNotGivenColumnsThatOnlyDBTagsName(t *testing.T) {
 	var own doubled
 	if err := decode.Row([]byte(`{"fare_cents":5}`), &own); err != nil || own.FareCents != 10 {
 		t.Errorf("a type whose tags agree gave %+v, %v", own, err)
+	}
+}
+
+func TestAJSONColumnIsNotTakenForBytes(t *testing.T) {
+	of := column.Type{Members: map[string]column.Type{"a": {Kinds: column.JSON}}}
+	for _, row := range []string{`{"a":"done"}`, `{"a":[49,50]}`, `{"a":[]}`} {
+		var got struct{ A []byte }
+		if err := decode.Typed([]byte(row), of, &got); err == nil {
+			t.Errorf("%s gave %q", row, got.A)
+		}
+		var raw struct{ A json.RawMessage }
+		if err := decode.Typed([]byte(row), of, &raw); err != nil || `{"a":`+string(raw.A)+"}" != row {
+			t.Errorf("%s gave %s, %v", row, raw.A, err)
+		}
 	}
 }
