@@ -138,6 +138,32 @@ func TestAQuorumReleasesInOneCall(t *testing.T) {
 	expectRelease(t, shard.Primary(), "{0}", "2")
 }
 
+// The other replica would do for a commit, but the shard cannot tell whether that one is marked out.
+func TestAQuorumGivesNoReceiptUntilADeadReplicaIsCountedOutOrBack(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+	primary, alive, dead := shard.Primary(), shard.Members[1], shard.Members[2]
+	dead.Kill()
+	expectError(t, primary, "SELECT freshet.release('{0}')", "only 1 of 2 replicas")
+	expect(t, primary, "SELECT epoch FROM freshet.shard", "1")
+
+	mover := pgtest.Connect(t, primary.DSN)
+	_, err := mover.Exec(t.Context(), "SET freshet.in_service = '"+alive.Name+"'")
+	shardtest.Must(t, err)
+	// The dead one could come back and acknowledge the commit, so only a second call can tell that the other has it.
+	for call, want := range []string{"NULL", "2"} {
+		var epoch string
+		shardtest.Must(t, mover.QueryRow(t.Context(), "SELECT coalesce(((~freshet.release('{0}')) >> 42)::text, 'NULL')").Scan(&epoch))
+		if epoch != want {
+			t.Errorf("with the dead replica counted out, call %d gives epoch %s, want %s", call+1, epoch, want)
+		}
+	}
+
+	shardtest.Must(t, dead.Start(t.Context()))
+	shard.Settle()
+	expectRelease(t, primary, "{1}", "3")
+}
+
 func TestATakeThatIsRepeatedAfterWritesDoesNotAdviseToOverwriteThem(t *testing.T) {
 	t.Parallel()
 	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
