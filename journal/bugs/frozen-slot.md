@@ -27,4 +27,5 @@ These had been weighed against the source:
 One more connection to a replica of PostgreSQL 16 while it makes a slot. Replay of a vacuum may wait 10 ms for it.
 
 ## Test
-The last step of `TestAMemberEndsTheMakingOfASlotForAFrozenNode`, on 16, and `TestAReplicaKeepsNoWatchdogOnceItsSlotIsMade`.
+The last step of `TestAMemberEndsTheMakingOfASlotForAFrozenNode`, on 16, and `TestAReplicaKeepsNoWatchdogOnceItsSlotIsMade`, which fails on 16 if an attempt starts no watchdog.
+The earlier steps have none, and the second fails on 16 if `wal_sender_timeout` is not armed.

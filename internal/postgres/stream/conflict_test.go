@@ -33,12 +33,15 @@ func TestMakingASlotHoldsUpNoReplay(t *testing.T) {
 }
 
 // abandon has a slot be made by a node that then freezes: it neither cancels nor closes.
-func abandon(t *testing.T, shard *shardtest.Shard, m *pgshard.Member) {
+// Only the member's own timers can end that, unless the attempt is watched.
+func abandon(t *testing.T, shard *shardtest.Shard, m *pgshard.Member, watched bool) {
 	t.Helper()
 	conn, err := connect(t.Context(), shard.Target(m))
 	shardtest.Must(t, err)
 	slot, done := slotName(), make(chan struct{})
-	t.Cleanup(startWatchdog(t.Context(), shard.Target(m), conn, slot, time.Second))
+	if watched {
+		t.Cleanup(startWatchdog(t.Context(), shard.Target(m), conn, slot, time.Second))
+	}
 	t.Cleanup(func() { <-done; postgres.Close(conn) })
 	go func() {
 		defer close(done)
@@ -59,16 +62,16 @@ func TestAMemberEndsTheMakingOfASlotForAFrozenNode(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
 	primary, replica := shard.Primary(), shard.Members[1]
 	begin(t, shard, "INSERT INTO trips VALUES (1)")
-	abandon(t, shard, primary) // it waits for the transaction
+	abandon(t, shard, primary, false) // it waits for the transaction
 	shardtest.AwaitSQL(t, primary, noTierSlots)
 
 	shard.Settle()
 	shardtest.Must(t, replica.Exec(t.Context(), "SELECT pg_wal_replay_pause()"))
 	shardtest.AwaitSQL(t, replica, "SELECT pg_get_wal_replay_pause_state() = 'paused'")
-	abandon(t, shard, replica) // it waits for log
+	abandon(t, shard, replica, false) // it waits for log
 	shardtest.AwaitSQL(t, replica, noTierSlots)
 
-	abandon(t, shard, replica) // it goes on to wait for the transaction
+	abandon(t, shard, replica, true) // it goes on to wait for the transaction
 	shardtest.Must(t, replica.Exec(t.Context(), "SELECT pg_wal_replay_resume()"))
 	shardtest.Must(t, ForceRecord(t.Context(), shard.Target(primary)))
 	shardtest.AwaitSQL(t, replica, noTierSlots)
@@ -114,13 +117,29 @@ func TestAReplicaKeepsNoWatchdogOnceItsSlotIsMade(t *testing.T) {
 	replica := shard.Members[1]
 	conn, err := connect(t.Context(), shard.Target(replica))
 	shardtest.Must(t, err)
-	defer postgres.Close(conn)
 	const watchdogs = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'freshet:test:timer'"
 	needed := pgtest.Value[int](t, replica, "SELECT (current_setting('transaction_timeout', true) IS NULL)::int")
-	stop := startWatchdog(t.Context(), shard.Target(replica), conn, slotName(), time.Hour)
+	// Without new log the attempt waits.
+	shard.Settle()
+	shardtest.Must(t, replica.Exec(t.Context(), "SELECT pg_wal_replay_pause()"))
+	shardtest.AwaitSQL(t, replica, "SELECT pg_get_wal_replay_pause_state() = 'paused'")
+	slot, made := slotName(), make(chan struct{})
+	t.Cleanup(func() { <-made; postgres.Close(conn) })
+	go func() {
+		defer close(made)
+		if start, err := attemptSlot(t.Context(), shard.Target(replica), conn, slot, time.Hour); start == 0 || err != nil {
+			t.Errorf("start %s, error %v", start, err)
+		}
+	}()
+	shardtest.AwaitSQL(t, replica, creationWaits)
+	shardtest.AwaitSQL(t, replica, fmt.Sprintf("SELECT (%s AND state = 'active' AND strpos(query, '%s') > 0) = %d", watchdogs, slot, needed))
 	if got := pgtest.Value[int](t, replica, watchdogs); got != needed {
 		t.Errorf("%d watchdogs run, want %d", got, needed)
 	}
-	stop()
+
+	shardtest.Must(t, replica.Exec(t.Context(), "SELECT pg_wal_replay_resume()"))
+	shardtest.Must(t, ForceRecord(t.Context(), shard.Target(shard.Primary())))
+	shardtest.AwaitSQL(t, replica, "SELECT count(confirmed_flush_lsn) = 1 FROM pg_replication_slots WHERE temporary")
+	<-made
 	shardtest.AwaitSQL(t, replica, "SELECT ("+watchdogs+") = 0")
 }
