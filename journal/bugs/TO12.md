@@ -18,4 +18,5 @@ A first attempt loaded the catalog again every second. It passed the probe's tes
 None.
 
 ## Test
-`TestAProblemThatNoMarkWatchesIsNotKept` and `TestStatusDoesNotSendTheOperatorToStatus` failed before.
+`TestAProblemThatNoMarkWatchesIsNotKept` and `TestStatusDoesNotSendTheOperatorToStatus` failed before. The first also checks that the set-up ends the problem.
+`TestAProblemOfAShardWithoutASetUpIsNotKeptAndTheSetUpEndsIt` does the same on a running node.

@@ -278,6 +278,14 @@ func TestAProblemThatNoMarkWatchesIsNotKept(t *testing.T) {
 	p := open(t, shard, shard.Primary())
 	// Keepers hold on to this sample's catalog until there is a set-up, also once the table exists.
 	if got := p.take(both).Catalog.Tables[0].Problem; got != notSetUp {
-		t.Errorf("got %q", got)
+		t.Errorf("without the table: got %q", got)
 	}
+	shard.Exec(shardtest.Trips)
+	if got := p.take(both).Catalog.Tables[0].Problem; got != notSetUp {
+		t.Errorf("with the table: got %q", got)
+	}
+	shard.SetUp("")
+	p.until("the table can be served", func(s origin.Sample) bool {
+		return s.Catalog.Fingerprint != 0 && s.Catalog.Tables[0].Problem == "" && s.Catalog.Tables[0].Plan != ""
+	})
 }
