@@ -20,4 +20,5 @@ Reads are refused until the operator has chosen one of the two logs.
 ## Test
 `TestNoProofOutlivesARestoreOfThePrimaryToAnEarlierTimeline`, and on real servers `TestReplicasProveNothingOnceThePrimaryIsRestoredToBeforeTheFailover`. Both failed before.
 `TestAPrimaryThatAcknowledgesAloneVoidsAQuorumOfOtherMembers` expected proofs beside a primary that a dump had replaced, which is this bug. It now deposes that primary first.
-The test on real servers failed once on a loaded machine. It counted the 2 s from when the restored server took queries, and the keepers reached that about 0.1 s later. No write was acknowledged in between, so it now waits for the refusal to begin.
+The test on real servers failed once on a loaded machine. It counted the 2 s from when the restored server took queries, and the keepers reached that about 0.1 s later. No write was acknowledged in between, so the 2 s must start later. Waiting for the refusal to begin gave the nodes a minute.
+The test now asks the restored server when each keeper has probed it, which took 0.3 s. They must connect within 2 s, a strict read must then be refused at once, and the others after 2 s.

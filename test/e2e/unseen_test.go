@@ -4,9 +4,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgx/v5"
+
+	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
@@ -78,6 +84,38 @@ func (c *tier) awaitWitnesses() {
 	eventually(c.T, func() error {
 		status := c.command("status")
 		return complain(!strings.Contains(status, "member s0m"), "%s", status)
+	})
+}
+
+// awaitProbed waits until each node has a sample of a member that has just started, and expects them to connect within the bound.
+// It asks the member, so a node that is slow to act on its sample gains no time.
+func (c *tier) awaitProbed(m *pgshard.Member) {
+	c.Helper()
+	type statement struct {
+		Session, Text string
+		PID           int
+	}
+	began, conn := time.Now(), pgtest.Connect(c.T, m.DSN)
+	connected, probed, starts := map[string]bool{}, map[string]bool{}, map[statement][]time.Time{}
+	eventually(c.T, func() error {
+		var s statement
+		var opened, start time.Time
+		rows, _ := conn.Query(c.Context(), `SELECT application_name, query, pid, backend_start, query_start FROM pg_stat_activity
+			WHERE application_name LIKE 'freshet:%:probe' AND query_start IS NOT NULL`)
+		_, err := pgx.ForEachRow(rows, []any{&s.Session, &s.Text, &s.PID, &opened, &start}, func() error {
+			if !connected[s.Session] && opened.Sub(began) > bound {
+				c.Errorf("%s connected only after %v", s.Session, opened.Sub(began))
+			}
+			if connected[s.Session] = true; !slices.ContainsFunc(starts[s], start.Equal) {
+				starts[s] = append(starts[s], start)
+			}
+			if len(starts[s]) > 2 { // The first probe reads the member twice.
+				probed[s.Session] = true
+			}
+			return nil
+		})
+		check(c.T, err)
+		return complain(len(probed) == len(c.nodes), "only these have probed %s: %v", m.Name, probed)
 	})
 }
 
@@ -237,8 +275,16 @@ func TestReplicasProveNothingOnceThePrimaryIsRestoredToBeforeTheFailover(t *test
 
 	primary := s.Primary()
 	s.restoreFrom(early, primary)
-	c.awaitStale() // Until the keepers reach it, it is a dead primary, which has acknowledged nothing.
+	c.awaitProbed(primary) // Until then it is a dead primary, which has acknowledged nothing.
+	var strict sync.WaitGroup
+	strict.Go(func() {
+		if row, err := c.client.GetStrict(t.Context(), "trips:1"); !freshet.Retryable(err) {
+			t.Errorf("a strict read got %s (%v)", row, err)
+		}
+	})
+	t.Cleanup(strict.Wait)
 	c.neverStale("trips:1", tripRow(1, 0))
+	strict.Wait()
 	if status := c.command("status"); !strings.Contains(status, "has come back with another history") {
 		t.Errorf("the status does not say why:\n%s", status)
 	}
