@@ -10,10 +10,11 @@ import (
 )
 
 // lagging is a shard whose primary is at 200 and whose replica a is verified, at 110. That has a receiver, unless that is zero.
-func lagging(t *testing.T, receiver origin.PID) *story {
+// The primary shows the replica's connection under a name. If that is not "a", the connection could as well be a relay's.
+func lagging(t *testing.T, name string, receiver origin.PID) *story {
 	s := newStory(t, config.AcksPrimary)
 	s.samples[p].Booted, s.samples[p].Resumed, s.samples[a].Receiver = 1, 100, receiver
-	s.samples[p].Standbys = []origin.Standby{{PID: 1, Name: "a"}, {PID: 2}}
+	s.samples[p].Standbys = []origin.Standby{{PID: 1, Name: name}, {PID: 2}}
 	s.rounds(p, a, b)
 	s.move(p, 200)
 	s.move(a, 110)
@@ -34,27 +35,33 @@ func TestAPromotionIsDoubtedIfTheReplicaCaughtUpOverANewConnectionUnseen(t *test
 		"after it had lost its link":    {after: 6, wantDoubts: true},
 		"after its link had lain still": {before: 5, after: 6, wantDoubts: true},
 	} {
-		s := lagging(t, c.before)
-		s.rounds(a, b)
-		s.samples[a].Receiver = c.after
-		s.move(a, 200)
-		if s.rounds(a, b); c.heard {
-			s.rounds(p, a, b)
-		}
-		s.promote(a, 200)
-		s.samples[a].Booted = 2
-		if s.probe(a); s.Incarnation().Doubted != c.wantDoubts {
-			t.Errorf("it caught up %s, and the incarnation is %+v", name, s.Incarnation())
+		for _, shown := range []string{"a", ""} {
+			s := lagging(t, shown, c.before)
+			s.rounds(a, b)
+			s.samples[a].Receiver = c.after
+			s.move(a, 200)
+			if s.rounds(a, b); c.heard {
+				s.rounds(p, a, b)
+			}
+			s.promote(a, 200)
+			s.samples[a].Booted = 2
+			if s.probe(a); s.Incarnation().Doubted != (c.wantDoubts || shown == "" && !c.heard) {
+				t.Errorf("shown as %q, it caught up %s, and the incarnation is %+v", shown, name, s.Incarnation())
+			}
 		}
 	}
 }
 
 func TestAReplicaWitnessesARestartOnlyWithWhatItHadBefore(t *testing.T) {
 	t.Parallel()
-	for receiver, want := range map[origin.PID]wal.LSN{5: 200, 6: 110} {
-		s := lagging(t, 5)
+	for _, c := range []struct {
+		shown    string
+		receiver origin.PID
+		want     wal.LSN
+	}{{"a", 5, 200}, {"a", 6, 110}, {"", 5, 110}, {"", 6, 110}} {
+		s := lagging(t, c.shown, 5)
 		s.rounds(a, b)
-		s.samples[a].Receiver = receiver
+		s.samples[a].Receiver = c.receiver
 		s.move(a, 200)
 		s.probe(a)
 		s.samples[p].Booted, s.samples[p].Resumed = 2, 300
@@ -62,31 +69,33 @@ func TestAReplicaWitnessesARestartOnlyWithWhatItHadBefore(t *testing.T) {
 		s.rounds(p, a, b)
 		s.move(a, 400)
 		s.rounds(p, a, b)
-		if got := s.Incarnation(); got.Continues != 1 || got.Witnessed != 400 || got.Inherited != want {
-			t.Errorf("with receiver %d the incarnation is %+v, want %d inherited", receiver, got, want)
+		if got := s.Incarnation(); got.Continues != 1 || got.Witnessed != 400 || got.Inherited != c.want {
+			t.Errorf("shown as %q, with receiver %d, the incarnation is %+v, want %d inherited", c.shown, c.receiver, got, c.want)
 		}
 	}
 }
 
 func TestAReplicaThatNeverFollowedARestoreInheritsNothingOfIt(t *testing.T) {
 	t.Parallel()
-	s := lagging(t, 0)
-	s.samples[p].Booted, s.samples[p].Resumed = 2, 120
-	s.move(p, 150)
-	s.rounds(p, a, b)
-	s.samples[p].Booted, s.samples[p].Resumed = 3, 200
-	s.move(p, 400)
-	s.move(a, 400)
-	s.rounds(p, a, b)
-	if got := s.Incarnation(); got.Continues != 2 || got.Inherited != 0 {
-		t.Errorf("the incarnation is %+v", got)
+	for _, shown := range []string{"a", ""} {
+		s := lagging(t, shown, 0)
+		s.samples[p].Booted, s.samples[p].Resumed = 2, 120
+		s.move(p, 150)
+		s.rounds(p, a, b)
+		s.samples[p].Booted, s.samples[p].Resumed = 3, 200
+		s.move(p, 400)
+		s.move(a, 400)
+		s.rounds(p, a, b)
+		if got := s.Incarnation(); got.Continues != 2 || got.Inherited != 0 {
+			t.Errorf("shown as %q, the incarnation is %+v", shown, got)
+		}
 	}
 }
 
 // The replica keeps its receiver, while the relay that it follows may have turned to a restored primary.
 func TestAPromotionIsDoubtedIfTheReplicaCaughtUpThroughARelayUnseen(t *testing.T) {
 	t.Parallel()
-	s := lagging(t, 5)
+	s := lagging(t, "a", 5)
 	s.samples[p].Standbys = []origin.Standby{{PID: 3, Name: "never_promoted", NeverPromoted: true}, oldB}
 	s.rounds(p, a, b)
 	s.rounds(a, b)
