@@ -1,14 +1,20 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/freshet/freshet/internal/config/tlstest"
 )
@@ -120,19 +126,46 @@ func TestANewNodeNeverServesAColumnThatItsFileLeavesOut(t *testing.T) {
 	}
 }
 
-func (w *world) revision() int64 { return w.etcd.Server.KV().Rev() }
+// writers notes the addresses through which etcd is asked to write. Its revision would not do, since a running node writes by itself.
+type writers struct{ sync.Map }
+
+func (ws *writers) watch(cfg *embed.Config) {
+	cfg.GRPCAdditionalServerOptions = append(cfg.GRPCAdditionalServerOptions, grpc.ChainUnaryInterceptor(
+		func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			var writes bool
+			switch request := request.(type) {
+			case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.LeaseRevokeRequest:
+				writes = true
+			case *pb.TxnRequest:
+				writes = slices.ContainsFunc(slices.Concat(request.GetSuccess(), request.GetFailure()), func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil })
+			}
+			if writes {
+				ws.Store(metadata.ValueFromIncomingContext(ctx, ":authority")[0], true)
+			}
+			return handle(ctx, request)
+		}))
+}
+
+func (ws *writers) has(addr string) bool {
+	_, found := ws.Load(addr)
+	return found
+}
 
 func TestANodeCannotJoinAnotherCluster(t *testing.T) {
 	secured := func(peer string) string { return "auth: {read: r, fill: f, admin: a, peer: " + peer + "}\n" }
 	staging := "tables: [trips]\nshards: [postgres://u@a/staging]\n"
-	w := newWorld(t)
-	production := w.joinWith("a", w.addr(), store+secured("p"))
-	w.settle(production)
+	var wrote writers
+	w := newWorld(t, wrote.watch)
+	own := w.newRoute().addr
+	production := w.joinWith("a", own, store+secured("p"))
+	if w.settle(production); !wrote.has(own) {
+		t.Fatal("writes go unnoticed")
+	}
 	refused := func(name, file string) {
 		t.Helper()
-		before := w.revision()
-		if _, err := w.tryJoin(t.Context(), w.config(name, w.addr(), file)); !errors.Is(err, ErrOtherCluster) || w.revision() != before {
-			t.Errorf("%s got %v, after %d writes", name, err, w.revision()-before)
+		addr := w.newRoute().addr
+		if _, err := w.tryJoin(t.Context(), w.config(name, addr, file)); !errors.Is(err, ErrOtherCluster) || wrote.has(addr) {
+			t.Errorf("%s got %v; it wrote: %t", name, err, wrote.has(addr))
 		}
 	}
 	refused("other-store", staging+secured("p"))
