@@ -10,7 +10,7 @@ A shard began as a copy of another. Once the owner deleted a row, `doctor` repor
 The manual did not say to delete the copies of the buckets that a clone never takes, and the fix did not name them.
 
 ## Fix
-Both do now. The first guess was to exempt added shards, as the set-up does. But the fault is real: the nodes refuse that key until the copy is deleted.
+Both do now. Added shards are not exempted, as they are by the set-up: `doctor` cannot tell an outdated copy from a misplaced row, which would read as absent. So the fault stays until the copies are deleted.
 
 ## Cost
 None.
