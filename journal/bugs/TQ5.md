@@ -12,6 +12,8 @@ The server stops showing a backup's progress once it has sent the last byte. The
 ## Fix
 A probe remembers which connections have taken a backup, for as long as they last.
 
+That memory was at first the session's, which the member ends after a silent second. CI showed it on a crowded machine. It now passes to the next session with the same run of the server, and the test ends the session itself.
+
 The roll passes that on to later keepers.
 
 **Still open.** If no keeper has recorded the backup before its last byte was sent, PostgreSQL shows the role nothing that tells it from a standby.

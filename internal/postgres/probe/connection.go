@@ -148,7 +148,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 			return origin.Sample{}, marks{}, err
 		}
 	}
-	withStandbys := s.standbys.due()
+	asked, withStandbys := time.Now(), s.standbys.due()
 	r, err := s.exchange(ctx, s.script(question, withStandbys))
 	if err != nil {
 		return origin.Sample{}, marks{}, err
@@ -174,7 +174,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	if withStandbys {
 		s.takeTally(r)
 		confirmed := s.asksConfirmations()
-		if err = s.standbys.take(r); err == nil && confirmed {
+		if err = s.standbys.take(asked, r); err == nil && confirmed {
 			err = s.standbys.takeConfirmations(r)
 		}
 		if err != nil {

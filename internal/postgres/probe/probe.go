@@ -38,6 +38,8 @@ type Prober struct {
 	lifetime time.Duration
 	// known outlives a session, so that reconnecting does not look like a change.
 	known known
+	// last is the latest session, whose list of standbys says which are backups. The server shows that only for a while.
+	last *connection
 	// refused is why the member last turned a connection away. None is tried before retryAt.
 	refused error
 	retryAt time.Time
@@ -109,6 +111,10 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 			}
 			return sample, false, err
 		}
+		if p.last != nil && p.last.started == p.session.started {
+			p.session.standbys.list = p.last.standbys.list
+		}
+		p.last = p.session
 		p.progress()
 	}
 	conn := p.session.conn.Conn()

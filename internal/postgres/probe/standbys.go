@@ -39,6 +39,7 @@ var errOverridden = errors.New("the database's synchronous_commit has changed")
 
 // standbys is what a connection last read with freshet_standbys.
 type standbys struct {
+	// at is when it was asked for. A late reply is no younger.
 	at   time.Time
 	list []origin.Standby
 	slot string
@@ -50,7 +51,7 @@ type standbys struct {
 
 func (s *standbys) due() bool { return time.Since(s.at) >= standbysInterval }
 
-func (s *standbys) take(r *reply) error {
+func (s *standbys) take(asked time.Time, r *reply) error {
 	row := r.row(4)
 	if r.err != nil {
 		return r.err
@@ -60,7 +61,7 @@ func (s *standbys) take(r *reply) error {
 	}
 	var senders []origin.Standby
 	err, earlier := json.Unmarshal([]byte(row[0]), &senders), s.list
-	*s = standbys{at: time.Now(), confirms: row[1] == "t", override: row[2], slot: row[3]}
+	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], slot: row[3]}
 	for i := range senders {
 		// The server stops showing a backup before the client has read it all.
 		sender := &senders[i]

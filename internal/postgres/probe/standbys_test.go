@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -102,6 +103,8 @@ func TestABackupIsNeverPromotedAfterItsLastByteIsSent(t *testing.T) {
 	result := backup.Exec(t.Context(), "BASE_BACKUP (CHECKPOINT 'fast')")
 	p.until("the backup", func(s origin.Sample) bool { return slices.Contains(s.Standbys, exempt) })
 	shardtest.Must(t, result.Close())
+	// The member ends a session that is silent for a second.
+	pgtest.Exec(t, shard.Primary(), "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE application_name LIKE 'freshet:%'")
 	connect("later") // A list that has this one was read after the backup's end.
 	if s := p.until("a later list", func(s origin.Sample) bool { return len(s.Standbys) == 2 }); !slices.Contains(s.Standbys, exempt) {
 		t.Fatalf("standbys: %+v", s.Standbys)
@@ -111,4 +114,26 @@ func TestABackupIsNeverPromotedAfterItsLastByteIsSent(t *testing.T) {
 		broken = fmt.Errorf("a new probe takes the backup for a standby: %+v", s.Standbys)
 	}
 	knownbug.Expect(t, "TQ5", broken)
+}
+
+func TestAListOfStandbysIsAsOldAsItsQuestion(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	p := open(t, shard, shard.Primary())
+	p.lifetime = time.Minute
+	p.take(none)
+	shardtest.Await(t, "the list to be due", p.session.standbys.due)
+	// The statement that lists the standbys waits for this lock, and so its reply is late.
+	locker, err := pgconn.Connect(t.Context(), shard.Primary().DSN)
+	shardtest.Must(t, err)
+	defer postgres.Close(locker)
+	_, err = locker.Exec(t.Context(), "BEGIN; LOCK pg_db_role_setting").ReadAll()
+	shardtest.Must(t, err)
+	released := locker.Exec(t.Context(), `DO $$ BEGIN
+		WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = 'pg_db_role_setting'::regclass) LOOP PERFORM pg_sleep(0.01); END LOOP;
+		PERFORM pg_sleep(0.1); END $$; COMMIT`)
+	if p.take(none); !p.session.standbys.due() {
+		t.Error("the next probe would repeat a list that was asked for over 0.1 s ago")
+	}
+	shardtest.Must(t, released.Close())
 }
