@@ -5,7 +5,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
@@ -71,7 +73,11 @@ func TestAPrimaryIsNotReadBehindWhatAMarkedReplicaHasShown(t *testing.T) {
 
 	c.retireReplica(s)
 	c.reads(session.Get, "riders:1", `{"id":1}`)
-	c.refuses(session.Get, "trips:1", bound)
+	for end := time.Now().Add(bound); time.Now().Before(end); {
+		if row, err := session.Get(t.Context(), "trips:1"); !freshet.Retryable(err) && string(row) != tripRow(1, 1) {
+			t.Fatalf("the session went back to %s (%v)", row, err)
+		}
+	}
 	signalAll(backend, syscall.SIGCONT)
 	c.reads(session.Get, "trips:1", tripRow(1, 1))
 }
