@@ -56,7 +56,7 @@ func (r *records) doubt() string {
 					}
 				}
 			}
-			return fmt.Sprintf("serves nothing, because etcd was restarted or restored while no node ran, and may have brought back a mark that was withdrawn. "+
+			return fmt.Sprintf("serves nothing, because etcd was restarted or restored while no node ran, or just before the last one died, and may have brought back a mark that was withdrawn. "+
 				"Run freshet member out %[1]s %[2]s if that member is still not to be promoted, or else freshet member in %[1]s %[2]s", shard, member)
 		}
 	}
@@ -120,6 +120,20 @@ func (a *agent) replaceVigil(ctx context.Context, old vigil) {
 	}
 	_, _ = client.Revoke(ctx, unused.Early)
 	_, _ = client.Revoke(ctx, unused.Late)
+}
+
+// outstayVigil keeps a node that is to stop until a broken vigil has been replaced, since it may be the last that can vouch for the marks.
+func (a *agent) outstayVigil(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*vigilGap)
+	defer cancel()
+	var found vigil
+	var marks doubts
+	if a.state.read(func(r *records) { found, marks = r.vigil, r.outMarks() }); len(marks) == 0 {
+		return
+	}
+	if unbroken, err := a.unbroken(ctx, found); err == nil && !unbroken {
+		_ = a.state.await(ctx, func(r *records) bool { return r.vigil != found }) // a later node then doubts the marks
+	}
 }
 
 // checkVigil doubts the marks if etcd may have gone back unseen. Nodes that run get the time to show that it has not.
