@@ -230,6 +230,5 @@ func TestAWriteThatCommitsJustAfterItsBucketsReleaseIsNotCalledAbsent(t *testing
 	owner.exec("INSERT INTO trips VALUES (8, 0)")
 	c.nodes[0].Resume()
 	c.reads(c.client.GetStrict, "trips:8", tripRow(8, 0))
-	_, err = c.client.GetStrict(t.Context(), "trips:4")
-	knownbug.Expect(t, "UB2", complain(err != nil, "a row that only the old shard has reads as absent"))
+	c.withholds("trips:4", `shard 0 has "trips:4"`)
 }

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -37,8 +38,9 @@ func (s *Shard) noteUnclaimed(now clock.Instant, change *origin.Change, at wal.L
 	i := slices.IndexFunc(rows, same)
 	crowded := i >= 0 && rows[i].crowded
 	rows = slices.DeleteFunc(rows, same)
-	// A write from before the facts may be from before the release.
-	if claim, had := s.Facts.Ownership.Claim(change.Bucket); !claim.Owned && change.Leaves() && (!had || at > s.Facts.Since) {
+	// A write from before the release is only left behind. The facts bound its position, if the claim does not give it.
+	claim, had := s.Facts.Ownership.Claim(change.Bucket)
+	if !claim.Owned && change.Leaves() && (!had || at > min(s.Facts.Since, cmp.Or(claim.Released, wal.Never))) {
 		rows = append(rows, strayRow{key: strings.Clone(change.Key), bucket: change.Bucket, commit: at, heard: now, crowded: crowded})
 		if len(rows) > maxUnclaimed {
 			oldest := 0

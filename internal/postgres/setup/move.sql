@@ -85,6 +85,7 @@ BEGIN
     SET LOCAL freshet.moving = on;
     UPDATE freshet.ownership SET owned = false, epoch = raised WHERE bucket = ANY (buckets);
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
+    UPDATE freshet.released SET began = pg_current_wal_insert_lsn() WHERE bucket = ANY (buckets);
     latest := raised;
   END IF;
   blind := current_setting('freshet.moving', true) = 'on' AND freshet.checks_rows() AND freshet.keeps_snapshot();

@@ -42,6 +42,14 @@ CREATE TABLE IF NOT EXISTS freshet.released (
   bucket integer PRIMARY KEY,
   digest bigint
 );
+-- Where the log ended as that release began. Nodes take a row that is committed later for a misplaced one, and not for a leftover.
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'freshet.released'::regclass AND attname = 'began') THEN
+    ALTER TABLE freshet.released ADD began pg_lsn;
+  END IF;
+END
+$$;
 
 -- Says that the claims up to an epoch were right in one run of the primary. A restore starts another run, or writes this row anew.
 CREATE TABLE IF NOT EXISTS freshet.confirmed (
