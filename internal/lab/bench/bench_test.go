@@ -1,11 +1,11 @@
 package bench_test
 
 import (
-	"context"
 	"fmt"
-	"log/slog"
+	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,6 +24,12 @@ import (
 var binary = bintest.Binary{Tags: "freshet_flaws"}
 
 func TestMain(m *testing.M) {
+	if text := os.Getenv(partVar); text != "" {
+		if err := playPart(text); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	defer binary.Remove()
 	os.Setenv(fleet.SecretVar, "only for these tests")
 	m.Run()
@@ -120,33 +126,23 @@ func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
 	if err := os.WriteFile(path, text, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	cluster, err := fleet.Load(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	plan, err := cluster.Plan(small(ordinary+`duration_s: 6, faults: [
+	shared := part{Cluster: path, Binary: binary.Path(t), Workload: small(ordinary + `duration_s: 6, faults: [
 		{at_s: 0, do: primary_crash, shard: 0, promote_after_s: 0.5, for_s: 1},
 		{at_s: 2, do: node_kill, node: 1, for_s: 1},
 		{at_s: 2, do: add_column, shards: [0]},
 		{at_s: 3, do: replay_lag, shards: [0], delay_s: 0.2, for_s: 1},
 		{at_s: 3, do: stream_delay, shards: [0], delay_s: 3, for_s: 3},
-		{at_s: 5, do: decode_stall, shards: [0], for_s: 0.5}]`), 1, time.Now().Add(20*time.Second))
-	if err != nil {
-		t.Fatal(err)
-	}
+		{at_s: 5, do: decode_stall, shards: [0], for_s: 0.5}]`)}
+	shared.Start = time.Now().Add(20 * time.Second)
 
-	var parts []func(context.Context) (*report.Record, error)
-	for _, name := range []string{"a", "b", "c"} {
-		parts = append(parts, (&fleet.Host{Plan: plan, Name: name, Dir: t.TempDir(), Binary: binary.Path(t), Log: slog.New(slog.DiscardHandler)}).Serve)
-	}
-	for number := range 2 {
-		parts = append(parts, bench.Remote{Plan: plan, Generator: number, Generators: 2, Driving: bench.Driving{Apps: 2}}.Run)
-	}
+	parts := slices.Repeat([]part{shared}, 5)
+	parts[0].Host, parts[1].Host, parts[2].Host, parts[4].Generator = "a", "b", "c", 1
 	records := make([]*report.Record, len(parts))
 	group, ctx := errgroup.WithContext(t.Context())
-	for i, part := range parts {
+	for i, p := range parts {
+		p.Dir = t.TempDir()
 		group.Go(func() (err error) {
-			records[i], err = part(ctx)
+			records[i], err = p.run(ctx)
 			return err
 		})
 	}
