@@ -6,7 +6,6 @@ import (
 	"unsafe"
 
 	"github.com/freshet/freshet/internal/model/clock"
-	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
 )
 
@@ -38,8 +37,6 @@ const (
 type gate struct {
 	// modestRoom is above the backlog that the gate found, which may take a second to go.
 	room, modestRoom int64
-	// crowd, if set, is the table that most of the backlog waits for, as when that is locked.
-	crowd string
 	refusal
 }
 
@@ -53,9 +50,14 @@ type refusal struct {
 func modest(r *Read, waiters int64) bool { return int64(r.Waiting) < max(modestWaiting, waiters/4) }
 
 // admits reports whether one more read may wait. The last of the room is kept for the keys that are
-// read most, whose fills save the most misses, and for clients and tables that ask for little.
-func (g *gate) admits(waiters int64, r *Read, heat uint8) bool {
-	if table, _ := keyspace.TableName(unsafe.String(unsafe.SliceData(r.Key), len(r.Key))); modest(r, waiters) || g.crowd != "" && table != g.crowd {
+// read most, whose fills save the most misses, and for clients that ask for little.
+func (g *gate) admits(b *backlog, r *Read, heat uint8) bool {
+	waiters := b.Load()
+	// Other tables, which may be locked, cannot take a table's place: it may always have half of an even share.
+	if 2*b.ifAllWereLike(unsafe.String(unsafe.SliceData(r.Key), len(r.Key))) < max(g.room, waiters) {
+		return true
+	}
+	if modest(r, waiters) {
 		return waiters < g.modestRoom
 	}
 	return waiters < g.room*int64(4+min(heat, 12))/8
@@ -99,7 +101,7 @@ func (c *Cache) shed(r *Read, heat uint8, answer *Answer) bool {
 		return false
 	}
 	g := s.gate.Load()
-	if g == nil || g.admits(s.waiters.Load(), r, heat) {
+	if g == nil || g.admits(&s.waiters, r, heat) {
 		return false
 	}
 	s.counts.shed.Add(1)
@@ -174,17 +176,5 @@ func (s *shard) setGate(now clock.Instant, room int64, late bool) {
 	} else if guard != nil && !guard.Busy() {
 		why = refusal{read.OriginSlow, "too many reads are waiting for slow fills"}
 	}
-	s.gate.Store(&gate{room, max(3*room, s.waiters.Load()+leastRoom), s.waiting.crowd(), s.waiting.explain(now, why)})
-}
-
-// crowd returns the table that has three quarters of the waiting keys, by a sample, or "" if there is none.
-func (s *waiting) crowd() string {
-	sample, keys := s.all.Heap[:min(len(s.all.Heap), leastBacklog)], map[string]int{}
-	for _, wq := range sample {
-		table, _ := keyspace.TableName(wq.key)
-		if keys[table]++; 4*keys[table] >= 3*len(sample) {
-			return table
-		}
-	}
-	return ""
+	s.gate.Store(&gate{room, max(3*room, s.waiters.Load()+leastRoom), s.waiting.explain(now, why)})
 }

@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"maps"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -152,23 +154,78 @@ func TestAFullGateCostsNoAllocationAndAdmitsTheModestAndTheHot(t *testing.T) {
 
 // One late moment makes a gate, and the misses of a locked table then keep it for as long as the lock lasts.
 func TestAGateThatOneTableFillsAdmitsTheMissesOfAnother(t *testing.T) {
-	p := newPressed(late, 0)
-	p.knowledge.Change(func(l *fresh.Layout) {
-		other := *l.Tables["t"]
-		other.Name = "u"
-		l.Tables = map[string]*origin.Table{"t": l.Tables["t"], "u": &other}
-	})
-	p.offer(300, 1500*time.Millisecond)
-	p.gap = onTime
-	if p.offer(300, 2*time.Second) == 0 {
-		t.Fatal("there is no gate")
+	for name, c := range map[string]struct {
+		// Each letter of locked is a table, whose clients have so many reads waiting.
+		locked  string
+		waiting int
+		// stall is how long the node stands still before they fill the gate.
+		stall time.Duration
+	}{
+		"steadily":                           {"t", greedy, 0},
+		"after all its reads have timed out": {"t", greedy, 2 * time.Second},
+		"through modest clients":             {"t", 0, 0},
+		"together with a second":             {"tv", greedy, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPressed(late, 0)
+			p.addTables("u", "v")
+			p.offer(300, 1500*time.Millisecond)
+			p.gap = onTime
+			if p.offer(300, 2*time.Second) == 0 {
+				t.Fatal("there is no gate")
+			}
+			p.now = p.now.Add(c.stall)
+			p.offer(0, onTime)
+			for i := 0; p.admitted(c.locked[i%len(c.locked)], c.waiting); i++ {
+				if i > 1000 {
+					t.Fatal("the gate never fills")
+				}
+			}
+			for i := range leastBacklog / 2 / (len(c.locked) + 1) {
+				if !p.admitted('u', greedy) {
+					t.Fatalf("miss %d is refused, with %d waiting", i, p.shard(0).waiters.Load())
+				}
+			}
+		})
 	}
-	var answer Answer
-	for r := p.newRead(greedy); !p.Try(r, &answer); r = p.newRead(greedy) {
+}
+
+func TestTablesThatAreAllOverloadedShareOneGate(t *testing.T) {
+	p := newPressed(late, 0)
+	tables := []string{"u", "v", "w", "x", "y", "z"}
+	p.addTables(tables...)
+	p.offer(300, 3500*time.Millisecond)
+	p.now = p.now.Add(2 * time.Second)
+	p.offer(0, late)
+	for i := range 1000 {
+		p.admitted(tables[i%len(tables)][0], greedy)
+	}
+	if waiters, room := p.shard(0).waiters.Load(), p.shard(0).gate.Load().room; waiters < room/2 || waiters > room {
+		t.Errorf("%d reads wait in a room for %d", waiters, room)
+	}
+}
+
+// addTables adds tables that are like t.
+func (p *pressed) addTables(names ...string) {
+	facts := &p.shard(0).feed.Facts
+	catalog := *facts.Catalog
+	catalog.Tables = slices.Clone(catalog.Tables)
+	p.knowledge.Change(func(l *fresh.Layout) {
+		l.Tables = maps.Clone(l.Tables)
+		for _, name := range names {
+			table := *l.Tables["t"]
+			table.Name = name
+			l.Tables[name], catalog.Tables = &table, append(catalog.Tables, table)
+		}
+	})
+	facts.Catalog = &catalog
+}
+
+// admitted makes a miss of a table, and reports whether it waits.
+func (p *pressed) admitted(table byte, waiting int) bool {
+	r, before := p.newRead(waiting), p.shard(0).waiters.Load()
+	if r.Key[0] = table; !p.Try(r, new(Answer)) {
 		p.Await(p.now, r, p.now.Add(time.Second), &p.heard)
 	}
-	r := p.newRead(greedy)
-	if r.Key[0] = 'u'; p.Try(r, &answer) {
-		t.Errorf("%s is refused: %s", r.Key, answer.Reason)
-	}
+	return p.shard(0).waiters.Load() > before
 }

@@ -72,7 +72,7 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 	}
 	wq := s.queue(now, key, slot, bucket)
 	wq.waiters, wq.deadline = append(wq.waiters, w), min(wq.deadline, w.deadline)
-	s.waiters.Add(1)
+	s.waiters.add(key, 1)
 
 	if w.patience = 0; s.keepers.Hurry(now, w.Arrived, w.need) {
 		if !wq.onFeed {
@@ -206,7 +206,7 @@ func (s *waiting) explain(now clock.Instant, why refusal) refusal {
 func (s *waiting) dismiss(now clock.Instant, wq *queue, done func(*waiter) bool) {
 	before := len(wq.waiters)
 	wq.waiters = slices.DeleteFunc(wq.waiters, done)
-	s.waiters.Add(int64(len(wq.waiters) - before))
+	s.waiters.add(wq.key, len(wq.waiters)-before)
 	if len(wq.waiters) > 0 {
 		s.fills.seekFill(now, wq)
 	} else if !wq.closed {
@@ -251,7 +251,7 @@ func (s *waiting) reroute(wq *queue) {
 			w.refuse(read.NoOwner, "too many reads are waiting for a range to move")
 		}
 	}
-	s.waiters.Add(-int64(len(wq.waiters)))
+	s.waiters.add(wq.key, -len(wq.waiters))
 	wq.waiters = nil
 	s.close(wq)
 }

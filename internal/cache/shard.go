@@ -20,7 +20,7 @@ type shard struct {
 	cache *Cache
 	id    keyspace.Shard
 	// These are read without the lock.
-	waiters atomic.Int64
+	waiters backlog
 	counts  counts
 	gate    atomic.Pointer[gate]
 	// traffic belongs to Tick.

@@ -35,3 +35,17 @@ A frozen `doctor` keeps a WAL sender on each member for 5 s, and not for 1.
 ## Seen since
 With a load average of 72 on 32 cores, `TestSessionsTravelBetweenApplications` failed once, with no violation: its generator sent 6.9% of calls over 100 ms late, and the bench fails a run at 1%.
 That is the bench's verdict on a machine that cannot carry the load, so the limit stays.
+
+These failed with a load over 100:
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `TestALockOnOneTableCostsTheMissesOfAnotherNothing` | [A bug of the gate](K13-gate.md) | Fixed. A machine on which a fill takes over a second still fails it. |
+| `TestAStoreTooLargeForEtcdIsRefusedByName` | Its 10 s began before it parsed its file, which takes five times the CPU of the join. | Of 24 copies on one processor all failed, and now none does. |
+| `TestANodeCannotJoinAnotherCluster` | It took the running node's write of the vigil, 3.5 s after its start, for one of the refused node. | It watches each node's own requests. |
+| `TestHostsAndGeneratorsThatNeverTalkMakeOneRun` | Three hosts' relays and two generators ran in one process, which needed a whole processor and shared its session with the shell's other jobs. | Each has a process and a session, as in a real run. |
+
+The last is only better. On four processors of a crowded machine, beside eight busy loops, 47% to 66% of the calls were late in four runs. Now two of four runs pass, and the others had 1.1% and 2.2%. The limit stays at 1%.
+
+The simulator's `TestReadsGoOnWhileTheSynchronousReplicaIsOutOfReach` failed on 6 of 1,500 seeds. Of the 25 to 29 reads that it counted as refused, 17 to 24 were redirects, which its clients provoke in one read of 20.
+They are now counted apart. The old limit left real refusals 4.5% of the served reads on average. The new one is 4%, and the 1,500 seeds pass.
