@@ -19,8 +19,11 @@ var detailsSQL string
 // facts is one snapshot of the catalogs. Its fields follow facts.sql and details.sql.
 type facts struct {
 	hash uint64
-	// own has, for each configured table, the part of hash that is due to its relations and columns.
-	own       map[int]uint64
+	// These are the parts of hash that are due to a configured table's relations and columns,
+	// to a relation's place in the publication, and to a type. The rest concerns every table.
+	ofConfig            map[int]uint64
+	ofPublished, ofType map[oid]uint64
+
 	relations []relationFact
 	columns   []columnFact
 	published map[oid]publishedFact
@@ -152,7 +155,8 @@ func readFacts(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*fac
 	if err != nil {
 		return nil, err
 	}
-	f := &facts{own: map[int]uint64{}, published: map[oid]publishedFact{}, keys: map[oid]keyFact{}, used: map[oid]usedFact{}, types: map[oid]typeFact{}}
+	f := &facts{ofConfig: map[int]uint64{}, ofPublished: map[oid]uint64{}, ofType: map[oid]uint64{},
+		published: map[oid]publishedFact{}, keys: map[oid]keyFact{}, used: map[oid]usedFact{}, types: map[oid]typeFact{}}
 	for _, values := range rows {
 		hash, err := strconv.ParseInt(values[1], 10, 64)
 		if err == nil {
@@ -171,20 +175,20 @@ func (f *facts) add(kind string, hash uint64, body []byte) (err error) {
 	case "relations":
 		relation := decode[relationFact](body, &err)
 		f.relations = append(f.relations, relation)
-		f.own[relation.Config] ^= hash
+		f.ofConfig[relation.Config] ^= hash
 	case "columns":
 		column := decode[columnFact](body, &err)
 		f.columns = append(f.columns, column)
-		f.own[column.Config] ^= hash
+		f.ofConfig[column.Config] ^= hash
 	case "published":
 		published := decode[publishedFact](body, &err)
-		f.published[published.Relation] = published
+		f.published[published.Relation], f.ofPublished[published.Relation] = published, hash
 	case "keys":
 		key := decode[keyFact](body, &err)
 		f.keys[key.OID] = key
 	case "used":
 		used := decode[usedFact](body, &err)
-		f.used[used.OID] = used
+		f.used[used.OID], f.ofType[used.OID] = used, hash
 	case "types":
 		t := decode[typeFact](body, &err)
 		f.types[t.OID] = t

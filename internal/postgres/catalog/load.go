@@ -21,14 +21,10 @@ func Load(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*origin.C
 	}
 	catalog := &origin.Catalog{Fingerprint: origin.Fingerprint(f.hash ^ hashConfiguration(spec))}
 	spec = f.beforeSplit(spec)
-	var all uint64
-	for _, own := range f.own {
-		all ^= own
-	}
 	for i, configured := range spec.Tables {
 		described := origin.Table{Table: keyspace.Table{Name: configured.Name, Routing: spec.RoutingOf(configured)}}
-		described.Others = origin.Fingerprint(all ^ f.own[i])
 		tree := f.tree(i)
+		described.Others = f.others(i, tree)
 		if t, err := f.table(spec, i, tree); err != nil {
 			described.Problem = err.Error()
 			for _, r := range tree {
@@ -43,6 +39,31 @@ func Load(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*origin.C
 		catalog.Tables = append(catalog.Tables, described)
 	}
 	return catalog, nil
+}
+
+// others returns a table's origin.Table.Others.
+func (f *facts) others(index int, tree []relationFact) origin.Fingerprint {
+	relations, types := map[oid]bool{}, map[oid]bool{}
+	for _, r := range tree {
+		relations[r.OID] = true
+	}
+	for _, column := range f.columns {
+		if column.Config == index && column.Needed {
+			for _, id := range f.within(column.Type) {
+				types[id] = true
+			}
+		}
+	}
+	return origin.Fingerprint(allBut(f.ofConfig, map[int]bool{index: true}) ^ allBut(f.ofPublished, relations) ^ allBut(f.ofType, types))
+}
+
+func allBut[Object comparable](hashes map[Object]uint64, own map[Object]bool) (all uint64) {
+	for object, hash := range hashes {
+		if !own[object] {
+			all ^= hash
+		}
+	}
+	return all
 }
 
 // userTypes lists the user-defined types that a table's key and cached columns are made of.
