@@ -200,16 +200,19 @@ func (k *Keeper) problem(now clock.Instant) string {
 		}
 		return "no proof of freshness: too few members answer"
 	}
+	const starting = "the stream is starting; an open write transaction delays that"
 	switch {
 	case k.stream.state == open:
 		return "the stream is behind"
 	case k.stream.state == opening && k.probes.writer != 0 && now.Sub(max(k.stream.since, k.probes.writerSince)) > longWriter:
 		return fmt.Sprintf("the stream cannot start until write transaction %d has ended on the primary; "+
 			"until then, a table that an open transaction has changed can be read only from a current replica", k.probes.writer)
+	case k.stream.state == opening && k.stream.err != nil && now.Sub(k.stream.since) > shortLife:
+		return fmt.Sprintf("%s (the stream before ended with: %v)", starting, k.stream.err)
 	case k.stream.err != nil && k.bestSource(now) >= 0:
 		return fmt.Sprintf("no stream: %v", k.stream.err)
 	case k.stream.state == opening:
-		return "the stream is starting; an open write transaction delays that"
+		return starting
 	}
 	return "no stream: no member is safe to stream from"
 }

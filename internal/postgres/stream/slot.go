@@ -33,6 +33,8 @@ const (
 // checked for DDL nor kept at a boundary.
 const slotPrefix = "freshet_s_"
 
+var errNoPosition = errors.New("the reply names no starting point")
+
 func slotName() string { return slotPrefix + strings.ToLower(rand.Text()) }
 
 // standingSQL finds the slot of another stream that is furthest on. One that is not streaming yet may be unsound.
@@ -46,10 +48,10 @@ ORDER BY confirmed_flush_lsn DESC LIMIT 1`
 //
 // PostgreSQL does not see to that. While a new slot waits for the first open transactions, it ignores
 // all commits. If one of those was DDL, the slot may decode under the catalog from before it, and leave
-// out a whole table, for as long as it lasts. So a slot that was made across such DDL is made again.
+// out a whole table, for as long as it lasts. So a slot that was made across such DDL is moved on: see outgrowMaking.
 // A copy is as sound as its original, since it decodes from the same place.
 func createSoundSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string) (origin.StreamStart, error) {
-	for limit := settings.Patience; ; {
+	for limit := settings.Patience; ; limit *= 2 {
 		before, err := postgres.Query(ctx, conn, catalog.PublishedSQL)
 		if err != nil {
 			return origin.StreamStart{}, fmt.Errorf("read the catalog: %w", err)
@@ -59,14 +61,17 @@ func createSoundSlot(ctx context.Context, target postgres.Target, conn *pgconn.P
 			return start, err
 		}
 		after, err := postgres.Query(ctx, conn, catalog.PublishedSQL)
-		if err == nil && slices.EqualFunc(before, after, slices.Equal) {
+		sound := slices.EqualFunc(before, after, slices.Equal)
+		if err == nil && !sound {
+			start, sound, err = outgrowMaking(ctx, target, conn, slot, start, limit)
+		}
+		if err == nil && sound {
 			// A new slot can start after a commit that a primary does not show yet, as when that waits for a replica. No stream
 			// would carry it, and a fill would not see it. Nothing says which transactions have logged their commit, so all must end.
 			var shown bool
 			if shown, err = awaitWriters(ctx, conn, onPrimary, limit); shown {
 				return start, nil
 			}
-			limit *= 2
 		}
 		if err == nil {
 			_, err = postgres.Query(ctx, conn, "SELECT pg_drop_replication_slot("+sqltext.Literal(slot)+")")
@@ -101,7 +106,7 @@ func createSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn
 		}
 	}
 	if err == nil {
-		start.From, err = queryLSN(ctx, conn, "SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = "+sqltext.Literal(slot))
+		start.From, err = restartOf(ctx, conn, slot)
 	}
 	if err != nil {
 		return start, fmt.Errorf("create a slot: %w", err)
@@ -109,10 +114,15 @@ func createSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn
 	return start, nil
 }
 
+// restartOf returns the position from which a slot's decoder reads the log.
+func restartOf(ctx context.Context, conn *pgconn.PgConn, slot string) (wal.LSN, error) {
+	return queryLSN(ctx, conn, "SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = "+sqltext.Literal(slot))
+}
+
 func queryLSN(ctx context.Context, conn *pgconn.PgConn, sql string) (wal.LSN, error) {
 	rows, err := postgres.Query(ctx, conn, sql)
 	if len(rows) != 1 {
-		return 0, cmp.Or(err, errors.New("the reply names no starting point"))
+		return 0, cmp.Or(err, errNoPosition)
 	}
 	return wal.ParseLSN(rows[0][0])
 }

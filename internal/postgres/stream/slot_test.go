@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
@@ -50,6 +51,33 @@ func TestASlotThatWasMadeAcrossDDLIsNotUsed(t *testing.T) {
 			r.take()
 			r.learn()
 			r.expect("INSERT INTO trips VALUES (2)", "put trips:2 "+c.row)
+		})
+	}
+}
+
+// A writer is always open, so no slot is made between two changes.
+func TestAStreamStartsWhileDDLGoesOn(t *testing.T) {
+	t.Parallel()
+	for name, member := range map[string]int{"primary": 0, "replica": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard := shardtest.Start(t, pgtest.Options{Replicas: member})
+			shard.SetUp("CREATE TYPE state AS ENUM ('v0'); CREATE TABLE trips (id int PRIMARY KEY, status state DEFAULT 'v0')")
+			writer, next := begin(t, shard, "SELECT pg_current_xact_id()"), pgtest.Connect(t, shard.Primary().DSN)
+			r, round := launch(t, shard, shard.Members[member]), 0
+			r.await("the stream has started", func() bool {
+				round++
+				exec(t, next, fmt.Sprintf("BEGIN; INSERT INTO trips VALUES (%d)", round))
+				shard.Exec(fmt.Sprintf("ALTER TYPE state RENAME VALUE 'v%d' TO 'v%d'", round-1, round))
+				exec(t, writer, "COMMIT")
+				writer, next = next, writer
+				shard.Exec("SELECT pg_log_standby_snapshot()")
+				return r.position() > 0
+			})
+			exec(t, writer, "COMMIT")
+			r.take()
+			r.learn()
+			r.expect("INSERT INTO trips VALUES (0)", fmt.Sprintf(`put trips:0 {"id":0,"status":"v%d"}`, round))
 		})
 	}
 }
