@@ -31,8 +31,7 @@ func (c *Cluster) RecordPast(ctx context.Context, shard keyspace.Shard, past pro
 	if past.Lineage.Booted == 0 {
 		past.Lineage = stored.Lineage // The primary has not answered.
 	}
-	past.Badges = stored.Badges.With(past.Badges...)
-	// Most shards have no earlier runs or unlisted standbys, so their records seldom change.
+	// A lone server that has never been restored needs no record.
 	if len(past.Lineage.Earlier) == 0 {
 		past.Lineage = protocol.Lineage{}
 	}

@@ -1,4 +1,4 @@
-# TY1: No LOST after a recovery to before the shard had its badge (partly open)
+# TY1: No LOST after a recovery to before the shard had its badge (open)
 
 ## Found by
 An independent tester (a model).
@@ -10,15 +10,14 @@ With the nodes stopped, a shard was recovered to a backup from before its presen
 The recovered shard has no badge, or draws a new one. New nodes took the token for another store's, and passed it on unjudged.
 
 ## Fix
-Nodes keep the last 16 badges that each shard has had, and etcd's `past/SHARD` keeps them through a restart. A part with one of those is judged like any other.
+None. One was built, and undone: nodes and etcd kept the last 16 badges that each shard had had, and a part with one of those was judged like any other. That gave the tester's script its `LOST`.
+But it gave false ones after a slip in the file ([UC3](UC3.md)), and after a shard was removed and another added ([UC5](UC5.md)). They never ended, and take no fault, while this bug takes a recovery to before the set-up with every node stopped.
 
-To go by the database that the token names was considered. But two stores that were set up on copies of one disk image have the same, and would then get false alarms.
-
-**Still open, and it cannot be closed without a record:** a lone node that restarts, or an etcd that has lost its data. The recovered shard is then exactly what a second store would be
-that was made from the same backup, while the first lives on. A session may span those two, and must get no `LOST`.
+To tie each badge to its database system would narrow that, but shards and stores are often copies of one disk image. Then a recovered shard is exactly what a second store would be
+that was made from the same backup and given to the same nodes, while the first lives on. A session may span those two, and must get no `LOST`. Only the operator knows which it is, and no command asks.
 
 ## Cost
-Every shard now has a record in etcd, which has one more field.
+None.
 
 ## Test
-`TestARecoveryToBeforeTheBadgeWasDrawnIsReportedByNewNodes`, whose case with a lone node is expected to fail. The tester's script got the older row before the fix, and gets `LOST` now.
+`TestARecoveryToBeforeTheBadgeWasDrawnIsReportedByNewNodes` is expected to fail.

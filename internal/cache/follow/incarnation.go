@@ -45,7 +45,6 @@ type logIdentity struct {
 // The node judges for itself whether its entries still belong to that log, since the keepers
 // that fed it may be gone, and their successors know nothing of what came before.
 func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
-	s.next.Badges = s.next.Badges.With(s.next.Badge)
 	before := s.incarnation
 	if theirs := &report.Incarnation; s.next.Applied <= before.Held || theirs.Booted == before.Booted && theirs.Seen > before.Seen {
 		s.followed = min(s.next.Applied, before.Held)

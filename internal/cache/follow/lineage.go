@@ -48,11 +48,11 @@ func (s *Shard) learnLineage(told *protocol.Lineage) bool {
 
 // Past returns what later nodes could not find out by themselves.
 func (ks *Keepers) Past() protocol.Past {
-	return protocol.Past{Census: ks.census, Lineage: ks.shard.lineage(), Badges: ks.shard.next.Badges}
+	return protocol.Past{Census: ks.census, Lineage: ks.shard.lineage()}
 }
 
 // Recall takes the Past of an earlier node, as if that still ran. It must come before Configure.
 func (ks *Keepers) Recall(past protocol.Past) {
 	ks.census, ks.shard.recalled = past.Census, &past.Lineage
-	ks.census.Recalled, ks.shard.next.Badges = true, past.Badges
+	ks.census.Recalled = true
 }

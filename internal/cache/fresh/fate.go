@@ -35,7 +35,7 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return familiar, end
 	}
 	r := g.find(part)
-	if r == nil && v.neverOwned(part) {
+	if r == nil && v.disowns(part) {
 		return alien, 0
 	} else if part.Open() && part.Incarnation == g.Current {
 		return familiar, wal.Never
@@ -73,11 +73,6 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 
 // disowns reports whether a part has the badge of another shard than the view's.
 func (v *View) disowns(part *token.Part) bool { return part.Badge != 0 && part.Badge != v.Badge }
-
-// neverOwned reports whether a part has a badge that the shard is not known ever to have had.
-func (v *View) neverOwned(part *token.Part) bool {
-	return v.disowns(part) && !slices.Contains(v.Badges, part.Badge)
-}
 
 // outlives reports whether a history left the run's at a failover that kept all its acknowledged writes.
 // A token lies a little past its write, so one past that fork has lost nothing.

@@ -22,7 +22,7 @@ func (l *Layout) lostBeforeRemoval(part *token.Part) bool {
 	for _, last := range slices.Backward(l.removed) {
 		if last.Shard != part.Shard || last.Lineage.find(part) == nil {
 			continue
-		} else if v := l.View(part.Shard); v != nil && !v.neverOwned(part) {
+		} else if v := l.View(part.Shard); v != nil && !v.disowns(part) {
 			return false // It is back, and can speak for itself.
 		}
 		// No more news will come.

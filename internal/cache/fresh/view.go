@@ -17,7 +17,6 @@ import (
 type View struct {
 	Shard   keyspace.Shard
 	Badge   keyspace.Badge
-	Badges  protocol.Badges
 	History wal.History
 	// Birthplace is the database system in which the badge was drawn, or zero if that is not known.
 	Birthplace wal.SystemID
