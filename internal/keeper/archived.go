@@ -14,7 +14,7 @@ func (k *Keeper) awaitsBound(now clock.Instant, g *grant) bool {
 	waits := false
 	for i, member := range k.config.Spec.Members {
 		m := k.ledger.Member(i)
-		if k.ledger.OnHistory(i) && m.Held >= g.fill.Upper {
+		if m.Sent >= g.filledAt && k.ledger.OnHistory(i) && m.Held >= g.fill.Upper {
 			g.fill.Archived = false
 			return false
 		}
