@@ -204,6 +204,12 @@ func (k *Keeper) speaksForScout(member int) bool {
 		k.ledger.OnHistory(member) && m.History.Equal(k.ledger.History()) && factsOf(m).Version() == k.facts.Version()
 }
 
+// scoutCovers reports whether the scout has named every key that changed from one position to another.
+func (k *Keeper) scoutCovers(from, to wal.LSN) bool {
+	s := &k.scout
+	return s.log.base <= from && to <= s.log.checked && s.history.Equal(k.ledger.History()) && s.facts == k.facts.Version()
+}
+
 // scouted answers a node's last poll, once, if the scout is ahead of the stream.
 func (k *Keeper) scouted(n *node) *protocol.Scouted {
 	l, asked := &k.scout.log, n.scoutFrom

@@ -87,13 +87,18 @@ func (k *Keeper) unchangedSince(secure wal.LSN, key string, at wal.LSN) bool {
 	if at <= secure {
 		return true
 	}
+	hash := origin.HashKey([]byte(key))
+	changes := func(r record) bool {
+		return len(r.Tables) > 0 || r.Filter != nil && r.Filter.Has(hash) ||
+			slices.ContainsFunc(r.Changes, func(c origin.Change) bool { return c.Key == key })
+	}
+	// A scout speaks for what the stream cannot reach. It may name a key at a later commit, so all that it has found counts.
+	if from := max(secure, l.checked); from < at && secure >= k.facts.Since && k.scoutCovers(from, at) {
+		return !slices.ContainsFunc(k.scout.log.between(from, wal.Never), changes) && k.unchangedSince(secure, key, from)
+	}
 	// The log must name every key at its own commit, which a scout's summary does not.
 	if secure < max(l.base, k.trust.scouted, k.trust.doubtful, k.facts.Since) || l.checked < at {
 		return false
 	}
-	hash := origin.HashKey([]byte(key))
-	return !slices.ContainsFunc(l.between(secure, at), func(r record) bool {
-		return len(r.Tables) > 0 || r.Filter != nil && r.Filter.Has(hash) ||
-			slices.ContainsFunc(r.Changes, func(c origin.Change) bool { return c.Key == key })
-	})
+	return !slices.ContainsFunc(l.between(secure, at), changes)
 }

@@ -151,3 +151,25 @@ func TestHitsGoOnWhileTheStreamedReplicaGetsNoLog(t *testing.T) {
 	c.kept("trips:100")
 	c.refuses(c.client.Get, "trips:2", time.Millisecond)
 }
+
+func TestStrictMissesGoOnWhileTheStreamedReplicaLacksAnotherKeysCommit(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum)
+	s := c.shards[0]
+	c.warm("trips:1")
+	c.awaitWitnesses()
+	source := s.streamed(s.Replicas())
+	s.redirect(source, nil)
+	// The primary's stream and probes must not hear of the commit.
+	for _, n := range c.nodes {
+		n.Pause()
+	}
+	s.setRev(1, 1)
+	s.Primary().Kill()
+	for _, n := range c.nodes {
+		n.Resume()
+	}
+	c.follows("trips:1", tripRow(1, 1))
+	c.reads(c.client.GetStrict, "trips:2", tripRow(2, 0))
+	c.refuses(c.client.GetStrict, "trips:1", time.Millisecond)
+}
