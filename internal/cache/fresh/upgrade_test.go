@@ -66,7 +66,7 @@ func TestANodeThatMissesMuchLogAfterARestoreSuspectsNoSecondOne(t *testing.T) {
 			awake.runs(1, 3, 20*megabyte+5000)
 			suspicious := paused.Lineage.Earlier()
 			fresh.Lineage.Learn(suspicious)
-			// If no node saw more, the new run may have either log. That outlasts it.
+			// If no node saw more, the new run may be a second restore, of the first log. That suspicion outlasts the run.
 			report(t, fresh.expect(2, 1000, true), restored().runs(1, 3, 20*megabyte+5000).runs(1, 4, 20*megabyte+5500).expect(2, 1000, true))
 			if paused.Lineage.Conferred = arrival + 1; paused.expect(2, 1000, false) != nil {
 				t.Error("the paused node reports a loss before it has heard the others")
@@ -80,6 +80,12 @@ func TestANodeThatMissesMuchLogAfterARestoreSuspectsNoSecondOne(t *testing.T) {
 			report(t, paused.runs(1, 4, 20*megabyte+5500).expect(2, 1000, false))
 		})
 	}
+}
+
+// It looks just like a second restore, from a later copy of the first log.
+func TestARestartAfterLogThatNoNodeSawLosesNothing(t *testing.T) {
+	s := new(story).runs(1, 1, 60*megabyte).runs(1, 2, 1000).runs(1, 3, 20*megabyte+5000)
+	knownbug.Expect(t, "returned-log", s.expect(2, 1000, false))
 }
 
 func TestANodeThatMissesTheRollbackOfAnUpgradeLearnsOfTheNext(t *testing.T) {
