@@ -12,7 +12,7 @@ Standbys are counted, not matched. While one is missing, `listedSince` takes any
 ## Fix
 First the count became a roll that gave each connection an owner, by slot, name or guess, and knew a standby again by its slot or name. Three rounds of patches to those guesses each bred new bugs (TQ1 to TQ3, TV1 to TV3).
 
-Now there is one rule. A receiver makes one connection, so when some receivers can have made only as many connections as they are, those are members', for life. Any other is a stranger's, and when it ends there is
+Now there is one rule. A receiver makes one connection, so when some receivers can have made only as many connections as they are, those are members', for as long as the members show those receivers. Any other is a stranger's, and when it ends there is
 no proof until a member is promoted or the operator names the primary. Guessing, trading, returning, renaming, listing by name and the two-minute excuse are gone. etcd keeps the ties of every shard that has a replica.
 
 Start times and addresses would tie more connections, but need `pg_read_all_stats`, which the role lacks. A first version gave a silent member's connection no time unless it had a slot. The simulator
@@ -21,7 +21,7 @@ then refused for good after restarts of replicas that have only their names, so 
 Reading the old code showed one more hole: a new keeper that heard a deposed primary first dropped the inherited strangers when it learned the newer timeline.
 
 **Still open.** A standby that has the name and the slot of a member out of reach shows exactly what that member would. If neither has a slot, that lasts 30 s. The rule also assumes that a receiver's connection
-is among those shown, and that one with its member's name is its own. So a replica with neither a slot nor that name can be given a stranger's, if it follows an unlisted server or the stranger has the name.
+is among those shown if it has one of that replica's names, or if no other standby could be a relay. [UA1](UA1.md) and [UA4](UA4.md) say what that leaves open.
 
 ## Cost
 An unlisted standby that reconnects, also after a restart of its primary, needs `freshet promoted`. So does a replica's connection that ends before it is tied ([TD7](TD7.md), [TV1](TV1.md)).

@@ -25,7 +25,7 @@ const (
 
 // Reported takes a keeper's report.
 func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report) {
-	if ks.heardAt = now; len(report.Census.Members) > 0 {
+	if ks.heardAt = now; report.Census.Supersedes(ks.census) {
 		ks.census = report.Census
 	}
 	k.pulse.measure(now, report.Polled)

@@ -10,6 +10,9 @@ import (
 // MemberID is a hash of a member's name and URL.
 type MemberID uint64
 
+// RunID is a hash of a MemberID and of when the server at that URL had started.
+type RunID uint64
+
 // Census says whose each of a shard's replication connections is. A standby that has left shows nowhere, so nodes keep
 // the latest Census for new keepers. The zero Census says that none has been taken. It is immutable.
 type Census struct {
@@ -21,8 +24,23 @@ type Census struct {
 	Unlisted int
 	// Disowned are the histories of the members that were known to be primaries when they were marked out.
 	Disowned []wal.History
+	// Word is the latest that the operator has given.
+	Word Word `json:",omitzero"`
 	// Recalled says that it comes from etcd, so that it may be older than a running node's.
 	Recalled bool `json:"-"`
+}
+
+// Supersedes reports whether a node should keep this Census in place of another. That of a keeper which has missed
+// the operator's word does not, so that the word reaches it with the node's next poll.
+func (c Census) Supersedes(kept Census) bool {
+	return len(c.Members) > 0 && (c.Word.At >= kept.Word.At || c.System != kept.System)
+}
+
+// Word says that the operator has named the primary, and which strangers had left by then.
+type Word struct {
+	// At is by that member's clock, but later than any earlier Word's.
+	At      origin.ServerTime
+	Covered []Connection
 }
 
 // Roll sorts the connections by their owners.
@@ -30,15 +48,18 @@ type Roll struct {
 	// Seats has one for each member.
 	Seats     []Seat
 	Strangers []Stranger
-	// Others may end at any time: they are what a member has left behind, or have taken a backup.
+	// Others may end at any time: they have taken a backup, or were in a pool with a receiver that has ended.
 	Others []Connection
+	// Left may end unless they confirm more log: their members no longer show the receivers that made them.
+	Left []Connection `json:",omitempty"`
 	// Waived may end unless they confirm more log: the operator has given them up.
 	Waived []Connection
 }
 
 // Clone returns a Roll whose lists may be changed.
 func (r Roll) Clone() Roll {
-	return Roll{Seats: slices.Clone(r.Seats), Strangers: slices.Clone(r.Strangers), Others: slices.Clone(r.Others), Waived: slices.Clone(r.Waived)}
+	return Roll{Seats: slices.Clone(r.Seats), Strangers: slices.Clone(r.Strangers), Others: slices.Clone(r.Others),
+		Left: slices.Clone(r.Left), Waived: slices.Clone(r.Waived)}
 }
 
 // Connection is a standby's connection to a member. The zero Connection is an unknown one.
@@ -54,14 +75,16 @@ func (c Connection) Is(other Connection) bool {
 	return c.PID == other.PID && c.Booted == other.Booted && c.Name == other.Name
 }
 
-// Seat is the connection that was last tied to a member.
+// Seat is the connection that was last tied to a member. It keeps only its name and slot once its receiver has ended.
 type Seat struct {
 	Connection
 	// Receiver is the member's end of it, and ReceiverBooted is when the member had started.
 	Receiver       origin.PID
 	ReceiverBooted origin.ServerTime
 	// Pooled says that it was tied together with other members' connections, which nothing tells apart.
-	Pooled bool `json:"Guessed"`
+	Pooled bool
+	// Guessed is only in some of etcd's records, and says that it may be any standby's.
+	Guessed bool `json:",omitempty"`
 	// Away says that the member does not answer, or follows nobody.
 	Away bool
 }
@@ -71,6 +94,6 @@ type Stranger struct {
 	Connection
 	// Gone says that no member shows it, or that it has fallen silent.
 	Gone bool
-	// Not are the members that are known not to have made it.
-	Not []MemberID
+	// Not are the servers that are known not to have made it. A member's address may come to lead to the one that has.
+	Not []RunID
 }

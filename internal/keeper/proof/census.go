@@ -42,14 +42,18 @@ type attachment struct {
 	// It has kept answering since attachedAt.
 	sent, received, attachedAt clock.Instant
 	// leads is the history of which it is the primary, if it is one.
-	leads wal.History
+	leads    wal.History
+	timeline wal.Timeline
+	clock    origin.ServerTime
+	// displaced is when a server had started that the member's address has left, and which may well be running.
+	displaced origin.ServerTime
 	// It first showed this receiver at receiverAt, and did not have it yet at priorAt.
 	receiver            process
 	receiverAt, priorAt clock.Instant
-	// slot is the one that it is set to follow through.
-	slot   string
-	pulses []*pulse
-	link   link
+	// slot is the one that it is set to follow through, and defaultName what it calls itself unless told otherwise.
+	slot, defaultName string
+	pulses            []*pulse
+	link              link
 }
 
 type census struct {
@@ -61,6 +65,7 @@ type census struct {
 	endedAt clock.Instant
 	// inherited is what nodes have told of the census before this keeper's.
 	inherited protocol.Census
+	word      protocol.Word
 }
 
 func (l *Ledger) noteAttachment(i int, sent clock.Instant, sample *origin.Sample) {
@@ -72,8 +77,16 @@ func (l *Ledger) noteAttachment(i int, sent clock.Instant, sample *origin.Sample
 		l.census.endedAt = l.now
 	}
 	if receiver := (process{sample.Receiver, sample.Booted}); receiver != a.receiver {
-		a.receiver, a.receiverAt, a.priorAt = receiver, l.now, a.sent
+		a.priorAt = a.sent
+		// A server that had started before the last one answered is another, and may have had its receiver all along.
+		if receiver.booted != a.receiver.booted && receiver.booted < a.clock {
+			if a.priorAt = 0; l.attached(i) || a.slot == "" { // Otherwise the last one's slot will show if it is alive.
+				a.displaced = a.receiver.booted
+			}
+		}
+		a.receiver, a.receiverAt = receiver, l.now
 	}
+	a.timeline, a.clock, a.defaultName = sample.History.Timeline, sample.Clock, sample.DefaultName
 	if a.sent, a.received, a.slot, a.leads = sent, l.now, sample.Slot, (wal.History{}); sample.Primary {
 		a.leads = sample.History
 	}
@@ -139,6 +152,12 @@ func (l *Ledger) memberID(i int) protocol.MemberID {
 	return protocol.MemberID(h.Sum64())
 }
 
+func (l *Ledger) runID(i int) protocol.RunID {
+	h := fnv.New64a()
+	_, _ = fmt.Fprint(h, l.memberID(i), l.members[i].attachment.receiver.booted)
+	return protocol.RunID(h.Sum64())
+}
+
 func (l *Ledger) memberIDs() []protocol.MemberID {
 	ids := make([]protocol.MemberID, len(l.members))
 	for i := range ids {
@@ -154,13 +173,15 @@ func (l *Ledger) inheritedRoll() protocol.Roll {
 	if told.System != l.history.System {
 		return roll
 	}
-	if roll.Others = slices.Clone(told.Others); told.Timeline == l.history.Timeline {
+	if roll.Others, roll.Left = slices.Clone(told.Others), slices.Clone(told.Left); told.Timeline == l.history.Timeline {
 		roll.Strangers = append(slices.Clone(told.Strangers), make([]protocol.Stranger, max(0, told.Unlisted-len(told.Strangers)))...)
 		roll.Waived = slices.Clone(told.Waived)
 	}
 	poolSplit := false
 	for was, seat := range told.Seats {
 		switch i := slices.Index(ids, told.Members[was]); {
+		case seat.Guessed:
+			poolSplit = true
 		case i >= 0:
 			roll.Seats[i] = seat
 		case seat.Away && seat.Slot != "":
@@ -169,27 +190,38 @@ func (l *Ledger) inheritedRoll() protocol.Roll {
 			poolSplit = true
 		}
 	}
-	if poolSplit { // Any of the pool's connections may be the removed member's.
-		roll.Others = nil
-		for i := range roll.Seats {
-			if roll.Seats[i].Pooled {
-				roll.Seats[i] = protocol.Seat{}
-			}
-		}
+	if poolSplit {
+		splitPools(&roll)
 	}
 	return roll
+}
+
+// knownRoll returns this keeper's roll, or the last one's until it has its own.
+func (l *Ledger) knownRoll() protocol.Roll {
+	if l.census.taken {
+		return l.census.roll
+	}
+	return l.inheritedRoll()
+}
+
+// splitPools is for when a server of a pool is no member now. Any of the pool's connections may be that server's.
+func splitPools(roll *protocol.Roll) {
+	roll.Others = nil
+	for i := range roll.Seats {
+		if roll.Seats[i].Pooled {
+			roll.Seats[i] = protocol.Seat{}
+		}
+	}
 }
 
 // forgetCensus is for when the primary has changed, or is known not to have. The strangers that are still there are enrolled anew.
 func (l *Ledger) forgetCensus() {
 	c := &l.census
-	if !c.taken {
-		c.roll = l.inheritedRoll()
-	}
+	c.roll = l.knownRoll()
 	c.roll.Strangers, c.taken = nil, true
 	connections, _ := l.connections()
 	for _, conn := range connections {
-		if conn.shownAt, conn.moved = l.now, false; conn.silent && !slices.ContainsFunc(c.roll.Waived, conn.Is) {
+		if conn.watchFrom(l.now); conn.silent && !slices.ContainsFunc(c.roll.Waived, conn.Is) {
 			c.roll.Waived = append(slices.Clip(c.roll.Waived), conn.Connection)
 		}
 	}
@@ -227,12 +259,8 @@ func (l *Ledger) unwatchedProblem() string {
 	if l.primaryAttached() || flaw.On(flaw.Unlisted) {
 		return ""
 	}
-	roll := l.census.roll
-	if !l.census.taken {
-		roll = l.inheritedRoll()
-	}
 	connections, _ := l.connections()
-	for _, standby := range roll.Strangers {
+	for _, standby := range l.knownRoll().Strangers {
 		if c := findPulse(connections, standby.Connection); c == nil || c.silent {
 			return fmt.Sprintf("the primary does not answer, and a standby that is not a member may have been promoted (application_name %q, slot %q); "+
 				"bring the primary back, promote a member, or list that standby", standby.Name, standby.Slot)
@@ -248,13 +276,17 @@ func (l *Ledger) Census() protocol.Census {
 		return protocol.Census{}
 	}
 	return protocol.Census{System: l.history.System, Timeline: l.history.Timeline, Members: l.memberIDs(),
-		Roll: c.roll, Unlisted: len(c.roll.Strangers), Disowned: l.disowned()}
+		Roll: c.roll, Unlisted: len(c.roll.Strangers), Disowned: l.disowned(), Word: c.word}
 }
 
 // Inherit takes another keeper's Census, whose roll matters only until this one has its own.
 func (l *Ledger) Inherit(told protocol.Census) {
 	l.inheritDisowned(told.Disowned)
+	l.hearWord(told)
 	c := &l.census
+	if told.Word.At < c.word.At {
+		told = pardoned(told, c.word.Covered)
+	}
 	better := told.Unlisted >= c.inherited.Unlisted || told.Timeline > c.inherited.Timeline || told.System != c.inherited.System
 	if len(c.inherited.Members) > 0 && told.Recalled != c.inherited.Recalled {
 		better = !told.Recalled

@@ -24,6 +24,9 @@ type wire struct {
 	lost  bool
 	// watched is for how many rounds the keepers have had a fair look at it.
 	watched int
+	// booted is when its standby started. twin says that nothing tells it from a member's, which the manual rules out.
+	booted origin.ServerTime
+	twin   bool
 }
 
 // fairLook is the two seconds for which the manual asks that a standby was seen.
@@ -38,7 +41,9 @@ type estate struct {
 	hidden  [3]bool
 	wires   []*wire
 	lastPID origin.PID
-	told    protocol.Census
+	// relays are the unlisted standbys that replicas follow, if any.
+	relays [3]*wire
+	told   protocol.Census
 	// escaped says that an unlisted standby has left since the operator last named the primary.
 	escaped bool
 	log     []string
@@ -50,6 +55,7 @@ func newEstate(t *testing.T, seed uint64) *estate {
 	for i, name := range [...]string{a: "a", b: "b"} {
 		if i != p {
 			e.names[i], e.samples[i].Slot = e.pick(name, name, "walreceiver", "p"), e.pick("", name, "slot_"+name)
+			e.samples[i].DefaultName = "walreceiver"
 			e.reconnect(i, false)
 		}
 	}
@@ -67,7 +73,7 @@ func (e *estate) add(owner int, name, slot string) {
 	e.end(func(w *wire) bool { return slot != "" && w.Slot == slot })
 	e.lastPID++
 	standby := origin.Standby{PID: e.lastPID, Name: name, Slot: slot, NeverPromoted: name == origin.NeverPromotedName}
-	e.wires = slices.Insert(e.wires, e.random.IntN(len(e.wires)+1), &wire{Standby: standby, owner: owner})
+	e.wires = slices.Insert(e.wires, e.random.IntN(len(e.wires)+1), &wire{Standby: standby, owner: owner, booted: origin.ServerTime(e.now) - origin.ServerTime(len(e.log))})
 	e.note("%d makes %+v", owner, standby)
 }
 
@@ -76,10 +82,15 @@ func (e *estate) end(which func(*wire) bool) {
 		if !which(w) {
 			return false
 		}
-		e.escaped = e.escaped || w.owner == nobody && !w.NeverPromoted && w.watched >= fairLook
+		e.escaped = e.escaped || w.owner == nobody && !w.NeverPromoted && !w.twin && w.watched >= fairLook
 		e.note("%d ends", w.PID)
 		return true
 	})
+	for i, relay := range e.relays {
+		if relay != nil && !slices.Contains(e.wires, relay) {
+			e.relays[i], e.samples[i].Receiver = nil, 0
+		}
+	}
 }
 
 func (e *estate) disconnect(i int, lingers bool) {
@@ -87,7 +98,7 @@ func (e *estate) disconnect(i int, lingers bool) {
 	for _, w := range e.wires {
 		w.lost = w.lost || w.owner == i
 	}
-	e.samples[i].Receiver = 0
+	e.samples[i].Receiver, e.relays[i] = 0, nil
 	e.note("%d follows nobody", i)
 }
 
@@ -95,9 +106,12 @@ func (e *estate) disconnect(i int, lingers bool) {
 func (e *estate) reconnect(i int, lingers bool) {
 	e.disconnect(i, lingers)
 	e.add(i, e.names[i], e.samples[i].Slot)
+	if e.samples[i].History = e.samples[p].History; !e.shard.Members[i].Named(e.names[i]) && e.names[i] != "custom" {
+		e.samples[i].DefaultName = e.names[i]
+	}
 	if e.samples[i].Receiver = 1 + e.lastPID + origin.PID(e.samples[p].Booted)<<10; e.random.IntN(2) == 0 {
 		e.samples[i].Receiver = 1
-		e.samples[i].Booted++
+		e.samples[i].Booted = max(e.samples[i].Booted, e.samples[i].Clock) + 1
 	}
 }
 
@@ -135,16 +149,25 @@ func (e *estate) passesForHidden(w *wire) bool {
 	return slices.ContainsFunc([]int{a, b}, func(i int) bool { return e.hidden[i] && w.Slot == "" && e.shard.Members[i].Named(w.Name) })
 }
 
+// list has the primary read its standbys anew.
+func (e *estate) list() {
+	e.samples[p].Standbys = nil
+	for _, w := range e.wires {
+		if w.Slot != "" && !w.lost {
+			w.Flushed = max(w.Flushed, e.samples[p].Held) + 1
+		}
+		e.samples[p].Standbys = append(e.samples[p].Standbys, w.Standby)
+		w.watched++
+	}
+}
+
 // run has the members answer in any order. The primary's list may be a round old.
 func (e *estate) run(rounds int, check func()) {
 	for round := range rounds {
 		if round > 0 || e.random.IntN(2) == 0 {
-			e.samples[p].Standbys = nil
-			for _, w := range e.wires {
-				e.samples[p].Standbys = append(e.samples[p].Standbys, w.Standby)
-				w.watched++
-			}
+			e.list()
 		}
+		e.samples[a].Clock, e.samples[b].Clock = origin.ServerTime(e.now), origin.ServerTime(e.now)
 		e.unwatch(func(w *wire) bool { return w.watched < fairLook && (e.Primary() < 0 || e.passesForHidden(w)) })
 		e.probe(slices.DeleteFunc(e.random.Perm(3), func(i int) bool { return e.hidden[i] })...)
 		if census := e.Census(); len(census.Members) > 0 {

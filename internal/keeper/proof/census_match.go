@@ -11,19 +11,22 @@ import (
 )
 
 // A receiver makes one connection, and shows only once it has. So if some receivers can have made only as many
-// connections as they are, those are all members'. They are then tied, for as long as they last. Nothing is guessed: any
-// other connection is a stranger's, and no later one stands in for it.
+// connections as they are, those are all members'. They are then tied, for as long as the members show those receivers.
+// Nothing is guessed: any other connection is a stranger's, and no later one stands in for it.
 
 // mostEnded bounds the roll while a stranger keeps reconnecting. One that has ended is enough for a refusal.
 const mostEnded = 16
+
+// mostExcluded bounds it while a member keeps restarting. The present runs are noted again and again.
+const mostExcluded = 32
 
 // evidence says why a connection may be a receiver's. Only those with the strongest are candidates.
 type evidence int
 
 const (
 	noEvidence evidence = iota
-	// neitherHasSlot is all that there is for a replica that does not use its member's name.
-	neitherHasSlot
+	// noSlot is all that there is for a replica that does not use its member's name, and holds no slot.
+	noSlot
 	// sameName needs no slot, since a connection has its slot only while it streams.
 	sameName
 	sameSlot
@@ -58,13 +61,17 @@ func (l *Ledger) match(last protocol.Roll) protocol.Roll {
 // followConnections brings what the roll has up to date.
 func (m *matching) followConnections() {
 	for i := range m.Seats {
+		if seat := &m.Seats[i]; seat.PID != 0 && m.attached(i) && !m.seated(i) {
+			m.vacate(i)
+		}
 		m.Seats[i].Away = !m.follows(i)
 	}
 	m.Others = slices.DeleteFunc(m.Others, func(c protocol.Connection) bool { return m.census.taken && m.lastShown(c) == nil })
-	m.Waived = slices.DeleteFunc(m.Waived, func(c protocol.Connection) bool {
+	endedOrAlive := func(c protocol.Connection) bool {
 		p := m.lastShown(c)
 		return p == nil && m.census.taken || p != nil && p.moved
-	})
+	}
+	m.Left, m.Waived = slices.DeleteFunc(m.Left, endedOrAlive), slices.DeleteFunc(m.Waived, endedOrAlive)
 	for _, c := range m.shown {
 		if c.backup && !m.tied(c.Connection) {
 			m.Others = append(m.Others, c.Connection)
@@ -86,8 +93,29 @@ func (m *matching) followConnections() {
 	})
 }
 
+// vacate ends the tie of a receiver that its member no longer shows. The connection may linger, or be that of a
+// server which the member's address has left.
+func (m *matching) vacate(i int) {
+	seat, displaced := m.Seats[i], m.members[i].attachment.displaced
+	m.Seats[i] = protocol.Seat{Connection: protocol.Connection{Name: seat.Name, Slot: seat.Slot}}
+	from := m.now
+	switch alive := displaced != 0 && displaced == seat.ReceiverBooted; {
+	case alive && seat.Pooled:
+		splitPools(&m.Roll)
+	case alive:
+	case seat.Pooled:
+		m.Others = append(m.Others, seat.Connection)
+	default:
+		m.Left, from = append(m.Left, seat.Connection), from.Add(censusSteady) // Its last confirmation may be on the way.
+	}
+	if p := m.lastShown(seat.Connection); p != nil {
+		p.watchFrom(from)
+	}
+}
+
 func (m *matching) tied(c protocol.Connection) bool {
-	return slices.ContainsFunc(m.Seats, func(s protocol.Seat) bool { return s.Is(c) }) || slices.ContainsFunc(m.Others, c.Is)
+	return slices.ContainsFunc(m.Seats, func(s protocol.Seat) bool { return s.Is(c) }) ||
+		slices.ContainsFunc(m.Others, c.Is) || slices.ContainsFunc(m.Left, c.Is)
 }
 
 func (m *matching) stranger(c *pulse) int {
@@ -98,25 +126,28 @@ func (m *matching) dismiss(c *pulse) {
 	m.Strangers = slices.DeleteFunc(m.Strangers, func(s protocol.Stranger) bool { return s.Is(c.Connection) })
 }
 
-// seeking reports whether a member has a receiver without a tie.
-func (m *matching) seeking(i int) bool {
-	seat, receiver := &m.Seats[i], m.members[i].attachment.receiver
-	return m.follows(i) && (seat.Receiver != receiver.pid || seat.ReceiverBooted != receiver.booted)
+// seated reports whether a member last showed the receiver of its seat.
+func (m *matching) seated(i int) bool {
+	return m.members[i].attachment.receiver == process{m.Seats[i].Receiver, m.Seats[i].ReceiverBooted}
 }
+
+// seeking reports whether a member has a receiver without a tie.
+func (m *matching) seeking(i int) bool { return m.follows(i) && !m.seated(i) }
 
 func (m *matching) evidence(i int, c *pulse) evidence {
 	a, k := &m.members[i].attachment, m.stranger(c)
 	switch {
-	case m.tied(c.Connection), c.absentAt > a.receiverAt.Add(listLag), k >= 0 && slices.Contains(m.Strangers[k].Not, m.memberID(i)):
+	case m.tied(c.Connection), c.absentAt > a.receiverAt.Add(listLag), k >= 0 && slices.Contains(m.Strangers[k].Not, m.runID(i)):
 	case c.Slot != "":
 		if c.Slot == a.slot {
 			return sameSlot
 		}
-	case c.neverPromoted:
+	case c.tool():
 	case m.shard.Members[i].Named(c.Name):
 		return sameName
-	case a.slot == "":
-		return neitherHasSlot
+	case c.neverPromoted:
+	case a.slot == "", a.timeline < m.history.Timeline: // A sender lets go of its slot at the end of an old timeline.
+		return noSlot
 	}
 	return noEvidence
 }
@@ -135,7 +166,7 @@ func (m *matching) claims() (claims []claim) {
 		if a := &m.members[i].attachment; !m.seeking(i) || m.at < a.receiverAt.Add(listLag) || a.sent < m.census.endedAt {
 			continue
 		}
-		next := claim{member: i, evidence: neitherHasSlot}
+		next := claim{member: i, evidence: noSlot}
 		for _, c := range connections {
 			if e := m.evidence(i, c); e > next.evidence {
 				next.evidence, next.candidates = e, []*pulse{c}
@@ -161,20 +192,39 @@ func (m *matching) tie() bool {
 			return slices.ContainsFunc(other.candidates, func(c *pulse) bool { return !slices.Contains(first.candidates, c) })
 		})
 		ended := slices.ContainsFunc(first.candidates, func(c *pulse) bool { return !slices.Contains(m.shown, c) })
-		if ended || len(group) < len(first.candidates) {
+		if ended || len(group) < len(first.candidates) || !m.direct(group, first.candidates) {
 			continue
 		}
 		for k, c := range first.candidates {
 			seat, receiver := &m.Seats[group[k].member], m.members[group[k].member].attachment.receiver
-			if seat.PID != 0 {
-				m.Others = append(m.Others, seat.Connection)
-			}
 			*seat = protocol.Seat{Connection: c.Connection, Receiver: receiver.pid, ReceiverBooted: receiver.booted, Pooled: len(first.candidates) > 1}
 			m.dismiss(c)
 		}
 		return true
 	}
 	return false
+}
+
+// direct reports whether the receivers of some claims made connections that are shown. One that follows a standby which
+// does not answer has not. So where there is such a standby, each candidate must have a receiver's slot,
+// its member's name or its default name.
+func (m *matching) direct(group []claim, candidates []*pulse) bool {
+	unnamed := slices.Clone(candidates)
+	for _, claim := range group {
+		a := &m.members[claim.member].attachment
+		if k := slices.IndexFunc(unnamed, func(c *pulse) bool {
+			return slices.Contains(claim.candidates, c) && (claim.evidence > noSlot || a.slot == "" && c.Name == a.defaultName)
+		}); k >= 0 {
+			unnamed = slices.Delete(unnamed, k, k+1)
+		}
+	}
+	mayRelay := func(c *pulse) bool {
+		if owner := slices.IndexFunc(m.Seats, func(s protocol.Seat) bool { return s.Is(c.Connection) }); owner >= 0 {
+			return !m.attached(owner)
+		}
+		return !c.tool() && !m.tied(c.Connection) && !slices.Contains(candidates, c)
+	}
+	return len(unnamed) == 0 || !slices.ContainsFunc(m.shown, mayRelay)
 }
 
 // enrol makes a stranger of each connection that has had its time to be tied, and notes whose it cannot be.
@@ -194,9 +244,9 @@ func (m *matching) enrol() {
 		}
 		s := &m.Strangers[k]
 		for i := range m.members {
-			a, id := &m.members[i].attachment, m.memberID(i)
+			a, id := &m.members[i].attachment, m.runID(i)
 			if (a.priorAt >= due || m.attached(i) && !m.seeking(i)) && !slices.Contains(s.Not, id) {
-				s.Not = append(slices.Clip(s.Not), id)
+				s.Not = append(slices.Clip(s.Not[max(0, len(s.Not)-mostExcluded):]), id)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package proof
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -130,12 +131,43 @@ func TestAStandbyThatKeepsReconnectingDoesNotSwellTheRoll(t *testing.T) {
 	}
 }
 
-func TestARecordOfGuessedSeatsIsInherited(t *testing.T) {
+// Some of etcd's records have seats that were guessed, rightly or not.
+func TestAWrongGuessChangesNoVerdict(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][3]string{{"x", "x", "x"}, {"x", "y", "z"}} {
+		for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+			all := []origin.Standby{{PID: 1, Name: names[0]}, {PID: 2, Name: names[1]}, {PID: 3, Name: names[2]}}
+			for leaves := range all {
+				s := newCensus(t, config.AcksPrimary, all...)
+				told, ofA, ofB, stranger := protocol.Census{Members: s.memberIDs()}, all[order[0]], all[order[1]], all[order[2]]
+				if err := json.Unmarshal(fmt.Appendf(nil, `{"System": 7, "Timeline": 1, "Unlisted": 1,
+					"Seats": [{}, {"PID": %d, "Name": %q, "Receiver": 1, "Guessed": true}, {"PID": %d, "Name": %q, "Receiver": 2, "Guessed": true}],
+					"Strangers": [{"PID": %d, "Name": %q}]}`, ofA.PID, ofA.Name, ofB.PID, ofB.Name, stranger.PID, stranger.Name), &told); err != nil {
+					t.Fatal(err)
+				}
+				s.Ledger = NewLedger(s.shard)
+				s.Inherit(told)
+				s.rounds(p, a, b)
+				s.misses(false)
+				rest := slices.Delete(slices.Clone(all), leaves, leaves+1)
+				s.connect(rest...)
+				s.misses(true)
+				s.Announce(s.now, "p")
+				s.connect(rest...)
+				s.samples[a].Receiver, s.samples[b].Receiver = 0, 0
+				s.connect()
+				s.misses(false)
+			}
+		}
+	}
+}
+
+func TestARecordOfSeatsIsInherited(t *testing.T) {
 	t.Parallel()
 	s := newCensus(t, config.AcksPrimary, namedA, standbyB)
 	told := protocol.Census{Members: s.memberIDs()}
 	if err := json.Unmarshal([]byte(`{"System": 7, "Timeline": 1, "Unlisted": 1, "Others": [{"PID": 8}],
-		"Seats": [{}, {"PID": 1, "Name": "a", "Receiver": 1}, {"PID": 2, "Receiver": 2, "Guessed": true}],
+		"Seats": [{}, {"PID": 1, "Name": "a", "Receiver": 1}, {"PID": 2, "Receiver": 2, "Guessed": false}],
 		"Strangers": [{"PID": 3, "Gone": false, "Untraceable": false, "Prompt": true}]}`), &told); err != nil {
 		t.Fatal(err)
 	}

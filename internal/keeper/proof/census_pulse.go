@@ -3,6 +3,7 @@ package proof
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
@@ -22,12 +23,21 @@ type pulse struct {
 	neverPromoted, backup bool
 	// Its server last answered without it at absentAt, if ever. It has been watched since shownAt.
 	absentAt, shownAt clock.Instant
-	flushed           wal.LSN
+	// A probe that cannot see how far it has flushed shows zero, so furthest is the most that any has shown.
+	flushed, furthest wal.LSN
 	// owesSince is since when it has been behind and has confirmed nothing, or zero. silent says that this is too long.
 	owesSince clock.Instant
 	silent    bool
 	// moved says that it has confirmed more log since shownAt.
 	moved bool
+}
+
+// watchFrom forgets what it has confirmed, and gives it its time to be tied anew.
+func (p *pulse) watchFrom(at clock.Instant) { p.shownAt, p.moved = at, false }
+
+// tool reports whether it is a backup tool's, which is no server and feeds none.
+func (p *pulse) tool() bool {
+	return p.backup || p.neverPromoted && !strings.Contains(p.Name, origin.NeverPromotedName)
 }
 
 // lively reports whether it has confirmed log, or has none to confirm.
@@ -52,8 +62,10 @@ func (a *attachment) takePulses(sent, received clock.Instant, sample *origin.Sam
 			kept++
 		}
 		if p.flushed != standby.Flushed {
-			p.flushed, p.moved, p.owesSince = standby.Flushed, true, 0
+			p.flushed, p.owesSince = standby.Flushed, 0
 		}
+		p.moved = p.moved || p.furthest != 0 && p.flushed > p.furthest && sent >= p.shownAt
+		p.furthest = max(p.furthest, p.flushed)
 		if p.flushed >= sample.Held || p.flushed == 0 {
 			p.owesSince = 0
 		} else if p.owesSince == 0 {

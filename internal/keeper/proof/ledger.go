@@ -136,7 +136,7 @@ func (l *Ledger) Announce(now clock.Instant, name string) {
 	if l.announcedAt = now; l.announced < 0 {
 		return
 	}
-	l.forgetCensus()
+	l.takeWord(l.announced)
 	for i := range l.members {
 		if a := &l.members[i].absence; l.Usurps(i) {
 			a.disowned = a.leads

@@ -51,6 +51,8 @@ type Sample struct {
 	Receiver PID
 	// Slot is its primary_slot_name.
 	Slot string
+	// DefaultName is the Name that it has as a Standby, unless its primary_conninfo gives another. The role cannot read that.
+	DefaultName string
 	// Backlog says that a replica has asked for no log since it started, so it may have more on disk than Held.
 	Backlog bool
 	// WeakCommits says that by default synchronous_commit waits for no replica's disk.

@@ -88,7 +88,8 @@ func count(names []string, counts func(string) bool) int {
 }
 
 // judgeStandbys warns if the members together have more standbys than listed replicas account for. Each accounts for
-// one: one with its name, or if it answers and no standby has that, any other. A clone may have any member's name.
+// one: one with its name, or if it answers and no standby has that, any other, unless it may follow a standby that is never
+// promoted. A clone may have any member's name.
 func judgeStandbys(n notes, shard config.Shard, probed []*member) {
 	type stranger struct{ name, upstream string }
 	var strangers []stranger
@@ -99,11 +100,20 @@ func judgeStandbys(n notes, shard config.Shard, probed []*member) {
 			}
 		}
 	}
+	shown := func(is func(origin.Standby) bool) bool {
+		return slices.ContainsFunc(probed, func(m *member) bool { return slices.ContainsFunc(m.sample.Standbys, is) })
+	}
+	relay := shown(func(s origin.Standby) bool { return strings.Contains(s.Name, origin.NeverPromotedName) })
+	direct := func(replica *origin.Sample) bool {
+		return !relay || shown(func(s origin.Standby) bool {
+			return !s.NeverPromoted && s.Slot == replica.Slot && (s.Slot != "" || s.Name == replica.DefaultName)
+		})
+	}
 	excused := 0
 	for _, listed := range shard.Members {
 		if own := slices.IndexFunc(strangers, func(s stranger) bool { return listed.Named(s.name) && s.upstream != listed.Name }); own >= 0 {
 			strangers = slices.Delete(strangers, own, own+1)
-		} else if slices.ContainsFunc(probed, func(m *member) bool { return m.Name == listed.Name && !m.sample.Primary }) {
+		} else if slices.ContainsFunc(probed, func(m *member) bool { return m.Name == listed.Name && !m.sample.Primary && direct(m.sample) }) {
 			excused++
 		}
 	}

@@ -4,10 +4,27 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
+
+func TestAReplicaBehindARelayExcusesNoUnlistedStandby(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 3, Async: true})
+	listed, relay := shard.Members[1], shard.Members[2]
+	follow := func(replica, upstream *pgshard.Member, name string) {
+		pgtest.Exec(t, replica, alterSystem("primary_slot_name", "''"))
+		pgtest.Exec(t, replica, alterSystem("primary_conninfo", sqltext.Literal(upstream.DSN+"&application_name="+name)))
+		pgtest.Exec(t, replica, "SELECT pg_reload_conf()")
+		shardtest.AwaitSQL(t, upstream, "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = '"+name+"')")
+	}
+	follow(relay, shard.Primary(), "never_promoted")
+	follow(listed, relay, listed.Name)
+	shardtest.AwaitSQL(t, shard.Primary(), "SELECT count(*) = 2 FROM pg_stat_replication")
+	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2] }), "without a slot", `s0m0 has a standby that is not listed, "s0m3"`)
+}
 
 func TestAnUnlistedStandbyIsFoundWhicheverMemberItFollows(t *testing.T) {
 	t.Parallel()

@@ -228,6 +228,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	sample.WeakCommits, sample.SyncRule = s.standbys.weak(after.commitSetting), s.syncRule
 	sample.Standbys, sample.Receiver, sample.Slot = s.standbys.list, after.receiver, s.standbys.slot
+	sample.DefaultName = s.standbys.defaultName
 	if sample.Primary {
 		sample.Resumed, sample.Recovered, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.recovered, before.inserted
 		sample.Tally = s.tally

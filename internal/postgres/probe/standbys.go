@@ -13,7 +13,7 @@ import (
 // standbysInterval lets every regular probe look at the standbys, and few of the urgent ones.
 const standbysInterval = 50 * time.Millisecond
 
-// prepareStandbysSQL reads who follows the member, through which slot it follows another, and the database's own
+// prepareStandbysSQL reads who follows the member, through which slot and by which default name it follows another, and the database's own
 // synchronous_commit. A role without pg_read_all_stats sees only the name of another role's connection, so
 // how far that has flushed comes from its slot.
 const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
@@ -32,7 +32,7 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
     WHERE starts_with(setting, 'synchronous_commit=') AND setrole = 0
       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     ORDER BY setdatabase DESC LIMIT 1), ''),
-  current_setting('primary_slot_name')`
+  current_setting('primary_slot_name'), lower(coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver'))`
 
 // errOverridden ends a session, because only a new one shows the default that applications now get.
 var errOverridden = errors.New("the database's synchronous_commit has changed")
@@ -40,9 +40,9 @@ var errOverridden = errors.New("the database's synchronous_commit has changed")
 // standbys is what a connection last read with freshet_standbys.
 type standbys struct {
 	// at is when it was asked for. A late reply is no younger.
-	at   time.Time
-	list []origin.Standby
-	slot string
+	at                time.Time
+	list              []origin.Standby
+	slot, defaultName string
 	// override is the synchronous_commit of ALTER DATABASE or ALTER ROLE ALL, if there is one.
 	override string
 	// confirms says that confirmationsSQL works.
@@ -52,7 +52,7 @@ type standbys struct {
 func (s *standbys) due() bool { return time.Since(s.at) >= standbysInterval }
 
 func (s *standbys) take(asked time.Time, r *reply) error {
-	row := r.row(4)
+	row := r.row(5)
 	if r.err != nil {
 		return r.err
 	}
@@ -61,7 +61,7 @@ func (s *standbys) take(asked time.Time, r *reply) error {
 	}
 	var senders []origin.Standby
 	err, earlier := json.Unmarshal([]byte(row[0]), &senders), s.list
-	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], slot: row[3]}
+	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], slot: row[3], defaultName: row[4]}
 	for i := range senders {
 		// The server stops showing a backup before the client has read it all.
 		sender := &senders[i]

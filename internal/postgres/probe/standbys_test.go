@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -34,7 +35,8 @@ func TestAProbeListsTheStandbysButNotTheTiersOwnConnections(t *testing.T) {
 		}
 	}
 	s := open(t, shard, replica).take(none)
-	if s.Receiver == 0 || s.Backlog || len(s.Standbys) > 0 || s.Slot == "" {
+	if s.Receiver == 0 || s.Backlog || len(s.Standbys) > 0 || s.Slot == "" ||
+		s.DefaultName != cmp.Or(pgtest.Value[string](t, replica, "SHOW cluster_name"), "walreceiver") {
 		t.Errorf("replica: %+v", s)
 	}
 	for _, standby := range sample.Standbys {
