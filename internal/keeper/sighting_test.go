@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -114,6 +115,38 @@ func TestProofsGoOnThroughALongMigrationWhenNoReplicaStreams(t *testing.T) {
 	s.streamFromPrimary()
 	s.migrate(3 * time.Second)
 	knownbug.Expect(t, "TU1", s.lapse())
+}
+
+// A replica that never stands still cannot say where a table's old writers ended, but the primary can.
+func TestATablePublishedDuringALongMigrationDoesNotStayInDoubt(t *testing.T) {
+	s := newScript(config.AcksPrimary, "a", "b")
+	s.pass(time.Second)
+	tables := []origin.Table{{Version: origin.TableVersion{Publication: 1}}}
+	for at := wal.LSN(110); at < 2000; at += 10 {
+		for i := range s.samples {
+			s.reach(i, at)
+			s.showAltered(i, origin.Fingerprint(at), at+5)
+			s.samples[i].Catalog.Tables = tables
+		}
+		s.pass(10 * time.Millisecond)
+	}
+	if s.stream.member != 1 || len(s.trust.tables) != 1 || s.trust.straddled >= s.log.checked {
+		t.Errorf("member %d is streamed, up to %d, and the doubts are %+v", s.stream.member, s.log.checked, s.trust.tables)
+	}
+}
+
+// Each probe loads a large catalog, and takes 0.6 s.
+func TestProofsGoOnThroughALongMigrationOfALargeCatalog(t *testing.T) {
+	s := newScript(config.AcksPrimary, "a")
+	s.pass(time.Second)
+	var lapse error
+	for range 10 {
+		s.migrate(10 * time.Millisecond)
+		s.silent[0] = true
+		s.pass(590 * time.Millisecond)
+		s.silent[0], lapse = false, cmp.Or(lapse, s.lapse())
+	}
+	knownbug.Expect(t, "TZ5", lapse)
 }
 
 // The primary has flushed a change at 120 that it does not show yet, and a later one that it does.

@@ -137,6 +137,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 //
 // A load is followed by another reading. If that finds them changed again, as it always would during a long
 // migration, the sample keeps the positions from before the load, and takes its upper bound from after it.
+// It does so without looking if DDL has already proved too fast, since each look walks the whole catalog.
 func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.Sample, error) {
 	const maxLoads = 3
 	wasLocked := p.session.locked
@@ -147,17 +148,21 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 				return origin.Sample{}, err
 			}
 		}
+		hurried := loads == 1 && p.session.watch.overtaken && p.known.marks.epoch != 0
+		p.session.watch.paused = hurried
 		sample, seen, err := p.session.read(ctx, question)
 		if err != nil {
 			return origin.Sample{}, err
 		}
 		now := reading{sample, p.session.watch.unsettled}
 		switch {
-		case seen == p.known.marks:
+		case seen == p.known.marks && !hurried:
 			return p.complete(ctx, now, wasLocked)
 		case loads > 0 && seen.follow(p.known.marks) && now.Primary == before.Primary:
 			before.After, before.Clock, before.Locked = now.After, now.Clock, now.Locked
 			return p.complete(ctx, before, wasLocked)
+		case hurried:
+			continue
 		case loads == maxLoads:
 			return origin.Sample{}, ErrChanging
 		}

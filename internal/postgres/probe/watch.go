@@ -28,11 +28,15 @@ type watch struct {
 	unsettled catalog.Unsettled
 	// due says that the probe under way takes them.
 	due bool
+	// overtaken says that the catalog changed between the aiming of the sign and the next fingerprint.
+	overtaken bool
+	// paused has a reading leave the catalog alone. Its fingerprint and epoch are then those of the reading before.
+	paused bool
 }
 
 // aim makes the sign watch the catalog that was last seen.
 func (w *watch) aim(ctx context.Context, s *connection) (err error) {
-	if w.prepared && w.watched == w.fingerprint {
+	if w.paused || w.prepared && w.watched == w.fingerprint {
 		return nil
 	}
 	s.task.Leave()
@@ -48,7 +52,7 @@ func (w *watch) aim(ctx context.Context, s *connection) (err error) {
 
 // statements returns what the next probe asks about the catalog.
 func (w *watch) statements(query catalog.Query) string {
-	if w.due = w.unsettled.Any || !time.Now().Before(w.dueAt); w.due {
+	if w.due = !w.paused && (w.unsettled.Any || !time.Now().Before(w.dueAt)); w.due {
 		return catalog.ExecuteSign + ";" + catalog.ExecuteUnsettled + ";" + query.Execute
 	}
 	return catalog.ExecuteSign
@@ -58,11 +62,13 @@ func (w *watch) statements(query catalog.Query) string {
 func (w *watch) take(r *reply, query catalog.Query) bool {
 	sign := r.row(1)[0]
 	if w.due && r.err == nil {
+		justAimed := w.sign == ""
 		w.sign, w.dueAt = sign, time.Now().Add(fingerprintInterval)
 		w.unsettled = catalog.ParseUnsettled(r.row(1)[0])
 		w.fingerprint, w.epoch, r.err = query.Parse(r.row(2))
+		w.overtaken = justAimed && w.fingerprint != w.watched
 	} else if sign != w.sign {
 		w.dueAt = time.Time{}
 	}
-	return sign == w.sign
+	return sign == w.sign || w.paused
 }
