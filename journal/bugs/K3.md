@@ -17,13 +17,13 @@ A machine that is rolled back with its memory keeps its run's name. A token past
 A rollback that no probe saw still breaks the primary's connections. For a while the shard started over if the primary was silent for a second, had other log than before, and had lost every connection to a replica.
 Ordinary faults look the same, so that rule was taken out again ([TS3](TS3.md)).
 
-The primary now counts the probes itself. Each regular probe scans the catalog `pg_ts_template`, and reads the server's statistic of such scans. That lives in the machine's memory and goes back with it,
+The primary now counts the probes itself. Each regular probe scans the catalog `pg_parameter_acl` (at first `pg_ts_template`: see [UC2](UC2.md)), and reads the server's statistic of such scans. That lives in the machine's memory and goes back with it,
 and an application's writes do not make it up. A keeper that finds it lower, with no reset since, starts the shard over. Its own probes could hide the drop from the other keeper,
 so nodes pass the count of rollbacks on, and follow no keeper that has a lower one. To read a piece of the physical log again was not chosen: that needs scouts, and WAL that is still there.
 
 **Still open:**
 
-- Rows can stay stale if no keeper probed the primary both between the snapshot and the rollback, and after it. The same goes if `track_counts` is off, or statistics are reset before the first probe after it.
+- Rows can stay stale if no keeper probed the primary both between the snapshot and the rollback, and after it. The same goes if `track_counts` is off, or that catalog's own statistics are reset before the first probe after it. The probes of another shard on the same server can make up the count too.
 - A session gets no `LOST` once the log has grown back to its token. Take a history in which the write came before the rollback, and one in which the same write comes after it, from the same memory. In the first,
   something else fills the log meanwhile. The machine's state is all that `freshet.token` can read, so both tokens can be the same bytes, and only one write is lost. Fresh randomness would tell the tokens apart,
   but not which one the surviving log has, unless the database keeps a record of each. Freshet may not write one. For `track_commit_timestamp`, see [K4](K4.md).

@@ -31,7 +31,7 @@ func TestRowsDoNotOutliveARollbackThatNoProbeSaw(t *testing.T) {
 		c.follows("trips:1", tripRow(1, 1))
 		c.awaitFresh()
 		c.warm("trips:1")
-		const probes = "pg_stat_get_numscans('pg_ts_template'::regclass)"
+		const probes = "pg_stat_get_numscans('pg_parameter_acl'::regclass)"
 		s.await(s.Primary(), fmt.Sprintf("SELECT %s > 30 + %d", probes, pgtest.Value[int](t, s.Primary(), "SELECT "+probes)))
 
 		c.nodes[0].Pause()

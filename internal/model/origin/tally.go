@@ -1,6 +1,6 @@
 package origin
 
-// Tally is a primary's own count of the probes that it has answered in a database. The server keeps it in memory, and
+// Tally is a primary's own count of the probes that it has answered. The server keeps it in memory, and
 // applications do not add to it. So it goes back if the machine is rolled back, however much is written afterwards.
 type Tally struct {
 	// Since is when the server last began to count anew.

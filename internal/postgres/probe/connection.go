@@ -124,7 +124,7 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 // prepare readies the statements. It is not an error that the catalog's finds no set-up.
 func (s *connection) prepare(ctx context.Context) error {
 	s.task.Leave()
-	if _, err := postgres.Query(ctx, s.conn, prepareSQL+";"+fmt.Sprintf(prepareTallySQL, s.database)); err != nil {
+	if _, err := postgres.Query(ctx, s.conn, prepareSQL+";"+prepareTallySQL); err != nil {
 		return err
 	}
 	_, err := postgres.Query(ctx, s.conn, s.query.Prepare+";"+s.query.Execute)
