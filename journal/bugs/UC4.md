@@ -17,3 +17,5 @@ Without a scout those strict reads are still refused until the promotion.
 
 ## Test
 `TestStrictMissesGoOnWhileTheStreamedReplicaLacksAnotherKeysCommit` failed before. It also checks that the changed key is refused. The tester's script holds now, also for 30 s after the crash.
+
+At first the test failed in about one run of fifteen. It cut the replica off within a second of the nodes' start, before the census had tied the connection to its member. That counts as an unlisted standby that has left, so there was no proof at all. It now waits for the census.

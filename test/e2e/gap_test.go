@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
@@ -157,10 +158,13 @@ func TestStrictMissesGoOnWhileTheStreamedReplicaLacksAnotherKeysCommit(t *testin
 	c := deploy(t, quorum)
 	s := c.shards[0]
 	c.warm("trips:1")
+	// A replica that leaves before its connection is known for its own counts as an unlisted standby.
+	c.awaitPast(func(past protocol.Past) bool { return len(past.Census.Members) == 3 && past.Census.Unlisted == 0 })
+	time.Sleep(bound) // the other keeper knows that too
 	c.awaitWitnesses()
 	source := s.streamed(s.Replicas())
 	s.redirect(source, nil)
-	// The primary's stream and probes must not hear of the commit.
+	// No probe may find the primary alive after the commit.
 	for _, n := range c.nodes {
 		n.Pause()
 	}
