@@ -119,3 +119,18 @@ func TestAFillIsNotSecureWhileItsCommitIsHalfReceived(t *testing.T) {
 		t.Error("the row was not served once the whole record was secure")
 	}
 }
+
+// A node compares its entries' bounds, which may lie within a record, with what it is told is certain.
+func TestNodesAreNotToldThatHalfARecordIsCertain(t *testing.T) {
+	s := newScript(config.AcksQuorum, "a", "b", "c")
+	s.pass(time.Second)
+	s.reach(0, 160)
+	s.samples[0].Inserted = 160
+	for _, step := range []struct{ held, certain wal.LSN }{{120, 100}, {160, 160}} {
+		s.samples[1].Held, s.samples[2].Held = step.held, step.held
+		s.pass(300 * time.Millisecond)
+		if got := s.newReport(s.now, s.nodes.list[0], nil).Certain; got != step.certain {
+			t.Errorf("while the replicas hold %d, %d is called certain", step.held, got)
+		}
+	}
+}

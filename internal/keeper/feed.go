@@ -136,7 +136,7 @@ func (k *Keeper) nextFeed(now clock.Instant, n *node) *protocol.Feed {
 func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *protocol.Report {
 	report := &protocol.Report{
 		Polled: n.polled, Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding, Budget: k.guard.budget,
-		Version: k.facts.Version(), FactsThrough: k.factsThrough, Durable: k.ledger.Durable(), Certain: k.ledger.Certain(),
+		Version: k.facts.Version(), FactsThrough: k.factsThrough, Durable: k.ledger.Durable(), Certain: k.certainRecords(),
 		ProofAge: now.Sub(k.proven.At), Feed: feed, Scouted: k.scouted(n),
 		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful, Census: k.ledger.Census(),
 	}

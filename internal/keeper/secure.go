@@ -38,24 +38,49 @@ func (k *Keeper) recordEnd(upper wal.LSN, member int, at clock.Instant) wal.LSN 
 		return upper
 	}
 	end := wal.Never
-	consider := func(lsn wal.LSN) {
+	ends := k.knownEnds()
+	if m := k.ledger.Member(member); k.ledger.OnHistory(member) && !m.Primary && m.Sent >= at && m.Receiver != 0 {
+		ends = append(ends, m.Held) // it replays only whole records
+	}
+	if later := k.log.between(upper, k.log.checked); len(later) > 0 {
+		ends = append(ends, later[0].End)
+	}
+	for _, lsn := range ends {
 		if lsn >= upper {
 			end = min(end, lsn)
 		}
 	}
+	return end
+}
+
+// knownEnds returns a position of each member at which a record of the history ends.
+func (k *Keeper) knownEnds() []wal.LSN {
+	ends := make([]wal.LSN, 0, 8)
 	for i := range k.probes.members {
 		switch m := k.ledger.Member(i); {
 		case !k.ledger.OnHistory(i):
 		case m.Primary:
-			consider(origin.PrimaryUpper(m.Inserted))
+			ends = append(ends, origin.PrimaryUpper(m.Inserted))
 		default:
-			if consider(m.Replayed); i == member && m.Sent >= at && m.Receiver != 0 {
-				consider(m.Held) // it replays only whole records
-			}
+			ends = append(ends, m.Replayed)
 		}
 	}
-	if later := k.log.between(upper, k.log.checked); len(later) > 0 {
-		consider(later[0].End)
+	return ends
+}
+
+// certainRecords is proof.Ledger.Certain, lowered to a record's end, since nodes compare bounds with it that lie within one.
+func (k *Keeper) certainRecords() (end wal.LSN) {
+	certain := k.ledger.Certain()
+	if !k.ledger.Quorum() {
+		return certain
+	}
+	if earlier := k.log.between(0, min(certain, k.log.checked)); len(earlier) > 0 {
+		end = earlier[len(earlier)-1].End
+	}
+	for _, lsn := range k.knownEnds() {
+		if lsn <= certain {
+			end = max(end, lsn)
+		}
 	}
 	return end
 }

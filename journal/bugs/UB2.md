@@ -10,7 +10,7 @@ A transaction inserted a row on the old shard, and was open while the bucket was
 The application wrote during the move, so no copy has the row. A node counted a write as misplaced only if it lay past the probe that noticed the release, since a row from before the release is only a leftover.
 
 ## Fix
-`freshet.release` records where the log ends as it begins, and nodes go by that. The tester's script now has all 10 refused.
+`freshet.release` records where the log ends as it begins, and nodes go by that. The tester's script now has all 10 refused. A write that commits before the release does is still missed: see [UE1](UE1.md).
 The attempt at [K5](K5.md) went by the row's `xmin`, which precedes the release too, and failed in the same way.
 
 ## Cost

@@ -232,3 +232,21 @@ func TestAWriteThatCommitsJustAfterItsBucketsReleaseIsNotCalledAbsent(t *testing
 	c.reads(c.client.GetStrict, "trips:8", tripRow(8, 0))
 	c.withholds("trips:4", `shard 0 has "trips:4"`)
 }
+
+func TestAWriteThatCommitsWhileItsBucketsReleaseRunsIsNotCalledAbsent(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: fourBuckets, schema: emptyTrips})
+	old, owner := c.shards[0], c.shards[1]
+	releasing := pgtest.Connect(t, old.Primary().DSN)
+	_, err := releasing.Exec(t.Context(), "BEGIN; SELECT freshet.release('{0}')")
+	check(t, err)
+	old.exec("INSERT INTO trips VALUES (4, 0)")
+	c.follows("trips:4", tripRow(4, 0))
+	_, err = releasing.Exec(t.Context(), "COMMIT")
+	check(t, err)
+	owner.exec(old.release("{0}"))
+	owner.exec("INSERT INTO trips VALUES (8, 0)")
+	c.reads(c.client.GetStrict, "trips:8", tripRow(8, 0))
+	_, err = c.client.GetStrict(t.Context(), "trips:4")
+	knownbug.Expect(t, "UE1", complain(err != nil, "a row that only the old shard has reads as absent"))
+}

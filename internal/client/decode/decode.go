@@ -66,7 +66,7 @@ func (d *decoder) decode(text []byte, of column.Type, v reflect.Value) error {
 	switch other := of.Kinds &^ (d.reads | column.JSON); {
 	case string(text) == "null" && !d.wantsNull:
 		return nil
-	case d.reads == column.Bytes && of.Kinds&column.JSON != 0:
+	case d.reads == column.Bytes && of.Kinds&column.JSON != 0 && v.Type().Elem() == reflect.TypeFor[byte]():
 		return fmt.Errorf("only a bytea fits %s; use json.RawMessage for a JSON column", v.Type())
 	case text[0] != '"' || d.reads == 0 || other == 0:
 		return d.value(text, of, v)
@@ -106,7 +106,7 @@ func (b builder) build(t reflect.Type) *decoder {
 		d.value, d.reads = leaf(decodeItself), column.Plain
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
 		if d.value, d.wantsNull = leaf(decodeItself), true; kind == reflect.Struct {
-			d.preferDBTags(newLayout(t, columnNames, b.build))
+			d.preferDBTags(newLayout(t, columnNames, b.build), newLayout(t, jsonNames, b.build))
 		}
 	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()), t == reflect.TypeFor[json.Number]():
 	case t.PkgPath() == "database/sql" && strings.HasPrefix(t.Name(), "Null"):
@@ -148,13 +148,13 @@ func (b builder) build(t reflect.Type) *decoder {
 }
 
 // preferDBTags passes over a struct's UnmarshalJSON where its db tags name other columns than that would look for.
-func (d *decoder) preferDBTags(columns *layout) {
+func (d *decoder) preferDBTags(columns, members *layout) {
 	if !slices.ContainsFunc(columns.fields, func(f field) bool { return f.dbOnly }) {
 		return
 	}
 	d.columns = columns
 	d.value = func(text []byte, of column.Type, v reflect.Value) error {
-		if text[0] == '{' && columns.needsDBTags(text) {
+		if text[0] == '{' && columns.names(text) > members.names(text) {
 			return columns.decode(text, of, v, false)
 		}
 		return decodeItself(text, v)

@@ -107,14 +107,14 @@ func (l *layout) fits(object []byte) (count int) {
 	return count
 }
 
-// needsDBTags reports whether an object has a member that only a db tag names.
-func (l *layout) needsDBTags(object []byte) bool {
+// names counts the members of an object that are spelled just as a field is.
+func (l *layout) names(object []byte) (count int) {
 	for members := (items{rest: object[1:], end: '}'}); members.next(); {
-		if i, ok := l.exact[string(members.name)]; ok && l.fields[i].dbOnly {
-			return true
+		if _, ok := l.exact[string(members.name)]; ok {
+			count++
 		}
 	}
-	return false
+	return count
 }
 
 // fold appends a name in lower case and without separators, so that CurrentTripID is current_trip_id.

@@ -103,3 +103,28 @@ func TestAJSONColumnIsNotTakenForBytes(t *testing.T) {
 		}
 	}
 }
+
+// user has a column and a JSON member of one name, for different fields.
+type user struct {
+	ID       string `db:"id" json:"-"`
+	PublicID string `db:"public_id" json:"id"`
+	Name     string `db:"full_name" json:"name"`
+}
+
+func (u *user) UnmarshalJSON(text []byte) error {
+	type plain user
+	return json.Unmarshal(text, (*plain)(u))
+}
+
+func TestAJSONColumnGoesToUnmarshalJSONThoughADBTagFitsOneMember(t *testing.T) {
+	type level uint8
+	var got struct {
+		User   user
+		Levels []level
+	}
+	of := column.Type{Members: map[string]column.Type{"user": {Kinds: column.JSON}, "levels": {Kinds: column.JSON}}}
+	err := decode.Typed([]byte(`{"user":{"id":"u7","name":"Ann"},"levels":[1,2]}`), of, &got)
+	if err != nil || got.User != (user{PublicID: "u7", Name: "Ann"}) || len(got.Levels) != 2 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

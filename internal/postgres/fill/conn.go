@@ -47,8 +47,11 @@ func settingsSQL(local bool) string {
 		calls = append(calls, fmt.Sprintf("pg_catalog.set_config('%s', %s, %t)", name, sqltext.Literal(all[name]), local))
 	}
 	// Nothing else ends a wait for the rest of a batch while the peer, which may be a pooler, is alive. PostgreSQL 16 lacks it.
-	calls = append(calls, fmt.Sprintf("CASE WHEN pg_catalog.current_setting('transaction_timeout', true) IS NOT NULL "+
-		"THEN pg_catalog.set_config('transaction_timeout', '%s', %t) END", settings.Patience, local))
+	// Only zero stops a timer that is already running, by the role's or the database's own limit.
+	for _, limit := range []time.Duration{0, settings.Patience} {
+		calls = append(calls, fmt.Sprintf("CASE WHEN pg_catalog.current_setting('transaction_timeout', true) IS NOT NULL "+
+			"THEN pg_catalog.set_config('transaction_timeout', '%s', %t) END", limit, local))
+	}
 	return "SELECT " + strings.Join(calls, ", ")
 }
 

@@ -16,6 +16,9 @@ import (
 func freezeAfter(t *testing.T, query string) (timed bool, err error) {
 	m := pgtest.Start(t, pgtest.Options{}).Primary()
 	pgtest.Exec(t, m, "CREATE TABLE trips AS SELECT 1; GRANT SELECT ON trips TO PUBLIC")
+	// The role's own limit is already running when the fill's is set.
+	pgtest.Exec(t, m, `DO $$ BEGIN IF current_setting('transaction_timeout', true) IS NOT NULL THEN
+		ALTER ROLE freshet SET transaction_timeout = '10min'; END IF; END $$`)
 	frozen := pgtest.Connect(t, m.TierURL).PgConn()
 	for _, sql := range []string{begin, transactionSettings, "SET LOCAL tcp_user_timeout = 0", "SET LOCAL statement_timeout = 0", query} {
 		frozen.Frontend().SendParse(&pgproto3.Parse{Query: sql})

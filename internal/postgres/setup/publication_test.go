@@ -1,6 +1,7 @@
 package setup_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
@@ -171,5 +172,33 @@ func TestDroppingAnUnfitPartitionPublishesItsTableAgain(t *testing.T) {
 		if got := pgtest.Value[string](t, primary, "SELECT coalesce(("+published+"), '')"); got != step[1] {
 			t.Errorf("after %s: published are %q", step[0], got)
 		}
+	}
+}
+
+func TestADropThatTakesTheKeyColumnBreaksNoUpdate(t *testing.T) {
+	t.Parallel()
+	for _, drop := range []string{"DROP DOMAIN old.code CASCADE", "DROP SCHEMA old CASCADE"} {
+		primary := pgtest.Start(t, pgtest.Options{}).Primary()
+		pgtest.Exec(t, primary, "CREATE SCHEMA old; CREATE DOMAIN old.code AS int; CREATE TABLE trips (id old.code PRIMARY KEY, v int); INSERT INTO trips VALUES (1, 0)")
+		pgtest.Exec(t, primary, setup.SQL(specOf(1), 0, pgshard.TierRole))
+		pgtest.Exec(t, primary, drop)
+		if err := primary.Exec(t.Context(), "UPDATE trips SET v = 1"); err != nil {
+			t.Errorf("after %s: %v", drop, err)
+		}
+	}
+}
+
+func TestASetUpThatAddsAColumnHoldsUpNoTokenForLong(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	script := setup.SQL(specOf(1), 0, pgshard.TierRole)
+	pgtest.Exec(t, primary, "CREATE TABLE trips (id int PRIMARY KEY)")
+	pgtest.Exec(t, primary, script)
+	pgtest.Exec(t, primary, "ALTER TABLE freshet.released DROP began")
+	if _, err := pgtest.Connect(t, primary.DSN).Exec(t.Context(), "BEGIN; LOCK freshet.released IN ACCESS SHARE MODE"); err != nil {
+		t.Fatal(err)
+	}
+	if err := primary.Exec(t.Context(), script); err == nil || !strings.Contains(err.Error(), "such as a dump") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -44,10 +44,16 @@ CREATE TABLE IF NOT EXISTS freshet.released (
 );
 -- Where the log ended as that release began. Nodes take a row that is committed later for a misplaced one, and not for a leftover.
 DO $$
+DECLARE
+  patience text := current_setting('lock_timeout');
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'freshet.released'::regclass AND attname = 'began') THEN
+    SET LOCAL lock_timeout = '200ms'; -- tokens queue behind this
     ALTER TABLE freshet.released ADD began pg_lsn;
+    PERFORM set_config('lock_timeout', patience, true);
   END IF;
+EXCEPTION WHEN lock_not_available THEN
+  RAISE 'a long transaction, such as a dump, has read freshet.released; run this script again once it has ended' USING ERRCODE = 'lock_not_available';
 END
 $$;
 
