@@ -10,7 +10,7 @@ A failover lost a write. The shard's buckets were then moved, and it was taken o
 What nodes knew of the shard's runs went with the shard, and a part of no shard was never lost.
 
 ## Fix
-A node keeps its last view of each of the last 64 shards that it saw leave. A part that this shows to be lost stays in its token until it has been reported.
+A node keeps its last view of each of the last 64 shards that it saw leave. A part that this shows to be lost stays in its token until it has been reported. [UD2](UD2.md) extends that to runs which the node never saw.
 
 **Still open:** a node that starts after the removal. A fix is left to try: etcd's record of the shard's past could be kept and read, though it has only the runs before the last.
 

@@ -44,7 +44,7 @@ type Layout struct {
 	badges []badge
 	aliens *aliens
 	// removed has the last views of shards that have left.
-	removed []*View
+	removed []removal
 
 	BypassTables []string
 	// Misplaced says, by table, why none of its rows may be reported absent.
@@ -106,7 +106,7 @@ func (k *Knowledge) Change(change func(*Layout)) *Layout {
 
 // Resize takes the list of shards, which only grows or shrinks at its end.
 func (l *Layout) Resize(shards []*Shard) {
-	l.noteRemoved(l.Shards[min(len(shards), len(l.Shards)):])
+	l.noteRemoved(len(shards))
 	facts := make([]protocol.Facts, len(shards))
 	shrunk := copy(facts, l.Facts) < len(l.Facts)
 	if l.Shards, l.Facts = shards, facts; shrunk {

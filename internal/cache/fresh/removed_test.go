@@ -63,3 +63,36 @@ func TestALossIsReportedAfterItsShardHasBeenRemoved(t *testing.T) {
 	}
 	knownbug.Expect(t, "TY6", broken)
 }
+
+func TestALossInARunThatTheNodeNeverSawOutlivesItsShard(t *testing.T) {
+	const ours = keyspace.LeastBadge
+	gone := wal.Position{Timeline: 1, LSN: 600}
+	for name, c := range map[string]struct {
+		badge      keyspace.Badge
+		epoch      keyspace.Epoch
+		at         wal.Position
+		owns, lost bool
+	}{
+		"past the fork":                      {badge: ours, epoch: 1, at: gone, lost: true},
+		"before the fork":                    {badge: ours, epoch: 1, at: wal.Position{Timeline: 1, LSN: 400}},
+		"of another shard with that number":  {badge: ours + 1, epoch: 1, at: gone},
+		"of a shard that it does not name":   {epoch: 1, at: gone},
+		"of a run after the last move":       {badge: ours, epoch: 3, at: wal.Position{Timeline: 2, LSN: 1000}},
+		"of a failover that the node missed": {badge: ours, epoch: 1, at: wal.Position{Timeline: 3, LSN: 1000}, owns: true},
+	} {
+		sick := &View{Shard: 1, Badge: ours}
+		begins(forkAt(500), protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(sick)
+		shards := []*Shard{new(Shard), new(Shard)}
+		shards[0].Store(new(View))
+		shards[1].Store(sick)
+		l := new(Knowledge).Change(func(l *Layout) {
+			l.Resize(shards)
+			l.Facts[1].Ownership = &origin.Ownership{Shard: 1, Epoch: 3, Claims: []origin.Claim{{Epoch: 3, Owned: c.owns}}}
+			l.Resize(shards[:1])
+		})
+		part := token.Part{Shard: 1, Badge: c.badge, Epoch: c.epoch, Incarnation: token.IncarnationOf(firstRun), Exact: true, Position: c.at}
+		if got := l.lostBeforeRemoval(&part); got != c.lost {
+			t.Errorf("a part %s: lost is %t", name, got)
+		}
+	}
+}
