@@ -61,6 +61,8 @@ type Config struct {
 	Trial bool
 	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.
 	Superseded bool
+	// HadReplicas says that the shard is known to have had more than one member.
+	HadReplicas bool
 	// Memory, if set, is shared with the node's other keepers. Only the first Config's counts.
 	Memory *Memory
 	// Adrift says that this node may have been removed from the cluster, so that the members could have

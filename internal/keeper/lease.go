@@ -138,7 +138,10 @@ func (k *Keeper) fillSource(now clock.Instant, d *demand, table string) (member 
 		m, shown := k.ledger.Member(i), k.shown(i, table)
 		if m.Primary && members == 1 {
 			// A shard of one server has no write that this server lacks, so the fill is as fresh as now. That does
-			// not hold if it has replicas which are marked out: a session may have read from one.
+			// not hold if it has replicas which are marked out, or had some: a session may have read from one.
+			if k.probes.leftovers.hide(max(shown, m.Shown[table])) {
+				continue
+			}
 			return i, proof.Proof{At: now}
 		}
 		reached := k.reached(shown)

@@ -34,6 +34,7 @@ type probes struct {
 	writer      origin.XID
 	writerSince clock.Instant
 	quiet       quiet
+	leftovers   leftovers
 	// received is what proof.Ledger.Received was when the stream's primary was last probed.
 	received wal.LSN
 }
@@ -96,6 +97,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 	}
 	if len(k.probes.members) == 1 {
 		k.probes.quiet.observe(&sample)
+		k.probes.leftovers.observe(&sample, k.config.HadReplicas)
 	}
 	k.learnFacts(now, member)
 	k.learnDoubts(member)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -30,6 +31,8 @@ type keepers struct {
 	standIns  map[keyspace.Shard]standIn
 	memory    keeper.Memory
 	pending   changes.Memory
+	// hadReplicas is as in keeper.Config, by shard.
+	hadReplicas []bool
 }
 
 func (ks *keepers) all() map[keyspace.Shard]*runner {
@@ -43,6 +46,7 @@ func (ks *keepers) get(shard keyspace.Shard) *runner { return ks.all()[shard] }
 
 func (ks *keepers) configure(n *node, view *cluster.View) {
 	ks.farewells.follow(n, cmp.Or(ks.view, n.cluster.FirstView()), view)
+	ks.noteReplicas(n.cluster.Pasts(), cmp.Or(ks.view, n.cluster.FirstView()), view)
 	ks.view, ks.outdated = view, n.editions.refusal() != ""
 	now, before, after := clock.Now(), ks.all(), map[keyspace.Shard]*runner{}
 	for i, spec := range view.Spec.Shards {
@@ -52,7 +56,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			continue
 		}
 		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Memory: &ks.memory}
-		cfg.Superseded = ks.outdated
+		cfg.Superseded, cfg.HadReplicas = ks.outdated, ks.hadReplicas[i]
 		beCautious(&cfg, view)
 		r := before[shard]
 		switch {
@@ -81,6 +85,17 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			r.stop()
 		}
 	}
+}
+
+// noteReplicas remembers which shards have had replicas, in the node's time or by etcd's record of before.
+func (ks *keepers) noteReplicas(pasts []protocol.Past, before, view *cluster.View) {
+	had := make([]bool, len(view.Spec.Shards))
+	copy(had, ks.hadReplicas)
+	for i := range had {
+		had[i] = had[i] || i < len(before.Spec.Shards) && len(before.Spec.Shards[i].Members) > 1 ||
+			i < len(pasts) && len(pasts[i].Census.Members) > 1
+	}
+	ks.hadReplicas = had
 }
 
 // beCautious keeps a keeper from spending beside one that has other members.

@@ -52,11 +52,10 @@ func TestAPrimaryWithoutReplicasOrAStreamServesBesideAnOpenTransaction(t *testin
 	c.follows("riders:2", `{"id":2}`)
 }
 
-// The writer's backend stalls between its commit record and showing it. A wait for a standby that is not there brings it to that point.
-func TestAPrimaryIsNotReadBehindWhatAMarkedReplicaHasShown(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, loneNodeAndPair)
-	s := c.shards[0]
+// stallCommit has a writer's backend stall between its commit record and showing it. A wait for a standby that is not there brings
+// it to that point. It returns a session that has read the commit from the replica, and the backend.
+func (c *tier) stallCommit(s *shard) (*freshet.Session, []int) {
+	t := c.T
 	s.streamed(s.Replicas())
 	s.set(s.Primary(), "synchronous_standby_names", "nobody")
 	s.exec("CHECKPOINT") // the checkpointer is what turns waiting on
@@ -65,12 +64,19 @@ func TestAPrimaryIsNotReadBehindWhatAMarkedReplicaHasShown(t *testing.T) {
 	writer.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id = 1")
 	s.await(s.Primary(), fmt.Sprintf("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = %d)", backend[0]))
 	signalAll(backend, syscall.SIGSTOP)
-	defer signalAll(backend, syscall.SIGCONT)
+	t.Cleanup(func() { signalAll(backend, syscall.SIGCONT) })
 	s.set(s.Primary(), "synchronous_standby_names", "")
 	c.follows("trips:1", tripRow(1, 1))
 	session := c.client.NewSession()
 	c.reads(session.Get, "trips:1", tripRow(1, 1))
+	return session, backend
+}
 
+func TestAPrimaryIsNotReadBehindWhatAMarkedReplicaHasShown(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, loneNodeAndPair)
+	s := c.shards[0]
+	session, backend := c.stallCommit(s)
 	c.retireReplica(s)
 	c.reads(session.Get, "riders:1", `{"id":1}`)
 	for end := time.Now().Add(bound); time.Now().Before(end); {
@@ -80,4 +86,53 @@ func TestAPrimaryIsNotReadBehindWhatAMarkedReplicaHasShown(t *testing.T) {
 	}
 	signalAll(backend, syscall.SIGCONT)
 	c.reads(session.Get, "trips:1", tripRow(1, 1))
+}
+
+func TestAPrimaryIsNotReadBehindWhatARemovedReplicaHasShown(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, loneNodeAndPair)
+	s := c.shards[0]
+	session, backend := c.stallCommit(s)
+	c.retireReplica(s)
+	c.relist(s.listed[:1]...)
+	c.reads(session.Get, "riders:1", `{"id":1}`)
+	c.refuses(session.Get, "trips:1", bound)
+	signalAll(backend, syscall.SIGCONT)
+	c.reads(session.Get, "trips:1", tripRow(1, 1))
+}
+
+func TestANodeThatStartsAfterTheLastReplicaWasRemovedKeepsToWhatItHadShown(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, loneNodeAndPair)
+	s := c.shards[0]
+	session, _ := c.stallCommit(s)
+	c.retireReplica(s)
+	c.relist(s.listed[:1]...)
+	c.restartNodes()
+	c.reads(session.Get, "riders:1", `{"id":1}`)
+	_, err := session.Get(t.Context(), "trips:1")
+	knownbug.Expect(t, "UE2", complain(err != nil, "it serves the row from before the commit"))
+}
+
+func TestAPrimaryThatNeverHadAReplicaServesWhatAnOpenTransactionHasChanged(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	job := pgtest.Connect(t, c.shards[0].Primary().DSN).PgConn()
+	check(t, job.Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 1 WHERE id = 1").Close())
+	c.restartNodes()
+	c.follows("trips:1", tripRow(1, 0))
+}
+
+func TestAPrimaryWithoutReplicasOrAStreamServesBesideALockOnAnotherTable(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, loneNodeAndPair)
+	s := c.shards[0]
+	s.streamed(s.Replicas())
+	job := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	check(t, job.Exec(t.Context(), "BEGIN; TRUNCATE riders").Close())
+	c.retireReplica(s)
+	_, err := c.client.Get(t.Context(), "trips:1")
+	knownbug.Expect(t, "UE3", err)
+	check(t, job.Exec(t.Context(), "COMMIT").Close())
+	c.follows("trips:1", tripRow(1, 0))
 }
