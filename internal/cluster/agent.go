@@ -19,7 +19,7 @@ import (
 
 const (
 	renewEvery = 500 * time.Millisecond
-	// objectionTime is how long a starting node waits for a running one to defend its name.
+	// objectionTime is the least that a starting node waits for a running one to defend its name.
 	objectionTime = 300 * time.Millisecond
 	// evictAfter counts the renewals for which a node must stay unheard. Counting, rather than
 	// reading a clock, keeps a pause of this node from condemning the others.
@@ -57,6 +57,8 @@ type agent struct {
 
 	// The rest belongs to join, and then to maintain.
 	lease lease
+	// holder is the lease of a process at another address that had this node's name.
+	holder clientv3.LeaseID
 	// unheard counts each node's silent rounds.
 	unheard map[placement.NodeID]int
 	// calm counts the renewals in a row that found every node in touch, by the revision of a key in formerDir.

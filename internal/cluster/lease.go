@@ -54,17 +54,38 @@ func (a *agent) renew(ctx context.Context) error {
 	return err
 }
 
+// leaseOf returns the lease of a node's liveness key, or NoLease if there is no key.
+func (a *agent) leaseOf(ctx context.Context, id placement.NodeID) (clientv3.LeaseID, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	key, err := a.client.Load().Get(ctx, a.prefix+aliveKey(id))
+	if err != nil || len(key.Kvs) == 0 {
+		return clientv3.NoLease, err
+	}
+	return clientv3.LeaseID(key.Kvs[0].Lease), nil
+}
+
+// lasts reports whether a lease has yet to lapse.
+func (a *agent) lasts(ctx context.Context, id clientv3.LeaseID) (bool, error) {
+	if id == clientv3.NoLease {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reply, err := a.client.Load().TimeToLive(ctx, id)
+	return err == nil && reply.TTL >= 0, err
+}
+
 // renews waits out the time that another node's lease has left, and reports whether it was extended. A dead node's key lasts until then.
 func (a *agent) renews(ctx context.Context, id placement.NodeID) bool {
 	secondsLeft := func() int64 {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		client := a.client.Load()
-		key, err := client.Get(ctx, a.prefix+aliveKey(id))
-		if err != nil || len(key.Kvs) == 0 {
+		lease, err := a.leaseOf(ctx, id)
+		if err != nil || lease == clientv3.NoLease {
 			return 0
 		}
-		reply, err := client.TimeToLive(ctx, clientv3.LeaseID(key.Kvs[0].Lease))
+		reply, err := a.client.Load().TimeToLive(ctx, lease)
 		if err != nil {
 			return 0
 		}

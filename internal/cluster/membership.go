@@ -31,25 +31,47 @@ func (a *agent) putAlive(ctx context.Context, o own, asking bool) error {
 	return a.commit(ctx, []clientv3.Cmp{a.unchanged(key, o.aliveRevision)}, put(key, aliveRecord{Process: a.process, Asking: asking, Starting: !a.joined}))
 }
 
-// claimName takes the liveness key. One that is there already belongs to a running node, or to
-// one killed a moment ago. Asking tells the two apart sooner than the key would lapse.
+// claimName takes the liveness key. One that is there already belongs to a running node, or to one killed
+// a moment ago. Only the first can object, and it may do so for as long as its lease lasts. A holder whose
+// peer address is now this process's has only objectionTime, so that a restart need not wait for the lease.
 func (a *agent) claimName(ctx context.Context) error {
 	if err := a.renew(ctx); err != nil {
 		return err
 	}
 	o := a.own()
-	if o.aliveRevision != 0 {
-		if err := a.putAlive(ctx, o, true); err != nil {
+	if o.aliveRevision == 0 {
+		return a.putAlive(ctx, o, false)
+	}
+	if o.alive.Process != a.process && o.record.Peer != a.cluster.config.Load().Self().Peer {
+		holder, err := a.leaseOf(ctx, a.cluster.self)
+		if err != nil {
 			return err
 		}
+		if holder != a.lease.id { // An earlier try may have written the key unnoticed.
+			a.holder = holder
+		}
+	}
+	if err := a.putAlive(ctx, o, true); err != nil {
+		return err
+	}
+	for {
 		if !sleep(ctx, objectionTime) {
 			return ctx.Err()
 		}
+		lasts, err := a.lasts(ctx, a.holder)
 		if o = a.own(); o.aliveRevision != 0 && o.alive.Process != a.process {
 			return ErrNameInUse
 		}
+		if err != nil {
+			return err
+		}
+		if !lasts {
+			return a.putAlive(ctx, o, false)
+		}
+		if err := a.renew(ctx); err != nil {
+			return err
+		}
 	}
-	return a.putAlive(ctx, o, false)
 }
 
 // defendName restores the liveness key after it lapsed, or after a newcomer asked for it.

@@ -205,16 +205,44 @@ func TestTheLossOfEtcdsDataChangesNoView(t *testing.T) {
 }
 
 func TestSecondProcessWithOneNameIsRefused(t *testing.T) {
+	for _, late := range []time.Duration{0, 3 * objectionTime, (aliveSeconds + 1) * time.Second} {
+		t.Run(fmt.Sprint("the objection is ", late, " late"), func(t *testing.T) {
+			w := newWorld(t)
+			a := w.join("a")
+			w.settle(a)
+			// etcd grants such a lease if its elections are slow. No stall of the machine makes it lapse.
+			lease, err := w.client.Grant(t.Context(), 600)
+			must(t, err)
+			a.agent.mu.Lock()
+			resume := sync.OnceFunc(a.agent.mu.Unlock)
+			defer resume()
+			a.agent.lease.id = lease.ID
+			_, err = w.client.Txn(t.Context()).Then(a.agent.operations([]change{put(aliveKey(a.self), aliveRecord{Process: a.agent.process})})...).Commit()
+			must(t, err)
+			before := a.View()
+
+			second := w.config("a", w.addr(), store+"origin_limit: 1\npeer: 127.0.0.1:7601\n")
+			joined := make(chan error, 1)
+			go func() { _, err := w.tryJoin(t.Context(), second); joined <- err }()
+			eventually(t, "the second process asks", func() bool { return a.agent.own().alive.Process != a.agent.process })
+			time.Sleep(late)
+			resume()
+			if err := <-joined; !errors.Is(err, ErrNameInUse) {
+				t.Fatalf("got %v", err)
+			}
+			if after := a.View(); len(after.Spec.Differences(before.Spec)) > 0 || !slices.Equal(after.Map.Nodes, before.Map.Nodes) || len(a.Failed()) > 0 {
+				t.Error("the running node was disturbed")
+			}
+		})
+	}
+}
+
+func TestNodeThatCrashedMayReturnAtAnotherAddress(t *testing.T) {
 	w := newWorld(t)
 	a := w.join("a")
 	w.settle(a)
-	before := a.View()
-	if _, err := w.tryJoin(t.Context(), w.config("a", w.addr(), store+"origin_limit: 1\n")); !errors.Is(err, ErrNameInUse) {
-		t.Fatalf("got %v", err)
-	}
-	if a.View() != before || len(a.Failed()) > 0 {
-		t.Error("the running node was disturbed")
-	}
+	a.Close()
+	w.settle(w.joinWith("a", w.addr(), store+"peer: 127.0.0.1:7601\n"))
 }
 
 func TestRestartAfterACrashKeepsTheSeatAndJoinsCold(t *testing.T) {
