@@ -28,9 +28,9 @@ type Member struct {
 	started origin.ServerTime
 	resumed wal.LSN
 	awake   virtual.Gate
-	// cuts counts what separates it from the other members.
-	cuts    int
-	primary bool
+	// cuts counts what separates it from the other members, and pastCuts all that ever has.
+	cuts, pastCuts int
+	primary        bool
 
 	// barred says that the operator has promised not to promote it. Records from before
 	// unaccountable were counted as safe without it, or it has had and lost them.
@@ -154,7 +154,7 @@ func (m *Member) Resume() {
 }
 
 // Separate cuts the server off from the other members until a matching Reunite.
-func (m *Member) Separate() { m.cuts++ }
+func (m *Member) Separate() { m.cuts, m.pastCuts = m.cuts+1, m.pastCuts+1 }
 
 // Reunite undoes a Separate.
 func (m *Member) Reunite() {
@@ -177,6 +177,12 @@ func (m *Member) connected() bool {
 	from := m.upstream
 	return from != nil && from.primary && !m.restarted && m.Up() && from.Up() && m.cuts == 0 && from.cuts == 0 &&
 		!m.reconnecting && m.isPrefixOf(from)
+}
+
+// pids are those of the two ends of its connection. Each end exits when that breaks, so after a cut both are new.
+func (m *Member) pids() (receiver, sender origin.PID) {
+	cuts := (m.pastCuts + m.upstream.pastCuts) << 16
+	return origin.PID(cuts + m.upstream.run), origin.PID(cuts + m.run)
 }
 
 func (m *Member) canReceive() bool { return m.connected() && m.active() && m.upstream.active() }

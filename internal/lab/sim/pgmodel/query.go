@@ -63,7 +63,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, (*commit).alters)
 		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
 		if s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted; m.connected() {
-			s.Receiver = origin.PID(m.run<<16 + m.upstream.run)
+			s.Receiver, _ = m.pids()
 		}
 		s.Booted, s.Resumed = m.started, m.resumed
 		s.Replayed, s.Held = m.replayLSN(), max(m.replayLSN(), m.receiveLSN())
@@ -115,7 +115,8 @@ func (c *commit) alters() bool { return c.record.kind == tableCommit || c.record
 func (m *Member) standbys() (standbys []origin.Standby) {
 	for _, other := range append(slices.Clip(m.shard.Members), m.shard.spare) {
 		if other != nil && !other.Hidden && other.upstream == m && other.connected() {
-			standby := origin.Standby{PID: origin.PID(other.run), Name: other.Name}
+			_, sender := other.pids()
+			standby := origin.Standby{PID: sender, Name: other.Name}
 			if !other.Slotless {
 				standby.Flushed = other.tip().End
 			}
