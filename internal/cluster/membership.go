@@ -16,12 +16,14 @@ type own struct {
 	aliveRevision  int64
 	record         nodeRecord
 	recordRevision int64
+	// behind says that etcd has lost records, so that the lack of one is no removal.
+	behind bool
 }
 
 func (a *agent) own() (o own) {
 	id := a.cluster.self
 	a.state.read(func(r *records) {
-		o = own{r.alive[id], r.revisions[aliveKey(id)], r.nodes[id], r.revisions[nodeKey(id)]}
+		o = own{r.alive[id], r.revisions[aliveKey(id)], r.nodes[id], r.revisions[nodeKey(id)], r.behind}
 	})
 	return o
 }
@@ -99,8 +101,9 @@ func (a *agent) register(ctx context.Context) error {
 	id := a.cluster.self
 	var seat uint16
 	var revision int64
+	var behind bool
 	a.state.read(func(r *records) {
-		revision = r.revision
+		revision, behind = r.revision, r.behind
 		if earlier, ok := r.nodes[id]; ok {
 			seat = earlier.Seat
 			return
@@ -113,6 +116,9 @@ func (a *agent) register(ctx context.Context) error {
 			seat++
 		}
 	})
+	if behind {
+		return errBehind
+	}
 	var record nodeRecord
 	a.cluster.amend(func(r *nodeRecord) {
 		r.State, r.Seat, r.Warm = placement.Joining, seat, 0
@@ -127,6 +133,8 @@ func (a *agent) publishRecord(ctx context.Context) error {
 	o := a.own()
 	wish, _ := a.cluster.wished()
 	switch key := nodeKey(a.cluster.self); {
+	case o.behind:
+		return errBehind
 	case o.record == wish, o.recordRevision == 0 && wish.State == placement.Leaving:
 		return nil
 	case o.recordRevision == 0:

@@ -204,6 +204,26 @@ func TestTheLossOfEtcdsDataChangesNoView(t *testing.T) {
 	}
 }
 
+func TestRecordsThatAreLostDuringUpkeepAreNotTakenForARemoval(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.join("a"), w.join("b")
+	w.settle(a, b)
+	for _, c := range []*Cluster{a, b} {
+		c.agent.mu.Lock()
+		defer c.agent.mu.Unlock()
+	}
+	before, _ := b.wished()
+	_, err := w.client.Delete(t.Context(), "/", clientv3.WithPrefix())
+	must(t, err)
+	must(t, b.state.await(t.Context(), func(r *records) bool { return r.behind }))
+	for _, step := range []func(context.Context) error{b.agent.publishRecord, b.agent.register} {
+		err := step(t.Context())
+		if after, _ := b.wished(); after != before || !errors.Is(err, errBehind) {
+			t.Fatalf("the node wants the record %+v, after %v", after, err)
+		}
+	}
+}
+
 func TestSecondProcessWithOneNameIsRefused(t *testing.T) {
 	for _, late := range []time.Duration{0, 3 * objectionTime, (aliveSeconds + 1) * time.Second} {
 		t.Run(fmt.Sprint("the objection is ", late, " late"), func(t *testing.T) {
