@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 )
@@ -228,4 +230,21 @@ func (p *pressed) admitted(table byte, waiting int) bool {
 		p.Await(p.now, r, p.now.Add(time.Second), &p.heard)
 	}
 	return p.shard(0).waiters.Load() > before
+}
+
+func TestAGateThatOneTableFillsAdmitsABurstOfAnother(t *testing.T) {
+	p := newPressed(late, 0)
+	p.addTables("u")
+	p.offer(300, 1500*time.Millisecond)
+	p.gap = onTime
+	if p.offer(300, 2*time.Second) == 0 {
+		t.Fatal("there is no gate")
+	}
+	var refused error
+	for i := 0; i < 500 && refused == nil; i++ {
+		if !p.admitted('u', greedy) {
+			refused = fmt.Errorf("miss %d is refused", i)
+		}
+	}
+	knownbug.Expect(t, "UF2", refused)
 }

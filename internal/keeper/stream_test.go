@@ -2,10 +2,12 @@ package keeper
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -144,4 +146,14 @@ func TestTheFirstFeedSaysWhereAScoutCouldStart(t *testing.T) {
 	if want := (origin.Restart{From: 99, After: 100}); s.horizon == 0 || s.restart != want {
 		t.Errorf("the first feed came with %+v, want %+v", s.restart, want)
 	}
+}
+
+// A replica needs three records for a slot, and gives up its first attempt after 5 s.
+func TestASlotThatWaitsGetsItsRecordsWithinOneAttempt(t *testing.T) {
+	var p pestered
+	var late error
+	if p.keep(nil); p.forcedRecords < 3*int(10*time.Minute/(5*time.Second)) {
+		late = fmt.Errorf("%d forced records in ten minutes", p.forcedRecords)
+	}
+	knownbug.Expect(t, "UF1", late)
 }
