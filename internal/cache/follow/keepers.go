@@ -198,6 +198,7 @@ type Link struct {
 	drops      protocol.Drops
 	doubts     []origin.Doubt
 	told       telling
+	census     protocol.Census
 
 	// source is nil unless the keeper can feed on this node's history, from base to head.
 	source       *protocol.Source
@@ -242,7 +243,7 @@ func (ks *Keepers) pollKeeper(now clock.Instant, k *Link, need wal.LSN) {
 
 func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.Poll {
 	poll := &protocol.Poll{Sent: now, Facts: ks.shard.Facts.Version(), Drops: ks.shard.drops, Applied: ks.shard.next.Applied, Need: need, Prove: ks.shard.next.ByPrimary, ScoutFrom: ks.shard.next.ScoutFrom()}
-	poll.Census, poll.Astray = ks.census, ks.shard.incarnation.Astray
+	poll.Census, poll.Astray = ks.censusFor(k), ks.shard.incarnation.Astray
 	poll.Gap, poll.WritersEnded = ks.gap(k), ks.shard.writersEnded
 	if k.pulse.await(now); need == 0 {
 		k.pulse.poll(now)
@@ -254,6 +255,18 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	poll.Follow, poll.Listens = k.follow, k != ks.source
 	poll.Partner = ks.partner(now, k)
 	return poll
+}
+
+// censusFor returns the latest census, unless a keeper has its own and another misses a standby.
+// The latest may be that keeper's own every time, and it would then never learn of the standby.
+func (ks *Keepers) censusFor(k *Link) protocol.Census {
+	for _, other := range ks.links {
+		if c := &other.census; other != k && len(k.census.Members) > 0 && c.Supersedes(ks.census) &&
+			slices.ContainsFunc(c.Strangers, func(s protocol.Stranger) bool { return s.Gone }) {
+			return *c
+		}
+	}
+	return ks.census
 }
 
 // partner returns the source that a keeper's own should differ from. In a handover that is the one which stays: the

@@ -80,7 +80,7 @@ func (l *Ledger) noteAttachment(i int, sent clock.Instant, sample *origin.Sample
 		a.priorAt = a.sent
 		// A server that had started before the last one answered is another, and may have had its receiver all along.
 		if receiver.booted != a.receiver.booted && receiver.booted < a.clock {
-			if a.priorAt = 0; l.attached(i) || a.slot == "" { // Otherwise the last one's slot will show if it is alive.
+			if a.priorAt = 0; l.attached(i) || a.slot == "" || !l.fellSilent(i) { // Otherwise the last one's slot will show if it is alive.
 				a.displaced = a.receiver.booted
 			}
 		}
@@ -90,6 +90,12 @@ func (l *Ledger) noteAttachment(i int, sent clock.Instant, sample *origin.Sample
 	if a.sent, a.received, a.slot, a.leads = sent, l.now, sample.Slot, (wal.History{}); sample.Primary {
 		a.leads = sample.History
 	}
+}
+
+// fellSilent reports whether the connection of a member's seat has stopped confirming log, which none does while there is no new log.
+func (l *Ledger) fellSilent(i int) bool {
+	p := l.lastShown(l.knownRoll().Seats[i].Connection)
+	return p != nil && p.silent
 }
 
 func (l *Ledger) attached(i int) bool { return l.now.Sub(l.members[i].attachment.received) < censusAge }
@@ -279,13 +285,15 @@ func (l *Ledger) Census() protocol.Census {
 		Roll: c.roll, Unlisted: len(c.roll.Strangers), Disowned: l.disowned(), Word: c.word}
 }
 
-// Inherit takes another keeper's Census, whose roll matters only until this one has its own.
+// Inherit takes another keeper's Census, of whose roll only the missing strangers matter once this one has its own.
 func (l *Ledger) Inherit(told protocol.Census) {
 	l.inheritDisowned(told.Disowned)
 	l.hearWord(told)
 	c := &l.census
 	if told.Word.At < c.word.At {
 		told = pardoned(told, c.word.Covered)
+	} else if c.taken && !told.Recalled && told.System == l.history.System && told.Timeline == l.history.Timeline {
+		l.adoptMissing(told.Strangers)
 	}
 	better := told.Unlisted >= c.inherited.Unlisted || told.Timeline > c.inherited.Timeline || told.System != c.inherited.System
 	if len(c.inherited.Members) > 0 && told.Recalled != c.inherited.Recalled {
@@ -294,5 +302,19 @@ func (l *Ledger) Inherit(told protocol.Census) {
 	if !c.taken && len(told.Members) > 0 && len(told.Seats) <= len(told.Members) && better {
 		c.inherited = told
 		l.takeCensus()
+	}
+}
+
+// adoptMissing enrols the strangers that another keeper saw leave, and that came and went while this one did not look.
+func (l *Ledger) adoptMissing(strangers []protocol.Stranger) {
+	roll := &l.census.roll
+	for _, s := range strangers {
+		if !s.Gone || slices.ContainsFunc(roll.Strangers, func(own protocol.Stranger) bool { return own.Is(s.Connection) }) {
+			continue
+		}
+		shown, _ := l.connections()
+		if own := (matching{Roll: *roll}); findPulse(shown, s.Connection) == nil && !own.tied(s.Connection) {
+			roll.Strangers, l.proofs = append(slices.Clip(roll.Strangers), s), nil
+		}
 	}
 }

@@ -65,3 +65,18 @@ func TestAReplicaBehindARelayIsNotGivenAnotherStandbysConnection(t *testing.T) {
 	}
 	knownbug.Expect(t, "TL1", leaves("b", "walreceiver"))
 }
+
+func TestAServerWithASlotIsWatchedThoughTheAddressThatLeftItWasDark(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	last, next := origin.Standby{PID: 2, Name: "one", Slot: "one"}, origin.Standby{PID: 3, Name: "two", Slot: "two"}
+	s.samples[a].Receiver, s.samples[b].Receiver, s.samples[b].Booted, s.samples[b].Clock, s.samples[b].Slot = 1, 2, 10, 100, "one"
+	s.connect(namedA, last, next)
+	s.rounds(p, a)
+	s.samples[b].Booted, s.samples[b].Slot = 50, "two"
+	s.connect(namedA, last, next)
+	s.rounds(p, a, b)
+	s.misses(false)
+	s.connect(namedA, next)
+	s.misses(true)
+}

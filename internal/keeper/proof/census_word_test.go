@@ -41,3 +41,30 @@ func TestAWordThatComesLateCoversNoStandbyThatHasLeftSince(t *testing.T) {
 	deaf.Inherit(good.Census())
 	deaf.provesNothing(p, a, b)
 }
+
+func TestAKeeperLearnsOfAStandbyThatOnlyTheOtherSawLeave(t *testing.T) {
+	t.Parallel()
+	good, paused := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted), newCensus(t, config.AcksPrimary, namedA, oldB)
+	paused.connect(namedA, oldB)
+	good.connect(namedA, oldB)
+	told := good.Census()
+	paused.Inherit(told)
+	paused.misses(true)
+	paused.provesNothing(p, a, b)
+
+	paused.Announce(paused.now, "p")
+	paused.Inherit(told)
+	paused.proves(100, p, a, b)
+	good.Inherit(paused.Census())
+	good.proves(100, p, a, b)
+}
+
+func TestAKeeperJudgesAStandbyThatItSeesByItself(t *testing.T) {
+	t.Parallel()
+	other, s := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted), newCensus(t, config.AcksPrimary, namedA, oldB)
+	other.connect(namedA, oldB)
+	s.samples[p].Standbys = []origin.Standby{namedA, oldB, unlisted}
+	s.proves(100, p, a, b)
+	s.Inherit(other.Census())
+	s.misses(false)
+}
