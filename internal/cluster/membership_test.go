@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/freshet/freshet/internal/config/tlstest"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
@@ -454,4 +455,27 @@ func TestANodeKeepsItsNameWhenASnapshotBringsBackItsEarlierRun(t *testing.T) {
 	if len(a.Failed()) > 0 {
 		t.Fatal(<-a.Failed())
 	}
+}
+
+func TestRecordsThatAreLostAgainAsTheyComeBackAreNotTakenForARemoval(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.join("a"), w.join("b")
+	w.settle(a, b)
+	before, _ := b.wished()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	var rejoined error
+	for wipes := 0; rejoined == nil && ctx.Err() == nil; wipes++ {
+		wiped, err := w.client.Delete(ctx, "/", clientv3.WithPrefix())
+		if err != nil {
+			break
+		}
+		watching, stop := context.WithCancel(ctx)
+		<-w.client.Watch(watching, "/", clientv3.WithPrefix(), clientv3.WithRev(wiped.Header.Revision+1+int64(wipes%4)))
+		stop()
+		if after, _ := b.wished(); after != before {
+			rejoined = fmt.Errorf("the node wants the record %+v", after)
+		}
+	}
+	knownbug.Expect(t, "UH4", rejoined)
 }

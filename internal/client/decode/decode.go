@@ -66,7 +66,7 @@ func (d *decoder) decode(text []byte, of column.Type, v reflect.Value) error {
 	switch other := of.Kinds &^ (d.reads | column.JSON); {
 	case string(text) == "null" && !d.wantsNull:
 		return nil
-	case d.reads == column.Bytes && of.Kinds&column.JSON != 0 && v.Type().Elem() == reflect.TypeFor[byte]():
+	case d.reads == column.Bytes && of.Kinds&column.JSON != 0 && (text[0] == '"' || v.Type().Elem() == reflect.TypeFor[byte]()):
 		return fmt.Errorf("only a bytea fits %s; use json.RawMessage for a JSON column", v.Type())
 	case text[0] != '"' || d.reads == 0 || other == 0:
 		return d.value(text, of, v)

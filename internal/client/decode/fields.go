@@ -107,10 +107,10 @@ func (l *layout) fits(object []byte) (count int) {
 	return count
 }
 
-// names counts the members of an object that are spelled just as a field is.
+// names counts the members of an object that are spelled as a field is, but for case.
 func (l *layout) names(object []byte) (count int) {
 	for members := (items{rest: object[1:], end: '}'}); members.next(); {
-		if _, ok := l.exact[string(members.name)]; ok {
+		if slices.ContainsFunc(l.fields, func(f field) bool { return strings.EqualFold(f.column, string(members.name)) }) {
 			count++
 		}
 	}

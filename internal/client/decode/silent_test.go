@@ -108,7 +108,7 @@ func TestAJSONColumnIsNotTakenForBytes(t *testing.T) {
 type user struct {
 	ID       string `db:"id" json:"-"`
 	PublicID string `db:"public_id" json:"id"`
-	Name     string `db:"full_name" json:"name"`
+	Name     string `db:"name"`
 }
 
 func (u *user) UnmarshalJSON(text []byte) error {
@@ -126,5 +126,8 @@ func TestAJSONColumnGoesToUnmarshalJSONThoughADBTagFitsOneMember(t *testing.T) {
 	err := decode.Typed([]byte(`{"user":{"id":"u7","name":"Ann"},"levels":[1,2]}`), of, &got)
 	if err != nil || got.User != (user{PublicID: "u7", Name: "Ann"}) || len(got.Levels) != 2 {
 		t.Errorf("got %+v, %v", got, err)
+	}
+	if err := decode.Typed([]byte(`{"user":null,"levels":"high"}`), of, &got); err == nil {
+		t.Errorf("a JSON string gave %v", got.Levels)
 	}
 }

@@ -139,8 +139,8 @@ BEGIN
     WHERE starts_with(TG_TAG, 'DROP') AND relkind = 'p'
       AND c.oid NOT IN (SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = 'freshet')
     UNION
-    -- Any other drop may have taken a key's column with it.
-    SELECT relation FROM freshet.keys WHERE starts_with(TG_TAG, 'DROP') AND TG_TAG <> 'DROP TABLE'
+    -- Any other drop, also of a type's attribute, may have taken a key's column with it.
+    SELECT relation FROM freshet.keys WHERE starts_with(TG_TAG, 'DROP') AND TG_TAG <> 'DROP TABLE' OR TG_TAG = 'ALTER TYPE'
     UNION
     SELECT unnest(nullif(current_setting('freshet.made_way', true), '')::oid[]));
   PERFORM set_config('freshet.made_way', '', true);
@@ -179,9 +179,9 @@ BEGIN
   END IF;
 
   BEGIN
-    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'DROP DOMAIN' = ANY (evttags)) THEN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'ALTER TYPE' = ANY (evttags)) THEN
       DROP EVENT TRIGGER IF EXISTS freshet;
-      CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'CREATE TABLE', 'ALTER SCHEMA', 'ALTER PUBLICATION',
+      CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'CREATE TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'ALTER PUBLICATION',
         'DROP TABLE', 'DROP SCHEMA', 'DROP OWNED', 'DROP EXTENSION', 'DROP ACCESS METHOD', 'DROP DOMAIN', 'DROP TYPE', 'DROP COLLATION', 'DROP FUNCTION', 'DROP ROUTINE')
         EXECUTE FUNCTION freshet.follow_ddl();
       ALTER EVENT TRIGGER freshet ENABLE ALWAYS; -- also with session_replication_role = replica, as some migrations run

@@ -177,9 +177,14 @@ func TestDroppingAnUnfitPartitionPublishesItsTableAgain(t *testing.T) {
 
 func TestADropThatTakesTheKeyColumnBreaksNoUpdate(t *testing.T) {
 	t.Parallel()
-	for _, drop := range []string{"DROP DOMAIN old.code CASCADE", "DROP SCHEMA old CASCADE"} {
+	for _, drop := range []string{"DROP DOMAIN old.code CASCADE", "DROP SCHEMA old CASCADE", "ALTER TYPE trip DROP ATTRIBUTE id CASCADE"} {
 		primary := pgtest.Start(t, pgtest.Options{}).Primary()
-		pgtest.Exec(t, primary, "CREATE SCHEMA old; CREATE DOMAIN old.code AS int; CREATE TABLE trips (id old.code PRIMARY KEY, v int); INSERT INTO trips VALUES (1, 0)")
+		shape := "(id old.code PRIMARY KEY, v int)"
+		if strings.HasPrefix(drop, "ALTER TYPE") {
+			shape = "OF trip (PRIMARY KEY (id))"
+		}
+		pgtest.Exec(t, primary, "CREATE SCHEMA old; CREATE DOMAIN old.code AS int; CREATE TYPE trip AS (id old.code, v int); "+
+			"CREATE TABLE trips "+shape+"; INSERT INTO trips VALUES (1, 0)")
 		pgtest.Exec(t, primary, setup.SQL(specOf(1), 0, pgshard.TierRole))
 		pgtest.Exec(t, primary, drop)
 		if err := primary.Exec(t.Context(), "UPDATE trips SET v = 1"); err != nil {
