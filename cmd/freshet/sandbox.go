@@ -13,7 +13,6 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sandbox"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
-	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
 
 const (
@@ -41,8 +40,8 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 			opts.Dir = *dir
 			opts.Replicas = cmp.Or(opts.Replicas, sandbox.NoReplicas)
 			opts.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			if opts.PortBase == 0 && ports.AreFree("127.0.0.1", usualPortBase, opts.Nodes) {
-				opts.PortBase = usualPortBase
+			if opts.PortBase == 0 {
+				opts.PortBase, opts.OrAnyPort = usualPortBase, true
 			}
 			box, err := sandbox.Up(cmd.Context(), opts)
 			if err != nil {

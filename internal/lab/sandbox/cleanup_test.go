@@ -8,8 +8,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 	"github.com/freshet/freshet/internal/lab/sandbox/proc"
 )
 
@@ -71,6 +73,39 @@ func TestNothingOutlivesTheSandbox(t *testing.T) {
 			if err := p.Err(); signal == syscall.SIGINT && err != nil {
 				t.Error(err)
 			}
+		})
+	}
+}
+
+func TestSandboxesThatStartTogetherAllFindPorts(t *testing.T) {
+	t.Parallel()
+	program, started := binary(t), map[string]*proc.Process{}
+	// Others claim the usual port and let it go, as they come and go.
+	go func() {
+		for pace := time.Tick(time.Millisecond); t.Context().Err() == nil; <-pace {
+			var other ports.Claims
+			_, _ = other.Exact("127.0.0.1", 7400)
+			<-pace
+			other.Release()
+		}
+	}()
+	for range 4 {
+		dir := t.TempDir()
+		p, err := proc.Start(exec.Command(program, "sandbox", "up", "--dir", dir, "--shards", "1", "--replicas", "0", "--nodes", "1"), filepath.Join(dir, "up.log"))
+		check(t, err)
+		t.Cleanup(func() {
+			p.Signal(syscall.SIGINT)
+			eventually(t, "the sandbox has ended", func() bool { return !p.Alive() })
+		})
+		started[dir] = p
+	}
+	for dir, p := range started {
+		eventually(t, "the sandbox is up", func() bool {
+			if !p.Alive() {
+				t.Fatal(p.Err())
+			}
+			_, err := sandbox.ReadInfo(dir)
+			return err == nil
 		})
 	}
 }

@@ -57,7 +57,7 @@ func (s *Sandbox) addNode() (*node, error) {
 	n.configure = sync.OnceValue(n.wire)
 	if base := s.opts.PortBase; base != 0 {
 		var err error
-		if n.addr, err = s.ports.Exact(host, base+number); err != nil && number < s.opts.Nodes {
+		if n.addr, err = s.ports.Exact(host, base+number); err != nil && number < s.opts.Nodes && !s.opts.OrAnyPort {
 			return nil, fmt.Errorf("%w; choose another port base", err)
 		}
 		n.http, _ = s.ports.Exact(host, base+httpPortOffset+number)

@@ -42,6 +42,8 @@ type Options struct {
 	// PortBase is the client port of node 0, which the others follow. Their HTTP ports are 100
 	// higher where those are free. Zero picks free ports.
 	PortBase int
+	// OrAnyPort gives a node whose port is taken a free one.
+	OrAnyPort bool
 	// OriginLimit is each shard's limit, in keys a second.
 	OriginLimit int
 	// CacheMB is the memory of the first Nodes nodes together. The default is 256 for each.
