@@ -189,6 +189,8 @@ func (a *agent) putBack(ctx context.Context) error {
 	}
 	var changes, last []change
 	var unchanged clientv3.Cmp
+	var first map[string][]byte
+	var planned int64
 	a.state.read(func(r *records) {
 		if !r.behind {
 			return
@@ -220,17 +222,50 @@ func (a *agent) putBack(ctx context.Context) error {
 				changes = slices.Delete(changes, i, i+1)
 			}
 		}
+		first, planned = stored, r.revision
+		for _, c := range last {
+			delete(first, c.key)
+		}
 	})
 	if last == nil {
 		return nil
 	}
-	for _, chunk := range append(slices.Collect(slices.Chunk(changes, maxOperations)), last) {
+	for chunk := range slices.Chunk(changes, maxOperations) {
 		if err := a.transact(ctx, []clientv3.Cmp{unchanged}, a.operations(chunk)); err != nil {
 			return err
 		}
 	}
-	a.log.Warn("etcd had lost records of the cluster; put them back")
-	return nil
+	intact, err := a.stillStored(first, planned)
+	if err == nil {
+		err = a.transact(ctx, append(intact, unchanged), a.operations(last))
+	}
+	if err == nil {
+		a.log.Warn("etcd had lost records of the cluster; put them back")
+	}
+	return err
+}
+
+// stillStored returns errRaced unless etcd has each of some records, or one that was written after a revision. Its
+// conditions fail if etcd loses data after that, since any loss takes the newest of them.
+func (a *agent) stillStored(stored map[string][]byte, since int64) (conditions []clientv3.Cmp, err error) {
+	a.state.read(func(r *records) {
+		var newest string
+		for key, value := range stored {
+			if value != nil && !bytes.Equal(value, r.stored[key]) && r.revisions[key] <= since {
+				err = errRaced
+			}
+			if r.revisions[key] > r.revisions[newest] {
+				newest = key
+			}
+		}
+		if newest != "" {
+			conditions = []clientv3.Cmp{
+				clientv3.Compare(clientv3.ModRevision(a.prefix+newest), ">", r.revisions[newest]-1),
+				clientv3.Compare(clientv3.CreateRevision(a.prefix+newest), "<", r.revision+1),
+			}
+		}
+	})
+	return conditions, err
 }
 
 // checkWatch reads everything again whenever the records are not as new as etcd's were a moment

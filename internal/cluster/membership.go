@@ -16,6 +16,8 @@ type own struct {
 	aliveRevision  int64
 	record         nodeRecord
 	recordRevision int64
+	// home is as in fileRecord.
+	home string
 	// behind says that etcd has lost records, so that the lack of one is no removal.
 	behind bool
 }
@@ -23,7 +25,7 @@ type own struct {
 func (a *agent) own() (o own) {
 	id := a.cluster.self
 	a.state.read(func(r *records) {
-		o = own{r.alive[id], r.revisions[aliveKey(id)], r.nodes[id], r.revisions[nodeKey(id)], r.behind}
+		o = own{r.alive[id], r.revisions[aliveKey(id)], r.nodes[id], r.revisions[nodeKey(id)], r.files[id].Home, r.behind}
 	})
 	return o
 }
@@ -35,7 +37,7 @@ func (a *agent) putAlive(ctx context.Context, o own, asking bool) error {
 
 // claimName takes the liveness key. One that is there already belongs to a running node, or to one killed
 // a moment ago. Only the first can object, and it may do so for as long as its lease lasts. A holder whose
-// peer address is now this process's has only objectionTime, so that a restart need not wait for the lease.
+// host and peer address are now this process's has only objectionTime, so that a restart need not wait for the lease.
 func (a *agent) claimName(ctx context.Context) error {
 	if err := a.renew(ctx); err != nil {
 		return err
@@ -44,7 +46,7 @@ func (a *agent) claimName(ctx context.Context) error {
 	if o.aliveRevision == 0 {
 		return a.putAlive(ctx, o, false)
 	}
-	if o.alive.Process != a.process && o.record.Peer != a.cluster.config.Load().Self().Peer {
+	if o.alive.Process != a.process && o.home != loadedFile(a.cluster.config.Load()).home {
 		holder, err := a.leaseOf(ctx, a.cluster.self)
 		if err != nil {
 			return err

@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/freshet/freshet/internal/config/tlstest"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
@@ -227,34 +226,48 @@ func TestRecordsThatAreLostDuringUpkeepAreNotTakenForARemoval(t *testing.T) {
 
 func TestSecondProcessWithOneNameIsRefused(t *testing.T) {
 	for _, late := range []time.Duration{0, 3 * objectionTime, (aliveSeconds + 1) * time.Second} {
-		t.Run(fmt.Sprint("the objection is ", late, " late"), func(t *testing.T) {
+		t.Run(fmt.Sprint("at another address, and the objection is ", late, " late"), func(t *testing.T) {
+			w := newWorld(t)
+			w.refusesNamesake(w.join("a"), "peer: 127.0.0.1:7601\n", late)
+		})
+		t.Run(fmt.Sprint("at the same address on another host, and the objection is ", late, " late"), func(t *testing.T) {
 			w := newWorld(t)
 			a := w.join("a")
-			w.settle(a)
-			// etcd grants such a lease if its elections are slow. No stall of the machine makes it lapse.
-			lease, err := w.client.Grant(t.Context(), 600)
-			must(t, err)
-			a.agent.mu.Lock()
-			resume := sync.OnceFunc(a.agent.mu.Unlock)
-			defer resume()
-			a.agent.lease.id = lease.ID
-			_, err = w.client.Txn(t.Context()).Then(a.agent.operations([]change{put(aliveKey(a.self), aliveRecord{Process: a.agent.process})})...).Commit()
-			must(t, err)
-			before := a.View()
-
-			second := w.config("a", w.addr(), store+"origin_limit: 1\npeer: 127.0.0.1:7601\n")
-			joined := make(chan error, 1)
-			go func() { _, err := w.tryJoin(t.Context(), second); joined <- err }()
-			eventually(t, "the second process asks", func() bool { return a.agent.own().alive.Process != a.agent.process })
-			time.Sleep(late)
-			resume()
-			if err := <-joined; !errors.Is(err, ErrNameInUse) {
-				t.Fatalf("got %v", err)
-			}
-			if after := a.View(); len(after.Spec.Differences(before.Spec)) > 0 || !slices.Equal(after.Map.Nodes, before.Map.Nodes) || len(a.Failed()) > 0 {
-				t.Error("the running node was disturbed")
-			}
+			var file fileRecord
+			a.state.read(func(r *records) { file = r.files[a.self] })
+			file.Home = "elsewhere " + a.config.Load().PeerAdvertise
+			must(t, a.write(t.Context(), nil, recordFile(a.self, file)...))
+			w.refusesNamesake(a, "", late)
 		})
+	}
+}
+
+// refusesNamesake starts a second process with a node's name and some more settings, to which the node objects late.
+func (w *world) refusesNamesake(a *Cluster, settings string, late time.Duration) {
+	t := w.t
+	w.settle(a)
+	// etcd grants such a lease if its elections are slow. No stall of the machine makes it lapse.
+	lease, err := w.client.Grant(t.Context(), 600)
+	must(t, err)
+	a.agent.mu.Lock()
+	resume := sync.OnceFunc(a.agent.mu.Unlock)
+	defer resume()
+	a.agent.lease.id = lease.ID
+	_, err = w.client.Txn(t.Context()).Then(a.agent.operations([]change{put(aliveKey(a.self), aliveRecord{Process: a.agent.process})})...).Commit()
+	must(t, err)
+	before := a.View()
+
+	second := w.config(string(a.self), w.addr(), store+"origin_limit: 1\n"+settings)
+	joined := make(chan error, 1)
+	go func() { _, err := w.tryJoin(t.Context(), second); joined <- err }()
+	eventually(t, "the second process asks", func() bool { return a.agent.own().alive.Process != a.agent.process })
+	time.Sleep(late)
+	resume()
+	if err := <-joined; !errors.Is(err, ErrNameInUse) {
+		t.Fatalf("got %v", err)
+	}
+	if after := a.View(); len(after.Spec.Differences(before.Spec)) > 0 || !slices.Equal(after.Map.Nodes, before.Map.Nodes) || len(a.Failed()) > 0 {
+		t.Error("the running node was disturbed")
 	}
 }
 
@@ -464,8 +477,7 @@ func TestRecordsThatAreLostAgainAsTheyComeBackAreNotTakenForARemoval(t *testing.
 	before, _ := b.wished()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	var rejoined error
-	for wipes := 0; rejoined == nil && ctx.Err() == nil; wipes++ {
+	for wipes := 0; ctx.Err() == nil; wipes++ {
 		wiped, err := w.client.Delete(ctx, "/", clientv3.WithPrefix())
 		if err != nil {
 			break
@@ -474,8 +486,8 @@ func TestRecordsThatAreLostAgainAsTheyComeBackAreNotTakenForARemoval(t *testing.
 		<-w.client.Watch(watching, "/", clientv3.WithPrefix(), clientv3.WithRev(wiped.Header.Revision+1+int64(wipes%4)))
 		stop()
 		if after, _ := b.wished(); after != before {
-			rejoined = fmt.Errorf("the node wants the record %+v", after)
+			t.Fatalf("the node wants the record %+v", after)
 		}
 	}
-	knownbug.Expect(t, "UH4", rejoined)
+	eventually(t, "the records are back", func() bool { return w.has(editionKey) && w.has(nodeKey("a")) && w.has(nodeKey("b")) })
 }
