@@ -179,7 +179,7 @@ func (s ShardStatus) Findings() (findings []Finding) {
 			f.Remedy = "Reads go on, but one more failure may stop them. Repair the member."
 		default:
 			f.Problem = "no proof of freshness without " + f.Problem
-			f.Remedy = fmt.Sprintf("Repair it. If it is not the primary any more and will not be promoted, run: freshet member out %d %s", s.Shard, shell.Word(m.Name))
+			f.Remedy = fmt.Sprintf("Repair it; freshet doctor says how. If it is not the primary any more and will not be promoted, run: freshet member out %d %s", s.Shard, shell.Word(m.Name))
 		}
 		findings = append(findings, f)
 	}

@@ -60,7 +60,8 @@ func connectionFix(err error, setting string) string {
 	case "3D000": // invalid_catalog_name
 		return "correct the database name in " + setting
 	case "42501": // insufficient_privilege
-		return "run the output of freshet setup on the primary, which grants what the role needs"
+		return "if that is one of PostgreSQL's own catalogs or functions, which every role may use by default, GRANT SELECT ON the catalog or " +
+			"GRANT EXECUTE ON FUNCTION to the role, as a superuser in this database on the primary; otherwise run the output of freshet setup there"
 	case "53300": // too_many_connections
 		return "raise max_connections, max_wal_senders or the role's connection limit, whichever the message names"
 	case "57P03": // cannot_connect_now

@@ -123,3 +123,21 @@ func TestBucketsAreNotGivenBackToAShardThatHasLostTheirRows(t *testing.T) {
 		t.Errorf("after the fix: %v", findings)
 	}
 }
+
+func TestARevokedRightOnPostgreSQLsOwnObjectsIsNotSentToTheSetUpAlone(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	for name, right := range map[string]string{
+		"pg_parameter_acl":      "SELECT ON",
+		"pg_enum":               "SELECT ON",
+		"pg_db_role_setting":    "SELECT ON",
+		"pg_control_checkpoint": "EXECUTE ON FUNCTION",
+	} {
+		shard.SetUp("REVOKE " + right + " " + name + " FROM PUBLIC")
+		if fix := expect(t, shard.Spec, name).Findings[0].Fix; !strings.Contains(fix, "GRANT "+right) {
+			t.Errorf("without a right on %s, the fix is %q", name, fix)
+		}
+		shard.Exec("GRANT " + right + " " + name + " TO freshet")
+		expect(t, shard.Spec)
+	}
+}
