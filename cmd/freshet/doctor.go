@@ -39,6 +39,7 @@ fault, and with 0 if there are only warnings.`,
 				owners, err = cluster.InspectOwners(cmd.Context(), node.Etcd)
 			}
 			report := doctor.Examine(cmd.Context(), inspection.Marked, node.Password, owners.Buckets...)
+			report.NoteStrangers(inspection.Strangers)
 			if len(inspection.Differences) > 0 {
 				report.DoubtFile()
 			}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -67,6 +68,8 @@ type agent struct {
 	harmless map[int64]int
 	// joined is the opposite of aliveRecord.Starting.
 	joined bool
+	// silent says that the log last had etcd as not answering.
+	silent bool
 }
 
 func newAgent(c *Cluster, peers Peers) *agent {
@@ -176,15 +179,16 @@ func (a *agent) watchDrift(ctx context.Context) {
 }
 
 func (a *agent) setConnected(err error) {
-	if a.connected.Swap(err == nil) == (err == nil) {
-		return
-	}
-	if err != nil {
+	// A full etcd answers, and fails only the rounds that write. watchSpace logs that.
+	silent := err != nil && !errors.Is(err, rpctypes.ErrNoSpace)
+	if silent && !a.silent {
 		a.log.Warn("etcd does not answer; serving with the last known cluster", "error", err)
-	} else {
+	} else if !silent && a.silent {
 		a.log.Info("etcd answers again")
 	}
-	a.state.notify()
+	if a.silent = silent; a.connected.Swap(err == nil) != (err == nil) {
+		a.state.notify()
+	}
 }
 
 func (a *agent) close() {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // Inspection is how a node's file stands to its cluster.
@@ -14,6 +15,8 @@ type Inspection struct {
 	Marked config.Spec
 	// Alarm says that etcd takes no writes, and ends with the fix.
 	Alarm error
+	// Strangers names, by shard, the replication connections that still lasted when the keepers last had them tied to no member.
+	Strangers [][]string
 }
 
 // Inspect reaches etcd as a node would, if the file names one, and changes nothing. Marked is set even after an error.
@@ -27,7 +30,7 @@ func Inspect(ctx context.Context, cfg *config.Node) (Inspection, error) {
 		return found, err
 	}
 	defer client.Close()
-	if isFull(ctx, client) {
+	if full, _ := isFull(ctx, client); full {
 		found.Alarm = errFull
 	}
 	s := newState(nil)
@@ -36,5 +39,13 @@ func Inspect(ctx context.Context, cfg *config.Node) (Inspection, error) {
 		return found, err
 	}
 	found.Differences, found.Marked = cfg.Spec.Differences(*r.spec), marked(cfg.Spec, r.marks)
+	found.Strangers = make([][]string, len(r.spec.Shards))
+	for shard := range found.Strangers {
+		for _, stranger := range r.pasts[pastKey(keyspace.Shard(shard))].Census.Strangers {
+			if !stranger.Gone {
+				found.Strangers[shard] = append(found.Strangers[shard], stranger.Name)
+			}
+		}
+	}
 	return found, r.checkStore(cfg, false)
 }

@@ -20,17 +20,25 @@ const SpaceRemedy = "run etcdctl compact with its present revision, then etcdctl
 var errFull = errors.New("etcd is out of space, and takes no writes; " + SpaceRemedy)
 
 // isFull reports whether etcd says that it is out of space. It then answers reads and renewals as usual, so upkeep need not notice.
-func isFull(ctx context.Context, client *clientv3.Client) bool {
+func isFull(ctx context.Context, client *clientv3.Client) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	reply, err := client.AlarmList(ctx)
-	return err == nil && slices.ContainsFunc(reply.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.GetAlarm() == pb.AlarmType_NOSPACE })
+	return err == nil && slices.ContainsFunc(reply.Alarms, func(alarm *pb.AlarmMember) bool { return alarm.GetAlarm() == pb.AlarmType_NOSPACE }), err
 }
 
-// watchSpace keeps EtcdFull true.
+// watchSpace keeps EtcdFull true, and logs when the alarm begins and ends.
 func (a *agent) watchSpace(ctx context.Context) {
-	for sleep(ctx, spaceCheckEvery) {
-		a.full.Store(isFull(ctx, a.client.Load()))
+	for logged := false; sleep(ctx, spaceCheckEvery); {
+		full, err := isFull(ctx, a.client.Load())
+		if a.full.Store(full); err != nil || full == logged {
+			continue
+		}
+		if logged = full; full {
+			a.log.Warn(errFull.Error())
+		} else {
+			a.log.Info("etcd has space again")
+		}
 	}
 }
 

@@ -2,6 +2,10 @@ package cluster
 
 import (
 	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -27,4 +31,43 @@ func TestAFullEtcdIsReportedUntilItsAlarmEnds(t *testing.T) {
 	must(t, err)
 	eventually(t, "it is over", func() bool { return !a.EtcdFull() })
 	must(t, inspect())
+}
+
+func TestAFullEtcdIsLoggedOnceAndNotAsSilent(t *testing.T) {
+	w := newWorld(t)
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	defer log.Close()
+	logged := func(text string) int {
+		all, err := os.ReadFile(log.Name())
+		must(t, err)
+		return strings.Count(string(all), text)
+	}
+	cfg := w.config("a", w.addr(), store)
+	a, err := Join(t.Context(), Options{Config: cfg, Logger: slog.New(slog.NewTextHandler(log, nil)), Peers: network{w, cfg}})
+	must(t, err)
+	defer a.Close()
+	w.running.Store(a.self, a)
+	b := w.join("b")
+	w.settle(a, b)
+
+	_, err = w.etcd.Server.Alarm(t.Context(),
+		&pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: uint64(w.etcd.Server.MemberID()), Alarm: pb.AlarmType_NOSPACE})
+	must(t, err)
+	w.silent.Store(b.self, true)
+	b.Close()
+	for range 2 {
+		eventually(t, "the removal of b is refused", func() bool { return !a.Connected() })
+		eventually(t, "a round needs no write", a.Connected)
+	}
+	if logged("space exceeded") > 0 {
+		t.Fatal("a refused write is logged as silence")
+	}
+	eventually(t, "the alarm is logged", func() bool { return logged("out of space") > 0 })
+	_, err = w.client.AlarmDisarm(t.Context(), new(clientv3.AlarmMember))
+	must(t, err)
+	eventually(t, "the end is logged", func() bool { return logged("etcd has space again") > 0 })
+	if full := logged("out of space"); full != 1 {
+		t.Errorf("the alarm is logged %d times", full)
+	}
 }

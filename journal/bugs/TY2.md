@@ -11,7 +11,7 @@ A full etcd answers reads and renews leases. Most rounds of upkeep write nothing
 
 ## Fix
 Nodes and `doctor` ask etcd for its alarms. `status` and `doctor` name the commands that end this one, and `freshet_etcd_connected` is 0 throughout.
-What a node does is unchanged, so its log still alternates between the refused write and "etcd answers again".
+What a node does is unchanged. For its log, see [UL3](UL3.md).
 
 ## Cost
 One request to etcd from each node every 5 s.

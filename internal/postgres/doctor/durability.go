@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
@@ -85,45 +84,6 @@ func (m *member) awaits(standby string) bool {
 
 func count(names []string, counts func(string) bool) int {
 	return len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !counts(name) }))
-}
-
-// judgeStandbys warns if the members together have more standbys than listed replicas account for. Each accounts for
-// one: one with its name, or if it answers and no standby has that, any other, unless it may follow a standby that is never
-// promoted. A clone may have any member's name.
-func judgeStandbys(n notes, shard config.Shard, probed []*member) {
-	type stranger struct{ name, upstream string }
-	var strangers []stranger
-	for _, m := range probed {
-		for _, name := range m.server.Standbys {
-			if !slices.ContainsFunc(m.sample.Standbys, func(s origin.Standby) bool { return s.NeverPromoted && strings.EqualFold(s.Name, name) }) {
-				strangers = append(strangers, stranger{name, m.Name})
-			}
-		}
-	}
-	shown := func(is func(origin.Standby) bool) bool {
-		return slices.ContainsFunc(probed, func(m *member) bool { return slices.ContainsFunc(m.sample.Standbys, is) })
-	}
-	relay := shown(func(s origin.Standby) bool { return strings.Contains(s.Name, origin.NeverPromotedName) })
-	direct := func(replica *origin.Sample) bool {
-		return !relay || shown(func(s origin.Standby) bool {
-			return !s.NeverPromoted && s.Slot == replica.Slot && (s.Slot != "" || s.Name == replica.DefaultName)
-		})
-	}
-	excused := 0
-	for _, listed := range shard.Members {
-		if own := slices.IndexFunc(strangers, func(s stranger) bool { return listed.Named(s.name) && s.upstream != listed.Name }); own >= 0 {
-			strangers = slices.Delete(strangers, own, own+1)
-		} else if slices.ContainsFunc(probed, func(m *member) bool { return m.Name == listed.Name && !m.sample.Primary && direct(m.sample) }) {
-			excused++
-		}
-	}
-	if len(strangers) <= excused {
-		return
-	}
-	for _, s := range strangers {
-		n.warn(fmt.Sprintf("%s has a standby that is not listed, %q; reads are refused once it leaves or reconnects, until you run freshet promoted, and stale if it is promoted unseen", s.upstream, s.name),
-			"add it to members, or if it is never promoted and no synchronous_standby_names has its name, put never_promoted in its application_name")
-	}
 }
 
 // durable reports whether a value of synchronous_commit keeps what acks declares.

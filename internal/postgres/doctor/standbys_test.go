@@ -42,3 +42,20 @@ func TestAnUnlistedStandbyIsFoundWhicheverMemberItFollows(t *testing.T) {
 	// A clone has the name of the server that it was copied from.
 	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2]; s.Members[1].Name = "s0m2" }), `is not listed, "s0m1"`, `is not listed, "s0m2"`)
 }
+
+func TestAReplicaThatNeitherNameNorSlotIdentifiesIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2, Async: true})
+	replica := shard.Members[1]
+	rename := func(name string) {
+		reconfigure(t, replica, "primary_conninfo", shard.Primary().DSN+"&application_name="+name)
+		shardtest.AwaitSQL(t, shard.Primary(), "SELECT array_agg(application_name ORDER BY application_name) = '{"+name+",s0m2}' FROM pg_stat_replication WHERE application_name NOT LIKE 'freshet:%' AND state = 'streaming'")
+	}
+	rename("other")
+	expect(t, shard.Spec)
+	reconfigure(t, replica, "primary_slot_name", "")
+	rename("own")
+	expect(t, shard.Spec, "without a slot", "replica s0m1 has no slot, and no connection has its name")
+	rename("s0m1")
+	expect(t, shard.Spec, "without a slot")
+}
