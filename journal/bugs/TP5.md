@@ -10,11 +10,14 @@ The column was renamed, and some time later the table was restored from a dump. 
 The rename outdates the recorded name, and the restore the recorded number.
 
 ## Fix
-The refusal stays, since nothing is left to show that this is the same column. It now says only that, and names the set-up, which ends it. The manual says to run that after such a rename.
+The bug was the false reason. A first rewording still said that this was not the checked column. The refusal now says that it cannot be shown to be, and names the set-up, which ends it.
+
+The refusal itself is meant, and is no known issue. The catalog is the same as after a swap with a table that is keyed by another column, whose rows would read as absent ([TO6](TO6.md)).
+A rename after a restore or a swap meets it too. The manual says to run the set-up between the two, in either order.
 Having the event trigger renew the record was not built: a migration would then wait for a move's lock on `freshet.shard`.
 
 ## Cost
 None.
 
 ## Test
-`TestAMigrationDoesNotRouteATableByAnotherColumn` covers the refusal and its end.
+`TestAMigrationDoesNotRouteATableByAnotherColumn` has both orders, with and without a set-up in between, and the end of the refusal. It failed with the first rewording.

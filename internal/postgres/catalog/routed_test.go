@@ -32,6 +32,25 @@ func TestAMigrationDoesNotRouteATableByAnotherColumn(t *testing.T) {
 		}
 	}
 
+	// Each of these leaves the column's name or its number. Both leave nothing, unless the set-up runs in between.
+	const rename, swap = "ALTER TABLE t RENAME id TO nr;", "CREATE TABLE next (LIKE t INCLUDING ALL); DROP TABLE t; ALTER TABLE next RENAME TO t;"
+	for first, second := range map[string]string{rename: swap, swap: rename} {
+		for between, refused := range map[string]bool{"SELECT": true, script: false} {
+			install(t, primary, plainSQL, spec)
+			for _, sql := range []string{first, between, second} {
+				pgtest.Exec(t, primary, sql)
+			}
+			problem := load(t, conn, spec).Tables[0].Problem
+			if refused != (strings.Contains(problem, "cannot be shown") && strings.Contains(problem, "freshet setup")) || !refused && problem != "" {
+				t.Errorf("after %s %s the problem is %q", first, second, problem)
+			}
+			pgtest.Exec(t, primary, script)
+			if problem := load(t, conn, spec).Tables[0].Problem; problem != "" {
+				t.Errorf("after %s %s and the set-up: %s", first, second, problem)
+			}
+		}
+	}
+
 	install(t, primary, plainSQL+"; INSERT INTO t (id, rev) VALUES (2, 11)", spec)
 	pgtest.Exec(t, primary, rekey+"(rev)")
 	if err := primary.Exec(t.Context(), script); err == nil || !strings.Contains(err.Error(), "on another shard") {

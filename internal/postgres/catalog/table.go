@@ -160,7 +160,7 @@ func (f *facts) checkRouted(spec config.Spec, configured config.Table, t *table)
 		return fmt.Errorf("the shard was set up with another routing for table %s, or none; correct the configuration, or %s", configured.Name, runSetup)
 	case slices.ContainsFunc(recorded, func(mark string) bool { return strings.HasPrefix(mark, configured.Name+":@") }) &&
 		!slices.Contains(recorded, byName) && !slices.Contains(recorded, byNumber):
-		return fmt.Errorf("%s would now be routed by %s column %q, which is not the column or type that the last set-up checked its rows against; "+
+		return fmt.Errorf("%s would now be routed by %s column %q, which cannot be shown to be the column and type that the last set-up checked its rows against; "+
 			"correct route_by or routing if they have changed, and %s", t.plan.Relation, kind, column.Name, runSetup)
 	}
 	return nil
