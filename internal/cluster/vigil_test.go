@@ -1,6 +1,11 @@
 package cluster
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+)
 
 func awaitVigil(t *testing.T, c *Cluster) {
 	t.Helper()
@@ -35,4 +40,22 @@ func TestAMarkStandsIfTheLastNodeLeavesJustAfterEtcdHasRestarted(t *testing.T) {
 	eventually(t, "the node has left", func() bool { return a.Leave(t.Context()) == nil })
 	a.Close()
 	requireMarkStands(t, w.joinWith("a", r.addr, file("xy", 1)))
+}
+
+func TestAMarkDoesNotComeBackWithASnapshotFromAReleaseWithoutVigils(t *testing.T) {
+	w, r, a := marking(t)
+	a.Close()
+	_, err := w.client.Delete(t.Context(), "/freshet/"+vigilKey)
+	must(t, err)
+	restore := w.snapshot(r)
+	a = w.joinWith("a", r.addr, file("xy", 1))
+	requireMarkStands(t, a) // This is the upgrade, which finds the very records that the restore will bring back.
+	eventually(t, "y is marked in", func() bool { return a.MarkOut(t.Context(), 0, "y", false) == nil })
+	a.Close()
+	restore()
+	var broken error
+	if a = w.joinWith("a", r.addr, file("xy", 1)); inService(a) != "xy" && a.View().Dispute == "" {
+		broken = errors.New("the cluster serves under a mark that was withdrawn")
+	}
+	knownbug.Expect(t, "TF6", broken)
 }

@@ -26,7 +26,11 @@ keep two leases that were granted 3 s apart (`cluster/vigil.go`). A starting nod
 The raft term was rejected, since `etcdutl snapshot restore` starts it again. Dropping the marks was too, since one may keep a corrupt replica out.
 A mark that comes before the first pair is written together with a broken pair, so no snapshot has it without one. This has not been tried with etcd's option to persist leases' checkpoints.
 
-Still open: no running node knows better. A stale node that is alone in an emptied or restored etcd sees exactly what a first start, or a restart of everything, sees.
+Still open: a snapshot from a release that kept no leases can bring back a withdrawn mark. It has just the records that the upgrade found, and an upgrade stops all nodes too.
+We tried doubting every mark that has no pair, by taking that exception out of `checkVigil`. The upgrade's own first start then refused all reads until the mark was repeated.
+That would stop every upgraded cluster that has a mark, though its records are promised to carry over, so it was not kept. Take a new snapshot after the upgrade.
+
+Also open: no running node knows better. A stale node that is alone in an emptied or restored etcd sees exactly what a first start, or a restart of everything, sees.
 Take two histories, in which node B starts on a new machine, with a file that lists only member x, and finds etcd empty.
 
 1. There has never been a cluster. B must serve.
@@ -54,4 +58,4 @@ So did `TestAFileThatIsWrittenAtEachStartStillContradictsAStaleFounder` and `Tes
 A first version of the second stopped the stale node cleanly, and passed without the fix, since the running node then kept the whole origin limit.
 `TestAMarkDoesNotComeBackWithASnapshotWhileNoNodeRuns` was an expected failure before the leases. They were also tried with real processes and `etcdutl snapshot restore`.
 `TestAMarkDoesNotComeBackWithASnapshotFromBeforeItsVigil` failed before a mark came with a pair.
-`TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe` shows what is open.
+`TestAMarkDoesNotComeBackWithASnapshotFromAReleaseWithoutVigils` and `TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe` show what is open.
