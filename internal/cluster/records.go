@@ -32,6 +32,8 @@ const (
 	aliveDir = "alive/"
 	// pastDir holds a protocol.Past for each shard that has one. A running node writes it again if it is lost.
 	pastDir = "past/"
+	// remainsDir holds a protocol.Remains for each shard that is emptied or has been removed.
+	remainsDir = pastDir + "remains/"
 	// filesDir holds a fileRecord for each node name.
 	filesDir = "files/"
 	// loadedDir is where the release before kept the digest alone.
@@ -204,6 +206,7 @@ type records struct {
 	decided decisions
 	marks   map[string]bool
 	pasts   map[string]protocol.Past
+	remains map[string]protocol.Remains
 	former  map[string][]roster
 	removed []roster
 	strays  []stray
@@ -222,6 +225,7 @@ func (r *records) clear() {
 		decided:   decisions{},
 		marks:     map[string]bool{},
 		pasts:     map[string]protocol.Past{},
+		remains:   map[string]protocol.Remains{},
 		former:    map[string][]roster{},
 	}
 }
@@ -249,6 +253,9 @@ func (r *records) apply(c change) (err error) {
 	case marksDir:
 		return update(r.marks, c.key, c.value)
 	case pastDir:
+		if strings.HasPrefix(c.key, remainsDir) {
+			return update(r.remains, c.key, c.value)
+		}
 		return update(r.pasts, c.key, c.value)
 	case formerDir:
 		return update(r.former, c.key, c.value)

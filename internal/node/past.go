@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // pastTick is how soon etcd learns what the nodes have seen of a shard.
@@ -14,14 +15,32 @@ const pastTick = 500 * time.Millisecond
 // called, it then keeps the records of those shards up to date of which this node is the first keeper.
 func (n *node) sharePasts() (stop func()) {
 	n.cache.RecallPasts(n.cluster.Pasts())
+	n.cache.RecallRemains(n.cluster.Remains())
 	return repeat(pastTick, func(ctx context.Context) {
+		n.cache.RecallRemains(n.cluster.Remains())
+		for _, last := range n.cache.Removed() {
+			_ = n.cluster.RecordRemoved(ctx, last) // the next round tries again
+		}
 		for shard := range n.keepers.all() {
 			if keepers := n.cluster.View().Map.Keepers(shard); len(keepers) == 0 || keepers[0] != n.id {
 				continue
 			}
-			if past, current := n.cache.Past(clock.Now(), shard); current && n.cluster.RecordPast(ctx, shard, past) != nil {
+			if n.recordPast(ctx, shard) != nil {
 				return // the next round tries again
 			}
 		}
 	})
+}
+
+func (n *node) recordPast(ctx context.Context, shard keyspace.Shard) error {
+	past, current := n.cache.Past(clock.Now(), shard)
+	if !current {
+		return nil
+	}
+	if present, sure := n.cache.Present(shard); sure {
+		if err := n.cluster.RecordPresent(ctx, present); err != nil {
+			return err
+		}
+	}
+	return n.cluster.RecordPast(ctx, shard, past)
 }

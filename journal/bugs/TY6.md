@@ -10,12 +10,26 @@ A failover lost a write. The shard's buckets were then moved, and it was taken o
 What nodes knew of the shard's runs went with the shard, and a part of no shard was never lost.
 
 ## Fix
-A node keeps its last view of each of the last 64 shards that it saw leave. A part that this shows to be lost stays in its token until it has been reported. [UD2](UD2.md) extends that to runs which the node never saw.
+A node keeps its last account of each shard that it saw leave. A part that this shows to be lost stays in its token until it has been reported. [UD2](UD2.md) extends that to runs which the node never saw.
 
-**Still open:** a node that starts after the removal. A fix is left to try: etcd's record of the shard's past could be kept and read, though it has only the runs before the last.
+For later nodes, etcd keeps that account under `past/remains/SHARD/BADGE`, so a shard that takes the number does not replace it. The first keeper writes it while the shard is emptied, since all nodes may be stopped
+for the removal, and deletes it if the shard owns a bucket again. Any node that sees the removal writes its own, unless etcd has one with a later epoch, which it then takes instead.
+The record under `past/SHARD` would not do: it does not say that the log was still the shard's when the buckets left.
+
+A tester's lead also held on real servers: once a seized shard was removed, the refusal of [TJ6](TJ6.md) ended, and the session got the older row. The account now lists the buckets that a silent shard still owned,
+and the refusal stays for those. `LOST` there would be false after a move whose release no node heard.
+
+**Still open:**
+
+- A node without etcd, which stores nothing.
+- A shard that no node saw emptied or removed with knowledge of its log, as when all nodes restart after it died. An account from while it still owned buckets cannot stand in: the buckets may have been moved properly while the nodes were stopped.
+- A seizure from a shard that still answers, or of a write that had settled. The first looks like a release that is late. The second is [K4](K4.md)'s position that leaves the token.
 
 ## Cost
-Such a part without a key is reported on the next read of any key.
+Such a part without a key is reported on the next read of any key. Each removed shard leaves a record in etcd.
+If a shard is moved properly while no node can hear it, and then removed, the sessions that last wrote there stay refused on its keys.
 
 ## Test
-`TestALossIsReportedAfterItsShardHasBeenRemoved` fails without the fix, and its last step is expected to fail. The tester's script gets `LOST` now.
+`TestALossIsReportedAfterItsShardHasBeenRemoved` fails without the fix. The tester's script gets `LOST` now.
+`TestNodesThatStartAfterAShardsRemovalReportWhatItHadLost` and `TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved` fail without the record and the refusal.
+The second has a case that is expected to fail, and so is `TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost`.

@@ -43,8 +43,8 @@ type Layout struct {
 	// badges are all that the shards have had, and aliens is shared by every layout.
 	badges []badge
 	aliens *aliens
-	// removed has the last views of shards that have left.
-	removed []removal
+	// removed has the node's own accounts of shards that have left, the latest first, and recorded has the cluster's.
+	removed, recorded []removal
 
 	BypassTables []string
 	// Misplaced says, by table, why none of its rows may be reported absent.

@@ -18,8 +18,8 @@ import (
 // fateFor is a part's fate as far as it bears on a read from the view's shard.
 func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
 	written := l.View(part.Shard)
-	if l.lostBeforeRemoval(part) && t.concerns(l, part) {
-		return lost
+	if f := l.fateOfRemoved(part, t.read.Key); f != familiar && t.concerns(l, part) {
+		return f
 	} else if written == nil || part.Open() {
 		return familiar
 	}
@@ -87,7 +87,7 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 		} else if loss == "" {
 			loss = string(t.read.Key)
 		}
-		if t.changed = true; l.lostBeforeRemoval(part) {
+		if t.changed = true; l.fateOfRemoved(part, nil) == lost {
 			t.parts = slices.Delete(t.parts, i, i+1)
 			continue
 		}

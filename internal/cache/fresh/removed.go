@@ -1,53 +1,161 @@
 package fresh
 
 import (
+	"reflect"
 	"slices"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 )
 
-// maxRemoved bounds the memory of shards that have left the store.
-const maxRemoved = 64
-
-// removal is the last view of a shard that has left.
+// removal is the last account of a shard, and the view that judges by it.
 type removal struct {
-	*View
-	// emptied is the epoch at which the shard was seen to have given up all its buckets, or zero.
-	emptied keyspace.Epoch
+	protocol.Remains
+	view *View
 }
 
-// noteRemoved keeps the last views of the shards past those that stay. Their keys live on elsewhere, without the writes that they had lost.
+func removalOf(r protocol.Remains) removal {
+	v := &View{Shard: r.Shard, Badge: r.Badge, History: r.History, Birthplace: r.Birthplace, Quorum: r.Quorum, Settled: r.Settled}
+	g := &v.Lineage
+	g.history, g.segmentBytes = r.History, r.Segment
+	for _, earlier := range r.Runs {
+		g.runs = append(g.runs, run{Run: earlier, name: token.IncarnationOf(earlier.Booted)})
+	}
+	if r.Booted != 0 && len(g.runs) > 0 {
+		last := &g.runs[len(g.runs)-1]
+		g.Current, g.start, g.progress.Held = last.name, last.Start, last.Held
+	}
+	g.measure()
+	return removal{r, v}
+}
+
+// remains returns the node's account of a shard, and false if it does not know what log the shard has.
+func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
+	v, ownership := l.View(id), l.Facts[id].Ownership
+	g := v.Lineage
+	g.edit()
+	r := protocol.Remains{Shard: id, Badge: v.Badge, History: v.History, Birthplace: v.Birthplace, Quorum: v.Quorum, Settled: v.Settled, Segment: g.segmentBytes}
+	for _, known := range g.runs {
+		if r.Runs = append(r.Runs, known.Run); g.Current != 0 {
+			r.Booted = known.Booted
+		}
+	}
+	if ownership != nil {
+		owned := ownership.Owned()
+		r.Epoch, r.Emptied = ownership.Epoch, len(owned) == 0 && v.confirmed(v.FactsAt)
+		// The release of a shard that is not silent may only be on its way.
+		if int(id) < len(l.contacts) && l.contacts[id].silent {
+			r.Abandoned = owned
+		}
+	}
+	return r, v.History.System != 0 && g.replaced == nil
+}
+
+// Present returns the account of a shard that is in the store, and whether the node is sure if it is emptied.
+func (l *Layout) Present(id keyspace.Shard) (_ protocol.Remains, sure bool) {
+	if v := l.View(id); v == nil || unheard(l.Facts[id]) || !v.confirmed(v.FactsAt) {
+		return protocol.Remains{}, false
+	}
+	return l.remains(id)
+}
+
+// Removed returns the accounts of the shards that the node saw leave, and that cannot have come back.
+func (l *Layout) Removed() (all []protocol.Remains) {
+	for _, r := range l.removed {
+		if v := l.View(r.Shard); v == nil || v.Badge != 0 && v.Badge != r.Badge {
+			all = append(all, r.Remains)
+		}
+	}
+	return all
+}
+
+// noteRemoved keeps the accounts of the shards past those that stay.
 func (l *Layout) noteRemoved(stay int) {
-	for i := stay; i < len(l.Shards); i++ {
-		last := removal{View: l.Shards[i].Load()}
-		if o := l.Facts[i].Ownership; o != nil && !slices.ContainsFunc(o.Claims, func(c origin.Claim) bool { return c.Owned }) {
-			last.emptied = o.Epoch
+	for id := stay; id < len(l.Shards); id++ {
+		if last, known := l.remains(keyspace.Shard(id)); known {
+			l.removed = slices.DeleteFunc(slices.Clone(l.removed), func(r removal) bool { return r.Name() == last.Name() })
+			l.removed = slices.Insert(l.removed, 0, removalOf(last))
 		}
-		l.removed = append(slices.Clip(l.removed[max(0, len(l.removed)+1-maxRemoved):]), last)
 	}
+	l.dropOutdated()
 }
 
-// postdates reports whether the view is known to be of a part's shard, and later than the part. Only then
+// dropOutdated forgets the node's own account of a shard if others saw more.
+func (l *Layout) dropOutdated() {
+	l.removed = slices.DeleteFunc(slices.Clone(l.removed), func(own removal) bool {
+		return slices.ContainsFunc(l.recorded, func(r removal) bool { return r.Name() == own.Name() && r.Outdates(&own.Remains) })
+	})
+}
+
+// RecallRemains takes all that the cluster has on record of emptied and removed shards.
+func (k *Knowledge) RecallRemains(all []protocol.Remains) {
+	if l := k.Layout(); slices.EqualFunc(l.recorded, all, func(had removal, r protocol.Remains) bool { return reflect.DeepEqual(had.Remains, r) }) {
+		return
+	}
+	k.Change(func(l *Layout) {
+		l.recorded = nil
+		for _, r := range all {
+			l.recorded = append(l.recorded, removalOf(r))
+		}
+		l.dropOutdated()
+	})
+}
+
+// names reports whether a part names the shard by its badge, or failing that by its database.
+func (r *removal) names(part *token.Part) bool {
+	return part.Badge != 0 && part.Badge == r.Badge || part.Badge == 0 && part.Database == token.DatabaseOf(r.History.System)
+}
+
+// postdates reports whether the account is known to be of a part's shard, and later than the part. Only then
 // can it judge a part of a run that it does not know, since that could otherwise be a later run.
-func (r removal) postdates(part *token.Part) bool {
-	ours := part.Badge != 0 && part.Badge == r.Badge || part.Badge == 0 && part.Database == token.DatabaseOf(r.History.System)
-	return ours && part.Epoch < r.emptied && r.confirmed(r.FactsAt)
+func (r *removal) postdates(part *token.Part) bool {
+	// A log that was lost may have had moves, and so any epoch. But no run that continues this one writes behind its end.
+	at := part.Position
+	behind := part.Database == token.DatabaseOf(r.History.System) &&
+		(at.Timeline < r.History.Timeline || at.Timeline == r.History.Timeline && at.LSN < r.view.Lineage.progress.Held)
+	return r.Emptied && r.names(part) && (part.Epoch < r.Epoch || behind)
 }
 
-// lostBeforeRemoval reports whether a part is of a shard that has left, and of log that it was seen to have lost by then.
-func (l *Layout) lostBeforeRemoval(part *token.Part) bool {
-	for _, last := range slices.Backward(l.removed) {
-		if last.Shard != part.Shard || last.Lineage.find(part) == nil && !last.postdates(part) {
-			continue
-		} else if v := l.View(part.Shard); v != nil && !v.disowns(part) {
-			return false // It is back, and can speak for itself.
-		}
-		// No more news will come.
-		f, _ := last.judge(part, clock.Never)
-		return f >= doubtful && last.Lineage.replaced == nil
+// abandoned reports whether a part's key, or failing that the given one, is of a bucket that the shard was not seen to release.
+// With neither, any bucket will do.
+func (r *removal) abandoned(l *Layout, part *token.Part, key []byte) bool {
+	if len(r.Abandoned) == 0 {
+		return false
 	}
-	return false
+	own, _ := token.DecodeKey(nil, part.Key)
+	for _, key := range [][]byte{own, key} {
+		if bucket, err := l.Bucket(string(key)); err == nil {
+			_, found := slices.BinarySearch(r.Abandoned, bucket)
+			return found
+		}
+	}
+	return true
+}
+
+// fateOfRemoved is what the last account of a shard that has left says of a part, for a read of a key or of any.
+// No more news will come. So a part is doubtful for good if its bucket may have been seized without its write.
+func (l *Layout) fateOfRemoved(part *token.Part, key []byte) fate {
+	for _, accounts := range [...][]removal{l.removed, l.recorded} {
+		for i := range accounts {
+			last := &accounts[i]
+			if last.Shard != part.Shard {
+				continue
+			} else if v := l.View(part.Shard); v != nil && !v.disowns(part) {
+				return familiar // It is there, and can speak for itself.
+			}
+			judges := last.view.Lineage.find(part) != nil || last.postdates(part)
+			if !judges && !last.names(part) {
+				continue
+			} else if f, _ := last.view.judge(part, clock.Never); judges && f >= doubtful {
+				return lost
+			} else if !part.Open() && !last.view.implies(part, clock.Never) && last.abandoned(l, part, key) {
+				return doubtful
+			} else if judges {
+				return familiar
+			}
+		}
+	}
+	return familiar
 }

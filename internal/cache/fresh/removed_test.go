@@ -57,11 +57,12 @@ func TestALossIsReportedAfterItsShardHasBeenRemoved(t *testing.T) {
 	if told(l, firstRun, wal.Position{Timeline: 1, LSN: 400}) || told(l, secondRun, wal.Position{Timeline: 2, LSN: 1000}) {
 		t.Error("a write that survives is reported")
 	}
-	var broken error
-	if !told(node(1), firstRun, gone) {
-		broken = errors.New("a node that started after the removal reports nothing")
+	later := new(Knowledge)
+	later.layout.Store(node(1))
+	later.RecallRemains(l.Removed())
+	if !told(later.Layout(), firstRun, gone) || told(later.Layout(), firstRun, wal.Position{Timeline: 1, LSN: 400}) {
+		t.Error("a node that started after the removal judges otherwise")
 	}
-	knownbug.Expect(t, "TY6", broken)
 }
 
 func TestALossInARunThatTheNodeNeverSawOutlivesItsShard(t *testing.T) {
@@ -72,6 +73,8 @@ func TestALossInARunThatTheNodeNeverSawOutlivesItsShard(t *testing.T) {
 		epoch      keyspace.Epoch
 		at         wal.Position
 		owns, lost bool
+		// A writer names its database.
+		writer bool
 	}{
 		"past the fork":                      {badge: ours, epoch: 1, at: gone, lost: true},
 		"before the fork":                    {badge: ours, epoch: 1, at: wal.Position{Timeline: 1, LSN: 400}},
@@ -79,6 +82,10 @@ func TestALossInARunThatTheNodeNeverSawOutlivesItsShard(t *testing.T) {
 		"of a shard that it does not name":   {epoch: 1, at: gone},
 		"of a run after the last move":       {badge: ours, epoch: 3, at: wal.Position{Timeline: 2, LSN: 1000}},
 		"of a failover that the node missed": {badge: ours, epoch: 1, at: wal.Position{Timeline: 3, LSN: 1000}, owns: true},
+		"of a lost log that had a move":      {badge: ours, epoch: 3, at: gone, writer: true, lost: true},
+		"of a writer after the last move":    {badge: ours, epoch: 3, at: wal.Position{Timeline: 2, LSN: 1000}, writer: true},
+		"of a failover after the last move":  {badge: ours, epoch: 3, at: wal.Position{Timeline: 3, LSN: 1000}, writer: true},
+		"of an upgrade after the last move":  {badge: ours, epoch: 3, at: gone},
 	} {
 		sick := &View{Shard: 1, Badge: ours}
 		begins(forkAt(500), protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(sick)
@@ -91,8 +98,54 @@ func TestALossInARunThatTheNodeNeverSawOutlivesItsShard(t *testing.T) {
 			l.Resize(shards[:1])
 		})
 		part := token.Part{Shard: 1, Badge: c.badge, Epoch: c.epoch, Incarnation: token.IncarnationOf(firstRun), Exact: true, Position: c.at}
-		if got := l.lostBeforeRemoval(&part); got != c.lost {
+		if c.writer {
+			part.Database = token.DatabaseOf(sick.History.System)
+		}
+		if got := l.fateOfRemoved(&part, nil) == lost; got != c.lost {
 			t.Errorf("a part %s: lost is %t", name, got)
 		}
 	}
+}
+
+// sawLeave returns what a node knows that last heard of shard 1 at an epoch, and then saw it removed.
+func sawLeave(epoch keyspace.Epoch, owned bool) *Knowledge {
+	sick := &View{Shard: 1, Badge: keyspace.LeastBadge}
+	begins(forkAt(500), protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(sick)
+	shards := []*Shard{new(Shard), new(Shard)}
+	shards[0].Store(new(View))
+	shards[1].Store(sick)
+	k := new(Knowledge)
+	k.Change(func(l *Layout) {
+		l.Resize(shards)
+		l.contacts = []contact{{}, {silent: true}}
+		l.Facts[1].Ownership = &origin.Ownership{Shard: 1, Epoch: epoch, Claims: []origin.Claim{{Epoch: epoch, Owned: owned}}}
+		l.Resize(shards[:1])
+	})
+	return k
+}
+
+func TestANodeThatMissedARemovedShardsReleaseTakesTheWordOfOneThatSawIt(t *testing.T) {
+	part := token.Part{Shard: 1, Badge: keyspace.LeastBadge, Epoch: 1, Incarnation: token.IncarnationOf(secondRun), Exact: true, Position: wal.Position{Timeline: 2, LSN: 950}}
+	missed, saw := sawLeave(1, true), sawLeave(2, false)
+	if f := missed.Layout().fateOfRemoved(&part, nil); f != doubtful {
+		t.Errorf("a write on a shard that may have been seized has fate %d", f)
+	}
+	saw.RecallRemains(missed.Layout().Removed())
+	missed.RecallRemains(saw.Layout().Removed())
+	for _, k := range []*Knowledge{missed, saw} {
+		if f := k.Layout().fateOfRemoved(&part, nil); f != familiar {
+			t.Errorf("a write that moved with its bucket has fate %d", f)
+		}
+	}
+}
+
+// The part looks like one of a failover that came after the last move.
+func TestALossInAnUndoneFailoverThatHadAMoveOutlivesItsShard(t *testing.T) {
+	part := token.Part{Shard: 1, Badge: keyspace.LeastBadge, Database: token.DatabaseOf(forkAt(500).System), Epoch: 3,
+		Incarnation: token.IncarnationOf(firstRun), Exact: true, Position: wal.Position{Timeline: 3, LSN: 600}}
+	var broken error
+	if sawLeave(3, false).Layout().fateOfRemoved(&part, nil) != lost {
+		broken = errors.New("a node that never saw the run reports nothing")
+	}
+	knownbug.Expect(t, "UD2", broken)
 }

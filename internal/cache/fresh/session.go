@@ -75,7 +75,7 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 	for i := range t.parts {
 		part := &t.parts[i]
 		asks := part.Position.LSN
-		if l.lostBeforeRemoval(part) {
+		if l.fateOfRemoved(part, nil) != familiar {
 			continue // It stays until its own key is read, and asks nothing of others.
 		} else if l.alien(part) {
 			if t.covers(part) && l.aliens.recent(part, t.read.Arrived) {

@@ -1,0 +1,152 @@
+package e2e
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/node/admin"
+)
+
+// removeLastShard takes it out of the file, under running nodes.
+func (c *tier) removeLastShard() {
+	c.Helper()
+	c.shards = c.shards[:len(c.shards)-1]
+	c.reload()
+	c.awaitStatus(func(status admin.Status) error {
+		return complain(len(status.Shards) == len(c.shards), "it has %d shards", len(status.Shards))
+	})
+}
+
+// awaitRemains waits until etcd has records of so many emptied or removed shards.
+func (c *tier) awaitRemains(count int64) {
+	c.Helper()
+	etcd := c.etcdClient()
+	eventually(c.T, func() error {
+		reply, err := etcd.Get(c.Context(), config.DefaultEtcdPrefix+"/past/remains/", clientv3.WithPrefix())
+		return complain(err == nil && reply.Count == count, "etcd has %v, %v", reply, err)
+	})
+}
+
+// loseAndEmpty has shard 1 keep a write to trip 3, lose one to trip 1, and give its buckets to shard 0.
+func (c *tier) loseAndEmpty(nodes int) (survivor, loser string) {
+	c.Helper()
+	heir, sick := c.shards[0], c.shards[1]
+	survivor = c.tokenOf(sick.Primary(), 3, 1)
+	restore := sick.snapshot(sick.Primary())
+	c.start(nodes)
+	sick.exec(padding)
+	loser = c.tokenOf(sick.Primary(), 1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	restore()
+	c.follows("trips:1", tripRow(1, 0))
+	heir.setRev(3, 1)
+	heir.exec(sick.release("{1,3}"))
+	heir.setRev(5, 1)
+	c.follows("trips:5", tripRow(5, 1))
+	return survivor, loser
+}
+
+func TestNodesThatStartAfterAShardsRemovalReportWhatItHadLost(t *testing.T) {
+	variants(t, map[string]bool{"under running nodes": true, "with all nodes stopped": false}, func(t *testing.T, running bool) {
+		l := layout{shards: 2, settings: fourBuckets}
+		c := prepare(t, l)
+		survivor, loser := c.loseAndEmpty(2)
+		c.awaitRemains(1)
+		if running {
+			c.removeLastShard()
+		} else {
+			c.shards = c.shards[:1]
+		}
+		judge := func() {
+			c.replaceNodes()
+			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+			c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
+		}
+		judge()
+
+		// Another shard takes its number.
+		added := c.addShard(l)
+		c.setUp(added)
+		added.setRev(3, 1)
+		added.setRev(5, 1)
+		added.exec(c.shards[0].release("{1,3}"))
+		later := c.tokenOf(added.Primary(), 7, 1)
+		judge()
+		c.reads(c.resume(later).Get, "trips:7", tripRow(7, 1))
+	})
+}
+
+func TestAnEmptiedShardThatTakesBucketsAgainLosesItsRecord(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})
+	c.shards[0].exec(c.shards[1].release("{1,3}"))
+	c.awaitRemains(1)
+	c.shards[1].exec(c.shards[0].release("{1}"))
+	c.awaitRemains(0)
+}
+
+func TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{shards: 2, settings: fourBuckets})
+	_, loser := c.loseAndEmpty(1)
+	c.removeLastShard()
+	c.replaceNodes()
+	knownbug.Expect(t, "TY6", c.untold(c.resume(loser), "trips:1"))
+}
+
+func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
+	variants(t, map[string]bool{"by nodes that heard it": true, "by nodes that never did": false}, func(t *testing.T, heard bool) {
+		c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})
+		heir, lost := c.shards[0], c.shards[1]
+		c.remembers(1, origin.Tenure{Shard: 1, Epoch: 1})
+		loser := c.lastToken(lost)
+		c.withholds("trips:1", "")
+		heir.exec("SELECT freshet.seize('{1,3}')")
+		c.withholds("trips:1", "names the fix")
+		heir.exec(c.remedy(0))
+		c.follows("trips:1", tripRow(1, 0))
+		c.remembers(1, origin.Tenure{Shard: 0, Epoch: 3})
+		if !heard {
+			c.restartNodes()
+		}
+		c.removeLastShard()
+
+		passedOver := func() (broken error) {
+			c.follows("trips:1", tripRow(1, 0))
+			session := c.resume(loser)
+			c.reads(session.Get, "trips:2", tripRow(2, 0))
+			eventually(t, func() error {
+				row, err := session.Get(c.Context(), "trips:1")
+				broken = complain(err != nil, "the session got %s, with no word of its lost write", row)
+				return complain(err == nil || errors.Is(err, freshet.ErrWriteLost) || strings.Contains(err.Error(), "start a new session"), "%v", err)
+			})
+			return broken
+		}
+		if !heard {
+			knownbug.Expect(t, "TY6", passedOver())
+			return
+		}
+		check(t, passedOver())
+		c.awaitRemains(1)
+		c.replaceNodes()
+		check(t, passedOver())
+	})
+}
+
+// lastToken writes trip 1 and kills the shard. The nodes are paused meanwhile, so that they cannot take the write for settled.
+func (c *tier) lastToken(s *shard) string {
+	c.Helper()
+	for _, n := range c.nodes {
+		n.Pause()
+		defer n.Resume()
+	}
+	defer s.Primary().Kill()
+	return c.tokenOf(s.Primary(), 1, 1)
+}
