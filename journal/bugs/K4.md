@@ -35,8 +35,25 @@ Why two of these cannot be closed:
 - *A restore that leaves no trace.* Take one history in which the token's write is restored away and the log grows back, and one in which the server only restarts. The same later statements can leave both with
   the same positions, timeline and start time. The row tells nothing, since in the second history a later write may have put the old value back. Only a record in the store would differ.
   The WAL is recycled, and a crash discards the statistics. Freshet promises to write nothing itself, and `freshet.token` is also called in read-only transactions. So with PostgreSQL's default settings no signal is left.
-  With `track_commit_timestamp = on`, the server keeps each commit's time until vacuum has frozen it. A token could name a transaction and its time, and a keeper could look that up.
-  **That was not tried.** It needs a restart of every server, a longer token, and a new kind of origin read.
+  With `track_commit_timestamp = on`, the server keeps each commit's time until vacuum has frozen it. **A prototype of that was built, and not kept.**
+
+The prototype was a script beside an unchanged node. After each write it noted `pg_last_committed_xact()`, since `freshet.token` is called once its own transaction's id is gone. It later asked the primary for that transaction's time.
+Another time, or none, meant a loss, unless the id was older than the oldest that the server tracks. Each history ran once on PostgreSQL 18:
+
+| History | The write | Freshet | The prototype |
+| --- | --- | --- | --- |
+| A restart, or a crash | kept | row | kept |
+| A restore, as much log again, and a restart, all unseen | lost | older row | **lost** |
+| An unknown copy brings it back ([returned-log](returned-log.md)) | kept | false `LOST` | **kept** |
+| That unseen restore, and then `VACUUM FREEZE` of all databases | lost | older row | forgotten |
+| The freeze alone | kept | row | forgotten |
+| Another session commits with `synchronous_commit = off` before the note, and then a crash | kept | row | **falsely lost** |
+| The setting is off for one run of the server | kept | row | **falsely lost** |
+| `pg_upgrade` from 17 | kept | row | **falsely lost** |
+
+So the signal tells both open cases apart, until a freeze. But the setting is off by default, and the function then raises an error, so it fixes nothing for a user with the defaults. And as built it gave three false alarms where Freshet gives none.
+Rules for those look possible: wait for the noted commit's flush, and take a missing time for no news. The second gives up each loss whose id has no commit in the new log.
+With a longer token and an origin read for each token of an unknown run, that is a large mechanism for a setting that takes a restart of every server.
 
 A token that was asked for before its write cannot report the write's loss either. It is the same bytes whether or not its transaction went on to write, and most do not, so `LOST` would be false for those.
 

@@ -26,8 +26,12 @@ In one history it is of the first log. In the other the two logs have each other
 of the restored server. Recovery has written a new checkpoint and discarded the statistics. Yet each token is lost in just one of the histories, so one of them gets a false alarm or none gets a true one.
 Only a record of the run in the store would differ: see [K4](K4.md).
 
-Two narrower cases could be told apart, and were not built. The copy of a stopped server has the time of its last checkpoint, but a wrong clock would then hide a real loss.
-And a node that streamed both logs could keep a digest of each, without bound.
+Three signals could tell narrower cases apart:
+
+- *Commit times.* A prototype gave the right verdict on this bug's history, but needs a setting that is off by default, and gave new false alarms. [K4](K4.md) has the results.
+- *The time of a copy's last checkpoint.* We read it from restored servers, and built nothing on it. A copy of a cleanly stopped server kept the time of its stop, in whole seconds, until its next checkpoint.
+  A copy of a crashed server showed the time of its recovery, in a checkpoint of the same kind. The time also names no log if both servers ran at once, and a wrong clock would hide a real loss.
+- *A digest of each log,* kept by a node that streamed both. That was not built. It has no bound, and needs the restored server's old WAL to compare with.
 
 ## Cost
 Two logs that end at the same byte by chance are taken for one, and a loss then goes unreported. So is a copy that is moved to the original's address, if it wrote unseen at the last and ends within 16 MB past the original.
