@@ -49,3 +49,16 @@ The last is only better. On four processors of a crowded machine, beside eight b
 
 The simulator's `TestReadsGoOnWhileTheSynchronousReplicaIsOutOfReach` failed on 6 of 1,500 seeds. Of the 25 to 29 reads that it counted as refused, 17 to 24 were redirects, which its clients provoke in one read of 20.
 They are now counted apart. The old limit left real refusals 4.5% of the served reads on average. The new one is 4%, and the 1,500 seeds pass.
+
+## Still open
+We starved both tests again under the race detector, on two processors of a crowded machine, beside three busy loops. No limit was changed, and nothing that we found can be mended but by making the code cheaper.
+
+| Test | Failed | Why |
+| --- | --- | --- |
+| `TestALockOnOneTableCostsTheMissesOfAnotherNothing` | 0 of 10 clusters as one copy, 6 of 18 as three, and 6 of 12 beside a fourth that had no readers of the locked table. That one failed 0 of 4. | The 300 readers use up the processors. |
+| `TestHostsAndGeneratorsThatNeverTalkMakeOneRun` | 3 of 3, with no violation | 42% to 67% of the calls were sent late. The bench is right to fail such a run. |
+
+A trace of the fills showed that the locked table was held to its few tries. The other table's fills took up to 0.6 s, and some outlived their permits. In each of three failed reads that we followed, a fill had succeeded at least 0.1 s before the client gave up.
+We guessed that the keeper's repeated look at the parked misses took the time. Without the race detector that is about 13% of a node's, which is 6% to 8% of a processor, and no other part stood out. So it was left.
+
+`TestARunPassesThoughAGeneratorIsKeptWaitingForAProcessor` is the expected failure. It pauses a generator for a second, and needs no crowded machine.

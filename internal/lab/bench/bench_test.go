@@ -16,6 +16,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/bench/fleet"
 	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/bintest"
 	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
@@ -108,6 +109,29 @@ func TestSessionsTravelBetweenApplications(t *testing.T) {
 }
 
 func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
+	result, err := runApart(t, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	writes := result.Series[0].Writes
+	if !result.Pass || result.Findings.HandedOver == 0 || result.OriginPeak == 0 || result.ReadsPerSecond < 900 || result.ReadsPerSecond > 1100 || writes[len(writes)-1] == 0 {
+		t.Errorf("writes by second: %v\n%s", writes, result)
+	}
+}
+
+// A pause stands in for a machine that has no processor to spare.
+func TestARunPassesThoughAGeneratorIsKeptWaitingForAProcessor(t *testing.T) {
+	result, broken := runApart(t, time.Second)
+	if broken == nil && result.Findings.Total() > 0 {
+		t.Fatalf("got\n%s", result)
+	} else if broken == nil && !result.Pass {
+		broken = fmt.Errorf("a run with no violation fails:\n%s", result)
+	}
+	knownbug.Expect(t, "K13", broken)
+}
+
+// runApart plays three hosts and two generators, of which one is paused for a stall in the middle.
+func runApart(t *testing.T, stall time.Duration) (*report.Result, error) {
 	const portsNeeded = 13
 	base := 12000
 	for !ports.AreFree("127.0.0.1", base, portsNeeded) {
@@ -137,6 +161,7 @@ func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
 
 	parts := slices.Repeat([]part{shared}, 5)
 	parts[0].Host, parts[1].Host, parts[2].Host, parts[4].Generator = "a", "b", "c", 1
+	parts[4].stall = stall
 	records := make([]*report.Record, len(parts))
 	group, ctx := errgroup.WithContext(t.Context())
 	for i, p := range parts {
@@ -147,18 +172,11 @@ func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
 		})
 	}
 	if err := group.Wait(); err != nil {
-		t.Fatal(err)
+		return nil, err
 	}
 	whole, err := report.Merge(records)
 	if err != nil {
-		t.Fatal(err)
+		return nil, err
 	}
-	result, err := report.Judge(whole)
-	if err != nil {
-		t.Fatal(err)
-	}
-	writes := result.Series[0].Writes
-	if !result.Pass || result.Findings.HandedOver == 0 || result.OriginPeak == 0 || result.ReadsPerSecond < 900 || result.ReadsPerSecond > 1100 || writes[len(writes)-1] == 0 {
-		t.Errorf("writes by second: %v\n%s", writes, result)
-	}
+	return report.Judge(whole)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/bench"
 	"github.com/freshet/freshet/internal/lab/bench/fleet"
 	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/watch"
 	"github.com/freshet/freshet/internal/lab/sandbox/proc"
 )
 
@@ -28,6 +29,8 @@ type part struct {
 	// Host is empty for a generator.
 	Host      string
 	Generator int
+	// stall is how long the process is paused, 3 s after the start.
+	stall time.Duration
 }
 
 func (p part) recordPath() string { return filepath.Join(p.Dir, "record.json") }
@@ -45,6 +48,11 @@ func (p part) run(ctx context.Context) (*report.Record, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { process.Signal(syscall.SIGTERM) })()
+	if p.stall > 0 && watch.Until(ctx, p.Start.Add(3*time.Second)) {
+		process.Pause()
+		time.Sleep(p.stall)
+		process.Resume()
+	}
 	if err := process.Err(); err != nil {
 		return nil, err
 	}
