@@ -56,16 +56,14 @@ func TestAFullEtcdIsLoggedOnceAndNotAsSilent(t *testing.T) {
 	must(t, err)
 	w.silent.Store(b.self, true)
 	b.Close()
-	for range 2 {
-		eventually(t, "the removal of b is refused", func() bool { return !a.Connected() })
-		eventually(t, "a round needs no write", a.Connected)
-	}
+	eventually(t, "a write is refused", func() bool { return !a.Connected() })
+	eventually(t, "the node knows", a.EtcdFull)
+	_, err = w.client.AlarmDisarm(t.Context(), new(clientv3.AlarmMember))
+	must(t, err)
+	eventually(t, "b is removed", func() bool { return !w.has("nodes/b") })
 	if logged("space exceeded") > 0 {
 		t.Fatal("a refused write is logged as silence")
 	}
-	eventually(t, "the alarm is logged", func() bool { return logged("out of space") > 0 })
-	_, err = w.client.AlarmDisarm(t.Context(), new(clientv3.AlarmMember))
-	must(t, err)
 	eventually(t, "the end is logged", func() bool { return logged("etcd has space again") > 0 })
 	if full := logged("out of space"); full != 1 {
 		t.Errorf("the alarm is logged %d times", full)

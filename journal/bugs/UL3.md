@@ -17,3 +17,4 @@ The line comes up to 5 s after the alarm.
 
 ## Test
 `TestAFullEtcdIsLoggedOnceAndNotAsSilent` failed before.
+Its first version waited for a round with no write, and failed 2 of 8 starved runs: if the node's own record is still to be written when the alarm comes, every round writes.
