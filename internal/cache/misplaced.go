@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/follow"
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -16,8 +17,14 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// inquiryInterval bounds the reads that CheckPlacement makes, for each table of a shard.
-const inquiryInterval = time.Second
+const (
+	// inquiryInterval bounds the reads that CheckPlacement makes, for each table of a shard.
+	inquiryInterval = time.Second
+	// Every row is held until its owner's feed has covered this long after it, in case that brings its deletion.
+	deletionWait = 2 * time.Second
+	// sampleSize is how many of the other rows are then kept, for each table of a shard. If routing is wrong, any of them shows it.
+	sampleSize = 16
+)
 
 // inquiry asks a bucket's owner for a row that another shard has streamed.
 type inquiry struct {
@@ -45,39 +52,31 @@ func (q *inquiry) Answer(answer Answer) { q.answer.Store(&answer) }
 // row too, it is a copy. If not, the routing may be wrong, and the table's other rows as hard to find.
 // So none of them is reported absent until that row has gone, or one that came with it or after it has turned out to be a copy.
 // A row that its owner has just deleted is no sign of that, since a copy lags. It puts only its own key in doubt, for as long as it stays,
-// unless there are more such rows than the shard can name.
+// unless rows come faster than the shard can hold them.
 // Calls must not overlap, and should come several times a second.
 func (c *Cache) CheckPlacement(now clock.Instant) (news []string) {
 	inquiries, misplaced, lingering := map[shardTable]*inquiry{}, map[string]string{}, map[string]string{}
 	found, lingered := map[shardTable]origin.Misplaced{}, c.knowledge.Layout().Lingering
 	c.adoptMisplaced(now)
 	for _, s := range *c.shards.Load() {
-		var rows map[string][]string
-		crowded := map[string]bool{}
-		c.withShard(s.id, func(s *shard) {
-			rows = s.feed.Unclaimed()
-			for table := range rows {
-				crowded[table] = s.feed.Crowded(table)
-			}
-		})
-		for table, keys := range rows {
+		var strays map[string][]follow.StrayRow
+		c.withShard(s.id, func(s *shard) { strays = s.feed.Unclaimed() })
+		for table, rows := range strays {
 			at := shardTable{s.id, table}
-			unexplained := crowded[table]
-			keys = slices.DeleteFunc(keys, func(key string) bool {
-				deleted, _ := c.ownersFeed(now, key)
-				if deleted || lingered[key] != "" {
-					late := origin.Misplaced{Shard: s.id, Table: table, Key: key, Lingers: true}
-					lingering[key], found[at] = late.Problem(), cmp.Or(found[at], late)
-				} else {
-					unexplained = true
+			crowded := slices.ContainsFunc(rows, func(r follow.StrayRow) bool { return r.Crowded })
+			late, unexplained := c.sift(now, s.id, rows)
+			for _, key := range late {
+				m := origin.Misplaced{Shard: s.id, Table: table, Key: key, Lingers: true}
+				if lingering[key], found[at] = lingered[key], cmp.Or(found[at], m); lingering[key] == "" {
+					lingering[key] = m.Problem()
 				}
-				return deleted && !crowded[table]
-			})
-			if len(keys) == 0 {
-				continue
 			}
-			q := c.pursue(now, s.id, c.inquiries[at], keys, crowded[table])
-			if inquiries[at] = q; !unexplained {
+			keys := unexplained
+			if len(keys) == 0 {
+				keys = late
+			}
+			q := c.pursue(now, s.id, c.inquiries[at], keys, crowded)
+			if inquiries[at] = q; len(unexplained) == 0 && !crowded {
 				q.lacking = ""
 			} else if q.lacking != "" {
 				found[at] = origin.Misplaced{Shard: s.id, Table: table, Key: q.lacking}
@@ -104,6 +103,26 @@ func (c *Cache) CheckPlacement(now clock.Instant) (news []string) {
 		}
 	}
 	return news
+}
+
+// sift returns the keys of the rows that their owner has deleted, and of a sample of the others. The shard forgets the rest.
+func (c *Cache) sift(now clock.Instant, id keyspace.Shard, rows []follow.StrayRow) (late, unexplained []string) {
+	lingered := c.knowledge.Layout().Lingering
+	var surplus []follow.StrayRow
+	for _, r := range slices.Backward(rows) {
+		switch deleted, horizon := c.ownersFeed(now, r.Key); {
+		case deleted || lingered[r.Key] != "":
+			late = append(late, r.Key)
+		case len(unexplained) < sampleSize || horizon.Sub(r.Heard) < deletionWait:
+			unexplained = append(unexplained, r.Key)
+		default:
+			surplus = append(surplus, r)
+		}
+	}
+	c.withShard(id, func(s *shard) { s.feed.Forget(surplus) })
+	slices.Reverse(late)
+	slices.Reverse(unexplained)
+	return late, unexplained
 }
 
 // pursue takes the answer to the last inquiry, if any, and starts the next when it is due. It goes through the keys from the newest.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -92,7 +93,50 @@ func TestALateCopyOfManyDeletedRowsHoldsUpOnlyTheirOwnKeys(t *testing.T) {
 	c.shards[1].exec("DELETE FROM trips")
 	c.follows("trips:1", absent)
 	c.shards[0].exec(insert)
-	c.withholds("trips:1", `"trips:`)
+	for id := 1; id < 40; id += 2 {
+		c.withholds(tripKey(id), fmt.Sprintf("has %q, which its owner has deleted", tripKey(id)))
+	}
+	c.reads(c.client.Get, "trips:2", absent)
+	if strings.Contains(c.nodes[0].LogTail(), "wrong shard") {
+		t.Error("the copy was logged as a mistake")
+	}
+}
+
+func TestAMisplacedRowIsNoticedAmongManyLateCopies(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	const insert = "INSERT INTO trips SELECT id, 0 FROM generate_series(3, 999, 2) id"
+	c.shards[1].exec(insert)
+	c.follows("trips:3", tripRow(3, 0))
+	c.shards[1].exec("DELETE FROM trips")
+	c.follows("trips:3", absent)
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0); " + insert)
+	c.withholds("trips:2", `shard 0 has "trips:1"`)
+}
+
+func TestMoreRowsThanANodeHoldsLeaveTheirOwnerForAWrongShardAndDoNotReadAsAbsent(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.warm("trips:1", "trips:2")
+	const insert = "INSERT INTO trips SELECT id, 0 FROM generate_series(1, 39999, 2) id"
+	c.shards[1].exec(insert)
+	c.follows("trips:1", tripRow(1, 0))
+	c.shards[1].exec("DELETE FROM trips")
+	c.follows("trips:1", absent)
+	c.shards[0].exec(insert)
+	c.withholds("trips:1", "no row of trips is known to be absent")
+}
+
+func TestACopyOfARowWhoseDeletionNoNodeSawHoldsUpOnlyItsOwnKey(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
+	c.shards[1].exec("INSERT INTO trips VALUES (1, 0)")
+	c.follows("trips:1", tripRow(1, 0))
+	c.shards[1].exec("TRUNCATE trips")
+	c.follows("trips:1", absent)
+	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
+	c.withholds("trips:1", `"trips:1"`)
 	_, err := c.client.Get(c.Context(), "trips:2")
 	knownbug.Expect(t, "TH7", err)
 }

@@ -60,7 +60,7 @@ type sighting struct {
 func NewShard(id keyspace.Shard, knowledge *fresh.Knowledge, entries *memory.Memory, lose func(Loss)) *Shard {
 	s := &Shard{id: id, knowledge: knowledge, memory: entries, next: fresh.View{Shard: id}, slots: new(fresh.Slots)}
 	s.lose, s.lostAt, s.droppedAt = lose, map[Loss]clock.Instant{}, map[string]clock.Instant{}
-	s.patches = map[string]*patch{}
+	s.patches, s.unclaimed.tables = map[string]*patch{}, map[string]strayRows{}
 	s.publish()
 	return s
 }

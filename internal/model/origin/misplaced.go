@@ -15,7 +15,8 @@ type Misplaced struct {
 	Table string
 	// Key is empty once the row has gone.
 	Key string
-	// Lingers says that the owner had just deleted the row, so it may be a late copy, and puts only its own key in doubt.
+	// Lingers says that the owner had just deleted the row, so it may be a late copy, or that it was written
+	// during its bucket's release. It puts only its own key in doubt.
 	Lingers bool `json:",omitempty"`
 	// Number counts the changes of those two.
 	Number uint64
@@ -24,7 +25,7 @@ type Misplaced struct {
 // Problem is why the row, or any of its table, may not be reported absent.
 func (m Misplaced) Problem() string {
 	if m.Lingers {
-		return fmt.Sprintf("shard %d still has %q, which its owner has deleted", m.Shard, m.Key)
+		return fmt.Sprintf("shard %d has %q, which its owner has deleted or was never given", m.Shard, m.Key)
 	}
 	return fmt.Sprintf("shard %d has %q, and routing looks for it on a shard that does not, so no row of %s is known to be absent; "+
 		"correct routing, or put the row in its place", m.Shard, m.Key, m.Table)
