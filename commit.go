@@ -248,6 +248,8 @@ func (r *commitReply) verdict(broken error) error {
 		}
 	}
 	switch {
+	case r.warning != "" && r.failure != nil && r.failure.Code == notOwned:
+		return fmt.Errorf("%w: %s: %w: %w", ErrUnacknowledged, r.warning, ErrWrongShard, cause)
 	case r.warning != "":
 		return fmt.Errorf("%w: %s", ErrUnacknowledged, r.warning)
 	case r.step <= stepCommit && broken != nil:

@@ -264,6 +264,25 @@ func TestCommit(t *testing.T) {
 	})
 }
 
+func TestACancelledWaitDoesNotHideThatTheShardIsWrong(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 1, config.AcksPrimary)
+	primary := shard.Primary()
+	pgtest.Exec(t, primary, "SELECT freshet.release('{0}')")
+	w := begin(t, primary)
+	shard.Replicas()[0].Pause()
+	defer shard.Replicas()[0].Resume()
+	pid := w.Conn().PgConn().PID()
+	go func() {
+		if primary.Await(t.Context(), "the commit", "SELECT wait_event IS NOT DISTINCT FROM 'SyncRep' FROM pg_stat_activity WHERE pid = $1", pid) == nil {
+			_ = primary.Exec(t.Context(), "SELECT pg_cancel_backend($1)", pid)
+		}
+	}()
+	if err := w.expect(t.Context(), freshet.ErrUnacknowledged, "trips:1"); !errors.Is(err, freshet.ErrWrongShard) {
+		t.Error(err)
+	}
+}
+
 func TestCommitOnAShardWithoutReplicas(t *testing.T) {
 	t.Parallel()
 	shard, _ := startShard(t, 0, config.AcksPrimary)

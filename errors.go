@@ -43,7 +43,7 @@ var (
 
 // ErrWrongShard says that Session.Commit committed on a shard that does not own one of its keys.
 // Do not repeat the transaction: it has taken effect there, but the cache and the key's owner may
-// never see it. Such an error also matches ErrNoToken, or ErrUnacknowledged if synchronous_commit was turned down.
+// never see it. Such an error also matches ErrNoToken, or ErrUnacknowledged if synchronous_commit was turned down or the wait for a replica was cancelled.
 var ErrWrongShard = errors.New("the shard does not own a key")
 
 // Retryable reports whether a read, or Connect, may succeed if tried again after a short pause.
