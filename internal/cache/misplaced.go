@@ -91,8 +91,15 @@ func (c *Cache) CheckPlacement(now clock.Instant) (news []string) {
 			misplaced[m.Table] = cmp.Or(misplaced[m.Table], m.Problem())
 		}
 	}
-	if !maps.Equal(c.knowledge.Layout().Lingering, lingering) {
-		c.knowledge.Change(func(l *fresh.Layout) { l.Lingering = lingering })
+	if !maps.Equal(lingered, lingering) {
+		c.knowledge.Change(func(l *fresh.Layout) {
+			for key, why := range l.Lingering {
+				if lingered[key] == "" { // A release has added it meanwhile.
+					lingering[key] = why
+				}
+			}
+			l.Lingering = lingering
+		})
 	}
 	if before := c.knowledge.Layout().Misplaced; !maps.Equal(before, misplaced) {
 		c.knowledge.Change(func(l *fresh.Layout) { l.Misplaced = misplaced })
@@ -105,7 +112,7 @@ func (c *Cache) CheckPlacement(now clock.Instant) (news []string) {
 	return news
 }
 
-// sift returns the keys of the rows that their owner has deleted, and of a sample of the others. The shard forgets the rest.
+// sift returns the keys of the rows that put only their own key in doubt, and of a sample of the others. The shard forgets the rest.
 func (c *Cache) sift(now clock.Instant, id keyspace.Shard, rows []follow.StrayRow) (late, unexplained []string) {
 	lingered := c.knowledge.Layout().Lingering
 	var surplus []follow.StrayRow

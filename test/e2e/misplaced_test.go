@@ -292,5 +292,30 @@ func TestAWriteThatCommitsWhileItsBucketsReleaseRunsIsNotCalledAbsent(t *testing
 	owner.exec("INSERT INTO trips VALUES (8, 0)")
 	c.reads(c.client.GetStrict, "trips:8", tripRow(8, 0))
 	_, err = c.client.GetStrict(t.Context(), "trips:4")
-	knownbug.Expect(t, "UE1", complain(err != nil, "a row that only the old shard has reads as absent"))
+	check(t, complain(err != nil, "a row that only the old shard has reads as absent"))
+}
+
+func TestOtherWritesDuringAReleaseDoNotHideARowThatWasNotCopied(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: fourBuckets, schema: emptyTrips})
+	old, owner := c.shards[0], c.shards[1]
+	const rows = "INSERT INTO trips SELECT id, 0 FROM generate_series(100, 400, 4) id"
+	old.exec(rows)
+	c.follows("trips:100", tripRow(100, 0))
+	owner.exec(rows)
+	releasing := pgtest.Connect(t, old.Primary().DSN)
+	_, err := releasing.Exec(t.Context(), "BEGIN; SELECT freshet.release('{0}')")
+	check(t, err)
+	old.exec("INSERT INTO trips VALUES (4, 0), (12, 0); UPDATE trips SET rev = 1")
+	old.exec("DELETE FROM trips WHERE id = 12; INSERT INTO trips SELECT id, 0 FROM generate_series(2, 80002, 4) id")
+	c.follows("trips:80002", tripRow(80002, 0))
+	_, err = releasing.Exec(t.Context(), "COMMIT")
+	check(t, err)
+	owner.exec(old.release("{0}"))
+	owner.exec("INSERT INTO trips VALUES (8, 0)")
+	c.reads(c.client.GetStrict, "trips:8", tripRow(8, 0))
+	c.neverServes("trips:4", `shard 0 has "trips:4"`)
+	c.reads(c.client.Get, "trips:12", absent)
+	old.exec("DELETE FROM trips WHERE id % 4 = 0")
+	c.follows("trips:4", absent)
 }

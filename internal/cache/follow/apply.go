@@ -40,6 +40,7 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 		s.next.Birthplace = report.History.System
 	}
 	before := s.Facts.Ownership
+	s.lookBack(now, report.Facts.Ownership)
 	s.setFacts(*report.Facts)
 	if before != nil && before.Heritage != s.Facts.Ownership.Heritage {
 		// Its records were written anew, as from a dump. That is another run, though of the same server.
@@ -121,6 +122,7 @@ func (s *Shard) sayByPrimary() {
 func (s *Shard) applyChange(now clock.Instant, l *fresh.Layout, commit *origin.Commit, change *origin.Change) {
 	at, unasked := commit.End, len(commit.Changes) < bulkChanges
 	s.fence.note(change.Key, at)
+	s.noteWrite(l, change, at)
 	r := l.Route(change.Bucket)
 	if r == nil || r.Shard != s.id && !flaw.On(flaw.Ownership) {
 		s.noteUnclaimed(now, change, at)

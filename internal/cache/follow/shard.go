@@ -32,6 +32,7 @@ type Shard struct {
 	patches   map[string]*patch
 	unclaimed unclaimed
 	deleted   deletions
+	written   map[keyspace.Bucket]lastWrites
 
 	// copiedByPrimary is the highest position that came in a copy from a node which was fed by a primary.
 	// It is in doubt only until this node's own feed gets there, or nodes would keep each other doubting.
@@ -60,7 +61,7 @@ type sighting struct {
 func NewShard(id keyspace.Shard, knowledge *fresh.Knowledge, entries *memory.Memory, lose func(Loss)) *Shard {
 	s := &Shard{id: id, knowledge: knowledge, memory: entries, next: fresh.View{Shard: id}, slots: new(fresh.Slots)}
 	s.lose, s.lostAt, s.droppedAt = lose, map[Loss]clock.Instant{}, map[string]clock.Instant{}
-	s.patches, s.unclaimed.tables = map[string]*patch{}, map[string]strayRows{}
+	s.patches, s.unclaimed.tables, s.written = map[string]*patch{}, map[string]strayRows{}, map[keyspace.Bucket]lastWrites{}
 	s.publish()
 	return s
 }
