@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
@@ -22,25 +24,63 @@ func (c *Cluster) Pasts() []protocol.Past {
 	return pasts
 }
 
+// censusNews has the News of the shards' censuses, where there is any.
+func (r *records) censusNews() map[keyspace.Shard]protocol.Census {
+	all := map[keyspace.Shard]protocol.Census{}
+	for shard := range keyspace.Shard(len(r.spec.Shards)) {
+		if news, some := r.pasts[pastKey(shard)].Census.News(); some {
+			all[shard] = news
+		}
+	}
+	return all
+}
+
 // RecordPast stores a shard's past, unless etcd has it. One node at a time should do so, again and again.
 func (c *Cluster) RecordPast(ctx context.Context, shard keyspace.Shard, past protocol.Past) error {
+	return c.amendPast(ctx, shard, func(stored protocol.Past) protocol.Past {
+		if past.Lineage.Booted == 0 {
+			past.Lineage = stored.Lineage // The primary has not answered.
+		}
+		if !replaces(past.Census, stored.Census) {
+			past.Census = stored.Census
+		}
+		// A lone server that has never been restored needs no record.
+		if len(past.Lineage.Earlier) == 0 {
+			past.Lineage = protocol.Lineage{}
+		}
+		if c := past.Census; len(c.Members) < 2 && c.Unlisted == 0 && len(c.Disowned) == 0 && c.Word.At == 0 {
+			past.Census = protocol.Census{}
+		}
+		return past
+	})
+}
+
+// RecordStrangers stores a census if it has a stranger that etcd's lacks. Any node may do so.
+func (c *Cluster) RecordStrangers(ctx context.Context, shard keyspace.Shard, census protocol.Census) error {
+	return c.amendPast(ctx, shard, func(stored protocol.Past) protocol.Past {
+		if stored.Census.Overlooks(census) && replaces(census, stored.Census) {
+			stored.Census = census
+		}
+		return stored
+	})
+}
+
+// replaces reports whether a census may take the place of the stored one. Keepers first have to learn what that says.
+func replaces(census, stored protocol.Census) bool {
+	return census.Supersedes(stored) && !census.Overlooks(stored)
+}
+
+func (c *Cluster) amendPast(ctx context.Context, shard keyspace.Shard, amend func(stored protocol.Past) protocol.Past) error {
 	var stored protocol.Past
+	var revision int64
 	var ours bool
 	key := pastKey(shard)
-	c.state.read(func(r *records) { stored, ours = r.pasts[key], !r.behind && !c.state.foreign })
-	if past.Lineage.Booted == 0 {
-		past.Lineage = stored.Lineage // The primary has not answered.
-	}
-	// A lone server that has never been restored needs no record.
-	if len(past.Lineage.Earlier) == 0 {
-		past.Lineage = protocol.Lineage{}
-	}
-	if len(past.Census.Members) < 2 && past.Census.Unlisted == 0 && len(past.Census.Disowned) == 0 {
-		past.Census = protocol.Census{}
-	}
-	record := put(key, past)
+	c.state.read(func(r *records) {
+		stored, revision, ours = r.pasts[key], r.revisions[key], !r.behind && !c.state.foreign
+	})
+	record := put(key, amend(stored))
 	if c.agent == nil || !c.Connected() || !ours || bytes.Equal(record.value, put(key, stored).value) {
 		return nil
 	}
-	return c.write(ctx, nil, record)
+	return c.write(ctx, []clientv3.Cmp{c.agent.unchanged(key, revision)}, record)
 }

@@ -112,7 +112,9 @@ type specRecord struct {
 	Earlier []string `json:"earlier,omitempty"`
 	// Retired has the tables that those had, and this one lacks.
 	Retired []tableID `json:"retired,omitempty"`
-	Stamp   stamp     `json:"stamp,omitempty"`
+	// Shrunk has the shards that have one member, and had more in one of those.
+	Shrunk []keyspace.Shard `json:"shrunk,omitempty"`
+	Stamp  stamp            `json:"stamp,omitempty"`
 	// Deployed says that new nodes came with this description, so that those which replace them will not lack any of it by accident.
 	Deployed bool `json:"deployed,omitempty"`
 	// Edited has the safeguards that came by edits in place since the last description that was Deployed. It is nil if those are not known.
@@ -188,6 +190,7 @@ type records struct {
 	digest   string
 	earlier  []string
 	retired  []tableID
+	shrunk   []keyspace.Shard
 	stamp    stamp
 	deployed bool
 	edited   []config.Safeguard
@@ -290,7 +293,7 @@ func (r *records) applySpec(text []byte) error {
 	if err := spec.Routing.Check(); err != nil {
 		return err
 	}
-	r.spec, r.digest, r.earlier = &spec.Spec, digest(spec.Spec), spec.Earlier
+	r.spec, r.digest, r.earlier, r.shrunk = &spec.Spec, digest(spec.Spec), spec.Earlier, spec.Shrunk
 	r.stamp, r.deployed, r.edited, r.retired = spec.Stamp, spec.Deployed, spec.Edited, spec.Retired
 	return nil
 }

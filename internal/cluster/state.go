@@ -35,6 +35,10 @@ type View struct {
 	Decisions protocol.Count
 	// Cautions lists the shards that need one.
 	Cautions map[keyspace.Shard]Caution
+	// Replicas leaves out the shards that have NoReplicas.
+	Replicas map[keyspace.Shard]Replicas
+	// Censuses has the News of the shards' recorded censuses, where there is any.
+	Censuses map[keyspace.Shard]protocol.Census
 	// Dispute, unless it is empty, says why no read may be answered: see dispute.go. It follows a node's name.
 	Dispute string
 	// Adrift says that this node may have been removed, so that changes of members no longer wait
@@ -132,6 +136,9 @@ func (s *state) derive(changes []change) {
 		view.Cluster = &identity
 	}
 	view.Decisions, view.Dispute = protocol.Count(r.edition.Decisions), r.dispute()
+	if r.spec != nil {
+		view.Replicas, view.Censuses = r.replicas(), r.censusNews()
+	}
 	s.changes.Store(r.edition.Changes)
 	if nodes := r.members(); !slices.Equal(nodes, old.Map.Nodes) {
 		view.Map = placement.New(nodes)

@@ -61,8 +61,10 @@ type Config struct {
 	Trial bool
 	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.
 	Superseded bool
-	// HadReplicas says that the shard is known to have had more than one member.
-	HadReplicas bool
+	// HadReplicas says that the shard is known to have had more than one member, and ReplicasInUse that some node may not know of their removal yet.
+	HadReplicas, ReplicasInUse bool
+	// Recorded is the News of the census in etcd.
+	Recorded protocol.Census
 	// Memory, if set, is shared with the node's other keepers. Only the first Config's counts.
 	Memory *Memory
 	// Adrift says that this node may have been removed from the cluster, so that the members could have
@@ -117,9 +119,11 @@ func New(now clock.Instant, config Config, seed uint64, effects Effects) *Keeper
 	members := len(config.Spec.Members)
 	memory := cmp.Or(config.Memory, new(Memory))
 	memory.keepers.Add(1)
+	ledger := proof.NewLedger(config.Spec)
+	ledger.Recall(config.Recorded)
 	return &Keeper{
 		config: config, effects: effects, started: now, memory: memory,
-		ledger: proof.NewLedger(config.Spec),
+		ledger: ledger,
 		probes: probes{members: make([]probe, members)},
 		nodes:  nodes{byID: map[placement.NodeID]*node{}},
 		guard:  newGuard(now, members, config.Rank),
@@ -131,6 +135,7 @@ func New(now clock.Instant, config Config, seed uint64, effects Effects) *Keeper
 func (k *Keeper) Reconfigure(now clock.Instant, config Config) {
 	k.config = config
 	k.ledger.Reconfigure(now, config.Spec)
+	k.ledger.Recall(config.Recorded)
 }
 
 // Receive takes a message from a node.

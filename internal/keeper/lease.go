@@ -136,7 +136,7 @@ func (k *Keeper) fillSource(now clock.Instant, d *demand, table string) (member 
 			continue
 		}
 		m, shown := k.ledger.Member(i), k.shown(i, table)
-		if m.Primary && members == 1 {
+		if m.Primary && members == 1 && !k.probes.leftovers.growing {
 			// A shard of one server has no write that this server lacks, so the fill is as fresh as now. That does
 			// not hold if it has replicas which are marked out, or had some: a session may have read from one.
 			if k.probes.leftovers.hide(max(shown, m.Shown[table])) {

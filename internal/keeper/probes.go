@@ -97,7 +97,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 	}
 	if len(k.probes.members) == 1 {
 		k.probes.quiet.observe(&sample)
-		k.probes.leftovers.observe(&sample, k.config.HadReplicas)
+		k.probes.leftovers.observe(k.ledger.Member(member).Sent, &sample, &k.config)
 	}
 	k.learnFacts(now, member)
 	k.learnDoubts(member)

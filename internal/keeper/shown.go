@@ -1,6 +1,8 @@
 package keeper
 
 import (
+	"time"
+
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -27,15 +29,22 @@ func (k *Keeper) shown(member int, table string) wal.LSN {
 // asksForShown reports whether nothing but a look at a primary's locks can lead to a fill.
 func (k *Keeper) asksForShown(now clock.Instant, member int) bool {
 	if len(k.probes.members) == 1 {
-		return k.probes.leftovers.open
+		return k.probes.leftovers.open || k.probes.leftovers.growing
 	}
 	return k.ledger.IsPrimary(member) && k.stream.state != open && !k.anyReplica(now, k.replicaCurrent)
 }
 
-// leftovers follows the writers that were open when the keeper first heard from a lone primary.
-// A replica that has since been removed may have shown their commits.
+// replicaLinger is how long another keeper may go on reading a removed replica, once every node has known of the removal for
+// some seconds. Keepers take turns to start anew.
+const replicaLinger = 6 * time.Second
+
+// leftovers follows the writers that were open on a lone primary when the last keeper stopped reading from its
+// replicas, as far as this one can tell. Those may have shown their commits.
 type leftovers struct {
-	// run, held and unused are from that first sample.
+	// growing says that a replica may still be read, as it may until lingers. The primary then counts as one that has replicas.
+	growing bool
+	lingers clock.Instant
+	// run, held and unused are from the first sample after that.
 	run    origin.ServerTime
 	held   wal.LSN
 	unused origin.XID
@@ -44,11 +53,16 @@ type leftovers struct {
 
 // observe takes the lone member's next sample. A node may have started too late to know of a removed replica,
 // so it also counts that commits wait for a standby which is missing.
-func (l *leftovers) observe(s *origin.Sample, hadReplicas bool) {
+func (l *leftovers) observe(sent clock.Instant, s *origin.Sample, config *Config) {
 	if !s.Primary {
 		return
-	} else if l.run == 0 {
-		*l = leftovers{run: s.Started, held: s.Held, unused: s.UnusedXID, open: hadReplicas || !s.CanAcknowledge()}
+	}
+	if config.ReplicasInUse || l.run == 0 && config.HadReplicas && config.Nodes > 1 {
+		l.growing, l.lingers = true, sent.Add(replicaLinger)
+	}
+	if l.run == 0 || l.growing {
+		l.run, l.held, l.unused, l.open = s.Started, s.Held, s.UnusedXID, l.growing || config.HadReplicas || !s.CanAcknowledge()
+		l.growing = sent < l.lingers
 	}
 	// A server that has restarted shows all the commits that it has.
 	l.open = l.open && s.Started == l.run && s.OldestWriter != 0 && s.OldestWriter.Before(l.unused)

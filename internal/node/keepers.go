@@ -57,6 +57,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		}
 		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Memory: &ks.memory}
 		cfg.Superseded, cfg.HadReplicas = ks.outdated, ks.hadReplicas[i]
+		cfg.ReplicasInUse, cfg.Recorded = view.Replicas[shard] == cluster.ReplicasInUse, view.Censuses[shard]
 		beCautious(&cfg, view)
 		r := before[shard]
 		switch {
@@ -71,6 +72,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			// Until its turn it goes on streaming, but spends only if that keeps the new keepers from it.
 			stale := r.config
 			stale.Superseded = stale.Superseded || ks.outdated || !cluster.Overlap(stale.Spec, spec)
+			stale.Recorded = cfg.Recorded
 			beCautious(&stale, view)
 			r.reconfigure(stale)
 		}
@@ -92,7 +94,8 @@ func (ks *keepers) noteReplicas(pasts []protocol.Past, before, view *cluster.Vie
 	had := make([]bool, len(view.Spec.Shards))
 	copy(had, ks.hadReplicas)
 	for i := range had {
-		had[i] = had[i] || i < len(before.Spec.Shards) && len(before.Spec.Shards[i].Members) > 1 ||
+		had[i] = had[i] || view.Replicas[keyspace.Shard(i)] != cluster.NoReplicas ||
+			i < len(before.Spec.Shards) && len(before.Spec.Shards[i].Members) > 1 ||
 			i < len(pasts) && len(pasts[i].Census.Members) > 1
 	}
 	ks.hadReplicas = had

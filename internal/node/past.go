@@ -12,7 +12,7 @@ import (
 const pastTick = 500 * time.Millisecond
 
 // sharePasts gives the cache what etcd has of the shards' pasts. Until the returned function is
-// called, it then keeps the records of those shards up to date of which this node is the first keeper.
+// called, it then keeps the records of the shards that it keeps up to date.
 func (n *node) sharePasts() (stop func()) {
 	n.cache.RecallPasts(n.cluster.Pasts())
 	n.cache.RecallRemains(n.cluster.Remains())
@@ -22,9 +22,6 @@ func (n *node) sharePasts() (stop func()) {
 			_ = n.cluster.RecordRemoved(ctx, last) // the next round tries again
 		}
 		for shard := range n.keepers.all() {
-			if keepers := n.cluster.View().Map.Keepers(shard); len(keepers) == 0 || keepers[0] != n.id {
-				continue
-			}
 			if n.recordPast(ctx, shard) != nil {
 				return // the next round tries again
 			}
@@ -36,6 +33,9 @@ func (n *node) recordPast(ctx context.Context, shard keyspace.Shard) error {
 	past, current := n.cache.Past(clock.Now(), shard)
 	if !current {
 		return nil
+	}
+	if keepers := n.cluster.View().Map.Keepers(shard); len(keepers) == 0 || keepers[0] != n.id {
+		return n.cluster.RecordStrangers(ctx, shard, past.Census) // The first may not have seen them.
 	}
 	if present, sure := n.cache.Present(shard); sure {
 		if err := n.cluster.RecordPresent(ctx, present); err != nil {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
@@ -172,4 +173,38 @@ func TestAnAnnouncementThatNoKeeperTakesFails(t *testing.T) {
 	if out, err := c.attempt(other, "promoted", "0", s.Members[0].Name); err == nil || !strings.Contains(out, "no keeper") {
 		t.Errorf("with no keeper: %s (%v)", out, err)
 	}
+}
+
+func TestAPausedKeeperLearnsFromEtcdOfAStandbyThatADeadOneSawLeave(t *testing.T) {
+	variants(t, map[string]int{"n0": 0, "n1": 1}, func(t *testing.T, i int) {
+		c := prepare(t, async)
+		s := c.shards[0]
+		unlisted := s.Members[2]
+		check(t, unlisted.Stop(t.Context()))
+		s.listed = s.listed[:2]
+		c.start(2)
+		c.awaitFresh()
+		paused, witness := c.nodes[i], c.nodes[1-i]
+		c.awaitPast(func(past protocol.Past) bool { return len(past.Census.Members) > 0 })
+
+		paused.Signal(syscall.SIGSTOP)
+		check(t, unlisted.Start(t.Context()))
+		c.awaitPast(func(past protocol.Past) bool {
+			return slices.ContainsFunc(past.Census.Strangers, func(s protocol.Stranger) bool { return s.Name == unlisted.Name })
+		})
+		check(t, unlisted.Stop(t.Context()))
+		c.awaitPast(func(past protocol.Past) bool {
+			return slices.ContainsFunc(past.Census.Strangers, func(s protocol.Stranger) bool { return s.Name == unlisted.Name && s.Gone })
+		})
+		witness.Kill()
+		paused.Signal(syscall.SIGCONT)
+		c.nodes = []*node{paused}
+		c.awaitMissing(unlisted)
+
+		c.command("promoted", "0", s.Primary().Name)
+		c.follows("trips:1", tripRow(1, 0))
+		c.awaitPast(func(past protocol.Past) bool { return past.Census.Word.At != 0 && len(past.Census.Strangers) == 0 })
+		c.restartNodes()
+		c.follows("trips:1", tripRow(1, 0))
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
@@ -97,6 +98,29 @@ func TestAPrimaryIsNotReadBehindWhatARemovedReplicaHasShown(t *testing.T) {
 	c.relist(s.listed[:1]...)
 	c.reads(session.Get, "riders:1", `{"id":1}`)
 	c.refuses(session.Get, "trips:1", bound)
+	signalAll(backend, syscall.SIGCONT)
+	c.reads(session.Get, "trips:1", tripRow(1, 1))
+}
+
+func TestNodesThatStartAfterTheLastReplicaWasRemovedLearnOfItFromEtcd(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, loneNodeAndPair)
+	c.etcd = fmt.Sprintf("etcd: {endpoints: ['http://%s']}\n", c.startEtcd())
+	c.start(1)
+	c.awaitFresh()
+	s := c.shards[0]
+	session, backend := c.stallCommit(s)
+	c.awaitPast(func(past protocol.Past) bool { return len(past.Census.Members) > 1 })
+	c.retireReplica(s)
+	c.relist(s.listed[:1]...)
+	c.awaitPast(func(past protocol.Past) bool { return len(past.Census.Members) < 2 })
+	c.restartNodes()
+	c.reads(session.Get, "riders:1", `{"id":1}`)
+	c.refuses(session.Get, "trips:1", bound)
+	eventually(t, func() error {
+		status, _ := c.attempt(c.nodes[0], "status")
+		return complain(strings.Contains(status, "backend_xid") && !strings.Contains(status, "doctor"), "status says %s", status)
+	})
 	signalAll(backend, syscall.SIGCONT)
 	c.reads(session.Get, "trips:1", tripRow(1, 1))
 }

@@ -36,6 +36,20 @@ func (c Census) Supersedes(kept Census) bool {
 	return len(c.Members) > 0 && (c.Word.At >= kept.Word.At || c.System != kept.System)
 }
 
+// Overlooks reports whether another Census has a stranger of which this one knows nothing, although
+// it follows no later word and no other primary. The zero Census knows of none.
+func (c Census) Overlooks(other Census) bool {
+	if len(c.Members) > 0 && (c.System != other.System || c.Timeline != other.Timeline || c.Word.At > other.Word.At) {
+		return false
+	}
+	return slices.ContainsFunc(other.Strangers, func(s Stranger) bool { return !c.Has(s.Connection) })
+}
+
+// News returns what a running keeper takes from a Census, which is the strangers and the operator's word, and whether there is any.
+func (c Census) News() (Census, bool) {
+	return Census{System: c.System, Timeline: c.Timeline, Roll: Roll{Strangers: c.Strangers}, Word: c.Word}, c.Word.At != 0 || len(c.Strangers) > 0
+}
+
 // Word says that the operator has named the primary, and which strangers had left by then.
 type Word struct {
 	// At is by that member's clock, but later than any earlier Word's.
@@ -60,6 +74,20 @@ type Roll struct {
 func (r Roll) Clone() Roll {
 	return Roll{Seats: slices.Clone(r.Seats), Strangers: slices.Clone(r.Strangers), Others: slices.Clone(r.Others),
 		Left: slices.Clone(r.Left), Waived: slices.Clone(r.Waived)}
+}
+
+// Ties reports whether a connection is known to be no stranger's.
+func (r Roll) Ties(c Connection) bool {
+	return slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Is(c) }) ||
+		slices.ContainsFunc(r.Others, c.Is) || slices.ContainsFunc(r.Left, c.Is)
+}
+
+// Clears reports whether a connection may end without being missed.
+func (r Roll) Clears(c Connection) bool { return r.Ties(c) || slices.ContainsFunc(r.Waived, c.Is) }
+
+// Has reports whether a connection is in any of the lists.
+func (r Roll) Has(c Connection) bool {
+	return r.Clears(c) || slices.ContainsFunc(r.Strangers, func(s Stranger) bool { return s.Is(c) })
 }
 
 // Connection is a standby's connection to a member. The zero Connection is an unknown one.

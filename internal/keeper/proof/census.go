@@ -65,7 +65,9 @@ type census struct {
 	endedAt clock.Instant
 	// inherited is what nodes have told of the census before this keeper's.
 	inherited protocol.Census
-	word      protocol.Word
+	// recorded is the News of etcd's census.
+	recorded protocol.Census
+	word     protocol.Word
 }
 
 func (l *Ledger) noteAttachment(i int, sent clock.Instant, sample *origin.Sample) {
@@ -136,7 +138,7 @@ func (l *Ledger) primaryAttached() bool {
 // takeCensus leaves all as it is while the primary does not answer, since members lose their connections then. See unwatchedProblem.
 func (l *Ledger) takeCensus() {
 	c := &l.census
-	if !l.primaryAttached() {
+	if l.heedRecord(); !l.primaryAttached() {
 		c.since = 0
 		return
 	}
@@ -144,7 +146,7 @@ func (l *Ledger) takeCensus() {
 		c.roll = l.match(c.roll)
 		return
 	}
-	c.roll, c.since = l.match(l.inheritedRoll()), cmp.Or(c.since, l.now)
+	c.roll, c.since = l.match(l.knownRoll()), cmp.Or(c.since, l.now)
 	if l.StandbyMissing() {
 		l.proofs = nil // made before the other keeper's census came
 	}
@@ -207,7 +209,7 @@ func (l *Ledger) knownRoll() protocol.Roll {
 	if l.census.taken {
 		return l.census.roll
 	}
-	return l.inheritedRoll()
+	return l.withRecorded(l.inheritedRoll())
 }
 
 // splitPools is for when a server of a pool is no member now. Any of the pool's connections may be that server's.
@@ -313,7 +315,7 @@ func (l *Ledger) adoptMissing(strangers []protocol.Stranger) {
 			continue
 		}
 		shown, _ := l.connections()
-		if own := (matching{Roll: *roll}); findPulse(shown, s.Connection) == nil && !own.tied(s.Connection) {
+		if findPulse(shown, s.Connection) == nil && !roll.Ties(s.Connection) {
 			roll.Strangers, l.proofs = append(slices.Clip(roll.Strangers), s), nil
 		}
 	}

@@ -55,6 +55,7 @@ func (l *Ledger) match(last protocol.Roll) protocol.Roll {
 	for m.tie() {
 	}
 	m.enrol()
+	m.keepCleared(last)
 	return m.Roll
 }
 
@@ -73,7 +74,7 @@ func (m *matching) followConnections() {
 	}
 	m.Left, m.Waived = slices.DeleteFunc(m.Left, endedOrAlive), slices.DeleteFunc(m.Waived, endedOrAlive)
 	for _, c := range m.shown {
-		if c.backup && !m.tied(c.Connection) {
+		if c.backup && !m.Ties(c.Connection) {
 			m.Others = append(m.Others, c.Connection)
 			m.dismiss(c)
 		}
@@ -113,11 +114,6 @@ func (m *matching) vacate(i int) {
 	}
 }
 
-func (m *matching) tied(c protocol.Connection) bool {
-	return slices.ContainsFunc(m.Seats, func(s protocol.Seat) bool { return s.Is(c) }) ||
-		slices.ContainsFunc(m.Others, c.Is) || slices.ContainsFunc(m.Left, c.Is)
-}
-
 func (m *matching) stranger(c *pulse) int {
 	return slices.IndexFunc(m.Strangers, func(s protocol.Stranger) bool { return s.Is(c.Connection) })
 }
@@ -137,7 +133,7 @@ func (m *matching) seeking(i int) bool { return m.follows(i) && !m.seated(i) }
 func (m *matching) evidence(i int, c *pulse) evidence {
 	a, k := &m.members[i].attachment, m.stranger(c)
 	switch {
-	case m.tied(c.Connection), c.absentAt > a.receiverAt.Add(listLag), k >= 0 && slices.Contains(m.Strangers[k].Not, m.runID(i)):
+	case m.Ties(c.Connection), c.absentAt > a.receiverAt.Add(listLag), k >= 0 && slices.Contains(m.Strangers[k].Not, m.runID(i)):
 	case c.Slot != "":
 		if c.Slot == a.slot {
 			return sameSlot
@@ -222,7 +218,7 @@ func (m *matching) direct(group []claim, candidates []*pulse) bool {
 		if owner := slices.IndexFunc(m.Seats, func(s protocol.Seat) bool { return s.Is(c.Connection) }); owner >= 0 {
 			return !m.attached(owner)
 		}
-		return !c.tool() && !m.tied(c.Connection) && !slices.Contains(candidates, c)
+		return !c.tool() && !m.Ties(c.Connection) && !slices.Contains(candidates, c)
 	}
 	return len(unnamed) == 0 || !slices.ContainsFunc(m.shown, mayRelay)
 }
@@ -231,7 +227,7 @@ func (m *matching) direct(group []claim, candidates []*pulse) bool {
 func (m *matching) enrol() {
 	for _, c := range m.shown {
 		due := c.shownAt.Add(censusSteady)
-		if m.at < due || c.neverPromoted || m.tied(c.Connection) || slices.ContainsFunc(m.Waived, c.Is) || m.awaitsMember(c) {
+		if m.at < due || c.neverPromoted || m.Ties(c.Connection) || slices.ContainsFunc(m.Waived, c.Is) || m.awaitsMember(c) {
 			continue
 		}
 		k := m.stranger(c)

@@ -1,12 +1,10 @@
 package proof
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -69,18 +67,4 @@ func TestAKeeperJudgesAStandbyThatItSeesByItself(t *testing.T) {
 	s.proves(100, p, a, b)
 	s.Inherit(other.Census())
 	s.misses(false)
-}
-
-func TestAKeeperLearnsFromEtcdOfAStandbyThatADeadOneSawLeave(t *testing.T) {
-	t.Parallel()
-	dead, paused := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted), newCensus(t, config.AcksPrimary, namedA, oldB)
-	paused.connect(namedA, oldB)
-	dead.connect(namedA, oldB)
-	told := dead.Census()
-	told.Recalled = true
-	var unaware error
-	if paused.Inherit(told); len(paused.Census().Strangers) == 0 {
-		unaware = errors.New("the keeper goes on without the standby")
-	}
-	knownbug.Expect(t, "UH5", unaware)
 }

@@ -21,6 +21,7 @@ const certificateWarning = 14 * 24 * time.Hour
 const (
 	askKeepers = "Run freshet status, which has the remedy from the shard's keepers."
 	askDoctor  = "Run freshet doctor, which names the fix."
+	endWriter  = "Let that transaction end, or end it. On the primary, pg_stat_activity shows its number as backend_xid, or pg_prepared_xacts as transaction."
 )
 
 // Finding is something that needs an operator's attention.
@@ -185,7 +186,9 @@ func (s ShardStatus) Findings() (findings []Finding) {
 	}
 	for _, problem := range problems {
 		f := Finding{Health: health, Problem: problem, Remedy: askDoctor}
-		if !s.Fresh && !s.probed() {
+		if strings.Contains(problem, "until write transaction") {
+			f.Remedy = endWriter
+		} else if !s.Fresh && !s.probed() {
 			f.Remedy = askKeepers
 		}
 		if !slices.Contains(findings, f) {

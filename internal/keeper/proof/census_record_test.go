@@ -1,0 +1,68 @@
+package proof
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
+)
+
+func TestAKeeperLearnsFromEtcdOfAStandbyThatADeadOneSawLeave(t *testing.T) {
+	t.Parallel()
+	dead, paused := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted), newCensus(t, config.AcksPrimary, namedA, oldB)
+	paused.connect(namedA, oldB)
+	dead.connect(namedA, oldB)
+	recorded, _ := dead.Census().News()
+	paused.Recall(recorded)
+	paused.misses(true)
+	paused.provesNothing(p, a, b)
+
+	paused.Announce(paused.now, "p")
+	paused.Recall(recorded)
+	paused.proves(100, p, a, b)
+
+	pardon, _ := paused.Census().News()
+	dead.Recall(pardon)
+	dead.proves(100, p, a, b)
+}
+
+func TestANewKeeperHeedsEtcdAlthoughARunningNodeMissesNoStandby(t *testing.T) {
+	t.Parallel()
+	dead, s := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted), newCensus(t, config.AcksPrimary, namedA, oldB)
+	dead.connect(namedA, oldB)
+	recorded, _ := dead.Census().News()
+	unaware := s.Census()
+	s.Ledger = NewLedger(s.shard)
+	s.Recall(recorded)
+	s.Inherit(unaware)
+	s.provesNothing(p, a, b)
+	s.connect(namedA, oldB)
+	s.misses(true)
+}
+
+func TestAKeeperJudgesAStandbyThatEtcdHasAsConnected(t *testing.T) {
+	t.Parallel()
+	recorded, _ := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted).Census().News()
+	stayed, left := newCensus(t, config.AcksPrimary, namedA, oldB), newCensus(t, config.AcksPrimary, namedA, oldB)
+	stayed.connect(namedA, oldB)
+	left.connect(namedA, oldB)
+	stayed.samples[p].Standbys = append(stayed.samples[p].Standbys, unlisted)
+	stayed.Recall(recorded)
+	stayed.proves(100, p, a, b)
+	left.Recall(recorded)
+	left.provesNothing(p, a, b)
+}
+
+func TestAMembersConnectionMayEndWhileEtcdHasItAsAStrangers(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	outdated := s.Census()
+	outdated.Roll = protocol.Roll{Strangers: []protocol.Stranger{{Connection: outdated.Seats[a].Connection}}}
+	s.Recall(outdated)
+	s.connect(oldB)
+	s.connect(oldB)
+	s.misses(false)
+	if s.Census().Overlooks(outdated) {
+		t.Error("the record could not be replaced")
+	}
+}

@@ -1,0 +1,52 @@
+package keeper
+
+import (
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// scoutless has a scout that never starts.
+type scoutless struct{ *distant }
+
+func (scoutless) OpenScout(ScoutID, int, origin.ScoutRequest) {}
+func (scoutless) CloseScout()                                 {}
+
+func TestALonePrimaryIsNotReadBehindARemovedReplicaThatAnotherKeeperStillReads(t *testing.T) {
+	for name, inUse := range map[string]time.Duration{"just after the removal": 0, "while a node has not heard of it": 3 * replicaLinger} {
+		t.Run(name, func(t *testing.T) {
+			d := &distant{script: newScript(config.AcksPrimary, "a")}
+			cfg, primary := d.config, &d.samples[0]
+			cfg.Nodes, cfg.HadReplicas, cfg.ReplicasInUse = 2, true, inUse > 0
+			d.Keeper = New(d.now, cfg, 1, scoutless{d})
+			primary.Locked, primary.Catalog = origin.Locks{true, true}, tripsIn(1)
+			d.pass(2*time.Second + inUse)
+			cfg.ReplicasInUse = false
+			d.Reconfigure(d.now, cfg)
+
+			if d.want("trips:0"); len(d.lives) != 1 || d.leases.grants[d.last.ID].ownHorizonAt >= d.now {
+				t.Fatal("there is no fill, or it counts as fresher than the last probe")
+			}
+			d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: 100})
+			d.pass(200 * time.Millisecond)
+
+			// The commit from 100 to 200 stalls, and holds up the stream.
+			primary.OldestWriter, primary.UnusedXID, primary.Held = 7, 8, 200
+			primary.Shown = map[string]wal.LSN{"trips": 100}
+			for _, wait := range []time.Duration{2500 * time.Millisecond, replicaLinger} {
+				d.pass(wait)
+				if d.want("trips:1"); len(d.lives) > 1 {
+					t.Fatal("the primary was asked for a row that it may show from before the commit")
+				}
+			}
+			primary.OldestWriter = 0
+			d.pass(time.Second)
+			if d.want("trips:2"); len(d.lives) == 1 {
+				t.Error("the primary is not asked once the commit shows")
+			}
+		})
+	}
+}
