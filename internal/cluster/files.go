@@ -3,7 +3,6 @@ package cluster
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -56,19 +55,13 @@ func tablesBeyond(spec config.Spec, ids []tableID) (beyond []tableID) {
 	return beyond
 }
 
-// applyFile takes a change under filesDir, or under loadedDir, which counts until the node has written the other.
-func (r *records) applyFile(id placement.NodeID, c change) error {
-	if !strings.HasPrefix(c.key, loadedDir) {
-		return update(r.files, id, c.value)
+// applyFile takes a change under filesDir or loadedDir. To write the first is to remove the second, so one under loadedDir is the newer.
+func (r *records) applyFile(id placement.NodeID) error {
+	text := r.stored[loadedKey(id)]
+	if text == nil {
+		return update(r.files, id, r.stored[fileKey(id)])
 	}
-	if r.stored[fileKey(id)] != nil {
-		return nil
-	}
-	delete(r.files, id)
-	if c.value == nil {
-		return nil
-	}
-	loaded, err := decode[string](c.value)
+	loaded, err := decode[string](text)
 	if err == nil {
 		r.files[id] = fileRecord{Digest: loaded, Old: true}
 	}

@@ -275,3 +275,16 @@ func TestAShardCanBeAddedAfterEtcdWasRestoredToBeforeTheSplit(t *testing.T) {
 	restore()
 	w.reloadUntilTaken(a, r, store+"  - postgres://u@c/app\n"+split)
 }
+
+func TestAnUpgradeThatWasRolledBackLeavesNoRecordThatUndoesAnEdit(t *testing.T) {
+	w := newWorld(t)
+	of := func(limit int) config.Spec { return w.config("a", w.addr(), file("x", limit)).Spec }
+	for _, c := range []change{
+		put(fileKey("a"), fileRecord{Digest: digest(of(1))}), put(loadedKey("a"), digest(of(2))), put(specKey, of(3)),
+	} {
+		_, err := w.client.Put(t.Context(), "/freshet/"+c.key, string(c.value))
+		must(t, err)
+	}
+	a := w.machine("a", file("x", 2))
+	a.keeps("x", 3)
+}

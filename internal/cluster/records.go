@@ -250,7 +250,7 @@ func (r *records) apply(c change) (err error) {
 	case aliveDir:
 		return update(r.alive, id, c.value)
 	case filesDir, loadedDir:
-		return r.applyFile(id, c)
+		return r.applyFile(id)
 	case decidedDir:
 		return update(r.decided, c.key, c.value)
 	case marksDir:

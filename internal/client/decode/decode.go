@@ -110,8 +110,12 @@ func (b builder) build(t reflect.Type) *decoder {
 		}
 	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()), t == reflect.TypeFor[json.Number]():
 	case t.PkgPath() == "database/sql" && strings.HasPrefix(t.Name(), "Null"):
-		inner := b.build(t.Field(0).Type)
+		inner, own := b.build(t.Field(0).Type), newLayout(t, jsonNames, b.build)
 		d.value = func(text []byte, of column.Type, v reflect.Value) error {
+			// Within JSON, encoding/json writes such a type as the struct that it is.
+			if text[0] == '{' && own.isWhole(text) {
+				return own.decode(text, of, v, false)
+			}
 			v.Field(1).SetBool(true)
 			return inner.decode(text, of, v.Field(0))
 		}
@@ -149,7 +153,7 @@ func (b builder) build(t reflect.Type) *decoder {
 
 // preferDBTags passes over a struct's UnmarshalJSON where its db tags name other columns than that would look for.
 func (d *decoder) preferDBTags(columns, members *layout) {
-	if !slices.ContainsFunc(columns.fields, func(f field) bool { return f.dbOnly }) {
+	if !slices.ContainsFunc(columns.fields, func(f field) bool { return f.dbOnly && f.behind == nil }) {
 		return
 	}
 	d.columns = columns
@@ -189,7 +193,16 @@ func (l *layout) decode(text []byte, of column.Type, v reflect.Value, wholeRow b
 		return members.err
 	}
 	for i := range l.fields {
-		switch f, m := &l.fields[i], &matches[i]; {
+		f, m := &l.fields[i], &matches[i]
+		if f.behind != nil {
+			*m = leftOver(text, matches[*f.behind])
+		}
+		if f.quoted && !wholeRow && m.value != nil && of.Members == nil {
+			if inner, ok := unquote(m.value); ok && json.Valid(inner) && inner[0] == '"' {
+				m.value = inner
+			}
+		}
+		switch {
 		case m.rival != nil:
 			return fmt.Errorf("columns %q and %q both match field %s; name one in its db tag", m.rival, m.column, f.goName)
 		case m.value != nil && f.unreachable:

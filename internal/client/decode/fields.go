@@ -19,9 +19,13 @@ type field struct {
 	optional bool
 	// dbOnly says that its db tag has a name which encoding/json would not match.
 	dbOnly bool
+	// quoted says that encoding/json writes it as a string within a string.
+	quoted bool
 	// unreachable says that reflection cannot make the struct which holds it.
 	unreachable bool
-	decoder     *decoder
+	// behind is the index of an outer field with much the same name, which has the first choice of columns.
+	behind  *int
+	decoder *decoder
 }
 
 // layout finds a struct's fields by the names of columns.
@@ -42,6 +46,8 @@ func newLayout(t reflect.Type, names naming, decoderOf func(reflect.Type) *decod
 		rival, taken := l.folded[folded]
 		switch {
 		case taken && len(l.fields[rival].path) < len(f.path):
+			f.behind, f.optional = &rival, true
+			l.fields = append(l.fields, f)
 			continue
 		case taken:
 			shared = append(shared, folded)
@@ -55,14 +61,25 @@ func newLayout(t reflect.Type, names naming, decoderOf func(reflect.Type) *decod
 	return l
 }
 
+// leftOver finds a member that resembles the one which an outer field has taken by its exact name.
+func leftOver(object []byte, outer match) match {
+	folded := fold(nil, outer.column)
+	for members := (items{rest: object[1:], end: '}'}); outer.exact && members.next(); {
+		if !bytes.Equal(members.name, outer.column) && bytes.Equal(fold(nil, members.name), folded) {
+			return match{column: members.name, value: members.value}
+		}
+	}
+	return match{}
+}
+
 // maxEmbedding ends the search in a struct that embeds a pointer to itself.
 const maxEmbedding = 8
 
 func appendFields(fields []field, t reflect.Type, path []int, names naming, decoderOf func(reflect.Type) *decoder) []field {
 	for f := range t.Fields() {
 		db := strings.Split(f.Tag.Get("db"), ",")
-		json, _, _ := strings.Cut(f.Tag.Get("json"), ",")
-		tag := names(db[0], json)
+		json := strings.Split(f.Tag.Get("json"), ",")
+		tag := names(db[0], json[0])
 		at := append(slices.Clip(path), f.Index...)
 		inner := f.Type
 		if inner.Kind() == reflect.Pointer {
@@ -82,7 +99,8 @@ func appendFields(fields []field, t reflect.Type, path []int, names naming, deco
 			fields = append(fields, field{
 				column: cmp.Or(tag, f.Name), goName: f.Name, path: at,
 				optional: slices.Contains(db[1:], "optional"), decoder: decoderOf(f.Type),
-				dbOnly: db[0] != "" && !strings.EqualFold(db[0], cmp.Or(json, f.Name)),
+				dbOnly: db[0] != "" && !strings.EqualFold(db[0], cmp.Or(json[0], f.Name)),
+				quoted: inner.Kind() == reflect.String && slices.Contains(json[1:], "string"),
 			})
 		}
 	}
@@ -107,10 +125,21 @@ func (l *layout) fits(object []byte) (count int) {
 	return count
 }
 
+// isWhole reports whether an object's members are exactly the fields.
+func (l *layout) isWhole(object []byte) bool {
+	count := 0
+	for members := (items{rest: object[1:], end: '}'}); members.next(); count++ {
+		if _, exact := l.exact[string(members.name)]; !exact {
+			return false
+		}
+	}
+	return count == len(l.fields)
+}
+
 // names counts the members of an object that are spelled as a field is, but for case.
 func (l *layout) names(object []byte) (count int) {
 	for members := (items{rest: object[1:], end: '}'}); members.next(); {
-		if slices.ContainsFunc(l.fields, func(f field) bool { return strings.EqualFold(f.column, string(members.name)) }) {
+		if slices.ContainsFunc(l.fields, func(f field) bool { return f.behind == nil && strings.EqualFold(f.column, string(members.name)) }) {
 			count++
 		}
 	}

@@ -1,6 +1,7 @@
 package decode_test
 
 import (
+	"database/sql"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -129,5 +130,43 @@ func TestAJSONColumnGoesToUnmarshalJSONThoughADBTagFitsOneMember(t *testing.T) {
 	}
 	if err := decode.Typed([]byte(`{"user":null,"levels":"high"}`), of, &got); err == nil {
 		t.Errorf("a JSON string gave %v", got.Levels)
+	}
+}
+
+func TestAnEmbeddedFieldTakesAColumnThatTheOuterOneOnlyResembles(t *testing.T) {
+	type Audit struct {
+		Synced string `db:"_status"`
+		TripID int
+	}
+	var got struct {
+		Audit
+		Status string `db:"status"`
+		Trip   string `db:"trip_id"`
+	}
+	err := decode.Row([]byte(`{"_status":"synced","status":"cancelled","trip_id":"t7"}`), &got)
+	if err != nil || got.Audit != (Audit{Synced: "synced"}) || got.Status != "cancelled" || got.Trip != "t7" {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAJSONColumnReadsBackAsEncodingJSONWroteIt(t *testing.T) {
+	type discount struct{ Percent int }
+	type fare struct {
+		Given, None sql.Null[discount]
+		Note        sql.NullString
+		Code        string  `json:"code,string"`
+		Spare       *string `json:"spare,omitempty,string"`
+	}
+	want := fare{
+		Given: sql.Null[discount]{V: discount{20}, Valid: true}, Note: sql.NullString{String: "late", Valid: true},
+		Code: `a"b`, Spare: new("c"),
+	}
+	row, err := json.Marshal(struct{ Fare fare }{want})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got struct{ Fare sql.Null[fare] }
+	if err := decode.Row(row, &got); err != nil || !got.Fare.Valid || !reflect.DeepEqual(got.Fare.V, want) {
+		t.Errorf("%s gave %+v, %v", row, got, err)
 	}
 }

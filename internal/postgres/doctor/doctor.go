@@ -78,7 +78,7 @@ func Examine(ctx context.Context, spec config.Spec, password func(url string) st
 
 	for s, members := range shards {
 		for _, m := range members {
-			judgeMember(report.at(m.target.String()), m)
+			judgeMember(report.at(m.target.String()), m, sharing(shards, m.server))
 		}
 		shard := report.at(fmt.Sprintf("shard %d", s))
 		judgePrimary(shard, members, marked[s])

@@ -3,7 +3,9 @@ package doctor
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/freshet/freshet/internal/postgres"
 )
@@ -16,7 +18,23 @@ const (
 	fewestSenders, fewestSlots = 2, 1
 )
 
-func judgeMember(n notes, m *member) {
+// sharing counts the shards that have a member on one server.
+func sharing(shards [][]*member, s server) (count int) {
+	for _, members := range shards {
+		if slices.ContainsFunc(members, func(m *member) bool { return m.server.started() == s.started() }) {
+			count++
+		}
+	}
+	return count
+}
+
+// started tells a server from others, whichever of its databases is asked.
+func (s server) started() string {
+	at, _, _ := strings.Cut(s.Instance, " ")
+	return at
+}
+
+func judgeMember(n notes, m *member, shards int) {
 	s := m.server
 	release, unfit := errors.AsType[postgres.UnfitRelease](s.Version.Check())
 	switch {
@@ -33,7 +51,7 @@ func judgeMember(n notes, m *member) {
 		n.fault("url lists several hosts, so it does not name one server", "list each server as a member of its own")
 	}
 	judgeRole(n, s)
-	judgeSettings(n, s)
+	judgeSettings(n, s, shards)
 	judgeScout(n, m)
 
 	switch {
@@ -89,15 +107,15 @@ func judgeRole(n notes, s server) {
 	}
 }
 
-func judgeSettings(n notes, s server) {
+func judgeSettings(n notes, s server, shards int) {
 	if level := s.Settings["wal_level"]; level != "logical" {
 		n.fault("wal_level is "+level+", so changes cannot be streamed", s.setAndRestart("wal_level", "logical"))
 	}
 	if s.Settings["fsync"] != "on" {
 		n.warn("fsync is off, so a power loss can undo writes that the cache has served", s.set("fsync", "on"))
 	}
-	judgeRoom(n, s, "max_wal_senders", s.FreeSenders, fewestSenders, neededSenders)
-	judgeRoom(n, s, "max_replication_slots", s.FreeSlots, fewestSlots, neededSlots)
+	judgeRoom(n, s, "max_wal_senders", s.FreeSenders, shards*fewestSenders, shards*neededSenders)
+	judgeRoom(n, s, "max_replication_slots", s.FreeSlots, shards*fewestSlots, shards*neededSlots)
 	if s.Settings["max_slot_wal_keep_size"] == "-1" {
 		n.warn("max_slot_wal_keep_size is unlimited, so the server has no limit of its own on the WAL that a slot holds",
 			s.set("max_slot_wal_keep_size", "'10GB'")+", or to what the disk can spare; "+

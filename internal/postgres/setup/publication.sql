@@ -71,6 +71,11 @@ BEGIN
       RAISE WARNING 'publication freshet lists no partition by itself, so % has been taken out', surplus;
     END IF;
   END LOOP;
+  -- A grant belongs to a column, so one that this transaction has given a cached column's name has none yet.
+  PERFORM freshet.grant_reads(t) FROM freshet.keys t
+  WHERE relation = ANY (wanted) AND EXISTS (SELECT FROM pg_attribute a
+    WHERE attrelid = relation AND t.columns IS NOT NULL AND attname = ANY (t.columns || t.names) AND age(a.xmin) <= 0
+      AND NOT has_column_privilege(reader, attrelid, attnum, 'SELECT'));
   wanted := ARRAY(SELECT unnest(wanted) EXCEPT SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication);
   FOR k IN SELECT * FROM freshet.keys WHERE relation = ANY (wanted) LOOP
     PERFORM freshet.grant_reads(k);
@@ -122,6 +127,13 @@ BEGIN
   changed := ARRAY(
     SELECT unnest(ARRAY[objid, pg_partition_root(objid)]) FROM pg_event_trigger_ddl_commands()
     WHERE classid = 'pg_class'::regclass AND schema_name NOT IN ('pg_temp', 'freshet')
+    UNION
+    -- A command that reaches down to a table's descendants names only that table.
+    (WITH RECURSIVE lineage(relation, ancestor) AS (
+        SELECT relation, relation FROM freshet.keys WHERE TG_TAG = 'ALTER TABLE'
+        UNION
+        SELECT relation, inhparent FROM lineage JOIN pg_inherits ON inhrelid = ancestor)
+      SELECT relation FROM lineage JOIN pg_event_trigger_ddl_commands() ON classid = 'pg_class'::regclass AND objid = ancestor)
     UNION
     SELECT c.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON relnamespace = objid WHERE classid = 'pg_namespace'::regclass
     UNION

@@ -207,3 +207,33 @@ func TestASetUpThatAddsAColumnHoldsUpNoTokenForLong(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestDDLOnAnInheritanceParentBreaksNoUpdate(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, primary, "CREATE TABLE base (id int, v int); CREATE TABLE middle () INHERITS (base); "+
+		"CREATE TABLE trips (PRIMARY KEY (id)) INHERITS (middle); INSERT INTO trips VALUES (1, 0)")
+	pgtest.Exec(t, primary, setup.SQL(specOf(1), 0, pgshard.TierRole))
+	pgtest.Exec(t, primary, "ALTER TABLE base DROP id")
+	pgtest.Exec(t, primary, "UPDATE trips SET v = 1")
+}
+
+func TestAColumnThatTakesACachedOnesNameMayBeRead(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	spec := specOf(1)
+	spec.Tables[0].Columns = []string{"amount", "note"}
+	pgtest.Exec(t, primary, "CREATE TABLE trips (id int PRIMARY KEY, amount int, note text)")
+	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+	for _, step := range []struct{ ddl, readable string }{
+		{"ALTER TABLE trips ADD wide bigint, ADD secret text", "amount id note"},
+		{"BEGIN; ALTER TABLE trips DROP amount; SAVEPOINT s; ALTER TABLE trips RENAME wide TO amount; COMMIT", "amount id note"},
+		{"REVOKE SELECT (note) ON trips FROM " + pgshard.TierRole, "amount id"},
+		{"ALTER TABLE trips ADD other int", "amount id"},
+	} {
+		pgtest.Exec(t, primary, step.ddl)
+		pgtest.Exec(t, primary, `DO $$ DECLARE got text := (SELECT string_agg(attname, ' ' ORDER BY attname) FROM pg_attribute
+			WHERE attrelid = 'trips'::regclass AND attnum > 0 AND has_column_privilege('`+pgshard.TierRole+`', attrelid, attnum, 'SELECT'));
+			BEGIN ASSERT got = '`+step.readable+`', got; END $$`)
+	}
+}
