@@ -106,22 +106,25 @@ func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
 		c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})
 		heir, lost := c.shards[0], c.shards[1]
 		c.remembers(1, origin.Tenure{Shard: 1, Epoch: 1})
-		loser := c.lastToken(lost)
+		loser := c.tokenOf(lost.Primary(), 1, 1)
+		// Another session with that token shows when the write has settled.
+		twin := c.resume(loser)
+		eventually(t, func() error {
+			c.reads(twin.Get, "trips:1", tripRow(1, 1))
+			return complain(twin.Token() == "", "the token is still %q", twin.Token())
+		})
+		lost.Primary().Kill()
 		c.withholds("trips:1", "")
 		heir.exec("SELECT freshet.seize('{1,3}')")
 		c.withholds("trips:1", "names the fix")
 		heir.exec(c.remedy(0))
 		c.follows("trips:1", tripRow(1, 0))
 		c.remembers(1, origin.Tenure{Shard: 0, Epoch: 3})
-		if !heard {
-			c.restartNodes()
-		}
-		c.removeLastShard()
 
 		passedOver := func() (broken error) {
 			c.follows("trips:1", tripRow(1, 0))
+			c.reads(c.resume(loser).Get, "trips:2", tripRow(2, 0))
 			session := c.resume(loser)
-			c.reads(session.Get, "trips:2", tripRow(2, 0))
 			eventually(t, func() error {
 				row, err := session.Get(c.Context(), "trips:1")
 				broken = complain(err != nil, "the session got %s, with no word of its lost write", row)
@@ -129,6 +132,11 @@ func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
 			})
 			return broken
 		}
+		check(t, passedOver())
+		if !heard {
+			c.restartNodes()
+		}
+		c.removeLastShard()
 		if !heard {
 			knownbug.Expect(t, "TY6", passedOver())
 			return
@@ -138,15 +146,4 @@ func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
 		c.replaceNodes()
 		check(t, passedOver())
 	})
-}
-
-// lastToken writes trip 1 and kills the shard. The nodes are paused meanwhile, so that they cannot take the write for settled.
-func (c *tier) lastToken(s *shard) string {
-	c.Helper()
-	for _, n := range c.nodes {
-		n.Pause()
-		defer n.Resume()
-	}
-	defer s.Primary().Kill()
-	return c.tokenOf(s.Primary(), 1, 1)
 }

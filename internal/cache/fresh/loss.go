@@ -29,11 +29,19 @@ func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
 	// A take that the node has not seen may have a higher epoch than the seizure that abandons it.
 	later := part.Epoch < l.Epoch(v.Shard) || part.Epoch > l.Epoch(part.Shard)
 	unheard := written.Shard != v.Shard && later && !flaw.On(flaw.MovedLoss) &&
-		!written.confirmed(l.View(v.Shard).FactsAt) && !written.implies(part, t.read.Arrived)
+		!written.confirmed(l.View(v.Shard).FactsAt) && (!written.implies(part, t.read.Arrived) || t.unreleased(l, part))
 	if f < doubtful && !unheard || !t.concerns(l, part) || written.Shard != v.Shard && !t.mayHaveBeenThere(l, part, f) {
 		return familiar
 	}
 	return max(f, doubtful)
+}
+
+// unreleased reports whether a part's shard still owned the read's key when it was last heard. The key
+// may then have been seized, from a copy that lacks a write of any age.
+func (t *session) unreleased(l *Layout, part *token.Part) bool {
+	bucket, err := l.Bucket(string(t.read.Key))
+	claim, _ := l.Facts[part.Shard].Ownership.Claim(bucket)
+	return err == nil && claim.Owned
 }
 
 // mayHaveBeenThere reports whether the read's key may have been on another shard when a part was made there.
@@ -51,8 +59,8 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
 	if r == nil || r.Epoch == origin.FirstEpoch {
 		return false // It has never moved.
 	}
-	// The log that had the take may be lost, and the move abandoned since.
-	return behind || f >= doubtful && (len(part.Key) > 0 || l.Owners.Buckets[bucket].Latest.Shard == part.Shard)
+	// The log that had the take may be lost, and the move abandoned since. Later claims have then left no trace of it.
+	return behind || f >= doubtful && (len(part.Key) > 0 || part.Epoch > origin.FirstEpoch || l.Owners.Buckets[bucket].Latest.Shard == part.Shard)
 }
 
 // meets reports whether some part has this fate for the read, or a worse one.

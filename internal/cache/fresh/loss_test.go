@@ -33,3 +33,35 @@ func TestAReadWaitsForAShardWhoseUnseenTakeWasAbandoned(t *testing.T) {
 		}
 	}
 }
+
+// waitsFor reports whether a read of the one bucket, which shard 0 has just taken, waits for news of a token for all of shard 1.
+func waitsFor(l *Layout, epoch keyspace.Epoch, at wal.Position) bool {
+	const now = clock.Instant(time.Hour)
+	l.Tables = map[string]*origin.Table{"t": {Table: keyspace.Table{
+		Name: "t", Key: []keyspace.KeyType{keyspace.Int64}, Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1},
+	}}}
+	l.View(0).FactsAt = now
+	part := token.Part{Shard: 1, Epoch: epoch, Incarnation: token.IncarnationOf(booted), Exact: true, Position: at}
+	return l.Doubts(l.View(0), &Read{Key: []byte("t:0"), Mode: read.Session, Arrived: now, Token: token.Append(nil, []token.Part{part})})
+}
+
+func TestASettledWriteIsTakenToHaveMovedOnlyIfItsBucketWasReleased(t *testing.T) {
+	for last, want := range map[news]bool{{shard: 1, epoch: 1, owned: true}: true, {shard: 1, epoch: 2}: false} {
+		l := nodeOfThreeShards(origin.Owners{}, last, news{shard: 2}, news{shard: 0, epoch: 3, owned: true})
+		l.View(1).Settled = 300
+		if got := waitsFor(l, 1, wal.Position{Timeline: 1, LSN: 200}); got != want {
+			t.Errorf("after %+v the read waits: %t", last, got)
+		}
+	}
+}
+
+// Shard 1 has lost the log with its take, and other moves have raised its epoch since. Shard 0 has seized the bucket.
+func TestALostLogThatHadAMoveMayHaveHadAnyBucketThatHasMoved(t *testing.T) {
+	for epoch, want := range map[keyspace.Epoch]bool{1: false, 3: true} {
+		l := nodeOfThreeShards(origin.Owners{}, news{shard: 1}, news{shard: 2}, news{shard: 0, epoch: 4, owned: true})
+		l.Facts[1].Ownership.Epoch = 6
+		if got := waitsFor(l, epoch, wal.Position{Timeline: 2, LSN: 200}); got != want {
+			t.Errorf("a write at epoch %d makes the read wait: %t", epoch, got)
+		}
+	}
+}

@@ -17,7 +17,7 @@ type removal struct {
 }
 
 func removalOf(r protocol.Remains) removal {
-	v := &View{Shard: r.Shard, Badge: r.Badge, History: r.History, Birthplace: r.Birthplace, Quorum: r.Quorum, Settled: r.Settled}
+	v := &View{Shard: r.Shard, Badge: r.Badge, History: r.History, Birthplace: r.Birthplace, Quorum: r.Quorum}
 	g := &v.Lineage
 	g.history, g.segmentBytes = r.History, r.Segment
 	for _, earlier := range r.Runs {
@@ -36,7 +36,7 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 	v, ownership := l.View(id), l.Facts[id].Ownership
 	g := v.Lineage
 	g.edit()
-	r := protocol.Remains{Shard: id, Badge: v.Badge, History: v.History, Birthplace: v.Birthplace, Quorum: v.Quorum, Settled: v.Settled, Segment: g.segmentBytes}
+	r := protocol.Remains{Shard: id, Badge: v.Badge, History: v.History, Birthplace: v.Birthplace, Quorum: v.Quorum, Segment: g.segmentBytes}
 	for _, known := range g.runs {
 		if r.Runs = append(r.Runs, known.Run); g.Current != 0 {
 			r.Booted = known.Booted
@@ -150,7 +150,7 @@ func (l *Layout) fateOfRemoved(part *token.Part, key []byte) fate {
 				continue
 			} else if f, _ := last.view.judge(part, clock.Never); judges && f >= doubtful {
 				return lost
-			} else if !part.Open() && !last.view.implies(part, clock.Never) && last.abandoned(l, part, key) {
+			} else if !part.Open() && last.abandoned(l, part, key) {
 				return doubtful
 			} else if judges {
 				return familiar

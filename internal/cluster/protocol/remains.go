@@ -23,9 +23,9 @@ type Remains struct {
 	Birthplace wal.SystemID
 	Quorum     bool
 	// Runs is oldest first. The last is the one that Booted names, unless that is zero.
-	Runs             []Run
-	Booted           origin.ServerTime
-	Settled, Segment wal.LSN
+	Runs    []Run
+	Booted  origin.ServerTime
+	Segment wal.LSN
 }
 
 // Name is the same for all accounts of one shard, and differs for another that takes its number.
