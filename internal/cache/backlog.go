@@ -11,8 +11,37 @@ import (
 type backlog struct {
 	all atomic.Int64
 	// byTable is replaced when a table gets its first waiting read. tables is how many of its counts are above zero.
-	byTable atomic.Pointer[map[string]*atomic.Int64]
+	byTable atomic.Pointer[map[string]*tableBacklog]
 	tables  atomic.Int64
+}
+
+// tableBacklog counts one table's waiting reads.
+type tableBacklog struct {
+	atomic.Int64
+	// gated says that the shard's gate is for this table too, and shed that it has refused one of its reads since the last review.
+	gated, shed atomic.Bool
+	// Only review touches these. reviewed is the count at the last one.
+	reviewed int64
+	calm     int
+}
+
+// review decides which tables the shard's gate is for. A table comes behind it as the shard does: when the node is strained,
+// and its own backlog stands above its share of the room. So a locked table's gate is not in the way of the others.
+func (b *backlog) review(room int64, strained bool) {
+	counts := b.byTable.Load()
+	if counts == nil {
+		return
+	}
+	for _, t := range *counts {
+		waiters := t.Load()
+		if t.calm++; t.shed.Swap(false) || strained && min(waiters, t.reviewed)*b.tables.Load() > room {
+			t.calm = 0
+			t.gated.Store(true)
+		} else if t.calm >= calmReviews {
+			t.gated.Store(false)
+		}
+		t.reviewed = waiters
+	}
 }
 
 // Load returns how many reads wait.
@@ -26,8 +55,8 @@ func (b *backlog) add(key string, reads int) {
 	count := b.countFor(key)
 	if count == nil {
 		table, _ := keyspace.TableName(key)
-		count = new(atomic.Int64)
-		grown := map[string]*atomic.Int64{table: count}
+		count = new(tableBacklog)
+		grown := map[string]*tableBacklog{table: count}
 		if old := b.byTable.Load(); old != nil {
 			maps.Copy(grown, *old)
 		}
@@ -42,15 +71,13 @@ func (b *backlog) add(key string, reads int) {
 	}
 }
 
-// ifAllWereLike returns how many reads would wait if each table that has any had as many as the key's.
-func (b *backlog) ifAllWereLike(key string) int64 {
-	if count := b.countFor(key); count != nil {
-		return count.Load() * b.tables.Load()
-	}
-	return 0
+// hasPlace reports whether a table has less than half of an even share of the room, or of all that wait if those are more.
+// Other tables, which may be locked, cannot take that from it.
+func (b *backlog) hasPlace(t *tableBacklog, room int64) bool {
+	return t == nil || 2*t.Load()*b.tables.Load() < max(room, b.Load())
 }
 
-func (b *backlog) countFor(key string) *atomic.Int64 {
+func (b *backlog) countFor(key string) *tableBacklog {
 	if counts := b.byTable.Load(); counts != nil {
 		table, _ := keyspace.TableName(key)
 		return (*counts)[table]

@@ -51,12 +51,11 @@ func modest(r *Read, waiters int64) bool { return int64(r.Waiting) < max(modestW
 
 // admits reports whether one more read may wait. The last of the room is kept for the keys that are
 // read most, whose fills save the most misses, and for clients that ask for little.
-func (g *gate) admits(b *backlog, r *Read, heat uint8) bool {
-	waiters := b.Load()
-	// Other tables, which may be locked, cannot take a table's place: it may always have half of an even share.
-	if 2*b.ifAllWereLike(unsafe.String(unsafe.SliceData(r.Key), len(r.Key))) < max(g.room, waiters) {
+func (g *gate) admits(b *backlog, table *tableBacklog, r *Read, heat uint8) bool {
+	if b.hasPlace(table, g.room) || !table.gated.Load() {
 		return true
 	}
+	waiters := b.Load()
 	if modest(r, waiters) {
 		return waiters < g.modestRoom
 	}
@@ -90,8 +89,8 @@ func (c *Cache) shed(r *Read, heat uint8, answer *Answer) bool {
 	if !c.pressure.gated.Load() {
 		return false
 	}
-	l := c.knowledge.Layout()
-	bucket, err := l.Bucket(unsafe.String(unsafe.SliceData(r.Key), len(r.Key)))
+	l, key := c.knowledge.Layout(), unsafe.String(unsafe.SliceData(r.Key), len(r.Key))
+	bucket, err := l.Bucket(key)
 	route := l.Route(bucket)
 	if err != nil || route == nil {
 		return false
@@ -100,10 +99,11 @@ func (c *Cache) shed(r *Read, heat uint8, answer *Answer) bool {
 	if s == nil {
 		return false
 	}
-	g := s.gate.Load()
-	if g == nil || g.admits(&s.waiters, r, heat) {
+	g, table := s.gate.Load(), s.waiters.countFor(key)
+	if g == nil || g.admits(&s.waiters, table, r, heat) {
 		return false
 	}
+	table.shed.Store(true)
 	s.counts.shed.Add(1)
 	answer.setRefusal(Refused, g.refusal)
 	return true
@@ -158,7 +158,9 @@ func (s *shard) reviewTraffic(late, heavy bool) {
 	t := &s.traffic
 	waiters, waited, refused, shed := s.waiters.Load(), s.counts.waited.Load(), s.counts.refused.Load(), s.counts.shed.Load()
 	room := leastBacklog + int64(waited-t.waited[0])
-	if t.calm++; shed != t.shed || min(waiters, t.waiters) > room && (heavy || late && refused != t.refused) {
+	strained := heavy || late && refused != t.refused
+	s.waiters.review(room, strained)
+	if t.calm++; shed != t.shed || strained && min(waiters, t.waiters) > room {
 		t.calm, t.room = 0, room
 	} else if t.calm >= calmReviews {
 		t.room = 0

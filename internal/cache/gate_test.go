@@ -1,16 +1,15 @@
 package cache
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cluster/protocol"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 )
@@ -22,6 +21,8 @@ type pressed struct {
 	// Tick is called once in gap.
 	gap   time.Duration
 	fills int
+	// Each letter of offered is a table that offer misses.
+	offered string
 
 	lastKey int
 	// unfilled are the keys that were let wait.
@@ -30,7 +31,7 @@ type pressed struct {
 }
 
 func newPressed(gap time.Duration, fills int) *pressed {
-	return &pressed{lateFeed: newLateFeed(), gap: gap, fills: fills, lastKey: 10}
+	return &pressed{lateFeed: newLateFeed(), gap: gap, fills: fills, offered: "t", lastKey: 10}
 }
 
 func (p *pressed) newRead(waiting int) *Read {
@@ -46,7 +47,7 @@ func (p *pressed) offer(perSecond int, d time.Duration) (shed int) {
 		p.hear(&protocol.Feed{From: 100, To: 100, Horizon: p.now}, nil)
 		for range time.Duration(perSecond) * p.gap / time.Second {
 			r, answer := p.newRead(greedy), new(Answer)
-			if p.Try(r, answer) {
+			if r.Key[0] = p.offered[p.lastKey%len(p.offered)]; p.Try(r, answer) {
 				shed++
 				p.shed[answer.Cause]++
 			} else {
@@ -196,6 +197,7 @@ func TestTablesThatAreAllOverloadedShareOneGate(t *testing.T) {
 	p := newPressed(late, 0)
 	tables := []string{"u", "v", "w", "x", "y", "z"}
 	p.addTables(tables...)
+	p.offered = strings.Join(tables, "")
 	p.offer(300, 3500*time.Millisecond)
 	p.now = p.now.Add(2 * time.Second)
 	p.offer(0, late)
@@ -240,11 +242,45 @@ func TestAGateThatOneTableFillsAdmitsABurstOfAnother(t *testing.T) {
 	if p.offer(300, 2*time.Second) == 0 {
 		t.Fatal("there is no gate")
 	}
-	var refused error
-	for i := 0; i < 500 && refused == nil; i++ {
-		if !p.admitted('u', greedy) {
-			refused = fmt.Errorf("miss %d is refused", i)
+	for _, gap := range []time.Duration{onTime, late} {
+		if p.gap = gap; p.offer(300, time.Second) == 0 {
+			t.Fatal("the gate has gone")
+		}
+		for i := range 2000 {
+			if !p.admitted('u', greedy) {
+				t.Fatalf("miss %d is refused, with a tick every %v", i, gap)
+			}
+		}
+		p.gap = onTime
+		p.offer(300, 2*time.Second)
+	}
+}
+
+func TestATableThatOverloadsANodeComesBehindAnothersGate(t *testing.T) {
+	p := newPressed(late, 0)
+	p.addTables("u")
+	p.offer(3000, 2*time.Second)
+	p.offered = "tu"
+	p.offer(3000, 3*time.Second) // a second until its first reads time out, and another until those before the gate have
+	if waiters, g := p.shard(0).waiters.Load(), p.shard(0).gate.Load(); g == nil || waiters > 2*g.room {
+		t.Errorf("%d reads wait behind the gate %+v", waiters, g)
+	}
+}
+
+func TestATableThatHasAllTheWaitingReadsLeavesRoomForABurstOfAnother(t *testing.T) {
+	p := newPressed(onTime, 0)
+	p.addTables("u")
+	p.offer(0, onTime)
+	for p.admitted('t', 0) {
+	}
+	for i := range 2000 {
+		if !p.admitted('u', i) {
+			t.Fatalf("miss %d is refused, with %d waiting", i, p.shard(0).waiters.Load())
 		}
 	}
-	knownbug.Expect(t, "UF2", refused)
+	for p.admitted('u', 0) || p.admitted('t', 0) {
+	}
+	if waiters := p.shard(0).waiters.Load(); waiters > maxWaiters*3/2 {
+		t.Errorf("%d reads wait", waiters)
+	}
 }

@@ -63,7 +63,7 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 	if s.feed.Patch(key, slot); s.rejects(w, key, bucket) || s.answerFromMemory(w, slot) {
 		return
 	}
-	if s.full(now, w) || s.holdsUpOthers(now, w) {
+	if s.full(now, w, key) || s.holdsUpOthers(now, w) {
 		s.refuse(now, w)
 		return
 	}
@@ -88,7 +88,7 @@ func (s *waiting) await(now clock.Instant, w *waiter, key string, bucket keyspac
 }
 
 // full reports whether as many reads wait as the shard's health allows.
-func (s *waiting) full(now clock.Instant, w *waiter) bool {
+func (s *waiting) full(now clock.Instant, w *waiter, key string) bool {
 	switch waiters := s.waiters.Load(); {
 	case waiters < maxHopeless:
 		return false
@@ -98,7 +98,7 @@ func (s *waiting) full(now clock.Instant, w *waiter) bool {
 		return waiters >= maxStalled
 	default:
 		// A client may take only as much as it leaves, so some room is always there for a modest one.
-		return waiters+int64(w.Waiting) >= maxWaiters
+		return waiters+int64(w.Waiting) >= maxWaiters && !s.waiters.hasPlace(s.waiters.countFor(key), 0)
 	}
 }
 
