@@ -68,6 +68,8 @@ type stream struct {
 	// goodAt is when the source was last seen to be as good as any.
 	goodAt   clock.Instant
 	forcedAt clock.Instant
+	// awaitedAt is when its slot last began to wait for records.
+	awaitedAt clock.Instant
 
 	// partner is the other keeper's source, as last told by a node.
 	partner   protocol.Source
@@ -93,6 +95,13 @@ func (k *Keeper) StreamStarted(now clock.Instant, id StreamID, start origin.Stre
 		k.trust.started(s.catalog, start.After)
 		k.proven.At = 0
 		k.probes.urgeRound(now)
+	}
+}
+
+// StreamAwaitsRecords says that the stream's slot has begun a step which needs forced records, so they come fast again.
+func (k *Keeper) StreamAwaitsRecords(now clock.Instant, id StreamID) {
+	if id == k.stream.id {
+		k.stream.awaitedAt = now
 	}
 }
 
@@ -205,7 +214,7 @@ func (k *Keeper) forceRecord(now clock.Instant) {
 		if source.Primary && now.Sub(s.since) < stuckAge {
 			return
 		}
-		interval = min(max(interval, now.Sub(s.since)/4), slowestForcing)
+		interval = min(max(interval, now.Sub(max(s.since, s.awaitedAt))/4), slowestForcing)
 	} else if k.log.head < source.Replayed && !source.Primary || k.ledger.Newest().At.Sub(k.proven.At) < stuckAge {
 		return
 	} else {

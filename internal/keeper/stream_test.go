@@ -2,12 +2,10 @@ package keeper
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -32,12 +30,16 @@ func (p *pestered) OpenStream(id StreamID, _ int) {
 }
 
 // keep runs a keeper for ten minutes. Streams fail with refusal, or never start if that is nil.
-func (p *pestered) keep(refusal error) {
+func (p *pestered) keep(refusal error) (*Keeper, clock.Instant) {
 	now := clock.Instant(time.Hour)
 	k := New(now, Config{Spec: config.Shard{Members: []config.Member{{Name: "m"}}, OriginLimit: 100}, Nodes: 1}, 1, p)
+	return k, p.run(k, now, 10*time.Minute, refusal)
+}
+
+func (p *pestered) run(k *Keeper, now clock.Instant, d time.Duration, refusal error) clock.Instant {
 	sample := origin.Sample{History: wal.History{System: 7, Timeline: 1}, Primary: true, Started: 1, Held: 100, Replayed: 100,
 		Catalog: &origin.Catalog{}, Ownership: &origin.Ownership{}}
-	for end := now.Add(10 * time.Minute); now < end; now = now.Add(10 * time.Millisecond) {
+	for end := now.Add(d); now < end; now = now.Add(10 * time.Millisecond) {
 		if p.probed {
 			p.probed = false
 			k.Probed(now, 0, sample)
@@ -49,6 +51,7 @@ func (p *pestered) keep(refusal error) {
 		}
 		k.Step(now)
 	}
+	return now
 }
 
 func TestASlotThatWaitsHasRecordsForcedEverMoreSlowly(t *testing.T) {
@@ -148,12 +151,15 @@ func TestTheFirstFeedSaysWhereAScoutCouldStart(t *testing.T) {
 	}
 }
 
-// A replica needs three records for a slot, and gives up its first attempt after 5 s.
+// A replica needs three records for a slot, and may give up an attempt after 5 s.
 func TestASlotThatWaitsGetsItsRecordsWithinOneAttempt(t *testing.T) {
 	var p pestered
-	var late error
-	if p.keep(nil); p.forcedRecords < 3*int(10*time.Minute/(5*time.Second)) {
-		late = fmt.Errorf("%d forced records in ten minutes", p.forcedRecords)
+	k, now := p.keep(nil)
+	k.StreamAwaitsRecords(now, p.stream)
+	for step := range 3 {
+		before := p.forcedRecords
+		if now = p.run(k, now, 1500*time.Millisecond, nil); p.forcedRecords == before {
+			t.Errorf("no record was forced in part %d of an attempt that began after ten minutes", step)
+		}
 	}
-	knownbug.Expect(t, "UF1", late)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres/stream"
 )
 
 // streamSink passes one stream to its keeper.
@@ -42,6 +43,12 @@ func (s *streamSink) Started(start origin.StreamStart) {
 	s.runner.streamFailure.Store(nil)
 	s.logger.Info("stream started", "at", start.After, "copied", start.Copied)
 	s.runner.do(func(now clock.Instant) { s.runner.keeper.StreamStarted(now, s.id, start) })
+}
+
+var _ stream.RecordForcer = (*streamSink)(nil)
+
+func (s *streamSink) AwaitsRecords() {
+	s.runner.do(func(now clock.Instant) { s.runner.keeper.StreamAwaitsRecords(now, s.id) })
 }
 
 func (s *streamSink) Progress(commits []origin.Commit, through wal.LSN) {

@@ -23,12 +23,13 @@ const backstopSQL = `BEGIN; SELECT set_config(name, '%d', true)
 FROM unnest('{transaction_timeout, wal_sender_timeout, lock_timeout}'::text[]) name WHERE current_setting(name, true) IS NOT NULL`
 
 // attemptSlot makes a temporary slot and returns where it starts, or zero if either of its two waits outlasts the limit.
-func attemptSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string, limit time.Duration) (wal.LSN, error) {
+func (m *making) attemptSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string, limit time.Duration) (wal.LSN, error) {
 	// No timer ends a replica's wait for a transaction in PostgreSQL 16. So those that it knows of are awaited with no slot.
 	if ended, err := awaitWriters(ctx, conn, onReplica, limit); !ended {
 		return 0, err
 	}
 	defer startWatchdog(ctx, target, conn, slot, limit+cancelGrace)()
+	m.awaitsRecords()
 	cancelled := make(chan struct{})
 	timer := time.AfterFunc(limit, func() {
 		defer close(cancelled)

@@ -85,11 +85,11 @@ func TestAnAttemptAtASlotThatRunsOutLeavesNoneAndTheNextWorks(t *testing.T) {
 	shardtest.Must(t, err)
 	defer postgres.Close(conn)
 	open, slot := begin(t, shard, "INSERT INTO trips VALUES (1)"), slotName()
-	if start, err := attemptSlot(t.Context(), target, conn, slot, copyAfter); start != 0 || err != nil || !pgtest.Value[bool](t, shard.Primary(), noTierSlots) {
+	if start, err := newMaking(nil).attemptSlot(t.Context(), target, conn, slot, copyAfter); start != 0 || err != nil || !pgtest.Value[bool](t, shard.Primary(), noTierSlots) {
 		t.Fatalf("beside an open transaction: start %s, error %v, or a slot was left", start, err)
 	}
 	exec(t, open, "COMMIT")
-	if start, err := attemptSlot(t.Context(), target, conn, slot, shardtest.Patience); start == 0 || err != nil {
+	if start, err := newMaking(nil).attemptSlot(t.Context(), target, conn, slot, shardtest.Patience); start == 0 || err != nil {
 		t.Fatalf("after it: start %s, error %v", start, err)
 	}
 }
@@ -106,7 +106,7 @@ func TestTheRolesTransactionTimeoutDoesNotEndAStream(t *testing.T) {
 	conn, err := connect(t.Context(), shard.Target(primary))
 	shardtest.Must(t, err)
 	defer postgres.Close(conn)
-	if _, err := attemptSlot(t.Context(), shard.Target(primary), conn, slotName(), 3*time.Second); err != nil {
+	if _, err := newMaking(nil).attemptSlot(t.Context(), shard.Target(primary), conn, slotName(), 3*time.Second); err != nil {
 		t.Errorf("a wait that outlasts the role's limit: %v", err)
 	}
 }
@@ -127,7 +127,7 @@ func TestAReplicaKeepsNoWatchdogOnceItsSlotIsMade(t *testing.T) {
 	t.Cleanup(func() { <-made; postgres.Close(conn) })
 	go func() {
 		defer close(made)
-		if start, err := attemptSlot(t.Context(), shard.Target(replica), conn, slot, time.Hour); start == 0 || err != nil {
+		if start, err := newMaking(nil).attemptSlot(t.Context(), shard.Target(replica), conn, slot, time.Hour); start == 0 || err != nil {
 			t.Errorf("start %s, error %v", start, err)
 		}
 	}()

@@ -22,7 +22,7 @@ const (
 WHERE %[2]s <= CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END`
 )
 
-// outgrowMaking advances a new slot until its decoder no longer reads the log of its making. It returns the new
+// outgrow advances a new slot until its decoder no longer reads the log of its making. It returns the new
 // start, and whether that took less than the limit.
 //
 // The transactions that a new slot overlooks have all ended by its first start. What lasts is the decoder's view of the catalog
@@ -30,10 +30,12 @@ WHERE %[2]s <= CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE 
 // it builds its view from a saved state, in which all transactions that old count as ended.
 //
 // PostgreSQL saves such a state at a list of running transactions, and restarts from it once a later list shows that they have ended.
-func outgrowMaking(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string, made origin.StreamStart, limit time.Duration) (origin.StreamStart, bool, error) {
+func (m *making) outgrow(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string, made origin.StreamStart) (origin.StreamStart, bool, error) {
 	start := made
-	for began := time.Now(); time.Since(began) < limit; time.Sleep(blockerPoll) {
-		if ended, err := awaitWriters(ctx, conn, onPrimary, limit-time.Since(began)); !ended {
+	m.awaitsRecords()
+	// The member logs each advance, so they come ever more slowly.
+	for began := time.Now(); time.Since(began) < m.limit; time.Sleep(max(blockerPoll, time.Since(began)/8)) {
+		if ended, err := awaitWriters(ctx, conn, onPrimary, m.limit-time.Since(began)); !ended {
 			return start, false, err
 		}
 		after, err := advance(ctx, target, conn, slot)

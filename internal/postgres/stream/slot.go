@@ -44,32 +44,48 @@ WHERE starts_with(slot_name, '` + slotPrefix + `') AND temporary AND database = 
   AND (SELECT starts_with(query, 'START_REPLICATION') FROM pg_stat_get_activity(active_pid) WHERE pid = active_pid)
 ORDER BY confirmed_flush_lsn DESC LIMIT 1`
 
+// making is what the attempts at one stream's slot share.
+type making struct {
+	// limit is the time for an attempt. It only grows, since writers that outlasted it once may do so again.
+	limit time.Duration
+	// awaitsRecords is that of the RecordForcer.
+	awaitsRecords func()
+}
+
+func newMaking(sink Sink) *making {
+	m := &making{limit: settings.Patience, awaitsRecords: func() {}}
+	if forcer, ok := sink.(RecordForcer); ok {
+		m.awaitsRecords = forcer.AwaitsRecords
+	}
+	return m
+}
+
 // createSoundSlot makes a temporary slot whose decoder knows the published tables as they are.
 //
 // PostgreSQL does not see to that. While a new slot waits for the first open transactions, it ignores
 // all commits. If one of those was DDL, the slot may decode under the catalog from before it, and leave
-// out a whole table, for as long as it lasts. So a slot that was made across such DDL is moved on: see outgrowMaking.
+// out a whole table, for as long as it lasts. So a slot that was made across such DDL is moved on: see outgrow.
 // A copy is as sound as its original, since it decodes from the same place.
-func createSoundSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string) (origin.StreamStart, error) {
-	for limit := settings.Patience; ; limit *= 2 {
+func (m *making) createSoundSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string) (origin.StreamStart, error) {
+	for ; ; m.limit *= 2 {
 		before, err := postgres.Query(ctx, conn, catalog.PublishedSQL)
 		if err != nil {
 			return origin.StreamStart{}, fmt.Errorf("read the catalog: %w", err)
 		}
-		start, err := createSlot(ctx, target, conn, slot)
+		start, err := m.createSlot(ctx, target, conn, slot)
 		if err != nil || start.Copied {
 			return start, err
 		}
 		after, err := postgres.Query(ctx, conn, catalog.PublishedSQL)
 		sound := slices.EqualFunc(before, after, slices.Equal)
 		if err == nil && !sound {
-			start, sound, err = outgrowMaking(ctx, target, conn, slot, start, limit)
+			start, sound, err = m.outgrow(ctx, target, conn, slot, start)
 		}
 		if err == nil && sound {
 			// A new slot can start after a commit that a primary does not show yet, as when that waits for a replica. No stream
 			// would carry it, and a fill would not see it. Nothing says which transactions have logged their commit, so all must end.
 			var shown bool
-			if shown, err = awaitWriters(ctx, conn, onPrimary, limit); shown {
+			if shown, err = awaitWriters(ctx, conn, onPrimary, m.limit); shown {
 				return start, nil
 			}
 		}
@@ -87,21 +103,22 @@ func createSoundSlot(ctx context.Context, target postgres.Target, conn *pgconn.P
 // Creation waits for the write transactions that are open, and holds WAL meanwhile. The member
 // cannot tell whether a node that waits so is frozen. So each attempt has a time limit, and a long
 // transaction is waited out with no slot. The limit doubles, for where those always overlap.
-func createSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string) (start origin.StreamStart, err error) {
+func (m *making) createSlot(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string) (start origin.StreamStart, err error) {
 	standing, err := postgres.Query(ctx, conn, standingSQL)
 	if len(standing) > 0 {
-		if start.After, err = attemptSlot(ctx, target, conn, slot, copyAfter); err == nil && start.After == 0 {
+		if start.After, err = m.attemptSlot(ctx, target, conn, slot, copyAfter); err == nil && start.After == 0 {
 			start.Copied = true
 			start.After, err = queryLSN(ctx, conn, fmt.Sprintf("SELECT lsn FROM pg_copy_logical_replication_slot(%s, '%s', true)",
 				sqltext.Literal(standing[0][0]), slot))
 		}
 	}
-	for limit := settings.Patience; err == nil && start.After == 0; limit *= 2 {
+	for err == nil && start.After == 0 {
 		var blocker string
 		if blocker, err = oldestWriter(ctx, conn); err != nil {
 			break
 		}
-		if start.After, err = attemptSlot(ctx, target, conn, slot, limit); err == nil && start.After == 0 {
+		if start.After, err = m.attemptSlot(ctx, target, conn, slot, m.limit); err == nil && start.After == 0 {
+			m.limit *= 2
 			err = outwait(ctx, conn, blocker)
 		}
 	}

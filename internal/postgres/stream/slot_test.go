@@ -1,8 +1,12 @@
 package stream
 
 import (
+	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -82,6 +86,50 @@ func TestAStreamStartsWhileDDLGoesOn(t *testing.T) {
 	}
 }
 
+// askingReader has records forced only when its stream asks for them.
+type askingReader struct {
+	Sink
+	asked func()
+}
+
+func (r askingReader) AwaitsRecords() { r.asked() }
+
+func TestAReplicasSlotAsksForRecordsAtEachStepAndKeepsItsLimit(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{Replicas: 1})
+	shard.SetUp("CREATE TABLE trips (id int PRIMARY KEY)")
+	shardtest.Must(t, shard.CatchUp(t.Context()))
+	target := shard.Target(shard.Members[1])
+	conn, err := connect(t.Context(), target)
+	shardtest.Must(t, err)
+	defer postgres.Close(conn)
+
+	const first = 50 * time.Millisecond
+	var limits []time.Duration
+	var m *making
+	ctx, stop := context.WithTimeout(t.Context(), shardtest.Patience)
+	var forcing sync.WaitGroup
+	defer forcing.Wait()
+	defer stop()
+	made := false
+	m = newMaking(askingReader{asked: func() {
+		if limits = append(limits, m.limit); len(limits) == 3 {
+			shard.Exec("ALTER TABLE trips ADD fare int")
+			forcing.Go(func() {
+				for ctx.Err() == nil {
+					_ = ForceRecord(ctx, shard.Target(shard.Primary())) // the slot shows whether it works
+				}
+			})
+		}
+		made = made || pgtest.Value[bool](t, shard.Members[1], "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL)")
+	}})
+	m.limit = first
+	_, err = m.createSoundSlot(ctx, target, conn, slotName())
+	if err != nil || !made || !slices.IsSorted(limits) || m.limit < 4*first {
+		t.Errorf("records were asked for under the limits %v, and to advance the slot: %v (%v)", limits, made, err)
+	}
+}
+
 // Until its stream has checked it, a slot may be one that was made across DDL.
 func TestOnlyASlotThatStreamsIsCopied(t *testing.T) {
 	t.Parallel()
@@ -96,7 +144,7 @@ func TestOnlyASlotThatStreamsIsCopied(t *testing.T) {
 		shardtest.Must(t, err)
 		return len(rows) > 0
 	}
-	if _, err = createSlot(t.Context(), target, conn, slotName()); err != nil || standing() {
+	if _, err = newMaking(nil).createSlot(t.Context(), target, conn, slotName()); err != nil || standing() {
 		t.Fatalf("a slot that does not stream would be copied (%v)", err)
 	}
 	follow(t, shard, shard.Primary())

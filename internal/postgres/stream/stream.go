@@ -38,6 +38,12 @@ type Sink interface {
 	Confirmable() wal.LSN
 }
 
+// RecordForcer is a Sink that has the primary run ForceRecord while the stream starts.
+type RecordForcer interface {
+	// AwaitsRecords says that the slot has begun a step which needs some soon, however long the start has taken.
+	AwaitsRecords()
+}
+
 // untimedSQL lifts a limit that the role or the database may have. That would cut short a wait for a slot or the decoding of
 // a large commit, and a timer that runs already cannot be shortened. It is no start-up parameter, since PostgreSQL 16 would refuse it.
 const untimedSQL = "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL"
@@ -76,7 +82,7 @@ func run(ctx context.Context, target postgres.Target, slot string, sink Sink) er
 	defer postgres.Close(conn)
 	defer context.AfterFunc(ctx, func() { socket.Abort(conn.Conn()) })()
 
-	start, err := createSoundSlot(ctx, target, conn, slot)
+	start, err := newMaking(sink).createSoundSlot(ctx, target, conn, slot)
 	if err != nil {
 		return err
 	}
