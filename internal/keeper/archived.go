@@ -1,27 +1,43 @@
 package keeper
 
-import "github.com/freshet/freshet/internal/model/clock"
+import (
+	"fmt"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/clock"
+)
 
 // awaitsBound settles the upper bound of an origin.Fill that is Archived, and reports whether that still needs a probe.
 //
-// A replica with an archive and no receiver looks the same while it replays a commit from there as while its
-// primary is dead. In the second case no log will reach the bound, so that rows could be refused, and a promotion would drop them.
-// The bound therefore goes back to the replay LSN if no member that answers after the fill has any more log.
-func (k *Keeper) awaitsBound(now clock.Instant, g *grant) bool {
+// The row may be of a commit that the replica was replaying from its archive, and that no position of the replica covers yet.
+// Nor then need a proof, which satisfies any token. So the row waits until later proofs must cover the bound, or until it is
+// known that there was no such commit. The bound then goes back to the replay LSN, since while the primary is dead no log would reach it.
+func (k *Keeper) awaitsBound(g *grant) bool {
 	if !g.fill.Archived {
 		return false
 	}
-	waits := false
-	for i, member := range k.config.Spec.Members {
-		m := k.ledger.Member(i)
-		if m.Sent >= g.filledAt && k.ledger.OnHistory(i) && m.Held >= g.fill.Upper {
-			g.fill.Archived = false
-			return false
+	answered := func(i int) bool { return i >= 0 && k.ledger.Member(i).Sent >= g.filledAt && k.ledger.OnHistory(i) }
+	replica, primary := k.ledger.Member(g.member), k.ledger.Primary()
+	switch {
+	case answered(g.member) && replica.Held >= g.fill.Upper:
+	case answered(g.member) && replica.Started == g.run && replica.After < g.fill.Upper,
+		answered(primary) && k.ledger.Member(primary).Held < g.fill.Upper:
+		g.fill.Upper--
+	case answered(primary) && k.config.Spec.Acks != config.AcksQuorum: // every proof has the primary's position
+	default:
+		return true
+	}
+	g.fill.Archived = false
+	return false
+}
+
+// boundProblem explains a fill that has waited long for its bound, if there is one.
+func (k *Keeper) boundProblem(now clock.Instant) string {
+	for _, g := range k.leases.unconfirmed {
+		if g.fill.Archived && now.Sub(g.filledAt) > securePatience {
+			return fmt.Sprintf("member %s may be replaying a commit from its archive; if this lasts, run the output of freshet setup again on a primary",
+				k.config.Spec.Members[g.member].Name)
 		}
-		waits = waits || m.Sent < g.filledAt && (i == g.member || !member.Out && k.answering(now, i))
 	}
-	if !waits {
-		g.fill.Upper, g.fill.Archived = g.fill.Upper-1, false
-	}
-	return waits
+	return ""
 }

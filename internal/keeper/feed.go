@@ -154,6 +154,8 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 		report.Problem = "fills fail: " + k.fillProblem
 	} else if len(k.probes.members) == 1 {
 		report.Problem = k.probes.members[0].address.problem()
+	} else {
+		report.Problem = k.boundProblem(now)
 	}
 	if n.facts != report.Version && k.facts.Catalog != nil {
 		facts := k.facts

@@ -251,7 +251,7 @@ func (k *Keeper) confirm(now clock.Instant, g *grant) bool {
 		}
 		return true
 	}
-	if k.awaitsBound(now, g) || k.awaitsCertainty(now, g) {
+	if k.awaitsBound(g) || k.awaitsCertainty(now, g) {
 		return false
 	} else if k.releases(g) {
 		k.publish(now, g)

@@ -55,6 +55,8 @@ type server struct {
 	Hidden []string `json:"hidden"`
 	// BlindOwner is the role with whose rights tokens look at the replicas, if it cannot see their positions.
 	BlindOwner string `json:"blind_owner"`
+	// ShowsRest says that the set-up has made freshet.replay_rests.
+	ShowsRest bool `json:"shows_rest"`
 	// ViaRoot says that the publication hides which partition a change is to.
 	ViaRoot bool `json:"via_root"`
 	// FreeSenders and FreeSlots count those that the tier holds as free.
@@ -98,7 +100,8 @@ const serverSQL = `SELECT json_build_object(
   'patroni', (SELECT count(*) = 2 FROM pg_settings WHERE name IN ('cluster_name', 'wal_log_hints') AND source = 'command line'),
   'hidden', (SELECT json_agg('freshet.' || relname) FROM pg_class WHERE relnamespace = to_regnamespace('freshet') AND relrowsecurity),
   'blind_owner', (SELECT min(proowner::regrole::text) FROM pg_proc WHERE pronamespace = to_regnamespace('freshet')
-    AND proname IN ('await_quorum', 'confirmations') AND NOT pg_has_role(proowner, 'pg_read_all_stats', 'USAGE')),
+    AND proname IN ('await_quorum', 'confirmations', 'replay_rests') AND NOT pg_has_role(proowner, 'pg_read_all_stats', 'USAGE')),
+  'shows_rest', EXISTS (SELECT FROM pg_proc WHERE pronamespace = to_regnamespace('freshet') AND proname = 'replay_rests'),
   'via_root', EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
     WHERE pubname = 'freshet' AND pubviaroot AND relkind = 'p'),
   'free_senders', current_setting('max_wal_senders')::int

@@ -115,6 +115,8 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member) {
 	}
 	if record.Format < setup.Format {
 		n.warn("its set-up is from an older release, which checks neither moves nor the keys of tokens", rerun)
+	} else if record.Quorum && !lead.server.ShowsRest {
+		n.warn("its set-up lacks freshet.replay_rests, so replicas with a restore_command serve no misses while the primary is down", rerun)
 	}
 	if record.Buckets == 1 && spec.Routing.Buckets > 1 && len(spec.Shards) == 1 {
 		n.warn("its one bucket has yet to be split as routing says", "once the nodes have this file, "+rerun+", with PGOPTIONS='-c freshet.nodes_ready=on'")

@@ -7,10 +7,6 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
-// confirmationsExistSQL is whether the role can call the function, which an earlier set-up did not make.
-const confirmationsExistSQL = `EXISTS (SELECT FROM pg_proc WHERE proname = 'confirmations' AND pronargs = 0
-    AND pronamespace = to_regnamespace('freshet') AND has_schema_privilege(pronamespace, 'USAGE') AND has_function_privilege(oid, 'EXECUTE'))`
-
 // confirmationsSQL asks a primary what it knows of the standbys that its commits may wait for.
 const confirmationsSQL = `SELECT coalesce(json_agg(json_build_object(
   'PID', pid, 'Flushed', coalesce(flushed - '0/0', 0), 'PassedOver', passed_over)), '[]') FROM freshet.confirmations()`

@@ -49,6 +49,9 @@ const startedSQL = `SELECT (extract(epoch FROM
   current_setting('server_version_num'), ` + catalog.Currencies + `, pg_size_bytes(current_setting('wal_segment_size'))
 FROM pg_control_checkpoint()`
 
+// restSQL asks a replica whether its replay waits between two records. If so, a replay LSN that is read afterwards covers all that it showed before.
+const restSQL = "SELECT freshet.replay_rests()"
+
 var errShape = errors.New("the member's reply has an unexpected shape")
 
 // connection is a connection to a member, with what stays true for as long as it lasts.
@@ -71,6 +74,8 @@ type connection struct {
 	history  wal.History
 	// primary is the role at the last probe. Only a primary is asked for its snapshot.
 	primary bool
+	// archived says that at the last probe it was a replica that may have been replaying from an archive.
+	archived bool
 
 	// setUp says that the catalog query works. Until it does, it is tried again at retryAt.
 	setUp   bool
@@ -149,7 +154,8 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		}
 	}
 	asked, withStandbys := time.Now(), s.standbys.due()
-	r, err := s.exchange(ctx, s.script(question, withStandbys))
+	withRest := s.archived && s.standbys.showsRest
+	r, err := s.exchange(ctx, s.script(question, withStandbys, withRest))
 	if err != nil {
 		return origin.Sample{}, marks{}, err
 	}
@@ -189,6 +195,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		seen.fingerprint, seen.epoch = s.watch.fingerprint, s.watch.epoch
 		sample.NoDDL = noDDL && s.watch.watched == s.watch.fingerprint
 	}
+	rests := withRest && r.row(1)[0] == "t"
 	after := r.positions()
 	identity := r.row(4)
 	system, timeline := wal.SystemOf(r.number(identity[0]), s.database), wal.Timeline(r.number(identity[1]))
@@ -199,12 +206,16 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 
 	sample.After = max(after.replayed, origin.PrimaryUpper(after.inserted))
+	// A replica ends its receiver before it turns to the archive.
+	s.archived = !sample.Primary && after.restores && (before.receiver == 0 || before.receiver != after.receiver)
 	if !sample.Primary {
 		sample.Held, sample.Backlog = max(before.replayed, before.received), before.received == 0
-		if after.restores && (before.receiver == 0 || before.receiver != after.receiver) {
-			after.received = 0 // It ends its receiver before it turns to the archive.
+		if s.archived {
+			after.received = 0
 		}
-		sample.After = origin.ReplicaUpper(after.replayed, after.received)
+		if !rests {
+			sample.After = origin.ReplicaUpper(after.replayed, after.received)
+		}
 	}
 	// IDENTIFY_SYSTEM counts only the log of the timeline that it names. If it gives less than
 	// was held before, what was held belongs to another timeline.
@@ -250,7 +261,7 @@ func (s *connection) asksConfirmations() bool {
 
 // script lists the queries of one probe. The catalog's statement begins a query, and so a
 // transaction, which is when the server brings its own caches of the catalog up to date.
-func (s *connection) script(question origin.Question, withStandbys bool) []string {
+func (s *connection) script(question origin.Question, withStandbys, withRest bool) []string {
 	first, second := lockSQL(s.locked, question.Locks)+"EXECUTE freshet_positions", "EXECUTE freshet_positions"
 	if s.primary {
 		first += ";EXECUTE freshet_snapshot"
@@ -262,6 +273,9 @@ func (s *connection) script(question origin.Question, withStandbys bool) []strin
 		if first += ";EXECUTE freshet_tally;EXECUTE freshet_standbys"; s.asksConfirmations() {
 			first += ";" + confirmationsSQL
 		}
+	}
+	if withRest {
+		second = restSQL + ";" + second
 	}
 	if s.setUp {
 		second = s.watch.statements(s.query) + ";" + second

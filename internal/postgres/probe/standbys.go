@@ -27,12 +27,17 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
       OR coalesce(starts_with(slot_name, 'pg_basebackup_'), false),
     'Backup', pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP'))) ORDER BY pid), '[]')
   FROM sender LEFT JOIN pg_get_replication_slots() ON active_pid = pid),
-  ` + confirmationsExistSQL + `,
+  ` + callableSQL + `'confirmations'),
   coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
     WHERE starts_with(setting, 'synchronous_commit=') AND setrole = 0
       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     ORDER BY setdatabase DESC LIMIT 1), ''),
-  current_setting('primary_slot_name'), lower(coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver'))`
+  current_setting('primary_slot_name'), lower(coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver')),
+  ` + callableSQL + `'replay_rests')`
+
+// callableSQL, with a name and a parenthesis after it, is whether the role can call a function that an earlier set-up did not make.
+const callableSQL = `EXISTS (SELECT FROM pg_proc WHERE pronargs = 0 AND pronamespace = to_regnamespace('freshet')
+    AND has_schema_privilege(pronamespace, 'USAGE') AND has_function_privilege(oid, 'EXECUTE') AND proname = `
 
 // errOverridden ends a session, because only a new one shows the default that applications now get.
 var errOverridden = errors.New("the database's synchronous_commit has changed")
@@ -45,14 +50,14 @@ type standbys struct {
 	slot, defaultName string
 	// override is the synchronous_commit of ALTER DATABASE or ALTER ROLE ALL, if there is one.
 	override string
-	// confirms says that confirmationsSQL works.
-	confirms bool
+	// confirms says that confirmationsSQL works, and showsRest that restSQL does.
+	confirms, showsRest bool
 }
 
 func (s *standbys) due() bool { return time.Since(s.at) >= standbysInterval }
 
 func (s *standbys) take(asked time.Time, r *reply) error {
-	row := r.row(5)
+	row := r.row(6)
 	if r.err != nil {
 		return r.err
 	}
@@ -61,7 +66,7 @@ func (s *standbys) take(asked time.Time, r *reply) error {
 	}
 	var senders []origin.Standby
 	err, earlier := json.Unmarshal([]byte(row[0]), &senders), s.list
-	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], slot: row[3], defaultName: row[4]}
+	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], slot: row[3], defaultName: row[4], showsRest: row[5] == "t"}
 	for i := range senders {
 		// The server stops showing a backup before the client has read it all.
 		sender := &senders[i]

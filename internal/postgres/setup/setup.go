@@ -29,7 +29,7 @@ const Publication = "freshet"
 var files embed.FS
 
 // parts are the script's files, in its order.
-var parts = []string{"preflight", "records", "shard", "hash", "route", "publication", "durability", "confirmations", "token", "move"}
+var parts = []string{"preflight", "records", "shard", "hash", "route", "publication", "durability", "confirmations", "rest", "token", "move"}
 
 func part(name string) string {
 	text, err := files.ReadFile(name + ".sql")
