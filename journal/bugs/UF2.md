@@ -1,4 +1,4 @@
-# UF2: a locked table's waiting reads cost another table part of a burst (open)
+# UF2: a locked table's waiting reads cost another table part of a burst
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [K13-gate](K13-gate.md).
@@ -9,11 +9,17 @@ One table was locked, and its misses held a gate. Of pipelines of 500 cold reads
 ## Cause
 By reading: beside one other table, a table is sure of only a quarter of the gate's room. The locked table's reads count against it, though they cost the origin nothing.
 
+A second way was found by reading: a locked table could take all 16,384 places for a shard's waiting reads.
+
 ## Fix
-None was built, for lack of time. Left to try: leave a locked table's waiting reads out of the count.
+A gate is only for the tables that have earned it as a shard does: the node is strained, and the table's own backlog stands above its share of the room. So the node need not know which table is locked.
+At the limit of 16,384, a table may have half of an even share, as at a gate.
+
+The tester's script had no refusal in 6 runs. The build before refused 223 and 240 reads in 2 of its 4.
 
 ## Cost
-None.
+A table that begins to overload a node is shed only once the node is strained, even if another table has a gate. With two tables, up to a third more than 16,384 reads can wait on a shard, and a little more with each further one.
 
 ## Test
-`TestAGateThatOneTableFillsAdmitsABurstOfAnother` is expected to fail.
+`TestAGateThatOneTableFillsAdmitsABurstOfAnother` and `TestATableThatHasAllTheWaitingReadsLeavesRoomForABurstOfAnother` failed before. `TestATableThatOverloadsANodeComesBehindAnothersGate` checks that a second table is still shed.
+`TestTablesThatAreAllOverloadedShareOneGate` now overloads its six tables, where it had overloaded a seventh. Its bounds are the same.
