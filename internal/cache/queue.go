@@ -98,7 +98,8 @@ func (s *waiting) full(now clock.Instant, w *waiter, key string) bool {
 		return waiters >= maxStalled
 	default:
 		// A client may take only as much as it leaves, so some room is always there for a modest one.
-		return waiters+int64(w.Waiting) >= maxWaiters && !s.waiters.hasPlace(s.waiters.countFor(key), 0)
+		// Nor can one table, which may be locked, shut out the others.
+		return waiters+int64(w.Waiting) >= maxWaiters && (waiters >= maxWaiters*3/2 || !s.waiters.hasPlace(s.waiters.countFor(key), 0))
 	}
 }
 

@@ -18,7 +18,7 @@ At the limit of 16,384, a table may have half of an even share, as at a gate.
 The tester's script had no refusal in 6 runs. The build before refused 223 and 240 reads in 2 of its 4.
 
 ## Cost
-A table that begins to overload a node is shed only once the node is strained, even if another table has a gate. With two tables, up to a third more than 16,384 reads can wait on a shard, and a little more with each further one.
+A table that begins to overload a node is shed only once the node is strained, even if another table has a gate. With several tables, up to 24,576 reads can wait on a shard.
 
 ## Test
 `TestAGateThatOneTableFillsAdmitsABurstOfAnother` and `TestATableThatHasAllTheWaitingReadsLeavesRoomForABurstOfAnother` failed before. `TestATableThatOverloadsANodeComesBehindAnothersGate` checks that a second table is still shed.
