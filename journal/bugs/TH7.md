@@ -20,13 +20,21 @@ and the others read as absent for 30 s. So once a table's 16 remembered rows ove
 
 A row that arrives within those 30 s now stays excused for as long as the shard has it.
 
+Any busy copy overflows 16 rows, so that rule met plain use. Three moves by a subscription that stalled for 0.7 s at a time, under inserts and deletes on three nodes, had 867 of 5,359 reads of other buckets' absent keys refused,
+and 253 of 2,128 under a heavier load. A prompt subscription and a copy in batches had none.
+
+A node now holds every such row until the owner's feed has covered 2 s after it. It keeps all that the owner has deleted, each of which puts only its own key in doubt, and the newest 16 of the others.
+It asks the owner for those others first, so late copies cannot hide a misplaced row. The rule for an overflow now begins at 16,384 rows. The same two runs then had none refused, of 6,807 and 2,772.
+
 **What remains (open):** the table's absences are still refused, until a copied row is found on the owner, if the row arrives over 30 s or 16,384 deletions after its deletion, or the node did not see the deletion row by row,
-or the copy is late and has more than 16 rows that have yet to be checked. A node cannot tell the first two from misplaced rows. The last needs every such key to be remembered, which was not tried.
+or the copy is late and has more than 16,384 rows that have yet to be checked. A node cannot tell the first two from misplaced rows.
 
 ## Cost
 With several shards, a map write for each deletion, and up to 32,768 hashes and times for each shard. The refusal for a misplaced row begins a poll or two later, and a second at most.
-A busy copy of short-lived rows overflows the 16, and so still meets this bug.
+During a copy, a node holds up to 16,384 keys for each table and shard, and goes through them ten times a second.
 
 ## Test
 `TestALateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` and `TestManyRowsThatLeaveTheirOwnerForAWrongShardDoNotReadAsAbsent`.
-`TestAVeryLateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` failed while the excuse expired. `TestALateCopyOfManyDeletedRowsHoldsUpOnlyTheirOwnKeys` is expected to fail.
+`TestAVeryLateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` failed while the excuse expired. `TestALateCopyOfManyDeletedRowsHoldsUpOnlyTheirOwnKeys` failed with room for 16 rows.
+`TestAMisplacedRowIsNoticedAmongManyLateCopies` and `TestMoreRowsThanANodeHoldsLeaveTheirOwnerForAWrongShardAndDoNotReadAsAbsent` guard the other side.
+`TestACopyOfARowWhoseDeletionNoNodeSawHoldsUpOnlyItsOwnKey` is expected to fail.

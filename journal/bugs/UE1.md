@@ -1,4 +1,4 @@
-# UE1: a write that commits while its bucket's release is running reads as absent (open)
+# UE1: a write that commits while its bucket's release is running reads as absent
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [UB2](UB2.md).
@@ -10,11 +10,17 @@ A row was committed on the old shard 80 ms into a release whose scan took 0.3 s.
 The application wrote during the move, against its steps. The release's scan does not see the row, so the receipt is right for the copy. A node judges the write as it arrives, when the shard still owns the bucket.
 
 ## Fix
-None. [UB2](UB2.md)'s position covers only the writes that reach a node together with the release. `freshet.token` does fail for such a write if it names the key.
-Left to try: have probes see a release that is under way, by the `xmax` of its rows in `freshet.released`, and hold the stream back meanwhile. Or have the old shard compute its digest again after the release has committed.
+A node keeps the last writes of each bucket that a shard owns. When it hears of a release, and before it routes by it, it looks back at those past the position where the release began ([UB2](UB2.md)).
+Each such row puts its own key in doubt until the owner has it or the old shard has not. No other row can excuse it. The tester's script now has 5 of 5 refused, in both of its forms.
+
+Two fixes in SQL were weighed and not built. To lock the tables would stop writes to every bucket for the whole scan. To read the rows only after the release has committed would make every first call return NULL,
+which breaks scripts that rightly call once.
+
+What is left is part of [K5](K5.md). A node must have followed the write, and etcd names only one such row for each shard and table. A row is also missed if its bucket's share of later writes came during the same release,
+and the new shard has all their keys. A node that hears of the release before the write treats it as in UB2. An update or a deletion during the release is not noticed: the new shard serves the row that was copied, as a query would.
 
 ## Cost
-None.
+With several shards, a node copies the key of each change. It holds up to 65,536 of them, or 4 for each bucket if that is more. The time was not measured.
 
 ## Test
-`TestAWriteThatCommitsWhileItsBucketsReleaseRunsIsNotCalledAbsent` is expected to fail.
+`TestAWriteThatCommitsWhileItsBucketsReleaseRunsIsNotCalledAbsent` and `TestOtherWritesDuringAReleaseDoNotHideARowThatWasNotCopied` fail without the fix.
