@@ -11,7 +11,7 @@ BEGIN
         LATERAL (SELECT oid FROM pg_class WHERE relname = t.name
           AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = t.schema) OFFSET 0) c,
         LATERAL (
-          SELECT array_agg(attname) AS names, array_agg(CASE (SELECT typoutput::text FROM pg_type WHERE oid = atttypid)
+          SELECT array_agg(attname) AS names, array_agg(CASE (SELECT proname FROM pg_proc WHERE oid = (SELECT typoutput FROM pg_type WHERE oid = atttypid))
             WHEN 'int8out' THEN 'integer' WHEN 'int4out' THEN 'integer' WHEN 'int2out' THEN 'integer'
             WHEN 'textout' THEN 'text' WHEN 'varcharout' THEN 'text' WHEN 'uuid_out' THEN 'uuid' WHEN 'enum_out' THEN 'enum'
             WHEN 'byteaout' THEN 'bytea' WHEN 'date_out' THEN 'date'

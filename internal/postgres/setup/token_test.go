@@ -249,3 +249,12 @@ func TestATokenIsOpenOnlyIfItsTransactionCanStillWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysAreRoutedWhenAllIdentifiersAreQuoted(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{Settings: map[string]string{"quote_all_identifiers": "on"}}).Primary()
+	pgtest.Exec(t, primary, tripsSQL)
+	pgtest.Exec(t, primary, setup.SQL(specOf(2), 1, pgshard.TierRole))
+	pgtest.Exec(t, primary, "SELECT freshet.token('trips:1')")
+	expectError(t, primary, "SELECT freshet.token('trips:2')", "FR002")
+}
