@@ -23,11 +23,11 @@ and the refusal stays for those. `LOST` there would be false after a move whose 
 
 - A node without etcd, which stores nothing.
 - A shard that no node saw emptied or removed with knowledge of its log, as when all nodes restart after it died. An account from while it still owned buckets cannot stand in: the buckets may have been moved properly while the nodes were stopped.
-- A seizure from a shard that still answers, or of a write that had settled. The first looks like a release that is late. The second is [K4](K4.md)'s position that leaves the token.
+- A seizure from a shard that answers until it is removed. That looks like a release that is late.
 
 ## Cost
 Such a part without a key is reported on the next read of any key. Each removed shard leaves a record in etcd.
-If a shard is moved properly while no node can hear it, and then removed, the sessions that last wrote there stay refused on its keys.
+If a shard is moved properly while no node can hear it, and then removed, the sessions whose tokens name it stay refused on its keys.
 
 ## Test
 `TestALossIsReportedAfterItsShardHasBeenRemoved` fails without the fix. The tester's script gets `LOST` now.

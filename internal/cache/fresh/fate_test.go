@@ -46,7 +46,7 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		restore  = begins(original, protocol.Incarnation{Booted: secondRun, Resumed: 200, Lost: true, Astray: []string{"b"}}, 700)
 		restart  = begins(original, protocol.Incarnation{Booted: thirdRun, Resumed: 800, Member: "renamed"}, 900)
 		// The restored primary had checkpointed when it was first seen.
-		seenLate = begins(original, protocol.Incarnation{Booted: secondRun, Recovered: 200, Resumed: 3000}, 3000)
+		seenLate = begins(original, protocol.Incarnation{Booted: secondRun, Recovered: 200, Resumed: 9000}, 9000)
 		promote  = begins(forkAt(500), protocol.Incarnation{Booted: thirdRun, Member: "b"}, 900)
 		upgrade  = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 64 << 20}, 65<<20)
 		dump     = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 800}, 900)
@@ -90,7 +90,7 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"past a restore, by the word of others":   {[]event{restore, restart, told}, firstRun, 1, 750, lost},
 		"with no quorum, by the word of others":   {[]event{noQuorum, failOver, told}, firstRun, 1, 600, lost},
 		"past a restore that was seen late":       {[]event{seenLate}, firstRun, 1, 400, lost},
-		"within a record that a crash tore":       {[]event{seenLate}, firstRun, 1, 2048, familiar},
+		"within a record that a crash tore":       {[]event{seenLate}, firstRun, 1, 8192, familiar},
 		"before a restart under another name":     {[]event{restart}, firstRun, 1, 700, familiar},
 		"of a restored log, and a replica astray": {[]event{restore, promote}, secondRun, 1, 400, lost},
 		"of the log that such a replica has":      {[]event{restore, promote}, firstRun, 1, 400, familiar},

@@ -9,8 +9,8 @@ type Seam struct {
 	Replayed, Resumed LSN
 }
 
-// smallestPage divides every size of page that PostgreSQL can be built with.
-const smallestPage = 1024
+// Page is the size of a page of the log in all usual builds of PostgreSQL. With smaller pages, a Seam's Replayed must be its Resumed.
+const Page = 8192
 
 // SmallestSegment divides the size of every segment of the log.
 const SmallestSegment = 1 << 20
@@ -20,7 +20,7 @@ func SeamAt(lsn LSN) Seam { return Seam{lsn, lsn} }
 
 // Lacks reports whether log that an earlier run had flushed as far as this is sure to be cut short.
 func (s Seam) Lacks(flushed LSN) bool {
-	return flushed > s.Resumed || flushed > s.Replayed && flushed%smallestPage != 0
+	return flushed > s.Resumed || flushed > s.Replayed && flushed%Page != 0
 }
 
 // Min returns the seam that lacks what either of two does.

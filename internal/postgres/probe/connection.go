@@ -46,7 +46,7 @@ PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE
 const startedSQL = `SELECT (extract(epoch FROM
   greatest(pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time())) * 1000000)::bigint,
   ` + sqltext.Booted + `, CASE WHEN redo_lsn = checkpoint_lsn THEN redo_lsn - '0/0' ELSE 0 END,
-  current_setting('server_version_num'), ` + catalog.Currencies + `, pg_size_bytes(current_setting('wal_segment_size'))
+  current_setting('server_version_num'), ` + catalog.Currencies + `, pg_size_bytes(current_setting('wal_segment_size')), current_setting('wal_block_size')
 FROM pg_control_checkpoint()`
 
 // restSQL asks a replica whether its replay waits between two records. If so, a replay LSN that is read afterwards covers all that it showed before.
@@ -65,6 +65,7 @@ type connection struct {
 	booted  origin.ServerTime
 	resumed wal.LSN
 	segment wal.LSN
+	page    wal.LSN
 	// currencies is what catalog.Currencies was when the connection was made.
 	currencies string
 	// database had this name when the connection was made.
@@ -112,8 +113,8 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 	}
 	rows, err := postgres.Query(ctx, conn, startedSQL)
 	r := reply{rows: rows}
-	run := r.row(6)
-	s := &connection{segment: wal.LSN(r.number(run[5])), conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true, currencies: run[4],
+	run := r.row(7)
+	s := &connection{segment: wal.LSN(r.number(run[5])), page: wal.LSN(r.number(run[6])), conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true, currencies: run[4],
 		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2]))}
 	release := postgres.Release(r.number(run[3]))
 	if err = cmp.Or(err, r.err, release.Check()); err == nil {
@@ -242,6 +243,9 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	sample.DefaultName = s.standbys.defaultName
 	if sample.Primary {
 		sample.Resumed, sample.Recovered, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.recovered, before.inserted
+		if s.page < wal.Page {
+			sample.Recovered = 0 // A record that a crash tore would pass for lost log.
+		}
 		sample.Tally = s.tally
 		if began := s.history.Began(); began != 0 && before.recovered == began {
 			sample.Resumed = began // It was promoted in this run.
