@@ -48,6 +48,7 @@ func (k *Keeper) polled(now clock.Instant, n *node, poll *protocol.Poll) {
 		k.trust.writersEnded(k.facts.Catalog, nil, ended.LSN)
 	}
 	k.ledger.Inherit(poll.Census)
+	k.ledger.HearOfRivals(now, poll.Rivals)
 	for i, member := range k.config.Spec.Members {
 		if len(poll.Astray) > 0 && slices.Contains(poll.Astray, member.Server()) {
 			k.ledger.Beware(i)
@@ -138,7 +139,7 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 		Polled: n.polled, Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding, Budget: k.guard.budget,
 		Version: k.facts.Version(), FactsThrough: k.factsThrough, Durable: k.ledger.Durable(), Certain: k.certainRecords(),
 		ProofAge: now.Sub(k.proven.At), Feed: feed, Scouted: k.scouted(n),
-		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful, Census: k.ledger.Census(),
+		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful, Census: k.ledger.Census(), Rivals: k.ledger.Rivals(now),
 	}
 	report.Lineage, n.unanimous = k.lineageFor(n), k.ledger.Unanimous()
 	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.arrivals.before(n.unanimous)

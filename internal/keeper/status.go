@@ -57,6 +57,8 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	switch err := k.probes.members[member].err; {
 	case k.ledger.Usurps(member):
 		return k.ledger.UsurperProblem(member)
+	case k.ledger.ClaimProblem(member) != "":
+		return k.ledger.ClaimProblem(member)
 	case k.config.Spec.Members[member].Out:
 		return ""
 	case err != nil:

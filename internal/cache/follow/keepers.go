@@ -60,6 +60,7 @@ type Keepers struct {
 	// soleGuard, if set, gets every want: see chooseGuards.
 	soleGuard *Link
 	census    protocol.Census
+	rivals    protocol.Rivals
 }
 
 // NewKeepers returns keepers that feed a shard, once they are configured. They may be ticked before that.
@@ -199,6 +200,7 @@ type Link struct {
 	doubts     []origin.Doubt
 	told       telling
 	census     protocol.Census
+	rivals     protocol.Rivals
 
 	// source is nil unless the keeper can feed on this node's history, from base to head.
 	source       *protocol.Source
@@ -243,7 +245,7 @@ func (ks *Keepers) pollKeeper(now clock.Instant, k *Link, need wal.LSN) {
 
 func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.Poll {
 	poll := &protocol.Poll{Sent: now, Facts: ks.shard.Facts.Version(), Drops: ks.shard.drops, Applied: ks.shard.next.Applied, Need: need, Prove: ks.shard.next.ByPrimary, ScoutFrom: ks.shard.next.ScoutFrom()}
-	poll.Census, poll.Astray = ks.censusFor(k), ks.shard.incarnation.Astray
+	poll.Census, poll.Rivals, poll.Astray = ks.censusFor(k), ks.rivalsFor(k), ks.shard.incarnation.Astray
 	poll.Gap, poll.WritersEnded = ks.gap(k), ks.shard.writersEnded
 	if k.pulse.await(now); need == 0 {
 		k.pulse.poll(now)

@@ -28,9 +28,10 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	if ks.heardAt = now; report.Census.Supersedes(ks.census) {
 		ks.census = report.Census
 	}
+	ks.noteRivals(report)
 	k.pulse.measure(now, report.Polled)
 	*k = Link{ID: k.ID, Heard: k.Heard, follow: k.follow, registered: report.Registered, pulse: k.pulse, guard: report.Guard, budget: report.Budget, problem: report.Problem, drops: report.Drops,
-		proofs: report.Proofs, fitful: report.Fitful, doubts: report.Doubts, told: k.told, census: report.Census}
+		proofs: report.Proofs, fitful: report.Fitful, doubts: report.Doubts, told: k.told, census: report.Census, rivals: report.Rivals}
 	rewinds, unanimous := ks.shard.rewinds, ks.shard.next.Lineage.Unanimous
 	onLog := ks.shard.adoptLog(now, report)
 	if ks.shard.rewinds != rewinds {

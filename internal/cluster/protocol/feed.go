@@ -48,8 +48,9 @@ type Poll struct {
 	Partner *Source
 	// Dial says that reads wait for Report.Unanimous, on a shard of one member.
 	Dial bool
-	// Census and Astray repeat the latest that the node was told, which a new keeper may be unable to see.
+	// Census, Rivals and Astray repeat the latest that the node was told, which a new keeper may be unable to see.
 	Census Census
+	Rivals Rivals
 	Astray []string
 }
 
@@ -78,6 +79,7 @@ type Report struct {
 	// A lone member has answered a new connection too.
 	Unanimous clock.Instant
 	Census    Census
+	Rivals    Rivals
 	// Guard says that the keeper holds a share of the shard's budget.
 	Guard  bool
 	Budget Budget

@@ -5,4 +5,5 @@ package protocol
 type Past struct {
 	Census  Census
 	Lineage Lineage
+	Rivals  Rivals `json:",omitempty"`
 }

@@ -14,7 +14,7 @@ func (l *Ledger) ForkProblem() string {
 	other := -1
 	for i, member := range l.shard.Members {
 		switch m := &l.members[i]; {
-		case l.Usurps(i), l.Reverted(i):
+		case l.Usurps(i), l.Reverted(i), l.ClaimProblem(i) != "" && !l.Rival(i):
 			return ""
 		case member.Out || m.Sent == 0 || m.History.System != l.history.System:
 		case m.History.Equal(l.history) && m.Primary:

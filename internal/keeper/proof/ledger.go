@@ -84,6 +84,7 @@ type Ledger struct {
 	released  wal.LSN
 	certainty certainty
 	census    census
+	hearsay   hearsay
 	// hadQuorum is Quorum at the last sample.
 	hadQuorum bool
 	// announced is a member that is said to be the new primary and has not answered since, or -1.
@@ -112,6 +113,7 @@ func (l *Ledger) Reconfigure(now clock.Instant, shard config.Shard) {
 		}
 	}
 	l.shard = shard
+	l.settleRivals(now)
 }
 
 // History is the newest that any member has shown.
@@ -137,11 +139,17 @@ func (l *Ledger) Announce(now clock.Instant, name string) {
 		return
 	}
 	l.takeWord(l.announced)
-	for i := range l.members {
-		if a := &l.members[i].absence; l.Usurps(i) {
-			a.disowned = a.leads
+	for i, member := range l.shard.Members {
+		if l.Usurps(i) {
+			l.disown(protocol.Rival{Name: member.Name, Leads: l.members[i].absence.leads})
 		}
 	}
+	for _, r := range l.hearsay.rivals {
+		if r.Marked() {
+			l.disown(r)
+		}
+	}
+	l.settleRivals(now)
 }
 
 // Announced reports whether a member is said to be the primary, and has not answered since.

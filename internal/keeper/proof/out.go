@@ -75,9 +75,11 @@ func (l *Ledger) Usurps(i int) bool {
 }
 
 // UsurperProblem explains Usurps to the operator.
-func (l *Ledger) UsurperProblem(i int) string {
+func (l *Ledger) UsurperProblem(i int) string { return usurperProblem(l.members[i].absence.replica) }
+
+func usurperProblem(promoted bool) string {
 	seen := "was last seen as a primary"
-	if l.members[i].absence.replica {
+	if promoted {
 		seen = "has been promoted"
 	}
 	return "it is marked out, but " + seen + "; if it is the shard's one right primary, run freshet member in for it; " +

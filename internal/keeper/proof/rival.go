@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // The number of a timeline does not say which primary's writes will survive: a failover may be undone, and a replica
@@ -59,9 +60,10 @@ const RevertedProblem = "it was the primary, and has come back with another hist
 	"to keep that, mark the replicas out or rebuild them, and otherwise stop it and then promote one" + MayHoldWrites
 
 // RivalProblem explains Rival to the operator.
-func (l *Ledger) RivalProblem(i int) string {
-	history := l.members[i].History
-	if history.System != l.history.System {
+func (l *Ledger) RivalProblem(i int) string { return rivalProblem(l.members[i].History, l.history) }
+
+func rivalProblem(history, against wal.History) string {
+	if history.System != against.System {
 		return "it is the primary of another database system than the other members, as after pg_upgrade or a restore from a dump; " +
 			"if the application writes to it, mark the others out until they are its replicas, and otherwise mark it out" + MayHoldWrites
 	}
@@ -80,6 +82,9 @@ func (l *Ledger) dispute() string {
 		case l.Rival(i):
 			return fmt.Sprintf("member %s: %s", member.Name, l.RivalProblem(i))
 		}
+	}
+	if problem := l.hearsayProblem(); problem != "" {
+		return problem
 	}
 	if l.awaitsHeir() {
 		return "the primary was restarted and promoted again, and no replica has followed it yet"

@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+)
+
+func TestAMarkedMembersPromotionBindsKeepersThatCannotReachIt(t *testing.T) {
+	variants(t, map[string]bool{"marked in": true, "given up": false}, func(t *testing.T, markIn bool) {
+		c := prepare(t, async)
+		s := c.shards[0]
+		old, promoted, other := s.Primary(), s.Members[1], s.Members[2]
+		c.start(3)
+		c.awaitFresh()
+		c.command("member", "out", "0", promoted.Name)
+		pgtest.Exec(t, promoted, "SELECT pg_promote()")
+		pgtest.Exec(t, promoted, "UPDATE trips SET rev = 1 WHERE id = 1")
+		c.awaitStale()
+		recorded := func(kind protocol.RivalKind) func(protocol.Past) bool {
+			return func(past protocol.Past) bool {
+				return slices.ContainsFunc(past.Rivals, func(r protocol.Rival) bool { return r.Kind == kind })
+			}
+		}
+
+		check(t, promoted.Stop(t.Context()))
+		c.refuses(c.client.GetStrict, "trips:1", 3*bound) // The third node tries to stand in.
+		c.awaitPast(recorded(protocol.Usurper))
+		c.restartNodes()
+		c.neverServes("trips:1", "has been promoted")
+		c.refuses(c.client.GetStrict, "trips:1", bound)
+
+		want := tripRow(1, 0)
+		if markIn {
+			want = tripRow(1, 1)
+			check(t, promoted.Start(t.Context()))
+			c.command("member", "in", "0", promoted.Name)
+			check(t, other.Stop(t.Context()))
+			check(t, old.Stop(t.Context()))
+			c.command("member", "out", "0", other.Name)
+			c.command("member", "out", "0", old.Name)
+		} else {
+			c.command("promoted", "0", old.Name)
+		}
+		c.follows("trips:1", want)
+		c.awaitPast(func(past protocol.Past) bool { return !recorded(protocol.Usurper)(past) })
+		c.restartNodes()
+		c.follows("trips:1", want)
+	})
+}
