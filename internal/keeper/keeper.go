@@ -65,6 +65,8 @@ type Config struct {
 	HadReplicas, ReplicasInUse bool
 	// Recorded is the News of the census in etcd.
 	Recorded protocol.Census
+	// Rivals are those in etcd. No node polls a keeper that is on trial.
+	Rivals protocol.Rivals
 	// Memory, if set, is shared with the node's other keepers. Only the first Config's counts.
 	Memory *Memory
 	// Adrift says that this node may have been removed from the cluster, so that the members could have
@@ -121,6 +123,7 @@ func New(now clock.Instant, config Config, seed uint64, effects Effects) *Keeper
 	memory.keepers.Add(1)
 	ledger := proof.NewLedger(config.Spec)
 	ledger.Recall(config.Recorded)
+	ledger.HearOfRivals(now, config.Rivals)
 	return &Keeper{
 		config: config, effects: effects, started: now, memory: memory,
 		ledger: ledger,
@@ -136,6 +139,7 @@ func (k *Keeper) Reconfigure(now clock.Instant, config Config) {
 	k.config = config
 	k.ledger.Reconfigure(now, config.Spec)
 	k.ledger.Recall(config.Recorded)
+	k.ledger.HearOfRivals(now, config.Rivals)
 }
 
 // Receive takes a message from a node.

@@ -37,3 +37,19 @@ func TestAPromotionAfterTheMarkStopsProofsUntilTheOperatorNamesThePrimary(t *tes
 		t.Fatal(s.ledger.Problem())
 	}
 }
+
+func TestANewKeeperWaitsBrieflyForAMarkedMembersFirstAnswer(t *testing.T) {
+	for _, answers := range []bool{false, true} {
+		s := newScript(config.AcksPrimary, "a", "b", "c")
+		s.markOut(2, true)
+		s.promote(2)
+		s.silent[2] = true
+		if s.pass(400 * time.Millisecond); s.proving() {
+			t.Fatal("it proves before a distant member can have answered")
+		}
+		s.silent[2] = !answers
+		if s.pass(400 * time.Millisecond); s.proving() == answers {
+			t.Errorf("the member answers: %t; the problem is %q", answers, s.ledger.Problem())
+		}
+	}
+}

@@ -124,6 +124,7 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 func (k *Keeper) ProbeFailed(_ clock.Instant, member int, err error) {
 	p := &k.probes.members[member]
 	p.inFlight, p.err = false, err
+	k.ledger.MissOut(member)
 	k.guard.lose(member)
 }
 
@@ -176,6 +177,9 @@ func (k *Keeper) sendProbes(now clock.Instant) {
 		if due := k.probeDue(now, i); due > now {
 			k.wakeAt(due)
 			continue
+		}
+		if p.sent == 0 && k.config.Spec.Members[i].Out {
+			k.ledger.AwaitOut(i, now)
 		}
 		p.sent, p.inFlight = now, true
 		if k.config.Spec.Members[i].Out {

@@ -46,7 +46,8 @@ func (ks *keepers) get(shard keyspace.Shard) *runner { return ks.all()[shard] }
 
 func (ks *keepers) configure(n *node, view *cluster.View) {
 	ks.farewells.follow(n, cmp.Or(ks.view, n.cluster.FirstView()), view)
-	ks.noteReplicas(n.cluster.Pasts(), cmp.Or(ks.view, n.cluster.FirstView()), view)
+	pasts := n.cluster.Pasts()
+	ks.noteReplicas(pasts, cmp.Or(ks.view, n.cluster.FirstView()), view)
 	ks.view, ks.outdated = view, n.editions.refusal() != ""
 	now, before, after := clock.Now(), ks.all(), map[keyspace.Shard]*runner{}
 	for i, spec := range view.Spec.Shards {
@@ -58,6 +59,9 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Memory: &ks.memory}
 		cfg.Superseded, cfg.HadReplicas = ks.outdated, ks.hadReplicas[i]
 		cfg.ReplicasInUse, cfg.Recorded = view.Replicas[shard] == cluster.ReplicasInUse, view.Censuses[shard]
+		if i < len(pasts) {
+			cfg.Rivals = pasts[i].Rivals
+		}
 		beCautious(&cfg, view)
 		r := before[shard]
 		switch {
@@ -72,7 +76,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			// Until its turn it goes on streaming, but spends only if that keeps the new keepers from it.
 			stale := r.config
 			stale.Superseded = stale.Superseded || ks.outdated || !cluster.Overlap(stale.Spec, spec)
-			stale.Recorded = cfg.Recorded
+			stale.Recorded, stale.Rivals = cfg.Recorded, cfg.Rivals
 			beCautious(&stale, view)
 			r.reconfigure(stale)
 		}

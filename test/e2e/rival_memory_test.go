@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 )
 
 func TestAMarkedMembersPromotionBindsKeepersThatCannotReachIt(t *testing.T) {
@@ -13,6 +14,8 @@ func TestAMarkedMembersPromotionBindsKeepersThatCannotReachIt(t *testing.T) {
 		c := prepare(t, async)
 		s := c.shards[0]
 		old, promoted, other := s.Primary(), s.Members[1], s.Members[2]
+		dark := new(relay.Valve)
+		s.listed[1].url = c.divert(s.listed[1].url, map[string]*relay.Valve{"n0": dark, "n1": dark, "n2": dark})
 		c.start(3)
 		c.awaitFresh()
 		c.command("member", "out", "0", promoted.Name)
@@ -25,7 +28,7 @@ func TestAMarkedMembersPromotionBindsKeepersThatCannotReachIt(t *testing.T) {
 			}
 		}
 
-		check(t, promoted.Stop(t.Context()))
+		heal := dark.Shut()
 		c.refuses(c.client.GetStrict, "trips:1", 3*bound) // The third node tries to stand in.
 		c.awaitPast(recorded(protocol.Usurper))
 		c.restartNodes()
@@ -35,7 +38,7 @@ func TestAMarkedMembersPromotionBindsKeepersThatCannotReachIt(t *testing.T) {
 		want := tripRow(1, 0)
 		if markIn {
 			want = tripRow(1, 1)
-			check(t, promoted.Start(t.Context()))
+			heal()
 			c.command("member", "in", "0", promoted.Name)
 			check(t, other.Stop(t.Context()))
 			check(t, old.Stop(t.Context()))

@@ -115,6 +115,8 @@ type Seat struct {
 	Guessed bool `json:",omitempty"`
 	// Away says that the member does not answer, or follows nobody.
 	Away bool
+	// LastHeard is what its clock showed before it last stopped answering. A server that had started by then is not that one, restarted.
+	LastHeard origin.ServerTime `json:",omitempty"`
 }
 
 // Stranger is a connection that has not been tied to a member.

@@ -65,6 +65,11 @@ type census struct {
 	endedAt clock.Instant
 	// inherited is what nodes have told of the census before this keeper's.
 	inherited protocol.Census
+	// removed are connections of former members that have yet to be tied or enrolled.
+	removed []protocol.Connection
+	// outrun is that of one which seems to have been promoted from the timeline outrunOn.
+	outrun   protocol.Connection
+	outrunOn wal.Timeline
 	// recorded is the News of etcd's census.
 	recorded protocol.Census
 	word     protocol.Word
@@ -142,12 +147,15 @@ func (l *Ledger) takeCensus() {
 		c.since = 0
 		return
 	}
+	last := c.roll
 	if c.taken {
-		c.roll = l.match(c.roll)
+		c.roll = l.match(last)
+		l.watchRemoved(last)
 		return
 	}
 	c.roll, c.since = l.match(l.knownRoll()), cmp.Or(c.since, l.now)
-	if l.StandbyMissing() {
+	l.noteRemoved()
+	if l.watchRemoved(last); l.StandbyMissing() {
 		l.proofs = nil // made before the other keeper's census came
 	}
 	_, at := l.connections()
@@ -226,7 +234,7 @@ func splitPools(roll *protocol.Roll) {
 func (l *Ledger) forgetCensus() {
 	c := &l.census
 	c.roll = l.knownRoll()
-	c.roll.Strangers, c.taken = nil, true
+	c.roll.Strangers, c.removed, c.outrunOn, c.taken = nil, nil, 0, true
 	connections, _ := l.connections()
 	for _, conn := range connections {
 		if conn.watchFrom(l.now); conn.silent && !slices.ContainsFunc(c.roll.Waived, conn.Is) {
@@ -302,6 +310,7 @@ func (l *Ledger) Inherit(told protocol.Census) {
 		better = !told.Recalled
 	}
 	if !c.taken && len(told.Members) > 0 && len(told.Seats) <= len(told.Members) && better {
+		l.noteOutrun(told)
 		c.inherited = told
 		l.takeCensus()
 	}

@@ -80,3 +80,24 @@ func TestAServerWithASlotIsWatchedThoughTheAddressThatLeftItWasDark(t *testing.T
 	s.connect(namedA, next)
 	s.misses(true)
 }
+
+func TestALaterKeeperWatchesAServerThatADarkAddressHasLeft(t *testing.T) {
+	t.Parallel()
+	for booted, another := range map[origin.ServerTime]bool{50: true, 150: false} {
+		s := newStory(t, config.AcksPrimary)
+		last, next := origin.Standby{PID: 2, Name: "one", Slot: "one"}, origin.Standby{PID: 3, Name: "two", Slot: "two"}
+		s.samples[a].Receiver, s.samples[b].Receiver, s.samples[b].Booted, s.samples[b].Clock, s.samples[b].Slot = 1, 2, 10, 100, "one"
+		s.connect(namedA, last, next)
+		for range 2 {
+			s.rounds(p, a)
+			s.relist(s.shard.Members[b])
+		}
+		s.rounds(p, a)
+		s.samples[b].Booted, s.samples[b].Slot = booted, "two"
+		s.connect(namedA, last, next)
+		s.rounds(p, a, b)
+		s.misses(false)
+		s.connect(namedA, next)
+		s.misses(another)
+	}
+}

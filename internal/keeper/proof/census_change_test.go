@@ -280,3 +280,75 @@ func TestARenamedMemberIsNoUnlistedStandby(t *testing.T) {
 	s.rounds(p, a, b)
 	s.misses(true)
 }
+
+func TestARemovedMemberIsMissedHoweverSoonItLeaves(t *testing.T) {
+	t.Parallel()
+	for _, standbys := range [][]origin.Standby{{namedA, oldB}, {standbyA, standbyB}} {
+		for probes := range 25 {
+			s := newCensus(t, config.AcksPrimary, standbys...)
+			s.relist()
+			for range probes {
+				s.probe(p, a)
+			}
+			s.samples[p].Standbys = standbys[:1]
+			s.rounds(p, a)
+			s.rounds(p, a)
+			// One that the new keeper never sees was stopped before its removal.
+			if s.StandbyMissing() != (probes > 0) {
+				t.Fatalf("%+v left after %d probes, and the problem is %q", standbys[1], probes, s.Problem())
+			}
+			s.Announce(s.now, "p")
+			s.rounds(p, a)
+			s.proves(100, p, a)
+		}
+	}
+}
+
+func TestAMemberWhoseURLHasChangedMayRestartSoonAfter(t *testing.T) {
+	t.Parallel()
+	for _, answering := range [][]int{{p, a, b}, {p, a}} {
+		s := newCensus(t, config.AcksPrimary, namedA, oldB)
+		s.relist(config.Member{Name: "B", URL: "another"})
+		for range 5 {
+			s.probe(answering...)
+		}
+		s.samples[b].Receiver = 0
+		s.connect(namedA)
+		s.misses(false)
+	}
+}
+
+// The second keeper has the old list for a while longer.
+func TestARemovedMemberThatIsPromotedBeforeTheNewKeepersFirstProbeIsMissed(t *testing.T) {
+	t.Parallel()
+	for _, promoted := range []bool{false, true} {
+		s := newCensus(t, config.AcksPrimary, namedA, oldB)
+		second := s.Ledger
+		s.relist()
+		first := s.Ledger
+		s.Ledger, s.samples[p].Standbys, s.samples[b].Receiver = second, []origin.Standby{namedA}, 0
+		if promoted {
+			s.promote(b, 100)
+		}
+		s.probe(p, a, b)
+		s.Ledger = first
+		s.probe(p, a)
+		s.Inherit(second.Census())
+		s.rounds(p, a)
+		s.misses(promoted)
+		s.Announce(s.now, "p")
+		s.Inherit(second.Census())
+		s.rounds(p, a)
+		s.proves(100, p, a)
+	}
+}
+
+// To a lone node, that looks like a replica which was stopped just before its removal.
+func TestARemovedMemberThatIsPromotedBeforeAnyKeeperLooksIsMissed(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	s.relist()
+	s.samples[p].Standbys = []origin.Standby{namedA}
+	s.rounds(p, a)
+	knownbug.Expect(t, "UK1", s.noticed())
+}

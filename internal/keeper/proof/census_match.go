@@ -65,7 +65,10 @@ func (m *matching) followConnections() {
 		if seat := &m.Seats[i]; seat.PID != 0 && m.attached(i) && !m.seated(i) {
 			m.vacate(i)
 		}
-		m.Seats[i].Away = !m.follows(i)
+		seat := &m.Seats[i]
+		if seat.Away = !m.follows(i); seat.PID != 0 && !m.attached(i) && m.seated(i) {
+			seat.LastHeard = m.members[i].attachment.clock
+		}
 	}
 	m.Others = slices.DeleteFunc(m.Others, func(c protocol.Connection) bool { return m.census.taken && m.lastShown(c) == nil })
 	endedOrAlive := func(c protocol.Connection) bool {
@@ -97,10 +100,12 @@ func (m *matching) followConnections() {
 // vacate ends the tie of a receiver that its member no longer shows. The connection may linger, or be that of a
 // server which the member's address has left.
 func (m *matching) vacate(i int) {
-	seat, displaced := m.Seats[i], m.members[i].attachment.displaced
+	seat, a := m.Seats[i], &m.members[i].attachment
+	// An earlier keeper may have been the last to hear that server.
+	another := a.receiver.booted != seat.ReceiverBooted && a.receiver.booted < seat.LastHeard && (seat.Slot == "" || !m.fellSilent(i))
 	m.Seats[i] = protocol.Seat{Connection: protocol.Connection{Name: seat.Name, Slot: seat.Slot}}
 	from := m.now
-	switch alive := displaced != 0 && displaced == seat.ReceiverBooted; {
+	switch alive := another || a.displaced != 0 && a.displaced == seat.ReceiverBooted; {
 	case alive && seat.Pooled:
 		splitPools(&m.Roll)
 	case alive:

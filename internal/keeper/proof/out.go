@@ -13,6 +13,11 @@ import (
 const (
 	// outPatience is how long proofs wait for a member that is marked out, and has been answering.
 	outPatience = 300 * time.Millisecond
+	// The probe that finds a promotion takes as long as several others, so a distant member has that much more, up to farPatience.
+	promotionProbes = 8
+	farPatience     = time.Second
+	// firstPatience is how long they wait for its first answer, which needs a new connection. A stand-in's trial lasts longer.
+	firstPatience = 600 * time.Millisecond
 	// usurperSilence is how long one that may have been promoted before its mark must stay silent for the mark to be believed.
 	usurperSilence = 10 * time.Second
 )
@@ -21,6 +26,8 @@ const (
 type absence struct {
 	// sent is when the last probe that it answered left.
 	sent clock.Instant
+	// awaitedUntil is how long proofs wait for its next answer.
+	awaitedUntil clock.Instant
 	// elsewhere says that it then showed a history which does not lead to the ledger's.
 	elsewhere bool
 	// leads is the history of which it was then the primary, and disowned one that the operator is known to have given up.
@@ -43,10 +50,27 @@ func (l *Ledger) markOut(now clock.Instant, m *Member) {
 	m.absence.replica = m.Sent != 0 && !m.Primary
 }
 
+// AwaitOut has proofs wait a little for the first probe of a member that is marked out.
+func (l *Ledger) AwaitOut(i int, sent clock.Instant) {
+	l.members[i].absence.awaitedUntil = sent.Add(firstPatience)
+}
+
+// MissOut ends that wait, since the probe has failed.
+func (l *Ledger) MissOut(i int) {
+	if a := &l.members[i].absence; a.sent == 0 {
+		a.awaitedUntil = 0
+	}
+}
+
 // ObserveOut takes the answer of a member that is marked out, which may show that the operator's word was broken.
 func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.Sample) {
 	a := &l.members[i].absence
 	a.elsewhere = !sample.History.Equal(l.history) && !l.history.Descends(sample.History)
+	patience := outPatience
+	if took := received.Sub(sent); took < outPatience {
+		patience = min(outPatience+promotionProbes*took, farPatience)
+	}
+	a.awaitedUntil = sent.Add(patience)
 	if l.now, a.sent = received, sent; sample.Primary {
 		moved := a.leads.Equal(sample.History) && a.committed != sample.Snapshot.Next
 		a.broke, a.writes = a.broke || a.replica || moved, a.writes || moved && sample.CanAcknowledge()
@@ -107,8 +131,7 @@ func (l *Ledger) inheritDisowned(histories []wal.History) {
 
 // Heeds reports whether proofs wait for a member although it is marked out.
 func (l *Ledger) Heeds(i int) bool {
-	sent := l.members[i].absence.sent
-	return l.shard.Members[i].Out && sent != 0 && l.now.Sub(sent) < outPatience
+	return l.shard.Members[i].Out && l.now < l.members[i].absence.awaitedUntil
 }
 
 // heardOutAt returns an instant since which all those members have answered.
