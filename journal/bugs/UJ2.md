@@ -13,7 +13,7 @@ PostgreSQL tells an event trigger only of the table that the command names.
 The trigger also checks each cached table that descends from that one, by inheritance or as a partition.
 
 ## Cost
-Each `ALTER TABLE` looks up the cached tables' ancestors.
+Each `ALTER TABLE` looks up the cached tables' ancestors. In a tester's one run with 200 cached tables, on a busy machine, an unrelated one went from 31 to 52 ms.
 
 ## Test
 `TestDDLOnAnInheritanceParentBreaksNoUpdate` fails without the fix.

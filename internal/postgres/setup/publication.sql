@@ -71,10 +71,11 @@ BEGIN
       RAISE WARNING 'publication freshet lists no partition by itself, so % has been taken out', surplus;
     END IF;
   END LOOP;
-  -- A grant belongs to a column, so one that this transaction has given a cached column's name has none yet.
+  -- A grant belongs to a column, so one that this transaction has given a cached column's name, or put in the key, has none yet.
   PERFORM freshet.grant_reads(t) FROM freshet.keys t
   WHERE relation = ANY (wanted) AND EXISTS (SELECT FROM pg_attribute a
-    WHERE attrelid = relation AND t.columns IS NOT NULL AND attname = ANY (t.columns || t.names) AND age(a.xmin) <= 0
+    WHERE attrelid = relation AND t.columns IS NOT NULL AND attname = ANY (t.columns || t.names)
+      AND (age(a.xmin) <= 0 OR EXISTS (SELECT FROM pg_constraint c WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey) AND age(c.xmin) <= 0))
       AND NOT has_column_privilege(reader, attrelid, attnum, 'SELECT'));
   wanted := ARRAY(SELECT unnest(wanted) EXCEPT SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication);
   FOR k IN SELECT * FROM freshet.keys WHERE relation = ANY (wanted) LOOP
@@ -130,7 +131,7 @@ BEGIN
     UNION
     -- A command that reaches down to a table's descendants names only that table.
     (WITH RECURSIVE lineage(relation, ancestor) AS (
-        SELECT relation, relation FROM freshet.keys WHERE TG_TAG = 'ALTER TABLE'
+        SELECT relation, relation FROM freshet.keys WHERE TG_TAG IN ('ALTER TABLE', 'ALTER FOREIGN TABLE')
         UNION
         SELECT relation, inhparent FROM lineage JOIN pg_inherits ON inhrelid = ancestor)
       SELECT relation FROM lineage JOIN pg_event_trigger_ddl_commands() ON classid = 'pg_class'::regclass AND objid = ancestor)
@@ -191,9 +192,9 @@ BEGIN
   END IF;
 
   BEGIN
-    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'ALTER TYPE' = ANY (evttags)) THEN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'ALTER FOREIGN TABLE' = ANY (evttags)) THEN
       DROP EVENT TRIGGER IF EXISTS freshet;
-      CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'CREATE TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'ALTER PUBLICATION',
+      CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'ALTER FOREIGN TABLE', 'CREATE TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'ALTER PUBLICATION',
         'DROP TABLE', 'DROP SCHEMA', 'DROP OWNED', 'DROP EXTENSION', 'DROP ACCESS METHOD', 'DROP DOMAIN', 'DROP TYPE', 'DROP COLLATION', 'DROP FUNCTION', 'DROP ROUTINE')
         EXECUTE FUNCTION freshet.follow_ddl();
       ALTER EVENT TRIGGER freshet ENABLE ALWAYS; -- also with session_replication_role = replica, as some migrations run

@@ -218,18 +218,29 @@ func TestDDLOnAnInheritanceParentBreaksNoUpdate(t *testing.T) {
 	pgtest.Exec(t, primary, "UPDATE trips SET v = 1")
 }
 
+func TestDDLOnAForeignParentBreaksNoUpdate(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, primary, "CREATE FOREIGN DATA WRAPPER w; CREATE SERVER s FOREIGN DATA WRAPPER w; CREATE FOREIGN TABLE base (id int, v int) SERVER s; "+
+		"CREATE TABLE trips (PRIMARY KEY (id)) INHERITS (base); INSERT INTO trips VALUES (1, 0)")
+	pgtest.Exec(t, primary, setup.SQL(specOf(1), 0, pgshard.TierRole))
+	pgtest.Exec(t, primary, "ALTER FOREIGN TABLE base DROP id")
+	pgtest.Exec(t, primary, "UPDATE trips SET v = 1")
+}
+
 func TestAColumnThatTakesACachedOnesNameMayBeRead(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
 	spec := specOf(1)
 	spec.Tables[0].Columns = []string{"amount", "note"}
-	pgtest.Exec(t, primary, "CREATE TABLE trips (id int PRIMARY KEY, amount int, note text)")
+	pgtest.Exec(t, primary, "CREATE TABLE trips (id int PRIMARY KEY, amount int, note text, uid int NOT NULL)")
 	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
 	for _, step := range []struct{ ddl, readable string }{
 		{"ALTER TABLE trips ADD wide bigint, ADD secret text", "amount id note"},
 		{"BEGIN; ALTER TABLE trips DROP amount; SAVEPOINT s; ALTER TABLE trips RENAME wide TO amount; COMMIT", "amount id note"},
-		{"REVOKE SELECT (note) ON trips FROM " + pgshard.TierRole, "amount id"},
-		{"ALTER TABLE trips ADD other int", "amount id"},
+		{"ALTER TABLE trips DROP CONSTRAINT trips_pkey, ADD PRIMARY KEY (uid)", "amount id note uid"},
+		{"REVOKE SELECT (note) ON trips FROM " + pgshard.TierRole, "amount id uid"},
+		{"ALTER TABLE trips ADD other int", "amount id uid"},
 	} {
 		pgtest.Exec(t, primary, step.ddl)
 		pgtest.Exec(t, primary, `DO $$ DECLARE got text := (SELECT string_agg(attname, ' ' ORDER BY attname) FROM pg_attribute
