@@ -311,8 +311,19 @@ func (l *Ledger) Inherit(told protocol.Census) {
 	}
 	if !c.taken && len(told.Members) > 0 && len(told.Seats) <= len(told.Members) && better {
 		l.noteOutrun(told)
+		l.watchLeft(told.Left)
 		c.inherited = told
 		l.takeCensus()
+	}
+}
+
+// watchLeft does what vacate would have, for the connections whose ties another keeper has ended.
+// What this keeper saw them confirm until then was their members', and is no sign of life.
+func (l *Ledger) watchLeft(left []protocol.Connection) {
+	for _, c := range left {
+		if p := l.lastShown(c); p != nil && !slices.ContainsFunc(l.census.inherited.Left, c.Is) {
+			p.watchFrom(l.now.Add(censusSteady))
+		}
 	}
 }
 
