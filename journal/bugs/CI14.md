@@ -20,3 +20,4 @@ None.
 
 ## Test
 `TestAReplicaMayReconnectWhileTheKeepersDoNotHearIt` plays that history, and failed before. The seed now passes at both commits.
+A connection can also outlive a short cut, with its PIDs. `TestAReplicasConnectionMayOutliveACutWhileTheKeepersDoNotHearIt` and `TestCutsThatConnectionsOutliveAmongRandomFaults` play such cuts.

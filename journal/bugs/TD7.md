@@ -23,3 +23,4 @@ stops reads when it ends, since it may be an unlisted standby's: one that no nod
 ## Test
 `TestConnectionsThatAreNoUnlistedStandbysMayLeave` and `TestAStandbyThatTookALostMembersPlaceIsCountedInTheEnd`. The tester's scripts showed the bug before, and hold now. `TestTheFirstKeeperOutlivesANamelessMembersOldConnection`,
 `TestANamelessMemberMayReconnectOutOfTheKeepersReach` and `TestANamelessMembersOldConnectionMayEndBesideAStandbyWithoutASlot` are expected to fail, one for each trigger.
+So are `TestAMemberMayRestartBesideAnUnlistedStandbyThatLooksTheSame` and `TestNoHistoryOfRoamingMembersIsRefusedThoughPooledAddressesMove`, in which that standby is the server which an address has just left.

@@ -25,3 +25,4 @@ The census carries a hash for each member, in reports, polls and etcd's `past/SH
 ## Test
 `TestAStandbyMayTakeAMembersPlace` and `TestAReplacedMemberThatStillFollowsIsCounted` failed before. `TestReplacingAMemberExcusesNoStandbyThatHasLeft` guards the other side.
 `TestAnUnlistedStandbyMayBeRenamedNeverPromoted` is expected to fail.
+So is each case of `TestAnUnlistedStandbyMayComeBack`: a return, a restart of the primary, a renaming and a listing. Each also holds that `freshet promoted` ends the refusal.

@@ -31,3 +31,4 @@ etcd's `past/SHARD` is written when a replica connects or goes away. Earlier rec
 `TestNoHistoryHidesAnUnlistedStandbyThatHasLeft` and `TestNoHistoryOfMembersAloneIsRefused` play seeded histories against the truth, and both failed before the rule. So did `TestNoLaterConnectionIsTakenForAStandbyThatHasLeft`,
 `TestACloneWithAMembersNameAndNoSlotIsAStrangerAtOnce`, `TestANewKeeperThatFirstHearsADeposedPrimaryInheritsAMissingStandby` and, on real servers, `TestAnotherStandbyWithItsNameAndSlotDoesNotEndTheRefusalForAPromotedOne`.
 The last step of `TestACloneWithTheNameOfAMemberThatIsDownIsAStranger` is expected to fail.
+The histories run with a busy and an idle primary. `TestNoSuddenMoveOfAnAddressHidesAStandbyOfAnIdlePrimary` is expected to fail.

@@ -47,10 +47,31 @@ type estate struct {
 	// escaped says that an unlisted standby has left since the operator last named the primary.
 	escaped bool
 	log     []string
+	traffic traffic
+	// broken is the first promise that the history broke.
+	broken error
 }
 
-func newEstate(t *testing.T, seed uint64) *estate {
-	e := &estate{story: newStory(t, config.AcksPrimary), random: rand.New(rand.NewPCG(seed, 0))}
+// traffic says whether the primary writes log. Only then does a live connection show that it is alive.
+type traffic string
+
+const (
+	busyPrimary traffic = "busy primary"
+	idlePrimary traffic = "idle primary"
+)
+
+func withEachTraffic(t *testing.T, test func(*testing.T, traffic)) {
+	t.Helper()
+	for _, each := range []traffic{busyPrimary, idlePrimary} {
+		t.Run(string(each), func(t *testing.T) {
+			t.Parallel()
+			test(t, each)
+		})
+	}
+}
+
+func newEstate(t *testing.T, seed uint64, traffic traffic) *estate {
+	e := &estate{story: newStory(t, config.AcksPrimary), random: rand.New(rand.NewPCG(seed, 0)), traffic: traffic}
 	e.Ledger = NewLedger(e.shard)
 	for i, name := range [...]string{a: "a", b: "b"} {
 		if i != p {
@@ -154,7 +175,9 @@ func (e *estate) list() {
 	e.samples[p].Standbys = nil
 	for _, w := range e.wires {
 		if w.Slot != "" && !w.lost {
-			w.Flushed = max(w.Flushed, e.samples[p].Held) + 1
+			if w.Flushed = max(w.Flushed, e.samples[p].Held); e.traffic == busyPrimary {
+				w.Flushed++
+			}
 		}
 		e.samples[p].Standbys = append(e.samples[p].Standbys, w.Standby)
 		w.watched++
@@ -181,14 +204,20 @@ func (e *estate) run(rounds int, check func()) {
 }
 
 func (e *estate) fail(what string) {
-	e.t.Fatalf("%s, after:\n%s\n%+v", what, strings.Join(e.log, "\n"), e.Census())
+	if e.broken == nil {
+		e.broken = fmt.Errorf("%s, after:\n%s\n%+v", what, strings.Join(e.log, "\n"), e.Census())
+	}
 }
 
 func TestNoHistoryHidesAnUnlistedStandbyThatHasLeft(t *testing.T) {
 	t.Parallel()
+	withEachTraffic(t, noHistoryHidesAnUnlistedStandbyThatHasLeft)
+}
+
+func noHistoryHidesAnUnlistedStandbyThatHasLeft(t *testing.T, traffic traffic) {
 	escapes := 0
 	for seed := range uint64(600) {
-		e := newEstate(t, seed)
+		e := newEstate(t, seed, traffic)
 		for range 40 {
 			i, lingers := a+e.random.IntN(2), e.random.IntN(2) == 0
 			switch e.random.IntN(12) {
@@ -224,6 +253,9 @@ func TestNoHistoryHidesAnUnlistedStandbyThatHasLeft(t *testing.T) {
 				}
 			})
 		}
+		if e.broken != nil {
+			t.Fatal(e.broken)
+		}
 	}
 	if escapes == 0 {
 		t.Error("no standby ever left")
@@ -233,8 +265,12 @@ func TestNoHistoryHidesAnUnlistedStandbyThatHasLeft(t *testing.T) {
 // Out of the keepers' reach, only a replica with its name and a slot that is named for it reconnects here.
 func TestNoHistoryOfMembersAloneIsRefused(t *testing.T) {
 	t.Parallel()
+	withEachTraffic(t, noHistoryOfMembersAloneIsRefused)
+}
+
+func noHistoryOfMembersAloneIsRefused(t *testing.T, traffic traffic) {
 	for seed := range uint64(150) {
-		e := newEstate(t, seed)
+		e := newEstate(t, seed, traffic)
 		serves := func() {
 			if e.StandbyMissing() {
 				e.fail("a member is taken for an unlisted standby")
@@ -276,5 +312,8 @@ func TestNoHistoryOfMembersAloneIsRefused(t *testing.T) {
 			}
 		}
 		e.run(int(time.Minute/(100*time.Millisecond)), serves)
+		if e.broken != nil {
+			t.Fatal(e.broken)
+		}
 	}
 }

@@ -5,14 +5,16 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // These histories add cascades, addresses that move, connections that have let go of their slots, and late replies.
 
-func newRoamingEstate(t *testing.T, seed uint64) *estate {
-	e := newEstate(t, seed)
+func newRoamingEstate(t *testing.T, seed uint64, traffic traffic) *estate {
+	e := newEstate(t, seed, traffic)
 	e.promote(p, 100)
 	e.samples[a].Booted, e.samples[b].Booted = 10, 20
 	e.samples[a].History, e.samples[b].History = e.samples[p].History, e.samples[p].History
@@ -93,9 +95,25 @@ func (e *estate) answerLate(i int) {
 
 func TestNoHistoryOfRoamingReplicasHidesAnUnlistedStandbyThatHasLeft(t *testing.T) {
 	t.Parallel()
+	withEachTraffic(t, func(t *testing.T, traffic traffic) {
+		if err := escapeBesideRoamingReplicas(t, traffic, traffic == busyPrimary); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// The server that an address has left confirms nothing, so it looks like that member before a restart.
+func TestNoSuddenMoveOfAnAddressHidesAStandbyOfAnIdlePrimary(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "TL1", escapeBesideRoamingReplicas(t, idlePrimary, true))
+}
+
+// escapeBesideRoamingReplicas returns the first history in which a standby leaves unnoticed.
+// sudden says whether one counts whose address has moved to a server that no keeper saw running beside it.
+func escapeBesideRoamingReplicas(t *testing.T, traffic traffic, sudden bool) error {
 	escapes := 0
 	for seed := range uint64(600) {
-		e := newRoamingEstate(t, seed)
+		e := newRoamingEstate(t, seed, traffic)
 		notices := func() {
 			if !e.escaped || e.Primary() < 0 {
 				return
@@ -112,7 +130,9 @@ func TestNoHistoryOfRoamingReplicasHidesAnUnlistedStandbyThatHasLeft(t *testing.
 				e.cascade(i)
 			case 3:
 				if e.own(i) != nil {
-					e.moveAddress(i, e.random.IntN(3)*15, notices)
+					rounds := e.random.IntN(3) * 15
+					last := e.moveAddress(i, rounds, notices)
+					last.twin = last.twin || rounds == 0 && !sudden
 				}
 			case 4:
 				e.idle(i)
@@ -133,16 +153,37 @@ func TestNoHistoryOfRoamingReplicasHidesAnUnlistedStandbyThatHasLeft(t *testing.
 			e.markTwins()
 			e.run(e.random.IntN(3)*e.random.IntN(16), notices)
 		}
+		if e.broken != nil {
+			return e.broken
+		}
 	}
 	if escapes == 0 {
 		t.Error("no standby ever left")
 	}
+	return nil
 }
 
 func TestNoHistoryOfRoamingMembersAloneIsRefused(t *testing.T) {
 	t.Parallel()
+	withEachTraffic(t, func(t *testing.T, traffic traffic) {
+		if err := refusalOfRoamingMembers(t, traffic, func(seat protocol.Seat) bool { return !seat.Pooled }); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// In a pool, the connection that ends may be that of the server which has just lost its address.
+func TestNoHistoryOfRoamingMembersIsRefusedThoughPooledAddressesMove(t *testing.T) {
+	t.Parallel()
+	withEachTraffic(t, func(t *testing.T, traffic traffic) {
+		knownbug.Expect(t, "TD7", refusalOfRoamingMembers(t, traffic, func(protocol.Seat) bool { return true }))
+	})
+}
+
+// refusalOfRoamingMembers returns the first history that is refused. Only the addresses of some seats may move.
+func refusalOfRoamingMembers(t *testing.T, traffic traffic, mayMove func(protocol.Seat) bool) error {
 	for seed := range uint64(300) {
-		e := newRoamingEstate(t, seed)
+		e := newRoamingEstate(t, seed, traffic)
 		serves := func() {
 			if e.StandbyMissing() {
 				e.fail("a member is taken for an unlisted standby")
@@ -155,8 +196,8 @@ func TestNoHistoryOfRoamingMembersAloneIsRefused(t *testing.T) {
 				e.reconnect(i, false)
 			case 1:
 				e.disconnect(i, false)
-			case 2: // In a pool, the connection that ends may be that of the server which has just lost its address.
-				if e.own(i) != nil && !e.Census().Seats[i].Pooled {
+			case 2:
+				if e.own(i) != nil && mayMove(e.Census().Seats[i]) {
 					last := e.moveAddress(i, e.random.IntN(3)*15, serves)
 					e.end(func(w *wire) bool { return w == last })
 				}
@@ -173,5 +214,9 @@ func TestNoHistoryOfRoamingMembersAloneIsRefused(t *testing.T) {
 				e.reconnect(i, false)
 			}
 		}
+		if e.broken != nil {
+			return e.broken
+		}
 	}
+	return nil
 }

@@ -170,6 +170,11 @@ func (w *World) separateMember(m *pgmodel.Member, d time.Duration) {
 	w.last(d, m.Reunite, "%s is cut off from the other members", m.Name)
 }
 
+func (w *World) stallMember(m *pgmodel.Member, d time.Duration) {
+	m.Stall()
+	w.last(d, m.Unstall, "%s's connections to the other members stall", m.Name)
+}
+
 func (w *World) delay(what string, setting *time.Duration, delay, d time.Duration) {
 	// What is already delayed stays so when the fault ends, and must not outlast the recovery.
 	delay = min(delay, 4*time.Second)

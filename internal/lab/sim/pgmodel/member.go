@@ -30,7 +30,9 @@ type Member struct {
 	awake   virtual.Gate
 	// cuts counts what separates it from the other members, and pastCuts all that ever has.
 	cuts, pastCuts int
-	primary        bool
+	// stalls counts the cuts that its connections outlive.
+	stalls  int
+	primary bool
 
 	// barred says that the operator has promised not to promote it. Records from before
 	// unaccountable were counted as safe without it, or it has had and lost them.
@@ -162,6 +164,15 @@ func (m *Member) Reunite() {
 	m.shard.replicate()
 }
 
+// Stall is a cut that ends before any timeout does. Until a matching Unstall, both ends keep each connection, and no log passes.
+func (m *Member) Stall() { m.stalls++ }
+
+// Unstall undoes a Stall.
+func (m *Member) Unstall() {
+	m.stalls--
+	m.shard.replicate()
+}
+
 func (m *Member) promote() {
 	old := m.tip().history
 	next := &wal.History{
@@ -185,7 +196,9 @@ func (m *Member) pids() (receiver, sender origin.PID) {
 	return origin.PID(cuts + m.upstream.run), origin.PID(cuts + m.run)
 }
 
-func (m *Member) canReceive() bool { return m.connected() && m.active() && m.upstream.active() }
+func (m *Member) canReceive() bool {
+	return m.connected() && m.active() && m.upstream.active() && m.stalls == 0 && m.upstream.stalls == 0
+}
 
 // counts reports whether a replica is synchronous, or else whether none is.
 func (m *Member) counts() bool {
