@@ -24,3 +24,10 @@ stops reads when it ends, since it may be an unlisted standby's: one that no nod
 `TestConnectionsThatAreNoUnlistedStandbysMayLeave` and `TestAStandbyThatTookALostMembersPlaceIsCountedInTheEnd`. The tester's scripts showed the bug before, and hold now. `TestTheFirstKeeperOutlivesANamelessMembersOldConnection`,
 `TestANamelessMemberMayReconnectOutOfTheKeepersReach` and `TestANamelessMembersOldConnectionMayEndBesideAStandbyWithoutASlot` are expected to fail, one for each trigger.
 So are `TestAMemberMayRestartBesideAnUnlistedStandbyThatLooksTheSame` and `TestNoHistoryOfRoamingMembersIsRefusedThoughPooledAddressesMove`, in which that standby is the server which an address has just left.
+
+## A further trigger
+The simulator found it: `TestTokensThatNameNoIncarnationKeepThePromises` with seed 760008194, at 5b357ee and f17c7ed. The primary froze for a second just after a replica had connected, too soon for a tie.
+Its next answer showed that another connection had ended, so the tie needed one more answer from the replica. That froze 6 ms later, and then crashed. Its connection had been enrolled by then.
+
+Enrolling only after that answer was weighed, and not built: a real unlisted standby could then leave unnoticed for as long as other connections keep ending.
+`TestAReplicaMayFailJustAsThePrimaryAnswersAgain` holds the history, and is expected to fail.

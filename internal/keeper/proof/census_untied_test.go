@@ -63,3 +63,25 @@ func TestAReplicaWithItsOwnNameMayRestartWhileAnotherIsOutOfReach(t *testing.T) 
 
 	knownbug.Expect(t, "UG2", ended(0, p, b).missesNone())
 }
+
+// A tie takes an answer from the replica after any other connection has ended, since its own may be the one that did.
+func TestAReplicaMayFailJustAsThePrimaryAnswersAgain(t *testing.T) {
+	t.Parallel()
+	failsAfter := func(answers int) error {
+		s, renewed := newCensus(t, config.AcksPrimary, namedA, oldB), origin.Standby{PID: 4, Name: "b"}
+		s.samples[b].Receiver, s.samples[p].Standbys = 4, []origin.Standby{namedA, renewed}
+		s.probe(p, a, b)
+		s.samples[a].Receiver, s.samples[p].Standbys = 0, []origin.Standby{renewed}
+		s.rounds(a, b)
+		s.probe(a, b, p)
+		for range answers {
+			s.probe(p, a, b)
+		}
+		s.connectWithoutB()
+		return s.missesNone()
+	}
+	if err := failsAfter(1); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "TD7", failsAfter(0))
+}
