@@ -12,12 +12,18 @@ A crash can leave half a record flushed, up to the end of a page, and a token th
 ## Fix
 Only multiples of 8,192 are spared. A server that is built with smaller pages is treated as if it did not say where its recovery ended.
 
-**Still open:** a commit that ends with its page, about one in 1,000. The token has the same position as one that was taken while half a record was flushed, and after a checkpoint the server no longer shows whether it began at a torn record.
-`freshet.token` could wait until the flush has left the page's end, or mark that no record was under way. That was not built.
+A commit that ends with its page, about one in 1,000, had the same position as a token that was taken while half a record was flushed. So had a token that was taken after a switch of segments.
+At a page's end, `freshet.token` now logs an empty message, flushes it and gives that position. It waits for no other process to act, and logs nothing at any other position.
+
+**Still open** on PostgreSQL 16, for a role that may not call `pg_logical_emit_message`, and for tokens from an earlier set-up. Two ways for 16 were weighed and not built:
+
+- To wait for the WAL writer, as `freshet.await_disk` does. An idle one looks only every 25 rounds, so one commit in 1,000 would take up to 5 s, and fail if its context is shorter.
+- To mark a whole record by a position just short of the page's end. Nodes that do not know the mark would take it for a position before the commit.
 
 ## Cost
 On a server with smaller pages, a restore that is first seen after a checkpoint is reported only for positions that its log has not reached again.
+A token at a page's end takes one more flush, and lies one message past its write. As with any token that points past its write, a failover or a recovery to between the two gives a false alarm.
 
 ## Test
-`TestARestoreThatIsSeenLateLacksAllThatWasFlushedPastIt` fails without the fix, and its last step is expected to fail.
-The tester's script now finds 1 of 1,500. The torn record in `TestTheFateOfAWritersToken` ends at 8,192, in place of 2,048.
+`TestARestoreThatIsSeenLateLacksAllThatWasFlushedPastIt` fails without the fix, and its last step, which is about a token at a page's end, is expected to fail.
+`TestATokenDoesNotPassForATornRecordWhenItsCommitEndsWithThePage` fails without the message, and is expected to fail on PostgreSQL 16. The tester's script now finds 0 of 1,500. The torn record in `TestTheFateOfAWritersToken` ends at 8,192, in place of 2,048.

@@ -48,6 +48,21 @@ BEGIN
 END
 $$;
 
+-- How far the log is flushed. Half a record can be flushed up to a page's end, and a crash then loses no write, so nodes cannot
+-- always call such a position lost. This moves past one, by a message that it flushes. PostgreSQL 16 has no function for that.
+CREATE OR REPLACE FUNCTION freshet.flushed() RETURNS pg_lsn
+LANGUAGE plpgsql AS $$
+DECLARE
+  flushed pg_lsn := pg_current_wal_flush_lsn();
+BEGIN
+  WHILE (flushed - '0/0') % 8192 = 0 LOOP
+    EXIT WHEN has_function_privilege(to_regprocedure('pg_catalog.pg_logical_emit_message(boolean, text, text, boolean)')::oid, 'EXECUTE') IS NOT TRUE;
+    flushed := pg_logical_emit_message(false, 'freshet', '', true);
+  END LOOP;
+  RETURN flushed;
+END
+$$;
+
 -- Waits until the commits so far are durable, or with a position, those before it. A commit that logs nothing waits for no replica,
 -- although it may be a retry that has found its write done. After any other, this has nothing to wait for. It returns a flush position past them.
 CREATE OR REPLACE FUNCTION freshet.await_durable(target pg_lsn, quorum boolean) RETURNS pg_lsn
@@ -57,8 +72,10 @@ DECLARE
 BEGIN
   IF (flushed >= target) IS NOT TRUE THEN
     PERFORM freshet.await_disk();
-    flushed := pg_current_wal_flush_lsn();
+    flushed := freshet.flushed();
     target := flushed;
+  ELSIF (flushed - '0/0') % 8192 = 0 THEN
+    flushed := freshet.flushed();
   END IF;
   IF quorum THEN
     IF NOT freshet.await_quorum(target) THEN
@@ -129,7 +146,7 @@ BEGIN
       RAISE 'no token: the wait for the log before the commit to become durable was cancelled' USING ERRCODE = 'object_not_in_prerequisite_state';
     END;
   ELSE
-    flushed := pg_current_wal_flush_lsn();
+    flushed := freshet.flushed();
   END IF;
 
   -- The first eight digits of a WAL file's name are its timeline.
