@@ -80,3 +80,32 @@ func TestAnAsynchronousCommitThatWasReadOutlivesACrash(t *testing.T) {
 	})
 	c.reads(session.Get, "trips:1", tripRow(1, 1))
 }
+
+// An idle server with archive_timeout rests at the end of a segment, where a crash could also have torn a record.
+func TestAReaderHearsOfARestoreThoughTheLogLastRestedAtASegmentsEnd(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	restore := s.snapshot(s.Primary())
+	c.start(1)
+	s.exec(padding)
+	session := c.resume("")
+	eventually(t, func() error {
+		s.setRev(1, 1)
+		c.reads(session.GetStrict, "trips:1", tripRow(1, 1))
+		return complain(session.Token() != "", "the write settled before it was read")
+	})
+	reader := session.Token()
+	s.exec("SELECT pg_switch_wal()")
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1))
+	c.nodes[0].Pause()
+	restore()
+	for rev := range 3 {
+		s.setRev(2, rev)
+		s.exec("SELECT pg_switch_wal()")
+	}
+	s.exec("CHECKPOINT")
+	c.nodes[0].Resume()
+	c.follows("trips:1", tripRow(1, 0))
+	c.isToldOnce(reader, "trips:1", tripRow(1, 0))
+}

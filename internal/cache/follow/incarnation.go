@@ -26,6 +26,8 @@ type logIdentity struct {
 	abandoned wal.History
 	// heldAt is when the node learned how far the incarnation had flushed.
 	heldAt clock.Instant
+	// heldWhole is the most that it was seen to have flushed, other than to a page's end, where a record may be torn.
+	heldWhole wal.LSN
 	// A later incarnation has been waiting since pendingAt to be shown to continue the log, unless that is zero.
 	pendingAt clock.Instant
 	// followed is how much of the incarnation's log was applied. What is applied beyond that came from a replica, and may be a later one's.
@@ -102,6 +104,7 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 		if theirs.Held > ours.Held {
 			s.heldAt = now
 		}
+		s.noteWhole(theirs.Held)
 		if theirs.Seen > ours.Seen {
 			if ours.Astray, ours.Member, ours.Heritage = theirs.Astray, theirs.Member, theirs.Heritage; ours.Unquorate == wal.Never {
 				ours.Unquorate = theirs.Held // The keeper may not have seen the time without a quorum.
@@ -115,7 +118,7 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 	case theirs.Booted == 0: // The keeper has not heard from the primary.
 	case ours.Booted == 0 || theirs.Seen > s.next.BootedAt:
 		// A later one, since it answered once ours was known: a restart, or else B above.
-		if theirs.Lost || theirs.Undoes(*ours) {
+		if theirs.Lost || s.undoneBy(theirs) {
 			s.startOver(now, report)
 		} else if !s.adoptRestart(now, report) {
 			return false
@@ -137,8 +140,21 @@ func (s *Shard) setIncarnation(now clock.Instant, incarnation protocol.Incarnati
 		s.noteNewRun(now, true)
 		s.next.Lineage.Conferred = now.Add(conferTime)
 	}
-	s.incarnation, s.heldAt, s.pendingAt = incarnation, now, 0
+	s.incarnation, s.heldAt, s.heldWhole, s.pendingAt = incarnation, now, 0, 0
 	s.next.Booted, s.next.BootedAt = incarnation.Booted, now
+	s.noteWhole(incarnation.Held)
+}
+
+func (s *Shard) noteWhole(held wal.LSN) {
+	if held%wal.Page != 0 {
+		s.heldWhole = max(s.heldWhole, held)
+	}
+}
+
+// undoneBy reports whether an incarnation lacks log that the node's had. That may last have been seen at
+// a page's end, as after a switch of segments, which shows less than an earlier position does.
+func (s *Shard) undoneBy(later protocol.Incarnation) bool {
+	return later.Undoes(s.incarnation) || later.Undoes(protocol.Incarnation{Booted: s.incarnation.Booted, Held: s.heldWhole})
 }
 
 // noteNewRun records a lapse, unless nothing shows the new run to have another log, and the node has been in touch throughout.
@@ -278,7 +294,7 @@ func (s *Shard) startOver(now clock.Instant, report *protocol.Report) {
 	theirs := report.Incarnation
 	if s.incarnation.Booted != theirs.Booted {
 		s.undone = s.incarnation.Booted
-		theirs.Doubted = theirs.Doubted && !theirs.Undoes(s.incarnation)
+		theirs.Doubted = theirs.Doubted && !s.undoneBy(theirs)
 	}
 	s.noteNewRun(now, false)
 	s.rewind(now, report.History, 0)
