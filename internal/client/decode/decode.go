@@ -158,7 +158,9 @@ func (d *decoder) preferDBTags(columns, members *layout) {
 	}
 	d.columns = columns
 	d.value = func(text []byte, of column.Type, v reflect.Value) error {
-		if text[0] == '{' && columns.names(text) > members.names(text) {
+		// A composite's members are columns, so a json tag that fits one of them does so by chance.
+		composite := len(of.Members) > 0 && of.Kinds&column.JSON == 0
+		if text[0] == '{' && (columns.names(text) > members.names(text) || composite && columns.namesByDBTag(text)) {
 			return columns.decode(text, of, v, false)
 		}
 		return decodeItself(text, v)

@@ -146,6 +146,16 @@ func (l *layout) names(object []byte) (count int) {
 	return count
 }
 
+// namesByDBTag reports whether an object has a member that a db tag names, and the json tag of that field does not.
+func (l *layout) namesByDBTag(object []byte) bool {
+	for members := (items{rest: object[1:], end: '}'}); members.next(); {
+		if i, ok := l.exact[string(members.name)]; ok && l.fields[i].dbOnly {
+			return true
+		}
+	}
+	return false
+}
+
 // fold appends a name in lower case and without separators, so that CurrentTripID is current_trip_id.
 func fold(dst, name []byte) []byte {
 	for i, c := range name {

@@ -3,6 +3,7 @@ package decode_test
 import (
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"reflect"
 	"testing"
@@ -169,4 +170,36 @@ func TestAJSONColumnReadsBackAsEncodingJSONWroteIt(t *testing.T) {
 	if err := decode.Row(row, &got); err != nil || !got.Fare.Valid || !reflect.DeepEqual(got.Fare.V, want) {
 		t.Errorf("%s gave %+v, %v", row, got, err)
 	}
+}
+
+// profile calls the column display_name "name" in its JSON.
+type profile struct {
+	Shown string `db:"display_name" json:"name"`
+}
+
+func (p *profile) UnmarshalJSON(text []byte) error {
+	type plain profile
+	return json.Unmarshal(text, (*plain)(p))
+}
+
+func TestACompositeIsDecodedByDBTagsThoughAJSONTagFitsAnotherMember(t *testing.T) {
+	row, text := []byte(`{"profile":{"name":"ann7","display_name":"Ann"}}`), column.Type{Kinds: column.Plain}
+	shown := func(of column.Type) string {
+		var got struct{ Profile profile }
+		if err := decode.Typed(row, column.Type{Members: map[string]column.Type{"profile": of}}, &got); err != nil {
+			t.Fatal(err)
+		}
+		return got.Profile.Shown
+	}
+	if got := shown(column.Type{Members: map[string]column.Type{"name": text, "display_name": text}}); got != "Ann" {
+		t.Errorf("a composite gave %q", got)
+	}
+	if got := shown(column.Type{Kinds: column.JSON}); got != "ann7" {
+		t.Errorf("a JSON column gave %q", got)
+	}
+	var broken error
+	if shown(column.Type{}) != "Ann" {
+		broken = errors.New("a composite in a row of unknown type is taken for a JSON column")
+	}
+	knownbug.Expect(t, "TB7", broken)
 }
