@@ -228,3 +228,36 @@ func TestACrashDuringTheCommitLeavesItUnknown(t *testing.T) {
 	}()
 	_ = w.expect(t.Context(), freshet.ErrCommitUnknown)
 }
+
+// mutedConn loses the commit of the empty transaction, as a network does that has just failed.
+type mutedConn struct {
+	net.Conn
+	muted func()
+}
+
+func (c mutedConn) Write(p []byte) (int, error) {
+	if !bytes.HasSuffix(p, []byte("\x0bcommit\x00")) {
+		return c.Conn.Write(p)
+	}
+	c.muted()
+	return len(p), nil
+}
+
+func TestCommitSQLReturnsWhenItsContextEndsInTheSecondRoundTrip(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 0, config.AcksPrimary)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	settings := hooked(t, shard.Primary(), nil)
+	settings.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		// This only ends a call that would hang.
+		time.AfterFunc(time.Minute, func() { _ = conn.Close() })
+		return mutedConn{conn, cancel}, err
+	}
+	began := time.Now()
+	_, err := committers["CommitSQL"](t, ctx, settings)
+	if took := time.Since(began); err != nil || ctx.Err() == nil || took >= time.Minute {
+		t.Errorf("got %v after %s, with the context at %v", err, took, ctx.Err())
+	}
+}
