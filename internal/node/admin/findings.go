@@ -180,7 +180,11 @@ func (s ShardStatus) Findings() (findings []Finding) {
 			f.Remedy = "Reads go on, but one more failure may stop them. Repair the member."
 		default:
 			f.Problem = "no proof of freshness without " + f.Problem
-			f.Remedy = fmt.Sprintf("Repair it; freshet doctor says how. If it is not the primary any more and will not be promoted, run: freshet member out %d %s", s.Shard, shell.Word(m.Name))
+			f.Remedy = "Repair it; freshet doctor says how."
+			// A shard's last member in service cannot be marked out.
+			if slices.ContainsFunc(s.Members, func(other MemberStatus) bool { return other.Name != m.Name && !other.Out }) {
+				f.Remedy += fmt.Sprintf(" If it is not the primary any more and will not be promoted, run: freshet member out %d %s", s.Shard, shell.Word(m.Name))
+			}
 		}
 		findings = append(findings, f)
 	}

@@ -37,7 +37,7 @@ func TestADeadMemberIsNamedOnceWithTheCommandThatEndsTheWait(t *testing.T) {
 	_, refused := postgres.Dial(t.Context(), member)
 	shard := ShardStatus{
 		Shard: 3, Problems: []string{fmt.Sprint("no proof of freshness: member pg 2: ", refused)},
-		Members: []MemberStatus{{Name: "pg 2", Role: Unreachable, Problem: refused.Error()}},
+		Members: []MemberStatus{{Name: "pg 2", Role: Unreachable, Problem: refused.Error()}, {Name: "pg 3", Role: Replica}},
 	}
 	got := fmt.Sprint(shardFindings([]ShardStatus{shard}))
 	if strings.Count(got, "connection refused") != 1 || !strings.Contains(got, "freshet member out 3 'pg 2'") {
@@ -78,5 +78,14 @@ func TestAFullEtcdIsNamedAndThePeerPortIsNotBlamed(t *testing.T) {
 	s := Status{Etcd: EtcdFull, Nodes: []NodeStatus{{}}}
 	if got := fmt.Sprint(s.nodeFindings()); !strings.Contains(got, "etcdctl alarm disarm") || strings.Contains(got, "within seconds") {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestStatusDoesNotAdviseToMarkTheLastMemberOut(t *testing.T) {
+	for _, others := range [][]MemberStatus{nil, {{Name: "pg1", Role: Replica, Out: true}}} {
+		got := ShardStatus{Members: append(others, MemberStatus{Name: "pg0", Role: Unreachable})}.Findings()
+		if len(got) != 1 || strings.Contains(got[0].Remedy, "member out") || !strings.Contains(got[0].Remedy, "freshet doctor") {
+			t.Errorf("got %v", got)
+		}
 	}
 }
