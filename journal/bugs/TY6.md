@@ -32,4 +32,4 @@ If a shard is moved properly while no node can hear it, and then removed, the se
 ## Test
 `TestALossIsReportedAfterItsShardHasBeenRemoved` fails without the fix. The tester's script gets `LOST` now.
 `TestNodesThatStartAfterAShardsRemovalReportWhatItHadLost` and `TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved` fail without the record and the refusal.
-The second has a case that is expected to fail, and so is `TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost`.
+The second has a case that is expected to fail, and so are `TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost` and `TestAWriteOnASeizedShardThatAnswersUntilItsRemovalIsNotPassedOver`.

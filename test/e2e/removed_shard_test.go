@@ -147,3 +147,23 @@ func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
 		check(t, passedOver())
 	})
 }
+
+func TestAWriteOnASeizedShardThatAnswersUntilItsRemovalIsNotPassedOver(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})
+	heir, seized := c.shards[0], c.shards[1]
+	c.remembers(1, origin.Tenure{Shard: 1, Epoch: 1})
+	loser := c.tokenOf(seized.Primary(), 1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	heir.exec("SELECT freshet.seize('{1,3}', 5)")
+	c.withholds("trips:1", "two shards say that they own")
+	c.removeLastShard()
+	c.follows("trips:1", tripRow(1, 0))
+	var broken error
+	eventually(t, func() error {
+		row, err := c.resume(loser).Get(c.Context(), "trips:1")
+		broken = complain(err != nil, "the session got %s, with no word of its lost write", row)
+		return complain(err == nil || errors.Is(err, freshet.ErrWriteLost) || strings.Contains(err.Error(), "start a new session"), "%v", err)
+	})
+	knownbug.Expect(t, "TY6", broken)
+}
