@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -55,10 +56,13 @@ func (c *Cluster) RecordPast(ctx context.Context, shard keyspace.Shard, past pro
 	})
 }
 
-// RecordStrangers stores a census if it has a stranger that etcd's lacks. Any node may do so.
+// RecordStrangers stores a census if it has a stranger that etcd's lacks, or takes for connected though it has left. Any node may do so.
 func (c *Cluster) RecordStrangers(ctx context.Context, shard keyspace.Shard, census protocol.Census) error {
 	return c.amendPast(ctx, shard, func(stored protocol.Past) protocol.Past {
-		if stored.Census.Overlooks(census) && replaces(census, stored.Census) {
+		left := slices.ContainsFunc(stored.Census.Strangers, func(old protocol.Stranger) bool {
+			return !old.Gone && slices.ContainsFunc(census.Strangers, func(s protocol.Stranger) bool { return s.Gone && s.Is(old.Connection) })
+		})
+		if (left || stored.Census.Overlooks(census)) && replaces(census, stored.Census) {
 			stored.Census = census
 		}
 		return stored

@@ -34,3 +34,17 @@ func TestEtcdKeepsAStrangerUntilACensusAccountsForIt(t *testing.T) {
 	must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: witness}))
 	expect("after a keeper that missed the pardon has written", 0)
 }
+
+func TestAnyKeepersNodeRecordsThatAStrangerHasLeft(t *testing.T) {
+	a := newWorld(t).join("a")
+	census := func(gone bool) protocol.Census {
+		return protocol.Census{System: 7, Timeline: 1, Members: []protocol.MemberID{1, 2},
+			Roll: protocol.Roll{Strangers: []protocol.Stranger{{Connection: protocol.Connection{PID: 4, Name: "dr"}, Gone: gone}}}}
+	}
+	for _, gone := range []bool{false, true, false} {
+		must(t, a.RecordStrangers(t.Context(), 0, census(gone)))
+	}
+	if got := a.View().Censuses[0].Strangers; len(got) != 1 || !got[0].Gone {
+		t.Errorf("the view has the strangers %+v", got)
+	}
+}

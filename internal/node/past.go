@@ -17,6 +17,8 @@ func (n *node) sharePasts() (stop func()) {
 	n.cache.RecallPasts(n.cluster.Pasts())
 	n.cache.RecallRemains(n.cluster.Remains())
 	return repeat(pastTick, func(ctx context.Context) {
+		view := n.cluster.View()
+		n.cache.RecallCensuses(len(view.Spec.Shards), view.Censuses)
 		n.cache.RecallRemains(n.cluster.Remains())
 		for _, last := range n.cache.Removed() {
 			_ = n.cluster.RecordRemoved(ctx, last) // the next round tries again

@@ -17,7 +17,7 @@ That includes a stranger that was still connected when the witness died. It also
 No node writes a census that lacks one of the record's strangers, unless it has a later word or another timeline, or has tied that connection. The write depends on the record's revision.
 Any keeper's node now writes a census that adds a stranger, since the first keeper may be the one that is away.
 
-The news takes a moment to arrive. A keeper that had lost etcd as well waits for it anyway, since it may have missed a change of members. One that regains most other nodes first need not wait, which was not tried.
+The news takes a moment to arrive. A keeper that had lost etcd as well waits for it anyway, since it may have missed a change of members. One that regains most other nodes first need not wait: see [UP1](UP1.md).
 
 ## Cost
 No format changes. A lone primary now has a record once `freshet promoted` has been run for it. A keeper that starts while etcd holds an outdated stranger may need `freshet promoted`.

@@ -60,7 +60,9 @@ type Keepers struct {
 	// soleGuard, if set, gets every want: see chooseGuards.
 	soleGuard *Link
 	census    protocol.Census
-	rivals    protocol.Rivals
+	// Recorded is the News of the census in etcd, which a keeper may be unable to reach.
+	Recorded protocol.Census
+	rivals   protocol.Rivals
 }
 
 // NewKeepers returns keepers that feed a shard, once they are configured. They may be ticked before that.
@@ -259,7 +261,7 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	return poll
 }
 
-// censusFor returns the latest census, unless a keeper has its own and another misses a standby.
+// censusFor returns the latest census, unless a keeper has its own and another misses a standby, or etcd says that one did.
 // The latest may be that keeper's own every time, and it would then never learn of the standby.
 func (ks *Keepers) censusFor(k *Link) protocol.Census {
 	for _, other := range ks.links {
@@ -267,6 +269,11 @@ func (ks *Keepers) censusFor(k *Link) protocol.Census {
 			slices.ContainsFunc(c.Strangers, func(s protocol.Stranger) bool { return s.Gone }) {
 			return *c
 		}
+	}
+	missed := ks.Recorded
+	missed.Strangers = slices.DeleteFunc(slices.Clone(missed.Strangers), func(s protocol.Stranger) bool { return !s.Gone })
+	if len(k.census.Members) > 0 && k.census.Overlooks(missed) {
+		return missed
 	}
 	return ks.census
 }

@@ -1,9 +1,11 @@
 package follow
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 func TestASilentKeepersLastProblemDoesNotHideAPresentOne(t *testing.T) {
@@ -27,4 +29,30 @@ func TestAKeeperIsToldOfAStandbyThatTheOtherMissesWhicheverReportedLast(t *testi
 	if ks.census.Word.At++; ks.censusFor(unaware).Word.At != ks.census.Word.At {
 		t.Error("a census from before the operator's word hides that word")
 	}
+}
+
+func TestAKeeperIsToldOfAStandbyThatOnlyEtcdMisses(t *testing.T) {
+	own := protocol.Census{System: 1, Timeline: 1, Members: []protocol.MemberID{1}}
+	standby := protocol.Stranger{Connection: protocol.Connection{PID: 7, Booted: 1}, Gone: true}
+	told := func(keeper protocol.Census, recorded protocol.Stranger) bool {
+		k := &Link{census: keeper}
+		ks := &Keepers{links: []*Link{k}, census: keeper}
+		ks.Recorded = protocol.Census{System: 1, Timeline: 1, Roll: protocol.Roll{Strangers: []protocol.Stranger{recorded}}}
+		return len(ks.censusFor(k).Strangers) > 0
+	}
+	if !told(own, standby) {
+		t.Error("it is told only its own census")
+	}
+	pardoned, promoted, tied := own, own, own
+	pardoned.Word.At, promoted.Timeline, tied.Others = 1, 2, []protocol.Connection{standby.Connection}
+	for _, keeper := range []protocol.Census{pardoned, promoted, tied} {
+		if told(keeper, standby) {
+			t.Errorf("%+v is told of a standby that it has accounted for", keeper)
+		}
+	}
+	var unaware error
+	if standby.Gone = false; !told(own, standby) {
+		unaware = errors.New("it is not told of a standby whose witness died before it left")
+	}
+	knownbug.Expect(t, "UP1", unaware)
 }
