@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -183,10 +184,12 @@ var errNoAnswer = errors.New("it does not answer")
 
 // remedy names the command that ends the wait for a member, where one does.
 func (k *Keeper) remedy(member int) string {
-	if k.ledger.Quorum() && !k.ledger.Marked() && !k.ledger.Announced(member) || k.ledger.IsPrimary(member) {
+	members := k.config.Spec.Members
+	last := !slices.ContainsFunc(members, func(m config.Member) bool { return !m.Out && m.Name != members[member].Name })
+	if last || k.ledger.Quorum() && !k.ledger.Marked() && !k.ledger.Announced(member) || k.ledger.IsPrimary(member) {
 		return ""
 	}
-	return fmt.Sprintf("; if it will not be promoted, run: freshet member out %d %s", k.config.Shard, k.config.Spec.Members[member].Name)
+	return fmt.Sprintf("; if it will not be promoted, run: freshet member out %d %s", k.config.Shard, members[member].Name)
 }
 
 // problem explains a stale horizon.

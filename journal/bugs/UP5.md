@@ -4,7 +4,7 @@
 A review (a model).
 
 ## How it showed
-For a dead lone member it printed `freshet member out`, which is always refused for the last member in service.
+For a dead lone member it printed `freshet member out`, which is always refused for the last member in service. So did a read's error, if no keeper had heard that member.
 
 ## Cause
 The advice did not look at the other members.
@@ -16,4 +16,4 @@ It is given only if another member is in service. After a seizure, `status` also
 None.
 
 ## Test
-`TestStatusDoesNotAdviseToMarkTheLastMemberOut` fails without the fix. The shard in `TestADeadMemberIsNamedOnceWithTheCommandThatEndsTheWait` has gained a second member.
+`TestStatusDoesNotAdviseToMarkTheLastMemberOut` and `TestARefusalAdvisesToMarkAMemberOutOnlyIfAnotherIsInService` fail without the fix. The shard in `TestADeadMemberIsNamedOnceWithTheCommandThatEndsTheWait` has gained a second member.
