@@ -19,7 +19,7 @@ func (k *Keeper) awaitsBound(g *grant) bool {
 	answered := func(i int) bool { return i >= 0 && k.ledger.Member(i).Sent >= g.filledAt && k.ledger.OnHistory(i) }
 	replica, primary := k.ledger.Member(g.member), k.ledger.Primary()
 	switch {
-	case answered(g.member) && replica.Held >= g.fill.Upper:
+	case answered(g.member) && replica.Replayed >= g.fill.Upper: // what it has received may end inside the commit
 	case answered(g.member) && replica.Started == g.run && replica.After < g.fill.Upper,
 		answered(primary) && k.ledger.Member(primary).Held < g.fill.Upper:
 		g.fill.Upper--

@@ -21,12 +21,14 @@ type archivedFill struct {
 	// After the fill, the replica is at replayed. It may be seen to rest there, and may have restarted.
 	replayed         wal.LSN
 	rests, restarted bool
+	// received is set if its stream had brought a part of the next record.
+	received wal.LSN
 }
 
 // bound returns the upper bound that nodes are given, or zero if the row is held back.
 func (c archivedFill) bound(t *testing.T) wal.LSN {
 	d := &distant{script: newScript(c.acks, "p", "a", "b")}
-	d.Keeper = New(d.now, d.config, 1, d)
+	d.Keeper = New(d.now, d.config, 1, scoutless{d})
 	for i := range d.samples {
 		d.samples[i].Locked, d.samples[i].Catalog = origin.Locks{true, true}, tripsIn(1)
 	}
@@ -43,7 +45,7 @@ func (c archivedFill) bound(t *testing.T) wal.LSN {
 	}
 	demand := d.leases.demands["trips:1"]
 	replica := &d.samples[demand.current.member]
-	if replica.Held, replica.Replayed, replica.After = c.replayed, c.replayed, c.replayed+1; c.rests {
+	if replica.Held, replica.Replayed, replica.After = max(c.replayed, c.received), c.replayed, c.replayed+1; c.rests {
 		replica.After = c.replayed
 	}
 	if c.restarted {
@@ -83,10 +85,16 @@ func TestWhatADeadPrimaryLeftUnsentDoesNotRaiseAFillsBound(t *testing.T) {
 
 // The two replicas would give a proof that ends before the commit, and that satisfies the row's token.
 func TestAFillIsHeldBackWhileItMayShowACommitThatOnlyTheArchiveHas(t *testing.T) {
-	for _, c := range []archivedFill{{}, {answers: true}, {rests: true, restarted: true}} {
+	for _, c := range []archivedFill{{}, {answers: true}, {rests: true, restarted: true}, {received: 120}} {
 		c.acks, c.seen, c.primary, c.replayed = config.AcksQuorum, 100, 150, 100
 		if got := c.bound(t); got != 0 {
 			t.Errorf("%+v: the row may be of a commit that ends at 150, and went out with the bound %v", c, got)
 		}
+	}
+}
+
+func TestAHalfReceivedRecordDoesNotRaiseTheBoundOfAReplicaThatRests(t *testing.T) {
+	if got := (archivedFill{acks: config.AcksQuorum, seen: 150, primary: 150, replayed: 100, received: 120, rests: true}).bound(t); got != 100 {
+		t.Errorf("the bound is %v", got)
 	}
 }

@@ -22,6 +22,8 @@ or if the replica's replay was seen to wait between two records. The set-up's fu
 
 No signal was found that needs no right. By `xlogrecovery.c`, `pg_last_xact_replay_timestamp` moves only after the replay LSN. A snapshot needs an earlier one of the same position to compare with, which a new keeper lacks.
 
+This left out a record that had been received in part: see [UO1](UO1.md).
+
 ## Cost
 A miss from such a replica waits for one round of probes, and is refused while the replica stays in one record.
 Under `quorum` with a set-up that lacks the function, it is refused unless the primary answers and has no more log, or replay moves on. The refusal and `freshet doctor` say to run the set-up.

@@ -61,7 +61,7 @@ type Fill struct {
 	// Upper is such that a member or stream that has reached it has every commit the snapshot
 	// held. See PrimaryUpper and ReplicaUpper.
 	Upper wal.LSN
-	// Archived says that Upper is past all that the replica has received, in case it was replaying a commit from an archive.
+	// Archived says that the replica may have been replaying a commit from an archive, of which it had received at most a part.
 	Archived bool
 	// Epoch is that of the bucket's claim, in the row's snapshot.
 	Epoch keyspace.Epoch

@@ -220,8 +220,8 @@ func (r *results) takeRow(values [][]byte) {
 		r.upper = origin.ReplicaUpper(lsn(values[1]), lsn(values[2]))
 		if r.primary {
 			r.upper = origin.PrimaryUpper(lsn(values[0]))
-		} else if replayed := lsn(values[1]); restores && lsn(values[2]) <= replayed {
-			r.upper, r.archived = origin.ReplicaUpper(replayed, 0), true
+		} else if restores {
+			r.upper, r.archived = origin.ReplicaUpper(lsn(values[1]), 0), true
 		}
 	}
 }
