@@ -17,7 +17,7 @@ import (
 
 // Waiting reads of all shards share one budget of memory, so a shard that is unlikely to answer may have only a few.
 const (
-	// maxWaiters bounds the reads that wait on one healthy shard. Half as many again may, of tables that have few.
+	// maxWaiters bounds the reads that wait on one healthy shard. Half as many again may, of tables or clients that have few.
 	maxWaiters = 16 << 10
 	// maxStalled bounds those that wait for a shard's proofs to resume, and those that wait to be routed.
 	maxStalled = 4 << 10

@@ -77,6 +77,21 @@ func (b *backlog) hasPlace(t *tableBacklog, room int64) bool {
 	return t == nil || 2*t.Load()*b.tables.Load() < max(room, b.Load())
 }
 
+// passes reports whether a gate with this room lets all of a table's reads by.
+func (b *backlog) passes(t *tableBacklog, room int64) bool {
+	return b.hasPlace(t, room) || !t.gated.Load()
+}
+
+// passing returns how many reads of such tables wait. Some table must have had a waiting read.
+func (b *backlog) passing(room int64) (reads int64) {
+	for _, t := range *b.byTable.Load() {
+		if b.passes(t, room) {
+			reads += t.Load()
+		}
+	}
+	return reads
+}
+
 func (b *backlog) countFor(key string) *tableBacklog {
 	if counts := b.byTable.Load(); counts != nil {
 		table, _ := keyspace.TableName(key)

@@ -52,12 +52,13 @@ func modest(r *Read, waiters int64) bool { return int64(r.Waiting) < max(modestW
 // admits reports whether one more read may wait. The last of the room is kept for the keys that are
 // read most, whose fills save the most misses, and for clients that ask for little.
 func (g *gate) admits(b *backlog, table *tableBacklog, r *Read, heat uint8) bool {
-	if b.hasPlace(table, g.room) || !table.gated.Load() {
+	if b.passes(table, g.room) {
 		return true
 	}
 	waiters := b.Load()
 	if modest(r, waiters) {
-		return waiters < g.modestRoom
+		// What other tables bring past the gate must not take the last of the room.
+		return waiters < g.modestRoom || r.Waiting < modestWaiting && waiters-b.passing(g.room) < g.modestRoom
 	}
 	return waiters < g.room*int64(4+min(heat, 12))/8
 }

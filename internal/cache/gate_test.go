@@ -284,3 +284,31 @@ func TestATableThatHasAllTheWaitingReadsLeavesRoomForABurstOfAnother(t *testing.
 		t.Errorf("%d reads wait", waiters)
 	}
 }
+
+func TestBurstsOfTwoTablesLeaveRoomForAModestClient(t *testing.T) {
+	p := newPressed(onTime, 0)
+	p.addTables("u", "v", "w")
+	p.offer(0, onTime)
+	for _, table := range []byte("ttttttuuuvvvwww") {
+		for waiting := 0; p.admitted(table, waiting); waiting++ {
+		}
+		for _, other := range []byte("tu") {
+			if !p.admitted(other, 0) {
+				t.Fatalf("a client's only read of %c is refused, with %d waiting", other, p.shard(0).waiters.Load())
+			}
+		}
+	}
+}
+
+func TestABurstThatPassesAnotherTablesGateLeavesRoomForItsModestClients(t *testing.T) {
+	p := newPressed(late, 0)
+	p.addTables("u")
+	if p.offer(3000, 2*time.Second) == 0 {
+		t.Fatal("there is no gate")
+	}
+	for i := range 2000 {
+		if p.admitted('u', i); i%100 == 0 && !p.admitted('t', 0) {
+			t.Fatalf("a client's only read is refused, with %d waiting", p.shard(0).waiters.Load())
+		}
+	}
+}

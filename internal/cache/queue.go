@@ -98,8 +98,13 @@ func (s *waiting) full(now clock.Instant, w *waiter, key string) bool {
 		return waiters >= maxStalled
 	default:
 		// A client may take only as much as it leaves, so some room is always there for a modest one.
-		// Nor can one table, which may be locked, shut out the others.
-		return waiters+int64(w.Waiting) >= maxWaiters && (waiters >= maxWaiters*3/2 || !s.waiters.hasPlace(s.waiters.countFor(key), 0))
+		asked := waiters + int64(w.Waiting)
+		if asked < maxWaiters {
+			return false
+		}
+		// The rest is for tables that have few reads, since another may be locked, and for the modest clients whose room those take.
+		table := s.waiters.countFor(key)
+		return asked >= maxWaiters*3/2 || !s.waiters.hasPlace(table, 0) && (w.Waiting >= modestWaiting || table.Load() >= maxWaiters)
 	}
 }
 
