@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/settings"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
@@ -33,8 +34,7 @@ WHERE %[2]s <= CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE 
 func (m *making) outgrow(ctx context.Context, target postgres.Target, conn *pgconn.PgConn, slot string, made origin.StreamStart) (origin.StreamStart, bool, error) {
 	start := made
 	m.awaitsRecords()
-	// The member logs each advance, so they come ever more slowly.
-	for began := time.Now(); time.Since(began) < m.limit; time.Sleep(max(blockerPoll, time.Since(began)/8)) {
+	for began := time.Now(); time.Since(began) < m.limit; time.Sleep(advancePause(time.Since(began))) {
 		if ended, err := awaitWriters(ctx, conn, onPrimary, m.limit-time.Since(began)); !ended {
 			return start, false, err
 		}
@@ -48,6 +48,11 @@ func (m *making) outgrow(ctx context.Context, target postgres.Target, conn *pgco
 		}
 	}
 	return start, false, nil
+}
+
+// advancePause spaces advances out ever more, since the member logs each. But it ends an idle session, and the slot with it.
+func advancePause(spent time.Duration) time.Duration {
+	return min(max(blockerPoll, spent/8), settings.Patience/4)
 }
 
 // advance moves a slot to the end of the log, and returns that. It returns zero if that is not flushed yet.
