@@ -312,3 +312,25 @@ func TestABurstThatPassesAnotherTablesGateLeavesRoomForItsModestClients(t *testi
 		}
 	}
 }
+
+func TestTablesThatPassAnothersGateAreBoundedAndThenComeBehindIt(t *testing.T) {
+	for _, burst := range []int{0, 2 * maxWaiters} {
+		p := newPressed(late, 0)
+		tables := []string{"u", "v", "w", "x", "y", "z"}
+		p.addTables(tables...)
+		if p.offer(300, 3500*time.Millisecond) == 0 {
+			t.Fatal("there is no gate")
+		}
+		for i := range burst {
+			p.admitted(tables[i%len(tables)][0], greedy)
+		}
+		if waiters := p.shard(0).waiters.Load(); waiters > maxWaiters*3/2 {
+			t.Errorf("%d reads wait after a burst of %d", waiters, burst)
+		}
+		p.offered = strings.Join(tables, "")
+		p.offer(3000, 3*time.Second) // a second until their first reads time out, and another until those before the gate have
+		if waiters, g := p.shard(0).waiters.Load(), p.shard(0).gate.Load(); g == nil || waiters > g.room {
+			t.Errorf("after a burst of %d, %d reads wait behind the gate %+v", burst, waiters, g)
+		}
+	}
+}

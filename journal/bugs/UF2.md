@@ -23,3 +23,4 @@ A table that begins to overload a node is shed only once the node is strained, e
 ## Test
 `TestAGateThatOneTableFillsAdmitsABurstOfAnother` and `TestATableThatHasAllTheWaitingReadsLeavesRoomForABurstOfAnother` failed before. `TestATableThatOverloadsANodeComesBehindAnothersGate` checks that a second table is still shed.
 `TestTablesThatAreAllOverloadedShareOneGate` now overloads its six tables, where it had overloaded a seventh. Its bounds are the same.
+`TestTablesThatPassAnothersGateAreBoundedAndThenComeBehindIt` bounds six tables beside the gate of a seventh. The fix caused [UO2](UO2.md).
