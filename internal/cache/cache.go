@@ -71,8 +71,9 @@ type Cache struct {
 	pressure  pressure
 	strays    fresh.Strays
 	warmer    *warm.Warmer
-	// inquiries and adopted belong to CheckPlacement. The second has the rows that the cluster knows to be misplaced.
+	// inquiries, watched and adopted belong to CheckPlacement. The last has the rows that the cluster knows to be misplaced.
 	inquiries map[shardTable]*inquiry
+	watched   map[shardTable]round
 	adopted   map[shardTable]adoption
 	siblings  *sibling.Siblings
 	// pasts are for the shards of the first Configure.

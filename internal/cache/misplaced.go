@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/freshet/freshet/internal/cache/follow"
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -17,14 +16,8 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-const (
-	// inquiryInterval bounds the reads that CheckPlacement makes, for each table of a shard.
-	inquiryInterval = time.Second
-	// Every row is held until its owner's feed has covered this long after it, in case that brings its deletion.
-	deletionWait = 2 * time.Second
-	// sampleSize is how many of the other rows are then kept, for each table of a shard. If routing is wrong, any of them shows it.
-	sampleSize = 16
-)
+// inquiryInterval bounds the reads that CheckPlacement makes, for each table of a shard.
+const inquiryInterval = time.Second
 
 // inquiry asks a bucket's owner for a row that another shard has streamed.
 type inquiry struct {
@@ -52,84 +45,98 @@ func (q *inquiry) Answer(answer Answer) { q.answer.Store(&answer) }
 // row too, it is a copy. If not, the routing may be wrong, and the table's other rows as hard to find.
 // So none of them is reported absent until that row has gone, or one that came with it or after it has turned out to be a copy.
 // A row that its owner has just deleted is no sign of that, since a copy lags. It puts only its own key in doubt, for as long as it stays,
-// unless rows come faster than the shard can hold them.
+// unless there are more such rows than the shard can name.
+// A row that was written during its bucket's release counts until it has gone, whatever the owner has.
 // Calls must not overlap, and should come several times a second.
 func (c *Cache) CheckPlacement(now clock.Instant) (news []string) {
 	inquiries, misplaced, lingering := map[shardTable]*inquiry{}, map[string]string{}, map[string]string{}
 	found, lingered := map[shardTable]origin.Misplaced{}, c.knowledge.Layout().Lingering
+	before, watched := c.knowledge.Layout().Misplaced, map[shardTable]round{}
 	c.adoptMisplaced(now)
 	for _, s := range *c.shards.Load() {
-		var strays map[string][]follow.StrayRow
-		c.withShard(s.id, func(s *shard) { strays = s.feed.Unclaimed() })
-		for table, rows := range strays {
+		var rows, stranded map[string][]string
+		crowded := map[string]bool{}
+		c.withShard(s.id, func(s *shard) {
+			rows, stranded = s.feed.Unclaimed(), s.feed.Stranded()
+			for table := range rows {
+				crowded[table] = s.feed.Crowded(table)
+			}
+		})
+		for table, keys := range rows {
 			at := shardTable{s.id, table}
-			crowded := slices.ContainsFunc(rows, func(r follow.StrayRow) bool { return r.Crowded })
-			late, unexplained := c.sift(now, s.id, rows)
-			for _, key := range late {
-				m := origin.Misplaced{Shard: s.id, Table: table, Key: key, Lingers: true}
-				if lingering[key], found[at] = lingered[key], cmp.Or(found[at], m); lingering[key] == "" {
-					lingering[key] = m.Problem()
+			unexplained := crowded[table]
+			keys = slices.DeleteFunc(keys, func(key string) bool {
+				deleted, _ := c.ownersFeed(now, key)
+				if deleted || lingered[key] != "" {
+					late := origin.Misplaced{Shard: s.id, Table: table, Key: key, Lingers: true}
+					lingering[key], found[at] = late.Problem(), cmp.Or(found[at], late)
+				} else {
+					unexplained = true
 				}
-			}
-			keys := unexplained
+				return deleted && !crowded[table]
+			})
 			if len(keys) == 0 {
-				keys = late
+				continue
 			}
-			q := c.pursue(now, s.id, c.inquiries[at], keys, crowded)
-			if inquiries[at] = q; len(unexplained) == 0 && !crowded {
+			q := c.pursue(now, s.id, c.inquiries[at], keys, crowded[table])
+			if inquiries[at] = q; !unexplained {
 				q.lacking = ""
 			} else if q.lacking != "" {
 				found[at] = origin.Misplaced{Shard: s.id, Table: table, Key: q.lacking}
 				misplaced[table] = found[at].Problem()
 			}
 		}
+		for table, keys := range stranded {
+			at := shardTable{s.id, table}
+			found[at] = origin.Misplaced{Shard: s.id, Table: table, Key: keys[0], Stranded: true}
+			misplaced[table] = found[at].Problem()
+			if watched[at] = c.watched[at]; watched[at].turn == 0 {
+				news = append(news, misplaced[table])
+			}
+			watched[at] = c.watch(now, s.id, watched[at], keys)
+		}
 	}
-	c.inquiries = inquiries
+	c.inquiries, c.watched = inquiries, watched
 	c.shareMisplaced(now, found)
 	for _, m := range c.knowledge.Layout().Owners.Misplaced {
 		if m.Key != "" && !m.Lingers && c.shard(m.Shard) != nil {
 			misplaced[m.Table] = cmp.Or(misplaced[m.Table], m.Problem())
 		}
 	}
-	if !maps.Equal(lingered, lingering) {
-		c.knowledge.Change(func(l *fresh.Layout) {
-			for key, why := range l.Lingering {
-				if lingered[key] == "" { // A release has added it meanwhile.
-					lingering[key] = why
-				}
-			}
-			l.Lingering = lingering
-		})
+	if !maps.Equal(c.knowledge.Layout().Lingering, lingering) {
+		c.knowledge.Change(func(l *fresh.Layout) { l.Lingering = lingering })
 	}
-	if before := c.knowledge.Layout().Misplaced; !maps.Equal(before, misplaced) {
-		c.knowledge.Change(func(l *fresh.Layout) { l.Misplaced = misplaced })
+	if !maps.Equal(before, misplaced) {
 		for table, why := range misplaced {
-			if before[table] == "" {
+			if before[table] == "" && !slices.Contains(news, why) {
 				news = append(news, why)
 			}
 		}
+		c.knowledge.Change(func(l *fresh.Layout) {
+			for table, why := range l.Misplaced {
+				if why != before[table] { // A release has set it meanwhile.
+					misplaced[table] = why
+				}
+			}
+			l.Misplaced = misplaced
+		})
 	}
 	return news
 }
 
-// sift returns the keys of the rows that put only their own key in doubt, and of a sample of the others. The shard forgets the rest.
-func (c *Cache) sift(now clock.Instant, id keyspace.Shard, rows []follow.StrayRow) (late, unexplained []string) {
-	lingered := c.knowledge.Layout().Lingering
-	var surplus []follow.StrayRow
-	for _, r := range slices.Backward(rows) {
-		switch deleted, horizon := c.ownersFeed(now, r.Key); {
-		case deleted || lingered[r.Key] != "":
-			late = append(late, r.Key)
-		case len(unexplained) < sampleSize || horizon.Sub(r.Heard) < deletionWait:
-			unexplained = append(unexplained, r.Key)
-		default:
-			surplus = append(surplus, r)
-		}
+// round is how far a node has got in looking for a table's stranded rows on their shard.
+type round struct {
+	turn  int
+	asked clock.Instant
+}
+
+// watch looks for the next of the keys on their shard, when that is due.
+func (c *Cache) watch(now clock.Instant, id keyspace.Shard, r round, keys []string) round {
+	if r.turn > 0 && now.Sub(r.asked) < inquiryInterval {
+		return r
 	}
-	c.withShard(id, func(s *shard) { s.feed.Forget(surplus) })
-	slices.Reverse(late)
-	slices.Reverse(unexplained)
-	return late, unexplained
+	c.askIfStillThere(now, id, keys[r.turn%len(keys)])
+	return round{r.turn + 1, now}
 }
 
 // pursue takes the answer to the last inquiry, if any, and starts the next when it is due. It goes through the keys from the newest.

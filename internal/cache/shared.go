@@ -37,7 +37,7 @@ func (c *Cache) adoptMisplaced(now clock.Instant) {
 			a.key = ""
 		} else if m.Key != "" && a.key != m.Key && l.Slots.Set.Has(keyspace.SlotOf([]byte(m.Key))) {
 			c.withShard(m.Shard, func(s *shard) {
-				if s.feed.Suspect(now, m.Key) {
+				if s.feed.Suspect(now, m) {
 					a.key = m.Key
 				}
 			})

@@ -20,21 +20,21 @@ and the others read as absent for 30 s. So once a table's 16 remembered rows ove
 
 A row that arrives within those 30 s now stays excused for as long as the shard has it.
 
-Any busy copy overflows 16 rows, so that rule met plain use. Three moves by a subscription that stalled for 0.7 s at a time, under inserts and deletes on three nodes, had 867 of 5,359 reads of other buckets' absent keys refused,
+Any busy copy overflows 16 rows, so that rule meets plain use. Three moves by a subscription that stalled for 0.7 s at a time, under inserts and deletes on three nodes, had 867 of 5,359 reads of other buckets' absent keys refused,
 and 253 of 2,128 under a heavier load. A prompt subscription and a copy in batches had none.
 
-A node now holds every such row until the owner's feed has covered 2 s after it. It keeps all that the owner has deleted, each of which puts only its own key in doubt, and the newest 16 of the others.
-It asks the owner for those others first, so late copies cannot hide a misplaced row. The rule for an overflow now begins at 16,384 rows. The same two runs then had none refused, of 6,807 and 2,772.
+**A failed attempt.** A node held up to 16,384 rows for a table, each until the owner's feed had covered 2 s after it. It then kept all that the owner had deleted, and the newest 16 of the others.
+The same two runs had none refused, of 6,807 and 2,772. But a tester found two wrong answers ([UM1](UM1.md), [UM2](UM2.md)), refusals that outlasted their rows by minutes ([UM3](UM3.md)), and a busy idle node ([UM5](UM5.md)).
+Those are worse than a refusal, so the change was undone. The stalling copy then had 804 of 5,609 reads refused.
+On a crowded machine, a subscription with no stalls but with very short-lived rows had 2,807 of 4,663 refused, and 3,024 of 5,191 with the code from before the attempt.
 
 **What remains (open):** the table's absences are still refused, until a copied row is found on the owner, if the row arrives over 30 s or 16,384 deletions after its deletion, or the node did not see the deletion row by row,
-or the copy is late and has more than 16,384 rows that have yet to be checked. A node cannot tell the first two from misplaced rows.
+or the copy is late and has more than 16 rows that have yet to be checked. A node cannot tell the first two from misplaced rows. The last needs every such key to be remembered, by later nodes too.
 
 ## Cost
 With several shards, a map write for each deletion, and up to 32,768 hashes and times for each shard. The refusal for a misplaced row begins a poll or two later, and a second at most.
-During a copy, a node holds up to 16,384 keys for each table and shard, and goes through them ten times a second.
+A busy copy of short-lived rows overflows the 16, and so still meets this bug.
 
 ## Test
 `TestALateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` and `TestManyRowsThatLeaveTheirOwnerForAWrongShardDoNotReadAsAbsent`.
-`TestAVeryLateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` failed while the excuse expired. `TestALateCopyOfManyDeletedRowsHoldsUpOnlyTheirOwnKeys` failed with room for 16 rows.
-`TestAMisplacedRowIsNoticedAmongManyLateCopies` and `TestMoreRowsThanANodeHoldsLeaveTheirOwnerForAWrongShardAndDoNotReadAsAbsent` guard the other side.
-`TestACopyOfARowWhoseDeletionNoNodeSawHoldsUpOnlyItsOwnKey` is expected to fail.
+`TestAVeryLateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` failed while the excuse expired. `TestALateCopyOfManyDeletedRowsHoldsUpOnlyTheirOwnKeys` is expected to fail.

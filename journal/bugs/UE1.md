@@ -11,13 +11,13 @@ The application wrote during the move, against its steps. The release's scan doe
 
 ## Fix
 A node keeps the last writes of each bucket that a shard owns. When it hears of a release, and before it routes by it, it looks back at those past the position where the release began ([UB2](UB2.md)).
-Each such row puts its own key in doubt until the owner has it or the old shard has not. No other row can excuse it. The tester's script now has 5 of 5 refused, in both of its forms.
+At first each such row put only its own key in doubt, which left [UM2](UM2.md) and [UM4](UM4.md). It now refuses its table's absences until it has left the old shard. The tester's script now has 5 of 5 refused, in both of its forms.
 
 Two fixes in SQL were weighed and not built. To lock the tables would stop writes to every bucket for the whole scan. To read the rows only after the release has committed would make every first call return NULL,
 which breaks scripts that rightly call once.
 
-What is left is part of [K5](K5.md). A node must have followed the write, and etcd names only one such row for each shard and table. A row is also missed if its bucket's share of later writes came during the same release,
-and the new shard has all their keys. A node that hears of the release before the write treats it as in UB2. An update or a deletion during the release is not noticed: the new shard serves the row that was copied, as a query would.
+A node must have followed the write, or the row is one of [K5](K5.md)'s. UM4 has what else is left. A node that hears of the release before the write treats it as in UB2.
+After an update or a deletion during the release, the new shard serves the row that was copied, as a query would.
 
 ## Cost
 With several shards, a node copies the key of each change. It holds up to 65,536 of them, or 4 for each bucket if that is more. The time was not measured.

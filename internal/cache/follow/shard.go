@@ -61,7 +61,8 @@ type sighting struct {
 func NewShard(id keyspace.Shard, knowledge *fresh.Knowledge, entries *memory.Memory, lose func(Loss)) *Shard {
 	s := &Shard{id: id, knowledge: knowledge, memory: entries, next: fresh.View{Shard: id}, slots: new(fresh.Slots)}
 	s.lose, s.lostAt, s.droppedAt = lose, map[Loss]clock.Instant{}, map[string]clock.Instant{}
-	s.patches, s.unclaimed.tables, s.written = map[string]*patch{}, map[string]strayRows{}, map[keyspace.Bucket]lastWrites{}
+	s.patches, s.unclaimed.tables, s.written = map[string]*patch{}, strayTables{}, map[keyspace.Bucket]lastWrites{}
+	s.unclaimed.stranded = strayTables{}
 	s.publish()
 	return s
 }

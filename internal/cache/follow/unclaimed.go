@@ -3,7 +3,6 @@ package follow
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 
@@ -15,90 +14,66 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// maxUnclaimed bounds the rows that are held for a table.
-const maxUnclaimed = 16 << 10
+// maxUnclaimed is enough that a copy is not known only by rows which its source has since deleted.
+const maxUnclaimed = 16
 
-// unclaimed holds the rows that the shard has written in buckets which it does not own.
+// unclaimed holds, by table, the newest rows that the shard has written in buckets which it does not own, oldest first.
 // They are copies, as for a move, or else rows that the application routes otherwise than the cache does.
 type unclaimed struct {
-	tables map[string]strayRows
-	// written counts those writes.
-	written uint64
+	tables strayTables
+	// stranded are kept apart, so that no copy can push them out.
+	stranded strayTables
 }
 
-// strayRows are one table's, by key.
-type strayRows map[string]StrayRow
+type strayTables map[string][]strayRow
 
-// StrayRow is a row of a bucket that its shard does not own.
-type StrayRow struct {
-	Key string
-	// Heard is when the feed brought it.
-	Heard clock.Instant
-	// Crowded says that other rows were forgotten, to make room, while this one was held.
-	Crowded bool
-
+type strayRow struct {
+	key    string
 	bucket keyspace.Bucket
-	// commit is Never if no other row can show that this one is a copy.
 	commit wal.LSN
-	number uint64
-}
-
-func (rows strayRows) oldestFirst() []StrayRow {
-	return slices.SortedFunc(maps.Values(rows), func(a, b StrayRow) int { return cmp.Compare(a.number, b.number) })
-}
-
-// strays returns the rows of a key's table, or nil.
-func (s *Shard) strays(key string) strayRows {
-	table, _ := keyspace.TableName(key)
-	return s.unclaimed.tables[table]
+	// heard is when the feed brought it.
+	heard clock.Instant
+	// crowded says that an older row was forgotten, to make room, while this one was held.
+	crowded bool
 }
 
 func (s *Shard) noteUnclaimed(now clock.Instant, change *origin.Change, at wal.LSN) {
+	table, _ := keyspace.TableName(change.Key)
+	if !change.Leaves() {
+		s.unclaimed.stranded.forget(table, func(r strayRow) bool { return r.key == change.Key })
+	}
+	rows, known := s.unclaimed.tables[table]
+	same := func(r strayRow) bool { return r.key == change.Key }
+	i := slices.IndexFunc(rows, same)
+	crowded := i >= 0 && rows[i].crowded
+	rows = slices.DeleteFunc(rows, same)
 	// A write from before the release is only left behind. The facts bound its position, if the claim does not give it.
 	claim, had := s.Facts.Ownership.Claim(change.Bucket)
 	if !claim.Owned && change.Leaves() && (!had || at > min(s.Facts.Since, cmp.Or(claim.Released, wal.Never))) {
-		s.holdStray(StrayRow{Key: strings.Clone(change.Key), Heard: now, bucket: change.Bucket, commit: at})
-	} else {
-		delete(s.strays(change.Key), change.Key)
-	}
-}
-
-func (s *Shard) holdStray(row StrayRow) {
-	rows := s.strays(row.Key)
-	if rows == nil {
-		table, _ := keyspace.TableName(row.Key)
-		rows = strayRows{}
-		s.unclaimed.tables[table] = rows
-	}
-	s.unclaimed.written++
-	row.number, row.Crowded = s.unclaimed.written, row.Crowded || rows[row.Key].Crowded
-	if rows[row.Key] = row; len(rows) > maxUnclaimed {
-		all := rows.oldestFirst()
-		for _, r := range all {
-			r.Crowded = true
-			rows[r.Key] = r
+		rows = append(rows, strayRow{key: strings.Clone(change.Key), bucket: change.Bucket, commit: at, heard: now, crowded: crowded})
+		if len(rows) > maxUnclaimed {
+			oldest := 0
+			if slices.ContainsFunc(s.knowledge.Layout().Owners.Misplaced, func(m origin.Misplaced) bool { return m.Shard == s.id && m.Key == rows[0].key }) {
+				oldest++ // To forget the row that the cluster remembers would say that it has gone.
+			}
+			rows = slices.Delete(rows, oldest, oldest+1)
+			for i := range rows {
+				rows[i].crowded = true
+			}
 		}
-		s.Forget(all[:maxUnclaimed/2])
+	} else if !known {
+		return
 	}
-}
-
-// Forget drops rows that Unclaimed returned, unless they have been written again.
-// It keeps one that the cluster remembers, since to forget that would say that it has gone.
-func (s *Shard) Forget(rows []StrayRow) {
-	remembered := s.knowledge.Layout().Owners.Misplaced
-	for _, r := range rows {
-		if held := s.strays(r.Key); held[r.Key].number == r.number &&
-			!slices.ContainsFunc(remembered, func(m origin.Misplaced) bool { return m.Shard == s.id && m.Key == r.Key }) {
-			delete(held, r.Key)
-		}
-	}
+	s.unclaimed.tables[strings.Clone(table)] = rows
 }
 
 // Suspect takes a row that another node saw written. It reports false while the row's table cannot be routed.
-func (s *Shard) Suspect(now clock.Instant, key string) bool {
-	l := s.knowledge.Layout()
+func (s *Shard) Suspect(now clock.Instant, m origin.Misplaced) bool {
+	l, key := s.knowledge.Layout(), m.Key
 	bucket, err := l.Bucket(key)
-	if err == nil {
+	if err == nil && m.Stranded {
+		s.strand(now, m.Table, key)
+	} else if err == nil {
 		// It belongs to no commit that the feed will bring.
 		s.noteUnclaimed(now, &origin.Change{Key: key, Bucket: bucket, Op: origin.Invalidate}, wal.Never)
 	}
@@ -113,46 +88,67 @@ func unroutable(l *fresh.Layout, key string, err error) bool {
 
 // Holds reports whether such a row is still thought to be on the shard.
 func (s *Shard) Holds(key string) bool {
-	_, held := s.strays(key)[key]
-	return held
+	table, _ := keyspace.TableName(key)
+	return s.unclaimed.tables.has(table, key) || s.unclaimed.stranded.has(table, key)
+}
+
+func (u strayTables) has(table, key string) bool {
+	return slices.ContainsFunc(u[table], func(r strayRow) bool { return r.key == key })
+}
+
+func (u strayTables) forget(table string, gone func(strayRow) bool) {
+	if rows, known := u[table]; known {
+		u[strings.Clone(table)] = slices.DeleteFunc(rows, gone)
+	}
 }
 
 // Excuse forgets a row that has turned out to be a copy, those of its commit, and the earlier ones of its bucket.
 func (s *Shard) Excuse(key string) {
-	rows := s.strays(key)
-	copied, held := rows[key]
-	if delete(rows, key); held && copied.commit != wal.Never {
-		maps.DeleteFunc(rows, func(_ string, r StrayRow) bool {
-			return r.commit == copied.commit || r.commit < copied.commit && r.bucket == copied.bucket
+	table, _ := keyspace.TableName(key)
+	rows := s.unclaimed.tables[table]
+	if i := slices.IndexFunc(rows, func(r strayRow) bool { return r.key == key }); i >= 0 {
+		copied := rows[i]
+		s.unclaimed.tables[table] = slices.DeleteFunc(rows, func(r strayRow) bool {
+			return r.commit == copied.commit || r.commit < copied.commit && copied.commit != wal.Never && r.bucket == copied.bucket
 		})
 	}
 }
 
 // Vacated forgets a row that a later fill did not find on this shard. The feed does not bring every deletion.
 func (s *Shard) Vacated(result *protocol.Result) {
-	key := result.Entry.Key
-	if rows := s.strays(key); result.Entry.System == s.next.History.System && rows[key].Heard < result.OwnHorizon {
-		delete(rows, key)
+	table, _ := keyspace.TableName(result.Entry.Key)
+	if result.Entry.System == s.next.History.System {
+		gone := func(r strayRow) bool { return r.key == result.Entry.Key && r.heard < result.OwnHorizon }
+		s.unclaimed.tables.forget(table, gone)
+		s.unclaimed.stranded.forget(table, gone)
 	}
 }
 
-// Unclaimed returns such rows, oldest first, for each table that has any and can be routed.
-func (s *Shard) Unclaimed() map[string][]StrayRow {
-	found, l := map[string][]StrayRow{}, s.knowledge.Layout()
-	for table, rows := range s.unclaimed.tables {
-		for _, r := range rows.oldestFirst() {
+// Crowded reports whether the table may have more such rows than Unclaimed names.
+func (s *Shard) Crowded(table string) bool {
+	return slices.ContainsFunc(s.unclaimed.tables[table], func(r strayRow) bool { return r.crowded })
+}
+
+// Unclaimed returns the keys of such rows, oldest first, for each table that has any and can be routed.
+func (s *Shard) Unclaimed() map[string][]string { return s.keysOf(s.unclaimed.tables) }
+
+func (s *Shard) keysOf(held strayTables) map[string][]string {
+	keys, l := map[string][]string{}, s.knowledge.Layout()
+	for table, rows := range held {
+		kept := rows[:0]
+		for _, r := range rows {
 			// A new routing, or a take, may have put the row in its place.
-			bucket, err := l.Bucket(r.Key)
+			bucket, err := l.Bucket(r.key)
 			if claim, _ := s.Facts.Ownership.Claim(bucket); err == nil && !claim.Owned {
 				r.bucket = bucket
-				rows[r.Key], found[table] = r, append(found[table], r)
-			} else if !unroutable(l, r.Key, err) {
-				delete(rows, r.Key)
+				kept, keys[table] = append(kept, r), append(keys[table], r.key)
+			} else if unroutable(l, r.key, err) {
+				kept = append(kept, r)
 			}
 		}
-		if len(rows) == 0 {
-			delete(s.unclaimed.tables, table)
+		if held[table] = kept; len(kept) == 0 {
+			delete(held, table)
 		}
 	}
-	return found
+	return keys
 }

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
@@ -18,11 +19,7 @@ import (
 const maxWrites, minWrites = 64 << 10, 4
 
 // lastWrites are those of one bucket that the shard owns, oldest first.
-type lastWrites struct {
-	writes []write
-	// forgotten is the commit of the newest write that is no longer held.
-	forgotten wal.LSN
-}
+type lastWrites []write
 
 type write struct {
 	key    string
@@ -34,44 +31,50 @@ func (s *Shard) noteWrite(l *fresh.Layout, change *origin.Change, at wal.LSN) {
 	if claim, _ := s.Facts.Ownership.Claim(change.Bucket); !claim.Owned || len(l.Shards) < 2 {
 		return
 	}
-	last := s.written[change.Bucket]
-	last.writes = append(last.writes, write{strings.Clone(change.Key), at, change.Leaves()})
-	if surplus := len(last.writes) - max(minWrites, maxWrites/max(1, len(l.Routes))); surplus > 0 {
-		last.forgotten, last.writes = last.writes[surplus-1].commit, last.writes[surplus:]
-	}
-	s.written[change.Bucket] = last
+	last := append(s.written[change.Bucket], write{strings.Clone(change.Key), at, change.Leaves()})
+	room := max(minWrites, maxWrites/max(1, len(l.Routes)))
+	s.written[change.Bucket] = last[max(0, len(last)-room):]
 }
 
-// lookBack puts in doubt the rows that were written since their bucket's release began. It must come before the
-// new claims are published, so that no read of the new owner gets ahead of it.
+// lookBack holds the newest rows of each table that were written since their bucket's release began, and puts the table's absences
+// in doubt. It must come before the new claims are published, so that no read of the new owner gets ahead of it.
 func (s *Shard) lookBack(now clock.Instant, ownership *origin.Ownership) {
 	doubts := map[string]string{}
-	for bucket, last := range s.written {
+	for _, bucket := range slices.Sorted(maps.Keys(s.written)) {
 		claim, _ := ownership.Claim(bucket)
 		if claim.Owned {
 			continue
 		}
-		delete(s.written, bucket)
-		// A position past the feed's is of a log that was lost.
-		missed := func(commit wal.LSN) bool {
-			return claim.Released != 0 && claim.Released < commit && commit <= s.next.Applied
-		}
-		for _, w := range last.writes {
-			switch table, _ := keyspace.TableName(w.key); {
-			case !missed(w.commit):
-			case w.leaves:
-				s.holdStray(StrayRow{Key: w.key, Heard: now, Crowded: missed(last.forgotten), bucket: bucket, commit: wal.Never})
-				doubts[w.key] = origin.Misplaced{Shard: s.id, Table: table, Key: w.key, Lingers: true}.Problem()
-			default:
-				delete(s.strays(w.key), w.key)
-				delete(doubts, w.key)
+		seen := map[string]bool{}
+		for _, w := range slices.Backward(s.written[bucket]) {
+			// A position past the feed's is of a log that was lost.
+			if claim.Released == 0 || w.commit <= claim.Released || w.commit > s.next.Applied || seen[w.key] {
+				continue
+			}
+			seen[w.key] = true
+			if table, _ := keyspace.TableName(w.key); w.leaves && len(s.unclaimed.stranded[table]) < maxUnclaimed {
+				s.strand(now, table, w.key)
+				doubts[table] = origin.Misplaced{Shard: s.id, Table: table, Key: w.key, Stranded: true}.Problem()
 			}
 		}
+		delete(s.written, bucket)
 	}
 	if len(doubts) > 0 {
 		s.changeLayout(func(l *fresh.Layout) {
-			maps.Copy(doubts, l.Lingering)
-			l.Lingering = doubts
+			all := map[string]string{}
+			maps.Copy(all, l.Misplaced)
+			maps.Copy(all, doubts)
+			l.Misplaced = all
 		})
 	}
 }
+
+func (s *Shard) strand(now clock.Instant, table, key string) {
+	if !s.unclaimed.stranded.has(table, key) {
+		s.unclaimed.stranded[table] = append(s.unclaimed.stranded[table], strayRow{key: key, heard: now})
+	}
+}
+
+// Stranded is like Unclaimed, for the rows that were written during their bucket's release. Only their leaving the shard
+// excuses them: that the owner has one says nothing of the writes that were not kept.
+func (s *Shard) Stranded() map[string][]string { return s.keysOf(s.unclaimed.stranded) }
