@@ -160,3 +160,26 @@ func TestAPrimaryWithoutReplicasOrAStreamServesBesideALockOnAnotherTable(t *test
 	check(t, job.Exec(t.Context(), "COMMIT").Close())
 	c.follows("trips:1", tripRow(1, 0))
 }
+
+func TestAPrimaryServesBesideATransactionThatBeganAfterItsLastReplicaWasRemoved(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, loneNodeAndPair)
+	c.etcd = fmt.Sprintf("etcd: {endpoints: ['http://%s']}\n", c.startEtcd())
+	c.start(1)
+	c.awaitFresh()
+	s := c.shards[0]
+	c.command("member", "out", "0", s.Replicas()[0].Name)
+	s.Replicas()[0].Kill()
+	c.relist(s.listed[:1]...)
+	c.restartNodes()
+	c.follows("trips:1", tripRow(1, 0))
+
+	job := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	check(t, job.Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 1 WHERE id = 1").Close())
+	c.restartNodes()
+	c.follows("riders:1", `{"id":1}`)
+	_, err := c.client.Get(t.Context(), "trips:1")
+	knownbug.Expect(t, "UN5", err)
+	check(t, job.Exec(t.Context(), "COMMIT").Close())
+	c.follows("trips:1", tripRow(1, 1))
+}
