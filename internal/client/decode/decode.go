@@ -197,7 +197,7 @@ func (l *layout) decode(text []byte, of column.Type, v reflect.Value, wholeRow b
 	for i := range l.fields {
 		f, m := &l.fields[i], &matches[i]
 		if f.behind != nil {
-			*m = leftOver(text, matches[*f.behind])
+			*m = f.leftOver(text, matches[*f.behind])
 		}
 		if f.quoted && !wholeRow && m.value != nil && of.Members == nil {
 			if inner, ok := unquote(m.value); ok && json.Valid(inner) && inner[0] == '"' {

@@ -46,8 +46,10 @@ func newLayout(t reflect.Type, names naming, decoderOf func(reflect.Type) *decod
 		rival, taken := l.folded[folded]
 		switch {
 		case taken && len(l.fields[rival].path) < len(f.path):
-			f.behind, f.optional = &rival, true
-			l.fields = append(l.fields, f)
+			if !strings.EqualFold(f.column, l.fields[rival].column) {
+				f.behind, f.optional = &rival, true
+				l.fields = append(l.fields, f)
+			}
 			continue
 		case taken:
 			shared = append(shared, folded)
@@ -61,11 +63,10 @@ func newLayout(t reflect.Type, names naming, decoderOf func(reflect.Type) *decod
 	return l
 }
 
-// leftOver finds a member that resembles the one which an outer field has taken by its exact name.
-func leftOver(object []byte, outer match) match {
-	folded := fold(nil, outer.column)
-	for members := (items{rest: object[1:], end: '}'}); outer.exact && members.next(); {
-		if !bytes.Equal(members.name, outer.column) && bytes.Equal(fold(nil, members.name), folded) {
+// leftOver finds a member that is spelled as a field is, but for case, and that an outer field has not taken.
+func (f *field) leftOver(object []byte, outer match) match {
+	for members := (items{rest: object[1:], end: '}'}); members.next(); {
+		if !bytes.Equal(members.name, outer.column) && strings.EqualFold(string(members.name), f.column) {
 			return match{column: members.name, value: members.value}
 		}
 	}

@@ -203,3 +203,16 @@ func TestACompositeIsDecodedByDBTagsThoughAJSONTagFitsAnotherMember(t *testing.T
 	}
 	knownbug.Expect(t, "TB7", broken)
 }
+
+func TestAnOverriddenFieldTakesNoColumn(t *testing.T) {
+	type Base struct {
+		ID int32 `db:"id"`
+	}
+	var got struct {
+		Base
+		ID int64
+	}
+	if err := decode.Row([]byte(`{"_id":"abc","ID":7}`), &got); err != nil || got.ID != 7 || got.Base.ID != 0 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
