@@ -35,7 +35,7 @@ test: postgres
 	$(GO) test -p $(PACKAGES_AT_ONCE) -timeout 60m $(TESTFLAGS) $$($(GO) list ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
 	$(GO) test -timeout 60m $(TESTFLAGS) ./internal/lab/sim
 	$(GO) test -p 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 60m $(TESTFLAGS) ./internal/lab/bench ./test/e2e
-	$(GO) test -tags freshet_flaws ./internal/lab/sim -run 'Without|Flaw'
+	$(GO) test -timeout 60m -tags freshet_flaws ./internal/lab/sim -run 'Without|Flaw'
 
 # The rules of a read and of a proof, and a few seeds of each simulated fault. Needs no PostgreSQL.
 test-quick:
