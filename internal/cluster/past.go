@@ -62,7 +62,8 @@ func (c *Cluster) RecordStrangers(ctx context.Context, shard keyspace.Shard, cen
 		left := slices.ContainsFunc(stored.Census.Strangers, func(old protocol.Stranger) bool {
 			return !old.Gone && slices.ContainsFunc(census.Strangers, func(s protocol.Stranger) bool { return s.Gone && s.Is(old.Connection) })
 		})
-		if (left || stored.Census.Overlooks(census)) && replaces(census, stored.Census) {
+		moved := len(census.Strangers) > 0 && census.Displaces(stored.Census)
+		if (left || moved || stored.Census.Overlooks(census)) && replaces(census, stored.Census) {
 			stored.Census = census
 		}
 		return stored
@@ -70,7 +71,11 @@ func (c *Cluster) RecordStrangers(ctx context.Context, shard keyspace.Shard, cen
 }
 
 // replaces reports whether a census may take the place of the stored one. Keepers first have to learn what that says.
+// One that is left behind on another timeline never does, so it may not drop the strangers without a later word.
 func replaces(census, stored protocol.Census) bool {
+	if len(stored.Strangers) > 0 && !census.SameTimeline(stored) && !census.Displaces(stored) && census.Word.At <= stored.Word.At {
+		return false
+	}
 	return census.Supersedes(stored) && !census.Overlooks(stored)
 }
 

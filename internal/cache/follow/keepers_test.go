@@ -3,6 +3,7 @@ package follow
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/knownbug"
@@ -55,4 +56,14 @@ func TestAKeeperIsToldOfAStandbyThatOnlyEtcdMisses(t *testing.T) {
 		unaware = errors.New("it is not told of a standby whose witness died before it left")
 	}
 	knownbug.Expect(t, "UP1", unaware)
+}
+
+func TestALateReportDoesNotSpeakForItsTimeline(t *testing.T) {
+	report := &protocol.Report{Census: protocol.Census{Members: []protocol.MemberID{1}, Basis: protocol.MembersAgree}, Incarnation: protocol.Incarnation{Seen: 1}}
+	for age, want := range map[time.Duration]protocol.Basis{0: protocol.MembersAgree, protocol.Bound: protocol.Unconfirmed} {
+		var ks Keepers
+		if ks.noteCensus(report.Incarnation.Seen.Add(age), report); ks.census.Basis != want {
+			t.Errorf("%v after the primary's answer, the basis is %d", age, ks.census.Basis)
+		}
+	}
 }

@@ -27,7 +27,32 @@ type Census struct {
 	// Word is the latest that the operator has given.
 	Word Word `json:",omitzero"`
 	// Recalled says that it comes from etcd, so that it may be older than a running node's.
-	Recalled bool `json:"-"`
+	Recalled bool  `json:"-"`
+	Basis    Basis `json:"-"`
+}
+
+// Basis is what speaks for a Census's timeline being the shard's present one. Its number does not, since a restore can take that back.
+type Basis uint8
+
+const (
+	// Unconfirmed is that of a keeper which is cut off, and of etcd's record.
+	Unconfirmed Basis = iota
+	// PrimaryAnswers says that the timeline's primary does.
+	PrimaryAnswers
+	// MembersAgree says that every other member in service answers too, or enough of them for a proof.
+	MembersAgree
+)
+
+// SameTimeline reports whether two were taken on one timeline of one database system.
+func (c Census) SameTimeline(other Census) bool {
+	return c.System == other.System && c.Timeline == other.Timeline
+}
+
+// Displaces reports whether the shard has left another Census's timeline for this one's. An old primary may
+// still answer a keeper that cannot reach the new one, so to go back takes more than to go on.
+func (c Census) Displaces(other Census) bool {
+	later := c.System == other.System && c.Timeline > other.Timeline
+	return !c.SameTimeline(other) && (c.Basis == MembersAgree || c.Basis == PrimaryAnswers && later)
 }
 
 // Supersedes reports whether a node should keep this Census in place of another. That of a keeper which has missed
@@ -39,7 +64,7 @@ func (c Census) Supersedes(kept Census) bool {
 // Overlooks reports whether another Census has a stranger of which this one knows nothing, although
 // it follows no later word and no other primary. The zero Census knows of none.
 func (c Census) Overlooks(other Census) bool {
-	if len(c.Members) > 0 && (c.System != other.System || c.Timeline != other.Timeline || c.Word.At > other.Word.At) {
+	if len(c.Members) > 0 && (!c.SameTimeline(other) || c.Word.At > other.Word.At) {
 		return false
 	}
 	return slices.ContainsFunc(other.Strangers, func(s Stranger) bool { return !c.Has(s.Connection) })

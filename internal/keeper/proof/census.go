@@ -292,7 +292,7 @@ func (l *Ledger) Census() protocol.Census {
 		return protocol.Census{}
 	}
 	return protocol.Census{System: l.history.System, Timeline: l.history.Timeline, Members: l.memberIDs(),
-		Roll: c.roll, Unlisted: len(c.roll.Strangers), Disowned: l.disowned(), Word: c.word}
+		Roll: c.roll, Unlisted: len(c.roll.Strangers), Disowned: l.disowned(), Word: c.word, Basis: l.censusBasis()}
 }
 
 // Inherit takes another keeper's Census, of whose roll only the missing strangers matter once this one has its own.

@@ -51,3 +51,14 @@ func (m *matching) keepCleared(last protocol.Roll) {
 		}
 	}
 }
+
+// censusBasis is as of the last answer. Nodes judge how long ago that was.
+func (l *Ledger) censusBasis() protocol.Basis {
+	if !l.primaryAttached() {
+		return protocol.Unconfirmed
+	}
+	if l.now.Sub(max(l.heardAllAt(), l.Newest().At)) < censusAge {
+		return protocol.MembersAgree
+	}
+	return protocol.PrimaryAnswers
+}

@@ -66,3 +66,15 @@ func TestAMembersConnectionMayEndWhileEtcdHasItAsAStrangers(t *testing.T) {
 		t.Error("the record could not be replaced")
 	}
 }
+
+func TestACensusSaysWhoAnswersForItsTimelineAlthoughAStandbyIsMissing(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB, unlisted)
+	s.connect(namedA, oldB)
+	s.misses(true)
+	for want, members := range [][]int{protocol.Unconfirmed: {a, b}, protocol.PrimaryAnswers: {p, a}, protocol.MembersAgree: {p, a, b}} {
+		if s.rounds(members...); s.Census().Basis != protocol.Basis(want) {
+			t.Errorf("while %v answer, the basis is %d", members, s.Census().Basis)
+		}
+	}
+}
