@@ -153,7 +153,7 @@ func (b builder) build(t reflect.Type) *decoder {
 
 // preferDBTags passes over a struct's UnmarshalJSON where its db tags name other columns than that would look for.
 func (d *decoder) preferDBTags(columns, members *layout) {
-	if !slices.ContainsFunc(columns.fields, func(f field) bool { return f.dbOnly && f.behind == nil }) {
+	if !slices.ContainsFunc(columns.fields, func(f field) bool { return f.dbOnly && !f.behind }) {
 		return
 	}
 	d.columns = columns
@@ -196,8 +196,8 @@ func (l *layout) decode(text []byte, of column.Type, v reflect.Value, wholeRow b
 	}
 	for i := range l.fields {
 		f, m := &l.fields[i], &matches[i]
-		if f.behind != nil {
-			*m = f.leftOver(text, matches[*f.behind])
+		if f.behind {
+			*m = f.leftOver(text, matches[:i])
 		}
 		if f.quoted && !wholeRow && m.value != nil && of.Members == nil {
 			if inner, ok := unquote(m.value); ok && json.Valid(inner) && inner[0] == '"' {

@@ -23,8 +23,8 @@ type field struct {
 	quoted bool
 	// unreachable says that reflection cannot make the struct which holds it.
 	unreachable bool
-	// behind is the index of an outer field with much the same name, which has the first choice of columns.
-	behind  *int
+	// behind says that an outer field has much the same name, and the first choice of columns.
+	behind  bool
 	decoder *decoder
 }
 
@@ -46,8 +46,8 @@ func newLayout(t reflect.Type, names naming, decoderOf func(reflect.Type) *decod
 		rival, taken := l.folded[folded]
 		switch {
 		case taken && len(l.fields[rival].path) < len(f.path):
-			if !strings.EqualFold(f.column, l.fields[rival].column) {
-				f.behind, f.optional = &rival, true
+			if !slices.ContainsFunc(l.fields, func(outer field) bool { return strings.EqualFold(f.column, outer.column) }) {
+				f.behind, f.optional = true, true
 				l.fields = append(l.fields, f)
 			}
 			continue
@@ -63,10 +63,11 @@ func newLayout(t reflect.Type, names naming, decoderOf func(reflect.Type) *decod
 	return l
 }
 
-// leftOver finds a member that is spelled as a field is, but for case, and that an outer field has not taken.
-func (f *field) leftOver(object []byte, outer match) match {
+// leftOver finds a member that is spelled as a field is, in any case or in snake case, and that no outer field has taken.
+func (f *field) leftOver(object []byte, outer []match) match {
 	for members := (items{rest: object[1:], end: '}'}); members.next(); {
-		if !bytes.Equal(members.name, outer.column) && strings.EqualFold(string(members.name), f.column) {
+		name := string(members.name)
+		if (strings.EqualFold(name, f.column) || name == snakeCase(f.column)) && !slices.ContainsFunc(outer, func(m match) bool { return string(m.column) == name }) {
 			return match{column: members.name, value: members.value}
 		}
 	}
@@ -140,7 +141,7 @@ func (l *layout) isWhole(object []byte) bool {
 // names counts the members of an object that are spelled as a field is, but for case.
 func (l *layout) names(object []byte) (count int) {
 	for members := (items{rest: object[1:], end: '}'}); members.next(); {
-		if slices.ContainsFunc(l.fields, func(f field) bool { return f.behind == nil && strings.EqualFold(f.column, string(members.name)) }) {
+		if slices.ContainsFunc(l.fields, func(f field) bool { return !f.behind && strings.EqualFold(f.column, string(members.name)) }) {
 			count++
 		}
 	}

@@ -216,3 +216,20 @@ func TestAnOverriddenFieldTakesNoColumn(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+func TestAnEmbeddedFieldIsWeighedAgainstAllOuterOnes(t *testing.T) {
+	type Base struct {
+		ID        int32 `db:"id"`
+		CreatedAt string
+	}
+	var got struct {
+		Base
+		ID     int64  `db:"id"`
+		Mongo  string `db:"_id"`
+		Synced string `db:"_created_at"`
+	}
+	err := decode.Row([]byte(`{"id":5000000000,"_id":"abc","_created_at":"later","created_at":"first"}`), &got)
+	if err != nil || got.Base != (Base{CreatedAt: "first"}) || got.ID != 5000000000 || got.Mongo != "abc" || got.Synced != "later" {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
