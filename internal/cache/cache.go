@@ -118,6 +118,7 @@ func (c *Cache) Configure(now clock.Instant, cfg Config) {
 	}
 	after := c.knowledge.Change(func(l *fresh.Layout) {
 		l.Hold(cfg.Map.Held(c.warmer.Self))
+		l.AwaitAccounts(now, len(published))
 		l.Resize(published)
 		l.BypassTables = cfg.BypassTables
 	})

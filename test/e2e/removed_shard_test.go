@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -102,18 +103,21 @@ func TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost(t *testing.T
 }
 
 func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
-	variants(t, map[string]bool{"by nodes that heard it": true, "by nodes that never did": false}, func(t *testing.T, heard bool) {
+	type history struct{ settled, heard bool }
+	variants(t, map[string]history{
+		"by nodes that heard it":  {settled: true, heard: true},
+		"if it had not settled":   {heard: true},
+		"by nodes that never did": {settled: true},
+	}, func(t *testing.T, h history) {
 		c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})
 		heir, lost := c.shards[0], c.shards[1]
 		c.remembers(1, origin.Tenure{Shard: 1, Epoch: 1})
-		loser := c.tokenOf(lost.Primary(), 1, 1)
-		// Another session with that token shows when the write has settled.
-		twin := c.resume(loser)
-		eventually(t, func() error {
-			c.reads(twin.Get, "trips:1", tripRow(1, 1))
-			return complain(twin.Token() == "", "the token is still %q", twin.Token())
-		})
-		lost.Primary().Kill()
+		var loser string
+		if h.settled {
+			loser = c.settledToken(lost)
+		} else {
+			loser = c.lastToken(lost)
+		}
 		c.withholds("trips:1", "")
 		heir.exec("SELECT freshet.seize('{1,3}')")
 		c.withholds("trips:1", "names the fix")
@@ -123,8 +127,11 @@ func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
 
 		passedOver := func() (broken error) {
 			c.follows("trips:1", tripRow(1, 0))
-			c.reads(c.resume(loser).Get, "trips:2", tripRow(2, 0))
 			session := c.resume(loser)
+			c.reads(session.Get, "trips:2", tripRow(2, 0))
+			if h.settled && len(c.shards) == 2 {
+				session = c.resume(loser) // While its shard is listed, that read drops a settled write from the token: see K4.
+			}
 			eventually(t, func() error {
 				row, err := session.Get(c.Context(), "trips:1")
 				broken = complain(err != nil, "the session got %s, with no word of its lost write", row)
@@ -133,13 +140,25 @@ func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
 			return broken
 		}
 		check(t, passedOver())
-		if !heard {
+		if !h.heard {
 			c.restartNodes()
 		}
 		c.removeLastShard()
-		if !heard {
-			knownbug.Expect(t, "TY6", passedOver())
+		if !h.heard {
+			// They first wait for another node's account, so the session tries a few times.
+			var broken error
+			for end := time.Now().Add(15 * time.Second); broken == nil && time.Now().Before(end); {
+				broken = passedOver()
+			}
+			knownbug.Expect(t, "TY6", broken)
 			return
+		}
+		// A node's status drops the shard a moment before its cache does, which shows in that the token is kept.
+		for _, n := range c.nodes {
+			eventually(t, func() error {
+				reply, err := c.fcall(n, "trips:2", loser)
+				return complain(err == nil && reply[1] != "", "%s answers %q, %v", n.addr, reply, err)
+			})
 		}
 		check(t, passedOver())
 		c.awaitRemains(1)
@@ -166,4 +185,28 @@ func TestAWriteOnASeizedShardThatAnswersUntilItsRemovalIsNotPassedOver(t *testin
 		return complain(err == nil || errors.Is(err, freshet.ErrWriteLost) || strings.Contains(err.Error(), "start a new session"), "%v", err)
 	})
 	knownbug.Expect(t, "TY6", broken)
+}
+
+// settledToken writes trip 1, and kills the shard once the nodes take the write for settled.
+func (c *tier) settledToken(s *shard) string {
+	c.Helper()
+	defer s.Primary().Kill()
+	token := c.tokenOf(s.Primary(), 1, 1)
+	twin := c.resume(token)
+	eventually(c.T, func() error {
+		c.reads(twin.Get, "trips:1", tripRow(1, 1))
+		return complain(twin.Token() == "", "the token is still %q", twin.Token())
+	})
+	return token
+}
+
+// lastToken writes trip 1 and kills the shard. The nodes are paused meanwhile, so that they cannot take the write for settled.
+func (c *tier) lastToken(s *shard) string {
+	c.Helper()
+	for _, n := range c.nodes {
+		n.Pause()
+		defer n.Resume()
+	}
+	defer s.Primary().Kill()
+	return c.tokenOf(s.Primary(), 1, 1)
 }

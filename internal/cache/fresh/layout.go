@@ -11,6 +11,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -45,6 +46,8 @@ type Layout struct {
 	aliens *aliens
 	// removed has the node's own accounts of shards that have left, the latest first, and recorded has the cluster's.
 	removed, recorded []removal
+	// awaited says until when the node waits for an account of each shard that left before it was heard.
+	awaited map[keyspace.Shard]clock.Instant
 
 	BypassTables []string
 	// Misplaced says, by table, why none of its rows may be reported absent.

@@ -20,7 +20,12 @@ func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
 	written := l.View(part.Shard)
 	if f := l.fateOfRemoved(part, t.read.Key); f != familiar && t.concerns(l, part) {
 		return f
-	} else if written == nil || part.Open() {
+	} else if part.Open() {
+		return familiar
+	} else if written == nil {
+		if l.awaitsAccount(part, t.read.Arrived) && t.concerns(l, part) && t.mayHaveBeenThere(l, part, doubtful) {
+			return doubtful
+		}
 		return familiar
 	}
 	f, _ := written.judge(part, t.read.Arrived)
@@ -51,9 +56,11 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
 		return false
 	}
 	behind := part.Epoch > l.Epoch(part.Shard)
-	if claim, had := l.Facts[part.Shard].Ownership.Claim(bucket); had {
-		// The epochs of a lost log say nothing.
-		return behind || f >= doubtful || claim.Owned || claim.Epoch > part.Epoch
+	if int(part.Shard) < len(l.Facts) {
+		if claim, had := l.Facts[part.Shard].Ownership.Claim(bucket); had {
+			// The epochs of a lost log say nothing.
+			return behind || f >= doubtful || claim.Owned || claim.Epoch > part.Epoch
+		}
 	}
 	r := l.Route(bucket)
 	if r == nil || r.Epoch == origin.FirstEpoch {

@@ -1,8 +1,10 @@
 package fresh
 
 import (
+	"maps"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -48,6 +50,9 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 		// The release of a shard that is not silent may only be on its way.
 		if int(id) < len(l.contacts) && l.contacts[id].silent {
 			r.Abandoned = owned
+			for _, table := range l.Tables {
+				r.Buckets = max(r.Buckets, table.Routing.Buckets)
+			}
 		}
 	}
 	return r, v.History.System != 0 && g.replaced == nil
@@ -127,6 +132,9 @@ func (r *removal) abandoned(l *Layout, part *token.Part, key []byte) bool {
 	own, _ := token.DecodeKey(nil, part.Key)
 	for _, key := range [][]byte{own, key} {
 		if bucket, err := l.Bucket(string(key)); err == nil {
+			if r.Buckets > 0 {
+				bucket = keyspace.Bucket(int(bucket) % r.Buckets)
+			}
 			_, found := slices.BinarySearch(r.Abandoned, bucket)
 			return found
 		}
@@ -136,26 +144,61 @@ func (r *removal) abandoned(l *Layout, part *token.Part, key []byte) bool {
 
 // fateOfRemoved is what the last account of a shard that has left says of a part, for a read of a key or of any.
 // No more news will come. So a part is doubtful for good if its bucket may have been seized without its write.
+//
+// Shards that had one number in turn may know the same runs, so the accounts that name the part are asked first.
 func (l *Layout) fateOfRemoved(part *token.Part, key []byte) fate {
-	for _, accounts := range [...][]removal{l.removed, l.recorded} {
-		for i := range accounts {
-			last := &accounts[i]
-			if last.Shard != part.Shard {
-				continue
-			} else if v := l.View(part.Shard); v != nil && !v.disowns(part) {
-				return familiar // It is there, and can speak for itself.
-			}
-			judges := last.view.Lineage.find(part) != nil || last.postdates(part)
-			if !judges && !last.names(part) {
-				continue
-			} else if f, _ := last.view.judge(part, clock.Never); judges && f >= doubtful {
-				return lost
-			} else if !part.Open() && last.abandoned(l, part, key) {
-				return doubtful
-			} else if judges {
-				return familiar
+	if len(l.removed)+len(l.recorded) == 0 {
+		return familiar
+	} else if v := l.View(part.Shard); v != nil && !v.disowns(part) {
+		return familiar // It is there, and can speak for itself.
+	}
+	for _, named := range [...]bool{true, false} {
+		for _, accounts := range [...][]removal{l.removed, l.recorded} {
+			for i := range accounts {
+				if last := &accounts[i]; last.Shard == part.Shard && last.names(part) == named {
+					if f, sure := last.judge(l, part, key); sure {
+						return f
+					}
+				}
 			}
 		}
 	}
 	return familiar
+}
+
+// judge is fateOfRemoved for one account, which may have nothing to say.
+func (r *removal) judge(l *Layout, part *token.Part, key []byte) (_ fate, sure bool) {
+	knows := r.view.Lineage.find(part) != nil || r.postdates(part)
+	if !knows && !r.names(part) {
+		return familiar, false
+	} else if f, _ := r.view.judge(part, clock.Never); knows && f >= doubtful {
+		return lost, true
+	} else if !part.Open() && r.abandoned(l, part, key) {
+		return doubtful, true
+	}
+	return familiar, knows
+}
+
+// accountWait is ample time for one node's account of a removed shard to reach the others through etcd.
+// It has to end, since no node may have one.
+const accountWait = 5 * time.Second
+
+// AwaitAccounts notes which of the shards past those that stay the node has not heard. It must come before Resize.
+func (l *Layout) AwaitAccounts(now clock.Instant, stay int) {
+	awaited := map[keyspace.Shard]clock.Instant{}
+	maps.Copy(awaited, l.awaited)
+	for id := stay; id < len(l.Facts); id++ {
+		if unheard(l.Facts[id]) {
+			awaited[keyspace.Shard(id)] = now.Add(accountWait)
+		}
+	}
+	l.awaited = awaited
+}
+
+// awaitsAccount reports whether another node's account of a part's removed shard may be on its way.
+func (l *Layout) awaitsAccount(part *token.Part, arrived clock.Instant) bool {
+	until, awaited := l.awaited[part.Shard]
+	return awaited && arrived < until && !slices.ContainsFunc(l.recorded, func(r removal) bool {
+		return r.Shard == part.Shard && r.Epoch > 0 && (r.names(part) || part.Badge == 0 && r.view.Lineage.find(part) != nil)
+	})
 }

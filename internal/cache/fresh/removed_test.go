@@ -2,6 +2,7 @@ package fresh
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -148,4 +149,156 @@ func TestALossInAnUndoneFailoverThatHadAMoveOutlivesItsShard(t *testing.T) {
 		broken = errors.New("a node that never saw the run reports nothing")
 	}
 	knownbug.Expect(t, "UD2", broken)
+}
+
+func tableOf(buckets int) map[string]*origin.Table {
+	return map[string]*origin.Table{"t": {Table: keyspace.Table{
+		Name: "t", Key: []keyspace.KeyType{keyspace.Int64}, Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: buckets},
+	}}}
+}
+
+// startedAfter returns what a node knows that has only etcd's accounts of shard 1.
+func startedAfter(accounts ...protocol.Remains) *Knowledge {
+	k, stays := new(Knowledge), new(Shard)
+	stays.Store(new(View))
+	k.Change(func(l *Layout) { l.Resize([]*Shard{stays}) })
+	k.RecallRemains(accounts)
+	return k
+}
+
+// accountOf is that of an emptied shard 1 which has had the first run, and then perhaps another history.
+func accountOf(badge keyspace.Badge, then ...wal.History) protocol.Remains {
+	return emptied(viewOf(badge, then...)).Removed()[0]
+}
+
+func viewOf(badge keyspace.Badge, then ...wal.History) *View {
+	v := &View{Shard: 1, Badge: badge}
+	begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: firstRun, Resumed: 100}, 450)(v)
+	v.Lineage.Advance(Progress{Held: 450, Unquorate: wal.Never})
+	for _, history := range then {
+		begins(history, protocol.Incarnation{Booted: secondRun, Resumed: 500}, 900)(v)
+	}
+	return v
+}
+
+// emptied returns the layout of a node that saw shard 1 removed with no buckets.
+func emptied(v *View) *Layout {
+	shards := []*Shard{new(Shard), new(Shard)}
+	shards[0].Store(new(View))
+	shards[1].Store(v)
+	return new(Knowledge).Change(func(l *Layout) {
+		l.Resize(shards)
+		l.Facts[1].Ownership = &origin.Ownership{Shard: 1, Epoch: 2, Claims: []origin.Claim{{Epoch: 2}}}
+		l.Resize(shards[:1])
+	})
+}
+
+func TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt(t *testing.T) {
+	const first, second = keyspace.LeastBadge, keyspace.LeastBadge + 1
+	for name, c := range map[string]struct {
+		badge keyspace.Badge
+		then  wal.History
+		want  fate
+	}{
+		"lost by the second in a failover":            {second, forkAt(500), lost},
+		"moved before the first's server was rebuilt": {first, wal.History{System: 2, Timeline: 1}, familiar},
+	} {
+		part := token.Part{Shard: 1, Badge: c.badge, Epoch: 1, Incarnation: token.IncarnationOf(firstRun), Exact: true, Position: wal.Position{Timeline: 1, LSN: 600}}
+		older, newer := accountOf(first), accountOf(second, c.then)
+		witness := new(Knowledge)
+		witness.layout.Store(emptied(viewOf(second, c.then)))
+		witness.RecallRemains([]protocol.Remains{older})
+		for i, k := range []*Knowledge{startedAfter(older, newer), startedAfter(newer, older), witness} {
+			if f := k.Layout().fateOfRemoved(&part, nil); f != c.want {
+				t.Errorf("a write that was %s has fate %d on node %d", name, f, i)
+			}
+		}
+	}
+}
+
+func TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed(t *testing.T) {
+	k, rebuilt := startedAfter(accountOf(keyspace.LeastBadge)), new(Shard)
+	rebuilt.Store(viewOf(keyspace.LeastBadge+1, wal.History{System: 2, Timeline: 1}))
+	l := k.Change(func(l *Layout) {
+		l.Resize([]*Shard{l.Shards[0], rebuilt})
+		l.Tables, l.Routes = tableOf(1), []Route{{Claim: Claim{Epoch: 3, Owned: true}}}
+	})
+	_, _, loss := l.Demand(l.View(0), readAfterWrite("t:1", 0))
+	var broken error
+	if loss != "" {
+		broken = errors.New(loss)
+	}
+	knownbug.Expect(t, "UN4", broken)
+}
+
+// readAfterWrite has a token for all of shard 1, from its first run.
+func readAfterWrite(key string, arrived clock.Instant) *Read {
+	part := token.Part{Shard: 1, Badge: keyspace.LeastBadge, Epoch: 1, Incarnation: token.IncarnationOf(firstRun), Exact: true, Position: wal.Position{Timeline: 1, LSN: 400}}
+	return &Read{Key: []byte(key), Mode: read.Session, Arrived: arrived, Token: token.Append(nil, []token.Part{part})}
+}
+
+// seized returns the account of a shard 1 that fell silent with the second of four buckets.
+func seized() protocol.Remains {
+	shards := []*Shard{new(Shard), new(Shard)}
+	shards[0].Store(new(View))
+	shards[1].Store(viewOf(keyspace.LeastBadge))
+	return new(Knowledge).Change(func(l *Layout) {
+		l.Resize(shards)
+		l.Tables, l.contacts = tableOf(4), []contact{{}, {silent: true}}
+		l.Facts[1].Ownership = &origin.Ownership{Shard: 1, Epoch: 1, Claims: []origin.Claim{{Bucket: 1, Epoch: 1, Owned: true}}}
+		l.Resize(shards[:1])
+	}).Removed()[0]
+}
+
+func TestASeizedShardsKeysStayRefusedAfterASplit(t *testing.T) {
+	l := startedAfter(seized()).Change(func(l *Layout) { l.Tables = tableOf(12) })
+	for id := range 24 {
+		if got := l.Doubts(l.View(0), readAfterWrite(fmt.Sprint("t:", id), 0)); got != (id%4 == 1) {
+			t.Errorf("key %d is refused: %t", id, got)
+		}
+	}
+}
+
+// sawLeaveUnheard returns what a node knows that saw shard 1 removed at an instant, and had never heard it. Only bucket 1 has moved.
+func sawLeaveUnheard(at clock.Instant) *Knowledge {
+	k, silent := startedAfter(), new(Shard)
+	silent.Store(&View{Shard: 1})
+	k.Change(func(l *Layout) {
+		l.Resize([]*Shard{l.Shards[0], silent})
+		l.AwaitAccounts(at, 1)
+		l.Resize(l.Shards[:1])
+		l.Tables, l.Routes = tableOf(4), []Route{{Claim: Claim{Epoch: 1, Owned: true}}, {Claim: Claim{Epoch: 3, Owned: true}}}
+	})
+	return k
+}
+
+func TestANodeThatNeverHeardARemovedShardWaitsForAnothersAccount(t *testing.T) {
+	const removed = clock.Instant(time.Hour)
+	for name, c := range map[string]struct {
+		accounts []protocol.Remains
+		key      string
+		after    time.Duration
+		refused  bool
+	}{
+		"before any account":               {key: "t:1", after: time.Second, refused: true},
+		"with only another shard's":        {accounts: []protocol.Remains{accountOf(keyspace.LeastBadge + 1)}, key: "t:1", refused: true},
+		"of a key that has never moved":    {key: "t:0"},
+		"with an account of a proper move": {accounts: []protocol.Remains{accountOf(keyspace.LeastBadge)}, key: "t:1"},
+		"with an account of a seizure":     {accounts: []protocol.Remains{seized()}, key: "t:1", after: time.Hour, refused: true},
+	} {
+		k := sawLeaveUnheard(removed)
+		k.RecallRemains(c.accounts)
+		if l := k.Layout(); l.Doubts(l.View(0), readAfterWrite(c.key, removed.Add(c.after))) != c.refused {
+			t.Errorf("a read %s: refused is %t", name, !c.refused)
+		}
+	}
+}
+
+// The node cannot tell a late account from none, as after a proper move that no node saw.
+func TestANodeWaitsForAnAccountThatIsLate(t *testing.T) {
+	var broken error
+	if l := sawLeaveUnheard(0).Layout(); !l.Doubts(l.View(0), readAfterWrite("t:1", clock.Instant(accountWait))) {
+		broken = errors.New("the session is served")
+	}
+	knownbug.Expect(t, "UN2", broken)
 }

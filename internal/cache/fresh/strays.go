@@ -38,7 +38,8 @@ func (s *Strays) shed(l *Layout, parts []token.Part, arrived clock.Instant) []to
 	unknown := func(part token.Part) bool {
 		v := l.View(part.Shard)
 		if v == nil {
-			return !l.alien(&part) && l.fateOfRemoved(&part, nil) == familiar // Another store's own nodes will shed that.
+			// Another store's own nodes will shed its parts.
+			return !l.alien(&part) && l.fateOfRemoved(&part, nil) == familiar && !l.awaitsAccount(&part, arrived)
 		}
 		f, _ := v.judge(&part, arrived)
 		return f == foreign

@@ -18,6 +18,8 @@ type Remains struct {
 	Emptied bool
 	// Abandoned has the buckets that it still owned when it fell silent. They may have been seized.
 	Abandoned keyspace.Buckets `json:",omitempty"`
+	// Buckets is how many there were then, or zero if that is not known. A split leaves each key in a bucket of the same remainder.
+	Buckets int `json:",omitempty"`
 
 	History    wal.History
 	Birthplace wal.SystemID
