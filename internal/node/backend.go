@@ -49,11 +49,12 @@ func (n *node) Report() admin.Report {
 func (r *runner) describe(shard *admin.ShardStatus) {
 	status := r.status()
 	shard.Spent, shard.Queued = status.Granted, status.Queued
+	members := r.spec.Shards[r.shard].Members
 	if status.Source >= 0 {
-		shard.Source = r.spec.Shards[r.shard].Members[status.Source].Name
+		shard.Source = members[status.Source].Name
 	}
-	for _, member := range status.Members {
-		shard.Members = append(shard.Members, admin.MemberStatus{Role: role(member), Problem: member.Problem})
+	for i, member := range status.Members {
+		shard.Members = append(shard.Members, admin.MemberStatus{Name: members[i].Name, Role: role(member), Problem: member.Problem})
 	}
 }
 

@@ -57,9 +57,9 @@ func (n *fakeNode) Report() Report {
 	return Report{Entries: n.reports, Traffic: traffic.Counts(), Shards: []ShardStatus{
 		{
 			Fresh: true, HorizonAge: 80 * time.Millisecond, Guard: "node0", Counts: Counts{Reads: 100, Hits: 98},
-			Members: []MemberStatus{{Role: Primary}, {Role: Replica}},
+			Members: []MemberStatus{{Name: "s0m0", Role: Primary}, {Name: "s0m1", Role: Replica}},
 		},
-		{HorizonAge: 5 * time.Second, Problems: []string{markup + "\x1b[2J"}, Members: []MemberStatus{{Role: Unreachable}}},
+		{HorizonAge: 5 * time.Second, Problems: []string{markup + "\x1b[2J"}, Members: []MemberStatus{{Name: "s1m0", Role: Unreachable}}},
 	}}
 }
 
@@ -324,5 +324,15 @@ func TestClientMovesOnFromAFailingNode(t *testing.T) {
 	must(t, Client{Addrs: []string{failing.Listener.Addr().String(), f.addr}}.Promoted(t.Context(), 1, "s1m0"))
 	if want := []string{`notify 1 "s1m0"`}; !slices.Equal(f.node.told, want) {
 		t.Errorf("the node was told %q", f.node.told)
+	}
+}
+
+func TestARemovedMembersProblemIsNotPutOnTheNext(t *testing.T) {
+	t.Parallel()
+	first, last := MemberStatus{Name: "a", Role: Primary}, MemberStatus{Name: "c", Role: Replica}
+	reported := []MemberStatus{first, {Name: "b", Role: Unreachable, Problem: "promoted"}, last}
+	got := listed([]config.Member{{Name: "a"}, {Name: "c"}, {Name: "d"}}, reported)
+	if want := []MemberStatus{first, last, {Name: "d"}}; !slices.Equal(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge/meter"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
@@ -71,13 +72,22 @@ func (s *Server) status() Status {
 		if view.Cautions[shard.Shard] == cluster.Withheld {
 			shard.Problems = append(slices.Clone(shard.Problems), "misses wait until every node has heard of the new members; repair or stop the nodes that cannot reach etcd")
 		}
-		shard.Members = resized(shard.Members, len(spec.Members))
-		for j, member := range spec.Members {
-			shard.Members[j].Name, shard.Members[j].Out = member.Name, member.Out
-		}
+		shard.Members = listed(spec.Members, shard.Members)
 	}
 	s.sampler.rate(time.Now(), &status.Report)
 	return status
+}
+
+// listed describes the members that are listed. A keeper may still have an earlier list.
+func listed(members []config.Member, reported []MemberStatus) []MemberStatus {
+	result := make([]MemberStatus, len(members))
+	for i, member := range members {
+		if k := slices.IndexFunc(reported, func(m MemberStatus) bool { return m.Name == member.Name }); k >= 0 {
+			result[i] = reported[k]
+		}
+		result[i].Name, result[i].Out = member.Name, member.Out
+	}
+	return result
 }
 
 // resized returns a copy with the given length.
