@@ -120,6 +120,13 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 	}
 }
 
+// Glimpsed takes what a probe that is still under way has found: see origin.Question.
+func (k *Keeper) Glimpsed(now clock.Instant, member int, sample origin.Sample) {
+	if k.config.Spec.Members[member].Out {
+		k.ledger.GlimpseOut(member, k.probes.members[member].sent, now, sample)
+	}
+}
+
 // ProbeFailed takes the failure of a probe.
 func (k *Keeper) ProbeFailed(_ clock.Instant, member int, err error) {
 	p := &k.probes.members[member]
@@ -184,7 +191,7 @@ func (k *Keeper) sendProbes(now clock.Instant) {
 		p.sent, p.inFlight = now, true
 		if k.config.Spec.Members[i].Out {
 			k.guard.lose(i)
-			k.effects.Probe(i, origin.Question{})
+			k.effects.Probe(i, origin.Question{Glimpse: true})
 		} else {
 			k.effects.Probe(i, origin.Question{Locks: k.guard.locksFor(now, i), DDL: k.asksForDDL(i), Shown: k.asksForShown(now, i)})
 		}

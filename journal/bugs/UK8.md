@@ -11,10 +11,10 @@ Proofs waited for a marked member only once it had answered that keeper, and the
 
 ## Fix
 A new keeper is told of the promotion ([UK7](UK7.md)). For one that nobody has seen, it waits up to 600 ms for the member's first answer, unless the probe fails sooner.
-Later waits are 300 ms plus eight times what the last probe took, up to a second. A member that takes over 300 ms to answer counts as out of reach, since it may have been marked for being slow.
+Later waits were lengthened to up to a second. That caused [UQ1](UQ1.md), and was undone in favour of [UQ2](UQ2.md)'s fix.
 
 ## Cost
-A new keeper proves up to 600 ms later if a marked member's address drops packets. When a distant marked member falls silent, strict reads wait up to a second, once.
+A new keeper proves up to 600 ms later if a marked member's address drops packets.
 
 ## Test
-`TestANewKeeperWaitsBrieflyForAMarkedMembersFirstAnswer` and `TestProofsWaitLongerForAMarkedMemberThatIsDistantButNotForOneThatIsSlow` failed without it.
+`TestANewKeeperWaitsBrieflyForAMarkedMembersFirstAnswer` failed without it.

@@ -3,7 +3,6 @@ package proof
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -419,23 +418,5 @@ func TestAPromotionAfterAllMembersHaveRestartedStartsOver(t *testing.T) {
 	s.promote(p, 100)
 	if !s.Observe(p, s.now+1, s.now+2, s.samples[p]) {
 		t.Error("they may have been restored from another log, and the entries stay")
-	}
-}
-
-// The first probe after a promotion takes several round trips.
-func TestProofsWaitLongerForAMarkedMemberThatIsDistantButNotForOneThatIsSlow(t *testing.T) {
-	t.Parallel()
-	for took, waits := range map[time.Duration]bool{time.Millisecond: false, 80 * time.Millisecond: true, 400 * time.Millisecond: false} {
-		s := newStory(t, config.AcksPrimary)
-		s.mark(b, true)
-		s.ObserveOut(b, s.now.Add(-took), s.now, s.samples[b])
-		for range 5 {
-			s.probe(p, a)
-		}
-		if (s.Newest().At != s.now) != waits {
-			t.Errorf("its answer took %v, and the proof is %v old", took, s.now.Sub(s.Newest().At))
-		}
-		s.now = s.now.Add(400 * time.Millisecond)
-		s.proves(100, p, a)
 	}
 }

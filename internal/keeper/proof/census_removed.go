@@ -5,6 +5,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // A replica that is taken off the list while it runs becomes a stranger, but only once its connection has had its time to be
@@ -28,6 +29,31 @@ func (l *Ledger) noteRemoved() {
 			}
 		}
 	}
+}
+
+// relisted reports whether all the former members that may have made a connection have answered under another name or URL.
+func (l *Ledger) relisted(conn protocol.Connection) (found bool) {
+	told, ids := &l.census.inherited, l.memberIDs()
+	pooled := slices.ContainsFunc(told.Seats, func(s protocol.Seat) bool { return s.Pooled && s.Is(conn) })
+	for was, seat := range told.Seats {
+		if mayOwn := seat.Is(conn) || pooled && seat.Pooled; !mayOwn || slices.Contains(ids, told.Members[was]) {
+			continue
+		}
+		if found = l.hasAnswered(seat.ReceiverBooted); !found {
+			return false
+		}
+	}
+	return found
+}
+
+// hasAnswered reports whether the server that started then gave some member's last answer.
+func (l *Ledger) hasAnswered(booted origin.ServerTime) bool {
+	for i := range l.members {
+		if booted != 0 && l.members[i].attachment.receiver.booted == booted {
+			return true
+		}
+	}
+	return false
 }
 
 // noteOutrun takes the next census to be inherited. The other keeper has the old list for a while longer, and shows a later
@@ -55,6 +81,9 @@ func (l *Ledger) watchRemoved(last protocol.Roll) {
 		c.outrunOn = 0
 	}
 	c.removed = slices.DeleteFunc(c.removed, func(conn protocol.Connection) bool {
+		if l.relisted(conn) {
+			return true
+		}
 		p := l.lastShown(conn)
 		if i := slices.IndexFunc(l.shard.Members, func(m config.Member) bool { return m.Named(conn.Name) }); p == nil && i >= 0 && !l.attached(i) {
 			return true // Its URL has changed, as before a restart on another port.

@@ -13,9 +13,8 @@ import (
 const (
 	// outPatience is how long proofs wait for a member that is marked out, and has been answering.
 	outPatience = 300 * time.Millisecond
-	// The probe that finds a promotion takes as long as several others, so a distant member has that much more, up to farPatience.
-	promotionProbes = 8
-	farPatience     = time.Second
+	// promotionPatience is how long they wait for the history of one that has just said that it is no replica any more.
+	promotionPatience = 3 * time.Second
 	// firstPatience is how long they wait for its first answer, which needs a new connection. A stand-in's trial lasts longer.
 	firstPatience = 600 * time.Millisecond
 	// usurperSilence is how long one that may have been promoted before its mark must stay silent for the mark to be believed.
@@ -28,6 +27,8 @@ type absence struct {
 	sent clock.Instant
 	// awaitedUntil is how long proofs wait for its next answer.
 	awaitedUntil clock.Instant
+	// glimpsed says that it has since left recovery, and has yet to show its history.
+	glimpsed bool
 	// elsewhere says that it then showed a history which does not lead to the ledger's.
 	elsewhere bool
 	// leads is the history of which it was then the primary, and disowned one that the operator is known to have given up.
@@ -62,15 +63,22 @@ func (l *Ledger) MissOut(i int) {
 	}
 }
 
+// GlimpseOut takes part of an answer, in which a member that is marked out is a primary. Only a promotion counts this early.
+func (l *Ledger) GlimpseOut(i int, sent, received clock.Instant, sample origin.Sample) {
+	switch a := &l.members[i].absence; {
+	case !a.replica || a.leads.Timeline != 0:
+	case sample.History.Timeline != 0:
+		l.ObserveOut(i, sent, received, sample)
+	case !a.glimpsed:
+		a.awaitedUntil, a.glimpsed = received.Add(promotionPatience), true
+	}
+}
+
 // ObserveOut takes the answer of a member that is marked out, which may show that the operator's word was broken.
 func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.Sample) {
 	a := &l.members[i].absence
 	a.elsewhere = !sample.History.Equal(l.history) && !l.history.Descends(sample.History)
-	patience := outPatience
-	if took := received.Sub(sent); took < outPatience {
-		patience = min(outPatience+promotionProbes*took, farPatience)
-	}
-	a.awaitedUntil = sent.Add(patience)
+	a.awaitedUntil, a.glimpsed = sent.Add(outPatience), false
 	if l.now, a.sent = received, sent; sample.Primary {
 		moved := a.leads.Equal(sample.History) && a.committed != sample.Snapshot.Next
 		a.broke, a.writes = a.broke || a.replica || moved, a.writes || moved && sample.CanAcknowledge()

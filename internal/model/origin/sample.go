@@ -96,6 +96,9 @@ type Question struct {
 	DDL bool
 	// Shown does the same for Sample.Shown.
 	Shown bool
+	// Glimpse has a primary's probe report early, since the first after a promotion takes many round trips:
+	// at once with only Sample.Primary, and again when it has the history but not yet the catalog.
+	Glimpse bool
 }
 
 // Shares is how many parts a shard's origin limit has. Each has its own budget lock.

@@ -75,6 +75,8 @@ type connection struct {
 	history  wal.History
 	// primary is the role at the last probe. Only a primary is asked for its snapshot.
 	primary bool
+	// glimpsed is the prober's Glimpsed.
+	glimpsed func(origin.Sample)
 	// archived says that at the last probe it was a replica that may have been replaying from an archive.
 	archived bool
 
@@ -167,6 +169,9 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		}
 	}
 	before := r.positions()
+	if question.Glimpse && before.primary && r.err == nil {
+		s.glimpsed(origin.Sample{Primary: true})
+	}
 	sample := origin.Sample{
 		Primary: before.primary, Started: s.started, Booted: s.booted, Database: s.database, Clock: before.clock,
 		Held: before.replayed, Replayed: before.replayed, Locked: s.locked, Segment: s.segment,

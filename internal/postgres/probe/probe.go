@@ -48,6 +48,8 @@ type Prober struct {
 
 	// Progress, if set, is called between the steps of a probe that has to connect, or to load the catalog.
 	Progress func()
+	// Glimpsed takes the early reports, and must be set if a question asks for them.
+	Glimpsed func(origin.Sample)
 }
 
 // New returns a prober, which connects when it is first used.
@@ -114,7 +116,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 		if p.last != nil && p.last.started == p.session.started {
 			p.session.standbys.list = p.last.standbys.list
 		}
-		p.last = p.session
+		p.last, p.session.glimpsed = p.session, p.Glimpsed
 		p.progress()
 	}
 	conn := p.session.conn.Conn()
@@ -153,6 +155,9 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 		sample, seen, err := p.session.read(ctx, question)
 		if err != nil {
 			return origin.Sample{}, err
+		}
+		if question.Glimpse && sample.Primary {
+			p.Glimpsed(sample)
 		}
 		now := reading{sample, p.session.watch.unsettled}
 		switch {
