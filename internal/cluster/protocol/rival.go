@@ -9,10 +9,12 @@ import (
 // Rival is a member that a keeper has seen as a second primary. Another keeper may be unable to see that,
 // so nodes tell every keeper what all have reported.
 type Rival struct {
-	Name  string
-	Leads wal.History
-	Kind  RivalKind
-	// Against is the history that was then taken for the shard's, if the member was in service.
+	Name string
+	// Server is its address, if it was marked out. Another server may take its name.
+	Server string `json:",omitempty"`
+	Leads  wal.History
+	Kind   RivalKind
+	// Against is the history that it competes with, if the member was in service.
 	Against wal.History `json:",omitzero"`
 }
 
@@ -26,13 +28,13 @@ const (
 	Second
 	// Reverted is in service. It was the primary, and has come back with another history.
 	Reverted
-	// Usurper is marked out, and has since been promoted or has committed.
+	// Usurper has been promoted, or has committed, while it was marked out.
 	Usurper
-	// Disowned is marked out, and the operator has given up its history.
+	// Disowned leads a history that the operator has given up.
 	Disowned
 )
 
-// Marked reports whether the member was marked out.
+// Marked reports whether the claim is one that a mark does not end.
 func (r Rival) Marked() bool { return r.Kind != Second && r.Kind != Reverted }
 
 // Rivals is immutable.
@@ -42,7 +44,7 @@ type Rivals []Rival
 func (rs Rivals) With(more ...Rival) Rivals {
 	for _, r := range more {
 		i := slices.IndexFunc(rs, func(old Rival) bool {
-			return old.Name == r.Name && old.Leads.Equal(r.Leads) && old.Against.Equal(r.Against)
+			return old.Name == r.Name && old.Server == r.Server && old.Leads.Equal(r.Leads) && old.Against.Equal(r.Against)
 		})
 		if i < 0 {
 			rs = append(slices.Clip(rs), r)

@@ -43,9 +43,9 @@ func (l *Ledger) Rivals(now clock.Instant) protocol.Rivals {
 		r, a := protocol.Rival{Name: member.Name, Leads: l.members[i].History, Against: l.history}, &l.members[i].absence
 		switch {
 		case l.Usurps(i) && a.broke && !l.history.Descends(a.leads):
-			r = protocol.Rival{Name: member.Name, Leads: a.leads, Kind: protocol.Usurper}
+			r = protocol.Rival{Name: member.Name, Server: member.Server(), Leads: a.leads, Kind: protocol.Usurper}
 		case l.Usurps(i) && now.Sub(a.sent) < usurperSilence && l.census.taken: // By then it has been told whom the operator has disowned.
-			r = protocol.Rival{Name: member.Name, Leads: a.leads, Kind: protocol.Suspect}
+			r = protocol.Rival{Name: member.Name, Server: member.Server(), Leads: a.leads, Kind: protocol.Suspect}
 		case l.Reverted(i):
 			r.Kind = protocol.Reverted
 		case l.Rival(i):
@@ -55,11 +55,29 @@ func (l *Ledger) Rivals(now clock.Instant) protocol.Rivals {
 		}
 		rivals = rivals.With(r)
 	}
+	return rivals.With(l.unfollowed()...)
+}
+
+// unfollowed has the history's primary as a rival of each other history that members show, if it can do without them.
+// A keeper that reached only those could take them for a quorum.
+func (l *Ledger) unfollowed() (rivals protocol.Rivals) {
+	i := l.Primary()
+	if i < 0 || l.shard.Acks != config.AcksQuorum || !l.acknowledgesUnseen(&l.members[i]) {
+		return nil
+	}
+	for j, member := range l.shard.Members {
+		if h := l.members[j].History; !member.Out && h.System == l.history.System && !h.Equal(l.history) {
+			rivals = rivals.With(protocol.Rival{Name: l.shard.Members[i].Name, Leads: l.history, Kind: protocol.Second, Against: h})
+		}
+	}
 	return rivals
 }
 
-func (l *Ledger) memberNamed(name string) int {
-	return slices.IndexFunc(l.shard.Members, func(m config.Member) bool { return m.Name == name })
+// claimant returns the member that a claim is about, or -1 if that is no longer listed.
+func (l *Ledger) claimant(r protocol.Rival) int {
+	return slices.IndexFunc(l.shard.Members, func(m config.Member) bool {
+		return m.Name == r.Name && (r.Server == "" || m.Server() == r.Server)
+	})
 }
 
 // settleRivals forgets the claims that have ended, and squares the others with what this keeper knows to be disowned.
@@ -67,7 +85,7 @@ func (l *Ledger) settleRivals(now clock.Instant) {
 	h := &l.hearsay
 	h.rivals = h.rivals.Without(func(r protocol.Rival) bool { return l.settled(now, r) })
 	for _, r := range h.rivals {
-		i := l.memberNamed(r.Name)
+		i := l.claimant(r)
 		if i < 0 || !r.Marked() {
 			continue
 		}
@@ -85,12 +103,13 @@ func (l *Ledger) disown(r protocol.Rival) {
 }
 
 func (l *Ledger) settled(now clock.Instant, r protocol.Rival) bool {
-	i := l.memberNamed(r.Name)
+	i := l.claimant(r)
+	inService := i >= 0 && !l.shard.Members[i].Out
 	answers := i >= 0 && now.Sub(l.members[i].attachment.received) < censusAge && l.members[i].attachment.sent != 0
 	switch {
 	case r.Kind == protocol.Suspect && now.Sub(l.hearsay.suspectedAt) > suspicionAge:
 		return true
-	case i >= 0 && l.shard.Members[i].Out != r.Marked(), i < 0 && !r.Marked():
+	case !inService && !r.Marked(), inService && r.Kind == protocol.Suspect:
 		return true
 	case answers && !l.members[i].attachment.leads.Equal(r.Leads):
 		return true
@@ -102,9 +121,11 @@ func (l *Ledger) settled(now clock.Instant, r protocol.Rival) bool {
 		return r.Kind == protocol.Second && answers && l.members[i].Sent > l.historyAt // Its own answer tells.
 	case l.history.System != r.Leads.System:
 		return true
+	case inService && answers && l.members[i].Sent == l.members[i].attachment.sent:
+		return true // Only an answer since it was marked in shows its history to the ledger.
 	}
 	// A marked member that is taken off the list may still be taking writes, unless it is there under another name.
-	return r.Kind == protocol.Usurper && l.history.Descends(r.Leads) || i < 0 && l.history.Equal(r.Leads)
+	return r.Kind == protocol.Usurper && l.history.Descends(r.Leads) || (i < 0 || inService) && l.history.Equal(r.Leads)
 }
 
 // hearsayProblem names a claim that stops proofs, if there is one.
@@ -120,7 +141,7 @@ func (l *Ledger) hearsayProblem() string {
 // ClaimProblem says what keepers have seen of a member, if that stops proofs.
 func (l *Ledger) ClaimProblem(i int) string {
 	for _, r := range l.hearsay.rivals {
-		if problem := l.claimProblem(r); problem != "" && r.Name == l.shard.Members[i].Name {
+		if problem := l.claimProblem(r); problem != "" && l.claimant(r) == i {
 			return problem
 		}
 	}
@@ -128,13 +149,20 @@ func (l *Ledger) ClaimProblem(i int) string {
 }
 
 func (l *Ledger) claimProblem(r protocol.Rival) string {
-	switch {
+	const otherwise = "otherwise stop it, and run freshet promoted for the member that is"
+	switch i := l.claimant(r); {
 	case r.Kind == protocol.Disowned, !r.Marked() && !l.history.Equal(r.Against):
 		return ""
 	case r.Kind == protocol.Second:
 		return rivalProblem(r.Leads, r.Against)
 	case r.Kind == protocol.Reverted:
 		return RevertedProblem
+	case i < 0:
+		return "the server that had this name has been promoted, and is no longer listed; " +
+			"if it is the shard's one right primary, list it again; " + otherwise
+	case !l.shard.Members[i].Out:
+		return "it has been promoted, and has not answered since it was marked in; " +
+			"if it is the shard's one right primary, make it reachable; " + otherwise
 	}
 	return usurperProblem(r.Kind == protocol.Usurper)
 }

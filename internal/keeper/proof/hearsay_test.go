@@ -145,3 +145,79 @@ func TestAPrimaryThatCameBackOnAnEarlierTimelineBindsLaterKeepers(t *testing.T) 
 		t.Errorf("it still reports %+v", s.Rivals(s.now))
 	}
 }
+
+func TestMarkingAPromotedMemberInSettlesNothingUntilItAnswers(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*story) []int{
+		"the primary is named": func(s *story) []int { s.Announce(s.now, "p"); return []int{p, a} },
+		"it answers":           func(s *story) []int { s.samples[a].History = s.samples[b].History; return []int{b, a} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, config.AcksQuorum)
+			s.mark(b, true)
+			s.promote(b, 100)
+			s.probeOut(b)
+			s.rounds(p, a)
+			s.HearOfRivals(s.now, s.Rivals(s.now))
+			s.mark(b, false)
+			s.rounds(p, a)
+			s.provesNothing(p, a)
+			s.Announce(s.now, "B")
+			told := s.succeed()
+			s.refusesWith("has not answered since it was marked in", p, a)
+			members := end(s)
+			s.rounds(members...)
+			s.HearOfRivals(s.now, told)
+			s.proves(100, members...)
+		})
+	}
+}
+
+func TestANewPrimaryThatAcknowledgesAloneBindsKeepersThatCannotReachIt(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*story) []int{
+		"the primary is named": func(s *story) []int { s.Announce(s.now, "p"); return []int{p, a} },
+		"it is rebuilt":        func(s *story) []int { s.samples[b] = s.samples[a]; s.samples[b].Started = 9; return []int{p, a, b} },
+		"it is marked out":     func(s *story) []int { s.mark(b, true); return []int{p, a} },
+		"it answers":           func(*story) []int { return []int{p, a, b} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, config.AcksQuorum)
+			s.promote(b, 100)
+			s.samples[b].SyncStandbys = nil
+			s.rounds(p, a, b)
+			var told protocol.Rivals
+			for range 3 {
+				told = s.succeed()
+				s.refusesWith("second primary, on timeline 2", p, a)
+			}
+			members := end(s)
+			s.rounds(members...)
+			s.HearOfRivals(s.now, told)
+			s.proves(100, members...)
+		})
+	}
+}
+
+func TestAnotherServerUnderAPromotedMembersNameDoesNotUndoItsPromotion(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.shard.Members[b].URL = "postgres://old/app"
+	s.mark(b, true)
+	s.promote(b, 100)
+	s.probeOut(b)
+	s.rounds(p, a)
+	told := s.Rivals(s.now)
+	s.relist(config.Member{Name: "B", URL: "postgres://new/app"})
+	s.samples[b] = s.samples[a]
+	s.samples[b].Started = 9
+	s.HearOfRivals(s.now, told)
+	if s.refusesWith("list it again", p, a, b); s.ClaimProblem(b) != "" {
+		t.Errorf("the new server is blamed: %s", s.ClaimProblem(b))
+	}
+	s.Announce(s.now, "p")
+	s.rounds(p, a, b)
+	s.proves(100, p, a, b)
+}

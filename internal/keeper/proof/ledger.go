@@ -132,7 +132,7 @@ func (l *Ledger) Newest() Proof { return l.proofs.within(wal.Never) }
 func (l *Ledger) Problem() string { return l.problem }
 
 // Announce takes the operator's word that a member is the primary. It retires every other until that one has
-// answered a new probe, and disowns those that are marked out or unlisted.
+// answered a new probe, and disowns those that are marked out, unlisted, or only said to have been promoted.
 func (l *Ledger) Announce(now clock.Instant, name string) {
 	l.announced = slices.IndexFunc(l.shard.Members, func(m config.Member) bool { return m.Name == name && !m.Out })
 	if l.announcedAt = now; l.announced < 0 {
@@ -141,11 +141,11 @@ func (l *Ledger) Announce(now clock.Instant, name string) {
 	l.takeWord(l.announced)
 	for i, member := range l.shard.Members {
 		if l.Usurps(i) {
-			l.disown(protocol.Rival{Name: member.Name, Leads: l.members[i].absence.leads})
+			l.disown(protocol.Rival{Name: member.Name, Server: member.Server(), Leads: l.members[i].absence.leads})
 		}
 	}
 	for _, r := range l.hearsay.rivals {
-		if r.Marked() {
+		if ahead := l.history.Equal(r.Against) && r.Leads.Descends(r.Against); (r.Marked() || ahead) && l.claimant(r) != l.announced {
 			l.disown(r)
 		}
 	}

@@ -38,11 +38,15 @@ func (l *Ledger) Rival(i int) bool {
 				other.Sent > m.promotedAt && m.Sent > other.promotedAt
 		}) > 0
 	case l.Quorum(), l.excused(i):
-		// What it acknowledges together with a member in service, a witness shows by leaving the history.
-		return m.Sent > l.historyAt && m.CanAcknowledge() && (!m.WaitsForStandbys() || slices.ContainsFunc(m.SyncStandbys, l.stranger))
+		return m.Sent > l.historyAt && l.acknowledgesUnseen(m)
 	}
 	// Here every proof waits for its answer, so it does no harm until it shows a commit past the fork.
 	return m.committed > l.history.Shared(m.History) && (m.CanAcknowledge() || m.commitsApart)
+}
+
+// acknowledgesUnseen reports whether a primary needs no member in service for a commit. Such a one would show it by its history.
+func (l *Ledger) acknowledgesUnseen(m *Member) bool {
+	return m.CanAcknowledge() && (!m.WaitsForStandbys() || slices.ContainsFunc(m.SyncStandbys, l.stranger))
 }
 
 // Reverted reports whether the history's last primary now leads another history. It was not deposed, but restored or replaced,

@@ -192,6 +192,8 @@ func (s ShardStatus) Findings() (findings []Finding) {
 		f := Finding{Health: health, Problem: problem, Remedy: askDoctor}
 		if strings.Contains(problem, "until write transaction") {
 			f.Remedy = endWriter
+		} else if strings.Contains(problem, "the server that had this name") {
+			f.Remedy = "" // The problem has it, and freshet doctor looks only at listed servers.
 		} else if !s.Fresh && !s.probed() {
 			f.Remedy = askKeepers
 		}
