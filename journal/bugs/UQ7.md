@@ -1,4 +1,4 @@
-# UQ7: status put a removed member's problem on the next member (open in part)
+# UQ7: status put a removed member's problem on the next member
 
 ## Found by
 An independent tester (a model).
@@ -12,10 +12,10 @@ The second keeper has the old list for that long, and its members were matched t
 ## Fix
 They are matched by name.
 
-**Still open.** While the removed member's promotion has reads refused, `status` offers `freshet member in` for it, and points to `doctor`, which finds nothing. Its other advice, `freshet promoted`, is right. There was no time to change this.
+While the removed member's promotion had reads refused, `status` also offered `freshet member in` for it, and pointed to `doctor`, which found nothing. It now says to list the server again or run `freshet promoted` ([UQ5](UQ5.md)).
 
 ## Cost
 None.
 
 ## Test
-`TestARemovedMembersProblemIsNotPutOnTheNext` fails if they are matched by position. The fake node in `admin_test.go` now names its members, as a real one does. `TestTheRemedyForARemovedMembersPromotionCanBeRun` is expected to fail.
+`TestARemovedMembersProblemIsNotPutOnTheNext` fails if they are matched by position. The fake node in `admin_test.go` now names its members, as a real one does. `TestTheRemedyForARemovedMembersPromotionCanBeRun` checks the advice.

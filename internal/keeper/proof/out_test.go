@@ -85,9 +85,7 @@ func TestTheRemedyForARemovedMembersPromotionCanBeRun(t *testing.T) {
 	s.relist()
 	s.HearOfRivals(s.now, rivals)
 	s.rounds(p, a)
-	var err error
-	if strings.Contains(s.Problem(), "run freshet member in") {
-		err = errors.New(s.Problem())
+	if problem := s.Problem(); strings.Contains(problem, "run freshet member in") || !strings.Contains(problem, "run freshet promoted") {
+		t.Errorf("the problem is %q", problem)
 	}
-	knownbug.Expect(t, "UQ7", err)
 }
