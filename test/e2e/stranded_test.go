@@ -105,3 +105,114 @@ func TestARowThatWasNotCopiedIsNoticedBehindDeletions(t *testing.T) {
 	})
 	knownbug.Expect(t, "UM4", complain(refused, "a row that only the old shard has reads as absent"))
 }
+
+// moveUnheard is like moveDespite, but the node hears of the release before it hears of the writes.
+func (c *tier) moveUnheard(writes ...string) {
+	c.Helper()
+	old, owner := c.shards[0], c.shards[1]
+	const rows = "INSERT INTO trips SELECT n * 4096, 0 FROM generate_series(10, 49) n"
+	owner.exec(rows)
+	old.exec(rows)
+	c.follows("trips:40960", tripRow(40960, 0))
+	c.awaitFeed(0)
+	c.awaitFeed(1)
+	releasing := pgtest.Connect(c.T, old.Primary().DSN)
+	_, err := releasing.Exec(c.Context(), "BEGIN; SELECT freshet.release('{0}')")
+	check(c.T, err)
+	c.nodes[0].Pause()
+	for _, write := range writes {
+		old.exec(write)
+	}
+	_, err = releasing.Exec(c.Context(), "COMMIT")
+	check(c.T, err)
+	owner.exec(old.release("{0}"))
+	owner.exec("INSERT INTO trips VALUES (8192, 0)")
+	c.nodes[0].Resume()
+	c.reads(c.client.GetStrict, "trips:8192", tripRow(8192, 0))
+	c.awaitFeed(0)
+}
+
+// refusesInTime reports whether a key is refused for a row on shard 0 at the end of a wait, which
+// lets the node make its inquiries. Nothing shows that it has made them all.
+func (c *tier) refusesInTime(key string, wait time.Duration) bool {
+	time.Sleep(wait)
+	_, err := c.client.GetStrict(c.Context(), key)
+	return err != nil && strings.Contains(err.Error(), "shard 0 has")
+}
+
+func TestAnUpdateDoesNotHideARowThatIsHeardOfAfterItsRelease(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: manyBuckets, schema: emptyTrips})
+	c.moveUnheard("INSERT INTO trips VALUES (4096, 0)", "UPDATE trips SET rev = 1 WHERE id = 40960")
+	c.withholds("trips:4096", `shard 0 has "trips:4096"`)
+	c.keepsWithholding("trips:4096", "shard 0 has")
+	c.shards[0].exec("DELETE FROM trips")
+	c.reads(c.client.Get, "trips:4096", absent)
+}
+
+func TestManyUpdatesDoNotHideARowThatIsHeardOfAfterItsRelease(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: manyBuckets, schema: emptyTrips})
+	c.moveUnheard("INSERT INTO trips VALUES (4096, 0)", "UPDATE trips SET rev = 1 WHERE id > 4096")
+	knownbug.Expect(t, "UR1", complain(c.refusesInTime("trips:4096", 5*time.Second), "a row that only the old shard has reads as absent"))
+}
+
+func TestACopyBackThatIsHeardOfWithTheReleaseCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: manyBuckets, schema: emptyTrips})
+	old, owner := c.shards[0], c.shards[1]
+	c.warm("trips:4096")
+	c.nodes[0].Pause()
+	owner.exec(old.release("{0}"))
+	const rows = "INSERT INTO trips SELECT n * 4096, 0 FROM generate_series(10, 49) n"
+	owner.exec(rows)
+	old.exec(rows)
+	c.nodes[0].Resume()
+	c.reads(c.client.GetStrict, "trips:40960", tripRow(40960, 0))
+	c.awaitFeed(0)
+	check(t, complain(!c.refusesInTime("trips:4096", 3*time.Second), "a copy was taken for a misplaced row"))
+}
+
+// releaseTwoDespiteWrites moves buckets 0 and 2 of fourBuckets. Meanwhile 20 rows are written in the first, and trips:2 in the other.
+func (c *tier) releaseTwoDespiteWrites() {
+	c.Helper()
+	old, owner := c.shards[0], c.shards[1]
+	c.warm("trips:2")
+	releasing := pgtest.Connect(c.T, old.Primary().DSN)
+	_, err := releasing.Exec(c.Context(), "BEGIN; SELECT freshet.release('{0,2}')")
+	check(c.T, err)
+	old.exec("INSERT INTO trips SELECT n * 4, 0 FROM generate_series(1, 20) n; INSERT INTO trips VALUES (2, 0)")
+	c.awaitFeed(0)
+	_, err = releasing.Exec(c.Context(), "COMMIT")
+	check(c.T, err)
+	owner.exec(old.release("{0,2}"))
+	owner.exec("INSERT INTO trips VALUES (6, 0)")
+	c.reads(c.client.GetStrict, "trips:6", tripRow(6, 0))
+}
+
+func TestClearingOneReleasedBucketDoesNotExcuseAnother(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: fourBuckets, schema: emptyTrips})
+	c.releaseTwoDespiteWrites()
+	c.shards[0].exec("DELETE FROM trips WHERE id % 4 = 0")
+	c.awaitFeed(0)
+	c.keepsWithholding("trips:2", stranded)
+	c.shards[0].exec("DELETE FROM trips")
+	c.reads(c.client.Get, "trips:2", absent)
+}
+
+func TestClearingOneReleasedBucketDoesNotExcuseAnotherAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets, schema: emptyTrips})
+	c.releaseTwoDespiteWrites()
+	c.recordsDoubtOfTable()
+	c.restartNodes()
+	c.neverServes("trips:2", stranded)
+	_, err := c.client.GetStrict(t.Context(), "trips:2")
+	cleared, left := "0", "trips:2"
+	if err != nil && strings.Contains(err.Error(), `has "trips:2"`) {
+		cleared, left = "2", "trips:4"
+	}
+	c.shards[0].exec("DELETE FROM trips WHERE id % 4 = " + cleared)
+	knownbug.Expect(t, "UR2", complain(c.refusesInTime(left, 15*time.Second), "a row that only the old shard has reads as absent"))
+}

@@ -41,6 +41,7 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 	}
 	before := s.Facts.Ownership
 	s.lookBack(now, report.Facts.Ownership)
+	s.noteReleases(report.Facts)
 	s.setFacts(*report.Facts)
 	if before != nil && before.Heritage != s.Facts.Ownership.Heritage {
 		// Its records were written anew, as from a dump. That is another run, though of the same server.

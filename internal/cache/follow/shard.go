@@ -63,6 +63,7 @@ func NewShard(id keyspace.Shard, knowledge *fresh.Knowledge, entries *memory.Mem
 	s.lose, s.lostAt, s.droppedAt = lose, map[Loss]clock.Instant{}, map[string]clock.Instant{}
 	s.patches, s.unclaimed.tables, s.written = map[string]*patch{}, strayTables{}, map[keyspace.Bucket]lastWrites{}
 	s.unclaimed.stranded = strayTables{}
+	s.unclaimed.releasedBy = map[keyspace.Bucket]wal.LSN{}
 	s.publish()
 	return s
 }

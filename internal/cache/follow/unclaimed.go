@@ -23,6 +23,8 @@ type unclaimed struct {
 	tables strayTables
 	// stranded are kept apart, so that no copy can push them out.
 	stranded strayTables
+	// releasedBy bounds the commit of each release that the node saw happen. Its news can overtake the writes that came while it ran.
+	releasedBy map[keyspace.Bucket]wal.LSN
 }
 
 type strayTables map[string][]strayRow
@@ -103,12 +105,16 @@ func (u strayTables) forget(table string, gone func(strayRow) bool) {
 }
 
 // Excuse forgets a row that has turned out to be a copy, those of its commit, and the earlier ones of its bucket.
+// It says nothing of other rows that may have been written during their bucket's release.
 func (s *Shard) Excuse(key string) {
 	table, _ := keyspace.TableName(key)
 	rows := s.unclaimed.tables[table]
 	if i := slices.IndexFunc(rows, func(r strayRow) bool { return r.key == key }); i >= 0 {
 		copied := rows[i]
 		s.unclaimed.tables[table] = slices.DeleteFunc(rows, func(r strayRow) bool {
+			if r.commit <= s.unclaimed.releasedBy[r.bucket] {
+				return r.key == key
+			}
 			return r.commit == copied.commit || r.commit < copied.commit && copied.commit != wal.Never && r.bucket == copied.bucket
 		})
 	}

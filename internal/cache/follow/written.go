@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -17,6 +18,9 @@ import (
 
 // The store's buckets share maxWrites evenly, but each keeps at least minWrites.
 const maxWrites, minWrites = 64 << 10, 4
+
+// maxStranded bounds a table's stranded rows, since a node may have to look for each, one a second.
+const maxStranded = 256
 
 // lastWrites are those of one bucket that the shard owns, oldest first.
 type lastWrites []write
@@ -45,14 +49,17 @@ func (s *Shard) lookBack(now clock.Instant, ownership *origin.Ownership) {
 		if claim.Owned {
 			continue
 		}
-		seen := map[string]bool{}
+		seen, named := map[string]bool{}, map[string]bool{}
 		for _, w := range slices.Backward(s.written[bucket]) {
 			// A position past the feed's is of a log that was lost.
 			if claim.Released == 0 || w.commit <= claim.Released || w.commit > s.next.Applied || seen[w.key] {
 				continue
 			}
 			seen[w.key] = true
-			if table, _ := keyspace.TableName(w.key); w.leaves && len(s.unclaimed.stranded[table]) < maxUnclaimed {
+			// Each bucket gets a row of its own, because buckets can be cleared one by one.
+			table, _ := keyspace.TableName(w.key)
+			if held := len(s.unclaimed.stranded[table]); w.leaves && (held < maxUnclaimed || !named[table] && held < maxStranded) {
+				named[table] = true
 				s.strand(now, table, w.key)
 				doubts[table] = origin.Misplaced{Shard: s.id, Table: table, Key: w.key, Stranded: true}.Problem()
 			}
@@ -66,6 +73,17 @@ func (s *Shard) lookBack(now clock.Instant, ownership *origin.Ownership) {
 			maps.Copy(all, doubts)
 			l.Misplaced = all
 		})
+	}
+}
+
+// noteReleases must come before the facts are adopted.
+func (s *Shard) noteReleases(facts *protocol.Facts) {
+	// A position past these facts is of a log that was lost.
+	maps.DeleteFunc(s.unclaimed.releasedBy, func(_ keyspace.Bucket, by wal.LSN) bool { return by > facts.Since })
+	for _, claim := range facts.Ownership.Claims {
+		if was, _ := s.Facts.Ownership.Claim(claim.Bucket); was.Owned && !claim.Owned && claim.Released != 0 {
+			s.unclaimed.releasedBy[claim.Bucket] = facts.Since
+		}
 	}
 }
 
