@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/edge/meter"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/postgres"
 )
@@ -86,6 +87,16 @@ func TestStatusDoesNotAdviseToMarkTheLastMemberOut(t *testing.T) {
 		got := ShardStatus{Members: append(others, MemberStatus{Name: "pg0", Role: Unreachable})}.Findings()
 		if len(got) != 1 || strings.Contains(got[0].Remedy, "member out") || !strings.Contains(got[0].Remedy, "freshet doctor") {
 			t.Errorf("got %v", got)
+		}
+	}
+}
+
+func TestStatusDoesNotSendTheOperatorToDoctorForARowThatANodeFound(t *testing.T) {
+	for _, stranded := range []bool{false, true} {
+		problem := origin.Misplaced{Table: "trips", Key: "trips:16", Stranded: stranded}.Problem()
+		got := ShardStatus{Fresh: true, Problems: []string{problem}}.Findings()
+		if len(got) != 1 || got[0].Problem != problem || got[0].Remedy != "" {
+			t.Errorf("got %+v", got)
 		}
 	}
 }
