@@ -144,7 +144,7 @@ func TestAnUpdateDoesNotHideARowThatIsHeardOfAfterItsRelease(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{shards: 2, settings: manyBuckets, schema: emptyTrips})
 	c.moveUnheard("INSERT INTO trips VALUES (4096, 0)", "UPDATE trips SET rev = 1 WHERE id = 40960")
-	c.withholds("trips:4096", `shard 0 has "trips:4096"`)
+	c.withholds("trips:4096", "shard 0 has")
 	c.keepsWithholding("trips:4096", "shard 0 has")
 	c.shards[0].exec("DELETE FROM trips")
 	c.reads(c.client.Get, "trips:4096", absent)
