@@ -102,7 +102,7 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 		} else if loss == "" {
 			loss = string(t.read.Key)
 		}
-		if t.changed = true; l.fateOfRemoved(part, nil) == lost {
+		if t.changed = true; l.fateOfRemoved(part, t.read.Key) == lost {
 			t.parts = slices.Delete(t.parts, i, i+1)
 			continue
 		}

@@ -302,3 +302,14 @@ func TestANodeWaitsForAnAccountThatIsLate(t *testing.T) {
 	}
 	knownbug.Expect(t, "UN2", broken)
 }
+
+func TestALossThatOnlyAnothersAccountKnowsIsReportedOnAKeyThatWasNotSeized(t *testing.T) {
+	own := seized()
+	own.Runs, own.Booted = nil, 0
+	l := startedAfter(accountOf(keyspace.LeastBadge, forkAt(300))).Change(func(l *Layout) {
+		l.Tables, l.removed = tableOf(4), []removal{removalOf(own)}
+	})
+	if _, next, loss := l.Demand(l.View(0), readAfterWrite("t:2", 0)); loss == "" || len(next) > 0 {
+		t.Errorf("the session is told %q, and goes on with %q", loss, next)
+	}
+}
