@@ -13,7 +13,7 @@ The primary of the newest history was nobody's rival, so nothing was handed on (
 While that primary can acknowledge without a member in service, keepers report it as a second primary against each other history that a member shows. So the claim binds only a keeper that is on such a history.
 It ends as other such claims do: the member answers, is marked out or is removed, or the history moves on. `freshet promoted` for another member ends it too, on a keeper whose history is the earlier one.
 
-A primary that has gone back to waiting for members in service is no longer reported, although none may have followed it yet. That was not tried on real processes.
+A primary that has gone back to waiting for members in service is no longer reported, although none may have followed it yet. A tester then showed that this gives stale reads ([US1](US1.md)).
 
 ## Cost
 A restart of the nodes no longer ends this refusal. A keeper that hears of the promotion before its own probe finds it gives no proof in between.

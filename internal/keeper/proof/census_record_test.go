@@ -1,10 +1,12 @@
 package proof
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 func TestAKeeperLearnsFromEtcdOfAStandbyThatADeadOneSawLeave(t *testing.T) {
@@ -77,4 +79,24 @@ func TestACensusSaysWhoAnswersForItsTimelineAlthoughAStandbyIsMissing(t *testing
 			t.Errorf("while %v answer, the basis is %d", members, s.Census().Basis)
 		}
 	}
+}
+
+func TestANodeThatWakesDoesNotBringBackAStandbyThatHasBecomeAMember(t *testing.T) {
+	t.Parallel()
+	s := newCensus(t, config.AcksPrimary, namedA, oldB)
+	outdated := s.Census()
+	outdated.Roll = protocol.Roll{Strangers: []protocol.Stranger{{Connection: outdated.Seats[a].Connection, Gone: true}}}
+	s.Inherit(outdated)
+	s.proves(100, p, a, b)
+	reconnected := namedA
+	reconnected.PID, s.samples[a].Receiver = 9, 9
+	s.connect(reconnected, oldB)
+	s.connect(reconnected, oldB)
+	s.proves(100, p, a, b)
+	s.Inherit(outdated)
+	var err error
+	if s.rounds(p, a, b); s.Problem() != "" {
+		err = errors.New(s.Problem())
+	}
+	knownbug.Expect(t, "US3", err)
 }

@@ -1,11 +1,13 @@
 package proof
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 // succeed replaces the keeper by one that is told of its rivals, and returns those.
@@ -220,4 +222,46 @@ func TestAnotherServerUnderAPromotedMembersNameDoesNotUndoItsPromotion(t *testin
 	s.Announce(s.now, "p")
 	s.rounds(p, a, b)
 	s.proves(100, p, a, b)
+}
+
+func TestANewPrimaryThatAcknowledgedAloneBindsKeepersOnceItWaitsForStandbysAgain(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.promote(b, 100)
+	s.samples[b].SyncStandbys = nil
+	s.move(b, 150)
+	s.rounds(p, a, b)
+	s.HearOfRivals(s.now, s.Rivals(s.now))
+	s.samples[b].SyncStandbys = []string{"p", "a"}
+	s.rounds(p, a, b)
+	s.succeed()
+	var err error
+	if s.rounds(p, a); s.Newest() != (Proof{}) {
+		err = errors.New("the old primary and its replica gave a proof")
+	}
+	knownbug.Expect(t, "US1", err)
+}
+
+func TestANodeThatWakesDoesNotBringBackASettledClaim(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.mark(b, true)
+	s.promote(b, 100)
+	s.probeOut(b)
+	s.rounds(p, a)
+	told := s.Rivals(s.now)
+	s.HearOfRivals(s.now, told)
+	s.samples[b] = s.samples[a]
+	s.samples[b].Started = 9
+	s.probeOut(b)
+	s.mark(b, false)
+	s.rounds(p, a, b)
+	s.rounds(p, a)
+	s.proves(100, p, a)
+	s.HearOfRivals(s.now, told)
+	var err error
+	if s.rounds(p, a); s.Problem() != "" {
+		err = errors.New(s.Problem())
+	}
+	knownbug.Expect(t, "US2", err)
 }
