@@ -73,6 +73,11 @@ func (l *Ledger) unfollowed() (rivals protocol.Rivals) {
 	return rivals
 }
 
+// followed reports whether a replica in service has shown the history, so that any quorum would show it too.
+func (l *Ledger) followed() bool {
+	return l.count(func(i int) bool { return !l.members[i].Primary && l.members[i].History.Equal(l.history) }) > 0
+}
+
 // claimant returns the member that a claim is about, or -1 if that is no longer listed.
 func (l *Ledger) claimant(r protocol.Rival) int {
 	return slices.IndexFunc(l.shard.Members, func(m config.Member) bool {
@@ -115,6 +120,8 @@ func (l *Ledger) settled(now clock.Instant, r protocol.Rival) bool {
 		return true
 	case l.history.System == 0:
 		return false
+	case r.Kind == protocol.Second && l.history.Equal(r.Leads) && !l.history.Equal(r.Against) && !l.followed():
+		return false // What it has acknowledged alone is on no other member, whatever its settings are now.
 	case !r.Marked() && !l.history.Equal(r.Against):
 		return len(l.proofs) > 0 // Until then, this keeper may only have yet to hear of that history.
 	case !r.Marked():

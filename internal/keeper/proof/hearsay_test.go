@@ -234,12 +234,17 @@ func TestANewPrimaryThatAcknowledgedAloneBindsKeepersOnceItWaitsForStandbysAgain
 	s.HearOfRivals(s.now, s.Rivals(s.now))
 	s.samples[b].SyncStandbys = []string{"p", "a"}
 	s.rounds(p, a, b)
-	s.succeed()
-	var err error
-	if s.rounds(p, a); s.Newest() != (Proof{}) {
-		err = errors.New("the old primary and its replica gave a proof")
+	for range 2 {
+		s.succeed()
+		s.refusesWith("second primary, on timeline 2", p, a)
+		s.rounds(p, a, b)
 	}
-	knownbug.Expect(t, "US1", err)
+	s.samples[a].History = s.samples[b].History
+	s.move(a, 150)
+	s.rounds(a, b)
+	if s.proves(150, a, b); len(s.Rivals(s.now)) > 0 {
+		t.Errorf("a replica has followed, and it still reports %+v", s.Rivals(s.now))
+	}
 }
 
 func TestANodeThatWakesDoesNotBringBackASettledClaim(t *testing.T) {
@@ -264,4 +269,32 @@ func TestANodeThatWakesDoesNotBringBackASettledClaim(t *testing.T) {
 		err = errors.New(s.Problem())
 	}
 	knownbug.Expect(t, "US2", err)
+}
+
+func TestASettledClaimBindsAgainIfThePromotedServerComesBack(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksQuorum)
+	s.mark(b, true)
+	s.promote(b, 100)
+	s.probeOut(b)
+	s.rounds(p, a)
+	promoted := s.samples[b]
+	s.HearOfRivals(s.now, s.Rivals(s.now))
+	s.samples[b] = s.samples[a]
+	s.samples[b].Started = 9
+	s.probeOut(b)
+	s.rounds(p, a)
+	s.proves(100, p, a)
+
+	cutOff := s.Ledger
+	s.Ledger = NewLedger(s.shard)
+	s.rounds(p, a)
+	s.probeOut(b)
+	s.samples[b] = promoted
+	s.probeOut(b)
+	told := s.Rivals(s.now)
+	s.Ledger = cutOff
+	s.rounds(p, a)
+	s.HearOfRivals(s.now, told)
+	s.refusesWith("has been promoted", p, a)
 }
