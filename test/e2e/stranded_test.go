@@ -157,9 +157,9 @@ func TestManyUpdatesDoNotHideARowThatIsHeardOfAfterItsRelease(t *testing.T) {
 	knownbug.Expect(t, "UR1", complain(c.refusesInTime("trips:4096", 5*time.Second), "a row that only the old shard has reads as absent"))
 }
 
-func TestACopyBackThatIsHeardOfWithTheReleaseCausesNoRefusal(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, layout{shards: 2, settings: manyBuckets, schema: emptyTrips})
+// copyBackUnheard moves a bucket and copies its rows back, before the node hears of either.
+func (c *tier) copyBackUnheard() {
+	c.Helper()
 	old, owner := c.shards[0], c.shards[1]
 	c.warm("trips:4096")
 	c.nodes[0].Pause()
@@ -170,7 +170,22 @@ func TestACopyBackThatIsHeardOfWithTheReleaseCausesNoRefusal(t *testing.T) {
 	c.nodes[0].Resume()
 	c.reads(c.client.GetStrict, "trips:40960", tripRow(40960, 0))
 	c.awaitFeed(0)
+}
+
+func TestACopyBackThatIsHeardOfWithTheReleaseCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: manyBuckets, schema: emptyTrips})
+	c.copyBackUnheard()
 	check(t, complain(!c.refusesInTime("trips:4096", 3*time.Second), "a copy was taken for a misplaced row"))
+}
+
+func TestACopyBackThatIsHeardOfWithTheReleaseMayLagBehindADeletion(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, settings: manyBuckets, schema: emptyTrips})
+	c.copyBackUnheard()
+	early := c.refusesInTime("trips:4096", 3*time.Second)
+	c.shards[1].exec("DELETE FROM trips WHERE id / 4096 % 4 = 2")
+	knownbug.Expect(t, "UT2", complain(!early && !c.refusesInTime("trips:4096", 8*time.Second), "a late copy was taken for a misplaced row"))
 }
 
 // releaseTwoDespiteWrites moves buckets 0 and 2 of fourBuckets. Meanwhile 20 rows are written in the first, and trips:2 in the other.

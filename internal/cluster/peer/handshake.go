@@ -22,7 +22,7 @@ import (
 
 // A connection starts like this:
 //
-//	dialer    "freshet-peer 2 NAME SCHEMA CLUSTER\n", in the clear, with " tls" before the line end if TLS is on
+//	dialer    "freshet-peer 3 NAME SCHEMA CLUSTER\n", in the clear, with " tls" before the line end if TLS is on
 //	both      the TLS handshake, if TLS is on
 //	dialer    a nonce
 //	acceptor  a nonce

@@ -211,7 +211,7 @@ func TestSecretNeverTravelsAndTLSHidesMessages(t *testing.T) {
 		a.SetPeers([]placement.Node{{ID: "b", Peer: wire.addr}})
 		a.Send("b", message{Body: []byte("a private row")})
 		deliver(t, a, b, 1)
-		if !wire.saw("freshet-peer 2 a") || wire.saw(secret) || wire.saw("a private row") != (config == nil) {
+		if !wire.saw("freshet-peer 3 a") || wire.saw(secret) || wire.saw("a private row") != (config == nil) {
 			t.Errorf("with TLS %t, the wire shows the wrong things", config != nil)
 		}
 	}
@@ -284,7 +284,7 @@ func TestDialerRefusesAnAcceptorThatEchoesItsProof(t *testing.T) {
 }
 
 func TestOtherFirstLinesAreRejected(t *testing.T) {
-	for _, line := range []string{"\n", "GET / HTTP/1.1\r\n", "freshet-peer 1 a\n", "freshet-peer 2 a 8\n", "freshet-peer 2 a 7 tls\n", "freshet-peer 2 " + strings.Repeat("a", 1<<20)} {
+	for _, line := range []string{"\n", "GET / HTTP/1.1\r\n", "freshet-peer 1 a\n", "freshet-peer 3 a 8\n", "freshet-peer 3 a 7 tls\n", "freshet-peer 3 " + strings.Repeat("a", 1<<20)} {
 		if _, err := readHello(strings.NewReader(line), 7, 0, false); !errors.Is(err, ErrRejected) {
 			t.Errorf("%.20q: %v", line, err)
 		}
