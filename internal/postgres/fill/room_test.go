@@ -12,9 +12,16 @@ import (
 
 // It is not parallel, since the room is the process's.
 func TestBatchesKeepOnlySoManyBytesOfRows(t *testing.T) {
-	const rows, rowBytes = 64, 3_000_000
+	const rows, rowBytes, largeBytes = 64, 300_000, 3_000_000
 	f := start(t, 0, fmt.Sprintf(`CREATE TABLE t (id bigint PRIMARY KEY, body text);
-		INSERT INTO t SELECT id, repeat('x', %d) FROM generate_series(1, %d) id`, rowBytes, rows))
+		INSERT INTO t SELECT id, repeat('x', %d) FROM generate_series(1, %d) id;
+		INSERT INTO t VALUES (0, repeat('x', %d))`, rowBytes, rows, largeBytes))
+	// To encode a whole room of rows can take a slow machine longer than a batch may last.
+	var others room.Room
+	defer others.Release()
+	if !others.Take(32 << 20) {
+		t.Fatal("the room is not free")
+	}
 	// They all queue while the first connection is made.
 	var fills []<-chan origin.Fill
 	for id := range rows {
@@ -26,12 +33,16 @@ func TestBatchesKeepOnlySoManyBytesOfRows(t *testing.T) {
 			found++
 		} else if strings.Contains(fill.Error, "too many large rows") {
 			refused++
+		} else {
+			t.Errorf("got outcome %d %s", fill.Outcome, fill.Error)
 		}
 	}
 	if found == 0 || refused == 0 {
 		t.Errorf("of %d rows of %d bytes, %d were kept and %d refused", rows, rowBytes, found, refused)
 	}
 	f.expectRow(f.lease(f.Primary(), "t:1"), `{"id":1,"body":"`+strings.Repeat("x", rowBytes)+`"}`)
+	others.Release()
+	f.expectRow(f.lease(f.Primary(), "t:0"), `{"id":0,"body":"`+strings.Repeat("x", largeBytes)+`"}`)
 }
 
 func TestARowIsNotReceivedWithoutRoom(t *testing.T) {
