@@ -31,3 +31,6 @@ Its next answer showed that another connection had ended, so the tie needed one 
 
 Enrolling only after that answer was weighed, and not built: a real unlisted standby could then leave unnoticed for as long as other connections keep ending.
 `TestAReplicaMayFailJustAsThePrimaryAnswersAgain` holds the history, and is expected to fail.
+
+`TestOneSynchronousReplicaAmidOtherFaults` with seed 760014341 ends in the same refusal, at 585aacd and f17c7ed. The replica was out of the keepers' reach for 3 s, and the primary's links were cut as it came back.
+That looks like this bug, but was not traced further.
