@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -19,6 +20,15 @@ const (
 	// a false declaration gives stale reads. Turn it on wherever it is true. See journal/quorum.md.
 	AcksQuorum Acks = "quorum"
 )
+
+// Interlock says whether a server refuses the writes that the cache is not watching. The zero value is on.
+type Interlock string
+
+// InterlockOff is for a database in which no write may depend on the cache.
+const InterlockOff Interlock = "off"
+
+// On reports whether the set-up installs the condition, and nodes require it.
+func (i Interlock) On() bool { return i != InterlockOff }
 
 // Spec describes the store. All nodes of a cluster share it, so it holds no secret, and all
 // defaults are filled in.
@@ -43,6 +53,23 @@ type Table struct {
 	RouteBy string `yaml:"route_by" json:"route_by,omitempty"`
 	// Routing, if set, takes the place of the store's for this table.
 	Routing TableRouting `yaml:"routing" json:"routing,omitzero"`
+	// Interlock, if off, lets any shard take any of the table's rows. Its absences are then refused.
+	Interlock Interlock `yaml:"interlock" json:"interlock,omitempty"`
+	// Reference, if set, says that the table is whole on every shard.
+	Reference *Reference `yaml:"reference" json:"reference,omitempty"`
+}
+
+// Reference names the shard from which a table that is whole on every shard is read.
+type Reference struct {
+	From keyspace.Shard `yaml:"from" json:"from"`
+}
+
+// String keeps the pointer out of digests.
+func (r *Reference) String() string {
+	if r == nil {
+		return ""
+	}
+	return fmt.Sprint("from shard ", r.From)
 }
 
 // TableRouting is the part of keyspace.Routing in which tables may differ. They all share the buckets.
@@ -64,6 +91,8 @@ func (s Spec) RoutingOf(t Table) keyspace.Routing {
 // Shard is a primary and its replicas, in any order.
 type Shard struct {
 	Acks Acks `yaml:"acks" json:"acks"`
+	// Interlock, if off, lets a promoted server take writes before it is admitted. Every member must then answer or be marked out.
+	Interlock Interlock `yaml:"interlock" json:"interlock,omitempty"`
 	// OriginLimit is the most keys that the members together may be asked for in a second.
 	OriginLimit int      `yaml:"origin_limit" json:"origin_limit"`
 	Members     []Member `yaml:"members" json:"members"`

@@ -67,6 +67,10 @@ type Config struct {
 	Recorded protocol.Census
 	// Rivals are those in etcd. No node polls a keeper that is on trial.
 	Rivals protocol.Rivals
+	// Record is the shard's, from the same view of etcd as Spec.
+	Record protocol.Record
+	// FormerLists has the servers in service under each earlier Spec that some node may still be using.
+	FormerLists [][]string
 	// Memory, if set, is shared with the node's other keepers. Only the first Config's counts.
 	Memory *Memory
 	// Adrift says that this node may have been removed from the cluster, so that the members could have

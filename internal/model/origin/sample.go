@@ -71,6 +71,9 @@ type Sample struct {
 	// them that it did not at its previous probe.
 	Locked, LockedAnew Locks
 
+	// Interlock was read after Held.
+	Interlock Interlock
+
 	Catalog   *Catalog
 	Ownership *Ownership
 	// NextXID had not been given out when the member already showed Catalog. A transaction with
@@ -92,6 +95,9 @@ type Sample struct {
 type Question struct {
 	// Locks are the budget locks to hold on the member.
 	Locks Locks
+	// Admit is the history whose primary may take writes. The probe's session holds the admission lock for as long as it
+	// is asked to, and shows a primary of just that history.
+	Admit wal.History
 	// DDL has a primary's probe find out Sample.NoDDL, which costs the server more.
 	DDL bool
 	// Shown does the same for Sample.Shown.
@@ -164,6 +170,8 @@ type Table struct {
 	Plan string
 	// Problem, if set, is why the table cannot be served, with the fix. Key may then be empty.
 	Problem string
+	// Confined says that the shard takes the table's rows only in its own buckets, and had no others when that began.
+	Confined bool
 	// Relations are the table itself and its partitions at every depth.
 	Relations []Relation
 	// Types are the oids of the user-defined types that its key and cached columns are made of.

@@ -1,0 +1,41 @@
+package protocol
+
+import (
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Record names a shard's primary. etcd has one for each shard, and a keeper admits a promoted server only
+// once it is named there. So a read of the record tells that no silent member has become the primary.
+//
+// Servers are given as config.Member.Server spells them. A Record is immutable, and the zero Record names nobody.
+type Record struct {
+	// Count rises with each change.
+	Count  Count  `json:"count"`
+	Server string `json:"server"`
+	// History is the one that the server led when it was named.
+	History wal.History `json:"history"`
+	// Discarded is the history that was named before, if History does not continue it.
+	Discarded wal.History `json:"discarded,omitzero"`
+	// Ordered says that the operator has named the server, and no keeper has heard from it since. History is still the former primary's.
+	Ordered bool `json:"ordered,omitempty"`
+	// Doubted says that etcd may have been restored, so a later record may have been lost.
+	Doubted bool `json:"doubted,omitempty"`
+	// Seal is the primary's, and Unsealed lists the members that have not been seen with it.
+	Seal     origin.Seal `json:"seal,omitempty,string"`
+	Unsealed []string    `json:"unsealed,omitempty"`
+	// Rivals lists the members that have shown writes on another history since the naming.
+	Rivals []string `json:"rivals,omitempty"`
+}
+
+// Order returns the record that follows when the operator says which server is the primary.
+func (r Record) Order(server string) Record {
+	r.Count, r.Server, r.Ordered, r.Doubted, r.Rivals = r.Count+1, server, true, false, nil
+	return r
+}
+
+// Doubt returns the record that follows when etcd may have been restored unseen.
+func (r Record) Doubt() Record {
+	r.Count, r.Doubted = r.Count+1, true
+	return r
+}
