@@ -69,10 +69,11 @@ type connection struct {
 	// currencies is what catalog.Currencies was when the connection was made.
 	currencies string
 	// database had this name when the connection was made.
-	database wal.Database
-	name     string
-	locked   origin.Locks
-	history  wal.History
+	database  wal.Database
+	name      string
+	locked    origin.Locks
+	history   wal.History
+	admission admission
 	// primary is the role at the last probe. Only a primary is asked for its snapshot.
 	primary bool
 	// glimpsed is the prober's Glimpsed.
@@ -146,6 +147,10 @@ func (s *connection) prepare(ctx context.Context) error {
 
 // read takes a sample, all but its catalog and ownership, in one round trip.
 func (s *connection) read(ctx context.Context, question origin.Question) (origin.Sample, marks, error) {
+	// Writers may be waiting, so the lock comes before anything that can be slow.
+	if err := s.admit(ctx, question.Admit); err != nil {
+		return origin.Sample{}, marks{}, err
+	}
 	if !s.setUp && !time.Now().Before(s.retryAt) {
 		if err := s.prepare(ctx); err != nil {
 			return origin.Sample{}, marks{}, err
@@ -239,6 +244,13 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 			return origin.Sample{}, marks{}, err
 		}
 	}
+	if sample.Primary && s.admission.led.Timeline == 0 {
+		s.admission.led = s.history
+		if err := s.admit(ctx, question.Admit); err != nil {
+			return origin.Sample{}, marks{}, err
+		}
+	}
+	sample.Interlock.Admitting = s.admission.held
 	if after.syncSetting != s.syncSetting {
 		s.syncSetting = after.syncSetting
 		s.syncStandbys, s.syncRule = postgres.ParseSyncStandbys(after.syncSetting)

@@ -164,7 +164,7 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 		case seen == p.known.marks && !hurried:
 			return p.complete(ctx, now, wasLocked)
 		case loads > 0 && seen.follow(p.known.marks) && now.Primary == before.Primary:
-			before.After, before.Clock, before.Locked = now.After, now.Clock, now.Locked
+			before.After, before.Clock, before.Locked, before.Interlock = now.After, now.Clock, now.Locked, now.Interlock
 			return p.complete(ctx, before, wasLocked)
 		case hurried:
 			continue
