@@ -136,7 +136,7 @@ func LoadSpec(path string) (Spec, error) {
 		return Spec{}, err
 	}
 	spec, _ := doc.spec(f)
-	if len(f.Shards) > 1 && f.Routing.By == "" && slices.ContainsFunc(f.Tables, func(t Table) bool { return t.Routing.By == "" }) {
+	if len(f.Shards) > 1 && f.Routing.By == "" && slices.ContainsFunc(f.Tables, Table.followsStore) {
 		doc.fail("routing", "must say how the application spreads its rows over the shards, such as {by: modulo}")
 	}
 	return spec, doc.err()

@@ -118,6 +118,12 @@ func (d *document) bind(setting string, n *yaml.Node, into reflect.Value) {
 		} else if n.ShortTag() != "!!int" || n.Decode(into.Addr().Interface()) != nil {
 			d.fail(setting, "must be a whole number, without quotes or separators")
 		}
+	case reflect.Uint16:
+		number, err := strconv.ParseUint(n.Value, 10, into.Type().Bits())
+		if err != nil || n.Style != 0 {
+			d.fail(setting, "must be a shard's number, without quotes")
+		}
+		into.SetUint(number)
 	case reflect.Bool:
 		if n.Decode(into.Addr().Interface()) != nil {
 			d.fail(setting, "must be true or false")

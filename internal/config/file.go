@@ -20,6 +20,7 @@ type file struct {
 	TLS  *tlsFile `yaml:"tls"`
 
 	Acks        Acks             `yaml:"acks"`
+	Interlock   Interlock        `yaml:"interlock"`
 	OriginLimit *int             `yaml:"origin_limit"`
 	Routing     keyspace.Routing `yaml:"routing"`
 	Tables      []Table          `yaml:"tables"`
@@ -28,10 +29,11 @@ type file struct {
 
 type shardFile struct {
 	// URL stands for a single member.
-	URL         string   `yaml:"url"`
-	Members     []Member `yaml:"members"`
-	Acks        Acks     `yaml:"acks"`
-	OriginLimit *int     `yaml:"origin_limit"`
+	URL         string    `yaml:"url"`
+	Members     []Member  `yaml:"members"`
+	Acks        Acks      `yaml:"acks"`
+	Interlock   Interlock `yaml:"interlock"`
+	OriginLimit *int      `yaml:"origin_limit"`
 }
 
 type etcdFile struct {

@@ -7,11 +7,11 @@ import (
 )
 
 // Safeguard names one thing in a description that keeps reads right, or columns hidden: a shard, a wait for
-// one member or for all, or a table's list of columns.
+// one member or for all, a shard's interlock, or a table's list of columns.
 type Safeguard string
 
 // Loosens reports whether this description, in the place of another, would have proofs wait for fewer
-// members, or let readers see more columns. If that comes about by mistake, no read is refused for it.
+// members, do without a shard's interlock, or let readers see more columns. If that comes about by mistake, no read is refused for it.
 func (s Spec) Loosens(other Spec) bool { return len(s.Lacks(other)) > 0 }
 
 // Lacks returns the safeguards of another description that this one does without.
@@ -22,7 +22,7 @@ func (s Spec) Lacks(other Spec) (lacking []Safeguard) {
 		}
 	}
 	for i, theirs := range other.Shards {
-		own := Shard{Acks: AcksQuorum}
+		own := Shard{Acks: AcksQuorum, Interlock: InterlockOff}
 		if i < len(s.Shards) {
 			own = s.Shards[i]
 		} else {
@@ -54,17 +54,24 @@ func (s Spec) Misleads(truth Spec) bool {
 	return s.Redirects(truth)
 }
 
-// Redirects reports whether two descriptions have a table's name stand for different relations.
+// Redirects reports whether two descriptions have a table's name stand for different relations, or for different shards' copies of one.
 func (s Spec) Redirects(other Spec) bool {
 	return slices.ContainsFunc(s.Tables, func(own Table) bool {
-		return slices.ContainsFunc(other.Tables, func(t Table) bool { return t.Name == own.Name && t.Relation != own.Relation })
+		return slices.ContainsFunc(other.Tables, func(t Table) bool { return t.Name == own.Name && !t.sameRows(own) })
 	})
+}
+
+func (t Table) sameRows(other Table) bool {
+	return t.Relation == other.Relation && reflect.DeepEqual(t.Reference, other.Reference)
 }
 
 // overlooks returns what proofs would do without, of all that another description of the shard has them wait for.
 func (s Shard) overlooks(number int, other Shard) (lacking []Safeguard) {
 	if s.byMajority() && !other.byMajority() {
 		lacking = append(lacking, Safeguard(fmt.Sprint("acks ", number)))
+	}
+	if !s.Interlock.On() && other.Interlock.On() {
+		lacking = append(lacking, Safeguard(fmt.Sprint("interlock ", number)))
 	}
 	for _, member := range other.Members {
 		if !member.Out && !s.Awaits(member) {
@@ -79,7 +86,7 @@ func (s Shard) Awaits(member Member) bool {
 	return slices.ContainsFunc(s.Members, func(m Member) bool { return !m.Out && m.database() == member.database() })
 }
 
-// SameButForMembers reports whether two descriptions differ at most in the shards' members and acks.
+// SameButForMembers reports whether two descriptions differ at most in the shards' members, acks and interlock.
 func (s Spec) SameButForMembers(other Spec) bool {
 	sameLimit := func(a, b Shard) bool { return a.OriginLimit == b.OriginLimit }
 	return reflect.DeepEqual(s.Routing, other.Routing) && reflect.DeepEqual(s.Tables, other.Tables) && slices.EqualFunc(s.Shards, other.Shards, sameLimit)

@@ -37,9 +37,13 @@ func (d *document) spec(f *file) (Spec, map[string]Secret) {
 		d.fail("shards", fmt.Sprintf(`must list 1 to %d shards, such as [{url: "postgres://freshet@db/app"}]`, MaxShards))
 		return spec, nil
 	}
+	for i, t := range spec.Tables {
+		d.reference(indexed("tables", i), t, len(f.Shards))
+	}
 	list := shardList{
 		document:  d,
 		acks:      d.acks("acks", f.Acks, AcksPrimary),
+		interlock: d.interlock("interlock", f.Interlock, ""),
 		limit:     d.originLimit("origin_limit", f.OriginLimit, DefaultOriginLimit),
 		passwords: map[string]Secret{},
 		databases: map[database]string{},
@@ -72,6 +76,7 @@ func (d *document) tables(tables []Table) []Table {
 	for i := range tables {
 		t, setting := &tables[i], indexed("tables", i)
 		t.Relation = cmp.Or(t.Relation, t.Name)
+		t.Interlock = d.interlock(setting+".interlock", t.Interlock, "")
 		if !tableName.MatchString(t.Name) || utf8.RuneCountInString(t.Name) > 128 {
 			d.fail(setting+".name", "must be 1 to 128 characters without spaces, colons or braces; relation takes the name in SQL")
 		} else if slices.ContainsFunc(tables[:i], func(other Table) bool { return other.Name == t.Name }) {
@@ -87,6 +92,36 @@ func (d *document) tables(tables []Table) []Table {
 		}
 	}
 	return tables
+}
+
+// reference checks a table that is said to be whole on every shard.
+func (d *document) reference(setting string, t Table, shards int) {
+	if t.Reference == nil {
+		return
+	}
+	_, stated := d.lines[setting+".reference.from"]
+	if from := int(t.Reference.From); !stated || from < 0 || from >= shards {
+		d.fail(setting+".reference.from", fmt.Sprintf("must be the number of the shard to read the table from, 0 to %d", shards-1))
+	}
+	for _, key := range []string{"route_by", "routing", "interlock"} {
+		if _, stated := d.lines[setting+"."+key]; stated {
+			d.fail(setting+"."+key, "does not apply to a reference table, which is whole on every shard; remove one of the two")
+		}
+	}
+}
+
+// interlock stores "on" as the zero value, so that a Spec which predates the setting keeps its digest.
+func (d *document) interlock(setting string, stated, fallback Interlock) Interlock {
+	switch strings.ToLower(string(stated)) {
+	case "":
+		return fallback
+	case "on", "true", "yes":
+		return ""
+	case "off", "false", "no":
+		return InterlockOff
+	}
+	d.fail(setting, "must be on or off")
+	return fallback
 }
 
 func (d *document) acks(setting string, stated, fallback Acks) Acks {
@@ -110,6 +145,7 @@ func (d *document) originLimit(setting string, stated *int, fallback int) int {
 type shardList struct {
 	*document
 	acks      Acks
+	interlock Interlock
 	limit     int
 	passwords map[string]Secret
 	databases map[database]string // the setting that first named each
@@ -122,6 +158,7 @@ func (l shardList) shard(number int, f shardFile) Shard {
 	setting := indexed("shards", number)
 	shard := Shard{
 		Acks:        l.document.acks(setting+".acks", f.Acks, l.acks),
+		Interlock:   l.document.interlock(setting+".interlock", f.Interlock, l.interlock),
 		OriginLimit: l.originLimit(setting+".origin_limit", f.OriginLimit, l.limit),
 		Members:     f.Members,
 	}

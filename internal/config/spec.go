@@ -24,7 +24,8 @@ const (
 // Interlock says whether a server refuses the writes that the cache is not watching. The zero value is on.
 type Interlock string
 
-// InterlockOff is for a database in which no write may depend on the cache.
+// InterlockOff is for a database in which no write may depend on the cache. It is not the default because a dead
+// replica then stops its shard's reads, and a table's absences are refused. See journal/confined-rows.md.
 const InterlockOff Interlock = "off"
 
 // On reports whether the set-up installs the condition, and nodes require it.
@@ -58,6 +59,9 @@ type Table struct {
 	// Reference, if set, says that the table is whole on every shard.
 	Reference *Reference `yaml:"reference" json:"reference,omitempty"`
 }
+
+// followsStore reports whether the store's routing places the table's rows.
+func (t Table) followsStore() bool { return t.Routing.By == "" && t.Reference == nil }
 
 // Reference names the shard from which a table that is whole on every shard is read.
 type Reference struct {
