@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
@@ -212,14 +211,10 @@ func (w *World) promoted(primary *pgmodel.Member, d time.Duration) {
 	for _, m := range shard.Members {
 		w.After(w.Between(0, virtual.Pick(w.Loop, 50*ms, d)), func() { shard.Repoint(m) })
 	}
-	// The tier is told soon, late or never.
-	w.After(w.Between(0, virtual.Pick(w.Loop, 10*ms, d)), func() {
-		for _, id := range w.membership.view().Keepers(shard.Number) {
-			if w.Chance(0.6) {
-				w.send(w.nodes[0], id, protocol.Message{Shard: shard.Number, Notice: &protocol.Notice{Promoted: primary.Name}})
-			}
-		}
-	})
+	// The tier is told soon, late or, most often, never.
+	if w.Chance(0.2) {
+		w.After(w.Between(0, virtual.Pick(w.Loop, 10*ms, d)), func() { w.order(primary) })
+	}
 	w.last(d, func() {
 		for _, m := range shard.Members {
 			shard.Rejoin(m)
@@ -239,6 +234,7 @@ func (w *World) markOut(m *pgmodel.Member, d time.Duration) {
 		spec := &w.spec.Shards[shard.Number]
 		spec.Members = slices.Clone(spec.Members)
 		spec.Members[slices.Index(shard.Members, m)].Out = out
+		w.entries[shard.Number].settings++
 		w.announce()
 	}
 	m.Bar()

@@ -53,7 +53,7 @@ func (w *World) announce() {
 		if p := n.process; p != nil && !p.notified {
 			p.notified = true
 			// A large cluster takes longer, and so sees many changes as one.
-			w.After(w.Around(time.Duration(len(w.nodes))*2*ms), func() { n.etcd.Pass(func() { p.do(p.follow) }) })
+			w.After(w.Around(time.Duration(len(w.nodes))*2*ms)+n.watchDelay, func() { n.etcd.Pass(func() { p.do(p.follow) }) })
 		}
 	}
 }

@@ -18,6 +18,8 @@ type network struct {
 	slow map[path]time.Duration
 	// weather is the chance that a message between nodes is lost, is repeated, or is held up.
 	weather float64
+	// etcdWeather is the chance that a message to or from etcd is lost, or is held up.
+	etcdWeather float64
 	// ordered keeps every message in its order, as connections that never break do.
 	ordered bool
 	// watch, if set, sees every message that is sent.

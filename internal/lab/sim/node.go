@@ -33,6 +33,8 @@ type node struct {
 	// awake is shut while the machine is paused or suspended. Its clock goes on counting.
 	awake virtual.Gate
 	etcd  virtual.Gate
+	// watchDelay is how much later than its own reads the node hears of changes in etcd.
+	watchDelay time.Duration
 	// lastArrival is when the last message that keeps its order gets here.
 	lastArrival virtual.Time
 }
@@ -129,13 +131,16 @@ func (p *process) follow() {
 	for _, shard := range w.store.Shards {
 		r, rank := p.runner(shard.Number), slices.Index(view.Keepers(shard.Number), p.node.id)
 		cfg := keeper.Config{Shard: shard.Number, Spec: w.spec.Shards[shard.Number], Rank: rank, Nodes: len(view.Nodes)}
+		e := w.entries[shard.Number]
+		cfg.Record, cfg.FormerLists = e.record, e.formerLists
 		switch {
 		case rank < 0 && r != nil:
 			r.stop()
 		case rank < 0:
 		case r == nil:
-			runners = append(runners, startRunner(p, shard, cfg))
+			runners = append(runners, startRunner(p, shard, cfg, e))
 		default:
+			r.config, r.entry = cfg, e
 			r.keeper.Reconfigure(p.now(), cfg)
 			runners = append(runners, r)
 		}

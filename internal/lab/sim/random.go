@@ -29,6 +29,7 @@ func randomSetup(l *virtual.Loop) Setup {
 		Clients: 2 + l.IntN(4), Think: virtual.Pick(l, 15*ms, 40*ms, 150*ms),
 		Writes: virtual.Pick(l, 0.02, 0.15, 0.4), Strict: virtual.Pick(l, 0, 0.05, 0.3), Concurrent: virtual.Pick(l, 0, 0.1, 0.4),
 	}
+	s.InterlockOff = l.Chance(0.15)
 	for range 1 + l.IntN(2) {
 		s.Shards = append(s.Shards, virtual.Pick(l, pgmodel.Quorum, pgmodel.Quorum, pgmodel.Quorum, pgmodel.Quorum,
 			pgmodel.Async, pgmodel.Async, pgmodel.Solo, pgmodel.Undeclared, pgmodel.Wildcard))
@@ -70,6 +71,9 @@ var nodeFaults = []faultKind{
 	func(w *World, t target) { w.pauseNode(t.node, t.d) },
 	func(w *World, t target) { w.restartNode(t.node, t.d) },
 	func(w *World, t target) { w.cutFromEtcd(t.node, t.d) },
+	func(w *World, t target) { w.stopEtcd(t.d) },
+	func(w *World, t target) { w.troubleEtcd(virtual.Pick(w.Loop, 0.02, 0.1, 0.3), t.d) },
+	func(w *World, t target) { w.delay(string(t.node.id)+"'s watch", &t.node.watchDelay, w.span(), t.d) },
 	func(w *World, _ target) {
 		if len(w.nodes) < w.setup.Nodes+2 {
 			w.addNode()

@@ -27,14 +27,19 @@ var (
 // runner carries out one keeper's effects on the model.
 type runner struct {
 	*process
-	shard   *pgmodel.Shard
-	keeper  *keeper.Keeper
+	shard  *pgmodel.Shard
+	keeper *keeper.Keeper
+	// config is the keeper's, and entry is where that came from.
+	config  keeper.Config
+	entry   entry
 	stopped bool
 	timerAt clock.Instant
 	probers []*prober
 	stream  *connection
 	scout   keeper.ScoutID // zero if there is none
 }
+
+var _ keeper.Recording = (*runner)(nil)
 
 // prober is one connection to a member. After an error it is replaced.
 type prober struct {
@@ -46,8 +51,8 @@ type prober struct {
 	left bool
 }
 
-func startRunner(p *process, shard *pgmodel.Shard, cfg keeper.Config) *runner {
-	r := &runner{process: p, shard: shard}
+func startRunner(p *process, shard *pgmodel.Shard, cfg keeper.Config, e entry) *runner {
+	r := &runner{process: p, shard: shard, config: cfg, entry: e}
 	for member := range cfg.Spec.Members {
 		r.probers = append(r.probers, &prober{member: r.dial(member)})
 	}
@@ -61,7 +66,7 @@ func (r *runner) dial(member int) *pgmodel.Member {
 	if r.world.setup.Endpoint {
 		return r.shard.Primary
 	}
-	return r.shard.Members[member]
+	return r.shard.Member(r.config.Spec.Members[member].Name)
 }
 
 func (r *runner) stop() {

@@ -69,7 +69,7 @@ func runSeed(s Scenario, seed uint64) Result {
 
 func (r *Result) add(other Result) {
 	r.Hits, r.Waited, r.Refused, r.Lost = r.Hits+other.Hits, r.Waited+other.Waited, r.Refused+other.Refused, r.Lost+other.Lost
-	r.Redirected += other.Redirected
+	r.Redirected, r.RecordReads = r.Redirected+other.Redirected, r.RecordReads+other.RecordReads
 	r.Writes, r.Faults = r.Writes+other.Writes, r.Faults+other.Faults
 	r.Events, r.Elapsed = r.Events+other.Events, r.Elapsed+other.Elapsed
 }

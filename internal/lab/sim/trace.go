@@ -76,8 +76,8 @@ func describeSample(s origin.Sample, err error) string {
 	if err != nil {
 		return "probe failed: " + err.Error()
 	}
-	return fmt.Sprintf("sample timeline=%d primary=%t held=%v replayed=%v after=%v facts=%03d/%d locked=%t running=%d",
-		s.History.Timeline, s.Primary, s.Held, s.Replayed, s.After, s.Catalog.Fingerprint%1000, s.Ownership.Epoch, s.Locked, len(s.Snapshot.Running))
+	return fmt.Sprintf("sample timeline=%d primary=%t held=%v replayed=%v after=%v facts=%03d/%d locked=%t running=%d %+v",
+		s.History.Timeline, s.Primary, s.Held, s.Replayed, s.After, s.Catalog.Fingerprint%1000, s.Ownership.Epoch, s.Locked, len(s.Snapshot.Running), s.Interlock)
 }
 
 func describeAnswer(q *request, a cache.Answer) string {

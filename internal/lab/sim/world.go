@@ -48,6 +48,8 @@ type Setup struct {
 	Unnamed bool
 	// NoScouts has the members refuse physical replication.
 	NoScouts bool
+	// InterlockOff lets a promoted server take writes at once. Only members in service may then be promoted.
+	InterlockOff bool
 }
 
 // Scenario is a kind of run, of which each seed gives one instance.
@@ -69,7 +71,7 @@ type Result struct {
 
 // Counts show how much a run has exercised.
 type Counts struct {
-	Hits, Waited, Refused, Redirected, Lost, Writes, Faults int
+	Hits, Waited, Refused, Redirected, Lost, Writes, Faults, RecordReads int
 }
 
 // World is one cluster, its store and its clients.
@@ -82,6 +84,8 @@ type World struct {
 
 	network    network
 	membership membership
+	// entries is by shard.
+	entries []entry
 	// owners is etcd's record of the buckets.
 	owners  origin.Owners
 	nodes   []*node
@@ -121,6 +125,10 @@ func (w *World) build(setup Setup) {
 	w.spec = config.Spec{Routing: w.store.Routing, Tables: []config.Table{{Name: pgmodel.TableName}}}
 	for _, shard := range w.store.Shards {
 		spec := shard.Spec(setup.OriginLimit)
+		if setup.InterlockOff {
+			spec.Interlock = config.InterlockOff
+			shard.WithoutInterlock()
+		}
 		if setup.Endpoint {
 			spec.Members = spec.Members[:1]
 			for _, m := range shard.Members {
@@ -129,6 +137,7 @@ func (w *World) build(setup Setup) {
 		}
 		w.spec.Shards = append(w.spec.Shards, spec)
 	}
+	w.entries = make([]entry, len(w.store.Shards))
 	w.network = newNetwork(w.Loop)
 	for range setup.Nodes {
 		w.addNode()

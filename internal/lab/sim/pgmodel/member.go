@@ -56,6 +56,12 @@ type Member struct {
 
 	streams     []*Stream
 	lockHolders [origin.Shares]*Connection
+
+	// admitters hold the admission lock, and heldSince is when a write first waited for that.
+	admitters []*Connection
+	heldSince virtual.Time
+	// led is the last admitted timeline of which this disk was the primary. No copy has it.
+	led wal.Timeline
 }
 
 // Up reports whether the server is running, if only paused.
@@ -109,6 +115,7 @@ func (m *Member) boot() {
 // Crash stops the server at once. What it has flushed stays.
 func (m *Member) Crash() {
 	m.loseUnflushed()
+	m.admitters, m.heldSince = nil, 0
 	m.run, m.waiting, m.lockHolders, m.receiving, m.partial = 0, nil, [origin.Shares]*Connection{}, false, 0
 	for _, s := range slices.Clone(m.streams) {
 		s.Break()

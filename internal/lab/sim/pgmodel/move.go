@@ -52,7 +52,7 @@ func (s *Shard) settleClaim(bucket keyspace.Bucket, released *contents, done fun
 			done(r.after)
 			return true
 		}
-		if m.writable() && !m.blocked(nil) {
+		if m.passes() && !m.blocked(nil) {
 			r = m.writeClaim(bucket, released)
 		}
 		return false
@@ -91,7 +91,7 @@ func (m *Member) writeClaim(bucket keyspace.Bucket, released *contents) *Record 
 // writeUnowned puts or deletes a bucket's rows on a shard that does not own it. Only the stream
 // tells of that, since no fill may return them.
 func (m *Member) writeUnowned(bucket keyspace.Bucket, source contents, op origin.Op) {
-	if !m.writable() || m.blocked(nil) || m.tip().after.claim(bucket).Owned {
+	if !m.passes() || m.blocked(nil) || m.tip().after.claim(bucket).Owned {
 		return
 	}
 	r := &Record{kind: rowCommit}

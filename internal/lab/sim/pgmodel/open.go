@@ -17,7 +17,7 @@ type Transaction struct {
 
 // Begin writes in a transaction that stays open, or returns nil if it cannot.
 func (m *Member) Begin() *Transaction {
-	if !m.writable() || m.blocked(nil) {
+	if !m.passes() || m.blocked(nil) {
 		return nil
 	}
 	m.append(&Record{})
@@ -29,7 +29,7 @@ func (m *Member) Begin() *Transaction {
 // Commit is Write for the open transaction, and reports whether that is over. It ends with its server.
 func (t *Transaction) Commit(keys []*Key, done func(Receipt)) bool {
 	m := t.member
-	if gone := m.run != t.run; gone || !m.writable() || m.blocked(nil) {
+	if gone := m.run != t.run; gone || !m.passes() || m.blocked(nil) {
 		return gone
 	}
 	r := m.change(keys, nil)
@@ -42,7 +42,7 @@ func (t *Transaction) Commit(keys []*Key, done func(Receipt)) bool {
 
 // WriteUnderUndoneDDL is Write, in a transaction that swaps two columns' names and swaps them back.
 func (m *Member) WriteUnderUndoneDDL(keys []*Key, done func(Receipt)) {
-	if !m.writable() || m.blocked(nil) || len(m.tip().open) > 0 {
+	if !m.passes() || m.blocked(nil) || len(m.tip().open) > 0 {
 		return
 	}
 	r := m.change(keys, nil)

@@ -60,6 +60,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 	m.query(func() {
 		straddled = m.straddled(m.tip().after.catalog)
 		s.Locked, s.LockedAnew = m.setLocks(session, question.Locks)
+		m.setAdmission(session, question.Admit)
 		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, (*commit).alters)
 		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
 		if s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted; m.connected() {
@@ -104,6 +105,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		if s.NextXID = m.log[m.shown-1].nextXID; straddled || m.straddled(seen.catalog) {
 			s.Straddled = []string{TableName}
 		}
+		s.Interlock = m.showInterlock(session)
 		s.Restart = m.restart()
 		s.After = m.upper()
 		reply(s, nil)
@@ -136,12 +138,17 @@ func (m *Member) Dial(reply func(primary origin.ServerTime, err error)) {
 	}, func(err error) { reply(primary, err) })
 }
 
-// DropLockHolders ends the sessions that hold budget locks, as an administrator might.
-func (m *Member) DropLockHolders() { clear(m.lockHolders[:]) }
+// DropLockHolders ends the sessions that hold advisory locks, as an administrator might.
+func (m *Member) DropLockHolders() { m.lockHolders, m.admitters = [origin.Shares]*Connection{}, nil }
+
+// keeps reports whether the member still has a session.
+func (m *Member) keeps(session *Connection) bool {
+	return !session.closed && m.loop.Now()-session.lastUsed <= sessionTimeout
+}
 
 func (m *Member) setLocks(session *Connection, wanted origin.Locks) (locked, anew origin.Locks) {
 	for share, h := range m.lockHolders {
-		if h != nil && (h.closed || m.loop.Now()-h.lastUsed > sessionTimeout) {
+		if h != nil && !m.keeps(h) {
 			h = nil
 		}
 		if anew[share] = wanted[share] && h == nil; anew[share] {

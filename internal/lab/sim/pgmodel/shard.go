@@ -83,12 +83,13 @@ func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
 		history: &wal.History{System: wal.SystemID(1000 + number), Timeline: 1},
 		after:   contents{catalog: store.newCatalog(origin.TableVersion{Shape: 1}), ownership: &origin.Ownership{Shard: number, Epoch: 1}},
 	}
+	first.after.interlock = interlock{seal: origin.Seal(store.loop.Uint64() | 1), admitted: 1}
 	first.nextXID = first.XID + 1
 	for i := range 3 {
 		m := s.newMember(fmt.Sprintf("s%dm%d", number, i), []*Record{first})
 		s.Members = append(s.Members, m)
 		if i == 0 {
-			s.Primary, m.primary = m, true
+			s.Primary, m.primary, m.led = m, true, 1
 		}
 		if kind == Solo {
 			break
@@ -159,6 +160,18 @@ func (s *Shard) Promote(m *Member, careful bool) bool {
 	return true
 }
 
+// RestartAsStandby starts a primary that is down as Patroni does: it replays its own log, and is promoted again.
+func (m *Member) RestartAsStandby() {
+	if m.Up() || m != m.shard.Primary {
+		m.Start()
+		return
+	}
+	m.boot()
+	m.shown, m.replayed = len(m.log), len(m.log)
+	m.shard.Promotions++
+	m.promote()
+}
+
 // Repoint tells a running replica to follow the primary. One that is past the fork cannot, and
 // goes on answering without an error.
 func (s *Shard) Repoint(m *Member) {
@@ -180,7 +193,7 @@ func (s *Shard) Rejoin(m *Member) {
 		m.Crash()
 		shared := m.sharedWith(s.Primary)
 		m.log, m.replayed = slices.Clone(m.log[:shared]), shared
-		m.primary, m.upstream = false, s.Primary
+		m.primary, m.upstream, m.led = false, s.Primary, 0
 	default:
 		s.Repoint(m)
 	}
@@ -193,7 +206,7 @@ func (s *Shard) Replace(m *Member, missing int) {
 		return
 	}
 	m.Crash()
-	m.unaccountable = m.loop.Now()
+	m.unaccountable, m.led = m.loop.Now(), 0
 	kept := max(1, len(m.log)-missing)
 	m.log, m.replayed = slices.Clone(m.log[:kept]), kept
 	m.Start()

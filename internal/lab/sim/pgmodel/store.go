@@ -152,6 +152,7 @@ type contents struct {
 	rows      []*Version
 	catalog   *origin.Catalog
 	ownership *origin.Ownership
+	interlock interlock
 }
 
 func (c contents) row(key *Key) *Version {
@@ -229,7 +230,7 @@ func (s *Store) newCatalog(version origin.TableVersion) *origin.Catalog {
 	table := keyspace.Table{Name: TableName, Key: []keyspace.KeyType{keyspace.Int64}, Routing: s.Routing}
 	return &origin.Catalog{
 		Fingerprint: origin.Fingerprint(s.loop.Uint64()),
-		Tables:      []origin.Table{{Table: table, Plan: "plan", Version: version}},
+		Tables:      []origin.Table{{Table: table, Plan: "plan", Confined: true, Version: version}},
 	}
 }
 

@@ -94,12 +94,12 @@ func (c *commit) wrote(key *Key) bool {
 }
 
 // Write commits new values for those of the keys that it can: they must be distinct, owned and not
-// locked. It reports whether there were any. done is never called if the outcome stays unknown.
+// locked. It reports whether there were any, or the write is held. done is never called if it fails later, or the outcome stays unknown.
 func (m *Member) Write(keys []*Key, done func(Receipt)) bool { return m.write(keys, nil, done) }
 
 func (m *Member) write(keys []*Key, others []origin.Change, done func(Receipt)) bool {
-	if !m.writable() {
-		return false
+	if !m.passes() {
+		return m.writable() && m.hold(func() { m.write(keys, others, done) })
 	}
 	r := m.change(keys, others)
 	if len(r.Versions) > 0 {
@@ -169,7 +169,7 @@ func (m *Member) rewriteTable(truncate bool, done func(Receipt)) bool {
 
 // rewrite makes the record of a change to every row, for the caller to commit, or returns nil if it cannot.
 func (m *Member) rewrite(truncate bool) *Record {
-	if !m.writable() || m.blocked(nil) || truncate && len(m.tip().open) > 0 {
+	if !m.passes() || m.blocked(nil) || truncate && len(m.tip().open) > 0 {
 		return nil
 	}
 	r, before := &Record{kind: tableCommit}, m.tip().after
