@@ -157,7 +157,11 @@ func (d *document) bindList(setting string, n *yaml.Node, into reflect.Value) {
 func (d *document) bindSection(setting string, n *yaml.Node, into reflect.Value) {
 	var keys []string
 	for field := range into.Type().Fields() {
-		keys = append(keys, field.Tag.Get("yaml"))
+		key := field.Tag.Get("yaml")
+		if key == "-" {
+			break // The remaining fields are not settings.
+		}
+		keys = append(keys, key)
 	}
 	if key, ok := shorthands[into.Type()]; ok && n.Kind == yaml.ScalarNode {
 		into.Field(slices.Index(keys, key)).SetString(n.Value)

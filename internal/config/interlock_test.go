@@ -42,6 +42,14 @@ func TestMistakesInInterlockAndReference(t *testing.T) {
 	}
 }
 
+func TestAReferenceTableTakesNoneOfTheStoresBuckets(t *testing.T) {
+	const store = "tables: [{name: a, reference: {from: 0}}]\nshards: ['postgres://a']\nrouting: {buckets: 6553"
+	parse(t, store+"5}")
+	if _, err := Parse("f.yaml", []byte(store+"6}")); err == nil || !strings.Contains(err.Error(), "at most 65535 buckets") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAStaleFileCannotTurnTheInterlockOffOrMoveAReferenceUnnoticed(t *testing.T) {
 	on, off := parse(t, twoShards+"tables: [a]").Spec, parse(t, twoShards+"tables: [a]\ninterlock: off").Spec
 	if !off.Loosens(on) || !off.Misleads(on) || on.Loosens(off) || on.Misleads(off) {

@@ -25,7 +25,7 @@ func (d *document) spec(f *file) (Spec, map[string]Secret) {
 	spec := Spec{Routing: d.routing(f), Tables: d.tables(f.Tables)}
 	for i, t := range spec.Tables {
 		setting := indexed("tables", i) + ".routing"
-		if _, stated := d.lines[setting]; !stated {
+		if _, stated := d.lines[setting]; !stated || t.Reference != nil {
 			continue
 		} else if t.Routing.By == "" {
 			d.fail(setting, "must say how this table's rows are spread, such as {by: hash, function: crc32}")
@@ -38,7 +38,7 @@ func (d *document) spec(f *file) (Spec, map[string]Secret) {
 		return spec, nil
 	}
 	for i, t := range spec.Tables {
-		d.reference(indexed("tables", i), t, len(f.Shards))
+		d.reference(indexed("tables", i), t, len(f.Shards), spec.Routing.Buckets)
 	}
 	list := shardList{
 		document:  d,
@@ -95,13 +95,16 @@ func (d *document) tables(tables []Table) []Table {
 }
 
 // reference checks a table that is said to be whole on every shard.
-func (d *document) reference(setting string, t Table, shards int) {
+func (d *document) reference(setting string, t Table, shards, buckets int) {
 	if t.Reference == nil {
 		return
 	}
 	_, stated := d.lines[setting+".reference.from"]
 	if from := int(t.Reference.From); !stated || from < 0 || from >= shards {
 		d.fail(setting+".reference.from", fmt.Sprintf("must be the number of the shard to read the table from, 0 to %d", shards-1))
+	}
+	if most := int(keyspace.ReferenceBucket(t.Reference.From)); buckets > most {
+		d.fail(setting+".reference", fmt.Sprintf("needs a store of at most %d buckets", most))
 	}
 	for _, key := range []string{"route_by", "routing", "interlock"} {
 		if _, stated := d.lines[setting+"."+key]; stated {

@@ -86,6 +86,9 @@ type TableRouting struct {
 // RoutingOf returns how one of the tables' keys select their buckets.
 func (s Spec) RoutingOf(t Table) keyspace.Routing {
 	r := s.Routing
+	if t.Reference != nil {
+		return keyspace.Routing{By: keyspace.Whole, From: t.Reference.From, Buckets: r.Buckets, InitialShards: r.InitialShards}
+	}
 	if own := t.Routing; own.By != "" {
 		r.By, r.Function, r.Bounds = own.By, own.Function, own.Bounds
 	}

@@ -60,6 +60,9 @@ func (r Routing) Check() error {
 
 // Fits reports why the routing cannot apply to a column of the given type.
 func (r Routing) Fits(kind KeyType) error {
+	if r.By == Whole {
+		return nil
+	}
 	if err := r.Check(); err != nil {
 		return err
 	}
@@ -100,6 +103,8 @@ func (t Table) route(columns []string) (Bucket, error) {
 	}
 	kind, value := t.Key[t.RouteColumn], columns[t.RouteColumn]
 	switch r.By {
+	case Whole:
+		return ReferenceBucket(r.From), nil
 	case Modulo:
 		remainder := integer(value) % int64(r.Buckets)
 		if remainder < 0 && r.Function == absolute {

@@ -39,6 +39,8 @@ type Routing struct {
 	Function string `yaml:"function" json:"function,omitempty"`
 	// Bounds holds, for Range, the lowest value of each bucket after the first.
 	Bounds []string `yaml:"bounds" json:"bounds,omitempty"`
+	// From is, for Whole, the shard whose copy is read.
+	From Shard `yaml:"-" json:"from,omitempty"`
 }
 
 // Table is what it takes to read a table's keys.
