@@ -87,6 +87,8 @@ type Cluster struct {
 	// following is the view that this node's keepers have, if it has any yet.
 	following atomic.Pointer[View]
 
+	confirmations confirmations
+
 	standsIn atomic.Pointer[[]keyspace.Shard]
 
 	reloading sync.Mutex
@@ -105,6 +107,7 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 		changing: semaphore.NewWeighted(1), file: loadedFile(cfg), checkChange: options.CheckChange, checkReach: options.CheckReach, otherPrimary: options.OtherPrimary,
 	}
 	c.config.Store(cfg)
+	c.confirmations.wanted = make(chan struct{}, 1)
 	c.state = newState(c.log)
 	if cfg.Etcd == nil {
 		c.state.apply(0, put(specKey, cfg.Spec), put(nodeKey(c.self), c.wish))
@@ -130,6 +133,15 @@ func (c *Cluster) Following(view *View) {
 	if c.following.Store(view); c.agent != nil {
 		wake.Up(c.agent.wake)
 	}
+}
+
+// followed is the view that this node's keepers have, or the present one if that differs only in its Records.
+func (c *Cluster) followed(present *View) *View {
+	following := c.following.Load()
+	if following != nil && following.announced == present.announced {
+		return present
+	}
+	return following
 }
 
 // StandIn announces the shards that this node keeps besides its usual ones. It does not block.

@@ -44,6 +44,8 @@ func (a *agent) join(ctx context.Context) error {
 	a.running.Go(func() { a.follow(a.ctx) })
 	a.running.Go(func() { a.checkWatch(a.ctx) })
 	a.running.Go(func() { a.watchSpace(a.ctx) })
+	a.running.Go(func() { a.serveConfirmations(a.ctx) })
+	a.running.Go(func() { a.restoreRecords(a.ctx) })
 
 	var alone, waits bool
 	for _, step := range []func() error{

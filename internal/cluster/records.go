@@ -21,7 +21,7 @@ const Format = 1
 const (
 	// specKey holds the store's description.
 	specKey = "spec"
-	// editionKey holds an edition. Every change to a key outside aliveDir and pastDir touches it.
+	// editionKey holds an edition. Every change to a key outside aliveDir, pastDir and primariesDir touches it.
 	editionKey = "edition"
 	// decisionsKey holds the edition's count of changes to the marks and the description.
 	decisionsKey = "decisions"
@@ -34,6 +34,9 @@ const (
 	pastDir = "past/"
 	// remainsDir holds a protocol.Remains for each shard that is emptied or has been removed.
 	remainsDir = pastDir + "remains/"
+	// primariesDir holds a storedRecord for each shard, and tallyKey, which is written with any of them.
+	primariesDir = "primaries/"
+	tallyKey     = primariesDir + "tally"
 	// filesDir holds a fileRecord for each node name.
 	filesDir = "files/"
 	// loadedDir is where the release before kept the digest alone.
@@ -115,6 +118,8 @@ type specRecord struct {
 	// Shrunk has the shards that have one member, and had more in one of those.
 	Shrunk []keyspace.Shard `json:"shrunk,omitempty"`
 	Stamp  stamp            `json:"stamp,omitempty"`
+	// Added has the stamp of the description that added each shard, but for the first ones.
+	Added map[keyspace.Shard]stamp `json:"added,omitempty"`
 	// Deployed says that new nodes came with this description, so that those which replace them will not lack any of it by accident.
 	Deployed bool `json:"deployed,omitempty"`
 	// Edited has the safeguards that came by edits in place since the last description that was Deployed. It is nil if those are not known.
@@ -155,7 +160,7 @@ func remove(key string) change { return change{key: key} }
 // counts reports whether the change makes a new edition.
 func (c change) counts() bool {
 	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && c.key != vigilKey &&
-		!strings.HasPrefix(c.key, aliveDir) && !strings.HasPrefix(c.key, pastDir)
+		!strings.HasPrefix(c.key, aliveDir) && !strings.HasPrefix(c.key, pastDir) && !c.isPrimary()
 }
 
 func decode[T any](text []byte) (T, error) {
@@ -191,6 +196,7 @@ type records struct {
 	earlier  []string
 	retired  []tableID
 	shrunk   []keyspace.Shard
+	added    map[keyspace.Shard]stamp
 	stamp    stamp
 	deployed bool
 	edited   []config.Safeguard
@@ -215,6 +221,8 @@ type records struct {
 	strays  []stray
 	vigil   vigil
 	doubted doubts
+
+	primaries map[string]storedRecord
 }
 
 func (r *records) clear() {
@@ -230,6 +238,7 @@ func (r *records) clear() {
 		pasts:     map[string]protocol.Past{},
 		remains:   map[string]protocol.Remains{},
 		former:    map[string][]roster{},
+		primaries: map[string]storedRecord{},
 	}
 }
 
@@ -260,6 +269,11 @@ func (r *records) apply(c change) (err error) {
 			return update(r.remains, c.key, c.value)
 		}
 		return update(r.pasts, c.key, c.value)
+	case primariesDir:
+		if c.key == tallyKey {
+			return nil
+		}
+		return update(r.primaries, c.key, c.value)
 	case formerDir:
 		return update(r.former, c.key, c.value)
 	}
@@ -294,7 +308,7 @@ func (r *records) applySpec(text []byte) error {
 		return err
 	}
 	r.spec, r.digest, r.earlier, r.shrunk = &spec.Spec, digest(spec.Spec), spec.Earlier, spec.Shrunk
-	r.stamp, r.deployed, r.edited, r.retired = spec.Stamp, spec.Deployed, spec.Edited, spec.Retired
+	r.stamp, r.deployed, r.edited, r.retired, r.added = spec.Stamp, spec.Deployed, spec.Edited, spec.Retired, spec.Added
 	return nil
 }
 

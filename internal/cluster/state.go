@@ -21,6 +21,10 @@ import (
 
 // View is the cluster at one moment. It is immutable.
 type View struct {
+	// Serial rises from each view to the next.
+	Serial Serial
+	// announced is the Serial of the last view that differed in more than its Records.
+	announced Serial
 	// Map is the same pointer for as long as the nodes and stand-ins stay the same.
 	Map *placement.Map
 	// Spec has the operator's out marks applied.
@@ -37,6 +41,10 @@ type View struct {
 	Cautions map[keyspace.Shard]Caution
 	// Replicas leaves out the shards that have NoReplicas.
 	Replicas map[keyspace.Shard]Replicas
+	// Records has one for each shard. A change of nothing else is told by RecordsChanged, and not by Changed.
+	Records []protocol.Record
+	// FormerLists is as in Standing, for the shards that have any.
+	FormerLists map[keyspace.Shard][][]string
 	// Censuses has the News of the shards' recorded censuses, where there is any.
 	Censuses map[keyspace.Shard]protocol.Census
 	// Dispute, unless it is empty, says why no read may be answered: see dispute.go. It follows a node's name.
@@ -46,13 +54,16 @@ type View struct {
 	Adrift bool
 }
 
+// Serial orders one node's views.
+type Serial uint64
+
 // state holds the records, and derives the view from them.
 type state struct {
 	log  *slog.Logger
 	view atomic.Pointer[View]
 	// first is the earliest view that had a Spec.
-	first   atomic.Pointer[View]
-	changed chan struct{}
+	first                                atomic.Pointer[View]
+	changed, recordsChanged, lostRecords chan struct{}
 	// changes is a protocol.Count, which moves too often to be in the view.
 	changes atomic.Int64
 
@@ -61,6 +72,11 @@ type state struct {
 	kept    kept
 	// foreign says that etcd has come to hold another cluster's records.
 	foreign bool
+	// believed has the latest of each storedRecord that this node has seen, and lost the keys of those that etcd lacks.
+	believed map[string]storedRecord
+	lost     map[string]bool
+	// skipped says that the view has not been derived from the last changes.
+	skipped bool
 	// left is for records.cautions.
 	left map[int64]bool
 	// updated is closed and replaced whenever a waiter should look again.
@@ -69,6 +85,8 @@ type state struct {
 
 func newState(log *slog.Logger) *state {
 	s := &state{log: log, left: map[int64]bool{}, changed: make(chan struct{}, 1), updated: make(chan struct{})}
+	s.recordsChanged, s.lostRecords = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.believed, s.lost = map[string]storedRecord{}, map[string]bool{}
 	s.records.clear()
 	s.view.Store(&View{Map: placement.New(nil), Cluster: new(placement.Cluster)})
 	return s
@@ -102,9 +120,14 @@ func (s *state) applyLocked(revision int64, changes []change) error {
 	}
 	s.records.revision = revision
 
-	if s.adopt(changes) {
+	adopted, others := s.adopt(changes), func(c change) bool { return !c.isPrimary() }
+	switch {
+	case adopted && (s.skipped || slices.ContainsFunc(changes, others)):
 		s.derive(changes)
+	case adopted && len(changes) > 0:
+		s.deriveRecords()
 	}
+	s.skipped = !adopted
 	s.notifyLocked()
 	return errors.Join(errs...)
 }
@@ -137,7 +160,7 @@ func (s *state) derive(changes []change) {
 	}
 	view.Decisions, view.Dispute = protocol.Count(r.edition.Decisions), r.dispute()
 	if r.spec != nil {
-		view.Replicas, view.Censuses = r.replicas(), r.censusNews()
+		view.Replicas, view.Censuses, view.FormerLists = r.replicas(), r.censusNews(), r.formerLists()
 	}
 	s.changes.Store(r.edition.Changes)
 	if nodes := r.members(); !slices.Equal(nodes, old.Map.Nodes) {
@@ -150,12 +173,37 @@ func (s *state) derive(changes []change) {
 	if r.spec != nil && (r.newestFormer() != 0 || slices.ContainsFunc(changes, change.counts)) {
 		view.Cautions = r.cautions(s.left)
 	}
-	if view.Map != old.Map || !reflect.DeepEqual(view, *old) {
-		if s.view.Store(&view); r.spec != nil {
-			s.first.CompareAndSwap(nil, &view)
-		}
-		wake.Up(s.changed)
+	differs := view.Map != old.Map || !reflect.DeepEqual(view, *old)
+	switch {
+	case differs && r.spec != nil:
+		view.Records = s.believeRecords()
+		s.announce(&view)
+		s.first.CompareAndSwap(nil, &view)
+	case differs:
+		s.announce(&view)
+	case s.skipped || slices.ContainsFunc(changes, change.altersSpec) || slices.ContainsFunc(changes, change.isPrimary):
+		s.deriveRecords()
 	}
+}
+
+// deriveRecords is derive after a change of nothing but the shards' records.
+func (s *state) deriveRecords() {
+	if s.records.spec == nil {
+		return
+	}
+	view := *s.view.Load()
+	view.Records = s.believeRecords()
+	view.Serial++
+	s.view.Store(&view)
+	wake.Up(s.recordsChanged)
+}
+
+func (s *state) announce(view *View) {
+	view.Serial++
+	view.announced = view.Serial
+	s.view.Store(view)
+	wake.Up(s.changed)
+	wake.Up(s.recordsChanged)
 }
 
 func (s *state) setAdrift(adrift bool) {
@@ -163,8 +211,7 @@ func (s *state) setAdrift(adrift bool) {
 	defer s.mu.Unlock()
 	if view := *s.view.Load(); view.Adrift != adrift {
 		view.Adrift = adrift
-		s.view.Store(&view)
-		wake.Up(s.changed)
+		s.announce(&view)
 	}
 }
 

@@ -62,23 +62,25 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		if i < len(pasts) {
 			cfg.Rivals = pasts[i].Rivals
 		}
+		cfg.Record, cfg.FormerLists = view.Records[shard], view.FormerLists[shard]
 		beCautious(&cfg, view)
 		r := before[shard]
 		switch {
 		// A keeper that is left with none of the shard's databases would feed another's rows until its turn.
 		case r == nil || !sameRouting(r.spec, view.Spec) || !spec.SharesDatabase(r.config.Spec) || r.staleAt != 0 && now >= r.staleAt:
-			r = startRunner(n, view.Spec, cfg)
+			r = startRunner(n, view, cfg)
 		case spec.SameMembers(r.spec.Shards[shard]):
 			r.staleAt = 0
-			r.reconfigure(cfg)
+			r.reconfigure(view, cfg)
 		default:
 			r.staleAt = cmp.Or(r.staleAt, now.Add(time.Duration(rank)*restartStagger))
 			// Until its turn it goes on streaming, but spends only if that keeps the new keepers from it.
 			stale := r.config
 			stale.Superseded = stale.Superseded || ks.outdated || !cluster.Overlap(stale.Spec, spec)
 			stale.Recorded, stale.Rivals = cfg.Recorded, cfg.Rivals
+			stale.Record, stale.FormerLists = cfg.Record, cfg.FormerLists
 			beCautious(&stale, view)
-			r.reconfigure(stale)
+			r.reconfigure(view, stale)
 		}
 		if tables := view.Spec.Tables; !reflect.DeepEqual(*r.tables.Load(), tables) {
 			r.tables.Store(&tables)
@@ -86,6 +88,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		after[shard] = r
 	}
 	ks.running.Store(&after)
+	ks.takeRecords(n.cluster.View()) // The view may have later records by now.
 	for shard, r := range before {
 		if after[shard] != r {
 			r.stop()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
@@ -28,7 +29,7 @@ type runner struct {
 	logger *slog.Logger
 	// tables replaces those of spec. A change costs no stream, which takes its catalog from the probes.
 	tables atomic.Pointer[[]config.Table]
-	// config is what the keeper was last told, and staleAt, if set, when to replace it. They belong to keepers.
+	// config is what keepers last told it, and staleAt, if set, when to replace it. They belong to keepers.
 	config  keeper.Config
 	staleAt clock.Instant
 
@@ -44,18 +45,22 @@ type runner struct {
 	// streamFailure was logged last. A stream that cannot start is tried several times a second.
 	streamFailure atomic.Pointer[string]
 
-	mu      sync.Mutex
-	keeper  *keeper.Keeper
-	timer   *reactor.Timer
-	timerAt clock.Instant
+	mu     sync.Mutex
+	keeper *keeper.Keeper
+	// told is the keeper's Config, whose record is that of the view with toldSerial.
+	told       keeper.Config
+	toldSerial cluster.Serial
+	timer      *reactor.Timer
+	timerAt    clock.Instant
 	// probed is what each member was at its last probe.
 	probed   map[int]postgres.Identity
 	stream   *streamSink
 	scouting scouting
 }
 
-func startRunner(n *node, spec config.Spec, cfg keeper.Config) *runner {
-	r := &runner{node: n, spec: spec, shard: cfg.Shard, config: cfg, logger: n.logger.With("shard", cfg.Shard)}
+func startRunner(n *node, view *cluster.View, cfg keeper.Config) *runner {
+	spec := view.Spec
+	r := &runner{node: n, spec: spec, shard: cfg.Shard, config: cfg, told: cfg, toldSerial: view.Serial, logger: n.logger.With("shard", cfg.Shard)}
 	r.tables.Store(&spec.Tables)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	var direct []string
@@ -78,9 +83,16 @@ func startRunner(n *node, spec config.Spec, cfg keeper.Config) *runner {
 	return r
 }
 
-func (r *runner) reconfigure(cfg keeper.Config) {
+// reconfigure takes a Config that was made from a view. The keeper keeps a record that it has from a later one.
+func (r *runner) reconfigure(view *cluster.View, cfg keeper.Config) {
 	r.config = cfg
-	r.do(func(now clock.Instant) { r.keeper.Reconfigure(now, cfg) })
+	r.do(func(now clock.Instant) {
+		if view.Serial < r.toldSerial {
+			cfg.Record, cfg.FormerLists = r.told.Record, r.told.FormerLists
+		}
+		r.told, r.toldSerial = cfg, max(r.toldSerial, view.Serial)
+		r.keeper.Reconfigure(now, cfg)
+	})
 }
 
 func (r *runner) goTask(work func(*reactor.Task)) {

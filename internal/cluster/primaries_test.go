@@ -1,0 +1,133 @@
+package cluster
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
+)
+
+const secondShard = `  - members: ["postgres://u@c/app", "postgres://u@d/app"]` + "\n"
+
+// name does as a keeper would.
+func name(t *testing.T, c *Cluster, shard keyspace.Shard, member int) protocol.Record {
+	t.Helper()
+	was := c.View().Standing(shard)
+	next := protocol.Record{Count: was.Record.Count + 1, Server: was.Spec.Members[member].Server()}
+	must(t, c.WriteRecord(t.Context(), shard, was, next))
+	return next
+}
+
+func confirmed(c *Cluster) (view *View, err error) {
+	done := make(chan struct{})
+	c.Confirm(func(v *View, e error) { view, err = v, e; close(done) })
+	<-done
+	return view, err
+}
+
+func awaitRecord(t *testing.T, c *Cluster, want protocol.Record) {
+	t.Helper()
+	eventually(t, "a read confirms the record", func() bool {
+		view, err := confirmed(c)
+		return err == nil && reflect.DeepEqual(view.Records[0], want)
+	})
+}
+
+func TestAReadShowsEveryEarlierRecord(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.join("a"), w.join("b")
+	w.settle(a, b)
+	changes := b.Changes()
+	for i := range 200 {
+		want := name(t, a, 0, i%2)
+		view, err := confirmed(b)
+		if must(t, err); !reflect.DeepEqual(view.Records[0], want) {
+			t.Fatalf("read %+v after %+v was written", view.Records[0], want)
+		}
+	}
+	if b.Changes() > changes+10 {
+		t.Errorf("records made %d editions", b.Changes()-changes)
+	}
+}
+
+func TestARecordIsWrittenOnlyOverWhatItWasMadeFrom(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.join("a"), w.join("b")
+	cfg, err := config.Parse("f.yaml", []byte(store))
+	must(t, err)
+	lone, err := Join(t.Context(), Options{Config: cfg})
+	must(t, err)
+	for _, pair := range [][2]*Cluster{{a, b}, {lone, lone}} {
+		writer, other := pair[0], pair[1]
+		for what, change := range map[string]func(){
+			"record": func() { name(t, other, 0, 0) },
+			"mark":   func() { must(t, other.MarkOut(t.Context(), 0, other.View().Spec.Shards[0].Members[1].Name, true)) },
+		} {
+			view, err := confirmed(writer)
+			must(t, err)
+			was := view.Standing(0)
+			change()
+			next := protocol.Record{Count: was.Record.Count + 1, Server: was.Spec.Members[1].Server()}
+			if err := writer.WriteRecord(t.Context(), 0, was, next); !errors.Is(err, ErrRecordChanged) {
+				t.Errorf("after a new %s: %v", what, err)
+			}
+		}
+	}
+}
+
+func TestAShardDoesNotInheritTheRecordOfARemovedOne(t *testing.T) {
+	w := newWorld(t)
+	const routing = "routing: {buckets: 16, initial_shards: 1}\n"
+	a := w.joinWith("a", w.addr(), routing+store+secondShard)
+	first := name(t, a, 0, 0)
+	for range 2 {
+		name(t, a, 1, 1)
+		must(t, reload(a, w.config("a", w.addr(), routing+store)))
+		must(t, reload(a, w.config("a", w.addr(), routing+store+secondShard)))
+		if got := a.View().Records; !reflect.DeepEqual(got, []protocol.Record{first, {}}) {
+			t.Fatalf("the records are %+v", got)
+		}
+	}
+}
+
+func TestRecordsAreWrittenBackToAnEmptyEtcd(t *testing.T) {
+	w := newWorld(t)
+	route := w.newRoute()
+	a := w.joinWith("a", route.addr, store)
+	name(t, a, 0, 0)
+	want := name(t, a, 0, 1)
+	route.leadTo("")
+	w.stopEtcd()
+	w.startEtcd()
+	route.leadTo(w.addr())
+	awaitRecord(t, a, want)
+	awaitRecord(t, w.join("b"), want)
+}
+
+func TestAnOlderRecordIsNeverBelieved(t *testing.T) {
+	w := newWorld(t)
+	a := w.join("a")
+	name(t, a, 0, 0)
+	const key = "/freshet/" + primariesDir + "0"
+	old, err := w.client.Get(t.Context(), key)
+	must(t, err)
+	want := name(t, a, 0, 1)
+	_, err = w.client.Put(t.Context(), key, string(old.Kvs[0].Value))
+	must(t, err)
+	eventually(t, "the record is written back", func() bool {
+		if got := a.View().Records[0]; !reflect.DeepEqual(got, want) {
+			t.Fatalf("believed %+v", got)
+		}
+		now, err := w.client.Get(t.Context(), key)
+		return err == nil && now.Kvs[0].Version == 4
+	})
+	awaitRecord(t, w.join("b"), want)
+
+	// Somebody who began anew may have written later, whatever the counts say.
+	_, err = w.client.Put(t.Context(), key, string(put(key, beginLine(protocol.Record{Count: 1, Server: "a:5432"})).value))
+	must(t, err)
+	awaitRecord(t, a, want.Doubt())
+}

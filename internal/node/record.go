@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/keeper"
+	"github.com/freshet/freshet/internal/model/clock"
+)
+
+var errOtherSettings = errors.New("the shard's settings have changed, and this keeper has yet to take them")
+
+func standingOf(cfg keeper.Config) cluster.Standing {
+	return cluster.Standing{Spec: cfg.Spec, Record: cfg.Record, FormerLists: cfg.FormerLists}
+}
+
+// ReadRecord implements keeper.Recording.
+func (r *runner) ReadRecord(sent clock.Instant) {
+	r.node.cluster.Confirm(func(view *cluster.View, err error) {
+		r.do(func(now clock.Instant) {
+			if why := r.node.editions.refusal(); err == nil && why != "" {
+				err = errors.New("this node " + why)
+			}
+			if err == nil && !r.takeRecord(now, view) {
+				err = errOtherSettings
+			}
+			r.keeper.RecordRead(now, sent, err)
+		})
+	})
+}
+
+// WriteRecord implements keeper.Recording.
+func (r *runner) WriteRecord(next protocol.Record) {
+	was := standingOf(r.told)
+	r.workers.Go(func() {
+		err := r.node.cluster.WriteRecord(r.ctx, r.shard, was, next)
+		r.do(func(now clock.Instant) {
+			r.takeRecord(now, r.node.cluster.View())
+			r.keeper.RecordWritten(now, err)
+		})
+	})
+}
+
+// takeRecord gives the keeper a view's record, unless it has a later one. It reports whether the view has the keeper's
+// settings. If not, keepers.configure will bring both, unless the keeper has an old list and awaits its restart. The caller holds mu.
+func (r *runner) takeRecord(now clock.Instant, view *cluster.View) bool {
+	if int(r.shard) >= len(view.Spec.Shards) {
+		return false
+	}
+	is := view.Standing(r.shard)
+	same := is.SameSettings(standingOf(r.told))
+	if view.Serial > r.toldSerial && (same || !is.Spec.SameMembers(r.told.Spec)) {
+		changed := is.Record.Count != r.told.Record.Count || !slices.EqualFunc(is.FormerLists, r.told.FormerLists, slices.Equal)
+		r.told.Record, r.told.FormerLists, r.toldSerial = is.Record, is.FormerLists, view.Serial
+		if changed {
+			r.keeper.Reconfigure(now, r.told)
+		}
+	}
+	return same
+}
+
+// followRecords passes each new record to its keeper. It is no chore, since those can take a while.
+func (n *node) followRecords(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.cluster.RecordsChanged():
+			n.keepers.takeRecords(n.cluster.View())
+		}
+	}
+}
+
+func (ks *keepers) takeRecords(view *cluster.View) {
+	for _, r := range ks.all() {
+		if record := view.Standing(r.shard).Record; r.recordCount() != record.Count {
+			r.do(func(now clock.Instant) { r.takeRecord(now, view) })
+		}
+	}
+}
+
+func (r *runner) recordCount() protocol.Count {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.told.Record.Count
+}
