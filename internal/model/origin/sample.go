@@ -46,6 +46,9 @@ type Sample struct {
 	// SyncStandbys lists the names in synchronous_standby_names, in lower case, "*" included.
 	SyncStandbys []string
 	SyncRule     SyncRule
+	// SyncPending says that the list is not empty, but commits past Held are not yet known to wait for it. The server starts
+	// to make them only when its checkpointer has read the setting.
+	SyncPending bool
 	// Standbys are those that follow the member, and may be 50 ms old. Receiver is the process by which it followed another once Held had been read, or zero.
 	Standbys []Standby
 	Receiver PID

@@ -26,10 +26,12 @@ import (
 // one at the start, and a replica throughout if it still is at the end.
 //
 // A replica ends its receiver before it turns to an archive. So the receiver is looked for between the snapshots and the replay LSN.
+// One that waits at the end of a timeline lives on, but replay passes all that it has received before any commit of the next shows.
 const (
 	beforeSQL = `SELECT pg_is_in_recovery(),
 	CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() END, ` + sqltext.Booted + ", " + sqltext.Database
-	afterSQL = `SELECT CASE WHEN current_setting('restore_command') <> '' THEN (pg_stat_get_wal_receiver()).pid IS NULL END,
+	afterSQL = `SELECT CASE WHEN current_setting('restore_command') <> '' THEN (pg_stat_get_wal_receiver()).pid IS NULL
+		OR pg_last_wal_replay_lsn() > pg_last_wal_receive_lsn() END,
 	CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_insert_lsn() END,
 	pg_last_wal_replay_lsn(), pg_last_wal_receive_lsn(), pg_is_in_recovery()`
 )

@@ -47,3 +47,11 @@ func TestAProbeTellsAReplicaThatRestsFromOneThatReplaysAnArchive(t *testing.T) {
 		return shown
 	})
 }
+
+func TestAProbeSeesReplayRestInAnArchiveBesideALiveReceiver(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{Replicas: 2, Async: true})
+	shard.SetUp(shardtest.Trips)
+	replica := shardtest.ReplayBesideReceiver(t, shard.Shard)
+	open(t, shard, replica).until("it is seen to rest", func(s origin.Sample) bool { return s.Receiver != 0 && s.After == s.Replayed })
+}

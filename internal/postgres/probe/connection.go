@@ -88,6 +88,7 @@ type connection struct {
 	syncSetting  string
 	syncStandbys []string
 	syncRule     origin.SyncRule
+	synchrony    synchrony
 	standbys     standbys
 	showing      showing
 	// tally is read along with the standbys.
@@ -173,7 +174,11 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 			s.locked[share] = r.row(1)[0] == "t" && wanted
 		}
 	}
+	if withStandbys && s.synchrony.wantsEvidence() {
+		s.synchrony.proved = r.row(1)[0] == "t"
+	}
 	before := r.positions()
+	s.synchrony.saw(before)
 	if question.Glimpse && before.primary && r.err == nil {
 		s.glimpsed(origin.Sample{Primary: true})
 	}
@@ -208,6 +213,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	rests := withRest && r.row(1)[0] == "t"
 	after := r.positions()
+	s.synchrony.saw(after)
 	identity := r.row(4)
 	system, timeline := wal.SystemOf(r.number(identity[0]), s.database), wal.Timeline(r.number(identity[1]))
 	if r.err != nil {
@@ -217,8 +223,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 
 	sample.After = max(after.replayed, origin.PrimaryUpper(after.inserted))
-	// A replica ends its receiver before it turns to the archive.
-	s.archived = !sample.Primary && after.restores && (before.receiver == 0 || before.receiver != after.receiver)
+	s.archived = !sample.Primary && after.restores && !(before.streams() && after.streams() && before.receiver == after.receiver)
 	if !sample.Primary {
 		sample.Held, sample.Backlog = max(before.replayed, before.received), before.received == 0
 		if s.archived {
@@ -256,6 +261,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		s.syncStandbys, s.syncRule = postgres.ParseSyncStandbys(after.syncSetting)
 	}
 	sample.WeakCommits, sample.SyncRule = s.standbys.weak(after.commitSetting), s.syncRule
+	sample.SyncPending = s.synchrony.wantsEvidence()
 	sample.Standbys, sample.Receiver, sample.Slot = s.standbys.list, after.receiver, s.standbys.slot
 	sample.DefaultName = s.standbys.defaultName
 	if sample.Primary {
@@ -283,7 +289,11 @@ func (s *connection) asksConfirmations() bool {
 // script lists the queries of one probe. The catalog's statement begins a query, and so a
 // transaction, which is when the server brings its own caches of the catalog up to date.
 func (s *connection) script(question origin.Question, withStandbys, withRest bool) []string {
-	first, second := lockSQL(s.locked, question.Locks)+"EXECUTE freshet_positions", "EXECUTE freshet_positions"
+	first, second := lockSQL(s.locked, question.Locks), "EXECUTE freshet_positions"
+	if withStandbys && s.synchrony.wantsEvidence() {
+		first += s.synchrony.statement(s.primary && s.standbys.seesCommits)
+	}
+	first += "EXECUTE freshet_positions"
 	if s.primary {
 		first += ";EXECUTE freshet_snapshot"
 	}

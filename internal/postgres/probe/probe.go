@@ -115,6 +115,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 		}
 		if p.last != nil && p.last.started == p.session.started {
 			p.session.standbys.list = p.last.standbys.list
+			p.session.synchrony.inForce = p.last.synchrony.inForce
 		}
 		p.last, p.session.glimpsed = p.session, p.Glimpsed
 		p.progress()

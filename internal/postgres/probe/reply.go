@@ -27,6 +27,10 @@ type positions struct {
 	restores bool
 }
 
+// streams reports whether a replica is replaying what its receiver brings. It ends the receiver before it turns to
+// the archive, unless that waits at the end of a timeline. The next one begins with no commit, so replay is ahead before any shows.
+func (p positions) streams() bool { return p.receiver != 0 && p.replayed <= p.received }
+
 func (r *reply) positions() positions {
 	row := r.row(11)
 	return positions{

@@ -33,7 +33,7 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     ORDER BY setdatabase DESC LIMIT 1), ''),
   current_setting('primary_slot_name'), lower(coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver')),
-  ` + callableSQL + `'replay_rests')`
+  ` + callableSQL + `'replay_rests'), ` + callableSQL + `'commit_waits')`
 
 // callableSQL, with a name and a parenthesis after it, is whether the role can call a function that an earlier set-up did not make.
 const callableSQL = `EXISTS (SELECT FROM pg_proc WHERE pronargs = 0 AND pronamespace = to_regnamespace('freshet')
@@ -52,12 +52,14 @@ type standbys struct {
 	override string
 	// confirms says that confirmationsSQL works, and showsRest that restSQL does.
 	confirms, showsRest bool
+	// seesCommits says that freshet.commit_waits can be called.
+	seesCommits bool
 }
 
 func (s *standbys) due() bool { return time.Since(s.at) >= standbysInterval }
 
 func (s *standbys) take(asked time.Time, r *reply) error {
-	row := r.row(6)
+	row := r.row(7)
 	if r.err != nil {
 		return r.err
 	}
@@ -66,7 +68,7 @@ func (s *standbys) take(asked time.Time, r *reply) error {
 	}
 	var senders []origin.Standby
 	err, earlier := json.Unmarshal([]byte(row[0]), &senders), s.list
-	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], slot: row[3], defaultName: row[4], showsRest: row[5] == "t"}
+	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], slot: row[3], defaultName: row[4], showsRest: row[5] == "t", seesCommits: row[6] == "t"}
 	for i := range senders {
 		// The server stops showing a backup before the client has read it all.
 		sender := &senders[i]
