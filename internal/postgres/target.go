@@ -20,6 +20,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/changes"
+	"github.com/freshet/freshet/internal/postgres/libpq"
 	"github.com/freshet/freshet/internal/postgres/settings"
 	"github.com/freshet/freshet/internal/reactor/socket"
 )
@@ -78,7 +79,8 @@ type ConnOptions struct {
 	Purpose Purpose
 	// Replication asks for a WAL sender, which takes replication commands and simple queries.
 	Replication bool
-	// Physical asks for one that sends the log itself. It takes no query, so Target.Probed is not checked.
+	// Physical asks for one that sends the log itself. It takes no query and runs no login trigger, so it gets
+	// only the settings of the login, and Target.Probed is not checked.
 	Physical bool
 	// Settings are applied on top of those that every connection has.
 	Settings map[string]string
@@ -92,29 +94,32 @@ func (t Target) Connect(ctx context.Context, session ConnOptions) (*pgconn.PgCon
 	if err != nil {
 		return nil, err
 	}
-	// The server ignores case, so a PGTZ's timezone would compete with our TimeZone.
+	all := settings.With(session.Settings)
+	all["application_name"] = t.ApplicationName(session.Purpose)
+	// The server ignores case, so a URL's spelling of a name would compete with ours.
 	params := map[string]string{}
-	for _, layer := range []map[string]string{cfg.RuntimeParams, settings.With(session.Settings)} {
+	for _, layer := range []map[string]string{cfg.RuntimeParams, all.AtLogin()} {
 		for name, value := range layer {
 			params[strings.ToLower(name)] = value
 		}
 	}
 	cfg.RuntimeParams = params
-	cfg.RuntimeParams["application_name"] = t.ApplicationName(session.Purpose)
-	delete(cfg.RuntimeParams, "replication")
 	if session.Replication {
 		cfg.RuntimeParams["replication"] = "database"
 	} else if session.Physical {
-		cfg.RuntimeParams["replication"], t.Probed = "true", Identity{}
+		cfg.RuntimeParams["replication"] = "true"
 	}
 	if session.Wrap != nil {
 		WrapSockets(cfg, session.Wrap)
 	}
 	conn, err := Dial(ctx, cfg)
-	if err != nil {
-		return nil, err
+	if err != nil || session.Physical {
+		return conn, err
 	}
-	if err := t.Probed.check(ctx, conn); err != nil {
+	if err = all.Apply(ctx, conn); err == nil {
+		err = t.Probed.check(ctx, conn)
+	}
+	if err != nil {
 		Close(conn)
 		return nil, dialError{err}
 	}
@@ -151,7 +156,7 @@ func (e dialError) Error() string {
 
 // ParseURL prepares a connection to one of the member's URLs, with no settings of the tier's.
 func (t Target) ParseURL(url string) (*pgconn.Config, error) {
-	cfg, err := pgconn.ParseConfig(url)
+	cfg, err := libpq.Parse(url)
 	if err != nil {
 		return nil, fmt.Errorf("read the member's URL: %w", err)
 	}

@@ -6,18 +6,16 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/libpq"
 	"github.com/freshet/freshet/internal/postgres/settings"
-	"github.com/freshet/freshet/internal/postgres/sqltext"
 	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
@@ -30,35 +28,25 @@ const (
 	maxLookups = 1024
 )
 
-// settingsSQL returns a statement that makes the fill's settings, for the session or for one
-// transaction.
-func settingsSQL(local bool) string {
-	all := settings.With(map[string]string{
-		// Fail rather than return what a policy lets through.
-		"row_security":      "off",
-		"statement_timeout": "900ms",
-		// Other tables' fills wait meanwhile. The keeper tries again, with one key at a time.
-		"lock_timeout": "5ms",
-		// A plan made while the table was small must still be good when it is large.
-		"enable_seqscan": "off",
-	})
-	var calls []string
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		calls = append(calls, fmt.Sprintf("pg_catalog.set_config('%s', %s, %t)", name, sqltext.Literal(all[name]), local))
-	}
-	// Nothing else ends a wait for the rest of a batch while the peer, which may be a pooler, is alive. PostgreSQL 16 lacks it.
-	// Only zero stops a timer that is already running, by the role's or the database's own limit.
-	for _, limit := range []time.Duration{0, settings.Patience} {
-		calls = append(calls, fmt.Sprintf("CASE WHEN pg_catalog.current_setting('transaction_timeout', true) IS NOT NULL "+
-			"THEN pg_catalog.set_config('transaction_timeout', '%s', %t) END", limit, local))
-	}
-	return "SELECT " + strings.Join(calls, ", ")
-}
+var fillSettings = settings.With(map[string]string{
+	// Fail rather than return what a policy lets through.
+	"row_security":      "off",
+	"statement_timeout": "900ms",
+	// Other tables' fills wait meanwhile. The keeper tries again, with one key at a time.
+	"lock_timeout": "5ms",
+	// Nothing else ends a wait for the rest of a batch while the peer, which may be a pooler, is alive.
+	"transaction_timeout": settings.Patience.String(),
+	// A plan made while the table was small must still be good when it is large.
+	"enable_seqscan":           "off",
+	"enable_indexscan":         "on",
+	"enable_nestloop":          "on",
+	"enable_partition_pruning": "on",
+	"plan_cache_mode":          "auto",
+})
 
-var sessionSettings, transactionSettings = settingsSQL(false), settingsSQL(true)
+var transactionSettings = fillSettings.SQL(true)
 
-// begin names the level, since a standby refuses every statement under a default of serializable.
-const begin = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
+const begin = settings.Begin
 
 // conn is one connection to a member. Its methods pass pgconn no context and use the socket's
 // deadline instead, which saves setting up a watcher for each round trip.
@@ -88,7 +76,7 @@ type conn struct {
 
 // configure returns a configuration for a member, which may be behind a pooler.
 func configure(member string, options Options) (*pgconn.Config, error) {
-	config, err := pgconn.ParseConfig(member)
+	config, err := libpq.Parse(member)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +144,7 @@ func (c *conn) start() error {
 	if c.pooled = string(results[1].Rows[0][0]) != strconv.FormatUint(uint64(c.pg.PID()), 10); c.pooled {
 		return nil
 	}
-	return c.pg.Exec(context.Background(), begin+"; "+sessionSettings+"; COMMIT").Close()
+	return fillSettings.Apply(context.Background(), c.pg)
 }
 
 // lookup returns a plan's lookup, prepared on this connection.

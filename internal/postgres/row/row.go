@@ -24,7 +24,9 @@ func Settings() map[string]string {
 		"extra_float_digits": "1",
 		"bytea_output":       "hex",
 		"lc_monetary":        "C",
-		"search_path":        "pg_catalog",
+		// These two decide how a regclass and its kin print. Unless it is named, the temporary schema comes first.
+		"search_path":           "pg_catalog, pg_temp",
+		"quote_all_identifiers": "off",
 	}
 }
 

@@ -44,26 +44,14 @@ type RecordForcer interface {
 	AwaitsRecords()
 }
 
-// untimedSQL lifts a limit that the role or the database may have. That would cut short a wait for a slot or the decoding of
-// a large commit, and a timer that runs already cannot be shortened. It is no start-up parameter, since PostgreSQL 16 would refuse it.
-const untimedSQL = "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL"
-
 func connect(ctx context.Context, target postgres.Target) (*pgconn.PgConn, error) {
-	conn, err := target.Connect(ctx, postgres.ConnOptions{
+	return target.Connect(ctx, postgres.ConnOptions{
 		Purpose:     postgres.Stream,
 		Replication: true,
 		Wrap:        pace(target.Caller()),
 		// A frozen reader holds its slot, and the member's shutdown, for this long. The promise is 5 s.
 		Settings: map[string]string{"wal_sender_timeout": "4s"},
 	})
-	if err != nil {
-		return nil, err
-	}
-	if _, err := postgres.Query(ctx, conn, untimedSQL); err != nil {
-		postgres.Close(conn)
-		return nil, err
-	}
-	return conn, nil
 }
 
 // Run streams from the target until ctx ends or the stream breaks, and always returns an error.
