@@ -28,8 +28,13 @@ const (
 	identityFull     = "f"
 )
 
-// oldestFormat is that of the oldest set-up whose shards are served.
-const oldestFormat = 2
+// Formats of the set-up.
+const (
+	// oldestFormat is that of the oldest whose shards are served.
+	oldestFormat = 2
+	// RoutedFormat is the first that records the routing, and checks moves.
+	RoutedFormat = 3
+)
 
 // heapMethod is the oid of the built-in table access method.
 const heapMethod = 2
@@ -155,7 +160,7 @@ func (f *facts) checkRouted(spec config.Spec, configured config.Table, t *table)
 	byName := fmt.Sprintf("%s:@%s %s", configured.Name, kind, column.Name)
 	byNumber := fmt.Sprintf("%s:#%s %d.%d", configured.Name, kind, t.plan.OID, column.Number)
 	switch {
-	case unsharded(spec) || f.shard.Format < setup.Format:
+	case unsharded(spec) || f.shard.Format < RoutedFormat:
 	case !slices.Contains(recorded, setup.Signature(spec, configured)):
 		return fmt.Errorf("the shard was set up with another routing for table %s, or none; correct the configuration, or %s", configured.Name, runSetup)
 	case slices.ContainsFunc(recorded, func(mark string) bool { return strings.HasPrefix(mark, configured.Name+":@") }) &&
