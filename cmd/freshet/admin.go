@@ -11,21 +11,6 @@ import (
 	"github.com/freshet/freshet/internal/node/admin"
 )
 
-func promotedCommand() *cobra.Command {
-	return callsCluster(&cobra.Command{
-		Use:   "promoted SHARD MEMBER",
-		Short: "Announce a shard's new primary",
-		Args:  arguments(2),
-	}, func(cmd *cobra.Command, client admin.Client, args []string) error {
-		shard, err := admin.ParseShard(args[0])
-		if err != nil {
-			return err
-		}
-		return confirm(cmd, client.Promoted(cmd.Context(), shard, args[1]),
-			fmt.Sprintf("announced %s as the primary of shard %d", args[1], shard))
-	})
-}
-
 func movedCommand() *cobra.Command {
 	return callsCluster(&cobra.Command{
 		Use:   "moved SHARD",

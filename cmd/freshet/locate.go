@@ -24,13 +24,7 @@ type clusterFlags struct {
 // callsCluster gives a command the flags that locate a cluster, and a client for it.
 func callsCluster(cmd *cobra.Command, run func(*cobra.Command, admin.Client, []string) error) *cobra.Command {
 	var f clusterFlags
-	cmd.Flags().StringSliceVar(&f.addrs, "addr", nil,
-		"nodes' http listeners, tried in turn, as `[https://]HOST:PORT,...` (default $FRESHET_ADDR, or "+config.DefaultHTTP+")")
-	cmd.Flags().StringVarP(&f.config, "config", "c", "", "take the address, secret and TLS from a node's `FILE`; otherwise the secret is $FRESHET_SECRET")
-	cmd.Flags().StringVar(&f.dir, "dir", "", "take the addresses from the sandbox in `DIR`")
-	cmd.Flags().StringVar(&f.ca, "ca", "", "use TLS, and trust the authorities in this PEM `FILE`")
-	cmd.MarkFlagsMutuallyExclusive("dir", "config")
-	cmd.MarkFlagsMutuallyExclusive("dir", "addr")
+	f.addTo(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		client, err := f.client()
 		if err != nil {
@@ -41,7 +35,17 @@ func callsCluster(cmd *cobra.Command, run func(*cobra.Command, admin.Client, []s
 	return cmd
 }
 
-func (f clusterFlags) client() (client admin.Client, err error) {
+func (f *clusterFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&f.addrs, "addr", nil,
+		"nodes' http listeners, tried in turn, as `[https://]HOST:PORT,...` (default $FRESHET_ADDR, or "+config.DefaultHTTP+")")
+	cmd.Flags().StringVarP(&f.config, "config", "c", "", "take the address, secret and TLS from a node's `FILE`; otherwise the secret is $FRESHET_SECRET")
+	cmd.Flags().StringVar(&f.dir, "dir", "", "take the addresses from the sandbox in `DIR`")
+	cmd.Flags().StringVar(&f.ca, "ca", "", "use TLS, and trust the authorities in this PEM `FILE`")
+	cmd.MarkFlagsMutuallyExclusive("dir", "config")
+	cmd.MarkFlagsMutuallyExclusive("dir", "addr")
+}
+
+func (f *clusterFlags) client() (client admin.Client, err error) {
 	client.Secrets = config.Secrets{config.Secret(os.Getenv("FRESHET_SECRET"))}
 	addrs := strings.Split(cmp.Or(os.Getenv("FRESHET_ADDR"), config.DefaultHTTP), ",")
 	if f.config != "" {

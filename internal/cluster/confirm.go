@@ -69,6 +69,9 @@ func (a *agent) serveConfirmations(ctx context.Context) {
 			continue
 		}
 		view, err := a.confirm(ctx)
+		if err == nil {
+			err = view.disputed()
+		}
 		for _, done := range waiting {
 			done(view, err)
 		}
@@ -101,7 +104,7 @@ func (a *agent) confirm(ctx context.Context) (view *View, err error) {
 				return false
 			}
 		}
-		view, err = a.state.view.Load(), a.state.unfit()
+		view, err = a.state.view.Load(), a.state.outdated()
 		return true
 	}
 	patience, stop := context.WithTimeout(ctx, watchPatience)

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
 // Inspection is how a node's file stands to its cluster.
@@ -39,13 +38,5 @@ func Inspect(ctx context.Context, cfg *config.Node) (Inspection, error) {
 		return found, err
 	}
 	found.Differences, found.Marked = cfg.Spec.Differences(*r.spec), marked(cfg.Spec, r.marks)
-	found.Strangers = make([][]string, len(r.spec.Shards))
-	for shard := range found.Strangers {
-		for _, stranger := range r.pasts[pastKey(keyspace.Shard(shard))].Census.Strangers {
-			if !stranger.Gone {
-				found.Strangers[shard] = append(found.Strangers[shard], stranger.Name)
-			}
-		}
-	}
 	return found, r.checkStore(cfg, false)
 }

@@ -120,8 +120,12 @@ func FindMember(spec config.Spec, shard keyspace.Shard, member string) (int, err
 	if err := CheckShard(spec, shard); err != nil {
 		return 0, err
 	}
+	return findIn(spec.Shards[shard], shard, member)
+}
+
+func findIn(spec config.Shard, shard keyspace.Shard, member string) (int, error) {
 	var names []string
-	for i, m := range spec.Shards[shard].Members {
+	for i, m := range spec.Members {
 		if m.Name == member {
 			return i, nil
 		}

@@ -1,109 +1,55 @@
 package cluster
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
-	"github.com/freshet/freshet/internal/lab/knownbug"
-	"github.com/freshet/freshet/internal/model/wal"
 )
 
-func TestEtcdKeepsAStrangerUntilACensusAccountsForIt(t *testing.T) {
+// upgraded starts a node on a past that the release before has written.
+func upgraded(t *testing.T, text, past string) (*world, *Cluster) {
 	w := newWorld(t)
-	a := w.join("a")
-	unaware := protocol.Census{System: 7, Timeline: 1, Members: []protocol.MemberID{1, 2}}
-	witness, tied, pardoned, promoted := unaware, unaware, unaware, unaware
-	standby := protocol.Connection{PID: 4, Name: "dr"}
-	witness.Strangers, witness.Unlisted = []protocol.Stranger{{Connection: standby, Gone: true}}, 1
-	tied.Seats, promoted.Timeline, pardoned.Word.At = []protocol.Seat{{Connection: standby}}, 2, 1
-	promoted.Basis = protocol.PrimaryAnswers
-	expect := func(what string, strangers int) {
-		t.Helper()
-		if got := a.View().Censuses[0].Strangers; len(got) != strangers {
-			t.Fatalf("%s, the view has the strangers %+v", what, got)
-		}
-	}
-	for _, accounts := range []protocol.Census{tied, promoted, pardoned} {
-		must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: unaware}))
-		must(t, a.RecordStrangers(t.Context(), 0, witness))
-		expect("after a witness has written", 1)
-		must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: unaware}))
-		must(t, a.RecordPast(t.Context(), 0, protocol.Past{}))
-		expect("after an unaware keeper has written", 1)
-		must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: accounts}))
-		expect("after a census that accounts for it", 0)
-	}
-	must(t, a.RecordStrangers(t.Context(), 0, witness))
-	must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: witness}))
-	expect("after a keeper that missed the pardon has written", 0)
+	w.joinWith("a", w.addr(), text).Close()
+	_, err := w.client.Put(t.Context(), "/freshet/past/0", `{"format":1,"value":`+past+`}`)
+	must(t, err)
+	return w, w.joinWith("a", w.addr(), text)
 }
 
-func TestAnyKeepersNodeRecordsThatAStrangerHasLeft(t *testing.T) {
-	a := newWorld(t).join("a")
-	census := func(gone bool) protocol.Census {
-		return protocol.Census{System: 7, Timeline: 1, Members: []protocol.MemberID{1, 2},
-			Roll: protocol.Roll{Strangers: []protocol.Stranger{{Connection: protocol.Connection{PID: 4, Name: "dr"}, Gone: gone}}}}
-	}
-	for _, gone := range []bool{false, true, false} {
-		must(t, a.RecordStrangers(t.Context(), 0, census(gone)))
-	}
-	if got := a.View().Censuses[0].Strangers; len(got) != 1 || !got[0].Gone {
-		t.Errorf("the view has the strangers %+v", got)
-	}
-}
-
-func TestEtcdEndsWithTheStrangersOfThePresentTimeline(t *testing.T) {
-	type keeper struct {
-		timeline wal.Timeline
-		basis    protocol.Basis
-	}
-	for name, c := range map[string]struct{ present, behind keeper }{
-		"cut off at a failover":     {keeper{2, protocol.PrimaryAnswers}, keeper{1, protocol.Unconfirmed}},
-		"left with the old primary": {keeper{2, protocol.PrimaryAnswers}, keeper{1, protocol.PrimaryAnswers}},
-		"cut off at a restore":      {keeper{1, protocol.MembersAgree}, keeper{2, protocol.Unconfirmed}},
+func TestAnUpgradeEndsNoRefusal(t *testing.T) {
+	const census = `"System":7,"Timeline":1,"Members":[18446744073709551615,2],"Seats":null,"Others":null,"Waived":null,"Disowned":null`
+	for what, c := range map[string]struct {
+		past   string
+		rivals int
+	}{
+		"a standby that is connected": {`{"Census":{` + census + `,"Strangers":[{"PID":4,"Name":"dr","Gone":false,"Not":null}],"Unlisted":1}}`, 0},
+		"a standby that has left":     {`{"Census":{` + census + `,"Strangers":[{"PID":4,"Name":"dr","Gone":true,"Not":null}],"Unlisted":1}}`, 1},
+		"a count of standbys":         {`{"Census":{` + census + `,"Unlisted":1}}`, 1},
+		"a second primary":            {`{"Census":{` + census + `},"Rivals":[{"Name":"y","Kind":1},{"Name":"y","Kind":2}]}`, 1},
+		"a usurper":                   {`{"Census":{` + census + `},"Rivals":[{"Name":"z","Server":"z:5432","Kind":3}]}`, 1},
 	} {
-		t.Run(name, func(t *testing.T) {
-			a := newWorld(t).join("a")
-			census := func(k keeper, strangers ...protocol.Stranger) protocol.Census {
-				return protocol.Census{System: 7, Timeline: k.timeline, Basis: k.basis, Members: []protocol.MemberID{1, 2}, Roll: protocol.Roll{Strangers: strangers}}
+		t.Run(what, func(t *testing.T) {
+			w, a := upgraded(t, file("xy", 1), c.past)
+			must(t, a.RecordPast(t.Context(), 0, protocol.Past{}))
+			if got := w.joinWith("b", w.addr(), file("xy", 1)).View().Records[0]; len(got.Rivals) != c.rivals {
+				t.Fatalf("the first record is %+v", got)
 			}
-			expect := func(what string, strangers int) {
-				t.Helper()
-				if got := a.Pasts()[0].Census; got.Timeline != c.present.timeline || len(got.Strangers) != strangers {
-					t.Errorf("%s, etcd has timeline %d and the strangers %+v", what, got.Timeline, got.Strangers)
-				}
+			must(t, a.Order(t.Context(), 0, "x"))
+			if got := a.View().Records[0]; len(got.Rivals) > 0 {
+				t.Errorf("after the operator's word, the record is %+v", got)
 			}
-			standby := protocol.Stranger{Connection: protocol.Connection{PID: 4}, Gone: true}
-			outdated := census(c.behind, protocol.Stranger{Connection: protocol.Connection{PID: 5}})
-			must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: census(c.behind)}))
-			must(t, a.RecordStrangers(t.Context(), 0, census(c.present, standby)))
-			expect("after the second keeper saw a standby", 1)
-			must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: census(c.present, standby)}))
-			must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: outdated}))
-			expect("after a first keeper that is behind has written", 1)
-			must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: census(c.present, standby)}))
-			pardoned := census(c.present)
-			pardoned.Word.At, outdated.Word.At = 1, 1
-			must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: pardoned}))
-			must(t, a.RecordStrangers(t.Context(), 0, outdated))
-			expect("after a second keeper that is behind has written", 0)
 		})
 	}
 }
 
-func TestEtcdRecordsAStrangerAfterARestoreWhileAMemberIsSilent(t *testing.T) {
-	a := newWorld(t).join("a")
-	record := func(timeline wal.Timeline, basis protocol.Basis) error {
-		must(t, a.RecordPast(t.Context(), 0, protocol.Past{Census: protocol.Census{System: 7, Timeline: timeline, Basis: basis,
-			Members: []protocol.MemberID{1, 2}, Roll: protocol.Roll{Strangers: []protocol.Stranger{{Gone: true}}}}}))
-		if got := a.Pasts()[0].Census.Timeline; got != timeline {
-			return fmt.Errorf("etcd has the strangers of timeline %d", got)
-		}
-		return nil
+func TestAnOldCensusStillShowsThatAShardHadReplicas(t *testing.T) {
+	w, a := upgraded(t, file("x", 1), `{"Census":{"Members":[1,2]}}`)
+	name(t, a, 0, 0)
+	must(t, a.RecordPast(t.Context(), 0, protocol.Past{}))
+	var stored storedPast
+	a.state.read(func(r *records) { stored = r.pasts[pastKey(0)] })
+	b := w.joinWith("b", w.addr(), file("x", 1))
+	if got := []Replicas{a.View().Replicas[0], b.View().Replicas[0]}; slices.Contains(got, NoReplicas) || len(stored.Census.Members) > 0 {
+		t.Errorf("the nodes have %v, and etcd %+v", got, stored)
 	}
-	must(t, record(2, protocol.MembersAgree))
-	silent := record(1, protocol.PrimaryAnswers)
-	must(t, record(1, protocol.MembersAgree))
-	knownbug.Expect(t, "UN1", silent)
 }

@@ -90,10 +90,14 @@ func (r *records) addedBy(next specRecord) map[keyspace.Shard]stamp {
 
 func (c change) isPrimary() bool { return strings.HasPrefix(c.key, primariesDir) }
 
+func (c change) altersRecords() bool {
+	return c.isPrimary() || c.altersSpec() || strings.HasPrefix(c.key, pastDir)
+}
+
 // believeRecords returns each shard's record: etcd's, unless a later one has been seen.
-func (s *state) believeRecords() []protocol.Record {
+func (s *state) believeRecords(spec config.Spec) []protocol.Record {
 	r := &s.records
-	believed := make([]protocol.Record, len(r.spec.Shards))
+	believed := make([]protocol.Record, len(spec.Shards))
 	clear(s.lost)
 	for shard := range keyspace.Shard(len(believed)) {
 		key := r.primaryKey(shard)
@@ -102,7 +106,9 @@ func (s *state) believeRecords() []protocol.Record {
 		} else {
 			s.believed[key] = found
 		}
-		believed[shard] = s.believed[key].Record
+		if believed[shard] = s.believed[key].Record; believed[shard].Count == 0 {
+			believed[shard].Rivals = r.inherited(shard).claims(spec.Shards[shard])
+		}
 	}
 	if len(s.lost) > 0 {
 		wake.Up(s.lostRecords)
@@ -122,21 +128,30 @@ func (r *records) formerLists() (all map[keyspace.Shard][][]string) {
 	return all
 }
 
-// unfit says why the view is not what etcd has, or must not be acted on.
-func (s *state) unfit() error {
-	switch dispute := s.view.Load().Dispute; {
+// outdated says why the view is not what etcd has.
+func (s *state) outdated() error {
+	switch {
 	case s.foreign:
 		return ErrOtherCluster
 	case s.records.behind || len(s.lost) > 0:
 		return errBehind
-	case dispute != "":
-		return errors.New("this node " + dispute)
+	}
+	return nil
+}
+
+// disputed says why no keeper may act on the view.
+func (v *View) disputed() error {
+	if v.Dispute != "" {
+		return errors.New("this node " + v.Dispute)
 	}
 	return nil
 }
 
 // WriteRecord stores a shard's next record, or returns ErrRecordChanged if the shard no longer has the standing from which that was made.
 func (c *Cluster) WriteRecord(ctx context.Context, shard keyspace.Shard, was Standing, next protocol.Record) error {
+	if err := c.View().disputed(); err != nil {
+		return err
+	}
 	return c.writeRecord(ctx, shard, func(is Standing, line stamp) (storedRecord, error) {
 		switch {
 		case !reflect.DeepEqual(is, was):
@@ -189,7 +204,7 @@ func (c *Cluster) writeRecord(ctx context.Context, shard keyspace.Shard, plan re
 // planRecord also returns the revisions of the keys that the plan rests on.
 func (s *state) planRecord(shard keyspace.Shard, plan recordPlan) (next change, read map[string]int64, err error) {
 	r, view := &s.records, s.view.Load()
-	if err := errors.Join(s.unfit(), CheckShard(view.Spec, shard)); err != nil {
+	if err := errors.Join(s.outdated(), CheckShard(view.Spec, shard)); err != nil {
 		return next, nil, err
 	}
 	key := r.primaryKey(shard)

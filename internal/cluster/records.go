@@ -30,7 +30,7 @@ const (
 	nodesDir = "nodes/"
 	// aliveDir holds an aliveRecord for each node, which lapses when the node stops renewing it.
 	aliveDir = "alive/"
-	// pastDir holds a protocol.Past for each shard that has one. A running node writes it again if it is lost.
+	// pastDir holds a storedPast for each shard that has one. A running node writes it again if it is lost.
 	pastDir = "past/"
 	// remainsDir holds a protocol.Remains for each shard that is emptied or has been removed.
 	remainsDir = pastDir + "remains/"
@@ -214,7 +214,7 @@ type records struct {
 	files   map[placement.NodeID]fileRecord
 	decided decisions
 	marks   map[string]bool
-	pasts   map[string]protocol.Past
+	pasts   map[string]storedPast
 	remains map[string]protocol.Remains
 	former  map[string][]roster
 	removed []roster
@@ -235,7 +235,7 @@ func (r *records) clear() {
 		files:     map[placement.NodeID]fileRecord{},
 		decided:   decisions{},
 		marks:     map[string]bool{},
-		pasts:     map[string]protocol.Past{},
+		pasts:     map[string]storedPast{},
 		remains:   map[string]protocol.Remains{},
 		former:    map[string][]roster{},
 		primaries: map[string]storedRecord{},

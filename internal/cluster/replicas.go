@@ -36,6 +36,11 @@ func (r *records) replicas() map[keyspace.Shard]Replicas {
 	for _, shard := range r.shrunk {
 		all[shard] = ReplicasRemoved
 	}
+	for shard := range keyspace.Shard(len(r.spec.Shards)) {
+		if len(r.spec.Shards[shard].Members) == 1 && r.inherited(shard).hadReplicas() {
+			all[shard] = ReplicasRemoved
+		}
+	}
 	for rosters := range maps.Values(r.former) {
 		for _, old := range rosters {
 			if old.Shard < len(r.spec.Shards) && len(r.spec.Shards[old.Shard].Members) == 1 && len(old.Servers) > 1 {

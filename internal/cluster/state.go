@@ -45,8 +45,6 @@ type View struct {
 	Records []protocol.Record
 	// FormerLists is as in Standing, for the shards that have any.
 	FormerLists map[keyspace.Shard][][]string
-	// Censuses has the News of the shards' recorded censuses, where there is any.
-	Censuses map[keyspace.Shard]protocol.Census
 	// Dispute, unless it is empty, says why no read may be answered: see dispute.go. It follows a node's name.
 	Dispute string
 	// Adrift says that this node may have been removed, so that changes of members no longer wait
@@ -160,7 +158,7 @@ func (s *state) derive(changes []change) {
 	}
 	view.Decisions, view.Dispute = protocol.Count(r.edition.Decisions), r.dispute()
 	if r.spec != nil {
-		view.Replicas, view.Censuses, view.FormerLists = r.replicas(), r.censusNews(), r.formerLists()
+		view.Replicas, view.FormerLists = r.replicas(), r.formerLists()
 	}
 	s.changes.Store(r.edition.Changes)
 	if nodes := r.members(); !slices.Equal(nodes, old.Map.Nodes) {
@@ -176,12 +174,12 @@ func (s *state) derive(changes []change) {
 	differs := view.Map != old.Map || !reflect.DeepEqual(view, *old)
 	switch {
 	case differs && r.spec != nil:
-		view.Records = s.believeRecords()
+		view.Records = s.believeRecords(view.Spec)
 		s.announce(&view)
 		s.first.CompareAndSwap(nil, &view)
 	case differs:
 		s.announce(&view)
-	case s.skipped || slices.ContainsFunc(changes, change.altersSpec) || slices.ContainsFunc(changes, change.isPrimary):
+	case s.skipped || slices.ContainsFunc(changes, change.altersRecords):
 		s.deriveRecords()
 	}
 }
@@ -192,7 +190,7 @@ func (s *state) deriveRecords() {
 		return
 	}
 	view := *s.view.Load()
-	view.Records = s.believeRecords()
+	view.Records = s.believeRecords(view.Spec)
 	view.Serial++
 	s.view.Store(&view)
 	wake.Up(s.recordsChanged)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -46,8 +45,7 @@ func (ks *keepers) get(shard keyspace.Shard) *runner { return ks.all()[shard] }
 
 func (ks *keepers) configure(n *node, view *cluster.View) {
 	ks.farewells.follow(n, cmp.Or(ks.view, n.cluster.FirstView()), view)
-	pasts := n.cluster.Pasts()
-	ks.noteReplicas(pasts, cmp.Or(ks.view, n.cluster.FirstView()), view)
+	ks.noteReplicas(cmp.Or(ks.view, n.cluster.FirstView()), view)
 	ks.view, ks.outdated = view, n.editions.refusal() != ""
 	now, before, after := clock.Now(), ks.all(), map[keyspace.Shard]*runner{}
 	for i, spec := range view.Spec.Shards {
@@ -58,10 +56,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		}
 		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Memory: &ks.memory}
 		cfg.Superseded, cfg.HadReplicas = ks.outdated, ks.hadReplicas[i]
-		cfg.ReplicasInUse, cfg.Recorded = view.Replicas[shard] == cluster.ReplicasInUse, view.Censuses[shard]
-		if i < len(pasts) {
-			cfg.Rivals = pasts[i].Rivals
-		}
+		cfg.ReplicasInUse = view.Replicas[shard] == cluster.ReplicasInUse
 		cfg.Record, cfg.FormerLists = view.Records[shard], view.FormerLists[shard]
 		beCautious(&cfg, view)
 		r := before[shard]
@@ -77,7 +72,6 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			// Until its turn it goes on streaming, but spends only if that keeps the new keepers from it.
 			stale := r.config
 			stale.Superseded = stale.Superseded || ks.outdated || !cluster.Overlap(stale.Spec, spec)
-			stale.Recorded, stale.Rivals = cfg.Recorded, cfg.Rivals
 			stale.Record, stale.FormerLists = cfg.Record, cfg.FormerLists
 			beCautious(&stale, view)
 			r.reconfigure(view, stale)
@@ -97,13 +91,12 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 }
 
 // noteReplicas remembers which shards have had replicas, in the node's time or by etcd's record of before.
-func (ks *keepers) noteReplicas(pasts []protocol.Past, before, view *cluster.View) {
+func (ks *keepers) noteReplicas(before, view *cluster.View) {
 	had := make([]bool, len(view.Spec.Shards))
 	copy(had, ks.hadReplicas)
 	for i := range had {
 		had[i] = had[i] || view.Replicas[keyspace.Shard(i)] != cluster.NoReplicas ||
-			i < len(before.Spec.Shards) && len(before.Spec.Shards[i].Members) > 1 ||
-			i < len(pasts) && len(pasts[i].Census.Members) > 1
+			i < len(before.Spec.Shards) && len(before.Spec.Shards[i].Members) > 1
 	}
 	ks.hadReplicas = had
 }

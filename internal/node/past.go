@@ -17,8 +17,6 @@ func (n *node) sharePasts() (stop func()) {
 	n.cache.RecallPasts(n.cluster.Pasts())
 	n.cache.RecallRemains(n.cluster.Remains())
 	return repeat(pastTick, func(ctx context.Context) {
-		view := n.cluster.View()
-		n.cache.RecallCensuses(len(view.Spec.Shards), view.Censuses)
 		n.cache.RecallRemains(n.cluster.Remains())
 		for _, last := range n.cache.Removed() {
 			_ = n.cluster.RecordRemoved(ctx, last) // the next round tries again
@@ -33,11 +31,8 @@ func (n *node) sharePasts() (stop func()) {
 
 func (n *node) recordPast(ctx context.Context, shard keyspace.Shard) error {
 	past, current := n.cache.Past(clock.Now(), shard)
-	if !current {
+	if keepers := n.cluster.View().Map.Keepers(shard); !current || len(keepers) == 0 || keepers[0] != n.id {
 		return nil
-	}
-	if keepers := n.cluster.View().Map.Keepers(shard); len(keepers) == 0 || keepers[0] != n.id {
-		return n.cluster.RecordStrangers(ctx, shard, past.Census) // The first may not have seen them.
 	}
 	if present, sure := n.cache.Present(shard); sure {
 		if err := n.cluster.RecordPresent(ctx, present); err != nil {

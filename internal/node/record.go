@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
+	"reflect"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/cluster/protocol"
@@ -53,7 +53,7 @@ func (r *runner) takeRecord(now clock.Instant, view *cluster.View) bool {
 	is := view.Standing(r.shard)
 	same := is.SameSettings(standingOf(r.told))
 	if view.Serial > r.toldSerial && (same || !is.Spec.SameMembers(r.told.Spec)) {
-		changed := is.Record.Count != r.told.Record.Count || !slices.EqualFunc(is.FormerLists, r.told.FormerLists, slices.Equal)
+		changed := !reflect.DeepEqual(is.Record, r.told.Record) || !reflect.DeepEqual(is.FormerLists, r.told.FormerLists)
 		r.told.Record, r.told.FormerLists, r.toldSerial = is.Record, is.FormerLists, view.Serial
 		if changed {
 			r.keeper.Reconfigure(now, r.told)
@@ -76,14 +76,14 @@ func (n *node) followRecords(ctx context.Context) {
 
 func (ks *keepers) takeRecords(view *cluster.View) {
 	for _, r := range ks.all() {
-		if record := view.Standing(r.shard).Record; r.recordCount() != record.Count {
+		if !reflect.DeepEqual(r.record(), view.Standing(r.shard).Record) {
 			r.do(func(now clock.Instant) { r.takeRecord(now, view) })
 		}
 	}
 }
 
-func (r *runner) recordCount() protocol.Count {
+func (r *runner) record() protocol.Record {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.told.Record.Count
+	return r.told.Record
 }

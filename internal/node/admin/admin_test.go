@@ -68,9 +68,6 @@ func (n *fakeNode) Explain(string) cache.Explanation {
 }
 
 func (n *fakeNode) Notify(shard keyspace.Shard) { _ = n.tell(fmt.Sprintf(`notify %d ""`, shard)) }
-func (n *fakeNode) Announce(_ context.Context, shard keyspace.Shard, primary string) error {
-	return n.tell(fmt.Sprintf("notify %d %q", shard, primary))
-}
 func (n *fakeNode) Drop(_ context.Context, tables [][]string) error {
 	return n.tell(fmt.Sprint("drop ", tables))
 }
@@ -168,7 +165,7 @@ func TestEachRouteNeedsItsRightAndShowsNoSecret(t *testing.T) {
 			}
 		}
 	}
-	if want := []string{`notify 0 "s0m1"`, `notify 0 ""`, "drop [[] [trips]]"}; !slices.Equal(f.node.told, want) {
+	if want := []string{`notify 0 ""`, `notify 0 ""`, "drop [[] [trips]]"}; !slices.Equal(f.node.told, want) {
 		t.Errorf("the node was told %q", f.node.told)
 	}
 }
@@ -322,8 +319,8 @@ func TestClientMovesOnFromAFailingNode(t *testing.T) {
 	defer failing.Close()
 	f := start(t, "")
 	must(t, Client{Addrs: []string{failing.Listener.Addr().String(), f.addr}}.Promoted(t.Context(), 1, "s1m0"))
-	if want := []string{`notify 1 "s1m0"`}; !slices.Equal(f.node.told, want) {
-		t.Errorf("the node was told %q", f.node.told)
+	if want := f.options.Cluster.View().Spec.Shards[1].Members[0].Server(); f.options.Cluster.View().Records[1].Server != want {
+		t.Errorf("the records are %+v", f.options.Cluster.View().Records)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/model/shell"
 )
 
 // The bodies of requests and replies.
@@ -79,14 +78,11 @@ func ParseShard(text string) (keyspace.Shard, error) {
 }
 
 func (s *Server) promoted(r *http.Request, shard keyspace.Shard, body promotedBody) error {
-	spec := s.options.Cluster.View().Spec
-	if _, err := cluster.FindMember(spec, shard, body.Member); err != nil {
+	if err := s.options.Cluster.Order(r.Context(), shard, body.Member); err != nil {
 		return err
 	}
-	if !spec.Shards[shard].InService(body.Member) {
-		return fmt.Errorf("member %s is marked out; first run: freshet member in %d %s", body.Member, shard, shell.Word(body.Member))
-	}
-	return s.options.Backend.Announce(r.Context(), shard, body.Member)
+	s.options.Backend.Notify(shard)
+	return nil
 }
 
 func (s *Server) moved(_ *http.Request, shard keyspace.Shard, _ struct{}) error {

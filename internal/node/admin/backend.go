@@ -26,8 +26,6 @@ type Backend interface {
 	Explain(key string) cache.Explanation
 	// Notify has a shard's keepers probe it now.
 	Notify(shard keyspace.Shard)
-	// Announce tells them which member is the primary, and fails if none takes that.
-	Announce(ctx context.Context, shard keyspace.Shard, primary string) error
 	// Drop drops the entries of some tables, which are listed by shard, on every node.
 	Drop(ctx context.Context, tables [][]string) error
 	// Reload loads the node's file again.
@@ -41,6 +39,7 @@ type Cluster interface {
 	EtcdFull() bool
 	Differences(file config.Spec) []config.Difference
 	Obstacle() error
+	Order(ctx context.Context, shard keyspace.Shard, member string) error
 	MarkOut(ctx context.Context, shard keyspace.Shard, member string, out bool) error
 	SetBypass(ctx context.Context, which cluster.Bypass, on bool) error
 }

@@ -73,7 +73,7 @@ func (c Client) Reload(ctx context.Context, publish cluster.Publish) (Reloaded, 
 	return call[Reloaded](ctx, c, http.MethodPost, fmt.Sprint("/v1/reload?publish=", publish), nil)
 }
 
-// Promoted announces a shard's new primary.
+// Promoted names a shard's primary.
 func (c Client) Promoted(ctx context.Context, shard keyspace.Shard, member string) error {
 	return post(ctx, c, fmt.Sprintf("/v1/shards/%d/promoted", shard), promotedBody{Member: member})
 }
