@@ -15,13 +15,6 @@ func (c *Cache) Past(now clock.Instant, id keyspace.Shard) (past protocol.Past, 
 	return past, current
 }
 
-// RecallCensuses takes the News of the shards' recorded censuses, to pass on to their keepers.
-func (c *Cache) RecallCensuses(shards int, news map[keyspace.Shard]protocol.Census) {
-	for id := range keyspace.Shard(shards) {
-		c.withShard(id, func(s *shard) { s.keepers.Recorded = news[id] })
-	}
-}
-
 // RecallRemains takes all that the cluster has on record of emptied and removed shards.
 func (c *Cache) RecallRemains(all []protocol.Remains) { c.knowledge.RecallRemains(all) }
 

@@ -48,8 +48,6 @@ func (k *Keeper) polled(now clock.Instant, n *node, poll *protocol.Poll) {
 	if ended := poll.WritersEnded; ended.LSN != 0 && ended.LSN < k.trust.straddled && poll.Facts == k.facts.Version() && k.ledger.History().Contains(ended) {
 		k.trust.writersEnded(k.facts.Catalog, nil, ended.LSN)
 	}
-	k.ledger.Inherit(poll.Census)
-	k.ledger.HearOfRivals(now, poll.Rivals)
 	for i, member := range k.config.Spec.Members {
 		if len(poll.Astray) > 0 && slices.Contains(poll.Astray, member.Server()) {
 			k.ledger.Beware(i)
@@ -140,7 +138,7 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 		Polled: n.polled, Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding, Budget: k.guard.budget,
 		Version: k.facts.Version(), FactsThrough: k.factsThrough, Durable: k.ledger.Durable(), Certain: k.certainRecords(),
 		ProofAge: now.Sub(k.proven.At), Feed: feed, Scouted: k.scouted(n),
-		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful, Census: k.ledger.Census(), Rivals: k.ledger.Rivals(now),
+		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful,
 	}
 	report.Lineage, n.unanimous = k.lineageFor(n), k.ledger.Unanimous()
 	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.arrivals.before(n.unanimous)
@@ -189,7 +187,14 @@ func (k *Keeper) remedy(member int) string {
 	if last || k.ledger.Quorum() && !k.ledger.Marked() && !k.ledger.Announced(member) || k.ledger.IsPrimary(member) {
 		return ""
 	}
-	return fmt.Sprintf("; if it will not be promoted, run: freshet member out %d %s", k.config.Shard, members[member].Name)
+	if primary := k.ledger.NamedPrimary(); primary >= 0 && k.config.Spec.Interlock.On() && k.probes.members[primary].err != nil {
+		return "" // The primary is what is missing.
+	}
+	why := k.ledger.UncoveredProblem(member)
+	if why == "" {
+		why = fmt.Sprint("etcd cannot speak for it: ", cmp.Or(k.recording.readErr, errNoAnswer))
+	}
+	return fmt.Sprintf("; its answer is needed because %s; if it will not be promoted, run: freshet member out %d %s", why, k.config.Shard, members[member].Name)
 }
 
 // problem explains a stale horizon.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -14,6 +15,8 @@ import (
 // while it holds the share's advisory lock on enough of the members (see config.Shard.Locks),
 // which needs no coordinator and ends by itself when the keeper dies, freezes or is cut off.
 // Each keeper normally guards one share, so that misses go on while the other's changes hands.
+//
+// Under acks: primary, enough is all. So while the record is seen to name one member, the lock on that one does as well.
 const (
 	// lockTerm is how long after sending a probe a keeper believes in a lock that it reported.
 	lockTerm = 400 * time.Millisecond
@@ -47,6 +50,8 @@ type guard struct {
 	// retryAt is when each member is next asked for the locks that are not held.
 	retryAt   []clock.Instant
 	connected bool
+	// settingsAt is the last time that another keeper may have needed other locks than this one.
+	settingsAt clock.Instant
 	// alone says that the keeper hears neither its partner nor half the nodes, and rivalSince since when it has been so with one share.
 	alone      bool
 	rivalSince clock.Instant
@@ -62,7 +67,9 @@ type share struct {
 	// for long enough.
 	holding, spending bool
 	// heldUntil is how long they are believed in, as far as is known.
-	heldUntil    clock.Instant
+	heldUntil clock.Instant
+	// byRecord says that it has the named primary's lock, and cannot rely on the others.
+	byRecord     bool
 	shortSince   clock.Instant
 	abstainUntil clock.Instant
 }
@@ -71,7 +78,7 @@ type share struct {
 type lock struct{ since, until clock.Instant }
 
 func newGuard(now clock.Instant, members, rank int) guard {
-	g := guard{retryAt: make([]clock.Instant, members), offerWait: offerAfter}
+	g := guard{retryAt: make([]clock.Instant, members), settingsAt: now, offerWait: offerAfter}
 	for i := range g.shares {
 		g.shares[i].locks = make([]lock, members)
 		if i != rank {
@@ -145,31 +152,70 @@ func (k *Keeper) stepGuard(now clock.Instant) {
 }
 
 func (k *Keeper) stepShare(now clock.Instant, s *share) {
-	held, until := make([]clock.Instant, 0, 8), make([]clock.Instant, 0, 8)
-	for i, l := range s.locks {
-		if now < l.until && k.config.Spec.Votes(i) {
-			held, until = append(held, l.since), append(until, l.until)
+	right, held := k.rightByLocks(now, s)
+	named, hasNamed := k.rightByRecord(now, s)
+	if s.byRecord = hasNamed && !right.settled(now); s.byRecord && now < named.until {
+		if now >= right.until || named.since < right.since {
+			right = named
 		}
 	}
-	slices.Sort(held)
-	needed := k.locksNeeded(now)
-	if s.holding = len(held) >= needed; s.holding || len(held) == 0 {
+	if s.holding = now < right.until; s.holding || held == 0 {
 		s.shortSince = now
 	} else if now.Sub(s.shortSince) > shortPatience {
 		s.abstain(now, time.Duration(k.config.Rank+1)*shortPatience)
 	}
-
-	settled := s.holding && (now.Sub(held[needed-1]) >= handover || flaw.On(flaw.Handover))
-	if slices.Sort(until); s.holding {
-		s.heldUntil = until[len(until)-needed]
+	if s.holding {
+		s.heldUntil = right.until
 	}
-	if s.holding && !settled {
-		k.wakeAt(held[needed-1].Add(handover))
+	if s.holding && !right.settled(now) {
+		k.wakeAt(right.since.Add(handover))
 	}
 	// The time since the last step earns permits only if the share was this keeper's all along.
 	was := s.spending
-	s.spending = settled && s.limit > 0
+	s.spending = right.settled(now) && s.limit > 0
 	s.refill(now, was && s.spending)
+}
+
+// settled reports whether the lock is believed in, and any earlier holder has stopped spending.
+func (l lock) settled(now clock.Instant) bool {
+	return now < l.until && (now.Sub(l.since) >= handover || flaw.On(flaw.Handover))
+}
+
+// rightByLocks returns the time for which the keeper has enough of a share's locks, and how many it has.
+func (k *Keeper) rightByLocks(now clock.Instant, s *share) (_ lock, held int) {
+	since, until := make([]clock.Instant, 0, 8), make([]clock.Instant, 0, 8)
+	for i, l := range s.locks {
+		if now < l.until && k.config.Spec.Votes(i) {
+			since, until = append(since, l.since), append(until, l.until)
+		}
+	}
+	needed := k.locksNeeded(now)
+	if len(since) < needed {
+		return lock{}, len(since)
+	}
+	slices.Sort(since)
+	slices.Sort(until)
+	return lock{since[needed-1], until[len(until)-needed]}, len(since)
+}
+
+// rightByRecord returns the time for which the named primary's lock is enough, and false unless the keeper has that.
+// The record is believed for as long as a lock, so the handover also outlasts a keeper that has the former primary's.
+func (k *Keeper) rightByRecord(now clock.Instant, s *share) (lock, bool) {
+	naming, sealed := k.ledger.Naming()
+	if !sealed || k.config.Spec.Acks == config.AcksQuorum || len(k.config.FormerLists) > 0 || k.config.Adrift {
+		return lock{}, false
+	}
+	for i, l := range s.locks {
+		needed := i == naming.Member || k.config.Contested && k.config.Spec.Votes(i) && k.answering(now, i)
+		if needed && now >= l.until {
+			return lock{}, false
+		}
+	}
+	l := s.locks[naming.Member]
+	if !flaw.On(flaw.NamedLock) {
+		l.since = max(l.since, naming.Since, k.guard.settingsAt)
+	}
+	return lock{l.since, min(l.until, naming.Read.Add(lockTerm))}, true
 }
 
 // locksNeeded is how many members' locks make this keeper a guard.

@@ -2,7 +2,8 @@
 // nodes. Two nodes run a keeper for each shard. It has three jobs:
 //
 //   - Probe. It keeps asking each member how much log it has (probes.go). Package proof turns the answers
-//     into proofs: "every write acknowledged before this time lies at or below this LSN".
+//     into proofs: "every write acknowledged before this time lies at or below this LSN". The keeper also
+//     names the primary in the shard's record (record.go), and its probes admit that one to take writes.
 //   - Feed. It reads logical replication (stream.go) into a short log (log.go), holds each commit back
 //     until a probe has confirmed its source (validate.go), and then sends it to the nodes (feed.go).
 //   - Fill. A node that misses sends a want. All wants for one key make one demand (demand.go). The demand
@@ -47,6 +48,7 @@ type Effects interface {
 	// Fill reads a leased key, and leads to Filled.
 	Fill(lease origin.Lease)
 	Scouting
+	Recording
 }
 
 // Config is what a keeper is told. All but Shard and the list of members may change.
@@ -63,10 +65,6 @@ type Config struct {
 	Superseded bool
 	// HadReplicas says that the shard is known to have had more than one member, and ReplicasInUse that some node may not know of their removal yet.
 	HadReplicas, ReplicasInUse bool
-	// Recorded is the News of the census in etcd.
-	Recorded protocol.Census
-	// Rivals are those in etcd. No node polls a keeper that is on trial.
-	Rivals protocol.Rivals
 	// Record is the shard's, from the same view of etcd as Spec.
 	Record protocol.Record
 	// FormerLists has the servers in service under each earlier Spec that some node may still be using.
@@ -85,9 +83,10 @@ type Keeper struct {
 	effects Effects
 	started clock.Instant
 
-	ledger *proof.Ledger
-	probes probes
-	facts  protocol.Facts
+	ledger    *proof.Ledger
+	probes    probes
+	recording recording
+	facts     protocol.Facts
 	// factsThrough is the last position at which facts were seen to hold.
 	factsThrough wal.LSN
 
@@ -126,8 +125,7 @@ func New(now clock.Instant, config Config, seed uint64, effects Effects) *Keeper
 	memory := cmp.Or(config.Memory, new(Memory))
 	memory.keepers.Add(1)
 	ledger := proof.NewLedger(config.Spec)
-	ledger.Recall(config.Recorded)
-	ledger.HearOfRivals(now, config.Rivals)
+	ledger.Recall(now, config.Record)
 	return &Keeper{
 		config: config, effects: effects, started: now, memory: memory,
 		ledger: ledger,
@@ -140,10 +138,15 @@ func New(now clock.Instant, config Config, seed uint64, effects Effects) *Keeper
 
 // Reconfigure changes the limit, the declaration, the marks, the rank or the node count.
 func (k *Keeper) Reconfigure(now clock.Instant, config Config) {
+	if config.Spec.Acks != k.config.Spec.Acks || len(k.config.FormerLists) > 0 {
+		k.guard.settingsAt = now
+	}
 	k.config = config
 	k.ledger.Reconfigure(now, config.Spec)
-	k.ledger.Recall(config.Recorded)
-	k.ledger.HearOfRivals(now, config.Rivals)
+	if k.ledger.Recall(now, config.Record) {
+		k.recording.retryAt = 0
+		k.probes.urgeRound(now)
+	}
 }
 
 // Receive takes a message from a node.
@@ -155,12 +158,6 @@ func (k *Keeper) Receive(now clock.Instant, from placement.NodeID, message proto
 		k.fits.wantedAt = now
 		k.wanted(now, k.nodes.hear(now, from, message.Registration, message.Want.Sent), message.Want)
 	case message.Notice != nil:
-		if message.Notice.Promoted != "" {
-			k.ledger.Announce(now, message.Notice.Promoted)
-			if id := message.Notice.ID; id != 0 && k.config.Spec.InService(message.Notice.Promoted) {
-				k.effects.Send(from, protocol.Message{Shard: k.config.Shard, Receipt: &protocol.Receipt{Notice: id}})
-			}
-		}
 		k.probes.urgeRound(now)
 	}
 }
@@ -186,6 +183,7 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 	k.stepLeases(now)
 	k.report(now)
 	k.sendProbes(now)
+	k.stepRecord(now)
 	k.redial(now)
 	return k.fits.expect(now, k.wake)
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 )
 
@@ -18,38 +17,28 @@ func (s *script) markOut(member int, out bool) {
 
 func (s *script) proving() bool { return s.now.Sub(s.ledger.Newest().At) <= 2*probeInterval }
 
-func TestAPromotionAfterTheMarkStopsProofsUntilTheOperatorNamesThePrimary(t *testing.T) {
-	s := newScript(config.AcksPrimary, "a", "b", "c")
-	s.markOut(2, true)
-	if s.pass(time.Second); !s.proving() {
-		t.Fatal(s.ledger.Problem())
-	}
-	s.promote(2)
-	if s.pass(time.Second); s.proving() {
-		t.Fatal("the old primary still proves freshness")
-	}
-	s.silent[2] = true
-	if s.pass(time.Minute); s.proving() {
-		t.Fatal("silence undoes the promotion")
-	}
-	s.Receive(s.now, "node", protocol.Message{Notice: &protocol.Notice{Promoted: "a"}})
-	if s.pass(time.Second); !s.proving() {
-		t.Fatal(s.ledger.Problem())
-	}
+func TestAMarkedMemberThatIsPromotedIsNeverAdmitted(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.markOut(c, true)
+	s.promote(c)
+	s.passProving(t, true)
+	s.wantAdmitted(t, a)
+
+	s.samples[c].Interlock.Closed = false // by hand
+	s.passProving(t, false)
+	s.markOut(c, false)
+	s.pass(time.Second)
+	s.wantAdmitted(t, c)
 }
 
-func TestANewKeeperWaitsBrieflyForAMarkedMembersFirstAnswer(t *testing.T) {
-	for _, answers := range []bool{false, true} {
-		s := newScript(config.AcksPrimary, "a", "b", "c")
-		s.markOut(2, true)
-		s.promote(2)
-		s.silent[2] = true
-		if s.pass(400 * time.Millisecond); s.proving() {
-			t.Fatal("it proves before a distant member can have answered")
-		}
-		s.silent[2] = !answers
-		if s.pass(400 * time.Millisecond); s.proving() == answers {
-			t.Errorf("the member answers: %t; the problem is %q", answers, s.ledger.Problem())
-		}
-	}
+func TestMarkingAMemberOutUndoesItsPromotionForLaterKeepersToo(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.promote(c)
+	s.pass(time.Second)
+	s.samples[c].Interlock.Closed = false
+	s.markOut(c, true)
+	s.passProving(t, true)
+	s.wantAdmitted(t, a)
+	s.restartKeeper()
+	s.passProving(t, true)
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	probeInterval = 100 * time.Millisecond
-	// A member that is marked out is still asked, in case it is promoted, but less often while it does not answer.
+	// A member that is marked out is asked less often, unless a quorum's proof can use its answer.
 	outInterval = 500 * time.Millisecond
 	// Waiting reads bring probes forward, to at most one a member in urgentGap, or in awaitedGap if
 	// the stream has brought what they wait for. Commits that no read waits for are in less of a hurry.
@@ -73,7 +73,8 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 		return
 	}
 	p := &k.probes.members[member]
-	if p.inFlight, p.err = false, nil; k.config.Spec.Members[member].Out {
+	p.inFlight, p.err, k.recording.due = false, nil, true
+	if k.config.Spec.Members[member].Out {
 		k.ledger.ObserveOut(member, p.sent, now, sample)
 		return
 	}
@@ -120,18 +121,11 @@ func (k *Keeper) Probed(now clock.Instant, member int, sample origin.Sample) {
 	}
 }
 
-// Glimpsed takes what a probe that is still under way has found: see origin.Question.
-func (k *Keeper) Glimpsed(now clock.Instant, member int, sample origin.Sample) {
-	if k.config.Spec.Members[member].Out {
-		k.ledger.GlimpseOut(member, k.probes.members[member].sent, now, sample)
-	}
-}
-
 // ProbeFailed takes the failure of a probe.
-func (k *Keeper) ProbeFailed(_ clock.Instant, member int, err error) {
+func (k *Keeper) ProbeFailed(now clock.Instant, member int, err error) {
 	p := &k.probes.members[member]
 	p.inFlight, p.err = false, err
-	k.ledger.MissOut(member)
+	k.ledger.Silent(member, now)
 	k.guard.lose(member)
 }
 
@@ -179,28 +173,30 @@ func (k *Keeper) sendProbes(now clock.Instant) {
 	for i := range k.probes.members {
 		p := &k.probes.members[i]
 		if p.inFlight {
+			if now.Sub(p.sent) >= answerAge {
+				k.ledger.Silent(i, now)
+			}
 			continue
 		}
 		if due := k.probeDue(now, i); due > now {
 			k.wakeAt(due)
 			continue
 		}
-		if p.sent == 0 && k.config.Spec.Members[i].Out {
-			k.ledger.AwaitOut(i, now)
-		}
 		p.sent, p.inFlight = now, true
 		if k.config.Spec.Members[i].Out {
 			k.guard.lose(i)
-			k.effects.Probe(i, origin.Question{Glimpse: true})
+			k.effects.Probe(i, origin.Question{})
 		} else {
-			k.effects.Probe(i, origin.Question{Locks: k.guard.locksFor(now, i), DDL: k.asksForDDL(i), Shown: k.asksForShown(now, i)})
+			k.effects.Probe(i, origin.Question{
+				Locks: k.guard.locksFor(now, i), Admit: k.ledger.Admits(i), DDL: k.asksForDDL(i), Shown: k.asksForShown(now, i),
+			})
 		}
 	}
 }
 
 func (k *Keeper) probeDue(now clock.Instant, member int) clock.Instant {
 	p, m := &k.probes.members[member], k.ledger.Member(member)
-	if k.config.Spec.Members[member].Out && !k.ledger.Heeds(member) {
+	if k.config.Spec.Members[member].Out && (p.err != nil || !k.ledger.Quorum()) {
 		return p.sent.Next(outInterval)
 	}
 	// Regular probes leave together, so that a proof is as new as its newest part.

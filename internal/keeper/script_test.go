@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
@@ -26,11 +27,20 @@ type script struct {
 	altering bool
 	// dials has when the last dial of each member left, until that is answered.
 	dials map[int]clock.Instant
+	// dialsReach, if set, is the primary that every new connection leads to.
+	dialsReach origin.ServerTime
 	// source is the member being streamed, or -1.
 	source    int
 	streamID  StreamID
 	started   bool
 	confirmed wal.LSN
+	// readSent and written are the requests that wait for etcd, which answers unless it is down. reads counts those answered.
+	readSent clock.Instant
+	written  *protocol.Record
+	etcdDown bool
+	reads    int
+	// questions has each member's last.
+	questions map[int]origin.Question
 	// horizon is the newest that the node has been fed.
 	horizon clock.Instant
 	// restart is what came with the first feed.
@@ -39,10 +49,10 @@ type script struct {
 
 // newScript starts with the first member as primary, and all of them at position 100.
 func newScript(acks config.Acks, names ...string) *script {
-	s := &script{now: clock.Instant(time.Hour), source: -1, dials: map[int]clock.Instant{}, silent: make([]bool, len(names)), probed: make([]bool, len(names))}
+	s := &script{now: clock.Instant(time.Hour), source: -1, dials: map[int]clock.Instant{}, questions: map[int]origin.Question{}, silent: make([]bool, len(names)), probed: make([]bool, len(names))}
 	spec := config.Shard{Acks: acks, OriginLimit: 100}
 	for i, name := range names {
-		spec.Members = append(spec.Members, config.Member{Name: name})
+		spec.Members = append(spec.Members, config.Member{Name: name, URL: "postgres://" + name + "/app"})
 		s.samples = append(s.samples, origin.Sample{
 			History: wal.History{System: 7, Timeline: 1}, Primary: i == 0, Started: origin.ServerTime(1 + i), Booted: origin.ServerTime(1 + i),
 			Held: 100, Replayed: 100, Catalog: &origin.Catalog{}, Ownership: &origin.Ownership{},
@@ -56,6 +66,7 @@ func newScript(acks config.Acks, names ...string) *script {
 }
 
 func (s *script) Probe(member int, q origin.Question) {
+	s.questions[member] = q
 	s.probed[member], s.samples[member].NoDDL = true, q.DDL && !s.altering
 }
 func (s *script) OpenStream(id StreamID, member int) {
@@ -64,6 +75,8 @@ func (s *script) OpenStream(id StreamID, member int) {
 func (s *script) CloseStream(StreamID)                  { s.source = -1 }
 func (s *script) Confirm(_ StreamID, lsn wal.LSN)       { s.confirmed = lsn }
 func (s *script) Redial(member int, sent clock.Instant) { s.dials[member] = sent }
+func (s *script) ReadRecord(sent clock.Instant)         { s.readSent = sent }
+func (s *script) WriteRecord(next protocol.Record)      { s.written = &next }
 func (s *script) ForceRecord(int)                       {}
 
 func (s *script) Send(_ placement.NodeID, message protocol.Message) {
@@ -85,9 +98,10 @@ func (s *script) pass(d time.Duration) {
 			}
 			if sent, ok := s.dials[i]; ok && !s.silent[i] {
 				delete(s.dials, i)
-				s.Redialed(s.now, i, sent, s.samples[i].Booted, nil)
+				s.Redialed(s.now, i, sent, cmp.Or(s.dialsReach, s.samples[i].Booted), nil)
 			}
 		}
+		s.serveEtcd()
 		if s.source >= 0 && !s.started {
 			s.started = true
 			s.StreamStarted(s.now, s.streamID, origin.StreamStart{After: s.samples[s.source].Replayed, From: s.samples[s.source].Replayed - 1})
@@ -100,10 +114,32 @@ func (s *script) pass(d time.Duration) {
 	}
 }
 
+func (s *script) serveEtcd() {
+	if s.etcdDown {
+		return
+	}
+	if next := s.written; next != nil {
+		s.written = nil
+		s.store(*next)
+		s.RecordWritten(s.now, nil)
+	}
+	if sent := s.readSent; sent != 0 {
+		s.readSent, s.reads = 0, s.reads+1
+		s.RecordRead(s.now, sent, nil)
+	}
+}
+
+// store changes the record in etcd.
+func (s *script) store(record protocol.Record) {
+	config := s.config
+	config.Record = record
+	s.Reconfigure(s.now, config)
+}
+
 // promote makes a member the primary of the next timeline.
 func (s *script) promote(member int) {
 	m := &s.samples[member]
 	fork := wal.Position{Timeline: m.History.Timeline, LSN: m.Replayed}
-	m.Primary, m.Resumed = true, m.Replayed
+	m.Primary, m.Resumed, m.Interlock.Closed = true, m.Replayed, m.Interlock.Seal != 0
 	m.History = wal.History{System: m.History.System, Timeline: fork.Timeline + 1, Forks: append(m.History.Forks, fork)}
 }

@@ -21,6 +21,10 @@ type Status struct {
 	Granted uint64
 	Queued  int
 	Members []MemberStatus
+	// Admission says what holds up the shard's writes, or would make it depend on a node or on every member. It is empty if nothing does.
+	Admission string
+	// Unlisted names standbys that are no members. A failover to one would take no writes.
+	Unlisted []string
 }
 
 // MemberStatus describes a member as the keeper sees it.
@@ -36,6 +40,7 @@ func (k *Keeper) Status(now clock.Instant) Status {
 		Source: -1, Feeding: k.log.ready() && now.Sub(k.proven.At) < protocol.Usable, Guard: k.guard.holding,
 		Proving: k.proofs(now) == protocol.Flowing,
 		Granted: k.leases.granted, Queued: k.leases.queue.Len() + len(k.leases.parked),
+		Admission: k.admissionProblem(now), Unlisted: k.ledger.Unlisted(),
 	}
 	if k.stream.state == open {
 		status.Source = k.stream.member
@@ -56,9 +61,9 @@ func (k *Keeper) primaryAnswers(now clock.Instant) bool {
 func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	switch err := k.probes.members[member].err; {
 	case k.ledger.Usurps(member):
-		return k.ledger.UsurperProblem(member)
-	case k.ledger.ClaimProblem(member) != "":
-		return k.ledger.ClaimProblem(member)
+		return proof.UsurperProblem
+	case k.ledger.Apart(member) && !k.ledger.Rival(member):
+		return proof.ApartProblem
 	case k.config.Spec.Members[member].Out:
 		return ""
 	case err != nil:
@@ -95,11 +100,13 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 		return "the replicas in its synchronous_standby_names are not seen to have all its log, so the rows that this may change are refused; " +
 			"repair them, or change the list; if its commits do return, run the output of freshet setup again"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.Member(member).WeakCommits:
-		return "synchronous_commit is neither on nor remote_apply, so every member must answer, as under acks: primary"
+		return "synchronous_commit is neither on nor remote_apply, so it is treated as under acks: primary"
+	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.Member(member).SyncPending:
+		return "its commits have not yet been seen to wait for synchronous_standby_names, so it is treated as under acks: primary; run CHECKPOINT if this lasts"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.NameBorrowed():
-		return "a standby follows it under another member's name, so every member must answer, as under acks: primary; give each its own application_name"
+		return "a standby follows it under another member's name, so it is treated as under acks: primary; give each its own application_name"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded():
-		return "synchronous_standby_names does not name only members in service, so every member must answer, as under acks: primary"
+		return "synchronous_standby_names does not name only members in service, so it is treated as under acks: primary"
 	}
 	return ""
 }

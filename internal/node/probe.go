@@ -43,9 +43,6 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 	target.Loop = task
 	prober, failing := probe.New(target), false
 	defer prober.Close()
-	prober.Glimpsed = func(sample origin.Sample) {
-		r.do(func(now clock.Instant) { r.keeper.Glimpsed(now, member, sample) })
-	}
 	notices := notices{watchedAt: clock.Now(), began: clock.Now()}
 	logger := r.logger.With("member", target.Config().Name)
 	for r.ctx.Err() == nil {

@@ -59,10 +59,6 @@ type Keepers struct {
 	dialAskedAt clock.Instant
 	// soleGuard, if set, gets every want: see chooseGuards.
 	soleGuard *Link
-	census    protocol.Census
-	// Recorded is the News of the census in etcd, which a keeper may be unable to reach.
-	Recorded protocol.Census
-	rivals   protocol.Rivals
 }
 
 // NewKeepers returns keepers that feed a shard, once they are configured. They may be ticked before that.
@@ -201,8 +197,6 @@ type Link struct {
 	drops      protocol.Drops
 	doubts     []origin.Doubt
 	told       telling
-	census     protocol.Census
-	rivals     protocol.Rivals
 
 	// source is nil unless the keeper can feed on this node's history, from base to head.
 	source       *protocol.Source
@@ -247,7 +241,7 @@ func (ks *Keepers) pollKeeper(now clock.Instant, k *Link, need wal.LSN) {
 
 func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.Poll {
 	poll := &protocol.Poll{Sent: now, Facts: ks.shard.Facts.Version(), Drops: ks.shard.drops, Applied: ks.shard.next.Applied, Need: need, Prove: ks.shard.next.ByPrimary, ScoutFrom: ks.shard.next.ScoutFrom()}
-	poll.Census, poll.Rivals, poll.Astray = ks.censusFor(k), ks.rivalsFor(k), ks.shard.incarnation.Astray
+	poll.Astray = ks.shard.incarnation.Astray
 	poll.Gap, poll.WritersEnded = ks.gap(k), ks.shard.writersEnded
 	if k.pulse.await(now); need == 0 {
 		k.pulse.poll(now)
@@ -259,23 +253,6 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	poll.Follow, poll.Listens = k.follow, k != ks.source
 	poll.Partner = ks.partner(now, k)
 	return poll
-}
-
-// censusFor returns the latest census, unless a keeper has its own and another misses a standby, or etcd says that one did.
-// The latest may be that keeper's own every time, and it would then never learn of the standby.
-func (ks *Keepers) censusFor(k *Link) protocol.Census {
-	for _, other := range ks.links {
-		if c := &other.census; other != k && len(k.census.Members) > 0 && c.Supersedes(ks.census) &&
-			slices.ContainsFunc(c.Strangers, func(s protocol.Stranger) bool { return s.Gone }) {
-			return *c
-		}
-	}
-	missed := ks.Recorded
-	missed.Strangers = slices.DeleteFunc(slices.Clone(missed.Strangers), func(s protocol.Stranger) bool { return !s.Gone })
-	if len(k.census.Members) > 0 && k.census.Overlooks(missed) {
-		return missed
-	}
-	return ks.census
 }
 
 // partner returns the source that a keeper's own should differ from. In a handover that is the one which stays: the

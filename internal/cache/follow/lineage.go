@@ -48,11 +48,10 @@ func (s *Shard) learnLineage(told *protocol.Lineage) bool {
 
 // Past returns what later nodes could not find out by themselves.
 func (ks *Keepers) Past() protocol.Past {
-	return protocol.Past{Census: ks.census, Lineage: ks.shard.lineage(), Rivals: ks.rivals}
+	return protocol.Past{Lineage: ks.shard.lineage()}
 }
 
 // Recall takes the Past of an earlier node, as if that still ran. It must come before Configure.
 func (ks *Keepers) Recall(past protocol.Past) {
-	ks.census, ks.rivals, ks.shard.recalled = past.Census, past.Rivals, &past.Lineage
-	ks.census.Recalled = true
+	ks.shard.recalled = &past.Lineage
 }

@@ -21,18 +21,14 @@ const (
 	// gapPatience is how long that lead must last while another keeper could continue without a
 	// gap. When proofs resume after a failover, whichever keeper reports first seems far ahead.
 	gapPatience = 500 * time.Millisecond
-	// basisAge is how long the primary's last answer speaks for a census's timeline.
-	basisAge = time.Second
 )
 
 // Reported takes a keeper's report.
 func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report) {
 	ks.heardAt = now
-	ks.noteCensus(now, report)
-	ks.noteRivals(report)
 	k.pulse.measure(now, report.Polled)
 	*k = Link{ID: k.ID, Heard: k.Heard, follow: k.follow, registered: report.Registered, pulse: k.pulse, guard: report.Guard, budget: report.Budget, problem: report.Problem, drops: report.Drops,
-		proofs: report.Proofs, fitful: report.Fitful, doubts: report.Doubts, told: k.told, census: report.Census, rivals: report.Rivals}
+		proofs: report.Proofs, fitful: report.Fitful, doubts: report.Doubts, told: k.told}
 	rewinds, unanimous := ks.shard.rewinds, ks.shard.next.Lineage.Unanimous
 	onLog := ks.shard.adoptLog(now, report)
 	if ks.shard.rewinds != rewinds {
@@ -77,14 +73,6 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	ks.chooseKeepers(now)
 	if unanimous < ks.dialAskedAt && unanimous < ks.shard.next.Lineage.Unanimous {
 		ks.readers.GuardsChanged(now) // for the fills that waited for a dial
-	}
-}
-
-func (ks *Keepers) noteCensus(now clock.Instant, report *protocol.Report) {
-	if report.Census.Supersedes(ks.census) {
-		if ks.census = report.Census; now.Sub(report.Incarnation.Seen) > basisAge {
-			ks.census.Basis = protocol.Unconfirmed
-		}
 	}
 }
 

@@ -48,9 +48,7 @@ type Poll struct {
 	Partner *Source
 	// Dial says that reads wait for Report.Unanimous, on a shard of one member.
 	Dial bool
-	// Census, Rivals and Astray repeat the latest that the node was told, which a new keeper may be unable to see.
-	Census Census
-	Rivals Rivals
+	// Astray repeats the latest that the node was told, which a new keeper may be unable to see.
 	Astray []string
 }
 
@@ -75,11 +73,9 @@ type Report struct {
 	Incarnation Incarnation
 	// Lineage is attached when a node has asked, or another has brought news.
 	Lineage *Lineage
-	// Unanimous is an instant since which every member has answered, none with a rival history.
+	// Unanimous is an instant since which every member has answered or the record has spoken for it, none with a rival history.
 	// A lone member has answered a new connection too.
 	Unanimous clock.Instant
-	Census    Census
-	Rivals    Rivals
 	// Guard says that the keeper holds a share of the shard's budget.
 	Guard  bool
 	Budget Budget

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -26,6 +28,31 @@ type Record struct {
 	Unsealed []string    `json:"unsealed,omitempty"`
 	// Rivals lists the members that have shown writes on another history since the naming.
 	Rivals []string `json:"rivals,omitempty"`
+}
+
+// Equal reports whether two records say the same.
+func (r Record) Equal(other Record) bool {
+	sameNaming := r.Server == other.Server && r.History.Equal(other.History) && r.Discarded.Equal(other.Discarded)
+	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Seal == other.Seal
+	return sameNaming && sameStanding && slices.Equal(r.Unsealed, other.Unsealed) && slices.Equal(r.Rivals, other.Rivals)
+}
+
+// Allows reports whether a history is the named one, or may come to be.
+func (r Record) Allows(history wal.History) bool {
+	return history.Equal(r.History) || history.Descends(r.History) && !continues(history, r.Discarded)
+}
+
+func continues(history, from wal.History) bool { return history.Equal(from) || history.Descends(from) }
+
+// Name returns the record with another primary, and the same Count.
+func (r Record) Name(server string, history wal.History) Record {
+	if !continues(history, r.History) {
+		r.Discarded = r.History
+	} else if continues(history, r.Discarded) {
+		r.Discarded = wal.History{}
+	}
+	r.Server, r.History, r.Ordered, r.Doubted = server, history, false, false
+	return r
 }
 
 // Order returns the record that follows when the operator says which server is the primary.

@@ -198,20 +198,10 @@ func TestTwoPrimariesOfOneTimelineVoidAQuorum(t *testing.T) {
 func TestAMarkEndsTheWaitForAnAnnouncedMember(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, config.AcksPrimary)
-	s.Announce(s.now, "a")
+	s.announce(a)
 	s.provesNothing(p, b)
 	s.mark(a, true)
 	s.proves(100, p, b)
-}
-
-func TestProofsWaitForAMarkedMemberThatAnswers(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, config.AcksPrimary)
-	s.mark(b, true)
-	s.ObserveOut(b, s.now, s.now, s.samples[b])
-	s.provesNothing(p, a)
-	s.rounds(p, a)
-	s.proves(100, p, a)
 }
 
 func TestAMarkedMemberUsurpsWithALowerTimelineToo(t *testing.T) {
@@ -332,37 +322,13 @@ func TestPromotingAReplicaThatHasNotFollowedSinceItsRestartStartsOver(t *testing
 	}
 }
 
-func TestANewKeeperBelievesTheMarkOfAPrimaryOnceToldOrOnceThatHasStopped(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, config.AcksPrimary)
-	s.promote(b, 100)
-	s.probe(b)
-	s.mark(b, true)
-	s.rounds(p, a)
-	told := s.Census()
-	restart := func() {
-		s.Ledger = NewLedger(s.shard)
-		s.rounds(p, a)
-		s.ObserveOut(b, s.now, s.now, s.samples[b])
-		s.rounds(p, a)
-		s.provesNothing(p, a)
-	}
-	restart()
-	s.Inherit(told)
-	s.proves(100, p, a)
-
-	restart()
-	s.now = s.now.Add(usurperSilence)
-	s.proves(100, p, a)
-}
-
 func TestAPrimaryThatWasSilentAtItsMarkStopsProofsWhileItTakesWrites(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, config.AcksPrimary)
 	s.samples[p].SyncStandbys = nil
 	s.promote(a, 100)
 	s.rounds(a, b)
-	s.rounds(a, b)
+	s.Silent(p, s.now)
 	s.mark(p, true)
 	s.ObserveOut(p, s.now, s.now, s.samples[p])
 	s.rounds(a, b)
@@ -371,7 +337,7 @@ func TestAPrimaryThatWasSilentAtItsMarkStopsProofsWhileItTakesWrites(t *testing.
 	s.ObserveOut(p, s.now, s.now, s.samples[p])
 	s.rounds(a, b)
 	s.provesNothing(a, b)
-	s.now = s.now.Add(usurperSilence)
+	s.now = s.now.Add(usurperRest)
 	s.proves(100, a, b)
 }
 

@@ -1,12 +1,10 @@
 package proof
 
 import (
-	"strings"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
-	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -113,12 +111,12 @@ func (l *Ledger) followsUnseen(follower int) bool {
 	unexplained := 1
 	for i := range l.members {
 		m := &l.members[i]
-		if i == follower || l.shard.Members[i].Out || !l.IsPrimary(i) && !l.attached(i) {
+		if i == follower || l.shard.Members[i].Out || !l.IsPrimary(i) && m.silentSince != 0 {
 			continue
 		}
 		for _, standby := range m.Standbys {
-			if standby.NeverPromoted && !strings.Contains(standby.Name, origin.NeverPromotedName) {
-				continue // a backup
+			if standby.Backup {
+				continue
 			}
 			if unexplained--; l.shard.Members[follower].Named(standby.Name) {
 				return false

@@ -14,9 +14,9 @@ func (l *Ledger) ForkProblem() string {
 	other := -1
 	for i, member := range l.shard.Members {
 		switch m := &l.members[i]; {
-		case l.Usurps(i), l.Reverted(i), l.ClaimProblem(i) != "" && !l.Rival(i):
+		case l.Usurps(i), l.Reverted(i):
 			return ""
-		case member.Out || m.Sent == 0 || m.History.System != l.history.System:
+		case !l.heeded(i) || m.Sent == 0 || m.History.System != l.history.System:
 		case m.History.Equal(l.history) && m.Primary:
 			return ""
 		case m.History.Equal(l.history):

@@ -64,7 +64,7 @@ func (l *Ledger) Astray(i int) bool { return l.members[i].stray.astray }
 // learnIncarnation takes the answer of a primary, and reports whether it shows that log was lost.
 func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	primary := &l.members[i]
-	incarnation := protocol.Incarnation{Member: l.shard.Members[i].Server(), Booted: primary.Booted,
+	incarnation := protocol.Incarnation{Member: l.servers[i], Booted: primary.Booted,
 		Resumed: primary.Resumed, Recovered: primary.Recovered, Held: primary.Held, Segment: primary.Segment, Seen: primary.Sent}
 	if primary.Ownership != nil {
 		incarnation.Heritage = primary.Ownership.Heritage
@@ -130,7 +130,7 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 			s.astray = false
 		}
 		if s.replayed, s.held = m.Replayed, m.Held; s.astray {
-			incarnation.Astray = append(incarnation.Astray, l.shard.Members[j].Server())
+			incarnation.Astray = append(incarnation.Astray, l.servers[j])
 		}
 	}
 	if lost || doubted {
@@ -207,7 +207,7 @@ func (l *Ledger) abandonHistory(now clock.Instant) bool {
 	var primary *Member
 	for i := range l.members {
 		switch m := &l.members[i]; {
-		case l.shard.Members[i].Out:
+		case !l.heeded(i):
 		case m.Sent <= l.historyAt || m.History.Equal(l.history):
 			return false
 		case m.Primary && m.History.System == l.history.System && (primary == nil || m.History.Timeline > primary.History.Timeline):
@@ -238,14 +238,14 @@ func (l *Ledger) Unreached(i int, now clock.Instant) { l.members[i].addressAt = 
 // that rivals the ledger's, or has been excused. It is zero if there is none.
 func (l *Ledger) Unanimous() clock.Instant {
 	for i := range l.members {
-		if m := &l.members[i]; !l.shard.Members[i].Out && m.History.Timeline >= l.history.Timeline && !m.History.Equal(l.history) {
+		if m := &l.members[i]; l.heeded(i) && m.History.Timeline >= l.history.Timeline && !m.History.Equal(l.history) {
 			return 0
 		}
 	}
 	if l.dispute() != "" {
 		return 0
 	}
-	at := min(l.incarnation.Seen, l.heardAllAt(), l.heardOutAt())
+	at := min(l.incarnation.Seen, l.heardAllAt())
 	if m := &l.members[0]; len(l.members) == 1 && !flaw.On(flaw.Dial) {
 		// No other member would show that its address has moved to a promoted standby.
 		if at = min(at, m.dialed); m.reached != l.incarnation.Booted {
@@ -261,7 +261,7 @@ func (l *Ledger) heardAllAt() clock.Instant {
 	at := clock.Never
 	for i, member := range l.shard.Members {
 		if !member.Out {
-			at = min(at, l.members[i].Sent)
+			at = min(at, l.heardAt(i))
 		}
 	}
 	if at < l.markedAt {

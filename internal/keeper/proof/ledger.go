@@ -18,8 +18,12 @@ type Member struct {
 	// Sent is when the probe left, and zero before the first answer.
 	Sent     clock.Instant
 	Received clock.Instant
-	// firstHeard is when the server first answered since it started.
-	firstHeard clock.Instant
+	// firstHeard is when the server first answered since it started, and firstAsked when that probe left.
+	firstAsked, firstHeard clock.Instant
+	// silentSince is when it was found silent, or zero if it has answered since.
+	silentSince clock.Instant
+	// writesApart says that it has gained writes on another history than the record's, since that was named.
+	writesApart bool
 	// promotedAt is when it first answered as a primary. commitsApart says that it has committed since its history was left.
 	promotedAt   clock.Instant
 	commitsApart bool
@@ -48,7 +52,7 @@ type Member struct {
 	// inherited is how much it was known to have of the log of the primary's run before this one.
 	inherited wal.LSN
 
-	attachment attachment
+	link link
 	// idleSince is when the primary was first seen with a standby of its name, while it followed nobody.
 	idleSince clock.Instant
 }
@@ -57,6 +61,9 @@ type Member struct {
 type Ledger struct {
 	shard   config.Shard
 	members []Member
+	// servers has each member's address, by which the record knows it.
+	servers []string
+	record  recorded
 	// now is when the last answer came.
 	now     clock.Instant
 	history wal.History
@@ -83,11 +90,9 @@ type Ledger struct {
 	// released is the highest bound of a fill that was served on one replica's word.
 	released  wal.LSN
 	certainty certainty
-	census    census
-	hearsay   hearsay
 	// hadQuorum is Quorum at the last sample.
 	hadQuorum bool
-	// announced is a member that is said to be the new primary and has not answered since, or -1.
+	// announced is a member that the operator has named and that has not answered since, or -1. No other counts as the primary meanwhile.
 	announced   int
 	announcedAt clock.Instant
 	// markedAt is when a member was last marked out. It may have been the primary until then, so what
@@ -98,7 +103,7 @@ type Ledger struct {
 
 // NewLedger starts with no knowledge of the shard.
 func NewLedger(shard config.Shard) *Ledger {
-	return &Ledger{shard: shard, members: make([]Member, len(shard.Members)), announced: -1,
+	return &Ledger{shard: shard, members: make([]Member, len(shard.Members)), servers: serversOf(shard), announced: -1,
 		problem: "no member has answered yet"}
 }
 
@@ -113,7 +118,6 @@ func (l *Ledger) Reconfigure(now clock.Instant, shard config.Shard) {
 		}
 	}
 	l.shard = shard
-	l.settleRivals(now)
 }
 
 // History is the newest that any member has shown.
@@ -131,27 +135,6 @@ func (l *Ledger) Newest() Proof { return l.proofs.within(wal.Never) }
 // Problem says why the last sample gave no proof.
 func (l *Ledger) Problem() string { return l.problem }
 
-// Announce takes the operator's word that a member is the primary. It retires every other until that one has
-// answered a new probe, and disowns those that are marked out, unlisted, or only said to have been promoted.
-func (l *Ledger) Announce(now clock.Instant, name string) {
-	l.announced = slices.IndexFunc(l.shard.Members, func(m config.Member) bool { return m.Name == name && !m.Out })
-	if l.announcedAt = now; l.announced < 0 {
-		return
-	}
-	l.takeWord(l.announced)
-	for i, member := range l.shard.Members {
-		if l.Usurps(i) {
-			l.disown(protocol.Rival{Name: member.Name, Server: member.Server(), Leads: l.members[i].absence.leads})
-		}
-	}
-	for _, r := range l.hearsay.rivals {
-		if ahead := l.history.Equal(r.Against) && r.Leads.Descends(r.Against); (r.Marked() || ahead) && l.claimant(r) != l.announced {
-			l.disown(r)
-		}
-	}
-	l.settleRivals(now)
-}
-
 // Announced reports whether a member is said to be the primary, and has not answered since.
 func (l *Ledger) Announced(i int) bool { return l.announced == i }
 
@@ -161,13 +144,14 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	m := &l.members[i]
 	if l.now = received; m.Sent == 0 || m.Started != sample.Started {
 		m.suspect(received)
-		m.firstHeard, m.addressAt, m.descent = received, sent, m.descent.restarted()
+		m.firstAsked, m.firstHeard, m.addressAt, m.descent = sent, received, sent, m.descent.restarted()
 		m.stray, m.supply = stray{astray: m.stray.astray, restarted: true}, supply{}
 	}
 	m.learnSupply(received, &sample)
 	l.noteCommits(m, &sample)
+	l.noteWritesApart(i, &sample)
 	m.rose = m.Sent != 0 && !m.Primary && sample.Primary && sample.History.Descends(m.History)
-	m.Sample, m.Sent, m.Received, m.absence = sample, sent, received, absence{}
+	m.Sample, m.Sent, m.Received, m.silentSince, m.absence = sample, sent, received, 0, absence{}
 	if i == l.announced && sent >= l.announcedAt {
 		l.announced = -1
 	}
@@ -198,9 +182,6 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	if quorum {
 		l.learnCertain(i, l.learnSecure())
 	}
-
-	l.noteAttachment(i, sent, &sample)
-	l.takeCensus()
 	l.prove()
 	return startOver
 }
@@ -218,12 +199,12 @@ func (l *Ledger) learnHistory(now clock.Instant, seen wal.History) {
 		if seen.Timeline <= l.history.Timeline {
 			return
 		}
-	} else if voters := l.count(l.shard.Votes); 2*l.count(func(i int) bool { return l.shard.Votes(i) && l.members[i].History.System == seen.System }) <= voters {
+	} else if 2*l.count(func(i int) bool { return l.heeded(i) && l.members[i].History.System == seen.System }) <= l.count(l.heeded) {
 		return
 	} else {
 		// Members that answered before there was a majority may have shown a later timeline.
 		for i := range l.members {
-			if h := l.members[i].History; h.System == seen.System && h.Timeline > seen.Timeline && !l.shard.Members[i].Out {
+			if h := l.members[i].History; h.System == seen.System && h.Timeline > seen.Timeline && l.heeded(i) {
 				seen = h
 			}
 		}
@@ -237,9 +218,6 @@ func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
 	} else if l.history.System != 0 {
 		l.watchedSince = 0
 		l.forgetStrays()
-	}
-	if l.census.taken { // An inherited one names its timeline.
-		l.forgetCensus()
 	}
 	l.forgetPositions(history.Shared(l.history))
 	l.lastHeld = cmp.Or(l.incarnation.Held, l.lastHeld)
@@ -319,7 +297,7 @@ func (l *Ledger) IsReplica(i int) bool { return !l.members[i].Primary && l.OnHis
 func (l *Ledger) Primary() int {
 	primary := -1
 	for i := range l.members {
-		if l.IsPrimary(i) && (primary < 0 || l.members[i].Sent > l.members[primary].Sent) {
+		if l.IsPrimary(i) && l.heeded(i) && (primary < 0 || l.members[i].Sent > l.members[primary].Sent) {
 			primary = i
 		}
 	}

@@ -20,9 +20,16 @@ type story struct {
 	samples [3]origin.Sample
 }
 
+func listed(name string) config.Member {
+	return config.Member{Name: name, URL: "postgres://" + name + "/app"}
+}
+
+// announce is the operator's freshet promoted.
+func (s *story) announce(member int) { s.Recall(s.now, s.record.Order(s.servers[member])) }
+
 func newStory(t *testing.T, acks config.Acks) *story {
 	s := &story{t: t, now: clock.Instant(time.Hour),
-		Ledger: NewLedger(config.Shard{Acks: acks, Members: []config.Member{{Name: "p"}, {Name: "a"}, {Name: "B"}}})}
+		Ledger: NewLedger(config.Shard{Acks: acks, Members: []config.Member{listed("p"), listed("a"), listed("B")}})}
 	for i := range s.samples {
 		s.samples[i] = origin.Sample{History: wal.History{System: 7, Timeline: 1}, Primary: i == p,
 			Started: origin.ServerTime(i + 1), Held: 100, Replayed: 100, SyncStandbys: []string{"p", "a", "b"}}
@@ -94,7 +101,7 @@ func TestADeposedPrimaryIsNoWitness(t *testing.T) {
 
 func TestAnAnnouncementRetiresThePrimaryBeforeAnyProbeShowsIt(t *testing.T) {
 	s := newStory(t, config.AcksQuorum)
-	s.Announce(s.now, "a")
+	s.announce(a)
 	s.provesNothing(p, b)
 	s.proves(100, a, p) // it was a false alarm
 }

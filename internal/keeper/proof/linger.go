@@ -5,16 +5,27 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
-// lingerLimit is twice the default wal_sender_timeout.
-const lingerLimit = 2 * time.Minute
+const (
+	// lingerLimit is twice the default wal_sender_timeout.
+	lingerLimit = 2 * time.Minute
+	// steadyAfter is how long a receiver and a sender must be seen together, since members answer at different moments.
+	steadyAfter = time.Second
+)
+
+// process names one of a server's. Another run of that server, as in a container, may use the same PID.
+type process struct {
+	pid    origin.PID
+	booted origin.ServerTime
+}
 
 // link pairs a member's receiver with the primary's sender. When the network loses their connection, the sender
 // lingers until wal_sender_timeout under the member's name, but can acknowledge nothing more.
 type link struct {
 	receiver, sender process
-	// They have been seen together since an instant, and steady says that this was for censusSteady.
+	// They have been seen together since an instant, and steady says that this was for steadyAfter.
 	since  clock.Instant
 	steady bool
 	ended  []endedSender
@@ -41,7 +52,7 @@ func (k *link) noteSender(at clock.Instant, sender process) {
 	if sender != k.sender || k.since == 0 {
 		k.sender, k.since = sender, at
 	}
-	k.steady = k.receiver.pid != 0 && at.Sub(k.since) >= censusSteady
+	k.steady = k.receiver.pid != 0 && at.Sub(k.since) >= steadyAfter
 }
 
 func (k *link) lingers(sender process) bool {

@@ -12,7 +12,7 @@ var namedA, oldB, newB = origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 
 
 func TestAQuorumOutlivesItsPrimaryWhileAMembersOldConnectionLingers(t *testing.T) {
 	t.Parallel()
-	s := newCensus(t, config.AcksQuorum, namedA, oldB)
+	s := newStreaming(t, config.AcksQuorum, namedA, oldB)
 	s.samples[b].Receiver = 0
 	if s.connect(namedA, oldB); !s.Quorum() {
 		t.Error("the quorum is void while the member has lost its link")
@@ -25,7 +25,7 @@ func TestAQuorumOutlivesItsPrimaryWhileAMembersOldConnectionLingers(t *testing.T
 
 func TestALingeringConnectionExcusesNoOtherAndNotForEver(t *testing.T) {
 	t.Parallel()
-	s := newCensus(t, config.AcksQuorum, namedA, oldB)
+	s := newStreaming(t, config.AcksQuorum, namedA, oldB)
 	s.samples[b].Receiver = 3
 	if s.connect(namedA, oldB, newB, origin.Standby{PID: 4, Name: "b"}); s.Quorum() {
 		t.Error("a third connection has the name, and the quorum stands")
@@ -41,14 +41,14 @@ func TestALingeringConnectionExcusesNoOtherAndNotForEver(t *testing.T) {
 // In a container, each run of a server gives out the same process ids.
 func TestALingeringConnectionIsToldByItsServersRuns(t *testing.T) {
 	t.Parallel()
-	s := newCensus(t, config.AcksQuorum, namedA, oldB)
+	s := newStreaming(t, config.AcksQuorum, namedA, oldB)
 	s.samples[b].Booted++
 	s.samples[p].Standbys = []origin.Standby{namedA, oldB, newB}
 	if s.rounds(b, p, a); s.NameBorrowed() {
 		t.Error("the replica's old connection is taken for another server's")
 	}
 
-	s = newCensus(t, config.AcksQuorum, namedA, oldB)
+	s = newStreaming(t, config.AcksQuorum, namedA, oldB)
 	s.samples[b].Receiver = 3
 	s.connect(namedA, newB)
 	s.samples[p].Booted++
@@ -59,7 +59,7 @@ func TestALingeringConnectionIsToldByItsServersRuns(t *testing.T) {
 
 func TestAConnectionThatIsSeenBeforeItsReceiverIsNotTakenForDead(t *testing.T) {
 	t.Parallel()
-	s := newCensus(t, config.AcksQuorum, namedA, oldB)
+	s := newStreaming(t, config.AcksQuorum, namedA, oldB)
 	s.samples[p].Standbys = []origin.Standby{namedA, newB}
 	s.probe(p)
 	s.samples[b].Receiver = 3

@@ -2,7 +2,8 @@
 //
 // A proof says: every write acknowledged before At lies at or below Through, on the ledger's
 // history. Under acks: quorum that rests on the operator's declaration that two members hold
-// each acknowledged write; under acks: primary, only on the list of members being complete.
+// each acknowledged write. Under acks: primary it rests on the interlock: no server takes writes after
+// a promotion until the shard's record names it (record.go, naming.go). Without that, the list of members must be complete.
 // When the answers do not suffice there is no new proof, and the old ones grow too old to use.
 //
 // A Ledger does no I/O and is not safe for concurrent use.

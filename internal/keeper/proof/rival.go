@@ -1,12 +1,12 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // The number of a timeline does not say which primary's writes will survive: a failover may be undone, and a replica
@@ -29,15 +29,15 @@ func (l *Ledger) noteCommits(m *Member, next *origin.Sample) {
 func (l *Ledger) Rival(i int) bool {
 	m := &l.members[i]
 	switch {
-	case !m.Primary || l.shard.Members[i].Out || l.history.System == 0 || flaw.On(flaw.Rival):
+	case !m.Primary || !l.heeded(i) || l.history.System == 0 || flaw.On(flaw.Rival):
 		return false
 	case m.History.Equal(l.history):
 		return l.count(func(j int) bool {
 			other := &l.members[j]
-			return other.Primary && other.History.Equal(l.history) && other.Started != m.Started &&
+			return other.leads(l.history) && l.heeded(j) && other.Started != m.Started &&
 				other.Sent > m.promotedAt && m.Sent > other.promotedAt
 		}) > 0
-	case l.Quorum(), l.excused(i):
+	case l.Quorum():
 		return m.Sent > l.historyAt && l.acknowledgesUnseen(m)
 	}
 	// Here every proof waits for its answer, so it does no harm until it shows a commit past the fork.
@@ -46,14 +46,14 @@ func (l *Ledger) Rival(i int) bool {
 
 // acknowledgesUnseen reports whether a primary needs no member in service for a commit. Such a one would show it by its history.
 func (l *Ledger) acknowledgesUnseen(m *Member) bool {
-	return m.CanAcknowledge() && (!m.WaitsForStandbys() || slices.ContainsFunc(m.SyncStandbys, l.stranger))
+	return m.SyncPending || m.CanAcknowledge() && (!m.WaitsForStandbys() || slices.ContainsFunc(m.SyncStandbys, l.stranger))
 }
 
 // Reverted reports whether the history's last primary now leads another history. It was not deposed, but restored or replaced,
 // and the replicas may have just the log that the operator meant to discard.
 func (l *Ledger) Reverted(i int) bool {
 	m := &l.members[i]
-	return l.primarySince != 0 && l.leader == i && !l.shard.Members[i].Out && m.Primary && !m.History.Equal(l.history)
+	return l.primarySince != 0 && l.leader == i && l.heeded(i) && m.Primary && !m.History.Equal(l.history)
 }
 
 // MayHoldWrites ends each remedy that could lead to the loss of a member's log.
@@ -64,10 +64,9 @@ const RevertedProblem = "it was the primary, and has come back with another hist
 	"to keep that, mark the replicas out or rebuild them, and otherwise stop it and then promote one" + MayHoldWrites
 
 // RivalProblem explains Rival to the operator.
-func (l *Ledger) RivalProblem(i int) string { return rivalProblem(l.members[i].History, l.history) }
-
-func rivalProblem(history, against wal.History) string {
-	if history.System != against.System {
+func (l *Ledger) RivalProblem(i int) string {
+	history := l.members[i].History
+	if history.System != l.history.System {
 		return "it is the primary of another database system than the other members, as after pg_upgrade or a restore from a dump; " +
 			"if the application writes to it, mark the others out until they are its replicas, and otherwise mark it out" + MayHoldWrites
 	}
@@ -75,23 +74,44 @@ func rivalProblem(history, against wal.History) string {
 		"stop the wrong one and run freshet member out for it, or make it a replica"+MayHoldWrites, history.Timeline)
 }
 
-// dispute says why the history's primary may not be the only one, if that is so.
-func (l *Ledger) dispute() string {
+// Apart reports whether a member has been seen to gain writes that the named primary lacks.
+func (l *Ledger) Apart(i int) bool {
+	seen := l.members[i].writesApart || slices.Contains(l.record.Rivals, l.servers[i])
+	return seen && !l.shard.Members[i].Out && !flaw.On(flaw.Apart) && !flaw.On(flaw.Rival)
+}
+
+// ApartProblem explains Apart to the operator.
+const ApartProblem = "it has shown writes on another history since the primary was admitted, so a second primary may be taking them; " +
+	"stop the wrong one, and make it a replica or run freshet promoted for the right one" + MayHoldWrites
+
+// secondPrimary names a member that shows a second primary, if there is one.
+func (l *Ledger) secondPrimary() string {
 	for i, member := range l.shard.Members {
+		var problem string
 		switch {
 		case l.Usurps(i):
-			return fmt.Sprintf("member %s: %s", member.Name, l.UsurperProblem(i))
+			problem = UsurperProblem
 		case l.Reverted(i):
-			return fmt.Sprintf("member %s: %s", member.Name, RevertedProblem)
+			problem = RevertedProblem
 		case l.Rival(i):
-			return fmt.Sprintf("member %s: %s", member.Name, l.RivalProblem(i))
+			problem = l.RivalProblem(i)
+		case l.Apart(i):
+			problem = ApartProblem
+		default:
+			continue
 		}
+		return fmt.Sprintf("member %s: %s", member.Name, problem)
 	}
-	if problem := l.hearsayProblem(); problem != "" {
+	return ""
+}
+
+// dispute says why the history's primary may not be the only one, if that is so.
+func (l *Ledger) dispute() string {
+	if problem := cmp.Or(l.secondPrimary(), l.recordProblem()); problem != "" {
 		return problem
 	}
 	if l.awaitsHeir() {
 		return "the primary was restarted and promoted again, and no replica has followed it yet"
 	}
-	return l.censusProblem()
+	return ""
 }

@@ -12,7 +12,6 @@ import (
 )
 
 func (l *Ledger) prove() {
-	l.settleRivals(l.now)
 	var proof Proof
 	// A mark does not move the writes that the member shared with just one other. So the rest may do with fewer
 	// witnesses only after a primary has given a proof with all of them, and they have caught up with it.
@@ -20,18 +19,16 @@ func (l *Ledger) prove() {
 	if flaw.On(flaw.Mark) {
 		marks = 0
 	}
-	byAll := !l.Quorum() && l.count(l.excused) == 0 || marks > 0 && l.Primary() >= 0
+	byAll := !l.Quorum() || marks > 0 && l.Primary() >= 0
 	if byAll {
 		proof, l.problem = l.proveByAll()
 	} else {
 		proof, l.problem = l.proveByQuorum(l.inService() - 1 + marks)
-		l.problem = cmp.Or(l.problem, l.unwatchedProblem())
 	}
 	if l.problem = cmp.Or(l.dispute(), l.problem); l.problem != "" {
 		l.problem = cmp.Or(l.ForkProblem(), l.problem)
 		return
 	}
-	proof.At = min(proof.At, l.heardOutAt())
 	if l.proofs = l.proofs.with(proof); byAll && marks > 0 {
 		l.suspectAll()
 		for i := range l.members {
@@ -82,7 +79,7 @@ func (l *Ledger) Witness(i int) bool {
 }
 
 // proveByAll uses the primary's position. A deposed primary answers too, so every other member
-// must show that it has not been promoted.
+// must show that it has not been promoted, or the record that it has not been admitted.
 func (l *Ledger) proveByAll() (Proof, string) {
 	var (
 		through   wal.LSN
@@ -90,7 +87,7 @@ func (l *Ledger) proveByAll() (Proof, string) {
 	)
 	for i, member := range l.shard.Members {
 		switch m := &l.members[i]; {
-		case member.Out:
+		case !l.heeded(i):
 		case m.Sent == 0:
 			return Proof{}, fmt.Sprintf("member %s has not answered", member.Name)
 		case m.History.System != l.history.System:
@@ -120,7 +117,7 @@ func (l *Ledger) proveByAll() (Proof, string) {
 
 // Awaits reports whether a proof as new as an instant lacks an answer of the member's.
 func (l *Ledger) Awaits(i int, since clock.Instant) bool {
-	return !l.shard.Members[i].Out && l.members[i].Sent < since
+	return !l.shard.Members[i].Out && l.heardAt(i) < since
 }
 
 // twin returns an earlier member that is the same running server as member i, or -1.

@@ -54,7 +54,7 @@ func (l *Ledger) learnPolicy(primary int) {
 	if m.SyncRule.Needs() > l.policy.needs || slices.ContainsFunc(l.policy.awaited, func(i int) bool { return !slices.Contains(awaited, i) }) {
 		l.incarnation.Unquorate = max(l.incarnation.Unquorate, l.secure, l.released)
 	}
-	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs()}
+	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits || m.SyncPending, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs()}
 }
 
 // borrowTime is longer than a connection outlasts its standby's end, unless the network is cut.
@@ -64,7 +64,7 @@ const borrowTime = 300 * time.Millisecond
 func (l *Ledger) borrowsName(primary *Member) (borrowed bool) {
 	for i, member := range l.shard.Members {
 		m, connections := &l.members[i], 0
-		link, last := &m.attachment.link, process{}
+		link, last := &m.link, process{}
 		link.noteReceiver(l.now, process{m.Receiver, m.Booted})
 		for _, standby := range primary.Standbys {
 			sender := process{standby.PID, primary.Booted}

@@ -93,7 +93,7 @@ func (l *Ledger) learnSender(i int, primary *Member) {
 // sender returns a primary's live connection with the name of member i, or zero.
 func (l *Ledger) sender(primary *Member, i int) origin.PID {
 	for _, standby := range primary.Standbys {
-		if l.shard.Members[i].Named(standby.Name) && !l.members[i].attachment.link.lingers(process{standby.PID, primary.Booted}) {
+		if l.shard.Members[i].Named(standby.Name) && !l.members[i].link.lingers(process{standby.PID, primary.Booted}) {
 			return standby.PID
 		}
 	}

@@ -96,7 +96,7 @@ func TestAReplicaThatNeverFollowedARestoreInheritsNothingOfIt(t *testing.T) {
 func TestAPromotionIsDoubtedIfTheReplicaCaughtUpThroughARelayUnseen(t *testing.T) {
 	t.Parallel()
 	s := lagging(t, "a", 5)
-	s.samples[p].Standbys = []origin.Standby{{PID: 3, Name: "never_promoted", NeverPromoted: true}, oldB}
+	s.samples[p].Standbys = []origin.Standby{{PID: 3, Name: "relay"}, oldB}
 	s.rounds(p, a, b)
 	s.rounds(a, b)
 	s.move(a, 200)
@@ -120,7 +120,7 @@ func TestAReplicaThatMayFollowAnUnseenRunIsNoWitness(t *testing.T) {
 		"it has connected anew":          {3, 100, false},
 		"it has log from an archive":     {0, 150, false},
 	} {
-		s := newCensus(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
+		s := newStreaming(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
 		s.rounds(a, b)
 		s.samples[a].Receiver = c.receiver
 		s.move(a, c.held)
@@ -146,7 +146,7 @@ func TestEntriesOutliveARestartOnlyIfTheLogIsShownToBeTheSame(t *testing.T) {
 		"the replica then follows it":           {900, 1000, 100, true},
 		"only a replica that lagged follows it": {900, 200, 1000, false},
 	} {
-		s := newCensus(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
+		s := newStreaming(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
 		s.samples[p].Booted, s.samples[p].Resumed = 1, 100
 		s.rounds(p, a, b)
 		s.move(a, 200)
@@ -167,7 +167,7 @@ func TestEntriesOutliveARestartOnlyIfTheLogIsShownToBeTheSame(t *testing.T) {
 func TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness(t *testing.T) {
 	t.Parallel()
 	named := origin.Standby{PID: 1, Name: "a"}
-	s := newCensus(t, config.AcksQuorum, named, origin.Standby{PID: 2, Name: "b"})
+	s := newStreaming(t, config.AcksQuorum, named, origin.Standby{PID: 2, Name: "b"})
 	s.samples[p].Standbys, s.samples[b].Receiver = []origin.Standby{named, {PID: 3, Name: "b"}}, 0
 	s.rounds(p, a)
 	s.commit(p, 150) // which the borrower acknowledges, just before the primary dies
@@ -202,7 +202,7 @@ func TestARollbackThatNoProbeSawDropsTheEntries(t *testing.T) {
 
 // startsOverOnceSevered has a primary that had answered 100 probes come back with a tally, after a node has told of some rollbacks.
 func startsOverOnceSevered(t *testing.T, tally origin.Tally, told protocol.Count) bool {
-	s := newCensus(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
+	s := newStreaming(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
 	s.samples[p].Tally.Probes = 100
 	s.probe(p)
 	s.rounds(a, b)
@@ -224,7 +224,7 @@ func TestReplicasStayWitnessesThroughASlowShutdown(t *testing.T) {
 		"more than a shutdown writes":      {held: 100_000},
 		"as much, with no connection left": {held: 220, idle: true},
 	} {
-		s := newCensus(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
+		s := newStreaming(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
 		s.rounds(a, b)
 		if s.samples[a].Receiver, s.samples[b].Receiver = 0, 0; c.idle {
 			s.probe(a, b)

@@ -2,9 +2,22 @@ package flaw
 
 // The flaws of the rules by which a keeper believes a member.
 const (
-	Secure   Flaw = "secure"   // a commit on any one replica is taken to outlive a failover
-	Mark     Flaw = "mark"     // a mark lowers the number of witnesses at once
-	Rival    Flaw = "rival"    // a primary of another history is taken to acknowledge nothing
-	Verify   Flaw = "verify"   // a replica's log is taken for the primary's unless it is seen to be longer
-	Unlisted Flaw = "unlisted" // a standby that is no member may leave unnoticed
+	Secure Flaw = "secure" // a commit on any one replica is taken to outlive a failover
+	Mark   Flaw = "mark"   // a mark lowers the number of witnesses at once
+	Rival  Flaw = "rival"  // a primary of another history is taken to acknowledge nothing
+	Verify Flaw = "verify" // a replica's log is taken for the primary's unless it is seen to be longer
+)
+
+// The flaws of the rules by which a keeper admits a primary, and lets the record speak for a silent member.
+const (
+	Unrecorded Flaw = "unrecorded" // a primary is admitted before the record names it
+	AnyMember  Flaw = "any-member" // any primary of the record's history is admitted
+	Watch      Flaw = "watch"      // the last news of the record stands in for a read
+	Lists      Flaw = "lists"      // a member is named before every node lists it
+	Record     Flaw = "record"     // the record is ignored while enough members answer
+	Doubt      Flaw = "doubt"      // a record that may have been restored is believed
+	Seal       Flaw = "seal"       // the record speaks for a member that was never seen with the set-up
+	Leaky      Flaw = "leaky"      // prepared transactions are overlooked
+	Apart      Flaw = "apart"      // writes on another history are forgotten once their member is silent
+	NamedLock  Flaw = "named-lock" // the lock of a newly named primary is relied on at once
 )

@@ -1,0 +1,175 @@
+package proof
+
+import (
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+const (
+	// evidenceAge is how old an answer may be for the record to be changed on it.
+	evidenceAge = time.Second
+	// deposeAfter is how long the named member must be silent before a promotion that does not continue its history is admitted.
+	deposeAfter = time.Second
+)
+
+// NextRecord returns what the record should say, and whether that is a change. formerLists are as in keeper.Config.
+//
+// It goes only by answers that were asked for after the keeper had this version, and the write fails if there is a
+// newer one. So a keeper that has been paused undoes nothing.
+func (l *Ledger) NextRecord(now clock.Instant, formerLists [][]string) (protocol.Record, bool) {
+	l.now = now
+	next := l.record.Record
+	if i := l.candidate(formerLists); i >= 0 {
+		next = next.Name(l.servers[i], l.members[i].History)
+	}
+	if i := l.listed(next.Server); i >= 0 && !next.Ordered && l.current(i) && l.members[i].leads(next.History) {
+		next.Seal, next.Unsealed = l.members[i].Interlock.Seal, l.unsealed(l.members[i].Interlock.Seal)
+	}
+	next.Rivals = l.rivalsUnder(next)
+	changed := !next.Equal(l.record.Record)
+	next.Count++
+	return next, changed
+}
+
+// current reports whether a member's last answer may be used to change the record.
+func (l *Ledger) current(i int) bool {
+	sent := l.members[i].Sent
+	return !l.shard.Members[i].Out && sent >= l.record.seenAt && l.now.Sub(sent) < evidenceAge
+}
+
+// gone reports whether a member has been silent for long enough to be deposed.
+func (l *Ledger) gone(i int) bool {
+	since := l.members[i].silentSince
+	return since != 0 && l.now.Sub(since) >= deposeAfter
+}
+
+// candidate returns the member to name, or -1. It must be in every list that is in use, because a keeper
+// with a list that lacks it hears all of its own members, and so reads no record.
+func (l *Ledger) candidate(formerLists [][]string) int {
+	best := -1
+	for i := range l.members {
+		m := &l.members[i]
+		omitted := slices.ContainsFunc(formerLists, func(list []string) bool { return !slices.Contains(list, l.servers[i]) })
+		if !m.Primary || !l.current(i) || omitted && !flaw.On(flaw.Lists) || !l.mayName(i) {
+			continue
+		}
+		if best < 0 || m.History.Timeline > l.members[best].History.Timeline {
+			best = i
+		}
+	}
+	return best
+}
+
+// mayName reports whether a member that answers as a primary is to take the place of the named one.
+func (l *Ledger) mayName(i int) bool {
+	r, m := &l.record, &l.members[i]
+	switch {
+	case r.Ordered:
+		return i == l.named() || l.supplants(i)
+	case r.Server != "" && (!r.Doubted || flaw.On(flaw.Doubt)):
+		return i != l.NamedPrimary() && l.succeeds(i)
+	case m.Interlock.Closed && i != l.NamedPrimary():
+		// Whomever a lost record named, that one has answered or could be deposed.
+		return l.count(func(j int) bool { return !l.current(j) && !l.gone(j) }) == 0 && i == l.Primary()
+	}
+	// A lost record may have named any member that is silent.
+	alone := l.allCurrent() && i == l.Primary() && l.secondPrimary() == ""
+	return alone && (r.Server == "" || i == l.NamedPrimary() || l.succeeds(i))
+}
+
+func (l *Ledger) allCurrent() bool { return l.count(l.current) == l.inService() }
+
+// succeeds reports whether a primary has been promoted from the record's history, or supplants the named member.
+func (l *Ledger) succeeds(i int) bool {
+	history := l.members[i].History
+	return history.Descends(l.record.History) && !history.Equal(l.record.Discarded) || l.supplants(i)
+}
+
+// supplants reports whether a primary of any history is to be named, because the named member no longer leads.
+// A primary whose timeline was admitted earlier may be a deposed one, so mere silence does not bring it back.
+func (l *Ledger) supplants(i int) bool {
+	r, m := &l.record, &l.members[i]
+	named := l.listed(r.Server)
+	switch {
+	case named < 0:
+		// The server has a new address, or the shard has moved to another database system.
+		moved := m.History.Equal(r.History) || m.History.System != r.History.System
+		return m.Interlock.Closed || moved && l.allCurrent()
+	case l.shard.Members[named].Out:
+		return true
+	case l.gone(named):
+		return m.Interlock.Closed
+	case r.Ordered && l.members[named].Primary:
+		return false
+	}
+	return l.current(named) && !l.members[named].leads(r.History) && l.members[named].reachedSince(r.namedAt)
+}
+
+// reachedSince reports whether a connection that was made since an instant has led to the server that gave the member's last
+// answer. An older one may be to a server that the address has left.
+func (m *Member) reachedSince(at clock.Instant) bool {
+	var expected origin.ServerTime
+	if m.Primary {
+		expected = m.Booted
+	}
+	return m.firstAsked >= at || m.dialed >= at && m.reached == expected
+}
+
+// unsealed lists the members that have not been seen with the primary's seal. One that is added later is not among them: like
+// a standby that is not listed, it is taken for a copy from after the set-up.
+func (l *Ledger) unsealed(seal origin.Seal) (servers []string) {
+	for i, server := range l.servers {
+		lacks := seal != l.record.Seal || slices.Contains(l.record.Unsealed, server)
+		if l.current(i) {
+			lacks = l.members[i].Interlock.Seal != seal
+		}
+		if lacks && seal != 0 {
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
+
+// rivalsUnder returns the rivals for the next record. Silence clears none, since it may only be cut off.
+func (l *Ledger) rivalsUnder(next protocol.Record) []string {
+	rivals := slices.DeleteFunc(slices.Clone(next.Rivals), func(server string) bool {
+		i := l.listed(server)
+		return i >= 0 && (server == next.Server || l.shard.Members[i].Out || l.current(i) && !apart(&l.members[i].Sample, next.History))
+	})
+	for i, server := range l.servers {
+		m := &l.members[i]
+		if m.writesApart && l.current(i) && server != next.Server && apart(&m.Sample, next.History) && !slices.Contains(rivals, server) {
+			rivals = append(rivals, server)
+		}
+	}
+	return rivals
+}
+
+// apart reports whether a member that is not the named one is a primary that takes writes, or follows one past a history's fork.
+func apart(s *origin.Sample, history wal.History) bool {
+	if s.Primary {
+		return !s.Interlock.Closed
+	}
+	return s.Receiver != 0 && s.Replayed > history.Shared(s.History) && !s.History.Descends(history)
+}
+
+// noteWritesApart takes a member's next answer, and remembers whether it has gained writes that the named primary lacks.
+func (l *Ledger) noteWritesApart(i int, next *origin.Sample) {
+	r, m := &l.record, &l.members[i]
+	if r.History.System == 0 || r.Ordered || i == l.named() || !apart(next, r.History) {
+		m.writesApart = false
+		return
+	}
+	sameRun := m.Sent >= r.namedAt && m.Started == next.Started && m.Primary == next.Primary && m.History.Equal(next.History)
+	gained := next.Held > m.Held && !m.Backlog
+	if next.Primary {
+		gained = next.Snapshot.Next != m.Snapshot.Next && next.CanAcknowledge()
+	}
+	m.writesApart = m.writesApart || sameRun && apart(&m.Sample, r.History) && gained
+}

@@ -1,0 +1,198 @@
+package proof
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// A silent member may have been promoted. With the interlock it has then acknowledged nothing, unless the record
+// named it first. So a read of the record stands in for its answer. A watch or an earlier read would not do:
+//
+//  1. The record names A, and this keeper knows that.
+//  2. B is promoted out of its reach. The other keeper names and admits B, which takes a write.
+//  3. A still answers, and the news of the record is late.
+
+// recorded is the shard's record, with what the keeper knows of its age.
+type recorded struct {
+	protocol.Record
+	// The keeper first had this version at seenAt, and one with this server and history at namedAt.
+	seenAt, namedAt clock.Instant
+	// readAt is when the last read left that found nothing newer.
+	readAt clock.Instant
+}
+
+// Recall takes the shard's record, and reports whether it has changed.
+func (l *Ledger) Recall(now clock.Instant, record protocol.Record) (changed bool) {
+	r := &l.record
+	if r.seenAt != 0 && r.Equal(record) {
+		return false
+	}
+	ordered := record.Ordered && record.Count != r.Count
+	if r.seenAt == 0 || ordered || record.Server != r.Server || !record.History.Equal(r.History) {
+		r.namedAt, r.readAt = now, 0
+		for i := range l.members {
+			l.members[i].writesApart = false
+		}
+	}
+	r.Record, r.seenAt = record, now
+	if ordered {
+		l.announced, l.announcedAt = l.named(), now
+	}
+	return true
+}
+
+// RecordRead notes that a linearizable read, which left at sent, found no newer record or settings.
+func (l *Ledger) RecordRead(now, sent clock.Instant) {
+	l.now, l.record.readAt = now, max(l.record.readAt, sent)
+	l.prove()
+}
+
+// listed returns the member at a server, or -1.
+func (l *Ledger) listed(server string) int { return slices.Index(l.servers, server) }
+
+// named returns the member in service that the record names, or -1.
+func (l *Ledger) named() int {
+	if i := l.listed(l.record.Server); i >= 0 && !l.shard.Members[i].Out {
+		return i
+	}
+	return -1
+}
+
+// NamedPrimary returns that member if it last answered as the primary of the record's history, or -1.
+func (l *Ledger) NamedPrimary() int {
+	if i := l.named(); i >= 0 && !l.record.Ordered && l.members[i].leads(l.record.History) {
+		return i
+	}
+	return -1
+}
+
+func (m *Member) leads(history wal.History) bool { return m.Primary && m.History.Equal(history) }
+
+// Admits returns the history under which a member may take writes, which is zero for all but the named one.
+func (l *Ledger) Admits(i int) wal.History {
+	switch {
+	case flaw.On(flaw.Unrecorded) && l.members[i].Primary:
+		return l.members[i].History
+	case i == l.named() && !l.record.Ordered, flaw.On(flaw.AnyMember):
+		return l.record.History
+	}
+	return wal.History{}
+}
+
+// Sealed reports whether the record can speak for silent members.
+func (l *Ledger) Sealed() bool {
+	i := l.NamedPrimary()
+	if i < 0 || !l.shard.Interlock.On() || l.record.Doubted && !flaw.On(flaw.Doubt) {
+		return false
+	}
+	shown := l.members[i].Interlock
+	return shown.Seal != 0 && shown.Seal == l.record.Seal && (!shown.Leaky || flaw.On(flaw.Leaky))
+}
+
+// Covered reports whether the record can speak for this member.
+func (l *Ledger) Covered(i int) bool {
+	hasSeal := !slices.Contains(l.record.Unsealed, l.servers[i]) || flaw.On(flaw.Seal)
+	return hasSeal && l.Sealed() && i != l.named() && !l.members[i].writesApart
+}
+
+// Silent notes that a member's probe has failed, or has been unanswered for long.
+func (l *Ledger) Silent(i int, now clock.Instant) {
+	if m := &l.members[i]; m.silentSince == 0 {
+		m.silentSince = now
+	}
+}
+
+// heeded reports whether a member's last answer has a say in which history is the shard's. A deposed primary
+// that died with commits past the fork would otherwise stop the shard for good.
+func (l *Ledger) heeded(i int) bool {
+	return !l.shard.Members[i].Out && (l.members[i].silentSince == 0 || !l.Covered(i))
+}
+
+// heardAt returns an instant since which a member has answered, or the record has been read in its place.
+// One that may be a primary is awaited until it counts as silent, since writes in plain sight must not pass for lost.
+func (l *Ledger) heardAt(i int) clock.Instant {
+	m := &l.members[i]
+	if replica := m.Sent != 0 && !m.Primary; l.Covered(i) && (replica || m.silentSince != 0) {
+		return max(m.Sent, l.recordReadAt())
+	}
+	return m.Sent
+}
+
+func (l *Ledger) recordReadAt() clock.Instant {
+	if flaw.On(flaw.Watch) {
+		return l.now
+	}
+	return l.record.readAt
+}
+
+// Naming is a time in which the record of a sealed shard has named one member.
+type Naming struct {
+	Member int
+	// The keeper has known of it since an instant, and a read that left at another confirmed it.
+	Since, Read clock.Instant
+}
+
+// Naming returns the present one, and false unless the shard is sealed.
+func (l *Ledger) Naming() (Naming, bool) {
+	return Naming{Member: l.named(), Since: l.record.namedAt, Read: l.record.readAt}, l.Sealed()
+}
+
+// recordProblem says why the record forbids proofs on the ledger's history, if it does. It binds even while all members answer:
+//
+//  1. B is promoted and admitted, and takes a write.
+//  2. B is removed from the list, while A still runs as a primary.
+func (l *Ledger) recordProblem() string {
+	r := &l.record
+	if len(r.Rivals) > 0 && !flaw.On(flaw.Apart) {
+		return l.describe(r.Rivals[0]) + ": " + ApartProblem
+	}
+	if r.History.System == 0 || l.history.System == 0 || r.Allows(l.history) || flaw.On(flaw.Record) {
+		return ""
+	}
+	return fmt.Sprintf("the last primary on record is %s, on timeline %d, and timeline %d does not continue that; "+
+		"bring it back, or see that it has stopped and run freshet promoted for the member that is the primary"+MayHoldWrites,
+		l.describe(r.Server), r.History.Timeline, l.history.Timeline)
+}
+
+// describe names a server for the operator.
+func (l *Ledger) describe(server string) string {
+	if i := l.listed(server); i >= 0 {
+		return "member " + l.shard.Members[i].Name
+	}
+	return server + ", which is not listed"
+}
+
+// UncoveredProblem says why proofs need a member's own answer, or is empty if the record can speak for it.
+func (l *Ledger) UncoveredProblem(i int) string {
+	switch primary := l.NamedPrimary(); {
+	case l.Covered(i):
+		return ""
+	case !l.shard.Interlock.On():
+		return "the shard has interlock: off"
+	case l.record.Server == "":
+		return "no primary is on record yet"
+	case l.record.Doubted:
+		return "etcd may have been restored, and its record of the primary is in doubt"
+	case primary < 0 || primary == i:
+		return "the primary on record has not answered as one"
+	case l.members[i].writesApart:
+		return "it has shown writes on another history"
+	case l.members[primary].Interlock.Leaky:
+		return "the primary has a prepared transaction, or has taken no write since it was upgraded or restored"
+	}
+	return "it has not been seen with the present set-up"
+}
+
+func serversOf(shard config.Shard) []string {
+	servers := make([]string, len(shard.Members))
+	for i, member := range shard.Members {
+		servers[i] = member.Server()
+	}
+	return servers
+}
