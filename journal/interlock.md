@@ -1,0 +1,54 @@
+# How does a keeper know that no other server is the primary?
+
+## The problem
+
+Under `acks: primary` a proof is the primary's position. It is worth nothing if another server has been promoted, and the old primary cannot tell.
+At 127bfb3 keepers worked this out from outside. Every listed member had to answer, or be marked out by an operator. A *census* matched replication
+connections to members by name, slot and timing, to notice that an unlisted standby had left. *Hearsay* carried sightings of second primaries between keepers.
+
+It did not converge. Six known ways to a stale read were left (K1, UQ2, UP1, UN1, UK1, TL1), and a seventh was found later (a marked member that is promoted and then
+restarts in recovery). Nine more known issues were healthy shards that the census refused. And one dead replica stopped a shard until a person acted.
+
+No rule can do better from outside. Keepers see the same when (a) replica B is dead, and when (b) B is cut off from them and has been promoted.
+To serve in (a), B must not acknowledge in (b). B sees the same in (b) as when (c) everything else is dead. So a promoted server has to wait for the cache.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Go on patching the census | Each of its last fixes bred another case. |
+| Require a named slot for each standby, and take the slots as the roll | Smaller, but a dead member still needs an operator, and a member that is cut off looks dead. |
+| Believe Patroni's leader key | One manager only, and it misses a promotion by hand. |
+| A trigger that opens once a replica follows, or after some seconds | Needs no node, but an unlisted copy passes both tests. |
+| **A trigger that opens once a record in etcd names the server** | Chosen. Every physical copy inherits it, so it covers servers that nobody knows of. |
+
+The price is that a failover's writes need a node and etcd, or the callback. [interlock-sql](interlock-sql.md) has the database's side, and [record](record.md) etcd's.
+
+## The keeper's rules, and what shaped them
+
+**All decisions are in the keeper.** etcd only offers a linearizable read and a compare-and-swap, so the simulator runs the real naming, sealing and excusing
+against a model of those two. The rest of the cluster's logic (leases, rosters, editions) is still tested only against a real etcd.
+
+**A seal, with a list of the members that lack it.** The first design sealed a shard once all members showed the same triggers. That has no answer for a member which is marked out
+during the set-up and marked in while it is silent. A list of the members that *have* shown the seal would stop a shard whenever a replica that is still being built is added.
+So the record lists those that were there and have not shown it. A member that is added later is trusted as an unlisted standby is.
+
+**A replica is excused at once, and a primary only once it is silent.** Reads of the record flow all the time while one member is dead. If they spoke for any late member, a live
+old primary that was a millisecond slow would be passed over after a mistaken promotion, with its writes in plain sight. So a member that last answered as a primary
+is awaited until its probe fails or is half a second old.
+
+**Two kinds of rival.** A deposed primary that answers with commits past the fork stops proofs, but only while it answers. Recording that would need an operator
+whenever a frozen primary woke and was then killed. One that commits *after* the naming goes into the record, and binds keepers that cannot reach it. So does a replica that gains
+such log. That test first went by the replica's received position, which is wrong: one that follows the new primary and replays late still shows the old timeline. It goes by the replayed one.
+
+**`Discarded`.** After a failover from A to B is undone, the record names A's history, and B's still descends from that. Without a memory of it, B would be named again the
+moment that it returned, and replicas on its timeline would pass for a quorum.
+
+**No record, or a doubted one.** The first rule needed an answer from every member. That held up writes for good after a failover with a restart of a lone node. But a member that
+has just been promoted would be named beside a silent one whatever the lost record said, so it is named here too. Reads still wait for the silent member, which has not been seen with the seal.
+
+**The origin limit.** A majority of locks would let fills go on through a failover with no pause, but does nothing for a shard of two members. The named primary's lock alone does, and it
+meets the rule that needs all locks, so both can be in use at once. It is believed for 0.4 s after a *read* of the record, and never after a proof: a keeper with old settings can get proofs from its own members for ever.
+
+**Marked members.** They are never admitted, so the patience and early reports by which proofs waited for them went. One that is seen to take writes anyway still stops proofs while it answers.
+Under `interlock: off` that is weaker than before, when such a sighting was remembered.
