@@ -25,7 +25,7 @@ func doctorCommand() *cobra.Command {
 		Short: "Check the PostgreSQL servers against a configuration, and name the fix for each finding",
 		Long: `Check the PostgreSQL servers against a configuration, and name the fix for each finding.
 
-Connects to every member as a node would, and changes nothing. Exits with 1 if there is a
+Connects to every member as a node would, and changes no data. Exits with 1 if there is a
 fault, and with 0 if there are only warnings.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -38,8 +38,11 @@ fault, and with 0 if there are only warnings.`,
 			if err == nil {
 				owners, err = cluster.InspectOwners(cmd.Context(), node.Etcd)
 			}
-			report := doctor.Examine(cmd.Context(), inspection.Marked, node.Password, owners.Buckets...)
-			report.NoteStrangers(inspection.Strangers)
+			view := askNode(cmd.Context(), path)
+			report := doctor.Examine(cmd.Context(), view.marked(inspection.Marked), node.Password, owners.Buckets...)
+			if report.Count(doctor.Fault) == 0 {
+				report.Findings = append(report.Findings, view.refusals()...)
+			}
 			if len(inspection.Differences) > 0 {
 				report.DoubtFile()
 			}

@@ -52,10 +52,6 @@ type Sample struct {
 	// Standbys are those that follow the member, and may be 50 ms old. Receiver is the process by which it followed another once Held had been read, or zero.
 	Standbys []Standby
 	Receiver PID
-	// Slot is its primary_slot_name.
-	Slot string
-	// DefaultName is the Name that it has as a Standby, unless its primary_conninfo gives another. The role cannot read that.
-	DefaultName string
 	// Backlog says that a replica has asked for no log since it started, so it may have more on disk than Held.
 	Backlog bool
 	// WeakCommits says that by default synchronous_commit waits for no replica's disk.
@@ -105,9 +101,6 @@ type Question struct {
 	DDL bool
 	// Shown does the same for Sample.Shown.
 	Shown bool
-	// Glimpse has a primary's probe report early, since the first after a promotion takes many round trips:
-	// at once with only Sample.Primary, and again when it has the history but not yet the catalog.
-	Glimpse bool
 }
 
 // Shares is how many parts a shard's origin limit has. Each has its own budget lock.

@@ -20,23 +20,16 @@ func (r SyncRule) Needs() int { return max(1, r.Count) }
 // PID is the process id of a server's backend.
 type PID int32
 
-// NeverPromotedName is the part of an application_name by which a standby declares that it is never promoted.
-const NeverPromotedName = "never_promoted"
-
 // Standby is a physical replication connection to a member, other than the tier's own.
 type Standby struct {
 	PID PID
 	// Name is its application_name, in lower case.
 	Name string
-	// Slot is the lasting replication slot that it uses, if any.
-	Slot string
 	// Flushed is how far it has confirmed the log. It is zero unless it uses a slot, or the set-up's function tells.
 	Flushed wal.LSN
 	// PassedOver says that commits are known not to wait for it yet, since it is catching up.
 	PassedOver bool
-	// NeverPromoted says that it is a backup tool, or that its name declares as much.
-	NeverPromoted bool
-	// Backup says that it has been seen to take a base backup.
+	// Backup says that it is a backup tool or an archiver, going by its name or by a base backup that it was seen to take.
 	Backup bool
 }
 

@@ -22,7 +22,7 @@ SELECT 'types', 0, to_json(f) FROM (
       WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS fields
   FROM pg_type t WHERE oid < 16384 AND typrelid = 0 OR oid IN (SELECT oid FROM used)) f;
 -- Values above are printed as in a row. The currency is the session's own.
-SET LOCAL lc_monetary TO DEFAULT;
+SELECT WHERE set_config('lc_monetary', current_setting('freshet.currency'), true) IS NULL;
 SELECT 'database', 0, json_build_object(
   'encoding', current_setting('server_encoding'),
   'money_digits', scale(0::money::numeric),

@@ -147,7 +147,9 @@ type shardRow struct {
 
 func readFacts(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*facts, error) {
 	// The planner expects recursion to yield many rows, and would spend longer compiling than running.
-	const preamble = "SET LOCAL jit = off; SET LOCAL lc_monetary = 'C';\n"
+	const preamble = `SELECT WHERE set_config('freshet.currency', current_setting('lc_monetary'), true) IS NULL;
+SET LOCAL jit = off; SET LOCAL lc_monetary = 'C';
+`
 	rows, err := postgres.Query(ctx, conn, preamble+factsQuery(spec, shardFact)+withCurrencies(detailsSQL))
 	if NotSetUp(err) {
 		rows, err = postgres.Query(ctx, conn, preamble+factsQuery(spec, "")+withCurrencies(detailsSQL))

@@ -1,6 +1,6 @@
 // Package doctor checks a store against the configuration that describes it.
 //
-// It only reads, as the tier's own role and through the tier's own probe, so what it can see a
+// It changes no data, and works as the tier's own role, through the tier's own probe, so what it can see a
 // node can see. Every finding names its fix. The functions that judge do no I/O.
 package doctor
 
@@ -82,7 +82,7 @@ func Examine(ctx context.Context, spec config.Spec, password func(url string) st
 		}
 		shard := report.at(fmt.Sprintf("shard %d", s))
 		judgePrimary(shard, members, marked[s])
-		judgeShard(shard, spec, keyspace.Shard(s), members)
+		judgeShard(shard, spec, keyspace.Shard(s), members, marked[s])
 	}
 	store, leads := report.at("store"), leadsOf(shards)
 	judgeTransport(store, spec)

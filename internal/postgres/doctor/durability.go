@@ -74,7 +74,6 @@ func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member
 				waking+"ALTER "+o.Owner+" RESET synchronous_commit")
 		}
 	}
-	judgeStandbys(n, shard, probed)
 }
 
 // awaits reports whether a member's synchronous_standby_names matches a standby.

@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/probe"
+	"github.com/freshet/freshet/internal/postgres/settings"
 )
 
 // member is what could be learned about one member. Each step is taken only if the one before allows.
@@ -25,9 +26,10 @@ type member struct {
 	fill    *server
 	fillErr error
 
-	sample    *origin.Sample
-	sampleErr error
-	scoutErr  error
+	sample        *origin.Sample
+	sampleErr     error
+	scoutErr      error
+	refusesPlugin bool
 	// record is the row of freshet.shard, if there is one.
 	record *shardRecord
 }
@@ -59,6 +61,10 @@ type server struct {
 	ShowsRest bool `json:"shows_rest"`
 	// ViaRoot says that the publication hides which partition a change is to.
 	ViaRoot bool `json:"via_root"`
+	// MayUseReserved says that the role may use reserved_connections.
+	MayUseReserved bool `json:"may_use_reserved"`
+	// Prepared counts the database's prepared transactions.
+	Prepared int `json:"prepared"`
 	// FreeSenders and FreeSlots count those that the tier holds as free.
 	FreeSenders int `json:"free_senders"`
 	FreeSlots   int `json:"free_slots"`
@@ -96,7 +102,9 @@ const serverSQL = `SELECT json_build_object(
   'role', quote_ident(rolname), 'superuser', rolsuper, 'replication', rolreplication,
   'settings', (SELECT json_object_agg(name, setting) FROM pg_settings WHERE name IN (
     'wal_level', 'fsync', 'hot_standby_feedback', 'primary_slot_name', 'max_slot_wal_keep_size', 'max_wal_senders',
-    'max_replication_slots', 'recovery_min_apply_delay', 'synchronous_commit', 'synchronous_standby_names')),
+    'max_replication_slots', 'recovery_min_apply_delay', 'synchronous_commit', 'synchronous_standby_names', 'reserved_connections')),
+  'may_use_reserved', coalesce(pg_has_role(to_regrole('pg_use_reserved_connections'), 'USAGE'), false),
+  'prepared', (SELECT count(*) FROM pg_prepared_xacts WHERE database = current_database()),
   'patroni', (SELECT count(*) = 2 FROM pg_settings WHERE name IN ('cluster_name', 'wal_log_hints') AND source = 'command line'),
   'hidden', (SELECT json_agg('freshet.' || relname) FROM pg_class WHERE relnamespace = to_regnamespace('freshet') AND relrowsecurity),
   'blind_owner', (SELECT min(proowner::regrole::text) FROM pg_proc WHERE pronamespace = to_regnamespace('freshet')
@@ -145,11 +153,17 @@ func (m *member) gather(ctx context.Context) {
 	if m.server.Replica {
 		m.scoutErr = tryScout(ctx, m.target)
 	}
+	if m.server.Settings["wal_level"] == "logical" {
+		m.refusesPlugin = refusesPlugin(ctx, m.target)
+	}
 	// A shard without this record has a problem on every table, which is reported as such.
 	m.record, _ = readRecord(ctx, m.target)
 }
 
-// describe connects with none of the tier's settings, which a pooler would refuse.
+// plain undoes what a role or a login trigger may have set.
+var plain = settings.Set{"search_path": "pg_catalog, pg_temp", "client_encoding": "UTF8"}
+
+// describe makes no setting that outlasts its transaction, since it may go through a pooler.
 func describe(ctx context.Context, target postgres.Target, url string) (server, error) {
 	cfg, err := target.ParseURL(url)
 	if err != nil {
@@ -162,7 +176,7 @@ func describe(ctx context.Context, target postgres.Target, url string) (server, 
 	}
 	defer postgres.Close(conn)
 
-	s, err := queryJSON[server](ctx, conn, serverSQL)
+	s, err := queryJSON[server](ctx, conn, settings.Begin+"; "+plain.SQL(true)+"; "+serverSQL+"; COMMIT")
 	if err != nil {
 		return server{}, err
 	}
@@ -182,16 +196,17 @@ func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, erro
 	return queryJSON[shardRecord](ctx, conn, "SELECT to_json(s) FROM freshet.shard s")
 }
 
+// queryJSON decodes the last row.
 func queryJSON[T server | shardRecord](ctx context.Context, conn *pgconn.PgConn, sql string) (*T, error) {
 	rows, err := postgres.Query(ctx, conn, sql)
 	if err != nil {
 		return nil, err
 	}
-	if len(rows) != 1 {
-		return nil, errors.New("expected one row")
+	if len(rows) == 0 {
+		return nil, errors.New("expected a row")
 	}
 	var value T
-	if err := json.Unmarshal([]byte(rows[0][0]), &value); err != nil {
+	if err := json.Unmarshal([]byte(rows[len(rows)-1][0]), &value); err != nil {
 		return nil, err
 	}
 	return &value, nil

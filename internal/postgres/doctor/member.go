@@ -53,6 +53,7 @@ func judgeMember(n notes, m *member, shards int) {
 	judgeRole(n, s)
 	judgeSettings(n, s, shards)
 	judgeScout(n, m)
+	judgePlugin(n, m)
 
 	switch {
 	case m.fillErr != nil:
@@ -70,7 +71,7 @@ func connectionFix(err error, setting string) string {
 	switch postgres.SQLState(err) {
 	case "":
 		return "check the host, port and sslmode in " + setting + ", and that the server is running; " +
-			"if it is not the primary and will not be promoted, freshet member out SHARD MEMBER ends the wait for it"
+			"a failover to it would wait until the nodes reach it; if it is gone for good, remove it from members, or run freshet member out SHARD MEMBER"
 	case "28P01": // invalid_password, which is also all that the server says of a role that does not exist
 		return `run the output of freshet setup if the role is missing, set its password with \password in psql, and give that in database.password`
 	case "28000": // invalid_authorization_specification

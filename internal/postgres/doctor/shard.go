@@ -12,7 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
-func judgeShard(n notes, spec config.Spec, shard keyspace.Shard, members []*member) {
+func judgeShard(n notes, spec config.Spec, shard keyspace.Shard, members, marked []*member) {
 	probed := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.sample == nil })
 	lead := leading(members)
 	if lead == nil {
@@ -23,6 +23,8 @@ func judgeShard(n notes, spec config.Spec, shard keyspace.Shard, members []*memb
 	}
 	judgeSetUp(n, spec, shard, lead)
 	judgeDurability(n, spec.Shards[shard], lead, probed)
+	judgeStandbys(n, spec.Shards[shard], probed)
+	judgeMarks(n, spec.Shards[shard], probed, marked)
 }
 
 // leading returns the probed member whose word counts: the primary of the newest timeline if possible.

@@ -20,10 +20,10 @@ func TestAReplicaBehindARelayExcusesNoUnlistedStandby(t *testing.T) {
 		pgtest.Exec(t, replica, "SELECT pg_reload_conf()")
 		shardtest.AwaitSQL(t, upstream, "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = '"+name+"')")
 	}
-	follow(relay, shard.Primary(), "never_promoted")
+	follow(relay, shard.Primary(), "relay")
 	follow(listed, relay, listed.Name)
 	shardtest.AwaitSQL(t, shard.Primary(), "SELECT count(*) = 2 FROM pg_stat_replication")
-	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2] }), "without a slot", `s0m0 has a standby that is not listed, "s0m3"`)
+	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2] }), "without a slot", `s0m0 has a standby that is not listed, "s0m3"`, `is not listed, "relay"`)
 }
 
 func TestAnUnlistedStandbyIsFoundWhicheverMemberItFollows(t *testing.T) {
@@ -43,19 +43,12 @@ func TestAnUnlistedStandbyIsFoundWhicheverMemberItFollows(t *testing.T) {
 	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2]; s.Members[1].Name = "s0m2" }), `is not listed, "s0m1"`, `is not listed, "s0m2"`)
 }
 
-func TestAReplicaThatNeitherNameNorSlotIdentifiesIsWarnedOf(t *testing.T) {
+func TestAMarkedMemberThatRunsAsAReplicaIsWarnedOf(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2, Async: true})
-	replica := shard.Members[1]
-	rename := func(name string) {
-		reconfigure(t, replica, "primary_conninfo", shard.Primary().DSN+"&application_name="+name)
-		shardtest.AwaitSQL(t, shard.Primary(), "SELECT array_agg(application_name ORDER BY application_name) = '{"+name+",s0m2}' FROM pg_stat_replication WHERE application_name NOT LIKE 'freshet:%' AND state = 'streaming'")
-	}
-	rename("other")
-	expect(t, shard.Spec)
-	reconfigure(t, replica, "primary_slot_name", "")
-	rename("own")
-	expect(t, shard.Spec, "without a slot", "replica s0m1 has no slot, and no connection has its name")
-	rename("s0m1")
-	expect(t, shard.Spec, "without a slot")
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	marked := with(shard, func(s *config.Shard) { s.Members[1].Out = true })
+	expect(t, marked, "warning: shard 0: member s0m1 is marked out, but runs as a replica; after a failover to it, writes")
+	shard.Members[1].Kill()
+	shardtest.AwaitSQL(t, shard.Primary(), "SELECT count(*) = 0 FROM pg_stat_replication")
+	expect(t, marked)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/postgres/libpq"
 )
 
 // judgeTransport reports, once for the whole store, the members that anyone on the network could pose as.
@@ -30,7 +31,7 @@ func judgeTransport(n notes, spec config.Spec) {
 
 // goesUnverified reports whether a URL leaves the machine and accepts any server, as the default sslmode=prefer does.
 func goesUnverified(url string) bool {
-	cfg, err := pgconn.ParseConfig(url)
+	cfg, err := libpq.Parse(url)
 	if url == "" || err != nil { // the attempt to connect reports an error
 		return false
 	}

@@ -76,8 +76,6 @@ type connection struct {
 	admission admission
 	// primary is the role at the last probe. Only a primary is asked for its snapshot.
 	primary bool
-	// glimpsed is the prober's Glimpsed.
-	glimpsed func(origin.Sample)
 	// archived says that at the last probe it was a replica that may have been replaying from an archive.
 	archived bool
 
@@ -179,9 +177,6 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	before := r.positions()
 	s.synchrony.saw(before)
-	if question.Glimpse && before.primary && r.err == nil {
-		s.glimpsed(origin.Sample{Primary: true})
-	}
 	sample := origin.Sample{
 		Primary: before.primary, Started: s.started, Booted: s.booted, Database: s.database, Clock: before.clock,
 		Held: before.replayed, Replayed: before.replayed, Locked: s.locked, Segment: s.segment,
@@ -262,8 +257,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	sample.WeakCommits, sample.SyncRule = s.standbys.weak(after.commitSetting), s.syncRule
 	sample.SyncPending = s.synchrony.wantsEvidence()
-	sample.Standbys, sample.Receiver, sample.Slot = s.standbys.list, after.receiver, s.standbys.slot
-	sample.DefaultName = s.standbys.defaultName
+	sample.Standbys, sample.Receiver = s.standbys.list, after.receiver
 	if sample.Primary {
 		sample.Resumed, sample.Recovered, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.recovered, before.inserted
 		if s.page < wal.Page {

@@ -38,7 +38,7 @@ type Prober struct {
 	lifetime time.Duration
 	// known outlives a session, so that reconnecting does not look like a change.
 	known known
-	// last is the latest session, whose list of standbys says which are backups. The server shows that only for a while.
+	// last is the latest session, which knows what the server shows only for a while: which standbys are backups, and that commits wait.
 	last *connection
 	// refused is why the member last turned a connection away. None is tried before retryAt.
 	refused error
@@ -48,8 +48,6 @@ type Prober struct {
 
 	// Progress, if set, is called between the steps of a probe that has to connect, or to load the catalog.
 	Progress func()
-	// Glimpsed takes the early reports, and must be set if a question asks for them.
-	Glimpsed func(origin.Sample)
 }
 
 // New returns a prober, which connects when it is first used.
@@ -114,10 +112,10 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 			return sample, false, err
 		}
 		if p.last != nil && p.last.started == p.session.started {
-			p.session.standbys.list = p.last.standbys.list
+			p.session.standbys.list, p.session.standbys.copying = p.last.standbys.list, p.last.standbys.copying
 			p.session.synchrony.inForce = p.last.synchrony.inForce
 		}
-		p.last, p.session.glimpsed = p.session, p.Glimpsed
+		p.last = p.session
 		p.progress()
 	}
 	conn := p.session.conn.Conn()
@@ -156,9 +154,6 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 		sample, seen, err := p.session.read(ctx, question)
 		if err != nil {
 			return origin.Sample{}, err
-		}
-		if question.Glimpse && sample.Primary {
-			p.Glimpsed(sample)
 		}
 		now := reading{sample, p.session.watch.unsettled}
 		switch {

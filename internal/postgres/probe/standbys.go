@@ -13,7 +13,7 @@ import (
 // standbysInterval lets every regular probe look at the standbys, and few of the urgent ones.
 const standbysInterval = 50 * time.Millisecond
 
-// prepareStandbysSQL reads who follows the member, through which slot and by which default name it follows another, and the database's own
+// prepareStandbysSQL reads who follows the member, and the database's own
 // synchronous_commit. A role without pg_read_all_stats sees only the name of another role's connection, so
 // how far that has flushed comes from its slot.
 const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
@@ -21,18 +21,15 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
     SELECT pid, lower(application_name) AS name FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid)
     WHERE datid IS NULL AND NOT starts_with(application_name, 'freshet:'))
   SELECT coalesce(json_agg(json_build_object('PID', pid, 'Name', name, 'Flushed', coalesce(restart_lsn - '0/0', 0),
-    'Slot', CASE WHEN NOT temporary THEN slot_name END,
-    'NeverPromoted', strpos(name, '` + origin.NeverPromotedName + `') > 0
-      OR name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')
+    'Backup', name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal', 'barman_streaming_backup')
       OR coalesce(starts_with(slot_name, 'pg_basebackup_'), false),
-    'Backup', pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP'))) ORDER BY pid), '[]')
+    'Copying', pid IN (SELECT pid FROM pg_stat_get_progress_info('BASEBACKUP'))) ORDER BY pid), '[]')
   FROM sender LEFT JOIN pg_get_replication_slots() ON active_pid = pid),
   ` + callableSQL + `'confirmations'),
   coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
     WHERE starts_with(setting, 'synchronous_commit=') AND setrole = 0
       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     ORDER BY setdatabase DESC LIMIT 1), ''),
-  current_setting('primary_slot_name'), lower(coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver')),
   ` + callableSQL + `'replay_rests'), ` + callableSQL + `'commit_waits')`
 
 // callableSQL, with a name and a parenthesis after it, is whether the role can call a function that an earlier set-up did not make.
@@ -45,9 +42,10 @@ var errOverridden = errors.New("the database's synchronous_commit has changed")
 // standbys is what a connection last read with freshet_standbys.
 type standbys struct {
 	// at is when it was asked for. A late reply is no younger.
-	at                time.Time
-	list              []origin.Standby
-	slot, defaultName string
+	at   time.Time
+	list []origin.Standby
+	// copying are those of the list that have been seen to take a base backup.
+	copying []origin.Standby
 	// override is the synchronous_commit of ALTER DATABASE or ALTER ROLE ALL, if there is one.
 	override string
 	// confirms says that confirmationsSQL works, and showsRest that restSQL does.
@@ -59,31 +57,39 @@ type standbys struct {
 func (s *standbys) due() bool { return time.Since(s.at) >= standbysInterval }
 
 func (s *standbys) take(asked time.Time, r *reply) error {
-	row := r.row(7)
+	row := r.row(5)
 	if r.err != nil {
 		return r.err
 	}
 	if !s.at.IsZero() && row[2] != s.override {
 		return errOverridden
 	}
-	var senders []origin.Standby
-	err, earlier := json.Unmarshal([]byte(row[0]), &senders), s.list
-	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], slot: row[3], defaultName: row[4], showsRest: row[5] == "t", seesCommits: row[6] == "t"}
-	for i := range senders {
+	var senders []sender
+	err, earlier := json.Unmarshal([]byte(row[0]), &senders), *s
+	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], showsRest: row[3] == "t", seesCommits: row[4] == "t"}
+	for _, c := range senders {
 		// The server stops showing a backup before the client has read it all.
-		sender := &senders[i]
-		sender.Backup = sender.Backup || slices.ContainsFunc(earlier, func(e origin.Standby) bool { return e.PID == sender.PID && e.Backup })
-	}
-	for _, sender := range senders {
-		// A base backup has two connections of one name, which a standby that was there before may have too.
-		before := slices.ContainsFunc(earlier, func(e origin.Standby) bool { return e.PID == sender.PID && !e.NeverPromoted })
-		if sender.Backup || !before && slices.ContainsFunc(senders, func(b origin.Standby) bool { return b.Backup && b.Name == sender.Name }) {
-			sender.NeverPromoted = true
+		if c.Copying || slices.ContainsFunc(earlier.copying, c.is) {
+			s.copying = append(s.copying, c.Standby)
 		}
-		s.list = append(s.list, sender)
+	}
+	for _, c := range senders {
+		// A base backup has two connections of one name, which a standby that was there before may have too.
+		wasStandby := slices.ContainsFunc(earlier.list, func(e origin.Standby) bool { return c.is(e) && !e.Backup })
+		twin := !wasStandby && slices.ContainsFunc(s.copying, func(b origin.Standby) bool { return b.Name == c.Name })
+		c.Backup = c.Backup || twin || slices.ContainsFunc(s.copying, c.is)
+		s.list = append(s.list, c.Standby)
 	}
 	return err
 }
+
+// sender is an element of the list that freshet_standbys gives.
+type sender struct {
+	origin.Standby
+	Copying bool
+}
+
+func (c sender) is(other origin.Standby) bool { return c.PID == other.PID }
 
 // weak reports whether applications' commits by default wait for no replica's disk, given the session's own setting.
 func (s *standbys) weak(own string) bool {

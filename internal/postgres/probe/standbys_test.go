@@ -1,7 +1,6 @@
 package probe
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -20,7 +18,7 @@ func TestAProbeListsTheStandbysButNotTheTiersOwnConnections(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
 	primary, replica := open(t, shard, shard.Primary()), shard.Members[1]
-	for _, name := range []string{"freshet:n0:scout", "pg_receivewal", "DR_never_promoted"} {
+	for _, name := range []string{"freshet:n0:scout", "pg_receivewal", "barman_receive_wal"} {
 		conn, err := pgconn.Connect(t.Context(), shard.Primary().DSN+"&replication=true&application_name="+name)
 		shardtest.Must(t, err)
 		defer conn.Close(t.Context())
@@ -30,25 +28,19 @@ func TestAProbeListsTheStandbysButNotTheTiersOwnConnections(t *testing.T) {
 		return slices.ContainsFunc(s.Standbys, func(standby origin.Standby) bool { return standby.Flushed >= written })
 	})
 	for _, standby := range sample.Standbys {
-		if len(sample.Standbys) != 3 || standby.NeverPromoted == (standby.Name == replica.Name) || sample.Receiver != 0 {
+		if len(sample.Standbys) != 3 || standby.Backup == (standby.Name == replica.Name) || sample.Receiver != 0 {
 			t.Fatalf("the primary has standbys %+v, and receiver %d", sample.Standbys, sample.Receiver)
 		}
 	}
 	s := open(t, shard, replica).take(none)
-	if s.Receiver == 0 || s.Backlog || len(s.Standbys) > 0 || s.Slot == "" ||
-		s.DefaultName != cmp.Or(pgtest.Value[string](t, replica, "SHOW cluster_name"), "walreceiver") {
+	if s.Receiver == 0 || s.Backlog || len(s.Standbys) > 0 {
 		t.Errorf("replica: %+v", s)
-	}
-	for _, standby := range sample.Standbys {
-		if (standby.Slot == s.Slot) != (standby.Name == replica.Name) {
-			t.Errorf("the replica has slot %q, and the primary has standby %+v", s.Slot, standby)
-		}
 	}
 	replica.Kill()
 	primary.until("the replica to have left", func(s origin.Sample) bool { return len(s.Standbys) == 2 })
 }
 
-func TestBothConnectionsOfANamedBackupAreNeverPromoted(t *testing.T) {
+func TestBothConnectionsOfANamedBackupAreKnownAsSuch(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	p := open(t, shard, shard.Primary())
@@ -62,9 +54,9 @@ func TestBothConnectionsOfANamedBackupAreNeverPromoted(t *testing.T) {
 	}
 	expect := func(want ...bool) {
 		t.Helper()
-		p.until(fmt.Sprint("standbys that are never promoted: ", want), func(s origin.Sample) bool {
+		p.until(fmt.Sprint("backups: ", want), func(s origin.Sample) bool {
 			exempt := func(pid uint32) bool {
-				return slices.ContainsFunc(s.Standbys, func(c origin.Standby) bool { return c.PID == origin.PID(pid) && c.NeverPromoted })
+				return slices.ContainsFunc(s.Standbys, func(c origin.Standby) bool { return c.PID == origin.PID(pid) && c.Backup })
 			}
 			return len(s.Standbys) == len(want) && slices.EqualFunc(pids, want, func(pid uint32, w bool) bool { return exempt(pid) == w })
 		})
@@ -90,7 +82,7 @@ func TestAProbeSeesTheDatabasesSynchronousCommitChange(t *testing.T) {
 	p.until("durable commits", func(s origin.Sample) bool { return !s.WeakCommits })
 }
 
-func TestABackupIsNeverPromotedAfterItsLastByteIsSent(t *testing.T) {
+func TestABackupIsKnownAsSuchAfterItsLastByteIsSent(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	p := open(t, shard, shard.Primary())
@@ -101,7 +93,7 @@ func TestABackupIsNeverPromotedAfterItsLastByteIsSent(t *testing.T) {
 		return conn
 	}
 	backup := connect("nightly")
-	exempt := origin.Standby{PID: origin.PID(backup.PID()), Name: "nightly", NeverPromoted: true, Backup: true}
+	exempt := origin.Standby{PID: origin.PID(backup.PID()), Name: "nightly", Backup: true}
 	result := backup.Exec(t.Context(), "BASE_BACKUP (CHECKPOINT 'fast')")
 	p.until("the backup", func(s origin.Sample) bool { return slices.Contains(s.Standbys, exempt) })
 	shardtest.Must(t, result.Close())
@@ -111,11 +103,6 @@ func TestABackupIsNeverPromotedAfterItsLastByteIsSent(t *testing.T) {
 	if s := p.until("a later list", func(s origin.Sample) bool { return len(s.Standbys) == 2 }); !slices.Contains(s.Standbys, exempt) {
 		t.Fatalf("standbys: %+v", s.Standbys)
 	}
-	var broken error
-	if s := open(t, shard, shard.Primary()).take(none); !slices.Contains(s.Standbys, exempt) {
-		broken = fmt.Errorf("a new probe takes the backup for a standby: %+v", s.Standbys)
-	}
-	knownbug.Expect(t, "TQ5", broken)
 }
 
 func TestAListOfStandbysIsAsOldAsItsQuestion(t *testing.T) {

@@ -1,0 +1,3 @@
+package doctor
+
+const writesFail = "writes to cached tables would fail"
