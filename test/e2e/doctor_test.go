@@ -4,11 +4,16 @@ import "testing"
 
 func TestTheDoctorsAdviceToMarkAMemberOutEndsItsFault(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, async)
-	lost := c.shards[0].Replicas()[0]
-	lost.Kill()
-	c.command("member", "out", "0", lost.Name)
-	c.command("doctor") // which fails on a fault
+	for name, l := range map[string]layout{"cluster": async, "no etcd": {store: async.store}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := deploy(t, l)
+			lost := c.shards[0].Replicas()[0]
+			lost.Kill()
+			c.command("member", "out", "0", lost.Name)
+			c.command("doctor") // which fails on a fault
+		})
+	}
 }
 
 func TestTheDoctorDoubtsAFileThatIsNotTheClusters(t *testing.T) {
