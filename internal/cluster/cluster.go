@@ -88,6 +88,8 @@ type Cluster struct {
 	following atomic.Pointer[View]
 
 	confirmations confirmations
+	// slowServer says that a server of etcd has kept a read waiting.
+	slowServer chan struct{}
 
 	standsIn atomic.Pointer[[]keyspace.Shard]
 
@@ -107,7 +109,7 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 		changing: semaphore.NewWeighted(1), file: loadedFile(cfg), checkChange: options.CheckChange, checkReach: options.CheckReach, otherPrimary: options.OtherPrimary,
 	}
 	c.config.Store(cfg)
-	c.confirmations.wanted = make(chan struct{}, 1)
+	c.confirmations.wanted, c.slowServer = make(chan struct{}, 1), make(chan struct{}, 1)
 	c.state = newState(c.log)
 	if cfg.Etcd == nil {
 		c.state.apply(0, put(specKey, cfg.Spec), put(nodeKey(c.self), c.wish))

@@ -18,8 +18,8 @@ import (
 const (
 	// confirmEvery is the least time from one read to the next.
 	confirmEvery = 5 * time.Millisecond
-	// askAgainAfter is how long a silent server of etcd may hold up a read, before the next one is asked too.
-	askAgainAfter = 20 * time.Millisecond
+	// askAgainAfter is how much longer than twice the last read a read may take, before it is sent to the next server too.
+	askAgainAfter = 5 * time.Millisecond
 	// watchPatience is how long the watch may take to bring what a read has shown.
 	watchPatience = 100 * time.Millisecond
 )
@@ -58,34 +58,41 @@ func (c *Cluster) Confirm(done Confirmed) {
 
 func (a *agent) serveConfirmations(ctx context.Context) {
 	cs := &a.cluster.confirmations
-	for {
+	for patience := askAgainAfter; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-cs.wanted:
 		}
-		waiting, next := cs.take(), time.Now().Add(confirmEvery)
+		waiting, began := cs.take(), time.Now()
 		if len(waiting) == 0 {
 			continue
 		}
-		view, err := a.confirm(ctx)
+		view, err := a.confirm(ctx, patience)
+		// A read that was sent again says nothing of how long one takes, so then the patience grows only slowly.
+		if took := time.Since(began); took < patience {
+			patience = min(patience, askAgainAfter+2*took)
+		} else {
+			patience = min(patience+patience/4, requestTimeout/4)
+		}
 		if err == nil {
 			err = view.disputed()
 		}
 		for _, done := range waiting {
 			done(view, err)
 		}
-		sleep(ctx, time.Until(next))
+		sleep(ctx, confirmEvery-time.Since(began))
 	}
 }
 
-func (a *agent) confirm(ctx context.Context) (view *View, err error) {
+// confirm returns a view that is at least as new as etcd's records were when it was called.
+func (a *agent) confirm(ctx context.Context, patience time.Duration) (view *View, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	keys := [...]string{tallyKey, decisionsKey}
 	var followed int64
 	a.state.read(func(r *records) { followed = r.revision })
-	reply, err := a.readSoonest(ctx, clientv3.OpGet(a.prefix+keys[0]), clientv3.OpGet(a.prefix+keys[1]))
+	reply, err := a.readSoonest(ctx, patience, clientv3.OpGet(a.prefix+keys[0]), clientv3.OpGet(a.prefix+keys[1]))
 	if err != nil {
 		return nil, fmt.Errorf("etcd does not answer: %w", err)
 	}
@@ -107,38 +114,13 @@ func (a *agent) confirm(ctx context.Context) (view *View, err error) {
 		view, err = a.state.view.Load(), a.state.outdated()
 		return true
 	}
-	patience, stop := context.WithTimeout(ctx, watchPatience)
+	watching, stop := context.WithTimeout(ctx, watchPatience)
 	defer stop()
-	if a.state.await(patience, caughtUp) != nil {
+	if a.state.await(watching, caughtUp) != nil {
 		wake.Up(a.startOver)
 		if a.state.await(ctx, caughtUp) != nil {
 			return nil, errors.New("etcd's latest changes have not arrived")
 		}
 	}
 	return view, err
-}
-
-// readSoonest asks one server of etcd after another, and returns the first answer.
-func (a *agent) readSoonest(ctx context.Context, reads ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		reply *clientv3.TxnResponse
-		err   error
-	}
-	answers := make(chan answer, 1)
-	for patience := askAgainAfter; ; patience += patience / 2 {
-		go func() {
-			reply, err := a.client.Load().Txn(ctx).Then(reads...).Commit()
-			select {
-			case answers <- answer{reply, err}:
-			default:
-			}
-		}()
-		select {
-		case first := <-answers:
-			return first.reply, first.err
-		case <-time.After(patience):
-		}
-	}
 }

@@ -277,12 +277,15 @@ func (a *agent) checkWatch(ctx context.Context) {
 				wake.Up(a.startOver)
 			}
 		})
-		reading, cancel := context.WithTimeout(ctx, requestTimeout)
-		reply, err := a.client.Load().Get(reading, a.prefix+editionKey)
-		if cancel(); err == nil && len(reply.Kvs) > 0 {
-			latest = reply.Kvs[0].ModRevision
-		} else {
-			latest = 0
+		latest = 0
+		reply, err := a.readSoonest(ctx, retryEvery, clientv3.OpGet(a.prefix+editionKey), clientv3.OpGet(a.prefix+tallyKey))
+		if err != nil {
+			continue
+		}
+		for _, read := range reply.Responses {
+			for _, key := range read.GetResponseRange().GetKvs() {
+				latest = max(latest, key.ModRevision)
+			}
 		}
 	}
 }

@@ -52,14 +52,12 @@ func Dial(cfg *config.Etcd) (*clientv3.Client, error) {
 
 // load reads every record. It returns what it could not decode apart from its own failure.
 func (a *agent) load(ctx context.Context) (unreadable, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	reply, err := a.client.Load().Get(ctx, a.prefix, clientv3.WithPrefix())
+	reply, err := a.readSoonest(ctx, retryEvery, clientv3.OpGet(a.prefix, clientv3.WithPrefix()))
 	if err != nil {
 		return nil, err
 	}
 	a.asked.Store(false)
-	unreadable = a.state.reset(reply.Header.Revision, changesOf(a.prefix, reply))
+	unreadable = a.state.reset(reply.Header.Revision, changesOf(a.prefix, (*clientv3.GetResponse)(reply.Responses[0].GetResponseRange())))
 	a.loads.Add(1)
 	a.state.notify()
 	return unreadable, nil

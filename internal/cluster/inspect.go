@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 )
 
@@ -14,6 +15,10 @@ type Inspection struct {
 	Marked config.Spec
 	// Alarm says that etcd takes no writes, and ends with the fix.
 	Alarm error
+	// Records has each shard's, if there is a cluster.
+	Records []protocol.Record
+	// Unvouched says that a node which starts now would doubt them, unless another runs.
+	Unvouched bool
 	// Strangers names, by shard, the replication connections that still lasted when the keepers last had them tied to no member.
 	Strangers [][]string
 }
@@ -38,5 +43,9 @@ func Inspect(ctx context.Context, cfg *config.Node) (Inspection, error) {
 		return found, err
 	}
 	found.Differences, found.Marked = cfg.Spec.Differences(*r.spec), marked(cfg.Spec, r.marks)
+	a := new(agent)
+	a.client.Store(client)
+	unbroken, err := a.unbroken(ctx, r.vigil)
+	found.Records, found.Unvouched = s.view.Load().Records, err == nil && !unbroken && r.watchedOver()
 	return found, r.checkStore(cfg, false)
 }

@@ -45,6 +45,7 @@ func (a *agent) join(ctx context.Context) error {
 	a.running.Go(func() { a.checkWatch(a.ctx) })
 	a.running.Go(func() { a.watchSpace(a.ctx) })
 	a.running.Go(func() { a.serveConfirmations(a.ctx) })
+	a.running.Go(func() { a.avoidSilentServers(a.ctx) })
 	a.running.Go(func() { a.restoreRecords(a.ctx) })
 
 	var alone, waits bool

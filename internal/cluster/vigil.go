@@ -12,16 +12,20 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// An etcd that is restored while no node runs brings back marks that have since been withdrawn, and no record shows that.
+// An etcd that is restored while no node runs brings back former primaries' records and withdrawn marks, and nothing in it shows that.
 // But etcd starts every lease's time afresh when it gets a leader, as it must after a restore. So two leases that were granted
 // apart have different times left only for as long as etcd has run on. Running nodes, which would notice a restore, replace a pair
-// that has drawn level. A starting node that finds one doubts every member's mark, until the operator repeats it.
+// that has drawn level. A starting node that finds one doubts every shard's record, until its keepers have heard all members,
+// and the members' marks, until the operator repeats them.
 
 const (
 	// vigilSeconds is the time of both leases, which is longer than any pause of a cluster.
 	vigilSeconds = 365 * 24 * 60 * 60
 	// vigilGap is the time between their grants. etcd reports whole seconds.
 	vigilGap = 3 * time.Second
+	// With its LeaseCheckpoint gates, etcd saves each lease's time left every five minutes, and resumes from that. A copy that is
+	// taken between the two leases' checkpoints shows a gap of minutes, and one from after them may show a second of rounding.
+	leastGap, mostGap = vigilGap - time.Second, vigilGap + 2*time.Second
 )
 
 type vigil struct {
@@ -80,16 +84,20 @@ func (a *agent) unbroken(ctx context.Context, v vigil) (bool, error) {
 		return false, err
 	}
 	late, err := a.client.Load().TimeToLive(ctx, v.Late)
-	return err == nil && early.TTL > 0 && late.TTL > early.TTL, err
+	if err != nil {
+		return false, err
+	}
+	gap := time.Duration(late.TTL-early.TTL) * time.Second
+	return early.TTL > 0 && leastGap <= gap && gap <= mostGap, nil
 }
 
-// keepVigil has the first node that is in touch renew the vigil. It does not wait for a mark, which would be in doubt until then.
+// keepVigil has the first node that is in touch renew the vigil. It does not wait for a mark or a record, which would be in doubt until then.
 func (a *agent) keepVigil(ctx context.Context) {
-	for sleep(ctx, renewEvery) {
+	for ok := true; ok; ok = sleep(ctx, renewEvery) {
 		var old vigil
 		var wanted bool
 		a.state.read(func(r *records) {
-			old, wanted = r.vigil, a.connected.Load() && !r.behind && !a.state.foreign
+			old, wanted = r.vigil, a.connected.Load() && a.state.outdated() == nil
 			for id, alive := range r.alive {
 				wanted = wanted && (id >= a.cluster.self || alive.Starting)
 			}
@@ -114,7 +122,7 @@ func (a *agent) replaceVigil(ctx context.Context, old vigil) {
 	}
 	unused := vigil{Early: early.ID}
 	if late, err := client.Grant(ctx, vigilSeconds); err == nil {
-		if unused.Late = late.ID; a.commit(ctx, nil, put(vigilKey, unused)) == nil {
+		if unused.Late = late.ID; a.vouch(ctx, unused) == nil {
 			unused = old
 		}
 	}
@@ -122,26 +130,50 @@ func (a *agent) replaceVigil(ctx context.Context, old vigil) {
 	_, _ = client.Revoke(ctx, unused.Late)
 }
 
-// outstayVigil keeps a node that is to stop until a broken vigil has been replaced, since it may be the last that can vouch for the marks.
+// vouch stores a vigil, once etcd is seen to have all that this node knows.
+func (a *agent) vouch(ctx context.Context, v vigil) error {
+	if _, err := a.confirm(ctx, retryEvery); err != nil {
+		return err
+	}
+	return a.commit(ctx, nil, put(vigilKey, v))
+}
+
+// watchedOver reports whether a restore could bring back anything that would be believed.
+func (r *records) watchedOver() bool { return len(r.outMarks()) > 0 || len(r.believedRecords()) > 0 }
+
+// believedRecords has the present shards' records that are not doubted, by their keys.
+func (r *records) believedRecords() map[string]storedRecord {
+	believed := map[string]storedRecord{}
+	for shard := range keyspace.Shard(len(r.spec.Shards)) {
+		key := r.primaryKey(shard)
+		if record := r.primaries[key]; record.Count > 0 && !record.Doubted {
+			believed[key] = record
+		}
+	}
+	return believed
+}
+
+// outstayVigil keeps a node that is to stop until a broken vigil has been replaced, since it may be the last that can vouch for etcd.
 func (a *agent) outstayVigil(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*vigilGap)
 	defer cancel()
 	var found vigil
-	var marks doubts
-	if a.state.read(func(r *records) { found, marks = r.vigil, r.outMarks() }); len(marks) == 0 {
+	var needed bool
+	if a.state.read(func(r *records) { found, needed = r.vigil, r.watchedOver() }); !needed {
 		return
 	}
 	if unbroken, err := a.unbroken(ctx, found); err == nil && !unbroken {
-		_ = a.state.await(ctx, func(r *records) bool { return r.vigil != found }) // a later node then doubts the marks
+		_ = a.state.await(ctx, func(r *records) bool { return r.vigil != found }) // a later node then has its doubts
 	}
 }
 
-// checkVigil doubts the marks if etcd may have gone back unseen. Nodes that run get the time to show that it has not.
+// checkVigil doubts the records and marks if etcd may have gone back unseen. Nodes that run get the time to show that it has not.
 func (a *agent) checkVigil(ctx context.Context, alone bool) error {
 	var found vigil
-	var marks doubts
-	a.state.read(func(r *records) { found, marks = r.vigil, r.outMarks() })
-	if len(marks) == 0 || found == (vigil{}) {
+	var needed bool
+	a.state.read(func(r *records) { found, needed = r.vigil, r.watchedOver() })
+	// A cluster has no vigil for its first seconds, in which its nodes are starting.
+	if !needed || found == (vigil{}) && !alone {
 		return nil
 	}
 	unbroken, err := a.unbroken(ctx, found)
@@ -151,9 +183,23 @@ func (a *agent) checkVigil(ctx context.Context, alone bool) error {
 	if !alone {
 		waiting, cancel := context.WithTimeout(ctx, 3*vigilGap)
 		defer cancel()
-		if a.state.await(waiting, func(r *records) bool { return r.vigil != found || len(r.outMarks()) == 0 }) == nil {
+		if a.state.await(waiting, func(r *records) bool { return r.vigil != found || !r.watchedOver() }) == nil {
 			return nil
 		}
 	}
-	return a.commit(ctx, nil, put(doubtedKey, marks))
+	var marks doubts
+	a.state.read(func(r *records) { marks = r.outMarks() })
+	if len(marks) > 0 && found != (vigil{}) {
+		if err := a.commit(ctx, nil, put(doubtedKey, marks)); err != nil {
+			return err
+		}
+	}
+	a.log.Warn("etcd was restarted or restored while no node ran, so each shard needs an answer from every member, or freshet promoted")
+	return a.rewriteRecords(ctx, func(r *records) map[string]storedRecord {
+		doubted := r.believedRecords()
+		for key, record := range doubted {
+			doubted[key] = beginLine(record.Doubt())
+		}
+		return doubted
+	})
 }

@@ -59,3 +59,59 @@ func TestAMarkDoesNotComeBackWithASnapshotFromAReleaseWithoutVigils(t *testing.T
 	}
 	knownbug.Expect(t, "TF6", broken)
 }
+
+func TestARecordIsDoubtedOnlyIfEtcdMayHaveGoneBackUnseen(t *testing.T) {
+	w := newWorld(t)
+	r := w.newRoute()
+	start := func() *Cluster { return w.joinWith("a", r.addr, store) }
+	a := start()
+	old := name(t, a, 0, 0)
+	awaitVigil(t, a)
+	a.Close()
+	a = start()
+	awaitRecord(t, a, old)
+
+	restore := w.snapshot(r) // which restarts etcd
+	awaitVigil(t, a)
+	awaitRecord(t, a, old)
+	latest := name(t, a, 0, 1)
+	a.Close()
+	a = start()
+	awaitRecord(t, a, latest)
+
+	a.Close()
+	restore()
+	awaitRecord(t, start(), old.Doubt())
+}
+
+func TestARunningNodeUndoesTheRestoreOfARecord(t *testing.T) {
+	w := newWorld(t)
+	r := w.newRoute()
+	a := w.joinWith("a", r.addr, store)
+	old := name(t, a, 0, 0)
+	awaitVigil(t, a)
+	restore := w.snapshot(r)
+	awaitRecord(t, a, old)
+	latest := name(t, a, 0, 1)
+	restore()
+	b := w.joinWith("b", r.addr, store)
+	if got := b.View().Records[0]; got.Count < latest.Count {
+		t.Errorf("a node started with %+v", got)
+	}
+	awaitRecord(t, a, latest)
+	awaitRecord(t, b, latest)
+}
+
+// With lease checkpoints, a restored copy may have the first lease's checkpoint and not the second's.
+func TestAGapThatACheckpointHasLeftIsNoVigil(t *testing.T) {
+	w := newWorld(t)
+	a := w.join("a")
+	early, err := w.client.Grant(t.Context(), vigilSeconds-300)
+	must(t, err)
+	late, err := w.client.Grant(t.Context(), vigilSeconds)
+	must(t, err)
+	unbroken, err := a.agent.unbroken(t.Context(), vigil{early.ID, late.ID})
+	if must(t, err); unbroken {
+		t.Error("it is taken for unbroken")
+	}
+}
