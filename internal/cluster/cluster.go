@@ -49,6 +49,8 @@ type Options struct {
 	CheckReach CheckReach
 	// OtherPrimary, if set, is asked about a file that differs from the one which founded the cluster.
 	OtherPrimary OtherPrimary
+	// ReachedEtcd, if set, is called when etcd has first answered.
+	ReachedEtcd func()
 }
 
 // CheckChange is given the store's description before and after a change, marks included.
@@ -87,6 +89,9 @@ type Cluster struct {
 	// following is the view that this node's keepers have, if it has any yet.
 	following atomic.Pointer[View]
 
+	// lingers is for aliveRecord.Lingers.
+	lingers atomic.Bool
+
 	confirmations confirmations
 	// slowServer says that a server of etcd has kept a read waiting.
 	slowServer chan struct{}
@@ -117,7 +122,7 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 	}
 
 	c.agent = newAgent(c, options.Peers)
-	if err := c.agent.join(ctx); err != nil {
+	if err := c.agent.join(ctx, options.ReachedEtcd); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("join the cluster as %q: %w", c.self, err)
 	}
@@ -133,6 +138,13 @@ func (c *Cluster) Changed() <-chan struct{} { return c.state.changed }
 // Following says that this node's keepers act on a view, and on none before it.
 func (c *Cluster) Following(view *View) {
 	if c.following.Store(view); c.agent != nil {
+		wake.Up(c.agent.wake)
+	}
+}
+
+// Linger says whether some keeper of this node awaits its restart with an earlier list of members. It must come before Following.
+func (c *Cluster) Linger(lingers bool) {
+	if c.lingers.Swap(lingers) != lingers && c.agent != nil {
 		wake.Up(c.agent.wake)
 	}
 }

@@ -23,7 +23,7 @@ import (
 const greetedAtOnce = 32
 
 // join writes nothing to an existing cluster's records until it knows that they are this node's.
-func (a *agent) join(ctx context.Context) error {
+func (a *agent) join(ctx context.Context, reached func()) error {
 	cfg := a.cluster.config.Load()
 	var unreadable error
 	err := a.persist(ctx, func() error {
@@ -34,6 +34,9 @@ func (a *agent) join(ctx context.Context) error {
 		}
 		return err
 	})
+	if err == nil && reached != nil {
+		reached()
+	}
 	if err == nil {
 		err = a.persist(ctx, func() error { return a.checkPrefix(ctx) })
 	}

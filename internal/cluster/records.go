@@ -105,6 +105,8 @@ type aliveRecord struct {
 	Starting bool `json:"starting,omitempty"`
 	// Follows says that the node's keepers have left the rosters that were replaced, and taken the decisions, up to this revision.
 	Follows int64 `json:"follows,omitempty"`
+	// Lingers says that one of them still proves by an earlier list of members, though it spends under no such roster.
+	Lingers bool `json:"lingers,omitempty"`
 	// StandsIn lists the shards that the node keeps because their usual keepers cannot.
 	StandsIn []keyspace.Shard `json:"stands_in,omitempty"`
 }

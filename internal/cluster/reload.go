@@ -269,7 +269,7 @@ func (c *Cluster) writeSpec(ctx context.Context, at occasion, plan func(*records
 // accident, since the default number of buckets is the number of shards.
 func keepsRouting(was, is config.Spec) error {
 	same := func(a, b keyspace.Routing) bool {
-		return a.By == b.By && a.Buckets == b.Buckets && a.Function == b.Function && slices.Equal(a.Bounds, b.Bounds)
+		return a.By == b.By && a.Buckets == b.Buckets && a.Function == b.Function && slices.Equal(a.Bounds, b.Bounds) && a.From == b.From
 	}
 	if was.Routing.Buckets == 1 && len(was.Shards) == 1 {
 		if len(is.Shards) == 1 {

@@ -224,10 +224,11 @@ func (a *agent) settle(ctx context.Context) error {
 	var changes []change
 	calm := map[int64]int{}
 	a.state.read(func(r *records) {
+		lingers := slices.ContainsFunc(slices.Collect(maps.Values(r.alive)), func(alive aliveRecord) bool { return alive.Lingers })
 		for key, rosters := range r.former {
 			if revision := r.revisions[key]; len(rosters) > 0 && r.allFollow(revision) {
 				// What does not fit in one transaction is left for the next, of this node or another.
-				if calm[revision] = a.calm[revision] + 1; calm[revision] >= settleAfter && len(changes) < maxOperations {
+				if calm[revision] = a.calm[revision] + 1; calm[revision] >= settleAfter && !lingers && len(changes) < maxOperations {
 					conditions, changes = append(conditions, a.unchanged(key, revision)), append(changes, put(key, []roster{}))
 				}
 			}

@@ -88,6 +88,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			r.stop()
 		}
 	}
+	n.cluster.Linger(slices.ContainsFunc(slices.Collect(maps.Values(after)), func(r *runner) bool { return r.staleAt != 0 }))
 }
 
 // noteReplicas remembers which shards have had replicas, in the node's time or by etcd's record of before.
