@@ -43,9 +43,6 @@ type waiter struct {
 
 // Await implements Reader.
 func (c *Cache) Await(now clock.Instant, read *Read, deadline clock.Instant, caller Caller) {
-	if why := c.knowledge.Layout().DoubtsAbsence(read.Key); why != "" {
-		caller = neverAbsent{caller, why}
-	}
 	w := &waiter{Read: *read, caller: caller, deadline: deadline}
 	w.Key, w.Token = bytes.Clone(read.Key), nil
 	if read.Mode != Bounded {
@@ -76,9 +73,9 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 			return
 		}
 		if r := l.Route(bucket); r == nil {
-			reason = l.Unrouted(bucket)
+			reason = l.Unrouted(key, bucket)
 		} else if s := c.shard(r.Shard); s == nil || l.Withholds(s.feed.Published.Load()) {
-			reason = l.Unrouted(bucket)
+			reason = l.Unrouted(key, bucket)
 		} else if l.Doubts(s.feed.Published.Load(), w.terms()) {
 			if reason = inDoubt; s.feed.Published.Load().Solo {
 				c.withShard(r.Shard, func(s *shard) { s.keepers.AskForDial(now, w.Arrived) })

@@ -71,10 +71,6 @@ type Cache struct {
 	pressure  pressure
 	strays    fresh.Strays
 	warmer    *warm.Warmer
-	// inquiries, watched and adopted belong to CheckPlacement. The last has the rows that the cluster knows to be misplaced.
-	inquiries map[shardTable]*inquiry
-	watched   map[shardTable]round
-	adopted   map[shardTable]adoption
 	siblings  *sibling.Siblings
 	// pasts are for the shards of the first Configure.
 	pasts []protocol.Past
@@ -84,7 +80,7 @@ var _ Reader = (*Cache)(nil)
 
 // New returns a cache that holds no slot until it is configured.
 func New(options Options) *Cache {
-	c := &Cache{memory: options.Memory, seed: options.Seed, send: options.Send, lose: options.Lose, adopted: map[shardTable]adoption{}}
+	c := &Cache{memory: options.Memory, seed: options.Seed, send: options.Send, lose: options.Lose}
 	if c.lose == nil {
 		c.lose = func(Loss) {}
 	}
@@ -120,6 +116,7 @@ func (c *Cache) Configure(now clock.Instant, cfg Config) {
 		l.Hold(cfg.Map.Held(c.warmer.Self))
 		l.AwaitAccounts(now, len(published))
 		l.Resize(published)
+		l.Expect(cfg.Spec.Tables)
 		l.BypassTables = cfg.BypassTables
 	})
 	c.shards.Store(&shards)

@@ -15,6 +15,8 @@ type Explanation struct {
 	Routed bool            `json:"routed"`
 	Bucket keyspace.Bucket `json:"bucket"`
 	Shard  keyspace.Shard  `json:"shard"`
+	// Reference says that the key's table is whole on every shard, and so in no bucket.
+	Reference bool `json:"reference,omitempty"`
 	// Version is the entry's position in the log, or its bounds. It is empty if there is no entry.
 	Version string `json:"version,omitempty"`
 	// Served says that the read would be answered from memory now, and Reason why or why not.
@@ -34,9 +36,12 @@ func (c *Cache) Explain(now clock.Instant, key string) Explanation {
 	}
 	r := l.Route(bucket)
 	if r == nil {
-		return Explanation{Reason: l.Unrouted(bucket)}
+		return Explanation{Reason: l.Unrouted(key, bucket)}
 	}
 	x := Explanation{Routed: true, Bucket: bucket, Shard: r.Shard, Reason: "there is no entry, so a read would fill it"}
+	if _, whole := l.ReferenceFrom(key); whole {
+		x.Reference, x.Bucket = true, 0
+	}
 	if table := l.Facts[r.Shard].Table(key); table != nil && table.Problem != "" {
 		x.Reason = table.Problem
 		return x
@@ -55,7 +60,8 @@ func (c *Cache) Explain(now clock.Instant, key string) Explanation {
 		x.Version += " to " + meta.Upper.String()
 	}
 	var answer Answer
-	x.Served = c.serve(ref, slot, &Read{Key: []byte(key), Arrived: now}, &answer) != nil
+	decided := c.judge(&meta, slot, &Read{Key: []byte(key), Arrived: now}, &answer) != nil
+	x.Served = decided && answer.Status != Refused
 	switch _, v := c.knowledge.Locate(slot, []byte(key), &meta); {
 	case v == nil && l.Owner(slot, &meta) != nil && meta.Timeline != l.View(r.Shard).History.Timeline:
 		x.Reason = "the entry may be from beyond a failover's fork, so a read would fill it"
@@ -63,6 +69,8 @@ func (c *Cache) Explain(now clock.Instant, key string) Explanation {
 		x.Reason = "the entry was dropped by a move, a restore, a change to its table or freshet drop, so a read would fill it"
 	case x.Served:
 		x.Reason = fmt.Sprintf("the entry reflects every write acknowledged over %v ago", now.Add(v.Usable()).Sub(answer.FreshUntil).Round(time.Millisecond))
+	case decided:
+		x.Reason = answer.Reason
 	case v.Bypass || l.Bypasses([]byte(key)):
 		x.Reason = "bypass is on, so every read goes to the origin"
 	case !v.Tracks([]byte(key), &meta):

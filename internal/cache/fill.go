@@ -120,9 +120,6 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 	if result.ByPrimary {
 		s.feed.HeardPrimary(now)
 	}
-	if result.Outcome == origin.Vacant {
-		s.feed.Vacated(result)
-	}
 	meta, usable := s.feed.Recognize(l, entry, result.OwnHorizon)
 	if result.LastCommit != 0 {
 		s.feed.View().Lower([]byte(entry.Key), &meta, max(result.LastCommit, s.feed.Need(entry.Key)))
@@ -141,14 +138,12 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 	s.counts.fills.Add(1)
 	asked := wq.want.first
 	wq.want = want{seen: result.Lease}
-	bypassed := s.feed.View().Bypass || l.Bypasses([]byte(entry.Key))
 	s.waiting.dismiss(now, wq, func(w *waiter) bool {
-		if bypassed && usable && w.Arrived > result.Asked {
-			return false // the origin may have been read before this read came
-		}
 		var pass fresh.Pass
-		if usable && l.Satisfy(s.feed.View(), fresh.OwnEvidence(&meta, result.Certain), w.terms(), &pass) {
-			s.waiting.answer(w, answerWith(&meta, entry.Row, pass))
+		if usable && l.Satisfy(s.feed.View(), fresh.OwnEvidence(&meta, result), w.terms(), &pass) {
+			answer := Answer{Row: entry.Row}
+			answer.decide(&pass)
+			s.waiting.answer(w, answer)
 			return true
 		}
 		if s.waiting.answerFromMemory(w, wq.slot) {

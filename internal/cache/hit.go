@@ -1,12 +1,9 @@
 package cache
 
 import (
-	"fmt"
-
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // Try implements Reader.
@@ -21,11 +18,12 @@ func (c *Cache) tryUnlocked(read *Read, answer *Answer) bool {
 		return false
 	}
 	s := c.judge(&entry.Meta, entry.Slot, read, answer)
-	if s == nil {
+	if s == nil || answer.Status == Refused {
 		return false
 	}
 	// The shard's view was read after the entry, and may cover a change to it, unless the entry still holds.
-	if answer.setRow(statusOf(&entry.Meta), entry.AppendRow(answer.Row[:0])); !entry.Held() {
+	answer.Row = entry.AppendRow(answer.Row[:0])
+	if !entry.Held() {
 		return false
 	}
 	if c.memory.CountGlimpsed(read.Batch, &entry) {
@@ -60,17 +58,20 @@ func (c *Cache) tryLocked(read *Read, answer *Answer) bool {
 	}
 	var meta memory.Meta
 	ref.ReadMeta(&meta)
-	s, status := c.judge(&meta, slot, read, answer), statusOf(&meta)
+	s := c.judge(&meta, slot, read, answer)
 	switch {
 	case s == nil:
 		heat := ref.Heat()
 		ref.Release()
 		return c.shed(read, heat, answer)
-	case read.Borrows && status != Invalid:
-		answer.lender, answer.own = ref, answer.Row
-		answer.setRow(status, ref.Row())
+	case answer.Status == Refused:
+		ref.Release()
+		s.counts.refused.Add(1)
+		return true
+	case read.Borrows && answer.Status != Invalid:
+		answer.lender, answer.own, answer.Row = ref, answer.Row, ref.Row()
 	default:
-		answer.setRow(status, append(answer.Row[:0], ref.Row()...))
+		answer.Row = append(answer.Row[:0], ref.Row()...)
 		ref.Release()
 	}
 	read.Tally.add(s)
@@ -93,17 +94,7 @@ func (a *Answer) setRefusal(status Status, why refusal) {
 	a.Row, a.Token, a.FreshUntil = a.Row[:0], a.Token[:0], 0
 }
 
-// serve answers with a copy of an entry if it can, and returns the entry's shard if it did.
-func (c *Cache) serve(ref memory.Ref, slot keyspace.Slot, read *Read, answer *Answer) *shard {
-	meta := ref.Meta()
-	s := c.judge(&meta, slot, read, answer)
-	if s != nil {
-		answer.setRow(statusOf(&meta), append(answer.Row[:0], ref.Row()...))
-	}
-	return s
-}
-
-// judge asks package fresh whether an entry may answer a read. If so it fills in the answer's token and lifetime,
+// judge asks package fresh whether an entry may answer a read. If so it fills in all of the answer but its row,
 // and returns the entry's shard. Otherwise it returns nil.
 func (c *Cache) judge(meta *memory.Meta, slot keyspace.Slot, read *Read, answer *Answer) *shard {
 	pass := fresh.Pass{Token: answer.Token}
@@ -111,32 +102,12 @@ func (c *Cache) judge(meta *memory.Meta, slot keyspace.Slot, read *Read, answer 
 	if !ok {
 		return nil
 	}
-	answer.Token, answer.FreshUntil = pass.Token, pass.FreshUntil
+	answer.decide(&pass)
 	return c.shard(id)
 }
 
-// statusOf is the answer that an entry gives. That a row is too large is an answer like any other:
-// it is remembered until the row changes, and given only while it is fresh enough for the read.
-func statusOf(meta *memory.Meta) Status {
-	switch {
-	case meta.TooLarge:
-		return Invalid
-	case meta.Absent:
-		return Absent
-	}
-	return Found
-}
-
-var tooLarge = fmt.Sprintf("the row is larger than %d bytes; leave its big columns out of the table's columns", origin.MaxRowBytes)
-
-func (a *Answer) setRow(status Status, row []byte) {
-	if a.Status, a.Row, a.Reason = status, row, ""; status == Invalid {
-		a.Reason, a.Token, a.FreshUntil = tooLarge, a.Token[:0], 0
-	}
-}
-
-func answerWith(meta *memory.Meta, row []byte, pass fresh.Pass) Answer {
-	answer := Answer{Token: pass.Token, FreshUntil: pass.FreshUntil}
-	answer.setRow(statusOf(meta), row)
-	return answer
+// decide is the only source of Found and Absent, and it takes a pass, which only fresh.Layout.Satisfy gives.
+// It is small enough to be inlined in a hit.
+func (a *Answer) decide(pass *fresh.Pass) {
+	a.Status, a.Cause, a.Reason, a.Token, a.FreshUntil = pass.Status, pass.Cause, pass.Reason, pass.Token, pass.FreshUntil
 }

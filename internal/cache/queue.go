@@ -169,7 +169,7 @@ func (s *waiting) answerFromMemory(w *waiter, slot keyspace.Slot) bool {
 	switch row := ref.Row(); {
 	case !served:
 	case len(row) == 0 || w.Room == nil || w.Room.Reserve(len(row)):
-		answer.setRow(statusOf(&meta), bytes.Clone(row))
+		answer.Row = bytes.Clone(row)
 	default:
 		answer.setRefusal(Refused, refusal{read.Overload, "the client has no room for the row"})
 	}
@@ -181,7 +181,11 @@ func (s *waiting) answerFromMemory(w *waiter, slot keyspace.Slot) bool {
 }
 
 func (s *waiting) answer(w *waiter, answer Answer) {
-	s.counts.waited.Add(1)
+	if answer.Status == Refused {
+		s.counts.refused.Add(1)
+	} else {
+		s.counts.waited.Add(1)
+	}
 	w.caller.Answer(answer)
 }
 

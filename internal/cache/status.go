@@ -2,8 +2,6 @@ package cache
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -71,16 +69,7 @@ func (s *shard) status(now clock.Instant) ShardStatus {
 	}
 	l := s.cache.knowledge.Layout()
 	status.Buckets, status.Problems = s.feed.Facts.Ownership.Owned(), append(status.Problems, l.Disputes(s.id)...)
-	for _, table := range slices.Sorted(maps.Keys(s.feed.Unclaimed())) {
-		if why := l.Misplaced[table]; why != "" {
-			status.Problems = append(status.Problems, why)
-		}
-	}
-	for _, m := range l.Owners.Misplaced {
-		if m.Shard == s.id && m.Key != "" && !slices.Contains(status.Problems, m.Problem()) {
-			status.Problems = append(status.Problems, m.Problem())
-		}
-	}
+	status.Problems = append(status.Problems, l.Unconfined(s.id)...)
 	if s.feed.Facts.Catalog != nil {
 		for _, table := range s.feed.Facts.Catalog.Tables {
 			if table.Problem != "" {

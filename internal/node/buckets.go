@@ -9,12 +9,8 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
-// watchBuckets logs the moves since an earlier call, and rows that are not where routing looks. It
-// returns what to pass to the next call.
-func (n *node) watchBuckets(now clock.Instant, before []*origin.Ownership) []*origin.Ownership {
-	for _, problem := range n.cache.CheckPlacement(now) {
-		n.logger.Error("a row is on the wrong shard", "problem", problem)
-	}
+// watchBuckets logs the moves since an earlier call. It returns what to pass to the next call.
+func (n *node) watchBuckets(_ clock.Instant, before []*origin.Ownership) []*origin.Ownership {
 	after := n.cache.Ownership()
 	for shard := range min(len(before), len(after)) {
 		was, is := before[shard], after[shard]

@@ -29,7 +29,8 @@ func hasCode(err error, code string) bool {
 
 const (
 	emptyTrips = "CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint)"
-	copyRow    = "INSERT INTO trips VALUES (0, 0)"
+	firstRow   = "INSERT INTO trips VALUES (0, 0)"
+	copyRow    = "BEGIN; SET LOCAL freshet.mover = on; " + firstRow + "; COMMIT"
 )
 
 // halfCopy is a move of bucket 0, which has one row, that has not got to its release.
@@ -41,7 +42,7 @@ type halfCopy struct {
 func newMove(t *testing.T, l layout) *halfCopy {
 	l.shards, l.settings, l.schema = 2, "routing: {by: modulo}", emptyTrips
 	c := prepare(t, l)
-	c.shards[0].exec(copyRow)
+	c.shards[0].exec(firstRow)
 	return &halfCopy{tier: c, from: c.shards[0], to: c.shards[1]}
 }
 
@@ -101,7 +102,7 @@ func TestTakeRefusesAWriteThatTheOldShardsFailoverDiscarded(t *testing.T) {
 	check(t, h.from.CatchUp(t.Context()))
 	restore := h.from.snapshot(h.from.Replicas()...)
 	h.from.setRev(0, 1)
-	h.to.exec("INSERT INTO trips VALUES (0, 1)")
+	h.to.asMover("INSERT INTO trips VALUES (0, 1)")
 	h.from.Primary().Kill()
 	restore()
 	h.from.failOver()
@@ -110,7 +111,7 @@ func TestTakeRefusesAWriteThatTheOldShardsFailoverDiscarded(t *testing.T) {
 	if err := h.to.Primary().Exec(t.Context(), take); !hasCode(err, "FR001") {
 		t.Fatalf("with a discarded write in the copy, the take gave %v", err)
 	}
-	h.to.setRev(0, 0)
+	h.to.asMover("UPDATE trips SET rev = 0")
 	h.to.exec(take)
 }
 
@@ -118,19 +119,17 @@ func TestACommitOnAShardThatDoesNotOwnItsKeyIsReported(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}"})
 	commit := func(s *shard, id int) error {
-		tx, err := pgtest.Connect(t, s.Primary().DSN).Begin(t.Context())
-		check(t, err)
-		_, err = tx.Exec(t.Context(), "UPDATE trips SET rev = rev + 1 WHERE id = $1", id)
-		check(t, err)
-		return c.client.NewSession().Commit(t.Context(), tx, tripKey(id))
+		return commit(t.Context(), pgtest.Connect(t, s.Primary().DSN), c.client.NewSession(), fmt.Sprint("UPDATE trips SET rev = rev + 1 WHERE id = ", id), tripKey(id))
 	}
+	// While the shard has a copy of the row, the write fails. Once that is deleted, it matches no row, and only the token can tell.
 	reported := func(s *shard, id int) {
 		t.Helper()
-		if err := commit(s, id); !errors.Is(err, freshet.ErrWrongShard) || errors.Is(err, freshet.ErrNotCommitted) || freshet.Retryable(err) {
-			t.Errorf("got %v", err)
+		if err := commit(s, id); !hasCode(err, notOpen) {
+			t.Errorf("with a copy of the row: %v", err)
 		}
-		if rev := pgtest.Value[int](t, s.Primary(), "SELECT rev FROM trips WHERE id = $1", id); rev != 1 {
-			t.Errorf("the row has revision %d", rev)
+		s.asMover(fmt.Sprint("DELETE FROM trips WHERE id = ", id))
+		if err := commit(s, id); !errors.Is(err, freshet.ErrWrongShard) || errors.Is(err, freshet.ErrNotCommitted) || freshet.Retryable(err) {
+			t.Errorf("with none: %v", err)
 		}
 	}
 	reported(c.shards[0], 1)

@@ -9,7 +9,6 @@ import (
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/node/admin"
@@ -221,21 +220,6 @@ func TestATemplateCopyFromBeforeAMoveIsNotTakenForTheSameRun(t *testing.T) {
 		old.exec("SELECT freshet.confirm()")
 		c.follows("trips:2", tripRow(2, 0))
 	})
-}
-
-func TestARowThatWasMisplacedWhileNoNodeRanIsNotCalledAbsent(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
-	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
-	c.start(1)
-	c.awaitFresh()
-	var refused bool
-	eventually(t, func() error {
-		_, err := c.client.Get(c.Context(), "trips:1")
-		refused = err != nil && strings.Contains(err.Error(), "is known to be absent")
-		return complain(err == nil || refused, "got %v", err)
-	})
-	knownbug.Expect(t, "K5", complain(refused, "a row on the wrong shard reads as absent"))
 }
 
 func TestASetUpThatIsDroppedAndMadeAgainAtOnceIsNoticed(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/node/admin"
 )
 
 // withholds waits until reads of a key are refused for a reason.
@@ -45,34 +44,6 @@ func TestABucketWithTwoOwnersIsNotServed(t *testing.T) {
 	c.follows("trips:3", tripRow(3, 1))
 }
 
-func TestNoRowIsCalledAbsentWhileOneIsOnTheWrongShard(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
-	c.shards[1].exec("INSERT INTO trips VALUES (1, 0)")
-	c.warm("trips:1", "trips:3")
-	reads := func(status admin.Status) uint64 { return status.Shards[1].Reads }
-
-	// A copy, as for a move, is no mistake.
-	before := c.total(reads)
-	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
-	eventually(t, func() error { return complain(c.total(reads) > before, "the owner has not been asked for the row") })
-	c.reads(c.client.Get, "trips:3", absent)
-
-	c.shards[0].exec("INSERT INTO trips VALUES (3, 0), (5, 0)")
-	const reason = `shard 0 has "trips:`
-	for _, key := range []string{"trips:3", "trips:5", "trips:7"} {
-		c.withholds(key, reason)
-	}
-	c.reads(c.client.Get, "trips:1", tripRow(1, 0))
-	c.prints(reason, c.nodes[0], "status")
-	c.logs("a row is on the wrong shard")
-
-	c.shards[1].exec("INSERT INTO trips VALUES (3, 0)")
-	c.shards[0].exec("DELETE FROM trips")
-	c.follows("trips:3", tripRow(3, 0))
-	c.follows("trips:5", absent)
-}
-
 func TestASlipTakesNeitherAShardNorAPrimaryOutOfService(t *testing.T) {
 	t.Parallel()
 	l := async
@@ -100,22 +71,4 @@ func TestASlipTakesNeitherAShardNorAPrimaryOutOfService(t *testing.T) {
 	c.command("reload")
 	c.awaitFresh()
 	c.follows("trips:1", tripRow(1, 0))
-}
-
-func TestACopyWithARowThatWasDeletedSinceIsNoMistake(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo}", schema: emptyTrips})
-	c.shards[1].exec("INSERT INTO trips VALUES (3, 0)")
-	c.shards[0].exec("INSERT INTO trips VALUES (1, 0), (3, 0), (5, 0)")
-	c.logs("a row is on the wrong shard")
-	c.follows("trips:2", absent)
-}
-
-func TestARowWrittenToABucketThatHasMovedAwayIsNotCalledAbsent(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, layout{shards: 2, settings: "routing: {by: modulo, buckets: 2, initial_shards: 1}", schema: emptyTrips})
-	c.shards[1].exec(c.shards[0].release("{1}"))
-	c.follows("trips:1", absent)
-	c.shards[0].exec("INSERT INTO trips VALUES (1, 0)")
-	c.withholds("trips:1", `shard 0 has "trips:1"`)
 }

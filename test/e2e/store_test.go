@@ -118,6 +118,12 @@ func (s *shard) exec(sql string, args ...any) {
 	pgtest.Exec(s.t, s.Primary(), sql, args...)
 }
 
+// asMover is exec for rows of buckets that the shard does not own.
+func (s *shard) asMover(sql string) {
+	s.t.Helper()
+	s.exec("BEGIN; SET LOCAL freshet.mover = on; " + sql + "; COMMIT")
+}
+
 func (s *shard) setRev(id, rev int) {
 	s.t.Helper()
 	s.exec("UPDATE trips SET rev = $2 WHERE id = $1", id, rev)

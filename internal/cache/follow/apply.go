@@ -40,8 +40,6 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 		s.next.Birthplace = report.History.System
 	}
 	before := s.Facts.Ownership
-	s.lookBack(now, report.Facts.Ownership)
-	s.noteReleases(report.Facts)
 	s.setFacts(*report.Facts)
 	if before != nil && before.Heritage != s.Facts.Ownership.Heritage {
 		// Its records were written anew, as from a dump. That is another run, though of the same server.
@@ -85,7 +83,7 @@ func (s *Shard) apply(now clock.Instant, feed *protocol.Feed) {
 				prefetched = s.prefetch(commit.Changes[i:], feed.Commits[c+1:])
 			}
 			prefetched--
-			s.applyChange(now, l, commit, &commit.Changes[i])
+			s.applyChange(l, commit, &commit.Changes[i])
 		}
 	}
 	v.Applied, v.Horizon = max(v.Applied, feed.To), max(v.Horizon, feed.Horizon)
@@ -120,17 +118,12 @@ func (s *Shard) sayByPrimary() {
 	}
 }
 
-func (s *Shard) applyChange(now clock.Instant, l *fresh.Layout, commit *origin.Commit, change *origin.Change) {
+func (s *Shard) applyChange(l *fresh.Layout, commit *origin.Commit, change *origin.Change) {
 	at, unasked := commit.End, len(commit.Changes) < bulkChanges
 	s.fence.note(change.Key, at)
-	s.noteWrite(l, change, at)
 	r := l.Route(change.Bucket)
 	if r == nil || r.Shard != s.id && !flaw.On(flaw.Ownership) {
-		s.noteUnclaimed(now, change, at)
-		return
-	}
-	if change.Op != origin.Put && len(l.Shards) > 1 {
-		s.deleted.note(now, change.Key)
+		return // It is a move's copy or clean-up, or of a reference table that is read from another shard.
 	}
 	table := s.Facts.Table(change.Key)
 	whole := change.Op != origin.Invalidate && table != nil && s.takesRows(commit, table) && s.follows(l, change.Slot) &&

@@ -29,10 +29,7 @@ type Shard struct {
 	next      fresh.View
 	Facts     protocol.Facts
 	losses
-	patches   map[string]*patch
-	unclaimed unclaimed
-	deleted   deletions
-	written   map[keyspace.Bucket]lastWrites
+	patches map[string]*patch
 
 	// copiedByPrimary is the highest position that came in a copy from a node which was fed by a primary.
 	// It is in doubt only until this node's own feed gets there, or nodes would keep each other doubting.
@@ -61,9 +58,7 @@ type sighting struct {
 func NewShard(id keyspace.Shard, knowledge *fresh.Knowledge, entries *memory.Memory, lose func(Loss)) *Shard {
 	s := &Shard{id: id, knowledge: knowledge, memory: entries, next: fresh.View{Shard: id}, slots: new(fresh.Slots)}
 	s.lose, s.lostAt, s.droppedAt = lose, map[Loss]clock.Instant{}, map[string]clock.Instant{}
-	s.patches, s.unclaimed.tables, s.written = map[string]*patch{}, strayTables{}, map[keyspace.Bucket]lastWrites{}
-	s.unclaimed.stranded = strayTables{}
-	s.unclaimed.releasedBy = map[keyspace.Bucket]wal.LSN{}
+	s.patches = map[string]*patch{}
 	s.publish()
 	return s
 }

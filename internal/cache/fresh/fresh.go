@@ -10,9 +10,13 @@
 //  3. If the read has a token, the entry is known to be current as far as the token's position. A horizon later than
 //     the read's arrival does as well, and is the only thing that does for a strict read: see Satisfy.
 //  4. If the read is strict, no failover that keeps a quorum's word can take the row back: see View.Certain.
+//  5. If it says that there is no such row, no other shard can have one: see DoubtsAbsence.
+//
+// Satisfy is the one door for rules 2 to 5. Every row and every absence passes it, from memory or from a fill, just before it is given.
 package fresh
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/memory"
@@ -20,6 +24,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -32,9 +37,13 @@ type Read struct {
 	Arrived clock.Instant
 }
 
-// Pass is what a read gets along with a value that may answer it. Token's buffer is reused.
+// Pass is all of a read's answer but the row. Token's buffer is reused.
 type Pass struct {
-	Token []byte
+	Status read.Status
+	// Cause and Reason explain a status other than Found and Absent. A fresher value would fare no better.
+	Cause  read.Cause
+	Reason string
+	Token  []byte
 	// FreshUntil is when the answer stops being within the staleness bound.
 	FreshUntil clock.Instant
 }
@@ -43,7 +52,7 @@ type Pass struct {
 // or checks afterwards that the entry has not changed.
 func (k *Knowledge) Hit(slot keyspace.Slot, meta *memory.Meta, r *Read, pass *Pass) (keyspace.Shard, bool) {
 	l, v := k.Locate(slot, r.Key, meta)
-	if v == nil || v.Bypass || l.Bypasses(r.Key) || meta.Absent && l.DoubtsAbsence(r.Key) != "" {
+	if v == nil {
 		return 0, false
 	}
 	var e Evidence
@@ -101,12 +110,16 @@ type Evidence struct {
 	// version is a position that a session must not go back behind, once it has seen the value.
 	version wal.Position
 	// certain is as in protocol.Result.
-	certain bool
+	certain          bool
+	absent, tooLarge bool
+	// asked is when the origin was asked for the value, or zero if it comes from memory.
+	asked clock.Instant
 }
 
 // OwnEvidence is what is known of a row from its fill alone.
-func OwnEvidence(meta *memory.Meta, certain bool) *Evidence {
-	return &Evidence{meta.Lower, meta.OwnHorizon, meta.OwnHorizon, versionOf(meta), certain}
+func OwnEvidence(meta *memory.Meta, result *protocol.Result) *Evidence {
+	return &Evidence{through: meta.Lower, fresh: meta.OwnHorizon, ownHorizon: meta.OwnHorizon, version: versionOf(meta),
+		certain: result.Certain, absent: meta.Absent, tooLarge: meta.TooLarge, asked: result.Asked}
 }
 
 func versionOf(meta *memory.Meta) wal.Position {
@@ -126,6 +139,7 @@ func (v *View) Evidence(key []byte, meta *memory.Meta, into *Evidence) {
 	}
 	// A hit would stall on the copy of a result that has just been written.
 	into.through, into.fresh, into.ownHorizon, into.version = through, fresh, meta.OwnHorizon, versionOf(meta)
+	into.absent, into.tooLarge = meta.Absent, meta.TooLarge
 }
 
 // Usable is how long a proof lets the node serve.
@@ -136,19 +150,44 @@ func (v *View) Usable() time.Duration {
 	return protocol.Usable
 }
 
-// Satisfy reports whether the evidence is enough for a read, and if so gives the pass its
-// token and its lifetime.
+// Satisfy reports whether the evidence is enough for a read, and if so fills in the pass.
 func (l *Layout) Satisfy(v *View, e *Evidence, r *Read, pass *Pass) bool {
 	pass.FreshUntil = e.fresh.Add(v.Usable())
 	if r.Arrived >= pass.FreshUntil && !flaw.On(flaw.Horizon) || l.Withholds(v) {
 		return false
 	}
+	if (v.Bypass || l.Bypasses(r.Key)) && !e.readFor(r) {
+		return false
+	}
 	if r.Mode == read.Bounded || len(r.Token) == 0 && r.Mode == read.Session && e.version.LSN <= v.Settled {
 		pass.Token = pass.Token[:0]
-		return true
+	} else if !l.satisfySession(v, e, r, pass) {
+		return false
 	}
-	return l.satisfySession(v, e, r, pass)
+	pass.Status = read.Found
+	if e.absent || e.tooLarge {
+		l.passWithoutRow(e, r, pass)
+	}
+	return true
 }
+
+var tooLarge = fmt.Sprintf("the row is larger than %d bytes; leave its big columns out of the table's columns", origin.MaxRowBytes)
+
+// passWithoutRow ends Satisfy for a value that is no row. That a row is too large is an answer like any other:
+// it is remembered until the row changes, and given only while it is fresh enough for the read.
+func (l *Layout) passWithoutRow(e *Evidence, r *Read, pass *Pass) {
+	switch doubt := l.DoubtsAbsence(r.Key); {
+	case e.tooLarge:
+		*pass = Pass{Status: read.Invalid, Reason: tooLarge, Token: pass.Token[:0]}
+	case doubt != "":
+		*pass = Pass{Status: read.Refused, Cause: read.ShardProblem, Reason: doubt, Token: pass.Token[:0]}
+	default:
+		pass.Status = read.Absent
+	}
+}
+
+// readFor reports whether the origin was read after a read arrived.
+func (e *Evidence) readFor(r *Read) bool { return e.asked != 0 && e.asked >= r.Arrived }
 
 // satisfySession holds the evidence against the read's token or its strictness, and writes the next token.
 func (l *Layout) satisfySession(v *View, e *Evidence, r *Read, pass *Pass) bool {

@@ -30,6 +30,8 @@ type Layout struct {
 	Facts  []protocol.Facts
 	Routes []Route
 	Tables map[string]*origin.Table
+	// references is indexed by shard.
+	references []Route
 	// otherKeys has the other ways in which shards describe a table's key, as during a migration.
 	otherKeys map[string][]*origin.Table
 
@@ -50,10 +52,7 @@ type Layout struct {
 	awaited map[keyspace.Shard]clock.Instant
 
 	BypassTables []string
-	// Misplaced says, by table, why none of its rows may be reported absent.
-	Misplaced map[string]string
-	// Lingering says the same of single keys, which their owner has just deleted and another shard still has.
-	Lingering map[string]string
+	confinement  confinement
 }
 
 // Slots is the set that this node holds.
@@ -166,10 +165,12 @@ func (l *Layout) Learn(id keyspace.Shard, facts protocol.Facts) {
 // Rewind takes the facts of a shard whose log now continues from an earlier position.
 func (l *Layout) Rewind(id keyspace.Shard, facts protocol.Facts, to wal.LSN) {
 	l.Learn(id, facts)
-	l.Routes = slices.Clone(l.Routes)
-	for b := range l.Routes {
-		if r := &l.Routes[b]; r.Shard == id && r.From > to {
-			r.Since, r.From = l.Generation, to
+	l.Routes, l.references = slices.Clone(l.Routes), slices.Clone(l.references)
+	for _, routes := range [][]Route{l.Routes, l.references} {
+		for i := range routes {
+			if r := &routes[i]; r.Shard == id && r.From > to {
+				r.Since, r.From = l.Generation, to
+			}
 		}
 	}
 }
@@ -179,7 +180,7 @@ func (l *Layout) Route(bucket keyspace.Bucket) *Route {
 	if int(bucket) < len(l.Routes) && l.Routes[bucket].Owned {
 		return &l.Routes[bucket]
 	}
-	return nil
+	return l.referenceRoute(bucket)
 }
 
 // Owner returns the shard of an entry, or nil if the entry has been dropped.

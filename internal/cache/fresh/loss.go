@@ -63,7 +63,7 @@ func (t *session) mayHaveBeenThere(l *Layout, part *token.Part, f fate) bool {
 		}
 	}
 	r := l.Route(bucket)
-	if r == nil || r.Epoch == origin.FirstEpoch {
+	if r == nil || r.Epoch <= origin.FirstEpoch {
 		return false // It has never moved.
 	}
 	// The log that had the take may be lost, and the move abandoned since. Later claims have then left no trace of it.

@@ -23,10 +23,11 @@ const (
 // what has been heard of the shards, so it should be called several times a second.
 func (k *Knowledge) Recall(seen origin.Owners) {
 	l := k.Layout()
-	if _, grown := l.Owners.Join(seen); grown || !slices.Equal(l.contacts, l.presentContacts()) {
+	if _, grown := l.Owners.Join(seen); grown || l.hasCorrections() || !slices.Equal(l.contacts, l.presentContacts()) {
 		k.Change(func(l *Layout) {
 			l.Owners, _ = l.Owners.Join(seen)
 			l.reroute()
+			l.correctRecord()
 		})
 	}
 }

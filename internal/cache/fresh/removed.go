@@ -131,7 +131,9 @@ func (r *removal) abandoned(l *Layout, part *token.Part, key []byte) bool {
 	}
 	own, _ := token.DecodeKey(nil, part.Key)
 	for _, key := range [][]byte{own, key} {
-		if bucket, err := l.Bucket(string(key)); err == nil {
+		if _, whole := l.ReferenceFrom(string(key)); whole {
+			return false
+		} else if bucket, err := l.Bucket(string(key)); err == nil {
 			if r.Buckets > 0 {
 				bucket = keyspace.Bucket(int(bucket) % r.Buckets)
 			}

@@ -54,6 +54,8 @@ func (l *Layout) reroute() {
 		}
 	}
 	l.Routes = routes
+	l.routeReferences()
+	l.findBreaches()
 }
 
 // claimedLately returns the buckets that shards which are not silent say they own.
@@ -69,8 +71,11 @@ func (l *Layout) claimedLately() map[keyspace.Bucket]bool {
 	return claimed
 }
 
-// Unrouted says why a bucket has no route.
-func (l *Layout) Unrouted(bucket keyspace.Bucket) string {
+// Unrouted says why a key's bucket has no route.
+func (l *Layout) Unrouted(key string, bucket keyspace.Bucket) string {
+	if from, whole := l.ReferenceFrom(key); whole {
+		return fmt.Sprintf("the table is read from shard %d, which is unreachable, not set up or not yet vouched for; see freshet status", from)
+	}
 	if _, contested := slices.BinarySearch(l.Contested, bucket); contested {
 		return "two shards say that they own the key; unless its range is moving just now, run freshet doctor"
 	} else if doubt := l.Doubted[bucket]; doubt != "" {
@@ -126,19 +131,4 @@ func (l *Layout) orphans() (buckets keyspace.Buckets) {
 		}
 	}
 	return buckets
-}
-
-// DoubtsAbsence says why a key's row may exist although its bucket's owner has none, if it may.
-func (l *Layout) DoubtsAbsence(key []byte) string {
-	for table, why := range l.Misplaced {
-		if inTable(key, table) {
-			return why
-		}
-	}
-	for _, m := range l.Owners.Misplaced {
-		if m.Key != "" && int(m.Shard) < len(l.Shards) && inTable(key, m.Table) && (!m.Lingers || m.Key == string(key)) {
-			return m.Problem()
-		}
-	}
-	return l.Lingering[string(key)]
 }

@@ -91,11 +91,18 @@ func (m *move) copyRows(ctx context.Context, ids []int64) error {
 		return err
 	}
 	return m.to.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		var replace pgx.Batch // one transaction
+		replace := moversBatch()
 		replace.Queue(deleteRows, ids)
 		replace.Queue("INSERT INTO "+Table+" SELECT * FROM json_populate_recordset(NULL::"+Table+", $1::text::json)", rows)
-		return conn.SendBatch(ctx, &replace).Close()
+		return conn.SendBatch(ctx, replace).Close()
 	})
+}
+
+// moversBatch begins one transaction that may write only to buckets which its shard does not own.
+func moversBatch() *pgx.Batch {
+	batch := new(pgx.Batch)
+	batch.Queue("SELECT set_config('freshet.mover', 'on', true)")
+	return batch
 }
 
 const deleteRows = "DELETE FROM " + Table + " WHERE id = ANY ($1)"
@@ -108,7 +115,9 @@ func (m *move) purge(ctx context.Context, sh *shard) error {
 	}
 	return sh.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		for ids := range slices.Chunk(slices.Sorted(maps.Keys(leftovers)), moveChunk) {
-			if _, err := conn.Exec(ctx, deleteRows, ids); err != nil {
+			batch := moversBatch()
+			batch.Queue(deleteRows, ids)
+			if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 				return err
 			}
 		}

@@ -31,13 +31,8 @@ type Change struct {
 	Slot   keyspace.Slot
 	Bucket keyspace.Bucket
 	Op     Op
-	// Gone says that an Invalidate stands for a deletion.
-	Gone bool
-	Row  []byte `codec:"borrowable"`
+	Row    []byte `codec:"borrowable"`
 }
-
-// Leaves reports whether the change may leave a row under its key.
-func (c *Change) Leaves() bool { return c.Op != Delete && !c.Gone }
 
 // TableChange says that rows of a table changed whose keys are not known.
 type TableChange struct {
@@ -79,7 +74,7 @@ func (c Commit) KeysOnly() Commit {
 	c.Changes = slices.Clone(c.Changes)
 	for i := range c.Changes {
 		change := &c.Changes[i]
-		change.Op, change.Gone, change.Row = Invalidate, !change.Leaves(), nil
+		change.Op, change.Row = Invalidate, nil
 	}
 	return c
 }

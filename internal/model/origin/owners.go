@@ -14,8 +14,8 @@ type Owners struct {
 	// Buckets is indexed by bucket, and Watches by shard.
 	Buckets []Owner
 	Watches []Watch
-	// Misplaced has at most one row for each shard and table.
-	Misplaced []Misplaced `json:",omitempty"`
+	// Unconfined is indexed by shard.
+	Unconfined []Unconfined `json:",omitempty"`
 }
 
 // Run is a stretch of a shard's life without a restore, which would restart its primary, write its records anew or make another database.
@@ -93,8 +93,8 @@ func (o Owner) Holders() (shards []keyspace.Shard) {
 func (o Owners) Join(others Owners) (_ Owners, grown bool) {
 	buckets, moreBuckets := joinEach(o.Buckets, others.Buckets)
 	watches, moreWatches := joinEach(o.Watches, others.Watches)
-	misplaced, moreMisplaced := joinMisplaced(o.Misplaced, others.Misplaced)
-	return Owners{buckets, watches, misplaced}, moreBuckets || moreWatches || moreMisplaced
+	unconfined, moreUnconfined := joinEach(o.Unconfined, others.Unconfined)
+	return Owners{buckets, watches, unconfined}, moreBuckets || moreWatches || moreUnconfined
 }
 
 func joinEach[T interface {

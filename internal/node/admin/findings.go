@@ -195,7 +195,7 @@ func (s ShardStatus) Findings() (findings []Finding) {
 		} else if strings.Contains(problem, "the server that had this name") {
 			f.Remedy = "" // The problem has it, and freshet doctor looks only at listed servers.
 		} else if strings.Contains(problem, "is known to be absent; ") {
-			f.Remedy = "" // The problem has it, and freshet doctor only samples rows.
+			f.Remedy = "" // The problem has it.
 		} else if !s.Fresh && !s.probed() {
 			f.Remedy = askKeepers
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/edge/meter"
-	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/postgres"
 )
@@ -91,12 +90,10 @@ func TestStatusDoesNotAdviseToMarkTheLastMemberOut(t *testing.T) {
 	}
 }
 
-func TestStatusDoesNotSendTheOperatorToDoctorForARowThatANodeFound(t *testing.T) {
-	for _, stranded := range []bool{false, true} {
-		problem := origin.Misplaced{Table: "trips", Key: "trips:16", Stranded: stranded}.Problem()
-		got := ShardStatus{Fresh: true, Problems: []string{problem}}.Findings()
-		if len(got) != 1 || got[0].Problem != problem || got[0].Remedy != "" {
-			t.Errorf("got %+v", got)
-		}
+func TestStatusDoesNotSendTheOperatorToDoctorForAnUnconfinedTable(t *testing.T) {
+	const problem = "shard 1 may take rows of trips that belong on other shards, so none is known to be absent; run the output of freshet setup --shard 1 on its primary"
+	got := ShardStatus{Fresh: true, Problems: []string{problem}}.Findings()
+	if len(got) != 1 || got[0].Problem != problem || got[0].Remedy != "" {
+		t.Errorf("got %+v", got)
 	}
 }

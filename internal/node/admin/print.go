@@ -83,7 +83,9 @@ func PrintExplanation(w io.Writer, e Explanation, holders []Reply[Explanation]) 
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "key\t%s\n", oneLine(e.Key))
 	fmt.Fprintf(table, "slot\t%d, held by %s\n", e.Slot, names(e.Holders))
-	if e.Routed {
+	if e.Reference {
+		fmt.Fprintf(table, "shard\t%d (reference table), kept by %s\n", e.Shard, names(e.Keepers))
+	} else if e.Routed {
 		fmt.Fprintf(table, "shard\t%d (bucket %d), kept by %s\n", e.Shard, e.Bucket, names(e.Keepers))
 	}
 	for _, holder := range holders {

@@ -28,9 +28,9 @@ const (
 )
 
 // Memory is shared by the sets of one node. The zero Memory is ready, and safe for concurrent use.
-type Memory struct{ bytes, sampled atomic.Int64 }
+type Memory struct{ bytes atomic.Int64 }
 
-// Bytes is what the sets hold together, besides their samples.
+// Bytes is what the sets hold together.
 func (m *Memory) Bytes() int { return int(m.bytes.Load()) }
 
 // Set is the changes of one transaction, or of several. Each must end with Commit, Drop or a Take.
@@ -44,8 +44,6 @@ type Set struct {
 	hashes []origin.KeyHash
 	hashed []string
 	tables []origin.TableChange
-	// samples stays when the keys are given up.
-	samples samples
 }
 
 // NewSet returns an empty set.
@@ -65,8 +63,6 @@ func (s *Set) Add(change origin.Change) {
 		used = 0
 	}
 	if s.hashes != nil || len(s.list) >= MaxKeys || used >= memoryForKeys {
-		s.sampleList()
-		s.sample(change)
 		s.addHashes([]string{table}, origin.HashKey([]byte(change.Key)))
 		return
 	}
@@ -75,13 +71,6 @@ func (s *Set) Add(change origin.Change) {
 	}
 	s.list, s.rowBytes = append(s.list, change), s.rowBytes+len(change.Row)
 	s.resize(s.bytes + changeBytes + len(change.Key) + len(change.Row))
-}
-
-// sampleList comes before the list is given up.
-func (s *Set) sampleList() {
-	for _, change := range s.list {
-		s.sample(change)
-	}
 }
 
 func (s *Set) addHashes(tables []string, hashes ...origin.KeyHash) {
@@ -131,12 +120,6 @@ func (s *Set) Take(other *Set) {
 		s.AddTable(table)
 	}
 	if taken.hashes != nil {
-		s.sampleList()
-	}
-	for _, change := range taken.samples.list() {
-		s.sample(change)
-	}
-	if taken.hashes != nil {
 		s.addHashes(taken.hashed, taken.hashes...)
 	}
 	for _, change := range taken.list {
@@ -153,9 +136,6 @@ func (s *Set) Commit() origin.Commit {
 			return s.Names(table)
 		})
 	}
-	if s.samples.bytes > 0 {
-		commit.Changes = append(s.samples.list(), commit.Changes...)
-	}
 	if s.hashes != nil {
 		commit.Filter = origin.NewFilter(s.hashes)
 	}
@@ -166,7 +146,6 @@ func (s *Set) Commit() origin.Commit {
 // Drop empties the set.
 func (s *Set) Drop() {
 	s.resize(0)
-	s.chargeSamples(-s.samples.bytes)
 	*s = s.memory.NewSet()
 }
 

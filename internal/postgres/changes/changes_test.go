@@ -63,12 +63,7 @@ func TestManyBucketsDoNotCostABulkTransactionItsTables(t *testing.T) {
 			set.Add(origin.Change{Key: fmt.Sprintf("t%d:%060d", table, id), Bucket: keyspace.Bucket(id % 65536)})
 		}
 	}
-	commit, bytes, sampled := set.Commit(), 0, map[string]bool{}
-	for _, change := range commit.Changes {
-		table, _ := keyspace.TableName(change.Key)
-		bytes, sampled[table] = bytes+len(change.Key), true
-	}
-	if len(commit.Tables) > 0 || bytes > 4<<20 || len(sampled) != tables || memory.Bytes() != 0 {
-		t.Errorf("%d tables are dropped, %d have samples, whose keys take %d bytes, and %d bytes are left", len(commit.Tables), len(sampled), bytes, memory.Bytes())
+	if commit := set.Commit(); len(commit.Tables) > 0 || len(commit.Changes) > 0 || memory.Bytes() != 0 {
+		t.Errorf("%d tables are dropped, %d keys are listed, and %d bytes are left", len(commit.Tables), len(commit.Changes), memory.Bytes())
 	}
 }

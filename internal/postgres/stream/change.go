@@ -101,7 +101,6 @@ func (d *decoder) keyed(b *binding, row tuple, op origin.Op, keyOnly bool) (orig
 	change := origin.Change{Key: key, Slot: keyspace.SlotOf([]byte(key)), Bucket: bucket, Op: origin.Invalidate}
 	switch {
 	case keyOnly || b.row == nil:
-		change.Gone = op == origin.Delete
 	case op == origin.Delete:
 		change.Op = op
 	case d.current.WantsRows() && !slices.ContainsFunc(b.row, row.lacks):

@@ -1,0 +1,154 @@
+package fresh
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// That a key's owner has no such row means that there is none only if no other shard can have it. The interlock sees to
+// that: each shard confines a table's rows to its own buckets. Where some shard does not, the table's absences are refused.
+//
+// A shard that is down must not stop the others, so silence is no reason to refuse. But nor may it end a refusal:
+//
+//  1. Shard 1 loses the triggers of a table, and takes a row that belongs on shard 0.
+//  2. Shard 1 goes down, and the nodes restart.
+//  3. A node that went only by what it had heard itself would call the row absent.
+//
+// So the cluster remembers each shard's last word, and that counts while the shard is unheard or silent.
+
+// confinement is what a layout knows of that.
+type confinement struct {
+	// tables are the configured ones.
+	tables []config.Table
+	// said has each shard's origin.Catalog.Unconfined, and toldAt when it was last heard as the node put that on record.
+	said   []string
+	toldAt []clock.Instant
+	// breaches has one for each shard that does not confine a table, and doubts the first of each table.
+	breaches, doubts []breach
+}
+
+type breach struct {
+	// shard is everyShard if the configuration exempts the table.
+	shard      keyspace.Shard
+	table, why string
+}
+
+const everyShard keyspace.Shard = config.MaxShards
+
+// DoubtsAbsence says why a key's row may exist although its bucket's owner has none, if it may.
+func (l *Layout) DoubtsAbsence(key []byte) string {
+	for i := range l.confinement.doubts {
+		if b := &l.confinement.doubts[i]; inTable(key, b.table) {
+			return b.why
+		}
+	}
+	return ""
+}
+
+// Unconfined says which tables' absences are refused because of a shard, and how to end that.
+func (l *Layout) Unconfined(id keyspace.Shard) (problems []string) {
+	for _, b := range l.confinement.breaches {
+		if b.shard == id {
+			problems = append(problems, b.why)
+		}
+	}
+	return problems
+}
+
+// Expect takes the configured tables. It must come after Resize.
+func (l *Layout) Expect(tables []config.Table) {
+	l.confinement.tables = tables
+	l.findBreaches()
+}
+
+// findBreaches must follow any change of the tables, the facts, the contacts or the record.
+func (l *Layout) findBreaches() {
+	c := &l.confinement
+	c.said, c.breaches, c.doubts = make([]string, len(l.Facts)), nil, nil
+	if len(l.Facts) < 2 {
+		return
+	}
+	unconfined := make([][]string, len(l.Facts))
+	for id, facts := range l.Facts {
+		if facts.Catalog != nil {
+			c.said[id] = facts.Catalog.Unconfined()
+			unconfined[id] = origin.Unconfined{Tables: c.said[id]}.Names()
+		}
+		if !l.speaksForItself(id) {
+			unconfined[id] = append(unconfined[id], l.remembered(id).Names()...)
+		}
+	}
+	for _, table := range c.tables {
+		if found := breachesOf(table, unconfined); len(found) > 0 {
+			c.breaches, c.doubts = append(c.breaches, found...), append(c.doubts, found[0])
+		}
+	}
+}
+
+// breachesOf is given the unconfined tables of each shard.
+func breachesOf(table config.Table, unconfined [][]string) (found []breach) {
+	if table.Reference != nil {
+		return nil
+	}
+	if !table.Interlock.On() {
+		return []breach{{everyShard, table.Name, fmt.Sprintf("table %s has interlock: off, so a row that its owner lacks may be on another shard; "+
+			"to be told of absent rows, turn that on and run freshet setup on every shard", table.Name)}}
+	}
+	for id, names := range unconfined {
+		if slices.Contains(names, table.Name) {
+			found = append(found, breach{keyspace.Shard(id), table.Name, fmt.Sprintf("shard %d may take rows of %s that belong on other shards, so none is known to be absent; "+
+				"run the output of freshet setup --shard %[1]d on its primary", id, table.Name)})
+		}
+	}
+	return found
+}
+
+// speaksForItself reports whether the node's news of a shard outranks the cluster's record.
+func (l *Layout) speaksForItself(id int) bool {
+	return l.Facts[id].Catalog != nil && id < len(l.contacts) && !l.contacts[id].silent
+}
+
+func (l *Layout) remembered(id int) origin.Unconfined {
+	if id < len(l.Owners.Unconfined) {
+		return l.Owners.Unconfined[id]
+	}
+	return origin.Unconfined{}
+}
+
+// corrects reports whether the node should put a shard's word on record. It does so once for each time
+// that it hears the shard, or a node that is cut off would take turns with the others for as long as that lasts.
+func (l *Layout) corrects(id int) bool {
+	c := &l.confinement
+	if len(c.said) < 2 || id >= len(c.said) || !l.speaksForItself(id) || c.said[id] == l.remembered(id).Tables {
+		return false
+	}
+	return id >= len(c.toldAt) || l.Shards[id].Heard() > c.toldAt[id]
+}
+
+func (l *Layout) hasCorrections() bool {
+	for id := range l.Facts {
+		if l.corrects(id) {
+			return true
+		}
+	}
+	return false
+}
+
+// correctRecord must come after findBreaches.
+func (l *Layout) correctRecord() {
+	news, toldAt := make([]origin.Unconfined, len(l.Facts)), make([]clock.Instant, len(l.Facts))
+	copy(toldAt, l.confinement.toldAt)
+	for id := range l.Facts {
+		if l.corrects(id) {
+			news[id] = origin.Unconfined{Tables: l.confinement.said[id], Number: l.remembered(id).Number + 1}
+			toldAt[id] = l.Shards[id].Heard()
+		}
+	}
+	l.confinement.toldAt = toldAt
+	l.Owners, _ = l.Owners.Join(origin.Owners{Unconfined: news})
+}

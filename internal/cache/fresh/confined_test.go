@@ -1,0 +1,103 @@
+package fresh
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+var (
+	confined, unconfined = origin.Table{Confined: true}, origin.Table{}
+	noon                 = clock.Instant(time.Hour)
+)
+
+// nodeOfTable has two shards, of which it has heard the first, which confines the table.
+func nodeOfTable(table config.Table) *Knowledge {
+	k := new(Knowledge)
+	k.Change(func(l *Layout) {
+		l.Resize([]*Shard{{}, {}})
+		for id, s := range l.Shards {
+			s.Store(&View{Shard: keyspace.Shard(id)})
+		}
+		table.Name = "t"
+		l.Expect([]config.Table{table})
+	})
+	k.hearTable(noon, 0, confined)
+	return k
+}
+
+func (k *Knowledge) hearTable(at clock.Instant, id keyspace.Shard, table origin.Table) {
+	table.Name = "t"
+	k.Layout().Shards[id].SeeFacts(at)
+	k.Change(func(l *Layout) { l.Learn(id, protocol.Facts{Catalog: &origin.Catalog{Tables: []origin.Table{table}}}) })
+	k.Recall(origin.Owners{})
+}
+
+func (k *Knowledge) refusesAbsences() bool { return k.Layout().DoubtsAbsence([]byte("t:1")) != "" }
+
+func TestWhichAbsencesAreRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		table  config.Table
+		second origin.Table
+		want   string
+	}{
+		"confined":       {second: confined},
+		"unconfined":     {second: unconfined, want: "freshet setup --shard 1"},
+		"unfit":          {second: origin.Table{Problem: "no key", Relations: make([]origin.Relation, 1)}, want: "freshet setup --shard 1"},
+		"missing":        {second: origin.Table{Problem: "there is no table"}},
+		"reference":      {table: config.Table{Reference: new(config.Reference)}, second: unconfined},
+		"interlock: off": {table: config.Table{Interlock: config.InterlockOff}, second: confined, want: "interlock: off"},
+	} {
+		k := nodeOfTable(c.table)
+		k.hearTable(noon, 1, c.second)
+		if got := k.Layout().DoubtsAbsence([]byte("t:1")); (got == "") != (c.want == "") || !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %q", name, got)
+		}
+		if got := k.Layout().DoubtsAbsence([]byte("other:1")); got != "" {
+			t.Errorf("%s: another table gets %q", name, got)
+		}
+		if k.Change(func(l *Layout) { l.Resize(l.Shards[:1]) }); k.refusesAbsences() {
+			t.Errorf("%s: a lone shard's absences are refused", name)
+		}
+	}
+}
+
+func TestSilenceNeitherBeginsNorEndsARefusalOfAbsences(t *testing.T) {
+	witness, restarted, cutOff := nodeOfTable(config.Table{}), nodeOfTable(config.Table{}), nodeOfTable(config.Table{})
+	if restarted.refusesAbsences() {
+		t.Error("a shard that was never heard stops the others' absences")
+	}
+	later := noon.Add(time.Minute)
+	cutOff.hearTable(noon, 1, confined)
+	cutOff.hearTable(later, 0, confined)
+	witness.hearTable(noon, 1, unconfined)
+	for name, k := range map[string]*Knowledge{"restarted": restarted, "cut off": cutOff} {
+		if k.Recall(witness.Layout().Owners); !k.refusesAbsences() || len(k.Layout().Unconfined(1)) != 1 {
+			t.Errorf("a node that is %s ignores the record", name)
+		}
+	}
+
+	restarted.hearTable(later, 1, confined)
+	if cutOff.Recall(restarted.Layout().Owners); restarted.refusesAbsences() || cutOff.refusesAbsences() {
+		t.Error("the record outlasts the shard's repair")
+	}
+}
+
+func TestANodeThatHearsNoShardDoesNotTakeTurnsOverTheRecord(t *testing.T) {
+	stale, current := nodeOfTable(config.Table{}), nodeOfTable(config.Table{})
+	stale.hearTable(noon, 1, confined)
+	for round := range 10 {
+		current.Recall(stale.Layout().Owners)
+		current.hearTable(noon.Add(time.Duration(round)*time.Millisecond), 1, unconfined)
+		stale.Recall(current.Layout().Owners)
+	}
+	if got := stale.Layout().Owners.Unconfined[1]; got.Tables != "t" || got.Number > 3 {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -1,0 +1,38 @@
+package origin
+
+import (
+	"cmp"
+	"strings"
+)
+
+// Unconfined is the cluster's memory of the tables that one shard does not have Confined.
+type Unconfined struct {
+	// Tables has their names, with a space between each two. No name has one, and a list could not be compared.
+	Tables string `json:",omitempty"`
+	// Number counts the changes of Tables.
+	Number uint64 `json:",omitempty"`
+}
+
+// Names lists the tables.
+func (u Unconfined) Names() []string { return strings.Fields(u.Tables) }
+
+// Join returns the later of the two.
+func (u Unconfined) Join(other Unconfined) Unconfined {
+	if cmp.Or(cmp.Compare(other.Number, u.Number), cmp.Compare(other.Tables, u.Tables)) > 0 {
+		return other
+	}
+	return u
+}
+
+// Unconfined returns what the catalog shows, as Unconfined.Tables spells it. A table that does not exist holds no row, and is left out.
+func (c *Catalog) Unconfined() string {
+	var names []string
+	for i := range c.Tables {
+		t := &c.Tables[i]
+		missing := t.Problem != "" && len(t.Relations) == 0
+		if !t.Confined && !missing {
+			names = append(names, t.Name)
+		}
+	}
+	return strings.Join(names, " ")
+}
