@@ -112,6 +112,9 @@ func TestMistakesGetTheirLineAndCause(t *testing.T) {
 		shard("postgres://a,b/app"):  "names several hosts",
 		shard("members: [{out: 2}]"): "out: must be true or false",
 
+		shard("postgres://a/app?gssencmode=require"):                                "shards[0].url: has gssencmode=require",
+		shard("members: ['postgres://a?hostaddr=10.0.0.1', 'postgres://10.0.0.1']"): "members[1].url: is the same database",
+
 		shard("members:\n    - postgres://db/a\n    - postgres://db:5432/b"):               "line 5: shards[0].members[1].url: is the same server",
 		shard("members: [{name: A, url: 'postgres://a'}, {name: a, url: 'postgres://b'}]"): `"a" is used twice`,
 		shard("members: [{url: 'postgres://a', out: true}]"):                               "every member is out",

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/libpq"
 )
 
 // Lengths are checked apart, since counted repeats of \pC compile to megabytes.
@@ -251,8 +252,11 @@ func splitURL(text string) (stripped string, password Secret, db database, err e
 	if err != nil || u.Path == "" && strings.Contains(u.RawQuery, "@") {
 		return "", "", db, errSyntax
 	}
-	host, port := cmp.Or(query.Get("host"), u.Hostname()), cmp.Or(query.Get("port"), u.Port(), "5432")
-	if strings.Contains(u.Host+host, ",") {
+	if err := libpq.Check(query); err != nil {
+		return "", "", db, err
+	}
+	host, port := cmp.Or(query.Get("hostaddr"), query.Get("host"), u.Hostname()), cmp.Or(query.Get("port"), u.Port(), "5432")
+	if strings.Contains(u.Host+query.Get("host"), ",") {
 		return "", "", db, errors.New("names several hosts; list each as a member of its own")
 	}
 	if query.Has("sslpassword") {
