@@ -97,6 +97,7 @@ release waits for the release, which is usually already known. But if the old sh
 We considered telling the two cases apart by whether the old shard has been heard since. That serves wrong rows until it has been.
 
 ## Rows on the wrong shard
+This is the first design, which [confined-rows.md](confined-rows.md) replaces.
 
 | Option | Verdict |
 | --- | --- |

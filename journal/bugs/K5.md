@@ -10,12 +10,14 @@ Rows on another shard than `routing` names read as absent.
 A miss asks only the shard that the routing names.
 
 ## Fix
+A shard now refuses a row of another's bucket, whether or not a node runs. See [confined-rows.md](../confined-rows.md). What follows is the earlier fix, which is deleted.
+
 The set-up reads every key, tokens check theirs, and nodes refuse a table's absences once they see such a row written: see [moves.md](../moves.md).
 
 Later, three gaps were closed. A change that the feed only names, as in a transaction with DDL, counts as a written row unless it is marked as a deletion. A transaction that is too large to list
 keeps one written key for each table and bucket. And one misplaced row for each shard and table is kept in etcd's record of owners: every node then refuses, and those that hold its key watch for it to go.
 
-**Still open:** a row whose write no running node saw, or that is not the one that was looked at. A lone node also forgets at a restart.
+**What that left:** a row whose write no running node saw, or that is not the one that was looked at. A lone node also forgets at a restart.
 
 **An attempt at that was built, and undone** (74f55f7). A key read as absent only after every shard that might hold it had been asked. After a start or a gap in the stream that was every shard,
 until a scan of the table's keys, at a 32nd of the origin limit, had ended. That takes days for a large table.
@@ -34,8 +36,7 @@ After a gap, only a read of the key on every shard, or of all their keys, tells 
 A trigger could record such writes. It was not built: it would put Freshet in the path of every write, and cannot tell a move's copy.
 
 ## Cost
-A scan at the set-up, and at most one read a second for each table and shard. A misplaced row's key is stored in etcd.
+That of the triggers: see [confined-rows.md](../confined-rows.md).
 
 ## Test
-`TestEveryNodeAndEveryLaterOneKnowsOfAMisplacedRow`, `TestAMisplacedRowIsNoticedThoughTheFeedDoesNotCarryIt` and
-`TestNoRowIsCalledAbsentWhileOneIsOnTheWrongShard`. `TestARowThatWasMisplacedWhileNoNodeRanIsNotCalledAbsent` shows what is open.
+`TestAShardTakesNoRowOfAnothersBucketThoughNoNodeRuns` and `TestAbsencesAreRefusedUntilAShardConfinesItsTableAgain`.

@@ -16,4 +16,4 @@ They keep the last 16 and ask for one a second. One that the owner has clears th
 The refusal still lasts until a copied row is found, usually a second.
 
 ## Test
-`TestACopyWithARowThatWasDeletedSinceIsNoMistake`, which was still refused after a minute with one row kept.
+That mechanism is [deleted](../confined-rows.md). The history is now in `TestALateCopyOfDeletedRowsCausesNoRefusal`.

@@ -16,4 +16,4 @@ The set-up excuses them only in tables that were cached before. Nodes look into 
 A new table's leftovers of an old move must be deleted before the set-up.
 
 ## Test
-`TestANewTableIsCheckedInBucketsThatHaveMovedAway`, whose set-up passed without the fix, and `TestARowWrittenToABucketThatHasMovedAwayIsNotCalledAbsent`, which got an absence.
+`TestANewTableIsCheckedInBucketsThatHaveMovedAway`, whose set-up passed without the fix. A write to such a bucket is now [refused](../confined-rows.md): `TestNoWriteGetsInOnceAReleaseHasBegun`.

@@ -17,4 +17,4 @@ Forgetting rows at each gap would have been simpler, but would have called them 
 One more origin read a second for each table and shard, while there is such a row. The 16 remembered rows are cleared at one a second.
 
 ## Test
-`TestTheRefusalEndsThoughTheFeedDoesNotNameTheMisplacedRowsDeletion`. The tester's cases of a restart and of a slot that moved pass too.
+That mechanism is [deleted](../confined-rows.md). The history is now in `TestAShardTakesNoRowOfAnothersBucketThoughNoNodeRuns` and `TestAbsencesAreRefusedUntilAShardConfinesItsTableAgain`.

@@ -10,6 +10,8 @@ A subscription copied a bucket of short-lived rows, and was half a second late n
 One "absent" from the owner was proof of wrong routing, although the owner may have deleted the row after it was copied.
 
 ## Fix
+A copy now says that it is one, and nodes no longer judge such rows. See [confined-rows.md](../confined-rows.md). What follows is the earlier fix, which is deleted.
+
 A node remembers the keys that each shard deleted in the last 30 s. Such a row on another shard puts only its own key in doubt. The owner's "absent" counts
 only once its feed has had time to bring the deletion. The tester's case now answers all 600.
 
@@ -28,13 +30,11 @@ The same two runs had none refused, of 6,807 and 2,772. But a tester found two w
 Those are worse than a refusal, so the change was undone. The stalling copy then had 804 of 5,609 reads refused.
 On a crowded machine, a subscription with no stalls but with very short-lived rows had 2,807 of 4,663 refused, and 3,024 of 5,191 with the code from before the attempt.
 
-**What remains (open):** the table's absences are still refused, until a copied row is found on the owner, if the row arrives over 30 s or 16,384 deletions after its deletion, or the node did not see the deletion row by row,
+**What that left:** the table's absences are still refused, until a copied row is found on the owner, if the row arrives over 30 s or 16,384 deletions after its deletion, or the node did not see the deletion row by row,
 or the copy is late and has more than 16 rows that have yet to be checked. A node cannot tell the first two from misplaced rows. The last needs every such key to be remembered, by later nodes too.
 
 ## Cost
-With several shards, a map write for each deletion, and up to 32,768 hashes and times for each shard. The refusal for a misplaced row begins a poll or two later, and a second at most.
-A busy copy of short-lived rows overflows the 16, and so still meets this bug.
+That of the triggers: see [confined-rows.md](../confined-rows.md).
 
 ## Test
-`TestALateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` and `TestManyRowsThatLeaveTheirOwnerForAWrongShardDoNotReadAsAbsent`.
-`TestAVeryLateCopyOfADeletedRowHoldsUpOnlyItsOwnKey` failed while the excuse expired. `TestALateCopyOfManyDeletedRowsHoldsUpOnlyTheirOwnKeys` is expected to fail.
+`TestALateCopyOfDeletedRowsCausesNoRefusal`.

@@ -17,5 +17,4 @@ A table's record is ended or replaced no sooner than 10 s after its last change 
 After a restart a late copy refuses its table's absences until it goes. A refusal that recurs can last 10 s longer. The record still names one row for each shard and table.
 
 ## Test
-`TestLaterNodesKnowOfARowThatLeftItsOwnerForAWrongShard`.
-`TestABusyCopyChangesTheRecordOnlyAFewTimesAMinute` counts 600 changes in a minute without the limit on their rate.
+That mechanism is [deleted](../confined-rows.md). The history is now in `TestAShardTakesNoRowOfAnothersBucketThoughNoNodeRuns` and `TestAbsencesAreRefusedUntilAShardConfinesItsTableAgain`.

@@ -16,4 +16,4 @@ Such a row is kept until its table can be routed again. The recorded row is neve
 None.
 
 ## Test
-`TestAMisplacedRowIsRememberedWhileItsTableIsUnfit` and `TestPuttingAMisplacedRowInItsPlaceEndsTheRefusalThoughItsShardIsLost`.
+That mechanism is [deleted](../confined-rows.md). The history is now in `TestAShardTakesNoRowOfAnothersBucketThoughNoNodeRuns` and `TestAbsencesAreRefusedUntilAShardConfinesItsTableAgain`.

@@ -16,4 +16,4 @@ It is carried on only while the shard has such a row that is no late copy.
 None.
 
 ## Test
-`TestAnOldLateCopyDoesNotProlongTheRefusalForAnotherRow`.
+That mechanism is [deleted](../confined-rows.md). The history is now in `TestALateCopyOfDeletedRowsCausesNoRefusal`.

@@ -17,4 +17,4 @@ The attempt at [K5](K5.md) went by the row's `xmin`, which precedes the release 
 Set-up SQL 3 gains the column `freshet.released.began`, which a subscriber of all tables needs first. A claim in the node protocol gains `Released`. Loading a shard's claims takes one more query.
 
 ## Test
-`TestAWriteThatCommitsJustAfterItsBucketsReleaseIsNotCalledAbsent` fails without the fix.
+That mechanism is [deleted](../confined-rows.md). The history is now in `TestAReleaseWaitsForAnOpenWriteAndTheTakeDemandsIt` and `TestNoWriteGetsInOnceAReleaseHasBegun`.

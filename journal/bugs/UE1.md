@@ -23,4 +23,4 @@ After an update or a deletion during the release, the new shard serves the row t
 With several shards, a node copies the key of each change. It holds up to 65,536 of them, or 4 for each bucket if that is more. The time was not measured.
 
 ## Test
-`TestAWriteThatCommitsWhileItsBucketsReleaseRunsIsNotCalledAbsent` and `TestOtherWritesDuringAReleaseDoNotHideARowThatWasNotCopied` fail without the fix.
+That mechanism is [deleted](../confined-rows.md). The history is now in `TestAReleaseWaitsForAnOpenWriteAndTheTakeDemandsIt` and `TestNoWriteGetsInOnceAReleaseHasBegun`.

@@ -18,4 +18,4 @@ A node that restarts still forgets up to 16 late copies of its own, apart from t
 A busy move whose copy stalls meets TH7 again.
 
 ## Test
-`TestARestartedNodeKnowsOfManyRowsThatLeftTheirOwnerForAWrongShard` and `TestLaterNodesKnowOfWritesDuringAReleaseThoughTheOwnerHasTheirKeys` failed before.
+That mechanism is [deleted](../confined-rows.md). The history is now in `TestAShardTakesNoRowOfAnothersBucketThoughNoNodeRuns` and `TestAbsencesAreRefusedUntilAShardConfinesItsTableAgain`.

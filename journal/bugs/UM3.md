@@ -16,4 +16,4 @@ The change that held up to 16,384 rows for [TH7](TH7.md) was undone. A node hold
 A busy move whose copy stalls meets TH7 again.
 
 ## Test
-The tester's script. `TestTheRefusalEndsThoughTheFeedDoesNotNameTheMisplacedRowsDeletion` covers a `TRUNCATE` of two rows.
+That mechanism is [deleted](../confined-rows.md). The history is now in `TestALateCopyOfDeletedRowsCausesNoRefusal`.

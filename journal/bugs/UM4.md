@@ -1,4 +1,4 @@
-# UM4: a row that was committed during its bucket's release read as absent behind other writes (partly open)
+# UM4: a row that was committed during its bucket's release read as absent behind other writes
 
 ## Found by
 An independent tester (a model), who was asked to break the fixes of [TH7](TH7.md) and [UE1](UE1.md).
@@ -10,13 +10,14 @@ With 1,024 buckets, a row was inserted during a release, and a copied row was th
 The application wrote during the move, against its steps. A node keeps only a bucket's last writes, and one row of a very large commit. Each stood only for its own key, or was excused because the owner had it.
 
 ## Fix
+A release now closes its buckets and waits for open writers, so no such row can be committed. See [confined-rows.md](../confined-rows.md). What follows is the earlier fix, which is deleted.
+
 Any row that a node knows to have been written during its bucket's release refuses all of its table's absences. That the owner has the row is no excuse. The refusal ends once those rows (16 for a table, and more for [further buckets](UR2.md)) have left the old shard, which is the move's last step, or the shard owns the bucket again. etcd's record says so with a new optional field, `Stranded`.
 
-**What remains (open):** a row is missed if its bucket's whole share of later writes came during the same release, and none of them left a row in its table: they were deletions, or of other tables. No row is then left whose going could end a refusal. That would need a record of the bucket and a command to end it, which was not built. [UR1](UR1.md) and [UR2](UR2.md) have two more gaps.
+**What that left:** a row is missed if its bucket's whole share of later writes came during the same release, and none of them left a row in its table: they were deletions, or of other tables. No row is then left whose going could end a refusal. That would need a record of the bucket and a command to end it, which was not built. [UR1](UR1.md) and [UR2](UR2.md) have two more gaps.
 
 ## Cost
-A move that breaks its steps, even by an update, has the table's absences refused until the old rows are deleted. If the old shard is lost before that, the refusal lasts until a server without those rows answers for it, or it is removed.
+That of the triggers: see [confined-rows.md](../confined-rows.md).
 
 ## Test
-`TestARowThatWasNotCopiedIsNoticedThoughTheNodeDoesNotKeepItsKey` and `TestLaterNodesKnowOfWritesDuringAReleaseThoughTheOwnerHasTheirKeys` failed before. `TestWritesBeforeAReleaseAndToOtherBucketsCauseNoRefusal` guards the other side.
-`TestARowThatWasNotCopiedIsNoticedBehindDeletions` is expected to fail.
+`TestAReleaseWaitsForAnOpenWriteAndTheTakeDemandsIt` and `TestNoWriteGetsInOnceAReleaseHasBegun`.

@@ -16,4 +16,4 @@ The change that held up to 16,384 rows for [TH7](TH7.md) was undone. A node hold
 A busy move whose copy stalls meets TH7 again.
 
 ## Test
-The tester's script. No test in the repository measures an idle node's processor time for this case.
+That mechanism is [deleted](../confined-rows.md). The history is now in `TestALateCopyOfDeletedRowsCausesNoRefusal`.

@@ -1,4 +1,4 @@
-# UR2: clearing one released bucket ended the refusal for another (partly open)
+# UR2: clearing one released bucket ended the refusal for another
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [UM4](UM4.md).
@@ -10,13 +10,15 @@ Two buckets were released together, while 16 rows of one were updated and a row 
 The application wrote during the move, against its steps. A node held 16 such rows for a table, lowest bucket first, and none of the later buckets.
 
 ## Fix
+A release now closes its buckets and waits for open writers, so no such row can be committed. See [confined-rows.md](../confined-rows.md). What follows is the earlier fix, which is deleted.
+
 Beyond those 16, each bucket gets one row, up to 256 rows for a table.
 
-**What remains (open):** the refusal still ends with the rows that are held. So it ends early if only those are deleted, or only some of very many buckets.
+**What that left:** the refusal still ends with the rows that are held. So it ends early if only those are deleted, or only some of very many buckets.
 etcd keeps one row, so after all nodes restart it ends with that row. A record of buckets, and a scan to end it, were not built: larger changes here twice caused wrong answers ([K5](K5.md), [TH7](TH7.md)).
 
 ## Cost
-A node looks for one held row a second. If it does not see their deletion row by row, as after a `TRUNCATE`, the refusal can last a second longer for each bucket that was written to, up to 256 s. That was not measured.
+That of the triggers: see [confined-rows.md](../confined-rows.md).
 
 ## Test
-`TestClearingOneReleasedBucketDoesNotExcuseAnother` failed before. `TestClearingOneReleasedBucketDoesNotExcuseAnotherAfterARestart` is expected to fail.
+`TestAReleaseWaitsForAnOpenWriteAndTheTakeDemandsIt` and `TestNoWriteGetsInOnceAReleaseHasBegun`.

@@ -16,4 +16,4 @@ Status no longer adds the advice to a misplaced row's problem, whose own text ha
 None.
 
 ## Test
-`TestStatusDoesNotSendTheOperatorToDoctorForARowThatANodeFound` failed before.
+`TestStatusDoesNotSendTheOperatorToDoctorForAnUnconfinedTable`. Nodes [no longer look for such rows](../confined-rows.md).
