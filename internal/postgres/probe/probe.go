@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -83,6 +84,19 @@ func (p *Prober) Ask(ctx context.Context, question origin.Question) (origin.Samp
 // SetTables changes the tables that later samples describe.
 func (p *Prober) SetTables(tables []config.Table) {
 	p.target.Spec.Tables = tables
+	p.reconfigured()
+}
+
+// SetInterlock changes whether a table without the interlock has a problem.
+func (p *Prober) SetInterlock(setting config.Interlock) {
+	if spec := &p.target.Spec; spec.Shards[p.target.Shard].Interlock != setting {
+		spec.Shards = slices.Clone(spec.Shards)
+		spec.Shards[p.target.Shard].Interlock = setting
+		p.reconfigured()
+	}
+}
+
+func (p *Prober) reconfigured() {
 	if s := p.session; s != nil {
 		s.query, s.setUp, s.retryAt = catalog.Probe(p.target.Spec), false, time.Time{}
 	}
@@ -160,7 +174,7 @@ func (p *Prober) sample(ctx context.Context, question origin.Question) (origin.S
 		case seen == p.known.marks && !hurried:
 			return p.complete(ctx, now, wasLocked)
 		case loads > 0 && seen.follow(p.known.marks) && now.Primary == before.Primary:
-			before.After, before.Clock, before.Locked, before.Interlock = now.After, now.Clock, now.Locked, now.Interlock
+			before.After, before.Clock, before.Locked, before.Interlock.Admitting = now.After, now.Clock, now.Locked, now.Interlock.Admitting
 			return p.complete(ctx, before, wasLocked)
 		case hurried:
 			continue
