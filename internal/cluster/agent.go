@@ -62,6 +62,10 @@ type agent struct {
 	holder clientv3.LeaseID
 	// unheard counts each node's silent rounds.
 	unheard map[placement.NodeID]int
+	// overdue counts those for which it could have been removed.
+	overdue map[placement.NodeID]int
+	// ownChores concern this node's records, and sharedChores are any node's to do.
+	ownChores, sharedChores chores
 	// calm counts the renewals in a row that found every node in touch, by the revision of a key in formerDir.
 	calm map[int64]int
 	// harmless does the same for straysKey.
@@ -87,10 +91,22 @@ func newAgent(c *Cluster, peers Peers) *agent {
 
 // maintain keeps this node's records as they should be, and removes those of dead nodes.
 func (a *agent) maintain(ctx context.Context) {
-	tick := time.NewTicker(renewEvery)
-	defer tick.Stop()
-	for due := true; ; {
-		updated := a.state.read(func(*records) {})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	renewals := make(chan renewal, 1)
+	a.running.Go(func() { a.keepLease(ctx, renewals) })
+	var updated <-chan struct{}
+	for {
+		var due *renewal
+		select {
+		case <-ctx.Done():
+			return
+		case latest := <-renewals:
+			due = &latest
+		case <-updated:
+		case <-a.wake:
+		}
+		updated = a.state.read(func(*records) {})
 		err := a.upkeep(ctx, due)
 		switch {
 		case ctx.Err() != nil:
@@ -98,68 +114,52 @@ func (a *agent) maintain(ctx context.Context) {
 		case errors.Is(err, ErrNameInUse), errors.Is(err, ErrOtherCluster):
 			a.failed <- fmt.Errorf("node %q: %w", a.cluster.self, err)
 			return
-		case err != nil && !errors.Is(err, errRaced) && !errors.Is(err, errBehind):
+		case isFailure(err):
 			a.setConnected(err)
-			updated = nil // try again at the next tick
+			updated = nil // try again after the next renewal
 			// After an outage, the others need time to restore their liveness keys.
 			clear(a.unheard)
+			clear(a.overdue)
 			clear(a.calm)
 			clear(a.harmless)
-		case due:
+		case due != nil:
 			a.setConnected(nil)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-			due = true
-		case <-updated:
-			due = false
-		case <-a.wake:
-			due = false
 		}
 	}
 }
 
-func (a *agent) upkeep(ctx context.Context, due bool) error {
+// upkeep is one round of maintain. due is nil unless it follows a renewal.
+func (a *agent) upkeep(ctx context.Context, due *renewal) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if _, gone := a.cluster.wished(); gone {
 		return nil
 	}
-	var foreign, behind bool
+	var foreign bool
 	if a.state.read(func(*records) { foreign = a.state.foreign }); foreign {
 		return ErrOtherCluster
 	}
-	began := clock.Now()
-	if due {
-		if err := a.renew(ctx); err != nil {
+	if due != nil {
+		if err := a.replaceIfLapsed(ctx, *due); err != nil {
+			a.ownChores, a.sharedChores = chores{}, chores{} // they have no cause to wait once etcd is back
 			return err
 		}
 	}
-	if a.state.read(func(r *records) { behind = r.behind }); behind {
-		clear(a.unheard)
-		if err := a.putBack(ctx); err != nil {
-			return err
-		}
+	if err := a.ownChores.run(ctx, a.putBackIfBehind, a.defendName, a.reviewStrays, a.publishRecord, a.announce); err != nil || due == nil {
+		return err
 	}
-	for _, step := range []func(context.Context) error{a.defendName, a.reviewStrays, a.publishRecord, a.announce} {
-		if err := step(ctx); err != nil {
-			return err
-		}
+	if a.loads.Load() >= due.loadsDue {
+		a.confirmed.Store(int64(due.began))
 	}
-	if !due {
+	return a.sharedChores.run(ctx, a.evict, a.settle, a.forgetStrays, a.forgetNames)
+}
+
+func (a *agent) putBackIfBehind(ctx context.Context) error {
+	if !a.own().behind {
 		return nil
 	}
-	if a.loads.Load() >= a.lease.loadsDue {
-		a.confirmed.Store(int64(began))
-	}
-	for _, step := range []func(context.Context) error{a.evict, a.settle, a.forgetStrays, a.forgetNames} {
-		if err := step(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	clear(a.unheard)
+	return a.putBack(ctx)
 }
 
 // watchDrift sets View.Adrift. The others remove a node once neither they nor etcd hear from it. So a node that has lost

@@ -1,9 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wake"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,7 +23,11 @@ const aliveSeconds = 2
 // All its renewals share one stream. The library's KeepAliveOnce opens one each time, and logs in
 // for each: with etcd.user, that is a round of bcrypt on etcd twice a second for every node.
 type lease struct {
-	id     clientv3.LeaseID
+	// id is changed by join, and then by maintain. mu lets keepLease read it.
+	mu sync.Mutex
+	id clientv3.LeaseID
+
+	// The rest belongs to join, and then to keepLease.
 	stream pb.Lease_LeaseKeepAliveClient
 	hangUp context.CancelFunc
 	// missed says that the last renewal had no answer.
@@ -29,27 +36,84 @@ type lease struct {
 	loadsDue uint64
 }
 
-// renew extends the liveness key's time, or starts afresh if that has run out.
-func (a *agent) renew(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	if l := &a.lease; l.id != clientv3.NoLease {
-		var followed int64
-		a.state.read(func(r *records) { followed = r.revision })
-		reply, err := a.keepAlive(ctx)
-		// After any of these, etcd may have been replaced, or restored with the lease in it. The watch
-		// would then go on without a word, and miss every change up to the revision that it had reached.
-		if err == nil && (reply.GetTTL() <= 0 || l.missed || reply.GetHeader().GetRevision() < followed) {
-			l.loadsDue = a.loads.Load() + 1
-			wake.Up(a.startOver)
+func (l *lease) current() clientv3.LeaseID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.id
+}
+
+func (l *lease) replace(id clientv3.LeaseID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.id = id
+}
+
+// renewal is the outcome of one attempt to extend a lease.
+type renewal struct {
+	id       clientv3.LeaseID
+	began    clock.Instant
+	lapsed   bool
+	loadsDue uint64
+	err      error
+}
+
+// keepLease does nothing but renew, so that no other dealings with etcd, however slow, cost the node its liveness key.
+// It leaves the latest outcome in a channel with room for one, where a failure stays until it is taken.
+func (a *agent) keepLease(ctx context.Context, outcomes chan renewal) {
+	for tick := time.Tick(renewEvery); ; {
+		if _, gone := a.cluster.wished(); gone {
+			return
 		}
-		if l.missed = err != nil; err != nil || reply.GetTTL() > 0 {
-			return err
+		latest := a.extend(ctx)
+		select {
+		case untaken := <-outcomes:
+			latest.err = cmp.Or(latest.err, untaken.err)
+		default:
+		}
+		outcomes <- latest
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
 		}
 	}
+}
+
+// renew extends the liveness key's time, or starts afresh if that has run out. It is for a node that has yet to join.
+func (a *agent) renew(ctx context.Context) error { return a.replaceIfLapsed(ctx, a.extend(ctx)) }
+
+func (a *agent) extend(ctx context.Context) renewal {
+	l := &a.lease
+	outcome := renewal{id: l.current(), began: clock.Now(), lapsed: true}
+	if outcome.id == clientv3.NoLease {
+		return outcome
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var followed int64
+	a.state.read(func(r *records) { followed = r.revision })
+	reply, err := a.keepAlive(ctx)
+	// After any of these, etcd may have been replaced, or restored with the lease in it. The watch
+	// would then go on without a word, and miss every change up to the revision that it had reached.
+	if err == nil && (reply.GetTTL() <= 0 || l.missed || reply.GetHeader().GetRevision() < followed) {
+		l.loadsDue = a.loads.Load() + 1
+		wake.Up(a.startOver)
+	}
+	l.missed = err != nil
+	outcome.lapsed, outcome.loadsDue, outcome.err = reply.GetTTL() <= 0, l.loadsDue, err
+	return outcome
+}
+
+// replaceIfLapsed returns a renewal's error, or else sees that the node has a lease.
+func (a *agent) replaceIfLapsed(ctx context.Context, last renewal) error {
+	if last.err != nil || !last.lapsed || last.id != a.lease.current() {
+		return last.err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	granted, err := a.client.Load().Grant(ctx, aliveSeconds)
 	if err == nil {
-		a.lease.id = granted.ID
+		a.lease.replace(granted.ID)
 	}
 	return err
 }
@@ -118,7 +182,7 @@ func (a *agent) keepAlive(ctx context.Context) (reply *pb.LeaseKeepAliveResponse
 
 func (l *lease) exchange(ctx context.Context) (reply *pb.LeaseKeepAliveResponse, err error) {
 	defer context.AfterFunc(ctx, l.hangUp)()
-	if err = l.stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(l.id)}); err == nil {
+	if err = l.stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(l.current())}); err == nil {
 		reply, err = l.stream.Recv()
 	}
 	if err != nil {

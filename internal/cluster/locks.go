@@ -75,7 +75,7 @@ func (r *records) newestFormer() (revision int64) {
 	return revision
 }
 
-// announce tells the others when this node's keepers have left the former rosters and taken the last decision, and where they stand in.
+// announce tells the others when this node's keepers have left the former rosters and taken the last decision.
 func (a *agent) announce(ctx context.Context) error {
 	var former, decided int64
 	var view *View
@@ -85,16 +85,13 @@ func (a *agent) announce(ctx context.Context) error {
 	o := a.own()
 	next := o.alive
 	next.Starting = false
-	switch a.cluster.following.Load() {
+	switch a.cluster.followed(view) {
 	case nil:
 		next.Follows = max(next.Follows, former)
 	case view:
 		next.Follows = max(next.Follows, former, decided)
 	}
-	if shards := a.cluster.standsIn.Load(); shards != nil {
-		next.StandsIn = *shards
-	}
-	if o.alive.Process != a.process || !o.alive.Starting && next.Follows == o.alive.Follows && slices.Equal(next.StandsIn, o.alive.StandsIn) {
+	if o.alive.Process != a.process || !o.alive.Starting && next.Follows == o.alive.Follows {
 		return nil
 	}
 	key := aliveKey(a.cluster.self)
@@ -102,7 +99,8 @@ func (a *agent) announce(ctx context.Context) error {
 }
 
 // rostersOfRemoved returns the record of every roster that a silent node may have, once it is removed.
-func (a *agent) rostersOfRemoved() (conditions []clientv3.Cmp, record change) {
+// That is large and seldom changes, so it is left out if etcd has it already.
+func (a *agent) rostersOfRemoved() (conditions []clientv3.Cmp, changes []change) {
 	a.state.read(func(r *records) {
 		present := rostersOf(r.markedSpec())
 		rosters := slices.Concat(r.removed, present, slices.Concat(slices.Collect(maps.Values(r.former))...))
@@ -110,7 +108,10 @@ func (a *agent) rostersOfRemoved() (conditions []clientv3.Cmp, record change) {
 		for i := range rosters {
 			rosters[i].Locks = len(rosters[i].Servers)
 		}
-		conditions, record = []clientv3.Cmp{a.unchanged(removedKey, r.revisions[removedKey])}, put(removedKey, distinct(rosters))
+		conditions = []clientv3.Cmp{a.unchanged(removedKey, r.revisions[removedKey])}
+		if rosters = distinct(rosters); !slices.EqualFunc(rosters, r.removed, roster.equal) {
+			changes = []change{put(removedKey, rosters)}
+		}
 	})
-	return conditions, record
+	return conditions, changes
 }

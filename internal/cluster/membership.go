@@ -3,12 +3,17 @@ package cluster
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/model/placement"
 )
+
+// removedAtOnce is how many nodes one transaction removes. Each takes two conditions.
+const removedAtOnce = maxOperations / 2
 
 // own is what the records say about this node's name.
 type own struct {
@@ -168,28 +173,52 @@ func (a *agent) evict(ctx context.Context) error {
 		clear(a.unheard)
 		return nil
 	}
-	unheard := map[placement.NodeID]int{}
-	var errs []error
+	unheard, overdue, patience := map[placement.NodeID]int{}, map[placement.NodeID]int{}, a.patience()
+	var dead []placement.NodeID
 	for _, id := range others {
 		if a.peers.Heard(id) {
 			continue
 		}
-		unheard[id] = a.unheard[id] + 1
-		if revision, ok := lapsed[id]; ok && unheard[id] > evictAfter {
-			conditions, rosters := a.rostersOfRemoved()
-			unchanged, strays := a.withStray(id)
-			conditions = append(conditions, unchanged, a.unchanged(aliveKey(id), 0), a.unchanged(nodeKey(id), revision))
-			err := a.commit(ctx, conditions, remove(nodeKey(id)), rosters, strays)
-			if err == nil {
-				a.log.Warn("removed a silent node from the cluster", "peer", id)
-			}
-			if !errors.Is(err, errRaced) {
-				errs = append(errs, err)
-			}
+		if unheard[id] = a.unheard[id] + 1; lapsed[id] == 0 || unheard[id] <= evictAfter {
+			continue
+		}
+		if overdue[id] = a.overdue[id] + 1; overdue[id] > patience {
+			dead = append(dead, id)
 		}
 	}
-	a.unheard = unheard
-	return errors.Join(errs...)
+	a.unheard, a.overdue = unheard, overdue
+	slices.Sort(dead)
+	for some := range slices.Chunk(dead, removedAtOnce) {
+		conditions, changes := a.rostersOfRemoved()
+		unchanged, strays := a.withStrays(some...)
+		conditions, changes = append(conditions, unchanged), append(changes, strays)
+		for _, id := range some {
+			conditions = append(conditions, a.unchanged(aliveKey(id), 0), a.unchanged(nodeKey(id), lapsed[id]))
+			changes = append(changes, remove(nodeKey(id)))
+		}
+		if err := a.commit(ctx, conditions, changes...); errors.Is(err, errRaced) {
+			return nil // the next round goes by the new records
+		} else if err != nil {
+			return err
+		}
+		a.log.Warn("removed silent nodes from the cluster", "peers", some)
+	}
+	return nil
+}
+
+// patience is for how many rounds this node leaves to others a chore that any node could do. etcd logs a transaction even if its
+// conditions fail, so they must not all try. The first by name goes at once, and then twice as many nodes every second.
+func (a *agent) patience() int {
+	var before []placement.NodeID
+	a.state.read(func(r *records) {
+		for id, alive := range r.alive {
+			if id < a.cluster.self && !alive.Starting {
+				before = append(before, id)
+			}
+		}
+	})
+	before = slices.DeleteFunc(before, func(id placement.NodeID) bool { return !a.peers.Heard(id) })
+	return int(time.Second/renewEvery) * bits.Len(uint(len(before)))
 }
 
 // deregister removes this node's records, unless another process has taken its name.

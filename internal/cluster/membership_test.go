@@ -252,7 +252,7 @@ func (w *world) refusesNamesake(a *Cluster, settings string, late time.Duration)
 	a.agent.mu.Lock()
 	resume := sync.OnceFunc(a.agent.mu.Unlock)
 	defer resume()
-	a.agent.lease.id = lease.ID
+	a.agent.lease.replace(lease.ID)
 	_, err = w.client.Txn(t.Context()).Then(a.agent.operations([]change{put(aliveKey(a.self), aliveRecord{Process: a.agent.process})})...).Commit()
 	must(t, err)
 	before := a.View()

@@ -53,11 +53,15 @@ func (r *records) among(silent []placement.NodeID) (n int) {
 	return n
 }
 
-// withStray returns the record of the strays with a listed node added, and the condition for writing it.
-func (a *agent) withStray(id placement.NodeID) (unchanged clientv3.Cmp, record change) {
+// withStrays returns the record of the strays with listed nodes added, and the condition for writing it.
+func (a *agent) withStrays(ids ...placement.NodeID) (unchanged clientv3.Cmp, record change) {
 	a.state.read(func(r *records) {
-		added := stray{ID: id, Peer: r.nodes[id].Peer, Among: r.among(append(r.absent(), id))}
-		unchanged, record = a.unchanged(straysKey, r.revisions[straysKey]), put(straysKey, remember(r.strays, []stray{added}, rememberedStrays))
+		var added []stray
+		among := r.among(append(r.absent(), ids...))
+		for before, id := range ids {
+			added = append(added, stray{ID: id, Peer: r.nodes[id].Peer, Among: among - before})
+		}
+		unchanged, record = a.unchanged(straysKey, r.revisions[straysKey]), put(straysKey, remember(r.strays, added, rememberedStrays))
 	})
 	return unchanged, record
 }
@@ -97,7 +101,7 @@ func (a *agent) reviewStrays(ctx context.Context) error {
 	if listed.ID == "" || listed.Peer == self.Peer || slices.ContainsFunc(strays, func(s stray) bool { return s.is(listed) }) {
 		return nil
 	}
-	unchanged, record := a.withStray(self.ID)
+	unchanged, record := a.withStrays(self.ID)
 	return a.commit(ctx, []clientv3.Cmp{unchanged}, record)
 }
 
@@ -109,7 +113,7 @@ func (a *agent) forgetStrays(ctx context.Context) error {
 			revision = r.revisions[straysKey]
 		}
 	})
-	if a.harmless = map[int64]int{revision: a.harmless[revision] + 1}; revision == 0 || a.harmless[revision] < settleAfter {
+	if a.harmless = map[int64]int{revision: a.harmless[revision] + 1}; revision == 0 || a.harmless[revision] < settleAfter+a.patience() {
 		return nil
 	}
 	return a.commit(ctx, []clientv3.Cmp{a.unchanged(straysKey, revision)}, remove(straysKey))
@@ -176,8 +180,8 @@ func NoteStopped(ctx context.Context, cfg *config.Etcd, names []placement.NodeID
 	if cfg == nil {
 		return errors.New("this file names no etcd, so it has no other nodes")
 	}
-	for {
-		if err := noteStopped(ctx, cfg, names); !errors.Is(err, errRaced) {
+	for tries := new(retries); ; {
+		if err := noteStopped(ctx, cfg, names); !errors.Is(err, errRaced) || !tries.wait(ctx) {
 			return err
 		}
 	}
@@ -194,25 +198,47 @@ func noteStopped(ctx context.Context, cfg *config.Etcd, names []placement.NodeID
 		return err
 	}
 	r := &s.records
-	conditions := []clientv3.Cmp{a.unchanged(straysKey, r.revisions[straysKey])}
-	changes := []change{put(straysKey, slices.DeleteFunc(slices.Clone(r.strays), func(s stray) bool { return slices.Contains(names, s.ID) }))}
+	listed, err := r.stillListed(names)
+	if err != nil {
+		return err
+	}
+	write := func(conditions []clientv3.Cmp, changes ...change) error {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		conditions = append(conditions, a.unchanged(straysKey, r.revisions[straysKey]))
+		written, err := client.Txn(ctx).If(conditions...).Then(append(a.operations(changes), a.touch(editionKey))...).Commit()
+		if err == nil && !written.Succeeded {
+			return errRaced
+		}
+		return err
+	}
+	// The word is true of each node by itself, so it need not be written all at once.
+	for some := range slices.Chunk(listed, maxOperations) {
+		var conditions []clientv3.Cmp
+		var changes []change
+		for _, id := range some {
+			conditions, changes = append(conditions, a.unchanged(aliveKey(id), 0)), append(changes, remove(nodeKey(id)))
+		}
+		if err := write(conditions, changes...); err != nil {
+			return err
+		}
+	}
+	return write(nil, put(straysKey, slices.DeleteFunc(slices.Clone(r.strays), func(s stray) bool { return slices.Contains(names, s.ID) })))
+}
+
+// stillListed returns those of some stopped nodes that have yet to be removed. It fails if one cannot have stopped.
+func (r *records) stillListed(names []placement.NodeID) (listed []placement.NodeID, err error) {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		_, alive := r.alive[id]
 		_, known := r.files[id]
 		switch strayed := slices.ContainsFunc(r.strays, func(s stray) bool { return s.ID == id }); {
 		case !known && !strayed && r.nodes[id].ID == "":
-			return fmt.Errorf("the cluster has had no node %q", id)
+			return nil, fmt.Errorf("the cluster has had no node %q", id)
 		case alive && !strayed:
-			return fmt.Errorf("node %q is in touch with etcd; if it has just stopped, try again in a few seconds", id)
+			return nil, fmt.Errorf("node %q is in touch with etcd; if it has just stopped, try again in a few seconds", id)
 		case !alive && r.nodes[id].ID != "":
-			conditions, changes = append(conditions, a.unchanged(aliveKey(id), 0)), append(changes, remove(nodeKey(id)))
+			listed = append(listed, id)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	written, err := client.Txn(ctx).If(conditions...).Then(append(a.operations(changes), a.touch(editionKey))...).Commit()
-	if err == nil && !written.Succeeded {
-		return errRaced
-	}
-	return err
+	return listed, nil
 }
