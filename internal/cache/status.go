@@ -3,6 +3,7 @@ package cache
 import (
 	"fmt"
 
+	"github.com/freshet/freshet/internal/cache/follow"
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -100,9 +101,8 @@ func (c *Cache) Ownership() []*origin.Ownership {
 	return ownership
 }
 
-// Keepers reports whether all of a shard's keepers that answer say that they have no proofs, and
-// lists those that can feed.
-func (c *Cache) Keepers(now clock.Instant, id keyspace.Shard) (stalled bool, feeding []placement.NodeID) {
-	c.withShard(id, func(s *shard) { stalled, feeding = s.keepers.Proofs() != protocol.Flowing, s.keepers.Feeding(now) })
-	return stalled, feeding
+// Keepers returns what the node has heard from a shard's keepers.
+func (c *Cache) Keepers(now clock.Instant, id keyspace.Shard) (news follow.News) {
+	c.withShard(id, func(s *shard) { news = s.keepers.News(now) })
+	return news
 }

@@ -55,6 +55,7 @@ type node struct {
 
 	// placement is the map that the cache has been configured with.
 	placement atomic.Pointer[placement.Map]
+	losses    losses
 	ready     atomic.Bool
 	ticker    *ticker
 
@@ -111,7 +112,9 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		Config: cfg, Peers: peers{n, cfg}, Logger: logger,
 		CheckChange: doctor.CheckChange, CheckReach: doctor.CheckReach, OtherPrimary: doctor.OtherPrimary,
 	}
-	if n.cluster, err = cluster.Join(ctx, options); err != nil {
+	stopWaiting := new(waiting).serve(listeners[2].(*net.TCPListener), n.config.ServerTLS(), logger)
+	n.cluster, err = cluster.Join(ctx, options)
+	if stopWaiting(); err != nil {
 		return err
 	}
 	defer n.cluster.Close()
@@ -133,7 +136,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	defer n.edge.Close()
 	go n.reloadOnHangup(ctx, hangups)
 	serve(n.edge.Serve, listeners[0])
-	http := admin.NewServer(admin.Options{Config: n.config, Backend: n, Cluster: n.cluster, Heard: n.mesh.Heard, Logger: logger})
+	http := admin.NewServer(admin.Options{Config: n.config, Backend: n, Cluster: withStandIns{n.cluster, &n.losses}, Heard: n.mesh.Heard, Logger: logger})
 	defer http.Close()
 	serve(http.Serve, listeners[2])
 	logger.Info("node started", "listen", cfg.Listen, "http", cfg.HTTP, "peer", cfg.Peer)
@@ -179,7 +182,7 @@ func (n *node) receive(from placement.NodeID, batch []protocol.Message) {
 			for run < len(batch) && batch[run].ForKeeper() && batch[run].Shard == first.Shard {
 				run++
 			}
-			if r := n.keepers.get(first.Shard); r != nil {
+			if r := n.keepers.get(first.Shard); r != nil && !n.losses.onTrial(first.Shard) {
 				r.receive(from, batch[:run])
 			}
 		}

@@ -14,8 +14,9 @@ const (
 	// lookEvery is how often a keeper that is out of touch with etcd looks at a member's notices.
 	lookEvery = 200 * time.Millisecond
 	// A notice stays for farewell on a server that has left the configuration. That covers the time in which a node
-	// finds that it is out of touch, and longestBlink between two looks. After a longer gap it may have come and gone.
-	farewell     = 4 * time.Second
+	// finds that it is out of touch, longestBlink until a reserve takes over from it, and longestBlink between two looks.
+	// After a longer gap it may have come and gone.
+	farewell     = 5 * time.Second
 	longestBlink = 1500 * time.Millisecond
 	// For staleSigns after a pause, a node seems to hear those whose last words were waiting in its sockets.
 	staleSigns = 1200 * time.Millisecond

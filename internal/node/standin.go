@@ -1,7 +1,6 @@
 package node
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -12,132 +11,134 @@ import (
 )
 
 // A shard's keepers may be cut off from it while other nodes are not, or be dead and not yet removed. So while none of them has
-// proofs, the other nodes take turns at a trial: a keeper that only probes. One whose trial gets
-// proofs tells the cluster, and stands in until the usual keepers are well again.
+// proofs, every node also polls the shard's reserves, and each reserve runs a trial: a keeper that only probes, and answers nobody.
+// One whose trial gets proofs starts to answer, and stands in until the usual keepers are well again.
 //
-// Any number of keepers is safe. The turns only keep a shard that is really down from being probed by every node.
+// Any number of keepers is safe, but each takes WAL senders that the shard's replicas need. Placement names the reserves, so no
+// agreement is needed: whatever fails, no more than placement.MostKeepers nodes of one map connect to a shard.
 const (
-	trialTurn    = time.Second
-	trialsAtOnce = 2
-	mostStandIns = 2
-	// A node that is well is heard more often than this.
-	quietAfter = 600 * time.Millisecond
 	// A trial must be this far ahead of the keepers, whose proofs also resume when a failover ends.
 	trialLead = 150 * time.Millisecond
 	// A stand-in stays for so long after it is of no more use, so that nodes can leave it without a gap.
 	standInLinger = 5 * time.Second
+	// Reserves are polled for so long after a stall, or for as long as one answers.
+	callLinger = time.Second
 )
 
-// standIn is this node's part in a shard that it does not usually keep.
+// part is what a reserve does for its shard.
+type part uint8
+
+const (
+	resting part = iota
+	onTrial
+	standingIn
+)
+
+// standIn is this node's dealings with the reserves of a shard, of which it may be one.
 type standIn struct {
-	stalledSince, provingSince clock.Instant
-	trial, offered             bool
-	// neededAt is the last time that it had proofs and the usual keepers could not feed.
+	// called says that the node polls the reserves, which it last had reason to at calledAt.
+	called   bool
+	calledAt clock.Instant
+
+	part         part
+	provingSince clock.Instant
+	// neededAt is the last time that its part could have been of use to other nodes.
 	neededAt clock.Instant
 }
 
 // shardNews is what a node knows of a shard's keepers.
 type shardNews struct {
-	// stalled says that no keeper has proofs, and covered that a usual one can feed.
-	stalled, covered bool
-	// proving says that this node's own keeper has proofs.
-	proving bool
-	// turn is this node's, of so many.
-	turn, turns int
+	// stalled says that no keeper has proofs, covered that a usual one can feed, and relieved that a reserve answers.
+	stalled, covered, relieved bool
+	// reserve says that this node is one, and proving that its own keeper has proofs.
+	reserve, proving bool
+	// cutOff says that this node could feed nobody: it hears too few nodes, or they would not listen.
+	cutOff bool
+	// unwatched says that the shard's members may have changed unnoticed. A keeper must not start then:
+	//
+	//  1. Half of the nodes lose etcd and each other. None of them keeps the shard.
+	//  2. The rest replace its server, and leave a notice on the old one for a few seconds.
+	//  3. The first half meet again. Their reserve finds the old server, and no notice, and proves old rows fresh.
+	unwatched bool
 }
 
-// step reports whether the node still has a part.
-func (s *standIn) step(now clock.Instant, news shardNews) bool {
-	switch {
-	case s.offered:
-		if news.proving && !news.covered {
-			s.neededAt = now
-		}
-		return now.Sub(s.neededAt) < standInLinger
-	case !news.stalled:
-		return false
-	case !s.trial || !news.proving:
-		s.provingSince = now
-		s.trial = news.turns > 0 && int(now.Sub(s.stalledSince)/trialTurn)%news.turns == news.turn
-	case now.Sub(s.provingSince) >= trialLead:
-		s.offered, s.neededAt = true, now
+func (s *standIn) step(now clock.Instant, news shardNews) {
+	if news.stalled || news.relieved {
+		s.calledAt = now
 	}
-	return true
+	s.called = s.calledAt != 0 && now.Sub(s.calledAt) < callLinger
+
+	useful := !news.cutOff && (news.stalled || news.proving && !news.covered)
+	if useful {
+		s.neededAt = now
+	}
+	switch {
+	case !news.reserve, now.Sub(s.neededAt) >= standInLinger:
+		s.part = resting
+	case s.part == standingIn:
+	case !news.stalled:
+		s.part = resting
+	case s.part == resting:
+		if useful && !news.unwatched {
+			s.part, s.provingSince = onTrial, now
+		}
+	case !news.proving:
+		s.provingSince = now
+	case now.Sub(s.provingSince) >= trialLead:
+		s.part = standingIn
+	}
 }
 
-// standIn moves every shard on by a step, and starts and stops keepers to match.
-func (ks *keepers) standIn(n *node, now clock.Instant) {
-	m, changed := ks.view.Map, false
-	quiet := quietNodes(m, func(id placement.NodeID) bool { return n.mesh.HeardWithin(id, quietAfter) })
-	for i := range ks.view.Spec.Shards {
-		shard := keyspace.Shard(i)
+// stepStandIns moves every shard on by a step. It returns the reserves that answer, and whether this node must poll others or change its keepers.
+func (n *node) stepStandIns(now clock.Instant, heard hearing) (answering map[keyspace.Shard][]placement.NodeID, changed bool) {
+	ks := &n.keepers
+	m, answering := ks.view.Map, map[keyspace.Shard][]placement.NodeID{}
+	for shard := range keyspace.Shard(len(ks.view.Spec.Shards)) {
 		before, involved := ks.standIns[shard]
-		stalled, feeding := n.cache.Keepers(now, shard)
-		stalled = stalled || len(quiet) > 0 && !slices.ContainsFunc(m.Keepers(shard), func(id placement.NodeID) bool { return !quiet[id] })
+		reports := n.cache.Keepers(now, shard)
+		stalled := reports.Stalled || heard.missesAll(reports.Answering) && heard.missesAll(m.UsualKeepers(shard))
 		if !involved && !stalled {
 			continue
 		}
-		s := before
-		if !involved {
-			s.stalledSince = now
+		reserves := m.Reserves(shard)
+		isReserve := func(id placement.NodeID) bool { return slices.Contains(reserves, id) }
+		if ids := slices.DeleteFunc(reports.Answering, func(id placement.NodeID) bool { return !isReserve(id) }); len(ids) > 0 {
+			answering[shard] = ids
 		}
-		news := shardNews{stalled: stalled}
-		news.turn, news.turns = turnOf(m, shard, n.id)
-		news.covered = slices.ContainsFunc(feeding, func(id placement.NodeID) bool { return slices.Contains(m.UsualKeepers(shard), id) })
+		news := shardNews{
+			stalled: stalled, relieved: answering[shard] != nil,
+			covered:   slices.ContainsFunc(reports.Feeding, func(id placement.NodeID) bool { return !isReserve(id) }),
+			reserve:   isReserve(n.id),
+			cutOff:    heard.few || n.editions.refusal() != "",
+			unwatched: !n.cluster.InTouch(now) && now.Sub(reports.FlowedAt) > longestBlink,
+		}
 		if r := ks.get(shard); r != nil {
 			news.proving = r.status().Proving
 		}
-		if s.step(now, news) {
+		s := before
+		if s.step(now, news); s.called || s.part != resting {
 			ks.standIns[shard] = s
 		} else {
 			delete(ks.standIns, shard)
-			s = standIn{}
 		}
-		if s.offered && !before.offered {
+		if s.part == standingIn && before.part != standingIn {
 			n.logger.Warn("standing in as a keeper, since the usual ones have no proofs and this node has", "shard", shard)
-		} else if before.offered && !s.offered {
+		} else if before.part == standingIn && s.part != standingIn {
 			n.logger.Info("no longer standing in as a keeper", "shard", shard)
 		}
-		changed = changed || s.trial != before.trial || s.offered != before.offered
+		changed = changed || s.part != before.part || s.called != before.called && len(reserves) > 0
 	}
-	if changed {
-		ks.configure(n, ks.view)
-		n.cluster.StandIn(slices.DeleteFunc(slices.Sorted(maps.Keys(ks.standIns)), func(shard keyspace.Shard) bool { return !ks.standIns[shard].offered }))
-	}
+	return answering, changed
 }
 
-// quietNodes returns the nodes that are not heard, or none if that is most of them: this one is then the likelier to be cut off.
-func quietNodes(m *placement.Map, heard func(placement.NodeID) bool) map[placement.NodeID]bool {
-	quiet := map[placement.NodeID]bool{}
-	for _, node := range m.Nodes {
-		if !heard(node.ID) {
-			quiet[node.ID] = true
-		}
-	}
-	if 2*len(quiet) > len(m.Nodes) {
-		return nil
-	}
-	return quiet
-}
-
-// turnOf returns a node's turn at a shard, and their number, which is zero if it has none.
-func turnOf(m *placement.Map, shard keyspace.Shard, id placement.NodeID) (turn, turns int) {
-	keepers := m.Keepers(shard)
-	others := slices.DeleteFunc(slices.Clone(m.Nodes), func(n placement.Node) bool {
-		return n.State != placement.Active || slices.Contains(keepers, n.ID)
-	})
-	i := slices.IndexFunc(others, func(n placement.Node) bool { return n.ID == id })
-	if i < 0 || len(m.StandIns[shard]) >= mostStandIns {
-		return 0, 0
-	}
-	return (i + int(shard)) % len(others) / trialsAtOnce, (len(others) + trialsAtOnce - 1) / trialsAtOnce
-}
-
-// rank is the node's place among a shard's keepers, or -1. A trial comes after them all.
+// rank is the node's place among a shard's keepers, or -1.
 func (ks *keepers) rank(id placement.NodeID, view *cluster.View, shard keyspace.Shard) (rank int, trial bool) {
-	keepers := view.Map.Keepers(shard)
-	if rank = slices.Index(keepers, id); rank < 0 && ks.standIns[shard].trial {
-		return len(keepers), !ks.standIns[shard].offered
+	usual, part := view.Map.UsualKeepers(shard), ks.standIns[shard].part
+	if rank = slices.Index(usual, id); rank >= 0 || part == resting {
+		return rank, false
 	}
-	return rank, false
+	if rank = slices.Index(view.Map.Reserves(shard), id); rank < 0 {
+		return rank, false
+	}
+	return len(usual) + rank, part == onTrial
 }

@@ -9,52 +9,44 @@ import (
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
-func TestAShardThatIsDownIsTriedByEveryNodeButOnlyByTwoAtOnce(t *testing.T) {
-	var nodes []placement.Node
-	for i := range 21 {
-		nodes = append(nodes, placement.Node{ID: placement.NodeID(fmt.Sprint("n", i)), State: placement.Active, Seat: uint16(i)})
+func TestWhatAReserveDoes(t *testing.T) {
+	type phase struct {
+		lasts time.Duration
+		news  shardNews
+		want  part
 	}
-	m, parts, tried := placement.New(nodes), make([]standIn, len(nodes)), map[int]bool{}
-	for now := clock.Instant(0); now < clock.Instant(10*trialTurn); now = now.Add(choreTick) {
-		trials := 0
-		for i := range parts {
-			news := shardNews{stalled: true}
-			news.turn, news.turns = turnOf(m, 5, nodes[i].ID)
-			if parts[i].step(now, news); parts[i].trial {
-				trials, tried[i] = trials+1, true
+	down := phase{time.Minute, shardNews{stalled: true}, onTrial}
+	ahead := phase{4 * choreTick, shardNews{stalled: true, proving: true}, standingIn}
+	for name, phases := range map[string][]phase{
+		"a trial that is not ahead ends with the failover": {
+			down, {choreTick, shardNews{stalled: true, proving: true}, onTrial}, {choreTick, shardNews{proving: true}, resting}},
+		"it leaves some time after the keepers are back": {
+			ahead, {time.Minute, shardNews{proving: true}, standingIn},
+			{standInLinger / 2, shardNews{proving: true, covered: true}, standingIn}, {standInLinger, shardNews{proving: true, covered: true}, resting}},
+		"it leaves once it can feed nobody": {
+			ahead, {standInLinger / 2, shardNews{proving: true, cutOff: true}, standingIn}, {standInLinger, shardNews{stalled: true, proving: true, cutOff: true}, resting}},
+		"a trial ends once it could feed nobody":     {down, {2 * standInLinger, shardNews{stalled: true, cutOff: true}, resting}},
+		"it leaves when only another one has proofs": {ahead, {2 * standInLinger, shardNews{}, resting}},
+		"it watches on through a failover without etcd": {
+			ahead, {time.Minute, shardNews{stalled: true, unwatched: true}, standingIn}},
+		"it does not start where nobody was watching": {{time.Minute, shardNews{stalled: true, unwatched: true}, resting}, down},
+	} {
+		var reserve, other standIn
+		now := clock.Instant(time.Hour)
+		for i, p := range phases {
+			for end := now.Add(p.lasts); now < end; now = now.Add(choreTick) {
+				other.step(now, p.news)
+				news := p.news
+				news.reserve = true
+				reserve.step(now, news)
+				if other.part != resting || p.news.stalled && !other.called {
+					t.Fatalf("%s: a node that is no reserve is at %+v", name, other)
+				}
+			}
+			if reserve.part != p.want {
+				t.Errorf("%s: after phase %d its part is %d, not %d", name, i, reserve.part, p.want)
 			}
 		}
-		if trials == 0 || trials > trialsAtOnce {
-			t.Fatalf("%d trials after %s", trials, time.Duration(now))
-		}
-	}
-	if len(tried) != len(nodes)-2 {
-		t.Errorf("%d nodes had a turn", len(tried))
-	}
-}
-
-func TestATrialStandsInOnlyIfItIsAheadAndLeavesWhenTheKeepersAreBack(t *testing.T) {
-	now := clock.Instant(time.Hour)
-	run := func(s *standIn, d time.Duration, news shardNews) (involved bool) {
-		news.turns, involved = 1, true
-		for end := now.Add(d); now < end && involved; now = now.Add(choreTick) {
-			involved = s.step(now, news)
-		}
-		return involved
-	}
-	var failover, cut standIn
-	run(&failover, 3*time.Second, shardNews{stalled: true})
-	run(&failover, choreTick, shardNews{stalled: true, proving: true})
-	if run(&failover, choreTick, shardNews{proving: true}) || failover.offered {
-		t.Error("a node stands in at the end of a failover")
-	}
-
-	run(&cut, 4*choreTick, shardNews{stalled: true, proving: true})
-	if !run(&cut, time.Minute, shardNews{proving: true}) || !cut.offered {
-		t.Fatal("a node with proofs does not stand in")
-	}
-	if !run(&cut, standInLinger/2, shardNews{proving: true, covered: true}) || run(&cut, standInLinger, shardNews{proving: true, covered: true}) {
-		t.Error("it left too soon, or not at all")
 	}
 }
 
@@ -64,8 +56,24 @@ func TestANodeThatHearsFewOthersTakesNoKeeperForDead(t *testing.T) {
 		nodes = append(nodes, placement.Node{ID: placement.NodeID(fmt.Sprint(i)), State: placement.Active, Seat: uint16(i)})
 	}
 	for lastHeard, want := range map[placement.NodeID]int{"7": 0, "5": 2, "3": 4, "2": 0} {
-		if quiet := quietNodes(placement.New(nodes), func(id placement.NodeID) bool { return id <= lastHeard }); len(quiet) != want {
+		if quiet := listen(placement.New(nodes), func(id placement.NodeID) bool { return id <= lastHeard }).quiet; len(quiet) != want {
 			t.Errorf("hearing the nodes up to %s, it takes %v for dead", lastHeard, quiet)
 		}
+	}
+}
+
+func TestASilentNodeIsPassedOverOnlyWithoutEtcdAndUntilItIsHeard(t *testing.T) {
+	var l losses
+	silent := hearing{quiet: map[placement.NodeID]bool{"a": true}}
+	for range 2 * passOverAfter {
+		if l.passOver(silent, true) {
+			t.Fatal("a node was passed over that etcd could have removed")
+		}
+	}
+	if !l.passOver(silent, false) || l.passOver(silent, true) || !l.passedOver["a"] {
+		t.Error("it is not passed over, or no longer once etcd is back")
+	}
+	if !l.passOver(hearing{}, false) || l.passOver(silent, false) || l.passedOver["a"] {
+		t.Error("it is passed over although it has just been heard")
 	}
 }

@@ -99,7 +99,7 @@ func (n *node) doChores(ctx context.Context) {
 			heap.adjust()
 			n.compareEdition(now, protocol.Edition{})
 			n.keepers.review(n, now)
-			n.keepers.standIn(n, now)
+			n.makeUpForLosses(now)
 			ownership = n.watchBuckets(now, ownership)
 			if !settled && n.cache.Warm() {
 				settled = now.Sub(changedAt) > readyPatience || n.keepers.feeding() && n.cache.Serving(now)
@@ -127,13 +127,10 @@ func (n *node) follow(view *cluster.View) {
 	n.mesh.SetCluster(view.Cluster.ID)
 	n.mesh.SetPeers(view.Map.Nodes)
 	n.keepers.configure(n, view)
-	n.cache.Configure(clock.Now(), cache.Config{
-		Map: view.Map, Spec: view.Spec, BypassTables: view.Bypass.Tables, BypassShards: view.Bypass.Shards,
-	})
+	n.place(view)
 	n.cache.TakeDrops(clock.Now(), view.Drops)
 	n.cluster.Following(view)
 	n.mesh.Flush()
-	n.placement.Store(view.Map)
 	var tables []string
 	for _, table := range view.Spec.Tables {
 		tables = append(tables, table.Name)

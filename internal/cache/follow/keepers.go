@@ -49,6 +49,8 @@ type Keepers struct {
 	unpolled int
 	// heardAt is the last report. gaplessAt is the last time that it was not worth skipping ahead to another keeper's feed.
 	heardAt, gaplessAt clock.Instant
+	// flowedAt is the last report of a keeper whose proofs were flowing.
+	flowedAt clock.Instant
 	// stranded says that no keeper which is worth following can continue from the applied position.
 	stranded bool
 	// The source was last asked to hurry at askedAt, for this position.
@@ -171,7 +173,7 @@ func (ks *Keepers) InTouch(now clock.Instant) bool {
 func (ks *Keepers) Proofs() protocol.Proofs {
 	best, heard := protocol.Lapsed, false
 	for _, k := range ks.links {
-		if !k.pulse.silent {
+		if !k.pulse.silent && k.reportedAt != 0 {
 			best, heard = min(best, k.proofs), true
 		}
 	}
@@ -186,6 +188,7 @@ type Link struct {
 	ID placement.NodeID
 	// Heard is as in protocol.Want.
 	Heard      clock.Instant
+	reportedAt clock.Instant
 	registered bool
 	follow     protocol.Follow
 	pulse      pulse
@@ -291,12 +294,25 @@ func (ks *Keepers) Problem(now clock.Instant) string {
 	return "no keeper holds the origin budget"
 }
 
-// Feeding lists the keepers that have a stream which is keeping up.
-func (ks *Keepers) Feeding(now clock.Instant) (ids []placement.NodeID) {
+// News is what a node has heard from a shard's keepers.
+type News struct {
+	// Stalled says that keepers answer, and none has proofs. FlowedAt is the last time that one said that it had.
+	Stalled  bool
+	FlowedAt clock.Instant
+	// Answering lists those that have reported in the last second, and Feeding those that have a stream which is keeping up.
+	Answering, Feeding []placement.NodeID
+}
+
+// News sums up the keepers' reports.
+func (ks *Keepers) News(now clock.Instant) News {
+	news := News{Stalled: ks.Proofs() != protocol.Flowing, FlowedAt: ks.flowedAt}
 	for _, k := range ks.links {
+		if k.reportedAt != 0 && now.Sub(k.reportedAt) < time.Second {
+			news.Answering = append(news.Answering, k.ID)
+		}
 		if k.source != nil && now.Sub(k.provenAt) < gapLead {
-			ids = append(ids, k.ID)
+			news.Feeding = append(news.Feeding, k.ID)
 		}
 	}
-	return ids
+	return news
 }

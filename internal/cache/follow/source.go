@@ -26,8 +26,11 @@ const (
 // Reported takes a keeper's report.
 func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report) {
 	ks.heardAt = now
+	if report.Proofs == protocol.Flowing {
+		ks.flowedAt = now
+	}
 	k.pulse.measure(now, report.Polled)
-	*k = Link{ID: k.ID, Heard: k.Heard, follow: k.follow, registered: report.Registered, pulse: k.pulse, guard: report.Guard, budget: report.Budget, problem: report.Problem, drops: report.Drops,
+	*k = Link{ID: k.ID, Heard: k.Heard, reportedAt: now, follow: k.follow, registered: report.Registered, pulse: k.pulse, guard: report.Guard, budget: report.Budget, problem: report.Problem, drops: report.Drops,
 		proofs: report.Proofs, fitful: report.Fitful, doubts: report.Doubts, told: k.told}
 	rewinds, unanimous := ks.shard.rewinds, ks.shard.next.Lineage.Unanimous
 	onLog := ks.shard.adoptLog(now, report)

@@ -22,6 +22,8 @@ import (
 const (
 	// Owners is how many nodes hold a slot, and how many keep a shard.
 	Owners = 2
+	// MostKeepers bounds a shard's usual keepers and its reserves together.
+	MostKeepers = 2 * Owners
 	// GroupSlots is how many adjacent slots are placed together, which bounds CLUSTER SLOTS
 	// at 1,024 ranges.
 	GroupSlots = 16
@@ -42,6 +44,8 @@ type Map struct {
 
 	seeds       []uint64 // hash of each node's ID
 	now, target layout
+	// whole is the map that this one was made from by Without, or nil.
+	whole *Map
 }
 
 // layout is a placement over some of the nodes, as indexes into Map.Nodes.
@@ -76,6 +80,24 @@ func New(nodes []Node) *Map {
 	m.place(&m.now)
 	m.place(&m.target)
 	return m
+}
+
+// Without returns a map in which other nodes hold the slots of some. Each shard has the keepers and reserves that it had.
+func (m *Map) Without(gone func(NodeID) bool) *Map {
+	rest := slices.DeleteFunc(slices.Clone(m.Nodes), func(n Node) bool { return gone(n.ID) })
+	if len(rest) == len(m.Nodes) {
+		return m
+	}
+	smaller := New(rest)
+	smaller.whole = cmp.Or(m.whole, m)
+	return smaller
+}
+
+// WithStandIns returns a copy of the map that has these StandIns.
+func (m *Map) WithStandIns(standIns map[keyspace.Shard][]NodeID) *Map {
+	with := *m
+	with.StandIns = standIns
+	return &with
 }
 
 func (m *Map) place(l *layout) {
@@ -114,14 +136,28 @@ func (m *Map) Held(id NodeID) (set keyspace.SlotSet) {
 
 // UsualKeepers returns the shard's keepers, best first, followed by the target's where they differ.
 func (m *Map) UsualKeepers(shard keyspace.Shard) (ids []NodeID) {
+	m = cmp.Or(m.whole, m)
 	for _, i := range union(m.keepers(&m.now, shard), m.keepers(&m.target, shard)) {
 		ids = append(ids, m.Nodes[i].ID)
 	}
 	return ids
 }
 
+// Reserves returns the only other nodes that may keep the shard: the next in its ranking, up to MostKeepers in all.
+func (m *Map) Reserves(shard keyspace.Shard) (ids []NodeID) {
+	m = cmp.Or(m.whole, m)
+	usual := union(m.keepers(&m.now, shard), m.keepers(&m.target, shard))
+	for _, i := range best(m.now.members, MostKeepers, m.keeperRank(shard)) {
+		if !slices.Contains(usual, i) && len(usual)+len(ids) < MostKeepers {
+			ids = append(ids, m.Nodes[i].ID)
+		}
+	}
+	return ids
+}
+
 // Relieved returns those of the shard's keepers that the target does without.
 func (m *Map) Relieved(shard keyspace.Shard) (ids []NodeID) {
+	m = cmp.Or(m.whole, m)
 	for _, i := range m.keepers(&m.now, shard) {
 		if !slices.Contains(m.keepers(&m.target, shard), i) {
 			ids = append(ids, m.Nodes[i].ID)
@@ -135,14 +171,18 @@ func (m *Map) Keepers(shard keyspace.Shard) []NodeID {
 	return union(m.UsualKeepers(shard), m.StandIns[shard])
 }
 
-// keepers ranks nodes by how many low bits their seat shares with the shard's number. There
+func (m *Map) keepers(l *layout, shard keyspace.Shard) []int {
+	return best(l.members, Owners, m.keeperRank(shard))
+}
+
+// keeperRank ranks nodes by how many low bits their seat shares with the shard's number. There
 // are too few shards for a hash alone to even out; this deals them like cards, in an order
 // that still ignores the membership.
-func (m *Map) keepers(l *layout, shard keyspace.Shard) []int {
+func (m *Map) keeperRank(shard keyspace.Shard) func(node int) uint64 {
 	salt := mix(uint64(shard) + 1)
-	return best(l.members, Owners, func(i int) uint64 {
+	return func(i int) uint64 {
 		return uint64(bits.Reverse16(m.Nodes[i].Seat^uint16(shard)))<<48 | mix(m.seeds[i]^salt)>>16
-	})
+	}
 }
 
 // best returns the so many nodes of lowest rank, lowest first, with no spare capacity.

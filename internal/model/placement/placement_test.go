@@ -138,3 +138,22 @@ func BenchmarkNew200Nodes(b *testing.B) {
 		New(nodes)
 	}
 }
+
+func TestAShardHasAtMostFourKeepersAndReservesWhichOutlastLostNodes(t *testing.T) {
+	var nodes []Node
+	for seat := range uint16(20) {
+		nodes = append(nodes, Node{ID: NodeID(fmt.Sprint("n", seat)), State: []State{Active, Active, Joining, Leaving, Active}[seat%5], Seat: seat})
+	}
+	m := New(nodes)
+	for shard := range keyspace.Shard(64) {
+		usual := m.UsualKeepers(shard)
+		all := union(m.UsualKeepers(shard), m.Reserves(shard))
+		if len(all) != MostKeepers {
+			t.Fatalf("shard %d may be kept by %v", shard, all)
+		}
+		rest := m.Without(func(id NodeID) bool { return slices.Contains(usual, id) })
+		if after := union(rest.UsualKeepers(shard), rest.Reserves(shard)); !slices.Equal(after, all) || rest.Held(usual[0]) != (keyspace.SlotSet{}) {
+			t.Fatalf("without %v, shard %d may be kept by %v, or they still hold slots", usual, shard, after)
+		}
+	}
+}
