@@ -47,7 +47,6 @@ type node struct {
 	cache    *cache.Cache
 	keepers  keepers
 	editions editions
-	receipts receipts
 	mesh     *peer.Mesh[protocol.Message]
 	cluster  *cluster.Cluster
 	edge     *edge.Server
@@ -174,9 +173,7 @@ func (n *node) receive(from placement.NodeID, batch []protocol.Message) {
 	}
 	for batch = batch[:accepted]; len(batch) > 0; {
 		run := 1
-		if first := batch[0]; first.Receipt != nil {
-			n.receipts.deliver(from, first.Receipt)
-		} else if !first.ForKeeper() {
+		if first := batch[0]; !first.ForKeeper() {
 			n.cache.Receive(now, from, first)
 		} else {
 			for run < len(batch) && batch[run].ForKeeper() && batch[run].Shard == first.Shard {

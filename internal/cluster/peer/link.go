@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/placement"
@@ -94,10 +95,16 @@ func (l *link[M]) connect(pace <-chan time.Time) net.Conn {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	connected, failed := make(chan net.Conn), make(chan error, 1)
+	var refusals atomic.Int64 // in a row
 	attempt := func() {
 		conn, err := l.mesh.dial(ctx, l.mesh.credentials.Load().Credentials, l.to, l.addr, l.wake)
 		if ctx.Err() == nil {
 			l.rejected.Store(errors.Is(err, ErrRejected))
+		}
+		if errors.Is(err, ErrRejected) || errors.Is(err, syscall.ECONNREFUSED) {
+			refusals.Add(1)
+		} else {
+			refusals.Store(0)
 		}
 		if err != nil {
 			select {
@@ -118,14 +125,17 @@ func (l *link[M]) connect(pace <-chan time.Time) net.Conn {
 	defer expire.Stop()
 	var report sync.Once
 	l.mesh.spawn(attempt)
-	for {
+	for waited := 0; ; {
 		select {
 		case conn := <-connected:
 			return conn
 		case <-ctx.Done():
 			return nil
 		case <-pace:
-			l.mesh.spawn(attempt)
+			if waited++; waited >= turnsAfter(refusals.Load()) || l.mesh.KnownBy(l.to) && !l.rejected.Load() {
+				waited = 0
+				l.mesh.spawn(attempt)
+			}
 		case <-expire.C:
 			l.mesh.dropped.Add(uint64(l.queue.discard()))
 			select {
@@ -137,6 +147,13 @@ func (l *link[M]) connect(pace <-chan time.Time) net.Conn {
 			}
 		}
 	}
+}
+
+// turnsAfter is how many times redialEvery to wait after so many refusals. A node
+// that has stopped is dialled less and less often, and will dial this one when it is back.
+func turnsAfter(refusals int64) int {
+	const refusalsAtEachPace, mostDoublings = 8, 3
+	return 1 << min(refusals/refusalsAtEachPace, mostDoublings)
 }
 
 // transmit writes the queue to a connection until it fails or valid ends, and returns why.
