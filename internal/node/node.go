@@ -107,11 +107,12 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss})
 	defer n.mesh.Close()
 
+	var joining waiting
 	options := cluster.Options{
-		Config: cfg, Peers: peers{n, cfg}, Logger: logger,
+		Config: cfg, Peers: peers{n, cfg}, Logger: logger, ReachedEtcd: func() { joining.reachedEtcd.Store(true) },
 		CheckChange: doctor.CheckChange, CheckReach: doctor.CheckReach, OtherPrimary: doctor.OtherPrimary,
 	}
-	stopWaiting := new(waiting).serve(listeners[2].(*net.TCPListener), n.config.ServerTLS(), logger)
+	stopWaiting := joining.serve(listeners[2].(*net.TCPListener), n.config.ServerTLS(), logger)
 	n.cluster, err = cluster.Join(ctx, options)
 	if stopWaiting(); err != nil {
 		return err
