@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -16,7 +17,10 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
@@ -68,7 +72,7 @@ postgresql:
   pgpass: %[5]s.pgpass
   basebackup: {checkpoint: fast}
   authentication: {superuser: {username: postgres}, replication: {username: postgres}}
-  callbacks: {on_role_change: %[6]s}
+  callbacks: {on_role_change: %[6]q, on_start: %[6]q}
 watchdog: {mode: "off"}
 `
 
@@ -78,7 +82,6 @@ const (
 )
 
 func startPatroni(c *tier, program, dcs string) *patroniShard {
-	adminAddr := c.nodes[0].http + "," + c.nodes[1].http
 	install, err := pgbin.Find()
 	check(c.T, err)
 	home, remove, err := proc.TempDir("/tmp", "freshet-patroni-")
@@ -89,7 +92,9 @@ func startPatroni(c *tier, program, dcs string) *patroniShard {
 	freshet, err := os.ReadFile(binary(c.T))
 	check(c.T, err)
 	p.put("freshet", string(freshet))
-	callback := p.put("on-role-change", documented(c.T, "postgresql.md", "freshet promoted"))
+	script, err := os.ReadFile(filepath.Join(checkout, "deploy", "freshet-callback"))
+	check(c.T, err)
+	p.put("freshet-callback", string(script))
 
 	etcdAddr, s := c.startEtcd(), &shard{t: c.T}
 	c.shards = append(c.shards, s)
@@ -97,11 +102,12 @@ func startPatroni(c *tier, program, dcs string) *patroniShard {
 		m := &managed{name: fmt.Sprint("m", i), addr: c.freeAddr(), api: c.freeAddr()}
 		m.dsn, m.dataDir = "postgres://postgres@"+m.addr+"/postgres", filepath.Join(home, m.name)
 		p.put(m.name+".d/1.yml", documented(c.T, "postgresql.md", "synchronous_mode_strict"))
+		callback := fmt.Sprintf("%s/freshet-callback 0 %s %[1]s/freshet.yaml %[3]s", home, m.name, m.dsn)
 		local := p.put(m.name+".d/2.yml", fmt.Sprintf(localPatroniSettings, m.name, m.api, etcdAddr, m.addr, m.dataDir, callback, dcs))
 
 		cmd := install.Command("postgres") // for its user and environment
 		cmd.Path, cmd.Args = program, []string{program, filepath.Dir(local)}
-		cmd.Env = append(cmd.Env, "PATH="+install.Dir+":"+home+":/usr/bin:/bin", "SHARD=0", "MEMBER="+m.name, "FRESHET_ADDR="+adminAddr)
+		cmd.Env = append(cmd.Env, "PATH="+install.Dir+":"+home+":/usr/bin:/bin")
 		m.patroni = c.spawn(m.name, cmd)
 		var reaping sync.WaitGroup
 		ctx, stopReaping := context.WithCancel(context.Background())
@@ -206,11 +212,22 @@ func (p *patroniShard) crashLevel(m *managed, traffic *load) {
 	resume()
 }
 
+// launch sets the shard up, starts the nodes, and gives the callbacks a node's file.
+func (p *patroniShard) launch(primary *managed) {
+	_, err := pgtest.Connect(p.T, primary.dsn).Exec(p.Context(), tripsSchema+p.setupSQL(0))
+	check(p.T, err)
+	p.tier.launch()
+	p.awaitFresh()
+	file, err := os.ReadFile(p.nodes[0].file)
+	check(p.T, err)
+	p.put("freshet.yaml", string(file))
+}
+
 func (p *patroniShard) awaitCallback(m *managed) {
 	p.Helper()
 	eventually(p.T, func() error {
 		log, err := os.ReadFile(filepath.Join(p.dir, m.name+".log"))
-		return cmp.Or(err, complain(strings.Contains(string(log), "announced "+m.name), "the callback of %s announced nothing", m.name))
+		return cmp.Or(err, complain(strings.Contains(string(log), "admitted "+m.name), "the callback of %s admitted nothing", m.name))
 	})
 }
 
@@ -222,10 +239,7 @@ func TestPatroniSwitchoverAndFailoverKeepThePromisesUnderLoad(t *testing.T) {
 	c.plan(2)
 	p := startPatroni(c, program, briskly)
 	first, heir := p.awaitLeader(nil, 2)
-	_, err := pgtest.Connect(t, first.dsn).Exec(t.Context(), tripsSchema+c.setupSQL(0))
-	check(t, err)
-	c.launch()
-	c.awaitFresh()
+	p.launch(first)
 	traffic := c.startLoad(func(int) string { return p.leader.Load().dsn })
 	c.warm("trips:100")
 
@@ -244,4 +258,47 @@ func TestPatroniSwitchoverAndFailoverKeepThePromisesUnderLoad(t *testing.T) {
 	traffic.flows()
 	c.kept("trips:100")
 	c.reads(c.client.GetStrict, "trips:101", tripRow(101, 0))
+}
+
+func TestPatronisCallbackAdmitsAPromotedMemberWhileNoNodeRuns(t *testing.T) {
+	t.Parallel()
+	program := optional(t, "patroni")
+	c := newTier(t)
+	c.plan(2)
+	p := startPatroni(c, program, briskly)
+	first, heir := p.awaitLeader(nil, 2)
+	p.launch(first)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	update := func(on *managed, rev int) error {
+		_, err := pgtest.Connect(t, on.dsn).Exec(t.Context(), "UPDATE trips SET rev = $1 WHERE id = 1", rev)
+		return err
+	}
+
+	p.switchOver(first, heir)
+	second, heir := p.awaitLeader(first, 2)
+	p.awaitCallback(second)
+	check(t, update(second, 1))
+	file, err := config.LoadShared(c.nodes[0].file)
+	check(t, err)
+	inspection, err := cluster.Inspect(t.Context(), file)
+	if check(t, err); !strings.Contains(second.dsn, inspection.Records[0].Server) {
+		t.Errorf("%s takes writes under the record %+v", second.name, inspection.Records[0])
+	}
+
+	// A callback that cannot write the record admits nothing.
+	right, err := os.ReadFile(c.nodes[0].file)
+	check(t, err)
+	p.put("freshet.yaml", "")
+	p.switchOver(second, heir)
+	third, _ := p.awaitLeader(second, 2)
+	if refusal, _ := errors.AsType[*pgconn.PgError](update(third, 2)); refusal == nil || refusal.Code != "25006" {
+		t.Errorf("a write to a member that is not named gave %v", refusal)
+	}
+
+	p.put("freshet.yaml", string(right))
+	c.launch()
+	eventually(t, func() error { return update(third, 3) })
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 3))
 }
