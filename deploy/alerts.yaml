@@ -53,7 +53,25 @@ groups:
         expr: min by (job, shard, member) (freshet_member_healthy) == 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Member {{ $labels.member }} of shard {{ $labels.shard }} does not count towards proofs"}
+        annotations: {summary: "Member {{ $labels.member }} of shard {{ $labels.shard }} is silent or unusable, so a failover to it may take no writes"}
+
+      - alert: FreshetAdmission
+        expr: max by (job, shard) (freshet_shard_admission_problem) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The writes of shard {{ $labels.shard }} are held or depend on a node, or its reads depend on every member"}
+
+      - alert: FreshetRecordInDoubt
+        expr: max by (job, shard) (freshet_shard_record_doubted + freshet_shard_rivals) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The primary on record of shard {{ $labels.shard }} is doubted, or has a rival"}
+
+      - alert: FreshetUnlistedStandby
+        expr: max by (job, shard) (freshet_shard_unlisted_standbys) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Shard {{ $labels.shard }} has a standby that no node would admit at a failover"}
 
       - alert: FreshetRepeatedResets
         expr: max by (job, shard) (increase(freshet_shard_resets_total[30m])) > 3
@@ -74,8 +92,8 @@ groups:
       - alert: FreshetEtcdUnreachable
         expr: freshet_etcd_connected == 0
         for: 2m
-        labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot reach etcd, or etcd is out of space"}
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot reach etcd, or etcd is out of space, so it can admit no new primary"}
 
       - alert: FreshetSilentPeers
         expr: freshet_nodes_silent > 0

@@ -49,6 +49,7 @@ func (n *node) Report() admin.Report {
 func (r *runner) describe(shard *admin.ShardStatus) {
 	status := r.status()
 	shard.Spent, shard.Queued = status.Granted, status.Queued
+	shard.Admission = admin.Admission{Problem: status.Admission, Unlisted: status.Unlisted}
 	members := r.spec.Shards[r.shard].Members
 	if status.Source >= 0 {
 		shard.Source = members[status.Source].Name

@@ -7,6 +7,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
 )
@@ -80,6 +81,13 @@ func (ks *keepers) takeRecords(view *cluster.View) {
 			r.do(func(now clock.Instant) { r.takeRecord(now, view) })
 		}
 	}
+}
+
+// interlock is the shard's setting, which a reload may change.
+func (r *runner) interlock() config.Interlock {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.told.Spec.Interlock
 }
 
 func (r *runner) record() protocol.Record {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
@@ -90,10 +91,10 @@ func (s Status) nodeFindings() (findings []Finding) {
 		findings = append(findings, Finding{Degraded, string(s.Node), problem, remedy})
 	}
 	if s.Etcd == EtcdUnreachable {
-		add("it cannot reach etcd, so it does not see new marks, nodes or shards", "Repair etcd or the way to it, and restart no node meanwhile.")
+		add("it cannot reach etcd, so it can admit no new primary, needs an answer from every member, and does not see new marks, nodes or shards", "Repair etcd or the way to it, and restart no node meanwhile.")
 	}
 	if s.Etcd == EtcdFull {
-		add("etcd is out of space, so nodes, settings and marks cannot change", "Restart no node meanwhile. "+sentence(cluster.SpaceRemedy))
+		add("etcd is out of space, so no new primary can be admitted, and nodes, settings and marks cannot change", "Restart no node meanwhile. "+sentence(cluster.SpaceRemedy))
 	}
 	if s.Unwelcome != "" {
 		add("it is not ready: "+s.Unwelcome, "")
@@ -167,6 +168,9 @@ func (s ShardStatus) Findings() (findings []Finding) {
 	if !s.Fresh {
 		health = Stale
 	}
+	findings = s.Admission.findings(health)
+	// A keeper's reason for having no proof repeats the record's.
+	problems = slices.DeleteFunc(problems, func(p string) bool { return len(s.Admission.Rivals) > 0 && strings.HasSuffix(p, proof.ApartProblem) })
 	for _, m := range s.Members {
 		if m.Out && m.Problem == "" || m.healthy() {
 			continue
@@ -177,7 +181,12 @@ func (s ShardStatus) Findings() (findings []Finding) {
 		switch {
 		case m.Role != Unreachable || m.Out: // its problem has the remedy
 		case s.Fresh:
-			f.Remedy = "Reads go on, but one more failure may stop them. Repair the member."
+			f.Remedy = "Reads go on, but one more failure may stop them, and no node could admit this member at a failover. Repair it."
+		case s.Admission.covers(m.Name):
+			f.Remedy = "Repair it. Reads need no answer from it while the named primary and etcd answer."
+		case s.Admission.Sealed && s.Admission.Named == m.Name:
+			f.Problem = "no proof of freshness without " + f.Problem
+			f.Remedy = "Repair it, or promote another member."
 		default:
 			f.Problem = "no proof of freshness without " + f.Problem
 			f.Remedy = "Repair it; freshet doctor says how."
@@ -203,7 +212,7 @@ func (s ShardStatus) Findings() (findings []Finding) {
 			findings = append(findings, f)
 		}
 	}
-	if !s.Fresh && len(findings) == 0 {
+	if !s.Fresh && !slices.ContainsFunc(findings, func(f Finding) bool { return f.Health == Stale }) {
 		f := Finding{Health: Stale, Problem: "no recent proof of freshness", Remedy: askKeepers}
 		if s.probed() {
 			f.Remedy = askDoctor

@@ -98,6 +98,7 @@ func collectShard(m series, s ShardStatus, self placement.NodeID) {
 	m.counter("shard_fills", s.Fills, "Origin reads made for this node.")
 	m.counter("shard_resets", s.Resets, "Times that the entries of the shard, or of one of its tables, were dropped.")
 	m.counter("shard_permits", s.Spent, "Permits issued as the guard.")
+	s.Admission.collect(m)
 	for _, member := range s.Members {
 		if member.Role != "" {
 			m.with("member", member.Name).gauge("member_healthy", flag(member.Out || member.healthy()),

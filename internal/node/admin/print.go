@@ -42,7 +42,7 @@ func PrintStatus(w io.Writer, replies []Reply[Status]) error {
 	}
 
 	row()
-	row("SHARD", "STATE", "HORIZON", "LAG", "READS/S", "HITS", "REFUSED/S", "ORIGIN/S", "GUARD", "MEMBERS", "BUCKETS")
+	row("SHARD", "STATE", "HORIZON", "LAG", "READS/S", "HITS", "REFUSED/S", "ORIGIN/S", "GUARD", "NAMED", "MEMBERS", "BUCKETS")
 	shards := MergeShards(answered)
 	for _, s := range shards {
 		var members []string
@@ -51,7 +51,7 @@ func PrintStatus(w io.Writer, replies []Reply[Status]) error {
 		}
 		row(strconv.Itoa(int(s.Shard)), string(s.Health()), formatAge(s.HorizonAge), humanize.Bytes(s.LagBytes),
 			formatRate(s.Rates.Reads), s.Rates.HitRate(), formatRate(s.Rates.Refusals),
-			formatRate(s.Rates.Spent)+" of "+humanize.Comma(int64(s.Limit)), cmp.Or(string(s.Guard), "none"), strings.Join(members, " "), s.Buckets.String())
+			formatRate(s.Rates.Spent)+" of "+humanize.Comma(int64(s.Limit)), cmp.Or(string(s.Guard), "none"), s.Admission.label(), strings.Join(members, " "), s.Buckets.String())
 	}
 	findings = slices.Concat(shardFindings(shards), refusalFindings(total, refusals), findings)
 	if len(answered) > 0 {

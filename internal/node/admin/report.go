@@ -72,6 +72,7 @@ func (s *Server) status() Status {
 		if view.Cautions[shard.Shard] == cluster.Withheld {
 			shard.Problems = append(slices.Clone(shard.Problems), "misses wait until every node has heard of the new members; repair or stop the nodes that cannot reach etcd")
 		}
+		shard.Admission.takeRecord(view.Standing(shard.Shard))
 		shard.Members = listed(spec.Members, shard.Members)
 	}
 	s.sampler.rate(time.Now(), &status.Report)

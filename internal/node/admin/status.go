@@ -88,7 +88,7 @@ type Report struct {
 }
 
 // ShardStatus is one shard as one node sees it. The handler fills in Shard, Keepers, Limit,
-// Bypassed and Rates, and each member's Name and Out.
+// Bypassed and Rates, the record in Admission, and each member's Name and Out.
 type ShardStatus struct {
 	Shard keyspace.Shard `json:"shard"`
 	// Fresh says that the horizon is recent enough to answer from memory.
@@ -114,7 +114,8 @@ type ShardStatus struct {
 	// Source names the member that this node streams from, if it is a keeper.
 	Source string `json:"source,omitempty"`
 	// Members is in the order of the configuration. Only a keeper knows roles and problems.
-	Members []MemberStatus `json:"members"`
+	Members   []MemberStatus `json:"members"`
+	Admission Admission      `json:"admission"`
 
 	Counts
 	// Spent counts the permits that this node has issued as the guard.

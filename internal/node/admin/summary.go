@@ -77,6 +77,7 @@ func (s *ShardStatus) merge(other ShardStatus, from placement.NodeID) {
 	if other.Guard == from || !s.probed() {
 		s.Guard, s.Source, s.Members = cmp.Or(other.Guard, s.Guard), other.Source, other.Members
 	}
+	s.Admission.merge(other.Admission)
 	s.Counts = Counts{
 		Reads: s.Reads + other.Reads, Hits: s.Hits + other.Hits, Refusals: s.Refusals + other.Refusals,
 		Fills: s.Fills + other.Fills, Resets: s.Resets + other.Resets,

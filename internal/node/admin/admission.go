@@ -1,0 +1,110 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/config"
+)
+
+// Admission is what a shard's failover depends on.
+type Admission struct {
+	// Named is the primary on record, and Timeline the one that it led then. This and the next few are from etcd.
+	Named    string `json:"named,omitempty"`
+	Timeline uint32 `json:"timeline,omitempty"`
+	// Ordered says that freshet promoted has named it, and no keeper has heard from it since.
+	Ordered bool `json:"ordered,omitempty"`
+	// Doubted says that etcd may have been restored, and lost a later record.
+	Doubted bool `json:"doubted,omitempty"`
+	// Sealed says that the primary has the interlock. Unsealed lists the members that have not been seen with it.
+	Sealed   bool     `json:"sealed"`
+	Unsealed []string `json:"unsealed,omitempty"`
+	// Rivals may have taken writes on another history.
+	Rivals []string `json:"rivals,omitempty"`
+
+	// Problem says what holds up writes, or makes them depend on a node or reads on every member. Only keepers know this and the next.
+	Problem string `json:"problem,omitempty"`
+	// Unlisted names the standbys that are no members.
+	Unlisted []string `json:"unlisted,omitempty"`
+}
+
+func (a *Admission) takeRecord(is cluster.Standing) {
+	name := func(server string) string {
+		if i := slices.IndexFunc(is.Spec.Members, func(m config.Member) bool { return m.Server() == server }); i >= 0 {
+			return is.Spec.Members[i].Name
+		}
+		return server
+	}
+	record := is.Record
+	a.Named, a.Ordered, a.Doubted = name(record.Server), record.Ordered, record.Doubted
+	a.Sealed = record.Seal != 0 && is.Spec.Interlock.On()
+	if !record.Ordered {
+		a.Timeline = uint32(record.History.Timeline)
+	}
+	for _, server := range record.Unsealed {
+		a.Unsealed = append(a.Unsealed, name(server))
+	}
+	for _, server := range record.Rivals {
+		a.Rivals = append(a.Rivals, name(server))
+	}
+}
+
+// merge takes what another node's keeper knows.
+func (a *Admission) merge(other Admission) {
+	a.Problem = cmp.Or(a.Problem, other.Problem)
+	a.Unlisted = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Unlisted, other.Unlisted))))
+}
+
+// covers reports whether the record can speak for a silent member.
+func (a Admission) covers(member string) bool {
+	return a.Sealed && !a.Doubted && member != a.Named && !slices.Contains(a.Unsealed, member) && !slices.Contains(a.Rivals, member)
+}
+
+// label is for the table of shards.
+func (a Admission) label() string {
+	switch {
+	case a.Named == "":
+		return "none"
+	case a.Doubted:
+		return a.Named + "(doubted)"
+	case a.Ordered:
+		return a.Named + "(ordered)"
+	case !a.Sealed:
+		return a.Named + "(unsealed)"
+	}
+	return a.Named
+}
+
+// findings have the given Health if they keep reads from being answered.
+func (a Admission) findings(health Health) (findings []Finding) {
+	const order = "run freshet promoted for the member that is the primary."
+	if len(a.Rivals) > 0 {
+		findings = append(findings, Finding{Health: health, Problem: "writes may have been taken apart from the primary on record, by " + strings.Join(a.Rivals, " and "),
+			Remedy: "Make it a replica again; or see that it has stopped for good, and " + order})
+	}
+	if a.Doubted {
+		findings = append(findings, Finding{Health: health, Problem: "etcd was restarted or restored while no node ran, so the record of the primary is in doubt",
+			Remedy: "That ends once every member answers. If one cannot, " + order})
+	} else if a.Problem != "" {
+		findings = append(findings, Finding{Health: Degraded, Problem: a.Problem})
+	}
+	for _, name := range a.Unlisted {
+		findings = append(findings, Finding{Health: Degraded, Problem: fmt.Sprintf("the standby %q is not listed, so the cache cannot follow a failover to it", name),
+			Remedy: "Add it to members, or put never_promoted in its application_name."})
+	}
+	return findings
+}
+
+func (a Admission) collect(m series) {
+	m.gauge("shard_sealed", flag(a.Sealed && len(a.Unsealed) == 0), "Whether every member has been seen with the interlock.")
+	m.gauge("shard_record_doubted", flag(a.Doubted), "Whether etcd may have lost a later record of the primary.")
+	m.gauge("shard_rivals", float64(len(a.Rivals)), "Servers that may have taken writes on another history.")
+	m.gauge("shard_admission_problem", flag(a.Problem != ""), "Whether writes are held or depend on a node, or reads on every member. Only keepers know.")
+	m.gauge("shard_unlisted_standbys", float64(len(a.Unlisted)), "Standbys that are no members. Only keepers know.")
+	if a.Named != "" {
+		m.with("member", a.Named).gauge("shard_named", 1, "The primary on record.")
+	}
+}
