@@ -4,13 +4,12 @@ import (
 	"context"
 	"slices"
 
-	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
 // watchBuckets logs the moves since an earlier call. It returns what to pass to the next call.
-func (n *node) watchBuckets(_ clock.Instant, before []*origin.Ownership) []*origin.Ownership {
+func (n *node) watchBuckets(before []*origin.Ownership) []*origin.Ownership {
 	after := n.cache.Ownership()
 	for shard := range min(len(before), len(after)) {
 		was, is := before[shard], after[shard]

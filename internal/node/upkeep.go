@@ -100,7 +100,7 @@ func (n *node) doChores(ctx context.Context) {
 			n.compareEdition(now, protocol.Edition{})
 			n.keepers.review(n, now)
 			n.makeUpForLosses(now)
-			ownership = n.watchBuckets(now, ownership)
+			ownership = n.watchBuckets(ownership)
 			if !settled && n.cache.Warm() {
 				settled = now.Sub(changedAt) > readyPatience || n.keepers.feeding() && n.cache.Serving(now)
 			}
