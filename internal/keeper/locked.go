@@ -11,50 +11,64 @@ import (
 // A locked table is tried again after a quarter of the time that it has been locked, within these bounds.
 const shortestLockPause, longestLockPause = 10 * time.Millisecond, 250 * time.Millisecond
 
-// lockedTables are those whose last fill on some member met an exclusive lock, as during a migration.
-// Each gets one fill at a time, so that its misses use up neither the permits nor the connections of other tables.
+// lockedTables are those whose last fill on some member met what the next would meet too: an exclusive lock, as during a migration,
+// or an origin.Obstacle. Each gets one fill at a time there. So its misses go to another member if there is one,
+// and use up neither the permits nor the connections of other tables.
 type lockedTables []lockedTable
+
+// everyTable is the name under which a member is listed that takes no fill at all.
+const everyTable = ""
 
 type lockedTable struct {
 	name   string
 	member int
+	// byLock says that the cause is a lock, which all members will soon have.
+	byLock bool
 	// The next fill may go at retryAt. woken says that the parked demands have been looked at since.
 	since, retryAt clock.Instant
 	woken          bool
 }
 
-func (ls lockedTables) find(table string, member int) int {
-	return slices.IndexFunc(ls, func(l lockedTable) bool { return l.name == table && l.member == member })
+func (l lockedTable) covers(table string, member int) bool {
+	return l.member == member && (l.name == table || l.name == everyTable)
 }
 
-// has reports whether a table is locked on any member.
+// has reports whether a table has an exclusive lock on any member.
 func (ls lockedTables) has(table string) bool {
-	return slices.ContainsFunc(ls, func(l lockedTable) bool { return l.name == table })
+	return slices.ContainsFunc(ls, func(l lockedTable) bool { return l.name == table && l.byLock })
 }
 
 // bars reports whether a member should get no fill of a table now.
 func (ls lockedTables) bars(now clock.Instant, table string, member int) bool {
-	i := ls.find(table, member)
-	return i >= 0 && now < ls[i].retryAt
+	return slices.ContainsFunc(ls, func(l lockedTable) bool { return l.covers(table, member) && now < l.retryAt })
 }
 
 // try notes that a fill is being granted.
 func (ls lockedTables) try(now clock.Instant, table string, member int) {
-	if i := ls.find(table, member); i >= 0 {
-		ls[i].retryAt, ls[i].woken = now.Add(min(max(shortestLockPause, now.Sub(ls[i].since)/4), longestLockPause)), false
+	for i := range ls {
+		if l := &ls[i]; l.covers(table, member) {
+			l.retryAt, l.woken = now.Add(min(max(shortestLockPause, now.Sub(l.since)/4), longestLockPause)), false
+		}
 	}
 }
 
-// note takes a fill's result, and reports whether it shows that a lock has gone.
-func (ls *lockedTables) note(now clock.Instant, table string, member int, fill origin.Fill) bool {
-	i := ls.find(table, member)
-	if i < 0 && fill.Locked {
-		*ls = append(*ls, lockedTable{name: table, member: member, since: now, retryAt: now.Add(shortestLockPause)})
-	} else if i >= 0 && !fill.Locked {
-		*ls = slices.Delete(*ls, i, i+1)
-		return true
+// note takes a fill's result, and reports whether it shows that a lock or an obstacle has gone.
+func (ls *lockedTables) note(now clock.Instant, table string, member int, fill origin.Fill) (gone bool) {
+	met := lockedTable{name: table, member: member, byLock: fill.Locked, since: now, retryAt: now.Add(shortestLockPause)}
+	if fill.Obstacle == origin.MemberFails {
+		met.name = everyTable
 	}
-	return false
+	stands, listed := fill.Locked || fill.Obstacle != origin.NoObstacle, false
+	*ls = slices.DeleteFunc(*ls, func(l lockedTable) bool {
+		same := stands && l.member == member && l.name == met.name && l.byLock == met.byLock
+		ended := l.covers(table, member) && !same
+		listed, gone = listed || same, gone || ended
+		return ended
+	})
+	if stands && !listed {
+		*ls = append(*ls, met)
+	}
+	return gone
 }
 
 // due reports whether a table has become worth another try, and asks to be woken for the others.

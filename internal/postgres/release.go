@@ -7,6 +7,9 @@ type Release int
 
 const releasesPerMajor = 1_0000
 
+// Major is the first part of the version.
+func (r Release) Major() int { return int(r / releasesPerMajor) }
+
 func (r Release) String() string { return fmt.Sprintf("%d.%d", r/releasesPerMajor, r%releasesPerMajor) }
 
 // oldestReleases are the first of their major versions that the tier can use. Before 16.9 and 17.5,

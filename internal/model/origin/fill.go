@@ -68,7 +68,19 @@ type Fill struct {
 	// Error says why a fill failed, and Locked that it was for a lock on the table.
 	Error  string
 	Locked bool
+	// Obstacle says which other fills would fail on this member too, for now.
+	Obstacle Obstacle
 }
+
+// Obstacle is how far the cause of a fill's failure reaches.
+type Obstacle uint8
+
+// The obstacles. A member fails if no connection for fills can be made, as when its pooler is down.
+const (
+	NoObstacle Obstacle = iota
+	TableFails
+	MemberFails
+)
 
 // PrimaryUpper bounds what a primary showed, from its insert LSN read afterwards. Its flush LSN
 // would not do: a commit with synchronous_commit off shows before it is flushed. At the start of

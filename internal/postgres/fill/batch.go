@@ -37,16 +37,17 @@ const (
 )
 
 var (
-	errExpired  = errors.New("the lease ended before it could be sent")
-	errVoid     = errors.New("the permit ended before the member ran the query")
-	errRole     = errors.New("the member does not have the role that the lease expects")
-	errServer   = errors.New("this is not the server that was probed; fill_url must lead to the same server as url, with no load balancer")
-	errDatabase = errors.New("this is not the database that was probed; it has just been replaced, or fill_url leads to another than url")
-	errFields   = errors.New("a composite type has changed since the lease was granted")
-	errKey      = errors.New("the table's primary key has changed since the lease was granted")
-	errIndex    = errors.New("the lookup used an index that is no longer maintained")
-	errLinks    = errors.New("the table's partitions or children have changed since the lease was granted")
-	errReply    = errors.New("the member's reply is not in the expected form")
+	errExpired     = errors.New("the lease ended before it could be sent")
+	errVoid        = errors.New("the permit ended before the member ran the query")
+	errRole        = errors.New("the member does not have the role that the lease expects")
+	errServer      = errors.New("this is not the server that was probed; fill_url must lead to the same server as url, with no load balancer")
+	errDatabase    = errors.New("this is not the database that was probed; it has just been replaced, or fill_url leads to another than url")
+	errFields      = errors.New("a composite type has changed since the lease was granted")
+	errKey         = errors.New("the table's primary key has changed since the lease was granted")
+	errIndex       = errors.New("the lookup used an index that is no longer maintained")
+	errLinks       = errors.New("the table's partitions or children have changed since the lease was granted")
+	errNothingSent = errors.New("no lease of the batch could be sent")
+	errReply       = errors.New("the member's reply is not in the expected form")
 
 	allBinary = []int16{pgproto3.BinaryFormat}
 )
@@ -60,14 +61,17 @@ type bounds struct {
 	database              wal.Database
 	lower, upper          wal.LSN
 	archived              bool
+	// checkedAbsence says that deadIndex and otherLinks were looked for after the lookups. Sign is as in signSQL, if it was read.
+	checkedAbsence bool
+	sign           []byte
 }
 
-// run fills leases that share a plan, and calls each one's done.
-func (c *conn) run(jobs []job) {
+// run fills leases that share a plan, and calls each one's done. It returns what failed the batch as a whole.
+func (c *conn) run(jobs []job) error {
 	l, err := c.lookup(jobs[0].lease.Plan)
 	if err != nil {
 		failAll(jobs, err)
-		return
+		return err
 	}
 	jobs, expired := splitExpired(jobs, clock.Now())
 	defer failAll(expired, errExpired) // Afterwards, as nothing may delay the query now.
@@ -81,13 +85,14 @@ func (c *conn) run(jobs []job) {
 		}
 	}
 	if len(sent) == 0 {
-		return
+		return errNothingSent
 	}
 
 	fills := make([]origin.Fill, len(sent))
 	var kept room.Room
 	b, err := c.exchange(l, parameters, fills, &kept)
 	kept.Release()
+	var astray error
 	for i, j := range sent {
 		fill := fills[i]
 		switch noRow := fill.Outcome == origin.Absent || fill.Outcome == origin.Vacant; {
@@ -95,10 +100,10 @@ func (c *conn) run(jobs []job) {
 			j.done(failed(err))
 		case j.lease.Booted != 0 && j.lease.Booted != b.booted:
 			j.done(failed(errServer))
-			c.broken = true // the next connection may be luckier
+			c.broken, astray = true, errServer // the next connection may be luckier
 		case j.lease.Database != 0 && j.lease.Database != b.database:
 			j.done(failed(errDatabase))
-			c.broken = true
+			c.broken, astray = true, errDatabase
 		case err != nil:
 			j.done(fill) // It has no upper bound, but another attempt would only end the same way.
 		case j.lease.Primary && !b.primary, !j.lease.Primary && !b.replica:
@@ -118,7 +123,12 @@ func (c *conn) run(jobs []job) {
 	}
 	if err != nil {
 		c.reset(err)
+		return err
 	}
+	if l.memory != nil {
+		l.memory.learn(b)
+	}
+	return astray
 }
 
 // parameters returns the values for a lookup: the permit's end, the bucket and the key's columns.
@@ -147,9 +157,17 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 			c.add(transactionSettings, nil, nil, nil)
 			r.index -= 2
 		}
-		c.add(l.before, nil, nil, allBinary)
+		if l.memory != nil && l.memory.caughtUp {
+			c.add(l.quickBefore, nil, nil, allBinary)
+		} else {
+			c.add(l.before, nil, nil, allBinary)
+		}
 		for _, values := range parameters {
 			c.add(l.sql, values, l.formats, nil)
+		}
+		if l.memory != nil && l.memory.sign != "" {
+			c.add(l.memory.sign, nil, nil, nil)
+			c.add(excuseSQL, [][]byte{l.memory.checked}, nil, nil)
 		}
 		c.add(l.after, nil, nil, allBinary)
 		if c.pooled {
@@ -214,8 +232,11 @@ func (r *results) takeRow(values [][]byte) {
 	case r.inLookup():
 		r.fills[r.index] = r.lookup.read(values, r.kept)
 		r.fills[r.index].Lower = r.lower
-	case r.index == len(r.fills) && len(values) == 9:
+	case r.index == len(r.fills) && len(values) == 1:
+		r.sign = slices.Clone(values[0])
+	case r.index >= len(r.fills) && len(values) == 9:
 		restores, values := isTrue(values[0]), values[1:]
+		r.checkedAbsence = values[6] != nil
 		r.deadIndex, r.otherLinks = isTrue(values[6]), r.otherLinks || isTrue(values[7])
 		r.sameFields, r.sameKey = r.sameFields && isTrue(values[4]), isTrue(values[5])
 		r.replica = isTrue(values[3])

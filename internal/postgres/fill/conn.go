@@ -150,24 +150,37 @@ func (c *conn) start() error {
 // lookup returns a plan's lookup, prepared on this connection.
 func (c *conn) lookup(plan string) (*lookup, error) {
 	if l := c.lookups[plan]; l != nil {
-		return l, nil
+		return l, c.watch(l)
 	}
 	c.task.Leave()
-	l, err := compile(plan)
+	l, err := compile(plan, c.pooled)
 	if err != nil {
 		return nil, err
 	}
-	// The SQL is prepared again even if an earlier plan had the same, since a prepared statement
-	// fails for good once its result has another shape.
-	for _, sql := range []string{l.sql, l.before, l.after} {
-		if !c.pooled && (sql == l.sql || c.prepared[sql] == "") {
-			if err := c.prepare(sql); err != nil {
-				return nil, err
-			}
+	if !c.pooled {
+		// The SQL is prepared again even if an earlier plan had the same, since a prepared statement
+		// fails for good once its result has another shape.
+		if err := c.prepare(l.sql); err != nil {
+			return nil, err
+		}
+		if err := c.prepareMissing(l.before, cmp.Or(l.quickBefore, l.before), l.after); err != nil {
+			return nil, err
 		}
 	}
 	c.lookups[plan] = l
 	return l, nil
+}
+
+func (c *conn) prepareMissing(statements ...string) error {
+	for _, sql := range statements {
+		if c.prepared[sql] != "" {
+			continue
+		}
+		if err := c.prepare(sql); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *conn) prepare(sql string) error {

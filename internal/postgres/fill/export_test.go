@@ -10,20 +10,39 @@ import (
 	"github.com/freshet/freshet/internal/postgres"
 )
 
-// InOneTransaction fills leases as the lookups of one batch would, but lets the caller act between them.
-func InOneTransaction(ctx context.Context, task postgres.Task, member string, use func(fill func(origin.Lease) origin.Fill)) error {
-	c, err := connect(ctx, task, member, Options{})
+// InOneTransaction fills leases as the lookups of one batch would, but lets the caller act between them. The connection has served absent before.
+func InOneTransaction(ctx context.Context, task postgres.Task, absent origin.Lease, use func(fill func(origin.Lease) origin.Fill)) error {
+	c, err := connectUsed(ctx, task, absent)
 	if err != nil {
 		return err
 	}
 	defer c.close()
 	c.exec(begin + "; SET idle_in_transaction_session_timeout = 0")
-	use(func(lease origin.Lease) (result origin.Fill) {
-		c.run([]job{{lease: lease, expires: clock.Never, done: func(fill origin.Fill) { result = fill }}})
-		task.Leave()
-		return result
+	// A batch reads the sign only once, after its last lookup.
+	l := c.lookups[absent.Plan]
+	remembered := l.memory
+	l.memory = nil
+	use(func(lease origin.Lease) origin.Fill {
+		defer func() { l.memory = remembered }()
+		return c.fill(lease)
 	})
 	return nil
+}
+
+func (c *conn) fill(lease origin.Lease) (result origin.Fill) {
+	_ = c.run([]job{{lease: lease, expires: clock.Never, done: func(fill origin.Fill) { result = fill }}}) // the result tells
+	c.task.Leave()
+	return result
+}
+
+// connectUsed returns a connection that has learned all it can from a key with no row.
+func connectUsed(ctx context.Context, task postgres.Task, absent origin.Lease) (*conn, error) {
+	c, err := connect(ctx, task, absent.Member, Options{})
+	if err == nil {
+		c.fill(absent)
+		c.fill(absent)
+	}
+	return c, err
 }
 
 // Query passes each row of a result to a function, as a batch does.
@@ -40,14 +59,15 @@ func Query(ctx context.Context, task postgres.Task, member, sql string, take fun
 	})
 }
 
-// WaitingForLocks fills a lease as if any wait for a lock were within its limit.
-func WaitingForLocks(ctx context.Context, task postgres.Task, lease origin.Lease, result *origin.Fill) error {
-	c, err := connect(ctx, task, lease.Member, Options{})
+// WaitingForLocks fills a lease as if any wait for a lock were within its limit. The connection has served absent before, and then calls between.
+func WaitingForLocks(ctx context.Context, task postgres.Task, absent origin.Lease, between func() origin.Lease, result *origin.Fill) error {
+	c, err := connectUsed(ctx, task, absent)
 	if err != nil {
 		return err
 	}
 	defer c.close()
-	c.exec("SET lock_timeout = 0; SET statement_timeout = 0")
-	c.run([]job{{lease: lease, expires: clock.Never, done: func(fill origin.Fill) { *result = fill }}})
+	c.exec("SET lock_timeout = 0; SET statement_timeout = 0; SET idle_session_timeout = 0")
+	c.task.Leave()
+	*result = c.fill(between())
 	return nil
 }

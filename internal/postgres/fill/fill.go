@@ -73,8 +73,7 @@ func New(options Options) *Filler {
 // Fill reads a lease's key. It returns at once, and calls done exactly once, from a task or another
 // goroutine. Other fills wait while done runs, so it must not block.
 func (f *Filler) Fill(lease origin.Lease, done func(origin.Fill)) {
-	now := clock.Now()
-	if err := f.enqueue(job{lease, now.Add(lease.Lifetime), done}, now); err != nil {
+	if err := f.enqueue(job{lease, clock.Now().Add(lease.Lifetime), done}); err != nil {
 		go done(failed(err))
 	}
 }
@@ -87,13 +86,16 @@ func (f *Filler) Close() {
 	f.workers.Wait()
 }
 
-func failed(err error) origin.Fill {
-	const lockNotAvailable = "55P03"
-	return origin.Fill{Outcome: origin.Failed, Error: err.Error(), Locked: postgres.SQLState(err) == lockNotAvailable}
-}
-
-func failAll(jobs []job, err error) {
-	for _, j := range jobs {
-		j.done(failed(err))
+// HangUp closes the connections to a member, each once its batch is done. Later fills open new ones.
+// A smart shutdown turns those away, and waits for the old.
+func (f *Filler) HangUp(url string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m := f.members[url]; m != nil {
+		m.hangUps++
+		for _, w := range m.sleeping {
+			w.task.Wake()
+		}
+		m.sleeping = nil
 	}
 }

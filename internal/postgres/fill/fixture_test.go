@@ -37,6 +37,7 @@ var contrary = map[string]string{
 	"intervalstyle":                 "sql_standard",
 	"extra_float_digits":            "-5",
 	"bytea_output":                  "escape",
+	"enable_partition_pruning":      "off",
 }
 
 // fixture is a shard that caches the table t, and a filler.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/refusal"
 	"github.com/freshet/freshet/internal/postgres/settings"
@@ -18,8 +19,6 @@ const (
 	// maxBatch bounds the leases of one round trip, all of which wait for the last. Their queries must
 	// also fit in the sockets' buffers, since no result is read until all have been written.
 	maxBatch = 64
-	// redialPause follows a failed connection attempt.
-	redialPause = 100 * time.Millisecond
 	// beatInterval is how often an unused connection shows that its node is alive.
 	beatInterval = settings.Patience / 3
 )
@@ -35,12 +34,14 @@ type member struct {
 	// sleeping holds the idle workers. The last to sleep is woken first, so that
 	// connections left over from a burst stay unused and expire.
 	sleeping []*worker
-	// dialError is why the last connection attempt failed. None is made before redial.
-	dialError error
-	redial    clock.Instant
+	// dials spaces out the connection attempts that fail, and troubles the batches of each plan.
+	dials    refusal.Backoff
+	troubles map[string]*refusal.Backoff
+	// hangUps counts the calls of HangUp.
+	hangUps int
 }
 
-func (f *Filler) enqueue(j job, now clock.Instant) error {
+func (f *Filler) enqueue(j job) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.ctx.Err() != nil {
@@ -48,22 +49,27 @@ func (f *Filler) enqueue(j job, now clock.Instant) error {
 	}
 	m := f.members[j.lease.Member]
 	if m == nil {
-		m = &member{url: j.lease.Member}
+		m = &member{url: j.lease.Member, troubles: map[string]*refusal.Backoff{}}
 		f.members[m.url] = m
+	}
+	if err := m.admit(j.lease.Plan); err != nil {
+		return err
 	}
 	switch {
 	case len(m.queue) >= maxQueue:
 		return errQueueFull
-	case m.workers == 0 && now < m.redial:
-		return m.dialError
 	case len(m.sleeping) > 0:
 		last := len(m.sleeping) - 1
 		m.sleeping[last].task.Wake()
 		m.sleeping = m.sleeping[:last]
-	case m.workers == 0, len(m.queue) > 0 && m.workers < f.options.MaxConnsPerMember && now >= m.redial:
+	case m.workers == 0, len(m.queue) > 0 && m.workers < f.options.MaxConnsPerMember:
 		// A round trip takes less time than connecting, so one waiting lease is no reason to.
-		m.workers++
-		f.workers.Go(func() { f.options.Run(func(task postgres.Task) { f.work(task, m) }) })
+		if err := m.dials.Try(time.Now()); err == nil {
+			m.workers++
+			f.workers.Go(func() { f.options.Run(func(task postgres.Task) { f.work(task, m) }) })
+		} else if m.workers == 0 {
+			return obstructed{err, origin.MemberFails}
+		}
 	}
 	m.queue = append(m.queue, j)
 	return nil
@@ -75,29 +81,68 @@ func (f *Filler) work(task postgres.Task, m *member) {
 	w := worker{task: task, usedAt: clock.Now()}
 	for {
 		// No lease is taken before there is a connection, as another worker may be free sooner.
-		c, err := connect(f.ctx, task, m.url, f.options)
+		c, err := f.connect(m, &w)
 		if err != nil {
-			failAll(f.abandon(m, err), err)
+			failAll(f.abandon(m, err), obstructed{err, origin.MemberFails})
 			return
 		}
 		for c.usable() {
-			if !f.take(m, &w) {
+			switch f.take(m, &w) {
+			case retire:
 				c.close()
 				return
-			}
-			if len(w.batch) == 0 {
+			case reconnect:
+				c.broken = true
+			case beat:
 				c.beat()
-				continue
+			case runBatch:
+				plan := w.batch[0].lease.Plan
+				f.noteBatch(m, plan, c.run(w.batch))
+				w.usedAt = clock.Now()
+				clear(w.batch)
 			}
-			c.run(w.batch)
-			w.usedAt = clock.Now()
-			clear(w.batch)
 		}
 		c.close()
 		// The member may be frozen, and the queue must not wait for a second timeout.
 		failAll(f.takeExpired(m), errExpired)
+		if f.retireIfIdle(m) {
+			return
+		}
 	}
 }
+
+func (f *Filler) connect(m *member, w *worker) (*conn, error) {
+	f.mu.Lock()
+	w.hangUps = m.hangUps
+	f.mu.Unlock()
+	c, err := connect(f.ctx, w.task, m.url, f.options)
+	if err == nil {
+		f.mu.Lock()
+		m.dials = refusal.Backoff{}
+		f.mu.Unlock()
+	}
+	return c, err
+}
+
+// retireIfIdle retires a worker that has lost its connection, unless leases wait.
+func (f *Filler) retireIfIdle(m *member) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(m.queue) == 0 {
+		m.workers--
+	}
+	return len(m.queue) == 0
+}
+
+// duty is what a worker is to do next.
+type duty uint8
+
+const (
+	runBatch duty = iota
+	beat
+	reconnect
+	retire
+)
 
 // worker is what a task of work keeps between batches.
 type worker struct {
@@ -105,28 +150,32 @@ type worker struct {
 	batch []job
 	// usedAt is when it last ran a batch.
 	usedAt clock.Instant
+	// hangUps is the member's, as of the last connection attempt.
+	hangUps int
 }
 
-// take waits for leases and moves some to w.batch, or none if a beat is due. If it returns
-// false, the worker has retired.
-func (f *Filler) take(m *member, w *worker) bool {
+// take waits for leases and moves some to w.batch, unless another duty comes first.
+func (f *Filler) take(m *member, w *worker) duty {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	place := len(m.sleeping)
 	if len(w.batch) == 0 {
 		place = 0 // a beat is no reason to be woken first
 	}
-	for w.batch = w.batch[:0]; len(m.queue) == 0; place = len(m.sleeping) {
+	for w.batch = w.batch[:0]; len(m.queue) == 0 && w.hangUps == m.hangUps; place = len(m.sleeping) {
 		if f.sleep(m, w, place) {
 			continue
 		}
 		if f.ctx.Err() == nil && clock.Now().Sub(w.usedAt) < f.options.IdleTimeout {
-			return true
+			return beat
 		}
 		if m.workers--; m.workers == 0 {
 			delete(f.members, m.url)
 		}
-		return false
+		return retire
+	}
+	if w.hangUps != m.hangUps {
+		return reconnect
 	}
 	// One error fails a whole batch, so each table has its own: a lock on one spares the rest.
 	first := m.queue[0].lease.Plan
@@ -137,7 +186,7 @@ func (f *Filler) take(m *member, w *worker) bool {
 		}
 		return taken
 	})
-	return true
+	return runBatch
 }
 
 // sleep gives up the lock until a lease calls for the worker, which it reports, or a beat is due.
@@ -159,10 +208,7 @@ func (f *Filler) sleep(m *member, w *worker, place int) (called bool) {
 func (f *Filler) abandon(m *member, err error) (orphans []job) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	m.dialError, m.redial = err, clock.Now().Add(redialPause)
-	if refusal.Lasting(err) {
-		m.redial = clock.Now().Add(refusal.Pause)
-	}
+	m.dials.Fail(time.Now(), err)
 	if m.workers--; m.workers == 0 {
 		orphans, m.queue = m.queue, nil
 	}

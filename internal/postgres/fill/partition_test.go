@@ -51,8 +51,10 @@ func TestARowThatLeftTheDefaultPartitionIsNotAbsent(t *testing.T) {
 		// newer gives the lease the plan from after the move, as a replica that lags may get it.
 		newer bool
 	}{
-		"flat":        {"t", flat, false},
-		"newer lease": {"t", flat, true},
+		"flat":              {"t", flat, false},
+		"newer lease":       {"t", flat, true},
+		"wide":              {"t", flat + ";" + manyMore, false},
+		"wide, newer lease": {"t", flat + ";" + manyMore, true},
 		"nested": {"middle", `CREATE TABLE middle PARTITION OF t FOR VALUES FROM (0) TO (1000) PARTITION BY RANGE (id);
 			CREATE TABLE rest PARTITION OF middle DEFAULT`, false},
 	} {
@@ -65,6 +67,17 @@ func TestARowThatLeftTheDefaultPartitionIsNotAbsent(t *testing.T) {
 				}
 			}
 			absent()
+			used, leases, got, ended := make(chan struct{}), make(chan origin.Lease), origin.Fill{}, make(chan error, 1)
+			first := f.lease(f.Primary(), "t:2")
+			go onLoop(t)(func(task postgres.Task) {
+				ended <- fill.WaitingForLocks(t.Context(), task, first, func() origin.Lease { close(used); return <-leases }, &got)
+			})
+			defer close(leases)
+			select {
+			case <-used:
+			case err := <-ended:
+				t.Fatal(err)
+			}
 			mover := pgtest.Connect(t, f.Primary().DSN).PgConn()
 			shardtest.Must(t, mover.Exec(t.Context(), "BEGIN;"+fmt.Sprintf(move, c.parent)).Close())
 			if c.newer {
@@ -72,10 +85,7 @@ func TestARowThatLeftTheDefaultPartitionIsNotAbsent(t *testing.T) {
 				shardtest.Must(t, err)
 				f.table = moved.Tables[0]
 			}
-			lease, got, ended := f.lease(f.Primary(), "t:1"), origin.Fill{}, make(chan error, 1)
-			go onLoop(t)(func(task postgres.Task) {
-				ended <- fill.WaitingForLocks(t.Context(), task, lease, &got)
-			})
+			leases <- f.lease(f.Primary(), "t:1")
 			shardtest.Must(t, mover.Exec(t.Context(), `DO $$ BEGIN
 				WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.001); END LOOP; END $$; COMMIT`).Close())
 			if shardtest.Must(t, <-ended); got.Outcome != origin.Failed {

@@ -127,7 +127,7 @@ const (
 	firstRowColumn
 )
 
-// lookup is a plan made ready to run. It is immutable.
+// lookup is a plan made ready to run on one connection.
 type lookup struct {
 	plan Plan
 	sql  string
@@ -135,15 +135,18 @@ type lookup struct {
 	// before and after are beforeSQL and afterSQL, with one more column that says whether Composites still holds.
 	// The last also says whether the key does, and both whether absences are in doubt.
 	before, after string
-	leaves        []uint32
-	encoder       *row.Encoder
+	// memory is nil unless the table is wide, and the session is the connection's own. Once that has caught up, quickBefore will do.
+	memory      *memory
+	quickBefore string
+	leaves      []uint32
+	encoder     *row.Encoder
 	// formats has the wire format of each parameter. All but the first are text.
 	formats []int16
 	// at says where in the result each of the row's columns is.
 	at []int
 }
 
-func compile(plan string) (*lookup, error) {
+func compile(plan string, pooled bool) (*lookup, error) {
 	l := &lookup{}
 	if err := json.Unmarshal([]byte(plan), &l.plan); err != nil {
 		return nil, fmt.Errorf("read the lease's plan: %w", err)
@@ -160,9 +163,11 @@ func compile(plan string) (*lookup, error) {
 		unchanged += fmt.Sprintf(` AND (SELECT coalesce(string_agg(a.xmin::text, ' ' ORDER BY attnum), '')
   FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = %d AND attnum > 0) = %s`, c.OID, sqltext.Literal(strings.Join(c.Fields, " ")))
 	}
-	place, tables := "0", []uint32{p.OID}
-	if p.Partitioned {
-		place, tables = "t.tableoid::bigint", l.leaves
+	place, indexes := "0", "indrelid = ANY ("+oidArray([]uint32{p.OID})+")"
+	if l.wide() {
+		place, indexes = "t.tableoid::bigint", "true" // reading all is quicker than finding each partition's
+	} else if p.Partitioned {
+		place, indexes = "t.tableoid::bigint", "indrelid = ANY ("+oidArray(l.leaves)+")"
 	}
 	// A lookup in a partitioned table is planned anew each time, and these checks grow with the partitions. So a lookup
 	// that finds no row only leaves a note for the rest of its transaction, and the last statement then makes them.
@@ -175,8 +180,15 @@ func compile(plan string) (*lookup, error) {
 			oidArray(unpackOIDs(p.Parents)), p.otherLinksSQL())
 	}
 	l.before = beforeSQL + unchanged + behind
+	if l.wide() && !pooled {
+		l.memory, l.before = new(memory), beforeSQL+unchanged+", "+p.otherLinksSQL()
+		l.quickBefore = beforeSQL + unchanged + ", false" + planForEachKey
+	}
+	if l.wide() {
+		l.before += planForEachKey
+	}
 	l.after = afterSQL + unchanged + ", " + p.sameKeySQL()
-	for _, doubt := range []string{deadIndexSQL(tables), p.otherLinksSQL()} {
+	for _, doubt := range []string{deadIndexSQL(indexes), p.otherLinksSQL()} {
 		l.after += ", CASE WHEN current_setting('freshet.absent', true) = 'on' THEN " + doubt + " END"
 	}
 
@@ -239,13 +251,13 @@ func oidArray(oids []uint32) string {
 	return "'{" + strings.Join(texts, ",") + "}'::oid[]"
 }
 
-// deadIndexSQL says whether this transaction uses an index of some tables that writers no longer maintain.
+// deadIndexSQL says whether this transaction uses one of some indexes that writers no longer maintain.
 //
 // REINDEX and DROP INDEX CONCURRENTLY wait only for the primary's transactions. One on a replica keeps the plan
 // that it has, and the old index then lacks new versions of rows. Its lock keeps that index in the catalog, and
 // any snapshot that shows such a version shows the index dead. The CASE spares pg_locks while none is.
-func deadIndexSQL(tables []uint32) string {
-	return `EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (` + oidArray(tables) + `)
+func deadIndexSQL(indexes string) string {
+	return `EXISTS (SELECT FROM pg_index WHERE ` + indexes + `
   AND CASE WHEN NOT indislive THEN indexrelid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()) END)`
 }
 

@@ -23,6 +23,8 @@ func TestALookupInAnIndexThatIsNoLongerMaintainedGivesNoAbsence(t *testing.T) {
 			"DROP INDEX CONCURRENTLY twin"},
 		"a partition's is rebuilt": {`CREATE TABLE t (id bigint PRIMARY KEY, rev bigint) PARTITION BY RANGE (id);
 			CREATE TABLE leaf PARTITION OF t DEFAULT`, "REINDEX INDEX CONCURRENTLY leaf_pkey"},
+		"that of one of many partitions is rebuilt": {`CREATE TABLE t (id bigint PRIMARY KEY, rev bigint) PARTITION BY RANGE (id);
+			CREATE TABLE leaf PARTITION OF t DEFAULT;` + manyMore, "REINDEX INDEX CONCURRENTLY leaf_pkey"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -32,7 +34,7 @@ func TestALookupInAnIndexThatIsNoLongerMaintainedGivesNoAbsence(t *testing.T) {
 			var before, after origin.Fill
 			began, retired, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 			go onLoop(t)(func(task postgres.Task) {
-				ended <- fill.InOneTransaction(t.Context(), task, replica.TierURL, func(run func(origin.Lease) origin.Fill) {
+				ended <- fill.InOneTransaction(t.Context(), task, f.lease(replica, "t:5"), func(run func(origin.Lease) origin.Fill) {
 					before = run(lease)
 					close(began)
 					select {

@@ -20,3 +20,10 @@ func Lasting(err error) bool {
 	failure, fromServer := errors.AsType[*pgconn.PgError](err)
 	return connecting && fromServer && !strings.HasPrefix(failure.Code, operatorIntervention)
 }
+
+// ShuttingDown reports whether a member turned a connection away because it is stopping, or has yet to start.
+func ShuttingDown(err error) bool {
+	const cannotConnectNow = "57P03"
+	failure, fromServer := errors.AsType[*pgconn.PgError](err)
+	return fromServer && failure.Code == cannotConnectNow
+}

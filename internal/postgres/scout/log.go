@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/room"
 )
 
@@ -18,7 +20,6 @@ const (
 	pageHeaderBytes     = 24
 	longPageHeaderBytes = 40 // on the first page of a segment
 	continuesRecord     = 0x0001
-	abandonsRecord      = 0x0008
 	recordHeaderBytes   = 24
 	checksumOffset      = 20
 	recordAlignment     = 8
@@ -31,13 +32,24 @@ const (
 )
 
 // format is what differs between the versions of the log that a scout can read.
-type format struct{ statsItemBytes int }
+type format struct {
+	major          int
+	statsItemBytes int
+	// abandonsRecord is the page flag XLP_FIRST_IS_OVERWRITE_CONTRECORD.
+	abandonsRecord uint16
+}
 
 // formats is indexed by XLOG_PAGE_MAGIC, which changes whenever any record does.
 var formats = map[uint16]format{
-	0xD113: {statsItemBytes: 12}, // PostgreSQL 16
-	0xD116: {statsItemBytes: 12}, // 17
-	0xD118: {statsItemBytes: 16}, // 18
+	0xD113: {major: 16, statsItemBytes: 12, abandonsRecord: 0x0008},
+	0xD116: {major: 17, statsItemBytes: 12, abandonsRecord: 0x0008},
+	0xD118: {major: 18, statsItemBytes: 16, abandonsRecord: 0x0008},
+	0xD122: {major: 19, statsItemBytes: 16, abandonsRecord: 0x0004},
+}
+
+// Reads reports whether a scout knows the log of a release.
+func Reads(release postgres.Release) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(formats)), func(f format) bool { return f.major == release.Major() })
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -104,7 +116,7 @@ func (l *logReader) checkPage(at wal.LSN) error {
 	if l.format, known = formats[magic]; !known {
 		return fmt.Errorf("the log has the unknown version %#x", magic)
 	}
-	if flags&abandonsRecord != 0 {
+	if flags&l.format.abandonsRecord != 0 {
 		l.forget() // the primary crashed in mid-record, and started this page afresh
 	}
 	if address != at || at >= l.next && flags&continuesRecord != 0 != (len(l.record) > 0) {

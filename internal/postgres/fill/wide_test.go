@@ -1,0 +1,134 @@
+package fill_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// manyMore makes t, which is partitioned by range, a wide table. It leaves the keys below 1000 alone.
+const manyMore = `DO $$ BEGIN FOR n IN 1..20 LOOP
+	EXECUTE format('CREATE TABLE t_%s PARTITION OF t FOR VALUES FROM (%s) TO (%s)', n, n * 1000, n * 1000 + 1000); END LOOP; END $$`
+
+// partitionBounds has formats for the bounds of partition n of count. The keys 2n and 2n + 1 have one.
+var partitionBounds = map[string]string{
+	"range": "format('FROM (%s) TO (%s)', 2 * n, 2 * n + 2)",
+	"list":  "format('IN (%s, %s)', 2 * n, 2 * n + 1)",
+	"hash":  "format('WITH (MODULUS %s, REMAINDER %s)', count, n)",
+}
+
+// partition replaces t by a table of so many partitions, which has the even keys below twice that. Only a hashed one has no default.
+func (f *fixture) partition(kind string, count int) {
+	f.exec("DROP TABLE t; CREATE TABLE t (id bigint PRIMARY KEY) PARTITION BY " + kind + " (id)")
+	f.exec(fmt.Sprintf(`DO $$ DECLARE count int = %d; BEGIN FOR n IN 0..count - 1 LOOP
+		EXECUTE format('CREATE TABLE t_%%s (LIKE t INCLUDING ALL)', n); IF n %% 100 = 0 THEN COMMIT; END IF; END LOOP;
+		FOR n IN 0..count - 1 LOOP
+		EXECUTE format('ALTER TABLE t ATTACH PARTITION t_%%s FOR VALUES %%s', n, %s); IF n %% 100 = 0 THEN COMMIT; END IF; END LOOP; END $$`, count, partitionBounds[kind]))
+	if kind != "hash" {
+		f.exec("CREATE TABLE rest PARTITION OF t DEFAULT")
+	}
+	f.exec(fmt.Sprintf("INSERT INTO t SELECT 2 * n FROM generate_series(0, %d) n", count-1))
+	f.replan()
+}
+
+func (f *fixture) expectAbsent(lease origin.Lease) {
+	f.t.Helper()
+	if got := f.fill(lease); got.Outcome != origin.Absent {
+		f.t.Fatalf("%s: got outcome %d %s", lease.Key, got.Outcome, got.Error)
+	}
+}
+
+// The server would try a plan for all partitions at the sixth lookup, or at once if the role says so.
+func TestAFillLocksOnlyItsOwnPartition(t *testing.T) {
+	eachRoute(t, func(t *testing.T, route func(*pgshard.Member) string) {
+		for kind := range partitionBounds {
+			f := start(t, 0, plainSQL+"; ALTER ROLE freshet SET plan_cache_mode = force_generic_plan")
+			f.partition(kind, 40)
+			other := pgtest.Value[string](t, f.Primary(), `SELECT min(tableoid::regclass::text) FROM t
+				WHERE tableoid <> (SELECT tableoid FROM t WHERE id = 2)`)
+			holder := pgtest.Connect(t, f.Primary().DSN).PgConn()
+			shardtest.Must(t, holder.Exec(t.Context(), "BEGIN; LOCK "+other).Close())
+			lease := f.lease(f.Primary(), "t:2")
+			lease.Member = route(f.Primary())
+			for range 10 {
+				f.expectRow(lease, `{"id":2}`)
+			}
+		}
+	})
+}
+
+func TestAbsencesInAWideTableReadItsPartitionsOnlyAfterAChange(t *testing.T) {
+	t.Parallel()
+	f := start(t, 0, plainSQL)
+	f.partition("range", 40)
+	lease := f.lease(f.Primary(), "t:3")
+	// A session reports what it has read when it ends.
+	const reads = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_sys_tables WHERE relname = 'pg_inherits'"
+	readBy := func(fills int) int {
+		before := pgtest.Value[int](t, f.Primary(), reads)
+		for range fills {
+			f.expectAbsent(lease)
+		}
+		f.filler.HangUp(lease.Member)
+		shardtest.AwaitSQL(t, f.Primary(), "SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'filler')")
+		return pgtest.Value[int](t, f.Primary(), reads) - before
+	}
+	readBy(1)
+	if read := readBy(1000); read == 0 || read > 1000*40/4 {
+		t.Errorf("1000 fills read %d rows of pg_inherits", read)
+	}
+	for range 3 {
+		f.expectAbsent(lease)
+	}
+	f.exec("ALTER TABLE t DETACH PARTITION t_7")
+	f.expectFailure(lease, "partitions or children have changed")
+	f.expectFailure(lease, "partitions or children have changed")
+	f.replan()
+	for range 3 {
+		f.expectAbsent(f.lease(f.Primary(), "t:3"))
+	}
+}
+
+func BenchmarkPartitions(b *testing.B) {
+	for _, kind := range []string{"range", "list", "hash"} {
+		for _, count := range []int{10, 10_000} {
+			b.Run(fmt.Sprint(kind, "/", count), func(b *testing.B) { benchmarkPartitions(b, kind, count) })
+		}
+	}
+}
+
+func benchmarkPartitions(b *testing.B, kind string, count int) {
+	f := start(b, 0, plainSQL)
+	f.exec("ALTER SYSTEM SET max_locks_per_transaction = 1024")
+	if err := f.Primary().Stop(b.Context()); err != nil {
+		b.Fatal(err)
+	}
+	if err := f.Primary().Start(b.Context()); err != nil {
+		b.Fatal(err)
+	}
+	f.partition(kind, count)
+	f.exec("VACUUM ANALYZE")
+	run := func(name, member string, odd int, before func()) {
+		b.Run(name, func(b *testing.B) {
+			var failures int
+			for n := 0; b.Loop(); n = (n + 997) % count {
+				before()
+				lease := f.lease(f.Primary(), fmt.Sprint("t:", 2*n+odd))
+				if lease.Member = member; f.fill(lease).Outcome == origin.Failed {
+					failures++
+				}
+			}
+			b.ReportMetric(float64(failures)/float64(b.N), "failed/op")
+		})
+	}
+	direct, pooler := f.Primary().TierURL, startPooler(b, f.Primary())
+	run("found", direct, 0, func() {})
+	run("absent", direct, 1, func() {})
+	run("pooled-found", pooler, 0, func() {})
+	run("pooled-absent", pooler, 1, func() {})
+	run("new-connection", direct, 0, func() { f.filler.HangUp(direct) })
+}
