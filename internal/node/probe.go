@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/probe"
+	"github.com/freshet/freshet/internal/postgres/refusal"
 	"github.com/freshet/freshet/internal/reactor"
 )
 
@@ -55,6 +56,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 			tables = latest
 			prober.SetTables(*latest)
 		}
+		prober.SetInterlock(r.interlock())
 		prober.Follow(origin.ServerTime(requests.reached.Swap(0)))
 		ctx, cancel := context.WithCancelCause(r.ctx)
 		limit := time.AfterFunc(probeTimeout, func() { cancel(context.DeadlineExceeded) })
@@ -67,6 +69,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 			err = cmp.Or(context.Cause(ctx), err)
 		}
 		cancel(nil)
+		r.yieldToShutdown(target, err)
 		switch {
 		case err != nil && !failing && r.ctx.Err() == nil:
 			logger.Warn("probe failed", "error", err)
@@ -94,6 +97,7 @@ func (r *runner) Redial(member int, sent clock.Instant) {
 		defer cancel()
 		target, requests := r.target(member), r.probes[member]
 		booted, isPrimary, err := probe.Redial(ctx, target)
+		r.yieldToShutdown(target, err)
 		// A lone address may lead to the old primary once more, after that has become a replica.
 		if err == nil && (isPrimary || len(r.probes) > 1) {
 			requests.reached.Store(int64(booted))
@@ -107,4 +111,11 @@ func (r *runner) Redial(member int, sent clock.Instant) {
 		}
 		r.do(func(now clock.Instant) { r.keeper.Redialed(now, member, sent, primary, err) })
 	})
+}
+
+// yieldToShutdown closes the fills' connections to a member that has turned a new one away. A smart shutdown waits for those, but not for WAL senders.
+func (r *runner) yieldToShutdown(target postgres.Target, err error) {
+	if refusal.ShuttingDown(err) {
+		r.filler.HangUp(target.Config().URL)
+	}
 }

@@ -47,8 +47,6 @@ const (
 	NotOwned
 	// TooLarge is a fill whose row is over MaxRowBytes.
 	TooLarge
-	// Vacant is NotOwned, from a fill that also saw no row.
-	Vacant
 )
 
 // Fill is what was read under a lease.

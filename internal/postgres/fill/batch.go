@@ -95,7 +95,7 @@ func (c *conn) run(jobs []job) error {
 	var astray error
 	for i, j := range sent {
 		fill := fills[i]
-		switch noRow := fill.Outcome == origin.Absent || fill.Outcome == origin.Vacant; {
+		switch noRow := fill.Outcome == origin.Absent; {
 		case err != nil && fill.Outcome != origin.TooLarge:
 			j.done(failed(err))
 		case j.lease.Booted != 0 && j.lease.Booted != b.booted:
@@ -258,9 +258,7 @@ func (l *lookup) read(values [][]byte, kept *room.Room) origin.Fill {
 	epoch, _ := strconv.ParseUint(string(values[epochColumn]), 10, 64)
 	fill := origin.Fill{Epoch: keyspace.Epoch(epoch)}
 	switch {
-	case string(values[ownedColumn]) != "t" && values[foundColumn] == nil:
-		fill.Outcome = origin.Vacant
-	case string(values[ownedColumn]) != "t":
+	case string(values[ownedColumn]) != "t" && !l.plan.Reference:
 		fill.Outcome = origin.NotOwned
 	case values[foundColumn] == nil:
 		fill.Outcome = origin.Absent

@@ -32,7 +32,7 @@ func TestEachLeaseOfABatchGetsItsOwnOutcome(t *testing.T) {
 			{key: "t:1", want: fmt.Sprint(origin.Found, " 1 ", firstRow)},
 			{key: "t:5", want: fmt.Sprint(origin.Absent, " 1 ")},
 			{key: "t:2", want: fmt.Sprint(origin.NotOwned, " 2 ")},
-			{key: "t:3", want: fmt.Sprint(origin.Vacant, " 0 ")},
+			{key: "t:3", want: fmt.Sprint(origin.NotOwned, " 0 ")},
 			{key: "t:01", want: `must be spelled "t:1"`},
 			{"t:1", func(l *origin.Lease) { l.Void = origin.ServerTime(time.Now().UnixMicro()) }, "permit ended"},
 			{"t:1", func(l *origin.Lease) { l.Lifetime = -1 }, "before it could be sent"},

@@ -27,6 +27,8 @@ type Plan struct {
 	sqltext.Relation
 	OID         uint32 `json:"oid"`
 	Partitioned bool   `json:"partitioned,omitempty"`
+	// Reference says that the table is whole on every shard, so its rows are in no bucket that a shard could claim.
+	Reference bool `json:"reference,omitempty"`
 	// Leaves are the partitions that hold the rows, from PackOIDs.
 	Leaves []byte `json:"leaves,omitempty"`
 	// Parents are the table and those of its partitions that are partitioned, likewise. Links is from DigestLinks.

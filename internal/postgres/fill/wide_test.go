@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/fill"
 )
 
 // manyMore makes t, which is partitioned by range, a wide table. It leaves the keys below 1000 alone.
@@ -125,10 +126,14 @@ func benchmarkPartitions(b *testing.B, kind string, count int) {
 			b.ReportMetric(float64(failures)/float64(b.N), "failed/op")
 		})
 	}
-	direct, pooler := f.Primary().TierURL, startPooler(b, f.Primary())
+	direct, pooler, loop := f.Primary().TierURL, startPooler(b, f.Primary()), onLoop(b)
 	run("found", direct, 0, func() {})
 	run("absent", direct, 1, func() {})
 	run("pooled-found", pooler, 0, func() {})
 	run("pooled-absent", pooler, 1, func() {})
-	run("new-connection", direct, 0, func() { f.filler.HangUp(direct) })
+	run("new-connection", direct, 0, func() {
+		f.filler.Close()
+		f.filler = fill.New(fill.Options{Run: loop})
+	})
+	f.filler.Close()
 }

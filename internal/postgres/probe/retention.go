@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/fill"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
@@ -26,7 +27,7 @@ const slotsSQL = `SELECT restart_lsn - '0/0', coalesce(confirmed_flush_lsn - '0/
 FROM pg_replication_slots WHERE starts_with(slot_name, 'freshet_') AND database = current_database() AND restart_lsn IS NOT NULL
 ORDER BY 2`
 
-// lookAtSlots now and then sets a sample's Overheld and Restart. It asks on the probe's
+// lookAtSlots now and then sets a sample's Overheld and Restart, and ends the fills of frozen nodes. It asks on the probe's
 // connection, because a new one can be refused, for a changed password or for want of room.
 func (p *Prober) lookAtSlots(ctx context.Context, sample *origin.Sample) error {
 	if time.Since(p.slotsAt) < slotsInterval {
@@ -34,14 +35,22 @@ func (p *Prober) lookAtSlots(ctx context.Context, sample *origin.Sample) error {
 	}
 	p.slotsAt = time.Now()
 	p.target.Caller().Leave()
-	rows, err := postgres.Query(ctx, p.session.conn, fmt.Sprintf(slotsSQL, sqltext.Literal(p.target.ApplicationName(postgres.Stream))))
+	rows, err := postgres.Query(ctx, p.session.conn, fmt.Sprintf(slotsSQL, sqltext.Literal(p.target.ApplicationName(postgres.Stream)))+";"+fill.StuckSQL)
 	var r reply
+	var stuck bool
 	for _, row := range rows {
+		if len(row) == 1 {
+			stuck = true
+			continue
+		}
 		sample.Overheld = sample.Overheld || row[2] == "t"
 		// A slot that has moved on since the positions were read is of no use yet.
 		if restart := (origin.Restart{From: wal.LSN(r.number(row[0])), After: wal.LSN(r.number(row[1]))}); restart.After <= sample.Replayed {
 			sample.Restart = restart
 		}
+	}
+	if stuck && err == nil && !p.known.once {
+		err = fill.EndStuck(ctx, p.session.conn)
 	}
 	return cmp.Or(err, r.err)
 }
