@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wake"
 )
@@ -96,8 +95,6 @@ type Cluster struct {
 	// slowServer says that a server of etcd has kept a read waiting.
 	slowServer chan struct{}
 
-	standsIn atomic.Pointer[[]keyspace.Shard]
-
 	reloading sync.Mutex
 	file      ownFile
 	// replaces is how many nodes ran when this one joined, or zero if none of them had the cluster's Spec in its file.
@@ -156,13 +153,6 @@ func (c *Cluster) followed(present *View) *View {
 		return present
 	}
 	return following
-}
-
-// StandIn announces the shards that this node keeps besides its usual ones. It does not block.
-func (c *Cluster) StandIn(shards []keyspace.Shard) {
-	if c.standsIn.Store(&shards); c.agent != nil {
-		wake.Up(c.agent.wake)
-	}
 }
 
 // Failed receives an error if another process takes this node's name, or another cluster its

@@ -68,8 +68,8 @@ func (a *agent) load(ctx context.Context) (unreadable, err error) {
 func (a *agent) follow(ctx context.Context) {
 	for {
 		a.watch(ctx)
-		for pause := retryEvery / 10; ; pause = retryEvery {
-			if !sleep(ctx, pause) {
+		for tries := new(retries); ; {
+			if !tries.wait(ctx) {
 				return
 			}
 			unreadable, err := a.load(ctx)

@@ -19,8 +19,6 @@ type Inspection struct {
 	Records []protocol.Record
 	// Unvouched says that a node which starts now would doubt them, unless another runs.
 	Unvouched bool
-	// Strangers names, by shard, the replication connections that still lasted when the keepers last had them tied to no member.
-	Strangers [][]string
 }
 
 // Inspect reaches etcd as a node would, if the file names one, and changes nothing. Marked is set even after an error.

@@ -186,20 +186,19 @@ func (a *agent) greet(ctx context.Context) (running []placement.NodeID, err erro
 // persist repeats a step of joining until it works, or cannot.
 func (a *agent) persist(ctx context.Context, step func() error) error {
 	var logged time.Time
-	for {
-		err, pause := step(), retryEvery
+	for tries := new(retries); ; {
+		err := step()
 		switch {
 		case err == nil, errors.Is(err, ErrNameInUse), errors.Is(err, ErrOtherCluster), errors.Is(err, ErrInvalid), refusesUser(err):
 			return err
 		case errors.Is(err, errRaced):
-			pause /= 25
 		case errors.Is(err, errBehind):
 			_ = a.putBack(ctx) // the next try shows whether it worked
 		case time.Since(logged) > 10*time.Second && ctx.Err() == nil:
 			logged = time.Now()
 			a.log.Warn("waiting to join the cluster", "error", err)
 		}
-		if !sleep(ctx, pause) {
+		if !tries.wait(ctx) {
 			return errors.Join(ctx.Err(), err)
 		}
 	}

@@ -91,7 +91,8 @@ func (a *agent) announce(ctx context.Context) error {
 	case view:
 		next.Follows = max(next.Follows, former, decided)
 	}
-	if o.alive.Process != a.process || !o.alive.Starting && next.Follows == o.alive.Follows {
+	next.Lingers = a.cluster.lingers.Load()
+	if o.alive.Process != a.process || next == o.alive {
 		return nil
 	}
 	key := aliveKey(a.cluster.self)

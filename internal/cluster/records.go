@@ -107,8 +107,6 @@ type aliveRecord struct {
 	Follows int64 `json:"follows,omitempty"`
 	// Lingers says that one of them still proves by an earlier list of members, though it spends under no such roster.
 	Lingers bool `json:"lingers,omitempty"`
-	// StandsIn lists the shards that the node keeps because their usual keepers cannot.
-	StandsIn []keyspace.Shard `json:"stands_in,omitempty"`
 }
 
 type specRecord struct {

@@ -134,13 +134,13 @@ func (c *Cluster) Obstacle() (err error) {
 
 // offer publishes a file's Spec if it is the operator's latest word, and records that this node has it.
 func (c *Cluster) offer(ctx context.Context, file ownFile, at occasion) error {
-	for {
+	for tries := new(retries); ; {
 		if at.cause == reloading {
 			waiting, cancel := context.WithTimeout(ctx, reloadPatience)
 			_ = c.state.await(waiting, func(r *records) bool { return !r.behind }) // offerOnce reports the failure
 			cancel()
 		}
-		if err := c.offerOnce(ctx, file, at); !errors.Is(err, errOvertaken) || !sleep(ctx, retryEvery/25) {
+		if err := c.offerOnce(ctx, file, at); !errors.Is(err, errOvertaken) || !tries.wait(ctx) {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ type View struct {
 	Serial Serial
 	// announced is the Serial of the last view that differed in more than its Records.
 	announced Serial
-	// Map is the same pointer for as long as the nodes and stand-ins stay the same.
+	// Map is the same pointer for as long as the nodes stay the same.
 	Map *placement.Map
 	// Spec has the operator's out marks applied.
 	Spec   config.Spec
@@ -164,10 +164,6 @@ func (s *state) derive(changes []change) {
 	if nodes := r.members(); !slices.Equal(nodes, old.Map.Nodes) {
 		view.Map = placement.New(nodes)
 	}
-	if standIns := r.standIns(); !reflect.DeepEqual(standIns, view.Map.StandIns) {
-		view.Map = new(*view.Map)
-		view.Map.StandIns = standIns
-	}
 	if r.spec != nil && (r.newestFormer() != 0 || slices.ContainsFunc(changes, change.counts)) {
 		view.Cautions = r.cautions(s.left)
 	}
@@ -259,19 +255,6 @@ func (r *records) members() []placement.Node {
 		nodes = append(nodes, r.nodes[id].Node)
 	}
 	return nodes
-}
-
-func (r *records) standIns() (all map[keyspace.Shard][]placement.NodeID) {
-	for id, alive := range r.alive {
-		for _, shard := range alive.StandsIn {
-			if all == nil {
-				all = map[keyspace.Shard][]placement.NodeID{}
-			}
-			all[shard] = append(all[shard], id)
-			slices.Sort(all[shard])
-		}
-	}
-	return all
 }
 
 func (r *records) markedSpec() config.Spec { return marked(*r.spec, r.marks) }

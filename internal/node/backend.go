@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -71,3 +72,11 @@ func role(member keeper.MemberStatus) admin.Role {
 
 // Explain implements admin.Backend.
 func (n *node) Explain(key string) cache.Explanation { return n.cache.Explain(clock.Now(), key) }
+
+// Notify implements admin.Backend. The message may be lost, since the probes would find the change anyway.
+func (n *node) Notify(shard keyspace.Shard) {
+	for _, id := range n.placement.Load().Keepers(shard) {
+		n.send(id, protocol.Message{Shard: shard, Notice: &protocol.Notice{}})
+	}
+	n.mesh.Flush()
+}

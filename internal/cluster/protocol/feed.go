@@ -171,18 +171,7 @@ func (f Facts) Table(key string) *origin.Table {
 }
 
 // Notice passes on the operator's word that the shard has changed, so that the keeper looks now.
-type Notice struct {
-	// Promoted names the new primary, if there is one.
-	Promoted string
-	// ID, unless it is zero, asks for a Receipt.
-	ID NoticeID
-}
-
-// NoticeID is drawn at random.
-type NoticeID uint64
-
-// Receipt says that a keeper has taken the word that a member is the primary.
-type Receipt struct{ Notice NoticeID }
+type Notice struct{}
 
 // CommitSize estimates the bytes that a commit holds.
 func CommitSize(commit origin.Commit) int {

@@ -40,9 +40,8 @@ type Message struct {
 	Notice *Notice
 
 	// From a keeper to a node.
-	Report  *Report
-	Result  *Result
-	Receipt *Receipt
+	Report *Report
+	Result *Result
 
 	// Between the holders of a slot.
 	WarmAsk   *WarmAsk
