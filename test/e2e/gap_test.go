@@ -7,7 +7,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
@@ -158,9 +157,7 @@ func TestStrictMissesGoOnWhileTheStreamedReplicaLacksAnotherKeysCommit(t *testin
 	c := deploy(t, quorum)
 	s := c.shards[0]
 	c.warm("trips:1")
-	// A replica that leaves before its connection is known for its own counts as an unlisted standby.
-	c.awaitPast(func(past protocol.Past) bool { return len(past.Census.Members) == 3 && past.Census.Unlisted == 0 })
-	time.Sleep(bound) // the other keeper knows that too
+	c.awaitSealed()
 	c.awaitWitnesses()
 	source := s.streamed(s.Replicas())
 	s.redirect(source, nil)

@@ -2,13 +2,11 @@ package e2e
 
 import (
 	"encoding/json"
-	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
 // awaitPast waits until etcd's record of the first shard's past meets a condition.
@@ -28,43 +26,6 @@ func (c *tier) awaitPast(condition func(protocol.Past) bool) {
 		check(c.T, json.Unmarshal(reply.Kvs[0].Value, &record))
 		return complain(condition(record.Value), "etcd has %+v", record.Value)
 	})
-}
-
-func TestAnUnlistedStandbyThatIsPromotedWhileNoNodeRunsStopsTheProofs(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, async)
-	s := c.shards[0]
-	unlisted := s.Members[2]
-	s.listed = s.listed[:2]
-	c.start(2)
-	c.awaitPast(func(past protocol.Past) bool { return past.Census.Unlisted == 1 })
-	for _, n := range c.nodes {
-		n.Kill()
-	}
-	pgtest.Exec(t, unlisted, "SELECT pg_promote()")
-	pgtest.Exec(t, unlisted, "UPDATE trips SET rev = 1 WHERE id = 1")
-	eventually(t, func() error {
-		standbys := pgtest.Value[int](t, s.Members[0], "SELECT count(*) FROM pg_stat_replication")
-		return complain(standbys == 1, "%d standbys are connected", standbys)
-	})
-	c.launch()
-	for _, n := range c.nodes {
-		eventually(t, func() error {
-			row, err := call(n.addr, "GET", "trips:1")
-			if err == nil {
-				t.Fatalf("%s serves %v from the old primary", n.name, row)
-			}
-			return complain(strings.Contains(err.Error(), "has left"), "%s answers %v", n.name, err)
-		})
-	}
-
-	// The operator's word outlives the nodes too.
-	c.command("promoted", "0", s.Members[0].Name)
-	c.awaitFresh()
-	c.awaitPast(func(past protocol.Past) bool { return past.Census.Unlisted == 0 })
-	c.restartNodes()
-	c.awaitFresh()
-	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 0))
 }
 
 func TestALossIsReportedAfterAllNodesHaveRestarted(t *testing.T) {

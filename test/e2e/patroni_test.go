@@ -3,7 +3,6 @@ package e2e
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
@@ -271,15 +269,12 @@ func TestPatronisCallbackAdmitsAPromotedMemberWhileNoNodeRuns(t *testing.T) {
 	for _, n := range c.nodes {
 		n.Kill()
 	}
-	update := func(on *managed, rev int) error {
-		_, err := pgtest.Connect(t, on.dsn).Exec(t.Context(), "UPDATE trips SET rev = $1 WHERE id = 1", rev)
-		return err
-	}
 
 	p.switchOver(first, heir)
 	second, heir := p.awaitLeader(first, 2)
 	p.awaitCallback(second)
-	check(t, update(second, 1))
+	_, err := pgtest.Connect(t, second.dsn).Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id = 1")
+	check(t, err)
 	file, err := config.LoadShared(c.nodes[0].file)
 	check(t, err)
 	inspection, err := cluster.Inspect(t.Context(), file)
@@ -293,12 +288,10 @@ func TestPatronisCallbackAdmitsAPromotedMemberWhileNoNodeRuns(t *testing.T) {
 	p.put("freshet.yaml", "")
 	p.switchOver(second, heir)
 	third, _ := p.awaitLeader(second, 2)
-	if refusal, _ := errors.AsType[*pgconn.PgError](update(third, 2)); refusal == nil || refusal.Code != "25006" {
-		t.Errorf("a write to a member that is not named gave %v", refusal)
-	}
+	c.takesNoWrite(third.dsn)
 
 	p.put("freshet.yaml", string(right))
 	c.launch()
-	eventually(t, func() error { return update(third, 3) })
+	c.writeOnceAdmitted(third.dsn, 3)
 	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 3))
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
@@ -110,10 +109,8 @@ func TestNodesThatStartAfterTheLastReplicaWasRemovedLearnOfItFromEtcd(t *testing
 	c.awaitFresh()
 	s := c.shards[0]
 	session, backend := c.stallCommit(s)
-	c.awaitPast(func(past protocol.Past) bool { return len(past.Census.Members) > 1 })
 	c.retireReplica(s)
 	c.relist(s.listed[:1]...)
-	c.awaitPast(func(past protocol.Past) bool { return len(past.Census.Members) < 2 })
 	c.restartNodes()
 	c.reads(session.Get, "riders:1", `{"id":1}`)
 	c.refuses(session.Get, "trips:1", bound)

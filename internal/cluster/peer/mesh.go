@@ -24,7 +24,7 @@ import (
 )
 
 // Format is the version of the node protocol. Nodes of different versions refuse each other.
-const Format = 3
+const Format = 4
 
 const (
 	// A healthy connection stays quiet for at most twice heartbeatEvery.
