@@ -210,7 +210,7 @@ func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 	}
 	ls.window.note(now, g, fill.Outcome == origin.Failed, k.probes.members[g.member].roundTrip)
 	// A fill that failed for being late may never have asked for its table's lock.
-	late := fill.Outcome == origin.Failed && !fill.Locked && now.Sub(g.issuedAt) >= g.lease.Lifetime
+	late := fill.Outcome == origin.Failed && !fill.Locked && fill.Obstacle == origin.NoObstacle && now.Sub(g.issuedAt) >= g.lease.Lifetime
 	if table, _ := keyspace.TableName(g.lease.Key); !late && k.locked.note(now, table, g.member, fill) {
 		ls.recheck = true
 	}

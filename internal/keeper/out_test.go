@@ -41,4 +41,6 @@ func TestMarkingAMemberOutUndoesItsPromotionForLaterKeepersToo(t *testing.T) {
 	s.wantAdmitted(t, a)
 	s.restartKeeper()
 	s.passProving(t, true)
+	s.commit(c, 150)
+	s.passProving(t, false)
 }

@@ -169,7 +169,9 @@ func TestAMemberIsNamedOnlyOnceEveryNodeListsIt(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
 	s.config.FormerLists = [][]string{{s.server(a), s.server(b)}}
 	s.promote(c)
-	s.pass(time.Second)
+	if s.passProving(t, true); s.ledger.History().Timeline != 1 {
+		t.Error("a promotion that takes no writes has become the shard's history")
+	}
 	if s.wantAdmitted(t, a); !strings.Contains(s.Status(s.now).Admission, "member c has been promoted and is not admitted") {
 		t.Errorf("the status says %q", s.Status(s.now).Admission)
 	}
@@ -183,7 +185,7 @@ func TestOnlyOneOfTwoPromotionsToOneTimelineIsAdmitted(t *testing.T) {
 	s.failOver(t)
 	s.samples[c].History = s.samples[a].History
 	s.promote(c)
-	s.pass(3 * time.Second)
+	s.passProving(t, true)
 	s.wantAdmitted(t, b)
 
 	s.silent[b] = true
@@ -340,3 +342,17 @@ func TestTheNamedPrimarysLockIsEnoughOnlyAfterAHandover(t *testing.T) {
 func (*obliging) WriteRecord(protocol.Record) {}
 func (*pestered) WriteRecord(protocol.Record) {}
 func (*trio) WriteRecord(protocol.Record)     {}
+
+func TestASuccessorThatWritesUnderADoubtedRecordIsNamedOnceAllAnswer(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.silent[a] = true
+	s.store(s.config.Record.Doubt())
+	s.promote(b)
+	s.samples[b].Interlock.Closed = false
+	s.pass(time.Second)
+	s.commit(b, 150)
+	s.passProving(t, false)
+	s.samples[a].Primary, s.samples[a].Started, s.silent[a] = false, 9, false
+	s.passProving(t, true)
+	s.wantAdmitted(t, b)
+}

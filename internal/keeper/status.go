@@ -72,6 +72,8 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 		return "it does not answer"
 	case k.ledger.Member(member).Primary && k.probes.members[member].address.problem() != "":
 		return k.probes.members[member].address.problem()
+	case k.ledger.Unadmitted(member):
+		return "it has been promoted and is not admitted, so it takes no writes"
 	case k.ledger.History().System == 0:
 		return "" // Too few members agree yet for any to be judged.
 	case k.ledger.Reverted(member):

@@ -30,7 +30,7 @@ type Member struct {
 	// committed is past every commit that it has shown as a primary.
 	committed wal.LSN
 
-	// rose says that it is a primary, and at its answer before was a replica of an earlier timeline.
+	// rose says that it is a primary, and was a replica of an earlier timeline until it was last seen to take no writes.
 	rose bool
 
 	// A restart can lose what a replica had acknowledged. It counts again once it holds
@@ -150,12 +150,15 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	m.learnSupply(received, &sample)
 	l.noteCommits(m, &sample)
 	l.noteWritesApart(i, &sample)
-	m.rose = m.Sent != 0 && !m.Primary && sample.Primary && sample.History.Descends(m.History)
+	promoted := m.Sent != 0 && !m.Primary && sample.Primary && sample.History.Descends(m.History)
+	m.rose = promoted || m.rose && m.Interlock.Closed && m.Started == sample.Started
 	m.Sample, m.Sent, m.Received, m.silentSince, m.absence = sample, sent, received, 0, absence{}
 	if i == l.announced && sent >= l.announcedAt {
 		l.announced = -1
 	}
-	l.learnHistory(received, sample.History)
+	if l.heeded(i) {
+		l.learnHistory(received, sample.History)
+	}
 	startOver = l.abandonHistory(received)
 	if l.IsPrimary(i) {
 		if m.History.Equal(l.history) && l.learnIncarnation(i) {
@@ -282,7 +285,7 @@ func (l *Ledger) OnHistory(i int) bool {
 		return false
 	}
 	if m.Primary {
-		return m.History.Equal(l.history) && (l.announced < 0 || l.announced == i) || flaw.On(flaw.Zombie)
+		return m.History.Equal(l.history) && (l.announced < 0 || l.announced == i) && !l.Unadmitted(i) || flaw.On(flaw.Zombie)
 	}
 	return m.Replayed <= l.history.Shared(m.History) && !m.stray.astray
 }

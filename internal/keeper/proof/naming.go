@@ -79,7 +79,8 @@ func (l *Ledger) mayName(i int) bool {
 		return l.count(func(j int) bool { return !l.current(j) && !l.gone(j) }) == 0 && i == l.Primary()
 	}
 	// A lost record may have named any member that is silent.
-	alone := l.allCurrent() && i == l.Primary() && l.secondPrimary() == ""
+	contests := func(j int) bool { return l.Rival(j) || l.Reverted(j) || j != i && l.Apart(j) }
+	alone := l.allCurrent() && i == l.Primary() && l.count(contests) == 0
 	return alone && (r.Server == "" || i == l.NamedPrimary() || l.succeeds(i))
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// usurperRest is how long a deposed primary that is marked out must go without a commit for the mark to be believed.
+// usurperRest is how long a primary that is marked out must go without a commit for the mark to be believed.
 const usurperRest = 10 * time.Second
 
 // absence is what a member has shown since it was marked out. Nothing is read from such a member, and it is never admitted.
@@ -51,20 +51,19 @@ func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.S
 	l.prove()
 }
 
-// Usurps reports whether a member that is marked out is seen to take the shard's writes: it is a deposed primary that goes on,
-// or was promoted and then admitted by hand, or there is no interlock. One that was marked to undo its promotion does not count.
+// Usurps reports whether a member that is marked out is seen to take the shard's writes: it goes on committing, or has been
+// promoted and admitted by hand, or with no interlock. An idle one that was deposed, or marked to undo its promotion, does not count.
 func (l *Ledger) Usurps(i int) bool {
 	m := &l.members[i]
 	a := &m.absence
 	switch {
 	case !l.shard.Members[i].Out || m.silentSince != 0 || a.leads.Timeline == 0 || a.leads.System != l.history.System:
 		return false
-	case a.leads.Equal(a.disowned) || a.leads.Equal(l.record.Discarded):
-		return false
-	case l.history.Descends(a.leads):
-		return a.wroteAt != 0 && l.now.Sub(a.wroteAt) < usurperRest
+	case a.wroteAt != 0 && l.now.Sub(a.wroteAt) < usurperRest:
+		return true
 	}
-	return true
+	givenUp := a.leads.Equal(a.disowned) || a.leads.Equal(l.record.Discarded)
+	return !givenUp && !l.history.Descends(a.leads)
 }
 
 // UsurperProblem explains Usurps to the operator.

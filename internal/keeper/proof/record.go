@@ -111,7 +111,19 @@ func (l *Ledger) Silent(i int, now clock.Instant) {
 // heeded reports whether a member's last answer has a say in which history is the shard's. A deposed primary
 // that died with commits past the fork would otherwise stop the shard for good.
 func (l *Ledger) heeded(i int) bool {
-	return !l.shard.Members[i].Out && (l.members[i].silentSince == 0 || !l.Covered(i))
+	dismissed := l.members[i].silentSince != 0 && l.Covered(i)
+	return !l.shard.Members[i].Out && !dismissed && !l.Unadmitted(i)
+}
+
+// Unadmitted reports whether a member has been promoted beside the named one, and takes no writes. It may never be
+// named, as when it was split off on purpose, so its history is not the shard's until then or until a replica follows it.
+func (l *Ledger) Unadmitted(i int) bool {
+	r, m := &l.record, &l.members[i]
+	if !m.Primary || !m.Interlock.Closed || r.History.System == 0 || r.Doubted || l.servers[i] == r.Server {
+		return false
+	}
+	followed := m.History.Equal(l.history) && !l.history.Equal(r.History)
+	return !followed
 }
 
 // heardAt returns an instant since which a member has answered, or the record has been read in its place.
