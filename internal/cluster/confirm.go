@@ -20,8 +20,8 @@ const (
 	confirmEvery = 5 * time.Millisecond
 	// askAgainAfter is how much longer than twice the last read a read may take, before it is sent to the next server too.
 	askAgainAfter = 5 * time.Millisecond
-	// watchPatience is how long the watch may take to bring what a read has shown.
-	watchPatience = 100 * time.Millisecond
+	// watchPatience is how long the watch may take to bring what a read has shown. To read everything again would slow a busy etcd further.
+	watchPatience = 500 * time.Millisecond
 )
 
 var errWentBack = errors.New("etcd has gone back to an earlier revision")

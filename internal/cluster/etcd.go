@@ -52,7 +52,7 @@ func Dial(cfg *config.Etcd) (*clientv3.Client, error) {
 
 // load reads every record. It returns what it could not decode apart from its own failure.
 func (a *agent) load(ctx context.Context) (unreadable, err error) {
-	reply, err := a.readSoonest(ctx, retryEvery, clientv3.OpGet(a.prefix, clientv3.WithPrefix()))
+	reply, err := a.readSoonest(ctx, requestTimeout/2, clientv3.OpGet(a.prefix, clientv3.WithPrefix()))
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func beginLine(record protocol.Record) storedRecord { return storedRecord{record
 
 // outranks reports whether etcd has lost this record, given the one that it has.
 func (s storedRecord) outranks(found storedRecord) bool {
-	return s.Count > found.Count || s.Count == found.Count && !reflect.DeepEqual(s, found)
+	return s.Count > found.Count || s.Count == found.Count && (s.Line != found.Line || !s.Equal(found.Record))
 }
 
 // over returns what is to replace a record that this one outranks.

@@ -186,7 +186,10 @@ func (s *state) deriveRecords() {
 		return
 	}
 	view := *s.view.Load()
-	view.Records = s.believeRecords(view.Spec)
+	was := view.Records
+	if view.Records = s.believeRecords(view.Spec); slices.EqualFunc(view.Records, was, protocol.Record.Equal) {
+		return
+	}
 	view.Serial++
 	s.view.Store(&view)
 	wake.Up(s.recordsChanged)

@@ -54,7 +54,7 @@ func (r *runner) takeRecord(now clock.Instant, view *cluster.View) bool {
 	is := view.Standing(r.shard)
 	same := is.SameSettings(standingOf(r.told))
 	if view.Serial > r.toldSerial && (same || !is.Spec.SameMembers(r.told.Spec)) {
-		changed := !reflect.DeepEqual(is.Record, r.told.Record) || !reflect.DeepEqual(is.FormerLists, r.told.FormerLists)
+		changed := !is.Record.Equal(r.told.Record) || !reflect.DeepEqual(is.FormerLists, r.told.FormerLists)
 		r.told.Record, r.told.FormerLists, r.toldSerial = is.Record, is.FormerLists, view.Serial
 		if changed {
 			r.keeper.Reconfigure(now, r.told)
@@ -77,7 +77,7 @@ func (n *node) followRecords(ctx context.Context) {
 
 func (ks *keepers) takeRecords(view *cluster.View) {
 	for _, r := range ks.all() {
-		if !reflect.DeepEqual(r.record(), view.Standing(r.shard).Record) {
+		if !r.record().Equal(view.Standing(r.shard).Record) {
 			r.do(func(now clock.Instant) { r.takeRecord(now, view) })
 		}
 	}
