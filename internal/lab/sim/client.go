@@ -117,13 +117,12 @@ func (c *client) add(text string) {
 func (c *client) write(s step, key *pgmodel.Key) {
 	w := c.world
 	shard := w.store.Owner(key)
-	if shard == nil {
-		s.end()
-		return
+	// Some of the application has not heard of the last move, or of the last promotion.
+	if shard == nil || len(w.store.Shards) > 1 && w.Chance(0.1) {
+		shard = virtual.Pick(w.Loop, w.store.Shards...)
 	}
-	// Some of the application has not heard of the last promotion.
 	m := virtual.Pick(w.Loop, shard.Members...)
-	if !m.IsPrimary() {
+	if !m.IsPrimary() || w.obedient {
 		m = shard.Primary
 	}
 	keys := []*pgmodel.Key{key}

@@ -222,35 +222,6 @@ func (w *World) promoted(primary *pgmodel.Member, d time.Duration) {
 	}, "%s is promoted", primary.Name)
 }
 
-// markOut tells the tier that a member will not be the primary. The operator keeps that word until
-// every node has heard it taken back.
-func (w *World) markOut(m *pgmodel.Member, d time.Duration) {
-	shard := m.Shard()
-	if m == shard.Primary || m.Barred() {
-		return
-	}
-	mark := func(out bool) {
-		w.spec.Shards = slices.Clone(w.spec.Shards)
-		spec := &w.spec.Shards[shard.Number]
-		spec.Members = slices.Clone(spec.Members)
-		spec.Members[slices.Index(shard.Members, m)].Out = out
-		w.entries[shard.Number].settings++
-		w.announce()
-	}
-	m.Bar()
-	mark(true)
-	w.last(d, func() {
-		mark(false)
-		w.Until(10*ms, func() bool {
-			if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.process != nil && n.process.notified }) {
-				return false
-			}
-			m.Unbar()
-			return true
-		})
-	}, "%s is marked out", m.Name)
-}
-
 func (w *World) breakStreams(members ...*pgmodel.Member) {
 	w.begin("the streams of %d members from %s on break", len(members), members[0].Name)()
 	for _, m := range members {

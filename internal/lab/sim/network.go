@@ -26,7 +26,7 @@ type network struct {
 	watch func(from, to placement.NodeID, message protocol.Message)
 }
 
-// path leads from a node to another node, or both ways between a node and a member.
+// path leads from a node to another node, or both ways between a node and a member. With only a member, it stands for all paths to that.
 type path struct {
 	from   *node
 	to     *node
@@ -40,7 +40,9 @@ func newNetwork(loop *virtual.Loop) network {
 	}
 }
 
-func (w *World) isCut(p path) bool { return len(w.network.cuts) > 0 && w.network.cuts[p] > 0 }
+func (w *World) isCut(p path) bool {
+	return len(w.network.cuts) > 0 && (w.network.cuts[p] > 0 || w.network.cuts[path{member: p.member}] > 0)
+}
 
 func (w *World) hop() time.Duration { return w.Around(w.network.latency) }
 

@@ -1,15 +1,18 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/lab/sim/check"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -23,6 +26,8 @@ const (
 	choreInterval = time.Second
 	decayInterval = 5 * time.Second
 	readyPatience = 2 * time.Second
+	// restartStagger is how long the second keeper goes on with an old list of members.
+	restartStagger = 3 * time.Second
 )
 
 // node is a machine, which runs one process after another.
@@ -48,6 +53,9 @@ type process struct {
 	cache *cache.Cache
 	// runners is ordered by shard.
 	runners []*runner
+	// believed has the latest entry that it has seen of each shard, and settings the settings that it follows.
+	believed []entry
+	settings []int
 
 	notified                    bool
 	changedAt, choreAt, decayAt virtual.Time
@@ -68,6 +76,8 @@ func (w *World) start(n *node) {
 	p := &process{world: w, node: n, clock: virtual.NewClock(w.Loop), store: memory.NewSeeded(w.setup.StoreBytes, w.Uint64())}
 	p.cache = cache.New(cache.Options{Self: n.id, Memory: p.store, Seed: w.Uint64(), Send: p.Send})
 	p.cache.Recall(w.owners)
+	p.believed, p.settings = make([]entry, len(w.entries)), make([]int, len(w.entries))
+	w.keepVigil()
 	n.process, p.changedAt = p, w.Now()
 	w.register(n, placement.Joining)
 	p.after(w.Between(0, idleTick), p.tick)
@@ -129,25 +139,52 @@ func (p *process) follow() {
 	p.notified, p.changedAt = false, w.Now()
 	var runners []*runner
 	for _, shard := range w.store.Shards {
-		r, rank := p.runner(shard.Number), slices.Index(view.Keepers(shard.Number), p.node.id)
-		cfg := keeper.Config{Shard: shard.Number, Spec: w.spec.Shards[shard.Number], Rank: rank, Nodes: len(view.Nodes)}
-		e := w.entries[shard.Number]
-		cfg.Record, cfg.FormerLists = e.record, e.formerLists
-		switch {
-		case rank < 0 && r != nil:
-			r.stop()
-		case rank < 0:
-		case r == nil:
-			runners = append(runners, startRunner(p, shard, cfg, e))
-		default:
-			r.config, r.entry = cfg, e
-			r.keeper.Reconfigure(p.now(), cfg)
+		p.believe(shard, w.entries[shard.Number])
+		p.settings[shard.Number] = w.entries[shard.Number].settings
+		if r := p.keep(shard, view); r != nil {
 			runners = append(runners, r)
 		}
 	}
 	p.runners = runners
 	w.logf("%s follows a view of %d nodes", p.node.id, len(view.Nodes))
 	p.cache.Configure(p.now(), cache.Config{Map: view, Spec: w.spec, BypassShards: w.membership.bypass})
+}
+
+// keep starts, reconfigures or stops the process's keeper of a shard, and returns the one that runs.
+func (p *process) keep(shard *pgmodel.Shard, view *placement.Map) *runner {
+	r, e := p.runner(shard.Number), p.believed[shard.Number]
+	cfg := keeper.Config{Shard: shard.Number, Spec: p.world.spec.Shards[shard.Number], Nodes: len(view.Nodes)}
+	cfg.Rank, cfg.Record, cfg.FormerLists = slices.Index(view.Keepers(shard.Number), p.node.id), e.record, e.formerLists()
+	if len(cfg.Spec.Members) == 1 && len(shard.Members) > 1 && !p.world.setup.Endpoint {
+		cfg.HadReplicas, cfg.ReplicasInUse = true, len(e.former) > 0
+	}
+	switch {
+	case r == nil && cfg.Rank < 0:
+	case r == nil:
+		r = startRunner(p, shard, cfg, e)
+	case cfg.Rank < 0:
+		r.stop()
+		r = nil
+	case cfg.Spec.SameMembers(r.config.Spec):
+		r.config, r.entry, r.settings, r.staleAt = cfg, e, e.settings, 0
+		r.keeper.Reconfigure(p.now(), cfg)
+	default:
+		r.successor, r.staleAt = cfg, cmp.Or(r.staleAt, p.world.Now()+time.Duration(cfg.Rank)*restartStagger)
+		r.config.Superseded = r.config.Superseded || !cluster.Overlap(r.config.Spec, cfg.Spec)
+		r.take(e)
+	}
+	return r
+}
+
+// replaceStaleKeepers replaces those whose list of members has changed, when their turn has come.
+func (p *process) replaceStaleKeepers() {
+	for i, r := range p.runners {
+		if r.staleAt != 0 && p.world.Now() >= r.staleAt {
+			r.stop()
+			r.successor.Record, r.successor.FormerLists = r.config.Record, r.config.FormerLists
+			p.runners[i] = startRunner(p, r.shard, r.successor, r.entry)
+		}
+	}
 }
 
 func (p *process) tick() {
@@ -160,6 +197,7 @@ func (p *process) tick() {
 		r.timeOutProbes()
 	}
 	p.keepRegistered()
+	p.replaceStaleKeepers()
 	w.owners = p.cache.Recall(w.owners)
 	if w.Now() >= p.decayAt {
 		p.decayAt = w.Now() + decayInterval

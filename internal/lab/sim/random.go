@@ -64,7 +64,7 @@ type target struct {
 
 type faultKind func(*World, target)
 
-var faultKinds = slices.Concat(nodeFaults, networkFaults, memberFaults, dataFaults)
+var faultKinds = slices.Concat(nodeFaults, networkFaults, memberFaults, dataFaults, interlockFaults)
 
 var nodeFaults = []faultKind{
 	func(w *World, t target) { w.killNode(t.node, t.d) },

@@ -16,13 +16,9 @@ const recoveryTime = 10 * time.Second
 
 // checkRecovery waits for the faults to end, and then demands a tier as good as new.
 func (w *World) checkRecovery() {
-	w.await(5*time.Minute, func() string {
-		if w.lasting > 0 {
-			return "the simulator's own faults have not ended"
-		}
-		return ""
-	})
+	w.awaitCalm()
 	w.await(recoveryTime, w.unhealthy)
+	w.awaitWrites(recoveryTime)
 	w.quiet = true
 
 	var pending []*recheck
@@ -42,6 +38,27 @@ func (w *World) checkRecovery() {
 		return ""
 	})
 	w.await(recoveryTime, w.leftOver)
+}
+
+func (w *World) awaitCalm() {
+	w.await(5*time.Minute, func() string {
+		if w.lasting > 0 {
+			return "the simulator's own faults have not ended"
+		}
+		return ""
+	})
+}
+
+// awaitWrites demands that each shard's primary be admitted, which it needs to take a write.
+func (w *World) awaitWrites(limit time.Duration) {
+	w.await(limit, func() string {
+		for _, shard := range w.store.Shards {
+			if !shard.Primary.TakesWrites() {
+				return shard.Primary.Name + " takes no writes"
+			}
+		}
+		return ""
+	})
 }
 
 // await lets time pass until there is no complaint.

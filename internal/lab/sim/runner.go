@@ -29,14 +29,18 @@ type runner struct {
 	*process
 	shard  *pgmodel.Shard
 	keeper *keeper.Keeper
-	// config is the keeper's, and entry is where that came from.
-	config  keeper.Config
-	entry   entry
-	stopped bool
-	timerAt clock.Instant
-	probers []*prober
-	stream  *connection
-	scout   keeper.ScoutID // zero if there is none
+	// config is the keeper's. Its record is that of entry, and its Spec that of settings.
+	config   keeper.Config
+	entry    entry
+	settings int
+	// successor is for the keeper with a newer list, which takes over at staleAt if that is set.
+	successor keeper.Config
+	staleAt   virtual.Time
+	stopped   bool
+	timerAt   clock.Instant
+	probers   []*prober
+	stream    *connection
+	scout     keeper.ScoutID // zero if there is none
 }
 
 var _ keeper.Recording = (*runner)(nil)
@@ -52,7 +56,7 @@ type prober struct {
 }
 
 func startRunner(p *process, shard *pgmodel.Shard, cfg keeper.Config, e entry) *runner {
-	r := &runner{process: p, shard: shard, config: cfg, entry: e}
+	r := &runner{process: p, shard: shard, config: cfg, entry: e, settings: e.settings}
 	for member := range cfg.Spec.Members {
 		r.probers = append(r.probers, &prober{member: r.dial(member)})
 	}

@@ -48,6 +48,8 @@ type Setup struct {
 	Unnamed bool
 	// NoScouts has the members refuse physical replication.
 	NoScouts bool
+	// Unsealed starts the shards under an earlier set-up, which lacks the interlock.
+	Unsealed bool
 	// InterlockOff lets a promoted server take writes at once. Only members in service may then be promoted.
 	InterlockOff bool
 }
@@ -86,6 +88,9 @@ type World struct {
 	membership membership
 	// entries is by shard.
 	entries []entry
+	// forgetful says that etcd has been restored or the triggers dropped, and misled that the operator has taken a
+	// primary out of service. After both, nothing tells the tier that a deposed primary is not the right one.
+	forgetful, misled bool
 	// owners is etcd's record of the buckets.
 	owners  origin.Owners
 	nodes   []*node
@@ -97,6 +102,8 @@ type World struct {
 	// longest is how long a random fault may last.
 	longest time.Duration
 	quiet   bool
+	// obedient says that the whole application writes to the last primary.
+	obedient bool
 	// floods counts the floods of reads that are under way.
 	floods int
 	// shed counts the reads that shards' gates turned away.
@@ -127,6 +134,8 @@ func (w *World) build(setup Setup) {
 		spec := shard.Spec(setup.OriginLimit)
 		if setup.InterlockOff {
 			spec.Interlock = config.InterlockOff
+		}
+		if setup.InterlockOff || setup.Unsealed {
 			shard.WithoutInterlock()
 		}
 		if setup.Endpoint {

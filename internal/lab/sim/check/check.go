@@ -22,7 +22,7 @@ const bound = 2 * time.Second
 // Promise names what a violation breaks.
 type Promise string
 
-// The promises. Recovery and Answers are what they take for granted.
+// The promises. Recovery, Interlock and Answers are what they take for granted.
 const (
 	ReadYourWrites   Promise = "read-your-writes"
 	BoundedStaleness Promise = "bounded staleness"
@@ -31,6 +31,8 @@ const (
 	StrictReads      Promise = "strict reads"
 	// Answers is that each read is answered once, with a value that was durably the key's.
 	Answers Promise = "real answers"
+	// Interlock is that a server acknowledges only the writes that the tier is watching.
+	Interlock Promise = "the interlock"
 	// Recovery is that the tier serves from memory again once the faults end.
 	Recovery Promise = "recovery"
 )
@@ -96,6 +98,11 @@ func (c *Checker) OriginRead(shard *pgmodel.Shard) {
 	if len(reads) > c.originLimit {
 		c.Failf(OriginLimit, "shard %d had %d reads in a second, over its limit of %d", shard.Number, len(reads), c.originLimit)
 	}
+}
+
+// Strayed records a write that the tier cannot know of.
+func (c *Checker) Strayed(m *pgmodel.Member) {
+	c.Failf(Interlock, "%s acknowledged a write, though no keeper may admit it", m.Name)
 }
 
 // Harmed records harm to the store.

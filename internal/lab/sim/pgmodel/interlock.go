@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -20,10 +21,73 @@ type interlock struct {
 	// seal is zero while there are no triggers.
 	seal     origin.Seal
 	admitted wal.Timeline
+	// prepared is a transaction that any primary can commit, with no trigger.
+	prepared *Prepared
 }
 
 // WithoutInterlock gives a new shard a set-up that holds no write.
 func (s *Shard) WithoutInterlock() { s.Primary.log[0].after.interlock = interlock{} }
+
+func (s *Store) newSeal() origin.Seal {
+	s.lastSeal++
+	return s.lastSeal
+}
+
+// SetUp makes the triggers anew, or drops them, and reports whether it could begin to. It admits the present
+// timeline, so the operator does not run it on a server that waits for an admission.
+func (m *Member) SetUp(interlocked bool) bool {
+	if !m.writable() || m.Closed() || m.blocked(nil) {
+		return false
+	}
+	r := &Record{kind: tableCommit, after: m.tip().after}
+	r.after.interlock.seal, r.after.interlock.admitted, m.led = 0, m.timeline(), m.timeline()
+	if interlocked {
+		r.after.interlock.seal = m.shard.store.newSeal()
+	}
+	m.commit(r, func(Receipt) {})
+	return true
+}
+
+// Presume leaves a later timeline's number as the admitted one, as pg_upgrade does.
+func (m *Member) Presume() {
+	r := &Record{after: m.tip().after}
+	r.after.interlock.admitted = m.timeline() + 1
+	m.append(r)
+}
+
+// Sealed reports whether the member's log has the triggers.
+func (m *Member) Sealed() bool { return m.tip().after.interlock.seal != 0 }
+
+// wouldWait reports whether a replica, if it were promoted, could acknowledge no write before an admission.
+func (m *Member) wouldWait() bool {
+	return m.Sealed() && m.tip().after.interlock.prepared == nil && m.led != m.timeline() && m.tip().after.interlock.admitted <= m.timeline()
+}
+
+// Prepared is a transaction between the two phases of its commit.
+type Prepared struct{ shard *Shard }
+
+// Prepare returns nil if it cannot.
+func (m *Member) Prepare() *Prepared {
+	if !m.passes() || m.blocked(nil) {
+		return nil
+	}
+	r := &Record{after: m.tip().after}
+	r.after.interlock.prepared = &Prepared{m.shard}
+	m.append(r)
+	return r.after.interlock.prepared
+}
+
+// Commit is Write for the transaction, on whichever server is the primary by now, admitted or not. It reports whether that is over.
+func (p *Prepared) Commit(keys []*Key, done func(Receipt)) bool {
+	m := p.shard.Primary
+	if gone := m.tip().after.interlock.prepared != p; gone || !m.writable() || m.blocked(nil) {
+		return gone
+	}
+	r := m.change(keys, nil, m.tip().after)
+	r.after.interlock.prepared = nil
+	m.commit(r, done)
+	return true
+}
 
 func (m *Member) timeline() wal.Timeline { return m.tip().history.Timeline }
 
@@ -39,9 +103,15 @@ func (m *Member) continuesItself() bool {
 	return m.led == m.tip().after.interlock.admitted && len(forks) > 0 && forks[len(forks)-1].Timeline == m.led
 }
 
+// TakesWrites reports whether a write to the cached table would pass the trigger now.
+func (m *Member) TakesWrites() bool {
+	timedOut := flaw.On(flaw.Hold) && m.heldSince != 0 && m.loop.Now()-m.heldSince >= holdFor
+	return m.writable() && (!m.Closed() || timedOut || slices.ContainsFunc(m.admitters, m.keeps))
+}
+
 // passes is the trigger, for a write that does not wait. It reports whether a primary may write to the cached table.
 func (m *Member) passes() bool {
-	if !m.writable() || m.Closed() && !slices.ContainsFunc(m.admitters, m.keeps) {
+	if !m.TakesWrites() {
 		return false
 	}
 	if lock := m.tip().after.interlock; lock.seal != 0 && lock.admitted != m.timeline() {
@@ -79,7 +149,12 @@ func (m *Member) setAdmission(session *Connection, wanted wal.History) {
 }
 
 func (m *Member) showInterlock(session *Connection) origin.Interlock {
-	return origin.Interlock{
-		Seal: m.log[m.shown-1].after.interlock.seal, Closed: m.Closed(), Admitting: slices.Contains(m.admitters, session),
+	lock := m.tip().after.interlock
+	shown := origin.Interlock{Seal: m.visible(nil).interlock.seal, Closed: m.Closed(), Admitting: slices.Contains(m.admitters, session)}
+	prepared, presumed := lock.prepared != nil && !flaw.On(flaw.Prepared), lock.admitted > m.timeline() && !flaw.On(flaw.Presumed)
+	shown.Leaky = m.primary && (prepared || presumed)
+	if flaw.On(flaw.Triggers) {
+		shown.Seal = m.log[0].after.interlock.seal
 	}
+	return shown
 }

@@ -33,8 +33,10 @@ type Member struct {
 	// stalls counts the cuts that its connections outlive.
 	stalls  int
 	primary bool
+	// stray says that it was promoted while the primary stays in its office.
+	stray bool
 
-	// barred says that the operator has promised not to promote it. Records from before
+	// barred says that it is out of service, and is promoted only if the interlock would hold its writes. Records from before
 	// unaccountable were counted as safe without it, or it has had and lost them.
 	barred        bool
 	unaccountable virtual.Time
@@ -144,13 +146,13 @@ func (m *Member) Start() {
 	})
 }
 
-// Bar rules out the member's promotion, until Unbar.
+// Bar takes the member out of service, until Unbar.
 func (m *Member) Bar() { m.barred, m.shard.unsafe = true, m.shard.unsafe || m.connected() }
 
 // Unbar undoes Bar.
 func (m *Member) Unbar() { m.barred, m.unaccountable = false, m.loop.Now() }
 
-// Barred reports whether its promotion is ruled out.
+// Barred reports whether it is out of service.
 func (m *Member) Barred() bool { return m.barred }
 
 // Pause freezes the server until a matching Resume.
@@ -186,7 +188,7 @@ func (m *Member) promote() {
 		System: old.System, Timeline: old.Timeline + 1,
 		Forks: append(slices.Clip(old.Forks), wal.Position{Timeline: old.Timeline, LSN: m.tip().End}),
 	}
-	m.primary, m.upstream, m.reconnecting = true, nil, false
+	m.primary, m.upstream, m.reconnecting, m.restarted = true, nil, false, false
 	m.append(&Record{history: next})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 )
@@ -12,7 +13,7 @@ import (
 // Move starts to move a bucket, as a careful operator would, and reports whether it could:
 //
 //  1. the target gets a rough copy of the rows, which it does not own;
-//  2. the source releases the bucket;
+//  2. the source closes the bucket, waits for its open writers, and releases it;
 //  3. the target gets the final rows, and takes the bucket at a higher epoch;
 //  4. the source deletes its rows, whenever it gets round to it.
 //
@@ -52,16 +53,26 @@ func (s *Shard) settleClaim(bucket keyspace.Bucket, released *contents, done fun
 			done(r.after)
 			return true
 		}
-		if m.passes() && !m.blocked(nil) {
+		if m.passes() && !m.blocked(nil) && (released != nil || m.drain(bucket)) {
 			r = m.writeClaim(bucket, released)
 		}
 		return false
 	})
 }
 
+// drain closes a bucket, and reports whether all who found it open have ended.
+func (m *Member) drain(bucket keyspace.Bucket) bool {
+	if before := m.tip().after; !slices.Contains(before.closed, bucket) {
+		before.closed = append(slices.Clip(before.closed), bucket)
+		m.append(&Record{after: before})
+	}
+	return flaw.On(flaw.Drain) || !slices.ContainsFunc(m.tip().open, func(t *Transaction) bool { return t.checked.opens(bucket) })
+}
+
 func (m *Member) writeClaim(bucket keyspace.Bucket, released *contents) *Record {
 	r := &Record{moved: true, kind: tableCommit, after: m.tip().after}
 	ownership := *r.after.ownership
+	r.after.closed = slices.DeleteFunc(slices.Clone(r.after.closed), func(b keyspace.Bucket) bool { return b == bucket })
 	if released != nil {
 		ownership.Epoch = max(ownership.Epoch, released.ownership.Epoch)
 		r.after = r.after.with(released.bucket(bucket))

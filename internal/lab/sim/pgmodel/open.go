@@ -13,6 +13,8 @@ type Transaction struct {
 	xid    origin.XID
 	// catalog is the one under which it wrote, and so under which the member decodes its changes.
 	catalog *origin.Catalog
+	// checked is the database as its trigger saw it.
+	checked contents
 }
 
 // Begin writes in a transaction that stays open, or returns nil if it cannot.
@@ -21,7 +23,7 @@ func (m *Member) Begin() *Transaction {
 		return nil
 	}
 	m.append(&Record{})
-	t := &Transaction{member: m, run: m.run, xid: m.tip().XID, catalog: m.tip().after.catalog}
+	t := &Transaction{member: m, run: m.run, xid: m.tip().XID, catalog: m.tip().after.catalog, checked: m.tip().after}
 	m.tip().open = append(slices.Clip(m.tip().open), t)
 	return t
 }
@@ -29,10 +31,10 @@ func (m *Member) Begin() *Transaction {
 // Commit is Write for the open transaction, and reports whether that is over. It ends with its server.
 func (t *Transaction) Commit(keys []*Key, done func(Receipt)) bool {
 	m := t.member
-	if gone := m.run != t.run; gone || !m.passes() || m.blocked(nil) {
+	if gone := m.run != t.run; gone || !m.writable() || m.blocked(nil) {
 		return gone
 	}
-	r := m.change(keys, nil)
+	r := m.change(keys, nil, t.checked)
 	r.ends, r.XID = t, t.xid
 	was, now := t.catalog.Tables[0].Version, m.tip().after.catalog.Tables[0].Version
 	r.unpublished, r.mislabelled = was.Publication != now.Publication, was.Shape != now.Shape
@@ -45,7 +47,7 @@ func (m *Member) WriteUnderUndoneDDL(keys []*Key, done func(Receipt)) {
 	if !m.passes() || m.blocked(nil) || len(m.tip().open) > 0 {
 		return
 	}
-	r := m.change(keys, nil)
+	r := m.change(keys, nil, m.tip().after)
 	r.kind, r.mislabelled, r.MayAlter = tableCommit, true, true
 	r.after.catalog = m.shard.store.newCatalog(r.after.catalog.Tables[0].Version)
 	m.commit(r, done)

@@ -83,7 +83,7 @@ func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
 		history: &wal.History{System: wal.SystemID(1000 + number), Timeline: 1},
 		after:   contents{catalog: store.newCatalog(origin.TableVersion{Shape: 1}), ownership: &origin.Ownership{Shard: number, Epoch: 1}},
 	}
-	first.after.interlock = interlock{seal: origin.Seal(store.loop.Uint64() | 1), admitted: 1}
+	first.after.interlock = interlock{seal: store.newSeal(), admitted: 1}
 	first.nextXID = first.XID + 1
 	for i := range 3 {
 		m := s.newMember(fmt.Sprintf("s%dm%d", number, i), []*Record{first})
@@ -119,9 +119,14 @@ func (s *Shard) Spec(originLimit int) config.Shard {
 		spec.Acks = config.AcksQuorum
 	}
 	for _, m := range s.Members {
-		spec.Members = append(spec.Members, config.Member{Name: m.Name, URL: m.Name, FillURL: m.Name})
+		spec.Members = append(spec.Members, m.Spec())
 	}
 	return spec
+}
+
+// Spec is what the tier is told about the member.
+func (m *Member) Spec() config.Member {
+	return config.Member{Name: m.Name, URL: m.Name, FillURL: m.Name}
 }
 
 // Member finds a member by name, which is also its URL.
@@ -134,7 +139,7 @@ func (s *Shard) Member(name string) *Member {
 // members; a careful one undoes nothing that any replica has.
 func (s *Shard) Promote(m *Member, careful bool) bool {
 	old := s.Primary
-	if m.primary || m.barred || !m.active() || !m.isPrefixOf(old) || m.tip().history != old.tip().history {
+	if m.primary || m == old || m.barred && !m.wouldWait() || !m.active() || !m.isPrefixOf(old) || m.tip().history != old.tip().history {
 		return false
 	}
 	dropped := old.log[len(m.log):]
@@ -144,6 +149,9 @@ func (s *Shard) Promote(m *Member, careful bool) bool {
 		return false
 	}
 	s.diverged = s.diverged || len(dropped) > 0 || s.bounded > m.tip().End
+	if m.barred {
+		m.unaccountable = m.loop.Now()
+	}
 	for _, r := range dropped {
 		r.Lost, r.SeemedSafe = true, r.flushed <= m.unaccountable
 		s.unsafe = s.unsafe || r.Replicated
@@ -160,22 +168,43 @@ func (s *Shard) Promote(m *Member, careful bool) bool {
 	return true
 }
 
-// RestartAsStandby starts a primary that is down as Patroni does: it replays its own log, and is promoted again.
-func (m *Member) RestartAsStandby() {
-	if m.Up() || m != m.shard.Primary {
+// PromoteStray promotes a replica that no keeper may admit, and leaves the primary in its office. It reports
+// whether it could. Any write that the stray acknowledges is reported to the Observer.
+func (s *Shard) PromoteStray(m *Member) bool {
+	if m.primary || m == s.Primary || !m.active() || !m.wouldWait() {
+		return false
+	}
+	m.stray = true
+	m.promote()
+	return true
+}
+
+// RestartAsStandby starts a primary that is down as Patroni does. It is a standby for a while, and is then promoted again,
+// unless another has been.
+func (m *Member) RestartAsStandby(d time.Duration) {
+	s := m.shard
+	if m.Up() || m != s.Primary {
 		m.Start()
 		return
 	}
-	m.boot()
-	m.shown, m.replayed = len(m.log), len(m.log)
-	m.shard.Promotions++
-	m.promote()
+	m.primary = false
+	m.Start()
+	m.loop.After(d, func() {
+		m.loop.Until(10*time.Millisecond, func() bool {
+			if m == s.Primary && !m.primary && m.active() {
+				s.Promotions++
+				s.diverged = s.diverged || s.bounded > m.tip().End
+				m.promote()
+			}
+			return m != s.Primary || m.primary
+		})
+	})
 }
 
 // Repoint tells a running replica to follow the primary. One that is past the fork cannot, and
 // goes on answering without an error.
 func (s *Shard) Repoint(m *Member) {
-	if m.primary || m.upstream == s.Primary {
+	if m.primary || m == s.Primary || m.upstream == s.Primary {
 		return
 	}
 	m.upstream, m.reconnecting = s.Primary, true
@@ -193,23 +222,33 @@ func (s *Shard) Rejoin(m *Member) {
 		m.Crash()
 		shared := m.sharedWith(s.Primary)
 		m.log, m.replayed = slices.Clone(m.log[:shared]), shared
-		m.primary, m.upstream, m.led = false, s.Primary, 0
+		m.primary, m.stray, m.upstream, m.led = false, false, s.Primary, 0
 	default:
 		s.Repoint(m)
 	}
 	m.Start()
 }
 
-// Replace rebuilds a replica from a backup that lacks the last records it had acknowledged.
+// Replace rebuilds a replica from a backup that lacks the last records it had acknowledged. The backup is no older than the set-up.
 func (s *Shard) Replace(m *Member, missing int) {
-	if m.primary {
+	if m.primary || m == s.Primary {
 		return
 	}
 	m.Crash()
 	m.unaccountable, m.led = m.loop.Now(), 0
 	kept := max(1, len(m.log)-missing)
+	for m.log[kept-1].after.interlock.seal != m.tip().after.interlock.seal {
+		kept++
+	}
 	m.log, m.replayed = slices.Clone(m.log[:kept]), kept
 	m.Start()
+}
+
+// AddReplica starts a copy of the primary, which no commit waits for by name.
+func (s *Shard) AddReplica() *Member {
+	m := s.newMember(fmt.Sprintf("s%dm%d", s.Number, len(s.Members)), slices.Clone(s.Primary.log[:s.Primary.flushed()]))
+	s.Members = append(s.Members, m)
+	return m
 }
 
 // SwapInSpare has the primary wait for a new replica instead of one of the members, which is left

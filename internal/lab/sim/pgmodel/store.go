@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -26,6 +27,8 @@ type Observer interface {
 	Acknowledged(record *Record)
 	// OriginRead is called for each key that a member reads for the tier.
 	OriginRead(shard *Shard)
+	// Strayed is called when a server that no keeper may admit acknowledges a write.
+	Strayed(m *Member)
 	// Harmed is called when the tier has weakened the store.
 	Harmed(shard *Shard, how string)
 }
@@ -45,7 +48,8 @@ type Store struct {
 	// owners is where the application writes each bucket: nil while the bucket moves.
 	owners []*Shard
 	// runs counts starts of servers.
-	runs int
+	runs     int
+	lastSeal origin.Seal
 }
 
 // Key is a primary key, which may or may not have a row.
@@ -153,6 +157,8 @@ type contents struct {
 	catalog   *origin.Catalog
 	ownership *origin.Ownership
 	interlock interlock
+	// closed lists the buckets that take no more writes, though they may still be owned.
+	closed []keyspace.Bucket
 }
 
 func (c contents) row(key *Key) *Version {
@@ -169,6 +175,15 @@ func (c contents) with(versions []*Version) contents {
 		}
 	}
 	return c
+}
+
+// opens reports whether the trigger lets an application write to a bucket.
+func (c contents) opens(bucket keyspace.Bucket) bool {
+	claim := c.claim(bucket)
+	if flaw.On(flaw.Confine) {
+		return claim.Epoch != 0
+	}
+	return claim.Owned && !slices.Contains(c.closed, bucket)
 }
 
 func (c contents) claim(bucket keyspace.Bucket) origin.Claim {

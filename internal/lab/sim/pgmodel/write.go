@@ -41,7 +41,7 @@ func (m *Member) append(r *Record) {
 func (m *Member) insert(r *Record) {
 	last := m.tip()
 	r.Shard, r.Lost, r.flushed = m.shard, m != m.shard.Primary, m.loop.Now()
-	m.shard.diverged = m.shard.diverged || r.Lost
+	m.shard.diverged = m.shard.diverged || r.Lost && !m.stray
 	// With few sizes, the two sides of a fork often end records at the very same LSN.
 	r.End, r.nextXID = last.End+minRecordBytes*wal.LSN(1+m.loop.IntN(2)), last.nextXID+1
 	if r.ends == nil {
@@ -93,7 +93,7 @@ func (c *commit) wrote(key *Key) bool {
 	return slices.ContainsFunc(c.record.Versions, func(v *Version) bool { return v.Key == key })
 }
 
-// Write commits new values for those of the keys that it can: they must be distinct, owned and not
+// Write commits new values for those of the keys that it can: they must be distinct, in open buckets and not
 // locked. It reports whether there were any, or the write is held. done is never called if it fails later, or the outcome stays unknown.
 func (m *Member) Write(keys []*Key, done func(Receipt)) bool { return m.write(keys, nil, done) }
 
@@ -101,18 +101,18 @@ func (m *Member) write(keys []*Key, others []origin.Change, done func(Receipt)) 
 	if !m.passes() {
 		return m.writable() && m.hold(func() { m.write(keys, others, done) })
 	}
-	r := m.change(keys, others)
+	r := m.change(keys, others, m.tip().after)
 	if len(r.Versions) > 0 {
 		m.commit(r, done)
 	}
 	return len(r.Versions) > 0
 }
 
-// change makes the record of a write, for the caller to commit.
-func (m *Member) change(keys []*Key, others []origin.Change) *Record {
+// change makes the record of a write, for the caller to commit. Its trigger saw the database as checked.
+func (m *Member) change(keys []*Key, others []origin.Change, checked contents) *Record {
 	r, before := &Record{Commit: origin.Commit{Changes: others}, kind: rowCommit}, m.tip().after
 	for _, key := range keys {
-		if m.blocked(key) || !before.claim(key.Bucket).Owned {
+		if m.blocked(key) || !checked.opens(key.Bucket) {
 			continue
 		}
 		old := before.row(key)
@@ -220,6 +220,9 @@ func (m *Member) finish(c *commit) {
 	m.waiting = slices.DeleteFunc(m.waiting, func(other *commit) bool { return other == c })
 	m.decode()
 	r := c.record
+	if m.stray {
+		m.shard.store.observer.Strayed(m)
+	}
 	if r.Lost && m.shard.Kind.Synchronous() {
 		return // the operator fenced this primary while the acknowledgement was on its way
 	}

@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/lab/sim/check"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/flaw"
+)
+
+// watched is an asynchronous shard with many writes and strict reads, whose keepers stay the same.
+func watched(l *virtual.Loop) Setup {
+	setup := writing(pgmodel.Async)(l)
+	setup.Registered, setup.Strict = true, 0.4
+	return setup
+}
+
+// promote fails over to one replica, and leaves the other members as they are until d has passed.
+func (w *World) promote(m *pgmodel.Member, d time.Duration) {
+	shard := m.Shard()
+	if !shard.Promote(m, false) {
+		w.checker.Failf(check.Recovery, "%s cannot be promoted", m.Name)
+	}
+	w.last(d, func() { w.promoted(m, 0) }, "%s is promoted, and the others do not know", m.Name)
+	// A deposed primary that took writes would be noticed by those alone.
+	w.obedient = true
+}
+
+// splitKeepers has one keeper lose a member, and reports that keeper.
+func (w *World) splitKeepers(m *pgmodel.Member, d time.Duration) *node {
+	blind := w.keeper(w.IntN(2))
+	w.cutFromMembers([]*node{blind}, []*pgmodel.Member{m}, d)
+	w.cutFromNodes(blind, true, true, d)
+	return blind
+}
+
+// promoteHidden promotes a replica that no node reaches, while the old primary goes on answering.
+func (w *World) promoteHidden(meanwhile func(primary, heir *pgmodel.Member)) {
+	_, primary, heir, _ := w.firstShard()
+	w.pass(second)
+	w.hide(heir, 7*second)
+	w.pass(w.Between(0, second))
+	meanwhile(primary, heir)
+	w.pass(w.Between(100*ms, second))
+	w.promote(heir, 5*second)
+}
+
+// forgetFailover has etcd go back to before a failover whose old primary still runs, and hides the new one.
+func (w *World) forgetFailover(stopNodes bool) {
+	shard, _, heir, _ := w.firstShard()
+	w.pass(second)
+	restore := w.snapshotEtcd(shard)
+	w.promote(heir, 9*second)
+	w.pass(2 * second)
+	w.hide(heir, 6*second)
+	for _, n := range w.nodes {
+		if stopNodes {
+			w.killNode(n, w.Between(ms, 300*ms))
+		}
+	}
+	if !restore() {
+		w.checker.Failf(check.Recovery, "the record has not changed, or some node has not heard of that")
+	}
+	if !stopNodes {
+		w.pass(w.Between(500*ms, second))
+		for _, n := range w.nodes {
+			w.killNode(n, w.Between(ms, 300*ms))
+		}
+	}
+}
+
+var unwatched = append([]check.Promise{check.Interlock}, stale...)
+
+// interlocks are histories in which a server takes writes that some keeper knows nothing of, if the interlock is careless.
+var interlocks = []history{
+	{rule: flaw.Hold, breaks: unwatched, Scenario: Scenario{"a replica is promoted out of reach", watched, func(w *World) {
+		w.promoteHidden(func(_, _ *pgmodel.Member) {})
+	}}},
+	{rule: flaw.Hold, breaks: unwatched, Scenario: Scenario{"a standby that is not listed is promoted", watched, func(w *World) {
+		m := w.addReplica(w.store.Shards[0], 6*second)
+		w.pass(w.Between(0, second))
+		w.promote(m, 5*second)
+	}}},
+	{rule: flaw.Hold, breaks: unwatched, Scenario: Scenario{"a marked member is promoted beside the primary", watched, func(w *World) {
+		_, _, a, _ := w.firstShard()
+		w.markOut(a, 5*second)
+		w.pass(w.Between(0, 20*ms))
+		w.stray(a, 4*second)
+	}}},
+	{rule: flaw.Triggers, breaks: stale, Scenario: Scenario{"the triggers are dropped while a replica is out of reach", watched, func(w *World) {
+		w.promoteHidden(func(primary, _ *pgmodel.Member) { w.dropTriggers(primary.Shard(), 6*second) })
+	}}},
+	{rule: flaw.Prepared, breaks: stale, Scenario: Scenario{"a replica out of reach commits a prepared transaction", watched, func(w *World) {
+		w.promoteHidden(func(primary, _ *pgmodel.Member) { w.prepare(primary.Shard(), 1500*ms) })
+	}}},
+	{rule: flaw.Presumed, breaks: stale, Scenario: Scenario{"an upgrade has left the next timeline admitted", watched, func(w *World) {
+		w.promoteHidden(func(primary, _ *pgmodel.Member) {
+			w.quiet = true
+			w.pass(200 * ms)
+			primary.Presume()
+		})
+		w.rouseClients()
+	}}},
+	{rule: flaw.Watch, breaks: stale, Scenario: Scenario{"a keeper that has lost the new primary hears late from etcd", watched, func(w *World) {
+		_, _, heir, _ := w.firstShard()
+		w.pass(second)
+		blind := w.splitKeepers(heir, 5*second)
+		w.delay("a watch", &blind.watchDelay, 4*second, 4*second)
+		w.promote(heir, 5*second)
+	}}},
+	{rule: flaw.FormerLists, breaks: stale, Scenario: Scenario{"a new member is promoted before every node lists it", watched, func(w *World) {
+		w.pass(second)
+		late := w.keeper(1)
+		late.etcd.Shut()
+		w.last(6*second, late.etcd.Open, "%s is cut off from etcd", late.id)
+		w.cutFromNodes(late, true, true, 6*second)
+		m := w.addReplica(w.store.Shards[0], 0)
+		w.pass(w.Between(0, second))
+		w.promote(m, 6*second)
+	}}},
+	{rule: flaw.Vigil, breaks: stale, Scenario: Scenario{"etcd is restored while no node runs", watched, func(w *World) { w.forgetFailover(true) }}},
+	{rule: flaw.WriteBack, breaks: stale, Scenario: Scenario{"etcd is restored under running nodes", watched, func(w *World) { w.forgetFailover(false) }}},
+	{rule: flaw.Confine, breaks: stale, Scenario: Scenario{"the application goes on writing to a bucket's old shard", busy(pgmodel.Async, pgmodel.Async), func(w *World) {
+		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
+		w.pass(3 * second)
+	}}},
+	{rule: flaw.Drain, breaks: stale, Scenario: Scenario{"a write is open while its bucket moves", busy(pgmodel.Async, pgmodel.Async), func(w *World) {
+		open := w.store.Shards[0].Primary.Begin()
+		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
+		w.pass(w.Between(0, second))
+		w.Until(ms, func() bool { return open.Commit(w.store.Keys, func(pgmodel.Receipt) {}) })
+	}}},
+	{breaks: stale, Scenario: Scenario{"a keeper that cannot write the record reaches the new primary", watched, func(w *World) {
+		_, _, heir, _ := w.firstShard()
+		w.pass(second)
+		blind := w.splitKeepers(heir, 5*second)
+		for _, n := range slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == blind }) {
+			n.etcd.Shut()
+			w.last(5*second, n.etcd.Open, "%s is cut off from etcd", n.id)
+		}
+		w.promote(heir, 5*second)
+	}}},
+	{breaks: unwatched, Scenario: Scenario{"two replicas are promoted to one timeline number", watched, func(w *World) {
+		_, primary, heir, twin := w.firstShard()
+		w.pass(second)
+		if w.Chance(0.5) {
+			w.separateMember(twin, second) // Otherwise even the forks may be the same.
+			w.pass(200 * ms)
+		}
+		w.crashMember(primary, 6*second)
+		w.pass(50 * ms)
+		w.promote(heir, 6*second)
+		w.obedient = false
+		w.pass(second)
+		w.stray(twin, 4*second)
+	}}},
+	{breaks: stale, Scenario: Scenario{"the named primary leaves the list while the deposed one runs", watched, func(w *World) {
+		shard, _, heir, _ := w.firstShard()
+		w.pass(second)
+		w.promote(heir, 9*second)
+		w.pass(2 * second)
+		w.disown(shard, 6*second)
+		for _, n := range w.nodes {
+			if w.Chance(0.7) {
+				w.killNode(n, w.Between(0, 300*ms))
+			}
+		}
+	}}},
+	{breaks: stale, Scenario: Scenario{"a replica is lost before the set-up reaches it", func(l *virtual.Loop) Setup {
+		setup := watched(l)
+		setup.Unsealed = true
+		return setup
+	}, func(w *World) {
+		w.promoteHidden(func(primary, heir *pgmodel.Member) {
+			w.separateMember(heir, 2*second)
+			w.setUp(primary.Shard(), 0)
+		})
+	}}},
+	{breaks: stale, Scenario: Scenario{"a replica is lost before the first write after an upgrade", watched, func(w *World) {
+		_, primary, heir, _ := w.firstShard()
+		w.quiet = true
+		w.pass(200 * ms)
+		primary.Presume()
+		w.pass(second)
+		w.hide(heir, 6*second)
+		w.separateMember(heir, 2*second)
+		w.rouseClients()
+		w.pass(second)
+		w.promote(heir, 5*second)
+	}}},
+}
+
+func TestTheInterlock(t *testing.T) {
+	t.Parallel()
+	for _, h := range interlocks {
+		t.Run(h.Name, func(t *testing.T) {
+			t.Parallel()
+			keepsPromises(t, h.Scenario, 30)
+		})
+	}
+}

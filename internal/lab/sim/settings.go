@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/model/flaw"
+)
+
+// formerSpec is settings of a shard that some node may still be using.
+type formerSpec struct {
+	config.Shard
+	settings int
+}
+
+func (e entry) formerLists() (lists [][]string) {
+	if flaw.On(flaw.FormerLists) {
+		return nil
+	}
+	for _, old := range e.former {
+		var servers []string
+		for _, m := range old.Members {
+			if !m.Out {
+				servers = append(servers, m.Server())
+			}
+		}
+		lists = append(lists, servers)
+	}
+	return lists
+}
+
+// edit changes a shard's members, and calls followed once no node uses the earlier ones. It reports whether etcd took the change.
+func (w *World) edit(shard *pgmodel.Shard, change func([]config.Member) []config.Member, followed func()) bool {
+	next, spec := w.entries[shard.Number], w.spec.Shards[shard.Number]
+	replaced := formerSpec{spec, next.settings}
+	spec.Members, next.former = change(slices.Clone(spec.Members)), append(slices.Clip(next.former), replaced)
+	apart := func(old formerSpec) bool { return !old.SameMembers(spec) && !cluster.Overlap(old.Shard, spec) }
+	if spec.AllOut() || slices.ContainsFunc(next.former, apart) {
+		return false
+	}
+	w.spec.Shards = slices.Clone(w.spec.Shards)
+	w.spec.Shards[shard.Number] = spec
+	next.settings++
+	w.logf("etcd: shard %d's members are %v", shard.Number, entry{former: []formerSpec{{Shard: spec}}}.formerLists())
+	w.changeEntry(shard, next)
+	w.announce()
+	w.Until(10*ms, func() bool {
+		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.mayUse(shard, replaced.settings) }) {
+			return false
+		}
+		e := w.entries[shard.Number]
+		e.former = slices.DeleteFunc(slices.Clone(e.former), func(old formerSpec) bool { return old.settings == replaced.settings })
+		w.changeEntry(shard, e)
+		followed()
+		return true
+	})
+	return true
+}
+
+// mayUse reports whether the node has these settings of a shard, or earlier ones.
+func (n *node) mayUse(shard *pgmodel.Shard, settings int) bool {
+	p := n.process
+	if p == nil {
+		return false
+	}
+	r := p.runner(shard.Number)
+	return p.settings[shard.Number] <= settings || r != nil && r.settings <= settings
+}
+
+// insist repeats an edit until etcd takes it.
+func (w *World) insist(shard *pgmodel.Shard, change func([]config.Member) []config.Member, followed func()) {
+	w.Until(100*ms, func() bool { return w.edit(shard, change, followed) })
+}
+
+func marking(m *pgmodel.Member, out bool) func([]config.Member) []config.Member {
+	return func(members []config.Member) []config.Member {
+		members[slices.IndexFunc(members, func(listed config.Member) bool { return listed.Name == m.Name })].Out = out
+		return members
+	}
+}
+
+func adding(m *pgmodel.Member) func([]config.Member) []config.Member {
+	return func(members []config.Member) []config.Member { return append(members, m.Spec()) }
+}
+
+func removing(m *pgmodel.Member) func([]config.Member) []config.Member {
+	return func(members []config.Member) []config.Member {
+		return slices.DeleteFunc(members, func(listed config.Member) bool { return listed.Name == m.Name })
+	}
+}
+
+// markOut takes a replica or a deposed primary out of service by a mark, and reports whether it did.
+func (w *World) markOut(m *pgmodel.Member, d time.Duration) bool {
+	return m != m.Shard().Primary && w.withdraw(m, d, "marked out", marking(m, true), marking(m, false))
+}
+
+// unlist does the same by removing it from the list.
+func (w *World) unlist(m *pgmodel.Member, d time.Duration) bool {
+	return m != m.Shard().Primary && w.withdraw(m, d, "not listed", removing(m), adding(m))
+}
+
+// disown takes the named primary out of service, by mistake. Only the record then tells that no other may take its place.
+func (w *World) disown(shard *pgmodel.Shard, d time.Duration) {
+	m, record := shard.Primary, w.entries[shard.Number].record
+	if w.forgetful || !m.Sealed() || record.Server != m.Name || record.Seal == 0 || w.spec.Shards[shard.Number].Acks == config.AcksQuorum {
+		return
+	}
+	if w.misled = true; w.Chance(0.5) {
+		w.withdraw(m, d, "the primary, and marked out", marking(m, true), marking(m, false))
+	} else {
+		w.withdraw(m, d, "the primary, and not listed", removing(m), adding(m))
+	}
+}
+
+// withdraw takes a member out of service. It counts as such until every node has heard that it is back.
+func (w *World) withdraw(m *pgmodel.Member, d time.Duration, how string, out, in func([]config.Member) []config.Member) bool {
+	if m.Barred() || w.setup.Endpoint || !w.edit(m.Shard(), out, func() {}) {
+		return false
+	}
+	m.Bar()
+	w.enlist(m, d, how, in)
+	return true
+}
+
+func (w *World) enlist(m *pgmodel.Member, d time.Duration, how string, in func([]config.Member) []config.Member) {
+	end := w.begin("%s is %s", m.Name, how)
+	w.After(d, func() {
+		w.insist(m.Shard(), in, func() {
+			m.Unbar()
+			end()
+		})
+	})
+}
+
+// addReplica starts a replica, which the tier is told of only after d.
+func (w *World) addReplica(shard *pgmodel.Shard, d time.Duration) *pgmodel.Member {
+	m := shard.AddReplica()
+	m.Bar()
+	w.enlist(m, d, "new, and not listed", adding(m))
+	return m
+}
