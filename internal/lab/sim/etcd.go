@@ -167,7 +167,7 @@ func (r *runner) ReadRecord(sent clock.Instant) {
 	var read entry
 	r.world.counts.RecordReads++
 	r.callEtcd(func() error {
-		if read = r.world.entries[r.shard.Number]; flaw.On(flaw.Watch) {
+		if read = r.world.entries[r.shard.Number]; flaw.On(flaw.LateRead) {
 			read = r.believed[r.shard.Number]
 		}
 		return nil

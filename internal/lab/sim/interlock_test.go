@@ -104,7 +104,7 @@ var interlocks = []history{
 		})
 		w.rouseClients()
 	}}},
-	{rule: flaw.Watch, breaks: stale, Scenario: Scenario{"a keeper that has lost the new primary hears late from etcd", watched, func(w *World) {
+	{rule: flaw.LateRead, breaks: stale, Scenario: Scenario{"a keeper that has lost the new primary hears late from etcd", watched, func(w *World) {
 		_, _, heir, _ := w.firstShard()
 		w.pass(second)
 		blind := w.splitKeepers(heir, 5*second)

@@ -8,7 +8,7 @@ const (
 	Presumed    Flaw = "presumed"     // a probe overlooks an admitted timeline that is yet to come
 	Confine     Flaw = "confine"      // a shard takes writes to a bucket that it has released
 	Drain       Flaw = "drain"        // a bucket is released while its writers are open
-	Watch       Flaw = "watch"        // a node's watch stands in for a linearizable read of the record
+	LateRead    Flaw = "late-read"    // a node's watch stands in for a linearizable read of the record
 	FormerLists Flaw = "former-lists" // keepers are not told of the lists that other nodes still use
 	WriteBack   Flaw = "write-back"   // a running node believes a record that etcd has gone back to
 	Vigil       Flaw = "vigil"        // so does a node that starts
