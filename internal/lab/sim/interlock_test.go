@@ -123,6 +123,44 @@ var interlocks = []history{
 	}}},
 	{rule: flaw.Vigil, breaks: stale, Scenario: Scenario{"etcd is restored while no node runs", watched, func(w *World) { w.forgetFailover(true) }}},
 	{rule: flaw.WriteBack, breaks: stale, Scenario: Scenario{"etcd is restored under running nodes", watched, func(w *World) { w.forgetFailover(false) }}},
+	{rule: flaw.Apart, breaks: []check.Promise{check.Interlock}, Scenario: Scenario{"a deposed primary commits in sight, and then out of it", watched, func(w *World) {
+		_, primary, heir, _ := w.firstShard()
+		w.pass(second)
+		if w.Chance(0.5) {
+			w.splitKeepers(primary, 8*second)
+		}
+		w.promote(heir, 9*second)
+		w.obedient = false
+		w.pass(2 * second)
+		if w.Chance(0.7) {
+			w.hide(primary, 7*second)
+		}
+		w.pass(3500 * ms)
+		// Its writes may be the ones that the operator keeps.
+		before := w.counts
+		if w.pass(2 * second); w.counts.Hits+w.counts.Waited > before.Hits+before.Waited {
+			w.checker.Failf(check.Interlock, "reads are answered beside a second primary")
+		}
+	}}},
+	{rule: flaw.NamedLock, breaks: []check.Promise{check.OriginLimit}, Scenario: Scenario{"each keeper has the lock of another primary", func(l *virtual.Loop) Setup {
+		setup := watched(l)
+		setup.Nodes, setup.Keys, setup.Writes, setup.Clients = 2, 400, 0.02, 1
+		return setup
+	}, func(w *World) {
+		shard, primary, heir, other := w.firstShard()
+		w.pass(second)
+		old, next := w.nodes[0], w.nodes[1]
+		w.cutFromNodes(old, true, true, 6*second)
+		w.cutFromMembers([]*node{old}, []*pgmodel.Member{heir, other}, 6*second)
+		w.cutFromMembers([]*node{next}, []*pgmodel.Member{primary}, 6*second)
+		w.stampede(shard, 6*second)
+		w.stampede(shard, 6*second)
+		w.pass(w.Between(3*second, 4*second))
+		w.cutFromEtcd(old, 100*ms)
+		w.delay("a watch", &old.watchDelay, second, second)
+		w.troubleEtcd(0.02, second)
+		w.promote(heir, 2*second)
+	}}},
 	{rule: flaw.Confine, breaks: stale, Scenario: Scenario{"the application goes on writing to a bucket's old shard", busy(pgmodel.Async, pgmodel.Async), func(w *World) {
 		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
 		w.pass(3 * second)
@@ -133,7 +171,7 @@ var interlocks = []history{
 		w.pass(w.Between(0, second))
 		w.Until(ms, func() bool { return open.Commit(w.store.Keys, func(pgmodel.Receipt) {}) })
 	}}},
-	{breaks: stale, Scenario: Scenario{"a keeper that cannot write the record reaches the new primary", watched, func(w *World) {
+	{rule: flaw.Unrecorded, breaks: stale, Scenario: Scenario{"a keeper that cannot write the record reaches the new primary", watched, func(w *World) {
 		_, _, heir, _ := w.firstShard()
 		w.pass(second)
 		blind := w.splitKeepers(heir, 5*second)
@@ -143,7 +181,7 @@ var interlocks = []history{
 		}
 		w.promote(heir, 5*second)
 	}}},
-	{breaks: unwatched, Scenario: Scenario{"two replicas are promoted to one timeline number", watched, func(w *World) {
+	{rule: flaw.AnyMember, breaks: unwatched, Scenario: Scenario{"two replicas are promoted to one timeline number", watched, func(w *World) {
 		_, primary, heir, twin := w.firstShard()
 		w.pass(second)
 		if w.Chance(0.5) {
@@ -157,7 +195,7 @@ var interlocks = []history{
 		w.pass(second)
 		w.stray(twin, 4*second)
 	}}},
-	{breaks: stale, Scenario: Scenario{"the named primary leaves the list while the deposed one runs", watched, func(w *World) {
+	{rule: flaw.Record, breaks: stale, Scenario: Scenario{"the named primary leaves the list while the deposed one runs", watched, func(w *World) {
 		shard, _, heir, _ := w.firstShard()
 		w.pass(second)
 		w.promote(heir, 9*second)
@@ -169,7 +207,7 @@ var interlocks = []history{
 			}
 		}
 	}}},
-	{breaks: stale, Scenario: Scenario{"a replica is lost before the set-up reaches it", func(l *virtual.Loop) Setup {
+	{rule: flaw.Seal, breaks: stale, Scenario: Scenario{"a replica is lost before the set-up reaches it", func(l *virtual.Loop) Setup {
 		setup := watched(l)
 		setup.Unsealed = true
 		return setup
@@ -179,7 +217,7 @@ var interlocks = []history{
 			w.setUp(primary.Shard(), 0)
 		})
 	}}},
-	{breaks: stale, Scenario: Scenario{"a replica is lost before the first write after an upgrade", watched, func(w *World) {
+	{rule: flaw.Presumed, breaks: stale, Scenario: Scenario{"a replica is lost before the first write after an upgrade", watched, func(w *World) {
 		_, primary, heir, _ := w.firstShard()
 		w.quiet = true
 		w.pass(200 * ms)

@@ -102,17 +102,15 @@ func (w *World) unlist(m *pgmodel.Member, d time.Duration) bool {
 	return m != m.Shard().Primary && w.withdraw(m, d, "not listed", removing(m), adding(m))
 }
 
-// disown takes the named primary out of service, by mistake. Only the record then tells that no other may take its place.
+// disown removes the named primary from the list, by mistake. Only the record then tells that no other may take its place.
+// A mark would be the operator's word that it is not the primary, which the tier believes.
 func (w *World) disown(shard *pgmodel.Shard, d time.Duration) {
 	m, record := shard.Primary, w.entries[shard.Number].record
 	if w.forgetful || !m.Sealed() || record.Server != m.Name || record.Seal == 0 || w.spec.Shards[shard.Number].Acks == config.AcksQuorum {
 		return
 	}
-	if w.misled = true; w.Chance(0.5) {
-		w.withdraw(m, d, "the primary, and marked out", marking(m, true), marking(m, false))
-	} else {
-		w.withdraw(m, d, "the primary, and not listed", removing(m), adding(m))
-	}
+	w.misled = true
+	w.withdraw(m, d, "the primary, and not listed", removing(m), adding(m))
 }
 
 // withdraw takes a member out of service. It counts as such until every node has heard that it is back.

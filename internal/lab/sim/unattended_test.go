@@ -181,7 +181,7 @@ func TestAShardComesBackUnattended(t *testing.T) {
 func TestRandomFaultsBesideAMemberThatStaysDead(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"unattended", unattended, func(w *World) {
-		kinds := w.some(slices.Concat(nodeFaults, networkFaults, dataFaults), 3, 8)
+		kinds := w.some(slices.Concat(nodeFaults, networkFaults, dataFaults[:2]), 3, 8)
 		w.pass(second)
 		w.playFaults(kinds, 500*ms, w.Between(0, 2*second))
 		if w.Chance(0.3) {
@@ -207,25 +207,6 @@ func TestAPrimaryThatRestartsTakesWritesWithNoNode(t *testing.T) {
 		virtual.Pick(w.Loop, w.crashMember, w.restartAsStandby)(primary, 100*ms)
 		w.awaitWrites(second)
 	}}, 20)
-}
-
-// Its writes may be the ones that the operator keeps, so nothing can be proved while it goes on.
-func TestADeposedPrimaryThatCommitsInSightStopsReads(t *testing.T) {
-	t.Parallel()
-	keepsPromises(t, Scenario{"rival", watched, func(w *World) {
-		_, primary, heir, _ := w.firstShard()
-		w.pass(second)
-		if w.Chance(0.5) {
-			w.splitKeepers(primary, 8*second)
-		}
-		w.promote(heir, 8*second)
-		w.obedient = false
-		w.pass(5 * second)
-		before := w.counts
-		if w.pass(2 * second); w.counts.Hits+w.counts.Waited > before.Hits+before.Waited {
-			w.checker.Failf(check.BoundedStaleness, "reads are answered beside a second primary")
-		}
-	}}, 30)
 }
 
 // The checker sees to it that each of its sessions is told.

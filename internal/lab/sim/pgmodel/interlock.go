@@ -151,8 +151,10 @@ func (m *Member) setAdmission(session *Connection, wanted wal.History) {
 func (m *Member) showInterlock(session *Connection) origin.Interlock {
 	lock := m.tip().after.interlock
 	shown := origin.Interlock{Seal: m.visible(nil).interlock.seal, Closed: m.Closed(), Admitting: slices.Contains(m.admitters, session)}
-	prepared, presumed := lock.prepared != nil && !flaw.On(flaw.Prepared), lock.admitted > m.timeline() && !flaw.On(flaw.Presumed)
-	shown.Leaky = m.primary && (prepared || presumed)
+	shown.Leaky = m.primary && lock.prepared != nil && !flaw.On(flaw.Prepared)
+	if m.log[m.shown-1].after.interlock.admitted > m.history().Timeline && !flaw.On(flaw.Presumed) {
+		shown.Seal = 0
+	}
 	if flaw.On(flaw.Triggers) {
 		shown.Seal = m.log[0].after.interlock.seal
 	}
