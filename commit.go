@@ -16,15 +16,12 @@ import (
 	"github.com/freshet/freshet/internal/client/pgxtx"
 )
 
-// Commit commits tx in place of tx.Commit, and makes the session's later reads reflect it. The
-// commit and its token take one round trip.
+// Commit is for a transaction that other code has begun; prefer Write. It commits tx in place of
+// tx.Commit, with the errors of Write. The keys are those of Tx.Changed.
 //
-// List every cached key that the transaction changed. With no keys the session covers the whole
-// shard, which is always right, but makes its reads of other keys wait if the shard lags.
-//
-// An error matches one of ErrNotCommitted, ErrCommitUnknown, ErrUnacknowledged and ErrNoToken.
-// Tx must be the outermost transaction, not a savepoint, and is closed afterwards. Inside
-// pgx.BeginFunc, call Commit last and return its error.
+// Tx must be the outermost transaction, not a savepoint. Once it has committed, its connection is
+// free and its statements fail. One more tx.Commit, as by pgx.BeginFunc, or tx.Rollback does nothing
+// and returns nil.
 func (s *Session) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
 	return s.cover(commit(ctx, tx, keys))
 }
@@ -79,7 +76,7 @@ const (
 	// The commit's own synchronous_commit is judged here, so the function must not see the session's.
 	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */, quorum FROM freshet.shard, " +
 		"pg_catalog.set_config('synchronous_commit', 'on', true)"
-	// reopenSQL gives pgx.BeginFunc or database/sql something to commit.
+	// reopenSQL gives database/sql something to commit.
 	reopenSQL = "BEGIN READ ONLY"
 )
 
@@ -90,38 +87,52 @@ var spent = func() context.Context {
 	return ctx
 }()
 
+// commit ends a transaction that the caller has begun.
 func commit(ctx context.Context, tx pgx.Tx, keys []string) (token string, err error) {
+	if _, owned := tx.(*Tx); owned {
+		return "", notCommitted(errOwnedByWrite)
+	}
 	// The batch bypasses tx, so it must not reach a connection that is back in its pool, nor
 	// commit the transaction around a savepoint.
-	if _, err := tx.Prepare(spent, "", ""); errors.Is(err, pgx.ErrTxClosed) {
-		return "", endedAlready(err)
+	if isClosed(tx) {
+		return "", endedAlready(pgx.ErrTxClosed)
 	}
-	facts := pgxtx.Inspect(tx)
-	if !facts.Outermost {
-		return "", fmt.Errorf("%w: this is a savepoint, or a wrapper that does not pass on LargeObjects; pass the outermost transaction", ErrNotCommitted)
+	outermost, err := pgxtx.Find(tx)
+	if err != nil {
+		return "", notCommitted(err)
 	}
+	reply, err := commitAndClose(ctx, tx, outermost.CommitQuery, keys)
+	if reply.committed {
+		outermost.MarkCommitted()
+	}
+	return reply.token, err
+}
+
+func isClosed(tx pgx.Tx) bool {
+	_, err := tx.Prepare(spent, "", "")
+	return errors.Is(err, pgx.ErrTxClosed) || pgxtx.IsMarked(tx)
+}
+
+// commitAndClose sends the batch on the connection of an outermost transaction, and closes that.
+func commitAndClose(ctx context.Context, tx pgx.Tx, commitQuery string, keys []string) (reply commitReply, err error) {
 	conn := tx.Conn().PgConn()
-	batch, err := encodeCommit(tx.Conn().TypeMap(), facts.CommitQuery, keys, facts.InBeginFunc)
+	batch, err := encodeCommit(tx.Conn().TypeMap(), commitQuery, keys, false)
 	if err = checkReady(ctx, conn, err); err != nil {
 		_ = tx.Rollback(ctx)
-		return "", err
+		return reply, err
 	}
 
-	var reply commitReply
 	broken := exchange(ctx, conn, batch, reply.note)
 	switch {
 	case broken != nil:
 		_ = tx.Rollback(spent)
-	case reply.committed && facts.InBeginFunc:
-		// BeginFunc would report a closed transaction as a failure.
-		pgxtx.OutlastContext(tx.Conn())
 	case conn.TxStatus() == 'I':
 		// This closes tx, and returns a pool's connection.
 		_ = tx.Commit(spent)
 	default:
 		_ = tx.Rollback(ctx)
 	}
-	return reply.token, reply.verdict(broken)
+	return reply, reply.verdict(broken)
 }
 
 func endedAlready(cause error) error {

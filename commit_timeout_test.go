@@ -58,6 +58,16 @@ var committers = map[string]func(*testing.T, context.Context, *pgx.ConnConfig, .
 		check(t, tx.QueryRow(t.Context(), insertTrip, lastTrip.Add(1)).Scan(&pid))
 		return pid, new(freshet.Session).Commit(ctx, tx, keys...)
 	},
+	"Write": func(t *testing.T, ctx context.Context, settings *pgx.ConnConfig, keys ...string) (pid uint32, err error) {
+		conn, err := pgx.ConnectConfig(t.Context(), settings)
+		check(t, err)
+		t.Cleanup(func() { _ = conn.Close(context.Background()) })
+		err = new(freshet.Session).Write(ctx, conn, func(tx *freshet.Tx) error {
+			tx.Changed(keys...)
+			return tx.QueryRow(t.Context(), insertTrip, lastTrip.Add(1)).Scan(&pid)
+		})
+		return pid, err
+	},
 	"CommitSQL": func(t *testing.T, ctx context.Context, settings *pgx.ConnConfig, keys ...string) (pid uint32, err error) {
 		db := sql.OpenDB(stdlib.GetConnector(*settings))
 		t.Cleanup(func() { _ = db.Close() })

@@ -8,7 +8,7 @@
 //
 // A read that cannot keep its promise fails instead, and [Retryable] says whether to try again.
 //
-// Writes go to PostgreSQL. End their transaction with [Session.Commit], and carry the session to
+// Writes go to PostgreSQL. Make them with [Session.Write], and carry the session to
 // another process with [Session.Token] and [Client.ResumeSession], or with [Client.Middleware].
 //
 // Make one [Client] for the whole process: concurrent reads share its connections and system

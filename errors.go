@@ -26,7 +26,7 @@ var (
 	ErrClosed = dispatch.ErrClosed
 )
 
-// The ways in which Session.Commit fails. Each error matches exactly one, and its cause.
+// The ways in which Session.Write and Session.Commit fail. Each error matches exactly one, and its cause.
 var (
 	// ErrNotCommitted says that the call committed nothing.
 	ErrNotCommitted = errors.New("the transaction did not commit")
@@ -41,13 +41,13 @@ var (
 	ErrNoToken = errors.New("the transaction committed, but gave no token")
 )
 
-// ErrWrongShard says that Session.Commit committed on a shard that does not own one of its keys.
+// ErrWrongShard says that a transaction committed on a shard that does not own one of its keys.
 // Do not repeat the transaction: it has taken effect there, but the cache and the key's owner may
 // never see it. Such an error also matches ErrNoToken, or ErrUnacknowledged if synchronous_commit was turned down or the wait for a replica was cancelled.
 var ErrWrongShard = errors.New("the shard does not own a key")
 
 // Retryable reports whether a read, or Connect, may succeed if tried again after a short pause.
-// It is false for the errors of Session.Commit: only the caller knows whether a write can be
+// It is false for the errors of Session.Write: only the caller knows whether a write can be
 // repeated.
 func Retryable(err error) bool {
 	return errors.Is(err, ErrRefused) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded)

@@ -7,7 +7,7 @@ import (
 	"log"
 	"net/http"
 
-	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/freshet/freshet"
 )
@@ -21,7 +21,7 @@ type Trip struct {
 var (
 	ctx    = context.Background()
 	client *freshet.Client
-	tx     pgx.Tx
+	db     *pgxpool.Pool
 )
 
 func Example() {
@@ -45,12 +45,14 @@ func Example() {
 	}
 }
 
-func ExampleSession_Commit() {
+func ExampleSession_Write() {
 	session := client.NewSession()
-	if _, err := tx.Exec(ctx, "UPDATE trips SET status = 'done' WHERE id = 42"); err != nil {
-		log.Fatal(err)
-	}
-	switch err := session.Commit(ctx, tx, "trips:42"); {
+	err := session.Write(ctx, db, func(tx *freshet.Tx) error {
+		tx.Changed("trips:42")
+		_, err := tx.Exec(ctx, "UPDATE trips SET status = 'done' WHERE id = 42")
+		return err
+	})
+	switch {
 	case err == nil:
 		fmt.Println(freshet.Decode[Trip](session.Get(ctx, "trips:42")))
 	case errors.Is(err, freshet.ErrNotCommitted):

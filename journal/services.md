@@ -16,8 +16,7 @@ The cursor has a fixed name, or each commit would add an entry to `pg_stat_state
 wait for a replica is known by its source file, which does not depend on the server's language.
 
 `pgx.BeginFunc` commits after its function returns, and reported the closed transaction as a failure, so a retry wrote twice. Leaving every transaction open
-would leak the connections of programs that never call `Rollback`. Pgx cannot be asked who owns one, so we look for `BeginFunc`, with this transaction's
-address, in the stack trace, and only then leave it an empty read-only transaction to commit. It is ugly, and a test pins it. The trace is [slow](client-wake-ups.md#other-kinds-of-read), so it is taken only if `BeginFunc` is among the callers.
+would leak the connections of programs that never call `Rollback`. We first looked for `BeginFunc` in the stack trace. [That failed](write-owns-the-transaction.md), and `Session.Write` came of it.
 
 `database/sql` hides a transaction's connection. `CommitSQL` reaches it by passing an argument that pgx's driver calls back. Other drivers are refused: they would
 hide that warning.

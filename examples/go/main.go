@@ -65,16 +65,12 @@ func run(ctx context.Context, sandboxFile string) error {
 }
 
 func setStatus(ctx context.Context, db *pgx.Conn, session *freshet.Session, key, status string) error {
-	tx, err := db.Begin(ctx)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = tx.Rollback(ctx) }()
 	const upsert = "INSERT INTO trips (id, status) VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET status = excluded.status"
-	if _, err := tx.Exec(ctx, upsert, tripID, status); err != nil {
+	return session.Write(ctx, db, func(tx *freshet.Tx) error {
+		tx.Changed(key)
+		_, err := tx.Exec(ctx, upsert, tripID, status)
 		return err
-	}
-	return session.Commit(ctx, tx, key)
+	})
 }
 
 // locate finds a node, and the primary of the trip's shard.

@@ -14,6 +14,8 @@ The wrapper is found by the address of its box. `BeginFunc`'s commit is sent wha
 
 The first attempt returned `ErrNoToken` if the context was within 1 ms of its end. That cannot cover a cancellation.
 
+Neither the trace nor the tracer was enough, and [both are gone](../write-owns-the-transaction.md). The costs below went with them.
+
 ## Cost
 `BeginFunc` may outlast its context by 1 s. It relies on one more of pgx's names. If the connection fails during that empty commit, `BeginFunc` still returns pgx's error.
 

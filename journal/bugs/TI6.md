@@ -11,7 +11,6 @@ The search through wrappers followed the first field that was a transaction, her
 
 ## Fix
 The wrapper is asked, not searched: it passes `LargeObjects` on to the transaction that it stands for, and the result holds that transaction. Anything but an outermost one is refused.
-The search remains only to recognise `pgx.BeginFunc`, and prefers an embedded field.
 
 ## Cost
 A wrapper that does not pass `LargeObjects` on is refused.

@@ -1,110 +1,70 @@
-// Package pgxtx finds out three things about a pgx transaction that pgx has no way to ask, and
-// keeps pgx.BeginFunc from failing a transaction that has committed.
+// Package pgxtx lets Session.Commit end a transaction that other code has begun. Session.Write
+// begins its own, and needs none of this.
 //
-// It relies on names that pgx does not export. The tests of Session.Commit fail if a new release
-// of pgx changes them.
+// Pgx cannot be asked whether a transaction is a savepoint, or what its commit would send. Nor can
+// it be told that the commit has been sent. So this package reads two of its unexported fields, and
+// replaces the transaction's value. If a release of pgx lacks them, Find fails and nothing is committed.
+// journal/write-owns-the-transaction.md shows why no exported call will do.
 package pgxtx
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"reflect"
-	"runtime"
-	"runtime/debug"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
 
-// Facts say what tx.Commit would do, and who will call it.
-type Facts struct {
-	// Outermost says that the transaction is surely not nested in another. The other facts are known only then.
-	Outermost bool
+// Outermost is a transaction that is not nested in another.
+type Outermost struct {
 	// CommitQuery is that of its pgx.TxOptions.
 	CommitQuery string
-	// InBeginFunc says that the caller runs inside the pgx.BeginFunc that owns the transaction.
-	InBeginFunc bool
+	// value is pgx's own struct, and committed what MarkCommitted puts there.
+	value, committed reflect.Value
 }
 
-// maxWrappers ends the search in a wrapper that refers to itself.
-const maxWrappers = 16
+var (
+	errNested     = errors.New("this is a savepoint, or a wrapper that does not pass on LargeObjects; pass the outermost transaction")
+	errUnknownPgx = errors.New("Session.Commit does not know this release of pgx; use Session.Write")
+)
 
-// Inspect looks through the wrappers around a transaction, such as a pool's.
-func Inspect(tx pgx.Tx) (facts Facts) {
+// Find looks through the wrappers around a transaction, such as a pool's.
+func Find(tx pgx.Tx) (Outermost, error) {
+	standIn, err := newCommitted()
+	if err != nil {
+		return Outermost{}, fmt.Errorf("%w: %w", errUnknownPgx, err)
+	}
+	committed := reflect.ValueOf(standIn)
 	// A wrapper's fields do not say which of them it stands for. But it passes this call on, and pgx's answer holds the receiver.
 	own := reflect.ValueOf(tx.LargeObjects()).FieldByName("tx")
-	if !own.IsValid() || own.IsNil() || own.Elem().Type().String() != "*pgx.dbTx" {
-		return facts
+	if own.Kind() != reflect.Interface || committed.Kind() != reflect.Pointer {
+		return Outermost{}, errUnknownPgx
 	}
-	facts.Outermost = true
-	if query := own.Elem().Elem().FieldByName("commitQuery"); query.Kind() == reflect.String {
-		facts.CommitQuery = query.String()
+	if own.IsNil() || own.Elem().Type() != committed.Type() {
+		return Outermost{}, errNested
 	}
-	facts.InBeginFunc = inBeginFunc(tx)
-	return facts
+	value := reflect.NewAt(committed.Type().Elem(), own.Elem().UnsafePointer()).Elem()
+	query := value.FieldByName("commitQuery")
+	if query.Kind() != reflect.String {
+		return Outermost{}, errUnknownPgx
+	}
+	return Outermost{CommitQuery: query.String(), value: value, committed: committed.Elem()}, nil
 }
 
-// inBeginFunc reports whether a pgx.BeginFunc among the callers owns tx, or a transaction that it wraps.
-func inBeginFunc(tx pgx.Tx) (found bool) {
-	owners := beginFuncCalls()
-	owned := func(address uintptr) {
-		found = found || bytes.Contains(owners, fmt.Appendf(nil, " %#x", address))
-	}
-	value := reflect.ValueOf(&tx).Elem()
-	for range maxWrappers {
-		if value.Kind() == reflect.Interface {
-			owned(value.InterfaceData()[1]) //nolint:staticcheck // nothing else gives the address of a wrapper that is passed by value
-			value = value.Elem()
-		}
-		if value.Kind() == reflect.Pointer {
-			owned(value.Pointer())
-			value = value.Elem()
-		}
-		if value.Kind() != reflect.Struct {
-			break
-		}
-		value = wrapped(value)
-	}
-	return found
-}
+// MarkCommitted makes the next Commit of a transaction that has been closed return nil, and send nothing.
+// Without it:
+//
+//  1. Session.Commit commits inside pgx.BeginFunc, and closes the transaction to free its connection.
+//  2. BeginFunc commits too, and returns pgx.ErrTxClosed.
+//  3. Its caller takes the write for failed, and repeats it.
+func (o Outermost) MarkCommitted() { o.value.Set(o.committed) }
 
-// wrapped returns the transaction that a struct embeds, or else the first among its fields, or the zero Value.
-func wrapped(wrapper reflect.Value) (first reflect.Value) {
-	for declared, field := range wrapper.Fields() {
-		content := field
-		if field.Kind() == reflect.Interface {
-			content = field.Elem()
-		}
-		switch {
-		case !content.IsValid() || !content.Type().Implements(reflect.TypeFor[pgx.Tx]()):
-		case declared.Anonymous:
-			return field
-		case !first.IsValid():
-			first = field
-		}
+// IsMarked reports whether MarkCommitted has been called for tx.
+func IsMarked(tx pgx.Tx) bool {
+	conn := tx.Conn()
+	if conn == nil {
+		return false
 	}
-	return first
-}
-
-// beginFuncCalls returns the lines of the caller's stack trace that are calls of pgx.BeginFunc.
-// Each shows the address of its transaction among the arguments.
-func beginFuncCalls() (calls []byte) {
-	if !mayBeInBeginFunc() {
-		return nil
-	}
-	for line := range bytes.Lines(debug.Stack()) {
-		if bytes.HasPrefix(line, []byte(beginFunc+"(")) {
-			calls = append(calls, line...)
-		}
-	}
-	return calls
-}
-
-const beginFunc = "github.com/jackc/pgx/v5.beginFuncExec"
-
-// mayBeInBeginFunc spares most commits the trace, which takes ten times as long, under a lock of the whole process.
-func mayBeInBeginFunc() bool {
-	var returns [128]uintptr
-	depth := runtime.Callers(0, returns[:])
-	return depth == len(returns) || slices.ContainsFunc(returns[:depth], func(pc uintptr) bool { return runtime.FuncForPC(pc-1).Name() == beginFunc })
+	_, marked := conn.PgConn().Conn().(*noServer)
+	return marked
 }
