@@ -11,6 +11,9 @@ import (
 // Row is a row as a JSON object. It is nil if there is no such row.
 type Row []byte
 
+// Clone returns a copy that keeps the row's key and types for Decode, as a copy of its bytes does not.
+func (r Row) Clone() Row { return dispatch.Clone(r) }
+
 // Result is the outcome for one key of a multi-get.
 type Result struct {
 	Row Row
@@ -29,14 +32,18 @@ type Result struct {
 // Beyond what encoding/json takes, a numeric fits a Go number, a date or timestamp fits a time.Time
 // (as UTC), and the Null types of database/sql work.
 //
-// Only a []byte takes a bytea, and it takes no text. That is checked for a row as a read gave it. A
-// copy is bare JSON, which does not say which of the two a string is.
+// Only a []byte takes a bytea, and it takes no text. A row's bytes do not say which of the two a
+// string is, but a row from a read, and its Clone, carry their types. Bare bytes get those of the
+// tables with such columns that this process has read. If that leaves a value in doubt, Decode fails.
 func Decode[T any](row Row, err error) (*T, error) {
 	if err != nil || row == nil {
 		return nil, err
 	}
 	value := new(T)
 	key, columns := dispatch.Label(row)
+	if key == "" {
+		columns = decode.Assume(row, dispatch.KnownTypes())
+	}
 	if err := decode.Typed(row, columns, value); err != nil {
 		if key != "" {
 			return nil, fmt.Errorf("freshet: decode %q into %T: %w", key, *value, err)
@@ -49,7 +56,7 @@ func Decode[T any](row Row, err error) (*T, error) {
 // Callback receives the outcome of an asynchronous read, which costs no goroutine switch and no
 // allocation. It is called exactly once, possibly before the read's method returns. It runs on a
 // goroutine of the client's, so it must not block, wait for another read, or close the client.
-// The row is valid only until it returns.
+// The row is valid only until it returns; Row.Clone keeps it.
 type Callback func(row Row, err error)
 
 // ManyCallback is the Callback for keys[index]. Calls for different keys may be concurrent.

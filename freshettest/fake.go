@@ -14,6 +14,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/edge/wire"
+	"github.com/freshet/freshet/internal/model/column"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
 )
@@ -121,7 +122,10 @@ func (f *Fake) serve(conn net.Conn) {
 		}
 		var get wire.Get
 		if frame, _, _ := wire.Next(frames.Bytes()); frame.Kind == wire.KindGet && wire.ParseGet(frame.Body, &get) == nil {
-			reply = wire.AppendAnswer(reply[:0], new(f.answer(&get)))
+			// The test's rows have no schema, so their columns are what its structs say.
+			table, _, _ := strings.Cut(string(get.Key), ":")
+			reply = wire.AppendTypes(reply[:0], table, column.Type{Kinds: column.Free})
+			reply = wire.AppendAnswer(reply, new(f.answer(&get)))
 		} else {
 			reply = wire.AppendEmpty(reply[:0], wire.KindPong)
 		}

@@ -47,3 +47,18 @@ func TestAHandlerMeetsEveryOutcome(t *testing.T) {
 	fake.Delete("trips:42")
 	expect(http.StatusNotFound, "")
 }
+
+func TestARowsColumnsAreWhatTheTestTakesThemFor(t *testing.T) {
+	fake := freshettest.New(t)
+	fake.Set("trips:42", `{"status":"done","photo":"ZG9uZQ=="}`)
+	row, err := fake.Client.Get(t.Context(), "trips:42")
+	for _, row := range []freshet.Row{row, freshet.Row(string(row))} {
+		got, err := freshet.Decode[struct {
+			Status string
+			Photo  []byte
+		}](row, err)
+		if err != nil || got.Status != "done" || string(got.Photo) != "done" {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	}
+}

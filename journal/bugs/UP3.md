@@ -11,10 +11,10 @@ Since [UD1](UD1.md), the `db` tags had to name more members than the `json` tags
 
 ## Fix
 The row's type says whether a column is a composite. One that has a member which only a `db` tag names is decoded field by field.
-A copy of a row has no type, and still ties. That is part of [TB7](TB7.md).
+With no type, such a tie is an error: see [TB7](TB7.md).
 
 ## Cost
 None.
 
 ## Test
-`TestACompositeIsDecodedByDBTagsThoughAJSONTagFitsAnotherMember` fails without the fix. Its last step is expected to fail, under TB7.
+`TestACompositeIsDecodedByDBTagsThoughAJSONTagFitsAnotherMember` fails without the fix.

@@ -48,6 +48,8 @@ func TestDecodeTellsTextFromBytea(t *testing.T) {
 	c.follows("trips:1", want)
 	judge(c.client.Get(t.Context(), "trips:1"))
 	judge(c.connect().GetStrict(t.Context(), "trips:1"))
+	read, err := c.client.Get(t.Context(), "trips:1")
+	judge(read.Clone(), err)
 	done := make(chan struct{})
 	c.client.GetAsync(t.Context(), "trips:1", func(row freshet.Row, err error) { judge(row, err); close(done) })
 	<-done
@@ -68,6 +70,10 @@ func TestDecodeTellsTextFromBytea(t *testing.T) {
 		return err
 	})
 	judge(before, err)
+	judge(before.Clone(), err)
+	// Its bare bytes may now be of either type.
+	check(t, misfit[struct{ Status string }](freshet.Row(string(before)), "bare copy"))
+	check(t, misfit[struct{ Status []byte }](freshet.Row(string(before)), "bare copy"))
 }
 
 func TestDecodeDoesNotGuessWhileShardsDifferOnBytea(t *testing.T) {

@@ -38,9 +38,9 @@ func decodeMap(text []byte, of column.Type, v reflect.Value, element *decoder) e
 		return mismatch(text, v)
 	}
 	v.Set(reflect.MakeMapWithSize(v.Type(), members.Len()))
-	for key, member := range members.Seq2() {
+	for key, raw := range members.Seq2() {
 		value := reflect.New(v.Type().Elem()).Elem()
-		if err := element.decode(member.Bytes(), of.Members[fmt.Sprint(key)], value); err != nil {
+		if err := element.decode(raw.Bytes(), member(of, fmt.Append(nil, key)), value); err != nil {
 			return err
 		}
 		v.SetMapIndex(key, value)

@@ -24,10 +24,7 @@ import (
 	"github.com/freshet/freshet/internal/model/column"
 )
 
-// Row decodes a row of unknown type into the zero value that target points to.
-func Row(row []byte, target any) error { return Typed(row, column.Type{}, target) }
-
-// Typed is Row for a row of a given type.
+// Typed decodes a row into the zero value that target points to. Where the outcome depends on a type that is not given, it fails.
 func Typed(row []byte, of column.Type, target any) error {
 	v := reflect.ValueOf(target).Elem()
 	for v.Kind() == reflect.Pointer {
@@ -63,15 +60,17 @@ func leaf(decode func(text []byte, v reflect.Value) error) valueFunc {
 }
 
 func (d *decoder) decode(text []byte, of column.Type, v reflect.Value) error {
-	switch other := of.Kinds &^ (d.reads | column.JSON); {
+	switch other := of.Kinds &^ (d.reads | column.JSON | column.Free); {
 	case string(text) == "null" && !d.wantsNull:
 		return nil
-	case d.reads == column.Bytes && of.Kinds&column.JSON != 0 && (text[0] == '"' || v.Type().Elem() == reflect.TypeFor[byte]()):
+	case unknown(of) && d.needsType(text, v):
+		return errTextOrBytes
+	case d.reads == column.Bytes && of.Kinds&column.JSON != 0 && d.needsType(text, v):
 		return fmt.Errorf("only a bytea fits %s; use json.RawMessage for a JSON column", v.Type())
 	case text[0] != '"' || d.reads == 0 || other == 0:
 		return d.value(text, of, v)
 	case other != of.Kinds:
-		return errors.New("its type is being changed to or from bytea, or differs between shards")
+		return errors.New("its type is being changed to or from bytea, or differs between shards, or between tables that a bare copy of a row may be from")
 	case other == column.Bytes:
 		return fmt.Errorf("a bytea does not fit %s; use []byte", v.Type())
 	}
@@ -128,8 +127,11 @@ func (b builder) build(t reflect.Type) *decoder {
 			d.value = leaf(scanJSON)
 		} else {
 			d.value = func(text []byte, of column.Type, v reflect.Value) error {
-				// A row does not say whether a column is JSON, or a composite type whose members have the db tags' names.
-				if text[0] == '{' && d.columns.fits(text) > members.fits(text) {
+				byDBTags, err := usesDBTags(text, of, d.columns, members, (*layout).fits)
+				if err != nil {
+					return err
+				}
+				if byDBTags {
 					return d.columns.decode(text, of, v, false)
 				}
 				return members.decode(text, of, v, false)
@@ -158,13 +160,25 @@ func (d *decoder) preferDBTags(columns, members *layout) {
 	}
 	d.columns = columns
 	d.value = func(text []byte, of column.Type, v reflect.Value) error {
-		// A composite's members are columns, so a json tag that fits one of them does so by chance.
-		composite := len(of.Members) > 0 && of.Kinds&column.JSON == 0
-		if text[0] == '{' && (columns.names(text) > members.names(text) || composite && columns.namesByDBTag(text)) {
+		byDBTags, err := usesDBTags(text, of, columns, members, (*layout).names)
+		if err != nil {
+			return err
+		}
+		if byDBTags {
 			return columns.decode(text, of, v, false)
 		}
 		return decodeItself(text, v)
 	}
+}
+
+// usesDBTags reports whether a struct takes a column's object by its db tags, and not by its json tags.
+func usesDBTags(text []byte, of column.Type, columns, members *layout, count func(*layout, []byte) int) (bool, error) {
+	if text[0] != '{' {
+		return false, nil
+	}
+	more := count(columns, text) > count(members, text)
+	// A composite's members are columns, so a json tag that fits one of them does so by chance.
+	return settle(of, more, more || columns.namesByDBTag(text))
 }
 
 // match is what a row has for one field.
@@ -173,6 +187,16 @@ type match struct {
 	exact         bool
 	// rival is a second column that matches as loosely as the first.
 	rival []byte
+}
+
+// unwrap takes a string out of the one in which encoding/json has put it, for a field with the option "string".
+func (m *match) unwrap(within column.Type) error {
+	inner, isString := unquote(m.value)
+	wrapped, err := settle(within, isString && json.Valid(inner) && inner[0] == '"', false)
+	if wrapped {
+		m.value = inner
+	}
+	return err
 }
 
 // decode fills a struct. Only a whole row must have every field: a JSON column has no schema.
@@ -199,9 +223,9 @@ func (l *layout) decode(text []byte, of column.Type, v reflect.Value, wholeRow b
 		if f.behind {
 			*m = f.leftOver(text, matches[:i])
 		}
-		if f.quoted && !wholeRow && m.value != nil && of.Members == nil {
-			if inner, ok := unquote(m.value); ok && json.Valid(inner) && inner[0] == '"' {
-				m.value = inner
+		if f.quoted && !wholeRow {
+			if err := m.unwrap(of); err != nil {
+				return err
 			}
 		}
 		switch {
@@ -210,7 +234,7 @@ func (l *layout) decode(text []byte, of column.Type, v reflect.Value, wholeRow b
 		case m.value != nil && f.unreachable:
 			return fmt.Errorf("column %q: field %s is behind an embedded pointer to an unexported struct; embed the struct itself", m.column, f.goName)
 		case m.value != nil:
-			if err := f.decoder.decode(m.value, of.Members[string(m.column)], f.in(v)); err != nil {
+			if err := f.decoder.decode(m.value, member(of, m.column), f.in(v)); err != nil {
 				return fmt.Errorf("column %q: %w", m.column, err)
 			}
 		case wholeRow && !f.optional:

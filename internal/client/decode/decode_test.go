@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/freshet/freshet/internal/client/decode"
 )
 
 type Audit struct {
@@ -45,7 +43,7 @@ type trip struct {
 
 func TestAnOrdinaryStructIsFilled(t *testing.T) {
 	var got trip
-	err := decode.Row([]byte(`{"id":9007199254740993,"current_trip_id":7,"created_at":"2024-02-29T10:00:00.25Z","deleted_at":"2024-03-01T00:00:00Z",
+	err := asMeant([]byte(`{"id":9007199254740993,"current_trip_id":7,"created_at":"2024-02-29T10:00:00.25Z","deleted_at":"2024-03-01T00:00:00Z",
 		"day":"2024-02-29","local":"2024-02-29T12:00:00.5","fare":"12.50","rating":"Infinity","remark":null,"rider_name":"A \"B\" \\","photo":"AP8i",
 		"stops":[{"place_id": 1, "next": {"placeId": 2}}, null],"extra":{"n": 9007199254740993, "s": "}"},"raw":null,"address":"10.0.0.1","paid":true,"größe":3,"unused":[1]}`), &got)
 	day := time.Date(2024, 2, 29, 0, 0, 0, 0, time.UTC)
@@ -74,7 +72,7 @@ func TestWhatCannotBeFilledIsAnErrorThatNamesTheColumn(t *testing.T) {
 		`{"user_id":1,"userid":2,"deleted_at":null}`: `columns "user_id" and "userid" both match`,
 		`{"user_id":1,"deleted_at":null`:             "not JSON",
 	} {
-		if err := decode.Row([]byte(row), new(small)); err == nil || !strings.Contains(err.Error(), want) {
+		if err := asMeant([]byte(row), new(small)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", row, err)
 		}
 	}
@@ -85,7 +83,7 @@ func TestAnExactNameSettlesWhichColumnIsMeant(t *testing.T) {
 		A int `db:"user_id"`
 	}
 	for _, row := range []string{`{"user_id":1,"userid":2}`, `{"UserId":3,"userid":2,"user_id":1}`} {
-		if err := decode.Row([]byte(row), &got); err != nil || got.A != 1 {
+		if err := asMeant([]byte(row), &got); err != nil || got.A != 1 {
 			t.Errorf("%s: got %v, %v", row, got, err)
 		}
 	}
@@ -96,7 +94,7 @@ func FuzzRow(f *testing.F) {
 	f.Add(`a\"`, int64(-1), 1e21)
 	f.Add(`{"stops":[{"next":[}],"id":"`, int64(0), 0.1)
 	f.Fuzz(func(t *testing.T, text string, n int64, x float64) {
-		_ = decode.Row([]byte(text), new(trip))
+		_ = asMeant([]byte(text), new(trip))
 		type row struct {
 			Text  string
 			Lists [][]string
@@ -106,7 +104,7 @@ func FuzzRow(f *testing.F) {
 		text = strings.ToValidUTF8(text, "?")
 		got, want := row{}, row{text, [][]string{{text, "]"}, {}}, &n, x}
 		if encoded, err := json.MarshalIndent(want, "", " "); err == nil {
-			if err := decode.Row(encoded, &got); err != nil || !reflect.DeepEqual(got, want) {
+			if err := asMeant(encoded, &got); err != nil || !reflect.DeepEqual(got, want) {
 				t.Errorf("%s: got %+v, %v", encoded, got, err)
 			}
 		}
@@ -120,7 +118,7 @@ func BenchmarkRow(b *testing.B) {
 		Rev          int64
 	}
 	text := []byte(`{"id":123456,"status":"riding","body":"` + strings.Repeat("x", 500) + `","rev":12}`)
-	for name, into := range map[string]func([]byte, any) error{"decode": decode.Row, "json.Unmarshal": json.Unmarshal} {
+	for name, into := range map[string]func([]byte, any) error{"decode": asMeant, "json.Unmarshal": json.Unmarshal} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgtype"
-
-	"github.com/freshet/freshet/internal/client/decode"
 )
 
 type address struct {
@@ -29,7 +27,7 @@ func TestAValueInsideAColumnIsFoundUnderEitherTag(t *testing.T) {
 		Wrapped         wrapped[address]
 		List            wrapped[[]int]
 	}
-	err := decode.Row([]byte(`{"json":{"zip":"0150","verified":true},"composite":{"postal_code":"0151","floor":3},"wrapped":{"zip":"0152"},"list":[4]}`), &got)
+	err := asMeant([]byte(`{"json":{"zip":"0150","verified":true},"composite":{"postal_code":"0151","floor":3},"wrapped":{"zip":"0152"},"list":[4]}`), &got)
 	if err != nil || got.JSON != (address{Zip: "0150", Verified: true}) || got.Composite != (address{Zip: "0151", Floor: 3}) ||
 		got.Wrapped.V != (address{Zip: "0152"}) || len(got.List.V) != 1 {
 		t.Errorf("got %+v, %v", got, err)
@@ -38,7 +36,7 @@ func TestAValueInsideAColumnIsFoundUnderEitherTag(t *testing.T) {
 
 func TestANumericFitsPgxsType(t *testing.T) {
 	var got struct{ Fare, Tip pgtype.Numeric }
-	err := decode.Row([]byte(`{"fare":"12.50","tip":null}`), &got)
+	err := asMeant([]byte(`{"fare":"12.50","tip":null}`), &got)
 	if fare, _ := got.Fare.Value(); err != nil || fare != "12.50" || got.Tip.Valid {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -57,7 +55,7 @@ func TestTagsThatCrossPutNoValueInAnotherField(t *testing.T) {
 		User            user
 		JSON, Composite price
 	}
-	err := decode.Row([]byte(`{"user":{"id":9},"json":{"gross":120,"amount":100},"composite":{"amount":120,"net":100}}`), &got)
+	err := asMeant([]byte(`{"user":{"id":9},"json":{"gross":120,"amount":100},"composite":{"amount":120,"net":100}}`), &got)
 	if err != nil || got.User != (user{PublicID: 9}) || got.JSON != (price{120, 100}) || got.Composite != got.JSON {
 		t.Errorf("got %+v, %v", got, err)
 	}

@@ -3,13 +3,11 @@ package decode_test
 import (
 	"database/sql"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/client/decode"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/column"
 )
 
@@ -24,7 +22,7 @@ func TestNoValueIsCutOrRoundedSilently(t *testing.T) {
 		`{"a":18446744073709551617}`:    new(struct{ A float64 }),
 		`{"place_id":1}`:                new(struct{ *stop }),
 	} {
-		if err := decode.Row([]byte(row), target); err == nil {
+		if err := asMeant([]byte(row), target); err == nil {
 			t.Errorf("%s gave %+v", row, target)
 		}
 	}
@@ -37,20 +35,62 @@ func TestArraysAndMapsFollowTheSameRules(t *testing.T) {
 		Exact, Fare float64
 	}
 	var got row
-	err := decode.Row([]byte(`{"array":[{"place_id":1}],"map":{"7":{"place_id":2},"8":null},"exact":1152921504606846976,"fare":"9007199254740992.5"}`), &got)
+	err := asMeant([]byte(`{"array":[{"place_id":1}],"map":{"7":{"place_id":2},"8":null},"exact":1152921504606846976,"fare":"9007199254740992.5"}`), &got)
 	if want := (row{[1]stop{{PlaceID: 1}}, map[int]*stop{7: {PlaceID: 2}, 8: nil}, 1 << 60, 1 << 53}); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
 
-// A copy of a row has lost the types that came with it.
-func TestTextIsNotTakenForByteaInACopyOfARow(t *testing.T) {
-	var got struct{ Status []byte }
-	var broken error
-	if err := decode.Row([]byte(`{"status":"done"}`), &got); err == nil && string(got.Status) != "done" {
-		broken = fmt.Errorf("the text done gave %q", got.Status)
+// asMeant decodes a row whose columns are what the target takes them for.
+func asMeant(row []byte, target any) error {
+	return decode.Typed(row, column.Type{Kinds: column.Free}, target)
+}
+
+func TestNothingIsGuessedInARowWithoutTypes(t *testing.T) {
+	type crossed struct {
+		Shown string `db:"display_name" json:"name"`
 	}
-	knownbug.Expect(t, "TB7", broken)
+	type quoted struct {
+		Code string `json:"code,string"`
+	}
+	for row, target := range map[string]any{
+		`{"a":"done"}`:       new(struct{ A []byte }),
+		`{"a":[49,50]}`:      new(struct{ A []byte }),
+		`{"a":"ZG9uZQ=="}`:   new(struct{ A string }),
+		`{"a":["1234"]}`:     new(struct{ A []sql.NullString }),
+		`{"a":{"b":"done"}}`: new(struct{ A map[string][]byte }),
+		`{"a":{"name":"ann-7","display_name":"Ann"}}`: new(struct{ A crossed }),
+		`{"a":{"code":"\"x\""}}`:                      new(struct{ A quoted }),
+	} {
+		if err := decode.Typed([]byte(row), column.Type{}, target); err == nil || !strings.Contains(err.Error(), "without types") {
+			t.Errorf("%s gave %+v, %v", row, target, err)
+		}
+	}
+	var sure struct {
+		ID           int
+		Status, Note string
+		Photo        []byte
+	}
+	if err := decode.Typed([]byte(`{"id":7,"status":"riding","note":"","photo":null}`), column.Type{}, &sure); err != nil || sure.Status != "riding" {
+		t.Errorf("a row that leaves no doubt gave %+v, %v", sure, err)
+	}
+}
+
+func TestACopyOfARowHasTheTypesOfEveryTableThatItMayBeFrom(t *testing.T) {
+	table := func(name string, kinds column.Kinds) column.Type {
+		return column.Type{Members: map[string]column.Type{"id": {Kinds: column.Plain}, name: {Kinds: kinds}}}
+	}
+	row, known := []byte(`{"id":1,"status":"done"}`), []column.Type{{}, table("status", column.Plain), table("photo", column.Bytes)}
+	var text struct{ Status string }
+	if err := decode.Typed(row, decode.Assume(row, known), &text); err != nil || text.Status != "done" {
+		t.Errorf("got %+v, %v", text, err)
+	}
+	known = append(known, table("status", column.Bytes))
+	for _, target := range []any{&text, new(struct{ Status []byte })} {
+		if err := decode.Typed(row, decode.Assume(row, known), target); err == nil {
+			t.Errorf("with two tables that differ, got %+v", target)
+		}
+	}
 }
 
 // model has the tags and the method that an HTTP API needs, beside those for its table.
@@ -76,18 +116,18 @@ func (d *doubled) UnmarshalJSON(text []byte) error {
 
 func TestUnmarshalJSONIsNotGivenColumnsThatOnlyDBTagsName(t *testing.T) {
 	var row model
-	if err := decode.Row([]byte(`{"fare_cents":5}`), &row); err != nil || row.FareCents != 5 {
+	if err := asMeant([]byte(`{"fare_cents":5}`), &row); err != nil || row.FareCents != 5 {
 		t.Errorf("a row gave %+v, %v", row, err)
 	}
-	if err := decode.Row([]byte(`{"id":5}`), &row); err == nil {
+	if err := asMeant([]byte(`{"id":5}`), &row); err == nil {
 		t.Error("a row without the column was decoded")
 	}
 	var nested struct{ Composite, JSON model }
-	if err := decode.Row([]byte(`{"composite":{"fare_cents":5},"json":{"fareCents":6}}`), &nested); err != nil || nested.Composite.FareCents != 5 || nested.JSON.FareCents != 6 {
+	if err := asMeant([]byte(`{"composite":{"fare_cents":5},"json":{"fareCents":6}}`), &nested); err != nil || nested.Composite.FareCents != 5 || nested.JSON.FareCents != 6 {
 		t.Errorf("columns gave %+v, %v", nested, err)
 	}
 	var own doubled
-	if err := decode.Row([]byte(`{"fare_cents":5}`), &own); err != nil || own.FareCents != 10 {
+	if err := asMeant([]byte(`{"fare_cents":5}`), &own); err != nil || own.FareCents != 10 {
 		t.Errorf("a type whose tags agree gave %+v, %v", own, err)
 	}
 }
@@ -144,7 +184,7 @@ func TestAnEmbeddedFieldTakesAColumnThatTheOuterOneOnlyResembles(t *testing.T) {
 		Status string `db:"status"`
 		Trip   string `db:"trip_id"`
 	}
-	err := decode.Row([]byte(`{"_status":"synced","status":"cancelled","trip_id":"t7"}`), &got)
+	err := asMeant([]byte(`{"_status":"synced","status":"cancelled","trip_id":"t7"}`), &got)
 	if err != nil || got.Audit != (Audit{Synced: "synced"}) || got.Status != "cancelled" || got.Trip != "t7" {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -167,7 +207,7 @@ func TestAJSONColumnReadsBackAsEncodingJSONWroteIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	var got struct{ Fare sql.Null[fare] }
-	if err := decode.Row(row, &got); err != nil || !got.Fare.Valid || !reflect.DeepEqual(got.Fare.V, want) {
+	if err := asMeant(row, &got); err != nil || !got.Fare.Valid || !reflect.DeepEqual(got.Fare.V, want) {
 		t.Errorf("%s gave %+v, %v", row, got, err)
 	}
 }
@@ -197,11 +237,9 @@ func TestACompositeIsDecodedByDBTagsThoughAJSONTagFitsAnotherMember(t *testing.T
 	if got := shown(column.Type{Kinds: column.JSON}); got != "ann7" {
 		t.Errorf("a JSON column gave %q", got)
 	}
-	var broken error
-	if shown(column.Type{}) != "Ann" {
-		broken = errors.New("a composite in a row of unknown type is taken for a JSON column")
+	if err := decode.Typed(row, column.Type{}, new(struct{ Profile profile })); err == nil {
+		t.Error("a value of unknown type was taken for one of the two")
 	}
-	knownbug.Expect(t, "TB7", broken)
 }
 
 func TestAnOverriddenFieldTakesNoColumn(t *testing.T) {
@@ -212,7 +250,7 @@ func TestAnOverriddenFieldTakesNoColumn(t *testing.T) {
 		Base
 		ID int64
 	}
-	if err := decode.Row([]byte(`{"_id":"abc","ID":7}`), &got); err != nil || got.ID != 7 || got.Base.ID != 0 {
+	if err := asMeant([]byte(`{"_id":"abc","ID":7}`), &got); err != nil || got.ID != 7 || got.Base.ID != 0 {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
@@ -228,7 +266,7 @@ func TestAnEmbeddedFieldIsWeighedAgainstAllOuterOnes(t *testing.T) {
 		Mongo  string `db:"_id"`
 		Synced string `db:"_created_at"`
 	}
-	err := decode.Row([]byte(`{"id":5000000000,"_id":"abc","_created_at":"later","created_at":"first"}`), &got)
+	err := asMeant([]byte(`{"id":5000000000,"_id":"abc","_created_at":"later","created_at":"first"}`), &got)
 	if err != nil || got.Base != (Base{CreatedAt: "first"}) || got.ID != 5000000000 || got.Mongo != "abc" || got.Synced != "later" {
 		t.Errorf("got %+v, %v", got, err)
 	}

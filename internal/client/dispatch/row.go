@@ -57,3 +57,18 @@ func Label(row []byte) (key string, columns column.Type) {
 	}
 	return string(spare[:size]), columns
 }
+
+// Clone copies a row together with its label.
+func Clone(row []byte) []byte {
+	if key, _ := Label(row); key == "" {
+		return slices.Clone(row)
+	}
+	return slices.Clip(slices.Clone(row[:cap(row)]))[:len(row)]
+}
+
+// KnownTypes returns the types of all rows that this process has read. The caller must not change them.
+func KnownTypes() []column.Type {
+	knownTypes.RLock()
+	defer knownTypes.RUnlock()
+	return knownTypes.list
+}

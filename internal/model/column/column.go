@@ -16,6 +16,8 @@ const (
 	Bytes
 	// JSON holds whatever its writer chose.
 	JSON
+	// Free is whatever its reader takes it for: a value within JSON, or a row that a test has made up.
+	Free
 )
 
 // Type describes a value. A row is like a composite, and so is the set of all tables. The zero Type says nothing.

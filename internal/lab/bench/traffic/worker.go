@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/client/decode"
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/bench/report"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
+	"github.com/freshet/freshet/internal/model/column"
 )
 
 var errOverloaded = errors.New("not sent: the generator has too many calls in flight")
@@ -161,7 +163,10 @@ func (w *worker) handle(ctx context.Context) {
 	for i, key := range w.keys {
 		row, err := session.Get(ctx, w.names[i])
 		reply()
-		_, err = freshet.Decode[trip](row, err)
+		if err == nil && row != nil {
+			// This is the work of freshet.Decode, which would refuse the rows of other caches for having no types.
+			err = decode.Typed(row, column.Type{Kinds: column.Free}, new(trip))
+		}
 		w.outcomes[i] = w.judge(key, due, start, row, err)
 		// The time that the checker takes is nobody's latency.
 		if due = w.g.Now(); !travels {
