@@ -15,7 +15,9 @@ func mayRead(auth Auth, password string) bool { return auth.Grants(password).Has
 func (s *connection) authenticate(password []byte) bool {
 	auth := s.server.options.Auth
 	if auth.Off() && len(password) > 0 {
-		// Accepting it would let a client believe that the node is protected.
+		// Accepting it would let a client believe that the node is protected. The client was set up for
+		// another cluster, so the reads that it has sent behind the password must fail too.
+		s.mayRead = false
 		s.w.Error("WRONGPASS this node has no auth in its configuration: give no password, or set auth")
 		return false
 	}

@@ -38,7 +38,12 @@ func TestANodeWithoutAuthAcceptsNoPassword(t *testing.T) {
 		for _, command := range []string{"AUTH guess", "AUTH default guess", "HELLO 3 AUTH default guess"} {
 			c.check(command, "-WRONGPASS this node has no auth...")
 		}
-		c.check("GET none:1", "$-1")
+		// Its client means another cluster, and may have sent reads behind the password.
+		c.check("GET hit:1", "-NOAUTH...")
+		c = h.dial()
+		c.send("AUTH guess", "GET hit:1", "MGET hit:1")
+		c.expect("-WRONGPASS...", "-NOAUTH...", "-NOAUTH...")
+		h.dial().check("GET none:1", "$-1")
 	})
 }
 

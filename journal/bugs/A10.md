@@ -1,4 +1,4 @@
-# A10: phpredis and Keyv show a refusal as an absent row (open), and the middleware broke WebSockets
+# A10: phpredis and Keyv show a refusal as an absent row (no node can fix it), and the middleware broke WebSockets
 
 ## Found by
 An independent tester (a model).
@@ -24,9 +24,33 @@ Four other ways to refuse a `GET` were built into the node's server, and run aga
 | Sends `CLUSTERDOWN` and the reason | Throws, and recovers | `undefined` | Shows it |
 | Sends a garbled `ASK` | Throws, and recovers | `undefined` | Crashes |
 
-So nothing helps Keyv. For phpredis, take two connections that each send `GET trips:1` and nothing else. One is phpredis, which returns `false` for any line that starts with `-TRYAGAIN` or `-ERR`.
-The other is a program that follows the manual, which promises it such a line and an open connection, and retries on that first word. The bytes are the same, and no reply suits both.
-`CLUSTERDOWN` for connections that have sent no greeting would mend phpredis, at the price of that promise. It was not kept.
+### phpredis
+
+A recording server got these bytes, and no others, on the connection that carried the read. They were the same from phpredis 5.3.7 and from `valkey-cli -c`:
+
+```
+*2\r\n$3\r\nGET\r\n$7\r\ntrips:1\r\n
+```
+
+1. phpredis sent them. It goes by an error's first word, and returns `false` for `TRYAGAIN`. So the reply must not start with `-TRYAGAIN`.
+2. A program that follows the manual sent them, and retries on that first word. So the reply must start with `-TRYAGAIN`.
+
+phpredis asks for `CLUSTER SLOTS` on another connection, perhaps of another node, and so may the second program. No rule suits both. Each way out takes something from clients that are right today:
+
+| Option | Why not |
+| --- | --- |
+| `CLUSTERDOWN` on connections that sent no greeting | It mends phpredis, and ends the promise of `TRYAGAIN` for `redis-cli` and every plain connection. |
+| The same, only for hosts that lately sent a bare `CLUSTER SLOTS` | The other nodes never saw that, and PHP processes share a cached map. It would pass a test with one node, and mislead in a real cluster. |
+| Answer a bare `CLUSTER SLOTS` with a second port, which says `CLUSTERDOWN` | Other clients ask the same way. Each node needs one more port, through every firewall. |
+| Refuse a bare `CLUSTER SLOTS` | phpredis and those clients could not connect at all. |
+
+### Keyv
+
+By the source of Keyv 5.6 and its Redis store 5.1, `get` catches every failure of the read, twice, and returns `undefined`. Only decoding is outside that, so it can throw only for a *value* that is not JSON.
+The store reads through node-redis:
+
+1. Keyv, with its prefix turned off so that it can name a row, sends `GET trips:1`. A refusal must come as a value.
+2. node-redis itself sends the same. It would hand that value to its caller as the row.
 
 The examples show settings with which both tell the difference.
 

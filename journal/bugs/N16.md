@@ -17,7 +17,7 @@ No id survives both an emptied etcd and a full stop. So a topology also has hash
 no old node is connected, if a URL is the same. An id made from the URLs alone was rejected: `postgres://db/app` is the same text in many deployments. The system identifier
 was too: a clone has it, and an upgrade changes it.
 
-Still open: released Go clients and stock Redis clients cannot check an id. Only a different `auth.read` for each cluster protects them.
+Released Go clients and stock Redis clients cannot check an id. Only a different `auth.read` for each cluster protects them.
 No node can fix that. Take two histories, in each of which a node of cluster B, on a new machine with its own etcd and store, gets address X and the secret that cluster A has.
 
 1. A's only node had X and died. A client that was set up for A connects to X and sends `GET trips:1`. It must get no row.
@@ -29,6 +29,11 @@ where a healthy cluster would never serve. A different secret, host name or auth
 
 Refusing a connection that has not asked this node for its slots would not help either. phpredis asks one node, and reads from the others without a word, as `redis-cli` does.
 
+Making the password `auth.read` plus the store's random badge was weighed, since that setting would differ by default. Accepted beside the plain secret, it protects only those who opt in, as a secret of their own already does.
+Required, it fails every deployed client at the upgrade, and again when that store is rebuilt. And it misses the likeliest pair: a staging cluster on a restored copy has the same badge. Nodes without `auth` would gain nothing either. It was not built.
+
+So each cluster is assumed to have its own `auth.read`. Checking that this is enough found a gap: a node with no `auth` refused the password, and then served the reads behind it on that connection. It now refuses them too.
+
 Having A's surviving nodes warn whoever has the address was rejected. It misses the history above, loses the race with the first read, and lets any holder of a read secret stop a node.
 
 ## Cost
@@ -38,4 +43,4 @@ refuse it and must connect anew. So must those that meet only nodes of the last 
 ## Test
 `TestAClientKeepsToItsClusterThroughALossOfAllItsState` got the other cluster's row while nodes sent no id. `TestAnotherClusterAtADeadNodesAddressIsNotRead`,
 `TestAddressesOfTwoClustersAreRefused` and `TestANodeOfAnotherClusterIsRejectedThoughNamesAndSecretsAgree` cover the rules; they need the new fields, so they were not run before.
-`TestARedisClientGetsNoRowFromAnotherClusterAtItsNodesAddress` shows what is open.
+`TestARedisClientGetsNoRowFromAnotherClusterAtItsNodesAddress` shows why the assumption is needed. `TestANodeWithoutAuthAcceptsNoPassword` fails without the last fix.
