@@ -7,7 +7,7 @@ function readRow(RedisCluster $cache, string $key): ?array
     $cache->clearLastError();
     $row = $cache->get($key);
     if ($row !== false) {
-        return json_decode($row, true, flags: JSON_THROW_ON_ERROR);
+        return json_decode($row, true, flags: JSON_THROW_ON_ERROR | JSON_BIGINT_AS_STRING);
     }
     if (($error = $cache->getLastError()) !== null) {
         throw new RedisClusterException(rtrim($error));
@@ -18,7 +18,8 @@ function readRow(RedisCluster $cache, string $key): ?array
 $cache = new RedisCluster(null, [$argv[1]], 0.5, 3);
 foreach (array_slice($argv, 2) as $key) {
     try {
-        echo readRow($cache, $key)["status"] ?? "absent", "\n";
+        $trip = readRow($cache, $key);
+        echo $trip ? "trip {$trip["id"]} is {$trip["status"]}" : "absent", "\n";
     } catch (RedisClusterException $failure) {
         echo str_starts_with($failure->getMessage(), "TRYAGAIN") ? "try again" : "failed", "\n";
     }

@@ -60,7 +60,7 @@ class Session:
 
 
 sandbox = json.loads(Path(sys.argv[1]).read_text())
-trip_id = 42
+trip_id = 1792000031379712217
 members = sandbox["shards"][trip_id % len(sandbox["shards"])]["members"]
 primary = next(member for member in members if member["role"] == "primary")
 
@@ -77,4 +77,4 @@ with (
         session.commit(db, f"trips:{trip_id}")
 
         trip = session.get(f"trips:{trip_id}")
-        print(f"wrote {status}, read {trip['status']}")
+        print(f"wrote {status}, read {trip['status']} of trip {trip['id']}")

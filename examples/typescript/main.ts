@@ -10,7 +10,14 @@ type Sandbox = {
   nodes: { addr: string }[];
   shards: { members: { dsn: string; role: string }[] }[];
 };
-type Trip = { id: number; status: string };
+type Trip = { id: number | string; status: string };
+
+// JSON.parse rounds an integer past 2^53, which would turn an id into another row's. This gives it as a string, as pg does.
+function parseRow(row: string) {
+  const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+  const rounds = (text: string) => /^-?\d+$/.test(text) && !Number.isSafeInteger(Number(text));
+  return JSON.parse(row.replace(stringOrNumber, (text) => (rounds(text) ? `"${text}"` : text)));
+}
 
 // A session is only its token, so it can travel in a cookie or a header.
 class Session {
@@ -46,7 +53,7 @@ class Session {
     try {
       const [row, token] = (await this.cache.fcall_ro("get", 1, key, this.token)) as [string | null, string];
       this.token = token;
-      return row === null ? null : JSON.parse(row);
+      return row === null ? null : parseRow(row);
     } catch (error) {
       // A recent write may be gone. The caller hears of it once, and the session goes on.
       this.token = /^LOST token=(\S*)/.exec((error as Error).message)?.[1] ?? this.token;
@@ -56,8 +63,8 @@ class Session {
 }
 
 const sandbox: Sandbox = JSON.parse(readFileSync(process.argv[2], "utf8"));
-const id = 42;
-const { members } = sandbox.shards[id % sandbox.shards.length];
+const id = 1792000031379712217n;
+const { members } = sandbox.shards[Number(id % BigInt(sandbox.shards.length))];
 const db = new pg.Client(members.find((member) => member.role === "primary")!.dsn);
 await db.connect();
 const cache = new Cluster(sandbox.nodes.map((node) => node.addr));
@@ -69,7 +76,7 @@ for (const status of ["requested", "riding", "done"]) {
   await session.commit(db, `trips:${id}`);
 
   const trip = await session.get<Trip>(`trips:${id}`);
-  console.log(`wrote ${status}, read ${trip?.status}`);
+  console.log(`wrote ${status}, read ${trip?.status} of trip ${trip?.id}`);
 }
 
 cache.disconnect();

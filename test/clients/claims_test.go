@@ -62,7 +62,10 @@ func TestClientsWorkWithAHealthyCluster(t *testing.T) {
 		"Python":     {"python3", "../../examples/python/main.py", s.info},
 	} {
 		t.Run("example in "+language, func(t *testing.T) {
-			const want = "wrote requested, read requested\nwrote riding, read riding\nwrote done, read done\n"
+			var want string
+			for _, status := range []string{"requested", "riding", "done"} {
+				want += fmt.Sprintf("wrote %s, read %[1]s of trip %d\n", status, bigID)
+			}
 			if got := run(t, command[0], command[1:]...); got != want {
 				t.Fatalf("printed:\n%s", got)
 			}

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -20,8 +21,13 @@ func TestExamplesTellARefusalFromAnAbsentRow(t *testing.T) {
 	read := func(command []string, keys ...string) string {
 		return run(t, command[0], slices.Concat(command[1:], s.addrs[:1], keys)...)
 	}
+	// The digits within a string must stay as they are.
+	const status = `\"9007199254740993\`
+	s.write(t, bigID, status)
+	time.Sleep(2 * time.Second) // the staleness bound
+	want := fmt.Sprintf("trip 1 is trips:1\nfailed\nabsent\ntrip %d is %s\n", bigID, status)
 	for name, command := range examples {
-		if got := read(command, key(1), "trips:042", key(-1)); got != "trips:1\nfailed\nabsent\n" {
+		if got := read(command, key(1), "trips:042", key(-1), key(bigID)); got != want {
 			t.Errorf("%s printed:\n%s", name, got)
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	patience = 60 * time.Second
 	// trips is how many rows there are at the start, with ids from 1 and their key as status.
 	trips = 200
+	// bigID is one that a float64 rounds.
+	bigID = 1792000031379712217
 )
 
 // sandbox has one shard. With four nodes, each lacks half of the slots.
