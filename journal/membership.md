@@ -34,3 +34,30 @@ Single runs of `go test -race -v ./internal/cluster ./internal/cluster/peer`, on
 The last comes from overlapping attempts to connect, one every 150 ms: an attempt that went into the
 cut takes 1.5 s to fail. A 300-byte message and its reply take 41 µs through the mesh, and a burst of
 100 costs 1.1 µs a message (`go test -bench . ./internal/cluster/peer`, 32 shared cores).
+
+## Losing many nodes at once
+
+**Problem.** Every node tried to remove every dead one, a transaction each, in the loop that also renewed its 2 s lease. Each try carried every shard's roster, and
+etcd logs a transaction even if its conditions fail. So losing a third of the nodes cost all the others their leases.
+
+**Choice.** Renewals have a goroutine of their own. One transaction removes up to 50 nodes, and carries the rosters only if they differ from etcd's. The first node
+by name tries at once, and twice as many each second after it, so a first that is stuck costs a second. Electing one remover was rejected: it would need a lease of its own, and it may be the one node that still hears the dead.
+
+134 real agents and an embedded etcd in one process on eight shared cores, with 66 planted dead nodes; single runs. The counts run until 8 s after the removal, and include about 270 proposals
+of the agents' regular checks for etcd's alarms. The times include the 2 s or more for which a node must stay unheard.
+
+| Version | Shards | Proposals | Into etcd, MB | Removal, s | Leases lost |
+| --- | --- | --- | --- | --- | --- |
+| Before | 4 | 8,919 | 21.7 | 5.1 | 134 |
+| Renewals apart, rosters only if changed, and a round ends at the first lost race | 4 | 1,200 | 1.3 | 4.9 | 0 |
+| And 50 nodes in a transaction | 4 | 287 | 0.13 | 2.0 | 0 |
+| And taking turns | 4 | 275 | 0.07 | 2.2 | 0 |
+| Before | 640 | 9,662 | 733 | 15.5 | 134 |
+| With all of it | 640 | 296 | 0.15 | 2.5 | 0 |
+
+Turns gain little here, because this etcd does not wait for a disk, and the first removal is seen before most others try. They bound the tries when it is slow.
+
+**Retries.** Upkeep that fails waits twice as long each time, up to 2 s, and starts afresh when an outage ends. Renewals keep their pace, since they are what finds that end.
+A peer that refuses connections is dialled less often, down to once in 1.2 s, and at once when it dials back. One that is merely silent is still dialled every 150 ms, so that a healed cut costs no more than before.
+
+**A node that waits for etcd** had opened its HTTP port and answered nothing, so a liveness probe would have restarted it. After half a second it now answers `/healthz` with 200 and the reason, and all else with 503.
