@@ -5,3 +5,8 @@ LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT pid, flush_lsn, flush_lsn IS NULL OR state NOT IN ('streaming', 'stopping') FROM pg_stat_get_wal_senders() WHERE state IS NOT NULL
 $$;
 GRANT EXECUTE ON FUNCTION freshet.confirmations() TO PUBLIC;
+
+-- Whether some commit is waiting for a replica, which shows that synchronous_standby_names has taken effect.
+CREATE OR REPLACE FUNCTION freshet.commit_waits() RETURNS boolean
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+  RETURN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event_type = 'IPC' AND wait_event = 'SyncRep');

@@ -13,6 +13,9 @@ LANGUAGE plpgsql AS $$
 DECLARE
   shard freshet.shard;
 BEGIN
+  PERFORM freshet.await_admission();
+  -- A commit keeps such a lock until other sessions can see its changes to the catalog, which is not so of a row's.
+  LOCK freshet.released IN EXCLUSIVE MODE;
   SELECT * INTO STRICT shard FROM freshet.shard FOR UPDATE;
   IF (cardinality(moved) > 0 AND 0 <= ALL (moved) AND shard.buckets > ALL (moved)) IS NOT TRUE THEN
     RAISE 'name one or more buckets from 0 to %', shard.buckets - 1;
@@ -34,20 +37,80 @@ SET IntervalStyle = iso_8601 SET extra_float_digits = 1 SET bytea_output = hex S
 DECLARE
   k freshet.keys;
 BEGIN
-  FOR k IN SELECT * FROM freshet.keys c WHERE c.names IS NOT NULL ORDER BY c.prefix LOOP
+  FOR k IN SELECT * FROM freshet.keys c WHERE c.names IS NOT NULL AND c.method <> 'whole' ORDER BY c.prefix LOOP
     PERFORM freshet.require_buckets(k);
     RETURN QUERY EXECUTE format(
       'SELECT %1$L::text, %2$s, count(*), bit_xor(hashtextextended(ROW(%1$L, %3$s)::text COLLATE "C", 0)) FROM %4$s t WHERE %2$s = ANY (%5$L) GROUP BY 2 ORDER BY 2',
-      k.prefix, freshet.bucket_sql(k), (SELECT string_agg('t.' || quote_ident(attname), ', ' ORDER BY attname) FROM pg_attribute
+      k.prefix, coalesce(freshet.bucket_sql(k, format('t.%I', coalesce(k.names[k.route], '?'))), 'NULL::integer'),
+      (SELECT string_agg('t.' || quote_ident(attname), ', ' ORDER BY attname) FROM pg_attribute
         WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND (k.columns IS NULL OR attname = ANY (k.columns || k.names))),
       k.relation::regclass, buckets);
   END LOOP;
 END
 $$;
 
--- Whether this transaction reads the tables as they were at its first query.
-CREATE OR REPLACE FUNCTION freshet.keeps_snapshot() RETURNS boolean LANGUAGE sql STABLE
-  RETURN current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+-- Stops the application's writes to some buckets, once this transaction has committed. They are still read.
+CREATE OR REPLACE FUNCTION freshet.close(buckets integer[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  stranger integer;
+BEGIN
+  PERFORM freshet.begin_move(buckets);
+  SELECT b INTO stranger FROM unnest(buckets) b WHERE b NOT IN (SELECT bucket FROM freshet.ownership);
+  IF FOUND THEN
+    RAISE 'this shard has never owned bucket %', stranger;
+  END IF;
+  PERFORM freshet.require_triggers() FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned LIMIT 1;
+  IF EXISTS (SELECT FROM unnest(buckets) b WHERE get_bit(freshet.open_buckets(), b) = 1) THEN
+    PERFORM freshet.compile_buckets(freshet.closed() || buckets);
+    SET LOCAL freshet.closing = on;
+    RAISE LOG 'freshet: % closed buckets %', session_user, buckets;
+  END IF;
+END
+$$;
+
+-- Undoes a close, of those buckets that have not been released.
+CREATE OR REPLACE FUNCTION freshet.reopen(buckets integer[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM freshet.begin_move(buckets);
+  IF freshet.closed() && buckets THEN
+    PERFORM freshet.compile_buckets(ARRAY(SELECT unnest(freshet.closed()) EXCEPT SELECT unnest(buckets)));
+    RAISE LOG 'freshet: % reopened buckets %', session_user, buckets;
+  END IF;
+END
+$$;
+
+-- Waits for the writers that may not have seen a close. It blocks none.
+CREATE OR REPLACE FUNCTION freshet.drain(patience interval DEFAULT '10 s') RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('freshet.closing', true) = 'on' THEN
+    RAISE 'commit the close first' USING ERRCODE = 'active_sql_transaction';
+  END IF;
+  PERFORM freshet.begin_move('{0}');
+  PERFORM freshet.await_writers(ARRAY(SELECT freshet.tree(relation) FROM freshet.keys WHERE method <> 'whole'), clock_timestamp() + patience);
+END
+$$;
+
+-- Fails if a write could pass a close by, unless the configuration allows that.
+CREATE OR REPLACE FUNCTION freshet.require_triggers() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  bare regclass;
+BEGIN
+  IF NOT freshet.movable() THEN
+    RAISE 'this shard was set up as the store''s only one, so nothing would stop writes to the buckets; add the new shard to the file, and run the set-up here again'
+      USING ERRCODE = 'object_not_in_prerequisite_state';
+  END IF;
+  SELECT part INTO bare FROM freshet.keys k, freshet.tree(relation) part
+  WHERE freshet.wants_buckets(k) AND NOT (freshet.has_triggers(part, '%bucket%') AND freshet.tests_route(k));
+  IF FOUND THEN
+    RAISE '% lacks Freshet''s triggers, so nothing would stop writes to the buckets; run the set-up again', bare
+      USING ERRCODE = 'object_not_in_prerequisite_state';
+  END IF;
+END
+$$;
 
 -- A receipt is the proof of a release, in one number. From the top, it has the release's epoch, 10 bits
 -- that depend on the epoch and the buckets, and 32 that also depend on the buckets' rows. All are inverted:
@@ -57,43 +120,41 @@ LANGUAGE sql IMMUTABLE
   RETURN (SELECT ~((epoch << 42) | ((hashtextextended(named, 0) & 0x3FF) << 32) | (hashtextextended(named, digest) & 0xFFFFFFFF))
     FROM (SELECT concat(epoch, ARRAY(SELECT DISTINCT unnest(buckets) ORDER BY 1)) COLLATE "C") AS release(named));
 
--- Gives buckets up, once writes to them have stopped. Returns the receipt to pass to freshet.take.
--- Nobody may take them while a failover could undo that. So where a commit does not wait for all
--- replicas this returns NULL, and a second call, after the commit, waits for them.
+-- Gives buckets up. Returns the receipt to pass to freshet.take, or NULL if it must be called again after the commit:
+--  1. Open buckets are only closed, since writers see that no sooner than it commits.
+--  2. Nobody may take them while a failover could undo the release. So where a commit does not wait for all replicas, a further call does.
 CREATE OR REPLACE FUNCTION freshet.release(buckets integer[]) RETURNS bigint
 LANGUAGE plpgsql AS $$
 DECLARE
   raised   bigint := freshet.begin_move(buckets) + 1;
   fresh    boolean := EXISTS (SELECT FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned);
   at_risk  boolean;
-  -- Whether this transaction's snapshot is from before the release, and so may lack writes that got tokens.
-  blind    boolean;
   stranger integer;
   latest   bigint := (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 BEGIN
-  SELECT b INTO stranger FROM unnest(buckets) b WHERE b NOT IN (SELECT bucket FROM freshet.ownership);
-  IF FOUND THEN
-    RAISE 'this shard has never owned bucket %', stranger;
-  END IF;
   -- A bucket of an earlier release has another owner by now, and what is left of it here is stale.
   SELECT bucket INTO stranger FROM freshet.ownership WHERE bucket = ANY (buckets) AND NOT owned AND (fresh OR epoch < latest);
   IF FOUND THEN
     RAISE 'bucket % was released before the others; leave it out', stranger;
   END IF;
 
-  IF fresh THEN
+  PERFORM freshet.close(buckets);
+  IF fresh AND current_setting('freshet.closing', true) = 'on' THEN
+    RAISE NOTICE 'closed; commit, then call freshet.release again';
+    RETURN NULL;
+  ELSIF fresh AND freshet.checks_rows() AND freshet.keeps_snapshot() THEN
+    RAISE 'this transaction may not see the last writes to the buckets; call freshet.release after BEGIN ISOLATION LEVEL READ COMMITTED'
+      USING ERRCODE = 'invalid_transaction_state';
+  ELSIF fresh THEN
+    PERFORM freshet.drain();
     SET LOCAL freshet.moving = on;
     UPDATE freshet.ownership SET owned = false, epoch = raised WHERE bucket = ANY (buckets);
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
-    UPDATE freshet.released SET began = pg_current_wal_insert_lsn() WHERE bucket = ANY (buckets);
     latest := raised;
   END IF;
-  blind := current_setting('freshet.moving', true) = 'on' AND freshet.checks_rows() AND freshet.keeps_snapshot();
-  -- A repeated call changes nothing, unless the release was blind or under format 2, and left no digest.
-  IF blind THEN
-    UPDATE freshet.released SET digest = NULL WHERE bucket = ANY (buckets) AND fresh;
-  ELSIF fresh OR EXISTS (SELECT FROM freshet.released WHERE bucket = ANY (buckets) AND digest IS NULL) THEN
-    -- From here on freshet.token refuses these buckets' keys. Rows that go unread get a digest that no copy has.
+  -- A repeated call changes nothing, unless the release was under an earlier format, and left no digest.
+  IF fresh OR EXISTS (SELECT FROM freshet.released WHERE bucket = ANY (buckets) AND digest IS NULL) THEN
+    -- Rows that go unread get a digest that no copy has.
     UPDATE freshet.released SET digest = CASE WHEN freshet.checks_rows() THEN 0 ELSE hashint4extended(bucket, 0) END
       WHERE bucket = ANY (buckets);
     IF freshet.checks_rows() THEN
@@ -106,7 +167,7 @@ BEGIN
   IF fresh THEN
     RAISE LOG 'freshet: % released buckets % at epoch %', session_user, buckets, raised;
   END IF;
-  IF blind OR at_risk AND current_setting('freshet.moving', true) = 'on' THEN
+  IF at_risk AND current_setting('freshet.moving', true) = 'on' THEN
     RAISE NOTICE 'released; commit, then call freshet.release again for the receipt';
     RETURN NULL;
   END IF;
@@ -142,6 +203,19 @@ BEGIN
 END
 $$;
 
+-- Waits for the movers' open transactions, and holds up new ones until this one ends. Otherwise:
+--  1. A mover deletes a row of a bucket that the shard does not own, and does not commit.
+--  2. A take still sees the row, and succeeds.
+--  3. The mover commits, and the bucket's owner has lost the row.
+CREATE OR REPLACE FUNCTION freshet.await_movers() RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '10s' AS $$
+BEGIN
+  LOCK freshet.ownership IN EXCLUSIVE MODE;
+EXCEPTION WHEN lock_not_available THEN
+  RAISE 'a mover''s transaction is still open on this shard; call again when it has ended' USING ERRCODE = 'object_not_in_prerequisite_state';
+END
+$$;
+
 -- Claims buckets at an epoch, unless this shard has owned them since after_epoch. Returns the epoch of its claims.
 CREATE OR REPLACE FUNCTION freshet.claim(buckets integer[], after_epoch bigint, claimed bigint) RETURNS bigint
 LANGUAGE plpgsql AS $$
@@ -166,6 +240,8 @@ BEGIN
   IF after_epoch NOT BETWEEN 0 AND 1 << 20 THEN
     RAISE '% is not an epoch; a receipt is for freshet.take', after_epoch;
   END IF;
+  PERFORM freshet.reopen(buckets);
+  PERFORM freshet.await_movers();
   RETURN freshet.claim(buckets, after_epoch, greatest(freshet.begin_move(buckets), after_epoch) + 1);
 END
 $$;
@@ -207,6 +283,7 @@ BEGIN
     RAISE 'this shard released bucket % at epoch %, after epoch %; pass the receipt of the latest release', mine.bucket, mine.epoch, released;
   END IF;
 
+  PERFORM freshet.await_movers();
   -- A repeated call does not compare, since the shard may have had writes.
   IF freshet.checks_rows() AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released) THEN
     IF freshet.keeps_snapshot() THEN
@@ -238,17 +315,3 @@ END
 $$;
 
 DROP FUNCTION IF EXISTS freshet.copied_on();
-
--- Whatever the default privileges are, every role may use the functions that change nothing. Each
--- change of ownership goes through begin_move.
-GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO PUBLIC;
-REVOKE ALL ON FUNCTION freshet.begin_move, freshet.flush_log, freshet.release, freshet.take, freshet.grant_reads, freshet.publish, freshet.follow_ddl FROM PUBLIC;
-DO $$
-DECLARE
-  mover regrole;
-BEGIN
-  FOR mover IN SELECT grantee FROM pg_proc, aclexplode(proacl) WHERE oid = 'freshet.begin_move'::regproc LOOP
-    EXECUTE format('GRANT EXECUTE ON FUNCTION freshet.flush_log TO %s', mover);
-  END LOOP;
-END
-$$;

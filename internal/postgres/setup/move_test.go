@@ -23,11 +23,19 @@ func release(t *testing.T, m *pgshard.Member, buckets string) (take string) {
 	return fmt.Sprintf("SELECT freshet.take('%s', %d)", buckets, *receipt)
 }
 
-// expectRelease expects a receipt, whose top bits are the epoch's, inverted.
+func closeBuckets(t *testing.T, m *pgshard.Member, buckets string) {
+	t.Helper()
+	pgtest.Exec(t, m, "SELECT freshet.close('"+buckets+"')")
+}
+
+// expectRelease closes buckets, and then expects a receipt, whose top bits are the epoch's, inverted.
 func expectRelease(t *testing.T, m *pgshard.Member, buckets, epoch string) {
 	t.Helper()
+	closeBuckets(t, m, buckets)
 	expect(t, m, "(~freshet.release('"+buckets+"')) >> 42", epoch)
 }
+
+const asMover = "SET freshet.mover = on; "
 
 const copyDiffers = "not those that the old shard released"
 
@@ -38,7 +46,7 @@ func TestAMoveSurvivesRetriesAndAnotherSetUp(t *testing.T) {
 	expect(t, to, owned, "1@1 3@1 5@1 7@1")
 	const rows = "INSERT INTO trips VALUES (0, 'a'), (10, 'b')"
 	pgtest.Exec(t, from, rows)
-	pgtest.Exec(t, to, rows)
+	pgtest.Exec(t, to, asMover+rows)
 	var take string
 	for range 2 {
 		take = release(t, from, "{0,2}")
@@ -47,7 +55,7 @@ func TestAMoveSurvivesRetriesAndAnotherSetUp(t *testing.T) {
 		expect(t, from, owned, "4@1 6@1")
 		expect(t, to, owned, "0@3 1@1 2@3 3@1 5@1 7@1")
 		expect(t, to, "SELECT epoch FROM freshet.shard", "3")
-		pgtest.Exec(t, from, "DELETE FROM trips")
+		pgtest.Exec(t, from, asMover+"DELETE FROM trips")
 		pgtest.Exec(t, to, "DELETE FROM trips WHERE id = 0")
 	}
 	expect(t, from, release(t, to, "{0}"), "5")
@@ -81,15 +89,16 @@ func TestATakeNeedsProofOfTheReleaseAndOfTheCopy(t *testing.T) {
 		"INSERT INTO trips VALUES (8, NULL, 'stale')",
 		"UPDATE trips SET status = 'b' WHERE id = 8; INSERT INTO trips VALUES (16)",
 	} {
-		pgtest.Exec(t, to, step)
+		pgtest.Exec(t, to, asMover+step)
 		expectError(t, to, take, copyDiffers)
 	}
 	expect(t, to, owned, "1@1 3@1 5@1 7@1")
-	pgtest.Exec(t, to, "DELETE FROM trips WHERE id = 16")
+	pgtest.Exec(t, to, asMover+"DELETE FROM trips WHERE id = 16")
 	pgtest.Exec(t, to, "SET TimeZone = 'Asia/Tokyo'; SET DateStyle = German; "+take)
 	expectError(t, from, take, "this is the shard that released bucket 0")
 
 	// Rows that the release did not read are taken only on the mover's word, on both shards.
+	closeBuckets(t, from, "{2}")
 	pgtest.Exec(t, from, "SET freshet.check_rows = off; SELECT freshet.release('{2}')")
 	take = release(t, from, "{2}")
 	expectError(t, to, take, copyDiffers)
@@ -169,7 +178,7 @@ func TestATakeThatIsRepeatedAfterWritesDoesNotAdviseToOverwriteThem(t *testing.T
 	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
 	take := release(t, from, "{0}")
 	// To the shard, this is what a write looks like after a failover has undone the take.
-	pgtest.Exec(t, to, "INSERT INTO trips VALUES (0)")
+	pgtest.Exec(t, to, asMover+"INSERT INTO trips VALUES (0)")
 	const remedy = "SELECT freshet.seize('{0}', 2)"
 	expectError(t, to, take, "a new copy would lose those writes: run "+remedy)
 	expect(t, to, remedy, "3")
@@ -198,6 +207,7 @@ func TestTheManualsGrantsLetARoleMoveBuckets(t *testing.T) {
 		pgtest.Exec(t, m, `CREATE ROLE mover; GRANT SELECT ON trips TO mover; GRANT pg_read_all_stats TO mover;
 			GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO mover; GRANT INSERT, UPDATE ON ALL TABLES IN SCHEMA freshet TO mover`)
 	}
+	pgtest.Exec(t, from, "SET ROLE mover; SELECT freshet.release('{0}')")
 	pgtest.Exec(t, from, "SET ROLE mover; SELECT freshet.release('{0}')")
 	pgtest.Exec(t, to, "SET ROLE mover; "+release(t, from, "{0}"))
 	expect(t, to, "SELECT epoch FROM freshet.ownership WHERE bucket = 0 AND owned", "3")
@@ -229,7 +239,9 @@ func TestATakeOfAReplacedReceiptDoesNotOutrankTheLaterRelease(t *testing.T) {
 // Format 2's take refuses only a number that is not positive, and uses any other as an epoch.
 func TestAReceiptIsNotTakenForAnEpoch(t *testing.T) {
 	t.Parallel()
-	expect(t, start(t, specOf(2), 0), "freshet.release('{0}') < 0", "true")
+	from := start(t, specOf(2), 0)
+	closeBuckets(t, from, "{0}")
+	expect(t, from, "freshet.release('{0}') < 0", "true")
 }
 
 func TestANewTableIsCheckedInBucketsThatHaveMovedAway(t *testing.T) {
@@ -245,14 +257,6 @@ func TestANewTableIsCheckedInBucketsThatHaveMovedAway(t *testing.T) {
 	pgtest.Exec(t, first, setup.SQL(spec, 0, pgshard.TierRole))
 }
 
-// A subscription locks a row before it updates it, which leaves the new row with an xmax.
-func TestABucketWhoseRecordsWereReplicatedGetsTokens(t *testing.T) {
-	t.Parallel()
-	primary := start(t, specOf(2), 0)
-	pgtest.Exec(t, primary, "SELECT FROM freshet.released FOR UPDATE; UPDATE freshet.released SET digest = 0")
-	pgtest.Exec(t, primary, "SELECT freshet.token('trips:2')")
-}
-
 func TestNoBucketMovesWhileATablesRoutingDoesNotFitIt(t *testing.T) {
 	t.Parallel()
 	spec := specOf(1)
@@ -262,7 +266,8 @@ func TestNoBucketMovesWhileATablesRoutingDoesNotFitIt(t *testing.T) {
 	spec.Tables = append(spec.Tables, config.Table{Name: "riders"})
 	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
 	const unfit = "does not fit the key of public.riders"
-	expectError(t, primary, "SELECT freshet.release('{1}')", unfit)
+	expectError(t, primary, "SELECT freshet.contents('{1}')", unfit)
+	expectError(t, primary, "SELECT freshet.release('{1}')", "the store's only one")
 	spec.Shards = make([]config.Shard, 2)
 	expectError(t, primary, setup.SQL(spec, 0, pgshard.TierRole), unfit)
 	spec.Tables[1].Routing = config.TableRouting{By: keyspace.Hash, Function: "crc32"}

@@ -42,7 +42,7 @@ BEGIN
   -- A subscriber stops for good at the first change to a table that it lacks.
   SELECT pubname INTO wide FROM pg_publication p WHERE pubname <> 'freshet' AND (puballtables
     OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = to_regnamespace('freshet')));
-  IF FOUND AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass('freshet.released') AND attname = 'began')
+  IF FOUND AND to_regclass('freshet.confirmed') IS NULL
       AND current_setting('freshet.subscribers_ready', true) IS DISTINCT FROM 'on' THEN
     RAISE 'publication % would carry the tables that this script makes, and a subscriber that lacks them would stop', quote_ident(wide)
       USING ERRCODE = 'object_not_in_prerequisite_state',

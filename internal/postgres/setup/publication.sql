@@ -45,6 +45,7 @@ $$;
 
 -- Makes the publication hold the tables that now have the cached tables' names, if it can do so
 -- without harm, and no others. Any change to it costs a refill, so what is right is left alone.
+-- Where there is no event trigger, a migration calls this with no argument, which also mends the interlock's triggers.
 CREATE OR REPLACE FUNCTION freshet.publish(among oid[] DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -53,6 +54,9 @@ DECLARE
   surplus     regclass;
   k           freshet.keys;
 BEGIN
+  IF among IS NULL THEN
+    PERFORM freshet.mend(NULL, false);
+  END IF;
   IF publication IS NULL THEN
     RETURN;
   END IF;
@@ -119,12 +123,19 @@ EXCEPTION WHEN OTHERS THEN
 END
 $$;
 
--- Keeps the publication right in the transaction that changes a table. It never fails a migration.
+-- Keeps the publication and the triggers right in the transaction that changes a table. It fails a migration only for the interlock's conditions.
 CREATE OR REPLACE FUNCTION freshet.follow_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   changed oid[];
 BEGIN
+  IF current_setting('freshet.mending', true) = 'on' AND TG_TAG <> 'ALTER PUBLICATION' THEN
+    RETURN;
+  ELSIF TG_TAG IN ('CREATE TABLE', 'ALTER TABLE') THEN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp') THEN
+      RETURN;
+    END IF;
+  END IF;
   changed := ARRAY(
     SELECT unnest(ARRAY[objid, pg_partition_root(objid)]) FROM pg_event_trigger_ddl_commands()
     WHERE classid = 'pg_class'::regclass AND schema_name NOT IN ('pg_temp', 'freshet')
@@ -157,11 +168,18 @@ BEGIN
     UNION
     SELECT unnest(nullif(current_setting('freshet.made_way', true), '')::oid[]));
   PERFORM set_config('freshet.made_way', '', true);
-  IF changed <> '{}' THEN
-    PERFORM freshet.publish(array_remove(changed, NULL));
+  changed := array_remove(changed, NULL);
+  IF TG_TAG <> 'ALTER PUBLICATION' AND NOT starts_with(TG_TAG, 'DROP') THEN
+    PERFORM freshet.follow_tables(changed, TG_TAG);
   END IF;
-EXCEPTION WHEN OTHERS THEN
-  RAISE WARNING 'Freshet could not bring its publication up to date: %; run freshet doctor', SQLERRM;
+  IF changed <> '{}' THEN
+    PERFORM freshet.publish(changed);
+  END IF;
+EXCEPTION
+  WHEN read_only_sql_transaction OR SQLSTATE 'FR003' THEN
+    RAISE;
+  WHEN OTHERS THEN
+    RAISE WARNING 'Freshet could not bring its publication and triggers up to date: %; run freshet doctor', SQLERRM;
 END
 $$;
 
@@ -198,6 +216,10 @@ BEGIN
         'DROP TABLE', 'DROP SCHEMA', 'DROP OWNED', 'DROP EXTENSION', 'DROP ACCESS METHOD', 'DROP DOMAIN', 'DROP TYPE', 'DROP COLLATION', 'DROP FUNCTION', 'DROP ROUTINE')
         EXECUTE FUNCTION freshet.follow_ddl();
       ALTER EVENT TRIGGER freshet ENABLE ALWAYS; -- also with session_replication_role = replica, as some migrations run
+    END IF;
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet_drop') THEN
+      CREATE EVENT TRIGGER freshet_drop ON sql_drop EXECUTE FUNCTION freshet.follow_drop();
+      ALTER EVENT TRIGGER freshet_drop ENABLE ALWAYS;
     END IF;
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet_make_way') THEN
       CREATE EVENT TRIGGER freshet_make_way ON ddl_command_start WHEN TAG IN ('ALTER PUBLICATION') EXECUTE FUNCTION freshet.make_way();

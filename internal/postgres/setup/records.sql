@@ -8,7 +8,7 @@ CREATE TABLE IF NOT EXISTS freshet.shard (
   buckets        integer NOT NULL,
   initial_shards integer NOT NULL,
   quorum         boolean NOT NULL,  -- whether a commit counts only once a replica holds it
-  prefixes       text[]  NOT NULL   -- each cached table's name, a colon, and a digest of its routing or a mark of its routing column
+  prefixes       text[]  NOT NULL   -- each cached table's name, a colon, and a digest of its routing or a mark of its routing column, or "confined"
 ) WITH (vacuum_truncate = false);
 
 -- A random number that tells this shard's tokens from another store's. The row is never updated.
@@ -32,7 +32,7 @@ CREATE TABLE IF NOT EXISTS freshet.tables (
   columns  name[],            -- NULL for all
   reader   name NOT NULL,     -- the cache's role
   route_by name,              -- NULL for the key's first column
-  method   text NOT NULL,
+  method   text NOT NULL,     -- "whole" for a table that every shard has, whose one bound is the shard that it is read from
   function text,
   bounds   text[]
 );
@@ -42,20 +42,6 @@ CREATE TABLE IF NOT EXISTS freshet.released (
   bucket integer PRIMARY KEY,
   digest bigint
 );
--- Where the log ended as that release began. Nodes take a row that is committed later for a misplaced one, and not for a leftover.
-DO $$
-DECLARE
-  patience text := current_setting('lock_timeout');
-BEGIN
-  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'freshet.released'::regclass AND attname = 'began') THEN
-    SET LOCAL lock_timeout = '200ms'; -- tokens queue behind this
-    ALTER TABLE freshet.released ADD began pg_lsn;
-    PERFORM set_config('lock_timeout', patience, true);
-  END IF;
-EXCEPTION WHEN lock_not_available THEN
-  RAISE 'a long transaction, such as a dump, has read freshet.released; run this script again once it has ended' USING ERRCODE = 'lock_not_available';
-END
-$$;
 
 -- Says that the claims up to an epoch were right in one run of the primary. A restore starts another run, or writes this row anew.
 CREATE TABLE IF NOT EXISTS freshet.confirmed (

@@ -57,10 +57,10 @@ END
 $$;
 
 -- The bucket of a value, as the nodes compute it, or NULL if the routing does not apply to its kind.
--- With constants for all but the value, the planner reduces this to the one branch.
 CREATE OR REPLACE FUNCTION freshet.route(method text, function text, buckets integer, bounds text[], kind text, value text) RETURNS integer
 LANGUAGE sql STABLE PARALLEL SAFE
   RETURN CASE
+    WHEN method = 'whole' THEN NULL
     WHEN buckets = 1 THEN 0
     WHEN method = 'modulo' AND kind = 'integer' THEN
       CASE WHEN function = 'abs' THEN abs(value::bigint % buckets) ELSE (value::bigint % buckets + buckets) % buckets END::integer
@@ -74,61 +74,63 @@ LANGUAGE sql STABLE PARALLEL SAFE
     WHEN method = 'hash' THEN ((freshet.hash(function, kind, value) + 0x10000000000000000) % 0x10000000000000000 % buckets)::integer
   END;
 
--- An expression for the bucket of a row of a cached table, whose alias is t.
-CREATE OR REPLACE FUNCTION freshet.bucket_sql(k freshet.keys) RETURNS text LANGUAGE sql STABLE
-  RETURN format('freshet.route(%L, %L, %s, %L, %L, %s)', k.method, k.function, (SELECT buckets FROM freshet.shard), k.bounds, k.kinds[k.route],
-    CASE WHEN k.kinds[k.route] IS NULL THEN 'NULL'
-      ELSE format(CASE k.kinds[k.route] WHEN 'bytea' THEN 'encode(t.%I, ''hex'')' ELSE 't.%I::text COLLATE "default"' END, k.names[k.route]) END);
+-- An expression for a value of a table's routing column, in the type that stands for its kind.
+CREATE OR REPLACE FUNCTION freshet.typed_sql(k freshet.keys, value text) RETURNS text LANGUAGE sql IMMUTABLE
+  RETURN CASE WHEN k.kinds[k.route] IN ('text', 'enum') THEN '(' || value || '::text COLLATE "C")'
+    ELSE value || '::' || replace(k.kinds[k.route], 'integer', 'bigint') END;
+
+-- An expression for the bucket of such a value, or NULL if the routing does not apply to its kind. It gives what freshet.route
+-- does, but is cheap enough for every write, and uses no text whose form depends on the session.
+DROP FUNCTION IF EXISTS freshet.bucket_sql(freshet.keys);
+CREATE OR REPLACE FUNCTION freshet.bucket_sql(k freshet.keys, value text) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  buckets integer := (SELECT buckets FROM freshet.shard);
+  kind    text    := k.kinds[k.route];
+  typed   text    := freshet.typed_sql(k, value);
+  bytes   text    := CASE WHEN kind = 'bytea' THEN typed WHEN kind IN ('integer', 'text', 'uuid', 'enum') THEN format('convert_to(%s::text, ''UTF8'')', value) END;
+  bounds  text    := replace(kind, 'integer', 'bigint') || '[]';
+  hash    text;
+BEGIN
+  IF k.method = 'whole' THEN
+    RETURN NULL;
+  ELSIF buckets = 1 THEN
+    RETURN CASE WHEN kind IS NOT NULL THEN '0::integer' END;
+  ELSIF k.method = 'modulo' AND kind = 'integer' THEN
+    RETURN format(CASE k.function WHEN 'abs' THEN 'abs(%s %% %s)::integer' ELSE '((%s %% %s + %2$s) %% %2$s)::integer' END, typed, buckets);
+  ELSIF k.method = 'range' AND kind IN ('text', 'uuid', 'bytea') THEN
+    RETURN format('width_bucket(%s COLLATE "C", %L::text[])', CASE kind WHEN 'bytea' THEN format('encode(%s, ''hex'')', typed) ELSE value || '::text' END, k.bounds);
+  ELSIF k.method = 'range' AND kind <> 'enum' THEN
+    RETURN CASE WHEN k.bounds[1] ~ CASE kind WHEN 'integer' THEN '^-?[0-9]+$' ELSE '^[0-9]{4,}-[0-9]{2}-[0-9]{2}' END AND pg_input_is_valid(k.bounds::text, bounds)
+      THEN format('width_bucket(%s, %L::%s)', typed, k.bounds, bounds) END;
+  ELSIF k.method <> 'hash' THEN
+    RETURN NULL;
+  ELSIF k.function IN ('crc32', 'fnv1a', 'murmur3') THEN
+    hash := CASE WHEN k.function = 'crc32' AND to_regproc('pg_catalog.crc32') IS NOT NULL THEN 'pg_catalog.' ELSE 'freshet.' END || k.function || '(' || bytes || ')';
+    RETURN '(' || hash || ' % ' || buckets || ')::integer';
+  END IF;
+  hash := CASE WHEN k.function <> 'postgres' THEN format('freshet.%I(', k.function) || bytes || ')'
+    WHEN kind <> 'enum' THEN 'hash_array_extended(ARRAY[' || typed || '], 0x7A5B22367996DCFD)::numeric - 31 + 0x49A0F4DD15E5A8E3' END;
+  RETURN '((' || hash || ' + 0x10000000000000000) % 0x10000000000000000 % ' || buckets || ')::integer';
+END
+$$;
 
 -- SET freshet.check_rows = off skips the scans with which the set-up and a move check where rows are.
 CREATE OR REPLACE FUNCTION freshet.checks_rows() RETURNS boolean LANGUAGE sql STABLE
   RETURN coalesce(nullif(current_setting('freshet.check_rows', true), '')::boolean, true);
 
--- Fails if a table's rows are in no bucket, since a check of buckets would pass over them. One row shows that for all.
+-- Fails if a table's rows are in no bucket, since a check of buckets would pass over them.
 CREATE OR REPLACE FUNCTION freshet.require_buckets(k freshet.keys) RETURNS void
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
   unfit boolean;
 BEGIN
-  EXECUTE format('SELECT %s IS NULL FROM %s t LIMIT 1', freshet.bucket_sql(k), k.relation::regclass) INTO unfit;
+  IF freshet.bucket_sql(k, 'value') IS NULL THEN
+    EXECUTE format('SELECT true FROM %s LIMIT 1', k.relation::regclass) INTO unfit;
+  END IF;
   IF unfit THEN
     RAISE 'routing by % does not fit the key of %, so its rows are in no bucket; give the table a routing of its own, or stop caching it, and run the set-up', k.method, k.relation::regclass
       USING HINT = 'While nodes run, reload them without the table first.';
   END IF;
-END
-$$;
-
--- A row that is not where the routing looks for it would be reported as absent.
-DO $$
-DECLARE
-  setup jsonb := current_setting('freshet.setup');
-  home  integer[];
-  k     freshet.keys;
-  stray record;
-BEGIN
-  FOR k IN SELECT * FROM freshet.keys WHERE names IS NOT NULL LOOP
-    IF k.route IS NULL THEN
-      RAISE 'route_by names %, which is not in the primary key of %; name one of %', k.route_by, k.relation::regclass, k.names;
-    ELSIF k.route_by IS NULL AND cardinality(k.names) > 1 AND (setup->'shards')::integer > 1 THEN
-      RAISE 'the primary key of % has several columns; set route_by to the one that selects the shard', k.relation::regclass;
-    END IF;
-    -- A lone shard serves a table whatever its buckets are, and a key of an unknown kind is never served.
-    IF (setup->'shards')::integer > 1 AND k.kinds[k.route] IS NOT NULL AND freshet.checks_rows() THEN
-      PERFORM freshet.require_buckets(k);
-    END IF;
-    -- An added shard, which has had no bucket, may have begun as a copy of another.
-    CONTINUE WHEN NOT EXISTS (SELECT FROM freshet.ownership) OR NOT freshet.checks_rows()
-      OR k.prefix <> ALL (current_setting('freshet.newly_routed')::text[]);
-    -- A move leaves rows behind. But nothing shows that it took along those of a table that was not cached then, or was routed otherwise.
-    home := ARRAY(SELECT bucket FROM freshet.ownership WHERE owned OR k.prefix = ANY (current_setting('freshet.known_before')::text[]));
-    CONTINUE WHEN cardinality(home) = (setup->'buckets')::integer;
-    EXECUTE format('SELECT t.%I::text AS value, %s AS bucket FROM %s t WHERE %2$s NOT IN (SELECT unnest($1)) LIMIT 1',
-      k.names[k.route], freshet.bucket_sql(k), k.relation::regclass) INTO stray USING home;
-    IF stray.bucket IS NOT NULL THEN
-      RAISE '% has a row with % = %, which routing puts in bucket % on another shard; make routing say where the application puts its rows',
-        k.relation::regclass, quote_ident(k.names[k.route]), stray.value, stray.bucket
-        USING HINT = 'If such rows are only copies, run this script with PGOPTIONS=''-c freshet.check_rows=off''.';
-    END IF;
-  END LOOP;
 END
 $$;

@@ -1,8 +1,10 @@
 // Package setup writes the SQL that prepares a shard for the cache.
 //
-// The script is one transaction and may be run any number of times. It never resets ownership,
-// takes no lock that blocks a write to a cached table, and publishes a table only if the
-// application's updates and deletes will still be allowed afterwards.
+// The script may be run any number of times. It never resets ownership, holds up a write to a cached table
+// for no more than a moment, and publishes a table only if the application's updates and deletes will still be allowed afterwards.
+//
+// Its first transaction makes every check, record and function. Each table then gets the interlock's
+// triggers in a short transaction of its own, and the last one reads the tables' rows.
 package setup
 
 import (
@@ -20,7 +22,7 @@ import (
 )
 
 // Format is the version of what the script creates, recorded in freshet.shard.
-const Format = 3
+const Format = 4
 
 // Publication is the name of the publication that the script creates.
 const Publication = "freshet"
@@ -28,8 +30,11 @@ const Publication = "freshet"
 //go:embed *.sql
 var files embed.FS
 
-// parts are the script's files, in its order.
-var parts = []string{"preflight", "records", "shard", "hash", "route", "publication", "durability", "confirmations", "rest", "token", "move"}
+// parts are the files of the script's first transaction, in its order.
+var parts = []string{
+	"preflight", "records", "admission", "shard", "hash", "route", "buckets", "triggers", "confine",
+	"publication", "durability", "confirmations", "rest", "token", "move", "finish",
+}
 
 func part(name string) string {
 	text, err := files.ReadFile(name + ".sql")
@@ -48,6 +53,7 @@ type parameters struct {
 	InitialShards int               `json:"initial_shards"`
 	Buckets       int               `json:"buckets"`
 	Quorum        bool              `json:"quorum"`
+	Interlock     bool              `json:"interlock"`
 	Replicas      int               `json:"replicas"`
 	Members       []string          `json:"members"`
 	Moved         []keyspace.Bucket `json:"moved,omitempty"`
@@ -66,6 +72,8 @@ type table struct {
 	Function  string          `json:"function,omitempty"`
 	Bounds    []string        `json:"bounds,omitempty"`
 	Signature string          `json:"signature"`
+	// Confine says that the table gets the interlock's second condition, if the store has several shards.
+	Confine bool `json:"confine"`
 }
 
 // RelationOf returns the name under which the system catalogs have a cached table.
@@ -76,8 +84,16 @@ func RelationOf(t config.Table) sqltext.Relation {
 // Signature stands for the routing that the set-up checked a table's rows against, and that
 // freshet.token and moves go by. A node that routes the table otherwise must not serve it.
 func Signature(spec config.Spec, t config.Table) string {
-	r := spec.RoutingOf(t)
+	r := routingOf(spec, t)
 	return fmt.Sprintf("%s:%016x", t.Name, xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %q %q", RelationOf(t), t.RouteBy, r.By, r.Function, r.Bounds)))
+}
+
+// routingOf gives a reference table, in place of bounds, the shard that it is read from.
+func routingOf(spec config.Spec, t config.Table) keyspace.Routing {
+	if t.Reference != nil {
+		return keyspace.Routing{By: keyspace.Whole, Bounds: []string{fmt.Sprintf("%d", t.Reference.From)}}
+	}
+	return spec.RoutingOf(t)
 }
 
 // SubscriberSQL returns a script for a database that subscribes to all of a shard's tables. It
@@ -95,6 +111,7 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.
 		Shards:        len(spec.Shards),
 		InitialShards: cmp.Or(spec.Routing.InitialShards, len(spec.Shards), 1),
 		Buckets:       spec.Routing.Buckets,
+		Interlock:     true,
 		Members:       []string{},
 		Moved:         moved,
 		Role:          role,
@@ -103,6 +120,7 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.
 	if int(shard) < len(spec.Shards) {
 		declared := spec.Shards[shard]
 		p.Quorum, p.Replicas = declared.Acks == config.AcksQuorum, max(0, len(declared.Members)-1)
+		p.Interlock = declared.Interlock.On()
 		for _, m := range declared.Members {
 			if !m.Out {
 				p.Members = append(p.Members, m.Name)
@@ -110,28 +128,39 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.
 		}
 	}
 	for _, t := range spec.Tables {
-		r := spec.RoutingOf(t)
+		r := routingOf(spec, t)
 		p.Tables = append(p.Tables, table{
 			Prefix: t.Name, Relation: RelationOf(t), Columns: t.Columns, Reader: role,
 			RouteBy: t.RouteBy, Method: r.By, Function: r.Function, Bounds: r.Bounds, Signature: Signature(spec, t),
+			Confine: t.Interlock.On() && t.Reference == nil,
 		})
 	}
 	encoded, err := json.MarshalIndent(p, "", "  ")
 	if err != nil {
 		panic(err) // parameters holds only strings and numbers.
 	}
-	script := []string{fmt.Sprintf(`-- Freshet set-up for shard %d. Run it on the shard's primary, as a superuser or the tables' owner.
--- It is one transaction, and safe to repeat.
-BEGIN ISOLATION LEVEL READ COMMITTED;
+	first := []string{fmt.Sprintf("SET LOCAL freshet.mending = on;\nSET LOCAL freshet.setup = %s;\n", sqltext.Literal(string(encoded)))}
+	for _, name := range parts {
+		first = append(first, part(name))
+	}
+	script := []string{
+		fmt.Sprintf("-- Freshet set-up for shard %d. Run it on the shard's primary, as a superuser or the tables' owner. It is safe to repeat.", shard),
+		transaction(strings.Join(first, "\n")),
+		transaction("CALL freshet.install(NULL);"),
+	}
+	for _, t := range spec.Tables {
+		script = append(script, transaction(fmt.Sprintf("CALL freshet.install(%s);", sqltext.Literal(t.Name))))
+	}
+	return strings.Join(append(script, transaction(fmt.Sprintf("CALL freshet.finish_setup(%d);", Format))), "\n")
+}
+
+// transaction wraps statements in one that does not depend on the session's settings.
+func transaction(statements string) string {
+	return `BEGIN ISOLATION LEVEL READ COMMITTED;
 SET LOCAL client_encoding = 'UTF8';
 SET LOCAL client_min_messages = warning;
 SET LOCAL search_path = pg_catalog, pg_temp;
 SET LOCAL jit = off;
 SET LOCAL lock_timeout = '10s';
-SET LOCAL freshet.setup = %s;
-`, shard, sqltext.Literal(string(encoded)))}
-	for _, name := range parts {
-		script = append(script, part(name))
-	}
-	return strings.Join(append(script, "COMMIT;\n"), "\n")
+` + statements + "\nCOMMIT;\n"
 }

@@ -22,6 +22,11 @@ BEGIN
 END
 $$;
 
+-- Rows stay where the routing looks for them while its column keeps its kind, and its name or its number.
+CREATE OR REPLACE FUNCTION freshet.route_marks(k freshet.keys) RETURNS text[] LANGUAGE sql STABLE
+  RETURN (SELECT ARRAY[format('%s:@%s %s', k.prefix, k.kinds[k.route], attname), format('%s:#%s %s.%s', k.prefix, k.kinds[k.route], k.relation, attnum)]
+    FROM pg_attribute WHERE attrelid = k.relation AND attname = k.names[k.route]);
+
 -- Fills in the shard's records, and makes the cache's role.
 DO $$
 DECLARE
@@ -35,6 +40,7 @@ DECLARE
   hidden regclass;
   signed text[] := want.prefixes;
   marks  text[];
+  kept   text[];
 BEGIN
   -- Row security, which some platforms turn on for every table, would hide these from the cache and from writers.
   FOR hidden IN SELECT oid FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relrowsecurity LOOP
@@ -42,15 +48,20 @@ BEGIN
   END LOOP;
 
   -- Readers go on; a second run of this script, or a move, waits.
-  LOCK TABLE freshet.shard IN EXCLUSIVE MODE;
+  LOCK TABLE freshet.released, freshet.shard IN EXCLUSIVE MODE;
   DELETE FROM freshet.tables WHERE true;
   INSERT INTO freshet.tables SELECT * FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables');
-  -- Rows stay where the routing looks for them while its column keeps its kind, and its name or its number.
-  marks := ARRAY(SELECT unnest(ARRAY[format('%s:@%s %s', prefix, kinds[route], attname), format('%s:#%s %s.%s', prefix, kinds[route], relation, attnum)])
-    FROM freshet.keys JOIN pg_attribute ON attrelid = relation AND attname = names[route] ORDER BY 1);
-  want.prefixes := signed || marks;
+  marks := ARRAY(SELECT unnest(freshet.route_marks(k)) FROM freshet.keys k ORDER BY 1);
   SELECT * INTO have FROM freshet.shard;
-  IF NOT FOUND THEN
+  -- A table is confined only for as long as it keeps its routing and the condition.
+  kept := ARRAY(SELECT mark FROM unnest(have.prefixes) WITH ORDINALITY AS old(mark, n)
+    JOIN jsonb_array_elements(setup->'tables') t ON mark = t->>'prefix' || ':confined' JOIN freshet.keys k ON k.prefix = t->>'prefix'
+    WHERE (t->'confine')::boolean AND (setup->'shards')::integer > 1 AND t->>'signature' = ANY (have.prefixes) AND freshet.route_marks(k) && have.prefixes
+      AND NOT current_setting('freshet.was_dormant')::boolean ORDER BY n);
+  want.prefixes := signed || marks || kept;
+  -- Format 3 is all that this transaction makes of an earlier one.
+  want.format := CASE WHEN have.format < want.format THEN 3 ELSE want.format END;
+  IF have.id IS NULL THEN
     INSERT INTO freshet.shard SELECT want.*;
     INSERT INTO freshet.ownership
       SELECT b, want.epoch, moved IS NULL FROM generate_series(0, want.buckets - 1) b
@@ -93,14 +104,6 @@ BEGIN
   INSERT INTO freshet.badge (shard) VALUES (want.id) ON CONFLICT DO NOTHING;
   INSERT INTO freshet.released SELECT generate_series(0, want.buckets - 1) ON CONFLICT DO NOTHING;
 
-  -- The rows of these tables have yet to be compared with their routing.
-  PERFORM set_config('freshet.newly_routed', ARRAY(
-    SELECT split_part(signature, ':', 1) FROM (SELECT unnest(signed) EXCEPT SELECT unnest(have.prefixes)) AS changed(signature)
-    UNION
-    SELECT split_part(mark, ':', 1) FROM unnest(have.prefixes) mark WHERE mark ~ '^[^:]*:[@#]' GROUP BY 1 HAVING NOT bool_or(mark = ANY (marks)))::text, true);
-  -- Format 2 recorded bare names, so those tables are taken to have kept their routing.
-  PERFORM set_config('freshet.known_before', coalesce(have.prefixes, '{}')::text, true);
-
   -- Whoever could move buckets under format 2 still can.
   FOR mover IN
     SELECT grantee FROM pg_class, aclexplode(relacl)
@@ -112,6 +115,10 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = tier) THEN
     EXECUTE format('CREATE ROLE %I LOGIN REPLICATION', tier);
     RAISE WARNING 'created role % without a password; to give it one, run \password % in psql', tier, quote_ident(tier);
+  END IF;
+  -- Held writers may take every other connection, and a keeper needs one to admit them.
+  IF NOT pg_has_role(tier, 'pg_use_reserved_connections', 'USAGE') AND pg_has_role('pg_use_reserved_connections', 'USAGE WITH ADMIN OPTION') THEN
+    EXECUTE format('GRANT pg_use_reserved_connections TO %I', tier);
   END IF;
   IF NOT has_database_privilege(tier, current_database(), 'CONNECT') THEN
     EXECUTE format('GRANT CONNECT ON DATABASE %I TO %I', current_database(), tier);

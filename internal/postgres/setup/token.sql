@@ -1,14 +1,13 @@
--- Whether this shard owns a bucket, and no release of it is under way. A release first touches the
--- bucket's row in freshet.released, which shows at once in that row's xmax, and then reads the
--- bucket's rows. So a write that committed before this returned true is in what the release read.
--- On a subscriber, a row has the xmax of the lock that its own writer took.
-CREATE OR REPLACE FUNCTION freshet.owns(bucket integer) RETURNS boolean
+-- Whether a write to a table that has committed in a bucket is on the bucket's owner, or will be in what a release reads.
+-- Only the triggers can tell that of a closed bucket: they refuse the writes that the release does not wait for.
+DROP FUNCTION IF EXISTS freshet.owns(integer);
+CREATE OR REPLACE FUNCTION freshet.keeps(k freshet.keys, bucket integer) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN EXISTS (
-    SELECT FROM freshet.ownership o JOIN freshet.released r USING (bucket), pg_snapshot_xmax(pg_current_snapshot()) unseen
-    WHERE o.bucket = owns.bucket AND o.owned AND CASE WHEN r.xmax IN ('0', r.xmin) THEN true
-      ELSE coalesce(pg_xact_status((unseen::text::bigint + age(unseen::xid) - age(r.xmax))::text::xid8), 'aborted') = 'aborted' END);
+  IF get_bit(freshet.open_buckets(), bucket) = 1 THEN
+    RETURN true;
+  END IF;
+  RETURN get_bit(freshet.owned_buckets(), bucket) = 1 AND freshet.confined(k.relation);
 END
 $$;
 
@@ -169,18 +168,21 @@ BEGIN
     <<checking>>
     BEGIN
       -- The commonest key takes a short cut, which saves a third of the call's time: a number, under modulo routing, in a bucket
-      -- that is owned and not being released. Should the table's key be no number, nodes take this one for the whole shard.
+      -- that is open. Should the table's key be no number, nodes take this one for the whole shard.
       IF key ~ '^[^:]+:(0|[1-9][0-9]{0,17})$' THEN
         home := split_part(key, ':', 2)::bigint % shard.buckets;
-        PERFORM FROM freshet.tables t, freshet.ownership o JOIN freshet.released r USING (bucket)
-          WHERE t.prefix = split_part(key, ':', 1) AND t.method = 'modulo' AND t.route_by IS NULL AND o.bucket = home AND o.owned AND r.xmax = '0';
+        PERFORM FROM freshet.tables t
+          WHERE t.prefix = split_part(key, ':', 1) AND t.method = 'modulo' AND t.route_by IS NULL AND get_bit(freshet.open_buckets(), home) = 1;
         EXIT checking WHEN FOUND;
       END IF;
 
       IF k.prefix IS DISTINCT FROM split_part(key, ':', 1) THEN
         SELECT * INTO k FROM freshet.keys WHERE prefix = split_part(key, ':', 1);
       END IF;
-      IF k.route IS NULL OR k.kinds IS NULL THEN
+      IF k.method = 'whole' AND k.bounds[1] <> shard.id::text THEN
+        RAISE 'no token: % is read from shard %, not from shard %. The transaction was committed and must not be retried', k.prefix, k.bounds[1], shard.id
+          USING ERRCODE = 'FR002', HINT = 'Take the token from the write to that shard.';
+      ELSIF k.route IS NULL OR k.kinds IS NULL THEN
         widened := true;
         CONTINUE;
       END IF;
@@ -204,7 +206,7 @@ BEGIN
       END LOOP;
 
       home := freshet.route(k.method, k.function, shard.buckets, k.bounds, k.kinds[k.route], parts[k.route]);
-      IF home IS NOT NULL AND NOT freshet.owns(home) THEN
+      IF home IS NOT NULL AND NOT freshet.keeps(k, home) THEN
         RAISE 'no token: % is in bucket %, which shard % does not own. The transaction was committed and must not be retried', key, home, shard.id
           USING ERRCODE = 'FR002', HINT = 'If it wrote that key here, the cache and the bucket''s owner may never see the write. '
             'Check the application''s routing, and whether the bucket has moved.';

@@ -1,0 +1,147 @@
+-- The interlock's first condition: a server acknowledges a write to a cached table only on a timeline that has been admitted.
+
+-- The last admission. A copy inherits it, and a promotion always takes a higher timeline. It is a sequence
+-- because setval waits for no transaction, is not rolled back, and shows under every snapshot.
+CREATE SEQUENCE IF NOT EXISTS freshet.admitted;
+-- When this timeline's first writer was held, in milliseconds, above 20 bits that stand for the timeline.
+CREATE SEQUENCE IF NOT EXISTS freshet.held_since;
+GRANT SELECT ON SEQUENCE freshet.admitted, freshet.held_since TO PUBLIC;
+
+-- A primary's timeline, which the name of any WAL file begins with. It cannot change during a session.
+CREATE OR REPLACE FUNCTION freshet.wal_timeline() RETURNS bigint LANGUAGE sql IMMUTABLE
+  RETURN ('x' || pg_walfile_name('0/1'))::bit(32)::bigint;
+
+-- The operator's word that no Freshet node serves this shard from another primary.
+CREATE OR REPLACE FUNCTION freshet.admit() RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM setval('freshet.admitted', freshet.admission());
+  RAISE LOG 'freshet: timeline % is admitted', freshet.wal_timeline();
+  RETURN freshet.wal_timeline();
+END
+$$;
+
+-- What freshet.admitted holds once this timeline is admitted. A dump and pg_upgrade carry the sequence to a cluster whose timelines start again,
+-- where the old number must admit none. So it also stands for the cluster, and for this function's oid, which they do not keep.
+CREATE OR REPLACE FUNCTION freshet.admission() RETURNS bigint
+LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  system bigint := 0;
+BEGIN
+  IF has_function_privilege('pg_control_system'::regproc::oid, 'EXECUTE') THEN
+    system := (pg_control_system()).system_identifier;
+  END IF;
+  RETURN (((system # (system >> 32) # 'freshet.admission'::regproc::oid::bigint) & 0x7FFFFFFF) << 32) | freshet.wal_timeline();
+END
+$$;
+
+-- Whether the database has only the set-up's definitions, as from a schema-only dump. The interlock then does nothing.
+CREATE OR REPLACE FUNCTION freshet.dormant() RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pg_sequence_last_value('freshet.admitted') IS NULL THEN
+    RETURN true;
+  END IF;
+  -- A snapshot from before the set-up sees no row either.
+  RETURN NOT EXISTS (SELECT FROM freshet.shard) AND (NOT freshet.keeps_snapshot() OR pg_relation_size('freshet.shard') = 0);
+END
+$$;
+
+-- Whether this transaction reads the tables as they were at its first query.
+CREATE OR REPLACE FUNCTION freshet.keeps_snapshot() RETURNS boolean LANGUAGE sql STABLE
+  RETURN current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+
+DO $$
+DECLARE
+  setup jsonb   := current_setting('freshet.setup');
+  held  boolean := false;
+BEGIN
+  IF to_regproc('freshet.holds_writes') IS NOT NULL THEN
+    held := freshet.holds_writes();
+  END IF;
+  PERFORM set_config('freshet.was_dormant', freshet.dormant()::text, true), set_config('freshet.held_before', held::text, true);
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.holds_writes() RETURNS boolean LANGUAGE sql IMMUTABLE RETURN %s', setup->'interlock');
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.cache_role() RETURNS name LANGUAGE sql IMMUTABLE RETURN %L::name', setup->>'role');
+END
+$$;
+
+-- Whether this is a primary that holds writes. Timeline 1 has never been promoted.
+CREATE OR REPLACE FUNCTION freshet.unadmitted() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF pg_is_in_recovery() OR NOT freshet.holds_writes() THEN
+    RETURN false;
+  ELSIF pg_sequence_last_value('freshet.admitted') = freshet.admission() OR freshet.wal_timeline() = 1 THEN
+    RETURN false;
+  END IF;
+  RETURN NOT freshet.dormant();
+END
+$$;
+
+-- Whether a copy of this primary could acknowledge a write after its promotion, with no admission.
+CREATE OR REPLACE FUNCTION freshet.leaky() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF pg_is_in_recovery() THEN
+    RETURN false;
+  END IF;
+  RETURN pg_sequence_last_value('freshet.admitted') BETWEEN freshet.admission() + 1 AND (freshet.admission() | 0xFFFFFFFF) IS TRUE
+    OR EXISTS (SELECT FROM pg_prepared_xact() p JOIN pg_database d ON d.oid = p.dbid WHERE datname = current_database());
+END
+$$;
+
+-- Whether a keeper admits this timeline. It holds a lock to say so, since the cache's role writes nothing.
+CREATE OR REPLACE FUNCTION freshet.keeper_admits() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pg_stat_clear_snapshot();
+  RETURN EXISTS (SELECT FROM pg_locks l, pg_stat_get_activity(l.pid) a, pg_roles r, pg_database d
+    WHERE l.locktype = 'advisory' AND l.granted AND (l.classid, l.objid::bigint, l.objsubid) = (1179800394, freshet.wal_timeline(), 2)
+      AND d.datname = current_database() AND l.database = d.oid AND r.rolname = freshet.cache_role() AND pg_has_role(a.usesysid, r.oid, 'MEMBER'));
+END
+$$;
+
+-- Returns once this timeline is admitted, and records that, so that no later write needs a keeper. All writers share one
+-- deadline. With one each, those that queue for a row would wait in turn, and use up the connections that a keeper needs.
+CREATE OR REPLACE FUNCTION freshet.await_admission() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  patience CONSTANT interval := '2 s';
+  stamp    bigint;
+  deadline timestamptz;
+BEGIN
+  IF NOT freshet.holds_writes() OR current_setting('freshet.setup', true) <> '' THEN
+    RETURN;
+  END IF;
+  WHILE pg_sequence_last_value('freshet.admitted') <> freshet.admission() LOOP
+    EXIT WHEN freshet.dormant();
+    IF freshet.wal_timeline() = 1 OR freshet.keeper_admits() THEN
+      PERFORM freshet.admit();
+    ELSIF deadline IS NULL THEN
+      stamp := pg_sequence_last_value('freshet.held_since');
+      IF (stamp & 0xFFFFF) IS DISTINCT FROM (freshet.admission() % 1048573) THEN
+        stamp := setval('freshet.held_since', ((extract(epoch FROM clock_timestamp()) * 1000)::bigint << 20) | (freshet.admission() % 1048573));
+      END IF;
+      deadline := least(to_timestamp((stamp >> 20) / 1000.0), clock_timestamp()) + patience;
+    ELSIF clock_timestamp() < deadline THEN
+      PERFORM pg_sleep(0.02);
+    ELSE
+      RAISE 'this server was promoted or restored, and no Freshet node has admitted it, so it takes no write to a cached table'
+        USING ERRCODE = 'read_only_sql_transaction',
+          HINT = 'If it is the shard''s new primary, freshet status says why no node has. SELECT freshet.admit() ends this at once, but is safe only '
+            'on a side copy that no application of the cache writes to, or once the old primary has stopped for good. Otherwise the cache may serve stale rows.';
+    END IF;
+  END LOOP;
+END
+$$;
+
+-- The test of a row trigger that has only this condition.
+CREATE OR REPLACE FUNCTION freshet.passes() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF pg_sequence_last_value('freshet.admitted') <> freshet.admission() THEN
+    PERFORM freshet.await_admission();
+  END IF;
+  RETURN true;
+END
+$$;

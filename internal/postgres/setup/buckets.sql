@@ -1,0 +1,137 @@
+-- The interlock's second condition: an application writes only to the buckets that its shard has open, and
+-- a mover only to those that the shard does not own. A closed bucket is still owned, and read.
+
+CREATE OR REPLACE FUNCTION freshet.is_mover() RETURNS boolean LANGUAGE sql STABLE
+  RETURN coalesce(nullif(current_setting('freshet.mover', true), '')::boolean, false);
+
+CREATE OR REPLACE FUNCTION freshet.closed() RETURNS integer[]
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  closed varbit := freshet.owned_buckets() & ~freshet.open_buckets();
+BEGIN
+  RETURN ARRAY(SELECT b FROM generate_series(0, length(closed) - 1) b WHERE get_bit(closed, b) = 1);
+END
+$$;
+
+-- Writes the buckets into two functions, with a bit for each. A transaction may read a table as it was
+-- before a close, but reads the catalog as it is now. To replace a function locks no table.
+CREATE OR REPLACE FUNCTION freshet.compile_buckets(closed integer[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  owned text;
+  open  text;
+BEGIN
+  SELECT string_agg((o.owned IS TRUE)::integer::text, '' ORDER BY b), string_agg((o.owned IS TRUE AND c IS NULL)::integer::text, '' ORDER BY b) INTO owned, open
+  FROM freshet.shard, generate_series(0, buckets - 1) b
+    LEFT JOIN freshet.ownership o ON o.bucket = b LEFT JOIN (SELECT DISTINCT unnest(closed)) AS shut(c) ON c = b;
+  IF owned IS NOT NULL THEN
+    EXECUTE format('CREATE OR REPLACE FUNCTION freshet.owned_buckets() RETURNS varbit LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN %L::varbit', owned);
+    EXECUTE format('CREATE OR REPLACE FUNCTION freshet.open_buckets() RETURNS varbit LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN %L::varbit', open);
+  END IF;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.follow_ownership() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM freshet.compile_buckets(freshet.closed());
+  RETURN NULL;
+END
+$$;
+
+DO $$
+BEGIN
+  IF current_setting('freshet.was_dormant')::boolean THEN
+    PERFORM freshet.compile_buckets('{}');
+  ELSE
+    PERFORM freshet.compile_buckets(freshet.closed());
+  END IF;
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.ownership'::regclass AND tgname = 'follow_ownership') THEN
+    CREATE TRIGGER follow_ownership AFTER INSERT OR UPDATE OR DELETE ON freshet.ownership EXECUTE FUNCTION freshet.follow_ownership();
+    ALTER TABLE freshet.ownership ENABLE ALWAYS TRIGGER follow_ownership;
+  END IF;
+END
+$$;
+
+-- Decides on a write that a trigger's quick test did not pass, given the buckets of the row before and after it.
+CREATE OR REPLACE FUNCTION freshet.check_write(prefix text, VARIADIC buckets integer[]) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  bucket integer;
+BEGIN
+  IF pg_sequence_last_value('freshet.admitted') IS NULL THEN
+    RETURN true;
+  ELSIF freshet.passes() AND freshet.is_mover() THEN
+    -- A take waits for those who hold this lock, and those who have waited for it see the take.
+    LOCK freshet.ownership IN ROW SHARE MODE;
+  END IF;
+  FOREACH bucket IN ARRAY buckets LOOP
+    CONTINUE WHEN CASE WHEN freshet.is_mover() THEN get_bit(freshet.owned_buckets(), bucket) = 0 ELSE get_bit(freshet.open_buckets(), bucket) = 1 END;
+    EXIT WHEN freshet.dormant();
+    IF freshet.is_mover() THEN
+      RAISE 'a mover may not write to % in bucket %, which this shard owns', prefix, bucket
+        USING ERRCODE = 'FR004', HINT = 'End the copying of buckets that have been taken. For an ordinary write, run RESET freshet.mover.';
+    ELSIF get_bit(freshet.owned_buckets(), bucket) = 1 THEN
+      RAISE 'this shard takes no write to % in bucket %, which is closed for a move', prefix, bucket
+        USING ERRCODE = 'FR003', HINT = format('Retry on the bucket''s owner once it has moved. To abandon the move, run SELECT freshet.reopen(''{%s}'').', bucket);
+    END IF;
+    RAISE 'this shard takes no write to % in bucket %, which it does not own', prefix, bucket
+      USING ERRCODE = 'FR003', HINT = 'Retry on the bucket''s owner. To copy or delete rows for a move, first run SET LOCAL freshet.mover = on. '
+        'A job that passes over such rows can skip them with freshet.owns_row. If routing is wrong, correct it and run the set-up.';
+  END LOOP;
+  RETURN true;
+END
+$$;
+
+-- The function behind all four triggers. A row trigger decides in its WHEN, which queues nothing, so only TRUNCATE comes here.
+CREATE OR REPLACE FUNCTION freshet.interlock() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM freshet.await_admission();
+  IF TG_ARGV[0] LIKE '%bucket%' AND NOT freshet.dormant() THEN
+    -- An application may clear away a move's copies along with its own rows.
+    PERFORM freshet.check_write(TG_TABLE_NAME, VARIADIC ARRAY(SELECT b FROM generate_series(0, length(freshet.owned_buckets()) - 1) b
+      WHERE freshet.is_mover() OR get_bit(freshet.owned_buckets(), b) = 1));
+  END IF;
+  RETURN NULL;
+END
+$$;
+
+-- freshet.owns_row(prefix, value) says whether the shard owns the bucket of a value of a table's routing column.
+-- With it, a backfill or a retention job passes over a move's copies and leftovers.
+DO $$
+BEGIN
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.owns_row(prefix text, value anyelement) RETURNS boolean LANGUAGE plpgsql STABLE AS %L',
+    concat('BEGIN ', (
+      SELECT string_agg(format('IF prefix = %L THEN RETURN %s; END IF; ', prefix,
+        coalesce('get_bit(freshet.owned_buckets(), ' || freshet.bucket_sql(k, 'value') || ') = 1 OR pg_sequence_last_value(''freshet.admitted'') IS NULL', 'true')), '' ORDER BY prefix)
+      FROM freshet.keys k), 'RAISE ''% is not the name of a cached table'', prefix; END'));
+END
+$$;
+
+-- The transactions, prepared ones too, that may be adding rows to some tables or changing them. A migration that does so locks freshet.ownership.
+CREATE OR REPLACE FUNCTION freshet.writers(relations oid[]) RETURNS TABLE (transaction text, pid integer) LANGUAGE sql AS $$
+  SELECT DISTINCT virtualtransaction, pid FROM pg_catalog.pg_locks
+  WHERE database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()) AND pid IS DISTINCT FROM pg_backend_pid() AND granted
+    AND (mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation IN (SELECT unnest(relations))
+      OR mode = 'RowShareLock' AND relation = 'freshet.ownership'::regclass)
+$$;
+
+-- Waits for the present writers of some tables to end, and blocks nobody. One that locks a table later reads the catalog anew.
+CREATE OR REPLACE FUNCTION freshet.await_writers(relations oid[], deadline timestamptz) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  old  text[] := ARRAY(SELECT transaction FROM freshet.writers(relations));
+  pids text;
+BEGIN
+  WHILE old <> '{}' LOOP
+    IF clock_timestamp() > deadline AND pids IS NOT NULL THEN
+      RAISE 'some transactions that write to cached tables have not ended (process %); try again when they have', pids
+        USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+    PERFORM pg_sleep(0.002);
+    SELECT coalesce(array_agg(transaction), '{}'), string_agg(coalesce(pid::text, 'none: it is prepared'), ', ') INTO old, pids
+    FROM freshet.writers(relations) WHERE transaction = ANY (old);
+  END LOOP;
+END
+$$;

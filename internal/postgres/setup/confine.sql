@@ -1,0 +1,189 @@
+-- Rows can also enter a table before its triggers do, or come with a partition. These functions look for those.
+
+-- Fails if a table, or a part of it, has a row outside some buckets. The cache would report that row as absent.
+CREATE OR REPLACE FUNCTION freshet.refuse_strays(k freshet.keys, part regclass, home varbit) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+DECLARE
+  route text := format('t.%I', k.names[k.route]);
+  stray record;
+BEGIN
+  IF freshet.is_mover() OR bit_count(home) = length(home) THEN
+    RETURN;
+  END IF;
+  EXECUTE format('SELECT %s::text AS value, %s AS bucket FROM %s t WHERE get_bit($1, %2$s) = 0 LIMIT 1', route, freshet.bucket_sql(k, route), part)
+    INTO stray USING home;
+  IF stray.bucket IS NULL THEN
+    RETURN;
+  ELSIF get_bit(freshet.owned_buckets(), stray.bucket) = 1 THEN
+    RAISE '% has a row with % = %, of bucket %, which is closed for a move; try again after the move', part, quote_ident(k.names[k.route]), stray.value, stray.bucket
+      USING ERRCODE = 'FR003';
+  END IF;
+  RAISE '% has a row with % = %, which routing puts in bucket % on another shard; make routing say where the application puts its rows',
+    part, quote_ident(k.names[k.route]), stray.value, stray.bucket
+    USING ERRCODE = 'FR003', HINT = 'If the table is whole on every shard, give it reference: {from: 0}. '
+      'If a move has copied the row or left it behind, finish the move, and delete what it has left.';
+END
+$$;
+
+-- Brings the triggers up to date, in a migration's transaction. It reads what has just got them, as for a constraint.
+CREATE OR REPLACE FUNCTION freshet.mend(among oid[], at_once boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  -- The migration has locked a whole table's writers out, but not those of a table that only gains a partition.
+  most_read CONSTANT bigint := pg_size_bytes('256 MB');
+  k         freshet.keys;
+  untested  oid[];
+  filled    regclass[];
+BEGIN
+  IF freshet.dormant() OR current_setting('freshet.mending', true) = 'on' THEN
+    RETURN;
+  END IF;
+  SET LOCAL freshet.mending = on;
+  PERFORM freshet.drop_surplus_triggers(false);
+  FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE among IS NULL OR ARRAY[relation, pg_partition_root(relation)] && among LOOP
+    untested := freshet.guard(k, false, at_once);
+    CONTINUE WHEN untested = '{}' OR freshet.wants_buckets(k) IS NOT TRUE;
+    filled := ARRAY(SELECT part FROM unnest(untested) part WHERE pg_relation_size(part) > 0);
+    CONTINUE WHEN filled = '{}';
+    IF freshet.checks_rows() AND NOT freshet.keeps_snapshot()
+        AND (k.relation <> ALL (untested) OR (SELECT sum(pg_relation_size(part)) FROM unnest(filled) part) <= most_read) THEN
+      LOCK freshet.ownership IN ROW SHARE MODE; -- a move waits for this transaction
+      PERFORM freshet.refuse_strays(k, part, freshet.open_buckets()) FROM unnest(filled) part;
+    ELSE
+      PERFORM freshet.mark(prefix, false) FROM freshet.keys WHERE relation IN (SELECT freshet.tree(k.relation));
+      RAISE WARNING 'Freshet has not read the rows of %, and will refuse reads that find none there; after the commit, run CALL freshet.confine()', k.relation::regclass;
+    END IF;
+  END LOOP;
+  SET LOCAL freshet.mending = off;
+END
+$$;
+
+-- The event trigger's part for a command that makes or alters something. It holds only one that concerns a cached table.
+CREATE OR REPLACE FUNCTION freshet.follow_tables(changed oid[], tag text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF tag = 'ALTER TYPE' THEN
+    PERFORM freshet.await_admission() WHERE EXISTS (
+      WITH RECURSIVE users(class, id) AS (
+        SELECT classid, objid FROM pg_event_trigger_ddl_commands()
+        UNION
+        -- The types and tables that are made of it. A composite type's columns are those of a relation.
+        SELECT made.* FROM users, LATERAL (
+          SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (class, id) AND classid IN ('pg_type'::regclass, 'pg_class'::regclass)
+          UNION ALL
+          SELECT 'pg_type'::regclass::oid, reltype FROM pg_class WHERE (tableoid, oid) = (class, id)) made)
+      SELECT FROM users JOIN freshet.keys ON class = 'pg_class'::regclass AND relation = id);
+  ELSIF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (changed) AND tgname = ANY (freshet.trigger_names()))
+      OR EXISTS (SELECT FROM freshet.keys WHERE relation = ANY (changed)) THEN
+    PERFORM freshet.await_admission();
+    PERFORM freshet.mend(changed, true);
+  END IF;
+END
+$$;
+
+-- Holds the drop of a cached table, or of a partition, a column or a trigger of one.
+-- DROP SCHEMA freshet CASCADE has taken this function away by the time that it would be called.
+CREATE OR REPLACE FUNCTION freshet.follow_drop() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('freshet.mending', true) = 'on' OR to_regclass('freshet.admitted') IS NULL THEN
+    RETURN;
+  ELSIF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary AND CASE object_type
+      WHEN 'trigger' THEN address_names[3] = ANY (freshet.trigger_names())
+      WHEN 'table column' THEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = objid AND tgname = 'freshet_truncate') END) THEN
+    PERFORM freshet.await_admission();
+  END IF;
+END
+$$;
+
+-- The set-up's step for one table, or with no name, for what is not a cached table. It is to be committed at once.
+CREATE OR REPLACE PROCEDURE freshet.install(prefix text)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  k freshet.keys;
+BEGIN
+  LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
+  SET LOCAL freshet.mending = on;
+  SET LOCAL synchronous_commit = local; -- the locks last as long as a wait for a replica would
+  IF prefix IS NULL THEN
+    k.relation := 'freshet.ownership'::regclass;
+    PERFORM freshet.guard(k, true, false) WHERE freshet.holds_writes();
+    PERFORM freshet.drop_surplus_triggers(true);
+  END IF;
+  FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE g.prefix = install.prefix LOOP
+    IF freshet.guard(k, true, false) <> '{}' THEN
+      PERFORM freshet.mark(c.prefix, false) FROM freshet.keys c WHERE relation IN (SELECT freshet.tree(k.relation));
+    END IF;
+  END LOOP;
+END
+$$;
+
+-- Reads the tables that have the triggers but are not yet confined, and marks them. It blocks no writer.
+CREATE OR REPLACE PROCEDURE freshet.confine()
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  k freshet.keys;
+BEGIN
+  IF freshet.keeps_snapshot() THEN
+    RAISE 'call freshet.confine after BEGIN ISOLATION LEVEL READ COMMITTED' USING ERRCODE = 'invalid_transaction_state';
+  END IF;
+  LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
+  FOR k IN SELECT * FROM freshet.keys c WHERE freshet.wants_buckets(c) AND prefix || ':confined' <> ALL ((SELECT prefixes FROM freshet.shard)::text[]) LOOP
+    IF NOT EXISTS (SELECT FROM freshet.tables_to_guard() g WHERE k.relation IN (SELECT freshet.tree(g.relation))
+        AND freshet.bucket_sql(g, g.names[g.route]) = freshet.bucket_sql(k, k.names[k.route])) THEN
+      RAISE WARNING '% has the rows of another cached table, but not its routing, so reads that find no row there will be refused', k.prefix;
+    ELSIF NOT freshet.checks_rows() THEN
+      RAISE WARNING 'the rows of % were not read, so reads that find none there will be refused until you run CALL freshet.confine()', k.prefix;
+    ELSE
+      -- A writer that began under another routing may yet commit.
+      PERFORM freshet.await_writers(ARRAY(SELECT freshet.tree(k.relation)), clock_timestamp() + interval '60 s');
+      PERFORM freshet.refuse_strays(k, k.relation, freshet.owned_buckets());
+      PERFORM freshet.mark(k.prefix, true);
+    END IF;
+  END LOOP;
+END
+$$;
+
+-- The set-up's last step. Until then, nodes take a shard of an earlier format for one with no interlock.
+CREATE OR REPLACE PROCEDURE freshet.finish_setup(format integer)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  unused regprocedure;
+BEGIN
+  CALL freshet.confine();
+  UPDATE freshet.shard s SET format = finish_setup.format WHERE s.format < finish_setup.format;
+  SET LOCAL freshet.mending = on;
+  FOR unused IN SELECT oid FROM pg_proc p WHERE pronamespace = 'freshet'::regnamespace AND starts_with(proname, 'passes_')
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = p.tableoid AND refobjid = p.oid) LOOP
+    EXECUTE pg_catalog.format('DROP FUNCTION %s', unused);
+  END LOOP;
+  IF freshet.unadmitted() THEN
+    RAISE WARNING 'this server was promoted or restored, and holds writes to cached tables until a Freshet node admits it; '
+      'if it is a side copy, or the old primary has stopped for good, run SELECT freshet.admit()';
+  END IF;
+END
+$$;
+
+-- A wrong routing would stop the application's writes, so the rows are read before the triggers are made, as well as after.
+DO $$
+DECLARE
+  setup jsonb := current_setting('freshet.setup');
+  k     freshet.keys;
+BEGIN
+  FOR k IN SELECT * FROM freshet.keys WHERE names IS NOT NULL LOOP
+    IF k.route IS NULL THEN
+      RAISE 'route_by names %, which is not in the primary key of %; name one of %', k.route_by, k.relation::regclass, k.names;
+    END IF;
+    -- A lone shard serves a table whatever its buckets are, and a key of an unknown kind is never served.
+    CONTINUE WHEN (setup->'shards')::integer <= 1 OR k.method = 'whole';
+    IF k.route_by IS NULL AND cardinality(k.names) > 1 THEN
+      RAISE 'the primary key of % has several columns; set route_by to the one that selects the shard', k.relation::regclass;
+    END IF;
+    CONTINUE WHEN k.kinds[k.route] IS NULL OR NOT freshet.checks_rows();
+    PERFORM freshet.require_buckets(k);
+    IF freshet.wants_buckets(k) AND NOT freshet.confined(k.relation) THEN
+      PERFORM freshet.refuse_strays(k, k.relation, freshet.owned_buckets());
+    END IF;
+  END LOOP;
+END
+$$;

@@ -1,0 +1,234 @@
+-- The triggers that test the interlock's conditions, and what keeps them in place.
+
+-- The tables that have the second condition, and whether all that need it for a move do. A store of one shard goes without.
+DO $$
+DECLARE
+  setup   jsonb   := current_setting('freshet.setup');
+  sharded boolean := (setup->'shards')::integer > 1;
+  needing text[]  := ARRAY(SELECT t->>'prefix' FROM jsonb_array_elements(setup->'tables') t WHERE (t->'confine')::boolean);
+BEGIN
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.confines() RETURNS text[] LANGUAGE sql IMMUTABLE RETURN %L::text[]', CASE WHEN sharded THEN needing ELSE '{}' END);
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.movable() RETURNS boolean LANGUAGE sql IMMUTABLE RETURN %s', (sharded OR needing = '{}')::text);
+END
+$$;
+
+-- A table and its partitions. Unlike pg_partition_tree, it locks none.
+CREATE OR REPLACE FUNCTION freshet.tree(relation oid) RETURNS SETOF oid
+LANGUAGE plpgsql STABLE STRICT ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN NEXT relation;
+  RETURN QUERY SELECT freshet.tree(inhrelid) FROM pg_inherits
+    WHERE inhparent = relation AND (SELECT relispartition FROM pg_class WHERE oid = inhrelid);
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.trigger_names() RETURNS name[] LANGUAGE sql IMMUTABLE
+  RETURN '{freshet_delete, freshet_insert, freshet_truncate, freshet_update}'::name[];
+
+-- Whether one table or partition has all the triggers, always enabled, with an argument that is like a pattern.
+-- The argument lists the conditions that they test.
+CREATE OR REPLACE FUNCTION freshet.has_triggers(relation oid, pattern text) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT count(*) = 4 FROM pg_trigger WHERE tgrelid = relation AND tgname = ANY (freshet.trigger_names())
+    AND tgenabled = 'A' AND encode(rtrim(tgargs, '\x00'), 'escape') LIKE pattern);
+END
+$$;
+
+-- Whether a table's writes wait for an admission. Unlike the seal, this overlooks a new partition that only lacks its trigger for TRUNCATE.
+CREATE OR REPLACE FUNCTION freshet.guarded(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN freshet.holds_writes() AND NOT freshet.dormant() AND freshet.has_triggers(relation, '%timeline%') AND NOT EXISTS (
+    SELECT FROM freshet.tree(relation) part JOIN pg_trigger ON tgrelid = part AND tgname = ANY (freshet.trigger_names()) WHERE tgenabled <> 'A');
+END
+$$;
+
+-- Identifies the very triggers that hold writes until a timeline is admitted. It is zero if a write could pass them by.
+CREATE OR REPLACE FUNCTION freshet.seal() RETURNS bigint
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF NOT freshet.holds_writes() OR freshet.dormant() THEN
+    RETURN 0;
+  END IF;
+  RETURN (WITH held(relation) AS (
+      SELECT c.oid FROM freshet.keys JOIN pg_class c ON c.oid = relation WHERE relkind IN ('r', 'p') UNION SELECT 'freshet.ownership'::regclass)
+    SELECT CASE WHEN (SELECT bool_and(freshet.has_triggers(part, '%timeline%')) FROM held, freshet.tree(relation) part)
+      THEN (SELECT bit_xor(hashtextextended(concat(t.oid, ' ', t.xmin) COLLATE "C", 0)) | 1
+        FROM held JOIN pg_trigger t ON tgrelid = relation AND tgname = ANY (freshet.trigger_names()))
+      ELSE 0 END);
+END
+$$;
+
+-- Whether a table's row triggers test its routing column, as opposed to one that used to be that.
+CREATE OR REPLACE FUNCTION freshet.tests_route(k freshet.keys) RETURNS boolean LANGUAGE sql STABLE
+  RETURN EXISTS (SELECT FROM pg_trigger t
+    JOIN pg_depend ON classid = 'pg_trigger'::regclass AND objid = t.oid AND refclassid = 'pg_class'::regclass AND refobjid = tgrelid
+    JOIN pg_attribute ON attrelid = tgrelid AND attnum = refobjsubid
+    WHERE tgrelid = k.relation AND tgname = 'freshet_insert' AND attname = k.names[k.route]);
+
+-- Whether the shard takes a table's rows only in its own buckets, and had no others when that began.
+CREATE OR REPLACE FUNCTION freshet.confined(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  RETURN NOT freshet.dormant()
+    AND coalesce((SELECT bool_and(k.prefix || ':confined' = ANY (s.prefixes) AND freshet.tests_route(k))
+      FROM freshet.keys k, freshet.shard s WHERE k.relation = confined.relation AND k.prefix = ANY (freshet.confines())), false)
+    AND (SELECT bool_and(freshet.has_triggers(part, '%bucket%')) FROM freshet.tree(relation) part);
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.mark(prefix text, confined boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  mark text := prefix || ':confined';
+BEGIN
+  UPDATE freshet.shard SET prefixes = CASE WHEN confined THEN prefixes || mark ELSE array_remove(prefixes, mark) END
+  WHERE (mark = ANY (prefixes)) <> confined;
+END
+$$;
+
+-- Whether a table is to have the second condition. With another routing column than at the set-up, the
+-- routing may not be the application's, and would stop its writes. Nodes do not serve such a table.
+CREATE OR REPLACE FUNCTION freshet.wants_buckets(k freshet.keys) RETURNS boolean LANGUAGE sql STABLE
+  RETURN k.prefix = ANY (freshet.confines()) AND freshet.bucket_sql(k, 'value') IS NOT NULL
+    AND freshet.route_marks(k) && (SELECT prefixes FROM freshet.shard);
+
+-- The cached tables that get triggers of their own. One that is cached under several names, or is part of another, has just one set.
+CREATE OR REPLACE FUNCTION freshet.tables_to_guard() RETURNS SETOF freshet.keys
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT DISTINCT ON (relation) k.* FROM freshet.keys k
+  WHERE (freshet.holds_writes() OR prefix = ANY (freshet.confines())) AND (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = relation)
+    AND NOT EXISTS (SELECT FROM pg_partition_ancestors(k.relation) a JOIN freshet.keys above ON above.relation = a.relid
+      WHERE a.relid <> k.relation AND (freshet.holds_writes() OR above.prefix = ANY (freshet.confines())))
+  ORDER BY relation, prefix = ANY (freshet.confines()) DESC, prefix
+$$;
+
+-- Makes the function that tests both conditions for a table's row, given its routing column before and after a write. Returns its name.
+-- The planner turns the admission and the buckets into constants.
+CREATE OR REPLACE FUNCTION freshet.compile_test(k freshet.keys) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  test name := 'passes_' || CASE WHEN octet_length(k.prefix) <= 50 THEN k.prefix ELSE left(encode(sha256(convert_to(k.prefix, 'UTF8')), 'hex'), 51) END;
+  body text := format($body$
+BEGIN
+  IF %s get_bit(freshet.open_buckets(), %s) = 1 AND %s = %s AND NOT freshet.is_mover() THEN
+    RETURN true;
+  END IF;
+  RETURN freshet.check_write(%L, %2$s, %6$s);
+END
+$body$, CASE WHEN freshet.holds_writes() THEN 'pg_sequence_last_value(''freshet.admitted'') = freshet.admission() AND' END,
+    freshet.bucket_sql(k, '$1'), freshet.typed_sql(k, '$1'), freshet.typed_sql(k, '$2'), k.prefix, freshet.bucket_sql(k, '$2'));
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_proc WHERE proname = test AND pronamespace = 'freshet'::regnamespace AND prosrc = body) THEN
+    EXECUTE format('CREATE OR REPLACE FUNCTION freshet.%1$I(anyelement, anyelement) RETURNS boolean LANGUAGE plpgsql AS %2$L;
+      GRANT EXECUTE ON FUNCTION freshet.%1$I TO PUBLIC', test, body);
+  END IF;
+  RETURN format('freshet.%I', test);
+END
+$$;
+
+-- Locks tables against writers, but makes none wait for more than a tenth of a second at a time.
+CREATE OR REPLACE FUNCTION freshet.lock_briefly(relations oid[], mode text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10s' AS $$
+DECLARE
+  deadline timestamptz := clock_timestamp() + interval '60 s';
+  tables   regclass[]  := ARRAY(SELECT r FROM unnest(relations) WITH ORDINALITY AS given(r, n) JOIN pg_class c ON c.oid = r WHERE relkind <> 'f' ORDER BY n);
+  relation regclass;
+  attempt  timestamptz;
+BEGIN
+  -- This blocks no writer. Autovacuum gives way to it, but only after a longer wait than the one below.
+  FOREACH relation IN ARRAY tables LOOP
+    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', relation);
+  END LOOP;
+  LOOP
+    PERFORM freshet.await_writers(relations, deadline);
+    attempt := clock_timestamp() + interval '100 ms';
+    BEGIN
+      FOREACH relation IN ARRAY tables LOOP
+        PERFORM set_config('lock_timeout', greatest(1, extract(epoch FROM attempt - clock_timestamp()) * 1000)::integer::text, true);
+        EXECUTE format('LOCK ONLY %s IN %s MODE', relation, mode);
+      END LOOP;
+      RETURN;
+    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+      IF clock_timestamp() > deadline THEN
+        RAISE 'for a minute, % was never free of transactions that last over 0.1 s; run this script again at a quieter time', relation
+          USING ERRCODE = 'lock_not_available';
+      END IF;
+    END;
+    PERFORM pg_sleep(0.2 + random() * 0.3);
+  END LOOP;
+END
+$$;
+
+-- Takes the triggers off tables that are no longer to have them. Those that are briefly locked must be committed at once.
+CREATE OR REPLACE FUNCTION freshet.drop_surplus_triggers(briefly boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  surplus oid[] := ARRAY(
+    SELECT tgrelid FROM pg_trigger WHERE tgfoid = 'freshet.interlock'::regproc
+    EXCEPT SELECT freshet.tree(relation) FROM freshet.tables_to_guard() k WHERE freshet.holds_writes() OR k.names IS NULL OR freshet.wants_buckets(k)
+    EXCEPT SELECT 'freshet.ownership'::regclass WHERE freshet.holds_writes() ORDER BY 1);
+  t record;
+BEGIN
+  IF briefly AND surplus <> '{}' THEN
+    PERFORM freshet.lock_briefly(surplus, 'ACCESS EXCLUSIVE');
+  END IF;
+  FOR t IN SELECT tgname, tgrelid::regclass FROM pg_trigger WHERE tgrelid = ANY (surplus) AND tgfoid = 'freshet.interlock'::regproc AND tgparentid = 0 LOOP
+    EXECUTE format('DROP TRIGGER %I ON %s', t.tgname, t.tgrelid);
+  END LOOP;
+END
+$$;
+
+-- Gives a table and its partitions the triggers, and leaves alone what is right, since the seal goes by that.
+-- Returns those that rows could have entered untested. With at_once, none can have since this transaction disabled a trigger.
+--
+-- PostgreSQL copies row triggers to partitions, and fires them in a subscription's worker. They run after
+-- the write, to see the row that other triggers left. Each partition needs its own for TRUNCATE.
+CREATE OR REPLACE FUNCTION freshet.guard(k freshet.keys, briefly boolean, at_once boolean) RETURNS oid[]
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  buckets    boolean := freshet.wants_buckets(k) IS TRUE;
+  conditions text    := concat_ws(', ', CASE WHEN freshet.holds_writes() THEN 'timeline' END, CASE WHEN buckets THEN 'bucket' END);
+  parts      oid[]   := ARRAY(SELECT freshet.tree(k.relation));
+  present    text[]  := ARRAY(SELECT encode(rtrim(tgargs, '\x00'), 'escape') FROM pg_trigger
+    WHERE tgrelid = k.relation AND tgname = ANY (freshet.trigger_names()) AND tgname <> 'freshet_truncate');
+  test       text    := CASE WHEN buckets THEN freshet.compile_test(k) END;
+  anew       boolean;
+  lacking    oid[];
+  untested   oid[];
+  t          record;
+BEGIN
+  -- Between the drop of one primary key and the making of the next, the triggers stay as they are.
+  IF k.names IS NULL AND cardinality(present) = 3 THEN
+    conditions := present[1];
+  END IF;
+  IF conditions = '' THEN
+    RETURN parts;
+  END IF;
+  anew := present <> ARRAY[conditions, conditions, conditions] OR buckets AND NOT (freshet.tests_route(k) AND EXISTS (
+    SELECT FROM pg_trigger g JOIN pg_depend ON classid = g.tableoid AND objid = g.oid
+    WHERE tgrelid = k.relation AND tgname = 'freshet_insert' AND refclassid = 'pg_proc'::regclass AND refobjid = to_regproc(test)));
+  lacking := ARRAY(SELECT part FROM unnest(parts) part WHERE anew OR NOT freshet.has_triggers(part, conditions));
+  untested := ARRAY(SELECT part FROM unnest(lacking) part WHERE anew OR 4 > (SELECT count(*) FROM pg_trigger
+    WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND (tgenabled = 'A' OR at_once AND age(xmin) <= 0)));
+  IF briefly AND lacking <> '{}' THEN
+    PERFORM freshet.lock_briefly(parts, 'SHARE ROW EXCLUSIVE');
+  END IF;
+
+  FOR t IN SELECT * FROM (VALUES ('insert', 'NEW', 'NEW'), ('update', 'OLD', 'NEW'), ('delete', 'OLD', 'OLD')) AS v(event, before, after) WHERE anew LOOP
+    EXECUTE format('CREATE OR REPLACE TRIGGER freshet_%1$s AFTER %1$s ON %2$s FOR EACH ROW WHEN (NOT %3$s) EXECUTE FUNCTION freshet.interlock(%4$L)',
+      t.event, k.relation::regclass,
+      CASE WHEN buckets THEN format('%s(%s.%4$I, %3$s.%4$I)', test, t.before, t.after, k.names[k.route]) ELSE 'freshet.passes()' END, conditions);
+  END LOOP;
+  FOR t IN SELECT part::regclass FROM unnest(lacking) part WHERE anew OR NOT EXISTS (SELECT FROM pg_trigger
+      WHERE tgrelid = part AND tgname = 'freshet_truncate' AND encode(rtrim(tgargs, '\x00'), 'escape') = conditions) LOOP
+    EXECUTE format('CREATE OR REPLACE TRIGGER freshet_truncate BEFORE TRUNCATE ON %s EXECUTE FUNCTION freshet.interlock(%L)', t.part, conditions);
+  END LOOP;
+  FOR t IN SELECT tgrelid::regclass, string_agg('ENABLE ALWAYS TRIGGER ' || tgname, ', ') AS commands FROM pg_trigger
+      WHERE tgrelid = ANY (lacking) AND tgname = ANY (freshet.trigger_names()) AND tgenabled <> 'A' GROUP BY 1 LOOP
+    EXECUTE format('ALTER TABLE ONLY %s %s', t.tgrelid, t.commands);
+  END LOOP;
+  RETURN untested;
+END
+$$;
