@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"errors"
+	"maps"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
@@ -40,7 +42,7 @@ func TestAReadShowsEveryEarlierRecord(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.join("a"), w.join("b")
 	w.settle(a, b)
-	changes := b.Changes()
+	changes, before := b.Changes(), b.View()
 	for i := range 200 {
 		want := name(t, a, 0, i%2)
 		view, err := confirmed(b)
@@ -48,8 +50,8 @@ func TestAReadShowsEveryEarlierRecord(t *testing.T) {
 			t.Fatalf("read %+v after %+v was written", view.Records[0], want)
 		}
 	}
-	if b.Changes() > changes+10 {
-		t.Errorf("records made %d editions", b.Changes()-changes)
+	if editions, views := b.Changes()-changes, b.View().announced-before.announced; editions > 10 || views > 100 {
+		t.Errorf("records made %d editions, and the node had to follow a view after %d", editions, views)
 	}
 }
 
@@ -130,4 +132,25 @@ func TestAnOlderRecordIsNeverBelieved(t *testing.T) {
 	_, err = w.client.Put(t.Context(), key, string(put(key, beginLine(protocol.Record{Count: 1, Server: "a:5432"})).value))
 	must(t, err)
 	awaitRecord(t, a, want.Doubt())
+}
+
+func TestAFormerListStaysWhileAKeeperLingersWithIt(t *testing.T) {
+	w := newWorld(t)
+	a := w.joinWith("a", w.addr(), file("xy", 1))
+	w.settle(a)
+	must(t, a.MarkOut(t.Context(), 0, "y", true))
+	a.Linger(true)
+	followed := a.View()
+	name(t, a, 0, 0) // which must not keep the node from saying what it follows
+	a.Following(followed)
+	eventually(t, "the list would have been forgotten", func() (calm bool) {
+		a.agent.mu.Lock()
+		defer a.agent.mu.Unlock()
+		if len(a.View().FormerLists) == 0 {
+			t.Fatal("it is forgotten")
+		}
+		return slices.ContainsFunc(slices.Collect(maps.Values(a.agent.calm)), func(rounds int) bool { return rounds > settleAfter })
+	})
+	a.Linger(false)
+	eventually(t, "it is forgotten", func() bool { return len(a.View().FormerLists) == 0 })
 }

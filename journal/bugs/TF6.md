@@ -17,14 +17,15 @@ waits 5 s, in which running nodes put their records back.
 Telling the two apart by the cluster's age was rejected, since a rollout in the first minute would have stopped reads.
 
 A file that is written anew at each start has a late date, and is then just what a first rollout brings. So where reads are wrong at once if the file is right, the date no longer matters:
-it has another relation, or lists a server that answers as a primary and is none of the founder's. A member that is not yet promoted is an unlisted standby, which the keepers watch.
+it has another relation, or lists a server that answers as a primary and is none of the founder's. A member that is not yet promoted is an unlisted standby, which is never admitted.
 Publishing the union of both files at once was rejected, since it would put two primaries into a shard whose `url` moves.
 A date now counts only if it is a second before the founding. File systems' clocks are coarse, and `TestARoutingCanBeRolledBackAsTheRefusalsAdvise` once failed in the way that a file dated too early gives.
 
 A snapshot could also bring back a mark that had been withdrawn. No record can show that, but etcd starts every lease's time afresh when it gets a leader. The nodes
 keep two leases that were granted 3 s apart (`cluster/vigil.go`). A starting node that finds them level, with no running node to replace them, refuses until each mark is repeated or withdrawn.
 The raft term was rejected, since `etcdutl snapshot restore` starts it again. Dropping the marks was too, since one may keep a corrupt replica out.
-A mark that comes before the first pair is written together with a broken pair, so no snapshot has it without one. This has not been tried with etcd's option to persist leases' checkpoints.
+A mark that comes before the first pair is written together with a broken pair, so no snapshot has it without one. With etcd's lease checkpoints, a copy that was taken between the two leases' checkpoints kept a gap of 300 s, passed for unbroken, and gave a stale strict read. Only a gap of 2 to 5 s counts now.
+The same leases also guard [the shards' records](../record.md).
 
 Still open: a snapshot from a release that kept no leases can bring back a withdrawn mark. It has just the records that the upgrade found, and an upgrade stops all nodes too.
 We tried doubting every mark that has no pair, by taking that exception out of `checkVigil`. The upgrade's own first start then refused all reads until the mark was repeated.

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 func TestStatusShowsWhatWouldHoldUpAFailover(t *testing.T) {
@@ -30,5 +32,17 @@ func TestStatusShowsWhatWouldHoldUpAFailover(t *testing.T) {
 	must(t, c.Order(t.Context(), 0, "s0m1"))
 	if shard := f.status().Shards[0]; shard.Admission.label() != "s0m1(ordered)" || shard.Health() != Fresh {
 		t.Errorf("after the operator's word: %+v", shard)
+	}
+}
+
+func TestStatusSaysOnceThatNodesCannotReachEtcd(t *testing.T) {
+	var replies []Reply[Status]
+	for i := range 7 {
+		replies = append(replies, Reply[Status]{Value: &Status{Node: placement.NodeID(fmt.Sprint("n", i)), Etcd: EtcdUnreachable}})
+	}
+	var text strings.Builder
+	must(t, PrintStatus(&text, replies))
+	if got := text.String(); strings.Count(got, "admit no new primary") != 1 || !strings.Contains(got, "n4 and 2 more: ") {
+		t.Error(got)
 	}
 }

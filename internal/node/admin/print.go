@@ -53,7 +53,7 @@ func PrintStatus(w io.Writer, replies []Reply[Status]) error {
 			formatRate(s.Rates.Reads), s.Rates.HitRate(), formatRate(s.Rates.Refusals),
 			formatRate(s.Rates.Spent)+" of "+humanize.Comma(int64(s.Limit)), cmp.Or(string(s.Guard), "none"), s.Admission.label(), strings.Join(members, " "), s.Buckets.String())
 	}
-	findings = slices.Concat(shardFindings(shards), refusalFindings(total, refusals), findings)
+	findings = slices.Concat(shardFindings(shards), refusalFindings(total, refusals), gathered(findings))
 	if len(answered) > 0 {
 		findings = append(findings, answered[0].bypassFindings()...)
 	}
@@ -65,6 +65,29 @@ func PrintStatus(w io.Writer, replies []Reply[Status]) error {
 		row("! " + oneLine(finding.String()))
 	}
 	return table.Flush()
+}
+
+// mostSubjects keeps a problem of every node to one line.
+const mostSubjects = 5
+
+// gathered names a problem that several nodes have only once.
+func gathered(findings []Finding) (distinct []Finding) {
+	having := map[Finding][]string{}
+	for _, f := range findings {
+		subject := f.Subject
+		f.Subject = ""
+		if having[f] = append(having[f], subject); len(having[f]) == 1 {
+			distinct = append(distinct, f)
+		}
+	}
+	for i, f := range distinct {
+		subjects := having[f]
+		distinct[i].Subject = strings.Join(subjects[:min(len(subjects), mostSubjects)], ", ")
+		if more := len(subjects) - mostSubjects; more > 0 {
+			distinct[i].Subject += fmt.Sprintf(" and %d more", more)
+		}
+	}
+	return distinct
 }
 
 func (m MemberStatus) label() string {
