@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -33,10 +35,10 @@ func revisionRow(id int, rev int64) string {
 
 // step makes the next revision. Its SQL fails unless the shard has the last one.
 func (w *steadyWriter) step() string {
-	switch rev := w.rev.Load(); {
-	case rev%5 == 0:
+	switch rev := w.rev.Load(); rev % 5 {
+	case 0:
 		return fmt.Sprintf("INSERT INTO trips VALUES (%d, %d)", w.id, rev+1)
-	case rev%5 == 4:
+	case 4:
 		return fmt.Sprintf("WITH w AS (DELETE FROM trips WHERE id = %d AND rev = %d RETURNING 1) SELECT 1 / count(*) FROM w", w.id, rev)
 	default:
 		return fmt.Sprintf("WITH w AS (UPDATE trips SET rev = rev + 1 WHERE id = %d AND rev = %d RETURNING 1) SELECT 1 / count(*) FROM w", w.id, rev)
@@ -63,7 +65,7 @@ func (w *steadyWriter) run(c *tier, stop context.Context) error {
 		for _, read := range []reader{session.Get, c.client.GetStrict} {
 			row, err := read(ctx, key)
 			if !freshet.Retryable(err) && (err != nil || string(row) != want) {
-				return fmt.Errorf("%s gives %q, %v; want %q", key, row, err, want)
+				return fmt.Errorf("%s gives %q, not %q: %w", key, row, want, cmp.Or(err, errors.New("a wrong row")))
 			}
 		}
 	}

@@ -108,7 +108,7 @@ func (c *tier) setupSQL(shard int) string {
 
 func (c *tier) setUp(s *shard) {
 	c.Helper()
-	s.exec("SET freshet.check_rows = off; " + c.setupSQL(s.number)) // tripsSchema puts every row on every shard
+	s.exec("SET freshet.mover = on; " + c.setupSQL(s.number)) // tripsSchema puts every row on every shard
 }
 
 func (c *tier) startEtcd() string {

@@ -124,7 +124,8 @@ func (r *run) cutStreams() error {
 
 // updateInBulk changes the status of the rows with the lowest ids, or of all if there are fewer.
 func (r *run) updateInBulk(sh *shard) error {
-	const update = "UPDATE " + Table + " SET status = $1 WHERE id IN (SELECT id FROM " + Table + " ORDER BY id LIMIT $2)"
+	const update = "UPDATE " + Table + " SET status = $1 WHERE id IN (SELECT id FROM " + Table +
+		" WHERE freshet.owns_row('" + Table + "', id) ORDER BY id LIMIT $2)" // A move's copies are not the application's.
 	return sh.withConn(r.life, func(ctx context.Context, conn *pgx.Conn) error {
 		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 			tag, err := tx.Exec(ctx, update, fmt.Sprintf("bulk-%d", r.began.UnixMilli()), r.Rows)

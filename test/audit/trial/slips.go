@@ -43,6 +43,8 @@ func (r *run) slipInMoves(ctx context.Context) error {
 		r.slip(ctx, "a take with no release", 0, "SELECT freshet.take('{1}', 3)"),
 		r.slip(ctx, "a take with the receipt of other buckets", 0, fmt.Sprintf("SELECT freshet.take('{1}', %s)", released)),
 		r.slip(ctx, "a take of what it had released", 0, fmt.Sprintf("SELECT freshet.take('%s', %s)", moved, released)),
+		r.slip(ctx, "a write of another shard's key", 0, "INSERT INTO trips (id, rev, status, body) VALUES (-1, 0, '', '')"),
+		r.recorder.Exec(ctx, 1, "SELECT freshet.close('{3}')"),
 		r.recorder.Query(ctx, 1, "SELECT freshet.release('{3}')::text", &uncopied),
 		r.slip(ctx, "a take of rows that were never copied", 0, fmt.Sprintf("SELECT freshet.take('{3}', %s)", uncopied)),
 		r.recorder.Exec(ctx, 1, "SELECT freshet.seize('{3}')"),
