@@ -58,5 +58,5 @@ A table that is whole on every shard has no owner for its rows. Three ways to ro
 | **A bucket number that no shard claims, counted down from 65,535** | Only the routes and the fill know of it. A store with such a table cannot use those last few buckets. |
 
 ## What went
-The code in `cache`, `follow`, `origin`, `changes` and `doctor` that looked for rows was 841 lines in whole files, and about 190 came in its place. A node no longer copies the key of every write, or hashes
+The code in `cache`, `follow`, `origin`, `changes` and `doctor` that looked for rows was 855 lines in whole files, and about 190 came in its place. A node no longer copies the key of every write, or hashes
 every deleted one, in a store of several shards. A transaction that is too large to list no longer carries a sample of its keys.
