@@ -119,7 +119,7 @@ func (l *Ledger) heeded(i int) bool {
 // named, as when it was split off on purpose, so its history is not the shard's until then or until a replica follows it.
 func (l *Ledger) Unadmitted(i int) bool {
 	r, m := &l.record, &l.members[i]
-	if !m.Primary || !m.Interlock.Closed || r.History.System == 0 || r.Doubted || l.servers[i] == r.Server {
+	if !m.Primary || !m.Interlock.Closed || l.servers[i] == r.Server || !l.Sealed() {
 		return false
 	}
 	followed := m.History.Equal(l.history) && !l.history.Equal(r.History)
