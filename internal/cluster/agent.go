@@ -65,7 +65,7 @@ type agent struct {
 	// overdue counts those for which it could have been removed.
 	overdue map[placement.NodeID]int
 	// ownChores concern this node's records, and sharedChores are any node's to do.
-	ownChores, sharedChores chores
+	ownChores, sharedChores Chores
 	// calm counts the renewals in a row that found every node in touch, by the revision of a key in formerDir.
 	calm map[int64]int
 	// harmless does the same for straysKey.
@@ -141,17 +141,17 @@ func (a *agent) upkeep(ctx context.Context, due *renewal) error {
 	}
 	if due != nil {
 		if err := a.replaceIfLapsed(ctx, *due); err != nil {
-			a.ownChores, a.sharedChores = chores{}, chores{} // they have no cause to wait once etcd is back
+			a.ownChores, a.sharedChores = Chores{}, Chores{} // they have no cause to wait once etcd is back
 			return err
 		}
 	}
-	if err := a.ownChores.run(ctx, a.putBackIfBehind, a.defendName, a.reviewStrays, a.publishRecord, a.announce); err != nil || due == nil {
+	if err := a.ownChores.Run(ctx, a.putBackIfBehind, a.defendName, a.reviewStrays, a.publishRecord, a.announce); err != nil || due == nil {
 		return err
 	}
 	if a.loads.Load() >= due.loadsDue {
 		a.confirmed.Store(int64(due.began))
 	}
-	return a.sharedChores.run(ctx, a.evict, a.settle, a.forgetStrays, a.forgetNames)
+	return a.sharedChores.Run(ctx, a.evict, a.settle, a.forgetStrays, a.forgetNames)
 }
 
 func (a *agent) putBackIfBehind(ctx context.Context) error {

@@ -113,12 +113,12 @@ func TestAnyNumberOfNodesCanBeSaidToHaveStopped(t *testing.T) {
 
 func TestChoresThatKeepFailingAreTriedLessAndLessOften(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var c chores
+		var c Chores
 		tries, outcome := 0, context.DeadlineExceeded
 		rounds := func(count int) int {
 			tries = 0
 			for range count {
-				if err := c.run(t.Context(), func(context.Context) error { tries++; return outcome }); err == nil && outcome != nil {
+				if err := c.Run(t.Context(), func(context.Context) error { tries++; return outcome }); err == nil && outcome != nil {
 					t.Fatal("a round that was sat out hid the failure")
 				}
 				time.Sleep(renewEvery)

@@ -30,15 +30,15 @@ func isFailure(err error) bool {
 	return err != nil && !errors.Is(err, errRaced) && !errors.Is(err, errBehind)
 }
 
-// chores are steps that are due every round, and sit out more and more rounds while they fail.
-type chores struct {
+// Chores are steps that are due every round, and sit out more and more rounds while they fail.
+type Chores struct {
 	retries
 	failure   error
 	notBefore time.Time
 }
 
-// run stops at the first step that returns an error. While it sits out, it repeats the last failure.
-func (c *chores) run(ctx context.Context, steps ...func(context.Context) error) (err error) {
+// Run stops at the first step that returns an error. While it sits out, it repeats the last failure.
+func (c *Chores) Run(ctx context.Context, steps ...func(context.Context) error) (err error) {
 	if time.Now().Before(c.notBefore) {
 		return c.failure
 	}
@@ -48,7 +48,7 @@ func (c *chores) run(ctx context.Context, steps ...func(context.Context) error) 
 	if isFailure(err) {
 		c.failure, c.notBefore = err, time.Now().Add(c.next())
 	} else {
-		*c = chores{}
+		*c = Chores{}
 	}
 	return err
 }

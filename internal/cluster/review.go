@@ -53,10 +53,17 @@ func (c *Cluster) noteReign() {
 // review keeps the record of this node's file true. It is apart from maintain, since it waits for the disk and the store.
 func (a *agent) review(ctx context.Context) {
 	c, tick := a.cluster, time.Tick(renewEvery)
+	var offers Chores
+	offerAgain := func(ctx context.Context) error { return c.reviewFile(ctx, true) }
 	for due := false; ; {
 		updated := a.state.read(func(*records) {})
 		if a.connected.Load() {
-			err := c.reviewFile(ctx, due)
+			var err error
+			if due {
+				err = offers.Run(ctx, offerAgain)
+			} else {
+				err = c.reviewFile(ctx, false)
+			}
 			switch {
 			case errors.Is(err, ErrInvalid), errors.Is(err, ErrUnsettled):
 				if c.obstacle.Swap(&err) == nil {

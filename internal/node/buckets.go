@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 )
@@ -38,9 +39,10 @@ func without(buckets, others keyspace.Buckets) keyspace.Buckets {
 func (n *node) shareOwners() (stop func()) {
 	record := n.cluster.OwnersRecord()
 	n.cache.Recall(record.Read())
+	var adding cluster.Chores
 	return repeat(choreTick, func(ctx context.Context) {
 		if seen := n.cache.Recall(record.Read()); n.cluster.Connected() {
-			_ = record.Add(ctx, seen) // the next round tries again
+			_ = adding.Run(ctx, func(ctx context.Context) error { return record.Add(ctx, seen) }) // a later round tries again
 		}
 	})
 }
