@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+)
+
+func TestASmartShutdownEndsBesideHealthyNodes(t *testing.T) {
+	variants(t, bothSources, func(t *testing.T, l layout) {
+		c := deploy(t, l)
+		s := c.shards[0]
+		m, id := s.Members[len(s.Members)-1], 0
+		s.set(m, "fsync", "off") // the server's own work at shutdown is not the tier's doing
+		eventually(t, func() error {
+			id++
+			c.reads(c.client.Get, tripKey(id), tripRow(id, 0))
+			return complain(hasFillSession(t, m), "%s has had no fill", m.Name)
+		})
+		pid, began := m.PID(), time.Now()
+		check(t, syscall.Kill(pid, syscall.SIGTERM))
+		eventually(t, func() error { return complain(m.PID() == 0, "%s still runs", m.Name) })
+		if took := time.Since(began); took > 10*time.Second {
+			t.Errorf("the shutdown took %s", took)
+		}
+	})
+}
+
+func hasFillSession(t *testing.T, m *pgshard.Member) bool {
+	return pgtest.Value[bool](t, m, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name LIKE 'freshet:%:fill')")
+}
+
+func TestMissesGoToThePrimaryWhileTheReplicasPoolersAreDown(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, quorum)
+	s := c.shards[0]
+	for i := 1; i < len(s.listed); i++ {
+		s.listed[i].fillURL = pgshard.TierURLAt(c.freeAddr())
+	}
+	c.start(quorum.nodes)
+	for id := range 50 {
+		c.reads(c.client.Get, tripKey(id), tripRow(id, 0))
+	}
+}
