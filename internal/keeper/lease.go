@@ -156,6 +156,10 @@ func (k *Keeper) fillSource(now clock.Instant, d *demand, table string) (member 
 		if protocol.Member(i+1) == d.besides {
 			score = score.Add(-2 * time.Second)
 		}
+		// First attempts find out whether an obstacle has gone. Later ones would take turns on two replicas that fail.
+		if d.attempts > 0 && k.locked.obstructs(table, i) {
+			score = score.Add(-4 * time.Second)
+		}
 		if member < 0 || score.Sub(bestScore) > evenLag {
 			member, basis, bestScore = i, reached, score
 		}

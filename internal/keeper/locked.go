@@ -38,6 +38,11 @@ func (ls lockedTables) has(table string) bool {
 	return slices.ContainsFunc(ls, func(l lockedTable) bool { return l.name == table && l.byLock })
 }
 
+// obstructs reports whether the last fill of a table on a member met an origin.Obstacle.
+func (ls lockedTables) obstructs(table string, member int) bool {
+	return slices.ContainsFunc(ls, func(l lockedTable) bool { return l.covers(table, member) && !l.byLock })
+}
+
 // bars reports whether a member should get no fill of a table now.
 func (ls lockedTables) bars(now clock.Instant, table string, member int) bool {
 	return slices.ContainsFunc(ls, func(l lockedTable) bool { return l.covers(table, member) && now < l.retryAt })
@@ -81,4 +86,25 @@ func (ls lockedTables) due(now clock.Instant, wakeAt func(clock.Instant)) (due b
 		}
 	}
 	return due
+}
+
+// obstacleMemory is how long an obstacle counts after its last try. A table may never be read again.
+const obstacleMemory = 10 * time.Second
+
+// obstructed reports whether fills have lately met an origin.Obstacle on a member.
+func (ls lockedTables) obstructed(now clock.Instant, member int) bool {
+	return slices.ContainsFunc(ls, func(l lockedTable) bool {
+		return l.member == member && !l.byLock && now.Sub(l.retryAt) < obstacleMemory
+	})
+}
+
+// replicasFailFills reports whether some replica has an obstacle, and no other could take its fills.
+func (k *Keeper) replicasFailFills(now clock.Instant) bool {
+	obstructed := func(now clock.Instant, member int) bool {
+		return !k.ledger.IsPrimary(member) && k.locked.obstructed(now, member)
+	}
+	usable := func(now clock.Instant, member int) bool {
+		return k.replicaCurrent(now, member) && !obstructed(now, member)
+	}
+	return k.anyReplica(now, obstructed) && !k.anyReplica(now, usable)
 }

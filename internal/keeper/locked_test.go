@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // A node that runs late fails some fills before they can meet the lock.
@@ -42,6 +43,30 @@ func TestAFillThatFailsForBeingLateDoesNotShowThatALockHasGone(t *testing.T) {
 		d.pass(shortestLockPause)
 		if granted := d.leases.granted - before; (granted > 1) != c.gone {
 			t.Errorf("%s, and %d more fills are granted", name, granted)
+		}
+	}
+}
+
+func TestAMissThatTwoReplicasHaveFailedGoesToThePrimary(t *testing.T) {
+	for _, obstacle := range []origin.Obstacle{origin.TableFails, origin.MemberFails} {
+		d := &distant{script: newScript(config.AcksQuorum, "a", "b", "c")}
+		d.Keeper = New(d.now, d.config, 1, d)
+		catalog := tripsIn(1)
+		for i := range d.samples {
+			d.samples[i].Locked, d.samples[i].Catalog, d.samples[i].Shown = origin.Locks{true, true}, catalog, map[string]wal.LSN{"trips": 100}
+		}
+		d.pass(5 * time.Second)
+		d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:1", Wait: time.Second}})
+		d.Step(d.now)
+		for attempt := range 2 {
+			if len(d.lives) != attempt+1 || d.last.Primary {
+				t.Fatalf("after %d failures there are %d leases, the last %+v", attempt, len(d.lives), d.last)
+			}
+			d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Failed, Obstacle: obstacle})
+			d.pass(4 * shortestLockPause)
+		}
+		if !d.last.Primary || !d.asksForShown(d.now, 0) {
+			t.Errorf("the third lease is %+v, and the primary's locks are looked at: %t", d.last, d.asksForShown(d.now, 0))
 		}
 	}
 }

@@ -31,7 +31,8 @@ func (k *Keeper) asksForShown(now clock.Instant, member int) bool {
 	if len(k.probes.members) == 1 {
 		return k.probes.leftovers.open || k.probes.leftovers.growing
 	}
-	return k.ledger.IsPrimary(member) && k.stream.state != open && !k.anyReplica(now, k.replicaCurrent)
+	streamless := k.stream.state != open && !k.anyReplica(now, k.replicaCurrent)
+	return k.ledger.IsPrimary(member) && (streamless || k.replicasFailFills(now))
 }
 
 // replicaLinger is how long another keeper may go on reading a removed replica, once every node has known of the removal for

@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"context"
+	"net"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 )
 
 func TestASmartShutdownEndsBesideHealthyNodes(t *testing.T) {
@@ -20,8 +24,8 @@ func TestASmartShutdownEndsBesideHealthyNodes(t *testing.T) {
 			c.reads(c.client.Get, tripKey(id), tripRow(id, 0))
 			return complain(hasFillSession(t, m), "%s has had no fill", m.Name)
 		})
-		pid, began := m.PID(), time.Now()
-		check(t, syscall.Kill(pid, syscall.SIGTERM))
+		began := time.Now()
+		check(t, syscall.Kill(m.PID(), syscall.SIGTERM))
 		eventually(t, func() error { return complain(m.PID() == 0, "%s still runs", m.Name) })
 		if took := time.Since(began); took > 10*time.Second {
 			t.Errorf("the shutdown took %s", took)
@@ -37,11 +41,23 @@ func TestMissesGoToThePrimaryWhileTheReplicasPoolersAreDown(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, quorum)
 	s := c.shards[0]
+	var poolers []func()
 	for i := 1; i < len(s.listed); i++ {
-		s.listed[i].fillURL = pgshard.TierURLAt(c.freeAddr())
+		pooler, err := relay.Listen(c.freeAddr(), func(context.Context, net.Conn, func()) (relay.Route, error) {
+			return relay.Route{Upstream: s.Members[i].Addr}, nil
+		})
+		check(t, err)
+		stop := sync.OnceFunc(pooler.Close)
+		t.Cleanup(stop)
+		s.listed[i].fillURL, poolers = pgshard.TierURLAt(pooler.Addr()), append(poolers, stop)
 	}
 	c.start(quorum.nodes)
+	c.warm(tripKey(999))
+	for _, stop := range poolers {
+		stop()
+	}
 	for id := range 50 {
-		c.reads(c.client.Get, tripKey(id), tripRow(id, 0))
+		s.setRev(id, 1)
+		c.reads(c.client.Get, tripKey(id+100), tripRow(id+100, 0))
 	}
 }
