@@ -25,8 +25,9 @@ const (
 	handover = lockTerm + permitLife + 40*time.Millisecond
 	// lockRetry spaces out the attempts on a lock, which the other keeper usually has.
 	lockRetry = 100 * time.Millisecond
-	// busyFor is how long nodes spread their wants over both guards once one has had to wait.
-	busyFor = 2 * time.Second
+	// Once a want has had to wait, nodes spread theirs over both guards: briefly at first, and up to busyFor if that
+	// recurs. A lone burst, as when nodes turn from a keeper that stalls, must not send half of them back there for long.
+	brieflyBusy, busyFor = 200 * time.Millisecond, 2 * time.Second
 
 	// Two keepers can each get some of the members' locks, and neither enough. After shortPatience they let
 	// go, and the lower one ranks the longer it stays away.
@@ -45,8 +46,8 @@ type guard struct {
 	// holding says that some share that is worth a read is held.
 	holding bool
 	budget  protocol.Budget
-	// busyUntil follows the last time that a want waited for a permit.
-	busyUntil clock.Instant
+	// Wants have had to wait for permits now and then from busySince on, and busyUntil follows the last time.
+	busySince, busyUntil clock.Instant
 	// retryAt is when each member is next asked for the locks that are not held.
 	retryAt   []clock.Instant
 	connected bool
@@ -239,11 +240,18 @@ func (k *Keeper) payer(now clock.Instant) *share {
 	}
 	for i := range g.shares {
 		if s := &g.shares[i]; s.spending {
-			g.busyUntil = now.Add(busyFor)
+			g.noteWait(now)
 			k.wakeAt(now.Add(max(time.Millisecond, s.wait(now))))
 		}
 	}
 	return nil
+}
+
+func (g *guard) noteWait(now clock.Instant) {
+	if now.Sub(g.busyUntil) > busyFor {
+		g.busySince = now
+	}
+	g.busyUntil = now.Add(min(busyFor, brieflyBusy+2*now.Sub(g.busySince)))
 }
 
 // offerShare has a keeper that holds both shares let one go for a moment, so that the other keeper can take it.
