@@ -1,5 +1,6 @@
 -- The facts themselves, and details that cannot change unless a fact does.
 SELECT kind, hash, body FROM facts
+{{interlock}}
 UNION ALL
 SELECT 'keys', 0, to_json(f) FROM (
   SELECT oid, ARRAY(SELECT json_build_object('name', k.attname,

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -19,18 +20,19 @@ var detailsSQL string
 // facts is one snapshot of the catalogs. Its fields follow facts.sql and details.sql.
 type facts struct {
 	hash uint64
-	// These are the parts of hash that are due to a configured table's relations and columns,
+	// These are the parts of hash that are due to a configured table's relations, columns and triggers,
 	// to a relation's place in the publication, and to a type. The rest concerns every table.
 	ofConfig            map[int]uint64
 	ofPublished, ofType map[oid]uint64
 
-	relations []relationFact
-	columns   []columnFact
-	published map[oid]publishedFact
-	keys      map[oid]keyFact
-	used      map[oid]usedFact
-	types     map[oid]typeFact
-	database  databaseFact
+	relations  []relationFact
+	columns    []columnFact
+	published  map[oid]publishedFact
+	keys       map[oid]keyFact
+	used       map[oid]usedFact
+	types      map[oid]typeFact
+	interlocks map[int]interlockFact
+	database   databaseFact
 	// shard is zero until the set-up SQL has run.
 	shard shardRow
 }
@@ -143,22 +145,47 @@ type shardRow struct {
 	Buckets int
 	// Prefixes holds each table's setup.Signature.
 	Prefixes []string
+	// Excused says that the file has interlock: off for the shard.
+	Excused bool
 }
 
 func readFacts(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*facts, error) {
+	interlocked, err := HasInterlock(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	if interlocked {
+		return queryFacts(ctx, conn, spec, interlockDetail)
+	}
+	f, err := queryFacts(ctx, conn, spec, "")
+	if err != nil || f.shard.Format < InterlockFormat {
+		return f, err
+	}
+	// The set-up may have been renewed between the two queries.
+	if interlocked, err = HasInterlock(ctx, conn); !interlocked {
+		return f, err
+	}
+	return queryFacts(ctx, conn, spec, interlockDetail)
+}
+
+func queryFacts(ctx context.Context, conn *pgconn.PgConn, spec config.Spec, interlock string) (*facts, error) {
+	details := func(interlock string) string {
+		return strings.Replace(withCurrencies(detailsSQL), "{{interlock}}", interlock, 1)
+	}
 	// The planner expects recursion to yield many rows, and would spend longer compiling than running.
 	const preamble = `SELECT WHERE set_config('freshet.currency', current_setting('lc_monetary'), true) IS NULL;
 SET LOCAL jit = off; SET LOCAL lc_monetary = 'C';
 `
-	rows, err := postgres.Query(ctx, conn, preamble+factsQuery(spec, shardFact)+withCurrencies(detailsSQL))
+	rows, err := postgres.Query(ctx, conn, preamble+factsQuery(spec, shardFact(spec))+details(interlock))
 	if NotSetUp(err) {
-		rows, err = postgres.Query(ctx, conn, preamble+factsQuery(spec, "")+withCurrencies(detailsSQL))
+		rows, err = postgres.Query(ctx, conn, preamble+factsQuery(spec, "")+details(""))
 	}
 	if err != nil {
 		return nil, err
 	}
 	f := &facts{ofConfig: map[int]uint64{}, ofPublished: map[oid]uint64{}, ofType: map[oid]uint64{},
-		published: map[oid]publishedFact{}, keys: map[oid]keyFact{}, used: map[oid]usedFact{}, types: map[oid]typeFact{}}
+		published: map[oid]publishedFact{}, keys: map[oid]keyFact{}, used: map[oid]usedFact{}, types: map[oid]typeFact{},
+		interlocks: map[int]interlockFact{}}
 	for _, values := range rows {
 		hash, err := strconv.ParseInt(values[1], 10, 64)
 		if err == nil {
@@ -182,6 +209,11 @@ func (f *facts) add(kind string, hash uint64, body []byte) (err error) {
 		column := decode[columnFact](body, &err)
 		f.columns = append(f.columns, column)
 		f.ofConfig[column.Config] ^= hash
+	case "triggers":
+		f.ofConfig[decode[struct{ Config int }](body, &err).Config] ^= hash
+	case "interlock":
+		interlock := decode[interlockFact](body, &err)
+		f.interlocks[interlock.Config] = interlock
 	case "published":
 		published := decode[publishedFact](body, &err)
 		f.published[published.Relation], f.ofPublished[published.Relation] = published, hash

@@ -1,5 +1,5 @@
 -- Everything in the catalogs that decides what a cached row is, or whether its changes are
--- streamed. Each row's xmin is included, so that a change which was undone still shows.
+-- streamed or held. Each row's xmin is included, so that a change which was undone still shows.
 -- OFFSET 0 keeps each lookup a nested loop over an index.
 WITH RECURSIVE
   tree(config, wanted, oid, link) AS (
@@ -48,6 +48,11 @@ WITH RECURSIVE
     SELECT 'relations', hash_record_extended(f, 0), to_json(f), NULL::bigint FROM relations f
     UNION ALL
     SELECT 'columns', hash_record_extended(f, 0), to_json(f), NULL FROM columns f
+    UNION ALL
+    SELECT 'triggers', hash_record_extended(f, 0), to_json(f), NULL FROM (
+      SELECT config, bit_xor(hash_record_extended(t, 0)) AS triggers
+      FROM relations r, LATERAL (SELECT oid, xmin FROM pg_trigger WHERE tgrelid = r.oid AND starts_with(tgname, 'freshet_') OFFSET 0) t
+      GROUP BY config) f
     UNION ALL
     SELECT 'used', hash_record_extended(f, 0), to_json(f), NULL FROM (
       SELECT oid,

@@ -24,7 +24,7 @@ func Load(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*origin.C
 	for i, configured := range spec.Tables {
 		described := origin.Table{Table: keyspace.Table{Name: configured.Name, Routing: spec.RoutingOf(configured)}}
 		tree := f.tree(i)
-		described.Others = f.others(i, tree)
+		described.Others, described.Confined = f.others(i, tree), f.interlocks[i].Confined
 		if t, err := f.table(spec, i, tree); err != nil {
 			described.Problem = err.Error()
 			for _, r := range tree {

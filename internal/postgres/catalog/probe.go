@@ -31,11 +31,6 @@ import (
 //go:embed facts.sql
 var factsSQL string
 
-// shardFact is the one fact that cannot be asked for before the set-up SQL has run.
-const shardFact = `UNION ALL
-    SELECT 'shard', hash_record_extended(f, 0), to_json(f), epoch
-    FROM freshet.shard s, LATERAL (SELECT s.tableoid, id, format, buckets, prefixes) f`
-
 // plannerSettings keep the probe to index lookups, whatever the statistics say. It has no
 // parameters, so it is planned once.
 const plannerSettings = `SET jit = off; SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_memoize = off;
@@ -56,7 +51,7 @@ type Query struct {
 
 // Probe returns the query for spec's tables.
 func Probe(spec config.Spec) Query {
-	facts := factsQuery(spec, shardFact)
+	facts := factsQuery(spec, shardFact(spec))
 	fingerprint := facts + "SELECT coalesce(bit_xor(hash), 0), coalesce(max(epoch), 0)"
 	return Query{
 		Prepare:       plannerSettings + "PREPARE freshet_fingerprint AS\n" + fingerprint + " FROM facts",
@@ -82,8 +77,8 @@ func (q Query) Parse(values []string) (origin.Fingerprint, keyspace.Epoch, error
 // NotSetUp reports whether a query failed because the set-up SQL has not been run, or what it
 // made has been removed. Load works all the same, and says so in each table's Problem.
 func NotSetUp(err error) bool {
-	const undefinedTable, undefinedColumn, undefinedSchema, noPrivilege = "42P01", "42703", "3F000", "42501"
-	return slices.Contains([]string{undefinedTable, undefinedColumn, undefinedSchema, noPrivilege}, postgres.SQLState(err))
+	const undefinedTable, undefinedColumn, undefinedFunction, undefinedSchema, noPrivilege = "42P01", "42703", "42883", "3F000", "42501"
+	return slices.Contains([]string{undefinedTable, undefinedColumn, undefinedFunction, undefinedSchema, noPrivilege}, postgres.SQLState(err))
 }
 
 // factsQuery returns the WITH clause that defines facts.

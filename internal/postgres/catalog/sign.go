@@ -51,7 +51,7 @@ SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database W
 	signSQL = `PREPARE freshet_sign AS SELECT concat_ws(' ', 'now'::timestamptz, (SELECT xmin FROM freshet.shard), ` + Currencies + `,
   (SELECT concat_ws(' ', p.xmin, p.xmax, (SELECT sum(oid::bigint + xmax::text::bigint) FROM pg_publication_rel WHERE prpubid = p.oid))
     FROM pg_publication p WHERE pubname = 'freshet')%s)
-WHERE true OR ARRAY[%s] IS NULL`
+WHERE true OR ARRAY['freshet.ownership'::regclass, %s] IS NULL`
 
 	sumOfIDs = ",\n  (SELECT sum(xmin::text::bigint + xmax::text::bigint) FROM "
 )

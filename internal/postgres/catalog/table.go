@@ -151,7 +151,7 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 	if err := t.addRouting(spec, configured); err != nil {
 		return nil, err
 	}
-	return t, f.checkRouted(spec, configured, t)
+	return t, cmp.Or(f.checkRouted(spec, configured, t), f.checkGuarded(index, name))
 }
 
 // checkRouted reports a routing that the shard's rows have not been compared with. Format 2 records none.

@@ -74,6 +74,7 @@ type connection struct {
 	locked    origin.Locks
 	history   wal.History
 	admission admission
+	interlock interlock
 	// primary is the role at the last probe. Only a primary is asked for its snapshot.
 	primary bool
 	// archived says that at the last probe it was a replica that may have been replaying from an archive.
@@ -136,7 +137,7 @@ func (s *connection) prepare(ctx context.Context) error {
 		return err
 	}
 	_, err := postgres.Query(ctx, s.conn, s.query.Prepare+";"+s.query.Execute)
-	s.watch = watch{}
+	s.watch, s.interlock = watch{}, interlock{}
 	s.setUp, s.retryAt = err == nil, time.Now().Add(setUpRetry)
 	if catalog.NotSetUp(err) {
 		return nil
@@ -203,6 +204,8 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		if !s.watch.take(r, s.query) && r.err == nil {
 			return s.read(ctx, question) // this time with the fingerprint
 		}
+		s.interlock.take(s, r, before.primary)
+		sample.Interlock = s.interlock.Interlock
 		seen.fingerprint, seen.epoch = s.watch.fingerprint, s.watch.epoch
 		sample.NoDDL = noDDL && s.watch.watched == s.watch.fingerprint
 	}
@@ -303,7 +306,7 @@ func (s *connection) script(question origin.Question, withStandbys, withRest boo
 		second = restSQL + ";" + second
 	}
 	if s.setUp {
-		second = s.watch.statements(s.query) + ";" + second
+		second = s.watch.statements(s.query) + ";" + s.interlock.statements(s) + second
 	}
 	return []string{first, second, "IDENTIFY_SYSTEM"}
 }

@@ -64,6 +64,11 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 			return cmp.Or(err, errCurrency)
 		}
 	}
+	interlocked, err := catalog.HasInterlock(ctx, conn)
+	if err != nil {
+		return err
+	}
+	seen.session.findInterlock(interlocked)
 	if seen.session != k.marks.session || seen.timeline != k.marks.timeline {
 		k.writers = writers{}
 	}
@@ -75,7 +80,6 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 	}
 	ownership := &origin.Ownership{Shard: target.Shard}
 	if seen.setUp && seen.epoch != 0 { // zero means that freshet.shard has lost its row
-		var err error
 		if ownership, err = catalog.LoadOwnership(ctx, conn); err != nil {
 			return err
 		}

@@ -68,7 +68,10 @@ func (w *watch) take(r *reply, query catalog.Query) bool {
 		w.fingerprint, w.epoch, r.err = query.Parse(r.row(2))
 		w.overtaken = justAimed && w.fingerprint != w.watched
 	} else if sign != w.sign {
-		w.dueAt = time.Time{}
+		w.expire()
 	}
 	return sign == w.sign || w.paused
 }
+
+// expire has the next probe take the fingerprint.
+func (w *watch) expire() { w.dueAt = time.Time{} }

@@ -1,0 +1,63 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/sqltext"
+)
+
+// InterlockFormat is the first format of the set-up that has the interlock.
+const InterlockFormat = 4
+
+// interlockDetail follows details.sql's first SELECT. The set-up's functions judge its own triggers.
+const interlockDetail = `UNION ALL
+SELECT 'interlock', 0, to_json(f) FROM (
+  SELECT config, freshet.guarded(oid), freshet.confined(oid) FROM relations WHERE link IS NULL) f`
+
+// interlockFact says which conditions of the interlock hold for a configured table.
+type interlockFact struct {
+	Config            int
+	Guarded, Confined bool
+}
+
+// HasInterlock reports whether the role can call the functions by which the set-up shows its interlock.
+func HasInterlock(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
+	rows, err := postgres.Query(ctx, conn, `SELECT count(DISTINCT proname) = 5 FROM pg_proc
+WHERE proname IN ('seal', 'unadmitted', 'leaky', 'guarded', 'confined') AND pronamespace = to_regnamespace('freshet')
+  AND has_schema_privilege(pronamespace, 'USAGE') AND has_function_privilege(oid, 'EXECUTE')`)
+	return len(rows) == 1 && rows[0][0] == "t", err
+}
+
+// shardFact is the one fact that cannot be asked for before the set-up SQL has run. It has the file's
+// word on this shard's interlock, so that a change of it changes this shard's fingerprint and no other's.
+func shardFact(spec config.Spec) string {
+	var excused []string
+	for i, shard := range spec.Shards {
+		if !shard.Interlock.On() {
+			excused = append(excused, strconv.Itoa(i))
+		}
+	}
+	return `UNION ALL
+    SELECT 'shard', hash_record_extended(f, 0), to_json(f), epoch
+    FROM freshet.shard s, LATERAL (SELECT s.tableoid, id, format, buckets, prefixes, id = ANY ('{` + strings.Join(excused, ",") + `}') AS excused) f`
+}
+
+// checkGuarded reports a table that has less protection than the file says.
+func (f *facts) checkGuarded(index int, name sqltext.Relation) error {
+	const fix = runSetup + ", or set `interlock: off` for the shard"
+	switch {
+	case f.shard.Excused:
+	case f.shard.Format < InterlockFormat:
+		return fmt.Errorf("the shard's set-up is from an older release, which has no interlock; %s", fix)
+	case !f.interlocks[index].Guarded:
+		return fmt.Errorf("%s lacks the interlock, since its triggers are missing or disabled, or it was set up with that off; %s", name, fix)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package probe
+
+import (
+	"strconv"
+
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+const (
+	sealSQL = "SELECT freshet.seal();"
+	gateSQL = "SELECT freshet.unadmitted(), freshet.leaky(), current_setting('max_prepared_transactions') <> '0';"
+)
+
+// interlock reads origin.Interlock, and spares most probes all of it. The seal is taken with the fingerprint,
+// since it changes only with the triggers. An admitted primary stays so, and without prepared transactions cannot become leaky.
+type interlock struct {
+	// shown says that the set-up has the functions. It is found when the catalog is loaded.
+	shown bool
+	origin.Interlock
+	// settled says that the member is a primary on which Closed and Leaky will stay false.
+	settled bool
+}
+
+func (i *interlock) asksSeal(s *connection) bool { return i.shown && s.watch.due }
+
+func (i *interlock) asksGate(s *connection) bool {
+	return i.shown && s.primary && (s.watch.due || !i.settled)
+}
+
+// statements must follow those of the watch. A change of triggers after the sign then shows in the next one.
+func (i *interlock) statements(s *connection) (sql string) {
+	if i.asksSeal(s) {
+		sql += sealSQL
+	}
+	if i.asksGate(s) {
+		sql += gateSQL
+	}
+	return sql
+}
+
+// take reads their rows. Primary is the role that the probe saw before them.
+func (i *interlock) take(s *connection, r *reply, primary bool) {
+	if i.asksSeal(s) {
+		seal, err := strconv.ParseInt(r.row(1)[0], 10, 64)
+		if i.Seal = origin.Seal(seal); err != nil {
+			r.err = errShape
+		}
+	}
+	if i.asksGate(s) {
+		row := r.row(3)
+		i.Closed, i.Leaky = row[0] == "t", row[1] == "t"
+		i.settled = primary && !i.Closed && !i.Leaky && row[2] == "f"
+	}
+}
+
+// findInterlock takes whether the set-up has the functions.
+func (s *connection) findInterlock(shown bool) {
+	if shown != s.interlock.shown {
+		s.interlock = interlock{shown: shown}
+		s.watch.expire()
+	}
+}
