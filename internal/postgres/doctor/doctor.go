@@ -92,9 +92,6 @@ func Examine(ctx context.Context, spec config.Spec, password func(url string) st
 		buckets = 1 // the others come with the split
 	}
 	judgeOwnership(store, buckets, leads, len(leads) == len(shards), remembered)
-	if len(leads) > 1 {
-		placement(leads).check(ctx, store)
-	}
 	return report
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 // expect examines a store, which must have exactly one finding for each wanted piece of text.
@@ -183,9 +185,21 @@ func startPooler(t *testing.T, upstream string) string {
 	return listener.Addr().String()
 }
 
+// twoShards caches a table that both have, by modulo.
+func twoShards(t *testing.T) ([]*shardtest.Shard, config.Spec) {
+	shards := []*shardtest.Shard{shardtest.Start(t, pgtest.Options{}), shardtest.Start(t, pgtest.Options{Number: 1})}
+	spec := shards[0].Spec
+	spec.Shards = append(spec.Shards, shards[1].Spec.Shards...)
+	for i, shard := range shards {
+		shard.Exec(shardtest.Trips)
+		shard.Exec(setup.SQL(spec, keyspace.Shard(i), pgshard.TierRole))
+	}
+	return shards, spec
+}
+
 func TestEveryBucketNeedsExactlyOneOwner(t *testing.T) {
 	t.Parallel()
-	shards, spec := twoShards(t, shardtest.Trips, "")
+	shards, spec := twoShards(t)
 	expect(t, spec)
 	expect(t, shards[0].Spec, "no shard has ever owned 5 buckets")
 	swapped := spec

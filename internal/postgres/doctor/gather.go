@@ -10,6 +10,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/probe"
 	"github.com/freshet/freshet/internal/postgres/settings"
@@ -57,12 +58,12 @@ type server struct {
 	Hidden []string `json:"hidden"`
 	// BlindOwner is the role with whose rights tokens look at the replicas, if it cannot see their positions.
 	BlindOwner string `json:"blind_owner"`
-	// ShowsRest says that the set-up has made freshet.replay_rests.
-	ShowsRest bool `json:"shows_rest"`
 	// ViaRoot says that the publication hides which partition a change is to.
 	ViaRoot bool `json:"via_root"`
 	// MayUseReserved says that the role may use reserved_connections.
 	MayUseReserved bool `json:"may_use_reserved"`
+	// Admitting lists the timelines whose admission lock is held.
+	Admitting []wal.Timeline `json:"admitting"`
 	// Prepared counts the database's prepared transactions.
 	Prepared int `json:"prepared"`
 	// FreeSenders and FreeSlots count those that the tier holds as free.
@@ -104,12 +105,13 @@ const serverSQL = `SELECT json_build_object(
     'wal_level', 'fsync', 'hot_standby_feedback', 'primary_slot_name', 'max_slot_wal_keep_size', 'max_wal_senders',
     'max_replication_slots', 'recovery_min_apply_delay', 'synchronous_commit', 'synchronous_standby_names', 'reserved_connections')),
   'may_use_reserved', coalesce(pg_has_role(to_regrole('pg_use_reserved_connections'), 'USAGE'), false),
+  'admitting', (SELECT json_agg(objid::bigint) FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND granted
+    AND classid = ` + probe.AdmissionKey + ` AND database = (SELECT oid FROM pg_database WHERE datname = current_database())),
   'prepared', (SELECT count(*) FROM pg_prepared_xacts WHERE database = current_database()),
   'patroni', (SELECT count(*) = 2 FROM pg_settings WHERE name IN ('cluster_name', 'wal_log_hints') AND source = 'command line'),
   'hidden', (SELECT json_agg('freshet.' || relname) FROM pg_class WHERE relnamespace = to_regnamespace('freshet') AND relrowsecurity),
   'blind_owner', (SELECT min(proowner::regrole::text) FROM pg_proc WHERE pronamespace = to_regnamespace('freshet')
     AND proname IN ('await_quorum', 'confirmations', 'replay_rests') AND NOT pg_has_role(proowner, 'pg_read_all_stats', 'USAGE')),
-  'shows_rest', EXISTS (SELECT FROM pg_proc WHERE pronamespace = to_regnamespace('freshet') AND proname = 'replay_rests'),
   'via_root', EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
     WHERE pubname = 'freshet' AND pubviaroot AND relkind = 'p'),
   'free_senders', current_setting('max_wal_senders')::int

@@ -21,7 +21,7 @@ func judgeShard(n notes, spec config.Spec, shard keyspace.Shard, members, marked
 	for i, m := range probed {
 		judgePlace(n, m, lead, probed[:i])
 	}
-	judgeSetUp(n, spec, shard, lead)
+	judgeSetUp(n, spec, shard, lead, probed)
 	judgeDurability(n, spec.Shards[shard], lead, probed)
 	judgeStandbys(n, spec.Shards[shard], probed)
 	judgeMarks(n, spec.Shards[shard], probed, marked)
@@ -74,7 +74,7 @@ func judgePlace(n notes, m, lead *member, earlier []*member) {
 	}
 }
 
-func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member) {
+func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member, probed []*member) {
 	rerun := fmt.Sprintf("run the output of freshet setup --shard %d on the primary", shard)
 	// The file may be older than that of the nodes.
 	var surplus []string
@@ -116,10 +116,10 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member) {
 		n.fault(fmt.Sprintf("this database was set up as shard %d", actual), "list the shards in the order of their numbers")
 	}
 	if record.Format < setup.Format {
-		n.warn("its set-up is from an older release, which checks neither moves nor the keys of tokens", rerun)
-	} else if record.Quorum && !lead.server.ShowsRest {
-		n.warn("its set-up lacks freshet.replay_rests, so replicas with a restore_command serve no misses while the primary is down", rerun)
+		n.warn("its set-up is from an older release, which has no interlock", rerun)
 	}
+	judgeInterlock(n, spec.Shards[shard], lead, probed, rerun)
+	judgeConfinement(n, spec, lead, rerun)
 	if record.Buckets == 1 && spec.Routing.Buckets > 1 && len(spec.Shards) == 1 {
 		n.warn("its one bucket has yet to be split as routing says", "once the nodes have this file, "+rerun+", with PGOPTIONS='-c freshet.nodes_ready=on'")
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// admissionKey is the first key of the shared advisory lock by which a keeper lets a primary take writes. The second is the timeline.
-const admissionKey = 1179800394
+// AdmissionKey is the first key of the shared advisory lock by which a keeper lets a primary take writes. The second is the timeline.
+const AdmissionKey = "1179800394"
 
 // admission is a connection's part in the interlock.
 type admission struct {
@@ -29,7 +29,7 @@ func (s *connection) admit(ctx context.Context, wanted wal.History) error {
 	if admits {
 		function = "pg_try_advisory_lock_shared"
 	}
-	r, err := s.exchange(ctx, []string{fmt.Sprintf("SELECT %s(%d, %d)", function, admissionKey, int32(a.led.Timeline))})
+	r, err := s.exchange(ctx, []string{fmt.Sprintf("SELECT %s(%s, %d)", function, AdmissionKey, int32(a.led.Timeline))})
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ var sharedSettings = map[string]string{
 	"wal_level":              "logical",
 	"hot_standby_feedback":   "on",
 	"max_connections":        "400",
+	"reserved_connections":   "10",
 	"max_wal_senders":        "32",
 	"max_replication_slots":  "32",
 	"max_slot_wal_keep_size": "4GB",

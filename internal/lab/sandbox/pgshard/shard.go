@@ -135,7 +135,7 @@ func (s *Shard) boot(ctx context.Context) error {
 		return err
 	}
 	// No replica exists yet to confirm this commit.
-	if err := primary.Exec(ctx, "SET synchronous_commit = local; CREATE ROLE "+TierRole+" LOGIN REPLICATION"); err != nil {
+	if err := primary.Exec(ctx, "SET synchronous_commit = local; CREATE ROLE "+TierRole+" LOGIN REPLICATION IN ROLE pg_use_reserved_connections"); err != nil {
 		return err
 	}
 	if err := s.createSlots(ctx, primary); err != nil {
