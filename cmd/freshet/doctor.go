@@ -40,6 +40,7 @@ fault, and with 0 if there are only warnings.`,
 			}
 			view := askNode(cmd.Context(), path)
 			report := doctor.Examine(cmd.Context(), view.marked(inspection.Marked), node.Password, owners.Buckets...)
+			report.NoteRecords(inspection.Records)
 			if report.Count(doctor.Fault) == 0 {
 				report.Findings = append(report.Findings, view.refusals()...)
 			}

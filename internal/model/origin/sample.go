@@ -209,8 +209,6 @@ type Claim struct {
 	Bucket keyspace.Bucket
 	Epoch  keyspace.Epoch
 	Owned  bool
-	// Released is where the log ended as the release began, or zero if that is not known.
-	Released wal.LSN
 }
 
 // EndsAt reports whether the member's log ends at a position where another log would hardly end by chance.

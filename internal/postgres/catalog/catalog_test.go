@@ -12,7 +12,6 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/setup"
@@ -335,22 +334,15 @@ func TestOwnershipListsWhatAShardHasOrOnceHad(t *testing.T) {
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
 	install(t, primary, plainSQL, specOf())
 	pgtest.Exec(t, primary, "SELECT freshet.release('{2}'), freshet.seize('{3}', 7)")
-	began := pgtest.Value[wal.LSN](t, primary, "SELECT (began - '0/0')::bigint FROM freshet.released WHERE bucket = 2")
 	got, err := catalog.LoadOwnership(t.Context(), connect(t, primary))
 	want := &origin.Ownership{Epoch: 8, Claims: []origin.Claim{
-		{Bucket: 0, Epoch: 1, Owned: true}, {Bucket: 2, Epoch: 2, Released: began}, {Bucket: 3, Epoch: 8, Owned: true},
+		{Bucket: 0, Epoch: 1, Owned: true}, {Bucket: 2, Epoch: 2}, {Bucket: 3, Epoch: 8, Owned: true},
 	}, Confirmed: origin.Confirmation{Booted: pgtest.Value[origin.ServerTime](t, primary, "SELECT "+sqltext.Booted), Epoch: 1}}
 	want.Native = true
 	want.Badge = pgtest.Value[keyspace.Badge](t, primary, "SELECT badge FROM freshet.badge")
 	want.Heritage = pgtest.Value[origin.Heritage](t, primary, "SELECT tableoid::bigint << 32 | xmin::text::bigint FROM freshet.badge")
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v (%v), want %+v", got, err, want)
-	}
-
-	pgtest.Exec(t, primary, "ALTER TABLE freshet.released DROP began") // as after an earlier set-up
-	want.Claims[1].Released = 0
-	if got, err = catalog.LoadOwnership(t.Context(), connect(t, primary)); !reflect.DeepEqual(got, want) {
-		t.Errorf("without the column, got %+v (%v)", got, err)
 	}
 
 	// A restore from a dump writes the same values, in another transaction.

@@ -1,18 +1,15 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
 )
 
@@ -62,18 +59,6 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 		if err == nil && len(rows) == 1 {
 			ownership.Badge, ownership.Heritage = keyspace.Badge(number(rows[0][0], 16)), origin.Heritage(number(rows[0][1], 32)<<32|number(rows[0][2], 32))
 			ownership.Native = rows[0][3] == "t"
-		}
-		if err == nil {
-			// Earlier set-ups lack the column.
-			rows, err = postgres.Query(ctx, conn, `SELECT bucket, epoch, lsn - '0/0' FROM freshet.ownership JOIN freshet.released r USING (bucket),
-				CAST(pg_catalog.to_jsonb(r)->>'began' AS pg_catalog.pg_lsn) lsn WHERE NOT owned AND lsn IS NOT NULL`)
-			for _, values := range rows {
-				i, found := slices.BinarySearchFunc(ownership.Claims, keyspace.Bucket(number(values[0], 16)),
-					func(c origin.Claim, b keyspace.Bucket) int { return cmp.Compare(c.Bucket, b) })
-				if found && ownership.Claims[i].Epoch == keyspace.Epoch(number(values[1], 64)) {
-					ownership.Claims[i].Released = wal.LSN(number(values[2], 64))
-				}
-			}
 		}
 	}
 	if err != nil {

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres"
 )
 
 // admitted returns the timelines whose admission lock is held on a member.
@@ -51,4 +54,22 @@ func TestOnlyAPrimaryOfTheVeryHistoryIsAdmittedAndOnlyWhileAsked(t *testing.T) {
 	p.Close()
 	expect("a new connection", own, "2")
 	expect("another is named", twin, "")
+}
+
+func TestAPrimaryIsAdmittedWhileHeldWritersHaveAllItsConnections(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Settings: map[string]string{"max_connections": "16"}})
+	p := open(t, shard, shard.Primary())
+	history := p.take(none).History
+	p.Close()
+	for {
+		conn, err := pgconn.Connect(t.Context(), shard.Primary().DSN)
+		if err != nil {
+			break
+		}
+		defer postgres.Close(conn)
+	}
+	if !p.admit(history).Interlock.Admitting {
+		t.Error("the lock is not held")
+	}
 }

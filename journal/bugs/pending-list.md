@@ -1,0 +1,31 @@
+# pending-list: a quorum was believed before commits waited for it
+
+## Found by
+A reading of PostgreSQL's sources (a model).
+
+## How it showed
+Under `acks: quorum`, `synchronous_standby_names` was changed from empty to `ANY 1 (...)` during a `CHECKPOINT` of 1.6 s. 115 of 235 strict reads missed an acknowledged write.
+
+## Cause
+The probe went by its session's setting. Commits go by a flag in shared memory that only the checkpointer sets, and it reads no settings during a fast or late checkpoint.
+
+## Fix
+No query shows the flag, so a sample is `SyncPending` until one of these shows that it is set. The shard is meanwhile treated as under `acks: primary`.
+
+| Evidence | Taken | Why |
+| --- | --- | --- |
+| No reload since the server started | Yes | The checkpointer began with the list. |
+| A checkpoint that began after the last reload | Yes | A keeper that starts can see it too. Alone, it would void the quorum for minutes after each of Patroni's promotions. |
+| A commit that waits, seen by `freshet.commit_waits` | Yes | It is direct, and quick under writes. |
+| The checkpointer is idle in its main loop | No | A stopped one looks the same. |
+| Some seconds have passed | No | A checkpoint has no limit. |
+| The checkpointer's counters have moved twice | No | It would only help a shard with no writes at all, after ten minutes. |
+
+The flag stays set while the list is not empty, so the evidence outlasts later reloads and a promotion, and a new connection if there was no reload in between.
+
+## Cost
+One more statement every 50 ms, until there is evidence. A keeper that starts after a reload of an idle server has no quorum until the next checkpoint.
+The second kind of evidence trusts the server's clock. A list that is emptied and set again between two probes is not noticed, like any other that is cleared unseen ([K8](K8.md)).
+
+## Test
+`TestANewListOfStandbysIsBelievedOnlyOnceCommitsWaitForIt` stops the checkpointer, and sees a commit return without its standby. `TestAListOfStandbysStaysBelievedUntilItIsEmptied` has the rest.
