@@ -136,7 +136,7 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 		return nil, err
 	}
 	t.plan = fill.Plan{Relation: name, OID: uint32(root.OID), KeyOID: uint32(root.KeyOID),
-		Partitioned: root.Kind == partitionedTable, Whole: len(configured.Columns) == 0}
+		Partitioned: root.Kind == partitionedTable, Whole: len(configured.Columns) == 0, Reference: configured.Reference != nil}
 
 	columns, err := f.columnsOf(index, t.plan)
 	if err != nil {

@@ -17,6 +17,9 @@ func tryScout(ctx context.Context, target postgres.Target) error {
 }
 
 func judgeScout(n notes, m *member) {
+	if m.server.Replica && !scout.Reads(m.server.Version) {
+		n.warn("this release of Freshet cannot read the WAL of this PostgreSQL, so rarely read keys are refused while decoding is over 2 s behind", "upgrade Freshet")
+	}
 	if m.scoutErr != nil {
 		n.warn("refuses physical replication, so rarely read keys are refused while decoding is over 2 s behind: "+m.scoutErr.Error(),
 			"add a pg_hba.conf line for database replication and role "+m.server.Role+", if that role may see the writes of every database on this server")

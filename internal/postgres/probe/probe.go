@@ -41,9 +41,8 @@ type Prober struct {
 	known known
 	// last is the latest session, which knows what the server shows only for a while: which standbys are backups, and that commits wait.
 	last *connection
-	// refused is why the member last turned a connection away. None is tried before retryAt.
-	refused error
-	retryAt time.Time
+	// refusals spaces out the new sessions that the member turns away, or whose first probe it fails.
+	refusals refusal.Backoff
 	// slotsAt is when the slots were last looked at.
 	slotsAt time.Time
 
@@ -116,12 +115,12 @@ func (p *Prober) Close() {
 func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample origin.Sample, lost bool, err error) {
 	reused := p.session != nil
 	if !reused {
-		if time.Now().Before(p.retryAt) {
-			return sample, false, p.refused
+		if err := p.refusals.Try(time.Now()); err != nil {
+			return sample, false, err
 		}
 		if p.session, err = connect(ctx, p.target, p.lifetime); err != nil {
 			if _, unfit := errors.AsType[postgres.UnfitRelease](err); unfit || refusal.Lasting(err) {
-				p.refused, p.retryAt = err, time.Now().Add(refusal.Pause)
+				p.refusals.Fail(time.Now(), err)
 			}
 			return sample, false, err
 		}
@@ -143,6 +142,12 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	}
 	if err != nil {
 		p.Close()
+	}
+	// A server that is starting, or changing its role, must be heard as soon as it can answer.
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && !reused && failure.SeverityUnlocalized == "ERROR" {
+		p.refusals.Fail(time.Now(), err)
+	} else if err == nil {
+		p.refusals = refusal.Backoff{}
 	}
 	// A set-up that has been dropped is reported properly by a new session.
 	return sample, err != nil && (connectionEnded(err) || reused && catalog.NotSetUp(err)), err
