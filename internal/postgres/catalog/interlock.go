@@ -16,15 +16,10 @@ import (
 // InterlockFormat is the first format of the set-up that has the interlock.
 const InterlockFormat = 4
 
-// interlockDetail follows details.sql's first SELECT. A trigger's argument lists the conditions that it tests.
-// A new partition may lack its own trigger for TRUNCATE, which only voids the seal.
+// interlockDetail follows details.sql's first SELECT. The set-up's functions judge its own triggers.
 const interlockDetail = `UNION ALL
 SELECT 'interlock', 0, to_json(f) FROM (
-  SELECT config, freshet.confined(min(oid) FILTER (WHERE link IS NULL)),
-    freshet.holds_writes() AND NOT freshet.dormant() AND bool_and(ARRAY['freshet_insert', 'freshet_update', 'freshet_delete',
-        CASE WHEN link IS NULL THEN 'freshet_truncate' ELSE 'freshet_insert' END]::name[]
-      <@ ARRAY(SELECT tgname FROM pg_trigger WHERE tgrelid = r.oid AND tgenabled = 'A' AND position('timeline' IN tgargs) > 0)) AS guarded
-  FROM relations r GROUP BY config) f`
+  SELECT config, freshet.guarded(oid), freshet.confined(oid) FROM relations WHERE link IS NULL) f`
 
 // interlockFact says which conditions of the interlock hold for a configured table.
 type interlockFact struct {
@@ -34,8 +29,8 @@ type interlockFact struct {
 
 // HasInterlock reports whether the role can call the functions by which the set-up shows its interlock.
 func HasInterlock(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
-	rows, err := postgres.Query(ctx, conn, `SELECT count(DISTINCT proname) = 6 FROM pg_proc
-WHERE proname IN ('seal', 'unadmitted', 'leaky', 'holds_writes', 'dormant', 'confined') AND pronamespace = to_regnamespace('freshet')
+	rows, err := postgres.Query(ctx, conn, `SELECT count(DISTINCT proname) = 5 FROM pg_proc
+WHERE proname IN ('seal', 'unadmitted', 'leaky', 'guarded', 'confined') AND pronamespace = to_regnamespace('freshet')
   AND has_schema_privilege(pronamespace, 'USAGE') AND has_function_privilege(oid, 'EXECUTE')`)
 	return len(rows) == 1 && rows[0][0] == "t", err
 }
@@ -51,7 +46,8 @@ func shardFact(spec config.Spec) string {
 	}
 	return `UNION ALL
     SELECT 'shard', hash_record_extended(f, 0), to_json(f), epoch
-    FROM freshet.shard s, LATERAL (SELECT s.tableoid, id, format, buckets, prefixes, id = ANY ('{` + strings.Join(excused, ",") + `}') AS excused) f`
+    FROM freshet.shard s, LATERAL (SELECT s.tableoid, id, format, buckets, prefixes, id = ANY ('{` + strings.Join(excused, ",") + `}') AS excused,
+      pg_sequence_last_value(to_regclass('freshet.admitted')) IS NULL AS dormant) f`
 }
 
 // checkGuarded reports a table that has less protection than the file says.

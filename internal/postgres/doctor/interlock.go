@@ -59,7 +59,7 @@ func judgeLeaks(n notes, lead *member) {
 		n.warn(fmt.Sprintf("%s has %s, which a promoted replica could commit unadmitted, %s", lead.Name, plural(lead.server.Prepared, "prepared transaction"), allAwaited),
 			"finish those in pg_prepared_xacts")
 	default:
-		n.warn(lead.Name+" has taken no write since it was upgraded or restored, "+allAwaited, "on "+lead.Name+": SELECT freshet.admit()")
+		n.warn(lead.Name+" has a later timeline on record as admitted than its own, "+allAwaited, "on "+lead.Name+": SELECT freshet.admit()")
 	}
 }
 
