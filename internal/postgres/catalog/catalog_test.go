@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
@@ -192,7 +193,7 @@ func TestRoutineWorkLeavesTheFingerprintAloneOnEveryMember(t *testing.T) {
 	probe := prober(t, connect(t, primary), spec)
 	want := probe()
 	for _, work := range []string{
-		"INSERT INTO t SELECT generate_series(0, 199); DELETE FROM t WHERE id > 5",
+		"INSERT INTO t SELECT generate_series(0, 199, 2); DELETE FROM t WHERE id > 5",
 		"VACUUM (FREEZE, ANALYZE)",
 		"VACUUM FULL pg_class, pg_type, pg_attribute, pg_enum, pg_inherits, pg_publication",
 		"COMMENT ON TABLE t IS 'x'",
@@ -241,7 +242,7 @@ func TestWhatTheStreamCannotConfirmIsRefusedByName(t *testing.T) {
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
 	conn := connect(t, primary)
 	rekey := func(definition string) string {
-		return "ALTER TABLE t DROP id; ALTER TABLE t ADD id " + definition
+		return "ALTER TABLE t DROP id CASCADE; ALTER TABLE t ADD id " + definition
 	}
 	partitioned := func(keys string) string {
 		return `DROP TABLE t; CREATE TABLE t (id int NOT NULL, rev int NOT NULL) PARTITION BY LIST (id); CREATE TABLE part (LIKE t, ` + keys + `);
@@ -289,7 +290,7 @@ func TestWhatTheStreamCannotConfirmIsRefusedByName(t *testing.T) {
 		{change: "DROP SCHEMA freshet CASCADE", want: "not set up"},
 		{change: "UPDATE freshet.shard SET format = 99", want: "upgrade the node"},
 		{change: "UPDATE freshet.shard SET format = 1", want: "too old; run the SQL"},
-		{change: "UPDATE freshet.shard SET format = 2, prefixes = '{t}'"},
+		{change: "UPDATE freshet.shard SET format = 2, prefixes = '{t}'", want: "has no interlock; run the SQL"},
 		{change: "UPDATE freshet.shard SET prefixes = '{t:0}'", want: "another routing"},
 		{change: "CREATE TYPE mood AS ENUM (); CREATE DOMAIN temper AS mood; " + rekey("temper PRIMARY KEY"), want: "domain over an enum"},
 		{change: "UPDATE freshet.shard SET buckets = 5", want: "has 5 buckets"},
@@ -333,7 +334,8 @@ func TestOwnershipListsWhatAShardHasOrOnceHad(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
 	install(t, primary, plainSQL, specOf())
-	pgtest.Exec(t, primary, "SELECT freshet.release('{2}'), freshet.seize('{3}', 7)")
+	shardtest.Release(t, primary, "{2}")
+	pgtest.Exec(t, primary, "SELECT freshet.seize('{3}', 7)")
 	got, err := catalog.LoadOwnership(t.Context(), connect(t, primary))
 	want := &origin.Ownership{Epoch: 8, Claims: []origin.Claim{
 		{Bucket: 0, Epoch: 1, Owned: true}, {Bucket: 2, Epoch: 2}, {Bucket: 3, Epoch: 8, Owned: true},
@@ -417,5 +419,20 @@ func TestAnAddedColumnSaysWhatOldRowsHaveInIt(t *testing.T) {
 	narrow, wide := load(t, conn, specOf("status")).Tables[0], load(t, conn, specOf("status", "notes")).Tables[0]
 	if loss, _ := wide.Outdates(&narrow); loss != origin.LosesEntries {
 		t.Errorf("a wider list of columns loses %d", loss)
+	}
+}
+
+func TestEarlierSetUpsAreServedWithTheInterlockOff(t *testing.T) {
+	t.Parallel()
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf()
+	spec.Shards[0].Interlock = config.InterlockOff
+	install(t, primary, plainSQL, spec)
+	conn := connect(t, primary)
+	pgtest.Exec(t, primary, "DROP FUNCTION freshet.seal, freshet.confined CASCADE")
+	for _, format := range []string{"3", "2, prefixes = '{t}'"} {
+		pgtest.Exec(t, primary, "UPDATE freshet.shard SET format = "+format)
+		if got := load(t, conn, spec).Tables[0]; got.Problem != "" || got.Confined {
+			t.Errorf("format %s: %+v", format, got)
+		}
 	}
 }

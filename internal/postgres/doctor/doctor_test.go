@@ -17,6 +17,8 @@ import (
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
+const admit = "SELECT freshet.admit()"
+
 // expect examines a store, which must have exactly one finding for each wanted piece of text.
 func expect(t *testing.T, spec config.Spec, wanted ...string) Report {
 	t.Helper()
@@ -125,6 +127,7 @@ func TestMembersMustBeTheServersOfOneShard(t *testing.T) {
 	expect(t, with(shard, func(s *config.Shard) { s.Members = s.Members[:2] }), `not listed, "s0m2"`)
 
 	shardtest.Must(t, shard.Promote(t.Context(), shard.Members[1]))
+	shard.Exec(admit)
 	expect(t, shard.Spec, "s0m0 is a primary on timeline 1")
 	marked := with(shard, func(s *config.Shard) { s.Members[0].Out = true })
 	expect(t, marked, "s0m0 is marked out, but runs as a primary")
@@ -142,6 +145,7 @@ func TestAReplicaThatWasAheadOfThePromotedOneIsStranded(t *testing.T) {
 	shard.Primary().Kill()
 	shardtest.Must(t, behind.Start(t.Context()))
 	shardtest.Must(t, shard.Promote(t.Context(), behind))
+	shard.Exec(admit)
 	expect(t, with(shard, func(s *config.Shard) { s.Members[0].Out = true }), "s0m2 has replayed writes that s0m1's timeline left behind")
 }
 
@@ -206,7 +210,9 @@ func TestEveryBucketNeedsExactlyOneOwner(t *testing.T) {
 	swapped.Shards = []config.Shard{spec.Shards[1], spec.Shards[0]}
 	expect(t, swapped, "shard 0: this database was set up as shard 1", "shard 1: this database was set up as shard 0")
 
-	shards[0].Exec("SELECT freshet.release('{2,4}')")
+	shards[0].Exec("SELECT freshet.close('{2,4}')")
+	expect(t, spec, "warning: shard 0: a move has closed 2 buckets to writes")
+	shardtest.Release(t, shards[0].Primary(), "{2,4}")
 	gap := expect(t, spec, "shard 0 has released, and no shard has taken, 2 buckets")
 	_, fix, _ := strings.Cut(gap.Findings[0].Fix, ": ")
 	shards[0].Exec(fix)
@@ -214,7 +220,9 @@ func TestEveryBucketNeedsExactlyOneOwner(t *testing.T) {
 
 	shards[0].Exec("SELECT freshet.seize('{1}', 9)")
 	expect(t, spec, "shards 1 and 0 both own 1 bucket")
-	shards[1].Exec("SELECT freshet.release('{1}'); ALTER TABLE trips ALTER id TYPE int")
+	shardtest.Release(t, shards[1].Primary(), "{1}")
+	shards[1].Exec("DROP TABLE trips; CREATE TABLE trips (id int PRIMARY KEY)")
+	shards[1].Exec(setup.SQL(spec, 1, pgshard.TierRole))
 	expect(t, spec, "the primary key of table trips differs between shards 0 and 1")
 }
 

@@ -9,9 +9,11 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/probe"
 	"github.com/freshet/freshet/internal/postgres/settings"
 )
@@ -92,6 +94,8 @@ type shardRecord struct {
 	Format  int  `json:"format"`
 	Quorum  bool `json:"quorum"`
 	Buckets int  `json:"buckets"`
+	// Closed are the buckets that a move has closed to writes.
+	Closed keyspace.Buckets `json:"-"`
 }
 
 // serverSQL must work for any role, through a pooler, and on versions too old for the tier.
@@ -195,11 +199,19 @@ func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, erro
 		return nil, err
 	}
 	defer postgres.Close(conn)
-	return queryJSON[shardRecord](ctx, conn, "SELECT to_json(s) FROM freshet.shard s")
+	record, err := queryJSON[shardRecord](ctx, conn, "SELECT to_json(s) FROM freshet.shard s")
+	if err != nil || record.Format < catalog.InterlockFormat {
+		return record, err
+	}
+	closed, err := queryJSON[[]keyspace.Bucket](ctx, conn, "SELECT to_json(freshet.closed())")
+	if err == nil {
+		record.Closed = *closed
+	}
+	return record, err
 }
 
 // queryJSON decodes the last row.
-func queryJSON[T server | shardRecord](ctx context.Context, conn *pgconn.PgConn, sql string) (*T, error) {
+func queryJSON[T server | shardRecord | []keyspace.Bucket](ctx context.Context, conn *pgconn.PgConn, sql string) (*T, error) {
 	rows, err := postgres.Query(ctx, conn, sql)
 	if err != nil {
 		return nil, err

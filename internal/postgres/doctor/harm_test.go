@@ -25,6 +25,7 @@ func TestNoPromotionIsAdvisedWhileThePrimaryMayRun(t *testing.T) {
 
 	shardtest.Must(t, shard.Members[0].Start(t.Context()))
 	pgtest.Exec(t, shard.Members[1], "SELECT pg_promote()")
+	pgtest.Exec(t, shard.Members[1], admit)
 	expect(t, marked, "fault: shard 0: member s0m0 is marked out, but runs as a primary beside s0m1")
 }
 

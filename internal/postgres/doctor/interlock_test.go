@@ -35,7 +35,7 @@ func TestATimelineIsShownUntilItsAdmissionIsRecorded(t *testing.T) {
 	_, err := pgtest.Connect(t, shard.Primary().TierURL).Exec(t.Context(), "SELECT pg_advisory_lock_shared("+probe.AdmissionKey+", 2)")
 	shardtest.Must(t, err)
 	expect(t, spec, "warning: shard 0: a node admits timeline 2 on s0m1, but only a write records that")
-	shard.Exec("SELECT freshet.admit()")
+	shard.Exec(admit)
 	expect(t, spec)
 }
 

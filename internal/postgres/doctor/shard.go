@@ -120,6 +120,9 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member, p
 	}
 	judgeInterlock(n, spec.Shards[shard], lead, probed, rerun)
 	judgeConfinement(n, spec, lead, rerun)
+	if closed := record.Closed; len(closed) > 0 {
+		n.warn("a move has closed "+plural(len(closed), "bucket")+" to writes", "finish the move, or to abandon it, on the primary: SELECT freshet.reopen("+closed.SQL()+")")
+	}
 	if record.Buckets == 1 && spec.Routing.Buckets > 1 && len(spec.Shards) == 1 {
 		n.warn("its one bucket has yet to be split as routing says", "once the nodes have this file, "+rerun+", with PGOPTIONS='-c freshet.nodes_ready=on'")
 	}

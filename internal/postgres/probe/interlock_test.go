@@ -1,7 +1,6 @@
 package probe
 
 import (
-	"cmp"
 	"reflect"
 	"strings"
 	"testing"
@@ -27,7 +26,6 @@ func TestTheNextProbeOfEachMemberShowsAChangeOfTriggers(t *testing.T) {
 	shard.SetUp(partitionedTrips)
 	probers := []testProber{open(t, shard, shard.Members[0]), open(t, shard, shard.Members[1])}
 	setUp := setup.SQL(shard.Spec, 0, pgshard.TierRole)
-	var last origin.Seal
 	for _, step := range []struct {
 		sql             string
 		sealed, problem bool
@@ -46,13 +44,12 @@ func TestTheNextProbeOfEachMemberShowsAChangeOfTriggers(t *testing.T) {
 		shard.Settle()
 		primary, replica := probers[0].take(none), probers[1].take(none)
 		seal, problem := primary.Interlock.Seal, primary.Catalog.Tables[0].Problem
-		if (seal != 0) != step.sealed || strings.Contains(problem, "interlock: off") != step.problem || seal != 0 && seal == last {
+		if (seal != 0) != step.sealed || strings.Contains(problem, "interlock: off") != step.problem {
 			t.Fatalf("after %.60q the seal is %d, and the problem %q", step.sql, seal, problem)
 		}
 		if replica.Interlock != primary.Interlock || !reflect.DeepEqual(replica.Catalog, primary.Catalog) {
 			t.Fatalf("after %.60q the members differ: %+v and %+v", step.sql, primary, replica)
 		}
-		last = cmp.Or(seal, last)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -98,7 +99,9 @@ func TestAnyTwoMembersHoldEveryAcknowledgedWrite(t *testing.T) {
 
 func TestCatalogAndOwnershipAreReplacedOnlyWhenTheyChange(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	shard := shardtest.Start(t, pgtest.Options{Replicas: 1})
+	shard.Spec.Shards, shard.Spec.Routing.InitialShards = append(shard.Spec.Shards, config.Shard{}), 1
+	shard.SetUp(shardtest.Trips)
 	p := open(t, shard, shard.Members[1])
 	last := p.take(none)
 	for _, step := range []struct {
@@ -108,6 +111,7 @@ func TestCatalogAndOwnershipAreReplacedOnlyWhenTheyChange(t *testing.T) {
 		{"INSERT INTO trips VALUES (1)", false, false},
 		{"VACUUM ANALYZE trips", false, false},
 		{"GRANT SELECT ON trips TO PUBLIC", true, false},
+		{"SELECT freshet.release('{3}')", false, false}, // which only closes it
 		{"SELECT freshet.release('{3}')", false, true},
 		{"ALTER TABLE trips ADD note text", true, false},
 		{"ALTER TABLE trips RENAME TO away; ALTER TABLE away RENAME TO trips", true, false},
@@ -159,7 +163,7 @@ func TestAPromotionShowsOnConnectionsThatWereAlreadyOpen(t *testing.T) {
 	follower.take(none)
 
 	shardtest.Must(t, shard.Promote(t.Context(), shard.Members[1]))
-	shard.Exec("INSERT INTO trips VALUES (1)")
+	shard.Exec("SELECT freshet.admit(); INSERT INTO trips VALUES (1)")
 	after := promoted.take(none)
 	fork, _ := after.History.End(1)
 	if !after.Primary || after.History.Timeline != 2 || fork < before.Replayed || after.Held <= fork ||
