@@ -189,8 +189,8 @@ func startPooler(t *testing.T, upstream string) string {
 	return listener.Addr().String()
 }
 
-// twoShards caches a table that both have, by modulo.
-func twoShards(t *testing.T) ([]*shardtest.Shard, config.Spec) {
+// tripsOnTwoShards routes by modulo.
+func tripsOnTwoShards(t *testing.T) ([]*shardtest.Shard, config.Spec) {
 	shards := []*shardtest.Shard{shardtest.Start(t, pgtest.Options{}), shardtest.Start(t, pgtest.Options{Number: 1})}
 	spec := shards[0].Spec
 	spec.Shards = append(spec.Shards, shards[1].Spec.Shards...)
@@ -203,7 +203,7 @@ func twoShards(t *testing.T) ([]*shardtest.Shard, config.Spec) {
 
 func TestEveryBucketNeedsExactlyOneOwner(t *testing.T) {
 	t.Parallel()
-	shards, spec := twoShards(t)
+	shards, spec := tripsOnTwoShards(t)
 	expect(t, spec)
 	expect(t, shards[0].Spec, "no shard has ever owned 5 buckets")
 	swapped := spec

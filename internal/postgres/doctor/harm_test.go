@@ -67,7 +67,7 @@ func TestASetUpThatWouldUnpublishATableSaysSo(t *testing.T) {
 
 func TestAChangeMayNotListAShardUnderAnotherNumber(t *testing.T) {
 	t.Parallel()
-	_, spec := twoShards(t)
+	_, spec := tripsOnTwoShards(t)
 	swapped, lone, doubled := spec, spec, spec
 	swapped.Shards = []config.Shard{spec.Shards[1], spec.Shards[0]}
 	lone.Shards, doubled.Shards = spec.Shards[:1], []config.Shard{spec.Shards[0], spec.Shards[0]}

@@ -64,7 +64,7 @@ func TestWhatWouldEndangerAFailoverIsShownAhead(t *testing.T) {
 
 func TestATableThatCanTakeAnotherShardsRowsIsAFault(t *testing.T) {
 	t.Parallel()
-	shards, spec := twoShards(t)
+	shards, spec := tripsOnTwoShards(t)
 	open := spec
 	open.Tables = []config.Table{{Name: "trips", Relation: "trips", Interlock: config.InterlockOff}}
 	shards[1].Exec(setup.SQL(open, 1, pgshard.TierRole))

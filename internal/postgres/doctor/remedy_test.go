@@ -101,7 +101,7 @@ func TestNoServerIsNamedForARewindOnItsTimelineAlone(t *testing.T) {
 
 func TestBucketsAreNotGivenBackToAShardThatHasLostTheirRows(t *testing.T) {
 	t.Parallel()
-	shards, spec := twoShards(t)
+	shards, spec := tripsOnTwoShards(t)
 	shardtest.Release(t, shards[0].Primary(), "{2}")
 	if fix := expect(t, spec, "no shard has taken").Findings[0].Fix; !strings.Contains(fix, "on the shard that has the latest rows") {
 		t.Errorf("with no owner remembered, the fix is %q", fix)
