@@ -145,6 +145,13 @@ func (l *lookup) parameters(lease origin.Lease) ([][]byte, error) {
 	for _, column := range columns {
 		parameters = append(parameters, []byte(column))
 	}
+	for _, key := range l.labelled {
+		var unknown []byte
+		if _, known := slices.BinarySearch(key.labels, columns[key.at]); !known {
+			unknown, parameters[2+key.at] = parameters[2+key.at], nil
+		}
+		parameters = append(parameters, unknown)
+	}
 	return parameters, nil
 }
 

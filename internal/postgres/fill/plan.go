@@ -142,6 +142,7 @@ type lookup struct {
 	quickBefore string
 	leaves      []uint32
 	encoder     *row.Encoder
+	labelled    []labelledKey
 	// formats has the wire format of each parameter. All but the first are text.
 	formats []int16
 	// at says where in the result each of the row's columns is.
@@ -206,20 +207,27 @@ func compile(plan string, pooled bool) (*lookup, error) {
 	if p.Whole {
 		columns = []string{"t.*"}
 	}
+	var noNewLabel string
 	for i, column := range p.Key {
-		matches = append(matches, "t."+sqltext.Identifier(column.Name)+" = "+p.keyValue(column, i+3))
+		value := p.keyValue(column, i+3)
+		if labels := p.labels(column); l.wide() && labels != nil {
+			l.labelled = append(l.labelled, labelledKey{at: i, labels: labels})
+			unknown := 2 + len(p.Key) + len(l.labelled)
+			value, noNewLabel = fmt.Sprint("$", i+3), noNewLabel+fmt.Sprintf(" AND ($%d::text IS NULL OR %s IS NULL)", unknown, p.keyValue(column, unknown))
+		}
+		matches = append(matches, "t."+sqltext.Identifier(column.Name)+" = "+value)
 		l.key = append(l.key, column.Type)
 	}
-	l.formats = append([]int16{pgproto3.BinaryFormat}, make([]int16, 1+len(p.Key))...)
+	l.formats = append([]int16{pgproto3.BinaryFormat}, make([]int16, 1+len(p.Key)+len(l.labelled))...)
 	// The permit is the outer side of both joins, and OFFSET keeps the planner from moving its
 	// test above them. So a void permit reads nothing and returns no row, and any other returns
 	// exactly one, with the claim and the row from one snapshot.
 	l.sql = fmt.Sprintf(`SELECT o.epoch, o.owned, %s, fitting.*
-FROM (SELECT WHERE clock_timestamp() < $1::timestamptz OFFSET 0) permit
+FROM (SELECT WHERE clock_timestamp() < $1::timestamptz%s OFFSET 0) permit
 LEFT JOIN freshet.ownership o ON o.bucket = $2::integer
 LEFT JOIN %s t ON %s
 LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
-		found, p.Source(), strings.Join(matches, " AND "), strings.Join(columns, ", "), strings.Join(sizes, " + "), origin.MaxRowBytes)
+		found, noNewLabel, p.Source(), strings.Join(matches, " AND "), strings.Join(columns, ", "), strings.Join(sizes, " + "), origin.MaxRowBytes)
 	return l, nil
 }
 

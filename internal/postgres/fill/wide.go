@@ -19,6 +19,23 @@ func (l *lookup) wide() bool { return len(l.leaves) > mostNarrowPartitions }
 // planForEachKey ends the statement before the lookups. It holds for the rest of their transaction.
 const planForEachKey = " WHERE set_config('plan_cache_mode', 'force_custom_plan', true) IS NOT NULL"
 
+// labelledKey is an enum in a wide table's key. The planner can pick the partition only if its parameter has the enum's own type,
+// and a label that the type lacks would then fail the whole batch. So one that the plan lacks goes as NULL, which finds no row,
+// and as text in one more parameter, which voids the permit if the type has gained it.
+type labelledKey struct {
+	// at is its place in the key.
+	at     int
+	labels []string
+}
+
+// labels returns those of a key column that is an enum, in order, if it is cached.
+func (p Plan) labels(key KeyColumn) []string {
+	if i := slices.IndexFunc(p.Columns, func(c Column) bool { return c.Number == key.Number }); i >= 0 {
+		return p.Columns[i].Labels
+	}
+	return nil
+}
+
 // excuseSQL takes back the note of an absence if the sign is the one under which the checks last passed.
 const excuseSQL = "SELECT WHERE CASE WHEN current_setting('freshet.sign') = $1::text THEN set_config('freshet.absent', '', true) IS NULL END"
 

@@ -1,6 +1,7 @@
 package fill_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -22,18 +23,24 @@ var partitionBounds = map[string]string{
 	"hash":  "format('WITH (MODULUS %s, REMAINDER %s)', count, n)",
 }
 
-// partition replaces t by a table of so many partitions, which has the even keys below twice that. Only a hashed one has no default.
-func (f *fixture) partition(kind string, count int) {
-	f.exec("DROP TABLE t; CREATE TABLE t (id bigint PRIMARY KEY) PARTITION BY " + kind + " (id)")
+// startPartitioned makes t with so many partitions, and the even keys below twice that. Only a hashed one has no default.
+func startPartitioned(t testing.TB, kind string, count int) *fixture {
+	f := start(t, 0, "CREATE TABLE t (id bigint PRIMARY KEY) PARTITION BY "+kind+" (id)")
+	f.exec("DROP SCHEMA freshet CASCADE; DROP PUBLICATION freshet") // until the partitions are there, which is quicker
 	f.exec(fmt.Sprintf(`DO $$ DECLARE count int = %d; BEGIN FOR n IN 0..count - 1 LOOP
-		EXECUTE format('CREATE TABLE t_%%s (LIKE t INCLUDING ALL)', n); IF n %% 100 = 0 THEN COMMIT; END IF; END LOOP;
-		FOR n IN 0..count - 1 LOOP
-		EXECUTE format('ALTER TABLE t ATTACH PARTITION t_%%s FOR VALUES %%s', n, %s); IF n %% 100 = 0 THEN COMMIT; END IF; END LOOP; END $$`, count, partitionBounds[kind]))
+		EXECUTE format('CREATE TABLE t_%%s PARTITION OF t FOR VALUES %%s', n, %s); COMMIT; END LOOP; END $$`, count, partitionBounds[kind]))
 	if kind != "hash" {
 		f.exec("CREATE TABLE rest PARTITION OF t DEFAULT")
 	}
+	if count > 1000 {
+		f.exec("ALTER SYSTEM SET max_locks_per_transaction = 1024")
+		if err := cmp.Or(f.Primary().Stop(t.Context()), f.Primary().Start(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+	}
 	f.exec(fmt.Sprintf("INSERT INTO t SELECT 2 * n FROM generate_series(0, %d) n", count-1))
 	f.replan()
+	return f
 }
 
 func (f *fixture) expectAbsent(lease origin.Lease) {
@@ -47,8 +54,8 @@ func (f *fixture) expectAbsent(lease origin.Lease) {
 func TestAFillLocksOnlyItsOwnPartition(t *testing.T) {
 	eachRoute(t, func(t *testing.T, route func(*pgshard.Member) string) {
 		for kind := range partitionBounds {
-			f := start(t, 0, plainSQL+"; ALTER ROLE freshet SET plan_cache_mode = force_generic_plan")
-			f.partition(kind, 40)
+			f := startPartitioned(t, kind, 40)
+			f.exec("ALTER ROLE freshet SET plan_cache_mode = force_generic_plan")
 			other := pgtest.Value[string](t, f.Primary(), `SELECT min(tableoid::regclass::text) FROM t
 				WHERE tableoid <> (SELECT tableoid FROM t WHERE id = 2)`)
 			holder := pgtest.Connect(t, f.Primary().DSN).PgConn()
@@ -62,10 +69,39 @@ func TestAFillLocksOnlyItsOwnPartition(t *testing.T) {
 	})
 }
 
+func TestAWideTableIsPrunedByEveryKindOfKey(t *testing.T) {
+	t.Parallel()
+	f := start(t, 0, plainSQL+"; CREATE TYPE mood AS ENUM ('ok', 'sad'); CREATE DOMAIN code AS varchar(9)")
+	holder := pgtest.Connect(t, f.Primary().DSN).PgConn()
+	for _, c := range []struct{ kind, value, key string }{
+		{"smallint", "7", "7"}, {`text COLLATE "C"`, "a", "a"}, {"code", "a", "a"}, {"bytea", "a", "61"}, {"date", "2024-02-03", "2024-02-03"},
+		{"uuid", "00000000-0000-0000-0000-000000000001", "00000000-0000-0000-0000-000000000001"}, {"mood", "ok", "ok"},
+	} {
+		f.exec(fmt.Sprintf(`DROP TABLE t; CREATE TABLE t (id int, k %s, PRIMARY KEY (id, k)) PARTITION BY HASH (k);
+			DO $$ BEGIN FOR n IN 0..19 LOOP EXECUTE format('CREATE TABLE t_%%s PARTITION OF t FOR VALUES WITH (MODULUS 20, REMAINDER %%1$s)', n); END LOOP; END $$;
+			INSERT INTO t VALUES (1, '%s')`, c.kind, c.value))
+		f.replan()
+		other := pgtest.Value[string](t, f.Primary(), "SELECT CASE WHEN tableoid = 't_0'::regclass THEN 't_1' ELSE 't_0' END FROM t")
+		shardtest.Must(t, holder.Exec(t.Context(), "BEGIN; LOCK "+other).Close())
+		for range 10 {
+			if got := f.fill(f.lease(f.Primary(), "t:1:"+c.key)); got.Outcome != origin.Found {
+				t.Fatalf("%s: got outcome %d %s", c.kind, got.Outcome, got.Error)
+			}
+		}
+		shardtest.Must(t, holder.Exec(t.Context(), "ROLLBACK").Close())
+	}
+	unknown := f.lease(f.Primary(), "t:1:glad")
+	f.expectAbsent(unknown)
+	f.exec("ALTER TYPE mood ADD VALUE 'glad'")
+	f.exec("INSERT INTO t VALUES (1, 'glad')")
+	f.expectFailure(unknown, "")
+	f.replan()
+	f.expectRow(f.lease(f.Primary(), "t:1:glad"), `{"id":1,"k":"glad"}`)
+}
+
 func TestAbsencesInAWideTableReadItsPartitionsOnlyAfterAChange(t *testing.T) {
 	t.Parallel()
-	f := start(t, 0, plainSQL)
-	f.partition("range", 40)
+	f := startPartitioned(t, "range", 40)
 	lease := f.lease(f.Primary(), "t:3")
 	// A session reports what it has read when it ends.
 	const reads = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_sys_tables WHERE relname = 'pg_inherits'"
@@ -103,15 +139,7 @@ func BenchmarkPartitions(b *testing.B) {
 }
 
 func benchmarkPartitions(b *testing.B, kind string, count int) {
-	f := start(b, 0, plainSQL)
-	f.exec("ALTER SYSTEM SET max_locks_per_transaction = 1024")
-	if err := f.Primary().Stop(b.Context()); err != nil {
-		b.Fatal(err)
-	}
-	if err := f.Primary().Start(b.Context()); err != nil {
-		b.Fatal(err)
-	}
-	f.partition(kind, count)
+	f := startPartitioned(b, kind, count)
 	f.exec("VACUUM ANALYZE")
 	run := func(name, member string, odd int, before func()) {
 		b.Run(name, func(b *testing.B) {
