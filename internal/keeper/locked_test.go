@@ -50,11 +50,12 @@ func TestAFillThatFailsForBeingLateDoesNotShowThatALockHasGone(t *testing.T) {
 func TestAMissThatTwoReplicasHaveFailedGoesToThePrimary(t *testing.T) {
 	for _, obstacle := range []origin.Obstacle{origin.TableFails, origin.MemberFails} {
 		d := &distant{script: newScript(config.AcksQuorum, "a", "b", "c")}
-		d.Keeper = New(d.now, d.config, 1, d)
-		catalog := tripsIn(1)
+		cfg, catalog := d.config, tripsIn(1)
 		for i := range d.samples {
+			cfg.Spec.Members[i].FillURL = fmt.Sprint(i)
 			d.samples[i].Locked, d.samples[i].Catalog, d.samples[i].Shown = origin.Locks{true, true}, catalog, map[string]wal.LSN{"trips": 100}
 		}
+		d.Keeper = New(d.now, cfg, 1, d)
 		d.pass(5 * time.Second)
 		d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:1", Wait: time.Second}})
 		d.Step(d.now)
