@@ -1,11 +1,14 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"reflect"
 	"slices"
 	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
@@ -38,20 +41,47 @@ func awaitRecord(t *testing.T, c *Cluster, want protocol.Record) {
 	})
 }
 
-func TestAReadShowsEveryEarlierRecord(t *testing.T) {
+// lateWatcher holds each change back until well after a read would have been answered.
+type lateWatcher struct{ clientv3.Watcher }
+
+func (w lateWatcher) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
+	late := make(chan clientv3.WatchResponse)
+	go func() {
+		defer close(late)
+		for reply := range w.Watcher.Watch(ctx, key, options...) {
+			sleep(ctx, 4*confirmEvery)
+			select {
+			case late <- reply:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return late
+}
+
+func TestAReadShowsEveryEarlierRecordAndMarkThoughTheWatchIsLate(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.join("a"), w.join("b")
 	w.settle(a, b)
+	client, err := Dial(b.config.Load().Etcd)
+	must(t, err)
+	client.Watcher = lateWatcher{client.Watcher}
+	_ = b.agent.client.Swap(client).Close()
 	changes, before := b.Changes(), b.View()
-	for i := range 200 {
+	for i := range 50 {
 		want := name(t, a, 0, i%2)
 		view, err := confirmed(b)
 		if must(t, err); !reflect.DeepEqual(view.Records[0], want) {
 			t.Fatalf("read %+v after %+v was written", view.Records[0], want)
 		}
 	}
-	if editions, views := b.Changes()-changes, b.View().announced-before.announced; editions > 10 || views > 100 {
+	if editions, views := b.Changes()-changes, b.View().announced-before.announced; editions > 10 || views > 25 {
 		t.Errorf("records made %d editions, and the node had to follow a view after %d", editions, views)
+	}
+	must(t, a.MarkOut(t.Context(), 0, "s0m0", true))
+	view, err := confirmed(b)
+	if must(t, err); !view.Spec.Shards[0].Members[0].Out {
+		t.Error("the read lacks a mark")
 	}
 }
 
@@ -138,6 +168,7 @@ func TestAFormerListStaysWhileAKeeperLingersWithIt(t *testing.T) {
 	w := newWorld(t)
 	a := w.joinWith("a", w.addr(), file("xy", 1))
 	w.settle(a)
+	a.Following(a.View())
 	must(t, a.MarkOut(t.Context(), 0, "y", true))
 	a.Linger(true)
 	followed := a.View()
