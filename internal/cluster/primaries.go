@@ -264,8 +264,10 @@ func (a *agent) restoreRecords(ctx context.Context) {
 			return
 		case <-a.state.lostRecords:
 		}
-		if a.rewriteRecords(ctx, lost) != nil && sleep(ctx, retryEvery) {
-			wake.Up(a.state.lostRecords)
+		for tries := new(retries); a.rewriteRecords(ctx, lost) != nil; {
+			if !tries.wait(ctx) {
+				return
+			}
 		}
 	}
 }

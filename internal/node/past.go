@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
@@ -16,17 +18,29 @@ const pastTick = 500 * time.Millisecond
 func (n *node) sharePasts() (stop func()) {
 	n.cache.RecallPasts(n.cluster.Pasts())
 	n.cache.RecallRemains(n.cluster.Remains())
+	var removed, present cluster.Chores
 	return repeat(pastTick, func(ctx context.Context) {
 		n.cache.RecallRemains(n.cluster.Remains())
-		for _, last := range n.cache.Removed() {
-			_ = n.cluster.RecordRemoved(ctx, last) // the next round tries again
-		}
-		for shard := range n.keepers.all() {
-			if n.recordPast(ctx, shard) != nil {
-				return // the next round tries again
-			}
-		}
+		// A later round tries again.
+		_, _ = removed.Run(ctx, n.recordRemoved), present.Run(ctx, n.recordPasts)
 	})
+}
+
+func (n *node) recordRemoved(ctx context.Context) error {
+	var errs []error
+	for _, last := range n.cache.Removed() {
+		errs = append(errs, n.cluster.RecordRemoved(ctx, last))
+	}
+	return errors.Join(errs...)
+}
+
+func (n *node) recordPasts(ctx context.Context) error {
+	for shard := range n.keepers.all() {
+		if err := n.recordPast(ctx, shard); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (n *node) recordPast(ctx context.Context, shard keyspace.Shard) error {
