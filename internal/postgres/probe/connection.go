@@ -221,7 +221,8 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 
 	sample.After = max(after.replayed, origin.PrimaryUpper(after.inserted))
-	s.archived = !sample.Primary && after.restores && !(before.streams() && after.streams() && before.receiver == after.receiver)
+	streamed := before.streams() && after.streams() && before.receiver == after.receiver
+	s.archived = !sample.Primary && after.restores && !streamed
 	if !sample.Primary {
 		sample.Held, sample.Backlog = max(before.replayed, before.received), before.received == 0
 		if s.archived {

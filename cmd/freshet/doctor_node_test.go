@@ -1,0 +1,17 @@
+package main
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyALastingRefusalAtTheNodeIsAFault(t *testing.T) {
+	view := nodeView{
+		{Shard: 0, HorizonAge: time.Minute},
+		{Shard: 1, Unproven: true, HorizonAge: time.Second},
+		{Shard: 2, Unproven: true, HorizonAge: time.Minute},
+	}
+	if got := view.refusals(); len(got) != 1 || got[0].Where != "shard 2" {
+		t.Errorf("got %+v", got)
+	}
+}
