@@ -14,10 +14,15 @@ Every fill now has a `transaction_timeout`, from PostgreSQL 17 on. That ends the
 
 It was meant to end the wait to write too, as the code and the manual had assumed for Unix sockets. It does not: the tester's script still fails. `ProcessClientWriteInterrupt` heeds only a request to terminate.
 
-Not built: a cursor `WITH HOLD`, which would give up the lock before any row is sent but copy every row; and other nodes that terminate such a backend, which would not help a lone node.
+So only another session can end it. Once a second, each keeper's probe looks for fills of its own role whose transaction is over 5 s old, and terminates them. That covers both cases, on every version.
+
+**What is left** is a tier with no node that still runs, and a pooler that does not pass on `application_name`.
+
+Not built: a cursor `WITH HOLD`, which would give up the lock before any row is sent but copy every row; and sending a pooled batch as one message, which would put keys into the SQL's text.
 
 ## Cost
-One more setting in each pooled transaction.
+One more setting in each pooled transaction, and one more statement a second in each probe.
 
 ## Test
-`TestAPooledFillThatIsHalfSentGivesUpItsLock` fails without the fix, and is expected to fail on PostgreSQL 16. `TestAFillThatIsNeverReadOverAUnixSocketGivesUpItsLock` is expected to fail.
+`TestAPooledFillThatIsHalfSentGivesUpItsLock` fails without the fix, and is expected to fail on PostgreSQL 16. `TestAFillThatIsNeverReadOverAUnixSocketGivesUpItsLock` is expected to fail. Neither has a second node.
+`TestAnotherNodesProbesEndAFrozenFillAndNothingElse` fails without the probes' look.

@@ -11,7 +11,7 @@ Every other timeout is overridden as a connection starts. This one was not, sinc
 sets came too late as well: the role's timer was running by then.
 
 ## Fix
-A stream's session turns it off, where it exists. The other sessions keep it, since their transactions are single short statements.
+A stream's session turns it off, where it exists. Since [login-trigger](login-trigger.md), every session sets it.
 
 ## Cost
 One round trip for each new stream.

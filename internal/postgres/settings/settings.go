@@ -69,9 +69,9 @@ func With(own map[string]string) Set {
 	return all
 }
 
-// atLogin has the timers that end the session of a node which freezes before its first statement, what the login's
-// own errors and log lines need, and the currency, whose default the catalog goes by.
-var atLogin = []string{"idle_session_timeout", "wal_sender_timeout", "client_encoding", "application_name", "lc_monetary"}
+// atLogin has the timers that end the session of a node which freezes before its first statement, and what the login's
+// own errors and log lines need.
+var atLogin = []string{"idle_session_timeout", "wal_sender_timeout", "client_encoding", "application_name"}
 
 // AtLogin returns those that are sent as start-up parameters too.
 func (s Set) AtLogin() Set {
