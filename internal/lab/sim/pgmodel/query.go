@@ -206,6 +206,11 @@ func (m *Member) upper() wal.LSN {
 	if m.primary {
 		upper = max(upper, m.tip().End)
 	}
-	m.shard.bounded = max(m.shard.bounded, upper)
+	s := m.shard
+	s.bounded = max(s.bounded, upper)
+	// Until a promotion is admitted, the tier may go on reading from the members that it left behind.
+	if end, _ := s.Primary.tip().history.End(m.history().Timeline); upper > end && !m.stray {
+		s.diverged = true
+	}
 	return upper
 }
