@@ -165,7 +165,7 @@ func (c *Checker) judge(read Read, candidates []*pgmodel.Version) {
 
 // objection returns the promise that answering with v would break, if any.
 func (c *Checker) objection(read Read, v *pgmodel.Version) (Promise, func() string) {
-	if v.Record.Shard.Kind.Synchronous() && !v.Record.Replicated {
+	if !v.Record.Servable() {
 		return Answers, func() string { return "which no replica has" }
 	}
 	if owed := latest(c.acknowledged[read.Key], read.Began-bound); owed.missedBy(v) {

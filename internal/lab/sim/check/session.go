@@ -65,7 +65,7 @@ func (c *Checker) mustTell(read Read, lost knowledge) bool {
 	case r.SeemedSafe && read.Began >= r.Flushed()+bound && (c.NodesForget || r.Outlived(bound)):
 		return false // its token may have shed the version
 	case !r.Undone():
-		return !r.Shard.Kind.Synchronous() // where the write was never acknowledged
+		return !r.Shard.Kind.Synchronous() || r.Copied && !r.Replicated // otherwise the write was never acknowledged, though a quorum had it
 	case c.NodesForget:
 		return lost.wrote
 	}

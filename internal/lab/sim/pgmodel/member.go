@@ -147,7 +147,10 @@ func (m *Member) Start() {
 }
 
 // Bar takes the member out of service, until Unbar.
-func (m *Member) Bar() { m.barred, m.shard.unsafe = true, m.shard.unsafe || m.connected() }
+func (m *Member) Bar() {
+	s := m.shard
+	m.barred, s.unsafe, s.lapsed = true, s.unsafe || m.connected() && m.counts(), s.lapsed || m.counts()
+}
 
 // Unbar undoes Bar.
 func (m *Member) Unbar() { m.barred, m.unaccountable = false, m.loop.Now() }
@@ -239,7 +242,7 @@ func (m *Member) receive() {
 		m.receiving = false
 		if m.canReceive() && m.upstream == from && from.run == run && count >= len(m.log) {
 			for _, r := range from.log[len(m.log):count] {
-				r.Replicated = r.Replicated || m.counts()
+				r.Replicated, r.Copied = r.Replicated || m.counts(), true
 				m.log = append(m.log, r)
 			}
 			m.partial = partial

@@ -60,6 +60,8 @@ type Shard struct {
 	// was acknowledged for all that anyone can know. Or a server that is not in service was able to acknowledge.
 	// What comes after the last promotion excuses nothing.
 	unsafe, promotedUnsafely bool
+	// lapsed says that a server which the primary may wait for has been out of service, which suspends a quorum.
+	lapsed bool
 	// bounded is the highest position that a replica has given as a bound on what it showed. It can lie past all log.
 	bounded wal.LSN
 }

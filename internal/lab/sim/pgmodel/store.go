@@ -100,8 +100,8 @@ type Record struct {
 	// SeemedSafe says that it was lost although every member that could be promoted may once
 	// have had it.
 	SeemedSafe bool
-	// Replicated says that a replica has received it at some time.
-	Replicated   bool
+	// Replicated says that a replica which the primary may wait for has received it at some time, and Copied that any has.
+	Replicated, Copied bool
 	Acknowledged bool
 
 	kind recordKind
@@ -117,6 +117,14 @@ type Record struct {
 	history  *wal.History
 	after    contents
 	undoneBy *undoing
+}
+
+// Servable reports whether the tier may show what the record wrote. Under a quorum that takes a replica which the primary
+// waits for, and otherwise any replica if it waits at all.
+func (r *Record) Servable() bool {
+	s := r.Shard
+	quorate := s.Kind == Quorum && !s.lapsed
+	return !s.Kind.Synchronous() || r.Replicated || r.Copied && !quorate
 }
 
 // System is the database system that wrote the record.
