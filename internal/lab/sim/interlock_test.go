@@ -156,9 +156,8 @@ var interlocks = []history{
 		w.stampede(shard, 6*second)
 		w.stampede(shard, 6*second)
 		w.pass(w.Between(3*second, 4*second))
-		w.cutFromEtcd(old, 100*ms)
-		w.delay("a watch", &old.watchDelay, second, second)
-		w.troubleEtcd(0.02, second)
+		old.etcd.Shut()
+		w.last(2*second, old.etcd.Open, "%s is cut off from etcd", old.id)
 		w.promote(heir, 2*second)
 	}}},
 	{rule: flaw.Confine, breaks: stale, Scenario: Scenario{"the application goes on writing to a bucket's old shard", busy(pgmodel.Async, pgmodel.Async), func(w *World) {

@@ -102,7 +102,7 @@ type Record struct {
 	SeemedSafe bool
 	// Replicated says that a replica which the primary may wait for has received it at some time, and Copied that any has.
 	Replicated, Copied bool
-	Acknowledged bool
+	Acknowledged       bool
 
 	kind recordKind
 	// nextXID and open are as of the record's end, and ends is the open transaction that it commits.
