@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // watched is an asynchronous shard with many writes and strict reads, whose keepers stay the same.
@@ -70,6 +72,27 @@ func (w *World) forgetFailover(stopNodes bool) {
 			w.killNode(n, w.Between(ms, 300*ms))
 		}
 	}
+}
+
+// watchBudgets fails a run in which the keepers together are ever ready to spend more than the limit, whether or not they are asked to.
+func (w *World) watchBudgets(d time.Duration) {
+	rates, until := map[placement.NodeID]int{}, w.Now()+d
+	w.network.watch = func(from, _ placement.NodeID, message protocol.Message) {
+		if message.Report != nil {
+			rates[from] = message.Report.Budget.Rate
+		}
+	}
+	w.Until(5*ms, func() bool {
+		sum := 0
+		for _, n := range w.nodes {
+			n.process.runners[0].step()
+			sum += rates[n.id]
+		}
+		if sum > w.setup.OriginLimit {
+			w.checker.Failf(check.OriginLimit, "the keepers would spend %d reads a second", sum)
+		}
+		return w.Now() >= until
+	})
 }
 
 var unwatched = append([]check.Promise{check.Interlock}, stale...)
@@ -144,17 +167,16 @@ var interlocks = []history{
 	}}},
 	{rule: flaw.NamedLock, breaks: []check.Promise{check.OriginLimit}, Scenario: Scenario{"each keeper has the lock of another primary", func(l *virtual.Loop) Setup {
 		setup := watched(l)
-		setup.Nodes, setup.Keys, setup.Writes, setup.Clients = 2, 400, 0.02, 1
+		setup.Nodes = 2
 		return setup
 	}, func(w *World) {
-		shard, primary, heir, other := w.firstShard()
+		_, primary, heir, other := w.firstShard()
 		w.pass(second)
 		old, next := w.nodes[0], w.nodes[1]
 		w.cutFromNodes(old, true, true, 6*second)
 		w.cutFromMembers([]*node{old}, []*pgmodel.Member{heir, other}, 6*second)
 		w.cutFromMembers([]*node{next}, []*pgmodel.Member{primary}, 6*second)
-		w.stampede(shard, 6*second)
-		w.stampede(shard, 6*second)
+		w.watchBudgets(6 * second)
 		w.pass(w.Between(3*second, 4*second))
 		old.etcd.Shut()
 		w.last(2*second, old.etcd.Open, "%s is cut off from etcd", old.id)
