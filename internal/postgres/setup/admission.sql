@@ -16,6 +16,7 @@ CREATE OR REPLACE FUNCTION freshet.admit() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM setval('freshet.admitted', freshet.admission());
+  PERFORM freshet.mark_disk() WHERE freshet.holds_writes();
   RAISE LOG 'freshet: timeline % is admitted', freshet.wal_timeline();
   RETURN freshet.wal_timeline();
 END
@@ -65,16 +66,16 @@ BEGIN
 END
 $$;
 
--- Whether this is a primary that holds writes. Timeline 1 has never been promoted.
+-- Whether this is a primary that holds writes.
 CREATE OR REPLACE FUNCTION freshet.unadmitted() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
   IF pg_is_in_recovery() OR NOT freshet.holds_writes() THEN
     RETURN false;
-  ELSIF pg_sequence_last_value('freshet.admitted') = freshet.admission() OR freshet.wal_timeline() = 1 THEN
+  ELSIF pg_sequence_last_value('freshet.admitted') = freshet.admission() THEN
     RETURN false;
   END IF;
-  RETURN NOT freshet.dormant();
+  RETURN NOT freshet.dormant() AND NOT freshet.admits_itself();
 END
 $$;
 
@@ -115,7 +116,7 @@ BEGIN
   END IF;
   WHILE pg_sequence_last_value('freshet.admitted') <> freshet.admission() LOOP
     EXIT WHEN freshet.dormant();
-    IF freshet.wal_timeline() = 1 OR freshet.keeper_admits() THEN
+    IF freshet.admits_itself() OR freshet.keeper_admits() THEN
       PERFORM freshet.admit();
     ELSIF deadline IS NULL THEN
       stamp := pg_sequence_last_value('freshet.held_since');

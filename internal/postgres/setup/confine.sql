@@ -42,10 +42,10 @@ BEGIN
   PERFORM freshet.drop_surplus_triggers(false);
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE among IS NULL OR ARRAY[relation, pg_partition_root(relation)] && among LOOP
     untested := freshet.guard(k, false, at_once);
-    CONTINUE WHEN untested = '{}' OR freshet.wants_buckets(k) IS NOT TRUE;
+    CONTINUE WHEN untested = '{}' OR NOT freshet.has_triggers(k.relation, '%bucket%');
     filled := ARRAY(SELECT part FROM unnest(untested) part WHERE pg_relation_size(part) > 0);
     CONTINUE WHEN filled = '{}';
-    IF freshet.checks_rows() AND NOT freshet.keeps_snapshot()
+    IF freshet.wants_buckets(k) AND freshet.checks_rows() AND NOT freshet.keeps_snapshot()
         AND (k.relation <> ALL (untested) OR (SELECT sum(pg_relation_size(part)) FROM unnest(filled) part) <= most_read) THEN
       LOCK freshet.ownership IN ROW SHARE MODE; -- a move waits for this transaction
       PERFORM freshet.refuse_strays(k, part, freshet.open_buckets()) FROM unnest(filled) part;
@@ -55,44 +55,6 @@ BEGIN
     END IF;
   END LOOP;
   SET LOCAL freshet.mending = off;
-END
-$$;
-
--- The event trigger's part for a command that makes or alters something. It holds only one that concerns a cached table.
-CREATE OR REPLACE FUNCTION freshet.follow_tables(changed oid[], tag text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-BEGIN
-  IF tag = 'ALTER TYPE' THEN
-    PERFORM freshet.await_admission() WHERE EXISTS (
-      WITH RECURSIVE users(class, id) AS (
-        SELECT classid, objid FROM pg_event_trigger_ddl_commands()
-        UNION
-        -- The types and tables that are made of it. A composite type's columns are those of a relation.
-        SELECT made.* FROM users, LATERAL (
-          SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (class, id) AND classid IN ('pg_type'::regclass, 'pg_class'::regclass)
-          UNION ALL
-          SELECT 'pg_type'::regclass::oid, reltype FROM pg_class WHERE (tableoid, oid) = (class, id)) made)
-      SELECT FROM users JOIN freshet.keys ON class = 'pg_class'::regclass AND relation = id);
-  ELSIF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (changed) AND tgname = ANY (freshet.trigger_names()))
-      OR EXISTS (SELECT FROM freshet.keys WHERE relation = ANY (changed)) THEN
-    PERFORM freshet.await_admission();
-    PERFORM freshet.mend(changed, true);
-  END IF;
-END
-$$;
-
--- Holds the drop of a cached table, or of a partition, a column or a trigger of one.
--- DROP SCHEMA freshet CASCADE has taken this function away by the time that it would be called.
-CREATE OR REPLACE FUNCTION freshet.follow_drop() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  IF current_setting('freshet.mending', true) = 'on' OR to_regclass('freshet.admitted') IS NULL THEN
-    RETURN;
-  ELSIF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary AND CASE object_type
-      WHEN 'trigger' THEN address_names[3] = ANY (freshet.trigger_names())
-      WHEN 'table column' THEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = objid AND tgname = 'freshet_truncate') END) THEN
-    PERFORM freshet.await_admission();
-  END IF;
 END
 $$;
 

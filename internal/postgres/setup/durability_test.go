@@ -35,12 +35,12 @@ func setStandbyNames(t *testing.T, primary *pgshard.Member, names string) {
 
 func TestATakeWaitsForACopyThatWasCommittedAsynchronously(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true, Settings: noWALWriter})
+	shard := startMovable(t, pgtest.Options{Replicas: 1, Async: true, Settings: noWALWriter})
 	primary, replica := shard.Primary(), shard.Members[1]
 	release(t, primary, "{1}")
 	const take = "SET freshet.check_rows = off; SELECT freshet.take('{1}', freshet.receipt('{1}', 9, 0))"
 	// The first asynchronous commit may wake the WAL writer, which then sleeps for a whole round.
-	const copyRow = "SET synchronous_commit = off; INSERT INTO trips (id) VALUES (%d)"
+	const copyRow = asMover + "SET synchronous_commit = off; INSERT INTO trips (id) VALUES (%d)"
 	pgtest.Exec(t, primary, fmt.Sprintf(copyRow, 1001))
 	shardtest.AwaitSQL(t, primary, "SELECT flush_lsn >= pg_current_wal_insert_lsn() FROM pg_stat_replication")
 	replica.Pause()
@@ -60,7 +60,7 @@ func TestAMoveDoesNotTrustADeclaredQuorum(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+			shard := startMovable(t, pgtest.Options{Replicas: 2})
 			shard.Members[2].Kill()
 			weaken(t, shard.Primary(), shard.Members)
 			expectError(t, shard.Primary(), "SELECT freshet.release('{1}')", "only 1 of 2 replicas")
@@ -71,7 +71,7 @@ func TestAMoveDoesNotTrustADeclaredQuorum(t *testing.T) {
 
 func TestAReleaseDoesNotCommitIfItsReceiptNoLongerHolds(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+	shard := startMovable(t, pgtest.Options{Replicas: 2})
 	primary := shard.Primary()
 	mover := pgtest.Connect(t, primary.DSN)
 	run(t, mover, "BEGIN; SELECT freshet.release('{1}')")
@@ -94,9 +94,9 @@ func TestATakeSeesEveryChangeToTheCopyBeforeIt(t *testing.T) {
 		{"BEGIN; " + take + "; ROLLBACK", "UPDATE trips SET status = 'stale'", copyDiffers},
 		{"SELECT freshet.contents('{0}')", "DROP TABLE trips; " + tripsSQL, copyDiffers},
 	} {
-		pgtest.Exec(t, to, "DELETE FROM trips; INSERT INTO trips VALUES (0)")
+		pgtest.Exec(t, to, asMover+"DELETE FROM trips; INSERT INTO trips VALUES (0)")
 		run(t, mover, c.before)
-		pgtest.Exec(t, to, c.change)
+		pgtest.Exec(t, to, asMover+c.change)
 		if _, err := mover.Exec(t.Context(), take); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s, then %s: got error %v, want %q", c.before, c.change, err, c.want)
 		}
@@ -188,12 +188,18 @@ func TestAReceiptCoversAWriteThatTheReleasesSnapshotLacks(t *testing.T) {
 	t.Parallel()
 	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
 	mover := pgtest.Connect(t, from.DSN)
+	writer := pgtest.Connect(t, from.DSN)
+	run(t, writer, "BEGIN; INSERT INTO trips VALUES (0)")
+	closeBuckets(t, from, "{0}")
 	run(t, mover, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
-	pgtest.Exec(t, from, "BEGIN; INSERT INTO trips VALUES (0); COMMIT; SELECT freshet.token('trips:0')")
-	run(t, mover, "SELECT freshet.release('{0}'); COMMIT")
+	run(t, writer, "COMMIT; SELECT freshet.token('trips:0')")
+	if _, err := mover.Exec(t.Context(), "SELECT freshet.release('{0}')"); err == nil || !strings.Contains(err.Error(), "READ COMMITTED") {
+		t.Errorf("got error %v", err)
+	}
+	run(t, mover, "ROLLBACK")
 	take := release(t, from, "{0}")
 	expectError(t, to, take, copyDiffers)
-	pgtest.Exec(t, to, "INSERT INTO trips VALUES (0)")
+	pgtest.Exec(t, to, asMover+"INSERT INTO trips VALUES (0)")
 	pgtest.Exec(t, to, take)
 }
 

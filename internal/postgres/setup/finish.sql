@@ -2,7 +2,7 @@
 -- Each change of ownership goes through begin_move.
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO PUBLIC;
 REVOKE ALL ON FUNCTION freshet.begin_move, freshet.flush_log, freshet.compile_buckets, freshet.follow_ownership, freshet.release, freshet.take,
-  freshet.admit, freshet.grant_reads, freshet.publish, freshet.follow_ddl FROM PUBLIC;
+  freshet.admit, freshet.mark_disk, freshet.grant_reads, freshet.publish, freshet.follow_ddl FROM PUBLIC;
 DO $$
 DECLARE
   mover regrole;
@@ -10,10 +10,26 @@ BEGIN
   FOR mover IN SELECT grantee FROM pg_proc, aclexplode(proacl) WHERE oid = 'freshet.begin_move'::regproc LOOP
     EXECUTE format('GRANT EXECUTE ON FUNCTION freshet.flush_log, freshet.compile_buckets TO %s', mover);
   END LOOP;
+END
+$$;
 
-  -- A repeated set-up is nobody's word that this is the primary. An admission is not rolled back, so it comes last.
-  IF current_setting('freshet.was_dormant')::boolean OR freshet.holds_writes() AND NOT current_setting('freshet.held_before')::boolean THEN
+-- A repeated set-up is nobody's word that this is the primary. An admission is not rolled back, so it comes last.
+DO $$
+DECLARE
+  first boolean := current_setting('freshet.was_dormant')::boolean OR freshet.holds_writes() AND NOT current_setting('freshet.held_before')::boolean;
+BEGIN
+  IF first OR freshet.holds_writes() AND NOT freshet.unadmitted() THEN
     PERFORM freshet.admit();
+  END IF;
+  IF first AND freshet.holds_writes() THEN
+    RAISE INFO 'after a failover, writes to cached tables will fail until a Freshet node reaches the new primary; see docs/interlock.md'
+      USING DETAIL = CASE WHEN (current_setting('freshet.setup')::jsonb->'replicas')::integer = 0
+        THEN 'A managed service has no callback to stand in for the nodes. If none runs then, start one, or run SELECT freshet.admit().'
+        ELSE 'A callback of the failover manager can stand in for the nodes.' END;
+    IF freshet.disk_mark() IS NULL THEN
+      RAISE WARNING 'this role cannot leave a mark on the server''s disk, so a restart that raises the timeline, as under Patroni, will also wait for a node'
+        USING HINT = 'Where that can happen, set the shard up as a superuser from the start, or use the callback.';
+    END IF;
   END IF;
 END
 $$;

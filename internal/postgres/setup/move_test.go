@@ -23,6 +23,21 @@ func release(t *testing.T, m *pgshard.Member, buckets string) (take string) {
 	return fmt.Sprintf("SELECT freshet.take('%s', %d)", buckets, *receipt)
 }
 
+// startMovable returns a shard that has all the buckets of a store of two, and has closed the first two.
+func startMovable(t *testing.T, opts pgtest.Options) *shardtest.Shard {
+	t.Helper()
+	shard := shardtest.Start(t, opts)
+	setUpMovable(shard)
+	return shard
+}
+
+func setUpMovable(shard *shardtest.Shard) {
+	shard.Spec.Shards, shard.Spec.Routing.InitialShards = append(shard.Spec.Shards, config.Shard{}), 1
+	shard.SetUp(shardtest.Trips)
+	shard.Exec("SELECT freshet.close('{0,1}')")
+	shard.Settle()
+}
+
 func closeBuckets(t *testing.T, m *pgshard.Member, buckets string) {
 	t.Helper()
 	pgtest.Exec(t, m, "SELECT freshet.close('"+buckets+"')")
@@ -108,7 +123,7 @@ func TestATakeNeedsProofOfTheReleaseAndOfTheCopy(t *testing.T) {
 
 func TestNoReceiptIsGivenOutWhileAFailoverCouldUndoTheRelease(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2, Async: true})
+	shard := startMovable(t, pgtest.Options{Replicas: 2, Async: true})
 	primary, replica := shard.Primary(), shard.Members[2]
 	expect(t, primary, "coalesce(freshet.release('{0}'), freshet.release('{0}'))", "")
 	expectRelease(t, primary, "{0}", "2")
@@ -129,7 +144,7 @@ func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
 	for _, step := range []string{"release('{1}')", "take('{1}', freshet.receipt('{1}', 1, 0))"} {
 		t.Run(step[:4], func(t *testing.T) {
 			t.Parallel()
-			shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2, Async: true})
+			shard := startMovable(t, pgtest.Options{Replicas: 2, Async: true})
 			primary := shard.Primary()
 			shard.Members[2].Kill()
 			shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 FROM pg_stat_replication")
@@ -143,14 +158,14 @@ func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
 
 func TestAQuorumReleasesInOneCall(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+	shard := startMovable(t, pgtest.Options{Replicas: 2})
 	expectRelease(t, shard.Primary(), "{0}", "2")
 }
 
 // The other replica would do for a commit, but the shard cannot tell whether that one is marked out.
 func TestAQuorumGivesNoReceiptUntilADeadReplicaIsCountedOutOrBack(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
+	shard := startMovable(t, pgtest.Options{Replicas: 2})
 	primary, alive, dead := shard.Primary(), shard.Members[1], shard.Members[2]
 	dead.Kill()
 	expectError(t, primary, "SELECT freshet.release('{0}')", "only 1 of 2 replicas")
@@ -189,7 +204,7 @@ func TestWithoutAQuorumOneCallIsEnoughOnlyIfCommitsWaitForEveryReplica(t *testin
 	t.Parallel()
 	shard := shardtest.Start(t, pgtest.Options{Replicas: 2})
 	shard.Spec.Shards[0].Acks = config.AcksPrimary
-	shard.SetUp(shardtest.Trips)
+	setUpMovable(shard)
 	primary := shard.Primary()
 	expectRelease(t, primary, "{0}", "")
 
@@ -219,7 +234,7 @@ func TestAStandbyThatIsNoMemberDoesNotStandInForOne(t *testing.T) {
 	primary := shard.Primary()
 	shard.Spec.Shards[0].Members = shard.Spec.Shards[0].Members[:2]
 	shardtest.AwaitSQL(t, primary, "SELECT count(replay_lsn) = 2 FROM pg_stat_replication")
-	shard.SetUp(shardtest.Trips)
+	setUpMovable(shard)
 	shard.Members[1].Kill()
 	shardtest.AwaitSQL(t, primary, "SELECT count(*) = 1 FROM pg_stat_replication")
 	expectError(t, primary, "SELECT freshet.release('{1}')", "only 1 of 2 replicas")

@@ -125,16 +125,19 @@ $$;
 
 -- Keeps the publication and the triggers right in the transaction that changes a table. It fails a migration only for the interlock's conditions.
 CREATE OR REPLACE FUNCTION freshet.follow_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   changed oid[];
 BEGIN
   IF current_setting('freshet.mending', true) = 'on' AND TG_TAG <> 'ALTER PUBLICATION' THEN
     RETURN;
+  -- An application may make and drop a temporary table for each job.
   ELSIF TG_TAG IN ('CREATE TABLE', 'ALTER TABLE') THEN
     IF NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp') THEN
       RETURN;
     END IF;
+  ELSIF TG_TAG = 'DROP TABLE' AND current_setting('freshet.dropped_temporary', true) = 'on' THEN
+    RETURN;
   END IF;
   changed := ARRAY(
     SELECT unnest(ARRAY[objid, pg_partition_root(objid)]) FROM pg_event_trigger_ddl_commands()
@@ -210,12 +213,16 @@ BEGIN
   END IF;
 
   BEGIN
-    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'ALTER FOREIGN TABLE' = ANY (evttags)) THEN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'CREATE TRIGGER' = ANY (evttags)) THEN
       DROP EVENT TRIGGER IF EXISTS freshet;
       CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'ALTER FOREIGN TABLE', 'CREATE TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'ALTER PUBLICATION',
-        'DROP TABLE', 'DROP SCHEMA', 'DROP OWNED', 'DROP EXTENSION', 'DROP ACCESS METHOD', 'DROP DOMAIN', 'DROP TYPE', 'DROP COLLATION', 'DROP FUNCTION', 'DROP ROUTINE')
+        'CREATE TRIGGER', 'DROP TABLE', 'DROP SCHEMA', 'DROP OWNED', 'DROP EXTENSION', 'DROP ACCESS METHOD', 'DROP DOMAIN', 'DROP TYPE', 'DROP COLLATION', 'DROP FUNCTION', 'DROP ROUTINE')
         EXECUTE FUNCTION freshet.follow_ddl();
       ALTER EVENT TRIGGER freshet ENABLE ALWAYS; -- also with session_replication_role = replica, as some migrations run
+    END IF;
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet_lift') THEN
+      CREATE EVENT TRIGGER freshet_lift ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'CREATE TRIGGER') EXECUTE FUNCTION freshet.lift_triggers();
+      ALTER EVENT TRIGGER freshet_lift ENABLE ALWAYS;
     END IF;
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet_drop') THEN
       CREATE EVENT TRIGGER freshet_drop ON sql_drop EXECUTE FUNCTION freshet.follow_drop();

@@ -193,21 +193,6 @@ func TestADropThatTakesTheKeyColumnBreaksNoUpdate(t *testing.T) {
 	}
 }
 
-func TestASetUpThatAddsAColumnHoldsUpNoTokenForLong(t *testing.T) {
-	t.Parallel()
-	primary := pgtest.Start(t, pgtest.Options{}).Primary()
-	script := setup.SQL(specOf(1), 0, pgshard.TierRole)
-	pgtest.Exec(t, primary, "CREATE TABLE trips (id int PRIMARY KEY)")
-	pgtest.Exec(t, primary, script)
-	pgtest.Exec(t, primary, "ALTER TABLE freshet.released DROP began")
-	if _, err := pgtest.Connect(t, primary.DSN).Exec(t.Context(), "BEGIN; LOCK freshet.released IN ACCESS SHARE MODE"); err != nil {
-		t.Fatal(err)
-	}
-	if err := primary.Exec(t.Context(), script); err == nil || !strings.Contains(err.Error(), "such as a dump") {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestDDLOnAnInheritanceParentBreaksNoUpdate(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()

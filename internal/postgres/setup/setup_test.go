@@ -135,7 +135,7 @@ func TestTheSetUpRefusesARoutingThatMissesRows(t *testing.T) {
 	pgtest.Exec(t, primary, script())
 
 	// The copy for a move does not get in the way of the same set-up, but another routing is checked.
-	pgtest.Exec(t, primary, "INSERT INTO trips VALUES (1)")
+	pgtest.Exec(t, primary, asMover+"INSERT INTO trips VALUES (1)")
 	pgtest.Exec(t, primary, script())
 	spec.Tables[0].Routing = config.TableRouting{By: keyspace.Hash, Function: "crc32"}
 	expectError(t, primary, script(), "make routing say where")
@@ -182,7 +182,9 @@ func TestASubscriberOfAllTablesGoesOn(t *testing.T) {
 		shardtest.AwaitSQL(t, subscriber, fmt.Sprintf("SELECT EXISTS (SELECT FROM trips WHERE id = %d)", id))
 	}
 	arrives(0)
-	script := setup.SQL(specOf(1), 0, pgshard.TierRole)
+	spec := specOf(2)
+	spec.Routing.InitialShards = 1
+	script := setup.SQL(spec, 0, pgshard.TierRole)
 	expectError(t, primary, script, "a subscriber that lacks them would stop")
 	arrives(1)
 

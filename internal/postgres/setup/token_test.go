@@ -29,7 +29,8 @@ func parse(t *testing.T, text string) []token.Part {
 func TestAnApplicationsTokenCoversItsCommit(t *testing.T) {
 	t.Parallel()
 	primary := start(t, specOf(2), 1)
-	pgtest.Exec(t, primary, "CREATE ROLE app; GRANT ALL ON trips TO app; SELECT freshet.release('{1}')")
+	pgtest.Exec(t, primary, "CREATE ROLE app; GRANT ALL ON trips TO app")
+	release(t, primary, "{1}")
 	results, err := pgtest.Connect(t, primary.DSN).PgConn().Exec(t.Context(), `SET ROLE app;
 		BEGIN; INSERT INTO trips VALUES (3); SELECT pg_current_wal_insert_lsn(); COMMIT;
 		SELECT freshet.token('trips:3')`).ReadAll()
@@ -133,19 +134,21 @@ func TestThereIsNoTokenForAnotherShardsKey(t *testing.T) {
 	}
 	pgtest.Exec(t, primary, "SELECT freshet.token("+many+")")
 
-	// A write that commits after a release has read the rows would be missing from the new shard.
-	mover := pgtest.Connect(t, primary.DSN)
-	step := func(sql string) {
-		_, err := mover.Exec(t.Context(), sql)
-		shardtest.Must(t, err)
-	}
-	step("BEGIN; SAVEPOINT s; SELECT freshet.release('{3}'); RELEASE s")
-	expectError(t, primary, "SELECT freshet.token('trips:3')", refusal)
-	pgtest.Exec(t, primary, "SELECT freshet.token('trips:5')")
-	step("ROLLBACK")
+	// The triggers refuse the writes that a release would miss, so one that has committed in a closed bucket is kept.
+	closeBuckets(t, primary, "{3}")
 	pgtest.Exec(t, primary, "SELECT freshet.token('trips:3')")
-	step("SELECT freshet.release('{3}')")
+	release(t, primary, "{3}")
 	expectError(t, primary, "SELECT freshet.token('trips:3')", refusal)
+
+	// Without them, a write that commits after a release has read the rows would be missing from the new shard.
+	spec := specOf(2)
+	spec.Tables[0].Interlock = config.InterlockOff
+	pgtest.Exec(t, primary, setup.SQL(spec, 1, pgshard.TierRole))
+	closeBuckets(t, primary, "{5}")
+	expectError(t, primary, "SELECT freshet.token('trips:5')", refusal)
+	pgtest.Exec(t, primary, "SELECT freshet.token('trips:7')")
+	pgtest.Exec(t, primary, "SELECT freshet.reopen('{5}')")
+	pgtest.Exec(t, primary, "SELECT freshet.token('trips:5')")
 }
 
 func TestASetUpUnderWayHoldsUpNeitherWritesNorTokens(t *testing.T) {
@@ -153,10 +156,13 @@ func TestASetUpUnderWayHoldsUpNeitherWritesNorTokens(t *testing.T) {
 	primary, spec := start(t, specOf(2), 0), specOf(2)
 	pgtest.Exec(t, primary, "CREATE TABLE riders (id bigint PRIMARY KEY)")
 	spec.Tables = append(spec.Tables, config.Table{Name: "riders"})
-	_, err := pgtest.Connect(t, primary.DSN).Exec(t.Context(), strings.TrimSuffix(setup.SQL(spec, 0, pgshard.TierRole), "COMMIT;\n"))
-	shardtest.Must(t, err)
-	pgtest.Exec(t, primary, `SET lock_timeout = '1s'; BEGIN; INSERT INTO trips VALUES (2); INSERT INTO riders VALUES (2); COMMIT;
-		SELECT freshet.token('trips:2', 'riders:2')`)
+	// The first transaction and the last read the tables. Those between are short.
+	conn, transactions := pgtest.Connect(t, primary.DSN), strings.SplitAfter(strings.TrimSuffix(setup.SQL(spec, 0, pgshard.TierRole), "\nCOMMIT;\n"), "\nCOMMIT;\n")
+	for id, sql := range []string{strings.TrimSuffix(transactions[0], "COMMIT;\n"), "COMMIT;" + strings.Join(transactions[1:], "")} {
+		run(t, conn, sql)
+		pgtest.Exec(t, primary, fmt.Sprintf(`SET lock_timeout = '1s'; BEGIN; INSERT INTO trips VALUES (%[1]d); INSERT INTO riders VALUES (%[1]d); COMMIT;
+			SELECT freshet.token('trips:%[1]d', 'riders:%[1]d')`, 2*id))
+	}
 }
 
 func TestTokensWorkWhereFunctionsAreNotPublicByDefault(t *testing.T) {

@@ -221,7 +221,12 @@ BEGIN
       t.event, k.relation::regclass,
       CASE WHEN buckets THEN format('%s(%s.%4$I, %3$s.%4$I)', test, t.before, t.after, k.names[k.route]) ELSE 'freshet.passes()' END, conditions);
   END LOOP;
-  FOR t IN SELECT part::regclass FROM unnest(lacking) part WHERE anew OR NOT EXISTS (SELECT FROM pg_trigger
+  -- A replica may have stopped while a partition went without, so the seal must change, although the table's own triggers were right.
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (untested) AND tgname = 'freshet_insert' AND (age(xmin) > 0 OR NOT at_once)) THEN
+    lacking := lacking || k.relation;
+    anew := true;
+  END IF;
+  FOR t IN SELECT DISTINCT part::regclass FROM unnest(lacking) part WHERE anew OR NOT EXISTS (SELECT FROM pg_trigger
       WHERE tgrelid = part AND tgname = 'freshet_truncate' AND encode(rtrim(tgargs, '\x00'), 'escape') = conditions) LOOP
     EXECUTE format('CREATE OR REPLACE TRIGGER freshet_truncate BEFORE TRUNCATE ON %s EXECUTE FUNCTION freshet.interlock(%L)', t.part, conditions);
   END LOOP;

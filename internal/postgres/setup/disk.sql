@@ -1,0 +1,73 @@
+-- Patroni starts a crashed primary as a standby and promotes it, so a mere restart raises the timeline. That must not wait
+-- for a node. So an admission leaves a mark on the server's disk, and the server admits its own later promotions.
+--
+-- The mark is a file in pg_stat_tmp, which survives a crash, and which base backups leave out and pg_rewind empties.
+-- A snapshot of the file system has it too, so it says where and when it was written. All this takes a superuser's rights.
+
+CREATE OR REPLACE FUNCTION freshet.whereabouts() RETURNS text LANGUAGE sql
+  RETURN encode(sha256(convert_to(concat_ws(' ',
+    pg_read_file('/proc/sys/kernel/hostname', 0, 256, true), current_setting('port'), current_setting('data_directory')), 'UTF8')), 'hex');
+
+CREATE OR REPLACE FUNCTION freshet.mark_disk() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE format('COPY (SELECT %L) TO %L', concat_ws(' ', freshet.admission(), extract(epoch FROM clock_timestamp())::bigint, freshet.whereabouts()),
+    current_setting('data_directory') || '/pg_stat_tmp/freshet_admitted');
+EXCEPTION WHEN OTHERS THEN
+  RAISE LOG 'freshet: the admission has left no mark on the disk: %', SQLERRM;
+END
+$$;
+
+-- The timeline on which this very disk was last admitted, or NULL. A copy of the file has a later time of change.
+CREATE OR REPLACE FUNCTION freshet.disk_mark() RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  path CONSTANT text := 'pg_stat_tmp/freshet_admitted';
+  mark text[];
+BEGIN
+  mark := string_to_array(rtrim(pg_read_file(path, 0, 256, true), E'\r\n'), ' ');
+  RETURN CASE WHEN mark[1]::bigint >> 32 = freshet.admission() >> 32 AND mark[3] = freshet.whereabouts()
+    AND abs(extract(epoch FROM (pg_stat_file(path, true)).change) - mark[2]::bigint) <= 3 THEN mark[1]::bigint & 0xFFFFFFFF END;
+EXCEPTION WHEN OTHERS THEN
+  RETURN NULL;
+END
+$$;
+
+-- Whether this server began a timeline itself, from the one before. Any of these shows that:
+--  1. The history file has no archive status, which PostgreSQL gives to each one that it receives or restores.
+--  2. The log of the timeline before ends in a partial file, as a promotion leaves it where the log is archived.
+--  3. It is the present timeline, and its history file was written since the server's start.
+CREATE OR REPLACE FUNCTION freshet.began_here(timeline bigint) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  history text   := upper(lpad(to_hex(timeline), 8, '0')) || '.history';
+  fork    text[] := regexp_match(pg_read_file('pg_wal/' || history, true), '(\d+)\t(\S+)\t[^\n]*\s*$');
+BEGIN
+  RETURN fork[1]::bigint = timeline - 1 AND (
+    NOT EXISTS (SELECT FROM unnest('{ready, done}'::text[]) status, pg_stat_file(format('pg_wal/archive_status/%s.%s', history, status), true) WHERE size IS NOT NULL)
+    OR (pg_stat_file(format('pg_wal/%s%s.partial', upper(lpad(to_hex(timeline - 1), 8, '0')), substr(pg_walfile_name(fork[2]::pg_lsn), 9)), true)).size IS NOT NULL
+    OR timeline = freshet.wal_timeline() AND (pg_stat_file('pg_wal/' || history)).modification >= date_trunc('second', pg_postmaster_start_time()));
+END
+$$;
+
+-- Whether this primary needs nobody's word, since it has never been promoted, or has only been restarted since its admission.
+-- The mark alone does not show that:
+--  1. A is admitted on timeline 1, and hands over to B, which it follows on timeline 2. Nothing is written there.
+--  2. A is promoted while B runs, and still has the mark of the last recorded admission.
+CREATE OR REPLACE FUNCTION freshet.admits_itself() RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  marked bigint;
+BEGIN
+  IF freshet.wal_timeline() = 1 THEN
+    RETURN true;
+  ELSIF pg_last_wal_receive_lsn() IS NOT NULL THEN
+    RETURN false;
+  END IF;
+  marked := freshet.disk_mark();
+  RETURN coalesce(marked <= freshet.wal_timeline(), false)
+    AND NOT EXISTS (SELECT FROM generate_series(marked + 1, freshet.wal_timeline()) timeline WHERE freshet.began_here(timeline) IS NOT TRUE);
+EXCEPTION WHEN OTHERS THEN
+  RETURN false;
+END
+$$;

@@ -1,0 +1,80 @@
+-- How the event triggers keep the interlock up through migrations.
+
+-- The event trigger's part for a command that makes or alters something. It holds only one that concerns a cached table.
+CREATE OR REPLACE FUNCTION freshet.follow_tables(changed oid[], tag text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF tag = 'ALTER TYPE' THEN
+    PERFORM freshet.await_admission() WHERE EXISTS (
+      WITH RECURSIVE users(class, id) AS (
+        SELECT classid, objid FROM pg_event_trigger_ddl_commands()
+        UNION
+        -- The types and tables that are made of it. A composite type's columns are those of a relation.
+        SELECT made.* FROM users, LATERAL (
+          SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (class, id) AND classid IN ('pg_type'::regclass, 'pg_class'::regclass)
+          UNION ALL
+          SELECT 'pg_type'::regclass::oid, reltype FROM pg_class WHERE (tableoid, oid) = (class, id)) made)
+      SELECT FROM users JOIN freshet.keys ON class = 'pg_class'::regclass AND relation = id);
+  ELSIF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (changed) AND tgname = ANY (freshet.trigger_names()))
+      OR EXISTS (SELECT FROM freshet.keys WHERE relation = ANY (changed)) THEN
+    PERFORM freshet.await_admission();
+    PERFORM freshet.mend(changed, true);
+  END IF;
+END
+$$;
+
+-- PostgreSQL will not retype or drop a column that a trigger tests, nor make a trigger from a dump if it is there already. This drops
+-- the triggers that would be in a command's way. It has only the query's text to go by, so freshet.follow_ddl puts back what is missing.
+CREATE OR REPLACE FUNCTION freshet.lift_triggers() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+DECLARE
+  word    CONSTANT text := '("(?:[^"]|"")+"|[\w$]+)';
+  a_table CONSTANT text := '(?:(?:"(?:[^"]|"")+"|[\w$]+)\s*\.\s*)?' || word;
+  lifted  oid[] := '{}';
+  t       record;
+BEGIN
+  IF current_setting('freshet.mending', true) = 'on' OR current_query() !~* '\m(type|drop|freshet_\w+)\M'
+      OR NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A') THEN
+    RETURN;
+  END IF;
+  FOR t IN
+    WITH named(relation, attribute, trigger) AS (
+      SELECT command[1], coalesce(change[1], change[2]), NULL
+      FROM regexp_matches(current_query(), '\malter\s+table\s+(?:if\s+exists\s+)?(?:only\s+)?' || a_table || '([^;]*)', 'gi') command,
+        regexp_matches(command[2], '\malter\s+(?:column\s+)?' || word || '\s*(?:set\s+data\s+)?\mtype\M|\mdrop\s+(?:column\s+)?(?:if\s+exists\s+)?' || word, 'gi') change
+      WHERE TG_TAG = 'ALTER TABLE'
+      UNION
+      SELECT command[2], NULL, command[1] FROM regexp_matches(current_query(), '\mCREATE TRIGGER "?(freshet_\w+)"? [A-Z ]+ ON ' || a_table, 'g') command
+      WHERE TG_TAG = 'CREATE TRIGGER')
+    SELECT DISTINCT tgname, tgrelid::regclass FROM named JOIN pg_class c ON relname = (parse_ident(relation, false))[1]::name
+      JOIN pg_trigger g ON tgrelid = c.oid AND tgname = ANY (freshet.trigger_names()) AND tgparentid = 0
+    WHERE pg_has_role(session_user, relowner, 'MEMBER') AND (tgname = trigger OR EXISTS (
+      SELECT FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+      WHERE (classid, objid, refclassid) = (g.tableoid, g.oid, c.tableoid) AND attname = (parse_ident(attribute, false))[1]::name))
+  LOOP
+    EXECUTE format('DROP TRIGGER %I ON %s', t.tgname, t.tgrelid);
+    lifted := lifted || t.tgrelid::oid;
+  END LOOP;
+  PERFORM set_config('freshet.made_way', lifted::text, true);
+EXCEPTION WHEN invalid_parameter_value THEN
+  NULL; -- What looked like a name is none.
+END
+$$;
+
+-- Holds the drop of a cached table, or of a partition, a column or a trigger of one.
+-- DROP SCHEMA freshet CASCADE has taken this function away by the time that it would be called.
+CREATE OR REPLACE FUNCTION freshet.follow_drop() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  -- For freshet.follow_ddl, which comes next and cannot see what was dropped.
+  PERFORM set_config('freshet.dropped_temporary', CASE WHEN bool_and(is_temporary) THEN 'on' ELSE 'off' END, true)
+  FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table';
+  IF current_setting('freshet.mending', true) = 'on' OR to_regclass('freshet.admitted') IS NULL THEN
+    RETURN;
+  ELSIF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary AND CASE object_type
+      WHEN 'trigger' THEN address_names[3] = ANY (freshet.trigger_names())
+      WHEN 'table column' THEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = objid AND tgname = 'freshet_truncate') END) THEN
+    PERFORM freshet.await_admission();
+  END IF;
+END
+$$;
