@@ -65,6 +65,8 @@ func TestAPausedKeeperLearnsFromEtcdOfAPrimaryThatADeadOneAdmitted(t *testing.T)
 		s.Members[0].Kill()
 		s.Members[2].Kill()
 		heal()
+		// The old primary's replica is a rival if it has gained any log meanwhile.
+		c.command("promoted", "0", heir.Name)
 		c.follows("trips:1", tripRow(1, 1))
 	})
 }

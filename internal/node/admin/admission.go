@@ -92,8 +92,8 @@ func (a Admission) findings(health Health) (findings []Finding) {
 		findings = append(findings, Finding{Health: Degraded, Problem: a.Problem})
 	}
 	for _, name := range a.Unlisted {
-		findings = append(findings, Finding{Health: Degraded, Problem: fmt.Sprintf("the standby %q is not listed, so the cache cannot follow a failover to it", name),
-			Remedy: "Add it to members, or put never_promoted in its application_name."})
+		findings = append(findings, Finding{Health: Fresh, Problem: fmt.Sprintf("the standby %q is not listed, so the cache cannot follow a failover to it", name),
+			Remedy: "Add it to members, unless it is never to be promoted."})
 	}
 	return findings
 }

@@ -27,11 +27,13 @@ const (
 
 // Finding is something that needs an operator's attention.
 type Finding struct {
-	// Health is Stale for what refuses reads, Bypassed for what the operator asked for, and otherwise Degraded.
+	// Health is Stale for what refuses reads, Bypassed for what the operator asked for, Fresh for what may be meant, and otherwise Degraded.
 	Health Health
 	// Subject is a node, a table or some shards.
 	Subject, Problem, Remedy string
 }
+
+func (f Finding) isFault() bool { return f.Health != Fresh }
 
 func (f Finding) String() string {
 	return strings.TrimSuffix(fmt.Sprintf("%s: %s. %s", f.Subject, f.Problem, f.Remedy), ". ")
@@ -53,7 +55,7 @@ func (s Status) Verdict() Verdict {
 		return Verdict{Degraded, "not ready"}
 	case stale > 0:
 		return Verdict{Stale, fmt.Sprintf("no recent proof for %d of %d shards", stale, len(s.Shards))}
-	case len(s.Findings()) > 0:
+	case slices.ContainsFunc(s.Findings(), Finding.isFault):
 		return Verdict{Degraded, "serving, but needs attention"}
 	}
 	return Verdict{Fresh, "serving"}

@@ -33,7 +33,7 @@ func (s ShardStatus) Health() Health {
 		return Bypassed
 	case !s.Fresh:
 		return Stale
-	case len(s.Findings()) > 0 || s.Rates.Refusals > 0:
+	case slices.ContainsFunc(s.Findings(), Finding.isFault) || s.Rates.Refusals > 0:
 		return Degraded
 	default:
 		return Fresh
