@@ -201,6 +201,11 @@ func (k *Keeper) remedy(member int) string {
 func (k *Keeper) problem(now clock.Instant) string {
 	if now.Sub(k.ledger.Newest().At) > currentLag {
 		for i, member := range k.config.Spec.Members {
+			if k.ledger.PromotedWhileOut(i) && !k.primaryAnswers(now) {
+				return fmt.Sprintf("no proof of freshness: member %s: %s", member.Name, promotedWhileOut)
+			}
+		}
+		for i, member := range k.config.Spec.Members {
 			if !k.answering(now, i) && k.ledger.Awaits(i, now.Add(-currentLag)) {
 				return fmt.Sprintf("no proof of freshness: member %s: %v%s", member.Name,
 					cmp.Or(k.probes.members[i].err, errNoAnswer), k.remedy(i))

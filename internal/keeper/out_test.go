@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,6 +24,11 @@ func TestAMarkedMemberThatIsPromotedIsNeverAdmitted(t *testing.T) {
 	s.promote(c)
 	s.passProving(t, true)
 	s.wantAdmitted(t, a)
+	s.silent[a] = true
+	if s.passProving(t, false); !strings.Contains(s.problem(s.now), "member c: it is marked out and has been promoted") {
+		t.Errorf("the problem is %q", s.problem(s.now))
+	}
+	s.silent[a] = false
 
 	s.samples[c].Interlock.Closed = false // by hand
 	s.passProving(t, false)

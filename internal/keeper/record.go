@@ -120,6 +120,8 @@ func (k *Keeper) admissionProblem(now clock.Instant) string {
 	for i, member := range k.config.Spec.Members {
 		m := k.ledger.Member(i)
 		switch {
+		case k.ledger.PromotedWhileOut(i):
+			return fmt.Sprintf("member %s: %s", member.Name, promotedWhileOut)
 		case member.Out || !m.Interlock.Closed || !k.answering(now, i):
 		case i != k.ledger.NamedPrimary():
 			return fmt.Sprintf("member %s has been promoted and is not admitted, so it takes no writes; "+

@@ -175,6 +175,10 @@ func TestAMemberIsNamedOnlyOnceEveryNodeListsIt(t *testing.T) {
 	if s.wantAdmitted(t, a); !strings.Contains(s.Status(s.now).Admission, "member c has been promoted and is not admitted") {
 		t.Errorf("the status says %q", s.Status(s.now).Admission)
 	}
+	s.samples[a].Interlock.Leaky = true
+	if s.passProving(t, false); s.ledger.History().Timeline != 1 {
+		t.Error("a prepared transaction makes it the shard's history")
+	}
 	s.config.FormerLists = nil
 	s.pass(time.Second)
 	s.wantAdmitted(t, c)

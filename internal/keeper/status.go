@@ -58,12 +58,16 @@ func (k *Keeper) primaryAnswers(now clock.Instant) bool {
 	return primary >= 0 && k.answering(now, primary)
 }
 
+const promotedWhileOut = "it is marked out and has been promoted, so it takes no writes; if it is the shard's one right primary, run freshet member in for it"
+
 func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	switch err := k.probes.members[member].err; {
 	case k.ledger.Usurps(member):
 		return proof.UsurperProblem
 	case k.ledger.Apart(member) && !k.ledger.Rival(member):
 		return proof.ApartProblem
+	case k.ledger.PromotedWhileOut(member):
+		return promotedWhileOut
 	case k.config.Spec.Members[member].Out:
 		return ""
 	case err != nil:
@@ -73,7 +77,7 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	case k.ledger.Member(member).Primary && k.probes.members[member].address.problem() != "":
 		return k.probes.members[member].address.problem()
 	case k.ledger.Unadmitted(member):
-		return "it has been promoted and is not admitted, so it takes no writes"
+		return proof.UnadmittedProblem
 	case k.ledger.History().System == 0:
 		return "" // Too few members agree yet for any to be judged.
 	case k.ledger.Reverted(member):

@@ -19,6 +19,8 @@ type absence struct {
 	elsewhere bool
 	// leads is the history under which it then took writes, if it did.
 	leads wal.History
+	// closed says that it was a primary which took none.
+	closed bool
 	// finished is the next transaction id of its last snapshot, and wroteAt when that last moved.
 	finished origin.XID
 	wroteAt  clock.Instant
@@ -45,7 +47,8 @@ func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.S
 	}
 	l.now, m.silentSince, a.sent, a.leads, a.finished = received, 0, sent, wal.History{}, sample.Snapshot.Next
 	a.elsewhere = !sample.History.Equal(l.history) && !l.history.Descends(sample.History)
-	if sample.Primary && !sample.Interlock.Closed {
+	a.closed = sample.Interlock.Closed
+	if sample.Primary && !a.closed {
 		a.leads = sample.History
 	}
 	l.prove()
@@ -64,6 +67,11 @@ func (l *Ledger) Usurps(i int) bool {
 	}
 	givenUp := a.leads.Equal(a.disowned) || a.leads.Equal(l.record.Discarded)
 	return !givenUp && !l.history.Descends(a.leads)
+}
+
+// PromotedWhileOut reports whether a member that is marked out answers as a primary which awaits its admission.
+func (l *Ledger) PromotedWhileOut(i int) bool {
+	return l.shard.Members[i].Out && l.members[i].absence.closed && l.members[i].silentSince == 0
 }
 
 // UsurperProblem explains Usurps to the operator.

@@ -119,12 +119,15 @@ func (l *Ledger) heeded(i int) bool {
 // named, as when it was split off on purpose, so its history is not the shard's until then or until a replica follows it.
 func (l *Ledger) Unadmitted(i int) bool {
 	r, m := &l.record, &l.members[i]
-	if !m.Primary || !m.Interlock.Closed || l.servers[i] == r.Server || !l.Sealed() {
+	if !m.Primary || !m.Interlock.Closed || r.History.System == 0 || r.Doubted || l.servers[i] == r.Server {
 		return false
 	}
 	followed := m.History.Equal(l.history) && !l.history.Equal(r.History)
 	return !followed
 }
+
+// UnadmittedProblem explains Unadmitted to the operator.
+const UnadmittedProblem = "it has been promoted and is not admitted, so it takes no writes"
 
 // heardAt returns an instant since which a member has answered, or the record has been read in its place.
 // One that may be a primary is awaited until it counts as silent, since writes in plain sight must not pass for lost.

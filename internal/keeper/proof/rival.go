@@ -97,6 +97,8 @@ func (l *Ledger) secondPrimary() string {
 			problem = l.RivalProblem(i)
 		case l.Apart(i):
 			problem = ApartProblem
+		case !member.Out && l.Unadmitted(i) && !l.Sealed():
+			problem = UnadmittedProblem + ", unless it commits a prepared one or lacks part of the set-up"
 		default:
 			continue
 		}
