@@ -22,7 +22,7 @@ const firstRow = `{"id":1,"status":"new","rev":0}`
 func TestEachLeaseOfABatchGetsItsOwnOutcome(t *testing.T) {
 	eachRoute(t, func(t *testing.T, route func(*pgshard.Member) string) {
 		f := start(t, 0, plainSQL+", (2, 'moved', 0)")
-		f.exec("SELECT freshet.release('{2}'); DELETE FROM freshet.ownership WHERE bucket = 3")
+		f.exec("UPDATE freshet.ownership SET owned = false, epoch = 2 WHERE bucket = 2; DELETE FROM freshet.ownership WHERE bucket = 3")
 		member := route(f.Primary())
 		cases := []struct {
 			key    string
