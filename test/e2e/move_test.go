@@ -31,6 +31,8 @@ const (
 	emptyTrips = "CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint)"
 	firstRow   = "INSERT INTO trips VALUES (0, 0)"
 	copyRow    = "BEGIN; SET LOCAL freshet.mover = on; " + firstRow + "; COMMIT"
+	// admitByHand stands in for the nodes, in tests that run none.
+	admitByHand = "SELECT freshet.admit()"
 )
 
 // halfCopy is a move of bucket 0, which has one row, that has not got to its release.
@@ -52,6 +54,7 @@ func (h *halfCopy) needsAnotherCopy(on *pgshard.Member) {
 	if rows := pgtest.Value[int](h.T, on, "SELECT count(*) FROM trips"); rows != 0 {
 		h.Fatal("the copy survived, so this history shows nothing")
 	}
+	pgtest.Exec(h.T, on, admitByHand)
 	take := "SET freshet.replicas = 0; " + h.from.release("{0}")
 	if err := on.Exec(h.Context(), take); !hasCode(err, "FR001") {
 		h.Fatalf("with a row missing, the take gave %v", err)
@@ -90,6 +93,7 @@ func TestTakeRefusesACopyFromAnotherPromotionToItsTimeline(t *testing.T) {
 	check(t, h.to.Primary().Stop(t.Context()))
 	h.to.set(second, "primary_conninfo", "")
 	pgtest.Exec(t, first, "SELECT pg_promote()")
+	pgtest.Exec(t, first, admitByHand)
 	pgtest.Exec(t, first, copyRow)
 	first.Kill()
 	pgtest.Exec(t, second, "SELECT pg_promote()")
@@ -106,6 +110,7 @@ func TestTakeRefusesAWriteThatTheOldShardsFailoverDiscarded(t *testing.T) {
 	h.from.Primary().Kill()
 	restore()
 	h.from.failOver()
+	h.from.exec(admitByHand)
 	h.from.exec("ALTER DATABASE postgres SET freshet.replicas = 0")
 	take := h.from.release("{0}")
 	if err := h.to.Primary().Exec(t.Context(), take); !hasCode(err, "FR001") {

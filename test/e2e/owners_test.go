@@ -120,7 +120,7 @@ func TestDoctorNamesTheFixForAClaimAtTheEpochOfARelease(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{shards: 2, settings: fourBuckets})
 	c.shards[0].release("{0}")
-	c.shards[1].exec("SELECT freshet.seize('{0}'); UPDATE trips SET rev = 1")
+	c.shards[1].exec("SELECT freshet.seize('{0}'); UPDATE trips SET rev = 1 WHERE id % 4 = 0")
 	const fix = "SELECT freshet.seize(ARRAY[0], 2)"
 	if out, err := c.attempt(c.nodes[0], "doctor"); err == nil || !strings.Contains(out, fix) {
 		t.Errorf("freshet doctor: %v: %s", err, out)
@@ -230,6 +230,6 @@ func TestASetUpThatIsDroppedAndMadeAgainAtOnceIsNoticed(t *testing.T) {
 	c.settings = "routing: {by: modulo, buckets: 4, initial_shards: 1}"
 	c.start(1)
 	c.withholds("trips:1", "two shards say that they own")
-	added.exec("BEGIN; DROP SCHEMA freshet CASCADE; " + c.setupSQL(1))
+	added.exec("SET freshet.mover = on; BEGIN; DROP SCHEMA freshet CASCADE; " + c.setupSQL(1))
 	c.follows("trips:1", tripRow(1, 0))
 }
