@@ -242,7 +242,7 @@ func TestWhatTheStreamCannotConfirmIsRefusedByName(t *testing.T) {
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
 	conn := connect(t, primary)
 	rekey := func(definition string) string {
-		return "ALTER TABLE t DROP id CASCADE; ALTER TABLE t ADD id " + definition
+		return "ALTER TABLE t DROP id; ALTER TABLE t ADD id " + definition
 	}
 	partitioned := func(keys string) string {
 		return `DROP TABLE t; CREATE TABLE t (id int NOT NULL, rev int NOT NULL) PARTITION BY LIST (id); CREATE TABLE part (LIKE t, ` + keys + `);

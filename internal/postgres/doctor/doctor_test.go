@@ -221,8 +221,7 @@ func TestEveryBucketNeedsExactlyOneOwner(t *testing.T) {
 	shards[0].Exec("SELECT freshet.seize('{1}', 9)")
 	expect(t, spec, "shards 1 and 0 both own 1 bucket")
 	shardtest.Release(t, shards[1].Primary(), "{1}")
-	shards[1].Exec("DROP TABLE trips; CREATE TABLE trips (id int PRIMARY KEY)")
-	shards[1].Exec(setup.SQL(spec, 1, pgshard.TierRole))
+	shards[1].Exec("ALTER TABLE trips ALTER id TYPE int")
 	expect(t, spec, "the primary key of table trips differs between shards 0 and 1")
 }
 

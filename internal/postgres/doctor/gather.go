@@ -95,7 +95,10 @@ type shardRecord struct {
 	Quorum  bool `json:"quorum"`
 	Buckets int  `json:"buckets"`
 	// Closed are the buckets that a move has closed to writes.
-	Closed keyspace.Buckets `json:"-"`
+	Closed keyspace.Buckets `json:"closed"`
+	// Unmarked says that a primary's disk lacks the mark of its admission, and MayMark that the set-up's role can write one.
+	Unmarked bool `json:"unmarked"`
+	MayMark  bool `json:"may_mark"`
 }
 
 // serverSQL must work for any role, through a pooler, and on versions too old for the tier.
@@ -193,6 +196,11 @@ func describe(ctx context.Context, target postgres.Target, url string) (server, 
 	return *s, nil
 }
 
+const interlockedRecordSQL = `SELECT to_jsonb(s) || jsonb_build_object('closed', freshet.closed(),
+  'unmarked', CASE WHEN NOT pg_is_in_recovery() THEN freshet.disk_mark() IS NULL END,
+  'may_mark', (SELECT rolsuper FROM pg_proc JOIN pg_roles r ON r.oid = proowner WHERE pg_proc.oid = 'freshet.disk_mark'::regproc))
+FROM freshet.shard s`
+
 func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, error) {
 	conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor})
 	if err != nil {
@@ -203,15 +211,14 @@ func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, erro
 	if err != nil || record.Format < catalog.InterlockFormat {
 		return record, err
 	}
-	closed, err := queryJSON[[]keyspace.Bucket](ctx, conn, "SELECT to_json(freshet.closed())")
-	if err == nil {
-		record.Closed = *closed
+	if fuller, err := queryJSON[shardRecord](ctx, conn, interlockedRecordSQL); err == nil {
+		return fuller, nil
 	}
-	return record, err
+	return record, nil // The tables' problems tell of a damaged set-up.
 }
 
 // queryJSON decodes the last row.
-func queryJSON[T server | shardRecord | []keyspace.Bucket](ctx context.Context, conn *pgconn.PgConn, sql string) (*T, error) {
+func queryJSON[T server | shardRecord](ctx context.Context, conn *pgconn.PgConn, sql string) (*T, error) {
 	rows, err := postgres.Query(ctx, conn, sql)
 	if err != nil {
 		return nil, err

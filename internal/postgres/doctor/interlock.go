@@ -26,6 +26,7 @@ func judgeInterlock(n notes, shard config.Shard, lead *member, probed []*member,
 	case !shard.Interlock.On():
 	case shown.Seal != 0:
 		judgeLeaks(n, lead)
+		judgeDiskMark(n, lead)
 		for _, m := range probed {
 			judgeReserved(n, m)
 			if !m.sample.Primary && m.sample.History.Equal(lead.sample.History) && m.sample.Interlock.Seal != shown.Seal {
@@ -60,6 +61,18 @@ func judgeLeaks(n notes, lead *member) {
 			"finish those in pg_prepared_xacts")
 	default:
 		n.warn(lead.Name+" has a later timeline on record as admitted than its own, "+allAwaited, "on "+lead.Name+": SELECT freshet.admit()")
+	}
+}
+
+// judgeDiskMark reports a primary that could not admit itself. A managed service allows no mark, and is not nagged.
+func judgeDiskMark(n notes, lead *member) {
+	problem := lead.Name + " has no mark of its admission on its disk, so if it is restarted through a promotion, as Patroni does after a crash, its writes wait for a node"
+	switch {
+	case !lead.record.Unmarked || lead.sample.Interlock.Closed:
+	case lead.record.MayMark:
+		n.warn(problem, "on "+lead.Name+", as a superuser: SELECT freshet.admit()")
+	case lead.server.Patroni:
+		n.warn(problem, "install deploy/freshet-callback, since only a set-up that a superuser owns can write a mark")
 	}
 }
 

@@ -1,6 +1,8 @@
 package doctor
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
@@ -45,6 +47,9 @@ func TestWhatWouldEndangerAFailoverIsShownAhead(t *testing.T) {
 	shard.Exec("BEGIN; INSERT INTO trips VALUES (1); PREPARE TRANSACTION 'a'")
 	expect(t, shard.Spec, "s0m0 has 1 prepared transaction")
 	shard.Exec("COMMIT PREPARED 'a'")
+	shardtest.Must(t, os.Remove(filepath.Join(shard.Primary().DataDir, "pg_stat_tmp", "freshet_admitted")))
+	expect(t, shard.Spec, "s0m0 has no mark of its admission on its disk")
+	shard.Exec(admit)
 	shard.Exec("REVOKE pg_use_reserved_connections FROM freshet")
 	expect(t, shard.Spec, "GRANT pg_use_reserved_connections TO freshet")
 	shard.Exec("GRANT pg_use_reserved_connections TO freshet")

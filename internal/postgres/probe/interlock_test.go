@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"reflect"
 	"strings"
 	"testing"
@@ -26,6 +27,7 @@ func TestTheNextProbeOfEachMemberShowsAChangeOfTriggers(t *testing.T) {
 	shard.SetUp(partitionedTrips)
 	probers := []testProber{open(t, shard, shard.Members[0]), open(t, shard, shard.Members[1])}
 	setUp := setup.SQL(shard.Spec, 0, pgshard.TierRole)
+	last := origin.Seal(1) // the last that was not zero
 	for _, step := range []struct {
 		sql             string
 		sealed, problem bool
@@ -44,12 +46,13 @@ func TestTheNextProbeOfEachMemberShowsAChangeOfTriggers(t *testing.T) {
 		shard.Settle()
 		primary, replica := probers[0].take(none), probers[1].take(none)
 		seal, problem := primary.Interlock.Seal, primary.Catalog.Tables[0].Problem
-		if (seal != 0) != step.sealed || strings.Contains(problem, "interlock: off") != step.problem {
+		if (seal != 0) != step.sealed || strings.Contains(problem, "interlock: off") != step.problem || seal == last {
 			t.Fatalf("after %.60q the seal is %d, and the problem %q", step.sql, seal, problem)
 		}
 		if replica.Interlock != primary.Interlock || !reflect.DeepEqual(replica.Catalog, primary.Catalog) {
 			t.Fatalf("after %.60q the members differ: %+v and %+v", step.sql, primary, replica)
 		}
+		last = cmp.Or(seal, last)
 	}
 }
 
