@@ -28,4 +28,4 @@ One more statement every 50 ms, until there is evidence. A keeper that starts af
 The second kind of evidence trusts the server's clock. A list that is emptied and set again between two probes is not noticed, like any other that is cleared unseen ([K8](K8.md)).
 
 ## Test
-`TestANewListOfStandbysIsBelievedOnlyOnceCommitsWaitForIt` stops the checkpointer, and sees a commit return without its standby. `TestAListOfStandbysStaysBelievedUntilItIsEmptied` has the rest.
+`TestAQuorumIsNotBelievedBeforeCommitsWaitForIt` got a stale row without the fix. `TestANewListOfStandbysIsBelievedOnlyOnceCommitsWaitForIt` stops the checkpointer, and sees a commit return without its standby. `TestAListOfStandbysStaysBelievedUntilItIsEmptied` has the rest.
