@@ -62,13 +62,12 @@ func TestAbsencesAreRefusedUntilAShardConfinesItsTableAgain(t *testing.T) {
 	c.warm("trips:1", "trips:3")
 
 	wrong.unconfine()
-	wrong.exec("INSERT INTO trips VALUES (1, 0)")
+	wrong.exec("INSERT INTO trips VALUES (0, 0), (1, 0)")
 	const fix = "freshet setup --shard 0"
 	c.neverStale("trips:1", tripRow(1, 0))
 	c.withholds("trips:1", fix)
 	c.follows("trips:3", tripRow(3, 0))
 	c.prints(fix, c.nodes[0], "status")
-	c.prints("shard 0 may take rows of", c.nodes[0], "doctor")
 	c.remembersUnconfined(0, "trips")
 
 	wrong.Primary().Kill()
@@ -80,8 +79,14 @@ func TestAbsencesAreRefusedUntilAShardConfinesItsTableAgain(t *testing.T) {
 	if err := wrong.Primary().Exec(t.Context(), c.setupSQL(0)); err == nil || !strings.Contains(err.Error(), "trips") {
 		t.Fatalf("the set-up of a shard with a misplaced row gave %v", err)
 	}
+	wrong.exec("SET freshet.check_rows = off; " + c.setupSQL(0))
+	eventually(t, func() error {
+		_, err := c.client.Get(t.Context(), "trips:0")
+		return err
+	})
 	c.neverServes("trips:1", fix)
-	wrong.asMover("DELETE FROM trips")
+	c.prints("may take rows of table trips", c.nodes[0], "doctor")
+	wrong.asMover("DELETE FROM trips WHERE id = 1")
 	wrong.exec(c.setupSQL(0))
 	c.follows("trips:1", absent)
 	c.remembersUnconfined(0, "")

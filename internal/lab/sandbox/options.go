@@ -37,7 +37,7 @@ type Options struct {
 	// Dir receives sandbox.json, the nodes' configurations and all logs, which stay after Close.
 	Dir    string
 	Shards int
-	// Nodes may be zero, for the store and its proxies alone.
+	// Nodes may be zero, for the store and its proxies alone. That store has no interlock.
 	Nodes int
 	// PortBase is the client port of node 0, which the others follow. Their HTTP ports are 100
 	// higher where those are free. Zero picks free ports.

@@ -74,10 +74,15 @@ func (sh *shard) start(ctx context.Context) (err error) {
 	for _, m := range sh.pg.Members {
 		members = append(members, config.Member{Name: m.Name})
 	}
+	// With no nodes, nobody would admit a promoted server, and another cache that is measured here must not pay for the triggers.
+	var interlock config.Interlock
+	if opts.Nodes == 0 {
+		interlock = config.InterlockOff
+	}
 	spec := config.Spec{
 		Routing: sh.sandbox.routing(),
-		Tables:  []config.Table{{Name: Table, Relation: Table}},
-		Shards:  slices.Repeat([]config.Shard{{Acks: opts.Acks, Members: members}}, opts.Shards),
+		Tables:  []config.Table{{Name: Table, Relation: Table, Interlock: interlock}},
+		Shards:  slices.Repeat([]config.Shard{{Acks: opts.Acks, Interlock: interlock, Members: members}}, opts.Shards),
 	}
 	for _, sql := range []string{CreateTable, createEvents, setup.SQL(spec, keyspace.Shard(sh.number), pgshard.TierRole)} {
 		if err := sh.pg.Primary().Exec(ctx, sql); err != nil {
