@@ -78,7 +78,7 @@ func TestAPipelineReadsAHealthyShardBehindOneWithNoProof(t *testing.T) {
 	l.nodes, l.shards, l.settings, l.schema = 1, 2, "routing: {by: modulo}", emptyTrips
 	c := prepare(t, l)
 	c.program = plain.Path(t)
-	c.shards[0].exec(copyRow)
+	c.shards[0].exec(firstRow)
 	c.start(l.nodes)
 	c.warm("trips:0", "trips:1")
 	c.shards[1].Primary().Kill()

@@ -86,7 +86,7 @@ func TestShardIsAddedFilledAndRemovedAsDocumented(t *testing.T) {
 		c.warm("trips:101", "trips:103")
 		resume := traffic.holdWrites()
 		rows := pgtest.Value[string](t, from.Primary(), "SELECT json_agg(trips)::text FROM trips WHERE id % 4 = 1")
-		to.exec("INSERT INTO trips SELECT * FROM json_populate_recordset(NULL::trips, $1)", rows)
+		to.asMover("INSERT INTO trips SELECT * FROM json_populate_recordset(NULL::trips, '" + rows + "')")
 		take := from.release("{1}")
 		c.reads(c.client.GetStrict, "trips:103", tripRow(103, 0))
 		to.exec(take)
@@ -95,7 +95,7 @@ func TestShardIsAddedFilledAndRemovedAsDocumented(t *testing.T) {
 
 		session := c.client.NewSession()
 		to.write(session, fmt.Sprintf("UPDATE trips SET rev = %d WHERE id = 101", rev), "trips:101")
-		from.exec("DELETE FROM trips WHERE id % 4 = 1")
+		from.asMover("DELETE FROM trips WHERE id % 4 = 1")
 		c.reads(session.Get, "trips:101", tripRow(101, rev))
 		traffic.flows()
 		for _, read := range c.readers() {
@@ -140,10 +140,11 @@ func TestALoneShardIsSplitAndGrowsWhileItsNodesRun(t *testing.T) {
 	c.warm("trips:600")
 
 	added := c.addShard(layout{schema: emptyTrips})
+	first.exec(c.setupSQL(0))
 	c.setUp(added)
 	c.reload()
 	awaitBuckets(2, 0)
-	added.exec("INSERT INTO trips SELECT id, 0 FROM generate_series(500, 999) id")
+	added.asMover("INSERT INTO trips SELECT id, 0 FROM generate_series(500, 999) id")
 	added.exec(first.release("{1}"))
 	added.setRev(600, 1)
 	c.follows("trips:600", tripRow(600, 1))

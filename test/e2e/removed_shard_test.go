@@ -47,7 +47,7 @@ func (c *tier) loseAndEmpty(nodes int) (survivor, loser string) {
 	c.follows("trips:1", tripRow(1, 1))
 	restore()
 	c.follows("trips:1", tripRow(1, 0))
-	heir.setRev(3, 1)
+	heir.asMover("UPDATE trips SET rev = 1 WHERE id = 3")
 	heir.exec(sick.release("{1,3}"))
 	heir.setRev(5, 1)
 	c.follows("trips:5", tripRow(5, 1))
@@ -75,8 +75,7 @@ func TestNodesThatStartAfterAShardsRemovalReportWhatItHadLost(t *testing.T) {
 		// Another shard takes its number.
 		added := c.addShard(l)
 		c.setUp(added)
-		added.setRev(3, 1)
-		added.setRev(5, 1)
+		added.asMover("UPDATE trips SET rev = 1 WHERE id IN (3, 5)")
 		added.exec(c.shards[0].release("{1,3}"))
 		later := c.tokenOf(added.Primary(), 7, 1)
 		judge()
