@@ -142,11 +142,15 @@ func (w *World) snapshotEtcd(shard *pgmodel.Shard) (restore func() bool) {
 func (w *World) order(m *pgmodel.Member) bool {
 	shard := m.Shard()
 	e := w.entries[shard.Number]
-	lacks := func(old formerSpec) bool { return !old.InService(m.Name) }
-	if m != shard.Primary || w.setup.Endpoint || !w.spec.Shards[shard.Number].InService(m.Name) || slices.ContainsFunc(e.former, lacks) {
+	name := m.Name
+	if w.setup.Endpoint {
+		name = shard.Members[0].Name
+	}
+	lacks := func(old formerSpec) bool { return !old.InService(name) }
+	if m != shard.Primary || !w.spec.Shards[shard.Number].InService(name) || slices.ContainsFunc(e.former, lacks) {
 		return false
 	}
-	w.beginLine(shard, e.record.Order(m.Name))
+	w.beginLine(shard, e.record.Order(name))
 	return true
 }
 

@@ -80,6 +80,7 @@ var interlockFaults = []faultKind{
 	func(w *World, t target) { w.dropTriggers(t.shard, t.d) },
 	func(w *World, t target) { w.restoreEtcd(t.shard, time.Second+t.d, w.Chance(0.5)) },
 	func(w *World, t target) { w.order(t.shard.Primary) },
+	func(w *World, t target) { w.redeclare(t.shard) },
 }
 
 // hide cuts a member off from every node, even those to come.

@@ -21,22 +21,29 @@ func (e entry) formerLists() (lists [][]string) {
 		return nil
 	}
 	for _, old := range e.former {
-		var servers []string
-		for _, m := range old.Members {
-			if !m.Out {
-				servers = append(servers, m.Server())
-			}
-		}
-		lists = append(lists, servers)
+		lists = append(lists, inService(old.Shard))
 	}
 	return lists
 }
 
-// edit changes a shard's members, and calls followed once no node uses the earlier ones. It reports whether etcd took the change.
-func (w *World) edit(shard *pgmodel.Shard, change func([]config.Member) []config.Member, followed func()) bool {
+func inService(spec config.Shard) (servers []string) {
+	for _, m := range spec.Members {
+		if !m.Out {
+			servers = append(servers, m.Server())
+		}
+	}
+	return servers
+}
+
+// change alters a copy of a shard's settings.
+type change func(*config.Shard)
+
+// edit changes a shard's settings, and calls followed once no node uses the earlier ones. It reports whether etcd took the change.
+func (w *World) edit(shard *pgmodel.Shard, apply change, followed func()) bool {
 	next, spec := w.entries[shard.Number], w.spec.Shards[shard.Number]
 	replaced := formerSpec{spec, next.settings}
-	spec.Members, next.former = change(slices.Clone(spec.Members)), append(slices.Clip(next.former), replaced)
+	spec.Members, next.former = slices.Clone(spec.Members), append(slices.Clip(next.former), replaced)
+	apply(&spec)
 	apart := func(old formerSpec) bool { return !old.SameMembers(spec) && !cluster.Overlap(old.Shard, spec) }
 	if spec.AllOut() || slices.ContainsFunc(next.former, apart) {
 		return false
@@ -44,7 +51,7 @@ func (w *World) edit(shard *pgmodel.Shard, change func([]config.Member) []config
 	w.spec.Shards = slices.Clone(w.spec.Shards)
 	w.spec.Shards[shard.Number] = spec
 	next.settings++
-	w.logf("etcd: shard %d's members are %v", shard.Number, entry{former: []formerSpec{{Shard: spec}}}.formerLists())
+	w.logf("etcd: shard %d's members are %v", shard.Number, inService(spec))
 	w.changeEntry(shard, next)
 	w.announce()
 	w.Until(10*ms, func() bool {
@@ -71,24 +78,34 @@ func (n *node) mayUse(shard *pgmodel.Shard, settings int) bool {
 }
 
 // insist repeats an edit until etcd takes it.
-func (w *World) insist(shard *pgmodel.Shard, change func([]config.Member) []config.Member, followed func()) {
-	w.Until(100*ms, func() bool { return w.edit(shard, change, followed) })
+func (w *World) insist(shard *pgmodel.Shard, apply change, followed func()) {
+	w.Until(100*ms, func() bool { return w.edit(shard, apply, followed) })
 }
 
-func marking(m *pgmodel.Member, out bool) func([]config.Member) []config.Member {
-	return func(members []config.Member) []config.Member {
-		members[slices.IndexFunc(members, func(listed config.Member) bool { return listed.Name == m.Name })].Out = out
-		return members
+func marking(m *pgmodel.Member, out bool) change {
+	return func(spec *config.Shard) {
+		spec.Members[slices.IndexFunc(spec.Members, func(listed config.Member) bool { return listed.Name == m.Name })].Out = out
 	}
 }
 
-func adding(m *pgmodel.Member) func([]config.Member) []config.Member {
-	return func(members []config.Member) []config.Member { return append(members, m.Spec()) }
+func adding(m *pgmodel.Member) change {
+	return func(spec *config.Shard) { spec.Members = append(spec.Members, m.Spec()) }
 }
 
-func removing(m *pgmodel.Member) func([]config.Member) []config.Member {
-	return func(members []config.Member) []config.Member {
-		return slices.DeleteFunc(members, func(listed config.Member) bool { return listed.Name == m.Name })
+func removing(m *pgmodel.Member) change {
+	return func(spec *config.Shard) {
+		spec.Members = slices.DeleteFunc(spec.Members, func(listed config.Member) bool { return listed.Name == m.Name })
+	}
+}
+
+// redeclare switches between the two settings of acks, on a shard for which both are true.
+func (w *World) redeclare(shard *pgmodel.Shard) {
+	acks := config.AcksQuorum
+	if w.spec.Shards[shard.Number].Acks == acks {
+		acks = config.AcksPrimary
+	}
+	if shard.Kind == pgmodel.Undeclared {
+		w.insist(shard, func(spec *config.Shard) { spec.Acks = acks }, w.begin("shard %d is given acks: %s", shard.Number, acks))
 	}
 }
 
@@ -114,7 +131,7 @@ func (w *World) disown(shard *pgmodel.Shard, d time.Duration) {
 }
 
 // withdraw takes a member out of service. It counts as such until every node has heard that it is back.
-func (w *World) withdraw(m *pgmodel.Member, d time.Duration, how string, out, in func([]config.Member) []config.Member) bool {
+func (w *World) withdraw(m *pgmodel.Member, d time.Duration, how string, out, in change) bool {
 	if m.Barred() || w.setup.Endpoint || !w.edit(m.Shard(), out, func() {}) {
 		return false
 	}
@@ -123,7 +140,7 @@ func (w *World) withdraw(m *pgmodel.Member, d time.Duration, how string, out, in
 	return true
 }
 
-func (w *World) enlist(m *pgmodel.Member, d time.Duration, how string, in func([]config.Member) []config.Member) {
+func (w *World) enlist(m *pgmodel.Member, d time.Duration, how string, in change) {
 	end := w.begin("%s is %s", m.Name, how)
 	w.After(d, func() {
 		w.insist(m.Shard(), in, func() {

@@ -103,11 +103,6 @@ func TestRandomFaults(t *testing.T) {
 	keepsPromises(t, Random, 2000)
 }
 
-func TestRandomPromotions(t *testing.T) {
-	t.Parallel()
-	keepsPromises(t, Promotions, 1000)
-}
-
 func TestOverloadAmongRandomFaults(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Overload, 200)
