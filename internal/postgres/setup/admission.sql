@@ -111,7 +111,8 @@ DECLARE
   stamp    bigint;
   deadline timestamptz;
 BEGIN
-  IF NOT freshet.holds_writes() OR current_setting('freshet.setup', true) <> '' THEN
+  -- The set-up itself is never held, since it is one way to turn this off.
+  IF NOT freshet.holds_writes() OR current_setting('freshet.setup', true) <> '' AND pg_has_role(session_user, current_user, 'MEMBER') THEN
     RETURN;
   END IF;
   WHILE pg_sequence_last_value('freshet.admitted') <> freshet.admission() LOOP

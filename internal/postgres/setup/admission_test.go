@@ -217,6 +217,14 @@ func TestAFormerPrimaryThatHasFollowedAnotherDoesNotAdmitItself(t *testing.T) {
 			pgtest.Exec(t, a, "SELECT pg_promote()")
 			expect(t, a, "freshet.wal_timeline(), freshet.disk_mark(), pg_last_wal_receive_lsn()", "(3,1,)")
 			expectError(t, a, write, held)
+
+			// Patroni deletes these after a crash.
+			statuses, err := filepath.Glob(filepath.Join(a.DataDir, "pg_wal", "archive_status", "*.done"))
+			shardtest.Must(t, err)
+			for _, status := range statuses {
+				shardtest.Must(t, os.Remove(status))
+			}
+			expectError(t, a, write, held)
 		})
 	}
 }

@@ -77,7 +77,7 @@ BEGIN
     END IF;
     RAISE 'this shard takes no write to % in bucket %, which it does not own', prefix, bucket
       USING ERRCODE = 'FR003', HINT = 'Retry on the bucket''s owner. To copy or delete rows for a move, first run SET LOCAL freshet.mover = on. '
-        'A job that passes over such rows can skip them with freshet.owns_row. If routing is wrong, correct it and run the set-up.';
+        'A job that passes over such rows can skip them with freshet.owns_row. If routing is wrong, correct it, or give the table interlock: off, and run the set-up.';
   END LOOP;
   RETURN true;
 END

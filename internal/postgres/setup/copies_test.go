@@ -167,6 +167,19 @@ func TestAnEarlierFormatIsMigratedUnderLoad(t *testing.T) {
 	}
 }
 
+func TestASubscriberCanBeAddedToAMigratedShard(t *testing.T) {
+	t.Parallel()
+	earlier, err := os.ReadFile("testdata/format3.sql")
+	shardtest.Must(t, err)
+	m, subscriber, spec := pgtest.Start(t, pgtest.Options{}).Primary(), pgtest.Start(t, pgtest.Options{Number: 1}).Primary(), specOf(2)
+	spec.Routing.Buckets = 4
+	pgtest.Exec(t, m, tripsSQL+";"+string(earlier)+"CREATE PUBLICATION everything FOR ALL TABLES")
+	pgtest.Exec(t, m, setup.SQL(spec, 0, pgshard.TierRole))
+	pgtest.Exec(t, subscriber, tripsSQL+";"+setup.SubscriberSQL())
+	pgtest.Exec(t, subscriber, "CREATE SUBSCRIPTION copy CONNECTION "+sqltext.Literal(m.DSN)+" PUBLICATION everything")
+	shardtest.AwaitSQL(t, subscriber, "SELECT count(*) = 4 FROM freshet.released")
+}
+
 func TestARowThatSlipsInBeforeTheTriggersIsFound(t *testing.T) {
 	t.Parallel()
 	m := pgtest.Start(t, pgtest.Options{}).Primary()

@@ -4,6 +4,9 @@
 -- The mark is a file in pg_stat_tmp, which survives a crash, and which base backups leave out and pg_rewind empties.
 -- A snapshot of the file system has it too, so it says where and when it was written. All this takes a superuser's rights.
 
+CREATE OR REPLACE FUNCTION freshet.has_file(path text) RETURNS boolean LANGUAGE sql
+  RETURN (pg_stat_file(path, true)).size IS NOT NULL;
+
 CREATE OR REPLACE FUNCTION freshet.whereabouts() RETURNS text LANGUAGE sql
   RETURN encode(sha256(convert_to(concat_ws(' ',
     pg_read_file('/proc/sys/kernel/hostname', 0, 256, true), current_setting('port'), current_setting('data_directory')), 'UTF8')), 'hex');
@@ -13,6 +16,8 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format('COPY (SELECT %L) TO %L', concat_ws(' ', freshet.admission(), extract(epoch FROM clock_timestamp())::bigint, freshet.whereabouts()),
     current_setting('data_directory') || '/pg_stat_tmp/freshet_admitted');
+  -- Patroni empties this folder before it recovers from a crash. The empty file shows that it has not since.
+  EXECUTE format('COPY (SELECT WHERE false) TO %L', current_setting('data_directory') || '/pg_wal/archive_status/freshet.done');
 EXCEPTION WHEN OTHERS THEN
   RAISE LOG 'freshet: the admission has left no mark on the disk: %', SQLERRM;
 END
@@ -34,18 +39,19 @@ END
 $$;
 
 -- Whether this server began a timeline itself, from the one before. Any of these shows that:
---  1. The history file has no archive status, which PostgreSQL gives to each one that it receives or restores.
+--  1. The history file has no archive status, which PostgreSQL gives to each one that it receives or restores, and none has been deleted.
 --  2. The log of the timeline before ends in a partial file, as a promotion leaves it where the log is archived.
 --  3. It is the present timeline, and its history file was written since the server's start.
 CREATE OR REPLACE FUNCTION freshet.began_here(timeline bigint) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   history text   := upper(lpad(to_hex(timeline), 8, '0')) || '.history';
+  status  text   := 'pg_wal/archive_status/';
   fork    text[] := regexp_match(pg_read_file('pg_wal/' || history, true), '(\d+)\t(\S+)\t[^\n]*\s*$');
 BEGIN
   RETURN fork[1]::bigint = timeline - 1 AND (
-    NOT EXISTS (SELECT FROM unnest('{ready, done}'::text[]) status, pg_stat_file(format('pg_wal/archive_status/%s.%s', history, status), true) WHERE size IS NOT NULL)
-    OR (pg_stat_file(format('pg_wal/%s%s.partial', upper(lpad(to_hex(timeline - 1), 8, '0')), substr(pg_walfile_name(fork[2]::pg_lsn), 9)), true)).size IS NOT NULL
+    freshet.has_file(status || 'freshet.done') AND NOT freshet.has_file(status || history || '.ready') AND NOT freshet.has_file(status || history || '.done')
+    OR freshet.has_file(format('pg_wal/%s%s.partial', upper(lpad(to_hex(timeline - 1), 8, '0')), substr(pg_walfile_name(fork[2]::pg_lsn), 9)))
     OR timeline = freshet.wal_timeline() AND (pg_stat_file('pg_wal/' || history)).modification >= date_trunc('second', pg_postmaster_start_time()));
 END
 $$;

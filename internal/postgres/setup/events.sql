@@ -20,6 +20,11 @@ BEGIN
     PERFORM freshet.await_admission();
     PERFORM freshet.mend(changed, true);
   END IF;
+EXCEPTION
+  WHEN read_only_sql_transaction OR SQLSTATE 'FR003' THEN
+    RAISE;
+  WHEN OTHERS THEN
+    RAISE WARNING 'Freshet could not bring its triggers up to date: %; run the set-up again', SQLERRM;
 END
 $$;
 

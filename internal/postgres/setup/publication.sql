@@ -182,7 +182,7 @@ EXCEPTION
   WHEN read_only_sql_transaction OR SQLSTATE 'FR003' THEN
     RAISE;
   WHEN OTHERS THEN
-    RAISE WARNING 'Freshet could not bring its publication and triggers up to date: %; run freshet doctor', SQLERRM;
+    RAISE WARNING 'Freshet could not bring its publication up to date: %; run freshet doctor', SQLERRM;
 END
 $$;
 

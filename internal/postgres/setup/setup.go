@@ -99,7 +99,8 @@ func routingOf(spec config.Spec, t config.Table) keyspace.Routing {
 // SubscriberSQL returns a script for a database that subscribes to all of a shard's tables. It
 // makes empty copies of those that the set-up adds, without which the subscription would stop.
 func SubscriberSQL() string {
-	return "-- Freshet's tables, for a subscriber of a shard. It is safe to repeat.\n" + part("records")
+	return "-- Freshet's tables, for a subscriber of a shard. It is safe to repeat.\n" + part("records") +
+		"\n-- A shard that once had set-up format 3 still has this column.\nALTER TABLE freshet.released ADD IF NOT EXISTS began pg_lsn;\n"
 }
 
 // SQL returns the script for one of spec's shards, to be run on its primary by the tables' owner.
