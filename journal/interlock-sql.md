@@ -1,0 +1,94 @@
+# The interlock's SQL
+
+## Problem
+
+[The interlock](interlock.md) has the store refuse the writes that the cache is not watching. That puts our code in every write of someone else's database, where
+a slow test, a long lock or a wrong refusal is worse than any fault of a cache. Two prototypes, one for each condition, cost 16 and 17 µs a write, and had the traps below.
+
+## The test in a write
+
+One row trigger for each kind of write, whose `WHEN` calls one generated PL/pgSQL function. The admitted value and the bit string of open buckets are `IMMUTABLE` functions, so
+the planner makes them constants, and to replace one invalidates the plans. A move thus replaces two small functions, and touches no trigger.
+
+PostgreSQL 18.6, three cores of a busy 32-core machine, `fsync` and `synchronous_commit` off, 50,000 rows of 600 bytes, 400 buckets. One `pgbench` client ran a prepared
+`UPDATE ... WHERE id = :id` on nine tables, picked at random for each transaction. Medians of seven rounds of 90,000, with the least and the most. The bulk figure is one update of every row.
+
+| Variant | One row, µs added to 76 | Bulk, µs added to 2.9 |
+| --- | --- | --- |
+| First condition only | 6.1 (3.9 to 6.3) | 1.0 |
+| **Both, modulo** | 9.2 (5.7 to 11.1) | 1.2 |
+| **Both, `crc32`** | 9.8 (8.0 to 12.5) | 1.4 |
+| Both, `postgres` | 13.8 (9.3 to 16.7) | 1.5 |
+| Both, `murmur3` | 26.7 (22.5 to 31.1) | 3.5 |
+| Both, `xxhash64` | 46.4 (35.4 to 51.8) | 8.0 |
+| Modulo, the whole test written out in `WHEN` | 46.4 (35.1 to 49.6) | 0.7 |
+| Modulo, no `WHEN`, the test in the trigger's function | 9.2 (5.6 to 11.2) | 2.6 |
+
+- A `WHEN` is parsed and planned again for each statement, so it must be tiny. With no function call at all it was five times as dear.
+- With no `WHEN`, PostgreSQL would let the routing column be retyped. But it queues an event in memory for every row of a statement, and a renamed column would fail every write
+  where there is no event trigger. So the `WHEN` stayed, and an event trigger lifts the triggers for a retyping.
+- The first measurement ran each table by itself in turn. Its noise (-21 to +45 µs) was larger than the effect.
+- A mover's row takes the slow path: 100,000 were inserted in 0.6 to 0.8 s.
+
+The two losing variants were triggers of three lines in the benchmark, and were never in the set-up.
+
+## No new table or column
+
+A subscriber of `FOR ALL TABLES` stops at a table or column that it lacks, and a new column needs a lock that any dump holds off. So closed buckets and settings are
+generated functions, and a table's scan leaves its mark in `freshet.shard.prefixes`.
+
+## Dumps and upgrades
+
+- A schema-only dump leaves the sequence unset, which turns both conditions off. That covers test suites, new shards, logical subscribers and the load of a data-only dump.
+- `pg_upgrade` leaves timeline 2 in the sequence on timeline 1, so the next promotion found it open. The value now includes the system identifier and a function's oid.
+  The oid alone was the first try, but two restores of one schema can give the same one.
+- Timeline 1 admits itself. It was never promoted, and a dump from timeline 1 was open anyway. So no restore into a new cluster fails a write.
+
+## The disk's mark
+
+Under Patroni a crash raises the timeline, so after a power cut the database would wait for the cache. An admission now writes a file in `pg_stat_tmp`, and a server admits itself if it began every later timeline itself.
+The file alone is not enough: A hands over to B, follows it while nothing is written, and is promoted with its mark intact. History files do not say who wrote them, so the signs are indirect.
+
+| Sign that a timeline began here | Result |
+| --- | --- |
+| No log was received in this run | Necessary, but a restart forgets it |
+| The history file has no archive status, which a received one always gets | **Wrong by itself.** It passed on plain servers. Under Patroni 3.0.2, "switch over, switch back, crash" took a write: Patroni empties `archive_status` before crash recovery. It now counts only while an empty file of ours is still there. |
+| The timeline before ends in a `.partial` file | Kept. Only with `archive_mode` on. |
+| The history file is newer than the server's start | Kept. Only for the present timeline. |
+| `recovery_end_command`, a slot, an unlogged table, a login trigger | Not tried. Patroni owns the first and drops the second, recovery empties the third, and the last would run at every login. |
+
+Three members under Patroni, with no node:
+
+| History | `archive_mode` off | On |
+| --- | --- | --- |
+| The primary crashes | Writes | Writes |
+| It crashes twice, with no write between | **Held** | Writes |
+| All servers and Patronis are killed, and the primary's starts first | Wrote in the run before the empty file; held since, after the row above | Writes |
+| A switchover, and one back | Held, held | Held, held |
+| A crash after those | Held | Held |
+| A crash after an admission by hand | Writes | Writes |
+
+For two crashes with no archive there is one more sign: Patroni's single-user recovery leaves a `.ready` file on the timeline that crashed. It was not used. A standby that is about
+to be rewound leaves the same file on another server's timeline, and a wrong admission is worse than an idle database's wait for a node.
+
+**Deleting `standby.signal` stays open.** To close it, a server with the admitted timeline and no mark would have to hold writes. SQL cannot sync a file, and a `chown` or a new host name voids the mark,
+so plain restarts would sometimes wait. That is the worse fault.
+
+## The set-up's locks
+
+`CREATE TRIGGER` queues behind any open writer, and all other writers behind it. So each table has a transaction of its own, which first takes a lock that only autovacuum minds,
+waits for the present writers without queueing, and then tries for 0.1 s. Migrating format 3 with 2 million rows, under four writers:
+
+| Table | Set-up | Failed writes | Slowest write |
+| --- | --- | --- | --- |
+| 1 partition | 0.6 s | 0 of 80,201 | 48 ms |
+| 1,000 partitions | 2.4 s | 0 of 54,756 | 516 ms |
+
+With 1,000 partitions, to add one more took 71 ms where it took 15, and `freshet.seal()` took 23 ms. These are single runs.
+
+## The event trigger
+
+It ran its whole query for a temporary table, which made a create and drop take 14 ms with 50 cached tables. It now returns first: 0.29 ms, against 0.22 with no set-up.
+
+One hole stays. With `event_triggers = off`, a superuser can list a partition with a row filter, write, and take it out again in one transaction. The stream has none of those writes,
+and the catalog ends as it began, so a node sees the same as if nothing had happened. Only a look at the publication in every write could tell. It is an assumption.
