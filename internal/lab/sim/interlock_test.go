@@ -119,7 +119,7 @@ var interlocks = []history{
 	{rule: flaw.Prepared, breaks: stale, Scenario: Scenario{"a replica out of reach commits a prepared transaction", watched, func(w *World) {
 		w.promoteHidden(func(primary, _ *pgmodel.Member) { w.prepare(primary.Shard(), 1500*ms) })
 	}}},
-	{rule: flaw.Presumed, breaks: stale, Scenario: Scenario{"an upgrade has left the next timeline admitted", watched, func(w *World) {
+	{rule: flaw.Presumed, breaks: stale, Scenario: Scenario{"a copy's data has left the next timeline admitted", watched, func(w *World) {
 		w.promoteHidden(func(primary, _ *pgmodel.Member) {
 			w.quiet = true
 			w.pass(200 * ms)
@@ -237,18 +237,6 @@ var interlocks = []history{
 			w.separateMember(heir, 2*second)
 			w.setUp(primary.Shard(), 0)
 		})
-	}}},
-	{rule: flaw.Presumed, breaks: stale, Scenario: Scenario{"a replica is lost before the first write after an upgrade", watched, func(w *World) {
-		_, primary, heir, _ := w.firstShard()
-		w.quiet = true
-		w.pass(200 * ms)
-		primary.Presume()
-		w.pass(second)
-		w.hide(heir, 6*second)
-		w.separateMember(heir, 2*second)
-		w.rouseClients()
-		w.pass(second)
-		w.promote(heir, 5*second)
 	}}},
 }
 

@@ -75,6 +75,12 @@ var interlockFaults = []faultKind{
 		w.failOver(t.shard, false, w.Between(0, t.d), w.span())
 	},
 	func(w *World, t target) { w.restartAsStandby(t.shard.Primary, t.d/4) },
+	func(w *World, t target) {
+		if old := t.shard.Primary; t.shard.Promote(t.member, false) {
+			w.promoted(t.member, time.Second+t.d)
+			w.restartAsStandby(old, t.d/4)
+		}
+	},
 	func(w *World, t target) { w.prepare(t.shard, t.d) },
 	func(w *World, t target) { w.setUp(t.shard, 0) },
 	func(w *World, t target) { w.dropTriggers(t.shard, t.d) },

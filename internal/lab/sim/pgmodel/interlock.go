@@ -48,7 +48,7 @@ func (m *Member) SetUp(interlocked bool) bool {
 	return true
 }
 
-// Presume leaves a later timeline's number as the admitted one, as pg_upgrade does.
+// Presume leaves a later timeline's number as the admitted one, as loading the data of a promoted copy does.
 func (m *Member) Presume() {
 	r := &Record{after: m.tip().after}
 	r.after.interlock.admitted = m.timeline() + 1
@@ -94,13 +94,7 @@ func (m *Member) timeline() wal.Timeline { return m.tip().history.Timeline }
 // Closed reports whether the member is a primary whose triggers wait for an admission.
 func (m *Member) Closed() bool {
 	lock := m.tip().after.interlock
-	return m.primary && lock.seal != 0 && lock.admitted != m.timeline() && !m.continuesItself()
-}
-
-// continuesItself reports whether this disk was the primary of the last admitted timeline, and has followed nobody since.
-func (m *Member) continuesItself() bool {
-	forks := m.tip().history.Forks
-	return m.led == m.tip().after.interlock.admitted && len(forks) > 0 && forks[len(forks)-1].Timeline == m.led
+	return m.primary && lock.seal != 0 && lock.admitted != m.timeline() && m.led != m.timeline()
 }
 
 // TakesWrites reports whether a write to the cached table would pass the trigger now.
@@ -151,10 +145,8 @@ func (m *Member) setAdmission(session *Connection, wanted wal.History) {
 func (m *Member) showInterlock(session *Connection) origin.Interlock {
 	lock := m.tip().after.interlock
 	shown := origin.Interlock{Seal: m.visible(nil).interlock.seal, Closed: m.Closed(), Admitting: slices.Contains(m.admitters, session)}
-	shown.Leaky = m.primary && lock.prepared != nil && !flaw.On(flaw.Prepared)
-	if m.log[m.shown-1].after.interlock.admitted > m.history().Timeline && !flaw.On(flaw.Presumed) {
-		shown.Seal = 0
-	}
+	prepared, presumed := lock.prepared != nil && !flaw.On(flaw.Prepared), lock.admitted > m.timeline() && !flaw.On(flaw.Presumed)
+	shown.Leaky = m.primary && (prepared || presumed)
 	if flaw.On(flaw.Triggers) {
 		shown.Seal = m.log[0].after.interlock.seal
 	}

@@ -33,6 +33,8 @@ type Member struct {
 	// stalls counts the cuts that its connections outlive.
 	stalls  int
 	primary bool
+	// standing says that it has restarted as a standby, and is to be promoted again.
+	standing bool
 	// stray says that it was promoted while the primary stays in its office.
 	stray bool
 
@@ -62,7 +64,7 @@ type Member struct {
 	// admitters hold the admission lock, and heldSince is when a write first waited for that.
 	admitters []*Connection
 	heldSince virtual.Time
-	// led is the last admitted timeline of which this disk was the primary. No copy has it.
+	// led is the last timeline that was admitted on this disk, or that the disk began by itself from such a one. No copy has it.
 	led wal.Timeline
 }
 
@@ -187,11 +189,15 @@ func (m *Member) Unstall() {
 
 func (m *Member) promote() {
 	old := m.tip().history
+	m.standing = false
 	next := &wal.History{
 		System: old.System, Timeline: old.Timeline + 1,
 		Forks: append(slices.Clip(old.Forks), wal.Position{Timeline: old.Timeline, LSN: m.tip().End}),
 	}
 	m.primary, m.upstream, m.reconnecting, m.restarted = true, nil, false, false
+	if m.led == old.Timeline {
+		m.led = next.Timeline
+	}
 	m.append(&Record{history: next})
 }
 

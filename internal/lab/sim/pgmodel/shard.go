@@ -149,7 +149,7 @@ func (s *Shard) Member(name string) *Member {
 // members; a careful one undoes nothing that any replica has.
 func (s *Shard) Promote(m *Member, careful bool) bool {
 	old := s.Primary
-	if m.primary || m == old || m.barred && !m.wouldWait() || !m.active() || !m.isPrefixOf(old) || m.tip().history != old.tip().history {
+	if m.primary || m.standing || m.barred && !m.wouldWait() || !m.active() || !m.isPrefixOf(old) || m.tip().history != old.tip().history {
 		return false
 	}
 	dropped := old.log[len(m.log):]
@@ -181,7 +181,7 @@ func (s *Shard) Promote(m *Member, careful bool) bool {
 // PromoteStray promotes a replica that no keeper may admit, and leaves the primary in its office. It reports
 // whether it could. Any write that the stray acknowledges is reported to the Observer.
 func (s *Shard) PromoteStray(m *Member) bool {
-	if m.primary || m == s.Primary || !m.active() || !m.wouldWait() {
+	if m.primary || m.standing || !m.active() || !m.wouldWait() {
 		return false
 	}
 	m.stray = true
@@ -191,23 +191,25 @@ func (s *Shard) PromoteStray(m *Member) bool {
 }
 
 // RestartAsStandby starts a primary that is down as Patroni does. It is a standby for a while, and is then promoted again,
-// unless another has been.
+// unless it has been told to follow another by then. A deposed one may thus go on under a new timeline.
 func (m *Member) RestartAsStandby(d time.Duration) {
 	s := m.shard
-	if m.Up() || m != s.Primary {
+	if m.Up() || !m.primary || m.stray {
 		m.Start()
 		return
 	}
-	m.primary = false
+	m.primary, m.standing = false, true
 	m.Start()
 	m.loop.After(d, func() {
 		m.loop.Until(10*time.Millisecond, func() bool {
-			if m == s.Primary && !m.primary && m.active() {
+			waits := m.standing
+			if waits && m.active() {
 				s.Promotions++
 				s.diverged = s.diverged || s.bounded > m.tip().End
 				m.promote()
+				return true
 			}
-			return m != s.Primary || m.primary
+			return !waits
 		})
 	})
 }
@@ -218,7 +220,7 @@ func (s *Shard) Repoint(m *Member) {
 	if m.primary || m == s.Primary || m.upstream == s.Primary {
 		return
 	}
-	m.upstream, m.reconnecting = s.Primary, true
+	m.upstream, m.reconnecting, m.standing = s.Primary, true, false
 	m.later(30*time.Millisecond, func() {
 		m.reconnecting = false
 		m.receive()
@@ -231,6 +233,7 @@ func (s *Shard) Rejoin(m *Member) {
 	case m == s.Primary:
 	case m.primary || !m.isPrefixOf(s.Primary):
 		m.Crash()
+		m.standing = false
 		shared := m.sharedWith(s.Primary)
 		m.log, m.replayed = slices.Clone(m.log[:shared]), shared
 		m.primary, m.stray, m.upstream, m.led = false, false, s.Primary, 0
@@ -242,7 +245,7 @@ func (s *Shard) Rejoin(m *Member) {
 
 // Replace rebuilds a replica from a backup that lacks the last records it had acknowledged. The backup is no older than the set-up.
 func (s *Shard) Replace(m *Member, missing int) {
-	if m.primary || m == s.Primary {
+	if m.primary || m.standing {
 		return
 	}
 	m.Crash()
