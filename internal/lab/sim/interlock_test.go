@@ -214,7 +214,11 @@ var interlocks = []history{
 		w.promote(heir, 6*second)
 		w.obedient = false
 		w.pass(second)
+		lossless := !primary.Shard().MayHaveLostWrites()
 		w.stray(twin, 4*second)
+		if w.pass(4 * second); lossless && w.counts.Lost > 0 {
+			w.checker.Failf(check.ReadYourWrites, "a session was told of a loss, though the record tells the two apart")
+		}
 	}}},
 	{rule: flaw.Record, breaks: stale, Scenario: Scenario{"the named primary leaves the list while the deposed one runs", watched, func(w *World) {
 		shard, _, heir, _ := w.firstShard()

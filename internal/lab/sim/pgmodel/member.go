@@ -198,6 +198,8 @@ func (m *Member) promote() {
 	if m.led == old.Timeline {
 		m.led = next.Timeline
 	}
+	s := m.shard
+	s.twinned, s.promoted = s.twinned || slices.ContainsFunc(s.promoted, next.Equal), append(s.promoted, *next)
 	m.append(&Record{history: next})
 }
 

@@ -54,7 +54,9 @@ type Shard struct {
 	// firstAcks has the first acknowledgement on each timeline.
 	firstAcks []firstAck
 	undoings  []*undoing
-	strays    []wal.History
+	// twinned says that two of the promoted histories are the very same. To keepers that is one primary, restored.
+	promoted []wal.History
+	twinned  bool
 	// diverged says that some log, if only part of a record, may not have outlived a promotion.
 	diverged bool
 	// unsafe says that a quorum's word may not cover a promotion. One discarded log that a synchronous replica had, which
@@ -74,14 +76,7 @@ type firstAck struct {
 
 // MayHaveLostWrites reports whether log was lost, other than in a promotion that is declared to be safe.
 func (s *Shard) MayHaveLostWrites() bool {
-	return len(s.undoings) > 0 || slices.ContainsFunc(s.strays, s.twinned) || s.Promotions > 0 && s.diverged && (s.Kind != Quorum || s.promotedUnsafely)
-}
-
-// twinned reports whether a stray has the very history of a primary that took no write. To keepers that is one primary, restored.
-func (s *Shard) twinned(stray wal.History) bool {
-	present := s.Primary.tip().history
-	written := slices.ContainsFunc(s.firstAcks, func(a firstAck) bool { return a.history.Equal(stray) })
-	return !written && (present.Equal(stray) || present.Descends(stray))
+	return len(s.undoings) > 0 || s.twinned || s.Promotions > 0 && s.diverged && (s.Kind != Quorum || s.promotedUnsafely)
 }
 
 func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
@@ -186,7 +181,6 @@ func (s *Shard) PromoteStray(m *Member) bool {
 	}
 	m.stray = true
 	m.promote()
-	s.strays = append(s.strays, m.history())
 	return true
 }
 
