@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -147,18 +148,16 @@ func ParseFault(text string) (Fault, error) {
 // UnmarshalYAML accepts exactly the keys of the fault's kind.
 func (f *Fault) UnmarshalYAML(y *yaml.Node) error {
 	type plain Fault
-	if err := y.Decode((*plain)(f)); err != nil {
-		return err
-	}
+	undecoded := y.Decode((*plain)(f)) // reported last, since the check of the keys explains more
 	allowed, known := faultKeys[f.Do]
 	if !known {
-		return fmt.Errorf("line %d: do is %q; use one of %v", y.Line, f.Do, slices.Sorted(maps.Keys(faultKeys)))
+		return cmp.Or(undecoded, fmt.Errorf("line %d: do is %q; use one of %v", y.Line, f.Do, slices.Sorted(maps.Keys(faultKeys))))
 	}
 	allowed.optional += " do at_s"
 	if f.Node == Hottest {
 		allowed.required += " shard"
 	}
-	if err := allowed.check(y, string(f.Do), reflect.TypeFor[Fault]()); err != nil {
+	if err := cmp.Or(allowed.check(y, string(f.Do), reflect.TypeFor[Fault]()), undecoded); err != nil {
 		return err
 	}
 	for _, side := range f.From {

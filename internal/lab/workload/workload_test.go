@@ -53,7 +53,7 @@ func TestEveryShippedWorkloadFitsItsSmallestCluster(t *testing.T) {
 }
 
 func TestDefaultsAreFilledIn(t *testing.T) {
-	w := parse(t, minimal+"phases: [{at_s: 1}]")
+	w := parse(t, minimal+"phases: [{at_s: 1}]\nfaults:")
 	if w.TimeoutMS != 1000 || w.Data.Churn != workload.ChurnRandom || w.Writes.BodyShare != 1 || w.Phases[0].ReadsX != 1 || w.Phases[0].WritesX != 1 {
 		t.Fatalf("got %+v", w)
 	}
@@ -84,6 +84,13 @@ func TestMistakesAreNamed(t *testing.T) {
 		minimal + "faults: [{at_s: 1, do: node_pause, node: 0, for_s: 0}]":                "for_s is 0",
 		minimal + "faults: [{at_s: 600, do: node_add}]":                                   "after the end",
 		minimal + "faults: [{at_s: 1, do: node_partition, node: 0, for_s: 1, from: [x]}]": `from has "x"`,
+		minimal + "expect: [{min_absorbed: , p99_ms: 1}]":                                 "line 13: min_absorbed has an empty value",
+		minimal + "expect: [{shards: [0, ~]}]":                                            "line 13: shards has an empty value",
+		minimal + "expect: [{p99_ms: '5'}]":                                               `line 13: p99_ms is "5"; it must be a number, with no quotes`,
+		minimal + "expect: [{p99_ms: 5ms}]":                                               `line 13: p99_ms is "5ms"; it must be a number`,
+		minimal + "expect: [{p99_ms: &n 5, max_refused: *n}]":                             "max_refused is 5; a share is 0 to 1",
+		minimal + "faults: [{at_s: '1', do: node_add}]":                                   `line 13: at_s is "1"; it must be a number`,
+		minimal + "faults: [{at_s: 1, do: node_kill, node: first}]":                       "give a number from 0, or hottest",
 		minimal + "expect: [{from_s: 700}]":                                               "not a window",
 		minimal + "random_faults: {mean_gap_s: 1, kinds: [meteor]}":                       "not a fault",
 	} {
