@@ -268,7 +268,9 @@ func TestADeposedPrimaryThatIsSeenToGoOnBindsEveryKeeper(t *testing.T) {
 				s.passProving(t, false)
 				s.silent[rival] = true
 				s.restartKeeper()
-				s.passProving(t, false)
+				if s.passProving(t, false); !strings.Contains(s.problem(s.now), "run freshet promoted") {
+					t.Errorf("the problem is %q", s.problem(s.now))
+				}
 				end(s, rival)
 				s.passProving(t, true)
 			})
@@ -280,8 +282,12 @@ func TestADeposedPrimaryThatOnlyShowsItsOldCommitsBindsNobodyOnceItStops(t *test
 	s := newSealed(t, config.AcksPrimary)
 	s.failOver(t)
 	s.silent[a] = false
-	s.passProving(t, false)
-	s.silent[a] = true
+	s.samples[c].History, s.samples[c].Receiver = s.samples[a].History, 7
+	for _, idle := range []wal.LSN{160, 170} {
+		s.samples[a].Held, s.samples[c].Held, s.samples[c].Replayed = idle, idle, idle
+		s.passProving(t, false)
+	}
+	s.silent[a], s.silent[c] = true, true
 	s.passProving(t, true)
 }
 

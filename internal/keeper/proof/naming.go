@@ -168,7 +168,9 @@ func (l *Ledger) noteWritesApart(i int, next *origin.Sample) {
 		return
 	}
 	sameRun := m.Sent >= r.namedAt && m.Started == next.Started && m.Primary == next.Primary && m.History.Equal(next.History)
-	gained := next.Held > m.Held && !m.Backlog
+	// An idle primary logs too, so a replica's gain counts only while its primary cannot show for itself whether it commits.
+	heard := func(j int) bool { return l.members[j].leads(next.History) && l.members[j].silentSince == 0 }
+	gained := next.Held > m.Held && !m.Backlog && l.count(heard) == 0
 	if next.Primary {
 		gained = next.Snapshot.Next != m.Snapshot.Next && next.CanAcknowledge()
 	}

@@ -164,8 +164,8 @@ func (l *Ledger) Naming() (Naming, bool) {
 //  2. B is removed from the list, while A still runs as a primary.
 func (l *Ledger) recordProblem() string {
 	r := &l.record
-	if len(r.Rivals) > 0 && !flaw.On(flaw.Apart) {
-		return l.describe(r.Rivals[0]) + ": " + ApartProblem
+	if problem := l.RivalsProblem(); problem != "" {
+		return problem
 	}
 	if r.History.System == 0 || l.history.System == 0 || r.Allows(l.history) || flaw.On(flaw.Record) {
 		return ""
@@ -173,6 +173,14 @@ func (l *Ledger) recordProblem() string {
 	return fmt.Sprintf("the last primary on record is %s, on timeline %d, and timeline %d does not continue that; "+
 		"bring it back, or see that it has stopped and run freshet promoted for the member that is the primary"+MayHoldWrites,
 		l.describe(r.Server), r.History.Timeline, l.history.Timeline)
+}
+
+// RivalsProblem names a rival that is on record, if there is one.
+func (l *Ledger) RivalsProblem() string {
+	if len(l.record.Rivals) == 0 || flaw.On(flaw.Apart) {
+		return ""
+	}
+	return l.describe(l.record.Rivals[0]) + ": " + ApartProblem
 }
 
 // describe names a server for the operator.
