@@ -48,10 +48,11 @@ SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database W
       UNION ALL SELECT xmax FROM pg_publication WHERE pubname = 'freshet') rows
     WHERE xmax <> '0' AND age(xmax) <= age(pg_snapshot_xmin(pg_current_snapshot())::xid))`
 
+	// The relations have a query of their own, since the server walks the whole of one that has subqueries at each execution.
 	signSQL = `PREPARE freshet_sign AS SELECT concat_ws(' ', 'now'::timestamptz, (SELECT xmin FROM freshet.shard), ` + Currencies + `,
   (SELECT concat_ws(' ', p.xmin, p.xmax, (SELECT sum(oid::bigint + xmax::text::bigint) FROM pg_publication_rel WHERE prpubid = p.oid))
     FROM pg_publication p WHERE pubname = 'freshet')%s)
-WHERE true OR ARRAY['freshet.ownership'::regclass, %s] IS NULL`
+FROM (SELECT WHERE true OR ARRAY['freshet.ownership'::regclass, %s] IS NULL) named`
 
 	sumOfIDs = ",\n  (SELECT sum(xmin::text::bigint + xmax::text::bigint) FROM "
 )
