@@ -28,11 +28,12 @@ func startShard(t *testing.T, replicas int, acks config.Acks) (*pgshard.Shard, c
 	shard := pgtest.Start(t, pgtest.Options{Replicas: replicas})
 	spec := config.Spec{
 		Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1},
-		Tables:  []config.Table{{Name: "trips", Relation: "trips"}, {Name: "notes"}},
+		Tables:  []config.Table{{Name: "trips", Relation: "trips", Interlock: config.InterlockOff}, {Name: "notes", Interlock: config.InterlockOff}},
 		Shards:  []config.Shard{{Acks: acks}},
 	}
 	pgtest.Exec(t, shard.Primary(), "CREATE TABLE notes (title text PRIMARY KEY)")
 	pgtest.Exec(t, shard.Primary(), "CREATE TABLE trips (id bigint PRIMARY KEY, seat int UNIQUE DEFERRABLE INITIALLY DEFERRED)")
+	// The tables go without the test of buckets, so that a write can commit on the wrong shard.
 	pgtest.Exec(t, shard.Primary(), setup.SQL(spec, 0, pgshard.TierRole))
 	return shard, spec
 }
@@ -264,11 +265,19 @@ func TestCommit(t *testing.T) {
 	})
 }
 
+// releaseBucket gives up the only bucket. The first call closes it.
+func releaseBucket(t *testing.T, primary *pgshard.Member) {
+	t.Helper()
+	for range 2 {
+		pgtest.Exec(t, primary, "SELECT freshet.release('{0}')")
+	}
+}
+
 func TestACancelledWaitDoesNotHideThatTheShardIsWrong(t *testing.T) {
 	t.Parallel()
 	shard, _ := startShard(t, 1, config.AcksPrimary)
 	primary := shard.Primary()
-	pgtest.Exec(t, primary, "SELECT freshet.release('{0}')")
+	releaseBucket(t, primary)
 	w := begin(t, primary)
 	shard.Replicas()[0].Pause()
 	defer shard.Replicas()[0].Resume()
@@ -289,7 +298,7 @@ func TestCommitOnAShardWithoutReplicas(t *testing.T) {
 	check(t, begin(t, shard.Primary(), "SET LOCAL synchronous_commit = local").expect(t.Context(), nil))
 	_ = begin(t, shard.Primary(), "SET LOCAL synchronous_commit = off").expect(t.Context(), freshet.ErrUnacknowledged)
 
-	pgtest.Exec(t, shard.Primary(), "SELECT freshet.release('{0}')")
+	releaseBucket(t, shard.Primary())
 	if err := begin(t, shard.Primary(), "SET LOCAL synchronous_commit = off").expect(t.Context(), freshet.ErrUnacknowledged, "trips:1"); !errors.Is(err, freshet.ErrWrongShard) {
 		t.Errorf("a weak commit of another shard's key: %v", err)
 	}

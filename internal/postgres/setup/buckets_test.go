@@ -168,15 +168,18 @@ func TestNoAcknowledgedWriteMissesAMove(t *testing.T) {
 	m := start(t, specOf(2), 0)
 	underLoad(t, m, func(ctx context.Context, conn *pgx.Conn, writer, n int) error {
 		level := []string{"READ COMMITTED", "REPEATABLE READ"}[writer%2]
-		_, err := conn.Exec(ctx, fmt.Sprintf("BEGIN ISOLATION LEVEL %s; SELECT pg_sleep(0.001); INSERT INTO trips VALUES (%d); SELECT pg_sleep(%d * 0.01); COMMIT", level, (n*4+writer)*8, writer))
+		_, err := conn.Exec(ctx, fmt.Sprintf("BEGIN ISOLATION LEVEL %s; SELECT pg_sleep(0.001); INSERT INTO trips VALUES (%d); SELECT pg_sleep(%d * 0.05); COMMIT", level, (n*4+writer)*8, writer))
 		if postgres.SQLState(err) == "FR003" {
 			_, err = conn.Exec(ctx, "ROLLBACK")
 		}
 		return err
 	}, func() {
 		const digest = "SELECT digest FROM freshet.contents('{0}')"
+		mover := pgtest.Connect(t, m.DSN)
 		for range 10 {
-			release(t, m, "{0}")
+			shardtest.AwaitSQL(t, m, "SELECT count(*) >= 3 FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND wait_event = 'PgSleep'")
+			run(t, mover, "SELECT freshet.close('{0}')")
+			run(t, mover, "SELECT freshet.release('{0}')")
 			pgtest.Exec(t, m, "BEGIN; LOCK trips IN SHARE MODE; COMMIT")
 			expect(t, m, "SELECT digest FROM freshet.released WHERE bucket = 0", fmt.Sprint(pgtest.Value[int64](t, m, digest)))
 			pgtest.Exec(t, m, "SELECT freshet.seize('{0}')")
