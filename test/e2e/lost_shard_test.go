@@ -1,12 +1,9 @@
 package e2e
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
-	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -14,8 +11,7 @@ func TestALostShardsBucketsAreServedOnceTheyAreSeized(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})
 	heir, lost := c.shards[0], c.shards[1]
-	session := c.client.NewSession()
-	lost.write(session, "UPDATE trips SET rev = 1 WHERE id = 1", "trips:1")
+	token, whole := c.tokenOf(lost.Primary(), 1, 1), pgtest.Value[string](t, lost.Primary(), "SELECT freshet.token()")
 	c.remembers(1, origin.Tenure{Shard: 1, Epoch: 1})
 	lost.Primary().Kill()
 	c.withholds("trips:1", "")
@@ -24,20 +20,41 @@ func TestALostShardsBucketsAreServedOnceTheyAreSeized(t *testing.T) {
 	heir.exec(c.remedy(0))
 	c.follows("trips:1", tripRow(1, 0))
 
+	c.isToldOnce(token, "trips:1", tripRow(1, 0))
+	c.isToldOnce(whole, "trips:3", tripRow(3, 0))
+
 	c.remembers(1, origin.Tenure{Shard: 0, Epoch: 3})
 	c.restart(c.nodes[0])
 	c.follows("trips:1", tripRow(1, 0))
 	c.restartNodes()
 	c.follows("trips:1", tripRow(1, 0))
 
-	eventually(t, func() error {
-		_, err := session.Get(c.Context(), "trips:1")
-		if err == nil {
-			t.Fatal("the session got the older row")
-		} else if !errors.Is(err, freshet.ErrWriteLost) && !strings.Contains(err.Error(), "start a new session") {
-			return err
-		}
-		knownbug.Expect(t, "TJ6", complain(errors.Is(err, freshet.ErrWriteLost), "got %v", err))
-		return nil
-	})
+	c.isToldOnce(token, "trips:1", tripRow(1, 0))
+	c.isToldOnce(whole, "trips:3", tripRow(3, 0))
+}
+
+// The seizure is not undone by the release, which comes too late.
+func TestAWriteThatASeizureLeftBehindIsReportedThoughItsShardThenReleasesTheBucket(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, nodes: 1, settings: fourBuckets})
+	heir, seized := c.shards[0], c.shards[1]
+	loser, kept := c.tokenOf(seized.Primary(), 1, 1), c.tokenOf(seized.Primary(), 3, 1)
+	heir.exec("SELECT freshet.seize('{1}', 5)")
+	seized.release("{1}")
+	c.follows("trips:1", tripRow(1, 0))
+	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+	c.reads(c.resume(kept).Get, "trips:3", tripRow(3, 1))
+	c.reads(c.resume(pgtest.Value[string](t, seized.Primary(), "SELECT freshet.token()")).Get, "trips:1", tripRow(1, 0))
+}
+
+func TestAMoveThatIsAbandonedLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, layout{shards: 2, nodes: 1, settings: fourBuckets})
+	s := c.shards[1]
+	token := c.tokenOf(s.Primary(), 1, 1) + "," + pgtest.Value[string](t, c.shards[0].Primary(), "SELECT freshet.token()")
+	s.release("{1}")
+	s.exec("SELECT freshet.seize('{1}')")
+	s.setRev(5, 1)
+	c.follows("trips:5", tripRow(5, 1))
+	c.reads(c.resume(token).Get, "trips:1", tripRow(1, 1))
 }

@@ -1,16 +1,13 @@
 package e2e
 
 import (
-	"errors"
-	"strings"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -124,66 +121,45 @@ func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
 		c.follows("trips:1", tripRow(1, 0))
 		c.remembers(1, origin.Tenure{Shard: 0, Epoch: 3})
 
-		passedOver := func() (broken error) {
+		// A read of another key must not take the write out of the token.
+		isReported := func() {
 			c.follows("trips:1", tripRow(1, 0))
 			session := c.resume(loser)
 			c.reads(session.Get, "trips:2", tripRow(2, 0))
-			if h.settled && len(c.shards) == 2 {
-				session = c.resume(loser) // While its shard is listed, that read drops a settled write from the token: see K4.
-			}
-			eventually(t, func() error {
-				row, err := session.Get(c.Context(), "trips:1")
-				broken = complain(err != nil, "the session got %s, with no word of its lost write", row)
-				return complain(err == nil || errors.Is(err, freshet.ErrWriteLost) || strings.Contains(err.Error(), "start a new session"), "%v", err)
-			})
-			return broken
+			c.isToldOnce(session.Token(), "trips:1", tripRow(1, 0))
 		}
-		check(t, passedOver())
+		isReported()
 		if !h.heard {
 			c.restartNodes()
 		}
 		c.removeLastShard()
-		if !h.heard {
-			// They first wait for another node's account, so the session tries a few times.
-			var broken error
-			for end := time.Now().Add(15 * time.Second); broken == nil && time.Now().Before(end); {
-				broken = passedOver()
-			}
-			knownbug.Expect(t, "TY6", broken)
-			return
-		}
-		// A node's status drops the shard a moment before its cache does, which shows in that the token is kept.
-		for _, n := range c.nodes {
-			eventually(t, func() error {
-				reply, err := c.fcall(n, "trips:2", loser)
-				return complain(err == nil && reply[1] != "", "%s answers %q, %v", n.addr, reply, err)
-			})
-		}
-		check(t, passedOver())
-		c.awaitRemains(1)
+		isReported()
 		c.replaceNodes()
-		check(t, passedOver())
+		isReported()
 	})
 }
 
 func TestAWriteOnASeizedShardThatAnswersUntilItsRemovalIsNotPassedOver(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})
-	heir, seized := c.shards[0], c.shards[1]
-	c.remembers(1, origin.Tenure{Shard: 1, Epoch: 1})
-	loser := c.tokenOf(seized.Primary(), 1, 1)
-	c.follows("trips:1", tripRow(1, 1))
-	heir.exec("SELECT freshet.seize('{1,3}', 5)")
-	c.withholds("trips:1", "two shards say that they own")
-	c.removeLastShard()
-	c.follows("trips:1", tripRow(1, 0))
-	var broken error
-	eventually(t, func() error {
-		row, err := c.resume(loser).Get(c.Context(), "trips:1")
-		broken = complain(err != nil, "the session got %s, with no word of its lost write", row)
-		return complain(err == nil || errors.Is(err, freshet.ErrWriteLost) || strings.Contains(err.Error(), "start a new session"), "%v", err)
+	variants(t, map[string]int{"with etcd": 2, "a lone node": 1}, func(t *testing.T, nodes int) {
+		c := deploy(t, layout{shards: 2, nodes: nodes, settings: fourBuckets})
+		heir, seized := c.shards[0], c.shards[1]
+		loser, whole := c.tokenOf(seized.Primary(), 1, 1), pgtest.Value[string](t, seized.Primary(), "SELECT freshet.token()")
+		c.follows("trips:1", tripRow(1, 1))
+		heir.exec("SELECT freshet.seize('{1,3}', 5)")
+		c.withholds("trips:1", "two shards say that they own")
+		c.removeLastShard()
+		isReported := func() {
+			c.follows("trips:1", tripRow(1, 0))
+			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+			c.isToldOnce(whole, "trips:1", tripRow(1, 0))
+		}
+		isReported()
+		if nodes > 1 {
+			c.awaitRemains(1)
+		}
+		c.replaceNodes()
+		isReported()
 	})
-	knownbug.Expect(t, "TY6", broken)
 }
 
 // settledToken writes trip 1, and kills the shard once the nodes take the write for settled.

@@ -47,6 +47,7 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		restart  = begins(original, protocol.Incarnation{Booted: thirdRun, Resumed: 800, Member: "renamed"}, 900)
 		// The restored primary had checkpointed when it was first seen.
 		seenLate = begins(original, protocol.Incarnation{Booted: secondRun, Recovered: 200, Resumed: 9000}, 9000)
+		shown    = begins(original, protocol.Incarnation{Booted: secondRun, Recovered: 200, Resumed: 9000, Lost: true}, 9000)
 		promote  = begins(forkAt(500), protocol.Incarnation{Booted: thirdRun, Member: "b"}, 900)
 		upgrade  = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 64 << 20}, 65<<20)
 		dump     = begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: secondRun, Resumed: 800}, 900)
@@ -91,6 +92,8 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"with no quorum, by the word of others":   {[]event{noQuorum, failOver, told}, firstRun, 1, 600, lost},
 		"past a restore that was seen late":       {[]event{seenLate}, firstRun, 1, 400, lost},
 		"within a record that a crash tore":       {[]event{seenLate}, firstRun, 1, 8192, familiar},
+		"at a page's end, past a known restore":   {[]event{shown}, firstRun, 1, 8192, lost},
+		"of an unseen run, at that page's end":    {[]event{shown}, unseenRun, 1, 8192, lost},
 		"before a restart under another name":     {[]event{restart}, firstRun, 1, 700, familiar},
 		"of a restored log, and a replica astray": {[]event{restore, promote}, secondRun, 1, 400, lost},
 		"of the log that such a replica has":      {[]event{restore, promote}, firstRun, 1, 400, familiar},

@@ -42,6 +42,7 @@ type Layout struct {
 	Doubted map[keyspace.Bucket]Doubt
 	// Doubted rests on contacts, which is indexed by shard.
 	contacts []contact
+	seizures seizures
 
 	// badges are all that the shards have had, and aliens is shared by every layout.
 	badges []badge

@@ -221,10 +221,13 @@ func (r *run) upgrade(old wal.History, to wal.SystemID) {
 var whole = wal.SeamAt(wal.Never)
 
 // cut notes that a later run took up this one's log at a seam, and whether that is known to have discarded some.
+// If so it was no mere crash, and a position at a page's end is not spared.
 func (r *run) cut(seam wal.Seam, discarded bool) {
-	if r.Wrote = r.Wrote.Min(seam); discarded {
+	if discarded {
+		seam = seam.Exact()
 		r.Kept = r.Kept.Min(seam)
 	}
+	r.Wrote = r.Wrote.Min(seam)
 }
 
 // Follow notes the current incarnation, or that more is known of how it began.
@@ -273,6 +276,9 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 		g.strayedAt, g.strayed = current.name, current.Start
 	}
 	g.Current, g.start, g.astray, g.replaced = current.name, current.Start, next.Astray, nil
+	if discarded {
+		current.Start = current.Start.Exact()
+	}
 	g.runs = append(g.runs[max(0, len(g.runs)+1-protocol.MaxRuns):], current)
 	g.measure()
 }

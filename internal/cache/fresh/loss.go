@@ -17,15 +17,24 @@ import (
 
 // fateFor is a part's fate as far as it bears on a read from the view's shard.
 func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
+	if t.seizedFrom(l, v, part) {
+		return lostIf(v.confirmed(t.read.Arrived))
+	}
+	return t.fateOnItsShard(l, v, part)
+}
+
+// fateOnItsShard is fateFor, seizures aside.
+func (t *session) fateOnItsShard(l *Layout, v *View, part *token.Part) fate {
 	written := l.View(part.Shard)
-	if f := l.fateOfRemoved(part, t.read.Key); f != familiar && t.concerns(l, part) {
-		return f
-	} else if part.Open() {
+	awaited := written == nil && l.awaitsAccount(part, t.read.Arrived)
+	switch {
+	case part.Open():
 		return familiar
-	} else if written == nil {
-		if l.awaitsAccount(part, t.read.Arrived) && t.concerns(l, part) && t.mayHaveBeenThere(l, part, doubtful) {
-			return doubtful
-		}
+	case l.lostWithShard(part, t.read.Key) && t.concerns(l, part):
+		return lostIf(!awaited)
+	case awaited && t.concerns(l, part) && t.mayHaveBeenThere(l, part, doubtful):
+		return doubtful
+	case written == nil:
 		return familiar
 	}
 	f, _ := written.judge(part, t.read.Arrived)
@@ -97,18 +106,23 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 		if t.fateFor(l, v, part) != lost {
 			continue
 		}
-		if len(part.Key) == 0 || !t.covers(part) {
+		wholeShard := len(part.Key) == 0 || !t.covers(part)
+		if wholeShard {
 			loss = fmt.Sprintf("any row of shard %d", part.Shard)
 		} else if loss == "" {
 			loss = string(t.read.Key)
 		}
-		if t.changed = true; l.fateOfRemoved(part, t.read.Key) == lost {
+		t.changed = true
+		switch seized := t.seizedFrom(l, v, part); {
+		case seized && wholeShard:
+			part.MakeOpen() // Its writes to other buckets may have survived.
+		case seized, l.lostWithShard(part, t.read.Key):
 			t.parts = slices.Delete(t.parts, i, i+1)
-			continue
+		default:
+			written := l.View(part.Shard)
+			_, end := written.judge(part, t.read.Arrived)
+			written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: min(end, part.Position.LSN)})
 		}
-		written := l.View(part.Shard)
-		_, end := written.judge(part, t.read.Arrived)
-		written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: min(end, part.Position.LSN)})
 	}
 	return loss
 }
@@ -119,7 +133,7 @@ func (l *Layout) Demand(v *View, r *Read) (need wal.LSN, next []byte, report str
 	t, _ := openSession(r) // Shorten has parsed it before
 	defer t.close()
 	if loss := t.forgetLost(l, v); loss != "" {
-		return 0, t.text(l, nil), "a failover or a restore may have undone what this session lately wrote or read of " + loss + "; this is reported once, so check its recent writes"
+		return 0, t.text(l, nil), "a failover, a restore or a seizure may have undone what this session lately wrote or read of " + loss + "; this is reported once, so check its recent writes"
 	}
 	return t.demand(l, v), nil, ""
 }

@@ -52,6 +52,9 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 			if c.Owned {
 				sighting = origin.Owner{Latest: tenure}
 			}
+			if c.Seized {
+				sighting.Seized = tenure
+			}
 			seen[c.Bucket] = seen[c.Bucket].Join(sighting)
 		}
 	}
@@ -72,6 +75,7 @@ func (l *Layout) vet(routes []Route, rivals map[keyspace.Bucket]keyspace.Epoch, 
 		}
 	}
 	l.Owners, _ = l.Owners.Join(origin.Owners{Buckets: seen, Watches: watches})
+	l.noteSeizures()
 }
 
 // doubt holds the only claim to own a bucket against what has been seen of it. Complete says that every shard has been heard.

@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"iter"
 	"maps"
 	"reflect"
 	"slices"
@@ -115,12 +116,15 @@ func (r *removal) names(part *token.Part) bool {
 
 // postdates reports whether the account is known to be of a part's shard, and later than the part. Only then
 // can it judge a part of a run that it does not know, since that could otherwise be a later run.
+//
+// A log that was lost may have had moves, and so any epoch. But a run that continues the last one writes
+// past its end, and with no bucket gives no token for a key.
 func (r *removal) postdates(part *token.Part) bool {
-	// A log that was lost may have had moves, and so any epoch. But no run that continues this one writes behind its end.
-	at := part.Position
-	behind := part.Database == token.DatabaseOf(r.History.System) &&
-		(at.Timeline < r.History.Timeline || at.Timeline == r.History.Timeline && at.LSN < r.view.Lineage.progress.Held)
-	return r.Emptied && r.names(part) && (part.Epoch < r.Epoch || behind)
+	at, timeline := part.Position, r.History.Timeline
+	behind := at.Timeline < timeline || at.LSN < r.view.Lineage.progress.Held
+	hadBuckets := at.Timeline > timeline && (len(part.Key) > 0 || part.Epoch > r.Epoch)
+	ofAnotherLog := part.Database == token.DatabaseOf(r.History.System) && (behind || hadBuckets)
+	return r.Emptied && r.names(part) && (part.Epoch < r.Epoch || ofAnotherLog)
 }
 
 // abandoned reports whether a part's key, or failing that the given one, is of a bucket that the shard was not seen to release.
@@ -129,78 +133,99 @@ func (r *removal) abandoned(l *Layout, part *token.Part, key []byte) bool {
 	if len(r.Abandoned) == 0 {
 		return false
 	}
-	own, _ := token.DecodeKey(nil, part.Key)
-	for _, key := range [][]byte{own, key} {
-		if _, whole := l.ReferenceFrom(string(key)); whole {
-			return false
-		} else if bucket, err := l.Bucket(string(key)); err == nil {
-			if r.Buckets > 0 {
-				bucket = keyspace.Bucket(int(bucket) % r.Buckets)
-			}
-			_, found := slices.BinarySearch(r.Abandoned, bucket)
-			return found
-		}
+	bucket, known := l.bucketFor(part, key)
+	if !known {
+		return true
+	} else if l.referenceRoute(bucket) != nil {
+		return false
+	} else if r.Buckets > 0 {
+		bucket = keyspace.Bucket(int(bucket) % r.Buckets)
 	}
-	return true
+	_, found := slices.BinarySearch(r.Abandoned, bucket)
+	return found
 }
 
-// fateOfRemoved is what the last account of a shard that has left says of a part, for a read of a key or of any.
-// No more news will come. So a part is doubtful for good if its bucket may have been seized without its write.
-//
-// Shards that had one number in turn may know the same runs, so the accounts that name the part are asked first.
-func (l *Layout) fateOfRemoved(part *token.Part, key []byte) fate {
-	if len(l.removed)+len(l.recorded) == 0 {
-		return familiar
-	} else if v := l.View(part.Shard); v != nil && !v.disowns(part) {
-		return familiar // It is there, and can speak for itself.
-	}
-	for _, named := range [...]bool{true, false} {
+// accounts yields those of the shards that have had a number, the node's own first.
+func (l *Layout) accounts(id keyspace.Shard) iter.Seq[*removal] {
+	return func(yield func(*removal) bool) {
 		for _, accounts := range [...][]removal{l.removed, l.recorded} {
 			for i := range accounts {
-				if last := &accounts[i]; last.Shard == part.Shard && last.names(part) == named {
-					if f, sure := last.judge(l, part, key); sure {
-						return f
-					}
+				if accounts[i].Shard == id && !yield(&accounts[i]) {
+					return
 				}
 			}
 		}
 	}
-	return familiar
 }
 
-// judge is fateOfRemoved for one account, which may have nothing to say.
-func (r *removal) judge(l *Layout, part *token.Part, key []byte) (_ fate, sure bool) {
+// accountOf returns the account of the shard that a part names, or nil.
+func (l *Layout) accountOf(part *token.Part) *removal {
+	for r := range l.accounts(part.Shard) {
+		if r.names(part) {
+			return r
+		}
+	}
+	return nil
+}
+
+// lostWithShard reports whether the last account of a shard that has left calls a part lost, for a read of a key or of any.
+// No more news will come, so a doubt counts as a loss.
+//
+// Shards that had one number in turn may know the same runs, so the accounts that name the part are asked first.
+func (l *Layout) lostWithShard(part *token.Part, key []byte) bool {
+	if v := l.View(part.Shard); part.Open() || v != nil && !v.disowns(part) {
+		return false // It is there, and can speak for itself.
+	}
+	for _, named := range [...]bool{true, false} {
+		for last := range l.accounts(part.Shard) {
+			if last.names(part) != named {
+				continue
+			}
+			if gone, sure := last.judge(l, part, key); sure {
+				return gone
+			}
+		}
+	}
+	return false
+}
+
+// judge is lostWithShard for one account, which may have nothing to say.
+func (r *removal) judge(l *Layout, part *token.Part, key []byte) (gone, sure bool) {
 	knows := r.view.Lineage.find(part) != nil || r.postdates(part)
 	if !knows && !r.names(part) {
-		return familiar, false
-	} else if f, _ := r.view.judge(part, clock.Never); knows && f >= doubtful {
-		return lost, true
-	} else if !part.Open() && r.abandoned(l, part, key) {
-		return doubtful, true
+		return false, false
 	}
-	return familiar, knows
+	f, _ := r.view.judge(part, clock.Never)
+	gone = knows && f >= doubtful || r.abandoned(l, part, key)
+	return gone, gone || knows
 }
 
 // accountWait is ample time for one node's account of a removed shard to reach the others through etcd.
 // It has to end, since no node may have one.
 const accountWait = 5 * time.Second
 
-// AwaitAccounts notes which of the shards past those that stay the node has not heard. It must come before Resize.
+// AwaitAccounts notes which of the shards past those that stay the node has not heard lately. It must come before Resize.
 func (l *Layout) AwaitAccounts(now clock.Instant, stay int) {
 	awaited := map[keyspace.Shard]clock.Instant{}
 	maps.Copy(awaited, l.awaited)
 	for id := stay; id < len(l.Facts); id++ {
-		if unheard(l.Facts[id]) {
+		if unheard(l.Facts[id]) || id < len(l.contacts) && l.contacts[id].silent {
 			awaited[keyspace.Shard(id)] = now.Add(accountWait)
 		}
 	}
 	l.awaited = awaited
 }
 
-// awaitsAccount reports whether another node's account of a part's removed shard may be on its way.
+// awaitsAccount reports whether another node's word that a part's removed shard was emptied may be on its way.
 func (l *Layout) awaitsAccount(part *token.Part, arrived clock.Instant) bool {
 	until, awaited := l.awaited[part.Shard]
-	return awaited && arrived < until && !slices.ContainsFunc(l.recorded, func(r removal) bool {
-		return r.Shard == part.Shard && r.Epoch > 0 && (r.names(part) || part.Badge == 0 && r.view.Lineage.find(part) != nil)
-	})
+	if !awaited || arrived >= until {
+		return false
+	}
+	for r := range l.accounts(part.Shard) {
+		if r.Emptied && (r.names(part) || part.Badge == 0 && r.view.Lineage.find(part) != nil) {
+			return false
+		}
+	}
+	return true
 }

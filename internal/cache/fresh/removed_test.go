@@ -102,7 +102,7 @@ func TestALossInARunThatTheNodeNeverSawOutlivesItsShard(t *testing.T) {
 		if c.writer {
 			part.Database = token.DatabaseOf(sick.History.System)
 		}
-		if got := l.fateOfRemoved(&part, nil) == lost; got != c.lost {
+		if got := l.lostWithShard(&part, nil); got != c.lost {
 			t.Errorf("a part %s: lost is %t", name, got)
 		}
 	}
@@ -128,27 +128,36 @@ func sawLeave(epoch keyspace.Epoch, owned bool) *Knowledge {
 func TestANodeThatMissedARemovedShardsReleaseTakesTheWordOfOneThatSawIt(t *testing.T) {
 	part := token.Part{Shard: 1, Badge: keyspace.LeastBadge, Epoch: 1, Incarnation: token.IncarnationOf(secondRun), Exact: true, Position: wal.Position{Timeline: 2, LSN: 950}}
 	missed, saw := sawLeave(1, true), sawLeave(2, false)
-	if f := missed.Layout().fateOfRemoved(&part, nil); f != doubtful {
-		t.Errorf("a write on a shard that may have been seized has fate %d", f)
+	if !missed.Layout().lostWithShard(&part, nil) {
+		t.Error("a write on a shard that may have been seized is passed over")
 	}
 	saw.RecallRemains(missed.Layout().Removed())
 	missed.RecallRemains(saw.Layout().Removed())
 	for _, k := range []*Knowledge{missed, saw} {
-		if f := k.Layout().fateOfRemoved(&part, nil); f != familiar {
-			t.Errorf("a write that moved with its bucket has fate %d", f)
+		if k.Layout().lostWithShard(&part, nil) {
+			t.Error("a write that moved with its bucket is reported")
 		}
 	}
 }
 
-// The part looks like one of a failover that came after the last move.
+// The account ends on timeline 2, at 900 and epoch 3. A failover after the last move could give none of these parts.
 func TestALossInAnUndoneFailoverThatHadAMoveOutlivesItsShard(t *testing.T) {
-	part := token.Part{Shard: 1, Badge: keyspace.LeastBadge, Database: token.DatabaseOf(forkAt(500).System), Epoch: 3,
-		Incarnation: token.IncarnationOf(firstRun), Exact: true, Position: wal.Position{Timeline: 3, LSN: 600}}
-	var broken error
-	if sawLeave(3, false).Layout().fateOfRemoved(&part, nil) != lost {
-		broken = errors.New("a node that never saw the run reports nothing")
+	key, _ := token.EncodeKey(nil, []byte("t:1"))
+	for name, c := range map[string]struct {
+		epoch keyspace.Epoch
+		lsn   wal.LSN
+		key   []byte
+	}{
+		"behind the log's end": {epoch: 3, lsn: 600},
+		"with a key":           {epoch: 3, lsn: 1000, key: key},
+		"after one more move":  {epoch: 4, lsn: 1000},
+	} {
+		part := token.Part{Shard: 1, Badge: keyspace.LeastBadge, Database: token.DatabaseOf(forkAt(500).System), Epoch: c.epoch,
+			Incarnation: token.IncarnationOf(firstRun), Exact: true, Position: wal.Position{Timeline: 3, LSN: c.lsn}, Key: c.key}
+		if !sawLeave(3, false).Layout().lostWithShard(&part, nil) {
+			t.Errorf("a write %s is not reported", name)
+		}
 	}
-	knownbug.Expect(t, "UD2", broken)
 }
 
 func tableOf(buckets int) map[string]*origin.Table {
@@ -198,10 +207,10 @@ func TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		badge keyspace.Badge
 		then  wal.History
-		want  fate
+		lost  bool
 	}{
-		"lost by the second in a failover":            {second, forkAt(500), lost},
-		"moved before the first's server was rebuilt": {first, wal.History{System: 2, Timeline: 1}, familiar},
+		"lost by the second in a failover":            {second, forkAt(500), true},
+		"moved before the first's server was rebuilt": {first, wal.History{System: 2, Timeline: 1}, false},
 	} {
 		part := token.Part{Shard: 1, Badge: c.badge, Epoch: 1, Incarnation: token.IncarnationOf(firstRun), Exact: true, Position: wal.Position{Timeline: 1, LSN: 600}}
 		older, newer := accountOf(first), accountOf(second, c.then)
@@ -209,8 +218,8 @@ func TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt(t *testing.T) {
 		witness.layout.Store(emptied(viewOf(second, c.then)))
 		witness.RecallRemains([]protocol.Remains{older})
 		for i, k := range []*Knowledge{startedAfter(older, newer), startedAfter(newer, older), witness} {
-			if f := k.Layout().fateOfRemoved(&part, nil); f != c.want {
-				t.Errorf("a write that was %s has fate %d on node %d", name, f, i)
+			if k.Layout().lostWithShard(&part, nil) != c.lost {
+				t.Errorf("a write that was %s is reported by node %d: %t", name, i, !c.lost)
 			}
 		}
 	}
@@ -250,11 +259,11 @@ func seized() protocol.Remains {
 	}).Removed()[0]
 }
 
-func TestASeizedShardsKeysStayRefusedAfterASplit(t *testing.T) {
+func TestASilentShardsKeysAreReportedAfterASplit(t *testing.T) {
 	l := startedAfter(seized()).Change(func(l *Layout) { l.Tables = tableOf(12) })
 	for id := range 24 {
-		if got := l.Doubts(l.View(0), readAfterWrite(fmt.Sprint("t:", id), 0)); got != (id%4 == 1) {
-			t.Errorf("key %d is refused: %t", id, got)
+		if _, _, loss := l.Demand(l.View(0), readAfterWrite(fmt.Sprint("t:", id), 0)); (loss != "") != (id%4 == 1) {
+			t.Errorf("a read of key %d is told %q", id, loss)
 		}
 	}
 }
@@ -284,7 +293,7 @@ func TestANodeThatNeverHeardARemovedShardWaitsForAnothersAccount(t *testing.T) {
 		"with only another shard's":        {accounts: []protocol.Remains{accountOf(keyspace.LeastBadge + 1)}, key: "t:1", refused: true},
 		"of a key that has never moved":    {key: "t:0"},
 		"with an account of a proper move": {accounts: []protocol.Remains{accountOf(keyspace.LeastBadge)}, key: "t:1"},
-		"with an account of a seizure":     {accounts: []protocol.Remains{seized()}, key: "t:1", after: time.Hour, refused: true},
+		"with one that saw no release":     {accounts: []protocol.Remains{seized()}, key: "t:1", after: time.Second, refused: true},
 	} {
 		k := sawLeaveUnheard(removed)
 		k.RecallRemains(c.accounts)
@@ -292,15 +301,6 @@ func TestANodeThatNeverHeardARemovedShardWaitsForAnothersAccount(t *testing.T) {
 			t.Errorf("a read %s: refused is %t", name, !c.refused)
 		}
 	}
-}
-
-// The node cannot tell a late account from none, as after a proper move that no node saw.
-func TestANodeWaitsForAnAccountThatIsLate(t *testing.T) {
-	var broken error
-	if l := sawLeaveUnheard(0).Layout(); !l.Doubts(l.View(0), readAfterWrite("t:1", clock.Instant(accountWait))) {
-		broken = errors.New("the session is served")
-	}
-	knownbug.Expect(t, "UN2", broken)
 }
 
 func TestALossThatOnlyAnothersAccountKnowsIsReportedOnAKeyThatWasNotSeized(t *testing.T) {

@@ -75,9 +75,9 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 	for i := range t.parts {
 		part := &t.parts[i]
 		asks := part.Position.LSN
-		if l.fateOfRemoved(part, nil) != familiar {
+		if l.lostWithShard(part, nil) {
 			continue // It stays until its own key is read, and asks nothing of others.
-		} else if l.alien(part) {
+		} else if l.alien(part) || l.View(part.Shard) == nil && l.leftBehind(part, nil) {
 			if t.covers(part) && l.aliens.recent(part, t.read.Arrived) {
 				return wal.Never
 			}
@@ -202,7 +202,7 @@ func (t *session) text(l *Layout, dst []byte) []byte {
 		if part.Unread() && !l.alien(part) && !l.aliens.recent(part, t.read.Arrived) {
 			continue
 		}
-		if v := l.View(part.Shard); v == nil || !v.implies(part, t.read.Arrived) {
+		if v := l.View(part.Shard); v == nil || !v.implies(part, t.read.Arrived) || l.leftBehind(part, nil) {
 			kept = append(kept, *part)
 		}
 	}

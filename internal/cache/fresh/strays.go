@@ -37,9 +37,11 @@ type stray struct {
 func (s *Strays) shed(l *Layout, parts []token.Part, arrived clock.Instant) []token.Part {
 	unknown := func(part token.Part) bool {
 		v := l.View(part.Shard)
-		if v == nil {
+		if l.leftBehind(&part, nil) {
+			return false
+		} else if v == nil {
 			// Another store's own nodes will shed its parts.
-			return !l.alien(&part) && l.fateOfRemoved(&part, nil) == familiar && !l.awaitsAccount(&part, arrived)
+			return !l.alien(&part) && !l.lostWithShard(&part, nil) && !l.awaitsAccount(&part, arrived)
 		}
 		f, _ := v.judge(&part, arrived)
 		return f == foreign

@@ -16,7 +16,7 @@ type Remains struct {
 	Epoch keyspace.Epoch
 	// Emptied says that the shard had given up all its buckets, and that its log was confirmed after that.
 	Emptied bool
-	// Abandoned has the buckets that it still owned when it fell silent. They may have been seized.
+	// Abandoned has the buckets that it still owned when it fell silent. They may have been seized, under a set-up that does not record that.
 	Abandoned keyspace.Buckets `json:",omitempty"`
 	// Buckets is how many there were then, or zero if that is not known. A split leaves each key in a bucket of the same remainder.
 	Buckets int `json:",omitempty"`

@@ -47,6 +47,8 @@ type Owner struct {
 	Served, Latest Tenure
 	// Released is the latest release.
 	Released Tenure
+	// Seized is the latest claim that was made without one.
+	Seized Tenure `json:",omitzero"`
 }
 
 // Tenure says that a shard took or released a bucket at an epoch, or is zero.
@@ -65,7 +67,7 @@ func (t Tenure) later(other Tenure) Tenure {
 
 // Join returns all that either has seen.
 func (o Owner) Join(other Owner) Owner {
-	return Owner{o.Served.later(other.Served), o.Latest.later(other.Latest), o.Released.later(other.Released)}
+	return Owner{o.Served.later(other.Served), o.Latest.later(other.Latest), o.Released.later(other.Released), o.Seized.later(other.Seized)}
 }
 
 // Highest returns the highest epoch that has been seen.

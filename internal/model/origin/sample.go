@@ -26,6 +26,7 @@ type Sample struct {
 	// Resumed is where a primary began to write after it booted, or a later position.
 	Resumed wal.LSN
 	// Recovered is where a primary's replay of the log ended, or zero if it began after a clean stop.
+	// It is wal.Reset if the log was thrown away unreplayed.
 	Recovered wal.LSN
 	Clock     ServerTime
 	// Tally is a primary's, and may be 50 ms old.
@@ -209,6 +210,8 @@ type Claim struct {
 	Bucket keyspace.Bucket
 	Epoch  keyspace.Epoch
 	Owned  bool
+	// Seized says that it took the bucket with no release, so the rows may lack writes that another shard had acknowledged.
+	Seized bool
 }
 
 // EndsAt reports whether the member's log ends at a position where another log would hardly end by chance.

@@ -64,6 +64,12 @@ const unread wal.LSN = 1 << 47
 // Unread reports whether a part is open, and no read has lowered it yet.
 func (p *Part) Unread() bool { return p.Open() && p.Position.LSN&unread != 0 }
 
+// MakeOpen turns a part into an unread one, which still asks for every write that it did.
+func (p *Part) MakeOpen() {
+	p.Position = wal.Position{LSN: p.Position.LSN | unread}
+	p.Incarnation, p.Exact, p.Database = max(p.Incarnation, IncarnationOf(0)), false, 0
+}
+
 // Parse appends the parts of text to dst. Their keys point into text. On an error it returns
 // dst as it was.
 func Parse(dst []Part, text []byte) ([]Part, error) {

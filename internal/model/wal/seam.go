@@ -15,6 +15,9 @@ const Page = 8192
 // SmallestSegment divides the size of every segment of the log.
 const SmallestSegment = 1 << 20
 
+// Reset is where the replay of a log ends that pg_resetwal has thrown away. Nothing says which of its writes had reached the tables.
+const Reset LSN = 1
+
 // SeamAt returns a seam that is known exactly, or only by its upper bound.
 func SeamAt(lsn LSN) Seam { return Seam{lsn, lsn} }
 
@@ -22,6 +25,9 @@ func SeamAt(lsn LSN) Seam { return Seam{lsn, lsn} }
 func (s Seam) Lacks(flushed LSN) bool {
 	return flushed > s.Resumed || flushed > s.Replayed && flushed%Page != 0
 }
+
+// Exact returns the seam of a run that is known to be a restore. It lacks all that was not replayed.
+func (s Seam) Exact() Seam { return SeamAt(s.Replayed) }
 
 // Min returns the seam that lacks what either of two does.
 func (s Seam) Min(other Seam) Seam {

@@ -1,11 +1,6 @@
 package wal
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/freshet/freshet/internal/lab/knownbug"
-)
+import "testing"
 
 // The server was restored to 1,000, and first seen when it had written as far as 100,000.
 func TestARestoreThatIsSeenLateLacksAllThatWasFlushedPastIt(t *testing.T) {
@@ -15,9 +10,10 @@ func TestARestoreThatIsSeenLateLacksAllThatWasFlushedPastIt(t *testing.T) {
 			t.Fatalf("%d is spared, though no flush within a record ends there", flushed)
 		}
 	}
-	var broken error
-	if !seam.Lacks(5 * 8192) {
-		broken = errors.New("a commit that ends with its page is taken for a record that a crash tore")
+	if seam.Lacks(5 * 8192) {
+		t.Error("a record that a crash may have torn is taken for a loss")
 	}
-	knownbug.Expect(t, "UI1", broken)
+	if !seam.Exact().Lacks(5 * 8192) {
+		t.Error("a commit that ends with its page is spared by a known restore")
+	}
 }

@@ -60,6 +60,17 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 			ownership.Badge, ownership.Heritage = keyspace.Badge(number(rows[0][0], 16)), origin.Heritage(number(rows[0][1], 32)<<32|number(rows[0][2], 32))
 			ownership.Native = rows[0][3] == "t"
 		}
+		if err == nil {
+			// This is a later snapshot, so a claim may have been replaced.
+			rows, err = postgres.Query(ctx, conn, `SELECT bucket, epoch FROM freshet.ownership JOIN freshet.released USING (bucket) WHERE owned AND digest = epoch`)
+			seized := map[origin.Claim]bool{}
+			for _, values := range rows {
+				seized[origin.Claim{Bucket: keyspace.Bucket(number(values[0], 16)), Epoch: keyspace.Epoch(number(values[1], 64)), Owned: true}] = true
+			}
+			for i, claim := range ownership.Claims {
+				ownership.Claims[i].Seized = seized[claim]
+			}
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read ownership: %w", err)

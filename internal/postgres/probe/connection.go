@@ -43,10 +43,15 @@ PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE
 //
 // A primary takes up the log at a checkpoint that has no length, written at shutdown or after
 // recovery. It stays the latest for some minutes.
+//
+// A server that found no statistics at its start had not stopped cleanly. If it replayed nothing even so, pg_resetwal has been run.
+// The start resets all statistics at one instant, where pg_stat_reset_shared() takes each kind in turn.
 const startedSQL = `SELECT (extract(epoch FROM
   greatest(pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time())) * 1000000)::bigint,
   ` + sqltext.Booted + `, CASE WHEN redo_lsn = checkpoint_lsn THEN redo_lsn - '0/0' ELSE 0 END,
-  current_setting('server_version_num'), ` + catalog.Currencies + `, pg_size_bytes(current_setting('wal_segment_size')), current_setting('wal_block_size')
+  current_setting('server_version_num'), ` + catalog.Currencies + `, pg_size_bytes(current_setting('wal_segment_size')), current_setting('wal_block_size'),
+  pg_last_wal_replay_lsn() IS NULL AND pg_stat_get_bgwriter_stat_reset_time() - pg_postmaster_start_time() BETWEEN '0' AND '1 min'
+    AND pg_stat_get_bgwriter_stat_reset_time() = ALL (ARRAY[(pg_stat_get_archiver()).stats_reset, (pg_stat_get_wal()).stats_reset])
 FROM pg_control_checkpoint()`
 
 // restSQL asks a replica whether its replay waits between two records. If so, a replay LSN that is read afterwards covers all that it showed before.
@@ -66,6 +71,8 @@ type connection struct {
 	resumed wal.LSN
 	segment wal.LSN
 	page    wal.LSN
+	// logReset says that the server was started after a crash and pg_resetwal.
+	logReset bool
 	// currencies is what catalog.Currencies was when the connection was made.
 	currencies string
 	// database had this name when the connection was made.
@@ -116,9 +123,9 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 	}
 	rows, err := postgres.Query(ctx, conn, startedSQL)
 	r := reply{rows: rows}
-	run := r.row(7)
+	run := r.row(8)
 	s := &connection{segment: wal.LSN(r.number(run[5])), page: wal.LSN(r.number(run[6])), conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true, currencies: run[4],
-		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2]))}
+		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2])), logReset: run[7] == "t"}
 	release := postgres.Release(r.number(run[3]))
 	if err = cmp.Or(err, r.err, release.Check()); err == nil {
 		s.database, s.name, err = target.Database(ctx, conn)
@@ -266,6 +273,9 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		sample.Resumed, sample.Recovered, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.recovered, before.inserted
 		if s.page < wal.Page {
 			sample.Recovered = 0 // A record that a crash tore would pass for lost log.
+		}
+		if s.logReset {
+			sample.Recovered = wal.Reset
 		}
 		sample.Tally = s.tally
 		if began := s.history.Began(); began != 0 && before.recovered == began {

@@ -236,13 +236,20 @@ $$;
 -- the nodes serve neither. An epoch must be given if another shard has released them since this one did.
 CREATE OR REPLACE FUNCTION freshet.seize(buckets integer[], after_epoch bigint DEFAULT 0) RETURNS bigint
 LANGUAGE plpgsql STRICT AS $$
+DECLARE
+  claimed bigint;
+  latest  bigint;
 BEGIN
   IF after_epoch NOT BETWEEN 0 AND 1 << 20 THEN
     RAISE '% is not an epoch; a receipt is for freshet.take', after_epoch;
   END IF;
   PERFORM freshet.reopen(buckets);
   PERFORM freshet.await_movers();
-  RETURN freshet.claim(buckets, after_epoch, greatest(freshet.begin_move(buckets), after_epoch) + 1);
+  claimed := greatest(freshet.begin_move(buckets), after_epoch) + 1;
+  latest := freshet.claim(buckets, after_epoch, claimed);
+  -- This tells the nodes that the former owner's sessions may have lost writes.
+  UPDATE freshet.released SET digest = claimed WHERE bucket IN (SELECT bucket FROM freshet.ownership WHERE owned AND epoch = claimed);
+  RETURN latest;
 END
 $$;
 

@@ -37,7 +37,7 @@ CREATE TABLE IF NOT EXISTS freshet.tables (
   bounds   text[]
 );
 
--- What each bucket held when the shard last released it. Only a release touches a row here.
+-- What each bucket held when the shard last released it. While the shard owns a bucket that it has seized, the digest is that claim's epoch.
 CREATE TABLE IF NOT EXISTS freshet.released (
   bucket integer PRIMARY KEY,
   digest bigint

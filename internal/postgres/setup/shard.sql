@@ -99,6 +99,9 @@ BEGIN
     END IF;
     INSERT INTO freshet.ownership
       SELECT b, epoch, owned FROM freshet.ownership, generate_series(bucket + have.buckets, want.buckets - 1, have.buckets) b;
+    INSERT INTO freshet.released -- The parts of a seized bucket are seized.
+      SELECT b, digest FROM freshet.released JOIN freshet.ownership USING (bucket), generate_series(bucket + have.buckets, want.buckets - 1, have.buckets) b
+      WHERE bucket < have.buckets AND owned AND digest = epoch;
     UPDATE freshet.shard SET buckets = want.buckets, epoch = epoch + 1 WHERE id = want.id;
   END IF;
   INSERT INTO freshet.badge (shard) VALUES (want.id) ON CONFLICT DO NOTHING;

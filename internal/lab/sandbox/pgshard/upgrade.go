@@ -33,3 +33,8 @@ func (m *Member) Upgrade(ctx context.Context) error {
 	}
 	return nil
 }
+
+// ResetLog runs pg_resetwal on a member that is down. After a crash, that loses the writes since its last checkpoint.
+func (m *Member) ResetLog(ctx context.Context) error {
+	return m.run(ctx, "pg_resetwal", "--force", m.DataDir)
+}

@@ -1,0 +1,131 @@
+package fresh
+
+import (
+	"math"
+	"slices"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+)
+
+// A take proves that the bucket's rows came along. A seizure proves nothing, and no log shows what it left behind:
+//
+//  1. A session writes a row on shard 1, which then dies.
+//  2. Shard 0 seizes the bucket, with the rows of a backup.
+//  3. The session reads the row there.
+//
+// The shard records that it seized the bucket. So a part that another shard made before then is lost for the bucket's keys.
+
+// seizures sums up Layout.Owners, so that most parts need no look at their bucket.
+type seizures struct {
+	buckets keyspace.Buckets
+	// below has, for each shard, the highest seizedBelow of its claims.
+	below []keyspace.Epoch
+}
+
+func (l *Layout) noteSeizures() {
+	l.seizures = seizures{below: make([]keyspace.Epoch, len(l.Facts))}
+	for b, owner := range l.Owners.Buckets {
+		if owner.Seized.Epoch != 0 {
+			l.seizures.buckets = append(l.seizures.buckets, keyspace.Bucket(b))
+		}
+	}
+	for id := range l.Facts {
+		for _, bucket := range l.seizures.buckets {
+			l.seizures.below[id] = max(l.seizures.below[id], l.seizedBelow(keyspace.Shard(id), bucket))
+		}
+	}
+}
+
+// seizure returns the last seizure of a bucket, or zero.
+func (l *Layout) seizure(bucket keyspace.Bucket) origin.Tenure {
+	if int(bucket) < len(l.Owners.Buckets) {
+		return l.Owners.Buckets[bucket].Seized
+	}
+	return origin.Tenure{}
+}
+
+// seizedBelow returns the epoch below which a listed shard's parts may be of writes that the seizure of a bucket left behind.
+func (l *Layout) seizedBelow(id keyspace.Shard, bucket keyspace.Bucket) keyspace.Epoch {
+	seizure := l.seizure(bucket)
+	claim, had := l.Facts[id].Ownership.Claim(bucket)
+	switch {
+	case !had || seizure.Shard == id:
+		return 0
+	case claim.Epoch > seizure.Epoch: // It has had the bucket since.
+		return seizure.Epoch
+	case claim.Owned:
+		return math.MaxUint64
+	}
+	return claim.Epoch
+}
+
+// bucketFor returns the bucket of a part's key, or failing that of the given one.
+func (l *Layout) bucketFor(part *token.Part, key []byte) (_ keyspace.Bucket, known bool) {
+	own, _ := token.DecodeKey(nil, part.Key)
+	for _, key := range [][]byte{own, key} {
+		if bucket, err := l.Bucket(string(key)); err == nil {
+			return bucket, true
+		}
+	}
+	return 0, false
+}
+
+// leftBehind reports whether a seizure may have lost a part's write, for a read of a key or of any.
+func (l *Layout) leftBehind(part *token.Part, key []byte) bool {
+	if len(l.seizures.buckets) == 0 || part.Open() {
+		return false
+	}
+	v := l.View(part.Shard)
+	if v == nil || v.Badge != 0 && v.disowns(part) {
+		return l.leftOnRemoved(part, key)
+	}
+	if v.disowns(part) || int(part.Shard) >= len(l.seizures.below) || part.Epoch >= l.seizures.below[part.Shard] {
+		return false
+	}
+	bucket, known := l.bucketFor(part, key)
+	return !known || part.Epoch < l.seizedBelow(part.Shard, bucket)
+}
+
+// leftOnRemoved is leftBehind for a shard that has left. It may have had any bucket, unless it was seen to be emptied.
+func (l *Layout) leftOnRemoved(part *token.Part, key []byte) bool {
+	account := l.accountOf(part)
+	if account == nil && !l.mayHaveHad(part) {
+		return false
+	}
+	follows := func(bucket keyspace.Bucket) bool {
+		seized := l.seizure(bucket).Epoch
+		return seized != 0 && (account == nil || !account.Emptied || part.Epoch < seized)
+	}
+	if bucket, known := l.bucketFor(part, key); known {
+		return follows(bucket)
+	}
+	return slices.ContainsFunc(l.seizures.buckets, follows)
+}
+
+// mayHaveHad reports whether the store may have had a part's shard, of which there is no account. If not, the part is of another store.
+func (l *Layout) mayHaveHad(part *token.Part) bool {
+	if part.Badge == 0 || slices.Contains(l.badges, badge{part.Shard, part.Badge}) {
+		return true
+	}
+	_, ourKey := l.bucketFor(part, nil)
+	return l.View(part.Shard) == nil && (ourKey || len(l.recorded) == 0)
+}
+
+// seizedFrom reports whether the read's key was seized, perhaps without a part's write.
+func (t *session) seizedFrom(l *Layout, v *View, part *token.Part) bool {
+	if len(l.seizures.buckets) == 0 {
+		return false
+	} else if l.leftBehind(part, t.read.Key) {
+		return t.concerns(l, part)
+	}
+	// The part's shard could say that it never had the bucket, but may never answer again.
+	silent := int(part.Shard) < len(l.Shards) && l.Shards[part.Shard].Heard() < v.FactsAt && v.Horizon.Sub(v.FactsAt) > protocol.Bound
+	if !silent || t.fateOnItsShard(l, v, part) != doubtful {
+		return false
+	}
+	bucket, known := l.bucketFor(part, t.read.Key)
+	return known && l.seizure(bucket).Epoch != 0
+}
