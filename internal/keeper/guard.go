@@ -203,7 +203,8 @@ func (k *Keeper) rightByLocks(now clock.Instant, s *share) (_ lock, held int) {
 // The record is believed for as long as a lock, so the handover also outlasts a keeper that has the former primary's.
 func (k *Keeper) rightByRecord(now clock.Instant, s *share) (lock, bool) {
 	naming, sealed := k.ledger.Naming()
-	if !sealed || k.config.Spec.Acks == config.AcksQuorum || len(k.config.FormerLists) > 0 || k.config.Adrift {
+	otherRules := len(k.config.FormerLists) > 0 && !flaw.On(flaw.Acks)
+	if !sealed || k.config.Spec.Acks == config.AcksQuorum || otherRules || k.config.Adrift {
 		return lock{}, false
 	}
 	for i, l := range s.locks {
@@ -214,7 +215,10 @@ func (k *Keeper) rightByRecord(now clock.Instant, s *share) (lock, bool) {
 	}
 	l := s.locks[naming.Member]
 	if !flaw.On(flaw.NamedLock) {
-		l.since = max(l.since, naming.Since, k.guard.settingsAt)
+		l.since = max(l.since, naming.Since)
+	}
+	if !flaw.On(flaw.Acks) {
+		l.since = max(l.since, k.guard.settingsAt)
 	}
 	return lock{l.since, min(l.until, naming.Read.Add(lockTerm))}, true
 }

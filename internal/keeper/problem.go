@@ -39,6 +39,9 @@ func (k *Keeper) proofProblem(now clock.Instant) string {
 			return fmt.Sprintf("member %s: %s", member.Name, promotedWhileOut)
 		}
 	}
+	if problem := k.ledger.UnseenPrimaryProblem(); problem != "" {
+		return cmp.Or(k.ledger.ForkProblem(), problem)
+	}
 	for i, member := range k.config.Spec.Members {
 		if !k.answering(now, i) && k.ledger.Awaits(i, now.Add(-currentLag)) {
 			return fmt.Sprintf("member %s: %v%s", member.Name, cmp.Or(k.probes.members[i].err, errNoAnswer), k.remedy(i))

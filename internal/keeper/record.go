@@ -130,6 +130,9 @@ func (k *Keeper) admissionProblem(now clock.Instant) string {
 			return fmt.Sprintf("member %s has had no write since its promotion, and the first needs a running node", member.Name)
 		}
 	}
+	if problem := k.ledger.UnseenPrimaryProblem(); problem != "" && k.ledger.ForkProblem() == "" {
+		return problem
+	}
 	if !k.config.Spec.Interlock.On() || k.ledger.NamedPrimary() < 0 && !k.primaryAnswers(now) {
 		return ""
 	}

@@ -366,3 +366,39 @@ func TestASuccessorThatWritesUnderADoubtedRecordIsNamedOnceAllAnswer(t *testing.
 	s.passProving(t, true)
 	s.wantAdmitted(t, b)
 }
+
+func TestTheOperatorsWordForADeadMemberEndsWithTheNextPromotion(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.silent[a] = true
+	s.store(s.config.Record.Order(s.server(a)))
+	s.pass(time.Second)
+	s.promote(b)
+	s.passProving(t, true)
+	s.wantAdmitted(t, b)
+}
+
+func TestAPrimaryThatRestartsAsAStandbyYieldsOnlyOnceItFollowsAnother(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.failOver(t)
+	s.silent[a], s.samples[b].Primary, s.samples[b].Started = false, false, 9
+	if s.passProving(t, false); s.config.Record.Server != s.server(b) {
+		t.Fatalf("the deposed primary is named: %+v", s.config.Record)
+	}
+	s.samples[b].History, s.samples[b].Receiver, s.samples[c].History = s.samples[a].History, 7, s.samples[a].History
+	s.passProving(t, true)
+	s.wantAdmitted(t, a)
+}
+
+func TestAReplicaOfAnUnlistedPrimaryIsTheReasonGiven(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.silent[a] = true
+	s.pass(time.Second)
+	s.promote(b)
+	s.samples[b].Primary, s.samples[b].Interlock.Closed, s.samples[b].Receiver = false, false, 7
+	s.passProving(t, false)
+	for _, problem := range []string{s.problem(s.now), s.Status(s.now).Admission} {
+		if !strings.Contains(problem, "member b follows a primary of timeline 2 that is not listed") {
+			t.Errorf("got %q", problem)
+		}
+	}
+}

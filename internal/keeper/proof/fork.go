@@ -8,6 +8,20 @@ import (
 // A replica can be on the newest timeline although no member is its primary. That may be an unlisted server, but also a restore drill
 // that wrote to the shard's archive. Nothing in the log tells these apart, so the advice names both, and promotes nothing.
 
+// UnseenPrimaryProblem explains that a replica has left the record's history for that of a server which no member is. It is empty otherwise.
+func (l *Ledger) UnseenPrimaryProblem() string {
+	if !l.history.Descends(l.record.History) || l.Primary() >= 0 {
+		return ""
+	}
+	for i, member := range l.shard.Members {
+		if m := &l.members[i]; l.IsReplica(i) && m.History.Equal(l.history) && m.Receiver != 0 && m.silentSince == 0 {
+			return fmt.Sprintf("member %s follows a primary of timeline %d that is not listed, is marked out or does not answer, and so is not admitted; "+
+				"promote nothing; list that server and reload, mark it in, or make it reachable", member.Name, l.history.Timeline)
+		}
+	}
+	return ""
+}
+
 // ForkProblem explains that the newest timeline has only replicas, while another member has gone on without it. It is empty otherwise.
 func (l *Ledger) ForkProblem() string {
 	var followers []string

@@ -108,6 +108,8 @@ func (l *Ledger) supplants(i int) bool {
 		return m.Interlock.Closed
 	case r.Ordered && l.members[named].Primary:
 		return false
+	case !l.members[named].Primary && l.members[named].Receiver == 0 && !m.Interlock.Closed:
+		return false // Patroni restarts a primary as a standby that follows nobody.
 	}
 	return l.current(named) && !l.members[named].leads(r.History) && l.members[named].reachedSince(r.namedAt)
 }

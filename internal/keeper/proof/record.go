@@ -43,6 +43,8 @@ func (l *Ledger) Recall(now clock.Instant, record protocol.Record) (changed bool
 	r.Record, r.seenAt = record, now
 	if ordered {
 		l.announced, l.announcedAt = l.named(), now
+	} else if l.announced != l.named() {
+		l.announced = -1 // Another member has been named since.
 	}
 	return true
 }
@@ -111,7 +113,7 @@ func (l *Ledger) Silent(i int, now clock.Instant) {
 // heeded reports whether a member's last answer has a say in which history is the shard's. A deposed primary
 // that died with commits past the fork would otherwise stop the shard for good.
 func (l *Ledger) heeded(i int) bool {
-	dismissed := l.members[i].silentSince != 0 && l.Covered(i)
+	dismissed := l.members[i].silentSince != 0 && l.Covered(i) && !flaw.On(flaw.Dismiss)
 	return !l.shard.Members[i].Out && !dismissed && !l.Unadmitted(i)
 }
 

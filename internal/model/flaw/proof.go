@@ -19,5 +19,7 @@ const (
 	Seal       Flaw = "seal"       // the record speaks for a member that was never seen with the set-up
 	Leaky      Flaw = "leaky"      // prepared transactions are overlooked
 	Apart      Flaw = "apart"      // writes on another history are forgotten once their member is silent
+	Dismiss    Flaw = "dismiss"    // the last answer of a dead member still has a say
+	Acks       Flaw = "acks"       // the primary's lock is enough while another keeper may go by a majority
 	NamedLock  Flaw = "named-lock" // the lock of a newly named primary is relied on at once
 )
