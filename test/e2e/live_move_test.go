@@ -51,7 +51,10 @@ func (w *steadyWriter) run(c *tier, stop context.Context) error {
 	for shard := 0; stop.Err() == nil; {
 		// The pause keeps transactions open across the move's steps.
 		err := commit(ctx, w.conns[shard], session, w.step()+fmt.Sprintf("; SELECT pg_sleep(%d / 1000.0)", w.id%7*3), key)
+		reads := []reader{session.Get, c.client.GetStrict}
 		switch {
+		case errors.Is(err, freshet.ErrWrongShard):
+			reads = reads[1:] // The release came between the commit and its token.
 		case hasCode(err, notOpen), hasCode(err, matchedNoRow), hasCode(err, "23505") && shard == 1 && w.acks[1].Load() == 0:
 			// The new shard's copy may lag. If the owner lacked a write, this would go on for ever.
 			w.refusals.Add(1)
@@ -62,7 +65,7 @@ func (w *steadyWriter) run(c *tier, stop context.Context) error {
 		}
 		w.acks[shard].Add(1)
 		want := revisionRow(w.id, w.rev.Add(1))
-		for _, read := range []reader{session.Get, c.client.GetStrict} {
+		for _, read := range reads {
 			row, err := read(ctx, key)
 			if !freshet.Retryable(err) && (err != nil || string(row) != want) {
 				return fmt.Errorf("%s gives %q, not %q: %w", key, row, want, cmp.Or(err, errors.New("a wrong row")))
