@@ -14,6 +14,9 @@ var keepersPart = map[flaw.Flaw]flaw.Flaw{flaw.LateRead: flaw.Watch, flaw.Former
 
 func TestEachInterlockHistoryFailsWithoutItsRule(t *testing.T) {
 	for _, h := range interlocks {
+		if h.rule == "" {
+			continue
+		}
 		rules := []flaw.Flaw{h.rule}
 		if part, ok := keepersPart[h.rule]; ok {
 			rules = append(rules, part)

@@ -182,6 +182,16 @@ var interlocks = []history{
 		w.last(2*second, old.etcd.Open, "%s is cut off from etcd", old.id)
 		w.promote(heir, 2*second)
 	}}},
+	{breaks: stale, Scenario: Scenario{"the primary restarts as a standby beside a deposed one that has admitted itself", watched, func(w *World) {
+		_, primary, heir, _ := w.firstShard()
+		w.pass(second)
+		w.restartAsStandby(primary, second)
+		w.pass(100 * ms)
+		w.promote(heir, 6*second)
+		w.obedient = w.Chance(0.5)
+		w.pass(2500 * ms)
+		w.restartAsStandby(heir, 0)
+	}}},
 	{rule: flaw.Confine, breaks: stale, Scenario: Scenario{"the application goes on writing to a bucket's old shard", busy(pgmodel.Async, pgmodel.Async), func(w *World) {
 		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
 		w.pass(3 * second)

@@ -114,6 +114,14 @@ var outages = []history{
 		w.pass(3 * second)
 		w.resumes(1500 * ms)
 	}}},
+	{Scenario: Scenario{"the primary dies while no stream can start", unattended, func(w *World) {
+		shard := w.store.Shards[0]
+		w.pass(second)
+		w.delay("decoding", &shard.StreamDelay, 4*second, 5*second)
+		w.breakStreams(shard.Members...)
+		defer w.losePrimary()()
+		w.awaitWrites(500 * ms)
+	}}},
 	{Scenario: Scenario{"both replicas die, and the nodes restart", func(l *virtual.Loop) Setup {
 		setup := unattended(l)
 		setup.Shards[0] = pgmodel.Async

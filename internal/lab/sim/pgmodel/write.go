@@ -45,7 +45,9 @@ func (m *Member) insert(r *Record) {
 	m.shard.diverged = m.shard.diverged || r.Lost && !m.stray
 	// With few sizes, the two sides of a fork often end records at the very same LSN.
 	r.End, r.nextXID = last.End+minRecordBytes*wal.LSN(1+m.loop.IntN(2)), last.nextXID+1
-	if r.ends == nil {
+	if r.kind == runningXacts {
+		r.nextXID = last.nextXID
+	} else if r.ends == nil {
 		r.XID = last.nextXID
 	}
 	r.open = slices.DeleteFunc(slices.Clone(last.open), func(t *Transaction) bool { return t == r.ends || t.member != m || t.run != m.run })
