@@ -192,6 +192,17 @@ var interlocks = []history{
 		w.pass(2500 * ms)
 		w.restartAsStandby(heir, 0)
 	}}},
+	{breaks: stale, Scenario: Scenario{"a replica follows a deposed primary that has taken the new one's history", watched, func(w *World) {
+		_, primary, heir, _ := w.firstShard()
+		w.pass(second)
+		w.restartAsStandby(primary, w.Between(100*ms, second))
+		if w.Chance(0.5) {
+			w.hide(primary, 6*second)
+		}
+		w.pass(50 * ms)
+		w.promote(heir, 6*second)
+		w.obedient = false
+	}}},
 	{rule: flaw.Confine, breaks: stale, Scenario: Scenario{"the application goes on writing to a bucket's old shard", busy(pgmodel.Async, pgmodel.Async), func(w *World) {
 		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
 		w.pass(3 * second)

@@ -18,6 +18,13 @@ type undoing struct {
 // Undone reports whether the record was lost with no new timeline number to tell of it.
 func (r *Record) Undone() bool { return r.undoneBy != nil }
 
+// Disguised reports whether the record was written by a twin of the primary, which has since restarted or been
+// replaced. Its position is then one of the surviving history, and its run could be an earlier one of that primary.
+func (r *Record) Disguised() bool {
+	p := r.Shard.Primary
+	return r.Lost && !r.Undone() && p.run != r.beside && p.tip().history.Contains(r.Position())
+}
+
 // Flushed is when its primary flushed it.
 func (r *Record) Flushed() virtual.Time { return r.flushed }
 

@@ -112,8 +112,10 @@ type Record struct {
 	// The stream lacks the changes of an unpublished commit, and has wrong rows for a mislabelled one.
 	unpublished, mislabelled bool
 	// moved says that it changes the ownership of a bucket.
-	moved    bool
-	flushed  virtual.Time
+	moved   bool
+	flushed virtual.Time
+	// beside is the run of the shard's primary when the record was written.
+	beside   int
 	history  *wal.History
 	after    contents
 	undoneBy *undoing
