@@ -13,7 +13,7 @@ import (
 var keepersPart = map[flaw.Flaw]flaw.Flaw{flaw.LateRead: flaw.Watch, flaw.FormerLists: flaw.Lists, flaw.Vigil: flaw.Doubt, flaw.Prepared: flaw.Leaky}
 
 func TestEachInterlockHistoryFailsWithoutItsRule(t *testing.T) {
-	for _, h := range interlocks {
+	for _, h := range slices.Concat(interlocks, outages) {
 		if h.rule == "" {
 			continue
 		}

@@ -95,7 +95,30 @@ func (w *World) watchBudgets(d time.Duration) {
 	})
 }
 
-var unwatched = append([]check.Promise{check.Interlock}, stale...)
+func twoNodes(kind pgmodel.Kind) func(*virtual.Loop) Setup {
+	return func(l *virtual.Loop) Setup {
+		setup := watched(l)
+		setup.Nodes, setup.Shards[0] = 2, kind
+		return setup
+	}
+}
+
+// divideLocks leaves the first node with only the primary and the second with only the replicas. It returns the first.
+func (w *World) divideLocks() *node {
+	_, primary, a, b := w.firstShard()
+	w.pass(second)
+	w.cutFromNodes(w.nodes[0], true, true, 6*second)
+	w.cutFromMembers(w.nodes[:1], []*pgmodel.Member{a, b}, 6*second)
+	w.cutFromMembers(w.nodes[1:], []*pgmodel.Member{primary}, 6*second)
+	w.watchBudgets(6 * second)
+	w.pass(w.Between(3*second, 4*second))
+	return w.nodes[0]
+}
+
+var (
+	unwatched = append([]check.Promise{check.Interlock}, stale...)
+	overspent = []check.Promise{check.OriginLimit}
+)
 
 // interlocks are histories in which a server takes writes that some keeper knows nothing of, if the interlock is careless.
 var interlocks = []history{
@@ -165,22 +188,21 @@ var interlocks = []history{
 			w.checker.Failf(check.Interlock, "reads are answered beside a second primary")
 		}
 	}}},
-	{rule: flaw.NamedLock, breaks: []check.Promise{check.OriginLimit}, Scenario: Scenario{"each keeper has the lock of another primary", func(l *virtual.Loop) Setup {
-		setup := watched(l)
-		setup.Nodes = 2
-		return setup
-	}, func(w *World) {
-		_, primary, heir, other := w.firstShard()
-		w.pass(second)
-		old, next := w.nodes[0], w.nodes[1]
-		w.cutFromNodes(old, true, true, 6*second)
-		w.cutFromMembers([]*node{old}, []*pgmodel.Member{heir, other}, 6*second)
-		w.cutFromMembers([]*node{next}, []*pgmodel.Member{primary}, 6*second)
-		w.watchBudgets(6 * second)
-		w.pass(w.Between(3*second, 4*second))
+	{rule: flaw.NamedLock, breaks: overspent, Scenario: Scenario{"each keeper has the lock of another primary", twoNodes(pgmodel.Async), func(w *World) {
+		_, _, heir, _ := w.firstShard()
+		old := w.divideLocks()
 		old.etcd.Shut()
 		w.last(2*second, old.etcd.Open, "%s is cut off from etcd", old.id)
 		w.promote(heir, 2*second)
+	}}},
+	{rule: flaw.Acks, breaks: overspent, Scenario: Scenario{"one keeper has the primary's lock, and the other a majority", twoNodes(pgmodel.Undeclared), func(w *World) {
+		shard := w.store.Shards[0]
+		w.redeclare(shard)
+		w.divideLocks()
+		late := w.nodes[1]
+		late.etcd.Shut()
+		w.last(2*second, late.etcd.Open, "%s is cut off from etcd", late.id)
+		w.redeclare(shard)
 	}}},
 	{breaks: stale, Scenario: Scenario{"the primary restarts as a standby beside a deposed one that has admitted itself", watched, func(w *World) {
 		_, primary, heir, _ := w.firstShard()

@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/flaw"
 )
 
 // In these histories a member stays dead and no operator acts. Reads, misses and writes must come back all the same.
@@ -107,7 +108,7 @@ var outages = []history{
 		w.pass(virtual.Pick(w.Loop, 0, 4*second))
 		w.resumes(1500 * ms)
 	}}},
-	{Scenario: Scenario{"the primary dies", unattended, func(w *World) {
+	{rule: flaw.Dismiss, breaks: []check.Promise{check.Recovery}, Scenario: Scenario{"the primary dies", unattended, func(w *World) {
 		w.pass(second)
 		defer w.losePrimary()()
 		w.resumes(3 * second)
