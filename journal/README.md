@@ -12,7 +12,14 @@ The open ones are the README's [known issues](../README.md#known-issues).
 | [prior-work](prior-work.md) | What is taken from other caches, and what is rejected? |
 | [stream-source](stream-source.md) | Which members does a shard stream from? |
 | [two-streams](two-streams.md) | Why does one keeper stream from the primary? |
-| [patroni](patroni.md) | How do reads go on while a member is down, with no quorum? |
+| [interlock](interlock.md) | How does a keeper know that no other server is the primary? |
+| [interlock-sql](interlock-sql.md) | What do the triggers cost, and how does a restart admit itself? |
+| [record](record.md) | How does etcd hold the name of a shard's primary? |
+| [probing-the-interlock](probing-the-interlock.md) | What does a probe read of the interlock? |
+| [confined-rows](confined-rows.md) | Why do nodes no longer watch for rows on the wrong shard? |
+| [partitions](partitions.md) | How is a table of 10,000 partitions filled, and how do fills back off? |
+| [write-owns-the-transaction](write-owns-the-transaction.md) | Why `Session.Write`, beside `Session.Commit`? |
+| [patroni](patroni.md) | How did reads go on while a member was down, before the interlock? |
 | [removed](removed.md) | Which options were built, and taken out again? |
 | [quorum](quorum.md) | Why is `acks: quorum` not the default? |
 | [in-place-update](in-place-update.md) | Does a change replace an entry, or invalidate it? |

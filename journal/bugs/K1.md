@@ -1,5 +1,7 @@
 # K1: An unlisted standby, or a member that is marked out, is promoted while the old primary lives
 
+Closed by the [interlock](../interlock.md): a server that keepers do not watch takes no write after its promotion. What follows is of the code before that.
+
 ## Found by
 The manual listed both as exceptions. An independent tester (a model) wrote the scripts.
 

@@ -1,4 +1,6 @@
-# TD7: A member's lingering connection was counted as an unlisted standby, and stopped the shard (partly open)
+# TD7: A member's lingering connection was counted as an unlisted standby, and stopped the shard
+
+Closed by the [interlock](../interlock.md), with which the code that refused was deleted. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model), attacking the fix of [K1](K1.md).

@@ -1,5 +1,7 @@
 # TH2: Replacing a replica in one reload stopped the shard's reads
 
+Closed by the [interlock](../interlock.md), with which the code that refused was deleted. What follows is of the code before that.
+
 ## Found by
 Two independent testers (models), as TH2 and TJ5. No release had it.
 

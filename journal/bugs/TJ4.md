@@ -1,4 +1,6 @@
-# TJ4: Removing a lost replica stops the shard's reads up to a minute later (open without a slot)
+# TJ4: Removing a lost replica stops the shard's reads up to a minute later
+
+Closed by the [interlock](../interlock.md), with which the code that refused was deleted. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model).

@@ -1,4 +1,6 @@
-# TL1: an edit of the members forgets a standby that has left (partly open)
+# TL1: an edit of the members forgets a standby that has left
+
+Closed by the [interlock](../interlock.md): a server that keepers do not watch takes no write after its promotion. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [TH3](TH3.md).

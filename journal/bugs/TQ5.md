@@ -1,4 +1,6 @@
-# TQ5: A named backup that was read slowly stopped the shard (partly open)
+# TQ5: A named backup that was read slowly stopped the shard
+
+Closed by the [interlock](../interlock.md), with which the code that refused was deleted. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model), who was asked to break the roll of [TL1](TL1.md).

@@ -1,4 +1,6 @@
-# TV1: a member that rejoins through a new slot passes for an unlisted standby (partly open)
+# TV1: a member that rejoins through a new slot passes for an unlisted standby
+
+Closed by the [interlock](../interlock.md), with which the code that refused was deleted. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [TQ1](TQ1.md).

@@ -1,4 +1,6 @@
-# UG2: a replica with a name of its own is not tied while another member is out of reach (open)
+# UG2: a replica with a name of its own is not tied while another member is out of reach
+
+Closed by the [interlock](../interlock.md), with which the code that refused was deleted. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model).

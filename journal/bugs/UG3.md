@@ -1,4 +1,6 @@
-# UG3: a stall in a replica's handshake makes a stranger of it (open)
+# UG3: a stall in a replica's handshake makes a stranger of it
+
+Closed by the [interlock](../interlock.md), with which the code that refused was deleted. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model).

@@ -1,4 +1,6 @@
-# UK1: a replica that was removed and promoted at once went unnoticed (open in part)
+# UK1: a replica that was removed and promoted at once went unnoticed
+
+Closed by the [interlock](../interlock.md): a server that keepers do not watch takes no write after its promotion. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model).

@@ -1,4 +1,6 @@
-# UN1: etcd's census stayed on an old timeline, and missed a standby that was promoted (partly open)
+# UN1: etcd's census stayed on an old timeline, and missed a standby that was promoted
+
+Closed by the [interlock](../interlock.md): a server that keepers do not watch takes no write after its promotion. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [UH5](UH5.md).

@@ -1,4 +1,6 @@
-# UP1: a keeper without etcd served the old primary after a standby that only etcd knew of was promoted (partly open)
+# UP1: a keeper without etcd served the old primary after a standby that only etcd knew of was promoted
+
+Closed by the [interlock](../interlock.md): a server that keepers do not watch takes no write after its promotion. What follows is of the code before that.
 
 ## Found by
 A review (a model).

@@ -1,4 +1,6 @@
-# UQ2: a slow marked member's promotion was noticed seconds late (open in part)
+# UQ2: a slow marked member's promotion was noticed seconds late
+
+Closed by the [interlock](../interlock.md): a server that keepers do not watch takes no write after its promotion. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [UK8](UK8.md).

@@ -1,4 +1,6 @@
-# UQ6: a replica whose URL had changed was taken for a removed one (open in part)
+# UQ6: a replica whose URL had changed was taken for a removed one
+
+Closed by the [interlock](../interlock.md), with which the code that refused was deleted. What follows is of the code before that.
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [UK1](UK1.md).

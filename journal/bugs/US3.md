@@ -1,5 +1,7 @@
 # US3: a node that woke from a pause brought back a standby that had become a member
 
+Closed by the [interlock](../interlock.md), with which the code that refused was deleted. What follows is of the code before that.
+
 ## Found by
 An independent tester (a model).
 
