@@ -63,7 +63,7 @@ Three members under Patroni, with no node:
 | --- | --- | --- |
 | The primary crashes | Writes | Writes |
 | It crashes twice, with no write between | **Held** | Writes |
-| All servers and Patronis are killed, and the primary's starts first | Wrote in the run before the empty file; held since, after the row above | Writes |
+| All servers and Patronis are killed, and the primary's starts first | Writes | Writes |
 | A switchover, and one back | Held, held | Held, held |
 | A crash after those | Held | Held |
 | A crash after an admission by hand | Writes | Writes |
@@ -91,4 +91,5 @@ With 1,000 partitions, to add one more took 71 ms where it took 15, and `freshet
 It ran its whole query for a temporary table, which made a create and drop take 14 ms with 50 cached tables. It now returns first: 0.29 ms, against 0.22 with no set-up.
 
 One hole stays. With `event_triggers = off`, a superuser can list a partition with a row filter, write, and take it out again in one transaction. The stream has none of those writes,
-and the catalog ends as it began, so a node sees the same as if nothing had happened. Only a look at the publication in every write could tell. It is an assumption.
+and the catalog ends as it began, so a node sees the same as if nothing had happened. Two ways out were weighed and not built: a look at the publication in every write, which is a catalog query for each statement, and
+a second publication of the same tables, which the same superuser can alter too. It is an assumption.

@@ -232,6 +232,10 @@ func TestTheRoutingColumnCanBeMigrated(t *testing.T) {
 	pgtest.Exec(t, m, "ALTER TABLE trips ALTER id TYPE text")
 	run(t, writer, "UPDATE trips SET id = 'one'")
 	expect(t, m, isConfined+", freshet.seal() <> 0", "(f,t)")
+
+	// Nor must it on another column, until the set-up has checked that. So no bucket can be closed.
+	pgtest.Exec(t, m, "ALTER TABLE trips DROP id, ADD number serial PRIMARY KEY")
+	expectError(t, m, "SELECT freshet.close('{0}')", "lacks Freshet's triggers")
 }
 
 func TestAReferenceTableIsOnEveryShardAndExcusesNoOther(t *testing.T) {
