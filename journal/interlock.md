@@ -41,8 +41,16 @@ is awaited until its probe fails or is half a second old.
 whenever a frozen primary woke and was then killed. One that commits *after* the naming goes into the record, and binds keepers that cannot reach it. So does a replica that gains
 such log. That test first went by the replica's received position, which is wrong: one that follows the new primary and replays late still shows the old timeline. It goes by the replayed one.
 
-**`Discarded`.** After a failover from A to B is undone, the record names A's history, and B's still descends from that. Without a memory of it, B would be named again the
-moment that it returned, and replicas on its timeline would pass for a quorum.
+**Only a new promotion replaces a silent primary.** The first rule named any member whose timeline was not yet admitted, once the named one had been silent for a second, and remembered one discarded history.
+A tester and the simulator broke that four ways, each with stale reads: the loser of two simultaneous promotions was named days later, at a plain restart of the winner; so was the first of two undone failovers;
+a deposed primary was named while Patroni restarted the real one as a standby; and a rival with the same history passed for the named server at a new address.
+All four took "not admitted" or "descends from the record" for "has just been promoted". So the record now lists the primaries that have lost, and those come back only by the operator's word, or when the named member is seen to follow them.
+
+**A promotion that takes no writes is not the shard's history.** At first the highest timeline won, as before. A replica that was split off then gave its timeline to a keeper that still listed it, and sessions got a false `LOST`.
+Ignoring such a member gave a stale read in turn, through `COMMIT PREPARED`. It is now ignored on a sealed shard, and stops proofs on any other.
+
+**Doubles.** Two servers that are promoted at one position show the same history and have different logs. A replica that was verified before the failover could follow the wrong one, and its rows passed for the primary's.
+So a replica that shows a new history counts again only once the primary shows its connection.
 
 **No record, or a doubted one.** The first rule needed an answer from every member. That held up writes for good after a failover with a restart of a lone node. But a member that
 has just been promoted would be named beside a silent one whatever the lost record said, so it is named here too. Reads still wait for the silent member, which has not been seen with the seal.

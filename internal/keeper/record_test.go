@@ -110,6 +110,7 @@ func TestASilentMemberMustAnswerIfItCouldTakeWritesUnadmitted(t *testing.T) {
 		"it missed a set-up":     func(s *script) { s.samples[a].Interlock.Seal, s.samples[b].Interlock.Seal = 6, 6 },
 		"a commit is prepared":   func(s *script) { s.samples[a].Interlock.Leaky = true },
 		"etcd has been restored": func(s *script) { s.store(s.config.Record.Doubt()) },
+		"it has an old order":    func(s *script) { s.store(s.config.Record.Order(s.server(a)).Doubt()) },
 		"etcd has been emptied":  func(s *script) { s.store(protocol.Record{}) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -192,9 +193,54 @@ func TestOnlyOneOfTwoPromotionsToOneTimelineIsAdmitted(t *testing.T) {
 	s.passProving(t, true)
 	s.wantAdmitted(t, b)
 
+	// The loser is no new promotion, also to a keeper that never saw the winner.
 	s.silent[b] = true
+	s.restartKeeper()
+	s.passProving(t, false)
+	s.wantAdmitted(t, -1)
+	s.silent[b] = false
+	s.passProving(t, true)
+}
+
+func TestAReplicaThatMissedAFailoverMayBePromotedOnceThePrimaryIsLostToo(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.failOver(t)
+	s.samples[c].History, s.silent[b] = s.samples[a].History, true
+	s.pass(time.Second)
+	s.promote(c)
 	s.passProving(t, true)
 	s.wantAdmitted(t, c)
+}
+
+func TestNoUndoneFailoverComesBackByItself(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	for _, member := range []int{b, c} {
+		s.commit(member, wal.LSN(100-member))
+		s.promote(member)
+		s.pass(time.Second)
+		s.samples[member].Interlock.Closed, s.silent[member] = false, true
+		s.store(s.config.Record.Order(s.server(a)))
+		s.passProving(t, true)
+	}
+	s.silent[a], s.silent[b] = true, false
+	s.passProving(t, false)
+	s.wantAdmitted(t, -1)
+}
+
+func TestAReplicaOfAnUndoneFailoverStopsNothing(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.failOver(t)
+	s.silent[a], s.silent[b] = false, true
+	s.store(s.config.Record.Order(s.server(a)))
+	s.passProving(t, true)
+}
+
+func TestThePromotedOneOfTwoMembersIsAdmittedWithNoRecord(t *testing.T) {
+	s := newScript(config.AcksPrimary, "a", "b")
+	s.silent[a], s.samples[b].Interlock.Seal = true, 5
+	s.promote(b)
+	s.passProving(t, false)
+	s.wantAdmitted(t, b)
 }
 
 func TestAFormerPrimaryComesBackOnlyByTheOperatorsWord(t *testing.T) {
@@ -384,7 +430,7 @@ func TestAPrimaryThatRestartsAsAStandbyYieldsOnlyOnceItFollowsAnother(t *testing
 	if s.passProving(t, false); s.config.Record.Server != s.server(b) {
 		t.Fatalf("the deposed primary is named: %+v", s.config.Record)
 	}
-	s.samples[b].History, s.samples[b].Receiver, s.samples[c].History = s.samples[a].History, 7, s.samples[a].History
+	s.samples[b].History, s.samples[b].Receiver = s.samples[a].History, 7
 	s.passProving(t, true)
 	s.wantAdmitted(t, a)
 }

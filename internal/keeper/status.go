@@ -76,6 +76,8 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 		return "it does not answer"
 	case k.ledger.Member(member).Primary && k.probes.members[member].address.problem() != "":
 		return k.probes.members[member].address.problem()
+	case k.ledger.Discarded(member):
+		return proof.DiscardedProblem
 	case k.ledger.Unadmitted(member):
 		return proof.UnadmittedProblem
 	case k.ledger.History().System == 0:

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/origin"
@@ -17,10 +18,13 @@ type Record struct {
 	Server string `json:"server"`
 	// History is the one that the server led when it was named.
 	History wal.History `json:"history"`
-	// Discarded is the history that was named before, if History does not continue it.
-	Discarded wal.History `json:"discarded,omitzero"`
+	// PassedOver lists the latest primaries that have lost to the named one, and are not its forerunners. They are not named when they
+	// return or when it falls silent, as a new promotion would be.
+	PassedOver []Primary `json:"passed_over,omitempty"`
 	// Ordered says that the operator has named the server, and no keeper has heard from it since. History is still the former primary's.
 	Ordered bool `json:"ordered,omitempty"`
+	// Former is the server that was named before such an order.
+	Former string `json:"former,omitempty"`
 	// Doubted says that etcd may have been restored, so a later record may have been lost.
 	Doubted bool `json:"doubted,omitempty"`
 	// Seal is the primary's, and Unsealed lists the members that have not been seen with it.
@@ -30,33 +34,67 @@ type Record struct {
 	Rivals []string `json:"rivals,omitempty"`
 }
 
+// Primary is a server while it leads one history.
+type Primary struct {
+	Server  string      `json:"server"`
+	History wal.History `json:"history"`
+}
+
+// Equal reports whether two are the same.
+func (p Primary) Equal(other Primary) bool {
+	return p.Server == other.Server && p.History.Equal(other.History)
+}
+
+// mostPassedOver bounds the record's size.
+const mostPassedOver = 16
+
 // Equal reports whether two records say the same.
 func (r Record) Equal(other Record) bool {
-	sameNaming := r.Server == other.Server && r.History.Equal(other.History) && r.Discarded.Equal(other.Discarded)
+	sameNaming := r.Server == other.Server && r.Former == other.Former && r.History.Equal(other.History) &&
+		slices.EqualFunc(r.PassedOver, other.PassedOver, Primary.Equal)
 	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Seal == other.Seal
 	return sameNaming && sameStanding && slices.Equal(r.Unsealed, other.Unsealed) && slices.Equal(r.Rivals, other.Rivals)
 }
 
 // Allows reports whether a history is the named one, or may come to be.
 func (r Record) Allows(history wal.History) bool {
-	return history.Equal(r.History) || history.Descends(r.History) && !continues(history, r.Discarded)
+	leadsTo := func(p Primary) bool { return continues(history, p.History) && !p.History.Equal(r.History) }
+	return continues(history, r.History) && !slices.ContainsFunc(r.PassedOver, leadsTo)
+}
+
+// Discards reports whether a history has lost to another server's.
+func (r Record) Discards(history wal.History) bool {
+	lost := func(p Primary) bool { return p.History.Equal(history) && p.Server != r.Server }
+	return !history.Equal(r.History) && slices.ContainsFunc(r.PassedOver, lost)
 }
 
 func continues(history, from wal.History) bool { return history.Equal(from) || history.Descends(from) }
 
 // Name returns the record with another primary, and the same Count.
 func (r Record) Name(server string, history wal.History) Record {
-	if !continues(history, r.History) {
-		r.Discarded = r.History
-	} else if continues(history, r.Discarded) {
-		r.Discarded = wal.History{}
+	former := Primary{cmp.Or(r.Former, r.Server), r.History}
+	r.Server, r.Former, r.History, r.Ordered, r.Doubted = server, "", history, false, false
+	r.PassedOver = slices.DeleteFunc(slices.Clone(r.PassedOver), func(p Primary) bool { return !r.competes(p) })
+	return r.PassOver(former)
+}
+
+// PassOver returns the record with one more primary that has lost, and the same Count.
+func (r Record) PassOver(p Primary) Record {
+	if r.competes(p) && !slices.ContainsFunc(r.PassedOver, p.Equal) {
+		kept := r.PassedOver[max(0, len(r.PassedOver)+1-mostPassedOver):]
+		r.PassedOver = append(slices.Clone(kept), p)
 	}
-	r.Server, r.History, r.Ordered, r.Doubted = server, history, false, false
 	return r
+}
+
+// competes reports whether a primary is neither the named one nor a forerunner of it.
+func (r Record) competes(p Primary) bool {
+	return p.History.System != 0 && !p.Equal(Primary{r.Server, r.History}) && !r.History.Descends(p.History)
 }
 
 // Order returns the record that follows when the operator says which server is the primary.
 func (r Record) Order(server string) Record {
+	r.Former = cmp.Or(r.Former, r.Server)
 	r.Count, r.Server, r.Ordered, r.Doubted, r.Rivals = r.Count+1, server, true, false, nil
 	return r
 }

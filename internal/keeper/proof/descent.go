@@ -35,6 +35,8 @@ type descent struct {
 	former bool
 	// unseen says that it last followed a server which does not answer or is not in service.
 	unseen bool
+	// switchedAt is when a verified replica showed a new history, until it is seen to have that from the primary.
+	switchedAt clock.Instant
 }
 
 type sighting struct {
@@ -52,7 +54,8 @@ const (
 // Verified reports whether a member's log has been shown to be that of the history's primary. That outlasts the primary.
 // None is while the primary awaits an heir, so that nothing of its log meets the entries of the last.
 func (l *Ledger) Verified(i int) bool {
-	return l.members[i].descent.standing == verified && !l.awaitsHeir() || flaw.On(flaw.Verify) && !l.Astray(i)
+	d := &l.members[i].descent
+	return d.standing == verified && d.switchedAt == 0 && !l.awaitsHeir() || flaw.On(flaw.Verify) && !l.Astray(i)
 }
 
 // AwaitsRecord reports whether a replica has caught up, and lacks only a new record by which to be verified.
@@ -106,12 +109,25 @@ func (l *Ledger) learnDescent(i int) {
 	}
 }
 
+// confirmSwitches settles whom the replicas follow that have shown a new history. It may be a double of the primary.
+func (l *Ledger) confirmSwitches() {
+	for i := range l.members {
+		switch d := &l.members[i].descent; {
+		case d.switchedAt == 0:
+		case l.Primary() >= 0 && !l.followsUnseen(i):
+			d.switchedAt = 0
+		case l.now.Sub(d.switchedAt) > verifyTime:
+			*d = descent{}
+		}
+	}
+}
+
 // followsUnseen reports whether the members that answer have no connection that could be a replica's.
 func (l *Ledger) followsUnseen(follower int) bool {
 	unexplained := 1
 	for i := range l.members {
 		m := &l.members[i]
-		if i == follower || l.shard.Members[i].Out || !l.IsPrimary(i) && m.silentSince != 0 {
+		if i == follower || l.shard.Members[i].Out || !l.IsPrimary(i) && (m.Primary || m.silentSince != 0) {
 			continue
 		}
 		for _, standby := range m.Standbys {

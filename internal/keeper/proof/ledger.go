@@ -150,6 +150,9 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	m.learnSupply(received, &sample)
 	l.noteCommits(m, &sample)
 	l.noteWritesApart(i, &sample)
+	if !sample.Primary && m.descent.standing == verified && !sample.History.Equal(m.History) {
+		m.descent.switchedAt = received
+	}
 	promoted := m.Sent != 0 && !m.Primary && sample.Primary && sample.History.Descends(m.History)
 	m.rose = promoted || m.rose && m.Interlock.Closed && m.Started == sample.Started
 	m.Sample, m.Sent, m.Received, m.silentSince, m.absence = sample, sent, received, 0, absence{}
@@ -170,6 +173,7 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	} else if !m.Primary {
 		l.learnDescent(i)
 	}
+	l.confirmSwitches()
 	quorum := l.Quorum()
 	if quorum && !l.hadQuorum {
 		// The settings, the declaration or a mark changed. What was acknowledged or served until
@@ -198,11 +202,13 @@ func (l *Ledger) suspectAll() {
 func (m *Member) suspect(now clock.Instant) { m.suspectSince, m.target, m.caughtUp = now, 0, false }
 
 func (l *Ledger) learnHistory(now clock.Instant, seen wal.History) {
+	// A keeper that starts beside a dead member has to begin somewhere. Its proofs still need that member, or the record.
+	votes := func(i int) bool { return l.heeded(i) && (l.history.System != 0 || !l.gone(i)) }
 	if seen.System == l.history.System {
 		if seen.Timeline <= l.history.Timeline {
 			return
 		}
-	} else if 2*l.count(func(i int) bool { return l.heeded(i) && l.members[i].History.System == seen.System }) <= l.count(l.heeded) {
+	} else if 2*l.count(func(i int) bool { return votes(i) && l.members[i].History.System == seen.System }) <= l.count(votes) {
 		return
 	} else {
 		// Members that answered before there was a majority may have shown a later timeline.
@@ -285,7 +291,7 @@ func (l *Ledger) OnHistory(i int) bool {
 		return false
 	}
 	if m.Primary {
-		return m.History.Equal(l.history) && (l.announced < 0 || l.announced == i) && !l.Unadmitted(i) || flaw.On(flaw.Zombie)
+		return m.History.Equal(l.history) && (l.announced < 0 || l.announced == i) && !l.Unadmitted(i) && !l.doubles(i) || flaw.On(flaw.Zombie)
 	}
 	return m.Replayed <= l.history.Shared(m.History) && !m.stray.astray
 }

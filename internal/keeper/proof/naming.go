@@ -8,7 +8,6 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/model/wal"
 )
 
 const (
@@ -30,6 +29,7 @@ func (l *Ledger) NextRecord(now clock.Instant, formerLists [][]string) (protocol
 	}
 	if i := l.listed(next.Server); i >= 0 && !next.Ordered && l.current(i) && l.members[i].leads(next.History) {
 		next.Seal, next.Unsealed = l.members[i].Interlock.Seal, l.unsealed(l.members[i].Interlock.Seal)
+		next = l.passOverLosers(next, &l.members[i])
 	}
 	next.Rivals = l.rivalsUnder(next)
 	changed := !next.Equal(l.record.Record)
@@ -69,10 +69,10 @@ func (l *Ledger) candidate(formerLists [][]string) int {
 // mayName reports whether a member that answers as a primary is to take the place of the named one.
 func (l *Ledger) mayName(i int) bool {
 	r, m := &l.record, &l.members[i]
-	switch {
-	case r.Ordered:
+	switch believed := r.Server != "" && (!r.Doubted || flaw.On(flaw.Doubt)); {
+	case believed && r.Ordered:
 		return i == l.named() || l.supplants(i)
-	case r.Server != "" && (!r.Doubted || flaw.On(flaw.Doubt)):
+	case believed:
 		return i != l.NamedPrimary() && l.succeeds(i)
 	case m.Interlock.Closed && i != l.NamedPrimary():
 		// Whomever a lost record named, that one has answered or could be deposed.
@@ -81,37 +81,58 @@ func (l *Ledger) mayName(i int) bool {
 	// A lost record may have named any member that is silent.
 	contests := func(j int) bool { return l.Rival(j) || l.Reverted(j) || j != i && l.Apart(j) }
 	alone := l.allCurrent() && i == l.Primary() && l.count(contests) == 0
-	return alone && (r.Server == "" || i == l.NamedPrimary() || l.succeeds(i))
+	return alone && (r.Server == "" || r.Ordered && i == l.named() || i == l.NamedPrimary() || l.succeeds(i))
 }
 
 func (l *Ledger) allCurrent() bool { return l.count(l.current) == l.inService() }
 
 // succeeds reports whether a primary has been promoted from the record's history, or supplants the named member.
 func (l *Ledger) succeeds(i int) bool {
-	history := l.members[i].History
-	return history.Descends(l.record.History) && !history.Equal(l.record.Discarded) || l.supplants(i)
+	return l.members[i].History.Descends(l.record.History) && !l.hasLost(i) || l.supplants(i)
+}
+
+// hasLost reports whether a primary has been deposed or passed over before. Only a new promotion may take the place of
+// a named member that is merely silent, or else a restart of that one would bring an older log back.
+func (l *Ledger) hasLost(i int) bool {
+	primary := protocol.Primary{Server: l.servers[i], History: l.members[i].History}
+	return l.record.History.Descends(primary.History) || slices.ContainsFunc(l.record.PassedOver, primary.Equal)
+}
+
+// passOverLosers notes the other primaries that the named one has outlasted, as when two replicas are promoted at once.
+func (l *Ledger) passOverLosers(next protocol.Record, named *Member) protocol.Record {
+	for i := range l.members {
+		m := &l.members[i]
+		if m.Primary && l.current(i) && named.Sent > m.promotedAt && !m.History.Descends(next.History) {
+			next = next.PassOver(protocol.Primary{Server: l.servers[i], History: m.History})
+		}
+	}
+	return next
 }
 
 // supplants reports whether a primary of any history is to be named, because the named member no longer leads.
-// A primary whose timeline was admitted earlier may be a deposed one, so mere silence does not bring it back.
 func (l *Ledger) supplants(i int) bool {
 	r, m := &l.record, &l.members[i]
-	named := l.listed(r.Server)
-	switch {
-	case named < 0:
-		// The server has a new address, or the shard has moved to another database system.
+	listed := l.listed(r.Server)
+	promoted := m.Interlock.Closed && !l.hasLost(i)
+	if listed < 0 {
+		// The server may have a new address, or the shard another database system.
 		moved := m.History.Equal(r.History) || m.History.System != r.History.System
-		return m.Interlock.Closed || moved && l.allCurrent()
-	case l.shard.Members[named].Out:
-		return true
-	case l.gone(named):
-		return m.Interlock.Closed
-	case r.Ordered && l.members[named].Primary:
-		return false
-	case !l.members[named].Primary && l.members[named].Receiver == 0 && !m.Interlock.Closed:
-		return false // Patroni restarts a primary as a standby that follows nobody.
+		return promoted || moved && l.allCurrent() && !l.hasLost(i) && !l.Apart(i)
 	}
-	return l.current(named) && !l.members[named].leads(r.History) && l.members[named].reachedSince(r.namedAt)
+	switch named := &l.members[listed]; {
+	case l.shard.Members[listed].Out:
+		return true
+	case l.gone(listed):
+		return promoted
+	case !l.current(listed) || !named.reachedSince(r.namedAt):
+		return false
+	case named.Primary:
+		return i == listed && !r.Ordered // It has been restored, upgraded or replaced.
+	default:
+		// Patroni restarts a primary as a standby that follows nobody.
+		follows := named.Receiver != 0 && (m.History.Equal(named.History) || m.History.Descends(named.History))
+		return promoted || follows
+	}
 }
 
 // reachedSince reports whether a connection that was made since an instant has led to the server that gave the member's last
@@ -143,29 +164,29 @@ func (l *Ledger) unsealed(seal origin.Seal) (servers []string) {
 func (l *Ledger) rivalsUnder(next protocol.Record) []string {
 	rivals := slices.DeleteFunc(slices.Clone(next.Rivals), func(server string) bool {
 		i := l.listed(server)
-		return i >= 0 && (server == next.Server || l.shard.Members[i].Out || l.current(i) && !apart(&l.members[i].Sample, next.History))
+		return i >= 0 && (server == next.Server || l.shard.Members[i].Out || l.current(i) && !apart(&l.members[i].Sample, next))
 	})
 	for i, server := range l.servers {
 		m := &l.members[i]
-		if m.writesApart && l.current(i) && server != next.Server && apart(&m.Sample, next.History) && !slices.Contains(rivals, server) {
+		if m.writesApart && l.current(i) && server != next.Server && apart(&m.Sample, next) && !slices.Contains(rivals, server) {
 			rivals = append(rivals, server)
 		}
 	}
 	return rivals
 }
 
-// apart reports whether a member that is not the named one is a primary that takes writes, or follows one past a history's fork.
-func apart(s *origin.Sample, history wal.History) bool {
+// apart reports whether a member that is not the named one is a primary that takes writes, or follows one past the fork.
+func apart(s *origin.Sample, record protocol.Record) bool {
 	if s.Primary {
 		return !s.Interlock.Closed
 	}
-	return s.Receiver != 0 && s.Replayed > history.Shared(s.History) && !s.History.Descends(history)
+	return s.Receiver != 0 && s.Replayed > record.History.Shared(s.History) && !record.Allows(s.History)
 }
 
 // noteWritesApart takes a member's next answer, and remembers whether it has gained writes that the named primary lacks.
 func (l *Ledger) noteWritesApart(i int, next *origin.Sample) {
 	r, m := &l.record, &l.members[i]
-	if r.History.System == 0 || r.Ordered || i == l.named() || !apart(next, r.History) {
+	if r.History.System == 0 || r.Ordered || i == l.named() || !apart(next, r.Record) {
 		m.writesApart = false
 		return
 	}
@@ -176,5 +197,5 @@ func (l *Ledger) noteWritesApart(i int, next *origin.Sample) {
 	if next.Primary {
 		gained = next.Snapshot.Next != m.Snapshot.Next && next.CanAcknowledge()
 	}
-	m.writesApart = m.writesApart || sameRun && apart(&m.Sample, r.History) && gained
+	m.writesApart = m.writesApart || sameRun && apart(&m.Sample, r.Record) && gained
 }

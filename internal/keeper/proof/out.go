@@ -65,7 +65,7 @@ func (l *Ledger) Usurps(i int) bool {
 	case a.wroteAt != 0 && l.now.Sub(a.wroteAt) < usurperRest:
 		return true
 	}
-	givenUp := a.leads.Equal(a.disowned) || a.leads.Equal(l.record.Discarded)
+	givenUp := a.leads.Equal(a.disowned) || l.record.Discards(a.leads)
 	return !givenUp && !l.history.Descends(a.leads)
 }
 

@@ -33,7 +33,7 @@ func (l *Ledger) Recall(now clock.Instant, record protocol.Record) (changed bool
 	if r.seenAt != 0 && r.Equal(record) {
 		return false
 	}
-	ordered := record.Ordered && record.Count != r.Count
+	ordered := record.Ordered && !record.Doubted && record.Count != r.Count
 	if r.seenAt == 0 || ordered || record.Server != r.Server || !record.History.Equal(r.History) {
 		r.namedAt, r.readAt = now, 0
 		for i := range l.members {
@@ -43,8 +43,8 @@ func (l *Ledger) Recall(now clock.Instant, record protocol.Record) (changed bool
 	r.Record, r.seenAt = record, now
 	if ordered {
 		l.announced, l.announcedAt = l.named(), now
-	} else if l.announced != l.named() {
-		l.announced = -1 // Another member has been named since.
+	} else if l.announced != l.named() || record.Doubted {
+		l.announced = -1 // Another member has been named since, or may have been.
 	}
 	return true
 }
@@ -114,7 +114,25 @@ func (l *Ledger) Silent(i int, now clock.Instant) {
 // that died with commits past the fork would otherwise stop the shard for good.
 func (l *Ledger) heeded(i int) bool {
 	dismissed := l.members[i].silentSince != 0 && l.Covered(i) && !flaw.On(flaw.Dismiss)
-	return !l.shard.Members[i].Out && !dismissed && !l.Unadmitted(i)
+	return !l.shard.Members[i].Out && !dismissed && !l.Unadmitted(i) && !l.record.Discards(l.members[i].History)
+}
+
+// Discarded reports whether a member answers as a primary that takes writes, on a history that has lost to the named primary's.
+func (l *Ledger) Discarded(i int) bool {
+	m := &l.members[i]
+	answers := m.silentSince == 0 || !l.Covered(i)
+	return m.Primary && !m.Interlock.Closed && !l.shard.Members[i].Out && answers && l.record.Discards(m.History)
+}
+
+// DiscardedProblem explains Discarded to the operator.
+const DiscardedProblem = "it is a second primary, on a timeline that was given up, and can acknowledge writes; " +
+	"stop it, or if it is the right one, stop the other and run freshet promoted for this one" + MayHoldWrites
+
+// doubles reports whether a member leads the record's history beside the named one. Two servers that are
+// promoted at one position show the same history, and have different logs.
+func (l *Ledger) doubles(i int) bool {
+	named := l.NamedPrimary()
+	return named >= 0 && named != i && l.members[named].silentSince == 0 && l.members[i].leads(l.record.History)
 }
 
 // Unadmitted reports whether a member has been promoted beside the named one, and takes no writes. It may never be

@@ -91,6 +91,8 @@ func (l *Ledger) secondPrimary() string {
 		switch {
 		case l.Usurps(i):
 			problem = UsurperProblem
+		case l.Discarded(i):
+			problem = DiscardedProblem
 		case l.Reverted(i):
 			problem = RevertedProblem
 		case l.Rival(i):
