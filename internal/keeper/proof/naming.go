@@ -74,7 +74,7 @@ func (l *Ledger) mayName(i int) bool {
 		return i == l.named() || l.supplants(i)
 	case believed:
 		return i != l.NamedPrimary() && l.succeeds(i)
-	case m.Interlock.Closed && i != l.NamedPrimary():
+	case m.Interlock.Closed && i != l.NamedPrimary() && !l.hasLost(i):
 		// Whomever a lost record named, that one has answered or could be deposed.
 		return l.count(func(j int) bool { return !l.current(j) && !l.gone(j) }) == 0 && i == l.Primary()
 	}
