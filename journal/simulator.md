@@ -20,6 +20,7 @@ on a crowded one.
 go test ./internal/lab/sim                                            # 2,000 seeds and the histories
 go test ./internal/lab/sim -run '^TestRandomFaults$' -seed 509        # one seed's story
 go test ./internal/lab/sim -run '^TestRandomFaults$' -seeds 1000000 -timeout 0
+go test ./internal/lab/sim -run 'Random|Amid' -first 5000000 -seeds 1000 -timeout 0   # new seeds of every random test
 go test ./internal/lab/sim -run TenTimes -large                       # 640 shards, 200 nodes
 go test ./internal/lab/sim -tags freshet_flaws -run 'Without|Flaw'    # planted flaws
 ```
@@ -106,9 +107,9 @@ switch drops positions at once, which is cruder than timing them from a probe's 
   may have left the token after 2 s, and after a restore under `quorum` or amid node restarts only its writer
   must be told. The row returned must still be current.
 
-Not modelled: races between goroutines, the drivers, the client library, `internal/node` and etcd
-themselves, and tables with a problem. Restored snapshots and two promotions to one timeline number have scenarios of
-their own in `runs_test.go`, and are not among the random faults.
+Not modelled: races between goroutines, the drivers, the client library, `internal/node`, `internal/cluster` and the set-up's SQL
+themselves, and tables with a problem. Restored snapshots of a shard have scenarios of
+their own in `incarnations_test.go`, and are not among the random faults.
 The first 400 seeds reached 93% of the statements of `keeper`, `cache` and `proof`.
 
 ## A false alarm that the checker did not allow
@@ -167,3 +168,68 @@ a slot on the primary still retains log 10 s after the last fault. It does so be
 | 2895406 | 56,000 | None |
 | The changes of a227992 | 140,000 | One: a [false `LOST`](bugs/doubted-promotion.md), whose seed fails at 2895406 too |
 | The changes of 81c994e | 56,000 | None |
+
+## The interlock
+
+[The interlock](interlock.md) moved decisions into the keeper that rest on etcd and on the store's triggers. Its study had a model of three servers with no positions, quorum, rivals, seal or origin limit.
+So the simulator got both surroundings, written from the design and before its author had read the keeper's part.
+
+| Part | What it does |
+| --- | --- |
+| `etcd.go` | Linearizable reads and compare-and-swap. Each leg can be lost or take seconds, so a write's outcome may be unknown. Watches are late, nodes are cut off one by one, and the record is restored with nodes running or not. |
+| `settings.go` | Marks, lists and `acks` reach nodes at different times. The second keeper keeps an old list for 3 s, as a real one does. |
+| `pgmodel/interlock.go` | The admitted timeline and the seal travel with the log. The lock belongs to a probe's session, writes share one wait of 2 s, a restarted primary admits itself, and a prepared transaction fires no trigger. |
+| `pgmodel/move.go` | A move closes its bucket and drains the writers. Part of the application keeps writing to the wrong shard. |
+| `promotions.go` | Unlisted, marked and unreachable servers are promoted, in the primary's place or beside it. Four failovers in five have no operator. |
+| `unattended_test.go` | A member stays dead, and strict reads, misses and writes must come back with no command. |
+
+A *stray* is promoted beside the primary while no keeper may admit it. Any write that it acknowledges fails the run, whether or not a read would have shown that.
+
+### What it found
+
+All of these were in the keeper's first version, and none in a release.
+
+| Kind | History | Outcome |
+| --- | --- | --- |
+| Stuck | Under a doubted record the right successor wrote before all members had answered. That made it a rival, and a rival could not be named. | Fixed |
+| False `LOST` | A replica was removed and promoted, to split it off. The keeper with the old list adopted its timeline. | Fixed: a promotion that takes no writes is not the shard's history. |
+| Stale | That fix ignored a promoted member which then committed a prepared transaction. | Fixed by heeding it while the shard is not sealed |
+| False `LOST` | That second fix brought the first bug back whenever the seal lapsed for one probe, in about one seed of 800. | The rule changed: such a history is never adopted, and stops proofs instead. |
+| Stale | `pg_upgrade` left the next timeline admitted. A replica was lost, and the first write then cleared the primary's warning. | The number now stands for the cluster too. Setting the sequence by hand is left as an assumption. |
+| Stale | The named primary was marked out while the deposed one still ran, which was then named. | An assumption: a mark says that the member is not the primary. Its commits stop proofs once they are seen. |
+| Stale | The named primary restarted as a standby for 0.3 s, and its deposed rival was named in its place. | Fixed |
+| Stale | A deposed primary admitted itself with the new one's timeline number *and* fork. A replica followed this twin and stayed verified. | F8OUT |
+| Stale | Such a twin was named, as if the primary had a new address, when that was removed from the list. | F9OUT |
+
+Twins were the richest source. A history names no server, and the disk's mark lets a second one take writes under it with nobody's word.
+
+**A marginal test.** `TestAKeeperThatRunsHalfTheTimeIsPassedOver` began to fail when the simulator drew one more random number. Of 240 runs, 3 were over its limit at 127bfb3, and 8 with the new keeper.
+The wants that nodes sent again after the first stall made the healthy keeper wait once, and so sent half of all wants back to the stalling one for 2 s. That now lasts 0.2 s unless it recurs, and none of the 240 is over.
+
+**Where the model was wrong.** A keeper's nudge took a transaction id, so an idle deposed primary seemed to write and became a rival. That refused the very reads which would have shown a bug:
+without the record's rule, its history first failed at seed 192, and now does at 36.
+
+### What the checker newly allows
+
+- `LOST`, if a position past the fork was read from the members that a promotion had left behind, or once two promotions have made the very same history.
+- No `LOST` for what a deposed primary wrote while its successor was out of service, after 2 s. It had reached every member in service.
+- No `LOST` for a twin's write once the primary has restarted. Its run passes for an earlier one.
+- A row that only an asynchronous replica has, unless a quorum is in force. The session must then be told if it is lost.
+
+A server out of service is promoted only if the triggers would hold its writes. etcd is not restored while a running node has yet to hear of the latest record, since that node could not tell.
+Nor does a run combine a restore or dropped triggers with the removal of the true primary from the list. A former list stays for as long as any keeper uses it, so a node that the cluster has removed is not modelled.
+
+### Flaws
+
+`interlock_test.go` and `unattended_test.go` have a history for each of these. `TestEachInterlockHistoryFailsWithoutItsRule` requires that it fails without the rule.
+
+| Whose | Rules |
+| --- | --- |
+| The store's | hold, triggers, prepared, presumed, confine, drain |
+| The nodes' use of etcd | late-read, former-lists, write-back, vigil |
+| The keeper's | unrecorded, any-member, watch, lists, record, doubt, seal, leaky, apart, named-lock, acks, dismiss |
+
+The first two rows switch off a rule of the model, so they show that the checker would notice, and nothing about the real SQL or `internal/cluster`.
+No run overspent without `named-lock`, in 500 seeds: a new keeper takes a second to fill for other reasons. So that history and the one for `acks` add up what the keepers say that they may spend.
+An admission that waits for a stream, and a database system that needs a majority, have a history and no switch.
+The model cannot show an admission kept in a row, two clusters on one store, or the ways in which SQL gets past a trigger.
