@@ -1,6 +1,7 @@
 package pgmodel
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ const sessionTimeout = time.Second
 type Connection struct {
 	lastUsed virtual.Time
 	closed   bool
+	// run is the server's when the connection was made.
+	run int
 }
 
 // Close ends the connection, as the member sees it.
@@ -55,6 +58,11 @@ func (m *Member) query(first func(), second func(err error)) {
 
 // Probe answers as package probe would.
 func (m *Member) Probe(session *Connection, question origin.Question, reply func(origin.Sample, error)) {
+	if session.run = cmp.Or(session.run, m.run); session.run != m.run {
+		session.Close()
+		m.awake.Pass(func() { reply(origin.Sample{}, errDown) })
+		return
+	}
 	var s origin.Sample
 	var straddled bool
 	m.query(func() {

@@ -22,7 +22,8 @@ func (r *Record) Undone() bool { return r.undoneBy != nil }
 // replaced. Its position is then one of the surviving history, and its run could be an earlier one of that primary.
 func (r *Record) Disguised() bool {
 	p := r.Shard.Primary
-	return r.Lost && !r.Undone() && p.run != r.beside && p.tip().history.Contains(r.Position())
+	over := p.run != r.beside || p.timeline() != r.history.Timeline
+	return r.Lost && !r.Undone() && over && p.tip().history.Contains(r.Position())
 }
 
 // Flushed is when its primary flushed it.
