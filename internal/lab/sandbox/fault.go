@@ -179,24 +179,28 @@ func (r *run) until(at workload.Seconds) { r.wait(at.Duration() - time.Since(r.b
 func (r *run) last() { r.until(r.For) }
 
 // notify tells the tier of a change of ownership after notify_after_s, while the fault goes on.
-// It asks every node that is running, because any of them may be cut off from the rest.
 func (r *run) notify(shard int, event, body string) {
 	r.notices.Go(func() {
 		r.wait(r.NotifyAfter.Duration())
-		path := fmt.Sprintf("/v1/shards/%d/%s", shard, event)
-		var calls sync.WaitGroup
-		for _, n := range r.allNodes() {
-			if n.info().State != Running {
-				continue
-			}
-			calls.Go(func() {
-				if err := n.call(r.life, http.MethodPost, path, body); err != nil && r.life.Err() == nil {
-					r.opts.Log.Warn(n.name+" did not take POST "+path, "error", err)
-				}
-			})
-		}
-		calls.Wait()
+		r.post(shard, event, body)
 	})
+}
+
+// post tells every node that is running, because any of them may be cut off from the rest.
+func (r *run) post(shard int, event, body string) {
+	path := fmt.Sprintf("/v1/shards/%d/%s", shard, event)
+	var calls sync.WaitGroup
+	for _, n := range r.allNodes() {
+		if n.info().State != Running {
+			continue
+		}
+		calls.Go(func() {
+			if err := n.call(r.life, http.MethodPost, path, body); err != nil && r.life.Err() == nil {
+				r.opts.Log.Warn(n.name+" did not take POST "+path, "error", err)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

@@ -144,9 +144,8 @@ func (r *run) replace(sh *shard, old *member) error {
 		}
 		if err == nil {
 			sh.newTerm()
-			name := sh.primary().Name
-			r.report("%s is promoted", name)
-			r.notify(sh.number, "promoted", fmt.Sprintf(`{"member": %q}`, name))
+			r.report("%s is promoted", sh.primary().Name)
+			r.announce(sh, sh.primary())
 			break
 		}
 		// Another fault may kill a replica in mid-election.
@@ -155,6 +154,20 @@ func (r *run) replace(sh *shard, old *member) error {
 		}
 	}
 	return nil
+}
+
+// announce runs the operator's notice of a promotion, if the fault has one. The nodes take its word,
+// so it is left out if another fault has replaced the member meanwhile.
+func (r *run) announce(sh *shard, promoted *member) {
+	if r.NotifyAfter == 0 {
+		return
+	}
+	r.notices.Go(func() {
+		r.wait(r.NotifyAfter.Duration())
+		if sh.primary() == promoted {
+			r.post(sh.number, "promoted", fmt.Sprintf(`{"member": %q}`, promoted.Name))
+		}
+	})
 }
 
 // reviveSoleCopies restarts, ahead of their time, the lost replicas without which a promotion

@@ -129,6 +129,9 @@ func (m *member) elect(ctx context.Context, f workload.Fault) error {
 		return err
 	}
 	h.Log.Info(winner.Name + " is promoted")
+	if f.NotifyAfter == 0 {
+		return nil
+	}
 	watch.Until(ctx, time.Now().Add(f.NotifyAfter.Duration()))
 	tier := admin.Client{Secrets: config.Secrets{config.Secret(h.cluster.password("admin"))}}
 	for number := range h.cluster.Nodes {
