@@ -95,8 +95,10 @@ func (r *run) do(ctx context.Context, step string) (err error) {
 		err = r.starve(ctx, 0, 500*time.Microsecond)
 	case step == install:
 		err = r.install(r.audited)
-	case step == setUpAgain:
-		err = r.setUpAgain(ctx)
+	case step == restartUnguarded:
+		err = r.restartWith(ctx, func(file []byte) []byte { return append(file, interlockOff...) })
+	case step == addInterlock:
+		err = r.addInterlock(ctx)
 	case step == addColumn:
 		err = r.addColumn(ctx)
 	case step == anyStandby:
@@ -222,7 +224,7 @@ func (r *run) promoteTwice(ctx context.Context) error {
 		err = errors.Join(err, syscall.Kill(old.PID, syscall.SIGQUIT))
 		r.gone = append(r.gone, old.Name)
 		time.Sleep(time.Second)
-		err = errors.Join(err, execute(ctx, members[i+1], "SELECT pg_promote()"), r.freshet(ctx, "member", "out", "0", old.Name))
+		err = errors.Join(err, execute(ctx, members[i+1], "SELECT pg_promote()"))
 		time.Sleep(12 * time.Second)
 	}
 	return err

@@ -193,13 +193,17 @@ func (r *run) startSandbox(ctx context.Context) (stop func(), err error) {
 }
 
 // restartWith edits every node's file, and then starts them all again.
-func (r *run) restartWith(ctx context.Context, edit func(file []byte) []byte) (err error) {
+func (r *run) restartWith(ctx context.Context, edit func(file []byte) []byte) error {
+	return errors.Join(r.editFiles(edit), r.fault(ctx, "{do: all_nodes_kill, for_s: 1}"))
+}
+
+func (r *run) editFiles(edit func(file []byte) []byte) (err error) {
 	for node := range nodes {
 		path := filepath.Join(r.dir, fmt.Sprintf("node%d.yaml", node))
 		file, unread := os.ReadFile(path)
 		err = errors.Join(err, unread, os.WriteFile(path, edit(file), 0o644))
 	}
-	return errors.Join(err, r.fault(ctx, "{do: all_nodes_kill, for_s: 1}"))
+	return err
 }
 
 func execute(ctx context.Context, m record.Member, statements ...string) error {

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 func Upgrade(seed uint64, earlier string) Trial {
 	load := record.DefaultLoad
 	load.Seed, load.Keys, load.HotKeys, load.Released = seed, 4000, 1500, true
-	steps := []Step{dataFaults[0], install, "{do: all_nodes_kill, for_s: 1}", nodeFaults[3], setUpAgain, failovers[0]}
+	steps := []Step{dataFaults[0], install, restartUnguarded, nodeFaults[3], addInterlock, failovers[0]}
 	return Trial{
 		Name: "upgrade", Earlier: earlier, Flags: []string{"--cache-mb", "4"}, Load: load,
 		Header: history.Header{Quorum: true, OriginLimit: 200},
@@ -35,14 +36,24 @@ func (r *run) install(program string) error {
 	return errors.Join(os.WriteFile(r.binary+".next", code, 0o755), os.Rename(r.binary+".next", r.binary))
 }
 
-func (r *run) setUpAgain(ctx context.Context) error {
+const interlockOff = "interlock: off\n"
+
+// addInterlock takes that line out of the nodes' files, sets each shard up from one of them, and then reloads it.
+func (r *run) addInterlock(ctx context.Context) error {
+	if err := r.editFiles(func(file []byte) []byte { return bytes.TrimSuffix(file, []byte(interlockOff)) }); err != nil {
+		return err
+	}
 	for shard := range shards {
 		if err := r.setUp(ctx, shard); err != nil {
 			return err
 		}
 		time.Sleep(3 * time.Second)
 	}
-	return nil
+	file, err := os.ReadFile(filepath.Join(r.dir, "node0.yaml"))
+	if err != nil {
+		return err
+	}
+	return r.reload(ctx, file)
 }
 
 func (r *run) setUp(ctx context.Context, shard int) error {
