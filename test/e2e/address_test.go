@@ -30,9 +30,6 @@ func TestALoneAddressIsFollowedToAPromotedStandby(t *testing.T) {
 		check(t, err)
 		t.Cleanup(endpoint.Close)
 		s.listed = []listing{{name: "writer", url: pgshard.TierURLAt(endpoint.Addr())}}
-		// Many services do not show their standby, so its leaving must not be what stops the proofs.
-		s.set(s.Members[1], "primary_conninfo", s.Primary().DSN+"&application_name=never_promoted")
-		s.await(s.Primary(), "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'never_promoted')")
 		check(t, s.CatchUp(t.Context()))
 		c.start(nodes)
 		c.awaitFresh()
@@ -52,10 +49,10 @@ func TestALoneAddressIsFollowedToAPromotedStandby(t *testing.T) {
 		c.reads(reader.GetStrict, "trips:4", tripRow(4, 0))
 
 		// It keeps the new primary from giving a stream, whose gap would drop the old entries.
-		_, err = pgtest.Connect(t, heir.DSN).Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 1 WHERE id = 3")
+		_, err = pgtest.Connect(t, heir.DSN).Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
 		check(t, err)
 		writer.Store(heir)
-		pgtest.Exec(t, heir, "UPDATE trips SET rev = 1 WHERE id IN (1, 5)")
+		eventually(t, func() error { return heir.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id IN (1, 5)") }) // once it is admitted
 		c.reads(c.client.GetStrict, "trips:5", tripRow(5, 1))
 		session := c.client.NewSession()
 		check(t, commit(t.Context(), pgtest.Connect(t, heir.DSN), session, "UPDATE trips SET rev = 1 WHERE id = 2", "trips:2"))
@@ -88,9 +85,9 @@ func TestRedialsAreReportedWhileTheyFailAndTakeAReloadedPassword(t *testing.T) {
 	reported(false)
 }
 
-func TestAMemberThatIsPromotedWhileMarkedOutStopsTheProofs(t *testing.T) {
+func TestWithoutTheInterlockAMemberThatIsPromotedWhileMarkedOutStopsTheProofs(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, async)
+	c := deploy(t, layout{nodes: async.nodes, store: async.store, settings: "interlock: off"})
 	s := c.shards[0]
 	marked := s.Members[2]
 	s.set(s.Primary(), "autovacuum", "off") // a commit of its own would make it a second primary

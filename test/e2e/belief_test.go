@@ -1,46 +1,12 @@
 package e2e
 
 import (
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
-
-func TestAnUnlistedStandbyThatIsPromotedStopsTheProofs(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, async)
-	s := c.shards[0]
-	unlisted := s.Members[2]
-	s.listed = s.listed[:2]
-	c.start(2)
-	c.warm("trips:1")
-	c.neverStale("trips:1", tripRow(1, 0)) // for longer than a count must last
-
-	pgtest.Exec(t, unlisted, "SELECT pg_promote()")
-	pgtest.Exec(t, unlisted, "UPDATE trips SET rev = 1 WHERE id = 1")
-	c.awaitStale()
-	c.refuses(c.client.GetStrict, "trips:1", time.Second)
-	if status := c.command("status"); !strings.Contains(status, "a standby that is not a member has left") {
-		t.Errorf("the status does not say why:\n%s", status)
-	}
-
-	// A keeper that starts learns of it from a node that still runs.
-	for _, n := range c.nodes {
-		n.Kill()
-		n.Process = c.spawn(n.name, exec.Command(binary(t), "node", "--config", n.file))
-		eventually(t, func() error {
-			_, err := call(n.addr, "GET", "trips:1")
-			return complain(err != nil && strings.Contains(err.Error(), "has left"), "%s answers %v", n.name, err)
-		})
-		c.refuses(c.client.GetStrict, "trips:1", 3*time.Second)
-	}
-	c.command("promoted", "0", s.Members[0].Name)
-	c.awaitFresh()
-	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 0))
-}
 
 func TestTwoPrimariesThatBothCommitStopTheProofsUntilOneIsMarkedOut(t *testing.T) {
 	t.Parallel()

@@ -165,6 +165,7 @@ func TestAStaleFounderIsNotServedBesideANewFileThatListsAnotherPrimary(t *testin
 	s := c.shards[0]
 	all, heir := s.listed, s.Members[1]
 	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	pgtest.Exec(t, heir, admitByHand)
 	pgtest.Exec(t, heir, "UPDATE trips SET rev = 1 WHERE id = 1")
 	c.plan(2)
 	stale, current := c.nodes[0], c.nodes[1]

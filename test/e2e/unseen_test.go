@@ -228,7 +228,7 @@ func TestARestoreThatARelayHidesDropsTheEntries(t *testing.T) {
 	primary, heir, current, between := s.Members[0], s.Members[1], s.Members[2], s.Members[3]
 	s.listed = s.listed[:3]
 	hidden := c.curtain(s, 0)
-	asRelay := primary.DSN + "&application_name=never_promoted"
+	asRelay := primary.DSN + "&application_name=relay"
 	s.set(between, "primary_conninfo", asRelay)
 	s.redirect(heir, between)
 	c.start(2)
