@@ -71,7 +71,7 @@ func (k *Keeper) knownEnds() []wal.LSN {
 // certainRecords is proof.Ledger.Certain, lowered to a record's end, since nodes compare bounds with it that lie within one.
 func (k *Keeper) certainRecords() (end wal.LSN) {
 	certain := k.ledger.Certain()
-	if !k.ledger.Quorum() {
+	if !k.ledger.Secures() {
 		return certain
 	}
 	if earlier := k.log.between(0, min(certain, k.log.checked)); len(earlier) > 0 {
@@ -93,7 +93,7 @@ func (k *Keeper) secureBound(g *grant) wal.LSN {
 
 // certain reports whether a strict read may see a fill.
 func (k *Keeper) certain(g *grant) bool {
-	return !k.ledger.Quorum() || k.unchangedSince(k.ledger.Certain(), g.lease.Key, k.secureBound(g))
+	return !k.ledger.Secures() || k.unchangedSince(k.ledger.Certain(), g.lease.Key, k.secureBound(g))
 }
 
 // awaitsCertainty reports whether a fill is held back for a strict read, and asks for the probes that it needs.

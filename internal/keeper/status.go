@@ -104,13 +104,13 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 		return "it has replayed nothing new from the primary, so its log may be another; make it follow the primary, or rebuild it" + proof.MayHoldWrites
 	case k.ledger.Quorum() && !k.ledger.Witness(member):
 		return "it has not caught up since it started"
+	case k.ledger.IsPrimary(member) && k.ledger.Secures() && !k.ledger.Quorum():
+		return "its commits have not yet been seen to wait for synchronous_standby_names, so reads need its answer; run CHECKPOINT if this lasts"
 	case k.ledger.IsPrimary(member) && k.ledger.Newest().At.Sub(k.ledger.Within(k.ledger.Secure()).At) > currentLag:
 		return "the replicas in its synchronous_standby_names are not seen to have all its log, so the rows that this may change are refused; " +
 			"repair them, or change the list; if its commits do return, run the output of freshet setup again"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.Member(member).WeakCommits:
 		return "synchronous_commit is neither on nor remote_apply, so it is treated as under acks: primary"
-	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.Member(member).SyncPending:
-		return "its commits have not yet been seen to wait for synchronous_standby_names, so it is treated as under acks: primary; run CHECKPOINT if this lasts"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded() && k.ledger.NameBorrowed():
 		return "a standby follows it under another member's name, so it is treated as under acks: primary; give each its own application_name"
 	case k.ledger.IsPrimary(member) && k.ledger.Downgraded():

@@ -10,7 +10,7 @@ Under `acks: quorum`, `synchronous_standby_names` was changed from empty to `ANY
 The probe went by its session's setting. Commits go by a flag in shared memory that only the checkpointer sets, and it reads no settings during a fast or late checkpoint.
 
 ## Fix
-No query shows the flag, so a sample is `SyncPending` until one of these shows that it is set. The shard is meanwhile treated as under `acks: primary`.
+No query shows the flag, so a sample is `SyncPending` until one of these shows that it is set. Proofs meanwhile go by the rules of `acks: primary`. Rows are still served only as far as the list is satisfied: lifting that too let a keeper that had just started serve a commit which its synchronous replica lacked (`TestASynchronousReplicaOutOfReachCountsAsFarAsItHasConfirmed`).
 
 | Evidence | Taken | Why |
 | --- | --- | --- |

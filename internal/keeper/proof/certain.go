@@ -55,7 +55,7 @@ func (l *Ledger) learnCertain(member int, satisfied wal.LSN) {
 // Certain returns how far strict reads may see the log under acks: quorum. While that is not in force, they
 // may see all that the primary has.
 func (l *Ledger) Certain() wal.LSN {
-	if !l.Quorum() {
+	if !l.Secures() {
 		return l.incarnation.Held
 	}
 	return l.certainty.through

@@ -186,7 +186,7 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 			m.caughtUp = true
 		}
 	}
-	if quorum {
+	if l.Secures() {
 		l.learnCertain(i, l.learnSecure())
 	}
 	l.prove()
@@ -256,7 +256,11 @@ func (l *Ledger) learnFromPrimary(member int) {
 
 // Quorum reports whether two members are declared to hold every acknowledged write, and the
 // primary's settings allow only members in service to be the second.
-func (l *Ledger) Quorum() bool {
+func (l *Ledger) Quorum() bool { return l.Secures() && !l.policy.pending }
+
+// Secures reports whether rows are served only as far as the primary's list of standbys is satisfied. That begins before
+// commits are seen to wait for the list, since they most likely do, and a failover then takes back whatever falls short of it.
+func (l *Ledger) Secures() bool {
 	if l.shard.Acks != config.AcksQuorum || l.Solo() || l.policy.weak || l.policy.borrowed {
 		return false
 	}

@@ -24,6 +24,8 @@ import (
 type commitPolicy struct {
 	names []string
 	weak  bool
+	// pending says that commits have not yet been seen to wait for the names.
+	pending bool
 	// borrowed says that a standby has connected under the name of another server, which is a member.
 	borrowed bool
 	// awaited are the members that count, and needs is how many of them must hold a commit.
@@ -54,7 +56,9 @@ func (l *Ledger) learnPolicy(primary int) {
 	if m.SyncRule.Needs() > l.policy.needs || slices.ContainsFunc(l.policy.awaited, func(i int) bool { return !slices.Contains(awaited, i) }) {
 		l.incarnation.Unquorate = max(l.incarnation.Unquorate, l.secure, l.released)
 	}
-	l.policy = commitPolicy{names: m.SyncStandbys, weak: m.WeakCommits || m.SyncPending, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs()}
+	l.policy = commitPolicy{
+		names: m.SyncStandbys, weak: m.WeakCommits, pending: m.SyncPending, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs(),
+	}
 }
 
 // borrowTime is longer than a connection outlasts its standby's end, unless the network is cut.
@@ -127,7 +131,7 @@ func (l *Ledger) holds(i int) wal.LSN {
 
 // Secure returns how far rows may be served. Without a quorum that has no limit, and a session is told of what a failover takes back.
 func (l *Ledger) Secure() wal.LSN {
-	if !l.Quorum() || flaw.On(flaw.Secure) {
+	if !l.Secures() || flaw.On(flaw.Secure) {
 		return wal.Never
 	}
 	return l.secure
