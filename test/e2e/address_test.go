@@ -99,7 +99,7 @@ func TestWithoutTheInterlockAMemberThatIsPromotedWhileMarkedOutStopsTheProofs(t 
 	pgtest.Exec(t, marked, "UPDATE trips SET rev = 1 WHERE id = 1")
 	c.awaitStale()
 	c.refuses(c.client.GetStrict, "trips:1", time.Second)
-	if status := c.command("status"); !strings.Contains(status, "has been promoted") {
+	if status := c.command("status"); !strings.Contains(status, "is marked out, but is a primary that takes writes") {
 		t.Errorf("the status does not say why:\n%s", status)
 	}
 	c.command("member", "in", "0", marked.Name)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -211,7 +212,7 @@ func TestSecretNeverTravelsAndTLSHidesMessages(t *testing.T) {
 		a.SetPeers([]placement.Node{{ID: "b", Peer: wire.addr}})
 		a.Send("b", message{Body: []byte("a private row")})
 		deliver(t, a, b, 1)
-		if !wire.saw("freshet-peer 3 a") || wire.saw(secret) || wire.saw("a private row") != (config == nil) {
+		if !wire.saw(fmt.Sprint("freshet-peer ", Format, " a")) || wire.saw(secret) || wire.saw("a private row") != (config == nil) {
 			t.Errorf("with TLS %t, the wire shows the wrong things", config != nil)
 		}
 	}

@@ -82,6 +82,7 @@ func TestAScoutReadsFromARememberedRestartAcrossAPromotion(t *testing.T) {
 	shard.Settle()
 	pgtest.Exec(t, m, "SELECT pg_promote()")
 	request.History.Forks = []wal.Position{{Timeline: 1, LSN: lsn("SELECT (pg_last_wal_replay_lsn() - '0/0')::bigint")}}
+	pgtest.Exec(t, m, "SELECT freshet.admit()")
 	pgtest.Exec(t, m, "INSERT INTO trips VALUES (3)")
 
 	scout := ask(t, replica(shard), request)

@@ -57,6 +57,7 @@ func TestBothReplicasStreamTheSameCommitsThroughAFailover(t *testing.T) {
 			shard.Primary().Kill()
 			_, err := shard.Failover(t.Context())
 			shardtest.Must(t, err)
+			shard.Exec("SELECT freshet.admit()")
 		}
 		shard.Exec(fmt.Sprintf("INSERT INTO trips VALUES (%d)", i))
 	}

@@ -34,7 +34,7 @@ func TestEveryKindOfWriteNamesItsKeys(t *testing.T) {
 	r.expect("UPDATE trips SET id = -1, body = NULL WHERE id = 42", "delete trips:42", `put trips:-1 {"id":-1,"body":null}`)
 	r.expect("DELETE FROM trips WHERE id = -1", "delete trips:-1")
 	r.expect("BEGIN; INSERT INTO trips VALUES (1); ROLLBACK")
-	r.expect("SELECT freshet.release('{1}')")
+	r.expect("UPDATE freshet.ownership SET owned = false, epoch = epoch + 1 WHERE bucket = 1")
 	r.expect("BEGIN; INSERT INTO trips VALUES (2); PREPARE TRANSACTION 'kept'")
 	r.expect("BEGIN; INSERT INTO trips VALUES (3); PREPARE TRANSACTION 'dropped'")
 	r.expect("ROLLBACK PREPARED 'dropped'")

@@ -3,6 +3,7 @@ package stream
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 )
@@ -85,7 +86,9 @@ func TestAKeyIsReadOnlyFromItsOwnColumns(t *testing.T) {
 
 func TestRenamingTablesNeverLosesOrMisplacesARow(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	shard := shardtest.Start(t, pgtest.Options{})
+	shard.Spec.Shards[0].Interlock = config.InterlockOff // or the other table would be refused, for lack of the triggers
+	shard.SetUp(shardtest.Trips)
 	shard.Exec(withoutTrigger)
 	shard.Exec("CREATE TABLE other (LIKE trips INCLUDING ALL); GRANT SELECT ON other TO freshet; ALTER PUBLICATION freshet ADD TABLE other")
 	r := follow(t, shard, shard.Primary())
