@@ -12,6 +12,8 @@ import (
 
 var async = layout{nodes: 2, store: pgtest.Options{Replicas: 2, Async: true}}
 
+var unguarded = layout{nodes: async.nodes, store: async.store, settings: "interlock: off"}
+
 func TestLonePrimaryIsFollowedThroughACrashAndARestart(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, solo)
@@ -55,9 +57,9 @@ func TestLaggingAsyncReplicasMakeNothingStale(t *testing.T) {
 	c.awaitFresh()
 }
 
-func TestLostAsyncReplicaStopsProofsUntilItIsMarkedOut(t *testing.T) {
+func TestWithoutTheInterlockALostAsyncReplicaStopsProofsUntilItIsMarkedOut(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, async)
+	c := deploy(t, unguarded)
 	s := c.shards[0]
 	for i, m := range s.Replicas() {
 		c.warm("trips:1")

@@ -87,7 +87,7 @@ func TestRedialsAreReportedWhileTheyFailAndTakeAReloadedPassword(t *testing.T) {
 
 func TestWithoutTheInterlockAMemberThatIsPromotedWhileMarkedOutStopsTheProofs(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, layout{nodes: async.nodes, store: async.store, settings: "interlock: off"})
+	c := deploy(t, unguarded)
 	s := c.shards[0]
 	marked := s.Members[2]
 	s.set(s.Primary(), "autovacuum", "off") // a commit of its own would make it a second primary

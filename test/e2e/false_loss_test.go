@@ -112,6 +112,7 @@ func TestANewNodeTellsAReusedTimelineFromAnUpgrade(t *testing.T) {
 		}
 		restore := s.snapshot(s.Primary())
 		s.nextTimeline()
+		s.exec(admitByHand) // An upgrade leaves the disk's mark behind.
 		token := c.tokenOf(s.Primary(), 1, 1)
 		if upgraded {
 			check(t, s.Primary().Upgrade(t.Context()))
