@@ -123,9 +123,10 @@ type Fault struct {
 	From   []Side  `yaml:"from" json:"from,omitempty"`
 	// PromoteAfter is nil when no replica is to be promoted.
 	PromoteAfter *Seconds `yaml:"promote_after_s" json:"promote_after_s,omitempty"`
-	NotifyAfter  Seconds  `yaml:"notify_after_s" json:"notify_after_s,omitempty"`
-	Delay        Seconds  `yaml:"delay_s" json:"delay_s,omitempty"`
-	LosePosition bool     `yaml:"lose_position" json:"lose_position,omitempty"`
+	// NotifyAfter delays the notice of a move. A promotion has one only if this is above zero.
+	NotifyAfter  Seconds `yaml:"notify_after_s" json:"notify_after_s,omitempty"`
+	Delay        Seconds `yaml:"delay_s" json:"delay_s,omitempty"`
+	LosePosition bool    `yaml:"lose_position" json:"lose_position,omitempty"`
 	// Rows is scaled.
 	Rows    int     `yaml:"rows" json:"rows,omitempty"`
 	Hold    Seconds `yaml:"hold_s" json:"hold_s,omitempty"`
