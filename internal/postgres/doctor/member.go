@@ -12,7 +12,7 @@ import (
 
 // What the tier may hold on one member while a shard changes keepers and four nodes keep it.
 const (
-	neededSenders = 10 // a probe and a stream each, and two for scouts and redials
+	neededSenders = 12 // a probe, a stream and a scout each, as just after a crash
 	neededSlots   = 6  // a stream each, and two to force records
 	// One keeper needs a probe and a stream, and a slot for the stream.
 	fewestSenders, fewestSlots = 2, 1
