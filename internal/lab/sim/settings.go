@@ -51,6 +51,7 @@ func (w *World) edit(shard *pgmodel.Shard, apply change, followed func()) bool {
 	w.spec.Shards = slices.Clone(w.spec.Shards)
 	w.spec.Shards[shard.Number] = spec
 	next.settings++
+	shard.ListedAlone = shard.ListedAlone || len(spec.Members) == 1
 	w.logf("etcd: shard %d's members are %v", shard.Number, inService(spec))
 	w.changeEntry(shard, next)
 	w.announce()

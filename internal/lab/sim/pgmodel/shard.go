@@ -46,6 +46,8 @@ type Shard struct {
 	Promotions int
 	// Huge makes some transactions so large that they name their keys by a filter.
 	Huge bool
+	// ListedAlone says that the tier has at some time been told of only one member.
+	ListedAlone bool
 
 	store        *Store
 	syncStandbys []string

@@ -122,11 +122,11 @@ type Record struct {
 }
 
 // Servable reports whether the tier may show what the record wrote. Under a quorum that takes a replica which the primary
-// waits for, and otherwise any replica if it waits at all.
+// waits for, and otherwise any replica if it waits at all and the tier knows of one.
 func (r *Record) Servable() bool {
 	s := r.Shard
 	quorate := s.Kind == Quorum && !s.lapsed
-	return !s.Kind.Synchronous() || r.Replicated || r.Copied && !quorate
+	return !s.Kind.Synchronous() || s.ListedAlone || r.Replicated || r.Copied && !quorate
 }
 
 // System is the database system that wrote the record.
