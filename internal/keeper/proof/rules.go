@@ -99,6 +99,8 @@ func (l *Ledger) proveByAll() (Proof, string) {
 		case l.IsPrimary(i):
 			primaries++
 			through = m.Held
+		case l.doubles(i):
+			primaries++ // Its first answer does not make it a rival yet, and it may have acknowledged writes.
 		}
 	}
 	if primaries != 1 {

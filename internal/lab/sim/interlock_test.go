@@ -225,6 +225,18 @@ var interlocks = []history{
 		w.promote(heir, 6*second)
 		w.obedient = false
 	}}},
+	{breaks: stale, Scenario: Scenario{"the primary answers again after its twin was named, with no interlock", func(l *virtual.Loop) Setup {
+		setup := watched(l)
+		setup.InterlockOff = true
+		return setup
+	}, func(w *World) {
+		_, primary, heir, _ := w.firstShard()
+		w.pass(second)
+		w.hide(heir, w.Between(3*second, 5*second))
+		w.restartAsStandby(primary, 200*ms)
+		w.pass(50 * ms)
+		w.promote(heir, 7*second)
+	}}},
 	{rule: flaw.Confine, breaks: stale, Scenario: Scenario{"the application goes on writing to a bucket's old shard", busy(pgmodel.Async, pgmodel.Async), func(w *World) {
 		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
 		w.pass(3 * second)
