@@ -20,8 +20,8 @@ import (
 // tx.Commit, with the errors of Write. The keys are those of Tx.Changed.
 //
 // Tx must be the outermost transaction, not a savepoint. Once it has committed, its connection is
-// free and its statements fail. One more tx.Commit, as by pgx.BeginFunc, or tx.Rollback does nothing
-// and returns nil.
+// free and its statements fail. One more tx.Commit, as by pgx.BeginFunc, does nothing and returns nil.
+// A tx.Rollback returns pgx.ErrTxClosed, as usual.
 func (s *Session) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
 	return s.cover(commit(ctx, tx, keys))
 }

@@ -177,7 +177,7 @@ func TestACommittedTransactionReachesNoServer(t *testing.T) {
 	t.Parallel()
 	shard, _ := startShard(t, 0, config.AcksPrimary)
 	conn, ctx, session := pgtest.Connect(t, shard.Primary().DSN), t.Context(), new(freshet.Session)
-	for _, end := range []func(pgx.Tx, context.Context) error{pgx.Tx.Commit, pgx.Tx.Rollback} {
+	for want, end := range map[error]func(pgx.Tx, context.Context) error{nil: pgx.Tx.Commit, pgx.ErrTxClosed: pgx.Tx.Rollback} {
 		tx, err := conn.Begin(ctx)
 		check(t, err)
 		check(t, session.Commit(ctx, tx))
@@ -197,10 +197,45 @@ func TestACommittedTransactionReachesNoServer(t *testing.T) {
 		if err := session.Commit(ctx, tx); !errors.Is(err, freshet.ErrCommitUnknown) {
 			t.Errorf("a second Session.Commit: %v", err)
 		}
-		check(t, end(tx, ctx))
+		if err := end(tx, ctx); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
 		if status := conn.PgConn().TxStatus(); status != 'T' {
 			t.Errorf("the connection's next transaction is in state %c", status)
 		}
 		check(t, next.Rollback(ctx))
+	}
+}
+
+// Programs take nil from Rollback to mean that the write is undone, and any other value than pgx's own for a failure.
+func TestRollbackNeverCallsACommittedWriteUndone(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 0, config.AcksPrimary)
+	primary, ctx := shard.Primary(), t.Context()
+	pool, err := pgxpool.New(ctx, primary.DSN)
+	check(t, err)
+	defer pool.Close()
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+
+	for _, db := range []beginner{pool, wrapping{pool}, pgtest.Connect(t, primary.DSN)} {
+		for durability, want := range map[string]error{"on": nil, "off": freshet.ErrUnacknowledged} {
+			for _, last := range []context.Context{ctx, ended} {
+				tx, err := db.Begin(ctx)
+				check(t, err)
+				_, err = tx.Exec(ctx, "SET LOCAL synchronous_commit = "+durability)
+				check(t, err)
+				_, err = tx.Exec(ctx, insertTrip, lastTrip.Add(1))
+				check(t, err)
+				if err := new(freshet.Session).Commit(ctx, tx); !errors.Is(err, want) {
+					t.Errorf("%T: got %v, want %v", db, err, want)
+				}
+				for range 2 {
+					if err := tx.Rollback(last); err != pgx.ErrTxClosed { //nolint:errorlint // as those programs compare it
+						t.Errorf("%T, with synchronous_commit = %s: Rollback returned %v", db, durability, err)
+					}
+				}
+			}
+		}
 	}
 }

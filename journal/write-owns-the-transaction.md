@@ -34,7 +34,7 @@ The aim was to keep `Commit` with nothing unexported. That cannot be right for b
 | Remove `Commit` | Breaks every released writer, and those whose framework begins the transaction have no other call. |
 | **Close it, and then replace its value with a transaction that has no server** | Right for both, with no need to tell them apart. |
 
-Only the last was built. The replacement is a real pgx transaction on a connection in memory, which accepts `commit` and `rollback` under any context, and refuses all else.
+Only the last was built. The replacement is a real pgx transaction on a connection in memory, which accepts `commit` under any context, and refuses all else.
 It is made before the commit, so a release of pgx that does not fit gets `ErrNotCommitted`.
 
 `Commit` still reads two unexported fields: the transaction inside `LargeObjects`, and `commitQuery`. Without the first it would commit the transaction around a savepoint. Without the second it would commit a dry run.
@@ -43,6 +43,11 @@ It is made before the commit, so a release of pgx that does not fit gets `ErrNot
 
 - Each `Commit` spends 9 to 11 µs and 16 kB on the replacement (`BenchmarkNewCommitted`, three runs on a busy machine). The look at the stack took 2.4 µs, or 44 µs inside `BeginFunc`. `Write` pays neither.
 - Inside `BeginFunc` the second round trip is gone, and so is the second by which it could outlast its context.
-- After a `Commit` that committed, `tx.Rollback` returns nil in place of `pgx.ErrTxClosed`. Pgx would wrap any error that the replacement gave, and programs compare that one with `==`.
+- At first `tx.Rollback` then returned nil, in the belief that pgx would wrap any error of the replacement's. A second reader (a model) found that this calls a committed write undone, also after `ErrUnacknowledged`.
+  Pgx passes on the error of a socket's read as it is, so the replacement now gives `pgx.ErrTxClosed` that way. Pgx starts a short-lived goroutine to close it.
+- A function that defers its own `tx.Rollback` inside `BeginFunc` still makes that return `pgx.ErrTxClosed`, as it would with `tx.Commit`. Pgx closes the transaction after the replacement's last chance to act.
 
-`TestBeginFuncNeverCallsACommittedWriteFailed` has the three histories, each of which failed before. `TestWrite` and `TestACommittedTransactionReachesNoServer` cover the rest.
+That reader also looked for exported ways to the two fields. The server can say whether a savepoint is open, but a nested `Rollback` leaves one open in an outermost transaction too.
+And `tx.Commit` shows its query only by sending it, after which a pool has taken the connection back and no token can be read on it.
+
+`TestBeginFuncNeverCallsACommittedWriteFailed` has the three histories, each of which failed before. `TestWrite`, `TestRollbackNeverCallsACommittedWriteUndone` and `TestACommittedTransactionReachesNoServer` cover the rest.

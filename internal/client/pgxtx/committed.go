@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
-// newCommitted returns a transaction that has no server. It can only be ended.
+// newCommitted returns a transaction that has no server. It can only be committed.
 func newCommitted() (pgx.Tx, error) {
 	settings, err := noServerSettings()
 	if err != nil {
@@ -48,12 +48,14 @@ func (timeless) TraceQueryStart(context.Context, *pgx.Conn, pgx.TraceQueryStartD
 }
 func (timeless) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData) {}
 
-// noServer is a connection in memory, which accepts a login and the start and end of a transaction, and refuses all else.
+// noServer is a connection in memory, which accepts a login and the start and commit of a transaction, and refuses all else.
 type noServer struct {
 	// mu is for pgx's background reader, which starts if a write takes long.
 	mu       sync.Mutex
 	loggedIn bool
 	replies  bytes.Buffer
+	// ended is set by a rollback, which must fail as after tx.Commit. Pgx passes on the error of a read as it is, and no reply's.
+	ended bool
 }
 
 // headerBytes are a message's type and length.
@@ -73,8 +75,10 @@ func (c *noServer) Write(messages []byte) (int, error) {
 	for rest := messages; len(rest) >= headerBytes; {
 		size := min(len(rest), 1+int(binary.BigEndian.Uint32(rest[1:])))
 		switch kind, body := rest[0], string(rest[headerBytes:size]); {
-		case kind == 'Q' && (body == "begin\x00" || body == "commit\x00" || body == "rollback\x00"):
+		case kind == 'Q' && (body == "begin\x00" || body == "commit\x00"):
 			c.reply(&pgproto3.CommandComplete{CommandTag: []byte("COMMIT")})
+		case kind == 'Q' && body == "rollback\x00":
+			c.ended = true
 		case kind == 'Q' || kind == 'S':
 			c.reply(refusal)
 		}
@@ -93,6 +97,9 @@ func (c *noServer) reply(outcome pgproto3.BackendMessage) {
 func (c *noServer) Read(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.ended {
+		return 0, pgx.ErrTxClosed
+	}
 	if c.replies.Len() == 0 {
 		return 0, os.ErrDeadlineExceeded // the one error that the background reader forgets
 	}
