@@ -112,6 +112,15 @@ func TestMistakesGetTheirLineAndCause(t *testing.T) {
 		shard("postgres://a,b/app"):  "names several hosts",
 		shard("members: [{out: 2}]"): "out: must be true or false",
 
+		shard("postgres://a/app?Password=hunter"):                               "must spell password in lower case",
+		shard("postgres://a/app?SSLPassword=hunter"):                            "must not hold sslpassword",
+		shard("postgres://a/app?password=x&hunter"):                             "is not a valid URL",
+		shard("postgres://a/app?%20password=hunter"):                            "is not a valid URL",
+		shard("postgres://u:/hun?ter@a/app"):                                    "is not a valid URL",
+		shard("postgres://a/app?scram_client_key=&scram_client_key=hunter"):     "has scram_client_key",
+		shard("postgres://a/app?host=b&host=b,c"):                               "names several hosts",
+		shard("members: ['postgres:///app?host=a&host=b', 'postgres://b/app']"): "members[1].url: is the same database",
+
 		shard("postgres://a/app?gssencmode=require"):                                "shards[0].url: has gssencmode=require",
 		shard("members: ['postgres://a?hostaddr=10.0.0.1', 'postgres://10.0.0.1']"): "members[1].url: is the same database",
 
@@ -141,6 +150,13 @@ func TestASetUpDoesNotGuessTheRoutingThatAStoredFileLeftOut(t *testing.T) {
 		if _, err := LoadSpec(path); stated != (err == nil) || !stated && !strings.Contains(err.Error(), "routing: must say") {
 			t.Errorf("%q: got %v", routing, err)
 		}
+	}
+}
+
+func TestAURLsParametersMeanWhatTheyDoToLibpq(t *testing.T) {
+	node := parse(t, "tables: [trips]\nshards: ['postgres://u@a/app?password=old&password=a+b;c&sslcrl=/x+y&']")
+	if url := node.Spec.Shards[0].Members[0].URL; node.Password(url) != "a+b;c" || url != "postgres://u@a/app?sslcrl=%2Fx%2By" {
+		t.Errorf("got %s with the password %q", url, node.Password(url))
 	}
 }
 

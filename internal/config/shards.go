@@ -248,7 +248,7 @@ func splitURL(text string) (stripped string, password Secret, db database, err e
 	if err != nil || strings.Contains(text, "#") || strings.Contains(u.EscapedPath(), "@") {
 		return "", "", db, errSyntax
 	}
-	query, err := url.ParseQuery(u.RawQuery)
+	query, err := libpq.ParseQuery(u.RawQuery)
 	if err != nil || u.Path == "" && strings.Contains(u.RawQuery, "@") {
 		return "", "", db, errSyntax
 	}
@@ -259,7 +259,7 @@ func splitURL(text string) (stripped string, password Secret, db database, err e
 	if strings.Contains(u.Host+query.Get("host"), ",") {
 		return "", "", db, errors.New("names several hosts; list each as a member of its own")
 	}
-	if query.Has("sslpassword") {
+	if query.Holds("sslpassword") {
 		return "", "", db, errors.New("must not hold sslpassword, since URLs are shared; set PGSSLPASSWORD")
 	}
 
@@ -270,10 +270,13 @@ func splitURL(text string) (stripped string, password Secret, db database, err e
 		u.User = url.User(u.User.Username())
 		stripped = u.String()
 	}
-	if query.Has("password") {
-		query.Del("password")
-		u.RawQuery = strings.ReplaceAll(query.Encode(), "+", "%20") // libpq reads + as itself
+	if query["password"] != nil {
+		delete(query, "password")
+		u.RawQuery = query.String()
 		stripped = u.String()
+	}
+	if query.Holds("password") {
+		return "", "", db, errors.New("must spell password in lower case")
 	}
 	if strings.EqualFold(host, "localhost") {
 		host = "127.0.0.1"

@@ -45,9 +45,9 @@ var tlsVersions = map[string]uint16{
 }
 
 // Check reports a parameter that Parse would refuse. It reads no file, and quotes no value.
-func Check(parameters url.Values) error {
+func Check(parameters Query) error {
 	for name, fix := range unsupported {
-		if parameters.Get(name) != "" {
+		if parameters.Holds(name) {
 			return fmt.Errorf("has %s, which is not supported; %s", name, fix)
 		}
 	}
@@ -73,9 +73,9 @@ func Parse(text string) (*pgconn.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	parameters := url.Values{}
+	parameters := Query{}
 	for name, value := range cfg.RuntimeParams {
-		parameters.Set(name, value)
+		parameters[name] = []string{value}
 	}
 	if err := Check(parameters); err != nil {
 		return nil, fmt.Errorf("the URL %w", err)
@@ -103,10 +103,10 @@ func withParameter(text, name, value string) string {
 	if strings.Contains(text, "?") {
 		separator = "&"
 	}
-	return text + separator + name + "=" + url.QueryEscape(value)
+	return strings.TrimSuffix(text, "&") + separator + name + "=" + url.QueryEscape(value)
 }
 
-func restrictTLS(cfg *pgconn.Config, parameters url.Values) error {
+func restrictTLS(cfg *pgconn.Config, parameters Query) error {
 	revoked, err := readRevocations(parameters.Get("sslcrl"), parameters.Get("sslcrldir"))
 	if err != nil {
 		return err
