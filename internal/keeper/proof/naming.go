@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -195,7 +196,24 @@ func (l *Ledger) noteWritesApart(i int, next *origin.Sample) {
 	heard := func(j int) bool { return l.members[j].leads(next.History) && l.members[j].silentSince == 0 }
 	gained := next.Held > m.Held && !m.Backlog && l.count(heard) == 0
 	if next.Primary {
-		gained = next.Snapshot.Next != m.Snapshot.Next && next.CanAcknowledge()
+		gained = next.Snapshot.Next != m.Snapshot.Next && l.mayAcknowledge(*next)
 	}
 	m.writesApart = m.writesApart || sameRun && apart(&m.Sample, r.Record) && gained
+}
+
+// mayAcknowledge is CanAcknowledge, less a quorum's standbys that answer from a later timeline. Their connections may linger:
+//
+//  1. A is cut off. B is promoted, and C follows it.
+//  2. The cut heals. A still lists both until its senders time out, and ends transactions that nobody acknowledges.
+func (l *Ledger) mayAcknowledge(primary origin.Sample) bool {
+	if l.shard.Acks != config.AcksQuorum || primary.SyncPending {
+		return primary.CanAcknowledge()
+	}
+	primary.Standbys = slices.DeleteFunc(slices.Clone(primary.Standbys), func(standby origin.Standby) bool {
+		return l.count(func(j int) bool {
+			m := &l.members[j]
+			return l.shard.Members[j].Named(standby.Name) && m.silentSince == 0 && m.History.Descends(primary.History)
+		}) > 0
+	})
+	return primary.CanAcknowledge()
 }
