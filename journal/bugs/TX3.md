@@ -16,6 +16,9 @@ It was meant to end the wait to write too, as the code and the manual had assume
 
 So only another session can end it. Once a second, each keeper's probe looks for fills of its own role whose transaction is over 5 s old, and terminates them. That covers both cases, on every version.
 
+It first knew a fill by its role and `application_name` alone. A second reader (a model) found that PgBouncer 1.18 leaves that name on the session for a next client that sets none, so an application's
+long transaction was taken for a fill if the pooler gave both one role. The session's last statement must now also start with the comment that all of a fill's have.
+
 **What is left** is a tier with no node that still runs, and a pooler that does not pass on `application_name`.
 
 Not built: a cursor `WITH HOLD`, which would give up the lock before any row is sent but copy every row; and sending a pooled batch as one message, which would put keys into the SQL's text.

@@ -187,7 +187,7 @@ func (c *conn) prepare(sql string) error {
 	c.allow(silence)
 	c.statements++
 	name := "freshet_" + strconv.Itoa(c.statements)
-	if _, err := c.pg.Prepare(context.Background(), name, sql, nil); err != nil {
+	if _, err := c.pg.Prepare(context.Background(), name, signature+sql, nil); err != nil {
 		return err
 	}
 	c.prepared[sql] = name
@@ -199,7 +199,7 @@ func (c *conn) add(sql string, parameters [][]byte, parameterFormats, resultForm
 	frontend := c.pg.Frontend()
 	if c.pooled && sql != c.unnamed {
 		c.unnamed = sql
-		frontend.SendParse(&pgproto3.Parse{Query: sql})
+		frontend.SendParse(&pgproto3.Parse{Query: signature + sql})
 	}
 	frontend.SendBind(&pgproto3.Bind{PreparedStatement: c.prepared[sql], Parameters: parameters,
 		ParameterFormatCodes: parameterFormats, ResultFormatCodes: resultFormats})

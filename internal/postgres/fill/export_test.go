@@ -10,6 +10,9 @@ import (
 	"github.com/freshet/freshet/internal/postgres"
 )
 
+// Signature starts each statement of a batch.
+const Signature = signature
+
 // InOneTransaction fills leases as the lookups of one batch would, but lets the caller act between them. The connection has served absent before.
 func InOneTransaction(ctx context.Context, task postgres.Task, absent origin.Lease, use func(fill func(origin.Lease) origin.Fill)) error {
 	c, err := connectUsed(ctx, task, absent)
