@@ -196,7 +196,10 @@ func (k *Keeper) steerStream(now clock.Instant) {
 	if s.state == opening || k.log.checked != s.lastChecked || k.log.checked >= k.log.head {
 		s.lastChecked, s.checkedAt = k.log.checked, now
 	}
-	unsafe := k.ledger.Member(s.member).Started != s.run || !k.ledger.OnHistory(s.member)
+	// A source that has just been promoted joins the history once it is named. Until then none of its commits is validated.
+	source := k.ledger.Member(s.member)
+	promoted := source.Primary && source.History.Descends(k.ledger.History()) && !k.config.Spec.Members[s.member].Out
+	unsafe := source.Started != s.run || !k.ledger.OnHistory(s.member) && !promoted
 	if unsafe || now.Sub(s.goodAt) > grace || now.Sub(s.checkedAt) > unvalidatedLimit {
 		k.closeStream(now)
 		return

@@ -20,7 +20,7 @@ func (l *Ledger) noteCommits(m *Member, next *origin.Sample) {
 	if moved || !same || m.Started != next.Started {
 		m.committed = max(next.Held, next.After, origin.PrimaryUpper(next.Inserted))
 	}
-	if !m.Primary && next.Primary {
+	if next.Primary && !same {
 		m.promotedAt = l.now
 	}
 }
