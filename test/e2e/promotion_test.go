@@ -1,0 +1,119 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+)
+
+// sealed starts nodes in front of an asynchronous shard, and waits until the record can speak for its members.
+func (c *tier) sealed(nodes int) *shard {
+	c.Helper()
+	c.start(nodes)
+	c.awaitFresh()
+	c.awaitSealed()
+	return c.shards[0]
+}
+
+// promoteAndWrite promotes a member with no word to Freshet, and waits until reads show its first write.
+func (c *tier) promoteAndWrite(m *pgshard.Member, rev int) {
+	c.Helper()
+	pgtest.Exec(c.T, m, "SELECT pg_promote()")
+	c.writeOnceAdmitted(m.DSN, rev)
+	c.follows("trips:1", tripRow(1, rev))
+}
+
+// No scout could mend the gap, so the entry stays only if the stream does while its source awaits the record.
+func TestEntriesOutliveThePromotionOfTheStreamedReplica(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.shards[0]
+	s.refuseScouts()
+	toEtcd := new(relay.Valve)
+	c.plan(2)
+	c.etcd = "etcd: {endpoints: ['http://" + c.through(c.startEtcd(), toEtcd) + "']}\n"
+	c.launch()
+	c.awaitSealed()
+	c.warm("trips:2")
+	heir := s.streamed(s.Replicas())
+	const sendersSQL = "SELECT coalesce(array_agg(pid), '{}') FROM pg_stat_replication WHERE application_name LIKE 'freshet:%:stream'"
+	sender := pgtest.Value[[]int](t, heir, sendersSQL)[0]
+	s.Primary().Kill()
+	reopen := toEtcd.Shut()
+	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	c.awaitProbed(heir)
+	reopen()
+	c.writeOnceAdmitted(heir.DSN, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	if senders := pgtest.Value[[]int](t, heir, sendersSQL); !slices.Contains(senders, sender) {
+		t.Errorf("the stream from process %d was closed; there are now %v", sender, senders)
+	}
+	c.kept("trips:2")
+}
+
+func TestAPromotionThatWasPassedOverIsNotAdmittedWhenThePrimaryFallsSilent(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	heir, second, dark := c.shards[0].Members[1], c.shards[0].Members[2], new(relay.Valve)
+	c.shards[0].listed[1].url = pgshard.TierURLAt(c.through(heir.Addr, dark))
+	s := c.sealed(2)
+	s.Primary().Kill()
+	c.promoteAndWrite(heir, 1)
+	c.promoteInVain(second)
+
+	c.restartNodes()
+	c.follows("trips:1", tripRow(1, 1))
+	heal := dark.Shut()
+	c.refuses(c.client.GetStrict, "trips:1", 2*bound)
+	c.takesNoWrite(second.DSN)
+	heal()
+	c.follows("trips:1", tripRow(1, 1))
+}
+
+func TestAnUndoneFailoverStaysUndoneWhenItsServersReturn(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.sealed(2)
+	old, heir, follower := s.Members[0], s.Members[1], s.Members[2]
+	check(t, old.Stop(t.Context()))
+	c.promoteAndWrite(heir, 1)
+	s.redirect(follower, heir)
+	s.await(follower, "SELECT rev = 1 FROM trips WHERE id = 1")
+	heir.Kill()
+	follower.Kill()
+
+	check(t, old.Start(t.Context()))
+	c.command("promoted", "0", old.Name)
+	c.follows("trips:1", tripRow(1, 0))
+	check(t, follower.Start(t.Context()))
+	c.awaitProbed(follower)
+	s.setRev(1, 2)
+	c.follows("trips:1", tripRow(1, 2))
+}
+
+// The node has no record, and hears only half of the members.
+func TestALoneNodeThatStartsAfterAPairsFailoverAdmitsTheNewPrimary(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, layout{store: pgtest.Options{Replicas: 1, Async: true}})
+	s := c.sealed(1)
+	old, heir := s.Members[0], s.Members[1]
+	c.nodes[0].Kill()
+	old.Kill()
+	c.promoteInVain(heir)
+	c.run(c.nodes[0])
+	c.writeOnceAdmitted(heir.DSN, 1)
+	c.command("member", "out", "0", old.Name)
+	c.follows("trips:1", tripRow(1, 1))
+}
+
+func TestAFailoverOvertakesTheOperatorsWordForADeadMember(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.sealed(2)
+	s.Primary().Kill()
+	c.command("promoted", "0", s.Primary().Name)
+	c.promoteAndWrite(s.Members[1], 1)
+}
