@@ -43,6 +43,31 @@ CREATE OR REPLACE FUNCTION freshet.has_quorum() RETURNS boolean LANGUAGE sql STA
       regexp_replace(lower(current_setting('synchronous_standby_names')), '^\s*(?:any|first)?\s*[0-9]+\s*[(]', ''),
       '"((?:[^"]|"")*)"|([^\s,()"]+)', 'g') AS name);
 
+-- Whether this session has found that commits wait for its synchronous_standby_names. The setting does not show that:
+--  1. The list is empty, and a fast checkpoint begins.
+--  2. The list is set, and every session and sender has it at once.
+--  3. Commits go by a flag that only the checkpointer sets, which reads no settings until it has finished.
+CREATE OR REPLACE FUNCTION freshet.knows_commits_wait() RETURNS boolean LANGUAGE sql STABLE
+  RETURN pg_conf_load_time() <= pg_postmaster_start_time() OR (current_setting('freshet.commits_wait', true) = pg_conf_load_time()::text) IS TRUE;
+
+-- Looks for evidence that commits from now on wait, and keeps it for the session until the next reload. Nodes go by the same evidence.
+CREATE OR REPLACE FUNCTION freshet.learn_commits_wait() RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  waits boolean := false;
+BEGIN
+  IF freshet.knows_commits_wait() THEN
+    RETURN true;
+  ELSIF has_function_privilege('pg_control_checkpoint()', 'EXECUTE') THEN
+    SELECT checkpoint_time > pg_conf_load_time() AND checkpoint_time <= clock_timestamp() INTO waits FROM pg_control_checkpoint();
+  END IF;
+  IF waits OR freshet.commit_waits() THEN
+    PERFORM set_config('freshet.commits_wait', pg_conf_load_time()::text, false);
+  END IF;
+  RETURN freshet.knows_commits_wait();
+END
+$$;
+
 -- Waits until the synchronous standbys hold the log up to a position. A commit that returns does not show that: its wait
 -- may have been cancelled, turned off by SET LOCAL, or ended by a setting that its session has yet to load.
 CREATE OR REPLACE FUNCTION freshet.await_quorum(target pg_lsn) RETURNS boolean
@@ -50,6 +75,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   deadline timestamptz := clock_timestamp() + interval '10 s';
   needed   integer     := greatest(freshet.awaited(), 1);
+  looked   boolean     := false;
 BEGIN
   WHILE (SELECT count(*) FROM freshet.receivers() WHERE synchronous AND promotable AND flushed >= target) < needed LOOP
     IF NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN
@@ -57,6 +83,10 @@ BEGIN
         USING ERRCODE = 'object_not_in_prerequisite_state';
     ELSIF clock_timestamp() > deadline THEN
       RETURN false;
+    ELSIF NOT looked THEN
+      -- There is time for it now, and some commit is likely to be waiting. It spares the session's next tokens this wait.
+      PERFORM freshet.learn_commits_wait();
+      looked := true;
     END IF;
     PERFORM pg_sleep(0.001);
   END LOOP;
@@ -123,8 +153,8 @@ CREATE OR REPLACE FUNCTION freshet.in_service() RETURNS text[] LANGUAGE sql STAB
 
 -- Whether a release may count on its commit's wait for a quorum. A copy never may: if a member that is marked
 -- out answers and a failover follows, an undone release only stops reads, but an undone copy loses rows.
-CREATE OR REPLACE FUNCTION freshet.quorum_keeps_release() RETURNS boolean LANGUAGE sql STABLE
-  RETURN freshet.in_service() = '{}' AND freshet.has_quorum()
+CREATE OR REPLACE FUNCTION freshet.quorum_keeps_release() RETURNS boolean LANGUAGE sql
+  RETURN freshet.in_service() = '{}' AND freshet.has_quorum() AND freshet.learn_commits_wait()
     AND (SELECT count(*) FROM freshet.receivers() WHERE synchronous AND promotable) >= freshet.awaited();
 
 -- Waits until no promotion could lose what has been committed so far, durably or not. Returns whether one could
@@ -163,7 +193,7 @@ BEGIN
     lacking := (SELECT min(n) FROM unnest(named) n WHERE n NOT IN (SELECT name FROM freshet.standbys() WHERE flushed >= target));
     IF holding >= needed AND NOT blind AND lacking IS NULL THEN
       -- The commit needs no help if it waits for them all, and nothing else can answer for one.
-      RETURN needed > 0 AND (freshet.awaited() < needed OR mixed OR named <> '{}');
+      RETURN needed > 0 AND (freshet.awaited() < needed OR mixed OR named <> '{}' OR NOT freshet.learn_commits_wait());
     ELSIF clock_timestamp() <= deadline THEN
       PERFORM pg_sleep(0.005);
     ELSIF blind THEN

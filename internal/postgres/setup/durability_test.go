@@ -338,3 +338,28 @@ func TestATokenNamesTheRightThatTheSetUpsRoleHasLost(t *testing.T) {
 	shard.Exec("GRANT pg_read_all_stats TO owner")
 	shard.Exec("SELECT freshet.token()")
 }
+
+// A stopped checkpointer reads no settings, just like one that is busy with a fast checkpoint.
+func TestAMoveDoesNotCountOnAListOfStandbysThatCommitsDoNotWaitForYet(t *testing.T) {
+	t.Parallel()
+	shard := startMovable(t, pgtest.Options{Replicas: 1})
+	primary := shard.Primary()
+	setStandbyNames(t, primary, "")
+	shard.Exec("CHECKPOINT")
+	checkpointer := pgtest.Value[int](t, primary, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
+	shardtest.Must(t, syscall.Kill(checkpointer, syscall.SIGSTOP))
+	resume := func() { shardtest.Must(t, syscall.Kill(checkpointer, syscall.SIGCONT)) }
+	defer resume()
+	setStandbyNames(t, primary, shard.Members[1].Name)
+	shardtest.AwaitSQL(t, primary, "SELECT sync_state = 'sync' FROM pg_stat_replication")
+
+	expect(t, primary, "freshet.release('{1}') IS NULL", "true")
+	expect(t, primary, "freshet.release('{1}') IS NULL", "false")
+	const copyAndTake = asMover + "INSERT INTO trips (id) VALUES (1001); " + takeUnchecked
+	expectError(t, primary, copyAndTake, "commit the copy")
+	resume()
+	shardtest.Await(t, "a later checkpoint to show the list in force", func() bool {
+		shard.Exec("CHECKPOINT")
+		return primary.Exec(t.Context(), copyAndTake) == nil
+	})
+}

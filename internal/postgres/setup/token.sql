@@ -77,7 +77,8 @@ BEGIN
     flushed := freshet.flushed();
   END IF;
   IF quorum THEN
-    IF NOT freshet.await_quorum(target) THEN
+    -- The commit itself is past the position, and may not have waited.
+    IF NOT freshet.await_quorum(CASE WHEN freshet.knows_commits_wait() THEN target ELSE flushed END) THEN
       RAISE 'no token: this shard is declared with acks: quorum, but too few synchronous replicas hold its log, so a failover could undo the commit'
         USING ERRCODE = 'object_not_in_prerequisite_state';
     END IF;
