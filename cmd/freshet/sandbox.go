@@ -13,6 +13,7 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sandbox"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
+	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
 
 const (
@@ -40,7 +41,7 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 			opts.Dir = *dir
 			opts.Replicas = cmp.Or(opts.Replicas, sandbox.NoReplicas)
 			opts.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			if opts.PortBase == 0 {
+			if opts.PortBase == 0 && ports.Allowed == (ports.Range{}) {
 				opts.PortBase, opts.OrAnyPort = usualPortBase, true
 			}
 			box, err := sandbox.Up(cmd.Context(), opts)
@@ -56,6 +57,7 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 	flags.IntVar(&opts.Shards, "shards", 2, "number of shards")
 	flags.IntVar(&opts.Nodes, "nodes", 3, "number of cache nodes")
 	flags.IntVar(&opts.PortBase, "port-base", 0, "client port of the first node (default 7400, or any if that is taken)")
+	flags.Var(&ports.Allowed, "ports", "ports for all that --port-base does not place, such as 7600-7999 (default: from 12000 up)")
 	flags.IntVar(&opts.OriginLimit, "origin-limit", sandbox.DefaultOriginLimit, "keys a second that all nodes together may read from a shard")
 	flags.IntVar(&opts.CacheMB, "cache-mb", 0, "cache memory of all nodes together (default 256 for each)")
 	flags.IntVar(&opts.Replicas, "replicas", 2, "replicas in each shard")

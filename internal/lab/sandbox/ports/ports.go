@@ -7,6 +7,7 @@
 package ports
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,10 +17,32 @@ import (
 	"sync"
 )
 
-const (
-	lowest = 12000
-	tries  = 1000
-)
+const lowest = 12000
+
+// Range is the ports from First to Last. It is a flag's value.
+type Range struct{ First, Last int }
+
+// Allowed is where Free looks, unless it is zero. Set it before the first claim.
+var Allowed Range
+
+// Set reads a range such as 7600-7999.
+func (r *Range) Set(text string) error {
+	_, err := fmt.Sscanf(text, "%d-%d", &r.First, &r.Last)
+	if ordered := 0 < r.First && r.First <= r.Last && r.Last < 1<<16; err != nil || !ordered || r.String() != text {
+		return errors.New("give the first and the last port, such as 7600-7999")
+	}
+	return nil
+}
+
+func (r *Range) String() string {
+	if *r == (Range{}) {
+		return ""
+	}
+	return fmt.Sprintf("%d-%d", r.First, r.Last)
+}
+
+// Type names the value in a command's help.
+func (*Range) Type() string { return "range" }
 
 // highest is where the kernel's own range begins.
 var highest = sync.OnceValue(func() int {
@@ -38,12 +61,13 @@ type Claims struct {
 
 // Free claims any unused port and returns it as host:port.
 func (c *Claims) Free(host string) (string, error) {
-	for range tries {
-		if addr, err := c.Exact(host, lowest+rand.IntN(highest()-lowest)); err == nil {
+	r := cmp.Or(Allowed, Range{lowest, highest() - 1})
+	for _, offset := range rand.Perm(r.Last - r.First + 1) {
+		if addr, err := c.Exact(host, r.First+offset); err == nil {
 			return addr, nil
 		}
 	}
-	return "", errors.New("found no free port on " + host)
+	return "", fmt.Errorf("found no free port in %s on %s", &r, host)
 }
 
 // Exact claims the given port and returns it as host:port.
