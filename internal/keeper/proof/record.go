@@ -131,8 +131,12 @@ const DiscardedProblem = "it is a second primary, on a timeline that was given u
 // doubles reports whether a member leads the record's history beside the named one. Two servers that are
 // promoted at one position show the same history, and have different logs.
 func (l *Ledger) doubles(i int) bool {
-	named := l.NamedPrimary()
-	return named >= 0 && named != i && l.members[named].silentSince == 0 && l.members[i].leads(l.record.History)
+	r, named := &l.record, l.named()
+	if named < 0 || named == i || !l.members[i].leads(r.History) {
+		return false
+	}
+	// The named one may only be restarting. A record that is believed speaks for it until it names another.
+	return !r.Doubted && !r.Ordered || named == l.NamedPrimary() && l.members[named].silentSince == 0
 }
 
 // Unadmitted reports whether a member has been promoted beside the named one, and takes no writes. It may never be
