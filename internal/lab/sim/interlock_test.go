@@ -237,6 +237,19 @@ var interlocks = []history{
 		w.pass(50 * ms)
 		w.promote(heir, 7*second)
 	}}},
+	{breaks: stale, Scenario: Scenario{"a twin first answers while the primary restarts", watched, func(w *World) {
+		_, primary, heir, _ := w.firstShard()
+		w.pass(second)
+		w.restartAsStandby(primary, second)
+		w.pass(50 * ms)
+		w.promote(heir, 6*second)
+		w.pass(500 * ms)
+		lost := w.counts.Lost
+		w.restartAsStandby(heir, second)
+		if w.pass(second); w.counts.Lost > lost {
+			w.checker.Failf(check.ReadYourWrites, "a session was told of a loss, though the named primary has kept its log")
+		}
+	}}},
 	{rule: flaw.Confine, breaks: stale, Scenario: Scenario{"the application goes on writing to a bucket's old shard", busy(pgmodel.Async, pgmodel.Async), func(w *World) {
 		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
 		w.pass(3 * second)
