@@ -185,6 +185,7 @@ func TestTheLossOfEtcdsDataChangesNoView(t *testing.T) {
 			a, b := w.joinWith("a", r.addr, store), w.joinWith("b", r.addr, store)
 			must(t, a.MarkOut(t.Context(), 0, "s0m1", true))
 			w.settle(a, b)
+			eventually(t, "the list from before the mark is out of use", func() bool { return len(a.View().FormerLists) == 0 })
 			before := a.View()
 			if how == "restarted" {
 				w.startEtcd()
@@ -234,7 +235,10 @@ func TestSecondProcessWithOneNameIsRefused(t *testing.T) {
 			w := newWorld(t)
 			a := w.join("a")
 			var file fileRecord
-			a.state.read(func(r *records) { file = r.files[a.self] })
+			eventually(t, "the node has its file's record back", func() bool {
+				a.state.read(func(r *records) { file = r.files[a.self] })
+				return file.Home != ""
+			})
 			file.Home = "elsewhere " + a.config.Load().PeerAdvertise
 			must(t, a.write(t.Context(), nil, recordFile(a.self, file)...))
 			w.refusesNamesake(a, "", late)

@@ -28,6 +28,7 @@ peer: %s
 auth: {read: {env: PASSWORD}, fill: {env: FILL}, admin: {env: ADMIN}}
 tls: {cert: %q, key: %q, ca: %[4]q}
 acks: quorum
+interlock: off # as a sandbox with no nodes has it
 routing: {by: modulo, buckets: 100}
 tables: [{name: trips}]
 shards:
