@@ -47,7 +47,7 @@ func TestWhatWouldEndangerAFailoverIsShownAhead(t *testing.T) {
 	shard.Exec("BEGIN; INSERT INTO trips VALUES (1); PREPARE TRANSACTION 'a'")
 	expect(t, shard.Spec, "s0m0 has 1 prepared transaction")
 	shard.Exec("COMMIT PREPARED 'a'")
-	shardtest.Must(t, os.Remove(filepath.Join(shard.Primary().DataDir, "pg_stat_tmp", "freshet_admitted")))
+	shardtest.Must(t, os.Remove(filepath.Join(shard.Primary().DataDir, "pg_stat_tmp", pgtest.Value[string](t, shard.Primary(), "SELECT freshet.mark_name()"))))
 	expect(t, shard.Spec, "s0m0 has no mark of its admission on its disk")
 	shard.Exec(admit)
 	shard.Exec("REVOKE pg_use_reserved_connections FROM freshet")

@@ -128,7 +128,9 @@ BEGIN
     ELSIF clock_timestamp() < deadline THEN
       PERFORM pg_sleep(0.02);
     ELSE
-      RAISE 'this server was promoted or restored, and no Freshet node has admitted it, so it takes no write to a cached table'
+      -- Many drivers leave the hint out.
+      RAISE 'this server was promoted or restored, and no Freshet node has admitted it, so it takes no write to a cached table; '
+        'see freshet status, or on a side copy run SELECT freshet.admit()'
         USING ERRCODE = 'read_only_sql_transaction',
           HINT = 'If it is the shard''s new primary, freshet status says why no node has. SELECT freshet.admit() ends this at once, but is safe only '
             'on a side copy that no application of the cache writes to, or once the old primary has stopped for good. Otherwise the cache may serve stale rows.';
@@ -137,11 +139,14 @@ BEGIN
 END
 $$;
 
--- The test of a row trigger that has only this condition.
+-- The test of a row trigger that has only this condition. It runs with the writer's rights, which a dump may have
+-- left out. False leaves the row to freshet.interlock, which PostgreSQL calls whatever those are.
 CREATE OR REPLACE FUNCTION freshet.passes() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-  IF pg_sequence_last_value('freshet.admitted') <> freshet.admission() THEN
+  IF NOT has_schema_privilege('freshet', 'USAGE') THEN
+    RETURN false;
+  ELSIF NOT has_sequence_privilege('freshet.admitted'::regclass, 'SELECT') OR pg_sequence_last_value('freshet.admitted') <> freshet.admission() THEN
     PERFORM freshet.await_admission();
   END IF;
   RETURN true;

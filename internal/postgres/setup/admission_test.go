@@ -204,7 +204,7 @@ func TestAFormerPrimaryThatHasFollowedAnotherDoesNotAdmitItself(t *testing.T) {
 			a, b := shard.Members[0], shard.Members[1]
 			shardtest.Must(t, a.Stop(t.Context()))
 			shardtest.Must(t, shard.Promote(t.Context(), b))
-			mark := filepath.Join(a.DataDir, "pg_stat_tmp", "freshet_admitted")
+			mark := filepath.Join(a.DataDir, "pg_stat_tmp", pgtest.Value[string](t, b, "SELECT freshet.mark_name()"))
 			shardtest.Must(t, shard.Rejoin(t.Context(), a))
 			shard.Settle()
 			if _, err := os.Stat(mark); err != nil {
@@ -239,7 +239,7 @@ func TestACopyOfTheMarkAdmitsNobody(t *testing.T) {
 
 	// A snapshot of the disk, on a machine with the same name, would have a mark as good as this one. But it has followed.
 	pgtest.Exec(t, replica, `DO $$ BEGIN EXECUTE format('COPY (SELECT %L) TO %L',
-		concat_ws(' ', freshet.admission() - 1, extract(epoch FROM now())::bigint, freshet.whereabouts()), current_setting('data_directory') || '/pg_stat_tmp/freshet_admitted'); END $$`)
+		concat_ws(' ', freshet.admission() - 1, extract(epoch FROM now())::bigint, freshet.whereabouts()), current_setting('data_directory') || '/pg_stat_tmp/' || freshet.mark_name()); END $$`)
 	expect(t, replica, "freshet.disk_mark()", "1")
 	expectError(t, replica, write, held)
 }

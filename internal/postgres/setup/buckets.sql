@@ -83,16 +83,21 @@ BEGIN
 END
 $$;
 
--- The function behind all four triggers. A row trigger decides in its WHEN, which queues nothing, so only TRUNCATE comes here.
+-- The function behind all four triggers. A row trigger decides in its WHEN, which queues nothing, so only TRUNCATE
+-- comes here, and a writer who may not use this schema.
 CREATE OR REPLACE FUNCTION freshet.interlock() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM freshet.await_admission();
-  IF TG_ARGV[0] LIKE '%bucket%' AND NOT freshet.dormant() THEN
-    -- An application may clear away a move's copies along with its own rows.
-    PERFORM freshet.check_write(TG_TABLE_NAME, VARIADIC ARRAY(SELECT b FROM generate_series(0, length(freshet.owned_buckets()) - 1) b
-      WHERE freshet.is_mover() OR get_bit(freshet.owned_buckets(), b) = 1));
+  IF TG_ARGV[0] NOT LIKE '%bucket%' OR freshet.dormant() THEN
+    RETURN NULL;
+  ELSIF TG_LEVEL = 'ROW' THEN
+    RAISE 'this role may not use schema freshet, so the buckets of its writes to % cannot be tested; run GRANT USAGE ON SCHEMA freshet TO PUBLIC', TG_TABLE_NAME
+      USING ERRCODE = 'insufficient_privilege';
   END IF;
+  -- An application may clear away a move's copies along with its own rows.
+  PERFORM freshet.check_write(TG_TABLE_NAME, VARIADIC ARRAY(SELECT b FROM generate_series(0, length(freshet.owned_buckets()) - 1) b
+    WHERE freshet.is_mover() OR get_bit(freshet.owned_buckets(), b) = 1));
   RETURN NULL;
 END
 $$;

@@ -43,11 +43,11 @@ BEGIN
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE among IS NULL OR ARRAY[relation, pg_partition_root(relation)] && among LOOP
     untested := freshet.guard(k, false, at_once);
     CONTINUE WHEN untested = '{}' OR NOT freshet.has_triggers(k.relation, '%bucket%');
+    LOCK freshet.ownership IN ROW SHARE MODE; -- a move waits for this transaction, which may go on to write to a partition that nobody else sees
     filled := ARRAY(SELECT part FROM unnest(untested) part WHERE pg_relation_size(part) > 0);
     CONTINUE WHEN filled = '{}';
     IF freshet.wants_buckets(k) AND freshet.checks_rows() AND NOT freshet.keeps_snapshot()
         AND (k.relation <> ALL (untested) OR (SELECT sum(pg_relation_size(part)) FROM unnest(filled) part) <= most_read) THEN
-      LOCK freshet.ownership IN ROW SHARE MODE; -- a move waits for this transaction
       PERFORM freshet.refuse_strays(k, part, freshet.open_buckets()) FROM unnest(filled) part;
     ELSE
       PERFORM freshet.mark(prefix, false) FROM freshet.keys WHERE relation IN (SELECT freshet.tree(k.relation));
@@ -147,5 +147,7 @@ BEGIN
       PERFORM freshet.refuse_strays(k, k.relation, freshet.owned_buckets());
     END IF;
   END LOOP;
+  -- The script may stop after this transaction, so the triggers that are there must count buckets as the records now do.
+  PERFORM freshet.compile_test(g) FROM freshet.tables_to_guard() g WHERE freshet.wants_buckets(g) AND freshet.calls_test(g);
 END
 $$;

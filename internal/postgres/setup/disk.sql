@@ -7,6 +7,10 @@
 CREATE OR REPLACE FUNCTION freshet.has_file(path text) RETURNS boolean LANGUAGE sql
   RETURN (pg_stat_file(path, true)).size IS NOT NULL;
 
+-- A server may have several shards, each with an admission of its own.
+CREATE OR REPLACE FUNCTION freshet.mark_name() RETURNS text LANGUAGE sql STABLE
+  RETURN 'freshet_' || (SELECT oid FROM pg_database WHERE datname = current_database())::text;
+
 CREATE OR REPLACE FUNCTION freshet.whereabouts() RETURNS text LANGUAGE sql
   RETURN encode(sha256(convert_to(concat_ws(' ',
     pg_read_file('/proc/sys/kernel/hostname', 0, 256, true), current_setting('port'), current_setting('data_directory')), 'UTF8')), 'hex');
@@ -15,9 +19,9 @@ CREATE OR REPLACE FUNCTION freshet.mark_disk() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format('COPY (SELECT %L) TO %L', concat_ws(' ', freshet.admission(), extract(epoch FROM clock_timestamp())::bigint, freshet.whereabouts()),
-    current_setting('data_directory') || '/pg_stat_tmp/freshet_admitted');
+    current_setting('data_directory') || '/pg_stat_tmp/' || freshet.mark_name());
   -- Patroni empties this folder before it recovers from a crash. The empty file shows that it has not since.
-  EXECUTE format('COPY (SELECT WHERE false) TO %L', current_setting('data_directory') || '/pg_wal/archive_status/freshet.done');
+  EXECUTE format('COPY (SELECT WHERE false) TO %L', current_setting('data_directory') || '/pg_wal/archive_status/' || freshet.mark_name() || '.done');
 EXCEPTION WHEN OTHERS THEN
   RAISE LOG 'freshet: the admission has left no mark on the disk: %', SQLERRM;
 END
@@ -27,7 +31,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.disk_mark() RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  path CONSTANT text := 'pg_stat_tmp/freshet_admitted';
+  path CONSTANT text := 'pg_stat_tmp/' || freshet.mark_name();
   mark text[];
 BEGIN
   mark := string_to_array(rtrim(pg_read_file(path, 0, 256, true), E'\r\n'), ' ');
@@ -47,10 +51,11 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   history text   := upper(lpad(to_hex(timeline), 8, '0')) || '.history';
   status  text   := 'pg_wal/archive_status/';
-  fork    text[] := regexp_match(pg_read_file('pg_wal/' || history, true), '(\d+)\t(\S+)\t[^\n]*\s*$');
+  fork    text[] := regexp_match(pg_read_file('pg_wal/' || history, true), $re$(\d+)\t(\S+)\t[^\n]*\s*\Z$re$);
 BEGIN
   RETURN fork[1]::bigint = timeline - 1 AND (
-    freshet.has_file(status || 'freshet.done') AND NOT freshet.has_file(status || history || '.ready') AND NOT freshet.has_file(status || history || '.done')
+    freshet.has_file(status || freshet.mark_name() || '.done')
+      AND NOT freshet.has_file(status || history || '.ready') AND NOT freshet.has_file(status || history || '.done')
     OR freshet.has_file(format('pg_wal/%s%s.partial', upper(lpad(to_hex(timeline - 1), 8, '0')), substr(pg_walfile_name(fork[2]::pg_lsn), 9)))
     OR timeline = freshet.wal_timeline() AND (pg_stat_file('pg_wal/' || history)).modification >= date_trunc('second', pg_postmaster_start_time()));
 END

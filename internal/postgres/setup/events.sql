@@ -28,13 +28,27 @@ EXCEPTION
 END
 $$;
 
+-- The table that a command means by a name, under its session's search_path.
+CREATE OR REPLACE FUNCTION freshet.meant(written text, path text) RETURNS oid
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH searched(schema, n) AS (
+    SELECT pg_my_temp_schema()::regnamespace::text, 0 WHERE pg_my_temp_schema() <> 0
+    UNION ALL
+    SELECT CASE WHEN entry[1] IN ('"$user"', '$user') THEN quote_ident(coalesce(nullif(current_setting('role'), 'none'), session_user)) ELSE entry[1] END, n
+    FROM regexp_matches(path, '"(?:[^"]|"")+"|[^[:space:],"]+', 'g') WITH ORDINALITY AS listed(entry, n))
+  SELECT c.oid FROM parse_ident(written) AS name(parts) JOIN pg_class c ON relname = parts[cardinality(parts)]::name
+    LEFT JOIN searched ON to_regnamespace(schema) = relnamespace
+  WHERE CASE WHEN cardinality(parts) = 1 THEN n IS NOT NULL ELSE relnamespace = to_regnamespace(quote_ident(parts[1])) END
+  ORDER BY n LIMIT 1
+$$;
+
 -- PostgreSQL will not retype or drop a column that a trigger tests, nor make a trigger from a dump if it is there already. This drops
 -- the triggers that would be in a command's way. It has only the query's text to go by, so freshet.follow_ddl puts back what is missing.
-CREATE OR REPLACE FUNCTION freshet.lift_triggers() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+CREATE OR REPLACE FUNCTION freshet.lift(tag text, path text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
 DECLARE
   word    CONSTANT text := '("(?:[^"]|"")+"|[\w$]+)';
-  a_table CONSTANT text := '(?:(?:"(?:[^"]|"")+"|[\w$]+)\s*\.\s*)?' || word;
+  a_table CONSTANT text := '((?:(?:"(?:[^"]|"")+"|[\w$]+)\s*\.\s*)?(?:"(?:[^"]|"")+"|[\w$]+))';
   lifted  oid[] := '{}';
   t       record;
 BEGIN
@@ -47,11 +61,11 @@ BEGIN
       SELECT command[1], coalesce(change[1], change[2]), NULL
       FROM regexp_matches(current_query(), '\malter\s+table\s+(?:if\s+exists\s+)?(?:only\s+)?' || a_table || '([^;]*)', 'gi') command,
         regexp_matches(command[2], '\malter\s+(?:column\s+)?' || word || '\s*(?:set\s+data\s+)?\mtype\M|\mdrop\s+(?:column\s+)?(?:if\s+exists\s+)?' || word, 'gi') change
-      WHERE TG_TAG = 'ALTER TABLE'
+      WHERE tag = 'ALTER TABLE'
       UNION
       SELECT command[2], NULL, command[1] FROM regexp_matches(current_query(), '\mCREATE TRIGGER "?(freshet_\w+)"? [A-Z ]+ ON ' || a_table, 'g') command
-      WHERE TG_TAG = 'CREATE TRIGGER')
-    SELECT DISTINCT tgname, tgrelid::regclass FROM named JOIN pg_class c ON relname = (parse_ident(relation, false))[1]::name
+      WHERE tag = 'CREATE TRIGGER')
+    SELECT DISTINCT tgname, tgrelid::regclass FROM named JOIN pg_class c ON c.oid = freshet.meant(relation, path)
       JOIN pg_trigger g ON tgrelid = c.oid AND tgname = ANY (freshet.trigger_names()) AND tgparentid = 0
     WHERE pg_has_role(session_user, relowner, 'MEMBER') AND (tgname = trigger OR EXISTS (
       SELECT FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
@@ -63,6 +77,14 @@ BEGIN
   PERFORM set_config('freshet.made_way', lifted::text, true);
 EXCEPTION WHEN invalid_parameter_value THEN
   NULL; -- What looked like a name is none.
+END
+$$;
+
+-- It keeps the session's search_path in order to read it, so every name here must have its schema.
+CREATE OR REPLACE FUNCTION freshet.lift_triggers() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  PERFORM freshet.lift(TG_TAG, pg_catalog.current_setting('search_path'));
 END
 $$;
 

@@ -104,7 +104,9 @@ BEGIN
       USING ERRCODE = 'object_not_in_prerequisite_state';
   END IF;
   SELECT part INTO bare FROM freshet.keys k, freshet.tree(relation) part
-  WHERE k.prefix = ANY (freshet.confines()) AND freshet.bucket_sql(k, 'value') IS NOT NULL AND NOT (freshet.has_triggers(part, '%bucket%') AND freshet.tests_route(k));
+  WHERE k.prefix = ANY (freshet.confines()) AND freshet.bucket_sql(k, 'value') IS NOT NULL AND NOT (freshet.has_triggers(part, '%bucket%') AND freshet.tests_route(k))
+  UNION ALL
+  SELECT relation FROM freshet.tables_to_guard() k WHERE freshet.wants_buckets(k) AND NOT freshet.calls_test(k);
   IF FOUND THEN
     RAISE '% lacks Freshet''s triggers, so nothing would stop writes to the buckets; run the set-up again', bare
       USING ERRCODE = 'object_not_in_prerequisite_state';

@@ -117,7 +117,7 @@ BEGIN
 
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = tier) THEN
     EXECUTE format('CREATE ROLE %I LOGIN REPLICATION', tier);
-    RAISE WARNING 'created role % without a password; to give it one, run \password % in psql', tier, quote_ident(tier);
+    RAISE WARNING E'created role % without a password; to give it one, run \\password % in psql', tier, quote_ident(tier);
   END IF;
   -- Held writers may take every other connection, and a keeper needs one to admit them.
   IF NOT pg_has_role(tier, 'pg_use_reserved_connections', 'USAGE') AND pg_has_role('pg_use_reserved_connections', 'USAGE WITH ADMIN OPTION') THEN

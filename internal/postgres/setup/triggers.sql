@@ -25,13 +25,16 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.trigger_names() RETURNS name[] LANGUAGE sql IMMUTABLE
   RETURN '{freshet_delete, freshet_insert, freshet_truncate, freshet_update}'::name[];
 
--- Whether one table or partition has all the triggers, always enabled, with an argument that is like a pattern.
--- The argument lists the conditions that they test.
+-- A trigger's argument, which lists the conditions that it tests.
+CREATE OR REPLACE FUNCTION freshet.conditions(tgargs bytea) RETURNS text LANGUAGE sql IMMUTABLE
+  RETURN encode(rtrim(tgargs, decode('00', 'hex')), 'escape');
+
+-- Whether one table or partition has all the triggers, always enabled, with conditions that are like a pattern.
 CREATE OR REPLACE FUNCTION freshet.has_triggers(relation oid, pattern text) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (SELECT count(*) = 4 FROM pg_trigger WHERE tgrelid = relation AND tgname = ANY (freshet.trigger_names())
-    AND tgenabled = 'A' AND encode(rtrim(tgargs, '\x00'), 'escape') LIKE pattern);
+    AND tgenabled = 'A' AND freshet.conditions(tgargs) LIKE pattern);
 END
 $$;
 
@@ -104,20 +107,32 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   ORDER BY relation, prefix = ANY (freshet.confines()) DESC, prefix
 $$;
 
+CREATE OR REPLACE FUNCTION freshet.test_name(prefix text) RETURNS name LANGUAGE sql STABLE
+  RETURN 'passes_' || CASE WHEN octet_length(prefix) <= 50 THEN prefix ELSE left(encode(sha256(convert_to(prefix, 'UTF8')), 'hex'), 51) END;
+
+-- Whether a table's row triggers give its routing column to its own test.
+CREATE OR REPLACE FUNCTION freshet.calls_test(k freshet.keys) RETURNS boolean LANGUAGE sql STABLE
+  RETURN freshet.tests_route(k) AND EXISTS (SELECT FROM pg_trigger t
+    JOIN pg_depend ON classid = 'pg_trigger'::regclass AND objid = t.oid AND refclassid = 'pg_proc'::regclass JOIN pg_proc p ON p.oid = refobjid
+    WHERE tgrelid = k.relation AND tgname = 'freshet_insert' AND proname = freshet.test_name(k.prefix));
+
 -- Makes the function that tests both conditions for a table's row, given its routing column before and after a write. Returns its name.
--- The planner turns the admission and the buckets into constants.
+-- The planner turns the admission and the buckets into constants. It looks at the writer's rights as freshet.passes does.
 CREATE OR REPLACE FUNCTION freshet.compile_test(k freshet.keys) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  test name := 'passes_' || CASE WHEN octet_length(k.prefix) <= 50 THEN k.prefix ELSE left(encode(sha256(convert_to(k.prefix, 'UTF8')), 'hex'), 51) END;
+  test name := freshet.test_name(k.prefix);
   body text := format($body$
 BEGIN
-  IF %s get_bit(freshet.open_buckets(), %s) = 1 AND %s = %s AND NOT freshet.is_mover() THEN
+  IF NOT has_schema_privilege('freshet', 'USAGE') THEN
+    RETURN false;
+  ELSIF %s get_bit(freshet.open_buckets(), %s) = 1 AND %s = %s AND NOT freshet.is_mover() THEN
     RETURN true;
   END IF;
   RETURN freshet.check_write(%L, %2$s, %6$s);
 END
-$body$, CASE WHEN freshet.holds_writes() THEN 'pg_sequence_last_value(''freshet.admitted'') = freshet.admission() AND' END,
+$body$, CASE WHEN freshet.holds_writes()
+      THEN $sql$has_sequence_privilege('freshet.admitted'::regclass, 'SELECT') AND pg_sequence_last_value('freshet.admitted') = freshet.admission() AND$sql$ END,
     freshet.bucket_sql(k, '$1'), freshet.typed_sql(k, '$1'), freshet.typed_sql(k, '$2'), k.prefix, freshet.bucket_sql(k, '$2'));
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE proname = test AND pronamespace = 'freshet'::regnamespace AND prosrc = body) THEN
@@ -161,6 +176,33 @@ BEGIN
 END
 $$;
 
+CREATE OR REPLACE FUNCTION freshet.unguard(relations oid[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  t record;
+BEGIN
+  FOR t IN SELECT tgname, tgrelid::regclass FROM pg_trigger WHERE tgrelid = ANY (relations) AND tgfoid = 'freshet.interlock'::regproc AND tgparentid = 0 LOOP
+    EXECUTE format('DROP TRIGGER %I ON %s', t.tgname, t.tgrelid);
+  END LOOP;
+END
+$$;
+
+-- The first step of a removal. DROP SCHEMA would lock all the tables and freshet.admitted at once, and so deadlock with their writers.
+CREATE OR REPLACE PROCEDURE freshet.drop_triggers()
+LANGUAGE plpgsql AS $$
+DECLARE
+  root oid;
+BEGIN
+  FOR root IN SELECT DISTINCT coalesce(pg_partition_root(tgrelid)::oid, tgrelid) FROM pg_trigger WHERE tgfoid = 'freshet.interlock'::regproc LOOP
+    SET LOCAL freshet.mending = on;
+    SET LOCAL synchronous_commit = local; -- as in freshet.install
+    PERFORM freshet.lock_briefly(ARRAY(SELECT freshet.tree(root)), 'ACCESS EXCLUSIVE');
+    PERFORM freshet.unguard(ARRAY(SELECT freshet.tree(root)));
+    COMMIT;
+  END LOOP;
+END
+$$;
+
 -- Takes the triggers off tables that are no longer to have them. Those that are briefly locked must be committed at once.
 CREATE OR REPLACE FUNCTION freshet.drop_surplus_triggers(briefly boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -169,14 +211,11 @@ DECLARE
     SELECT tgrelid FROM pg_trigger WHERE tgfoid = 'freshet.interlock'::regproc
     EXCEPT SELECT freshet.tree(relation) FROM freshet.tables_to_guard() k WHERE freshet.holds_writes() OR k.names IS NULL OR freshet.wants_buckets(k)
     EXCEPT SELECT 'freshet.ownership'::regclass WHERE freshet.holds_writes() ORDER BY 1);
-  t record;
 BEGIN
   IF briefly AND surplus <> '{}' THEN
     PERFORM freshet.lock_briefly(surplus, 'ACCESS EXCLUSIVE');
   END IF;
-  FOR t IN SELECT tgname, tgrelid::regclass FROM pg_trigger WHERE tgrelid = ANY (surplus) AND tgfoid = 'freshet.interlock'::regproc AND tgparentid = 0 LOOP
-    EXECUTE format('DROP TRIGGER %I ON %s', t.tgname, t.tgrelid);
-  END LOOP;
+  PERFORM freshet.unguard(surplus);
 END
 $$;
 
@@ -191,7 +230,7 @@ DECLARE
   buckets    boolean := freshet.wants_buckets(k) IS TRUE;
   conditions text    := concat_ws(', ', CASE WHEN freshet.holds_writes() THEN 'timeline' END, CASE WHEN buckets THEN 'bucket' END);
   parts      oid[]   := ARRAY(SELECT freshet.tree(k.relation));
-  present    text[]  := ARRAY(SELECT encode(rtrim(tgargs, '\x00'), 'escape') FROM pg_trigger
+  present    text[]  := ARRAY(SELECT freshet.conditions(tgargs) FROM pg_trigger
     WHERE tgrelid = k.relation AND tgname = ANY (freshet.trigger_names()) AND tgname <> 'freshet_truncate');
   test       text    := CASE WHEN buckets THEN freshet.compile_test(k) END;
   anew       boolean;
@@ -206,9 +245,7 @@ BEGIN
   IF conditions = '' THEN
     RETURN parts;
   END IF;
-  anew := present <> ARRAY[conditions, conditions, conditions] OR buckets AND NOT (freshet.tests_route(k) AND EXISTS (
-    SELECT FROM pg_trigger g JOIN pg_depend ON classid = g.tableoid AND objid = g.oid
-    WHERE tgrelid = k.relation AND tgname = 'freshet_insert' AND refclassid = 'pg_proc'::regclass AND refobjid = to_regproc(test)));
+  anew := present <> ARRAY[conditions, conditions, conditions] OR buckets AND NOT freshet.calls_test(k);
   lacking := ARRAY(SELECT part FROM unnest(parts) part WHERE anew OR NOT freshet.has_triggers(part, conditions));
   untested := ARRAY(SELECT part FROM unnest(lacking) part WHERE anew OR 4 > (SELECT count(*) FROM pg_trigger
     WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND (tgenabled = 'A' OR at_once AND age(xmin) <= 0)));
@@ -227,7 +264,7 @@ BEGIN
     anew := true;
   END IF;
   FOR t IN SELECT DISTINCT part::regclass FROM unnest(lacking) part WHERE anew OR NOT EXISTS (SELECT FROM pg_trigger
-      WHERE tgrelid = part AND tgname = 'freshet_truncate' AND encode(rtrim(tgargs, '\x00'), 'escape') = conditions) LOOP
+      WHERE tgrelid = part AND tgname = 'freshet_truncate' AND freshet.conditions(tgargs) = conditions) LOOP
     EXECUTE format('CREATE OR REPLACE TRIGGER freshet_truncate BEFORE TRUNCATE ON %s EXECUTE FUNCTION freshet.interlock(%L)', t.part, conditions);
   END LOOP;
   FOR t IN SELECT tgrelid::regclass, string_agg('ENABLE ALWAYS TRIGGER ' || tgname, ', ') AS commands FROM pg_trigger
