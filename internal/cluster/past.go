@@ -18,8 +18,6 @@ func pastKey(shard keyspace.Shard) string { return fmt.Sprint(pastDir, shard) }
 // storedPast is the value of a shard's key in pastDir.
 type storedPast struct {
 	Lineage protocol.Lineage
-	// HadReplicas outlasts a Census that had several members.
-	HadReplicas bool `json:",omitempty"`
 	// Census and Rivals were written by releases without the interlock.
 	Census oldCensus  `json:",omitzero"`
 	Rivals []oldRival `json:",omitempty"`
@@ -27,7 +25,6 @@ type storedPast struct {
 
 // oldCensus says which standbys a shard had that were no members.
 type oldCensus struct {
-	Members   []uint64
 	Strangers []oldStranger
 	// Unlisted counts the Strangers. The oldest records have only this.
 	Unlisted int
@@ -37,8 +34,6 @@ type oldStranger struct{ Gone bool }
 
 // oldRival is a member that was seen as a second primary. It has a Server only if it was marked out.
 type oldRival struct{ Name, Server string }
-
-func (p storedPast) hadReplicas() bool { return p.HadReplicas || len(p.Census.Members) > 1 }
 
 // claims returns the rivals of a shard's first record, so that an upgrade ends no refusal.
 // Those that are no servers of the shard stay until the operator names the primary.
@@ -89,7 +84,7 @@ func (c *Cluster) RecordPast(ctx context.Context, shard keyspace.Shard, past pro
 	})
 	next := stored
 	if named { // The record has taken over its claims.
-		next = storedPast{Lineage: stored.Lineage, HadReplicas: stored.hadReplicas()}
+		next = storedPast{Lineage: stored.Lineage}
 	}
 	if past.Lineage.Booted != 0 { // The primary has answered.
 		next.Lineage = past.Lineage

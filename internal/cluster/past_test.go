@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
@@ -39,17 +38,5 @@ func TestAnUpgradeEndsNoRefusal(t *testing.T) {
 				t.Errorf("after the operator's word, the record is %+v", got)
 			}
 		})
-	}
-}
-
-func TestAnOldCensusStillShowsThatAShardHadReplicas(t *testing.T) {
-	w, a := upgraded(t, file("x", 1), `{"Census":{"Members":[1,2]}}`)
-	name(t, a, 0, 0)
-	must(t, a.RecordPast(t.Context(), 0, protocol.Past{}))
-	var stored storedPast
-	a.state.read(func(r *records) { stored = r.pasts[pastKey(0)] })
-	b := w.joinWith("b", w.addr(), file("x", 1))
-	if got := []Replicas{a.View().Replicas[0], b.View().Replicas[0]}; slices.Contains(got, NoReplicas) || len(stored.Census.Members) > 0 {
-		t.Errorf("the nodes have %v, and etcd %+v", got, stored)
 	}
 }

@@ -115,9 +115,7 @@ type specRecord struct {
 	Earlier []string `json:"earlier,omitempty"`
 	// Retired has the tables that those had, and this one lacks.
 	Retired []tableID `json:"retired,omitempty"`
-	// Shrunk has the shards that have one member, and had more in one of those.
-	Shrunk []keyspace.Shard `json:"shrunk,omitempty"`
-	Stamp  stamp            `json:"stamp,omitempty"`
+	Stamp   stamp     `json:"stamp,omitempty"`
 	// Added has the stamp of the description that added each shard, but for the first ones.
 	Added map[keyspace.Shard]stamp `json:"added,omitempty"`
 	// Deployed says that new nodes came with this description, so that those which replace them will not lack any of it by accident.
@@ -195,7 +193,6 @@ type records struct {
 	digest   string
 	earlier  []string
 	retired  []tableID
-	shrunk   []keyspace.Shard
 	added    map[keyspace.Shard]stamp
 	stamp    stamp
 	deployed bool
@@ -307,7 +304,7 @@ func (r *records) applySpec(text []byte) error {
 	if err := spec.Routing.Check(); err != nil {
 		return err
 	}
-	r.spec, r.digest, r.earlier, r.shrunk = &spec.Spec, digest(spec.Spec), spec.Earlier, spec.Shrunk
+	r.spec, r.digest, r.earlier = &spec.Spec, digest(spec.Spec), spec.Earlier
 	r.stamp, r.deployed, r.edited, r.retired, r.added = spec.Stamp, spec.Deployed, spec.Edited, spec.Retired, spec.Added
 	return nil
 }

@@ -214,7 +214,7 @@ func (c *Cluster) publish(ctx context.Context, next specRecord, replaces stamp, 
 		if !next.Deployed {
 			next.Edited = r.editedWith(next.Spec)
 		}
-		next.Shrunk, next.Added = r.shrunkBy(next.Spec), r.addedBy(next)
+		next.Added = r.addedBy(next)
 		next.Retired = remember(tablesBeyond(next.Spec, r.retired), tablesBeyond(next.Spec, tableIDs(*r.spec)), retiredTables)
 		return spec, append(slices.Clone(others), put(specKey, next)), nil
 	}

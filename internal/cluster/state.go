@@ -39,8 +39,6 @@ type View struct {
 	Decisions protocol.Count
 	// Cautions lists the shards that need one.
 	Cautions map[keyspace.Shard]Caution
-	// Replicas leaves out the shards that have NoReplicas.
-	Replicas map[keyspace.Shard]Replicas
 	// Records has one for each shard. A change of nothing else is told by RecordsChanged, and not by Changed.
 	Records []protocol.Record
 	// FormerLists is as in Standing, for the shards that have any.
@@ -158,7 +156,7 @@ func (s *state) derive(changes []change) {
 	}
 	view.Decisions, view.Dispute = protocol.Count(r.edition.Decisions), r.dispute()
 	if r.spec != nil {
-		view.Replicas, view.FormerLists = r.replicas(), r.formerLists()
+		view.FormerLists = r.formerLists()
 	}
 	s.changes.Store(r.edition.Changes)
 	if nodes := r.members(); !slices.Equal(nodes, old.Map.Nodes) {

@@ -63,8 +63,6 @@ type Config struct {
 	Trial bool
 	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.
 	Superseded bool
-	// HadReplicas says that the shard is known to have had more than one member, and ReplicasInUse that some node may not know of their removal yet.
-	HadReplicas, ReplicasInUse bool
 	// Record is the shard's, from the same view of etcd as Spec.
 	Record protocol.Record
 	// FormerLists has the servers in service under each earlier Spec that some node may still be using.

@@ -58,8 +58,8 @@ func (k *Keeper) problem(now clock.Instant) string {
 	const starting = "the stream is starting; an open write transaction delays that"
 	switch {
 	case k.probes.leftovers.open && now.Sub(k.probes.writerSince) > longWriter:
-		return fmt.Sprintf("a replica that is no longer listed may have shown the commit of a transaction that is open on the primary; "+
-			"until write transaction %d has ended, the tables that it has changed cannot be read", k.probes.writer)
+		return fmt.Sprintf("a transaction that is open on the primary may have stalled in its commit, which a former replica may have shown; "+
+			"until write transaction %d has ended or is seen to be doing something else, the tables that it has changed cannot be read", k.probes.writer)
 	case k.stream.state == open:
 		return "the stream is behind"
 	case k.stream.state == opening && k.probes.writer != 0 && now.Sub(max(k.stream.since, k.probes.writerSince)) > longWriter:

@@ -1,6 +1,8 @@
 package keeper
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -35,12 +37,11 @@ func (k *Keeper) asksForShown(now clock.Instant, member int) bool {
 	return k.ledger.IsPrimary(member) && (streamless || k.replicasFailFills(now))
 }
 
-// replicaLinger is how long another keeper may go on reading a removed replica, once every node has known of the removal for
-// some seconds. Keepers take turns to start anew.
+// replicaLinger is how long another keeper is taken to go on reading a removed replica, once etcd has that none does.
 const replicaLinger = 6 * time.Second
 
-// leftovers follows the writers that were open on a lone primary when the last keeper stopped reading from its
-// replicas, as far as this one can tell. Those may have shown their commits.
+// leftovers follows the writers that were open on a lone primary when this keeper began, or when the last one stopped reading
+// from its replicas. A replica that this keeper never knew may have shown their commits.
 type leftovers struct {
 	// growing says that a replica may still be read, as it may until lingers. The primary then counts as one that has replicas.
 	growing bool
@@ -49,24 +50,26 @@ type leftovers struct {
 	run    origin.ServerTime
 	held   wal.LSN
 	unused origin.XID
-	open   bool
+	// open says that one of them may have a commit up to held that does not show.
+	open bool
 }
 
-// observe takes the lone member's next sample. A node may have started too late to know of a removed replica,
-// so it also counts that commits wait for a standby which is missing.
+// observe takes the lone member's next sample.
 func (l *leftovers) observe(sent clock.Instant, s *origin.Sample, config *Config) {
 	if !s.Primary {
 		return
 	}
-	if config.ReplicasInUse || l.run == 0 && config.HadReplicas && config.Nodes > 1 {
+	if slices.ContainsFunc(config.FormerLists, func(servers []string) bool { return len(servers) > 1 }) {
 		l.growing, l.lingers = true, sent.Add(replicaLinger)
 	}
 	if l.run == 0 || l.growing {
-		l.run, l.held, l.unused, l.open = s.Started, s.Held, s.UnusedXID, l.growing || config.HadReplicas || !s.CanAcknowledge()
+		l.run, l.held, l.unused, l.open = s.Started, s.Held, s.UnusedXID, true
 		l.growing = sent < l.lingers
 	}
 	// A server that has restarted shows all the commits that it has.
-	l.open = l.open && s.Started == l.run && s.OldestWriter != 0 && s.OldestWriter.Before(l.unused)
+	running := s.Started == l.run && s.OldestWriter != 0 && s.OldestWriter.Before(l.unused)
+	allShown := len(s.Shown) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(s.Shown)), l.hide)
+	l.open = l.open && running && !allShown
 }
 
 // hide reports whether a table that shows up to a position may lack a commit of theirs.

@@ -20,11 +20,11 @@ func TestALonePrimaryIsNotReadBehindARemovedReplicaThatAnotherKeeperStillReads(t
 		t.Run(name, func(t *testing.T) {
 			d := &distant{script: newScript(config.AcksPrimary, "a")}
 			cfg, primary := d.config, &d.samples[0]
-			cfg.Nodes, cfg.HadReplicas, cfg.ReplicasInUse = 2, true, inUse > 0
+			cfg.Nodes, cfg.FormerLists = 2, [][]string{{"a", "b"}}
 			d.Keeper = New(d.now, cfg, 1, scoutless{d})
 			primary.Locked, primary.Catalog = origin.Locks{true, true}, tripsIn(1)
 			d.pass(2*time.Second + inUse)
-			cfg.ReplicasInUse = false
+			cfg.FormerLists = nil
 			d.Reconfigure(d.now, cfg)
 
 			if d.want("trips:0"); len(d.lives) != 1 || d.leases.grants[d.last.ID].ownHorizonAt >= d.now {

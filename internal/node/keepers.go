@@ -30,8 +30,6 @@ type keepers struct {
 	standIns  map[keyspace.Shard]standIn
 	memory    keeper.Memory
 	pending   changes.Memory
-	// hadReplicas is as in keeper.Config, by shard.
-	hadReplicas []bool
 }
 
 func (ks *keepers) all() map[keyspace.Shard]*runner {
@@ -45,7 +43,6 @@ func (ks *keepers) get(shard keyspace.Shard) *runner { return ks.all()[shard] }
 
 func (ks *keepers) configure(n *node, view *cluster.View) {
 	ks.farewells.follow(n, cmp.Or(ks.view, n.cluster.FirstView()), view)
-	ks.noteReplicas(cmp.Or(ks.view, n.cluster.FirstView()), view)
 	ks.view, ks.outdated = view, n.editions.refusal() != ""
 	now, before, after := clock.Now(), ks.all(), map[keyspace.Shard]*runner{}
 	for i, spec := range view.Spec.Shards {
@@ -55,8 +52,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			continue
 		}
 		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Memory: &ks.memory}
-		cfg.Superseded, cfg.HadReplicas = ks.outdated, ks.hadReplicas[i]
-		cfg.ReplicasInUse = view.Replicas[shard] == cluster.ReplicasInUse
+		cfg.Superseded = ks.outdated
 		cfg.Record, cfg.FormerLists = view.Records[shard], view.FormerLists[shard]
 		beCautious(&cfg, view)
 		r := before[shard]
@@ -89,17 +85,6 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		}
 	}
 	n.cluster.Linger(slices.ContainsFunc(slices.Collect(maps.Values(after)), func(r *runner) bool { return r.staleAt != 0 }))
-}
-
-// noteReplicas remembers which shards have had replicas, in the node's time or by etcd's record of before.
-func (ks *keepers) noteReplicas(before, view *cluster.View) {
-	had := make([]bool, len(view.Spec.Shards))
-	copy(had, ks.hadReplicas)
-	for i := range had {
-		had[i] = had[i] || view.Replicas[keyspace.Shard(i)] != cluster.NoReplicas ||
-			i < len(before.Spec.Shards) && len(before.Spec.Shards[i].Members) > 1
-	}
-	ks.hadReplicas = had
 }
 
 // beCautious keeps a keeper from spending beside one that has other members.

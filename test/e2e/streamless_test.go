@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -46,8 +45,7 @@ func TestAPrimaryWithoutReplicasOrAStreamServesBesideAnOpenTransaction(t *testin
 	s.setRev(1, 4)
 	c.follows("trips:1", tripRow(1, 4))
 
-	_, err := c.client.Get(t.Context(), "riders:1")
-	knownbug.Expect(t, "TW1", err)
+	c.reads(session.Get, "riders:1", `{"id":1}`)
 	check(t, job.Exec(t.Context(), "COMMIT").Close())
 	c.follows("riders:2", `{"id":2}`)
 }
@@ -101,7 +99,7 @@ func TestAPrimaryIsNotReadBehindWhatARemovedReplicaHasShown(t *testing.T) {
 	c.reads(session.Get, "trips:1", tripRow(1, 1))
 }
 
-func TestNodesThatStartAfterTheLastReplicaWasRemovedLearnOfItFromEtcd(t *testing.T) {
+func TestNodesWithEtcdThatStartAfterTheLastReplicaWasRemovedNameTheStalledCommit(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, loneNodeAndPair)
 	c.etcd = fmt.Sprintf("etcd: {endpoints: ['http://%s']}\n", c.startEtcd())
@@ -126,22 +124,28 @@ func TestANodeThatStartsAfterTheLastReplicaWasRemovedKeepsToWhatItHadShown(t *te
 	t.Parallel()
 	c := deploy(t, loneNodeAndPair)
 	s := c.shards[0]
-	session, _ := c.stallCommit(s)
+	session, backend := c.stallCommit(s)
 	c.retireReplica(s)
 	c.relist(s.listed[:1]...)
 	c.restartNodes()
 	c.reads(session.Get, "riders:1", `{"id":1}`)
-	_, err := session.Get(t.Context(), "trips:1")
-	knownbug.Expect(t, "UE2", complain(err != nil, "it serves the row from before the commit"))
+	c.refuses(session.Get, "trips:1", bound)
+	signalAll(backend, syscall.SIGCONT)
+	c.reads(session.Get, "trips:1", tripRow(1, 1))
 }
 
 func TestAPrimaryThatNeverHadAReplicaServesWhatAnOpenTransactionHasChanged(t *testing.T) {
-	t.Parallel()
-	c := deploy(t, solo)
-	job := pgtest.Connect(t, c.shards[0].Primary().DSN).PgConn()
-	check(t, job.Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 1 WHERE id = 1").Close())
-	c.restartNodes()
-	c.follows("trips:1", tripRow(1, 0))
+	for name, rest := range map[string]string{"idle": "", "after ANALYZE": "ANALYZE trips", "in a statement": "SELECT pg_sleep(600)"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := deploy(t, solo)
+			job := pgtest.Connect(t, c.shards[0].Primary().DSN).PgConn()
+			check(t, job.Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 1 WHERE id = 1").Close())
+			job.Exec(t.Context(), rest)
+			c.restartNodes()
+			c.follows("trips:1", tripRow(1, 0))
+		})
+	}
 }
 
 func TestAPrimaryWithoutReplicasOrAStreamServesBesideALockOnAnotherTable(t *testing.T) {
@@ -152,8 +156,7 @@ func TestAPrimaryWithoutReplicasOrAStreamServesBesideALockOnAnotherTable(t *test
 	job := pgtest.Connect(t, s.Primary().DSN).PgConn()
 	check(t, job.Exec(t.Context(), "BEGIN; TRUNCATE riders").Close())
 	c.retireReplica(s)
-	_, err := c.client.Get(t.Context(), "trips:1")
-	knownbug.Expect(t, "UE3", err)
+	c.follows("trips:1", tripRow(1, 0))
 	check(t, job.Exec(t.Context(), "COMMIT").Close())
 	c.follows("trips:1", tripRow(1, 0))
 }
@@ -175,8 +178,7 @@ func TestAPrimaryServesBesideATransactionThatBeganAfterItsLastReplicaWasRemoved(
 	check(t, job.Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 1 WHERE id = 1").Close())
 	c.restartNodes()
 	c.follows("riders:1", `{"id":1}`)
-	_, err := c.client.Get(t.Context(), "trips:1")
-	knownbug.Expect(t, "UN5", err)
+	c.follows("trips:1", tripRow(1, 0))
 	check(t, job.Exec(t.Context(), "COMMIT").Close())
 	c.follows("trips:1", tripRow(1, 1))
 }

@@ -155,9 +155,6 @@ func (p *process) keep(shard *pgmodel.Shard, view *placement.Map) *runner {
 	r, e := p.runner(shard.Number), p.believed[shard.Number]
 	cfg := keeper.Config{Shard: shard.Number, Spec: p.world.spec.Shards[shard.Number], Nodes: len(view.Nodes)}
 	cfg.Rank, cfg.Record, cfg.FormerLists = slices.Index(view.Keepers(shard.Number), p.node.id), e.record, e.formerLists()
-	if len(cfg.Spec.Members) == 1 && len(shard.Members) > 1 && !p.world.setup.Endpoint {
-		cfg.HadReplicas, cfg.ReplicasInUse = true, len(e.former) > 0
-	}
 	switch {
 	case r == nil && cfg.Rank < 0:
 	case r == nil:

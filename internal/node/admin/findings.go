@@ -22,7 +22,8 @@ const certificateWarning = 14 * 24 * time.Hour
 const (
 	askKeepers = "Run freshet status, which has the remedy from the shard's keepers."
 	askDoctor  = "Run freshet doctor, which names the fix."
-	endWriter  = "Let that transaction end, or end it. On the primary, pg_stat_activity shows its number as backend_xid, or pg_prepared_xacts as transaction."
+	endWriter  = "Let that transaction end, or end it. On the primary, pg_stat_activity shows its number as backend_xid, or pg_prepared_xacts as transaction. " +
+		"If it is idle, grant pg_read_all_stats to the role that ran the set-up, and run the present set-up."
 )
 
 // Finding is something that needs an operator's attention.

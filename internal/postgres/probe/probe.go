@@ -135,7 +135,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	stop := context.AfterFunc(ctx, func() { socket.Abort(conn) })
 	question.DDL = question.DDL || question.Shown && p.session.showing.due()
 	if sample, err = p.sample(ctx, question); err == nil && question.Shown {
-		err = p.session.showing.look(ctx, p.session, &sample)
+		err = p.session.showing.look(ctx, p.session, question, &sample)
 	}
 	if intact := stop(); !intact && err == nil {
 		err = ctx.Err()

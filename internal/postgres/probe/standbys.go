@@ -30,7 +30,7 @@ const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
     WHERE starts_with(setting, 'synchronous_commit=') AND setrole = 0
       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     ORDER BY setdatabase DESC LIMIT 1), ''),
-  ` + callableSQL + `'replay_rests'), ` + callableSQL + `'commit_waits')`
+  ` + callableSQL + `'replay_rests'), ` + callableSQL + `'commit_waits'), ` + callableSQL + `'not_committing')`
 
 // callableSQL, with a name and a parenthesis after it, is whether the role can call a function that an earlier set-up did not make.
 const callableSQL = `EXISTS (SELECT FROM pg_proc WHERE pronargs = 0 AND pronamespace = to_regnamespace('freshet')
@@ -50,14 +50,14 @@ type standbys struct {
 	override string
 	// confirms says that confirmationsSQL works, and showsRest that restSQL does.
 	confirms, showsRest bool
-	// seesCommits says that freshet.commit_waits can be called.
-	seesCommits bool
+	// seesCommits says that freshet.commit_waits can be called, and seesWriters that freshet.not_committing can.
+	seesCommits, seesWriters bool
 }
 
 func (s *standbys) due() bool { return time.Since(s.at) >= standbysInterval }
 
 func (s *standbys) take(asked time.Time, r *reply) error {
-	row := r.row(5)
+	row := r.row(6)
 	if r.err != nil {
 		return r.err
 	}
@@ -66,7 +66,7 @@ func (s *standbys) take(asked time.Time, r *reply) error {
 	}
 	var senders []sender
 	err, earlier := json.Unmarshal([]byte(row[0]), &senders), *s
-	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], showsRest: row[3] == "t", seesCommits: row[4] == "t"}
+	*s = standbys{at: asked, confirms: row[1] == "t", override: row[2], showsRest: row[3] == "t", seesCommits: row[4] == "t", seesWriters: row[5] == "t"}
 	for _, c := range senders {
 		// The server stops showing a backup before the client has read it all.
 		if c.Copying || slices.ContainsFunc(earlier.copying, c.is) {
