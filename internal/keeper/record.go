@@ -78,9 +78,12 @@ func (k *Keeper) readRecord(now clock.Instant) {
 	k.effects.ReadRecord(now)
 }
 
-// needsRecord reports whether a read would stand in for a late member, or for its lock.
+// needsRecord reports whether a read would stand in for a late member or for its lock, or show that a promoted one is still not named.
 func (k *Keeper) needsRecord(now clock.Instant) bool {
 	for i := range k.probes.members {
+		if k.ledger.Unadmitted(i) && !k.config.Spec.Members[i].Out {
+			return true
+		}
 		p := &k.probes.members[i]
 		if p.err == nil && !p.inFlight || k.config.Spec.Members[i].Out || !k.ledger.Covered(i) {
 			continue

@@ -157,6 +157,10 @@ const UnadmittedProblem = "it has been promoted and is not admitted, so it takes
 // One that may be a primary is awaited until it counts as silent, since writes in plain sight must not pass for lost.
 func (l *Ledger) heardAt(i int) clock.Instant {
 	m := &l.members[i]
+	if l.Unadmitted(i) && m.silentSince == 0 {
+		// The other keeper may have named it. Nodes that have heard so would take this one's word for a failover that was undone.
+		return min(m.Sent, l.recordReadAt())
+	}
 	if replica := m.Sent != 0 && !m.Primary; l.Covered(i) && (replica || m.silentSince != 0) {
 		return max(m.Sent, l.recordReadAt())
 	}

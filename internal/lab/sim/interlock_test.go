@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/placement"
 )
@@ -249,6 +251,26 @@ var interlocks = []history{
 		if w.pass(second); w.counts.Lost > lost {
 			w.checker.Failf(check.ReadYourWrites, "a session was told of a loss, though the named primary has kept its log")
 		}
+	}}},
+	{breaks: stale, Scenario: Scenario{"one keeper hears late that an idle new primary has been named", watched, func(w *World) {
+		_, _, heir, _ := w.firstShard()
+		w.pass(second)
+		w.quiet = true
+		w.pass(200 * ms)
+		w.delay("a watch", &w.keeper(w.IntN(2)).watchDelay, second, second)
+		toldAt := map[placement.NodeID]clock.Instant{}
+		w.network.watch = func(_, to placement.NodeID, message protocol.Message) {
+			switch report := message.Report; {
+			case report == nil:
+			case report.History.Timeline == 2:
+				toldAt[to] = cmp.Or(toldAt[to], w.network.nodes[to].process.now())
+			case toldAt[to] != 0 && report.Unanimous > toldAt[to]:
+				w.checker.Failf(check.Recovery, "%s is told that the failover has been undone", to)
+			}
+		}
+		w.promote(heir, 2*second)
+		w.pass(second)
+		w.rouseClients()
 	}}},
 	{rule: flaw.Confine, breaks: stale, Scenario: Scenario{"the application goes on writing to a bucket's old shard", busy(pgmodel.Async, pgmodel.Async), func(w *World) {
 		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
