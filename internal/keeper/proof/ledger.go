@@ -24,7 +24,7 @@ type Member struct {
 	silentSince clock.Instant
 	// writesApart says that it has gained writes on another history than the record's, since that was named.
 	writesApart bool
-	// promotedAt is when it first answered as a primary. commitsApart says that it has committed since its history was left.
+	// promotedAt is when it first answered as the primary of its history. commitsApart says that it has committed since its history was left.
 	promotedAt   clock.Instant
 	commitsApart bool
 	// committed is past every commit that it has shown as a primary.
@@ -295,9 +295,14 @@ func (l *Ledger) OnHistory(i int) bool {
 		return false
 	}
 	if m.Primary {
-		return m.History.Equal(l.history) && (l.announced < 0 || l.announced == i) && !l.Unadmitted(i) && !l.doubles(i) || flaw.On(flaw.Zombie)
+		return m.History.Equal(l.history) && (l.announced < 0 || l.announced == i) && l.eligible(i) || flaw.On(flaw.Zombie)
 	}
 	return m.Replayed <= l.history.Shared(m.History) && !m.stray.astray
+}
+
+// eligible reports whether the record lets a member that answers as a primary count as the history's.
+func (l *Ledger) eligible(i int) bool {
+	return !l.Unadmitted(i) && !l.doubles(i) && !l.record.Discards(l.members[i].History)
 }
 
 // IsPrimary reports whether the member is a primary of the newest history.
