@@ -60,3 +60,21 @@ meets the rule that needs all locks, so both can be in use at once. It is believ
 
 **Marked members.** They are never admitted, so the patience and early reports by which proofs waited for them went. One that is seen to take writes anyway still stops proofs while it answers.
 Under `interlock: off` that is weaker than before, when such a sighting was remembered.
+
+## What it gained
+
+`freshet bench workloads/faults/unattended.yaml --shards 4 --nodes 4 --scale 1 --async`, on 32 vCPUs, three runs of each commit in turn. No run had a violation.
+
+| `lost_s` | 127bfb3 | bb82305 |
+| --- | --- | --- |
+| A replica is dead for 5 s | 4.57, 4.38, 4.37 | 0.077, 0.059, 0.049 |
+| The primary crashes, and is replaced after 3 s | 8.14 in each, and refused until the end | 1.45, 1.48, 1.34 |
+
+Hits last 1.9 s into the 3 s wait, so 1.1 s of the second row is the wait for the promotion. A tester (a model) timed the steps from the promotion, on a machine at a load of 160 to 220, as the worst of three runs:
+the first write took 0.04 to 0.12 s, hits were back in 0.07 to 0.13 s, and misses in 0.51 to 0.59 s, of which 0.48 is the handover of the origin limit. Two switchovers under Patroni took 1.8 and 2.0 s for misses,
+and a frozen etcd leader held the first write for 0.8 to 2 s.
+
+## Left open
+
+A promotion that no keeper has seen counts as new when one first does. If that is while the named primary has been silent for a second, it is named, however old it is, and the other's writes count as lost.
+The age of the promotion would tell. The history file's date has it, but only a superuser's function can read that, and a keeper that has restarted does not know when the named primary last answered.
