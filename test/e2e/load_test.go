@@ -21,6 +21,10 @@ type load struct {
 	c      *tier
 	writes sync.RWMutex
 	rounds [loadKeys]atomic.Int64
+	// failedWrites counts those that were not acknowledged.
+	failedWrites atomic.Int64
+	// upgrading lets a read be refused until its shard has been set up again.
+	upgrading atomic.Bool
 }
 
 // startLoad runs until the test ends. route returns the URL to write a trip to.
@@ -101,6 +105,7 @@ func (u *user) write(ctx context.Context) (err error) {
 	// A write that was given up on may still be running, and must not undo a later one.
 	sql := fmt.Sprintf("UPDATE trips SET rev = greatest(rev, %d) WHERE id = %d", rev, u.id)
 	if err := commit(ctx, u.conn, u.session, sql, tripKey(u.id)); err != nil {
+		u.failedWrites.Add(1)
 		u.hangUp()
 		return err
 	}
@@ -123,7 +128,7 @@ func (u *user) expect(ctx context.Context, kind string, read reader, allowance t
 	}
 	trip, err := freshet.Decode[struct{ Rev int }](read(ctx, tripKey(u.id)))
 	switch {
-	case ctx.Err() != nil || freshet.Retryable(err):
+	case ctx.Err() != nil || freshet.Retryable(err) || u.upgrading.Load() && asksForSetUp(err):
 		return err
 	case err != nil || trip == nil || trip.Rev < least:
 		u.c.Errorf("a %s read of trip %d gave %+v (%v), after rev %d was acknowledged", kind, u.id, trip, err, least)
