@@ -119,7 +119,7 @@ var losses = []history{
 	}}},
 	{rule: flaw.Dial, breaks: []check.Promise{check.StrictReads, check.ReadYourWrites}, Scenario: Scenario{"a lone address moves to a promoted standby", func(l *virtual.Loop) Setup {
 		setup := writing(pgmodel.Async)(l)
-		setup.Endpoint = true
+		setup.Endpoint, setup.InterlockOff = true, l.Chance(0.5) // With it, the standby waits for a keeper that has dialed.
 		return setup
 	}, func(w *World) {
 		w.pass(w.Between(0, second))
@@ -127,7 +127,11 @@ var losses = []history{
 		w.failOver(w.store.Shards[0], false, 0, 3*second)
 		w.pass(4 * second)
 	}}},
-	{rule: flaw.MovedLoss, breaks: ownWrites, Scenario: Scenario{"a node hears of a move but not of the failover before it", busy(pgmodel.Async, pgmodel.Quorum), func(w *World) {
+	{rule: flaw.MovedLoss, breaks: ownWrites, Scenario: Scenario{"a node hears of a move but not of the failover before it", func(l *virtual.Loop) Setup {
+		setup := busy(pgmodel.Async, pgmodel.Quorum)(l)
+		setup.InterlockOff = l.Chance(0.5) // With it, the release waits for a keeper that has seen the failover.
+		return setup
+	}, func(w *World) {
 		shard, primary, _, _ := w.firstShard()
 		w.separateMember(primary, 400*ms)
 		w.pass(200 * ms)
