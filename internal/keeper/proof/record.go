@@ -132,8 +132,10 @@ const DiscardedProblem = "it is a second primary, on a timeline that was given u
 // promoted at one position show the same history, and have different logs.
 func (l *Ledger) doubles(i int) bool {
 	r, named := &l.record, l.named()
-	if named < 0 || named == i || !l.members[i].leads(r.History) {
+	if l.servers[i] == r.Server || !l.members[i].leads(r.History) {
 		return false
+	} else if named < 0 {
+		return l.hasLost(i) // Any other may be the named one at a new address.
 	}
 	// The named one may only be restarting. A record that is believed speaks for it until it names another.
 	return !r.Doubted && !r.Ordered || named == l.NamedPrimary() && l.members[named].silentSince == 0

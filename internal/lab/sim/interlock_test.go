@@ -272,6 +272,15 @@ var interlocks = []history{
 		w.pass(second)
 		w.rouseClients()
 	}}},
+	{breaks: stale, Scenario: Scenario{"the named primary leaves the list after its twin was passed over", watched, func(w *World) {
+		shard, primary, heir, _ := w.firstShard()
+		w.pass(second)
+		w.restartAsStandby(primary, 200*ms)
+		w.pass(50 * ms)
+		w.promote(heir, 9*second)
+		w.pass(2 * second)
+		w.disown(shard, 6*second)
+	}}},
 	{rule: flaw.Confine, breaks: stale, Scenario: Scenario{"the application goes on writing to a bucket's old shard", busy(pgmodel.Async, pgmodel.Async), func(w *World) {
 		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
 		w.pass(3 * second)
