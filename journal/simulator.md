@@ -198,8 +198,12 @@ All of these were in the keeper's first version, and none in a release.
 | Stale | `pg_upgrade` left the next timeline admitted. A replica was lost, and the first write then cleared the primary's warning. | The number now stands for the cluster too. Setting the sequence by hand is left as an assumption. |
 | Stale | The named primary was marked out while the deposed one still ran, which was then named. | An assumption: a mark says that the member is not the primary. Its commits stop proofs once they are seen. |
 | Stale | The named primary restarted as a standby for 0.3 s, and its deposed rival was named in its place. | Fixed |
-| Stale | A deposed primary admitted itself with the new one's timeline number *and* fork. A replica followed this twin and stayed verified. | F8OUT |
-| Stale | Such a twin was named, as if the primary had a new address, when that was removed from the list. | F9OUT |
+| Stale | A deposed primary admitted itself with the new one's timeline number *and* fork. A replica followed this twin and stayed verified. | Fixed |
+| Stale | Such a twin was named, as if the primary had a new address, when that was removed from the list. | Fixed |
+| Stale | That fix let a twin's first answer complete a proof, since it counts as a rival only from the next round. | Fixed |
+| Stale | A twin was taken for the primary while the named one restarted, or had left the list. | Fixed, if a keeper has seen both |
+| Panic | A primary whose history had been passed over counted as the primary, and was not heeded. | Fixed |
+| False `LOST` | In a plain switchover, a keeper with a late watch ignored the new primary and called the old timeline unanimous. Nodes took the failover for undone, and dropped their rows. | Fixed: it reads the record first. |
 
 Twins were the richest source. A history names no server, and the disk's mark lets a second one take writes under it with nobody's word.
 
@@ -208,6 +212,11 @@ The wants that nodes sent again after the first stall made the healthy keeper wa
 
 **Where the model was wrong.** A keeper's nudge took a transaction id, so an idle deposed primary seemed to write and became a rival. That refused the very reads which would have shown a bug:
 without the record's rule, its history first failed at seed 192, and now does at 36.
+
+**Still open.** Each seed is of `TestRandomPromotions` at 6ed7680.
+
+- Seed 2003738 is a stale read. The true primary is removed from the list just as its twin appears, and no keeper sees both. The twin looks like the same server at a new address.
+- Seed 2004060 is a refusal that lasts. After twins on a quorum of four members, too few replicas count as caught up. We have not found why.
 
 ### What the checker newly allows
 
@@ -232,4 +241,5 @@ Nor does a run combine a restore or dropped triggers with the removal of the tru
 The first two rows switch off a rule of the model, so they show that the checker would notice, and nothing about the real SQL or `internal/cluster`.
 No run overspent without `named-lock`, in 500 seeds: a new keeper takes a second to fill for other reasons. So that history and the one for `acks` add up what the keepers say that they may spend.
 An admission that waits for a stream, and a database system that needs a majority, have a history and no switch.
+The histories for `dial` and `moved-loss` stopped failing without their rules, because the interlock prevents them. Half of their seeds now run with it off.
 The model cannot show an admission kept in a row, two clusters on one store, or the ways in which SQL gets past a trigger.
