@@ -11,7 +11,7 @@ memory or CPU time was never measured by itself.
 | A column is added | Readers see it with no change to the configuration. The cached rows are outdated. | Nothing changes until the list does. An application that expects the column finds it missing, with no error. |
 | Memory, and bytes between nodes | The whole row | The listed columns |
 | Who can read a private column | Anyone with the read secret | Nobody through the cache. The role may not select it either. |
-| A generated column, or a type whose text can change | The table is refused. | It can be left out. |
+| A virtual generated column, or a type whose text can change | The table is refused. | It can be left out. |
 | An update beside a large value that is stored out of line | The stream omits the value, so the entry is dropped and filled again. | If that column is left out, the entry is replaced in place. |
 | Bytes from PostgreSQL to the keepers | The whole row | The same |
 

@@ -85,9 +85,9 @@ func (c *tier) restart(n *node) {
 
 func TestARefusedNameOfATableCostsItsOtherNamesNothing(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, solo.with(tripsSchema+"ALTER TABLE trips ADD twice bigint GENERATED ALWAYS AS (rev * 2) STORED",
+	c := deploy(t, solo.with(tripsSchema+"ALTER TABLE trips ADD source regclass",
 		"{name: whole, relation: trips}, {name: trips, columns: [id, rev]}"))
-	c.rejects("whole:1", "generated")
+	c.rejects("whole:1", "regclass")
 	c.warm("trips:1", "trips:2")
 	resets := func(s admin.Status) uint64 { return s.Shards[0].Resets }
 	before := c.total(resets)
@@ -113,4 +113,25 @@ func TestAKeeperRestartsWhileScoutsCoverLateDecoding(t *testing.T) {
 	resume()
 	c.kept("trips:10")
 	c.reads(c.client.GetStrict, "trips:11", tripRow(11, 1))
+}
+
+func TestAStoredGeneratedColumnIsServed(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo.with("CREATE TABLE riders (id int PRIMARY KEY, phone text); INSERT INTO riders VALUES (1, '5550100')", "riders"))
+	s := c.shards[0]
+	c.follows("riders:1", `{"id":1,"phone":"5550100"}`)
+	s.exec("ALTER TABLE riders ADD tail text GENERATED ALWAYS AS (right(phone, 4)) STORED")
+	c.follows("riders:1", `{"id":1,"phone":"5550100","tail":"0100"}`)
+	s.exec("UPDATE riders SET phone = '5550199'")
+	c.follows("riders:1", `{"id":1,"phone":"5550199","tail":"0199"}`)
+	if s.Version() >= 17 {
+		s.exec("ALTER TABLE riders ALTER tail SET EXPRESSION AS (right(phone, 2))")
+		c.follows("riders:1", `{"id":1,"phone":"5550199","tail":"99"}`)
+	}
+	s.exec("ALTER TABLE riders ALTER tail DROP EXPRESSION; UPDATE riders SET tail = 'set'")
+	c.follows("riders:1", `{"id":1,"phone":"5550199","tail":"set"}`)
+	if s.Version() >= 18 {
+		s.exec("ALTER TABLE riders ADD head text GENERATED ALWAYS AS (left(phone, 3)) VIRTUAL")
+		c.rejects("riders:1", "virtual generated column")
+	}
 }

@@ -98,6 +98,7 @@ type columnFact struct {
 	Needed    bool
 	Dropped   bool
 	Generated bool
+	Virtual   bool
 	Readable  bool
 }
 

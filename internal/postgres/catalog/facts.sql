@@ -29,7 +29,7 @@ WITH RECURSIVE
     SELECT r.config, a.*
     FROM relations r, LATERAL (
       SELECT attnum AS number, attname AS name, atttypid AS type, attcollation AS collation, xmin AS changed,
-        attisdropped AS dropped, attgenerated <> '' AS generated,
+        attisdropped AS dropped, attgenerated <> '' AS generated, attgenerated = 'v' AS virtual,
         r.wanted IS NULL OR attname = ANY (r.wanted) OR attnum = ANY (r.key) AS needed,
         has_column_privilege(attrelid, attnum, 'SELECT') AS readable
       FROM pg_attribute WHERE attrelid = r.oid AND (attnum > 0 OR attname = 'tableoid') OFFSET 0) a

@@ -180,8 +180,10 @@ func (f *facts) columnsOf(index int, plan fill.Plan) ([]columnFact, error) {
 		case column.Number < 0 && plan.Partitioned && !column.Readable:
 			return nil, fmt.Errorf("the tier's role may not read which partition of %s a row is in; %s", plan.Relation, runSetup)
 		case column.Number < 0 || column.Dropped || !column.Needed:
-		case column.Generated:
-			return nil, fmt.Errorf("column %q is generated, and the stream does not carry it; list the other columns under `columns`", column.Name)
+		// A stored one changes only with its row, or by a rewrite. Where the stream leaves it out, a write removes the entry.
+		case column.Virtual:
+			return nil, fmt.Errorf("column %q of %s is a virtual generated column, whose values can change with no write; "+
+				"make it STORED, or list the other columns under `columns`", column.Name, plan.Relation)
 		case !column.Readable:
 			return nil, fmt.Errorf("the tier's role may not read column %q; %s", column.Name, runSetup)
 		default:
@@ -197,6 +199,10 @@ func (f *facts) addKey(t *table, key []int16, columns []columnFact) error {
 		i := slices.IndexFunc(columns, func(c columnFact) bool { return c.Number == number })
 		if i < 0 {
 			return fmt.Errorf("the catalogs do not describe key column %d of %s", number, t.plan.Relation)
+		}
+		if columns[i].Generated {
+			return fmt.Errorf("key column %q of %s is generated, and the stream may not carry it; run ALTER TABLE %[2]s ALTER %[3]s DROP EXPRESSION, and have writers set it",
+				columns[i].Name, t.plan.Relation, sqltext.Identifier(columns[i].Name))
 		}
 		kind, err := f.keyType(columns[i])
 		if err != nil {

@@ -28,6 +28,26 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
   WHERE problem IS NOT NULL LIMIT 1
 $$;
 
+-- Warns of a column for which nodes will refuse a table. That harms no write, so it fails no migration.
+CREATE OR REPLACE FUNCTION freshet.warn_of_columns(k freshet.keys) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  problem text;
+BEGIN
+  FOR problem IN
+    SELECT format(reason, attname, format_type(atttypid, atttypmod)) FROM pg_attribute, array_position(k.names, attname) place, LATERAL (SELECT CASE
+      WHEN place IS NOT NULL AND attgenerated <> '' THEN 'key column %I is generated; make it a plain column'
+      WHEN place IS NOT NULL AND k.kinds[place] IS NULL THEN 'key column %I has type %s, whose values may have several spellings; use another type'
+      WHEN attgenerated = 'v' AND (k.columns IS NULL OR attname = ANY (k.columns))
+        THEN 'column %I is a virtual generated column; make it STORED, or list the other columns under `columns`'
+    END) AS found(reason)
+    WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND reason IS NOT NULL
+  LOOP
+    RAISE WARNING 'Freshet will refuse reads of %: %', k.prefix, problem;
+  END LOOP;
+END
+$$;
+
 -- Lets the cache's role read what it caches of a table.
 CREATE OR REPLACE FUNCTION freshet.grant_reads(k freshet.keys) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -75,6 +95,7 @@ BEGIN
       RAISE WARNING 'publication freshet lists no partition by itself, so % has been taken out', surplus;
     END IF;
   END LOOP;
+  PERFORM freshet.warn_of_columns(t) FROM freshet.keys t WHERE relation = ANY (wanted);
   -- A grant belongs to a column, so one that this transaction has given a cached column's name, or put in the key, has none yet.
   PERFORM freshet.grant_reads(t) FROM freshet.keys t
   WHERE relation = ANY (wanted) AND EXISTS (SELECT FROM pg_attribute a

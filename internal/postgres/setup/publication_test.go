@@ -4,8 +4,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
@@ -231,5 +234,40 @@ func TestAColumnThatTakesACachedOnesNameMayBeRead(t *testing.T) {
 		pgtest.Exec(t, primary, `DO $$ DECLARE got text := (SELECT string_agg(attname, ' ' ORDER BY attname) FROM pg_attribute
 			WHERE attrelid = 'trips'::regclass AND attnum > 0 AND has_column_privilege('`+pgshard.TierRole+`', attrelid, attnum, 'SELECT'));
 			BEGIN ASSERT got = '`+step.readable+`', got; END $$`)
+	}
+}
+
+func TestAColumnThatNodesWillRefuseGetsAWarning(t *testing.T) {
+	t.Parallel()
+	shard := pgtest.Start(t, pgtest.Options{})
+	settings, err := pgconn.ParseConfig(shard.Primary().DSN)
+	shardtest.Must(t, err)
+	var warnings string
+	settings.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) {
+		if strings.Contains(n.Message, "will refuse reads of trips") {
+			warnings += n.Message
+		}
+	}
+	conn, err := pgconn.ConnectConfig(t.Context(), settings)
+	shardtest.Must(t, err)
+	defer func() { _ = conn.Close(t.Context()) }()
+	type step struct{ sql, want string }
+	steps := []step{
+		{"CREATE TABLE trips (id char(3) PRIMARY KEY, v int)", ""},
+		{setup.SQL(specOf(1), 0, pgshard.TierRole), "key column id has type character(3)"},
+		{"ALTER TABLE trips ALTER id TYPE text", ""},
+		{"ALTER TABLE trips ADD " + generated, ""},
+		{"ALTER TABLE trips DROP CONSTRAINT trips_pkey, ADD PRIMARY KEY (g)", "key column g is generated"},
+		{"ALTER TABLE trips DROP CONSTRAINT trips_pkey, ADD PRIMARY KEY (id)", ""},
+	}
+	if shard.Version() >= 18 {
+		steps = append(steps, step{"ALTER TABLE trips ADD w int GENERATED ALWAYS AS (v * 2)", "column w is a virtual"})
+	}
+	for i, s := range steps {
+		warnings = ""
+		shardtest.Must(t, conn.Exec(t.Context(), s.sql).Close())
+		if !strings.Contains(warnings, s.want) || s.want == "" && warnings != "" {
+			t.Errorf("step %d: got the warnings %q, want %q", i, warnings, s.want)
+		}
 	}
 }
