@@ -19,3 +19,6 @@ A missing column is a silent mistake, and the costs of caching everything are vi
 
 The last row could be improved by a column list in the publication. But with one, `REPLICA IDENTITY FULL` makes PostgreSQL reject
 the application's updates, and the cache must not be able to cause that. Keepers discard the other columns on arrival instead.
+
+Stored generated columns were refused at first, since the stream lacks them before PostgreSQL 18. So adding one took a table down. But the decoder already removes an entry whose row it cannot build,
+and a stored value changes only with its row or by a rewrite, so they are served now. A virtual one changes by `SET EXPRESSION` with no rewrite, and its expression can fail a fill. It gets a warning in the migration.

@@ -19,6 +19,16 @@ It acts only on the tables that a statement touched, whose locks that statement 
 Partitions are published one by one, so a partition that is listed with a row filter hides writes, and leaves no trace once it is removed. The trigger undoes such
 a listing in the same transaction. `TestABriefRowFilterOnAPartitionHidesNoWrite` served a stale row without that.
 
+A superuser can turn event triggers off for a session, and the filter then hides writes again. `pg_surgery` removes rows with no trace either. These were tried on PostgreSQL 18:
+
+| Option | With such a filter | With `heap_force_kill` |
+| --- | --- | --- |
+| The stream | Sent nothing, not even an empty transaction | Sent nothing |
+| A row trigger that looks for a filter | Saw its own transaction's. Missed another session's under repeatable read, while the stream lost all 20 updates. | Did not fire |
+| A second publication of the same tables | Sent all 20, since filters are joined by OR | Sent nothing |
+
+The second publication was not built. Whoever turns off the trigger can alter both, and each set-up, removal and probe would have two to look after. Both cases stay assumptions, and `freshet drop` ends their effect.
+
 A role that may not create event triggers gets the same logic as a function, `freshet.publish()`, to call at the end of a migration.
 
 ## Subscribers that stop

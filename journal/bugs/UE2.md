@@ -1,4 +1,4 @@
-# UE2: a session went back behind a row once the last replica was removed (open without etcd)
+# UE2: a session went back behind a row once the last replica was removed
 
 ## Found by
 An independent tester (a model). A review (a model) suspected the case of a reload, which was then reproduced.
@@ -13,22 +13,16 @@ It also showed on nodes that started after the removal. And on two nodes, if the
 A fill from a shard's only member counted as fresh as now, although the shard had just had a replica.
 
 ## Fix
-A keeper of a lone primary notes the writers that are open at its first probe. Until they have ended, it fills only the tables that the stream or the primary's locks show to be free of them.
-It does so if the shard is known to have had a replica, or if the primary's commits wait for a standby that is missing. etcd's record of the settings lists such shards, from the transaction that removes the replica.
+Every keeper of a lone primary notes the writers that are open at its first probe. It fills a table only once the stream or the primary's locks show it to be free of them, or they are seen not to be committing.
+[stalled-commits.md](../stalled-commits.md) says how that is seen.
 
-While another keeper may still read the replica, the primary counts as one that has replicas, and the writers are noted only afterwards. That lasts until 6 s after etcd has dropped the former roster or, among several nodes, after the keeper's start.
+While a former list of members in etcd has the replica, and for 6 s more, the primary counts as one that has replicas, and the writers are noted only afterwards.
 
-`freshet status` sent this refusal to `freshet doctor`, which does not look at transactions. It now says where to find the transaction, also for [TW1](TW1.md).
-
-**Still open.** A node without etcd that starts after the removal knows of no replica. If the commit is stalled by something else than a missing standby, it serves the older row.
-Being careful at every start was built and run. A lone primary that never had a replica then refused a table for as long as an idle transaction that had changed it stayed open,
-and `TestAPrimaryThatNeverHadAReplicaServesWhatAnOpenTransactionHasChanged` failed. That would meet the simplest set-up at any restart beside a batch job, so it was not kept.
-The keeper's role cannot tell such a transaction from a stalled commit, since `pg_stat_activity` hides other roles' states from it.
+The first fix was careful only on a shard that etcd knew to have had a replica, since the keeper could not tell an idle transaction from a stalled commit. That left a node without etcd wrong, and caused [UN5](UN5.md).
 
 ## Cost
-On a shard that has had a replica, a keeper that starts beside an open transaction refuses the tables that it has changed until it ends, and reads `pg_locks` meanwhile.
-For the keeper's first 6 s, or about 10 s after the removal, a fill needs a proof, as on a shard whose replicas are marked out. The record of the settings gains the optional field `shrunk`.
+A keeper that starts beside an open writer reads `pg_locks` until that has ended or been cleared. What it cannot clear has its tables refused, also on a primary that never had a replica ([TW1](TW1.md)).
 
 ## Test
-`TestAPrimaryIsNotReadBehindWhatARemovedReplicaHasShown`, `TestNodesThatStartAfterTheLastReplicaWasRemovedLearnOfItFromEtcd` and `TestALonePrimaryIsNotReadBehindARemovedReplicaThatAnotherKeeperStillReads` fail without their fixes.
-`TestANodeThatStartsAfterTheLastReplicaWasRemovedKeepsToWhatItHadShown`, which has no etcd, is expected to fail.
+`TestANodeThatStartsAfterTheLastReplicaWasRemovedKeepsToWhatItHadShown`, which has no etcd, got the older row before. `TestAPrimaryIsNotReadBehindWhatARemovedReplicaHasShown` and
+`TestALonePrimaryIsNotReadBehindARemovedReplicaThatAnotherKeeperStillReads` cover a reload.

@@ -1,4 +1,4 @@
-# UE3: with no replica and no stream, DDL on one cached table has all tables refused (open)
+# UE3: with no replica and no stream, DDL on one cached table has all tables refused
 
 ## Found by
 An independent tester (a model).
@@ -11,10 +11,10 @@ An open `ANALYZE` did the same. The documents said that only changed tables are 
 The probe looks at the primary's writers only while no transaction may be altering a cached table, and that is one flag for all tables.
 
 ## Fix
-None was tried. The documents now say what happens. The flag would have to be kept for each table, and so would the version of the catalog that a fill is checked against.
+A transaction that is [seen not to be committing](../stalled-commits.md) holds back no table, whatever it has run. One that is not seen so still holds back all, which is part of [TW1](TW1.md).
 
 ## Cost
 None.
 
 ## Test
-`TestAPrimaryWithoutReplicasOrAStreamServesBesideALockOnAnotherTable` is expected to fail.
+`TestAPrimaryWithoutReplicasOrAStreamServesBesideALockOnAnotherTable` was refused before.

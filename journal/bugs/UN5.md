@@ -1,4 +1,4 @@
-# UN5: a shard that once had a replica is refused beside a batch job at every later start (open)
+# UN5: a shard that once had a replica is refused beside a batch job at every later start
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [UE2](UE2.md).
@@ -11,12 +11,10 @@ Another table was refused until the job ended: 3 of 3. After a plain `UPDATE`, o
 etcd's record of the settings keeps the shard in `shrunk` for as long as it has one member, and does not say when the replica left. So each new keeper suspects every writer that is open at its start.
 
 ## Fix
-None was built. Age cannot clear the record, since a commit can stall for any time. Nor can a restart of the primary, as the record does not name the run that had the replica.
-It would be sound to clear it once a keeper has seen the writers end that were open when the last keeper stopped reading the replica. That needs a path from the keeper to the record of the settings,
-which must not clear a later removal. A mistake there would bring back UE2's wrong answer, while this refusal names its transaction and ends with it.
+`shrunk` is gone. Every keeper suspects the open writers, and [clears those that are seen not to be committing](../stalled-commits.md). What is left is [TW1](TW1.md).
 
 ## Cost
-None.
+As for [UE2](UE2.md).
 
 ## Test
-`TestAPrimaryServesBesideATransactionThatBeganAfterItsLastReplicaWasRemoved` is expected to fail.
+`TestAPrimaryServesBesideATransactionThatBeganAfterItsLastReplicaWasRemoved` was refused before. `TestSettingsThatListShrunkShardsStillOpen` has the old record.

@@ -29,3 +29,14 @@ The second kind of evidence trusts the server's clock. A list that is emptied an
 
 ## Test
 `TestAQuorumIsNotBelievedBeforeCommitsWaitForIt` got a stale row without the fix. `TestANewListOfStandbysIsBelievedOnlyOnceCommitsWaitForIt` stops the checkpointer, and sees a commit return without its standby. `TestAListOfStandbysStaysBelievedUntilItIsEmptied` has the rest.
+
+## The same in tokens and moves
+`Session.Commit` and `Write` had `freshet.token` wait only for the log before the commit, and trusted the commit's own wait for the rest. With the checkpointer stopped, a commit that only the primary had was acknowledged.
+A release gave its receipt, and a take vouched for its own copy, on the same trust. A token that is asked for in plain SQL was right, since it waits for all that is flushed.
+
+They now go by the same three kinds of evidence, which a session keeps until its next reload. Without any, the token waits for all that is flushed, and a move takes one more call.
+The evidence must precede the commit, so a token uses only what an earlier one has found. It is sought only by a token that has to wait anyway, when another commit is likely to be waiting.
+Always waiting for the flushed position was not built: under load, most tokens would sleep for other sessions' commits.
+
+The usual token gains one test of 0.4 µs. Four writers' median time for `Write` was 4.8 to 6.8 ms just after a reload, against 5.2 to 7.7 before the fix, on a machine too crowded to show less than a millisecond.
+`TestACommitIsNotAcknowledgedByAListOfStandbysThatItDidNotWaitFor` and `TestAMoveDoesNotCountOnAListOfStandbysThatCommitsDoNotWaitForYet` failed without the fix.

@@ -17,14 +17,13 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 CREATE OR REPLACE FUNCTION freshet.not_committing() RETURNS SETOF integer
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   WITH backend AS (
-    SELECT pid,
-      datid IS DISTINCT FROM (SELECT oid FROM pg_database WHERE datname = current_database()) OR pid = pg_backend_pid()
-        OR wait_event_type = 'Lock' OR wait_event ~ '^(ClientRead$|PgSleep$|VacuumDelay$|AioIoCompletion$|DataFile|Buf[Ff]ile)' AS elsewhere,
-      -- A subscription's worker can run COMMIT PREPARED with no query, and a long query is cut short.
+    SELECT pid, datid IS DISTINCT FROM (SELECT oid FROM pg_database WHERE datname = current_database()) OR pid = pg_backend_pid() OR wait_event = 'ClientRead' AS apart,
+      wait_event_type = 'Lock' OR wait_event ~ '^(PgSleep$|VacuumDelay$|AioIoCompletion$|DataFile|Buf[Ff]ile)' AS working,
+      -- It is not running COMMIT PREPARED, which drops files before it lets go. A subscription's worker does that with no query, and a long query is cut short.
       backend_type IN ('client backend', 'walsender', 'autovacuum worker', 'parallel worker') AND state <> 'disabled' AND query !~* '\mprepared\M'
         AND octet_length(query) < pg_size_bytes(current_setting('track_activity_query_size')) - 4 AS plain
     FROM pg_stat_get_activity(NULL))
-  SELECT pid FROM backend WHERE elsewhere
+  SELECT pid FROM backend WHERE apart OR working
   UNION ALL
-  SELECT 0 WHERE NOT EXISTS (SELECT FROM backend WHERE (elsewhere OR plain) IS NOT TRUE)
+  SELECT 0 WHERE NOT EXISTS (SELECT FROM backend WHERE (apart OR plain) IS NOT TRUE)
 $$;
