@@ -42,7 +42,8 @@ func (w *world) plantDead(through *Cluster, prefix string, count int) (names []p
 		changes = append(changes, put(nodeKey(id), nodeRecord{Node: placement.Node{ID: id, State: placement.Active, Seat: uint16(1000 + i)}}))
 	}
 	for some := range slices.Chunk(changes, maxOperations) {
-		must(w.t, through.write(w.t.Context(), nil, some...))
+		// A write waits for the node's view, and placing hundreds of nodes under the race detector can outlast its timeout.
+		eventually(w.t, "the dead are listed", func() bool { return through.write(w.t.Context(), nil, some...) == nil })
 	}
 	return names
 }

@@ -212,6 +212,10 @@ func TestWithoutAQuorumOneCallIsEnoughOnlyIfCommitsWaitForEveryReplica(t *testin
 	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = '" + both + "'")
 	shard.Exec("SELECT pg_reload_conf()")
 	shardtest.AwaitSQL(t, primary, "SELECT current_setting('synchronous_standby_names') = '"+both+"'")
+	shardtest.Await(t, "a checkpoint shows that commits wait", func() bool {
+		shard.Exec("CHECKPOINT")
+		return pgtest.Value[bool](t, primary, "SELECT checkpoint_time > pg_conf_load_time() FROM pg_control_checkpoint()")
+	})
 	expectRelease(t, primary, "{1}", "3")
 }
 
