@@ -57,9 +57,17 @@ A quorum shard of three members and two nodes, with 10,000 hash partitions, all 
 A filler pauses a table on a member from the second failed batch in a row, for 50 ms, doubling to 2 s. It lets one key through after each pause. Connection attempts go the same way.
 A lock and a key's own fault do not count. The keeper hears how far the cause reaches, and [sends those misses elsewhere](bugs/dead-poolers.md). Streams and scouts already backed off.
 
+## The probes' fingerprint
+
+A probe took a fingerprint every 5 s, for what its sign misses, such as a grant to a role. All that is known of that kind concerns whole tables. So a catalog now gets one every 5 s for each 100 relations,
+and in the intervals between, the same query runs without the partitions. Under 200 relations nothing has changed. Spacing the fingerprints alone would have left a table refused for minutes after a grant.
+
+With 3,000 partitions, in four runs on a crowded machine, a probe took 99 to 148 ms with the fingerprint and the seal, 1.9 to 2.9 ms with the tables alone, and 1.2 to 2.3 ms with neither. The run with 10,000 above was not repeated.
+
 ## What is left
 
 - **Probes now cost more than fills.** At 300 misses a second, fills took 0.3 cores and WAL senders 1.8; at 5 a second, senders took 0.76. A probe's fingerprint, every 5 s, took 785 ms on average with six of them on those cores.
   Reads wait meanwhile, so p99 was mostly 650 to 820 ms, and that is the likely cause of the one refusal. Moving the probes' list of relations into a subquery took a statement like their sign, with 20,000 relations, from 0.40 to 0.12 ms. That came after the runs above.
+  Fingerprints are now far rarer there, but each still holds reads up, and one follows whenever a partition is invalidated, as by `ANALYZE`.
 - A connection's first lookup costs about 60 ms more than with ten partitions, most of it PostgreSQL's reading of the bounds. Each connection then takes 50 to 90 MB of resident memory there, shared buffers included.
 - Behind a pooler there is no session to remember in. A batch with an absence, and any batch of a table with a default partition, still reads a row for each partition.

@@ -8,7 +8,8 @@ WITH RECURSIVE
       LATERAL (SELECT oid FROM pg_class WHERE relname = w.name AND relnamespace = to_regnamespace(w.schema) OFFSET 0) c
     UNION ALL
     SELECT tree.config, NULL, i.inhrelid, i.xmin::text
-    FROM tree, LATERAL (SELECT inhrelid, xmin FROM pg_inherits WHERE inhparent = tree.oid AND NOT inhdetachpending OFFSET 0) i),
+    FROM tree, LATERAL (SELECT inhrelid, xmin FROM pg_inherits WHERE inhparent = tree.oid AND NOT inhdetachpending OFFSET 0) i
+    /* roots only */),
   relations AS MATERIALIZED (
     SELECT tree.*, c.*, k.*
     FROM tree, LATERAL (

@@ -49,12 +49,16 @@ type Query struct {
 	configuration uint64
 }
 
+// ExecuteRoots returns one value, which covers what the fingerprint does but for partitions. It follows Query.Prepare.
+const ExecuteRoots = "EXECUTE freshet_roots"
+
 // Probe returns the query for spec's tables.
 func Probe(spec config.Spec) Query {
 	facts := factsQuery(spec, shardFact(spec))
 	fingerprint := facts + "SELECT coalesce(bit_xor(hash), 0), coalesce(max(epoch), 0)"
+	roots := strings.Replace(facts, "/* roots only */", "WHERE false", 1) + "SELECT coalesce(bit_xor(hash), 0) FROM facts"
 	return Query{
-		Prepare:       plannerSettings + "PREPARE freshet_fingerprint AS\n" + fingerprint + " FROM facts",
+		Prepare:       plannerSettings + "PREPARE freshet_roots AS\n" + roots + ";PREPARE freshet_fingerprint AS\n" + fingerprint + " FROM facts",
 		Execute:       "EXECUTE freshet_fingerprint",
 		facts:         facts,
 		configuration: hashConfiguration(spec),

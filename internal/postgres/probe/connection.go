@@ -63,14 +63,16 @@ var errShape = errors.New("the member's reply has an unexpected shape")
 type connection struct {
 	conn *pgconn.PgConn
 	// task must leave its loop before any use of conn but an exchange.
-	task    postgres.Loop
-	query   catalog.Query
-	watch   watch
-	started origin.ServerTime
-	booted  origin.ServerTime
-	resumed wal.LSN
-	segment wal.LSN
-	page    wal.LSN
+	task  postgres.Loop
+	query catalog.Query
+	watch watch
+	// relations counts the tables and partitions of the catalog that was last loaded.
+	relations int
+	started   origin.ServerTime
+	booted    origin.ServerTime
+	resumed   wal.LSN
+	segment   wal.LSN
+	page      wal.LSN
 	// logReset says that the server was started after a crash and pg_resetwal.
 	logReset bool
 	// currencies is what catalog.Currencies was when the connection was made.
@@ -317,7 +319,7 @@ func (s *connection) script(question origin.Question, withStandbys, withRest boo
 		second = restSQL + ";" + second
 	}
 	if s.setUp {
-		second = s.watch.statements(s.query) + ";" + s.interlock.statements(s) + second
+		second = s.watch.statements(s.query, s.relations) + ";" + s.interlock.statements(s) + second
 	}
 	return []string{first, second, "IDENTIFY_SYSTEM"}
 }

@@ -24,7 +24,7 @@ type interlock struct {
 func (i *interlock) asksSeal(s *connection) bool { return i.shown && s.watch.due }
 
 func (i *interlock) asksGate(s *connection) bool {
-	return i.shown && s.primary && (s.watch.due || !i.settled)
+	return i.shown && s.primary && (s.watch.due || s.watch.rootsDue || !i.settled)
 }
 
 // statements must follow those of the watch. A change of triggers after the sign then shows in the next one.

@@ -69,6 +69,10 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 		return err
 	}
 	seen.session.findInterlock(interlocked)
+	seen.session.relations = 0
+	for _, table := range tables.Tables {
+		seen.session.relations += len(table.Relations)
+	}
 	if seen.session != k.marks.session || seen.timeline != k.marks.timeline {
 		k.writers = writers{}
 	}

@@ -3,6 +3,7 @@ package probe
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
@@ -93,6 +94,41 @@ func TestAProbeThatLooksFindsDDLThatHasYetToShow(t *testing.T) {
 			t.Errorf("beside %s: NoDDL is %t (%v)", statement, sample.NoDDL, err)
 		}
 		shardtest.Must(t, other.Exec(t.Context(), "ROLLBACK").Close())
+	}
+}
+
+// startPartitioned returns a shard whose trips have so many partitions, and are read through a role.
+func startPartitioned(t testing.TB, partitions int) *shardtest.Shard {
+	shard := shardtest.Start(t, pgtest.Options{Settings: map[string]string{"autovacuum": "off", "max_locks_per_transaction": "2048"}})
+	shard.SetUp(fmt.Sprintf(`CREATE TABLE trips (id bigint PRIMARY KEY) PARTITION BY LIST (id); DO $$ BEGIN FOR i IN 1..%d LOOP
+		EXECUTE format('CREATE TABLE p%%s PARTITION OF trips FOR VALUES IN (%%1$s)', i); END LOOP; END $$`, partitions))
+	shard.Exec("CREATE ROLE reader; GRANT reader TO freshet; GRANT SELECT ON trips TO reader; REVOKE SELECT ON trips FROM freshet")
+	return shard
+}
+
+func TestManyPartitionsAreNotWalkedToFindAChangeOfRoles(t *testing.T) {
+	t.Parallel()
+	shard := startPartitioned(t, 4*relationsPerInterval)
+	p := open(t, shard, shard.Primary())
+	walks := func() uint64 {
+		n, err := queryNumber(t.Context(), p.session.conn, "SELECT generic_plans + custom_plans FROM pg_prepared_statements WHERE name = 'freshet_fingerprint'")
+		shardtest.Must(t, err)
+		return n
+	}
+	afterAnInterval := func() (problem string) {
+		w := &p.session.watch
+		w.dueAt, w.rootsAt = w.dueAt.Add(-fingerprintInterval-time.Millisecond), time.Time{}
+		return p.take(none).Catalog.Tables[0].Problem
+	}
+	p.take(none)
+	afterAnInterval()
+	before := walks()
+	if problem := afterAnInterval(); problem != "" || walks() != before {
+		t.Errorf("with no change, it took %d fingerprints, and found the problem %q", walks()-before, problem)
+	}
+	shard.Exec("REVOKE reader FROM freshet")
+	if afterAnInterval() == "" {
+		t.Error("it missed the loss of a role")
 	}
 }
 
