@@ -93,3 +93,22 @@ It ran its whole query for a temporary table, which made a create and drop take 
 One hole stays. With `event_triggers = off`, a superuser can list a partition with a row filter, write, and take it out again in one transaction. The stream has none of those writes,
 and the catalog ends as it began, so a node sees the same as if nothing had happened. Two ways out were weighed and not built: a look at the publication in every write, which is a catalog query for each statement, and
 a second publication of the same tables, which the same superuser can alter too. It is an assumption.
+
+## A DBA's trial
+
+Someone who had not written it tried the manual on PostgreSQL 16, 17 and 18, under Patroni and through PgBouncer. Each finding has a test in `migration_test.go`.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| A release returned while a migration had an uncommitted write in the bucket | It had attached an empty partition and written to that, so it held no writer's lock that a drain knew of | Every migration that adds triggers locks `freshet.ownership` |
+| A released bucket took writes | A set-up split 2 buckets into 8 and stopped after its first transaction. The triggers still divided by 2. | That transaction compiles the tests too |
+| The same, on a subscriber from a full dump | A subscription fires no statement's trigger, so the buckets were never compiled again | Such a database becomes dormant. To compile for each row would be quadratic, and would stop the subscription at the clean-up. |
+| On 18, a role with no right to `freshet.admitted` was not held | `pg_sequence_last_value` gives NULL there, where 16 fails | The tests look at the writer's rights first |
+| After `pg_dump --no-privileges`, an application's writes failed with no remedy | The tests run with the writer's rights | They leave such a row to the trigger's own function. `SECURITY DEFINER` was not tried: with `anyelement`, it would run a caller's casts as the owner. |
+| Each removal under 400 transactions a second cost 3 to 5 of them by deadlock | `DROP SCHEMA` locks all tables and the sequence at once | `CALL freshet.drop_triggers()` comes first |
+| Retyping `archive.trips` locked `public.trips` until its commit | The triggers were lifted by the bare name | The name is looked up in the session's `search_path` |
+| After a power cut under Patroni, one of two databases took no writes | The disk's mark was one file for the server | One for each database |
+| With `standard_conforming_strings = off`, the set-up failed, and a retyped table lost its triggers | Backslashes in literals | Removed |
+
+With the look at rights, both conditions add 7 to 9 µs to a prepared one-row update of 27 to 30 µs under `modulo` or `crc32`, and 8 to 11 µs to a simple one. The look itself is about 1 µs of that.
+These are five rounds each on one core, with the tables mixed in one `pgbench`. Alternating whole runs of 2 s was useless on a busy machine: the plain update went from 50 to 117 µs.

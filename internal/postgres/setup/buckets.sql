@@ -39,6 +39,19 @@ BEGIN
 END
 $$;
 
+CREATE OR REPLACE FUNCTION freshet.in_subscription() RETURNS boolean LANGUAGE sql
+  RETURN EXISTS (SELECT FROM pg_stat_get_subscription(NULL) WHERE pid = pg_backend_pid());
+
+-- A database that gets its buckets from a subscription only mirrors a shard, and the trigger above does not fire for that.
+-- So it becomes dormant, as if made from a schema-only dump, and nodes refuse it until a set-up has compiled its buckets.
+CREATE OR REPLACE FUNCTION freshet.become_mirror() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM setval('freshet.admitted', 1, false) WHERE pg_sequence_last_value('freshet.admitted') IS NOT NULL AND freshet.in_subscription();
+  RETURN NULL;
+END
+$$;
+
 DO $$
 BEGIN
   IF current_setting('freshet.was_dormant')::boolean THEN
@@ -49,6 +62,10 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.ownership'::regclass AND tgname = 'follow_ownership') THEN
     CREATE TRIGGER follow_ownership AFTER INSERT OR UPDATE OR DELETE ON freshet.ownership EXECUTE FUNCTION freshet.follow_ownership();
     ALTER TABLE freshet.ownership ENABLE ALWAYS TRIGGER follow_ownership;
+  END IF;
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.ownership'::regclass AND tgname = 'become_mirror') THEN
+    CREATE TRIGGER become_mirror AFTER INSERT OR UPDATE ON freshet.ownership FOR EACH ROW EXECUTE FUNCTION freshet.become_mirror();
+    ALTER TABLE freshet.ownership ENABLE REPLICA TRIGGER become_mirror;
   END IF;
 END
 $$;
@@ -74,6 +91,10 @@ BEGIN
     ELSIF get_bit(freshet.owned_buckets(), bucket) = 1 THEN
       RAISE 'this shard takes no write to % in bucket %, which is closed for a move', prefix, bucket
         USING ERRCODE = 'FR003', HINT = format('Retry on the bucket''s owner once it has moved. To abandon the move, run SELECT freshet.reopen(''{%s}'').', bucket);
+    ELSIF freshet.in_subscription() THEN
+      RAISE 'this shard takes no write to % in bucket %, which it does not own', prefix, bucket
+        USING ERRCODE = 'FR003', HINT = 'For a move''s copy, run ALTER ROLE ... SET freshet.mover = on for the subscription''s owner. '
+          'If this database only mirrors a shard, ALTER SEQUENCE freshet.admitted RESTART turns the interlock off until the next set-up.';
     END IF;
     RAISE 'this shard takes no write to % in bucket %, which it does not own', prefix, bucket
       USING ERRCODE = 'FR003', HINT = 'Retry on the bucket''s owner. To copy or delete rows for a move, first run SET LOCAL freshet.mover = on. '

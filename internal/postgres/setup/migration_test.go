@@ -14,6 +14,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/setup"
+	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
 // A write to the partition itself takes no writer's lock on any table that other sessions know to be cached.
@@ -140,4 +141,20 @@ func TestEachShardOfOneServerRestartsWithoutANode(t *testing.T) {
 	pgtest.Exec(t, m, "SELECT pg_promote()")
 	pgtest.Exec(t, m, write)
 	inSecond("INSERT INTO trips VALUES (1)")
+}
+
+// A subscription fires no statement's trigger, so the subscriber would go on testing the buckets that it had at the dump.
+func TestASubscriberFromAFullDumpDoesNotVouchForBucketsThatHaveMoved(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, specOf(2), 0), pgtest.Start(t, pgtest.Options{Number: 1}).Primary()
+	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0); CREATE PUBLICATION everything FOR ALL TABLES")
+	restore(t, to, dump(t, from))
+	pgtest.Exec(t, to, "CREATE SUBSCRIPTION copy CONNECTION "+sqltext.Literal(from.DSN)+" PUBLICATION everything WITH (copy_data = false)")
+	release(t, from, "{0}")
+	pgtest.Exec(t, from, asMover+"DELETE FROM trips")
+	shardtest.AwaitSQL(t, to, "SELECT count(*) = 0 FROM trips")
+	pgtest.Exec(t, to, "DROP SUBSCRIPTION copy")
+	expect(t, to, isConfined+", freshet.seal()", "(f,0)")
+	pgtest.Exec(t, to, setup.SQL(specOf(2), 0, pgshard.TierRole))
+	expectError(t, to, write, "FR003")
 }
