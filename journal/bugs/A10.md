@@ -44,6 +44,14 @@ phpredis asks for `CLUSTER SLOTS` on another connection, perhaps of another node
 | Answer a bare `CLUSTER SLOTS` with a second port, which says `CLUSTERDOWN` | Other clients ask the same way. Each node needs one more port, through every firewall. |
 | Refuse a bare `CLUSTER SLOTS` | phpredis and those clients could not connect at all. |
 
+A second reader (a model) checked both proofs, and looked for one reply that suits both programs. From a mock server, phpredis 5.3.7 returned `false` for each of these:
+
+- `TRYAGAIN` with `CLUSTERDOWN` as its second word or on a second line, with a NUL, or longer than its 4 kB buffer.
+- `TRYAGAIN` in an array, as a RESP3 blob error, or behind a RESP3 attribute.
+
+Five of the seven also spoiled the next read. A handshake cannot help, since the second program may send phpredis's own bytes on every connection, and so is given the same addresses.
+So this proof rests on the promise of `TRYAGAIN` to every client. Without it, `CLUSTERDOWN` would mend phpredis.
+
 ### Keyv
 
 By the source of Keyv 5.6 and its Redis store 5.1, `get` catches every failure of the read, twice, and returns `undefined`. Only decoding is outside that, so it can throw only for a *value* that is not JSON.

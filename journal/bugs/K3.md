@@ -24,9 +24,19 @@ so nodes pass the count of rollbacks on, and follow no keeper that has a lower o
 **Still open:**
 
 - Rows can stay stale if no keeper probed the primary both between the snapshot and the rollback, and after it. The same goes if `track_counts` is off, or that catalog's own statistics are reset before the first probe after it. The probes of another shard on the same server can make up the count too.
-- A session gets no `LOST` once the log has grown back to its token. Take a history in which the write came before the rollback, and one in which the same write comes after it, from the same memory. In the first,
-  something else fills the log meanwhile. The machine's state is all that `freshet.token` can read, so both tokens can be the same bytes, and only one write is lost. Fresh randomness would tell the tokens apart,
-  but not which one the surviving log has, unless the database keeps a record of each. Freshet may not write one. For `track_commit_timestamp`, see [K4](K4.md).
+- A session gets no `LOST` once the log has grown back to its token.
+
+A second reader (a model) checked both. The second has no fix:
+
+1. Session S adds 1 to a row, and gets its token. The machine is rolled back. Another session adds 1 to that row. S must get `LOST`.
+2. The machine is rolled back, and only then does S add 1 to the row. S must not.
+
+Both writes start from the same memory, so the log and the token can be the same bytes. The machine's state is all that `freshet.token` can read. Randomness from outside it would tell the tokens apart,
+but not which one the surviving log has, unless the database keeps a record of each. For `track_commit_timestamp`, see [K4](K4.md).
+
+**The stale rows have no such proof.** The node has applied commits that the surviving log lacks, and that can be seen. A rollback breaks every stream, so the entries outlive it only if the gap is bridged.
+A node could keep the position, transaction id and time of the last commit that it applied, and a bridge count only once the scout has found that record, or else the entries go. That needs no tally, and so no keeper's memory.
+It changes the node protocol and the scouts, and was not built.
 
 ## Cost
 A restart with no such replica empties the shard. A probe runs one more small statement, at most 20 times a second. The node protocol has two more fields.

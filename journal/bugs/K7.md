@@ -15,7 +15,11 @@ The Go client compares that clock with its own. Two holes in this are closed:
 - A node that was replaced under its name, by one whose clock was far ahead, could lose all of that lead unseen. Each connection now starts the comparison afresh.
 - A client that had never spoken to the node had nothing to compare. It now uses the wall clocks, as a hint that can only make it wait for a newer proof.
 
-What is left has no fix short of a round trip for each read. A stock client's `GET` carries no time, and a node after a hidden pause is in exactly the state that it would be in without one.
+What is left has no fix short of a round trip for each read. A stock client's `GET` carries no time. A second reader (a model) checked these two histories:
+
+1. A node gets a proof, and a moment later a `GET` of a cached row. It must answer from memory.
+2. It gets the same proof, and is paused for a minute, in which the row changes. It wakes in the same state, and gets the same `GET`. That answer is stale.
+
 The same holds at a Go client's first contact, if the node's wall clock is not behind. Other signals were looked for. The keepers' queued packets may be read after the `GET`, or be lost.
 A hypervisor that hides a pause can hide it from every clock of the guest. A client's TCP timestamps start at a random value on a new connection.
 

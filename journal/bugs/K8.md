@@ -15,16 +15,23 @@ The quorum is void while a listed name is on two of the primary's connections, o
 A name could also be borrowed from a member that did not answer. When that came back and the primary was gone, it witnessed without the borrower's writes. Now a member whose name is on a new connection
 counts again only once it has shown a receiver of its own, and has caught up.
 
-**Still open, and no fix is possible.** Take two histories that are the same until the primary is cut off from the keepers and the replicas. In the first it is dead. In the second it lives, its list is cleared or a borrower
-connects, and it acknowledges a write. Nothing leaves the primary in either, so every signal that a node could get, old or new, is the same. A quorum promises hits in the first, and the same hit is stale in the second.
-A lease would need the primary to stop its own commits, which PostgreSQL cannot be made to do by a role that only reads. Whoever changes the list could also remove a trigger that did so.
+**Still open, and no fix is possible.** A second reader (a model) checked these two histories, which are the same until the primary is cut off from the keepers and the replicas:
+
+1. The primary is dead. A quorum promises hits.
+2. It lives, its list is cleared or a borrower connects, and it acknowledges a write. The same hit is stale.
+
+Nothing leaves the primary in either, so every signal that a node could get, old or new, is the same. Nor can [the interlock's](../../docs/interlock.md) triggers stop that write:
+a commit that has passed them all, and waits for a standby, is acknowledged when the list is cleared.
 If the replicas are still connected, the second history looks like a primary that only the keepers have lost, through which a quorum also promises to serve. A setting leaves no trace in the log. Reads then miss only what both replicas have yet to receive.
 
 The argument was checked again, also for strict reads alone. The two histories are still the same to every node and replica, and the manual promises that reads go on in the first.
 Asking the primary for each strict read would close that part, and would refuse all strict reads from a primary's failure until the promotion. No code was written for it.
 
+A list that is emptied and set again between two probes is covered only if the primary is lost before the second. Otherwise that probe could see the reload in `pg_conf_load_time()`, and [doubt the list anew](pending-list.md).
+It cannot tell that from any other reload, so each would cost an idle shard its quorum until the next checkpoint. That was not built.
+
 ## Cost
 A replica's old connection can linger until `wal_sender_timeout`. The shard then acts as under `acks: primary`, unless the keeper [saw that connection end](lingering-name.md).
 
 ## Test
-`TestABorrowedNameVoidsTheQuorum`, `TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness` and `TestAProbeSeesTheDatabasesSynchronousCommitChange`, which fail without their checks. `TestAQuorumEndsWhenItsSettingsChangeOutOfSight` is expected to fail.
+`TestABorrowedNameVoidsTheQuorum`, `TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness` and `TestAProbeSeesTheDatabasesSynchronousCommitChange`, which fail without their checks. `TestAQuorumEndsWhenItsSettingsChangeOutOfSight` and `TestAListThatIsEmptiedAndSetAgainBetweenTwoProbesIsDoubted` are expected to fail.

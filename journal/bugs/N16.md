@@ -27,6 +27,8 @@ No process of A runs in either, and B shares no disk, etcd or database with A, s
 a stock client sends only what its settings hold, and checks only a certificate against the name that it dialled. So B's inputs are equal, and a refusal in the first history is one in the second,
 where a healthy cluster would never serve. A different secret, host name or authority separates them, but each is a setting of the client.
 
+A second reader (a model) checked this.
+
 Refusing a connection that has not asked this node for its slots would not help either. phpredis asks one node, and reads from the others without a word, as `redis-cli` does.
 
 Making the password `auth.read` plus the store's random badge was weighed, since that setting would differ by default. Accepted beside the plain secret, it protects only those who opt in, as a secret of their own already does.

@@ -37,6 +37,7 @@ Take two histories, in which node B starts on a new machine, with a file that li
 1. There has never been a cluster. B must serve.
 2. Node A ran, was given member y or a bypass, and has stopped. Then etcd was emptied. B must not serve by its file.
 
+A second reader (a model) checked this, also against the interlock: y's admission is written only on y, which B does not list, and x can run on as a primary. The snapshot without leases is the same records in both of its histories, too.
 No witness separates them:
 
 | Witness | Why not |

@@ -13,7 +13,10 @@ Such a part names no key. Positions were shed by the clock alone.
 A position is shed only once the primary has answered 2 s after it was durable. The report says that it is about any row of the shard, and comes before any older row.
 
 The key itself is open. It is in neither the token nor the surviving log, so to report on it means to report on every key of the shard, which is false for all the others.
-A lost write of key 1 and one of key 2 can leave the same token and the same surviving log. A read of key 1 must then get `LOST` in the first history, and need not in the second.
+A second reader (a model) checked these two histories, which leave the same token and the same surviving log. In each, the session reads key 2, gets `LOST`, and reads key 1 with the error's token.
+
+1. The lost write was of key 1. To report on the key, the second read must get `LOST`.
+2. It was of key 2. The second read must be served, or the session is told of a loss on every key that it ever reads there.
 
 No new signal helps. The lost transaction may have reached no node. It may have written any set of keys, and a token of 512 bytes cannot tell all such sets apart.
 So some sessions would have to be told on every key, which takes a token that lists all the keys on which they have been told.

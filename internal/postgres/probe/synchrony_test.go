@@ -1,9 +1,12 @@
 package probe
 
 import (
+	"errors"
+	"slices"
 	"syscall"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -71,4 +74,20 @@ func TestAListOfStandbysStaysBelievedUntilItIsEmptied(t *testing.T) {
 	if believed(p.until("it has the list again", listed)) {
 		t.Error("the list is believed on evidence from before it was emptied")
 	}
+}
+
+func TestAListThatIsEmptiedAndSetAgainBetweenTwoProbesIsDoubted(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	p := open(t, shard, shard.Primary())
+	if !believed(p.take(none)) {
+		t.Fatal("the list that the server started with is not believed")
+	}
+	setSyncList(shard, "")
+	setSyncList(shard, "other")
+	var broken error
+	if believed(p.until("it has the new list", func(s origin.Sample) bool { return slices.Contains(s.SyncStandbys, "other") })) {
+		broken = errors.New("no sample shows that commits did not wait")
+	}
+	knownbug.Expect(t, "K8", broken)
 }
