@@ -295,7 +295,7 @@ func (l *Ledger) OnHistory(i int) bool {
 		return false
 	}
 	if m.Primary {
-		return m.History.Equal(l.history) && (l.announced < 0 || l.announced == i) && l.eligible(i) || flaw.On(flaw.Zombie)
+		return m.History.Equal(l.history) && (l.announced < 0 || l.announced == i) && l.eligible(i) || flaw.On(flaw.Zombie) && l.heeded(i)
 	}
 	return m.Replayed <= l.history.Shared(m.History) && !m.stray.astray
 }
