@@ -213,7 +213,7 @@ The wants that nodes sent again after the first stall made the healthy keeper wa
 **Where the model was wrong.** A keeper's nudge took a transaction id, so an idle deposed primary seemed to write and became a rival. That refused the very reads which would have shown a bug:
 without the record's rule, its history first failed at seed 192, and now does at 36.
 
-**Runs.** About 28,000 runs of 19 random tests were spread over the commits that these fixes made, and about one in 1,300 failed. Earlier batches added over 10,000 more.
+**Runs.** 28,120 runs of 17 random tests were spread over the commits that these fixes made, and 26 failed, some by faults of the model. Earlier batches added over 10,000 more.
 No large run has been made since the last fix: only the usual 2,000 seeds of `TestRandomFaults` and 600 of `TestRandomPromotions`, which passed.
 With more kinds of fault, chance takes longer to find a flaw: `epoch` took 2,542 seeds, and two searches for `catch-up` were stopped after about 100 s each.
 
