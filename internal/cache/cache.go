@@ -72,8 +72,6 @@ type Cache struct {
 	strays    fresh.Strays
 	warmer    *warm.Warmer
 	siblings  *sibling.Siblings
-	// pasts are for the shards of the first Configure.
-	pasts []protocol.Past
 }
 
 var _ Reader = (*Cache)(nil)
@@ -120,7 +118,6 @@ func (c *Cache) Configure(now clock.Instant, cfg Config) {
 		l.BypassTables = cfg.BypassTables
 	})
 	c.shards.Store(&shards)
-	c.pasts = nil
 	for _, s := range shards {
 		s.configure(now, cfg, after.Slots)
 	}

@@ -6,21 +6,15 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// RecallPasts takes what earlier nodes had seen of each shard. It must come before the first Configure.
-func (c *Cache) RecallPasts(pasts []protocol.Past) { c.pasts = pasts }
-
-// Past returns what the node has seen of a shard, and whether a keeper has lately brought that up to date.
-func (c *Cache) Past(now clock.Instant, id keyspace.Shard) (past protocol.Past, current bool) {
-	c.withShard(id, func(s *shard) { past, current = s.keepers.Past(), s.keepers.InTouch(now) })
-	return past, current
-}
-
-// RecallRemains takes all that the cluster has on record of emptied and removed shards.
+// RecallRemains takes the accounts that the cluster has of the shards. The first call must come before the first Configure.
 func (c *Cache) RecallRemains(all []protocol.Remains) { c.knowledge.RecallRemains(all) }
 
-// Present returns the account of a shard that is in the store, and whether the node is sure if it is emptied.
-func (c *Cache) Present(id keyspace.Shard) (_ protocol.Remains, sure bool) {
-	return c.knowledge.Layout().Present(id)
+// Present returns the account of a shard that is in the store, and whether it is up to date.
+func (c *Cache) Present(now clock.Instant, id keyspace.Shard) (account protocol.Remains, sure bool) {
+	var inTouch bool
+	c.withShard(id, func(s *shard) { inTouch = s.keepers.InTouch(now) })
+	account, sure = c.knowledge.Layout().Present(id)
+	return account, sure && inTouch
 }
 
 // Removed returns the accounts of the shards that the node saw leave.

@@ -42,9 +42,6 @@ func newShard(c *Cache, id keyspace.Shard) *shard {
 	s := &shard{cache: c, id: id, feed: follow.NewShard(id, &c.knowledge, c.memory, c.lose)}
 	s.waiting, s.fills = waiting{shard: s, queues: map[string]*queue{}}, fills{s}
 	s.keepers = follow.NewKeepers(s.feed, &s.waiting, c.send)
-	if int(id) < len(c.pasts) {
-		s.keepers.Recall(c.pasts[id])
-	}
 	return s
 }
 

@@ -15,8 +15,9 @@ import (
 
 func pastKey(shard keyspace.Shard) string { return fmt.Sprint(pastDir, shard) }
 
-// storedPast is the value of a shard's key in pastDir.
+// storedPast is the value of a shard's key in pastDir, which only earlier releases make.
 type storedPast struct {
+	// Lineage stands in for the shard's account until a node has written one.
 	Lineage protocol.Lineage
 	// Census and Rivals were written by releases without the interlock.
 	Census oldCensus  `json:",omitzero"`
@@ -61,41 +62,22 @@ func (r *records) inherited(shard keyspace.Shard) storedPast {
 	return r.pasts[pastKey(shard)]
 }
 
-// Pasts returns what etcd has of each shard's past. It does not wait.
-func (c *Cluster) Pasts() []protocol.Past {
-	pasts := make([]protocol.Past, len(c.View().Spec.Shards))
-	c.state.read(func(r *records) {
-		for shard := range pasts {
-			pasts[shard].Lineage = r.pasts[pastKey(keyspace.Shard(shard))].Lineage
-		}
-	})
-	return pasts
-}
-
-// RecordPast stores a shard's past, unless etcd has it. One node at a time should do so, again and again.
-func (c *Cluster) RecordPast(ctx context.Context, shard keyspace.Shard, past protocol.Past) error {
+// TidyPast drops the claims of a shard's old past, once its record has taken them over. One node at a time should call it.
+func (c *Cluster) TidyPast(ctx context.Context, shard keyspace.Shard) error {
 	var stored storedPast
 	var revision int64
-	var ours, named bool
+	var due bool
 	key := pastKey(shard)
 	c.state.read(func(r *records) {
-		stored, revision, ours = r.pasts[key], r.revisions[key], !r.behind && !c.state.foreign
-		named = r.primaries[r.primaryKey(shard)].Count > 0
+		stored, revision = r.pasts[key], r.revisions[key]
+		due = revision != 0 && !r.behind && !c.state.foreign && r.primaries[r.primaryKey(shard)].Count > 0
 	})
-	next := stored
-	if named { // The record has taken over its claims.
-		next = storedPast{Lineage: stored.Lineage}
-	}
-	if past.Lineage.Booted != 0 { // The primary has answered.
-		next.Lineage = past.Lineage
-	}
-	// A server that has never been restored needs no record.
-	if len(next.Lineage.Earlier) == 0 {
-		next.Lineage = protocol.Lineage{}
-	}
-	record := put(key, next)
-	if c.agent == nil || !c.Connected() || !ours || bytes.Equal(record.value, put(key, stored).value) {
+	if c.agent == nil || !c.Connected() || !due {
 		return nil
 	}
-	return c.write(ctx, []clientv3.Cmp{c.agent.unchanged(key, revision)}, record)
+	tidy := put(key, storedPast{Lineage: stored.Lineage})
+	if bytes.Equal(tidy.value, put(key, stored).value) {
+		return nil
+	}
+	return c.write(ctx, []clientv3.Cmp{c.agent.unchanged(key, revision)}, tidy)
 }

@@ -1,10 +1,6 @@
 package cluster
 
-import (
-	"testing"
-
-	"github.com/freshet/freshet/internal/cluster/protocol"
-)
+import "testing"
 
 // upgraded starts a node on a past that the release before has written.
 func upgraded(t *testing.T, text, past string) (*world, *Cluster) {
@@ -29,7 +25,7 @@ func TestAnUpgradeEndsNoRefusal(t *testing.T) {
 	} {
 		t.Run(what, func(t *testing.T) {
 			w, a := upgraded(t, file("xy", 1), c.past)
-			must(t, a.RecordPast(t.Context(), 0, protocol.Past{}))
+			must(t, a.TidyPast(t.Context(), 0))
 			if got := w.joinWith("b", w.addr(), file("xy", 1)).View().Records[0]; len(got.Rivals) != c.rivals {
 				t.Fatalf("the first record is %+v", got)
 			}
@@ -38,5 +34,15 @@ func TestAnUpgradeEndsNoRefusal(t *testing.T) {
 				t.Errorf("after the operator's word, the record is %+v", got)
 			}
 		})
+	}
+}
+
+func TestAnOldLineageStandsInForAShardsAccount(t *testing.T) {
+	const history = `{"System":7,"Timeline":1,"Forks":null,"Targeted":null}`
+	_, a := upgraded(t, file("x", 1), `{"Lineage":{"Booted":2,"History":`+history+`,"Rollbacks":0,"Earlier":[{"Booted":1,"History":`+history+`,
+		"Start":{"Replayed":8,"Resumed":8},"Held":900,"Wrote":{"Replayed":100,"Resumed":100},"Kept":{"Replayed":100,"Resumed":100},
+		"Safe":18446744073709551615,"UpgradedTo":0,"Suspicion":{"Branch":{"Replayed":0,"Resumed":0},"Unless":0}}]}}`)
+	if got := a.Remains(); len(got) != 1 || got[0].History.System != 7 || len(got[0].Runs) != 1 || !got[0].Runs[0].Wrote.Lacks(200) {
+		t.Errorf("the accounts are %+v", got)
 	}
 }

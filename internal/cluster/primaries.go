@@ -91,7 +91,7 @@ func (r *records) addedBy(next specRecord) map[keyspace.Shard]stamp {
 func (c change) isPrimary() bool { return strings.HasPrefix(c.key, primariesDir) }
 
 func (c change) altersRecords() bool {
-	return c.isPrimary() || c.altersSpec() || strings.HasPrefix(c.key, pastDir)
+	return c.isPrimary() || c.altersSpec() || strings.HasPrefix(c.key, pastDir) && !strings.HasPrefix(c.key, remainsDir)
 }
 
 // believeRecords returns each shard's record: etcd's, unless a later one has been seen.

@@ -30,9 +30,9 @@ const (
 	nodesDir = "nodes/"
 	// aliveDir holds an aliveRecord for each node, which lapses when the node stops renewing it.
 	aliveDir = "alive/"
-	// pastDir holds a storedPast for each shard that has one. A running node writes it again if it is lost.
+	// pastDir holds a storedPast for each shard that had one under an earlier release.
 	pastDir = "past/"
-	// remainsDir holds a protocol.Remains for each shard that is emptied or has been removed.
+	// remainsDir holds a protocol.Remains for each shard that the store has had. A running node writes it again if it is lost.
 	remainsDir = pastDir + "remains/"
 	// primariesDir holds a storedRecord for each shard, and tallyKey, which is written with any of them.
 	primariesDir = "primaries/"

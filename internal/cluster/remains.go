@@ -4,17 +4,26 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
-// Remains returns what etcd has of shards that have been emptied or removed. It does not wait.
+// Remains returns the accounts that etcd has of the shards, present and removed. It does not wait.
 func (c *Cluster) Remains() (all []protocol.Remains) {
+	shards := len(c.View().Spec.Shards)
 	c.state.read(func(r *records) {
 		for _, key := range slices.Sorted(maps.Keys(r.remains)) {
 			all = append(all, r.remains[key])
+		}
+		for shard := range keyspace.Shard(shards) {
+			if old := r.inherited(shard).Lineage; len(old.Earlier) > 0 {
+				all = append(all, protocol.Remains{Shard: shard, History: old.History, Runs: old.Earlier})
+			}
 		}
 	})
 	return all
@@ -22,47 +31,29 @@ func (c *Cluster) Remains() (all []protocol.Remains) {
 
 // RecordRemoved stores a node's last account of a shard that has left, unless etcd has one as good.
 func (c *Cluster) RecordRemoved(ctx context.Context, last protocol.Remains) error {
-	return c.reviseRemains(ctx, last, func(key string, stored *protocol.Remains) []change {
-		if stored != nil && !last.Outdates(stored) {
-			return nil
-		}
-		return []change{put(key, last)}
-	})
+	return c.recordRemains(ctx, last, last.Outdates)
 }
 
-// RecordPresent keeps a record of a shard for as long as it is emptied, since no node may be running when it is
-// removed. One node at a time should call it, with an account that is up to date.
+// RecordPresent stores the account of a shard that is in the store, if it has news. One node at a time
+// should call it, again and again, with an account that is up to date.
 func (c *Cluster) RecordPresent(ctx context.Context, present protocol.Remains) error {
-	return c.reviseRemains(ctx, present, func(key string, stored *protocol.Remains) []change {
-		// Positions are not compared, since the server may go on logging for other databases.
-		switch {
-		case stored != nil && !present.Emptied:
-			return []change{remove(key)}
-		case present.Emptied && (stored == nil || stored.Epoch != present.Epoch || stored.Booted != present.Booted || len(stored.Runs) < len(present.Runs)):
-			return []change{put(key, present)}
-		}
-		return nil
-	})
+	return c.recordRemains(ctx, present, func(stored *protocol.Remains) bool { return !present.SaysAsMuch(stored) })
 }
 
-func (c *Cluster) reviseRemains(ctx context.Context, of protocol.Remains, revise func(key string, stored *protocol.Remains) []change) error {
+func (c *Cluster) recordRemains(ctx context.Context, account protocol.Remains, replaces func(stored *protocol.Remains) bool) error {
 	if c.agent == nil || !c.Connected() {
 		return nil
 	}
-	key := remainsDir + of.Name()
-	var changes []change
+	key := remainsDir + account.Name()
+	var due bool
 	var revision int64
 	c.state.read(func(r *records) {
-		var stored *protocol.Remains
-		if found, ok := r.remains[key]; ok {
-			stored = &found
-		}
-		if !r.behind && !c.state.foreign {
-			changes, revision = revise(key, stored), r.revisions[key]
-		}
+		stored, found := r.remains[key]
+		due, revision = !r.behind && !c.state.foreign && (!found || replaces(&stored)), r.revisions[key]
 	})
-	if len(changes) == 0 {
+	if !due {
 		return nil
 	}
-	return c.write(ctx, []clientv3.Cmp{c.agent.unchanged(key, revision)}, changes...)
+	account.Recorded = origin.ServerTime(time.Now().UnixMicro())
+	return c.write(ctx, []clientv3.Cmp{c.agent.unchanged(key, revision)}, put(key, account))
 }

@@ -13,10 +13,9 @@ import (
 // pastTick is how soon etcd learns what the nodes have seen of a shard.
 const pastTick = 500 * time.Millisecond
 
-// sharePasts gives the cache what etcd has of the shards' pasts. Until the returned function is
-// called, it then keeps the records of the shards that it keeps up to date.
+// sharePasts gives the cache etcd's accounts of the shards. Until the returned function is
+// called, it then keeps the accounts of the shards that it keeps up to date.
 func (n *node) sharePasts() (stop func()) {
-	n.cache.RecallPasts(n.cluster.Pasts())
 	n.cache.RecallRemains(n.cluster.Remains())
 	var removed, present cluster.Chores
 	return repeat(pastTick, func(ctx context.Context) {
@@ -44,14 +43,13 @@ func (n *node) recordPasts(ctx context.Context) error {
 }
 
 func (n *node) recordPast(ctx context.Context, shard keyspace.Shard) error {
-	past, current := n.cache.Past(clock.Now(), shard)
-	if keepers := n.cluster.View().Map.Keepers(shard); !current || len(keepers) == 0 || keepers[0] != n.id {
+	if keepers := n.cluster.View().Map.Keepers(shard); len(keepers) == 0 || keepers[0] != n.id {
 		return nil
 	}
-	if present, sure := n.cache.Present(shard); sure {
+	if present, sure := n.cache.Present(clock.Now(), shard); sure {
 		if err := n.cluster.RecordPresent(ctx, present); err != nil {
 			return err
 		}
 	}
-	return n.cluster.RecordPast(ctx, shard, past)
+	return n.cluster.TidyPast(ctx, shard)
 }

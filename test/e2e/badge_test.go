@@ -16,13 +16,21 @@ func TestARecoveryToBeforeTheBadgeWasDrawnIsReportedByNewNodes(t *testing.T) {
 		c.start(nodes)
 		s.exec(padding)
 		loser := c.tokenOf(s.Primary(), 1, 1)
-		for _, n := range c.nodes {
-			n.Kill()
+		if nodes > 1 {
+			c.awaitRuns(1)
 		}
+		c.killNodes()
 		restore()
 		s.nextTimeline()
 		c.setUp(s)
 		c.launch()
-		knownbug.Expect(t, "TY1", c.untold(c.resume(loser), "trips:1"))
+		if nodes == 1 {
+			knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
+			return
+		}
+		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+		c.awaitRuns(2)
+		c.replaceNodes()
+		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 	})
 }

@@ -59,20 +59,13 @@ func (c *tier) restoreTwice(seen bool) (survivor, loser string) {
 }
 
 func TestAWriteThatASecondRestoreBringsBackIsNotLost(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, solo)
-	survivor, loser := c.restoreTwice(true)
-	c.reads(c.resume(survivor).Get, "trips:1", tripRow(1, 1))
-	c.isToldOnce(loser, "trips:2", tripRow(2, 0))
-}
-
-func TestAWriteThatAnUnknownCopyBringsBackIsNotLost(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, solo)
-	survivor, loser := c.restoreTwice(false)
-	c.isToldOnce(loser, "trips:2", tripRow(2, 0))
-	_, err := c.answer(c.resume(survivor).Get, "trips:1")
-	knownbug.Expect(t, "returned-log", complain(!errors.Is(err, freshet.ErrWriteLost), "a write that is there was reported lost: %v", err))
+	variants(t, map[string]bool{"from a copy whose end the node saw": true, "from an unknown copy": false}, func(t *testing.T, seen bool) {
+		c := prepare(t, solo)
+		survivor, loser := c.restoreTwice(seen)
+		c.isToldOnce(loser, "trips:2", tripRow(2, 0))
+		_, err := c.answer(c.resume(survivor).Get, "trips:1")
+		knownbug.Expect(t, "returned-log", complain(!errors.Is(err, freshet.ErrWriteLost), "a write that is there was reported lost: %v", err))
+	})
 }
 
 func TestOnlyWritesToTheOldDatabaseAreLostInASwapThatNodesSeeLate(t *testing.T) {

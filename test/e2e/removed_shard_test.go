@@ -3,9 +3,7 @@ package e2e
 import (
 	"testing"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -22,14 +20,10 @@ func (c *tier) removeLastShard() {
 	})
 }
 
-// awaitRemains waits until etcd has records of so many emptied or removed shards.
-func (c *tier) awaitRemains(count int64) {
+// awaitEmptied waits until etcd's account of shard 1 says whether it has been emptied.
+func (c *tier) awaitEmptied(emptied bool) {
 	c.Helper()
-	etcd := c.etcdClient()
-	eventually(c.T, func() error {
-		reply, err := etcd.Get(c.Context(), config.DefaultEtcdPrefix+"/past/remains/", clientv3.WithPrefix())
-		return complain(err == nil && reply.Count == count, "etcd has %v, %v", reply, err)
-	})
+	c.awaitAccount(func(account protocol.Remains) bool { return account.Shard == 1 && account.Emptied == emptied })
 }
 
 // loseAndEmpty has shard 1 keep a write to trip 3, lose one to trip 1, and give its buckets to shard 0.
@@ -56,7 +50,7 @@ func TestNodesThatStartAfterAShardsRemovalReportWhatItHadLost(t *testing.T) {
 		l := layout{shards: 2, settings: fourBuckets}
 		c := prepare(t, l)
 		survivor, loser := c.loseAndEmpty(2)
-		c.awaitRemains(1)
+		c.awaitEmptied(true)
 		if running {
 			c.removeLastShard()
 		} else {
@@ -80,13 +74,13 @@ func TestNodesThatStartAfterAShardsRemovalReportWhatItHadLost(t *testing.T) {
 	})
 }
 
-func TestAnEmptiedShardThatTakesBucketsAgainLosesItsRecord(t *testing.T) {
+func TestAnEmptiedShardThatTakesBucketsAgainIsRecordedSo(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})
 	c.shards[0].exec(c.shards[1].release("{1,3}"))
-	c.awaitRemains(1)
+	c.awaitEmptied(true)
 	c.shards[1].exec(c.shards[0].release("{1}"))
-	c.awaitRemains(0)
+	c.awaitEmptied(false)
 }
 
 func TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost(t *testing.T) {
@@ -95,7 +89,7 @@ func TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost(t *testing.T
 	_, loser := c.loseAndEmpty(1)
 	c.removeLastShard()
 	c.replaceNodes()
-	knownbug.Expect(t, "TY6", c.untold(c.resume(loser), "trips:1"))
+	knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
 }
 
 func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
@@ -155,7 +149,7 @@ func TestAWriteOnASeizedShardThatAnswersUntilItsRemovalIsNotPassedOver(t *testin
 		}
 		isReported()
 		if nodes > 1 {
-			c.awaitRemains(1)
+			c.awaitEmptied(false)
 		}
 		c.replaceNodes()
 		isReported()

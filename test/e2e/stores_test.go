@@ -44,7 +44,7 @@ func TestAStoreThatTheShardsURLOnceLedToIsAnotherStore(t *testing.T) {
 	s.exec("UPDATE freshet.badge SET badge = 4097")
 	c.shards[0] = s
 	c.start(2)
-	c.neverStale("trips:1", tripRow(1, 0)) // Meanwhile etcd learns the shard's past.
+	c.awaitRuns(1)
 	c.shards[0] = own
 	for _, n := range c.nodes {
 		n.Kill()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
@@ -38,8 +39,9 @@ type logIdentity struct {
 	currentAt clock.Instant
 	// rewinds counts the times that the node went on from an earlier position.
 	rewinds int
-	// recalled is a lineage from before the node started, until it meets that incarnation.
-	recalled *protocol.Lineage
+	// accountsRead is the layout's RecordedSince when the node last looked at etcd's accounts, and recalledAt is a time since then.
+	accountsRead memory.Generation
+	recalledAt   clock.Instant
 }
 
 // adoptLog brings the node onto the log that a report speaks of, and reports whether it could.
@@ -59,9 +61,7 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	if adopted && report.Overrun.LSN != 0 && s.next.Lineage.Overran(report.Overrun) {
 		s.publish()
 	}
-	if s.learnLineage(s.recalled) {
-		s.recalled = nil
-	}
+	s.recall(now)
 	s.learnLineage(report.Lineage)
 	if g := &s.next.Lineage; adopted && report.Incarnation.Booted == s.incarnation.Booted && report.Unanimous > g.Unanimous {
 		// Under a quorum hardly a read waits for this, so it can go out with the next feed.
@@ -213,7 +213,7 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 	// Only a failover shows by its fork which entries still hold. The numbers of any other history may be those of
 	// another log: one that a restore cut short, that of an archive, or that of a timeline whose entries were dropped before.
 	shared := history.Shared(v.History)
-	if astray := len(s.incarnation.Astray) > 0 || v.Lineage.Shadowed(shared); astray || !history.Descends(v.History) || slices.Contains(history.Targeted, v.History.Timeline) {
+	if astray := len(s.incarnation.Astray) > 0 || v.Lineage.HasTwoLogsAt(shared); astray || !history.Descends(v.History) || slices.Contains(history.Targeted, v.History.Timeline) {
 		if shared = 0; astray {
 			s.undone = s.incarnation.Booted
 		}

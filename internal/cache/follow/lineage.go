@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
@@ -29,29 +30,33 @@ func (s *Shard) lineageFor(now clock.Instant, k *Link) *protocol.Lineage {
 		return nil
 	}
 	k.told = telling{now, booted, rollbacks}
-	return new(s.lineage())
+	return &protocol.Lineage{Booted: booted, History: s.next.History, Rollbacks: rollbacks, Earlier: s.next.Lineage.Earlier()}
 }
 
-func (s *Shard) lineage() protocol.Lineage {
-	return protocol.Lineage{Booted: s.incarnation.Booted, History: s.next.History, Rollbacks: s.incarnation.Rollbacks, Earlier: s.next.Lineage.Earlier()}
-}
-
-// learnLineage takes in what others know of the earlier runs, and reports whether that holds for the node's incarnation.
-func (s *Shard) learnLineage(told *protocol.Lineage) bool {
-	if told == nil || told.Booted == 0 || !told.Of(s.incarnation.Booted, s.next.History) {
-		return false
+// learnLineage takes in what others know of the earlier runs, if that holds for the node's incarnation.
+func (s *Shard) learnLineage(told *protocol.Lineage) {
+	if told != nil && told.Booted != 0 && told.Of(s.incarnation.Booted, s.next.History) {
+		s.next.Lineage.Learn(told.Earlier)
+		s.publish()
 	}
-	s.next.Lineage.Learn(told.Earlier)
-	s.publish()
-	return true
 }
 
-// Past returns what later nodes could not find out by themselves.
-func (ks *Keepers) Past() protocol.Past {
-	return protocol.Past{Lineage: ks.shard.lineage()}
-}
-
-// Recall takes the Past of an earlier node, as if that still ran. It must come before Configure.
-func (ks *Keepers) Recall(past protocol.Past) {
-	ks.shard.recalled = &past.Lineage
+// recall takes in etcd's account of the earlier runs, as soon as it can.
+func (s *Shard) recall(now clock.Instant) {
+	g, current, l := &s.next.Lineage, s.incarnation, s.knowledge.Layout()
+	if current.Booted == 0 || s.Facts.Ownership == nil {
+		return
+	}
+	if !g.Recalling() && s.accountsRead != l.RecordedSince {
+		s.accountsRead, s.recalledAt = l.RecordedSince, 0
+		g.Reread(l, s.id, s.next.Badge)
+	}
+	if !g.Recalling() {
+		return
+	}
+	s.recalledAt = cmp.Or(s.recalledAt, now)
+	current.Heritage = s.Facts.Ownership.Heritage
+	if g.Recall(s.next.Badge, current, current.Seen > s.recalledAt); !g.Recalling() {
+		s.publish()
+	}
 }

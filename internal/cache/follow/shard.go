@@ -58,6 +58,7 @@ type sighting struct {
 func NewShard(id keyspace.Shard, knowledge *fresh.Knowledge, entries *memory.Memory, lose func(Loss)) *Shard {
 	s := &Shard{id: id, knowledge: knowledge, memory: entries, next: fresh.View{Shard: id}, slots: new(fresh.Slots)}
 	s.lose, s.lostAt, s.droppedAt = lose, map[Loss]clock.Instant{}, map[string]clock.Instant{}
+	s.next.Lineage = knowledge.Layout().Recollect(id)
 	s.patches = map[string]*patch{}
 	s.publish()
 	return s

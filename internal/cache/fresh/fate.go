@@ -35,7 +35,9 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return familiar, end
 	}
 	r := g.find(part)
-	if r == nil && v.disowns(part) {
+	if r == nil && !part.Open() && g.awaitsRecall(part) {
+		return doubtful, 0
+	} else if r == nil && v.disowns(part) {
 		return alien, 0
 	} else if part.Open() && part.Incarnation == g.Current {
 		return familiar, wal.Never
@@ -46,7 +48,7 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	}
 	seam := r.Kept
 	if part.Exact {
-		seam = r.branch()
+		seam = r.Wrote
 	}
 	end := min(r.shared, seam.Replayed, r.suspected.Replayed)
 	switch {

@@ -23,11 +23,12 @@ type Lineage struct {
 	Current  token.Incarnation
 	start    wal.Seam
 	progress Progress
-	// astray names the replicas that have another log than the primary from strayed on, where the run strayedAt
-	// began, under the same timeline number. If one is promoted, its history will not show what that discards.
-	astray    []string
-	strayedAt token.Incarnation
-	strayed   wal.Seam
+	// astray names the replicas that have another log than the primary from strayed on, under the same
+	// timeline number. If one is promoted, its history will not show what that discards.
+	astray  []string
+	strayed wal.Seam
+	// recalled has etcd's accounts under the shard's number, until Recall has taken one in.
+	recalled []protocol.Remains
 	// replaced is the last run of another database system, until this one's primary has been heard from.
 	replaced     *run
 	segmentBytes wal.LSN
@@ -49,16 +50,15 @@ type Progress struct {
 
 type run struct {
 	protocol.Run
-	name     token.Incarnation
-	heritage origin.Heritage
+	name token.Incarnation
 	// member is its server's address, if the node has seen it itself.
 	member string
 	// shared is how much of its history the node's has.
 	shared wal.LSN
 	// suspected is where the current run may have left its log, for all that the nodes have seen.
 	suspected wal.Seam
-	// hearsay says that only other nodes have seen it, and restored that it is not known to have kept the log before it.
-	hearsay, restored bool
+	// hearsay says that only other nodes have seen it.
+	hearsay bool
 	// Tokens from before since are not its own, but from when the same server had another database in this one's place.
 	since wal.LSN
 }
@@ -87,7 +87,7 @@ func (g *Lineage) Learn(earlier []protocol.Run) {
 	merged, _ := protocol.Lineage{Earlier: g.Earlier()}.Merge(protocol.Lineage{Earlier: earlier})
 	runs := make([]run, len(merged.Earlier), len(merged.Earlier)+1)
 	for i, r := range merged.Earlier {
-		runs[i] = run{name: token.IncarnationOf(r.Booted), hearsay: true, restored: true}
+		runs[i] = run{name: token.IncarnationOf(r.Booted), hearsay: true}
 		if own := g.index(&r); own >= 0 {
 			runs[i] = g.runs[own]
 		}
@@ -114,7 +114,7 @@ func (g *Lineage) learnUpgrade() {
 			continue
 		}
 		for _, later := range g.runs[i+1 : last+1] {
-			if later.History.Equal(r.History) && !later.Forsaken() {
+			if later.History.Equal(r.History) {
 				r.cut(later.Start, later.Start.Lacks(r.Held))
 			}
 		}
@@ -139,7 +139,7 @@ func (g *Lineage) Overran(at wal.Position) (news bool) {
 
 // measure works out afresh what the history has of each run. The store may go back to one that it had left.
 func (g *Lineage) measure() {
-	g.weighSuspicions()
+	g.suspect()
 	for i := range g.runs {
 		r := &g.runs[i]
 		if r.shared = r.History.Shared(g.history); g.upgraded(r) {
@@ -177,9 +177,8 @@ func (g *Lineage) edit() {
 			r.Safe = max(r.Safe, g.progress.Durable)
 		}
 	}
-	g.pinStart()
 	current := &g.runs[len(g.runs)-1]
-	current.heritage, current.Held, current.Safe = g.progress.Heritage, g.progress.Held, max(g.progress.Unquorate, g.progress.Durable)
+	current.Heritage, current.Held, current.Safe = g.progress.Heritage, g.progress.Held, max(g.progress.Unquorate, g.progress.Durable)
 }
 
 // Fork notes another history.
@@ -206,7 +205,7 @@ func (g *Lineage) segment() wal.LSN { return cmp.Or(g.segmentBytes, 16<<20) }
 func (g *Lineage) upgrades(r *run, next protocol.Incarnation) bool {
 	system := g.history.System
 	return !system.SameServers(r.History.System) && r.Booted != next.Booted && next.Resumed >= r.Held+g.segment() &&
-		(r.heritage == 0 || r.heritage == next.Heritage) && !slices.ContainsFunc(g.runs, func(r run) bool { return r.History.System == system })
+		(r.Heritage == 0 || r.Heritage == next.Heritage) && !slices.ContainsFunc(g.runs, func(r run) bool { return r.History.System == system })
 }
 
 // upgrade notes that a system has all that an old history had of the run. What that had lost stays lost.
@@ -238,33 +237,27 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.edit()
 	g.segmentBytes = next.Segment
 	current := run{Run: protocol.Run{Booted: next.Booted, History: g.history, Start: next.Start(g.history), Wrote: whole, Kept: whole},
-		name: token.IncarnationOf(next.Booted), member: next.Member, restored: next.Lost}
+		name: token.IncarnationOf(next.Booted), member: next.Member}
 	if old := g.replaced; old != nil && g.upgrades(old, next) {
 		for i := range g.runs {
 			g.runs[i].upgrade(old.History, g.history.System)
+			// The node may not have seen the old log's end, and the upgrade may be of a backup.
+			g.runs[i].cut(wal.SeamAt(next.Resumed-g.segment()), false)
 		}
 	}
-	// A second primary, started from a copy of this one, has answered in between.
-	known := g.index(&current.Run)
-	returned := known >= 0 && g.runs[known].cutShort()
-	if returned {
-		g.goBackTo(known)
-	}
+	branch := g.returned(&current)
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
 		if r.Is(&current.Run) {
 			current.Start = current.Start.Min(r.Start)
 		}
 		return r.Is(&current.Run)
 	})
-	if slices.Contains(g.astray, next.Member) {
-		g.regain()
-	} else if !returned && (known < 0 || !g.wentBack()) {
-		g.suspectReturn(&current)
-	}
-	// After a return, the log that the run is said to lack is that of the forsaken ones.
-	discarded := next.Lost && !next.Doubted && !g.wentBack()
+	discarded := next.Lost && !next.Doubted
 	for i := range g.runs {
 		r := &g.runs[i]
+		if r.History.System == g.history.System {
+			r.cut(branch, true)
+		}
 		if r.History.Equal(g.history) {
 			r.cut(current.Start, discarded)
 		} else if g.replaced != nil && r.Booted == next.Booted {
@@ -273,7 +266,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 		}
 	}
 	if len(g.astray) == 0 {
-		g.strayedAt, g.strayed = current.name, current.Start
+		g.strayed = current.Start
 	}
 	g.Current, g.start, g.astray, g.replaced = current.name, current.Start, next.Astray, nil
 	if discarded {
@@ -282,25 +275,6 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	g.runs = append(g.runs[max(0, len(g.runs)+1-protocol.MaxRuns):], current)
 	g.measure()
 }
-
-// regain notes that a replica which was astray has been promoted. That discards the runs since the restore,
-// and brings back the one that the restore had cut short. After two restores in a row, the replica may have either's log.
-func (g *Lineage) regain() {
-	back := slices.IndexFunc(g.runs, func(r run) bool { return r.name == g.strayedAt }) - 1
-	if back >= 0 && g.runs[back].History.System == g.history.System && g.runs[back].Wrote == g.runs[back+1].Start && !g.runs[back].restored {
-		g.goBackTo(back)
-	} else {
-		back = -1
-	}
-	for i := back + 1; i < len(g.runs); i++ {
-		if r := &g.runs[i]; r.History.System == g.history.System {
-			r.cut(g.strayed, true)
-		}
-	}
-}
-
-// wentBack reports whether the last run that the lineage has is forsaken.
-func (g *Lineage) wentBack() bool { return len(g.runs) > 0 && g.runs[len(g.runs)-1].Forsaken() }
 
 // Knows reports whether the node has itself seen the incarnation that booted at a time.
 func (g *Lineage) Knows(booted origin.ServerTime) bool {

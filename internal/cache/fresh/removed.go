@@ -9,6 +9,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/token"
 )
@@ -20,18 +21,7 @@ type removal struct {
 }
 
 func removalOf(r protocol.Remains) removal {
-	v := &View{Shard: r.Shard, Badge: r.Badge, History: r.History, Birthplace: r.Birthplace, Quorum: r.Quorum}
-	g := &v.Lineage
-	g.history, g.segmentBytes = r.History, r.Segment
-	for _, earlier := range r.Runs {
-		g.runs = append(g.runs, run{Run: earlier, name: token.IncarnationOf(earlier.Booted)})
-	}
-	if r.Booted != 0 && len(g.runs) > 0 {
-		last := &g.runs[len(g.runs)-1]
-		g.Current, g.start, g.progress.Held = last.name, last.Start, last.Held
-	}
-	g.measure()
-	return removal{r, v}
+	return removal{r, &View{Shard: r.Shard, Badge: r.Badge, History: r.History, Birthplace: r.Birthplace, Quorum: r.Quorum, Lineage: lineageOf(&r)}}
 }
 
 // remains returns the node's account of a shard, and false if it does not know what log the shard has.
@@ -59,12 +49,14 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 	return r, v.History.System != 0 && g.replaced == nil
 }
 
-// Present returns the account of a shard that is in the store, and whether the node is sure if it is emptied.
-func (l *Layout) Present(id keyspace.Shard) (_ protocol.Remains, sure bool) {
-	if v := l.View(id); v == nil || unheard(l.Facts[id]) || !v.confirmed(v.FactsAt) {
+// Present returns the account of a shard that is in the store, and whether it is fit to replace etcd's.
+func (l *Layout) Present(id keyspace.Shard) (account protocol.Remains, sure bool) {
+	if v := l.View(id); v == nil || unheard(l.Facts[id]) || !v.confirmed(v.FactsAt) || v.Lineage.Recalling() {
 		return protocol.Remains{}, false
 	}
-	return l.remains(id)
+	account, sure = l.remains(id)
+	account.Abandoned, account.Buckets = nil, 0 // A silent shard may yet answer.
+	return account, sure
 }
 
 // Removed returns the accounts of the shards that the node saw leave, and that cannot have come back.
@@ -95,13 +87,14 @@ func (l *Layout) dropOutdated() {
 	})
 }
 
-// RecallRemains takes all that the cluster has on record of emptied and removed shards.
+// RecallRemains takes the accounts that the cluster has on record.
 func (k *Knowledge) RecallRemains(all []protocol.Remains) {
-	if l := k.Layout(); slices.EqualFunc(l.recorded, all, func(had removal, r protocol.Remains) bool { return reflect.DeepEqual(had.Remains, r) }) {
+	same := func(had removal, r protocol.Remains) bool { return reflect.DeepEqual(had.Remains, r) }
+	if slices.EqualFunc(k.Layout().recorded, all, same) || flaw.On(flaw.Accounts) {
 		return
 	}
 	k.Change(func(l *Layout) {
-		l.recorded = nil
+		l.recorded, l.RecordedSince = nil, l.Generation
 		for _, r := range all {
 			l.recorded = append(l.recorded, removalOf(r))
 		}
@@ -173,12 +166,14 @@ func (l *Layout) accountOf(part *token.Part) *removal {
 //
 // Shards that had one number in turn may know the same runs, so the accounts that name the part are asked first.
 func (l *Layout) lostWithShard(part *token.Part, key []byte) bool {
-	if v := l.View(part.Shard); part.Open() || v != nil && !v.disowns(part) {
+	v := l.View(part.Shard)
+	if part.Open() || v != nil && !v.disowns(part) {
 		return false // It is there, and can speak for itself.
 	}
+	mayYetSpeak := v != nil && v.Badge == 0
 	for _, named := range [...]bool{true, false} {
 		for last := range l.accounts(part.Shard) {
-			if last.names(part) != named {
+			if last.names(part) != named || mayYetSpeak && !last.Emptied {
 				continue
 			}
 			if gone, sure := last.judge(l, part, key); sure {

@@ -11,7 +11,8 @@ import (
 )
 
 // Run 1 is copied at 10,000 and writes on to 20,000, and run 2 from there to 90,000. Run 3 starts from the copy.
-func TestALogThatReturnsBringsBackAllItsRuns(t *testing.T) {
+// What the copy lacked stays lost, though it is back.
+func TestALogThatReturnsDiscardsWhatTheCopyWrote(t *testing.T) {
 	original := wal.History{System: 1, Timeline: 1}
 	runs := func(booted origin.ServerTime, member string, from, to wal.LSN, lost bool, astray ...string) event {
 		return begins(original, protocol.Incarnation{Booted: booted, Member: member, Resumed: from, Lost: lost, Astray: astray}, to)
@@ -39,6 +40,10 @@ func TestALogThatReturnsBringsBackAllItsRuns(t *testing.T) {
 		}},
 		"a copy has come and gone before": {copied, runs(4, "a", 90_000, 95_000, false), runs(5, "a", 10_000, 300_000, true),
 			runs(6, "a", 90_000, 95_000, true)},
+		"the original restarts after the copy's failover": {copied, begins(forkAt(30_000), protocol.Incarnation{Booted: 5, Member: "b"}, 40_000),
+			runs(4, "a", 16<<20+40, 17<<20, true)},
+		"a failover of the original answers again": {begins(forkAt(90_000), protocol.Incarnation{Booted: 4, Member: "c"}, 95_000),
+			runs(3, "b", 10_000, 300_000, true), begins(forkAt(90_000), protocol.Incarnation{Booted: 4, Member: "c"}, 95_000)},
 		"the copy's server is restored": {copied, runs(4, "a", 90_000, 95_000, false), runs(5, "b", 90_000, 92_000, true)},
 		"a replica that has it is used": {copied, begins(forkAt(90_000), protocol.Incarnation{Booted: 4, Member: "c"}, 95_000)},
 	} {
@@ -50,7 +55,7 @@ func TestALogThatReturnsBringsBackAllItsRuns(t *testing.T) {
 			booted origin.ServerTime
 			lsn    wal.LSN
 			want   fate
-		}{{1, 15_000, familiar}, {2, 50_000, familiar}, {3, 15_000, lost}} {
+		}{{1, 5_000, familiar}, {1, 15_000, lost}, {3, 15_000, lost}} {
 			for _, exact := range []bool{true, false} {
 				part := &token.Part{Incarnation: token.IncarnationOf(c.booted), Exact: exact, Position: wal.Position{Timeline: 1, LSN: c.lsn}}
 				if got, _ := v.judge(part, arrival); got != c.want {
@@ -69,11 +74,9 @@ func TestACopyThatIsKeptAfterAllDiscardsFromWhereItWasMade(t *testing.T) {
 	for _, next := range []protocol.Incarnation{primary, copied, restarted, primary, restarted} {
 		begins(wal.History{System: 1, Timeline: 1}, next, held[next.Booted])(v)
 	}
-	for lsn, want := range map[wal.LSN]fate{5_000: familiar, 15_000: lost} {
-		part := &token.Part{Incarnation: token.IncarnationOf(primary.Booted), Exact: true, Position: wal.Position{Timeline: 1, LSN: lsn}}
-		if got, _ := v.judge(part, arrival); got != want {
-			t.Errorf("a write at %d has fate %d, want %d", lsn, got, want)
-		}
+	part := &token.Part{Incarnation: token.IncarnationOf(primary.Booted), Exact: true, Position: wal.Position{Timeline: 1, LSN: 15_000}}
+	if got, _ := v.judge(part, arrival); got != lost {
+		t.Errorf("a write past the copy has fate %d", got)
 	}
 }
 
@@ -88,7 +91,7 @@ func TestAReturnLeavesLostWhatAnEarlierRestoreDiscarded(t *testing.T) {
 	v.Lineage.Learn(early.Lineage.Earlier())
 	begins(history, protocol.Incarnation{Booted: 3, Resumed: 10_000, Lost: true}, 20_000)(v)
 	restored(v)
-	for lsn, want := range map[wal.LSN]fate{45_000: familiar, 55_000: lost} {
+	for lsn, want := range map[wal.LSN]fate{5_000: familiar, 55_000: lost} {
 		part := &token.Part{Incarnation: token.IncarnationOf(1), Exact: true, Position: wal.Position{Timeline: 1, LSN: lsn}}
 		if got, _ := v.judge(part, arrival); got != want {
 			t.Errorf("a write at %d has fate %d, want %d", lsn, got, want)

@@ -2,14 +2,15 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// Remains is what it takes to judge a shard's tokens once it has left the store. Its keys live on
-// elsewhere, without the writes that it had lost. It is immutable.
+// Remains is the account of a shard: what it takes to judge its tokens, and its servers no longer show. etcd has one for
+// each shard, for when all nodes restart. It outlasts the shard, whose keys live on elsewhere without the writes that it had lost. It is immutable.
 type Remains struct {
 	Shard keyspace.Shard
 	Badge keyspace.Badge
@@ -28,6 +29,8 @@ type Remains struct {
 	Runs    []Run
 	Booted  origin.ServerTime
 	Segment wal.LSN
+	// Recorded is when it was put in etcd, by the clock of a node, or zero.
+	Recorded origin.ServerTime `json:",omitempty"`
 }
 
 // Name is the same for all accounts of one shard, and differs for another that takes its number.
@@ -40,5 +43,19 @@ func (r *Remains) Name() string {
 
 // Outdates reports whether this account of a shard has seen more of its moves than another.
 func (r *Remains) Outdates(other *Remains) bool {
-	return r.Epoch > other.Epoch || r.Epoch == other.Epoch && r.Emptied && !other.Emptied
+	if r.Epoch != other.Epoch || other.Emptied {
+		return r.Epoch > other.Epoch
+	}
+	return r.Emptied || len(r.Abandoned) > 0 && len(other.Abandoned) == 0
+}
+
+// SaysAsMuch reports whether two accounts differ at most in how far the current run has got, which changes with every write.
+func (r *Remains) SaysAsMuch(other *Remains) bool {
+	sameRun := func(a, b Run) bool {
+		sameCuts := a.Start == b.Start && a.Wrote == b.Wrote && a.Kept == b.Kept && a.UpgradedTo == b.UpgradedTo
+		sameQuorum := a.Safe == b.Safe || a.History.Equal(r.History) && max(a.Safe, b.Safe) != wal.Never
+		return a.Is(&b) && sameCuts && sameQuorum && a.Heritage == b.Heritage && (a.Held == b.Held || a.Booted == r.Booted)
+	}
+	sameBuckets := r.Epoch == other.Epoch && r.Emptied == other.Emptied && slices.Equal(r.Abandoned, other.Abandoned)
+	return sameBuckets && r.Booted == other.Booted && r.History.Equal(other.History) && slices.EqualFunc(r.Runs, other.Runs, sameRun)
 }

@@ -76,6 +76,7 @@ func (w *World) start(n *node) {
 	p := &process{world: w, node: n, clock: virtual.NewClock(w.Loop), store: memory.NewSeeded(w.setup.StoreBytes, w.Uint64())}
 	p.cache = cache.New(cache.Options{Self: n.id, Memory: p.store, Seed: w.Uint64(), Send: p.Send})
 	p.cache.Recall(w.owners)
+	p.cache.RecallRemains(w.accounts)
 	p.believed, p.settings = make([]entry, len(w.entries)), make([]int, len(w.entries))
 	w.keepVigil()
 	n.process, p.changedAt = p, w.Now()
@@ -202,6 +203,7 @@ func (p *process) tick() {
 	}
 	if w.Now() >= p.choreAt {
 		p.choreAt = w.Now() + choreInterval
+		p.shareAccounts()
 		if key := p.cache.Sample(p.now()); key != "" {
 			w.checker.Failf(check.Answers, "%s found that its entry for %s differed from the store", p.node.id, key)
 		}

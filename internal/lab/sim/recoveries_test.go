@@ -36,27 +36,44 @@ var recoveries = []history{
 		w.pass(4 * second)
 	}}},
 	{rule: flaw.Hearsay, breaks: ownWrites, Scenario: Scenario{"a node starts after a restore and a restart", writing(pgmodel.Solo, pgmodel.Async), func(w *World) {
-		shard := w.store.Shards[0]
-		w.restore(shard)
-		w.quiet = true // The sessions keep their tokens for later.
-		for range 100 {
-			w.pass(10 * ms)
-			for range 10 {
-				shard.Primary.WriteElsewhere()
+		w.noAccounts = true
+		w.hideARestore(func() {
+			w.crashMember(w.store.Shards[0].Primary, 10*ms)
+			for _, n := range w.nodes {
+				w.pass(1500 * ms)
+				w.killNode(n, 10*ms)
 			}
-		}
-		w.crashMember(shard.Primary, 10*ms)
-		for _, n := range w.nodes {
-			w.pass(1500 * ms)
-			w.killNode(n, 10*ms)
-		}
-		w.pass(1500 * ms)
-		w.quiet = false
-		for _, c := range w.clients {
-			c.think()
-		}
-		w.pass(second)
+		})
 	}}},
+	{rule: flaw.Accounts, breaks: ownWrites, Scenario: Scenario{"all nodes and the primary restart after a restore", writing(pgmodel.Solo, pgmodel.Async), func(w *World) {
+		w.hideARestore(func() {
+			w.pass(3 * second)
+			for _, n := range w.nodes {
+				w.killNode(n, 500*ms)
+			}
+			w.crashMember(w.store.Shards[0].Primary, 10*ms)
+		})
+	}}},
+}
+
+// hideARestore has the log grow back after a restore, and the sessions return only after some restarts.
+func (w *World) hideARestore(restart func()) {
+	shard := w.store.Shards[0]
+	w.restore(shard)
+	w.quiet = true // The sessions keep their tokens for later.
+	for range 100 {
+		w.pass(10 * ms)
+		for range 10 {
+			shard.Primary.WriteElsewhere()
+		}
+	}
+	restart()
+	w.pass(1500 * ms)
+	w.quiet = false
+	for _, c := range w.clients {
+		c.think()
+	}
+	w.pass(second)
 }
 
 func TestRecoveries(t *testing.T) {

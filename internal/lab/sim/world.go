@@ -10,6 +10,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
@@ -91,10 +92,13 @@ type World struct {
 	// forgetful says that etcd has been restored or the triggers dropped, and misled that the operator has taken a
 	// primary out of service. After both, nothing tells the tier that a deposed primary is not the right one.
 	forgetful, misled bool
-	// owners is etcd's record of the buckets.
-	owners  origin.Owners
-	nodes   []*node
-	clients []*client
+	// accounts are etcd's of the shards' runs, and owners is its record of the buckets.
+	accounts []protocol.Remains
+	owners   origin.Owners
+	nodes    []*node
+	clients  []*client
+	// noAccounts says that none is written.
+	noAccounts bool
 	// unanswered counts the reads that wait on a living node.
 	unanswered int
 	// lasting counts faults that have not ended.

@@ -32,6 +32,7 @@ const (
 	Incarnation  Flaw = "incarnation"  // a token's incarnation is ignored
 	Undone       Flaw = "undone"       // under a quorum, a failover is taken to be final
 	Excuse       Flaw = "excuse"       // every fork is taken for a failover under a quorum
+	Accounts     Flaw = "accounts"     // nodes ignore what etcd has of earlier runs of a primary
 	Hearsay      Flaw = "hearsay"      // nodes do not tell each other of earlier runs of a primary
 	Replace      Flaw = "replace"      // an answer that leaves its token as it was does not renew it
 	Continuity   Flaw = "continuity"   // a restarted primary is taken to continue the log with no replica to show it

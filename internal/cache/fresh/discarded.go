@@ -1,0 +1,123 @@
+package fresh
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// A restore leaves two logs at the same positions of one timeline: the one that it discarded, and the one written since.
+// Copies of the first may remain, so a later run that begins there may have either:
+//
+//  1. Run A writes as far as 900. Run B is restored from a copy that ends at 100, and writes as far as 300.
+//  2. Run C begins at 500. If it is a copy of A's log, B's writes are gone, though C begins past them.
+//
+// Unless C looks like a plain restart or failover of B, both logs count as lost from 100 on. None is ever brought back.
+
+// stopBytes is ample for what an idle server logs between its last probe and the end of its shutdown.
+const stopBytes wal.LSN = 4096
+
+// switchBytes is ample if the shutdown also switches segments.
+func (g *Lineage) switchBytes() wal.LSN { return g.segment() + stopBytes }
+
+// cutShort reports whether a later run discarded some of the run's log.
+func (r *run) cutShort() bool { return r.Wrote.Lacks(r.Held) }
+
+// discardedAt reports whether a copy of the run's discarded log may end at a position of a history.
+func (r *run) discardedAt(history wal.History, at wal.LSN) bool {
+	return r.History.Equal(history) && r.cutShort() && r.Wrote.Resumed < at && at <= r.Held+stopBytes
+}
+
+// HasTwoLogsAt reports whether a restore has discarded other log at a position of the history that the node follows.
+func (g *Lineage) HasTwoLogsAt(at wal.LSN) bool {
+	return slices.ContainsFunc(g.runs, func(r run) bool { return r.discardedAt(g.history, at) })
+}
+
+// suspect works out where later runs may have left each one's log. That rests on how far the runs were seen
+// to get, of which other nodes may know more. So it becomes a cut only once the current run has ended.
+func (g *Lineage) suspect() {
+	for i := range g.runs {
+		g.runs[i].suspected = whole
+	}
+	for n := 1; n < len(g.runs); n++ {
+		earlier, next := g.runs[:n], &g.runs[n]
+		for i := range earlier {
+			if old := &earlier[i]; old.cutShort() && g.mayReturnTo(old, earlier, next) {
+				for j := range earlier {
+					if r := &earlier[j]; r.History.Equal(old.History) {
+						r.suspected = r.suspected.Min(old.Wrote)
+					}
+				}
+			}
+		}
+	}
+}
+
+// mayReturnTo reports whether the run after some earlier ones may have the log that one of them lost.
+func (g *Lineage) mayReturnTo(old *run, earlier []run, next *run) bool {
+	last := predecessor(earlier, next.History)
+	at, restored := next.History.Shared(old.History), slices.Contains(next.History.Targeted, old.History.Timeline)
+	switch {
+	case next.History.Equal(old.History):
+		at, restored = min(last.Wrote.Replayed, next.Start.Replayed), last.cutShort()
+	case earlier[len(earlier)-1].History.Shared(old.History) == at:
+		return false // It leaves that timeline where the run before it did.
+	case !last.History.Equal(old.History):
+		restored = true
+	}
+	return old.discardedAt(old.History, at) && (restored || !g.carriesOn(last, old, at))
+}
+
+// predecessor returns the run whose log a new one of a history takes up. That is the last, unless it has gone back to a history that had been left.
+func predecessor(earlier []run, history wal.History) *run {
+	for i := len(earlier) - 1; i >= 0; i-- {
+		if earlier[i].History.Equal(history) {
+			return &earlier[i]
+		}
+	}
+	return &earlier[len(earlier)-1]
+}
+
+// carriesOn reports whether a run that begins at a position looks like a restart or a failover of the last, and not like a copy of an old one.
+func (g *Lineage) carriesOn(last, old *run, at wal.LSN) bool {
+	inReach := at <= last.Held+g.switchBytes()
+	// With archiving a shutdown switches segments, so that any two logs end at the same byte.
+	if at <= last.Held+stopBytes || inReach && at%g.segment() <= stopBytes {
+		return true
+	}
+	// To begin where the old run began or ended is hardly chance.
+	return inReach && at != old.Start.Replayed && at < old.Held
+}
+
+// affirm turns the suspicions into cuts, once the run that they are about has ended.
+func (g *Lineage) affirm() {
+	g.runs = slices.Clone(g.runs)
+	for i := range g.runs {
+		g.runs[i].cut(g.runs[i].suspected, true)
+	}
+}
+
+// returned finds direct signs that the next run has a log which had been discarded, and returns where that parts from the last one's.
+func (g *Lineage) returned(next *run) wal.Seam {
+	branch := whole
+	if slices.Contains(g.astray, next.member) {
+		branch = g.strayed // A replica that still had it has been promoted.
+	}
+	if len(g.runs) == 0 {
+		return branch
+	}
+	last, at := predecessor(g.runs, next.History), next.Start.Replayed
+	known := g.index(&next.Run)
+	again := known >= 0 && known < len(g.runs)-1
+	for i := range g.runs {
+		old := &g.runs[i]
+		// A copy ran elsewhere for a while. Now the old run answers again, or one that was promoted from its log does, or its server has restarted.
+		answers := again && (i == known || old.discardedAt(old.History, next.History.Shared(old.History)))
+		ownServer := next.member != "" && next.member == old.member && next.member != last.member && next.History.Equal(last.History)
+		restarted := ownServer && old.Held <= at && at <= old.Held+g.switchBytes()
+		if old.cutShort() && (answers || restarted) {
+			branch = branch.Min(old.Wrote)
+		}
+	}
+	return branch
+}

@@ -1,0 +1,99 @@
+package fresh
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/token"
+)
+
+// etcd keeps an account of each shard's runs. A node that starts takes it for its own, as if it had only been paused
+// since it was written. So a loss is judged alike whichever nodes have restarted, and whatever the primary did meanwhile.
+
+// Recollect returns the lineage with which a node begins to follow a shard.
+func (l *Layout) Recollect(id keyspace.Shard) (g Lineage) {
+	for r := range l.accounts(id) {
+		g.recalled = append(g.recalled, r.Remains)
+	}
+	return g
+}
+
+// Reread looks for runs that the node has missed, and others have recorded.
+func (g *Lineage) Reread(l *Layout, id keyspace.Shard, badge keyspace.Badge) {
+	for r := range l.accounts(id) {
+		if r.Badge == badge && slices.ContainsFunc(r.Runs, func(known protocol.Run) bool { return g.index(&known) < 0 }) {
+			g.recalled = []protocol.Remains{r.Remains}
+		}
+	}
+}
+
+// Recalling reports whether the lineage has yet to take in etcd's account.
+func (g *Lineage) Recalling() bool { return len(g.recalled) > 0 }
+
+// Recall takes in the account, once the node knows the shard's badge and current run. Answered says that this run
+// has answered since the account was read. Until then the account may be of a later one, which would seem cut short.
+func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, answered bool) {
+	account := g.ownAccount(badge, current)
+	if account != nil && account.Booted != current.Booted && !answered {
+		return
+	}
+	if g.recalled = nil; account == nil {
+		return
+	}
+	then := lineageOf(account)
+	if !account.History.Equal(g.history) {
+		then.Fork(g.history)
+	} else if current.Undoes(protocol.Incarnation{Booted: account.Booted, Held: then.progress.Held}) {
+		current.Lost, current.Doubted = true, false
+	}
+	then.Follow(current)
+	g.Learn(then.Earlier())
+}
+
+// ownAccount returns the account of the shard that has a badge, or nil.
+//
+// A restore to before the set-up loses the badge, so failing that it is the last account under the shard's number. But not
+// if that shard was removed, or the current run was already there. The URL may then have led to another store, which lives on.
+func (g *Lineage) ownAccount(badge keyspace.Badge, current protocol.Incarnation) *protocol.Remains {
+	for i, r := range g.recalled {
+		if r.Badge == badge && (badge != 0 || r.History.System == g.history.System) {
+			return &g.recalled[i]
+		}
+	}
+	last := slices.MaxFunc(g.recalled, func(a, b protocol.Remains) int { return cmp.Compare(a.Recorded, b.Recorded) })
+	left := last.Emptied || len(last.Abandoned) > 0
+	firstBadge := last.Badge == 0 && last.History.System == g.history.System
+	if left || current.Booted <= last.Recorded && !firstBadge {
+		return nil
+	}
+	return &last
+}
+
+// awaitsRecall reports whether the account may yet show a part to be lost. While no primary has been heard, the wait could
+// be long, and only the account's own cuts count.
+func (g *Lineage) awaitsRecall(part *token.Part) bool {
+	for _, account := range g.recalled {
+		for _, r := range account.Runs {
+			if token.IncarnationOf(r.Booted) == part.Incarnation && (g.Current != 0 || r.Wrote.Lacks(part.Position.LSN)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lineageOf returns the lineage of the node that gave an account.
+func lineageOf(account *protocol.Remains) Lineage {
+	g := Lineage{history: account.History, segmentBytes: account.Segment}
+	for _, r := range account.Runs {
+		g.runs = append(g.runs, run{Run: r, name: token.IncarnationOf(r.Booted)})
+	}
+	if account.Booted != 0 && len(g.runs) > 0 {
+		last := &g.runs[len(g.runs)-1]
+		g.Current, g.start, g.progress = last.name, last.Start, Progress{Held: last.Held, Unquorate: last.Safe, Heritage: last.Heritage}
+	}
+	g.measure()
+	return g
+}

@@ -1,0 +1,87 @@
+package fresh
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+const oldBadge, newBadge = keyspace.LeastBadge, keyspace.LeastBadge + 1
+
+// recorded is the account of a shard 1 that has had two runs. The second was restored to 200.
+func recorded() protocol.Remains {
+	v := viewOf(oldBadge)
+	begins(v.History, protocol.Incarnation{Booted: secondRun, Resumed: 200, Lost: true}, 600)(v)
+	account := emptied(v).Removed()[0]
+	account.Emptied, account.Recorded = false, secondRun+1
+	return account
+}
+
+// starting returns the view of a node that has read an account, and then heard of a run.
+func starting(account protocol.Remains, badge keyspace.Badge, history wal.History, current protocol.Incarnation) *View {
+	v := &View{Shard: 1, Badge: badge, Horizon: arrival, Lineage: startedAfter(account).Layout().Recollect(1)}
+	begins(history, current, current.Resumed+100)(v)
+	return v
+}
+
+func fateOf(v *View, writer origin.ServerTime, lsn wal.LSN) fate {
+	f, _ := v.judge(&token.Part{Shard: 1, Badge: oldBadge, Incarnation: token.IncarnationOf(writer), Exact: true, Position: wal.Position{Timeline: 1, LSN: lsn}}, arrival)
+	return f
+}
+
+func TestANodeThatStartsJudgesByTheAccount(t *testing.T) {
+	original, upgraded := wal.History{System: 1, Timeline: 1}, wal.History{System: 2, Timeline: 1}
+	for name, c := range map[string]struct {
+		badge   keyspace.Badge
+		history wal.History
+		current protocol.Incarnation
+		// first and second are the fates of those runs' writes at 400.
+		first, second fate
+	}{
+		"in the same run":                    {oldBadge, original, protocol.Incarnation{Booted: secondRun, Resumed: 9000}, lost, familiar},
+		"after a restart":                    {oldBadge, original, protocol.Incarnation{Booted: thirdRun, Resumed: 9000}, lost, familiar},
+		"after a failover":                   {oldBadge, forkAt(700), protocol.Incarnation{Booted: thirdRun, Resumed: 700}, lost, familiar},
+		"after an upgrade":                   {oldBadge, upgraded, protocol.Incarnation{Booted: thirdRun, Resumed: 64 << 20}, lost, foreign},
+		"after a restore to before a set-up": {newBadge, original, protocol.Incarnation{Booted: thirdRun, Resumed: 150}, lost, lost},
+		"of another store that was running":  {newBadge, original, protocol.Incarnation{Booted: firstRun + 1, Resumed: 150}, alien, alien},
+	} {
+		v := starting(recorded(), c.badge, c.history, c.current)
+		if got := fateOf(v, firstRun, 400); got != doubtful {
+			t.Errorf("%s: fate %d before the account is taken in", name, got)
+		}
+		v.Lineage.Recall(c.badge, c.current, true)
+		if first, second := fateOf(v, firstRun, 400), fateOf(v, secondRun, 400); first != c.first || second != c.second {
+			t.Errorf("%s: the fates are %d and %d, want %d and %d", name, first, second, c.first, c.second)
+		}
+	}
+}
+
+func TestAnAccountIsNotHeldAgainstARunThatMayBeEarlier(t *testing.T) {
+	stale := protocol.Incarnation{Booted: firstRun, Resumed: 100}
+	v := starting(recorded(), oldBadge, wal.History{System: 1, Timeline: 1}, stale)
+	if v.Lineage.Recall(oldBadge, stale, false); fateOf(v, secondRun, 400) != doubtful {
+		t.Error("a keeper's old news of the first run decides a write of the second")
+	}
+}
+
+func TestAnUpgradeOfABackupLosesWhatLiesPastItThoughTheAccountEndsBefore(t *testing.T) {
+	current := protocol.Incarnation{Booted: thirdRun, Resumed: 64 << 20}
+	v := starting(recorded(), oldBadge, wal.History{System: 2, Timeline: 1}, current)
+	if v.Lineage.Recall(oldBadge, current, true); fateOf(v, secondRun, 60<<20) != lost {
+		t.Error("a write that the upgraded log cannot have is passed over")
+	}
+}
+
+func TestARunningNodeLearnsFromTheAccountOfARunThatItMissed(t *testing.T) {
+	v, current := viewOf(oldBadge), protocol.Incarnation{Booted: thirdRun, Resumed: 9000}
+	v.Horizon = arrival
+	begins(v.History, current, 9100)(v)
+	v.Lineage.Reread(startedAfter(recorded()).Layout(), 1, oldBadge)
+	if v.Lineage.Recall(oldBadge, current, true); fateOf(v, firstRun, 400) != lost {
+		t.Error("the restore that it missed is not reported")
+	}
+}
