@@ -52,6 +52,9 @@ Ignoring such a member gave a stale read in turn, through `COMMIT PREPARED`. It 
 **Doubles.** Two servers that are promoted at one position show the same history and have different logs. A replica that was verified before the failover could follow the wrong one, and its rows passed for the primary's.
 So a replica that shows a new history counts again only once the primary shows its connection.
 
+**Mistakes of the first version that cost only time.** A keeper closed its stream when its source was promoted, since that is off the history until it is named. With no scout, two failovers of three then dropped the shard's entries.
+And a deposed primary of a quorum counted as a rival: after a cut healed it still listed its standbys, and ended transactions that nobody acknowledged. Standbys that answer from a later timeline no longer count for it.
+
 **No record, or a doubted one.** The first rule needed an answer from every member. That held up writes for good after a failover with a restart of a lone node. But a member that
 has just been promoted would be named beside a silent one whatever the lost record said, so it is named here too. Reads still wait for the silent member, which has not been seen with the seal.
 

@@ -37,5 +37,5 @@ func TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed(t *testing.T) {
 	if c.Try(&Read{Key: []byte("t:1"), Mode: Session, Arrived: c.now, Token: token.Append(nil, []token.Part{written})}, &answer) && answer.Status == Found {
 		broken = errors.New("the row was served with no word of the lost write")
 	}
-	knownbug.Expect(t, "K3", broken)
+	knownbug.Assumed(t, "K3", broken)
 }

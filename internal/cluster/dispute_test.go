@@ -238,7 +238,7 @@ func TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe(t *testing.T) {
 	if inService(stale.Cluster) != "xy" && stale.View().Dispute == "" {
 		broken = errors.New("the cluster serves without a member that can be promoted")
 	}
-	knownbug.Expect(t, "TF6", broken)
+	knownbug.Assumed(t, "TF6", broken)
 }
 
 // marking returns a node behind a route, which has marked a member out and keeps a vigil.

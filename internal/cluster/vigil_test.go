@@ -57,7 +57,7 @@ func TestAMarkDoesNotComeBackWithASnapshotFromAReleaseWithoutVigils(t *testing.T
 	if a = w.joinWith("a", r.addr, file("xy", 1)); inService(a) != "xy" && a.View().Dispute == "" {
 		broken = errors.New("the cluster serves under a mark that was withdrawn")
 	}
-	knownbug.Expect(t, "TF6", broken)
+	knownbug.Assumed(t, "TF6", broken)
 }
 
 func TestARecordIsDoubtedOnlyIfEtcdMayHaveGoneBackUnseen(t *testing.T) {

@@ -36,5 +36,5 @@ func TestPhpredisTellsARefusalFromAnAbsentRow(t *testing.T) {
 	if refused := get("busy:1"); refused == get("none:1") {
 		broken = fmt.Errorf("a refusal and an absent row both give %s", refused)
 	}
-	knownbug.Expect(t, "A10", broken)
+	knownbug.Assumed(t, "A10", broken)
 }

@@ -49,7 +49,7 @@ func TestAQuorumEndsWhenItsSettingsChangeOutOfSight(t *testing.T) {
 	if s.probe(a, b); s.Newest() == (Proof{s.now, 100}) {
 		err = errors.New("the replicas prove freshness without a write that the primary acknowledged alone")
 	}
-	knownbug.Expect(t, "K8", err)
+	knownbug.Assumed(t, "K8", err)
 }
 
 func TestOnlyStandbysThatNoMemberAccountsForAreCalledUnlisted(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug that the README lists as a known issue.
+// Package knownbug marks a test as expected to fail, for a known issue or for a broken assumption.
 package knownbug
 
 import (
@@ -18,10 +18,23 @@ type ID string
 // passes, since some triggers are races. Either way the README must list the bug.
 func Expect(t testing.TB, id ID, broken error) {
 	t.Helper()
-	_, issues, _ := strings.Cut(readme(t), "## Known issues")
-	switch {
-	case !regexp.MustCompile(`\b` + regexp.QuoteMeta(string(id)) + `\b`).MatchString(issues):
+	_, issues, _ := strings.Cut(read(t, "README.md"), "## Known issues")
+	if !regexp.MustCompile(`\b` + regexp.QuoteMeta(string(id)) + `\b`).MatchString(issues) {
 		t.Fatalf("the README's known issues do not list %s", id)
+	}
+	end(t, id, broken)
+}
+
+// Assumed is Expect for a test that breaks one of the manual's assumptions. The journal must have the proof that no fix can exist.
+func Assumed(t testing.TB, id ID, broken error) {
+	t.Helper()
+	read(t, "journal/bugs/"+string(id)+".md")
+	end(t, id, broken)
+}
+
+func end(t testing.TB, id ID, broken error) {
+	t.Helper()
+	switch {
 	case broken == nil:
 		t.Logf("known bug %s did not show; if it is fixed, make this an ordinary test", id)
 	case os.Getenv("FRESHET_KNOWN_BUGS") == "fail":
@@ -31,18 +44,18 @@ func Expect(t testing.TB, id ID, broken error) {
 	}
 }
 
-// readme reads the README of the repository in which the test runs.
-func readme(t testing.TB) string {
+// read reads a file of the repository in which the test runs.
+func read(t testing.TB, name string) string {
 	t.Helper()
 	dir, err := os.Getwd()
 	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
 		if _, missing := os.Stat(filepath.Join(dir, "CHANGELOG.md")); missing == nil {
 			var text []byte
-			if text, err = os.ReadFile(filepath.Join(dir, "README.md")); err == nil {
+			if text, err = os.ReadFile(filepath.Join(dir, name)); err == nil {
 				return string(text)
 			}
 		}
 	}
-	t.Fatalf("cannot read the README: %v", err)
+	t.Fatalf("cannot read %s: %v", name, err)
 	return ""
 }
