@@ -118,6 +118,15 @@ var memberFaults = []faultKind{
 		w.begin("%s is rebuilt from a backup", t.member.Name)()
 		t.shard.Replace(t.member, w.IntN(50))
 	},
+	// Members that share a rack fail together, and one may come back from an older disk.
+	func(w *World, t target) {
+		w.separateMember(virtual.Pick(w.Loop, t.shard.Members...), 2*t.d)
+		w.After(w.Between(0, t.d/2), func() {
+			w.crashMember(t.shard.Primary, t.d)
+			w.begin("%s is rebuilt from a backup", t.member.Name)()
+			t.shard.Replace(t.member, w.IntN(1000))
+		})
+	},
 	func(w *World, t target) { w.breakStreams(t.member) },
 	func(w *World, t target) { w.breakStreams(t.shard.Members...) },
 	// Failovers matter most, so they come three times: with the old primary dead, frozen and alive.
