@@ -30,6 +30,7 @@ $$;
 
 -- What the cached tables hold in some buckets. It reads each table once, in full. Equal rows give
 -- equal digests, whatever the order of a shard's columns and the session's settings.
+-- Columns that are not cached count too, since a move must not lose a write to them. Generated ones are not copied.
 CREATE OR REPLACE FUNCTION freshet.contents(buckets integer[])
 RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET row_security = off SET TimeZone = 'UTC' SET DateStyle = 'ISO, MDY'
@@ -43,7 +44,7 @@ BEGIN
       'SELECT %1$L::text, %2$s, count(*), bit_xor(hashtextextended(ROW(%1$L, %3$s)::text COLLATE "C", 0)) FROM %4$s t WHERE %2$s = ANY (%5$L) GROUP BY 2 ORDER BY 2',
       k.prefix, coalesce(freshet.bucket_sql(k, format('t.%I', coalesce(k.names[k.route], '?'))), 'NULL::integer'),
       (SELECT string_agg('t.' || quote_ident(attname), ', ' ORDER BY attname) FROM pg_attribute
-        WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND (k.columns IS NULL OR attname = ANY (k.columns || k.names))),
+        WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
       k.relation::regclass, buckets);
   END LOOP;
 END

@@ -328,3 +328,27 @@ func TestAConfirmationCountsUnderASavepoint(t *testing.T) {
 	pgtest.Exec(t, primary, "BEGIN; SAVEPOINT s; SELECT freshet.confirm(); COMMIT")
 	expect(t, primary, "SELECT xmin = writer FROM freshet.confirmed", "true")
 }
+
+// The failover undoes the close, so the application writes again after the last copy.
+func TestAFailoverInAMoveLosesNoWriteToAColumnThatIsNotCached(t *testing.T) {
+	t.Parallel()
+	spec := specOf(2)
+	spec.Tables[0].Columns = []string{"id"}
+	shard, to := pgtest.Start(t, pgtest.Options{Replicas: 1, Async: true}), start(t, spec, 1)
+	from, heir := shard.Members[0], shard.Members[1]
+	pgtest.Exec(t, from, tripsSQL+"; INSERT INTO trips VALUES (0, 'copied');"+setup.SQL(spec, 0, pgshard.TierRole))
+	shardtest.AwaitSQL(t, heir, "SELECT pg_last_wal_replay_lsn() >= '"+pgtest.Value[string](t, from, "SELECT pg_current_wal_flush_lsn()::text")+"'")
+	heir.Kill()
+	closeBuckets(t, from, "{0}")
+	pgtest.Exec(t, from, "SELECT freshet.drain()")
+	pgtest.Exec(t, to, asMover+"INSERT INTO trips VALUES (0, 'copied')")
+
+	from.Kill()
+	shardtest.Must(t, heir.Start(t.Context()))
+	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	pgtest.Exec(t, heir, "SELECT freshet.admit(); UPDATE trips SET status = 'later'; ALTER ROLE CURRENT_USER SET freshet.replicas = 0")
+	take := release(t, heir, "{0}")
+	expectError(t, to, take, copyDiffers)
+	pgtest.Exec(t, to, asMover+"UPDATE trips SET status = 'later'")
+	pgtest.Exec(t, to, take)
+}
