@@ -14,7 +14,7 @@ Closed:
 
 - A restore that is first seen after a checkpoint. `pg_last_wal_replay_lsn()` says where a recovered primary began. A crash can tear a record, so a position at a page boundary is spared.
 - A node that starts later. Nodes pass on the runs that they know, through the keepers.
-- A restart of all nodes. etcd's `past/SHARD` keeps the runs, and holds for as long as that run of the primary does.
+- A restart of all nodes. etcd keeps [an account of the runs](../runs.md), which holds whatever the primary has done since.
 - An unknown run whose position a known one wrote.
 - A restore or a lossy failover under a quorum: see [N29](N29.md) and [N30](N30.md).
 - A loss before an upgrade, and a dump into a server with a longer log, which passed for an upgrade. The badge's row keeps its table's oid and its `xmin` only through `pg_upgrade`.
@@ -23,11 +23,14 @@ Open, as listed in the manual:
 
 - A position that has left the token. To keep one for each shard for ever would close it, but tokens are promised to empty.
 - A restore that no node saw, and of which the server has no trace. It answers every query as it would after a restart, and a restart must give no `LOST`.
-- A restore that nodes saw, if they then all stop and either have no etcd or find another run of the primary. That run may be a second restore, from the original log, which brings the write back.
-  So the record is not applied to it, since that could give a false `LOST`.
+- A loss that only a node without etcd saw, once that node restarts.
 
-Why two of these cannot be closed:
+Why these cannot be closed:
 
+- *A node that keeps nothing.* A shard is emptied and removed. In one history it had lost the token's write, and in the other a later write put the old value back. The shards that are left have the same rows and claims.
+  Likewise a shard that is recovered to before its set-up is just what a second store would be that was made from that backup, and a session may span those two.
+- *A failover that no node saw, on a shard that is then removed.* The last account has epoch 3, and the token, for the whole shard, has epoch 3, a higher timeline and a later position. Either that failover came first,
+  had a move and was undone, or it came after the last move and lost nothing.
 - *A position that has left the token.* Two sessions have empty tokens, and only one of them made the lost write. Their reads are the same bytes, and only one may get `LOST`.
   The only cure is a token that never empties, with a part for every shard that the session ever wrote to. A restore can go back any distance, so no time limit will do, and one position for several shards gives false alarms.
   **That was built, and failed.** A settled part lost its key and stayed. A session that has written on 64 shards then carries 3,509 bytes for ever, so three overlapping responses' cookies pass nginx's 8 KB.
@@ -58,8 +61,9 @@ With a longer token and an origin read for each token of an unknown run, that is
 A token that was asked for before its write cannot report the write's loss either. It is the same bytes whether or not its transaction went on to write, and most do not, so `LOST` would be false for those.
 
 ## Cost
-Each node sends its list of runs to each keeper once a second. A shard's record in etcd is written when its primary changes.
+Each node sends its list of runs to each keeper once a second. A shard's account in etcd is written when its run, epoch or quorum changes.
 
 ## Test
-`TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported` and `TestNodesTellNewOnesOfALoss`. Both got the old row before the fix, as did `TestALossIsReportedAfterAllNodesHaveRestarted`. The simulator fails with the flaw `hearsay`.
-Expected to fail: `TestARestoreOfAWriteThatHasLeftTheTokenIsReported` and `TestARestoreAndARestartThatNoNodeSawAreReported`.
+`TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported` and `TestNodesTellNewOnesOfALoss`. Both got the old row before the fix, as did `TestALossIsReportedAfterAllNodesHaveRestarted`. The simulator fails with the flaws `hearsay` and `accounts`.
+Expected to fail: `TestARestoreOfAWriteThatHasLeftTheTokenIsReported`, `TestARestoreAndARestartThatNoNodeSawAreReported`, `TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost`,
+and the lone node of `TestARecoveryToBeforeTheBadgeWasDrawnIsReportedByNewNodes`.

@@ -17,4 +17,4 @@ begins at the first log's very end, or begins over 16 MB past the last known pos
 A false alarm if the primary is restarted there after writing over 16 MB that no keeper saw.
 
 ## Test
-Five cases of `TestTheFateOfAWritersToken` fail with `suspectReturn` taken out.
+The cases "of a restore, and then" of `TestTheFateOfAWritersToken`.

@@ -1,4 +1,4 @@
-# TJ6: The recipe for a lost shard's buckets does not end the refusals (partly open)
+# TJ6: The recipe for a lost shard's buckets does not end the refusals
 
 ## Found by
 An independent tester (a model).
@@ -14,12 +14,11 @@ After a stop of all nodes plain reads worked, but a session that had written on 
 The last claim of a shard that has been silent for 2 s longer than another no longer contests a bucket. It puts the other claim in doubt, as it would on a node that had just started, unless that has
 a higher epoch and is confirmed or has been served. `freshet status` prints the remedy. If the shard answers again, the bucket is contested again.
 
-**What remains (open):** the session is refused, and is told to start anew. `LOST` for it was built: the record of owners kept who was replaced with no release seen, and a part of that shard
-was lost on those keys while it stayed silent. That worked on real servers, but the simulator's "a node hears of a move but not of the failover before it" got a false `LOST`.
-To a node, a seizure looks like a confirmed take whose release it missed. The shard would have to record which it was, in a new table. That was not built.
+The session was still refused, since to a node a seizure looked like a confirmed take whose release it had missed. A first `LOST` for it failed the simulator's "a node hears of a move but not of the failover before it".
+Now the shard [records which it was](../runs.md), and the session gets `LOST`. So it does once a shard that was last seen silent with its buckets has been removed.
 
 ## Cost
-None.
+The alarm is needless if the seized copy had the write. A node that starts while the old shard is down waits 2 s for it first.
 
 ## Test
-`TestALostShardsBucketsAreServedOnceTheyAreSeized`, whose last step is expected to fail, and `TestOnlyAConfirmedHigherClaimOutranksASilentShards`.
+`TestALostShardsBucketsAreServedOnceTheyAreSeized`, `TestAWriteThatASeizureLeftBehindIsReportedThoughItsShardThenReleasesTheBucket`, `TestAMoveThatIsAbandonedLosesNothing` and `TestOnlyAConfirmedHigherClaimOutranksASilentShards`.

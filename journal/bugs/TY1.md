@@ -1,4 +1,4 @@
-# TY1: No LOST after a recovery to before the shard had its badge (open)
+# TY1: No LOST after a recovery to before the shard had its badge
 
 ## Found by
 An independent tester (a model).
@@ -10,14 +10,15 @@ With the nodes stopped, a shard was recovered to a backup from before its presen
 The recovered shard has no badge, or draws a new one. New nodes took the token for another store's, and passed it on unjudged.
 
 ## Fix
-None. One was built, and undone: nodes and etcd kept the last 16 badges that each shard had had, and a part with one of those was judged like any other. That gave the tester's script its `LOST`.
-But it gave false ones after a slip in the file ([UC3](UC3.md)), and after a shard was removed and another added ([UC5](UC5.md)). They never ended, and take no fault, while this bug takes a recovery to before the set-up with every node stopped.
+A first fix took any badge that a shard's number had ever had for this store's. It gave false alarms that never ended, after a slip in the file ([UC3](UC3.md)) and after a shard was replaced ([UC5](UC5.md)), and was undone.
 
-To tie each badge to its database system would narrow that, but shards and stores are often copies of one disk image. Then a recovered shard is exactly what a second store would be
-that was made from the same backup and given to the same nodes, while the first lives on. A session may span those two, and must get no `LOST`. Only the operator knows which it is, and no command asks.
+Now a node whose shard has a badge with no [account](../runs.md) takes the last account under that number, and judges only the runs in it. It does not if that shard was emptied or abandoned, or if the present run
+began before the account was written. A restore always begins a run, and the right store was usually running during a slip.
+
+A node without etcd has no account. That is part of [K4](K4.md).
 
 ## Cost
-None.
+If the nodes are pointed at another store that was started later, the first store's tokens get `LOST` from them for as long as its run lasts. The comparison sets a node's clock against a server's.
 
 ## Test
-`TestARecoveryToBeforeTheBadgeWasDrawnIsReportedByNewNodes` is expected to fail.
+`TestARecoveryToBeforeTheBadgeWasDrawnIsReportedByNewNodes`, `TestANodeThatStartsJudgesByTheAccount`, and UC3's test.

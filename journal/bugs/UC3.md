@@ -13,7 +13,7 @@ The fix of [TY1](TY1.md) took any badge that was ever seen under a shard's numbe
 That fix is undone.
 
 ## Cost
-TY1 is open again. The field `Badges` is no longer written to etcd's `past/SHARD`, and is ignored there.
+TY1 was open again, until a narrower fix. The field `Badges` is no longer written to etcd's `past/SHARD`, and is ignored there.
 
 ## Test
 `TestAStoreThatTheShardsURLOnceLedToIsAnotherStore` got `LOST` before. The tester's script holds now.

@@ -13,7 +13,7 @@ As in [UC3](UC3.md). etcd's record of the old shard's badge outlived it.
 The fix of [TY1](TY1.md) is undone.
 
 ## Cost
-TY1 is open again.
+TY1 was open again, until a narrower fix.
 
 ## Test
 UC3's test has the same rule. The tester's script holds now.

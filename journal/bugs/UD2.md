@@ -1,4 +1,4 @@
-# UD2: no LOST after a shard's removal, on a node that had restarted since the failover (partly open)
+# UD2: no LOST after a shard's removal, on a node that had restarted since the failover
 
 ## Found by
 An independent tester (a model).
@@ -12,12 +12,12 @@ The last view of a removed shard judged only parts of runs that it knew, since a
 ## Fix
 It also judges a part that is known to be older than itself: the part names this shard by its badge or database, the node saw the shard give up all its buckets at a later epoch than the part's,
 and the log was confirmed after that. A lost log may itself have had moves, and so any epoch. So a writer's part also counts as older if it names this database and lies behind the end of its log.
-If the buckets were seized from a silent shard, a part of an unknown run is refused, as in [TY6](TY6.md).
+It also counts as older if it has a higher timeline, as an undone failover leaves, and either a key or a higher epoch: an emptied shard gives no token for a key. And etcd now keeps [every run that a first keeper saw](../runs.md).
 
-**Still open:** a part of an unknown run with a higher timeline and an epoch that is no lower, as an undone failover leaves. A failover after the shard's last move, which the nodes missed, gives the same token, and `LOST` would be false for that.
+A token for the whole shard, at the last epoch and past the log's end, from a failover that no node saw, is part of [K4](K4.md).
 
 ## Cost
-None.
+A needless `LOST` if a shard took buckets again, failed over and was emptied again, all while no node ran.
 
 ## Test
-`TestALossInARunThatTheNodeNeverSawOutlivesItsShard` fails without the fix, and has eight parts that must not be reported. `TestALossInAnUndoneFailoverThatHadAMoveOutlivesItsShard` is expected to fail.
+`TestALossInARunThatTheNodeNeverSawOutlivesItsShard` has eight parts that must not be reported. `TestALossInAnUndoneFailoverThatHadAMoveOutlivesItsShard` has three that must.

@@ -15,7 +15,14 @@ Only multiples of 8,192 are spared. A server that is built with smaller pages is
 A commit that ends with its page, about one in 1,000, had the same position as a token that was taken while half a record was flushed. So had a token that was taken after a switch of segments.
 At a page's end, `freshet.token` now logs an empty message, flushes it and gives that position. It waits for no other process to act, and logs nothing at any other position.
 
-**Still open** on PostgreSQL 16, for a role that may not call `pg_logical_emit_message`, and for tokens from an earlier set-up. Two ways for 16 were weighed and not built:
+Where anything shows that the run is a restore, such as another position that it lacks, a page's end is no longer spared.
+
+**Still open** if nothing does: on PostgreSQL 16, for a role that may not call `pg_logical_emit_message`, and for tokens from an earlier set-up. No rule can tell these two apart:
+
+1. A commit ends at 40,960, and its token has that position. A copy that ends at 1,000 is restored, and writes past 40,960.
+2. A commit ends at 1,000, and a long record follows. That is flushed as far as 40,960 when the token is taken. The server crashes, and writes on.
+
+After a checkpoint, both servers say that their replay ended at 1,000, and the second must give no `LOST`. Only the token could differ. Two ways for 16 were weighed and not built:
 
 - To wait for the WAL writer, as `freshet.await_disk` does. An idle one looks only every 25 rounds, so one commit in 1,000 would take up to 5 s, and fail if its context is shorter.
 - To mark a whole record by a position just short of the page's end. Nodes that do not know the mark would take it for a position before the commit.
@@ -25,5 +32,5 @@ On a server with smaller pages, a restore that is first seen after a checkpoint 
 A token at a page's end takes one more flush, and lies one message past its write. As with any token that points past its write, a failover or a recovery to between the two gives a false alarm.
 
 ## Test
-`TestARestoreThatIsSeenLateLacksAllThatWasFlushedPastIt` fails without the fix, and its last step, which is about a token at a page's end, is expected to fail.
+`TestARestoreThatIsSeenLateLacksAllThatWasFlushedPastIt` fails without the fix. `TestTheFateOfAWritersToken` has a page's end with and without a sign of a restore.
 `TestATokenDoesNotPassForATornRecordWhenItsCommitEndsWithThePage` fails without the message, and is expected to fail on PostgreSQL 16. The tester's script now finds 0 of 1,500. The torn record in `TestTheFateOfAWritersToken` ends at 8,192, in place of 2,048.

@@ -18,4 +18,4 @@ The tester also saw that a session which had only read the shard is refused too.
 None.
 
 ## Test
-`TestASeizedShardsKeysStayRefusedAfterASplit` fails without the fix.
+`TestASilentShardsKeysAreReportedAfterASplit` fails without the fix.

@@ -1,4 +1,4 @@
-# returned-log: A false `LOST` after a log that had been cut short came back (partly open)
+# returned-log: A false `LOST` after a log that had been cut short came back (open, by choice)
 
 ## Found by
 An independent tester (a model), in random histories on real processes. We traced it with new ones.
@@ -11,17 +11,10 @@ beside the primary or in its place, and the store had then gone back to the orig
 The copy cut every earlier run short, and a return gave its log back to the last run at most. Nodes merge what they know by the shortest cut, so one that had been paused through the return also spread its cuts to the others.
 
 ## Fix
-A return *forsakes* the runs in between: what they wrote is lost, and what they cut is given back. A log has returned if its run answers again, a replica that has it is promoted, its own server restarts while the copy ran
-elsewhere, or a run begins at the very end of one of its runs. In a merge, an account that knows a run to be forsaken corrects one that does not, if it knows all that one's runs.
+None now. A return used to *forsake* the runs in between: what they wrote was lost, and what they cut was given back. That took three corrections of its own.
+Since 9391621 [no log comes back](../runs.md), and the writes of both logs are reported. So they are after a restart where both have records, if no node saw the segment of log before it written ([TT3](TT3.md)).
 
-Our first version worked the cuts out again from where each run began. A node that starts late knows only a bound on that, so it brought back writes that an earlier restore had discarded. A run's start is now lowered to the cut that it made.
-It also trusted the order of the runs, although a merge put those that a node had missed first. They now go in their place.
-And it took any restore at a forsaken run's address for that run's return.
-
-**Still open:** a copy that ends at no position that the nodes know, where both logs have records. Either log can have led there, and the probes show nothing of a log's content, so the writes of both are reported.
-So is a restart there, if no node saw the segment of log before it written ([TT3](TT3.md)).
-
-No new signal closes that in general. Let the first log and the second each be written while no node can reach the server, with a token from each at position 100, and let a snapshot that ends at 200 be restored.
+No signal could be exact in general. Let the first log and the second each be written while no node can reach the server, with a token from each at position 100, and let a snapshot that ends at 200 be restored.
 In one history it is of the first log. In the other the two logs have each other's transactions, and it is of the second. Nodes have seen the same, the tokens are the same, and so are the rows, positions and transaction ids
 of the restored server. Recovery has written a new checkpoint and discarded the statistics. Yet each token is lost in just one of the histories, so one of them gets a false alarm or none gets a true one.
 Only a record of the run in the store would differ: see [K4](K4.md).
@@ -34,7 +27,7 @@ Three signals could tell narrower cases apart:
 - *A digest of each log,* kept by a node that streamed both. That was not built. It has no bound, and needs the restored server's old WAL to compare with.
 
 ## Cost
-Two logs that end at the same byte by chance are taken for one, and a loss then goes unreported. So is a copy that is moved to the original's address, if it wrote unseen at the last and ends within 16 MB past the original.
+Needless alarms after a second restore, each once.
 
 ## Test
-All cases of `TestALogThatReturnsBringsBackAllItsRuns` get a false `LOST` without the fix, and so does `TestAWriteThatASecondRestoreBringsBackIsNotLost`. `TestAWriteThatAnUnknownCopyBringsBackIsNotLost` is expected to fail.
+`TestAWriteThatASecondRestoreBringsBackIsNotLost` is expected to fail. `TestALogThatReturnsDiscardsWhatTheCopyWrote` checks that no loss is passed over.
