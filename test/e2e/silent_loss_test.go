@@ -27,7 +27,7 @@ func TestALossOfAWholeShardsTokenIsReportedOnTheKeyThatLostIt(t *testing.T) {
 	restore()
 	c.follows("trips:1", tripRow(1, 0))
 	check(t, c.untold(session, "trips:2"))
-	knownbug.Expect(t, "W6", c.untold(session, "trips:1"))
+	knownbug.Assumed(t, "W6", c.untold(session, "trips:1"))
 }
 
 func TestARestoreOfAWriteThatHasLeftTheTokenIsReported(t *testing.T) {
