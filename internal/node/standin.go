@@ -19,6 +19,8 @@ import (
 const (
 	// A trial must be this far ahead of the keepers, whose proofs also resume when a failover ends.
 	trialLead = 150 * time.Millisecond
+	// The second reserve waits this much longer. The first one ends the stall, so two stream only if it cannot.
+	secondReserveLead = 400 * time.Millisecond
 	// A stand-in stays for so long after it is of no more use, so that nodes can leave it without a gap.
 	standInLinger = 5 * time.Second
 	// Reserves are polled for so long after a stall, or for as long as one answers.
@@ -52,6 +54,8 @@ type shardNews struct {
 	stalled, covered, relieved bool
 	// reserve says that this node is one, and proving that its own keeper has proofs.
 	reserve, proving bool
+	// second says that another reserve ranks before it.
+	second bool
 	// cutOff says that this node could feed nobody: it hears too few nodes, or they would not listen.
 	cutOff bool
 	// unwatched says that the shard's members may have changed unnoticed. A keeper must not start then:
@@ -60,6 +64,14 @@ type shardNews struct {
 	//  2. The rest replace its server, and leave a notice on the old one for a few seconds.
 	//  3. The first half meet again. Their reserve finds the old server, and no notice, and proves old rows fresh.
 	unwatched bool
+}
+
+// lead is how long this node's trial must have proofs before it stands in.
+func (news shardNews) lead() time.Duration {
+	if news.second {
+		return trialLead + secondReserveLead
+	}
+	return trialLead
 }
 
 func (s *standIn) step(now clock.Instant, news shardNews) {
@@ -84,7 +96,7 @@ func (s *standIn) step(now clock.Instant, news shardNews) {
 		}
 	case !news.proving:
 		s.provingSince = now
-	case now.Sub(s.provingSince) >= trialLead:
+	case now.Sub(s.provingSince) >= news.lead():
 		s.part = standingIn
 	}
 }
@@ -109,6 +121,7 @@ func (n *node) stepStandIns(now clock.Instant, heard hearing) (answering map[key
 			stalled: stalled, relieved: answering[shard] != nil,
 			covered:   slices.ContainsFunc(reports.Feeding, func(id placement.NodeID) bool { return !isReserve(id) }),
 			reserve:   isReserve(n.id),
+			second:    slices.Index(reserves, n.id) > 0,
 			cutOff:    heard.few || n.editions.refusal() != "",
 			unwatched: !n.cluster.InTouch(now) && now.Sub(reports.FlowedAt) > longestBlink,
 		}

@@ -23,6 +23,9 @@ func TestWhatAReserveDoes(t *testing.T) {
 		"it leaves some time after the keepers are back": {
 			ahead, {time.Minute, shardNews{proving: true}, standingIn},
 			{standInLinger / 2, shardNews{proving: true, covered: true}, standingIn}, {standInLinger, shardNews{proving: true, covered: true}, resting}},
+		"the second rests once the first has ended the stall": {
+			{ahead.lasts, shardNews{stalled: true, proving: true, second: true}, onTrial}, {choreTick, shardNews{proving: true, second: true}, resting}},
+		"the second stands in if the first does not": {{time.Second, shardNews{stalled: true, proving: true, second: true}, standingIn}},
 		"it leaves once it can feed nobody": {
 			ahead, {standInLinger / 2, shardNews{proving: true, cutOff: true}, standingIn}, {standInLinger, shardNews{stalled: true, proving: true, cutOff: true}, resting}},
 		"a trial ends once it could feed nobody":     {down, {2 * standInLinger, shardNews{stalled: true, cutOff: true}, resting}},
