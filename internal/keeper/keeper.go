@@ -151,13 +151,23 @@ func (k *Keeper) Reconfigure(now clock.Instant, config Config) {
 func (k *Keeper) Receive(now clock.Instant, from placement.NodeID, message protocol.Message) {
 	switch {
 	case message.Poll != nil:
-		k.polled(now, k.nodes.hear(now, from, message.Registration, message.Poll.Sent), message.Poll)
+		k.polled(now, k.hear(now, from, message.Registration, message.Poll.Sent), message.Poll)
 	case message.Want != nil:
 		k.fits.wantedAt = now
-		k.wanted(now, k.nodes.hear(now, from, message.Registration, message.Want.Sent), message.Want)
+		k.wanted(now, k.hear(now, from, message.Registration, message.Want.Sent), message.Want)
 	case message.Notice != nil:
 		k.probes.urgeRound(now)
 	}
+}
+
+// hear notes a node's message. The first of a registration starts a round of probes, since no earlier proof can be dated on
+// that node's clock. Until the next round, its reads would wait and its fills would be repeated in vain.
+func (k *Keeper) hear(now clock.Instant, from placement.NodeID, registration protocol.Registration, sent clock.Instant) *node {
+	n := k.nodes.hear(now, from, registration, sent)
+	if n.firstSent == sent {
+		k.probes.urgeRound(now)
+	}
+	return n
 }
 
 // Step acts on the events so far, and returns when it should next be called if none come.
