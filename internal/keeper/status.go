@@ -91,7 +91,7 @@ func (k *Keeper) memberProblem(now clock.Instant, member int) string {
 	case k.ledger.Member(member).Primary && k.ledger.Member(member).History.Equal(k.ledger.History()) && !k.ledger.OnHistory(member):
 		return "another member has been announced as the primary, and has not answered since; if that one is lost, run freshet promoted for this one"
 	case k.ledger.Astray(member):
-		return "it has log that the primary has lost; rebuild it, or stop the primary and then promote it" + proof.MayHoldWrites
+		return proof.AstrayProblem
 	case !k.ledger.OnHistory(member):
 		return "it is not on the newest timeline of this database system, which may be that of a mistaken promotion; run freshet doctor" + proof.MayHoldWrites
 	case k.ledger.IsReplica(member) && !k.replicaCurrent(now, member):

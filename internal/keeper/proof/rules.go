@@ -51,6 +51,9 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 			if l.OnHistory(i) && l.Adrift(i) {
 				return Proof{}, fmt.Sprintf("member %s: %s", member.Name, AdriftProblem)
 			}
+			if !member.Out && l.Astray(i) {
+				return Proof{}, fmt.Sprintf("member %s: %s", member.Name, AstrayProblem)
+			}
 		}
 		return Proof{}, fmt.Sprintf("only %d of the %d members needed are on the newest timeline and caught up", len(witnesses), needed)
 	}
@@ -67,6 +70,9 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 // AdriftProblem explains Adrift to the operator.
 const AdriftProblem = "it has a new connection or new log that the primary has not accounted for, and that may have been restored; " +
 	"make the primary reachable, or make sure that it has stopped and then promote the replica that has the most WAL"
+
+// AstrayProblem explains Astray to the operator.
+const AstrayProblem = "it has log that the primary has lost; rebuild it, or stop the primary and then promote it" + MayHoldWrites
 
 // Witness reports whether a member's position counts towards a quorum.
 func (l *Ledger) Witness(i int) bool {
@@ -100,7 +106,10 @@ func (l *Ledger) proveByAll() (Proof, string) {
 			primaries++
 			through = m.Held
 		case l.doubles(i):
-			primaries++ // Its first answer does not make it a rival yet, and it may have acknowledged writes.
+			// It need not be a rival yet, and may have acknowledged writes. Nor does its position cover the named one's.
+			return Proof{}, fmt.Sprintf("member %s: it is a primary with the same timeline and fork as the one on record, %s; "+
+				"stop it, or if it is the right one, stop the other and run freshet promoted for this one"+MayHoldWrites,
+				member.Name, l.describe(l.record.Server))
 		}
 	}
 	if primaries != 1 {
