@@ -175,7 +175,10 @@ func TestTokensThatNameNoIncarnationKeepThePromises(t *testing.T) {
 		setup := Random.Setup(l)
 		setup.Unnamed = true
 		return setup
-	}, Random.Play}, 400)
+	}, func(w *World) {
+		w.checker.ExcuseTwins = true
+		Random.Play(w)
+	}}, 400)
 }
 
 // disturb plans a few faults of the network, or pauses of nodes.

@@ -52,6 +52,8 @@ type Checker struct {
 	Violation *Violation
 	// NodesForget says that nodes may start after a restore. They can tell only writers of a loss.
 	NodesForget bool
+	// ExcuseTwins allows for known issue TH8: a writer's token that names no run is the same on the primary and on its twin.
+	ExcuseTwins bool
 
 	loop        *virtual.Loop
 	originLimit int

@@ -64,7 +64,7 @@ func (c *Checker) mustTell(read Read, lost knowledge) bool {
 	switch r := lost.version.Record; {
 	case r.SeemedSafe && read.Began >= r.Flushed()+bound && (c.NodesForget || r.Outlived(bound)):
 		return false // its token may have shed the version
-	case r.Disguised():
+	case r.Disguised(), c.ExcuseTwins && lost.wrote && r.ByTwin():
 		return false
 	case !r.Undone():
 		return !r.Shard.Kind.Synchronous() || r.Copied && !r.Replicated // otherwise the write was never acknowledged, though a quorum had it

@@ -18,12 +18,15 @@ type undoing struct {
 // Undone reports whether the record was lost with no new timeline number to tell of it.
 func (r *Record) Undone() bool { return r.undoneBy != nil }
 
-// Disguised reports whether the record was written by a twin of the primary, which has since restarted or been
-// replaced. Its position is then one of the surviving history, and its run could be an earlier one of that primary.
+// ByTwin reports whether the record was written by a twin of the primary. Its position is then one of the surviving history.
+func (r *Record) ByTwin() bool {
+	return r.Lost && !r.Undone() && r.Shard.Primary.tip().history.Contains(r.Position())
+}
+
+// Disguised reports whether it is ByTwin, and the primary has since restarted or been replaced. Its run could then be an earlier one of that primary.
 func (r *Record) Disguised() bool {
 	p := r.Shard.Primary
-	over := p.run != r.beside || p.timeline() != r.history.Timeline
-	return r.Lost && !r.Undone() && over && p.tip().history.Contains(r.Position())
+	return r.ByTwin() && (p.run != r.beside || p.timeline() != r.history.Timeline)
 }
 
 // Flushed is when its primary flushed it.

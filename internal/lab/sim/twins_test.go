@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sim/check"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+)
+
+// Twins are two servers that were promoted with the same timeline and fork.
+
+// failOverToTwins replaces a crashed primary, which is back after away and promotes itself again. Nobody stops it for d.
+func (w *World) failOverToTwins(away, d time.Duration) {
+	_, primary, heir, _ := w.firstShard()
+	w.restartAsStandby(primary, away)
+	w.pass(50 * ms)
+	w.promote(heir, d)
+}
+
+// expectBroken ends a test of a known bug, which may break only one promise.
+func expectBroken(t *testing.T, id knownbug.ID, promise check.Promise, s Scenario) {
+	t.Helper()
+	var broken error
+	failures, _ := sweep(s, 1, 10, 10)
+	for _, f := range failures {
+		if broken = f.Violation; f.Violation.Promise != promise {
+			t.Fatalf("seed %d: %v", f.seed, broken)
+		}
+	}
+	knownbug.Expect(t, id, broken)
+}
+
+func TestAWriteOnATwinIsLostToATokenThatNamesNoRun(t *testing.T) {
+	t.Parallel()
+	expectBroken(t, "TH8", check.ReadYourWrites, Scenario{"no incarnation", func(l *virtual.Loop) Setup {
+		setup := watched(l)
+		setup.Unnamed = true
+		return setup
+	}, func(w *World) {
+		_, primary, _, _ := w.firstShard()
+		w.pass(second)
+		w.hide(primary, 3*second)
+		w.failOverToTwins(200*ms, 2*second)
+		w.obedient = false
+	}})
+}
+
+// The keepers take a twin for the primary, while the replicas follow the other one.
+var unfollowedTwin = Scenario{"four members", twoNodes(pgmodel.Quorum), func(w *World) {
+	shard, _, heir, follower := w.firstShard()
+	fourth := w.addReplica(shard, 0)
+	w.pass(4 * second)
+	w.quiet = true
+	w.pass(200 * ms)
+	w.hide(heir, 4*second)
+	w.failOverToTwins(200*ms, 3*second)
+	shard.Repoint(follower)
+	shard.Repoint(fourth)
+	w.pass(5 * second)
+	w.rouseClients()
+}}
+
+func TestAQuorumRecoversOnceTheTwinThatNobodyFollowedIsGone(t *testing.T) {
+	t.Parallel()
+	expectBroken(t, "twin-followers", check.Recovery, unfollowedTwin)
+}
+
+func TestAQuorumRecoversFromATwinOnceItsReplicasRestart(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{unfollowedTwin.Name, unfollowedTwin.Setup, func(w *World) {
+		unfollowedTwin.Play(w)
+		for _, m := range w.store.Shards[0].Members[2:] {
+			w.crashMember(m, 100*ms)
+		}
+	}}, 10)
+}
