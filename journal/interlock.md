@@ -61,8 +61,8 @@ has just been promoted would be named beside a silent one whatever the lost reco
 **The origin limit.** A majority of locks would let fills go on through a failover with no pause, but does nothing for a shard of two members. The named primary's lock alone does, and it
 meets the rule that needs all locks, so both can be in use at once. It is believed for 0.4 s after a *read* of the record, and never after a proof: a keeper with old settings can get proofs from its own members for ever.
 
-**Marked members.** They are never admitted, so the patience and early reports by which proofs waited for them went. One that is seen to take writes anyway still stops proofs while it answers.
-Under `interlock: off` that is weaker than before, when such a sighting was remembered.
+**Marked members.** They are never admitted, so the patience and early reports by which proofs waited for them went. One that is seen to take writes anyway, with no interlock or admitted by hand, still stops proofs.
+At first it did so only while it answered. Replaying the deleted tests' histories showed stale reads once it fell silent or restarted as a standby. It is now a rival on record, which its mark does not settle.
 
 ## What it gained
 

@@ -28,7 +28,7 @@ type archivedFill struct {
 // bound returns the upper bound that nodes are given, or zero if the row is held back.
 func (c archivedFill) bound(t *testing.T) wal.LSN {
 	d := &distant{script: newScript(c.acks, "p", "a", "b")}
-	d.Keeper = New(d.now, d.config, 1, scoutless{d})
+	d.Keeper = New(d.now, d.config, 1, d)
 	for i := range d.samples {
 		d.samples[i].Locked, d.samples[i].Catalog = origin.Locks{true, true}, tripsIn(1)
 	}

@@ -79,6 +79,10 @@ func (s *script) ReadRecord(sent clock.Instant)         { s.readSent = sent }
 func (s *script) WriteRecord(next protocol.Record)      { s.written = &next }
 func (s *script) ForceRecord(int)                       {}
 
+// A scout never starts.
+func (s *script) OpenScout(ScoutID, int, origin.ScoutRequest) {}
+func (s *script) CloseScout()                                 {}
+
 func (s *script) Send(_ placement.NodeID, message protocol.Message) {
 	if report := message.Report; report != nil && report.Feed != nil {
 		if s.horizon == 0 {

@@ -9,19 +9,13 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// scoutless has a scout that never starts.
-type scoutless struct{ *distant }
-
-func (scoutless) OpenScout(ScoutID, int, origin.ScoutRequest) {}
-func (scoutless) CloseScout()                                 {}
-
 func TestALonePrimaryIsNotReadBehindARemovedReplicaThatAnotherKeeperStillReads(t *testing.T) {
 	for name, inUse := range map[string]time.Duration{"just after the removal": 0, "while a node has not heard of it": 3 * replicaLinger} {
 		t.Run(name, func(t *testing.T) {
 			d := &distant{script: newScript(config.AcksPrimary, "a")}
 			cfg, primary := d.config, &d.samples[0]
 			cfg.Nodes, cfg.FormerLists = 2, [][]string{{"a", "b"}}
-			d.Keeper = New(d.now, cfg, 1, scoutless{d})
+			d.Keeper = New(d.now, cfg, 1, d)
 			primary.Locked, primary.Catalog = origin.Locks{true, true}, tripsIn(1)
 			d.pass(2*time.Second + inUse)
 			cfg.FormerLists = nil

@@ -32,6 +32,8 @@ type Record struct {
 	Unsealed []string    `json:"unsealed,omitempty"`
 	// Rivals lists the members that have shown writes on another history since the naming.
 	Rivals []string `json:"rivals,omitempty"`
+	// Usurpers lists those of them that did so while they were marked out, so that their marks settle nothing.
+	Usurpers []string `json:"usurpers,omitempty"`
 }
 
 // Primary is a server while it leads one history.
@@ -53,7 +55,8 @@ func (r Record) Equal(other Record) bool {
 	sameNaming := r.Server == other.Server && r.Former == other.Former && r.History.Equal(other.History) &&
 		slices.EqualFunc(r.PassedOver, other.PassedOver, Primary.Equal)
 	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Seal == other.Seal
-	return sameNaming && sameStanding && slices.Equal(r.Unsealed, other.Unsealed) && slices.Equal(r.Rivals, other.Rivals)
+	sameRivals := slices.Equal(r.Rivals, other.Rivals) && slices.Equal(r.Usurpers, other.Usurpers)
+	return sameNaming && sameStanding && sameRivals && slices.Equal(r.Unsealed, other.Unsealed)
 }
 
 // Allows reports whether a history is the named one, or may come to be.
@@ -95,7 +98,7 @@ func (r Record) competes(p Primary) bool {
 // Order returns the record that follows when the operator says which server is the primary.
 func (r Record) Order(server string) Record {
 	r.Former = cmp.Or(r.Former, r.Server)
-	r.Count, r.Server, r.Ordered, r.Doubted, r.Rivals = r.Count+1, server, true, false, nil
+	r.Count, r.Server, r.Ordered, r.Doubted, r.Rivals, r.Usurpers = r.Count+1, server, true, false, nil, nil
 	return r
 }
 

@@ -32,16 +32,19 @@ func (l *Ledger) NextRecord(now clock.Instant, formerLists [][]string) (protocol
 		next.Seal, next.Unsealed = l.members[i].Interlock.Seal, l.unsealed(l.members[i].Interlock.Seal)
 		next = l.passOverLosers(next, &l.members[i])
 	}
+	next = l.noteUsurpers(next)
 	next.Rivals = l.rivalsUnder(next)
+	next.Usurpers = slices.DeleteFunc(next.Usurpers, func(server string) bool { return !slices.Contains(next.Rivals, server) })
 	changed := !next.Equal(l.record.Record)
 	next.Count++
 	return next, changed
 }
 
 // current reports whether a member's last answer may be used to change the record.
-func (l *Ledger) current(i int) bool {
-	sent := l.members[i].Sent
-	return !l.shard.Members[i].Out && sent >= l.record.seenAt && l.now.Sub(sent) < evidenceAge
+func (l *Ledger) current(i int) bool { return !l.shard.Members[i].Out && l.recent(l.members[i].Sent) }
+
+func (l *Ledger) recent(sent clock.Instant) bool {
+	return sent >= l.record.seenAt && l.now.Sub(sent) < evidenceAge
 }
 
 // gone reports whether a member has been silent for long enough to be deposed.
@@ -165,7 +168,11 @@ func (l *Ledger) unsealed(seal origin.Seal) (servers []string) {
 func (l *Ledger) rivalsUnder(next protocol.Record) []string {
 	rivals := slices.DeleteFunc(slices.Clone(next.Rivals), func(server string) bool {
 		i := l.listed(server)
-		return i >= 0 && (server == next.Server || l.shard.Members[i].Out || l.current(i) && !apart(&l.members[i].Sample, next))
+		if i < 0 {
+			return false
+		}
+		disowned := l.shard.Members[i].Out && !slices.Contains(next.Usurpers, server)
+		return server == next.Server || disowned || l.current(i) && !apart(&l.members[i].Sample, next)
 	})
 	for i, server := range l.servers {
 		m := &l.members[i]

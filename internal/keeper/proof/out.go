@@ -1,8 +1,10 @@
 package proof
 
 import (
+	"slices"
 	"time"
 
+	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -24,6 +26,12 @@ type absence struct {
 	// finished is the next transaction id of its last snapshot, and wroteAt when that last moved.
 	finished origin.XID
 	wroteAt  clock.Instant
+	// standby says that it took no writes when it last answered, before or since the mark.
+	standby bool
+	// follows says that it was then a replica of the ledger's history, with a connection. One that only restarts has none.
+	follows bool
+	// broke says that it was seen to start taking writes on a history of its own, or to commit there. Silence does not end that.
+	broke bool
 	// disowned is the history of which it was known to be the primary when it was marked.
 	disowned wal.History
 	// unsettled says that it may hold writes which only one member in service has.
@@ -32,7 +40,7 @@ type absence struct {
 
 // markOut notes the operator's word. A member that answers as a primary is disowned on purpose.
 func (l *Ledger) markOut(now clock.Instant, m *Member) {
-	l.markedAt, m.absence = now, absence{unsettled: true}
+	l.markedAt, m.absence = now, absence{unsettled: true, standby: m.Sent != 0 && (!m.Primary || m.Interlock.Closed)}
 	if m.Primary && m.silentSince == 0 {
 		m.absence.disowned = m.History
 	}
@@ -42,7 +50,8 @@ func (l *Ledger) markOut(now clock.Instant, m *Member) {
 func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.Sample) {
 	m := &l.members[i]
 	a := &m.absence
-	if a.leads.Equal(sample.History) && a.finished != sample.Snapshot.Next && sample.CanAcknowledge() {
+	wrote := a.leads.Equal(sample.History) && a.finished != sample.Snapshot.Next && sample.CanAcknowledge()
+	if wrote {
 		a.wroteAt = received
 	}
 	l.now, m.silentSince, a.sent, a.leads, a.finished = received, 0, sent, wal.History{}, sample.Snapshot.Next
@@ -51,6 +60,9 @@ func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.S
 	if sample.Primary && !a.closed {
 		a.leads = sample.History
 	}
+	promotionUndone := l.servers[i] == l.record.Server // The mark came after its admission.
+	a.broke = a.elsewhere && !promotionUndone && l.leadsUnbidden(a) && (a.broke || a.standby || wrote)
+	a.standby, a.follows = a.leads.Timeline == 0, !sample.Primary && !a.elsewhere && sample.Receiver != 0
 	l.prove()
 }
 
@@ -60,13 +72,45 @@ func (l *Ledger) Usurps(i int) bool {
 	m := &l.members[i]
 	a := &m.absence
 	switch {
-	case !l.shard.Members[i].Out || m.silentSince != 0 || a.leads.Timeline == 0 || a.leads.System != l.history.System:
+	case !l.shard.Members[i].Out || a.leads.Timeline == 0 || a.leads.System != l.history.System:
 		return false
+	case m.silentSince != 0:
+		return a.broke
 	case a.wroteAt != 0 && l.now.Sub(a.wroteAt) < usurperRest:
 		return true
 	}
+	return l.leadsUnbidden(a)
+}
+
+// leadsUnbidden reports whether a marked member takes writes on a history that was neither succeeded nor given up.
+func (l *Ledger) leadsUnbidden(a *absence) bool {
 	givenUp := a.leads.Equal(a.disowned) || l.record.Discards(a.leads)
-	return !givenUp && !l.history.Descends(a.leads)
+	return a.leads.Timeline != 0 && a.leads.System == l.history.System && !givenUp && !l.history.Descends(a.leads)
+}
+
+// noteUsurpers makes rivals of the members that have broken their marks, until they follow the primary again:
+//
+//  1. C is marked out, and is promoted with no interlock. A keeper sees it take writes.
+//  2. C is cut off from the keepers, or they are replaced. A still answers as a primary.
+func (l *Ledger) noteUsurpers(next protocol.Record) protocol.Record {
+	usurpers := slices.Clone(next.Usurpers)
+	for i, server := range l.servers {
+		a := &l.members[i].absence
+		switch {
+		case !l.shard.Members[i].Out || !l.recent(a.sent):
+		case a.broke && !slices.Contains(usurpers, server):
+			usurpers = append(usurpers, server)
+		case a.follows:
+			usurpers = slices.DeleteFunc(usurpers, func(s string) bool { return s == server })
+		}
+	}
+	next.Usurpers, next.Rivals = usurpers, slices.Clone(next.Rivals)
+	for _, server := range usurpers {
+		if !slices.Contains(next.Rivals, server) {
+			next.Rivals = append(next.Rivals, server)
+		}
+	}
+	return next
 }
 
 // PromotedWhileOut reports whether a member that is marked out answers as a primary which awaits its admission.
@@ -76,7 +120,7 @@ func (l *Ledger) PromotedWhileOut(i int) bool {
 
 // UsurperProblem explains Usurps to the operator.
 const UsurperProblem = "it is marked out, but is a primary that takes writes; " +
-	"if it is the shard's one right primary, run freshet member in for it; otherwise stop it, or remove it from members"
+	"if it is the shard's one right primary, run freshet member in for it; otherwise stop it, and run freshet promoted for the member that is"
 
 // unpartneredAt returns an instant at which no replica in service had been promoted with a marked member as its standby. Those
 // two would hold a write that no witness has. So the replicas must answer, or the record for them, or else the marked members.

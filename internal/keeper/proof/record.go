@@ -37,7 +37,7 @@ func (l *Ledger) Recall(now clock.Instant, record protocol.Record) (changed bool
 	if r.seenAt == 0 || ordered || record.Server != r.Server || !record.History.Equal(r.History) {
 		r.namedAt, r.readAt = now, 0
 		for i := range l.members {
-			l.members[i].writesApart = false
+			l.members[i].writesApart, l.members[i].absence.broke = false, false
 		}
 	}
 	r.Record, r.seenAt = record, now
@@ -210,7 +210,11 @@ func (l *Ledger) RivalsProblem() string {
 	if len(l.record.Rivals) == 0 || flaw.On(flaw.Apart) {
 		return ""
 	}
-	return l.describe(l.record.Rivals[0]) + ": " + ApartProblem
+	rival := l.record.Rivals[0]
+	if i := l.listed(rival); i >= 0 && l.shard.Members[i].Out && slices.Contains(l.record.Usurpers, rival) {
+		return l.describe(rival) + ": " + UsurperProblem
+	}
+	return l.describe(rival) + ": " + ApartProblem
 }
 
 // describe names a server for the operator.
