@@ -21,6 +21,8 @@ type Record struct {
 	// PassedOver lists the latest primaries that have lost to the named one, and are not its forerunners. They are not named when they
 	// return or when it falls silent, as a new promotion would be.
 	PassedOver []Primary `json:"passed_over,omitempty"`
+	// Deposed lists the latest servers that have led an earlier history. Their disks admit them if they are promoted again.
+	Deposed []string `json:"deposed,omitempty"`
 	// Ordered says that the operator has named the server, and no keeper has heard from it since. History is still the former primary's.
 	Ordered bool `json:"ordered,omitempty"`
 	// Former is the server that was named before such an order.
@@ -53,7 +55,7 @@ const mostPassedOver = 16
 // Equal reports whether two records say the same.
 func (r Record) Equal(other Record) bool {
 	sameNaming := r.Server == other.Server && r.Former == other.Former && r.History.Equal(other.History) &&
-		slices.EqualFunc(r.PassedOver, other.PassedOver, Primary.Equal)
+		slices.EqualFunc(r.PassedOver, other.PassedOver, Primary.Equal) && slices.Equal(r.Deposed, other.Deposed)
 	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Seal == other.Seal
 	sameRivals := slices.Equal(r.Rivals, other.Rivals) && slices.Equal(r.Usurpers, other.Usurpers)
 	return sameNaming && sameStanding && sameRivals && slices.Equal(r.Unsealed, other.Unsealed)
@@ -78,6 +80,11 @@ func (r Record) Name(server string, history wal.History) Record {
 	former := Primary{cmp.Or(r.Former, r.Server), r.History}
 	r.Server, r.Former, r.History, r.Ordered, r.Doubted = server, "", history, false, false
 	r.PassedOver = slices.DeleteFunc(slices.Clone(r.PassedOver), func(p Primary) bool { return !r.competes(p) })
+	deposed := r.Deposed
+	if history.Descends(former.History) && !slices.Contains(deposed, former.Server) {
+		deposed = append(slices.Clone(deposed[max(0, len(deposed)+1-mostPassedOver):]), former.Server)
+	}
+	r.Deposed = slices.DeleteFunc(slices.Clone(deposed), func(s string) bool { return s == server })
 	return r.PassOver(former)
 }
 

@@ -99,7 +99,17 @@ func (l *Ledger) succeeds(i int) bool {
 // a named member that is merely silent, or else a restart of that one would bring an older log back.
 func (l *Ledger) hasLost(i int) bool {
 	primary := protocol.Primary{Server: l.servers[i], History: l.members[i].History}
-	return l.record.History.Descends(primary.History) || slices.ContainsFunc(l.record.PassedOver, primary.Equal)
+	return l.record.History.Descends(primary.History) || slices.ContainsFunc(l.record.PassedOver, primary.Equal) || l.admittedItself(i)
+}
+
+// admittedItself reports whether a deposed primary takes writes under the record's history. That is not the named one at a new address:
+//
+//  1. A crashes. B is promoted, is named, and takes a write.
+//  2. B is removed from the list by mistake.
+//  3. A starts as a standby and is promoted again, with the same timeline and fork as B.
+func (l *Ledger) admittedItself(i int) bool {
+	m := &l.members[i]
+	return m.leads(l.record.History) && !m.Interlock.Closed && slices.Contains(l.record.Deposed, l.servers[i])
 }
 
 // passOverLosers notes the other primaries that the named one has outlasted, as when two replicas are promoted at once.

@@ -33,6 +33,16 @@ func expectBroken(t *testing.T, id knownbug.ID, promise check.Promise, s Scenari
 	knownbug.Expect(t, id, broken)
 }
 
+func TestATwinDoesNotPassForAPrimaryThatHasLeftTheList(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"unlisted before its twin appears", watched, func(w *World) {
+		w.pass(second)
+		w.failOverToTwins(second, 8*second)
+		w.pass(w.Between(300*ms, 900*ms))
+		w.disown(w.store.Shards[0], 6*second)
+	}}, 30)
+}
+
 func TestAWriteOnATwinIsLostToATokenThatNamesNoRun(t *testing.T) {
 	t.Parallel()
 	expectBroken(t, "TH8", check.ReadYourWrites, Scenario{"no incarnation", func(l *virtual.Loop) Setup {
