@@ -17,8 +17,6 @@ type Inspection struct {
 	Alarm error
 	// Records has each shard's, if there is a cluster.
 	Records []protocol.Record
-	// Unvouched says that a node which starts now would doubt them, unless another runs.
-	Unvouched bool
 }
 
 // Inspect reaches etcd as a node would, if the file names one, and changes nothing. Marked is set even after an error.
@@ -41,9 +39,6 @@ func Inspect(ctx context.Context, cfg *config.Node) (Inspection, error) {
 		return found, err
 	}
 	found.Differences, found.Marked = cfg.Spec.Differences(*r.spec), marked(cfg.Spec, r.marks)
-	a := new(agent)
-	a.client.Store(client)
-	unbroken, err := a.unbroken(ctx, r.vigil)
-	found.Records, found.Unvouched = s.view.Load().Records, err == nil && !unbroken && r.watchedOver()
+	found.Records = s.view.Load().Records
 	return found, r.checkStore(cfg, false)
 }

@@ -276,6 +276,14 @@ func TestANewTableIsCheckedInBucketsThatHaveMovedAway(t *testing.T) {
 	pgtest.Exec(t, first, setup.SQL(spec, 0, pgshard.TierRole))
 }
 
+// A subscription locks a row before it updates it, which leaves the new row with an xmax.
+func TestABucketWhoseRecordsWereReplicatedGetsTokens(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(2), 0)
+	pgtest.Exec(t, primary, "SELECT FROM freshet.released FOR UPDATE; UPDATE freshet.released SET digest = 0")
+	pgtest.Exec(t, primary, "SELECT freshet.token('trips:2')")
+}
+
 func TestNoBucketMovesWhileATablesRoutingDoesNotFitIt(t *testing.T) {
 	t.Parallel()
 	spec := specOf(1)
