@@ -194,7 +194,7 @@ func (c *Checker) objection(read Read, v *pgmodel.Version) (Promise, func() stri
 // latest returns the newest version that was owed before a time and has not been lost since.
 func latest(moments []moment, before virtual.Time) (newest moment) {
 	for _, m := range moments {
-		if m.at < before && !m.version.Record.Lost && (newest.version == nil || m.version.Number > newest.version.Number) {
+		if r := m.version.Record; max(m.at, r.Regained) < before && !r.Lost && (newest.version == nil || m.version.Number > newest.version.Number) {
 			newest = m
 		}
 	}

@@ -108,6 +108,9 @@ func (s *Shard) Reinstate(old *Member) bool {
 	}
 	for _, r := range old.log[shared:] {
 		r.Lost = false
+		if old.Sealed() {
+			r.Regained = old.loop.Now()
+		}
 	}
 	s.firstAcks = slices.DeleteFunc(s.firstAcks, func(a firstAck) bool { return a.history == s.Primary.tip().history })
 	s.Primary = old

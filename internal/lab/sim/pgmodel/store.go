@@ -114,6 +114,9 @@ type Record struct {
 	// moved says that it changes the ownership of a bucket.
 	moved   bool
 	flushed virtual.Time
+	// Regained is when the undoing of a failover last brought it back, on a shard with the interlock. Until then it
+	// counted as lost and reads went on, so it is owed as if it had been acknowledged then.
+	Regained virtual.Time
 	// beside is the run of the shard's primary when the record was written.
 	beside   int
 	history  *wal.History
