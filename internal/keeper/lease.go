@@ -310,6 +310,10 @@ func (k *Keeper) sendResult(n *node, g *grant) {
 	result.Published, result.LastCommit, result.Certain = g.filledAt, g.lastCommit, g.certain
 	if i := indexOfAsker(g.askers, n); i >= 0 {
 		result.Asked = g.askers[i].sent
+		if n.arrivals.before(g.ownHorizonAt) == 0 {
+			// The member was last seen behind every proof since the node registered. The node may ask again, and needs a newer one.
+			k.probes.round = max(k.probes.round, g.filledAt)
+		}
 	}
 	k.send(n, protocol.Message{Result: result, Unawaited: !g.demand.askedBy(n)})
 }
