@@ -207,6 +207,8 @@ func (l *Ledger) abandonHistory(now clock.Instant) bool {
 	var primary *Member
 	for i := range l.members {
 		switch m := &l.members[i]; {
+		case l.carriesOn(i):
+			return false
 		case !l.heeded(i):
 		case m.Sent <= l.historyAt || m.History.Equal(l.history):
 			return false
@@ -218,6 +220,14 @@ func (l *Ledger) abandonHistory(now clock.Instant) bool {
 		l.setHistory(now, primary.History)
 	}
 	return primary != nil
+}
+
+// carriesOn reports whether a member that awaits its naming has been promoted from a history that was not named either.
+// To go back to the record's meanwhile would tell the nodes of an undone failover, and sessions of a loss.
+func (l *Ledger) carriesOn(i int) bool {
+	m := &l.members[i]
+	awaits := !l.shard.Members[i].Out && m.silentSince == 0 && l.Unadmitted(i)
+	return awaits && m.History.Descends(l.history) && l.history.Descends(l.record.History)
 }
 
 // Reached records which primary a new connection to a member has led to.
