@@ -238,6 +238,8 @@ func (m *Member) confirm() {
 
 // receive fetches what the upstream has flushed, acknowledges it and replays it.
 func (m *Member) receive() {
+	// A connection that is stalled could acknowledge too, for all that a keeper can see.
+	m.shard.unsafe = m.shard.unsafe || m.barred && m.connected() && m.counts()
 	if m.receiving || !m.canReceive() {
 		return
 	}
