@@ -18,7 +18,10 @@ func (c *Cluster) Remains() (all []protocol.Remains) {
 	shards := len(c.View().Spec.Shards)
 	c.state.read(func(r *records) {
 		for _, key := range slices.Sorted(maps.Keys(r.remains)) {
-			all = append(all, r.remains[key])
+			account := r.remains[key]
+			// Earlier releases noted no time, and kept no account of a shard in use.
+			account.Removed = int(account.Shard) >= shards || account.Added != string(r.added[account.Shard]) || account.Recorded == 0
+			all = append(all, account)
 		}
 		for shard := range keyspace.Shard(shards) {
 			if old := r.inherited(shard).Lineage; len(old.Earlier) > 0 {
@@ -37,6 +40,7 @@ func (c *Cluster) RecordRemoved(ctx context.Context, last protocol.Remains) erro
 // RecordPresent stores the account of a shard that is in the store, if it has news. One node at a time
 // should call it, again and again, with an account that is up to date.
 func (c *Cluster) RecordPresent(ctx context.Context, present protocol.Remains) error {
+	c.state.read(func(r *records) { present.Added = string(r.added[present.Shard]) })
 	return c.recordRemains(ctx, present, func(stored *protocol.Remains) bool { return !present.SaysAsMuch(stored) })
 }
 

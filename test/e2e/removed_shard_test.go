@@ -74,6 +74,29 @@ func TestNodesThatStartAfterAShardsRemovalReportWhatItHadLost(t *testing.T) {
 	})
 }
 
+func TestAShardThatTakesTheNumberOfOneThatWasEmptiedUnseenIsNoRestoreOfIt(t *testing.T) {
+	t.Parallel()
+	l := layout{shards: 2, nodes: 2, settings: fourBuckets}
+	c := deploy(t, l)
+	heir, old := c.shards[0], c.shards[1]
+	survivor := c.tokenOf(old.Primary(), 3, 1)
+	c.awaitEmptied(false)
+	c.killNodes()
+	heir.asMover("UPDATE trips SET rev = 1 WHERE id = 3")
+	heir.exec(old.release("{1,3}"))
+	c.shards = c.shards[:1]
+	c.replaceNodes()
+	c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
+
+	added := c.addShard(l)
+	c.setUp(added)
+	added.asMover("UPDATE trips SET rev = 1 WHERE id = 3")
+	added.exec(heir.release("{1,3}"))
+	c.replaceNodes()
+	c.awaitAccount(func(account protocol.Remains) bool { return account.Shard == 1 && account.Epoch > origin.FirstEpoch })
+	c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
+}
+
 func TestAnEmptiedShardThatTakesBucketsAgainIsRecordedSo(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})

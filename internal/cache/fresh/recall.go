@@ -63,9 +63,8 @@ func (g *Lineage) ownAccount(badge keyspace.Badge, current protocol.Incarnation)
 		}
 	}
 	last := slices.MaxFunc(g.recalled, func(a, b protocol.Remains) int { return cmp.Compare(a.Recorded, b.Recorded) })
-	left := last.Emptied || len(last.Abandoned) > 0
 	firstBadge := last.Badge == 0 && last.History.System == g.history.System
-	if left || current.Booted <= last.Recorded && !firstBadge {
+	if last.Removed || last.Emptied || current.Booted <= last.Recorded && !firstBadge {
 		return nil
 	}
 	return &last

@@ -17,7 +17,7 @@ func recorded() protocol.Remains {
 	v := viewOf(oldBadge)
 	begins(v.History, protocol.Incarnation{Booted: secondRun, Resumed: 200, Lost: true}, 600)(v)
 	account := emptied(v).Removed()[0]
-	account.Emptied, account.Recorded = false, secondRun+1
+	account.Removed, account.Emptied, account.Recorded = false, false, secondRun+1
 	return account
 }
 

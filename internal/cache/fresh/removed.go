@@ -73,6 +73,7 @@ func (l *Layout) Removed() (all []protocol.Remains) {
 func (l *Layout) noteRemoved(stay int) {
 	for id := stay; id < len(l.Shards); id++ {
 		if last, known := l.remains(keyspace.Shard(id)); known {
+			last.Removed = true
 			l.removed = slices.DeleteFunc(slices.Clone(l.removed), func(r removal) bool { return r.Name() == last.Name() })
 			l.removed = slices.Insert(l.removed, 0, removalOf(last))
 		}

@@ -21,6 +21,10 @@ type Remains struct {
 	Abandoned keyspace.Buckets `json:",omitempty"`
 	// Buckets is how many there were then, or zero if that is not known. A split leaves each key in a bucket of the same remainder.
 	Buckets int `json:",omitempty"`
+	// Added names the change of the settings that added the shard, unless it is one of the first. It tells whether
+	// the shard has been Removed, though no node saw it go and another has its number.
+	Added   string `json:",omitempty"`
+	Removed bool   `json:"-"`
 
 	History    wal.History
 	Birthplace wal.SystemID
@@ -57,5 +61,5 @@ func (r *Remains) SaysAsMuch(other *Remains) bool {
 		return a.Is(&b) && sameCuts && sameQuorum && a.Heritage == b.Heritage && (a.Held == b.Held || a.Booted == r.Booted)
 	}
 	sameBuckets := r.Epoch == other.Epoch && r.Emptied == other.Emptied && slices.Equal(r.Abandoned, other.Abandoned)
-	return sameBuckets && r.Booted == other.Booted && r.History.Equal(other.History) && slices.EqualFunc(r.Runs, other.Runs, sameRun)
+	return sameBuckets && r.Added == other.Added && r.Booted == other.Booted && r.History.Equal(other.History) && slices.EqualFunc(r.Runs, other.Runs, sameRun)
 }
