@@ -28,6 +28,7 @@ Now every shard has the second kind. A node takes it in as if it had been paused
 | The account ends with run C. A keeper that is cut off still speaks of B, whose start would cut C short. | The account waits until the node's run has answered since it was read. Its runs' tokens wait too. |
 | The first keeper was paused through a run, and replaces a fuller account. | Running nodes read the account again when it has a run that they lack. |
 | The account is old, and a backup is upgraded. The run is known, and all of it passes for upgraded. | An upgrade cuts at one segment before the new log. |
+| A shard is removed before any node is sure that it was emptied. A new one takes its number, and passes for its restore. Random histories on real servers found that. | The account names the change of the settings that added its shard, so etcd itself shows the removal. |
 | The shard is silent during a failover, and all nodes restart. | Only a removal records buckets as abandoned. |
 
 The account is written when a run, an epoch or the quorum changes, and not as the log grows. To refresh it for each segment would show more restores to readers' tokens, but every node watches every write. That was not built.
@@ -56,6 +57,9 @@ The first version had far more such, 1,051 in 200,000 histories, and passed ever
 | Every two neighbours in the list are judged, not only the last two | 38 | 1,191 |
 | A return to a history that had been left is no failover | 19 | 886 |
 | A promoted run that answers again is a return | 15 | 830 |
+
+Twelve of those 15 were writes of a run that no node saw, at a position where a restore had already left two logs. Such a token is now lost.
+On the 60,000 that reports 20 more lost writes, for 11 more needless alarms, all in histories of several restores. Three stay newly silent, in two histories where a copy of a discarded log looks like a failover or a restart.
 
 In the simulator, over the same seeds (200 of each history, 750 of each random mix), no promise about an answer was broken before or after. Each time, one seed of the random promotions did not recover, for want of current members. The counts of `LOST`:
 

@@ -33,6 +33,19 @@ func (g *Lineage) HasTwoLogsAt(at wal.LSN) bool {
 	return slices.ContainsFunc(g.runs, func(r run) bool { return r.discardedAt(g.history, at) })
 }
 
+// branchBefore returns where a restore parted the logs that have a position, or Never if only one is known.
+func (g *Lineage) branchBefore(at wal.Position) wal.LSN {
+	branch := wal.Never
+	for i := range g.runs {
+		r := &g.runs[i]
+		sameTimeline := r.History.System == g.history.System && r.History.Timeline == at.Timeline
+		if sameTimeline && at.LSN <= r.Held && r.discardedAt(r.History, at.LSN) {
+			branch = min(branch, r.Wrote.Replayed)
+		}
+	}
+	return branch
+}
+
 // suspect works out where later runs may have left each one's log. That rests on how far the runs were seen
 // to get, of which other nodes may know more. So it becomes a cut only once the current run has ended.
 func (g *Lineage) suspect() {

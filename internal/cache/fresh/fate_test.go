@@ -87,6 +87,7 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"past a restore, at a new node":           {[]event{newNode, restore}, firstRun, 1, 400, lost},
 		"past a restore and a failover":           {[]event{restore, failOver}, firstRun, 1, 400, lost},
 		"of an unseen run, a restore and restart": {[]event{restore, restart}, unseenRun, 1, 400, lost},
+		"of an unseen run, where one was cut":     {[]event{begins(original, protocol.Incarnation{Booted: secondRun, Resumed: 200}, 300), again(original, 440)}, unseenRun, 1, 400, lost},
 		"of an unseen run before a restart":       {[]event{restore, restart}, unseenRun, 1, 750, foreign},
 		"past a restore, by the word of others":   {[]event{restore, restart, told}, firstRun, 1, 750, lost},
 		"with no quorum, by the word of others":   {[]event{noQuorum, failOver, told}, firstRun, 1, 600, lost},
