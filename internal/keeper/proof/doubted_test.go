@@ -23,3 +23,26 @@ func TestAnUnverifiedPromotionIsADoubtUntilLogIsSeenToBeLost(t *testing.T) {
 		t.Errorf("its log has shrunk, and the incarnation is %+v", s.Incarnation())
 	}
 }
+
+func TestAnUpgradedPrimaryThatAnswersAfterItsReplicasIsNamedInARecordThatIsInDoubt(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	record := s.record.Name(s.servers[p], s.samples[p].History)
+	record.Doubted = true
+	s.Ledger = NewLedger(s.shard)
+	s.Recall(s.now, record)
+	for i := range s.samples {
+		s.samples[i].History.System = 8
+	}
+	s.samples[a].Receiver, s.samples[b].Receiver = 1, 2
+	s.probe(a, b)
+	s.move(a, 200)
+	s.move(p, 200)
+	if s.probe(a, b); !s.Apart(a) {
+		t.Fatal("the replica is not suspected while its primary is unheard")
+	}
+	s.rounds(p, a, b)
+	if next, _ := s.NextRecord(s.now, nil); next.History.System != 8 || len(next.Rivals) > 0 {
+		t.Errorf("the next record is %+v", next)
+	}
+}

@@ -83,7 +83,11 @@ func (l *Ledger) mayName(i int) bool {
 		return l.count(func(j int) bool { return !l.current(j) && !l.gone(j) }) == 0 && i == l.Primary()
 	}
 	// A lost record may have named any member that is silent.
-	contests := func(j int) bool { return l.Rival(j) || l.Reverted(j) || j != i && l.Apart(j) }
+	// If the named one has been upgraded, its own replicas are apart from the record until it is named again.
+	follows := func(j int) bool {
+		return i == l.named() && !l.members[j].Primary && l.members[j].History.Equal(m.History)
+	}
+	contests := func(j int) bool { return l.Rival(j) || l.Reverted(j) || j != i && l.Apart(j) && !follows(j) }
 	alone := l.allCurrent() && i == l.Primary() && l.count(contests) == 0
 	return alone && (r.Server == "" || r.Ordered && i == l.named() || i == l.NamedPrimary() || l.succeeds(i))
 }
