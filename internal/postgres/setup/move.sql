@@ -34,7 +34,7 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.contents(buckets integer[])
 RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET row_security = off SET TimeZone = 'UTC' SET DateStyle = 'ISO, MDY'
-SET IntervalStyle = iso_8601 SET extra_float_digits = 1 SET bytea_output = hex SET lc_monetary = 'C' AS $$
+SET IntervalStyle = iso_8601 SET extra_float_digits = 1 SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off AS $$
 DECLARE
   k freshet.keys;
 BEGIN
@@ -305,7 +305,7 @@ BEGIN
       -- A failover or a restore can undo a take, and leave no trace of it here. The old shard's rows may then be outdated or deleted.
       RAISE 'the rows of these buckets are not those that the old shard released. %', CASE WHEN here.rows = 0 THEN 'This shard has none: copy them, and call again'
         ELSE format('This shard has %s. If it took them before, still has that whole copy, and has been written to since, '
-          'a new copy would lose those writes: run SELECT freshet.seize(%L, %s) here instead. Otherwise copy them again, and call again', here.rows, buckets, released) END
+          'a new copy would lose those writes: run SELECT freshet.seize(%L, %s) here instead. Otherwise see that both shards have the same columns, copy them again, and call again', here.rows, buckets, released) END
         USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.contents(%L) on both shards shows which differ. If none does, '
           'the old shard was written to after the release: call freshet.seize there, and start the move again.', buckets);
     END IF;
