@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,13 +21,13 @@ func (w *World) failOverToTwins(away, d time.Duration) {
 	w.promote(heir, d)
 }
 
-// expectBroken ends a test of a known bug, which may break only one promise.
-func expectBroken(t *testing.T, id knownbug.ID, promise check.Promise, s Scenario) {
+// expectBroken ends a test of a known bug, which may break only the given promises.
+func expectBroken(t *testing.T, id knownbug.ID, s Scenario, breaks ...check.Promise) {
 	t.Helper()
 	var broken error
 	failures, _ := sweep(s, 1, 10, 10)
 	for _, f := range failures {
-		if broken = f.Violation; f.Violation.Promise != promise {
+		if broken = f.Violation; !slices.Contains(breaks, f.Violation.Promise) {
 			t.Fatalf("seed %d: %v", f.seed, broken)
 		}
 	}
@@ -45,7 +46,7 @@ func TestATwinDoesNotPassForAPrimaryThatHasLeftTheList(t *testing.T) {
 
 func TestAWriteOnATwinIsLostToATokenThatNamesNoRun(t *testing.T) {
 	t.Parallel()
-	expectBroken(t, "TH8", check.ReadYourWrites, Scenario{"no incarnation", func(l *virtual.Loop) Setup {
+	expectBroken(t, "TH8", Scenario{"no incarnation", func(l *virtual.Loop) Setup {
 		setup := watched(l)
 		setup.Unnamed = true
 		return setup
@@ -55,7 +56,7 @@ func TestAWriteOnATwinIsLostToATokenThatNamesNoRun(t *testing.T) {
 		w.hide(primary, 3*second)
 		w.failOverToTwins(200*ms, 2*second)
 		w.obedient = false
-	}})
+	}}, check.ReadYourWrites)
 }
 
 // The keepers take a twin for the primary, while the replicas follow the other one.
@@ -75,7 +76,7 @@ var unfollowedTwin = Scenario{"four members", twoNodes(pgmodel.Quorum), func(w *
 
 func TestAQuorumRecoversOnceTheTwinThatNobodyFollowedIsGone(t *testing.T) {
 	t.Parallel()
-	expectBroken(t, "twin-followers", check.Recovery, unfollowedTwin)
+	expectBroken(t, "twin-followers", unfollowedTwin, check.Recovery)
 }
 
 func TestAQuorumRecoversFromATwinOnceItsReplicasRestart(t *testing.T) {
