@@ -34,7 +34,7 @@ func (t *session) fateOnItsShard(l *Layout, v *View, part *token.Part) fate {
 		return lostIf(!awaited)
 	case awaited && t.concerns(l, part) && t.mayHaveBeenThere(l, part, doubtful):
 		return doubtful
-	case written == nil:
+	case written == nil, written.disowns(part) && l.recordsRemoval(part):
 		return familiar
 	}
 	f, _ := written.judge(part, t.read.Arrived)

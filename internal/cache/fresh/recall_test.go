@@ -85,3 +85,19 @@ func TestARunningNodeLearnsFromTheAccountOfARunThatItMissed(t *testing.T) {
 		t.Error("the restore that it missed is not reported")
 	}
 }
+
+func TestANodeThatMissedARemovalDoesNotHoldTheNextShardAgainstTheFormer(t *testing.T) {
+	for _, removed := range []bool{true, false} {
+		account := accountOf(oldBadge)
+		account.Emptied, account.Removed = false, removed
+		v := viewOf(oldBadge)
+		v.Badge, v.Horizon = newBadge, arrival
+		begins(wal.History{System: 2, Timeline: 1}, protocol.Incarnation{Booted: thirdRun, Resumed: 100}, 200)(v)
+		next := new(Shard)
+		next.Store(v)
+		l := startedAfter(account).Change(func(l *Layout) { l.Resize(append(l.Shards, next)) })
+		if _, _, loss := l.Demand(v, readAfterWrite("t:1", arrival)); (loss == "") != removed {
+			t.Errorf("where removed is %t, the session is told %q", removed, loss)
+		}
+	}
+}

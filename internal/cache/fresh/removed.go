@@ -162,6 +162,12 @@ func (l *Layout) accountOf(part *token.Part) *removal {
 	return nil
 }
 
+// recordsRemoval reports whether etcd has a part's shard as removed. Only its account can then judge the part.
+// A node that was away until the next shard had its number takes that for a restore, and tells the others so.
+func (l *Layout) recordsRemoval(part *token.Part) bool {
+	return slices.ContainsFunc(l.recorded, func(r removal) bool { return r.Removed && r.Shard == part.Shard && r.names(part) })
+}
+
 // lostWithShard reports whether the last account of a shard that has left calls a part lost, for a read of a key or of any.
 // No more news will come, so a doubt counts as a loss.
 //
