@@ -29,6 +29,7 @@ Now every shard has the second kind. A node takes it in as if it had been paused
 | The first keeper was paused through a run, and replaces a fuller account. | Running nodes read the account again when it has a run that they lack. |
 | The account is old, and a backup is upgraded. The run is known, and all of it passes for upgraded. | An upgrade cuts at one segment before the new log. |
 | A shard is removed before any node is sure that it was emptied. A new one takes its number, and passes for its restore. Random histories on real servers found that. | The account names the change of the settings that added its shard, so etcd itself shows the removal. |
+| A node is paused from before a removal until another shard has the number. It takes that for a restore, and tells the others. | A removed shard's tokens are judged by its account alone. To reset the shard when the node catches up with etcd was tried first, and is too late. |
 | The shard is silent during a failover, and all nodes restart. | Only a removal records buckets as abandoned. |
 
 The account is written when a run, an epoch or the quorum changes, and not as the log grows. To refresh it for each segment would show more restores to readers' tokens, but every node watches every write. That was not built.
