@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
@@ -25,5 +26,49 @@ func TestAHistoryIsNotGivenUpWhileItsPromotedFollowerAwaitsItsNaming(t *testing.
 	s.Silent(a, s.now)
 	if s.probe(p, b); s.History().Timeline != 1 {
 		t.Errorf("it never took a write and is gone, but the ledger is on timeline %d", s.History().Timeline)
+	}
+}
+
+// The follower of a new primary that this keeper does not list falls silent.
+func TestTheLastAnswerFromALaterHistoryDoesNotShowThatItWasUndone(t *testing.T) {
+	s := newStory(t, config.AcksPrimary)
+	s.samples[p].Interlock.Seal = 1
+	record := s.record.Name(s.servers[p], s.samples[p].History)
+	record.Seal = 1
+	s.Recall(s.now, record)
+	s.promote(a, 100)
+	s.samples[a].Primary = false
+	s.probe(a)
+	s.Silent(a, s.now)
+	if s.probe(p, b); s.History().Timeline != 1 {
+		t.Fatalf("the ledger is on timeline %d", s.History().Timeline)
+	}
+	if s.probe(p, b); s.Unanimous() != 0 {
+		t.Error("the old timeline is unanimous, though the record has not been read")
+	}
+	if s.RecordRead(s.now, s.now); s.Unanimous() != s.now {
+		t.Error("the record does not speak for the silent member")
+	}
+}
+
+// A marked member is promoted for a test before this keeper hears of the mark. It is rewound, and marked in.
+func TestAnAnswerFromBeforeAMarkNamesNobody(t *testing.T) {
+	s := newStory(t, config.AcksPrimary)
+	s.Recall(s.now, s.record.Name(s.servers[p], s.samples[p].History))
+	s.promote(a, 100)
+	s.samples[a].Interlock.Closed = true
+	s.probe(p, a, b)
+	for _, out := range []bool{true, false} {
+		shard := s.shard
+		shard.Members = slices.Clone(shard.Members)
+		shard.Members[a].Out = out
+		s.Reconfigure(s.now, shard)
+	}
+	if next, _ := s.NextRecord(s.now, nil); next.Server != s.servers[p] {
+		t.Fatalf("%s is named", next.Server)
+	}
+	s.probe(a)
+	if next, _ := s.NextRecord(s.now, nil); next.Server != s.servers[a] {
+		t.Errorf("it still answers as promoted, but %s is named", next.Server)
 	}
 }

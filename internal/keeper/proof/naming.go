@@ -41,7 +41,10 @@ func (l *Ledger) NextRecord(now clock.Instant, formerLists [][]string) (protocol
 }
 
 // current reports whether a member's last answer may be used to change the record.
-func (l *Ledger) current(i int) bool { return !l.shard.Members[i].Out && l.recent(l.members[i].Sent) }
+func (l *Ledger) current(i int) bool {
+	m := &l.members[i]
+	return !l.shard.Members[i].Out && !m.absence.marked && l.recent(m.Sent)
+}
 
 func (l *Ledger) recent(sent clock.Instant) bool {
 	return sent >= l.record.seenAt && l.now.Sub(sent) < evidenceAge

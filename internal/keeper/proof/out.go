@@ -15,6 +15,8 @@ const usurperRest = 10 * time.Second
 
 // absence is what a member has shown since it was marked out. Nothing is read from such a member, and it is never admitted.
 type absence struct {
+	// marked says that its last answer in service is from before a mark.
+	marked bool
 	// sent is when the last probe that it answered left.
 	sent clock.Instant
 	// elsewhere says that it then showed a history which does not lead to the ledger's.
@@ -40,7 +42,7 @@ type absence struct {
 
 // markOut notes the operator's word. A member that answers as a primary is disowned on purpose.
 func (l *Ledger) markOut(now clock.Instant, m *Member) {
-	l.markedAt, m.absence = now, absence{unsettled: true, standby: m.Sent != 0 && (!m.Primary || m.Interlock.Closed)}
+	l.markedAt, m.absence = now, absence{marked: true, unsettled: true, standby: m.Sent != 0 && (!m.Primary || m.Interlock.Closed)}
 	if m.Primary && m.silentSince == 0 {
 		m.absence.disowned = m.History
 	}

@@ -164,6 +164,9 @@ func (l *Ledger) heardAt(i int) clock.Instant {
 		return min(m.Sent, l.recordReadAt())
 	}
 	if replica := m.Sent != 0 && !m.Primary; l.Covered(i) && (replica || m.silentSince != 0) {
+		if m.silentSince != 0 && m.History.Timeline > l.history.Timeline {
+			return l.recordReadAt() // Its last answer showed a history that has been given up only for its silence.
+		}
 		return max(m.Sent, l.recordReadAt())
 	}
 	return m.Sent
