@@ -88,3 +88,19 @@ func TestAQuorumRecoversFromATwinOnceItsReplicasRestart(t *testing.T) {
 		}
 	}}, 10)
 }
+
+// COMMIT PREPARED is the one way for a primary to acknowledge a write before the record has its history.
+func TestAPreparedCommitOutlastsATwinThatIsNamedFirst(t *testing.T) {
+	t.Parallel()
+	expectBroken(t, "twin-prepared", Scenario{"prepared", watched, func(w *World) {
+		shard, _, heir, _ := w.firstShard()
+		w.pass(second)
+		w.stopEtcd(2 * second)
+		w.prepare(shard, 300*ms)
+		w.pass(100 * ms)
+		w.failOverToTwins(second, 6*second)
+		w.pass(1500 * ms)
+		heir.Crash()
+		w.last(100*ms, func() { heir.RestartAsStandby(3 * second) }, "%s crashes, and stays a standby for long", heir.Name)
+	}}, stale...)
+}
