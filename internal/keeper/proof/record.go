@@ -138,7 +138,7 @@ func (l *Ledger) doubles(i int) bool {
 		return l.hasLost(i) // Any other may be the named one at a new address.
 	}
 	// The named one may only be restarting. A record that is believed speaks for it until it names another.
-	return !r.Doubted && !r.Ordered || named == l.NamedPrimary() && l.members[named].silentSince == 0
+	return !r.Doubted && !r.Ordered || l.members[named].leads(r.History) && l.members[named].silentSince == 0
 }
 
 // Unadmitted reports whether a member has been promoted beside the named one, and takes no writes. It may never be

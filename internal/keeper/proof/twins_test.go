@@ -20,3 +20,16 @@ func TestATwinThatIsTheOnlyPrimaryGivesNoProof(t *testing.T) {
 	s.provesNothing(a, p, b)
 	s.provesNothing(a, p, b)
 }
+
+// Until a keeper has put the history back in the record, the order alone says which of the two is right.
+func TestATwinIsNotThePrimaryWhileAnOrderForTheOtherStands(t *testing.T) {
+	s := newStory(t, config.AcksPrimary)
+	s.promote(a, 100)
+	s.Recall(s.now, s.record.Name(s.servers[a], s.samples[a].History))
+	s.promote(p, 100)
+	s.probe(a, p, b)
+	s.announce(a)
+	if s.probe(a, p); s.IsPrimary(p) || !s.IsPrimary(a) {
+		t.Errorf("the twin counts as the primary: %t; the ordered member does: %t", s.IsPrimary(p), s.IsPrimary(a))
+	}
+}
