@@ -140,10 +140,11 @@ func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *pro
 	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.arrivals.before(n.unanimous)
 	report.Overrun, report.Doubts = k.ledger.Overrun(), k.facts.Catalog.Doubts()
 	report.Incarnation.Seen = n.clock.before(report.Incarnation.Seen)
+	report.Incarnation.Tallies.FirstAfter = n.clock.before(report.Incarnation.Tallies.FirstAfter)
 	if k.trust.straddled != wal.Never {
 		report.WritersEnded = k.trust.straddled
 	}
-	report.Restart, report.CannotBridge = k.gaps.restart, k.gaps.failedUnder == k.stream.id && now < k.scout.retryAt
+	report.Restart, report.CannotBridge = k.gaps.restart, k.gaps.failedUnder == k.stream.id && now < k.scout.retryAt || k.gapHidesRollback()
 	if report.ProofAge > currentLag {
 		report.Problem = k.problem(now)
 	} else if k.fillProblem != "" {

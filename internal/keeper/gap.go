@@ -38,17 +38,33 @@ func (k *Keeper) noteGap(n *node, poll *protocol.Poll) {
 	// In another log, the same position may be a record's start too.
 	if gap := poll.Gap; gap != nil && gap.System == history.System && gap.Timeline == history.Timeline && (booted == 0 || gap.Booted == booted) {
 		n.gap = origin.Restart{From: gap.From, After: poll.Applied}
+		n.tally = gap.Tally
 	}
 }
 
 // widestGap returns the earliest position that a node asks to continue from, if the log lacks it.
 func (k *Keeper) widestGap() (widest origin.Restart) {
+	if k.gapHidesRollback() {
+		return widest
+	}
 	for _, n := range k.nodes.list {
-		if n.gap.From != 0 && (k.stream.state != open || n.gap.After < k.log.base) && (widest.From == 0 || n.gap.After < widest.After) {
+		if k.hasGap(n) && (widest.From == 0 || n.gap.After < widest.After) {
 			widest = n.gap
 		}
 	}
 	return widest
+}
+
+func (k *Keeper) hasGap(n *node) bool {
+	return n.gap.From != 0 && (k.stream.state != open || n.gap.After < k.log.base)
+}
+
+// gapHidesRollback reports whether the primary's machine could have been rolled back in a node's gap, with no tally to show it.
+// A scout would then name the keys that the new log changed, and not those of the commits that are gone.
+func (k *Keeper) gapHidesRollback() bool {
+	return slices.ContainsFunc(k.nodes.list, func(n *node) bool {
+		return k.hasGap(n) && k.ledger.Incarnation().Tallies.Latest.Hides(n.tally)
+	})
 }
 
 // splice puts what the scout has found in front of the log, once the two meet.
@@ -57,7 +73,7 @@ func (k *Keeper) splice(now clock.Instant) {
 	if !l.ready() || found.head < max(l.base, k.scout.described) {
 		return
 	}
-	if k.scout.forGap = false; found.base >= l.base {
+	if k.scout.forGap = false; found.base >= l.base || k.gapHidesRollback() {
 		return
 	}
 	front := log{base: found.base, head: found.base}

@@ -60,8 +60,9 @@ type node struct {
 	unapplied unapplied
 	// scoutFrom is that of its last poll, until that is answered.
 	scoutFrom wal.LSN
-	// gap is set while it asks for a feed from before the log.
-	gap origin.Restart
+	// gap is set while it asks for a feed from before the log, and tally is then its last of the primary.
+	gap   origin.Restart
+	tally origin.Tally
 
 	// Since needSince its reads have waited for the feed to reach need, or for a proof as new as
 	// that. provenAt is the last proof that it was told of.

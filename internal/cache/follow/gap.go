@@ -28,7 +28,7 @@ func (ks *Keepers) gap(k *Link) *protocol.Gap {
 	if !ks.stranded || s.restart.From == 0 || k.source != nil && k.base <= s.next.Applied {
 		return nil
 	}
-	return &protocol.Gap{From: s.restart.From, System: s.next.History.System, Timeline: s.next.History.Timeline, Booted: s.incarnation.Booted}
+	return &protocol.Gap{From: s.restart.From, System: s.next.History.System, Timeline: s.next.History.Timeline, Booted: s.incarnation.Booted, Tally: s.tally}
 }
 
 // awaitsBridge reports whether a keeper may yet close the gap that following it would leave.

@@ -57,6 +57,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 					ks.shard.HeardPrimary(now)
 				}
 				wasBehind := ks.Behind(now)
+				ks.shard.noteTally(now, report)
 				ks.shard.apply(now, feed)
 				ks.readers.Fed(now, feed, wasBehind)
 				if ks.unpolled += feed.Bytes; ks.unpolled >= protocol.PollAfterBytes {

@@ -23,6 +23,8 @@ type Gap struct {
 	System   wal.SystemID
 	Timeline wal.Timeline
 	Booted   origin.ServerTime
+	// Tally is the primary's, from before the gap.
+	Tally origin.Tally
 }
 
 func (s *Scouted) size() (size int) {

@@ -10,9 +10,9 @@ import (
 
 // rollbacks is what the ledger needs to count those of the present incarnation.
 type rollbacks struct {
-	// tally is that of its last answer, and told the highest count that a node has had from any keeper.
-	tally origin.Tally
-	told  protocol.Count
+	// connection is that of its last answer, and told the highest count that a node has had from any keeper.
+	connection origin.ConnectionID
+	told       protocol.Count
 }
 
 // HearOfRollbacks takes a node's count. If that is news, the shard starts over at the primary's next answer.
@@ -23,12 +23,20 @@ func (l *Ledger) HearOfRollbacks(told *protocol.Lineage) {
 }
 
 // countRollbacks takes an answer of the primary, before the ledger's incarnation has.
-func (l *Ledger) countRollbacks(primary *Member) protocol.Count {
-	before, count := l.restart.since, l.incarnation.Rollbacks
-	if l.restart.since.tally = primary.Tally; primary.Booted != l.incarnation.Booted {
-		return 0
-	} else if primary.Held < l.incarnation.Held || primary.Tally.Forgets(before.tally) {
+//
+// A rollback breaks every connection. If the tally falls on one that has lasted, the database's statistics are being reset:
+// PostgreSQL may reset a count long before or after it notes the time.
+func (l *Ledger) countRollbacks(primary *Member) (protocol.Count, protocol.Tallies) {
+	count, tallies, since := l.incarnation.Rollbacks, l.incarnation.Tallies, &l.restart.since
+	same, reconnected := primary.Booted == l.incarnation.Booted, primary.Connection != since.connection
+	if primary.Held < l.incarnation.Held || reconnected && primary.Tally.Forgets(tallies.Latest) {
 		count++
 	}
-	return max(count, before.told)
+	if tallies.Latest, since.connection = primary.Tally, primary.Connection; reconnected || !same {
+		tallies.First, tallies.FirstAfter = primary.Tally, primary.Sent.Add(-origin.TallyAge)
+	}
+	if !same {
+		return 0, tallies
+	}
+	return max(count, since.told), tallies
 }

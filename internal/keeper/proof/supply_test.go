@@ -207,9 +207,36 @@ func startsOverOnceSevered(t *testing.T, tally origin.Tally, told protocol.Count
 	s.probe(p)
 	s.rounds(a, b)
 	s.HearOfRollbacks(&protocol.Lineage{Booted: s.Incarnation().Booted, History: s.History(), Rollbacks: told})
-	s.samples[p].Standbys, s.samples[p].Tally = nil, tally
+	s.samples[p].Standbys, s.samples[p].Tally, s.samples[p].Connection = nil, tally, 2
 	s.move(p, 300)
 	return s.Observe(p, s.now+1, s.now+2, s.samples[p])
+}
+
+// PostgreSQL resets a database's statistics one by one, so a probe can find a lower count with the same time of reset.
+func TestATallyThatFallsOnOneConnectionIsNoRollback(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	s.samples[p].Tally.Probes = 100
+	s.probe(p)
+	s.samples[p].Tally.Probes = 0
+	if s.Observe(p, s.now+1, s.now+2, s.samples[p]) {
+		t.Error("the shard starts over")
+	}
+}
+
+func TestNodesAreToldTheFirstTallyOfEachConnection(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, config.AcksPrimary)
+	for _, first := range []uint64{100, 200} {
+		s.samples[p].Tally.Probes, s.samples[p].Connection = first, origin.ConnectionID(first)
+		s.probe(p)
+		sent := s.Member(p).Sent
+		s.samples[p].Tally.Probes++
+		s.probe(p)
+		if got := s.Incarnation().Tallies; got.First.Probes != first || got.Latest.Probes != first+1 || got.FirstAfter != sent.Add(-origin.TallyAge) {
+			t.Errorf("after a first tally of %d they are told %+v", first, got)
+		}
+	}
 }
 
 // The probes' sessions end first. The last record comes seconds later, and its sender exits at once.

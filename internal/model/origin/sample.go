@@ -29,8 +29,9 @@ type Sample struct {
 	// It is wal.Reset if the log was thrown away unreplayed.
 	Recovered wal.LSN
 	Clock     ServerTime
-	// Tally is a primary's, and may be 50 ms old.
-	Tally Tally
+	// Tally is a primary's, and may be TallyAge old. Connection tells apart the connections on which it was read.
+	Tally      Tally
+	Connection ConnectionID
 
 	// Held is how much log the member has: the flush LSN of a primary, and the higher of the
 	// receive and replay LSNs of a replica. All of it belongs to History.

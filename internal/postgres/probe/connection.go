@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -62,6 +63,7 @@ var errShape = errors.New("the member's reply has an unexpected shape")
 // connection is a connection to a member, with what stays true for as long as it lasts.
 type connection struct {
 	conn *pgconn.PgConn
+	id   origin.ConnectionID
 	// task must leave its loop before any use of conn but an exchange.
 	task  postgres.Loop
 	query catalog.Query
@@ -128,6 +130,7 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 	run := r.row(8)
 	s := &connection{segment: wal.LSN(r.number(run[5])), page: wal.LSN(r.number(run[6])), conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true, currencies: run[4],
 		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2])), logReset: run[7] == "t"}
+	s.id = origin.ConnectionID(rand.Uint64())
 	release := postgres.Release(r.number(run[3]))
 	if err = cmp.Or(err, r.err, release.Check()); err == nil {
 		s.database, s.name, err = target.Database(ctx, conn)
@@ -142,7 +145,7 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 // prepare readies the statements. It is not an error that the catalog's finds no set-up.
 func (s *connection) prepare(ctx context.Context) error {
 	s.task.Leave()
-	if _, err := postgres.Query(ctx, s.conn, prepareSQL+";"+prepareTallySQL); err != nil {
+	if _, err := postgres.Query(ctx, s.conn, prepareSQL+";"+s.prepareTallySQL()); err != nil {
 		return err
 	}
 	_, err := postgres.Query(ctx, s.conn, s.query.Prepare+";"+s.query.Execute)
@@ -279,7 +282,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		if s.logReset {
 			sample.Recovered = wal.Reset
 		}
-		sample.Tally = s.tally
+		sample.Tally, sample.Connection = s.tally, s.id
 		if began := s.history.Began(); began != 0 && before.recovered == began {
 			sample.Resumed = began // It was promoted in this run.
 		}
