@@ -22,7 +22,7 @@ func (s *shard) pinStart() {
 const tallySQL = "pg_stat_get_numscans('pg_ts_template'::regclass)"
 
 // writeToBeRolledBack has the nodes cache a new revision of a trip. The result rolls the primary back, and writes more than was lost.
-// Both logs have a record at the start of the next segment, so a scout can read either from there.
+// Both logs begin the next segment with records of 56 bytes, so a scout can read either from a slot's restart point there.
 func (c *tier) writeToBeRolledBack(id int) (rollBack func()) {
 	c.Helper()
 	s := c.shards[0]
@@ -45,6 +45,7 @@ func (c *tier) writeToBeRolledBack(id int) (rollBack func()) {
 		restore()
 		s.setRev(id+1, 1)
 		s.exec("SELECT pg_switch_wal()")
+		s.exec("SELECT pg_logical_emit_message(false, '', '') FROM generate_series(1, 20)")
 		s.exec("UPDATE trips SET rev = rev + 1 WHERE id > $1", id+1)
 	}
 }
