@@ -10,11 +10,11 @@ On a database with 20,000 tables, 12 of 250 calls of `pg_stat_reset()` made ever
 The [tally of probes](K3.md) was a table's statistic, and the database's time of reset said when it began. PostgreSQL resets those one after the other, so a probe in between saw the count fall under one time.
 
 ## Fix
-The tally is now that of `pg_parameter_acl`, which belongs to no database. `pg_stat_reset()` does not touch it, and so can no longer hide a rollback either. A reset of that catalog alone sets the time of database 0, as seen on PostgreSQL 16, 17 and 18.
-In older source it sets the time of the caller's database. There, such a reset would cost the shard's rows once.
+The tally first moved to `pg_parameter_acl`, which belongs to no database, so that `pg_stat_reset()` does not touch it. But shards on one server then shared the count, and could hide each other's rollback.
+It is the database's own again, and a fall counts only across a new connection, since a rollback breaks them all.
 
 ## Cost
-Shards on one server share the count.
+A keeper that connects in the very middle of a reset can cost the shard its rows once.
 
 ## Test
-`TestAResetOfTheDatabasesStatisticsLeavesTheCount` failed before. `TestNoOrdinaryEventLooksLikeARollback` has the reset of the catalog alone.
+`TestATallyThatFallsOnOneConnectionIsNoRollback` fails without that rule. `TestNoOrdinaryEventLooksLikeARollback` has the resets on a real server.
