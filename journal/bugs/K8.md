@@ -28,7 +28,23 @@ The argument was checked again, also for strict reads alone. The two histories a
 Asking the primary for each strict read would close that part, and would refuse all strict reads from a primary's failure until the promotion. No code was written for it.
 
 A list that is emptied and set again between two probes is covered only if the primary is lost before the second. Otherwise that probe could see the reload in `pg_conf_load_time()`, and [doubt the list anew](pending-list.md).
-It cannot tell that from any other reload, so each would cost an idle shard its quorum until the next checkpoint. That was not built.
+It cannot tell that from any other reload: a session takes all reloads since its last statement as one, and the checkpointer reads the files at a time of its own.
+
+That was tried, by asking for the evidence on every regular probe. The test of this corner then passed. With `checkpoint_timeout` at 30 s, one reload that changed nothing cost the quorum for this long, in one run each:
+
+| Commits a second | Without a quorum |
+| --- | --- |
+| 100 | 0.6 s |
+| 1 | 30 s, until the next checkpoint |
+| None | 61 s, until the second was due |
+
+By default those are 5 and 10 minutes. Patroni reloads whenever it changes the list, and reads would be refused if the primary failed in that time. So it was not kept. Quicker evidence was considered, and not built:
+
+| Evidence | Why not |
+| --- | --- |
+| The checkpointer is seen to wait where it reads settings | A paused one looks the same, so this would only narrow the corner. It takes `pg_read_all_stats`. |
+| The settings' files have not changed | It takes the right to read the server's files, and Patroni rewrites them. |
+| The keeper makes empty commits until a probe sees one wait | By the first row above it would take under a second. But Freshet would use up transaction ids, and [new ids are how a second primary is seen to take writes](../../internal/keeper/proof/naming.go). It is the option to try next. |
 
 ## Cost
 A replica's old connection can linger until `wal_sender_timeout`. The shard then acts as under `acks: primary`, unless the keeper [saw that connection end](lingering-name.md).
