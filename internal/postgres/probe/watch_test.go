@@ -1,11 +1,13 @@
 package probe
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -106,15 +108,32 @@ func startPartitioned(t testing.TB, partitions int) *shardtest.Shard {
 	return shard
 }
 
+// walks counts the fingerprints that the prober's connection has taken.
+func (p testProber) walks() uint64 {
+	n, err := queryNumber(p.t.Context(), p.session.conn, "SELECT generic_plans + custom_plans FROM pg_prepared_statements WHERE name = 'freshet_fingerprint'")
+	shardtest.Must(p.t, err)
+	return n
+}
+
+func TestManyPartitionsAreNotWalkedWhenOneIsAnalyzed(t *testing.T) {
+	t.Parallel()
+	shard := startPartitioned(t, 4*relationsPerInterval)
+	p := open(t, shard, shard.Primary())
+	p.take(none)
+	p.take(none)
+	before := p.walks()
+	shard.Exec("INSERT INTO trips VALUES (1); ANALYZE p1")
+	var broken error
+	if p.take(none); p.walks() != before {
+		broken = errors.New("the next probe waited for a fingerprint of all of them")
+	}
+	knownbug.Expect(t, "slow-fingerprint", broken)
+}
+
 func TestManyPartitionsAreNotWalkedToFindAChangeOfRoles(t *testing.T) {
 	t.Parallel()
 	shard := startPartitioned(t, 4*relationsPerInterval)
 	p := open(t, shard, shard.Primary())
-	walks := func() uint64 {
-		n, err := queryNumber(t.Context(), p.session.conn, "SELECT generic_plans + custom_plans FROM pg_prepared_statements WHERE name = 'freshet_fingerprint'")
-		shardtest.Must(t, err)
-		return n
-	}
 	afterAnInterval := func() (problem string) {
 		w := &p.session.watch
 		w.dueAt, w.rootsAt = w.dueAt.Add(-fingerprintInterval-time.Millisecond), time.Time{}
@@ -122,9 +141,9 @@ func TestManyPartitionsAreNotWalkedToFindAChangeOfRoles(t *testing.T) {
 	}
 	p.take(none)
 	afterAnInterval()
-	before := walks()
-	if problem := afterAnInterval(); problem != "" || walks() != before {
-		t.Errorf("with no change, it took %d fingerprints, and found the problem %q", walks()-before, problem)
+	before := p.walks()
+	if problem := afterAnInterval(); problem != "" || p.walks() != before {
+		t.Errorf("with no change, it took %d fingerprints, and found the problem %q", p.walks()-before, problem)
 	}
 	shard.Exec("REVOKE reader FROM freshet")
 	if afterAnInterval() == "" {
