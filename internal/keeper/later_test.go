@@ -47,7 +47,7 @@ func (s *script) laterKeepersRefuse(t *testing.T, problem string) {
 func TestANewPrimaryThatAcknowledgedAloneBindsKeepersThatCannotReachIt(t *testing.T) {
 	for name, end := range map[string]func(*script){
 		"the old primary is named": func(s *script) { s.store(s.config.Record.Order(s.server(a))) },
-		"it is marked out":         func(s *script) { s.markOut(b, true) },
+		"it is marked out":         func(s *script) { s.markOut(b, true); s.store(s.config.Record.Order(s.server(a))) },
 		"it is rebuilt": func(s *script) {
 			s.samples[b], s.silent[b] = s.samples[c], false
 			s.samples[b].Started, s.samples[b].Receiver = 9, 7

@@ -37,12 +37,14 @@ func TestAMarkedMemberThatIsPromotedIsNeverAdmitted(t *testing.T) {
 	s.wantAdmitted(t, c)
 }
 
-func TestMarkingAMemberOutUndoesItsPromotionForLaterKeepersToo(t *testing.T) {
+func TestAMarkUndoesAPromotionOnlyWithTheOperatorsWord(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
 	s.promote(c)
 	s.pass(time.Second)
 	s.samples[c].Interlock.Closed = false
 	s.markOut(c, true)
+	s.passProving(t, false)
+	s.store(s.config.Record.Order(s.server(a)))
 	s.passProving(t, true)
 	s.wantAdmitted(t, a)
 	s.restartKeeper()

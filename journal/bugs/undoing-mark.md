@@ -1,4 +1,4 @@
-# undoing-mark: A mark brings a deposed primary back, though a later one has been promoted (partly open)
+# undoing-mark: A mark brings a deposed primary back, though a later one has been promoted
 
 ## Found by
 The simulator, twice in 40,000 runs.
@@ -13,11 +13,11 @@ The simulator, twice in 40,000 runs.
 A mark on the named primary is also how a mistaken failover is undone.
 
 ## Fix
-A primary that has lost comes back on a mark only if every other member in service has answered or been silent for a second, and none was last seen newly promoted.
+Only `freshet promoted` brings back a primary that has lost. A first fix kept the mark's power unless some member was newly promoted. That left the case in which C is unlisted, marked out or unseen:
+the keepers then see just what they see after a mistaken promotion of B.
 
-**Still open** if C is unlisted, marked out or unseen. The keepers then see just what they see after a mistaken promotion of B.
-To let only `freshet promoted` bring A back would close it: `supplants` would return `!l.hasLost(i)`. That changes the documented way to undo a failover, on which
-two tests of `keeper` and one of `sim` rest, and was not tried on real processes.
+## Cost
+Undoing a failover takes a second command, which the refusal names.
 
 ## Test
-`TestAMarkBringsNoDeposedPrimaryBackWhileAPromotionAwaitsItsNaming` fails without the fix. `TestAMarkBringsNoDeposedPrimaryBackBesideAnUnlistedPromotion` is expected to fail.
+`TestAMarkBringsNoDeposedPrimaryBackWhileAPromotionAwaitsItsNaming` and `TestAMarkBringsNoDeposedPrimaryBackBesideAnUnlistedPromotion` fail without the fix.

@@ -8,7 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
-func TestTwoPrimariesThatBothCommitStopTheProofsUntilOneIsMarkedOut(t *testing.T) {
+func TestTwoPrimariesThatBothCommitStopTheProofsUntilTheOperatorChoosesOne(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, async)
 	s := c.shards[0]
@@ -23,6 +23,11 @@ func TestTwoPrimariesThatBothCommitStopTheProofsUntilOneIsMarkedOut(t *testing.T
 		t.Errorf("the status does not say why:\n%s", status)
 	}
 	c.command("member", "out", "0", stray.Name)
+	c.refuses(c.client.GetStrict, "trips:1", bound)
+	if status := c.command("status"); !strings.Contains(status, "freshet promoted") {
+		t.Errorf("the status does not name the remedy:\n%s", status)
+	}
+	c.command("promoted", "0", s.Members[0].Name)
 	c.follows("trips:1", tripRow(1, 2))
 }
 

@@ -121,7 +121,7 @@ func TestTwoPromotionsToOneTimelineAreToldApart(t *testing.T) {
 	c.awaitFresh()
 }
 
-func TestPromotionByMistakeIsUndoneByMarkingTheMemberOut(t *testing.T) {
+func TestPromotionByMistakeIsUndoneByAMarkAndTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, async)
 	s := c.shards[0]
@@ -132,6 +132,7 @@ func TestPromotionByMistakeIsUndoneByMarkingTheMemberOut(t *testing.T) {
 	c.follows("trips:1", tripRow(1, 1))
 
 	c.command("member", "out", "0", stray.Name)
+	c.command("promoted", "0", s.Members[0].Name)
 	s.setRev(1, 2)
 	c.neverStale("trips:2", tripRow(2, 0))
 	c.follows("trips:1", tripRow(1, 2))

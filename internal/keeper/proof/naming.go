@@ -142,8 +142,8 @@ func (l *Ledger) supplants(i int) bool {
 	}
 	switch named := &l.members[listed]; {
 	case l.shard.Members[listed].Out:
-		// The mark undoes its promotion, unless it is marked because another has taken its place.
-		return !l.hasLost(i) || l.count(l.mayAwaitNaming) == 0
+		// It may be marked because a server that no keeper sees has taken its place.
+		return !l.hasLost(i)
 	case l.gone(listed):
 		return promoted
 	case !l.current(listed) || !named.reachedSince(r.namedAt):
@@ -155,11 +155,6 @@ func (l *Ledger) supplants(i int) bool {
 		follows := named.Receiver != 0 && (m.History.Equal(named.History) || m.History.Descends(named.History))
 		return promoted || follows
 	}
-}
-
-// mayAwaitNaming reports whether a member was last seen newly promoted, or has yet to answer or to be given up.
-func (l *Ledger) mayAwaitNaming(i int) bool {
-	return l.members[i].Interlock.Closed && !l.hasLost(i) || !l.current(i) && !l.gone(i)
 }
 
 // reachedSince reports whether a connection that was made since an instant has led to the server that gave the member's last

@@ -71,7 +71,7 @@ func (l *Ledger) RivalProblem(i int) string {
 			"if the application writes to it, mark the others out until they are its replicas, and otherwise mark it out" + MayHoldWrites
 	}
 	return fmt.Sprintf("it is a second primary, on timeline %d, and can acknowledge writes; "+
-		"stop the wrong one and run freshet member out for it, or make it a replica"+MayHoldWrites, history.Timeline)
+		"stop the wrong one and run freshet member out for it and freshet promoted for the other, or make it a replica"+MayHoldWrites, history.Timeline)
 }
 
 // Apart reports whether a member has been seen to gain writes that the named primary lacks.

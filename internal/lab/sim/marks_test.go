@@ -28,5 +28,5 @@ func TestAMarkBringsNoDeposedPrimaryBackWhileAPromotionAwaitsItsNaming(t *testin
 
 func TestAMarkBringsNoDeposedPrimaryBackBesideAnUnlistedPromotion(t *testing.T) {
 	t.Parallel()
-	expectBroken(t, "undoing-mark", markAfterTwoFailovers(6*second), stale...)
+	keepsPromises(t, markAfterTwoFailovers(6*second), 30)
 }
