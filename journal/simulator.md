@@ -214,19 +214,48 @@ The wants that nodes sent again after the first stall made the healthy keeper wa
 without the record's rule, its history first failed at seed 192, and now does at 36.
 
 **Runs.** 28,120 runs of 17 random tests were spread over the commits that these fixes made, and 26 failed, some by faults of the model. Earlier batches added over 10,000 more.
-No large run has been made since the last fix: only the usual 2,000 seeds of `TestRandomFaults` and 600 of `TestRandomPromotions`, which passed.
 With more kinds of fault, chance takes longer to find a flaw: `epoch` took 2,542 seeds, and two searches for `catch-up` were stopped after about 100 s each.
 
-**Still open.** Each seed is of `TestRandomPromotions` at 6ed7680.
+### New seeds
 
-- Seed 2003738 is a stale read. The true primary is removed from the list just as its twin appears, and no keeper sees both. The twin looks like the same server at a new address.
-- Seed 2004060 is a refusal that lasts. After twins on a quorum of four members, too few replicas count as caught up. We have not found why; setting the replicas' targets anew at the naming did not help.
+A tester (a model) that had written neither the keeper nor the simulator then ran seeds from 5,000,000 on, and traced each failure.
+
+| Kind | History | Outcome |
+| --- | --- | --- |
+| Stale | The true primary left the list just as its twin appeared, which passed for it at a new address. Three seeds, and 2003738 at 6ed7680. | Fixed: the record lists the deposed servers. A run in the record would need a write at each restart, and a command after each move. |
+| False proof | The named primary restarted as a standby, and its twin counted as the one primary, with no position. Found by reading. | Fixed |
+| Wrong row | Between `freshet promoted` and the record's next change, a twin counted as the primary. A row from its log was served later. | Fixed |
+| Stale | The named primary was marked out after a second failover, and the first primary was named again. Three seeds. | Fixed: only `freshet promoted` brings it back. |
+| Stale | A server committed a prepared transaction before its naming, and its twin was named. | Open: [twin-prepared](bugs/twin-prepared.md) |
+| Stale | A keeper that was cut off from the named primary for a second named its twin, which had been promoted in vain and left running. | An assumption, which the model still breaks |
+| No `LOST` | A write on a twin, with a token that names no run. | Open: [TH8](bugs/TH8.md) |
+| False `LOST` | The only follower of an unnamed primary was promoted in turn, and the keeper went back to the record's history for 10 ms. Two seeds. | Fixed |
+| False `LOST` | Such a follower fell silent, and its last answer counted towards the old history being unanimous. | Fixed |
+| False `LOST` | A stalled standby out of service was connected, so the quorum had lapsed. | The model was wrong. |
+| Stuck | A member was named on an answer from before its mark, after its rewind. | Fixed |
+| Stuck | The keepers first took the wrong twin, so the right one's replicas count as astray. Four seeds, and 2004060 at 6ed7680. | Open: [twin-followers](bugs/twin-followers.md) |
+
+**Two more marginal tests.** Those of a lost keeper had a miss over 150 ms in 1 or 2 runs of 100, at 127bfb3 too. After a change of view a node registers anew, and no earlier proof
+can be dated on its clock, so its fills were repeated until the next regular probe. A round at each registration left 3 of 1,500 runs over. A round after each such fill too left none of 1,600.
+
+| Commit | Runs | Failures |
+| --- | --- | --- |
+| ba57162 | 65,500 | 13 |
+| aceef53 | 14,000 | 1 |
+| a564d57 | 51,000 | 3 |
+| c7e9e1b | 35,000 | 3 |
+
+The first row has more of the tests that fail most, so the rows do not compare. Two false `LOST`s of the last row have no fix and no directed test:
+
+- Seed 5300926 of `TestRandomFaultsWhileTablesAreDropped`. Under a doubted record, a keeper with an old list adopts the history of a stray that takes no writes.
+- Seed 5301679 of `TestRandomFaultsAfterAnUnevenCrash`. A quorum's primary restarts, and fails over 0.7 s later. We have not found why a reader is then told of a loss.
 
 ### What the checker newly allows
 
 - `LOST`, if a position past the fork was read from the members that a promotion had left behind, or once two promotions have made the very same history.
 - No `LOST` for what a deposed primary wrote while its successor was out of service, after 2 s. It had reached every member in service.
-- No `LOST` for a twin's write once the primary has restarted. Its run passes for an earlier one.
+- No `LOST` for a twin's write once the primary has restarted. Its run passes for an earlier one. Nor in the test whose tokens name no run.
+- A write that an undone failover brings back is owed from then, on a sealed shard.
 - A row that only an asynchronous replica has, unless a quorum is in force. The session must then be told if it is lost.
 
 A server out of service is promoted only if the triggers would hold its writes. etcd is not restored while a running node has yet to hear of the latest record, since that node could not tell.
