@@ -243,7 +243,7 @@ can be dated on its clock, so its fills were repeated until the next regular pro
 | ba57162 | 65,500 | 13 |
 | aceef53 | 14,000 | 1 |
 | a564d57 | 51,000 | 3 |
-| c7e9e1b | 35,000 | 3 |
+| c7e9e1b | 37,500 | 3 |
 
 The first row has more of the tests that fail most, so the rows do not compare. Two false `LOST`s of the last row have no fix and no directed test:
 
