@@ -14,8 +14,11 @@ The checksum covered only what the cache serves. But the manual relies on it to 
 ## Fix
 It covers every column that is not generated. To make the drain wait for the replicas would not do: a failover of the new shard loses a copy's last changes in the same way.
 
+The first fix hashed every column as it was. Under a load with migrations, a release then came while its shard had an uncached column that the other lacked, and no copy could ever match:
+the bucket had no owner until someone stepped in. So an uncached value now counts only if it differs from its column's constant default, or from NULL.
+
 ## Cost
-A move reads the columns that are not cached, large ones too. They must be on both shards, and the mover must be allowed to read them.
+A move reads the columns that are not cached, large ones too. Those that hold anything must be on both shards, and the mover must be allowed to read them.
 
 ## Test
-`TestAFailoverInAMoveLosesNoWriteToAColumnThatIsNotCached`.
+`TestAFailoverInAMoveLosesNoWriteToAColumnThatIsNotCached` and `TestAMoveGoesOnWhileOnlyOneShardHasAColumnThatHoldsNothing`.

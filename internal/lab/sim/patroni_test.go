@@ -129,16 +129,16 @@ func TestUnchangedKeysStayHitsWhenTheOtherReplicaHasTheLastCommit(t *testing.T) 
 	}
 }
 
-func TestRandomFaultsAfterAnUnevenCrash(t *testing.T) {
-	keepsPromises(t, Scenario{"uneven", busy(pgmodel.Quorum), func(w *World) {
-		w.pass(second)
-		w.crashUneven(w.Between(second, 4*second))
-		w.failOver(w.store.Shards[0], w.Chance(0.5), w.Between(0, 3*second), w.span())
-		kinds := slices.Clone(faultKinds)
-		w.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
-		w.playFaults(kinds[:virtual.Pick(w.Loop, 1, 3, 8)], virtual.Pick(w.Loop, 300*ms, 2*second), 4*second)
-	}}, 200)
-}
+var uneven = Scenario{"uneven", busy(pgmodel.Quorum), func(w *World) {
+	w.pass(second)
+	w.crashUneven(w.Between(second, 4*second))
+	w.failOver(w.store.Shards[0], w.Chance(0.5), w.Between(0, 3*second), w.span())
+	kinds := slices.Clone(faultKinds)
+	w.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+	w.playFaults(kinds[:virtual.Pick(w.Loop, 1, 3, 8)], virtual.Pick(w.Loop, 300*ms, 2*second), 4*second)
+}}
+
+func TestRandomFaultsAfterAnUnevenCrash(t *testing.T) { keepsPromises(t, uneven, 200) }
 
 // alteredAlone has a replica that only one keeper reaches follow first, and show a change before the primary does.
 var alteredAlone = Scenario{"the catalog changes on a primary that seems alone", func(l *virtual.Loop) Setup {

@@ -360,3 +360,20 @@ func TestAFailoverInAMoveLosesNoWriteToAColumnThatIsNotCached(t *testing.T) {
 	pgtest.Exec(t, to, asMover+"UPDATE trips SET status = 'later'")
 	pgtest.Exec(t, to, take)
 }
+
+func TestAMoveGoesOnWhileOnlyOneShardHasAColumnThatHoldsNothing(t *testing.T) {
+	t.Parallel()
+	spec := specOf(2)
+	spec.Tables[0].Columns = []string{"id", "status"}
+	from, to := start(t, spec, 0), start(t, spec, 1)
+	pgtest.Exec(t, from, `INSERT INTO trips VALUES (0, 'copied'), (1000, 'copied')`)
+	pgtest.Exec(t, to, asMover+"INSERT INTO trips VALUES (0, 'copied'), (1000, 'copied')")
+	pgtest.Exec(t, from, `ALTER TABLE trips ADD fare bigint DEFAULT 7, ADD tip numeric(5, 2) DEFAULT -1, ADD "it's" varchar(9) DEFAULT 'it''s', ADD note json,
+		ADD paid boolean NOT NULL DEFAULT false, ADD tags text[] DEFAULT '{}', ADD seats int DEFAULT 4; UPDATE trips SET seats = NULL WHERE id = 1000`)
+	take := release(t, from, "{0}")
+	expectError(t, to, take, copyDiffers)
+	pgtest.Exec(t, to, "ALTER TABLE trips ADD seats int DEFAULT 4, ADD stars int")
+	expectError(t, to, take, copyDiffers)
+	pgtest.Exec(t, to, asMover+"UPDATE trips SET seats = NULL WHERE id = 1000")
+	pgtest.Exec(t, to, take)
+}
