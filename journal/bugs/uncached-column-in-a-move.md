@@ -1,4 +1,4 @@
-# uncached-column-in-a-move: a take accepted a copy that lacked a write to a column that is not cached
+# uncached-column-in-a-move: a take accepted a copy that lacked a write to a column that is not cached (open)
 
 ## Found by
 A tester who read the manual's promise for a failover during a move beside the checksum's query.
@@ -11,14 +11,15 @@ A tester who read the manual's promise for a failover during a move beside the c
 ## Cause
 The checksum covered only what the cache serves. But the manual relies on it to say that the copy is whole.
 
-## Fix
-It covers every column that is not generated. To make the drain wait for the replicas would not do: a failover of the new shard loses a copy's last changes in the same way.
+## What was tried
+1. **Hash every column that is not generated** (2d6ce89). Under a load with migrations, a release came while its shard had an uncached column that the other lacked. No copy could ever match, and the bucket had no owner.
+2. **Count an uncached value only if it is not its column's default** (c880e7b). The next run stuck too, on a mover that lets the new shard fill an uncached column by itself, as 127bfb3 allows.
 
-The first fix hashed every column as it was. Under a load with migrations, a release then came while its shard had an uncached column that the other lacked, and no copy could ever match:
-the bucket had no owner until someone stepped in. So an uncached value now counts only if it differs from its column's constant default, or from NULL.
+Each turned a rare loss into an outage with no fault at all, so both were taken out. To make the drain wait for the replicas would not do: a failover of the new shard loses a copy's last changes in the same way.
 
-## Cost
-A move reads the columns that are not cached, large ones too. Those that hold anything must be on both shards, and the mover must be allowed to read them.
+## What stands
+The manual's move copies such tables once more after the release, and again if the new shard fails over before the take. Nothing is written after a release.
+Nothing checks that the step was taken. A receipt with a second digest, which counts only after a failover in the middle of the move, could. That needs a record of when the move began, and was not built.
 
 ## Test
-`TestAFailoverInAMoveLosesNoWriteToAColumnThatIsNotCached` and `TestAMoveGoesOnWhileOnlyOneShardHasAColumnThatHoldsNothing`.
+`TestAFailoverInAMoveLosesNoWriteToAColumnThatIsNotCached` is expected to fail. `TestAMoveGoesOnWhileOnlyOneShardHasAColumnThatIsNotCached` fails under the first attempt.

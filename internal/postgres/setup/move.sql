@@ -28,20 +28,9 @@ BEGIN
 END
 $$;
 
--- The SQL for what a row t holds in the columns that are not cached. A value that is its column's constant default, or NULL for want of one,
--- is left out. So a migration that has added such a column to only one of the shards does not stop a move.
-CREATE OR REPLACE FUNCTION freshet.uncached_sql(k freshet.keys) RETURNS text
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp
-  RETURN (SELECT string_agg(
-      format($f$ || CASE WHEN t.%1$I::text COLLATE "C" IS DISTINCT FROM %2$s::text THEN %1$L || quote_nullable(t.%1$I::text COLLATE "C") ELSE '' END$f$, attname,
-        CASE WHEN given ~ $r$^(-?[0-9.]+|true|false|'([^']|'')*'::[^(']+)$$r$ THEN format('(%s)::%s', given, format_type(atttypid, atttypmod)) ELSE 'NULL' END),
-      '' ORDER BY attname)
-    FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum, pg_get_expr(adbin, adrelid) given
-    WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND k.columns IS NOT NULL AND attname <> ALL (k.columns || k.names));
-
 -- What the cached tables hold in some buckets. It reads each table once, in full. Equal rows give
 -- equal digests, whatever the order of a shard's columns and the session's settings.
--- Columns that are not cached count too, since a move must not lose a write to them. Generated ones are not copied.
+-- Only cached columns count, since the others may differ between shards. Generated ones are not copied.
 CREATE OR REPLACE FUNCTION freshet.contents(buckets integer[])
 RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET row_security = off SET TimeZone = 'UTC' SET DateStyle = 'ISO, MDY'
@@ -52,12 +41,12 @@ BEGIN
   FOR k IN SELECT * FROM freshet.keys c WHERE c.names IS NOT NULL AND c.method <> 'whole' ORDER BY c.prefix LOOP
     PERFORM freshet.require_buckets(k);
     RETURN QUERY EXECUTE format(
-      'SELECT %1$L::text, %2$s, count(*), bit_xor(hashtextextended(ROW(%1$L%6$s, %3$s)::text COLLATE "C", 0)) FROM %4$s t WHERE %2$s = ANY (%5$L) GROUP BY 2 ORDER BY 2',
+      'SELECT %1$L::text, %2$s, count(*), bit_xor(hashtextextended(ROW(%1$L, %3$s)::text COLLATE "C", 0)) FROM %4$s t WHERE %2$s = ANY (%5$L) GROUP BY 2 ORDER BY 2',
       k.prefix, coalesce(freshet.bucket_sql(k, format('t.%I', coalesce(k.names[k.route], '?'))), 'NULL::integer'),
       (SELECT string_agg('t.' || quote_ident(attname), ', ' ORDER BY attname) FROM pg_attribute
         WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
           AND (k.columns IS NULL OR attname = ANY (k.columns || k.names))),
-      k.relation::regclass, buckets, freshet.uncached_sql(k));
+      k.relation::regclass, buckets);
   END LOOP;
 END
 $$;

@@ -1,11 +1,13 @@
 package setup_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -356,24 +358,21 @@ func TestAFailoverInAMoveLosesNoWriteToAColumnThatIsNotCached(t *testing.T) {
 	pgtest.Exec(t, heir, "SELECT pg_promote()")
 	pgtest.Exec(t, heir, "SELECT freshet.admit(); UPDATE trips SET status = 'later'; ALTER ROLE CURRENT_USER SET freshet.replicas = 0")
 	take := release(t, heir, "{0}")
-	expectError(t, to, take, copyDiffers)
-	pgtest.Exec(t, to, asMover+"UPDATE trips SET status = 'later'")
-	pgtest.Exec(t, to, take)
+	// Nothing changes after the release, so the manual's last copy misses nothing. The take does not notice if that is left out.
+	expectError(t, heir, "UPDATE trips SET status = 'too late'", "FR003")
+	var broken error
+	if to.Exec(t.Context(), take) == nil {
+		broken = errors.New("the take accepts a copy that lacks the write")
+	}
+	knownbug.Expect(t, "uncached-column-in-a-move", broken)
 }
 
-func TestAMoveGoesOnWhileOnlyOneShardHasAColumnThatHoldsNothing(t *testing.T) {
+func TestAMoveGoesOnWhileOnlyOneShardHasAColumnThatIsNotCached(t *testing.T) {
 	t.Parallel()
 	spec := specOf(2)
 	spec.Tables[0].Columns = []string{"id", "status"}
 	from, to := start(t, spec, 0), start(t, spec, 1)
-	pgtest.Exec(t, from, `INSERT INTO trips VALUES (0, 'copied'), (1000, 'copied')`)
-	pgtest.Exec(t, to, asMover+"INSERT INTO trips VALUES (0, 'copied'), (1000, 'copied')")
-	pgtest.Exec(t, from, `ALTER TABLE trips ADD fare bigint DEFAULT 7, ADD tip numeric(5, 2) DEFAULT -1, ADD "it's" varchar(9) DEFAULT 'it''s', ADD note json,
-		ADD paid boolean NOT NULL DEFAULT false, ADD tags text[] DEFAULT '{}', ADD seats int DEFAULT 4; UPDATE trips SET seats = NULL WHERE id = 1000`)
-	take := release(t, from, "{0}")
-	expectError(t, to, take, copyDiffers)
-	pgtest.Exec(t, to, "ALTER TABLE trips ADD seats int DEFAULT 4, ADD stars int")
-	expectError(t, to, take, copyDiffers)
-	pgtest.Exec(t, to, asMover+"UPDATE trips SET seats = NULL WHERE id = 1000")
-	pgtest.Exec(t, to, take)
+	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0, 'copied'); ALTER TABLE trips ADD fare bigint DEFAULT 7")
+	pgtest.Exec(t, to, asMover+"INSERT INTO trips VALUES (0, 'copied')")
+	pgtest.Exec(t, to, release(t, from, "{0}"))
 }
