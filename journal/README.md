@@ -5,7 +5,7 @@ Its figures belong to the commit and machine that it names, and are not kept up 
 ones are in [docs/performance.md](../docs/performance.md).
 
 [bugs/](bugs) has a file for each bug, named by its id: who found it, how it showed, its cause, the fix, what that cost, and its test.
-The open ones are the README's [known issues](../README.md#known-issues).
+The open ones are the [known issues](../docs/known-issues.md).
 
 | The design | Question |
 | --- | --- |

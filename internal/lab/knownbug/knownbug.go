@@ -4,23 +4,23 @@ package knownbug
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 )
 
-// ID is a bug's name in the README and in journal/bugs.
+// ID is a bug's name in journal/bugs.
 type ID string
+
+func (id ID) journal() string { return "journal/bugs/" + string(id) + ".md" }
 
 // Expect ends a test that has run a bug's trigger. broken describes the promise that was broken, or is nil.
 //
 // A bug that shows skips the test, or fails it if FRESHET_KNOWN_BUGS=fail. One that does not show
-// passes, since some triggers are races. Either way the README must list the bug.
+// passes, since some triggers are races. Either way the known issues must list the bug.
 func Expect(t testing.TB, id ID, broken error) {
 	t.Helper()
-	_, issues, _ := strings.Cut(read(t, "README.md"), "## Known issues")
-	if !regexp.MustCompile(`\b` + regexp.QuoteMeta(string(id)) + `\b`).MatchString(issues) {
-		t.Fatalf("the README's known issues do not list %s", id)
+	if !strings.Contains(read(t, "docs/known-issues.md"), id.journal()) {
+		t.Fatalf("docs/known-issues.md does not link to %s", id.journal())
 	}
 	end(t, id, broken)
 }
@@ -28,7 +28,7 @@ func Expect(t testing.TB, id ID, broken error) {
 // Assumed is Expect for a test that breaks one of the manual's assumptions. The journal must have the proof that no fix can exist.
 func Assumed(t testing.TB, id ID, broken error) {
 	t.Helper()
-	read(t, "journal/bugs/"+string(id)+".md")
+	read(t, id.journal())
 	end(t, id, broken)
 }
 
