@@ -56,6 +56,7 @@ func benchCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&local.Shards, "shards", 0, "shards in the sandbox (default: the file's min_shards)")
 	flags.IntVar(&local.Nodes, "nodes", 0, "cache nodes in the sandbox (default: the file's min_nodes)")
+	flags.IntVar(&local.Zones, "zones", 1, "zones over which nodes, members and applications are dealt")
 	flags.Float64Var(&local.Scale, "scale", 1, "multiplier of each shard's rows, rates and limits")
 	flags.StringVar(&jsonPath, "json", "", "also write the result to this `file`")
 	flags.StringVar(&local.Dir, "dir", "", "keep the sandbox's logs in this `directory`")

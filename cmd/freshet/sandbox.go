@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/freshet/freshet/internal/lab/sandbox"
+	"github.com/freshet/freshet/internal/lab/sandbox/etcd"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
 	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 )
@@ -24,7 +25,7 @@ const (
 func sandboxCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "sandbox", Short: "Run a throwaway cluster on this machine, and break it"}
 	dir := cmd.PersistentFlags().String("dir", defaultSandboxDir, "directory for sandbox.json, configurations and logs")
-	cmd.AddCommand(sandboxUpCommand(dir), sandboxFaultCommand(dir), sandboxDSNCommand(dir), sandboxPostgresCommand(), sandboxHostCommand(dir))
+	cmd.AddCommand(sandboxUpCommand(dir), sandboxFaultCommand(dir), sandboxDSNCommand(dir), sandboxPostgresCommand(), sandboxHostCommand(dir), sandboxEtcdCommand(dir))
 	return cmd
 }
 
@@ -56,6 +57,7 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&opts.Shards, "shards", 2, "number of shards")
 	flags.IntVar(&opts.Nodes, "nodes", 3, "number of cache nodes")
+	flags.IntVar(&opts.Zones, "zones", 1, "zones over which nodes and members are dealt, each with an etcd server")
 	flags.IntVar(&opts.PortBase, "port-base", 0, "client port of the first node (default 7400, or any if that is taken)")
 	flags.Var(&ports.Allowed, "ports", "ports for all that --port-base does not place, such as 7600-7999 (default: from 12000 up)")
 	flags.IntVar(&opts.OriginLimit, "origin-limit", sandbox.DefaultOriginLimit, "keys a second that all nodes together may read from a shard")
@@ -129,4 +131,24 @@ func sandboxPostgresCommand() *cobra.Command {
 			return err
 		},
 	}
+}
+
+func sandboxEtcdCommand(dir *string) *cobra.Command {
+	member := etcd.Member{Log: "stderr"}
+	cmd := &cobra.Command{
+		Use: "etcd", Short: "Run one of the sandbox's etcd servers, as its child", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			member.Dir = *dir
+			server, err := member.Start(cmd.Context())
+			if err != nil {
+				return err
+			}
+			<-cmd.Context().Done()
+			return server.Close()
+		},
+	}
+	cmd.Flags().StringVar(&member.Client, "client", "", "its address for clients")
+	cmd.Flags().StringVar(&member.Peer, "peer", "", "its address for the other servers")
+	cmd.Flags().StringSliceVar(&member.Peers, "peers", nil, "the --peer of every server")
+	return cmd
 }

@@ -31,6 +31,8 @@ const DefaultTick = 250 * time.Microsecond
 type Driving struct {
 	// Apps is the number of applications, each a client with its own connections. Zero means one.
 	Apps int
+	// Zones is the number over which applications, nodes and members are dealt. Zero means one.
+	Zones int
 	// Blocking reads with a goroutine for each call in flight, rather than with callbacks.
 	Blocking bool
 	Tick     time.Duration

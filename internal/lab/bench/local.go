@@ -77,7 +77,7 @@ func (l Local) Run(ctx context.Context) (result *report.Result, err error) {
 		}()
 	}
 	r.say("starting %d shards and loading %d rows", l.Shards, l.Shards*(r.workload.Data.Active+r.workload.Data.Cold))
-	options := rig.Options{SharedCPUs: r.workload.SharedCPUs, Run: r.run, Dir: r.Dir, Binary: r.Binary, Store: l.Store, StoreOnly: l.Null || l.Peer != nil}
+	options := rig.Options{SharedCPUs: r.workload.SharedCPUs, Run: r.run, Dir: r.Dir, Binary: r.Binary, Zones: l.Zones, Store: l.Store, StoreOnly: l.Null || l.Peer != nil}
 	if r.rig, err = rig.Start(ctx, options, func(event string) { r.say("%s", event) }); err != nil {
 		return nil, err
 	}

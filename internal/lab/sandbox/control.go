@@ -77,7 +77,7 @@ func (s *Sandbox) runText(ctx context.Context, text, hotKey string) error {
 		return err
 	}
 	if f.OnNode() && f.Node == workload.Hottest {
-		if err := s.check(workload.Fault{Shard: f.Shard}); err != nil {
+		if err := s.Check(workload.Fault{Shard: f.Shard}); err != nil {
 			return err
 		}
 		if hotKey == "" {

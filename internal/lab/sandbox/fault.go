@@ -25,7 +25,7 @@ var errClosed = errors.New("the sandbox is stopping")
 // If ctx ends first, Fault returns at once. The fault then skips its remaining waits and
 // finishes in the background, so that it leaves nothing broken.
 func (s *Sandbox) Fault(ctx context.Context, f workload.Fault) error {
-	if err := s.check(f); err != nil {
+	if err := s.Check(f); err != nil {
 		return fmt.Errorf("%s: %w", f.Do, err)
 	}
 	if err := ctx.Err(); err != nil {
@@ -64,7 +64,8 @@ func (s *Sandbox) Fault(ctx context.Context, f workload.Fault) error {
 	}
 }
 
-func (s *Sandbox) check(f workload.Fault) error {
+// Check says why the sandbox, as it is now, cannot run a fault.
+func (s *Sandbox) Check(f workload.Fault) error {
 	for _, shard := range append([]int{f.Shard, f.ToShard}, f.Shards...) {
 		if shard < 0 || shard >= len(s.shards) {
 			return fmt.Errorf("there is no shard %d; this sandbox has 0 to %d", shard, len(s.shards)-1)
@@ -78,6 +79,12 @@ func (s *Sandbox) check(f workload.Fault) error {
 		return fmt.Errorf("there is no node %d; this sandbox has %d, numbered from 0", f.Node, nodes)
 	case slices.Contains(f.From, workload.Clients) && !s.opts.ProxyClients && !CanFilterClients():
 		return errors.New("this user may not filter a node's sockets here; start the sandbox with --proxy-clients")
+	case s.opts.Nodes == 0 && (f.Do == workload.NodeAdd || f.Do == workload.ZoneLoss):
+		return errors.New("this sandbox has only a store; start one with nodes")
+	case f.Do == workload.ZoneLoss && s.opts.Zones <= s.opts.Replicas:
+		return fmt.Errorf("a zone has several members of a shard; use --zones %d", s.opts.Replicas+1)
+	case f.Zone < 0 || int(f.Zone) >= s.opts.Zones:
+		return fmt.Errorf("there is no zone %d; this sandbox has 0 to %d", f.Zone, s.opts.Zones-1)
 	case promotes && s.opts.Replicas == 0:
 		return errors.New("this sandbox has no replica to promote")
 	}
@@ -108,7 +115,7 @@ func (r *run) execute() error {
 	case workload.Switchover:
 		return r.switchOver(sh)
 	case workload.ReplicaLoss:
-		return r.loseReplica(sh)
+		return r.loseReplica(sh, func(*member) bool { return true })
 	case workload.ReplicaLag:
 		return r.delayReplicas(sh)
 	case workload.ReplayLag:
@@ -149,6 +156,8 @@ func (r *run) execute() error {
 		return r.partitionNode(r.node())
 	case workload.NodeAdd:
 		return r.joinNode()
+	case workload.ZoneLoss:
+		return r.loseZone()
 	case workload.CoordinatorDown:
 		defer r.coordinator.Shut()()
 		r.last()

@@ -14,11 +14,13 @@ import (
 	"github.com/freshet/freshet/internal/lab/workload"
 )
 
-func (r *run) loseReplica(sh *shard) error {
+// loseReplica kills the first running replica that suits.
+func (r *run) loseReplica(sh *shard, suits func(*member) bool) error {
 	var lost *member
 	sh.locked(func() {
-		if awake := sh.awakeReplicas(); len(awake) > 0 {
-			lost = awake[0]
+		awake := sh.awakeReplicas()
+		if i := slices.IndexFunc(awake, suits); i >= 0 {
+			lost = awake[i]
 			lost.soleCopies++
 			lost.Kill()
 		}

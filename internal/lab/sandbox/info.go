@@ -52,6 +52,7 @@ const (
 // NodeInfo describes a cache node.
 type NodeInfo struct {
 	Name string `json:"name"`
+	Zone string `json:"zone"`
 	// Addr is for clients, and HTTP for the admin API.
 	Addr string `json:"addr"`
 	HTTP string `json:"http"`
@@ -70,6 +71,7 @@ type ShardInfo struct {
 // MemberInfo describes a PostgreSQL server.
 type MemberInfo struct {
 	Name string `json:"name"`
+	Zone string `json:"zone"`
 	// DSN is a superuser URL, and TierURL the one that nodes use. Both are subject to faults.
 	DSN     string `json:"dsn"`
 	TierURL string `json:"tier_url"`

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sandbox/proc"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+	"github.com/freshet/freshet/internal/lab/workload"
 )
 
 const (
@@ -32,6 +34,7 @@ const (
 type node struct {
 	sandbox *Sandbox
 	name    string
+	zone    workload.Zone
 	// Clients dial addr and peers peerRelay; the process itself listens on listen, http and peer.
 	addr, listen, http, peer, peerRelay string
 	// Each valve cuts the node off from one side.
@@ -53,7 +56,7 @@ func (s *Sandbox) addNode() (*node, error) {
 	if number == mostNodes {
 		return nil, fmt.Errorf("a sandbox holds at most %d nodes", mostNodes)
 	}
-	n := &node{sandbox: s, name: fmt.Sprintf("node%d", number)}
+	n := &node{sandbox: s, name: fmt.Sprintf("node%d", number), zone: s.zoneOf(number)}
 	n.configure = sync.OnceValue(n.wire)
 	if base := s.opts.PortBase; base != 0 {
 		var err error
@@ -94,7 +97,7 @@ http: {{.HTTP}}
 peer: {{.Peer}}
 peer_advertise: {{.PeerRelay}}
 memory: {{.MemoryMB}}MiB
-etcd: {endpoints: ["http://{{.Etcd}}"], prefix: /freshet}
+etcd: {endpoints: [{{.Etcd}}], prefix: /freshet}
 acks: {{.Options.Acks}}
 origin_limit: {{.Options.OriginLimit}}
 routing: {by: modulo, buckets: {{.Info.Buckets}}}
@@ -111,11 +114,15 @@ shards:
 // wire starts the node's relays and writes its configuration.
 func (n *node) wire() error {
 	s := n.sandbox
-	etcdRelay, err := s.listen(func(addr string) (*relay.Relay, error) {
-		return relay.Listen(addr, relay.To(s.etcd.Addr, &n.coordinator, &s.coordinator))
-	})
-	if err != nil {
-		return err
+	var endpoints []string
+	for _, server := range s.etcd {
+		addr, err := s.listen(func(addr string) (*relay.Relay, error) {
+			return relay.Listen(addr, relay.To(server.Client, &n.coordinator, &s.coordinator))
+		})
+		if err != nil {
+			return err
+		}
+		endpoints = append(endpoints, strconv.Quote("http://"+addr))
 	}
 	if err := s.keep(relay.Listen(n.peerRelay, n.routePeer)); err != nil {
 		return err
@@ -126,12 +133,12 @@ func (n *node) wire() error {
 		}
 	}
 	var text strings.Builder
-	err = configTemplate.Execute(&text, struct {
+	err := configTemplate.Execute(&text, struct {
 		Name, Listen, Addr, HTTP, Peer, PeerRelay, Etcd string
 		MemoryMB                                        int
 		Options                                         Options
 		Info                                            Info
-	}{n.name, n.listen, n.addr, n.http, n.peer, n.peerRelay, etcdRelay, s.opts.nodeMB(), s.opts, s.Info()})
+	}{n.name, n.listen, n.addr, n.http, n.peer, n.peerRelay, strings.Join(endpoints, ", "), s.opts.nodeMB(), s.opts, s.Info()})
 	if err != nil {
 		return err
 	}
@@ -237,7 +244,11 @@ var adminClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transp
 
 // call makes a request of the node's admin API.
 func (n *node) call(ctx context.Context, method, path, body string) error {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+n.http+path, strings.NewReader(body))
+	return request(ctx, method, n.http, path, body)
+}
+
+func request(ctx context.Context, method, addr, path, body string) error {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+addr+path, strings.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -321,7 +332,7 @@ func (n *node) stop(ctx context.Context) (err error) {
 }
 
 func (n *node) info() NodeInfo {
-	info := NodeInfo{Name: n.name, Addr: n.addr, HTTP: n.http, Config: n.configPath(), State: Down}
+	info := NodeInfo{Name: n.name, Zone: n.zone.String(), Addr: n.addr, HTTP: n.http, Config: n.configPath(), State: Down}
 	if p := n.current(); p != nil {
 		info.PID, info.State = p.PID(), stateOf(p.Alive(), p.Alive() && !p.Paused())
 	}

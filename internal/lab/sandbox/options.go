@@ -29,6 +29,7 @@ const (
 	mostShards    = 640
 	mostNodes     = 100 // so that client ports stay below the HTTP ports
 	mostReplicas  = 8
+	mostZones     = 7
 	defaultNodeMB = 256
 )
 
@@ -39,6 +40,8 @@ type Options struct {
 	Shards int
 	// Nodes may be zero, for the store and its proxies alone. That store has no interlock.
 	Nodes int
+	// Zones is the number over which nodes and members are dealt. Each has an etcd server. Zero means one.
+	Zones int
 	// PortBase is the client port of node 0, which the others follow. Their HTTP ports are 100
 	// higher where those are free. Zero picks free ports.
 	PortBase int
@@ -73,6 +76,7 @@ type Options struct {
 // resolve checks the options and fills in the defaults. Replicas becomes the plain number.
 func (o Options) resolve() (_ Options, err error) {
 	o.Replicas = max(0, cmp.Or(o.Replicas, 2))
+	o.Zones = cmp.Or(o.Zones, 1)
 	quorum := o.Replicas > 0 && !o.Async
 	switch {
 	case o.Dir == "":
@@ -81,6 +85,8 @@ func (o Options) resolve() (_ Options, err error) {
 		return o, fmt.Errorf("%d shards: use 1 to %d", o.Shards, mostShards)
 	case o.Nodes < 0 || o.Nodes > mostNodes:
 		return o, fmt.Errorf("%d nodes: use 0 to %d", o.Nodes, mostNodes)
+	case o.Zones < 1 || o.Zones > mostZones:
+		return o, fmt.Errorf("%d zones: use 1 to %d", o.Zones, mostZones)
 	case o.Replicas > mostReplicas:
 		return o, fmt.Errorf("%d replicas: use at most %d", o.Replicas, mostReplicas)
 	case o.PortBase < 0 || o.PortBase+o.Nodes > 1<<16:

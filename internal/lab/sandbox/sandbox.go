@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/freshet/freshet/internal/lab/sandbox/etcd"
 	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 )
@@ -32,7 +31,9 @@ type Sandbox struct {
 	sockets string
 	shards  []*shard
 	gate    *gate
-	etcd    *etcd.Server
+	// etcd has a server for each zone, or none if there is no node.
+	etcd           []*etcdServer
+	removeEtcdData func() error
 	// coordinator is between etcd and every node.
 	coordinator relay.Valve
 
@@ -122,10 +123,9 @@ func (s *Sandbox) start(ctx context.Context) error {
 
 func (s *Sandbox) startStore(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		s.etcd, err = etcd.Start(ctx, host, s.path("etcd.log"))
-		return err
-	})
+	if s.opts.Nodes > 0 {
+		group.Go(func() error { return s.startEtcd(ctx) })
+	}
 	for number := range s.opts.Shards {
 		s.shards = append(s.shards, newShard(s, number))
 	}
@@ -184,6 +184,9 @@ func (s *Sandbox) Close() (err error) {
 		for _, n := range s.nodes {
 			stopping.Go(n.kill)
 		}
+		for _, e := range s.etcd {
+			stopping.Go(e.kill)
+		}
 		for i, sh := range s.shards {
 			if sh.pg != nil {
 				stopping.Go(func() { errs[i] = sh.pg.Close() })
@@ -193,8 +196,8 @@ func (s *Sandbox) Close() (err error) {
 		for _, r := range s.relays {
 			r.Close()
 		}
-		if s.etcd != nil {
-			errs = append(errs, s.etcd.Close())
+		if s.removeEtcdData != nil {
+			errs = append(errs, s.removeEtcdData())
 		}
 		s.ports.Release()
 		err = errors.Join(append(errs, s.unpublish(), s.lock.Close())...)

@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgproxy"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+	"github.com/freshet/freshet/internal/lab/workload"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
@@ -37,6 +38,7 @@ type shard struct {
 type member struct {
 	*pgshard.Member
 	addr, dsn string
+	zone      workload.Zone
 	// everyone cuts off all traffic, and allButTier that of writers and replicas.
 	everyone, allButTier relay.Valve
 	rejoining            sync.Mutex
@@ -97,7 +99,7 @@ func (s *Sandbox) routing() keyspace.Routing {
 }
 
 func (sh *shard) addProxy(server *pgshard.Member) (_ string, err error) {
-	m := &member{Member: server}
+	m := &member{Member: server, zone: sh.sandbox.zoneOf(sh.number + len(sh.members))}
 	path := func(caller pgproxy.Caller) relay.Path {
 		if !caller.Tier {
 			return relay.Path{&m.everyone, &m.allButTier}
@@ -150,7 +152,7 @@ func (sh *shard) role(m *member) Role {
 func (sh *shard) info() (info ShardInfo) {
 	for _, m := range sh.members {
 		info.Members = append(info.Members, MemberInfo{
-			Name: m.Name, DSN: m.dsn, TierURL: pgshard.TierURLAt(m.addr), Role: sh.role(m),
+			Name: m.Name, Zone: m.zone.String(), DSN: m.dsn, TierURL: pgshard.TierURLAt(m.addr), Role: sh.role(m),
 			PID: m.LastPID(), State: stateOf(m.PID() != 0, m.Awake()),
 		})
 	}

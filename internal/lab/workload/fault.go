@@ -44,6 +44,7 @@ const (
 	AllNodesKill    Kind = "all_nodes_kill"
 	CoordinatorDown Kind = "coordinator_down"
 	RangeMove       Kind = "range_move"
+	ZoneLoss        Kind = "zone_loss"
 )
 
 // faultKeys lists the keys of each fault, besides do and at_s.
@@ -75,6 +76,7 @@ var faultKeys = map[Kind]keys{
 	AllNodesKill:    {"for_s", ""},
 	CoordinatorDown: {"for_s", ""},
 	RangeMove:       {"shard share to_shard", "notify_after_s"},
+	ZoneLoss:        {"zone for_s promote_after_s", "silent"},
 }
 
 // Side is something that a node can be cut off from.
@@ -111,6 +113,12 @@ func (n *Node) UnmarshalYAML(y *yaml.Node) error {
 	return nil
 }
 
+// Zone is a zone's number.
+type Zone int
+
+// String returns the name that the zone's nodes and applications give it.
+func (z Zone) String() string { return "z" + strconv.Itoa(int(z)) }
+
 // Fault is one failure or planned change. Only the fields of its Kind are set.
 type Fault struct {
 	At Seconds `yaml:"at_s" json:"at_s"`
@@ -121,6 +129,9 @@ type Fault struct {
 	Shards []int   `yaml:"shards" json:"shards,omitempty"`
 	Node   Node    `yaml:"node" json:"node,omitempty"`
 	From   []Side  `yaml:"from" json:"from,omitempty"`
+	Zone   Zone    `yaml:"zone" json:"zone,omitempty"`
+	// Silent freezes a zone rather than kill it.
+	Silent bool `yaml:"silent" json:"silent,omitempty"`
 	// PromoteAfter is nil when no replica is to be promoted.
 	PromoteAfter *Seconds `yaml:"promote_after_s" json:"promote_after_s,omitempty"`
 	// NotifyAfter delays the notice of a move. A promotion has one only if this is above zero.
@@ -182,7 +193,7 @@ func (f Fault) OnTier() bool {
 // Affected returns the shards whose reads the fault can delay, out of so many.
 func (f Fault) Affected(shards int) []int {
 	switch {
-	case f.OnTier() && f.Do != KeepersKill:
+	case f.OnTier() && f.Do != KeepersKill, f.Do == ZoneLoss:
 		return upTo(shards)
 	case len(f.Shards) > 0:
 		return f.Shards
@@ -210,6 +221,8 @@ func (f Fault) String() string {
 		return fmt.Sprintf("%s node %d", f.Do, f.Node)
 	case f.OnTier() && f.Do != KeepersKill:
 		return string(f.Do)
+	case f.Do == ZoneLoss:
+		return fmt.Sprintf("%s zone %d", f.Do, f.Zone)
 	case f.Do == RangeMove:
 		return fmt.Sprintf("%s shard %d to %d", f.Do, f.Shard, f.ToShard)
 	case len(f.Shards) > 0:

@@ -165,7 +165,8 @@ func stopsWrites(f workload.Fault, shard int, at workload.Seconds) bool {
 	if f.PromoteAfter != nil {
 		outage = *f.PromoteAfter
 	}
-	return slices.Contains(kinds, f.Do) && f.Shard == shard && at+1 > f.At && at < f.At+outage+aftermath
+	struck := slices.Contains(kinds, f.Do) && f.Shard == shard || f.Do == workload.ZoneLoss
+	return struck && at+1 > f.At && at < f.At+outage+aftermath
 }
 
 func (res *Result) checkExpect(e workload.Expect, window *Window, to workload.Seconds) {

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -76,7 +77,7 @@ func (c *child) Up(o Order, info *sandbox.Info) (err error) {
 	}
 	w, shards := c.workload, o.Run.Shards
 	opts := sandbox.Options{
-		Dir: o.Dir, Binary: o.Binary, Shards: shards, Nodes: o.Run.Nodes, NodeCPUs: o.NodeCPUs,
+		Dir: o.Dir, Binary: o.Binary, Shards: shards, Nodes: o.Run.Nodes, Zones: o.Zones, NodeCPUs: o.NodeCPUs,
 		OriginLimit: w.OriginLimit, CacheMB: int(math.Ceil(w.CacheMB * float64(shards))),
 		Replicas: o.Store.Replicas, Async: o.Store.Async, Acks: o.Store.Acks,
 		NoScouts: w.NoScouts, Settings: w.StoreSettings(),
@@ -91,7 +92,12 @@ func (c *child) Up(o Order, info *sandbox.Info) (err error) {
 	if c.sandbox, err = sandbox.Up(c.ctx, opts); err != nil {
 		return err
 	}
-	return c.Info(none{}, info)
+	for _, f := range w.Faults {
+		if f.Do == workload.ZoneLoss {
+			err = cmp.Or(err, c.sandbox.Check(f))
+		}
+	}
+	return cmp.Or(err, c.Info(none{}, info))
 }
 
 func (c *child) load(ctx context.Context, s *sandbox.Sandbox) error {

@@ -30,6 +30,8 @@ type Options struct {
 	Run report.Run
 	// Dir receives the logs, and Binary is the freshet program.
 	Dir, Binary string
+	// Zones is as in sandbox.Options.
+	Zones int
 	// StoreOnly starts no cache node.
 	StoreOnly bool
 	// SharedCPUs lets the store use every processor.

@@ -1,10 +1,11 @@
-// Package etcd runs a throwaway, one-member etcd inside this process.
+// Package etcd runs a server of a throwaway etcd cluster inside this process.
 package etcd
 
 import (
 	"context"
 	"fmt"
 	"net/url"
+	"strings"
 
 	"go.etcd.io/etcd/server/v3/embed"
 
@@ -12,66 +13,90 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/proc"
 )
 
+// Member describes one server of a cluster. Addresses are host:port.
+type Member struct {
+	// Dir holds its data. Log is a file for its errors, or "stderr".
+	Dir, Log string
+	// Client is its address for clients, and Peer that for the other servers.
+	Client, Peer string
+	// Peers has the Peer of every server, this one included.
+	Peers []string
+}
+
 // Server is a running etcd.
 type Server struct {
 	// Addr is the host:port for clients.
 	Addr string
 
-	etcd       *embed.Etcd
-	ports      ports.Claims
-	removeData func() error
+	etcd    *embed.Etcd
+	cleanUp func() error
 }
 
-// Start starts an empty etcd on a free port of host, and logs its errors to the file log.
-func Start(ctx context.Context, host, log string) (*Server, error) {
+// Start starts an empty etcd of one server on a free port of host, and logs its errors to the file log.
+func Start(ctx context.Context, host, log string) (s *Server, err error) {
 	dir, remove, err := proc.TempDir("", "freshet-etcd-")
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{removeData: remove}
-	if err := s.start(ctx, host, dir, log); err != nil {
-		s.Close()
-		return nil, fmt.Errorf("start etcd: %w", err)
+	var claims ports.Claims
+	cleanUp := func() error {
+		claims.Release()
+		return remove()
 	}
+	m := Member{Dir: dir, Log: log}
+	if m.Client, err = claims.Free(host); err == nil {
+		m.Peer, err = claims.Free("127.0.0.1")
+	}
+	if err == nil {
+		m.Peers = []string{m.Peer}
+		s, err = m.Start(ctx)
+	}
+	if err != nil {
+		_ = cleanUp()
+		return nil, err
+	}
+	s.cleanUp = cleanUp
 	return s, nil
 }
 
-func (s *Server) start(ctx context.Context, host, dir, log string) (err error) {
-	if s.Addr, err = s.ports.Free(host); err != nil {
-		return err
-	}
-	peerAddr, err := s.ports.Free("127.0.0.1")
+// Start starts the server, and returns once its cluster has a leader.
+func (m Member) Start(ctx context.Context) (*Server, error) {
+	server, err := embed.StartEtcd(m.config())
 	if err != nil {
-		return err
-	}
-	clients, peers := []url.URL{{Scheme: "http", Host: s.Addr}}, []url.URL{{Scheme: "http", Host: peerAddr}}
-
-	config := embed.NewConfig()
-	config.Dir = dir
-	config.ListenClientUrls, config.AdvertiseClientUrls = clients, clients
-	config.ListenPeerUrls, config.AdvertisePeerUrls = peers, peers
-	config.InitialCluster = config.InitialClusterFromName(config.Name)
-	config.LogLevel, config.LogOutputs = "error", []string{log}
-	config.UnsafeNoFsync = true // its data ends with this process anyway
-	config.TickMs, config.ElectionMs = 20, 200
-	if s.etcd, err = embed.StartEtcd(config); err != nil {
-		return err
+		return nil, fmt.Errorf("start etcd: %w", err)
 	}
 	select {
-	case <-s.etcd.Server.ReadyNotify():
-		return nil
-	case err := <-s.etcd.Err():
-		return err
+	case <-server.Server.ReadyNotify():
+		return &Server{Addr: m.Client, etcd: server, cleanUp: func() error { return nil }}, nil
+	case err = <-server.Err():
 	case <-ctx.Done():
-		return ctx.Err()
+		err = ctx.Err()
 	}
+	server.Close()
+	return nil, fmt.Errorf("start etcd: %w", err)
 }
 
-// Close stops the server and deletes its data.
-func (s *Server) Close() error {
-	if s.etcd != nil {
-		s.etcd.Close()
+func (m Member) config() *embed.Config {
+	clients, peers := []url.URL{{Scheme: "http", Host: m.Client}}, []url.URL{{Scheme: "http", Host: m.Peer}}
+	var cluster []string
+	for _, peer := range m.Peers {
+		cluster = append(cluster, peer+"=http://"+peer)
 	}
-	s.ports.Release()
-	return s.removeData()
+	config := embed.NewConfig()
+	config.Name, config.Dir, config.InitialCluster = m.Peer, m.Dir, strings.Join(cluster, ",")
+	config.ListenClientUrls, config.AdvertiseClientUrls = clients, clients
+	config.ListenPeerUrls, config.AdvertisePeerUrls = peers, peers
+	config.LogLevel, config.LogOutputs = "error", []string{m.Log}
+	if len(m.Peers) == 1 {
+		// A lone server is never killed, and need only start quickly. Several keep etcd's defaults, which decide what a lost one costs.
+		config.UnsafeNoFsync = true
+		config.TickMs, config.ElectionMs = 20, 200
+	}
+	return config
+}
+
+// Close stops the server. If it came from the function Start, its data is deleted.
+func (s *Server) Close() error {
+	s.etcd.Close()
+	return s.cleanUp()
 }
