@@ -8,11 +8,11 @@ import (
 	"sync"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Waiting reads of all shards share one budget of memory, so a shard that is unlikely to answer may have only a few.

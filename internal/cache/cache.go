@@ -18,11 +18,11 @@ import (
 	"github.com/freshet/freshet/internal/cache/monitor"
 	"github.com/freshet/freshet/internal/cache/sibling"
 	"github.com/freshet/freshet/internal/cache/warm"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Options are what a cache is made from.

@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache/memory"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Configure runs beside the loop that ticks. Here the tick comes while the first shard polls, and the second waits its turn.

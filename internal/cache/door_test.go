@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // besideAnotherShard gives the node a second shard, which it has heard as lately as the first.

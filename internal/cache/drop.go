@@ -1,9 +1,9 @@
 package cache
 
 import (
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Drop drops some tables' entries of a shard, here at once and on every other node that hears of it from the shard's

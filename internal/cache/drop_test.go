@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/memory"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // twoTables is a lateFeed that is on time, with a row and an absence in each of the tables t and u.

@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 func (c *lateFeed) hearFacts(fingerprint origin.Fingerprint, since, through wal.LSN) {

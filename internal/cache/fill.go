@@ -6,10 +6,10 @@ import (
 
 	"github.com/freshet/freshet/internal/cache/follow"
 	"github.com/freshet/freshet/internal/cache/fresh"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 const (

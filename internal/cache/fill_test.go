@@ -3,9 +3,9 @@ package cache
 import (
 	"testing"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // overhear gives the node a fill of t:1 that another holder asked for.

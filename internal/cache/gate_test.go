@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/fresh"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // pressed is a node with one shard, whose guard fills some keys a second.

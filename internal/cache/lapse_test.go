@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 func TestAQuorumsFailoverIsFollowedIfAMemberWasKnownToBeCurrent(t *testing.T) {

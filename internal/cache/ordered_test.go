@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // A stock client's replies are in order, so one held read would hold up those of healthy shards.

@@ -1,9 +1,9 @@
 package cache
 
 import (
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // RecallRemains takes the accounts that the cluster has of the shards. The first call must come before the first Configure.

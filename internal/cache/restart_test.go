@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // primaryHolds reports, a moment later, that the primary has just shown a position.

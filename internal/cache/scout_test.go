@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/memory"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -13,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // lateFeed is a lone node that was fed two rows up to position 100, longer than the bound ago.
@@ -40,8 +40,12 @@ func newLateFeedIn(entries *memory.Memory, lose func(Loss)) *lateFeed {
 			Name: "t", Key: []keyspace.KeyType{keyspace.Int64}, Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1}}}}},
 		Ownership: &origin.Ownership{Epoch: 1, Claims: []origin.Claim{{Epoch: 1, Owned: true}}},
 	}
-	c.report = protocol.Report{History: wal.History{System: 1, Timeline: 1}, Facts: facts, Version: facts.Version(), Source: new(protocol.Source), Guard: true,
-		Incarnation: protocol.Incarnation{Member: "m0", Booted: 1e6}}
+	c.report = protocol.Report{
+		LogIdentity: protocol.LogIdentity{History: wal.History{System: 1, Timeline: 1}, Incarnation: protocol.Incarnation{Member: "m0", Booted: 1e6}},
+		FactsState:  protocol.FactsState{Facts: facts, Version: facts.Version()},
+		FeedState:   protocol.FeedState{Source: new(protocol.Source)},
+		GuardState:  protocol.GuardState{Guard: true},
+	}
 	c.hear(&protocol.Feed{To: 100, Horizon: c.now, Commits: []origin.Commit{changing(90, "t:1"), changing(100, "t:2")}}, nil)
 	c.now = c.now.Add(5 * time.Second)
 	return c

@@ -9,10 +9,10 @@ import (
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cache/monitor"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // shard puts one lock around the parts that deal with a shard. Shards share none, so a sick one delays no other.

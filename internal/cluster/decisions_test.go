@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 var bypassTrips = Bypass{Tables: []string{"trips"}}

@@ -3,8 +3,8 @@ package cluster
 import (
 	"context"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Inspection is how a node's file stands to its cluster.

@@ -12,10 +12,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/wake"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Each shard has a protocol.Record, which names its primary. It changes at a failover, when time is short and many shards may

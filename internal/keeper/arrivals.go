@@ -3,8 +3,8 @@ package keeper
 import (
 	"sort"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // arrivals dates proofs on a node's clock by the order of events alone.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -14,6 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/model/ranked"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 const (

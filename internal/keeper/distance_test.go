@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // distant is a script whose lone member gives every lock, and answers after a round trip.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 const (
@@ -131,10 +131,13 @@ func (k *Keeper) nextFeed(now clock.Instant, n *node) *protocol.Feed {
 
 func (k *Keeper) newReport(now clock.Instant, n *node, feed *protocol.Feed) *protocol.Report {
 	report := &protocol.Report{
-		Polled: n.polled, Registered: n.slots != nil, History: k.ledger.History(), Guard: k.guard.holding, Budget: k.guard.budget,
-		Version: k.facts.Version(), FactsThrough: k.factsThrough, Durable: k.ledger.Durable(), Certain: k.certainRecords(),
-		ProofAge: now.Sub(k.proven.At), Feed: feed, Scouted: k.scouted(n),
-		Drops: k.nodes.drops, Proofs: k.proofs(now), Fitful: k.fits.fitful,
+		Polled: n.polled, Registered: n.slots != nil,
+		Health:      protocol.Health{Proofs: k.proofs(now), ProofAge: now.Sub(k.proven.At), Fitful: k.fits.fitful},
+		LogIdentity: protocol.LogIdentity{History: k.ledger.History()},
+		ProofState:  protocol.ProofState{Durable: k.ledger.Durable(), Certain: k.certainRecords()},
+		FactsState:  protocol.FactsState{Version: k.facts.Version(), FactsThrough: k.factsThrough, Drops: k.nodes.drops},
+		FeedState:   protocol.FeedState{Feed: feed, Scouted: k.scouted(n)},
+		GuardState:  protocol.GuardState{Guard: k.guard.holding, Budget: k.guard.budget},
 	}
 	report.Lineage, n.unanimous = k.lineageFor(n), k.ledger.Unanimous()
 	report.Incarnation, report.Unanimous = k.ledger.Incarnation(), n.arrivals.before(n.unanimous)

@@ -21,7 +21,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -29,6 +28,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Effects is how a keeper acts. No method may block or call the keeper.

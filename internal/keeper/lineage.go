@@ -1,6 +1,6 @@
 package keeper
 
-import "github.com/freshet/freshet/internal/cluster/protocol"
+import "github.com/freshet/freshet/internal/protocol"
 
 // hearLineage takes what a node knows of the primary's earlier runs, to pass it on to the others.
 func (k *Keeper) hearLineage(from *node, told *protocol.Lineage) {

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 func TestAVeryLateMessageDoesNotShutOutANodesPresentRegistration(t *testing.T) {

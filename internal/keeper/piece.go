@@ -3,9 +3,9 @@ package keeper
 import (
 	"slices"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // pieceBytes is where a feed is cut. A node answers no client while it applies a piece.

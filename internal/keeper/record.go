@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Recording is how a keeper reaches its shard's protocol.Record. It has at most one read and one write under way.

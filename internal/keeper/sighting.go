@@ -1,10 +1,10 @@
 package keeper
 
 import (
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // sighting is of other facts than the keeper's, on one member. The zero value is none.

@@ -3,9 +3,9 @@ package keeper
 import (
 	"fmt"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Status describes a keeper.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // starved is a script whose fills are run in order, and so many in each tick. A void one takes its turn too.

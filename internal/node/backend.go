@@ -2,12 +2,12 @@ package node
 
 import (
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/node/admin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Ready implements admin.Backend.

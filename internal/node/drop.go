@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // dropTimeout is how long an operator's drop waits to be passed on.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // A node without etcd goes on with the records that it has, which is right only while nobody has changed them. So every
@@ -203,7 +203,8 @@ func (n *node) serves(id placement.NodeID) bool {
 // still pass, since they and their answers carry the editions.
 func void(message *protocol.Message, culprit placement.NodeID, why string) bool {
 	if r := message.Report; r != nil {
-		message.Report = &protocol.Report{Polled: r.Polled, Registered: r.Registered, Proofs: protocol.Lapsed, Problem: "node " + string(culprit) + " " + why}
+		health := protocol.Health{Proofs: protocol.Lapsed, Problem: "node " + string(culprit) + " " + why}
+		message.Report = &protocol.Report{Polled: r.Polled, Registered: r.Registered, Health: health}
 	}
 	return message.Report != nil || message.Poll != nil
 }

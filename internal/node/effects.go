@@ -5,13 +5,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/stream"
+	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/reactor"
 )
 

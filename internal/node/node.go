@@ -20,7 +20,6 @@ import (
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/cluster/peer"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge"
 	"github.com/freshet/freshet/internal/edge/meter"
@@ -30,6 +29,7 @@ import (
 	"github.com/freshet/freshet/internal/node/admin"
 	"github.com/freshet/freshet/internal/node/forward"
 	"github.com/freshet/freshet/internal/postgres/doctor"
+	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/reactor"
 )
 

@@ -6,10 +6,10 @@ import (
 	"reflect"
 
 	"github.com/freshet/freshet/internal/cluster"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 var errOtherSettings = errors.New("the shard's settings have changed, and this keeper has yet to take them")

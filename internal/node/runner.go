@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/freshet/freshet/internal/cluster"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -17,6 +16,7 @@ import (
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/fill"
+	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/reactor"
 )
 

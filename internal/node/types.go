@@ -3,9 +3,9 @@ package node
 import (
 	"sync/atomic"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/column"
 	"github.com/freshet/freshet/internal/postgres/fill"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // rowTypes describes the tables' rows for Go clients, and remembers its last result.

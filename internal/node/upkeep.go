@@ -7,8 +7,8 @@ import (
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/cluster"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/reactor"
 )
 

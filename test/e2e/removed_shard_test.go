@@ -3,11 +3,11 @@ package e2e
 import (
 	"testing"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/node/admin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // removeLastShard takes it out of the file, under running nodes.

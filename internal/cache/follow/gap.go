@@ -3,9 +3,9 @@ package follow
 import (
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // bridgePatience is how long a node waits for a keeper's scout to name the keys of a gap. A refill takes longer.

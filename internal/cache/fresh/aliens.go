@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // badge is one that a shard of this store has had.

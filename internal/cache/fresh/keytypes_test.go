@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // keyedBy returns a layout whose shards have reported in turn, each with its own type for the key of table t.

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Lineage lists the runs of a shard's primaries (incarnations) that a node knows of, and how much of each one's

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Doubt is why a bucket is not served although just one shard is heard to own it.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // etcd keeps an account of each shard's runs. A node that starts takes it for its own, as if it had only been paused

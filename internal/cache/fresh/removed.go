@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // removal is the last account of a shard, and the view that judges by it.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -14,6 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 func TestALossIsReportedAfterItsShardHasBeenRemoved(t *testing.T) {

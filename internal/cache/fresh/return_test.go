@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Run 1 is copied at 10,000 and writes on to 20,000, and run 2 from there to 90,000. Run 3 starts from the copy.

@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // A take proves that the bucket's rows came along. A seizure proves nothing, and no log shows what it left behind:

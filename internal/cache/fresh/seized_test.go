@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // withSeizure has shard 0 seize bucket 1 at epoch 3.

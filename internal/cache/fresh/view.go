@@ -5,11 +5,11 @@ import (
 	"sync/atomic"
 
 	"github.com/freshet/freshet/internal/cache/memory"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // View is what a read needs to know of a shard. It is immutable, and is published only after

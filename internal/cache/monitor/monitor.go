@@ -9,8 +9,8 @@ import (
 
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Wait is how long a sample's want stays in the guard's queue, behind every read's.

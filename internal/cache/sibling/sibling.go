@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/freshet/freshet/internal/cache/memory"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Siblings is one node's dealings with the other holders of its slots. It is safe for concurrent

@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/codec"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 var messages = codec.New[protocol.Message]()
@@ -118,7 +118,7 @@ func feed(commits int) protocol.Message {
 			{Key: fmt.Sprint("trips:", 1_000_000+i), Slot: 9000, Row: make([]byte, 600)},
 		}})
 	}
-	return protocol.Message{Report: &protocol.Report{Feed: f}}
+	return protocol.Message{Report: &protocol.Report{FeedState: protocol.FeedState{Feed: f}}}
 }
 
 func TestCommitsCostNoAllocation(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Proof ties an instant on the keeper's clock to a position. The zero Proof proves nothing.

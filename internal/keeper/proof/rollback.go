@@ -1,8 +1,8 @@
 package proof
 
 import (
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // A machine that is rolled back together with its memory keeps its incarnation, and once it has written as much again

@@ -3,10 +3,10 @@ package proof
 import (
 	"testing"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // lagging is a shard whose primary is at 200 and whose replica a is verified, at 110. That has a receiver, unless that is zero.

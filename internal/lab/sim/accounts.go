@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // shareAccounts reads etcd's accounts of the shards, and writes those of which the process is the first keeper.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // etcdTimeout is how long a node waits for etcd's answer. The request may still take effect later.

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // These histories make every read a fill, and ask who gets the permits when there are too few.

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // watched is an asynchronous shard with many writes and strict reads, whose keepers stay the same.

@@ -9,7 +9,6 @@ import (
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cluster"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
@@ -17,6 +16,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // The pace of a node's upkeep.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // describe words a message as the process that receives it would see it.

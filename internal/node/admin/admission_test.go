@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster"
-	"github.com/freshet/freshet/internal/cluster/protocol"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 func TestStatusShowsWhatWouldHoldUpAFailover(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/reactor/socket"
 )
 

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"time"
-
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -62,71 +60,6 @@ type Source struct {
 	Fingerprint  origin.Fingerprint
 	WritersEnded wal.LSN
 }
-
-// Report is a keeper's state, with the next piece of feed if the node follows it.
-type Report struct {
-	// Polled is the Sent of the poll that this report answers at once, if there is one.
-	Polled clock.Instant
-	// Registered says that the keeper knows the registration's slots.
-	Registered  bool
-	History     wal.History
-	Incarnation Incarnation
-	// Lineage is attached when a node has asked, or another has brought news.
-	Lineage *Lineage
-	// Unanimous is an instant since which every member has answered or the record has spoken for it, none with a rival history.
-	// A lone member has answered a new connection too.
-	Unanimous clock.Instant
-	// Guard says that the keeper holds a share of the shard's budget.
-	Guard  bool
-	Budget Budget
-	Proofs Proofs
-	// Fitful says that the keeper's process keeps being stopped, so that the other is the better choice.
-	Fitful bool
-	// Problem says what stands in the way of proofs or of the stream.
-	Problem string
-
-	// Version is that of the keeper's facts, which were still true at FactsThrough. Facts is
-	// attached when the node has another version.
-	Version      FactsVersion
-	FactsThrough wal.LSN
-	Facts        *Facts
-	Drops        Drops
-	// Doubts are in every report, since they change under one version.
-	Doubts []origin.Doubt
-	// Durable is a position that every later proof will cover.
-	Durable wal.LSN
-	// Certain is how far strict reads may see the log under acks: quorum.
-	Certain wal.LSN
-	// Overrun, unless zero, is past a fork of the history, and a quorum of that timeline had it.
-	Overrun wal.Position
-
-	// Source is set while the keeper has a stream, and can feed from any position in Base to Head.
-	Source     *Source
-	Base, Head wal.LSN
-	// WritersEnded, unless zero, is past the commits of all who wrote to a table before it was published as it is in Version.
-	WritersEnded wal.LSN
-	// Restart is for the node to remember, once it has applied that far.
-	Restart origin.Restart
-	// CannotBridge says that the keeper has failed to reach back as a Gap asked.
-	CannotBridge bool
-	// ProofAge is the age of the newest proof that the stream has reached.
-	ProofAge time.Duration
-
-	Feed    *Feed
-	Scouted *Scouted
-}
-
-// Proofs is how recent a keeper's newest proof is, whether or not its stream has reached it.
-type Proofs uint8
-
-const (
-	// Flowing proofs come with every round of probes.
-	Flowing Proofs = iota
-	// Stalled ones have not for half a second.
-	Stalled
-	// Lapsed ones are too old even for a fill, since no member is known to be current.
-	Lapsed
-)
 
 // Feed holds every change to the registration's slots after From, up to and including To.
 // The history and the facts of its report hold for all of it.

@@ -1,0 +1,103 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Report is a keeper's state, with the next piece of feed if the node follows it.
+type Report struct {
+	// Polled is the Sent of the poll that this report answers at once, if there is one.
+	Polled clock.Instant
+	// Registered says that the keeper knows the registration's slots.
+	Registered bool
+
+	Health
+	LogIdentity
+	ProofState
+	FactsState
+	FeedState
+	GuardState
+}
+
+// Health tells a node which of a shard's keepers to follow, and the operator what is wrong.
+type Health struct {
+	Proofs Proofs
+	// ProofAge is the age of the newest proof that the stream has reached.
+	ProofAge time.Duration
+	// Fitful says that the keeper's process keeps being stopped, so that the other is the better choice.
+	Fitful bool
+	// Problem says what stands in the way of proofs or of the stream.
+	Problem string
+}
+
+// LogIdentity says which log a report's positions belong to.
+type LogIdentity struct {
+	History     wal.History
+	Incarnation Incarnation
+	// Lineage is attached when a node has asked, or another has brought news.
+	Lineage *Lineage
+	// Overrun, unless zero, is past a fork of the history, and a quorum of that timeline had it.
+	Overrun wal.Position
+}
+
+// ProofState is what probes have shown of the log, whether or not the stream has got that far.
+type ProofState struct {
+	// Unanimous is an instant since which every member has answered or the record has spoken for it, none with a rival history.
+	// A lone member has answered a new connection too.
+	Unanimous clock.Instant
+	// Durable is a position that every later proof will cover.
+	Durable wal.LSN
+	// Certain is how far strict reads may see the log under acks: quorum.
+	Certain wal.LSN
+}
+
+// FactsState is what the keeper knows of the shard's tables and buckets.
+type FactsState struct {
+	// Version is that of the keeper's facts, which were still true at FactsThrough. Facts is
+	// attached when the node has another version.
+	Version      FactsVersion
+	FactsThrough wal.LSN
+	Facts        *Facts
+	Drops        Drops
+	// Doubts are in every report, since they change under one version.
+	Doubts []origin.Doubt
+	// WritersEnded, unless zero, is past the commits of all who wrote to a table before it was published as it is in Version.
+	WritersEnded wal.LSN
+}
+
+// FeedState is what the keeper can feed, and the next piece of it.
+type FeedState struct {
+	// Source is set while the keeper has a stream, and can feed from any position in Base to Head.
+	Source     *Source
+	Base, Head wal.LSN
+	// Restart is for the node to remember, once it has applied that far.
+	Restart origin.Restart
+	// CannotBridge says that the keeper has failed to reach back as a Gap asked.
+	CannotBridge bool
+
+	Feed    *Feed
+	Scouted *Scouted
+}
+
+// GuardState says whether the keeper grants fills, and how many.
+type GuardState struct {
+	// Guard says that the keeper holds a share of the shard's budget.
+	Guard  bool
+	Budget Budget
+}
+
+// Proofs is how recent a keeper's newest proof is, whether or not its stream has reached it.
+type Proofs uint8
+
+const (
+	// Flowing proofs come with every round of probes.
+	Flowing Proofs = iota
+	// Stalled ones have not for half a second.
+	Stalled
+	// Lapsed ones are too old even for a fill, since no member is known to be current.
+	Lapsed
+)
