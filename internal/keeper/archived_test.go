@@ -43,8 +43,7 @@ func (c archivedFill) bound(t *testing.T) wal.LSN {
 		d.silent[0] = true
 		d.ProbeFailed(d.now, 0, errors.New("cut off"))
 	}
-	demand := d.leases.demands["trips:1"]
-	replica := &d.samples[demand.current.member]
+	replica := &d.samples[d.filling()]
 	if replica.Held, replica.Replayed, replica.After = max(c.replayed, c.received), c.replayed, c.replayed+1; c.rests {
 		replica.After = c.replayed
 	}
@@ -52,11 +51,11 @@ func (c archivedFill) bound(t *testing.T) wal.LSN {
 		replica.Started += 1000
 	}
 	d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: 101, Archived: true})
-	if d.pass(40 * time.Millisecond); demand.state == served {
-		return demand.current.fill.Upper
+	if d.pass(40 * time.Millisecond); d.served("trips:1") {
+		return d.results["trips:1"].Entry.Upper
 	}
-	if d.pass(500 * time.Millisecond); demand.state == served || !strings.Contains(d.boundProblem(d.now), "archive") {
-		t.Errorf("%+v: the demand's state is %d, and the problem %q", c, demand.state, d.boundProblem(d.now))
+	if d.pass(500 * time.Millisecond); d.served("trips:1") || !strings.Contains(d.guard.BoundProblem(d.now), "archive") {
+		t.Errorf("the row is served: %t, and the problem is %q", d.served("trips:1"), d.guard.BoundProblem(d.now))
 	}
 	return 0
 }

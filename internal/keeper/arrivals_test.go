@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/prober"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -30,14 +31,14 @@ func TestAStrictReadAfterAHiddenPauseWaitsForANewProbe(t *testing.T) {
 		answer()
 
 		arrived := s.now.Add(pause / 2)
-		poll := &protocol.Poll{Sent: s.now.Add(pause), Slots: new(keyspace.SlotSet), Follow: 1, Applied: s.log.checked}
+		poll := &protocol.Poll{Sent: s.now.Add(pause), Slots: new(keyspace.SlotSet), Follow: 1, Applied: s.stream.Log().Checked}
 		s.Receive(s.now, "node", protocol.Message{Poll: poll})
 		if s.Step(s.now); s.horizon >= arrived {
 			t.Errorf("after a pause of %s, a proof from before it answers the read", pause)
 		}
 		poll.Need = wal.Never
 		s.Receive(s.now, "node", protocol.Message{Poll: poll})
-		s.now = s.now.Add(urgentGap)
+		s.now = s.now.Add(prober.UrgentGap)
 		s.Step(s.now)
 		if answer(); s.horizon < arrived {
 			t.Errorf("after a pause of %s, a new proof does not answer the read", pause)

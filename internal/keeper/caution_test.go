@@ -49,7 +49,7 @@ func TestACautiousKeeperNeedsTheLockThatAnotherMayHold(t *testing.T) {
 				held[member] = locks
 			}
 			k.Step(now)
-			spent = spent || k.guard.budget.Rate > 0
+			spent = spent || k.guard.State().Budget.Rate > 0
 		}
 		if spent != c.guard {
 			t.Errorf("%s: it may spend: %t", name, spent)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/guard"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -32,14 +33,14 @@ func TestAFillThatWaitsForASlowProbeIsNotRepeated(t *testing.T) {
 	d := filledButUnconfirmed(t)
 	d.pass(300 * time.Millisecond)
 	d.silent[0] = false
-	if d.pass(100 * time.Millisecond); len(d.lives) != 1 || d.leases.demands["trips:1"].state != served {
-		t.Errorf("%d leases, and the demand's state is %d", len(d.lives), d.leases.demands["trips:1"].state)
+	if d.pass(100 * time.Millisecond); len(d.lives) != 1 || !d.served("trips:1") {
+		t.Errorf("%d leases, and the results are %v", len(d.lives), d.results)
 	}
 }
 
 func TestAFillThatNoProbeConfirmsIsRepeated(t *testing.T) {
 	d := filledButUnconfirmed(t)
-	d.pass(confirmTime + 200*time.Millisecond)
+	d.pass(guard.ConfirmTime + 200*time.Millisecond)
 	d.silent[0] = false
 	if d.pass(time.Second); len(d.lives) < 2 {
 		t.Error("the key was not leased again")
@@ -55,7 +56,7 @@ func filledPastTheFlush(t *testing.T) *distant {
 	d.samples[0].Inserted = 150
 	d.samples[0].Snapshot.Next++
 	d.fillAnew(t, 150)
-	if d.pass(300 * time.Millisecond); d.leases.demands["trips:1"].state == served {
+	if d.pass(300 * time.Millisecond); d.served("trips:1") {
 		t.Fatal("a row was served that a crash may take back")
 	}
 	return d
@@ -72,16 +73,16 @@ func (d *distant) fillAnew(t *testing.T, upper wal.LSN) {
 
 func TestALonePrimarysFillWaitsUntilItsCommitsAreFlushed(t *testing.T) {
 	d := filledPastTheFlush(t)
-	if d.stream.forcedAt < d.now.Add(-300*time.Millisecond) {
+	if d.forcedAt < d.now.Add(-300*time.Millisecond) {
 		t.Error("the primary was not made to flush")
 	}
 	d.samples[0].Held, d.samples[0].Replayed = 150, 150
-	if d.pass(100 * time.Millisecond); d.leases.demands["trips:1"].state != served {
+	if d.pass(100 * time.Millisecond); !d.served("trips:1") {
 		t.Error("the flush did not release the fill")
 	}
 	d.samples[0].Inserted = 200 // by an open transaction
 	d.fillAnew(t, 200)
-	if d.pass(20 * time.Millisecond); d.leases.demands["trips:2"].state != served {
+	if d.pass(20 * time.Millisecond); !d.served("trips:2") {
 		t.Error("a fill waits for log that has no commit")
 	}
 }
@@ -91,7 +92,7 @@ func TestAFillIsNotReleasedByLogThatWasWrittenAfterACrash(t *testing.T) {
 	d := filledPastTheFlush(t)
 	d.samples[0].Started++
 	d.samples[0].Held, d.samples[0].Replayed = 150, 150
-	if d.pass(300 * time.Millisecond); d.leases.demands["trips:1"].state == served {
+	if d.pass(300 * time.Millisecond); d.served("trips:1") {
 		t.Error("a row from before the crash was served")
 	}
 }
@@ -104,18 +105,18 @@ func TestAFillIsNotSecureWhileItsCommitIsHalfReceived(t *testing.T) {
 		d.samples[i].Locked, d.samples[i].Catalog, d.samples[i].SyncStandbys = origin.Locks{true, true}, tripsIn(1), []string{"b"}
 	}
 	d.pass(2 * time.Second)
-	d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:1", Wait: 3 * time.Second}})
-	d.Step(d.now)
-	g := d.leases.grants[d.last.ID]
-	g.member, g.terms.Trusted = 2, false
+	d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:1", Wait: 3 * time.Second, Besides: 2}})
+	if d.Step(d.now); d.filling() != 2 {
+		t.Fatalf("member %d got the lease", d.filling())
+	}
 	d.reach(0, 160)
 	d.samples[0].Inserted, d.samples[1].Held, d.samples[2].Held = 160, 120, 160
 	d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: origin.ReplicaUpper(100, 160)})
-	if d.pass(50 * time.Millisecond); g.demand.state == served {
+	if d.pass(50 * time.Millisecond); d.served("trips:1") {
 		t.Fatal("a row was served that the synchronous replica may lack")
 	}
 	d.samples[1].Held = 160
-	if d.pass(200 * time.Millisecond); g.demand.state != served {
+	if d.pass(200 * time.Millisecond); !d.served("trips:1") {
 		t.Error("the row was not served once the whole record was secure")
 	}
 }
@@ -129,7 +130,7 @@ func TestNodesAreNotToldThatHalfARecordIsCertain(t *testing.T) {
 	for _, step := range []struct{ held, certain wal.LSN }{{120, 100}, {160, 160}} {
 		s.samples[1].Held, s.samples[2].Held = step.held, step.held
 		s.pass(300 * time.Millisecond)
-		if got := s.newReport(s.now, s.nodes.list[0], nil).Certain; got != step.certain {
+		if got := s.report.Certain; got != step.certain {
 			t.Errorf("while the replicas hold %d, %d is called certain", step.held, got)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/guard"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -25,11 +26,12 @@ func (r *rival) Probe(member int, q origin.Question) {
 func TestAKeeperThatNodesCannotReachLeavesTheLimitToOneThatTheyCan(t *testing.T) {
 	for _, held := range []origin.Locks{{true, false}, {true, true}} {
 		r := &rival{script: newScript(config.AcksPrimary, "a")}
-		r.effects, r.config.Nodes = r, 3
+		r.config.Nodes = 3
+		r.Keeper = New(r.now, r.config, 1, r)
 		r.pass(5 * time.Second)
 		r.held = held // as when the other keepers restart
 		r.pass(100 * time.Millisecond)
-		r.pass(slowestOffer + 5*time.Second)
+		r.pass(guard.SlowestOffer + 5*time.Second)
 		if r.held != (origin.Locks{}) {
 			t.Errorf("having come by the locks %v, it still holds %v", held, r.held)
 		}

@@ -1,18 +1,15 @@
 // Package keeper does all the talking to one shard's PostgreSQL servers (its members) for all cache
-// nodes. Two nodes run a keeper for each shard. It has three jobs:
+// nodes. Two nodes run a keeper for each shard. Its parts are packages, each of which uses only those before it:
 //
-//   - Probe. It keeps asking each member how much log it has (probes.go). Package proof turns the answers
-//     into proofs: "every write acknowledged before this time lies at or below this LSN". The keeper also
-//     names the primary in the shard's record (record.go), and its probes admit that one to take writes.
-//   - Feed. It reads logical replication (stream.go) into a short log (log.go), holds each commit back
-//     until a probe has confirmed its source (validate.go), and then sends it to the nodes (feed.go).
-//   - Fill. A node that misses sends a want. All wants for one key make one demand (demand.go). The demand
-//     waits for a permit, which is one read of the shard's origin limit (allowance.go), and then gets a
-//     lease, which is one query on one member (lease.go). Only a keeper that holds an advisory lock may
-//     give out permits, and it is then called a guard (guard.go).
+//   - proof turns the members' answers into proofs: "every write acknowledged before this time lies at or below this LSN".
+//   - prober keeps asking each member how much log it has. It also names the primary in the shard's record,
+//     and its probes admit that one to take writes.
+//   - stream reads logical replication into a short log, and holds each commit back until a probe has confirmed its source.
+//   - feed answers the nodes' polls, and sends them that log.
+//   - guard grants the fills of their misses, within the shard's origin limit.
 //
 // A Keeper is a state machine without I/O, and is not safe for concurrent use. Its owner passes
-// it events, each with a clock reading taken after the event, then calls Step, which acts
+// it events (events.go), each with a clock reading taken after the event, then calls Step, which acts
 // through Effects. Any number of keepers may run for a shard at once: each is right on its own,
 // and at most one spends each share of the limit.
 package keeper
@@ -21,96 +18,50 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/feed"
+	"github.com/freshet/freshet/internal/keeper/guard"
+	"github.com/freshet/freshet/internal/keeper/prober"
 	"github.com/freshet/freshet/internal/keeper/proof"
+	"github.com/freshet/freshet/internal/keeper/stream"
 	"github.com/freshet/freshet/internal/model/clock"
-	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/model/placement"
-	"github.com/freshet/freshet/internal/model/wal"
-	"github.com/freshet/freshet/internal/protocol"
 )
 
 // Effects is how a keeper acts. No method may block or call the keeper.
 type Effects interface {
-	Send(to placement.NodeID, message protocol.Message)
-	// Probe must lead to exactly one Probed or ProbeFailed.
-	Probe(member int, question origin.Question)
-	// Redial makes a new connection to a member, and leads to Redialed with the same sent.
-	Redial(member int, sent clock.Instant)
-	// OpenStream leads to StreamStarted, StreamProgress and StreamEnded.
-	OpenStream(id StreamID, member int)
-	CloseStream(id StreamID)
-	// Confirm sets the position that the stream may acknowledge to its member. Zero is none.
-	Confirm(id StreamID, lsn wal.LSN)
-	// ForceRecord makes the primary log a record of the running transactions.
-	ForceRecord(primary int)
-	// Fill reads a leased key, and leads to Filled.
-	Fill(lease origin.Lease)
-	Scouting
-	Recording
+	prober.Effects
+	stream.Effects
+	feed.Effects
+	guard.Effects
 }
 
-// Config is what a keeper is told. All but Shard and the list of members may change.
-type Config struct {
-	Shard keyspace.Shard
-	Spec  config.Shard
-	// Rank is this keeper's place among the shard's keepers, from zero.
-	Rank int
-	// Nodes is the number of cache nodes.
-	Nodes int
-	// Trial says that the keeper only probes, to find out whether it could stand in for the others.
-	Trial bool
-	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.
-	Superseded bool
-	// Record is the shard's, from the same view of etcd as Spec.
-	Record protocol.Record
-	// FormerLists has the servers in service under each earlier Spec that some node may still be using.
-	FormerLists [][]string
-	// Memory, if set, is shared with the node's other keepers. Only the first Config's counts.
-	Memory *Memory
-	// Adrift says that this node may have been removed from the cluster, so that the members could have
-	// changed without its knowing. It then spends only with the lock of every member. Contested says that
-	// some other node may be in that state, and this one then needs the lock of every member that answers.
-	Adrift, Contested bool
-}
+// These let a keeper's owner do without the packages of its parts.
+type (
+	// Recording is the part of Effects that reaches the shard's record.
+	Recording = prober.Recording
+	// StreamID tells a keeper's streams apart.
+	StreamID = stream.ID
+	// ScoutID tells its scouts apart.
+	ScoutID = stream.ScoutID
+	// Memory is shared by the logs of one node's keepers.
+	Memory = stream.Memory
+)
 
-// Keeper is one keeper of one shard.
+// Keeper is one keeper of one shard. It passes each event to the parts that it concerns, and steps them in order.
 type Keeper struct {
-	config  Config
-	effects Effects
-	started clock.Instant
+	config Config
+	ledger *proof.Ledger
 
-	ledger    *proof.Ledger
-	probes    probes
-	recording recording
-	facts     protocol.Facts
-	// factsThrough is the last position at which facts were seen to hold.
-	factsThrough wal.LSN
+	prober *prober.Prober
+	stream *stream.Reader
+	nodes  *feed.Nodes
+	feed   *feed.Feed
+	guard  *guard.Guard
+	needs  needs
 
-	stream    stream
-	log       log
-	trust     trust
-	retention retention
-	unawaited unawaited
-	// proven is the newest proof that the log has reached.
-	proven proof.Proof
-	scout  scout
-	gaps   gaps
-	// charged is how much of memory the two logs held when it was last told.
-	memory  *Memory
-	charged int
-
-	nodes  nodes
-	guard  guard
-	leases leases
-	locked lockedTables
-	fits   fits
-	// fillProblem is why the last fill failed, if it did.
-	fillProblem string
-
-	// wake is when Step wants to run next.
-	wake      clock.Instant
+	stalls stalls
+	// alarm is when Step wants to run next.
+	alarm     clock.Alarm
 	nextSweep clock.Instant
 }
 
@@ -119,86 +70,54 @@ const sweepInterval = 100 * time.Millisecond
 
 // New returns a keeper that knows nothing yet. The seed keeps its lease ids apart from other keepers'.
 func New(now clock.Instant, config Config, seed uint64, effects Effects) *Keeper {
-	members := len(config.Spec.Members)
-	memory := cmp.Or(config.Memory, new(Memory))
-	memory.keepers.Add(1)
-	ledger := proof.NewLedger(config.Spec)
-	ledger.Recall(now, config.Record)
-	return &Keeper{
-		config: config, effects: effects, started: now, memory: memory,
-		ledger: ledger,
-		probes: probes{members: make([]probe, members)},
-		nodes:  nodes{byID: map[placement.NodeID]*node{}},
-		guard:  newGuard(now, members, config.Rank),
-		leases: newLeases(seed),
-	}
+	k := &Keeper{config: config, ledger: proof.NewLedger(config.Spec), nodes: feed.NewNodes(config.Shard, effects)}
+	k.prober = prober.New(now, config.forProber(), effects, &k.alarm, k.ledger)
+	k.stream = stream.New(now, config.forStream(), effects, &k.alarm, k.ledger, k.prober, k.nodes, cmp.Or(config.Memory, new(Memory)))
+	k.feed = feed.New(&k.alarm, k.ledger, k.prober, k.stream, k.nodes)
+	k.guard = guard.New(now, config.forGuard(), seed, effects, &k.alarm, k.ledger, k.prober, k.stream, k.nodes)
+	k.needs = needs{spec: &k.config.Spec, ledger: k.ledger, stream: k.stream, nodes: k.nodes, guard: k.guard}
+	return k
 }
 
 // Reconfigure changes the limit, the declaration, the marks, the rank or the node count.
 func (k *Keeper) Reconfigure(now clock.Instant, config Config) {
-	if config.Spec.Acks != k.config.Spec.Acks || len(k.config.FormerLists) > 0 {
-		k.guard.settingsAt = now
-	}
 	k.config = config
-	k.ledger.Reconfigure(now, config.Spec)
-	if k.ledger.Recall(now, config.Record) {
-		k.recording.retryAt = 0
-		k.probes.urgeRound(now)
-	}
-}
-
-// Receive takes a message from a node.
-func (k *Keeper) Receive(now clock.Instant, from placement.NodeID, message protocol.Message) {
-	switch {
-	case message.Poll != nil:
-		k.polled(now, k.hear(now, from, message.Registration, message.Poll.Sent), message.Poll)
-	case message.Want != nil:
-		k.fits.wantedAt = now
-		k.wanted(now, k.hear(now, from, message.Registration, message.Want.Sent), message.Want)
-	case message.Notice != nil:
-		k.probes.urgeRound(now)
-	}
-}
-
-// hear notes a node's message. The first of a registration starts a round of probes, since no earlier proof can be dated on
-// that node's clock. Until the next round, its reads would wait and its fills would be repeated in vain.
-func (k *Keeper) hear(now clock.Instant, from placement.NodeID, registration protocol.Registration, sent clock.Instant) *node {
-	n := k.nodes.hear(now, from, registration, sent)
-	if n.firstSent == sent {
-		k.probes.urgeRound(now)
-	}
-	return n
+	k.prober.Reconfigure(now, config.forProber())
+	k.stream.Reconfigure(config.forStream())
+	k.guard.Reconfigure(now, config.forGuard())
 }
 
 // Step acts on the events so far, and returns when it should next be called if none come.
 func (k *Keeper) Step(now clock.Instant) clock.Instant {
-	k.fits.judge(now)
+	k.stalls.judge(now)
 	if now >= k.nextSweep {
 		k.nextSweep = now.Next(sweepInterval)
-		k.trimLog(now)
-		k.nodes.forgetSilent(now)
-		k.sweepLeases(now)
-		k.yieldIfIsolated(now)
-		k.offerShare(now)
-		k.steerStream(now)
-		k.releaseLog(now)
+		k.nodes.ForgetSilent(now)
+		k.guard.Sweep(now)
+		k.stream.Sweep(now)
 	}
-	k.wake = k.nextSweep
-	k.validate(now)
-	k.confirmStream(now)
-	k.stepScout(now)
-	k.stepGuard(now)
-	k.stepLeases(now)
-	k.report(now)
-	k.sendProbes(now)
-	k.stepRecord(now)
-	k.redial(now)
-	return k.fits.expect(now, k.wake)
+	k.alarm.At = k.nextSweep
+	k.stream.Step(now)
+	k.guard.Step(now)
+	k.feed.Step(now, k.describe)
+	k.prober.Step(now, &k.needs)
+	return k.stalls.expect(now, k.alarm.At)
 }
 
-func (k *Keeper) wakeAt(at clock.Instant) { k.wake = min(k.wake, at) }
+// Catalog returns what the stream should decode under. It is nil until a member has answered.
+func (k *Keeper) Catalog() *origin.Catalog { return k.stream.Catalog() }
 
-func (k *Keeper) send(to *node, message protocol.Message) {
-	message.Shard, message.Registration = k.config.Shard, to.registration
-	k.effects.Send(to.id, message)
+// StreamPause says that the stream may be left unread until the clock's next multiple of it, so that
+// its commits come in batches.
+func (k *Keeper) StreamPause() time.Duration {
+	switch {
+	case k.nodes.Waiting() || k.guard.AwaitsReplay() && k.stream.FromPrimary():
+		return 0
+	case k.nodes.Following():
+		return feed.Tick
+	}
+	return prober.Interval
 }
+
+// Close gives the keeper's memory back. It must not be used afterwards.
+func (k *Keeper) Close() { k.stream.Close() }

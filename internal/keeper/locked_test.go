@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/guard"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -33,15 +34,15 @@ func TestAFillThatFailsForBeingLateDoesNotShowThatALockHasGone(t *testing.T) {
 		for id := range 20 {
 			d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: fmt.Sprint("trips:", id), Wait: time.Second}})
 		}
-		d.pass(2 * shortestLockPause)
+		d.pass(2 * guard.ShortestLockPause)
 		try := d.last
 		if c.late {
 			d.pass(try.Lifetime)
 		}
-		before := d.leases.granted
+		before := d.guard.Granted()
 		d.Filled(d.now, try.ID, origin.Fill{Outcome: c.outcome, Upper: 100})
-		d.pass(shortestLockPause)
-		if granted := d.leases.granted - before; (granted > 1) != c.gone {
+		d.pass(guard.ShortestLockPause)
+		if granted := d.guard.Granted() - before; (granted > 1) != c.gone {
 			t.Errorf("%s, and %d more fills are granted", name, granted)
 		}
 	}
@@ -64,10 +65,10 @@ func TestAMissThatTwoReplicasHaveFailedGoesToThePrimary(t *testing.T) {
 				t.Fatalf("after %d failures there are %d leases, the last %+v", attempt, len(d.lives), d.last)
 			}
 			d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Failed, Obstacle: obstacle})
-			d.pass(4 * shortestLockPause)
+			d.pass(4 * guard.ShortestLockPause)
 		}
-		if !d.last.Primary || !d.asksForShown(d.now, 0) {
-			t.Errorf("the third lease is %+v, and the primary's locks are looked at: %t", d.last, d.asksForShown(d.now, 0))
+		if !d.last.Primary || !d.guard.AsksForShown(d.now, 0) {
+			t.Errorf("the third lease is %+v, and the primary's locks are looked at: %t", d.last, d.guard.AsksForShown(d.now, 0))
 		}
 	}
 }

@@ -2,10 +2,12 @@ package keeper
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/stream"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -36,7 +38,7 @@ func (s *script) write(rows int, row []byte) {
 
 func heldBy(keepers []*script) (bytes int) {
 	for _, s := range keepers {
-		for _, r := range s.log.records {
+		for _, r := range s.stream.Log().Records {
 			for _, change := range r.Changes {
 				bytes += 64 + len(change.Key) + len(change.Row)
 			}
@@ -52,13 +54,13 @@ func TestTheLogsOfANodeShedRowsBeforeTheyForgetKeys(t *testing.T) {
 			s.write(4, row)
 		}
 	}
-	if held := heldBy(keepers); held > logBytes+1<<20 || held < logBytes/2 {
+	if held := heldBy(keepers); held > stream.LogBytes+1<<20 || held < stream.LogBytes/2 {
 		t.Errorf("the logs hold %d MB", held>>20)
 	}
 	for _, s := range keepers {
-		oldest, newest := s.log.records[0].Changes[0], s.log.records[len(s.log.records)-1].Changes[0]
-		if s.log.base != 100 || oldest.Op != origin.Invalidate || newest.Op != origin.Put {
-			t.Errorf("a log starts at %s with op %d, and ends with op %d", s.log.base, oldest.Op, newest.Op)
+		oldest, newest := s.stream.Log().Records[0].Changes[0], s.stream.Log().Records[len(s.stream.Log().Records)-1].Changes[0]
+		if s.stream.Log().Base != 100 || oldest.Op != origin.Invalidate || newest.Op != origin.Put {
+			t.Errorf("a log starts at %s with op %d, and ends with op %d", s.stream.Log().Base, oldest.Op, newest.Op)
 		}
 	}
 }
@@ -70,13 +72,13 @@ func TestAFloodOfKeysLeavesRoomForRowsAndForOtherShards(t *testing.T) {
 		flooded.write(2000, row)
 		quiet.write(1, row)
 	}
-	if held := heldBy(keepers); held > logBytes+1<<20 {
+	if held := heldBy(keepers); held > stream.LogBytes+1<<20 {
 		t.Errorf("the logs hold %d MB", held>>20)
 	}
-	if last := flooded.log.records[len(flooded.log.records)-10]; last.Changes[0].Op != origin.Put {
+	if last := flooded.stream.Log().Records[len(flooded.stream.Log().Records)-10]; last.Changes[0].Op != origin.Put {
 		t.Error("the flooded shard's rows are shed before nodes can take them")
 	}
-	if quiet.log.base != 100 || quiet.log.records[0].Changes[0].Op != origin.Put {
+	if quiet.stream.Log().Base != 100 || quiet.stream.Log().Records[0].Changes[0].Op != origin.Put {
 		t.Error("the quiet shard has paid for the flood")
 	}
 }
@@ -86,11 +88,11 @@ func TestCommitsThatNoProbeValidatesEndTheStreamAtTheLimit(t *testing.T) {
 	s := keepers[0]
 	s.silent[s.source] = true
 	for range 12 {
-		if s.write(100_000, nil); heldBy(keepers) > mostLogBytes {
+		if s.write(100_000, nil); heldBy(keepers) > stream.MostLogBytes {
 			t.Fatalf("the log holds %d MB", heldBy(keepers)>>20)
 		}
 	}
-	if s.stream.err == nil {
+	if !strings.Contains(s.stream.Problem(s.now), "too many commits") {
 		t.Error("the stream goes on")
 	}
 }

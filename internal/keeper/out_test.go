@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/prober"
 )
 
 func (s *script) markOut(member int, out bool) {
@@ -16,7 +17,7 @@ func (s *script) markOut(member int, out bool) {
 	s.Reconfigure(s.now, cfg)
 }
 
-func (s *script) proving() bool { return s.now.Sub(s.ledger.Newest().At) <= 2*probeInterval }
+func (s *script) proving() bool { return s.now.Sub(s.ledger.Newest().At) <= 2*prober.Interval }
 
 func TestAMarkedMemberThatIsPromotedIsNeverAdmitted(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)

@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +17,7 @@ func newStraddle() *script {
 	for i := range s.samples {
 		s.samples[i].Catalog, s.samples[i].After, s.samples[i].Straddled = catalog, 100, []string{"trips"}
 	}
-	for s.source < 0 || s.trust.straddled != wal.Never || !s.ledger.Verified(1) {
+	for s.source < 0 || s.stream.WritersEnded() != wal.Never || !s.ledger.Verified(1) {
 		s.now = s.now.Add(200 * time.Millisecond)
 		s.Step(s.now)
 		for i, sample := range s.samples {
@@ -32,42 +31,20 @@ func TestAReplicaInMidCommitDoesNotSayWhereWritersEnded(t *testing.T) {
 	s := newStraddle()
 	replica := s.samples[1]
 	replica.Straddled, replica.After = nil, 101
-	if s.Probed(s.now, 1, replica); s.trust.straddled != wal.Never {
-		t.Errorf("writers ended at %v, which is inside a record", s.trust.straddled)
+	if s.Probed(s.now, 1, replica); s.stream.WritersEnded() != wal.Never {
+		t.Errorf("writers ended at %v, which is inside a record", s.stream.WritersEnded())
 	}
 	replica.After = 100
-	if s.Probed(s.now, 1, replica); s.trust.straddled != 100 {
-		t.Errorf("writers ended at %v, want 100", s.trust.straddled)
+	if s.Probed(s.now, 1, replica); s.stream.WritersEnded() != 100 {
+		t.Errorf("writers ended at %v, want 100", s.stream.WritersEnded())
 	}
 }
 
 func TestASlotFromBeforeTheCatalogHasNotWaitedForItsWriters(t *testing.T) {
 	for start, want := range map[wal.LSN]wal.LSN{90: wal.Never, 100: 100} {
 		s := newStraddle()
-		if s.StreamStarted(s.now, s.streamID, origin.StreamStart{After: start}); s.trust.straddled != want {
-			t.Errorf("after a start at %v, writers ended at %v", start, s.trust.straddled)
-		}
-	}
-}
-
-func TestWritesToAPartitionThatCameFromAnotherCachedTableAreDoubted(t *testing.T) {
-	catalog := func(fingerprint origin.Fingerprint, trips, archive []origin.Relation) *origin.Catalog {
-		c := &origin.Catalog{Fingerprint: fingerprint, Tables: []origin.Table{{Relations: trips}, {Relations: archive}}}
-		c.Tables[0].Name, c.Tables[1].Name = "trips", "archive"
-		return c
-	}
-	moved, fresh := []origin.Relation{{OID: 1}}, []origin.Relation{{OID: 2}}
-	for _, step := range []struct {
-		gained  []origin.Relation
-		doubted bool
-	}{{moved, true}, {fresh, false}} {
-		var trust trust
-		trust.adopt(&origin.Sample{Catalog: catalog(1, moved, nil)}, 100)
-		trust.started(trust.catalog, 100)
-		trust.adopt(&origin.Sample{Catalog: catalog(2, nil, step.gained)}, 200)
-		doubted := slices.ContainsFunc(trust.amend(nil, 100, 200), func(c origin.Commit) bool { return c.Tables[0].Table == "archive" })
-		if doubted != step.doubted {
-			t.Errorf("with partition %v: doubted is %t", step.gained, doubted)
+		if s.StreamStarted(s.now, s.streamID, origin.StreamStart{After: start}); s.stream.WritersEnded() != want {
+			t.Errorf("after a start at %v, writers ended at %v", start, s.stream.WritersEnded())
 		}
 	}
 }

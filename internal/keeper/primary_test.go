@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/prober"
 )
 
 // streamingThePrimary returns a quorum shard whose streamed replica has been promoted.
@@ -17,7 +18,7 @@ func streamingThePrimary(t *testing.T) *script {
 	for i := range s.samples {
 		s.samples[i].History, s.samples[i].Primary = s.samples[promoted].History, i == promoted
 	}
-	if s.pass(time.Second); s.source != promoted || s.now.Sub(s.horizon) > 2*probeInterval {
+	if s.pass(time.Second); s.source != promoted || s.now.Sub(s.horizon) > 2*prober.Interval {
 		t.Fatalf("streaming member %d, with a horizon %s old", s.source, s.now.Sub(s.horizon))
 	}
 	return s
@@ -45,7 +46,7 @@ func TestAStreamCannotBecomeASynchronousReplica(t *testing.T) {
 			s := streamingThePrimary(t)
 			primary := s.source
 			s.samples[primary].SyncStandbys = []string{"a", name}
-			s.pass(2 * probeInterval)
+			s.pass(2 * prober.Interval)
 			for i := range s.samples {
 				s.samples[i].Held, s.samples[i].Replayed = 200, 200
 			}

@@ -10,12 +10,12 @@ import (
 // The other stream has ended with the old primary, so closing this one would cost the shard its entries.
 func TestAStreamOutlivesThePromotionOfItsSource(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
-	source, id, checked := s.source, s.streamID, s.log.checked
+	source, id, checked := s.source, s.streamID, s.stream.Log().Checked
 	s.silent[a], s.etcdDown = true, true
 	s.promote(source)
 	s.commit(source, checked+50)
-	if s.pass(time.Second); s.log.checked > checked {
-		t.Errorf("it has validated up to %v of a history that is not the shard's", s.log.checked)
+	if s.pass(time.Second); s.stream.Log().Checked > checked {
+		t.Errorf("it has validated up to %v of a history that is not the shard's", s.stream.Log().Checked)
 	}
 	s.etcdDown = false
 	if s.passProving(t, true); s.streamID != id {

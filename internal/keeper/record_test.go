@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/guard"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -169,6 +170,7 @@ func TestNoMemberIsAdmittedBeforeTheRecordNamesIt(t *testing.T) {
 func TestAMemberIsNamedOnlyOnceEveryNodeListsIt(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
 	s.config.FormerLists = [][]string{{s.server(a), s.server(b)}}
+	s.Reconfigure(s.now, s.config)
 	s.promote(c)
 	if s.passProving(t, true); s.ledger.History().Timeline != 1 {
 		t.Error("a promotion that takes no writes has become the shard's history")
@@ -181,6 +183,7 @@ func TestAMemberIsNamedOnlyOnceEveryNodeListsIt(t *testing.T) {
 		t.Error("a prepared transaction makes it the shard's history")
 	}
 	s.config.FormerLists = nil
+	s.Reconfigure(s.now, s.config)
 	s.pass(time.Second)
 	s.wantAdmitted(t, c)
 }
@@ -364,7 +367,7 @@ func TestAKeeperWithAnOldConnectionDoesNotNameTheServerThatALoneAddressHasLeft(t
 
 func TestTheNamedPrimarysLockIsEnoughOnlyAfterAHandover(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
-	spends := func() bool { return s.guard.budget.Rate > 0 }
+	spends := func() bool { return s.guard.State().Budget.Rate > 0 }
 	for i := range s.samples {
 		s.samples[i].Locked = origin.Locks{true, true}
 	}
@@ -376,7 +379,7 @@ func TestTheNamedPrimarysLockIsEnoughOnlyAfterAHandover(t *testing.T) {
 		}
 	}
 	s.etcdDown = true
-	if s.pass(lockTerm + 10*time.Millisecond); spends() {
+	if s.pass(guard.LockTerm + 10*time.Millisecond); spends() {
 		t.Fatal("it spends on a record that may have changed")
 	}
 
@@ -386,7 +389,7 @@ func TestTheNamedPrimarysLockIsEnoughOnlyAfterAHandover(t *testing.T) {
 	for s.config.Record.Server != s.server(b) {
 		s.pass(10 * time.Millisecond)
 	}
-	if s.pass(handover - 20*time.Millisecond); spends() {
+	if s.pass(guard.Handover - 20*time.Millisecond); spends() {
 		t.Fatal("it spends while another keeper may rely on the former primary's lock")
 	}
 	if s.pass(time.Second); !spends() {

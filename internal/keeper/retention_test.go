@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/stream"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -19,12 +20,12 @@ func TestAMutedStreamConfirmsOnlyWhatNoCommitCanWaitFor(t *testing.T) {
 		lasts          time.Duration
 		want           wal.LSN
 	}{
-		{lsn: 200, oldest: 5, unused: 7, lasts: 3 * releaseInterval, want: 0},
-		{lsn: 300, oldest: 6, unused: 9, lasts: 3 * releaseInterval, want: 0},
-		{lsn: 400, oldest: 7, unused: 9, lasts: 3 * releaseInterval, want: 200},
+		{lsn: 200, oldest: 5, unused: 7, lasts: 3 * stream.ReleaseInterval, want: 0},
+		{lsn: 300, oldest: 6, unused: 9, lasts: 3 * stream.ReleaseInterval, want: 0},
+		{lsn: 400, oldest: 7, unused: 9, lasts: 3 * stream.ReleaseInterval, want: 200},
 		{lsn: 400, oldest: 0, unused: 9, lasts: time.Second, want: 400},
 		{lsn: 500, oldest: 0, unused: 9, lasts: time.Second, want: 400},
-		{lsn: 500, oldest: 0, unused: 9, lasts: releaseInterval, want: 500},
+		{lsn: 500, oldest: 0, unused: 9, lasts: stream.ReleaseInterval, want: 500},
 	} {
 		primary.Held, primary.Replayed, replica.Held = step.lsn, step.lsn, step.lsn
 		primary.OldestWriter, primary.UnusedXID = step.oldest, step.unused

@@ -45,11 +45,17 @@ type script struct {
 	horizon clock.Instant
 	// restart is what came with the first feed.
 	restart origin.Restart
+	// report is the last that the node has had, and results has the last of each key.
+	report  *protocol.Report
+	results map[string]*protocol.Result
+	// forcedAt is when the primary was last made to log a record.
+	forcedAt clock.Instant
 }
 
 // newScript starts with the first member as primary, and all of them at position 100.
 func newScript(acks config.Acks, names ...string) *script {
 	s := &script{now: clock.Instant(time.Hour), source: -1, dials: map[int]clock.Instant{}, questions: map[int]origin.Question{}, silent: make([]bool, len(names)), probed: make([]bool, len(names))}
+	s.results = map[string]*protocol.Result{}
 	spec := config.Shard{Acks: acks, OriginLimit: 100}
 	for i, name := range names {
 		spec.Members = append(spec.Members, config.Member{Name: name, URL: "postgres://" + name + "/app"})
@@ -77,13 +83,17 @@ func (s *script) Confirm(_ StreamID, lsn wal.LSN)       { s.confirmed = lsn }
 func (s *script) Redial(member int, sent clock.Instant) { s.dials[member] = sent }
 func (s *script) ReadRecord(sent clock.Instant)         { s.readSent = sent }
 func (s *script) WriteRecord(next protocol.Record)      { s.written = &next }
-func (s *script) ForceRecord(int)                       {}
+func (s *script) ForceRecord(int)                       { s.forcedAt = s.now }
 
 // A scout never starts.
 func (s *script) OpenScout(ScoutID, int, origin.ScoutRequest) {}
 func (s *script) CloseScout()                                 {}
 
 func (s *script) Send(_ placement.NodeID, message protocol.Message) {
+	if result := message.Result; result != nil {
+		s.results[result.Entry.Key] = result
+	}
+	s.report = cmp.Or(message.Report, s.report)
 	if report := message.Report; report != nil && report.Feed != nil {
 		if s.horizon == 0 {
 			s.restart = report.Restart
@@ -91,6 +101,9 @@ func (s *script) Send(_ placement.NodeID, message protocol.Message) {
 		s.horizon = max(s.horizon, report.Feed.Horizon)
 	}
 }
+
+// served reports whether the node has been sent a fill of a key.
+func (s *script) served(key string) bool { return s.results[key] != nil }
 
 // pass lets time go by. The stream keeps up with its source, and brings no rows.
 func (s *script) pass(d time.Duration) {
@@ -112,7 +125,7 @@ func (s *script) pass(d time.Duration) {
 		} else if s.source >= 0 {
 			s.StreamProgress(s.now, s.streamID, nil, s.samples[s.source].Replayed)
 		}
-		poll := &protocol.Poll{Sent: s.now, Slots: new(keyspace.SlotSet), Follow: 1, Applied: s.log.checked}
+		poll := &protocol.Poll{Sent: s.now, Slots: new(keyspace.SlotSet), Follow: 1, Applied: s.stream.Log().Checked}
 		s.Receive(s.now, "node", protocol.Message{Poll: poll})
 		s.Step(s.now)
 	}

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/guard"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
 func TestALonePrimaryIsNotReadBehindARemovedReplicaThatAnotherKeeperStillReads(t *testing.T) {
-	for name, inUse := range map[string]time.Duration{"just after the removal": 0, "while a node has not heard of it": 3 * replicaLinger} {
+	for name, inUse := range map[string]time.Duration{"just after the removal": 0, "while a node has not heard of it": 3 * guard.ReplicaLinger} {
 		t.Run(name, func(t *testing.T) {
 			d := &distant{script: newScript(config.AcksPrimary, "a")}
 			cfg, primary := d.config, &d.samples[0]
@@ -21,16 +22,19 @@ func TestALonePrimaryIsNotReadBehindARemovedReplicaThatAnotherKeeperStillReads(t
 			cfg.FormerLists = nil
 			d.Reconfigure(d.now, cfg)
 
-			if d.want("trips:0"); len(d.lives) != 1 || d.leases.grants[d.last.ID].ownHorizonAt >= d.now {
-				t.Fatal("there is no fill, or it counts as fresher than the last probe")
+			if d.want("trips:0"); len(d.lives) != 1 {
+				t.Fatal("there is no fill")
 			}
+			granted := d.now
 			d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: 100})
-			d.pass(200 * time.Millisecond)
+			if d.pass(200 * time.Millisecond); d.results["trips:0"].OwnHorizon >= granted {
+				t.Fatal("the fill counts as fresher than the last probe")
+			}
 
 			// The commit from 100 to 200 stalls, and holds up the stream.
 			primary.OldestWriter, primary.UnusedXID, primary.Held = 7, 8, 200
 			primary.Shown = map[string]wal.LSN{"trips": 100}
-			for _, wait := range []time.Duration{2500 * time.Millisecond, replicaLinger} {
+			for _, wait := range []time.Duration{2500 * time.Millisecond, guard.ReplicaLinger} {
 				d.pass(wait)
 				if d.want("trips:1"); len(d.lives) > 1 {
 					t.Fatal("the primary was asked for a row that it may show from before the commit")

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -25,13 +26,13 @@ func (s *script) reach(member int, lsn wal.LSN) {
 func TestAKeeperThatStartsHasThePrimaryFlushWhatItShows(t *testing.T) {
 	s := newScript(config.AcksPrimary, "a")
 	s.showAltered(0, 1, 150)
-	if s.pass(100 * time.Millisecond); s.facts.Catalog != nil || s.source >= 0 || s.stream.forcedAt == 0 {
-		t.Fatalf("the facts are %+v, the source is %d, and a record was forced at %d", s.facts, s.source, s.stream.forcedAt)
+	if s.pass(100 * time.Millisecond); s.stream.Facts().Catalog != nil || s.source >= 0 || s.forcedAt == 0 {
+		t.Fatalf("the facts are %+v, the source is %d, and a record was forced at %d", s.stream.Facts(), s.source, s.forcedAt)
 	}
 	s.reach(0, 160)
 	s.samples[0].After = 200 // the transaction goes on
-	if s.pass(300 * time.Millisecond); s.facts.Since != 150 || s.horizon == 0 {
-		t.Errorf("after the flush the facts are %+v, and the horizon is %d", s.facts, s.horizon)
+	if s.pass(300 * time.Millisecond); s.stream.Facts().Since != 150 || s.horizon == 0 {
+		t.Errorf("after the flush the facts are %+v, and the horizon is %d", s.stream.Facts(), s.horizon)
 	}
 }
 
@@ -39,14 +40,14 @@ func TestFactsThatACrashTookBackAreNotWaitedFor(t *testing.T) {
 	s := newScript(config.AcksPrimary, "a")
 	s.pass(time.Second)
 	s.showAltered(0, 1, 900)
-	if s.pass(time.Second); s.facts.Catalog.Fingerprint != 0 {
+	if s.pass(time.Second); s.stream.Facts().Catalog.Fingerprint != 0 {
 		t.Fatal("facts were adopted that a crash may take back")
 	}
 	s.samples[0].Started++
 	s.showAltered(0, 1, 120) // the same DDL again, with the same transaction id
 	s.reach(0, 120)
-	if s.pass(time.Second); s.facts.Catalog.Fingerprint != 1 || s.facts.Since != 120 {
-		t.Errorf("the facts are %+v", s.facts)
+	if s.pass(time.Second); s.stream.Facts().Catalog.Fingerprint != 1 || s.stream.Facts().Since != 120 {
+		t.Errorf("the facts are %+v", s.stream.Facts())
 	}
 }
 
@@ -56,20 +57,19 @@ func TestUnderAQuorumFactsWaitUntilTheyAreSecure(t *testing.T) {
 		for i := range s.samples {
 			s.samples[i].SyncStandbys = []string{"b"}
 		}
-		s.pass(time.Second)
+		s.streamFrom(t, member)
 		s.reach(0, 150)
 		s.pass(200 * time.Millisecond)
-		s.stream.member, s.source, s.stream.run = member, member, s.samples[member].Started
 		s.showAltered(0, 1, 150)
 		s.showAltered(member, 1, 150) // the replica has had it only since its positions were read
 		s.Probed(s.now, member, s.samples[member])
 		s.reach(member, 150)
-		if s.Probed(s.now, member, s.samples[member]); s.facts.Catalog.Fingerprint != 0 {
+		if s.Probed(s.now, member, s.samples[member]); s.stream.Facts().Catalog.Fingerprint != 0 {
 			t.Errorf("facts were adopted from %s that a failover may take back", name)
 		}
 		s.showAltered(1, 1, 150)
 		s.reach(1, 150)
-		if s.pass(300 * time.Millisecond); s.facts.Catalog.Fingerprint != 1 {
+		if s.pass(300 * time.Millisecond); s.stream.Facts().Catalog.Fingerprint != 1 {
 			t.Errorf("secure facts were not adopted from %s", name)
 		}
 	}
@@ -88,10 +88,17 @@ func (s *script) migrate(d time.Duration) {
 	}
 }
 
-// streamFromPrimary makes the first member the source of an open stream.
-func (s *script) streamFromPrimary() {
-	s.pass(time.Second)
-	s.stream.member, s.source, s.stream.run = 0, 0, s.samples[0].Started
+// streamFrom has the other members refuse streams, until one is the source of an open stream.
+func (s *script) streamFrom(t *testing.T, member int) {
+	t.Helper()
+	for end := s.now.Add(time.Minute); s.source != member && s.now < end; s.pass(10 * time.Millisecond) {
+		if s.source >= 0 {
+			s.StreamEnded(s.now, s.streamID, errors.New("refused"))
+		}
+	}
+	if s.pass(time.Second); s.source != member {
+		t.Fatalf("member %d is streamed", s.source)
+	}
 }
 
 func (s *script) lapse() error {
@@ -112,7 +119,7 @@ func TestProofsGoOnThroughALongMigration(t *testing.T) {
 
 func TestProofsGoOnThroughALongMigrationWhenNoReplicaStreams(t *testing.T) {
 	s := newScript(config.AcksPrimary, "a", "b")
-	s.streamFromPrimary()
+	s.streamFrom(t, 0)
 	s.migrate(3 * time.Second)
 	knownbug.Expect(t, "TU1", s.lapse())
 }
@@ -130,8 +137,8 @@ func TestATablePublishedDuringALongMigrationDoesNotStayInDoubt(t *testing.T) {
 		}
 		s.pass(10 * time.Millisecond)
 	}
-	if s.stream.member != 1 || len(s.trust.tables) != 1 || s.trust.straddled >= s.log.checked {
-		t.Errorf("member %d is streamed, up to %d, and the doubts are %+v", s.stream.member, s.log.checked, s.trust.tables)
+	if s.stream.Member() != 1 || len(s.Catalog().Tables) != 1 || s.stream.WritersEnded() >= s.stream.Log().Checked {
+		t.Errorf("member %d is streamed, up to %d, and the writers ended at %d", s.stream.Member(), s.stream.Log().Checked, s.stream.WritersEnded())
 	}
 }
 
@@ -152,14 +159,14 @@ func TestProofsGoOnThroughALongMigrationOfALargeCatalog(t *testing.T) {
 // The primary has flushed a change at 120 that it does not show yet, and a later one that it does.
 func TestAReplicaThatIsBehindTheFactsRulesOutNoHiddenChange(t *testing.T) {
 	s := newScript(config.AcksPrimary, "a", "b")
-	s.streamFromPrimary()
+	s.streamFrom(t, 0)
 	s.reach(1, 150)
 	s.showAltered(1, 2, 150)
 	s.reach(0, 200)
 	s.showAltered(0, 1, 200)
 	s.altering = true
-	if s.pass(time.Second); s.facts.Since != 200 || s.log.checked >= 120 {
-		t.Errorf("the facts are %+v, and the stream is checked up to %d", s.facts, s.log.checked)
+	if s.pass(time.Second); s.stream.Facts().Since != 200 || s.stream.Log().Checked >= 120 {
+		t.Errorf("the facts are %+v, and the stream is checked up to %d", s.stream.Facts(), s.stream.Log().Checked)
 	}
 }
 
@@ -168,16 +175,15 @@ func TestFactsAreNotSecureWhileTheirCommitIsHalfReceived(t *testing.T) {
 	for i := range s.samples {
 		s.samples[i].SyncStandbys = []string{"b"}
 	}
-	s.pass(time.Second)
-	s.stream.member, s.source, s.stream.run = 2, 2, s.samples[2].Started
+	s.streamFrom(t, 2)
 	s.reach(0, 160)
 	s.samples[0].Inserted, s.samples[1].Held, s.samples[2].Held = 160, 120, 160
 	s.showAltered(2, 1, origin.ReplicaUpper(100, 160))
-	if s.pass(150 * time.Millisecond); s.facts.Catalog.Fingerprint != 0 {
+	if s.pass(150 * time.Millisecond); s.stream.Facts().Catalog.Fingerprint != 0 {
 		t.Fatal("facts were adopted that a failover may take back")
 	}
 	s.samples[1].Held = 160
-	if s.pass(250 * time.Millisecond); s.facts.Catalog.Fingerprint != 1 {
+	if s.pass(250 * time.Millisecond); s.stream.Facts().Catalog.Fingerprint != 1 {
 		t.Error("secure facts were not adopted")
 	}
 }

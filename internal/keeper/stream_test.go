@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/stream"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -108,9 +109,9 @@ func (s *trio) streamed(refusals int) (streamed [3]time.Duration) {
 		} else if s.opening != 0 {
 			k.StreamStarted(now, s.stream, origin.StreamStart{After: replayed[s.opening]})
 		}
-		if s.opening, s.asked = 0, false; k.stream.state == open {
-			k.StreamProgress(now, s.stream, nil, replayed[k.stream.member])
-			streamed[k.stream.member] += tick
+		if s.opening, s.asked = 0, false; k.stream.Open() {
+			k.StreamProgress(now, s.stream, nil, replayed[k.stream.Member()])
+			streamed[k.stream.Member()] += tick
 		}
 		k.Step(now)
 	}
@@ -125,7 +126,7 @@ func TestALaggingReplicaIsBetterThanOneThatKeepsRefusingStreams(t *testing.T) {
 
 // The keeper begins on the lagging replica, and needs 7 s to leave it.
 func TestRefusalsDoNotHoldAKeeperOnALaggingReplica(t *testing.T) {
-	for refusals, limit := range map[int]time.Duration{shunAfter + 1: 10 * time.Second, 2 * shunAfter: shunTime + 20*time.Second} {
+	for refusals, limit := range map[int]time.Duration{stream.ShunAfter + 1: 10 * time.Second, 2 * stream.ShunAfter: stream.ShunTime + 20*time.Second} {
 		if streamed := new(trio).streamed(refusals); streamed[lagging] > limit || streamed[current] < 8*time.Minute {
 			t.Errorf("after %d refusals, streams were open for %v", refusals, streamed)
 		}
@@ -137,8 +138,8 @@ func TestAShardWithEveryMemberOutIsNeitherStreamedNorGuarded(t *testing.T) {
 	now := clock.Instant(time.Hour)
 	k := New(now, Config{Spec: config.Shard{Members: []config.Member{{Name: "m", Out: true}}, OriginLimit: 100}, Nodes: 1}, 1, &p)
 	k.Step(now)
-	if k.Step(now.Add(time.Second)); p.opened || k.guard.holding {
-		t.Errorf("streamed %v, guarding %v", p.opened, k.guard.holding)
+	if k.Step(now.Add(time.Second)); p.opened || k.guard.State().Guard {
+		t.Errorf("streamed %v, guarding %v", p.opened, k.guard.State().Guard)
 	}
 }
 

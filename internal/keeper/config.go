@@ -1,0 +1,49 @@
+package keeper
+
+import (
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/guard"
+	"github.com/freshet/freshet/internal/keeper/prober"
+	"github.com/freshet/freshet/internal/keeper/stream"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// Config is what a keeper is told. All but Shard and the list of members may change.
+type Config struct {
+	Shard keyspace.Shard
+	Spec  config.Shard
+	// Rank is this keeper's place among the shard's keepers, from zero.
+	Rank int
+	// Nodes is the number of cache nodes.
+	Nodes int
+	// Trial says that the keeper only probes, to find out whether it could stand in for the others.
+	Trial bool
+	// Superseded says that other keepers have a newer list of members, and may need none of this one's locks.
+	Superseded bool
+	// Record is the shard's, from the same view of etcd as Spec.
+	Record protocol.Record
+	// FormerLists has the servers in service under each earlier Spec that some node may still be using.
+	FormerLists [][]string
+	// Memory, if set, is shared with the node's other keepers. Only the first Config's counts.
+	Memory *Memory
+	// Adrift says that this node may have been removed from the cluster, so that the members could have
+	// changed without its knowing. It then spends only with the lock of every member. Contested says that
+	// some other node may be in that state, and this one then needs the lock of every member that answers.
+	Adrift, Contested bool
+}
+
+func (c *Config) forProber() prober.Config {
+	return prober.Config{Shard: c.Shard, Spec: c.Spec, Record: c.Record, FormerLists: c.FormerLists}
+}
+
+func (c *Config) forStream() stream.Config {
+	return stream.Config{Spec: c.Spec, Rank: c.Rank, Nodes: c.Nodes, Trial: c.Trial}
+}
+
+func (c *Config) forGuard() guard.Config {
+	return guard.Config{
+		Shard: c.Shard, Spec: c.Spec, Rank: c.Rank, Nodes: c.Nodes, FormerLists: c.FormerLists,
+		Trial: c.Trial, Superseded: c.Superseded, Adrift: c.Adrift, Contested: c.Contested,
+	}
+}

@@ -1,0 +1,100 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/keeper/prober"
+	"github.com/freshet/freshet/internal/keeper/proof"
+	"github.com/freshet/freshet/internal/keeper/stream"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+const (
+	// feedWindow is how many bytes may be on their way to one node. A slow node gets no more until it says
+	// that it has applied them, so nothing queues up for it here.
+	feedWindow = 4 * protocol.PollAfterBytes
+	// Tick paces all that no read waits for. At each multiple of it every keeper of a node reads its
+	// stream, probes once and feeds, so that they share their wake-ups and a peer gets one packet.
+	// A read that needs more asks for it, and waits for no tick.
+	Tick = 20 * time.Millisecond
+	// A tick's feed comes after the stream has been read, and waits a little for the probe.
+	feedAfterTick, feedPatience = time.Millisecond, 4 * time.Millisecond
+)
+
+// Feed answers the nodes' polls, and sends each its part of the log.
+type Feed struct {
+	alarm  *clock.Alarm
+	ledger *proof.Ledger
+	prober *prober.Prober
+	stream *stream.Reader
+	log    *stream.Log
+	nodes  *Nodes
+}
+
+// Describe returns the parts of a report that are not about the log.
+type Describe func(now clock.Instant) (protocol.Health, protocol.GuardState)
+
+// New returns a feed of a stream's log to the nodes that subscribe to that stream.
+func New(alarm *clock.Alarm, ledger *proof.Ledger, prober *prober.Prober, stream *stream.Reader, nodes *Nodes) *Feed {
+	return &Feed{alarm: alarm, ledger: ledger, prober: prober, stream: stream, log: stream.Log(), nodes: nodes}
+}
+
+// Step sends each node the feed that is due, and a report without a feed if it is owed an answer.
+func (f *Feed) Step(now clock.Instant, describe Describe) {
+	f.nodes.followers, f.nodes.waiting = 0, 0
+	defer func() { f.nodes.shared = piece{} }()
+	for _, n := range f.nodes.list {
+		n.reportDue = n.reportDue || f.dialed(n)
+		for feed := f.nextFeed(now, n); feed != nil || n.reportDue; feed = f.nextFeed(now, n) {
+			f.nodes.Send(n, protocol.Message{Report: f.newReport(now, n, feed, describe), Unawaited: !n.reportDue && n.need == 0})
+			n.reportDue, n.polled = false, 0
+		}
+		if n.follows {
+			f.nodes.followers++
+		}
+		if n.need <= n.sent || n.provenAt >= n.needSince || now.Sub(n.needSince) > protocol.Bound {
+			n.need = 0
+		} else {
+			f.nodes.waiting++
+		}
+	}
+}
+
+// nextFeed returns nil unless there is something that the node should hear now.
+func (f *Feed) nextFeed(now clock.Instant, n *Node) *protocol.Feed {
+	l, state := f.log, n.state(f.log)
+	if state == listening || state == stranded {
+		return nil
+	}
+	due := n.fedAt.Add(-feedAfterTick).Next(Tick).Add(feedAfterTick)
+	if l.HoldsCommits() {
+		due = due.Add(feedPatience)
+	}
+	overdue := n.scanned < n.tickEnd && n.tickEnd <= l.Checked
+	if state == following && now < due && !n.reportDue && !overdue {
+		if len(l.Records) > 0 && n.scanned < min(l.Checked, l.Records[len(l.Records)-1].End) {
+			f.alarm.By(due)
+		}
+		return nil
+	}
+	p := f.cutPiece(n)
+	commits, to, bytes := p.commits, p.to, p.bytes
+	n.scanned = to
+	awaited := state == awaiting && (to > n.sent || f.stream.Proven().At > n.provenAt && f.stream.Proven().Through <= to)
+	if commits == nil && !n.reportDue && !awaited {
+		return nil
+	}
+	feed := &protocol.Feed{Follow: n.follow, From: n.sent, To: to, Commits: commits, Bytes: bytes}
+	n.unapplied.take(to, bytes)
+	if n.sent = to; to == l.Checked && bytes > 0 && now >= due {
+		n.fedAt, n.tickEnd = now, 0
+		if l.HoldsCommits() {
+			n.tickEnd = l.Records[len(l.Records)-1].End
+		}
+	}
+	if f.stream.Proven().Through <= to {
+		feed.Horizon, n.provenAt = n.arrivals.before(f.stream.Proven().At), f.stream.Proven().At
+	}
+	return feed
+}

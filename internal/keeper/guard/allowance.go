@@ -1,0 +1,139 @@
+package guard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+const (
+	// PermitLife is how long after its grant a fill may reach the member.
+	PermitLife = 40 * time.Millisecond
+	// For a member further away than nearRoundTrip it is longer, by up to longestStretch.
+	nearRoundTrip  = 10 * time.Millisecond
+	longestStretch = 150 * time.Millisecond
+	// A read reaches the member at any time in its permit's life, so two that were granted this far apart can arrive together.
+	bunching = PermitLife + 30*time.Millisecond
+	// reportWait is how long a fill that has not reported a row is taken to be still running.
+	// It is far longer than a permit, which a member's clock can stretch by going back.
+	reportWait = 250 * time.Millisecond
+	// window is how long a read counts against the limit: a second, and a margin for other people's clocks.
+	window = 1015 * time.Millisecond
+	// successorGap is the least time between one keeper's last permit and another's first.
+	successorGap = Handover - LockTerm
+	// largestWhole is the largest limit that is all in the first share. Under it, the rounding of
+	// two shares could add up to a read too many.
+	largestWhole = 16
+)
+
+// part is one share of the limit, in reads a second. slack is a fraction of a read that its token bucket
+// may add. All shares' slack together is under one read, so it cannot take a second's count over the limit.
+type part struct {
+	limit int
+	slack float64
+}
+
+// split divides a limit. Neither part shrinks as the limit grows, so keepers that disagree on
+// the limit stay within the higher of the two.
+func split(limit int) [origin.Shares]part {
+	const slack = 0.9
+	if limit <= largestWhole {
+		return [...]part{{limit, slack}, {}}
+	}
+	second := min(limit/2, limit-largestWhole)
+	return [...]part{{limit - second, slack / 2}, {second, slack / 2}}
+}
+
+// allowance gives out one share's permits. A permit needs both of these:
+//
+//  1. Fewer than limit reads count. A read counts from its grant until a second after it ended, so this
+//     keeper's own reads stay within the limit in every second, however late they run.
+//  2. A token bucket has a token. A keeper that takes the share over cannot know its predecessor's count, so it
+//     starts with an empty bucket, and the bucket is slow enough for both keepers' reads to fit in one second.
+type allowance struct {
+	part
+	tokens     float64
+	refilledAt clock.Instant
+	// running is in order of grant, and may list permits that are over.
+	running []*permit
+	// counted is the number of permits that count, and freeAt when those that are over stop.
+	counted int
+	freeAt  []clock.Instant
+}
+
+// permit is one origin read.
+type permit struct {
+	of        *allowance
+	grantedAt clock.Instant
+	// freeAt is zero while the read may be running.
+	freeAt clock.Instant
+}
+
+// pace sizes the bucket so that the limit holds in a second with a full burst, a change of
+// keeper and every late permit in it.
+func (a *allowance) pace() (perSecond, burst float64) {
+	burst = max(1, 0.03*float64(a.limit))
+	return (float64(a.limit) + a.slack - burst) / (time.Second + bunching - successorGap).Seconds(), burst
+}
+
+// refill lets time pass. The bucket fills only while the keeper may spend.
+func (a *allowance) refill(now clock.Instant, spending bool) {
+	if rate, burst := a.pace(); spending {
+		a.tokens = min(burst, a.tokens+rate*now.Sub(a.refilledAt).Seconds())
+	} else {
+		a.tokens = 0
+	}
+	a.refilledAt = now
+	for ; len(a.running) > 0; a.running = a.running[1:] {
+		if p := a.running[0]; p.freeAt == 0 {
+			if now.Sub(p.grantedAt) < reportWait {
+				break
+			}
+			p.end(now)
+		}
+	}
+	freed, _ := slices.BinarySearch(a.freeAt, now)
+	a.freeAt, a.counted = a.freeAt[freed:], a.counted-freed
+}
+
+// wait is how long until a permit may be had, as far as is known now.
+func (a *allowance) wait(now clock.Instant) (d time.Duration) {
+	if rate, _ := a.pace(); a.tokens < 1 {
+		d = 1 + time.Duration((1-a.tokens)/rate*float64(time.Second))
+	}
+	switch {
+	case a.counted < a.limit:
+		return d
+	case len(a.freeAt) == 0:
+		return window
+	}
+	return max(d, 1+a.freeAt[0].Sub(now))
+}
+
+// stretchFor is how much longer a permit must last for a distant member: half a round trip since its clock was
+// read, half for the query to get there, and a whole one if the query queues behind another.
+func stretchFor(roundTrip time.Duration) time.Duration {
+	return min(2*max(0, roundTrip-nearRoundTrip), longestStretch)
+}
+
+// take issues a permit. A stretched one can bunch with more of the others, and costs as much more.
+func (a *allowance) take(now clock.Instant, stretch time.Duration) *permit {
+	p := &permit{of: a, grantedAt: now}
+	a.tokens, a.counted, a.running = a.tokens-1-stretch.Seconds(), a.counted+1, append(a.running, p)
+	return p
+}
+
+// end notes that the read has happened, or never will. If it had been given up on, its second
+// starts again.
+func (p *permit) end(now clock.Instant) {
+	a := p.of
+	if i, counts := slices.BinarySearch(a.freeAt, p.freeAt); counts {
+		a.freeAt = slices.Delete(a.freeAt, i, i+1)
+	} else if p.freeAt != 0 {
+		a.counted++
+	}
+	p.freeAt = now.Add(window)
+	a.freeAt = append(a.freeAt, p.freeAt)
+}

@@ -1,0 +1,316 @@
+package guard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/keeper/feed"
+	"github.com/freshet/freshet/internal/keeper/prober"
+	"github.com/freshet/freshet/internal/keeper/proof"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+const (
+	// minLeaseTime is the least that a fill gets before the key is leased again. It doubles with every third lease.
+	minLeaseTime = 60 * time.Millisecond
+	// MaxProofAge leaves a fill enough of the staleness bound to be worth its permit.
+	MaxProofAge = protocol.Usable - 400*time.Millisecond
+	// Replicas share the fills while they are within this much of each other.
+	evenLag = 250 * time.Millisecond
+	// A member whose probe has been out for this long gets fills only if no other can.
+	slowProbe = 50 * time.Millisecond
+	// ConfirmTime is how long a fill waits for the probes that release it.
+	ConfirmTime = time.Second
+)
+
+// grant is one attempt to fill a demand: a permit, and a lease that names the member and the deadline.
+type grant struct {
+	demand *demand
+	// askers are the demand's as they were at the grant.
+	askers []asker
+	permit *permit
+	member int
+	// run is the member's Started at the grant.
+	run   origin.ServerTime
+	lease origin.Lease
+	terms protocol.Terms
+	// The fill will reflect every write acknowledged before ownHorizonAt, on the keeper's clock.
+	ownHorizonAt clock.Instant
+
+	issuedAt, overdueAt, filledAt clock.Instant
+	fill                          origin.Fill
+	// end is the lowest that secureBound has found.
+	end wal.LSN
+	// lastCommit is as in protocol.Result.
+	lastCommit wal.LSN
+	certain    bool
+}
+
+func (gd *Guard) stepLeases(now clock.Instant) {
+	ls := &gd.leases
+	if gd.locked.due(now, gd.alarm.By) || ls.recheck {
+		ls.recheck = false
+		ls.unconfirmed = slices.DeleteFunc(ls.unconfirmed, func(g *grant) bool { return gd.confirm(now, g) })
+		for _, d := range ls.parked {
+			if d.state == parked {
+				ls.enqueue(d)
+			}
+		}
+		ls.parked = nil
+	}
+	gd.grantQueued(now)
+	ls.window.out = 0
+	ls.running = slices.DeleteFunc(ls.running, func(g *grant) bool {
+		if g.demand.current != g || g.demand.state != leased {
+			return true
+		}
+		if g.filledAt != 0 && g.fill.Outcome != origin.Failed {
+			return true // it awaits confirm, and a second fill would wait for the same probes
+		}
+		if now < g.overdueAt {
+			if gd.alarm.By(g.overdueAt); g.filledAt == 0 {
+				ls.window.out++
+			}
+			return false
+		}
+		// Try again. If the first result still comes it is used, since its bounds say how fresh it is.
+		ls.enqueue(g.demand)
+		gd.alarm.By(now)
+		return true
+	})
+}
+
+func (gd *Guard) grantQueued(now clock.Instant) {
+	ls := &gd.leases
+	// With no fresh proof no fill could be served, so none is worth a permit.
+	for ls.queue.Len() > 0 && now.Sub(gd.ledger.Newest().At) < MaxProofAge {
+		if ls.window.out >= ls.window.size {
+			gd.rights.busyUntil = now.Add(busyFor) // the other guard may have room
+			return
+		}
+		payer := gd.payer(now)
+		if payer == nil {
+			return
+		}
+		d := ls.queue.best(now)
+		table := gd.stream.Facts().Table(d.key)
+		if table == nil || table.Problem != "" || !d.awaited(now) {
+			ls.drop(d)
+			continue
+		}
+		// The bucket comes from the same catalog as the lease's plan, since a split may have changed it since the want.
+		bucket, err := table.Bucket(d.key)
+		if err != nil {
+			ls.drop(d)
+			continue
+		}
+		member, basis := gd.fillSource(now, d, table.Name)
+		if member < 0 {
+			ls.settle(d, parked)
+			ls.parked = append(ls.parked, d)
+			if !gd.locked.has(table.Name) {
+				gd.prober.WantProof(d.since)
+			}
+			continue
+		}
+		gd.locked.try(now, table.Name, member)
+		gd.grant(now, d, payer, table, bucket, member, basis)
+	}
+}
+
+// fillSource picks a member that is known to show what the demand needs, and the proof that it
+// has reached. Replicas come first, which spares a new primary. It returns -1 if none will do.
+func (gd *Guard) fillSource(now clock.Instant, d *demand, table string) (member int, basis proof.Proof) {
+	member = -1
+	var bestScore clock.Instant
+	members := len(gd.config.Spec.Members)
+	for turn := range members {
+		i := (gd.leases.lastMember + 1 + turn) % members
+		if !gd.prober.Answering(now, i) || !gd.ledger.OnHistory(i) || !gd.ledger.Verified(i) || gd.locked.bars(now, table, i) {
+			continue
+		}
+		m, shown := gd.ledger.Member(i), gd.stream.Shown(i, table)
+		if m.Primary && members == 1 && !gd.leftovers.growing {
+			// A shard of one server has no write that this server lacks, so the fill is as fresh as now. That does
+			// not hold if it has replicas which are marked out, or had some: a session may have read from one.
+			if gd.leftovers.hide(max(shown, m.Shown[table])) {
+				continue
+			}
+			return i, proof.Proof{At: now}
+		}
+		reached := gd.stream.Reached(shown)
+		if now.Sub(reached.At) >= MaxProofAge || shown < d.need && reached.At < d.since {
+			continue
+		}
+		score := reached.At.Add(-4 * stretchFor(gd.prober.RoundTrip(i)))
+		if m.Primary || gd.prober.Overdue(now, i, slowProbe) ||
+			d.current != nil && d.current.lease.Member == gd.config.Spec.Members[i].FillURL {
+			score = score.Add(-time.Second)
+		}
+		if protocol.Member(i+1) == d.besides {
+			score = score.Add(-2 * time.Second)
+		}
+		// First attempts find out whether an obstacle has gone. Later ones would take turns on two replicas that fail.
+		if d.attempts > 0 && gd.locked.obstructs(table, i) {
+			score = score.Add(-4 * time.Second)
+		}
+		if member < 0 || score.Sub(bestScore) > evenLag {
+			member, basis, bestScore = i, reached, score
+		}
+	}
+	return member, basis
+}
+
+func (gd *Guard) grant(now clock.Instant, d *demand, payer *share, table *origin.Table, bucket keyspace.Bucket, member int, basis proof.Proof) {
+	ls, m := &gd.leases, gd.ledger.Member(member)
+	ls.lastID++
+	ls.granted++
+	ls.lastMember = member
+	// A distant member needs a longer permit, but it must expire before another keeper can take the share over.
+	stretch := min(stretchFor(gd.prober.RoundTrip(member)), payer.heldUntil.Sub(now))
+	life := PermitLife + stretch
+	g := &grant{
+		demand: d, askers: slices.Clone(d.askers), permit: payer.take(now, stretch), member: member, run: m.Started, ownHorizonAt: basis.At, issuedAt: now,
+		overdueAt: now.Add(min(max(minLeaseTime+stretch, 4*ls.typical)<<min(d.attempts/3, 4), time.Second)),
+		lease: origin.Lease{
+			ID: ls.lastID, Shard: gd.config.Shard, Key: d.key, Bucket: bucket, Plan: table.Plan,
+			Member: gd.config.Spec.Members[member].FillURL, Booted: m.Booted, Database: m.Database, Primary: m.Primary,
+			Lifetime: life,
+			// The member read its clock before we received the sample, so this errs early.
+			Void: m.Clock + origin.ServerTime((now.Sub(m.Received) + life).Microseconds()),
+		},
+		terms: protocol.Terms{
+			Member: protocol.Member(member + 1), System: m.History.System, Timeline: m.History.Timeline, Fingerprint: gd.stream.Facts().Catalog.FingerprintOf(table.Name),
+			Booted: gd.ledger.Incarnation().Booted, Through: basis.Through, Trusted: gd.ledger.Suffices(member),
+		},
+	}
+	if m.Primary {
+		g.terms.Shown = gd.stream.Shown(member, table.Name)
+	}
+	ls.settle(d, leased)
+	d.current, ls.grants[g.lease.ID], ls.running = g, g, append(ls.running, g)
+	d.attempts++
+	ls.window.out++
+	gd.effects.Fill(g.lease)
+}
+
+// Filled takes the result of a lease.
+func (gd *Guard) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) {
+	ls := &gd.leases
+	g := ls.grants[id]
+	if g == nil {
+		return
+	}
+	delete(ls.grants, id)
+	g.fill, g.filledAt = fill, now
+	if g.demand.current == g && g.demand.state == leased {
+		ls.window.out--
+	}
+	ls.window.note(now, g, fill.Outcome == origin.Failed, gd.prober.RoundTrip(g.member))
+	// A fill that failed for being late may never have asked for its table's lock.
+	late := fill.Outcome == origin.Failed && !fill.Locked && fill.Obstacle == origin.NoObstacle && now.Sub(g.issuedAt) >= g.lease.Lifetime
+	if table, _ := keyspace.TableName(g.lease.Key); !late && gd.locked.note(now, table, g.member, fill) {
+		ls.recheck = true
+	}
+	if fill.Outcome != origin.Failed {
+		g.permit.end(now) // a failed query may still be on its way
+	}
+	switch {
+	case fill.Outcome == origin.Failed:
+		// Another try follows at once, then ever more slowly, since each costs a permit.
+		g.overdueAt = min(g.overdueAt, now.Add(time.Duration(g.demand.attempts-1)*20*time.Millisecond))
+		gd.fillProblem = fill.Error
+		return
+	case !fill.Archived && !gd.awaitsCertainty(now, g) && gd.releases(g):
+		gd.publish(now, g)
+	default:
+		ls.unconfirmed = append(ls.unconfirmed, g)
+		gd.prober.UrgeRound(now)
+	}
+	gd.fillProblem = ""
+	// One fill that stalled must not make the next ones wait longer for their second lease.
+	ls.typical += (min(now.Sub(g.issuedAt), 2*ls.typical+minLeaseTime/4) - ls.typical) / 16
+}
+
+// releases reports whether a fill may be served on its replica's word.
+func (gd *Guard) releases(g *grant) bool {
+	return g.terms.Trusted && gd.ledger.Release(g.member, g.fill.Upper)
+}
+
+// confirm publishes a fill once later probes show that its member had not left the history,
+// and that its row is as durable as the shard declares. It reports whether the wait is over.
+func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
+	m := gd.ledger.Member(g.member)
+	// A primary that has crashed may have lost what it showed, and written other log in its place.
+	if history := gd.ledger.History(); history.System != g.terms.System || history.Timeline != g.terms.Timeline ||
+		g.lease.Primary && m.Started != g.run || now.Sub(g.filledAt) > ConfirmTime {
+		if d := g.demand; d.current == g && d.state == leased {
+			gd.leases.enqueue(d)
+		}
+		return true
+	}
+	if gd.awaitsBound(g) || gd.awaitsCertainty(now, g) {
+		return false
+	} else if gd.releases(g) {
+		gd.publish(now, g)
+		return true
+	}
+	kept, upper := gd.ledger.Received(), g.fill.Upper
+	if len(gd.config.Spec.Members) == 1 {
+		kept = m.Held
+	}
+	var lastCommit wal.LSN
+	if q := &gd.quiet; q.run == g.run && q.since != 0 && m.Sent >= g.filledAt {
+		lastCommit, upper = q.since, min(upper, q.since)
+	}
+	durable := (!g.lease.Primary || kept >= upper) && gd.stream.UnchangedSince(gd.ledger.Secure(), g.lease.Key, gd.secureBound(g)) || g.lease.Primary && flaw.On(flaw.Durability)
+	if !durable && g.lease.Primary && m.Sent >= g.filledAt && m.Held < upper && now.Sub(g.filledAt) > prober.FlushPatience {
+		// The bound lies in log that no commit has had a reason to flush.
+		gd.prober.ForceRecordAtMostEvery(now, prober.ForceInterval)
+	}
+	if !durable || gd.ledger.Newest().At < g.filledAt {
+		return false
+	}
+	g.lastCommit = lastCommit
+	gd.publish(now, g)
+	return true
+}
+
+// AwaitsFlush reports whether a fill is held back until a primary has flushed more.
+func (gd *Guard) AwaitsFlush(member int, held wal.LSN) bool {
+	return slices.ContainsFunc(gd.leases.unconfirmed, func(g *grant) bool { return g.member == member && g.lease.Primary && held < g.fill.Upper })
+}
+
+// publish gives a fill to the nodes that asked for it and to its key's holders.
+func (gd *Guard) publish(now clock.Instant, g *grant) {
+	d := g.demand
+	slot := keyspace.SlotOf([]byte(d.key))
+	g.filledAt, g.certain = now, gd.certain(g)
+	for _, n := range gd.nodes.All() {
+		if n.Holds(slot) || d.askedBy(n) {
+			gd.sendResult(n, g)
+		}
+	}
+	if d.state != gone {
+		gd.leases.settle(d, served)
+		d.current = g
+	}
+}
+
+func (gd *Guard) sendResult(n *feed.Node, g *grant) {
+	result := g.terms.Result(g.lease, g.fill, n.ClockBy(g.ownHorizonAt))
+	result.Published, result.LastCommit, result.Certain = g.filledAt, g.lastCommit, g.certain
+	if i := indexOfAsker(g.askers, n); i >= 0 {
+		result.Asked = g.askers[i].sent
+		if n.ClockBy(g.ownHorizonAt) == 0 {
+			// The member was last seen behind every proof since the node registered. The node may ask again, and needs a newer one.
+			gd.prober.WantProof(g.filledAt)
+		}
+	}
+	gd.nodes.Send(n, protocol.Message{Result: result, Unawaited: !g.demand.askedBy(n)})
+}

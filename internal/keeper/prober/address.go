@@ -1,0 +1,84 @@
+package prober
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// A managed service moves its writer's address to a promoted standby, and the old primary may live
+// on with the connections that it has. Only a new connection shows that, or a replica's address moving to a
+// server that may be promoted. So each address is dialed again and again, and a lone member's also
+// whenever a read must not miss any write.
+const (
+	// loneRedial, plus the time that a dial takes, must fit between protocol.UsableAlone and the staleness bound.
+	loneRedial = 400 * time.Millisecond
+	// listedRedial is for a shard whose other members show a promotion sooner.
+	listedRedial = 2 * time.Second
+	// passingFailures is how many dials in a row may fail before that is reported.
+	passingFailures = 2
+)
+
+// address schedules the new connections to one member.
+type address struct {
+	// The last dial left at sent, and is over if that equals ended. A node wants one that leaves after wanted.
+	sent, ended, wanted clock.Instant
+	// failures counts the dials in a row that have failed, and failure is why the last did.
+	failures int
+	failure  error
+}
+
+// problem says why dials fail, unless that may be a passing trouble.
+func (a *address) problem() string {
+	if a.failures <= passingFailures {
+		return ""
+	}
+	return "new connections fail, so a move of its address would go unnoticed: " + a.failure.Error()
+}
+
+// Redialed takes the outcome of Effects.Redial: the origin.Sample.Booted of the primary that
+// answered, or zero if a replica did. A failure shows nothing, and must not stop all reads of a
+// shard whose password has changed or whose slots are full.
+func (pr *Prober) Redialed(now clock.Instant, member int, sent clock.Instant, primary origin.ServerTime, err error) {
+	a := &pr.members[member].address
+	if a.ended, a.failure = max(a.ended, sent), err; err != nil {
+		a.failures++
+		pr.ledger.Unreached(member, now)
+		return
+	}
+	a.failures = 0
+	if pr.ledger.Reached(member, sent, primary); primary != 0 && primary != pr.ledger.Member(member).Booted {
+		pr.UrgeRound(now) // which goes over to that primary
+	}
+}
+
+// WantDial asks for a new connection to a lone member, and for a probe.
+func (pr *Prober) WantDial(now clock.Instant) {
+	pr.members[0].address.wanted = now
+	pr.UrgeRound(now)
+}
+
+// DialProblem says why new connections to a member fail, if they keep doing so.
+func (pr *Prober) DialProblem(member int) string { return pr.members[member].address.problem() }
+
+func (pr *Prober) redial(now clock.Instant) {
+	interval, lone := listedRedial, len(pr.members) == 1
+	if lone {
+		interval = loneRedial
+	}
+	for i := range pr.members {
+		p, m := &pr.members[i], pr.ledger.Member(i)
+		if p.err != nil || m.Sent == 0 || pr.config.Spec.Members[i].Out {
+			continue
+		}
+		// Waiting reads share one dial at a time. A regular one does not wait for the last, which may hang.
+		a := &p.address
+		if due := a.sent.Add(interval); now < due && (a.wanted <= a.sent || a.ended < a.sent || a.failures > 0) {
+			pr.alarm.By(due)
+			continue
+		}
+		a.sent = now
+		pr.effects.Redial(i, now)
+	}
+}

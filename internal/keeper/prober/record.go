@@ -1,0 +1,141 @@
+package prober
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// Recording is how a keeper reaches its shard's protocol.Record. It has at most one read and one write under way.
+type Recording interface {
+	// ReadRecord starts a linearizable read of the record and the shard's settings, and must lead to exactly one RecordRead with the
+	// same sent. The keeper must have been reconfigured with what was read, or with something newer, before that.
+	ReadRecord(sent clock.Instant)
+	// WriteRecord stores a record, unless the stored one or the shard's settings are no longer those of the keeper's Config.
+	// It must lead to exactly one RecordWritten. The keeper believes the new record only once it is reconfigured with it.
+	WriteRecord(next protocol.Record)
+}
+
+const (
+	// lateAfter is how much longer than two round trips an answer may take before the record is read in its place.
+	// So a healthy shard needs no etcd.
+	lateAfter = 20 * time.Millisecond
+	// After a write, the next waits for its news. The wait doubles with each that brings none, up to slowestWrite.
+	firstWriteGap, slowestWrite = 50 * time.Millisecond, 800 * time.Millisecond
+)
+
+// recording schedules the reads and writes of the record.
+type recording struct {
+	reading, writing bool
+	// readSent is when the last read left.
+	readSent clock.Instant
+	// due says that a member has answered since the record was last compared with the ledger.
+	due bool
+	// retryAt is when the next write may leave, or zero if the record has changed since the last.
+	retryAt  clock.Instant
+	writeGap time.Duration
+	// readErr and writeErr are the last outcomes.
+	readErr, writeErr error
+}
+
+// RecordRead takes the outcome of ReadRecord. It is an error if the shard's settings in etcd are not the keeper's.
+func (pr *Prober) RecordRead(now, sent clock.Instant, err error) {
+	pr.recording.reading, pr.recording.readErr = false, err
+	if err == nil {
+		pr.ledger.RecordRead(now, sent)
+	}
+}
+
+// RecordWritten takes the outcome of WriteRecord.
+func (pr *Prober) RecordWritten(_ clock.Instant, err error) {
+	pr.recording.writing, pr.recording.writeErr = false, err
+}
+
+// readRecord sends a read with each round of probes, while one is needed.
+func (pr *Prober) readRecord(now clock.Instant, needs Needs) {
+	r := &pr.recording
+	if r.reading || !pr.needsRecord(now, needs) {
+		return
+	}
+	due := r.readSent.Next(Interval)
+	if r.readErr == nil && r.readSent < pr.round {
+		due = now
+	}
+	if due > now {
+		pr.alarm.By(due)
+		return
+	}
+	r.reading, r.readSent = true, now
+	pr.effects.ReadRecord(now)
+}
+
+// needsRecord reports whether a read would stand in for a late member or for its lock, or show that a promoted one is still not named.
+func (pr *Prober) needsRecord(now clock.Instant, needs Needs) bool {
+	for i := range pr.members {
+		if pr.ledger.Unadmitted(i) && !pr.config.Spec.Members[i].Out {
+			return true
+		}
+		p := &pr.members[i]
+		if p.err == nil && !p.inFlight || pr.config.Spec.Members[i].Out || !pr.ledger.Covered(i) {
+			continue
+		}
+		lateAt := p.sent.Add(2*p.roundTrip + lateAfter)
+		if p.err != nil || now >= lateAt {
+			return true
+		}
+		pr.alarm.By(lateAt)
+	}
+	return needs.Record()
+}
+
+func (pr *Prober) writeRecord(now clock.Instant) {
+	r := &pr.recording
+	if !r.due || r.writing || now < r.retryAt {
+		return
+	}
+	r.due = false
+	next, changed := pr.ledger.NextRecord(now, pr.config.FormerLists)
+	if !changed {
+		r.writeErr = nil
+		return
+	}
+	if r.writeGap = min(2*r.writeGap, slowestWrite); r.retryAt == 0 {
+		r.writeGap = firstWriteGap
+	}
+	r.writing, r.retryAt = true, now.Add(r.writeGap)
+	pr.effects.WriteRecord(next)
+}
+
+// AdmissionProblem says what holds up the shard's writes, or would make it depend on a node or on every member.
+func (pr *Prober) AdmissionProblem(now clock.Instant) string {
+	if err := pr.recording.writeErr; err != nil {
+		return fmt.Sprint("the record of the primary cannot be changed, so a promoted member takes no writes: ", err)
+	}
+	for i, member := range pr.config.Spec.Members {
+		m := pr.ledger.Member(i)
+		switch {
+		case pr.ledger.PromotedWhileOut(i):
+			return fmt.Sprintf("member %s: %s", member.Name, promotedWhileOut)
+		case member.Out || !m.Interlock.Closed || !pr.Answering(now, i):
+		case i != pr.ledger.NamedPrimary():
+			return fmt.Sprintf("member %s has been promoted and is not admitted, so it takes no writes; "+
+				"if it is the shard's one right primary, run: freshet promoted %d %[1]s", member.Name, pr.config.Shard)
+		default:
+			return fmt.Sprintf("member %s has had no write since its promotion, and the first needs a running node", member.Name)
+		}
+	}
+	if problem := pr.ledger.UnseenPrimaryProblem(); problem != "" && pr.ledger.ForkProblem() == "" {
+		return problem
+	}
+	if !pr.config.Spec.Interlock.On() || pr.ledger.NamedPrimary() < 0 && !pr.PrimaryAnswers(now) {
+		return ""
+	}
+	for i, member := range pr.config.Spec.Members {
+		if why := pr.ledger.UncoveredProblem(i); why != "" && !member.Out && !pr.ledger.IsPrimary(i) {
+			return fmt.Sprintf("reads need an answer from member %s, because %s", member.Name, why)
+		}
+	}
+	return ""
+}

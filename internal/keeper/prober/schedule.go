@@ -1,0 +1,89 @@
+package prober
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+)
+
+const (
+	Interval = 100 * time.Millisecond
+	// A member that is marked out is asked less often, unless a quorum's proof can use its answer.
+	outInterval = 500 * time.Millisecond
+	// Waiting reads bring probes forward, to at most one a member in UrgentGap, or in awaitedGap if
+	// the stream has brought what they wait for. Commits that no read waits for are in less of a hurry.
+	UrgentGap  = time.Millisecond
+	awaitedGap = UrgentGap / 2
+	heldGap    = 3 * time.Millisecond
+	// A member is taken for unreachable when its last answer is older than this.
+	AnswerAge = 500 * time.Millisecond
+)
+
+type probe struct {
+	sent     clock.Instant
+	inFlight bool
+	// roundTrip is about the shortest of the recent ones, and so shows the distance rather than the load.
+	roundTrip time.Duration
+	// err is why the last probe failed.
+	err error
+	// stalledSince is when a probe or its stream last showed the member further on than before.
+	stalledSince clock.Instant
+	address      address
+}
+
+func (p *probe) noteRoundTrip(took time.Duration) {
+	p.roundTrip = min(took, p.roundTrip+p.roundTrip/2+time.Millisecond)
+}
+
+func (pr *Prober) sendProbes(now clock.Instant, needs Needs) {
+	for i := range pr.members {
+		p := &pr.members[i]
+		if p.inFlight {
+			if now.Sub(p.sent) >= AnswerAge {
+				pr.ledger.Silent(i, now)
+			}
+			continue
+		}
+		if due := pr.probeDue(now, i, needs); due > now {
+			pr.alarm.By(due)
+			continue
+		}
+		p.sent, p.inFlight = now, true
+		pr.effects.Probe(i, needs.Question(now, i))
+	}
+}
+
+func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Instant {
+	p := &pr.members[member]
+	if pr.config.Spec.Members[member].Out && (p.err != nil || !pr.ledger.Quorum()) {
+		return p.sent.Next(outInterval)
+	}
+	// Regular probes leave together, so that a proof is as new as its newest part.
+	regular := p.sent.Next(Interval)
+	if p.err != nil {
+		return regular
+	}
+	// Asking again and again helps only while the member moves or someone new is waiting.
+	again := func(gap time.Duration) clock.Instant {
+		return min(regular, p.sent.Add(max(gap, now.Sub(max(p.stalledSince, pr.round))/4)))
+	}
+	switch {
+	case p.sent < pr.round:
+		return min(regular, p.sent.Add(UrgentGap))
+	case pr.config.Spec.Members[member].Out:
+		return regular
+	}
+	switch needs.Haste(member) {
+	case Urgent:
+		return again(UrgentGap)
+	case Awaited:
+		return again(awaitedGap)
+	case Held:
+		return again(heldGap)
+	case Regular:
+	}
+	return regular
+}
+
+// Moved says that a member's stream has shown it further on, so that asking again is worth while.
+func (pr *Prober) Moved(now clock.Instant, member int) { pr.members[member].stalledSince = now }

@@ -1,0 +1,96 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// Around a failover, one member may have log that the stream's source is not going to get for seconds.
+// Every proof names that log, so none is reached. It happens in two ways:
+//
+//  1. The primary dies, and its last commits got only as far as the other replica. No slot can be made there without a primary.
+//  2. A new primary is alone, until a failover manager tells the replicas to follow it. Its commits wait for them.
+//
+// A scout on that member then names the keys in that log, and all others stay hits. See journal/two-streams.md.
+
+// aheadLinger is time enough for the stream to catch up once its source receives again.
+const aheadLinger = time.Second
+
+// memberAhead is the member that such a scout reads.
+type memberAhead struct {
+	member int
+	run    origin.ServerTime
+	// probed is when it was last asked, and still had the facts. A later move of buckets changes no key.
+	probed clock.Instant
+}
+
+// furthestAhead returns the member that has log which no stream can reach, or -1.
+func (rd *Reader) furthestAhead(now clock.Instant) int {
+	newest := rd.ledger.Newest().At
+	if newest.Sub(rd.proven.At) <= scoutLag && rd.scout.ahead == nil {
+		return -1
+	}
+	if primary := rd.ledger.Primary(); primary >= 0 && rd.prober.Answering(now, primary) {
+		if newest.Sub(rd.ledger.Within(rd.ledger.Received()).At) > scoutLag && rd.speaksForScout(primary) {
+			return primary
+		}
+		return -1
+	}
+	ahead, furthest := -1, rd.ledger.Member(rd.stream.member).Held
+	for i := range rd.config.Spec.Members {
+		if m := rd.ledger.Member(i); m.Held > furthest && !m.Primary && rd.speaksForScout(i) {
+			ahead, furthest = i, m.Held
+		}
+	}
+	return ahead
+}
+
+// reachedByNodes says where a scout must start to continue from the feed, or is zero if that is not known.
+func (rd *Reader) reachedByNodes() origin.Restart {
+	switch restart := rd.gaps.restart; {
+	case !rd.log.Ready():
+		return rd.widestGap()
+	case restart.After <= rd.log.Checked:
+		return origin.Restart{From: restart.From, After: rd.log.Checked}
+	}
+	return origin.Restart{}
+}
+
+// scoutAhead runs the scout on such a member, and reports whether it does.
+func (rd *Reader) scoutAhead(now clock.Instant) bool {
+	s, member := &rd.scout, rd.furthestAhead(now)
+	if s.ahead == nil {
+		if member < 0 || now < s.retryAt {
+			return false
+		}
+		from := rd.reachedByNodes()
+		if from.From == 0 {
+			return false
+		}
+		if s.state != closed {
+			rd.closeScout()
+		}
+		// A primary flushes a change of the catalog before it shows it, so no probe could vouch for the log past one.
+		m := rd.ledger.Member(member)
+		rd.openScout(member, origin.ScoutRequest{Restart: from, SameCatalog: m.Primary && !flaw.On(flaw.ScoutCatalog)})
+		s.ahead, s.forGap, s.neededAt = &memberAhead{member: member, run: m.Started}, false, now
+		return true
+	}
+	needed, m := member == s.ahead.member, rd.ledger.Member(s.ahead.member)
+	if needed {
+		s.neededAt = now
+	}
+	if !rd.speaksForScout(s.ahead.member) || m.Started != s.ahead.run || !s.history.Equal(m.History) || s.facts != rd.facts.Version() ||
+		!needed && (now.Sub(s.neededAt) > aheadLinger || rd.widestGap().From != 0) {
+		rd.closeScout()
+		rd.alarm.By(now)
+		return false
+	}
+	if reached := min(s.log.Head, m.Replayed); reached >= s.described {
+		s.log.Checked, s.ahead.probed = reached, m.Sent
+	}
+	return true
+}

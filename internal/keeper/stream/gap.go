@@ -1,0 +1,100 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// gaps lets nodes keep their entries when the keeper's log starts after their position, as it does when both
+// streams were lost. A scout reads from the physical WAL which keys changed in the gap, and those go in front of the log.
+//
+// The scout must start before the oldest transaction that was open at the node's position. A replication slot's
+// restart_lsn says where that is, but the slot went with its stream. So keepers tell nodes the restart_lsn as they
+// go, and a node gives it back when it has a gap.
+type gaps struct {
+	// restart is the latest of any slot, on the present history.
+	restart origin.Restart
+	// failedUnder is the stream under which the last scout for a gap failed, if it did.
+	failedUnder ID
+}
+
+// Gap is a node's request for a feed from before the log. The zero Gap is none.
+type Gap struct {
+	origin.Restart
+	// Tally is the node's last of the primary.
+	Tally origin.Tally
+}
+
+// noteRestart keeps the latest restart point of any slot, once the log has been validated that far.
+func (rd *Reader) noteRestart(r origin.Restart) {
+	if r.From != 0 && r.After > rd.gaps.restart.After && r.After <= rd.log.Checked {
+		rd.gaps.restart = r
+	}
+}
+
+// widestGap returns the earliest position that a node asks to continue from, if the log lacks it.
+func (rd *Reader) widestGap() (widest origin.Restart) {
+	if rd.gapHidesRollback() {
+		return widest
+	}
+	for _, gap := range rd.subscribers.Gaps() {
+		if rd.lacks(gap) && (widest.From == 0 || gap.After < widest.After) {
+			widest = gap.Restart
+		}
+	}
+	return widest
+}
+
+func (rd *Reader) lacks(gap Gap) bool { return rd.stream.state != open || gap.After < rd.log.Base }
+
+// gapHidesRollback reports whether the primary's machine could have been rolled back in a node's gap, with no tally to show it.
+// A scout would then name the keys that the new log changed, and not those of the commits that are gone.
+func (rd *Reader) gapHidesRollback() bool {
+	return slices.ContainsFunc(rd.subscribers.Gaps(), func(gap Gap) bool {
+		return rd.lacks(gap) && rd.ledger.Incarnation().Tallies.Latest.Hides(gap.Tally)
+	})
+}
+
+// splice puts what the scout has found in front of the log, once the two meet.
+func (rd *Reader) splice(now clock.Instant) {
+	l, found := &rd.log, &rd.scout.log
+	if !l.Ready() || found.Head < max(l.Base, rd.scout.described) {
+		return
+	}
+	if rd.scout.forGap = false; found.Base >= l.Base || rd.gapHidesRollback() {
+		return
+	}
+	front := Log{Base: found.Base, Head: found.Base}
+	for i, r := range found.Records {
+		// The scout sums up its backlog as one first record, which may reach into the log. It is kept all the same.
+		if (r.End <= l.Base || i == 0) && !flaw.On(flaw.Gap) {
+			r.End = min(r.End, l.Base)
+			front.Append(now, []origin.Commit{r.Commit}, 0)
+		}
+	}
+	rd.trust.scouted = max(rd.trust.scouted, l.Base)
+	l.Records, l.Base = slices.Concat(front.Records, l.Records), front.Base
+	l.bytes, l.bare = l.bytes+front.bytes, l.bare+len(front.Records)
+	rd.subscribers.ReportToAll()
+}
+
+// forked forgets what lies beyond a fork.
+func (g *gaps) forked(shared wal.LSN) {
+	if g.restart.After > shared {
+		g.restart = origin.Restart{}
+	}
+}
+
+// reopenDelay is how long to wait before the next stream. Attempts slow down, but not while
+// nodes hold entries that a stream would soon make usable again.
+func (rd *Reader) reopenDelay(now clock.Instant) time.Duration {
+	if rd.widestGap().From != 0 && now.Sub(rd.proven.At) < time.Minute {
+		return reopenDelay
+	}
+	return reopenDelay << min(rd.stream.failures, 5)
+}

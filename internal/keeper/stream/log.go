@@ -1,0 +1,129 @@
+package stream
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// The log keeps commits so that a node can come over from the other keeper, or back from a
+// pause, without a gap.
+const (
+	logAge = 20 * time.Second
+	// feedAge is time enough for the nodes that follow to take a commit.
+	feedAge = time.Second
+)
+
+// Log holds every commit of one stream that ends after Base and no later than Head.
+type Log struct {
+	Records []Record
+	// bytes is what the records hold, and rowBytes the part of that in rows.
+	bytes, rowBytes int
+	// The first bare records have been stripped of their rows.
+	bare       int
+	Base, Head wal.LSN
+	// Checked is how far probes have validated the stream, and so how far nodes may apply it.
+	// It is zero until the first probe of the source, and then lies from Base to Head.
+	Checked wal.LSN
+}
+
+// Record is a commit in the log.
+type Record struct {
+	origin.Commit
+	size, rowBytes int
+	arrived        clock.Instant
+}
+
+// Append adds commits, after which none is missing up to through.
+func (l *Log) Append(now clock.Instant, commits []origin.Commit, through wal.LSN) {
+	for _, commit := range commits {
+		if commit.End <= l.Head {
+			continue
+		}
+		commit.Changes = lastChanges(commit.Changes)
+		r := Record{Commit: commit, size: protocol.CommitSize(commit), arrived: now}
+		for i := range commit.Changes {
+			r.rowBytes += len(commit.Changes[i].Row)
+		}
+		l.Records, l.Head = append(l.Records, r), commit.End
+		l.bytes, l.rowBytes = l.bytes+r.size, l.rowBytes+r.rowBytes
+	}
+	l.Head = max(l.Head, through)
+}
+
+// lastChanges keeps each key's last change, since the earlier ones were never visible.
+func lastChanges(changes []origin.Change) []origin.Change {
+	if len(changes) < 2 {
+		return changes
+	}
+	seen := make(map[string]bool, len(changes))
+	last := make([]origin.Change, 0, len(changes))
+	for _, change := range slices.Backward(changes) {
+		if !seen[change.Key] {
+			seen[change.Key] = true
+			last = append(last, change)
+		}
+	}
+	return last
+}
+
+// Between returns the records that end after from and no later than to.
+func (l *Log) Between(from, to wal.LSN) []Record {
+	if to <= from {
+		return nil
+	}
+	return l.Records[l.count(from):l.count(to)]
+}
+
+func (l *Log) count(through wal.LSN) int {
+	return sort.Search(len(l.Records), func(i int) bool { return l.Records[i].End > through })
+}
+
+// advance returns how far a position can move towards a limit without passing a blocking commit.
+func (l *Log) advance(from, limit wal.LSN, blocks func(*Record) bool) wal.LSN {
+	records := l.Between(from, limit)
+	for i := range records {
+		if blocks(&records[i]) {
+			return from
+		}
+		from = records[i].End
+	}
+	return max(from, limit)
+}
+
+// Ready reports whether a probe has validated the stream at all.
+func (l *Log) Ready() bool { return l.Checked != 0 }
+
+// HoldsCommits reports whether some commits wait for a probe.
+func (l *Log) HoldsCommits() bool {
+	return len(l.Records) > 0 && l.Records[len(l.Records)-1].End > l.Checked
+}
+
+// dropWhile forgets records from the oldest on.
+func (l *Log) dropWhile(drop func(*Record) bool) {
+	for len(l.Records) > 0 && drop(&l.Records[0]) {
+		r := &l.Records[0]
+		l.Base, l.bytes, l.rowBytes, l.bare = r.End, l.bytes-r.size, l.rowBytes-r.rowBytes, max(0, l.bare-1)
+		l.Records[0], l.Records = Record{}, l.Records[1:]
+	}
+}
+
+// shedRows turns the oldest rows into invalidations, until the log fits or has none left.
+func (l *Log) shedRows(room int) {
+	for ; l.bytes > room && l.rowBytes > 0; l.bare++ {
+		r := &l.Records[l.bare]
+		r.Changes = slices.Clone(r.Changes) // messages may share them
+		for i := range r.Changes {
+			if change := &r.Changes[i]; change.Op == origin.Put {
+				change.Op, change.Row = origin.Invalidate, nil
+			}
+		}
+		l.bytes, l.rowBytes = l.bytes-r.rowBytes, l.rowBytes-r.rowBytes
+		r.size, r.rowBytes = r.size-r.rowBytes, 0
+	}
+}

@@ -1,0 +1,47 @@
+package stream
+
+import (
+	"sync/atomic"
+
+	"github.com/freshet/freshet/internal/model/clock"
+)
+
+const (
+	// LogBytes is what the logs of one node's keepers hold together. Commits that nodes have had no
+	// time to take may raise that to MostLogBytes.
+	LogBytes     = 48 << 20
+	MostLogBytes = 64 << 20
+)
+
+// Memory is shared by the logs of one node's keepers. Each may fill what the others leave, and can
+// always claim an even share. The zero Memory is ready, and safe for concurrent use.
+type Memory struct{ bytes, keepers atomic.Int64 }
+
+// room returns how much this keeper's logs may hold, if all together may hold total.
+func (rd *Reader) room(total int) int {
+	own := rd.log.bytes + rd.scout.log.bytes
+	others := int(rd.memory.bytes.Add(int64(own-rd.charged))) - own
+	rd.charged = own
+	return max(total/int(rd.memory.keepers.Load()), total-others)
+}
+
+// overfull reports whether the keeper's logs hold more than they may even for a moment.
+func (rd *Reader) overfull() bool { return rd.room(MostLogBytes) < rd.charged }
+
+// trimLog brings the log within its room. Old rows go first: a node that comes over for them is
+// told their keys, and loses those entries only. Where the keys go too, it loses all.
+func (rd *Reader) trimLog(now clock.Instant) {
+	l, room := &rd.log, rd.room(LogBytes)-rd.scout.log.bytes
+	l.dropWhile(func(r *Record) bool {
+		age := now.Sub(r.arrived)
+		return r.End <= l.Checked && (age >= logAge || age >= feedAge && l.bytes-l.rowBytes > room/2)
+	})
+	l.shedRows(room)
+	l.dropWhile(func(r *Record) bool { return r.End <= l.Checked && rd.overfull() })
+}
+
+// Close gives the keeper's memory back. It must not be used afterwards.
+func (rd *Reader) Close() {
+	rd.memory.bytes.Add(int64(-rd.charged))
+	rd.memory.keepers.Add(-1)
+}

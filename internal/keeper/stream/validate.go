@@ -1,0 +1,127 @@
+package stream
+
+import (
+	"github.com/freshet/freshet/internal/keeper/proof"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+)
+
+// validate moves log.Checked, the position up to which nodes may apply the stream.
+//
+// A logical stream leaves three things out: its timeline, the promotion of its server (the source), and
+// changes to the catalog. A probe of the source shows all three, and any move of buckets. So commits
+// are held back until a probe has found the source past them, with none of those changed.
+func (rd *Reader) validate(now clock.Instant) {
+	source, ok := rd.validatingSample()
+	if !ok {
+		return
+	}
+	l := &rd.log
+	limit := min(l.Head, source.Replayed)
+	if flaw.On(flaw.Fingerprint) && l.Ready() && !source.Primary {
+		limit = l.Head
+	}
+	if source.Primary && !flaw.On(flaw.Durability) {
+		// A primary streams a commit that no replica has yet, and that a promotion would erase.
+		limit = min(limit, rd.ledger.Received())
+		// It also flushes DDL before it shows it, and a replica may show that to a session meanwhile.
+		// Only a replica that has got further and shows the same facts, or a look at the primary's locks, rules that out.
+		if len(rd.config.Spec.Members) > 1 && !source.NoDDL && !flaw.On(flaw.HalfShown) {
+			if limit = min(limit, rd.ledger.Replayed()); rd.ledger.Replayed() < rd.facts.Since {
+				limit = min(limit, l.Checked)
+			}
+		}
+	}
+	if limit >= l.Base {
+		// A primary also streams a commit a moment before queries can see it. Waiting until the probe's
+		// snapshot sees it means that any later fill from the primary has every commit up to checked.
+		l.Checked = l.advance(max(l.Base, l.Checked), limit, func(r *Record) bool {
+			// A probe of a primary can miss DDL that has only just committed. So a commit that may have
+			// run DDL only invalidates its keys, and its rows are not stored.
+			if source.Primary && r.MayAlter && !flaw.On(flaw.Unannounced) {
+				r.Commit = r.KeysOnly()
+				r.MayAlter = false
+			}
+			return source.Primary && !source.Snapshot.Shows(r.XID) && !flaw.On(flaw.Visibility) ||
+				(!source.Primary || !flaw.On(flaw.Durability)) && rd.awaitsSecurity(now, r)
+		})
+	}
+	if !l.Ready() {
+		return
+	}
+	rd.noteRestart(rd.stream.restart)
+
+	reached := rd.Reached(l.Checked)
+	if source.Primary {
+		// DDL is in a primary's log before it shows in the catalog, so the proof can be no newer
+		// than the probe that last looked at the catalog.
+		reached.At = min(reached.At, source.Sent)
+	}
+	if reached.At > rd.proven.At {
+		rd.proven = reached
+	}
+}
+
+// AsksForDDL is called once for each probe, and reports whether the replicas are too late for validate to wait for.
+func (rd *Reader) AsksForDDL(member int) bool {
+	if member != rd.stream.member || len(rd.config.Spec.Members) == 1 || !rd.ledger.Member(member).Primary {
+		return false
+	}
+	late := rd.ledger.Replayed() < rd.received
+	rd.received = rd.ledger.Received()
+	return late
+}
+
+// confirm tells the source how far the stream has been validated, so that it can recycle its WAL.
+// If synchronous_standby_names could match this stream, a confirmation might acknowledge a client's
+// commit. The stream then reports only a position for which no commit can be waiting.
+func (rd *Reader) confirm(now clock.Instant) {
+	s := &rd.stream
+	if s.state != open {
+		return
+	}
+	confirmed := max(s.confirmed, min(rd.log.Checked, rd.ledger.Received()))
+	if rd.couldChooseUs(s.member) {
+		confirmed = rd.unawaited.advance(now, s, &rd.ledger.Member(s.member).Sample, confirmed)
+	}
+	if confirmed != s.confirmed {
+		s.confirmed = confirmed
+		rd.effects.Confirm(s.id, confirmed)
+	}
+}
+
+// replicaShowsNewerFacts reports whether a replica has replayed a catalog change that the primary
+// has flushed but does not show yet. A fill from that replica may have shown it to a session.
+func (rd *Reader) replicaShowsNewerFacts() bool {
+	for i := range rd.config.Spec.Members {
+		m := rd.ledger.Member(i)
+		if rd.ledger.IsReplica(i) && m.Replayed >= rd.facts.Since && factsOf(m).Version() != rd.facts.Version() {
+			return true
+		}
+	}
+	return false
+}
+
+// validatingSample returns the source's last answer to a probe that showed the facts that nodes are given, and whether
+// it can validate the stream: it must be from after the stream began, and of the same run of the server.
+func (rd *Reader) validatingSample() (*proof.Member, bool) {
+	if rd.stream.state != open {
+		return nil, false
+	}
+	m := rd.ledger.Member(rd.stream.member)
+	if earlier := &rd.members[rd.stream.member].witness; factsOf(m).Version() != rd.facts.Version() && sameRun(earlier, m) {
+		m = earlier
+	}
+	return m, m.Sent >= rd.stream.since && m.Started == rd.stream.run &&
+		rd.ledger.OnHistory(rd.stream.member) && rd.ledger.Verified(rd.stream.member) && factsOf(m).Version() == rd.facts.Version() &&
+		(!m.Primary || !rd.replicaShowsNewerFacts())
+}
+
+// ValidationNeeds reports whether a new probe of the member could move the checked position.
+func (rd *Reader) ValidationNeeds(member int) bool {
+	if rd.stream.state != open || rd.log.Checked == rd.log.Head {
+		return false
+	}
+	return member == rd.stream.member || rd.ledger.Awaited(member) && rd.ledger.Secure() < rd.log.Head ||
+		rd.ledger.Member(rd.stream.member).Primary && rd.ledger.Replayed() < rd.log.Head
+}
