@@ -8,7 +8,7 @@ import (
 )
 
 // Its other work falls in the half of every 100 ms in which it runs, and nodes have stopped asking it for fills.
-func TestAKeeperStaysFitfulForAsLongAsItStalls(t *testing.T) {
+func TestAKeeperSendsNodesAwayForAsLongAsItStalls(t *testing.T) {
 	const period = 100 * time.Millisecond
 	began := clock.Instant(time.Hour)
 	f := stalls{wantedAt: began}

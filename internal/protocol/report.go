@@ -28,8 +28,8 @@ type Health struct {
 	Proofs Proofs
 	// ProofAge is the age of the newest proof that the stream has reached.
 	ProofAge time.Duration
-	// Fitful says that the keeper's process keeps being stopped, so that the other is the better choice.
-	Fitful bool
+	// Stalling says that the keeper's process keeps being stopped, so that the other is the better choice.
+	Stalling bool
 	// Problem says what stands in the way of proofs or of the stream.
 	Problem string
 }

@@ -72,8 +72,8 @@ const (
 	silentGuard
 	// A newGuard has a lock, but may not spend until the permits of the last holder have run out.
 	newGuard
-	// A fitfulGuard spends, but its process keeps stalling.
-	fitfulGuard
+	// A stallingGuard spends, but its process keeps stalling.
+	stallingGuard
 	spendingGuard
 )
 
@@ -85,8 +85,8 @@ func (k *Link) standing() standing {
 		return silentGuard
 	case k.budget.Rate == 0:
 		return newGuard
-	case k.fitful:
-		return fitfulGuard
+	case k.stalling:
+		return stallingGuard
 	}
 	return spendingGuard
 }
@@ -98,11 +98,11 @@ func (ks *Keepers) chooseGuards(now clock.Instant) {
 	best := noGuard
 	for _, k := range ks.links {
 		if standing := k.standing(); standing > best {
-			if second = nil; best == fitfulGuard {
+			if second = nil; best == stallingGuard {
 				second = first
 			}
 			first, best = k, standing
-		} else if standing >= fitfulGuard && second == nil {
+		} else if standing >= stallingGuard && second == nil {
 			second = k
 		}
 	}

@@ -192,7 +192,7 @@ type Link struct {
 	registered bool
 	follow     protocol.Follow
 	pulse      pulse
-	fitful     bool
+	stalling   bool
 	guard      bool
 	budget     protocol.Budget
 	problem    string

@@ -14,8 +14,8 @@ const (
 	switchLead = 250 * time.Millisecond
 	// silentHandicap outweighs that, and the preference for a replica's stream.
 	silentHandicap = 4 * switchLead
-	// fitfulHandicap just outweighs them, so that a fitful keeper is still better than a late one.
-	fitfulHandicap = 3 * switchLead
+	// stallingHandicap just outweighs them, so that a stalling keeper is still better than a late one.
+	stallingHandicap = 3 * switchLead
 	// gapLead is how much fresher a keeper must be before it is worth losing every entry for.
 	gapLead = 800 * time.Millisecond
 	// gapPatience is how long that lead must last while another keeper could continue without a
@@ -31,7 +31,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	}
 	k.pulse.measure(now, report.Polled)
 	*k = Link{ID: k.ID, Heard: k.Heard, reportedAt: now, follow: k.follow, registered: report.Registered, pulse: k.pulse, guard: report.Guard, budget: report.Budget, problem: report.Problem, drops: report.Drops,
-		proofs: report.Proofs, fitful: report.Fitful, doubts: report.Doubts, told: k.told}
+		proofs: report.Proofs, stalling: report.Stalling, doubts: report.Doubts, told: k.told}
 	rewinds, unanimous := ks.shard.rewinds, ks.shard.next.Lineage.Unanimous
 	onLog := ks.shard.adoptLog(now, report)
 	if ks.shard.rewinds != rewinds {
@@ -103,8 +103,8 @@ func (ks *Keepers) chooseSource(now clock.Instant) {
 		if k.pulse.silent {
 			at = at.Add(-silentHandicap)
 		}
-		if k.fitful {
-			at = at.Add(-fitfulHandicap)
+		if k.stalling {
+			at = at.Add(-stallingHandicap)
 		}
 		return at
 	}
