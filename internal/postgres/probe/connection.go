@@ -34,7 +34,7 @@ PREPARE freshet_positions AS SELECT pg_is_in_recovery(),
   current_setting('synchronous_standby_names'), current_setting('synchronous_commit'),
   CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END,
   coalesce(pg_last_wal_replay_lsn() - '0/0', 0), current_setting('lc_monetary'), coalesce((pg_stat_get_wal_receiver()).pid, 0),
-  current_setting('restore_command') <> '';
+  current_setting('restore_command') <> '', (date_part('epoch', pg_conf_load_time()) * 1000000)::bigint;
 PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE '0' END, pg_snapshot_xmin(s)::text::bigint + age(oldest)
   FROM pg_current_snapshot() s, xid(pg_snapshot_xmin(s)) oldest;
 ` + prepareStandbysSQL
@@ -185,11 +185,10 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 			s.locked[share] = r.row(1)[0] == "t" && wanted
 		}
 	}
-	if withStandbys && s.synchrony.wantsEvidence() {
-		s.synchrony.proved = r.row(1)[0] == "t"
-	}
+	inForce := withStandbys && s.synchrony.wantsEvidence() && r.row(1)[0] == "t"
 	before := r.positions()
 	s.synchrony.saw(before)
+	s.synchrony.proved = s.synchrony.proved || inForce
 	sample := origin.Sample{
 		Primary: before.primary, Started: s.started, Booted: s.booted, Database: s.database, Clock: before.clock,
 		Held: before.replayed, Replayed: before.replayed, Locked: s.locked, Segment: s.segment,
@@ -304,7 +303,7 @@ func (s *connection) asksConfirmations() bool {
 func (s *connection) script(question origin.Question, withStandbys, withRest bool) []string {
 	first, second := lockSQL(s.locked, question.Locks), "EXECUTE freshet_positions"
 	if withStandbys && s.synchrony.wantsEvidence() {
-		first += s.synchrony.statement(s.primary && s.standbys.seesCommits)
+		first += evidenceSQL(s.standbys.seesCommits)
 	}
 	first += "EXECUTE freshet_positions"
 	if s.primary {

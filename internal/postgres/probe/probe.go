@@ -126,7 +126,7 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 		}
 		if p.last != nil && p.last.started == p.session.started {
 			p.session.standbys.list, p.session.standbys.copying = p.last.standbys.list, p.last.standbys.copying
-			p.session.synchrony.inForce = p.last.synchrony.inForce
+			p.session.synchrony = p.last.synchrony.bequest()
 		}
 		p.last = p.session
 		p.progress()
@@ -142,6 +142,8 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	}
 	if err != nil {
 		p.Close()
+	} else {
+		p.session.synchrony.reportLapse(&sample)
 	}
 	// A server that is starting, or changing its role, must be heard as soon as it can answer.
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && !reused && failure.SeverityUnlocalized == "ERROR" {

@@ -25,6 +25,8 @@ type positions struct {
 	receiver            origin.PID
 	// restores says that the server has a restore_command.
 	restores bool
+	// loaded is when the session last read the settings.
+	loaded origin.ServerTime
 }
 
 // streams reports whether a replica is replaying what its receiver brings. It ends the receiver before it turns to
@@ -32,7 +34,7 @@ type positions struct {
 func (p positions) streams() bool { return p.receiver != 0 && p.replayed <= p.received }
 
 func (r *reply) positions() positions {
-	row := r.row(11)
+	row := r.row(12)
 	return positions{
 		primary:       row[0] == "f",
 		replayed:      wal.LSN(r.number(row[1])),
@@ -45,6 +47,7 @@ func (r *reply) positions() positions {
 		currency:      row[8],
 		receiver:      origin.PID(r.number(row[9])),
 		restores:      row[10] == "t",
+		loaded:        origin.ServerTime(r.number(row[11])),
 	}
 }
 

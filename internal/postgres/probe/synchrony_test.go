@@ -1,12 +1,11 @@
 package probe
 
 import (
-	"errors"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -20,29 +19,43 @@ func setSyncList(shard *shardtest.Shard, list string) {
 	shard.Exec("SELECT pg_reload_conf()")
 }
 
+func lists(name string) func(origin.Sample) bool {
+	return func(s origin.Sample) bool { return slices.Contains(s.SyncStandbys, name) }
+}
+
 // A stopped checkpointer reads no settings, just like one that is busy with a fast checkpoint.
+func stopCheckpointer(t *testing.T, shard *shardtest.Shard) (resume func()) {
+	pid := pgtest.Value[int](t, shard.Primary(), "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
+	shardtest.Must(t, syscall.Kill(pid, syscall.SIGSTOP))
+	resume = func() { shardtest.Must(t, syscall.Kill(pid, syscall.SIGCONT)) }
+	t.Cleanup(resume)
+	return resume
+}
+
+func keepsDoubting(t *testing.T, p testProber) {
+	t.Helper()
+	for range 3 {
+		shardtest.Await(t, "it looks again", func() bool { return p.session == nil || p.session.standbys.due() })
+		if believed(p.take(none)) {
+			t.Fatal("the prober believes a list that commits may not wait for")
+		}
+	}
+}
+
 func TestANewListOfStandbysIsBelievedOnlyOnceCommitsWaitForIt(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	primary := shard.Primary()
 	early := open(t, shard, primary)
 	early.take(none)
-	checkpointer := pgtest.Value[int](t, primary, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
-	shardtest.Must(t, syscall.Kill(checkpointer, syscall.SIGSTOP))
-	resume := func() { shardtest.Must(t, syscall.Kill(checkpointer, syscall.SIGCONT)) }
-	defer resume()
+	resume := stopCheckpointer(t, shard)
 	setSyncList(shard, "absent")
 	early.until("it has the list", listed)
 	shard.Exec("INSERT INTO trips VALUES (1)") // It returns, although there is no such standby.
 
 	probers := []testProber{early, open(t, shard, primary)}
-	for i, p := range probers {
-		for range 3 {
-			shardtest.Await(t, "it looks again", func() bool { return p.session == nil || p.session.standbys.due() })
-			if believed(p.take(none)) {
-				t.Fatalf("prober %d believes a list that commits do not wait for", i)
-			}
-		}
+	for _, p := range probers {
+		keepsDoubting(t, p)
 	}
 	resume()
 	for _, p := range probers {
@@ -53,41 +66,78 @@ func TestANewListOfStandbysIsBelievedOnlyOnceCommitsWaitForIt(t *testing.T) {
 	}
 }
 
-func TestAListOfStandbysStaysBelievedUntilItIsEmptied(t *testing.T) {
-	t.Parallel()
+// startBelieved starts a shard with a synchronous replica, and a prober of its primary.
+func startBelieved(t *testing.T) (*shardtest.Shard, testProber) {
+	t.Helper()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
 	p := open(t, shard, shard.Primary())
 	if !believed(p.take(none)) {
 		t.Fatal("the list that the server started with is not believed")
 	}
-	setSyncList(shard, "other")
-	if !believed(p.until("it has the new list", func(s origin.Sample) bool { return s.SyncStandbys[0] == "other" })) {
-		t.Error("a change from one list to another is doubted")
+	return shard, p
+}
+
+func TestAReloadIsDoubtedUntilTheCheckpointerHasTakenIt(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows that")
 	}
-	if p.Close(); !believed(p.take(none)) {
-		t.Error("a new connection doubts the list")
-	}
-	setSyncList(shard, "")
-	p.until("the list is empty", func(s origin.Sample) bool { return !listed(s) })
-	p.Close()
-	setSyncList(shard, "other")
-	if believed(p.until("it has the list again", listed)) {
-		t.Error("the list is believed on evidence from before it was emptied")
+	shard, p := startBelieved(t)
+	for _, name := range []string{"connected", "away"} {
+		setSyncList(shard, name)
+		if believed(p.until("it has the new list", lists(name))) {
+			t.Errorf("no sample shows a reload that came while the prober was %s", name)
+		}
+		p.until("the doubt ends, with no commit or checkpoint", believed)
+		p.Close()
+		if !believed(p.take(none)) {
+			t.Error("a new connection doubts the list")
+		}
+		p.Close()
 	}
 }
 
 func TestAListThatIsEmptiedAndSetAgainBetweenTwoProbesIsDoubted(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
-	p := open(t, shard, shard.Primary())
-	if !believed(p.take(none)) {
-		t.Fatal("the list that the server started with is not believed")
-	}
+	shard, p := startBelieved(t)
 	setSyncList(shard, "")
+	awaitList(t, shard, "")
+	shard.Exec("CHECKPOINT")
+	stopCheckpointer(t, shard)
+	setSyncList(shard, "absent")
+	awaitList(t, shard, "absent")
+	shard.Exec("INSERT INTO trips VALUES (1)") // It returns, although there is no such standby.
+	keepsDoubting(t, p)
+}
+
+func TestAListThatWasEmptiedBeforeTheCheckpointerReadItIsDoubted(t *testing.T) {
+	t.Parallel()
+	shard, p := startBelieved(t)
+	resume := stopCheckpointer(t, shard)
+	setSyncList(shard, "absent")
+	p.until("it has the new list", lists("absent"))
+	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = ''")
+	resume()
+	shard.Exec("INSERT INTO trips VALUES (1)")
+	keepsDoubting(t, p)
+}
+
+func TestWithoutASuperusersSetUpAReloadIsDoubtedUntilACheckpoint(t *testing.T) {
+	t.Parallel()
+	shard, p := startBelieved(t)
+	shard.Exec("CREATE ROLE plain IN ROLE pg_read_all_stats; ALTER FUNCTION freshet.commit_waits OWNER TO plain")
 	setSyncList(shard, "other")
-	var broken error
-	if believed(p.until("it has the new list", func(s origin.Sample) bool { return slices.Contains(s.SyncStandbys, "other") })) {
-		broken = errors.New("no sample shows that commits did not wait")
-	}
-	knownbug.Expect(t, "K8", broken)
+	p.until("it has the new list", lists("other"))
+	keepsDoubting(t, p)
+	p.until("a checkpoint ends the doubt", func(s origin.Sample) bool {
+		shard.Exec("CHECKPOINT")
+		return believed(s)
+	})
+}
+
+func awaitList(t *testing.T, shard *shardtest.Shard, list string) {
+	t.Helper()
+	shardtest.Await(t, "sessions have the list", func() bool {
+		return pgtest.Value[string](t, shard.Primary(), "SHOW synchronous_standby_names") == list
+	})
 }

@@ -6,10 +6,51 @@ LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 $$;
 GRANT EXECUTE ON FUNCTION freshet.confirmations() TO PUBLIC;
 
--- Whether some commit is waiting for a replica, which shows that synchronous_standby_names has taken effect.
+-- How often Linux has taken a process off its CPU, or NULL unless the process sleeps with no signal pending. One that is stopped does not sleep.
+CREATE OR REPLACE FUNCTION freshet.sleep_count(pid integer) RETURNS text[] LANGUAGE sql
+  RETURN regexp_match(pg_read_file('/proc/' || pid::text || '/status', 0, 65536, true),
+    $re$\nState:\tS .*\nSigPnd:\t0+\nShdPnd:\t0+\n.*\nvoluntary_ctxt_switches:\t(\d+)\nnonvoluntary_ctxt_switches:\t(\d+)$re$);
+
+-- Whether the checkpointer is seen to have read this session's synchronous_standby_names. It takes Linux, and a superuser's rights.
+--  1. The postmaster sleeps, so it has passed the reload on to all its children, and not only to this one.
+--  2. The checkpointer sleeps on its latch, which it does only with no reload left to do. Its wait event alone would be the same if it were stopped.
+--  3. The files have not changed since this session read them. The checkpointer may have read them later.
+CREATE OR REPLACE FUNCTION freshet.checkpointer_has_list() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  family       integer[];  -- this process and the postmaster
+  checkpointer integer;
+  sleeps       text[];
+  on_latch     boolean;
+BEGIN
+  -- At those levels the postmaster logs each signal, and so can sleep between two.
+  IF NOT has_function_privilege('pg_read_file(text, bigint, bigint, boolean)', 'EXECUTE') OR current_setting('log_min_messages') ~ 'debug[3-5]' THEN
+    RETURN false;
+  END IF;
+  family := regexp_match(pg_read_file('/proc/self/status', 0, 65536, true), $re$\nPid:\t(\d+)\nPPid:\t(\d+)$re$);
+  IF family[1] IS DISTINCT FROM pg_backend_pid() OR freshet.sleep_count(family[2]) IS NULL THEN
+    RETURN false;
+  END IF;
+  checkpointer := (SELECT pid FROM pg_stat_get_activity(NULL) WHERE backend_type = 'checkpointer');
+  sleeps := freshet.sleep_count(checkpointer);
+  on_latch := EXISTS (SELECT FROM pg_stat_get_activity(checkpointer) WHERE wait_event IN ('CheckpointerMain', 'CheckpointWriteDelay'));
+  IF (on_latch AND sleeps = freshet.sleep_count(checkpointer)) IS NOT TRUE THEN
+    RETURN false;
+  END IF;
+  RETURN (SELECT source = 'command line' FROM pg_settings WHERE name = 'synchronous_standby_names') OR (
+    WITH line AS MATERIALIZED (SELECT * FROM pg_file_settings)
+    SELECT (SELECT setting <> '' FROM line WHERE lower(name) = 'synchronous_standby_names' ORDER BY seqno DESC LIMIT 1)
+      AND bool_and((pg_stat_file(sourcefile)).modification <= pg_conf_load_time())
+    FROM (SELECT DISTINCT sourcefile FROM line) file) IS TRUE;
+EXCEPTION WHEN insufficient_privilege OR undefined_file THEN
+  RETURN false;
+END
+$$;
+
+-- Whether synchronous_standby_names is seen to have taken effect, so that a commit waits for a replica.
 CREATE OR REPLACE FUNCTION freshet.commit_waits() RETURNS boolean
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-  RETURN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event_type = 'IPC' AND wait_event = 'SyncRep');
+  RETURN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event_type = 'IPC' AND wait_event = 'SyncRep') OR freshet.checkpointer_has_list();
 
 -- The backends that are seen not to be between logging a commit in this database and showing it. Zero stands for all prepared transactions.
 -- No commit waits there for its client's input, a lock or a table's page. A backend that waits for nothing may have stalled anywhere.
