@@ -27,10 +27,12 @@ If the replicas are still connected, the second history looks like a primary tha
 The argument was checked again, also for strict reads alone. The two histories are still the same to every node and replica, and the manual promises that reads go on in the first.
 Asking the primary for each strict read would close that part, and would refuse all strict reads from a primary's failure until the promotion. No code was written for it.
 
-A list that is emptied and set again between two probes is covered only if the primary is lost before the second. Otherwise that probe could see the reload in `pg_conf_load_time()`, and [doubt the list anew](pending-list.md).
-It cannot tell that from any other reload: a session takes all reloads since its last statement as one, and the checkpointer reads the files at a time of its own.
+## A list that is emptied and set again between two probes
 
-That was tried, by asking for the evidence on every regular probe. The test of this corner then passed. With `checkpoint_timeout` at 30 s, one reload that changed nothing cost the quorum for this long, in one run each:
+A probe sees only that `pg_conf_load_time()` has moved: a session takes all reloads since its last statement as one. If the checkpointer took the first and not yet the second, commits do not wait.
+So every reload now [doubts the list anew](pending-list.md), in at least one sample, after which the replicas must catch up before they witness.
+
+That alone was tried earlier, and not kept. With `checkpoint_timeout` at 30 s, one reload that changed nothing cost the quorum for this long, in one run each:
 
 | Commits a second | Without a quorum |
 | --- | --- |
@@ -38,16 +40,27 @@ That was tried, by asking for the evidence on every regular probe. The test of t
 | 1 | 30 s, until the next checkpoint |
 | None | 61 s, until the second was due |
 
-By default those are 5 and 10 minutes. Patroni reloads whenever it changes the list, and reads would be refused if the primary failed in that time. So it was not kept. Quicker evidence was considered, and not built:
+By default those are 5 and 10 minutes, and Patroni reloads whenever it changes the list. So quicker evidence was needed:
 
-| Evidence | Why not |
-| --- | --- |
-| The checkpointer is seen to wait where it reads settings | A paused one looks the same, so this would only narrow the corner. It takes `pg_read_all_stats`. |
-| The settings' files have not changed | It takes the right to read the server's files, and Patroni rewrites them. |
-| The keeper makes empty commits until a probe sees one wait | By the first row above it would take under a second. But Freshet would use up transaction ids, and [new ids are how a second primary is seen to take writes](../../internal/keeper/proof/naming.go). It is the option to try next. |
+| Evidence | Taken | Why |
+| --- | --- | --- |
+| The checkpointer's wait event | Not alone | A stopped one looks the same. |
+| That, and a statistic that it flushes in its main loop | No | A reload moves none. |
+| The keeper makes empty commits until one is seen to wait | No | Freshet takes no transaction id, and [new ids are how a second primary is seen to take writes](../../internal/keeper/proof/naming.go). |
+| The wait event, between two readings of `/proc/PID/status` that show one unbroken sleep with no signal pending | Yes | See below. It takes Linux and a superuser's set-up. |
+
+In the sources of 16, 17 and 18, SIGHUP sets the checkpointer's latch, and it looks for a reload between each reset of that latch and its sleep in `CheckpointerMain` or `CheckpointWriteDelay`.
+So once it has been signalled, it sleeps there only with the reload done. Two more conditions came from that reading:
+
+- The postmaster can signal a session before the checkpointer, so it must be asleep too.
+- The checkpointer may read the files later than the session did, after an `ALTER SYSTEM` that no reload has followed. So they must still have a list, and be no newer than the session's reading.
+
+On an idle shard, 30 reloads on each version were doubted for a median of 27 to 30 ms and at most 54 ms, by a prober that asked without pause. A keeper asks every 100 ms. A call took 0.7 to 1.1 ms on a crowded machine, and is made only during a doubt.
 
 ## Cost
 A replica's old connection can linger until `wal_sender_timeout`. The shard then acts as under `acks: primary`, unless the keeper [saw that connection end](lingering-name.md).
+Without a superuser's set-up on Linux, each reload now costs the quorum for the times in the first table. Reads meanwhile need the primary.
 
 ## Test
-`TestABorrowedNameVoidsTheQuorum`, `TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness` and `TestAProbeSeesTheDatabasesSynchronousCommitChange`, which fail without their checks. `TestAQuorumEndsWhenItsSettingsChangeOutOfSight` and `TestAListThatIsEmptiedAndSetAgainBetweenTwoProbesIsDoubted` are expected to fail.
+`TestABorrowedNameVoidsTheQuorum`, `TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness` and `TestAProbeSeesTheDatabasesSynchronousCommitChange`, which fail without their checks. `TestAQuorumEndsWhenItsSettingsChangeOutOfSight` is expected to fail.
+`TestAListThatIsEmptiedAndSetAgainBetweenTwoProbesIsDoubted` fails without the doubt or without `/proc`'s evidence, and `TestAListThatWasEmptiedBeforeTheCheckpointerReadItIsDoubted` without the look at the files.

@@ -17,18 +17,18 @@ No query shows the flag, so a sample is `SyncPending` until one of these shows t
 | No reload since the server started | Yes | The checkpointer began with the list. |
 | A checkpoint that began after the last reload | Yes | A keeper that starts can see it too. Alone, it would void the quorum for minutes after each of Patroni's promotions. |
 | A commit that waits, seen by `freshet.commit_waits` | Yes | It is direct, and quick under writes. |
-| The checkpointer is idle in its main loop | No | A stopped one looks the same. |
+| The checkpointer is idle in its main loop | Later | A stopped one looks the same, except [in `/proc`](K8.md). |
 | Some seconds have passed | No | A checkpoint has no limit. |
 | The checkpointer's counters have moved twice | No | It would only help a shard with no writes at all, after ten minutes. |
 
-The flag stays set while the list is not empty, so the evidence outlasts later reloads and a promotion, and a new connection if there was no reload in between.
+The evidence outlasts a promotion and a new connection. At first it outlasted reloads too, which missed a list that was emptied and set again ([K8](K8.md)).
 
 ## Cost
-One more statement every 50 ms, until there is evidence. A keeper that starts after a reload of an idle server has no quorum until the next checkpoint.
-The second kind of evidence trusts the server's clock. A list that is emptied and set again between two probes is not noticed, like any other that is cleared unseen ([K8](K8.md)).
+One more statement every 50 ms, until there is evidence. Where `/proc` cannot be read, a reload of an idle server leaves no quorum until the next checkpoint.
+The second kind of evidence trusts the server's clock.
 
 ## Test
-`TestAQuorumIsNotBelievedBeforeCommitsWaitForIt` got a stale row without the fix. `TestANewListOfStandbysIsBelievedOnlyOnceCommitsWaitForIt` stops the checkpointer, and sees a commit return without its standby. `TestAListOfStandbysStaysBelievedUntilItIsEmptied` has the rest.
+`TestAQuorumIsNotBelievedBeforeCommitsWaitForIt` got a stale row without the fix. `TestANewListOfStandbysIsBelievedOnlyOnceCommitsWaitForIt` stops the checkpointer, and sees a commit return without its standby. `TestAReloadIsDoubtedUntilTheCheckpointerHasTakenIt` has the rest.
 
 ## The same in tokens and moves
 `Session.Commit` and `Write` had `freshet.token` wait only for the log before the commit, and trusted the commit's own wait for the rest. With the checkpointer stopped, a commit that only the primary had was acknowledged.
