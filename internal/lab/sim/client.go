@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"time"
 
@@ -277,7 +278,7 @@ func (w *World) judge(q *request, answer cache.Answer) {
 		w.checker.Absent(q.Read)
 	case cache.Lost:
 		w.counts.Lost++
-		w.checker.Lost(q.Read, w.store.Shards)
+		w.checker.Lost(q.Read, w.placesGivenUp(q.token, answer.Token))
 		return
 	case cache.Invalid:
 		w.checker.Failf(check.Answers, "a read of %s was called invalid: %s", q.Key.Name, answer.Reason)
@@ -293,4 +294,16 @@ func (w *World) judge(q *request, answer cache.Answer) {
 	} else {
 		w.counts.Waited++
 	}
+}
+
+// placesGivenUp returns the places of the parts that a read sent, and that its answer does not give back.
+func (w *World) placesGivenUp(sent, returned []byte) (places []check.Place) {
+	before, _ := token.Parse(nil, sent)
+	after, _ := token.Parse(nil, returned)
+	for _, p := range before {
+		if !slices.ContainsFunc(after, func(kept token.Part) bool { return reflect.DeepEqual(kept, p) }) {
+			places = append(places, check.Place{Shard: w.store.Shards[p.Shard], Position: p.Position})
+		}
+	}
+	return places
 }

@@ -51,7 +51,9 @@ func (w *World) edit(shard *pgmodel.Shard, apply change, followed func()) bool {
 	w.spec.Shards = slices.Clone(w.spec.Shards)
 	w.spec.Shards[shard.Number] = spec
 	next.settings++
-	shard.ListedAlone = shard.ListedAlone || len(spec.Members) == 1
+	if len(spec.Members) == 1 {
+		shard.ListedAlone.Begin()
+	}
 	w.logf("etcd: shard %d's members are %v", shard.Number, inService(spec))
 	w.changeEntry(shard, next)
 	w.announce()
@@ -62,6 +64,9 @@ func (w *World) edit(shard *pgmodel.Shard, apply change, followed func()) bool {
 		e := w.entries[shard.Number]
 		e.former = slices.DeleteFunc(slices.Clone(e.former), func(old formerSpec) bool { return old.settings == replaced.settings })
 		w.changeEntry(shard, e)
+		if len(replaced.Members) == 1 {
+			shard.ListedAlone.End(w.Now())
+		}
 		followed()
 		return true
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // fixture is a shard on which one key's first version has just been overwritten.
@@ -14,6 +15,7 @@ type fixture struct {
 	*check.Checker
 	loop           *virtual.Loop
 	store          *pgmodel.Store
+	shard          *pgmodel.Shard
 	key            *pgmodel.Key
 	older, current *pgmodel.Version
 }
@@ -22,23 +24,46 @@ func newFixture() *fixture {
 	f := &fixture{loop: virtual.NewLoop(1)}
 	f.Checker = check.New(f.loop, 2)
 	f.store = pgmodel.New(f.loop, f.Checker, []pgmodel.Kind{pgmodel.Quorum}, 1, 2)
-	f.key = f.store.Keys[0]
+	f.shard, f.key = f.store.Shards[0], f.store.Keys[0]
 	f.write()
 	f.older, f.current = f.key.Versions[0], f.key.Versions[1]
 	return f
 }
 
-func (f *fixture) write() {
-	f.store.Shards[0].Primary.Write([]*pgmodel.Key{f.key}, func(pgmodel.Receipt) {})
+func (f *fixture) write() *pgmodel.Version {
+	f.shard.Primary.Write([]*pgmodel.Key{f.key}, func(pgmodel.Receipt) {})
 	f.loop.Run(50 * time.Millisecond)
+	return f.key.Versions[len(f.key.Versions)-1]
 }
 
 func (f *fixture) read() check.Read { return check.Read{Key: f.key, Began: f.loop.Now()} }
 
+func (f *fixture) lose(v *pgmodel.Version) {
+	f.Lost(f.read(), []check.Place{{Shard: v.Record.Shard, Position: v.Record.Position()}})
+}
+
+// writeAlone commits while the present replicas are cut off.
+func (f *fixture) writeAlone() *pgmodel.Version {
+	for _, m := range f.shard.Members[1:] {
+		m.Separate()
+	}
+	return f.write()
+}
+
+// promoteTwins has two servers promoted at one position, with no loss.
+func (f *fixture) promoteTwins() {
+	old := f.shard.Primary
+	old.Crash()
+	f.shard.Promote(f.shard.Members[1], true)
+	f.shard.Repoint(f.shard.Members[2])
+	old.RestartAsStandby(0)
+	f.loop.Run(time.Second)
+}
+
 func (f *fixture) originReads(gap time.Duration) {
 	for range 5 {
 		f.loop.Run(gap)
-		f.OriginRead(f.store.Shards[0])
+		f.OriginRead(f.shard)
 	}
 }
 
@@ -68,13 +93,46 @@ func TestCheckerTellsKeptPromisesFromBrokenOnes(t *testing.T) {
 			f.Found(read, f.older)
 		}, check.ReadYourWrites},
 		"a row that no replica has": {func(f *fixture) {
-			f.store.Shards[0].Primary.Separate()
+			f.shard.Primary.Separate()
 			f.write()
 			f.Found(f.read(), f.key.Versions[2])
 		}, check.Answers},
+		"a row that only a copy has, which no commit waits for": {func(f *fixture) {
+			v := f.writeAlone()
+			f.shard.AddReplica()
+			f.shard.Primary.WriteElsewhere()
+			f.loop.Run(time.Second)
+			f.Found(f.read(), v)
+		}, check.Answers},
+		"a row that a copy has confirmed": {func(f *fixture) {
+			v := f.writeAlone()
+			f.shard.Await(f.shard.AddReplica())
+			f.shard.Primary.WriteElsewhere()
+			f.loop.Run(time.Second)
+			f.Found(f.read(), v)
+		}, ""},
+		"a row that no replica has, from after the primary was listed alone": {func(f *fixture) {
+			f.shard.ListedAlone.Begin()
+			f.shard.ListedAlone.End(f.loop.Now())
+			f.Found(f.read(), f.writeAlone())
+		}, check.Answers},
+		"a row that no quorum has, from after a replica was out of service": {func(f *fixture) {
+			f.shard.Members[1].Bar()
+			f.shard.Members[1].Unbar()
+			f.shard.AddReplica()
+			f.Found(f.read(), f.writeAlone())
+		}, check.Answers},
+		"a loss on the timeline of twins": {func(f *fixture) {
+			f.promoteTwins()
+			f.Lost(f.read(), []check.Place{{Shard: f.shard, Position: wal.Position{Timeline: 2}}})
+		}, ""},
+		"a loss from before the twins": {func(f *fixture) {
+			f.promoteTwins()
+			f.lose(f.current)
+		}, check.ReadYourWrites},
 		"another key's row":             {func(f *fixture) { f.Found(f.read(), f.store.Keys[1].Versions[0]) }, check.Answers},
 		"no row for a key that has one": {func(f *fixture) { f.Absent(check.Read{Key: f.store.Keys[1]}) }, check.Answers},
-		"a loss without a failover":     {func(f *fixture) { f.Lost(f.read(), f.store.Shards) }, check.ReadYourWrites},
+		"a loss without a failover":     {func(f *fixture) { f.lose(f.current) }, check.ReadYourWrites},
 		"origin reads at the limit":     {func(f *fixture) { f.originReads(500 * time.Millisecond) }, ""},
 		"origin reads just over it":     {func(f *fixture) { f.originReads(499 * time.Millisecond) }, check.OriginLimit},
 	} {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // Session is what one client session has written or read. The zero Session has seen nothing.
@@ -74,10 +75,16 @@ func (c *Checker) mustTell(read Read, lost knowledge) bool {
 	return true
 }
 
-// Lost judges the answer that the store has lost a position of the session's token. The session
+// Place is a position in one shard's log.
+type Place struct {
+	Shard    *pgmodel.Shard
+	Position wal.Position
+}
+
+// Lost judges the answer that the store has lost one of some places that the session held. The session
 // has been told, and is no longer owed what was lost. What survived, it still is.
-func (c *Checker) Lost(read Read, shards []*pgmodel.Shard) {
-	if !slices.ContainsFunc(shards, (*pgmodel.Shard).MayHaveLostWrites) {
+func (c *Checker) Lost(read Read, places []Place) {
+	if !slices.ContainsFunc(places, func(p Place) bool { return p.Shard.MayHaveLost(p.Position) }) {
 		c.Failf(ReadYourWrites, "a read of %s was told that a write was lost, but none can have been", read.Key.Name)
 		return
 	}

@@ -42,6 +42,8 @@ type Member struct {
 	// unaccountable were counted as safe without it, or it has had and lost them.
 	barred        bool
 	unaccountable virtual.Time
+	// suspends says that it was barred while the primary could wait for it.
+	suspends bool
 
 	log []*Record
 	// partial is how much it has of an unfinished record after the log.
@@ -153,11 +155,20 @@ func (m *Member) Start() {
 // Bar takes the member out of service, until Unbar.
 func (m *Member) Bar() {
 	s := m.shard
-	m.barred, s.unsafe, s.lapsed = true, s.unsafe || m.connected() && m.counts(), s.lapsed || m.counts()
+	m.barred, s.unsafe = true, s.unsafe || m.connected() && m.counts()
+	m.suspends = m.counts()
+	if m.suspends {
+		s.lapsed.Begin()
+	}
 }
 
 // Unbar undoes Bar.
-func (m *Member) Unbar() { m.barred, m.unaccountable = false, m.loop.Now() }
+func (m *Member) Unbar() {
+	if m.suspends {
+		m.shard.lapsed.End(m.loop.Now())
+	}
+	m.barred, m.suspends, m.unaccountable = false, false, m.loop.Now()
+}
 
 // Barred reports whether it is out of service.
 func (m *Member) Barred() bool { return m.barred }
@@ -201,7 +212,10 @@ func (m *Member) promote() {
 		m.led = next.Timeline
 	}
 	s := m.shard
-	s.twinned, s.promoted = s.twinned || slices.ContainsFunc(s.promoted, next.Equal), append(s.promoted, *next)
+	if slices.ContainsFunc(s.promoted, next.Equal) {
+		s.twinned = append(s.twinned, next.Timeline)
+	}
+	s.promoted = append(s.promoted, *next)
 	m.append(&Record{history: next})
 }
 
@@ -228,8 +242,20 @@ func (m *Member) counts() bool {
 	return len(names) == 0 || slices.Contains(names, "*") || slices.Contains(names, m.Name)
 }
 
+// noteCopies marks the records that a replica has, however it came by them. They are replicated only once it can confirm them.
+func (m *Member) noteCopies() {
+	confirms := m.connected() && m.counts()
+	for _, r := range slices.Backward(m.log) {
+		if r.Replicated || r.Copied && !confirms {
+			return
+		}
+		r.Replicated, r.Copied = confirms, true
+	}
+}
+
 // confirm tells the upstream how far the replica is.
 func (m *Member) confirm() {
+	m.noteCopies()
 	if m.counts() {
 		m.shard.unsafe = m.shard.unsafe || m.barred
 		m.upstream.acknowledge(m.tip().End, false)
@@ -253,10 +279,8 @@ func (m *Member) receive() {
 	m.later(m.ReceiveDelay+m.loop.Around(500*time.Microsecond), func() {
 		m.receiving = false
 		if m.canReceive() && m.upstream == from && from.run == run && count >= len(m.log) {
-			for _, r := range from.log[len(m.log):count] {
-				r.Replicated, r.Copied = r.Replicated || m.counts(), true
-				m.log = append(m.log, r)
-			}
+			m.log = append(m.log, from.log[len(m.log):count]...)
+			m.noteCopies()
 			m.partial = partial
 			m.later(m.ApplyDelay+m.loop.Around(300*time.Microsecond), func() { m.replay(count) })
 		}

@@ -20,13 +20,15 @@ func (r *Record) Undone() bool { return r.undoneBy != nil }
 
 // ByTwin reports whether the record was written by a twin of the primary. Its position is then one of the surviving history.
 func (r *Record) ByTwin() bool {
-	return r.Lost && !r.Undone() && r.Shard.Primary.tip().history.Contains(r.Position())
+	surviving := r.Shard.Primary.tip().history
+	alike := surviving.Equal(*r.history) || surviving.Descends(*r.history)
+	return r.Lost && !r.Undone() && alike && surviving.Contains(r.Position())
 }
 
 // Disguised reports whether it is ByTwin, and the primary has since restarted or been replaced. Its run could then be an earlier one of that primary.
 func (r *Record) Disguised() bool {
 	p := r.Shard.Primary
-	return r.ByTwin() && (p.run != r.beside || p.timeline() != r.history.Timeline)
+	return r.ByTwin() && !r.Shard.TwinsInSight && (p.run != r.beside || p.timeline() != r.history.Timeline)
 }
 
 // Flushed is when its primary flushed it.

@@ -46,8 +46,10 @@ type Shard struct {
 	Promotions int
 	// Huge makes some transactions so large that they name their keys by a filter.
 	Huge bool
-	// ListedAlone says that the tier has at some time been told of only one member.
-	ListedAlone bool
+	// ListedAlone is while some node may know of only one member.
+	ListedAlone Spell
+	// TwinsInSight says that the keepers have seen both twins answer, so neither can pass for the other.
+	TwinsInSight bool
 
 	store        *Store
 	syncStandbys []string
@@ -56,17 +58,17 @@ type Shard struct {
 	// firstAcks has the first acknowledgement on each timeline.
 	firstAcks []firstAck
 	undoings  []*undoing
-	// twinned says that two of the promoted histories are the very same. To keepers that is one primary, restored.
+	// twinned has the timelines of promoted histories that are the very same as another. To keepers that is one primary, restored.
 	promoted []wal.History
-	twinned  bool
+	twinned  []wal.Timeline
 	// diverged says that some log, if only part of a record, may not have outlived a promotion.
 	diverged bool
 	// unsafe says that a quorum's word may not cover a promotion. One discarded log that a synchronous replica had, which
 	// was acknowledged for all that anyone can know. Or a server that is not in service was able to acknowledge.
 	// What comes after the last promotion excuses nothing.
 	unsafe, promotedUnsafely bool
-	// lapsed says that a server which the primary may wait for has been out of service, which suspends a quorum.
-	lapsed bool
+	// lapsed is while a server which the primary may wait for is out of service, which suspends a quorum.
+	lapsed Spell
 	// bounded is the highest position that a replica has given as a bound on what it showed. It can lie past all log.
 	bounded wal.LSN
 }
@@ -78,7 +80,12 @@ type firstAck struct {
 
 // MayHaveLostWrites reports whether log was lost, other than in a promotion that is declared to be safe.
 func (s *Shard) MayHaveLostWrites() bool {
-	return len(s.undoings) > 0 || s.twinned || s.Promotions > 0 && s.diverged && (s.Kind != Quorum || s.promotedUnsafely)
+	return len(s.undoings) > 0 || s.Promotions > 0 && s.diverged && (s.Kind != Quorum || s.promotedUnsafely)
+}
+
+// MayHaveLost reports whether the tier may call a position lost: log was lost, or twins share the position's timeline.
+func (s *Shard) MayHaveLost(p wal.Position) bool {
+	return slices.ContainsFunc(s.store.Shards, (*Shard).MayHaveLostWrites) || slices.Contains(s.twinned, p.Timeline)
 }
 
 func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
@@ -201,6 +208,7 @@ func (m *Member) RestartAsStandby(d time.Duration) {
 			waits := m.standing
 			if waits && m.active() {
 				s.Promotions++
+				s.promotedUnsafely = s.promotedUnsafely || s.unsafe && m == s.Primary
 				s.diverged = s.diverged || s.bounded > m.tip().End
 				m.promote()
 				return true
@@ -257,6 +265,7 @@ func (s *Shard) Replace(m *Member, missing int) {
 // AddReplica starts a copy of the primary, which no commit waits for by name.
 func (s *Shard) AddReplica() *Member {
 	m := s.newMember(fmt.Sprintf("s%dm%d", s.Number, len(s.Members)), slices.Clone(s.Primary.log[:s.Primary.flushed()]))
+	m.noteCopies()
 	s.Members = append(s.Members, m)
 	return m
 }

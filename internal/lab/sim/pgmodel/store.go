@@ -128,8 +128,8 @@ type Record struct {
 // waits for, and otherwise any replica if it waits at all and the tier knows of one.
 func (r *Record) Servable() bool {
 	s := r.Shard
-	quorate := s.Kind == Quorum && !s.lapsed
-	return !s.Kind.Synchronous() || s.ListedAlone || r.Replicated || r.Copied && !quorate
+	quorate := s.Kind == Quorum && !s.lapsed.covers(r)
+	return !s.Kind.Synchronous() || s.ListedAlone.covers(r) || r.Replicated || r.Copied && !quorate
 }
 
 // System is the database system that wrote the record.
