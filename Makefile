@@ -53,7 +53,7 @@ test-baseline: postgres
 # make compare ARGS=--help
 ARGS ?= workloads/tramline.yaml $(addprefix workloads/faults/,failover.yaml lag.yaml node-kill.yaml)
 compare: postgres
-	CGO_ENABLED=0 $(GO) -C baseline build -o ../bin/compare ./cmd/compare
+	CGO_ENABLED=0 $(GO) -C baseline build -o ../bin/ ./cmd/...
 	scripts/with-peers bin/compare $(ARGS)
 
 # Checks the promises from outside, under faults. AUDITFLAGS='-seed 7' varies it.

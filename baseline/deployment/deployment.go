@@ -1,5 +1,5 @@
 // Package deployment runs a baseline as the bench's Peer: its servers and its updater, each a
-// process of its own, and a client in this one.
+// process of its own. It also connects the clients.
 package deployment
 
 import (
@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/freshet/freshet/baseline/aside"
 	"github.com/freshet/freshet/baseline/memcached"
 	"github.com/freshet/freshet/baseline/origin"
 	"github.com/freshet/freshet/baseline/pool"
@@ -67,7 +65,6 @@ func (s Server) Start(ctx context.Context, addr string, megabytes int, log strin
 type Options struct {
 	// Server is a key of Servers.
 	Server string
-	Count  int
 	Linger time.Duration
 	// AutoPipeline leaves the gathering of blocking reads to rueidis, with Linger as its MaxFlushDelay.
 	// With no Linger, rueidis pipelines as it does by default.
@@ -78,45 +75,39 @@ type Options struct {
 	Replicas bool
 	// Local has an application reach that replica by its Unix socket.
 	Local bool
-	// Apps is the number of applications, each with its own connections. Zero means one.
-	Apps int
-	// Dir receives the logs.
-	Dir string
 }
 
 // Deployment is a running baseline.
 type Deployment struct {
-	aside.Reader
-	options Options
-	// pool has all the servers, and writes those that take writes.
-	pool, writes *pool.Pool
-	pipelined    []pool.Conn
-	megabytes    int
-	ports        ports.Claims
-	cancel       func()
-	updater      *proc.Process
+	options   Options
+	dir       string
+	pool      *pool.Pool
+	megabytes int
+	ports     ports.Claims
+	cancel    func()
+	updater   *proc.Process
 
 	mu      sync.Mutex
 	servers []*proc.Process
 }
 
-// Start puts a baseline in front of the rig's shards. Its updater is this program, run with the
+// Start puts count servers in front of the rig's shards, with their logs in dir. The updater is this program, run with the
 // arguments "updater SERVER ADDR,... URL...".
-func Start(ctx context.Context, o Options, store *rig.Rig, w *workload.Workload) (_ *Deployment, err error) {
+func Start(ctx context.Context, o Options, count int, dir string, store *rig.Rig, w *workload.Workload) (_ *Deployment, err error) {
 	info, err := store.Info(ctx)
 	if err != nil {
 		return nil, err
 	}
-	d := &Deployment{options: o, servers: make([]*proc.Process, o.Count)}
-	d.megabytes = int(math.Ceil(w.CacheMB * float64(len(info.Shards)) / float64(o.Count)))
+	d := &Deployment{options: o, dir: dir, servers: make([]*proc.Process, count)}
+	d.megabytes = int(math.Ceil(w.CacheMB * float64(len(info.Shards)) / float64(count)))
 	ctx, d.cancel = context.WithCancel(ctx)
 	defer func() {
 		if err != nil {
 			d.Close()
 		}
 	}()
-	d.pool = pool.New(ctx, pool.Options{Addrs: make([]string, o.Count), Dial: Servers[o.Server].Dial})
-	for i := range o.Count {
+	d.pool = pool.New(ctx, pool.Options{Addrs: make([]string, count), Dial: Servers[o.Server].Dial})
+	for i := range count {
 		if d.pool.Addrs[i], err = d.ports.Free("127.0.0.1"); err != nil {
 			return nil, err
 		}
@@ -124,68 +115,27 @@ func Start(ctx context.Context, o Options, store *rig.Rig, w *workload.Workload)
 			return nil, err
 		}
 	}
-	d.writes = d.pool
-	if o.Replicas {
-		d.writes = pool.New(ctx, pool.Options{Addrs: d.pool.Addrs[:1], Dial: d.pool.Dial})
-	}
 	if err := d.startUpdater(ctx, info.Shards); err != nil {
 		return nil, err
 	}
-	rows, err := origin.New(ctx, info.Shards, w.OriginLimit)
-	if err != nil {
-		return nil, err
-	}
-	apps := make([]aside.Options, max(1, o.Apps))
-	for i := range apps {
-		apps[i] = aside.Options{Pool: d.pool, Writes: d.writes, Store: rows, Shards: len(info.Shards), Linger: o.Linger, Copied: o.Replicas || o.ClientCache}
-		if o.Replicas {
-			home := i % o.Count
-			addrs := slices.Concat(d.pool.Addrs[home:], d.pool.Addrs[:home])
-			if o.Local {
-				addrs[0] = d.socket(home)
-			}
-			apps[i].Pool = pool.New(ctx, pool.Options{Addrs: addrs, Dial: d.pool.Dial, Replicas: true})
-		}
-		if o.AutoPipeline {
-			if apps[i].Pipelined, err = d.dialAll(apps[i].Pool.Addrs); err != nil {
-				return nil, err
-			}
-		}
-	}
-	d.Reader = aside.New(apps...)
 	return d, nil
-}
-
-// dialAll makes one application's connections for rueidis.
-func (d *Deployment) dialAll(addrs []string) (conns []pool.Conn, err error) {
-	dial := valkey.Dialer(d.options.Linger)
-	if d.options.ClientCache {
-		dial = valkey.CachingDialer(d.options.Linger)
-	} else if d.options.Linger == 0 {
-		dial = valkey.DialUntuned
-	}
-	for _, addr := range addrs {
-		conn, err := dial(addr)
-		if err != nil {
-			return nil, err
-		}
-		conns, d.pipelined = append(conns, conn), append(d.pipelined, conn)
-	}
-	return conns, nil
 }
 
 func serverName(i int) string { return fmt.Sprint("server", i) }
 
-func (d *Deployment) socket(i int) string { return filepath.Join(d.options.Dir, serverName(i)+".sock") }
+func socket(dir string, i int) string { return filepath.Join(dir, serverName(i)+".sock") }
+
+// Addrs lists the servers.
+func (d *Deployment) Addrs() []string { return d.pool.Addrs }
 
 func (d *Deployment) startServer(ctx context.Context, i int) error {
-	log := filepath.Join(d.options.Dir, serverName(i)+".log")
+	log := filepath.Join(d.dir, serverName(i)+".log")
 	var more []string
 	if d.options.Replicas && i > 0 {
 		more = valkey.ReplicaArgs(d.pool.Addrs[0])
 	}
 	if d.options.Local {
-		more = append(more, valkey.SocketArgs(d.socket(i))...)
+		more = append(more, valkey.SocketArgs(socket(d.dir, i))...)
 	}
 	process, err := Servers[d.options.Server].Start(ctx, d.pool.Addrs[i], d.megabytes, log, more...)
 	if err == nil {
@@ -201,7 +151,7 @@ func (d *Deployment) startUpdater(ctx context.Context, shards []sandbox.ShardInf
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(self, "updater", d.options.Server, strings.Join(d.writes.Addrs, ","))
+	cmd := exec.Command(self, "updater", d.options.Server, strings.Join(d.options.writable(d.Addrs()), ","))
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=800") // Idle threads would spin at each wake-up.
 	var group errgroup.Group
 	for _, shard := range shards {
@@ -211,7 +161,7 @@ func (d *Deployment) startUpdater(ctx context.Context, shards []sandbox.ShardInf
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("create the updater's slots: %w", err)
 	}
-	d.updater, err = proc.Start(cmd, filepath.Join(d.options.Dir, "updater.log"))
+	d.updater, err = proc.Start(cmd, filepath.Join(d.dir, "updater.log"))
 	return err
 }
 
@@ -254,7 +204,7 @@ func (d *Deployment) Fault(ctx context.Context, f workload.Fault, hotKey string)
 		victim = d.pool.Route(hotKey)
 	}
 	if d.options.Replicas && victim == 0 {
-		victim = d.options.Count - 1 // Nothing here would promote a replica.
+		victim = len(d.servers) - 1 // Nothing here would promote a replica.
 	}
 	back := time.Now().Add(f.For.Duration())
 	d.mu.Lock()
@@ -267,12 +217,9 @@ func (d *Deployment) Fault(ctx context.Context, f workload.Fault, hotKey string)
 	return d.startServer(ctx, victim)
 }
 
-// Close stops the processes and the client.
+// Close stops the processes.
 func (d *Deployment) Close() {
 	d.cancel()
-	for _, conn := range d.pipelined {
-		conn.Close()
-	}
 	for _, process := range append(d.servers, d.updater) {
 		if process.Alive() {
 			process.KillAlone()

@@ -1,7 +1,6 @@
 // Package origin reads rows from PostgreSQL, in batches and under the origin limit.
 //
-// The limit is kept inside one process. That suits the bench, whose clients share one; a fleet of
-// clients would have to divide it or share a counter. Row id lives on shard id % shards.
+// Row id lives on shard id % shards.
 package origin
 
 import (
@@ -15,7 +14,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/time/rate"
 
 	"github.com/freshet/freshet/baseline/batch"
 	"github.com/freshet/freshet/baseline/entry"
@@ -63,13 +61,16 @@ type request struct {
 	done func(entry []byte, err error)
 }
 
-// New returns a store that works until ctx ends. The limit is in keys a second for each shard.
-func New(ctx context.Context, shards []sandbox.ShardInfo, limit int) (*Store, error) {
+// New returns a store that works until ctx ends. The limit is in keys a second for each shard,
+// and holds for all stores together that name the same file.
+func New(ctx context.Context, shards []sandbox.ShardInfo, limit int, limitFile string) (*Store, error) {
+	budgets, err := shareBudgets(limitFile, len(shards), limit)
+	if err != nil {
+		return nil, err
+	}
 	s := &Store{promote: map[string]func(){}}
-	for _, info := range shards {
-		// A full burst and a second's rate leave 2% for reads that are admitted in one second and
-		// arrive in the next.
-		sh, budget := &shard{}, rate.NewLimiter(rate.Limit(0.94*float64(limit)), max(1, limit/25))
+	for i, info := range shards {
+		sh, budget := &shard{}, budgets[i]
 		for number, m := range info.Members {
 			sh.members = append(sh.members, batch.New(ctx, 0, (&member{ctx: ctx, url: m.TierURL, budget: budget}).flush))
 			dsn, err := url.Parse(m.DSN)
@@ -117,12 +118,12 @@ type member struct {
 	url  string
 	conn *pgx.Conn
 	// budget is the shard's. It is spent at the last moment, so a stall cannot save up a burst.
-	budget *rate.Limiter
+	budget budget
 }
 
 func (m *member) flush(requests []request) {
 	admitted := 0
-	for admitted < len(requests) && m.budget.Allow() {
+	for admitted < len(requests) && m.budget.allow(time.Now()) {
 		admitted++
 	}
 	for _, r := range requests[admitted:] {

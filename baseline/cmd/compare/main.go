@@ -14,6 +14,7 @@ import (
 	"github.com/freshet/freshet/baseline/deployment"
 	"github.com/freshet/freshet/baseline/pool"
 	"github.com/freshet/freshet/baseline/updater"
+	"github.com/freshet/freshet/internal/lab/bench"
 )
 
 func main() {
@@ -26,6 +27,15 @@ func main() {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			servers := pool.Options{Addrs: strings.Split(args[1], ","), Dial: deployment.Servers[args[0]].Dial}
 			return updater.Run(cmd.Context(), servers, args[2:])
+		},
+	}, &cobra.Command{
+		Use: "application SYSTEM PROFILE", Hidden: true, Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			sys, err := parseSystem(args[0])
+			if err != nil {
+				return err
+			}
+			return bench.RunApplication(cmd.Context(), sys.connector(), args[1])
 		},
 	})
 	if err := root.ExecuteContext(ctx); err != nil {

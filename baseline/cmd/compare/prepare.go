@@ -37,7 +37,7 @@ func withNodeProcs(freshet string, procs int, dir string) (string, error) {
 }
 
 // pin confines Freshet's nodes, or a baseline's servers and updater.
-func pin(ctx context.Context, processors string, store *rig.Rig, cache traffic.Target) error {
+func pin(ctx context.Context, processors string, store *rig.Rig, peer bench.Peer) error {
 	if processors == "" {
 		return nil
 	}
@@ -49,7 +49,7 @@ func pin(ctx context.Context, processors string, store *rig.Rig, cache traffic.T
 	for _, n := range info.Nodes {
 		pids = append(pids, n.PID)
 	}
-	if peer, ok := cache.(bench.Peer); ok {
+	if peer != nil {
 		for _, n := range peer.Nodes() {
 			pids = append(pids, n.PID)
 		}

@@ -18,8 +18,9 @@ import (
 func roundsCommand() *cobra.Command {
 	var names []string
 	var rounds int
-	var out string
-	shared := new(settings).flags()
+	var out, floor string
+	var s settings
+	shared := s.flags()
 	cmd := &cobra.Command{
 		Use:   "compare WORKLOAD...",
 		Short: "Run the systems in turn on each workload, and print the medians",
@@ -44,14 +45,27 @@ func roundsCommand() *cobra.Command {
 				}
 				files = append(files, r.file)
 			}
-			if err := printTables(cmd.OutOrStdout(), files); err != nil || len(files) == len(runs) {
+			if err := printTables(cmd.OutOrStdout(), files); err != nil {
 				return err
+			}
+			for _, path := range paths {
+				w, err := workload.Load(path)
+				if err == nil && floor != "" && !hasFaults(w) {
+					err = s.printFloors(cmd.Context(), cmd.OutOrStdout(), floor, w)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			if len(files) == len(runs) {
+				return nil
 			}
 			return fmt.Errorf("%d of the %d runs gave no result", len(runs)-len(files), len(runs))
 		},
 	}
 	cmd.Flags().AddFlagSet(shared)
 	cmd.Flags().StringSliceVar(&names, "systems", []string{null, "freshet", "memcached", "valkey", "valkey-replicas", "rueidis", "rueidis-cache"}, systemsHelp)
+	cmd.Flags().StringVar(&floor, "floor", "bin/floor", "the `program` that shows the least that each shape can cost; empty for none")
 	cmd.Flags().IntVar(&rounds, "rounds", 3, "runs of each system on each workload")
 	cmd.Flags().StringVar(&out, "out", "bin/results", "`directory` for each run's JSON, which has a series for every second")
 	return cmd

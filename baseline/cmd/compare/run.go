@@ -38,9 +38,9 @@ func (s *settings) flags() *pflag.FlagSet {
 	flags.Float64Var(&s.warmup, "warmup", 0, "`seconds` of warm-up (default: the file's)")
 	flags.Float64Var(&s.duration, "duration", 0, "`seconds` to measure, in workloads without faults (default: the file's)")
 	flags.Float64Var(&s.cacheMB, "cache-mb", 0, "replaces the file's cache_mb, for every system")
-	flags.IntVar(&s.apps, "apps", 1, "applications, each a client with its own connections")
+	flags.IntVar(&s.apps, "apps", 1, "applications, each a process of its own unless there are faults, --pin or --preload")
 	flags.IntVar(&s.nodes, "nodes", 0, "cache servers (default: the file's min_nodes)")
-	flags.IntVar(&s.procs, "procs", 4, "GOMAXPROCS of the process with the generator and the client; 0 leaves Go's default")
+	flags.IntVar(&s.procs, "procs", 4, "GOMAXPROCS of each process with a generator and a client; 0 leaves Go's default")
 	flags.DurationVar(&s.tick, "tick", bench.DefaultTick, "how often the generator sends the calls that are due")
 	flags.IntVar(&s.nodeProcs, "node-procs", 0, "GOMAXPROCS of each Freshet node; 0 leaves Go's default, while each baseline process has one thread")
 	flags.StringVar(&s.pin, "pin", "", "confine the cache servers to these `processors`, such as 0-3")
@@ -62,15 +62,7 @@ func runCommand() *cobra.Command {
 		Use: "run SYSTEM WORKLOAD JSON", Short: "Run one system once, and save the result", Args: cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			local := bench.Local{Driving: bench.Driving{Progress: cmd.ErrOrStderr()}}
-			if profile != "" {
-				file, err := os.Create(profile)
-				if err != nil {
-					return err
-				}
-				defer file.Close()
-				local.Profile = file
-			}
-			o, err := s.run(cmd.Context(), local, args[0], args[1])
+			o, err := s.run(cmd.Context(), local, args[0], args[1], profile)
 			if err != nil {
 				return err
 			}
@@ -83,7 +75,7 @@ func runCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().AddFlagSet(s.flags())
-	cmd.Flags().StringVar(&profile, "cpu-profile", "", "write a CPU profile of the generator and the client to this `file`")
+	cmd.Flags().StringVar(&profile, "cpu-profile", "", "write a CPU profile of the first application to this `file`")
 	return cmd
 }
 
@@ -105,7 +97,7 @@ func (s settings) adjust(path string, w *workload.Workload) (string, error) {
 	return string(text), err
 }
 
-func (s settings) run(ctx context.Context, l bench.Local, name, path string) (*outcome, error) {
+func (s settings) run(ctx context.Context, l bench.Local, name, path, profile string) (*outcome, error) {
 	sys, err := parseSystem(name)
 	if err != nil {
 		return nil, err
@@ -127,16 +119,42 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path string) (*o
 	l.Apps = s.apps
 	l.Tick = s.tick
 	l.Null, l.Blocking, l.Linger, l.Procs = name == null, sys.blocking, sys.linger, s.procs
+	l.Connect = sys.connector()
 	if sys.server != "" {
 		l.Peer = func(ctx context.Context, store *rig.Rig, w *workload.Workload) (bench.Peer, error) {
-			o := deployment.Options{Server: sys.server, Count: l.Nodes, Linger: sys.linger, AutoPipeline: sys.autoPipeline,
-				ClientCache: sys.clientCache, Replicas: sys.replicas, Local: sys.local, Apps: s.apps, Dir: l.Dir}
-			return deployment.Start(ctx, o, store, w)
+			return deployment.Start(ctx, sys.baseline(), l.Nodes, l.Dir, store, w)
 		}
 	}
 	o := &outcome{System: name}
-	l.Ready = func(ctx context.Context, store *rig.Rig, cache traffic.Target) (err error) {
-		if err := pin(ctx, s.pin, store, cache); err != nil || !s.preload {
+	if s.apps > 1 && !hasFaults(w) && !s.preload && s.pin == "" {
+		self, err := os.Executable()
+		if err != nil {
+			return nil, err
+		}
+		l.Application = []string{self, "application", name, profile}
+	} else {
+		l.Ready = s.prepare(l, w, o)
+	}
+	if profile != "" && l.Application == nil {
+		file, err := os.Create(profile)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		l.Profile = file
+	}
+	result, err := l.Run(ctx)
+	if result == nil {
+		return nil, fmt.Errorf("%w (the logs are in %s)", cmp.Or(err, ctx.Err()), l.Dir)
+	}
+	o.Result = *result
+	return o, cmp.Or(err, os.RemoveAll(l.Dir))
+}
+
+// prepare returns the step that pins the servers and preloads the rows, if that is asked for.
+func (s settings) prepare(l bench.Local, w *workload.Workload, o *outcome) func(context.Context, *rig.Rig, bench.Peer, traffic.Target) error {
+	return func(ctx context.Context, store *rig.Rig, peer bench.Peer, cache traffic.Target) (err error) {
+		if err := pin(ctx, s.pin, store, peer); err != nil || !s.preload {
 			return err
 		}
 		rows := l.Shards * w.Scaled(s.scale).Data.Active
@@ -150,10 +168,4 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path string) (*o
 		o.loopCost, err = timeLoop(ctx, target, rows, loopLength)
 		return err
 	}
-	result, err := l.Run(ctx)
-	if result == nil {
-		return nil, fmt.Errorf("%w (the logs are in %s)", cmp.Or(err, ctx.Err()), l.Dir)
-	}
-	o.Result = *result
-	return o, cmp.Or(err, os.RemoveAll(l.Dir))
 }

@@ -4,12 +4,17 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/freshet/freshet/baseline/deployment"
+	"github.com/freshet/freshet/internal/lab/bench"
 )
 
 // system is a cache and its client, written NAME or NAME@LINGER.
 type system struct {
 	// server is a key of deployment.Servers. It is empty for Freshet and for null.
 	server string
+	// null has no cache.
+	null bool
 	// blocking gives each call a goroutine, where the others use callbacks.
 	blocking, autoPipeline bool
 	// replicas and clientCache are as in deployment.Options, and local reads a replica's Unix socket.
@@ -25,7 +30,7 @@ const (
 )
 
 var systems = map[string]system{
-	null:               {},
+	null:               {null: true},
 	"freshet":          {},
 	"freshet-blocking": {blocking: true},
 	"valkey-replicas":  {server: "valkey", linger: time.Millisecond, replicas: true},
@@ -53,4 +58,19 @@ func parseSystem(text string) (s system, err error) {
 func isBaseline(text string) bool {
 	s, _ := parseSystem(text)
 	return s.server != ""
+}
+
+func (s system) baseline() deployment.Options {
+	return deployment.Options{Server: s.server, Linger: s.linger, AutoPipeline: s.autoPipeline, ClientCache: s.clientCache, Replicas: s.replicas, Local: s.local}
+}
+
+func (s system) connector() bench.Connector {
+	switch {
+	case s.null:
+		return bench.ConnectNull
+	case s.server == "":
+		return bench.ConnectFreshet
+	default:
+		return s.baseline().Connect
+	}
 }

@@ -102,10 +102,20 @@ func fellBehind(o *outcome) bool {
 	return slices.ContainsFunc(o.Failures, func(failure string) bool { return strings.Contains(failure, "could not keep up") })
 }
 
-// perCore is thousands of reads a second for each core, once some cores are set aside.
-func perCore(aside float64) figure {
+func storeCores(o *outcome) float64 {
+	return (o.CPU.Store.Probes + o.CPU.Store.Decoding + o.CPU.Store.Fills) / seconds(o)
+}
+
+func writerCores(o *outcome) float64 { return o.CPU.Store.Writers / seconds(o) }
+
+// perCore is thousands of reads a second for each core of the parts.
+func perCore(parts ...figure) figure {
 	return func(o *outcome) float64 {
-		return o.ReadsPerSecond * (1 - o.Refused) / (nodeCores(o) + benchCores(o) - aside) / 1000
+		cores := 0.0
+		for _, part := range parts {
+			cores += part(o)
+		}
+		return o.ReadsPerSecond * (1 - o.Refused) / cores / 1000
 	}
 }
 
@@ -138,6 +148,7 @@ func printTable(out io.Writer, all runs) {
 		{"PostgreSQL's probes, cores", "%.2f", func(o *outcome) float64 { return o.CPU.Store.Probes / seconds(o) }},
 		{"PostgreSQL's decoding, cores", "%.2f", func(o *outcome) float64 { return o.CPU.Store.Decoding / seconds(o) }},
 		{"PostgreSQL's fills, cores", "%.2f", func(o *outcome) float64 { return o.CPU.Store.Fills / seconds(o) }},
+		{"PostgreSQL's writers, cores", "%.2f", writerCores},
 	}
 	if chain := report.Chain.String(); first.Latency[chain].Count > 0 {
 		columns = append(columns, column{"A handler's p50, ms", "%.2f", func(o *outcome) float64 { return millis(o.Latency[chain].P50) }},
@@ -149,17 +160,21 @@ func printTable(out io.Writer, all runs) {
 	var rates []column
 	if i := slices.IndexFunc(groups, func(g runs) bool { return g[0].System == null }); i >= 0 {
 		alone := groups[i]
-		own := alone.median(benchCores)
+		own, plain := alone.median(benchCores), alone.median(writerCores)
+		library := func(o *outcome) float64 { return max(0, benchCores(o)-own) }
+		tokens := func(o *outcome) float64 { return max(0, writerCores(o)-plain) }
 		groups = slices.Delete(groups, i, i+1)
 		if alone.median(loopMicros) > 0 {
 			defer fmt.Fprintf(out, "1,000 goroutines that only park, are woken in batches and check a new row took %s µs a read.\n", alone.spread("%.2f", loopMicros))
 		}
 		defer fmt.Fprintf(out, "The bench alone took %s cores. The client library's share is what the process took beyond that.\n", alone.spread("%.2f", benchCores))
-		columns = append(columns, column{"Client library, cores", "%.2f", func(o *outcome) float64 { return benchCores(o) - own }})
-		rates = append(rates, column{"k reads/s per core of library, servers and stream", "%.1f", perCore(own)})
+		columns = append(columns, column{"Client library, cores", "%.2f", library})
+		rates = append(rates, column{"k reads/s per core of library, servers and stream", "%.1f", perCore(library, nodeCores)},
+			column{"k reads/s per core, with probes, decoding and fills", "%.1f", perCore(library, nodeCores, storeCores)},
+			column{"k reads/s per core, with triggers and tokens too", "%.1f", perCore(library, nodeCores, storeCores, tokens)})
 	}
 	if len(first.Faults) == 0 {
-		rates = append(rates, column{"k reads/s per core, bench included", "%.1f", perCore(0)})
+		rates = append(rates, column{"k reads/s per core, bench included", "%.1f", perCore(benchCores, nodeCores)})
 	}
 	columns = append(columns, rates...)
 	if slices.ContainsFunc(all, func(o *outcome) bool { return o.LoopMicros > 0 }) {

@@ -8,9 +8,39 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/bench/traffic"
+	"github.com/freshet/freshet/internal/lab/sandbox"
 	"github.com/freshet/freshet/internal/lab/workload"
 	"github.com/freshet/freshet/internal/model/token"
 )
+
+// Setting is what the applications of one process are told.
+type Setting struct {
+	Driving Driving
+	// FirstApp is the number of the first of them.
+	FirstApp int
+	Sandbox  sandbox.Info
+	// Peers lists the servers of the Peer, if one runs. Dir is the run's directory.
+	Peers []string
+	Dir   string
+}
+
+// Connector makes the clients of one process, for its generator.
+type Connector func(context.Context, Setting, *traffic.Generator) (_ traffic.Target, stop func(), err error)
+
+// ConnectNull is the Connector that answers reads without any cache.
+func ConnectNull(_ context.Context, _ Setting, g *traffic.Generator) (traffic.Target, func(), error) {
+	return g.Null(), func() {}, nil
+}
+
+// ConnectFreshet is the Connector of the Go client.
+func ConnectFreshet(ctx context.Context, s Setting, g *traffic.Generator) (traffic.Target, func(), error) {
+	var options freshet.Options
+	for _, n := range s.Sandbox.Nodes {
+		options.Addrs = append(options.Addrs, n.Addr)
+	}
+	c, err := connect(ctx, s.Driving, g.Workload, options)
+	return c, c.Close, err
+}
 
 // apps is a traffic.Target of several Go clients. Each call goes to any of them, as behind a balancer.
 type apps []*freshet.Client

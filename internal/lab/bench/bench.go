@@ -41,9 +41,9 @@ type Driving struct {
 	// Procs, if above zero, is this process's GOMAXPROCS while it sends the load.
 	Procs int
 	// Progress receives a line every few seconds, and one for each step of a fault.
-	Progress io.Writer
+	Progress io.Writer `json:"-"`
 	// Profile receives a CPU profile of this process from the end of warm-up on.
-	Profile io.Writer
+	Profile io.Writer `json:"-"`
 }
 
 // Tune sets up Go's runtime for sending load, and returns the way back.

@@ -1,6 +1,7 @@
 package bench_test
 
 import (
+	"context"
 	"fmt"
 	"log"
 	"os"
@@ -27,6 +28,12 @@ var binary = bintest.Binary{Tags: "freshet_flaws"}
 func TestMain(m *testing.M) {
 	if text := os.Getenv(partVar); text != "" {
 		if err := playPart(text); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	if slices.Contains(os.Args[1:], applicationArg) {
+		if err := bench.RunApplication(context.Background(), bench.ConnectFreshet, ""); err != nil {
 			log.Fatal(err)
 		}
 		return

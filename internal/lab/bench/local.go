@@ -3,14 +3,12 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/bench/report"
 	"github.com/freshet/freshet/internal/lab/bench/rig"
 	"github.com/freshet/freshet/internal/lab/bench/traffic"
@@ -32,19 +30,25 @@ type Local struct {
 	Binary string
 	// Dir receives the logs. By default they go to a temporary directory, kept only after a failure.
 	Dir string
-	// Null measures the bench itself: reads are answered without any cache.
+	// Null measures the bench itself: no node runs, and Connect defaults to ConnectNull.
 	Null bool
+	// Connect makes the clients. It defaults to ConnectFreshet.
+	Connect Connector
+	// Application, if set, is a command that calls RunApplication. Each of Apps is then a process of its own,
+	// which writes a share of the rows and reads all. Such a run can have no fault, and no Ready.
+	Application []string
 	// Peer, if set, starts another cache in place of Freshet's nodes, once the rows are loaded. The
 	// rig's Info gives each member's TierURL, through which origin reads are counted, and through
 	// which streams are disturbed if their application_name is freshet:NAME:stream.
 	Peer func(ctx context.Context, store *rig.Rig, scaled *workload.Workload) (Peer, error)
 	// Ready, if set, is called before warm-up, when the cache is serving.
-	Ready func(ctx context.Context, store *rig.Rig, cache traffic.Target) error
+	Ready func(ctx context.Context, store *rig.Rig, peer Peer, cache traffic.Target) error
 }
 
 // Peer is another cache, with its own servers, to compare with.
 type Peer interface {
-	traffic.Target
+	// Addrs lists its servers, for Setting.Peers.
+	Addrs() []string
 	// Nodes lists the processes whose time counts as the cache's.
 	Nodes() []watch.Node
 	// Fault runs a fault of the nodes or the coordinator. With node: hottest, hotKey says which.
@@ -58,6 +62,17 @@ func (l Local) Run(ctx context.Context) (result *report.Result, err error) {
 	r.run = report.Run{Workload: l.Workload, Scale: l.Scale, Shards: l.Shards, Nodes: l.Nodes, Generators: 1}
 	if r.workload, err = r.run.Scaled(); err != nil {
 		return nil, err
+	}
+	if l.Application != nil {
+		if len(r.workload.Timetable(l.Shards, l.Nodes)) > 0 || l.Ready != nil {
+			return nil, errors.New("applications that are processes of their own run no fault, and cannot be prepared")
+		}
+		r.run.Generators = max(1, l.Apps)
+	}
+	if r.Connect == nil && l.Null {
+		r.Connect = ConnectNull
+	} else if r.Connect == nil {
+		r.Connect = ConnectFreshet
 	}
 	if r.Binary == "" {
 		if r.Binary, err = os.Executable(); err != nil {
@@ -96,33 +111,41 @@ type localRun struct {
 	peer      Peer
 }
 
-func (r *localRun) startTarget(ctx context.Context) (_ traffic.Target, stop func(), err error) {
-	switch {
-	case r.Null:
-		return r.generator.Null(), func() {}, nil
-	case r.Peer != nil:
+// measure starts the peer, if any, and the applications.
+func (r *localRun) measure(ctx context.Context) (_ *report.Result, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	setting := Setting{Driving: r.Driving, Dir: r.Dir}
+	if setting.Sandbox, err = r.rig.Info(ctx); err != nil {
+		return nil, err
+	}
+	if r.Peer != nil {
 		if r.peer, err = r.Peer(ctx, r.rig, r.workload); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		return r.peer, r.peer.Close, nil
+		defer r.peer.Close()
+		setting.Peers = r.peer.Addrs()
 	}
-	info, err := r.rig.Info(ctx)
+	send := r.sendFromHere
+	if r.Application != nil {
+		send = r.sendFromProcesses
+	}
+	records, err := send(ctx, setting)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	var options freshet.Options
-	for _, n := range info.Nodes {
-		options.Addrs = append(options.Addrs, n.Addr)
+	whole, err := report.Merge(records)
+	if err != nil {
+		return nil, err
 	}
-	c, err := connect(ctx, r.Driving, r.workload, options)
-	return c, c.Close, err
+	return report.Judge(whole)
 }
 
-func (r *localRun) measure(ctx context.Context) (*report.Result, error) {
-	w := r.workload
-	r.generator = newGenerator(r.Driving, r.run, w, 0, r.rig.Route)
+// sendFromHere runs all the applications in this process.
+func (r *localRun) sendFromHere(ctx context.Context, setting Setting) ([]*report.Record, error) {
+	r.generator = newGenerator(r.Driving, r.run, r.workload, 0, r.rig.Route)
 	defer r.generator.Close()
-	target, stop, err := r.startTarget(ctx)
+	target, stop, err := r.Connect(ctx, setting, r.generator)
 	if err != nil {
 		return nil, err
 	}
@@ -131,21 +154,40 @@ func (r *localRun) measure(ctx context.Context) (*report.Result, error) {
 		return nil, err
 	}
 	if r.Ready != nil {
-		if err := r.Ready(ctx, r.rig, target); err != nil {
+		if err := r.Ready(ctx, r.rig, r.peer, target); err != nil {
 			return nil, err
 		}
 	}
+	records, err := r.observe(ctx, func(ctx context.Context, run report.Run) ([]*report.Record, error) {
+		sent, err := drive(ctx, r.Driving, r.generator, run, &r.progress)
+		return []*report.Record{sent}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	info, err := r.rig.Info(ctx)
+	if err == nil {
+		conclude(ctx, records[0], r.generator, info)
+	}
+	return records, err
+}
 
+// observe watches the servers and runs the faults while the load is sent. The senders' records come first.
+func (r *localRun) observe(ctx context.Context, send func(context.Context, report.Run) ([]*report.Record, error)) ([]*report.Record, error) {
+	w := r.workload
 	// Warm-up ends on a whole second, which is how the shards count origin reads.
 	r.run.Zero = time.Now().Add(w.Warmup.Duration() + 1200*time.Millisecond).Unix()
 	zero := time.Unix(r.run.Zero, 0)
-	r.generator.SetZero(zero)
+	if r.generator != nil {
+		r.generator.SetZero(zero)
+	}
 	r.say("warming up for %g s, then measuring for %g s", w.Warmup, w.Duration)
-	sent, seen, peerSeen := &report.Record{}, &report.Record{}, &report.Record{}
+	seen, peerSeen := &report.Record{}, &report.Record{}
+	var sent []*report.Record
 	var faults []report.FaultRun
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		sent, err = drive(running, r.Driving, r.generator, r.run, &r.progress)
+		sent, err = send(running, r.run)
 		return err
 	})
 	group.Go(func() (err error) {
@@ -162,16 +204,8 @@ func (r *localRun) measure(ctx context.Context) (*report.Result, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if err := r.audit(ctx); err != nil {
-		sent.Problems = append(sent.Problems, "the store could not be compared with the writes: "+err.Error())
-	}
-	sent.Faults, sent.Findings = faults, r.generator.Checker.Findings()
-	seen.Run, peerSeen.Run = r.run, r.run
-	whole, err := report.Merge([]*report.Record{sent, seen, peerSeen})
-	if err != nil {
-		return nil, err
-	}
-	return report.Judge(whole)
+	seen.Run, peerSeen.Run, seen.Faults = r.run, r.run, faults
+	return append(sent, seen, peerSeen), nil
 }
 
 func (r *localRun) fault(ctx context.Context, f workload.Fault) (err error) {
@@ -233,39 +267,4 @@ func owner(info sandbox.Info, id trips.ID) int {
 		return shard
 	}
 	return int(id) % len(info.Shards)
-}
-
-// audit compares each primary's own rows with what was written.
-func (r *localRun) audit(ctx context.Context) error {
-	info, err := r.rig.Info(ctx)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
-	defer cancel()
-	audit := r.generator.Checker.NewAudit()
-	var group errgroup.Group
-	for shard, s := range info.Shards {
-		for _, m := range s.Members {
-			if m.Role != sandbox.Primary {
-				continue
-			}
-			group.Go(func() error {
-				err := trips.Scan(ctx, m.DSN, func(id trips.ID, rev trips.Rev, status string, size int) {
-					if owner(info, id) == shard {
-						audit.Stored(id, rev, status, size)
-					}
-				})
-				if err != nil {
-					return fmt.Errorf("read %s: %w", m.Name, err)
-				}
-				return nil
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	audit.Finish()
-	return nil
 }

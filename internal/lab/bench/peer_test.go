@@ -54,6 +54,7 @@ func (f *forever) GetMany(ctx context.Context, keys []string) []freshet.Result {
 
 func (f *forever) NewSession() traffic.Session                            { return f }
 func (*forever) Commit(ctx context.Context, tx pgx.Tx, _ ...string) error { return tx.Commit(ctx) }
+func (*forever) Addrs() []string                                          { return nil }
 func (*forever) Nodes() []watch.Node                                      { return []watch.Node{{Name: "self", PID: os.Getpid()}} }
 
 func (f *forever) Fault(_ context.Context, fault workload.Fault, _ string) error {
@@ -72,6 +73,9 @@ func TestAnotherCacheGetsTheSameLoadFaultsAndChecks(t *testing.T) {
 				peer.Pool, err = pgxpool.New(ctx, info.Shards[0].Members[0].TierURL)
 			}
 			return peer, err
+		},
+		Connect: func(context.Context, bench.Setting, *traffic.Generator) (traffic.Target, func(), error) {
+			return peer, func() {}, nil
 		},
 	})
 	found := result.Findings.Counts

@@ -39,7 +39,7 @@ func (res *Result) String() string {
 	line("origin", "%s", origin)
 	line("cpu", "nodes %.1f s, bench %.1f s: %.0f reads/s per core", res.CPU.Nodes, res.CPU.Bench, res.ReadsPerCore)
 	store := res.CPU.Store
-	line("postgresql", "probes %.1f s, decoding %.1f s, fills %.1f s", store.Probes, store.Decoding, store.Fills)
+	line("postgresql", "probes %.1f s, decoding %.1f s, fills %.1f s; writers %.1f s", store.Probes, store.Decoding, store.Fills, store.Writers)
 	if f := res.Findings; f.Linearized+f.Undecided > 0 {
 		line("porcupine", "%d sampled strict reads linearizable, %d undecided", f.Linearized, f.Undecided)
 	}

@@ -80,6 +80,8 @@ type StoreCPU struct {
 	Probes   float64 `json:"probes"`
 	Decoding float64 `json:"decoding"`
 	Fills    float64 `json:"fills"`
+	// Writers covers the applications' own backends, which run the interlock and make the tokens.
+	Writers float64 `json:"writers"`
 }
 
 // Sample is the resource use of a node or a member at one moment.
@@ -134,6 +136,7 @@ func Merge(parts []*Record) (*Record, error) {
 		whole.CPU.Bench += part.CPU.Bench
 		whole.CPU.Store.Probes += part.CPU.Store.Probes
 		whole.CPU.Store.Decoding += part.CPU.Store.Decoding
+		whole.CPU.Store.Writers += part.CPU.Store.Writers
 		whole.CPU.Store.Fills += part.CPU.Store.Fills
 	}
 	return whole, nil

@@ -13,8 +13,8 @@ import (
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
 
-// handoverGap spaces the sessions that a generator hands over, each of which costs the store a commit.
-const handoverGap = 20 * time.Millisecond
+// handoverGap spaces the sessions that all generators together hand over, each of which costs the store a commit.
+const handoverGap = 10 * time.Millisecond
 
 // Portable is a Target whose sessions can go on in another process.
 type Portable interface {
@@ -51,7 +51,7 @@ func (g *Generator) handOver(ctx context.Context) {
 	defer all.Wait()
 	all.Go(func() {
 		g.onFirstPrimary(ctx, func(conn *pgx.Conn) (err error) {
-			for ; err == nil; time.Sleep(handoverGap) {
+			for ; err == nil; time.Sleep(handoverGap * time.Duration(g.Share.Generators)) {
 				select {
 				case h := <-g.handovers:
 					text, _ := json.Marshal(h) // Numbers and strings always encode.

@@ -31,8 +31,11 @@ func (n *null) row(dst []byte, name string) (freshet.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, _ := n.g.Share.KeyOf(trips.ID(number))
-	if v, _ := n.g.Checker.Newest(key); v.Present() {
+	v := n.g.Share.Initial(trips.Foreign(trips.ID(number))) // Another generator's writes are unknown.
+	if key, ours := n.g.Share.KeyOf(trips.ID(number)); ours {
+		v, _ = n.g.Checker.Newest(key)
+	}
+	if v.Present() {
 		return n.g.content.AppendJSON(dst, trips.ID(number), v), nil
 	}
 	return nil, nil

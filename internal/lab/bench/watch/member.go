@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/traffic"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 )
 
@@ -16,14 +17,15 @@ import (
 const memberQuery = `
 SELECT count(*),
 	coalesce(max(CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_lsn() END - restart_lsn), 0)::bigint,
-	(SELECT coalesce(json_agg(json_build_object('pid', pid, 'name', application_name)), '[]') FROM pg_stat_activity WHERE usename = $1),
+	(SELECT coalesce(json_agg(json_build_object('pid', pid, 'name', application_name)), '[]') FROM pg_stat_activity
+		WHERE usename = $1 OR application_name = '` + traffic.WriterName + `'),
 	ARRAY(
 		SELECT 'a transaction id' FROM pg_stat_activity WHERE usename = $1 AND backend_xid IS NOT NULL
 		UNION SELECT 'a say in commits, as a synchronous replica' FROM pg_stat_replication WHERE usename = $1 AND sync_state <> 'async'
 		UNION SELECT 'the right to write to trips' WHERE has_table_privilege($1, 'trips', 'INSERT, UPDATE, DELETE, TRUNCATE'))
 FROM pg_replication_slots WHERE slot_type = 'logical'`
 
-// backend is a process of PostgreSQL with the tier's role.
+// backend is a process of PostgreSQL with the tier's role, or a writer's.
 type backend struct {
 	PID  int
 	Name string
@@ -36,6 +38,8 @@ func (b backend) account(cpu *report.StoreCPU) *float64 {
 		return &cpu.Decoding
 	case "probe", "nudge":
 		return &cpu.Probes
+	case "writer":
+		return &cpu.Writers
 	}
 	return &cpu.Fills
 }
@@ -61,8 +65,13 @@ func (w *watcher) watchMember(ctx context.Context, m Member) {
 		}
 		answers++
 		w.mu.Lock()
-		s.Connections, w.backends[m.Name] = len(backends), backends
+		w.backends[m.Name] = backends
 		w.mu.Unlock()
+		for _, b := range backends {
+			if b.Name != traffic.WriterName {
+				s.Connections++
+			}
+		}
 		for _, what := range forbidden {
 			w.violation(fmt.Sprintf("at %.0f s the tier had %s on %s", time.Since(w.Zero).Seconds(), what, m.Name))
 		}
