@@ -23,8 +23,6 @@ type load struct {
 	rounds [loadKeys]atomic.Int64
 	// failedWrites counts those that were not acknowledged.
 	failedWrites atomic.Int64
-	// upgrading lets a read be refused until its shard has been set up again.
-	upgrading atomic.Bool
 }
 
 // startLoad runs until the test ends. route returns the URL to write a trip to.
@@ -128,7 +126,7 @@ func (u *user) expect(ctx context.Context, kind string, read reader, allowance t
 	}
 	trip, err := freshet.Decode[struct{ Rev int }](read(ctx, tripKey(u.id)))
 	switch {
-	case ctx.Err() != nil || freshet.Retryable(err) || u.upgrading.Load() && asksForSetUp(err):
+	case ctx.Err() != nil || freshet.Retryable(err):
 		return err
 	case err != nil || trip == nil || trip.Rev < least:
 		u.c.Errorf("a %s read of trip %d gave %+v (%v), after rev %d was acknowledged", kind, u.id, trip, err, least)

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,7 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -29,12 +27,16 @@ func (c *tier) setUpAsBefore(script string) {
 	}
 }
 
-// swapNodes stops all nodes, and then starts them from another program. The client stays.
-func (c *tier) swapNodes(program string) {
+func (c *tier) stopAllNodes() {
 	c.Helper()
 	for _, n := range c.nodes {
 		check(c.T, complain(n.Stop(syscall.SIGTERM, patience), "%s did not stop", n.name))
 	}
+}
+
+// startNodesFrom starts the stopped nodes from another program. The client stays.
+func (c *tier) startNodesFrom(program string) {
+	c.Helper()
 	for _, n := range c.nodes {
 		c.configure(n)
 		n.Process = c.spawn(n.name, exec.Command(cmp.Or(program, binary(c.T)), "node", "--config", n.file))
@@ -45,11 +47,7 @@ func (c *tier) withoutInterlock() {
 	c.tables, c.settings = "{name: trips, interlock: off}", fourBuckets+"\ninterlock: off"
 }
 
-func asksForSetUp(err error) bool {
-	return errors.Is(err, freshet.ErrInvalid) && strings.Contains(err.Error(), "freshet setup")
-}
-
-// The steps are the changelog's.
+// The steps are the changelog's. The load takes any error that is not retryable for a failure.
 func TestTheLastReleaseIsUpgradedAndBroughtBackUnderLoad(t *testing.T) {
 	format3, err := os.ReadFile("../../internal/postgres/setup/testdata/format3.sql")
 	check(t, err)
@@ -66,11 +64,11 @@ func TestTheLastReleaseIsUpgradedAndBroughtBackUnderLoad(t *testing.T) {
 		c.reads(c.resume(token).Get, "trips:101", tripRow(101, 1))
 
 		c.tables, c.settings = "trips", fourBuckets
-		traffic.upgrading.Store(true)
-		c.swapNodes("")
+		c.stopAllNodes()
 		for _, s := range c.shards {
 			s.exec(c.setupSQL(s.number))
 		}
+		c.startNodesFrom("")
 		traffic.flows()
 		c.reads(c.resume(token).Get, "trips:101", tripRow(101, 1))
 		c.reads(c.client.GetStrict, "trips:5000", "")
@@ -80,12 +78,13 @@ func TestTheLastReleaseIsUpgradedAndBroughtBackUnderLoad(t *testing.T) {
 		}
 
 		token = c.tokenOf(c.shards[1].Primary(), 101, 2)
+		c.stopAllNodes()
 		c.withoutInterlock()
 		for _, s := range c.shards {
 			s.exec(c.setupSQL(s.number) + "UPDATE freshet.shard SET format = 3")
 		}
 		c.setUpAsBefore(string(format3))
-		c.swapNodes(lastRelease)
+		c.startNodesFrom(lastRelease)
 		traffic.flows()
 		c.reads(c.resume(token).Get, "trips:101", tripRow(101, 2))
 		check(t, complain(traffic.failedWrites.Load() == 0, "%d writes failed", traffic.failedWrites.Load()))
