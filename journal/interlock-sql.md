@@ -71,8 +71,32 @@ Three members under Patroni, with no node:
 For two crashes with no archive there is one more sign: Patroni's single-user recovery leaves a `.ready` file on the timeline that crashed. It was not used. A standby that is about
 to be rewound leaves the same file on another server's timeline, and a wrong admission is worse than an idle database's wait for a node.
 
-**Deleting `standby.signal` stays open.** To close it, a server with the admitted timeline and no mark would have to hold writes. SQL cannot sync a file, and a `chown` or a new host name voids the mark,
-so plain restarts would sometimes wait. That is the worse fault.
+A second look found no sound way for the mark to cover more. Each restart that still waits leaves what SQL can read just as a promotion does that must wait:
+
+| Restart | Its double |
+| --- | --- |
+| After a `chown` | A `cp -a` of the stopped primary to a machine of the same name, or back into its place. Only the inode differs, and `pg_stat_file` has none. |
+| Under a new host name | A snapshot of the disk on another host |
+| Two crashes with no write | A switchover, one back, and a crash |
+| With a set-up by a non-superuser | Any promotion of a standby that has just been restarted. To let a superuser own just the mark's functions would run the other owner's code as a superuser. |
+
+So the callback covers those. It now first records a self-admission, which needs no etcd, so that a second crash finds the mark current.
+`power_cut_test.go` kills three members and their Patronis (3.0.2) with no node running: twice with the nodes' etcd down, after a `chown`, and under a non-superuser's set-up.
+
+## A second primary on the same timeline
+
+The first idea was to hold a server that has the admitted timeline and no mark. SQL cannot sync a file, and a `chown` voids the mark, so plain restarts would sometimes wait. The hole was left open for that.
+The way out was to go by what a copy *has*, and to keep the comparison in the log: the admitted value now stands for these too, so a write's test is the same one comparison.
+
+| Sign | Tells apart | Verdict |
+| --- | --- | --- |
+| A hash of `backup_label.old` | Whatever came from another base backup or a rewind | Kept. PostgreSQL renames it durably, and never writes it again. |
+| Host name and port | Snapshots, and two restores of one backup | Kept where the shard has replicas. A lone server in a container has a new name at each start, and no member that could be silent. |
+| The data directory's path | Nothing more, since two servers of one host have two ports | Left out. A start through a symbolic link would wait. |
+
+Keepers needed no change: they already knew a closed primary with the record's history, from two promotions at one position.
+"Timeline 1 admits itself" had to narrow to a cluster that is new. And "the history file is newer than the start" went by whole seconds, so a former primary that
+received the file and was restarted within that second would have passed for its author. [same-timeline](bugs/same-timeline.md) has what is left.
 
 ## The set-up's locks
 

@@ -1,4 +1,4 @@
--- The interlock's first condition: a server acknowledges a write to a cached table only on a timeline that has been admitted.
+-- The interlock's first condition: a server acknowledges a write to a cached table only once it has been admitted. identity.sql says what that stands for.
 
 -- The last admission. A copy inherits it, and a promotion always takes a higher timeline. It is a sequence
 -- because setval waits for no transaction, is not rolled back, and shows under every snapshot.
@@ -6,10 +6,6 @@ CREATE SEQUENCE IF NOT EXISTS freshet.admitted;
 -- When this timeline's first writer was held, in milliseconds, above 20 bits that stand for the timeline.
 CREATE SEQUENCE IF NOT EXISTS freshet.held_since;
 GRANT SELECT ON SEQUENCE freshet.admitted, freshet.held_since TO PUBLIC;
-
--- A primary's timeline, which the name of any WAL file begins with. It cannot change during a session.
-CREATE OR REPLACE FUNCTION freshet.wal_timeline() RETURNS bigint LANGUAGE sql IMMUTABLE
-  RETURN ('x' || pg_walfile_name('0/1'))::bit(32)::bigint;
 
 -- The operator's word that no Freshet node serves this shard from another primary.
 CREATE OR REPLACE FUNCTION freshet.admit() RETURNS bigint
@@ -19,20 +15,6 @@ BEGIN
   PERFORM freshet.mark_disk() WHERE freshet.holds_writes();
   RAISE LOG 'freshet: timeline % is admitted', freshet.wal_timeline();
   RETURN freshet.wal_timeline();
-END
-$$;
-
--- What freshet.admitted holds once this timeline is admitted. A dump and pg_upgrade carry the sequence to a cluster whose timelines start again,
--- where the old number must admit none. So it also stands for the cluster, and for this function's oid, which they do not keep.
-CREATE OR REPLACE FUNCTION freshet.admission() RETURNS bigint
-LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  system bigint := 0;
-BEGIN
-  IF has_function_privilege('pg_control_system'::regproc::oid, 'EXECUTE') THEN
-    system := (pg_control_system()).system_identifier;
-  END IF;
-  RETURN (((system # (system >> 32) # 'freshet.admission'::regproc::oid::bigint) & 0x7FFFFFFF) << 32) | freshet.wal_timeline();
 END
 $$;
 
@@ -82,11 +64,14 @@ $$;
 -- Whether a copy of this primary could acknowledge a write after its promotion, with no admission.
 CREATE OR REPLACE FUNCTION freshet.leaky() RETURNS boolean
 LANGUAGE plpgsql AS $$
+DECLARE
+  last bigint;
 BEGIN
   IF pg_is_in_recovery() THEN
     RETURN false;
   END IF;
-  RETURN pg_sequence_last_value('freshet.admitted') BETWEEN freshet.admission() + 1 AND (freshet.admission() | 0xFFFFFFFF) IS TRUE
+  last := pg_sequence_last_value('freshet.admitted');
+  RETURN (freshet.directory_of(last) = freshet.directory_of(freshet.admission()) AND freshet.timeline_of(last) > freshet.wal_timeline()) IS TRUE
     OR EXISTS (SELECT FROM pg_prepared_xact() p JOIN pg_database d ON d.oid = p.dbid WHERE datname = current_database());
 END
 $$;
@@ -119,6 +104,8 @@ BEGIN
     EXIT WHEN freshet.dormant();
     IF freshet.admits_itself() OR freshet.keeper_admits() THEN
       PERFORM freshet.admit();
+      -- If the host has been renamed, this session's plans may differ in what they take for the admission.
+      RETURN;
     ELSIF deadline IS NULL THEN
       stamp := pg_sequence_last_value('freshet.held_since');
       IF (stamp & 0xFFFFF) IS DISTINCT FROM (freshet.admission() % 1048573) THEN
@@ -129,7 +116,7 @@ BEGIN
       PERFORM pg_sleep(0.02);
     ELSE
       -- Many drivers leave the hint out.
-      RAISE 'this server was promoted or restored, and no Freshet node has admitted it, so it takes no write to a cached table; '
+      RAISE 'this server was promoted, restored or moved, and no Freshet node has admitted it, so it takes no write to a cached table; '
         'see freshet status, or on a side copy run SELECT freshet.admit()'
         USING ERRCODE = 'read_only_sql_transaction',
           HINT = 'If it is the shard''s new primary, freshet status says why no node has. SELECT freshet.admit() ends this at once, but is safe only '

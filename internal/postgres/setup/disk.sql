@@ -12,13 +12,14 @@ CREATE OR REPLACE FUNCTION freshet.mark_name() RETURNS text LANGUAGE sql STABLE
   RETURN 'freshet_' || (SELECT oid FROM pg_database WHERE datname = current_database())::text;
 
 CREATE OR REPLACE FUNCTION freshet.whereabouts() RETURNS text LANGUAGE sql
-  RETURN encode(sha256(convert_to(concat_ws(' ',
+  RETURN encode(sha256(convert_to(concat_ws(' ', freshet.cluster_id(),
     pg_read_file('/proc/sys/kernel/hostname', 0, 256, true), current_setting('port'), current_setting('data_directory')), 'UTF8')), 'hex');
 
 CREATE OR REPLACE FUNCTION freshet.mark_disk() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  EXECUTE format('COPY (SELECT %L) TO %L', concat_ws(' ', freshet.admission(), extract(epoch FROM clock_timestamp())::bigint, freshet.whereabouts()),
+  EXECUTE format('COPY (SELECT %L) TO %L',
+    concat_ws(' ', freshet.wal_timeline(), extract(epoch FROM clock_timestamp())::bigint, freshet.whereabouts(), freshet.backup_id()),
     current_setting('data_directory') || '/pg_stat_tmp/' || freshet.mark_name());
   -- Patroni empties this folder before it recovers from a crash. The empty file shows that it has not since.
   EXECUTE format('COPY (SELECT WHERE false) TO %L', current_setting('data_directory') || '/pg_wal/archive_status/' || freshet.mark_name() || '.done');
@@ -28,6 +29,7 @@ END
 $$;
 
 -- The timeline on which this very disk was last admitted, or NULL. A copy of the file has a later time of change.
+-- Another backup's label shows a copy too, but a missing one may only have been tidied away.
 CREATE OR REPLACE FUNCTION freshet.disk_mark() RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -35,8 +37,8 @@ DECLARE
   mark text[];
 BEGIN
   mark := string_to_array(rtrim(pg_read_file(path, 0, 256, true), E'\r\n'), ' ');
-  RETURN CASE WHEN mark[1]::bigint >> 32 = freshet.admission() >> 32 AND mark[3] = freshet.whereabouts()
-    AND abs(extract(epoch FROM (pg_stat_file(path, true)).change) - mark[2]::bigint) <= 3 THEN mark[1]::bigint & 0xFFFFFFFF END;
+  RETURN CASE WHEN mark[3] = freshet.whereabouts() AND freshet.backup_id() IN (mark[4]::bigint, 0)
+    AND abs(extract(epoch FROM (pg_stat_file(path, true)).change) - mark[2]::bigint) <= 3 THEN mark[1]::bigint END;
 EXCEPTION WHEN OTHERS THEN
   RETURN NULL;
 END
@@ -45,37 +47,43 @@ $$;
 -- Whether this server began a timeline itself, from the one before. Any of these shows that:
 --  1. The history file has no archive status, which PostgreSQL gives to each one that it receives or restores, and none has been deleted.
 --  2. The log of the timeline before ends in a partial file, as a promotion leaves it where the log is archived.
---  3. It is the present timeline, and its history file was written since the server's start.
+--  3. It is the present timeline, and its history file was written since the server's start. File times are in whole seconds,
+--     so within the second of the start, the server must also have replayed nothing of that timeline.
 CREATE OR REPLACE FUNCTION freshet.began_here(timeline bigint) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   history text   := upper(lpad(to_hex(timeline), 8, '0')) || '.history';
   status  text   := 'pg_wal/archive_status/';
   fork    text[] := regexp_match(pg_read_file('pg_wal/' || history, true), $re$(\d+)\t(\S+)\t[^\n]*\s*\Z$re$);
+  written timestamptz := (pg_stat_file('pg_wal/' || history, true)).modification;
 BEGIN
   RETURN fork[1]::bigint = timeline - 1 AND (
     freshet.has_file(status || freshet.mark_name() || '.done')
       AND NOT freshet.has_file(status || history || '.ready') AND NOT freshet.has_file(status || history || '.done')
     OR freshet.has_file(format('pg_wal/%s%s.partial', upper(lpad(to_hex(timeline - 1), 8, '0')), substr(pg_walfile_name(fork[2]::pg_lsn), 9)))
-    OR timeline = freshet.wal_timeline() AND (pg_stat_file('pg_wal/' || history)).modification >= date_trunc('second', pg_postmaster_start_time()));
+    OR timeline = freshet.wal_timeline() AND (written > pg_postmaster_start_time()
+      OR written = date_trunc('second', pg_postmaster_start_time()) AND pg_last_wal_replay_lsn() <= fork[2]::pg_lsn));
 END
 $$;
 
--- Whether this primary needs nobody's word, since it has never been promoted, or has only been restarted since its admission.
+-- Whether this primary needs nobody's word, since it has never been promoted or restored, or has only been restarted since its admission.
 -- The mark alone does not show that:
 --  1. A is admitted on timeline 1, and hands over to B, which it follows on timeline 2. Nothing is written there.
 --  2. A is promoted while B runs, and still has the mark of the last recorded admission.
 CREATE OR REPLACE FUNCTION freshet.admits_itself() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  marked bigint;
+  last   bigint  := pg_sequence_last_value('freshet.admitted');
+  alike  boolean := freshet.directory_of(last) = freshet.directory_of(freshet.admission());
+  marked bigint  := freshet.disk_mark();
 BEGIN
-  IF freshet.wal_timeline() = 1 THEN
-    RETURN true;
-  ELSIF pg_last_wal_receive_lsn() IS NOT NULL THEN
+  IF NOT alike AND freshet.wal_timeline() = 1 AND freshet.backup_id() = 0 THEN
+    RETURN true; -- It is a new cluster, from a dump or pg_upgrade.
+  ELSIF alike AND freshet.timeline_of(last) = freshet.wal_timeline() AND freshet.replicas() = 0 THEN
+    RETURN true; -- The shard has no other member, and a container can have a new name at each start.
+  ELSIF marked < freshet.wal_timeline() AND pg_last_wal_receive_lsn() IS NOT NULL THEN
     RETURN false;
   END IF;
-  marked := freshet.disk_mark();
   RETURN coalesce(marked <= freshet.wal_timeline(), false)
     AND NOT EXISTS (SELECT FROM generate_series(marked + 1, freshet.wal_timeline()) timeline WHERE freshet.began_here(timeline) IS NOT TRUE);
 EXCEPTION WHEN OTHERS THEN

@@ -28,7 +28,8 @@ BEGIN
         ELSE 'A callback of the failover manager can stand in for the nodes.' END;
     IF freshet.disk_mark() IS NULL THEN
       RAISE WARNING 'this role cannot leave a mark on the server''s disk, so a restart that raises the timeline, as under Patroni, will also wait for a node'
-        USING HINT = 'Where that can happen, set the shard up as a superuser from the start, or use the callback.';
+        USING DETAIL = 'Nor can it tell a restart from a replica that is started as a primary with no promotion.',
+          HINT = 'Where that can happen, set the shard up as a superuser from the start, or use the callback.';
     END IF;
   END IF;
 END

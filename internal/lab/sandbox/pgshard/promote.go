@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 )
 
@@ -137,4 +139,18 @@ func (s *Shard) CatchUp(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// RestartAsPrimary starts a replica again without its standby.signal, so that it stays on its timeline. The shard keeps its primary.
+func (m *Member) RestartAsPrimary(ctx context.Context) error {
+	if err := m.Stop(ctx); err != nil {
+		return err
+	}
+	if err := m.reconfigure(func() { m.standby, m.upstream = false, nil }); err != nil {
+		return err
+	}
+	if err := os.Remove(filepath.Join(m.DataDir, "standby.signal")); err != nil {
+		return err
+	}
+	return m.Start(ctx)
 }
