@@ -17,4 +17,5 @@ the first probe after it took 10 ms, and 12 to 13 ms with 1,000 partitions. The 
 
 - The design gave the admission lock the key 1179800393. Probes already hold that one to name their cluster, so an admission would have read as a second cluster. It is 1179800394.
 - The design had `doctor` fail without reserved connections, lest held writers shut the admission out. They cannot: a probe is a WAL sender, and takes the lock with `max_connections` used up
-  (`TestAPrimaryIsAdmittedWhileHeldWritersHaveAllItsConnections`). Only misses are at risk, so it is a warning.
+  (`TestAPrimaryIsAdmittedWhileHeldWritersHaveAllItsConnections`). Only misses are at risk, so it was first a warning. It is a fault after all, since
+  misses that fail in a failover are an outage too. That showed that Patroni 3.0.2 drops the setting, which the warning had let pass.

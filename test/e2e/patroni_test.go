@@ -49,6 +49,8 @@ type managed struct {
 type patroniShard struct {
 	*tier
 	install pgbin.Install
+	// manager is Patroni's program.
+	manager string
 	// home belongs to PostgreSQL's user.
 	home    string
 	members []*managed
@@ -61,7 +63,7 @@ name: %[1]s
 restapi: {listen: "%[2]s", connect_address: "%[2]s"}
 etcd3: {host: "%[3]s"}
 bootstrap:
-  initdb: [{encoding: UTF8}, {auth: trust}, no-sync]
+  initdb: [{encoding: UTF8}, {auth: trust}, no-sync, {set: reserved_connections=10}] # which Patroni 3.0.2 drops from its own settings
   dcs: {%[7]s, postgresql: {parameters: {unix_socket_directories: ""}}}
 postgresql:
   listen: "%[4]s"
@@ -86,7 +88,7 @@ func startPatroni(c *tier, program, dcs string) *patroniShard {
 	check(c.T, err)
 	c.Cleanup(func() { check(c.T, remove()) })
 	check(c.T, install.Own(home))
-	p := &patroniShard{tier: c, install: install, home: home}
+	p := &patroniShard{tier: c, install: install, manager: program, home: home}
 	freshet, err := os.ReadFile(binary(c.T))
 	check(c.T, err)
 	p.put("freshet", string(freshet))
@@ -101,12 +103,8 @@ func startPatroni(c *tier, program, dcs string) *patroniShard {
 		m.dsn, m.dataDir = "postgres://postgres@"+m.addr+"/postgres", filepath.Join(home, m.name)
 		p.put(m.name+".d/1.yml", documented(c.T, "postgresql.md", "synchronous_mode_strict"))
 		callback := fmt.Sprintf("%s/freshet-callback 0 %s %[1]s/freshet.yaml %[3]s", home, m.name, m.dsn)
-		local := p.put(m.name+".d/2.yml", fmt.Sprintf(localPatroniSettings, m.name, m.api, etcdAddr, m.addr, m.dataDir, callback, dcs))
-
-		cmd := install.Command("postgres") // for its user and environment
-		cmd.Path, cmd.Args = program, []string{program, filepath.Dir(local)}
-		cmd.Env = append(cmd.Env, "PATH="+install.Dir+":"+home+":/usr/bin:/bin")
-		m.patroni = c.spawn(m.name, cmd)
+		p.put(m.name+".d/2.yml", fmt.Sprintf(localPatroniSettings, m.name, m.api, etcdAddr, m.addr, m.dataDir, callback, dcs))
+		p.boot(m)
 		var reaping sync.WaitGroup
 		ctx, stopReaping := context.WithCancel(context.Background())
 		reaping.Go(func() { m.reap(ctx) })
@@ -119,6 +117,13 @@ func startPatroni(c *tier, program, dcs string) *patroniShard {
 		s.listed = append(s.listed, listing{name: m.name, url: pgshard.TierURLAt(m.addr)})
 	}
 	return p
+}
+
+func (p *patroniShard) boot(m *managed) {
+	cmd := p.install.Command("postgres") // for its user and environment
+	cmd.Path, cmd.Args = p.manager, []string{p.manager, filepath.Join(p.home, m.name+".d")}
+	cmd.Env = append(cmd.Env, "PATH="+p.install.Dir+":"+p.home+":/usr/bin:/bin")
+	m.patroni = p.spawn(m.name, cmd)
 }
 
 // reap buries the member's postmasters. Patroni leaves that to init and waits for it, but package
@@ -211,8 +216,11 @@ func (p *patroniShard) crashLevel(m *managed, traffic *load) {
 }
 
 // launch sets the shard up, starts the nodes, and gives the callbacks a node's file.
-func (p *patroniShard) launch(primary *managed) {
-	_, err := pgtest.Connect(p.T, primary.dsn).Exec(p.Context(), tripsSchema+p.setupSQL(0))
+func (p *patroniShard) launch(primary *managed) { p.launchAfter(primary, "") }
+
+// launchAfter is launch, with statements before the set-up.
+func (p *patroniShard) launchAfter(primary *managed, sql string) {
+	_, err := pgtest.Connect(p.T, primary.dsn).Exec(p.Context(), tripsSchema+sql+p.setupSQL(0))
 	check(p.T, err)
 	p.tier.launch()
 	p.awaitFresh()

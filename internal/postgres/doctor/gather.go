@@ -99,6 +99,8 @@ type shardRecord struct {
 	// Unmarked says that a primary's disk lacks the mark of its admission, and MayMark that the set-up's role can write one.
 	Unmarked bool `json:"unmarked"`
 	MayMark  bool `json:"may_mark"`
+	// MarkBehind says that the mark is of an earlier timeline.
+	MarkBehind bool `json:"mark_behind"`
 }
 
 // serverSQL must work for any role, through a pooler, and on versions too old for the tier.
@@ -196,8 +198,10 @@ func describe(ctx context.Context, target postgres.Target, url string) (server, 
 	return *s, nil
 }
 
+// interlockedRecordSQL avoids freshet.wal_timeline, which the planner would call on a replica too.
 const interlockedRecordSQL = `SELECT to_jsonb(s) || jsonb_build_object('closed', freshet.closed(),
   'unmarked', CASE WHEN NOT pg_is_in_recovery() THEN freshet.disk_mark() IS NULL END,
+  'mark_behind', CASE WHEN NOT pg_is_in_recovery() THEN freshet.disk_mark() < ('x' || pg_walfile_name(pg_current_wal_lsn()))::bit(32)::bigint END,
   'may_mark', (SELECT rolsuper FROM pg_proc JOIN pg_roles r ON r.oid = proowner WHERE pg_proc.oid = 'freshet.disk_mark'::regproc))
 FROM freshet.shard s`
 

@@ -68,7 +68,11 @@ func judgeLeaks(n notes, lead *member) {
 func judgeDiskMark(n notes, lead *member) {
 	problem := lead.Name + " has no mark of its admission on its disk, so if it is restarted through a promotion, as Patroni does after a crash, its writes wait for a node"
 	switch {
-	case !lead.record.Unmarked || lead.sample.Interlock.Closed:
+	case lead.sample.Interlock.Closed:
+	case lead.record.MarkBehind:
+		n.warn(lead.Name+" has had no write since it was restarted through a promotion, so after another crash its writes may wait for a node",
+			"on "+lead.Name+", as a superuser: SELECT freshet.admit(); deploy/freshet-callback does that by itself")
+	case !lead.record.Unmarked:
 	case lead.record.MayMark:
 		n.warn(problem, "on "+lead.Name+", as a superuser: SELECT freshet.admit()")
 	case lead.server.Patroni:
@@ -82,10 +86,13 @@ func judgeReserved(n notes, m *member) {
 	switch {
 	case s.Superuser:
 	case s.Settings["reserved_connections"] == "0":
-		n.warn("member "+m.Name+" reserves no connections, so writers that wait for its admission could use them all, and misses would fail",
-			"on "+m.Name+": "+s.setAndRestart("reserved_connections", fmt.Sprint(neededReserved)))
+		fix := "on " + m.Name + ": " + s.setAndRestart("reserved_connections", fmt.Sprint(neededReserved))
+		if s.Patroni {
+			fix += "; an old Patroni, such as 3.0.2, drops that setting, so there put it in postgresql.base.conf"
+		}
+		n.fault("member "+m.Name+" reserves no connections, so writers that wait for its admission could use them all, and misses would fail", fix)
 	case s.Settings["reserved_connections"] != "" && !s.MayUseReserved && !s.Replica:
-		n.warn("role "+s.Role+" may not use reserved connections, so writers that wait for an admission could use all others, and misses would fail",
+		n.fault("role "+s.Role+" may not use reserved connections, so writers that wait for an admission could use all others, and misses would fail",
 			"on the primary: GRANT pg_use_reserved_connections TO "+s.Role)
 	}
 }

@@ -52,19 +52,33 @@ func TestWhatWouldEndangerAFailoverIsShownAhead(t *testing.T) {
 	shard.Exec(admit)
 	shard.Exec("REVOKE pg_use_reserved_connections FROM freshet")
 	expect(t, shard.Spec, "GRANT pg_use_reserved_connections TO freshet")
+	expect(t, shard.Spec, "fault: shard 0: role freshet may not use reserved connections")
 	shard.Exec("GRANT pg_use_reserved_connections TO freshet")
 
 	replica := shard.Members[1]
 	pgtest.Exec(t, replica, alterSystem("reserved_connections", "0"))
 	shardtest.Must(t, replica.Stop(t.Context()))
 	shardtest.Must(t, replica.Start(t.Context()))
-	expect(t, shard.Spec, "member s0m1 reserves no connections")
+	expect(t, shard.Spec, "fault: shard 0: member s0m1 reserves no connections")
 
 	pgtest.Exec(t, replica, "SELECT pg_wal_replay_pause()")
 	shardtest.AwaitSQL(t, replica, "SELECT pg_get_wal_replay_pause_state() = 'paused'")
 	shard.Exec("DROP TRIGGER freshet_insert ON trips")
 	shard.Exec(setup.SQL(shard.Spec, 0, pgshard.TierRole))
 	expect(t, shard.Spec, "reserves no connections", "member s0m1 has not replayed the latest set-up")
+}
+
+func TestARestartThatNoWriteHasRecordedIsShown(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	primary := shard.Primary()
+	primary.Kill()
+	shardtest.Must(t, os.WriteFile(filepath.Join(primary.DataDir, "standby.signal"), nil, 0o644))
+	shardtest.Must(t, primary.Start(t.Context()))
+	shard.Exec("SELECT pg_promote()")
+	expect(t, shard.Spec, "after another crash its writes may wait for a node")
+	shard.Exec("INSERT INTO trips VALUES (1)")
+	expect(t, shard.Spec)
 }
 
 func TestATableThatCanTakeAnotherShardsRowsIsAFault(t *testing.T) {
