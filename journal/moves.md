@@ -48,6 +48,23 @@ So 10 million rows take from 11 s to 3 minutes of one core. Reads of the buckets
 ownership row, as the audit's do, and go on until the release. Its last writes would have been missing from the digest for good. The release now
 marks first.
 
+## Columns that are not cached
+
+A copy may differ in those by design, or because [a failover lost a write](bugs/uncached-column-in-a-move.md). The rows cannot say which, so the take must know whether there was a failover.
+
+| Option | Verdict |
+| --- | --- |
+| Always compare them (2d6ce89, c880e7b) | Left buckets with no owner, with no fault and no way on. |
+| Make the drain wait for the replicas | Keeps the close. But the new shard can lose the copy's end, and a mover's place in the old shard's changes can come to mean something else. |
+| Record the beginning at a mover's first write | Needs no new step. But the old shard sees only reads, and left-over rows are older than any such record. |
+| The mover passes each shard's timeline back | Keeps no state. But a mover that passes none must be trusted always, or never. |
+| **Record the beginning on both shards, with the first set-up as the default** | Chosen. An old record or a lost one only adds doubt, and doubt costs a faithful copy nothing. |
+
+The records are in an unlogged table, since a new logged one would stop subscribers of all tables.
+
+The receipt must stay a `bigint`, and the old shard cannot know whether the new one is in doubt. So it carries both digests. To halve the rows' 32 bits would have passed one wrong copy in 65,536.
+The second digest takes 8 of them and the 10 that name the buckets, which the other 24 depend on anyway. A take with `freshet.check_rows` off needs those 10, so its release must have that off too.
+
 ## Tokens
 
 `freshet.token` now works out each key's bucket, and refuses one that the shard does not own. That leaves a window. A write can commit

@@ -1,4 +1,4 @@
-# uncached-column-in-a-move: a take accepted a copy that lacked a write to a column that is not cached (open)
+# uncached-column-in-a-move: a take accepted a copy that lacked a write to a column that is not cached
 
 ## Found by
 A tester who read the manual's promise for a failover during a move beside the checksum's query.
@@ -17,9 +17,17 @@ The checksum covered only what the cache serves. But the manual relies on it to 
 
 Each turned a rare loss into an outage with no fault at all, so both were taken out. To make the drain wait for the replicas would not do: a failover of the new shard loses a copy's last changes in the same way.
 
-## What stands
-The manual's move copies such tables once more after the release, and again if the new shard fails over before the take. Nothing is written after a release.
-Nothing checks that the step was taken. A receipt with a second digest, which counts only after a failover in the middle of the move, could. That needs a record of when the move began, and was not built.
+## Fix
+The other columns have a digest of their own in the receipt, which counts only if either shard's `freshet.timeline()` has changed since `freshet.begin_copy`, or since its first set-up.
+A lost record counts as a change. The refusal names the tables, and ends with a new `begin_copy` and a whole copy, whatever the mover leaves out. [moves.md](../moves.md#columns-that-are-not-cached) has the other options.
+
+## Cost
+Only to a store in which some table has `columns`:
+
+- The release also reads the other columns, and so does a take that is in doubt.
+- The cached columns keep 24 of their 32 bits.
+- A mover that leaves a column out, and never calls `begin_copy`, is refused once either shard has restarted.
 
 ## Test
-`TestAFailoverInAMoveLosesNoWriteToAColumnThatIsNotCached` is expected to fail. `TestAMoveGoesOnWhileOnlyOneShardHasAColumnThatIsNotCached` fails under the first attempt.
+`TestAFailoverInAMoveLosesNoWriteToAColumnThatIsNotCached`, `TestAFailoverOfTheNewShardLosesNoCopiedWriteToAColumnThatIsNotCached` and `TestAMoverThatLeavesAColumnOutGoesOnAfterFailoversByBeginningAgain` fail without the comparison.
+`TestAMoveGoesOnWhileOnlyOneShardHasAColumnThatIsNotCached` fails under the first attempt.

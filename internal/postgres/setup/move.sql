@@ -28,27 +28,76 @@ BEGIN
 END
 $$;
 
+-- The freshet.timeline() in which each bucket's copy began, or one from before that. A bucket with no row is in doubt, so the table
+-- need not outlive a crash. Being unlogged, it is also unknown to subscribers.
+CREATE UNLOGGED TABLE IF NOT EXISTS freshet.copies (
+  bucket   integer PRIMARY KEY,
+  timeline bigint,
+  uncached bigint  -- the digest of the columns that are not cached, which spares a repeated release its scan
+);
+GRANT SELECT ON freshet.copies TO PUBLIC;
+DO $$
+DECLARE
+  mover regrole;
+BEGIN
+  FOR mover IN SELECT grantee FROM pg_class, aclexplode(relacl) WHERE oid = 'freshet.released'::regclass AND privilege_type = 'UPDATE' AND grantee <> 0 LOOP
+    EXECUTE format('GRANT INSERT, UPDATE ON freshet.copies TO %s', mover);
+  END LOOP;
+END
+$$;
+-- No copy is older than a shard's first set-up, unless that keeps rows for a move.
+INSERT INTO freshet.copies SELECT bucket, freshet.timeline() FROM freshet.released
+  WHERE current_setting('freshet.was_dormant')::boolean AND EXISTS (SELECT FROM freshet.confirmed WHERE writer = pg_current_xact_id()::xid) AND NOT freshet.is_mover()
+  ON CONFLICT DO NOTHING;
+
+-- Gives the mover's word that it will copy every row of some buckets after this call.
+CREATE OR REPLACE FUNCTION freshet.begin_copy(buckets integer[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM freshet.begin_move(buckets);
+  INSERT INTO freshet.copies SELECT DISTINCT unnest(buckets), freshet.timeline() ON CONFLICT (bucket) DO UPDATE SET timeline = excluded.timeline;
+END
+$$;
+
+-- Whether this shard may have lost a commit since the buckets' copy began: a close, a part of the copy, or what a mover's place in the changes stood for.
+CREATE OR REPLACE FUNCTION freshet.interrupted(buckets integer[]) RETURNS boolean LANGUAGE sql
+  RETURN NOT buckets <@ ARRAY(SELECT bucket FROM freshet.copies WHERE timeline = (SELECT freshet.timeline()));
+
+-- The tables that move, and of which only some columns are cached. It is NULL if there is none.
+CREATE OR REPLACE FUNCTION freshet.partly_cached() RETURNS text LANGUAGE sql STABLE
+  RETURN (SELECT string_agg(prefix, ', ' ORDER BY prefix) FROM freshet.tables WHERE columns IS NOT NULL AND method <> 'whole');
+
 -- What the cached tables hold in some buckets. It reads each table once, in full. Equal rows give
 -- equal digests, whatever the order of a shard's columns and the session's settings.
--- Only cached columns count, since the others may differ between shards. Generated ones are not copied.
-CREATE OR REPLACE FUNCTION freshet.contents(buckets integer[])
-RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE plpgsql STABLE
+-- Columns that are not cached may differ between shards, so they have a digest of their own. Generated ones are not copied.
+CREATE OR REPLACE FUNCTION freshet.digests(buckets integer[], with_uncached boolean DEFAULT true)
+RETURNS TABLE (prefix text, bucket integer, rows bigint, cached bigint, uncached bigint) LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET row_security = off SET TimeZone = 'UTC' SET DateStyle = 'ISO, MDY'
 SET IntervalStyle = iso_8601 SET extra_float_digits = 1 SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off AS $$
 DECLARE
-  k freshet.keys;
+  digest CONSTANT text := 'bit_xor(hashtextextended(ROW(%L, %s)::text COLLATE "C", 0))';
+  k      freshet.keys;
+  listed record;
 BEGIN
   FOR k IN SELECT * FROM freshet.keys c WHERE c.names IS NOT NULL AND c.method <> 'whole' ORDER BY c.prefix LOOP
     PERFORM freshet.require_buckets(k);
+    SELECT string_agg(value, ', ' ORDER BY attname) FILTER (WHERE served) AS served,
+      string_agg(value, ', ' ORDER BY attname) FILTER (WHERE NOT served OR attname = ANY (k.names)) AS others INTO listed
+    FROM pg_attribute, LATERAL (SELECT 't.' || quote_ident(attname), k.columns IS NULL OR attname = ANY (k.columns || k.names)) AS a(value, served)
+    WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
     RETURN QUERY EXECUTE format(
-      'SELECT %1$L::text, %2$s, count(*), bit_xor(hashtextextended(ROW(%1$L, %3$s)::text COLLATE "C", 0)) FROM %4$s t WHERE %2$s = ANY (%5$L) GROUP BY 2 ORDER BY 2',
+      'SELECT %1$L::text, %2$s, count(*), %3$s, %4$s FROM %5$s t WHERE %2$s = ANY (%6$L) GROUP BY 2 ORDER BY 2',
       k.prefix, coalesce(freshet.bucket_sql(k, format('t.%I', coalesce(k.names[k.route], '?'))), 'NULL::integer'),
-      (SELECT string_agg('t.' || quote_ident(attname), ', ' ORDER BY attname) FROM pg_attribute
-        WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
-          AND (k.columns IS NULL OR attname = ANY (k.columns || k.names))),
+      format(digest, k.prefix, listed.served),
+      CASE WHEN with_uncached AND k.columns IS NOT NULL THEN format(digest, k.prefix, listed.others) ELSE '0::bigint' END,
       k.relation::regclass, buckets);
   END LOOP;
 END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.contents(buckets integer[])
+RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE sql STABLE AS $$
+  SELECT prefix, bucket, rows, cached FROM freshet.digests(buckets, false)
 $$;
 
 -- Stops the application's writes to some buckets, once this transaction has committed. They are still read.
@@ -124,6 +173,33 @@ LANGUAGE sql IMMUTABLE
   RETURN (SELECT ~((epoch << 42) | ((hashtextextended(named, 0) & 0x3FF) << 32) | (hashtextextended(named, digest) & 0xFFFFFFFF))
     FROM (SELECT concat(epoch, ARRAY(SELECT DISTINCT unnest(buckets) ORDER BY 1)) COLLATE "C") AS release(named));
 
+-- If a table is partly cached, a receipt has 18 more bits laid over it by XOR, just below the epoch: whether the old shard
+-- was interrupted, and 17 of the other columns' digest. That leaves it 24 bits for the buckets and their cached columns.
+CREATE OR REPLACE FUNCTION freshet.rider(interrupted boolean, uncached bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
+  RETURN (interrupted::integer::bigint << 41) | ((uncached & 0x1FFFF) << 24);
+
+CREATE OR REPLACE FUNCTION freshet.has_rider() RETURNS boolean LANGUAGE sql STABLE
+  RETURN freshet.checks_rows() AND freshet.partly_cached() IS NOT NULL;
+
+-- Records what released buckets hold, where that is not known yet. A release under format 2 left no digest, and a crash empties freshet.copies.
+CREATE OR REPLACE FUNCTION freshet.record_digests(buckets integer[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT freshet.checks_rows() THEN
+    -- Rows that go unread get a digest that no copy has.
+    UPDATE freshet.released SET digest = hashint4extended(bucket, 0) WHERE bucket = ANY (buckets) AND digest IS NULL;
+  ELSIF EXISTS (SELECT FROM freshet.released LEFT JOIN freshet.copies USING (bucket)
+      WHERE bucket = ANY (buckets) AND (digest IS NULL OR uncached IS NULL AND freshet.has_rider())) THEN
+    WITH held AS (
+      SELECT bucket, coalesce(bit_xor(cached), 0) AS cached, coalesce(bit_xor(uncached), 0) AS uncached
+      FROM (SELECT DISTINCT unnest(buckets)) AS named(bucket) LEFT JOIN freshet.digests(buckets) USING (bucket) GROUP BY bucket),
+    recorded AS (
+      UPDATE freshet.released r SET digest = cached FROM held WHERE r.bucket = held.bucket AND digest IS NULL)
+    INSERT INTO freshet.copies (bucket, uncached) SELECT bucket, uncached FROM held ON CONFLICT (bucket) DO UPDATE SET uncached = excluded.uncached;
+  END IF;
+END
+$$;
+
 -- Gives buckets up. Returns the receipt to pass to freshet.take, or NULL if it must be called again after the commit:
 --  1. Open buckets are only closed, since writers see that no sooner than it commits.
 --  2. Nobody may take them while a failover could undo the release. So where a commit does not wait for all replicas, a further call does.
@@ -134,6 +210,7 @@ DECLARE
   fresh    boolean := EXISTS (SELECT FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned);
   at_risk  boolean;
   stranger integer;
+  rider    bigint := 0;
   latest   bigint := (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 BEGIN
   -- A bucket of an earlier release has another owner by now, and what is left of it here is stale.
@@ -154,18 +231,11 @@ BEGIN
     SET LOCAL freshet.moving = on;
     UPDATE freshet.ownership SET owned = false, epoch = raised WHERE bucket = ANY (buckets);
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
+    UPDATE freshet.released SET digest = NULL WHERE bucket = ANY (buckets);
+    UPDATE freshet.copies SET uncached = NULL WHERE bucket = ANY (buckets);
     latest := raised;
   END IF;
-  -- A repeated call changes nothing, unless the release was under an earlier format, and left no digest.
-  IF fresh OR EXISTS (SELECT FROM freshet.released WHERE bucket = ANY (buckets) AND digest IS NULL) THEN
-    -- Rows that go unread get a digest that no copy has.
-    UPDATE freshet.released SET digest = CASE WHEN freshet.checks_rows() THEN 0 ELSE hashint4extended(bucket, 0) END
-      WHERE bucket = ANY (buckets);
-    IF freshet.checks_rows() THEN
-      UPDATE freshet.released r SET digest = c.digest
-        FROM (SELECT bucket, bit_xor(digest) FROM freshet.contents(buckets) GROUP BY 1) AS c(bucket, digest) WHERE r.bucket = c.bucket;
-    END IF;
-  END IF;
+  PERFORM freshet.record_digests(buckets);
   at_risk := freshet.await_replicas();
   at_risk := at_risk AND NOT freshet.quorum_keeps_release();
   IF fresh THEN
@@ -176,7 +246,10 @@ BEGIN
     RETURN NULL;
   END IF;
   SET LOCAL freshet.counts_on_commit = on;
-  RETURN freshet.receipt(buckets, latest, (SELECT bit_xor(digest) FROM freshet.released WHERE bucket = ANY (buckets)));
+  IF freshet.has_rider() THEN
+    rider := freshet.rider(freshet.interrupted(buckets), (SELECT bit_xor(uncached) FROM freshet.copies WHERE bucket = ANY (buckets)));
+  END IF;
+  RETURN rider # freshet.receipt(buckets, latest, (SELECT bit_xor(digest) FROM freshet.released WHERE bucket = ANY (buckets)));
 END
 $$;
 
@@ -271,6 +344,41 @@ BEGIN
 END
 $$;
 
+-- Fails unless this shard has the rows of a receipt. A mover may leave out a column that is not cached, or a migration may have reached
+-- only one shard. That looks just like a lost write, so those columns count only if either shard was interrupted.
+CREATE OR REPLACE FUNCTION freshet.check_copy(buckets integer[], released bigint, receipt bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  rider_bits bigint  := CASE WHEN freshet.has_rider() THEN freshet.rider(true, -1) ELSE 0 END;
+  old_doubt  boolean := (receipt # freshet.receipt(buckets, released, 0)) & freshet.rider(true, 0) <> 0;
+  doubted    boolean := freshet.has_rider() AND (old_doubt OR freshet.interrupted(buckets));
+  here       record;
+  rider      bigint;
+BEGIN
+  IF freshet.keeps_snapshot() THEN
+    RAISE 'this transaction may not see the copy as it is now; call freshet.take after BEGIN ISOLATION LEVEL READ COMMITTED'
+      USING ERRCODE = 'invalid_transaction_state';
+  END IF;
+  SELECT coalesce(sum(rows), 0) AS rows, coalesce(bit_xor(cached), 0) AS cached, coalesce(bit_xor(uncached), 0) AS uncached
+    INTO here FROM freshet.digests(buckets, doubted);
+  rider := receipt # freshet.receipt(buckets, released, here.cached);
+  IF (rider & ~rider_bits) <> 0 THEN
+    -- A failover or a restore can undo a take, and leave no trace of it here. The old shard's rows may then be outdated or deleted.
+    RAISE 'the rows of these buckets are not those that the old shard released. %', CASE WHEN here.rows = 0 THEN 'This shard has none: copy them, and call again'
+      ELSE format('This shard has %s. If it took them before, still has that whole copy, and has been written to since, '
+        'a new copy would lose those writes: run SELECT freshet.seize(%L, %s) here instead. Otherwise see that both shards have the same columns, copy them again, and call again', here.rows, buckets, released) END
+      USING ERRCODE = 'FR001', HINT = format('See that the receipt is for exactly these buckets. SELECT * FROM freshet.contents(%L) on both shards shows which rows differ. If none does, '
+        'the old shard was written to after the release: call freshet.seize there, and start the move again.', buckets);
+  ELSIF doubted AND rider <> freshet.rider(old_doubt, here.uncached) THEN
+    RAISE 'columns of % that are not cached differ from those that were released, and the % shard may have failed over or restarted since the copy began. '
+      'Run SELECT freshet.begin_copy(%) on both shards, copy every row again, and take with a new receipt from freshet.release. '
+      'But if this shard took the buckets before, copy nothing: run SELECT freshet.seize(%, %) here',
+      freshet.partly_cached(), CASE WHEN old_doubt THEN 'old' ELSE 'new' END, quote_literal(buckets), quote_literal(buckets), released
+      USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.digests(%L) on both shards shows which differ.', buckets);
+  END IF;
+END
+$$;
+
 -- Takes buckets over, if they have been released and their rows are here. Returns the new epoch.
 -- The receipt's parameter has the name that it had in format 2, since a function keeps its grants only with that.
 CREATE OR REPLACE FUNCTION freshet.take(buckets integer[], released_epoch bigint) RETURNS bigint
@@ -280,11 +388,11 @@ DECLARE
   released bigint := (~receipt) >> 42;
   wrote    boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
   mine     freshet.ownership;
-  here     record;
 BEGIN
   PERFORM freshet.begin_move(buckets);
-  IF (released > 0 AND receipt >> 32 = freshet.receipt(buckets, released, 0) >> 32) IS NOT TRUE THEN
-    RAISE 'pass the receipt that freshet.release returned on the old shard for exactly these buckets; if that was NULL, call it there again';
+  IF (released > 0 AND (freshet.has_rider() OR receipt >> 32 = freshet.receipt(buckets, released, 0) >> 32)) IS NOT TRUE THEN
+    RAISE 'pass the receipt that freshet.release returned on the old shard for exactly these buckets; if that was NULL, call it there again'
+      USING HINT = 'If freshet.check_rows is off here, it must be off in that call too.';
   END IF;
   SELECT * INTO mine FROM freshet.ownership WHERE bucket = ANY (buckets) AND NOT owned AND epoch >= released;
   IF mine.epoch = released THEN
@@ -297,19 +405,7 @@ BEGIN
   PERFORM freshet.await_movers();
   -- A repeated call does not compare, since the shard may have had writes.
   IF freshet.checks_rows() AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned AND epoch > released) THEN
-    IF freshet.keeps_snapshot() THEN
-      RAISE 'this transaction may not see the copy as it is now; call freshet.take after BEGIN ISOLATION LEVEL READ COMMITTED'
-        USING ERRCODE = 'invalid_transaction_state';
-    END IF;
-    SELECT coalesce(sum(rows), 0) AS rows, coalesce(bit_xor(digest), 0) AS digest INTO here FROM freshet.contents(buckets);
-    IF receipt <> freshet.receipt(buckets, released, here.digest) THEN
-      -- A failover or a restore can undo a take, and leave no trace of it here. The old shard's rows may then be outdated or deleted.
-      RAISE 'the rows of these buckets are not those that the old shard released. %', CASE WHEN here.rows = 0 THEN 'This shard has none: copy them, and call again'
-        ELSE format('This shard has %s. If it took them before, still has that whole copy, and has been written to since, '
-          'a new copy would lose those writes: run SELECT freshet.seize(%L, %s) here instead. Otherwise see that both shards have the same columns, copy them again, and call again', here.rows, buckets, released) END
-        USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.contents(%L) on both shards shows which differ. If none does, '
-          'the old shard was written to after the release: call freshet.seize there, and start the move again.', buckets);
-    END IF;
+    PERFORM freshet.check_copy(buckets, released, receipt);
   END IF;
   -- A take that a failover undoes can be repeated, as long as the rows are still here.
   IF freshet.await_replicas() AND wrote THEN

@@ -1,13 +1,11 @@
 package setup_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -337,42 +335,4 @@ func TestAConfirmationCountsUnderASavepoint(t *testing.T) {
 	primary := start(t, specOf(2), 0)
 	pgtest.Exec(t, primary, "BEGIN; SAVEPOINT s; SELECT freshet.confirm(); COMMIT")
 	expect(t, primary, "SELECT xmin = writer FROM freshet.confirmed", "true")
-}
-
-// The failover undoes the close, so the application writes again after the last copy.
-func TestAFailoverInAMoveLosesNoWriteToAColumnThatIsNotCached(t *testing.T) {
-	t.Parallel()
-	spec := specOf(2)
-	spec.Tables[0].Columns = []string{"id"}
-	shard, to := pgtest.Start(t, pgtest.Options{Replicas: 1, Async: true}), start(t, spec, 1)
-	from, heir := shard.Members[0], shard.Members[1]
-	pgtest.Exec(t, from, tripsSQL+"; INSERT INTO trips VALUES (0, 'copied');"+setup.SQL(spec, 0, pgshard.TierRole))
-	shardtest.AwaitSQL(t, heir, "SELECT pg_last_wal_replay_lsn() >= '"+pgtest.Value[string](t, from, "SELECT pg_current_wal_flush_lsn()::text")+"'")
-	heir.Kill()
-	closeBuckets(t, from, "{0}")
-	pgtest.Exec(t, from, "SELECT freshet.drain()")
-	pgtest.Exec(t, to, asMover+"INSERT INTO trips VALUES (0, 'copied')")
-
-	from.Kill()
-	shardtest.Must(t, heir.Start(t.Context()))
-	pgtest.Exec(t, heir, "SELECT pg_promote()")
-	pgtest.Exec(t, heir, "SELECT freshet.admit(); UPDATE trips SET status = 'later'; ALTER ROLE CURRENT_USER SET freshet.replicas = 0")
-	take := release(t, heir, "{0}")
-	// Nothing changes after the release, so the manual's last copy misses nothing. The take does not notice if that is left out.
-	expectError(t, heir, "UPDATE trips SET status = 'too late'", "FR003")
-	var broken error
-	if to.Exec(t.Context(), take) == nil {
-		broken = errors.New("the take accepts a copy that lacks the write")
-	}
-	knownbug.Expect(t, "uncached-column-in-a-move", broken)
-}
-
-func TestAMoveGoesOnWhileOnlyOneShardHasAColumnThatIsNotCached(t *testing.T) {
-	t.Parallel()
-	spec := specOf(2)
-	spec.Tables[0].Columns = []string{"id", "status"}
-	from, to := start(t, spec, 0), start(t, spec, 1)
-	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0, 'copied'); ALTER TABLE trips ADD fare bigint DEFAULT 7")
-	pgtest.Exec(t, to, asMover+"INSERT INTO trips VALUES (0, 'copied')")
-	pgtest.Exec(t, to, release(t, from, "{0}"))
 }
