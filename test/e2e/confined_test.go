@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
 
@@ -111,6 +112,27 @@ func TestAShardThatIsDownDoesNotStopTheOthersAbsences(t *testing.T) {
 	c.reads(c.client.Get, "trips:1", absent)
 	c.restartNodes()
 	c.reads(c.client.Get, "trips:1", absent)
+}
+
+// To the nodes, this history is the one above.
+func TestARowThatAnUnheardShardTakesWithoutItsTriggersIsNotCalledAbsent(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, oddAndEven)
+	wrong := c.shards[0]
+	wrong.exec("ALTER ROLE freshet NOLOGIN")
+	eventually(t, func() error {
+		ended := pgtest.Value[int](t, wrong.Primary(), "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'freshet'")
+		return complain(ended == 0, "the nodes had %d sessions", ended)
+	})
+	c.awaitStale()
+	wrong.unconfine()
+	wrong.exec("INSERT INTO trips VALUES (1, 0)")
+	row, err := c.answer(c.client.GetStrict, "trips:1")
+
+	wrong.exec("ALTER ROLE freshet LOGIN")
+	c.remembersUnconfined(0, "trips")
+	c.neverStale("trips:1", tripRow(1, 0))
+	knownbug.Assumed(t, "removed-triggers", complain(err != nil || string(row) != absent, "a strict read called the row absent"))
 }
 
 func TestATableWithoutTheInterlockTakesAnyRowAndHasNoAbsences(t *testing.T) {
