@@ -1,0 +1,33 @@
+# brief-filter: writes behind a partition's short-lived row filter are missed (open)
+
+## Found by
+A tester (a model), with contrived steps.
+
+## How it shows
+The set-up's event trigger is missing or turned off. Between two probes, the owner of publication `freshet` lists a partition there with a row filter, writes, and takes the partition out again.
+19 of 20 rows were stale 2.1 s later. `freshet drop --table` ends that.
+
+## Cause
+The stream leaves the writes out. A filter on the table itself replaces its row in `pg_publication_rel`, which shows. A partition has no row there before or after.
+
+## What was tried
+On PostgreSQL 18, looking for a trace:
+
+| Trace | Result |
+| --- | --- |
+| `xmin`, `xmax` and `ctid` of every row of `pg_publication`, `pg_publication_rel`, `pg_class`, `pg_attribute` and `pg_depend` | The same before and after |
+| The stream | No message. The partition is described again only at its next write, which may never come, and as after any `ANALYZE`. |
+| The statistics of `pg_publication_rel` | They had not counted the insert when the commit returned. Replicas never do, and a crash discards them. |
+
+So to probes and streams, this history equals one in which the partition was only analyzed. The filter can be made harmless, though:
+
+| Option | Result |
+| --- | --- |
+| Require `publish_via_partition_root`, under which PostgreSQL ignores a partition's filter | It works, and has a test. But every write to a partitioned table then costs a fill, which makes [2.5 times the origin reads](../in-place-update.md), and a new column empties the table's cache. |
+| The same, but keep the streamed rows while the stream has described no unknown partition | Not built. A change no longer names its partition, and nothing tells the stream when one that was briefly attached has gone. |
+| List every partition, so that a filter must replace a row | Not built. Without the event trigger, each new partition would stop the table's reads until `freshet.publish()`. |
+
+Each costs all users of partitioned tables, to stop a history that takes two deliberate changes to Freshet's own publication. None was chosen.
+
+## Test
+`TestABriefRowFilterHidesNoWriteWithoutTheEventTrigger` is expected to fail. `TestABriefRowFilterHidesNoWriteThatIsPublishedAsTheParents` shows the first option.

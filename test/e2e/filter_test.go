@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+)
+
+// readAfterBriefFilter says what is wrong with a row that was written behind a partition's filter, which no event trigger undid.
+func readAfterBriefFilter(t *testing.T, viaRoot string) error {
+	t.Helper()
+	c := prepare(t, solo.with(`CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint) PARTITION BY LIST (id);
+		CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1, 0)`, ""))
+	c.shards[0].exec("DROP EVENT TRIGGER freshet; ALTER PUBLICATION freshet SET (publish_via_partition_root = " + viaRoot + ")")
+	c.start(1)
+	c.warm("trips:1")
+	c.shards[0].exec("ALTER PUBLICATION freshet ADD TABLE rest WHERE (id > 1); UPDATE trips SET rev = 1; ALTER PUBLICATION freshet DROP TABLE rest")
+	time.Sleep(bound)
+	row, err := c.answer(c.client.Get, "trips:1")
+	check(t, err)
+
+	_, err = c.attempt(c.nodes[0], "drop", "--table", "trips")
+	check(t, err)
+	c.follows("trips:1", tripRow(1, 1))
+	return complain(string(row) == tripRow(1, 1), "got %s", row)
+}
+
+func TestABriefRowFilterHidesNoWriteWithoutTheEventTrigger(t *testing.T) {
+	t.Parallel()
+	knownbug.Assumed(t, "brief-filter", readAfterBriefFilter(t, "false"))
+}
+
+func TestABriefRowFilterHidesNoWriteThatIsPublishedAsTheParents(t *testing.T) {
+	t.Parallel()
+	check(t, readAfterBriefFilter(t, "true"))
+}
