@@ -1,4 +1,4 @@
-# brief-filter: writes behind a partition's short-lived row filter are missed (open)
+# brief-filter: writes behind a partition's short-lived row filter are missed (partly open)
 
 ## Found by
 A tester (a model), with contrived steps.
@@ -27,7 +27,11 @@ So to probes and streams, this history equals one in which the partition was onl
 | The same, but keep the streamed rows while the stream has described no unknown partition | Not built. A change no longer names its partition, and nothing tells the stream when one that was briefly attached has gone. |
 | List every partition, so that a filter must replace a row | Not built. Without the event trigger, each new partition would stop the table's reads until `freshet.publish()`. |
 
-Each costs all users of partitioned tables, to stop a history that takes two deliberate changes to Freshet's own publication. None was chosen.
+## What stands
+A set-up that ends with no enabled event trigger takes the first option, and only it pays the price.
+
+The bug remains if the set-up's guard is undone afterwards: a superuser turns the trigger off, or the publication's owner turns that option off. `SET event_triggers = off` shows in no catalog,
+so only the first or third option for everyone would stop it. That would cost all users of partitioned tables, and was not chosen.
 
 ## Test
-`TestABriefRowFilterHidesNoWriteWithoutTheEventTrigger` is expected to fail. `TestABriefRowFilterHidesNoWriteThatIsPublishedAsTheParents` shows the first option.
+`TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` fails without the fix. `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` is expected to fail.

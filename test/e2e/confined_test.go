@@ -117,7 +117,9 @@ func TestAShardThatIsDownDoesNotStopTheOthersAbsences(t *testing.T) {
 // To the nodes, this history is the one above.
 func TestARowThatAnUnheardShardTakesWithoutItsTriggersIsNotCalledAbsent(t *testing.T) {
 	t.Parallel()
-	c := deploy(t, oddAndEven)
+	l := oddAndEven
+	l.nodes = 2
+	c := deploy(t, l)
 	wrong := c.shards[0]
 	wrong.exec("ALTER ROLE freshet NOLOGIN")
 	eventually(t, func() error {

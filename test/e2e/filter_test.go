@@ -8,11 +8,14 @@ import (
 )
 
 // readAfterBriefFilter says what is wrong with a row that was written behind a partition's filter, which no event trigger undid.
-func readAfterBriefFilter(t *testing.T, viaRoot string) error {
+func readAfterBriefFilter(t *testing.T, setUpAgain bool) error {
 	t.Helper()
 	c := prepare(t, solo.with(`CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint) PARTITION BY LIST (id);
 		CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1, 0)`, ""))
-	c.shards[0].exec("DROP EVENT TRIGGER freshet; ALTER PUBLICATION freshet SET (publish_via_partition_root = " + viaRoot + ")")
+	c.shards[0].exec("ALTER EVENT TRIGGER freshet DISABLE")
+	if setUpAgain {
+		c.shards[0].exec(c.setupSQL(0))
+	}
 	c.start(1)
 	c.warm("trips:1")
 	c.shards[0].exec("ALTER PUBLICATION freshet ADD TABLE rest WHERE (id > 1); UPDATE trips SET rev = 1; ALTER PUBLICATION freshet DROP TABLE rest")
@@ -26,12 +29,12 @@ func readAfterBriefFilter(t *testing.T, viaRoot string) error {
 	return complain(string(row) == tripRow(1, 1), "got %s", row)
 }
 
-func TestABriefRowFilterHidesNoWriteWithoutTheEventTrigger(t *testing.T) {
+func TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff(t *testing.T) {
 	t.Parallel()
-	knownbug.Assumed(t, "brief-filter", readAfterBriefFilter(t, "false"))
+	knownbug.Expect(t, "brief-filter", readAfterBriefFilter(t, false))
 }
 
-func TestABriefRowFilterHidesNoWriteThatIsPublishedAsTheParents(t *testing.T) {
+func TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger(t *testing.T) {
 	t.Parallel()
-	check(t, readAfterBriefFilter(t, "true"))
+	check(t, readAfterBriefFilter(t, true))
 }

@@ -131,7 +131,8 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member, p
 			"on the primary: GRANT pg_read_all_stats TO "+owner)
 	}
 	if lead.server.ViaRoot {
-		n.warn("the publication has publish_via_partition_root on, so each write to a partitioned table costs a fill", rerun)
+		n.warn("the publication has publish_via_partition_root on, so each write to a partitioned table costs a fill",
+			rerun+", as a role that may create event triggers; if event trigger freshet is disabled, first ALTER EVENT TRIGGER freshet ENABLE ALWAYS")
 	}
 	if record.Quorum != (spec.Shards[shard].Acks == config.AcksQuorum) {
 		n.warn("it was set up with another value of acks, which freshet.token goes by", rerun)

@@ -211,10 +211,10 @@ DO $$
 DECLARE
   -- From 18 on, a table with a generated column in its replica identity needs that published.
   generated boolean := current_setting('server_version_num')::integer >= 180000;
-  options   text := 'publish = ''insert, update, delete, truncate'', publish_via_partition_root = false'
-    || CASE WHEN generated THEN ', publish_generated_columns = stored' ELSE '' END;
+  options   text := 'publish = ''insert, update, delete, truncate''' || CASE WHEN generated THEN ', publish_generated_columns = stored' ELSE '' END;
   pub       pg_publication;
   problem   text;
+  via_root  boolean;
 BEGIN
   SELECT freshet.unpublishable(format('%I.%I', schema, name)::regclass) INTO problem FROM freshet.tables ORDER BY 1 NULLS LAST;
   IF problem IS NOT NULL THEN
@@ -223,15 +223,12 @@ BEGIN
   SELECT * INTO pub FROM pg_publication WHERE pubname = 'freshet';
   IF NOT FOUND THEN
     EXECUTE format('CREATE PUBLICATION freshet WITH (%s)', options);
+    SELECT * INTO pub FROM pg_publication WHERE pubname = 'freshet';
   ELSIF pub.puballtables OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = pub.oid) THEN
     RAISE 'publication freshet covers whole schemas; run DROP PUBLICATION freshet, then this script again';
   END IF;
   PERFORM freshet.publish();
   PERFORM freshet.grant_reads(k) FROM freshet.keys k;
-  IF NOT (pub.pubinsert AND pub.pubupdate AND pub.pubdelete AND pub.pubtruncate AND NOT pub.pubviaroot
-      AND (NOT generated OR to_jsonb(pub)->>'pubgencols' = 's')) THEN
-    EXECUTE format('ALTER PUBLICATION freshet SET (%s)', options);
-  END IF;
 
   BEGIN
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'CREATE TRIGGER' = ANY (evttags)) THEN
@@ -256,5 +253,13 @@ BEGIN
   EXCEPTION WHEN insufficient_privilege THEN
     RAISE WARNING 'this role may not create an event trigger; end each migration of a cached table with SELECT freshet.publish()';
   END;
+
+  -- Only the event trigger keeps row filters off partitions, where one can hide writes and then go without a trace.
+  -- PostgreSQL ignores those if it publishes a partition's changes as the parent's, but each then costs a fill.
+  via_root := NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A');
+  IF NOT (pub.pubinsert AND pub.pubupdate AND pub.pubdelete AND pub.pubtruncate AND pub.pubviaroot = via_root
+      AND (NOT generated OR to_jsonb(pub)->>'pubgencols' = 's')) THEN
+    EXECUTE format('ALTER PUBLICATION freshet SET (%s, publish_via_partition_root = %s)', options, via_root::text);
+  END IF;
 END
 $$;

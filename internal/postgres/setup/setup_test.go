@@ -163,6 +163,7 @@ func TestAnOwnerWithoutSuperuserIsToldWhatToAskFor(t *testing.T) {
 	pgtest.Exec(t, primary, script)
 	pgtest.Exec(t, primary, "SET ROLE cache; SELECT FROM rides.trips; SELECT freshet.token('trips:1')")
 	expect(t, primary, published, "trips")
+	expect(t, primary, "SELECT pubviaroot FROM pg_publication", "true")
 
 	// With no event trigger, a migration ends with a call.
 	pgtest.Exec(t, primary, `GRANT CREATE ON SCHEMA rides TO admin; SET SESSION AUTHORIZATION admin;
