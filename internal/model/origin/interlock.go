@@ -4,6 +4,20 @@ package origin
 // that have replayed their creation show the same one, and none shows it again after they were dropped or disabled.
 type Seal uint64
 
+// Seals has the parts of a Seal: each cached table's by its oid, and that of the shard's buckets by Buckets. It is immutable.
+type Seals map[uint32]Seal
+
+// Buckets is the key in Seals that is no table's.
+const Buckets = 0
+
+// Whole returns the seal that they make, which is zero if there are none.
+func (s Seals) Whole() (whole Seal) {
+	for _, part := range s {
+		whole = whole ^ part | 1
+	}
+	return whole
+}
+
 // Interlock is what a member shows of the first condition of the interlock: a promoted server
 // acknowledges no write to a cached table until its timeline has been admitted.
 type Interlock struct {

@@ -1,6 +1,8 @@
 -- The facts themselves, and details that cannot change unless a fact does.
 SELECT kind, hash, body FROM facts
-{{interlock}}
+{{more}}
+UNION ALL
+SELECT 'epoch', 0, to_json(coalesce(max(epoch), 0)) FROM facts
 UNION ALL
 SELECT 'keys', 0, to_json(f) FROM (
   SELECT oid, ARRAY(SELECT json_build_object('name', k.attname,
@@ -8,14 +10,15 @@ SELECT 'keys', 0, to_json(f) FROM (
         AND NOT attisdropped AND attgenerated::text IN ('', (SELECT to_jsonb(p)->>'pubgencols' FROM pg_publication p WHERE pubname = 'freshet'))))
     FROM pg_attribute k WHERE attrelid = r.oid AND attnum = ANY (r.key)) AS columns,
     -- A long value is given as null, for unknown, since every node holds every shard's catalog.
-    (SELECT json_object_agg(attname, CASE WHEN octet_length(attmissingval::text) <= 4096 THEN attmissingval::text END)
+    (SELECT json_object_agg(attname, CASE WHEN pg_column_compression(attmissingval) IS NOT NULL OR {{unprintable}} THEN NULL
+        WHEN octet_length(attmissingval::text) <= 4096 THEN attmissingval::text END)
       FROM pg_attribute WHERE attrelid = r.oid AND atthasmissing) AS missing,
     current_setting('server_version_num')::integer >= 180000 AND EXISTS (SELECT FROM pg_attribute, pg_publication p
       WHERE attrelid = r.oid AND NOT attisdropped AND pubname = 'freshet' AND attgenerated::text NOT IN ('', to_jsonb(p)->>'pubgencols')) AS withheld
   FROM relations r) f
 UNION ALL
 SELECT 'types', 0, to_json(f) FROM (
-  SELECT oid, typname AS name, typtype AS kind, typbasetype AS base, ascii(typdelim::text) AS delimiter,
+  SELECT oid, typname AS name, typtype AS kind, typbasetype AS base, typrelid AS relation, ascii(typdelim::text) AS delimiter,
     CASE WHEN typoutput = 'array_out'::regproc THEN typelem END AS element,
     (SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid) AND t.oid >= 16384) AS bound,
     ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid) AS labels,
@@ -26,6 +29,7 @@ SELECT 'types', 0, to_json(f) FROM (
 SELECT WHERE set_config('lc_monetary', current_setting('freshet.currency'), true) IS NULL;
 SELECT 'database', 0, json_build_object(
   'encoding', current_setting('server_encoding'),
+  'currency', current_setting('lc_monetary'),
   'money_digits', scale(0::money::numeric),
   'other_currency', (SELECT min(setting) FROM ({{currencies}}) f WHERE setting <> 'lc_monetary=' || current_setting('lc_monetary')),
   'loose_collations', ARRAY(SELECT oid FROM pg_collation WHERE NOT collisdeterministic))

@@ -11,6 +11,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 )
 
@@ -24,6 +26,8 @@ type facts struct {
 	// to a relation's place in the publication, and to a type. The rest concerns every table.
 	ofConfig            map[int]uint64
 	ofPublished, ofType map[oid]uint64
+	// ofRelation is the part of ofConfig that is due to one relation and its triggers.
+	ofRelation map[place]uint64
 
 	relations  []relationFact
 	columns    []columnFact
@@ -32,7 +36,13 @@ type facts struct {
 	used       map[oid]usedFact
 	types      map[oid]typeFact
 	interlocks map[int]interlockFact
+	guards     map[oid]guardFact
+	seals      origin.Seals
+	links      []linksFact
+	epoch      keyspace.Epoch
 	database   databaseFact
+	// interlocked is as in request.
+	interlocked bool
 	// shard is zero until the set-up SQL has run.
 	shard shardRow
 }
@@ -46,11 +56,28 @@ func (o *oid) UnmarshalText(text []byte) error {
 	return err
 }
 
-// relationFact is a configured table, or a partition or inheritance child at any depth below one.
-type relationFact struct {
+// array returns the text of an array of oids.
+func array(ids []oid) string {
+	text := []byte{'{'}
+	for i, id := range ids {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		text = strconv.AppendUint(text, uint64(id), 10)
+	}
+	return string(text) + "}"
+}
+
+// place is a relation as part of one configured table.
+type place struct {
 	// Config indexes the configured tables.
 	Config int
 	OID    oid
+}
+
+// relationFact is a configured table, or a partition or inheritance child at any depth below one.
+type relationFact struct {
+	place
 	// Link is the xmin of its row in pg_inherits, and empty for the configured table itself.
 	Link string
 	// Changed is the xmin of its row in pg_class.
@@ -62,6 +89,7 @@ type relationFact struct {
 	Persistence   string
 	Identity      string
 	File, Method  oid
+	Schema, Index oid
 	RowSecurity   bool `json:"row_security"`
 	Partition     bool
 	Reachable     bool
@@ -123,9 +151,11 @@ type typeFact struct {
 	Kind string
 	// Base, Element and Bound are the types inside a domain, an array and a user-defined range.
 	Base, Element, Bound oid
-	Delimiter            byte
-	Labels               []string
-	Fields               []struct {
+	// Relation has a composite's fields.
+	Relation  oid
+	Delimiter byte
+	Labels    []string
+	Fields    []struct {
 		Name string
 		Type oid
 	}
@@ -133,6 +163,8 @@ type typeFact struct {
 
 type databaseFact struct {
 	Encoding string
+	// Currency is the session's lc_monetary.
+	Currency string
 	// MoneyDigits is how many decimals the database's own lc_monetary gives an amount.
 	MoneyDigits int `json:"money_digits"`
 	// OtherCurrency is a setting of lc_monetary that some roles have and others do not, if there is one.
@@ -150,43 +182,82 @@ type shardRow struct {
 	Excused bool
 }
 
-func readFacts(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*facts, error) {
-	interlocked, err := HasInterlock(ctx, conn)
-	if err != nil {
+// request says which facts to read.
+type request struct {
+	spec config.Spec
+	// known are partitions to leave out. Their links are read in their place.
+	known []oid
+	// seals has those read too.
+	seals bool
+	// interlocked says that the set-up has the interlock's functions.
+	interlocked bool
+	// wary leaves out the values that only a user's type can print.
+	wary bool
+}
+
+// read takes the snapshot. Just one part of that runs a table's own code, or can wait for its locks: the printing of the value
+// that old rows lack. It must not cost the other tables their facts, so after a failure such values count as unknown.
+func (q request) read(ctx context.Context, conn *pgconn.PgConn) (*facts, error) {
+	f, err := q.readOnce(ctx, conn)
+	if postgres.SQLState(err) == "" || conn.IsClosed() {
+		return f, err
+	}
+	q.wary = true
+	return q.readOnce(ctx, conn)
+}
+
+func (q request) readOnce(ctx context.Context, conn *pgconn.PgConn) (f *facts, err error) {
+	if q.interlocked, err = HasInterlock(ctx, conn); err != nil {
 		return nil, err
 	}
-	if interlocked {
-		return queryFacts(ctx, conn, spec, interlockDetail)
-	}
-	f, err := queryFacts(ctx, conn, spec, "")
-	if err != nil || f.shard.Format < InterlockFormat {
+	f, err = q.query(ctx, conn)
+	if err != nil || q.interlocked || f.shard.Format < InterlockFormat {
 		return f, err
 	}
 	// The set-up may have been renewed between the two queries.
-	if interlocked, err = HasInterlock(ctx, conn); !interlocked {
+	if q.interlocked, err = HasInterlock(ctx, conn); !q.interlocked {
 		return f, err
 	}
-	return queryFacts(ctx, conn, spec, interlockDetail)
+	return q.query(ctx, conn)
 }
 
-func queryFacts(ctx context.Context, conn *pgconn.PgConn, spec config.Spec, interlock string) (*facts, error) {
-	details := func(interlock string) string {
-		return strings.Replace(withCurrencies(detailsSQL), "{{interlock}}", interlock, 1)
-	}
+// sql returns the statements. Shard is as in factsQuery.
+func (q request) sql(shard string) string {
 	// The planner expects recursion to yield many rows, and would spend longer compiling than running.
 	const preamble = `SELECT WHERE set_config('freshet.currency', current_setting('lc_monetary'), true) IS NULL;
 SET LOCAL jit = off; SET LOCAL lc_monetary = 'C';
 `
-	rows, err := postgres.Query(ctx, conn, preamble+factsQuery(spec, shardFact(spec))+details(interlock))
+	patience, unprintable := "SET LOCAL lock_timeout = '20ms';", "false"
+	if q.wary {
+		patience, unprintable = "", "atttypid >= "+strconv.Itoa(firstUserOID)
+	}
+	var partitions, more string
+	if len(q.known) > 0 {
+		partitions, more = "WHERE i.inhrelid <> ALL ('"+array(q.known)+"'::oid[])", linksDetail
+	}
+	if q.interlocked {
+		more += interlockDetail
+	}
+	if q.interlocked && q.seals {
+		more += sealsDetail
+	}
+	details := strings.NewReplacer("{{more}}", more, "{{unprintable}}", unprintable).Replace(withCurrencies(detailsSQL))
+	return preamble + patience + factsQuery(q.spec, shard, partitions) + details
+}
+
+func (q request) query(ctx context.Context, conn *pgconn.PgConn) (*facts, error) {
+	rows, err := postgres.Query(ctx, conn, q.sql(shardFact(q.spec)))
 	if NotSetUp(err) {
-		rows, err = postgres.Query(ctx, conn, preamble+factsQuery(spec, "")+details(""))
+		q.interlocked = false
+		rows, err = postgres.Query(ctx, conn, q.sql(""))
 	}
 	if err != nil {
 		return nil, err
 	}
-	f := &facts{ofConfig: map[int]uint64{}, ofPublished: map[oid]uint64{}, ofType: map[oid]uint64{},
-		published: map[oid]publishedFact{}, keys: map[oid]keyFact{}, used: map[oid]usedFact{}, types: map[oid]typeFact{},
-		interlocks: map[int]interlockFact{}}
+	size := len(q.known)
+	f := &facts{interlocked: q.interlocked, ofConfig: map[int]uint64{}, ofPublished: map[oid]uint64{}, ofType: map[oid]uint64{}, ofRelation: make(map[place]uint64, size),
+		published: map[oid]publishedFact{}, keys: make(map[oid]keyFact, size), used: map[oid]usedFact{}, types: map[oid]typeFact{},
+		interlocks: map[int]interlockFact{}, guards: make(map[oid]guardFact, size)}
 	for _, values := range rows {
 		hash, err := strconv.ParseInt(values[1], 10, 64)
 		if err == nil {
@@ -205,13 +276,22 @@ func (f *facts) add(kind string, hash uint64, body []byte) (err error) {
 	case "relations":
 		relation := decode[relationFact](body, &err)
 		f.relations = append(f.relations, relation)
-		f.ofConfig[relation.Config] ^= hash
+		f.addToRelation(relation.place, hash)
 	case "columns":
 		column := decode[columnFact](body, &err)
 		f.columns = append(f.columns, column)
 		f.ofConfig[column.Config] ^= hash
 	case "triggers":
-		f.ofConfig[decode[struct{ Config int }](body, &err).Config] ^= hash
+		f.addToRelation(decode[place](body, &err), hash)
+	case "links":
+		f.links = append(f.links, decode[linksFact](body, &err))
+	case "guards":
+		guard := decode[guardFact](body, &err)
+		f.guards[guard.OID] = guard
+	case "seals":
+		f.seals = decode[origin.Seals](body, &err)
+	case "epoch":
+		f.epoch = decode[keyspace.Epoch](body, &err)
 	case "interlock":
 		interlock := decode[interlockFact](body, &err)
 		f.interlocks[interlock.Config] = interlock
@@ -233,6 +313,11 @@ func (f *facts) add(kind string, hash uint64, body []byte) (err error) {
 		f.shard = decode[shardRow](body, &err)
 	}
 	return err
+}
+
+func (f *facts) addToRelation(at place, hash uint64) {
+	f.ofConfig[at.Config] ^= hash
+	f.ofRelation[at] ^= hash
 }
 
 func decode[Fact any](body []byte, err *error) (fact Fact) {

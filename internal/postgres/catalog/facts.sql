@@ -9,20 +9,21 @@ WITH RECURSIVE
     UNION ALL
     SELECT tree.config, NULL, i.inhrelid, i.xmin::text
     FROM tree, LATERAL (SELECT inhrelid, xmin FROM pg_inherits WHERE inhparent = tree.oid AND NOT inhdetachpending OFFSET 0) i
-    /* roots only */),
+    {{partitions}}),
   relations AS MATERIALIZED (
     SELECT tree.*, c.*, k.*
     FROM tree, LATERAL (
       SELECT relname AS name, relkind AS kind, relpersistence AS persistence, relfilenode AS file,
         relreplident AS identity, relrowsecurity AS row_security, relispartition AS partition,
-        relam AS method, has_schema_privilege(relnamespace, 'USAGE') AS reachable, xmin AS changed,
+        relam AS method, relnamespace AS schema, xmin AS changed,
+        link IS NOT NULL OR has_schema_privilege(relnamespace, 'USAGE') AS reachable,
         -- Citus marks so each table whose rows it has moved into shards. The cast keeps the lookup to the index by table.
         (SELECT min((SELECT extname FROM pg_extension WHERE oid = refobjid)) FROM pg_depend
           WHERE classid = 'pg_class'::regclass AND objid = tree.oid AND objsubid = 0
             AND refclassid::bigint = 'pg_extension'::regclass::bigint AND deptype = 'n') AS manager
       FROM pg_class WHERE oid = tree.oid OFFSET 0) c
     LEFT JOIN LATERAL (
-      SELECT oid AS key_oid, conkey AS key, condeferrable AS deferrable,
+      SELECT oid AS key_oid, conkey AS key, condeferrable AS deferrable, conindid AS index,
         (SELECT relfilenode FROM pg_class WHERE oid = conindid) AS index_file,
         c.identity = 'i' AND (SELECT indisreplident FROM pg_index WHERE indexrelid = conindid) AS key_is_identity
       FROM pg_constraint WHERE conrelid = tree.oid AND contype = 'p' OFFSET 0) k ON true),
@@ -51,9 +52,9 @@ WITH RECURSIVE
     SELECT 'columns', hash_record_extended(f, 0), to_json(f), NULL FROM columns f
     UNION ALL
     SELECT 'triggers', hash_record_extended(f, 0), to_json(f), NULL FROM (
-      SELECT config, bit_xor(hash_record_extended(t, 0)) AS triggers
+      SELECT config, r.oid, bit_xor(hash_record_extended(t, 0)) AS triggers
       FROM relations r, LATERAL (SELECT oid, xmin FROM pg_trigger WHERE tgrelid = r.oid AND starts_with(tgname, 'freshet_') OFFSET 0) t
-      GROUP BY config) f
+      GROUP BY config, r.oid) f
     UNION ALL
     SELECT 'used', hash_record_extended(f, 0), to_json(f), NULL FROM (
       SELECT oid,

@@ -17,9 +17,38 @@ import (
 const InterlockFormat = 4
 
 // interlockDetail follows details.sql's first SELECT. The set-up's functions judge its own triggers.
-const interlockDetail = `UNION ALL
+const interlockDetail = `
+UNION ALL
 SELECT 'interlock', 0, to_json(f) FROM (
-  SELECT config, freshet.guarded(oid), freshet.confined(oid) FROM relations WHERE link IS NULL) f`
+  SELECT config, freshet.guarded(oid, false), freshet.confined(oid, false) FROM relations WHERE link IS NULL) f
+UNION ALL
+SELECT 'guards', 0, to_json(f) FROM (
+  SELECT oid, NOT freshet.has_triggers(oid, '%timeline%') AS unsealed, NOT freshet.has_triggers(oid, '%bucket%') AS unconfined,
+    (SELECT bool_or(tgenabled <> 'A') FROM pg_trigger WHERE tgrelid = r.oid AND tgname = ANY (freshet.trigger_names())) AS disabled
+  FROM relations r WHERE link IS NOT NULL AND partition) f`
+
+const sealsDetail = `
+UNION ALL
+SELECT 'seals', 0, freshet.seals(ARRAY(SELECT oid FROM relations WHERE link IS NULL))`
+
+// guardFact says what is wrong with a partition's triggers.
+type guardFact struct {
+	OID                            oid
+	Unsealed, Unconfined, Disabled bool
+}
+
+// judgePartitions lets the partitions' triggers count for their tables.
+func (f *facts) judgePartitions() {
+	for i := range f.relations {
+		at := f.relations[i].place
+		guard, table := f.guards[at.OID], f.interlocks[at.Config]
+		table.Guarded, table.Confined = table.Guarded && !guard.Disabled, table.Confined && !guard.Unconfined
+		f.interlocks[at.Config] = table
+		if guard.Unsealed {
+			f.seals = nil
+		}
+	}
+}
 
 // interlockFact says which conditions of the interlock hold for a configured table.
 type interlockFact struct {

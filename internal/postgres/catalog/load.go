@@ -15,10 +15,15 @@ import (
 
 // Load describes spec's tables as one snapshot shows them.
 func Load(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*origin.Catalog, error) {
-	f, err := readFacts(ctx, conn, spec)
+	f, err := request{spec: spec}.read(ctx, conn)
 	if err != nil {
 		return nil, fmt.Errorf("read the catalog: %w", err)
 	}
+	return f.describe(spec), nil
+}
+
+func (f *facts) describe(spec config.Spec) *origin.Catalog {
+	f.judgePartitions()
 	catalog := &origin.Catalog{Fingerprint: origin.Fingerprint(f.hash ^ hashConfiguration(spec))}
 	spec = f.beforeSplit(spec)
 	for i, configured := range spec.Tables {
@@ -38,7 +43,7 @@ func Load(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (*origin.C
 		described.Version.Publication = mark(described.Version.Publication, f.publicationMark(tree))
 		catalog.Tables = append(catalog.Tables, described)
 	}
-	return catalog, nil
+	return catalog
 }
 
 // others returns a table's origin.Table.Others.

@@ -44,8 +44,7 @@ type Query struct {
 	// Execute is one statement that returns one row, for Parse.
 	Execute string
 
-	// facts is the WITH clause.
-	facts         string
+	spec          config.Spec
 	configuration uint64
 }
 
@@ -54,13 +53,12 @@ const ExecuteRoots = "EXECUTE freshet_roots"
 
 // Probe returns the query for spec's tables.
 func Probe(spec config.Spec) Query {
-	facts := factsQuery(spec, shardFact(spec))
-	fingerprint := facts + "SELECT coalesce(bit_xor(hash), 0), coalesce(max(epoch), 0)"
-	roots := strings.Replace(facts, "/* roots only */", "WHERE false", 1) + "SELECT coalesce(bit_xor(hash), 0) FROM facts"
+	fingerprint := factsQuery(spec, shardFact(spec), "") + "SELECT coalesce(bit_xor(hash), 0), coalesce(max(epoch), 0)"
+	roots := factsQuery(spec, shardFact(spec), "WHERE false") + "SELECT coalesce(bit_xor(hash), 0) FROM facts"
 	return Query{
 		Prepare:       plannerSettings + "PREPARE freshet_roots AS\n" + roots + ";PREPARE freshet_fingerprint AS\n" + fingerprint + " FROM facts",
 		Execute:       "EXECUTE freshet_fingerprint",
-		facts:         facts,
+		spec:          spec,
 		configuration: hashConfiguration(spec),
 	}
 }
@@ -85,8 +83,8 @@ func NotSetUp(err error) bool {
 	return slices.Contains([]string{undefinedTable, undefinedColumn, undefinedFunction, undefinedSchema, noPrivilege}, postgres.SQLState(err))
 }
 
-// factsQuery returns the WITH clause that defines facts.
-func factsQuery(spec config.Spec, shard string) string {
+// factsQuery returns the WITH clause that defines facts. Shard is shardFact or empty, and partitions may be a WHERE clause that leaves some out.
+func factsQuery(spec config.Spec, shard, partitions string) string {
 	tables := []string{}
 	for i, table := range spec.Tables {
 		wanted := "NULL"
@@ -104,17 +102,17 @@ func factsQuery(spec config.Spec, shard string) string {
 	if len(tables) == 0 {
 		tables = append(tables, "(0, NULL::text, NULL::name, NULL::name[])") // VALUES cannot be empty.
 	}
-	return factsOf("VALUES "+strings.Join(tables, ", "), shard)
+	return factsOf("VALUES "+strings.Join(tables, ", "), shard, partitions)
 }
 
-func factsOf(tables, shard string) string {
-	return strings.NewReplacer("{{tables}}", tables, "{{shard}}", shard).Replace(withCurrencies(factsSQL))
+func factsOf(tables, shard, partitions string) string {
+	return strings.NewReplacer("{{tables}}", tables, "{{shard}}", shard, "{{partitions}}", partitions).Replace(withCurrencies(factsSQL))
 }
 
 // PublishedSQL returns one value, which changes with any DDL that touches a published table, cached
 // or not. It changes the connection's planner settings.
 var PublishedSQL = plannerSettings + factsOf(`SELECT c.oid, relnamespace::regnamespace::text, relname, NULL::name[]
-      FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid WHERE pubname = 'freshet'`, "") +
+      FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid WHERE pubname = 'freshet'`, "", "") +
 	"SELECT coalesce(bit_xor(hash), 0) FROM facts"
 
 // hashConfiguration covers the parts of spec that go into a catalog.

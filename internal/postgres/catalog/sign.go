@@ -1,14 +1,11 @@
 package catalog
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	"fmt"
-
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/postgres"
+	"maps"
+	"slices"
+	"strings"
 )
 
 // ExecuteSign returns one value, which differs from the last if the fingerprint or the epoch may, or if something has become Unsettled.
@@ -28,15 +25,6 @@ const ExecuteAltering = "EXECUTE freshet_altering"
 const DeallocateSign = "DEALLOCATE freshet_sign; DEALLOCATE freshet_altering; DEALLOCATE freshet_unsettled"
 
 const (
-	watchedSQL = `SELECT (SELECT bit_xor(hash) FROM facts), 0,
-  (SELECT coalesce(string_agg(format('%L::regclass', oid), ', '), 'NULL::regclass') FROM (
-    SELECT oid FROM relations UNION ALL SELECT conindid FROM relations JOIN pg_constraint k ON k.oid = key_oid) named),
-  ARRAY(SELECT oid FROM pg_type JOIN used USING (oid) WHERE typtype = 'e'),
-  ARRAY(SELECT typrelid FROM pg_type JOIN used USING (oid) WHERE typtype = 'c'),
-  EXISTS (SELECT FROM relations WHERE kind = 'p'),
-  ARRAY(SELECT oid FROM relations UNION ALL SELECT conindid FROM relations JOIN pg_constraint k ON k.oid = key_oid),
-  ARRAY(SELECT DISTINCT relnamespace FROM pg_class JOIN relations USING (oid))`
-
 	// A vacuum has such a lock, but no transaction id. A change of a schema or a publication has no
 	// lock to go by, but leaves its id on their rows.
 	alteringSQL = `PREPARE freshet_altering AS WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
@@ -57,30 +45,47 @@ FROM (SELECT WHERE true OR ARRAY['freshet.ownership'::regclass, %s] IS NULL) nam
 	sumOfIDs = ",\n  (SELECT sum(xmin::text::bigint + xmax::text::bigint) FROM "
 )
 
-// PrepareSign readies ExecuteSign, ExecuteAltering and ExecuteUnsettled on a connection that does not have them, and returns the fingerprint that it watches.
-func (q Query) PrepareSign(ctx context.Context, conn *pgconn.PgConn) (origin.Fingerprint, error) {
-	rows, err := postgres.Query(ctx, conn, q.facts+watchedSQL)
-	if err != nil {
-		return 0, fmt.Errorf("list what to watch: %w", err)
-	} else if len(rows) != 1 || len(rows[0]) != 8 {
-		return 0, errors.New("list what to watch: the reply has an unexpected shape")
+// SignSQL readies ExecuteSign, ExecuteAltering and ExecuteUnsettled, on a connection that does not have them, to watch what was read.
+func (r *Reading) SignSQL() string {
+	var relations, schemas, enums, composites []oid
+	var partitioned bool
+	for _, relation := range r.facts.relations {
+		relations = append(relations, relation.OID, cmp.Or(relation.Index, relation.OID))
+		if !slices.Contains(schemas, relation.Schema) {
+			schemas = append(schemas, relation.Schema)
+		}
+		partitioned = partitioned || relation.Kind == partitionedTable
 	}
-	relations, enums, composites, partitioned := rows[0][2], rows[0][3], rows[0][4], rows[0][5] == "t"
+	slices.Sort(relations)
+	slices.Sort(schemas)
+	for _, id := range slices.Sorted(maps.Keys(r.facts.used)) {
+		switch t := r.facts.types[id]; t.Kind {
+		case "e":
+			enums = append(enums, id)
+		case "c":
+			composites = append(composites, t.Relation)
+		}
+	}
 	var direct string
-	if enums != "{}" {
-		direct += sumOfIDs + "pg_enum WHERE enumtypid = ANY ('" + enums + "'))"
+	if enums != nil {
+		direct += sumOfIDs + "pg_enum WHERE enumtypid = ANY ('" + array(enums) + "'))"
 	}
-	if composites != "{}" {
-		direct += sumOfIDs + "pg_attribute WHERE attrelid = ANY ('" + composites + "') AND attnum > 0)"
+	if composites != nil {
+		direct += sumOfIDs + "pg_attribute WHERE attrelid = ANY ('" + array(composites) + "') AND attnum > 0)"
 	}
 	if partitioned {
 		direct += sumOfIDs + "pg_inherits WHERE inhdetachpending OR xmax <> '0')"
 	}
-	altering := fmt.Sprintf(alteringSQL, rows[0][6], composites, enums, rows[0][7])
-	unsettled := fmt.Sprintf(unsettledSQL, rows[0][6], enums, composites)
-	if _, err := postgres.Query(ctx, conn, fmt.Sprintf(signSQL, direct, relations)+";"+altering+";"+unsettled); err != nil {
-		return 0, fmt.Errorf("prepare the sign: %w", err)
+	altering := fmt.Sprintf(alteringSQL, array(relations), array(composites), array(enums), array(schemas))
+	unsettled := fmt.Sprintf(unsettledSQL, array(relations), array(enums), array(composites))
+	return fmt.Sprintf(signSQL, direct, regclasses(relations)) + ";" + altering + ";" + unsettled
+}
+
+// regclasses names relations in a way that makes a statement depend on them.
+func regclasses(ids []oid) string {
+	var text strings.Builder
+	for _, id := range ids {
+		fmt.Fprintf(&text, "'%d'::regclass, ", id)
 	}
-	fingerprint, _, err := q.Parse(rows[0][:2])
-	return fingerprint, err
+	return text.String() + "NULL::regclass"
 }

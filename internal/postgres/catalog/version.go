@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -14,13 +15,25 @@ func mark(values ...any) origin.Mark {
 	return origin.Mark(xxhash.Sum64(fmt.Appendf(nil, "%#v", values)))
 }
 
+// markNumbers is a mark that is cheap enough to make for each partition.
+func markNumbers(numbers ...uint64) origin.Mark {
+	bytes := make([]byte, 0, 32)
+	for _, n := range numbers {
+		bytes = binary.LittleEndian.AppendUint64(bytes, n)
+	}
+	return origin.Mark(xxhash.Sum64(bytes))
+}
+
 // version picks from the facts those that a table's cached rows depend on. It leaves out whatever
 // cannot change a value unless the table is also rewritten into a new file, such as a varchar's length.
 func (f *facts) version(t *table, tree []relationFact) origin.TableVersion {
 	v := origin.TableVersion{Shape: mark(t.keys, t.plan.Relation, t.plan.Whole)}
 	for i, r := range tree {
-		v.Index = mark(v.Index, r.OID, r.IndexFile)
-		part := mark(r.OID, r.Link, r.File, r.KeyOID, t.relations[i].KeyAt)
+		v.Index = markNumbers(uint64(v.Index), uint64(r.OID), uint64(r.IndexFile))
+		part := markNumbers(uint64(r.OID), xxhash.Sum64String(r.Link), uint64(r.File), uint64(r.KeyOID))
+		for _, at := range t.relations[i].KeyAt {
+			part = markNumbers(uint64(part), uint64(at))
+		}
 		switch {
 		case i == 0:
 			v.Shape = mark(v.Shape, part)

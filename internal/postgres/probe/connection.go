@@ -148,7 +148,7 @@ func (s *connection) prepare(ctx context.Context) error {
 	if _, err := postgres.Query(ctx, s.conn, prepareSQL+";"+s.prepareTallySQL()); err != nil {
 		return err
 	}
-	_, err := postgres.Query(ctx, s.conn, s.query.Prepare+";"+s.query.Execute)
+	_, err := postgres.Query(ctx, s.conn, s.query.Prepare+";"+catalog.ExecuteRoots)
 	s.watch, s.interlock = watch{}, interlock{}
 	s.setUp, s.retryAt = err == nil, time.Now().Add(setUpRetry)
 	if catalog.NotSetUp(err) {
@@ -175,7 +175,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	asked, withStandbys := time.Now(), s.standbys.due()
 	withRest := s.archived && s.standbys.showsRest
-	r, err := s.exchange(ctx, s.script(question, withStandbys, withRest))
+	r, err := s.watch.exchange(ctx, s, s.script(question, withStandbys, withRest))
 	if err != nil {
 		return origin.Sample{}, marks{}, err
 	}

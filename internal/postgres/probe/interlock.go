@@ -1,13 +1,13 @@
 package probe
 
 import (
-	"strconv"
+	"encoding/json"
 
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
 const (
-	sealSQL = "SELECT freshet.seal();"
+	sealSQL = "SELECT freshet.seals();"
 	gateSQL = "SELECT freshet.unadmitted(), freshet.leaky(), current_setting('max_prepared_transactions') <> '0';"
 )
 
@@ -17,11 +17,12 @@ type interlock struct {
 	// shown says that the set-up has the functions. It is found when the catalog is loaded.
 	shown bool
 	origin.Interlock
+	seals origin.Seals
 	// settled says that the member is a primary on which Closed and Leaky will stay false.
 	settled bool
 }
 
-func (i *interlock) asksSeal(s *connection) bool { return i.shown && s.watch.due }
+func (i *interlock) asksSeal(s *connection) bool { return i.shown && s.watch.due && !s.watch.reads() }
 
 func (i *interlock) asksGate(s *connection) bool {
 	return i.shown && s.primary && (s.watch.due || s.watch.rootsDue || !i.settled)
@@ -41,10 +42,14 @@ func (i *interlock) statements(s *connection) (sql string) {
 // take reads their rows. Primary is the role that the probe saw before them.
 func (i *interlock) take(s *connection, r *reply, primary bool) {
 	if i.asksSeal(s) {
-		seal, err := strconv.ParseInt(r.row(1)[0], 10, 64)
-		if i.Seal = origin.Seal(seal); err != nil {
+		i.seals = nil // samples share the last
+		if json.Unmarshal([]byte(r.row(1)[0]), &i.seals) != nil {
 			r.err = errShape
 		}
+		i.Seal = i.seals.Whole()
+	} else if i.shown && s.watch.reads() {
+		i.seals = s.watch.reader.Last.Seals
+		i.Seal = i.seals.Whole()
 	}
 	if i.asksGate(s) {
 		row := r.row(3)

@@ -57,7 +57,7 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 	tables := k.catalog
 	if tables == nil || !seen.setUp || !k.marks.setUp || k.marks.fingerprint != seen.fingerprint || k.marks.epoch == 0 || k.marks.currency != seen.currency {
 		var err error
-		if tables, err = catalog.Load(ctx, conn, target.Spec); err != nil {
+		if tables, err = seen.session.watch.load(ctx, seen, target.Spec); err != nil {
 			return err
 		}
 		if now, err := postgres.Query(ctx, conn, "SELECT "+catalog.Currencies); len(now) != 1 || now[0][0] != seen.session.currencies {

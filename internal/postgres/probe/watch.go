@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
@@ -19,8 +20,10 @@ const relationsPerInterval = 100
 
 // watch spares most probes the fingerprint, whose cost grows with the tables and partitions.
 type watch struct {
-	// prepared says that the connection has a sign, which watches the catalog with the fingerprint watched.
-	prepared bool
+	// reader is set by the first aim.
+	reader *catalog.Reader
+	// prepared is the SQL of the connection's sign, if it has one. That watches the catalog with the fingerprint watched.
+	prepared string
 	watched  origin.Fingerprint
 
 	// sign was read just before the last fingerprint and epoch. They are taken again at dueAt.
@@ -32,13 +35,16 @@ type watch struct {
 	unsettled catalog.Unsettled
 	// due says that the probe under way takes them.
 	due bool
+	// prelude, if set, is what it asks before it gets them from the reader.
+	prelude string
 	// intervals is how many lie between that fingerprint and the next. If there are several, roots was read just before it,
 	// and is read again at rootsAt. rootsDue says that the probe under way reads it.
 	intervals int
 	roots     string
 	rootsAt   time.Time
 	rootsDue  bool
-	// overtaken says that the catalog changed between the aiming of the sign and the next fingerprint.
+	// overtaken says that another look would cost more than it is worth: the catalog changed between
+	// the aiming of the sign and the next fingerprint, or is a large one and has just been read again.
 	overtaken bool
 	// paused has a reading leave the catalog alone. Its fingerprint and epoch are then those of the reading before.
 	paused bool
@@ -46,18 +52,67 @@ type watch struct {
 
 // aim makes the sign watch the catalog that was last seen.
 func (w *watch) aim(ctx context.Context, s *connection) (err error) {
-	if w.paused || w.prepared && w.watched == w.fingerprint {
+	if w.paused || w.prepared != "" && w.watched == w.fingerprint {
 		return nil
 	}
 	s.task.Leave()
-	if w.prepared {
-		if _, err := postgres.Query(ctx, s.conn, catalog.DeallocateSign); err != nil {
+	if w.reader == nil {
+		w.reader = s.query.NewReader()
+	}
+	last := w.reader.Last
+	if last == nil || last.Catalog.Fingerprint == w.watched {
+		if last, err = w.reader.Read(ctx, s.conn); err != nil {
 			return err
 		}
+		s.findInterlock(last.Interlocked)
 	}
-	*w = watch{prepared: true}
-	w.watched, err = s.query.PrepareSign(ctx, s.conn)
+	sql, undo := last.SignSQL(), ""
+	if sql == w.prepared && last.Catalog.Fingerprint == w.fingerprint && w.reader.Wide() {
+		w.watched = w.fingerprint // The sign was read before that, and is already aimed right.
+		return nil
+	}
+	if w.prepared != "" {
+		undo = catalog.DeallocateSign + ";"
+	}
+	*w = watch{reader: w.reader, prepared: sql, watched: last.Catalog.Fingerprint}
+	_, err = postgres.Query(ctx, s.conn, undo+sql)
 	return err
+}
+
+// load returns the catalog that a probe has seen, or a later one.
+func (w *watch) load(ctx context.Context, seen marks, spec config.Spec) (*origin.Catalog, error) {
+	if !seen.setUp {
+		return catalog.Load(ctx, seen.session.conn, spec)
+	}
+	if last := w.reader.Last; last.Catalog.Fingerprint != seen.fingerprint || last.Currency != seen.currency {
+		if _, err := w.reader.Read(ctx, seen.session.conn); err != nil {
+			return nil, err
+		}
+	}
+	return w.reader.Last.Catalog, nil
+}
+
+// reads reports whether the probe under way gets its fingerprint from the reader.
+func (w *watch) reads() bool { return w.prelude != "" }
+
+// exchange runs a probe's script. The reader needs round trips of its own, which come where the fingerprint would.
+func (w *watch) exchange(ctx context.Context, s *connection, script []string) (*reply, error) {
+	if !w.reads() {
+		return s.exchange(ctx, script)
+	}
+	r, err := s.exchange(ctx, []string{script[0], w.prelude})
+	if err != nil {
+		return nil, err
+	}
+	s.task.Leave()
+	if _, err := w.reader.Read(ctx, s.conn); err != nil {
+		return nil, err
+	}
+	rest, err := s.exchange(ctx, script[1:])
+	if err != nil {
+		return nil, err
+	}
+	return &reply{rows: append(r.rows, rest.rows...)}, nil
 }
 
 // statements returns what the next probe asks about a catalog of so many relations.
@@ -69,7 +124,10 @@ func (w *watch) statements(query catalog.Query, relations int) string {
 	if w.rootsDue = w.intervals > 1 && !w.paused && (w.due || !now.Before(w.rootsAt)); w.rootsDue {
 		sql += ";" + catalog.ExecuteRoots
 	}
-	if w.due {
+	w.prelude = ""
+	if w.due && w.reader.Wide() {
+		w.prelude, sql = sql+";"+catalog.ExecuteUnsettled, ""
+	} else if w.due {
 		sql += ";" + catalog.ExecuteUnsettled + ";" + query.Execute
 	}
 	return sql
@@ -85,8 +143,12 @@ func (w *watch) take(r *reply, query catalog.Query) bool {
 		justAimed := w.sign == ""
 		w.sign, w.roots, w.dueAt = sign, roots, time.Now().Add(time.Duration(w.intervals)*fingerprintInterval)
 		w.unsettled = catalog.ParseUnsettled(r.row(1)[0])
-		w.fingerprint, w.epoch, r.err = query.Parse(r.row(2))
-		w.overtaken = justAimed && w.fingerprint != w.watched
+		if w.reads() {
+			w.fingerprint, w.epoch = w.reader.Last.Catalog.Fingerprint, w.reader.Last.Epoch
+		} else {
+			w.fingerprint, w.epoch, r.err = query.Parse(r.row(2))
+		}
+		w.overtaken = justAimed && w.fingerprint != w.watched || !justAimed && w.reads()
 	}
 	holds := sign == w.sign && roots == w.roots
 	if !holds {

@@ -1,13 +1,12 @@
 package probe
 
 import (
-	"errors"
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -15,12 +14,20 @@ import (
 
 func TestTheVeryNextProbeSeesEachChange(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.Start(t, pgtest.Options{Replicas: 1})
+	t.Run("few partitions", func(t *testing.T) { testEachChange(t, 0) })
+	t.Run("many partitions", func(t *testing.T) { testEachChange(t, 2*relationsPerInterval) })
+}
+
+func testEachChange(t *testing.T, more int) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{Replicas: 1, Settings: map[string]string{"max_locks_per_transaction": "1024"}})
 	shard.SetUp(`CREATE TYPE mood AS ENUM ('good'); CREATE TYPE note AS (text text, mood mood); CREATE DOMAIN notes AS note[];
 		CREATE TABLE trips (id bigint PRIMARY KEY, status text, notes notes) PARTITION BY RANGE (id);
 		CREATE TABLE low PARTITION OF trips FOR VALUES FROM (0) TO (100);
 		CREATE TABLE high PARTITION OF trips FOR VALUES FROM (100) TO (200) PARTITION BY HASH (id);
-		CREATE TABLE leaf PARTITION OF high FOR VALUES WITH (MODULUS 2, REMAINDER 0)`)
+		CREATE TABLE leaf PARTITION OF high FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+		DO $$ BEGIN FOR i IN 1..` + fmt.Sprint(more) + ` LOOP
+			EXECUTE format('CREATE TABLE p%s PARTITION OF trips FOR VALUES FROM (%s) TO (%s)', i, 200 + i, 201 + i); END LOOP; END $$`)
 	probers := []testProber{open(t, shard, shard.Members[0]), open(t, shard, shard.Members[1])}
 	for _, change := range []string{
 		"SELECT",
@@ -42,6 +49,8 @@ func TestTheVeryNextProbeSeesEachChange(t *testing.T) {
 		"ALTER TABLE trips DETACH PARTITION low CONCURRENTLY",
 		"ALTER TABLE trips ATTACH PARTITION low FOR VALUES FROM (0) TO (100)",
 		"DROP TABLE twin",
+		"SET freshet.mending = on; ALTER TABLE leaf DISABLE TRIGGER freshet_insert; RESET freshet.mending", "ALTER TABLE leaf ENABLE ALWAYS TRIGGER freshet_insert",
+		"SET freshet.mending = on; DROP TRIGGER freshet_truncate ON leaf; RESET freshet.mending",
 		"ALTER PUBLICATION freshet DROP TABLE trips; ALTER PUBLICATION freshet ADD TABLE trips",
 		"ALTER PUBLICATION freshet RENAME TO away", "ALTER PUBLICATION away RENAME TO freshet",
 		"REVOKE SELECT ON trips FROM freshet", "GRANT SELECT ON trips TO freshet",
@@ -53,9 +62,9 @@ func TestTheVeryNextProbeSeesEachChange(t *testing.T) {
 	} {
 		shard.Exec(change)
 		shard.Settle()
-		want := shard.Catalog().Fingerprint
+		want, seal := shard.Catalog(), origin.Seal(pgtest.Value[int64](t, shard.Primary(), "SELECT freshet.seal()"))
 		for member, p := range probers {
-			if p.take(none).Catalog.Fingerprint != want {
+			if got := p.take(none); !reflect.DeepEqual(got.Catalog, want) || got.Interlock.Seal != seal {
 				t.Errorf("member %d missed: %s", member, change)
 			}
 			p.take(none) // so that the next change finds the sign in use
@@ -108,26 +117,35 @@ func startPartitioned(t testing.TB, partitions int) *shardtest.Shard {
 	return shard
 }
 
-// walks counts the fingerprints that the prober's connection has taken.
-func (p testProber) walks() uint64 {
-	n, err := queryNumber(p.t.Context(), p.session.conn, "SELECT generic_plans + custom_plans FROM pg_prepared_statements WHERE name = 'freshet_fingerprint'")
+// lookups rises by one for each relation whose facts the prober reads.
+func (p testProber) lookups() uint64 {
+	shardtest.Must(p.t, p.session.conn.Exec(p.t.Context(), "SELECT pg_stat_force_next_flush()").Close())
+	n, err := queryNumber(p.t.Context(), p.session.conn, "SELECT pg_stat_get_numscans('pg_depend_depender_index'::regclass)")
 	shardtest.Must(p.t, err)
 	return n
 }
 
-func TestManyPartitionsAreNotWalkedWhenOneIsAnalyzed(t *testing.T) {
+func TestManyPartitionsAreNotWalkedWhenAFewChange(t *testing.T) {
 	t.Parallel()
-	shard := startPartitioned(t, 4*relationsPerInterval)
+	const partitions = 6 * relationsPerInterval
+	shard := startPartitioned(t, partitions)
 	p := open(t, shard, shard.Primary())
-	p.take(none)
-	p.take(none)
-	before := p.walks()
-	shard.Exec("INSERT INTO trips VALUES (1); ANALYZE p1")
-	var broken error
-	if p.take(none); p.walks() != before {
-		broken = errors.New("the next probe waited for a fingerprint of all of them")
+	p.lifetime = time.Minute // a new connection would read them all
+	for _, change := range []string{
+		"INSERT INTO trips VALUES (1); ANALYZE p1", "TRUNCATE p2", "GRANT INSERT ON trips TO reader", "DROP TABLE p3",
+		"CREATE TABLE more PARTITION OF trips FOR VALUES IN (0)",
+	} {
+		p.take(none)
+		shard.Exec(change + "; SELECT pg_stat_force_next_flush()")
+		before := p.lookups()
+		got := p.take(none).Catalog
+		if read := p.lookups() - before; read == 0 || read > partitions/2 {
+			t.Errorf("after %s, the probe read %d relations", change, read)
+		}
+		if !reflect.DeepEqual(got, shard.Catalog()) {
+			t.Errorf("after %s, the catalog is wrong", change)
+		}
 	}
-	knownbug.Expect(t, "slow-fingerprint", broken)
 }
 
 func TestManyPartitionsAreNotWalkedToFindAChangeOfRoles(t *testing.T) {
@@ -141,9 +159,9 @@ func TestManyPartitionsAreNotWalkedToFindAChangeOfRoles(t *testing.T) {
 	}
 	p.take(none)
 	afterAnInterval()
-	before := p.walks()
-	if problem := afterAnInterval(); problem != "" || p.walks() != before {
-		t.Errorf("with no change, it took %d fingerprints, and found the problem %q", p.walks()-before, problem)
+	before := p.lookups()
+	if problem := afterAnInterval(); problem != "" || p.lookups() > before+5 {
+		t.Errorf("with no change, it read %d relations, and found the problem %q", p.lookups()-before, problem)
 	}
 	shard.Exec("REVOKE reader FROM freshet")
 	if afterAnInterval() == "" {
@@ -172,6 +190,30 @@ func BenchmarkLargeCatalogs(b *testing.B) {
 			for b.Loop() {
 				p.take(none)
 			}
+		})
+	}
+}
+
+// BenchmarkChangesAmongManyPartitions times the probe that follows a change.
+func BenchmarkChangesAmongManyPartitions(b *testing.B) {
+	shard := startPartitioned(b, 3000)
+	for _, c := range []struct{ name, sql string }{
+		{"none", "SELECT %d"}, {"analyze", "INSERT INTO trips VALUES (%d); ANALYZE p%[1]d"}, {"truncate", "TRUNCATE p%d"},
+		{"add", "CREATE TABLE q%d PARTITION OF trips FOR VALUES IN (-%[1]d)"},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			p := open(b, shard, shard.Primary())
+			p.lifetime = time.Minute
+			began := time.Now()
+			p.take(none)
+			first := time.Since(began)
+			for i := 1; b.Loop(); i++ {
+				b.StopTimer()
+				shard.Exec(fmt.Sprintf(c.sql, i))
+				b.StartTimer()
+				p.take(none)
+			}
+			b.ReportMetric(float64(first.Milliseconds()), "ms/first")
 		})
 	}
 }

@@ -13,12 +13,13 @@ END
 $$;
 
 -- A table and its partitions. Unlike pg_partition_tree, it locks none.
-CREATE OR REPLACE FUNCTION freshet.tree(relation oid) RETURNS SETOF oid
+-- Here and below, whole is false for a caller that looks at the partitions itself.
+CREATE OR REPLACE FUNCTION freshet.tree(relation oid, whole boolean DEFAULT true) RETURNS SETOF oid
 LANGUAGE plpgsql STABLE STRICT ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN NEXT relation;
   RETURN QUERY SELECT freshet.tree(inhrelid) FROM pg_inherits
-    WHERE inhparent = relation AND (SELECT relispartition FROM pg_class WHERE oid = inhrelid);
+    WHERE whole AND inhparent = relation AND (SELECT relispartition FROM pg_class WHERE oid = inhrelid);
 END
 $$;
 
@@ -39,29 +40,34 @@ END
 $$;
 
 -- Whether a table's writes wait for an admission. Unlike the seal, this overlooks a new partition that only lacks its trigger for TRUNCATE.
-CREATE OR REPLACE FUNCTION freshet.guarded(relation oid) RETURNS boolean
+CREATE OR REPLACE FUNCTION freshet.guarded(relation oid, whole boolean DEFAULT true) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   RETURN freshet.holds_writes() AND NOT freshet.dormant() AND freshet.has_triggers(relation, '%timeline%') AND NOT EXISTS (
-    SELECT FROM freshet.tree(relation) part JOIN pg_trigger ON tgrelid = part AND tgname = ANY (freshet.trigger_names()) WHERE tgenabled <> 'A');
+    SELECT FROM freshet.tree(relation, whole) part JOIN pg_trigger ON tgrelid = part AND tgname = ANY (freshet.trigger_names()) WHERE tgenabled <> 'A');
 END
 $$;
 
--- Identifies the very triggers that hold writes until a timeline is admitted. It is zero if a write could pass them by.
-CREATE OR REPLACE FUNCTION freshet.seal() RETURNS bigint
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+-- Identifies the very triggers that hold writes until a timeline is admitted: each table's by its oid, and those
+-- of the buckets by 0. It is empty if a write could pass them by. The caller looks at the partitions of the shallow tables.
+CREATE OR REPLACE FUNCTION freshet.seals(shallow oid[] DEFAULT '{}') RETURNS json
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   IF NOT freshet.holds_writes() OR freshet.dormant() THEN
-    RETURN 0;
+    RETURN '{}';
   END IF;
-  RETURN (WITH held(relation) AS (
-      SELECT c.oid FROM freshet.keys JOIN pg_class c ON c.oid = relation WHERE relkind IN ('r', 'p') UNION SELECT 'freshet.ownership'::regclass)
-    SELECT CASE WHEN (SELECT bool_and(freshet.has_triggers(part, '%timeline%')) FROM held, freshet.tree(relation) part)
-      THEN (SELECT bit_xor(hashtextextended(concat(t.oid, ' ', t.xmin) COLLATE "C", 0)) | 1
-        FROM held JOIN pg_trigger t ON tgrelid = relation AND tgname = ANY (freshet.trigger_names()))
-      ELSE 0 END);
+  RETURN (WITH held(relation, id) AS (
+      SELECT c.oid, c.oid FROM freshet.keys JOIN pg_class c ON c.oid = relation WHERE relkind IN ('r', 'p') UNION SELECT 'freshet.ownership'::regclass, 0::oid)
+    SELECT CASE WHEN (SELECT bool_and(freshet.has_triggers(part, '%timeline%')) FROM held, freshet.tree(relation, relation <> ALL (shallow)) part)
+      THEN (SELECT json_object_agg(id, (SELECT bit_xor(hashtextextended(concat(t.oid, ' ', t.xmin) COLLATE "C", 0)) & 9223372036854775807
+        FROM pg_trigger t WHERE tgrelid = relation AND tgname = ANY (freshet.trigger_names()))) FROM held)
+      ELSE '{}' END);
 END
 $$;
+
+-- All the seals in one, or zero if there are none.
+CREATE OR REPLACE FUNCTION freshet.seal() RETURNS bigint LANGUAGE sql STABLE
+  RETURN (SELECT coalesce(bit_xor(value::bigint) | 1, 0) FROM json_each_text(freshet.seals()));
 
 -- Whether a table's row triggers test its routing column, as opposed to one that used to be that.
 CREATE OR REPLACE FUNCTION freshet.tests_route(k freshet.keys) RETURNS boolean LANGUAGE sql STABLE
@@ -71,13 +77,13 @@ CREATE OR REPLACE FUNCTION freshet.tests_route(k freshet.keys) RETURNS boolean L
     WHERE tgrelid = k.relation AND tgname = 'freshet_insert' AND attname = k.names[k.route]);
 
 -- Whether the shard takes a table's rows only in its own buckets, and had no others when that began.
-CREATE OR REPLACE FUNCTION freshet.confined(relation oid) RETURNS boolean
+CREATE OR REPLACE FUNCTION freshet.confined(relation oid, whole boolean DEFAULT true) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   RETURN NOT freshet.dormant()
     AND coalesce((SELECT bool_and(k.prefix || ':confined' = ANY (s.prefixes) AND freshet.tests_route(k))
       FROM freshet.keys k, freshet.shard s WHERE k.relation = confined.relation AND k.prefix = ANY (freshet.confines())), false)
-    AND (SELECT bool_and(freshet.has_triggers(part, '%bucket%')) FROM freshet.tree(relation) part);
+    AND (SELECT bool_and(freshet.has_triggers(part, '%bucket%')) FROM freshet.tree(relation, whole) part);
 END
 $$;
 
