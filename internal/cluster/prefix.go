@@ -12,7 +12,7 @@ import (
 // One cluster's prefix may lie inside another's, as /freshet/staging does. The outer one then reads the inner one's keys too.
 
 // dirs are all the directories of a cluster's keys.
-var dirs = []string{nodesDir, aliveDir, pastDir, filesDir, loadedDir, decidedDir, marksDir, formerDir, primariesDir}
+var dirs = []string{nodesDir, aliveDir, farewellsDir, pastDir, filesDir, loadedDir, decidedDir, marksDir, formerDir, primariesDir}
 
 // nested reports whether a key belongs to something else that has its prefix inside this cluster's.
 func nested(key string) bool {

@@ -21,7 +21,7 @@ const Format = 1
 const (
 	// specKey holds the store's description.
 	specKey = "spec"
-	// editionKey holds an edition. Every change to a key outside aliveDir, pastDir and primariesDir touches it.
+	// editionKey holds an edition. Every change to a key outside aliveDir, farewellsDir, pastDir and primariesDir touches it.
 	editionKey = "edition"
 	// decisionsKey holds the edition's count of changes to the marks and the description.
 	decisionsKey = "decisions"
@@ -30,6 +30,8 @@ const (
 	nodesDir = "nodes/"
 	// aliveDir holds an aliveRecord for each node, which lapses when the node stops renewing it.
 	aliveDir = "alive/"
+	// farewellsDir has a key for each notice that a node has left on a former member. It lapses with the notice.
+	farewellsDir = "farewells/"
 	// pastDir holds a storedPast for each shard that had one under an earlier release.
 	pastDir = "past/"
 	// remainsDir holds a protocol.Remains for each shard that the store has had. A running node writes it again if it is lost.
@@ -158,7 +160,7 @@ func remove(key string) change { return change{key: key} }
 // counts reports whether the change makes a new edition.
 func (c change) counts() bool {
 	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && c.key != vigilKey &&
-		!strings.HasPrefix(c.key, aliveDir) && !strings.HasPrefix(c.key, pastDir) && !c.isPrimary()
+		!strings.HasPrefix(c.key, aliveDir) && !strings.HasPrefix(c.key, farewellsDir) && !strings.HasPrefix(c.key, pastDir) && !c.isPrimary()
 }
 
 func decode[T any](text []byte) (T, error) {

@@ -3,14 +3,22 @@ package node
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/probe"
+)
+
+const (
+	// firstPosters nodes take the keepers' place after a briefSilence of theirs, which leaves them time to tell the rest.
+	firstPosters = 3
+	briefSilence = 600 * time.Millisecond
 )
 
 // farewells are the notices that this node has left on former members. Each takes a WAL sender.
@@ -30,8 +38,8 @@ func (d departure) undone(spec config.Spec) bool {
 	})
 }
 
-// follow tells the nodes that still use servers which a new view has left. A shard's keepers do that, and any
-// other node that turns out not to hear them. A server that comes back has its farewell ended, so they never pile up.
+// follow tells the nodes that still use servers which a new view has left. A server
+// that comes back has its farewell ended, so they never pile up.
 func (f *farewells) follow(n *node, was, is *cluster.View) {
 	if was.Settings == is.Settings || n.config.Load().Etcd == nil {
 		return
@@ -58,25 +66,67 @@ func (f *farewells) follow(n *node, was, is *cluster.View) {
 			*f = append(*f, d)
 			go func() {
 				defer end()
-				if keepers := is.Map.Keepers(shard); !slices.Contains(keepers, n.id) {
-					if time.Sleep(staleSigns); slices.ContainsFunc(keepers, n.mesh.Heard) {
-						return
-					}
-				}
-				n.postFarewell(ctx, postgres.Target{Spec: was.Spec, Shard: shard, Member: member, Node: string(n.id), Password: n.cluster.Password})
+				n.bidFarewell(ctx, is, postgres.Target{Spec: was.Spec, Shard: shard, Member: member, Node: string(n.id), Password: n.cluster.Password})
 			}()
 		}
 	}
 }
 
-func (n *node) postFarewell(ctx context.Context, target postgres.Target) {
+// bidFarewell posts a notice if it falls to this node. The shard's keepers always do.
+func (n *node) bidFarewell(ctx context.Context, view *cluster.View, target postgres.Target) {
+	notice := cluster.Farewell{Server: target.Config().Server(), Decisions: view.Decisions}
+	if slices.Contains(view.Map.Keepers(target.Shard), n.id) || n.awaitTurn(ctx, view.Map, target.Shard, notice) {
+		n.postFarewell(ctx, target, notice)
+	}
+}
+
+// awaitTurn reports whether a node that does not keep the shard must post the notice, since it hears no keeper.
+//
+// A few go first, and the rest only if fewer than two notices are on record by staleSigns. To rely on a node just
+// because it is heard could leave no notice at all: it may have missed the change, or be cut off from the server.
+func (n *node) awaitTurn(ctx context.Context, m *placement.Map, shard keyspace.Shard, notice cluster.Farewell) bool {
+	keepers := m.Keepers(shard)
+	heardJustNow := func(id placement.NodeID) bool { return n.mesh.HeardWithin(id, briefSilence) }
+	lastCall, ticks := time.After(staleSigns), time.Tick(lookEvery/4)
+	for n.cluster.Farewells(notice) < placement.Owners {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-lastCall:
+			return !slices.ContainsFunc(keepers, n.mesh.Heard)
+		case <-ticks:
+		}
+		if !slices.ContainsFunc(keepers, heardJustNow) && n.goesFirst(m, heardJustNow) {
+			return true
+		}
+	}
+	return false
+}
+
+// goesFirst reports whether this node is among the first few of those that it hears.
+func (n *node) goesFirst(m *placement.Map, heard func(placement.NodeID) bool) bool {
+	ahead := 0
+	for _, other := range m.Nodes {
+		if other.ID < n.id && heard(other.ID) {
+			ahead++
+		}
+	}
+	return ahead < firstPosters
+}
+
+func (n *node) postFarewell(ctx context.Context, target postgres.Target, notice cluster.Farewell) {
 	ctx, cancel := context.WithTimeout(ctx, farewell)
 	defer cancel()
 	prober := probe.New(target)
 	defer prober.Close()
+	note := sync.OnceFunc(func() {
+		go n.cluster.NoteFarewell(ctx, notice, n.id, farewell) //nolint:errcheck // without it, more nodes post
+	})
 	for notices := new(probe.Notices); ctx.Err() == nil; {
 		if _, err := prober.Ask(ctx, origin.Question{}); err == nil {
-			_, _ = notices.Exchange(ctx, prober, n.edition(), false) // the next round tries again
+			if posted, err := notices.Exchange(ctx, prober, n.edition(), false); err == nil && posted.Decisions >= notice.Decisions {
+				note()
+			}
 		}
 		select {
 		case <-ctx.Done():

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/node/admin"
@@ -39,5 +38,5 @@ func TestFewNodesConnectToAServerThatIsUnlistedWhileItsKeepersAreSilent(t *testi
 		}
 		return complain(len(connected) > 0 && len(names) == 0, "the notices have yet to come and go: %v are connected", names)
 	})
-	knownbug.Expect(t, "many-farewells", complain(len(connected) <= placement.MostKeepers, "these nodes connected: %v", connected))
+	check(t, complain(len(connected) <= placement.MostKeepers, "these nodes connected: %v", connected))
 }
