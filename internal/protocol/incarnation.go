@@ -33,7 +33,7 @@ type Incarnation struct {
 	Rollbacks Count
 	Tallies   Tallies
 	// Doubted says that it is Lost only because its timeline may have forked from another log than the last
-	// primary's. That says nothing against earlier runs on its own timeline.
+	// primary's, or because a node has come back to it from a later one. That says nothing against earlier runs on its own timeline.
 	Doubted bool
 	// Continues is the Booted of the incarnation before, once a replica that ran under that one has answered
 	// under this one with no restart between. Witnessed is the most that such a replica holds.

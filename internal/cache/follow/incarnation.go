@@ -91,8 +91,7 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 		if report.Unanimous <= s.historyAt {
 			return false
 		}
-		s.abandoned = s.next.History
-		s.startOver(now, report)
+		s.goBack(now, report)
 	case theirs.Booted == ours.Booted && theirs.Rollbacks < ours.Rollbacks:
 		return false // The keeper still has the log from before.
 	case theirs.Booted == ours.Booted && theirs.Rollbacks == ours.Rollbacks && s.forgotten(theirs.Tallies):
@@ -313,6 +312,21 @@ func (s *Shard) retrace(before protocol.Incarnation) {
 func (s *Shard) heardOf(booted origin.ServerTime) bool {
 	g := &s.next.Lineage
 	return booted == 0 || booted == s.superseded || g.Knows(booted) || s.next.Quorum && g.Current == 0
+}
+
+// goBack returns to an older history. That discards the newer one, but need not be a restore of the older:
+//
+//  1. Run A crashes at 100 and restarts as B. A node that has not heard of B puts 150 in a token, in A's name.
+//  2. A replica is promoted at 200. One keeper takes up its history, and the other still speaks of B.
+//  3. The node goes back to B, and then on again. If B counted as a restore, the token would be lost.
+func (s *Shard) goBack(now clock.Instant, report *protocol.Report) {
+	theirs, g := report.Incarnation, &s.next.Lineage
+	// A new run that replaces a later primary is a sign of a restore in itself.
+	ranOn := g.Knows(theirs.Booted) || s.incarnation.Booted == 0
+	intact := ranOn && !theirs.Lost && !g.UndoneBy(theirs, report.History)
+	s.abandoned = s.next.History
+	s.startOver(now, report)
+	s.incarnation.Doubted = s.incarnation.Doubted || intact
 }
 
 // startOver drops all that the node knows of the shard, whose positions now mean other records.

@@ -281,6 +281,13 @@ func (g *Lineage) Knows(booted origin.ServerTime) bool {
 	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Booted == booted && !r.hearsay })
 }
 
+// UndoneBy reports whether an incarnation lacks log that another run of its history was seen to have.
+func (g *Lineage) UndoneBy(next protocol.Incarnation, history wal.History) bool {
+	return slices.ContainsFunc(g.runs, func(r run) bool {
+		return r.History.Equal(history) && next.Undoes(protocol.Incarnation{Booted: r.Booted, Held: r.Held})
+	})
+}
+
 // Discarded reports whether a row that was read under an incarnation, before it had passed a position, may be of log that is gone.
 func (g *Lineage) Discarded(booted origin.ServerTime, upper wal.LSN) bool {
 	return slices.ContainsFunc(g.runs, func(r run) bool { return r.Booted == booted && r.Kept.Min(r.suspected).Lacks(upper) })
