@@ -158,7 +158,7 @@ func lostIf(sure bool) fate {
 
 // implies reports whether the staleness bound asks for all that a part does.
 func (v *View) implies(part *token.Part, arrived clock.Instant) bool {
-	if part.Position.LSN > v.Settled {
+	if part.Asks() > v.Settled {
 		return false
 	}
 	f, _ := v.judge(part, arrived)

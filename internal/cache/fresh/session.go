@@ -74,7 +74,7 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 	}
 	for i := range t.parts {
 		part := &t.parts[i]
-		asks := part.Position.LSN
+		asks := part.Asks()
 		if l.lostWithShard(part, nil) {
 			continue // It stays until its own key is read, and asks nothing of others.
 		} else if l.alien(part) || l.View(part.Shard) == nil && l.leftBehind(part, nil) {

@@ -58,6 +58,16 @@ type Part struct {
 // So it is never lost. It has no timeline, and its LSN is beyond any log until a read lowers that.
 func (p *Part) Open() bool { return p.Incarnation != 0 && p.Position.Timeline == 0 }
 
+// Asks returns how far a read must reflect the log. One byte short of a page's end, where no record can end, is how
+// freshet.token writes a whole record that ends with its page. The end itself may lie within a record: see wal.Seam.
+func (p *Part) Asks() wal.LSN {
+	lsn := p.Position.LSN
+	if lsn%wal.Page == wal.Page-1 && p.Exact && lsn != wal.Never {
+		return lsn + 1
+	}
+	return lsn
+}
+
 // unread is set in the LSN with which freshet.token makes an open part.
 const unread wal.LSN = 1 << 47
 

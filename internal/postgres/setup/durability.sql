@@ -94,23 +94,26 @@ BEGIN
 END
 $$;
 
--- Waits until the commits so far are on this server's disk, also those with synchronous_commit off. It takes no transaction id.
-CREATE OR REPLACE FUNCTION freshet.await_disk() RETURNS void
+-- Where the last record ends. The insert position skips the header of a page or a file that has no record yet.
+CREATE OR REPLACE FUNCTION freshet.log_end() RETURNS pg_lsn
 LANGUAGE plpgsql AS $$
 DECLARE
-  target  pg_lsn      := pg_current_wal_insert_lsn();
+  inserted pg_lsn  := pg_current_wal_insert_lsn();
+  place    integer := (pg_walfile_name_offset(inserted)).file_offset;
+BEGIN
+  RETURN inserted - CASE WHEN place = 40 THEN 40 WHEN place % current_setting('wal_block_size')::integer = 24 THEN 24 ELSE 0 END;
+END
+$$;
+
+-- Waits until the commits so far are on this server's disk, also those with synchronous_commit off. It takes no transaction id.
+CREATE OR REPLACE FUNCTION freshet.await_disk() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  target  pg_lsn      := freshet.log_end();
   began   timestamptz := clock_timestamp();
   page    integer     := current_setting('wal_block_size');
-  place   integer;
-  filled  pg_lsn;  -- the end of the target's page
+  filled  pg_lsn      := target + (page - (target - '0/0') % page) % page;  -- the end of the target's page
 BEGIN
-  IF pg_current_wal_flush_lsn() >= target THEN
-    RETURN;
-  END IF;
-  -- The insert position skips the header of a page or a file that has no record yet.
-  place := (pg_walfile_name_offset(target)).file_offset;
-  target := target - CASE WHEN place = 40 THEN 40 WHEN place % page = 24 THEN 24 ELSE 0 END;
-  filled := target + (page - (target - '0/0') % page) % page;
   WHILE pg_current_wal_flush_lsn() < target LOOP
     -- The log's end may be no commit, which nothing flushes on a quiet server.
     IF clock_timestamp() < began + interval '5 ms' THEN

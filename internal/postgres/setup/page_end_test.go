@@ -1,13 +1,11 @@
 package setup_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -44,7 +42,6 @@ func TestATokenDoesNotPassForATornRecordWhenItsCommitEndsWithThePage(t *testing.
 	conn := pgtest.Connect(t, primary.DSN)
 	const observed = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */"
 	run(t, conn, "SELECT freshet.token()") // The first call may prune the catalog, which is logged.
-	var spared error
 	for _, call := range []struct{ noted, query string }{{"", "SELECT freshet.token(VARIADIC $1::text[])"}, {"on 0/1", observed}, {"", observed}} {
 		run(t, conn, "SET freshet.commit = '"+call.noted+"'")
 		end := commitToPageEnd(t, conn)
@@ -52,18 +49,38 @@ func TestATokenDoesNotPassForATornRecordWhenItsCommitEndsWithThePage(t *testing.
 		if err := conn.QueryRow(t.Context(), call.query, []string{}).Scan(&text); err != nil {
 			t.Fatal(err)
 		}
-		at, flushed := parse(t, text)[0].Position.LSN, position(t, conn, "pg_current_wal_flush_lsn")
-		if at < end || at > flushed {
+		part := parse(t, text)[0]
+		at, flushed := part.Position.LSN, position(t, conn, "pg_current_wal_flush_lsn")
+		if part.Asks() < end || part.Asks() > flushed {
 			t.Errorf("%+v: the token is at %s, for a commit that ends at %s in a log that is flushed to %s", call, at, end, flushed)
 		}
 		if seenLate := (wal.Seam{Replayed: end - 1000, Resumed: flushed + wal.Page}); !seenLate.Lacks(at) {
-			spared = errors.Join(spared, fmt.Errorf("%+v: a restore that is seen late spares the token at %s", call, at))
+			t.Errorf("%+v: a restore that is seen late spares the token at %s", call, at)
 		}
 	}
-	if pgtest.Value[bool](t, primary, "SELECT current_setting('server_version_num')::integer < 170000") {
-		knownbug.Expect(t, "UI1", spared)
-	} else if spared != nil {
-		t.Error(spared)
+}
+
+func TestATokenThatIsTakenWhileHalfARecordIsFlushedOutlivesACrash(t *testing.T) {
+	t.Parallel()
+	primary := start(t, specOf(1), 0)
+	conn, bulk := pgtest.Connect(t, primary.DSN), pgtest.Connect(t, primary.DSN)
+	run(t, conn, "SELECT freshet.token()")
+	run(t, bulk, "BEGIN")
+	// The WAL writer flushes only full pages.
+	for position(t, conn, "pg_current_wal_flush_lsn")%wal.Page != 0 {
+		run(t, bulk, "SELECT pg_logical_emit_message(true, 'test', repeat('x', 20000)), pg_sleep(0.01)")
+	}
+	var text string
+	if err := conn.QueryRow(t.Context(), "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */", []string{}).Scan(&text); err != nil {
+		t.Fatal(err)
+	}
+	primary.Kill()
+	if err := primary.Start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	part, replayed := parse(t, text)[0], position(t, pgtest.Connect(t, primary.DSN), "pg_last_wal_replay_lsn")
+	if part.Asks() > replayed || part.Position.LSN%wal.Page == 0 {
+		t.Errorf("the token is at %s, and the whole records end at %s", part.Position.LSN, replayed)
 	}
 }
 
@@ -77,7 +94,7 @@ func TestARoleThatMayLogNoMessageGetsItsTokenAtThePagesEnd(t *testing.T) {
 	run(t, conn, "SET ROLE app")
 	var text string
 	err := conn.QueryRow(t.Context(), "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */", []string{}).Scan(&text)
-	if err != nil || parse(t, text)[0].Position.LSN < end {
+	if err != nil || parse(t, text)[0].Asks() < end {
 		t.Errorf("got %q, %v for a commit that ends at %s", text, err, end)
 	}
 }

@@ -47,18 +47,18 @@ BEGIN
 END
 $$;
 
--- How far the log is flushed. Half a record can be flushed up to a page's end, and a crash then loses no write, so nodes cannot
--- always call such a position lost. This moves past one, by a message that it flushes. PostgreSQL 16 has no function for that.
+-- The end of a whole record that is flushed, and is past all commits so far. A flush position at a page's end will not do for
+-- a token: it may lie within a record, which a crash then discards with no write lost.
 CREATE OR REPLACE FUNCTION freshet.flushed() RETURNS pg_lsn
 LANGUAGE plpgsql AS $$
 DECLARE
-  flushed pg_lsn := pg_current_wal_flush_lsn();
+  ended pg_lsn := pg_current_wal_flush_lsn();
 BEGIN
-  WHILE (flushed - '0/0') % 8192 = 0 LOOP
-    EXIT WHEN has_function_privilege(to_regprocedure('pg_catalog.pg_logical_emit_message(boolean, text, text, boolean)')::oid, 'EXECUTE') IS NOT TRUE;
-    flushed := pg_logical_emit_message(false, 'freshet', '', true);
-  END LOOP;
-  RETURN flushed;
+  IF ended < pg_current_wal_insert_lsn() THEN
+    ended := freshet.log_end();
+    PERFORM freshet.await_disk();
+  END IF;
+  RETURN ended;
 END
 $$;
 
@@ -70,7 +70,6 @@ DECLARE
   flushed pg_lsn := pg_current_wal_flush_lsn();
 BEGIN
   IF (flushed >= target) IS NOT TRUE THEN
-    PERFORM freshet.await_disk();
     flushed := freshet.flushed();
     target := flushed;
   ELSIF (flushed - '0/0') % 8192 = 0 THEN
@@ -146,7 +145,11 @@ BEGIN
       RAISE 'no token: the wait for the log before the commit to become durable was cancelled' USING ERRCODE = 'object_not_in_prerequisite_state';
     END;
   ELSE
-    flushed := freshet.flushed();
+    flushed := freshet.await_durable('0/0', false);
+  END IF;
+  -- One byte short of a page's end stands for a whole record that ends there. Nodes take the end itself for a record that may be torn.
+  IF (flushed - '0/0') % 8192 = 0 THEN
+    flushed := flushed - 1;
   END IF;
 
   -- The first eight digits of a WAL file's name are its timeline.
