@@ -46,6 +46,18 @@ func (g *Lineage) branchBefore(at wal.Position) wal.LSN {
 	return branch
 }
 
+// cutOverlaps finds the restores that no one node saw both sides of. Two runs that wrote at the same positions have different logs.
+func (g *Lineage) cutOverlaps() {
+	for n := range g.runs {
+		later := &g.runs[n]
+		for i := range n {
+			if r := &g.runs[i]; r.History.Equal(later.History) && later.Start.Lacks(r.Held) && r.Start.Lacks(later.Held) {
+				r.cut(later.Start, true)
+			}
+		}
+	}
+}
+
 // suspect works out where later runs may have left each one's log. That rests on how far the runs were seen
 // to get, of which other nodes may know more. So it becomes a cut only once the current run has ended.
 func (g *Lineage) suspect() {
@@ -71,6 +83,8 @@ func (g *Lineage) mayReturnTo(old *run, earlier []run, next *run) bool {
 	last := predecessor(earlier, next.History)
 	at, restored := next.History.Shared(old.History), slices.Contains(next.History.Targeted, old.History.Timeline)
 	switch {
+	case next.History.Equal(old.History) && last.cutShort() && old.discardedAt(old.History, next.Start.Replayed):
+		return true
 	case next.History.Equal(old.History):
 		at, restored = min(last.Wrote.Replayed, next.Start.Replayed), last.cutShort()
 	case earlier[len(earlier)-1].History.Shared(old.History) == at:
@@ -78,7 +92,18 @@ func (g *Lineage) mayReturnTo(old *run, earlier []run, next *run) bool {
 	case !last.History.Equal(old.History):
 		restored = true
 	}
-	return old.discardedAt(old.History, at) && (restored || !g.carriesOn(last, old, at))
+	return old.discardedAt(old.History, at) && (restored || !g.carriesOn(last, old, at, restores(earlier) > 1))
+}
+
+// restores counts the runs that began short of the log before them.
+func restores(runs []run) (count int) {
+	for n := 1; n < len(runs); n++ {
+		next := &runs[n]
+		if last := predecessor(runs[:n], next.History); last.History.Equal(next.History) && next.Start.Lacks(last.Held) {
+			count++
+		}
+	}
+	return count
 }
 
 // predecessor returns the run whose log a new one of a history takes up. That is the last, unless it has gone back to a history that had been left.
@@ -92,14 +117,18 @@ func predecessor(earlier []run, history wal.History) *run {
 }
 
 // carriesOn reports whether a run that begins at a position looks like a restart or a failover of the last, and not like a copy of an old one.
-func (g *Lineage) carriesOn(last, old *run, at wal.LSN) bool {
+// Where copies have been restored repeatedly, only one that begins just where the last was seen to end does.
+func (g *Lineage) carriesOn(last, old *run, at wal.LSN, repeatedly bool) bool {
+	if discards := at+stopBytes < last.Held; discards && (repeatedly || at >= old.Held) {
+		return false
+	}
 	inReach := at <= last.Held+g.switchBytes()
 	// With archiving a shutdown switches segments, so that any two logs end at the same byte.
 	if at <= last.Held+stopBytes || inReach && at%g.segment() <= stopBytes {
 		return true
 	}
 	// To begin where the old run began or ended is hardly chance.
-	return inReach && at != old.Start.Replayed && at < old.Held
+	return inReach && !repeatedly && at != old.Start.Replayed && at < old.Held
 }
 
 // affirm turns the suspicions into cuts, once the run that they are about has ended.

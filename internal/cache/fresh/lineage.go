@@ -94,6 +94,7 @@ func (g *Lineage) Learn(earlier []protocol.Run) {
 		runs[i].Run = r
 	}
 	g.runs = append(runs, g.runs[len(g.runs)-1])
+	g.cutOverlaps()
 	g.learnUpgrade()
 	g.measure()
 }

@@ -1,0 +1,53 @@
+package fresh
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/cluster/protocol"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// writes has a run write a stretch of timeline 1.
+func writes(booted origin.ServerTime, from, to wal.LSN) event {
+	return begins(wal.History{System: 1, Timeline: 1}, protocol.Incarnation{Booted: booted, Resumed: from}, to)
+}
+
+func viewAfter(events ...event) *View {
+	v := &View{Horizon: arrival}
+	for _, event := range events {
+		event(v)
+	}
+	v.Lineage.progress.Seen = arrival
+	return v
+}
+
+// hears has the node learn what another has seen.
+func hears(events ...event) event {
+	return func(v *View) { v.Lineage.Learn(viewAfter(events...).Lineage.Earlier()) }
+}
+
+func (v *View) fateOfWrite(booted origin.ServerTime, timeline wal.Timeline, lsn wal.LSN) fate {
+	f, _ := v.judge(&token.Part{Incarnation: token.IncarnationOf(booted), Exact: true, Position: wal.Position{Timeline: timeline, LSN: lsn}}, arrival)
+	return f
+}
+
+// In each history run 3 writes at 25,000, and the last run lacks that. What run 1 wrote at 5,000 is kept.
+func TestACopyDoesNotPassForARestartOrAFailover(t *testing.T) {
+	first, restored := writes(1, 100, 90_000), writes(3, 20_000, 30_000)
+	for name, events := range map[string][]event{
+		"two nodes each saw one side of the restore": {writes(1, 100, 20_000), restored, writes(5, 40_000, 41_000),
+			hears(writes(4, 20_000, 40_000), writes(5, 40_000, 41_000))},
+		"a third copy ends a little past the second's log": {first, writes(2, 20_000, 35_000), restored, writes(4, 60_000, 61_000)},
+		"a promotion discards log, just where the first ended": {first, writes(3, 20_000, 200_000),
+			begins(forkAt(90_000), protocol.Incarnation{Booted: 4}, 91_000)},
+		"the run that is listed last had been discarded": {writes(1, 100, 10_000), writes(3, 10_000, 50_000), writes(5, 40_000, 41_000),
+			hears(writes(4, 60_000, 70_000), writes(3, 10_000, 50_000))},
+	} {
+		v := viewAfter(events...)
+		if gone, kept := v.fateOfWrite(3, 1, 25_000), v.fateOfWrite(1, 1, 5_000); gone != lost || kept != familiar {
+			t.Errorf("%s: the lost write has fate %d, and the kept one %d", name, gone, kept)
+		}
+	}
+}
