@@ -43,6 +43,8 @@ type Incarnation struct {
 	Inherited wal.LSN
 	// Supplied is the most that a replica is known to have of this one's log. That passes Held while only the replicas answer.
 	Supplied wal.LSN
+	// Twin is the most that another server was seen to have flushed as a second primary of this history, or zero.
+	Twin wal.LSN
 	// Astray names the replicas that still have that log.
 	Astray []string
 	// Seen is an instant after which it still answered.

@@ -29,6 +29,8 @@ type Run struct {
 	UpgradedTo wal.SystemID
 	// Heritage tells an upgrade of its database from a dump. It is zero if it is not known.
 	Heritage origin.Heritage `json:",omitempty"`
+	// Twin is as in Incarnation.
+	Twin wal.LSN `json:",omitempty"`
 }
 
 // Is reports whether two accounts are of the same run.
@@ -36,7 +38,8 @@ func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History
 
 // Learn takes in another account of the same run, and reports whether that had news.
 func (r *Run) Learn(other *Run) bool {
-	wrote, kept, held, safe := r.Wrote, r.Kept, r.Held, r.Safe
+	wrote, kept, held, safe, twin := r.Wrote, r.Kept, r.Held, r.Safe, r.Twin
+	r.Twin = max(twin, other.Twin)
 	switch {
 	case safe == wal.Never && held < other.Held:
 		r.Safe = other.Safe
@@ -44,7 +47,7 @@ func (r *Run) Learn(other *Run) bool {
 		r.Safe = max(safe, other.Safe)
 	}
 	r.Start, r.Held, r.Wrote, r.Kept = r.Start.Min(other.Start), max(held, other.Held), wrote.Min(other.Wrote), kept.Min(other.Kept)
-	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe
+	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe || r.Twin != twin
 }
 
 // Lineage is what nodes tell each other, through the keepers, of the runs before the present one. So a node that

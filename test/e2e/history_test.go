@@ -9,8 +9,6 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
-	"github.com/freshet/freshet/internal/model/token"
-	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/node/admin"
 )
 
@@ -219,9 +217,6 @@ func TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported(t *testing.T) {
 	restore := s.snapshot(s.Primary())
 	s.exec(padding)
 	loser := c.tokenOf(s.Primary(), 1, 1)
-	for rev := 2; onPageBoundary(t, loser); rev++ {
-		loser = c.tokenOf(s.Primary(), 1, rev)
-	}
 
 	restore()
 	s.exec(padding + "; DROP TABLE padding; " + padding)
@@ -229,13 +224,6 @@ func TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported(t *testing.T) {
 	c.start(1)
 	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 	c.reads(c.resume(survivor).Get, "trips:2", tripRow(2, 1))
-}
-
-// onPageBoundary reports whether a token could be of a record that a crash tore, which loses nothing.
-func onPageBoundary(t *testing.T, text string) bool {
-	parts, err := token.Parse(nil, []byte(text))
-	check(t, err)
-	return !wal.Seam{Resumed: wal.Never}.Lacks(parts[0].Position.LSN)
 }
 
 func TestNodesTellNewOnesOfALoss(t *testing.T) {

@@ -120,7 +120,7 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 		if theirs.Seen > ours.Seen || theirs.Unquorate != wal.Never {
 			ours.Unquorate = max(ours.Unquorate, theirs.Unquorate)
 		}
-		ours.Supplied = max(ours.Supplied, theirs.Supplied)
+		ours.Supplied, ours.Twin = max(ours.Supplied, theirs.Supplied), max(ours.Twin, theirs.Twin)
 		ours.Resumed, ours.Held, ours.Seen = min(ours.Resumed, theirs.Resumed), max(ours.Held, theirs.Held), max(ours.Seen, theirs.Seen)
 	case theirs.Booted == 0: // The keeper has not heard from the primary.
 	case ours.Booted == 0 || theirs.Seen > s.next.BootedAt:
@@ -302,7 +302,7 @@ func (s *Shard) retrace(before protocol.Incarnation) {
 	if changed {
 		g.Follow(now)
 	}
-	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable, Heritage: now.Heritage}); changed {
+	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable, Heritage: now.Heritage, Twin: now.Twin}); changed {
 		s.publish()
 	}
 }
@@ -321,9 +321,8 @@ func (s *Shard) heardOf(booted origin.ServerTime) bool {
 //  3. The node goes back to B, and then on again. If B counted as a restore, the token would be lost.
 func (s *Shard) goBack(now clock.Instant, report *protocol.Report) {
 	theirs, g := report.Incarnation, &s.next.Lineage
-	// A new run that replaces a later primary is a sign of a restore in itself.
-	ranOn := g.Knows(theirs.Booted) || s.incarnation.Booted == 0
-	intact := ranOn && !theirs.Lost && !g.UndoneBy(theirs, report.History)
+	reachesFork := s.next.History.Descends(report.History) && theirs.Held >= report.History.Shared(s.next.History)
+	intact := reachesFork && !theirs.Lost && !g.UndoneBy(theirs, report.History)
 	s.abandoned = s.next.History
 	s.startOver(now, report)
 	s.incarnation.Doubted = s.incarnation.Doubted || intact

@@ -93,8 +93,8 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 			return verdict, min(fork, r.Start.Replayed)
 		}
 	}
-	// A run that no node saw may have been another copy, where a restore has already left two logs.
-	if branch := g.branchBefore(at); part.Exact && branch != wal.Never {
+	// A run that no node saw may have been another copy, where a restore or a twin has already left two logs.
+	if branch := min(g.branchBefore(at), g.twinFork(at.Timeline)); part.Exact && branch != wal.Never {
 		return verdict, min(fork, branch)
 	}
 	upgraded := v.mayPrecedeUpgrade(part)

@@ -46,6 +46,7 @@ type Progress struct {
 	// Unquorate is as in protocol.Incarnation, and Durable is the highest of any protocol.Report.
 	Unquorate, Durable wal.LSN
 	Heritage           origin.Heritage
+	Twin               wal.LSN
 }
 
 type run struct {
@@ -179,6 +180,7 @@ func (g *Lineage) edit() {
 		}
 	}
 	current := &g.runs[len(g.runs)-1]
+	current.Twin = max(current.Twin, g.progress.Twin)
 	current.Heritage, current.Held, current.Safe = g.progress.Heritage, g.progress.Held, max(g.progress.Unquorate, g.progress.Durable)
 }
 
@@ -246,10 +248,10 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 			g.runs[i].cut(wal.SeamAt(next.Resumed-g.segment()), false)
 		}
 	}
-	branch := g.returned(&current)
+	branch := g.returned(&current).Min(g.twinBranch(&current))
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
 		if r.Is(&current.Run) {
-			current.Start = current.Start.Min(r.Start)
+			current.Start, current.Twin = current.Start.Min(r.Start), r.Twin
 		}
 		return r.Is(&current.Run)
 	})

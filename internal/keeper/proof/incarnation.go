@@ -37,6 +37,9 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 		if incarnation.Booted != 0 && l.Verified(i) {
 			incarnation.Supplied = max(incarnation.Supplied, min(l.holds(i), l.members[i].supply.sourced()))
 		}
+		if incarnation.Booted != 0 && l.leadsBeside(i) {
+			incarnation.Twin = max(incarnation.Twin, l.members[i].Held)
+		}
 		if m := &l.members[i]; incarnation.Booted != 0 && l.IsReplica(i) && m.firstHeard <= r.lastSeen && m.Sent >= r.noticed {
 			// Nodes may have rows from any replica, so a witness needs as much of the old log as the furthest had.
 			if incarnation.Continues = r.before; l.Verified(i) && m.inherited >= r.bequest {
@@ -45,6 +48,13 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 		}
 	}
 	return incarnation
+}
+
+// leadsBeside reports whether a member leads the history beside the incarnation, and so may have been promoted at the same position.
+func (l *Ledger) leadsBeside(i int) bool {
+	m := &l.members[i]
+	another := m.Booted != l.incarnation.Booted && m.leads(l.history) && l.history.Began() != 0
+	return another && (l.doubles(i) || l.Rival(i))
 }
 
 // restart is how the present incarnation followed another.
@@ -159,7 +169,7 @@ func (l *Ledger) strangersAbsent() bool {
 	acknowledges := func(s origin.Standby) bool {
 		return l.stranger(s.Name) && (slices.Contains(p.names, s.Name) || slices.Contains(p.names, "*"))
 	}
-	return l.shard.Acks == config.AcksQuorum && !p.weak && !p.borrowed && len(p.names) > 0 && !slices.ContainsFunc(primary.Standbys, acknowledges)
+	return l.shard.Acks == config.AcksQuorum && !p.weak && !p.pending && !p.borrowed && len(p.names) > 0 && !slices.ContainsFunc(primary.Standbys, acknowledges)
 }
 
 // learnFirstPrimary takes the first answer of a history's primary. It reports whether that may have been

@@ -13,8 +13,10 @@ func TestAMarkedMemberEndsTheQuorumsWordOnlyWhileItCanAcknowledge(t *testing.T) 
 	s.Reconfigure(s.now, config.Shard{Acks: config.AcksQuorum, Members: []config.Member{{Name: "p"}, {Name: "a"}, {Name: "B", Out: true}}})
 	for _, step := range []struct {
 		connected string
+		pending   bool
 		want      wal.LSN
-	}{{"a", 0}, {"b", wal.Never}, {"a", 100}} {
+	}{{"a", false, 0}, {"b", false, wal.Never}, {"a", false, 100}, {"a", true, wal.Never}} {
+		s.samples[p].SyncPending = step.pending
 		s.samples[p].Standbys = []origin.Standby{{PID: 1, Name: step.connected, Flushed: 100}}
 		if s.probe(p); s.Incarnation().Unquorate != step.want {
 			t.Errorf("with %s connected, writes up to %v had no quorum; want %v", step.connected, s.Incarnation().Unquorate, step.want)

@@ -1,0 +1,37 @@
+package fresh
+
+import "github.com/freshet/freshet/internal/model/wal"
+
+// Twins are two servers that were promoted at one position. They have the same history, and different logs:
+//
+//  1. B and C are both promoted at 100. Nodes follow B, and last see it at 200. C gives a token for 210.
+//  2. B restarts at 220. The token would pass for that of a short run of B's server, which no node saw.
+//  3. Or C restarts at 220 and is kept. That would pass for a restart of B.
+
+// twinFork returns where a timeline begins that has been seen with two primaries, or Never.
+func (g *Lineage) twinFork(timeline wal.Timeline) wal.LSN {
+	for i := range g.runs {
+		r := &g.runs[i]
+		twinned := r.Twin != 0 || g.isCurrent(i) && g.progress.Twin != 0
+		if twinned && r.History.System == g.history.System && r.History.Timeline == timeline {
+			return r.History.Began()
+		}
+	}
+	return wal.Never
+}
+
+// twinBranch returns where a new run leaves the log before it, if it may have that of a twin.
+func (g *Lineage) twinBranch(next *run) wal.Seam {
+	if g.index(&next.Run) >= 0 {
+		return whole
+	}
+	for i := range g.runs {
+		r := &g.runs[i]
+		fork, at := r.History.Began(), min(next.Start.Replayed, next.History.Shared(r.History))
+		twinReaches := r.Twin != 0 && fork < at && at <= r.Twin+g.switchBytes()
+		if twinReaches && next.member != predecessor(g.runs, next.History).member {
+			return wal.SeamAt(fork)
+		}
+	}
+	return whole
+}

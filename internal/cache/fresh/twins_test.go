@@ -1,0 +1,46 @@
+package fresh
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// Run 2 is promoted on server b at 500, and is last seen at 900.
+var promotedOnB = begins(forkAt(500), protocol.Incarnation{Booted: 2, Member: "b", Resumed: 500}, 900)
+
+func startsOn(member string, at wal.LSN) event {
+	return begins(forkAt(500), protocol.Incarnation{Booted: 3, Member: member, Resumed: at}, at+100)
+}
+
+func TestOnceTwinsWereSeenNeitherPassesForTheOther(t *testing.T) {
+	twice := wal.History{System: 1, Timeline: 3, Forks: []wal.Position{{Timeline: 1, LSN: 500}, {Timeline: 2, LSN: 1000}}}
+	for name, c := range map[string]struct {
+		next     event
+		followed fate
+	}{
+		"the followed one restarts":   {startsOn("b", 1000), familiar},
+		"the other restarts":          {startsOn("a", 1000), lost},
+		"a replica is promoted":       {begins(twice, protocol.Incarnation{Booted: 3, Member: "c"}, 1100), lost},
+		"the server moves much later": {startsOn("d", 64<<20), familiar},
+	} {
+		events := []event{writes(1, 100, 500), promotedOnB, advances(Progress{Held: 900, Twin: 800}), c.next}
+		for _, v := range []*View{viewAfter(events...), viewAfter(c.next, hears(events...))} {
+			before, followed, other := v.fateOfWrite(1, 1, 400), v.fateOfWrite(2, 2, 700), v.fateOfWrite(unseenRun, 2, 950)
+			if before != familiar || followed != c.followed || other != lost {
+				t.Errorf("%s: a write has fate %d before the fork, %d on the followed twin and %d on the other", name, before, followed, other)
+			}
+		}
+	}
+}
+
+func TestAWriteOnATwinThatNoKeeperSawIsLost(t *testing.T) {
+	var broken error
+	if got := viewAfter(promotedOnB, startsOn("b", 1000)).fateOfWrite(unseenRun, 2, 950); got != lost {
+		broken = fmt.Errorf("it has fate %d", got)
+	}
+	knownbug.Expect(t, "K4", broken)
+}
