@@ -249,15 +249,16 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 	// A primary that has crashed may have lost what it showed, and written other log in its place.
 	if history := gd.ledger.History(); history.System != g.terms.System || history.Timeline != g.terms.Timeline ||
 		g.lease.Primary && m.Started != g.run || now.Sub(g.filledAt) > ConfirmTime {
-		if d := g.demand; d.current == g && d.state == leased {
-			gd.leases.enqueue(d)
-		}
+		gd.discard(g)
 		return true
 	}
 	if gd.awaitsBound(g) || gd.awaitsCertainty(now, g) {
 		return false
 	} else if gd.releases(g) {
 		gd.publish(now, g)
+		return true
+	} else if gd.outrunsPrimary(g) {
+		gd.discard(g)
 		return true
 	}
 	kept, upper := gd.ledger.Received(), g.fill.Upper
@@ -279,6 +280,27 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 	g.lastCommit = lastCommit
 	gd.publish(now, g)
 	return true
+}
+
+// outrunsPrimary reports whether a replica's fill is of log that the primary did not have even afterwards:
+//
+//  1. A server is promoted out of the keeper's sight, and the replica follows it.
+//  2. The fill is leased under the old timeline. Proofs go on, since the record still names the old primary.
+//  3. The reader's token lies past the fork, so it would get LOST though nothing was.
+func (gd *Guard) outrunsPrimary(g *grant) bool {
+	i := gd.ledger.Primary()
+	if g.lease.Primary || i < 0 {
+		return false
+	}
+	primary := gd.ledger.Member(i)
+	return primary.Sent >= g.filledAt && primary.Held < g.fill.Upper
+}
+
+// discard has a fill's key leased again, unless it already has been.
+func (gd *Guard) discard(g *grant) {
+	if d := g.demand; d.current == g && d.state == leased {
+		gd.leases.enqueue(d)
+	}
 }
 
 // AwaitsFlush reports whether a fill is held back until a primary has flushed more.

@@ -63,8 +63,6 @@ type Member struct {
 	streams     []*Stream
 	lockHolders [origin.Shares]*Connection
 
-	// probed is the timeline that it last showed a probe.
-	probed wal.Timeline
 	// admitters hold the admission lock, and heldSince is when a write first waited for that.
 	admitters []*Connection
 	heldSince virtual.Time

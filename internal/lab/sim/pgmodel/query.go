@@ -114,7 +114,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 			s.Straddled = []string{TableName}
 		}
 		s.Interlock = m.showInterlock(session)
-		s.Restart, m.probed = m.restart(), s.History.Timeline
+		s.Restart = m.restart()
 		s.After = m.upper()
 		reply(s, nil)
 	})
@@ -193,8 +193,6 @@ func (m *Member) Fill(lease origin.Lease, reply func(origin.Fill)) {
 		seen := m.visible(key)
 		claim := seen.claim(key.Bucket)
 		fill.Epoch, fill.Upper = claim.Epoch, m.upper()
-		// The tier takes a position of a timeline that it has yet to hear of for one past the fork.
-		m.shard.diverged = m.shard.diverged || m.probed != m.history().Timeline
 		switch {
 		case !claim.Owned:
 			fill.Outcome = origin.NotOwned
