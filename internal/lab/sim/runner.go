@@ -51,6 +51,8 @@ type prober struct {
 	session pgmodel.Connection
 	// asked is when the probe in flight left, and zero if there is none.
 	asked virtual.Time
+	// dialed says that the first probe has made the connection. Until then the address may move.
+	dialed bool
 	// left says that a redial has reached another primary.
 	left bool
 }
@@ -113,6 +115,9 @@ func (r *runner) Probe(member int, question origin.Question) {
 		r.hangUp(member)
 	}
 	w, p := r.world, r.probers[member]
+	if !p.dialed {
+		p.member, p.dialed = r.dial(member), true
+	}
 	m := p.member
 	p.asked = w.Now()
 	r.resend(member, p, func() {

@@ -44,7 +44,7 @@ func (w *World) edit(shard *pgmodel.Shard, apply change, followed func()) bool {
 	replaced := formerSpec{spec, next.settings}
 	spec.Members, next.former = slices.Clone(spec.Members), append(slices.Clip(next.former), replaced)
 	apply(&spec)
-	apart := func(old formerSpec) bool { return !old.SameMembers(spec) && !cluster.Overlap(old.Shard, spec) }
+	apart := func(old formerSpec) bool { return !cluster.Overlap(old.Shard, spec) }
 	if spec.AllOut() || slices.ContainsFunc(next.former, apart) {
 		return false
 	}

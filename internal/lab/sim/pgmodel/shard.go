@@ -85,7 +85,7 @@ func (s *Shard) MayHaveLostWrites() bool {
 
 // MayHaveLost reports whether the tier may call a position lost: log was lost, or twins share the position's timeline.
 func (s *Shard) MayHaveLost(p wal.Position) bool {
-	return slices.ContainsFunc(s.store.Shards, (*Shard).MayHaveLostWrites) || slices.Contains(s.twinned, p.Timeline)
+	return s.MayHaveLostWrites() || slices.Contains(s.twinned, p.Timeline)
 }
 
 func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
