@@ -48,9 +48,11 @@ All four took "not admitted" or "descends from the record" for "has just been pr
 
 **A promotion that takes no writes is not the shard's history.** At first the highest timeline won, as before. A replica that was split off then gave its timeline to a keeper that still listed it, and sessions got a false `LOST`.
 Ignoring such a member gave a stale read in turn, through `COMMIT PREPARED`. It is now ignored on a sealed shard, and stops proofs on any other.
+That holds under a doubted record too. It did not at first, since naming went by the history that the keeper had adopted; it now goes by the one that it would adopt.
 
 **Doubles.** Two servers that are promoted at one position show the same history and have different logs. A replica that was verified before the failover could follow the wrong one, and its rows passed for the primary's.
 So a replica that shows a new history counts again only once the primary shows its connection.
+A double that had lost once passed for the primary while the named one restarted as a standby, if the record was ordered or doubted just then. It no longer does.
 
 **Mistakes of the first version that cost only time.** A keeper closed its stream when its source was promoted, since that is off the history until it is named. With no scout, two failovers of three then dropped the shard's entries.
 And a deposed primary of a quorum counted as a rival: after a cut healed it still listed its standbys, and ended transactions that nobody acknowledged. Standbys that answer from a later timeline no longer count for it.
@@ -79,5 +81,4 @@ and a frozen etcd leader held the first write for 0.8 to 2 s.
 
 ## Left open
 
-A promotion that no keeper has seen counts as new when one first does. If that is while the named primary has been silent for a second, it is named, however old it is, and the other's writes count as lost.
-The age of the promotion would tell. The history file's date has it, but only a superuser's function can read that, and a keeper that has restarted does not know when the named primary last answered.
+A promotion that no keeper had seen used to count as new when one first did. [old-promotion](bugs/old-promotion.md) has the rule that replaced that, and the one history that is left.

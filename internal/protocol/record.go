@@ -23,6 +23,9 @@ type Record struct {
 	PassedOver []Primary `json:"passed_over,omitempty"`
 	// Deposed lists the latest servers that have led an earlier history. Their disks admit them if they are promoted again.
 	Deposed []string `json:"deposed,omitempty"`
+	// Successors lists the members that were seen as standbys for as long as the named primary was seen to commit. Any other
+	// may have been split off, so its promotion counts only while it is new.
+	Successors []string `json:"successors,omitempty"`
 	// Ordered says that the operator has named the server, and no keeper has heard from it since. History is still the former primary's.
 	Ordered bool `json:"ordered,omitempty"`
 	// Former is the server that was named before such an order.
@@ -58,7 +61,7 @@ func (r Record) Equal(other Record) bool {
 		slices.EqualFunc(r.PassedOver, other.PassedOver, Primary.Equal) && slices.Equal(r.Deposed, other.Deposed)
 	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Seal == other.Seal
 	sameRivals := slices.Equal(r.Rivals, other.Rivals) && slices.Equal(r.Usurpers, other.Usurpers)
-	return sameNaming && sameStanding && sameRivals && slices.Equal(r.Unsealed, other.Unsealed)
+	return sameNaming && sameStanding && sameRivals && slices.Equal(r.Unsealed, other.Unsealed) && slices.Equal(r.Successors, other.Successors)
 }
 
 // Allows reports whether a history is the named one, or may come to be.

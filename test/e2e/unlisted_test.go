@@ -101,6 +101,11 @@ func TestAnUnlistedStandbyThatIsPromotedTakesNoWriteUntilItIsListed(t *testing.T
 		s.Members[0].Kill()
 		added.Kill()
 		c.relist(all...)
+		// The old primary took a write after this promotion, and may only be restarting.
+		eventually(t, func() error {
+			out, err := c.attempt(c.nodes[0], "promoted", "0", unlisted.Name)
+			return complain(err == nil, "freshet promoted: %s", out)
+		})
 		c.writeOnceAdmitted(unlisted.DSN, 2)
 		c.follows("trips:1", tripRow(1, 2))
 	})

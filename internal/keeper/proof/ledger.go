@@ -49,6 +49,7 @@ type Member struct {
 	supply  supply
 	stray   stray
 	absence absence
+	tenure  tenure
 	// inherited is how much it was known to have of the log of the primary's run before this one.
 	inherited wal.LSN
 
@@ -150,6 +151,8 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	m.learnSupply(received, &sample)
 	l.noteCommits(m, &sample)
 	l.noteWritesApart(i, &sample)
+	l.noteTenure(m, &sample)
+	l.noteReign(i, &sample)
 	if !sample.Primary && m.descent.standing == verified && !sample.History.Equal(m.History) {
 		m.descent.switchedAt = received
 	}

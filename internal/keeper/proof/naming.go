@@ -31,6 +31,7 @@ func (l *Ledger) NextRecord(now clock.Instant, formerLists [][]string) (protocol
 	if i := l.listed(next.Server); i >= 0 && !next.Ordered && l.current(i) && l.members[i].leads(next.History) {
 		next.Seal, next.Unsealed = l.members[i].Interlock.Seal, l.unsealed(l.members[i].Interlock.Seal)
 		next = l.passOverLosers(next, &l.members[i])
+		next.Successors = l.successors(i)
 	}
 	next = l.noteUsurpers(next)
 	next.Rivals = l.rivalsUnder(next)
@@ -83,7 +84,7 @@ func (l *Ledger) mayName(i int) bool {
 		return i != l.NamedPrimary() && l.succeeds(i)
 	case m.Interlock.Closed && i != l.NamedPrimary() && !l.hasLost(i):
 		// Whomever a lost record named, that one has answered or could be deposed.
-		return l.count(func(j int) bool { return !l.current(j) && !l.gone(j) }) == 0 && i == l.Primary()
+		return l.count(func(j int) bool { return !l.current(j) && !l.gone(j) }) == 0 && l.leadsNewest(i)
 	}
 	// A lost record may have named any member that is silent.
 	// If the named one has been upgraded, its own replicas are apart from the record until it is named again.
@@ -95,6 +96,18 @@ func (l *Ledger) mayName(i int) bool {
 	return alone && (r.Server == "" || r.Ordered && i == l.named() || i == l.NamedPrimary() || l.succeeds(i))
 }
 
+// leadsNewest reports whether a member is the primary of the newest history, or would be once it is named.
+func (l *Ledger) leadsNewest(i int) bool {
+	switch history := l.members[i].History; {
+	case !l.Unadmitted(i):
+		return i == l.Primary()
+	case history.System != l.record.History.System:
+		return l.supplants(i)
+	default:
+		return !l.doubles(i) && (history.Timeline > l.history.Timeline || history.Equal(l.history))
+	}
+}
+
 func (l *Ledger) allCurrent() bool { return l.count(l.current) == l.inService() }
 
 // succeeds reports whether a primary has been promoted from the record's history, or supplants the named member.
@@ -102,11 +115,11 @@ func (l *Ledger) succeeds(i int) bool {
 	return l.members[i].History.Descends(l.record.History) && !l.hasLost(i) || l.supplants(i)
 }
 
-// hasLost reports whether a primary has been deposed or passed over before. Only a new promotion may take the place of
+// hasLost reports whether a primary has been deposed, passed over or outlived. Only a new promotion may take the place of
 // a named member that is merely silent, or else a restart of that one would bring an older log back.
 func (l *Ledger) hasLost(i int) bool {
 	primary := protocol.Primary{Server: l.servers[i], History: l.members[i].History}
-	return l.record.History.Descends(primary.History) || slices.ContainsFunc(l.record.PassedOver, primary.Equal) || l.admittedItself(i)
+	return l.record.History.Descends(primary.History) || slices.ContainsFunc(l.record.PassedOver, primary.Equal) || l.admittedItself(i) || l.outlived(i)
 }
 
 // admittedItself reports whether a deposed primary takes writes under the record's history. That is not the named one at a new address:

@@ -25,6 +25,7 @@ type recorded struct {
 	seenAt, namedAt clock.Instant
 	// readAt is when the last read left that found nothing newer.
 	readAt clock.Instant
+	reign
 }
 
 // Recall takes the shard's record, and reports whether it has changed.
@@ -35,7 +36,7 @@ func (l *Ledger) Recall(now clock.Instant, record protocol.Record) (changed bool
 	}
 	ordered := record.Ordered && !record.Doubted && record.Count != r.Count
 	if r.seenAt == 0 || ordered || record.Server != r.Server || !record.History.Equal(r.History) {
-		r.namedAt, r.readAt = now, 0
+		r.namedAt, r.readAt, r.reign = now, 0, reign{}
 		for i := range l.members {
 			l.members[i].writesApart, l.members[i].absence.broke = false, false
 		}
@@ -138,14 +139,16 @@ func (l *Ledger) doubles(i int) bool {
 		return l.hasLost(i) // Any other may be the named one at a new address.
 	}
 	// The named one may only be restarting. A record that is believed speaks for it until it names another.
-	return !r.Doubted && !r.Ordered || l.members[named].leads(r.History) && l.members[named].silentSince == 0
+	// Neither a doubt nor an order brings back one that has lost to it, unless it is seen to follow.
+	m := &l.members[named]
+	return !r.Doubted && !r.Ordered || m.leads(r.History) && m.silentSince == 0 || m.Receiver == 0 && l.hasLost(i)
 }
 
 // Unadmitted reports whether a member has been promoted beside the named one, and takes no writes. It may never be
 // named, as when it was split off on purpose, so its history is not the shard's until then or until a replica follows it.
 func (l *Ledger) Unadmitted(i int) bool {
 	r, m := &l.record, &l.members[i]
-	if !m.Primary || !m.Interlock.Closed || r.History.System == 0 || r.Doubted || l.servers[i] == r.Server {
+	if !m.Primary || !m.Interlock.Closed || r.History.System == 0 || l.servers[i] == r.Server {
 		return false
 	}
 	followed := m.History.Equal(l.history) && !l.history.Equal(r.History)

@@ -84,6 +84,24 @@ func (l *Ledger) Apart(i int) bool {
 const ApartProblem = "it has shown writes on another history since the primary was admitted, so a second primary may be taking them; " +
 	"stop the wrong one, and make it a replica or run freshet promoted for the right one" + MayHoldWrites
 
+// mayHaveCommitted reports whether a replica may have committed a transaction that the primary still has as prepared. That needs no admission:
+//
+//  1. A has a prepared transaction, and crashes. B is promoted, commits it, and crashes before the record can name it.
+//  2. A is promoted again, with B's timeline and fork, and is named.
+//  3. B starts as a standby. By its history it is A's replica.
+func (l *Ledger) mayHaveCommitted(i int) bool {
+	m := &l.members[i]
+	if m.Primary || m.Sent == 0 || l.Verified(i) || !l.heeded(i) || l.Quorum() {
+		return false
+	}
+	primary := l.Primary()
+	onlyFollowed := l.history.Descends(m.History) && m.Replayed <= l.history.Shared(m.History)
+	return primary >= 0 && l.members[primary].Promotion.Inherits && !onlyFollowed
+}
+
+const inheritedProblem = "it is not seen to follow the primary, and may have committed a transaction that is still prepared there; " +
+	"finish those in the primary's pg_prepared_xacts, or make this member its replica, or mark it out" + MayHoldWrites
+
 // secondPrimary names a member that shows a second primary, if there is one.
 func (l *Ledger) secondPrimary() string {
 	for i, member := range l.shard.Members {
@@ -101,6 +119,8 @@ func (l *Ledger) secondPrimary() string {
 			problem = ApartProblem
 		case !member.Out && l.Unadmitted(i) && !l.Sealed():
 			problem = UnadmittedProblem + ", unless it commits a prepared one or lacks part of the set-up"
+		case l.mayHaveCommitted(i):
+			problem = inheritedProblem
 		default:
 			continue
 		}

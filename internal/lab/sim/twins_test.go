@@ -92,7 +92,7 @@ func TestAQuorumRecoversFromATwinOnceItsReplicasRestart(t *testing.T) {
 // COMMIT PREPARED is the one way for a primary to acknowledge a write before the record has its history.
 func TestAPreparedCommitOutlastsATwinThatIsNamedFirst(t *testing.T) {
 	t.Parallel()
-	expectBroken(t, "twin-prepared", Scenario{"prepared", watched, func(w *World) {
+	keepsPromises(t, Scenario{"prepared", watched, func(w *World) {
 		shard, _, heir, _ := w.firstShard()
 		w.pass(second)
 		w.stopEtcd(2 * second)
@@ -102,5 +102,29 @@ func TestAPreparedCommitOutlastsATwinThatIsNamedFirst(t *testing.T) {
 		w.pass(1500 * ms)
 		heir.Crash()
 		w.last(100*ms, func() { heir.RestartAsStandby(3 * second) }, "%s crashes, and stays a standby for long", heir.Name)
-	}}, stale...)
+	}}, 30)
+}
+
+func TestATwinDoesNotPassForANamedPrimaryThatRestartsAsAStandby(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"the twin writes meanwhile", func(l *virtual.Loop) Setup {
+		setup := watched(l)
+		setup.Unsealed = l.Chance(0.5)
+		return setup
+	}, func(w *World) {
+		shard, _, heir, _ := w.firstShard()
+		w.quiet = true
+		w.pass(second)
+		w.failOverToTwins(200*ms, 6*second)
+		w.setUp(shard, 100*ms)
+		w.rouseClients()
+		w.obedient = true
+		w.pass(second)
+		heir.Crash()
+		w.obedient = false
+		w.last(600*ms, func() { heir.RestartAsStandby(second) }, "%s crashes, and stays a standby for a while", heir.Name)
+		if w.pass(200 * ms); w.Chance(0.5) {
+			w.order(heir)
+		}
+	}}, 30)
 }

@@ -74,6 +74,7 @@ type Sample struct {
 
 	// Interlock was read after Held.
 	Interlock Interlock
+	Promotion Promotion
 
 	Catalog   *Catalog
 	Ownership *Ownership

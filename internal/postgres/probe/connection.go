@@ -86,6 +86,7 @@ type connection struct {
 	history   wal.History
 	admission admission
 	interlock interlock
+	promotion origin.Promotion
 	// primary is the role at the last probe. Only a primary is asked for its snapshot.
 	primary bool
 	// archived says that at the last probe it was a replica that may have been replaying from an archive.
@@ -264,6 +265,9 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		if err := s.admit(ctx, question.Admit); err != nil {
 			return origin.Sample{}, marks{}, err
 		}
+	}
+	if err := s.readPromotion(ctx, &sample); err != nil {
+		return origin.Sample{}, marks{}, err
 	}
 	sample.Interlock.Admitting = s.admission.held
 	if after.syncSetting != s.syncSetting {

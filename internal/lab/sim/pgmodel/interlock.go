@@ -2,6 +2,7 @@ package pgmodel
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/flaw"
@@ -64,7 +65,11 @@ func (m *Member) wouldWait() bool {
 }
 
 // Prepared is a transaction between the two phases of its commit.
-type Prepared struct{ shard *Shard }
+type Prepared struct {
+	shard *Shard
+	// run is that of the server which prepared it.
+	run int
+}
 
 // Prepare returns nil if it cannot.
 func (m *Member) Prepare() *Prepared {
@@ -72,7 +77,7 @@ func (m *Member) Prepare() *Prepared {
 		return nil
 	}
 	r := &Record{after: m.tip().after}
-	r.after.interlock.prepared = &Prepared{m.shard}
+	r.after.interlock.prepared = &Prepared{m.shard, m.run}
 	m.append(r)
 	return r.after.interlock.prepared
 }
@@ -151,4 +156,13 @@ func (m *Member) showInterlock(session *Connection) origin.Interlock {
 		shown.Seal = m.log[0].after.interlock.seal
 	}
 	return shown
+}
+
+func (m *Member) showPromotion() origin.Promotion {
+	if !m.primary || m.timeline() == 1 {
+		return origin.Promotion{}
+	}
+	first := sort.Search(len(m.log), func(i int) bool { return m.log[i].history.Timeline >= m.timeline() })
+	age, prepared := m.loop.Now()-m.log[first].flushed, m.tip().after.interlock.prepared
+	return origin.Promotion{By: m.now() - origin.ServerTime(age.Microseconds()), Inherits: prepared != nil && prepared.run != m.run}
 }

@@ -113,7 +113,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		if s.NextXID = m.log[m.shown-1].nextXID; straddled || m.straddled(seen.catalog) {
 			s.Straddled = []string{TableName}
 		}
-		s.Interlock = m.showInterlock(session)
+		s.Interlock, s.Promotion = m.showInterlock(session), m.showPromotion()
 		s.Restart = m.restart()
 		s.After = m.upper()
 		reply(s, nil)

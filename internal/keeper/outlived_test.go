@@ -1,0 +1,52 @@
+package keeper
+
+import (
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+func TestAMemberThatWasOutOfSightIsNamedOnlyForAFailover(t *testing.T) {
+	old := func(s *script) {
+		s.samples[b].Promotion.By = s.samples[b].Clock - origin.ServerTime(time.Hour.Microseconds())
+	}
+	followed := func(s *script) {
+		old(s)
+		s.samples[c].History, s.samples[c].Receiver = s.samples[b].History, 7
+	}
+	again := func(s *script) {
+		m := &s.samples[b]
+		s.commit(b, m.Held+10)
+		m.History.Timeline, m.History.Forks = 3, append(m.History.Forks, wal.Position{Timeline: 2, LSN: m.Held})
+	}
+	for name, test := range map[string]struct {
+		shows             func(*script)
+		bothAway, isNamed bool
+	}{
+		"its promotion is new":                {shows: func(*script) {}, isNamed: true},
+		"it is old":                           {shows: old},
+		"it is new, but not the first":        {shows: again},
+		"a replica that stayed follows it":    {shows: followed, isNamed: true},
+		"a replica that left with it follows": {shows: followed, bothAway: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSealed(t, config.AcksPrimary)
+			s.silent[b], s.silent[c] = true, test.bothAway
+			s.pass(time.Second)
+			s.commit(a, 150)
+			s.passProving(t, true)
+			s.promote(b)
+			test.shows(s)
+			s.restartKeeper()
+			s.silent[c] = false
+			s.pass(300 * time.Millisecond)
+			s.silent[a], s.silent[b] = true, false
+			if s.pass(3 * time.Second); (s.config.Record.Server == s.server(b)) != test.isNamed {
+				t.Errorf("the record is %+v", s.config.Record)
+			}
+		})
+	}
+}

@@ -1,0 +1,130 @@
+package proof
+
+import (
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// A promotion is a failover only if the named primary did not go on after it:
+//
+//  1. B is split off and promoted, out of the keepers' reach. A takes writes for a day.
+//  2. A restarts, and B comes within reach meanwhile.
+//
+// The fork does not tell that from a failover to a replica that lagged by a day. The promotion's age does, together with what
+// was seen of A since. A keeper that saw nothing has the record, which lists the members that A has not outlived.
+
+// failoverOverlap is how long the old primary may go on after a promotion, or a promotion go unseen, with no question asked.
+const failoverOverlap = 2 * time.Second
+
+// reign is what the keeper has seen of the named primary's commits.
+type reign struct {
+	// It has committed since wroteAfter. It has not between idleSince and its last answer.
+	wroteAfter, idleSince clock.Instant
+}
+
+// tenure is what is known of a member's role over time. It outlasts marks.
+type tenure struct {
+	// standbyAt is when it last answered as a standby on the record's history.
+	standbyAt clock.Instant
+	// It was first seen to lead its history at noticedAt, when the promotion was at least so old.
+	noticedAt clock.Instant
+	age       time.Duration
+	leads     wal.History
+}
+
+// noteTenure takes a member's next answer, whether or not it is marked out.
+func (l *Ledger) noteTenure(m *Member, next *origin.Sample) {
+	switch t := &m.tenure; {
+	case !next.Primary && l.record.passesThrough(next.History):
+		*t = tenure{standbyAt: l.now}
+	case !next.Primary:
+		*t = tenure{standbyAt: t.standbyAt}
+	case !t.leads.Equal(next.History):
+		// The age is taken once, so that a later jump of the server's clock does not count.
+		*t = tenure{standbyAt: t.standbyAt, noticedAt: l.now, leads: next.History}
+		if next.Promotion.By != 0 {
+			t.age = max(0, time.Duration(next.Clock-next.Promotion.By)*time.Microsecond)
+		}
+	}
+}
+
+// noteReign takes the next answer of a member in service.
+func (l *Ledger) noteReign(i int, next *origin.Sample) {
+	r, m := &l.record, &l.members[i]
+	if i != l.named() || !next.Primary || !next.History.Equal(r.History) {
+		return
+	}
+	watched := r.idleSince != 0 && m.leads(r.History)
+	moved := m.Snapshot.Next != next.Snapshot.Next || !slices.Equal(m.Snapshot.Running, next.Snapshot.Running)
+	switch {
+	case !watched:
+		r.idleSince = l.now
+	case moved && l.mayAcknowledge(*next):
+		r.reign = reign{wroteAfter: m.Sent, idleSince: l.now}
+	}
+}
+
+// successors returns Record.Successors, as of the named primary's last answer.
+func (l *Ledger) successors(named int) []string {
+	r := &l.record
+	servers := slices.DeleteFunc(slices.Clone(r.Successors), func(server string) bool {
+		standbyAt, wroteAt := clock.Instant(0), r.idleSince
+		if i := l.listed(server); i >= 0 {
+			standbyAt = l.members[i].tenure.standbyAt
+			if l.shard.Members[i].Out {
+				wroteAt = r.wroteAfter // It takes the operator to bring this one back, so a mere doubt does not count.
+			}
+		}
+		// The other keeper may have seen it when this version was written.
+		missed := l.members[named].Sent.Sub(max(standbyAt, r.seenAt)) > failoverOverlap
+		return server == l.servers[named] || missed && wroteAt > standbyAt
+	})
+	for i, server := range l.servers {
+		if i != named && l.recent(l.members[i].tenure.standbyAt) && !slices.Contains(servers, server) {
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
+
+// outlived reports whether a member is a primary whose promotion the named one has, or may have, gone on committing after.
+func (l *Ledger) outlived(i int) bool {
+	r, m := &l.record, &l.members[i]
+	onRecord, replaced := l.servers[i] == r.Server || l.servers[i] == r.Former, l.listed(r.Server) < 0
+	// It may be taking the shard's writes: with no interlock, by a record that has been lost, or as the named one at a new address.
+	mayBeInUse := !m.Interlock.Closed && (r.Seal == 0 || r.Doubted || m.leads(r.History))
+	if !m.Primary || onRecord || replaced || mayBeInUse || l.followedBySuccessor(i) {
+		return false
+	}
+	seen := r.wroteAfter != 0 && r.wroteAfter.Sub(m.tenure.noticedAt)+m.tenure.age > failoverOverlap
+	// Only the last promotion has a date. It may have left the named one by an earlier one, or by being started as a primary.
+	undated := m.leads(r.History) || !r.passesThrough(promotedFrom(m.History))
+	mayBeOld := undated || m.tenure.age > failoverOverlap
+	return seen || mayBeOld && !slices.Contains(r.Successors, l.servers[i])
+}
+
+// passesThrough reports whether a history is the record's or a forerunner of it. With no record, any may be.
+func (r *recorded) passesThrough(history wal.History) bool {
+	return r.History.System == 0 || r.History.Equal(history) || r.History.Descends(history)
+}
+
+// promotedFrom returns a history as it was before its last fork, if it has one.
+func promotedFrom(history wal.History) wal.History {
+	if last := len(history.Forks) - 1; last >= 0 {
+		return wal.History{System: history.System, Timeline: history.Forks[last].Timeline, Forks: history.Forks[:last]}
+	}
+	return history
+}
+
+// followedBySuccessor reports whether a replica that stayed with the named primary has since gone over to this member's history.
+func (l *Ledger) followedBySuccessor(i int) bool {
+	return l.count(func(j int) bool {
+		m := &l.members[j]
+		follows := !m.Primary && m.Receiver != 0 && m.History.Equal(l.members[i].History) && !m.History.Equal(l.record.History)
+		return follows && l.current(j) && slices.Contains(l.record.Successors, l.servers[j])
+	}) > 0
+}

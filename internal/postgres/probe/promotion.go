@@ -1,0 +1,32 @@
+package probe
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres"
+)
+
+// A prepared transaction that has come out of recovery has no backend's number in its virtual id.
+const promotionSQL = `SELECT (extract(epoch FROM freshet.promoted_by()) * 1000000)::bigint, EXISTS (
+  SELECT FROM pg_prepared_xacts p WHERE p.database = current_database()
+    AND p.transaction IN (SELECT transactionid FROM pg_locks WHERE virtualtransaction LIKE '-1/%'))`
+
+// readPromotion fills in Sample.Promotion. It asks once for each connection, and again only while a transaction is inherited.
+func (s *connection) readPromotion(ctx context.Context, sample *origin.Sample) error {
+	if !sample.Primary || s.history.Timeline == 1 || !s.interlock.shown {
+		return nil
+	}
+	if sample.Promotion = s.promotion; s.promotion.By != 0 && !s.promotion.Inherits {
+		return nil
+	}
+	s.task.Leave()
+	rows, err := postgres.Query(ctx, s.conn, promotionSQL)
+	r := reply{rows: rows}
+	row := r.row(2)
+	s.promotion = origin.Promotion{By: origin.ServerTime(r.number(row[0])), Inherits: row[1] == "t"}
+	// A transaction that has just ended may have done so past this sample's positions.
+	sample.Promotion = origin.Promotion{By: s.promotion.By, Inherits: s.promotion.Inherits || sample.Promotion.Inherits}
+	return cmp.Or(err, r.err)
+}

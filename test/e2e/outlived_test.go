@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"encoding/json"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// awaitSuccessors waits until the only record in etcd has so many.
+func (c *tier) awaitSuccessors(count int) {
+	c.Helper()
+	etcd := c.etcdClient()
+	eventually(c.T, func() error {
+		reply, err := etcd.Get(c.Context(), config.DefaultEtcdPrefix+"/primaries/0", clientv3.WithPrefix())
+		if err != nil || len(reply.Kvs) != 1 {
+			return complain(false, "etcd answers %v, %v", reply, err)
+		}
+		var record struct{ Value protocol.Record }
+		check(c.T, json.Unmarshal(reply.Kvs[0].Value, &record))
+		return complain(len(record.Value.Successors) == count, "etcd has %s", reply.Kvs[0].Value)
+	})
+}
+
+func TestAReplicaThatWasSplitOffUnseenDoesNotReplaceARestartingPrimary(t *testing.T) {
+	variants(t, map[string]bool{"same nodes": false, "new nodes": true}, func(t *testing.T, restart bool) {
+		c := prepare(t, async)
+		s := c.shards[0]
+		primary, side, dark := s.Primary(), s.Members[1], new(relay.Valve)
+		s.listed[1].url = c.divert(s.listed[1].url, map[string]*relay.Valve{"n0": dark, "n1": dark})
+		c.start(2)
+		c.warm("trips:1")
+		c.awaitSealed()
+		c.awaitSuccessors(2)
+
+		heal := dark.Shut()
+		c.promoteInVain(side)
+		s.setRev(1, 1)
+		c.awaitSuccessors(1)
+		primary.Kill()
+		heal()
+		if restart {
+			c.restartNodes()
+		}
+		c.awaitProbed(side)
+		c.refuses(c.client.GetStrict, "trips:1", bound)
+		c.takesNoWrite(side.DSN)
+
+		check(t, primary.Start(t.Context()))
+		c.follows("trips:1", tripRow(1, 1))
+	})
+}
