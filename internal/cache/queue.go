@@ -141,7 +141,7 @@ func (s *waiting) rejects(w *waiter, key string, bucket keyspace.Bucket) bool {
 		return true
 	}
 	if table.Problem != "" {
-		w.failForTable(fmt.Sprintf("shard %d: %s", s.id, table.Problem), s.feed.FactsCurrent(w.Arrived))
+		w.failForTable(fmt.Sprintf("shard %d: %s", s.id, table.Problem), s.feed.FactsCurrent(w.Arrived) && !table.Withheld)
 		return true
 	}
 	if own, err := table.Bucket(key); err != nil || own != bucket {

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/origin"
@@ -35,6 +36,10 @@ type Record struct {
 	// Seal is the primary's, and Unsealed lists the members that have not been seen with it.
 	Seal     origin.Seal `json:"seal,omitempty,string"`
 	Unsealed []string    `json:"unsealed,omitempty"`
+	// Seals are the parts of Seal. Behind lists the members that were down while it changed, and Lacking the parts that they may lack.
+	Seals   origin.Seals `json:"seals,omitempty"`
+	Behind  []string     `json:"behind,omitempty"`
+	Lacking []uint32     `json:"lacking,omitempty"`
 	// Rivals lists the members that have shown writes on another history since the naming.
 	Rivals []string `json:"rivals,omitempty"`
 	// Usurpers lists those of them that did so while they were marked out, so that their marks settle nothing.
@@ -61,7 +66,17 @@ func (r Record) Equal(other Record) bool {
 		slices.EqualFunc(r.PassedOver, other.PassedOver, Primary.Equal) && slices.Equal(r.Deposed, other.Deposed)
 	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Seal == other.Seal
 	sameRivals := slices.Equal(r.Rivals, other.Rivals) && slices.Equal(r.Usurpers, other.Usurpers)
-	return sameNaming && sameStanding && sameRivals && slices.Equal(r.Unsealed, other.Unsealed) && slices.Equal(r.Successors, other.Successors)
+	return sameNaming && sameStanding && sameRivals && r.sameSeals(other) && slices.Equal(r.Successors, other.Successors)
+}
+
+// OnlyBehind reports whether an unsealed server has the triggers of all tables but those in Lacking.
+func (r Record) OnlyBehind(server string) bool {
+	return slices.Contains(r.Behind, server) && !slices.Contains(r.Lacking, origin.Buckets)
+}
+
+func (r Record) sameSeals(other Record) bool {
+	return slices.Equal(r.Unsealed, other.Unsealed) && maps.Equal(r.Seals, other.Seals) &&
+		slices.Equal(r.Behind, other.Behind) && slices.Equal(r.Lacking, other.Lacking)
 }
 
 // Allows reports whether a history is the named one, or may come to be.

@@ -99,7 +99,7 @@ func (gd *Guard) grantQueued(now clock.Instant) {
 		}
 		d := ls.queue.best(now)
 		table := gd.stream.Facts().Table(d.key)
-		if table == nil || table.Problem != "" || !d.awaited(now) {
+		if table == nil || table.Problem != "" || gd.ledger.Withholds(table) || !d.awaited(now) {
 			ls.drop(d)
 			continue
 		}

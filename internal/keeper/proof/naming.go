@@ -29,6 +29,7 @@ func (l *Ledger) NextRecord(now clock.Instant, formerLists [][]string) (protocol
 		next = next.Name(l.servers[i], l.members[i].History)
 	}
 	if i := l.listed(next.Server); i >= 0 && !next.Ordered && l.current(i) && l.members[i].leads(next.History) {
+		next = l.noteBehind(next, &l.members[i])
 		next.Seal, next.Unsealed = l.members[i].Interlock.Seal, l.unsealed(l.members[i].Interlock.Seal)
 		next = l.passOverLosers(next, &l.members[i])
 		next.Successors = l.successors(i)

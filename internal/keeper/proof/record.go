@@ -100,7 +100,7 @@ func (l *Ledger) Sealed() bool {
 
 // Covered reports whether the record can speak for this member.
 func (l *Ledger) Covered(i int) bool {
-	hasSeal := !slices.Contains(l.record.Unsealed, l.servers[i]) || flaw.On(flaw.Seal)
+	hasSeal := !slices.Contains(l.record.Unsealed, l.servers[i]) || l.record.OnlyBehind(l.servers[i]) || flaw.On(flaw.Seal)
 	return hasSeal && l.Sealed() && i != l.named() && !l.members[i].writesApart
 }
 

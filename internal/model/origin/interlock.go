@@ -18,6 +18,19 @@ func (s Seals) Whole() (whole Seal) {
 	return whole
 }
 
+// Changed returns the tables that have a new seal, or just Buckets if the two have too little in common to compare.
+func (s Seals) Changed(later Seals) (tables []uint32) {
+	if s[Buckets] == 0 || s[Buckets] != later[Buckets] {
+		return []uint32{Buckets}
+	}
+	for table, seal := range later {
+		if s[table] != seal {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
 // Interlock is what a member shows of the first condition of the interlock: a promoted server
 // acknowledges no write to a cached table until its timeline has been admitted.
 type Interlock struct {

@@ -74,6 +74,8 @@ type Sample struct {
 
 	// Interlock was read after Held.
 	Interlock Interlock
+	// Seals are the parts of its Seal.
+	Seals     Seals
 	Promotion Promotion
 
 	Catalog   *Catalog
@@ -169,6 +171,8 @@ type Table struct {
 	Plan string
 	// Problem, if set, is why the table cannot be served, with the fix. Key may then be empty.
 	Problem string
+	// Withheld says that the Problem is a member's and not the table's, so a read is worth retrying.
+	Withheld bool
 	// Confined says that the shard takes the table's rows only in its own buckets, and had no others when that began.
 	Confined bool
 	// Relations are the table itself and its partitions at every depth.

@@ -22,6 +22,8 @@ type Admission struct {
 	// Sealed says that the primary has the interlock. Unsealed lists the members that have not been seen with it.
 	Sealed   bool     `json:"sealed"`
 	Unsealed []string `json:"unsealed,omitempty"`
+	// Behind lists those of them that lack it only for tables which are not served meanwhile.
+	Behind []string `json:"behind,omitempty"`
 	// Rivals may have taken writes on another history.
 	Rivals []string `json:"rivals,omitempty"`
 
@@ -46,6 +48,9 @@ func (a *Admission) takeRecord(is cluster.Standing) {
 	}
 	for _, server := range record.Unsealed {
 		a.Unsealed = append(a.Unsealed, name(server))
+		if record.OnlyBehind(server) {
+			a.Behind = append(a.Behind, name(server))
+		}
 	}
 	for _, server := range record.Rivals {
 		a.Rivals = append(a.Rivals, name(server))
@@ -60,7 +65,8 @@ func (a *Admission) merge(other Admission) {
 
 // covers reports whether the record can speak for a silent member.
 func (a Admission) covers(member string) bool {
-	return a.Sealed && !a.Doubted && member != a.Named && !slices.Contains(a.Unsealed, member) && !slices.Contains(a.Rivals, member)
+	hasSeal := !slices.Contains(a.Unsealed, member) || slices.Contains(a.Behind, member)
+	return a.Sealed && !a.Doubted && member != a.Named && hasSeal && !slices.Contains(a.Rivals, member)
 }
 
 // label is for the table of shards.

@@ -217,7 +217,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 			return s.read(ctx, question) // this time with the fingerprint
 		}
 		s.interlock.take(s, r, before.primary)
-		sample.Interlock = s.interlock.Interlock
+		sample.Interlock, sample.Seals = s.interlock.Interlock, s.interlock.seals
 		seen.fingerprint, seen.epoch = s.watch.fingerprint, s.watch.epoch
 		sample.NoDDL = noDDL && s.watch.watched == s.watch.fingerprint
 	}
