@@ -29,7 +29,10 @@ func (g *Lineage) twinBranch(next *run) wal.Seam {
 		r := &g.runs[i]
 		fork, at := r.History.Began(), min(next.Start.Replayed, next.History.Shared(r.History))
 		twinReaches := r.Twin != 0 && fork < at && at <= r.Twin+g.switchBytes()
-		if twinReaches && next.member != predecessor(g.runs, next.History).member {
+		last := predecessor(g.runs, next.History)
+		// Once a run has left the twins' timeline, those that follow it have its log.
+		settled := last.History.Shared(r.History) == at
+		if twinReaches && !settled && next.member != last.member {
 			return wal.SeamAt(fork)
 		}
 	}

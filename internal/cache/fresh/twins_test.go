@@ -37,6 +37,16 @@ func TestOnceTwinsWereSeenNeitherPassesForTheOther(t *testing.T) {
 	}
 }
 
+func TestTwinsLeaveNoDoubtAtAFailoverFromALaterTimeline(t *testing.T) {
+	forks := []wal.Position{{Timeline: 1, LSN: 500}, {Timeline: 2, LSN: 1000}, {Timeline: 3, LSN: 2000}}
+	v := viewAfter(promotedOnB, advances(Progress{Held: 900, Twin: 800}),
+		begins(wal.History{System: 1, Timeline: 3, Forks: forks[:2]}, protocol.Incarnation{Booted: 3, Member: "c"}, 2000),
+		begins(wal.History{System: 1, Timeline: 4, Forks: forks}, protocol.Incarnation{Booted: 4, Member: "a"}, 3000))
+	if got := v.fateOfWrite(3, 3, 1500); got != familiar {
+		t.Errorf("a write from after the twins has fate %d", got)
+	}
+}
+
 func TestAWriteOnATwinThatNoKeeperSawIsLost(t *testing.T) {
 	var broken error
 	if got := viewAfter(promotedOnB, startsOn("b", 1000)).fateOfWrite(unseenRun, 2, 950); got != lost {
