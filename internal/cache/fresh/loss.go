@@ -121,6 +121,8 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 		default:
 			written := l.View(part.Shard)
 			_, end := written.judge(part, t.read.Arrived)
+			// A doubt also counts as a loss. The write may then be in the log after all, and is still owed.
+			end = max(end, written.Applied, written.Lineage.progress.Held)
 			written.place(part, wal.Position{Timeline: written.History.Timeline, LSN: min(end, part.Position.LSN)})
 		}
 	}

@@ -65,3 +65,17 @@ func TestALostLogThatHadAMoveMayHaveHadAnyBucketThatHasMoved(t *testing.T) {
 		}
 	}
 }
+
+// Run 3 has the first log again. A node that lags would serve the row from before the write, to a token that asked only for the copy.
+func TestAWriteThatIsReportedInDoubtIsStillOwed(t *testing.T) {
+	shard := new(Shard)
+	shard.Store(viewAfter(writes(1, 100, 90_000), writes(2, 20_000, 30_000), writes(3, 90_000, 91_000)))
+	l := new(Knowledge).Change(func(l *Layout) { l.Resize([]*Shard{shard}) })
+	part := token.Part{Incarnation: token.IncarnationOf(1), Exact: true, Position: wal.Position{Timeline: 1, LSN: 80_000}}
+	r := &Read{Key: []byte("t:0"), Mode: read.Session, Arrived: arrival, Token: token.Append(nil, []token.Part{part})}
+	_, next, first := l.Demand(l.View(0), r)
+	r.Token = next
+	if need, _, second := l.Demand(l.View(0), r); first == "" || second != "" || need != 80_000 {
+		t.Errorf("the reports are %q and %q, and the new token asks for %d", first, second, need)
+	}
+}
