@@ -86,6 +86,18 @@ BEGIN
 END
 $$;
 
+-- A digest of the servers' system identifier and the database's oid. It tells this database from one that it replaced, or was upgraded from.
+CREATE OR REPLACE FUNCTION freshet.database_id() RETURNS numeric
+LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT has_function_privilege('pg_control_system'::regproc::oid, 'EXECUTE') THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT 100000 + (system_identifier + 11400714819323198485 * d.oid::bigint) % 18446744073709551616 % 79999
+    FROM pg_control_system(), pg_database d WHERE datname = current_database());
+END
+$$;
+
 -- Call this after COMMIT. Reads that carry the result see the commit, for the given keys or,
 -- with none, for the whole shard.
 CREATE OR REPLACE FUNCTION freshet.token(VARIADIC keys text[] DEFAULT '{}') RETURNS text
@@ -157,10 +169,8 @@ BEGIN
   IF timeline < 100000 AND flushed < '10000/0' THEN
     SELECT b.badge INTO badge FROM freshet.badge b JOIN freshet.shard s ON s.id = b.shard;
   END IF;
-  -- A digest of the servers' system identifier and the database's oid tells this database from one that it replaced, or was upgraded from.
-  IF shard.epoch < 1000000000 AND has_function_privilege('pg_catalog.pg_control_system()'::regprocedure::oid, 'EXECUTE') THEN
-    SELECT 100000 + (system_identifier + 11400714819323198485 * d.oid::bigint) % 18446744073709551616 % 79999 INTO database
-      FROM pg_catalog.pg_control_system(), pg_catalog.pg_database d WHERE datname = current_database();
+  IF shard.epoch < 1000000000 THEN
+    database := freshet.database_id();
   END IF;
   -- The server's start names its run, which tells this log from another with the same timeline.
   whole := concat_ws('.', 'f1', shard.id,
