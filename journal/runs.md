@@ -75,10 +75,32 @@ For the undone failover alone, the checker's count of sessions that did know a l
 
 Outside tests and the simulator, the change removed 481 lines and added 375. The guess had been 1,200 fewer.
 
+## The losses that had become silent
+
+The generator had not been kept, so a new one fed 200,000 histories to the last release and to this one. Of 560,450 lost writes, 45 were newly silent. Each rule is on top of those above it:
+
+| Change | Newly silent | All silent | Needless `LOST` |
+| --- | --- | --- | --- |
+| The last release | | 10,314 | 58,224 |
+| None | 45 | 5,313 | 146,597 |
+| When nodes merge their lists, a run cuts an earlier one that wrote at the same positions | 16 | 4,058 | 148,331 |
+| After two restores, only a run that begins where the last ended is a restart or a failover | 8 | 3,201 | 148,707 |
+| Nor is one that follows a discarded run, or discards log just where an old one ended | 0 | 3,088 | 148,863 |
+
+None of the 377,793 writes in histories with no restore got an alarm. The shortest silent histories in which the nodes missed nothing are of a second copy that ends within a segment of the log before it, as a crash under load does.
+
+## Twins
+
+Two servers that are promoted at one position have the same history. Keepers refused reads while they saw both, but told no node. Once the winner had restarted, the loser's run could pass for an earlier one of the winner's.
+A run now records how far its twin was seen to get. A writer's token of an unknown run on that timeline is lost. So is all of the timeline, if another server carries it on from where the twin's log may have ended.
+
+- The first version doubted at every later failover too, since all of them leave the twins' timeline at the same place.
+- Those needless alarms showed an older fault. After `LOST` a token asked only for the log before the doubt, so a node that lagged served a row older than a write that had survived. It now asks for as much as the log has.
+
 ## What was not done
 
 - **The gossip stays.** It carries the count of rollbacks, works while etcd is down, and merges what several nodes saw, where the account has one writer.
 - **Entries and keepers are not judged by the account.** They must decide before etcd can have heard, and for them a doubt costs only a refill.
 - **Stamps in the store** would be exact for writers, but make the client write and double a commit's wait.
 
-[K4](bugs/K4.md) has the losses that no rule can report.
+[K4](bugs/K4.md) has the losses that are not reported, and a trial of notes that the triggers write.

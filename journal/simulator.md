@@ -228,7 +228,7 @@ A tester (a model) that had written neither the keeper nor the simulator then ra
 | Stale | The named primary was marked out after a second failover, and the first primary was named again. Three seeds. | Fixed: only `freshet promoted` brings it back. |
 | Stale | A server committed a prepared transaction before its naming, and its twin was named. | Open: [twin-prepared](bugs/twin-prepared.md) |
 | Stale | A keeper that was cut off from the named primary for a second named its twin, which had been promoted in vain and left running. | An assumption, which the model still breaks |
-| No `LOST` | A write on a twin, with a token that names no run. | Open: [TH8](bugs/TH8.md) |
+| No `LOST` | A write on a twin, with a token that names no run. | An upgrade note: [TH8](bugs/TH8.md) |
 | False `LOST` | The only follower of an unnamed primary was promoted in turn, and the keeper went back to the record's history for 10 ms. Two seeds. | Fixed |
 | False `LOST` | Such a follower fell silent, and its last answer counted towards the old history being unanimous. | Fixed |
 | False `LOST` | A stalled standby out of service was connected, so the quorum had lapsed. | The model was wrong. |

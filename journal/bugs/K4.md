@@ -25,7 +25,7 @@ Open, as listed in the manual:
 - A restore that no node saw, and of which the server has no trace. It answers every query as it would after a restart, and a restart must give no `LOST`.
 - A loss that only a node without etcd saw, once that node restarts.
 
-Why these cannot be closed:
+Why these were not closed:
 
 - *A node that keeps nothing.* A shard is emptied and removed. In one history it had lost the token's write, and in the other a later write put the old value back. The shards that are left have the same rows and claims.
   Likewise a shard that is recovered to before its set-up is just what a second store would be that was made from that backup, and a session may span those two.
@@ -37,7 +37,7 @@ Why these cannot be closed:
   It also broke the promise that tokens empty, and three tests of it.
 - *A restore that leaves no trace.* Take one history in which the token's write is restored away and the log grows back, and one in which the server only restarts. The same later statements can leave both with
   the same positions, timeline and start time. The row tells nothing, since in the second history a later write may have put the old value back. Only a record in the store would differ.
-  The WAL is recycled, and a crash discards the statistics. Freshet promises to write nothing itself, and `freshet.token` is also called in read-only transactions. So with PostgreSQL's default settings no signal is left.
+  The WAL is recycled, and a crash discards the statistics. Nodes write nothing, and `freshet.token` is also called in read-only transactions. The triggers could write such a record: see below.
   With `track_commit_timestamp = on`, the server keeps each commit's time until vacuum has frozen it. **A prototype of that was built, and not kept.**
 
 The prototype was a script beside an unchanged node. After each write it noted `pg_last_committed_xact()`, since `freshet.token` is called once its own transaction's id is gone. It later asked the primary for that transaction's time.
@@ -60,10 +60,32 @@ With a longer token and an origin read for each token of an unknown run, that is
 
 A token that was asked for before its write cannot report the write's loss either. It is the same bytes whether or not its transaction went on to write, and most do not, so `LOST` would be false for those.
 
+## A second reading
+A second reader (a model) checked these arguments after the set-up had got its triggers.
+
+- **They stand** for a position that has left the token, a token from before its write, a lone node that has restarted, and an unseen failover on a shard that is then removed. In each the token has nothing to ask about, or the
+  server that could answer is gone. These are now assumptions.
+- **It falls** for a restore that leaves no trace. The triggers may write, so each run's first write to a cached table can note the run, and where it began, in a ring of sequences.
+
+Commit 5f48e32 has a prototype of those notes, in SQL beside no node. Each history ran once on PostgreSQL 18:
+
+| History | The write | The notes |
+| --- | --- | --- |
+| A restart, and then a crash | kept | kept |
+| A second restore brings it back | kept | **kept** |
+| A copy from before its run is restored, grows and restarts | lost | **lost** |
+| The same with a copy from during its run | lost | **lost** |
+| That, but the restored run writes only tables that are not cached | lost | missed |
+| A token from a run that wrote no cached row, and a restart | kept | **falsely lost** |
+
+It was removed, since it is not exact and would replace no rule. A mark in the token would cure the false alarm. The miss needs a record of each write, since no trigger fires in the run that should be noted.
+Under `interlock: off` no trigger may fire at all, and readers' tokens name no run for sure, so all the present rules would stay. Other writes do as much as before, one read of a sequence; that was not timed.
+So these losses could be made rarer, at the price of a second mechanism in the triggers, the token, the probe and the nodes. That includes a write on a twin that no keeper saw, which was not tried.
+
 ## Cost
 Each node sends its list of runs to each keeper once a second. A shard's account in etcd is written when its run, epoch or quorum changes.
 
 ## Test
 `TestARestoreThatNodesSeeOnlyAfterACheckpointIsReported` and `TestNodesTellNewOnesOfALoss`. Both got the old row before the fix, as did `TestALossIsReportedAfterAllNodesHaveRestarted`. The simulator fails with the flaws `hearsay` and `accounts`.
-Expected to fail: `TestARestoreOfAWriteThatHasLeftTheTokenIsReported`, `TestARestoreAndARestartThatNoNodeSawAreReported`, `TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost`,
-and the lone node of `TestARecoveryToBeforeTheBadgeWasDrawnIsReportedByNewNodes`.
+Expected to fail: `TestARestoreAndARestartThatNoNodeSawAreReported` and `TestAWriteOnATwinThatNoKeeperSawIsLost`. These break an assumption: `TestARestoreOfAWriteThatHasLeftTheTokenIsReported`,
+`TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost`, and the lone node of `TestARecoveryToBeforeTheBadgeWasDrawnIsReportedByNewNodes`.

@@ -18,6 +18,7 @@ No signal could be exact in general. Let the first log and the second each be wr
 In one history it is of the first log. In the other the two logs have each other's transactions, and it is of the second. Nodes have seen the same, the tokens are the same, and so are the rows, positions and transaction ids
 of the restored server. Recovery has written a new checkpoint and discarded the statistics. Yet each token is lost in just one of the histories, so one of them gets a false alarm or none gets a true one.
 Only a record of the run in the store would differ: see [K4](K4.md).
+A second reader (a model) found that the triggers can now write one, and a prototype gave the right verdict on this history. It was not exact in others, and was removed. So this stays as a needless alarm after a restore, and not as an impossibility.
 
 Three signals could tell narrower cases apart:
 

@@ -25,7 +25,7 @@ func TestARecoveryToBeforeTheBadgeWasDrawnIsReportedByNewNodes(t *testing.T) {
 		c.setUp(s)
 		c.launch()
 		if nodes == 1 {
-			knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
+			knownbug.Assumed(t, "K4", c.untold(c.resume(loser), "trips:1"))
 			return
 		}
 		c.isToldOnce(loser, "trips:1", tripRow(1, 0))

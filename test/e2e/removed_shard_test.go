@@ -112,7 +112,7 @@ func TestALoneNodeThatStartsAfterAShardsRemovalReportsWhatItHadLost(t *testing.T
 	_, loser := c.loseAndEmpty(1)
 	c.removeLastShard()
 	c.replaceNodes()
-	knownbug.Expect(t, "K4", c.untold(c.resume(loser), "trips:1"))
+	knownbug.Assumed(t, "K4", c.untold(c.resume(loser), "trips:1"))
 }
 
 func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {

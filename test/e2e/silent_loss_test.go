@@ -44,7 +44,7 @@ func TestARestoreOfAWriteThatHasLeftTheTokenIsReported(t *testing.T) {
 	})
 	restore()
 	c.follows("trips:1", tripRow(1, 0))
-	knownbug.Expect(t, "K4", c.untold(session, "trips:1"))
+	knownbug.Assumed(t, "K4", c.untold(session, "trips:1"))
 }
 
 func TestARestoreAndARestartThatNoNodeSawAreReported(t *testing.T) {

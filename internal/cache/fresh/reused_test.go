@@ -28,5 +28,5 @@ func TestANewNodeFindsAWriteOnAReusedTimelineLost(t *testing.T) {
 		t.Error("a write that may be from before an upgrade is reported lost")
 	}
 	// There is room for an upgrade in between, and the token of an earlier set-up does not rule one out.
-	knownbug.Expect(t, "TH8", judge(64<<20, 0))
+	knownbug.Assumed(t, "TH8", judge(64<<20, 0))
 }

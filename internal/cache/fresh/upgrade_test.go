@@ -117,5 +117,5 @@ func TestAWriteToANewDatabaseBeforeAnyNodeHasSeenItIsNotLost(t *testing.T) {
 		}
 	}
 	// The token of an earlier set-up names no database.
-	knownbug.Expect(t, "TO8", s.expect(1, 8000, false))
+	knownbug.Assumed(t, "TO8", s.expect(1, 8000, false))
 }

@@ -21,17 +21,22 @@ func (w *World) failOverToTwins(away, d time.Duration) {
 	w.promote(heir, d)
 }
 
-// expectBroken ends a test of a known bug, which may break only the given promises.
+// expectBroken ends a test of a known bug.
 func expectBroken(t *testing.T, id knownbug.ID, s Scenario, breaks ...check.Promise) {
 	t.Helper()
-	var broken error
+	knownbug.Expect(t, id, brokenBy(t, s, breaks...))
+}
+
+// brokenBy returns a violation in a scenario, which may break only the given promises.
+func brokenBy(t *testing.T, s Scenario, breaks ...check.Promise) (broken error) {
+	t.Helper()
 	failures, _ := sweep(s, 1, 10, 10)
 	for _, f := range failures {
 		if broken = f.Violation; !slices.Contains(breaks, f.Violation.Promise) {
 			t.Fatalf("seed %d: %v", f.seed, broken)
 		}
 	}
-	knownbug.Expect(t, id, broken)
+	return broken
 }
 
 func TestATwinDoesNotPassForAPrimaryThatHasLeftTheList(t *testing.T) {
@@ -46,7 +51,7 @@ func TestATwinDoesNotPassForAPrimaryThatHasLeftTheList(t *testing.T) {
 
 func TestAWriteOnATwinIsLostToATokenThatNamesNoRun(t *testing.T) {
 	t.Parallel()
-	expectBroken(t, "TH8", Scenario{"no incarnation", func(l *virtual.Loop) Setup {
+	knownbug.Assumed(t, "TH8", brokenBy(t, Scenario{"no incarnation", func(l *virtual.Loop) Setup {
 		setup := watched(l)
 		setup.Unnamed = true
 		return setup
@@ -56,7 +61,7 @@ func TestAWriteOnATwinIsLostToATokenThatNamesNoRun(t *testing.T) {
 		w.hide(primary, 3*second)
 		w.failOverToTwins(200*ms, 2*second)
 		w.obedient = false
-	}}, check.ReadYourWrites)
+	}}, check.ReadYourWrites))
 }
 
 // The keepers take a twin for the primary, while the replicas follow the other one.
