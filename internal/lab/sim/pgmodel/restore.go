@@ -18,11 +18,10 @@ type undoing struct {
 // Undone reports whether the record was lost with no new timeline number to tell of it.
 func (r *Record) Undone() bool { return r.undoneBy != nil }
 
-// ByTwin reports whether the record was written by a twin of the primary. Its position is then one of the surviving history.
+// ByTwin reports whether the record was written by a twin of the primary, or by another server with its timeline's number.
+// A token names no fork, so its position is then one of the surviving history.
 func (r *Record) ByTwin() bool {
-	surviving := r.Shard.Primary.tip().history
-	alike := surviving.Equal(*r.history) || surviving.Descends(*r.history)
-	return r.Lost && !r.Undone() && alike && surviving.Contains(r.Position())
+	return r.Lost && !r.Undone() && r.Shard.Primary.tip().history.Contains(r.Position())
 }
 
 // Disguised reports whether it is ByTwin, and the primary has since restarted or been replaced. Its run could then be an earlier one of that primary.
