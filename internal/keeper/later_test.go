@@ -45,14 +45,18 @@ func (s *script) laterKeepersRefuse(t *testing.T, problem string) {
 }
 
 func TestANewPrimaryThatAcknowledgedAloneBindsKeepersThatCannotReachIt(t *testing.T) {
-	for name, end := range map[string]func(*script){
-		"the old primary is named": func(s *script) { s.store(s.config.Record.Order(s.server(a))) },
-		"it is marked out":         func(s *script) { s.markOut(b, true); s.store(s.config.Record.Order(s.server(a))) },
-		"it is rebuilt": func(s *script) {
+	for name, end := range map[string]func(*testing.T, *script){
+		"the old primary is named": func(_ *testing.T, s *script) { s.store(s.config.Record.Order(s.server(a))) },
+		"it is marked out": func(t *testing.T, s *script) {
+			s.markOut(b, true)
+			s.passProving(t, false)
+			s.store(s.config.Record.Order(s.server(a)))
+		},
+		"it is rebuilt": func(_ *testing.T, s *script) {
 			s.samples[b], s.silent[b] = s.samples[c], false
 			s.samples[b].Started, s.samples[b].Receiver = 9, 7
 		},
-		"it answers, and is followed": func(s *script) {
+		"it answers, and is followed": func(_ *testing.T, s *script) {
 			s.silent[a], s.silent[b], s.samples[c].History = true, false, s.samples[b].History
 			s.commit(c, 150)
 		},
@@ -66,7 +70,7 @@ func TestANewPrimaryThatAcknowledgedAloneBindsKeepersThatCannotReachIt(t *testin
 				s.pass(time.Second)
 				s.silent[b] = true
 				s.laterKeepersRefuse(t, "member b")
-				end(s)
+				end(t, s)
 				s.passProving(t, true)
 			})
 		})

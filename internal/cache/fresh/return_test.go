@@ -1,9 +1,11 @@
 package fresh
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -78,6 +80,14 @@ func TestACopyThatIsKeptAfterAllDiscardsFromWhereItWasMade(t *testing.T) {
 	if got, _ := v.judge(part, arrival); got != lost {
 		t.Errorf("a write past the copy has fate %d", got)
 	}
+	t.Run("and no earlier", func(t *testing.T) {
+		var broken error
+		part.Position.LSN = 5_000
+		if got, _ := v.judge(part, arrival); got != familiar {
+			broken = fmt.Errorf("a write from before the copy has fate %d", got)
+		}
+		knownbug.Expect(t, "returned-log", broken)
+	})
 }
 
 // A node that starts late sees only a bound on where the restored run began.

@@ -45,3 +45,9 @@ func TestRandomFaultsFindEachFlaw(t *testing.T) {
 		}
 	}
 }
+
+// A rack's fault is this rule's own history, so finding the flaw with it shows little.
+func TestRandomFaultsFindTheFlawCatchUpWithoutARack(t *testing.T) {
+	kinds := slices.Concat(nodeFaults, networkFaults, serverFaults, streamFaults, primaryFaults, dataFaults, interlockFaults)
+	firstFailure(t, flaw.CatchUp, randomAmong(kinds), 20_000)
+}

@@ -10,11 +10,13 @@ import (
 
 // Random draws a small cluster, a few kinds of fault, and then overlapping faults of those kinds.
 // With few kinds at a time, the rare meetings of any two or three come up far more often.
-var Random = Scenario{Name: "random", Setup: randomSetup, Play: func(w *World) {
-	kinds := slices.Clone(faultKinds)
-	w.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
-	w.playFaults(kinds[:virtual.Pick(w.Loop, 3, 5, 8, len(kinds))], virtual.Pick(w.Loop, 300*ms, time.Second), 5*time.Second)
-}}
+var Random = randomAmong(faultKinds)
+
+func randomAmong(all []faultKind) Scenario {
+	return Scenario{Name: "random", Setup: randomSetup, Play: func(w *World) {
+		w.playFaults(w.some(all, 3, 5, 8, len(all)), virtual.Pick(w.Loop, 300*ms, time.Second), 5*time.Second)
+	}}
+}
 
 // Endurance lasts long enough for logs to be trimmed, nodes forgotten and senders to time out.
 var Endurance = Scenario{Name: "endurance", Setup: randomSetup, Play: func(w *World) {
@@ -96,7 +98,9 @@ var networkFaults = []faultKind{
 	func(w *World, t target) { w.stampede(t.shard, t.d) },
 }
 
-var memberFaults = []faultKind{
+var memberFaults = slices.Concat(serverFaults, rackFaults, streamFaults, primaryFaults)
+
+var serverFaults = []faultKind{
 	func(w *World, t target) { w.crashMember(t.member, t.d) },
 	func(w *World, t target) { w.pauseMember(t.member, t.d) },
 	func(w *World, t target) { w.separateMember(t.member, t.d) },
@@ -118,7 +122,10 @@ var memberFaults = []faultKind{
 		w.begin("%s is rebuilt from a backup", t.member.Name)()
 		t.shard.Replace(t.member, w.IntN(50))
 	},
-	// Members that share a rack fail together, and one may come back from an older disk.
+}
+
+// Members that share a rack fail together, and one may come back from an older disk.
+var rackFaults = []faultKind{
 	func(w *World, t target) {
 		w.separateMember(virtual.Pick(w.Loop, t.shard.Members...), 2*t.d)
 		w.After(w.Between(0, t.d/2), func() {
@@ -127,8 +134,14 @@ var memberFaults = []faultKind{
 			t.shard.Replace(t.member, w.IntN(1000))
 		})
 	},
+}
+
+var streamFaults = []faultKind{
 	func(w *World, t target) { w.breakStreams(t.member) },
 	func(w *World, t target) { w.breakStreams(t.shard.Members...) },
+}
+
+var primaryFaults = []faultKind{
 	// Failovers matter most, so they come three times: with the old primary dead, frozen and alive.
 	func(w *World, t target) {
 		if old := t.shard.Primary; w.Chance(0.3) {
