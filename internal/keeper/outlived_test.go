@@ -50,3 +50,18 @@ func TestAMemberThatWasOutOfSightIsNamedOnlyForAFailover(t *testing.T) {
 		})
 	}
 }
+
+// As after a recovery from the archive, which no replica can follow.
+func TestAnOldPromotionIsNamedOnceAllOtherMembersAreMarkedOut(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.failOver(t)
+	s.promote(a)
+	s.samples[a].Promotion.By = s.samples[a].Clock - origin.ServerTime(time.Hour.Microseconds())
+	s.silent[a], s.silent[b], s.silent[c] = false, true, true
+	s.pass(3 * time.Second)
+	s.wantAdmitted(t, -1)
+	s.config.Spec.Members[b].Out, s.config.Spec.Members[c].Out = true, true
+	s.restartKeeper()
+	s.pass(time.Second)
+	s.wantAdmitted(t, a)
+}

@@ -23,6 +23,7 @@ Only the last and the third were built. A list of the members that were *missed*
 A primary shows the age of its promotion, by its own clock alone. It is not named if the keeper has seen A commit more than 2 s after that.
 Nor is it if the promotion was over 2 s old when first seen, or was not its first since it left A, unless the record has it among the *successors*. A member joins those when it answers as a standby on A's history. It leaves when it has not for 2 s
 in which A answered, if A may have committed since. A successor that follows the server, or A itself doing so, shows a real failover, and so does `freshet promoted`.
+It is also the operator's word to take A off the list, or to leave only that server in service.
 
 ## Cost
 A failover needs the callback or the operator if its target was unlisted or out of reach before A stopped, is first seen over 2 s after its promotion, and has no follower that the keepers know.

@@ -94,7 +94,9 @@ func (l *Ledger) successors(named int) []string {
 // outlived reports whether a member is a primary whose promotion the named one has, or may have, gone on committing after.
 func (l *Ledger) outlived(i int) bool {
 	r, m := &l.record, &l.members[i]
-	onRecord, replaced := l.servers[i] == r.Server || l.servers[i] == r.Former, l.listed(r.Server) < 0
+	onRecord := l.servers[i] == r.Server || l.servers[i] == r.Former
+	// The operator has taken the named one off the list, or left only this one in service, as after a recovery from the archive.
+	replaced := l.listed(r.Server) < 0 || l.Solo()
 	// It may be taking the shard's writes: with no interlock, by a record that has been lost, or as the named one at a new address.
 	mayBeInUse := !m.Interlock.Closed && (r.Seal == 0 || r.Doubted || m.leads(r.History))
 	if !m.Primary || onRecord || replaced || mayBeInUse || l.followedBySuccessor(i) {
