@@ -154,7 +154,9 @@ func (g *Lineage) returned(next *run) wal.Seam {
 	for i := range g.runs {
 		old := &g.runs[i]
 		// A copy ran elsewhere for a while. Now the old run answers again, or one that was promoted from its log does, or its server has restarted.
-		answers := again && (i == known || old.discardedAt(old.History, next.History.Shared(old.History)))
+		left := next.History.Shared(old.History)
+		leftAlike := g.runs[len(g.runs)-1].History.Shared(old.History) == left
+		answers := again && (i == known || !leftAlike && old.discardedAt(old.History, left))
 		ownServer := next.member != "" && next.member == old.member && next.member != last.member && next.History.Equal(last.History)
 		restarted := ownServer && old.Held <= at && at <= old.Held+g.switchBytes()
 		if old.cutShort() && (answers || restarted) {

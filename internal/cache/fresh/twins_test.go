@@ -54,3 +54,16 @@ func TestAWriteOnATwinThatNoKeeperSawIsLost(t *testing.T) {
 	}
 	knownbug.Expect(t, "K4", broken)
 }
+
+// Twins leave a doubt on timeline 2. Run 3 has timeline 3 to itself, and on timeline 4 the keepers go from one twin to the other and back.
+func TestAReturnToATwinRevivesNoEarlierDoubt(t *testing.T) {
+	forks := []wal.Position{{Timeline: 1, LSN: 500}, {Timeline: 2, LSN: 1000}, {Timeline: 3, LSN: 2000}}
+	third, fourth := wal.History{System: 1, Timeline: 3, Forks: forks[:2]}, wal.History{System: 1, Timeline: 4, Forks: forks}
+	kept := begins(fourth, protocol.Incarnation{Booted: 4, Member: "a"}, 2100)
+	v := viewAfter(writes(1, 100, 500), promotedOnB, advances(Progress{Held: 900, Twin: 800}),
+		begins(third, protocol.Incarnation{Booted: 3, Member: "c"}, 2000),
+		kept, begins(fourth, protocol.Incarnation{Booted: 5, Member: "c", Lost: true}, 2100), kept)
+	if got := v.fateOfWrite(3, 3, 1500); got != familiar {
+		t.Errorf("a write between the two pairs has fate %d", got)
+	}
+}
