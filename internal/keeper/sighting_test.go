@@ -121,7 +121,32 @@ func TestProofsGoOnThroughALongMigrationWhenNoReplicaStreams(t *testing.T) {
 	s := newScript(config.AcksPrimary, "a", "b")
 	s.streamFrom(t, 0)
 	s.migrate(3 * time.Second)
-	knownbug.Expect(t, "TU1", s.lapse())
+	if err := s.lapse(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestBorrowedFactsHoldOnlyAsFarAsTheReplicaShowedThem(t *testing.T) {
+	s := newScript(config.AcksPrimary, "a", "b")
+	s.streamFrom(t, 0)
+	s.reach(0, 200) // It hides the change, and another at 180.
+	s.reach(1, 150)
+	s.samples[1].Held = 200
+	s.showAltered(1, 1, 150)
+	s.altering = true
+	s.pass(time.Second)
+	s.silent[1] = true
+	for range 20 {
+		s.pass(10 * time.Millisecond)
+		if facts, checked := s.stream.Facts(), s.stream.Log().Checked; facts.Catalog.Fingerprint != 1 || checked != 150 || s.stream.Shown(0, "trips") != 0 {
+			t.Fatalf("the facts are %+v, and the stream is checked up to %d", facts, checked)
+		}
+	}
+	s.showAltered(0, 2, 200)
+	s.altering = false
+	if s.pass(500 * time.Millisecond); s.stream.Facts().Catalog.Fingerprint != 2 || s.stream.Log().Checked != 200 {
+		t.Errorf("once the primary shows all, the facts are %+v", s.stream.Facts())
+	}
 }
 
 // A replica that never stands still cannot say where a table's old writers ended, but the primary can.

@@ -45,6 +45,7 @@ func (rd *Reader) learnFacts(now clock.Instant, member int) {
 	}
 	if rd.facts.Catalog != nil && version == rd.facts.Version() {
 		rd.factsThrough, p.witness, *s = max(rd.factsThrough, m.Replayed), *m, sighting{}
+		rd.borrowed = rd.borrowed && member != rd.stream.member
 	} else if s.last.Catalog == nil {
 		*s = sighting{last: *m, after: m.After, end: wal.Never, at: now}
 		if rd.adoptSighted(now, member); rd.FactsAwaitFlush(member) {
@@ -59,8 +60,10 @@ func (rd *Reader) speaksForFacts(member int) bool {
 	switch {
 	case !rd.ledger.OnHistory(member) || !rd.ledger.Verified(member):
 		return false
+	case rd.stream.state == open && member == rd.stream.member:
+		return !rd.mayHideBorrowed(m)
 	case rd.stream.state == open:
-		return member == rd.stream.member
+		return rd.lends(member)
 	}
 	// A primary can show a commit later than its replicas do.
 	return !m.Primary || rd.facts.Catalog == nil || !rd.prober.AnyReplica(m.Received, rd.prober.ReplicaCurrent)
@@ -89,6 +92,7 @@ func (rd *Reader) adoptSighted(now clock.Instant, member int) {
 	}
 	rd.forgetSightings()
 	rd.facts, rd.factsThrough, p.witness = facts, s.last.Replayed, s.last
+	rd.borrowed = rd.stream.state == open && member != rd.stream.member
 	rd.trust.adopt(&s.last.Sample, rd.log.Head)
 	rd.subscribers.ReportToAll()
 }

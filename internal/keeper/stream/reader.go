@@ -60,6 +60,8 @@ type Reader struct {
 	facts   protocol.Facts
 	// factsThrough is the last position at which facts were seen to hold.
 	factsThrough wal.LSN
+	// borrowed says that the facts came from a replica, and the source has yet to show them.
+	borrowed bool
 	// received is what proof.Ledger.Received was when the stream's primary was last probed.
 	received wal.LSN
 

@@ -12,12 +12,15 @@ import (
 // changes to the catalog. A probe of the source shows all three, and any move of buckets. So commits
 // are held back until a probe has found the source past them, with none of those changed.
 func (rd *Reader) validate(now clock.Instant) {
-	source, ok := rd.validatingSample()
-	if !ok {
-		return
-	}
 	l := &rd.log
-	limit := min(l.Head, source.Replayed)
+	source, ownFacts := rd.validatingSample()
+	limit := l.Head
+	if !ownFacts {
+		if limit = min(limit, rd.borrowedThrough()); limit == 0 || source == nil || !source.Primary || !rd.ofStreamsRun(source) {
+			return
+		}
+	}
+	limit = min(limit, source.Replayed)
 	if flaw.On(flaw.Fingerprint) && l.Ready() && !source.Primary {
 		limit = l.Head
 	}
@@ -26,7 +29,7 @@ func (rd *Reader) validate(now clock.Instant) {
 		limit = min(limit, rd.ledger.Received())
 		// It also flushes DDL before it shows it, and a replica may show that to a session meanwhile.
 		// Only a replica that has got further and shows the same facts, or a look at the primary's locks, rules that out.
-		if len(rd.config.Spec.Members) > 1 && !source.NoDDL && !flaw.On(flaw.HalfShown) {
+		if len(rd.config.Spec.Members) > 1 && ownFacts && !source.NoDDL && !flaw.On(flaw.HalfShown) {
 			if limit = min(limit, rd.ledger.Replayed()); rd.ledger.Replayed() < rd.facts.Since {
 				limit = min(limit, l.Checked)
 			}
@@ -69,7 +72,7 @@ func (rd *Reader) AsksForDDL(member int) bool {
 	}
 	late := rd.ledger.Replayed() < rd.received
 	rd.received = rd.ledger.Received()
-	return late
+	return late || rd.borrowed && rd.waitsLong(rd.ledger.Member(member))
 }
 
 // confirm tells the source how far the stream has been validated, so that it can recycle its WAL.
@@ -112,9 +115,12 @@ func (rd *Reader) validatingSample() (*proof.Member, bool) {
 	if earlier := &rd.members[rd.stream.member].witness; factsOf(m).Version() != rd.facts.Version() && sameRun(earlier, m) {
 		m = earlier
 	}
-	return m, m.Sent >= rd.stream.since && m.Started == rd.stream.run &&
-		rd.ledger.OnHistory(rd.stream.member) && rd.ledger.Verified(rd.stream.member) && factsOf(m).Version() == rd.facts.Version() &&
-		(!m.Primary || !rd.replicaShowsNewerFacts())
+	return m, rd.ofStreamsRun(m) && factsOf(m).Version() == rd.facts.Version() && (!m.Primary || !rd.replicaShowsNewerFacts())
+}
+
+// ofStreamsRun reports whether a sample of the source speaks for the stream's log.
+func (rd *Reader) ofStreamsRun(m *proof.Member) bool {
+	return m.Sent >= rd.stream.since && m.Started == rd.stream.run && rd.ledger.OnHistory(rd.stream.member) && rd.ledger.Verified(rd.stream.member)
 }
 
 // ValidationNeeds reports whether a new probe of the member could move the checked position.
