@@ -68,6 +68,6 @@ With 3,000 partitions, in four runs on a crowded machine, a probe took 99 to 148
 
 - **Probes now cost more than fills.** At 300 misses a second, fills took 0.3 cores and WAL senders 1.8; at 5 a second, senders took 0.76. A probe's fingerprint, every 5 s, took 785 ms on average with six of them on those cores.
   Reads wait meanwhile, so p99 was mostly 650 to 820 ms, and that is the likely cause of the one refusal. Moving the probes' list of relations into a subquery took a statement like their sign, with 20,000 relations, from 0.40 to 0.12 ms. That came after the runs above.
-  Fingerprints are now far rarer there, but each still holds reads up, and one follows whenever a partition is invalidated, as by `ANALYZE`.
+  Probes have since come to [read only the partitions that changed](one-table.md#large-catalogs).
 - A connection's first lookup costs about 60 ms more than with ten partitions, most of it PostgreSQL's reading of the bounds. Each connection then takes 50 to 90 MB of resident memory there, shared buffers included.
 - Behind a pooler there is no session to remember in. A batch with an absence, and any batch of a table with a default partition, still reads a row for each partition.

@@ -76,4 +76,4 @@ In a bench run with more misses than the limit allows, etcd down and both keeper
 - A keeper that had yet to answer counted as having proofs. Polling the reserves would then have ended the very stall that called them.
 - A stand-in that hears under half of the nodes serves nobody, but one stall of the machine looks the same. So it leaves after 5 s of that, not at once.
 
-Not bounded: when a server leaves a shard's list while its keepers are silent, every node leaves the notice there, for those 5 s. A rule for who may skip it could leave no notice at all.
+When a server leaves a shard's list while its keepers are silent, [three other nodes](bugs/many-farewells.md) leave the notice there.

@@ -1,4 +1,4 @@
-# TU1: a long run of DDL on one cached table stops all reads of its shard (open in part)
+# TU1: a long run of DDL on one cached table stops all reads of its shard
 
 ## Found by
 An independent tester (a model), who was asked to break the fix of [TM3](TM3.md).
@@ -22,7 +22,7 @@ With only the first two, hits went on, but the tester's `storm.py` still had its
 
 Considered and not built: setting the restless table aside, so that the fingerprint stands still. Keepers would disagree on when, and that table's hits would stop.
 
-**What is left.** A primary's stream is trusted only as far as a replica shows the same catalog, which none does during such a migration. So it still stops a shard that has replicas, if no keeper streams from one.
+A primary's stream was also trusted only as far as a replica showed the same catalog, which none does during such a migration. Its keeper now [borrows a replica's facts](../one-table.md#borrowed-facts).
 A look at the primary's locks cannot stand in: it counts only for a catalog that has been watched since the probe before.
 
 ## Cost
@@ -31,4 +31,4 @@ The node protocol gains `Table.Others`.
 
 ## Test
 `TestALongMigrationOfOneTableLeavesAnotherServed` and `TestProofsGoOnThroughALongMigration` fail without the fix. `TestALongMigrationAmidOtherFaults` has the simulator check the promises meanwhile.
-`TestProofsGoOnThroughALongMigrationWhenNoReplicaStreams` is expected to fail.
+`TestProofsGoOnThroughALongMigrationWhenNoReplicaStreams` fails without the borrowing.

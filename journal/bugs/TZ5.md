@@ -15,15 +15,17 @@ If the catalog has changed between the aiming and the first fingerprint, the rea
 
 In the tester's script, run side by side at a load of about 70 on 32 cores, refused hits fell from 130 of 517 to 6 of 751. At a load of about 40, no hit was refused, and with 1,500 partitions no read at all.
 
-**What is left.** With 3,000 partitions nearly all misses and strict reads are still refused, since the load alone takes most of the time.
+That left nearly all misses and strict reads refused at 3,000 partitions, since the load alone took most of the time.
 We built a lock term that starts at the probe's last reading. With it 5 of 23 misses and 15 of 22 strict reads were still refused, mostly after waiting a second, so it was not kept.
-A full fix has to load only the tables that changed.
+Probes now [read only the partitions that changed](../one-table.md#large-catalogs), and a script like the tester's had no read refused.
+
+**What is left** is a run of DDL in which each statement touches thousands of partitions, as `ADD COLUMN` on their table does.
 
 ## Cost
 The last probe of a run of DDL may give positions from before its load, where a second look would have allowed later ones.
 
 ## Test
-`TestAProbeThatDDLHasOvertakenTakesOneFingerprint` fails without the fix. `TestProofsGoOnThroughALongMigrationOfALargeCatalog` is expected to fail.
+`TestAProbeThatDDLHasOvertakenTakesOneFingerprint` and `TestManyPartitionsAreNotWalkedWhenAFewChange` fail without the fix. `TestProofsGoOnThroughALongMigrationOfALargeCatalog` is expected to fail.
 
 ## A lead that did not hold
 A replica that is busy through a migration may never say where a newly published table's old writers ended. But the primary's probe says so.

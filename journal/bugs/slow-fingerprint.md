@@ -1,4 +1,4 @@
-# slow-fingerprint: a probe waits for a walk of all partitions (open)
+# slow-fingerprint: a probe waits for a walk of all partitions
 
 ## Found by
 The measurements in [Partitions](../partitions.md#what-is-left).
@@ -10,7 +10,7 @@ With 10,000 partitions a fingerprint took 785 ms on average, on a member that wa
 A probe takes the catalog's fingerprint whenever a partition is invalidated, as by `ANALYZE`, and every 5 s for each 100 relations. There is no proof until it has finished.
 
 ## Fix
-None yet. The regular fingerprints were spaced out, but each takes as long as before.
+A probe [reads only the groups of partitions that were invalidated](../one-table.md#large-catalogs), and one more in turn. There is no regular walk of them all.
 
 ## Test
-`TestManyPartitionsAreNotWalkedWhenOneIsAnalyzed` is expected to fail. It counts the walks, and does not time them.
+`TestManyPartitionsAreNotWalkedWhenAFewChange` fails without the fix. It counts the relations that are read, and does not time them.
