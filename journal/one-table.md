@@ -55,4 +55,7 @@ The record keeps each table's seal. If some change while a member is silent, the
 The list is in the record, and not worked out by each keeper, because a node may serve a table by one keeper's facts and another's proofs. It has oids, since their files may differ.
 Refusing a table until every member had been seen with it was simpler, but a replica that only replays late would then have cost a table that is served today.
 
+The test on real servers failed once in about seven runs: the new table stayed served. A fill or a copy that arrived after the table's entries were dropped was stored, since the fingerprint had not changed.
+Nodes now take no entry of a table that has a problem.
+
 The simulator has one table, so only scripted tests and one on real servers cover this.

@@ -1,0 +1,29 @@
+package cache
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+func TestARowThatArrivesAfterItsTableWasWithheldIsNotServed(t *testing.T) {
+	for name, arrive := range map[string]func(*lateFeed){
+		"a fill": func(c *lateFeed) { c.overhear("{}", 110, 110) },
+		"a copy": func(c *lateFeed) { c.takeFromSibling(c.entry("{}", 110)) },
+	} {
+		c := newLateFeed()
+		table := &c.report.Facts.Catalog.Tables[0]
+		table.Plan, table.Relations = "some", []origin.Relation{{OID: 20000}}
+		c.report.Doubts = []origin.Doubt{{Relation: 20000, Problem: "a member is away"}}
+		c.feed(110)
+		arrive(c)
+		c.feed(110)
+		c.serves(t, "after "+name)
+
+		c.report.Doubts = nil
+		c.feed(110)
+		arrive(c)
+		c.feed(110)
+		c.serves(t, "with no doubt, after "+name, "t:1")
+	}
+}
