@@ -86,6 +86,7 @@ The generator had not been kept, so a new one fed 200,000 histories to the last 
 | When nodes merge their lists, a run cuts an earlier one that wrote at the same positions | 16 | 4,058 | 148,331 |
 | After two restores, only a run that begins where the last ended is a restart or a failover | 8 | 3,201 | 148,707 |
 | Nor is one that follows a discarded run, or discards log just where an old one ended | 0 | 3,088 | 148,863 |
+| Nor is one on a timeline that had been left; and a return revives no doubt of an earlier timeline | 0 | 2,970 | 144,470 |
 
 None of the 377,793 writes in histories with no restore got an alarm. The shortest silent histories in which the nodes missed nothing are of a second copy that ends within a segment of the log before it, as a crash under load does.
 

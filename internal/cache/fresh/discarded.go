@@ -82,8 +82,9 @@ func (g *Lineage) suspect() {
 func (g *Lineage) mayReturnTo(old *run, earlier []run, next *run) bool {
 	last := predecessor(earlier, next.History)
 	at, restored := next.History.Shared(old.History), slices.Contains(next.History.Targeted, old.History.Timeline)
+	lastWasLeft := last.cutShort() || last != &earlier[len(earlier)-1]
 	switch {
-	case next.History.Equal(old.History) && last.cutShort() && old.discardedAt(old.History, next.Start.Replayed):
+	case next.History.Equal(old.History) && lastWasLeft && old.discardedAt(old.History, next.Start.Replayed):
 		return true
 	case next.History.Equal(old.History):
 		at, restored = min(last.Wrote.Replayed, next.Start.Replayed), last.cutShort()
@@ -158,7 +159,7 @@ func (g *Lineage) returned(next *run) wal.Seam {
 		leftAlike := g.runs[len(g.runs)-1].History.Shared(old.History) == left
 		answers := again && (i == known || !leftAlike && old.discardedAt(old.History, left))
 		ownServer := next.member != "" && next.member == old.member && next.member != last.member && next.History.Equal(last.History)
-		restarted := ownServer && old.Held <= at && at <= old.Held+g.switchBytes()
+		restarted := ownServer && next.History.Equal(old.History) && old.Held <= at && at <= old.Held+g.switchBytes()
 		if old.cutShort() && (answers || restarted) {
 			branch = branch.Min(old.Wrote)
 		}

@@ -42,6 +42,8 @@ func TestACopyDoesNotPassForARestartOrAFailover(t *testing.T) {
 		"a third copy ends a little past the second's log": {first, writes(2, 20_000, 35_000), restored, writes(4, 60_000, 61_000)},
 		"a promotion discards log, just where the first ended": {first, writes(3, 20_000, 200_000),
 			begins(forkAt(90_000), protocol.Incarnation{Booted: 4}, 91_000)},
+		"a new run is on a timeline that had been left": {first, restored,
+			begins(forkAt(30_000), protocol.Incarnation{Booted: 4}, 35_000), writes(5, 60_000, 61_000)},
 		"the run that is listed last had been discarded": {writes(1, 100, 10_000), writes(3, 10_000, 50_000), writes(5, 40_000, 41_000),
 			hears(writes(4, 60_000, 70_000), writes(3, 10_000, 50_000))},
 	} {
@@ -49,5 +51,15 @@ func TestACopyDoesNotPassForARestartOrAFailover(t *testing.T) {
 		if gone, kept := v.fateOfWrite(3, 1, 25_000), v.fateOfWrite(1, 1, 5_000); gone != lost || kept != familiar {
 			t.Errorf("%s: the lost write has fate %d, and the kept one %d", name, gone, kept)
 		}
+	}
+}
+
+func TestAServersOwnRestartRevivesNoDoubtOfAnEarlierTimeline(t *testing.T) {
+	original := wal.History{System: 1, Timeline: 1}
+	v := viewAfter(begins(original, protocol.Incarnation{Booted: 1, Member: "a", Resumed: 100}, 25_000), writes(2, 20_000, 40_000),
+		begins(forkAt(40_000), protocol.Incarnation{Booted: 3, Member: "b"}, 50_000),
+		begins(forkAt(40_000), protocol.Incarnation{Booted: 4, Member: "a", Resumed: 50_000}, 51_000))
+	if got := v.fateOfWrite(2, 1, 35_000); got != familiar {
+		t.Errorf("a write from before the fork has fate %d", got)
 	}
 }
