@@ -269,18 +269,21 @@ func (a *agent) stillStored(stored map[string][]byte, since int64) (conditions [
 }
 
 // checkWatch reads everything again whenever the records are not as new as etcd's were a moment
-// before. A watch can stall without a sign, and a read cannot.
+// before, or are newer than etcd's are. A watch can stall without a sign, and after a restore it waits for a revision that may never come.
 func (a *agent) checkWatch(ctx context.Context) {
 	for latest := int64(0); sleep(ctx, watchCheckEvery); {
-		a.state.read(func(r *records) {
-			if r.revision < latest {
-				wake.Up(a.startOver)
-			}
-		})
+		var followed int64
+		a.state.read(func(r *records) { followed = r.revision })
+		if followed < latest {
+			wake.Up(a.startOver)
+		}
 		latest = 0
 		reply, err := a.readSoonest(ctx, retryEvery, clientv3.OpGet(a.prefix+editionKey), clientv3.OpGet(a.prefix+tallyKey))
 		if err != nil {
 			continue
+		}
+		if reply.Header.Revision < followed {
+			wake.Up(a.startOver)
 		}
 		for _, read := range reply.Responses {
 			for _, key := range read.GetResponseRange().GetKvs() {

@@ -1,10 +1,15 @@
 package cluster
 
 import (
+	"context"
 	"errors"
+	"log/slog"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 func awaitVigil(t *testing.T, c *Cluster) {
@@ -114,4 +119,35 @@ func TestAGapThatACheckpointHasLeftIsNoVigil(t *testing.T) {
 	if must(t, err); unbroken {
 		t.Error("it is taken for unbroken")
 	}
+}
+
+// interrupted is a network in which something happens before each greeting.
+type interrupted struct {
+	network
+	happen func()
+}
+
+func (n interrupted) Greet(ctx context.Context, node placement.Node) error {
+	n.happen()
+	return n.network.Greet(ctx, node)
+}
+
+func TestANodeJoinsThoughEtcdIsRestoredAfterItHasReadTheRecords(t *testing.T) {
+	w := newWorld(t)
+	r := w.newRoute()
+	a := w.joinWith("a", r.addr, store)
+	name(t, a, 0, 0)
+	restore := w.snapshot(r)
+	awaitVigil(t, a)
+	for range 500 { // The restored etcd must not reach the revision that the node waits for.
+		_, err := w.client.Put(t.Context(), "/other", "")
+		must(t, err)
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cfg := w.config("b", r.addr, store)
+	b, err := Join(ctx, Options{Config: cfg, Logger: slog.New(slog.DiscardHandler), Peers: interrupted{network{w, cfg}, sync.OnceFunc(restore)}})
+	must(t, err)
+	b.Close()
 }
