@@ -28,7 +28,7 @@ func judgeInterlock(n notes, shard config.Shard, lead *member, probed []*member,
 		judgeLeaks(n, lead)
 		judgeDiskMark(n, lead)
 		for _, m := range probed {
-			judgeReserved(n, m)
+			judgeReserved(n, m, mayFailOver(shard, lead))
 			if !m.sample.Primary && m.sample.History.Equal(lead.sample.History) && m.sample.Interlock.Seal != shown.Seal {
 				n.warn("member "+m.Name+" has not replayed the latest set-up, so reads stop if it is silent", "let it catch up")
 			}
@@ -80,9 +80,18 @@ func judgeDiskMark(n notes, lead *member) {
 	}
 }
 
+// mayFailOver is false for a lone server, which needs an admission only after a restore.
+// A set-up that no superuser owns suggests a managed service, whose standby may not show.
+func mayFailOver(shard config.Shard, lead *member) bool {
+	return len(shard.Members) > 1 || len(lead.server.Standbys) > 0 || lead.server.Patroni || !lead.record.MayMark
+}
+
 // judgeReserved checks that held writers cannot shut the fills out. Probes, and so admission, use WAL senders.
-func judgeReserved(n notes, m *member) {
-	s := m.server
+func judgeReserved(n notes, m *member, required bool) {
+	s, note := m.server, n.warn
+	if required {
+		note = n.fault
+	}
 	switch {
 	case s.Superuser:
 	case s.Settings["reserved_connections"] == "0":
@@ -90,9 +99,9 @@ func judgeReserved(n notes, m *member) {
 		if s.Patroni {
 			fix += "; an old Patroni, such as 3.0.2, drops that setting, so there put it in postgresql.base.conf"
 		}
-		n.fault("member "+m.Name+" reserves no connections, so writers that wait for its admission could use them all, and misses would fail", fix)
+		note("member "+m.Name+" reserves no connections, so writers that wait for its admission could use them all, and misses would fail", fix)
 	case s.Settings["reserved_connections"] != "" && !s.MayUseReserved && !s.Replica:
-		n.fault("role "+s.Role+" may not use reserved connections, so writers that wait for an admission could use all others, and misses would fail",
+		note("role "+s.Role+" may not use reserved connections, so writers that wait for an admission could use all others, and misses would fail",
 			"on the primary: GRANT pg_use_reserved_connections TO "+s.Role)
 	}
 }

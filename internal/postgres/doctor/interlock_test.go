@@ -92,3 +92,12 @@ func TestATableThatCanTakeAnotherShardsRowsIsAFault(t *testing.T) {
 	shards[1].Exec(setup.SQL(spec, 1, pgshard.TierRole))
 	expect(t, spec)
 }
+
+func TestReservedConnectionsAreRequiredOnlyWhereAFailoverCanHappen(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Settings: map[string]string{"reserved_connections": "0"}})
+	expect(t, shard.Spec, "warning: shard 0: member s0m0 reserves no connections")
+	// A managed service has no superuser, and may fail over to a standby that nobody sees.
+	shard.Exec("CREATE ROLE tenant; ALTER FUNCTION freshet.disk_mark OWNER TO tenant")
+	expect(t, shard.Spec, "fault: shard 0: member s0m0 reserves no connections")
+}
