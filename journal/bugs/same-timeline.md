@@ -25,6 +25,23 @@ So B has to tell 2 from 3 by itself, and cannot in these cases:
 - **B has A's label, host name and port,** as a clone of a whole machine does. It is then A after a power cut, bit for bit.
 - **B has A's label, and the shard had no replica at its last set-up.** It is then a lone server whose container has been made again. This one is a choice: to hold B is to hold that restart.
 
+## The second reading
+The three histories hold, and so does the case of the clone. The rest is not proved:
+
+- **The first case is a choice.** A physical slot is durable, is not in the log, is left out of base backups, and shows to every role. It takes only `REPLICATION`.
+  Patroni drops unknown slots unless told not to, so it was not tried. Any role may also read the port.
+- **Two cases were missing,** both while B has not replayed an admission of the present primary. B may be the former primary of the same timeline.
+  Or it may come from `pg_upgrade` and `rsync`, with no write or set-up since.
+- **History 3 fails under a new host name,** if the shard has replicas. That restart cannot be told from a snapshot of the disk on another host, so one of the two promises must give.
+
+It also found these, on real servers:
+
+| History | Was | Now |
+| --- | --- | --- |
+| A hands over to B on timeline 1, follows it, and is started without `standby.signal` | A took writes. It had its old mark, and with no label it also passed for a new cluster. | Another server's admission voids the mark. The cluster has a sequence of its own. |
+| `ALTER ROLE ... NOSUPERUSER` for the set-up's role, with no node running | Writes failed, since the label and the place read as 0 | Only timelines compare then |
+| The label is deleted under an open session | Old and new sessions overwrote each other's admission | An admission is never recorded from a cached plan |
+
 ## Cost
 A restored base backup waits for a node. So does a primary that has replicas, under a new host name or port. Each plan of a write's test reads two small files.
 

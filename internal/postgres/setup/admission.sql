@@ -3,15 +3,17 @@
 -- The last admission. A copy inherits it, and a promotion always takes a higher timeline. It is a sequence
 -- because setval waits for no transaction, is not rolled back, and shows under every snapshot.
 CREATE SEQUENCE IF NOT EXISTS freshet.admitted;
+-- The cluster of that admission.
+CREATE SEQUENCE IF NOT EXISTS freshet.admitted_in MINVALUE 0;
 -- When this timeline's first writer was held, in milliseconds, above 20 bits that stand for the timeline.
 CREATE SEQUENCE IF NOT EXISTS freshet.held_since;
-GRANT SELECT ON SEQUENCE freshet.admitted, freshet.held_since TO PUBLIC;
+GRANT SELECT ON SEQUENCE freshet.admitted, freshet.admitted_in, freshet.held_since TO PUBLIC;
 
 -- The operator's word that no Freshet node serves this shard from another primary.
 CREATE OR REPLACE FUNCTION freshet.admit() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM setval('freshet.admitted', freshet.admission());
+  PERFORM setval('freshet.admitted', freshet.admission_now()), setval('freshet.admitted_in', freshet.cluster_id());
   PERFORM freshet.mark_disk() WHERE freshet.holds_writes();
   RAISE LOG 'freshet: timeline % is admitted', freshet.wal_timeline();
   RETURN freshet.wal_timeline();
@@ -71,7 +73,7 @@ BEGIN
     RETURN false;
   END IF;
   last := pg_sequence_last_value('freshet.admitted');
-  RETURN (freshet.directory_of(last) = freshet.directory_of(freshet.admission()) AND freshet.timeline_of(last) > freshet.wal_timeline()) IS TRUE
+  RETURN (freshet.timeline_of(last) > freshet.wal_timeline() AND freshet.directory_of(last) = freshet.directory_of(freshet.admission_now())) IS TRUE
     OR EXISTS (SELECT FROM pg_prepared_xact() p JOIN pg_database d ON d.oid = p.dbid WHERE datname = current_database());
 END
 $$;
@@ -101,10 +103,9 @@ BEGIN
     RETURN;
   END IF;
   WHILE pg_sequence_last_value('freshet.admitted') <> freshet.admission() LOOP
-    EXIT WHEN freshet.dormant();
+    EXIT WHEN pg_sequence_last_value('freshet.admitted') = freshet.admission_now() OR freshet.dormant();
     IF freshet.admits_itself() OR freshet.keeper_admits() THEN
       PERFORM freshet.admit();
-      -- If the host has been renamed, this session's plans may differ in what they take for the admission.
       RETURN;
     ELSIF deadline IS NULL THEN
       stamp := pg_sequence_last_value('freshet.held_since');

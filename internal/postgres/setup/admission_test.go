@@ -239,7 +239,7 @@ func TestACopyOfTheMarkAdmitsNobody(t *testing.T) {
 
 	// A snapshot of the disk, on a machine with the same name, would have a mark as good as this one. But it has followed.
 	pgtest.Exec(t, replica, `DO $$ BEGIN EXECUTE format('COPY (SELECT %L) TO %L',
-		concat_ws(' ', 1, extract(epoch FROM now())::bigint, freshet.whereabouts(), freshet.backup_id()), current_setting('data_directory') || '/pg_stat_tmp/' || freshet.mark_name()); END $$`)
+		concat_ws(' ', pg_sequence_last_value('freshet.admitted'), extract(epoch FROM now())::bigint, freshet.whereabouts(), freshet.backup_id()), current_setting('data_directory') || '/pg_stat_tmp/' || freshet.mark_name()); END $$`)
 	expect(t, replica, "freshet.disk_mark()", "1")
 	expectError(t, replica, write, held)
 }

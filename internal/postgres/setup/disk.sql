@@ -19,7 +19,7 @@ CREATE OR REPLACE FUNCTION freshet.mark_disk() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   EXECUTE format('COPY (SELECT %L) TO %L',
-    concat_ws(' ', freshet.wal_timeline(), extract(epoch FROM clock_timestamp())::bigint, freshet.whereabouts(), freshet.backup_id()),
+    concat_ws(' ', freshet.admission_now(), extract(epoch FROM clock_timestamp())::bigint, freshet.whereabouts(), freshet.backup_id()),
     current_setting('data_directory') || '/pg_stat_tmp/' || freshet.mark_name());
   -- Patroni empties this folder before it recovers from a crash. The empty file shows that it has not since.
   EXECUTE format('COPY (SELECT WHERE false) TO %L', current_setting('data_directory') || '/pg_wal/archive_status/' || freshet.mark_name() || '.done');
@@ -30,15 +30,21 @@ $$;
 
 -- The timeline on which this very disk was last admitted, or NULL. A copy of the file has a later time of change.
 -- Another backup's label shows a copy too, but a missing one may only have been tidied away.
+-- The mark is void once the log has brought another server's admission, which can be for the same timeline.
 CREATE OR REPLACE FUNCTION freshet.disk_mark() RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   path CONSTANT text := 'pg_stat_tmp/' || freshet.mark_name();
   mark text[];
+  own  bigint;
+  last bigint;
 BEGIN
   mark := string_to_array(rtrim(pg_read_file(path, 0, 256, true), E'\r\n'), ' ');
+  own  := mark[1];
+  last := (SELECT last_value FROM freshet.admitted);
   RETURN CASE WHEN mark[3] = freshet.whereabouts() AND freshet.backup_id() IN (mark[4]::bigint, 0)
-    AND abs(extract(epoch FROM (pg_stat_file(path, true)).change) - mark[2]::bigint) <= 3 THEN mark[1]::bigint END;
+    AND (freshet.server_of(last) = freshet.server_of(own) OR freshet.timeline_of(last) < freshet.timeline_of(own))
+    AND abs(extract(epoch FROM (pg_stat_file(path, true)).change) - mark[2]::bigint) <= 3 THEN freshet.timeline_of(own) END;
 EXCEPTION WHEN OTHERS THEN
   RETURN NULL;
 END
@@ -74,12 +80,16 @@ CREATE OR REPLACE FUNCTION freshet.admits_itself() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   last   bigint  := pg_sequence_last_value('freshet.admitted');
-  alike  boolean := freshet.directory_of(last) = freshet.directory_of(freshet.admission());
+  own    bigint  := freshet.admission_now();
+  native boolean := pg_sequence_last_value('freshet.admitted_in') IS NOT DISTINCT FROM freshet.cluster_id();
+  stayed boolean := native AND freshet.timeline_of(last) = freshet.wal_timeline();
   marked bigint  := freshet.disk_mark();
 BEGIN
-  IF NOT alike AND freshet.wal_timeline() = 1 AND freshet.backup_id() = 0 THEN
+  IF NOT native AND freshet.wal_timeline() = 1 AND freshet.backup_id() = 0 THEN
     RETURN true; -- It is a new cluster, from a dump or pg_upgrade.
-  ELSIF alike AND freshet.timeline_of(last) = freshet.wal_timeline() AND freshet.replicas() = 0 THEN
+  ELSIF stayed AND (freshet.place_of(last) = 0) <> (freshet.place_of(own) = 0) THEN
+    RETURN true; -- The set-up's role has lost or gained the right to read files, so only the timelines compare.
+  ELSIF stayed AND freshet.directory_of(last) = freshet.directory_of(own) AND freshet.replicas() = 0 THEN
     RETURN true; -- The shard has no other member, and a container can have a new name at each start.
   ELSIF marked < freshet.wal_timeline() AND pg_last_wal_receive_lsn() IS NOT NULL THEN
     RETURN false;

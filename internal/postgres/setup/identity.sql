@@ -51,5 +51,18 @@ BEGIN
 END
 $$;
 
+-- The same, worked out anew. A session's plans keep the old value when the host is renamed, the label deleted or a right revoked.
+CREATE OR REPLACE FUNCTION freshet.admission_now() RETURNS bigint
+LANGUAGE plpgsql AS $$
+DECLARE
+  admission bigint;
+BEGIN
+  EXECUTE 'SELECT freshet.admission()' INTO admission;
+  RETURN admission;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.server_of(admission bigint) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN admission >> 20;
+CREATE OR REPLACE FUNCTION freshet.place_of(admission bigint) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN (admission >> 20) & 0xFFFFF;
 CREATE OR REPLACE FUNCTION freshet.directory_of(admission bigint) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN admission >> 40;
 CREATE OR REPLACE FUNCTION freshet.timeline_of(admission bigint) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN admission & 0xFFFFF;

@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 // copyDisk gives a member the files of another, which it stops for that. No backup's label comes of it.
@@ -90,4 +91,46 @@ func TestALoneServerNeedsNoNodeInANewPlace(t *testing.T) {
 	pgtest.Exec(t, m, "CREATE OR REPLACE FUNCTION freshet.whereabouts() RETURNS text LANGUAGE sql RETURN 'elsewhere'")
 	expect(t, m, "freshet.disk_mark(), pg_sequence_last_value('freshet.admitted') = freshet.admission()", "(,f)")
 	pgtest.Exec(t, m, write)
+}
+
+// A has no backup's label, and the mark of its own time as the primary.
+func TestAPrimaryThatHasFollowedAnotherOnItsTimelineTakesNoWrite(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	a, b := shard.Members[0], shard.Members[1]
+	pgtest.Exec(t, a, "ALTER SYSTEM SET primary_conninfo = '"+b.DSN+"'")
+	shard.Settle()
+	shardtest.Must(t, a.Stop(t.Context()))
+	shardtest.Must(t, b.RestartAsPrimary(t.Context()))
+	pgtest.Exec(t, b, "SELECT freshet.admit()")
+	shardtest.Must(t, os.WriteFile(filepath.Join(a.DataDir, "standby.signal"), nil, 0o600))
+	shardtest.Must(t, a.Start(t.Context()))
+	shardtest.AwaitSQL(t, a, "SELECT last_value = "+pgtest.Value[string](t, b, "SELECT freshet.admission()::text")+" FROM freshet.admitted")
+	shardtest.Must(t, a.RestartAsPrimary(t.Context()))
+	expectError(t, a, write, held)
+}
+
+func TestTheSetUpsRoleMayLoseAndGainItsFileRights(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	shard.Exec("DROP SCHEMA freshet CASCADE; DROP PUBLICATION freshet; CREATE ROLE dba SUPERUSER")
+	shard.Exec("SET SESSION AUTHORIZATION dba;" + setup.SQL(shard.Spec, 0, pgshard.TierRole) + ";RESET SESSION AUTHORIZATION")
+	for _, rights := range []string{"NOSUPERUSER", "SUPERUSER", "NOSUPERUSER"} {
+		shard.Exec("ALTER ROLE dba " + rights)
+		run(t, pgtest.Connect(t, shard.Primary().DSN), write)
+	}
+	shard.Settle()
+	shardtest.Must(t, shard.Promote(t.Context(), shard.Members[1]))
+	expectError(t, shard.Members[1], write, held)
+}
+
+func TestAnOpenSessionDoesNotRecordAnOutdatedAdmission(t *testing.T) {
+	t.Parallel()
+	m := promoted(t, specOf(1), tripsSQL, "SELECT")
+	pooled := pgtest.Connect(t, m.DSN)
+	run(t, pooled, "SELECT freshet.admit(); SELECT freshet.await_admission(); "+write)
+	shardtest.Must(t, os.Remove(filepath.Join(m.DataDir, "backup_label.old")))
+	pgtest.Exec(t, m, write)
+	run(t, pooled, write)
+	expect(t, m, "freshet.disk_mark(), pg_sequence_last_value('freshet.admitted') = freshet.admission()", "(2,t)")
 }
