@@ -50,12 +50,15 @@ The one that was kept has the replicas show one change early and the next late, 
 
 ## A seal for each table
 
-The record keeps each table's seal. If some change while a member is silent, the member is listed as `behind`, and those tables as `lacking`. The record goes on speaking for the member, and those tables are refused until it has caught up or is marked out.
+The record keeps each table's seal. A member that has yet to show a change of some is listed as `behind`, and those tables as `lacking`. If it falls silent, the record goes on speaking for it, and those tables are refused until it has caught up or is marked out.
 
 The list is in the record, and not worked out by each keeper, because a node may serve a table by one keeper's facts and another's proofs. It has oids, since their files may differ.
 Refusing a table until every member had been seen with it was simpler, but a replica that only replays late would then have cost a table that is served today.
 
 The test on real servers failed once in about seven runs: the new table stayed served. A fill or a copy that arrived after the table's entries were dropped was stored, since the fingerprint had not changed.
 Nodes now take no entry of a table that has a problem.
+
+Repeated runs then found the shard still refused in about one of four. The first version needed the member to be silent already, and the whole seal never to be zero, as it is between two of the set-up's transactions.
+It still has no proofs during that time, which is long only if the set-up waits for the new table's writers.
 
 The simulator has one table, so only scripted tests and one on real servers cover this.

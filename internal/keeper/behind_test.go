@@ -36,9 +36,23 @@ func newBehind(t *testing.T, acks config.Acks) *script {
 	s.passProving(t, true)
 	s.silent[c] = true
 	s.passProving(t, true)
+	s.seal(origin.Seals{origin.Buckets: 2, oldTable: 4, newTable: 0}, a, b) // it is listed before it has triggers
+	s.passProving(t, acks == config.AcksQuorum)
 	s.seal(twoTables, a, b)
 	s.passProving(t, true)
 	return s
+}
+
+func TestANewTableIsServedUntilAMemberThatReplaysLateFallsSilent(t *testing.T) {
+	s := newScript(config.AcksPrimary, "a", "b", "c")
+	s.seal(oneTable, a, b, c)
+	s.passProving(t, true)
+	s.seal(twoTables, a, b)
+	s.passProving(t, true)
+	s.wantWithheld(t)
+	s.silent[c] = true
+	s.passProving(t, true)
+	s.wantWithheld(t, newTable)
 }
 
 func TestANewTableIsWithheldUntilAMemberThatWasDownHasIt(t *testing.T) {

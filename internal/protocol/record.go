@@ -36,10 +36,12 @@ type Record struct {
 	// Seal is the primary's, and Unsealed lists the members that have not been seen with it.
 	Seal     origin.Seal `json:"seal,omitempty,string"`
 	Unsealed []string    `json:"unsealed,omitempty"`
-	// Seals are the parts of Seal. Behind lists the members that were down while it changed, and Lacking the parts that they may lack.
+	// Seals are the parts of Seal. Behind lists the members that had an earlier one, and Lacking the parts that they may lack.
 	Seals   origin.Seals `json:"seals,omitempty"`
 	Behind  []string     `json:"behind,omitempty"`
 	Lacking []uint32     `json:"lacking,omitempty"`
+	// Withheld says that one of those members has been silent, so those tables are not served.
+	Withheld bool `json:"withheld,omitempty"`
 	// Rivals lists the members that have shown writes on another history since the naming.
 	Rivals []string `json:"rivals,omitempty"`
 	// Usurpers lists those of them that did so while they were marked out, so that their marks settle nothing.
@@ -69,14 +71,14 @@ func (r Record) Equal(other Record) bool {
 	return sameNaming && sameStanding && sameRivals && r.sameSeals(other) && slices.Equal(r.Successors, other.Successors)
 }
 
-// OnlyBehind reports whether an unsealed server has the triggers of all tables but those in Lacking.
+// OnlyBehind reports whether an unsealed server has the triggers of all tables but those that are withheld.
 func (r Record) OnlyBehind(server string) bool {
-	return slices.Contains(r.Behind, server) && !slices.Contains(r.Lacking, origin.Buckets)
+	return r.Withheld && slices.Contains(r.Behind, server) && !slices.Contains(r.Lacking, origin.Buckets)
 }
 
 func (r Record) sameSeals(other Record) bool {
 	return slices.Equal(r.Unsealed, other.Unsealed) && maps.Equal(r.Seals, other.Seals) &&
-		slices.Equal(r.Behind, other.Behind) && slices.Equal(r.Lacking, other.Lacking)
+		slices.Equal(r.Behind, other.Behind) && slices.Equal(r.Lacking, other.Lacking) && r.Withheld == other.Withheld
 }
 
 // Allows reports whether a history is the named one, or may come to be.

@@ -10,9 +10,12 @@ type Seals map[uint32]Seal
 // Buckets is the key in Seals that is no table's.
 const Buckets = 0
 
-// Whole returns the seal that they make, which is zero if there are none.
+// Whole returns the seal that they make, which is zero if any part is, or there are none.
 func (s Seals) Whole() (whole Seal) {
 	for _, part := range s {
+		if part == 0 {
+			return 0
+		}
 		whole = whole ^ part | 1
 	}
 	return whole

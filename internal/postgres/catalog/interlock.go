@@ -39,13 +39,19 @@ type guardFact struct {
 
 // judgePartitions lets the partitions' triggers count for their tables.
 func (f *facts) judgePartitions() {
+	unsealed := map[int]bool{}
 	for i := range f.relations {
 		at := f.relations[i].place
 		guard, table := f.guards[at.OID], f.interlocks[at.Config]
 		table.Guarded, table.Confined = table.Guarded && !guard.Disabled, table.Confined && !guard.Unconfined
 		f.interlocks[at.Config] = table
 		if guard.Unsealed {
-			f.seals = nil
+			unsealed[at.Config] = true
+		}
+	}
+	for index := range unsealed {
+		if root := uint32(f.tree(index)[0].OID); f.seals[root] != 0 {
+			f.seals[root] = 0
 		}
 	}
 }

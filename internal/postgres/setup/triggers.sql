@@ -49,7 +49,7 @@ END
 $$;
 
 -- Identifies the very triggers that hold writes until a timeline is admitted: each table's by its oid, and those
--- of the buckets by 0. It is empty if a write could pass them by. The caller looks at the partitions of the shallow tables.
+-- of the buckets by 0. A seal is zero if a write could pass them by. The caller looks at the partitions of the shallow tables.
 CREATE OR REPLACE FUNCTION freshet.seals(shallow oid[] DEFAULT '{}') RETURNS json
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
@@ -58,16 +58,16 @@ BEGIN
   END IF;
   RETURN (WITH held(relation, id) AS (
       SELECT c.oid, c.oid FROM freshet.keys JOIN pg_class c ON c.oid = relation WHERE relkind IN ('r', 'p') UNION SELECT 'freshet.ownership'::regclass, 0::oid)
-    SELECT CASE WHEN (SELECT bool_and(freshet.has_triggers(part, '%timeline%')) FROM held, freshet.tree(relation, relation <> ALL (shallow)) part)
-      THEN (SELECT json_object_agg(id, (SELECT bit_xor(hashtextextended(concat(t.oid, ' ', t.xmin) COLLATE "C", 0)) & 9223372036854775807
-        FROM pg_trigger t WHERE tgrelid = relation AND tgname = ANY (freshet.trigger_names()))) FROM held)
-      ELSE '{}' END);
+    SELECT json_object_agg(id, CASE WHEN (SELECT bool_and(freshet.has_triggers(part, '%timeline%')) FROM freshet.tree(relation, relation <> ALL (shallow)) part)
+      THEN (SELECT bit_xor(hashtextextended(concat(t.oid, ' ', t.xmin) COLLATE "C", 0)) & 9223372036854775807
+        FROM pg_trigger t WHERE tgrelid = relation AND tgname = ANY (freshet.trigger_names()))
+      ELSE 0 END) FROM held);
 END
 $$;
 
--- All the seals in one, or zero if there are none.
+-- All the seals in one, or zero if any is.
 CREATE OR REPLACE FUNCTION freshet.seal() RETURNS bigint LANGUAGE sql STABLE
-  RETURN (SELECT coalesce(bit_xor(value::bigint) | 1, 0) FROM json_each_text(freshet.seals()));
+  RETURN (SELECT CASE WHEN bool_and(value <> '0') THEN bit_xor(value::bigint) | 1 ELSE 0 END FROM json_each_text(freshet.seals()));
 
 -- Whether a table's row triggers test its routing column, as opposed to one that used to be that.
 CREATE OR REPLACE FUNCTION freshet.tests_route(k freshet.keys) RETURNS boolean LANGUAGE sql STABLE
