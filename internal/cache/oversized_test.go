@@ -65,7 +65,9 @@ func TestARowIsRememberedAsOversizedUntilItChanges(t *testing.T) {
 			answer.Return()
 		}
 	}
-	c.now = c.now.Add(time.Minute)
+	for end := c.now.Add(time.Minute); c.now < end; {
+		c.primaryHolds(100, &protocol.Feed{To: 100})
+	}
 	c.feed(110)
 	expect(Invalid)
 	c.feed(120, changing(120, "t:3"))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
@@ -25,34 +26,53 @@ func TestAKeeperThatHasMissedARollbackIsNotFollowed(t *testing.T) {
 	}
 }
 
-func TestANodeFindsARollbackThatANewKeeperCannot(t *testing.T) {
+var landmark = origin.Landmark{Through: 200, Stamp: 7}
+
+// lapsed has applied t:1 at the landmark, and has then heard of a new connection to the primary, and a new stream.
+func lapsed() *lateFeed {
+	c := newLateFeed()
+	c.report.Incarnation.Connection, c.report.Restart = 1, origin.Restart{From: 100, After: 100}
+	c.primaryHolds(200, &protocol.Feed{To: 200, Commits: []origin.Commit{changing(200, "t:1")}, Landmark: landmark})
+	c.report.Incarnation.Connection, c.report.Began, c.report.Head = 2, c.now, 300
+	c.primaryHolds(300, nil)
+	return c
+}
+
+func TestAfterALapseOnlyTheLandmarkLetsEntriesLast(t *testing.T) {
 	for name, test := range map[string]struct {
-		first          uint64
-		later, dropped bool
+		verdict protocol.Verdict
+		kept    bool
 	}{
-		"the keeper came later, and found fewer probes": {first: 99, later: true, dropped: true},
-		"it came later, and found as many":              {first: 100, later: true},
-		"it had connected before":                       {first: 99},
+		"it is found":          {protocol.Verdict{Landmark: landmark, Applied: 200, Finding: protocol.SameLog}, true},
+		"it is gone":           {protocol.Verdict{Landmark: landmark, Applied: 200, Finding: protocol.OtherLog}, false},
+		"nobody can tell":      {protocol.Verdict{Landmark: landmark, Applied: 200, Finding: protocol.Unproved}, false},
+		"no answer comes":      {protocol.Verdict{Landmark: landmark, Applied: 200}, false},
+		"another one is found": {protocol.Verdict{Landmark: origin.Landmark{Through: 100, Stamp: 6}, Applied: 200, Finding: protocol.SameLog}, false},
 	} {
-		c := newLateFeed()
-		tallies := &c.report.Incarnation.Tallies
-		tallies.Latest.Probes = 100
-		c.primaryHolds(200, &protocol.Feed{To: 200, Commits: []origin.Commit{changing(200, "t:1")}})
-		if tallies.FirstAfter = c.now; test.later {
-			tallies.FirstAfter++
+		c := lapsed()
+		c.report.Verdict = &test.verdict
+		for range 500 {
+			c.primaryHolds(300, &protocol.Feed{From: 200, To: 300})
 		}
-		tallies.First.Probes, tallies.Latest.Probes = test.first, 150
-		c.primaryHolds(300, &protocol.Feed{From: 200, To: 300})
-		c.expect(t, name, "t:1", 0, !test.dropped)
-		if !test.dropped {
-			continue
-		}
-		for rollbacks, hit := range []bool{false, true, true} {
-			c.report.Incarnation.Rollbacks = protocol.Count(min(rollbacks, 1))
-			c.primaryHolds(300, &protocol.Feed{To: 300, Commits: []origin.Commit{changing(200, "t:1")}})
-			c.expect(t, "the keeper is followed once it has counted the rollback", "t:1", 0, hit)
-		}
+		c.expect(t, name, "t:1", 0, test.kept)
 	}
+}
+
+func TestALapseDropsTheFillsThatTheFeedHasNotReached(t *testing.T) {
+	c := newLateFeed()
+	c.report.Incarnation.Connection = 1
+	for range 2 {
+		c.primaryHolds(200, &protocol.Feed{To: 200, Landmark: landmark})
+	}
+	feed, l := c.shard(0).feed, c.knowledge.Layout()
+	for key, at := range map[string]wal.LSN{"t:3": 200, "t:4": 250} {
+		feed.Insert(l, &protocol.Entry{Key: key, Row: []byte("{}")}, memory.Meta{Lower: at, Upper: at, Timeline: 1, Generation: l.Generation})
+		c.expect(t, "once it is filled", key, 0, true)
+	}
+	c.report.Incarnation.Connection = 2
+	c.primaryHolds(300, &protocol.Feed{From: 200, To: 300})
+	c.expect(t, "the landmark covers it", "t:3", 0, true)
+	c.expect(t, "it may be of another log", "t:4", 0, false)
 }
 
 func TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed(t *testing.T) {

@@ -56,6 +56,9 @@ func changing(at wal.LSN, key string) origin.Commit {
 }
 
 func (c *lateFeed) hear(feed *protocol.Feed, piece *protocol.Scouted) {
+	if feed != nil {
+		c.report.Head = max(c.report.Head, feed.To)
+	}
 	report := c.report
 	report.Feed, report.Scouted = feed, piece
 	c.Receive(c.now, "n", protocol.Message{Registration: c.shard(0).keepers.Registration, Report: &report})

@@ -100,6 +100,11 @@ func (k *Keeper) ScoutEnded(now clock.Instant, id ScoutID) {
 	k.stream.ScoutEnded(now, id)
 }
 
+// Surveyed takes the outcome of a survey, which has no stamp if it failed.
+func (k *Keeper) Surveyed(now clock.Instant, id StreamID, found origin.Landmark) {
+	k.stream.Surveyed(now, id, found)
+}
+
 // Filled takes the result of a lease.
 func (k *Keeper) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) {
 	k.guard.Filled(now, id, fill)

@@ -85,7 +85,8 @@ func (s *script) ReadRecord(sent clock.Instant)         { s.readSent = sent }
 func (s *script) WriteRecord(next protocol.Record)      { s.written = &next }
 func (s *script) ForceRecord(int)                       { s.forcedAt = s.now }
 
-// A scout never starts.
+// A scout or a survey never starts by itself.
+func (s *script) Survey(StreamID, int, origin.SurveyRequest)  {}
 func (s *script) OpenScout(ScoutID, int, origin.ScoutRequest) {}
 func (s *script) CloseScout()                                 {}
 

@@ -87,6 +87,8 @@ func (s *trio) Confirm(StreamID, wal.LSN)           {}
 func (s *trio) Redial(int, clock.Instant)           {}
 func (s *trio) ForceRecord(int)                     {}
 
+func (s *trio) Survey(StreamID, int, origin.SurveyRequest) {}
+
 // streamed runs a keeper for ten minutes, in which the current replica refuses so many streams. It
 // returns how long a stream was open on each member.
 func (s *trio) streamed(refusals int) (streamed [3]time.Duration) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -65,4 +66,24 @@ func (s *scoutSink) Progress(commits []origin.Commit, through wal.LSN) {
 
 func (s *scoutSink) Inside(from, to wal.LSN) {
 	s.runner.do(func(clock.Instant) { s.runner.keeper.ScoutInside(s.id, from, to) })
+}
+
+// surveyTimeout is less than nodes wait for a gap to be closed.
+const surveyTimeout = 2 * time.Second
+
+// Survey implements keeper.Effects.
+func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyRequest) {
+	target := r.target(member)
+	target.Probed = r.probed[member]
+	r.workers.Go(func() {
+		ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout)
+		defer cancel()
+		stamp, err := scout.Survey(ctx, target, request)
+		if err != nil {
+			r.logger.Debug("cannot read a landmark of the WAL", "error", err)
+		}
+		r.do(func(now clock.Instant) {
+			r.keeper.Surveyed(now, id, origin.Landmark{Through: request.Through, Stamp: stamp})
+		})
+	})
 }

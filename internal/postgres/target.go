@@ -65,6 +65,7 @@ const (
 	Probe       Purpose = "probe"
 	Redial      Purpose = "redial"
 	ForceRecord Purpose = "nudge"
+	Survey      Purpose = "survey"
 	Watchdog    Purpose = "timer"
 	Doctor      Purpose = "doctor"
 )

@@ -71,6 +71,8 @@ type Feed struct {
 	Commits []origin.Commit `codec:"borrowed"`
 	// Bytes is the sum of their CommitSize.
 	Bytes int
+	// Landmark is the latest at or before To, if the keeper knows any. No cached row changed in between.
+	Landmark origin.Landmark
 	// Horizon is an instant before which every acknowledged write lies at or below To.
 	Horizon clock.Instant
 }

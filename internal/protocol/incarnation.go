@@ -31,7 +31,8 @@ type Incarnation struct {
 	Lost bool
 	// Rollbacks counts the times that its machine is known to have been rolled back, memory and all.
 	Rollbacks Count
-	Tallies   Tallies
+	// Connection is the keeper's to it. None outlasts a rollback.
+	Connection origin.ConnectionID
 	// Doubted says that it is Lost only because its timeline may have forked from another log than the last
 	// primary's, or because a node has come back to it from a later one. That says nothing against earlier runs on its own timeline.
 	Doubted bool
@@ -49,14 +50,6 @@ type Incarnation struct {
 	Astray []string
 	// Seen is an instant after which it still answered.
 	Seen clock.Instant
-}
-
-// Tallies let a node find a rollback that the keeper cannot, since that had not heard the primary just before it.
-type Tallies struct {
-	// First is the first on the keeper's present connection, before its own probes could make up for any that were forgotten.
-	First, Latest origin.Tally
-	// FirstAfter is an instant after which First was read.
-	FirstAfter clock.Instant
 }
 
 // Start returns where the incarnation took up a history's log. A promoted replica booted before its timeline began.

@@ -74,10 +74,13 @@ type FeedState struct {
 	// Source is set while the keeper has a stream, and can feed from any position in Base to Head.
 	Source     *Source
 	Base, Head wal.LSN
-	// Restart is for the node to remember, once it has applied that far.
+	// Began tells that stream from the keeper's others. It is by the keeper's clock.
+	Began clock.Instant
+	// Restart is for the node to remember, once it has a landmark that far.
 	Restart origin.Restart
 	// CannotBridge says that the keeper has failed to reach back as a Gap asked.
 	CannotBridge bool
+	Verdict      *Verdict
 
 	Feed    *Feed
 	Scouted *Scouted

@@ -14,6 +14,8 @@ type Scouted struct {
 	Commits  []origin.Commit
 	// Horizon is an instant before which every acknowledged write lies at or below To.
 	Horizon clock.Instant
+	// Ahead says that the scout went on from its keeper's own log, and not from a node's word.
+	Ahead bool
 }
 
 // Gap says where a scout must start, to name every key that changed after a node's position.
@@ -23,8 +25,8 @@ type Gap struct {
 	System   wal.SystemID
 	Timeline wal.Timeline
 	Booted   origin.ServerTime
-	// Tally is the primary's, from before the gap.
-	Tally origin.Tally
+	// Landmark, if set, asks for a Verdict, and for a scout that reaches back to it.
+	Landmark origin.Landmark
 }
 
 func (s *Scouted) size() (size int) {
@@ -35,3 +37,24 @@ func (s *Scouted) size() (size int) {
 	}
 	return size
 }
+
+// Verdict answers a Gap that has a landmark.
+type Verdict struct {
+	Landmark origin.Landmark
+	Applied  wal.LSN
+	Finding  Finding
+}
+
+// Finding says whether a keeper's log is the one that a node has applied.
+type Finding uint8
+
+const (
+	// Pending says that the keeper is still looking.
+	Pending Finding = iota
+	// SameLog has the landmark, and changes no cached row from there to the node's position.
+	SameLog
+	// OtherLog has another stamp at the landmark's position.
+	OtherLog
+	// Unproved says that the keeper cannot tell.
+	Unproved
+)

@@ -1,11 +1,10 @@
 package e2e
 
 import (
-	"fmt"
 	"slices"
 	"testing"
+	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/node/admin"
@@ -17,9 +16,6 @@ func (s *shard) pinStart() {
 	s.exec(`ALTER FUNCTION pg_catalog.pg_postmaster_start_time RENAME TO real_start_time;
 		CREATE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz LANGUAGE sql STABLE RETURN timestamptz '2020-01-01'`)
 }
-
-// tallySQL reads the server's count of probes.
-const tallySQL = "pg_stat_get_numscans('pg_ts_template'::regclass)"
 
 // writeToBeRolledBack has the nodes cache a new revision of a trip. The result rolls the primary back, and writes more than was lost.
 // Both logs begin the next segment with records of 56 bytes, so a scout can read either from a slot's restart point there.
@@ -39,8 +35,6 @@ func (c *tier) writeToBeRolledBack(id int) (rollBack func()) {
 	c.follows(tripKey(id), tripRow(id, 1))
 	c.awaitFresh()
 	c.warm(tripKey(id))
-	s.await(s.Primary(), fmt.Sprintf("SELECT NOT current_setting('track_counts')::boolean OR %s > 30 + %d",
-		tallySQL, pgtest.Value[int](c.T, s.Primary(), "SELECT "+tallySQL)))
 	return func() {
 		restore()
 		s.setRev(id+1, 1)
@@ -52,26 +46,29 @@ func (c *tier) writeToBeRolledBack(id int) (rollBack func()) {
 
 func TestRowsDoNotOutliveARollbackThatNoProbeSaw(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ trackCounts, afterwards string }{
-		"its tally is lower":       {"on", "SELECT"},
-		"it counts nothing":        {"off", "SELECT"},
-		"its statistics are reset": {"on", "SELECT pg_stat_reset()"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := prepare(t, layout{store: pgtest.Options{Settings: map[string]string{"track_counts": test.trackCounts}}})
-			c.shards[0].pinStart()
-			c.start(1)
-			for range 2 {
-				rollBack := c.writeToBeRolledBack(1)
-				c.nodes[0].Pause()
-				rollBack()
-				c.shards[0].exec(test.afterwards)
-				c.nodes[0].Resume()
-				c.follows("trips:1", tripRow(1, 0))
-			}
-		})
+	c := prepare(t, solo)
+	c.shards[0].pinStart()
+	c.start(1)
+	for _, streamed := range []bool{false, true} {
+		rollBack := c.writeToBeRolledBack(1)
+		if streamed {
+			c.shards[0].setRev(1, 2)
+			c.follows("trips:1", tripRow(1, 2))
+		}
+		c.nodes[0].Pause()
+		rollBack()
+		c.nodes[0].Resume()
+		c.forgetsTheWrite(1)
 	}
+}
+
+// forgetsTheWrite reads a trip as soon as the feed goes on, before a spot check could mend it.
+func (c *tier) forgetsTheWrite(id int) {
+	c.Helper()
+	rev := pgtest.Value[int](c.T, c.shards[0].Primary(), "UPDATE trips SET rev = rev + 10 WHERE id = 999 RETURNING rev")
+	c.follows("trips:999", tripRow(999, rev))
+	c.awaitFresh()
+	c.reads(c.client.Get, tripKey(id), tripRow(id, 0))
 }
 
 func TestRowsDoNotOutliveARollbackAndTheirKeepers(t *testing.T) {
@@ -97,23 +94,26 @@ func TestRowsDoNotOutliveARollbackAndTheirKeepers(t *testing.T) {
 	c.follows(tripKey(id), tripRow(id, 0))
 }
 
-// Scans of the catalog stand in for the probes of keepers that have gone again, or of another cluster.
-func TestRowsDoNotOutliveARollbackWhoseTallyOthersHaveMadeUp(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, solo)
-	s := c.shards[0]
-	s.pinStart()
-	c.start(1)
-	rollBack := c.writeToBeRolledBack(1)
-	c.nodes[0].Pause()
-	rollBack()
-	s.exec("DO $$BEGIN FOR i IN 1..10000 LOOP PERFORM FROM pg_ts_template; END LOOP; PERFORM pg_stat_force_next_flush(); END$$")
-	s.await(s.Primary(), "SELECT "+tallySQL+" >= 10000")
-	c.nodes[0].Resume()
-	c.follows("trips:2", tripRow(2, 1))
-	c.follows("trips:3", tripRow(3, 1))
-	c.awaitFresh()
-	row, err := c.answer(c.client.Get, "trips:1")
-	check(t, err)
-	knownbug.Expect(t, "K3", complain(string(row) == tripRow(1, 0), "a row of the discarded log was served: %s", row))
+func TestEntriesOutliveALapseWithNoRollback(t *testing.T) {
+	variants(t, bothSources, func(t *testing.T, l layout) {
+		c := deploy(t, l)
+		s := c.shards[0]
+		c.warm("trips:1", "trips:2")
+		for rev := range 2 {
+			time.Sleep(bound) // the nodes have been given a landmark
+			for _, n := range c.nodes {
+				n.Pause()
+			}
+			for _, m := range s.Members {
+				pgtest.Exec(t, m, "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE application_name LIKE 'freshet:%'")
+			}
+			s.setRev(1, rev+1)
+			for _, n := range c.nodes {
+				n.Resume()
+			}
+			c.follows("trips:1", tripRow(1, rev+1))
+			c.awaitFresh()
+			c.kept("trips:2")
+		}
+	})
 }

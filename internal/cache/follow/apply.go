@@ -57,8 +57,15 @@ func (s *Shard) setFacts(facts protocol.Facts) {
 }
 
 // skipTo goes on from a later position. The entries from before it stop being tracked, since their changes were missed.
-func (s *Shard) skipTo(lsn wal.LSN) {
-	s.dropShard(fresh.Cutoff{Floor: lsn}, "no keeper could continue the feed without a gap")
+// If the log may be another, no entry is of any use.
+func (s *Shard) skipTo(lsn wal.LSN, sameLog bool) {
+	cutoff := fresh.Cutoff{Floor: lsn}
+	if !sameLog {
+		cutoff = fresh.Cutoff{Since: s.nextGeneration(), Floor: max(lsn, s.next.Applied)}
+		s.dropScouted()
+	}
+	s.dropShard(cutoff, "no keeper could continue the feed without a gap")
+	s.landmark, s.restart = origin.Landmark{}, origin.Restart{}
 	s.next.Applied = max(s.next.Applied, lsn)
 	s.publish()
 }
@@ -87,6 +94,7 @@ func (s *Shard) apply(now clock.Instant, feed *protocol.Feed) {
 		}
 	}
 	v.Applied, v.Horizon = max(v.Applied, feed.To), max(v.Horizon, feed.Horizon)
+	s.landmark = s.landmark.Later(feed.Landmark)
 	v.ByPrimary = now.Sub(s.primaryAt) < protocol.Bound || v.Applied < s.copiedByPrimary
 	s.publish()
 }

@@ -92,6 +92,7 @@ func (s *Shard) Insert(l *fresh.Layout, entry *protocol.Entry, meta memory.Meta)
 	if !s.follows(l, slot) {
 		return
 	}
+	s.reach = max(s.reach, meta.Upper)
 	passes := meta.Lower >= s.Need(entry.Key)
 	s.memory.Update(entry.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {
 		live := found && s.live(l, slot, []byte(entry.Key), &old)

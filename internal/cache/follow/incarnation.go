@@ -37,9 +37,6 @@ type logIdentity struct {
 	mostDurable wal.LSN
 	// currentAt is when a keeper last knew a member of a quorum to be current. That needs neither a primary nor a stream.
 	currentAt clock.Instant
-	// tally came with the last feed of the incarnation that moved the horizon, and so had been read by talliedAt.
-	tally     origin.Tally
-	talliedAt clock.Instant
 	// rewinds counts the times that the node went on from an earlier position.
 	rewinds int
 	// accountsRead is the layout's RecordedSince when the node last looked at etcd's accounts, and recalledAt is a time since then.
@@ -94,11 +91,6 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 		s.goBack(now, report)
 	case theirs.Booted == ours.Booted && theirs.Rollbacks < ours.Rollbacks:
 		return false // The keeper still has the log from before.
-	case theirs.Booted == ours.Booted && theirs.Rollbacks == ours.Rollbacks && s.forgotten(theirs.Tallies):
-		// The keeper is followed again once it has been told of the count, and has started over too.
-		s.startOver(now, report)
-		ours.Rollbacks++
-		return false
 	case theirs.Booted == ours.Booted:
 		// The same incarnation, which a keeper may only now have found to lack log.
 		// Its log also shrinks, any number of times, if its machine is rolled back, memory and all.
@@ -142,30 +134,12 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 	return s.undone == 0 || theirs.Booted != s.undone
 }
 
-// forgotten reports whether a keeper has found the primary with fewer probes than the node knew of before:
-//
-//  1. The node applies a commit, and its keepers die.
-//  2. The primary's machine is rolled back to before that commit, memory and all, and writes as much again.
-//  3. A new keeper has no earlier tally. Its scout finds a record at the node's restart point, and bridges the gap.
-func (s *Shard) forgotten(tallies protocol.Tallies) bool {
-	return tallies.FirstAfter > s.talliedAt && tallies.First.Forgets(s.tally)
-}
-
-// noteTally takes a report whose feed is about to be applied.
-func (s *Shard) noteTally(now clock.Instant, report *protocol.Report) {
-	theirs := &report.Incarnation
-	if theirs.Booted == s.incarnation.Booted && report.Feed.Horizon > s.next.Horizon && theirs.Tallies.Latest != s.tally {
-		s.tally, s.talliedAt = theirs.Tallies.Latest, now
-	}
-}
-
 func (s *Shard) setIncarnation(now clock.Instant, incarnation protocol.Incarnation) {
 	if incarnation.Booted != s.next.Booted {
 		s.noteNewRun(now, true)
 		s.next.Lineage.Conferred = now.Add(conferTime)
 	}
 	s.incarnation, s.heldAt, s.heldWhole, s.pendingAt = incarnation, now, 0, 0
-	s.tally = origin.Tally{}
 	s.next.Booted, s.next.BootedAt = incarnation.Booted, now
 	s.noteWhole(incarnation.Held)
 }
@@ -274,12 +248,15 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 		v.Lineage.Fork(history)
 	}
 	v.History, s.historyAt, s.incarnation, s.mostDurable = history, now, protocol.Incarnation{}, 0
-	s.followed, s.tally = min(s.followed, shared), origin.Tally{}
+	s.followed = min(s.followed, shared)
 	s.lowerFloors(shared)
 	v.Applied, v.Settled = min(v.Applied, shared), min(v.Settled, shared)
 	s.durable = slices.DeleteFunc(s.durable, func(seen sighting) bool { return seen.lsn > shared })
 	s.fence.rewind(shared)
 	s.copiedByPrimary = min(s.copiedByPrimary, shared)
+	if s.landmark.Through > shared {
+		s.landmark = origin.Landmark{}
+	}
 	if s.restart.After > shared {
 		s.restart = origin.Restart{}
 	}

@@ -53,6 +53,7 @@ type Keepers struct {
 	flowedAt clock.Instant
 	// stranded says that no keeper which is worth following can continue from the applied position.
 	stranded bool
+	lapse    lapse
 	// The source was last asked to hurry at askedAt, for this position.
 	asked   wal.LSN
 	askedAt clock.Instant
@@ -200,6 +201,7 @@ type Link struct {
 	drops      protocol.Drops
 	doubts     []origin.Doubt
 	told       telling
+	stream     streamSeen
 
 	// source is nil unless the keeper can feed on this node's history, from base to head.
 	source       *protocol.Source

@@ -39,7 +39,10 @@ type Shard struct {
 	slots *fresh.Slots
 	fence fence
 	logIdentity
-	// restart is the latest that the applied position has passed.
+	// landmark is the feed's latest, and reach is the highest position of an entry that came from outside the feed.
+	landmark origin.Landmark
+	reach    wal.LSN
+	// restart is the latest that the landmark has passed, or without one the applied position.
 	restart origin.Restart
 	// writersEnded is kept for new keepers: see protocol.Poll.
 	writersEnded wal.Position

@@ -30,10 +30,22 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		ks.flowedAt = now
 	}
 	k.pulse.measure(now, report.Polled)
+	ks.noteLapse(now, k, report)
 	*k = Link{ID: k.ID, Heard: k.Heard, reportedAt: now, follow: k.follow, registered: report.Registered, pulse: k.pulse, guard: report.Guard, budget: report.Budget, problem: report.Problem, drops: report.Drops,
-		proofs: report.Proofs, stalling: report.Stalling, doubts: report.Doubts, told: k.told}
+		proofs: report.Proofs, stalling: report.Stalling, doubts: report.Doubts, told: k.told, stream: k.stream}
 	rewinds, unanimous := ks.shard.rewinds, ks.shard.next.Lineage.Unanimous
 	onLog := ks.shard.adoptLog(now, report)
+	finding := protocol.Pending
+	if onLog {
+		finding = ks.judge(k, report)
+	}
+	if finding == protocol.OtherLog && ks.shard.isCurrentRun(report) {
+		ks.shard.countRollback(now, report)
+		onLog = false
+	}
+	if ks.shard.next.Applied == 0 {
+		ks.lapse = lapse{} // There is nothing left to doubt.
+	}
 	if ks.shard.rewinds != rewinds {
 		// What the keepers offered was of the log before.
 		ks.source, ks.shard.next.Certain = nil, 0
@@ -41,6 +53,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 			k.source = nil
 			k.follow++
 		}
+		ks.trustEarlierStreams()
 	}
 	if onLog && ks.shard.adoptFacts(now, report) {
 		ks.adoptDoubts(now)
@@ -51,14 +64,15 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		}
 		ks.shard.noteDurable(now, report.Durable)
 		ks.shard.next.Certain = max(ks.shard.next.Certain, report.Certain) // It is published with the feed.
-		if feed := report.Feed; feed != nil {
+		if feed := report.Feed; feed != nil && ks.trusts(k) {
 			if feed.From <= ks.shard.next.Applied {
 				if report.Source.Primary {
 					ks.shard.HeardPrimary(now)
 				}
 				wasBehind := ks.Behind(now)
-				ks.shard.noteTally(now, report)
+				ks.beforeFeed(now, feed)
 				ks.shard.apply(now, feed)
+				ks.afterFeed()
 				ks.readers.Fed(now, feed, wasBehind)
 				if ks.unpolled += feed.Bytes; ks.unpolled >= protocol.PollAfterBytes {
 					ks.pollKeeper(now, k, 0) // which makes room for more
@@ -69,9 +83,13 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 				ks.askAgain(now, k)
 			}
 		}
-		ks.shard.applyScouted(now, report.Scouted)
-		k.cannotBridge = report.CannotBridge
-		ks.shard.remember(report)
+		if piece := report.Scouted; piece == nil || piece.Ahead || ks.trusts(k) || finding == protocol.SameLog {
+			ks.shard.applyScouted(now, piece)
+		}
+		k.cannotBridge = report.CannotBridge || finding == protocol.OtherLog || finding == protocol.Unproved
+		if ks.trusts(k) {
+			ks.shard.remember(report)
+		}
 	}
 	ks.adoptDrops(now, report.Drops)
 	ks.chooseKeepers(now)
@@ -116,7 +134,7 @@ func (ks *Keepers) chooseSource(now clock.Instant) {
 		if freshest == nil || k.provenAt > freshest.provenAt {
 			freshest = k
 		}
-		if k.base <= ks.shard.next.Applied {
+		if ks.continues(k) {
 			reachable = max(reachable, k.provenAt)
 			if best == nil || score(k) > score(best) {
 				best = k
@@ -132,7 +150,8 @@ func (ks *Keepers) chooseSource(now clock.Instant) {
 		if freshest.source.Primary {
 			ks.shard.HeardPrimary(now)
 		}
-		ks.shard.skipTo(freshest.head)
+		ks.shard.skipTo(freshest.head, ks.trusts(freshest))
+		ks.trustOnly(freshest)
 		ks.followKeeper(now, freshest)
 	} else if best != nil && best != ks.source {
 		ks.followKeeper(now, best)

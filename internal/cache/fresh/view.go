@@ -32,7 +32,8 @@ type View struct {
 	Catalog *origin.Catalog
 	// The Cutoff applies to every entry, and Tables have their own besides.
 	Cutoff
-	Tables []Table
+	Tables   []Table
+	Ceilings Ceilings
 	// Filters outdate entries that have yet to be removed.
 	Filters []*Filtered
 	// Tracked entries reflect every commit up to Applied.

@@ -85,7 +85,7 @@ func (f *Feed) nextFeed(now clock.Instant, n *Node) *protocol.Feed {
 	if commits == nil && !n.reportDue && !awaited {
 		return nil
 	}
-	feed := &protocol.Feed{Follow: n.follow, From: n.sent, To: to, Commits: commits, Bytes: bytes}
+	feed := &protocol.Feed{Follow: n.follow, From: n.sent, To: to, Commits: commits, Bytes: bytes, Landmark: f.stream.Landmark(to)}
 	n.unapplied.take(to, bytes)
 	if n.sent = to; to == l.Checked && bytes > 0 && now >= due {
 		n.fedAt, n.tickEnd = now, 0

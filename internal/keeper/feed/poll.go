@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/freshet/freshet/internal/keeper/stream"
@@ -72,6 +73,6 @@ func (f *Feed) noteGap(n *Node, poll *protocol.Poll) {
 	history, booted := f.ledger.History(), f.ledger.Incarnation().Booted
 	// In another log, the same position may be a record's start too.
 	if gap := poll.Gap; gap != nil && gap.System == history.System && gap.Timeline == history.Timeline && (booted == 0 || gap.Booted == booted) {
-		n.gap = stream.Gap{Restart: origin.Restart{From: gap.From, After: poll.Applied}, Tally: gap.Tally}
+		n.gap = stream.Gap{Restart: origin.Restart{From: gap.From, After: cmp.Or(gap.Landmark.Through, poll.Applied)}, Landmark: gap.Landmark, Applied: poll.Applied}
 	}
 }

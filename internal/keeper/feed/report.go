@@ -10,7 +10,7 @@ func (f *Feed) newReport(now clock.Instant, n *Node, feed *protocol.Feed, descri
 		Polled: n.polled, Registered: n.slots != nil,
 		LogIdentity: f.logIdentity(n), ProofState: f.proofState(n), FactsState: f.factsState(n), FeedState: f.stream.FeedState(now),
 	}
-	report.Feed, report.Scouted = feed, f.scouted(n)
+	report.Feed, report.Scouted, report.Verdict = feed, f.scouted(n), f.stream.Verdict(n.gap)
 	report.Health, report.GuardState = describe(now)
 	return report
 }
@@ -18,7 +18,6 @@ func (f *Feed) newReport(now clock.Instant, n *Node, feed *protocol.Feed, descri
 func (f *Feed) logIdentity(n *Node) protocol.LogIdentity {
 	id := protocol.LogIdentity{History: f.ledger.History(), Incarnation: f.ledger.Incarnation(), Lineage: f.lineageFor(n), Overrun: f.ledger.Overrun()}
 	id.Incarnation.Seen = n.clock.before(id.Incarnation.Seen)
-	id.Incarnation.Tallies.FirstAfter = n.clock.before(id.Incarnation.Tallies.FirstAfter)
 	return id
 }
 

@@ -82,7 +82,7 @@ func (l *Ledger) learnIncarnation(i int) (lost bool) {
 	if incarnation.Booted != l.incarnation.Booted {
 		l.restart = restart{l.incarnation.Booted, l.incarnation.Seen, primary.Received, l.bequeath(), rollbacks{}}
 	}
-	incarnation.Rollbacks, incarnation.Tallies = l.countRollbacks(primary)
+	incarnation.Rollbacks, incarnation.Connection = l.countRollbacks(primary), primary.Connection
 	same := incarnation.Booted == l.incarnation.Booted
 	if !same && l.incarnation.Booted != 0 && primary.rose {
 		// Another member has been this timeline's primary, and this one never followed it. Both were promoted, and share nothing of it.

@@ -184,59 +184,28 @@ func TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness(t *testing.T) {
 // That is what a long partition leaves, or the crash of one of its processes.
 func TestAPrimaryThatLostEveryConnectionInASilenceKeepsItsEntries(t *testing.T) {
 	t.Parallel()
-	if startsOverOnceSevered(t, origin.Tally{Probes: 100}, 0) || startsOverOnceSevered(t, origin.Tally{Since: 1}, 0) {
+	if startsOverOnceSevered(t, 0) {
 		t.Error("the shard starts over")
 	}
 }
 
-// A machine that is rolled back with its memory, and writes as much again, shows just the same but for its tally.
-func TestARollbackThatNoProbeSawDropsTheEntries(t *testing.T) {
+// A machine that is rolled back with its memory, and writes as much again, shows a probe just the same.
+func TestAKeeperStartsOverWhenANodeHasFoundARollback(t *testing.T) {
 	t.Parallel()
-	if !startsOverOnceSevered(t, origin.Tally{Probes: 99}, 0) {
-		t.Error("the entries of the discarded log stay")
-	}
-	if !startsOverOnceSevered(t, origin.Tally{Probes: 100}, 1) {
-		t.Error("they stay if another keeper has noticed, and made up the tally")
+	if !startsOverOnceSevered(t, 1) {
+		t.Error("the positions of the discarded log stay")
 	}
 }
 
-// startsOverOnceSevered has a primary that had answered 100 probes come back with a tally, after a node has told of some rollbacks.
-func startsOverOnceSevered(t *testing.T, tally origin.Tally, told protocol.Count) bool {
+// startsOverOnceSevered has a primary come back with no connection, after a node has told of some rollbacks.
+func startsOverOnceSevered(t *testing.T, told protocol.Count) bool {
 	s := newStreaming(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
-	s.samples[p].Tally.Probes = 100
 	s.probe(p)
 	s.rounds(a, b)
 	s.HearOfRollbacks(&protocol.Lineage{Booted: s.Incarnation().Booted, History: s.History(), Rollbacks: told})
-	s.samples[p].Standbys, s.samples[p].Tally, s.samples[p].Connection = nil, tally, 2
+	s.samples[p].Standbys, s.samples[p].Connection = nil, 2
 	s.move(p, 300)
 	return s.Observe(p, s.now+1, s.now+2, s.samples[p])
-}
-
-// PostgreSQL resets a database's statistics one by one, so a probe can find a lower count with the same time of reset.
-func TestATallyThatFallsOnOneConnectionIsNoRollback(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, config.AcksPrimary)
-	s.samples[p].Tally.Probes = 100
-	s.probe(p)
-	s.samples[p].Tally.Probes = 0
-	if s.Observe(p, s.now+1, s.now+2, s.samples[p]) {
-		t.Error("the shard starts over")
-	}
-}
-
-func TestNodesAreToldTheFirstTallyOfEachConnection(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, config.AcksPrimary)
-	for _, first := range []uint64{100, 200} {
-		s.samples[p].Tally.Probes, s.samples[p].Connection = first, origin.ConnectionID(first)
-		s.probe(p)
-		sent := s.Member(p).Sent
-		s.samples[p].Tally.Probes++
-		s.probe(p)
-		if got := s.Incarnation().Tallies; got.First.Probes != first || got.Latest.Probes != first+1 || got.FirstAfter != sent.Add(-origin.TallyAge) {
-			t.Errorf("after a first tally of %d they are told %+v", first, got)
-		}
-	}
 }
 
 // The probes' sessions end first. The last record comes seconds later, and its sender exits at once.

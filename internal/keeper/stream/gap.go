@@ -17,8 +17,8 @@ import (
 // restart_lsn says where that is, but the slot went with its stream. So keepers tell nodes the restart_lsn as they
 // go, and a node gives it back when it has a gap.
 type gaps struct {
-	// restart is the latest of any slot, on the present history.
-	restart origin.Restart
+	// restart is the latest of any slot, on the present history. offered is the latest from which a scout can reach a landmark.
+	restart, offered origin.Restart
 	// failedUnder is the stream under which the last scout for a gap failed, if it did.
 	failedUnder ID
 }
@@ -26,8 +26,9 @@ type gaps struct {
 // Gap is a node's request for a feed from before the log. The zero Gap is none.
 type Gap struct {
 	origin.Restart
-	// Tally is the node's last of the primary.
-	Tally origin.Tally
+	// Landmark, if set, is for the keeper to find. Applied is the node's position.
+	Landmark origin.Landmark
+	Applied  wal.LSN
 }
 
 // noteRestart keeps the latest restart point of any slot, once the log has been validated that far.
@@ -37,11 +38,15 @@ func (rd *Reader) noteRestart(r origin.Restart) {
 	}
 }
 
+// offerUpTo takes the position of the latest landmark. Until there is one, the first restart point stands.
+func (g *gaps) offerUpTo(landmark wal.LSN) {
+	if g.restart.After <= landmark || g.offered.From == 0 {
+		g.offered = g.restart
+	}
+}
+
 // widestGap returns the earliest position that a node asks to continue from, if the log lacks it.
 func (rd *Reader) widestGap() (widest origin.Restart) {
-	if rd.gapHidesRollback() {
-		return widest
-	}
 	for _, gap := range rd.subscribers.Gaps() {
 		if rd.lacks(gap) && (widest.From == 0 || gap.After < widest.After) {
 			widest = gap.Restart
@@ -52,21 +57,13 @@ func (rd *Reader) widestGap() (widest origin.Restart) {
 
 func (rd *Reader) lacks(gap Gap) bool { return rd.stream.state != open || gap.After < rd.log.Base }
 
-// gapHidesRollback reports whether the primary's machine could have been rolled back in a node's gap, with no tally to show it.
-// A scout would then name the keys that the new log changed, and not those of the commits that are gone.
-func (rd *Reader) gapHidesRollback() bool {
-	return slices.ContainsFunc(rd.subscribers.Gaps(), func(gap Gap) bool {
-		return rd.lacks(gap) && rd.ledger.Incarnation().Tallies.Latest.Hides(gap.Tally)
-	})
-}
-
 // splice puts what the scout has found in front of the log, once the two meet.
 func (rd *Reader) splice(now clock.Instant) {
 	l, found := &rd.log, &rd.scout.log
 	if !l.Ready() || found.Head < max(l.Base, rd.scout.described) {
 		return
 	}
-	if rd.scout.forGap = false; found.Base >= l.Base || rd.gapHidesRollback() {
+	if rd.scout.forGap = false; found.Base >= l.Base {
 		return
 	}
 	front := Log{Base: found.Base, Head: found.Base}
@@ -87,6 +84,9 @@ func (rd *Reader) splice(now clock.Instant) {
 func (g *gaps) forked(shared wal.LSN) {
 	if g.restart.After > shared {
 		g.restart = origin.Restart{}
+	}
+	if g.offered.After > shared {
+		g.offered = origin.Restart{}
 	}
 }
 

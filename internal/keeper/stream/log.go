@@ -30,6 +30,8 @@ type Log struct {
 	// Checked is how far probes have validated the stream, and so how far nodes may apply it.
 	// It is zero until the first probe of the source, and then lies from Base to Head.
 	Checked wal.LSN
+	// dropped is the last commit that it no longer holds.
+	dropped origin.Landmark
 }
 
 // Record is a commit in the log.
@@ -37,6 +39,19 @@ type Record struct {
 	origin.Commit
 	size, rowBytes int
 	arrived        clock.Instant
+}
+
+func (r *Record) landmark() origin.Landmark { return origin.Landmark{Through: r.End, Stamp: r.Stamp} }
+
+// lastCommit returns the last that ends at or before a position, or zero if the log has had none.
+func (l *Log) lastCommit(at wal.LSN) (last origin.Landmark) {
+	if l.dropped.Through <= at {
+		last = l.dropped
+	}
+	if n := l.count(at); n > 0 {
+		return last.Later(l.Records[n-1].landmark())
+	}
+	return last
 }
 
 // Append adds commits, after which none is missing up to through.
@@ -109,6 +124,7 @@ func (l *Log) dropWhile(drop func(*Record) bool) {
 	for len(l.Records) > 0 && drop(&l.Records[0]) {
 		r := &l.Records[0]
 		l.Base, l.bytes, l.rowBytes, l.bare = r.End, l.bytes-r.size, l.rowBytes-r.rowBytes, max(0, l.bare-1)
+		l.dropped = r.landmark()
 		l.Records[0], l.Records = Record{}, l.Records[1:]
 	}
 }

@@ -23,6 +23,7 @@ type Effects interface {
 	// Confirm sets the position that the stream may acknowledge to its member. Zero is none.
 	Confirm(id ID, lsn wal.LSN)
 	Scouting
+	Surveying
 }
 
 // Config is the part of a keeper's that the Reader goes by.
@@ -71,9 +72,10 @@ type Reader struct {
 	retention retention
 	unawaited unawaited
 	// proven is the newest proof that the log has reached.
-	proven proof.Proof
-	scout  scout
-	gaps   gaps
+	proven  proof.Proof
+	scout   scout
+	gaps    gaps
+	surveys surveys
 	// charged is how much of memory the two logs held when it was last told.
 	memory  *Memory
 	charged int
@@ -125,6 +127,7 @@ func (rd *Reader) Step(now clock.Instant) {
 	rd.validate(now)
 	rd.confirm(now)
 	rd.stepScout(now)
+	rd.stepSurveys(now)
 }
 
 // Probed takes the answer of a member in service, with what prober.Prober.Probed made of it.
@@ -165,6 +168,7 @@ func (rd *Reader) forked(now clock.Instant, shared wal.LSN) {
 	}
 	rd.trust.forked(shared)
 	rd.forgetSightings()
+	rd.surveys = surveys{}
 	rd.factsThrough = min(rd.factsThrough, shared)
 	rd.proven.Through = min(rd.proven.Through, shared)
 	// What a scout put in front of the log cannot be cut in the middle.
@@ -180,9 +184,9 @@ func (rd *Reader) forked(now clock.Instant, shared wal.LSN) {
 // FeedState describes the stream for a report. It has no piece of the feed yet.
 func (rd *Reader) FeedState(now clock.Instant) protocol.FeedState {
 	scoutFailed := rd.gaps.failedUnder == rd.stream.id && now < rd.scout.retryAt
-	state := protocol.FeedState{Restart: rd.gaps.restart, CannotBridge: scoutFailed || rd.gapHidesRollback()}
+	state := protocol.FeedState{Restart: rd.gaps.offered, CannotBridge: scoutFailed}
 	if rd.log.Ready() {
-		state.Source, state.Base, state.Head = rd.source(), rd.log.Base, rd.log.Checked
+		state.Source, state.Base, state.Head, state.Began = rd.source(), rd.log.Base, rd.log.Checked, rd.stream.since
 	}
 	return state
 }

@@ -58,3 +58,15 @@ func (r *runner) CloseScout() {
 	r.world.logf("%s closes its scout", r.node.id)
 	r.scout = 0
 }
+
+// Survey implements keeper.Effects.
+func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyRequest) {
+	w, m := r.world, r.probers[member].member
+	w.After(20*ms, func() {
+		found := origin.Landmark{Through: request.Through}
+		if !w.setup.NoScouts && !w.isCut(path{from: r.node, member: m}) {
+			found.Stamp = m.Survey(request)
+		}
+		r.handle(func(now clock.Instant) { r.keeper.Surveyed(now, id, found) })
+	})
+}

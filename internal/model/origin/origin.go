@@ -52,6 +52,8 @@ type Commit struct {
 	// End is the end of the commit record, and the version of every row it wrote.
 	End wal.LSN
 	XID XID
+	// Stamp is set by a stream, and not by a scout.
+	Stamp Stamp
 	// Changes are in the order written, so the last one for a key wins.
 	Changes []Change `codec:"borrowable"`
 	// Filter, if set, has changed keys that are too many to list.

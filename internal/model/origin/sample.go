@@ -29,8 +29,7 @@ type Sample struct {
 	// It is wal.Reset if the log was thrown away unreplayed.
 	Recovered wal.LSN
 	Clock     ServerTime
-	// Tally is a primary's, and may be TallyAge old. Connection tells apart the connections on which it was read.
-	Tally      Tally
+	// Connection tells apart a prober's connections to a primary.
 	Connection ConnectionID
 
 	// Held is how much log the member has: the flush LSN of a primary, and the higher of the

@@ -102,8 +102,6 @@ type connection struct {
 	synchrony    synchrony
 	standbys     standbys
 	showing      showing
-	// tally is read along with the standbys.
-	tally origin.Tally
 }
 
 func connect(ctx context.Context, target postgres.Target, silence time.Duration) (*connection, error) {
@@ -146,7 +144,7 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 // prepare readies the statements. It is not an error that the catalog's finds no set-up.
 func (s *connection) prepare(ctx context.Context) error {
 	s.task.Leave()
-	if _, err := postgres.Query(ctx, s.conn, prepareSQL+";"+s.prepareTallySQL()); err != nil {
+	if _, err := postgres.Query(ctx, s.conn, prepareSQL); err != nil {
 		return err
 	}
 	_, err := postgres.Query(ctx, s.conn, s.query.Prepare+";"+catalog.ExecuteRoots)
@@ -202,7 +200,6 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	noDDL := s.looksForDDL(question) && r.row(1)[0] == "f"
 	if withStandbys {
-		s.takeTally(r)
 		confirmed := s.asksConfirmations()
 		if err = s.standbys.take(asked, r); err == nil && confirmed {
 			err = s.standbys.takeConfirmations(r)
@@ -285,7 +282,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		if s.logReset {
 			sample.Recovered = wal.Reset
 		}
-		sample.Tally, sample.Connection = s.tally, s.id
+		sample.Connection = s.id
 		if began := s.history.Began(); began != 0 && before.recovered == began {
 			sample.Resumed = began // It was promoted in this run.
 		}
@@ -317,7 +314,7 @@ func (s *connection) script(question origin.Question, withStandbys, withRest boo
 		first += ";" + catalog.ExecuteAltering
 	}
 	if withStandbys {
-		if first += ";EXECUTE freshet_tally;EXECUTE freshet_standbys"; s.asksConfirmations() {
+		if first += ";EXECUTE freshet_standbys"; s.asksConfirmations() {
 			first += ";" + confirmationsSQL
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // standbysInterval lets every regular probe look at the standbys, and few of the urgent ones.
-const standbysInterval = origin.TallyAge
+const standbysInterval = 50 * time.Millisecond
 
 // prepareStandbysSQL reads who follows the member, and the database's own
 // synchronous_commit. A role without pg_read_all_stats sees only the name of another role's connection, so

@@ -62,6 +62,8 @@ type logReader struct {
 	at, through wal.LSN
 	// next is the start of the first record or, after a switch, of the next segment.
 	next wal.LSN
+	// seeking says that the first record is whichever begins next, which the pages' headers tell.
+	seeking bool
 	// previous is where the last record began, and began where the one in the making did.
 	previous, began wal.LSN
 
@@ -112,6 +114,15 @@ func (l *logReader) read(data []byte, decode func(record) error) error {
 func (l *logReader) checkPage(at wal.LSN) error {
 	header := over(l.header)
 	magic, flags, _, address := header.uint16(), header.uint16(), header.uint32(), wal.LSN(header.Little(8))
+	if l.seeking {
+		l.next = min(at+wal.LSN(len(l.header)+alignUp(int(header.uint32()), recordAlignment)), at+pageBytes)
+		if magic == 0 {
+			l.next = at + pageBytes // A switch leaves the rest of its file blank.
+		}
+		if l.seeking = l.next == at+pageBytes; l.seeking {
+			return nil
+		}
+	}
 	var known bool
 	if l.format, known = formats[magic]; !known {
 		return fmt.Errorf("the log has the unknown version %#x", magic)

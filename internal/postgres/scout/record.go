@@ -21,7 +21,9 @@ const (
 const (
 	operationMask = 0x70
 
-	logSwitch = 0x40
+	// A checkpoint at shutdown is zero.
+	onlineCheckpoint = 0x10
+	logSwitch        = 0x40
 
 	commit         = 0x00
 	abort          = 0x20

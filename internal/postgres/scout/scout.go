@@ -64,8 +64,26 @@ func Run(ctx context.Context, target postgres.Target, request origin.ScoutReques
 	return fmt.Errorf("scout on %s: %w", target, cmp.Or(context.Cause(ctx), err))
 }
 
-// follow takes the sender's connection over, and reads the log.
+// follow reads the log that a plan names, and passes on what the decoder finds.
 func follow(ctx context.Context, sender *pgconn.PgConn, p plan, d *decoder, sink Sink) error {
+	sink.Started(p.ScoutStart)
+	log := newLogReader(p.from, p.segmentBytes)
+	return readLog(ctx, sender, wal.History{Timeline: p.Timeline, Forks: p.forks}, log, func(data []byte) error {
+		if err := log.read(data, d.decode); err != nil {
+			return fmt.Errorf("at %s: %w", log.at, err)
+		}
+		if through := max(log.through, d.Described); log.at >= d.Described && through > d.After {
+			sink.Progress(d.take(), through)
+		}
+		if log.at >= d.Described && log.at > log.through && log.through != 0 {
+			sink.Inside(log.through, log.at)
+		}
+		return nil
+	})
+}
+
+// readLog takes the sender's connection over. Each piece of the history's log goes to take, which must have log read it.
+func readLog(ctx context.Context, sender *pgconn.PgConn, history wal.History, log *logReader, take func([]byte) error) error {
 	defer socket.Abort(sender.Conn())
 	// SyncConn may send SQL, which a physical sender refuses. Without it pgconn may still have a read
 	// under way, so all reading must go through the frontend.
@@ -76,19 +94,18 @@ func follow(ctx context.Context, sender *pgconn.PgConn, p plan, d *decoder, sink
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { socket.Abort(link.Conn) })()
 
-	sink.Started(p.ScoutStart)
+	from := log.next
 	group.Go(func() error { return beat(ctx, link.Conn) })
 	group.Go(func() error {
-		log := newLogReader(p.from, p.segmentBytes)
 		defer log.forget()
-		for _, fork := range p.forks {
-			if fork.LSN > max(p.from, log.at) {
-				if err := receive(link.Frontend, fork, log, d, sink); err != nil {
+		for _, fork := range history.Forks {
+			if fork.LSN > max(from, log.at) {
+				if err := receive(link.Frontend, fork, log, take); err != nil {
 					return err
 				}
 			}
 		}
-		return receive(link.Frontend, wal.Position{Timeline: p.Timeline, LSN: wal.Never}, log, d, sink)
+		return receive(link.Frontend, wal.Position{Timeline: history.Timeline, LSN: wal.Never}, log, take)
 	})
 	return group.Wait()
 }
@@ -110,7 +127,7 @@ func beat(ctx context.Context, link net.Conn) error {
 }
 
 // receive reads one timeline, and returns nil once it has got to the end that it was given.
-func receive(link *pgproto3.Frontend, end wal.Position, log *logReader, d *decoder, sink Sink) error {
+func receive(link *pgproto3.Frontend, end wal.Position, log *logReader, take func([]byte) error) error {
 	const dataHeaderBytes, keepaliveBytes = 25, 18
 	link.Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", log.at, end.Timeline)})
 	if err := link.Flush(); err != nil {
@@ -144,14 +161,8 @@ func receive(link *pgproto3.Frontend, end wal.Position, log *logReader, d *decod
 			case len(data) < dataHeaderBytes || data[0] != 'w' || wal.LSN(binary.BigEndian.Uint64(data[1:])) != log.at:
 				return errMalformed
 			default:
-				if err := log.read(data[dataHeaderBytes:], d.decode); err != nil {
-					return fmt.Errorf("at %s: %w", log.at, err)
-				}
-				if through := max(log.through, d.Described); log.at >= d.Described && through > d.After {
-					sink.Progress(d.take(), through)
-				}
-				if log.at >= d.Described && log.at > log.through && log.through != 0 {
-					sink.Inside(log.through, log.at)
+				if err := take(data[dataHeaderBytes:]); err != nil {
+					return err
 				}
 			}
 		}

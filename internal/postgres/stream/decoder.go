@@ -156,6 +156,7 @@ func (d *decoder) commit(t *transaction, m *cursor) wal.LSN {
 	start := wal.LSN(m.uint64())
 	commit := t.Commit()
 	commit.End, commit.XID, commit.Catalog = wal.LSN(m.uint64()), t.xid, t.schema.catalog
+	commit.Stamp = origin.StampOf(commit.End, m.uint64())
 	commit.Segmented = t != &d.whole
 	commit.MayAlter = commit.End-start > maxPlainCommitBytes
 	if m.Short {

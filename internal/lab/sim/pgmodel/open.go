@@ -59,7 +59,7 @@ func (c *commit) unannounced() bool { return c.finishing && c.record.MayAlter }
 // streamed returns the commit as the member sends it, with the catalog of its moment.
 func (r *Record) streamed() origin.Commit {
 	commit := r.Commit
-	commit.Catalog = r.after.catalog
+	commit.Catalog, commit.Stamp = r.after.catalog, r.stamp()
 	if r.mislabelled {
 		commit.Changes = slices.Clone(r.Changes)
 		for i := range commit.Changes {

@@ -77,3 +77,18 @@ func (s *Scout) Inside() (from, to wal.LSN) {
 	}
 	return from, max(from, m.receiveLSN())
 }
+
+// Survey returns the stamp of the last commit up to a position, or zero if the member cannot send that log.
+func (m *Member) Survey(request origin.SurveyRequest) origin.Stamp {
+	if !m.active() || m.tip().End < request.Through || request.History.Shared(*m.tip().history) < request.Through {
+		return 0
+	}
+	for _, r := range slices.Backward(m.log) {
+		if r.End <= request.Through && r.kind != runningXacts {
+			return r.stamp()
+		}
+	}
+	return m.log[0].stamp()
+}
+
+func (r *Record) stamp() origin.Stamp { return origin.StampOf(r.End, uint64(r.flushed)) }

@@ -1,0 +1,140 @@
+package follow
+
+import (
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// lapse is a time in which the primary's machine may have been rolled back, memory and all:
+//
+//  1. The node applies the log as far as 200.
+//  2. The machine goes back to 150, and writes other records up to 250 before any probe sees it. Its run keeps its name.
+//  3. A new stream, or a replica that had only 150, goes on from 200 with no sign of that.
+//
+// So after a lapse the node takes a feed only from a stream that had reached its position before, or whose keeper has found
+// the node's landmark in the log. With neither, it drops its entries. The lapse is over once the feed has caught up with the primary.
+type lapse struct {
+	// at is the last time that the primary was out of sight. It is zero while there is no lapse.
+	at clock.Instant
+	// until is the first end of the primary's log that has been heard of since, or zero.
+	until wal.LSN
+	// movedAt is when the applied position last moved.
+	movedAt clock.Instant
+}
+
+// A rollback breaks each keeper's connection to the primary. The node misses that only if the keepers are replaced too, which takes longer than lapseTime.
+const lapseTime = time.Second
+
+// streamSeen is what a keeper last said of its stream.
+type streamSeen struct {
+	began clock.Instant
+	// head is how far it has got, and had how far it had when the lapse began.
+	head, had wal.LSN
+	// connection is the keeper's to the primary.
+	connection origin.ConnectionID
+	// sure says that the stream is known to continue the node's log, in spite of a lapse.
+	sure bool
+}
+
+// trusts reports whether a keeper's stream may continue the feed.
+func (ks *Keepers) trusts(k *Link) bool { return ks.lapse.at == 0 || k.stream.sure }
+
+// noteLapse must see each report first.
+func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report) {
+	s, connection := ks.shard, report.Incarnation.Connection
+	reconnected := connection != 0 && k.stream.connection != 0 && connection != k.stream.connection
+	unheard := now.Sub(max(s.incarnation.Seen, s.historyAt)) > lapseTime
+	if s.next.Applied != 0 && (reconnected || unheard) {
+		if ks.lapse.at == 0 {
+			for _, link := range ks.links {
+				link.stream.had, link.stream.sure = link.stream.head, false
+			}
+			ks.trustEarlierStreams()
+			s.dropAhead()
+		}
+		ks.lapse.at, ks.lapse.until = now, 0
+	}
+	if connection != 0 {
+		k.stream.connection = connection
+	}
+	if report.Began != k.stream.began {
+		k.stream.had, k.stream.sure = 0, false
+	}
+	k.stream.began, k.stream.head = report.Began, report.Head
+}
+
+// trustEarlierStreams trusts those that had reached the applied position before the lapse. A failover can bring that back to more of them.
+func (ks *Keepers) trustEarlierStreams() {
+	for _, k := range ks.links {
+		k.stream.sure = k.stream.sure || k.stream.had >= ks.shard.next.Applied
+	}
+}
+
+// judge takes a keeper's verdict, and returns its finding if it is still of use.
+func (ks *Keepers) judge(k *Link, report *protocol.Report) protocol.Finding {
+	s, verdict := ks.shard, report.Verdict
+	if ks.trusts(k) || verdict == nil || verdict.Landmark != s.landmark || verdict.Applied != s.next.Applied {
+		return protocol.Pending
+	}
+	if verdict.Finding == protocol.SameLog && report.Source != nil {
+		ks.trustOnly(k)
+	}
+	return verdict.Finding
+}
+
+// trustOnly is for a stream whose log may differ from the others' beyond the applied position.
+func (ks *Keepers) trustOnly(k *Link) {
+	for _, link := range ks.links {
+		link.stream.had, link.stream.sure = 0, link == k
+	}
+}
+
+// beforeFeed drops the fills that a stalled feed is about to pass. They may be of a log that it has never carried.
+func (ks *Keepers) beforeFeed(now clock.Instant, feed *protocol.Feed) {
+	if feed.To <= ks.shard.next.Applied {
+		return
+	}
+	if ks.lapse.at != 0 && now.Sub(ks.lapse.movedAt) > lapseTime {
+		ks.shard.dropAhead()
+	}
+	ks.lapse.movedAt = now
+}
+
+// afterFeed ends the lapse if it can.
+func (ks *Keepers) afterFeed() {
+	s, l := ks.shard, &ks.lapse
+	if l.at == 0 || s.incarnation.Seen <= l.at {
+		return
+	}
+	if l.until == 0 || s.incarnation.Held < l.until {
+		l.until = s.incarnation.Held
+	}
+	if s.next.Applied >= l.until && s.next.Horizon > l.at {
+		l.at = 0
+	}
+}
+
+// isCurrentRun reports whether a keeper has heard from the incarnation that the node follows.
+func (s *Shard) isCurrentRun(report *protocol.Report) bool {
+	return s.incarnation.Booted != 0 && report.Incarnation.Booted == s.incarnation.Booted
+}
+
+// countRollback starts over. The keepers are followed again once they have been told of the count, and have started over too.
+func (s *Shard) countRollback(now clock.Instant, report *protocol.Report) {
+	s.startOver(now, report)
+	s.incarnation.Rollbacks++
+}
+
+// dropAhead drops the entries that were read beyond the applied position, since no landmark speaks for them.
+func (s *Shard) dropAhead() {
+	if s.reach <= s.next.Applied {
+		return
+	}
+	s.reach = 0
+	s.next.Ceilings = s.next.Ceilings.With(s.nextGeneration(), s.next.Applied)
+	s.publish()
+}

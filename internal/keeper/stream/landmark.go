@@ -1,0 +1,142 @@
+package stream
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// Nodes keep a landmark of the log that they follow, and after a lapse ask whether it is still there: see follow's lapse.go.
+// Each commit of the stream is one. A survey reads one from the physical log, for a node's question or while the stream is quiet.
+const (
+	// A landmark that is this far behind is renewed, before the member removes its file.
+	landmarkSpan = 4 << 20
+	// Each renewal that fails doubles the pause before the next, since the member logs every refusal.
+	shortestRenewalPause, longestRenewalPause = 2 * time.Second, 10 * time.Minute
+)
+
+// Surveying is the part of Effects that reads landmarks.
+type Surveying interface {
+	// Survey leads to Surveyed, within seconds.
+	Survey(id ID, member int, request origin.SurveyRequest)
+}
+
+// surveys are those of one stream's source, on one history. One runs at a time.
+type surveys struct {
+	stream ID
+	// running is the position of the one under way, or zero.
+	running wal.LSN
+	// asked has the outcomes that nodes wait for.
+	asked map[wal.LSN]survey
+	// own is the last renewal.
+	own     origin.Landmark
+	renewAt clock.Instant
+	pause   time.Duration
+}
+
+// survey has no stamp if it failed.
+type survey struct {
+	stamp origin.Stamp
+	at    clock.Instant
+}
+
+// Surveyed takes the outcome of a survey, which has no stamp if it failed.
+func (rd *Reader) Surveyed(now clock.Instant, id ID, found origin.Landmark) {
+	s := &rd.surveys
+	if id != s.stream || found.Through != s.running {
+		return
+	}
+	s.running, s.asked[found.Through] = 0, survey{found.Stamp, now}
+	if found.Stamp != 0 && rd.log.Ready() && found.Through >= rd.log.Base {
+		s.own, s.pause = s.own.Later(found), 0
+	}
+	rd.subscribers.ReportToAll()
+}
+
+// stepSurveys starts the next survey, if one is due.
+func (rd *Reader) stepSurveys(now clock.Instant) {
+	s := &rd.surveys
+	if s.stream != rd.stream.id {
+		*s = surveys{stream: rd.stream.id, asked: map[wal.LSN]survey{}}
+	}
+	latest := rd.Landmark(rd.log.Checked)
+	rd.gaps.offerUpTo(latest.Through)
+	wantsRenewal := rd.log.Ready() && now >= s.renewAt && (latest.Stamp == 0 || rd.log.Checked > latest.Through+landmarkSpan)
+	gaps := rd.subscribers.Gaps()
+	if s.running != 0 || !wantsRenewal && len(gaps)+len(s.asked) == 0 {
+		return
+	}
+	maps.DeleteFunc(s.asked, func(through wal.LSN, outcome survey) bool {
+		awaited := slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.Landmark.Through == through })
+		// A failure from before the stream started may have been the outage's.
+		outdated := outcome.at < rd.stream.since || now.Sub(outcome.at) > shortestRenewalPause
+		return !awaited || outcome.stamp == 0 && outdated
+	})
+	source, usable := rd.scoutingSample()
+	unanswered := slices.IndexFunc(gaps, func(gap Gap) bool {
+		_, answered := s.asked[gap.Landmark.Through]
+		return !answered && gap.Landmark.Through <= source.Replayed && rd.find(gap) == protocol.Pending
+	})
+	switch {
+	case !usable:
+		return
+	case unanswered >= 0:
+		s.running = gaps[unanswered].Landmark.Through
+	case wantsRenewal:
+		s.pause = min(max(shortestRenewalPause, 2*s.pause), longestRenewalPause)
+		s.running, s.renewAt = rd.log.Checked, now.Add(s.pause)
+		rd.gaps.offerUpTo(s.running)
+	default:
+		return
+	}
+	rd.effects.Survey(s.stream, rd.stream.member, origin.SurveyRequest{Through: s.running, History: rd.ledger.History(), Segment: source.Segment})
+}
+
+// Landmark returns the latest at or before a position, with no change to a cached row in between. It is zero if there is none.
+func (rd *Reader) Landmark(at wal.LSN) origin.Landmark {
+	last := rd.log.lastCommit(at)
+	if s := &rd.surveys; s.stream == rd.stream.id && s.own.Through <= at {
+		return last.Later(s.own)
+	}
+	return last
+}
+
+// Verdict answers a node's question, or returns nil if it has none.
+func (rd *Reader) Verdict(gap Gap) *protocol.Verdict {
+	if gap.Landmark.Stamp == 0 {
+		return nil
+	}
+	return &protocol.Verdict{Landmark: gap.Landmark, Applied: gap.Applied, Finding: rd.find(gap)}
+}
+
+func (rd *Reader) find(gap Gap) protocol.Finding {
+	mark := gap.Landmark
+	outcome, surveyed := rd.surveys.asked[mark.Through]
+	switch {
+	case mark.Stamp == 0:
+		return protocol.Unproved
+	case gap.Applied <= rd.log.Checked && rd.Landmark(gap.Applied) == mark:
+		return protocol.SameLog
+	case !surveyed || rd.stream.state == closed || rd.surveys.stream != rd.stream.id:
+		return protocol.Pending
+	case outcome.stamp == 0:
+		return protocol.Unproved
+	case outcome.stamp != mark.Stamp:
+		return protocol.OtherLog
+	}
+	// The logs may yet differ after the landmark, where the node's changed no cached row.
+	for _, l := range []*Log{&rd.scout.log, &rd.log} {
+		if l.Base <= mark.Through && gap.Applied <= l.Checked {
+			if len(l.Between(mark.Through, gap.Applied)) > 0 {
+				return protocol.Unproved
+			}
+			return protocol.SameLog
+		}
+	}
+	return protocol.Pending
+}

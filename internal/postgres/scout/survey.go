@@ -1,0 +1,84 @@
+package scout
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres"
+)
+
+// A survey first reads nearLog bytes, and then ever more whole files. It gives up at farLog.
+const nearLog, farLog = 64 << 10, 64 << 20
+
+var (
+	errArrived = errors.New("the survey has read far enough")
+	errNoStamp = fmt.Errorf("the last %d MB of log have no commit or checkpoint", farLog>>20)
+)
+
+// Survey reads a landmark's stamp from a member's log.
+func Survey(ctx context.Context, target postgres.Target, request origin.SurveyRequest) (stamp origin.Stamp, err error) {
+	// The file before may have been removed, so none is begun without need.
+	fileBefore := func(lsn wal.LSN) wal.LSN { return lsn - 1 - (lsn-1)%request.Segment }
+	from := max(request.Through-request.Through%pageBytes-nearLog, fileBefore(request.Through))
+	for ; err == nil && from+farLog >= request.Through; from = fileBefore(from) {
+		if stamp, err = lastStamp(ctx, target, request, from); stamp != 0 {
+			return stamp, nil
+		}
+	}
+	return 0, fmt.Errorf("survey of %s: %w", target, cmp.Or(context.Cause(ctx), err, errNoStamp))
+}
+
+// lastStamp reads from the start of a page, and returns zero if no record has a stamp.
+func lastStamp(ctx context.Context, target postgres.Target, request origin.SurveyRequest, from wal.LSN) (origin.Stamp, error) {
+	sender, err := Connect(ctx, target, postgres.Survey)
+	if err != nil {
+		return 0, err
+	}
+	var last origin.Stamp
+	note := func(r record) error {
+		stamp, err := r.stamp()
+		if r.end <= request.Through {
+			last = cmp.Or(stamp, last)
+		}
+		return err
+	}
+	log := newLogReader(from, request.Segment)
+	log.seeking = true
+	err = readLog(ctx, sender, request.History, log, func(data []byte) error {
+		if err := log.read(data[:min(wal.LSN(len(data)), request.Through-log.at)], note); err != nil || log.at < request.Through {
+			return err
+		}
+		return errArrived
+	})
+	if !errors.Is(err, errArrived) {
+		return 0, err
+	}
+	return last, nil
+}
+
+// stamp is zero unless the record is a commit or a checkpoint. A commit's is the same as in a stream.
+func (r record) stamp() (origin.Stamp, error) {
+	const hasParts, hasOrigin, timeBytes = 0x80, 1 << 5, 8
+	op := r.info & operationMask
+	isCommit := r.manager == transactionManager && (op == commit || op == commitPrepared)
+	if r.manager == logManager && r.info&0xF0 <= onlineCheckpoint {
+		return origin.StampOf(r.end, xxhash.Sum64(r.body)), nil // Its time is in seconds, so its counters must help.
+	} else if !isCommit {
+		return 0, nil
+	}
+	p, err := r.open()
+	whole := p.main.Rest
+	time := p.main.Little(timeBytes)
+	if r.info&hasParts != 0 && p.main.uint32()&hasOrigin != 0 {
+		// For a subscription's commit, a stream gives the publisher's time, which is the record's last part.
+		time = binary.LittleEndian.Uint64(whole[len(whole)-timeBytes:])
+	}
+	return origin.StampOf(r.end, time), cmp.Or(err, p.main.err())
+}
