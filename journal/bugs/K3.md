@@ -1,4 +1,4 @@
-# K3: A restore or a rollback can go unseen (partly open)
+# K3: A restore or a rollback can go unseen (a token's `LOST` is open)
 
 ## Found by
 The manual listed it as an exception.
@@ -17,12 +17,14 @@ A machine that is rolled back with its memory keeps its run's name. A token past
 A rollback that no probe saw still breaks the primary's connections. For a while the shard started over if the primary was silent for a second, had other log than before, and had lost every connection to a replica.
 Ordinary faults look the same, so that rule was taken out again ([TS3](TS3.md)).
 
-The primary now counts the probes itself. Each regular probe scans the catalog `pg_ts_template`, and reads the server's statistic of such scans. That lives in the machine's memory and goes back with it,
+## The tally, since removed
+
+The primary was then made to count the probes itself. Each regular probe scans the catalog `pg_ts_template`, and reads the server's statistic of such scans. That lives in the machine's memory and goes back with it,
 and an application's writes do not make it up. A keeper that finds it lower, with no reset since, starts the shard over. Its own probes could hide the drop from the other keeper,
 so nodes pass the count of rollbacks on, and follow no keeper that has a lower one. To read a piece of the physical log again was not chosen: that needs scouts, and WAL that is still there.
 
 That still left stale rows in three cases, and the first two were reproduced on a real server. A rollback breaks every stream, so the entries outlive it only if a scout bridges the gap.
-The rule is now that they do so only if the tally would have shown a rollback in that gap:
+The rule became that they do so only if the tally would have shown a rollback in that gap:
 
 | Case | What closes it |
 | --- | --- |
@@ -30,13 +32,35 @@ The rule is now that they do so only if the tally would have shown a rollback in
 | `track_counts` is off, or the statistics were reset in the gap | No keeper bridges that gap. Nothing is dropped while a stream lasts. |
 | Another shard's probes make up the count | The catalog is the database's own again. [UC2](UC2.md) had moved to a shared one, since a reset looked like a rollback. Now a fall counts only across a new connection. |
 
-**Still open:**
+Rows still stayed stale if the tally had no fall to show: other probes had made it up, no keeper had probed since the snapshot, or a crash had discarded the statistics.
+Nor does a rollback break every stream. A replica that lacked the lost log follows the new one, and its stream goes on.
 
-- Rows can stay stale if the tally has no fall to show. Other probes of the same database may have made it up before the node hears of it: those of another cluster, or of keepers that connected while the node was paused or cut off.
-  Or no keeper had probed the primary since the snapshot, or one of its processes has crashed since the rollback, which discards the statistics.
-- A session gets no `LOST` once the log has grown back to its token.
+## Landmarks
 
-A second reader (a model) checked both. The second has no fix:
+A *landmark* is the last commit or checkpoint at or before a position, named by its place and its time. The time matters: after a switch of files, both logs of the test have records of the same sizes at the same places.
+Each commit of the stream is a landmark at no cost. On a quiet shard a keeper *surveys* the end of the physical log for one. Each piece of feed carries the latest.
+
+A *lapse* begins when a node hears that a keeper has a new connection to the primary, or has not heard of the primary for a second. Until its feed has caught up with the primary, it then follows only:
+
+- a stream that had reached its position before the lapse, or
+- one whose keeper finds its landmark, with no change to a cached row from there to its position.
+
+Another stamp in that place counts as a rollback, so keepers and nodes start over. With no finding the node drops its entries. Fills from beyond its position have no landmark, and are dropped by their own bounds.
+
+| Option | Why not |
+| --- | --- |
+| Entries outlive a gap only if a replica ran through it | Replicas that are rolled back with the primary seem to have run through. A lone primary would lose its entries with every gap. |
+| Only if a keeper's connection did | The loss of both keepers would empty the shard, and a cut between the tier and the store all of them. A million rows take 17 minutes to refill at 1,000 a second. |
+| The last streamed commit alone | A quiet table has none, or one whose file is gone. |
+| A random message in the log | Freshet does not write to the store. |
+| A checksum of all the physical log | It needs a scout at all times. |
+
+The rule assumes that no machine is rolled back and writes as much again, with every keeper of its shard replaced meanwhile, all within one second.
+It was argued for one rollback with faults around it, and is not proved. By reading, a scout that runs ahead of a lagging stream, as after the primary's death, is believed without a landmark.
+
+## Still open
+
+A session gets no `LOST` once the log has grown back to its token. A second reader (a model) checked that this has no fix:
 
 1. Session S adds 1 to a row, and gets its token. The machine is rolled back. Another session adds 1 to that row. S must get `LOST`.
 2. The machine is rolled back, and only then does S add 1 to the row. S must not.
@@ -44,22 +68,17 @@ A second reader (a model) checked both. The second has no fix:
 Both writes start from the same memory, so the log and the token can be the same bytes. The machine's state is all that `freshet.token` can read. Randomness from outside it would tell the tokens apart,
 but not which one the surviving log has, unless the database keeps a record of each. For `track_commit_timestamp`, see [K4](K4.md).
 
-**The stale rows have no such proof.** The node has applied commits that the surviving log lacks, and that can be seen.
-These were considered, and not built:
-
-| Option | Why not |
-| --- | --- |
-| A node keeps the position and time of its last commit, and a scout must find that record | It misses rows that came by a fill, from a commit before the stream began or ahead of it. On a quiet table the record may be long gone, and a healthy shard would lose its entries. |
-| Keepers keep reading the physical log, and nodes keep a checksum of its end | It would be whole, if fills waited for it too. It needs a scout at all times, and the right to read every database's log. |
-| Only a keeper that probed before the gap may bridge it | The loss of both keepers would empty the shard. |
-| The server's clock orders two tallies, rather than the node's | A clock that is set back would pass for a rollback. |
-
 ## Cost
-A restart with no such replica empties the shard. A probe runs one more small statement, at most 20 times a second. Each report carries two tallies.
-A shard that loses both streams also loses its entries if `track_counts` is off, or its database's statistics are reset meanwhile.
+A restart with no such replica empties the shard. A probe runs one statement less than with the tally. A survey takes a connection when a stream starts, and then at most every 2 s, while only uncached tables are written.
+
+A lapse drops the fills that were ahead of the feed. If no stream had reached the node's position, it also costs all entries in these cases, which kept them before:
+
+- A failover discarded the landmark's own commit.
+- Physical replication is refused, and the next stream has not carried the landmark's commit.
+- The log was quiet, and the lapse came before the first survey had ended.
 
 ## Test
-The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRunIsLost`. `TestARollbackThatNoProbeSawDropsTheEntries` and `TestAKeeperThatHasMissedARollbackIsNotFollowed` fail without the tally.
-`TestRowsDoNotOutliveARollbackThatNoProbeSaw` imitates a rollback on a real server, by pinning its start time. Without its rule, the case of `track_counts` got a stale row in 4 runs of 5, and that of a reset in 2 of 5. The spot checks can mend the row first.
-`TestRowsDoNotOutliveARollbackAndTheirKeepers` got one in 3 of 3. `TestANodeFindsARollbackThatANewKeeperCannot`, `TestATallySaysWhenItCouldHideARollback` and `TestTheProbesOfAnotherShardOnTheServerDoNotMakeUpTheTally` fail without their rules too.
-No real virtual machine was rolled back. Expected to fail: `TestRowsDoNotOutliveARollbackWhoseTallyOthersHaveMadeUp` and `TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed`.
+The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRunIsLost`.
+`TestRandomRollbacksLeaveNoStaleRow` rolls back all members or all but one, with or without scouts, while the nodes are paused, and then kills some. With the flaw `landmark` it gets a stale row at seed 4.
+`TestRowsDoNotOutliveARollbackThatNoProbeSaw` and `TestRowsDoNotOutliveARollbackAndTheirKeepers` imitate a rollback on a real server, by pinning its start time. `TestEntriesOutliveALapseWithNoRollback` is their opposite.
+No real virtual machine was rolled back. Expected to fail: `TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed`.

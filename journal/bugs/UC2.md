@@ -17,4 +17,4 @@ It is the database's own again, and a fall counts only across a new connection, 
 A keeper that connects in the very middle of a reset can cost the shard its rows once.
 
 ## Test
-`TestATallyThatFallsOnOneConnectionIsNoRollback` fails without that rule. `TestNoOrdinaryEventLooksLikeARollback` has the resets on a real server.
+None any more: [landmarks](K3.md#landmarks) have replaced the tally, and its tests went with it.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -41,7 +42,9 @@ type streamSeen struct {
 }
 
 // trusts reports whether a keeper's stream may continue the feed.
-func (ks *Keepers) trusts(k *Link) bool { return ks.lapse.at == 0 || k.stream.sure }
+func (ks *Keepers) trusts(k *Link) bool {
+	return ks.lapse.at == 0 || k.stream.sure || flaw.On(flaw.Landmark)
+}
 
 // noteLapse must see each report first.
 func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report) {
@@ -82,6 +85,7 @@ func (ks *Keepers) judge(k *Link, report *protocol.Report) protocol.Finding {
 	}
 	if verdict.Finding == protocol.SameLog && report.Source != nil {
 		ks.trustOnly(k)
+		s.dropAhead()
 	}
 	return verdict.Finding
 }

@@ -128,7 +128,6 @@ func TestARevokedRightOnPostgreSQLsOwnObjectsIsNotSentToTheSetUpAlone(t *testing
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	for name, right := range map[string]string{
-		"pg_ts_template":        "SELECT ON",
 		"pg_enum":               "SELECT ON",
 		"pg_db_role_setting":    "SELECT ON",
 		"pg_control_checkpoint": "EXECUTE ON FUNCTION",

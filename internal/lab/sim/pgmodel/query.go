@@ -74,7 +74,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		if s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted; m.connected() {
 			s.Receiver, _ = m.pids()
 		}
-		s.Booted, s.Resumed = m.started, m.resumed
+		s.Booted, s.Resumed, s.Connection = m.started, m.resumed, origin.ConnectionID(m.run)
 		s.Replayed, s.Held = m.replayLSN(), max(m.replayLSN(), m.receiveLSN())
 	}, func(err error) {
 		if err == nil && m.tip().history != m.log[m.shown-1].history {

@@ -75,6 +75,22 @@ func (s *Shard) Snapshot(spared ...*Member) (restore func() bool) {
 	}
 }
 
+// SnapshotMachines is Snapshot with the members' memory. They go on under the names of their runs, and only lose their connections.
+func (s *Shard) SnapshotMachines(spared ...*Member) (rollBack func() bool) {
+	restore := s.Snapshot(spared...)
+	return func() bool {
+		if !restore() {
+			return false
+		}
+		for _, m := range s.Members {
+			started, resumed := m.started, m.resumed
+			m.Start()
+			m.started, m.resumed = started, resumed
+		}
+		return true
+	}
+}
+
 // PromoteAgain crashes the primary and promotes a replica that never followed it, which thus picks
 // the same timeline number. It reports whether it could.
 func (s *Shard) PromoteAgain(m *Member) bool {
