@@ -40,7 +40,7 @@ Nor does a rollback break every stream. A replica that lacked the lost log follo
 A *landmark* is the last commit or checkpoint at or before a position, named by its place and its time. The time matters: after a switch of files, both logs of the test have records of the same sizes at the same places.
 Each commit of the stream is a landmark at no cost. On a quiet shard a keeper *surveys* the end of the physical log for one. Each piece of feed carries the latest.
 
-A *lapse* begins when a node hears that a keeper has a new connection to the primary, or has not heard of the primary for a second. Until its feed has caught up with the primary, it then follows only:
+A *lapse* begins when a node hears of a keeper's new connection to the primary, or has not heard of the primary for a second. Until its feed has caught up with the primary, it then follows only:
 
 - a stream that had reached its position before the lapse, or
 - one whose keeper finds its landmark, with no change to a cached row from there to its position.
@@ -55,8 +55,11 @@ Another stamp in that place counts as a rollback, so keepers and nodes start ove
 | A random message in the log | Freshet does not write to the store. |
 | A checksum of all the physical log | It needs a scout at all times. |
 
-The rule assumes that no machine is rolled back and writes as much again, with every keeper of its shard replaced meanwhile, all within one second.
-It was argued for one rollback with faults around it, and is not proved. By reading, a scout that runs ahead of a lagging stream, as after the primary's death, is believed without a landmark.
+Two first guesses were wrong:
+
+- A new keeper's first connection began no lapse, since to replace every keeper seemed to take over a second. The simulator did it faster, and got a stale row in 2 seeds of 1,500.
+- A scout that ran ahead of a trusted stream was believed. But if only the primary is rolled back, the replicas are stuck, and that scout reads the other log.
+  It now starts only if the stream has got as far as the primary was when the keeper connected, or the primary was promoted beyond it.
 
 ## Still open
 
@@ -79,6 +82,6 @@ A lapse drops the fills that were ahead of the feed. If no stream had reached th
 
 ## Test
 The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRunIsLost`.
-`TestRandomRollbacksLeaveNoStaleRow` rolls back all members or all but one, with or without scouts, while the nodes are paused, and then kills some. With the flaw `landmark` it gets a stale row at seed 4.
+`TestRandomRollbacksLeaveNoStaleRow` rolls back the primary and any of its replicas, with or without scouts, while the nodes are paused, and then kills some. With the flaw `landmark` it gets a stale row.
 `TestRowsDoNotOutliveARollbackThatNoProbeSaw` and `TestRowsDoNotOutliveARollbackAndTheirKeepers` imitate a rollback on a real server, by pinning its start time. `TestEntriesOutliveALapseWithNoRollback` is their opposite.
 No real virtual machine was rolled back. Expected to fail: `TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed`.

@@ -27,7 +27,8 @@ type lapse struct {
 	movedAt clock.Instant
 }
 
-// A rollback breaks each keeper's connection to the primary. The node misses that only if the keepers are replaced too, which takes longer than lapseTime.
+// A rollback breaks every connection to the primary, so each new one begins a lapse. So does a silence of lapseTime,
+// since a replica may connect before any keeper does.
 const lapseTime = time.Second
 
 // streamSeen is what a keeper last said of its stream.
@@ -49,7 +50,7 @@ func (ks *Keepers) trusts(k *Link) bool {
 // noteLapse must see each report first.
 func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report) {
 	s, connection := ks.shard, report.Incarnation.Connection
-	reconnected := connection != 0 && k.stream.connection != 0 && connection != k.stream.connection
+	reconnected := connection != 0 && connection != k.stream.connection
 	unheard := now.Sub(max(s.incarnation.Seen, s.historyAt)) > lapseTime
 	if s.next.Applied != 0 && (reconnected || unheard) {
 		if ks.lapse.at == 0 {

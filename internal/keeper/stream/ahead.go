@@ -36,7 +36,7 @@ func (rd *Reader) furthestAhead(now clock.Instant) int {
 		return -1
 	}
 	if primary := rd.ledger.Primary(); primary >= 0 && rd.prober.Answering(now, primary) {
-		if newest.Sub(rd.ledger.Within(rd.ledger.Received()).At) > scoutLag && rd.speaksForScout(primary) {
+		if newest.Sub(rd.ledger.Within(rd.ledger.Received()).At) > scoutLag && rd.speaksForScout(primary) && rd.continuesStream(primary) {
 			return primary
 		}
 		return -1
@@ -48,6 +48,14 @@ func (rd *Reader) furthestAhead(now clock.Instant) int {
 		}
 	}
 	return ahead
+}
+
+// continuesStream reports whether the primary's log is known to go on from the stream's. It need not:
+//
+//  1. The primary's machine alone is rolled back, and writes as much again. The replicas are stuck with the lost log.
+//  2. A scout on the primary goes on from the stream's position, and does not name the keys in which the two logs differ.
+func (rd *Reader) continuesStream(primary int) bool {
+	return rd.log.Checked <= rd.ledger.History().Began() || rd.log.Checked >= rd.members[primary].firstHeld
 }
 
 // reachedByNodes says where a scout must start to continue from the feed, or is zero if that is not known.

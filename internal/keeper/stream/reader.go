@@ -90,6 +90,9 @@ type candidate struct {
 	// refuses says that it has refused refuseAfter streams in a row, and started none since.
 	refuses  bool
 	sighting sighting
+	// firstHeld is how much log it had when the probes' connection was new.
+	connection origin.ConnectionID
+	firstHeld  wal.LSN
 	// witness is its latest sample that showed the keeper's facts.
 	witness proof.Member
 }
@@ -134,6 +137,9 @@ func (rd *Reader) Step(now clock.Instant) {
 func (rd *Reader) Probed(now clock.Instant, member int, sample *origin.Sample, shared wal.LSN, forked bool) {
 	if sample.Restart.After != 0 {
 		rd.members[member].slotAt = now
+	}
+	if m := &rd.members[member]; sample.Connection != m.connection {
+		m.connection, m.firstHeld = sample.Connection, sample.Held
 	}
 	if forked {
 		rd.forked(now, shared)

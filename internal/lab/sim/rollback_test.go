@@ -41,6 +41,9 @@ var unseenRollback = Scenario{"machines are rolled back, and write as much again
 		spared = append(spared, shard.Members[1+w.IntN(2)])
 		w.separateMember(spared[0], lost+second)
 	}
+	if w.Chance(0.4) {
+		spared = shard.Members[1:] // Any that has the lost log is stuck with it.
+	}
 	rollBack := shard.SnapshotMachines(spared...)
 	traffic(lost)
 	for _, n := range w.nodes {
@@ -59,7 +62,11 @@ var unseenRollback = Scenario{"machines are rolled back, and write as much again
 			w.killNode(n, w.Between(0, 3*second))
 		}
 	}
-	traffic(8 * second)
+	traffic(6 * second)
+	for _, m := range spared {
+		shard.Rejoin(m)
+	}
+	traffic(4 * second)
 }}
 
 func TestRandomRollbacksLeaveNoStaleRow(t *testing.T) {

@@ -55,6 +55,10 @@ func (s *Shard) undo(from int) bool {
 // Snapshot notes what the members have on disk, but for the spared. Restoring that leaves them all down, and reports
 // whether the operator was willing to.
 func (s *Shard) Snapshot(spared ...*Member) (restore func() bool) {
+	return s.snapshot(s.Members, spared)
+}
+
+func (s *Shard) snapshot(stopped, spared []*Member) (restore func() bool) {
 	primary, logs := s.Primary, map[*Member][]*Record{}
 	for _, m := range s.Members {
 		logs[m] = slices.Clone(m.log)
@@ -64,7 +68,7 @@ func (s *Shard) Snapshot(spared ...*Member) (restore func() bool) {
 			return false
 		}
 		s.undoings[len(s.undoings)-1].stopped = s.store.loop.Now()
-		for _, m := range s.Members {
+		for _, m := range stopped {
 			if m.Crash(); slices.Contains(spared, m) {
 				continue
 			}
@@ -75,14 +79,15 @@ func (s *Shard) Snapshot(spared ...*Member) (restore func() bool) {
 	}
 }
 
-// SnapshotMachines is Snapshot with the members' memory. They go on under the names of their runs, and only lose their connections.
+// SnapshotMachines is Snapshot with the members' memory. They go on under the names of their runs, and only lose their connections. The spared keep theirs.
 func (s *Shard) SnapshotMachines(spared ...*Member) (rollBack func() bool) {
-	restore := s.Snapshot(spared...)
+	taken := slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool { return slices.Contains(spared, m) })
+	restore := s.snapshot(taken, nil)
 	return func() bool {
 		if !restore() {
 			return false
 		}
-		for _, m := range s.Members {
+		for _, m := range taken {
 			started, resumed := m.started, m.resumed
 			m.Start()
 			m.started, m.resumed = started, resumed
