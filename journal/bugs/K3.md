@@ -55,11 +55,12 @@ Another stamp in that place counts as a rollback, so keepers and nodes start ove
 | A random message in the log | Freshet does not write to the store. |
 | A checksum of all the physical log | It needs a scout at all times. |
 
-Two first guesses were wrong:
+Three first guesses were wrong:
 
 - A new keeper's first connection began no lapse, since to replace every keeper seemed to take over a second. The simulator did it faster, and got a stale row in 2 seeds of 1,500.
 - A scout that ran ahead of a trusted stream was believed. But if only the primary is rolled back, the replicas are stuck, and that scout reads the other log.
   It now starts only if the stream has got as far as the primary was when the keeper connected, or the primary was promoted beyond it.
+- Such a replica still answered fills, which were stored once the feed had passed them on the new log, in 1 seed of 4,000. No fill is stored now from before the primary's first position after a lapse.
 
 ## Still open
 
@@ -74,7 +75,8 @@ but not which one the surviving log has, unless the database keeps a record of e
 ## Cost
 A restart with no such replica empties the shard. A probe runs one statement less than with the tally. A survey takes a connection when a stream starts, and then at most every 2 s, while only uncached tables are written.
 
-A lapse drops the fills that were ahead of the feed. If no stream had reached the node's position, it also costs all entries in these cases, which kept them before:
+A lapse, which each new keeper also causes, drops the fills that were ahead of the feed. A lagging replica's are not stored until it has replayed up to the lapse.
+If no stream had reached the node's position, it also costs all entries in these cases, which kept them before:
 
 - A failover discarded the landmark's own commit.
 - Physical replication is refused, and the next stream has not carried the landmark's commit.

@@ -109,16 +109,21 @@ func (ks *Keepers) beforeFeed(now clock.Instant, feed *protocol.Feed) {
 	ks.lapse.movedAt = now
 }
 
+// notePrimary takes the first word of the primary since a lapse. A replica that is stuck with a lost log still answers fills,
+// but never replays as far as the primary has now got. So no row from before that point is stored any more.
+func (ks *Keepers) notePrimary(report *protocol.Report) {
+	s, l, theirs := ks.shard, &ks.lapse, &report.Incarnation
+	if l.at != 0 && l.until == 0 && s.isCurrentRun(report) && l.at.Sub(theirs.Seen) <= lapseTime {
+		l.until = theirs.Held
+		s.fence.forget(l.until)
+		s.dropAhead()
+	}
+}
+
 // afterFeed ends the lapse if it can.
 func (ks *Keepers) afterFeed() {
 	s, l := ks.shard, &ks.lapse
-	if l.at == 0 || s.incarnation.Seen <= l.at {
-		return
-	}
-	if l.until == 0 || s.incarnation.Held < l.until {
-		l.until = s.incarnation.Held
-	}
-	if s.next.Applied >= l.until && s.next.Horizon > l.at {
+	if l.until != 0 && s.next.Applied >= l.until && min(s.next.Horizon, s.incarnation.Seen) > l.at {
 		l.at = 0
 	}
 }

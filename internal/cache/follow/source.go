@@ -37,6 +37,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	onLog := ks.shard.adoptLog(now, report)
 	finding := protocol.Pending
 	if onLog {
+		ks.notePrimary(report)
 		finding = ks.judge(k, report)
 	}
 	if finding == protocol.OtherLog && ks.shard.isCurrentRun(report) {
