@@ -51,7 +51,9 @@ func TestAnOversizedFillFailsOnlyTheReadsThatItIsFreshEnoughFor(t *testing.T) {
 
 func TestARowIsRememberedAsOversizedUntilItChanges(t *testing.T) {
 	c := newLateFeed()
-	c.feed(100)
+	for range 3 {
+		c.primaryHolds(100, &protocol.Feed{To: 100})
+	}
 	lease, terms := origin.Lease{Key: "t:3"}, protocol.Terms{System: 1, Timeline: 1, Fingerprint: 1, Booted: c.report.Incarnation.Booted}
 	c.Receive(c.now, "n", protocol.Message{Registration: c.shard(0).keepers.Registration,
 		Result: terms.Result(lease, origin.Fill{Outcome: origin.TooLarge, Lower: 100}, c.now)})

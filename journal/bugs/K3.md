@@ -40,7 +40,7 @@ Nor does a rollback break every stream. A replica that lacked the lost log follo
 A *landmark* is the last commit or checkpoint at or before a position, named by its place and its time. The time matters: after a switch of files, both logs of the test have records of the same sizes at the same places.
 Each commit of the stream is a landmark at no cost. On a quiet shard a keeper *surveys* the end of the physical log for one. Each piece of feed carries the latest.
 
-A *lapse* begins when a node hears of a keeper's new connection to the primary, or has not heard of the primary for a second. Until its feed has caught up with the primary, it then follows only:
+A *lapse* begins when a node hears of a keeper's new connection to the primary, has not heard of the primary for a second, or is overtaken by a stream that was a second behind. Until its feed has caught up with the primary, it then follows only:
 
 - a stream that had reached its position before the lapse, or
 - one whose keeper finds its landmark, with no change to a cached row from there to its position.
@@ -61,6 +61,10 @@ Three first guesses were wrong:
 - A scout that ran ahead of a trusted stream was believed. But if only the primary is rolled back, the replicas are stuck, and that scout reads the other log.
   It now starts only if the stream has got as far as the primary was when the keeper connected, or the primary was promoted beyond it.
 - Such a replica still answered fills, which were stored once the feed had passed them on the new log, in 1 seed of 4,000. No fill is stored now from before the primary's first position after a lapse.
+
+One bound of time remains. If the snapshot, the rollback and as much new log all fit into one second, a lagging replica's stream can bring the new log before any keeper has connected.
+Nor is the rule proved. By reading, a scout that runs ahead on a second replica is believed with no landmark. To harm, both replicas must lag behind the snapshot, one must follow the new log, and the primary must then die.
+A stuck replica is not named as such until a node has missed its landmark. A spot check that reads it meanwhile reports a mismatch.
 
 ## Still open
 

@@ -52,7 +52,9 @@ func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report
 	s, connection := ks.shard, report.Incarnation.Connection
 	reconnected := connection != 0 && connection != k.stream.connection
 	unheard := now.Sub(max(s.incarnation.Seen, s.historyAt)) > lapseTime
-	if s.next.Applied != 0 && (reconnected || unheard) {
+	// A replica that was behind may have caught up on another log, before its keeper has heard of the primary.
+	overtakes := k.stream.head < s.next.Applied && s.next.Applied <= report.Head && now.Sub(k.provenAt) > lapseTime && report.Began == k.stream.began
+	if s.next.Applied != 0 && (reconnected || unheard || overtakes) {
 		if ks.lapse.at == 0 {
 			for _, link := range ks.links {
 				link.stream.had, link.stream.sure = link.stream.head, false

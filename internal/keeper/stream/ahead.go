@@ -55,7 +55,8 @@ func (rd *Reader) furthestAhead(now clock.Instant) int {
 //  1. The primary's machine alone is rolled back, and writes as much again. The replicas are stuck with the lost log.
 //  2. A scout on the primary goes on from the stream's position, and does not name the keys in which the two logs differ.
 func (rd *Reader) continuesStream(primary int) bool {
-	return rd.log.Checked <= rd.ledger.History().Began() || rd.log.Checked >= rd.members[primary].firstHeld
+	reached := rd.reachedByNodes().After
+	return reached <= rd.ledger.History().Began() || reached >= rd.members[primary].firstHeld
 }
 
 // reachedByNodes says where a scout must start to continue from the feed, or is zero if that is not known.

@@ -130,13 +130,16 @@ func (rd *Reader) find(gap Gap) protocol.Finding {
 		return protocol.OtherLog
 	}
 	// The logs may yet differ after the landmark, where the node's changed no cached row.
-	for _, l := range []*Log{&rd.scout.log, &rd.log} {
-		if l.Base <= mark.Through && gap.Applied <= l.Checked {
-			if len(l.Between(mark.Through, gap.Applied)) > 0 {
-				return protocol.Unproved
-			}
-			return protocol.SameLog
-		}
+	// A scout may read another member than the stream, so it speaks only while there is no stream.
+	l := &rd.log
+	if !l.Ready() {
+		l = &rd.scout.log
 	}
-	return protocol.Pending
+	switch {
+	case l.Base > mark.Through || l.Checked < gap.Applied:
+		return protocol.Pending
+	case len(l.Between(mark.Through, gap.Applied)) > 0:
+		return protocol.Unproved
+	}
+	return protocol.SameLog
 }

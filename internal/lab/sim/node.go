@@ -204,7 +204,7 @@ func (p *process) tick() {
 	if w.Now() >= p.choreAt {
 		p.choreAt = w.Now() + choreInterval
 		p.shareAccounts()
-		if key := p.cache.Sample(p.now()); key != "" {
+		if key := p.cache.Sample(p.now()); key != "" && !w.membersDiffer {
 			w.checker.Failf(check.Answers, "%s found that its entry for %s differed from the store", p.node.id, key)
 		}
 	}

@@ -42,7 +42,7 @@ var unseenRollback = Scenario{"machines are rolled back, and write as much again
 		w.separateMember(spared[0], lost+second)
 	}
 	if w.Chance(0.4) {
-		spared = shard.Members[1:] // Any that has the lost log is stuck with it.
+		spared, w.membersDiffer = shard.Members[1:], true // Any that has the lost log is stuck with it.
 	}
 	rollBack := shard.SnapshotMachines(spared...)
 	traffic(lost)

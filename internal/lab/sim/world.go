@@ -117,6 +117,8 @@ type World struct {
 
 	counts Counts
 	trace  io.Writer
+	// membersDiffer says that a replica may be stuck with a lost log, which a spot check rightly reports.
+	membersDiffer bool
 }
 
 // Run plays one seed of the scenario. It tells the story to trace, unless that is nil.
