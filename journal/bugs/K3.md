@@ -63,6 +63,7 @@ Three first guesses were wrong:
 - Such a replica still answered fills, which were stored once the feed had passed them on the new log, in 1 seed of 4,000. No fill is stored now from before the primary's first position after a lapse.
 
 One bound of time remains. If the snapshot, the rollback and as much new log all fit into one second, a lagging replica's stream can bring the new log before any keeper has connected.
+For fills that are ahead of such a stream, it is enough that the rollback and the new log fit into 0.3 s, or 0.6 s with over 128 shards.
 Nor is the rule proved. By reading, a scout that runs ahead on a second replica is believed with no landmark. To harm, both replicas must lag behind the snapshot, one must follow the new log, and the primary must then die.
 A stuck replica is not named as such until a node has missed its landmark. A spot check that reads it meanwhile reports a mismatch.
 

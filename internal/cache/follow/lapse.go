@@ -51,7 +51,7 @@ func (ks *Keepers) trusts(k *Link) bool {
 func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report) {
 	s, connection := ks.shard, report.Incarnation.Connection
 	reconnected := connection != 0 && connection != k.stream.connection
-	unheard := now.Sub(max(s.incarnation.Seen, s.historyAt)) > lapseTime
+	unheard := now.Sub(max(s.incarnation.Seen, s.historyAt)) > ks.longestSilence(now)
 	// A replica that was behind may have caught up on another log, before its keeper has heard of the primary.
 	overtakes := k.stream.head < s.next.Applied && s.next.Applied <= report.Head && now.Sub(k.provenAt) > lapseTime && report.Began == k.stream.began
 	if s.next.Applied != 0 && (reconnected || unheard || overtakes) {
@@ -71,6 +71,14 @@ func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report
 		k.stream.had, k.stream.sure = 0, false
 	}
 	k.stream.began, k.stream.head = report.Began, report.Head
+}
+
+// longestSilence is how long the primary may go unheard with no lapse. It is short while fills have long been ahead of the feed.
+func (ks *Keepers) longestSilence(now clock.Instant) time.Duration {
+	if s := ks.shard; s.reach > s.next.Applied && now.Sub(s.next.Horizon) > lapseTime {
+		return 3 * ks.pollInterval
+	}
+	return lapseTime
 }
 
 // trustEarlierStreams trusts those that had reached the applied position before the lapse. A failover can bring that back to more of them.
