@@ -26,9 +26,10 @@ type Surveying interface {
 	Survey(id ID, member int, request origin.SurveyRequest)
 }
 
-// surveys are those of one stream's source, on one history. One runs at a time.
+// surveys are those of one member, under one stream and history. One runs at a time.
 type surveys struct {
 	stream ID
+	member int
 	// running is the position of the one under way, or zero.
 	running wal.LSN
 	// asked has the outcomes that nodes wait for.
@@ -61,8 +62,9 @@ func (rd *Reader) Surveyed(now clock.Instant, id ID, found origin.Landmark) {
 // stepSurveys starts the next survey, if one is due.
 func (rd *Reader) stepSurveys(now clock.Instant) {
 	s := &rd.surveys
-	if s.stream != rd.stream.id {
-		*s = surveys{stream: rd.stream.id, asked: map[wal.LSN]survey{}}
+	member, usable := rd.surveyedMember()
+	if s.stream != rd.stream.id || s.member != member {
+		*s = surveys{stream: rd.stream.id, member: member, asked: map[wal.LSN]survey{}}
 	}
 	latest := rd.Landmark(rd.log.Checked)
 	rd.gaps.offerUpTo(latest.Through)
@@ -77,7 +79,7 @@ func (rd *Reader) stepSurveys(now clock.Instant) {
 		outdated := outcome.at < rd.stream.since || now.Sub(outcome.at) > shortestRenewalPause
 		return !awaited || outcome.stamp == 0 && outdated
 	})
-	source, usable := rd.scoutingSample()
+	source := rd.ledger.Member(member)
 	unanswered := slices.IndexFunc(gaps, func(gap Gap) bool {
 		_, answered := s.asked[gap.Landmark.Through]
 		return !answered && gap.Landmark.Through <= source.Replayed && rd.find(gap) == protocol.Pending
@@ -94,7 +96,16 @@ func (rd *Reader) stepSurveys(now clock.Instant) {
 	default:
 		return
 	}
-	rd.effects.Survey(s.stream, rd.stream.member, origin.SurveyRequest{Through: s.running, History: rd.ledger.History(), Segment: source.Segment})
+	rd.effects.Survey(s.stream, member, origin.SurveyRequest{Through: s.running, History: rd.ledger.History(), Segment: source.Segment})
+}
+
+// surveyedMember returns the member whose log the nodes would be given, and whether it can be read.
+func (rd *Reader) surveyedMember() (member int, usable bool) {
+	if ahead := rd.scout.ahead; ahead != nil && !rd.log.Ready() {
+		return ahead.member, true
+	}
+	_, usable = rd.scoutingSample()
+	return rd.stream.member, usable
 }
 
 // Landmark returns the latest at or before a position, with no change to a cached row in between. It is zero if there is none.
@@ -122,7 +133,7 @@ func (rd *Reader) find(gap Gap) protocol.Finding {
 		return protocol.Unproved
 	case gap.Applied <= rd.log.Checked && rd.Landmark(gap.Applied) == mark:
 		return protocol.SameLog
-	case !surveyed || rd.stream.state == closed || rd.surveys.stream != rd.stream.id:
+	case !surveyed || rd.surveys.stream != rd.stream.id:
 		return protocol.Pending
 	case outcome.stamp == 0:
 		return protocol.Unproved

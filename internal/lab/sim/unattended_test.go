@@ -41,6 +41,12 @@ func (w *World) resumes(limit time.Duration) {
 					w.readOnce(n, key, cache.Strict, func(_ *request, answer cache.Answer) {
 						if answer.Status == cache.Found || answer.Status == cache.Absent {
 							delete(refusals, n)
+						} else if holders := w.holders(key); answer.Status == cache.Elsewhere && !slices.Contains(holders, n) {
+							// A node has joined meanwhile, and must answer instead.
+							delete(refusals, n)
+							for _, holder := range holders {
+								refusals[holder] = "no answer"
+							}
 						} else if refusals[n] != "" && answer.Reason != "" {
 							refusals[n] = answer.Reason
 						}
