@@ -63,7 +63,7 @@ func (rd *Reader) Surveyed(now clock.Instant, id ID, found origin.Landmark) {
 func (rd *Reader) stepSurveys(now clock.Instant) {
 	s := &rd.surveys
 	member, usable := rd.surveyedMember()
-	if s.stream != rd.stream.id || s.member != member {
+	if s.asked == nil || s.stream != rd.stream.id || s.member != member {
 		*s = surveys{stream: rd.stream.id, member: member, asked: map[wal.LSN]survey{}}
 	}
 	latest := rd.Landmark(rd.log.Checked)
