@@ -146,7 +146,8 @@ func (w *World) setUp(shard *pgmodel.Shard, d time.Duration) {
 			if !ran || !shard.Primary.Sealed() {
 				ran = shard.Primary.SetUp(true)
 			}
-			done := ran && !slices.ContainsFunc(shard.Members, func(m *pgmodel.Member) bool { return !m.Sealed() })
+			// A closed primary may be waiting for the operator, who acts only once the faults have ended.
+			done := (ran || shard.Primary.Closed()) && !slices.ContainsFunc(shard.Members, func(m *pgmodel.Member) bool { return !m.Sealed() })
 			if done {
 				end()
 			}
