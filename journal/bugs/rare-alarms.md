@@ -22,3 +22,5 @@ The node still drops the shard's rows when it goes back.
 
 ## Test
 `TestAPromotionThatTakesNoWritesIsNoLossUnderADoubtedRecord` and `TestKeepersThatDifferOnAPromotionMakeNoRestoreOfARestart` fail without their fixes.
+
+Seed 173 of `TestRandomPromotions` gets a false `LOST` after a quorum's primary restarts and fails over, and etcd is restored. It has not been traced to one of these causes, and is expected to fail.

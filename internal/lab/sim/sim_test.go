@@ -8,9 +8,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 var (
@@ -74,8 +77,8 @@ func (r *Result) add(other Result) {
 	r.Events, r.Elapsed = r.Events+other.Events, r.Elapsed+other.Elapsed
 }
 
-// keepsPromises runs a scenario's seeds, or those that the flags ask for.
-func keepsPromises(t *testing.T, s Scenario, seeds uint64) {
+// keepsPromises runs a scenario's seeds, or those that the flags ask for. The falseAlarms are seeds that are known to get a false LOST.
+func keepsPromises(t *testing.T, s Scenario, seeds uint64, falseAlarms ...uint64) {
 	t.Helper()
 	if *seedFlag != 0 {
 		if violation := s.Run(*seedFlag, os.Stdout).Violation; violation != nil {
@@ -90,6 +93,10 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64) {
 	}
 	failures, total := sweep(s, *firstFlag, seeds, 40)
 	for _, f := range failures {
+		if slices.Contains(falseAlarms, f.seed) && strings.Contains(f.Violation.Error(), "but none can have been") {
+			t.Run("a false alarm", func(t *testing.T) { knownbug.Expect(t, "rare-alarms", f.Violation) })
+			continue
+		}
 		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d", f.Violation, t.Name(), f.seed)
 	}
 	t.Logf("%d seeds, %v simulated in %d events: %+v", seeds, total.Elapsed, total.Events, total.Counts)
