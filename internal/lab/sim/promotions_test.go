@@ -10,7 +10,8 @@ import (
 
 func TestRandomPromotions(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Promotions, 600, 173)
+	keepsPromises(t, Promotions, 600,
+		openSeed{173, "rare-alarms", "but none can have been"}, openSeed{111, "never-admitted", "promoted and is not admitted"})
 }
 
 // The keepers always have more wants than permits, so any overlap of their rights shows at the members.

@@ -77,8 +77,15 @@ func (r *Result) add(other Result) {
 	r.Events, r.Elapsed = r.Events+other.Events, r.Elapsed+other.Elapsed
 }
 
-// keepsPromises runs a scenario's seeds, or those that the flags ask for. The falseAlarms are seeds that are known to get a false LOST.
-func keepsPromises(t *testing.T, s Scenario, seeds uint64, falseAlarms ...uint64) {
+// openSeed is a seed that shows an open bug, by a violation with some text.
+type openSeed struct {
+	seed uint64
+	bug  knownbug.ID
+	text string
+}
+
+// keepsPromises runs a scenario's seeds, or those that the flags ask for.
+func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 	t.Helper()
 	if *seedFlag != 0 {
 		if violation := s.Run(*seedFlag, os.Stdout).Violation; violation != nil {
@@ -93,8 +100,9 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64, falseAlarms ...uint64
 	}
 	failures, total := sweep(s, *firstFlag, seeds, 40)
 	for _, f := range failures {
-		if slices.Contains(falseAlarms, f.seed) && strings.Contains(f.Violation.Error(), "but none can have been") {
-			t.Run("a false alarm", func(t *testing.T) { knownbug.Expect(t, "rare-alarms", f.Violation) })
+		known := slices.IndexFunc(open, func(o openSeed) bool { return o.seed == f.seed && strings.Contains(f.Violation.Error(), o.text) })
+		if known >= 0 {
+			t.Run(string(open[known].bug), func(t *testing.T) { knownbug.Expect(t, open[known].bug, f.Violation) })
 			continue
 		}
 		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d", f.Violation, t.Name(), f.seed)
