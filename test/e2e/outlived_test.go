@@ -3,10 +3,12 @@ package e2e
 import (
 	"encoding/json"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -53,4 +55,41 @@ func TestAReplicaThatWasSplitOffUnseenDoesNotReplaceARestartingPrimary(t *testin
 		check(t, primary.Start(t.Context()))
 		c.follows("trips:1", tripRow(1, 1))
 	})
+}
+
+// A file server dates the timeline's history file by its own clock.
+func TestAFailoverIsAdmittedThoughItsDiskHasAnotherClock(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.sealed(2)
+	heir := s.Members[1]
+	s.set(heir, "recovery_end_command", "touch -t 200001010000 pg_wal/*.history")
+	s.setRev(1, 1)
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1))
+	s.Members[2].Kill()
+	s.Primary().Kill()
+	c.promoteAndWrite(heir, 2)
+}
+
+func TestAFailoverOutOfSightIsAdmittedThoughTheOldPrimaryWentOnIfAReplicaFollowedAtOnce(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s := c.shards[0]
+	zombie, heir, follower, dark := s.Primary(), s.Members[1], s.Members[2], new(relay.Valve)
+	s.listed[1].url = c.divert(s.listed[1].url, map[string]*relay.Valve{"n0": dark, "n1": dark})
+	c.sealed(2)
+	s.set(follower, "primary_slot_name", "")
+	s.set(follower, "primary_conninfo", heir.DSN+"&application_name="+follower.Name)
+	s.await(heir, "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming' AND application_name = '"+follower.Name+"')")
+	c.awaitSuccessors(2)
+
+	heal := dark.Shut()
+	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	s.await(follower, "SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE received_tli = 2)")
+	for began := time.Now(); time.Since(began) < 3*bound; {
+		s.exec("UPDATE trips SET rev = rev + 1 WHERE id = 2; SELECT pg_sleep(0.1)")
+	}
+	zombie.Kill()
+	heal()
+	c.writeOnceAdmitted(heir.DSN, 2)
 }

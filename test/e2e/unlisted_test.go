@@ -102,10 +102,32 @@ func TestAnUnlistedStandbyThatIsPromotedTakesNoWriteUntilItIsListed(t *testing.T
 		added.Kill()
 		c.relist(all...)
 		// The old primary took a write after this promotion, and may only be restarting.
+		c.prints("run: freshet promoted 0 "+unlisted.Name, c.nodes[0], "status")
+		c.refuses(c.client.GetStrict, "trips:1", 3*bound) // A new member is admitted no sooner than after 4 s.
+		c.takesNoWrite(unlisted.DSN)
 		eventually(t, func() error {
 			out, err := c.attempt(c.nodes[0], "promoted", "0", unlisted.Name)
 			return complain(err == nil, "freshet promoted: %s", out)
 		})
+		c.writeOnceAdmitted(unlisted.DSN, 2)
+		c.follows("trips:1", tripRow(1, 2))
+	})
+}
+
+func TestAFailoverToAnUnlistedStandbyNeedsOnlyItsListing(t *testing.T) {
+	variants(t, map[string]int{"with a replica that follows": 0, "in the old primary's place": 1}, func(t *testing.T, first int) {
+		c := prepare(t, async)
+		s := c.shards[0]
+		all, unlisted := slices.Clone(s.listed), s.Members[2]
+		s.listed = all[:2]
+		c.sealed(2)
+		check(t, s.Members[0].Stop(t.Context()))
+		c.promoteInVain(unlisted)
+		if first == 0 {
+			s.set(s.Members[1], "primary_slot_name", "")
+			s.set(s.Members[1], "primary_conninfo", unlisted.DSN)
+		}
+		c.relist(all[first:]...)
 		c.writeOnceAdmitted(unlisted.DSN, 2)
 		c.follows("trips:1", tripRow(1, 2))
 	})

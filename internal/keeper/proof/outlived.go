@@ -28,8 +28,8 @@ type reign struct {
 
 // tenure is what is known of a member's role over time. It outlasts marks.
 type tenure struct {
-	// standbyAt is when it last answered as a standby on the record's history.
-	standbyAt clock.Instant
+	// It last answered as a standby on the record's history at standbyAt, and in service on a later one at followerAt.
+	standbyAt, followerAt clock.Instant
 	// It was first seen to lead its history at noticedAt, when the promotion was at least so old.
 	noticedAt clock.Instant
 	age       time.Duration
@@ -41,6 +41,8 @@ func (l *Ledger) noteTenure(m *Member, next *origin.Sample) {
 	switch t := &m.tenure; {
 	case !next.Primary && l.record.passesThrough(next.History):
 		*t = tenure{standbyAt: l.now}
+	case !next.Primary && !m.absence.marked && next.History.Descends(l.record.History):
+		*t = tenure{standbyAt: t.standbyAt, followerAt: l.now}
 	case !next.Primary:
 		*t = tenure{standbyAt: t.standbyAt}
 	case !t.leads.Equal(next.History):
@@ -48,6 +50,10 @@ func (l *Ledger) noteTenure(m *Member, next *origin.Sample) {
 		*t = tenure{standbyAt: t.standbyAt, noticedAt: l.now, leads: next.History}
 		if next.Promotion.By != 0 {
 			t.age = max(0, time.Duration(next.Clock-next.Promotion.By)*time.Microsecond)
+		}
+		// It goes by a file's date, which a file server's clock may have set. The keeper's own sight outranks that.
+		if t.standbyAt != 0 {
+			t.age = min(t.age, l.now.Sub(t.standbyAt))
 		}
 	}
 }
@@ -74,7 +80,8 @@ func (l *Ledger) successors(named int) []string {
 	servers := slices.DeleteFunc(slices.Clone(r.Successors), func(server string) bool {
 		standbyAt, wroteAt := clock.Instant(0), r.idleSince
 		if i := l.listed(server); i >= 0 {
-			standbyAt = l.members[i].tenure.standbyAt
+			// One that goes over to a promotion in plain sight is the witness of that failover, however long the old primary goes on.
+			standbyAt = max(l.members[i].tenure.standbyAt, l.members[i].tenure.followerAt)
 			if l.shard.Members[i].Out {
 				wroteAt = r.wroteAfter // It takes the operator to bring this one back, so a mere doubt does not count.
 			}
