@@ -65,3 +65,30 @@ func TestAnOldPromotionIsNamedOnceAllOtherMembersAreMarkedOut(t *testing.T) {
 	s.pass(time.Second)
 	s.wantAdmitted(t, a)
 }
+
+// The answer was on its way, or the keeper was paused, for as long as the member was split off.
+func TestALateAnswerFromBeforeAnOldPromotionDoesNotMakeItNew(t *testing.T) {
+	for name, restart := range map[string]bool{"same keeper": false, "new keeper": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSealed(t, config.AcksPrimary)
+			s.silent[b] = true
+			s.pass(time.Second)
+			asStandby := s.samples[b]
+			s.promote(b)
+			s.samples[b].Promotion.By = s.samples[b].Clock - origin.ServerTime((5 * time.Second).Microseconds())
+			s.pass(4 * time.Second)
+			s.commit(a, 150)
+			s.pass(time.Second)
+			s.probed[b] = false
+			s.Probed(s.now, b, asStandby)
+			s.pass(300 * time.Millisecond)
+			if restart {
+				s.restartKeeper()
+			}
+			s.silent[a], s.silent[b] = true, false
+			if s.pass(3 * time.Second); s.config.Record.Server != s.server(a) {
+				t.Errorf("the record is %+v", s.config.Record)
+			}
+		})
+	}
+}

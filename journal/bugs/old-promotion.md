@@ -41,6 +41,23 @@ In (b), reads are refused once A answers again. A second replica that has A's la
 **The age can be too low.** Without a superuser's set-up, a server that has restarted since its promotion shows only the age of that restart or of its last checkpoint. So does one whose clock was set back.
 It passes for new if that is within 2 s of when a keeper first sees it, and A is not seen to commit afterwards.
 
+## A second reading
+A second reader (a model) found that histories (a) and (b) stand. "The age can be too low" is a limit of the rule, with no such proof. It then looked for failovers that the fix had left to the operator:
+
+| History | Outcome |
+| --- | --- |
+| The history file is dated by a slow clock, as a file server's may be. A's last commit then seems to follow the promotion. | Fixed: the age is at most the time since the keeper last saw that standby. |
+| B is out of reach, C follows it at once, and A commits for 6 s more. C left the successors, since it was not on A's history. | Fixed: a successor stays while it is in service and answers on a later history. |
+| B is unlisted, A dies, and B is promoted and then listed beside A, with no follower. | Needs `freshet promoted`. The manual had said that listing is enough. |
+| etcd is down, A commits for 10 s after the promotion and dies, and there is no other replica. | Needs `freshet promoted`, as `freshet status` says. The keepers have seen just what they would of a side copy and a restart. |
+
+The last came of twelve asynchronous histories under Patroni with no callback, each run once: crashes, switchovers, zombies, and two in a row, with the nodes or their etcd down.
+In the other eleven, a write succeeded within 1.1 s of the first try that had both up.
+
+It also found a wrong naming. A standby's answer counted as of its arrival, so one that came late, as to a paused keeper, made an old promotion pass for a failover. It now counts as of the question.
+
 ## Test
 `TestAnOldPromotionDoesNotReplaceARestartingPrimary` in the simulator, and `TestAReplicaThatWasSplitOffUnseenDoesNotReplaceARestartingPrimary` on real servers.
-`TestAFailoverToALaggingReplicaIsAdmittedHoweverLateItIsSeen` has the other side. `TestAPromotionIsTakenForAFailoverIfNoKeeperSawThePrimaryAfterIt` is history (b), and is expected to fail.
+`TestAFailoverToALaggingReplicaIsAdmittedHoweverLateItIsSeen` has the other side, with `TestAFailoverIsAdmittedThoughItsDiskHasAnotherClock` and `TestAFailoverOutOfSightIsAdmittedThoughTheOldPrimaryWentOnIfAReplicaFollowedAtOnce`.
+`TestAPromotionIsTakenForAFailoverIfNoKeeperSawThePrimaryAfterIt` is history (b), and is expected to fail.
+`TestALateAnswerFromBeforeAnOldPromotionDoesNotMakeItNew` has the late answer.

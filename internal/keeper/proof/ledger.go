@@ -151,7 +151,7 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	m.learnSupply(received, &sample)
 	l.noteCommits(m, &sample)
 	l.noteWritesApart(i, &sample)
-	l.noteTenure(m, &sample)
+	l.noteTenure(m, sent, &sample)
 	l.noteReign(i, &sample)
 	if !sample.Primary && m.descent.standing == verified && !sample.History.Equal(m.History) {
 		m.descent.switchedAt = received

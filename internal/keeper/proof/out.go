@@ -57,7 +57,7 @@ func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.S
 		a.wroteAt = received
 	}
 	l.now, m.silentSince, a.sent, a.leads, a.finished = received, 0, sent, wal.History{}, sample.Snapshot.Next
-	l.noteTenure(m, &sample)
+	l.noteTenure(m, sent, &sample)
 	a.elsewhere = !sample.History.Equal(l.history) && !l.history.Descends(sample.History)
 	a.closed = sample.Interlock.Closed
 	if sample.Primary && !a.closed {

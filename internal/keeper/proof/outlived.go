@@ -36,13 +36,13 @@ type tenure struct {
 	leads     wal.History
 }
 
-// noteTenure takes a member's next answer, whether or not it is marked out.
-func (l *Ledger) noteTenure(m *Member, next *origin.Sample) {
+// noteTenure takes a member's next answer, whether or not it is marked out. A late one shows a standby only as of the question.
+func (l *Ledger) noteTenure(m *Member, sent clock.Instant, next *origin.Sample) {
 	switch t := &m.tenure; {
 	case !next.Primary && l.record.passesThrough(next.History):
-		*t = tenure{standbyAt: l.now}
+		*t = tenure{standbyAt: sent}
 	case !next.Primary && !m.absence.marked && next.History.Descends(l.record.History):
-		*t = tenure{standbyAt: t.standbyAt, followerAt: l.now}
+		*t = tenure{standbyAt: t.standbyAt, followerAt: sent}
 	case !next.Primary:
 		*t = tenure{standbyAt: t.standbyAt}
 	case !t.leads.Equal(next.History):
