@@ -65,6 +65,9 @@ The records are in an unlogged table, since a new logged one would stop subscrib
 The receipt must stay a `bigint`, and the old shard cannot know whether the new one is in doubt. So it carries both digests. To halve the rows' 32 bits would have passed one wrong copy in 65,536.
 The second digest takes 8 of them and the 10 that name the buckets, which the other 24 depend on anyway. A take with `freshet.check_rows` off needs those 10, so its release must have that off too.
 
+No layout gives both digests 32 bits. A take with no doubt must accept the receipt whatever the other columns hold, so the two strengths add up to at most the 42 bits below the epoch.
+A doubting take could ask for a second receipt, of one digest over all columns. But that would stop a faithful mover that knows no such step, on any shard that has restarted.
+
 ## Tokens
 
 `freshet.token` now works out each key's bucket, and refuses one that the shard does not own. That leaves a window. A write can commit

@@ -33,5 +33,13 @@ A set-up that ends with no enabled event trigger takes the first option, and onl
 The bug remains if the set-up's guard is undone afterwards: a superuser turns the trigger off, or the publication's owner turns that option off. `SET event_triggers = off` shows in no catalog,
 so only the first or third option for everyone would stop it. That would cost all users of partitioned tables, and was not chosen.
 
+## A second reading
+A second reader (a model) found two cases in that, and only one is proved.
+
+- **`SET event_triggers = off` is the assumption of [removed-triggers](removed-triggers.md).** It takes a superuser who turns the set-up's guard off on purpose, and no catalog or stream shows it.
+- **A guard that is dropped, disabled or left off is an open bug.** `pg_event_trigger` and `pg_publication` show it, so nodes could refuse a partitioned table that has neither guard, as they do a table without its triggers.
+  They do not. That would refuse such tables to everyone who disables the trigger, filter or none, and the schema drill expects them to be served then.
+
 ## Test
 `TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` fails without the fix. `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` is expected to fail.
+`TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers` breaks the assumption.

@@ -22,6 +22,7 @@ In the first the absence must be served, or one shard's failure stops reads of a
 | Have writes need a node's lease | A trigger would have to enforce that too. |
 
 The shard's owner can undo whatever the set-up has put there. The answer is also the one that a query of the bucket's owner gives.
+A second reader (a model) checked the two histories and the remedies, and they stand.
 
 ## Test
 `TestAShardThatIsDownDoesNotStopTheOthersAbsences` is the first history. `TestARowThatAnUnheardShardTakesWithoutItsTriggersIsNotCalledAbsent` is the second, and is expected to fail.
