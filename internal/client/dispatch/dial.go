@@ -59,12 +59,20 @@ func (d *Dispatcher) connect() {
 			}
 		}
 	}
-	for _, seed := range d.options.Seeds {
+	for _, seed := range d.seeds() {
 		if incomplete && !connected[seed] {
 			d.want(seed)
 		}
 	}
 	maps.DeleteFunc(d.addresses, func(_ string, a *address) bool { return !a.wanted && !a.dialing && d.now >= a.next })
+}
+
+// seeds are the addresses that the client was given.
+func (d *Dispatcher) seeds() []string {
+	if d.near.Addr == "" {
+		return d.options.Seeds
+	}
+	return append([]string{d.near.Addr}, d.options.Seeds...)
 }
 
 func (d *Dispatcher) want(addr string) {
@@ -77,6 +85,11 @@ func (d *Dispatcher) want(addr string) {
 	if !a.dialing && d.now >= a.next {
 		a.dialing = true
 		options := d.options.Link
+		// The machine's own node is cheaper to reach by its socket, and a container may have no other way.
+		// Every other try goes by TCP, since the address may have passed to a node that has no socket.
+		if addr == d.near.Addr && a.failures%2 == 0 {
+			options.Socket = d.options.Socket
+		}
 		d.workers.Go(func() { d.dial(addr, a, options) })
 	}
 }
@@ -146,7 +159,7 @@ func (d *Dispatcher) seedsOutcome() (bool, error) {
 		return true, nil
 	}
 	var errs []error
-	for _, seed := range d.options.Seeds {
+	for _, seed := range d.seeds() {
 		a := d.addresses[seed]
 		if a == nil || a.err == nil {
 			return false, nil

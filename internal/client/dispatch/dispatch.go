@@ -39,7 +39,11 @@ var (
 
 // Options configure a Dispatcher. Package freshet explains them. Zero means the default.
 type Options struct {
-	Seeds      []string
+	Seeds []string
+	Zone  string
+	// Socket is the path of the local socket of the machine's own node, and Near is that node, if known.
+	Socket     string
+	Near       placement.Node
 	Link       link.Options
 	Timeout    time.Duration
 	HedgeAfter time.Duration
@@ -125,6 +129,8 @@ type Dispatcher struct {
 	nodes   map[placement.NodeID]*node
 	conns   []*conn
 	views   []*view
+	// near is the machine's own node, if any.
+	near placement.Node
 	// addresses has an element for each address worth dialling.
 	addresses map[string]*address
 	dialed    chan struct{} // signalled when a dial ends
@@ -146,6 +152,7 @@ type Dispatcher struct {
 func newDispatcher(options Options) *Dispatcher {
 	d := &Dispatcher{
 		options:        options,
+		near:           options.Near,
 		wake:           make(chan struct{}, 1),
 		nodes:          map[placement.NodeID]*node{},
 		addresses:      map[string]*address{},

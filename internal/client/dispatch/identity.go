@@ -21,7 +21,7 @@ var errOtherCluster = errors.New("it belongs to another cluster than the one tha
 // A cluster gets a new id only if etcd loses it while all nodes are stopped. So that is believed once no node
 // of the old one is left, of a seed that caches one of the same databases.
 func (d *Dispatcher) recognize(addr string, theirs placement.Cluster) error {
-	seed := slices.Contains(d.options.Seeds, addr)
+	seed := slices.Contains(d.seeds(), addr)
 	switch {
 	case d.cluster.ID == 0, theirs.ID == d.cluster.ID:
 	case theirs.ID == 0 && d.beganUnnamed:
@@ -42,7 +42,7 @@ func (d *Dispatcher) recognize(addr string, theirs placement.Cluster) error {
 func (d *Dispatcher) awaitSeeds() error {
 	for patience := time.After(seedPatience); ; {
 		d.mu.Lock()
-		stranger, pending := d.strangeSeed, slices.ContainsFunc(d.options.Seeds, func(seed string) bool {
+		stranger, pending := d.strangeSeed, slices.ContainsFunc(d.seeds(), func(seed string) bool {
 			a := d.addresses[seed]
 			return a != nil && a.dialing && a.failures == 0
 		})

@@ -39,6 +39,8 @@ type Options struct {
 	Reach    time.Duration
 	Password string
 	TLS      *tls.Config
+	// Socket, if set, is the path of the node's Unix socket. It is used in place of the address, and has no TLS.
+	Socket string
 	// Choices, if set, replaces all that with a list to try in turn, which is asked for at each dial.
 	Choices func() []Options
 }
@@ -69,7 +71,11 @@ func Dial(ctx context.Context, addr string, options Options) (l *Link, topology 
 }
 
 func dial(ctx context.Context, addr string, options Options) (*Link, wire.Topology, error) {
-	conn, err := reach(ctx, options.Reach, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) })
+	network := "tcp"
+	if options.Socket != "" {
+		network, addr, options.TLS = "unix", options.Socket, nil
+	}
+	conn, err := reach(ctx, options.Reach, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, network, addr) })
 	if err != nil {
 		return nil, wire.Topology{}, err
 	}
