@@ -370,11 +370,11 @@ BEGIN
       USING ERRCODE = 'FR001', HINT = format('See that the receipt is for exactly these buckets. SELECT * FROM freshet.contents(%L) on both shards shows which rows differ. If none does, '
         'the old shard was written to after the release: call freshet.seize there, and start the move again.', buckets);
   ELSIF doubted AND rider <> freshet.rider(old_doubt, here.uncached) THEN
-    RAISE 'columns of % that are not cached differ from those that were released, and the % shard may have failed over or restarted since the copy began. '
+    RAISE 'columns of % that are not cached differ from those that were released, and the % shard may have failed over, restarted or been upgraded since the copy began. '
       'Run SELECT freshet.begin_copy(%) on both shards, copy every row again, and take with a new receipt from freshet.release. '
       'But if this shard took the buckets before, copy nothing: run SELECT freshet.seize(%, %) here',
       freshet.partly_cached(), CASE WHEN old_doubt THEN 'old' ELSE 'new' END, quote_literal(buckets), quote_literal(buckets), released
-      USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.digests(%L) on both shards shows which differ.', buckets);
+      USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.digests(%L) on both shards shows which differ. Run the set-up again on a shard that lacks these functions.', buckets);
   END IF;
 END
 $$;
