@@ -12,6 +12,7 @@ package cache
 import (
 	"sync/atomic"
 
+	"github.com/freshet/freshet/internal/cache/board"
 	"github.com/freshet/freshet/internal/cache/follow"
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
@@ -29,6 +30,10 @@ import (
 type Options struct {
 	Self   placement.NodeID
 	Memory *memory.Memory
+	// Board, if set, is one that other processes can map.
+	Board *board.Board
+	// Audit is as in fresh.Knowledge.
+	Audit func(dissent error)
 	// Seed must differ between runs of a node, so that one cannot take another's messages.
 	Seed uint64
 	// Send must not block or call the cache.
@@ -83,6 +88,7 @@ func New(options Options) *Cache {
 		c.lose = func(Loss) {}
 	}
 	c.shards.Store(new([]*shard))
+	c.knowledge.Board, c.knowledge.Audit = options.Board, options.Audit
 	c.knowledge.Change(func(*fresh.Layout) {})
 	c.warmer = &warm.Warmer{Self: options.Self, Seed: c.seed, Knowledge: &c.knowledge, Memory: c.memory, Send: c.send, Take: c.takeCopies}
 	c.siblings = &sibling.Siblings{Self: options.Self, Memory: c.memory, Send: c.send}

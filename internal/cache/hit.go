@@ -106,7 +106,7 @@ func (c *Cache) judge(meta *memory.Meta, slot keyspace.Slot, read *Read, answer 
 	return c.shard(id)
 }
 
-// decide is the only source of Found and Absent, and it takes a pass, which only fresh.Layout.Satisfy gives.
+// decide is the only source of Found and Absent, and it takes a pass, which only package fresh gives.
 // It is small enough to be inlined in a hit.
 func (a *Answer) decide(pass *fresh.Pass) {
 	a.Status, a.Cause, a.Reason, a.Token, a.FreshUntil = pass.Status, pass.Cause, pass.Reason, pass.Token, pass.FreshUntil

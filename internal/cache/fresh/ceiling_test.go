@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/freshet/freshet/internal/cache/board"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -12,9 +13,9 @@ func TestWhatACeilingHasDroppedStaysDropped(t *testing.T) {
 	var kept, all Ceilings
 	for generation := range memory.Generation(10 * maxCeilings) {
 		lsn := wal.LSN(100*int(generation) + rand.IntN(300))
-		kept, all = kept.With(generation+1, lsn), append(all, ceiling{generation + 1, lsn})
+		kept, all = kept.With(generation+1, lsn), append(all, board.Ceiling{Before: generation + 1, LSN: lsn})
 		for _, c := range all {
-			if !kept.drops(&memory.Meta{Generation: c.before - 1, Upper: c.lsn + 1}) {
+			if !kept.drops(&memory.Meta{Generation: c.Before - 1, Upper: c.LSN + 1}) {
 				t.Fatalf("%v no longer drop what %v did", kept, c)
 			}
 		}

@@ -1,28 +1,16 @@
 package fresh
 
 import (
+	"github.com/freshet/freshet/internal/cache/board"
 	"github.com/freshet/freshet/internal/cache/memory"
-	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// Cutoff drops some of a shard's entries at once, without visiting them. The zero value drops none.
-type Cutoff struct {
-	// Since is the oldest generation that still counts.
-	Since memory.Generation
-	// The feed may have missed changes before Floor, so an entry that was read earlier is not tracked.
-	Floor wal.LSN
-	// Proven is the shard's horizon when the table was altered. That proof was about the table as it was, so only a later one counts.
-	Proven clock.Instant
-}
-
-// Raise returns the cutoff that drops what either of two does.
-func (c Cutoff) Raise(to Cutoff) Cutoff {
-	return Cutoff{max(c.Since, to.Since), max(c.Floor, to.Floor), max(c.Proven, to.Proven)}
-}
+// Cutoff drops some of a shard's entries at once, without visiting them.
+type Cutoff = board.Cutoff
 
 // Table is what a View knows of a table that has lost entries.
 type Table struct {

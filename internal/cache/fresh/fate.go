@@ -145,8 +145,13 @@ func (v *View) failedOver(from wal.Timeline) bool {
 
 // confirmed reports whether the log that the node follows has been shown to be the store's since an instant.
 // The address of a lone member may have moved under a proof.
-func (v *View) confirmed(since clock.Instant) bool {
-	return v.Lineage.Unanimous >= since || !v.Solo && v.Horizon >= since
+func (v *View) confirmed(since clock.Instant) bool { return v.confirmedAt() >= since }
+
+func (v *View) confirmedAt() clock.Instant {
+	if v.Solo {
+		return v.Lineage.Unanimous
+	}
+	return max(v.Lineage.Unanimous, v.Horizon)
 }
 
 func lostIf(sure bool) fate {

@@ -13,12 +13,15 @@
 //  5. If it says that there is no such row, no other shard can have one: see DoubtsAbsence.
 //
 // Satisfy is the one door for rules 2 to 5. Every row and every absence passes it, from memory or from a fill, just before it is given.
+// Package board knows in advance what it would say of a usual hit, and says nothing else: see post.go.
 package fresh
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/board"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
@@ -29,28 +32,38 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// Read is what the rules need to know of a read.
-type Read struct {
-	Key, Token []byte
-	Mode       read.Mode
-	// Arrived is a reading of the clock taken after the request was received.
-	Arrived clock.Instant
-}
-
-// Pass is all of a read's answer but the row. Token's buffer is reused.
-type Pass struct {
-	Status read.Status
-	// Cause and Reason explain a status other than Found and Absent. A fresher value would fare no better.
-	Cause  read.Cause
-	Reason string
-	Token  []byte
-	// FreshUntil is when the answer stops being within the staleness bound.
-	FreshUntil clock.Instant
-}
+// A read, and all of its answer but the row.
+type (
+	Read = board.Read
+	Pass = board.Pass
+)
 
 // Hit reports whether an entry may answer a read, and of which shard it is. The caller holds the entry's lock,
 // or checks afterwards that the entry has not changed.
 func (k *Knowledge) Hit(slot keyspace.Slot, meta *memory.Meta, r *Read, pass *Pass) (keyspace.Shard, bool) {
+	id, usual := k.Board.Hit(slot, meta, r, pass)
+	if !usual {
+		return k.hitTheLongWay(slot, meta, r, pass)
+	}
+	if k.Audit != nil {
+		k.Audit(k.dissent(slot, meta, r, id, pass))
+	}
+	return id, true
+}
+
+// dissent says how the long way's answer differs from the board's, if it does.
+func (k *Knowledge) dissent(slot keyspace.Slot, meta *memory.Meta, r *Read, id keyspace.Shard, quick *Pass) error {
+	var long Pass
+	longID, ok := k.hitTheLongWay(slot, meta, r, &long)
+	same := long.Status == quick.Status && long.FreshUntil == quick.FreshUntil && bytes.Equal(long.Token, quick.Token)
+	if ok && longID == id && same {
+		return nil
+	}
+	return fmt.Errorf("the board gave %s with token %q status %d and token %q until %d; the rules say %v, status %d and token %q until %d",
+		string(r.Key), string(r.Token), quick.Status, string(quick.Token), quick.FreshUntil, ok, long.Status, string(long.Token), long.FreshUntil)
+}
+
+func (k *Knowledge) hitTheLongWay(slot keyspace.Slot, meta *memory.Meta, r *Read, pass *Pass) (keyspace.Shard, bool) {
 	l, v := k.Locate(slot, r.Key, meta)
 	if v == nil {
 		return 0, false
@@ -118,15 +131,8 @@ type Evidence struct {
 
 // OwnEvidence is what is known of a row from its fill alone.
 func OwnEvidence(meta *memory.Meta, result *protocol.Result) *Evidence {
-	return &Evidence{through: meta.Lower, fresh: meta.OwnHorizon, ownHorizon: meta.OwnHorizon, version: versionOf(meta),
+	return &Evidence{through: meta.Lower, fresh: meta.OwnHorizon, ownHorizon: meta.OwnHorizon, version: board.Version(meta),
 		certain: result.Certain, absent: meta.Absent, tooLarge: meta.TooLarge, asked: result.Asked}
-}
-
-func versionOf(meta *memory.Meta) wal.Position {
-	if flaw.On(flaw.UpperBound) {
-		return wal.Position{Timeline: meta.Timeline, LSN: meta.Lower}
-	}
-	return wal.Position{Timeline: meta.Timeline, LSN: meta.Upper}
 }
 
 // Evidence works out what is known of a stored entry: its OwnEvidence and, if it is tracked, the shard's position and horizon.
@@ -138,7 +144,7 @@ func (v *View) Evidence(key []byte, meta *memory.Meta, into *Evidence) {
 		}
 	}
 	// A hit would stall on the copy of a result that has just been written.
-	into.through, into.fresh, into.ownHorizon, into.version = through, fresh, meta.OwnHorizon, versionOf(meta)
+	into.through, into.fresh, into.ownHorizon, into.version = through, fresh, meta.OwnHorizon, board.Version(meta)
 	into.absent, into.tooLarge = meta.Absent, meta.TooLarge
 }
 

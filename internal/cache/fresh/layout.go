@@ -1,7 +1,6 @@
 package fresh
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/freshet/freshet/internal/cache/board"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
@@ -90,6 +90,12 @@ type Claim struct {
 
 // Knowledge is what a node knows of the cluster and its shards. It is safe for concurrent use.
 type Knowledge struct {
+	// Board is made by the first Change, unless it has been set.
+	Board *board.Board
+	// Audit, if set, has each of the board's hits judged the long way too, and is told of any difference.
+	// That is for tests in which nothing changes during a hit.
+	Audit func(dissent error)
+
 	layout atomic.Pointer[Layout]
 	// mu orders changes of layout. It is taken after a shard's lock, never before.
 	mu sync.Mutex
@@ -102,10 +108,20 @@ func (k *Knowledge) Layout() *Layout { return k.layout.Load() }
 func (k *Knowledge) Change(change func(*Layout)) *Layout {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	next := *cmp.Or(k.Layout(), &Layout{Slots: new(Slots), aliens: new(aliens)})
+	if k.Board == nil {
+		k.Board = board.New()
+	}
+	old := k.Layout()
+	if old == nil {
+		old = &Layout{Slots: new(Slots), aliens: new(aliens)}
+	}
+	next := *old
 	next.Generation++
 	change(&next)
+	k.Board.Begin()
+	defer k.Board.End()
 	k.layout.Store(&next)
+	next.post(k.Board, old)
 	return &next
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/freshet/freshet/internal/cache/board"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/read"
@@ -184,13 +185,9 @@ func (t *session) remember(l *Layout, v *View, version wal.Position) {
 	}
 	seen := token.Part{Shard: v.Shard, Badge: v.Badge, Epoch: l.Epoch(v.Shard), Key: t.spelling()}
 	v.place(&seen, version)
-	for i := range t.parts {
-		if p := &t.parts[i]; p.Shard == v.Shard && p.Badge == v.Badge && p.Incarnation == seen.Incarnation && p.Epoch >= seen.Epoch &&
-			p.Position.Timeline == seen.Position.Timeline && p.Position.LSN >= version.LSN && t.covers(p) {
-			return
-		}
+	if !board.Remembers(t.parts, &seen, version.LSN) {
+		t.parts, t.changed = append(t.parts, seen), true
 	}
-	t.parts, t.changed = append(t.parts, seen), true
 }
 
 // text writes the token out, less the parts that the staleness bound now implies.
@@ -206,15 +203,11 @@ func (t *session) text(l *Layout, dst []byte) []byte {
 			kept = append(kept, *part)
 		}
 	}
-	kept = token.Compact(kept)
-	if !t.changed && len(kept) == len(t.parts) && len(kept) > 0 && len(t.read.Token) <= token.CompactBytes {
-		return append(dst, t.read.Token...)
-	}
-	return token.Append(dst, kept)
+	return board.AppendToken(dst, kept, t.read.Token, t.changed || len(kept) != len(t.parts))
 }
 
 // LongToken is the length past which a token is not tried until it has been shortened.
-const LongToken = 8 * token.CompactBytes
+const LongToken = board.LongToken
 
 // Shorten returns the token that a read waits with. That one is parsed at every try, on a thread
 // that serves other reads too, so it must not have more parts than a session can come by.

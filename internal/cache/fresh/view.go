@@ -2,8 +2,10 @@ package fresh
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 
+	"github.com/freshet/freshet/internal/cache/board"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -57,9 +59,27 @@ type View struct {
 
 // Shard holds a shard's latest View.
 type Shard struct {
-	atomic.Pointer[View]
+	view atomic.Pointer[View]
+	// mu is taken after all other locks. It guards record, which is nil unless the layout has the shard.
+	mu     sync.Mutex
+	record *board.Record
 	// factsSeen is the clock.Instant at which a keeper with the node's facts last heard from the primary. A horizon needs a stream too.
 	factsSeen atomic.Int64
+}
+
+// Load returns the latest view.
+func (s *Shard) Load() *View { return s.view.Load() }
+
+// Store publishes a view.
+func (s *Shard) Store(v *View) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.record != nil {
+		s.record.Begin()
+		defer s.record.End()
+		v.post(s.record, s.Load())
+	}
+	s.view.Store(v)
 }
 
 // SeeFacts notes that the facts which the node has learned held at an instant. Calls must not overlap.

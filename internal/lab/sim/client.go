@@ -255,6 +255,14 @@ func (w *World) ask(n *node, q *request) {
 	})
 }
 
+// audit hears of each hit that a local reader would have made too, and whether the full rules differ.
+func (w *World) audit(dissent error) {
+	w.counts.UsualHits++
+	if dissent != nil {
+		w.checker.Failf(check.Answers, "%v", dissent)
+	}
+}
+
 // Answer implements cache.Caller.
 func (q *request) Answer(answer cache.Answer) {
 	w := q.process.world

@@ -74,7 +74,7 @@ func (w *World) start(n *node) {
 		return
 	}
 	p := &process{world: w, node: n, clock: virtual.NewClock(w.Loop), store: memory.NewSeeded(w.setup.StoreBytes, w.Uint64())}
-	p.cache = cache.New(cache.Options{Self: n.id, Memory: p.store, Seed: w.Uint64(), Send: p.Send})
+	p.cache = cache.New(cache.Options{Self: n.id, Memory: p.store, Seed: w.Uint64(), Send: p.Send, Audit: w.audit})
 	p.cache.Recall(w.owners)
 	p.cache.RecallRemains(w.accounts)
 	p.believed, p.settings = make([]entry, len(w.entries)), make([]int, len(w.entries))

@@ -73,7 +73,7 @@ func runSeed(s Scenario, seed uint64) Result {
 func (r *Result) add(other Result) {
 	r.Hits, r.Waited, r.Refused, r.Lost = r.Hits+other.Hits, r.Waited+other.Waited, r.Refused+other.Refused, r.Lost+other.Lost
 	r.Redirected, r.RecordReads = r.Redirected+other.Redirected, r.RecordReads+other.RecordReads
-	r.Writes, r.Faults = r.Writes+other.Writes, r.Faults+other.Faults
+	r.Writes, r.Faults, r.UsualHits = r.Writes+other.Writes, r.Faults+other.Faults, r.UsualHits+other.UsualHits
 	r.Events, r.Elapsed = r.Events+other.Events, r.Elapsed+other.Elapsed
 }
 
@@ -108,7 +108,7 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d", f.Violation, t.Name(), f.seed)
 	}
 	t.Logf("%d seeds, %v simulated in %d events: %+v", seeds, total.Elapsed, total.Events, total.Counts)
-	if total.Hits == 0 || total.Waited == 0 || total.Writes == 0 {
+	if total.UsualHits == 0 || total.Hits == 0 || total.Waited == 0 || total.Writes == 0 {
 		t.Error("the scenario exercises too little")
 	}
 }

@@ -74,7 +74,7 @@ type Result struct {
 
 // Counts show how much a run has exercised.
 type Counts struct {
-	Hits, Waited, Refused, Redirected, Lost, Writes, Faults, RecordReads int
+	Hits, UsualHits, Waited, Refused, Redirected, Lost, Writes, Faults, RecordReads int
 }
 
 // World is one cluster, its store and its clients.

@@ -1,0 +1,172 @@
+package board
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// LongToken is the length past which a token is not tried until it has been shortened.
+const LongToken = 8 * token.CompactBytes
+
+// scratch is the memory of one read's parts, and of its key as they spell it.
+type scratch struct {
+	parts []token.Part
+	key   []byte
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func (s *scratch) release() {
+	clear(s.parts)
+	scratches.Put(s)
+}
+
+// passSession reports whether a tracked entry satisfies the read's token, and writes the next one. It takes only a
+// token all of whose parts are plainly on the logs that the node follows. Any other may have a loss to report.
+func (b *Board) passSession(id keyspace.Shard, own *Record, meta *memory.Meta, r *Read, pass *Pass) bool {
+	if len(r.Token) > LongToken {
+		return false
+	}
+	s := scratches.Get().(*scratch)
+	defer s.release()
+	var err error
+	s.parts, err = token.Parse(s.parts[:0], r.Token)
+	if err != nil {
+		return false
+	}
+	brought, kept := len(s.parts), s.parts[:0]
+	for i := range s.parts {
+		part := &s.parts[i]
+		var settled wal.LSN
+		var satisfied bool
+		if part.Shard == id {
+			settled, satisfied = own.settled.get(), own.knows(part, r.Arrived) && own.reaches(meta, part)
+		} else {
+			settled, satisfied = b.passElsewhere(own, part, r.Arrived)
+		}
+		if !satisfied {
+			return false
+		}
+		if part.Asks() > settled { // otherwise the staleness bound implies it
+			kept = append(kept, *part)
+		}
+	}
+	changed := len(kept) != brought
+
+	// The session must not go back behind the value that it is about to see.
+	if version := Version(meta); version.LSN > own.settled.get() {
+		seen, placed := own.place(id, version)
+		if !placed {
+			return false
+		}
+		s.key, _ = token.EncodeKey(s.key[:0], r.Key)
+		seen.Key = s.key
+		if !Remembers(kept, &seen, version.LSN) {
+			kept, changed = append(kept, seen), true
+			s.parts = kept[:max(brought, len(kept))]
+		}
+	}
+	pass.Token = AppendToken(pass.Token[:0], kept, r.Token, changed)
+	return true
+}
+
+// Version is the position that a session must not go back behind, once it has seen an entry.
+func Version(meta *memory.Meta) wal.Position {
+	if flaw.On(flaw.UpperBound) {
+		return wal.Position{Timeline: meta.Timeline, LSN: meta.Lower}
+	}
+	return wal.Position{Timeline: meta.Timeline, LSN: meta.Upper}
+}
+
+// Remembers reports whether some part already asks for a version of the key that another names.
+func Remembers(parts []token.Part, seen *token.Part, version wal.LSN) bool {
+	for i := range parts {
+		p := &parts[i]
+		sameShard := p.Shard == seen.Shard && p.Badge == seen.Badge && p.Epoch >= seen.Epoch
+		sameLog := p.Incarnation == seen.Incarnation && p.Position.Timeline == seen.Position.Timeline
+		if sameShard && sameLog && p.Position.LSN >= version && (len(p.Key) == 0 || bytes.Equal(p.Key, seen.Key)) {
+			return true
+		}
+	}
+	return false
+}
+
+// AppendToken compacts a read's parts, and appends their text. Changed says that they are no longer those of the token that it brought.
+func AppendToken(dst []byte, parts []token.Part, brought []byte, changed bool) []byte {
+	compact := token.Compact(parts)
+	same := !changed && len(compact) == len(parts)
+	if same && len(parts) > 0 && len(brought) <= token.CompactBytes {
+		return append(dst, brought...)
+	}
+	return token.Append(dst, compact)
+}
+
+// passElsewhere reports whether a part of another shard asks nothing of the read, and returns how far that shard has settled.
+func (b *Board) passElsewhere(own *Record, part *token.Part, arrived clock.Instant) (settled wal.LSN, ok bool) {
+	other := b.listed(part.Shard)
+	if other == nil {
+		return 0, false
+	}
+	record := other.open()
+	// That shard may have taken the key, in a move that this node has not heard of.
+	unheardMove := part.Epoch > other.standing.epoch.get()
+	// Or the key has come from there, after a failover that this node has not heard of.
+	unheardLoss := part.Epoch < own.standing.epoch.get() && other.confirmed.get() < own.factsAt.get()
+	ok = !unheardMove && !unheardLoss && other.knows(part, arrived)
+	settled = other.settled.get()
+	return settled, ok && record.held()
+}
+
+// knows reports whether all that a part stands for lies at or below its position, on the log that the node follows.
+func (r *Record) knows(part *token.Part, arrived clock.Instant) bool {
+	ours := (part.Badge == 0 || part.Badge == r.badge.get()) && (part.Database == 0 || part.Database == r.database.get())
+	if !r.usual.get() || !ours || part.Epoch < r.standing.seizedBelow.get() {
+		return false
+	}
+	at, current := part.Position, part.Incarnation == r.current.get()
+	if part.Open() {
+		return current && !part.Unread()
+	}
+	// A primary that no longer has what it had flushed was rolled back, memory and all.
+	if rolledBack := at.LSN > r.held.get() && r.seen.get() >= arrived; rolledBack && current && part.Exact {
+		return false
+	}
+	for i := range r.runCount.upTo(MaxRuns) {
+		if run := &r.runs[i]; run.name.get() == part.Incarnation && run.timeline.get() == at.Timeline {
+			return run.has(at.LSN, part.Exact)
+		}
+	}
+	return false
+}
+
+func (r *run) has(at wal.LSN, exact bool) bool {
+	end := &r.kept
+	if exact {
+		end = &r.wrote
+	}
+	return r.since.get() <= at && at <= end.get()
+}
+
+// reaches reports whether a tracked entry is current as far as a part asks: see fresh.View.Reach.
+func (r *Record) reaches(meta *memory.Meta, part *token.Part) bool {
+	through := max(meta.Lower, r.applied.get())
+	return part.Asks() < through || part.Asks() == through && !r.byPrimary.get()
+}
+
+// place returns the part for a position, in the name of the last run of its timeline, if that is known to have it.
+func (r *Record) place(id keyspace.Shard, at wal.Position) (token.Part, bool) {
+	for i := range r.runCount.upTo(MaxRuns) {
+		if run := &r.runs[i]; run.timeline.get() == at.Timeline {
+			part := token.Part{Shard: id, Badge: r.badge.get(), Epoch: r.standing.epoch.get(), Position: at, Incarnation: run.name.get()}
+			return part, run.has(at.LSN, false)
+		}
+	}
+	return token.Part{}, false
+}

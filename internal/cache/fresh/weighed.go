@@ -1,0 +1,57 @@
+package fresh
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// weighing lists a type's fields: those that the board goes by, and those that cannot change an answer which it gives.
+type weighing struct{ posted, needless string }
+
+// weighed has all that the rules judge by. If one of these types gains a field, the board would overlook the rule that
+// comes with it. So no shard is usual until the field is listed here, and every read goes the long way.
+var weighed = map[reflect.Type]weighing{
+	reflect.TypeFor[View](): {
+		"Shard Badge History Lineage Lapse FactsAt Cutoff Tables Ceilings Filters Applied Horizon Settled Solo ByPrimary Bypass",
+		"Birthplace Booted BootedAt Catalog Certain Quorum Scouted"},
+	reflect.TypeFor[Layout](): {
+		"Slots Shards Facts Routes references contacts seizures BypassTables confinement",
+		"Generation Tables otherKeys Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
+	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous", "start astray strayed recalled replaced segmentBytes Conferred"},
+	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin"},
+	reflect.TypeFor[run]():          {"Run name shared suspected since", "member hearsay"},
+	reflect.TypeFor[protocol.Run](): {"History Wrote Kept UpgradedTo", "Booted Start Held Safe Heritage Twin"},
+	reflect.TypeFor[wal.History]():  {"System Timeline Forks", "Targeted"},
+	reflect.TypeFor[Cutoff]():       {"Since Floor Proven", ""},
+	reflect.TypeFor[Table]():        {"Drop Entries Absences", ""},
+	reflect.TypeFor[Slots]():        {"Set Generation Since", ""},
+	reflect.TypeFor[Route]():        {"Claim Since", "From"},
+	reflect.TypeFor[Claim]():        {"Shard Owned", "Epoch"},
+	reflect.TypeFor[contact]():      {"watched lapse", "run confirmed silent"},
+	reflect.TypeFor[seizures]():     {"below", "buckets"},
+	reflect.TypeFor[confinement]():  {"doubts", "tables said toldAt breaches"},
+	reflect.TypeFor[Read]():         {"Key Token Mode Arrived", ""},
+	reflect.TypeFor[memory.Meta]():  {"Lower Upper OwnHorizon Timeline Generation Bucket Absent TooLarge", ""},
+	reflect.TypeFor[token.Part]():   {"Shard Badge Epoch Position Incarnation Exact Database Key", ""},
+}
+
+var allWeighed = len(unweighed(weighed)) == 0
+
+// unweighed names the fields that are in neither of their type's lists.
+func unweighed(types map[reflect.Type]weighing) (names []string) {
+	for t, w := range types {
+		listed := strings.Fields(w.posted + " " + w.needless)
+		for field := range t.Fields() {
+			if !slices.Contains(listed, field.Name) {
+				names = append(names, t.String()+"."+field.Name)
+			}
+		}
+	}
+	return names
+}
