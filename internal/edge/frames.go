@@ -58,7 +58,7 @@ func (s *connection) announce() {
 	current, cluster := s.server.options.Topology(), s.server.options.Cluster()
 	if told := s.frames.told; current != told || cluster != s.frames.cluster {
 		if told == nil || current.Version != told.Version || cluster != s.frames.cluster {
-			s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: current.Nodes, Cluster: *cluster})
+			s.out.Buf = wire.AppendTopology(s.out.Buf, wire.Topology{Self: s.server.self(), Nodes: current.Nodes, Cluster: *cluster, Copies: current.Plan.Now})
 		}
 		s.frames.told, s.frames.cluster = current, cluster
 	}

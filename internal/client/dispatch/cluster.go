@@ -59,12 +59,12 @@ func (d *Dispatcher) adopt(from *node, topology wire.Topology) {
 	members := topology.Nodes
 	slices.SortFunc(members, func(a, b placement.Node) int { return cmp.Compare(a.ID, b.ID) })
 	known := slices.IndexFunc(d.views, func(v *view) bool {
-		return slices.Equal(v.placement.Nodes, members)
+		return slices.Equal(v.placement.Nodes, members) && v.placement.Plan.Now == cmp.Or(topology.Copies, placement.Pair)
 	})
 	if known >= 0 {
 		from.view = d.views[known]
 	} else {
-		from.view = &view{placement: placement.New(members)}
+		from.view = &view{placement: topology.Map()}
 		for _, member := range from.view.placement.Nodes {
 			from.view.nodes = append(from.view.nodes, d.node(member.ID))
 			if a := d.addresses[member.Addr]; a != nil {

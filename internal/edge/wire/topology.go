@@ -15,11 +15,16 @@ const maxNodes = 4096
 type Topology struct {
 	// Self is the node that sent it.
 	Self placement.NodeID
-	// Nodes have only what a client needs to route: ID, Addr and State.
+	// Nodes have only what a client needs to route: ID, Addr, State, Seat and Zone.
 	Nodes []placement.Node
 	// Cluster is the sender's. An older node sends none.
 	Cluster placement.Cluster
+	// Copies is the number in force. An older node sends none, nor seats and zones.
+	Copies placement.Copies
 }
+
+// Map places the slots as the sender does.
+func (t Topology) Map() *placement.Map { return placement.Steady(t.Copies).Place(t.Nodes) }
 
 // AppendTopology appends a topology's frame. In it a number is a varint, and text is a length and bytes.
 func AppendTopology(dst []byte, topology Topology) []byte {
@@ -37,6 +42,11 @@ func AppendTopology(dst []byte, topology Topology) []byte {
 	number(len(topology.Cluster.Databases))
 	for _, name := range topology.Cluster.Databases {
 		body = binary.AppendUvarint(body, uint64(name))
+	}
+	number(int(topology.Copies))
+	for _, node := range topology.Nodes {
+		number(int(node.Seat))
+		text(string(node.Zone))
 	}
 	return append(appendHeader(dst, KindTopology, len(body)), body...)
 }
@@ -57,6 +67,13 @@ func ParseTopology(body []byte) (Topology, error) {
 		topology.Cluster.ID = placement.ClusterID(f.Varint(math.MaxUint64))
 		for count := f.Varint(maxNodes); count > 0 && !f.Short; count-- {
 			topology.Cluster.Databases = append(topology.Cluster.Databases, placement.DatabaseName(f.Varint(math.MaxUint64)))
+		}
+	}
+	if len(f.Rest) > 0 {
+		topology.Copies = placement.Copies(f.Varint(uint64(placement.All)))
+		for i := range topology.Nodes {
+			topology.Nodes[i].Seat = uint16(f.Varint(math.MaxUint16))
+			topology.Nodes[i].Zone = placement.Zone(text())
 		}
 	}
 	if f.Short {

@@ -48,7 +48,22 @@ type Node struct {
 	HTTP  string `json:"http"`
 	Peer  string `json:"peer"`
 	State State  `json:"state"`
-	// Seat is the lowest number that was free when the node registered. It only serves to
-	// spread keepers evenly: nodes with equal seats are ranked by hash.
+	// Seat is the lowest number that was free in its Row when the node registered. It decides the node's
+	// group, and spreads keepers evenly.
 	Seat uint16 `json:"seat"`
+	Zone Zone   `json:"zone,omitempty"`
+	// Local says that applications share the node's machine. They could starve a keeper, which would delay its whole shard.
+	Local bool `json:"local,omitempty"`
 }
+
+// Zone names the nodes that may fail together. Those with no name are one zone.
+type Zone string
+
+// Row is a set of nodes that can take each other's place, and whose seats are numbered together.
+type Row struct {
+	Zone  Zone
+	Local bool
+}
+
+// Row returns the row in which the node sits.
+func (n Node) Row() Row { return Row{n.Zone, n.Local} }

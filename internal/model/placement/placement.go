@@ -1,8 +1,8 @@
 // Package placement says which nodes hold a slot and which keep a shard.
 //
-// Every slot and every shard ranks the nodes in an order that does not depend on who else is
-// in the cluster. A shard's keepers are its first two nodes, and so are a slot's holders. So one
-// node's arrival or departure changes at most one of any slot's holders, and the others keep their order.
+// The nodes form groups, each in one zone, and each group holds every slot once. A shard's two keepers lie in
+// different zones. One node's arrival or departure changes at most one of a shard's keepers, and leaves every
+// slot a holder that it had.
 //
 // There are two placements: the one in force now, over Active and Leaving nodes, and the
 // target, over Active and Joining nodes. A Map is immutable, and safe for concurrent use.
@@ -11,7 +11,6 @@ package placement
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,7 +19,7 @@ import (
 )
 
 const (
-	// Owners is how many nodes hold a slot, and how many keep a shard.
+	// Owners is how many nodes keep a shard.
 	Owners = 2
 	// MostKeepers bounds a shard's usual keepers and its reserves together.
 	MostKeepers = 2 * Owners
@@ -28,47 +27,51 @@ const (
 	// at 1,024 ranges.
 	GroupSlots = 16
 
-	groups = keyspace.Slots / GroupSlots
+	ranges = keyspace.Slots / GroupSlots
 )
 
 // Map is the placement for one membership.
 type Map struct {
 	// Nodes is sorted by ID.
 	Nodes []Node
-	// Version is a hash of Nodes. It tells maps apart, but does not order them.
+	Plan  Plan
+	// Version is a hash of Nodes and of the copies in force. It tells maps apart, but does not order them.
 	Version uint64
-	// Target is a hash of the target's members. It stays the same when a node turns Active.
+	// Target is a hash of the target's members and copies. It stays the same when a node turns Active.
 	Target uint64
 	// StandIns lists, by shard, the nodes that keep it for now as well. Clients do not hear of them.
 	StandIns map[keyspace.Shard][]NodeID
 
 	seeds       []uint64 // hash of each node's ID
+	decks       map[Row]*deck
 	now, target layout
 	// whole is the map that this one was made from by Without, or nil.
 	whole *Map
 }
 
-// layout is a placement over some of the nodes, as indexes into Map.Nodes.
-type layout struct {
-	members []int
-	holders [groups][]int
-}
+// New is Place for a cluster of two copies.
+func New(nodes []Node) *Map { return Steady(Pair).Place(nodes) }
 
-// New places slots and shards on the nodes, whose order does not matter.
-func New(nodes []Node) *Map {
-	m := &Map{Nodes: slices.Clone(nodes)}
+// Place places slots and shards on the nodes, whose order does not matter.
+func (p Plan) Place(nodes []Node) *Map {
+	p = Plan{cmp.Or(p.Now, Pair), cmp.Or(p.Target, Pair)}
+	m := &Map{Nodes: slices.Clone(nodes), Plan: p, decks: map[Row]*deck{}}
 	slices.SortFunc(m.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
 
-	var all, target []byte
+	all, target := []byte{byte(p.Now)}, []byte{byte(p.Target)}
 	for i, n := range m.Nodes {
 		m.seeds = append(m.seeds, xxhash.Sum64String(string(n.ID)))
-		all = fmt.Appendf(all, "%q %q %q %q %d %d\n", n.ID, n.Addr, n.HTTP, n.Peer, n.State, n.Seat)
+		if m.decks[n.Row()] == nil {
+			m.decks[n.Row()] = &deck{salt: xxhash.Sum64String(string(n.Zone))}
+		}
+		m.decks[n.Row()].seat(n.Seat)
+		all = fmt.Appendf(all, "%q %q %q %q %d %d %q %t\n", n.ID, n.Addr, n.HTTP, n.Peer, n.State, n.Seat, n.Zone, n.Local)
 		if n.State != Joining {
 			m.now.members = append(m.now.members, i)
 		}
 		if n.State != Leaving {
 			m.target.members = append(m.target.members, i)
-			target = fmt.Appendf(target, "%q %d\n", n.ID, n.Seat)
+			target = fmt.Appendf(target, "%q %d %q %t\n", n.ID, n.Seat, n.Zone, n.Local)
 		}
 	}
 	m.Version, m.Target = xxhash.Sum64(all), xxhash.Sum64(target)
@@ -77,8 +80,8 @@ func New(nodes []Node) *Map {
 		// A cluster that is all cold has nobody to warm from, so its nodes serve at once.
 		m.now.members = m.target.members
 	}
-	m.place(&m.now)
-	m.place(&m.target)
+	m.place(&m.now, p.Now)
+	m.place(&m.target, p.Target)
 	return m
 }
 
@@ -88,7 +91,7 @@ func (m *Map) Without(gone func(NodeID) bool) *Map {
 	if len(rest) == len(m.Nodes) {
 		return m
 	}
-	smaller := New(rest)
+	smaller := m.Plan.Place(rest)
 	smaller.whole = cmp.Or(m.whole, m)
 	return smaller
 }
@@ -98,13 +101,6 @@ func (m *Map) WithStandIns(standIns map[keyspace.Shard][]NodeID) *Map {
 	with := *m
 	with.StandIns = standIns
 	return &with
-}
-
-func (m *Map) place(l *layout) {
-	for group := range l.holders {
-		salt := mix(uint64(group) + 1)
-		l.holders[group] = best(l.members, Owners, func(i int) uint64 { return mix(m.seeds[i] ^ salt) })
-	}
 }
 
 // Index returns a node's place in Nodes.
@@ -132,73 +128,6 @@ func (m *Map) Held(id NodeID) (set keyspace.SlotSet) {
 		}
 	}
 	return set
-}
-
-// UsualKeepers returns the shard's keepers, best first, followed by the target's where they differ.
-func (m *Map) UsualKeepers(shard keyspace.Shard) (ids []NodeID) {
-	m = cmp.Or(m.whole, m)
-	for _, i := range union(m.keepers(&m.now, shard), m.keepers(&m.target, shard)) {
-		ids = append(ids, m.Nodes[i].ID)
-	}
-	return ids
-}
-
-// Reserves returns the only other nodes that may keep the shard: the next in its ranking, up to MostKeepers in all.
-func (m *Map) Reserves(shard keyspace.Shard) (ids []NodeID) {
-	m = cmp.Or(m.whole, m)
-	usual := union(m.keepers(&m.now, shard), m.keepers(&m.target, shard))
-	for _, i := range best(m.now.members, MostKeepers, m.keeperRank(shard)) {
-		if !slices.Contains(usual, i) && len(usual)+len(ids) < MostKeepers {
-			ids = append(ids, m.Nodes[i].ID)
-		}
-	}
-	return ids
-}
-
-// Relieved returns those of the shard's keepers that the target does without.
-func (m *Map) Relieved(shard keyspace.Shard) (ids []NodeID) {
-	m = cmp.Or(m.whole, m)
-	for _, i := range m.keepers(&m.now, shard) {
-		if !slices.Contains(m.keepers(&m.target, shard), i) {
-			ids = append(ids, m.Nodes[i].ID)
-		}
-	}
-	return ids
-}
-
-// Keepers returns the usual keepers, followed by stand-ins.
-func (m *Map) Keepers(shard keyspace.Shard) []NodeID {
-	return union(m.UsualKeepers(shard), m.StandIns[shard])
-}
-
-func (m *Map) keepers(l *layout, shard keyspace.Shard) []int {
-	return best(l.members, Owners, m.keeperRank(shard))
-}
-
-// keeperRank ranks nodes by how many low bits their seat shares with the shard's number. There
-// are too few shards for a hash alone to even out; this deals them like cards, in an order
-// that still ignores the membership.
-func (m *Map) keeperRank(shard keyspace.Shard) func(node int) uint64 {
-	salt := mix(uint64(shard) + 1)
-	return func(i int) uint64 {
-		return uint64(bits.Reverse16(m.Nodes[i].Seat^uint16(shard)))<<48 | mix(m.seeds[i]^salt)>>16
-	}
-}
-
-// best returns the so many nodes of lowest rank, lowest first, with no spare capacity.
-func best(nodes []int, count int, rank func(node int) uint64) []int {
-	count = min(count, len(nodes))
-	chosen := make([]int, 0, count)
-	for _, node := range nodes {
-		r, at := rank(node), len(chosen)
-		for at > 0 && r < rank(chosen[at-1]) {
-			at--
-		}
-		if at < count {
-			chosen = slices.Insert(chosen[:min(len(chosen), count-1)], at, node)
-		}
-	}
-	return chosen
 }
 
 // union appends to first, whose spare capacity it may use, what only second has.

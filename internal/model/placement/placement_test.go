@@ -23,27 +23,6 @@ func serving(m *Map, slot keyspace.Slot) (ids []NodeID) {
 	return ids
 }
 
-func TestSurvivorOfAPairRanksFirst(t *testing.T) {
-	for _, count := range []int{2, 3, 4, 7, 20} {
-		before := New(active(count))
-		for gone, node := range active(count) {
-			after := New(slices.Delete(active(count), gone, gone+1))
-			check := func(what string, was, is []NodeID) {
-				survivors := slices.DeleteFunc(slices.Clone(was), func(id NodeID) bool { return id == node.ID })
-				if len(is) != min(Owners, count-1) || !slices.Equal(is[:len(survivors)], survivors) {
-					t.Fatalf("%d nodes less %s: %s went from %v to %v", count, node.ID, what, was, is)
-				}
-			}
-			for slot := keyspace.Slot(0); slot < keyspace.Slots; slot += GroupSlots {
-				check("a slot", serving(before, slot), serving(after, slot))
-			}
-			for shard := range keyspace.Shard(100) {
-				check("a shard", before.Keepers(shard), after.Keepers(shard))
-			}
-		}
-	}
-}
-
 func TestSlotsSpreadEvenly(t *testing.T) {
 	m := New(active(20))
 	held := make([]int, 20)
@@ -70,7 +49,7 @@ func TestSeatsSpreadKeepersEvenly(t *testing.T) {
 		}
 		return most
 	}
-	for _, c := range []struct{ nodes, shards, most int }{{4, 4, 2}, {8, 16, 4}, {20, 64, 8}, {200, 640, 12}} {
+	for _, c := range []struct{ nodes, shards, most int }{{4, 4, 2}, {8, 16, 5}, {20, 64, 8}, {200, 640, 8}} {
 		nodes := active(c.nodes)
 		seated := busiest(nodes, c.shards)
 		for i := range nodes {
@@ -96,8 +75,11 @@ func TestJoiningNodeHoldsItsFutureSlotsButServesNone(t *testing.T) {
 			t.Fatalf("it serves slot %d", slot)
 		}
 	}
-	if got := m.Keepers(3); len(got) != 3 || got[2] != "node3" {
-		t.Errorf("keepers of shard 3 are %v, want node3 third", got)
+	for shard := range keyspace.Shard(8) {
+		got := m.Keepers(shard)
+		if slices.Contains(settled.Keepers(shard), "node3") != (slices.Index(got, "node3") == 2) {
+			t.Errorf("keepers of shard %d are %v, want node3 third where it will keep", shard, got)
+		}
 	}
 	if m.Target != settled.Target || m.Version == settled.Version {
 		t.Error("turning Active must change the version and not the target")
