@@ -5,12 +5,16 @@ import (
 	"fmt"
 
 	"github.com/freshet/freshet/internal/client/dispatch"
+	"github.com/freshet/freshet/internal/client/local"
 	"github.com/freshet/freshet/internal/model/read"
 )
 
 // Client reads from a Freshet cluster. It is safe for concurrent use.
 type Client struct {
 	dispatcher *dispatch.Dispatcher
+	// local is nil without Options.Local.
+	local   *local.Reader
+	observe func(Observation)
 }
 
 // Connect returns a client within 0.2 s of the first node's answer, and an error if none answers or they are
@@ -20,15 +24,25 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("freshet: connect: %w", err)
 	}
-	dispatcher, err := dispatch.Start(ctx, settings)
+	c := &Client{observe: options.Observe}
+	if options.Local == "" {
+		c.dispatcher, err = dispatch.Start(ctx, settings)
+	} else {
+		c.dispatcher, c.local, err = startLocally(ctx, settings)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("freshet: connect: %w", err)
 	}
-	return &Client{dispatcher: dispatcher}, nil
+	return c, nil
 }
 
 // Close ends waiting reads with ErrClosed, and closes all connections.
-func (c *Client) Close() { c.dispatcher.Close() }
+func (c *Client) Close() {
+	if c.local != nil {
+		c.local.Close()
+	}
+	c.dispatcher.Close()
+}
 
 // Get returns a key's row, or nil if there is none. The answer reflects every write that was
 // acknowledged more than 2 s before the call.

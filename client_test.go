@@ -283,7 +283,7 @@ func TestTheClientImportsNoneOfTheServer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, server := range []string{"internal/cache\n", "internal/cache/follow", "internal/edge/share", "internal/keeper", "internal/edge\n", "internal/cluster\n", "internal/cluster/peer", "internal/node", "internal/config", "etcd", "prometheus"} {
+	for _, server := range []string{"internal/cache\n", "internal/cache/follow", "internal/cache/fresh", "internal/edge/share", "internal/keeper", "internal/edge\n", "internal/cluster\n", "internal/cluster/peer", "internal/node", "internal/config", "etcd", "prometheus"} {
 		if bytes.Contains(imports, []byte(server)) {
 			t.Errorf("the client imports %q", server)
 		}

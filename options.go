@@ -12,10 +12,14 @@ import (
 	"github.com/freshet/freshet/internal/client/link"
 )
 
-// Options configure a Client. Only Addrs is required.
+// Options configure a Client. Only Addrs, or else Local, is required.
 type Options struct {
 	// Addrs lists some nodes as host:port. The client learns the others from them.
 	Addrs []string
+	// Local is the path of the local socket of a node on this machine. The client then answers most reads
+	// straight from that node's memory, in about a microsecond, and asks nodes only for the rest. It is
+	// off by default because it needs such a node. Set it wherever there is one; see docs/local-reads.md and journal/local-reads.md.
+	Local string
 	// Password is the cluster's read secret.
 	Password string
 	// TLS, if set, is used for connections to nodes.
@@ -48,7 +52,7 @@ type Options struct {
 }
 
 func (o Options) dispatch() (dispatch.Options, error) {
-	if len(o.Addrs) == 0 {
+	if len(o.Addrs) == 0 && o.Local == "" {
 		return dispatch.Options{}, errors.New("Options.Addrs is empty; list at least one node as host:port")
 	}
 	for _, addr := range o.Addrs {
@@ -64,7 +68,7 @@ func (o Options) dispatch() (dispatch.Options, error) {
 		observe = func(seen dispatch.Observation) { o.Observe(Observation(seen)) }
 	}
 	return dispatch.Options{
-		Seeds: slices.Clone(o.Addrs), Link: link.Options{Password: o.Password, TLS: o.TLS},
+		Seeds: slices.Clone(o.Addrs), Socket: o.Local, Link: link.Options{Password: o.Password, TLS: o.TLS},
 		Timeout: o.Timeout, HedgeAfter: o.HedgeAfter, Linger: o.Linger, MaxReads: o.MaxReads, Observe: observe,
 	}, nil
 }

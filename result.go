@@ -71,6 +71,9 @@ func (f oneCallback) Receive(_ int, row []byte, err error)      { f(row, err) }
 func (f manyCallback) Receive(index int, row []byte, err error) { f(index, row, err) }
 
 func (c *Client) get(ctx context.Context, request dispatch.Request, key string) (Row, error) {
+	if row, ok := c.keepLocally(ctx, request, key); ok {
+		return row, nil
+	}
 	var result Result
 	c.dispatcher.Wait(ctx, request, func(_ int, row []byte, err error) { result = Result{row, err} }, key)
 	return result.Row, result.Err
@@ -78,16 +81,27 @@ func (c *Client) get(ctx context.Context, request dispatch.Request, key string) 
 
 func (c *Client) getMany(ctx context.Context, request dispatch.Request, keys []string) []Result {
 	results := make([]Result, len(keys))
-	c.dispatcher.Wait(ctx, request, func(i int, row []byte, err error) { results[i] = Result{row, err} }, keys...)
+	rest := c.sift(keys, func(i int) (ok bool) {
+		results[i].Row, ok = c.keepLocally(ctx, request, keys[i])
+		return ok
+	})
+	c.dispatcher.Wait(ctx, request, func(i int, row []byte, err error) { results[rest.place(i)] = Result{row, err} }, rest.keys...)
 	return results
 }
 
 func (c *Client) getAsync(ctx context.Context, request dispatch.Request, key string, done Callback) {
-	c.dispatcher.Submit(ctx, request, oneCallback(done), key)
+	if !c.lendLocally(ctx, request, key, 0, oneCallback(done)) {
+		c.dispatcher.Submit(ctx, request, oneCallback(done), key)
+	}
 }
 
 func (c *Client) getManyAsync(ctx context.Context, request dispatch.Request, keys []string, each ManyCallback) {
-	if len(keys) > 0 {
-		c.dispatcher.Submit(ctx, request, manyCallback(each), keys...)
+	rest := c.sift(keys, func(i int) bool { return c.lendLocally(ctx, request, keys[i], i, manyCallback(each)) })
+	receiver := manyCallback(each)
+	if rest.places != nil {
+		receiver = func(i int, row Row, err error) { each(rest.place(i), row, err) }
+	}
+	if len(rest.keys) > 0 {
+		c.dispatcher.Submit(ctx, request, receiver, rest.keys...)
 	}
 }

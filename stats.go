@@ -9,6 +9,10 @@ import (
 type Stats struct {
 	// Reads counts keys asked for, and Failed those that ended in an error.
 	Reads, Failed uint64
+	// Local counts the reads that were answered from the memory of the node at Options.Local.
+	Local uint64
+	// LocalProblem says why that memory is not mapped now, and is nil if it is.
+	LocalProblem error
 	// Waited counts reads that a node could not answer at once.
 	Waited uint64
 	// Hedges counts reads sent to a second node while the first still had them, and Retries
@@ -30,10 +34,15 @@ type Stats struct {
 // Stats returns the counts so far.
 func (c *Client) Stats() Stats {
 	s := c.dispatcher.Stats()
-	return Stats{
+	stats := Stats{
 		Reads: s.Reads, Failed: s.Failed, Waited: s.Waited, Hedges: s.Hedges, Retries: s.Retries,
 		Shared: s.Shared, Writes: s.Writes, Nodes: s.Nodes, Avoided: s.Avoided,
 	}
+	if c.local != nil {
+		stats.Local, stats.LocalProblem = c.local.Hits(), c.local.Problem()
+		stats.Reads += stats.Local
+	}
+	return stats
 }
 
 // Observation is how the read of one key ended. See Options.Observe.

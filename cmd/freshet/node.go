@@ -47,7 +47,7 @@ SIGTERM and SIGINT hand the node's work to the others, and then stop it.`,
 	cmd.Flags().StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	for setting, into := range map[string]*string{
 		"name": &flags.Name, "listen": &flags.Listen, "advertise": &flags.Advertise, "http": &flags.HTTP,
-		"http_advertise": &flags.HTTPAdvertise, "peer": &flags.Peer, "peer_advertise": &flags.PeerAdvertise,
+		"http_advertise": &flags.HTTPAdvertise, "peer": &flags.Peer, "peer_advertise": &flags.PeerAdvertise, "local": &flags.Local,
 	} {
 		cmd.Flags().StringVar(into, strings.ReplaceAll(setting, "_", "-"), "", "in place of the file's "+setting)
 	}

@@ -44,6 +44,11 @@ type Node struct {
 	// Advertise, HTTPAdvertise and PeerAdvertise are where others reach them.
 	Advertise, HTTPAdvertise, PeerAdvertise string
 
+	// Local is the path of a Unix socket through which Go clients on this machine read the node's memory.
+	// That saves them both wake-ups of a hit. It is off by default because it pays only where a node runs
+	// beside the applications and holds all of their rows. Turn it on there. See journal/local-reads.md.
+	Local string
+
 	// Memory is the byte limit of the entries.
 	Memory int64
 	// Etcd is nil for a single node.

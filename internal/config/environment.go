@@ -10,7 +10,7 @@ import (
 
 // Flags replace the settings that differ from node to node, so that all can share one file.
 type Flags struct {
-	Name, Listen, Advertise, HTTP, HTTPAdvertise, Peer, PeerAdvertise string
+	Name, Listen, Advertise, HTTP, HTTPAdvertise, Peer, PeerAdvertise, Local string
 }
 
 // LoadShared is Load for a command that is not a node. Where the file leaves a node's name and addresses
@@ -20,13 +20,13 @@ func LoadShared(path string) (*Node, error) {
 		return node, nil
 	}
 	return Flags{Name: "anyone", Listen: DefaultListen, Advertise: DefaultListen, HTTP: DefaultHTTP, HTTPAdvertise: DefaultHTTP,
-		Peer: DefaultPeer, PeerAdvertise: DefaultPeer}.Load(path)
+		Peer: DefaultPeer, PeerAdvertise: DefaultPeer, Local: "anyone.sock"}.Load(path)
 }
 
 func (flags Flags) replace(f *file) {
 	for setting, flag := range map[*nodeText]string{
 		&f.Name: flags.Name, &f.Listen: flags.Listen, &f.Advertise: flags.Advertise, &f.HTTP: flags.HTTP,
-		&f.HTTPAdvertise: flags.HTTPAdvertise, &f.Peer: flags.Peer, &f.PeerAdvertise: flags.PeerAdvertise,
+		&f.HTTPAdvertise: flags.HTTPAdvertise, &f.Peer: flags.Peer, &f.PeerAdvertise: flags.PeerAdvertise, &f.Local: flags.Local,
 	} {
 		if flag != "" {
 			*setting = nodeText{Value: flag}

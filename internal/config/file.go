@@ -11,6 +11,7 @@ type file struct {
 	HTTPAdvertise nodeText  `yaml:"http_advertise"`
 	Peer          nodeText  `yaml:"peer"`
 	PeerAdvertise nodeText  `yaml:"peer_advertise"`
+	Local         nodeText  `yaml:"local"`
 	Memory        string    `yaml:"memory"`
 	Etcd          *etcdFile `yaml:"etcd"`
 	Database      struct {

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"crypto/tls"
+	"fmt"
 	"math"
 	"net"
 	"net/url"
@@ -28,6 +29,7 @@ func (d *document) node(f *file) *Node {
 		Listen:   d.hostPort("listen", f.Listen, DefaultListen, DefaultListen),
 		HTTP:     d.hostPort("http", f.HTTP, DefaultHTTP, DefaultHTTP),
 		Peer:     d.hostPort("peer", f.Peer, DefaultPeer, DefaultPeer),
+		Local:    d.socketPath("local", f.Local),
 		file:     f,
 		Memory:   d.memory(f.Memory),
 		Etcd:     d.etcd("etcd", f.Etcd),
@@ -117,6 +119,20 @@ func isLoopbackAddr(addr string) bool {
 }
 
 func isWildcard(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+
+// maxSocketPath is what fits in the address of a Unix socket.
+const maxSocketPath = 107
+
+func (d *document) socketPath(setting string, stated nodeText) string {
+	path := d.expand(setting, stated.text())
+	if path == "" {
+		return ""
+	}
+	if path = d.resolve(path); len(path) > maxSocketPath {
+		d.fail(setting, fmt.Sprintf("is a path of %d bytes, and a socket's may have at most %d", len(path), maxSocketPath))
+	}
+	return path
+}
 
 func (d *document) memory(text string) int64 {
 	if text == "" {

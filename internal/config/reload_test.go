@@ -39,7 +39,7 @@ func TestEverySecretOfAListGivesItsRight(t *testing.T) {
 
 func TestCommandsReadASharedFileWithoutANodesEnvironment(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "f.yaml")
-	const shared = store + auth + "name: x-${NO_NAME}\nlisten: ':7401'\n"
+	const shared = store + auth + "name: x-${NO_NAME}\nlisten: ':7401'\nlocal: /run/${NO_NAME}\n"
 	write(t, path, shared)
 	if node, err := config.LoadShared(path); err != nil || len(node.Auth.Admin) == 0 {
 		t.Errorf("got %+v, %v", node, err)

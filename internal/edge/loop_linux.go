@@ -55,7 +55,7 @@ func newLoops(home *reactor.Loop) *loops {
 func (p *loops) adopt(conn net.Conn, s *connection) (link, bool) {
 	conn, layer := unwrap(conn)
 	switch conn.(type) {
-	case *net.TCPConn:
+	case *net.TCPConn, *net.UnixConn:
 	default:
 		return nil, false
 	}

@@ -169,7 +169,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.admit(conn)
+			s.Admit(conn)
 		case s.in(warning):
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -182,7 +182,8 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) admit(conn net.Conn) {
+// Admit serves a connection that was accepted elsewhere. One over a Unix socket needs no TLS.
+func (s *Server) Admit(conn net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	excess := len(s.links) - s.options.MaxConnections
@@ -202,7 +203,7 @@ func (s *Server) admit(conn net.Conn) {
 	if excess >= 0 {
 		connection.fail(refusal)
 	}
-	if s.options.TLS != nil {
+	if _, local := conn.(*net.UnixConn); s.options.TLS != nil && !local {
 		conn = secure(conn, s.options.TLS, connection)
 	}
 	link, adopted := s.loops.adopt(conn, connection)

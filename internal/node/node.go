@@ -23,6 +23,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/edge"
 	"github.com/freshet/freshet/internal/edge/meter"
+	"github.com/freshet/freshet/internal/edge/share"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -44,6 +45,7 @@ type node struct {
 
 	loop     *reactor.Loop
 	memory   *memory.Memory
+	shared   *share.Shared
 	cache    *cache.Cache
 	keepers  keepers
 	editions editions
@@ -91,12 +93,17 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		}()
 	}
 
+	shared, err := newMemory(cfg)
+	if err != nil {
+		return err
+	}
+	defer shared.Close()
 	loop, err := reactor.Start()
 	if err != nil {
 		return err
 	}
 	n := &node{id: placement.NodeID(cfg.Name), config: config.NewLive(cfg), logger: logger, started: clock.Now(),
-		memory: memory.New(cfg.Memory), loop: loop}
+		memory: shared.Memory, shared: shared, loop: loop}
 	defer n.memory.Close()
 	defer loop.Close()
 	n.ticker, n.keepers.standIns = newTicker(n), map[keyspace.Shard]standIn{}
@@ -104,7 +111,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 		Self: n.id, Credentials: peerCredentials(cfg), Loop: loop, Receive: n.receive,
 		Size: protocol.Message.Size, Shared: protocol.Message.Shared, Patience: protocol.Message.Patience, Logger: logger,
 	})
-	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss})
+	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Board: shared.Board, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss})
 	defer n.mesh.Close()
 
 	var joining waiting
@@ -136,6 +143,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	defer n.edge.Close()
 	go n.reloadOnHangup(ctx, hangups)
 	serve(n.edge.Serve, listeners[0])
+	defer n.share(cfg)()
 	http := admin.NewServer(admin.Options{Config: n.config, Backend: n, Cluster: withStandIns{n.cluster, &n.losses}, Heard: n.mesh.Heard, Logger: logger})
 	defer http.Close()
 	serve(http.Serve, listeners[2])

@@ -68,6 +68,7 @@ func (n *node) reload(ctx context.Context, publish cluster.Publish) (outcome adm
 	}
 	n.config.Store(next)
 	n.mesh.SetCredentials(peerCredentials(next))
+	n.shared.Recheck()
 	if closed := n.edge.CloseRevoked(); closed > 0 {
 		n.logger.Warn("closed clients' connections, whose secret has been removed", "connections", closed)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -132,7 +133,8 @@ func newDrill(t *testing.T, plan drillPlan) *drill {
 	l.store.Settings = map[string]string{
 		"logical_decoding_work_mem": "64kB", "max_prepared_transactions": "8", "TimeZone": "UTC", "fsync": "off",
 	}
-	d.tier = deploy(t, l)
+	var local *freshet.Client
+	d.tier, local, _ = deployWithLocal(t, l)
 	d.store, d.setUp = d.shards[0], d.setupSQL(0)
 	d.store.exec(drillOracle)
 
@@ -143,7 +145,7 @@ func newDrill(t *testing.T, plan drillPlan) *drill {
 		d.writers = append(d.writers, w)
 	}
 	d.writers, d.loader = d.writers[:drillWriters], d.writers[drillWriters]
-	d.readers = []drillReader{goReader("the Go client", d.client)}
+	d.readers = []drillReader{goReader("the Go client", d.client), goReader("a local client", local)}
 	for _, n := range d.nodes {
 		d.readers = append(d.readers, respReader(n))
 	}

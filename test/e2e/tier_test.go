@@ -55,6 +55,25 @@ func deploy(t *testing.T, l layout) *tier {
 	return c
 }
 
+// deployWithLocal gives the first node a local socket, and returns a client that reads through it.
+func deployWithLocal(t *testing.T, l layout) (c *tier, client *freshet.Client, path string) {
+	dir, err := os.MkdirTemp("", "freshet-") // the test's own can be too long for a socket
+	check(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	path = filepath.Join(dir, "node.sock")
+	c = prepare(t, l)
+	c.plan(l.nodes)
+	c.nodes[0].settings = fmt.Sprintf("local: %s\n", path)
+	c.launch()
+	c.awaitFresh()
+	eventually(t, func() (err error) {
+		client, err = freshet.Connect(t.Context(), freshet.Options{Local: path})
+		return err
+	})
+	t.Cleanup(client.Close)
+	return c, client, path
+}
+
 // prepare starts a layout's store, and sets it up.
 func prepare(t *testing.T, l layout) *tier {
 	t.Helper()

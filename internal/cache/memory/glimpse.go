@@ -21,6 +21,7 @@ type Glimpse struct {
 	Row []byte
 
 	partition *partition
+	hash      hash
 	sequence  uint64
 	at        offset
 	usage     usage
@@ -36,6 +37,9 @@ func (g *Glimpse) Held() bool {
 	}
 	return g.sequence%2 == 0 && g.partition.sequence.Load() == g.sequence
 }
+
+// AtRisk says that eviction would not pass the entry by, unless somebody counts a use.
+func (g *Glimpse) AtRisk() bool { return !g.usage.hasCredit() }
 
 // GlimpseNext looks where the batch expects its next key to be, and reports whether this key's entry
 // was there. Its Meta and Slot are then true of some moment. If not, Peek may still find it.

@@ -29,7 +29,7 @@ func (p *partition) index() []cell { return p.cells[len(p.cells)-p.slots():] }
 func (p *partition) find(h hash, key []byte) (slot int, at offset, found bool) {
 	index := p.index()
 	slot = home(h.position(), len(index))
-	for range index { // some cell is always free
+	for range index { // only a Reader can find no free cell, in an index that is being rebuilt
 		c := index[slot]
 		if c == 0 {
 			break

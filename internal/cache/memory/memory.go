@@ -52,13 +52,14 @@ func NewSeeded(limitBytes int64, seed uint64) *Memory {
 func newStore(limit int64, h hasher) *Memory {
 	s := newPartitions(limit, h)
 	for _, p := range s.partitions {
+		p.control = &p.own
 		p.divide(allocate(p, s.partitionSize()))
 		p.slotCount.Store(minSlots)
 	}
 	return s
 }
 
-// newPartitions returns a Memory whose partitions have yet to be given memory.
+// newPartitions returns a Memory whose partitions have yet to be given memory and a control.
 func newPartitions(limit int64, h hasher) *Memory {
 	limit = max(limit, minPartitionBytes)
 	s := &Memory{partitions: make([]*partition, (limit+partitionBytes-1)/partitionBytes), hasher: h, limit: limit}
@@ -106,7 +107,10 @@ func (r Ref) Heat() uint8 { return r.record().usage().decayed(r.now).heat() }
 
 // CountUse notes that somebody wants the entry. It reports whether that is news to eviction, which
 // it is at the first use and whenever the entry was about to go.
-func (r Ref) CountUse() (news bool) { return r.partition.countUses(r.at, r.now, 1) }
+func (r Ref) CountUse() (news bool) { return r.CountUses(1) }
+
+// CountUses is CountUse for several at once, which earn one credit between them.
+func (r Ref) CountUses(uses uint32) (news bool) { return r.partition.countUses(r.at, r.now, uses) }
 
 // Release gives up the lock.
 func (r Ref) Release() { r.partition.mu.RUnlock() }

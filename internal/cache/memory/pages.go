@@ -3,6 +3,7 @@ package memory
 import (
 	"sync"
 	"time"
+	"unsafe"
 )
 
 // A huge page spares most hits a walk of the page tables, but all of it is resident. A half-used
@@ -12,6 +13,8 @@ const (
 	hugePageBytes = 2 << 20
 	// mergeRest is how many times as long as a merge the pause after it is.
 	mergeRest = 19
+	// A shared partition's index gets a huge page too, once its entries have filled so many.
+	pagesBeforeIndex = 3
 )
 
 // enlargePages asks for a merge of the pages that the main arena has filled, or of all pages once
@@ -23,7 +26,18 @@ func (p *partition) enlargePages() {
 	}
 	for ; p.huge+hugePageBytes <= used; p.huge += hugePageBytes {
 		p.merger.add(merge{p, p.memory[p.huge:][:hugePageBytes]})
+		if shared := p.control != &p.own; shared && p.huge == (pagesBeforeIndex-1)*hugePageBytes {
+			p.merger.add(merge{p, p.indexPage()})
+		}
 	}
+}
+
+// indexPage returns the huge page in which the index ends. A node looks its keys up in batches, whose
+// walks of the page tables overlap, but for a local reader's one key the walk is a fifth of the hit.
+// The page may reach past the partition's end, for which only a shared mapping has room.
+func (p *partition) indexPage() []byte {
+	start := (len(p.cells)*wordBytes - 1) &^ (hugePageBytes - 1)
+	return unsafe.Slice(&p.memory[start], hugePageBytes)
 }
 
 // merger does a store's merges in the background, and paces them: each holds up the readers of its

@@ -61,3 +61,18 @@ func TestMergingPagesLosesNoWrite(t *testing.T) {
 		put(s, name(i%keys), Meta{}, rowFor(i))
 	}
 }
+
+func TestTheIndexPageOfASharedPartitionLiesInsideItsMapping(t *testing.T) {
+	for _, limit := range []int64{partitionBytes / 2, partitionBytes + 1, 3*partitionBytes - 4096, 3 * partitionBytes} {
+		g := Geometry{Limit: limit}
+		mapping := make([]byte, g.Bytes())
+		s := NewShared(g, mapping)
+		at := func(b *byte) int { return int(uintptr(unsafe.Pointer(b)) - uintptr(unsafe.Pointer(&mapping[0]))) }
+		for _, p := range s.partitions {
+			page, last := at(&p.indexPage()[0]), at(&p.memory[len(p.cells)*wordBytes-1])
+			if page%hugePageBytes != 0 || last < page || last >= page+hugePageBytes || page+hugePageBytes > at(&p.memory[0])+partitionBytes {
+				t.Errorf("limit %d: the index ends at %d, and its page starts at %d", limit, last, page)
+			}
+		}
+	}
+}

@@ -26,8 +26,10 @@ type partition struct {
 	memory []byte
 	// cells is memory up to the end of the index, as words. The index is its last slotCount.
 	cells []cell
-	control
+	*control
 
+	// own is the control of a partition that is not shared.
+	own    control
 	misses missTable
 	hasher hasher
 	merger *merger
@@ -43,7 +45,7 @@ type partition struct {
 	closed bool
 }
 
-// control is the part of a partition's state that a lookup without the lock needs.
+// control is the part of a partition's state that a Reader in another process needs.
 type control struct {
 	// sequence is odd while the partition is being changed, and rises with each change.
 	sequence  atomic.Uint64

@@ -106,6 +106,9 @@ func (m *Meter) Hit(b *Batch, key []byte) {
 	b.hits++
 }
 
+// HitLocally counts reads of a key's table that clients answered from the node's memory. They have no latency here.
+func (m *Meter) HitLocally(key []byte, hits uint64) { m.table(key).reads[Hit].Add(hits) }
+
 func (b *Batch) turnTo(t *table) {
 	if b.table != nil {
 		b.table.reads[Hit].Add(b.hits - b.since)

@@ -1,0 +1,108 @@
+package freshet
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/freshet/freshet/internal/client/dispatch"
+	"github.com/freshet/freshet/internal/client/local"
+	"github.com/freshet/freshet/internal/model/read"
+)
+
+// localPatience is how long Connect waits for the machine's own node, if it has others to turn to.
+const localPatience = 200 * time.Millisecond
+
+// startLocally is dispatch.Start for a client with Options.Local.
+func startLocally(ctx context.Context, settings dispatch.Options) (*dispatch.Dispatcher, *local.Reader, error) {
+	options, meeting := local.Options{Path: settings.Socket, Password: settings.Link.Password}, ctx
+	if len(settings.Seeds) > 0 {
+		var cancel context.CancelFunc
+		meeting, cancel = context.WithTimeout(ctx, localPatience)
+		defer cancel()
+	}
+	near, absence := local.Meet(meeting, options)
+	if absence != nil && len(settings.Seeds) == 0 {
+		return nil, nil, fmt.Errorf("%w: Options.Addrs is empty, and Options.Local has no node: %w", ErrUnavailable, absence)
+	}
+	settings.Near = near
+	dispatcher, err := dispatch.Start(ctx, settings)
+	if err != nil {
+		return nil, nil, err
+	}
+	reader, tried := local.Start(options, dispatcher)
+	if absence == nil {
+		select {
+		case <-tried:
+		case <-ctx.Done():
+		}
+	}
+	return dispatcher, reader, nil
+}
+
+// readLocally answers a read from the memory of the machine's own node, if that can prove it.
+func (c *Client) readLocally(ctx context.Context, request dispatch.Request, key string, buffer *[]byte) ([]byte, bool) {
+	if c.local == nil || request.Mode == read.Strict || ctx.Err() != nil {
+		return nil, false
+	}
+	if c.observe == nil {
+		return c.local.Read(key, request.Session, buffer)
+	}
+	start := time.Now()
+	row, ok := c.local.Read(key, request.Session, buffer)
+	if ok {
+		c.observe(Observation{Context: ctx, Key: key, Took: time.Since(start)})
+	}
+	return row, ok
+}
+
+// keepLocally is readLocally for a row that the caller may keep.
+func (c *Client) keepLocally(ctx context.Context, request dispatch.Request, key string) ([]byte, bool) {
+	return c.readLocally(ctx, request, key, new([]byte))
+}
+
+var lentRows = sync.Pool{New: func() any { return new([]byte) }}
+
+// lendLocally is readLocally for a row that is valid only during a callback.
+func (c *Client) lendLocally(ctx context.Context, request dispatch.Request, key string, index int, to dispatch.Receiver) bool {
+	if c.local == nil {
+		return false
+	}
+	buffer := lentRows.Get().(*[]byte)
+	defer lentRows.Put(buffer)
+	row, ok := c.readLocally(ctx, request, key, buffer)
+	if ok {
+		to.Receive(index, row, nil)
+	}
+	return ok
+}
+
+// remainder is the keys of a multi-get that are left for the nodes, and their places among all its keys.
+type remainder struct {
+	keys   []string
+	places []int
+}
+
+func (r remainder) place(index int) int {
+	if r.places == nil {
+		return index
+	}
+	return r.places[index]
+}
+
+// sift offers each key to answered, and returns those that it did not take.
+func (c *Client) sift(keys []string, answered func(index int) bool) (rest remainder) {
+	if c.local == nil {
+		return remainder{keys: keys}
+	}
+	for i, prefetched := 0, 0; i < len(keys); i++ {
+		if i == prefetched {
+			prefetched += c.local.Prefetch(keys[i:])
+		}
+		if !answered(i) {
+			rest.keys, rest.places = append(rest.keys, keys[i]), append(rest.places, i)
+		}
+	}
+	return rest
+}
