@@ -16,10 +16,12 @@ import (
 type planFlags struct {
 	cluster, startAt string
 	cacheMB          float64
+	local            bool
 }
 
 func (p *planFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&p.cacheMB, "cache-mb", 0, "replaces the workload's cache_mb: MiB for each shard at scale 1, on all nodes together")
+	cmd.Flags().BoolVar(&p.local, "local", false, "each application reads the memory of a node on its machine")
 	cmd.Flags().StringVar(&p.cluster, "cluster", "", "`file` that says which machine runs what")
 	cmd.Flags().StringVar(&p.startAt, "start-at", "", "`time` at which warm-up begins, in Unix seconds or as 2030-01-02T15:04:05Z")
 }
@@ -35,7 +37,11 @@ func (p *planFlags) plan(workloadText string, scale float64) (*fleet.Plan, error
 	if err != nil {
 		return nil, err
 	}
-	return cluster.Plan(workloadText, scale, start)
+	plan, err := cluster.Plan(workloadText, scale, start)
+	if err == nil {
+		plan.Run.Local = p.local
+	}
+	return plan, err
 }
 
 func sandboxHostCommand(dir *string) *cobra.Command {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -30,7 +31,7 @@ func sandboxCommand() *cobra.Command {
 }
 
 func sandboxUpCommand(dir *string) *cobra.Command {
-	var opts sandbox.Options
+	opts := sandbox.Options{Local: runtime.GOOS == "linux"}
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run PostgreSQL shards, etcd and cache nodes until interrupted",

@@ -116,7 +116,7 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path, profile st
 		return nil, err
 	}
 	l.Scale, l.Shards, l.Nodes = s.scale, w.MinShards, cmp.Or(s.nodes, w.MinNodes)
-	l.Apps = s.apps
+	l.Apps, l.LocalReads = s.apps, sys.local && sys.server == ""
 	l.Tick = s.tick
 	l.Null, l.Blocking, l.Linger, l.Procs = name == null, sys.blocking, sys.linger, s.procs
 	l.Connect = sys.connector()

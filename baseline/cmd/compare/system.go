@@ -17,7 +17,7 @@ type system struct {
 	null bool
 	// blocking gives each call a goroutine, where the others use callbacks.
 	blocking, autoPipeline bool
-	// replicas and clientCache are as in deployment.Options, and local reads a replica's Unix socket.
+	// replicas and clientCache are as in deployment.Options, and local reads a Freshet node's memory or a replica's Unix socket.
 	replicas, clientCache, local bool
 	// linger is how long the client gathers reads. Zero leaves Freshet's default.
 	linger time.Duration
@@ -25,20 +25,22 @@ type system struct {
 
 const (
 	null        = "null"
-	systemsHelp = "null (the bench alone), freshet, freshet-blocking, memcached, valkey (one MGET for each batch), valkey-replicas, valkey-local, " +
+	systemsHelp = "null (the bench alone), freshet, freshet-blocking, freshet-local, freshet-local-blocking, memcached, valkey (one MGET for each batch), valkey-replicas, valkey-local, " +
 		"rueidis (Valkey, auto-pipelined) or rueidis-cache, each with an optional batching delay, as in valkey@1ms"
 )
 
 var systems = map[string]system{
-	null:               {null: true},
-	"freshet":          {},
-	"freshet-blocking": {blocking: true},
-	"valkey-replicas":  {server: "valkey", linger: time.Millisecond, replicas: true},
-	"valkey-local":     {server: "valkey", linger: time.Millisecond, replicas: true, local: true},
-	"rueidis-cache":    {server: "valkey", blocking: true, autoPipeline: true, clientCache: true},
-	"memcached":        {server: "memcached", linger: time.Millisecond},
-	"valkey":           {server: "valkey", linger: time.Millisecond},
-	"rueidis":          {server: "valkey", linger: time.Millisecond, blocking: true, autoPipeline: true},
+	null:                     {null: true},
+	"freshet":                {},
+	"freshet-blocking":       {blocking: true},
+	"freshet-local":          {local: true},
+	"freshet-local-blocking": {local: true, blocking: true},
+	"valkey-replicas":        {server: "valkey", linger: time.Millisecond, replicas: true},
+	"valkey-local":           {server: "valkey", linger: time.Millisecond, replicas: true, local: true},
+	"rueidis-cache":          {server: "valkey", blocking: true, autoPipeline: true, clientCache: true},
+	"memcached":              {server: "memcached", linger: time.Millisecond},
+	"valkey":                 {server: "valkey", linger: time.Millisecond},
+	"rueidis":                {server: "valkey", linger: time.Millisecond, blocking: true, autoPipeline: true},
 }
 
 func parseSystem(text string) (s system, err error) {

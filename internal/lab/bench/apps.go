@@ -35,20 +35,27 @@ func ConnectNull(_ context.Context, _ Setting, g *traffic.Generator) (traffic.Ta
 // ConnectFreshet is the Connector of the Go client.
 func ConnectFreshet(ctx context.Context, s Setting, g *traffic.Generator) (traffic.Target, func(), error) {
 	var options freshet.Options
-	for _, n := range s.Sandbox.Nodes {
+	var sockets []string
+	nodes := s.Sandbox.Nodes
+	for i, n := range nodes {
+		sockets = append(sockets, nodes[(s.FirstApp+i)%len(nodes)].Local)
 		options.Addrs = append(options.Addrs, n.Addr)
 	}
-	c, err := connect(ctx, s.Driving, g.Workload, options)
+	c, err := connect(ctx, s.Driving, g.Workload, options, sockets)
 	return c, c.Close, err
 }
 
 // apps is a traffic.Target of several Go clients. Each call goes to any of them, as behind a balancer.
 type apps []*freshet.Client
 
-func connect(ctx context.Context, d Driving, w *workload.Workload, o freshet.Options) (all apps, err error) {
+// connect gives the applications the local sockets in turn, if there are any.
+func connect(ctx context.Context, d Driving, w *workload.Workload, o freshet.Options, sockets []string) (all apps, err error) {
 	o.Timeout, o.Linger = w.Timeout(), d.Linger
 	o.HedgeAfter = workload.Seconds(w.HedgeAfterMS / 1000).Duration()
-	for range max(1, d.Apps) {
+	for i := range max(1, d.Apps) {
+		if len(sockets) > 0 {
+			o.Local = sockets[i%len(sockets)]
+		}
 		c, err := freshet.Connect(ctx, o)
 		if err != nil {
 			all.Close()
@@ -63,6 +70,15 @@ func (a apps) Close() {
 	for _, c := range a {
 		c.Close()
 	}
+}
+
+// localReads counts the keys that a target has answered from shared memory.
+func localReads(target traffic.Target) (keys int64) {
+	all, _ := target.(apps)
+	for _, c := range all {
+		keys += int64(c.Stats().Local)
+	}
+	return keys
 }
 
 func (a apps) pick() *freshet.Client { return a[rand.IntN(len(a))] }

@@ -86,11 +86,12 @@ func drive(ctx context.Context, d Driving, g *traffic.Generator, run report.Run,
 	running, stop := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	var atZero float64
+	var localAtZero int64
 	helpers.Go(func() {
 		if !watch.Until(running, zero) {
 			return
 		}
-		atZero = cpuSeconds()
+		atZero, localAtZero = cpuSeconds(), localReads(g.Target())
 		if d.Profile != nil && pprof.StartCPUProfile(d.Profile) == nil {
 			<-running.Done()
 			pprof.StopCPUProfile()
@@ -105,7 +106,7 @@ func drive(ctx context.Context, d Driving, g *traffic.Generator, run report.Run,
 	g.Checker.Sweep(g.Now())
 	return &report.Record{
 		Run: run, Parts: []string{fmt.Sprintf("generator %d", g.Share.Generator)},
-		Traffic: tally, CPU: report.CPU{Bench: atEnd - atZero},
+		Traffic: tally, CPU: report.CPU{Bench: atEnd - atZero}, LocalReads: localReads(g.Target()) - localAtZero,
 	}, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -115,6 +116,17 @@ func TestSessionsTravelBetweenApplications(t *testing.T) {
 	}
 }
 
+func TestApplicationsReadTheirNodesMemoryThroughItsLoss(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("local reads need Linux")
+	}
+	result := run(t, bench.Local{LocalReads: true, Driving: bench.Driving{Apps: 2},
+		Workload: small(ordinary + "duration_s: 4, faults: [{at_s: 1, do: node_kill, node: 0, for_s: 1}]")})
+	if !result.Pass || result.Local == 0 || result.Local >= 1 {
+		t.Errorf("got\n%s", result)
+	}
+}
+
 func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
 	result, err := runApart(t, 0)
 	if err != nil {
@@ -123,6 +135,9 @@ func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
 	writes := result.Series[0].Writes
 	if !result.Pass || result.Findings.HandedOver == 0 || result.OriginPeak == 0 || result.ReadsPerSecond < 900 || result.ReadsPerSecond > 1100 || writes[len(writes)-1] == 0 {
 		t.Errorf("writes by second: %v\n%s", writes, result)
+	}
+	if result.Record.Run.Local && result.Local == 0 {
+		t.Error("no generator read its node's memory")
 	}
 }
 

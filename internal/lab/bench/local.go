@@ -24,6 +24,8 @@ type Local struct {
 	Workload      string
 	Scale         float64
 	Shards, Nodes int
+	// LocalReads has application i read the memory of node i, modulo the nodes.
+	LocalReads bool
 	Driving
 	Store rig.Store
 	// Binary is the freshet program. It defaults to this one.
@@ -59,7 +61,7 @@ type Peer interface {
 // Run runs the workload and returns the verdict. An error means that there is none.
 func (l Local) Run(ctx context.Context) (result *report.Result, err error) {
 	r := &localRun{Local: l, progress: progress{out: l.Progress}}
-	r.run = report.Run{Workload: l.Workload, Scale: l.Scale, Shards: l.Shards, Nodes: l.Nodes, Generators: 1}
+	r.run = report.Run{Workload: l.Workload, Scale: l.Scale, Shards: l.Shards, Nodes: l.Nodes, Generators: 1, Local: l.LocalReads}
 	if r.workload, err = r.run.Scaled(); err != nil {
 		return nil, err
 	}

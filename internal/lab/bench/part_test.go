@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -72,6 +73,7 @@ func playPart(text string) error {
 	if err != nil {
 		return err
 	}
+	plan.Run.Local = runtime.GOOS == "linux"
 	play := bench.Remote{Plan: plan, Generator: p.Generator, Generators: 2, Driving: bench.Driving{Apps: 2}}.Run
 	if p.Host != "" {
 		play = (&fleet.Host{Plan: plan, Name: p.Host, Dir: p.Dir, Binary: p.Binary, Log: slog.New(slog.DiscardHandler)}).Serve

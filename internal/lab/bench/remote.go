@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -61,7 +62,14 @@ func (r Remote) connect(ctx context.Context) (apps, error) {
 		return nil, err
 	}
 	for {
-		c, err := connect(ctx, r.Driving, r.Plan.Workload, r.Plan.ClientOptions())
+		sockets := r.Plan.LocalSockets()
+		if r.Plan.Run.Local && len(sockets) == 0 {
+			if watch.Until(ctx, time.Now().Add(200*time.Millisecond)) {
+				continue
+			}
+			return nil, errors.New("--local needs a node on this machine, whose host is given --local too")
+		}
+		c, err := connect(ctx, r.Driving, r.Plan.Workload, r.Plan.ClientOptions(), sockets)
 		if !freshet.Retryable(err) || !watch.Until(ctx, time.Now().Add(200*time.Millisecond)) {
 			return c, err
 		}

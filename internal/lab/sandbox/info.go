@@ -56,6 +56,8 @@ type NodeInfo struct {
 	// Addr is for clients, and HTTP for the admin API.
 	Addr string `json:"addr"`
 	HTTP string `json:"http"`
+	// Local is its Unix socket, if it has one.
+	Local string `json:"local,omitempty"`
 	// Config is the path of its configuration file.
 	Config string `json:"config"`
 	// PID is that of its last process. It never turns to 0, which kill would take for a group.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -94,6 +95,9 @@ name: {{.Name}}
 listen: {{.Listen}}
 advertise: {{.Addr}}
 http: {{.HTTP}}
+{{- with .Local}}
+local: {{printf "%q" .}}
+{{- end}}
 peer: {{.Peer}}
 peer_advertise: {{.PeerRelay}}
 memory: {{.MemoryMB}}MiB
@@ -134,15 +138,23 @@ func (n *node) wire() error {
 	}
 	var text strings.Builder
 	err := configTemplate.Execute(&text, struct {
-		Name, Listen, Addr, HTTP, Peer, PeerRelay, Etcd string
-		MemoryMB                                        int
-		Options                                         Options
-		Info                                            Info
-	}{n.name, n.listen, n.addr, n.http, n.peer, n.peerRelay, strings.Join(endpoints, ", "), s.opts.nodeMB(), s.opts, s.Info()})
+		Name, Listen, Addr, HTTP, Peer, PeerRelay, Etcd, Local string
+		MemoryMB                                               int
+		Options                                                Options
+		Info                                                   Info
+	}{n.name, n.listen, n.addr, n.http, n.peer, n.peerRelay, strings.Join(endpoints, ", "), n.localPath(), s.opts.nodeMB(), s.opts, s.Info()})
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(n.configPath(), []byte(text.String()), 0o644)
+}
+
+// localPath is beside the control socket, whose directory is short enough for one.
+func (n *node) localPath() string {
+	if !n.sandbox.opts.Local {
+		return ""
+	}
+	return filepath.Join(n.sandbox.sockets, n.name+".sock")
 }
 
 func (n *node) configPath() string { return n.sandbox.path(n.name + ".yaml") }
@@ -332,7 +344,7 @@ func (n *node) stop(ctx context.Context) (err error) {
 }
 
 func (n *node) info() NodeInfo {
-	info := NodeInfo{Name: n.name, Zone: n.zone.String(), Addr: n.addr, HTTP: n.http, Config: n.configPath(), State: Down}
+	info := NodeInfo{Name: n.name, Zone: n.zone.String(), Addr: n.addr, HTTP: n.http, Local: n.localPath(), Config: n.configPath(), State: Down}
 	if p := n.current(); p != nil {
 		info.PID, info.State = p.PID(), stateOf(p.Alive(), p.Alive() && !p.Paused())
 	}

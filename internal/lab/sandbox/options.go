@@ -67,6 +67,8 @@ type Options struct {
 	// ProxyClients puts a relay in front of each client port. It costs throughput, and is needed
 	// only to cut a node off from its clients where CanFilterClients is false.
 	ProxyClients bool
+	// Local gives each node a socket through which clients can read its memory.
+	Local bool
 	// Prepare, if set, is called when the shards are ready and before any node starts.
 	Prepare func(context.Context, *Sandbox) error
 	// Log is told of each step of a fault. The default is silence.

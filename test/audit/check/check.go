@@ -136,6 +136,11 @@ func (r *Report) coverage(h *history.History, spent int) {
 			r.fail(Evidence, 0, "no %s read was answered", kind)
 		}
 	}
+	if h.LocalHits != nil {
+		if r.note("hits in each node's memory: %v", h.LocalHits); slices.Max(h.LocalHits) == 0 {
+			r.fail(Evidence, 0, "no read was answered from a node's memory")
+		}
+	}
 	signs := map[history.Sign]int{history.ReportedLosses: outcomes[history.Lost], history.SharedGets: h.Shared, history.SpentLimit: spent}
 	for _, s := range h.Samples {
 		signs[history.Scouts] += min(s.Scouts, 1)

@@ -151,6 +151,7 @@ func TestPlantedRecordsBreakExactlyTheirRules(t *testing.T) {
 			s.read(single, 39_100, 40, 2).Added = 1
 			s.read(single, 39_200, 40, 3)
 		}, nil},
+		{"local clients that never hit", func(s *story) { s.LocalHits = []int{0, 0} }, []Rule{Evidence}},
 		{"a token with a line break", func(s *story) { s.read(single, 500, 10, 3).Next = "a\nb" }, []Rule{TokenForm}},
 		{"no recovery", func(s *story) { s.Reads[4].Outcome = history.Refused }, []Rule{Evidence, Recovery}},
 		{"every strict read refused", func(s *story) { s.Reads[2].Outcome = history.Refused }, []Rule{Evidence}},

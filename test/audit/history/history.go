@@ -181,6 +181,8 @@ type History struct {
 	Unpublished []Span `json:",omitempty"`
 	// Added has the time that it took to add each column to all shards.
 	Added []Span `json:",omitempty"`
+	// LocalHits has, for each client of a node's memory, how many reads it answered from there.
+	LocalHits []int `json:",omitempty"`
 	// Shared is the Go clients' count of reads that shared another's request.
 	Shared int `json:",omitempty"`
 }
@@ -224,6 +226,7 @@ func (h *History) load(path string) error {
 		h.Shutdowns = append(h.Shutdowns, part.Shutdowns...)
 		h.Unpublished = append(h.Unpublished, part.Unpublished...)
 		h.Added = append(h.Added, part.Added...)
+		h.LocalHits = append(h.LocalHits, part.LocalHits...)
 		h.Shared += part.Shared
 	}
 }

@@ -23,6 +23,8 @@ type actor struct {
 	running bool
 	// crowded says that the actor is one of Load.Crowd.
 	crowded bool
+	// eager says that it pauses a tenth as long, and leaves out strict reads, which would hold it up.
+	eager bool
 	// scripted says that it belongs to a Script, whose steps may take long.
 	scripted bool
 	standing
@@ -76,6 +78,9 @@ func (a *actor) run(ctx context.Context, writes bool) {
 func (a *actor) think() time.Duration {
 	if a.crowded {
 		return a.load.Think - a.log.Now()%a.load.Think
+	}
+	if a.eager {
+		return time.Duration(a.random.ExpFloat64() * float64(a.load.Think) / 10)
 	}
 	return time.Duration(a.random.ExpFloat64() * float64(a.load.Think))
 }
@@ -134,7 +139,7 @@ func (a *actor) readAny() {
 		keys[0] = with.keys[a.random.IntN(len(with.keys))]
 	}
 	switch draw := a.random.IntN(8); {
-	case draw < 2:
+	case draw < 2 && !a.eager:
 		a.read(history.Strict, keys, with)
 	case draw == 2:
 		for range 1 + a.random.IntN(6) {

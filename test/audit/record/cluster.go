@@ -11,6 +11,8 @@ type Cluster struct {
 	Nodes []struct {
 		Addr string `json:"addr"`
 		PID  int    `json:"pid"`
+		// Local, if set, is the socket through which the recorder also reads the node's memory.
+		Local string `json:"local"`
 	} `json:"nodes"`
 	Shards []struct {
 		Members []Member `json:"members"`

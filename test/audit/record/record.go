@@ -68,6 +68,7 @@ type Recorder struct {
 	web            *web
 	shared, pinned []client
 	binary, slow   []client
+	local          []goClient
 	closers        []func()
 
 	revs, sessions atomic.Int64
@@ -125,6 +126,19 @@ func (r *Recorder) connect(ctx context.Context, c Cluster) (err error) {
 	r.shared = append(r.shared, stock("go-redis", redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs: addrs, Password: c.Password, RouteRandomly: true, ContextTimeoutEnabled: true,
 	})))
+	for i, node := range c.Nodes {
+		if node.Local == "" {
+			continue
+		}
+		near, err := connectGo(ctx, fmt.Sprint("local to node", i), freshet.Options{Addrs: addrs, Password: c.Password, Local: node.Local})
+		if err != nil {
+			return err
+		}
+		r.local, r.closers = append(r.local, near), append(r.closers, near.Close)
+	}
+	if r.local != nil {
+		r.shared = append(r.shared, r.local[r.load.Seed%uint64(len(r.local))])
+	}
 	for _, name := range []string{"first go", "second go"} {
 		r.helper, err = connectGo(ctx, name, freshet.Options{Addrs: addrs, Password: c.Password})
 		if err != nil {
@@ -214,6 +228,11 @@ func (r *Recorder) Run(ctx context.Context) error {
 		a := r.newActor(node)
 		all.Go(func() { a.run(ctx, false) })
 	}
+	for _, near := range r.local {
+		a := r.newActor(near)
+		a.eager = true
+		all.Go(func() { a.run(ctx, false) })
+	}
 	for _, node := range r.slow {
 		a := r.newActor(node)
 		all.Go(func() { a.readSlowly(ctx) })
@@ -228,6 +247,9 @@ func (r *Recorder) Run(ctx context.Context) error {
 	}
 	all.Wait()
 	r.log.Add(history.History{Shared: int(r.helper.Stats().Shared)})
+	for _, near := range r.local {
+		r.log.Add(history.History{LocalHits: []int{int(near.Stats().Local)}})
+	}
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recovery)
 	defer cancel()

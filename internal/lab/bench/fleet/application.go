@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,21 @@ func (p *Plan) ClientOptions() freshet.Options {
 		o.Addrs = append(o.Addrs, clients.String())
 	}
 	return o
+}
+
+// localSocket is where a node's machine, and so any generator on it, finds that node's socket.
+func (p *Plan) localSocket(node int) string {
+	return fmt.Sprintf("/tmp/freshet-%d-%d-node%d.sock", p.cluster.PortBase, p.Run.Zero, node)
+}
+
+// LocalSockets returns those of the nodes that have started on this machine.
+func (p *Plan) LocalSockets() (sockets []string) {
+	for node := range p.cluster.Nodes {
+		if _, err := os.Stat(p.localSocket(node)); err == nil {
+			sockets = append(sockets, p.localSocket(node))
+		}
+	}
+	return sockets
 }
 
 // Router sends writes to each shard's primary, and follows the timetable's failovers while ctx lasts.

@@ -110,6 +110,7 @@ func (h *Host) start(ctx context.Context) error {
 func (h *Host) stop() {
 	for _, n := range h.nodes {
 		n.kill()
+		_ = os.Remove(h.localSocket(n.number)) // It has one only in a run with local reads.
 	}
 	for _, m := range h.members {
 		m.stop()

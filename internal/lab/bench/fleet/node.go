@@ -81,6 +81,9 @@ shards:
 			fmt.Fprintf(&text, "      - {name: %s, url: %q}\n", m.Name, m.URL)
 		}
 	}
+	if h.Run.Local {
+		fmt.Fprintf(&text, "local: %q\n", h.localSocket(n.number))
+	}
 	return text.String()
 }
 

@@ -19,6 +19,9 @@ func (res *Result) String() string {
 	run := res.Record.Run
 	line(res.Name, "%d shards, %d nodes, scale %g: %.0f reads/s, %.0f writes/s", run.Shards, run.Nodes, run.Scale, res.ReadsPerSecond, res.WritesPerSecond)
 	line("reads", "%.2f%% absorbed, %.3f%% refused", 100*res.Absorbed, 100*res.Refused)
+	if run.Local {
+		line("", "%.2f%% answered from the machine's own node", 100*res.Local)
+	}
 	latency := fmt.Sprintf("p50 %v, p99 %v", res.P50, res.P99)
 	for _, class := range []Class{Multi, OwnWrite, Strict, Hot} {
 		if l := res.Latency[class.String()]; l.Count > 0 {

@@ -23,6 +23,8 @@ type Run struct {
 	Shards     int     `json:"shards"`
 	Nodes      int     `json:"nodes"`
 	Generators int     `json:"generators"`
+	// Local says that applications read their nodes' memory.
+	Local bool `json:"local,omitempty"`
 	// Hosts counts the machines that run members or nodes. It is zero in a sandbox.
 	Hosts int `json:"hosts"`
 	// Zero is the whole second of Unix time at which warm-up ends.
@@ -53,7 +55,9 @@ type Record struct {
 	Faults   []FaultRun     `json:"faults,omitempty"`
 	Findings check.Findings `json:"findings"`
 	CPU      CPU            `json:"cpu_s"`
-	Samples  []Sample       `json:"samples,omitempty"`
+	// LocalReads counts the keys, after warm-up, that were answered from a node's shared memory.
+	LocalReads int64    `json:"local_reads,omitempty"`
+	Samples    []Sample `json:"samples,omitempty"`
 	// Problems are reasons why the run proves less than it should. Any one fails it.
 	Problems []string `json:"problems,omitempty"`
 }
@@ -132,6 +136,7 @@ func Merge(parts []*Record) (*Record, error) {
 		whole.Samples = append(whole.Samples, part.Samples...)
 		whole.Problems = append(whole.Problems, part.Problems...)
 		whole.Findings.Merge(part.Findings)
+		whole.LocalReads += part.LocalReads
 		whole.CPU.Nodes += part.CPU.Nodes
 		whole.CPU.Bench += part.CPU.Bench
 		whole.CPU.Store.Probes += part.CPU.Store.Probes

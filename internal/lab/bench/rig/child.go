@@ -81,7 +81,7 @@ func (c *child) Up(o Order, info *sandbox.Info) (err error) {
 		OriginLimit: w.OriginLimit, CacheMB: int(math.Ceil(w.CacheMB * float64(shards))),
 		Replicas: o.Store.Replicas, Async: o.Store.Async, Acks: o.Store.Acks,
 		NoScouts: w.NoScouts, Settings: w.StoreSettings(),
-		Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
+		Local: o.Run.Local, Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}
 	if o.StoreOnly {
 		opts.Nodes = 0
