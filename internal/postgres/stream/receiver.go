@@ -63,7 +63,7 @@ func (r *receiver) run() error {
 			return err
 		}
 		deadline := r.feedbackDue
-		if r.through > r.prodded {
+		if r.through > r.prodded && trial != "noprod" {
 			deadline = time.Now().Add(prodAfter)
 		}
 		heard, err := r.link.fill(deadline)
