@@ -203,9 +203,7 @@ func (c *conn) add(sql string, parameters [][]byte, parameterFormats, resultForm
 	}
 	frontend.SendBind(&pgproto3.Bind{PreparedStatement: c.prepared[sql], Parameters: parameters,
 		ParameterFormatCodes: parameterFormats, ResultFormatCodes: resultFormats})
-	if Trial&16 == 0 || parameterFormats != nil {
-		frontend.SendDescribe(&pgproto3.Describe{ObjectType: 'P'})
-	}
+	frontend.SendDescribe(&pgproto3.Describe{ObjectType: 'P'})
 	frontend.SendExecute(&pgproto3.Execute{})
 }
 

@@ -44,9 +44,6 @@ type Plan struct {
 	Columns []Column `json:"columns"`
 }
 
-// Trial has a bit for each part of a batch that is left out or replaced, to measure it.
-var Trial int
-
 // Composite is one version of a composite type.
 type Composite struct {
 	OID uint32 `json:"oid"`
@@ -198,21 +195,6 @@ func compile(plan string, pooled bool) (*lookup, error) {
 		l.after += ", CASE WHEN current_setting('freshet.absent', true) = 'on' THEN " + doubt + " END"
 	}
 
-	if Trial&1 != 0 {
-		l.before = strings.Replace(l.before, sqltext.Booted+", "+sqltext.Database, "0::bigint, 0::bigint", 1)
-	}
-	if Trial&2 != 0 {
-		l.after = strings.Replace(l.after, p.otherLinksSQL(), fmt.Sprintf("EXISTS (SELECT FROM pg_inherits WHERE inhparent = %d AND NOT inhdetachpending)", p.OID), 1)
-	}
-	if Trial&4 != 0 {
-		l.after = strings.Replace(l.after, deadIndexSQL(indexes), "false", 1)
-	}
-	if Trial&8 != 0 {
-		l.after = strings.Replace(l.after, p.sameKeySQL(), fmt.Sprintf("pg_describe_object(2606, %d, 0) IS NOT NULL", p.KeyOID), 1)
-	}
-	if Trial&32 != 0 {
-		l.after = strings.Replace(l.after, p.otherLinksSQL(), "false", 1)
-	}
 	var columns, matches []string
 	sizes := []string{"0::bigint"}
 	for i, column := range p.Columns {

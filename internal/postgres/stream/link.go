@@ -124,23 +124,12 @@ func (l *link) fill(deadline time.Time) (bool, error) {
 
 // report tells the member how far the stream has come. It names no flush position, and a sender that
 // has none is never counted as a synchronous replica.
-func (l *link) report(lsn wal.LSN) error {
-	return l.send(postgres.StatusUpdate(claimed(lsn), 0, trial == "hush"))
-}
-
-var trial = os.Getenv("FRESHET_TRIAL")
-
-func claimed(lsn wal.LSN) wal.LSN {
-	if trial == "hush" {
-		return 1 << 62
-	}
-	return lsn
-}
+func (l *link) report(lsn wal.LSN) error { return l.send(postgres.StatusUpdate(lsn, 0, false)) }
 
 // confirm moves the slot on to a boundary, reports lsn and asks for a reply. That takes a flush position, so the
 // same write takes it back: synchronous_standby_names may become * before any probe shows it.
 func (l *link) confirm(boundary, lsn wal.LSN) error {
-	return l.send(postgres.StatusUpdate(0, boundary, false), postgres.StatusUpdate(claimed(lsn), 0, true))
+	return l.send(postgres.StatusUpdate(0, boundary, false), postgres.StatusUpdate(lsn, 0, true))
 }
 
 func (l *link) send(messages ...pgproto3.FrontendMessage) (err error) {

@@ -28,12 +28,6 @@ type pacedSocket struct {
 
 func pace(task postgres.Loop) func(net.Conn) (net.Conn, error) {
 	return func(conn net.Conn) (net.Conn, error) {
-		if tcp, ok := conn.(*net.TCPConn); trial == "window" {
-			if !ok {
-				panic("not TCP")
-			}
-			_ = tcp.SetReadBuffer(4096)
-		}
 		adopted, err := task.Adopt(conn)
 		return &pacedSocket{Conn: adopted}, err
 	}

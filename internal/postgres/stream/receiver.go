@@ -63,7 +63,7 @@ func (r *receiver) run() error {
 			return err
 		}
 		deadline := r.feedbackDue
-		if r.through > r.prodded && trial != "noprod" {
+		if r.through > r.prodded {
 			deadline = time.Now().Add(prodAfter)
 		}
 		heard, err := r.link.fill(deadline)
