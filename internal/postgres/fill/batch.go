@@ -1,6 +1,7 @@
 package fill
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ import (
 // One that waits at the end of a timeline lives on, but replay passes all that it has received before any commit of the next shows.
 const (
 	beforeSQL = `SELECT pg_is_in_recovery(),
-	CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() END, ` + sqltext.Booted + ", " + sqltext.Database
+	CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() END`
 	afterSQL = `SELECT CASE WHEN current_setting('restore_command') <> '' THEN (pg_stat_get_wal_receiver()).pid IS NULL
 		OR pg_last_wal_replay_lsn() > pg_last_wal_receive_lsn() END,
 	CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_insert_lsn() END,
@@ -52,18 +53,26 @@ var (
 	allBinary = []int16{pgproto3.BinaryFormat}
 )
 
+const identitySQL = sqltext.Booted + ", " + sqltext.Database
+
+// identity says where a session is, which never changes.
+type identity struct {
+	booted   origin.ServerTime
+	database wal.Database
+}
+
 // bounds is what a member said of itself around a batch's lookups.
 type bounds struct {
+	identity
 	primary, replica      bool
 	sameFields, sameKey   bool
 	deadIndex, otherLinks bool
-	booted                origin.ServerTime
-	database              wal.Database
 	lower, upper          wal.LSN
 	archived              bool
-	// checkedAbsence says that deadIndex and otherLinks were looked for after the lookups. Sign is as in signSQL, if it was read.
+	// checkedAbsence says that deadIndex and otherLinks were looked for after the lookups.
 	checkedAbsence bool
-	sign           []byte
+	// excused says that the table has not been invalidated since the connection settled.
+	excused bool
 }
 
 // run fills leases that share a plan, and calls each one's done. It returns what failed the batch as a whole.
@@ -125,8 +134,11 @@ func (c *conn) run(jobs []job) error {
 		c.reset(err)
 		return err
 	}
-	if l.memory != nil {
-		l.memory.learn(b)
+	// No lease of this batch waits for that.
+	if l.memory != nil && c.usable() && l.learn(b) {
+		if err := c.settle(l); err != nil {
+			c.reset(err)
+		}
 	}
 	return astray
 }
@@ -158,25 +170,21 @@ func (l *lookup) parameters(lease origin.Lease) ([][]byte, error) {
 // exchange runs a lookup with each list of parameters, and reads its result into fills.
 func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, kept *room.Room) (bounds, error) {
 	r := results{lookup: l, fills: fills, kept: kept, index: -1}
+	before, after := l.before, l.after
+	if m := l.memory; m != nil && m.caughtUp {
+		before, after, r.identity = l.quickBefore, cmp.Or(m.settled, after), m.identity
+	}
 	err := c.roundTrip(func(frontend *pgproto3.Frontend) {
 		if c.pooled {
 			c.add(begin, nil, nil, nil)
 			c.add(transactionSettings, nil, nil, nil)
 			r.index -= 2
 		}
-		if l.memory != nil && l.memory.caughtUp {
-			c.add(l.quickBefore, nil, nil, allBinary)
-		} else {
-			c.add(l.before, nil, nil, allBinary)
-		}
+		c.add(before, nil, nil, allBinary)
 		for _, values := range parameters {
 			c.add(l.sql, values, l.formats, nil)
 		}
-		if l.memory != nil && l.memory.sign != "" {
-			c.add(l.memory.sign, nil, nil, nil)
-			c.add(excuseSQL, [][]byte{l.memory.checked}, nil, nil)
-		}
-		c.add(l.after, nil, nil, allBinary)
+		c.add(after, nil, nil, allBinary)
 		if c.pooled {
 			c.add("COMMIT", nil, nil, nil)
 		}
@@ -230,22 +238,23 @@ func (r *results) take(message pgproto3.BackendMessage) {
 
 func (r *results) takeRow(values [][]byte) {
 	switch r.hasRow = true; {
-	case r.index == -1 && len(values) == 6:
-		r.otherLinks = isTrue(values[5])
-		r.database, r.sameFields = wal.Database(eightBytes(values[3])), isTrue(values[4])
-		r.primary, r.lower, r.booted = !isTrue(values[0]), lsn(values[1]), origin.ServerTime(eightBytes(values[2]))
+	case r.index == -1 && len(values) >= 4:
+		r.primary, r.lower = !isTrue(values[0]), lsn(values[1])
+		r.sameFields, r.otherLinks = isTrue(values[2]), isTrue(values[3])
+		if len(values) == 6 {
+			r.identity = identity{origin.ServerTime(eightBytes(values[4])), wal.Database(eightBytes(values[5]))}
+		}
 	case r.inLookup() && r.misfit != nil:
 		r.fills[r.index] = failed(r.misfit)
 	case r.inLookup():
 		r.fills[r.index] = r.lookup.read(values, r.kept)
 		r.fills[r.index].Lower = r.lower
-	case r.index == len(r.fills) && len(values) == 1:
-		r.sign = slices.Clone(values[0])
 	case r.index >= len(r.fills) && len(values) == 9:
 		restores, values := isTrue(values[0]), values[1:]
 		r.checkedAbsence = values[6] != nil
 		r.deadIndex, r.otherLinks = isTrue(values[6]), r.otherLinks || isTrue(values[7])
-		r.sameFields, r.sameKey = r.sameFields && isTrue(values[4]), isTrue(values[5])
+		r.excused = values[5] == nil
+		r.sameFields, r.sameKey = r.sameFields && isTrue(values[4]), r.excused || isTrue(values[5])
 		r.replica = isTrue(values[3])
 		r.upper = origin.ReplicaUpper(lsn(values[1]), lsn(values[2]))
 		if r.primary {

@@ -62,7 +62,7 @@ type conn struct {
 	lookups map[string]*lookup
 	// prepared holds the names of prepared statements, indexed by their SQL.
 	prepared map[string]string
-	// statements counts those ever prepared, which stay until the connection ends.
+	// statements counts those ever prepared.
 	statements int
 	broken     bool
 	// unnamed is the SQL of the unnamed statement, within one round trip.
@@ -150,7 +150,7 @@ func (c *conn) start() error {
 // lookup returns a plan's lookup, prepared on this connection.
 func (c *conn) lookup(plan string) (*lookup, error) {
 	if l := c.lookups[plan]; l != nil {
-		return l, c.watch(l)
+		return l, nil
 	}
 	c.task.Leave()
 	l, err := compile(plan, c.pooled)
@@ -185,8 +185,7 @@ func (c *conn) prepareMissing(statements ...string) error {
 
 func (c *conn) prepare(sql string) error {
 	c.allow(silence)
-	c.statements++
-	name := "freshet_" + strconv.Itoa(c.statements)
+	name := c.newName()
 	if _, err := c.pg.Prepare(context.Background(), name, signature+sql, nil); err != nil {
 		return err
 	}
@@ -194,7 +193,12 @@ func (c *conn) prepare(sql string) error {
 	return nil
 }
 
-// add appends a statement to the next round trip.
+func (c *conn) newName() string {
+	c.statements++
+	return "freshet_" + strconv.Itoa(c.statements)
+}
+
+// add appends a statement to the next round trip. Only a lookup has parameters, and only its result can change and needs describing.
 func (c *conn) add(sql string, parameters [][]byte, parameterFormats, resultFormats []int16) {
 	frontend := c.pg.Frontend()
 	if c.pooled && sql != c.unnamed {
@@ -203,7 +207,9 @@ func (c *conn) add(sql string, parameters [][]byte, parameterFormats, resultForm
 	}
 	frontend.SendBind(&pgproto3.Bind{PreparedStatement: c.prepared[sql], Parameters: parameters,
 		ParameterFormatCodes: parameterFormats, ResultFormatCodes: resultFormats})
-	frontend.SendDescribe(&pgproto3.Describe{ObjectType: 'P'})
+	if parameters != nil {
+		frontend.SendDescribe(&pgproto3.Describe{ObjectType: 'P'})
+	}
 	frontend.SendExecute(&pgproto3.Execute{})
 }
 

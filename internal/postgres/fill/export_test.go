@@ -2,6 +2,7 @@ package fill
 
 import (
 	"context"
+	"errors"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -13,6 +14,9 @@ import (
 // Signature starts each statement of a batch.
 const Signature = signature
 
+// SettleAfter is how many batches make a connection settle.
+const SettleAfter = settleAfter
+
 // InOneTransaction fills leases as the lookups of one batch would, but lets the caller act between them. The connection has served absent before.
 func InOneTransaction(ctx context.Context, task postgres.Task, absent origin.Lease, use func(fill func(origin.Lease) origin.Fill)) error {
 	c, err := connectUsed(ctx, task, absent)
@@ -21,7 +25,7 @@ func InOneTransaction(ctx context.Context, task postgres.Task, absent origin.Lea
 	}
 	defer c.close()
 	c.exec(begin + "; SET idle_in_transaction_session_timeout = 0")
-	// A batch reads the sign only once, after its last lookup.
+	// A batch runs its settled statement only once, after its last lookup.
 	l := c.lookups[absent.Plan]
 	remembered := l.memory
 	l.memory = nil
@@ -41,11 +45,17 @@ func (c *conn) fill(lease origin.Lease) (result origin.Fill) {
 // connectUsed returns a connection that has learned all it can from a key with no row.
 func connectUsed(ctx context.Context, task postgres.Task, absent origin.Lease) (*conn, error) {
 	c, err := connect(ctx, task, absent.Member, Options{})
-	if err == nil {
-		c.fill(absent)
+	if err != nil {
+		return nil, err
+	}
+	for range SettleAfter + 1 {
 		c.fill(absent)
 	}
-	return c, err
+	if c.lookups[absent.Plan].memory.settled == "" {
+		c.close()
+		return nil, errors.New("the connection has not settled")
+	}
+	return c, nil
 }
 
 // Query passes each row of a result to a function, as a batch does.

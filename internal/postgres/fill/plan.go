@@ -134,10 +134,9 @@ type lookup struct {
 	plan Plan
 	sql  string
 	key  []keyspace.KeyType
-	// before and after are beforeSQL and afterSQL, with one more column that says whether Composites still holds.
-	// The last also says whether the key does, and both whether absences are in doubt.
+	// before and after are a batch's first and last statements, with every check.
 	before, after string
-	// memory is nil unless the table is wide, and the session is the connection's own. Once that has caught up, quickBefore will do.
+	// memory is nil unless the session is the connection's own. Once that has caught up, quickBefore will do.
 	memory      *memory
 	quickBefore string
 	leaves      []uint32
@@ -159,40 +158,25 @@ func compile(plan string, pooled bool) (*lookup, error) {
 		return nil, errors.New("the lease's plan names no columns")
 	}
 	l.encoder, l.leaves = p.Encoder(), unpackOIDs(p.Leaves)
-	// A composite's text has no field names, and a result's description does not tell of them.
-	// No xmin comes back, so fields that are the same on both sides of the lookups were so in between.
-	unchanged := ", true"
-	for _, c := range p.Composites {
-		unchanged += fmt.Sprintf(` AND (SELECT coalesce(string_agg(a.xmin::text, ' ' ORDER BY attnum), '')
-  FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = %d AND attnum > 0) = %s`, c.OID, sqltext.Literal(strings.Join(c.Fields, " ")))
-	}
-	place, indexes := "0", "indrelid = ANY ("+oidArray([]uint32{p.OID})+")"
-	if l.wide() {
-		place, indexes = "t.tableoid::bigint", "true" // reading all is quicker than finding each partition's
-	} else if p.Partitioned {
-		place, indexes = "t.tableoid::bigint", "indrelid = ANY ("+oidArray(l.leaves)+")"
+	place := "0"
+	if p.Partitioned {
+		place = "t.tableoid::bigint"
 	}
 	// A lookup in a partitioned table is planned anew each time, and these checks grow with the partitions. So a lookup
 	// that finds no row only leaves a note for the rest of its transaction, and the last statement then makes them.
 	found := fmt.Sprintf("CASE WHEN t.%s IS NOT NULL THEN %s WHEN set_config('freshet.absent', 'on', true) = '' THEN NULL END",
 		sqltext.Identifier(p.Key[0].Name), place)
 	// A replica may be behind its lease, and catch up during a lookup. That hides a row only if it leaves a default partition.
-	behind := ", false"
-	if p.Partitioned {
-		behind = fmt.Sprintf(", CASE WHEN EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = ANY (%s) AND partdefid <> 0) THEN %s END",
-			oidArray(unpackOIDs(p.Parents)), p.otherLinksSQL())
+	behind := "false"
+	if p.Partitioned && pooled {
+		behind = fmt.Sprintf("CASE WHEN EXISTS (SELECT FROM pg_partitioned_table WHERE %s AND partdefid <> 0) THEN %s END",
+			among("partrelid", unpackOIDs(p.Parents)), p.otherLinksSQL())
+	} else if p.Partitioned {
+		behind = p.otherLinksSQL()
 	}
-	l.before = beforeSQL + unchanged + behind
-	if l.wide() && !pooled {
-		l.memory, l.before = new(memory), beforeSQL+unchanged+", "+p.otherLinksSQL()
-		l.quickBefore = beforeSQL + unchanged + ", false" + planForEachKey
-	}
-	if l.wide() {
-		l.before += planForEachKey
-	}
-	l.after = afterSQL + unchanged + ", " + p.sameKeySQL()
-	for _, doubt := range []string{deadIndexSQL(indexes), p.otherLinksSQL()} {
-		l.after += ", CASE WHEN current_setting('freshet.absent', true) = 'on' THEN " + doubt + " END"
+	l.before, l.after = l.firstSQL(behind+", "+identitySQL), l.lastSQL("true")
+	if !pooled {
+		l.memory, l.quickBefore = new(memory), l.firstSQL("false")
 	}
 
 	var columns, matches []string
@@ -231,14 +215,55 @@ LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
 	return l, nil
 }
 
+// firstSQL is beforeSQL, whether Composites still holds, and more columns.
+func (l *lookup) firstSQL(more string) string {
+	sql := beforeSQL + ", " + l.plan.sameFieldsSQL() + ", " + more
+	if l.wide() {
+		sql += planForEachKey
+	}
+	return sql
+}
+
+// lastSQL is afterSQL, whether Composites and the key still hold, and the two reasons to doubt an absence.
+// The catalog's checks are NULL unless a condition holds.
+func (l *lookup) lastSQL(needed string) string {
+	const absent = "current_setting('freshet.absent', true) = 'on'"
+	p, ofAbsence := l.plan, needed+" AND "+absent
+	// A plain table gains a child under no lock that a lookup waits for, and shows that before it sends the invalidation.
+	indexes, ofLinks := among("indrelid", []uint32{p.OID}), absent
+	if p.Partitioned {
+		indexes, ofLinks = among("indrelid", l.leaves), ofAbsence
+	}
+	if l.wide() {
+		indexes = "true" // reading all is quicker than finding each partition's
+	}
+	return fmt.Sprintf("%s, %s, CASE WHEN %s THEN %s END, CASE WHEN %s THEN %s END, CASE WHEN %s THEN %s END",
+		afterSQL, p.sameFieldsSQL(), needed, p.sameKeySQL(), ofAbsence, deadIndexSQL(indexes), ofLinks, p.otherLinksSQL())
+}
+
+// sameFieldsSQL says whether Composites still holds. A composite's text has no field names, and a result's description does not tell of them.
+// No xmin comes back, so fields that are the same on both sides of the lookups were so in between.
+func (p Plan) sameFieldsSQL() string {
+	sql := "true"
+	for _, c := range p.Composites {
+		sql += fmt.Sprintf(` AND (SELECT coalesce(string_agg(a.xmin::text, ' ' ORDER BY attnum), '')
+  FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = %d AND attnum > 0) = %s`, c.OID, sqltext.Literal(strings.Join(c.Fields, " ")))
+	}
+	return sql
+}
+
 // otherLinksSQL says whether the table has other partitions or children than the plan. No xmin comes back, so if
 // they are the same after the lookups, they were so during them.
 //
 // ATTACH PARTITION does not wait for readers of the parent. So a lookup may search only the default partition,
 // with a snapshot in which its row has moved to the new one.
 func (p Plan) otherLinksSQL() string {
+	links := "FROM pg_inherits WHERE " + among("inhparent", unpackOIDs(p.Parents)) + " AND NOT inhdetachpending"
+	if p.Links == DigestLinks(nil) {
+		return "EXISTS (SELECT " + links + ")"
+	}
 	return fmt.Sprintf(`(SELECT encode(substr(sha256(coalesce(string_agg(xmin::text, ' ' ORDER BY inhrelid), '')::bytea), 1, %d), 'hex')
-  FROM pg_inherits WHERE inhparent = ANY (%s) AND NOT inhdetachpending) <> %s`, linkDigestBytes, oidArray(unpackOIDs(p.Parents)), sqltext.Literal(p.Links))
+  %s) <> %s`, linkDigestBytes, links, sqltext.Literal(p.Links))
 }
 
 // sameKeySQL says whether a key still means what the plan takes it to. A result's description tells only of cached
@@ -253,12 +278,16 @@ func (p Plan) sameKeySQL() string {
 	return sql
 }
 
-func oidArray(oids []uint32) string {
+// among says whether a column has one of some oids.
+func among(column string, oids []uint32) string {
+	if len(oids) == 1 {
+		return fmt.Sprintf("%s = '%d'::oid", column, oids[0])
+	}
 	texts := make([]string, len(oids))
 	for i, oid := range oids {
 		texts[i] = strconv.FormatUint(uint64(oid), 10)
 	}
-	return "'{" + strings.Join(texts, ",") + "}'::oid[]"
+	return column + " = ANY ('{" + strings.Join(texts, ",") + "}'::oid[])"
 }
 
 // deadIndexSQL says whether this transaction uses one of some indexes that writers no longer maintain.

@@ -1,0 +1,42 @@
+package fill_test
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/postgres/fill"
+)
+
+func TestAConnectionSettlesAgainAfterItsTableIsInvalidated(t *testing.T) {
+	t.Parallel()
+	f := start(t, 1, plainSQL)
+	replica := f.Replicas()[0] // where nothing else reads the catalog
+	const rounds, checks = 3, "SELECT idx_scan FROM pg_stat_sys_indexes WHERE indexrelname = 'pg_constraint_oid_index'"
+	before := pgtest.Value[int](t, replica, checks)
+	for range rounds {
+		f.exec("ALTER TABLE t SET (fillfactor = 90)")
+		for range 10 * fill.SettleAfter {
+			f.expectAbsent(f.lease(replica, "t:2"))
+		}
+	}
+	// A session reports what it has read when it ends.
+	f.filler.HangUp(replica.TierURL)
+	shardtest.AwaitSQL(t, replica, "SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'filler')")
+	if made := pgtest.Value[int](t, replica, checks) - before; made < rounds*fill.SettleAfter || made > 2*rounds*fill.SettleAfter {
+		t.Errorf("the key was checked %d times", made)
+	}
+}
+
+// Rows that are found say nothing of partitions, and a statement that is prepared later misses the invalidation.
+func TestAConnectionDoesNotSettleOnPartitionsThatHaveChanged(t *testing.T) {
+	t.Parallel()
+	f := startPartitioned(t, "range", 4)
+	found := f.lease(f.Primary(), "t:2")
+	f.expectRow(found, `{"id":2}`)
+	f.exec("ALTER TABLE t DETACH PARTITION t_2")
+	for range 2 * fill.SettleAfter {
+		f.expectRow(found, `{"id":2}`)
+	}
+	f.expectFailure(f.lease(f.Primary(), "t:4"), "partitions or children have changed")
+}
