@@ -39,7 +39,7 @@ func (l *lookup) learn(b bounds) bool {
 	if l.wide() {
 		return m.passed > 0 && b.checkedAbsence // One such check is dear, but so is the statement's memory.
 	}
-	return m.passed >= settleAfter && Trial&8 == 0
+	return m.passed >= settleAfter
 }
 
 // settledSQL is a last statement that has the catalog's checks only once the table may have changed. It must be prepared in a

@@ -44,9 +44,6 @@ type Plan struct {
 	Columns []Column `json:"columns"`
 }
 
-// Trial has a bit for each part of a batch that is left out or replaced, to measure it.
-var Trial int
-
 // Composite is one version of a composite type.
 type Composite struct {
 	OID uint32 `json:"oid"`
@@ -215,13 +212,6 @@ LEFT JOIN freshet.ownership o ON o.bucket = $2::integer
 LEFT JOIN %s t ON %s
 LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
 		found, noNewLabel, p.Source(), strings.Join(matches, " AND "), strings.Join(columns, ", "), strings.Join(sizes, " + "), origin.MaxRowBytes)
-	if Trial&1 != 0 {
-		l.sql = strings.NewReplacer("o.epoch, o.owned", "1, (SELECT owned FROM freshet.ownership WHERE bucket = $2::integer)",
-			"LEFT JOIN freshet.ownership o ON o.bucket = $2::integer", "").Replace(l.sql)
-	}
-	if Trial&2 != 0 {
-		l.sql, _, _ = strings.Cut(strings.Replace(l.sql, "fitting.*", "true, "+strings.Join(columns, ", "), 1), "LEFT JOIN LATERAL")
-	}
 	return l, nil
 }
 
@@ -243,9 +233,6 @@ func (l *lookup) lastSQL(needed string) string {
 	indexes, ofLinks := among("indrelid", []uint32{p.OID}), absent
 	if p.Partitioned {
 		indexes, ofLinks = among("indrelid", l.leaves), ofAbsence
-	}
-	if Trial&4 != 0 {
-		ofLinks = ofAbsence
 	}
 	if l.wide() {
 		indexes = "true" // reading all is quicker than finding each partition's
