@@ -20,7 +20,7 @@ Four things grew with the partitions, or made that worse:
 | Compare `EXPLAIN` before and after the lookup | Unsound: a rebuilt index takes the old one's name. |
 | **Repeat the checks only when a sign has changed** | Chosen. It is the probes' trick: a prepared statement that names every partition is parsed again when one is invalidated. A connection prepares it after its first absence. |
 
-The sign has to take a lock that is new to its transaction, or the server does not look at its invalidations. Without that, the test of a rebuilt index fails.
+The sign has to take a lock that is new to its transaction, or the server does not look at its invalidations. Without that, the test of a rebuilt index fails. It has since become part of [every table's last statement](fill-cost.md).
 
 Planning by key would have made tables that are partitioned by an enum slower, since the label was looked up by a subquery, which the planner cannot prune by. Such a key now has the enum's own type, if its column is cached.
 
