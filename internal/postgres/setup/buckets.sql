@@ -15,6 +15,7 @@ $$;
 
 -- Writes the buckets into two functions, with a bit for each. A transaction may read a table as it was
 -- before a close, but reads the catalog as it is now. To replace a function locks no table.
+-- What tokens say of the shard shares a function with the open buckets, so no session sees a take's bucket without its epoch.
 CREATE OR REPLACE FUNCTION freshet.compile_buckets(closed integer[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -25,8 +26,11 @@ BEGIN
   FROM freshet.shard, generate_series(0, buckets - 1) b
     LEFT JOIN freshet.ownership o ON o.bucket = b LEFT JOIN (SELECT DISTINCT unnest(closed)) AS shut(c) ON c = b;
   IF owned IS NOT NULL THEN
+    EXECUTE format('CREATE OR REPLACE FUNCTION freshet.compiled() RETURNS jsonb LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN %L::jsonb', (
+      SELECT jsonb_build_object('id', id, 'epoch', epoch, 'quorum', quorum, 'badge', b.badge, 'open', open) FROM freshet.shard LEFT JOIN freshet.badge b ON b.shard = id));
     EXECUTE format('CREATE OR REPLACE FUNCTION freshet.owned_buckets() RETURNS varbit LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN %L::varbit', owned);
-    EXECUTE format('CREATE OR REPLACE FUNCTION freshet.open_buckets() RETURNS varbit LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN %L::varbit', open);
+    -- Its text stays the same. To replace it renews the plans that hold its value.
+    CREATE OR REPLACE FUNCTION freshet.open_buckets() RETURNS varbit LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN (freshet.compiled()->>'open')::varbit;
   END IF;
 END
 $$;
@@ -62,6 +66,12 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.ownership'::regclass AND tgname = 'follow_ownership') THEN
     CREATE TRIGGER follow_ownership AFTER INSERT OR UPDATE OR DELETE ON freshet.ownership EXECUTE FUNCTION freshet.follow_ownership();
     ALTER TABLE freshet.ownership ENABLE ALWAYS TRIGGER follow_ownership;
+  END IF;
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.shard'::regclass AND tgname = 'follow_ownership') THEN
+    CREATE TRIGGER follow_ownership AFTER INSERT OR UPDATE OF id, epoch, quorum ON freshet.shard EXECUTE FUNCTION freshet.follow_ownership();
+    CREATE OR REPLACE TRIGGER follow_ownership AFTER INSERT OR UPDATE OR DELETE ON freshet.badge EXECUTE FUNCTION freshet.follow_ownership();
+    ALTER TABLE freshet.shard ENABLE ALWAYS TRIGGER follow_ownership;
+    ALTER TABLE freshet.badge ENABLE ALWAYS TRIGGER follow_ownership;
   END IF;
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.ownership'::regclass AND tgname = 'become_mirror') THEN
     CREATE TRIGGER become_mirror AFTER INSERT OR UPDATE ON freshet.ownership FOR EACH ROW EXECUTE FUNCTION freshet.become_mirror();

@@ -115,7 +115,7 @@ BEGIN
   CALL freshet.confine();
   UPDATE freshet.shard s SET format = finish_setup.format WHERE s.format < finish_setup.format;
   SET LOCAL freshet.mending = on;
-  FOR unused IN SELECT oid FROM pg_proc p WHERE pronamespace = 'freshet'::regnamespace AND starts_with(proname, 'passes_')
+  FOR unused IN SELECT oid FROM pg_proc p WHERE pronamespace = 'freshet'::regnamespace AND proname ~ '^(passes|spells)_'
       AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = p.tableoid AND refobjid = p.oid) LOOP
     EXECUTE pg_catalog.format('DROP FUNCTION %s', unused);
   END LOOP;

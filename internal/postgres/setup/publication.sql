@@ -77,6 +77,7 @@ BEGIN
   IF among IS NULL THEN
     PERFORM freshet.mend(NULL, false);
   END IF;
+  PERFORM freshet.compile_key_check(prefix) FROM freshet.keys WHERE among IS NULL OR relation = ANY (among);
   IF publication IS NULL THEN
     RETURN;
   END IF;

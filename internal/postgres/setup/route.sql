@@ -1,26 +1,18 @@
 GRANT SELECT ON freshet.keys TO PUBLIC;
 
--- A value as a key spells it, or NULL if the text is no value of that kind. Each transaction prepares
--- the statements that it reaches anew, so here and below, branches are cheaper than one expression.
+-- A value as a key spells it, or NULL if the text is no value of that kind. For a constant kind, the planner keeps only its line.
 CREATE OR REPLACE FUNCTION freshet.spell(kind text, value text) RETURNS text
-LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
-BEGIN
-  IF kind = 'integer' THEN
-    RETURN CASE WHEN pg_input_is_valid(value, 'bigint') THEN value::bigint::text END;
-  ELSIF kind IN ('text', 'enum') THEN
-    RETURN value;
-  ELSIF kind = 'uuid' THEN
-    RETURN CASE WHEN pg_input_is_valid(value, 'uuid') THEN value::uuid::text END;
-  END IF;
+LANGUAGE sql STABLE PARALLEL SAFE
   RETURN CASE
+    WHEN kind IN ('text', 'enum') THEN value
+    WHEN kind = 'integer' AND pg_input_is_valid(value, 'bigint') THEN value::bigint::text
+    WHEN kind = 'uuid' AND pg_input_is_valid(value, 'uuid') THEN value::uuid::text
     WHEN kind = 'bytea' AND value ~ '^([0-9A-Fa-f]{2})*$' THEN lower(value)
     WHEN kind = 'date' AND pg_input_is_valid(value, 'date') THEN to_json(value::date) #>> '{}'
     WHEN kind = 'timestamp' AND pg_input_is_valid(value, 'timestamp') THEN to_json(value::timestamp) #>> '{}'
     WHEN kind = 'timestamptz' AND pg_input_is_valid(value, 'timestamptz')
       THEN regexp_replace(to_json(value::timestamptz AT TIME ZONE 'UTC') #>> '{}', '(?<=[0-9])(?=( BC)?$)', 'Z')
   END;
-END
-$$;
 
 -- The hash by which PARTITION BY HASH of one column goes. It adds one constant to the value's own
 -- hash, and an array of one element adds 31.

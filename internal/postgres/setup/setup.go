@@ -33,7 +33,7 @@ var files embed.FS
 // parts are the files of the script's first transaction, in its order.
 var parts = []string{
 	"preflight", "records", "identity", "admission", "disk", "shard", "hash", "route", "buckets", "triggers", "confine", "events",
-	"publication", "durability", "confirmations", "rest", "promotion", "token", "move", "finish",
+	"keys", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "finish",
 }
 
 func part(name string) string {

@@ -1,0 +1,42 @@
+-- What keeps a write from committing behind its token.
+
+-- Whether the client's whole query is a SELECT of the token, perhaps after a COMMIT. Nothing in it then runs after the call.
+CREATE OR REPLACE FUNCTION freshet.called_alone() RETURNS boolean LANGUAGE sql STABLE
+  RETURN regexp_replace(lower(current_query()), $re$"(\w+)"|"[^"]*"|'[^']*'|--[^\n\r]*|/\*(?:[^*]|\*+[^*/])*\*+/$re$, ' \1 ', 'g')
+    ~ $re$(?x) ^\s* (?:commit\s*;\s*)? select\s+ (?:\*\s*from\s+)? freshet\s*\.\s*token\s*
+      \( (?:[^();] | \( (?:[^();] | \( [^();]* \))* \))* \)
+      (?:\s*::\s*text)? (?:\s*(?:as\s+)?\w+)? [\s;]*$ $re$;
+
+-- The same with no regular expression, for a query whose only closing bracket is at its end. It is false of any other.
+CREATE OR REPLACE FUNCTION freshet.called_plainly() RETURNS boolean LANGUAGE sql STABLE
+  RETURN lower(current_query() COLLATE "C") ^@ ANY ('{"select freshet.token(", "commit; select freshet.token("}')
+    AND rtrim(current_query(), ';') NOT LIKE '%)_%';
+
+-- Raises an error if this transaction has written, or is about to. A statement locks its tables before it runs,
+-- but gets a transaction id only with its first row, which for a data-modifying WITH may come last.
+CREATE OR REPLACE FUNCTION freshet.refuse_writer() RETURNS void
+LANGUAGE plpgsql SET jit = off AS $$
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NOT NULL OR EXISTS (SELECT FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
+      WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND c.relkind IN ('r', 'p', 'f', 'v') AND c.relnamespace <> 'pg_catalog'::regnamespace) THEN
+    RAISE 'freshet.token was called in a statement or transaction that writes; call it after an explicit COMMIT, as a query of its own'
+      USING ERRCODE = 'active_sql_transaction';
+  END IF;
+END
+$$;
+
+-- Keeps this transaction from committing a write. COMMIT runs the query of a cursor WITH HOLD, after any deferred
+-- triggers. To make the transaction read-only would not do: that ends with a savepoint or an EXCEPTION block.
+CREATE OR REPLACE FUNCTION freshet.forbid_writes() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM freshet.refuse_writer();
+  IF current_setting('freshet.writes_forbidden', true) IS DISTINCT FROM 'on' THEN
+    IF EXISTS (SELECT FROM pg_cursors WHERE name = 'freshet_token') THEN
+      EXECUTE 'CLOSE freshet_token';
+    END IF;
+    EXECUTE 'DECLARE freshet_token NO SCROLL CURSOR WITH HOLD FOR SELECT freshet.refuse_writer() WHERE pg_current_xact_id_if_assigned() IS NOT NULL';
+    SET LOCAL freshet.writes_forbidden = on;
+  END IF;
+END
+$$;
