@@ -68,14 +68,13 @@ const (
 const (
 	settingsCursor = "freshet_commit"
 	declareSQL     = "DECLARE " + settingsCursor + " NO SCROLL CURSOR WITH HOLD FOR SELECT " +
-		"pg_catalog.current_setting('synchronous_commit'), pg_catalog.set_config('client_min_messages', 'warning', true), " +
 		"pg_catalog.set_config('freshet.commit', pg_catalog.concat_ws(' ', pg_catalog.current_setting('synchronous_commit'), " +
 		"CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_current_wal_insert_lsn() END), false), " +
-		"pg_catalog.pg_current_xact_id_if_assigned()"
+		"pg_catalog.pg_current_xact_id_if_assigned(), pg_catalog.set_config('client_min_messages', 'warning', true)"
 	// tokenSQL's comment spares it the waits by which freshet.token makes up for seeing neither.
-	// The commit's own synchronous_commit is judged here, so the function must not see the session's.
-	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */, quorum FROM freshet.shard, " +
-		"pg_catalog.set_config('synchronous_commit', 'on', true)"
+	// The function is to judge the commit's own synchronous_commit, and not the session's.
+	tokenSQL = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */, pg_catalog.pg_backend_pid() WHERE " +
+		"pg_catalog.set_config('synchronous_commit', pg_catalog.split_part(pg_catalog.current_setting('freshet.commit'), ' ', 1), true) IS NOT NULL"
 	// reopenSQL gives database/sql something to commit.
 	reopenSQL = "BEGIN READ ONLY"
 )
@@ -116,13 +115,14 @@ func isClosed(tx pgx.Tx) bool {
 // commitAndClose sends the batch on the connection of an outermost transaction, and closes that.
 func commitAndClose(ctx context.Context, tx pgx.Tx, commitQuery string, keys []string) (reply commitReply, err error) {
 	conn := tx.Conn().PgConn()
-	batch, err := encodeCommit(tx.Conn().TypeMap(), commitQuery, keys, false)
+	batch, err := encodeCommit(tx.Conn(), commitQuery, keys, false)
 	if err = checkReady(ctx, conn, err); err != nil {
 		_ = tx.Rollback(ctx)
 		return reply, err
 	}
 
 	broken := exchange(ctx, conn, batch, reply.note)
+	prepareForNext(ctx, tx.Conn(), &reply)
 	switch {
 	case broken != nil:
 		_ = tx.Rollback(spent)
@@ -140,23 +140,26 @@ func endedAlready(cause error) error {
 }
 
 // encodeCommit returns the statements of each commitStep, and perhaps reopenSQL.
-func encodeCommit(types *pgtype.Map, commitQuery string, keys []string, reopen bool) (batch []byte, err error) {
-	keyArray, err := encodeKeys(types, keys)
+func encodeCommit(conn *pgx.Conn, commitQuery string, keys []string, reopen bool) (batch []byte, err error) {
+	keyArray, err := encodeKeys(conn.TypeMap(), keys)
+	names := preparedOn(conn)
 	add := func(message pgproto3.FrontendMessage) {
 		if err == nil {
 			batch, err = message.Encode(batch)
 		}
 	}
 	queue := func(sql string, parameters ...[]byte) {
-		add(&pgproto3.Parse{Query: sql})
-		add(&pgproto3.Bind{Parameters: parameters})
+		if names[sql] == "" {
+			add(&pgproto3.Parse{Query: sql})
+		}
+		add(&pgproto3.Bind{PreparedStatement: names[sql], Parameters: parameters})
 		add(&pgproto3.Execute{})
 	}
 	closeCursor := &pgproto3.Close{ObjectType: 'P', Name: settingsCursor}
 	add(closeCursor) // in case a cancelled batch left it open
 	queue(declareSQL)
 	queue(cmp.Or(commitQuery, "COMMIT"))
-	queue("FETCH ALL FROM " + settingsCursor)
+	add(&pgproto3.Execute{Portal: settingsCursor})
 	add(closeCursor)
 	queue(tokenSQL, keyArray)
 	if reopen {
@@ -212,7 +215,8 @@ type commitReply struct {
 	warning   string
 	committed bool
 	token     string
-	quorum    bool
+	// backend is the id of the process that made the token.
+	backend string
 }
 
 func (r *commitReply) note(message pgproto3.BackendMessage) {
@@ -220,9 +224,10 @@ func (r *commitReply) note(message pgproto3.BackendMessage) {
 	case *pgproto3.DataRow:
 		switch r.step {
 		case stepSettings:
-			r.durability, r.wrote = string(m.Values[0]), m.Values[len(m.Values)-1] != nil
+			r.durability, _, _ = strings.Cut(string(m.Values[0]), " ")
+			r.wrote = m.Values[1] != nil
 		case stepToken:
-			r.token, r.quorum = string(m.Values[0]), string(m.Values[1]) == "t"
+			r.token, r.backend = string(m.Values[0]), string(m.Values[1])
 		}
 	case *pgproto3.NoticeResponse:
 		// The warning has no code of its own, and its text is in the server's language. Deferred
@@ -284,7 +289,7 @@ func (r *commitReply) verdict(broken error) error {
 		return nil
 	}
 	// Only freshet.token can tell that the commit waited for the replicas, or wait in its place.
-	cause = cmp.Or(cause, errors.New("freshet.shard is empty; run the SQL of freshet setup"))
+	cause = cmp.Or(cause, errors.New("freshet.token returned nothing; run the SQL of freshet setup"))
 	if !r.wrote || broken != nil || r.failure != nil && strings.HasPrefix(r.failure.Code, interruptedClass) {
 		return fmt.Errorf("%w: it was not confirmed that the log up to it is durable: %w", ErrUnacknowledged, cause)
 	}
@@ -297,5 +302,5 @@ func (r *commitReply) weak() bool {
 	if r.durability == "on" || r.durability == "remote_apply" {
 		return false
 	}
-	return r.durability == "off" || r.quorum || r.token == ""
+	return r.durability == "off" || r.token == ""
 }

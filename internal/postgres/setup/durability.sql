@@ -30,9 +30,10 @@ LANGUAGE sql STABLE AS $$
   FROM pg_catalog.pg_stat_get_wal_senders()
 $$;
 
--- How many standbys a commit waits for: "ANY 2 (a, b, c)" is two, and a plain list one.
+-- How many standbys a commit waits for: "ANY 2 (a, b, c)" is two, and a plain list one. The commonest lists are spared the regular expression.
 CREATE OR REPLACE FUNCTION freshet.awaited() RETURNS integer LANGUAGE sql STABLE
-  RETURN coalesce(substring(lower(current_setting('synchronous_standby_names')) FROM '^\s*(?:any|first)?\s*([0-9]+)\s*[(]')::integer,
+  RETURN coalesce(CASE WHEN current_setting('synchronous_standby_names') ^@ ANY ('{"ANY 1 (", "FIRST 1 ("}') THEN 1 END,
+    substring(lower(current_setting('synchronous_standby_names')) FROM '^\s*(?:any|first)?\s*([0-9]+)\s*[(]')::integer,
     (current_setting('synchronous_standby_names') <> '')::integer);
 
 -- Whether the shard is declared with acks: quorum, and its settings bear that out, as the nodes check them.
@@ -73,20 +74,23 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.await_quorum(target pg_lsn) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  deadline timestamptz := clock_timestamp() + interval '10 s';
-  needed   integer     := greatest(freshet.awaited(), 1);
-  looked   boolean     := false;
+  deadline timestamptz;
+  needed   integer := freshet.awaited();
+  holding  integer;
 BEGIN
-  WHILE (SELECT count(*) FROM freshet.receivers() WHERE synchronous AND promotable AND flushed >= target) < needed LOOP
+  LOOP
+    PERFORM FROM freshet.receivers() WHERE synchronous AND promotable AND flushed >= target;
+    GET DIAGNOSTICS holding := ROW_COUNT;
+    EXIT WHEN FOUND AND holding >= needed;
     IF NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN
       RAISE 'no token: the role that ran the set-up cannot see whether the replicas hold the log; run GRANT pg_read_all_stats TO %', quote_ident(current_user)
         USING ERRCODE = 'object_not_in_prerequisite_state';
     ELSIF clock_timestamp() > deadline THEN
       RETURN false;
-    ELSIF NOT looked THEN
+    ELSIF deadline IS NULL THEN
       -- There is time for it now, and some commit is likely to be waiting. It spares the session's next tokens this wait.
       PERFORM freshet.learn_commits_wait();
-      looked := true;
+      deadline := clock_timestamp() + interval '10 s';
     END IF;
     PERFORM pg_sleep(0.001);
   END LOOP;

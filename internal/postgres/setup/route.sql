@@ -14,65 +14,13 @@ LANGUAGE sql STABLE PARALLEL SAFE
       THEN regexp_replace(to_json(value::timestamptz AT TIME ZONE 'UTC') #>> '{}', '(?<=[0-9])(?=( BC)?$)', 'Z')
   END;
 
--- The hash by which PARTITION BY HASH of one column goes. It adds one constant to the value's own
--- hash, and an array of one element adds 31.
-CREATE OR REPLACE FUNCTION freshet.partition_hash(kind text, value text) RETURNS bigint
-LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
-DECLARE
-  seed CONSTANT bigint := 0x7A5B22367996DCFD;
-  h bigint := CASE kind
-    WHEN 'integer' THEN hash_array_extended(ARRAY[value::bigint], seed)
-    WHEN 'text' THEN hash_array_extended(ARRAY[value COLLATE "C"], seed)
-    WHEN 'uuid' THEN hash_array_extended(ARRAY[value::uuid], seed)
-    WHEN 'bytea' THEN hash_array_extended(ARRAY[decode(value, 'hex')], seed)
-    WHEN 'date' THEN hash_array_extended(ARRAY[value::date], seed)
-    WHEN 'timestamp' THEN hash_array_extended(ARRAY[value::timestamp], seed)
-    WHEN 'timestamptz' THEN hash_array_extended(ARRAY[value::timestamptz], seed) END;
-BEGIN
-  RETURN freshet.wrap(h::numeric - 31 + 0x49A0F4DD15E5A8E3);
-END
-$$;
-
-CREATE OR REPLACE FUNCTION freshet.hash(function text, kind text, value text) RETURNS bigint
-LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
-DECLARE
-  data bytea;
-BEGIN
-  IF function = 'postgres' THEN
-    RETURN freshet.partition_hash(kind, value);
-  END IF;
-  data := CASE WHEN kind = 'bytea' THEN decode(value, 'hex') WHEN kind IN ('integer', 'text', 'uuid', 'enum') THEN convert_to(value, 'UTF8') END;
-  RETURN CASE function
-    WHEN 'crc32' THEN freshet.crc32(data) WHEN 'fnv1a' THEN freshet.fnv1a(data) WHEN 'fnv1a64' THEN freshet.fnv1a64(data)
-    WHEN 'murmur3' THEN freshet.murmur3(data) WHEN 'xxhash64' THEN freshet.xxhash64(data) END;
-END
-$$;
-
--- The bucket of a value, as the nodes compute it, or NULL if the routing does not apply to its kind.
-CREATE OR REPLACE FUNCTION freshet.route(method text, function text, buckets integer, bounds text[], kind text, value text) RETURNS integer
-LANGUAGE sql STABLE PARALLEL SAFE
-  RETURN CASE
-    WHEN method = 'whole' THEN NULL
-    WHEN buckets = 1 THEN 0
-    WHEN method = 'modulo' AND kind = 'integer' THEN
-      CASE WHEN function = 'abs' THEN abs(value::bigint % buckets) ELSE (value::bigint % buckets + buckets) % buckets END::integer
-    WHEN method = 'range' THEN CASE
-      WHEN kind IN ('text', 'uuid', 'bytea') THEN width_bucket(value COLLATE "C", bounds)
-      WHEN kind = 'integer' AND bounds[1] ~ '^-?[0-9]+$' THEN width_bucket(value::bigint, bounds::bigint[])
-      WHEN bounds[1] !~ '^[0-9]{4,}-[0-9]{2}-[0-9]{2}' THEN NULL
-      WHEN kind = 'date' THEN width_bucket(value::date, bounds::date[])
-      WHEN kind = 'timestamp' THEN width_bucket(value::timestamp, bounds::timestamp[])
-      WHEN kind = 'timestamptz' THEN width_bucket(value::timestamptz, bounds::timestamptz[]) END
-    WHEN method = 'hash' THEN ((freshet.hash(function, kind, value) + 0x10000000000000000) % 0x10000000000000000 % buckets)::integer
-  END;
-
 -- An expression for a value of a table's routing column, in the type that stands for its kind.
 CREATE OR REPLACE FUNCTION freshet.typed_sql(k freshet.keys, value text) RETURNS text LANGUAGE sql IMMUTABLE
   RETURN CASE WHEN k.kinds[k.route] IN ('text', 'enum') THEN '(' || value || '::text COLLATE "C")'
     ELSE value || '::' || replace(k.kinds[k.route], 'integer', 'bigint') END;
 
--- An expression for the bucket of such a value, or NULL if the routing does not apply to its kind. It gives what freshet.route
--- does, but is cheap enough for every write, and uses no text whose form depends on the session.
+-- An expression for the bucket of such a value, or NULL if the routing does not apply to its kind. It gives what the nodes
+-- compute, and uses no text whose form depends on the session. PARTITION BY HASH adds one constant to a value's own hash, and an array of one element adds 31.
 DROP FUNCTION IF EXISTS freshet.bucket_sql(freshet.keys);
 CREATE OR REPLACE FUNCTION freshet.bucket_sql(k freshet.keys, value text) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$

@@ -48,15 +48,20 @@ func TestSQLSpellsAndRoutesAsTheNodesDo(t *testing.T) {
 		}
 		for _, r := range routings {
 			table, fits, compared := keyspace.Table{Name: "t", Key: []keyspace.KeyType{c.kind}, Routing: r}, r.Fits(c.kind) == nil, 0
-			// The triggers go by the typed value.
-			var typed string
 			run(t, conn, fmt.Sprintf("UPDATE freshet.shard SET buckets = %d", r.Buckets))
-			shardtest.Must(t, conn.QueryRow(t.Context(), `SELECT coalesce(freshet.bucket_sql(jsonb_populate_record(NULL::freshet.keys, jsonb_build_object(
-				'method', $1::text, 'function', $2::text, 'bounds', $3::text[], 'kinds', ARRAY[$4::text], 'route', 1)), 'v'), 'NULL::integer')`,
-				r.By, r.Function, r.Bounds, c.name).Scan(&typed))
-			rows, _ := conn.Query(t.Context(), `SELECT v::text, spelled, freshet.route($1, $2, $3, $4, $5, spelled), `+typed+`
-				FROM (`+c.values+`) AS given(v), freshet.spell($5, CASE WHEN $5 = 'bytea' THEN substr(v::text, 3) ELSE v::text END) spelled`,
-				r.By, r.Function, r.Buckets, r.Bounds, c.name)
+			bucketOf := func(value string) (sql string) {
+				shardtest.Must(t, conn.QueryRow(t.Context(), `SELECT coalesce(freshet.bucket_sql(jsonb_populate_record(NULL::freshet.keys, jsonb_build_object(
+					'method', $1::text, 'function', $2::text, 'bounds', $3::text[], 'kinds', ARRAY[$4::text], 'route', 1)), $5), 'NULL::integer')`,
+					r.By, r.Function, r.Bounds, c.name, value).Scan(&sql))
+				return sql
+			}
+			// The triggers go by the typed value, and tokens by the key's text.
+			typed, keyed := bucketOf("v"), bucketOf("spelled")
+			if c.name == "bytea" {
+				keyed = bucketOf("decode(spelled, 'hex')")
+			}
+			rows, _ := conn.Query(t.Context(), `SELECT v::text, spelled, `+keyed+`, `+typed+`
+				FROM (`+c.values+`) AS given(v), freshet.spell($1, CASE WHEN $1 = 'bytea' THEN substr(v::text, 3) ELSE v::text END) spelled`, c.name)
 			var output, spelled string
 			var got, tested *keyspace.Bucket
 			_, err := pgx.ForEachRow(rows, []any{&output, &spelled, &got, &tested}, func() error {
