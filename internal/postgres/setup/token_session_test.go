@@ -57,7 +57,7 @@ func TestAnOldSessionsTokensFollowEveryChange(t *testing.T) {
 	if part := granted("riders:3"); len(part.Key) != 0 {
 		t.Errorf("for a table that is not cached: %+v", part)
 	}
-	spec.Tables = append(spec.Tables, config.Table{Name: "riders"})
+	spec.Tables = append(spec.Tables, config.Table{Name: "riders", RouteBy: "id"})
 	pgtest.Exec(t, server, "CREATE TABLE riders (id bigint PRIMARY KEY, city text)")
 	pgtest.Exec(t, server, setup.SQL(spec, 1, pgshard.TierRole))
 	refused("riders:2", "FR002")
@@ -71,4 +71,20 @@ func TestAnOldSessionsTokensFollowEveryChange(t *testing.T) {
 	spec.Shards[1].Acks = config.AcksQuorum
 	pgtest.Exec(t, server, setup.SQL(spec, 1, pgshard.TierRole))
 	refused("trips:3", "synchronous_standby_names is empty")
+}
+
+// That client judges a weak commit itself, by the second column.
+func TestTheLastReleasesClientGetsItsTokens(t *testing.T) {
+	t.Parallel()
+	conn := pgtest.Connect(t, start(t, specOf(1), 0).DSN)
+	const released = "SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */, quorum FROM freshet.shard, " +
+		"pg_catalog.set_config('synchronous_commit', 'on', true)"
+	for _, noted := range []string{"on 0/1", "local 0/1", "off FFFF/0"} {
+		run(t, conn, "SET synchronous_commit = off; SET freshet.commit = '"+noted+"'")
+		var text string
+		shardtest.Must(t, conn.QueryRow(t.Context(), released, []string{"trips:1"}).Scan(&text, new(bool)))
+		if parts := parse(t, text); len(parts) != 1 || !parts[0].Exact || len(parts[0].Key) == 0 {
+			t.Errorf("after %q: got %+v", noted, parts)
+		}
+	}
 }
