@@ -52,8 +52,8 @@ type commitStep int
 
 const (
 	stepDeclare commitStep = iota
-	stepSettings
 	stepCommit
+	stepSettings
 	stepToken
 )
 
@@ -67,7 +67,7 @@ const (
 // COMMIT runs the query of a cursor WITH HOLD at just that moment, and keeps its row.
 const (
 	settingsCursor = "freshet_commit"
-	declareSQL     = "SELECT " +
+	declareSQL     = "DECLARE " + settingsCursor + " NO SCROLL CURSOR WITH HOLD FOR SELECT " +
 		"pg_catalog.set_config('freshet.commit', pg_catalog.concat_ws(' ', pg_catalog.current_setting('synchronous_commit'), " +
 		"CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_current_wal_insert_lsn() END), false), " +
 		"pg_catalog.pg_current_xact_id_if_assigned(), pg_catalog.set_config('client_min_messages', 'warning', true)"
@@ -155,9 +155,12 @@ func encodeCommit(conn *pgx.Conn, commitQuery string, keys []string, reopen bool
 		add(&pgproto3.Bind{PreparedStatement: names[sql], Parameters: parameters})
 		add(&pgproto3.Execute{})
 	}
-	queue("SET CONSTRAINTS ALL IMMEDIATE")
+	closeCursor := &pgproto3.Close{ObjectType: 'P', Name: settingsCursor}
+	add(closeCursor) // in case a cancelled batch left it open
 	queue(declareSQL)
 	queue(cmp.Or(commitQuery, "COMMIT"))
+	add(&pgproto3.Execute{Portal: settingsCursor})
+	add(closeCursor)
 	queue(tokenSQL, keyArray)
 	if reopen {
 		queue(reopenSQL)
