@@ -3,16 +3,21 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/node/admin"
 )
 
 // readsLocally waits until a read gives a row without asking a node.
@@ -128,5 +133,124 @@ func TestAStockClientCanUseTheLocalSocket(t *testing.T) {
 		fmt.Fprint(conn, "EXISTS trips:1\r\n")
 		reply, err := bufio.NewReader(conn).ReadString('\n')
 		return complain(reply == ":1\r\n", "got %q (%v)", reply, err)
+	})
+}
+
+func TestAnAsynchronousMultiGetJoinsLocalHitsAndMisses(t *testing.T) {
+	t.Parallel()
+	c, client, _ := deployWithLocal(t, solo)
+	c.readsLocally(client, client.Get, "trips:1", tripRow(1, 0))
+	unread := 100
+	eventually(t, func() error {
+		unread += 2
+		ids, before := []int{unread, 1, unread + 1, 1}, client.Stats()
+		keys, errs := make([]string, len(ids)), make([]error, len(ids))
+		for i, id := range ids {
+			keys[i] = tripKey(id)
+		}
+		var reads sync.WaitGroup
+		reads.Add(len(keys))
+		client.GetManyAsync(t.Context(), keys, func(i int, row freshet.Row, err error) {
+			defer reads.Done()
+			if errs[i] = err; err == nil && string(row) != tripRow(ids[i], 0) {
+				t.Errorf("%s is %s", keys[i], row)
+			}
+		})
+		reads.Wait()
+		after := client.Stats()
+		return errors.Join(append(errs, complain(after.Local == before.Local+2 && after.Reads == before.Reads+4, "%+v became %+v", before, after))...)
+	})
+}
+
+func TestLocalRowsHaveOnlyTheCachedColumnsAndTheirPresentTypes(t *testing.T) {
+	t.Parallel()
+	c, client, _ := deployWithLocal(t, solo.with(`CREATE TABLE trips (id bigint PRIMARY KEY, note text); INSERT INTO trips VALUES (1, 'done')`, "trips"))
+	type asBytes struct{ Note []byte }
+	var decoded *asBytes
+	var decodeErr error
+	decoding := func(ctx context.Context, key string) (freshet.Row, error) {
+		row, err := client.Get(ctx, key)
+		decoded, decodeErr = freshet.Decode[asBytes](row, err)
+		return row, err
+	}
+	c.readsLocally(client, decoding, "trips:1", `{"id":1,"note":"done"}`)
+	if !strings.Contains(fmt.Sprint(decodeErr), "trips:1") {
+		t.Errorf("a text was decoded as %+v (%v)", decoded, decodeErr)
+	}
+	c.shards[0].exec("ALTER TABLE trips ALTER note TYPE bytea USING note::bytea")
+	c.readsLocally(client, decoding, "trips:1", `{"id":1,"note":"ZG9uZQ=="}`)
+	if decodeErr != nil || string(decoded.Note) != "done" {
+		t.Errorf("a bytea was decoded as %+v (%v)", decoded, decodeErr)
+	}
+	c.tables = "{name: trips, columns: [id]}"
+	c.setUp(c.shards[0])
+	c.reload()
+	c.readsLocally(client, client.Get, "trips:1", `{"id":1}`)
+}
+
+func TestABypassedTableIsNotReadLocally(t *testing.T) {
+	t.Parallel()
+	c, client, _ := deployWithLocal(t, solo)
+	c.readsLocally(client, client.Get, "trips:1", tripRow(1, 0))
+	c.command("bypass", "on", "--table", "trips")
+	c.awaitStatus(func(status admin.Status) error { return complain(status.Bypass.Covers("trips", 0), "no bypass yet") })
+	before := client.Stats().Local
+	for range 3 {
+		c.reads(client.Get, "trips:1", tripRow(1, 0))
+	}
+	if after := client.Stats().Local; after != before {
+		t.Errorf("%d reads were answered from memory", after-before)
+	}
+	c.command("bypass", "off", "--table", "trips")
+	c.readsLocally(client, client.Get, "trips:1", tripRow(1, 0))
+}
+
+func TestAReloadThatRemovesASecretEndsItsLocalReads(t *testing.T) {
+	t.Parallel()
+	secrets := func(read string) string { return "auth: {read: [" + read + "], admin: a, peer: p}" }
+	c, path := prepare(t, solo), socketPath(t)
+	c.settings = secrets("old, new")
+	c.plan(1)
+	n := c.nodes[0]
+	n.settings = fmt.Sprintf("local: %s\n", path)
+	c.configure(n)
+	n.Process = c.spawn(n.name, exec.Command(binary(t), "node", "--config", n.file))
+	connect := func(password string) (client *freshet.Client) {
+		eventually(t, func() (err error) {
+			client, err = freshet.Connect(t.Context(), freshet.Options{Local: path, Password: password})
+			return err
+		})
+		t.Cleanup(client.Close)
+		c.readsLocally(client, client.Get, "trips:1", tripRow(1, 0))
+		return client
+	}
+	withdrawn, kept := connect("old"), connect("new")
+	c.settings = secrets("new")
+	c.configure(n)
+	c.command("reload")
+	if row, err := withdrawn.Get(t.Context(), "trips:1"); err == nil {
+		t.Errorf("the old secret still reads %s", row)
+	}
+	c.readsLocally(kept, kept.Get, "trips:1", tripRow(1, 0))
+	kept.Close()
+	if _, err := kept.Get(t.Context(), "trips:1"); !errors.Is(err, freshet.ErrClosed) {
+		t.Errorf("a closed client's read ends with %v", err)
+	}
+}
+
+func TestAnotherClustersNodeAtTheLocalPathIsNotRead(t *testing.T) {
+	t.Parallel()
+	theirs, theirClient, theirPath := deployWithLocal(t, solo)
+	theirs.shards[0].setRev(1, 9)
+	theirs.readsLocally(theirClient, theirClient.Get, "trips:1", tripRow(1, 9))
+	ours, path := deploy(t, solo), socketPath(t)
+	client, err := freshet.Connect(t.Context(), freshet.Options{Addrs: []string{ours.nodes[0].addr}, Local: path})
+	check(t, err)
+	defer client.Close()
+	check(t, os.Symlink(theirPath, path))
+	eventually(t, func() error {
+		ours.reads(client.Get, "trips:1", tripRow(1, 0))
+		problem := client.Stats().LocalProblem
+		return complain(strings.Contains(fmt.Sprint(problem), "another cluster"), "its problem is %v", problem)
 	})
 }

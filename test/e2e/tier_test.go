@@ -55,13 +55,17 @@ func deploy(t *testing.T, l layout) *tier {
 	return c
 }
 
-// deployWithLocal gives the first node a local socket, and returns a client that reads through it.
-func deployWithLocal(t *testing.T, l layout) (c *tier, client *freshet.Client, path string) {
-	dir, err := os.MkdirTemp("", "freshet-") // the test's own can be too long for a socket
+// socketPath is not in the test's own directory, whose name can be too long for a socket.
+func socketPath(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "freshet-")
 	check(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	path = filepath.Join(dir, "node.sock")
-	c = prepare(t, l)
+	return filepath.Join(dir, "node.sock")
+}
+
+// deployWithLocal gives the first node a local socket, and returns a client that reads through it.
+func deployWithLocal(t *testing.T, l layout) (c *tier, client *freshet.Client, path string) {
+	c, path = prepare(t, l), socketPath(t)
 	c.plan(l.nodes)
 	c.nodes[0].settings = fmt.Sprintf("local: %s\n", path)
 	c.launch()

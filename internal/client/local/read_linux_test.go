@@ -285,6 +285,29 @@ func TestARowNeverHasTheTypesFromBeforeAMigration(t *testing.T) {
 	})
 }
 
+func TestAReadGivesUpWhileTheNodeIsInMidWrite(t *testing.T) {
+	n, r := inProcess(t, 1<<20)
+	refuses := func(what string) {
+		if answers(r, hotKey) {
+			t.Error("served in the middle of a change to", what)
+		}
+	}
+	n.memory.Update(hotKey, func(old memory.Meta, _ bool) (memory.Meta, []byte, memory.Action) {
+		refuses("the entry")
+		return old, nil, memory.Keep
+	})
+	n.Board.Begin()
+	refuses("the layout")
+	n.Board.End()
+	n.Board.Record(0).Begin()
+	refuses("the shard's record")
+	n.Board.Record(0).End()
+	eventually(t, "a hit afterwards", func() bool {
+		n.commit()
+		return answers(r, hotKey)
+	})
+}
+
 func TestTheNodeCountsLocalHits(t *testing.T) {
 	n, r := inProcess(t, 1<<20)
 	// More are sampled than a report has room for.

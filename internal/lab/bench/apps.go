@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/bench/report"
 	"github.com/freshet/freshet/internal/lab/bench/traffic"
 	"github.com/freshet/freshet/internal/lab/sandbox"
 	"github.com/freshet/freshet/internal/lab/workload"
@@ -72,13 +73,14 @@ func (a apps) Close() {
 	}
 }
 
-// localReads counts the keys that a target has answered from shared memory.
-func localReads(target traffic.Target) (keys int64) {
+// localShare counts the keys that a target has been asked for so far.
+func localShare(target traffic.Target) (share report.LocalShare) {
 	all, _ := target.(apps)
 	for _, c := range all {
-		keys += int64(c.Stats().Local)
+		stats := c.Stats()
+		share = share.Add(report.LocalShare{Local: int64(stats.Local), All: int64(stats.Reads)})
 	}
-	return keys
+	return share
 }
 
 func (a apps) pick() *freshet.Client { return a[rand.IntN(len(a))] }

@@ -86,12 +86,12 @@ func drive(ctx context.Context, d Driving, g *traffic.Generator, run report.Run,
 	running, stop := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	var atZero float64
-	var localAtZero int64
+	var localAtZero report.LocalShare
 	helpers.Go(func() {
 		if !watch.Until(running, zero) {
 			return
 		}
-		atZero, localAtZero = cpuSeconds(), localReads(g.Target())
+		atZero, localAtZero = cpuSeconds(), localShare(g.Target())
 		if d.Profile != nil && pprof.StartCPUProfile(d.Profile) == nil {
 			<-running.Done()
 			pprof.StopCPUProfile()
@@ -106,7 +106,7 @@ func drive(ctx context.Context, d Driving, g *traffic.Generator, run report.Run,
 	g.Checker.Sweep(g.Now())
 	return &report.Record{
 		Run: run, Parts: []string{fmt.Sprintf("generator %d", g.Share.Generator)},
-		Traffic: tally, CPU: report.CPU{Bench: atEnd - atZero}, LocalReads: localReads(g.Target()) - localAtZero,
+		Traffic: tally, CPU: report.CPU{Bench: atEnd - atZero}, LocalReads: localShare(g.Target()).Since(localAtZero),
 	}, err
 }
 

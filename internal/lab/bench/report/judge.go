@@ -30,7 +30,7 @@ type Result struct {
 	// OriginPeakAtMost allows for the error of the members' clocks.
 	OriginPeakAtMost int64 `json:"origin_peak_at_most"`
 
-	// Local is the share of keys that were answered from a node's shared memory. A generator that runs late counts a few of warm-up's.
+	// Local is the share of keys that were answered from a node's shared memory.
 	Local           float64 `json:"local"`
 	ReadsPerSecond  float64 `json:"reads_per_s"`
 	WritesPerSecond float64 `json:"writes_per_s"`
@@ -75,7 +75,7 @@ func Judge(r *Record) (*Result, error) {
 	total := t.Sum(AllShards, 0, end)
 	res := &Result{
 		Name: w.Name, Failures: append([]string{}, r.Problems...), Record: r,
-		Absorbed: r.absorbed(AllShards, 0, end), Refused: ratio(total.Refused, total.Asked), Local: ratio(r.LocalReads, total.Asked),
+		Absorbed: r.absorbed(AllShards, 0, end), Refused: ratio(total.Refused, total.Asked), Local: ratio(r.LocalReads.Local, r.LocalReads.All),
 		P50: t.Latencies[Single].Percentile(50), P99: t.Latencies[Single].Percentile(99), MultiP99: t.Latencies[Multi].Percentile(99),
 		OriginLimit:     w.OriginLimit,
 		ReadsPerSecond:  ratio(total.Asked, end.Seconds()),

@@ -55,9 +55,9 @@ type Record struct {
 	Faults   []FaultRun     `json:"faults,omitempty"`
 	Findings check.Findings `json:"findings"`
 	CPU      CPU            `json:"cpu_s"`
-	// LocalReads counts the keys, after warm-up, that were answered from a node's shared memory.
-	LocalReads int64    `json:"local_reads,omitempty"`
-	Samples    []Sample `json:"samples,omitempty"`
+	// LocalReads leaves out warm-up.
+	LocalReads LocalShare `json:"local_reads,omitzero"`
+	Samples    []Sample   `json:"samples,omitempty"`
 	// Problems are reasons why the run proves less than it should. Any one fails it.
 	Problems []string `json:"problems,omitempty"`
 }
@@ -136,7 +136,7 @@ func Merge(parts []*Record) (*Record, error) {
 		whole.Samples = append(whole.Samples, part.Samples...)
 		whole.Problems = append(whole.Problems, part.Problems...)
 		whole.Findings.Merge(part.Findings)
-		whole.LocalReads += part.LocalReads
+		whole.LocalReads = whole.LocalReads.Add(part.LocalReads)
 		whole.CPU.Nodes += part.CPU.Nodes
 		whole.CPU.Bench += part.CPU.Bench
 		whole.CPU.Store.Probes += part.CPU.Store.Probes
