@@ -97,7 +97,7 @@ func serveConstantRows(s serving) {
 		listeners = append(listeners, listener)
 		nodes = append(nodes, placement.Node{ID: placement.NodeID(fmt.Sprint("node", i)), Addr: listener.Addr().String(), State: placement.Active})
 	}
-	topology := placement.New(nodes)
+	topology := placement.Steady(placement.All).Place(nodes)
 	config, _ := s.configs()
 	var last *edge.Server
 	for i, listener := range listeners {

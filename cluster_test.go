@@ -2,6 +2,7 @@ package freshet_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -30,6 +31,9 @@ type cluster struct {
 	tls      *tls.Config
 	identity placement.Cluster
 }
+
+// The nodes lie in two zones in turn, each of which is a group. A client is in the first, unless its options name another.
+var zones = [2]placement.Zone{"even", "odd"}
 
 // script decides a read. It returns false to make the read wait.
 type script func(read *cache.Read, answer *cache.Answer) bool
@@ -149,7 +153,7 @@ func (c *cluster) add() *node {
 		c.t.Fatal(err)
 	}
 	n := &node{waiting: make(chan cache.Caller, 1024)}
-	n.Node = placement.Node{ID: placement.NodeID(fmt.Sprint("node", len(c.nodes))), Addr: addr, State: placement.Active}
+	n.Node = placement.Node{ID: placement.NodeID(fmt.Sprint("node", len(c.nodes))), Addr: addr, State: placement.Active, Zone: zones[len(c.nodes)%2]}
 	c.nodes = append(c.nodes, n)
 	return n
 }
@@ -186,6 +190,7 @@ func (c *cluster) start(n *node) {
 func (c *cluster) connect(options freshet.Options) *freshet.Client {
 	c.t.Helper()
 	options.Addrs = append(options.Addrs, c.nodes[0].Addr)
+	options.Zone = cmp.Or(options.Zone, string(zones[0]))
 	if options.Timeout == 0 {
 		options.Timeout = 10 * time.Second
 	}
@@ -198,11 +203,11 @@ func (c *cluster) connect(options freshet.Options) *freshet.Client {
 	return client
 }
 
-// keyOn returns a key whose first holder is n.
+// keyOn returns a key that n holds.
 func keyOn(n *node) string {
 	m := n.topology.Load()
 	for i := 0; ; i++ {
-		if key := fmt.Sprint("trips:", i); m.Nodes[m.Serving(keyspace.SlotOf([]byte(key)))[0]].ID == n.ID {
+		if key := fmt.Sprint("trips:", i); holds(m, n.ID, []byte(key)) {
 			return key
 		}
 	}

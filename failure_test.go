@@ -141,7 +141,9 @@ func TestAStalledClientDoesNotBlameTheNodes(t *testing.T) {
 
 func TestNoReadFailsDuringARollingRestart(t *testing.T) {
 	c := newCluster(t, 4)
-	defer keepReading(t, c.connect(freshet.Options{}))()
+	for _, zone := range zones {
+		defer keepReading(t, c.connect(freshet.Options{Zone: string(zone)}))()
+	}
 	for i, n := range c.nodes {
 		c.announce(slices.Delete(slices.Clone(c.nodes), i, i+1)...)
 		n.server.Drain(t.Context())
@@ -154,7 +156,7 @@ func TestNoReadFailsDuringARollingRestart(t *testing.T) {
 
 func TestOneNodesOldTopologyDoesNotMisleadTheClient(t *testing.T) {
 	c := newCluster(t, 3)
-	client := c.connect(freshet.Options{})
+	client := c.connect(freshet.Options{Zone: string(zones[1])}) // where the new node will be
 	stop := keepReading(t, client)
 	stale, added := c.nodes[0], c.add()
 	members := mapOf(c.nodes[1], c.nodes[2], added)

@@ -24,6 +24,9 @@ type Options struct {
 	Password string
 	// TLS, if set, is used for connections to nodes.
 	TLS *tls.Config
+	// Zone is the zone that this process runs in, as the nodes' files spell it. The client reads from nodes
+	// in that zone while they answer and have room.
+	Zone string
 
 	// Timeout bounds each read, as does an earlier deadline of its context. The default is 1 s.
 	Timeout time.Duration
@@ -68,7 +71,7 @@ func (o Options) dispatch() (dispatch.Options, error) {
 		observe = func(seen dispatch.Observation) { o.Observe(Observation(seen)) }
 	}
 	return dispatch.Options{
-		Seeds: slices.Clone(o.Addrs), Socket: o.Local, Link: link.Options{Password: o.Password, TLS: o.TLS},
+		Seeds: slices.Clone(o.Addrs), Zone: o.Zone, Socket: o.Local, Link: link.Options{Password: o.Password, TLS: o.TLS},
 		Timeout: o.Timeout, HedgeAfter: o.HedgeAfter, Linger: o.Linger, MaxReads: o.MaxReads, Observe: observe,
 	}, nil
 }

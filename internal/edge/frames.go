@@ -86,7 +86,7 @@ func (s *connection) runFrames(input []byte) int {
 	case frame.Kind == wire.KindPing:
 		s.shedByClient(uint64(wire.ParsePing(frame.Body)))
 		s.tellClock()
-		s.out.Buf = wire.AppendEmpty(s.out.Buf, wire.KindPong)
+		s.out.Buf = wire.AppendPong(s.out.Buf, s.server.gauge.load())
 	default:
 		err = fmt.Errorf("a frame of kind %d is malformed or not allowed", frame.Kind)
 	}

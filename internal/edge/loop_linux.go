@@ -96,8 +96,8 @@ func (p *loops) activate(count int) error {
 	return nil
 }
 
-// balance fits the number of loops to their work since the last call.
-func (p *loops) balance(now clock.Instant, links map[*connection]link) {
+// balance fits the number of loops to their work since the last call. It returns that work, as a share of what the most loops could do.
+func (p *loops) balance(now clock.Instant, links map[*connection]link) float64 {
 	var busiest, total float64
 	for _, l := range p.started {
 		busy := l.Busy()
@@ -118,6 +118,7 @@ func (p *loops) balance(now clock.Instant, links map[*connection]link) {
 	if want != p.active && p.activate(want) == nil {
 		p.deal(links)
 	}
+	return total / float64(p.limit)
 }
 
 func (p *loops) deal(links map[*connection]link) {

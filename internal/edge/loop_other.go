@@ -16,6 +16,6 @@ func newLoops(*reactor.Loop) *loops { return new(loops) }
 
 func (*loops) adopt(net.Conn, *connection) (link, bool) { return nil, false }
 
-func (*loops) balance(clock.Instant, map[*connection]link) {}
+func (*loops) balance(clock.Instant, map[*connection]link) float64 { return 0 }
 
 func (*loops) close() {}

@@ -107,6 +107,7 @@ type Server struct {
 	phase    atomic.Int32
 	stranded atomic.Bool
 	counters counters
+	gauge    gauge
 	// buffers and waits bound the memory of all connections together.
 	buffers, waits pool
 	// evicting comes before mu. doomed adds up the connections' fields of that name.
@@ -315,8 +316,9 @@ func (s *Server) keepHouse() {
 		s.evictHoarders(now)
 		stranding.check(s, now)
 		s.mu.Lock()
-		s.loops.balance(now, s.links)
+		busy := s.loops.balance(now, s.links)
 		s.mu.Unlock()
+		s.gauge.note(now, s.counters.requests.Load(), busy)
 		if current := s.options.Topology(); current != told {
 			told = current
 			s.wakeAll()

@@ -24,6 +24,11 @@ type node struct {
 	wantsBulk bool
 	// view is the one that the node sent last.
 	view *view
+	// taste is its place in this client's own random order.
+	taste uint64
+	zone  *zone
+	// load is from its last pong.
+	load wire.Load
 
 	silent, draining bool
 	stalls           int
@@ -42,14 +47,15 @@ type view struct {
 	placement *placement.Map
 	// nodes corresponds to placement.Nodes.
 	nodes []*node
-	// holders has each group of slots' nodes, in the order that this client tries them.
+	// groups, and the holders of each range of slots, are in the order that this client tries them.
+	groups  []*group
 	holders [keyspace.Slots / placement.GroupSlots][]*node
 	votes   int
 }
 
 func (d *Dispatcher) node(id placement.NodeID) *node {
 	if d.nodes[id] == nil {
-		d.nodes[id] = &node{id: id}
+		d.nodes[id] = &node{id: id, taste: d.random.Uint64()}
 	}
 	return d.nodes[id]
 }
@@ -71,7 +77,7 @@ func (d *Dispatcher) adopt(from *node, topology wire.Topology) {
 				a.next, a.failures = 0, 0
 			}
 		}
-		from.view.findHolders()
+		d.order(from.view)
 		// First, so that the newest wins a tie.
 		d.views = slices.Insert(d.views, 0, from.view)
 	}
@@ -80,14 +86,6 @@ func (d *Dispatcher) adopt(from *node, topology wire.Topology) {
 }
 
 func (v *view) holdersOf(slot keyspace.Slot) []*node { return v.holders[slot/placement.GroupSlots] }
-
-func (v *view) findHolders() {
-	for group := range v.holders {
-		for _, index := range v.placement.Serving(keyspace.Slot(group * placement.GroupSlots)) {
-			v.holders[group] = append(v.holders[group], v.nodes[index])
-		}
-	}
-}
 
 func (d *Dispatcher) rankViews() {
 	for _, v := range d.views {

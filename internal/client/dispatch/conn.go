@@ -55,6 +55,8 @@ type conn struct {
 	wallSent instant
 	// roundTrip follows the lowest recent ping times: the network's share, without queueing.
 	roundTrip time.Duration
+	// took is how long the last two replies took, to gets or pings.
+	took [2]time.Duration
 	// behind caches Link.Behind for the sweep at behindAt.
 	behind   bool
 	behindAt instant
@@ -143,6 +145,8 @@ func (c *conn) ponged(now instant) {
 	c.pinged = 0
 }
 
+func (c *conn) noteDelay(took time.Duration) { c.took = [2]time.Duration{took, c.took[0]} }
+
 // sampleSkew compares clocks at the first reply to a request.
 func (c *conn) sampleSkew(sent instant) {
 	if c.arrived == 0 {
@@ -170,15 +174,24 @@ func (d *Dispatcher) watch(c *conn) {
 	if c.used || c.node.silent {
 		pause = pingEvery
 	}
-	if c.pinged == 0 && (c.lastPing == 0 || d.now-c.lastPing >= pause) {
-		c.out = wire.AppendPing(c.out, c.node.shed)
-		c.pinged, c.lastPing, c.used, c.node.shed = d.now, d.now, false, 0
-		c.pingedSilent = c.node.silent
-		d.unsent.Store(true)
+	// Idle connections are all pinged in one upkeep, so that their replies share this process's wake-ups.
+	if c.lastPing == 0 || d.now/pause > c.lastPing/pause {
+		d.ping(c)
 	}
 	if c.pinged != 0 {
 		c.expect(d.awake)
 	}
+}
+
+// ping does nothing while the last one is unanswered.
+func (d *Dispatcher) ping(c *conn) {
+	if c.pinged != 0 {
+		return
+	}
+	c.out = wire.AppendPing(c.out, c.node.shed)
+	c.pinged, c.lastPing, c.used, c.node.shed = d.now, d.now, false, 0
+	c.pingedSilent = c.node.silent
+	d.unsent.Store(true)
 }
 
 // drop forgets a connection that has ended, and sends its reads elsewhere.

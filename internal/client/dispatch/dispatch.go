@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -131,6 +132,12 @@ type Dispatcher struct {
 	views   []*view
 	// near is the machine's own node, if any.
 	near placement.Node
+	// home is a node of the group that the client reads from.
+	home     *node
+	zones    map[placement.Zone]*zone
+	balancer balancer
+	spread   spread
+	random   *rand.Rand
 	// addresses has an element for each address worth dialling.
 	addresses map[string]*address
 	dialed    chan struct{} // signalled when a dial ends
@@ -152,6 +159,8 @@ type Dispatcher struct {
 func newDispatcher(options Options) *Dispatcher {
 	d := &Dispatcher{
 		options:        options,
+		zones:          map[placement.Zone]*zone{},
+		random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		near:           options.Near,
 		wake:           make(chan struct{}, 1),
 		nodes:          map[placement.NodeID]*node{},

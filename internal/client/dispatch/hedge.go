@@ -32,7 +32,7 @@ type health uint8
 
 const (
 	healthy health = iota
-	// shunned nodes reply, but are about to close, or keep stalling reads that others answer.
+	// shunned nodes are about to close, keep stalling reads that others answer, or are in a zone that may be lost.
 	shunned
 	// silent nodes have let a read go overdue, and have sent nothing since.
 	silent
@@ -45,7 +45,7 @@ func (d *Dispatcher) health(n *node) health {
 		return down
 	case n.silent:
 		return silent
-	case n.draining || d.now < n.shunnedUntil:
+	case n.draining || d.now < n.shunnedUntil, n.zone != nil && n.zone.silent:
 		return shunned
 	}
 	return healthy
@@ -196,6 +196,7 @@ func (d *Dispatcher) hedge(c *call, a *attempt) {
 		conn.node.silent = true
 		// Its next frame ends the silence, and this makes sure that there will be one.
 		conn.lastPing = 0
+		d.doubtZone(conn.node)
 	default:
 		payer = &d.slowHedges
 	}

@@ -65,6 +65,8 @@ func (d *Dispatcher) upkeep() {
 	for _, c := range d.conns {
 		d.watch(c)
 	}
+	d.spread.review(d.now, &d.stats)
+	d.balance()
 	d.shed()
 	d.connect()
 }

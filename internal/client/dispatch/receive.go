@@ -56,7 +56,11 @@ func (r *receiver) handleBatch(frames []wire.Frame) (err error) {
 	r.conn.owed = false
 	if n := r.conn.node; n.main == r.conn {
 		n.silent = false
+		if n.zone != nil {
+			n.zone.silent = false
+		}
 	}
+	pinged := r.conn.pinged
 	for i := 0; i < len(frames) && err == nil; i++ {
 		err = r.handle(frames[i])
 	}
@@ -66,6 +70,11 @@ func (r *receiver) handleBatch(frames []wire.Frame) (err error) {
 		if quick := r.options.hurries && r.usualDelay < quickReply; quick != r.quick.Load() {
 			r.quick.Store(quick)
 		}
+	}
+	if w := &r.conn.window; w.replies > 0 {
+		r.conn.noteDelay(w.quickest)
+	} else if pinged != 0 && r.conn.pinged == 0 {
+		r.conn.noteDelay(r.now - pinged)
 	}
 	r.awaited = false
 	r.conn.window.adapt(min(r.options.Timeout, time.Second) + 2*r.conn.roundTrip)
@@ -99,6 +108,7 @@ func (r *receiver) handle(frame wire.Frame) error {
 		return r.noteTypes(frame.Body)
 	case wire.KindPong:
 		r.conn.ponged(r.now)
+		r.conn.node.load = wire.ParsePong(frame.Body)
 	case wire.KindDrain:
 		if r.conn == r.conn.node.main {
 			r.conn.node.draining = true

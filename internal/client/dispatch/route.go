@@ -16,6 +16,8 @@ const (
 	bigRowBytes   = 64 << 10
 	maxBigKeys    = 4096
 	maxUsualDelay = 100 * time.Millisecond
+	// A strained node passes reads on to at most maxStandbys others, or as many as the client has reads enough for.
+	maxStandbys = 2
 	// bulkPatience is added to the hedging delay on that connection.
 	bulkPatience = 100 * time.Millisecond
 )
@@ -66,42 +68,73 @@ func (d *Dispatcher) route(c *call, worst health) bool {
 	return true
 }
 
-// choose picks a holder that has not seen the call: the healthiest, and of those the first, unless another
-// relieves it. The views of a minority count only if the majority's has no holder to offer.
-func (d *Dispatcher) choose(c *call, worst health) (best *conn) {
+// choose picks a holder that has not seen the call. The views of a minority count only if the majority's has none to offer.
+func (d *Dispatcher) choose(c *call, worst health) *conn {
 	_, big := d.bigKeys[c.key]
 	for _, v := range d.views {
-		bestHealth := worst
-		for _, n := range v.holdersOf(c.slot) {
-			h := d.health(n)
-			if h > bestHealth || c.tried(n) {
-				continue
-			}
-			conn := n.main
-			if big && n.bulk != nil {
-				conn = n.bulk
-			}
-			if best == nil || h < bestHealth {
-				best, bestHealth = conn, h
-			} else if conn.relieves(best) {
-				best = conn
-			}
-			if bestHealth == healthy && best.window.load() == light {
-				break
-			}
-		}
-		if best != nil {
+		if best := d.chooseAmong(v.holdersOf(c.slot), c, worst, big); best != nil {
 			best.node.wantsBulk = best.node.wantsBulk || big
+			return best
+		}
+	}
+	return nil
+}
+
+// chooseAmong picks the healthiest holder, and of those the first, unless one of the next few relieves it.
+func (d *Dispatcher) chooseAmong(holders []*node, c *call, worst health, big bool) (best *conn) {
+	bestHealth, standbys, most := worst, 0, max(maxStandbys, d.spread.nodes-1)
+	divided := min(d.spread.divided(d.now), len(holders))
+	if d.near.ID != "" {
+		divided = 1 // a local reader's misses must reach its own node
+	}
+	for i, n := range holders {
+		if divided > 1 && i < divided {
+			n = holders[(i+int(c.slot))%divided]
+		}
+		h := d.health(n)
+		if h > bestHealth || c.tried(n) {
+			continue
+		}
+		conn := n.main
+		if big && n.bulk != nil {
+			conn = n.bulk
+		}
+		standbys++
+		if best == nil || h < bestHealth {
+			best, bestHealth, standbys = conn, h, 0
+		} else if standbys <= most && d.relieves(conn, best) {
+			best = conn
+		}
+		if bestHealth == healthy && (standbys == most || !d.strained(best)) {
 			break
 		}
 	}
 	return best
 }
 
-// relieves reports whether a read should go to this connection, rather than to one that it has been offered to.
-func (c *conn) relieves(other *conn) bool {
-	a, b := &c.window, &other.window
-	return a.load() < b.load() || b.load() == full && a.held < b.held
+// strained reports whether a connection has many gets in flight, or has some and has lately been slow.
+// So a slow node keeps a few, which show when it has recovered.
+func (d *Dispatcher) strained(c *conn) bool {
+	slow := min(c.took[0], c.took[1]) > c.roundTrip+d.options.HedgeAfter
+	return c.window.load() != light || slow && c.window.inFlight > 0
+}
+
+// relieves reports whether a read should go to a standby, rather than to the connection that it has been offered to.
+//
+// Reads that leave home lose their shared packets. If it is the network that is slow, those packets slow it further.
+// So the standby must have lately been twice as quick, unless the read would be held, or the client fills packets to several nodes.
+func (d *Dispatcher) relieves(standby, from *conn) bool {
+	a, b := &standby.window, &from.window
+	switch {
+	case !d.strained(from):
+		return false
+	case b.load() == full:
+		return a.load() < full || a.held < b.held
+	case d.spread.nodes > 1 && a.load() < b.load():
+		return true
+	}
+	standby.used = true // so that it is pinged often
+	return a.load() <= b.load() && 2*max(standby.took[0], standby.took[1]) < min(from.took[0], from.took[1])
 }
 
 func (c *call) tried(n *node) bool {

@@ -48,7 +48,7 @@ const (
 	KindPending
 	_ // 4 and 5 are retired.
 	_
-	// KindPing asks for a KindPong, which has no body.
+	// KindPing asks for a KindPong, which has the node's Load.
 	KindPing
 	KindPong
 	// KindTopology lists the nodes. It is a node's first frame, and is sent again on each change.
@@ -100,7 +100,7 @@ func Next(buffer []byte) (frame Frame, size int, err error) {
 	return frame, size, nil
 }
 
-// AppendEmpty appends a frame with no body: a pong or a drain.
+// AppendEmpty appends a frame with no body, such as a drain.
 func AppendEmpty(dst []byte, kind Kind) []byte { return appendHeader(dst, kind, 0) }
 
 func appendHeader(dst []byte, kind Kind, bodyBytes int) []byte {

@@ -42,21 +42,22 @@ func ConnectFreshet(ctx context.Context, s Setting, g *traffic.Generator) (traff
 		sockets = append(sockets, nodes[(s.FirstApp+i)%len(nodes)].Local)
 		options.Addrs = append(options.Addrs, n.Addr)
 	}
-	c, err := connect(ctx, s.Driving, g.Workload, options, sockets)
+	c, err := connect(ctx, s.Driving, g.Workload, options, s.FirstApp, sockets)
 	return c, c.Close, err
 }
 
 // apps is a traffic.Target of several Go clients. Each call goes to any of them, as behind a balancer.
 type apps []*freshet.Client
 
-// connect gives the applications the local sockets in turn, if there are any.
-func connect(ctx context.Context, d Driving, w *workload.Workload, o freshet.Options, sockets []string) (all apps, err error) {
+// connect gives the applications the local sockets in turn, if there are any. Their numbers, from first on, decide their zones.
+func connect(ctx context.Context, d Driving, w *workload.Workload, o freshet.Options, first int, sockets []string) (all apps, err error) {
 	o.Timeout, o.Linger = w.Timeout(), d.Linger
 	o.HedgeAfter = workload.Seconds(w.HedgeAfterMS / 1000).Duration()
 	for i := range max(1, d.Apps) {
 		if len(sockets) > 0 {
 			o.Local = sockets[i%len(sockets)]
 		}
+		o.Zone = workload.Zone((first + i) % max(1, d.Zones)).String()
 		c, err := freshet.Connect(ctx, o)
 		if err != nil {
 			all.Close()

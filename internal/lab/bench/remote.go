@@ -69,7 +69,7 @@ func (r Remote) connect(ctx context.Context) (apps, error) {
 			}
 			return nil, errors.New("--local needs a node on this machine, whose host is given --local too")
 		}
-		c, err := connect(ctx, r.Driving, r.Plan.Workload, r.Plan.ClientOptions(), sockets)
+		c, err := connect(ctx, r.Driving, r.Plan.Workload, r.Plan.ClientOptions(), r.Generator*max(1, r.Apps), sockets)
 		if !freshet.Retryable(err) || !watch.Until(ctx, time.Now().Add(200*time.Millisecond)) {
 			return c, err
 		}
