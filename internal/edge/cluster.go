@@ -18,23 +18,31 @@ const slotMoving = "TRYAGAIN the key's slot is moving between nodes"
 
 func (s *Server) self() placement.NodeID { return placement.NodeID(s.options.Self) }
 
+// zone is this node's, by which stock clients can choose among a slot's holders.
+func (s *Server) zone() string {
+	m := s.options.Topology()
+	if self, listed := m.Index(s.self()); listed {
+		return string(m.Nodes[self].Zone)
+	}
+	return ""
+}
+
 func (s *Server) silent(id placement.NodeID) bool {
 	return id != s.self() && s.options.Heard != nil && !s.options.Heard(id)
 }
 
-// holders returns the slot's holders in the order that clients should prefer them. Both answer, so
-// a mistake about who is silent does no harm.
-func (s *Server) holders(m *placement.Map, slot keyspace.Slot) []int {
-	silent := func(node int) bool {
-		id := m.Nodes[node].ID
-		if s.stranded.Load() {
-			return id == s.self()
-		}
-		return s.silent(id)
+// avoids reports whether stock clients should be steered around a node. Every holder answers, so a mistake does no harm.
+func (s *Server) avoids(id placement.NodeID) bool {
+	if s.stranded.Load() {
+		return id == s.self()
 	}
-	holders := m.Serving(slot)
-	if len(holders) == 2 && silent(holders[0]) && !silent(holders[1]) {
-		return []int{holders[1], holders[0]}
+	return s.silent(id)
+}
+
+// preferred returns the holders that are not avoided, or else all of them.
+func preferred(holders []int, avoided func(node int) bool) []int {
+	if rest := slices.DeleteFunc(slices.Clone(holders), avoided); len(rest) > 0 {
+		return rest
 	}
 	return holders
 }
@@ -46,7 +54,7 @@ func (s *Server) holders(m *placement.Map, slot keyspace.Slot) []int {
 // removed node is outside that ranking, and says TRYAGAIN unless it is about to stop.
 func (s *Server) redirect(slot keyspace.Slot) string {
 	m := s.options.Topology()
-	holders := s.holders(m, slot)
+	holders := preferred(m.Serving(slot), func(node int) bool { return s.avoids(m.Nodes[node].ID) })
 	self, listed := m.Index(s.self())
 	candidate := listed && m.Nodes[self].State != placement.Joining
 	if len(holders) == 0 || listed && m.Serves(self, slot) || !candidate && !s.in(warning) {
@@ -79,49 +87,6 @@ func redisID(id placement.NodeID) string {
 	return hex.EncodeToString(digest[:20])
 }
 
-// slotRange is a run of slots with the same holders, which index a layout's nodes.
-type slotRange struct {
-	first, last int
-	holders     []int
-}
-
-// layout is a placement in Redis Cluster's terms.
-type layout struct {
-	nodes  []redisNode
-	ranges []slotRange
-}
-
-func (s *Server) layout() layout {
-	m := s.options.Topology()
-	var l layout
-	for _, node := range m.Nodes {
-		l.nodes = append(l.nodes, describeNode(node))
-	}
-	for first := 0; first < keyspace.Slots; first += placement.GroupSlots {
-		holders, last := s.holders(m, keyspace.Slot(first)), first+placement.GroupSlots-1
-		if n := len(l.ranges); n > 0 && slices.Equal(l.ranges[n-1].holders, holders) {
-			l.ranges[n-1].last = last
-		} else if len(holders) > 0 {
-			l.ranges = append(l.ranges, slotRange{first, last, holders})
-		}
-	}
-	return l
-}
-
-// led returns, for each node, the ranges of which it is the first holder.
-func (l layout) led() [][]slotRange {
-	led := make([][]slotRange, len(l.nodes))
-	for _, r := range l.ranges {
-		own := led[r.holders[0]]
-		if n := len(own); n > 0 && own[n-1].last+1 == r.first {
-			own[n-1].last = r.last
-		} else {
-			led[r.holders[0]] = append(own, r)
-		}
-	}
-	return led
-}
-
 func (s *connection) cluster(args [][]byte) {
 	self := redisID(s.server.self())
 	switch sub := word(args[1]); {
@@ -144,7 +109,6 @@ func (s *connection) cluster(args [][]byte) {
 	}
 }
 
-// writeSlots lists each range's second holder as its replica.
 func (l layout) writeSlots(w *resp.Writer) {
 	w.Array(len(l.ranges))
 	for _, r := range l.ranges {
@@ -161,12 +125,11 @@ func (l layout) writeSlots(w *resp.Writer) {
 	}
 }
 
-// writeShards lists no replicas. A replica there would have to hold all of its master's slots,
-// and clients take each node to be in one shard.
+// writeShards names a node in several shards, as master of some and replica of others.
 func (l layout) writeShards(w *resp.Writer) {
-	led := slices.DeleteFunc(l.led(), func(ranges []slotRange) bool { return len(ranges) == 0 })
-	w.Array(len(led))
-	for _, ranges := range led {
+	shards := l.shards()
+	w.Array(len(shards))
+	for _, ranges := range shards {
 		w.Map(2)
 		w.Text("slots")
 		w.Array(2 * len(ranges))
@@ -174,19 +137,23 @@ func (l layout) writeShards(w *resp.Writer) {
 			w.Int(r.first)
 			w.Int(r.last)
 		}
-		node := l.nodes[ranges[0].holders[0]]
 		w.Text("nodes")
-		w.Array(1)
-		w.Map(7)
-		w.Text("id", node.id, "port")
-		w.Int(node.port)
-		w.Text("ip", node.host, "endpoint", node.host, "role", "master", "replication-offset")
-		w.Int(0)
-		w.Text("health", "online")
+		w.Array(len(ranges[0].holders))
+		role := "master"
+		for _, holder := range ranges[0].holders {
+			node := l.nodes[holder]
+			w.Map(7)
+			w.Text("id", node.id, "port")
+			w.Int(node.port)
+			w.Text("ip", node.host, "endpoint", node.host, "role", role, "replication-offset")
+			w.Int(0)
+			w.Text("health", "online")
+			role = "replica"
+		}
 	}
 }
 
-// nodesText lists no replicas either.
+// nodesText lists no replicas, since it has one line for each node.
 func (l layout) nodesText(self string) string {
 	var text strings.Builder
 	for i, ranges := range l.led() {

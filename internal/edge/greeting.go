@@ -8,7 +8,7 @@ import (
 )
 
 // redisVersion is what clients are told, since they choose commands by it. Version 7 has FCALL_RO.
-// From 8 on rueidis would discover by CLUSTER SHARDS, which cannot show a slot's second holder.
+// From 8 on rueidis would discover by CLUSTER SHARDS, and keep only one shard of each master.
 const redisVersion = "7.2.0"
 
 // hello serves HELLO [version [AUTH user password] [SETNAME name]].
@@ -45,13 +45,18 @@ func (s *connection) hello(args [][]byte) {
 		return
 	}
 	s.w.Version = version
-	s.w.Map(7)
+	var zone []string
+	if name := s.server.zone(); name != "" {
+		zone = []string{"availability_zone", name}
+	}
+	s.w.Map(7 + len(zone)/2)
 	s.w.Text("server", "freshet", "version", redisVersion, "proto")
 	s.w.Int(int(version))
 	s.w.Text("id")
 	s.w.Int(s.id)
 	s.w.Text("mode", "cluster", "role", "master", "modules")
 	s.w.Array(0)
+	s.w.Text(zone...)
 }
 
 // auth serves AUTH [user] password. The password alone decides the right.
@@ -130,13 +135,13 @@ func tracksNothing(options [][]byte) bool {
 // info sends every section, whichever was asked for.
 func (s *connection) info([][]byte) {
 	stats := s.server.Stats()
-	s.w.Text(fmt.Sprintf("# Server\r\nredis_version:%s\r\nserver_name:freshet\r\nredis_mode:cluster\r\nrun_id:%s\r\n\r\n"+
+	s.w.Text(fmt.Sprintf("# Server\r\nredis_version:%s\r\nserver_name:freshet\r\nredis_mode:cluster\r\nrun_id:%s\r\navailability_zone:%s\r\n\r\n"+
 		"# Clients\r\nconnected_clients:%d\r\nmaxclients:%d\r\n\r\n"+
 		"# Persistence\r\nloading:0\r\n\r\n"+
 		"# Stats\r\ntotal_commands_processed:%d\r\nrejected_connections:%d\r\n\r\n"+
 		"# Replication\r\nrole:master\r\n\r\n"+
 		"# Cluster\r\ncluster_enabled:1\r\n",
-		redisVersion, redisID(s.server.self()), stats.Connections, s.server.options.MaxConnections, stats.Requests, stats.TurnedAway))
+		redisVersion, redisID(s.server.self()), s.server.zone(), stats.Connections, s.server.options.MaxConnections, stats.Requests, stats.TurnedAway))
 }
 
 // config serves CONFIG GET for the settings that tools ask about when they start.

@@ -209,25 +209,52 @@ func TestASilentNodeLeadsNoSlot(t *testing.T) {
 }
 
 func TestTheLayoutCoversEverySlotWithItsHolders(t *testing.T) {
-	for _, count := range []int{1, 2, 20} {
-		m := placement.New(activeNodes(count))
+	for _, c := range []struct {
+		nodes, zones int
+		copies       placement.Copies
+	}{{1, 1, 2}, {2, 1, 2}, {20, 1, 2}, {4, 1, 3}, {7, 3, 3}, {5, 1, placement.All}, {20, 3, placement.All}} {
+		nodes := activeNodes(c.nodes)
+		for i := range nodes {
+			nodes[i].Zone, nodes[i].Seat = placement.Zone(fmt.Sprint(i%c.zones)), uint16(i/c.zones)
+		}
+		m := placement.Steady(c.copies).Place(nodes)
 		server := Server{options: Options{Topology: func() *placement.Map { return m }}}
 		l, next := server.layout(), 0
+		// valkey-glide puts each node in the shard of the first range that it takes note of.
+		shardOf, thin := map[int][]int{}, 0
 		for _, r := range l.ranges {
-			if r.first != next || !slices.Equal(r.holders, m.Serving(keyspace.Slot(r.last))) {
-				t.Fatalf("%d nodes: %+v follows slot %d", count, r, next-1)
+			if shardOf[r.holders[0]] == nil {
+				for _, node := range r.holders {
+					if shardOf[node] == nil {
+						shardOf[node] = r.holders
+					}
+				}
+			}
+			for slot := keyspace.Slot(r.first); int(slot) <= r.last; slot++ {
+				lacks := func(node int) bool { return !m.Serves(node, slot) }
+				if r.first != next || r.holders[0] != m.Serving(slot)[0] || slices.ContainsFunc(r.holders, lacks) {
+					t.Fatalf("%+v: %+v follows slot %d", c, r, next-1)
+				}
+				if shard := shardOf[r.holders[0]]; slices.ContainsFunc(shard, lacks) {
+					t.Fatalf("%+v: valkey-glide would send %+v to %v", c, r, shard)
+				}
+				if len(r.holders) < min(max(c.zones, 2), c.nodes) {
+					thin++
+				}
 			}
 			next = r.last + 1
 		}
-		led := 0
-		for _, r := range slices.Concat(l.led()...) {
-			led += r.last - r.first + 1
+		count := func(ranges [][]slotRange) (slots int) {
+			for _, r := range slices.Concat(ranges...) {
+				slots += r.last - r.first + 1
+			}
+			return slots
 		}
-		if next != keyspace.Slots || led != keyspace.Slots {
-			t.Errorf("%d nodes cover %d slots and lead %d", count, next, led)
+		if next != keyspace.Slots || count(l.led()) != next || count(l.shards()) != next || thin > c.nodes {
+			t.Errorf("%+v: %d slots are covered, %d led, %d in shards and %d short of replicas", c, next, count(l.led()), count(l.shards()), thin)
 		}
-		if text := l.nodesText(redisID("node0")); strings.Count(text, "myself") != 1 || strings.Count(text, "\n") != count {
-			t.Errorf("CLUSTER NODES for %d nodes:\n%s", count, text)
+		if text := l.nodesText(redisID("node0")); strings.Count(text, "myself") != 1 || strings.Count(text, "\n") != c.nodes {
+			t.Errorf("%+v: CLUSTER NODES is\n%s", c, text)
 		}
 	}
 }
