@@ -16,7 +16,34 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// NodeServing returns the number of the node that clients ask first for a key.
+// HottestNode returns the number of the holder of a key that has had the most requests. Each Go client chooses its own holder.
+func (s *Sandbox) HottestNode(ctx context.Context, key string) (int, error) {
+	hottest, err := s.NodeServing(ctx, key)
+	if err != nil {
+		return 0, err
+	}
+	most := 1000 // fewer may all be the sandbox's own
+	for i, n := range s.allNodes() {
+		if n.info().State != Running || n.clients.IsShut() {
+			continue
+		}
+		info, _ := ask(ctx, n.addr, "INFO")
+		_, rest, _ := strings.Cut(info.text, "total_commands_processed:")
+		var requests int
+		_, _ = fmt.Sscan(rest, &requests)
+		if requests > most && holds(ctx, n.addr, key) {
+			hottest, most = i, requests
+		}
+	}
+	return hottest, nil
+}
+
+func holds(ctx context.Context, addr, key string) bool {
+	_, err := ask(ctx, addr, "EXISTS", key)
+	return err == nil || !strings.HasPrefix(err.Error(), "MOVED")
+}
+
+// NodeServing returns the number of the node that Redis Cluster clients ask first for a key.
 func (s *Sandbox) NodeServing(ctx context.Context, key string) (int, error) {
 	nodes := s.allNodes()
 	slot := int(keyspace.SlotOf([]byte(key)))

@@ -83,7 +83,7 @@ func (s *Sandbox) runText(ctx context.Context, text, hotKey string) error {
 		if hotKey == "" {
 			hotKey = fmt.Sprintf("%s:%d", Table, f.Shard)
 		}
-		number, err := s.NodeServing(ctx, hotKey)
+		number, err := s.HottestNode(ctx, hotKey)
 		if err != nil {
 			return err
 		}

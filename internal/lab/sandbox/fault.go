@@ -74,7 +74,7 @@ func (s *Sandbox) Check(f workload.Fault) error {
 	promotes := f.PromoteAfter != nil || f.Do == workload.PrimaryZombie || f.Do == workload.Switchover
 	switch nodes := len(s.allNodes()); {
 	case f.OnNode() && f.Node == workload.Hottest:
-		return errors.New("node: hottest needs a key; resolve it with NodeServing")
+		return errors.New("node: hottest needs a key; resolve it with HottestNode")
 	case f.OnNode() && (f.Node < 0 || int(f.Node) >= nodes):
 		return fmt.Errorf("there is no node %d; this sandbox has %d, numbered from 0", f.Node, nodes)
 	case slices.Contains(f.From, workload.Clients) && !s.opts.ProxyClients && !CanFilterClients():

@@ -126,8 +126,8 @@ func (c *child) Info(_ none, info *sandbox.Info) error {
 
 func (c *child) Fault(f workload.Fault, _ *none) error { return c.sandbox.Fault(c.ctx, f) }
 
-func (c *child) NodeServing(key string, node *int) (err error) {
-	*node, err = c.sandbox.NodeServing(c.ctx, key)
+func (c *child) HottestNode(key string, node *int) (err error) {
+	*node, err = c.sandbox.HottestNode(c.ctx, key)
 	return err
 }
 

@@ -137,9 +137,9 @@ func (r *Rig) Info(ctx context.Context) (sandbox.Info, error) {
 	return call[sandbox.Info](ctx, r, "Info", none{})
 }
 
-// NodeServing returns the node that clients ask first for a key.
+// NodeServing returns the holder of a key that has had the most requests.
 func (r *Rig) NodeServing(ctx context.Context, key string) (workload.Node, error) {
-	return call[workload.Node](ctx, r, "NodeServing", key)
+	return call[workload.Node](ctx, r, "HottestNode", key)
 }
 
 // OriginReads returns the keys that all shards were asked for in a Unix second.
