@@ -24,8 +24,10 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"github.com/freshet/freshet/internal/client/bell"
 	"github.com/freshet/freshet/internal/client/link"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/wake"
 )
 
 // The ways in which a read fails, besides its context's. Package freshet explains each.
@@ -96,6 +98,8 @@ type Dispatcher struct {
 	options Options
 	inbox   inbox
 	wake    chan struct{}
+	// bell has the reads sent of callers that do not wait.
+	bell    *bell.Bell
 	life    context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -117,7 +121,7 @@ type Dispatcher struct {
 	// so that a pause here does not look like the failure of them all.
 	awake instant
 	// The timer wakes the loop at alarm. No call needs a look before nextSweep.
-	timer                        *time.Timer
+	timer                        bell.Alarm
 	alarm, nextSweep, nextUpkeep instant
 	// failed are calls that ended as they were admitted, for the loop to deliver.
 	failed endings
@@ -169,7 +173,6 @@ func newDispatcher(options Options) *Dispatcher {
 		slowHedges:     maxBudget,
 		secondOpinions: maxBudget,
 		leaders:        leaders{seed: maphash.MakeSeed(), turn: 1},
-		timer:          time.NewTimer(0),
 		nextSweep:      never,
 		bigKeys:        map[string]struct{}{},
 	}
@@ -181,6 +184,8 @@ func newDispatcher(options Options) *Dispatcher {
 // Start returns once a node has answered and the other seeds have had a moment to, or every seed has failed.
 func Start(ctx context.Context, options Options) (*Dispatcher, error) {
 	d := newDispatcher(options.withDefaults())
+	d.bell = bell.New(d.sendDue)
+	d.timer = bell.NewAlarm(func() { wake.Up(d.wake) })
 	d.workers.Go(d.loop)
 	for {
 		select {
@@ -206,6 +211,8 @@ func Start(ctx context.Context, options Options) (*Dispatcher, error) {
 func (d *Dispatcher) Close() {
 	d.stop()
 	d.workers.Wait()
+	d.bell.Close()
+	d.timer.Stop()
 }
 
 // Stats returns the counts so far.

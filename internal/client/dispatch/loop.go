@@ -8,7 +8,7 @@ const (
 	// A reading of the clock that comes more than stallAfter past the alarm means that this process stalled.
 	stallAfter = time.Millisecond
 	// The alarm is put off only by more than alarmSlack.
-	alarmSlack = 500 * time.Microsecond
+	alarmSlack = 1200 * time.Microsecond
 )
 
 // loop does what no caller and no answer brings about: hedges, deadlines and upkeep. While nodes
@@ -17,14 +17,10 @@ func (d *Dispatcher) loop() {
 	var ended endings
 	for {
 		select {
-		case <-d.timer.C:
 		case <-d.wake:
 		case <-d.life.Done():
 			d.shutDown(&ended)
 			return
-		}
-		if len(d.wake) > 0 {
-			<-d.wake // a burst of reads signals twice, and this round serves both
 		}
 		d.mu.Lock()
 		d.tick()

@@ -11,7 +11,6 @@ import (
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/read"
 	"github.com/freshet/freshet/internal/model/token"
-	"github.com/freshet/freshet/internal/model/wake"
 )
 
 // Receiver takes the result for keys[index]. The row is valid only during the call, which may run
@@ -154,7 +153,7 @@ func (d *Dispatcher) enqueue(r *query, keys []string) {
 	case r.blocks:
 		d.sendWithCompany()
 	case d.due():
-		// A caller that does not wait may have more to ask, which the loop will find when it wakes.
-		wake.Up(d.wake)
+		// A caller that does not wait may have more to ask, which will be here by the time that the bell is heard.
+		d.bell.Ring()
 	}
 }
