@@ -37,7 +37,14 @@ func identify(row column.Type) typeID {
 // labelled returns a copy of a row with its label. It uses buffer if that is large enough.
 func labelled(buffer, row []byte, key string, id typeID) (copied, grown []byte) {
 	size := len(row) + len(key) + trailerBytes
-	buffer = append(append(slices.Grow(buffer[:0], size), row...), key...)
+	if buffer == nil {
+		fresh := make([]byte, size)
+		copy(fresh, row) // straight after the make, so that the compiler does not clear what this overwrites
+		buffer = fresh[:len(row)]
+	} else {
+		buffer = append(slices.Grow(buffer[:0], size), row...)
+	}
+	buffer = append(buffer, key...)
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(id))
 	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(len(key))), labelMark)
 	return buffer[:len(row):size], buffer
