@@ -48,8 +48,11 @@ func (pr *Prober) sendProbes(now clock.Instant, needs Needs) {
 			pr.alarm.By(due)
 			continue
 		}
+		unhurried := p.sent >= pr.round && needs.Haste(i) == Regular
 		p.sent, p.inFlight = now, true
-		pr.effects.Probe(i, needs.Question(now, i))
+		question := needs.Question(now, i)
+		question.Unhurried = unhurried
+		pr.effects.Probe(i, question)
 	}
 }
 

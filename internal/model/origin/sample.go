@@ -105,6 +105,8 @@ type Question struct {
 	DDL bool
 	// Shown does the same for Sample.Shown.
 	Shown bool
+	// Unhurried says that nothing waits for the answer. To spare an idle member, the probe may then risk a second round trip.
+	Unhurried bool
 }
 
 // Shares is how many parts a shard's origin limit has. Each has its own budget lock.

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// ExecuteSign returns one value, which differs from the last if the fingerprint or the epoch may, or if something has become Unsettled.
+// ExecuteSign returns one row, which differs from the last if the fingerprint or the epoch may, or if something has become Unsettled.
 // Its cost does not grow with the number of partitions or columns.
 //
 // The server parses a prepared statement again once a relation that it names has been invalidated,
@@ -37,9 +37,10 @@ SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database W
     WHERE xmax <> '0' AND age(xmax) <= age(pg_snapshot_xmin(pg_current_snapshot())::xid))`
 
 	// The relations have a query of their own, since the server walks the whole of one that has subqueries at each execution.
-	signSQL = `PREPARE freshet_sign AS SELECT concat_ws(' ', 'now'::timestamptz, (SELECT xmin FROM freshet.shard), ` + Currencies + `,
-  (SELECT concat_ws(' ', p.xmin, p.xmax, (SELECT sum(oid::bigint + xmax::text::bigint) FROM pg_publication_rel WHERE prpubid = p.oid))
-    FROM pg_publication p WHERE pubname = 'freshet')%s)
+	// The common part calls no function and has no aggregate, each of which is looked up and set up anew at each execution.
+	signSQL = `PREPARE freshet_sign AS SELECT 'now'::timestamptz, ARRAY(SELECT xmin FROM freshet.shard), ARRAY(SELECT xmin FROM pg_db_role_setting),
+  ARRAY(SELECT ARRAY[xmin, xmax] FROM pg_publication WHERE pubname = 'freshet'),
+  ARRAY(SELECT ARRAY[xmin, xmax] FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'freshet'))%s
 FROM (SELECT WHERE true OR ARRAY['freshet.ownership'::regclass, %s] IS NULL) named`
 
 	sumOfIDs = ",\n  (SELECT sum(xmin::text::bigint + xmax::text::bigint) FROM "

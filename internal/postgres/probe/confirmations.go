@@ -1,28 +1,43 @@
 package probe
 
 import (
-	"encoding/json"
 	"slices"
+	"strings"
 
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// confirmationsSQL asks a primary what it knows of the standbys that its commits may wait for.
-const confirmationsSQL = `SELECT coalesce(json_agg(json_build_object(
-  'PID', pid, 'Flushed', coalesce(flushed - '0/0', 0), 'PassedOver', passed_over)), '[]') FROM freshet.confirmations()`
+const prepareConfirmationsSQL = `PREPARE freshet_confirmations AS
+SELECT ARRAY(SELECT ARRAY[pid::text, coalesce(flushed, '0/0')::text, passed_over::text] FROM freshet.confirmations());`
 
-// takeConfirmations adds the row of confirmationsSQL to the list that has just been read.
-func (s *standbys) takeConfirmations(r *reply) error {
-	row := r.row(1)
-	if r.err != nil {
-		return r.err
+// confirmationsSQL asks a primary what it knows of the standbys that its commits may wait for. It is
+// prepared at its first use, since an earlier set-up lacks the function.
+func (s *connection) confirmationsSQL() (sql string) {
+	if !s.confirmationsPrepared {
+		sql, s.confirmationsPrepared = prepareConfirmationsSQL, true
 	}
-	var confirmed []origin.Standby
-	err := json.Unmarshal([]byte(row[0]), &confirmed)
-	for _, c := range confirmed {
-		if i := slices.IndexFunc(s.list, func(listed origin.Standby) bool { return listed.PID == c.PID }); i >= 0 {
-			s.list[i].Flushed, s.list[i].PassedOver = c.Flushed, c.PassedOver
+	return sql + "EXECUTE freshet_confirmations"
+}
+
+// takeConfirmations adds the row of confirmationsSQL to the list.
+func (s *standbys) takeConfirmations(r *reply) {
+	const columns = 3
+	values := strings.FieldsFunc(r.row(1)[0], func(c rune) bool { return strings.ContainsRune("{,}", c) })
+	if len(values)%columns != 0 {
+		r.err = errShape
+		return
+	}
+	s.list = slices.Clone(s.list) // samples share the last
+	for row := range slices.Chunk(values, columns) {
+		pid := origin.PID(r.number(row[0]))
+		if i := slices.IndexFunc(s.list, func(listed origin.Standby) bool { return listed.PID == pid }); i >= 0 {
+			s.list[i].Flushed, s.list[i].PassedOver = r.lsn(row[1]), row[2] == "true"
 		}
 	}
-	return err
+}
+
+// haveConfirmed reports whether every standby has caught up, and confirmed the log up to a position.
+func (s *standbys) haveConfirmed(lsn wal.LSN) bool {
+	return !slices.ContainsFunc(s.list, func(c origin.Standby) bool { return c.PassedOver || c.Flushed < lsn })
 }

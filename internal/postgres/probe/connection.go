@@ -35,9 +35,8 @@ PREPARE freshet_positions AS SELECT pg_is_in_recovery(),
   CASE WHEN pg_is_in_recovery() THEN 0 ELSE pg_current_wal_insert_lsn() - '0/0' END,
   coalesce(pg_last_wal_replay_lsn() - '0/0', 0), current_setting('lc_monetary'), coalesce((pg_stat_get_wal_receiver()).pid, 0),
   current_setting('restore_command') <> '', (date_part('epoch', pg_conf_load_time()) * 1000000)::bigint;
-PREPARE freshet_snapshot AS SELECT s, CASE WHEN age(oldest) > 0 THEN oldest ELSE '0' END, pg_snapshot_xmin(s)::text::bigint + age(oldest)
-  FROM pg_current_snapshot() s, xid(pg_snapshot_xmin(s)) oldest;
-` + prepareStandbysSQL
+PREPARE freshet_snapshot AS SELECT pg_current_snapshot(), age('3'::xid);
+` + prepareLocksSQL + prepareGlanceSQL + prepareStandbysSQL
 
 // A crash of one backend restarts the server and resets its positions, but the postmaster and its
 // start time stay. The statistics, which a crash discards, tell of it.
@@ -102,6 +101,12 @@ type connection struct {
 	synchrony    synchrony
 	standbys     standbys
 	showing      showing
+
+	// prepareSlots is the SQL that readies lookAtSlots.
+	prepareSlots          string
+	confirmationsPrepared bool
+	// basis is nil unless the last reading found the same role, settings and receiver throughout.
+	basis *basis
 }
 
 func connect(ctx context.Context, target postgres.Target, silence time.Duration) (*connection, error) {
@@ -129,7 +134,7 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 	run := r.row(8)
 	s := &connection{segment: wal.LSN(r.number(run[5])), page: wal.LSN(r.number(run[6])), conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true, currencies: run[4],
 		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2])), logReset: run[7] == "t"}
-	s.id = origin.ConnectionID(rand.Uint64())
+	s.id, s.prepareSlots = origin.ConnectionID(rand.Uint64()), prepareSlotsSQL(target)
 	release := postgres.Release(r.number(run[3]))
 	if err = cmp.Or(err, r.err, release.Check()); err == nil {
 		s.database, s.name, err = target.Database(ctx, conn)
@@ -144,11 +149,11 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 // prepare readies the statements. It is not an error that the catalog's finds no set-up.
 func (s *connection) prepare(ctx context.Context) error {
 	s.task.Leave()
-	if _, err := postgres.Query(ctx, s.conn, prepareSQL); err != nil {
+	if _, err := postgres.Query(ctx, s.conn, prepareSQL+";"+s.prepareSlots); err != nil {
 		return err
 	}
 	_, err := postgres.Query(ctx, s.conn, s.query.Prepare+";"+catalog.ExecuteRoots)
-	s.watch, s.interlock = watch{}, interlock{}
+	s.watch, s.interlock, s.confirmationsPrepared = watch{}, interlock{}, false
 	s.setUp, s.retryAt = err == nil, time.Now().Add(setUpRetry)
 	if catalog.NotSetUp(err) {
 		return nil
@@ -156,12 +161,8 @@ func (s *connection) prepare(ctx context.Context) error {
 	return err
 }
 
-// read takes a sample, all but its catalog and ownership, in one round trip.
-func (s *connection) read(ctx context.Context, question origin.Question) (origin.Sample, marks, error) {
-	// Writers may be waiting, so the lock comes before anything that can be slow.
-	if err := s.admit(ctx, question.Admit); err != nil {
-		return origin.Sample{}, marks{}, err
-	}
+// readAll is read, with nothing taken over from the basis.
+func (s *connection) readAll(ctx context.Context, question origin.Question) (origin.Sample, marks, error) {
 	if !s.setUp && !time.Now().Before(s.retryAt) {
 		if err := s.prepare(ctx); err != nil {
 			return origin.Sample{}, marks{}, err
@@ -179,39 +180,36 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		return origin.Sample{}, marks{}, err
 	}
 
-	for share, wanted := range question.Locks {
-		if wanted != s.locked[share] {
-			s.locked[share] = r.row(1)[0] == "t" && wanted
-		}
-	}
+	s.takeLocks(r, question.Locks)
 	inForce := withStandbys && s.synchrony.wantsEvidence() && r.row(1)[0] == "t"
 	before := r.positions()
 	s.synchrony.saw(before)
 	s.synchrony.proved = s.synchrony.proved || inForce
-	sample := origin.Sample{
-		Primary: before.primary, Started: s.started, Booted: s.booted, Database: s.database, Clock: before.clock,
-		Held: before.replayed, Replayed: before.replayed, Locked: s.locked, Segment: s.segment,
-	}
-	if s.primary {
-		if row := r.row(3); before.primary && r.err == nil {
-			sample.Snapshot, r.err = postgres.ParseSnapshot(row[0])
-			sample.OldestWriter, sample.UnusedXID = origin.XID(r.number(row[1])), origin.XID(r.number(row[2]))
-		}
+	sample := origin.Sample{Primary: before.primary, Started: s.started, Booted: s.booted, Database: s.database, Segment: s.segment}
+	if s.primary && before.primary {
+		r.snapshot(&sample)
+	} else if s.primary {
+		r.row(2)
 	}
 	noDDL := s.looksForDDL(question) && r.row(1)[0] == "f"
 	if withStandbys {
 		confirmed := s.asksConfirmations()
-		if err = s.standbys.take(asked, r); err == nil && confirmed {
-			err = s.standbys.takeConfirmations(r)
-		}
-		if err != nil {
+		if err := s.standbys.take(asked, r); err != nil {
 			return origin.Sample{}, marks{}, err
+		}
+		if confirmed {
+			s.standbys.takeConfirmations(r)
 		}
 	}
 	seen := marks{session: s, setUp: s.setUp, currency: before.currency}
 	if s.setUp && r.err == nil {
-		if !s.watch.take(r, s.query) && r.err == nil {
-			return s.read(ctx, question) // this time with the fingerprint
+		signed := s.watch.sign
+		holds := s.watch.take(r, s.query)
+		if s.watch.sign != signed {
+			s.standbys.steady = false // What is read with them may have changed just after they were.
+		}
+		if !holds && r.err == nil {
+			return s.readAll(ctx, question) // this time with the fingerprint
 		}
 		s.interlock.take(s, r, before.primary)
 		sample.Interlock, sample.Seals = s.interlock.Interlock, s.interlock.seals
@@ -229,18 +227,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 		return origin.Sample{}, marks{}, postgres.ErrRenamed
 	}
 
-	sample.After = max(after.replayed, origin.PrimaryUpper(after.inserted))
-	streamed := before.streams() && after.streams() && before.receiver == after.receiver
-	s.archived = !sample.Primary && after.restores && !streamed
-	if !sample.Primary {
-		sample.Held, sample.Backlog = max(before.replayed, before.received), before.received == 0
-		if s.archived {
-			after.received = 0
-		}
-		if !rests {
-			sample.After = origin.ReplicaUpper(after.replayed, after.received)
-		}
-	}
+	s.place(&sample, before, after, rests)
 	// IDENTIFY_SYSTEM counts only the log of the timeline that it names. If it gives less than
 	// was held before, what was held belongs to another timeline.
 	if identified, err := wal.ParseLSN(identity[2]); err != nil || identified < sample.Held || after.primary != before.primary {
@@ -248,7 +235,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	}
 	if wasPrimary := s.primary; wasPrimary != sample.Primary {
 		if s.primary = sample.Primary; s.primary {
-			return s.read(ctx, question) // this time with a snapshot
+			return s.readAll(ctx, question) // this time with a snapshot
 		}
 	}
 	if s.history.System != system || s.history.Timeline != timeline {
@@ -275,7 +262,7 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	sample.SyncPending = s.synchrony.wantsEvidence()
 	sample.Standbys, sample.Receiver = s.standbys.list, after.receiver
 	if sample.Primary {
-		sample.Resumed, sample.Recovered, sample.Inserted = cmp.Or(s.resumed, sample.Held), before.recovered, before.inserted
+		sample.Recovered = before.recovered
 		if s.page < wal.Page {
 			sample.Recovered = 0 // A record that a crash tore would pass for lost log.
 		}
@@ -283,12 +270,41 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 			sample.Recovered = wal.Reset
 		}
 		sample.Connection = s.id
-		if began := s.history.Began(); began != 0 && before.recovered == began {
-			sample.Resumed = began // It was promoted in this run.
-		}
+		sample.Resumed = s.resumedBy(before)
 	}
 	sample.History, sample.SyncStandbys, seen.timeline = s.history, s.syncStandbys, timeline
+	if after.continues(before) {
+		s.basis = &basis{sample: sample, marks: seen, before: before}
+	}
 	return sample, seen, nil
+}
+
+// place gives a sample its locks, and the positions that were read on both sides of its catalog. Rests is the answer to restSQL.
+func (s *connection) place(sample *origin.Sample, before, after positions, rests bool) {
+	sample.Clock, sample.Locked = before.clock, s.locked
+	sample.Held, sample.Replayed = before.replayed, before.replayed
+	sample.After = max(after.replayed, origin.PrimaryUpper(after.inserted))
+	streamed := before.streams() && after.streams() && before.receiver == after.receiver
+	s.archived = !sample.Primary && after.restores && !streamed
+	if sample.Primary {
+		sample.Inserted = before.inserted
+		return
+	}
+	sample.Held, sample.Backlog = max(before.replayed, before.received), before.received == 0
+	if s.archived {
+		after.received = 0
+	}
+	if !rests {
+		sample.After = origin.ReplicaUpper(after.replayed, after.received)
+	}
+}
+
+// resumedBy returns a primary's origin.Sample.Resumed.
+func (s *connection) resumedBy(p positions) wal.LSN {
+	if began := s.history.Began(); began != 0 && p.recovered == began {
+		return began // It was promoted in this run.
+	}
+	return cmp.Or(s.resumed, p.replayed)
 }
 
 func (s *connection) looksForDDL(question origin.Question) bool {
@@ -314,8 +330,8 @@ func (s *connection) script(question origin.Question, withStandbys, withRest boo
 		first += ";" + catalog.ExecuteAltering
 	}
 	if withStandbys {
-		if first += ";EXECUTE freshet_standbys"; s.asksConfirmations() {
-			first += ";" + confirmationsSQL
+		if first += ";EXECUTE freshet_senders;EXECUTE freshet_standbys"; s.asksConfirmations() {
+			first += ";" + s.confirmationsSQL()
 		}
 	}
 	if withRest {

@@ -13,12 +13,20 @@ const promotionSQL = `SELECT (extract(epoch FROM freshet.promoted_by()) * 100000
   SELECT FROM pg_prepared_xacts p WHERE p.database = current_database()
     AND p.transaction IN (SELECT transactionid FROM pg_locks WHERE virtualtransaction LIKE '-1/%'))`
 
+func (s *connection) showsPromotion() bool {
+	return s.primary && s.history.Timeline != 1 && s.interlock.shown
+}
+
+func (s *connection) asksPromotion() bool {
+	return s.showsPromotion() && (s.promotion.By == 0 || s.promotion.Inherits)
+}
+
 // readPromotion fills in Sample.Promotion. It asks once for each connection, and again only while a transaction is inherited.
 func (s *connection) readPromotion(ctx context.Context, sample *origin.Sample) error {
-	if !sample.Primary || s.history.Timeline == 1 || !s.interlock.shown {
-		return nil
+	if s.showsPromotion() {
+		sample.Promotion = s.promotion
 	}
-	if sample.Promotion = s.promotion; s.promotion.By != 0 && !s.promotion.Inherits {
+	if !s.asksPromotion() {
 		return nil
 	}
 	s.task.Leave()

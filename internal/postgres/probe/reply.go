@@ -2,9 +2,12 @@ package probe
 
 import (
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres"
 )
 
 // reply hands out the rows of a probe in order. After a mistake it gives zeros and keeps err.
@@ -68,4 +71,43 @@ func (r *reply) number(text string) uint64 {
 		r.err = errShape
 	}
 	return n
+}
+
+// lsn takes NULL for zero.
+func (r *reply) lsn(text string) wal.LSN {
+	if text == "" {
+		return 0
+	}
+	lsn, err := wal.ParseLSN(text)
+	if err != nil {
+		r.err = errShape
+	}
+	return lsn
+}
+
+func (r *reply) time(text string) origin.ServerTime {
+	t, err := time.Parse(time.DateTime+"Z07", text)
+	if err != nil {
+		r.err = errShape
+	}
+	return origin.ServerTime(t.UnixMicro())
+}
+
+// sign reads the row of catalog.ExecuteSign.
+func (r *reply) sign() string { return strings.Join(r.row(1), " ") }
+
+// snapshot reads the row of freshet_snapshot, which gives the first unused id by the age of the first that there is.
+func (r *reply) snapshot(sample *origin.Sample) {
+	const firstXID = 3
+	row := r.row(2)
+	snapshot, snapshotErr := postgres.ParseSnapshot(row[0])
+	age, ageErr := strconv.ParseInt(row[1], 10, 32)
+	if snapshotErr != nil || ageErr != nil {
+		r.err = errShape
+	}
+	sample.Snapshot, sample.UnusedXID, sample.OldestWriter = snapshot, origin.XID(firstXID+age), 0
+	xmin, _, _ := strings.Cut(row[0], ":")
+	if oldest := origin.XID(r.number(xmin)); oldest.Before(sample.UnusedXID) {
+		sample.OldestWriter = oldest
+	}
 }

@@ -27,6 +27,11 @@ const slotsSQL = `SELECT restart_lsn - '0/0', coalesce(confirmed_flush_lsn - '0/
 FROM pg_replication_slots WHERE starts_with(slot_name, 'freshet_') AND database = current_database() AND restart_lsn IS NOT NULL
 ORDER BY 2`
 
+func prepareSlotsSQL(target postgres.Target) string {
+	slots := fmt.Sprintf(slotsSQL, sqltext.Literal(target.ApplicationName(postgres.Stream)))
+	return "PREPARE freshet_slots AS " + slots + ";PREPARE freshet_stuck AS " + fill.StuckSQL
+}
+
 // lookAtSlots now and then sets a sample's Overheld and Restart, and ends the fills of frozen nodes. It asks on the probe's
 // connection, because a new one can be refused, for a changed password or for want of room.
 func (p *Prober) lookAtSlots(ctx context.Context, sample *origin.Sample) error {
@@ -34,11 +39,12 @@ func (p *Prober) lookAtSlots(ctx context.Context, sample *origin.Sample) error {
 		return nil
 	}
 	p.slotsAt = time.Now()
-	p.target.Caller().Leave()
-	rows, err := postgres.Query(ctx, p.session.conn, fmt.Sprintf(slotsSQL, sqltext.Literal(p.target.ApplicationName(postgres.Stream)))+";"+fill.StuckSQL)
-	var r reply
+	r, err := p.session.exchange(ctx, []string{"EXECUTE freshet_slots;EXECUTE freshet_stuck"})
+	if err != nil {
+		return err
+	}
 	var stuck bool
-	for _, row := range rows {
+	for _, row := range r.rows {
 		if len(row) == 1 {
 			stuck = true
 			continue
@@ -49,7 +55,8 @@ func (p *Prober) lookAtSlots(ctx context.Context, sample *origin.Sample) error {
 			sample.Restart = restart
 		}
 	}
-	if stuck && err == nil && !p.known.once {
+	if stuck && !p.known.once {
+		p.target.Caller().Leave()
 		err = fill.EndStuck(ctx, p.session.conn)
 	}
 	return cmp.Or(err, r.err)

@@ -13,10 +13,14 @@ import (
 // standbysInterval lets every regular probe look at the standbys, and few of the urgent ones.
 const standbysInterval = 50 * time.Millisecond
 
+// newcomerTime is how long the standbys are read in full after one has come or gone. A base backup shows as one only once it has begun.
+const newcomerTime = time.Second
+
 // prepareStandbysSQL reads who follows the member, and the database's own
 // synchronous_commit. A role without pg_read_all_stats sees only the name of another role's connection, so
 // how far that has flushed comes from its slot.
-const prepareStandbysSQL = `PREPARE freshet_standbys AS SELECT
+const prepareStandbysSQL = `PREPARE freshet_senders AS SELECT ARRAY(SELECT pid FROM pg_stat_get_wal_senders());
+PREPARE freshet_standbys AS SELECT
   (WITH sender AS MATERIALIZED (
     SELECT pid, lower(application_name) AS name FROM pg_stat_get_wal_senders() JOIN pg_stat_get_activity(NULL) USING (pid)
     WHERE datid IS NULL AND NOT starts_with(application_name, 'freshet:'))
@@ -44,6 +48,11 @@ type standbys struct {
 	// at is when it was asked for. A late reply is no younger.
 	at   time.Time
 	list []origin.Standby
+	// senders is the row of freshet_senders from just before, and changedAt is when the list last gained or lost a standby.
+	senders   string
+	changedAt time.Time
+	// steady says that the same senders stand for the same list.
+	steady bool
 	// copying are those of the list that have been seen to take a base backup.
 	copying []origin.Standby
 	// override is the synchronous_commit of ALTER DATABASE or ALTER ROLE ALL, if there is one.
@@ -57,7 +66,7 @@ type standbys struct {
 func (s *standbys) due() bool { return time.Since(s.at) >= standbysInterval }
 
 func (s *standbys) take(asked time.Time, r *reply) error {
-	row := r.row(6)
+	pids, row := r.row(1)[0], r.row(6)
 	if r.err != nil {
 		return r.err
 	}
@@ -80,6 +89,12 @@ func (s *standbys) take(asked time.Time, r *reply) error {
 		c.Backup = c.Backup || twin || slices.ContainsFunc(s.copying, c.is)
 		s.list = append(s.list, c.Standby)
 	}
+	s.senders, s.changedAt = pids, earlier.changedAt
+	if !slices.EqualFunc(senders, earlier.list, sender.is) {
+		s.changedAt = asked
+	}
+	// A transaction may have listed the sessions before it lists the senders, so it takes two readings.
+	s.steady = pids == earlier.senders && asked.Sub(s.changedAt) >= newcomerTime
 	return err
 }
 

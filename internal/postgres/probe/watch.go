@@ -133,9 +133,22 @@ func (w *watch) statements(query catalog.Query, relations int) string {
 	return sql
 }
 
-// take reads their rows, and reports whether the fingerprint and epoch hold. If not, the probe must be repeated.
+// rests reports whether the sign is aimed, and is all that the next probe has to read.
+func (w *watch) rests() bool {
+	now := time.Now()
+	aimed := w.prepared != "" && w.watched == w.fingerprint
+	return aimed && !w.paused && !w.unsettled.Any && now.Before(w.dueAt) && (w.intervals <= 1 || now.Before(w.rootsAt))
+}
+
+// signAlone is statements, for a watch that rests.
+func (w *watch) signAlone() string {
+	w.due, w.rootsDue, w.prelude = false, false, ""
+	return catalog.ExecuteSign
+}
+
+// take reads the rows of statements, and reports whether the fingerprint and epoch hold. If not, the probe must be repeated.
 func (w *watch) take(r *reply, query catalog.Query) bool {
-	sign, roots := r.row(1)[0], w.roots
+	sign, roots := r.sign(), w.roots
 	if w.rootsDue {
 		roots, w.rootsAt = r.row(1)[0], time.Now().Add(fingerprintInterval)
 	}
