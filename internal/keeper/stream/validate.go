@@ -128,6 +128,7 @@ func (rd *Reader) ValidationNeeds(member int) bool {
 	if rd.stream.state != open || rd.log.Checked == rd.log.Head {
 		return false
 	}
-	return member == rd.stream.member || rd.ledger.Awaited(member) && rd.ledger.Secure() < rd.log.Head ||
-		rd.ledger.Member(rd.stream.member).Primary && rd.ledger.Replayed() < rd.log.Head
+	secures := rd.ledger.Awaited(member) && rd.ledger.Secure() < rd.log.Head && !rd.ledger.Suffices(rd.stream.member)
+	awaitsReplay := rd.FromPrimary() && rd.ledger.Replayed() < rd.log.Head
+	return member == rd.stream.member || secures || awaitsReplay
 }
