@@ -50,6 +50,9 @@ func (n *node) Report() admin.Report {
 func (r *runner) describe(shard *admin.ShardStatus) {
 	status := r.status()
 	shard.Spent, shard.Queued = status.Granted, status.Queued
+	r.mu.Lock()
+	shard.Queries = r.queries.byName()
+	r.mu.Unlock()
 	shard.Admission = admin.Admission{Problem: status.Admission, Unlisted: status.Unlisted}
 	members := r.spec.Shards[r.shard].Members
 	if status.Source >= 0 {

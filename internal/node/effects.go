@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/stream"
 	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/reactor"
@@ -21,10 +22,14 @@ const forceTimeout = 2 * time.Second
 func (r *runner) Send(to placement.NodeID, message protocol.Message) { r.node.send(to, message) }
 
 // Probe implements keeper.Effects.
-func (r *runner) Probe(member int, question origin.Question) { r.probes[member].post(question) }
+func (r *runner) Probe(member int, question origin.Question) {
+	r.queries[postgres.Probe]++
+	r.probes[member].post(question)
+}
 
 // Fill implements keeper.Effects.
 func (r *runner) Fill(lease origin.Lease) {
+	r.queries[fills]++
 	r.filler.Fill(lease, func(fill origin.Fill) {
 		r.filled.mu.Lock()
 		defer r.filled.mu.Unlock()
@@ -62,6 +67,7 @@ func (r *runner) ForceRecord(primary int) {
 	if !r.forcingRecord.CompareAndSwap(false, true) {
 		return
 	}
+	r.queries[postgres.ForceRecord]++
 	r.workers.Go(func() {
 		defer r.forcingRecord.Store(false)
 		ctx, cancel := context.WithTimeout(r.ctx, forceTimeout)
@@ -74,6 +80,7 @@ func (r *runner) ForceRecord(primary int) {
 
 // OpenStream implements keeper.Effects.
 func (r *runner) OpenStream(id keeper.StreamID, member int) {
+	r.queries[postgres.Stream]++
 	ctx, cancel := context.WithCancel(r.ctx)
 	target := r.target(member)
 	sink := &streamSink{now: clock.Now, runner: r, id: id, cancel: cancel, logger: r.logger.With("member", target.Config().Name)}

@@ -92,6 +92,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 
 // Redial implements keeper.Effects.
 func (r *runner) Redial(member int, sent clock.Instant) {
+	r.queries[postgres.Redial]++
 	r.workers.Go(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
 		defer cancel()

@@ -56,6 +56,7 @@ type runner struct {
 	probed   map[int]postgres.Identity
 	stream   *streamSink
 	scouting scouting
+	queries  queries
 }
 
 func startRunner(n *node, view *cluster.View, cfg keeper.Config) *runner {
@@ -71,7 +72,7 @@ func startRunner(n *node, view *cluster.View, cfg keeper.Config) *runner {
 		Run:    func(work func(postgres.Task)) { n.loop.Run(func(task *reactor.Task) { work(task) }) },
 		Direct: direct, ApplicationName: "freshet:" + string(n.id) + ":fill", Password: n.cluster.Password,
 	})
-	r.probed = map[int]postgres.Identity{}
+	r.probed, r.queries = map[int]postgres.Identity{}, queries{}
 	r.keeper = keeper.New(clock.Now(), cfg, rand.Uint64(), r)
 	for member := range cfg.Spec.Members {
 		requests := newRequests()

@@ -8,6 +8,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/refusal"
 	"github.com/freshet/freshet/internal/postgres/scout"
 )
@@ -21,6 +22,7 @@ type scouting struct {
 
 // OpenScout implements keeper.Effects.
 func (r *runner) OpenScout(id keeper.ScoutID, member int, request origin.ScoutRequest) {
+	r.queries[postgres.Scout]++
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.scouting.cancel = cancel
 	target := r.target(member)
@@ -73,6 +75,7 @@ const surveyTimeout = 2 * time.Second
 
 // Survey implements keeper.Effects.
 func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyRequest) {
+	r.queries[postgres.Survey]++
 	target := r.target(member)
 	target.Probed = r.probed[member]
 	r.workers.Go(func() {

@@ -56,7 +56,7 @@ func (n *fakeNode) Report() Report {
 	traffic.End(traffic.Begin([]byte("trips:1"), read.Bounded, clock.Now()), read.Refused, read.OriginLimit)
 	return Report{Entries: n.reports, Traffic: traffic.Counts(), Shards: []ShardStatus{
 		{
-			Fresh: true, HorizonAge: 80 * time.Millisecond, Guard: "node0", Counts: Counts{Reads: 100, Hits: 98},
+			Fresh: true, HorizonAge: 80 * time.Millisecond, Guard: "node0", Counts: Counts{Reads: 100, Hits: 98}, Queries: map[string]uint64{"probe": 30},
 			Members: []MemberStatus{{Name: "s0m0", Role: Primary}, {Name: "s0m1", Role: Replica}},
 		},
 		{HorizonAge: 5 * time.Second, Problems: []string{markup + "\x1b[2J"}, Members: []MemberStatus{{Name: "s1m0", Role: Unreachable}}},
@@ -225,6 +225,7 @@ func TestMetricsMatchTheAlertRulesAndTheManual(t *testing.T) {
 	for _, want := range []string{
 		`freshet_shard_hits_total{shard="0"} 98`,
 		`freshet_shard_horizon_age_seconds{shard="1"} 5`,
+		`freshet_shard_queries_total{purpose="probe",shard="0"} 30`,
 		`freshet_table_reads_total{path="refused",table="trips"} 1`,
 		`freshet_refusals_total{reason="origin_limit"} 1`,
 		`freshet_read_duration_seconds_bucket{path="refused",le="+Inf"} 1`,

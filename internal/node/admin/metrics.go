@@ -98,6 +98,9 @@ func collectShard(m series, s ShardStatus, self placement.NodeID) {
 	m.counter("shard_fills", s.Fills, "Origin reads made for this node.")
 	m.counter("shard_resets", s.Resets, "Times that the entries of the shard, or of one of its tables, were dropped.")
 	m.counter("shard_permits", s.Spent, "Permits issued as the guard.")
+	for purpose, count := range s.Queries {
+		m.with("purpose", purpose).counter("shard_queries", count, "What a keeper has asked of the shard: probes, keys to fill, and for each other purpose sessions.")
+	}
 	s.Admission.collect(m)
 	for _, member := range s.Members {
 		if member.Role != "" {

@@ -120,6 +120,8 @@ type ShardStatus struct {
 	Counts
 	// Spent counts the permits that this node has issued as the guard.
 	Spent uint64 `json:"spent"`
+	// Queries counts what this node has asked of the shard as a keeper, by the purpose that ends its connections' names.
+	Queries map[string]uint64 `json:"queries,omitempty"`
 	// Limit is the shard's origin limit, in keys a second.
 	Limit int `json:"limit"`
 	// Queued is the number of misses that wait at this node, as the guard, for a permit.
