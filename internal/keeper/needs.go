@@ -48,3 +48,7 @@ func (n *needs) Question(now clock.Instant, member int) origin.Question {
 }
 
 func (n *needs) Record() bool { return n.guard.ReliesOnRecord() }
+
+func (n *needs) Spare(now clock.Instant) bool {
+	return n.stream.PartnerWell(now) && !n.nodes.Following() && !n.nodes.Waiting()
+}

@@ -14,6 +14,9 @@ import (
 const (
 	// loneRedial, plus the time that a dial takes, must fit between protocol.UsableAlone and the staleness bound.
 	loneRedial = 400 * time.Millisecond
+	// spareRedial is for a lone member's keeper that no node relies on. That is safe, since a proof is never dated more
+	// than 0.6 s after a dial. Its proofs only fall a little behind, until someone wants one.
+	spareRedial = 2 * loneRedial
 	// listedRedial is for a shard whose other members show a promotion sooner.
 	listedRedial = 2 * time.Second
 	// passingFailures is how many dials in a row may fail before that is reported.
@@ -62,11 +65,18 @@ func (pr *Prober) WantDial(now clock.Instant) {
 // DialProblem says why new connections to a member fail, if they keep doing so.
 func (pr *Prober) DialProblem(member int) string { return pr.members[member].address.problem() }
 
-func (pr *Prober) redial(now clock.Instant) {
-	interval, lone := listedRedial, len(pr.members) == 1
-	if lone {
-		interval = loneRedial
+func (pr *Prober) redialInterval(now clock.Instant, needs Needs) time.Duration {
+	switch {
+	case len(pr.members) != 1:
+		return listedRedial
+	case needs.Spare(now) && pr.round <= pr.members[0].address.sent:
+		return spareRedial
 	}
+	return loneRedial
+}
+
+func (pr *Prober) redial(now clock.Instant, needs Needs) {
+	interval := pr.redialInterval(now, needs)
 	for i := range pr.members {
 		p, m := &pr.members[i], pr.ledger.Member(i)
 		if p.err != nil || m.Sent == 0 || pr.config.Spec.Members[i].Out {

@@ -42,6 +42,8 @@ type Needs interface {
 	Question(now clock.Instant, member int) origin.Question
 	// Record reports whether they rely on the record, which must then be read again and again.
 	Record() bool
+	// Spare reports whether the nodes take all their feed from the other keeper.
+	Spare(now clock.Instant) bool
 }
 
 // Haste is how soon a member should be asked again.
@@ -96,7 +98,7 @@ func (pr *Prober) Step(now clock.Instant, needs Needs) {
 	pr.sendProbes(now, needs)
 	pr.readRecord(now, needs)
 	pr.writeRecord(now)
-	pr.redial(now)
+	pr.redial(now, needs)
 }
 
 // UrgeRound has every member asked again soon.
