@@ -30,7 +30,7 @@ func (p testProber) lull() (sample origin.Sample) {
 	p.lifetime = time.Minute // a new connection would see everything
 	shardtest.Await(p.t, "probes that only glance", func() bool {
 		sample = p.regular()
-		return p.session.mayGlance() && p.session.basis.still
+		return p.session.mayGlance() && p.session.basis.still && p.session.standbys.steady
 	})
 	return sample
 }
@@ -42,6 +42,9 @@ func TestAGlanceGivesWhatAFullReadingDoes(t *testing.T) {
 		p, writer := open(t, shard, m), pgtest.Connect(t, shard.Primary().DSN).PgConn()
 		p.lull()
 		shardtest.Must(t, writer.Exec(t.Context(), "BEGIN; SELECT txid_current()").Close())
+		if p.regular().OldestWriter == 0 && m == shard.Primary() {
+			t.Error("it missed a writer that has logged nothing")
+		}
 		shard.Exec("INSERT INTO trips SELECT count(*) FROM trips")
 		shard.Settle()
 		var glanced, full origin.Sample
