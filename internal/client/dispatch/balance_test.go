@@ -197,3 +197,36 @@ func TestTheMachinesOwnNodeStaysHome(t *testing.T) {
 		t.Errorf("the nodes have %v clients", counts)
 	}
 }
+
+func TestHedgesThatWouldAddToAnOverloadWaitForALongSilence(t *testing.T) {
+	for name, prepare := range map[string]func(d *Dispatcher){
+		"many answers came in vain": func(d *Dispatcher) {
+			r := receiver{Dispatcher: d, conn: d.conns[0]}
+			for range wasteMemory / 10 {
+				id := r.conn.open(new(call), d.awake)
+				r.conn.abandon(id)
+				answer, _, _ := wire.Next(wire.AppendAnswer(nil, &wire.Answer{ID: id}))
+				_ = r.handleBatch([]wire.Frame{answer})
+			}
+		},
+		"every node is slow": func(d *Dispatcher) {
+			for _, c := range d.conns {
+				c.took, c.window.inFlight = [2]time.Duration{5 * time.Millisecond, 5 * time.Millisecond}, 1
+			}
+		},
+	} {
+		d := connectedTo(t, fullCopies(3, 1), Options{}, 0)
+		d.now = time.Second
+		prepare(d)
+		d.admit(&query{receiver: ignore{}, ctx: t.Context(), key: "t:1", submitted: d.now, deadline: never}, &d.failed)
+		c := d.calls[0].call
+		home := c.attempts[0].conn
+		home.behindAt = d.now
+		for want, delays := range []time.Duration{1, lastResort} {
+			d.awake = delays * d.patience(home)
+			if d.overdue(c, &d.failed); int(d.stats.Hedges) != want {
+				t.Errorf("%s: %d hedges after %d delays", name, d.stats.Hedges, delays)
+			}
+		}
+	}
+}

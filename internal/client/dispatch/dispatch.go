@@ -156,6 +156,7 @@ type Dispatcher struct {
 	usualDelay time.Duration
 	// Hedging past slow nodes has a budget, and so has asking again for a read that one node holds or refuses.
 	slowHedges, secondOpinions budget
+	waste                      waste
 	bigKeys                    map[string]struct{}
 	stats                      Stats
 }

@@ -68,9 +68,9 @@ const (
 	maxBudget        = 1000 * hedgeCost
 )
 
-// waste charges for a row that arrived in vain, as one hedge for each 16 KiB. Big rows are slow
+// charge is for a row that arrived in vain, as one hedge for each 16 KiB. Big rows are slow
 // because of their bytes, and asking twice only doubles those.
-func (b *budget) waste(rowBytes int) { *b = max(*b-hedgeCost*budget(rowBytes>>14), 0) }
+func (b *budget) charge(rowBytes int) { *b = max(*b-hedgeCost*budget(rowBytes>>14), 0) }
 
 // spend pays for one hedge, if it can.
 func (b *budget) spend() bool {
@@ -85,6 +85,25 @@ func (b *budget) spend() bool {
 func (b *budget) refund() { *b = min(*b+hedgeCost, maxBudget) }
 
 func (b *budget) earn() { *b = min(*b+1, maxBudget) }
+
+// waste follows the share of recent reads that a node answered in vain.
+//
+// No budget limits the reads that leave a silent node, since a dead one does no work. But a busy node is silent too:
+//
+//  1. A node takes longer than a hedging delay to get round its clients.
+//  2. They send its reads to other nodes as well, which then take as long.
+//  3. The doubled work keeps them all late, though the reads alone would fit.
+//
+// So while much is wasted, a read is hedged only after a far longer silence.
+type waste float64
+
+const (
+	wasteMemory       = 256 // reads
+	muchWaste   waste = 0.05
+)
+
+func (w *waste) noteRead()   { *w -= (*w - 1e-9) / wasteMemory } // never so small as to be slow to compute with
+func (w *waste) noteInVain() { *w = min(*w+1.0/wasteMemory, 1) }
 
 // watched is a call, and when a sweep should next look at it. Keeping that time outside the call
 // lets a sweep pass over a great many without touching their memory.
@@ -184,6 +203,8 @@ func (d *Dispatcher) hedge(c *call, a *attempt) {
 	// A read that leaves a silent node is moved rather than doubled, so nobody pays for it.
 	var payer *budget
 	switch {
+	case !a.pending && d.addsToOverload(c, conn):
+		return
 	case conn.node.silent:
 	case a.pending:
 		payer = &d.secondOpinions
@@ -217,6 +238,15 @@ func (d *Dispatcher) hedge(c *call, a *attempt) {
 			*payer -= hedgeCost
 		}
 	}
+}
+
+// addsToOverload reports whether a hedge would probably be wasted, since many have been or the next node is slow too.
+func (d *Dispatcher) addsToOverload(c *call, from *conn) bool {
+	if from.silence(d.awake) >= lastResort*d.patience(from) {
+		return false
+	}
+	next := d.choose(c, shunned)
+	return d.waste > muchWaste || next != nil && d.slow(next)
 }
 
 func (d *Dispatcher) timeoutError(c *call) error {

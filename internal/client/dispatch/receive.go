@@ -154,7 +154,7 @@ func (r *receiver) answer(body []byte) error {
 	if err := wire.ParseAnswer(body, &answer); err != nil {
 		return err
 	}
-	c := r.conn.caller(answer.ID)
+	c, inFlight := r.conn.caller(answer.ID), r.conn.window.inFlight
 	if !r.conn.noteReply(answer.ID, r.awake) {
 		return fmt.Errorf("%w: an answer to no get", wire.ErrMalformed)
 	}
@@ -164,7 +164,10 @@ func (r *receiver) answer(body []byte) error {
 		if answer.Status == read.Found && key != "" {
 			r.noteSize(r.conn, key, len(answer.Row))
 		}
-		r.slowHedges.waste(len(answer.Row))
+		r.slowHedges.charge(len(answer.Row))
+		if r.conn.window.inFlight < inFlight { // or it was pending, and had a budget
+			r.waste.noteInVain()
+		}
 		return nil
 	}
 	this, other := c.on(r.conn)

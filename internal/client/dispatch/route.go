@@ -25,6 +25,7 @@ const (
 func (d *Dispatcher) admit(r *query, out *endings) {
 	c := d.newCall(r)
 	d.stats.Reads++
+	d.waste.noteRead()
 	d.slowHedges.earn()
 	d.secondOpinions.earn()
 	look := min(d.now+min(d.options.HedgeAfter, firstLook), c.deadline)
@@ -112,11 +113,12 @@ func (d *Dispatcher) chooseAmong(holders []*node, c *call, worst health, big boo
 	return best
 }
 
-// strained reports whether a connection has many gets in flight, or has some and has lately been slow.
-// So a slow node keeps a few, which show when it has recovered.
-func (d *Dispatcher) strained(c *conn) bool {
-	slow := min(c.took[0], c.took[1]) > c.roundTrip+d.options.HedgeAfter
-	return c.window.load() != light || slow && c.window.inFlight > 0
+func (d *Dispatcher) strained(c *conn) bool { return c.window.load() != light || d.slow(c) }
+
+// slow reports whether a connection's last replies were late, and it owes more. So a slow node still
+// gets a few reads, which show when it has recovered.
+func (d *Dispatcher) slow(c *conn) bool {
+	return c.window.inFlight > 0 && min(c.took[0], c.took[1]) > c.roundTrip+d.options.HedgeAfter
 }
 
 // relieves reports whether a read should go to a standby, rather than to the connection that it has been offered to.
