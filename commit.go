@@ -51,7 +51,9 @@ func (commitError) SafeToRetry() bool { return false }
 type commitStep int
 
 const (
-	stepDeclare commitStep = iota
+	// stepSavepoint is only on a connection that has prepared statements.
+	stepSavepoint commitStep = iota
+	stepDeclare
 	stepCommit
 	stepSettings
 	stepToken
@@ -115,14 +117,13 @@ func isClosed(tx pgx.Tx) bool {
 // commitAndClose sends the batch on the connection of an outermost transaction, and closes that.
 func commitAndClose(ctx context.Context, tx pgx.Tx, commitQuery string, keys []string) (reply commitReply, err error) {
 	conn := tx.Conn().PgConn()
-	batch, err := encodeCommit(tx.Conn(), commitQuery, keys, false)
+	batch, err := newCommitBatch(tx.Conn(), commitQuery, keys, false)
 	if err = checkReady(ctx, conn, err); err != nil {
 		_ = tx.Rollback(ctx)
 		return reply, err
 	}
 
-	broken := exchange(ctx, conn, batch, reply.note)
-	prepareForNext(ctx, tx.Conn(), &reply)
+	reply, broken := batch.send(ctx)
 	switch {
 	case broken != nil:
 		_ = tx.Rollback(spent)
@@ -137,36 +138,6 @@ func commitAndClose(ctx context.Context, tx pgx.Tx, commitQuery string, keys []s
 
 func endedAlready(cause error) error {
 	return fmt.Errorf("%w: it had ended already; call this in place of tx.Commit: %w", ErrCommitUnknown, cause)
-}
-
-// encodeCommit returns the statements of each commitStep, and perhaps reopenSQL.
-func encodeCommit(conn *pgx.Conn, commitQuery string, keys []string, reopen bool) (batch []byte, err error) {
-	keyArray, err := encodeKeys(conn.TypeMap(), keys)
-	names := preparedOn(conn)
-	add := func(message pgproto3.FrontendMessage) {
-		if err == nil {
-			batch, err = message.Encode(batch)
-		}
-	}
-	queue := func(sql string, parameters ...[]byte) {
-		if names[sql] == "" {
-			add(&pgproto3.Parse{Query: sql})
-		}
-		add(&pgproto3.Bind{PreparedStatement: names[sql], Parameters: parameters})
-		add(&pgproto3.Execute{})
-	}
-	closeCursor := &pgproto3.Close{ObjectType: 'P', Name: settingsCursor}
-	add(closeCursor) // in case a cancelled batch left it open
-	queue(declareSQL)
-	queue(cmp.Or(commitQuery, "COMMIT"))
-	add(&pgproto3.Execute{Portal: settingsCursor})
-	add(closeCursor)
-	queue(tokenSQL, keyArray)
-	if reopen {
-		queue(reopenSQL)
-	}
-	add(&pgproto3.Sync{})
-	return batch, err
 }
 
 // checkReady returns the verdict on a commit that cannot be sent.

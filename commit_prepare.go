@@ -18,8 +18,6 @@ const (
 	prepareAfter = 8
 	// commitsKey is where a connection's custom data count its commits since one may have lacked its statements.
 	commitsKey = "freshet.commits"
-	// unknownStatement is the SQLSTATE for a statement that was deallocated behind pgx's back.
-	unknownStatement = "26000"
 )
 
 func commitsOn(conn *pgx.Conn) int {
@@ -48,16 +46,15 @@ func prepare(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
+// stopPreparing is for a connection that has lost a statement, and may again.
+func stopPreparing(conn *pgx.Conn) { conn.PgConn().CustomData()[commitsKey] = math.MinInt }
+
 // prepareForNext runs after a commit, when its failure can undo nothing.
 func prepareForNext(ctx context.Context, conn *pgx.Conn, reply *commitReply) {
-	data := conn.PgConn().CustomData()
-	if reply.failure != nil && reply.failure.Code == unknownStatement {
-		data[commitsKey] = math.MinInt // It may happen again, so this connection does without.
-	}
 	if reply.token == "" || commitsOn(conn) >= prepareAfter || !keepsStatements(conn, reply) {
 		return
 	}
-	data[commitsKey] = commitsOn(conn) + 1
+	conn.PgConn().CustomData()[commitsKey] = commitsOn(conn) + 1
 	if commitsOn(conn) == prepareAfter {
 		_ = prepare(ctx, conn)
 	}

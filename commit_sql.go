@@ -73,11 +73,11 @@ var errBatchRan = errors.New("the commit was sent in place of this statement")
 // RewriteQuery implements pgx.QueryRewriter.
 func (b *sqlBatch) RewriteQuery(ctx context.Context, conn *pgx.Conn, _ string, _ []any) (string, []any, error) {
 	b.ran, b.socket = true, conn.PgConn().Conn()
-	batch, err := encodeCommit(conn, "", b.keys, true)
+	batch, err := newCommitBatch(conn, "", b.keys, true)
 	if b.err = checkReady(ctx, conn.PgConn(), err); b.err != nil {
 		return "", nil, errBatchRan
 	}
-	b.err = b.reply.verdict(exchange(ctx, conn.PgConn(), batch, b.reply.note))
-	prepareForNext(ctx, conn, &b.reply)
+	b.reply, err = batch.send(ctx)
+	b.err = b.reply.verdict(err)
 	return "", nil, errBatchRan
 }
