@@ -83,6 +83,4 @@ and a frozen etcd leader held the first write for 0.8 to 2 s.
 
 A promotion that no keeper had seen used to count as new when one first did. [old-promotion](bugs/old-promotion.md) has the rule that replaced that, and the one history that is left.
 
-A `LOST` with no write lost is still possible, and has no scripted test. While etcd is down, B and then A are promoted, B is left running, and a session reads on A's timeline, which a replica follows.
-A dies, and that replica leaves the list. A new keeper sees only B, as in any failover, and names it. The session's token is then on a timeline that was given up.
-At 2e363cd it is seed 8200038 of `TestRandomFaultsWhileTablesAreDropped`. To serve no read on a history that the record has not named should close it, at the price of all reads after a failover while etcd is down. That was not tried.
+A `LOST` with no write lost is still possible: see [unnamed-timeline](bugs/unnamed-timeline.md).

@@ -23,4 +23,11 @@ The node still drops the shard's rows when it goes back.
 ## Test
 `TestAPromotionThatTakesNoWritesIsNoLossUnderADoubtedRecord` and `TestKeepersThatDifferOnAPromotionMakeNoRestoreOfARestart` fail without their fixes.
 
-Seed 173 of `TestRandomPromotions` gets a false `LOST` after a quorum's primary restarts and fails over, and etcd is restored. It has not been traced to one of these causes, and is expected to fail.
+## Two more
+
+| Seed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| 173 of `TestRandomPromotions`, at 12d0709 | A replica was astray after [twins](twin-followers.md), followed the next primary, and was promoted before it was verified. All runs were cut at the twins' fork, even that next primary's. etcd's restore had no part in it. | A timeline that began after the straying, and is in the replica's history, is not cut. | `TestWritesOfALaterTimelineOutliveThePromotionOfATwinsFollower` |
+| 9005509 of `TestRandomFaultsWhileScouting`, at 1bb91d7 | A keeper heard a new primary late. Since that no longer awaited itself, its list of standbys seemed to have changed, and all log so far counted as written with no quorum. | The promoted replica's own leaving is no change. | `TestAQuorumThatFailsOverTwiceLosesNoRead` |
+
+The first fix trusts a history. If the replica followed an unseen twin of that later timeline, no `LOST` is given, as for any twins that no keeper saw.

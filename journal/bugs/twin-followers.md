@@ -14,7 +14,9 @@ To a keeper, B's log replaces A's, as after a restore. The two replicas are past
 ## Why it is open
 A replica's answer does not say who wrote the log that it has. One that took a record from A, between two probes or before the keeper started, and then turned to B answers just the same.
 Its next record need only have the right back pointer. So the refusal stays, and now names the replica. Setting the replicas' targets anew at the naming did not help, since they are not on the history at all.
-A scout could compare the two logs from the fork on. That is not built.
+A scout could compare the two logs from the fork on. That is not built. A landmark is not enough: a replica with records of both ends in B's.
 
 ## Test
 `TestAQuorumRecoversOnceTheTwinThatNobodyFollowedIsGone` is expected to fail.
+Elsewhere the simulated operator rebuilds a replica, once, if it has log of a twinned timeline and the refusal still names it when the recovery's time is up.
+`TestAQuorumRecoversFromATwinByTheStepThatItsRefusalNames` shows that this is enough.

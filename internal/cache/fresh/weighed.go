@@ -23,7 +23,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures BypassTables confinement",
 		"Generation Tables otherKeys Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
-	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous", "start astray strayed recalled replaced segmentBytes Conferred"},
+	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous", "start astray strayed strayedOn recalled replaced segmentBytes Conferred"},
 	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin"},
 	reflect.TypeFor[run]():          {"Run name shared suspected since", "member hearsay"},
 	reflect.TypeFor[protocol.Run](): {"History Wrote Kept UpgradedTo", "Booted Start Held Safe Heritage Twin"},

@@ -93,7 +93,7 @@ func (l *Ledger) mayName(i int) bool {
 		return i == l.named() && !l.members[j].Primary && l.members[j].History.Equal(m.History)
 	}
 	contests := func(j int) bool { return l.Rival(j) || l.Reverted(j) || j != i && l.Apart(j) && !follows(j) }
-	alone := l.allCurrent() && i == l.Primary() && l.count(contests) == 0
+	alone := l.allCurrent() && l.leadsAlone(i) && l.count(contests) == 0
 	return alone && (r.Server == "" || r.Ordered && i == l.named() || i == l.NamedPrimary() || l.succeeds(i))
 }
 
@@ -107,6 +107,11 @@ func (l *Ledger) leadsNewest(i int) bool {
 	default:
 		return !l.doubles(i) && (history.Timeline > l.history.Timeline || history.Equal(l.history))
 	}
+}
+
+// leadsAlone is leadsNewest, but one that is not admitted must be the only primary. The others may be following its twin.
+func (l *Ledger) leadsAlone(i int) bool {
+	return l.leadsNewest(i) && (!l.Unadmitted(i) || l.count(func(j int) bool { return l.members[j].Primary }) == 1)
 }
 
 func (l *Ledger) allCurrent() bool { return l.count(l.current) == l.inService() }

@@ -53,7 +53,9 @@ func (l *Ledger) learnPolicy(primary int) {
 		awaited = awaited[:m.SyncRule.Needs()]
 	}
 	// The list may have changed at any time since the last probe, so what has been served may not satisfy it.
-	if m.SyncRule.Needs() > l.policy.needs || slices.ContainsFunc(l.policy.awaited, func(i int) bool { return !slices.Contains(awaited, i) }) {
+	// A replica that has been promoted is no longer awaited, but it vouched for nothing past the fork.
+	dropped := func(i int) bool { return !slices.Contains(awaited, i) && (i != primary || !m.rose) }
+	if m.SyncRule.Needs() > l.policy.needs || slices.ContainsFunc(l.policy.awaited, dropped) {
 		l.incarnation.Unquorate = max(l.incarnation.Unquorate, l.secure, l.released)
 	}
 	l.policy = commitPolicy{

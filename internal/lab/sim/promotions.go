@@ -141,15 +141,12 @@ func (w *World) setUp(shard *pgmodel.Shard, d time.Duration) {
 		return
 	}
 	end, ran := w.begin("shard %d is to be set up", shard.Number), false
-	giveUpAt := w.Now() + d + time.Minute
 	w.After(d, func() {
 		w.Until(100*ms, func() bool {
 			if !ran || !shard.Primary.Sealed() {
 				ran = shard.Primary.SetUp(true)
 			}
-			// A primary that stays closed is waiting for the operator, who acts only once the faults have ended.
-			stuck := shard.Primary.Closed() && w.Now() > giveUpAt
-			done := (ran || stuck) && !slices.ContainsFunc(shard.Members, func(m *pgmodel.Member) bool { return !m.Sealed() })
+			done := ran && !slices.ContainsFunc(shard.Members, func(m *pgmodel.Member) bool { return !m.Sealed() })
 			if done {
 				end()
 			}

@@ -10,8 +10,7 @@ import (
 
 func TestRandomPromotions(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Promotions, 600,
-		openSeed{173, "rare-alarms", "but none can have been"}, openSeed{111, "never-admitted", "promoted and is not admitted"})
+	keepsPromises(t, Promotions, 600)
 }
 
 // The keepers always have more wants than permits, so any overlap of their rights shows at the members.

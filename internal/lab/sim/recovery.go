@@ -3,9 +3,11 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -17,7 +19,7 @@ const recoveryTime = 10 * time.Second
 // checkRecovery waits for the faults to end, and then demands a tier as good as new.
 func (w *World) checkRecovery() {
 	w.awaitCalm()
-	w.await(recoveryTime, w.unhealthy)
+	w.awaitAttended(w.unhealthy)
 	w.awaitWrites(recoveryTime)
 	w.quiet = true
 
@@ -27,7 +29,7 @@ func (w *World) checkRecovery() {
 			pending = append(pending, &recheck{node: n, key: key, mode: cache.Strict})
 		}
 	}
-	w.await(recoveryTime, func() string {
+	w.awaitAttended(func() string {
 		pending = slices.DeleteFunc(pending, func(r *recheck) bool { return r.passed })
 		for _, r := range pending {
 			w.recheck(r)
@@ -70,6 +72,39 @@ func (w *World) await(limit time.Duration, complaint func() string) {
 			w.checker.Failf(check.Recovery, "after %v, %s", limit, text)
 		}
 	}
+}
+
+// awaitAttended is await with an operator, who acts only on a refusal that has outlasted the recovery's whole time.
+func (w *World) awaitAttended(complaint func() string) {
+	end, acted := w.Now()+recoveryTime, false
+	w.await(recoveryTime, func() string {
+		text := complaint()
+		if w.Now() >= end && w.rebuildTwinFollower(text) {
+			text, acted = "", true
+		}
+		return text
+	})
+	if acted {
+		w.awaitAttended(complaint)
+	}
+}
+
+// rebuildTwinFollower does what a refusal asks, once for each replica, and only if that has log of a timeline which two servers
+// led. No answer of its own tells whose records it has. See journal/bugs/twin-followers.md.
+func (w *World) rebuildTwinFollower(refusal string) (rebuilt bool) {
+	for _, shard := range w.store.Shards {
+		for _, m := range shard.Members {
+			named := strings.Contains(refusal, m.Name+": "+proof.AstrayProblem)
+			if named && m.FollowedATwin() && !w.noOperator && !slices.Contains(w.rebuilt, m) {
+				w.logf("the operator rebuilds %s", m.Name)
+				shard.Rejoin(m)
+				shard.Replace(m, 0)
+				w.rebuilt = append(w.rebuilt, m)
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (w *World) unhealthy() string {

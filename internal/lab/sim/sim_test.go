@@ -8,12 +8,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"github.com/freshet/freshet/internal/lab/knownbug"
 )
 
 var (
@@ -77,15 +74,8 @@ func (r *Result) add(other Result) {
 	r.Events, r.Elapsed = r.Events+other.Events, r.Elapsed+other.Elapsed
 }
 
-// openSeed is a seed that shows an open bug, by a violation with some text.
-type openSeed struct {
-	seed uint64
-	bug  knownbug.ID
-	text string
-}
-
 // keepsPromises runs a scenario's seeds, or those that the flags ask for.
-func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
+func keepsPromises(t *testing.T, s Scenario, seeds uint64) {
 	t.Helper()
 	if *seedFlag != 0 {
 		if violation := s.Run(*seedFlag, os.Stdout).Violation; violation != nil {
@@ -100,11 +90,6 @@ func keepsPromises(t *testing.T, s Scenario, seeds uint64, open ...openSeed) {
 	}
 	failures, total := sweep(s, *firstFlag, seeds, 40)
 	for _, f := range failures {
-		known := slices.IndexFunc(open, func(o openSeed) bool { return o.seed == f.seed && strings.Contains(f.Violation.Error(), o.text) })
-		if known >= 0 {
-			t.Run(string(open[known].bug), func(t *testing.T) { knownbug.Expect(t, open[known].bug, f.Violation) })
-			continue
-		}
 		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run '^%s$' -seed %d", f.Violation, t.Name(), f.seed)
 	}
 	t.Logf("%d seeds, %v simulated in %d events: %+v", seeds, total.Elapsed, total.Events, total.Counts)

@@ -81,7 +81,33 @@ var unfollowedTwin = Scenario{"four members", twoNodes(pgmodel.Quorum), func(w *
 
 func TestAQuorumRecoversOnceTheTwinThatNobodyFollowedIsGone(t *testing.T) {
 	t.Parallel()
-	expectBroken(t, "twin-followers", unfollowedTwin, check.Recovery)
+	expectBroken(t, "twin-followers", Scenario{unfollowedTwin.Name, unfollowedTwin.Setup, func(w *World) {
+		w.noOperator = true
+		unfollowedTwin.Play(w)
+	}}, check.Recovery)
+}
+
+func TestAQuorumRecoversFromATwinByTheStepThatItsRefusalNames(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, unfollowedTwin, 10)
+}
+
+func TestWritesOfALaterTimelineOutliveThePromotionOfATwinsFollower(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"two more failovers", unfollowedTwin.Setup, func(w *World) {
+		unfollowedTwin.Play(w)
+		members := w.store.Shards[0].Members
+		w.crashMember(members[2], 100*ms)
+		w.hide(members[3], 5*second)
+		for _, heir := range members[2:] {
+			w.pass(2 * second)
+			w.quiet = true
+			w.pass(500 * ms)
+			w.promote(heir, 0)
+			w.rouseClients()
+		}
+		w.pass(3 * second)
+	}}, 20)
 }
 
 func TestAQuorumRecoversFromATwinOnceItsReplicasRestart(t *testing.T) {
@@ -132,4 +158,21 @@ func TestATwinDoesNotPassForANamedPrimaryThatRestartsAsAStandby(t *testing.T) {
 			w.order(heir)
 		}
 	}}, 30)
+}
+
+func TestAnOldTwinThatAllFollowIsAdmittedUnderADoubtedRecord(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"the named one has become its replica", watched, func(w *World) {
+		shard, primary, _, _ := w.firstShard()
+		w.quiet = true
+		unlisted := w.addReplica(shard, 4*second)
+		w.pass(second)
+		w.restartAsStandby(primary, 200*ms)
+		w.promote(unlisted, 5*second)
+		w.pass(4500 * ms)
+		w.killNodes(second)
+		w.pass(800 * ms)
+		w.doubt(shard, w.entries[0].record)
+		w.rouseClients()
+	}}, 20)
 }

@@ -108,6 +108,9 @@ type World struct {
 	quiet   bool
 	// obedient says that the whole application writes to the last primary.
 	obedient bool
+	// rebuilt are the replicas that the operator has rebuilt because a refusal asked for it. With noOperator none is.
+	rebuilt    []*pgmodel.Member
+	noOperator bool
 	// floods counts the floods of reads that are under way.
 	floods int
 	// shed counts the reads that shards' gates turned away.

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/lab/sim/check"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+)
+
+func idleQuorum(l *virtual.Loop) Setup {
+	setup := twoNodes(pgmodel.Quorum)(l)
+	setup.Clients = 0
+	return setup
+}
+
+// write changes a key outside any session.
+func (w *World) write(key *pgmodel.Key) {
+	w.store.Owner(key).Primary.Write([]*pgmodel.Key{key}, func(pgmodel.Receipt) { w.counts.Writes++ })
+}
+
+// reader returns what reads a key in one session, and lets a second pass.
+func (w *World) reader(key *pgmodel.Key) (read func()) {
+	var token []byte
+	return func() {
+		q := &request{Read: check.Read{Key: key}, mode: cache.Session, token: token, wait: second}
+		q.answered = func(answer cache.Answer) {
+			if w.judge(q, answer); len(answer.Token) > 0 {
+				token = answer.Token
+			}
+		}
+		w.ask(w.pickNode(key), q)
+		w.pass(second)
+	}
+}
+
+// A primary does not wait for itself, but its promotion is no change to the list of standbys.
+func TestAQuorumThatFailsOverTwiceLosesNoRead(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"the second time at a torn record", idleQuorum, func(w *World) {
+		_, _, first, next := w.firstShard()
+		read := w.reader(w.store.Keys[0])
+		w.write(w.store.Keys[1])
+		w.pass(second)
+		w.cutFromMembers([]*node{w.keeper(w.IntN(2))}, []*pgmodel.Member{first}, 800*ms)
+		w.promote(first, 0)
+		w.pass(500 * ms)
+		first.FlushPartOfRecord()
+		w.pass(50 * ms)
+		w.separateMember(first, 5*second)
+		read()
+		w.pass(second)
+		w.promote(next, 0)
+		w.pass(4 * second)
+		read()
+	}}, 30)
+}
+
+func TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss(t *testing.T) {
+	t.Parallel()
+	expectBroken(t, "unnamed-timeline", Scenario{"its primary dies while etcd is down", idleQuorum, func(w *World) {
+		shard, _, heir, follower := w.firstShard()
+		read := w.reader(w.store.Keys[0])
+		w.pass(second)
+		w.stopEtcd(4 * second)
+		w.promote(heir, 15*second)
+		shard.Repoint(follower)
+		w.pass(2 * second)
+		read()
+		w.crashMember(heir, 11*second)
+		w.markOut(follower, 11*second)
+		w.markOut(heir, 11*second)
+		w.pass(5 * second)
+		read()
+	}}, check.ReadYourWrites)
+}
