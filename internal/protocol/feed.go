@@ -73,6 +73,8 @@ type Feed struct {
 	Bytes int
 	// Landmark is the latest at or before To, if the keeper knows any. No cached row changed in between.
 	Landmark origin.Landmark
+	// Before and Last are the last commits that the keeper has had at or before From and To, whichever node they were for.
+	Before, Last origin.Landmark
 	// Horizon is an instant before which every acknowledged write lies at or below To.
 	Horizon clock.Instant
 }

@@ -14,8 +14,6 @@ type Scouted struct {
 	Commits  []origin.Commit
 	// Horizon is an instant before which every acknowledged write lies at or below To.
 	Horizon clock.Instant
-	// Ahead says that the scout went on from its keeper's own log, and not from a node's word.
-	Ahead bool
 }
 
 // Gap says where a scout must start, to name every key that changed after a node's position.

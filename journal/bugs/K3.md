@@ -40,7 +40,7 @@ Nor does a rollback break every stream. A replica that lacked the lost log follo
 A *landmark* is the last commit or checkpoint at or before a position, named by its place and its time. The time matters: after a switch of files, both logs of the test have records of the same sizes at the same places.
 Each commit of the stream is a landmark at no cost. On a quiet shard a keeper *surveys* the end of the physical log for one. Each piece of feed carries the latest.
 
-A *lapse* begins when a node hears of a keeper's new connection to the primary, has not heard of the primary for a second, or is overtaken by a stream that was a second behind. Until its feed has caught up with the primary, it then follows only:
+A *lapse* begins when a node hears of a keeper's new connection to the primary, has not heard of the primary for a second, or turns to a stream with another last commit. Until its feed has caught up with the primary, it then follows only:
 
 - a stream that had reached its position before the lapse, or
 - one whose keeper finds its landmark, with no change to a cached row from there to its position.
@@ -62,9 +62,16 @@ Three first guesses were wrong:
   It now starts only if the stream has got as far as the primary was when the keeper connected, or the primary was promoted beyond it.
 - Such a replica still answered fills, which were stored once the feed had passed them on the new log, in 1 seed of 4,000. No fill is stored now from before the primary's first position after a lapse.
 
-One bound of time remains. If the snapshot, the rollback and as much new log all fit into one second, a lagging replica's stream can bring the new log before any keeper has connected.
-For fills that are ahead of such a stream, it is enough that the rollback and the new log fit into 0.3 s, or 0.6 s with over 128 shards.
-Nor is the rule proved. By reading, a scout that runs ahead on a second replica is believed with no landmark. To harm, both replicas must lag behind the snapshot, one must follow the new log, and the primary must then die.
+Three ways to a stale row were first left as too narrow. Scripts then gave a stale row for each, so they were closed:
+
+| History | Rule now | Test |
+| --- | --- | --- |
+| The rollback is over within a second, and a lagging replica's stream brings the new log first | At each change of stream, both must agree on the last commit before the joint. | `TestARollbackThatIsOverWithinASecondLeavesNoStaleRow` |
+| Such a stream passes a fill of the lost log before the lapse begins | A lapse drops fills back to what had been applied when the primary last answered. | `TestAFillAheadOfTheFeedDoesNotOutliveAQuickRollback` |
+| A scout runs ahead on a second replica, which has the new log | A scout is believed only if its keeper's stream is, or the landmark is found. | `TestAScoutAheadDoesNotHideARollback` |
+
+The first two replace two bounds of time. To join streams only at the very position that was applied was tried first. Pieces often overlap, so up to 3.5% of commits were sent twice on a slow network.
+Each commit of the feed now carries its stamp instead. The rules are not proved.
 A stuck replica is not named as such until a node has missed its landmark. A spot check that reads it meanwhile reports a mismatch.
 
 ## Still open
@@ -80,7 +87,7 @@ but not which one the surviving log has, unless the database keeps a record of e
 ## Cost
 A restart with no such replica empties the shard. A probe runs one statement less than with the tally. A survey takes a connection when a stream starts, and then at most every 2 s, while only uncached tables are written.
 
-A lapse, which each new keeper also causes, drops the fills that were ahead of the feed. A lagging replica's are not stored until it has replayed up to the lapse.
+A lapse, which each new keeper also causes, drops the entries from beyond what had been applied at the primary's last answer, if a fill is among them. A lagging replica's are not stored until it has replayed up to the lapse.
 If no stream had reached the node's position, it also costs all entries in these cases, which kept them before:
 
 - A failover discarded the landmark's own commit.

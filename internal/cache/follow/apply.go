@@ -67,6 +67,7 @@ func (s *Shard) skipTo(lsn wal.LSN, sameLog bool) {
 	s.dropShard(cutoff, "no keeper could continue the feed without a gap")
 	s.landmark, s.restart = origin.Landmark{}, origin.Restart{}
 	s.next.Applied = max(s.next.Applied, lsn)
+	s.lastCommit, s.stamps = origin.Landmark{Through: s.next.Applied}, nil
 	s.publish()
 }
 
@@ -94,7 +95,6 @@ func (s *Shard) apply(now clock.Instant, feed *protocol.Feed) {
 		}
 	}
 	v.Applied, v.Horizon = max(v.Applied, feed.To), max(v.Horizon, feed.Horizon)
-	s.landmark = s.landmark.Later(feed.Landmark)
 	v.ByPrimary = now.Sub(s.primaryAt) < protocol.Bound || v.Applied < s.copiedByPrimary
 	s.publish()
 }

@@ -257,6 +257,10 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	if s.landmark.Through > shared {
 		s.landmark = origin.Landmark{}
 	}
+	if s.lastCommit.Through > shared {
+		s.lastCommit, s.stamps = origin.Landmark{Through: shared}, nil
+	}
+	s.vouched, s.unvouched.lsn = min(s.vouched, shared), min(s.unvouched.lsn, shared)
 	if s.restart.After > shared {
 		s.restart = origin.Restart{}
 	}

@@ -40,6 +40,8 @@ type streamSeen struct {
 	connection origin.ConnectionID
 	// sure says that the stream is known to continue the node's log, in spite of a lapse.
 	sure bool
+	// joined says that the node's position came from this stream, or has been checked against it.
+	joined bool
 }
 
 // trusts reports whether a keeper's stream may continue the feed.
@@ -51,34 +53,35 @@ func (ks *Keepers) trusts(k *Link) bool {
 func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report) {
 	s, connection := ks.shard, report.Incarnation.Connection
 	reconnected := connection != 0 && connection != k.stream.connection
-	unheard := now.Sub(max(s.incarnation.Seen, s.historyAt)) > ks.longestSilence(now)
-	// A replica that was behind may have caught up on another log, before its keeper has heard of the primary.
-	overtakes := k.stream.head < s.next.Applied && s.next.Applied <= report.Head && now.Sub(k.provenAt) > lapseTime && report.Began == k.stream.began
-	if s.next.Applied != 0 && (reconnected || unheard || overtakes) {
-		if ks.lapse.at == 0 {
-			for _, link := range ks.links {
-				link.stream.had, link.stream.sure = link.stream.head, false
-			}
-			ks.trustEarlierStreams()
-			s.dropAhead()
-		}
-		ks.lapse.at, ks.lapse.until = now, 0
+	unheard := now.Sub(max(s.incarnation.Seen, s.historyAt)) > lapseTime
+	switch {
+	case s.next.Applied == 0:
+	case reconnected || unheard:
+		ks.beginLapse(now)
+	case report.Incarnation.Seen >= ks.lapse.movedAt:
+		s.vouched, s.unvouched.lsn = s.next.Applied, s.next.Applied
+	case report.Incarnation.Seen >= s.unvouched.at:
+		s.vouched = s.unvouched.lsn
 	}
 	if connection != 0 {
 		k.stream.connection = connection
 	}
 	if report.Began != k.stream.began {
-		k.stream.had, k.stream.sure = 0, false
+		k.stream.had, k.stream.sure, k.stream.joined = 0, false, false
 	}
 	k.stream.began, k.stream.head = report.Began, report.Head
 }
 
-// longestSilence is how long the primary may go unheard with no lapse. It is short while fills have long been ahead of the feed.
-func (ks *Keepers) longestSilence(now clock.Instant) time.Duration {
-	if s := ks.shard; s.reach > s.next.Applied && now.Sub(s.next.Horizon) > lapseTime {
-		return 3 * ks.pollInterval
+// beginLapse also drops the fills that the feed has passed since the primary last answered. It may have done so on a new log.
+func (ks *Keepers) beginLapse(now clock.Instant) {
+	if ks.lapse.at == 0 {
+		for _, link := range ks.links {
+			link.stream.had, link.stream.sure = link.stream.head, false
+		}
+		ks.trustEarlierStreams()
+		ks.shard.dropFillsPast(ks.shard.vouched)
 	}
-	return lapseTime
+	ks.lapse.at, ks.lapse.until = now, 0
 }
 
 // trustEarlierStreams trusts those that had reached the applied position before the lapse. A failover can bring that back to more of them.
@@ -106,6 +109,7 @@ func (ks *Keepers) trustOnly(k *Link) {
 	for _, link := range ks.links {
 		link.stream.had, link.stream.sure = 0, link == k
 	}
+	ks.join(k)
 }
 
 // beforeFeed drops the fills that a stalled feed is about to pass. They may be of a log that it has never carried.
@@ -130,9 +134,12 @@ func (ks *Keepers) notePrimary(report *protocol.Report) {
 	}
 }
 
-// afterFeed ends the lapse if it can.
-func (ks *Keepers) afterFeed() {
+// afterFeed notes what the primary's next answer will vouch for, and ends the lapse if it can.
+func (ks *Keepers) afterFeed(now clock.Instant) {
 	s, l := ks.shard, &ks.lapse
+	if s.vouched == s.unvouched.lsn {
+		s.unvouched = sighting{lsn: s.next.Applied, at: now}
+	}
 	if l.until != 0 && s.next.Applied >= l.until && min(s.next.Horizon, s.incarnation.Seen) > l.at {
 		l.at = 0
 	}
@@ -150,11 +157,14 @@ func (s *Shard) countRollback(now clock.Instant, report *protocol.Report) {
 }
 
 // dropAhead drops the entries that were read beyond the applied position, since no landmark speaks for them.
-func (s *Shard) dropAhead() {
-	if s.reach <= s.next.Applied {
+func (s *Shard) dropAhead() { s.dropFillsPast(s.next.Applied) }
+
+// dropFillsPast drops all entries beyond a position, if any of them came from outside the feed.
+func (s *Shard) dropFillsPast(lsn wal.LSN) {
+	if s.reach <= lsn {
 		return
 	}
-	s.reach = 0
-	s.next.Ceilings = s.next.Ceilings.With(s.nextGeneration(), s.next.Applied)
+	s.reach = lsn
+	s.next.Ceilings = s.next.Ceilings.With(s.nextGeneration(), lsn)
 	s.publish()
 }

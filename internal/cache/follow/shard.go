@@ -42,6 +42,13 @@ type Shard struct {
 	// landmark is the feed's latest, and reach is the highest position of an entry that came from outside the feed.
 	landmark origin.Landmark
 	reach    wal.LSN
+	// lastCommit is the feed's. With no stamp, it says only that none has come since that position.
+	lastCommit origin.Landmark
+	// stamps are those of the last commit with changes for this node, and of some that have come since.
+	stamps []origin.Stamp
+	// vouched is how much had been applied before the primary last answered on an old connection. unvouched awaits its next answer.
+	vouched   wal.LSN
+	unvouched sighting
 	// restart is the latest that the landmark has passed, or without one the applied position.
 	restart origin.Restart
 	// writersEnded is kept for new keepers: see protocol.Poll.

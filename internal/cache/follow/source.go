@@ -65,26 +65,24 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		}
 		ks.shard.noteDurable(now, report.Durable)
 		ks.shard.next.Certain = max(ks.shard.next.Certain, report.Certain) // It is published with the feed.
-		if feed := report.Feed; feed != nil && ks.trusts(k) {
-			if feed.From <= ks.shard.next.Applied {
-				if report.Source.Primary {
-					ks.shard.HeardPrimary(now)
-				}
-				wasBehind := ks.Behind(now)
-				ks.beforeFeed(now, feed)
-				ks.shard.apply(now, feed)
-				ks.afterFeed()
-				ks.readers.Fed(now, feed, wasBehind)
-				if ks.unpolled += feed.Bytes; ks.unpolled >= protocol.PollAfterBytes {
-					ks.pollKeeper(now, k, 0) // which makes room for more
-					ks.unpolled = 0
-				}
-			} else if feed.Follow == k.follow {
-				k.follow++ // a piece was lost
-				ks.askAgain(now, k)
+		if feed := report.Feed; feed != nil && ks.trusts(k) && ks.joins(now, k, feed) {
+			if report.Source.Primary {
+				ks.shard.HeardPrimary(now)
+			}
+			wasBehind := ks.Behind(now)
+			ks.beforeFeed(now, feed)
+			ks.shard.apply(now, feed)
+			if k.stream.joined && feed.To == ks.shard.next.Applied {
+				ks.shard.noteLandmarks(feed)
+			}
+			ks.afterFeed(now)
+			ks.readers.Fed(now, feed, wasBehind)
+			if ks.unpolled += feed.Bytes; ks.unpolled >= protocol.PollAfterBytes {
+				ks.pollKeeper(now, k, 0) // which makes room for more
+				ks.unpolled = 0
 			}
 		}
-		if piece := report.Scouted; piece == nil || piece.Ahead || ks.trusts(k) || finding == protocol.SameLog {
+		if piece := report.Scouted; piece == nil || ks.trusts(k) || finding == protocol.SameLog {
 			ks.shard.applyScouted(now, piece)
 		}
 		k.cannotBridge = report.CannotBridge || finding == protocol.OtherLog || finding == protocol.Unproved

@@ -86,6 +86,7 @@ func (f *Feed) nextFeed(now clock.Instant, n *Node) *protocol.Feed {
 		return nil
 	}
 	feed := &protocol.Feed{Follow: n.follow, From: n.sent, To: to, Commits: commits, Bytes: bytes, Landmark: f.stream.Landmark(to)}
+	feed.Before, feed.Last = l.LastCommit(feed.From), l.LastCommit(feed.To)
 	n.unapplied.take(to, bytes)
 	if n.sent = to; to == l.Checked && bytes > 0 && now >= due {
 		n.fedAt, n.tickEnd = now, 0

@@ -51,7 +51,6 @@ func (f *Feed) cutPiece(n *Node) piece {
 // partOf returns a commit with only the changes to the node's slots.
 func (n *Node) partOf(r *stream.Record) origin.Commit {
 	commit := r.Commit
-	commit.Stamp = 0 // The feed's landmark is enough.
 	if n.holdsAll || len(commit.Changes) == 1 && n.slots.Has(commit.Changes[0].Slot) {
 		return commit
 	}
@@ -96,7 +95,7 @@ func (f *Feed) scouted(n *Node) *protocol.Scouted {
 	if n.scoutFrom = 0; asked == 0 || n.slots == nil || l.Checked <= f.log.Checked || l.Checked < from {
 		return nil
 	}
-	piece, size := &protocol.Scouted{From: from, To: l.Checked, Ahead: f.stream.ScoutContinuesLog()}, 0
+	piece, size := &protocol.Scouted{From: from, To: l.Checked}, 0
 	for _, r := range l.Between(from, l.Checked) {
 		if commit := n.partOf(&r); !commit.Empty() {
 			piece.Commits = append(piece.Commits, commit)

@@ -23,8 +23,6 @@ const aheadLinger = time.Second
 type memberAhead struct {
 	member int
 	run    origin.ServerTime
-	// fromLog says that the scout began at the end of the stream's log, and not at a node's gap.
-	fromLog bool
 	// probed is when it was last asked, and still had the facts. A later move of buckets changes no key.
 	probed clock.Instant
 }
@@ -87,7 +85,7 @@ func (rd *Reader) scoutAhead(now clock.Instant) bool {
 		// A primary flushes a change of the catalog before it shows it, so no probe could vouch for the log past one.
 		m := rd.ledger.Member(member)
 		rd.openScout(member, origin.ScoutRequest{Restart: from, SameCatalog: m.Primary && !flaw.On(flaw.ScoutCatalog)})
-		s.ahead, s.forGap, s.neededAt = &memberAhead{member: member, run: m.Started, fromLog: rd.log.Ready()}, false, now
+		s.ahead, s.forGap, s.neededAt = &memberAhead{member: member, run: m.Started}, false, now
 		return true
 	}
 	needed, m := member == s.ahead.member, rd.ledger.Member(s.ahead.member)

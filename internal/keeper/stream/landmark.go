@@ -110,7 +110,7 @@ func (rd *Reader) surveyedMember() (member int, usable bool) {
 
 // Landmark returns the latest at or before a position, with no change to a cached row in between. It is zero if there is none.
 func (rd *Reader) Landmark(at wal.LSN) origin.Landmark {
-	last := rd.log.lastCommit(at)
+	last := rd.log.LastCommit(at)
 	if s := &rd.surveys; s.stream == rd.stream.id && s.own.Through <= at {
 		return last.Later(s.own)
 	}

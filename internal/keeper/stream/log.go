@@ -43,8 +43,8 @@ type Record struct {
 
 func (r *Record) landmark() origin.Landmark { return origin.Landmark{Through: r.End, Stamp: r.Stamp} }
 
-// lastCommit returns the last that ends at or before a position, or zero if the log has had none.
-func (l *Log) lastCommit(at wal.LSN) (last origin.Landmark) {
+// LastCommit returns the last that ends at or before a position, or zero if the log has had none.
+func (l *Log) LastCommit(at wal.LSN) (last origin.Landmark) {
 	if l.dropped.Through <= at {
 		last = l.dropped
 	}

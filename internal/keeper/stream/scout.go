@@ -213,9 +213,6 @@ func (rd *Reader) scoutCovers(from, to wal.LSN) bool {
 // ScoutLog holds the keys that the scout has named. It is empty while there is none.
 func (rd *Reader) ScoutLog() *Log { return &rd.scout.log }
 
-// ScoutContinuesLog reports whether the scout went on from the stream's log, to read what no stream can reach.
-func (rd *Reader) ScoutContinuesLog() bool { return rd.scout.ahead != nil && rd.scout.ahead.fromLog }
-
 // ScoutHorizon returns an instant before which every acknowledged write lies at or below a position of the scout's log.
 func (rd *Reader) ScoutHorizon(through wal.LSN) clock.Instant {
 	horizon := rd.Reached(through).At

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ var unseenRollback = Scenario{"machines are rolled back, and write as much again
 		w.separateMember(spared[0], lost+second)
 	}
 	if w.Chance(0.4) {
-		spared, w.membersDiffer = shard.Members[1:], true // Any that has the lost log is stuck with it.
+		spared = shard.Members[1:] // Any that has the lost log is stuck with it.
 	}
 	rollBack := shard.SnapshotMachines(spared...)
 	traffic(lost)
@@ -51,6 +52,7 @@ var unseenRollback = Scenario{"machines are rolled back, and write as much again
 	}
 	w.pass(50 * ms)
 	rollBack()
+	w.membersDiffer = slices.ContainsFunc(spared, (*pgmodel.Member).HasLostLog)
 	for range 400 {
 		if shard.Primary.WriteElsewhere(); w.Chance(0.01) {
 			write()
@@ -66,10 +68,79 @@ var unseenRollback = Scenario{"machines are rolled back, and write as much again
 	for _, m := range spared {
 		shard.Rejoin(m)
 	}
+	w.After(2*choreInterval, func() { w.membersDiffer = false })
 	traffic(4 * second)
 }}
 
 func TestRandomRollbacksLeaveNoStaleRow(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, unseenRollback, 200)
+}
+
+// rollBackPastReplicas has the nodes apply a write that the spared replicas lack. The others are then rolled back, and write as much again.
+func (w *World) rollBackPastReplicas(lag time.Duration, spared ...*pgmodel.Member) {
+	shard := w.store.Shards[0]
+	rollBack := shard.SnapshotMachines(spared...)
+	w.checker.NodesForget = true
+	w.write(w.store.Keys[0])
+	w.pass(lag)
+	rollBack()
+	for range 100 {
+		shard.Primary.WriteElsewhere()
+	}
+	w.write(w.store.Keys[1])
+}
+
+// streamedReplica returns the replica that a keeper streams from, and the other one.
+func (w *World) streamedReplica() (streamed, other *pgmodel.Member) {
+	_, _, a, b := w.firstShard()
+	if len(a.Streams()) == 0 {
+		return b, a
+	}
+	return a, b
+}
+
+func TestARollbackThatIsOverWithinASecondLeavesNoStaleRow(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"a lagging stream brings the new log first", idleQuorum, func(w *World) {
+		streamed, _ := w.streamedReplica()
+		w.readAround(nil, cache.Bounded, 20*ms, 8*second, func(*request, cache.Answer) {})
+		w.pass(second)
+		lag := w.Between(500*ms, 900*ms)
+		w.separateMember(streamed, lag+ms)
+		w.rollBackPastReplicas(lag, streamed)
+		w.hide(w.store.Shards[0].Primary, 500*ms)
+		w.pass(6 * second)
+	}}, 30)
+}
+
+func TestAScoutAheadDoesNotHideARollback(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"only the replica with no stream gets the new log", idleQuorum, func(w *World) {
+		shard := w.store.Shards[0]
+		streamed, _ := w.streamedReplica()
+		w.readAround(nil, cache.Bounded, 20*ms, 10*second, func(*request, cache.Answer) {})
+		w.pass(second)
+		w.stallMember(streamed, 9*second)
+		w.rollBackPastReplicas(w.Between(600*ms, 1500*ms), streamed)
+		w.cutFromMembers([]*node{w.keeper(1)}, shard.Members, 7*second)
+		w.pass(w.Between(200*ms, 700*ms))
+		w.hide(shard.Primary, 6*second)
+		w.pass(8 * second)
+	}}, 30)
+}
+
+func TestAFillAheadOfTheFeedDoesNotOutliveAQuickRollback(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"the feed passes it on the new log", idleQuorum, func(w *World) {
+		shard, key := w.store.Shards[0], w.store.Keys[0]
+		streamed, _ := w.streamedReplica()
+		w.pass(second)
+		w.separateMember(streamed, 101*ms)
+		w.After(30*ms, func() { w.readOnce(w.pickNode(key), key, cache.Bounded, func(*request, cache.Answer) {}) })
+		w.rollBackPastReplicas(100*ms, streamed)
+		w.hide(shard.Primary, 300*ms)
+		w.readAround(nil, cache.Bounded, 20*ms, 5*second, func(*request, cache.Answer) {})
+		w.pass(5 * second)
+	}}, 30)
 }

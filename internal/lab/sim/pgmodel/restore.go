@@ -30,6 +30,9 @@ func (r *Record) Disguised() bool {
 	return r.ByTwin() && !r.Shard.TwinsInSight && (p.run != r.beside || p.timeline() != r.history.Timeline)
 }
 
+// HasLostLog reports whether the member has records that the primary lacks.
+func (m *Member) HasLostLog() bool { return !m.isPrefixOf(m.shard.Primary) }
+
 // Flushed is when its primary flushed it.
 func (r *Record) Flushed() virtual.Time { return r.flushed }
 
