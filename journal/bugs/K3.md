@@ -94,6 +94,10 @@ If no stream had reached the node's position, it also costs all entries in these
 - Physical replication is refused, and the next stream has not carried the landmark's commit.
 - The log was quiet, and the lapse came before the first survey had ended.
 
+The simulator compared 522ec82, which had the tally, with these rules: ten ordinary faults, `quorum` and `async`, with and without scouts, with cached and only uncached writes, 30 seeds each.
+The share of untouched entries that were kept fell by at most 7 points, or two seeds, in 79 of the 80 cases, and rose as much in others. Refused misses showed no trend.
+The exception is the second case above: an `async` primary restarts, scouts are refused and only uncached tables are written. That kept 93%, and now keeps 16%.
+
 ## Test
 The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRunIsLost`.
 `TestRandomRollbacksLeaveNoStaleRow` rolls back the primary and any of its replicas, with or without scouts, while the nodes are paused, and then kills some. With the flaw `landmark` it gets a stale row.
