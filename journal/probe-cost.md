@@ -1,0 +1,81 @@
+# What probes cost PostgreSQL
+
+## The problem
+At 127bfb3 a shard's probes took more CPU time than its decoding and fills together. The aims were 0.25 of that under `tramline.yaml`, and 0.2 for all sessions on an idle shard. **Both are missed.**
+
+All figures are from five cores of a busy virtual machine, with PostgreSQL 18. Load is `tramline.yaml` at scale 0.4, on one shard and three nodes, for 15 s.
+
+| ms of CPU a second, three runs | 127bfb3 | Now | Ratio of medians |
+| --- | --- | --- | --- |
+| Probes under load, in turn | 187, 193, 153 | 73, 73, 73 | 0.39 |
+| An idle shard of three, side by side | 103, 105, 112 | 57, 59, 61 | 0.56 |
+| Its probes; its dials | 75; 28 | 25; 32 | 0.33; unchanged code |
+| An idle lone `url`, side by side | 71, 73, 74 | 48, 54, 55 | 0.74 |
+| Its probes; its dials | 25; 46 | 11; 41 | 0.46; 0.89 |
+
+## One probe
+A probe's backend has slept since the last, so its caches are cold, and the cost is the amount of code that it touches. Each statement alone, about 70 ms after the last, in µs:
+
+| Statement | Before | Leaner form |
+| --- | --- | --- |
+| An empty query; `IDENTIFY_SYSTEM` | 124; 121 | |
+| A prepared `SELECT 1`; three of them | 181; 195 | |
+| Positions: no settings, and no arithmetic | 248 | 175 |
+| Snapshot: worked out in Go | 225 | 181 |
+| Sign: arrays of ids, with no function or aggregate | 405 | 267 to 279 |
+| Standbys: only the senders' pids | 735 | 203 |
+| Confirmations: prepared, and no JSON | 451 | 266 |
+| The try for the other keeper's lock: prepared | 216 | 179 |
+
+We had guessed that the number of statements mattered. A further one costs 7 µs, so the order of the readings stays as it was.
+
+So most probes are now a *glance* (`probe/glance.go`). It reads the positions, and for everything else one value that changes with it. On any change, the same probe reads everything.
+An idle replica skips the sign too. An idle primary cannot, since it shows a commit after logging it. The look at the slots is prepared as well.
+By itself this took idle probes from 71 to 24 ms a second.
+
+Two things are seen later, with the fingerprint that is taken every 5 s or more: a base backup that begins over a second after its connection, and a new right to call one of the set-up's functions.
+
+## Their number
+The other replica is no longer probed when the stream's own makes a commit secure. In an earlier trial that alone gave 0.74. Our one run of the glance without it was spoilt by other load.
+
+About 210 probes a second are left, warm-up included: 60 regular, 52 for commits that wait for a tick, 30 for reads that wait, and 57 in rounds that a fill or a poll asks for. Nearly all are glances.
+At 181 µs for any SQL at all, that number has a floor of 0.2.
+
+| The probes' backends under load, by `perf` | Share |
+| --- | --- |
+| Running plans, of which the sign's and the senders' subqueries are 15 | 24% |
+| Setting plans up | 22% |
+| The rest of simple queries: parsing, portals, transactions, output | 32% |
+| Waiting and reading; sending | 9%; 7% |
+| `IDENTIFY_SYSTEM` | 4% |
+
+A WAL sender takes only simple queries, so the largest part stays. These were considered and not built:
+
+- Fewer regular probes. They date the proofs by which nodes change keeper, renew the budget locks, and notice a promotion.
+- Fewer ticks. A commit takes 28 ms to show at p99, of the 30 allowed.
+- An open cursor, to keep the plans set up. It would hold a snapshot.
+
+## Dials
+They are now most of an idle shard's cost, and most of a dial is the server's new process.
+
+| A dial | ms | Why not |
+| --- | --- | --- |
+| As it is | 9.1 | |
+| Without the session's settings | 8.3 | A role's defaults could then fail it, for a gain of 9% |
+| With no query | 7.1 | It does not tell which server answered |
+| A physical replication login | 6.3 | Nor does this, and `pg_hba.conf` may refuse it |
+
+So only fewer dials help. A lone member's keeper that no node follows now dials every 0.8 s, which is safe because a proof is never dated more than 0.6 s after a dial.
+Side by side with the commit before, that took dials from 49 to 37 ms a second. Two of three later runs gained only half as much, and we did not find out why.
+
+Not built:
+
+- Keepers that take turns, by the member's clock. It would halve the dials, and each keeper would follow a moved address later.
+- No dial while both ends see the same addresses, and the name resolves as before. A balancer that passes packets through looks the same, and moves only new connections.
+
+## Waits
+| | Before | Now |
+| --- | --- | --- |
+| Own write's p99 in ms, against 127bfb3 | 6.0, 7.9, 5.5 | 4.6, 5.4, 5.7 |
+| Nodes' CPU seconds in those runs | 7.6, 7.7, 6.3 | 7.2, 7.2, 7.3 |
+| A commit shows, p99 in ms: one run, against the tree before this work | 29.1 | 28.5 |
