@@ -79,3 +79,8 @@ Not built:
 | Own write's p99 in ms, against 127bfb3 | 6.0, 7.9, 5.5 | 4.6, 5.4, 5.7 |
 | Nodes' CPU seconds in those runs | 7.6, 7.7, 6.3 | 7.2, 7.2, 7.3 |
 | A commit shows, p99 in ms: one run, against the tree before this work | 29.1 | 28.5 |
+| `lost_s` for late replay, against that tree | 0.029, 0.056, 0.049 | 0.027, 0.049, 0.032 |
+| For a lost replica | 0.022, 0.030, 0.022 | 0.048, 0.053, 0.029 |
+| For a crash | 0.032, 0.051, 0.022 | 0.041, 0.081, 0.016 |
+
+The lost replica is worse in all three pairs. The machine's own delays are as large, so that is unsettled. If it is real, suspect the other replica's position, which can now be 100 ms old when the stream's dies.
