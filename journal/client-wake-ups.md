@@ -164,3 +164,34 @@ Stock clients were timed with `valkey-benchmark -c 16 -P 8`, on 20,000 rows of 6
 | `GET` | 2.3 to 2.6 | 2.3 to 2.6 |
 | `MGET` of 16 | 0.63 to 0.67 | 0.93 to 1.13 |
 | `FCALL_RO get`, with an empty token | 1.9 to 2.6 | |
+
+## A bell in Go's poller
+
+A callback's read readied the loop through a channel, so Go woke an idle thread for each burst, although the caller's own was about to be free. The sender now waits on an eventfd
+(package `bell`), which the first thread to run out of work finds. The hedging timer is a timerfd, since setting a Go timer can wake a thread too.
+
+These are `compare` runs of forty-apps.yaml on three processors: one node, five applications of 10,000 reads a second, 50 writes a second, `--procs 2 --tick 1ms`. Cells are medians and ranges of three runs in turn.
+
+| | Applications' sleeps for each read | Applications, cores | Server, cores | k reads/s per core, less the generators | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| No cache | 0.17 | 0.40 | | | | |
+| A channel | 0.38 | 0.83 (0.80 to 0.85) | 0.26 | 72 | 0.85 | 4.4 (3.8 to 5.1) |
+| The eventfd | 0.28 | 0.69 (0.66 to 0.76) | 0.23 | 96 | 0.83 | 4.4 (2.9 to 5.8) |
+| **And the timerfd** | 0.28 | 0.70 (0.58 to 0.76) | 0.23 | 94 | 0.77 | 3.3 (2.8 to 4.8) |
+| `valkey-local` | 0.79 | 0.92 (0.88 to 0.93) | 0.19 | 70 | 1.33 | 2.7 (2.6 to 2.9) |
+
+The timerfd's own gain is within the noise. What is left is one sleep for each burst of ten reads, for its reply, which any socket needs.
+
+**It gains nothing if the caller was itself readied by a channel or a Go timer,** since a second thread is then awake already. `BenchmarkApplications` uses `time.Sleep`, and kept its 2,870 wake-ups a second.
+Its four applications took 0.40 cores (0.40 to 0.42), against 0.37 (0.33 to 0.42). A caller that goes on computing may leave nobody watching the poller, so after 5 ms of such delays the bell starts goroutines instead, for a second.
+
+| Other shapes on three processors, three runs each | Freshet | `valkey-local` | `rueidis@0` |
+| --- | --- | --- | --- |
+| 7 full copies and 4 applications: k reads/s per core | 55 (55 to 64) | 55 (50 to 56) | |
+| Its servers; library, in cores | 0.45; 0.27 | 0.26; 0.48 | |
+| Its p50; p99, in ms | 0.83; 7.3 | 1.33; 3.0 | |
+| 5,000 handlers a second: a handler's p50; p99, in ms | 0.70; 7.0 | `@0`: 0.83; 3.3 | 0.61; 2.2 |
+
+With mostly idle nodes the gap is in the nodes, and not in the client. The worse p99 is mostly the generator sending late, by 5 ms against 1.5.
+In 2 s of a scheduler's trace of the handlers, 119 of the 150 turns of over 1.2 ms were PostgreSQL's, and nodes and application waited behind them.
+Asking for idle priority for PostgreSQL changed nothing, so that is likely but not proved. Judge the p99 where the store has processors of its own.

@@ -16,3 +16,19 @@ The settings are those of [redis-clients.md](../docs/redis-clients.md#losing-a-n
 | redis-py | 1.1 s | 1.1 s | 1.6 s |
 
 About a second of each is the nodes' own: that long passes before they stop naming a silent node as a master.
+
+valkey-glide 2.6 left a killed node in 2.6 s, in one run. It still had a frozen one after 60 s, even with periodic checks each second. A new client after each timeout took 2.4 s.
+
+## One map for clients that disagree on what a shard is
+
+Every node is master of some ranges and replica of others. valkey-glide puts each node in one shard, so its reads took 15% more requests on 5 nodes, and 30% on 16.
+go-redis reads `CLUSTER SHARDS`, which listed no replicas.
+
+| Option | Why not, or why |
+| --- | --- |
+| Fixed masters and replicas, as in Redis | Clients with default settings would use only a half or a third of the nodes. Not built. |
+| No replicas | No client could stay in its zone. Not built. |
+| A map for each library, by `CLIENT SETINFO` | It depends on names, and on every connection sending one. Not built. |
+| **A master's first slot names only replicas that hold all of its slots** | That is the only range whose replicas valkey-glide and rueidis heed. The others see a holder in each zone. |
+
+With two copies on 5 nodes, 2,000 reads now take 2,025 to 2,040 requests in all six clients, the test's own included. Reading from replicas adds none; node-redis still cannot.

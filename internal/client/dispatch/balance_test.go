@@ -222,8 +222,8 @@ func TestHedgesThatWouldAddToAnOverloadWaitForALongSilence(t *testing.T) {
 		c := d.calls[0].call
 		home := c.attempts[0].conn
 		home.behindAt = d.now
-		for want, delays := range []time.Duration{1, lastResort} {
-			d.awake = delays * d.patience(home)
+		for want, delays := range []int{1, lastResort} {
+			d.awake = time.Duration(delays) * d.patience(home)
 			if d.overdue(c, &d.failed); int(d.stats.Hedges) != want {
 				t.Errorf("%s: %d hedges after %d delays", name, d.stats.Hedges, delays)
 			}
