@@ -1,5 +1,8 @@
 # Hits from the machine's own memory
 
+Local reads were built, [taken out](removed.md), and built again on [a flat record](flat-record.md), which replaces the snapshots of "Judging an entry" below.
+The figures here are of the first version, whose memory, clock and socket are still in use.
+
 ## The problem
 
 A read over a socket costs two thread wake-ups, and a wake-up costs as much as finding and copying 200 rows ([roofline](roofline.md)). No tuning

@@ -81,7 +81,7 @@ func (r *Reader) stayAttached(ctx context.Context, attached func()) error {
 	if err != nil {
 		return err
 	}
-	reports := &reporter{Reader: r, reported: r.Hits()}
+	reports := &reporter{Reader: r, reported: r.Hits(), heard: make(chan struct{}, 1)}
 	reporting.Go(func() {
 		defer hangUp()
 		reports.run(ctx, conn)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cache/mapping"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/wake"
 	"github.com/freshet/freshet/internal/reactor/socket"
 )
 
@@ -25,10 +26,16 @@ type reporter struct {
 	reported uint64
 	// asked is the clock.Instant at which it asked for terms that have not come yet, or zero.
 	asked atomic.Int64
+	heard chan struct{}
 }
 
 func (r *reporter) askedAt() clock.Instant { return clock.Instant(r.asked.Load()) }
-func (r *reporter) answered()              { r.asked.Store(0) }
+
+// answered also has the reporter look again: in a migration, each shard's news is an edition, and they come close together.
+func (r *reporter) answered() {
+	r.asked.Store(0)
+	wake.Up(r.heard)
+}
 
 // run sends the keys that were read, and asks for terms when they are needed.
 func (r *reporter) run(ctx context.Context, conn *net.UnixConn) {
@@ -48,6 +55,7 @@ func (r *reporter) run(ctx context.Context, conn *net.UnixConn) {
 			return
 		case <-ticks:
 		case <-outdated:
+		case <-r.heard:
 		}
 	}
 }
