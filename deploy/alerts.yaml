@@ -73,6 +73,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Shard {{ $labels.shard }} has a standby that no node would admit at a failover"}
 
+      - alert: FreshetDiscovery
+        expr: max by (job, shard) (freshet_shard_discovery_problem) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The members of shard {{ $labels.shard }} do not follow Patroni"}
+
       - alert: FreshetRepeatedResets
         expr: max by (job, shard) (increase(freshet_shard_resets_total[30m])) > 3
         for: 1m

@@ -25,6 +25,7 @@ tables:
 origin_limit: 4000
 routing: {by: modulo, buckets: 100}
 shards:
+  # Under Patroni, give its addresses in place of the members: see docs/patroni.md.
   - members:
       - {name: pg1, url: "postgres://freshet@pg1.internal/app?sslmode=verify-full"}
       - {name: pg2, url: "postgres://freshet@pg2.internal/app?sslmode=verify-full"}

@@ -33,6 +33,9 @@ fault, and with 0 if there are only warnings.`,
 			if err != nil {
 				return err
 			}
+			if node.Spec, err = withMembers(cmd.Context(), node); err != nil {
+				return err
+			}
 			inspection, err := cluster.Inspect(cmd.Context(), node)
 			var owners origin.Owners
 			if err == nil {

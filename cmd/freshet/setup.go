@@ -43,17 +43,20 @@ one's first buckets have moved, so that a shard which is added again does not cl
 				return fmt.Errorf("each shard has its own SQL; choose one with --shard, from 0 to %d", last)
 			}
 			if role == "" {
-				role = roleOf(spec.Shards[shard].Members[0])
+				role = roleOf(spec.Shards[shard])
 			}
 			if role == "" {
 				return fmt.Errorf("the URL of shard %d names no user; add one, or pass --role", shard)
 			}
 			// The secrets that the nodes log in with need not be at hand.
-			password := func(string) string { return "" }
-			if node, err := config.LoadShared(path); err == nil {
-				password = node.Password
+			node, err := config.LoadShared(path)
+			if err != nil {
+				node = &config.Node{Name: "setup", Spec: spec}
 			}
-			moved := doctor.Moved(cmd.Context(), spec, keyspace.Shard(shard), password)
+			if shard < spec.Routing.InitialShards {
+				spec, _ = withMembers(cmd.Context(), node) // shards that do not answer are left out
+			}
+			moved := doctor.Moved(cmd.Context(), spec, keyspace.Shard(shard), node.Password)
 			_, err = io.WriteString(cmd.OutOrStdout(), setup.SQL(spec, keyspace.Shard(shard), role, moved...))
 			return err
 		},
@@ -65,10 +68,16 @@ one's first buckets have moved, so that a shard which is added again does not cl
 	return cmd
 }
 
-// roleOf returns the user that a member's URL names. libpq's defaults are left out, because
+// roleOf returns the user that a shard's URL names. libpq's defaults are left out, because
 // they would describe whoever runs this command rather than the nodes.
-func roleOf(member config.Member) string {
-	address, err := url.Parse(member.URL)
+func roleOf(shard config.Shard) string {
+	var text string
+	if shard.Patroni != nil {
+		text = shard.Patroni.URL
+	} else {
+		text = shard.Members[0].URL
+	}
+	address, err := url.Parse(text)
 	if err != nil {
 		return ""
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	CheckReach CheckReach
 	// OtherPrimary, if set, is asked about a file that differs from the one which founded the cluster.
 	OtherPrimary OtherPrimary
+	// Complete is needed only if a file leaves members to Patroni.
+	Complete Complete
 	// ReachedEtcd, if set, is called when etcd has first answered.
 	ReachedEtcd func()
 }
@@ -74,6 +76,7 @@ type Cluster struct {
 	checkChange  CheckChange
 	checkReach   CheckReach
 	otherPrimary OtherPrimary
+	complete     Complete
 	// agent is nil for a single node.
 	agent *agent
 
@@ -109,12 +112,16 @@ func Join(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{
 		self: cfg.Self().ID, log: cmp.Or(options.Logger, slog.Default()), wish: nodeRecord{Node: cfg.Self()},
 		changing: semaphore.NewWeighted(1), file: loadedFile(cfg), checkChange: options.CheckChange, checkReach: options.CheckReach, otherPrimary: options.OtherPrimary,
+		complete: options.Complete,
 	}
 	c.config.Store(cfg)
 	c.confirmations.wanted, c.slowServer = make(chan struct{}, 1), make(chan struct{}, 1)
 	c.state = newState(c.log)
 	if cfg.Etcd == nil {
-		c.state.apply(0, put(specKey, cfg.Spec), put(nodeKey(c.self), c.wish))
+		if err := c.findMembers(ctx); err != nil {
+			return nil, err
+		}
+		c.state.apply(0, put(specKey, c.file.spec), put(nodeKey(c.self), c.wish))
 		return c, nil
 	}
 

@@ -78,7 +78,10 @@ type OtherPrimary func(ctx context.Context, spec, file config.Spec, password fun
 // listsAnotherPrimary asks the store only where belies needs the answer.
 func (c *Cluster) listsAnotherPrimary(ctx context.Context, file ownFile) bool {
 	var open bool
-	c.state.read(func(r *records) { open = r.founding() && r.spec.Misleads(file.spec) && !r.rivalledBy(c.self, file) })
+	c.state.read(func(r *records) {
+		file = r.following(file)
+		open = r.founding() && r.spec.Misleads(file.spec) && !r.rivalledBy(c.self, file)
+	})
 	return open && c.otherPrimary != nil && c.otherPrimary(ctx, c.View().Spec, file.spec, c.Password)
 }
 

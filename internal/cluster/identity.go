@@ -27,7 +27,7 @@ func (r *records) identity(was placement.Cluster) placement.Cluster {
 }
 
 func (r *records) settings() protocol.Digest {
-	sum := xxhash.Sum64String(r.digest)
+	sum := xxhash.Sum64String(r.whole)
 	for mark := range r.marks {
 		sum ^= xxhash.Sum64String(mark)
 	}

@@ -11,7 +11,7 @@ import (
 type Inspection struct {
 	// Differences is empty if there is no cluster yet.
 	Differences []config.Difference
-	// Marked is the file's Spec, with the members that operators have marked out.
+	// Marked is the file's Spec, with the members that the cluster has learned from Patroni, and those that operators have marked out.
 	Marked config.Spec
 	// Alarm says that etcd takes no writes, and ends with the fix.
 	Alarm error
@@ -38,7 +38,7 @@ func Inspect(ctx context.Context, cfg *config.Node) (Inspection, error) {
 	if err != nil || r.spec == nil {
 		return found, err
 	}
-	found.Differences, found.Marked = cfg.Spec.Differences(*r.spec), marked(cfg.Spec, r.marks)
+	found.Differences, found.Marked = cfg.Spec.Differences(*r.spec), marked(cfg.Spec.Following(*r.spec), r.marks)
 	found.Records = s.view.Load().Records
 	return found, r.checkStore(cfg, false)
 }

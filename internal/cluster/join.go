@@ -51,6 +51,9 @@ func (a *agent) join(ctx context.Context, reached func()) error {
 	a.running.Go(func() { a.avoidSilentServers(a.ctx) })
 	a.running.Go(func() { a.restoreRecords(a.ctx) })
 
+	if err := a.cluster.findMembers(ctx); err != nil {
+		return err
+	}
 	var alone, waits bool
 	for _, step := range []func() error{
 		func() (err error) {
@@ -139,7 +142,7 @@ func (r *records) checkStore(cfg *config.Node, othersRun bool) error {
 	last, file := r.files[cfg.Self().ID], loadedFile(cfg)
 	edited := last.Digest != "" && last.Digest != file.digest
 	switch {
-	case edited && !othersRun && last.Home == file.home, r.spec.SharesDatabase(cfg.Spec), slices.Contains(r.earlier, file.digest):
+	case edited && !othersRun && last.Home == file.home, r.spec.SharesDatabase(r.following(file).spec), slices.Contains(r.earlier, file.digest):
 		return nil
 	case edited && othersRun:
 		return fmt.Errorf("%w: the running nodes cache none of the databases in this file; if they have moved, first reload one of those with it; or else %w",

@@ -58,7 +58,7 @@ func orderThroughEtcd(ctx context.Context, cfg *config.Node, shard keyspace.Shar
 		return err
 	case s.records.spec == nil:
 		return fmt.Errorf("etcd has no cluster under %s; check etcd.prefix, or start a node", cfg.Etcd.Prefix)
-	case !s.records.spec.SharesDatabase(cfg.Spec):
+	case !s.records.spec.SharesDatabase(cfg.Spec.Following(*s.records.spec)):
 		return fmt.Errorf("%w: it caches none of the databases in this file", ErrOtherCluster)
 	}
 	next, read, err := s.planRecord(shard, ordering(shard, member))

@@ -193,6 +193,7 @@ type records struct {
 	// spec outlives its key, so that nodes can restore it to an etcd that lost its data.
 	spec     *config.Spec
 	digest   string
+	whole    string
 	earlier  []string
 	retired  []tableID
 	added    map[keyspace.Shard]stamp
@@ -307,6 +308,7 @@ func (r *records) applySpec(text []byte) error {
 		return err
 	}
 	r.spec, r.digest, r.earlier = &spec.Spec, digest(spec.Spec), spec.Earlier
+	r.whole = wholeDigest(spec.Spec)
 	r.stamp, r.deployed, r.edited, r.retired, r.added = spec.Stamp, spec.Deployed, spec.Edited, spec.Retired, spec.Added
 	return nil
 }

@@ -70,7 +70,11 @@ func (c *Cluster) Reload(ctx context.Context, cfg *config.Node, publish Publish)
 	c.reloading.Lock()
 	defer c.reloading.Unlock()
 	old := c.config.Load()
+	cfg, err = c.withMembers(ctx, cfg)
 	c.config.Store(cfg.KeepingPasswords(old, c.View().Spec))
+	if err != nil {
+		return err
+	}
 	file := loadedFile(cfg)
 	if file.digest == c.file.digest {
 		file.reigned = c.file.reigned
@@ -154,6 +158,7 @@ func (c *Cluster) offerOnce(ctx context.Context, file ownFile, at occasion) erro
 	var behind, unedited, everywhere bool
 	at.replaces, file.promoted = c.replaces, c.listsAnotherPrimary(ctx, file)
 	c.state.read(func(r *records) {
+		file = r.following(file)
 		last, outcome, present, behind = r.files[c.self], r.judge(c.self, file, at), r.stamp, r.behind
 		revision, record = r.revisions[specKey], r.recordOf(c.self, file, outcome)
 		unedited, everywhere = last.Digest == "" || last.Digest == file.digest, r.everyNodeHas(file.digest)
@@ -202,6 +207,7 @@ func (c *Cluster) publish(ctx context.Context, next specRecord, replaces stamp, 
 		return err
 	}
 	plan := func(r *records) (config.Spec, []change, error) {
+		next.Spec = next.Following(*r.spec)
 		spec := marked(next.Spec, r.marks)
 		if r.behind || r.stamp != replaces {
 			return spec, nil, errOvertaken
@@ -290,6 +296,9 @@ func keepsRouting(was, is config.Spec) error {
 	return nil
 }
 
-func digest(spec config.Spec) string {
+// digest stands for what a file says, and wholeDigest also for the members that were learned from Patroni.
+func digest(spec config.Spec) string { return wholeDigest(spec.Stated()) }
+
+func wholeDigest(spec config.Spec) string {
 	return fmt.Sprintf("%x", sha256.Sum256(put(specKey, spec).value))
 }

@@ -115,7 +115,7 @@ func (c *Cluster) reviewFile(ctx context.Context, due bool) error {
 	case changed, unloaded && last.Digest != seen.digest:
 		record := fileRecord{Digest: seen.digest, Under: present, Old: true, Home: seen.home}
 		c.state.read(func(r *records) {
-			if r.rivalledBy(c.self, seen) {
+			if r.rivalledBy(c.self, r.following(seen)) {
 				record.Late, record.Objects = true, always
 			} else {
 				record.Tables = tablesBeyond(*r.spec, tableIDs(seen.spec))

@@ -30,7 +30,7 @@ func (d Difference) String() string {
 // Differences compares a file's description of the store with the cluster's. It goes by their
 // JSON, so that no setting can be left out.
 func (s Spec) Differences(cluster Spec) []Difference {
-	return differences("", asJSON(s), asJSON(cluster))
+	return differences("", asJSON(s.Stated()), asJSON(cluster.Stated()))
 }
 
 func asJSON(s Spec) (tree any) {

@@ -52,8 +52,9 @@ type Node struct {
 	// Memory is the byte limit of the entries.
 	Memory int64
 	// Etcd is nil for a single node.
-	Etcd *Etcd
-	Auth Auth
+	Etcd    *Etcd
+	Auth    Auth
+	Patroni PatroniLogin
 	// TLS serves all three listeners and dials other nodes. It is nil if TLS is off.
 	TLS *tls.Config
 

@@ -17,8 +17,9 @@ type file struct {
 	Database      struct {
 		Password *secretSource `yaml:"password"`
 	} `yaml:"database"`
-	Auth authFile `yaml:"auth"`
-	TLS  *tlsFile `yaml:"tls"`
+	Patroni patroniFile `yaml:"patroni"`
+	Auth    authFile    `yaml:"auth"`
+	TLS     *tlsFile    `yaml:"tls"`
 
 	Acks        Acks             `yaml:"acks"`
 	Interlock   Interlock        `yaml:"interlock"`
@@ -29,12 +30,22 @@ type file struct {
 }
 
 type shardFile struct {
-	// URL stands for a single member.
+	// URL stands for a single member, or with Patroni for any.
 	URL         string    `yaml:"url"`
 	Members     []Member  `yaml:"members"`
+	Patroni     []string  `yaml:"patroni"`
+	Scope       string    `yaml:"scope"`
+	FillPort    int       `yaml:"fill_port"`
 	Acks        Acks      `yaml:"acks"`
 	Interlock   Interlock `yaml:"interlock"`
 	OriginLimit *int      `yaml:"origin_limit"`
+}
+
+type patroniFile struct {
+	Hosts    []string      `yaml:"hosts"`
+	User     string        `yaml:"user"`
+	Password *secretSource `yaml:"password"`
+	TLS      *tlsFile      `yaml:"tls"`
 }
 
 type etcdFile struct {

@@ -35,6 +35,7 @@ func (d *document) node(f *file) *Node {
 		Etcd:     d.etcd("etcd", f.Etcd),
 		Auth:     d.auth(f.Auth, f.Etcd != nil),
 		TLS:      d.tls("tls", f.TLS, true),
+		Patroni:  d.patroniLogin(f.Patroni),
 		password: d.secret("database.password", f.Database.Password),
 	}
 	n.Spec, n.passwords = d.spec(f)

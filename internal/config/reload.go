@@ -10,7 +10,7 @@ import (
 )
 
 // reloadable lists the file's top-level settings that a running node can take. Any other needs a restart.
-var reloadable = []string{"auth", "tls", "etcd", "database", "acks", "interlock", "origin_limit", "routing", "tables", "shards"}
+var reloadable = []string{"auth", "tls", "etcd", "database", "patroni", "acks", "interlock", "origin_limit", "routing", "tables", "shards"}
 
 // Reread loads the node's file again. It returns what a running node can make of it, and the
 // settings that have changed but keep their values until a restart.
@@ -27,7 +27,7 @@ func (n *Node) Reread() (next *Node, ignored []string, err error) {
 		}
 	}
 	next = new(*n)
-	next.Written = read.Written
+	next.Written, next.Patroni = read.Written, read.Patroni
 	next.Spec, next.password, next.passwords, next.FromEnvironment = read.Spec, read.password, read.passwords, read.FromEnvironment
 	if read.Auth.Off() == n.Auth.Off() {
 		next.Auth = read.Auth
@@ -59,6 +59,7 @@ func (n *Node) ChangedSecrets(earlier *Node) (settings []string) {
 		"auth.admin":         slices.Equal(n.Auth.Admin, earlier.Auth.Admin),
 		"auth.peer":          slices.Equal(n.Auth.Peer, earlier.Auth.Peer),
 		"auth.metrics":       slices.Equal(n.Auth.Metrics, earlier.Auth.Metrics),
+		"patroni":            n.Patroni.equal(earlier.Patroni),
 		"tls":                sameTLS(n.TLS, earlier.TLS),
 		"database passwords": n.password == earlier.password && maps.Equal(n.passwords, earlier.passwords),
 	} {

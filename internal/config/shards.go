@@ -41,8 +41,10 @@ func (d *document) spec(f *file) (Spec, map[string]Secret) {
 	for i, t := range spec.Tables {
 		d.reference(indexed("tables", i), t, len(f.Shards), spec.Routing.Buckets)
 	}
+	d.patroniHosts(f.Patroni.Hosts)
 	list := shardList{
 		document:  d,
+		common:    f.Patroni,
 		acks:      d.acks("acks", f.Acks, AcksPrimary),
 		interlock: d.interlock("interlock", f.Interlock, ""),
 		limit:     d.originLimit("origin_limit", f.OriginLimit, DefaultOriginLimit),
@@ -148,6 +150,7 @@ func (d *document) originLimit(setting string, stated *int, fallback int) int {
 // shardList holds what checking one shard needs to know of the file and of the other shards.
 type shardList struct {
 	*document
+	common    patroniFile
 	acks      Acks
 	interlock Interlock
 	limit     int
@@ -165,6 +168,13 @@ func (l shardList) shard(number int, f shardFile) Shard {
 		Interlock:   l.document.interlock(setting+".interlock", f.Interlock, l.interlock),
 		OriginLimit: l.originLimit(setting+".origin_limit", f.OriginLimit, l.limit),
 		Members:     f.Members,
+	}
+	if f.Patroni != nil {
+		shard.Patroni = l.patroni(setting, f, shard.Interlock)
+		return shard
+	}
+	if f.Scope != "" || f.FillPort != 0 {
+		l.fail(setting, "has scope or fill_port, which apply only with patroni")
 	}
 	if f.URL != "" {
 		shard.Members = []Member{{URL: f.URL}}

@@ -103,6 +103,8 @@ type Shard struct {
 	// OriginLimit is the most keys that the members together may be asked for in a second.
 	OriginLimit int      `yaml:"origin_limit" json:"origin_limit"`
 	Members     []Member `yaml:"members" json:"members"`
+	// Patroni, if set, is where the members come from.
+	Patroni *Patroni `yaml:"-" json:"patroni,omitempty"`
 }
 
 // InService reports whether a member of that name is listed, and not marked out.

@@ -42,6 +42,7 @@ func (n *node) Report() admin.Report {
 		if r := n.keepers.get(keyspace.Shard(i)); r != nil {
 			r.describe(&shard)
 		}
+		shard.Admission.Discovery = n.discovery.problem(keyspace.Shard(i))
 		report.Shards = append(report.Shards, shard)
 	}
 	return report

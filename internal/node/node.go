@@ -30,6 +30,7 @@ import (
 	"github.com/freshet/freshet/internal/node/admin"
 	"github.com/freshet/freshet/internal/node/forward"
 	"github.com/freshet/freshet/internal/postgres/doctor"
+	"github.com/freshet/freshet/internal/postgres/patroni"
 	"github.com/freshet/freshet/internal/protocol"
 	"github.com/freshet/freshet/internal/reactor"
 )
@@ -43,16 +44,17 @@ type node struct {
 	logger  *slog.Logger
 	started clock.Instant
 
-	loop     *reactor.Loop
-	memory   *memory.Memory
-	shared   *share.Shared
-	cache    *cache.Cache
-	keepers  keepers
-	editions editions
-	mesh     *peer.Mesh[protocol.Message]
-	cluster  *cluster.Cluster
-	edge     *edge.Server
-	meter    meter.Meter
+	loop      *reactor.Loop
+	memory    *memory.Memory
+	shared    *share.Shared
+	cache     *cache.Cache
+	keepers   keepers
+	discovery discovery
+	editions  editions
+	mesh      *peer.Mesh[protocol.Message]
+	cluster   *cluster.Cluster
+	edge      *edge.Server
+	meter     meter.Meter
 
 	// placement is the map that the cache has been configured with.
 	placement atomic.Pointer[placement.Map]
@@ -117,7 +119,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	var joining waiting
 	options := cluster.Options{
 		Config: cfg, Peers: peers{n, cfg}, Logger: logger, ReachedEtcd: func() { joining.reachedEtcd.Store(true) },
-		CheckChange: doctor.CheckChange, CheckReach: doctor.CheckReach, OtherPrimary: doctor.OtherPrimary,
+		CheckChange: doctor.CheckChange, CheckReach: doctor.CheckReach, OtherPrimary: doctor.OtherPrimary, Complete: patroni.Complete,
 	}
 	stopWaiting := joining.serve(listeners[2].(*net.TCPListener), n.config.ServerTLS(), logger)
 	n.cluster, err = cluster.Join(ctx, options)
@@ -150,6 +152,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	logger.Info("node started", "listen", cfg.Listen, "http", cfg.HTTP, "peer", cfg.Peer)
 
 	defer n.startUpkeep()()
+	defer n.startDiscovery()()
 	select {
 	case err := <-failed:
 		return err

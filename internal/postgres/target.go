@@ -67,6 +67,7 @@ const (
 	ForceRecord Purpose = "nudge"
 	Survey      Purpose = "survey"
 	Watchdog    Purpose = "timer"
+	Discovery   Purpose = "finder"
 	Doctor      Purpose = "doctor"
 )
 

@@ -51,6 +51,8 @@ type patroniShard struct {
 	install pgbin.Install
 	// manager is Patroni's program.
 	manager string
+	// store is the address of Patroni's etcd, and dcs has the settings that it keeps there.
+	store, dcs string
 	// home belongs to PostgreSQL's user.
 	home    string
 	members []*managed
@@ -96,27 +98,33 @@ func startPatroni(c *tier, program, dcs string) *patroniShard {
 	check(c.T, err)
 	p.put("freshet-callback", string(script))
 
-	etcdAddr, s := c.startEtcd(), &shard{t: c.T}
-	c.shards = append(c.shards, s)
-	for i := range 3 {
-		m := &managed{name: fmt.Sprint("m", i), addr: c.freeAddr(), api: c.freeAddr()}
-		m.dsn, m.dataDir = "postgres://postgres@"+m.addr+"/postgres", filepath.Join(home, m.name)
-		p.put(m.name+".d/1.yml", documented(c.T, "postgresql.md", "synchronous_mode_strict"))
-		callback := fmt.Sprintf("%s/freshet-callback 0 %s %[1]s/freshet.yaml %[3]s", home, m.name, m.dsn)
-		p.put(m.name+".d/2.yml", fmt.Sprintf(localPatroniSettings, m.name, m.api, etcdAddr, m.addr, m.dataDir, callback, dcs))
-		p.boot(m)
-		var reaping sync.WaitGroup
-		ctx, stopReaping := context.WithCancel(context.Background())
-		reaping.Go(func() { m.reap(ctx) })
-		c.Cleanup(func() {
-			p.crash(m)
-			stopReaping()
-			reaping.Wait()
-		})
-		p.members = append(p.members, m)
-		s.listed = append(s.listed, listing{name: m.name, url: pgshard.TierURLAt(m.addr)})
+	p.store, p.dcs = c.startEtcd(), dcs
+	c.shards = append(c.shards, &shard{t: c.T})
+	for range 3 {
+		p.addMember()
 	}
 	return p
+}
+
+// addMember starts a Patroni on an empty disk.
+func (p *patroniShard) addMember() *managed {
+	m := &managed{name: fmt.Sprint("m", len(p.members)), addr: p.freeAddr(), api: p.freeAddr()}
+	m.dsn, m.dataDir = "postgres://postgres@"+m.addr+"/postgres", filepath.Join(p.home, m.name)
+	p.put(m.name+".d/1.yml", documented(p.T, "postgresql.md", "synchronous_mode_strict"))
+	callback := fmt.Sprintf("%s/freshet-callback 0 %s %[1]s/freshet.yaml %[3]s", p.home, m.name, m.dsn)
+	p.put(m.name+".d/2.yml", fmt.Sprintf(localPatroniSettings, m.name, m.api, p.store, m.addr, m.dataDir, callback, p.dcs))
+	p.boot(m)
+	var reaping sync.WaitGroup
+	ctx, stopReaping := context.WithCancel(context.Background())
+	reaping.Go(func() { m.reap(ctx) })
+	p.Cleanup(func() {
+		p.crash(m)
+		stopReaping()
+		reaping.Wait()
+	})
+	p.members = append(p.members, m)
+	p.shards[0].listed = append(p.shards[0].listed, listing{name: m.name, url: pgshard.TierURLAt(m.addr)})
+	return m
 }
 
 func (p *patroniShard) boot(m *managed) {

@@ -62,6 +62,8 @@ type shard struct {
 	number int
 	// listed is what the configuration says of the members.
 	listed []listing
+	// patroni, if set, takes the place of that with addresses of Patroni.
+	patroni []string
 	// settings are further lines of the shard's, each with the indent of the next.
 	settings string
 	audit    *pgproxy.Audit

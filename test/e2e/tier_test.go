@@ -16,6 +16,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/sandbox/etcd"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/ports"
 	"github.com/freshet/freshet/internal/lab/sandbox/proc"
 	"github.com/freshet/freshet/internal/node/admin"
@@ -116,6 +117,10 @@ func (c *tier) storeConfig() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "tables: [%s]\nacks: %s\n%s\nshards:\n", c.tables, c.acks, c.settings)
 	for _, s := range c.shards {
+		if s.patroni != nil {
+			fmt.Fprintf(&text, "  - {patroni: ['%s'], url: %q}\n", strings.Join(s.patroni, "', '"), pgshard.TierURLAt(""))
+			continue
+		}
 		text.WriteString("  - " + s.settings + "members:\n")
 		for _, m := range s.listed {
 			fmt.Fprintf(&text, "      - {name: %s, url: %q, fill_url: %q}\n", m.name, m.url, cmp.Or(m.fillURL, m.url))

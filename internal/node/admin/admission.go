@@ -31,6 +31,10 @@ type Admission struct {
 	Problem string `json:"problem,omitempty"`
 	// Unlisted names the standbys that are no members.
 	Unlisted []string `json:"unlisted,omitempty"`
+	// Discovery says why the members are not known to be those that Patroni lists. Only keepers know it.
+	Discovery string `json:"discovery,omitempty"`
+	// FromPatroni says that the members are learned from Patroni.
+	FromPatroni bool `json:"from_patroni,omitempty"`
 }
 
 func (a *Admission) takeRecord(is cluster.Standing) {
@@ -41,6 +45,7 @@ func (a *Admission) takeRecord(is cluster.Standing) {
 		return server
 	}
 	record := is.Record
+	a.FromPatroni = is.Spec.Patroni != nil
 	a.Named, a.Ordered, a.Doubted = name(record.Server), record.Ordered, record.Doubted
 	a.Sealed = record.Seal != 0 && is.Spec.Interlock.On()
 	if !record.Ordered {
@@ -59,7 +64,7 @@ func (a *Admission) takeRecord(is cluster.Standing) {
 
 // merge takes what another node's keeper knows.
 func (a *Admission) merge(other Admission) {
-	a.Problem = cmp.Or(a.Problem, other.Problem)
+	a.Problem, a.Discovery = cmp.Or(a.Problem, other.Problem), cmp.Or(a.Discovery, other.Discovery)
 	a.Unlisted = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Unlisted, other.Unlisted))))
 }
 
@@ -97,9 +102,16 @@ func (a Admission) findings(health Health) (findings []Finding) {
 	} else if a.Problem != "" {
 		findings = append(findings, Finding{Health: Degraded, Problem: a.Problem})
 	}
+	if a.Discovery != "" {
+		findings = append(findings, Finding{Health: Fresh, Problem: "the members do not follow Patroni: " + a.Discovery})
+	}
+	listIt := "Add it to members, unless it is never to be promoted."
+	if a.FromPatroni {
+		listIt = "It is added once Patroni lists it, and it answers."
+	}
 	for _, name := range a.Unlisted {
 		findings = append(findings, Finding{Health: Fresh, Problem: fmt.Sprintf("the standby %q is not listed, so the cache cannot follow a failover to it", name),
-			Remedy: "Add it to members, unless it is never to be promoted."})
+			Remedy: listIt})
 	}
 	return findings
 }
@@ -110,6 +122,7 @@ func (a Admission) collect(m series) {
 	m.gauge("shard_rivals", float64(len(a.Rivals)), "Servers that may have taken writes on another history.")
 	m.gauge("shard_admission_problem", flag(a.Problem != ""), "Whether writes are held or depend on a node, or reads on every member. Only keepers know.")
 	m.gauge("shard_unlisted_standbys", float64(len(a.Unlisted)), "Standbys that are no members. Only keepers know.")
+	m.gauge("shard_discovery_problem", flag(a.Discovery != ""), "Whether Patroni is silent, or a change of members that it reports is held up. Only keepers know.")
 	if a.Named != "" {
 		m.with("member", a.Named).gauge("shard_named", 1, "The primary on record.")
 	}

@@ -10,12 +10,15 @@ $$;
 
 -- How many standbys a move waits for, unless the session says otherwise. Those that are not members
 -- count too, since nothing tells them apart, and one would otherwise stand in for a member that is down.
+-- Under Patroni they change with no set-up, and each has a slot on the primary, also while it is down.
 DO $$
 DECLARE
   setup jsonb := current_setting('freshet.setup');
+  slots CONSTANT text := $q$(SELECT nullif(count(*), 0)::integer FROM pg_catalog.pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary)$q$;
 BEGIN
   PERFORM pg_stat_clear_snapshot();
-  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql RETURN %s',
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql RETURN coalesce(%s, %s)',
+    CASE WHEN (setup->'patroni')::boolean THEN slots ELSE 'NULL' END,
     greatest((setup->'replicas')::integer, (SELECT count(*) FROM freshet.standbys())));
   EXECUTE format('CREATE OR REPLACE FUNCTION freshet.members() RETURNS text[] LANGUAGE sql RETURN %L::text[]',
     ARRAY(SELECT lower(jsonb_array_elements_text(setup->'members'))));

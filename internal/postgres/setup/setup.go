@@ -55,6 +55,7 @@ type parameters struct {
 	Quorum        bool              `json:"quorum"`
 	Interlock     bool              `json:"interlock"`
 	Replicas      int               `json:"replicas"`
+	Patroni       bool              `json:"patroni"`
 	Members       []string          `json:"members"`
 	Moved         []keyspace.Bucket `json:"moved,omitempty"`
 	Role          string            `json:"role"`
@@ -119,9 +120,12 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.
 		Tables:        []table{},
 	}
 	if int(shard) < len(spec.Shards) {
-		declared := spec.Shards[shard]
+		declared := spec.Stated().Shards[shard]
 		p.Quorum, p.Replicas = declared.Acks == config.AcksQuorum, max(0, len(declared.Members)-1)
-		p.Interlock = declared.Interlock.On()
+		p.Interlock, p.Patroni = declared.Interlock.On(), declared.Patroni != nil
+		if p.Patroni {
+			p.Replicas = 1 // It may get one at any time, with no set-up.
+		}
 		for _, m := range declared.Members {
 			if !m.Out {
 				p.Members = append(p.Members, m.Name)

@@ -1,0 +1,72 @@
+package patroni
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// leastOmissions is how many answers in a row must lack a member before it may be removed, unless there are more addresses to ask.
+const leastOmissions = 3
+
+// Finder follows one shard's members. The zero value is ready. It is not safe for concurrent use.
+type Finder struct {
+	turn int
+	// omissions counts, by server, the answers in a row that have lacked a member.
+	omissions map[string]int
+}
+
+// Next asks Patroni, and returns the shard's members after one change. If there is none to make it returns
+// nil, with an error if one is held up. It connects to no server while Patroni agrees with the list.
+func (f *Finder) Next(ctx context.Context, node *config.Node, shard config.Shard, record protocol.Record) ([]config.Member, error) {
+	l, err := f.ask(ctx, node, shard)
+	if err != nil {
+		return nil, err
+	}
+	c := comparison{shard: shard, record: record, leader: l.leader}
+	omissions := map[string]int{}
+	for i, m := range shard.Members {
+		if !slices.ContainsFunc(l.members, m.SameServer) {
+			omissions[m.Server()] = f.omissions[m.Server()] + 1
+		}
+		if omissions[m.Server()] >= max(leastOmissions, len(shard.Patroni.APIs)) {
+			c.omitted = append(c.omitted, i)
+		}
+	}
+	f.omissions = omissions
+	c.newcomers = slices.DeleteFunc(l.members, func(m config.Member) bool {
+		listed := slices.ContainsFunc(shard.Members, func(known config.Member) bool { return known.SameServer(m) && known.Name == m.Name })
+		return listed || slices.Contains(l.building, m.Name)
+	})
+	if len(c.newcomers)+len(c.omitted) == 0 {
+		return nil, l.refused
+	}
+	servers := examineAll(ctx, node, slices.Concat(shard.Members, c.newcomers))
+	c.known, c.arriving = servers[:len(shard.Members)], servers[len(shard.Members):]
+	next, err := c.step()
+	if next != nil {
+		return next, nil
+	}
+	return nil, cmp.Or(l.refused, err)
+}
+
+// ask returns the first answer that is about this shard. One that lists none of its servers may be about
+// a restored copy, which nothing else tells from the shard.
+func (f *Finder) ask(ctx context.Context, node *config.Node, shard config.Shard) (_ listing, failure error) {
+	f.turn++
+	for _, api := range addresses(shard, f.turn) {
+		l, err := list(ctx, shard.Patroni, node.Patroni, api)
+		if err == nil && !shard.SharesServer(l.members) {
+			err = cmp.Or(l.refused, fmt.Errorf("the Patroni at %s lists none of the shard's servers; correct that address, or if they have all moved, list them once under members", api))
+		}
+		if err == nil {
+			return l, nil
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return listing{}, failure
+}

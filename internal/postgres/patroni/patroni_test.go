@@ -1,0 +1,109 @@
+package patroni
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+func saying(text string) http.HandlerFunc {
+	return func(reply http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(reply, text) }
+}
+
+func serve(t *testing.T, handler http.Handler) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestNoFirstListIsMadeOfABadAnswer(t *testing.T) {
+	elsewhere := serve(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a redirect was followed") }))
+	for want, handler := range map[string]http.HandlerFunc{
+		"lists no members":  saying("<html>"),
+		"lists 100 members": saying(`{"members": [{}` + strings.Repeat(",{}", 99) + "]}"),
+		"patroni.hosts":     saying(`{"members": [{"name": "a", "host": "other.invalid"}]}`),
+		"leader key":        saying(`{"members": [{"name": "a"}]}`),
+		"status 302":        http.RedirectHandler(elsewhere, http.StatusFound).ServeHTTP,
+		"Timeout":           func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() },
+		"over the limit": func(reply http.ResponseWriter, _ *http.Request) {
+			for err := error(nil); err == nil; {
+				_, err = reply.Write(make([]byte, 4096))
+			}
+		},
+	} {
+		spec := config.Spec{Shards: []config.Shard{{Patroni: &config.Patroni{APIs: []string{serve(t, handler)}}}}}
+		if _, err := Complete(t.Context(), &config.Node{}, spec); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+}
+
+func TestPatroniIsAskedWithTheFilesAuthorityAndPassword(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(reply http.ResponseWriter, request *http.Request) {
+		if user, password, _ := request.BasicAuth(); user == "u" && password == "p" {
+			saying(`{"members": [{"name": "a", "role": "leader", "host": "127.0.0.1", "lag": "unknown"}], "scope": "s"}`)(reply, request)
+		}
+	}))
+	defer server.Close()
+	p, login := &config.Patroni{APIs: []string{server.URL}, URL: "postgres://u@/d"}, config.PatroniLogin{User: "u", Password: "p"}
+	if _, err := list(t.Context(), p, login, server.URL); err == nil {
+		t.Error("an unknown authority was trusted")
+	}
+	login.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
+	if l, err := list(t.Context(), p, login, server.URL); err != nil || l.leader != "a" || l.members[0].URL != "postgres://u@127.0.0.1:5432/d" {
+		t.Errorf("got %+v, %v", l, err)
+	}
+}
+
+func TestWhichChangesAreMade(t *testing.T) {
+	member := func(name, host string) config.Member { return config.Member{Name: name, URL: "postgres://" + host} }
+	standby := server{system: 7, timeline: 2, started: "new"}
+	arrives := func(c *comparison, name, host string, s server) {
+		c.omitted, c.newcomers, c.arriving = nil, []config.Member{member(name, host)}, []server{s}
+	}
+	promoted := server{system: 7, timeline: 3, started: "new", primary: true}
+	for want, change := range map[string]func(*comparison){
+		"[a@a b@b]":              func(*comparison) {},
+		"[a@a b@b c@c d@d]":      func(c *comparison) { arrives(c, "d", "d", standby) },
+		"[a@a b@b c@d]":          func(c *comparison) { arrives(c, "c", "d", standby) },
+		"[a@a b@b d@c]":          func(c *comparison) { arrives(c, "d", "c", standby) },
+		"[a@a c@b b@c]":          func(c *comparison) { arrives(c, "b", "c", standby) },
+		"[a@a b@b c@c e@e]":      func(c *comparison) { arrives(c, "e", "e", promoted); c.leader = "e" },
+		"nor a standby":          func(c *comparison) { arrives(c, "e", "e", promoted) },
+		"at its old address":     func(c *comparison) { arrives(c, "b", "d", standby) },
+		"old address must stay":  func(c *comparison) { arrives(c, "c", "d", standby); c.record.Seal = 0 },
+		"replication slot of b":  func(c *comparison) { arrives(c, "d", "b", server{system: 7, slot: "b"}) },
+		"is in doubt":            func(c *comparison) { c.record.Doubted = true },
+		"does not answer as one": func(c *comparison) { c.record.Server = "c:5432" },
+		"prepared transaction":   func(c *comparison) { c.known[0].tight = false },
+		"standby_names has it":   func(c *comparison) { c.known[0].synchronous = []string{"*"} },
+		"needs 2 members":        func(c *comparison) { c.shard.Acks, c.shard.Members[1].Out = config.AcksQuorum, true },
+	} {
+		c := comparison{
+			shard:  config.Shard{Patroni: &config.Patroni{}, Members: []config.Member{member("a", "a"), member("b", "b"), member("c", "c")}},
+			record: protocol.Record{Server: "a:5432", History: wal.History{System: wal.SystemOf(7, 5), Timeline: 2}, Seal: 1},
+			known: []server{
+				{system: 7, timeline: 2, started: "a", primary: true, tight: true}, {system: 7, timeline: 2, started: "b"}, {err: errors.New("down")},
+			},
+			leader: "a", omitted: []int{2},
+		}
+		change(&c)
+		next, err := c.step()
+		var listed []string
+		for _, m := range next {
+			host, _ := m.HostPort()
+			listed = append(listed, m.Name+"@"+host)
+		}
+		if got := fmt.Sprint(listed, err); !strings.Contains(got, want) {
+			t.Errorf("want %s, got %s", want, got)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package patroni
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// comparison is how Patroni's answer differs from a shard's list, with what the servers say.
+type comparison struct {
+	shard  config.Shard
+	record protocol.Record
+	leader string
+	// newcomers are not in the list under that name and address. omitted indexes the members that Patroni has dropped.
+	newcomers []config.Member
+	omitted   []int
+	// known has the answers of the shard's members, and arriving those of the newcomers.
+	known, arriving []server
+}
+
+// step returns the list after the first change that may be made, or else why one may not. The origin limit
+// holds only if members change one at a time.
+func (c comparison) step() (_ []config.Member, obstacle error) {
+	for i, m := range c.newcomers {
+		next, err := c.with(m, c.arriving[i])
+		if err == nil {
+			return next, nil
+		}
+		obstacle = cmp.Or(obstacle, fmt.Errorf("member %s is not added yet: %w", m.Name, err))
+	}
+	for _, i := range c.omitted {
+		err := cmp.Or(c.checkGone(i), c.checkSealedAgainst(i), c.checkUnawaited(i))
+		if err == nil {
+			return slices.Delete(slices.Clone(c.shard.Members), i, i+1), nil
+		}
+		obstacle = cmp.Or(obstacle, fmt.Errorf("member %s is not removed yet: %w", c.shard.Members[i].Name, err))
+	}
+	return nil, obstacle
+}
+
+func (c comparison) with(m config.Member, s server) ([]config.Member, error) {
+	if err := s.checkBelongs(c.shard.Patroni, c.system()); err != nil {
+		return nil, err
+	}
+	next := slices.Clone(c.shard.Members)
+	sameAddress := slices.IndexFunc(next, m.SameServer)
+	sameName := slices.IndexFunc(next, func(known config.Member) bool { return known.Named(m.Name) && !known.SameServer(m) })
+	twin := slices.IndexFunc(c.known, func(known server) bool { return known.started == s.started })
+	switch {
+	case sameAddress >= 0 && s.isCalled(next[sameAddress].Name) && !s.isCalled(m.Name):
+		// Names say whose positions make a quorum, so a stale answer must not change them back.
+		return nil, fmt.Errorf("the server at its address uses the replication slot of %s", next[sameAddress].Name)
+	case sameAddress >= 0 && sameName >= 0:
+		// Members have taken each other's addresses. Both servers stay watched, and the other gets its own name in its turn.
+		next[sameAddress].Name, next[sameName].Name = m.Name, next[sameAddress].Name
+	case sameAddress >= 0:
+		next[sameAddress].Name = m.Name
+	case twin >= 0 && twin != sameName:
+		return nil, fmt.Errorf("it is the same server as %s", next[twin].Name)
+	case m.Name != c.leader && !c.follows(s):
+		return nil, errors.New("it is neither Patroni's leader nor a standby on the shard's timeline")
+	case sameName >= 0:
+		if err := c.checkGone(sameName); err != nil && twin != sameName {
+			return nil, fmt.Errorf("at its old address, %w", err)
+		}
+		if err := c.checkSealedAgainst(sameName); err != nil {
+			return nil, fmt.Errorf("its old address must stay: %w", err)
+		}
+		next[sameName] = m
+	case len(next) >= config.MaxMembers:
+		return nil, fmt.Errorf("a shard may have %d members; remove one", config.MaxMembers)
+	default:
+		next = append(next, m)
+	}
+	return next, nil
+}
+
+// isCalled reports whether a standby uses the slot that Patroni makes for a member of that name.
+func (s server) isCalled(name string) bool {
+	return !s.primary && s.slot == strings.NewReplacer("-", "_", ".", "_").Replace(strings.ToLower(name))
+}
+
+// system is the shard's database system, or zero if nothing shows it.
+func (c comparison) system() wal.SystemID {
+	system := c.record.History.System
+	for _, s := range c.known {
+		system = cmp.Or(system, s.system)
+	}
+	return system
+}
+
+// follows reports whether a server is a standby that knows of no promotion which the shard does not.
+func (c comparison) follows(s server) bool {
+	newest := c.record.History.Timeline
+	for _, known := range c.known {
+		newest = max(newest, known.timeline)
+	}
+	return !s.primary && s.timeline <= newest
+}
+
+func (c comparison) checkGone(i int) error {
+	if s := c.known[i]; s.err == nil && s.system.SameServers(c.system()) {
+		return errors.New("its server still answers, though Patroni does not list it; stop the server, or start its Patroni")
+	}
+	return nil
+}
+
+// primary is the answer of the member that the record names, if that is a primary on the record's timeline.
+func (c comparison) primary() (server, bool) {
+	for i, s := range c.known {
+		if c.shard.Members[i].Server() == c.record.Server {
+			return s, s.primary && s.timeline == c.record.History.Timeline
+		}
+	}
+	return server{}, false
+}
+
+// checkSealedAgainst fails unless a member could take no write if it were promoted once nobody watches it.
+func (c comparison) checkSealedAgainst(i int) error {
+	r, m := c.record, c.shard.Members[i]
+	primary, leads := c.primary()
+	switch {
+	case r.Doubted, r.Ordered, len(r.Rivals) > 0:
+		return errors.New("the shard's primary is in doubt")
+	case r.Seal == 0:
+		return errors.New("the shard is not sealed; run the set-up")
+	case !leads:
+		return errors.New("the primary on record does not answer as one")
+	case slices.Contains(r.Unsealed, m.Server()) && !m.Out:
+		return errors.New("it has not been seen with the present set-up; if it is gone for good, run freshet member out")
+	case !primary.tight:
+		return errors.New("the primary has a prepared transaction, or has taken no write since it was upgraded or restored")
+	}
+	return nil
+}
+
+// checkUnawaited fails if commits may wait for a member, or a quorum needs it.
+func (c comparison) checkUnawaited(i int) error {
+	primary, _ := c.primary()
+	staying := 0
+	for j, m := range c.shard.Members {
+		if j != i && !m.Out {
+			staying++
+		}
+	}
+	switch {
+	case slices.ContainsFunc(primary.synchronous, c.shard.Members[i].Named), slices.Contains(primary.synchronous, "*"):
+		return errors.New("synchronous_standby_names has it")
+	case c.shard.Acks == config.AcksQuorum && staying < 2:
+		return errors.New("acks: quorum needs 2 members; add a replica")
+	}
+	return nil
+}

@@ -1,0 +1,208 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/sandbox/relay"
+	"github.com/freshet/freshet/internal/node/admin"
+)
+
+// scriptedPatroni answers for Patroni. It tells the nodes apart by their logins.
+type scriptedPatroni struct {
+	c       *tier
+	mu      sync.Mutex
+	answers map[string]string
+	asked   map[string]int
+}
+
+// scriptPatroni plans the nodes, and leaves the first shard's members to a script.
+func (c *tier) scriptPatroni(nodes int) *scriptedPatroni {
+	p := &scriptedPatroni{c: c, answers: map[string]string{}, asked: map[string]int{}}
+	server := httptest.NewServer(p)
+	c.Cleanup(server.Close)
+	c.shards[0].patroni = []string{server.URL}
+	c.plan(nodes)
+	for _, n := range c.nodes {
+		n.settings = fmt.Sprintf("patroni: {user: %s, password: secret}\n", n.name)
+	}
+	return p
+}
+
+func (p *scriptedPatroni) ServeHTTP(reply http.ResponseWriter, request *http.Request) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	node, _, _ := request.BasicAuth()
+	p.asked[node]++
+	_, _ = io.WriteString(reply, p.answers[node]) // the node may have gone
+}
+
+// tell has a node hear of some members, of which the first leads.
+func (p *scriptedPatroni) tell(n *node, members ...listing) {
+	var listed []string
+	role := "leader"
+	for _, m := range members {
+		u, err := url.Parse(m.url)
+		check(p.c.T, err)
+		listed = append(listed, fmt.Sprintf(`{"name": %q, "role": %q, "host": %q, "port": %s}`, m.name, role, u.Hostname(), u.Port()))
+		role = "replica"
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.answers[n.name] = `{"members": [` + strings.Join(listed, ",") + "]}"
+	clear(p.asked)
+}
+
+func (p *scriptedPatroni) tellAll(members ...listing) {
+	for _, n := range p.c.nodes {
+		p.tell(n, members...)
+	}
+}
+
+// askers returns the nodes that have asked since the answers last changed.
+func (p *scriptedPatroni) askers() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Sorted(maps.Keys(p.asked))
+}
+
+// awaitListed waits until every node has exactly these members for the first shard.
+func (c *tier) awaitListed(names ...string) {
+	c.Helper()
+	c.awaitStatus(func(status admin.Status) error {
+		var listed []string
+		for _, m := range status.Shards[0].Members {
+			listed = append(listed, m.Name)
+		}
+		slices.Sort(listed)
+		same := slices.Equal(listed, slices.Sorted(slices.Values(names))) && len(status.Differences) == 0
+		return complain(same, "%s lists %v, not %v: %s %v", status.Node, listed, names, status.Shards[0].Admission.Discovery, status.Differences)
+	})
+}
+
+func (c *tier) awaitHeldUp(reason string) {
+	c.Helper()
+	eventually(c.T, func() error {
+		status, _ := c.attempt(c.nodes[0], "status")
+		return complain(strings.Contains(strings.Join(strings.Fields(status), " "), reason), "the status lacks %q:\n%s", reason, status)
+	})
+}
+
+// cycle ends some nodes with a signal, and starts them again.
+func (c *tier) cycle(signal syscall.Signal, nodes ...*node) {
+	c.Helper()
+	for _, n := range nodes {
+		n.Signal(signal)
+	}
+	for _, n := range nodes {
+		eventually(c.T, func() error { return complain(!n.Alive(), "%s still runs", n.name) })
+	}
+	for _, n := range nodes {
+		n.Process = c.spawn(n.name, exec.Command(binary(c.T), "node", "--config", n.file))
+	}
+	c.awaitFresh()
+}
+
+// With its own list, the doubter would hear all of its members, read no record, and serve the old primary's row.
+func TestAKeeperWhosePatroniOmitsTheNewPrimaryDoesNotProveTheOld(t *testing.T) {
+	variants(t, map[string]int{"n0": 0, "n1": 1}, func(t *testing.T, i int) {
+		c := prepare(t, async)
+		s, p, dark := c.shards[0], c.scriptPatroni(2), new(relay.Valve)
+		doubter, witness, added := c.nodes[i], c.nodes[1-i], s.Members[2]
+		s.listed[2].url = c.divert(s.listed[2].url, map[string]*relay.Valve{doubter.name: dark})
+		p.tellAll(s.listed[:2]...)
+		c.launch()
+		c.warm("trips:1")
+		c.awaitSealed()
+
+		p.tell(witness, s.listed...)
+		c.awaitSuccessors(2)
+		dark.Shut()
+		pgtest.Exec(t, added, "SELECT pg_promote()")
+		c.writeOnceAdmitted(added.DSN, 1)
+		witness.Kill()
+		c.nodes = []*node{doubter}
+		c.refuses(c.client.GetStrict, "trips:1", 2*bound)
+		c.awaitHeldUp("the primary on record does not answer")
+	})
+}
+
+func TestWrongAnswersFromPatroniChangeNoMember(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s, p := c.shards[0], c.scriptPatroni(4)
+	stranger := listing{name: "stranger", url: pgshard.TierURLAt(prepare(t, solo).shards[0].Primary().Addr)}
+	all := []string{s.listed[0].name, s.listed[1].name, s.listed[2].name}
+	p.tellAll(s.listed...)
+	c.launch()
+	c.awaitFresh()
+	traffic := c.startLoad(c.toPrimary)
+
+	for reason, answer := range map[string][]listing{
+		"lists none of the shard's servers": {stranger},
+		"another database system":           append([]listing{stranger}, s.listed...),
+		"its server still answers":          s.listed[:2],
+		"the same server as":                append(slices.Clone(s.listed), listing{name: "twin", url: c.divert(s.listed[1].url, nil)}),
+	} {
+		p.tellAll(answer...)
+		c.awaitHeldUp(reason)
+		c.awaitListed(all...)
+		if askers := p.askers(); len(askers) > 2 {
+			t.Errorf("%v have asked Patroni", askers)
+		}
+	}
+	traffic.flows()
+
+	p.tellAll()
+	c.cycle(syscall.SIGKILL, c.nodes...)
+	c.awaitListed(all...)
+	c.awaitHeldUp("lists no members")
+	traffic.flows()
+	c.command("promoted", "0", all[0])
+	if report, _ := c.attempt(c.nodes[0], "doctor"); !strings.Contains(report, "Checked 3 members") {
+		t.Errorf("without Patroni the doctor says:\n%s", report)
+	}
+}
+
+func TestALoneNodeRemovesAMemberOnlyOnceThatIsSafe(t *testing.T) {
+	t.Parallel()
+	c := newTier(t)
+	s, p := c.addShard(async), c.scriptPatroni(1)
+	primary, kept, lost := s.Members[0], s.Members[1], s.Members[2]
+	apis := s.patroni
+	s.patroni, c.settings = nil, "interlock: off"
+	c.setUp(s)
+	s.patroni, c.settings = apis, ""
+	p.tellAll(s.listed[:2]...)
+	c.launch()
+	p.tellAll(s.listed...)
+	c.awaitListed(primary.Name, kept.Name, lost.Name)
+
+	s.set(primary, "synchronous_standby_names", fmt.Sprintf("ANY 1 (%s, %s)", kept.Name, lost.Name))
+	lost.Kill()
+	p.tellAll(s.listed[:2]...)
+	c.awaitHeldUp("not removed yet: the shard is not sealed")
+	c.setUp(s)
+	c.awaitHeldUp("not removed yet: it has not been seen with the present set-up")
+	c.command("member", "out", "0", lost.Name)
+	c.awaitHeldUp("not removed yet: synchronous_standby_names has it")
+	s.set(primary, "synchronous_standby_names", kept.Name)
+	c.awaitListed(primary.Name, kept.Name)
+	s.setRev(1, 1)
+	c.follows("trips:1", tripRow(1, 1))
+	if report, _ := c.attempt(c.nodes[0], "doctor"); !strings.Contains(report, "Checked 2 members") {
+		t.Errorf("the doctor says:\n%s", report)
+	}
+}
