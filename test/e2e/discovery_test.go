@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
@@ -205,4 +207,34 @@ func TestALoneNodeRemovesAMemberOnlyOnceThatIsSafe(t *testing.T) {
 	if report, _ := c.attempt(c.nodes[0], "doctor"); !strings.Contains(report, "Checked 2 members") {
 		t.Errorf("the doctor says:\n%s", report)
 	}
+}
+
+func TestAListedShardTurnsToPatroniAndTakesItsNamesAndAddresses(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, async)
+	s, p := c.shards[0], c.scriptPatroni(2)
+	apis, managed := s.patroni, slices.Clone(s.listed)
+	s.patroni, s.listed[1].name = nil, "misnamed"
+	c.launch()
+	c.warm("trips:100")
+	traffic := c.startLoad(c.toPrimary)
+
+	managed[2].url = c.divert(managed[2].url, nil)
+	p.tellAll(managed...)
+	s.patroni = apis
+	for _, n := range c.nodes {
+		c.configure(n)
+		n.Signal(syscall.SIGHUP)
+	}
+	c.awaitListed(managed[0].name, managed[1].name, managed[2].name)
+	file, err := config.LoadShared(c.nodes[0].file)
+	check(t, err)
+	eventually(t, func() error {
+		found, err := cluster.Inspect(t.Context(), file)
+		check(t, err)
+		moved := found.Marked.Shards[0].Members[2]
+		return complain(moved.URL == managed[2].url, "%s is still at %s", moved.Name, moved.URL)
+	})
+	traffic.flows()
+	c.kept("trips:100")
 }

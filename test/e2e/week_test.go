@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"flag"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -124,7 +123,7 @@ func (w *week) order(m *managed, action string) {
 func (w *week) addReplica() { w.running = append(w.running, w.addMember()) }
 
 func (w *week) loseReplica() {
-	lost := w.replica()
+	lost := w.heir()
 	w.crash(lost)
 	w.forget(lost)
 }
@@ -143,20 +142,21 @@ func (w *week) rebuildReplica() {
 	eventually(w.T, func() error { return complain(db.Ping(w.Context()) != nil, "%s still runs", m.name) })
 }
 
-// promoteNewest switches over to the newest member that Patroni would take.
-func (w *week) promoteNewest() {
-	old := w.leader.Load()
+// heir returns the synchronous replica, or else the newest.
+func (w *week) heir() *managed {
 	var heir string
-	check(w.T, pgtest.Connect(w.T, old.dsn).QueryRow(w.Context(), `SELECT application_name FROM pg_stat_replication
+	check(w.T, pgtest.Connect(w.T, w.leader.Load().dsn).QueryRow(w.Context(), `SELECT application_name FROM pg_stat_replication
 		WHERE application_name ~ '^m' ORDER BY sync_state = 'sync' DESC, 1 DESC`).Scan(&heir))
-	w.switchOver(old, heir)
+	return w.running[slices.IndexFunc(w.running, func(m *managed) bool { return m.name == heir })]
 }
+
+func (w *week) promoteHeir() { w.switchOver(w.leader.Load(), w.heir().name) }
 
 func TestAReplicaThatPatroniAddsTakesOverWithNoEdit(t *testing.T) {
 	t.Parallel()
 	w := startWeek(t, "primary", briskly)
 	w.event("replace a replica", func() { w.retireReplica(); w.addReplica() })
-	w.event("switch over", w.promoteNewest)
+	w.event("switch over", w.promoteHeir)
 	if leader := w.leader.Load().name; leader != "m3" {
 		t.Errorf("the primary is %s, and not the new member", leader)
 	}
@@ -175,7 +175,7 @@ func TestAReplicaThatPatroniAddsTakesOverWithNoEdit(t *testing.T) {
 // The log has each event's cost.
 func TestAnOperatorsWeekNeedsNoOperator(t *testing.T) {
 	if !*wholeWeek {
-		t.Skip("it takes five minutes; pass -week")
+		t.Skip("it takes four minutes; pass -week")
 	}
 	variants(t, map[string]string{"primary": "primary", "quorum": "quorum"}, func(t *testing.T, acks string) {
 		w := startWeek(t, acks, "ttl: 30, loop_wait: 10, retry_timeout: 10")
@@ -191,29 +191,26 @@ func TestAnOperatorsWeekNeedsNoOperator(t *testing.T) {
 		w.event("lose a replica for good", w.loseReplica)
 		w.event("add a replica", w.addReplica)
 		w.event("restart the new replica", func() { w.order(w.members[3], "restart") })
-		w.event("switch over", w.promoteNewest)
+		w.event("switch over", w.promoteHeir)
 		dead := w.leader.Load()
 		w.event("lose the primary's machine", func() { w.crashLevel(dead, w.traffic); w.forget(dead) })
 		w.event("bring it back", func() { w.boot(dead); w.running = append(w.running, dead) })
-		w.event("switch over again", w.promoteNewest)
+		w.event("switch over again", w.promoteHeir)
 		w.event("take a base backup", func() {
 			output(t, w.install.Command("pg_basebackup", "-d", w.leader.Load().dsn, "-D", w.home+"/backup", "-c", "fast", "--no-sync"))
 		})
 		for _, change := range []string{"ADD note int", "ALTER note TYPE bigint", "ADD twice bigint GENERATED ALWAYS AS (2 * id) STORED"} {
 			w.event(change, func() {
-				_, err := pgtest.Connect(t, w.leader.Load().dsn).Exec(t.Context(), fmt.Sprint("ALTER TABLE trips ", change))
+				_, err := pgtest.Connect(t, w.leader.Load().dsn).Exec(t.Context(), "ALTER TABLE trips "+change)
 				check(t, err)
 			})
-			if change != "ADD note int" {
-				continue
-			}
-			w.event("restart the nodes in turn", func() {
-				for _, n := range w.nodes {
-					w.cycle(syscall.SIGTERM, n)
-				}
-			})
-			w.event("stop all nodes", func() { w.cycle(syscall.SIGTERM, w.nodes...) })
-			w.event("kill all nodes", func() { w.cycle(syscall.SIGKILL, w.nodes...) })
 		}
+		w.event("restart the nodes in turn", func() {
+			for _, n := range w.nodes {
+				w.cycle(syscall.SIGTERM, n)
+			}
+		})
+		w.event("stop all nodes", func() { w.cycle(syscall.SIGTERM, w.nodes...) })
+		w.event("kill all nodes", func() { w.cycle(syscall.SIGKILL, w.nodes...) })
 	})
 }

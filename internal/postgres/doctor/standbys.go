@@ -42,6 +42,8 @@ func judgeStandbys(n notes, shard config.Shard, probed []*member) {
 	switch {
 	case !shard.Interlock.On():
 		danger = "the interlock is off, so reads would be stale if it were promoted"
+	case shard.Patroni != nil:
+		fix = "nothing, if it is new or never promoted; otherwise freshet status says why the nodes have not added it"
 	case len(shard.Members) == 1:
 		fix = "add it to members, unless it is never promoted or url follows a failover"
 	}
