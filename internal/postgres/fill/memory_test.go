@@ -3,6 +3,7 @@ package fill_test
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/postgres/fill"
@@ -39,4 +40,34 @@ func TestAConnectionDoesNotSettleOnPartitionsThatHaveChanged(t *testing.T) {
 		f.expectRow(found, `{"id":2}`)
 	}
 	f.expectFailure(f.lease(f.Primary(), "t:4"), "partitions or children have changed")
+}
+
+func TestASettledConnectionToAReplicaSeesEachMigration(t *testing.T) {
+	t.Parallel()
+	f := start(t, 1, plainSQL)
+	replica := f.Replicas()[0]
+	for _, change := range []string{
+		"ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+		"REVOKE ALL ON t FROM " + pgshard.TierRole,
+		"ALTER TABLE t DROP status",
+		"ALTER TABLE t DROP rev, ADD rev bigint",
+		"ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (rev)",
+		"ALTER TABLE t RENAME id TO was; ALTER TABLE t RENAME rev TO id; ALTER TABLE t RENAME was TO rev",
+		"ALTER TABLE t RENAME TO old; CREATE TABLE t (LIKE old INCLUDING ALL)",
+		"ALTER SCHEMA public RENAME TO former; CREATE SCHEMA public; CREATE TABLE public.t (LIKE former.t INCLUDING ALL)",
+	} {
+		t.Log(change)
+		found, absent := f.lease(replica, "t:1"), f.lease(replica, "t:0")
+		for range fill.SettleAfter {
+			f.expectRow(found, `{"id":1,"status":"new","rev":0}`)
+			f.expectAbsent(absent)
+		}
+		f.exec(change)
+		for range fill.SettleAfter {
+			f.expectFailure(found, "")
+			f.expectFailure(absent, "")
+		}
+		f.exec("DROP TABLE IF EXISTS t, old; " + plainSQL)
+		f.replan()
+	}
 }

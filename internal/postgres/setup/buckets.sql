@@ -73,6 +73,12 @@ BEGIN
     ALTER TABLE freshet.shard ENABLE ALWAYS TRIGGER follow_ownership;
     ALTER TABLE freshet.badge ENABLE ALWAYS TRIGGER follow_ownership;
   END IF;
+  -- A subscription fires only a row's triggers, and can change the epoch or the quorum with no bucket.
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.shard'::regclass AND tgname = 'follow_publisher') THEN
+    CREATE TRIGGER follow_publisher AFTER UPDATE ON freshet.shard FOR EACH ROW
+      WHEN ((OLD.epoch, OLD.quorum) <> (NEW.epoch, NEW.quorum)) EXECUTE FUNCTION freshet.follow_ownership();
+    ALTER TABLE freshet.shard ENABLE REPLICA TRIGGER follow_publisher;
+  END IF;
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'freshet.ownership'::regclass AND tgname = 'become_mirror') THEN
     CREATE TRIGGER become_mirror AFTER INSERT OR UPDATE ON freshet.ownership FOR EACH ROW EXECUTE FUNCTION freshet.become_mirror();
     ALTER TABLE freshet.ownership ENABLE REPLICA TRIGGER become_mirror;

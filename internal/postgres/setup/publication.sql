@@ -145,7 +145,7 @@ EXCEPTION WHEN OTHERS THEN
 END
 $$;
 
--- Keeps the publication and the triggers right in the transaction that changes a table. It fails a migration only for the interlock's conditions.
+-- Keeps the publication and the triggers right in the transaction that changes a table. It fails a migration only for the interlock's conditions, or an outdated snapshot.
 CREATE OR REPLACE FUNCTION freshet.follow_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
@@ -201,7 +201,7 @@ BEGIN
     PERFORM freshet.publish(changed);
   END IF;
 EXCEPTION
-  WHEN read_only_sql_transaction OR SQLSTATE 'FR003' THEN
+  WHEN read_only_sql_transaction OR serialization_failure OR SQLSTATE 'FR003' THEN
     RAISE;
   WHEN OTHERS THEN
     RAISE WARNING 'Freshet could not bring its publication up to date: %; run freshet doctor', SQLERRM;

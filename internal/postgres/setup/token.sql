@@ -61,6 +61,11 @@ BEGIN
 END
 $$;
 
+-- Makes a transaction that began earlier follow the moves and set-ups since, and is always true. A backend takes in invalidations
+-- only with a lock that is new to its transaction. This takes one that no application holds, and gives it back.
+CREATE OR REPLACE FUNCTION freshet.renew_plans() RETURNS boolean LANGUAGE sql
+  RETURN pg_relation_is_updatable('pg_ts_template', false) >= 0;
+
 -- Call this after COMMIT. Reads that carry the result see the commit, for the given keys or, with none, for the whole shard.
 --
 -- Every commit pays for this. The usual call reads no table, and reaches few expressions, since each transaction prepares those anew.
@@ -92,11 +97,11 @@ BEGIN
       THEN nullif(split_part(current_setting('freshet.commit'), ' ', 2), '')::pg_lsn END;
   ELSE
     -- Only a simple query that began the transaction is sure to end it.
-    unfinished := statement_timestamp() <> transaction_timestamp();
+    unfinished := statement_timestamp() <> transaction_timestamp() AND freshet.renew_plans();
     IF freshet.called_plainly() THEN
       NULL; -- A driver without autocommit goes on from such a call to its next write, in the same transaction.
     ELSIF freshet.called_alone() IS NOT TRUE THEN
-      PERFORM freshet.forbid_writes();
+      PERFORM freshet.forbid_writes(), freshet.renew_plans();
       unfinished := false;
     END IF;
     IF current_setting('synchronous_commit') = ANY (freshet.too_weak(freshet.compiled())) THEN
