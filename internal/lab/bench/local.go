@@ -61,7 +61,7 @@ type Peer interface {
 // Run runs the workload and returns the verdict. An error means that there is none.
 func (l Local) Run(ctx context.Context) (result *report.Result, err error) {
 	r := &localRun{Local: l, progress: progress{out: l.Progress}}
-	r.run = report.Run{Workload: l.Workload, Scale: l.Scale, Shards: l.Shards, Nodes: l.Nodes, Generators: 1, Local: l.LocalReads}
+	r.run = report.Run{Workload: l.Workload, Scale: l.Scale, Shards: l.Shards, Nodes: l.Nodes, Generators: 1, Local: l.LocalReads, Async: l.Store.Async}
 	if r.workload, err = r.run.Scaled(); err != nil {
 		return nil, err
 	}

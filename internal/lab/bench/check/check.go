@@ -51,6 +51,8 @@ type Options struct {
 	Patience time.Duration
 	// SampleEvery gives one in so many rows a linearizability check of its strict reads.
 	SampleEvery int
+	// Lossy says that a failover may discard acknowledged writes. FailedOver must then name them.
+	Lossy bool
 }
 
 // Checker holds the recent writes and the verdict so far.
@@ -62,6 +64,7 @@ type Checker struct {
 	stripes   [256]stripe
 	sessions  []session
 	columns   []column
+	losses    losses
 
 	mu       sync.Mutex
 	findings Findings
@@ -88,6 +91,7 @@ func (n *newest) store(v trips.Version, acked Time) {
 // New returns a checker for a freshly loaded store.
 func New(o Options) *Checker {
 	c := &Checker{Options: o, rows: make([]newest, o.Keys), sessions: make([]session, o.Sessions), columns: newColumns(o.Share.Shards)}
+	c.losses.rows, c.losses.told = map[trips.Key][]datedLoss{}, map[Session][]Read{}
 	if o.Share.Generators > 1 {
 		c.sightings = make([]newest, (o.Keys+o.Share.Shards)*o.Share.Generators)
 	}
@@ -121,7 +125,9 @@ func (c *Checker) Acknowledged(k trips.Key, s Session, now Time) {
 	c.withHistory(k, func(h *history) {
 		last := &h.writes[len(h.writes)-1]
 		last.acked, v = now, last.Version
-		c.rows[k].store(v, now)
+		if v.Rev > h.lostThrough {
+			c.rows[k].store(v, now)
+		}
 	})
 	c.remember(s, knowledge{key: k, rev: v.Rev, since: now, own: true})
 }
@@ -145,7 +151,7 @@ func (c *Checker) Answered(r Read, answer []byte) {
 		c.judgeColumn(r, row)
 	}
 	switch {
-	case !isNewest || r.Strict:
+	case !isNewest || r.Strict, c.Lossy && acked == never:
 		c.judge(r, row)
 	case acked+Bound > r.End:
 		c.remember(r.Session, knowledge{key: r.Key, rev: v.Rev, since: r.End})
@@ -160,6 +166,7 @@ func (c *Checker) judge(r Read, row *trips.Row) {
 	if row != nil {
 		rev = row.Rev
 	}
+	got := returned(rev)
 	var written bool
 	c.withHistory(r.Key, func(h *history) {
 		floors.bound, floors.strict = h.floors(r, rev)
@@ -187,8 +194,11 @@ func (c *Checker) judge(r Read, row *trips.Row) {
 		{StrictRead, floors.strict, "it was strict and began after"},
 	} {
 		if rev < rule.floor {
-			c.reportRead(rule.broken, r, fmt.Sprintf("%s, but %s rev %d", describe(row), rule.reason, rule.floor))
+			c.fellShort(rule.broken, r, got, rule.floor, fmt.Sprintf("%s, but %s rev %d", describe(row), rule.reason, rule.floor))
 		}
+	}
+	if c.Lossy {
+		c.judgeDiscarded(r, got)
 	}
 	c.remember(r.Session, knowledge{key: r.Key, rev: rev, since: r.End})
 }
@@ -205,9 +215,12 @@ func describe(row *trips.Row) string {
 	return fmt.Sprintf("rev %d (id %d, %d bytes)", row.Rev, row.ID, len(row.Body))
 }
 
-func (c *Checker) reportRead(broken Promise, r Read, returned string) {
-	c.Report(broken, fmt.Sprintf("a read of %s from %.4f s to %.4f s returned %s",
-		c.Share.ID(r.Key).CacheKey(), r.Start.Seconds(), r.End.Seconds(), returned))
+func (c *Checker) reportRead(broken Promise, r Read, answer string) {
+	c.Report(broken, c.describeRead(r, answer))
+}
+
+func (c *Checker) describeRead(r Read, answer string) string {
+	return fmt.Sprintf("a read of %s from %.4f s to %.4f s returned %s", c.Share.ID(r.Key).CacheKey(), r.Start.Seconds(), r.End.Seconds(), answer)
 }
 
 // Report records a violation, which may be one that the caller found by other means.
@@ -219,9 +232,11 @@ func (c *Checker) Report(broken Promise, example string) {
 
 // Findings returns what has been found so far.
 func (c *Checker) Findings() Findings {
+	c.losses.mu.RLock()
+	defer c.losses.mu.RUnlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var snapshot Findings
+	snapshot := c.losses.findings()
 	snapshot.Merge(c.findings)
 	return snapshot
 }

@@ -11,6 +11,7 @@ const (
 	NeverWritten     Promise = "never_written"
 	StrictRead       Promise = "strict_read"
 	Linearizability  Promise = "linearizability"
+	FalseLoss        Promise = "false_loss"
 	OriginLimit      Promise = "origin_limit"
 	TierWrite        Promise = "tier_write"
 )
@@ -27,6 +28,9 @@ type Findings struct {
 	Undecided  int `json:"undecided_reads"`
 	// HandedOver counts the reads by sessions that had come from another generator.
 	HandedOver int `json:"handed_over_reads"`
+	// LostRows counts the rows of which a failover discarded a write, and ToldLost the sessions that got LOST.
+	LostRows int `json:"lost_rows"`
+	ToldLost int `json:"sessions_told_lost"`
 }
 
 // Add records one violation.
@@ -39,6 +43,8 @@ func (f *Findings) Merge(other Findings) {
 	}
 	f.Linearized += other.Linearized
 	f.HandedOver += other.HandedOver
+	f.LostRows += other.LostRows
+	f.ToldLost += other.ToldLost
 	f.Undecided += other.Undecided
 }
 

@@ -19,6 +19,8 @@ type history struct {
 	writes []write
 	// strict holds the strict reads that await the linearizability check.
 	strict []strictRead
+	// lostThrough is the last rev that a failover has discarded. A deposed primary may yet acknowledge it.
+	lostThrough trips.Rev
 }
 
 type write struct {
@@ -115,6 +117,7 @@ func (h *history) noteStrict(r Read, rev trips.Rev, absent, sampled bool) {
 // Sweep checks the sampled strict reads, and forgets the writes that no read in flight may still
 // return. Call it every few seconds, and once at the end.
 func (c *Checker) Sweep(now Time) {
+	c.settleSuspects(now)
 	settled := now - Bound - c.Patience
 	for i := range c.stripes {
 		for k, h := range c.stripes[i].sweep(settled) {

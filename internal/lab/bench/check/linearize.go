@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -51,16 +52,21 @@ func (c *Checker) linearize(k trips.Key, h history) {
 		ops = append(ops, porcupine.Operation{Input: r, Call: int64(r.start), Return: int64(r.end)})
 	}
 	result := porcupine.CheckOperationsTimeout(register, ops, 200*time.Millisecond)
+	if result == porcupine.Illegal {
+		example := fmt.Sprintf("no order explains the %d strict reads of %s from %.3f s on", len(h.strict), c.Share.ID(k).CacheKey(), h.strict[0].start.Seconds())
+		// The register knows of no lost write.
+		among := func(l datedLoss) bool {
+			return h.writes[0].Rev <= l.Through && l.Kept.Rev < h.writes[len(h.writes)-1].Rev
+		}
+		c.suspect(suspect{Linearizability, example, h.strict[len(h.strict)-1].end, func() bool { return slices.ContainsFunc(c.losses.rows[k], among) }})
+		return
+	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch result {
-	case porcupine.Ok:
+	if result == porcupine.Ok {
 		c.findings.Linearized += len(h.strict)
-	case porcupine.Unknown:
+	} else {
 		c.findings.Undecided += len(h.strict)
-	case porcupine.Illegal:
-		c.findings.Add(Linearizability, fmt.Sprintf("no order explains the %d strict reads of %s from %.3f s on",
-			len(h.strict), c.Share.ID(k).CacheKey(), h.strict[0].start.Seconds()))
 	}
 }

@@ -49,6 +49,9 @@ func (res *Result) String() string {
 	for _, f := range res.worstFaults(12) {
 		line("fault", "%s at %g s: %.3f s lost, %.2f%% refused, origin reads %+.2f%%", f.Fault, f.At, f.Lost, 100*f.Refused, 100*f.OriginRise)
 	}
+	if f := res.Findings; f.LostRows+f.ToldLost > 0 {
+		line("failovers", "the store lost writes of %d rows, and %d sessions got LOST", f.LostRows, f.ToldLost)
+	}
 	for _, broken := range slices.Sorted(maps.Keys(res.Findings.Counts)) {
 		line("VIOLATION", "%s, %d times", broken, res.Findings.Counts[broken])
 		for _, example := range res.Findings.Examples[broken] {

@@ -25,6 +25,8 @@ type Run struct {
 	Generators int     `json:"generators"`
 	// Local says that applications read their nodes' memory.
 	Local bool `json:"local,omitempty"`
+	// Async says that writes are acknowledged before a replica has them.
+	Async bool `json:"async,omitempty"`
 	// Hosts counts the machines that run members or nodes. It is zero in a sandbox.
 	Hosts int `json:"hosts"`
 	// Zero is the whole second of Unix time at which warm-up ends.

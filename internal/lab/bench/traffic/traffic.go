@@ -81,6 +81,8 @@ type Options struct {
 	Apps int
 	// Blocking gives every read a goroutine, even if the target is an AsyncReader.
 	Blocking bool
+	// Lossy says that a failover may discard acknowledged writes. No row may then change shards.
+	Lossy bool
 }
 
 // Generator sends one share of a workload, once.
@@ -93,6 +95,7 @@ type Generator struct {
 	target   Target
 	sessions []session
 	store    *store
+	reigns   []reign
 	zero     time.Time
 	// handovers holds the session that is next to go to another generator.
 	handovers chan handover
@@ -122,6 +125,9 @@ func New(o Options) *Generator {
 		handovers: make(chan handover, 1),
 		store:     newStore(o.Router, o.Share.Generators),
 	}
+	if o.Lossy {
+		g.reigns, g.store.route = make([]reign, o.Share.Shards), g.routeLossy
+	}
 	g.main = g.newPacer(0)
 	g.shards = populate(w, o.Share, g.main.rng)
 	g.everyones = gather(w, o.Share, g.shards)
@@ -136,7 +142,7 @@ func New(o Options) *Generator {
 	}
 	g.Checker = check.New(check.Options{
 		Share: o.Share, Content: g.content, Keys: g.shards[0].limit * o.Share.Shards, Sessions: len(g.sessions),
-		Patience: w.Timeout() + 3*time.Second, SampleEvery: 16,
+		Patience: w.Timeout() + 3*time.Second, SampleEvery: 16, Lossy: o.Lossy,
 	})
 	return g
 }

@@ -135,10 +135,13 @@ func (w *worker) answered(i int, row freshet.Row, err error) {
 
 // judge has an answer checked, even one that came too late to count.
 func (w *worker) judge(key trips.Key, due, start time.Duration, row freshet.Row, err error) outcome {
+	end := w.g.Now()
 	if err != nil {
+		if errors.Is(err, freshet.ErrWriteLost) {
+			w.g.Checker.ToldLost(check.Read{Key: key, Session: w.session, Start: start, End: end})
+		}
 		return failed(err)
 	}
-	end := w.g.Now()
 	w.g.Checker.Answered(check.Read{Key: key, Session: w.session, Strict: w.class == report.Strict, Start: start, End: end}, row)
 	if end-due > w.g.Workload.Timeout() {
 		return failed(context.DeadlineExceeded)

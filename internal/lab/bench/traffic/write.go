@@ -48,7 +48,9 @@ func (g *Generator) write(key trips.Key, what change, s check.Session) (acked ti
 	}
 	next, begin := g.statement(id, old, what)
 	err = g.store.transact(ctx, id, begin, func(tx pgx.Tx) error {
-		g.Checker.Committing(key, next, g.Now())
+		if err := g.committing(tx, key, old, next); err != nil {
+			return err
+		}
 		if err := g.sessions[s].Commit(ctx, tx, id.CacheKey()); err != nil {
 			return err
 		}
