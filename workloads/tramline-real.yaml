@@ -1,11 +1,12 @@
 # The load of tramline.yaml for a cluster on several machines: a cold start, a calm stretch to compare
-# with, and then four faults. Latency there is mostly the network's, so this sets no limit on it.
+# with, a silent zone, and four more faults. It needs three zones.
+# Latency there is mostly the network's, so this sets no limit on it.
 name: tramline-real
 seed: 1004
 warmup_s: 35
-duration_s: 90
+duration_s: 130
 min_shards: 4
-min_nodes: 4
+min_nodes: 6
 origin_limit: 4000        # 12.8% of the read rate
 cache_mb: 256
 
@@ -43,10 +44,11 @@ sessions:
 # Cold rows cost about 1% of reads, and a refill after every write would cost 2% more.
 # The slowest 1% of reads can therefore be origin reads, which the p99 limit allows for.
 faults:
-  - {at_s: 20, do: primary_crash, shard: 1, promote_after_s: 3}
-  - {at_s: 35, do: replay_lag, shards: [2], delay_s: 5, for_s: 10}
-  - {at_s: 60, do: add_column, shards: [3]}
-  - {at_s: 75, do: node_kill, node: 1}
+  - {at_s: 20, do: zone_loss, zone: 0, promote_after_s: 3, for_s: 15, silent: true}
+  - {at_s: 60, do: primary_crash, shard: 1, promote_after_s: 3}
+  - {at_s: 75, do: replay_lag, shards: [2], delay_s: 5, for_s: 10}
+  - {at_s: 100, do: add_column, shards: [3]}
+  - {at_s: 115, do: node_kill, node: 1}
 
 expect:
   - {min_absorbed: 0.985}

@@ -95,6 +95,10 @@ func runGenerator(cmd *cobra.Command, local bench.Local, shared planFlags, share
 	if remote.Plan, err = shared.plan(local.Workload, local.Scale); err != nil {
 		return err
 	}
+	remote.Zones = remote.Plan.Zones()
+	if cmd.Flags().Changed("zones") && local.Zones != remote.Zones {
+		return fmt.Errorf("--zones is %d, but the cluster has %d: one for each host under etcd", local.Zones, remote.Zones)
+	}
 	record, err := remote.Run(cmd.Context())
 	if err != nil {
 		return err

@@ -150,6 +150,7 @@ func sandboxEtcdCommand(dir *string) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&member.Client, "client", "", "its address for clients")
 	cmd.Flags().StringVar(&member.Peer, "peer", "", "its address for the other servers")
+	cmd.Flags().StringVar(&member.Bind, "bind", "", "the IP address to listen on, if not that of --client and --peer")
 	cmd.Flags().StringSliceVar(&member.Peers, "peers", nil, "the --peer of every server")
 	return cmd
 }

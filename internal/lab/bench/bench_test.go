@@ -154,7 +154,7 @@ func TestARunPassesThoughAGeneratorIsKeptWaitingForAProcessor(t *testing.T) {
 
 // runApart plays three hosts and two generators, of which one is paused for a stall in the middle.
 func runApart(t *testing.T, stall time.Duration) (*report.Result, error) {
-	const portsNeeded = 13
+	const portsNeeded = 14
 	base := 12000
 	for !ports.AreFree("127.0.0.1", base, portsNeeded) {
 		base += portsNeeded

@@ -51,22 +51,26 @@ func (p *Plan) Router(ctx context.Context) traffic.Router {
 		primaries[shard].Store(new(p.cluster.dsn(shard, 0)))
 	}
 	for _, f := range p.timetable {
-		if f.Do != workload.PrimaryCrash {
-			continue
-		}
-		go func() {
-			for next := p.at(f.At + *f.PromoteAfter); watch.Until(ctx, next); next = time.Now().Add(50 * time.Millisecond) {
-				for number := 1; number < membersPerShard; number++ {
-					if dsn := p.cluster.dsn(f.Shard, number); isPrimary(ctx, dsn) {
-						primaries[f.Shard].Store(&dsn)
-						return
-					}
-				}
+		for shard := range primaries {
+			if lost, struck := p.lostMember(f, shard); struck {
+				go p.findPrimary(ctx, p.at(f.At+*f.PromoteAfter), shard, lost, &primaries[shard])
 			}
-		}()
+		}
 	}
 	return func(_ context.Context, id trips.ID) (traffic.Route, error) {
 		return traffic.Route{DSN: *primaries[int(id)%len(primaries)].Load(), Done: func() {}}, nil
+	}
+}
+
+// findPrimary asks a shard's members but the lost one, from a time on, until one is the primary.
+func (p *Plan) findPrimary(ctx context.Context, from time.Time, shard, lost int, found *atomic.Pointer[string]) {
+	for next := from; watch.Until(ctx, next); next = time.Now().Add(50 * time.Millisecond) {
+		for number := range membersPerShard {
+			if dsn := p.cluster.dsn(shard, number); number != lost && isPrimary(ctx, dsn) {
+				found.Store(&dsn)
+				return
+			}
+		}
 	}
 }
 

@@ -31,13 +31,15 @@ const SecretVar = "FRESHET_CLUSTER_SECRET"
 const (
 	shortestSecret  = 16
 	membersPerShard = 3
+	portsPerEtcd    = 2
 	portsPerNode    = 3
 	portsPerMember  = 2
 )
 
 // Cluster says which host runs what. A host may appear any number of times.
 type Cluster struct {
-	Etcd  string   `yaml:"etcd"`
+	// Etcd has a host for each zone. Node i is in zone i, and member i of shard s in zone s+i, modulo their number.
+	Etcd  hostList `yaml:"etcd"`
 	Nodes []string `yaml:"nodes"`
 	// Shards gives three hosts for each shard. The first starts as the primary.
 	Shards [][]string `yaml:"shards"`
@@ -49,6 +51,18 @@ type Cluster struct {
 	ClockErrorMS float64 `yaml:"clock_error_ms"`
 
 	secret string
+}
+
+// hostList may be written as a single name.
+type hostList []string
+
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (l *hostList) UnmarshalYAML(n *yaml.Node) error {
+	if n.Kind == yaml.ScalarNode {
+		*l = hostList{n.Value}
+		return nil
+	}
+	return n.Decode((*[]string)(l))
 }
 
 // Load reads a cluster file, and the secret from the environment.
@@ -79,7 +93,7 @@ func (c *Cluster) check() error {
 		}
 	}
 	switch {
-	case len(c.Nodes) == 0 || len(c.Shards) == 0 || slices.Contains(c.hosts(), ""):
+	case min(len(c.Etcd), len(c.Nodes), len(c.Shards)) == 0 || slices.Contains(c.hosts(), ""):
 		return errors.New("a cluster needs etcd, nodes and shards, and no host name may be empty")
 	case c.PortBase < 1 || c.PortBase+c.Ports() > 1<<16:
 		return fmt.Errorf("port_base is %d, but the cluster's %d ports must lie between 1 and 65535", c.PortBase, c.Ports())
@@ -90,14 +104,14 @@ func (c *Cluster) check() error {
 }
 
 func (c *Cluster) hosts() []string {
-	all := slices.Concat(append([][]string{{c.Etcd}, c.Nodes}, c.Shards...)...)
+	all := slices.Concat(append([][]string{c.Etcd, c.Nodes}, c.Shards...)...)
 	slices.Sort(all)
 	return slices.Compact(all)
 }
 
 // Ports returns how many ports the cluster uses.
 func (c *Cluster) Ports() int {
-	return 1 + portsPerNode*len(c.Nodes) + portsPerMember*membersPerShard*len(c.Shards)
+	return c.etcdPorts() + portsPerNode*len(c.Nodes) + portsPerMember*membersPerShard*len(c.Shards)
 }
 
 func (c *Cluster) clockError() time.Duration {
@@ -132,10 +146,22 @@ func (c *Cluster) at(host string, offset int) endpoint {
 	return endpoint{cmp.Or(c.Addresses[host], host), c.PortBase + offset}
 }
 
-func (c *Cluster) etcd() endpoint { return c.at(c.Etcd, 0) }
+func (c *Cluster) etcdPorts() int { return portsPerEtcd * len(c.Etcd) }
+
+func (c *Cluster) etcd(number int) (clients, peer endpoint) {
+	return c.at(c.Etcd[number], portsPerEtcd*number), c.at(c.Etcd[number], portsPerEtcd*number+1)
+}
+
+func (c *Cluster) etcdURLs() (urls []string) {
+	for number := range c.Etcd {
+		clients, _ := c.etcd(number)
+		urls = append(urls, "http://"+clients.String())
+	}
+	return urls
+}
 
 func (c *Cluster) node(number int) (clients, http, peer endpoint) {
-	host, first := c.Nodes[number], 1+portsPerNode*number
+	host, first := c.Nodes[number], c.etcdPorts()+portsPerNode*number
 	return c.at(host, first), c.at(host, first+1), c.at(host, first+2)
 }
 
@@ -143,7 +169,7 @@ func (c *Cluster) node(number int) (clients, http, peer endpoint) {
 // counts the tier's reads.
 func (c *Cluster) member(shard, number int) (direct, proxy endpoint) {
 	host := c.Shards[shard][number]
-	first := 1 + portsPerNode*len(c.Nodes) + portsPerMember*(membersPerShard*shard+number)
+	first := c.etcdPorts() + portsPerNode*len(c.Nodes) + portsPerMember*(membersPerShard*shard+number)
 	return c.at(host, first), c.at(host, first+1)
 }
 

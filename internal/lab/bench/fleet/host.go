@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +15,6 @@ import (
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/bench/report"
 	"github.com/freshet/freshet/internal/lab/bench/watch"
-	"github.com/freshet/freshet/internal/lab/sandbox/etcd"
-	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 	"github.com/freshet/freshet/internal/lab/workload"
 )
 
@@ -32,6 +29,7 @@ type Host struct {
 	Dir, Binary string
 	Log         *slog.Logger
 
+	etcd    []*etcdServer
 	members []*member
 	nodes   []*node
 }
@@ -46,18 +44,6 @@ func (h *Host) Serve(ctx context.Context) (*report.Record, error) {
 	if err := os.MkdirAll(h.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	if c.Etcd == h.Name {
-		server, err := etcd.Start(ctx, "127.0.0.1", filepath.Join(h.Dir, "etcd.log"))
-		if err != nil {
-			return nil, err
-		}
-		defer server.Close()
-		front, err := relay.Listen(c.etcd().listen().String(), relay.To(server.Addr))
-		if err != nil {
-			return nil, err
-		}
-		defer front.Close()
-	}
 	h.layOut()
 	defer h.stop()
 	if err := h.start(ctx); err != nil {
@@ -70,6 +56,11 @@ func (h *Host) Serve(ctx context.Context) (*report.Record, error) {
 }
 
 func (h *Host) layOut() {
+	for number, host := range h.cluster.Etcd {
+		if host == h.Name {
+			h.etcd = append(h.etcd, &etcdServer{host: h, number: number})
+		}
+	}
 	for shard, hosts := range h.cluster.Shards {
 		for number, host := range hosts {
 			if host == h.Name {
@@ -88,6 +79,9 @@ func (h *Host) start(ctx context.Context) error {
 	ctx, cancel := context.WithDeadline(ctx, h.Start())
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
+	for _, e := range h.etcd {
+		group.Go(func() error { return e.start(ctx) })
+	}
 	for _, m := range h.members {
 		group.Go(func() error { return m.start(ctx) })
 	}
@@ -114,6 +108,9 @@ func (h *Host) stop() {
 	}
 	for _, m := range h.members {
 		m.stop()
+	}
+	for _, e := range h.etcd {
+		e.stop()
 	}
 }
 
@@ -153,18 +150,24 @@ func (h *Host) runningNodes() (nodes []watch.Node) {
 // parts returns this host's steps of a fault, which run side by side.
 func (h *Host) parts(f workload.Fault) (steps []func(context.Context, workload.Fault) error) {
 	for _, m := range h.members {
-		switch {
+		switch lost, struck := h.lostMember(f, m.shard); {
 		case slices.Contains(memberFaults, f.Do) && slices.Contains(f.Shards, m.shard):
 			steps = append(steps, m.disturb)
-		case f.Do == workload.PrimaryCrash && f.Shard == m.shard && m.number == 0:
-			steps = append(steps, m.crash)
-		case f.Do == workload.PrimaryCrash && f.Shard == m.shard:
+		case struck && m.number == lost:
+			steps = append(steps, m.lose)
+		case struck:
 			steps = append(steps, m.elect)
 		}
 	}
+	inLostZone := func(number int) bool { return f.Do == workload.ZoneLoss && h.zoneOf(number) == f.Zone }
 	for _, n := range h.nodes {
-		if f.Do == workload.NodeKill && int(f.Node) == n.number {
-			steps = append(steps, n.crash)
+		if f.Do == workload.NodeKill && int(f.Node) == n.number || inLostZone(n.number) {
+			steps = append(steps, n.lose)
+		}
+	}
+	for _, e := range h.etcd {
+		if inLostZone(e.number) {
+			steps = append(steps, e.lose)
 		}
 	}
 	return steps

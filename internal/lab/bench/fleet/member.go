@@ -71,6 +71,7 @@ func (m *member) stop() {
 		m.proxy.Close()
 	}
 	if m.server != nil {
+		m.server.Resume()
 		m.server.Close()
 	}
 }
@@ -113,18 +114,11 @@ func (m *member) addColumn(ctx context.Context) error {
 	return m.server.Exec(ctx, sandbox.AddColumn)
 }
 
-func (m *member) crash(ctx context.Context, f workload.Fault) error {
-	m.server.Kill()
-	if !m.host.outlast(ctx, f) {
-		return nil
-	}
-	return m.server.Rejoin(ctx)
-}
-
 func (m *member) elect(ctx context.Context, f workload.Fault) error {
 	h := m.host
 	watch.Until(ctx, h.at(f.At+*f.PromoteAfter))
-	winner, err := m.server.Elect(ctx)
+	lost, _ := h.lostMember(f, m.shard)
+	winner, err := m.server.Elect(ctx, lost)
 	if err != nil || winner != m.server.Member {
 		return err
 	}

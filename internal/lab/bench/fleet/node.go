@@ -20,7 +20,6 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/proc"
-	"github.com/freshet/freshet/internal/lab/workload"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
@@ -64,7 +63,7 @@ http_advertise: %q
 peer: %q
 peer_advertise: %q
 memory: %.0fMiB
-etcd: {endpoints: [%q], prefix: /freshet}
+etcd: {endpoints: ["%s"], prefix: /freshet}
 database: {password: {env: SECRET_%s}}
 auth: {read: {env: SECRET_read}, fill: {env: SECRET_fill}, admin: {env: SECRET_admin}, peer: {env: SECRET_peer}}
 acks: quorum
@@ -73,7 +72,7 @@ routing: {by: modulo, buckets: %d}
 tables: [{name: %s}]
 shards:
 `, n.name(), clients.listen(), clients, web.listen(), web, peer.listen(), peer,
-		math.Ceil(h.Workload.CacheMB*float64(h.Run.Shards)/float64(h.Run.Nodes)), "http://"+h.cluster.etcd().String(),
+		math.Ceil(h.Workload.CacheMB*float64(h.Run.Shards)/float64(h.Run.Nodes)), strings.Join(h.cluster.etcdURLs(), `", "`),
 		pgshard.TierRole, h.Workload.OriginLimit, spec.Routing.Buckets, sandbox.Table)
 	for _, shard := range spec.Shards {
 		text.WriteString("  - members:\n")
@@ -105,8 +104,9 @@ func (n *node) start(ctx context.Context) error {
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, SecretVar+"=") })
 	cmd.Env = append(cmd.Env, n.secrets()...)
 	_, web, _ := h.cluster.node(n.number)
-	if err := await(ctx, "http://"+h.cluster.etcd().String()+"/health", func() bool { return true }); err != nil {
-		return fmt.Errorf("wait for etcd on %s: %w", h.cluster.Etcd, err)
+	zone := h.zoneOf(n.number)
+	if err := await(ctx, h.cluster.etcdURLs()[zone]+"/health", func() bool { return true }); err != nil {
+		return fmt.Errorf("wait for etcd on %s: %w", h.cluster.Etcd[zone], err)
 	}
 	p, err := proc.Start(cmd, filepath.Join(h.Dir, n.name()+".log"))
 	if err != nil {
@@ -144,12 +144,4 @@ func (n *node) kill() {
 	if p := n.process.Load(); p.Alive() {
 		p.Kill()
 	}
-}
-
-func (n *node) crash(ctx context.Context, f workload.Fault) error {
-	n.kill()
-	if !n.host.outlast(ctx, f) {
-		return nil
-	}
-	return n.start(ctx)
 }

@@ -37,17 +37,36 @@ func (c *Cluster) Plan(workloadText string, scale float64, start time.Time) (*Pl
 	}
 	p.Run.Zero = start.Add(p.Workload.Warmup.Duration() + time.Second - 1).Unix()
 	p.timetable = p.Workload.Timetable(len(c.Shards), len(c.Nodes))
-	crashed := map[int]bool{}
-	for _, f := range p.timetable {
-		switch {
-		case f.Do == workload.PrimaryCrash && !crashed[f.Shard]:
-			crashed[f.Shard] = true
-		case slices.Contains(memberFaults, f.Do), f.Do == workload.NodeKill && f.Node != workload.Hottest:
-		default:
-			return nil, fmt.Errorf("%s at %g s needs a sandbox; several machines can run %v, node_kill of a numbered node, and one primary_crash a shard", f, f.At, memberFaults)
+	for i, f := range p.timetable {
+		if err := p.checkFault(f, p.timetable[:i]); err != nil {
+			return nil, fmt.Errorf("%s at %g s %w", f, f.At, err)
 		}
 	}
 	return p, nil
+}
+
+func (p *Plan) checkFault(f workload.Fault, earlier []workload.Fault) error {
+	switch {
+	case f.Do == workload.ZoneLoss && p.Zones() < max(membersPerShard, int(f.Zone)+1):
+		return fmt.Errorf("needs %d zones; list a host of each under etcd", max(membersPerShard, int(f.Zone)+1))
+	case f.Do == workload.ZoneLoss, f.Do == workload.PrimaryCrash:
+	case slices.Contains(memberFaults, f.Do), f.Do == workload.NodeKill && f.Node != workload.Hottest:
+	default:
+		return fmt.Errorf("needs a sandbox; several machines can run %v, node_kill of a numbered node, primary_crash and zone_loss", memberFaults)
+	}
+	for shard := range p.Run.Shards {
+		_, struck := p.lostMember(f, shard)
+		for _, e := range earlier {
+			switch lost, before := p.lostMember(e, shard); {
+			case !struck || !before:
+			case f.Do == workload.PrimaryCrash && lost == 0:
+				return fmt.Errorf("needs a sandbox, since shard %d has failed over before", shard)
+			case e.For == 0 || f.At <= e.At+e.For+zombieTime:
+				return fmt.Errorf("needs a sandbox, since shard %d may still lack a member", shard)
+			}
+		}
+	}
+	return nil
 }
 
 // Zero returns the end of warm-up.

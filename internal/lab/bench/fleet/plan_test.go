@@ -93,3 +93,24 @@ func TestMistakesInTheClusterAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAZoneIsLostOnlyWhereEveryShardKeepsTwoMembers(t *testing.T) {
+	c := fullSize(t)
+	if _, err := plan(t, c, "tramline-real.yaml"); err == nil || !strings.Contains(err.Error(), "needs 3 zones") {
+		t.Errorf("with one zone: got %v", err)
+	}
+	c.Etcd = hostList{"a", "b", "c"}
+	p, err := plan(t, c, "tramline-real.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for change, want := range map[[2]string]string{
+		{"at_s: 20, do: zone_loss", "at_s: 55, do: zone_loss"}: "may still lack a member",
+		{"primary_crash, shard: 1", "primary_crash, shard: 3"}: "has failed over before",
+	} {
+		text := strings.Replace(p.Run.Workload, change[0], change[1], 1)
+		if _, err := c.Plan(text, 1, p.Start()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want an error with %q", change[1], err, want)
+		}
+	}
+}

@@ -4,6 +4,7 @@ package etcd
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/url"
 	"strings"
 
@@ -19,6 +20,8 @@ type Member struct {
 	Dir, Log string
 	// Client is its address for clients, and Peer that for the other servers.
 	Client, Peer string
+	// Bind, if set, is the IP address to listen on in place of their host.
+	Bind string
 	// Peers has the Peer of every server, this one included.
 	Peers []string
 }
@@ -84,8 +87,8 @@ func (m Member) config() *embed.Config {
 	}
 	config := embed.NewConfig()
 	config.Name, config.Dir, config.InitialCluster = m.Peer, m.Dir, strings.Join(cluster, ",")
-	config.ListenClientUrls, config.AdvertiseClientUrls = clients, clients
-	config.ListenPeerUrls, config.AdvertisePeerUrls = peers, peers
+	config.ListenClientUrls, config.AdvertiseClientUrls = m.listenOn(m.Client), clients
+	config.ListenPeerUrls, config.AdvertisePeerUrls = m.listenOn(m.Peer), peers
 	config.LogLevel, config.LogOutputs = "error", []string{m.Log}
 	if len(m.Peers) == 1 {
 		// A lone server is never killed, and need only start quickly. Several keep etcd's defaults, which decide what a lost one costs.
@@ -93,6 +96,13 @@ func (m Member) config() *embed.Config {
 		config.TickMs, config.ElectionMs = 20, 200
 	}
 	return config
+}
+
+func (m Member) listenOn(addr string) []url.URL {
+	if _, port, err := net.SplitHostPort(addr); err == nil && m.Bind != "" {
+		addr = net.JoinHostPort(m.Bind, port)
+	}
+	return []url.URL{{Scheme: "http", Host: addr}}
 }
 
 // Close stops the server. If it came from the function Start, its data is deleted.

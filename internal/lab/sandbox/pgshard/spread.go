@@ -12,7 +12,7 @@ import (
 
 // Spread is this machine's member of a shard whose members are on different machines. The
 // machines never talk to each other: each learns what it needs by querying the other members.
-// It survives one failover, from the first member.
+// It survives the loss of one member at a time.
 type Spread struct {
 	*Member
 	shard  *Shard
@@ -105,12 +105,19 @@ func awaitRemote(ctx context.Context, m *Member, sql string, args ...any) error 
 
 // Elect is a replica's part in a failover, which all replicas must begin at about the same time.
 // Each stops receiving, and waits until the others have. They then see the same positions, and so
-// agree on the winner: the first of those with most of the log. It returns that member.
-func (p *Spread) Elect(ctx context.Context) (*Member, error) {
+// agree on the winner: the first of those with most of the log. It returns that member, or nil
+// if the lost one was not the primary.
+func (p *Spread) Elect(ctx context.Context, lost int) (*Member, error) {
+	replicas := slices.Delete(slices.Clone(p.shard.Members), lost, lost+1)
+	// None can have won this election yet, since that waits for this member to stop receiving.
+	for _, m := range replicas {
+		if primary, err := Value[bool](ctx, m, "SELECT NOT pg_is_in_recovery()"); primary || err != nil {
+			return nil, err
+		}
+	}
 	if err := p.follow(nil); err != nil {
 		return nil, err
 	}
-	replicas := p.shard.Members[1:]
 	for _, m := range replicas {
 		if err := awaitRemote(ctx, m, detached+" OR NOT pg_is_in_recovery()"); err != nil {
 			return nil, err
@@ -131,7 +138,14 @@ func (p *Spread) Elect(ctx context.Context) (*Member, error) {
 	return winner, p.follow(winner)
 }
 
-// Rejoin makes the killed first member a replica of whichever other one was promoted.
+// IsPrimary reports whether the member was set up or promoted as one, and has not rejoined since.
+func (p *Spread) IsPrimary() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.standby
+}
+
+// Rejoin makes a killed primary a replica of whichever other one was promoted.
 func (p *Spread) Rejoin(ctx context.Context) error {
 	var primary *Member
 	err := poll(ctx, "a replica to be promoted", func() error {
