@@ -63,3 +63,20 @@ By callback the node takes 0.08 cores, keeping the shard included, and the libra
 | `Get` and `Decode` | 1,690 | 2,920 | 11,890 |
 
 Those are of one run. Not clearing a kept row before copying it then took 10 to 14% off `Get` at 8 KB, in three pairs, and nothing measurable at 600 bytes.
+
+**Blocking `Get` misses its target:** 1.8 times Valkey, not 2.5. It costs an application 3.3 µs a read more than a callback does. In a profile of 152 samples, all of `Get` takes 2.6 µs, of which 0.7 is the allocation.
+So most of the difference lies outside the library, where the bench hands each read to a goroutine. The `null` system, whose time is subtracted, does not. We tried nothing against that.
+
+Three reads in a row took 6 to 7 µs at p50, and 8 to 11 with rueidis's own cache. The p99 was 1.9 ms against 1.2 to 1.6, 8 s after a cold start.
+
+## Losing the local node
+
+`lost_s` in `faults/local-node.yaml`, with no violation and no refusal in any run:
+
+| Machine | Paused | Killed | Restarted |
+| --- | --- | --- | --- |
+| 16 lightly loaded cores, 2 full copies, 25,000 reads a second | 0.001 | 0.004 | 0.003 |
+| 14 crowded cores, 4 nodes that each hold half, 10,000 reads a second | 0.18 | 0.085 | 0.036 |
+| 2 overloaded cores, where the generator sent 1% of calls over 50 ms late | 1.0 | 1.7 | 0.64 |
+
+None ran at 70% of capacity.
