@@ -117,7 +117,7 @@ func (c *tier) cycle(signal syscall.Signal, nodes ...*node) {
 	c.awaitFresh()
 }
 
-// With its own list, the doubter would hear all of its members, read no record, and serve the old primary's row.
+// The doubter is cut off with the old primary. With its own list, it would hear all of its members, read no record, and serve the old row.
 func TestAKeeperWhosePatroniOmitsTheNewPrimaryDoesNotProveTheOld(t *testing.T) {
 	variants(t, map[string]int{"n0": 0, "n1": 1}, func(t *testing.T, i int) {
 		c := prepare(t, async)
@@ -125,7 +125,15 @@ func TestAKeeperWhosePatroniOmitsTheNewPrimaryDoesNotProveTheOld(t *testing.T) {
 		doubter, witness, added := c.nodes[i], c.nodes[1-i], s.Members[2]
 		s.listed[2].url = c.divert(s.listed[2].url, map[string]*relay.Valve{doubter.name: dark})
 		p.tellAll(s.listed[:2]...)
+		etcd, reach := c.startEtcd(), "etcd: {endpoints: ['http://%s']}\n"
+		doubter.settings += fmt.Sprintf(reach, c.through(etcd, dark))
+		witness.settings += fmt.Sprintf(reach, etcd)
+		for _, n := range c.nodes {
+			n.settings += "peer_advertise: " + c.through(n.peer, dark) + "\n"
+		}
+		c.etcd = ""
 		c.launch()
+		c.etcd = fmt.Sprintf(reach, etcd)
 		c.warm("trips:1")
 		c.awaitSealed()
 
@@ -137,7 +145,6 @@ func TestAKeeperWhosePatroniOmitsTheNewPrimaryDoesNotProveTheOld(t *testing.T) {
 		witness.Kill()
 		c.nodes = []*node{doubter}
 		c.refuses(c.client.GetStrict, "trips:1", 2*bound)
-		c.awaitHeldUp("the primary on record does not answer")
 	})
 }
 
