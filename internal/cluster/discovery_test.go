@@ -76,6 +76,9 @@ func TestNoReloadRestartOrRolloutUndoesADiscovery(t *testing.T) {
 
 	edited := strings.Replace(managedStore, "u@", "v@", 1)
 	must(t, reload(second, w.config("second", w.addr(), edited)))
+	eventually(t, "both nodes have the edit", func() bool { return first.View().Settings == second.View().Settings })
+	// The new member must not make the old file pass for an edit.
+	must(t, reload(first, w.config("first", w.addr(), managedStore)))
 	if members := second.View().Spec.Shards[0].Members; len(members) != 3 || members[2].URL != "postgres://v@c:5432/app" {
 		t.Fatalf("after a reload the members are %v", members)
 	}
