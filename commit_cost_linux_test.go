@@ -84,10 +84,6 @@ func startCostShard(b *testing.B, replicas int, acks config.Acks) *pgshard.Membe
 	}
 	pgtest.Exec(b, primary, setup.SQL(spec, 0, pgshard.TierRole))
 	pgtest.Exec(b, primary, fill+"ANALYZE")
-	if os.Getenv("EMPTY_TEST") != "" {
-		name := pgtest.Value[string](b, primary, "SELECT freshet.test_name('numbers')::text")
-		pgtest.Exec(b, primary, "CREATE OR REPLACE FUNCTION freshet."+name+"(anyelement, anyelement) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN true; END'")
-	}
 	return primary
 }
 
@@ -157,19 +153,6 @@ var commitWays = []struct {
 	}},
 	{"function", func(w *costWriter, c rowChange) error {
 		return w.endWith(c, "COMMIT; SELECT freshet.token("+strings.TrimPrefix("'"+strings.Join(c.keys, "', '")+"'", "''")+")")
-	}},
-	// It notes nothing of the commit, so it is unsound, and a bound on what any client can save.
-	{"bare", func(w *costWriter, c rowChange) error {
-		if w.conn.PgConn().CustomData()["noted"] == nil {
-			w.conn.PgConn().CustomData()["noted"] = true
-			_, err := w.conn.Exec(w.ctx, "SET freshet.commit = 'on 0/1'")
-			check(w.b, err)
-		}
-		w.begin(c)
-		var batch pgx.Batch
-		batch.Queue("COMMIT")
-		batch.Queue("SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */", c.keys)
-		return w.conn.SendBatch(w.ctx, &batch).Close()
 	}},
 	{"Write", func(w *costWriter, c rowChange) error {
 		return new(freshet.Session).Write(w.ctx, w.conn, func(tx *freshet.Tx) error {

@@ -174,20 +174,10 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 	if m := l.memory; m != nil && m.caughtUp {
 		before, after, r.identity = l.quickBefore, cmp.Or(m.settled, after), m.identity
 	}
-	switch Trial {
-	case "nochecks":
-		after = afterSQL + ", true, true, false, false"
-	case "nodead":
-		after = afterSQL + ", true, " + l.plan.sameKeySQL() + ", false, " + l.plan.otherLinksSQL()
-	case "nolocks":
-		after = afterSQL + ", true, " + l.plan.sameKeySQL() + ", EXISTS (SELECT FROM pg_index WHERE NOT indislive AND " + among("indrelid", []uint32{l.plan.OID}) + "), " + l.plan.otherLinksSQL()
-	case "noidentity":
-		before = l.firstSQL("false")
-	}
 	err := c.roundTrip(func(frontend *pgproto3.Frontend) {
 		if c.pooled {
 			c.add(begin, nil, nil, nil)
-			c.add(cmp.Or(trialSettings[Trial], transactionSettings), nil, nil, nil)
+			c.add(transactionSettings, nil, nil, nil)
 			r.index -= 2
 		}
 		c.add(before, nil, nil, allBinary)

@@ -46,11 +46,6 @@ var fillSettings = settings.With(map[string]string{
 
 var transactionSettings = fillSettings.SQL(true)
 
-// Trial selects a variant of a pooled batch.
-var Trial string
-
-var trialSettings = map[string]string{"loop": fillSettings.LocalSQL(), "nosettings": "SELECT"}
-
 const begin = settings.Begin
 
 // conn is one connection to a member. Its methods pass pgconn no context and use the socket's

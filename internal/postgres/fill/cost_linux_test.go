@@ -10,7 +10,6 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
-	"github.com/freshet/freshet/internal/postgres/fill"
 )
 
 // BenchmarkCost gives the CPU time of the member's backends for a batch of one key.
@@ -50,19 +49,6 @@ func BenchmarkCost(b *testing.B) {
 			}
 			for range 50 {
 				next()
-			}
-			if c.pooled {
-				used := map[string]time.Duration{"": 0, "loop": 0, "nosettings": 0, "nochecks": 0, "nodead": 0, "nolocks": 0, "noidentity": 0}
-				for range 10 {
-					for fill.Trial = range used {
-						before := fillersCPU(b, f.Primary())
-						for range 50 {
-							next()
-						}
-						used[fill.Trial] += (fillersCPU(b, f.Primary()) - before) / 500
-					}
-				}
-				b.Log(used)
 			}
 			before := fillersCPU(b, f.Primary())
 			for b.Loop() {

@@ -7,7 +7,6 @@ package settings
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -95,15 +94,6 @@ func (s Set) SQL(local bool) string {
 		// Only zero stops a timer that is already running, by the role's or the database's own limit.
 		return fmt.Sprintf("CASE WHEN pg_catalog.current_setting('%s', true) IS NULL THEN NULL WHEN %s IS NOT NULL THEN %s END", name, set("0"), set(s[name]))
 	})
-}
-
-// LocalSQL returns a statement that makes the settings for one transaction. It has few calls, since a pooler's session parses it each time.
-func (s Set) LocalSQL() string {
-	rest := maps.Clone(s)
-	delete(rest, transactionTimeout)
-	object, _ := json.Marshal(rest) // strings cannot fail
-	return Set{transactionTimeout: s[transactionTimeout]}.SQL(true) +
-		", pg_catalog.count(pg_catalog.set_config(key, value, true)) FROM pg_catalog.json_each_text(" + sqltext.Literal(string(object)) + ")"
 }
 
 func (s Set) selectEach(expression func(name string) string) string {
