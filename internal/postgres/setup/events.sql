@@ -21,7 +21,7 @@ BEGIN
     PERFORM freshet.mend(changed, true);
   END IF;
 EXCEPTION
-  WHEN read_only_sql_transaction OR serialization_failure OR SQLSTATE 'FR003' THEN
+  WHEN read_only_sql_transaction OR SQLSTATE 'FR003' THEN
     RAISE;
   WHEN OTHERS THEN
     RAISE WARNING 'Freshet could not bring its triggers up to date: %; run the set-up again', SQLERRM;

@@ -64,7 +64,6 @@ DECLARE
     coalesce((SELECT freshet.key_check_sql(k) FROM freshet.keys k WHERE k.prefix = compile_key_check.prefix), 'RETURN false;'));
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE proname = called AND pronamespace = 'freshet'::regnamespace AND prosrc = body) THEN
-    PERFORM freshet.require_present_routing();
     EXECUTE format('CREATE OR REPLACE FUNCTION freshet.%1$I(key text) RETURNS boolean LANGUAGE plpgsql STABLE AS %2$L;
       GRANT EXECUTE ON FUNCTION freshet.%1$I(text) TO PUBLIC', called, body);
   END IF;

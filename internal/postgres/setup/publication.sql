@@ -63,6 +63,17 @@ BEGIN
 END
 $$;
 
+-- Raises a serialization failure if a set-up has run since this transaction's snapshot, which may then have other tables or an old routing.
+CREATE OR REPLACE FUNCTION freshet.require_present_routing() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM FROM freshet.tables FOR KEY SHARE SKIP LOCKED;
+  RAISE SQLSTATE 'FR000'; -- so that no set-up waits for those locks
+EXCEPTION WHEN SQLSTATE 'FR000' THEN
+  RETURN;
+END
+$$;
+
 -- Makes the publication hold the tables that now have the cached tables' names, if it can do so
 -- without harm, and no others. Any change to it costs a refill, so what is right is left alone.
 -- Where there is no event trigger, a migration calls this with no argument, which also mends the interlock's triggers.
@@ -74,6 +85,7 @@ DECLARE
   surplus     regclass;
   k           freshet.keys;
 BEGIN
+  PERFORM freshet.require_present_routing() WHERE freshet.keeps_snapshot();
   IF among IS NULL THEN
     PERFORM freshet.mend(NULL, false);
   END IF;

@@ -165,27 +165,34 @@ func TestASubscribersTokensFollowItsRecords(t *testing.T) {
 	expectNoToken(t, conn, "trips:0", "synchronous_standby_names is empty")
 }
 
-// Its snapshot has the routing that the set-up replaced.
+// Its snapshot has the records that the set-up replaced.
 func TestAMigrationWithAnOldSnapshotBringsNoOldRoutingBack(t *testing.T) {
 	t.Parallel()
-	spec := specOf(2)
-	spec.Tables[0].RouteBy = "id"
-	primary := start(t, spec, 0)
-	migration, conn := pgtest.Connect(t, primary.DSN), pgtest.Connect(t, primary.DSN)
-	run(t, migration, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-	spec.Routing.Buckets = 16
-	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
-	const change = "ALTER TABLE trips ADD part text NOT NULL DEFAULT 'a', DROP CONSTRAINT trips_pkey, ADD PRIMARY KEY (id, part)"
-	if _, err := migration.Exec(t.Context(), change+"; COMMIT"); err != nil {
-		if postgres.SQLState(err) != "40001" {
-			t.Fatal(err)
-		}
-		run(t, migration, "ROLLBACK; "+change)
-	}
-	release(t, primary, "{8}")
-	expectNoToken(t, conn, "trips:8:a", "FR002")
-	expectError(t, primary, "INSERT INTO trips VALUES (8)", "FR003")
-	if part, err := askToken(t, conn, "trips:0:a"); err != nil || len(part.Key) == 0 {
-		t.Errorf("got %+v and %v, want a token for the key", part, err)
+	cached := []config.Table{{Name: "trips", RouteBy: "id"}}
+	for name, before := range map[string][]config.Table{"split": cached, "newly cached": {{Name: "riders"}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			spec, primary := specOf(2), pgtest.Start(t, pgtest.Options{}).Primary()
+			spec.Tables = before
+			pgtest.Exec(t, primary, tripsSQL+"; CREATE TABLE riders (id bigint PRIMARY KEY)")
+			pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+			migration, conn := pgtest.Connect(t, primary.DSN), pgtest.Connect(t, primary.DSN)
+			run(t, migration, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+			spec.Routing.Buckets, spec.Tables = 16, cached
+			pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+			const change = "ALTER TABLE trips ADD part text NOT NULL DEFAULT 'a', DROP CONSTRAINT trips_pkey, ADD PRIMARY KEY (id, part)"
+			if _, err := migration.Exec(t.Context(), change+"; COMMIT"); err != nil {
+				if postgres.SQLState(err) != "40001" {
+					t.Fatal(err)
+				}
+				run(t, migration, "ROLLBACK; "+change)
+			}
+			release(t, primary, "{8}")
+			expectNoToken(t, conn, "trips:8:a", "FR002")
+			expectError(t, primary, "INSERT INTO trips VALUES (8)", "FR003")
+			if part, err := askToken(t, conn, "trips:0:a"); err != nil || len(part.Key) == 0 {
+				t.Errorf("got %+v and %v, want a token for the key", part, err)
+			}
+		})
 	}
 }

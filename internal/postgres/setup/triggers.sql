@@ -122,16 +122,6 @@ CREATE OR REPLACE FUNCTION freshet.calls_test(k freshet.keys) RETURNS boolean LA
     JOIN pg_depend ON classid = 'pg_trigger'::regclass AND objid = t.oid AND refclassid = 'pg_proc'::regclass JOIN pg_proc p ON p.oid = refobjid
     WHERE tgrelid = k.relation AND tgname = 'freshet_insert' AND proname = freshet.test_name(k.prefix));
 
--- Fails with a serialization failure if a set-up has run since this transaction's snapshot, which may then have an old routing.
-CREATE OR REPLACE FUNCTION freshet.require_present_routing() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  IF freshet.keeps_snapshot() THEN
-    PERFORM FROM freshet.tables FOR KEY SHARE SKIP LOCKED;
-  END IF;
-END
-$$;
-
 -- Makes the function that tests both conditions for a table's row, given its routing column before and after a write. Returns its name.
 -- The planner turns the admission and the buckets into constants. It looks at the writer's rights as freshet.passes does.
 CREATE OR REPLACE FUNCTION freshet.compile_test(k freshet.keys) RETURNS text
@@ -152,7 +142,6 @@ $body$, CASE WHEN freshet.holds_writes()
     freshet.bucket_sql(k, '$1'), freshet.typed_sql(k, '$1'), freshet.typed_sql(k, '$2'), k.prefix, freshet.bucket_sql(k, '$2'));
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE proname = test AND pronamespace = 'freshet'::regnamespace AND prosrc = body) THEN
-    PERFORM freshet.require_present_routing();
     EXECUTE format('CREATE OR REPLACE FUNCTION freshet.%1$I(anyelement, anyelement) RETURNS boolean LANGUAGE plpgsql AS %2$L;
       GRANT EXECUTE ON FUNCTION freshet.%1$I TO PUBLIC', test, body);
   END IF;
