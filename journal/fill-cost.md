@@ -57,6 +57,17 @@ A fourth pair, 243 and 142, is left out because another benchmark shared the cor
 | Through PgBouncer | 991, 862, 951 | 1117, 901, 798 |
 
 A pooled batch gains nothing, and costs ten direct ones. It parses and plans everything, and makes all its settings anew.
+`6adbcd3` leaves each part out in turn, as a bound. None is even a third, so none was built upon.
+
+| Pooled batch | µs |
+| --- | --- |
+| As it is | 740, 821, 826 |
+| Settings in one loop over JSON, which is sound | 722, 828, 786 |
+| No settings | 574, 669, 594 |
+| No identity | 724, 740, 725 |
+| No `pg_locks` in the check for dead indexes | 644, 734, 712 |
+| No check for dead indexes | 610, 708, 675 |
+| No check of the catalog | 500, 583, 562 |
 
 One run each of `faults/replay.yaml` and `faults/failover.yaml`, at scale 0.1 with three nodes, had no violation. All four missed their p99, so `lost_s` is mostly the machine's:
 

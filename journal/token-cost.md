@@ -52,11 +52,20 @@ Two simpler designs were dropped by reasoning alone:
 - An immutable function that reads the tables. A plan that is renewed under an older snapshot would keep the old epoch for good.
 - A function of its own for the epoch. A session could learn of a take's buckets first, write to one, and get a token of the old epoch.
 
+A second look found three ways to an old constant. Each is a test in `token_session_test.go`.
+
+| History | Result | Fix |
+| --- | --- | --- |
+| The token's transaction began before a move or a set-up, and took no new lock | The old epoch, buckets and `acks` | Such a call takes a lock and gives it back, which takes in invalidations. |
+| A subscription changed the epoch or `acks`, which fires no statement's trigger | The subscriber kept those of its dump | A row's trigger for replicas. |
+| A migration under repeatable read had a snapshot from before a set-up | The key check had the old routing, or the old key, for good | `freshet.publish` raises a serialization failure. To raise it only when a function was replaced missed a table that was newly cached. |
+
 ## Prepared statements
 
 PgBouncer 1.18 has none, and a missing one would fail a commit. So the client prepares only where pgx's mode already does, and the backend's process id is the one given at login, which PgBouncer makes up.
 It does so after a connection's eighth commit, where a failure undoes nothing. Behind a pooler, `Write` stays at the third line above.
-A `DEALLOCATE ALL` behind pgx's back, which breaks pgx's own statements too, costs one `ErrNotCommitted`. That connection then does without.
+At first a `DISCARD ALL` behind pgx's back cost one `ErrNotCommitted`. Now the batch tries both statements under a savepoint, before its `COMMIT`. If one is gone,
+the batch is sent again without them, and that connection then does without. No cost of the savepoint was seen: 1.89, 1.92 and 1.78 before, and 1.82, 1.82 and 1.84 after.
 
 ## What is left
 
@@ -69,6 +78,15 @@ A profile of the backend under `quorum`, for `Write` with one number. A plain tr
 | The rest of `freshet.token` | 58 |
 | The interlock's function | 27 |
 | Outside PL/pgSQL, by subtraction: the held cursor, a second transaction, the token's statement and the trigger's firing | 200 |
+
+Two bounds (`2449c73`), both unsound, show that no change to the client or to the interlock's function alone reaches 1.3. One number, three runs in turn:
+
+| | `primary` | `quorum` |
+| --- | --- | --- |
+| `Write` | 1.89, 1.91, 1.79 | 2.20, 2.08, 2.07 |
+| Only a prepared `COMMIT` and a prepared token, with nothing noted | 1.69, 1.53, 1.48 | 1.75, 1.81, 1.76 |
+| The interlock, with no token | 1.18, 1.16, 1.16 | 1.20, 1.20, 1.14 |
+| The same with a function that tests nothing | 1.08, 1.10, 1.08 | |
 
 Among other writers, a plain `freshet.token` also polls until their commits are durable, as it did before. That was not measured.
 
