@@ -140,6 +140,7 @@ func printTable(out io.Writer, all runs) {
 	columns := []column{
 		{"Violations", "%.0f", func(o *outcome) float64 { return float64(o.Violations) }},
 		{"Absorbed, %", "%.2f", func(o *outcome) float64 { return 100 * o.Absorbed }},
+		{"Read from a node's memory, %", "%.2f", func(o *outcome) float64 { return 100 * o.Local }},
 		{"Refused, %", "%.2f", func(o *outcome) float64 { return 100 * o.Refused }},
 		{"p50, ms", "%.2f", p50},
 		{"p99, ms", "%.2f", p99},
