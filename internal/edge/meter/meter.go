@@ -107,7 +107,12 @@ func (m *Meter) Hit(b *Batch, key []byte) {
 }
 
 // HitLocally counts reads of a key's table that clients answered from the node's memory. They have no latency here.
-func (m *Meter) HitLocally(key []byte, hits uint64) { m.table(key).reads[Hit].Add(hits) }
+// They are reported later, when the table may have been removed.
+func (m *Meter) HitLocally(key []byte, hits uint64) {
+	if t := m.table(key); t != nil {
+		t.reads[Hit].Add(hits)
+	}
+}
 
 func (b *Batch) turnTo(t *table) {
 	if b.table != nil {
