@@ -10,13 +10,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/board"
@@ -28,8 +26,9 @@ import (
 )
 
 const (
-	// maxConnections counts readers, and clients that have yet to say what they are.
-	maxConnections = 1024
+	maxReaders = 1024
+	// maxConnections also counts clients that have yet to say what they are, whom readers must not shut out.
+	maxConnections = 2 * maxReaders
 	// patience is how long a reader may take to greet, or to take its terms.
 	patience = 10 * time.Second
 	// reportGap is the least time between one reader's reports.
@@ -44,7 +43,7 @@ type Shared struct {
 
 	geometry       memory.Geometry
 	entries, board *os.File
-	listener       *net.UnixListener
+	listener       *listener
 }
 
 // New returns memory for limit bytes of entries, with a socket at path. It must be closed.
@@ -78,29 +77,9 @@ func (s *Shared) Recheck() {
 // Close removes the socket, and stops the readers.
 func (s *Shared) Close() {
 	if s.listener != nil {
-		_ = s.listener.Close()
+		s.listener.close()
 	}
 	s.Recheck()
-}
-
-// listen makes the socket, in place of one that a dead node left. Anyone who can reach its
-// directory may connect, and must then show the read secret, as over TCP.
-func listen(path string) (*net.UnixListener, error) {
-	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
-		if conn, err := net.Dial("unix", path); err == nil {
-			_ = conn.Close()
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			_ = os.Remove(path)
-		}
-	}
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Chmod(path, 0o666); err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
-	return listener, nil
 }
 
 // Server serves the socket.
@@ -119,7 +98,7 @@ type Server struct {
 	Other  func(net.Conn)
 	Logger *slog.Logger
 
-	connections atomic.Int64
+	connections, readers atomic.Int64
 }
 
 // Serve returns once ctx has ended, and the listener and all readers' connections are closed.
@@ -154,9 +133,11 @@ func (s *Server) serve(conn *net.UnixConn) {
 		return
 	}
 	defer conn.Close()
+	readers := s.readers.Add(1)
+	defer s.readers.Add(-1)
 	hello, err := mapping.Decode[mapping.Hello](conn, 4<<10)
 	if err == nil {
-		err = s.offer(conn, hello)
+		err = s.offer(conn, hello, readers)
 	}
 	if err != nil {
 		s.Logger.Debug("a local reader was turned away", "error", err)
@@ -169,13 +150,15 @@ func (s *Server) serve(conn *net.UnixConn) {
 	}
 }
 
-func (s *Server) offer(conn *net.UnixConn, hello *mapping.Hello) error {
+func (s *Server) offer(conn *net.UnixConn, hello *mapping.Hello, readers int64) error {
 	var refusal string
 	switch {
 	case !s.MayRead(hello.Password):
 		refusal = "the password is not auth.read of this node's configuration"
 	case hello.Format != mapping.Format:
 		refusal = fmt.Sprintf("the node's memory is of format %d, and the client's of %d; use the same release for both", mapping.Format, hello.Format)
+	case readers > maxReaders:
+		refusal = fmt.Sprintf("the node takes %d local readers; let each process share one client", maxReaders)
 	default:
 		offer := &mapping.Offer{Node: s.Node, Addr: s.Addr, Geometry: s.Shared.geometry}
 		return mapping.SendOffer(conn, offer, s.Shared.entries, s.Shared.board)
