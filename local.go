@@ -3,6 +3,8 @@ package freshet
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -13,6 +15,9 @@ import (
 
 // localPatience is how long Connect waits for the machine's own node, if it has others to turn to.
 const localPatience = 200 * time.Millisecond
+
+// maxLocalBytes is what fits in the address of a Unix socket.
+const maxLocalBytes = 107
 
 // startLocally is dispatch.Start for a client with Options.Local.
 func startLocally(ctx context.Context, settings dispatch.Options) (*dispatch.Dispatcher, *local.Reader, error) {
@@ -66,7 +71,7 @@ var lentRows = sync.Pool{New: func() any { return new([]byte) }}
 
 // lendLocally is readLocally for a row that is valid only during a callback.
 func (c *Client) lendLocally(ctx context.Context, request dispatch.Request, key string, index int, to dispatch.Receiver) bool {
-	if c.local == nil {
+	if c.local == nil || mustUnwind() {
 		return false
 	}
 	buffer := lentRows.Get().(*[]byte)
@@ -76,6 +81,14 @@ func (c *Client) lendLocally(ctx context.Context, request dispatch.Request, key 
 		to.Receive(index, row, nil)
 	}
 	return ok
+}
+
+// mustUnwind now and then reports that the stack is deep. Callbacks that each start the next read would overflow it, which
+// ends the process. So one read goes to the node, and its callback starts afresh. A look is too slow for every hit.
+func mustUnwind() bool {
+	const lookEvery, maxFrames = 512, 1000
+	var frame [1]uintptr
+	return rand.Uint32()%lookEvery == 0 && runtime.Callers(maxFrames, frame[:]) > 0
 }
 
 // remainder is the keys of a multi-get that are left for the nodes, and their places among all its keys.

@@ -63,6 +63,9 @@ func (o Options) dispatch() (dispatch.Options, error) {
 			return dispatch.Options{}, fmt.Errorf("Options.Addrs must hold host:port: %w", err)
 		}
 	}
+	if len(o.Local) > maxLocalBytes {
+		return dispatch.Options{}, fmt.Errorf("Options.Local is a path of %d bytes, and a socket's may have at most %d", len(o.Local), maxLocalBytes)
+	}
 	if o.Timeout < 0 || o.HedgeAfter < 0 || o.MaxReads < 0 {
 		return dispatch.Options{}, errors.New("Options.Timeout, HedgeAfter and MaxReads must not be negative")
 	}
