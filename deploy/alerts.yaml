@@ -113,6 +113,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A table or shard has been bypassed for an hour"}
 
+      - alert: FreshetShortOfMemory
+        expr: freshet_copies_that_fit < freshet_copies
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} evicts rows that are being read; about {{ $value }} copies would fit"}
+
       - alert: FreshetFileDiffers
         expr: freshet_file_differs == 1
         for: 1h

@@ -180,11 +180,12 @@ func (c *Cluster) Password(memberURL string) string { return c.config.Load().Pas
 // Warm announces that this node is warm for a Map.Target, which turns a Joining node Active.
 // It does not block, costs little to repeat, and ignores a target that is out of date.
 func (c *Cluster) Warm(target uint64) {
-	if target != c.View().Map.Target {
+	m := c.View().Map
+	if target != m.Target {
 		return
 	}
 	c.amend(func(r *nodeRecord) {
-		r.Warm = target
+		r.Warm, r.Copies = target, m.Plan.Target
 		if r.State == placement.Joining {
 			r.State = placement.Active
 		}

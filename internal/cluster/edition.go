@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wake"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -158,7 +159,7 @@ func (a *agent) found(ctx context.Context) error {
 			earlier.Changes = 1 // the release before kept no count
 		}
 		for _, c := range []change{
-			put(specKey, specRecord{Spec: a.cluster.config.Load().Spec, Stamp: stamp(rand.Text()), Deployed: true}),
+			put(specKey, specRecord{Spec: a.cluster.config.Load().Spec, Stamp: stamp(rand.Text()), Deployed: true, DefaultCopies: placement.All}),
 			put(editionKey, edition{Founded: time.Now().UnixMicro()}), put(decisionsKey, earlier),
 		} {
 			if r.revisions[c.key] == 0 {

@@ -103,21 +103,23 @@ func (a *agent) defendName(ctx context.Context) error {
 }
 
 // register writes this node's record as Joining. It keeps the seat of an earlier run, or else
-// takes the lowest free one.
+// takes the lowest free one in its row.
 func (a *agent) register(ctx context.Context) error {
-	id := a.cluster.self
+	id, row := a.cluster.self, a.cluster.config.Load().Self().Row()
 	var seat uint16
 	var revision int64
 	var behind bool
 	a.state.read(func(r *records) {
 		revision, behind = r.revision, r.behind
-		if earlier, ok := r.nodes[id]; ok {
+		if earlier, ok := r.nodes[id]; ok && earlier.Row() == row {
 			seat = earlier.Seat
 			return
 		}
 		taken := map[uint16]bool{}
 		for _, node := range r.nodes {
-			taken[node.Seat] = true
+			if node.Row() == row {
+				taken[node.Seat] = true
+			}
 		}
 		for taken[seat] {
 			seat++

@@ -96,6 +96,8 @@ type nodeRecord struct {
 	placement.Node
 	// Warm is the last Map.Target that the node was warm for.
 	Warm uint64 `json:"warm,string"`
+	// Copies is that target's.
+	Copies placement.Copies `json:"copies,omitempty"`
 }
 
 type aliveRecord struct {
@@ -113,6 +115,8 @@ type aliveRecord struct {
 
 type specRecord struct {
 	config.Spec
+	// DefaultCopies is set when a cluster is founded. Older clusters have none, since their memory was sized for two.
+	DefaultCopies placement.Copies `json:"default_copies,omitempty"`
 	// Earlier has the digests of the descriptions that this one follows, the newest last.
 	Earlier []string `json:"earlier,omitempty"`
 	// Retired has the tables that those had, and this one lacks.
@@ -191,17 +195,18 @@ type records struct {
 	revisions map[string]int64
 
 	// spec outlives its key, so that nodes can restore it to an etcd that lost its data.
-	spec     *config.Spec
-	digest   string
-	whole    string
-	earlier  []string
-	retired  []tableID
-	added    map[keyspace.Shard]stamp
-	stamp    stamp
-	deployed bool
-	edited   []config.Safeguard
-	approved approval
-	edition  edition
+	spec          *config.Spec
+	digest        string
+	whole         string
+	earlier       []string
+	retired       []tableID
+	added         map[keyspace.Shard]stamp
+	stamp         stamp
+	deployed      bool
+	defaultCopies placement.Copies
+	edited        []config.Safeguard
+	approved      approval
+	edition       edition
 	// These are the versions of editionKey and decisionsKey.
 	editionVersion, decisionsVersion int64
 	// stored has the text of every key that editions count.
@@ -309,6 +314,7 @@ func (r *records) applySpec(text []byte) error {
 	}
 	r.spec, r.digest, r.earlier = &spec.Spec, digest(spec.Spec), spec.Earlier
 	r.whole = wholeDigest(spec.Spec)
+	r.defaultCopies = spec.DefaultCopies
 	r.stamp, r.deployed, r.edited, r.retired, r.added = spec.Stamp, spec.Deployed, spec.Edited, spec.Retired, spec.Added
 	return nil
 }

@@ -220,7 +220,7 @@ func (c *Cluster) publish(ctx context.Context, next specRecord, replaces stamp, 
 		if !next.Deployed {
 			next.Edited = r.editedWith(next.Spec)
 		}
-		next.Added = r.addedBy(next)
+		next.Added, next.DefaultCopies = r.addedBy(next), r.defaultCopies
 		next.Retired = remember(tablesBeyond(next.Spec, r.retired), tablesBeyond(next.Spec, tableIDs(*r.spec)), retiredTables)
 		return spec, append(slices.Clone(others), put(specKey, next)), nil
 	}

@@ -159,8 +159,8 @@ func (s *state) derive(changes []change) {
 		view.FormerLists = r.formerLists()
 	}
 	s.changes.Store(r.edition.Changes)
-	if nodes := r.members(); !slices.Equal(nodes, old.Map.Nodes) {
-		view.Map = placement.New(nodes)
+	if nodes, plan := r.members(), r.plan(); plan != old.Map.Plan || !slices.Equal(nodes, old.Map.Nodes) {
+		view.Map = plan.Place(nodes)
 	}
 	if r.spec != nil && (r.newestFormer() != 0 || slices.ContainsFunc(changes, change.counts)) {
 		view.Cautions = r.cautions(s.left)

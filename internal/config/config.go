@@ -38,6 +38,7 @@ type Node struct {
 	// Written is when the file was last changed, or zero if that is not known.
 	Written time.Time
 	Name    string
+	Zone    placement.Zone
 
 	// Listen, HTTP and Peer are the addresses to bind.
 	Listen, HTTP, Peer string
@@ -81,7 +82,7 @@ type Etcd struct {
 
 // Self describes the node to the rest of the cluster.
 func (n *Node) Self() placement.Node {
-	return placement.Node{ID: placement.NodeID(n.Name), Addr: n.Advertise, HTTP: n.HTTPAdvertise, Peer: n.PeerAdvertise}
+	return placement.Node{ID: placement.NodeID(n.Name), Addr: n.Advertise, HTTP: n.HTTPAdvertise, Peer: n.PeerAdvertise, Zone: n.Zone, Local: n.Local != ""}
 }
 
 // Password returns the password for a member's URL or FillURL: the one that the file had inside

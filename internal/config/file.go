@@ -12,6 +12,7 @@ type file struct {
 	Peer          nodeText  `yaml:"peer"`
 	PeerAdvertise nodeText  `yaml:"peer_advertise"`
 	Local         nodeText  `yaml:"local"`
+	Zone          nodeText  `yaml:"zone"`
 	Memory        string    `yaml:"memory"`
 	Etcd          *etcdFile `yaml:"etcd"`
 	Database      struct {
@@ -21,6 +22,7 @@ type file struct {
 	Auth    authFile    `yaml:"auth"`
 	TLS     *tlsFile    `yaml:"tls"`
 
+	Copies      string           `yaml:"copies"`
 	Acks        Acks             `yaml:"acks"`
 	Interlock   Interlock        `yaml:"interlock"`
 	OriginLimit *int             `yaml:"origin_limit"`

@@ -14,6 +14,8 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // nodeName is short enough that "freshet:NAME:stream" fits in PostgreSQL's application_name.
@@ -26,6 +28,7 @@ func (d *document) node(f *file) *Node {
 	n := &Node{
 		Path:     d.path,
 		Name:     cmp.Or(d.expand("name", f.Name.text()), defaultName(f)),
+		Zone:     placement.Zone(d.expand("zone", f.Zone.text())),
 		Listen:   d.hostPort("listen", f.Listen, DefaultListen, DefaultListen),
 		HTTP:     d.hostPort("http", f.HTTP, DefaultHTTP, DefaultHTTP),
 		Peer:     d.hostPort("peer", f.Peer, DefaultPeer, DefaultPeer),
@@ -42,6 +45,9 @@ func (d *document) node(f *file) *Node {
 	n.FromEnvironment = slices.Compact(d.environment)
 	if !nodeName.MatchString(n.Name) {
 		d.fail("name", "must be 1 to 48 letters, digits, dots, dashes or underscores")
+	}
+	if n.Zone != "" && !nodeName.MatchString(string(n.Zone)) {
+		d.fail("zone", "must be 1 to 48 letters, digits, dots, dashes or underscores")
 	}
 
 	authenticated := f.Auth != authFile{}

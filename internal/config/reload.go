@@ -10,7 +10,7 @@ import (
 )
 
 // reloadable lists the file's top-level settings that a running node can take. Any other needs a restart.
-var reloadable = []string{"auth", "tls", "etcd", "database", "patroni", "acks", "interlock", "origin_limit", "routing", "tables", "shards"}
+var reloadable = []string{"auth", "tls", "etcd", "database", "patroni", "copies", "acks", "interlock", "origin_limit", "routing", "tables", "shards"}
 
 // Reread loads the node's file again. It returns what a running node can make of it, and the
 // settings that have changed but keep their values until a restart.

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/postgres/libpq"
 )
 
@@ -24,6 +25,9 @@ var (
 // spec returns the store's description, and the passwords that it took out of the URLs.
 func (d *document) spec(f *file) (Spec, map[string]Secret) {
 	spec := Spec{Routing: d.routing(f), Tables: d.tables(f.Tables)}
+	if f.Copies != "" && spec.Copies.UnmarshalText([]byte(f.Copies)) != nil {
+		d.fail("copies", fmt.Sprintf("must be all, or a number from %d to %d", placement.Pair, placement.All))
+	}
 	for i, t := range spec.Tables {
 		setting := indexed("tables", i) + ".routing"
 		if _, stated := d.lines[setting]; !stated || t.Reference != nil {

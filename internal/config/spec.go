@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // Acks is the durability that the operator declares for a shard's acknowledged writes.
@@ -38,6 +39,8 @@ type Spec struct {
 	Tables  []Table          `json:"tables"`
 	// Shards is indexed by shard number.
 	Shards []Shard `json:"shards"`
+	// Copies is zero if the file leaves it to the cluster, whose default depends on the release that founded it.
+	Copies placement.Copies `json:"copies,omitempty"`
 }
 
 // Table is a table to cache.

@@ -28,6 +28,8 @@ func (n *node) Report() admin.Report {
 		Entries: memory.Entries, MemoryBytes: memory.Bytes, MemoryLimit: memory.Limit, Evictions: memory.Evictions,
 		Connections: n.edge.Stats().Connections, PeerDropped: n.mesh.Dropped(), Traffic: n.meter.Counts(), Unwelcome: n.unwelcome(n.placement.Load()),
 	}
+	report.Copies = n.cluster.View().Map.Copies()
+	report.CopiesThatFit = memory.CopiesThatFit(report.Copies)
 	if settings := n.needRestart.Load(); settings != nil {
 		report.NeedRestart = *settings
 	}

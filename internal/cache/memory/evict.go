@@ -24,6 +24,8 @@ const (
 // policy is what the partitions of one memory share.
 type policy struct {
 	tick atomic.Uint32
+	// shortfall is as in Stats.
+	shortfall atomic.Int64
 }
 
 func (y *policy) now() tick { return tick(y.tick.Load() & math.MaxUint16) }
@@ -93,6 +95,7 @@ func (p *partition) sweepMain(need int) {
 	}
 	if u := r.usage(); a.crowded(need) && u.rank() <= p.expendable() {
 		if !u.hasCredit() {
+			p.policy.noteSqueezed(u, size)
 			p.evict(at)
 			return
 		}

@@ -192,11 +192,13 @@ type Stats struct {
 	Limit int64
 	// Evictions counts entries dropped to make room, and Oversized rows that could never fit.
 	Evictions, Oversized uint64
+	// Shortfall is the bytes that were lately evicted although they were still being read.
+	Shortfall int64
 }
 
 // Stats visits the partitions one by one, so its result is not a snapshot.
 func (s *Memory) Stats() Stats {
-	stats := Stats{Limit: s.limit}
+	stats := Stats{Limit: s.limit, Shortfall: s.policy.shortfall.Load()}
 	for _, p := range s.partitions {
 		p.mu.RLock()
 		stats.Entries += int64(p.entries)

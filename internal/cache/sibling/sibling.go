@@ -1,4 +1,4 @@
-// Package sibling tells a slot's other holder which entries are being read, or it would evict them as unread.
+// Package sibling tells a slot's other holders which entries are being read, or they would evict them as unread.
 package sibling
 
 import (

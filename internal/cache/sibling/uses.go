@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -54,7 +55,7 @@ func (s *Siblings) Tick(now clock.Instant) {
 	byNode, start := make([]protocol.Uses, len(m.Nodes)), 0
 	for _, end := range ends {
 		key := keys[start:end]
-		for _, i := range m.Serving(keyspace.SlotOf([]byte(key))) {
+		for _, i := range s.audience(m, []byte(key)) {
 			byNode[i].Keys = append(byNode[i].Keys, key)
 		}
 		start = end
@@ -66,11 +67,29 @@ func (s *Siblings) Tick(now clock.Instant) {
 	}
 }
 
+// audience returns the holders to tell of a key's use. News goes by way of the first, since each holder
+// telling all others would grow with the square of the copies.
+func (s *Siblings) audience(m *placement.Map, key []byte) []int {
+	holders := m.Serving(keyspace.SlotOf(key))
+	if len(holders) == 0 || m.Nodes[holders[0]].ID == s.Self {
+		return holders
+	}
+	return holders[:1]
+}
+
+// relays reports whether some holder depends on this node to hear of another's use.
+func (s *Siblings) relays(key []byte) bool {
+	m := s.placement.Load()
+	return m != nil && len(s.audience(m, key)) > int(placement.Pair)
+}
+
 // TakeUses counts another node's uses as if they had been here.
 func (s *Siblings) TakeUses(uses *protocol.Uses) {
 	for _, key := range uses.Keys {
 		if ref, ok := s.Memory.Peek([]byte(key)); ok {
-			ref.CountUse()
+			if ref.CountUse() && s.relays([]byte(key)) {
+				s.Used([]byte(key))
+			}
 			ref.Release()
 		}
 	}

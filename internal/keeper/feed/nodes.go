@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ type Node struct {
 	former   protocol.Registration
 	slots    *keyspace.SlotSet // nil until the registration's slots arrive
 	holdsAll bool
+	spread   int
 	facts    protocol.FactsVersion
 	heard    clock.Instant
 	// firstSent is when the registration's first message was sent, on the node's clock.
@@ -89,6 +91,17 @@ func (n *Node) Heard() clock.Instant { return n.heard }
 
 // Holds reports whether it is known to hold a slot.
 func (n *Node) Holds(slot keyspace.Slot) bool { return n.slots != nil && n.slots.Has(slot) }
+
+// Spread is about how many nodes like this one it takes to hold every slot.
+func (n *Node) Spread() int { return max(n.spread, 1) }
+
+func (n *Node) hold(slots *keyspace.SlotSet) {
+	held := 0
+	for _, word := range slots {
+		held += bits.OnesCount64(word)
+	}
+	n.slots, n.holdsAll, n.spread = slots, held == keyspace.Slots, (keyspace.Slots+held/2)/max(held, 1)
+}
 
 // ClockBy returns a reading that its clock had reached by an instant of the keeper's, or zero. It may date a proof.
 func (n *Node) ClockBy(at clock.Instant) clock.Instant { return n.arrivals.before(at) }

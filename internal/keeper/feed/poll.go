@@ -2,7 +2,6 @@ package feed
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/freshet/freshet/internal/keeper/stream"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -25,7 +24,7 @@ func (f *Feed) Hear(now clock.Instant, from placement.NodeID, registration proto
 // Polled takes a node's poll.
 func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	if poll.Slots != nil {
-		n.slots, n.holdsAll = poll.Slots, !slices.ContainsFunc(poll.Slots[:], func(word uint64) bool { return ^word != 0 })
+		n.hold(poll.Slots)
 	}
 	// A new Follow asks for the feed again from what the node has applied. A node that was too far
 	// behind for this log is also looked at anew, since the other keeper may have brought it up.

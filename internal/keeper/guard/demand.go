@@ -97,7 +97,7 @@ func (gd *Guard) Wanted(now clock.Instant, n *feed.Node, want *protocol.Want) {
 	}
 	first := d == nil || !d.askedBy(n)
 	echoes := first && d != nil && now.Sub(d.askedAt) < echoGap
-	modest := want.Wait > 0 && first && !echoes && ls.fairness.count(now, n.ID(), want.Asker, gd.rights.budget.Rate)
+	modest := want.Wait > 0 && first && !echoes && ls.fairness.count(now, n.ID(), n.Spread(), want.Asker, gd.rights.budget.Rate)
 	// Under a late stream every client misses through no fault of its own, and a flood of cold keys ranks last anyway.
 	modest = modest && !gd.stream.Late(now)
 	if d == nil {

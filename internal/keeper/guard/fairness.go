@@ -44,7 +44,10 @@ type appetite struct {
 }
 
 // count notes a want, and reports whether it is modest. The guard can grant rate permits a second.
-func (f *fairness) count(now clock.Instant, from placement.NodeID, asker read.Asker, rate int) bool {
+//
+// A node that holds one slot in spread sees that share of a client's misses, so each of its wants counts for so many.
+// Otherwise a flood would look modest on the nodes of a larger group.
+func (f *fairness) count(now clock.Instant, from placement.NodeID, spread int, asker read.Asker, rate int) bool {
 	if now >= f.periodEnd {
 		f.age(now, rate)
 	}
@@ -54,11 +57,11 @@ func (f *fairness) count(now clock.Instant, from placement.NodeID, asker read.As
 		a = new(appetite)
 		f.clients[id] = a
 	}
-	f.sum, f.squares, a.wants = f.sum+1, f.squares+2*a.wants+1, a.wants+1
+	f.sum, f.squares, a.wants = f.sum+spread, f.squares+(2*a.wants+spread)*spread, a.wants+spread
 	if asker.Lot == 0 || asker.Lot != a.lot {
 		wants := a.wants
 		if asker.Lot != 0 {
-			wants += lull
+			wants += lull * spread
 		}
 		a.lot, a.modest = asker.Lot, asker.Client != 0 && f.left > 0 && 2*wants*f.sum < f.squares
 	}

@@ -100,8 +100,12 @@ local: {{printf "%q" .}}
 {{- end}}
 peer: {{.Peer}}
 peer_advertise: {{.PeerRelay}}
+zone: {{.Zone}}
 memory: {{.MemoryMB}}MiB
 etcd: {endpoints: [{{.Etcd}}], prefix: /freshet}
+{{- with .Options.Copies}}
+copies: {{.}}
+{{- end}}
 acks: {{.Options.Acks}}
 origin_limit: {{.Options.OriginLimit}}
 routing: {by: modulo, buckets: {{.Info.Buckets}}}
@@ -138,11 +142,11 @@ func (n *node) wire() error {
 	}
 	var text strings.Builder
 	err := configTemplate.Execute(&text, struct {
-		Name, Listen, Addr, HTTP, Peer, PeerRelay, Etcd, Local string
-		MemoryMB                                               int
-		Options                                                Options
-		Info                                                   Info
-	}{n.name, n.listen, n.addr, n.http, n.peer, n.peerRelay, strings.Join(endpoints, ", "), n.localPath(), s.opts.nodeMB(), s.opts, s.Info()})
+		Name, Zone, Listen, Addr, HTTP, Peer, PeerRelay, Etcd, Local string
+		MemoryMB                                                     int
+		Options                                                      Options
+		Info                                                         Info
+	}{n.name, n.zone.String(), n.listen, n.addr, n.http, n.peer, n.peerRelay, strings.Join(endpoints, ", "), n.localPath(), s.opts.nodeMB(), s.opts, s.Info()})
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/cpus"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 const (
@@ -42,6 +43,8 @@ type Options struct {
 	Nodes int
 	// Zones is the number over which nodes and members are dealt. Each has an etcd server. Zero means one.
 	Zones int
+	// Copies is the nodes' setting. Zero leaves it out of their files, which means all.
+	Copies placement.Copies
 	// PortBase is the client port of node 0, which the others follow. Their HTTP ports are 100
 	// higher where those are free. Zero picks free ports.
 	PortBase int

@@ -41,6 +41,8 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.gauge("memory_limit_bytes", float64(s.MemoryLimit), "The limit on the entries' memory.")
 	m.gauge("connections", float64(s.Connections), "Open client connections.")
 	m.gauge("bypassed_tables", float64(len(s.Bypass.Tables)), "Tables whose reads all go to the origin.")
+	m.gauge("copies", float64(s.Copies), "Nodes that hold each key.")
+	m.gauge("copies_that_fit", float64(s.CopiesThatFit), "The same, or an estimate of how many would fit while memory is short.")
 	m.counter("evictions", s.Evictions, "Entries removed to make room.")
 	m.counter("peer_dropped", s.PeerDropped, "Messages to other nodes that were discarded unsent.")
 	m.counter("monitor_compared", s.Compared, "Entries that the monitor compared with the store.")

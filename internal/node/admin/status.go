@@ -66,6 +66,9 @@ type Report struct {
 	MemoryLimit int64 `json:"memory_limit"`
 	// Evictions counts entries removed to make room.
 	Evictions uint64 `json:"evictions"`
+	// Copies is how many nodes hold each key. CopiesThatFit is fewer while rows that are being read do not fit.
+	Copies        int `json:"copies"`
+	CopiesThatFit int `json:"copies_that_fit"`
 	// Connections is the number of open client connections.
 	Connections int `json:"connections"`
 	// PeerDropped counts messages to other nodes that were discarded unsent.
