@@ -28,7 +28,7 @@ func benchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			local.Workload, local.Progress, local.LocalReads = text, cmd.ErrOrStderr(), shared.local
+			local.Workload, local.Progress, local.LocalReads, local.Copies = text, cmd.ErrOrStderr(), shared.local, shared.copies
 			local.Shards, local.Nodes = cmp.Or(local.Shards, w.MinShards), cmp.Or(local.Nodes, w.MinNodes)
 			if local.Store.Replicas == 0 {
 				local.Store.Replicas = sandbox.NoReplicas

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -10,17 +11,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/freshet/freshet/internal/lab/bench/fleet"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // planFlags are what every machine of a run must be given alike, besides the workload and scale.
 type planFlags struct {
 	cluster, startAt string
 	cacheMB          float64
+	copies           placement.Copies
 	local            bool
 }
 
 func (p *planFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&p.cacheMB, "cache-mb", 0, "replaces the workload's cache_mb: MiB for each shard at scale 1, on all nodes together")
+	cmd.Flags().Var(&p.copies, "copies", "nodes that hold each key: a number, or all (default: as many as the memory allows)")
 	cmd.Flags().BoolVar(&p.local, "local", false, "each application reads the memory of a node on its machine")
 	cmd.Flags().StringVar(&p.cluster, "cluster", "", "`file` that says which machine runs what")
 	cmd.Flags().StringVar(&p.startAt, "start-at", "", "`time` at which warm-up begins, in Unix seconds or as 2030-01-02T15:04:05Z")
@@ -39,7 +43,7 @@ func (p *planFlags) plan(workloadText string, scale float64) (*fleet.Plan, error
 	}
 	plan, err := cluster.Plan(workloadText, scale, start)
 	if err == nil {
-		plan.Run.Local = p.local
+		plan.Run.Local, plan.Run.Copies = p.local, cmp.Or(p.copies, plan.Workload.CopiesThatFit(plan.Run.Nodes))
 	}
 	return plan, err
 }

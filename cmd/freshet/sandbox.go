@@ -58,6 +58,7 @@ func sandboxUpCommand(dir *string) *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&opts.Shards, "shards", 2, "number of shards")
 	flags.IntVar(&opts.Nodes, "nodes", 3, "number of cache nodes")
+	flags.Var(&opts.Copies, "copies", "nodes that hold each key: a number, or all (default all)")
 	flags.IntVar(&opts.Zones, "zones", 1, "zones over which nodes and members are dealt, each with an etcd server")
 	flags.IntVar(&opts.PortBase, "port-base", 0, "client port of the first node (default 7400, or any if that is taken)")
 	flags.Var(&ports.Allowed, "ports", "ports for all that --port-base does not place, such as 7600-7999 (default: from 12000 up)")

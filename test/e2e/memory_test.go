@@ -52,7 +52,7 @@ func TestALostNodeCostsNoRefillWhileMemoryIsFullOfUnreadRows(t *testing.T) {
 	t.Parallel()
 	const unread, hot = 20_000, 3000 // two thirds of the hot rows take a third of a node's memory
 	l := quorum.watch().with(bodySchema, "")
-	l.nodes, l.memory = 3, "4MB"
+	l.nodes, l.memory, l.settings = 3, "4MB", "copies: 2"
 	c := deploy(t, l)
 	c.stream(hot, hot+unread)
 	c.stream(0, hot)
@@ -113,7 +113,7 @@ func TestANodeJoinsWithNoOriginRead(t *testing.T) {
 	for _, member := range status.Nodes {
 		members = append(members, member.Node)
 	}
-	slots, own := placement.New(members).Held(status.Node), 0
+	slots, own := placement.Steady(placement.All).Place(members).Held(status.Node), 0
 	for id := range rows {
 		if !slots.Has(keyspace.SlotOf([]byte(tripKey(id)))) {
 			continue

@@ -17,6 +17,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/bench/rig"
 	"github.com/freshet/freshet/internal/lab/bench/traffic"
 	"github.com/freshet/freshet/internal/lab/workload"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // settings are the same for every system.
@@ -27,6 +28,7 @@ type settings struct {
 	cacheMB          float64
 	apps, nodes      int
 	procs, nodeProcs int
+	copies           placement.Copies
 	preload          bool
 	tick             time.Duration
 }
@@ -38,6 +40,7 @@ func (s *settings) flags() *pflag.FlagSet {
 	flags.Float64Var(&s.warmup, "warmup", 0, "`seconds` of warm-up (default: the file's)")
 	flags.Float64Var(&s.duration, "duration", 0, "`seconds` to measure, in workloads without faults (default: the file's)")
 	flags.Float64Var(&s.cacheMB, "cache-mb", 0, "replaces the file's cache_mb, for every system")
+	flags.Var(&s.copies, "copies", "Freshet nodes that hold each key: a number, or all (default: as many as the memory allows)")
 	flags.IntVar(&s.apps, "apps", 1, "applications, each a process of its own unless there are faults, --pin or --preload")
 	flags.IntVar(&s.nodes, "nodes", 0, "cache servers (default: the file's min_nodes)")
 	flags.IntVar(&s.procs, "procs", 4, "GOMAXPROCS of each process with a generator and a client; 0 leaves Go's default")
@@ -117,7 +120,7 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path, profile st
 	}
 	l.Scale, l.Shards, l.Nodes = s.scale, w.MinShards, cmp.Or(s.nodes, w.MinNodes)
 	l.Apps, l.LocalReads = s.apps, sys.local && sys.server == ""
-	l.Tick = s.tick
+	l.Tick, l.Copies = s.tick, s.copies
 	l.Null, l.Blocking, l.Linger, l.Procs = name == null, sys.blocking, sys.linger, s.procs
 	l.Connect = sys.connector()
 	if sys.server != "" {

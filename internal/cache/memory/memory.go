@@ -180,6 +180,7 @@ func (s *Memory) Update(key string, decide func(old Meta, found bool) (Meta, []b
 // of a key about 1 at a read in ten seconds, 3 or 4 at one a second, and 6 or 7 at ten a second.
 func (s *Memory) Decay() {
 	s.policy.tick.Add(1)
+	s.policy.ageShortfall()
 }
 
 func (s *Memory) now() tick { return s.policy.now() }

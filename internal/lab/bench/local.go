@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -16,10 +17,13 @@ import (
 	"github.com/freshet/freshet/internal/lab/bench/watch"
 	"github.com/freshet/freshet/internal/lab/sandbox"
 	"github.com/freshet/freshet/internal/lab/workload"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // Local describes a run in a new sandbox on this machine.
 type Local struct {
+	// Copies defaults to as many as the workload's memory allows.
+	Copies placement.Copies
 	// Workload is the text of a workload file.
 	Workload      string
 	Scale         float64
@@ -65,6 +69,7 @@ func (l Local) Run(ctx context.Context) (result *report.Result, err error) {
 	if r.workload, err = r.run.Scaled(); err != nil {
 		return nil, err
 	}
+	r.run.Copies = cmp.Or(l.Copies, r.workload.CopiesThatFit(l.Nodes))
 	if l.Application != nil {
 		if len(r.workload.Timetable(l.Shards, l.Nodes)) > 0 || l.Ready != nil {
 			return nil, errors.New("applications that are processes of their own run no fault, and cannot be prepared")

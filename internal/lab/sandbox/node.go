@@ -167,6 +167,9 @@ func (n *node) configPath() string { return n.sandbox.path(n.name + ".yaml") }
 func (n *node) routePeer(_ context.Context, conn net.Conn, _ func()) (relay.Route, error) {
 	const mostBytes = 256
 	route := relay.Route{Upstream: n.peer, Path: relay.Path{&n.nodes}}
+	if delay := n.sandbox.opts.PeerRoundTrip / 2; delay > 0 {
+		route.Up, route.Down = relay.Delay(delay), relay.Delay(delay)
+	}
 	for next := []byte{0}; next[0] != '\n' && len(route.Greeting) < mostBytes; {
 		if _, err := io.ReadFull(conn, next); err != nil {
 			return route, err

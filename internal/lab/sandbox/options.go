@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/cpus"
@@ -45,6 +46,8 @@ type Options struct {
 	Zones int
 	// Copies is the nodes' setting. Zero leaves it out of their files, which means all.
 	Copies placement.Copies
+	// PeerRoundTrip is added between nodes.
+	PeerRoundTrip time.Duration
 	// PortBase is the client port of node 0, which the others follow. Their HTTP ports are 100
 	// higher where those are free. Zero picks free ports.
 	PortBase int

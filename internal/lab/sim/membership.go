@@ -11,6 +11,7 @@ import (
 // membership stands in for etcd. Each node hears of a change in its own time.
 type membership struct {
 	nodes  []placement.Node
+	plan   placement.Plan
 	bypass []keyspace.Shard
 	// current is nil after a change, until somebody asks.
 	current *placement.Map
@@ -18,7 +19,7 @@ type membership struct {
 
 func (m *membership) view() *placement.Map {
 	if m.current == nil {
-		m.current = placement.New(m.nodes)
+		m.current = m.plan.Place(m.nodes)
 	}
 	return m.current
 }

@@ -30,6 +30,8 @@ type Setup struct {
 	Shards               []pgmodel.Kind
 	Nodes, Buckets, Keys int
 	OriginLimit          int
+	// Copies defaults to two.
+	Copies placement.Copies
 	// Endpoint has the tier know each shard by one address, which leads to its last primary.
 	Endpoint bool
 	// Registered starts the nodes as Active, which spares a large cluster one change for each.
@@ -156,6 +158,7 @@ func (w *World) build(setup Setup) {
 		w.spec.Shards = append(w.spec.Shards, spec)
 	}
 	w.entries = make([]entry, len(w.store.Shards))
+	w.membership.plan = placement.Steady(setup.Copies)
 	w.network = newNetwork(w.Loop)
 	for range setup.Nodes {
 		w.addNode()

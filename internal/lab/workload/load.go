@@ -122,7 +122,7 @@ func (w *Workload) UnmarshalYAML(y *yaml.Node) error {
 	}
 	return decode(y, (*plain)(w), "a workload", keys{
 		"name seed warmup_s duration_s min_shards min_nodes origin_limit cache_mb data reads writes sessions",
-		"timeout_ms hedge_after_ms shared_cpus no_scouts wal_keep_mb copies phases faults random_faults expect",
+		"timeout_ms hedge_after_ms shared_cpus no_scouts wal_keep_mb peer_round_trip_ms copies phases faults random_faults expect",
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // Seconds is a time as a workload writes it. Points in time count from the end of warm-up.
@@ -34,6 +36,8 @@ type Workload struct {
 	// HedgeAfterMS, if set, replaces the Go client's default. SharedCPUs lets the store use every processor.
 	HedgeAfterMS float64 `yaml:"hedge_after_ms"`
 	SharedCPUs   bool    `yaml:"shared_cpus"`
+	// PeerRoundTripMS is added between the nodes of a sandbox.
+	PeerRoundTripMS float64 `yaml:"peer_round_trip_ms"`
 	// NoScouts has the members refuse physical replication to the tier. WALKeepMB is their wal_keep_size.
 	NoScouts     bool          `yaml:"no_scouts"`
 	WALKeepMB    int           `yaml:"wal_keep_mb"`
@@ -49,6 +53,21 @@ type Workload struct {
 
 // Timeout is the deadline of a read.
 func (w *Workload) Timeout() time.Duration { return Seconds(w.TimeoutMS / 1000).Duration() }
+
+// CopiesThatFit is how many copies of the active rows CacheMB has room for.
+func (w *Workload) CopiesThatFit(nodes int) placement.Copies {
+	// Beside the rows' bodies, a copy needs room for their other columns, for bookkeeping and for cold rows.
+	const slack = 2
+	var rowBytes float64
+	for _, class := range w.Data.RowBytes {
+		rowBytes += class.Share * float64(class.Min+class.Max) / 2
+	}
+	fit := w.CacheMB * (1 << 20) / max(1, slack*rowBytes*float64(w.Data.Active))
+	if fit >= float64(placement.All.Count(nodes)) {
+		return placement.All
+	}
+	return max(placement.Copies(fit), placement.Pair)
+}
 
 // StoreSettings are those of PostgreSQL's that the workload decides.
 func (w *Workload) StoreSettings() map[string]string {

@@ -23,8 +23,14 @@ func (c Copies) String() string {
 	if c == All {
 		return "all"
 	}
-	return strconv.Itoa(int(cmp.Or(c, Pair)))
+	return strconv.Itoa(int(c))
 }
+
+// Set reads a flag's value.
+func (c *Copies) Set(text string) error { return c.UnmarshalText([]byte(text)) }
+
+// Type names a flag's values.
+func (*Copies) Type() string { return "count" }
 
 // MarshalText writes a number, or "all".
 func (c Copies) MarshalText() ([]byte, error) { return []byte(c.String()), nil }

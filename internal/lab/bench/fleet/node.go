@@ -80,6 +80,9 @@ shards:
 			fmt.Fprintf(&text, "      - {name: %s, url: %q}\n", m.Name, m.URL)
 		}
 	}
+	if h.Run.Copies != 0 {
+		fmt.Fprintf(&text, "copies: %s\n", h.Run.Copies)
+	}
 	if h.Run.Local {
 		fmt.Fprintf(&text, "local: %q\n", h.localSocket(n.number))
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/workload"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 // Run identifies a run. All its parts state the same.
@@ -23,6 +24,8 @@ type Run struct {
 	Shards     int     `json:"shards"`
 	Nodes      int     `json:"nodes"`
 	Generators int     `json:"generators"`
+	// Copies is the nodes' setting.
+	Copies placement.Copies `json:"copies,omitempty"`
 	// Local says that applications read their nodes' memory.
 	Local bool `json:"local,omitempty"`
 	// Async says that writes are acknowledged before a replica has them.

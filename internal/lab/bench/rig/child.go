@@ -80,7 +80,7 @@ func (c *child) Up(o Order, info *sandbox.Info) (err error) {
 		Dir: o.Dir, Binary: o.Binary, Shards: shards, Nodes: o.Run.Nodes, Zones: o.Zones, NodeCPUs: o.NodeCPUs,
 		OriginLimit: w.OriginLimit, CacheMB: int(math.Ceil(w.CacheMB * float64(shards))),
 		Replicas: o.Store.Replicas, Async: o.Store.Async, Acks: o.Store.Acks,
-		NoScouts: w.NoScouts, Settings: w.StoreSettings(),
+		NoScouts: w.NoScouts, Settings: w.StoreSettings(), Copies: o.Run.Copies, PeerRoundTrip: workload.Seconds(w.PeerRoundTripMS / 1000).Duration(),
 		Local: o.Run.Local, Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}
 	if o.StoreOnly {
