@@ -11,7 +11,7 @@ import (
 
 func TestRecordsThatNameNoCopiesKeepTwoUntilEveryNodeIsWarmForMore(t *testing.T) {
 	s := newState(slog.Default())
-	spec := config.Spec{Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1}, Shards: make([]config.Shard, 1)}
+	spec := config.Spec{Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 1}, Shards: []config.Shard{{Members: []config.Member{{URL: "postgres://db/app"}}}}}
 	warm := func(id placement.NodeID, copies placement.Copies) change {
 		return put(nodeKey(id), nodeRecord{Node: placement.Node{ID: id, State: placement.Active}, Copies: copies})
 	}

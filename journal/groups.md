@@ -1,0 +1,19 @@
+# Groups and zones
+
+**Problem.** With two holders anywhere, every client talks to every node ([copies.md](copies.md)), and one zone could take both holders or both keepers.
+
+**Slots.** A node's zone and seat decide its group, and each group gives a slot to its best node by rendezvous. So a lost node takes nothing from the survivors.
+The price is uneven groups: of three nodes with two copies, one holds every key. With more zones than copies, each key is in its best zones, since two whole groups
+in three zones would give one zone twice the load.
+
+**Keepers.** Seats' low bits ([placement.md](placement.md)) gave 64 shards 16 pairs. Shards are now dealt to each zone's seats by load. At 20 nodes:
+
+| A seat takes first place by | Busiest node: one zone; three | Pairs |
+| --- | --- | --- |
+| Its first places, with the displaced seat not offered second | 9; 8 | 55; 57 |
+| All its places | 7; 9 | 55; 48 |
+| **Its first places, with the displaced seat offered second** | **7; 8** | **56; 55** |
+
+Every variant gave the busiest of 8 nodes 5 of 16 shards, where it had 4. Zones first took turns by their place in a list, and going from four zones to three then replaced both keepers. They now go by name.
+
+**A surprise.** Uneven groups made a flood look modest on the node that saw less of it, and 4% of a modest client's calls failed. A want now counts by its node's share of the slots, and under 1% fail.
