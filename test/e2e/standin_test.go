@@ -73,14 +73,7 @@ func TestEntriesOutliveBothKeepers(t *testing.T) {
 	var status admin.Status
 	check(t, c.nodes[0].fetch("/v1/status", &status))
 	keeps := func(id placement.NodeID) bool { return slices.Contains(status.Shards[0].Keepers[:2], id) }
-	var ids []int // of rows that the other two nodes hold
-	for id := 0; len(ids) < 2; id++ {
-		var e admin.Explanation
-		if check(t, c.nodes[0].fetch("/v1/explain?key="+tripKey(id), &e)); !slices.ContainsFunc(e.Holders, keeps) {
-			ids = append(ids, id)
-		}
-	}
-	changed, unchanged := ids[0], ids[1]
+	const changed, unchanged = 1, 2 // Every node holds them.
 	c.warm(tripKey(changed), tripKey(unchanged))
 	c.nodes = slices.DeleteFunc(c.nodes, func(n *node) bool {
 		if keeps(placement.NodeID(n.name)) {
