@@ -21,6 +21,12 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [stalled-commits](stalled-commits.md) | How is an open transaction told from a commit that has stalled? |
 | [partitions](partitions.md) | How is a table of 10,000 partitions filled, and how do fills back off? |
 | [write-owns-the-transaction](write-owns-the-transaction.md) | Why `Session.Write`, beside `Session.Commit`? |
+| [groups](groups.md) | How are keys and keepers placed on groups and zones? |
+| [choosing-a-group](choosing-a-group.md) | Which group does a Go client read? |
+| [flat-record](flat-record.md) | How do a node and a local reader share one path for a hit? |
+| [discovery](discovery.md) | How do a shard's members come from Patroni? |
+| [one-table](one-table.md) | How is one table's trouble kept from its shard? |
+| [token-cost](token-cost.md), [probe-cost](probe-cost.md), [fill-cost](fill-cost.md), [decoding-cost](decoding-cost.md) | What does each cost PostgreSQL, and what was tried? |
 | [patroni](patroni.md) | How did reads go on while a member was down, before the interlock? |
 | [removed](removed.md) | Which options were built, and taken out again? |
 | [quorum](quorum.md) | Why is `acks: quorum` not the default? |

@@ -117,3 +117,15 @@ In both, one application can read an older copy than another has read. Their ses
 The baselines used to serve whatever they held however late the stream was. That cost them nothing under lag but the checker's violations, so their `lost_s` could not be compared.
 They now keep the bound as a careful team would: the updater passes on the time of the last commit, and a client reads the primary while that is too old.
 Under a delay of 4 s, memcached and both new baselines then had no violation, in one small run each. A dead primary also stops their marks, as it would stop a heartbeat row.
+
+## Applications as processes
+
+With all applications in one process, they share Go's scheduler, so one wake-up serves many of them, and rueidis's own cache sees all their reads. Real ones share nothing. So each is now a process, with its own share of the writes.
+
+| Question | Choice |
+| --- | --- |
+| How do a baseline's processes keep one origin limit? | A counter in shared memory, which costs them nothing. To divide the limit by 40 would refuse misses that a real fleet with a shared counter would serve. |
+| How do tokens and triggers show? | The writers' backends are timed, less those of `null`. The peers' store has no interlock. |
+| Faults? | They stay in one process, since a failover's writes pass through the sandbox's gate. |
+
+At 40 applications and 400,000 reads a second, the generators alone now take 4.6 to 5.0 cores. The main figure subtracts that, so an error of 0.2 cores there weighs most on the cheapest client.

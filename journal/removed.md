@@ -1,6 +1,6 @@
 # Options that were built and taken out before a release
 
-Each added ways to be wrong, and no listed bug's fix needed it. Commit 8e69c2d is the last that has all of them.
+Each added ways to be wrong, and no listed bug's fix needed it. Commit 8e69c2d is the last that has all of them. Copies have since come back as [groups](groups.md), and local reads through [a flat record](flat-record.md).
 
 | Option | What it did | Why it went | Its design |
 | --- | --- | --- | --- |
