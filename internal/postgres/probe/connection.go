@@ -102,6 +102,8 @@ type connection struct {
 	standbys     standbys
 	showing      showing
 
+	// limitSQL is what limitSilence has yet to run.
+	limitSQL string
 	// prepareSlots is the SQL that readies lookAtSlots.
 	prepareSlots          string
 	confirmationsPrepared bool
@@ -117,7 +119,6 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 		Replication: true,
 		Wrap:        target.Caller().Adopt,
 		Settings: map[string]string{
-			"idle_session_timeout":                lifetime,
 			"idle_in_transaction_session_timeout": lifetime,
 			// A session that waits, for a lock or to write, is not idle but must not last either.
 			"lock_timeout":     lifetime,
@@ -135,6 +136,7 @@ func connect(ctx context.Context, target postgres.Target, silence time.Duration)
 	s := &connection{segment: wal.LSN(r.number(run[5])), page: wal.LSN(r.number(run[6])), conn: conn, task: target.Caller(), query: catalog.Probe(target.Spec), primary: true, currencies: run[4],
 		started: origin.ServerTime(r.number(run[0])), booted: origin.ServerTime(r.number(run[1])), resumed: wal.LSN(r.number(run[2])), logReset: run[7] == "t"}
 	s.id, s.prepareSlots = origin.ConnectionID(rand.Uint64()), prepareSlotsSQL(target)
+	s.limitSQL = "SET idle_session_timeout = " + lifetime
 	release := postgres.Release(r.number(run[3]))
 	if err = cmp.Or(err, r.err, release.Check()); err == nil {
 		s.database, s.name, err = target.Database(ctx, conn)
@@ -161,6 +163,19 @@ func (s *connection) prepare(ctx context.Context) error {
 	return err
 }
 
+// limitSilence gives the session the lifetime of its locks, just before it can first take one. Were that done at the login:
+//
+//  1. A busy node takes over a second to digest a large catalog, and the member ends the session.
+//  2. The next session reads the whole catalog again, and so on for ever.
+func (s *connection) limitSilence(ctx context.Context) error {
+	if s.limitSQL == "" {
+		return nil
+	}
+	_, err := s.exchange(ctx, []string{s.limitSQL})
+	s.limitSQL = ""
+	return err
+}
+
 // readAll is read, with nothing taken over from the basis.
 func (s *connection) readAll(ctx context.Context, question origin.Question) (origin.Sample, marks, error) {
 	if !s.setUp && !time.Now().Before(s.retryAt) {
@@ -172,6 +187,9 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 		if err := s.watch.aim(ctx, s); err != nil {
 			return origin.Sample{}, marks{}, err
 		}
+	}
+	if err := s.limitSilence(ctx); err != nil {
+		return origin.Sample{}, marks{}, err
 	}
 	asked, withStandbys := time.Now(), s.standbys.due()
 	withRest := s.archived && s.standbys.showsRest
