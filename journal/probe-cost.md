@@ -55,6 +55,8 @@ A WAL sender takes only simple queries, so the largest part stays. These were co
 - Fewer ticks. A commit takes 28 ms to show at p99, of the 30 allowed.
 - An open cursor, to keep the plans set up. It would hold a snapshot.
 
+A marked member that answers was probed every 0.5 s under `acks: primary`. If it was admitted by hand, reads could so be 2.4 s stale, and one was seen at 2.2 s. It now gets the regular probes, eight more a second from each keeper.
+
 ## Dials
 They are now most of an idle shard's cost, and most of a dial is the server's new process.
 

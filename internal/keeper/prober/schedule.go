@@ -8,7 +8,8 @@ import (
 
 const (
 	Interval = 100 * time.Millisecond
-	// A member that is marked out is asked less often, unless a quorum's proof can use its answer.
+	// A member that is marked out is asked less often while it fails. One that answers may begin to take writes,
+	// and the staleness bound leaves only one Interval to notice that.
 	outInterval = 500 * time.Millisecond
 	// Waiting reads bring probes forward, to at most one a member in UrgentGap, or in awaitedGap if
 	// the stream has brought what they wait for. Commits that no read waits for are in less of a hurry.
@@ -58,12 +59,13 @@ func (pr *Prober) sendProbes(now clock.Instant, needs Needs) {
 
 func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Instant {
 	p := &pr.members[member]
-	if pr.config.Spec.Members[member].Out && (p.err != nil || !pr.ledger.Quorum()) {
+	out := pr.config.Spec.Members[member].Out
+	if out && p.err != nil {
 		return p.sent.Next(outInterval)
 	}
 	// Regular probes leave together, so that a proof is as new as its newest part.
 	regular := p.sent.Next(Interval)
-	if p.err != nil {
+	if p.err != nil || out && !pr.ledger.Quorum() { // Only a quorum's proof can use a marked member's answer.
 		return regular
 	}
 	// Asking again and again helps only while the member moves or someone new is waiting.
@@ -73,7 +75,7 @@ func (pr *Prober) probeDue(now clock.Instant, member int, needs Needs) clock.Ins
 	switch {
 	case p.sent < pr.round:
 		return min(regular, p.sent.Add(UrgentGap))
-	case pr.config.Spec.Members[member].Out:
+	case out:
 		return regular
 	}
 	switch needs.Haste(member) {
