@@ -17,3 +17,12 @@ The simulated set-up had been given a minute's limit to get past this seed. It h
 
 ## Test
 `TestAnOldTwinThatAllFollowIsAdmittedUnderADoubtedRecord` fails without the fix.
+
+## A rival that stayed
+Seed 10100364 of `TestRandomPromotionsInAStampede` at 05b437e never recovered either.
+
+1. A stray promotion was rewound and listed again. A keeper named it, on an answer that was 0.86 s old, and the true primary's replica became a rival.
+2. That passed, but etcd was later restored to this record. All members now followed one primary, of another history.
+3. A doubted record was not changed while it had a rival, and the rival stayed for as long as the record did.
+
+A replica of the candidate no longer contests it, if the named member is one too. `TestARestoredRecordsRivalsEndWhenAllFollowOnePrimary` fails without that.

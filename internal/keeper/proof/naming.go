@@ -88,10 +88,9 @@ func (l *Ledger) mayName(i int) bool {
 		return l.count(func(j int) bool { return !l.current(j) && !l.gone(j) }) == 0 && l.leadsNewest(i)
 	}
 	// A lost record may have named any member that is silent.
-	// If the named one has been upgraded, its own replicas are apart from the record until it is named again.
-	follows := func(j int) bool {
-		return i == l.named() && !l.members[j].Primary && l.members[j].History.Equal(m.History)
-	}
+	// If the named one has been upgraded, or has become this one's replica, the other replicas are apart from the record until that changes.
+	replica := func(j int) bool { return j >= 0 && !l.members[j].Primary && l.members[j].History.Equal(m.History) }
+	follows := func(j int) bool { return replica(j) && (i == l.named() || replica(l.named()) && l.current(l.named())) }
 	contests := func(j int) bool { return l.Rival(j) || l.Reverted(j) || j != i && l.Apart(j) && !follows(j) }
 	alone := l.allCurrent() && l.leadsAlone(i) && l.count(contests) == 0
 	return alone && (r.Server == "" || r.Ordered && i == l.named() || i == l.NamedPrimary() || l.succeeds(i))

@@ -176,3 +176,23 @@ func TestAnOldTwinThatAllFollowIsAdmittedUnderADoubtedRecord(t *testing.T) {
 		w.rouseClients()
 	}}, 20)
 }
+
+// The restored record names a promotion that was undone, and lists a replica of the true primary as a rival.
+func TestARestoredRecordsRivalsEndWhenAllFollowOnePrimary(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"the named one is a replica again", watched, func(w *World) {
+		shard, _, follower, undone := w.firstShard()
+		w.pass(second)
+		w.promote(undone, 0)
+		w.pass(2 * second)
+		restored := w.entries[0].record
+		restored.History.Forks = slices.Clone(restored.History.Forks)
+		restored.History.Forks[0].LSN -= 64 // an earlier promotion of the same member
+		restored.Rivals = []string{follower.Name}
+		w.promote(shard.Members[0], 0)
+		w.pass(2 * second)
+		w.killNodes(second) // They would put the later record back.
+		w.pass(800 * ms)
+		w.doubt(shard, restored)
+	}}, 20)
+}
