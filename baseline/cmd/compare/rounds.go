@@ -34,7 +34,11 @@ func roundsCommand() *cobra.Command {
 				return err
 			}
 			var flags, files []string
-			shared.VisitAll(func(f *pflag.Flag) { flags = append(flags, "--"+f.Name+"="+f.Value.String()) })
+			shared.VisitAll(func(f *pflag.Flag) {
+				if f.Changed {
+					flags = append(flags, "--"+f.Name+"="+f.Value.String())
+				}
+			})
 			for i, r := range runs {
 				cmd.PrintErrf("\nrun %d of %d: %s\n", i+1, len(runs), r.system)
 				if err := r.start(cmd, flags); cmd.Context().Err() != nil {
