@@ -58,8 +58,14 @@ func sweep(s Scenario, first, count uint64, enough int) (failures []failure, tot
 	return failures, total
 }
 
+// running holds a place for each world under way. Every parallel test sweeps on all cores, so without
+// it there would be as many worlds as the square of the cores, and 17 times their memory.
+var running = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 func runSeed(s Scenario, seed uint64) Result {
+	running <- struct{}{}
 	defer func() {
+		<-running
 		if cause := recover(); cause != nil {
 			panic(fmt.Sprintf("scenario %s, -seed %d: %v", s.Name, seed, cause))
 		}
