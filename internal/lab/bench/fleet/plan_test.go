@@ -65,7 +65,7 @@ func TestANodeOffLoopbackAcceptsItsConfiguration(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got.Listen != "0.0.0.0:7058" || got.Advertise != "cache19:7058" || len(got.Spec.Shards) != 64 {
+	if got.Listen != "0.0.0.0:7059" || got.Advertise != "cache19:7059" || len(got.Spec.Shards) != 64 {
 		t.Errorf("listens on %s as %s, with %d shards", got.Listen, got.Advertise, len(got.Spec.Shards))
 	}
 }
