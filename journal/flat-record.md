@@ -69,6 +69,24 @@ So most of the difference lies outside the library, where the bench hands each r
 
 Three reads in a row took 6 to 7 µs at p50, and 8 to 11 with rueidis's own cache. The p99 was 1.9 ms against 1.2 to 1.6, 8 s after a cold start.
 
+### At ten applications to a node
+
+The two cores above were so full that the generator ran late, which hides wake-ups. These are the better figures: a quarter of `forty-apps.yaml`, 100,000 reads a second, on seven cores, in three runs in turn.
+
+| | Callback | Blocking `Get` | Valkey over a Unix socket | Floor |
+| --- | --- | --- | --- | --- |
+| Servers; library, in cores | 0.08; 0.47 | 0.08; 0.89 | 0.40; 1.16 | 0.04; 0.06 |
+| k reads/s per core | 182 (181 to 197) | 103 (96 to 139) | 64 (63 to 65) | 930 |
+| With probes, decoding and fills | 153 | 94 | 61 | |
+| With triggers and tokens too | 105 | 73 | 59 | |
+| p50; p99, in ms | 0.54; 1.4 | 0.61; 1.9 | 1.5; 3.5 | 0.51; 1.0 |
+
+So the ratios are 2.85 and 1.6, short of 3 and 2.5. Of a callback's 4.7 µs, a profile finds 1.7 in the read and 0.2 in commits. The rest is not accounted for.
+
+Giving a shared partition huge pages once it has 256 KB showed no gain: the applications took 1.18 and 1.42 cores, against 1.36 in the one run without it that warmed up.
+
+With four nodes and two copies only half of all reads are local, and the ratio was 1.25. The comparison's table now shows that share.
+
 ## Losing the local node
 
 `lost_s` in `faults/local-node.yaml`, with no violation and no refusal in any run:
