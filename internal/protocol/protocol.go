@@ -65,6 +65,10 @@ func (m Message) Patience() time.Duration {
 	return 2 * time.Millisecond // until the node's other keepers have had their turn
 }
 
+// Overtakes reports whether the message goes ahead of a link's backlog. A proof takes a poll and a report. If those
+// waited behind wants and results, horizons would run out, every read would miss, and the backlog would never end.
+func (m Message) Overtakes() bool { return m.Poll != nil || m.Report != nil }
+
 // Shared is the part of Size that a keeper's log holds anyway, once for all nodes.
 func (m Message) Shared() int {
 	if m.Report == nil || m.Report.Feed == nil {

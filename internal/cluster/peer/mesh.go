@@ -56,6 +56,8 @@ type Options[M any] struct {
 	// Patience, if set, says how long a message may wait to share a packet, up to MostPatience. Only one
 	// that has none makes Flush write.
 	Patience func(M) time.Duration
+	// Overtakes, if set, says that a message goes ahead of a backlog of those that do not.
+	Overtakes func(M) bool
 	// QueueBytes bounds the queues of all peers together. The default is 48 MiB.
 	QueueBytes int
 	Logger     *slog.Logger
@@ -167,7 +169,7 @@ func (m *Mesh[M]) Send(to placement.NodeID, message M) {
 		shared = m.options.Shared(message)
 	}
 	m.makeRoom(size - shared)
-	l.queue.push(message, size, shared)
+	l.queue.push(message, size, shared, m.options.Overtakes != nil && m.options.Overtakes(message))
 	var patience time.Duration
 	if m.options.Patience != nil {
 		patience = m.options.Patience(message)

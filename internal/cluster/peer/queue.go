@@ -31,21 +31,37 @@ type batch[M any] struct {
 	messages []M
 	// bytes is what they take on the wire, and own what they add to memory.
 	bytes, own int
+	// ahead is the part of bytes that is in messages which may overtake.
+	ahead int
 }
 
-func (q *queue[M]) push(message M, size, shared int) {
+func (q *queue[M]) push(message M, size, shared int, overtakes bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.closed {
 		return
 	}
-	if len(q.batches) == 0 || q.batches[len(q.batches)-1].bytes >= batchBytes {
+	b := q.batchFor(overtakes)
+	b.messages, b.bytes = append(b.messages, message), b.bytes+size
+	b.own += size - shared
+	if overtakes {
+		b.ahead += size
+	}
+	q.grow(size - shared)
+}
+
+// batchFor returns the batch that a message joins. One that overtakes joins the first with room for its kind.
+// So each kind keeps its order, neither starves the other, and without a backlog nothing is reordered.
+func (q *queue[M]) batchFor(overtakes bool) *batch[M] {
+	i := len(q.batches) - 1
+	if overtakes {
+		i = slices.IndexFunc(q.batches, func(b batch[M]) bool { return b.ahead < batchBytes })
+	}
+	if i < 0 || !overtakes && q.batches[i].bytes >= batchBytes {
+		i = len(q.batches)
 		q.batches, q.spare = append(q.batches, batch[M]{messages: q.spare}), nil
 	}
-	last := &q.batches[len(q.batches)-1]
-	last.messages, last.bytes = append(last.messages, message), last.bytes+size
-	last.own += size - shared
-	q.grow(size - shared)
+	return &q.batches[i]
 }
 
 func (q *queue[M]) grow(bytes int) {
