@@ -12,12 +12,8 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-const (
-	// wantRepeat covers a want or a result that was lost.
-	wantRepeat = 300 * time.Millisecond
-	// uselessPause keeps a fill that helps nobody from being repeated in a tight loop.
-	uselessPause = 25 * time.Millisecond
-)
+// uselessPause keeps a fill that helps nobody from being repeated in a tight loop.
+const uselessPause = 25 * time.Millisecond
 
 // fills asks for the keys that reads wait for, and takes the results. The request is called a want, and goes to a
 // guard: a keeper that may spend the shard's origin limit.
@@ -87,7 +83,7 @@ func (s *fills) sendWant(now clock.Instant, wq *queue) (again clock.Instant) {
 	}
 	w.to.Await(now)
 	// The guard forgets a want whose readers have all given up, and knows nothing of later ones.
-	w.sent, w.repeatAt, w.readers = now, now.Add(min(wantRepeat, want.Wait)), len(wq.waiters)
+	w.sent, w.repeatAt, w.readers = now, now.Add(min(protocol.WantRepeat, want.Wait)), len(wq.waiters)
 	sent := want
 	sent.Heard = w.to.Heard
 	s.keepers.Send(w.to, protocol.Message{Want: &sent})

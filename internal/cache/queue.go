@@ -326,7 +326,7 @@ func (s *waiting) tick(now clock.Instant) {
 func (s *waiting) tickQueue(now clock.Instant, wq *queue, silent bool) {
 	retry := now >= wq.retryAt
 	if retry {
-		wq.retryAt = now.Add(min(max(retryInterval, now.Sub(wq.opened)/2), wantRepeat))
+		wq.retryAt = now.Add(min(max(retryInterval, now.Sub(wq.opened)/2), protocol.WantRepeat))
 		if s.retry(now, wq); wq.closed {
 			return
 		}

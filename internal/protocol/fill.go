@@ -21,6 +21,9 @@ type Budget struct {
 // Member is a member's place in its shard's list, counted from one.
 type Member int
 
+// WantRepeat is when a node asks again, in case a want or its result was lost.
+const WantRepeat = 300 * time.Millisecond
+
 // Want asks a guard for a fill of one key.
 type Want struct {
 	Sent clock.Instant

@@ -239,3 +239,21 @@ func TestAllQueuesShareOneBoundAndTheLongestGoesFirst(t *testing.T) {
 	a.Flush()
 	wire.expect(t, []int{1})
 }
+
+func TestMessagesOvertakeOnlyABacklogAndStarveNone(t *testing.T) {
+	a, wire := manual(t, func(o *Options[message]) {
+		o.Size = func(m message) int { return len(m.Body) }
+		o.Overtakes = func(m message) bool { return m.N < 0 }
+	}), newRecorder()
+	idleLink(a, "b", &wire.outlet)
+	a.Send("b", message{N: 1})
+	a.Send("b", message{N: -1})
+	a.Flush()
+
+	full := make([]byte, batchBytes)
+	for _, m := range []message{{N: 2, Body: full}, {N: 3, Body: full}, {N: 4}, {N: -2}, {N: -3, Body: full}, {N: -4}, {N: 5}} {
+		a.Send("b", m)
+	}
+	a.Flush()
+	wire.expect(t, []int{1, -1}, []int{2, -2, -3}, []int{3, -4}, []int{4, 5})
+}

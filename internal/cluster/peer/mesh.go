@@ -4,7 +4,7 @@
 // what cost, so Send only queues, and Flush writes all that is queued for a node in one piece,
 // on the caller's own thread. Sending never blocks and memory is bounded, so messages may be lost
 // when a link breaks or falls behind: the protocol above must notice gaps. Messages on one
-// connection arrive in order, at most once, and only from a node that knows the peer secret.
+// connection arrive in order (but see Options.Overtakes), at most once, and only from a node that knows the peer secret.
 package peer
 
 import (

@@ -84,6 +84,9 @@ type asker struct {
 
 // Wanted takes a node's want.
 func (gd *Guard) Wanted(now clock.Instant, n *feed.Node, want *protocol.Want) {
+	if outdated(now, n, want) {
+		return
+	}
 	ls := &gd.leases
 	d := ls.demands[want.Key]
 	if d != nil && d.state == served {
@@ -130,6 +133,12 @@ func (gd *Guard) Wanted(now clock.Instant, n *feed.Node, want *protocol.Want) {
 		}
 		heap.Fix(&ls.queue, d.index)
 	}
+}
+
+// outdated reports whether a poll has overtaken a want by so much that the node has repeated it, or needs it no more.
+// To serve such wants would keep a backlog standing: each brings one more result, or fills a key again.
+func outdated(now clock.Instant, n *feed.Node, want *protocol.Want) bool {
+	return want.Wait > 0 && n.ClockBy(now).Sub(want.Sent) > protocol.WantRepeat
 }
 
 // linger is how long a served demand's result answers a node's want.
