@@ -28,8 +28,9 @@ func (n *node) Report() admin.Report {
 		Entries: memory.Entries, MemoryBytes: memory.Bytes, MemoryLimit: memory.Limit, Evictions: memory.Evictions,
 		Connections: n.edge.Stats().Connections, PeerDropped: n.mesh.Dropped(), Traffic: n.meter.Counts(), Unwelcome: n.unwelcome(n.placement.Load()),
 	}
-	report.Copies = n.cluster.View().Map.Copies()
-	report.CopiesThatFit = memory.CopiesThatFit(report.Copies)
+	placed := n.cluster.View().Map
+	report.Copies = placed.Copies()
+	report.CopiesThatFit = n.memory.CopiesThatFit(report.Copies, placed.Held(n.id))
 	if settings := n.needRestart.Load(); settings != nil {
 		report.NeedRestart = *settings
 	}

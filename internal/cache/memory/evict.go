@@ -23,9 +23,8 @@ const (
 
 // policy is what the partitions of one memory share.
 type policy struct {
-	tick atomic.Uint32
-	// shortfall is as in Stats.
-	shortfall atomic.Int64
+	tick   atomic.Uint32
+	exiles exiles
 }
 
 func (y *policy) now() tick { return tick(y.tick.Load() & math.MaxUint16) }
@@ -95,7 +94,6 @@ func (p *partition) sweepMain(need int) {
 	}
 	if u := r.usage(); a.crowded(need) && u.rank() <= p.expendable() {
 		if !u.hasCredit() {
-			p.policy.noteSqueezed(u, size)
 			p.evict(at)
 			return
 		}
@@ -115,6 +113,7 @@ func (p *partition) sweepProbation() {
 	switch {
 	case r.dead():
 	case p.deservesMain(r.usage(), size):
+		p.policy.exiles.readmit(p.hasher.hash(r.key()))
 		to := p.reserve(&p.main, size)
 		p.account(to, r.usage(), size)
 		p.move(at, to, size)
@@ -125,6 +124,7 @@ func (p *partition) sweepProbation() {
 }
 
 func (p *partition) evict(at offset) {
+	p.noteEvicted(at)
 	p.remove(p.slotOf(at), at)
 	p.evictions++
 }

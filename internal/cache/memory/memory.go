@@ -63,6 +63,7 @@ func newStore(limit int64, h hasher) *Memory {
 func newPartitions(limit int64, h hasher) *Memory {
 	limit = max(limit, minPartitionBytes)
 	s := &Memory{partitions: make([]*partition, (limit+partitionBytes-1)/partitionBytes), hasher: h, limit: limit}
+	s.policy.exiles.init(limit)
 	pages := new(merger)
 	for i := range s.partitions {
 		s.partitions[i] = &partition{hasher: h, merger: pages, policy: &s.policy}
@@ -180,7 +181,7 @@ func (s *Memory) Update(key string, decide func(old Meta, found bool) (Meta, []b
 // of a key about 1 at a read in ten seconds, 3 or 4 at one a second, and 6 or 7 at ten a second.
 func (s *Memory) Decay() {
 	s.policy.tick.Add(1)
-	s.policy.ageShortfall()
+	s.policy.exiles.forgetIdle(s.now())
 }
 
 func (s *Memory) now() tick { return s.policy.now() }
@@ -193,13 +194,11 @@ type Stats struct {
 	Limit int64
 	// Evictions counts entries dropped to make room, and Oversized rows that could never fit.
 	Evictions, Oversized uint64
-	// Shortfall is the bytes that were lately evicted although they were still being read.
-	Shortfall int64
 }
 
 // Stats visits the partitions one by one, so its result is not a snapshot.
 func (s *Memory) Stats() Stats {
-	stats := Stats{Limit: s.limit, Shortfall: s.policy.shortfall.Load()}
+	stats := Stats{Limit: s.limit}
 	for _, p := range s.partitions {
 		p.mu.RLock()
 		stats.Entries += int64(p.entries)

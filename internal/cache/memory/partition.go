@@ -108,6 +108,9 @@ func (p *partition) insert(h hash, key []byte, meta Meta, row []byte, now tick) 
 	}
 	u := firstUsage(p.misses.count(h), now)
 	a := p.arenaFor(u, recordSize(key, meta, row))
+	if a == &p.main {
+		p.policy.exiles.readmit(h)
+	}
 	if p.indexFull() {
 		p.growIndex()
 	}
