@@ -22,12 +22,26 @@ A restored copy has the same identifier, so an answer must also list a server th
 A newcomer that is a primary is added only if Patroni calls it the leader. The first plan also required that no listed member be a primary. But after etcd is restored, a deposed primary
 may be the only one listed, and that rule would have kept the right one out for good.
 
-The first list has no record to be checked against. It is the union of all answers, silent members included. What remains is in the manual.
+A name decides whose answers make a quorum. So no server gets a synchronous standby's name if it is the primary that waits for that standby, or uses another member's slot.
 
 `GET /cluster` has the fields that we use in the sources of 3.0.2, 4.0.4, 4.1 and 5.0, and asks for no password in any. Only 3.0.2 was run.
 Its answer has no `scope`, so that is read from the server's `cluster_name`, which Patroni sets.
 
 The set-up used to fix the number of replicas that a move waits for. Under Patroni it now counts the primary's physical slots.
+
+## A list that no record vouches for
+
+At first a new shard's list, a lone node's, and that in a restored etcd were taken on trust. `TestAListThatNoRecordVouchesForNeedsEveryPatroni` then got a deposed primary's row from a strict read,
+both after a lone node's restart and after a restore: one Patroni was behind, and the one that knew the new primary was silent.
+
+| Option | Verdict |
+| --- | --- |
+| A node does not start until every address has answered | Not built. One dead Patroni would stop all shards, a lone node could not be given `freshet promoted`, and a restored list would need a second rule. |
+| Wait for a member for each of the primary's replication slots | Not built. Patroni drops a vanished member's slot, and backup tools have slots too. |
+| Require `scope` | Not built. Once all addresses must agree, only a file whose addresses are all wrong gives another cluster, as it would with `members`. |
+| **No proof without a believed record, and no such record until every address has confirmed the list** | Chosen. One rule covers all three cases, shard by shard, and `freshet promoted` already writes such a record. |
+
+It costs a lone node its reads if it starts while one Patroni is down. A Patroni that has lost its DCS fails the request, or names no leader if that was emptied, and neither confirms a list.
 
 ## Measured
 
@@ -49,4 +63,5 @@ An earlier run, of the version with the first mistake below, lost 4.0 s under `q
 ## Mistakes
 
 - The record's system identifier has the database's oid mixed in. Compared with a server's own, it made every newcomer a stranger, and would have passed every live member for gone. Only real servers showed that.
+- A password was allowed over HTTP to a loopback address, and then also went to the members' hosts, which are asked in the same way when that address fails.
 - The first test of the careless history did not get a wrong answer from the mutation, because the doubting keeper still heard of the new record. It must be cut off from etcd and its peer too.

@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/patroni"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // A shard's keepers ask Patroni at least this often, and less often while that fails or a change is held up.
@@ -100,6 +101,14 @@ func (n *node) discover(ctx context.Context, shard keyspace.Shard) {
 			}
 		}
 	}
+}
+
+// confirmMembers fails if the next record would vouch for a list from Patroni that may lack the primary.
+func (n *node) confirmMembers(ctx context.Context, was cluster.Standing, next protocol.Record) error {
+	if was.Spec.Patroni == nil || was.Record.Believed() || !next.Believed() {
+		return nil
+	}
+	return patroni.Confirm(ctx, n.config.Load(), was.Spec, next.Server)
 }
 
 // pause waits for most of a time, so that shards do not ask together. It reports false if ctx ended first.

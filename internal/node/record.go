@@ -37,7 +37,10 @@ func (r *runner) ReadRecord(sent clock.Instant) {
 func (r *runner) WriteRecord(next protocol.Record) {
 	was := standingOf(r.told)
 	r.workers.Go(func() {
-		err := r.node.cluster.WriteRecord(r.ctx, r.shard, was, next)
+		err := r.node.confirmMembers(r.ctx, was, next)
+		if err == nil {
+			err = r.node.cluster.WriteRecord(r.ctx, r.shard, was, next)
+		}
 		r.do(func(now clock.Instant) {
 			r.takeRecord(now, r.node.cluster.View())
 			r.keeper.RecordWritten(now, err)

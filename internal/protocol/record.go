@@ -95,6 +95,9 @@ func (r Record) Discards(history wal.History) bool {
 
 func continues(history, from wal.History) bool { return history.Equal(from) || history.Descends(from) }
 
+// Believed reports whether the record names a primary, and no later one can have been lost.
+func (r Record) Believed() bool { return r.Server != "" && !r.Doubted }
+
 // Name returns the record with another primary, and the same Count.
 func (r Record) Name(server string, history wal.History) Record {
 	former := Primary{cmp.Or(r.Former, r.Server), r.History}

@@ -203,6 +203,9 @@ func (l *Ledger) recordProblem() string {
 	if problem := l.RivalsProblem(); problem != "" {
 		return problem
 	}
+	if l.shard.Patroni != nil && !r.Believed() {
+		return unconfirmedProblem
+	}
 	if r.History.System == 0 || l.history.System == 0 || r.Allows(l.history) || flaw.On(flaw.Record) {
 		return ""
 	}
@@ -210,6 +213,10 @@ func (l *Ledger) recordProblem() string {
 		"bring it back, or see that it has stopped and run freshet promoted for the member that is the primary"+MayHoldWrites,
 		l.describe(r.Server), r.History.Timeline, l.history.Timeline)
 }
+
+// No operator has said that a list from Patroni is whole. A believed record stands for that: see patroni.Confirm.
+const unconfirmedProblem = "no record shows that the members include the primary, so each of them and every address under patroni must answer once; " +
+	"if one cannot, run freshet promoted for the member that is the primary"
 
 // RivalsProblem names a rival that is on record, if there is one.
 func (l *Ledger) RivalsProblem() string {

@@ -99,7 +99,8 @@ func (a Admission) findings(health Health) (findings []Finding) {
 	if a.Doubted {
 		findings = append(findings, Finding{Health: health, Problem: "etcd was restarted or restored while no node ran, so the record of the primary is in doubt",
 			Remedy: "That ends once every member answers. If one cannot, " + order})
-	} else if a.Problem != "" {
+	}
+	if a.Problem != "" && (!a.Doubted || a.FromPatroni) { // a Patroni may be why the doubt lasts
 		findings = append(findings, Finding{Health: Degraded, Problem: a.Problem})
 	}
 	if a.Discovery != "" {

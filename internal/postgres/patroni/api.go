@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
@@ -50,7 +51,7 @@ type clusterReply struct {
 func list(ctx context.Context, p *config.Patroni, login config.PatroniLogin, api string) (listing, error) {
 	reply, err := get(ctx, login, api+"/cluster")
 	if err != nil {
-		return listing{}, fmt.Errorf("ask Patroni at %s: %w", api, err)
+		return listing{}, fmt.Errorf("ask Patroni at %s: %.300s", api, err.Error()) // it may quote the answer
 	}
 	var l listing
 	for _, listed := range reply.Members {
@@ -74,6 +75,17 @@ func list(ctx context.Context, p *config.Patroni, login config.PatroniLogin, api
 		}
 	}
 	return l, nil
+}
+
+// listAll asks every address in the file.
+func listAll(ctx context.Context, node *config.Node, p *config.Patroni) ([]listing, []error) {
+	listings, failures := make([]listing, len(p.APIs)), make([]error, len(p.APIs))
+	var asking sync.WaitGroup
+	for i, api := range p.APIs {
+		asking.Go(func() { listings[i], failures[i] = list(ctx, p, node.Patroni, api) })
+	}
+	asking.Wait()
+	return listings, failures
 }
 
 func clashesWith(m config.Member) func(config.Member) bool {
@@ -117,7 +129,7 @@ func get(ctx context.Context, login config.PatroniLogin, address string) (reply 
 }
 
 // addresses returns the file's, from a different one each turn. Then come the members' hosts, which may have outlived all of those.
-func addresses(shard config.Shard, turn int) []string {
+func addresses(shard config.Shard, login config.PatroniLogin, turn int) []string {
 	stated := shard.Patroni.APIs
 	turn %= len(stated)
 	all := slices.Concat(stated[turn:], stated[:turn])
@@ -128,7 +140,8 @@ func addresses(shard config.Shard, turn int) []string {
 	for _, m := range shard.Members {
 		host, _ := m.HostPort()
 		u.Host = net.JoinHostPort(host, u.Port())
-		if shard.Patroni.Allows(host) && !slices.Contains(all, u.String()) {
+		exposesPassword := login.User != "" && u.Scheme == "http" && !config.IsLoopback(host)
+		if shard.Patroni.Allows(host) && !exposesPassword && !slices.Contains(all, u.String()) {
 			all = append(all, u.String())
 		}
 	}

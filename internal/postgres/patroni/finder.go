@@ -58,7 +58,7 @@ func (f *Finder) Next(ctx context.Context, node *config.Node, shard config.Shard
 // a restored copy, which nothing else tells from the shard.
 func (f *Finder) ask(ctx context.Context, node *config.Node, shard config.Shard) (_ listing, failure error) {
 	f.turn++
-	for _, api := range addresses(shard, f.turn) {
+	for _, api := range addresses(shard, node.Patroni, f.turn) {
 		l, err := list(ctx, shard.Patroni, node.Patroni, api)
 		if err == nil && !shard.SharesServer(l.members) {
 			err = cmp.Or(l.refused, fmt.Errorf("the Patroni at %s lists none of the shard's servers; correct that address, or if they have all moved, list them once under members", api))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,16 +37,11 @@ func Complete(ctx context.Context, node *config.Node, spec config.Spec) (config.
 	return spec, err
 }
 
-// firstMembers has no record to go by, so a member that it left out could be the primary. It therefore takes
-// every member that any Patroni lists, the silent ones too.
+// firstMembers takes every member that any Patroni lists, the silent ones too. That lets a node start, but the shard
+// is not served before Confirm has passed.
 func firstMembers(ctx context.Context, node *config.Node, shard config.Shard) (members []config.Member, err error) {
 	p := shard.Patroni
-	listings, failures := make([]listing, len(p.APIs)), make([]error, len(p.APIs))
-	var asking sync.WaitGroup
-	for i, api := range p.APIs {
-		asking.Go(func() { listings[i], failures[i] = list(ctx, p, node.Patroni, api) })
-	}
-	asking.Wait()
+	listings, failures := listAll(ctx, node, p)
 	if !slices.Contains(failures, nil) {
 		return nil, failures[0]
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -71,16 +72,28 @@ func TestWhichChangesAreMade(t *testing.T) {
 	}
 	promoted := server{system: 7, timeline: 3, started: "new", primary: true}
 	for want, change := range map[string]func(*comparison){
-		"[a@a b@b]":              func(*comparison) {},
-		"[a@a b@b c@c d@d]":      func(c *comparison) { arrives(c, "d", "d", standby) },
-		"[a@a b@b c@d]":          func(c *comparison) { arrives(c, "c", "d", standby) },
-		"[a@a b@b d@c]":          func(c *comparison) { arrives(c, "d", "c", standby) },
-		"[a@a c@b b@c]":          func(c *comparison) { arrives(c, "b", "c", standby) },
-		"[a@a b@b c@c e@e]":      func(c *comparison) { arrives(c, "e", "e", promoted); c.leader = "e" },
-		"nor a standby":          func(c *comparison) { arrives(c, "e", "e", promoted) },
-		"at its old address":     func(c *comparison) { arrives(c, "b", "d", standby) },
-		"old address must stay":  func(c *comparison) { arrives(c, "c", "d", standby); c.record.Seal = 0 },
-		"replication slot of b":  func(c *comparison) { arrives(c, "d", "b", server{system: 7, slot: "b"}) },
+		"[a@a b@b]":             func(*comparison) {},
+		"[a@a b@b c@c d@d]":     func(c *comparison) { arrives(c, "d", "d", standby) },
+		"[a@a b@b c@d]":         func(c *comparison) { arrives(c, "c", "d", standby) },
+		"[a@a b@b d@c]":         func(c *comparison) { arrives(c, "d", "c", standby) },
+		"[a@a c@b b@c]":         func(c *comparison) { arrives(c, "b", "c", standby) },
+		"[a@a b@b c@c e@e]":     func(c *comparison) { arrives(c, "e", "e", promoted); c.leader = "e" },
+		"nor a standby":         func(c *comparison) { arrives(c, "e", "e", promoted) },
+		"at its old address":    func(c *comparison) { arrives(c, "b", "d", standby) },
+		"old address must stay": func(c *comparison) { arrives(c, "c", "d", standby); c.record.Seal = 0 },
+		"replication slot of b": func(c *comparison) { arrives(c, "d", "b", server{system: 7, slot: "b"}) },
+		"member c is not added yet: synchronous_standby_names": func(c *comparison) {
+			c.known[0].synchronous = []string{"c"}
+			arrives(c, "c", "a", c.known[0])
+		},
+		"is not that standby": func(c *comparison) {
+			c.shard.Acks, c.known[0].synchronous = config.AcksQuorum, []string{"c"}
+			arrives(c, "c", "d", server{system: 7, started: "new", slot: "d"})
+		},
+		"[a@a b@b c@c D-1+@d]": func(c *comparison) {
+			c.shard.Acks, c.known[0].synchronous = config.AcksQuorum, []string{"D-1+"}
+			arrives(c, "D-1+", "d", server{system: 7, started: "new", slot: "d_1u0043"})
+		},
 		"is in doubt":            func(c *comparison) { c.record.Doubted = true },
 		"does not answer as one": func(c *comparison) { c.record.Server = "c:5432" },
 		"prepared transaction":   func(c *comparison) { c.known[0].tight = false },
@@ -105,5 +118,53 @@ func TestWhichChangesAreMade(t *testing.T) {
 		if got := fmt.Sprint(listed, err); !strings.Contains(got, want) {
 			t.Errorf("want %s, got %s", want, got)
 		}
+	}
+}
+
+func TestAListIsConfirmedOnlyByEveryPatroni(t *testing.T) {
+	noDatabase := httptest.NewServer(nil)
+	defer noDatabase.Close()
+	port := noDatabase.Listener.Addr().(*net.TCPAddr).Port
+	answer := func(role, others string) string {
+		return fmt.Sprintf(`{"members": [{"name": "a", "role": %q, "host": "127.0.0.1", "port": %d}%s]}`, role, port, others)
+	}
+	whole := answer("leader", "")
+	for want, c := range map[string]struct{ second, scope string }{
+		"<nil>":              {second: answer("leader", `, {"name": "b", "host": "127.0.0.1", "state": "creating replica"}`)},
+		"lists no members":   {},
+		"knows of no leader": {second: answer("replica", "")},
+		"no member yet":      {second: answer("leader", `, {"name": "b", "host": "127.0.0.1"}`)},
+		"patroni.hosts":      {second: answer("leader", `, {"name": "b", "host": "other.invalid"}`)},
+		"cannot connect":     {second: whole, scope: "s"},
+	} {
+		p := &config.Patroni{APIs: []string{serve(t, saying(whole)), serve(t, saying(c.second))}, Scope: c.scope, URL: "postgres://u@/d?sslmode=disable"}
+		m, err := p.Member("a", "127.0.0.1", port)
+		if err == nil {
+			err = Confirm(t.Context(), &config.Node{}, config.Shard{Patroni: p, Members: []config.Member{m}}, m.Server())
+		}
+		if !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+}
+
+func TestNoMembersHostGetsThePasswordInTheClear(t *testing.T) {
+	for api, want := range map[string]int{"http://127.0.0.1:8008": 1, "https://127.0.0.1:8008": 2} {
+		shard := config.Shard{Patroni: &config.Patroni{APIs: []string{api}, Hosts: []string{"b.invalid"}}, Members: []config.Member{{URL: "postgres://b.invalid"}}}
+		if got := addresses(shard, config.PatroniLogin{User: "u", Password: "p"}, 0); len(got) != want {
+			t.Errorf("it would ask %v", got)
+		}
+	}
+}
+
+func TestAnErrorQuotesLittleOfAnAnswer(t *testing.T) {
+	api := serve(t, http.HandlerFunc(func(reply http.ResponseWriter, _ *http.Request) {
+		if conn, _, err := http.NewResponseController(reply).Hijack(); err == nil {
+			_, _ = io.WriteString(conn, strings.Repeat("x", 100_000)+"\r\n")
+			_ = conn.Close()
+		}
+	}))
+	if _, err := list(t.Context(), &config.Patroni{}, config.PatroniLogin{}, api); err == nil || len(err.Error()) > 500 {
+		t.Errorf("the error has %d bytes", len(fmt.Sprint(err)))
 	}
 }

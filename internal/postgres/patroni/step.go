@@ -56,6 +56,8 @@ func (c comparison) with(m config.Member, s server) ([]config.Member, error) {
 	case sameAddress >= 0 && s.isCalled(next[sameAddress].Name) && !s.isCalled(m.Name):
 		// Names say whose positions make a quorum, so a stale answer must not change them back.
 		return nil, fmt.Errorf("the server at its address uses the replication slot of %s", next[sameAddress].Name)
+	case c.posesAsAwaited(m.Name, s, sameAddress):
+		return nil, errors.New("synchronous_standby_names has that name, and the server at its address is not that standby")
 	case sameAddress >= 0 && sameName >= 0:
 		// Members have taken each other's addresses. Both servers stay watched, and the other gets its own name in its turn.
 		next[sameAddress].Name, next[sameName].Name = m.Name, next[sameAddress].Name
@@ -83,7 +85,37 @@ func (c comparison) with(m config.Member, s server) ([]config.Member, error) {
 
 // isCalled reports whether a standby uses the slot that Patroni makes for a member of that name.
 func (s server) isCalled(name string) bool {
-	return !s.primary && s.slot == strings.NewReplacer("-", "_", ".", "_").Replace(strings.ToLower(name))
+	return !s.primary && s.slot == slotOf(name)
+}
+
+// slotOf is Patroni's slot_name_from_member_name.
+func slotOf(name string) string {
+	var slot strings.Builder
+	for _, r := range strings.ToLower(name) {
+		switch {
+		case strings.ContainsRune("-._", r):
+			slot.WriteByte('_')
+		case 'a' <= r && r <= 'z', '0' <= r && r <= '9':
+			slot.WriteRune(r)
+		default:
+			fmt.Fprintf(&slot, "u%04d", r)
+		}
+	}
+	return fmt.Sprintf("%.63s", slot.String())
+}
+
+// posesAsAwaited reports whether a server, which is the listed member or else -1, would get the name of a synchronous
+// standby that it shows itself not to be. Keepers would count its answers for those of the real one, which could then be removed.
+func (c comparison) posesAsAwaited(name string, s server, listed int) bool {
+	awaits := func(primary server, name string) bool {
+		return slices.ContainsFunc(primary.synchronous, config.Member{Name: name}.Named)
+	}
+	if s.primary {
+		return listed >= 0 && awaits(s, name) && !awaits(s, c.shard.Members[listed].Name)
+	}
+	primary, leads := c.primary()
+	mayBeAwaited := c.shard.Acks == config.AcksQuorum && (!leads || awaits(primary, name))
+	return mayBeAwaited && s.slot != "" && !s.isCalled(name)
 }
 
 // system is the shard's database system, or zero if nothing shows it.
