@@ -65,3 +65,4 @@ An earlier run, of the version with the first mistake below, lost 4.0 s under `q
 - The record's system identifier has the database's oid mixed in. Compared with a server's own, it made every newcomer a stranger, and would have passed every live member for gone. Only real servers showed that.
 - A password was allowed over HTTP to a loopback address, and then also went to the members' hosts, which are asked in the same way when that address fails.
 - The first test of the careless history did not get a wrong answer from the mutation, because the doubting keeper still heard of the new record. It must be cut off from etcd and its peer too.
+  But it was cut off over 3 s before etcd dropped the former list, and so under load the new member was never named, as the rules demand. The test now waits for that.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -102,6 +103,21 @@ func (c *tier) awaitHeldUp(reason string) {
 	})
 }
 
+// awaitOneList waits until etcd has no former list of the first shard. A node that is cut off before then keeps a new member from being named.
+func (c *tier) awaitOneList() {
+	c.Helper()
+	etcd := c.etcdClient()
+	eventually(c.T, func() error {
+		reply, err := etcd.Get(c.Context(), config.DefaultEtcdPrefix+"/former/shard/0")
+		if err != nil || len(reply.Kvs) != 1 {
+			return complain(false, "etcd answers %v, %v", reply, err)
+		}
+		var former struct{ Value []json.RawMessage }
+		check(c.T, json.Unmarshal(reply.Kvs[0].Value, &former))
+		return complain(len(former.Value) == 0, "etcd has %s", reply.Kvs[0].Value)
+	})
+}
+
 // cycle ends some nodes with a signal, and starts them again.
 func (c *tier) cycle(signal syscall.Signal, nodes ...*node) {
 	c.Helper()
@@ -139,6 +155,7 @@ func TestAKeeperWhosePatroniOmitsTheNewPrimaryDoesNotProveTheOld(t *testing.T) {
 
 		p.tell(witness, s.listed...)
 		c.awaitSuccessors(2)
+		c.awaitOneList()
 		dark.Shut()
 		pgtest.Exec(t, added, "SELECT pg_promote()")
 		c.writeOnceAdmitted(added.DSN, 1)

@@ -10,7 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 )
 
-// Confirm fails unless a shard's list has every member that any of its Patronis knows. It must pass before a server is named
+// Confirm fails unless a shard's list has every member that any address in the file knows. It must pass before a server is named
 // in place of a record that is missing or doubted, since the answers of all listed members then show nothing:
 //
 //  1. D is added, promoted and admitted, and takes a write. A runs on as a primary.
