@@ -8,12 +8,16 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
@@ -22,6 +26,8 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 	"github.com/freshet/freshet/internal/node/admin"
 )
+
+const patroniPassword = "hunter2"
 
 // scriptedPatroni answers for Patroni. It tells the nodes apart by their logins.
 type scriptedPatroni struct {
@@ -39,7 +45,7 @@ func (c *tier) scriptPatroni(nodes int) *scriptedPatroni {
 	c.shards[0].patroni = []string{server.URL}
 	c.plan(nodes)
 	for _, n := range c.nodes {
-		n.settings = fmt.Sprintf("patroni: {user: %s, password: secret}\n", n.name)
+		n.settings = fmt.Sprintf("patroni: {user: %s, password: %s}\n", n.name, patroniPassword)
 	}
 	return p
 }
@@ -200,6 +206,21 @@ func TestWrongAnswersFromPatroniChangeNoMember(t *testing.T) {
 	if report, _ := c.attempt(c.nodes[0], "doctor"); !strings.Contains(report, "Checked 3 members") {
 		t.Errorf("without Patroni the doctor says:\n%s", report)
 	}
+
+	stored, err := c.etcdClient().Get(t.Context(), config.DefaultEtcdPrefix, clientv3.WithPrefix())
+	check(t, err)
+	status, _ := c.attempt(c.nodes[0], "status")
+	shown := map[string]string{"etcd": fmt.Sprint(stored.Kvs), "the status": status}
+	for _, n := range c.nodes {
+		log, err := os.ReadFile(filepath.Join(c.dir, n.name+".log"))
+		check(t, err)
+		shown["the log of "+n.name] = string(log)
+	}
+	for place, text := range shown {
+		if strings.Contains(text, patroniPassword) {
+			t.Errorf("%s has the password", place)
+		}
+	}
 }
 
 func TestALoneNodeRemovesAMemberOnlyOnceThatIsSafe(t *testing.T) {
@@ -213,6 +234,7 @@ func TestALoneNodeRemovesAMemberOnlyOnceThatIsSafe(t *testing.T) {
 	s.patroni, c.settings = apis, ""
 	p.tellAll(s.listed[:2]...)
 	c.launch()
+	c.awaitFresh() // Otherwise the first record would wait for the member that is to be lost.
 	p.tellAll(s.listed...)
 	c.awaitListed(primary.Name, kept.Name, lost.Name)
 
