@@ -9,12 +9,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
 )
 
-// inOneTurn makes the client take all the reads that start makes together. It holds the connection's
+var gathering = freshet.Options{Linger: time.Hour}
+
+// inOneTurn makes a gathering client take all the reads that start makes together. It holds the connection's
 // receiver and the loop in callbacks, so the node must stall the key t:stalled.
 func inOneTurn(t *testing.T, c *cluster, client *freshet.Client, start func()) {
 	t.Helper()
@@ -33,6 +36,9 @@ func inOneTurn(t *testing.T, c *cluster, client *freshet.Client, start func()) {
 	<-held
 	cancel()
 	<-held
+	// Nothing can handle the reply to this read, so the next ones gather behind it.
+	client.GetAsync(t.Context(), "t:stalled", func(freshet.Row, error) {})
+	<-c.nodes[0].waiting
 	start()
 	close(release)
 }
@@ -46,7 +52,7 @@ func TestIdenticalReadsShareAGetAndEachHasItsOwnRow(t *testing.T) {
 		}
 		return string(read.Key) != "t:stalled"
 	})
-	client := c.connect(freshet.Options{})
+	client := c.connect(gathering)
 	var reads sync.WaitGroup
 	reads.Add(1000)
 	inOneTurn(t, c, client, func() {
@@ -71,7 +77,7 @@ func TestReadsThatDifferInKeyModeOrTokenShareNothing(t *testing.T) {
 		answer.Row = []byte(describe(string(read.Key), read.Mode, string(read.Token)))
 		return string(read.Key) != "t:stalled"
 	})
-	client := c.connect(freshet.Options{})
+	client := c.connect(gathering)
 	var reads sync.WaitGroup
 	expect := func(want string) freshet.Callback {
 		reads.Add(1)
@@ -101,7 +107,7 @@ func TestASharedGetAdvancesEverySession(t *testing.T) {
 		answer.Token = []byte(onShard1)
 		return string(read.Key) != "t:stalled"
 	})
-	client := c.connect(freshet.Options{})
+	client := c.connect(gathering)
 	sessions := []*freshet.Session{client.NewSession(), client.NewSession(), client.NewSession()}
 	var reads sync.WaitGroup
 	reads.Add(len(sessions))
@@ -132,7 +138,7 @@ func TestAReadNeverSharesAGetThatHasLeft(t *testing.T) {
 func TestReadsThatShareAGetEndByTheirOwnContexts(t *testing.T) {
 	c := newCluster(t, 1)
 	c.nodes[0].behave(stall)
-	client := c.connect(freshet.Options{})
+	client := c.connect(gathering)
 	var cancels [3]context.CancelFunc
 	var results [3]chan error
 	inOneTurn(t, c, client, func() {
@@ -143,7 +149,7 @@ func TestReadsThatShareAGetEndByTheirOwnContexts(t *testing.T) {
 			client.GetAsync(ctx, "t:1", func(_ freshet.Row, err error) { results[i] <- err })
 		}
 	})
-	await(t, "the shared get", func() bool { return client.Stats().Waited >= 5 })
+	await(t, "the shared get", func() bool { return client.Stats().Waited >= 6 })
 	c.nodes[0].script.Store(nil)
 	for _, i := range []int{1, 0} {
 		cancels[i]()
@@ -173,7 +179,7 @@ func TestARefusalOfASharedGetEndsOnlyItsOwnRead(t *testing.T) {
 		}
 		return true
 	})
-	client := c.connect(freshet.Options{})
+	client := c.connect(gathering)
 	first, second := make(chan error, 1), make(chan error, 1)
 	inOneTurn(t, c, client, func() {
 		client.GetManyAsync(t.Context(), []string{"t:1", "t:1"}, func(index int, _ freshet.Row, err error) {
