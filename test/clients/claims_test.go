@@ -12,7 +12,7 @@ import (
 )
 
 func TestClientsWorkWithAHealthyCluster(t *testing.T) {
-	s := startSandbox(t, 4)
+	s := startSandbox(t, 4, "2")
 	for name, connect := range libraries {
 		t.Run(name, func(t *testing.T) {
 			c := connect(t, defaults, s.addrs[:1])
@@ -158,7 +158,7 @@ func TestClientsRecoverFromTheLossOfANode(t *testing.T) {
 			kinds = kinds[1:]
 		}
 		t.Run(fault, func(t *testing.T) {
-			s := startSandbox(t, 4)
+			s := startSandbox(t, 4, "2")
 			clients := make(map[string]client)
 			for name, connect := range libraries {
 				for _, kind := range kinds {

@@ -29,6 +29,8 @@ const (
 	tuned settings = "tuned"
 	// replicas has reads go to a slot's second holder too.
 	replicas settings = "replicas"
+	// zoned has reads go to zone z1.
+	zoned settings = "zoned"
 	// secured uses TLS with the certificate in $CERTIFICATE, and the password in $PASSWORD.
 	secured settings = "secured"
 )
@@ -47,6 +49,7 @@ var libraries = map[string]func(*testing.T, settings, []string) client{
 	"rueidis":    rueidisClient,
 	"ioredis":    adapter("node", "adapter.js", "ioredis"),
 	"node-redis": adapter("node", "adapter.js", "node-redis"),
+	"glide":      adapter("node", "adapter.js", "glide"),
 	"redis-py":   adapter("python3", "adapter.py"),
 }
 
@@ -106,6 +109,9 @@ func newRueidis(t *testing.T, s settings, addrs []string) rueidis.Client {
 	switch s {
 	case replicas:
 		options.SendToReplicas = func(command rueidis.Completed) bool { return command.IsReadOnly() }
+	case zoned:
+		options.SendToReplicas = func(command rueidis.Completed) bool { return command.IsReadOnly() }
+		options.EnableReplicaAZInfo, options.ReadNodeSelector = true, rueidis.AZAffinityReplicasAndPrimaryNodeSelector("z1")
 	case secured:
 		options.Password, options.TLSConfig = os.Getenv("PASSWORD"), trusting(t)
 	case tuned:

@@ -11,7 +11,7 @@ import (
 )
 
 func TestExamplesTellARefusalFromAnAbsentRow(t *testing.T) {
-	s := startSandbox(t, 4)
+	s := startSandbox(t, 4, "2")
 	examples := map[string][]string{"Keyv": {"node", "../../examples/keyv/main.mjs"}}
 	if exec.Command("php", "--ri", "redis").Run() == nil {
 		examples["phpredis"] = []string{"php", "../../examples/php/main.php"}

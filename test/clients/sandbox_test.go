@@ -26,7 +26,7 @@ const (
 	bigID = 1792000031379712217
 )
 
-// sandbox has one shard. With four nodes, each lacks half of the slots.
+// sandbox has one shard. With four nodes and two copies, each lacks half of the slots.
 type sandbox struct {
 	// info is the path of sandbox.json.
 	info    string
@@ -36,14 +36,14 @@ type sandbox struct {
 	db      *pgx.Conn
 }
 
-func startSandbox(t *testing.T, nodes int) *sandbox {
+func startSandbox(t *testing.T, nodes int, copies string, flags ...string) *sandbox {
 	dir, err := os.MkdirTemp("", "freshet-clients")
 	if err != nil {
 		t.Fatal(err)
 	}
 	s := &sandbox{info: filepath.Join(dir, "sandbox.json")}
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	startFreshet(t, "sandbox", "up", "--dir", dir, "--shards", "1", "--nodes", fmt.Sprint(nodes))
+	startFreshet(t, append([]string{"sandbox", "up", "--dir", dir, "--shards", "1", "--nodes", fmt.Sprint(nodes), "--copies", copies}, flags...)...)
 
 	var info struct {
 		Nodes []struct {

@@ -11,9 +11,10 @@ import (
 )
 
 func TestClientsWorkWithTLSAndAPassword(t *testing.T) {
-	s, dir := startSandbox(t, 0), t.TempDir()
+	s, dir := startSandbox(t, 0, "2"), t.TempDir()
 	certificate, keyFile := filepath.Join(dir, "node.crt"), filepath.Join(dir, "node.key")
 	run(t, "openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=node",
+		"-addext", "basicConstraints=critical,CA:FALSE", // or valkey-glide refuses it
 		"-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", keyFile)
 	t.Setenv("CERTIFICATE", certificate)
 	for _, secret := range []string{"PASSWORD", "FILL", "ADMIN"} {
