@@ -98,3 +98,14 @@ With four nodes and two copies only half of all reads are local, and the ratio w
 | 2 overloaded cores, where the generator sent 1% of calls over 50 ms late | 1.0 | 1.7 | 0.64 |
 
 None ran at 70% of capacity.
+
+## What testing found
+
+An outside check of recorded requests, with a local reader on each of six nodes, found no wrong answer. It did catch a reader whose clock was set back by 1 s. The bugs were around the record:
+
+| Bug | Fix |
+| --- | --- |
+| Hits are reported up to 0.2 s late. A reload that removed their table meanwhile made the node panic. | The meter ignores a table that it does not count. |
+| Callbacks that each started the next read grew the stack without end. | One asynchronous read in 512 looks at the stack, and goes to the node if it has over 1,000 frames. That costs 11 ns a read. |
+| At 1,024 readers the node hung up on every new connection, misses too. | Readers have their own count, and a refusal. |
+| A node that stopped removed its successor's socket. | It removes only the file that it made. |
