@@ -81,7 +81,9 @@ func (s *connection) makeRoom(bytes int) bool {
 	}
 	// Left to append, a long reply would leave four times its size in garbage.
 	size := len(buffer) + max(bytes+lightBytes/16, min(len(buffer), origin.MaxRowBytes))
-	if s.buffers.pool.busy() && heapIsOverdrawn() || !s.buffers.take(size-cap(buffer), 0) {
+	// A buffer that has just been borrowed is not in the share yet.
+	booked := min(cap(buffer), int(s.buffers.used.Load()))
+	if s.buffers.pool.busy() && heapIsOverdrawn() || !s.buffers.take(size-booked, 0) {
 		return false
 	}
 	s.w.Buf = append(make([]byte, 0, size), buffer...)

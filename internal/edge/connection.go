@@ -219,7 +219,7 @@ func (s *connection) markSent(n int) {
 // giveBack returns the workspace with the output's buffer, and keeps only unsent.
 func (s *connection) giveBack(unsent []byte) {
 	if s.work != nil {
-		if cap(s.out.Buf) <= 2*maxUnsentBytes || !s.buffers.pool.busy() {
+		if s.mayReuse(s.out.Buf) {
 			s.work.out = s.out.Buf[:0] // nobody is charged for it
 		}
 		workspaces.Put(s.work)
@@ -227,9 +227,18 @@ func (s *connection) giveBack(unsent []byte) {
 	s.work, s.out.Buf, s.sent = nil, unsent, 0
 }
 
+// mayReuse reports whether a buffer may pass between connections. A reply that fits it asks the pool for
+// nothing, so a large one could overdraw a busy pool and have its reader evicted.
+func (s *connection) mayReuse(buffer []byte) bool {
+	return cap(buffer) <= 2*maxUnsentBytes || !s.buffers.pool.busy()
+}
+
 func (s *connection) borrow() {
 	if s.work == nil {
 		s.work = workspaces.Get().(*workspace)
+		if !s.mayReuse(s.work.out) {
+			s.work.out = nil
+		}
 		s.out.Buf, s.sent, s.work.out = append(s.work.out, s.output()...), 0, nil
 	}
 }

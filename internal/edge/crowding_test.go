@@ -43,6 +43,20 @@ func TestSmallStalledRequestsGiveWayToALargeReply(t *testing.T) {
 	})
 }
 
+// Such a reply could overdraw the pool, and its reader would be the first to be evicted.
+func TestASpareBufferWinsNoReplyThatThePoolWouldRefuse(t *testing.T) {
+	for _, size := range []int{0, 2 * maxUnsentBytes, 2 << 20} {
+		h := newHarness(t, Options{buffersBytes: 3 << 20})
+		h.detached().account(3 << 19)
+		s, spare := h.detached(), workspaces.Get().(*workspace)
+		spare.out = make([]byte, 0, size)
+		workspaces.Put(spare)
+		if s.step(1, encode("GET big:1")); h.Stats().Shed != 1 {
+			t.Errorf("with a spare of %d bytes, the reply has %d", size, len(s.output()))
+		}
+	}
+}
+
 func TestStalledRequestsGiveWayToReadingAhead(t *testing.T) {
 	onBothLinks(t, Options{buffersBytes: 1 << 20}, func(_ *testing.T, h *harness) {
 		h.stallInMidRequest(1 << 19)
