@@ -101,6 +101,20 @@ func (c *tier) awaitListed(names ...string) {
 	})
 }
 
+// awaitHeardBy waits until a node's own keeper has heard from a replica of the first shard.
+func (c *tier) awaitHeardBy(n *node, replica string) {
+	c.Helper()
+	heard := func(m admin.MemberStatus) bool { return m.Name == replica && m.Role == admin.Replica }
+	eventually(c.T, func() error {
+		var status admin.Status
+		if err := n.fetch("/v1/status", &status); err != nil {
+			return err
+		}
+		members := status.Shards[0].Members
+		return complain(slices.ContainsFunc(members, heard), "%s has %+v", n.name, members)
+	})
+}
+
 func (c *tier) awaitHeldUp(reason string) {
 	c.Helper()
 	eventually(c.T, func() error {
@@ -160,6 +174,8 @@ func TestAKeeperWhosePatroniOmitsTheNewPrimaryDoesNotProveTheOld(t *testing.T) {
 		c.awaitSealed()
 
 		p.tell(witness, s.listed...)
+		// The second keeper takes a new list 3 s after the first, and admits no promotion that is 2 s old when it first sees it.
+		c.awaitHeardBy(witness, added.Name)
 		c.awaitSuccessors(2)
 		c.awaitOneList()
 		dark.Shut()
