@@ -1,17 +1,33 @@
 package keeper
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// spending is a keeper that is ready to grant fills.
-func spending() *distant {
-	d := &distant{script: newScript(config.AcksPrimary, "a", "b")}
+// tapped is a distant that notes the keys whose fills each node is sent.
+type tapped struct {
+	*distant
+	keys map[placement.NodeID][]string
+}
+
+func (d *tapped) Send(to placement.NodeID, m protocol.Message) {
+	if m.Result != nil {
+		d.keys[to] = append(d.keys[to], m.Result.Entry.Key)
+	}
+}
+
+// spending returns a keeper that is ready to grant fills.
+func spending() *tapped {
+	d := &tapped{&distant{script: newScript(config.AcksPrimary, "a", "b")}, map[placement.NodeID][]string{}}
 	d.Keeper = New(d.now, d.config, 1, d)
 	for i := range d.samples {
 		d.samples[i].Locked, d.samples[i].Catalog = origin.Locks{true, true}, tripsIn(1)
@@ -27,5 +43,25 @@ func TestAWantThatPollsHaveLongOvertakenCostsNoFill(t *testing.T) {
 		if d.Step(d.now); len(d.lives) != leases {
 			t.Errorf("%d leases for a want of %v ago", len(d.lives), age)
 		}
+	}
+}
+
+func TestABackloggedHolderGetsOnlyTheFillsThatItAsksFor(t *testing.T) {
+	d, all := spending(), new(keyspace.SlotSet)
+	for i := range all {
+		all[i] = math.MaxUint64
+	}
+	fill := func(backlogged bool, asker placement.NodeID, key string) {
+		d.Receive(d.now, "holder", protocol.Message{Poll: &protocol.Poll{Sent: d.now, Slots: all, Backlogged: backlogged}})
+		d.Receive(d.now, asker, protocol.Message{Want: &protocol.Want{Sent: d.now, Key: key, Wait: time.Second}})
+		d.Step(d.now)
+		d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: 100})
+		d.pass(200 * time.Millisecond)
+	}
+	fill(true, "node", "trips:1")
+	fill(true, "holder", "trips:2")
+	fill(false, "node", "trips:3")
+	if got := d.keys["holder"]; !slices.Equal(got, []string{"trips:2", "trips:3"}) {
+		t.Errorf("the holder got %v", got)
 	}
 }

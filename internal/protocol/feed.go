@@ -46,6 +46,9 @@ type Poll struct {
 	Partner *Source
 	// Dial says that reads wait for Report.Unanimous, on a shard of one member.
 	Dial bool
+	// Backlogged says that the node is late in taking this keeper's messages. It then gets only the fills that it asks for.
+	// The others would pile up in the sockets' buffers, where no report can overtake them.
+	Backlogged bool
 	// Astray repeats the latest that the node was told, which a new keeper may be unable to see.
 	Astray []string
 }

@@ -14,6 +14,8 @@ const (
 	pollAfter = 6 * time.Millisecond
 	// It is silent once a poll has been out for silentAfter and a few round trips.
 	silentAfter = 15 * time.Millisecond
+	// A node whose polls are out for backlogAge takes it that the answers wait behind other messages.
+	backlogAge = 400 * time.Millisecond
 )
 
 // pulse tells a keeper that has stopped from one that has nothing to say.
@@ -23,6 +25,8 @@ type pulse struct {
 	awaited, polled clock.Instant
 	roundTrip       time.Duration
 	silent          bool
+	// answered is when the last poll that has been answered was sent.
+	answered clock.Instant
 }
 
 func (p *pulse) await(now clock.Instant) {
@@ -43,9 +47,15 @@ func (p *pulse) hear() { p.awaited, p.polled, p.silent = 0, 0, false }
 // that is followed sends one every moment, however far away it is.
 func (p *pulse) measure(now, polled clock.Instant) {
 	if polled != 0 {
+		p.answered = max(p.answered, polled)
 		// One answer that was held up must not slow the turn from a keeper that stops next.
 		p.roundTrip += (min(now.Sub(polled), 2*p.roundTrip+time.Millisecond, PollInterval) - p.roundTrip) / 8
 	}
+}
+
+// backlogged is as in protocol.Poll.
+func (p *pulse) backlogged(now clock.Instant, pollInterval time.Duration) bool {
+	return p.answered != 0 && now.Sub(p.answered) > pollInterval+backlogAge
 }
 
 // checkPulses turns from a keeper that has died, frozen or been cut off to the other, long before

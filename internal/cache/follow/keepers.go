@@ -256,6 +256,7 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	}
 	poll.Lineage = ks.shard.lineageFor(now, k)
 	poll.Follow, poll.Listens = k.follow, k != ks.source
+	poll.Backlogged = k.pulse.backlogged(now, ks.pollInterval)
 	poll.Partner = ks.partner(now, k)
 	return poll
 }

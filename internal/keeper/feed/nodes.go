@@ -54,6 +54,8 @@ type Node struct {
 	firstSent clock.Instant
 	clock     clockBridge
 	arrivals  arrivals
+	// backlogged is as in its last poll.
+	backlogged bool
 
 	// reportDue says that a report should go out even if it has nothing new.
 	reportDue bool
@@ -91,6 +93,9 @@ func (n *Node) Heard() clock.Instant { return n.heard }
 
 // Holds reports whether it is known to hold a slot.
 func (n *Node) Holds(slot keyspace.Slot) bool { return n.slots != nil && n.slots.Has(slot) }
+
+// TakesCopy reports whether it is to get the fills that other nodes ask for in a slot.
+func (n *Node) TakesCopy(slot keyspace.Slot) bool { return n.Holds(slot) && !n.backlogged }
 
 // Spread is about how many nodes like this one it takes to hold every slot.
 func (n *Node) Spread() int { return max(n.spread, 1) }

@@ -308,13 +308,13 @@ func (gd *Guard) AwaitsFlush(member int, held wal.LSN) bool {
 	return slices.ContainsFunc(gd.leases.unconfirmed, func(g *grant) bool { return g.member == member && g.lease.Primary && held < g.fill.Upper })
 }
 
-// publish gives a fill to the nodes that asked for it and to its key's holders.
+// publish gives a fill to the nodes that asked for it and to those of its key's holders that are keeping up.
 func (gd *Guard) publish(now clock.Instant, g *grant) {
 	d := g.demand
 	slot := keyspace.SlotOf([]byte(d.key))
 	g.filledAt, g.certain = now, gd.certain(g)
 	for _, n := range gd.nodes.All() {
-		if n.Holds(slot) || d.askedBy(n) {
+		if n.TakesCopy(slot) || d.askedBy(n) {
 			gd.sendResult(n, g)
 		}
 	}
