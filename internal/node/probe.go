@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,8 @@ type requests struct {
 	// reached is the origin.ServerTime that the last redial found, until the prober takes it.
 	reached atomic.Int64
 	// blind says that the last redial failed.
-	blind atomic.Bool
+	blind    atomic.Bool
+	redialer probe.Redialer
 }
 
 func newRequests() *requests { return &requests{waiting: make(chan origin.Question, 1)} }
@@ -97,8 +99,11 @@ func (r *runner) Redial(member int, sent clock.Instant) {
 		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
 		defer cancel()
 		target, requests := r.target(member), r.probes[member]
-		booted, isPrimary, err := probe.Redial(ctx, target)
+		booted, isPrimary, err := requests.redialer.Redial(ctx, target)
 		r.yieldToShutdown(target, err)
+		if errors.Is(err, probe.ErrRedialUnderWay) {
+			return
+		}
 		// A lone address may lead to the old primary once more, after that has become a replica.
 		if err == nil && (isPrimary || len(r.probes) > 1) {
 			requests.reached.Store(int64(booted))

@@ -19,7 +19,7 @@ import (
 type Effects interface {
 	// Probe must lead to exactly one Probed or ProbeFailed.
 	Probe(member int, question origin.Question)
-	// Redial makes a new connection to a member, and leads to Redialed with the same sent.
+	// Redial makes a new connection to a member, and leads to Redialed with the same sent, unless it fails beside an earlier one.
 	Redial(member int, sent clock.Instant)
 	// ForceRecord makes the primary log a record of the running transactions.
 	ForceRecord(primary int)

@@ -1,0 +1,60 @@
+package probe
+
+import (
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/postgres"
+)
+
+func TestRedialsOfASlowServerTakeOneWALSender(t *testing.T) {
+	server, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	member := config.Member{Name: "slow", URL: "postgres://freshet@" + server.Addr().String() + "/app?sslmode=disable"}
+	target := postgres.Target{Spec: config.Spec{Shards: []config.Shard{{Members: []config.Member{member}}}}}
+
+	var redialer Redialer
+	// begin leaves a redial unanswered until it is failed.
+	begin := func(wantSender bool) (fail func() error) {
+		t.Helper()
+		outcome := make(chan error, 1)
+		go func() {
+			_, _, err := redialer.Redial(t.Context(), target)
+			outcome <- err
+		}()
+		conn, err := server.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		first, err := pgproto3.NewBackend(conn, conn).ReceiveStartupMessage()
+		login, ok := first.(*pgproto3.StartupMessage)
+		if !ok {
+			t.Fatalf("got %v, %v", first, err)
+		}
+		if _, isSender := login.Parameters["replication"]; isSender != wantSender {
+			t.Errorf("it asks for a WAL sender: %t", isSender)
+		}
+		return func() error {
+			conn.Close()
+			return <-outcome
+		}
+	}
+
+	failFirst := begin(true)
+	for range 2 {
+		if err := begin(false)(); !errors.Is(err, ErrRedialUnderWay) {
+			t.Errorf("a later redial ended with %v", err)
+		}
+	}
+	if err := failFirst(); err == nil || errors.Is(err, ErrRedialUnderWay) {
+		t.Errorf("the first ended with %v", err)
+	}
+	_ = begin(true)()
+}
