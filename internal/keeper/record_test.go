@@ -327,17 +327,34 @@ func TestADeposedPrimaryThatIsSeenToGoOnBindsEveryKeeper(t *testing.T) {
 	}
 }
 
-func TestADeposedPrimaryThatOnlyShowsItsOldCommitsBindsNobodyOnceItStops(t *testing.T) {
+func TestADeposedPrimaryThatOnlyShowsItsOldCommitsBindsNobody(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
 	s.failOver(t)
 	s.silent[a] = false
 	s.samples[c].History, s.samples[c].Receiver = s.samples[a].History, 7
 	for _, idle := range []wal.LSN{160, 170} {
 		s.samples[a].Held, s.samples[c].Held, s.samples[c].Replayed = idle, idle, idle
-		s.passProving(t, false)
+		s.passProving(t, true)
 	}
 	s.silent[a], s.silent[c] = true, true
 	s.passProving(t, true)
+}
+
+func TestADeposedPrimaryThatWakesStopsProofsWithItsNextCommit(t *testing.T) {
+	for what, commit := range map[string]func(*origin.Sample){
+		"a new transaction":  func(m *origin.Sample) { m.Snapshot.Next++ },
+		"one that was open":  func(m *origin.Sample) { m.Snapshot.Running = nil },
+		"one before a crash": func(m *origin.Sample) { m.Started++ },
+	} {
+		t.Run(what, func(t *testing.T) {
+			s := newSealed(t, config.AcksPrimary)
+			s.failOver(t)
+			s.silent[a], s.samples[a].Snapshot.Running = false, []origin.XID{1}
+			s.passProving(t, true)
+			commit(&s.samples[a])
+			s.passProving(t, false)
+		})
+	}
 }
 
 func TestAReplicaThatReplaysLateIsNoRival(t *testing.T) {

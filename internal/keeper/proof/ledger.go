@@ -29,6 +29,8 @@ type Member struct {
 	commitsApart bool
 	// committed is past every commit that it has shown as a primary.
 	committed wal.LSN
+	// commitsInSight says that it has committed since its first answer, or its first after a silence.
+	commitsInSight bool
 
 	// rose says that it is a primary, and was a replica of an earlier timeline until it was last seen to take no writes.
 	rose bool
