@@ -49,7 +49,7 @@ type agent struct {
 	confirmed atomic.Int64
 	loads     atomic.Uint64 // counts the times that the records were read whole
 	asked     atomic.Bool   // for the name, since the records were last read whole
-	wake      chan struct{} // the wish has changed
+	wake      chan struct{} // the wish has changed, or the records were read whole
 	startOver chan struct{} // the watch may have missed something
 	failed    chan error
 
@@ -58,6 +58,8 @@ type agent struct {
 
 	// The rest belongs to join, and then to maintain.
 	lease lease
+	// renewed is the last renewal that succeeded.
+	renewed renewal
 	// holder is the lease of a process at another address that had this node's name.
 	holder clientv3.LeaseID
 	// unheard counts each node's silent rounds.
@@ -144,12 +146,18 @@ func (a *agent) upkeep(ctx context.Context, due *renewal) error {
 			a.ownChores, a.sharedChores = Chores{}, Chores{} // they have no cause to wait once etcd is back
 			return err
 		}
+		a.renewed = *due
 	}
-	if err := a.ownChores.Run(ctx, a.putBackIfBehind, a.defendName, a.reviewStrays, a.publishRecord, a.announce); err != nil || due == nil {
+	// After a gap the renewal counts as soon as the records have been read again. A node that waited for the next would be adrift.
+	trusted := a.renewed.began != 0 && a.loads.Load() >= a.renewed.loadsDue
+	if err := a.ownChores.Run(ctx, a.putBackIfBehind, a.defendName, a.reviewStrays, a.publishRecord, a.announce); err != nil {
 		return err
 	}
-	if a.loads.Load() >= due.loadsDue {
-		a.confirmed.Store(int64(due.began))
+	if trusted {
+		a.confirmed.Store(int64(a.renewed.began))
+	}
+	if due == nil {
+		return nil
 	}
 	return a.sharedChores.Run(ctx, a.evict, a.settle, a.forgetStrays, a.forgetNames)
 }

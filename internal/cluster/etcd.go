@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/wake"
 )
 
 const (
@@ -77,6 +78,7 @@ func (a *agent) follow(ctx context.Context) {
 				a.log.Error("ignoring records", "error", unreadable)
 			}
 			if err == nil {
+				wake.Up(a.wake)
 				break
 			}
 		}

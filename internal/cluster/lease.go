@@ -23,7 +23,7 @@ const aliveSeconds = 2
 // All its renewals share one stream. The library's KeepAliveOnce opens one each time, and logs in
 // for each: with etcd.user, that is a round of bcrypt on etcd twice a second for every node.
 type lease struct {
-	// id is changed by join, and then by maintain. mu lets keepLease read it.
+	// id is changed by join, and then by maintain. mu lets keepLease read it, and others call hangUp.
 	mu sync.Mutex
 	id clientv3.LeaseID
 
@@ -46,6 +46,15 @@ func (l *lease) replace(id clientv3.LeaseID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.id = id
+}
+
+// changeServer ends the stream, so that a renewal which hangs on it is sent again.
+func (l *lease) changeServer() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hangUp != nil {
+		l.hangUp()
+	}
 }
 
 // renewal is the outcome of one attempt to extend a lease.
@@ -92,7 +101,9 @@ func (a *agent) extend(ctx context.Context) renewal {
 	defer cancel()
 	var followed int64
 	a.state.read(func(r *records) { followed = r.revision })
+	slow := time.AfterFunc(laggardAfter, func() { wake.Up(a.cluster.slowServer) })
 	reply, err := a.keepAlive(ctx)
+	slow.Stop()
 	// After any of these, etcd may have been replaced, or restored with the lease in it. The watch
 	// would then go on without a word, and miss every change up to the revision that it had reached.
 	if err == nil && (reply.GetTTL() <= 0 || l.missed || reply.GetHeader().GetRevision() < followed) {
@@ -169,7 +180,9 @@ func (a *agent) keepAlive(ctx context.Context) (reply *pb.LeaseKeepAliveResponse
 		l.missed = true
 	}
 	var lifetime context.Context
+	l.mu.Lock()
 	lifetime, l.hangUp = context.WithCancel(clientv3.WithRequireLeader(a.ctx))
+	l.mu.Unlock()
 	stop := context.AfterFunc(ctx, l.hangUp)
 	l.stream, err = clientv3.RetryLeaseClient(a.client.Load()).LeaseKeepAlive(lifetime, grpc.WaitForReady(true))
 	if stop(); err != nil {

@@ -12,8 +12,8 @@ import (
 )
 
 // etcd's client sends its requests to each server in turn, and takes 12 s to give up one that is frozen or cut off. That is likeliest
-// when a zone is lost, and so when reads and failovers depend on etcd. So a read that is slow is sent again, and the node
-// then asks every server by itself, and keeps to those that answer.
+// when a zone is lost, and so when reads and failovers depend on etcd. So a read that is slow is sent again, and after
+// that or a slow renewal the node asks every server by itself, and keeps to those that answer.
 
 const (
 	// laggardAfter is how much later than the first server another may answer.
@@ -82,7 +82,9 @@ func (a *agent) keepTo(client *clientv3.Client, answering []string) {
 	client.SetEndpoints(answering...)
 	if silent := slices.DeleteFunc(used, func(endpoint string) bool { return slices.Contains(answering, endpoint) }); len(silent) > 0 {
 		a.log.Info("avoiding servers of etcd that do not answer", "endpoints", silent)
-		wake.Up(a.startOver) // The watch may be on one of them.
+		// The watch and the renewals may be on one of them, or on a server that waits for one as its leader.
+		wake.Up(a.startOver)
+		a.lease.changeServer()
 	}
 }
 
@@ -98,8 +100,12 @@ func (a *agent) rollCall(ctx context.Context, client *clientv3.Client, endpoints
 				return
 			}
 			defer conn.Close()
-			if _, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte(a.prefix + tallyKey)}); err == nil {
-				answers <- endpoint
+			// A read that has waited through an election fails when that ends.
+			for range 2 {
+				if _, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte(a.prefix + tallyKey)}); err == nil {
+					answers <- endpoint
+					return
+				}
 			}
 		}()
 	}

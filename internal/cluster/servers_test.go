@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/freshet/freshet/internal/model/clock"
 )
 
 func TestAFrozenServerOfEtcdFailsNoReadAndIsAvoidedUntilItAnswers(t *testing.T) {
@@ -25,5 +27,25 @@ func TestAFrozenServerOfEtcdFailsNoReadAndIsAvoidedUntilItAnswers(t *testing.T) 
 		})
 		frozen.delay.Store(0)
 		eventually(t, "it is used again", func() bool { return len(reader.agent.client.Load().Endpoints()) == len(routes) })
+	}
+}
+
+func TestARenewalLeavesAFrozenServerOfEtcdWithoutFailing(t *testing.T) {
+	w := newWorld(t)
+	routes := []*route{w.newRoute(), w.newRoute(), w.newRoute()}
+	text := store + fmt.Sprintf("etcd: {endpoints: ['http://%s', 'http://%s', 'http://%s']}\n", routes[0].addr, routes[1].addr, routes[2].addr)
+	a := w.joinWith("a", "", text).agent
+	// The renewals' stream is on one of them, and nothing reads the record.
+	for _, frozen := range routes {
+		frozen.delay.Store(int64(2 * requestTimeout))
+		since := int64(clock.Now())
+		eventually(t, "the node knows that it is still a member", func() bool {
+			if !a.connected.Load() {
+				t.Fatal("a renewal has failed")
+			}
+			return a.confirmed.Load() > since
+		})
+		frozen.delay.Store(0)
+		eventually(t, "all are used", func() bool { return len(a.client.Load().Endpoints()) == len(routes) })
 	}
 }
