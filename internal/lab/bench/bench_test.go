@@ -18,6 +18,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/bench/fleet"
 	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/rig"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/bintest"
 	"github.com/freshet/freshet/internal/lab/sandbox/ports"
@@ -112,6 +113,15 @@ func TestSessionsTravelBetweenApplications(t *testing.T) {
 	lag := small(handlers + "duration_s: 4, faults: [{at_s: 0, do: stream_delay, shards: [0], delay_s: 1, for_s: 4}]")
 	result := run(t, bench.Local{Driving: bench.Driving{Apps: 3}, Workload: lag})
 	if store := result.CPU.Store; !result.Pass || result.Latency["chain"].Count == 0 || store.Probes == 0 || store.Fills == 0 {
+		t.Errorf("got\n%s", result)
+	}
+}
+
+func TestWritesThatAnAsynchronousFailoverLosesAreNoViolation(t *testing.T) {
+	result := run(t, bench.Local{Store: rig.Store{Replicas: 1, Async: true}, Workload: small(ordinary + `duration_s: 9, faults: [
+		{at_s: 0, do: replica_loss, shard: 0},
+		{at_s: 0.7, do: primary_crash, shard: 0, promote_after_s: 0.3}]`)})
+	if f := result.Findings; !result.Pass || f.LostRows == 0 || f.ToldLost == 0 {
 		t.Errorf("got\n%s", result)
 	}
 }
