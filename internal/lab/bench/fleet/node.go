@@ -83,6 +83,7 @@ shards:
 	if h.Run.Copies != 0 {
 		fmt.Fprintf(&text, "copies: %s\n", h.Run.Copies)
 	}
+	fmt.Fprintf(&text, "zone: %s\n", h.zoneOf(n.number))
 	if h.Run.Local {
 		fmt.Fprintf(&text, "local: %q\n", h.localSocket(n.number))
 	}
