@@ -12,6 +12,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // aliveSeconds is how long a liveness key should outlast its node. etcd grants more if its elections
@@ -103,6 +105,10 @@ func (a *agent) extend(ctx context.Context) renewal {
 	a.state.read(func(r *records) { followed = r.revision })
 	slow := time.AfterFunc(laggardAfter, func() { wake.Up(a.cluster.slowServer) })
 	reply, err := a.keepAlive(ctx)
+	if status.Code(err) == codes.Canceled && ctx.Err() == nil { // by changeServer, though the stream was new
+		l.missed = true
+		reply, err = a.keepAlive(ctx)
+	}
 	slow.Stop()
 	// After any of these, etcd may have been replaced, or restored with the lease in it. The watch
 	// would then go on without a word, and miss every change up to the revision that it had reached.

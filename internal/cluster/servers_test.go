@@ -46,6 +46,7 @@ func TestARenewalLeavesAFrozenServerOfEtcdWithoutFailing(t *testing.T) {
 			return a.confirmed.Load() > since
 		})
 		frozen.delay.Store(0)
+		frozen.leadTo(w.addr()) // which drops what is still held up
 		eventually(t, "all are used", func() bool { return len(a.client.Load().Endpoints()) == len(routes) })
 	}
 }
