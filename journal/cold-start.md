@@ -19,6 +19,8 @@ Its link to itself held up to 70 batches, or 2.5 s, nearly all wants and results
 | And old wants ignored | 0.6 | 18,000 | 0 |
 | And copies paced, as below | 0.1, 0.2 | 18,000, 18,000 | 0, 0 |
 
+The whole of `forty-apps.yaml` on 11 shared cores, with no node stopped, refused 80% from 10 to 15 s before, and 1.5% after. That is one run each, and the first got less CPU and kept its proofs, so it proves little.
+
 A first attempt held back repeats until a later poll had been answered. It recovered only after 5 to 9 s, and could leave a lost want unrepeated.
 
 ## A slow copy

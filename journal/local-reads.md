@@ -108,7 +108,7 @@ The first reason is 8% after about 14 s, and 3% after 22 s. The 92% [on separate
 `baseline/forty-apps.yaml` offers an empty tier 12 times its origin limit, and 2 s of that limit would load every row. Before nodes had [gates](overload.md), and while clients still left a loaded node freely, one run was wholly local after 8 s.
 At 8bdabbb, three runs were 34 to 37% local after 6 s, with the origin still at its limit and the nodes at 9 to 10 cores. So fills were repeated or not kept. None had a violation, and none ran long enough to show a recovery.
 The same code warms in 5 s at scale 0.3, and with one shard at scale 1. One longer run refused reads for 9 s, and filled 290,000 keys for 60,000 rows. In another, `status` showed why: under the misses the feed fell behind, and every
-horizon was 4 s old, so each fill served for only 1.9 s. A node's queue to a peer also overflowed. So the gates do not yet keep proofs going at this load. We have not found where the feed waits.
+horizon was 4 s old, so each fill served for only 1.9 s. A node's queue to a peer also overflowed. The feed was [waiting behind wants and results](cold-start.md), which it now overtakes.
 
 ## What else was needed
 
