@@ -26,19 +26,26 @@ func (c *tier) planBehindValve(nodes int) *relay.Valve {
 
 // keyHeldBy returns a row that only some nodes hold.
 func (c *tier) keyHeldBy(holders []placement.NodeID) int {
-	for id := 1; ; id++ {
+	for id := 1; id <= 1000; id++ {
 		var e admin.Explanation
 		check(c.T, c.nodes[0].fetch("/v1/explain?key="+tripKey(id), &e))
 		if !slices.ContainsFunc(e.Holders, func(id placement.NodeID) bool { return !slices.Contains(holders, id) }) {
 			return id
 		}
 	}
+	c.Fatalf("no row is only on %v", holders)
+	return 0
 }
 
 func TestWithoutEtcdAShardOutlivesBothKeepersAndFewNodesConnectToIt(t *testing.T) {
 	variants(t, map[string]int{"of four nodes": 4, "of seven": 7}, func(t *testing.T, nodes int) {
-		c := prepare(t, quorum)
+		l := quorum
+		l.settings = "copies: 2"
+		c := prepare(t, l)
 		valve := c.planBehindValve(nodes)
+		for i, n := range c.nodes { // In one zone both keepers may be in one group, and share no row.
+			n.settings += fmt.Sprintf("zone: z%d\n", i%2)
+		}
 		c.launch()
 		c.awaitFresh()
 		var status admin.Status

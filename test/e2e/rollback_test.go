@@ -75,7 +75,7 @@ func TestRowsDoNotOutliveARollbackAndTheirKeepers(t *testing.T) {
 	keeps := func(n *node) bool { return slices.Contains(status.Shards[0].Keepers[:2], placement.NodeID(n.name)) }
 	keepers, survivor := slices.Clone(c.nodes), slices.DeleteFunc(slices.Clone(c.nodes), keeps)[0]
 	keepers = slices.DeleteFunc(keepers, func(n *node) bool { return n == survivor })
-	id := c.keyHeldBy([]placement.NodeID{placement.NodeID(survivor.name), placement.NodeID(keepers[0].name)})
+	const id = 1 // Every node holds it.
 
 	rollBack := c.writeToBeRolledBack(id)
 	keepers[0].Kill()
