@@ -24,6 +24,8 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [groups](groups.md) | How are keys and keepers placed on groups and zones? |
 | [choosing-a-group](choosing-a-group.md) | Which group does a Go client read? |
 | [flat-record](flat-record.md) | How do a node and a local reader share one path for a hit? |
+| [zones](zones.md) | What does a lost zone cost? |
+| [cold-start](cold-start.md) | Why did a cold start collapse? |
 | [discovery](discovery.md) | How do a shard's members come from Patroni? |
 | [one-table](one-table.md) | How is one table's trouble kept from its shard? |
 | [token-cost](token-cost.md), [probe-cost](probe-cost.md), [fill-cost](fill-cost.md), [decoding-cost](decoding-cost.md) | What does each cost PostgreSQL, and what was tried? |

@@ -40,6 +40,7 @@ is awaited until its probe fails or is half a second old.
 **Two kinds of rival.** A deposed primary that answers with commits past the fork stops proofs, but only while it answers. Recording that would need an operator
 whenever a frozen primary woke and was then killed. One that commits *after* the naming goes into the record, and binds keepers that cannot reach it. So does a replica that gains
 such log. That test first went by the replica's received position, which is wrong: one that follows the new primary and replays late still shows the old timeline. It goes by the replayed one.
+The first kind was later dropped, [since it stopped a shard whenever a frozen zone woke](zones.md).
 
 **Only a new promotion replaces a silent primary.** The first rule named any member whose timeline was not yet admitted, once the named one had been silent for a second, and remembered one discarded history.
 A tester and the simulator broke that four ways, each with stale reads: the loser of two simultaneous promotions was named days later, at a plain restart of the winner; so was the first of two undone failovers;

@@ -1,12 +1,14 @@
 package keeper
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -47,10 +49,7 @@ func TestAWantThatPollsHaveLongOvertakenCostsNoFill(t *testing.T) {
 }
 
 func TestABackloggedHolderGetsOnlyTheFillsThatItAsksFor(t *testing.T) {
-	d, all := spending(), new(keyspace.SlotSet)
-	for i := range all {
-		all[i] = math.MaxUint64
-	}
+	d, all := spending(), everySlot()
 	fill := func(backlogged bool, asker placement.NodeID, key string) {
 		d.Receive(d.now, "holder", protocol.Message{Poll: &protocol.Poll{Sent: d.now, Slots: all, Backlogged: backlogged}})
 		d.Receive(d.now, asker, protocol.Message{Want: &protocol.Want{Sent: d.now, Key: key, Wait: time.Second}})
@@ -64,4 +63,29 @@ func TestABackloggedHolderGetsOnlyTheFillsThatItAsksFor(t *testing.T) {
 	if got := d.keys["holder"]; !slices.Equal(got, []string{"trips:2", "trips:3"}) {
 		t.Errorf("the holder got %v", got)
 	}
+}
+
+func TestCopiesForAHolderThatTakesNoneAreBounded(t *testing.T) {
+	const fills, rowBytes = 60, 256 << 10
+	d := spending()
+	d.Receive(d.now, "holder", protocol.Message{Poll: &protocol.Poll{Sent: d.now, Slots: everySlot()}})
+	for i := range fills {
+		d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: fmt.Sprint("trips:", i), Wait: time.Second}})
+		d.Step(d.now)
+		d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Found, Row: make([]byte, rowBytes), Lower: 100, Upper: 100})
+		d.pass(50 * time.Millisecond)
+	}
+	var broken error
+	if sent := len(d.keys["holder"]); sent > fills/2 {
+		broken = fmt.Errorf("%d MiB of copies lie ahead of the holder's next proof", sent*rowBytes>>20)
+	}
+	knownbug.Expect(t, "copies-backlog", broken)
+}
+
+func everySlot() *keyspace.SlotSet {
+	all := new(keyspace.SlotSet)
+	for i := range all {
+		all[i] = math.MaxUint64
+	}
+	return all
 }

@@ -16,11 +16,13 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
@@ -153,27 +155,51 @@ func (c *tier) cycle(signal syscall.Signal, nodes ...*node) {
 	c.awaitFresh()
 }
 
+// tellOnlyTheOther starts two nodes on two of three members, and has Patroni tell only the one that is not i of the third.
+// The valve cuts node i off from that member, etcd and its peer.
+func tellOnlyTheOther(t *testing.T, i int) (*tier, *relay.Valve) {
+	c := prepare(t, async)
+	s, p, dark := c.shards[0], c.scriptPatroni(2), new(relay.Valve)
+	doubter, witness := c.nodes[i], c.nodes[1-i]
+	s.listed[2].url = c.divert(s.listed[2].url, map[string]*relay.Valve{doubter.name: dark})
+	p.tellAll(s.listed[:2]...)
+	etcd, reach := c.startEtcd(), "etcd: {endpoints: ['http://%s']}\n"
+	doubter.settings += fmt.Sprintf(reach, c.through(etcd, dark))
+	witness.settings += fmt.Sprintf(reach, etcd)
+	for _, n := range c.nodes {
+		n.settings += "peer_advertise: " + c.through(n.peer, dark) + "\n"
+	}
+	c.etcd = ""
+	c.launch()
+	c.etcd = fmt.Sprintf(reach, etcd)
+	c.warm("trips:1")
+	c.awaitSealed()
+	p.tell(witness, s.listed...)
+	return c, dark
+}
+
+func TestAMemberThatIsPromotedJustAfterItWasListedIsAdmitted(t *testing.T) {
+	variants(t, map[string]int{"n0": 0, "n1": 1}, func(t *testing.T, i int) {
+		c, dark := tellOnlyTheOther(t, i)
+		added := c.shards[0].Members[2]
+		c.awaitSuccessors(2)
+		c.awaitOneList()
+		dark.Shut()
+		pgtest.Exec(t, added, "SELECT pg_promote()")
+		write := func() error { return added.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id = 1") }
+		err := write()
+		for deadline := time.Now().Add(5 * bound); err != nil && time.Now().Before(deadline); err = write() {
+			time.Sleep(50 * time.Millisecond)
+		}
+		knownbug.Expect(t, "just-listed", err)
+	})
+}
+
 // The doubter is cut off with the old primary. With its own list, it would hear all of its members, read no record, and serve the old row.
 func TestAKeeperWhosePatroniOmitsTheNewPrimaryDoesNotProveTheOld(t *testing.T) {
 	variants(t, map[string]int{"n0": 0, "n1": 1}, func(t *testing.T, i int) {
-		c := prepare(t, async)
-		s, p, dark := c.shards[0], c.scriptPatroni(2), new(relay.Valve)
-		doubter, witness, added := c.nodes[i], c.nodes[1-i], s.Members[2]
-		s.listed[2].url = c.divert(s.listed[2].url, map[string]*relay.Valve{doubter.name: dark})
-		p.tellAll(s.listed[:2]...)
-		etcd, reach := c.startEtcd(), "etcd: {endpoints: ['http://%s']}\n"
-		doubter.settings += fmt.Sprintf(reach, c.through(etcd, dark))
-		witness.settings += fmt.Sprintf(reach, etcd)
-		for _, n := range c.nodes {
-			n.settings += "peer_advertise: " + c.through(n.peer, dark) + "\n"
-		}
-		c.etcd = ""
-		c.launch()
-		c.etcd = fmt.Sprintf(reach, etcd)
-		c.warm("trips:1")
-		c.awaitSealed()
-
-		p.tell(witness, s.listed...)
+		c, dark := tellOnlyTheOther(t, i)
+		doubter, witness, added := c.nodes[i], c.nodes[1-i], c.shards[0].Members[2]
 		// The second keeper takes a new list 3 s after the first, and admits no promotion that is 2 s old when it first sees it.
 		c.awaitHeardBy(witness, added.Name)
 		c.awaitSuccessors(2)
