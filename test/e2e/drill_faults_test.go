@@ -129,7 +129,7 @@ func (d *drill) migrateUnflushed(c drillChange) {
 	if paused < 0 || d.chance(20) {
 		paused = d.IntN(len(d.nodes))
 	}
-	by, keys := d.readers[1+(paused+1)%len(d.nodes)], d.record.keysOf(d.table)
+	by, keys := respReader(d.nodes[(paused+1)%len(d.nodes)]), d.record.keysOf(d.table)
 	d.commit(func() {
 		d.note("%s is paused", d.nodes[paused].name)
 		d.nodes[paused].Pause()
