@@ -9,7 +9,7 @@ import (
 // Generation says under which arrangement of slots and buckets an entry was stored.
 type Generation uint32
 
-// Meta is what the cache knows about a row. The store keeps it and never looks inside.
+// Meta is what the cache knows about a row. The store keeps it, and looks only at List.
 type Meta struct {
 	// Lower and Upper bound the position at which the row had this value.
 	Lower, Upper wal.LSN
@@ -22,4 +22,6 @@ type Meta struct {
 	Absent bool
 	// TooLarge marks one that stands for a row over the limit. It has no row.
 	TooLarge bool
+	// List marks an entry of a look-up that has several rows. What is stored with it has the form of package list.
+	List bool
 }

@@ -67,14 +67,13 @@ func (s *Memory) GlimpseNext(b *Batch, key []byte, g *Glimpse) bool {
 	shape := header.shape()
 	atKey := g.at + shape.atKey()
 	atRow := atKey + len(key)
-	if header.keyLength() != len(key) || shape.length() > maxGlimpsedRow || atRow+shape.length() > len(p.memory) ||
-		view(p.memory[atKey:atRow]) != view(key) {
+	if header.keyLength() != len(key) || atRow+shape.length() > len(p.memory) || view(p.memory[atKey:atRow]) != view(key) {
 		return false
 	}
 	header.readMeta(&g.Meta)
-	g.Slot, g.Row, g.usage = header.slot(), p.memory[atRow:][:shape.length()], usage(order.Uint32(header[atUsage:]))
+	g.Slot, g.Row, g.usage = header.slot(), shape.answer(p.memory[atRow:][:shape.length()]), usage(order.Uint32(header[atUsage:]))
 	// While nothing changes, every cell is free or names a live record, so the key alone proves the guess.
-	return g.Held()
+	return len(g.Row) <= maxGlimpsedRow && g.Held()
 }
 
 // view is a conversion that the race detector does not take for a read.

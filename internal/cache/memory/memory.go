@@ -92,12 +92,15 @@ func (r Ref) ReadMeta(into *Meta) { r.record().readMeta(into) }
 // Slot is the key's. The entry remembers it, which spares a hit the checksum.
 func (r Ref) Slot() keyspace.Slot { return r.record().slot() }
 
-// Row returns the row, which is read-only and valid until Release.
-func (r Ref) Row() []byte { return r.record().row() }
+// Row returns the row, or a list's array. It is read-only and valid until Release.
+func (r Ref) Row() []byte { return r.record().answer() }
+
+// Stored is like Row, but returns the whole of a list, as it was written.
+func (r Ref) Stored() []byte { return r.record().row() }
 
 // Holds reports whether the entry has this row, or this absence.
 func (r Ref) Holds(absent bool, row []byte) bool {
-	return r.Meta().Absent == absent && bytes.Equal(r.Row(), row)
+	return r.Meta().Absent == absent && bytes.Equal(r.Stored(), row)
 }
 
 // Wanted reports whether somebody has asked for the entry.

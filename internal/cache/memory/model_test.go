@@ -76,8 +76,8 @@ func (m *model) read(t *rapid.T, key string) {
 	}
 	if found {
 		defer ref.Release()
-		if ref.Meta() != want.meta || !bytes.Equal(ref.Row(), want.row) {
-			t.Fatalf("%s holds %+v %v, want %+v", key, ref.Meta(), ref.Row(), want)
+		if ref.Meta() != want.meta || !bytes.Equal(ref.Stored(), want.row) {
+			t.Fatalf("%s holds %+v %v, want %+v", key, ref.Meta(), ref.Stored(), want)
 		}
 		if slot := keyspace.SlotOf([]byte(key)); ref.Slot() != slot {
 			t.Fatalf("%s remembers slot %d, want %d", key, ref.Slot(), slot)
@@ -89,7 +89,7 @@ func (m *model) compare(t *rapid.T) {
 	left := map[string]modelEntry{}
 	for cursor, done := Cursor(0), false; !done; {
 		cursor, done = m.store.Scan(cursor, func(key []byte, entry Ref) {
-			meta, row := entry.Meta(), entry.Row()
+			meta, row := entry.Meta(), entry.Stored()
 			want, exists := m.entries[string(key)]
 			if !exists || meta != want.meta || !bytes.Equal(row, want.row) {
 				t.Fatalf("%s holds %+v %v, want %v %+v", key, meta, row, exists, want)

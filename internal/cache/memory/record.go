@@ -8,6 +8,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -39,7 +40,8 @@ const (
 	// Lower, and then OwnHorizon only if it is set.
 	upperBit
 	ownHorizonBit
-	lengthMask = ownHorizonBit - 1
+	listBit
+	lengthMask = listBit - 1
 )
 
 const (
@@ -57,6 +59,9 @@ func flagsFor(m Meta) (flags shape) {
 	}
 	if m.TooLarge {
 		flags |= tooLargeBit
+	}
+	if m.List {
+		flags |= listBit
 	}
 	if m.Upper != m.Lower {
 		flags |= upperBit
@@ -105,6 +110,16 @@ func (r record) row() []byte {
 	return r[start:end:end]
 }
 
+// answer returns the part of what is stored that a read gets.
+func (s shape) answer(stored []byte) []byte {
+	if s&listBit != 0 {
+		return list.JSON(stored)
+	}
+	return stored
+}
+
+func (r record) answer() []byte { return r.shape().answer(r.row()) }
+
 func (r record) meta() (m Meta) {
 	r.readMeta(&m)
 	return m
@@ -118,6 +133,7 @@ func (r record) readMeta(m *Meta) {
 	m.Generation = Generation(order.Uint32(header[atGeneration:]))
 	m.Bucket = keyspace.Bucket(order.Uint16(header[atBucket:]))
 	m.Upper, m.OwnHorizon, m.Absent, m.TooLarge = m.Lower, 0, s&absentBit != 0, s&tooLargeBit != 0
+	m.List = s&listBit != 0
 	if s&upperBit != 0 {
 		m.Upper = wal.LSN(order.Uint64(r[headerBytes:]))
 	}

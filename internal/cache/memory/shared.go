@@ -74,7 +74,7 @@ func (r *Reader) Find(key []byte, into *Glimpse) bool {
 	if found {
 		record := p.record(at)
 		record.readMeta(&into.Meta)
-		into.Slot, into.Row, into.usage = record.slot(), record.row(), record.usage()
+		into.Slot, into.Row, into.usage = record.slot(), record.answer(), record.usage()
 	}
 	return found
 }
