@@ -90,10 +90,12 @@ func isNull(n *yaml.Node) bool { return n.ShortTag() == "!!null" }
 // bind stores a YAML value in a field of file. The library's own decoder would lose the lines,
 // name Go types in its messages, and quote the start of a misplaced secret.
 func (d *document) bind(setting string, n *yaml.Node, into reflect.Value) {
-	if n.Kind == yaml.AliasNode {
-		n = n.Alias
-	}
+	n = unaliased(n)
 	if d.steps++; d.steps > maxSteps {
+		return
+	}
+	if into.Type() == reflect.TypeFor[Where]() {
+		into.Set(reflect.ValueOf(d.where(setting, n)))
 		return
 	}
 	if isNull(n) {

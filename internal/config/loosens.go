@@ -54,7 +54,7 @@ func (s Spec) Misleads(truth Spec) bool {
 	return s.Redirects(truth)
 }
 
-// Redirects reports whether two descriptions have a table's name stand for different relations, or for different shards' copies of one.
+// Redirects reports whether two descriptions have a table's name stand for different relations, different shards' copies of one, or different look-ups.
 func (s Spec) Redirects(other Spec) bool {
 	return slices.ContainsFunc(s.Tables, func(own Table) bool {
 		return slices.ContainsFunc(other.Tables, func(t Table) bool { return t.Name == own.Name && !t.sameRows(own) })
@@ -62,7 +62,7 @@ func (s Spec) Redirects(other Spec) bool {
 }
 
 func (t Table) sameRows(other Table) bool {
-	return t.Relation == other.Relation && reflect.DeepEqual(t.Reference, other.Reference)
+	return t.Relation == other.Relation && reflect.DeepEqual(t.Reference, other.Reference) && t.sameSelection(other)
 }
 
 // overlooks returns what proofs would do without, of all that another description of the shard has them wait for.

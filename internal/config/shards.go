@@ -45,6 +45,7 @@ func (d *document) spec(f *file) (Spec, map[string]Secret) {
 	for i, t := range spec.Tables {
 		d.reference(indexed("tables", i), t, len(f.Shards), spec.Routing.Buckets)
 	}
+	d.shareRouting(spec.Tables, len(f.Shards))
 	d.patroniHosts(f.Patroni.Hosts)
 	list := shardList{
 		document:  d,
@@ -97,6 +98,7 @@ func (d *document) tables(tables []Table) []Table {
 				d.fail(indexed(setting+".columns", j), fmt.Sprintf("%q is empty or listed twice", column))
 			}
 		}
+		d.lookup(setting, *t)
 	}
 	return tables
 }

@@ -53,7 +53,17 @@ type Table struct {
 	// others be added with no refill. It is off (empty) since a column that is left out is silently
 	// missing from rows. Set it for a table with large, private or generated columns. See journal/columns.md.
 	Columns []string `yaml:"columns" json:"columns,omitempty"`
-	// RouteBy is the key column that selects the bucket. Empty means the first.
+	// Key makes the table a look-up of one row by unique columns, and By one of a list of rows. See journal/look-ups.md.
+	Key []string `yaml:"key" json:"key,omitempty"`
+	By  []string `yaml:"by" json:"by,omitempty"`
+	// Where leaves rows out of a look-up.
+	Where Where `yaml:"where" json:"where,omitempty"`
+	// Order sorts a list. The primary key breaks ties.
+	Order []SortKey `yaml:"order" json:"order,omitempty"`
+	// A list has one of these two. It is cut off after Limit rows, and is an error with more than MaxRows.
+	Limit   int `yaml:"limit" json:"limit,omitempty"`
+	MaxRows int `yaml:"max_rows" json:"max_rows,omitempty"`
+	// RouteBy is the key column that selects the bucket. Empty means the primary key's first.
 	RouteBy string `yaml:"route_by" json:"route_by,omitempty"`
 	// Routing, if set, takes the place of the store's for this table.
 	Routing TableRouting `yaml:"routing" json:"routing,omitzero"`

@@ -47,9 +47,12 @@ type Routing struct {
 type Table struct {
 	// Name is the part of a key before the first colon.
 	Name string
-	// Key lists the types of the primary key's columns, in order.
+	// Key lists the types of the key's columns, in order. Unless the table is a look-up, they are the primary key's.
 	Key []KeyType
 	// RouteColumn indexes the column of Key that Routing applies to.
 	RouteColumn int
 	Routing     Routing
+	Entry       Entry
+	// MostRows is a list's limit or max_rows, and otherwise zero.
+	MostRows int
 }

@@ -191,6 +191,8 @@ type Relation struct {
 	OID uint32
 	// KeyAt gives the place of each key column among the columns that are sent.
 	KeyAt []int
+	// PrimaryKeyAt does the same for a look-up's primary key. Both keys are in the replica identity.
+	PrimaryKeyAt []int
 }
 
 // Ownership is a shard's own record of the buckets that it has or once had.

@@ -12,6 +12,7 @@ package catalog
 
 import (
 	_ "embed" // for the queries
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -118,7 +119,8 @@ var PublishedSQL = plannerSettings + factsOf(`SELECT c.oid, relnamespace::regnam
 // hashConfiguration covers the parts of spec that go into a catalog.
 func hashConfiguration(spec config.Spec) uint64 {
 	r := spec.Routing
-	return xxhash.Sum64(fmt.Appendf(nil, "%q %q %d %q %q %t", spec.Tables, r.By, r.Buckets, r.Function, r.Bounds, unsharded(spec)))
+	tables, _ := json.Marshal(spec.Tables) // they always encode
+	return xxhash.Sum64(fmt.Appendf(nil, "%s %q %d %q %q %t", tables, r.By, r.Buckets, r.Function, r.Bounds, unsharded(spec)))
 }
 
 func unsharded(spec config.Spec) bool { return len(spec.Shards) <= 1 }

@@ -123,6 +123,8 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 		root = r
 	}
 	switch {
+	case configured.IsLookup():
+		return nil, errors.New("look-ups are not served yet")
 	case f.database.Encoding != "UTF8":
 		return nil, fmt.Errorf("the database's encoding is %s; move the tables to a UTF8 database", f.database.Encoding)
 	case root.OID == 0:
