@@ -139,6 +139,19 @@ func (d *document) list(setting string, t Table) {
 	}
 }
 
+// affordable refuses a list whose one fill would take more of a shard's origin limit than a read can wait for.
+func (d *document) affordable(spec Spec) {
+	const leastFills = 4 // in a second
+	for i, t := range spec.Tables {
+		permits := keyspace.Permits(t.MostRows())
+		poor := slices.IndexFunc(spec.Shards, func(s Shard) bool { return permits > max(1, s.OriginLimit/leastFills) })
+		if poor >= 0 && t.MostRows() <= MaxListRows {
+			d.fail(indexed("tables", i), fmt.Sprintf("a list of %d rows counts as %d keys, which is too much for shard %d; lower the list's bound, or raise origin_limit to %d",
+				t.MostRows(), permits, poor, permits*leastFills))
+		}
+	}
+}
+
 // shareRouting gives each look-up the placement that the other tables of its relation state, since a row lies on one shard.
 // A plain table takes nothing, so that adding a look-up never changes a table that is being served.
 func (d *document) shareRouting(tables []Table, shards int) {

@@ -59,6 +59,7 @@ func (d *document) spec(f *file) (Spec, map[string]Secret) {
 	for i, shard := range f.Shards {
 		spec.Shards = append(spec.Shards, list.shard(i, shard))
 	}
+	d.affordable(spec)
 	return spec, list.passwords
 }
 

@@ -19,5 +19,14 @@ func (t Table) IsLookup() bool { return t.Entry != PrimaryRow }
 // IsList reports whether an entry is an array of rows.
 func (t Table) IsList() bool { return t.Entry == List }
 
+// rowsPerPermit of a list cost a member about as much as one row by its key.
+const rowsPerPermit = 4
+
+// Permits is how much of the origin limit it takes to read an entry that has at most so many rows.
+func Permits(rows int) int { return max(1, (rows+rowsPerPermit-1)/rowsPerPermit) }
+
+// Permits is what one of the table's fills takes.
+func (t Table) Permits() int { return Permits(t.MostRows) }
+
 // Spell returns a value as a key spells it, given that or PostgreSQL's output.
 func (k KeyType) Spell(value string) (string, error) { return k.canonical(value) }

@@ -55,4 +55,6 @@ type Table struct {
 	Entry       Entry
 	// MostRows is a list's limit or max_rows, and otherwise zero.
 	MostRows int
+	// Limited says that it is a limit, so a list of that many rows may have more behind it.
+	Limited bool
 }

@@ -42,6 +42,7 @@ type Plan struct {
 	// KeyOID is that of the primary key's constraint.
 	KeyOID  uint32   `json:"key_oid"`
 	Columns []Column `json:"columns"`
+	Selection
 }
 
 // Composite is one version of a composite type.
@@ -51,7 +52,7 @@ type Composite struct {
 	Fields []string `json:"fields"`
 }
 
-// KeyColumn is a column of the primary key.
+// KeyColumn is a column of a key.
 type KeyColumn struct {
 	Name   string           `json:"name"`
 	Type   keyspace.KeyType `json:"type"`
