@@ -204,9 +204,10 @@ func (l *link[M]) outletTo(ctx context.Context, conn net.Conn, end context.Cance
 		}
 	}
 	var busy atomic.Bool
+	writer := new(gobWriter[M])
 	return &outlet[M]{open: func() bool { return !busy.Load() && !eager.BackedUp() }, write: func(b batch[M]) {
 		if b.bytes < largeBatch {
-			writeBatch(l.mesh.codec, b.messages, write)
+			writeBatch(writer, b.messages, write)
 			if b.messages != nil {
 				l.queue.recycle(b.messages)
 			}
@@ -216,7 +217,7 @@ func (l *link[M]) outletTo(ctx context.Context, conn net.Conn, end context.Cance
 		l.mesh.spawn(func() {
 			defer l.wake()
 			defer busy.Store(false)
-			writeBatch(l.mesh.codec, b.messages, func(frame []byte) {
+			writeBatch(writer, b.messages, func(frame []byte) {
 				write(frame)
 				eager.AwaitDrained(ctx)
 			})
