@@ -112,7 +112,7 @@ func (f Facts) Table(key string) *origin.Table {
 
 // Notice passes on the operator's word that the shard has changed, so that the keeper looks now.
 type Notice struct {
-	Given bool
+	_ bool // The codec takes no empty struct.
 }
 
 // CommitSize estimates the bytes that a commit holds.

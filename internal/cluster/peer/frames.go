@@ -27,7 +27,7 @@ const (
 var encoders = sync.Pool{New: func() any { return &codec.Encoder{Buf: make([]byte, 0, codec.SpillBytes*5/4)} }}
 
 // writeBatch calls write with each frame of a batch.
-func writeBatch[M any](c *gobWriter[M], batch []M, write func(frame []byte)) {
+func writeBatch[M any](c *codec.Codec[M], batch []M, write func(frame []byte)) {
 	e := encoders.Get().(*codec.Encoder)
 	end := func(flags uint32) {
 		binary.BigEndian.PutUint32(e.Buf, uint32(len(e.Buf)-headerBytes)|flags)
@@ -35,7 +35,9 @@ func writeBatch[M any](c *gobWriter[M], batch []M, write func(frame []byte)) {
 		e.Buf = e.Buf[:headerBytes]
 	}
 	e.Buf, e.Spill = append(e.Buf[:0], make([]byte, headerBytes)...), func() { end(continued) }
-	c.encode(e, batch)
+	for i := range batch {
+		c.Encode(e, &batch[i])
+	}
 	end(0)
 	if e.Spill = nil; cap(e.Buf) <= 4*codec.SpillBytes {
 		encoders.Put(e)
@@ -54,7 +56,6 @@ type batchReader[M any] struct {
 
 	decoder codec.Decoder
 	batch   []M
-	gob     gobReader[M]
 }
 
 // next returns a batch that is valid until the next call. It is empty for a heartbeat.
@@ -72,7 +73,11 @@ func (r *batchReader[M]) next() ([]M, error) {
 		return nil, err
 	}
 	r.largest = max(r.largest, len(encoded))
-	err = r.gob.decode(&r.decoder, encoded, &r.batch)
+	for r.decoder.Reset(encoded); r.decoder.More() && err == nil; {
+		var message M
+		r.batch = append(r.batch, message)
+		err = r.codec.Decode(&r.decoder, &r.batch[len(r.batch)-1])
+	}
 	return r.batch, err
 }
 

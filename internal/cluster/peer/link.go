@@ -204,10 +204,9 @@ func (l *link[M]) outletTo(ctx context.Context, conn net.Conn, end context.Cance
 		}
 	}
 	var busy atomic.Bool
-	writer := new(gobWriter[M])
 	return &outlet[M]{open: func() bool { return !busy.Load() && !eager.BackedUp() }, write: func(b batch[M]) {
 		if b.bytes < largeBatch {
-			writeBatch(writer, b.messages, write)
+			writeBatch(l.mesh.codec, b.messages, write)
 			if b.messages != nil {
 				l.queue.recycle(b.messages)
 			}
@@ -217,7 +216,7 @@ func (l *link[M]) outletTo(ctx context.Context, conn net.Conn, end context.Cance
 		l.mesh.spawn(func() {
 			defer l.wake()
 			defer busy.Store(false)
-			writeBatch(writer, b.messages, func(frame []byte) {
+			writeBatch(l.mesh.codec, b.messages, func(frame []byte) {
 				write(frame)
 				eager.AwaitDrained(ctx)
 			})
