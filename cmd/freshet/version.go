@@ -23,11 +23,11 @@ func versionCommand() *cobra.Command {
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), `freshet %s (%s, %s/%s)
 etcd state       format %d
 tokens           format %d
-node protocol    format %d
+node protocol    format %d (oldest accepted: %d)
 client protocol  format %s
 set-up SQL       format %d
 `, admin.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH,
-				cluster.Format, token.Format, peer.Format, wire.Version, setup.Format)
+				cluster.Format, token.Format, peer.Format, peer.OldestFormat, wire.Version, setup.Format)
 			return err
 		},
 	}

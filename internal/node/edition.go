@@ -179,6 +179,12 @@ func (n *node) accept(now clock.Instant, from placement.NodeID, message *protoco
 	return true
 }
 
+// noteEdition takes the edition alone of a message that this release cannot understand. Its sender counts as
+// heard, so a node without etcd relies on it for news of changes.
+func (n *node) noteEdition(from placement.NodeID, message protocol.Message) {
+	n.accept(clock.Now(), from, &protocol.Message{Edition: message.Edition})
+}
+
 func (e *editions) noteLagging(now clock.Instant, id placement.NodeID) {
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -1,17 +1,41 @@
 package node
 
 import (
+	"flag"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cluster/codec"
-	"github.com/freshet/freshet/internal/cluster/peer"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// Nodes whose messages differ refuse each other, and operators go by the number to know whether they can roll.
-func TestTheProtocolsNumberFollowsItsMessages(t *testing.T) {
-	const format, schema uint64 = 4, 7102189627111964908
-	if got := codec.New[protocol.Message]().Schema; peer.Format != format || got != schema {
-		t.Errorf("format %d has schema %d; when a message changes, raise peer.Format, and put both here", peer.Format, got)
+var update = flag.Bool("update", false, "add the messages' new fields to "+fieldsFile)
+
+const fieldsFile = "testdata/fields.txt"
+
+// Nodes match fields by name and kind. One that is renamed, retyped or removed would be zero to the release before.
+func TestMessagesKeepTheFieldsThatTheReleaseBeforeReads(t *testing.T) {
+	text, err := os.ReadFile(fieldsFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	listed, present := strings.Split(strings.TrimSpace(string(text)), "\n"), codec.New[protocol.Message]().Fields()
+	for _, field := range listed {
+		if !slices.Contains(present, field) {
+			t.Errorf("%q is gone. Bring it back, or, if no release from peer.OldestFormat on relies on it, delete its line in %s", field, fieldsFile)
+		}
+	}
+	if *update && !t.Failed() {
+		if err := os.WriteFile(fieldsFile, []byte(strings.Join(present, "\n")+"\n"), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	for _, field := range present {
+		if !slices.Contains(listed, field) {
+			t.Errorf("%q is new. If zero is safe from a node that lacks it (see docs/development.md), run: go test ./internal/node -update", field)
+		}
 	}
 }

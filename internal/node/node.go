@@ -110,7 +110,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	defer loop.Close()
 	n.ticker, n.keepers.standIns = newTicker(n), map[keyspace.Shard]standIn{}
 	n.mesh = peer.New(peer.Options[protocol.Message]{
-		Self: n.id, Credentials: peerCredentials(cfg), Loop: loop, Receive: n.receive,
+		Self: n.id, Credentials: peerCredentials(cfg), Loop: loop, Receive: n.receive, Discarded: n.noteEdition,
 		Size: protocol.Message.Size, Shared: protocol.Message.Shared, Patience: protocol.Message.Patience,
 		Overtakes: protocol.Message.Overtakes, Logger: logger,
 	})

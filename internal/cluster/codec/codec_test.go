@@ -143,17 +143,6 @@ func TestASpillingEncoderStaysSmall(t *testing.T) {
 	}
 }
 
-func TestTypesThatDifferHaveDifferentSchemas(t *testing.T) {
-	schemas := map[uint64]bool{
-		codec.New[struct{ A, B uint64 }]().Schema: true, codec.New[struct{ B, A uint64 }]().Schema: true,
-		codec.New[struct{ A, B int64 }]().Schema: true, codec.New[struct{ A, B []uint64 }]().Schema: true,
-		codec.New[struct{ A, B []byte }]().Schema: true,
-	}
-	if len(schemas) != 5 {
-		t.Errorf("%d schemas", len(schemas))
-	}
-}
-
 func FuzzDecode(f *testing.F) {
 	f.Add(encode(random(1)))
 	f.Add(encode(feed(2)))

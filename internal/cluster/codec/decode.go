@@ -13,10 +13,21 @@ import (
 // ErrMalformed says that the input is no encoded value of the type.
 var ErrMalformed = errors.New("malformed message")
 
+// UnknownField says that a value has set this field, which the receiver lacks and may not ignore.
+// The rest of it has been decoded, and the next value can be.
+type UnknownField string
+
+func (f UnknownField) Error() string { return "unknown field " + string(f) }
+
+// Reader decodes what one kind of sender has encoded. It is safe for concurrent use.
+type Reader[T any] struct{ plan *plan }
+
 // Decoder reads values of one Codec from an input. The zero value has none.
 type Decoder struct {
 	input  scan.Cursor
 	arenas []arena
+	// unknown is of the value that is being decoded.
+	unknown *field
 }
 
 // arena is memory for the borrowed slices of one field.
@@ -37,14 +48,22 @@ func (d *Decoder) Reset(input []byte) {
 func (d *Decoder) More() bool { return len(d.input.Rest) > 0 }
 
 // Decode reads the next value, and sets every field of into.
-func (c *Codec[T]) Decode(d *Decoder, into *T) error {
-	if d.run(c.plan, unsafe.Pointer(into)); d.input.Short {
+func (r Reader[T]) Decode(d *Decoder, into *T) error {
+	d.unknown = nil
+	d.run(r.plan, unsafe.Pointer(into))
+	switch {
+	case d.input.Short:
 		return ErrMalformed
+	case d.unknown != nil:
+		return UnknownField(d.unknown.Name)
 	}
 	return nil
 }
 
 func (d *Decoder) run(p *plan, value unsafe.Pointer) {
+	if p.partial {
+		reflect.NewAt(p.typ, value).Elem().SetZero() // the memory may have been used before
+	}
 	for i := range p.steps {
 		s := &p.steps[i]
 		switch at := unsafe.Add(value, s.offset); s.kind {
@@ -80,6 +99,14 @@ func (d *Decoder) run(p *plan, value unsafe.Pointer) {
 				d.run(s.elem, unsafe.Add(slice.data, uintptr(j)*s.elem.size))
 			}
 			*(*sliceHeader)(at) = slice
+		case reflect.Array:
+			for j := range uintptr(s.field.Length) {
+				d.run(s.elem, unsafe.Add(at, j*s.elem.size))
+			}
+		case unknownKind:
+			if set := d.skip(s.field); set && !s.field.Ignorable {
+				d.unknown = s.field
+			}
 		}
 	}
 }

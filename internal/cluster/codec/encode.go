@@ -51,6 +51,10 @@ func (e *Encoder) run(b []byte, p *plan, value unsafe.Pointer) []byte {
 			} else {
 				b = e.run(append(b, 1), s.elem, to)
 			}
+		case reflect.Array:
+			for j := range uintptr(s.field.Length) {
+				b = e.run(b, s.elem, unsafe.Add(at, j*s.elem.size))
+			}
 		case reflect.Slice:
 			slice := (*sliceHeader)(at)
 			b = binary.AppendUvarint(b, uint64(slice.len))

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 // After the handshake a connection carries frames: four bytes of length, and that much of a batch's
 // encoded messages. A large batch takes several. A frame of no length is a heartbeat.
+// The first frame has the sender's codec.Schema instead.
 const (
 	headerBytes = 4
 	// continued is set in the length of all but a batch's last frame.
@@ -25,6 +27,10 @@ const (
 )
 
 var encoders = sync.Pool{New: func() any { return &codec.Encoder{Buf: make([]byte, 0, codec.SpillBytes*5/4)} }}
+
+func schemaFrame(schema codec.Schema) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(schema))), schema...)
+}
 
 // writeBatch calls write with each frame of a batch.
 func writeBatch[M any](c *codec.Codec[M], batch []M, write func(frame []byte)) {
@@ -47,7 +53,9 @@ func writeBatch[M any](c *codec.Codec[M], batch []M, write func(frame []byte)) {
 // batchReader decodes batches where they lie in its buffer.
 type batchReader[M any] struct {
 	from  io.Reader
-	codec *codec.Codec[M]
+	codec codec.Reader[M]
+	// discard is given the messages that are left out of their batches.
+	discard func(M, codec.UnknownField)
 	// The bytes of buffer from start on are unread.
 	buffer []byte
 	start  int
@@ -56,6 +64,19 @@ type batchReader[M any] struct {
 
 	decoder codec.Decoder
 	batch   []M
+}
+
+// begin reads the first frame.
+func (r *batchReader[M]) begin(own *codec.Codec[M]) error {
+	schema, err := r.nextEncoded()
+	if err != nil {
+		return err
+	}
+	r.codec, err = own.From(schema)
+	if err != nil {
+		return fmt.Errorf("%w: %w; %s", ErrRejected, err, upgradeInSteps)
+	}
+	return nil
 }
 
 // next returns a batch that is valid until the next call. It is empty for a heartbeat.
@@ -76,7 +97,12 @@ func (r *batchReader[M]) next() ([]M, error) {
 	for r.decoder.Reset(encoded); r.decoder.More() && err == nil; {
 		var message M
 		r.batch = append(r.batch, message)
-		err = r.codec.Decode(&r.decoder, &r.batch[len(r.batch)-1])
+		last := len(r.batch) - 1
+		err = r.codec.Decode(&r.decoder, &r.batch[last])
+		if field, unknown := errors.AsType[codec.UnknownField](err); unknown {
+			r.discard(r.batch[last], field)
+			r.batch, err = slices.Delete(r.batch, last, last+1), nil
+		}
 	}
 	return r.batch, err
 }

@@ -22,7 +22,7 @@ import (
 
 // A connection starts like this:
 //
-//	dialer    "freshet-peer 3 NAME SCHEMA CLUSTER\n", in the clear, with " tls" before the line end if TLS is on
+//	dialer    "freshet-peer FORMAT NAME OLDEST CLUSTER\n", in the clear, with " tls" before the line end if TLS is on
 //	both      the TLS handshake, if TLS is on
 //	dialer    a nonce
 //	acceptor  a nonce
@@ -30,11 +30,13 @@ import (
 //	acceptor  its proof, for a secret that both have
 //
 // The dialer proves itself first, so that a stranger who connects gets nothing to guess the
-// secret against.
+// secret against. A later release may add words to the first line, which this one passes over.
 
 const (
 	helloWord     = "freshet-peer"
 	maxHelloBytes = 128
+
+	upgradeInSteps = "upgrade by one release at a time"
 )
 
 // refusal takes the place of the acceptor's nonce or proof. It has their length, and is no TLS record.
@@ -157,7 +159,7 @@ func (m *Mesh[M]) dial(ctx context.Context, c Credentials, to placement.NodeID, 
 
 func (m *Mesh[M]) greet(conn net.Conn, c Credentials, to placement.NodeID, addr string) (net.Conn, error) {
 	t := transcript{from: m.options.Self, to: to}
-	line := fmt.Sprint(helloWord, " ", Format, " ", t.from, " ", m.codec.Schema, " ", clusterWord(m.cluster.Load()))
+	line := fmt.Sprint(helloWord, " ", Format, " ", t.from, " ", OldestFormat, " ", clusterWord(m.cluster.Load()))
 	if c.TLS != nil {
 		line += " tls"
 	}
@@ -206,7 +208,7 @@ func (m *Mesh[M]) accept(conn net.Conn) (_ net.Conn, from placement.NodeID, err 
 		return nil, "", err
 	}
 	c := m.credentials.Load()
-	if from, err = readHello(conn, m.codec.Schema, m.cluster.Load(), c.TLS != nil); err != nil {
+	if from, err = readHello(conn, m.cluster.Load(), c.TLS != nil); err != nil {
 		return nil, "", err
 	}
 	t := transcript{from: from, to: m.options.Self}
@@ -237,7 +239,7 @@ func (m *Mesh[M]) accept(conn net.Conn) (_ net.Conn, from placement.NodeID, err 
 }
 
 // readHello reads a byte at a time, because what follows the line may belong to TLS.
-func readHello(conn io.Reader, schema, cluster uint64, secure bool) (placement.NodeID, error) {
+func readHello(conn io.Reader, cluster uint64, secure bool) (placement.NodeID, error) {
 	var line []byte
 	for next := make([]byte, 1); len(line) < maxHelloBytes && next[0] != '\n'; line = append(line, next[0]) {
 		if _, err := io.ReadFull(conn, next); err != nil {
@@ -248,14 +250,21 @@ func readHello(conn io.Reader, schema, cluster uint64, secure bool) (placement.N
 	switch {
 	case line[len(line)-1] != '\n' || len(words) < 3 || words[0] != helloWord:
 		return "", fmt.Errorf("%w: not a Freshet node; clients use the listen port", ErrRejected)
-	case words[1] != strconv.Itoa(Format):
-		return "", fmt.Errorf("%w: %q speaks node protocol %q, and this node %d", ErrRejected, words[2], words[1], Format)
-	case !slices.Contains(words[3:], strconv.FormatUint(schema, 10)):
-		return "", fmt.Errorf("%w: %q is a build with other messages", ErrRejected, words[2])
+	case !sharesFormat(words):
+		return "", fmt.Errorf("%w: %q speaks node protocol %q, which is too far from this node's %d; %s", ErrRejected, words[2], words[1], Format, upgradeInSteps)
 	case cluster != 0 && !slices.Contains(words[3:], clusterWord(cluster)) && !slices.Contains(words[3:], clusterWord(0)):
 		return "", fmt.Errorf("%w: %q belongs to another cluster, in which a node had this address", ErrRejected, words[2])
 	case slices.Contains(words[3:], "tls") != secure:
 		return "", fmt.Errorf("%w: only one of %q and this node has tls", ErrRejected, words[2])
 	}
 	return placement.NodeID(words[2]), nil
+}
+
+func sharesFormat(hello []string) bool {
+	if len(hello) < 4 {
+		return false
+	}
+	newest, newestErr := strconv.Atoi(hello[1])
+	oldest, oldestErr := strconv.Atoi(hello[3])
+	return errors.Join(newestErr, oldestErr) == nil && max(oldest, OldestFormat) <= min(newest, Format)
 }

@@ -166,9 +166,10 @@ func (l *link[M]) transmit(valid context.Context, conn net.Conn) error {
 	context.AfterFunc(ctx, func() { socket.Abort(conn) })
 	l.mesh.spawn(func() { end(l.readReceipts(conn)) })
 
-	out := l.outletTo(ctx, conn, end)
-	out.write(batch[M]{})
-	l.setOutlet(out)
+	if _, err := conn.Write(schemaFrame(l.mesh.codec.Schema)); err != nil {
+		end(fmt.Errorf("send: %w", err))
+	}
+	l.setOutlet(l.outletTo(ctx, conn, end))
 	defer l.setOutlet(nil)
 
 	for {

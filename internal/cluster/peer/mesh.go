@@ -23,8 +23,13 @@ import (
 	"github.com/freshet/freshet/internal/reactor"
 )
 
-// Format is the version of the node protocol. Nodes of different versions refuse each other.
-const Format = 4
+// Two nodes accept each other if neither's Format is below the other's OldestFormat. docs/development.md says when to raise each.
+const (
+	// Format is the version of the node protocol. A new field or message alone does not change it.
+	Format = 4
+	// OldestFormat is the earliest that this release can still work with.
+	OldestFormat = 4
+)
 
 const (
 	// A healthy connection stays quiet for at most twice heartbeatEvery.
@@ -49,6 +54,8 @@ type Options[M any] struct {
 	// Receive may be called concurrently for different senders, and in turn for each one. It may
 	// keep the messages but for their borrowed parts, and must not wait, since it usually runs on the loop.
 	Receive func(from placement.NodeID, batch []M)
+	// Discarded, if set, is called like Receive, with the known fields of a message that a codec.UnknownField keeps from it.
+	Discarded func(from placement.NodeID, message M)
 	// Size estimates the bytes of a message's variable parts.
 	Size func(M) int
 	// Shared, if set, is how much of that would stay in memory without the message. It is not counted.
@@ -231,7 +238,7 @@ func (m *Mesh[M]) RejectedBy(id placement.NodeID) bool {
 	return l != nil && l.rejected.Load()
 }
 
-// Dropped counts the messages discarded before they were written to a connection.
+// Dropped counts the messages discarded before they were written to a connection, and those that came and were not understood.
 func (m *Mesh[M]) Dropped() uint64 { return m.dropped.Load() }
 
 // Close ends all connections and listeners, and waits for calls of Receive to return.

@@ -275,7 +275,7 @@ func TestDialerRefusesAnAcceptorThatEchoesItsProof(t *testing.T) {
 	go func() {
 		if conn, err := listener.Accept(); err == nil {
 			defer conn.Close()
-			_, _ = readHello(conn, 0, 0, false)
+			_, _ = readHello(conn, 0, false)
 			_, _ = io.Copy(conn, conn)
 		}
 	}()
@@ -284,10 +284,21 @@ func TestDialerRefusesAnAcceptorThatEchoesItsProof(t *testing.T) {
 	}
 }
 
-func TestOtherFirstLinesAreRejected(t *testing.T) {
-	for _, line := range []string{"\n", "GET / HTTP/1.1\r\n", "freshet-peer 1 a\n", "freshet-peer 3 a 8\n", "freshet-peer 3 a 7 tls\n", "freshet-peer 3 " + strings.Repeat("a", 1<<20)} {
-		if _, err := readHello(strings.NewReader(line), 7, 0, false); !errors.Is(err, ErrRejected) {
-			t.Errorf("%.20q: %v", line, err)
+func TestOnlyTheFirstLineOfANeighbouringReleaseIsAccepted(t *testing.T) {
+	hello := func(newest, oldest int, rest string) string {
+		return fmt.Sprintln(helloWord, newest, "a", oldest, rest)
+	}
+	for _, line := range []string{hello(Format, OldestFormat, "c0"), hello(Format+1, Format, "c0 news"), hello(OldestFormat, OldestFormat-1, "c0")} {
+		if _, err := readHello(strings.NewReader(line), 0, false); err != nil {
+			t.Errorf("%q: %v", line, err)
+		}
+	}
+	for _, line := range []string{
+		"\n", "GET / HTTP/1.1\r\n", "freshet-peer 1 a\n", "freshet-peer 3 a 11932960894988791367 c0\n",
+		hello(Format+2, Format+1, "c0"), hello(OldestFormat-1, 1, "c0"), hello(Format, Format, "c0 tls"), hello(Format, Format, strings.Repeat("a", 1<<20)),
+	} {
+		if _, err := readHello(strings.NewReader(line), 0, false); !errors.Is(err, ErrRejected) {
+			t.Errorf("%.30q: %v", line, err)
 		}
 	}
 }

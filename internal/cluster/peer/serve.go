@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/freshet/freshet/internal/cluster/codec"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/reactor"
@@ -89,9 +90,10 @@ func (m *Mesh[M]) serve(task *reactor.Task, raw, conn net.Conn, from placement.N
 	s := m.addSender(from)
 	defer m.releaseSender(s)
 
-	batches := batchReader[M]{from: &receiptReader{conn: conn, heard: &s.heard}, codec: m.codec}
-	// A dialer may finish several handshakes. It sends a heartbeat on the one that it keeps.
-	if _, err := batches.next(); err != nil {
+	batches := batchReader[M]{from: &receiptReader{conn: conn, heard: &s.heard}, discard: m.discarder(from)}
+	// A dialer may finish several handshakes. It sends its schema on the one that it keeps.
+	if err := batches.begin(m.codec); err != nil {
+		m.logRejected(raw, err)
 		return
 	}
 	m.supersede(s, raw)
@@ -107,6 +109,20 @@ func (m *Mesh[M]) serve(task *reactor.Task, raw, conn net.Conn, from placement.N
 		if len(batch) > 0 {
 			m.options.Receive(from, batch)
 			m.Flush()
+		}
+	}
+}
+
+// discarder deals with one connection's messages that this release cannot understand.
+func (m *Mesh[M]) discarder(from placement.NodeID) func(M, codec.UnknownField) {
+	var report sync.Once
+	return func(message M, field codec.UnknownField) {
+		m.dropped.Add(1)
+		report.Do(func() {
+			m.options.Logger.Warn("discarding messages that only another release understands; finish the upgrade", "peer", from, "reason", field)
+		})
+		if m.options.Discarded != nil {
+			m.options.Discarded(from, message)
 		}
 	}
 }

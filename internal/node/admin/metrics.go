@@ -44,7 +44,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.gauge("copies", float64(s.Copies), "Nodes that hold each key.")
 	m.gauge("copies_that_fit", float64(s.CopiesThatFit), "The same, or an estimate of how many would fit while memory is short.")
 	m.counter("evictions", s.Evictions, "Entries removed to make room.")
-	m.counter("peer_dropped", s.PeerDropped, "Messages to other nodes that were discarded unsent.")
+	m.counter("peer_dropped", s.PeerDropped, "Messages between nodes that were discarded unsent, or not understood.")
 	m.counter("monitor_compared", s.Compared, "Entries that the monitor compared with the store.")
 	m.counter("monitor_mismatched", s.Mismatched, "Entries that differed from the store.")
 
