@@ -14,6 +14,7 @@ import (
 )
 
 // Key spells the key of a row, given its table's name and its primary key's values, in order.
+// For a look-up, give its name and the values of its "key" or "by" columns.
 //
 //	Column        Value
 //	an integer    any integer
@@ -26,7 +27,7 @@ import (
 //
 // Named types, pointers and other implementations of driver.Valuer count as what they stand for.
 // Like PostgreSQL's drivers, Key drops what a time has below the microsecond. It panics on any other
-// type, and on nil or NULL, which no primary key holds.
+// type, and on nil or NULL, which no key holds.
 func Key(table string, values ...any) string {
 	columns := make([]string, len(values))
 	for i, value := range values {

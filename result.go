@@ -2,13 +2,16 @@ package freshet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/freshet/freshet/internal/client/decode"
 	"github.com/freshet/freshet/internal/client/dispatch"
+	"github.com/freshet/freshet/internal/model/column"
 )
 
 // Row is a row as a JSON object. It is nil if there is no such row.
+// For a look-up that is declared with "by", it is a JSON array of such objects, and never nil.
 type Row []byte
 
 // Clone returns a copy that keeps the row's key and types for Decode, as a copy of its bytes does not.
@@ -41,16 +44,52 @@ func Decode[T any](row Row, err error) (*T, error) {
 	}
 	value := new(T)
 	key, columns := dispatch.Label(row)
+	if err := decodeRow(row, key, columns, value); err != nil {
+		if decode.IsList(row) {
+			err = errIsList
+		}
+		return nil, undecoded[T](key, err)
+	}
+	return value, nil
+}
+
+// DecodeList is Decode for a look-up whose value is a list. It keeps the rows' order.
+//
+//	trips, err := freshet.DecodeList[Trip](session.Get(ctx, "last_trips:7"))
+func DecodeList[T any](list Row, err error) ([]T, error) {
+	if err != nil || list == nil {
+		return nil, err
+	}
+	key, columns := dispatch.Label(list)
+	rows, err := decode.Rows(list)
+	if err != nil {
+		return nil, undecoded[[]T](key, err)
+	}
+	values := make([]T, len(rows))
+	for i, row := range rows {
+		if err := decodeRow(row, key, columns, &values[i]); err != nil {
+			return nil, undecoded[[]T](key, fmt.Errorf("row %d: %w", i+1, err))
+		}
+	}
+	return values, nil
+}
+
+var errIsList = errors.New("it is a list; use DecodeList")
+
+// decodeRow is given the row's label, which a bare copy lacks.
+func decodeRow[T any](row []byte, key string, columns column.Type, into *T) error {
 	if key == "" {
 		columns = decode.Assume(row, dispatch.KnownTypes())
 	}
-	if err := decode.Typed(row, columns, value); err != nil {
-		if key != "" {
-			return nil, fmt.Errorf("freshet: decode %q into %T: %w", key, *value, err)
-		}
-		return nil, fmt.Errorf("freshet: decode a row into %T: %w", *value, err)
+	return decode.Typed(row, columns, into)
+}
+
+func undecoded[T any](key string, err error) error {
+	var target T
+	if key == "" {
+		return fmt.Errorf("freshet: decode a row into %T: %w", target, err)
 	}
-	return value, nil
+	return fmt.Errorf("freshet: decode %q into %T: %w", key, target, err)
 }
 
 // Callback receives the outcome of an asynchronous read, which costs no goroutine switch and no

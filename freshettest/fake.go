@@ -55,10 +55,24 @@ func New(t testing.TB) *Fake {
 // Set gives a key its row, a JSON object such as {"id":42,"status":"riding"}.
 func (f *Fake) Set(key, row string) {
 	f.t.Helper()
+	f.checkRow(key, row)
+	f.put(key, wire.Answer{Status: read.Found, Row: []byte(row)})
+}
+
+// SetList gives a look-up's key its rows, in order. With none, the list is empty.
+func (f *Fake) SetList(key string, rows ...string) {
+	f.t.Helper()
+	for _, row := range rows {
+		f.checkRow(key, row)
+	}
+	f.put(key, wire.Answer{Status: read.Found, Row: []byte("[" + strings.Join(rows, ",") + "]")})
+}
+
+func (f *Fake) checkRow(key, row string) {
+	f.t.Helper()
 	if !json.Valid([]byte(row)) || !strings.HasPrefix(strings.TrimSpace(row), "{") {
 		f.t.Fatalf("freshettest: the row of %q is not a JSON object", key)
 	}
-	f.put(key, wire.Answer{Status: read.Found, Row: []byte(row)})
 }
 
 // Delete makes a key absent.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet"
@@ -60,5 +62,36 @@ func TestARowsColumnsAreWhatTheTestTakesThemFor(t *testing.T) {
 		if err != nil || got.Status != "done" || string(got.Photo) != "done" {
 			t.Errorf("got %+v, %v", got, err)
 		}
+	}
+}
+
+func TestEachRowOfAListIsDecodedAsARowIs(t *testing.T) {
+	type stop struct {
+		TripID int64
+		Place  string
+	}
+	fake := freshettest.New(t)
+	get := func(key string) (freshet.Row, error) { return fake.Client.Get(t.Context(), key) }
+	fake.SetList("stops:1", `{"trip_id":1,"place":"a\"},{]"}`, `{"trip_id":1,"place":"b"}`)
+	fake.SetList("stops:2")
+	for key, want := range map[string][]stop{"stops:1": {{1, `a"},{]`}, {1, "b"}}, "stops:2": {}} {
+		list, err := get(key)
+		for _, list := range []freshet.Row{list, freshet.Row(string(list))} {
+			if got, err := freshet.DecodeList[stop](list, err); err != nil || !reflect.DeepEqual(got, want) {
+				t.Errorf("%s is %#v, %v; want %#v", key, got, err, want)
+			}
+		}
+	}
+
+	fake.SetList("stops:3", `{"trip_id":3,"place":"a"}`, `{"trip_id":3}`)
+	fake.Set("stop:4", `{"trip_id":4,"place":"a"}`)
+	fake.Fail("stops:5", freshet.ErrInvalid)
+	for key, want := range map[string]string{"stops:3": "row 2", "stop:4": "not a list", "stops:5": "the test said so"} {
+		if got, err := freshet.DecodeList[stop](get(key)); got != nil || err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s is %v, %v; want an error with %q", key, got, err, want)
+		}
+	}
+	if _, err := freshet.Decode[stop](get("stops:1")); err == nil || !strings.Contains(err.Error(), "use DecodeList") {
+		t.Errorf("Decode of a list gave %v", err)
 	}
 }
