@@ -14,7 +14,7 @@ type Status struct {
 	// Proving says that its probes give proofs, whether or not it has a stream.
 	Proving bool
 	Guard   bool
-	// Granted counts leases, and Queued the keys that wait for one.
+	// Granted counts the reads of the limit that leases have cost, and Queued the keys that wait for a lease.
 	Granted uint64
 	Queued  int
 	Members []MemberStatus

@@ -52,20 +52,25 @@ func split(limit int) [origin.Shares]part {
 //     keeper's own reads stay within the limit in every second, however late they run.
 //  2. A token bucket has a token. A keeper that takes the share over cannot know its predecessor's count, so it
 //     starts with an empty bucket, and the bucket is slow enough for both keepers' reads to fit in one second.
+//
+// A list's permit has a cost: it counts as that many reads in both, and is paid before the query is sent.
 type allowance struct {
 	part
+	// dearest is the highest cost of any table's fills.
+	dearest    int
 	tokens     float64
 	refilledAt clock.Instant
 	// running is in order of grant, and may list permits that are over.
 	running []*permit
-	// counted is the number of permits that count, and freeAt when those that are over stop.
+	// counted is the number of reads that count, and freeAt when each that is over stops.
 	counted int
 	freeAt  []clock.Instant
 }
 
-// permit is one origin read.
+// permit allows one fill.
 type permit struct {
 	of        *allowance
+	cost      int
 	grantedAt clock.Instant
 	// freeAt is zero while the read may be running.
 	freeAt clock.Instant
@@ -74,9 +79,19 @@ type permit struct {
 // pace sizes the bucket so that the limit holds in a second with a full burst, a change of
 // keeper and every late permit in it.
 func (a *allowance) pace() (perSecond, burst float64) {
-	burst = max(1, 0.03*float64(a.limit))
+	burst = a.burstFor(a.dearest)
 	return (float64(a.limit) + a.slack - burst) / (time.Second + bunching - successorGap).Seconds(), burst
 }
+
+// burstFor is how many tokens a fill may find in the bucket. Only a list that needs more than the usual
+// burst gets more, so rows stay within the limit even if the next keeper has not heard of that list.
+func (a *allowance) burstFor(cost int) float64 {
+	return max(float64(a.charge(cost)), 0.03*float64(a.limit))
+}
+
+// charge is a fill's cost to this share. The configuration allows none of over half a share, except
+// for the small second share of a limit under 32, which must not leave a list waiting for ever.
+func (a *allowance) charge(cost int) int { return max(1, min(cost, a.limit/2)) }
 
 // refill lets time pass. The bucket fills only while the keeper may spend.
 func (a *allowance) refill(now clock.Instant, spending bool) {
@@ -99,17 +114,20 @@ func (a *allowance) refill(now clock.Instant, spending bool) {
 }
 
 // wait is how long until a permit may be had, as far as is known now.
-func (a *allowance) wait(now clock.Instant) (d time.Duration) {
-	if rate, _ := a.pace(); a.tokens < 1 {
-		d = 1 + time.Duration((1-a.tokens)/rate*float64(time.Second))
+func (a *allowance) wait(now clock.Instant, cost int) (d time.Duration) {
+	cost = a.charge(cost)
+	if lacking := float64(cost) - a.tokens; lacking > 0 {
+		rate, _ := a.pace()
+		d = 1 + time.Duration(lacking/rate*float64(time.Second))
 	}
+	excess := a.counted + cost - a.limit
 	switch {
-	case a.counted < a.limit:
+	case excess <= 0:
 		return d
-	case len(a.freeAt) == 0:
+	case len(a.freeAt) < excess:
 		return window
 	}
-	return max(d, 1+a.freeAt[0].Sub(now))
+	return max(d, 1+a.freeAt[excess-1].Sub(now))
 }
 
 // stretchFor is how much longer a permit must last for a distant member: half a round trip since its clock was
@@ -119,9 +137,10 @@ func stretchFor(roundTrip time.Duration) time.Duration {
 }
 
 // take issues a permit. A stretched one can bunch with more of the others, and costs as much more.
-func (a *allowance) take(now clock.Instant, stretch time.Duration) *permit {
-	p := &permit{of: a, grantedAt: now}
-	a.tokens, a.counted, a.running = a.tokens-1-stretch.Seconds(), a.counted+1, append(a.running, p)
+func (a *allowance) take(now clock.Instant, cost int, stretch time.Duration) *permit {
+	p := &permit{of: a, cost: a.charge(cost), grantedAt: now}
+	a.tokens = min(a.tokens, a.burstFor(cost)) - float64(p.cost) - float64(p.cost)*stretch.Seconds()
+	a.counted, a.running = a.counted+p.cost, append(a.running, p)
 	return p
 }
 
@@ -130,10 +149,12 @@ func (a *allowance) take(now clock.Instant, stretch time.Duration) *permit {
 func (p *permit) end(now clock.Instant) {
 	a := p.of
 	if i, counts := slices.BinarySearch(a.freeAt, p.freeAt); counts {
-		a.freeAt = slices.Delete(a.freeAt, i, i+1)
+		a.freeAt = slices.Delete(a.freeAt, i, i+p.cost)
 	} else if p.freeAt != 0 {
-		a.counted++
+		a.counted += p.cost
 	}
 	p.freeAt = now.Add(window)
-	a.freeAt = append(a.freeAt, p.freeAt)
+	for range p.cost {
+		a.freeAt = append(a.freeAt, p.freeAt)
+	}
 }

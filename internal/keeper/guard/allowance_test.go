@@ -19,8 +19,24 @@ func thisRelease(limit int, from, to, busyFrom clock.Instant) (grants []clock.In
 	for _, part := range split(limit) {
 		a := allowance{part: part, refilledAt: from}
 		for now := from; now < to && part.limit > 0; now = now.Add(step) {
-			for a.refill(now, true); now >= busyFrom && a.wait(now) == 0; grants = append(grants, now) {
-				a.take(now, 0).end(now)
+			for a.refill(now, true); now >= busyFrom && a.wait(now, 1) == 0; grants = append(grants, now) {
+				a.take(now, 1, 0).end(now)
+			}
+		}
+	}
+	return grants
+}
+
+// withLists fills rows and lists of up to the highest cost that may be declared, and returns a grant for each read that they count as.
+func withLists(limit int, from, to, busyFrom clock.Instant) (grants []clock.Instant) {
+	random := rand.New(rand.NewPCG(uint64(from), uint64(to)))
+	for _, part := range split(limit) {
+		a := allowance{part: part, dearest: max(1, limit/4), refilledAt: from}
+		for now, cost := from, a.dearest; now < to && part.limit > 0; now = now.Add(step) {
+			for a.refill(now, true); now >= busyFrom && a.wait(now, cost) == 0; cost = 1 + random.IntN(2)*random.IntN(a.dearest) {
+				p := a.take(now, cost, 0)
+				p.end(now)
+				grants = append(grants, slices.Repeat([]clock.Instant{now}, p.cost)...)
 			}
 		}
 	}
@@ -43,7 +59,7 @@ func firstRelease(limit int, from, to, busyFrom clock.Instant) (grants []clock.I
 // under a successor that starts as soon as it may.
 func TestNoSecondWithAChangeOfKeeperHoldsMoreThanTheLimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for _, pair := range [][2]spender{{thisRelease, thisRelease}, {thisRelease, firstRelease}, {firstRelease, thisRelease}} {
+	for _, pair := range [][2]spender{{thisRelease, thisRelease}, {thisRelease, firstRelease}, {firstRelease, thisRelease}, {withLists, withLists}} {
 		for _, limit := range []int{1, 2, 3, 7, 16, 17, 18, 20, 31, 33, 67, 100, 4000} {
 			for range 20 {
 				burstAt := clock.Instant(4 * time.Second)
@@ -60,16 +76,23 @@ func TestNoSecondWithAChangeOfKeeperHoldsMoreThanTheLimit(t *testing.T) {
 
 // A member whose clock went back honours a permit for longer than it was meant to last.
 func TestNoSecondHoldsMoreThanTheLimitHoweverLateFillsRun(t *testing.T) {
+	for name, dearest := range map[string]int{"rows": 1, "lists within the usual burst": 5, "longer lists": 20} {
+		t.Run(name, func(t *testing.T) { fillLate(t, dearest) })
+	}
+}
+
+func fillLate(t *testing.T, dearest int) {
 	const limit = 200
 	random := rand.New(rand.NewPCG(2, 2))
-	a := allowance{part: part{limit: limit}}
+	a := allowance{part: part{limit: limit}, dearest: dearest}
+	cost := dearest
 	var reads []clock.Instant
 	ends := map[clock.Instant][]*permit{}
 	for now := clock.Instant(0); now < clock.Instant(time.Minute); now = now.Add(time.Millisecond) {
-		for a.refill(now, true); a.wait(now) == 0; {
+		for a.refill(now, true); a.wait(now, cost) == 0; cost = 1 + len(reads)%dearest {
 			// Fills are held up, and then all run together.
 			at := now.Next([]time.Duration{time.Millisecond, 7 * time.Millisecond, 240 * time.Millisecond, 900 * time.Millisecond}[random.IntN(4)])
-			reads, ends[at] = append(reads, at), append(ends[at], a.take(now, 0))
+			reads, ends[at] = append(reads, slices.Repeat([]clock.Instant{at}, cost)...), append(ends[at], a.take(now, cost, 0))
 		}
 		for _, p := range ends[now] {
 			p.end(now)

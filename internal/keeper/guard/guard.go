@@ -1,7 +1,7 @@
 // Package guard grants the fills of a shard's misses, and keeps them within its origin limit.
 //
 // A node that misses sends a want. All wants for one key make one demand (demand.go). The demand waits for a permit,
-// which is one read of the limit (allowance.go), and then gets a lease, which is one query on one member (lease.go).
+// which is one read of the limit, or more for a list (allowance.go), and then gets a lease, which is one query on one member (lease.go).
 // Only the holder of a share's advisory locks gives out that share's permits (shares.go), so the limit
 // holds however many keepers run.
 package guard
@@ -130,7 +130,7 @@ func (gd *Guard) State() protocol.GuardState {
 	return protocol.GuardState{Guard: gd.rights.holding, Budget: gd.rights.budget}
 }
 
-// Granted counts the leases so far.
+// Granted counts the reads of the limit that leases have cost so far.
 func (gd *Guard) Granted() uint64 { return gd.leases.granted }
 
 // Queued counts the keys that wait for one.

@@ -93,7 +93,7 @@ func (gd *Guard) grantQueued(now clock.Instant) {
 			gd.rights.busyUntil = now.Add(busyFor) // the other guard may have room
 			return
 		}
-		payer := gd.payer(now)
+		payer := gd.payer(now, 1)
 		if payer == nil {
 			return
 		}
@@ -117,6 +117,13 @@ func (gd *Guard) grantQueued(now clock.Instant) {
 				gd.prober.WantProof(d.since)
 			}
 			continue
+		}
+		// A list keeps its place while the bucket fills. If rows could pass it, they would leave it no tokens.
+		if cost := table.Permits(); cost > 1 {
+			payer = gd.payer(now, cost)
+		}
+		if payer == nil {
+			return
 		}
 		gd.locked.try(now, table.Name, member)
 		gd.grant(now, d, payer, table, bucket, member, basis)
@@ -169,13 +176,12 @@ func (gd *Guard) fillSource(now clock.Instant, d *demand, table string) (member 
 func (gd *Guard) grant(now clock.Instant, d *demand, payer *share, table *origin.Table, bucket keyspace.Bucket, member int, basis proof.Proof) {
 	ls, m := &gd.leases, gd.ledger.Member(member)
 	ls.lastID++
-	ls.granted++
 	ls.lastMember = member
 	// A distant member needs a longer permit, but it must expire before another keeper can take the share over.
 	stretch := min(stretchFor(gd.prober.RoundTrip(member)), payer.heldUntil.Sub(now))
 	life := PermitLife + stretch
 	g := &grant{
-		demand: d, askers: slices.Clone(d.askers), permit: payer.take(now, stretch), member: member, run: m.Started, ownHorizonAt: basis.At, issuedAt: now,
+		demand: d, askers: slices.Clone(d.askers), permit: payer.take(now, table.Permits(), stretch), member: member, run: m.Started, ownHorizonAt: basis.At, issuedAt: now,
 		overdueAt: now.Add(min(max(minLeaseTime+stretch, 4*ls.typical)<<min(d.attempts/3, 4), time.Second)),
 		lease: origin.Lease{
 			ID: ls.lastID, Shard: gd.config.Shard, Key: d.key, Bucket: bucket, Plan: table.Plan,
@@ -195,6 +201,7 @@ func (gd *Guard) grant(now clock.Instant, d *demand, payer *share, table *origin
 	ls.settle(d, leased)
 	d.current, ls.grants[g.lease.ID], ls.running = g, g, append(ls.running, g)
 	d.attempts++
+	ls.granted += uint64(g.permit.cost)
 	ls.window.out++
 	gd.effects.Fill(g.lease)
 }

@@ -47,6 +47,9 @@ type rights struct {
 	// holding says that some share that is worth a read is held.
 	holding bool
 	budget  protocol.Budget
+	// dearest is the highest cost of a fill under the catalog that was last priced.
+	priced  *origin.Catalog
+	dearest int
 	// Wants have had to wait for permits now and then from busySince on, and busyUntil follows the last time.
 	busySince, busyUntil clock.Instant
 	// retryAt is when each member is next asked for the locks that are not held.
@@ -129,14 +132,25 @@ func (g *rights) lose(member int) {
 	}
 }
 
+func (g *rights) price(catalog *origin.Catalog) {
+	if catalog == nil || catalog == g.priced {
+		return
+	}
+	g.priced, g.dearest = catalog, 1
+	for i := range catalog.Tables {
+		g.dearest = max(g.dearest, catalog.Tables[i].Permits())
+	}
+}
+
 func (gd *Guard) stepShares(now clock.Instant) {
 	g := &gd.rights
 	holding, budget := false, protocol.Budget{Busy: now < g.busyUntil}
 	// While no replica is current, only a keeper that streams from the primary can fill.
 	idle := gd.stream.OnlyPartnerReadsPrimary(now) && !gd.prober.AnyReplica(now, gd.prober.ReplicaCurrent) && len(gd.config.Spec.Members) > 1
+	g.price(gd.stream.Facts().Catalog)
 	for i, part := range split(gd.config.Spec.OriginLimit) {
 		s := &g.shares[i]
-		s.part = part
+		s.part, s.dearest = part, g.dearest
 		if gd.config.Superseded || gd.config.Trial || idle {
 			s.abstain(now, shortPatience)
 		}
@@ -235,17 +249,17 @@ func (gd *Guard) locksNeeded(now clock.Instant) int {
 }
 
 // payer returns a share that can pay for a fill now, and otherwise arranges to look again.
-func (gd *Guard) payer(now clock.Instant) *share {
+func (gd *Guard) payer(now clock.Instant, cost int) *share {
 	g := &gd.rights
 	for i := range g.shares {
-		if s := &g.shares[i]; s.spending && (s.wait(now) == 0 || flaw.On(flaw.Limit)) {
+		if s := &g.shares[i]; s.spending && (s.wait(now, cost) == 0 || flaw.On(flaw.Limit)) {
 			return s
 		}
 	}
 	for i := range g.shares {
 		if s := &g.shares[i]; s.spending {
 			g.noteWait(now)
-			gd.alarm.By(now.Add(max(time.Millisecond, s.wait(now))))
+			gd.alarm.By(now.Add(max(time.Millisecond, s.wait(now, cost))))
 		}
 	}
 	return nil
