@@ -72,7 +72,7 @@ func dropCommand() *cobra.Command {
 	var tables, numbers []string
 	cmd := callsCluster(&cobra.Command{
 		Use:   "drop [--table NAME]... [--shard N]...",
-		Short: "Drop the cached entries of tables, on all shards or on some, from every node",
+		Short: "Drop the cached entries of tables and their look-ups, on all shards or on some, from every node",
 		Args:  arguments(0),
 	}, func(cmd *cobra.Command, client admin.Client, _ []string) error {
 		shards, err := parseShards(numbers)

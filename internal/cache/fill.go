@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/follow"
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -138,6 +139,9 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 		var pass fresh.Pass
 		if usable && l.Satisfy(s.feed.View(), fresh.OwnEvidence(&meta, result), w.terms(), &pass) {
 			answer := Answer{Row: entry.Row}
+			if meta.List {
+				answer.Row = list.JSON(entry.Row)
+			}
 			answer.decide(&pass)
 			s.waiting.answer(w, answer)
 			return true

@@ -64,7 +64,7 @@ func (n *node) logLoss(loss cache.Loss) {
 	}
 	what := "entries"
 	if loss.OnlyAbsences {
-		what = "entries for absent rows"
+		what = "entries for absent rows, and any lists"
 	}
 	n.logger.Warn("dropped "+what, "shard", loss.Shard, "table", cmp.Or(loss.Table, "(all)"), "why", loss.Why)
 }

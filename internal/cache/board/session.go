@@ -30,6 +30,7 @@ func (s *scratch) release() {
 
 // passSession reports whether a tracked entry satisfies the read's token, and writes the next one. It takes only a
 // token all of whose parts are plainly on the logs that the node follows. Any other may have a loss to report.
+// Every part of the entry's shard binds it here, whatever key that names. So a look-up needs no rule of its own.
 func (b *Board) passSession(id keyspace.Shard, own *Record, meta *memory.Meta, r *Read, pass *Pass) bool {
 	if len(r.Token) > LongToken {
 		return false

@@ -5,6 +5,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -47,7 +48,13 @@ func (c *cutoff) spares(meta *memory.Meta, horizon clock.Instant) bool {
 	return meta.Generation >= c.since.get() && meta.Lower >= c.floor.get() && horizon > c.proven.get()
 }
 
-// Table has the cutoffs of one table. Entries applies to all, and Absences to those that say "no such row".
+// DeniesRows reports whether an entry says that some rows do not exist. A list says so of all that it lacks.
+// A row by a unique key does not, since no other row could take its place.
+func DeniesRows(meta *memory.Meta) bool {
+	return meta.Absent || meta.List && !flaw.On(flaw.ListAbsence)
+}
+
+// Table has the cutoffs of one table. Entries applies to all, and Absences to those that deny rows.
 type Table struct {
 	Name              string
 	Entries, Absences Cutoff
@@ -130,5 +137,5 @@ func (t *tables) spareKey(key []byte, meta *memory.Meta, horizon clock.Instant) 
 	if place.name.get() == 0 {
 		place = &t.rest
 	}
-	return place.entries.spares(meta, horizon) && (!meta.Absent || place.absences.spares(meta, horizon))
+	return place.entries.spares(meta, horizon) && (!DeniesRows(meta) || place.absences.spares(meta, horizon))
 }

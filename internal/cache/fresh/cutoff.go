@@ -16,7 +16,7 @@ type Cutoff = board.Cutoff
 type Table struct {
 	// Drop names the table, and counts the times that it was dropped for holding wrong entries.
 	protocol.Drop
-	// Entries applies to all, and Absences to those that say "no such row".
+	// Entries applies to all, and Absences to those that deny rows.
 	Entries, Absences Cutoff
 }
 
@@ -45,7 +45,7 @@ func (v *View) cutoff(key []byte, meta *memory.Meta) Cutoff {
 func (v *View) keysCutoff(key []byte, meta *memory.Meta) Cutoff {
 	c := v.Cutoff
 	if t := v.Table(key); t != nil && !flaw.On(flaw.TableCutoff) {
-		if c = c.Raise(t.Entries); meta.Absent {
+		if c = c.Raise(t.Entries); board.DeniesRows(meta) {
 			c = c.Raise(t.Absences)
 		}
 	}

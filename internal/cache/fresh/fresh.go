@@ -10,7 +10,7 @@
 //  3. If the read has a token, the entry is known to be current as far as the token's position. A horizon later than
 //     the read's arrival does as well, and is the only thing that does for a strict read: see Satisfy.
 //  4. If the read is strict, no failover that keeps a quorum's word can take the row back: see View.Certain.
-//  5. If it says that there is no such row, no other shard can have one: see DoubtsAbsence.
+//  5. If it says that there is no such row, or none besides those of its list, no other shard can have one: see DoubtsAbsence.
 //
 // Satisfy is the one door for rules 2 to 5. Every row and every absence passes it, from memory or from a fill, just before it is given.
 // Package board knows in advance what it would say of a usual hit, and says nothing else: see post.go.
@@ -123,8 +123,8 @@ type Evidence struct {
 	// version is a position that a session must not go back behind, once it has seen the value.
 	version wal.Position
 	// certain is as in protocol.Result.
-	certain          bool
-	absent, tooLarge bool
+	certain                bool
+	absent, tooLarge, list bool
 	// asked is when the origin was asked for the value, or zero if it comes from memory.
 	asked clock.Instant
 }
@@ -132,7 +132,7 @@ type Evidence struct {
 // OwnEvidence is what is known of a row from its fill alone.
 func OwnEvidence(meta *memory.Meta, result *protocol.Result) *Evidence {
 	return &Evidence{through: meta.Lower, fresh: meta.OwnHorizon, ownHorizon: meta.OwnHorizon, version: board.Version(meta),
-		certain: result.Certain, absent: meta.Absent, tooLarge: meta.TooLarge, asked: result.Asked}
+		certain: result.Certain, absent: meta.Absent, tooLarge: meta.TooLarge, list: meta.List, asked: result.Asked}
 }
 
 // Evidence works out what is known of a stored entry: its OwnEvidence and, if it is tracked, the shard's position and horizon.
@@ -145,7 +145,7 @@ func (v *View) Evidence(key []byte, meta *memory.Meta, into *Evidence) {
 	}
 	// A hit would stall on the copy of a result that has just been written.
 	into.through, into.fresh, into.ownHorizon, into.version = through, fresh, meta.OwnHorizon, board.Version(meta)
-	into.absent, into.tooLarge = meta.Absent, meta.TooLarge
+	into.absent, into.tooLarge, into.list = meta.Absent, meta.TooLarge, meta.List
 }
 
 // Usable is how long a proof lets the node serve.
@@ -171,23 +171,33 @@ func (l *Layout) Satisfy(v *View, e *Evidence, r *Read, pass *Pass) bool {
 		return false
 	}
 	pass.Status = read.Found
-	if e.absent || e.tooLarge {
-		l.passWithoutRow(e, r, pass)
+	if e.absent || e.tooLarge || e.list {
+		l.passOtherThanRow(e, r, pass)
 	}
 	return true
 }
 
-var tooLarge = fmt.Sprintf("the row is larger than %d bytes; leave its big columns out of the table's columns", origin.MaxRowBytes)
+var rowTooLarge = fmt.Sprintf("the row is larger than %d bytes; leave its big columns out of the table's columns", origin.MaxRowBytes)
 
-// passWithoutRow ends Satisfy for a value that is no row. That a row is too large is an answer like any other:
-// it is remembered until the row changes, and given only while it is fresh enough for the read.
-func (l *Layout) passWithoutRow(e *Evidence, r *Read, pass *Pass) {
+func (l *Layout) tooLarge(key []byte) string {
+	name, _ := keyspace.TableName(string(key))
+	table := l.Tables[name]
+	if table == nil || !table.IsList() {
+		return rowTooLarge
+	}
+	return fmt.Sprintf("the list has more than %d rows or %d bytes; raise max_rows of %s, give it an order and a limit that fits, or leave big columns out of its columns",
+		table.MostRows, origin.MaxRowBytes, name)
+}
+
+// passOtherThanRow ends Satisfy for a value that is not one row. That a row or list is too large is an answer like any other:
+// it is remembered until a change names its key, and given only while it is fresh enough for the read.
+func (l *Layout) passOtherThanRow(e *Evidence, r *Read, pass *Pass) {
 	switch doubt := l.DoubtsAbsence(r.Key); {
 	case e.tooLarge:
-		*pass = Pass{Status: read.Invalid, Reason: tooLarge, Token: pass.Token[:0]}
+		*pass = Pass{Status: read.Invalid, Reason: l.tooLarge(r.Key), Token: pass.Token[:0]}
 	case doubt != "":
 		*pass = Pass{Status: read.Refused, Cause: read.ShardProblem, Reason: doubt, Token: pass.Token[:0]}
-	default:
+	case e.absent:
 		pass.Status = read.Absent
 	}
 }

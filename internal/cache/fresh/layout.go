@@ -34,6 +34,8 @@ type Layout struct {
 	references []Route
 	// otherKeys has the other ways in which shards describe a table's key, as during a migration.
 	otherKeys map[string][]*origin.Table
+	// overlapping has the tables whose rows also go by other keys.
+	overlapping map[string]bool
 
 	// Contested lists the buckets that more than one shard says it owns. None of them is served.
 	Contested keyspace.Buckets
@@ -133,6 +135,7 @@ func (l *Layout) Resize(shards []*Shard) {
 	if l.Shards, l.Facts = shards, facts; shrunk {
 		l.reroute()
 		l.compareKeys()
+		l.findOverlaps()
 	}
 }
 
@@ -179,6 +182,7 @@ func (l *Layout) Learn(id keyspace.Shard, facts protocol.Facts) {
 	}
 	l.Tables = tables
 	l.compareKeys()
+	l.findOverlaps()
 }
 
 // Rewind takes the facts of a shard whose log now continues from an earlier position.

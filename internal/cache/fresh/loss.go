@@ -106,7 +106,7 @@ func (t *session) forgetLost(l *Layout, v *View) (loss string) {
 		if t.fateFor(l, v, part) != lost {
 			continue
 		}
-		wholeShard := len(part.Key) == 0 || !t.covers(part)
+		wholeShard := !t.names(part) || l.overlaps(t.read.Key)
 		if wholeShard {
 			loss = fmt.Sprintf("any row of shard %d", part.Shard)
 		} else if loss == "" {

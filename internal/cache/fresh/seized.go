@@ -62,10 +62,14 @@ func (l *Layout) seizedBelow(id keyspace.Shard, bucket keyspace.Bucket) keyspace
 	return claim.Epoch
 }
 
-// bucketFor returns the bucket of a part's key, or failing that of the given one.
+// bucketFor returns the bucket of a part's key, or failing that of the given one. If the part binds both, the given one comes first.
 func (l *Layout) bucketFor(part *token.Part, key []byte) (_ keyspace.Bucket, known bool) {
 	own, _ := token.DecodeKey(nil, part.Key)
-	for _, key := range [][]byte{own, key} {
+	keys := [...][]byte{own, key}
+	if l.mayShareRows(part, key) {
+		keys = [...][]byte{key, own}
+	}
+	for _, key := range keys {
 		if bucket, err := l.Bucket(string(key)); err == nil {
 			return bucket, true
 		}

@@ -51,15 +51,20 @@ func (t *session) spelling() []byte {
 	return t.key
 }
 
-// covers reports whether a part names the read's key, or no key.
-func (t *session) covers(part *token.Part) bool {
-	return len(part.Key) == 0 || bytes.Equal(part.Key, t.spelling())
+// names reports whether a part names the read's key.
+func (t *session) names(part *token.Part) bool {
+	return len(part.Key) > 0 && bytes.Equal(part.Key, t.spelling())
+}
+
+// covers reports whether a part names no key, the read's, or one that may have the same rows.
+func (t *session) covers(l *Layout, part *token.Part) bool {
+	return len(part.Key) == 0 || t.names(part) || l.mayShareRows(part, t.read.Key)
 }
 
 // concerns reports whether a part speaks for the read's key. A writer's misspelt key might mean
 // any key, so it stands for its whole shard.
 func (t *session) concerns(l *Layout, part *token.Part) bool {
-	if t.covers(part) {
+	if t.covers(l, part) {
 		return true
 	}
 	key, _ := token.DecodeKey(nil, part.Key)
@@ -79,7 +84,7 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 		if l.lostWithShard(part, nil) {
 			continue // It stays until its own key is read, and asks nothing of others.
 		} else if l.alien(part) || l.View(part.Shard) == nil && l.leftBehind(part, nil) {
-			if t.covers(part) && l.aliens.recent(part, t.read.Arrived) {
+			if t.covers(l, part) && l.aliens.recent(part, t.read.Arrived) {
 				return wal.Never
 			}
 			continue

@@ -22,7 +22,7 @@ var weighed = map[reflect.Type]weighing{
 		"Birthplace Booted BootedAt Catalog Certain Quorum Scouted"},
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures BypassTables confinement",
-		"Generation Tables otherKeys Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
+		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
 	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous", "start astray strayed strayedOn recalled replaced segmentBytes Conferred"},
 	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin"},
 	reflect.TypeFor[run]():          {"Run name shared suspected since", "member hearsay"},
@@ -37,7 +37,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[seizures]():     {"below", "buckets"},
 	reflect.TypeFor[confinement]():  {"doubts", "tables said toldAt breaches"},
 	reflect.TypeFor[Read]():         {"Key Token Mode Arrived", ""},
-	reflect.TypeFor[memory.Meta]():  {"Lower Upper OwnHorizon Timeline Generation Bucket Absent TooLarge", ""},
+	reflect.TypeFor[memory.Meta]():  {"Lower Upper OwnHorizon Timeline Generation Bucket Absent TooLarge List", ""},
 	reflect.TypeFor[token.Part]():   {"Shard Badge Epoch Position Incarnation Exact Database Key", ""},
 }
 

@@ -35,6 +35,7 @@ type Loss uint8
 // The losses, from least to most.
 const (
 	LosesNothing Loss = iota
+	// LosesAbsences includes every list, which may lack a row too.
 	LosesAbsences
 	// LosesColumns is like LosesEntries, but a row needs only what Table.Added returns.
 	LosesColumns
@@ -59,6 +60,8 @@ func (t *Table) Outdates(old *Table) (Loss, string) {
 		return LosesEntries, "the table's place in the publication changed"
 	case slices.ContainsFunc(old.Version.Parts, missing):
 		return LosesEntries, "a partition or an enum label was changed or removed"
+	case len(columns) > kept && t.IsList():
+		return LosesEntries, "a column was added"
 	case len(columns) > kept:
 		return LosesColumns, "a column was added, which each row gets at its next read"
 	case t.Version.Index != old.Version.Index:

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/freshet/freshet/internal/cluster"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
@@ -27,9 +28,22 @@ func (s *Server) drop(r *http.Request, body dropBody) error {
 	if len(body.Tables) == 0 && len(body.Shards) == 0 {
 		return fmt.Errorf("%w: name a table or a shard", cluster.ErrInvalid)
 	}
+	tables := withLookups(body.Tables, s.options.Cluster.View().Spec.Tables)
 	return s.dropWhere(r.Context(), cluster.Bypass(body), func(table string, shard keyspace.Shard) bool {
-		return (len(body.Tables) == 0 || slices.Contains(body.Tables, table)) && (len(body.Shards) == 0 || slices.Contains(body.Shards, shard))
+		return (len(tables) == 0 || slices.Contains(tables, table)) && (len(body.Shards) == 0 || slices.Contains(body.Shards, shard))
 	})
+}
+
+// withLookups adds the look-ups of the named tables' relations. Whatever made a row wrong has made their copies of it wrong too.
+func withLookups(named []string, tables []config.Table) []string {
+	all := slices.Clone(named)
+	for _, lookup := range tables {
+		hasItsRows := func(t config.Table) bool { return slices.Contains(named, t.Name) && t.SameRelation(lookup) }
+		if lookup.IsLookup() && slices.ContainsFunc(tables, hasItsRows) {
+			all = append(all, lookup.Name)
+		}
+	}
+	return all
 }
 
 // dropWhere checks the names in a request, and drops the tables that picks picks on each shard.
