@@ -67,6 +67,7 @@ type bounds struct {
 	primary, replica      bool
 	sameFields, sameKey   bool
 	deadIndex, otherLinks bool
+	otherLabels           bool
 	lower, upper          wal.LSN
 	archived              bool
 	// checkedAbsence says that deadIndex and otherLinks were looked for after the lookups.
@@ -104,7 +105,8 @@ func (c *conn) run(jobs []job) error {
 	var astray error
 	for i, j := range sent {
 		fill := fills[i]
-		switch noRow := fill.Outcome == origin.Absent; {
+		deniesRows := fill.Outcome == origin.Absent || fill.Outcome == origin.Found && l.plan.IsList()
+		switch {
 		case err != nil && fill.Outcome != origin.TooLarge:
 			j.done(failed(err))
 		case j.lease.Booted != 0 && j.lease.Booted != b.booted:
@@ -117,13 +119,16 @@ func (c *conn) run(jobs []job) error {
 			j.done(fill) // It has no upper bound, but another attempt would only end the same way.
 		case j.lease.Primary && !b.primary, !j.lease.Primary && !b.replica:
 			j.done(failed(errRole))
+		case b.otherLabels:
+			j.done(failed(errLabels))
+			c.broken = true // only a new statement takes the labels as they are
 		case !b.sameFields:
 			j.done(failed(errFields))
 		case !b.sameKey && fill.Outcome != origin.Failed:
 			j.done(failed(errKey))
-		case b.deadIndex && noRow:
+		case b.deadIndex && deniesRows:
 			j.done(failed(errIndex))
-		case b.otherLinks && noRow:
+		case b.otherLinks && deniesRows:
 			j.done(failed(errLinks))
 		default:
 			fill.Upper, fill.Archived = b.upper, b.archived
@@ -170,6 +175,7 @@ func (l *lookup) parameters(lease origin.Lease) ([][]byte, error) {
 // exchange runs a lookup with each list of parameters, and reads its result into fills.
 func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, kept *room.Room) (bounds, error) {
 	r := results{lookup: l, fills: fills, kept: kept, index: -1}
+	defer r.list.reset()
 	before, after := l.before, l.after
 	if m := l.memory; m != nil && m.caughtUp {
 		before, after, r.identity = l.quickBefore, cmp.Or(m.settled, after), m.identity
@@ -212,6 +218,7 @@ type results struct {
 	// misfit is why the description of the lookup's result does not suit the plan, and hasRow says that its row has come.
 	misfit error
 	hasRow bool
+	list   gathering
 }
 
 func (r *results) inLookup() bool { return 0 <= r.index && r.index < len(r.fills) }
@@ -223,32 +230,59 @@ func (r *results) take(message pgproto3.BackendMessage) {
 			r.misfit = r.lookup.check(message.Fields)
 		}
 	case *pgproto3.DataRow:
-		r.takeRow(message.Values)
+		if !r.inLookup() {
+			r.takeBounds(message.Values)
+		} else if !r.decided() {
+			r.fills[r.index] = r.takeRow(message.Values)
+		}
+		r.hasRow = true
 	case *unreadRow:
-		if r.hasRow = true; r.inLookup() {
+		if r.inLookup() && !r.decided() {
 			r.fills[r.index] = failed(room.ErrFull)
 		}
+		r.hasRow = true
 	case *pgproto3.CommandComplete:
 		if r.inLookup() && !r.hasRow {
-			r.fills[r.index] = failed(errVoid)
+			r.fills[r.index] = failed(r.lookup.errNoResult)
+		} else if r.inLookup() && r.lookup.plan.IsList() {
+			r.fills[r.index] = r.list.end(r.fills[r.index], r.kept)
 		}
 		r.index, r.misfit, r.hasRow = r.index+1, errReply, false
 	}
 }
 
-func (r *results) takeRow(values [][]byte) {
-	switch r.hasRow = true; {
+// decided reports whether the rest of a lookup's rows can change nothing.
+func (r *results) decided() bool { return r.hasRow && r.fills[r.index].Outcome != origin.Found }
+
+func (r *results) takeRow(values [][]byte) (fill origin.Fill) {
+	l := r.lookup
+	switch {
+	case r.misfit != nil:
+		return failed(r.misfit)
+	case len(values) != l.width:
+		return failed(errReply)
+	case l.checksLabels && string(values[l.width-1]) != "t":
+		r.otherLabels = true
+		return failed(errLabels)
+	case l.plan.IsList():
+		fill = r.list.add(l, values)
+	case r.hasRow:
+		return failed(errNotUnique)
+	default:
+		fill = l.read(values, r.kept)
+	}
+	fill.Lower = r.lower
+	return fill
+}
+
+func (r *results) takeBounds(values [][]byte) {
+	switch {
 	case r.index == -1 && len(values) >= 4:
 		r.primary, r.lower = !isTrue(values[0]), lsn(values[1])
 		r.sameFields, r.otherLinks = isTrue(values[2]), isTrue(values[3])
 		if len(values) == 6 {
 			r.identity = identity{origin.ServerTime(eightBytes(values[4])), wal.Database(eightBytes(values[5]))}
 		}
-	case r.inLookup() && r.misfit != nil:
-		r.fills[r.index] = failed(r.misfit)
-	case r.inLookup():
-		r.fills[r.index] = r.lookup.read(values, r.kept)
-		r.fills[r.index].Lower = r.lower
 	case r.index >= len(r.fills) && len(values) == 9:
 		restores, values := isTrue(values[0]), values[1:]
 		r.checkedAbsence = values[6] != nil
@@ -267,9 +301,6 @@ func (r *results) takeRow(values [][]byte) {
 
 // read interprets a lookup's row.
 func (l *lookup) read(values [][]byte, kept *room.Room) origin.Fill {
-	if len(values) != firstRowColumn+len(l.plan.Columns) {
-		return failed(errReply)
-	}
 	// A shard that has never had the bucket has no claim, which reads as epoch zero.
 	epoch, _ := strconv.ParseUint(string(values[epochColumn]), 10, 64)
 	fill := origin.Fill{Epoch: keyspace.Epoch(epoch)}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
@@ -90,4 +91,16 @@ func (c SortColumn) SQL() string {
 		sql += " DESC"
 	}
 	return sql
+}
+
+// Orders returns what makes a list.Row's ID from the columns of PrimaryKey, and its Rank from those of Order.
+// Fills and the stream both use them, so a list is the same bytes whichever way its rows arrived.
+func (s Selection) Orders() (id, rank list.Order) {
+	for _, column := range s.PrimaryKey {
+		id = append(id, list.Column{Type: column.Type})
+	}
+	for _, column := range s.Order {
+		rank = append(rank, list.Column{Type: column.Type, Descending: column.Descending})
+	}
+	return id, rank
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -16,7 +17,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/scan"
 	"github.com/freshet/freshet/internal/postgres/row"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
@@ -147,6 +147,12 @@ type lookup struct {
 	formats []int16
 	// at says where in the result each of the row's columns is.
 	at []int
+	// width counts the result's columns. With checksLabels, the last is from sameLabelsSQL.
+	width        int
+	checksLabels bool
+	errNoResult  error
+	// id and rank are set for a list.
+	id, rank sortKey
 }
 
 func compile(plan string, pooled bool) (*lookup, error) {
@@ -159,14 +165,6 @@ func compile(plan string, pooled bool) (*lookup, error) {
 		return nil, errors.New("the lease's plan names no columns")
 	}
 	l.encoder, l.leaves = p.Encoder(), unpackOIDs(p.Leaves)
-	place := "0"
-	if p.Partitioned {
-		place = "t.tableoid::bigint"
-	}
-	// A lookup in a partitioned table is planned anew each time, and these checks grow with the partitions. So a lookup
-	// that finds no row only leaves a note for the rest of its transaction, and the last statement then makes them.
-	found := fmt.Sprintf("CASE WHEN t.%s IS NOT NULL THEN %s WHEN set_config('freshet.absent', 'on', true) = '' THEN NULL END",
-		sqltext.Identifier(p.Key[0].Name), place)
 	// A replica may be behind its lease, and catch up during a lookup. That hides a row only if it leaves a default partition.
 	behind := "false"
 	if p.Partitioned && pooled {
@@ -179,48 +177,22 @@ func compile(plan string, pooled bool) (*lookup, error) {
 	if !pooled {
 		l.memory, l.quickBefore = new(memory), l.firstSQL("false")
 	}
-
-	var columns, matches []string
-	sizes := []string{"0::bigint"}
-	for i, column := range p.Columns {
-		columns = append(columns, "t."+sqltext.Identifier(column.Name))
-		if size := column.leastBytes(); size != "" {
-			sizes = append(sizes, "coalesce("+size+", 0)")
-		}
-		l.at = append(l.at, firstRowColumn+i)
-	}
-	if p.Whole {
-		columns = []string{"t.*"}
-	}
-	var noNewLabel string
-	for i, column := range p.Key {
-		value := p.keyValue(column, i+3)
-		if labels := p.labels(column); l.wide() && labels != nil {
-			l.labelled = append(l.labelled, labelledKey{at: i, labels: labels})
-			unknown := 2 + len(p.Key) + len(l.labelled)
-			value, noNewLabel = fmt.Sprint("$", i+3), noNewLabel+fmt.Sprintf(" AND ($%d::text IS NULL OR %s IS NULL)", unknown, p.keyValue(column, unknown))
-		}
-		matches = append(matches, "t."+sqltext.Identifier(column.Name)+" = "+value)
-		l.key = append(l.key, column.Type)
-	}
-	l.formats = append([]int16{pgproto3.BinaryFormat}, make([]int16, 1+len(p.Key)+len(l.labelled))...)
-	// The permit is the outer side of both joins, and OFFSET keeps the planner from moving its
-	// test above them. So a void permit reads nothing and returns no row, and any other returns
-	// exactly one, with the claim and the row from one snapshot.
-	l.sql = fmt.Sprintf(`SELECT o.epoch, o.owned, %s, fitting.*
-FROM (SELECT WHERE clock_timestamp() < $1::timestamptz%s OFFSET 0) permit
-LEFT JOIN freshet.ownership o ON o.bucket = $2::integer
-LEFT JOIN %s t ON %s
-LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
-		found, noNewLabel, p.Source(), strings.Join(matches, " AND "), strings.Join(columns, ", "), strings.Join(sizes, " + "), origin.MaxRowBytes)
+	l.writeSQL()
 	return l, nil
 }
 
-// firstSQL is beforeSQL, whether Composites still holds, and more columns.
+// firstSQL is beforeSQL, whether Composites still holds, and more columns. It sets the planner up for the rest of the transaction.
 func (l *lookup) firstSQL(more string) string {
-	sql := beforeSQL + ", " + l.plan.sameFieldsSQL() + ", " + more
+	planner := map[string]string{}
 	if l.wide() {
-		sql += planForEachKey
+		maps.Copy(planner, planForEachKey)
+	}
+	if l.plan.IsList() {
+		maps.Copy(planner, byIndex)
+	}
+	sql, joint := beforeSQL+", "+l.plan.sameFieldsSQL()+", "+more, "WHERE"
+	for _, name := range slices.Sorted(maps.Keys(planner)) {
+		sql, joint = fmt.Sprintf("%s %s set_config('%s', '%s', true) IS NOT NULL", sql, joint, name, planner[name]), "AND"
 	}
 	return sql
 }
@@ -228,7 +200,10 @@ func (l *lookup) firstSQL(more string) string {
 // lastSQL is afterSQL, whether Composites and the key still hold, and the two reasons to doubt an absence.
 // The catalog's checks are NULL unless a condition holds.
 func (l *lookup) lastSQL(needed string) string {
-	const absent = "current_setting('freshet.absent', true) = 'on'"
+	absent := "current_setting('freshet.absent', true) = 'on'"
+	if l.plan.IsList() {
+		absent = "true" // of the rows that it lacks
+	}
 	p, ofAbsence := l.plan, needed+" AND "+absent
 	// A plain table gains a child under no lock that a lookup waits for, and shows that before it sends the invalidation.
 	indexes, ofLinks := among("indrelid", []uint32{p.OID}), absent
@@ -271,10 +246,9 @@ func (p Plan) otherLinksSQL() string {
 // columns. The lookups' lock keeps the key as it is until their transaction ends, and a new type needs a new constraint.
 func (p Plan) sameKeySQL() string {
 	sql := fmt.Sprintf("EXISTS (SELECT FROM pg_constraint WHERE oid = %d)", p.KeyOID)
-	for _, key := range p.Key {
-		if !slices.ContainsFunc(p.Columns, func(c Column) bool { return c.Number == key.Number }) {
-			sql += fmt.Sprintf(" AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = %d AND attnum = %d AND attname = %s)", p.OID, key.Number, sqltext.Literal(key.Name))
-		}
+	names := p.uncached()
+	for _, number := range slices.Sorted(maps.Keys(names)) {
+		sql += fmt.Sprintf(" AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = %d AND attnum = %d AND attname = %s)", p.OID, number, sqltext.Literal(names[number]))
 	}
 	return sql
 }
@@ -339,7 +313,7 @@ func (l *lookup) inPlan(found []byte) bool {
 // check compares a result's description with the plan. Names resolve afresh after a schema
 // change, so only oids and column numbers show that this is still the same table.
 func (l *lookup) check(fields []pgproto3.FieldDescription) error {
-	same := len(fields) == firstRowColumn+len(l.plan.Columns)
+	same := len(fields) == l.width
 	for i := 0; same && i < len(l.plan.Columns); i++ {
 		got, want := &fields[firstRowColumn+i], &l.plan.Columns[i]
 		same = got.TableOID == l.plan.OID && got.TableAttributeNumber == want.Number &&

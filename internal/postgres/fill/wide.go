@@ -11,8 +11,7 @@ const mostNarrowPartitions = 16
 
 func (l *lookup) wide() bool { return len(l.leaves) > mostNarrowPartitions }
 
-// planForEachKey ends the statement before the lookups. It holds for the rest of their transaction.
-const planForEachKey = " WHERE set_config('plan_cache_mode', 'force_custom_plan', true) IS NOT NULL"
+var planForEachKey = map[string]string{"plan_cache_mode": "force_custom_plan"}
 
 // labelledKey is an enum in a wide table's key. The planner can pick the partition only if its parameter has the enum's own type,
 // and a label that the type lacks would then fail the whole batch. So one that the plan lacks goes as NULL, which finds no row,
