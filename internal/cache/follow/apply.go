@@ -137,7 +137,12 @@ func (s *Shard) applyChange(l *fresh.Layout, commit *origin.Commit, change *orig
 	whole := change.Op != origin.Invalidate && table != nil && s.takesRows(commit, table) && s.follows(l, change.Slot) &&
 		(at >= r.From || flaw.On(flaw.Ownership))
 	meta := memory.Meta{Lower: at, Upper: at, Timeline: s.next.History.Timeline,
-		Generation: l.Generation, Bucket: change.Bucket, Absent: change.Op == origin.Delete}
+		Generation: l.Generation, Bucket: change.Bucket, Absent: change.Op == origin.Delete, List: change.Op == origin.Edit}
+	row := change.Row
+	if whole && meta.List {
+		row = s.edited(l, table, change, at)
+		whole, unasked = row != nil, flaw.On(flaw.EditCreates) // only a fill creates a list
+	}
 
 	s.memory.Update(change.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {
 		live := found && s.live(l, change.Slot, []byte(change.Key), &old)
@@ -149,9 +154,12 @@ func (s *Shard) applyChange(l *fresh.Layout, commit *origin.Commit, change *orig
 		case live && at >= old.Upper:
 			meta.OwnHorizon = old.OwnHorizon
 		}
+		if meta.List && flaw.On(flaw.EditUpper) {
+			meta.Upper = old.Upper
+		}
 		// If the change lies between a fill's bounds, it may be older than the fill's row. It is stored all the same.
 		// A session that saw the fill has its upper bound in its token, and so waits until the feed is past that.
-		return meta, change.Row, memory.Write
+		return meta, row, memory.Write
 	})
 }
 

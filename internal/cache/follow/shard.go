@@ -13,6 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -30,6 +31,7 @@ type Shard struct {
 	Facts     protocol.Facts
 	losses
 	patches map[string]*patch
+	editor  list.Editor
 
 	// copiedByPrimary is the highest position that came in a copy from a node which was fed by a primary.
 	// It is in doubt only until this node's own feed gets there, or nodes would keep each other doubting.

@@ -60,7 +60,7 @@ func (l *Log) Append(now clock.Instant, commits []origin.Commit, through wal.LSN
 		if commit.End <= l.Head {
 			continue
 		}
-		commit.Changes = lastChanges(commit.Changes)
+		commit.Changes = mergeChanges(commit.Changes)
 		r := Record{Commit: commit, size: protocol.CommitSize(commit), arrived: now}
 		for i := range commit.Changes {
 			r.rowBytes += len(commit.Changes[i].Row)
@@ -69,22 +69,6 @@ func (l *Log) Append(now clock.Instant, commits []origin.Commit, through wal.LSN
 		l.bytes, l.rowBytes = l.bytes+r.size, l.rowBytes+r.rowBytes
 	}
 	l.Head = max(l.Head, through)
-}
-
-// lastChanges keeps each key's last change, since the earlier ones were never visible.
-func lastChanges(changes []origin.Change) []origin.Change {
-	if len(changes) < 2 {
-		return changes
-	}
-	seen := make(map[string]bool, len(changes))
-	last := make([]origin.Change, 0, len(changes))
-	for _, change := range slices.Backward(changes) {
-		if !seen[change.Key] {
-			seen[change.Key] = true
-			last = append(last, change)
-		}
-	}
-	return last
 }
 
 // Between returns the records that end after from and no later than to.
@@ -135,7 +119,7 @@ func (l *Log) shedRows(room int) {
 		r := &l.Records[l.bare]
 		r.Changes = slices.Clone(r.Changes) // messages may share them
 		for i := range r.Changes {
-			if change := &r.Changes[i]; change.Op == origin.Put {
+			if change := &r.Changes[i]; change.Op == origin.Put || change.Op == origin.Edit {
 				change.Op, change.Row = origin.Invalidate, nil
 			}
 		}

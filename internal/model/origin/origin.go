@@ -6,6 +6,7 @@ package origin
 import (
 	"slices"
 
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -23,6 +24,8 @@ const (
 	Delete
 	// Invalidate says that the row changed, to something the stream does not carry.
 	Invalidate
+	// Edit carries, in place of a row, edits to a list: see package list.
+	Edit
 )
 
 // Change is one key's part in a commit.
@@ -54,7 +57,7 @@ type Commit struct {
 	XID XID
 	// Stamp is set by a stream, and not by a scout.
 	Stamp Stamp
-	// Changes are in the order written, so the last one for a key wins.
+	// Changes are in the order written, so the last one for a key wins, unless it is an Edit.
 	Changes []Change `codec:"borrowable"`
 	// Filter, if set, has changed keys that are too many to list.
 	Filter Filter
@@ -74,6 +77,9 @@ func (c *Commit) Empty() bool { return len(c.Changes) == 0 && c.Filter == nil &&
 // KeysOnly returns the commit with every change made an Invalidate.
 func (c Commit) KeysOnly() Commit {
 	c.Changes = slices.Clone(c.Changes)
+	if flaw.On(flaw.KeysOnlyList) {
+		c.Changes = slices.DeleteFunc(c.Changes, func(change Change) bool { return change.Op == Edit })
+	}
 	for i := range c.Changes {
 		change := &c.Changes[i]
 		change.Op, change.Row = Invalidate, nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 )
@@ -66,7 +67,7 @@ func (s *Set) Add(change origin.Change) {
 		s.addHashes([]string{table}, origin.HashKey([]byte(change.Key)))
 		return
 	}
-	if change.Op == origin.Put && (s.rowBytes+len(change.Row) > MaxRowBytes || used >= memoryForRows) {
+	if change.Row != nil && (s.rowBytes+len(change.Row) > MaxRowBytes || used >= memoryForRows) {
 		s.keysOnly, change.Op, change.Row = true, origin.Invalidate, nil
 	}
 	s.list, s.rowBytes = append(s.list, change), s.rowBytes+len(change.Row)
@@ -80,6 +81,9 @@ func (s *Set) addHashes(tables []string, hashes ...origin.KeyHash) {
 		}
 	}
 	for _, change := range s.list {
+		if change.Op == origin.Edit && flaw.On(flaw.KeysOnlyList) {
+			continue
+		}
 		table, _ := keyspace.TableName(change.Key)
 		note(table)
 		s.hashes = append(s.hashes, origin.HashKey([]byte(change.Key)))

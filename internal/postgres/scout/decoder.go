@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/postgres/changes"
@@ -41,7 +40,7 @@ type decoder struct {
 	backlogEnd wal.LSN
 	commits    []origin.Commit
 
-	tuples [][]byte
+	tuples []tuple
 	xids   []origin.XID
 }
 
@@ -126,10 +125,9 @@ func (d *decoder) write(r record, p payload) error {
 		err := unreadable
 		for j := 0; err == nil && j < len(tuples); j++ {
 			var change origin.Change
-			if change, err = layouts[i].change(tuples[j]); err == nil {
+			change, err = layouts[i].change(tuples[j])
+			if change.Key != "" {
 				w.Add(change)
-			} else if errors.Is(err, keyspace.ErrKeyTooLong) {
-				err = nil
 			}
 		}
 		if err != nil {

@@ -1,6 +1,7 @@
 package scout
 
 import (
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -114,10 +115,11 @@ func (r record) open() (payload, error) {
 
 // tuples returns the rows, and the old keys, that a heap record carries under wal_level = logical.
 // The offsets and flags are those of heapam_xlog.h.
-func (r record) tuples(p payload, tuples [][]byte) ([][]byte, error) {
+func (r record) tuples(p payload, tuples []tuple) ([]tuple, error) {
 	const (
 		insertHasRow, deleteHasKey, deleteIsSpeculative = 0x08, 0x06, 0x08
 		updateHasKey, updateHasRow, updateIsPartial     = 0x0C, 0x10, 0x60
+		deleteHasOldRow, updateHasOldRow                = 0x02, 0x04
 	)
 	var complete bool
 	switch operation := r.info & operationMask; {
@@ -125,28 +127,29 @@ func (r record) tuples(p payload, tuples [][]byte) ([][]byte, error) {
 		complete = p.main.uint16()&insertHasRow != 0
 		for range p.main.uint16() {
 			size := tupleHeaderBytes + int(p.block.uint16())
-			if tuples = append(tuples, p.block.Take(size)); p.block.Short {
+			tuples = append(tuples, tuple{p.block.Take(size), true})
+			if p.block.Short {
 				return nil, errMalformed
 			}
 			p.block.Take(min(size%2, len(p.block.Rest)))
 		}
 	case operation == heapInsert:
 		p.main.Take(2)
-		complete, tuples = p.main.Byte()&insertHasRow != 0, append(tuples, p.block.Rest)
+		complete, tuples = p.main.Byte()&insertHasRow != 0, append(tuples, tuple{p.block.Rest, true})
 	case operation == heapDelete:
 		p.main.Take(7)
 		flags := p.main.Byte()
 		if flags&deleteIsSpeculative != 0 {
 			return tuples, nil // an upsert takes back a row that nobody saw
 		}
-		complete, tuples = flags&deleteHasKey != 0, append(tuples, p.main.Rest)
+		complete, tuples = flags&deleteHasKey != 0, append(tuples, tuple{p.main.Rest, flags&deleteHasOldRow != 0})
 	default:
 		p.main.Take(7)
 		flags := p.main.Byte()
 		p.main.Take(6)
-		complete, tuples = flags&(updateHasRow|updateIsPartial) == updateHasRow, append(tuples, p.block.Rest)
-		if flags&updateHasKey != 0 {
-			tuples = append(tuples, p.main.Rest)
+		complete, tuples = flags&(updateHasRow|updateIsPartial) == updateHasRow, append(tuples, tuple{p.block.Rest, true})
+		if flags&updateHasKey != 0 && !flaw.On(flaw.OldValue) {
+			tuples = append(tuples, tuple{p.main.Rest, flags&updateHasOldRow != 0})
 		}
 	}
 	if !complete {

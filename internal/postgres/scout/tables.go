@@ -42,7 +42,7 @@ var catalogOIDs = []uint32{1259, 2610}
 const storageSQL = `SELECT json_build_object('oid', c.oid::bigint,
   'file', json_build_object('database', d.oid::bigint,
     'number', CASE WHEN c.oid < 16384 THEN pg_relation_filenode(c.oid) ELSE relfilenode END::bigint),
-  'columns', (SELECT json_agg(json_build_object('name', attname, 'bytes', attlen,
+  'columns', (SELECT json_agg(json_build_object('name', attname, 'bytes', attlen, 'backfilled', atthasmissing,
       'labels', (SELECT json_object_agg(oid, enumlabel) FROM pg_enum WHERE enumtypid = atttypid),
       'alignment', CASE attalign WHEN 'd' THEN 8 WHEN 'i' THEN 4 WHEN 's' THEN 2 ELSE 1 END) ORDER BY attnum)
     FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 )
@@ -22,6 +23,15 @@ type column struct {
 	Bytes, Alignment int
 	// Labels has an enum's labels, by the oids that are stored for them.
 	Labels map[uint32]string
+	// Backfilled says that a row from before the column was added has a value for it, which is not stored.
+	Backfilled bool
+}
+
+// tuple is a row as the log has it.
+type tuple struct {
+	bytes []byte
+	// whole is false if it has only the columns of the replica identity, and NULL for the others.
+	whole bool
 }
 
 // layout finds one table's keys in the tuples of one file.
@@ -41,18 +51,25 @@ func newLayout(table keyspace.Table, columns []column, key []int) layout {
 	return l
 }
 
-// change names a tuple's key. It fails with keyspace.ErrKeyTooLong for a row that has none.
-func (l *layout) change(tuple []byte) (origin.Change, error) {
+// change names a tuple's key. It is zero if no read could ask for that: it is too long, or has a NULL.
+func (l *layout) change(t tuple) (origin.Change, error) {
 	const countMask, hasNulls = 0x07FF, 0x0001
-	c := over(tuple)
+	c := over(t.bytes)
 	count, flags := int(c.uint16()&countMask), c.uint16()
 	present := c.Take(int(c.Byte()) - storedHeaderBytes)
-	if c.Short || count < len(l.columns) || flags&hasNulls != 0 && 8*len(present) < count {
+	if c.Short || flags&hasNulls != 0 && 8*len(present) < count {
 		return origin.Change{}, errNoKey
 	}
+	mayBeNull := l.table.IsLookup() && (t.whole || flaw.On(flaw.MissingOld))
 	texts, found, size := make([]string, len(l.key)), 0, len(c.Rest)
 	for i, col := range l.columns {
-		if flags&hasNulls != 0 && present[i/8]&(1<<(i%8)) == 0 {
+		if i >= count && col.Backfilled {
+			continue
+		}
+		null := i >= count || flags&hasNulls != 0 && present[i/8]&(1<<(i%8)) == 0
+		if null && mayBeNull && slices.Contains(l.key, i) {
+			return origin.Change{}, nil
+		} else if null {
 			continue
 		}
 		// Padding is zeros, and a short value's first byte never is.
@@ -71,6 +88,9 @@ func (l *layout) change(tuple []byte) (origin.Change, error) {
 		return origin.Change{}, errNoKey
 	}
 	key, bucket, err := l.table.Format(texts)
+	if errors.Is(err, keyspace.ErrKeyTooLong) {
+		return origin.Change{}, nil
+	}
 	return origin.Change{Key: key, Slot: keyspace.SlotOf([]byte(key)), Bucket: bucket, Op: origin.Invalidate}, err
 }
 

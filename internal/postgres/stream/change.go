@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
+	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 )
@@ -23,11 +23,11 @@ func (d *decoder) change(kind byte, m *cursor) error {
 		return err
 	}
 
-	// An update carries the old row only if the key changed or is stored out of line, or if
-	// the replica identity is the whole row.
+	// An update carries the old row only if its replica identity changed, is stored out of line, or is the whole row.
 	defer d.forgetMessage()
 	marker := m.Byte()
-	hasOld := marker == 'K' || marker == 'O'
+	oldIsWhole := marker == 'O'
+	hasOld := marker == 'K' || oldIsWhole
 	if hasOld {
 		d.oldRow = m.tuple(d.oldRow)
 		marker = m.Byte()
@@ -49,23 +49,40 @@ func (d *decoder) change(kind byte, m *cursor) error {
 		var gone, written origin.Change
 		var oldErr, newErr error
 		if hasOld || kind == kindDelete {
-			gone, oldErr = d.keyed(b, d.oldRow, origin.Delete, nested)
+			gone, oldErr = b.name(d.oldRow, oldIsWhole)
 		}
 		if kind != kindDelete {
-			written, newErr = d.keyed(b, d.newRow, origin.Put, nested)
+			written, newErr = b.name(d.newRow, true)
 		}
 		if err := cmp.Or(oldErr, newErr); err != nil {
 			t.giveUp(b.table, err.Error())
 			continue
 		}
-		if gone.Key != "" && gone.Key != written.Key {
-			t.Add(gone)
-		}
-		if written.Key != "" {
-			t.Add(written)
-		}
+		d.add(b, gone, written, nested || b.row == nil)
 	}
 	return nil
+}
+
+// add records the changes to the entries of a row's old and new key, either of which may be zero.
+func (d *decoder) add(b *binding, gone, written origin.Change, keysOnly bool) {
+	var replaced tuple
+	switch {
+	case gone.Key == "", written.Key != "" && flaw.On(flaw.OldValue):
+	case gone.Key == written.Key && b.replaces(d.oldRow, d.newRow):
+		replaced = d.oldRow
+	default:
+		if !keysOnly {
+			gone.Op, gone.Row = d.leaving(b, d.oldRow, d.oldRow)
+		}
+		d.current.Add(gone)
+	}
+	if written.Key == "" || flaw.On(flaw.Unselected) && !b.selects(d.newRow) {
+		return
+	}
+	if !keysOnly {
+		written.Op, written.Row = d.arriving(b, d.newRow, replaced)
+	}
+	d.current.Add(written)
 }
 
 // forgetMessage empties the scratch space, which would keep a long message's buffer alive after its room has gone.
@@ -76,20 +93,22 @@ func (d *decoder) forgetMessage() {
 	d.oldRow, d.newRow, d.texts = d.oldRow[:0], d.newRow[:0], d.texts[:0]
 }
 
-// keyed makes the change that a tuple stands for, or an Invalidate if the tuple is not enough.
-// A row whose key is too long to be asked for gives the zero Change.
-func (d *decoder) keyed(b *binding, row tuple, op origin.Op, keyOnly bool) (origin.Change, error) {
+// name returns an Invalidate of a tuple's key. It is zero if no read could ask for that: it is too long, or has a NULL.
+// Unless the tuple is a whole row, a NULL stands for a value that was not logged.
+func (b *binding) name(row tuple, whole bool) (origin.Change, error) {
 	if b.key == nil {
-		return origin.Change{}, errors.New("the stream did not identify a row by its primary key")
+		return origin.Change{}, errors.New("the stream did not identify a row by the columns of its key")
 	}
 	columns := make([]string, 0, 4)
 	for _, i := range b.key {
-		if row.at(i).presence == omitted {
+		switch v := row.at(i); {
+		case v.presence == present:
+			columns = append(columns, string(v.text))
+		case v.presence == omitted, v.presence == null && b.table.IsLookup() && (whole || flaw.On(flaw.MissingOld)):
 			return origin.Change{}, nil
-		} else if row.at(i).presence != present {
+		default:
 			return origin.Change{}, errNoKey
 		}
-		columns = append(columns, string(row[i].text))
 	}
 	key, bucket, err := b.table.Format(columns)
 	if errors.Is(err, keyspace.ErrKeyTooLong) {
@@ -97,23 +116,7 @@ func (d *decoder) keyed(b *binding, row tuple, op origin.Op, keyOnly bool) (orig
 	} else if err != nil {
 		return origin.Change{}, errNoKey // the error would put the key in the log
 	}
-
-	change := origin.Change{Key: key, Slot: keyspace.SlotOf([]byte(key)), Bucket: bucket, Op: origin.Invalidate}
-	switch {
-	case keyOnly || b.row == nil:
-	case op == origin.Delete:
-		change.Op = op
-	case d.current.WantsRows() && !slices.ContainsFunc(b.row, row.lacks):
-		d.texts = d.texts[:0]
-		for _, v := range row {
-			d.texts = append(d.texts, v.text)
-		}
-		// If the row cannot be encoded, a fill will read it or report why.
-		if change.Row, err = b.table.encoder.Encode(d.texts, b.row, &d.room); err == nil {
-			change.Op = op
-		}
-	}
-	return change, nil
+	return origin.Change{Key: key, Slot: keyspace.SlotOf([]byte(key)), Bucket: bucket, Op: origin.Invalidate}, nil
 }
 
 func (d *decoder) truncate(m *cursor) error {

@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/freshet/freshet/internal/model/scan"
 )
@@ -96,6 +97,8 @@ func (t tuple) at(i int) value {
 
 // lacks reports whether the tuple leaves a column's value unknown.
 func (t tuple) lacks(i int) bool { return t.at(i).presence != present && t.at(i).presence != null }
+
+func (t tuple) lacksAny(columns []int) bool { return slices.ContainsFunc(columns, t.lacks) }
 
 // tuple reads as many of a row's values as the message holds, reusing the given tuple.
 func (c *cursor) tuple(t tuple) tuple {

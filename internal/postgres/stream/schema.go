@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres/fill"
 	"github.com/freshet/freshet/internal/postgres/row"
@@ -23,12 +25,14 @@ type table struct {
 	*origin.Table
 	plan    fill.Plan
 	encoder *row.Encoder
+	// id and rank make those parts of a list's rows.
+	id, rank list.Order
 }
 
 // place is a relation's part in one table.
 type place struct {
-	table *table
-	keyAt []int
+	table               *table
+	keyAt, primaryKeyAt []int
 }
 
 func newSchema(catalog *origin.Catalog) (*schema, error) {
@@ -40,11 +44,12 @@ func newSchema(catalog *origin.Catalog) (*schema, error) {
 				return nil, fmt.Errorf("read the plan of table %s: %w", t.Name, err)
 			}
 			t.encoder, s.tables = t.plan.Encoder(), append(s.tables, t)
+			t.id, t.rank = t.plan.Orders()
 		}
 		for _, r := range t.Relations {
 			places := s.places[r.OID]
 			if t.Followed() {
-				places = append(places, place{t, r.KeyAt})
+				places = append(places, place{t, r.KeyAt, r.PrimaryKeyAt})
 			}
 			s.places[r.OID] = places
 		}
@@ -65,6 +70,10 @@ type binding struct {
 	// key and row say where in a tuple each key column and each cached column is. Row is nil if
 	// only keys can be read, and key too if nothing can.
 	key, row []int
+	// where does the same for a look-up's conditions, and id and rank for a list's primary key and order.
+	where, id, rank []int
+	// oldHasWhere says that all of where is in the replica identity, so that an old row's values are real.
+	oldHasWhere bool
 	// guessed says that the relation is not known to be part of the table.
 	guessed bool
 }
@@ -76,18 +85,18 @@ func (s *schema) bind(d description) (bindings []binding) {
 	places, known := s.places[d.oid]
 	for _, p := range places {
 		b := binding{table: p.table}
-		if slices.Equal(d.findKey(p.table), p.keyAt) {
+		if slices.Equal(d.findKey(p.table.plan.Key), p.keyAt) {
 			b.key = p.keyAt
 		}
 		// A change that is published as the parent's may be to a partition that no longer counts.
 		if plan := &p.table.plan; !plan.Partitioned || d.oid != plan.OID {
-			b.row = d.findRow(plan)
+			b.findValues(d, p)
 		}
 		bindings = append(bindings, b)
 	}
 	for _, t := range s.tables {
 		// A relation that the catalog lacks may be a partition that is newer than it.
-		if key := d.findKey(t); !known && t.plan.Partitioned && key != nil {
+		if key := d.findKey(t.plan.Key); !known && t.plan.Partitioned && key != nil {
 			bindings = append(bindings, binding{table: t, key: key, guessed: true})
 		}
 	}
@@ -98,11 +107,11 @@ func (d description) find(name string) int {
 	return slices.IndexFunc(d.columns, func(c column) bool { return c.name == name })
 }
 
-// findKey returns nil unless all of a table's key is in the replica identity.
-func (d description) findKey(t *table) (at []int) {
-	for _, column := range t.plan.Key {
+// findKey returns nil unless all of a key is in the replica identity.
+func (d description) findKey(key []fill.KeyColumn) (at []int) {
+	for _, column := range key {
 		i := d.find(column.Name)
-		if i < 0 || !d.columns[i].identity {
+		if i < 0 || !d.columns[i].identity && !flaw.On(flaw.MissingOld) {
 			return nil
 		}
 		at = append(at, i)
@@ -110,13 +119,28 @@ func (d description) findKey(t *table) (at []int) {
 	return at
 }
 
-// findRow returns nil unless every cached column is there.
-func (d description) findRow(plan *fill.Plan) (at []int) {
+// findValues lets the binding read more than keys, if the relation has every column that this takes.
+func (b *binding) findValues(d description, p place) {
+	plan := &p.table.plan
+	var cached, where, id, rank []int
 	for _, column := range plan.Columns {
-		at = append(at, d.find(column.Name))
+		cached = append(cached, d.find(column.Name))
 	}
-	if slices.Contains(at, -1) {
-		return nil
+	for _, condition := range plan.Where {
+		where = append(where, d.find(condition.Name))
 	}
-	return at
+	for _, column := range plan.Order {
+		rank = append(rank, d.find(column.Name))
+	}
+	if slices.Contains(slices.Concat(cached, where, rank), -1) {
+		return
+	}
+	if p.table.IsList() {
+		id = d.findKey(plan.PrimaryKey)
+		if id == nil || !slices.Equal(id, p.primaryKeyAt) {
+			return // a row could change its primary key unseen, and be in its list twice
+		}
+	}
+	b.row, b.where, b.id, b.rank = cached, where, id, rank
+	b.oldHasWhere = !slices.ContainsFunc(where, func(i int) bool { return !d.columns[i].identity })
 }

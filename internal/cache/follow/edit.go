@@ -1,0 +1,46 @@
+package follow
+
+import (
+	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/list"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// edited returns what a commit's edits make of a cached list, or nil if only a fill can tell. The result is the whole
+// list as of that commit, and is stored as a streamed row is. So no reader sees half of a commit, or waits for this work.
+func (s *Shard) edited(l *fresh.Layout, table *origin.Table, change *origin.Change, at wal.LSN) []byte {
+	key, bound := []byte(change.Key), list.Bound{Rows: table.MostRows, Limited: table.Limited}
+	ref, found := s.memory.Peek(key)
+	if !found {
+		if flaw.On(flaw.EditCreates) {
+			empty, _ := list.Build(nil)
+			return s.editor.Apply(empty, change.Row, bound)
+		}
+		return nil
+	}
+	defer ref.Release()
+	old := ref.Meta()
+	if !s.live(l, change.Slot, key, &old) || !s.isListJustBefore(key, &old, at) {
+		return nil
+	}
+	return s.editor.Apply(ref.Stored(), change.Row, bound)
+}
+
+// isListJustBefore reports whether a live entry has every commit before a position, and none after it.
+// A row needs neither, since a change replaces all of it. A list that is not tracked may lack one:
+//
+//  1. A gap in the feed hides an insert, and raises the floor.
+//  2. An edit moves the list's bounds past the floor, so it is served again, without that row.
+//
+// And a fill may have seen any commit up to its upper bound:
+//
+//  1. It sees commit 5, which adds stop A, and commit 6, which puts B in its place.
+//  2. The feed brings commit 5. The list now has both stops, which was never so.
+func (s *Shard) isListJustBefore(key []byte, meta *memory.Meta, at wal.LSN) bool {
+	lacksNone := s.next.Tracks(key, meta) || flaw.On(flaw.EditUntracked)
+	hasNoLater := meta.Upper <= at || flaw.On(flaw.EditBetween)
+	return meta.List && !meta.TooLarge && lacksNone && hasNoLater
+}

@@ -1,0 +1,37 @@
+package stream
+
+import (
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// mergeChanges leaves one change for each key of a commit, since the states in between were never visible.
+// A row's last change says all. A list needs every edit, in order, and is removed if any of them is missing.
+func mergeChanges(changes []origin.Change) []origin.Change {
+	if len(changes) < 2 {
+		return changes
+	}
+	places := make(map[string]int, len(changes))
+	merged := make([]origin.Change, 0, len(changes))
+	for _, change := range changes {
+		at, seen := places[change.Key]
+		switch {
+		case !seen:
+			change.Row = slices.Clip(change.Row) // so that an edit is appended to a copy
+			places[change.Key], merged = len(merged), append(merged, change)
+		case change.Op != origin.Edit:
+			merged[at] = change
+		case merged[at].Op != origin.Edit:
+			if flaw.On(flaw.EditRevives) {
+				merged[at] = change
+			}
+		case flaw.On(flaw.LastEdit):
+			merged[at] = change
+		default:
+			merged[at].Row = append(merged[at].Row, change.Row...)
+		}
+	}
+	return merged
+}

@@ -1,0 +1,68 @@
+package stream
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+func edit(key, text string) origin.Change {
+	return origin.Change{Key: key, Op: origin.Edit, Row: []byte(text)}
+}
+
+func spell(changes []origin.Change) string {
+	var words []string
+	for _, change := range changes {
+		if change.Op == origin.Invalidate {
+			change.Row = append(change.Row, '?')
+		}
+		words = append(words, fmt.Sprintf("%s=%s", change.Key, change.Row))
+	}
+	return strings.Join(words, " ")
+}
+
+func TestACommitHasOneChangeForEachList(t *testing.T) {
+	removal := origin.Change{Key: "l:1", Op: origin.Invalidate}
+	for _, c := range []struct {
+		changes []origin.Change
+		want    string
+	}{
+		{[]origin.Change{edit("l:1", "a"), edit("l:2", "b"), edit("l:1", "c"), edit("l:1", "d")}, "l:1=acd l:2=b"},
+		{[]origin.Change{removal, edit("l:1", "a")}, "l:1=?"},
+		{[]origin.Change{edit("l:1", "a"), removal, edit("l:1", "b")}, "l:1=?"},
+		{[]origin.Change{{Key: "phone:5", Op: origin.Delete}, {Key: "phone:5", Row: []byte("b")}}, "phone:5=b"},
+	} {
+		var l Log
+		l.Append(0, []origin.Commit{{End: 10, Changes: c.changes}}, 10)
+		if got := spell(l.Records[0].Changes); got != c.want {
+			t.Errorf("%s became %s, want %s", spell(c.changes), got, c.want)
+		}
+	}
+}
+
+func TestACommitThatLosesItsRowsRemovesItsLists(t *testing.T) {
+	commit := origin.Commit{End: 10, Changes: []origin.Change{edit("l:1", "a")}}
+	var l Log
+	l.Append(0, []origin.Commit{commit}, 10)
+	l.shedRows(0)
+	notPlain := new(trust).judge([]origin.Commit{commit})
+	if shed, judged := spell(l.Records[0].Changes), spell(notPlain[0].Changes); shed != "l:1=?" || judged != "l:1=?" {
+		t.Errorf("in a full log it has %s, and if it is not plain %s", shed, judged)
+	}
+}
+
+func TestNoListIsEditedWhereTheLogMayLackAChange(t *testing.T) {
+	var trust trust
+	trust.adopt(&origin.Sample{Catalog: &origin.Catalog{Tables: []origin.Table{{Table: keyspace.Table{Name: "l"}, Plan: "{}"}}}}, 0)
+	trust.writersEnded(trust.catalog, nil, 20)
+	logged := []origin.Change{edit("l:1", "a"), edit("other:1", "b")}
+	during := trust.amend([]origin.Commit{{End: 20, Changes: logged}, {End: 25, Changes: logged}}, 5, 25)
+	after := trust.amend([]origin.Commit{{End: 30, Changes: logged}}, 25, 30)
+	got := fmt.Sprint(spell(during[0].Changes), ", ", spell(during[1].Changes), ", ", spell(after[0].Changes))
+	if want := "l:1=? other:1=b, l:1=? other:1=b, l:1=a other:1=b"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

@@ -1,0 +1,91 @@
+package stream
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/list"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// leaving says what becomes of the entry of a row's key, now that the row is not in it.
+// Before is the row as it was while it had that key, or nil if that is not known.
+//
+// A unique index may cover only the rows that meet a look-up's where. So only a row that is known to have met it empties its key:
+//
+//  1. Rider 7 has an active trip, which is the entry.
+//  2. One of the rider's old trips is deleted, or rated. It has the same key, and fails where.
+func (d *decoder) leaving(b *binding, row, before tuple) (origin.Op, []byte) {
+	if b.table.IsList() {
+		return d.edit(b, row, nil)
+	}
+	if b.oldHasWhere && b.selects(before) || flaw.On(flaw.OtherHolder) {
+		return origin.Delete, nil
+	}
+	return origin.Invalidate, nil
+}
+
+// arriving says what becomes of the entry of a new row's key. That is named even if the row fails where:
+// the old row may have met it unseen, and an enum's label may be renamed to one that does before the commit.
+func (d *decoder) arriving(b *binding, row, before tuple) (origin.Op, []byte) {
+	switch {
+	case row.lacksAny(b.where):
+		return origin.Invalidate, nil
+	case !b.selects(row):
+		return d.leaving(b, row, before)
+	case !d.current.WantsRows(), row.lacksAny(b.row) && !flaw.On(flaw.PartialRow):
+		return origin.Invalidate, nil
+	}
+	encoded, err := b.table.encoder.Encode(d.textsOf(row), b.row, &d.room)
+	switch {
+	case err != nil:
+		return origin.Invalidate, nil // a fill will read the row, or report why it cannot
+	case b.table.IsList():
+		return d.edit(b, row, encoded)
+	}
+	return origin.Put, encoded
+}
+
+// edit puts a row in its list, or with no JSON takes it out.
+func (d *decoder) edit(b *binding, row tuple, encoded []byte) (origin.Op, []byte) {
+	if row.lacksAny(b.id) || encoded != nil && row.lacksAny(b.rank) {
+		return origin.Invalidate, nil
+	}
+	var idRoom, rankRoom [48]byte
+	var rank []byte
+	texts := d.textsOf(row)
+	id, err := b.table.id.Append(idRoom[:0], texts, b.id)
+	if err == nil && encoded != nil {
+		rank, err = b.table.rank.Append(rankRoom[:0], texts, b.rank)
+	}
+	if err != nil {
+		return origin.Invalidate, nil
+	}
+	return origin.Edit, list.Edit(list.Row{ID: id, Rank: rank, JSON: encoded})
+}
+
+// textsOf returns a tuple's values, which are valid until the next call.
+func (d *decoder) textsOf(row tuple) [][]byte {
+	d.texts = d.texts[:0]
+	for _, v := range row {
+		d.texts = append(d.texts, v.text)
+	}
+	return d.texts
+}
+
+// selects reports whether a tuple shows that its row meets the table's where. With no where, all do.
+func (b *binding) selects(row tuple) bool {
+	for i, at := range b.where {
+		if row.lacks(at) || !b.table.plan.Where[i].Passes(row[at].text, row[at].presence == null) {
+			return false
+		}
+	}
+	return true
+}
+
+// replaces reports whether an update's new row takes the place of its old one, given that they have one key.
+// In a list, it does so only under the same primary key.
+func (b *binding) replaces(old, updated tuple) bool {
+	return !slices.ContainsFunc(b.id, func(i int) bool { return old.lacks(i) || !bytes.Equal(old.at(i).text, updated.at(i).text) })
+}
