@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -33,6 +34,11 @@ func (t Table) IsLookup() bool { return t.Entry() != keyspace.PrimaryRow }
 
 // KeyColumns returns the columns of a look-up's key, and none for a plain table.
 func (t Table) KeyColumns() []string { return slices.Concat(t.Key, t.By) }
+
+// LookupColumns returns all the columns that a look-up names, some perhaps twice.
+func (t Table) LookupColumns() []string {
+	return slices.Concat(t.KeyColumns(), slices.Sorted(maps.Keys(t.Where)), t.OrderColumns())
+}
 
 // MostRows is the most rows that a list can have, and zero for any other table.
 func (t Table) MostRows() int { return max(t.Limit, t.MaxRows) }

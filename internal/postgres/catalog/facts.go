@@ -85,6 +85,7 @@ type relationFact struct {
 	// Manager is the extension, if any, that has taken over the table's rows.
 	Manager       string
 	Name          string
+	SchemaName    string `json:"schema_name"`
 	Kind          string
 	Persistence   string
 	Identity      string
@@ -97,22 +98,55 @@ type relationFact struct {
 	KeyOID        oid `json:"key_oid"`
 	IndexFile     oid `json:"index_file"`
 	Deferrable    bool
-	KeyIsIdentity bool `json:"key_is_identity"`
+	// KeyIsIdentity says that the replica identity is an index with all of the primary key. IdentityChanged is the xmin of that index's row.
+	KeyIsIdentity   bool   `json:"key_is_identity"`
+	IdentityChanged string `json:"identity_changed"`
+	// Indexes, by oid, and SchemaName are read only for a look-up.
+	Indexes []indexFact
 }
 
 // keyFact has details of one relation's columns.
 type keyFact struct {
 	OID oid
-	// Columns are those of the primary key, in no order.
-	Columns []struct {
-		Name string
-		// At counts the columns that the stream sends before this one.
-		At int
-	}
+	// Columns include those of the primary key and of every look-up's key, by name.
+	Columns []keyColumn
 	// Missing has, as an array's text, the value of each column that old rows lack, unless that is NULL.
 	Missing map[string]string
 	// Withheld says that it has a generated column which is not published, on a server that minds.
 	Withheld bool
+}
+
+type keyColumn struct {
+	Name string
+	// At counts the columns that the stream sends before this one.
+	At int
+	// These say whether it is in the primary key, and in the replica identity.
+	Primary, Identity bool
+}
+
+func (k keyFact) find(name string) keyColumn {
+	for _, column := range k.Columns {
+		if column.Name == name {
+			return column
+		}
+	}
+	return keyColumn{}
+}
+
+func (k keyFact) places(columns []columnFact) (at []int) {
+	for _, column := range columns {
+		at = append(at, k.find(column.Name).At)
+	}
+	return at
+}
+
+func (k keyFact) primary() (names []string) {
+	for _, column := range k.Columns {
+		if column.Primary {
+			names = append(names, column.Name)
+		}
+	}
+	return names
 }
 
 // columnFact is a column of a configured table. Only tableoid has a negative number.
@@ -122,8 +156,9 @@ type columnFact struct {
 	Name      string
 	Type      oid
 	Collation oid
-	// Needed says that it is cached, or part of the key.
+	// Needed says that it is cached, is part of the primary key, or is named by the look-up.
 	Needed    bool
+	NotNull   bool `json:"not_null"`
 	Dropped   bool
 	Generated bool
 	Virtual   bool
@@ -171,6 +206,8 @@ type databaseFact struct {
 	OtherCurrency string `json:"other_currency"`
 	// LooseCollations are those under which different strings can be equal.
 	LooseCollations []oid `json:"loose_collations"`
+	// Equal and Unequal are the built-in operators = and <>.
+	Equal, Unequal []uint32
 }
 
 type shardRow struct {
@@ -241,7 +278,11 @@ SET LOCAL jit = off; SET LOCAL lc_monetary = 'C';
 	if q.interlocked && q.seals {
 		more += sealsDetail
 	}
-	details := strings.NewReplacer("{{more}}", more, "{{unprintable}}", unprintable).Replace(withCurrencies(detailsSQL))
+	var keyed []string
+	for _, table := range q.spec.Tables {
+		keyed = append(keyed, table.KeyColumns()...)
+	}
+	details := strings.NewReplacer("{{more}}", more, "{{unprintable}}", unprintable, "{{keyed}}", names(keyed)).Replace(withCurrencies(detailsSQL))
 	return preamble + patience + factsQuery(q.spec, shard, partitions) + details
 }
 

@@ -2,16 +2,16 @@
 -- streamed or held. Each row's xmin is included, so that a change which was undone still shows.
 -- OFFSET 0 keeps each lookup a nested loop over an index.
 WITH RECURSIVE
-  tree(config, wanted, oid, link) AS (
-    SELECT w.config, w.wanted, c.oid, NULL::text
-    FROM ({{tables}}) w(config, schema, name, wanted),
+  tree(config, wanted, named, oid, link) AS (
+    SELECT w.config, w.wanted, w.named, c.oid, NULL::text
+    FROM ({{tables}}) w(config, schema, name, wanted, named),
       LATERAL (SELECT oid FROM pg_class WHERE relname = w.name AND relnamespace = to_regnamespace(w.schema) OFFSET 0) c
     UNION ALL
-    SELECT tree.config, NULL, i.inhrelid, i.xmin::text
+    SELECT tree.config, NULL, tree.named, i.inhrelid, i.xmin::text
     FROM tree, LATERAL (SELECT inhrelid, xmin FROM pg_inherits WHERE inhparent = tree.oid AND NOT inhdetachpending OFFSET 0) i
     {{partitions}}),
   relations AS MATERIALIZED (
-    SELECT tree.*, c.*, k.*
+    SELECT tree.*, c.*, k.*, i.*, k.key <@ i.identity_key AS key_is_identity {{indexes}}
     FROM tree, LATERAL (
       SELECT relname AS name, relkind AS kind, relpersistence AS persistence, relfilenode AS file,
         relreplident AS identity, relrowsecurity AS row_security, relispartition AS partition,
@@ -24,15 +24,19 @@ WITH RECURSIVE
       FROM pg_class WHERE oid = tree.oid OFFSET 0) c
     LEFT JOIN LATERAL (
       SELECT oid AS key_oid, conkey AS key, condeferrable AS deferrable, conindid AS index,
-        (SELECT relfilenode FROM pg_class WHERE oid = conindid) AS index_file,
-        c.identity = 'i' AND (SELECT indisreplident FROM pg_index WHERE indexrelid = conindid) AS key_is_identity
-      FROM pg_constraint WHERE conrelid = tree.oid AND contype = 'p' OFFSET 0) k ON true),
+        (SELECT relfilenode FROM pg_class WHERE oid = conindid) AS index_file
+      FROM pg_constraint WHERE conrelid = tree.oid AND contype = 'p' OFFSET 0) k ON true
+    LEFT JOIN LATERAL (
+      SELECT (indkey::smallint[])[:indnkeyatts - 1] AS identity_key, xmin AS identity_changed
+      FROM pg_index WHERE c.identity = 'i' AND indrelid = tree.oid AND indisreplident AND indisvalid OFFSET 0) i ON true),
   columns AS MATERIALIZED (
     SELECT r.config, a.*
     FROM relations r, LATERAL (
       SELECT attnum AS number, attname AS name, atttypid AS type, attcollation AS collation, xmin AS changed,
         attisdropped AS dropped, attgenerated <> '' AS generated, attgenerated = 'v' AS virtual,
-        r.wanted IS NULL OR attname = ANY (r.wanted) OR attnum = ANY (r.key) AS needed,
+        r.wanted IS NULL OR attname = ANY (r.wanted || r.named) OR attnum = ANY (r.key) AS needed,
+        CASE WHEN attnotnull AND attname = ANY (r.named) THEN attnum <> ALL (ARRAY(
+          SELECT conkey[1] FROM pg_constraint WHERE conrelid = r.oid AND contype = 'n' AND NOT convalidated)) END AS not_null,
         has_column_privilege(attrelid, attnum, 'SELECT') AS readable
       FROM pg_attribute WHERE attrelid = r.oid AND (attnum > 0 OR attname = 'tableoid') OFFSET 0) a
     WHERE r.link IS NULL),

@@ -23,13 +23,20 @@ const (
 	// This works as ExecuteSign does.
 	groupSQL = "PREPARE %s AS SELECT 'now'::timestamptz WHERE true OR ARRAY[%s] IS NULL;"
 
-	leavesSQL = `SELECT oid, coalesce((SELECT conindid FROM pg_constraint WHERE conrelid = tree.oid AND contype = 'p'), 0)
-FROM tree WHERE link IS NOT NULL AND (SELECT relispartition AND relkind = 'r' FROM pg_class WHERE oid = tree.oid)
+	leavesSQL = `SELECT oid, coalesce(indexrelid, 0)
+FROM tree LEFT JOIN LATERAL (SELECT indexrelid FROM pg_index WHERE indrelid = tree.oid AND (indisprimary OR named IS NOT NULL) OFFSET 0) i ON true
+WHERE link IS NOT NULL AND (SELECT relispartition AND relkind = 'r' FROM pg_class WHERE oid = tree.oid)
   AND (SELECT count(*) FROM tree) >= %d`
 )
 
-// indexes has the index of each partition's primary key, or zero.
-type indexes map[oid]oid
+// indexes has the watched indexes of each partition, in order.
+type indexes map[oid][]oid
+
+func (all indexes) add(partition oid, more ...oid) {
+	ids := slices.Concat(all[partition], more)
+	slices.Sort(ids)
+	all[partition] = slices.Compact(ids)
+}
 
 // groups gives each few partitions a sign of their own. They are asked only when the sign of the whole catalog has changed.
 type groups struct {
@@ -64,7 +71,7 @@ func (gs *groups) cover(ctx context.Context, conn *pgconn.PgConn, leaves indexes
 			gs.made++
 			g, named := &group{statement: fmt.Sprint("freshet_group_", gs.made), leaves: indexes{}}, slices.Clone(ids)
 			for _, id := range ids {
-				g.leaves[id], named = leaves[id], append(named, leaves[id])
+				g.leaves[id], named = leaves[id], append(named, leaves[id]...)
 			}
 			fmt.Fprintf(&sql, groupSQL, g.statement, regclasses(named))
 			gs.list = append(gs.list, g)
@@ -79,7 +86,8 @@ func (gs *groups) cover(ctx context.Context, conn *pgconn.PgConn, leaves indexes
 
 func (g *group) within(leaves indexes) bool {
 	for id, watched := range g.leaves {
-		if index, ok := leaves[id]; !ok || index != watched {
+		wanted, ok := leaves[id]
+		if !ok || slices.ContainsFunc(wanted, func(index oid) bool { return !slices.Contains(watched, index) }) {
 			return false
 		}
 	}
@@ -138,7 +146,7 @@ func listLeaves(ctx context.Context, conn *pgconn.PgConn, spec config.Spec) (ind
 	for _, values := range rows {
 		var id, index oid
 		err = errors.Join(err, id.UnmarshalText([]byte(values[0])), index.UnmarshalText([]byte(values[1])))
-		leaves[id] = index
+		leaves.add(id, index)
 	}
 	return leaves, err
 }

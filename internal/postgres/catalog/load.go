@@ -27,7 +27,7 @@ func (f *facts) describe(spec config.Spec) *origin.Catalog {
 	catalog := &origin.Catalog{Fingerprint: origin.Fingerprint(f.hash ^ hashConfiguration(spec))}
 	spec = f.beforeSplit(spec)
 	for i, configured := range spec.Tables {
-		described := origin.Table{Table: keyspace.Table{Name: configured.Name, Routing: spec.RoutingOf(configured)}}
+		described := origin.Table{Table: keysOf(spec, configured)}
 		tree := f.tree(i)
 		described.Others, described.Confined = f.others(i, tree), f.interlocks[i].Confined
 		if t, err := f.table(spec, i, tree); err != nil {
@@ -71,9 +71,9 @@ func allBut[Object comparable](hashes map[Object]uint64, own map[Object]bool) (a
 	return all
 }
 
-// userTypes lists the user-defined types that a table's key and cached columns are made of.
+// userTypes lists the user-defined types of the columns that a table depends on.
 func (f *facts) userTypes(t *table) (types []uint32) {
-	for _, column := range slices.Concat(t.key, t.columns) {
+	for _, column := range slices.Concat(t.key, t.columns, t.primaryKey, t.tested) {
 		for _, id := range f.within(column.Type) {
 			if id >= firstUserOID && !slices.Contains(types, uint32(id)) {
 				types = append(types, uint32(id))

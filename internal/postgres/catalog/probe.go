@@ -32,6 +32,9 @@ import (
 //go:embed facts.sql
 var factsSQL string
 
+//go:embed indexes.sql
+var indexesSQL string
+
 // plannerSettings keep the probe to index lookups, whatever the statistics say. It has no
 // parameters, so it is planned once.
 const plannerSettings = `SET jit = off; SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_memoize = off;
@@ -88,32 +91,40 @@ func NotSetUp(err error) bool {
 func factsQuery(spec config.Spec, shard, partitions string) string {
 	tables := []string{}
 	for i, table := range spec.Tables {
-		wanted := "NULL"
-		if len(table.Columns) > 0 {
-			names := make([]string, len(table.Columns))
-			for j, name := range table.Columns {
-				names[j] = sqltext.Literal(name)
-			}
-			wanted = "ARRAY[" + strings.Join(names, ", ") + "]"
-		}
 		relation := setup.RelationOf(table)
-		tables = append(tables, fmt.Sprintf("(%d, %s, %s::name, %s::name[])",
-			i, sqltext.Literal(sqltext.Identifier(relation.Schema)), sqltext.Literal(relation.Name), wanted))
+		tables = append(tables, fmt.Sprintf("(%d, %s, %s::name, %s, %s)",
+			i, sqltext.Literal(sqltext.Identifier(relation.Schema)), sqltext.Literal(relation.Name), names(table.Columns), names(table.LookupColumns())))
 	}
 	if len(tables) == 0 {
-		tables = append(tables, "(0, NULL::text, NULL::name, NULL::name[])") // VALUES cannot be empty.
+		tables = append(tables, "(0, NULL::text, NULL::name, NULL::name[], NULL::name[])") // VALUES cannot be empty.
 	}
-	return factsOf("VALUES "+strings.Join(tables, ", "), shard, partitions)
+	var indexes string
+	if slices.ContainsFunc(spec.Tables, config.Table.IsLookup) {
+		indexes = indexesSQL
+	}
+	return factsOf("VALUES "+strings.Join(tables, ", "), shard, partitions, indexes)
 }
 
-func factsOf(tables, shard, partitions string) string {
-	return strings.NewReplacer("{{tables}}", tables, "{{shard}}", shard, "{{partitions}}", partitions).Replace(withCurrencies(factsSQL))
+// names returns an array of columns' names in SQL, which is NULL for none.
+func names(columns []string) string {
+	if len(columns) == 0 {
+		return "NULL::name[]"
+	}
+	literals := make([]string, len(columns))
+	for i, column := range columns {
+		literals[i] = sqltext.Literal(column)
+	}
+	return "ARRAY[" + strings.Join(literals, ", ") + "]::name[]"
+}
+
+func factsOf(tables, shard, partitions, indexes string) string {
+	return strings.NewReplacer("{{tables}}", tables, "{{shard}}", shard, "{{partitions}}", partitions, "{{indexes}}", indexes).Replace(withCurrencies(factsSQL))
 }
 
 // PublishedSQL returns one value, which changes with any DDL that touches a published table, cached
 // or not. It changes the connection's planner settings.
-var PublishedSQL = plannerSettings + factsOf(`SELECT c.oid, relnamespace::regnamespace::text, relname, NULL::name[]
-      FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid WHERE pubname = 'freshet'`, "", "") +
+var PublishedSQL = plannerSettings + factsOf(`SELECT c.oid, relnamespace::regnamespace::text, relname, NULL::name[], NULL::name[]
+      FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid WHERE pubname = 'freshet'`, "", "", "") +
 	"SELECT coalesce(bit_xor(hash), 0) FROM facts"
 
 // hashConfiguration covers the parts of spec that go into a catalog.

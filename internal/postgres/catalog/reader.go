@@ -96,7 +96,7 @@ func (r *Reader) unchanged(ctx context.Context, conn *pgconn.PgConn) (indexes, e
 	} else if r.Wide() {
 		for _, relation := range r.Last.facts.relations {
 			if relation.Link != "" && relation.Partition && relation.Kind == ordinaryTable {
-				leaves[relation.OID] = relation.Index
+				leaves.add(relation.OID, relation.watched()...)
 			}
 		}
 	}

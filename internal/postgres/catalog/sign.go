@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -51,13 +50,14 @@ func (r *Reading) SignSQL() string {
 	var relations, schemas, enums, composites []oid
 	var partitioned bool
 	for _, relation := range r.facts.relations {
-		relations = append(relations, relation.OID, cmp.Or(relation.Index, relation.OID))
+		relations = append(append(relations, relation.OID), relation.watched()...)
 		if !slices.Contains(schemas, relation.Schema) {
 			schemas = append(schemas, relation.Schema)
 		}
 		partitioned = partitioned || relation.Kind == partitionedTable
 	}
 	slices.Sort(relations)
+	relations = slices.Compact(relations)
 	slices.Sort(schemas)
 	for _, id := range slices.Sorted(maps.Keys(r.facts.used)) {
 		switch t := r.facts.types[id]; t.Kind {

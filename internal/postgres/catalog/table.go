@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -44,8 +43,11 @@ type table struct {
 	keys      keyspace.Table
 	plan      fill.Plan
 	relations []origin.Relation
-	// key is in the primary key's order, and columns in the table's.
+	// key is in the key's order, and columns in the table's.
 	key, columns []columnFact
+	// A look-up also has these: the columns of the primary key, of `where` and of `order`, and the indexes that serve it.
+	primaryKey, tested, sorted []columnFact
+	indexes                    []indexFact
 }
 
 // checkShard reports what keeps every table of the shard from being served.
@@ -102,7 +104,7 @@ func checkStorage(r relationFact) error {
 	case r.Deferrable:
 		return fmt.Errorf("the primary key of %s is deferrable, so two rows can briefly share a key; replace it with one that is not", name)
 	case r.Identity == identityNothing || r.Identity == identityIndex && !r.KeyIsIdentity:
-		return fmt.Errorf("the replica identity of %s is not its primary key; run ALTER TABLE %[1]s REPLICA IDENTITY DEFAULT", name)
+		return fmt.Errorf("the replica identity of %s lacks its primary key; run ALTER TABLE %[1]s REPLICA IDENTITY DEFAULT", name)
 	}
 	return nil
 }
@@ -110,7 +112,7 @@ func checkStorage(r relationFact) error {
 // table describes the configured table with the given index, or says why it cannot be served.
 func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table, error) {
 	configured := spec.Tables[index]
-	t, name := &table{}, setup.RelationOf(configured)
+	t, name := &table{keys: keysOf(spec, configured)}, setup.RelationOf(configured)
 	var root relationFact
 	for _, r := range slices.Backward(tree) {
 		if err := checkStorage(r); err != nil {
@@ -123,8 +125,6 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 		root = r
 	}
 	switch {
-	case configured.IsLookup():
-		return nil, errors.New("look-ups are not served yet")
 	case f.database.Encoding != "UTF8":
 		return nil, fmt.Errorf("the database's encoding is %s; move the tables to a UTF8 database", f.database.Encoding)
 	case root.OID == 0:
@@ -147,30 +147,36 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 	if err := f.addKey(t, root.Key, columns); err != nil {
 		return nil, err
 	}
+	if configured.IsLookup() {
+		if err := f.addLookup(t, configured, columns); err != nil {
+			return nil, err
+		}
+	}
 	if err := cmp.Or(f.addRelations(t, tree), f.addColumns(t, configured.Columns, columns)); err != nil {
 		return nil, err
 	}
 	if err := t.addRouting(spec, configured); err != nil {
 		return nil, err
 	}
+	if configured.IsLookup() {
+		if err := both(f.addIndexes(t, tree), f.checkIdentity(spec, index, t, tree)); err != nil {
+			return nil, err
+		}
+	}
 	return t, cmp.Or(f.checkRouted(spec, configured, t), f.checkGuarded(index, name))
 }
 
-// checkRouted reports a routing that the shard's rows have not been compared with. Format 2 records none.
-func (f *facts) checkRouted(spec config.Spec, configured config.Table, t *table) error {
-	recorded, column, kind := f.shard.Prefixes, t.key[t.keys.RouteColumn], t.keys.Key[t.keys.RouteColumn].Kind()
-	byName := fmt.Sprintf("%s:@%s %s", configured.Name, kind, column.Name)
-	byNumber := fmt.Sprintf("%s:#%s %d.%d", configured.Name, kind, t.plan.OID, column.Number)
-	switch {
-	case unsharded(spec) || f.shard.Format < RoutedFormat:
-	case !slices.Contains(recorded, setup.Signature(spec, configured)):
-		return fmt.Errorf("the shard was set up with another routing for table %s, or none; correct the configuration, or %s", configured.Name, runSetup)
-	case slices.ContainsFunc(recorded, func(mark string) bool { return strings.HasPrefix(mark, configured.Name+":@") }) &&
-		!slices.Contains(recorded, byName) && !slices.Contains(recorded, byNumber):
-		return fmt.Errorf("%s would now be routed by %s column %q, which cannot be shown to be the column and type that the last set-up checked its rows against; "+
-			"correct route_by or routing if they have changed, and %s", t.plan.Relation, kind, column.Name, runSetup)
+// keysOf returns what the configuration alone says of a table's keys.
+func keysOf(spec config.Spec, t config.Table) keyspace.Table {
+	return keyspace.Table{Name: t.Name, Routing: spec.RoutingOf(t), Entry: t.Entry(), MostRows: t.MostRows(), Limited: t.Limit > 0}
+}
+
+// both tells of two problems at once, so that one migration can end them.
+func both(first, second error) error {
+	if first == nil || second == nil {
+		return cmp.Or(first, second)
 	}
-	return nil
+	return fmt.Errorf("%w; also, %w", first, second)
 }
 
 // columnsOf returns a table's cached columns and key columns, in the table's order.
@@ -221,16 +227,11 @@ func (f *facts) addKey(t *table, key []int16, columns []columnFact) error {
 func (f *facts) addRelations(t *table, tree []relationFact) error {
 	var leaves, parents []uint32
 	var links []string
+	primary := f.keys[tree[0].OID].primary()
 	for _, r := range tree {
-		relation, own := origin.Relation{OID: uint32(r.OID)}, f.keys[r.OID].Columns
-		for _, column := range t.key {
-			for _, c := range own {
-				if c.Name == column.Name {
-					relation.KeyAt = append(relation.KeyAt, c.At)
-				}
-			}
-		}
-		if len(relation.KeyAt) != len(t.key) || len(own) != len(t.key) {
+		own := f.keys[r.OID]
+		relation := origin.Relation{OID: uint32(r.OID), KeyAt: own.places(t.key), PrimaryKeyAt: own.places(t.primaryKey)}
+		if !slices.Equal(own.primary(), primary) {
 			// The log names a row's old key by the partition's own primary key.
 			return fmt.Errorf("the primary key of partition %s has other columns than that of %s; drop it, and add one on the same columns",
 				sqltext.Identifier(r.Name), t.plan.Relation)
@@ -279,23 +280,6 @@ func (f *facts) addColumns(t *table, wanted []string, columns []columnFact) erro
 	return nil
 }
 
-func (t *table) addRouting(spec config.Spec, configured config.Table) error {
-	k := &t.keys
-	k.Name, k.Routing = configured.Name, spec.RoutingOf(configured)
-	if configured.RouteBy != "" {
-		k.RouteColumn = slices.IndexFunc(t.key, func(c columnFact) bool { return c.Name == configured.RouteBy })
-		if k.RouteColumn < 0 {
-			return fmt.Errorf("route_by names %q, which is not in the primary key of %s; name a key column, or add that one to the key", configured.RouteBy, t.plan.Relation)
-		}
-	}
-	err := k.Routing.Fits(k.Key[k.RouteColumn])
-	if err != nil && unsharded(spec) {
-		// The one shard has every bucket, so it does not matter which a key is in.
-		k.Routing = keyspace.Routing{By: keyspace.Hash, Function: "crc32", Buckets: spec.Routing.Buckets}
-		err = k.Routing.Check()
-	}
-	if err != nil {
-		return fmt.Errorf("cannot route by column %q: %w; change `routing` or `route_by`", t.key[k.RouteColumn].Name, err)
-	}
-	return nil
+func indexOf(columns []columnFact, name string) int {
+	return slices.IndexFunc(columns, func(c columnFact) bool { return c.Name == name })
 }

@@ -31,7 +31,7 @@ func (f *facts) version(t *table, tree []relationFact) origin.TableVersion {
 	for i, r := range tree {
 		v.Index = markNumbers(uint64(v.Index), uint64(r.OID), uint64(r.IndexFile))
 		part := markNumbers(uint64(r.OID), xxhash.Sum64String(r.Link), uint64(r.File), uint64(r.KeyOID))
-		for _, at := range t.relations[i].KeyAt {
+		for _, at := range slices.Concat(t.relations[i].KeyAt, t.relations[i].PrimaryKeyAt) {
 			part = markNumbers(uint64(part), uint64(at))
 		}
 		switch {
@@ -39,7 +39,7 @@ func (f *facts) version(t *table, tree []relationFact) origin.TableVersion {
 			v.Shape = mark(v.Shape, part)
 		case f.published[tree[0].OID].ViaRoot:
 			// The stream then hides a partition's replica identity, which may be changed and restored.
-			v.Parts = append(v.Parts, mark(part, r.Changed))
+			v.Parts = append(v.Parts, mark(part, r.Changed, r.IdentityChanged))
 		default:
 			v.Parts = append(v.Parts, part)
 		}
@@ -50,7 +50,7 @@ func (f *facts) version(t *table, tree []relationFact) origin.TableVersion {
 		v.Parts = append(v.Parts, own.Parts...)
 		v.Columns = append(v.Columns, origin.Column{Mark: own.Shape, Initial: f.initial(t, i, tree)})
 	}
-	for _, column := range t.key {
+	for _, column := range slices.Concat(t.key, t.primaryKey) {
 		v.Shape = mark(v.Shape, column.Number, column.Name, column.Type)
 		f.addType(&v, column.Type)
 		// A rename waits for no writer, whose change then comes under the wrong key: as good as unpublished.
@@ -58,9 +58,28 @@ func (f *facts) version(t *table, tree []relationFact) origin.TableVersion {
 			v.Publication = mark(v.Publication, labels)
 		}
 	}
+	f.addSelection(&v, t)
 	slices.Sort(v.Parts)
 	v.Parts = slices.Compact(v.Parts)
 	return v
+}
+
+// addSelection adds what decides which rows are in a look-up's entries.
+func (f *facts) addSelection(v *origin.TableVersion, t *table) {
+	for _, column := range t.plan.Order {
+		v.Shape = mark(v.Shape, column)
+	}
+	for i, column := range t.tested {
+		condition, labels := t.plan.Where[i], f.labels(column.Type)
+		v.Shape = mark(v.Shape, condition, column.Type)
+		// As for a key's label: a writer's row would be tested under the wrong name.
+		for j := range condition.Labels {
+			v.Publication = mark(v.Publication, labels[condition.Values[j]])
+		}
+	}
+	for _, index := range t.indexes {
+		v.Index = markNumbers(uint64(v.Index), uint64(index.OID), uint64(index.File))
+	}
 }
 
 // initial returns a column's origin.Column.Initial. It goes by the value that PostgreSQL gives rows which

@@ -10,7 +10,7 @@ BEGIN
   IF freshet.is_mover() OR bit_count(home) = length(home) THEN
     RETURN;
   END IF;
-  EXECUTE format('SELECT %s::text AS value, %s AS bucket FROM %s t WHERE get_bit($1, %2$s) = 0 LIMIT 1', route, freshet.bucket_sql(k, route), part)
+  EXECUTE format('SELECT %s::text AS value, %s AS bucket FROM %s t WHERE %1$s IS NOT NULL AND get_bit($1, %2$s) = 0 LIMIT 1', route, freshet.bucket_sql(k, route), part)
     INTO stray USING home;
   IF stray.bucket IS NULL THEN
     RETURN;
@@ -133,14 +133,8 @@ DECLARE
   k     freshet.keys;
 BEGIN
   FOR k IN SELECT * FROM freshet.keys WHERE names IS NOT NULL LOOP
-    IF k.route IS NULL THEN
-      RAISE 'route_by names %, which is not in the primary key of %; name one of %', k.route_by, k.relation::regclass, k.names;
-    END IF;
     -- A lone shard serves a table whatever its buckets are, and a key of an unknown kind is never served.
     CONTINUE WHEN (setup->'shards')::integer <= 1 OR k.method = 'whole';
-    IF k.route_by IS NULL AND cardinality(k.names) > 1 THEN
-      RAISE 'the primary key of % has several columns; set route_by to the one that selects the shard', k.relation::regclass;
-    END IF;
     CONTINUE WHEN k.kinds[k.route] IS NULL OR NOT freshet.checks_rows();
     PERFORM freshet.require_buckets(k);
     IF freshet.wants_buckets(k) AND NOT freshet.confined(k.relation) THEN

@@ -80,10 +80,34 @@ EXCEPTION WHEN invalid_parameter_value THEN
 END
 $$;
 
+-- A concurrent drop makes its index invalid, commits, and waits. If that is a published table's replica identity, every update fails
+-- meanwhile, and the command allows no earlier write that could unpublish the table. So it is refused.
+CREATE OR REPLACE FUNCTION freshet.keep_identity(tag text, path text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+DECLARE
+  written text := substring(current_query() FROM '(?i)\mdrop\s+index\s+concurrently\s*(?:if\s+exists\s*)?((?:(?:"(?:[^"]|"")+"|\m[\w$]+)\s*\.\s*)?(?:"(?:[^"]|"")+"|\m[\w$]+))');
+  part    regclass;
+BEGIN
+  IF tag <> 'DROP INDEX' OR written IS NULL THEN
+    RETURN;
+  END IF;
+  SELECT indrelid INTO part FROM pg_index JOIN pg_class c ON c.oid = indrelid
+  WHERE indexrelid = freshet.meant(written, path) AND indisreplident AND relreplident = 'i'
+    AND coalesce(pg_partition_root(indrelid)::oid, indrelid) IN (SELECT relation FROM freshet.keys);
+  IF FOUND THEN
+    RAISE 'this index is the replica identity of %, whose updates would fail during the drop; first give it another, as by ALTER TABLE % REPLICA IDENTITY FULL', part, part
+      USING ERRCODE = 'dependent_objects_still_exist';
+  END IF;
+EXCEPTION WHEN invalid_parameter_value THEN
+  NULL; -- What looked like a name is none.
+END
+$$;
+
 -- It keeps the session's search_path in order to read it, so every name here must have its schema.
 CREATE OR REPLACE FUNCTION freshet.lift_triggers() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
+  PERFORM freshet.keep_identity(TG_TAG, pg_catalog.current_setting('search_path'));
   PERFORM freshet.lift(TG_TAG, pg_catalog.current_setting('search_path'));
 END
 $$;

@@ -67,6 +67,29 @@ CREATE OR REPLACE FUNCTION freshet.interrupted(buckets integer[]) RETURNS boolea
 CREATE OR REPLACE FUNCTION freshet.partly_cached() RETURNS text LANGUAGE sql STABLE
   RETURN (SELECT string_agg(prefix, ', ' ORDER BY prefix) FROM freshet.tables WHERE columns IS NOT NULL AND method <> 'whole');
 
+-- The tables that a move reads, with all the columns that their entries depend on. One stands for all of its relation's look-ups,
+-- since each would cost a scan while the buckets are closed.
+CREATE OR REPLACE FUNCTION freshet.tables_to_move() RETURNS SETOF freshet.keys
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  k    freshet.keys;
+  seen oid[] := '{}';
+BEGIN
+  FOR k IN SELECT * FROM freshet.keys WHERE names IS NOT NULL AND method <> 'whole' ORDER BY freshet.lookups() ? prefix, prefix COLLATE "C" LOOP
+    CONTINUE WHEN freshet.lookups() ? k.prefix AND k.relation = ANY (seen);
+    seen := seen || k.relation;
+    SELECT CASE WHEN bool_and(c.columns IS NOT NULL) THEN array_agg(needed) END INTO k.columns
+    FROM freshet.keys c, unnest(c.columns || freshet.selectors(c)) needed
+    WHERE c.relation = k.relation AND (c.prefix = k.prefix OR freshet.lookups() ? c.prefix);
+    RETURN NEXT k;
+  END LOOP;
+  SELECT * INTO k FROM freshet.keys WHERE freshet.lookups() ? prefix AND method <> 'whole' AND relation <> ALL (seen);
+  IF FOUND THEN
+    RAISE 'look-up % lacks a column of its key, so the rows of % are in no bucket; correct it, and run the set-up', k.prefix, k.relation::regclass;
+  END IF;
+END
+$$;
+
 -- What the cached tables hold in some buckets. It reads each table once, in full. Equal rows give
 -- equal digests, whatever the order of a shard's columns and the session's settings.
 -- Columns that are not cached may differ between shards, so they have a digest of their own. Generated ones are not copied.
@@ -79,11 +102,11 @@ DECLARE
   k      freshet.keys;
   listed record;
 BEGIN
-  FOR k IN SELECT * FROM freshet.keys c WHERE c.names IS NOT NULL AND c.method <> 'whole' ORDER BY c.prefix LOOP
+  FOR k IN SELECT * FROM freshet.tables_to_move() c ORDER BY c.prefix LOOP
     PERFORM freshet.require_buckets(k);
     SELECT string_agg(value, ', ' ORDER BY attname) FILTER (WHERE served) AS served,
-      string_agg(value, ', ' ORDER BY attname) FILTER (WHERE NOT served OR attname = ANY (k.names)) AS others INTO listed
-    FROM pg_attribute, LATERAL (SELECT 't.' || quote_ident(attname), k.columns IS NULL OR attname = ANY (k.columns || k.names)) AS a(value, served)
+      string_agg(value, ', ' ORDER BY attname) FILTER (WHERE NOT served OR attname = ANY (freshet.selectors(k))) AS others INTO listed
+    FROM pg_attribute, LATERAL (SELECT 't.' || quote_ident(attname), k.columns IS NULL OR attname = ANY (k.columns)) AS a(value, served)
     WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
     RETURN QUERY EXECUTE format(
       'SELECT %1$L::text, %2$s, count(*), %3$s, %4$s FROM %5$s t WHERE %2$s = ANY (%6$L) GROUP BY 2 ORDER BY 2',

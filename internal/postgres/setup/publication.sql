@@ -1,53 +1,3 @@
--- PostgreSQL rejects UPDATE and DELETE on a published table whose replica identity is missing or
--- cannot be published, and a columnar one rejects INSERT. This says why that could befall a table or one of its
--- partitions, or why its writes would not be in the log, with the fix. Otherwise it returns NULL.
--- It takes no lock. Whether a published table is served is for the nodes to say.
-CREATE OR REPLACE FUNCTION freshet.unpublishable(relation oid) RETURNS text
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-  WITH RECURSIVE tree(oid) AS (
-    SELECT relation
-    UNION ALL
-    SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid WHERE relispartition)
-  SELECT format(problem, c.oid::regclass, extname)
-  FROM tree JOIN pg_class c USING (oid) LEFT JOIN pg_index k ON indrelid = c.oid AND indisprimary
-    LEFT JOIN (pg_depend JOIN pg_extension e ON refclassid = e.tableoid AND refobjid = e.oid)
-      ON classid = c.tableoid AND objid = c.oid AND objsubid = 0 AND deptype = 'n', LATERAL (SELECT CASE
-    WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary or partitioned table; cache the tables behind it instead'
-    WHEN relpersistence <> 'p' THEN '%s is unlogged, so its changes are not streamed; run ALTER TABLE %1$s SET LOGGED'
-    WHEN relkind = 'r' AND relam <> (SELECT oid FROM pg_am WHERE amname = 'heap')
-      THEN '%s is not stored as a heap, so its changes may not be streamed; run ALTER TABLE %1$s SET ACCESS METHOD heap'
-    WHEN extname IS NOT NULL
-      THEN '%s is managed by extension %s, which keeps its rows where they are not streamed; make it a plain table, or do not cache it'
-    WHEN indexrelid IS NULL THEN '%s has no primary key; add one'
-    WHEN NOT indimmediate THEN 'the primary key of %s is deferrable; replace it with one that is not'
-    WHEN relreplident = 'n' OR relreplident = 'i' AND NOT indisreplident
-      THEN 'the replica identity of %s is not its primary key; run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT'
-    WHEN relreplident = 'f' AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
-      THEN '%s has a virtual generated column and REPLICA IDENTITY FULL; run ALTER TABLE %1$s REPLICA IDENTITY DEFAULT'
-  END) AS found(problem)
-  WHERE problem IS NOT NULL LIMIT 1
-$$;
-
--- Warns of a column for which nodes will refuse a table. That harms no write, so it fails no migration.
-CREATE OR REPLACE FUNCTION freshet.warn_of_columns(k freshet.keys) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  problem text;
-BEGIN
-  FOR problem IN
-    SELECT format(reason, attname, format_type(atttypid, atttypmod)) FROM pg_attribute, array_position(k.names, attname) place, LATERAL (SELECT CASE
-      WHEN place IS NOT NULL AND attgenerated <> '' THEN 'key column %I is generated; make it a plain column'
-      WHEN place IS NOT NULL AND k.kinds[place] IS NULL THEN 'key column %I has type %s, whose values may have several spellings; use another type'
-      WHEN attgenerated = 'v' AND (k.columns IS NULL OR attname = ANY (k.columns))
-        THEN 'column %I is a virtual generated column; make it STORED, or list the other columns under `columns`'
-    END) AS found(reason)
-    WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND reason IS NOT NULL
-  LOOP
-    RAISE WARNING 'Freshet will refuse reads of %: %', k.prefix, problem;
-  END LOOP;
-END
-$$;
-
 -- Lets the cache's role read what it caches of a table.
 CREATE OR REPLACE FUNCTION freshet.grant_reads(k freshet.keys) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -58,7 +8,7 @@ BEGIN
   -- The system columns tell a fill which partition a row is in, and whether a write to it is under way.
   EXECUTE format('GRANT SELECT %s ON %s TO %I', (
     SELECT '(' || string_agg(quote_ident(attname), ', ') || ')' FROM pg_attribute
-    WHERE attrelid = k.relation AND k.columns IS NOT NULL AND attname = ANY (k.columns || k.names || '{tableoid, xmin, xmax}')),
+    WHERE attrelid = k.relation AND k.columns IS NOT NULL AND attname = ANY (k.columns || freshet.selectors(k) || '{tableoid, xmin, xmax}')),
     k.relation::regclass, k.reader);
 END
 $$;
@@ -90,6 +40,8 @@ BEGIN
     PERFORM freshet.mend(NULL, false);
   END IF;
   PERFORM freshet.compile_key_check(prefix) FROM freshet.keys WHERE among IS NULL OR relation = ANY (among);
+  PERFORM freshet.pass_identity_down(relation) FROM freshet.keys
+  WHERE freshet.lookups() ? prefix AND (among IS NULL OR relation = ANY (among)) GROUP BY relation;
   IF publication IS NULL THEN
     RETURN;
   END IF;
@@ -112,7 +64,7 @@ BEGIN
   -- A grant belongs to a column, so one that this transaction has given a cached column's name, or put in the key, has none yet.
   PERFORM freshet.grant_reads(t) FROM freshet.keys t
   WHERE relation = ANY (wanted) AND EXISTS (SELECT FROM pg_attribute a
-    WHERE attrelid = relation AND t.columns IS NOT NULL AND attname = ANY (t.columns || t.names)
+    WHERE attrelid = relation AND t.columns IS NOT NULL AND attname = ANY (t.columns || freshet.selectors(t))
       AND (age(a.xmin) <= 0 OR EXISTS (SELECT FROM pg_constraint c WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey) AND age(c.xmin) <= 0))
       AND NOT has_column_privilege(reader, attrelid, attnum, 'SELECT'));
   wanted := ARRAY(SELECT unnest(wanted) EXCEPT SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication);
@@ -226,13 +178,8 @@ DECLARE
   generated boolean := current_setting('server_version_num')::integer >= 180000;
   options   text := 'publish = ''insert, update, delete, truncate''' || CASE WHEN generated THEN ', publish_generated_columns = stored' ELSE '' END;
   pub       pg_publication;
-  problem   text;
   via_root  boolean;
 BEGIN
-  SELECT freshet.unpublishable(format('%I.%I', schema, name)::regclass) INTO problem FROM freshet.tables ORDER BY 1 NULLS LAST;
-  IF problem IS NOT NULL THEN
-    RAISE '%', problem;
-  END IF;
   SELECT * INTO pub FROM pg_publication WHERE pubname = 'freshet';
   IF NOT FOUND THEN
     EXECUTE format('CREATE PUBLICATION freshet WITH (%s)', options);
@@ -244,15 +191,16 @@ BEGIN
   PERFORM freshet.grant_reads(k) FROM freshet.keys k;
 
   BEGIN
-    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'CREATE TRIGGER' = ANY (evttags)) THEN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND 'DROP INDEX' = ANY (evttags)) THEN
       DROP EVENT TRIGGER IF EXISTS freshet;
       CREATE EVENT TRIGGER freshet ON ddl_command_end WHEN TAG IN ('ALTER TABLE', 'ALTER FOREIGN TABLE', 'CREATE TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'ALTER PUBLICATION',
-        'CREATE TRIGGER', 'DROP TABLE', 'DROP SCHEMA', 'DROP OWNED', 'DROP EXTENSION', 'DROP ACCESS METHOD', 'DROP DOMAIN', 'DROP TYPE', 'DROP COLLATION', 'DROP FUNCTION', 'DROP ROUTINE')
+        'CREATE TRIGGER', 'DROP TABLE', 'DROP INDEX', 'DROP SCHEMA', 'DROP OWNED', 'DROP EXTENSION', 'DROP ACCESS METHOD', 'DROP DOMAIN', 'DROP TYPE', 'DROP COLLATION', 'DROP FUNCTION', 'DROP ROUTINE')
         EXECUTE FUNCTION freshet.follow_ddl();
       ALTER EVENT TRIGGER freshet ENABLE ALWAYS; -- also with session_replication_role = replica, as some migrations run
     END IF;
-    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet_lift') THEN
-      CREATE EVENT TRIGGER freshet_lift ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'CREATE TRIGGER') EXECUTE FUNCTION freshet.lift_triggers();
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet_lift' AND 'DROP INDEX' = ANY (evttags)) THEN
+      DROP EVENT TRIGGER IF EXISTS freshet_lift;
+      CREATE EVENT TRIGGER freshet_lift ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'CREATE TRIGGER', 'DROP INDEX') EXECUTE FUNCTION freshet.lift_triggers();
       ALTER EVENT TRIGGER freshet_lift ENABLE ALWAYS;
     END IF;
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet_drop') THEN

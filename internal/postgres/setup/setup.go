@@ -32,7 +32,7 @@ var files embed.FS
 
 // parts are the files of the script's first transaction, in its order.
 var parts = []string{
-	"preflight", "records", "identity", "admission", "disk", "shard", "hash", "route", "buckets", "triggers", "confine", "events",
+	"preflight", "records", "identity", "admission", "disk", "view", "lookups", "shard", "hash", "route", "buckets", "triggers", "fitness", "confine", "events",
 	"keys", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "finish",
 }
 
@@ -60,6 +60,14 @@ type parameters struct {
 	Moved         []keyspace.Bucket `json:"moved,omitempty"`
 	Role          string            `json:"role"`
 	Tables        []table           `json:"tables"`
+	Lookups       map[string]lookup `json:"lookups"`
+}
+
+// lookup is an element of freshet.lookups().
+type lookup struct {
+	Key     []string `json:"key"`
+	Columns []string `json:"columns"`
+	List    bool     `json:"list"`
 }
 
 // table is a row of freshet.tables, and its element of freshet.shard's prefixes.
@@ -118,6 +126,7 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.
 		Moved:         moved,
 		Role:          role,
 		Tables:        []table{},
+		Lookups:       map[string]lookup{},
 	}
 	if int(shard) < len(spec.Shards) {
 		declared := spec.Stated().Shards[shard]
@@ -139,6 +148,9 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.
 			RouteBy: t.RouteBy, Method: r.By, Function: r.Function, Bounds: r.Bounds, Signature: Signature(spec, t),
 			Confine: t.Interlock.On() && t.Reference == nil,
 		})
+		if t.IsLookup() {
+			p.Lookups[t.Name] = lookup{Key: t.KeyColumns(), Columns: t.LookupColumns(), List: t.Entry() == keyspace.List}
+		}
 	}
 	encoded, err := json.MarshalIndent(p, "", "  ")
 	if err != nil {
@@ -150,9 +162,11 @@ func SQL(spec config.Spec, shard keyspace.Shard, role string, moved ...keyspace.
 	}
 	script := []string{
 		fmt.Sprintf("-- Freshet set-up for shard %d. Run it on the shard's primary, as a superuser or the tables' owner. It is safe to repeat.", shard),
-		transaction(strings.Join(first, "\n")),
-		transaction("CALL freshet.install(NULL);"),
 	}
+	if len(p.Lookups) > 0 {
+		script = append(script, transaction(part("view")))
+	}
+	script = append(script, transaction(strings.Join(first, "\n")), transaction("CALL freshet.install(NULL);"))
 	for _, t := range spec.Tables {
 		script = append(script, transaction(fmt.Sprintf("CALL freshet.install(%s);", sqltext.Literal(t.Name))))
 	}

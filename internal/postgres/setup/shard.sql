@@ -1,27 +1,3 @@
--- The cached tables that exist, with their primary keys as they are now, so that a migration
--- needs no new set-up. A domain has the output function of its base type.
-DO $$
-BEGIN
-  -- To replace the view would lock it, and hold up every token until this script ends.
-  IF to_regclass('freshet.keys') IS NULL THEN
-    CREATE VIEW freshet.keys AS
-      SELECT t.*, c.oid AS relation, k.names, k.kinds,
-        CASE WHEN t.route_by IS NULL THEN 1 ELSE array_position(k.names, t.route_by) END AS route
-      FROM freshet.tables t,
-        LATERAL (SELECT oid FROM pg_class WHERE relname = t.name
-          AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = t.schema) OFFSET 0) c,
-        LATERAL (
-          SELECT array_agg(attname) AS names, array_agg(CASE (SELECT proname FROM pg_proc WHERE oid = (SELECT typoutput FROM pg_type WHERE oid = atttypid))
-            WHEN 'int8out' THEN 'integer' WHEN 'int4out' THEN 'integer' WHEN 'int2out' THEN 'integer'
-            WHEN 'textout' THEN 'text' WHEN 'varcharout' THEN 'text' WHEN 'uuid_out' THEN 'uuid' WHEN 'enum_out' THEN 'enum'
-            WHEN 'byteaout' THEN 'bytea' WHEN 'date_out' THEN 'date'
-            WHEN 'timestamp_out' THEN 'timestamp' WHEN 'timestamptz_out' THEN 'timestamptz' END) AS kinds
-          FROM unnest((SELECT conkey FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p')) number,
-            LATERAL (SELECT attname, atttypid FROM pg_attribute WHERE attrelid = c.oid AND attnum = number OFFSET 0) a) k;
-  END IF;
-END
-$$;
-
 -- Rows stay where the routing looks for them while its column keeps its kind, and its name or its number.
 CREATE OR REPLACE FUNCTION freshet.route_marks(k freshet.keys) RETURNS text[] LANGUAGE sql STABLE
   RETURN (SELECT ARRAY[format('%s:@%s %s', k.prefix, k.kinds[k.route], attname), format('%s:#%s %s.%s', k.prefix, k.kinds[k.route], k.relation, attnum)]

@@ -103,16 +103,6 @@ CREATE OR REPLACE FUNCTION freshet.wants_buckets(k freshet.keys) RETURNS boolean
   RETURN k.prefix = ANY (freshet.confines()) AND freshet.bucket_sql(k, 'value') IS NOT NULL
     AND freshet.route_marks(k) && (SELECT prefixes FROM freshet.shard);
 
--- The cached tables that get triggers of their own. One that is cached under several names, or is part of another, has just one set.
-CREATE OR REPLACE FUNCTION freshet.tables_to_guard() RETURNS SETOF freshet.keys
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-  SELECT DISTINCT ON (relation) k.* FROM freshet.keys k
-  WHERE (freshet.holds_writes() OR prefix = ANY (freshet.confines())) AND (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = relation)
-    AND NOT EXISTS (SELECT FROM pg_partition_ancestors(k.relation) a JOIN freshet.keys above ON above.relation = a.relid
-      WHERE a.relid <> k.relation AND (freshet.holds_writes() OR above.prefix = ANY (freshet.confines())))
-  ORDER BY relation, prefix = ANY (freshet.confines()) DESC, prefix
-$$;
-
 CREATE OR REPLACE FUNCTION freshet.test_name(prefix text) RETURNS name LANGUAGE sql STABLE
   RETURN 'passes_' || CASE WHEN octet_length(prefix) <= 50 THEN prefix ELSE left(encode(sha256(convert_to(prefix, 'UTF8')), 'hex'), 51) END;
 
@@ -122,8 +112,20 @@ CREATE OR REPLACE FUNCTION freshet.calls_test(k freshet.keys) RETURNS boolean LA
     JOIN pg_depend ON classid = 'pg_trigger'::regclass AND objid = t.oid AND refclassid = 'pg_proc'::regclass JOIN pg_proc p ON p.oid = refobjid
     WHERE tgrelid = k.relation AND tgname = 'freshet_insert' AND proname = freshet.test_name(k.prefix));
 
+-- The cached tables that get triggers of their own. One that is cached under several names, or is part of another, has just one set.
+-- That stays with the name that it was made for, since new triggers would need all the rows read again.
+CREATE OR REPLACE FUNCTION freshet.tables_to_guard() RETURNS SETOF freshet.keys
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT DISTINCT ON (relation) k.* FROM freshet.keys k
+  WHERE (freshet.holds_writes() OR prefix = ANY (freshet.confines())) AND (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = relation)
+    AND NOT EXISTS (SELECT FROM pg_partition_ancestors(k.relation) a JOIN freshet.keys above ON above.relation = a.relid
+      WHERE a.relid <> k.relation AND (freshet.holds_writes() OR above.prefix = ANY (freshet.confines())))
+  ORDER BY relation, prefix = ANY (freshet.confines()) DESC, freshet.wants_buckets(k) IS TRUE DESC, freshet.calls_test(k) DESC, prefix
+$$;
+
 -- Makes the function that tests both conditions for a table's row, given its routing column before and after a write. Returns its name.
 -- The planner turns the admission and the buckets into constants. It looks at the writer's rights as freshet.passes does.
+-- A look-up's routing column may be NULL. Such a row is in no entry and no bucket, so any shard may have it.
 CREATE OR REPLACE FUNCTION freshet.compile_test(k freshet.keys) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -134,7 +136,11 @@ BEGIN
     RETURN false;
   ELSIF %s get_bit(freshet.open_buckets(), %s) = 1 AND %s = %s AND NOT freshet.is_mover() THEN
     RETURN true;
+  ELSIF $1 IS NULL AND $2 IS NULL THEN
+    RETURN freshet.passes();
   END IF;
+  $1 := coalesce($1, $2);
+  $2 := coalesce($2, $1);
   RETURN freshet.check_write(%L, %2$s, %6$s);
 END
 $body$, CASE WHEN freshet.holds_writes()

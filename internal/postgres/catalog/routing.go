@@ -1,0 +1,77 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/setup"
+)
+
+// addRouting picks the key column that selects the bucket.
+func (t *table) addRouting(spec config.Spec, configured config.Table) error {
+	k, name := &t.keys, t.routedBy(configured)
+	at := indexOf(t.key, name)
+	k.RouteColumn = max(at, 0)
+	var err error
+	switch {
+	case at < 0 && !k.IsLookup():
+		return fmt.Errorf("route_by names %q, which is not in the primary key of %s; name a key column, or give the table a `key` of that column and the primary key's", name, t.plan.Relation)
+	case at < 0:
+		err = fmt.Errorf("the key lacks column %q, by which %s is routed, so its rows could be on any shard; correct route_by, add that column to the key, or keep a link table", name, t.plan.Relation)
+	default:
+		err = t.checkRouting()
+	}
+	if !unsharded(spec) && configured.Reference == nil {
+		return cmp.Or(err, t.checkSiblings(spec, configured))
+	}
+	if err == nil || configured.Reference != nil {
+		return nil
+	}
+	// The one shard has every bucket, so it does not matter which a key is in.
+	k.Routing = keyspace.Routing{By: keyspace.Hash, Function: "crc32", Buckets: spec.Routing.Buckets}
+	return k.Routing.Check()
+}
+
+// routedBy returns the routing column of this table, or of another of its relation.
+func (t *table) routedBy(configured config.Table) string {
+	return cmp.Or(configured.RouteBy, slices.Concat(t.primaryKey, t.key)[0].Name)
+}
+
+func (t *table) checkRouting() error {
+	if err := t.keys.Routing.Fits(t.keys.Key[t.keys.RouteColumn]); err != nil {
+		return fmt.Errorf("cannot route by column %q: %w; change `routing` or `route_by`", t.key[t.keys.RouteColumn].Name, err)
+	}
+	return nil
+}
+
+// checkSiblings reports a look-up that would seek its rows on other shards than a plain table of its relation does.
+func (t *table) checkSiblings(spec config.Spec, configured config.Table) error {
+	for _, other := range spec.Tables {
+		if configured.IsLookup() && other.SameRelation(configured) && t.routedBy(other) != t.routedBy(configured) {
+			return fmt.Errorf("it is routed by %q, and table %s, which has the same rows, by %q; give both the route_by that decides a row's shard, and a `key` that has it",
+				t.routedBy(configured), other.Name, t.routedBy(other))
+		}
+	}
+	return nil
+}
+
+// checkRouted reports a routing that the shard's rows have not been compared with. Format 2 records none.
+func (f *facts) checkRouted(spec config.Spec, configured config.Table, t *table) error {
+	recorded, column, kind := f.shard.Prefixes, t.key[t.keys.RouteColumn], t.keys.Key[t.keys.RouteColumn].Kind()
+	byName := fmt.Sprintf("%s:@%s %s", configured.Name, kind, column.Name)
+	byNumber := fmt.Sprintf("%s:#%s %d.%d", configured.Name, kind, t.plan.OID, column.Number)
+	switch {
+	case unsharded(spec) || f.shard.Format < RoutedFormat:
+	case !slices.Contains(recorded, setup.Signature(spec, configured)):
+		return fmt.Errorf("the shard was set up with another routing for table %s, or none; correct the configuration, or %s", configured.Name, runSetup)
+	case slices.ContainsFunc(recorded, func(mark string) bool { return strings.HasPrefix(mark, configured.Name+":@") }) &&
+		!slices.Contains(recorded, byName) && !slices.Contains(recorded, byNumber):
+		return fmt.Errorf("%s would now be routed by %s column %q, which cannot be shown to be the column and type that the last set-up checked its rows against; "+
+			"correct route_by or routing if they have changed, and %s", t.plan.Relation, kind, column.Name, runSetup)
+	}
+	return nil
+}
