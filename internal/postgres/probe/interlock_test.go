@@ -77,6 +77,11 @@ func TestAShardWithoutTheInterlockIsServedOnlyIfTheFileSaysSo(t *testing.T) {
 	}
 }
 
+// longHold keeps a writer held until it is admitted, though the probes before that take over 2 s.
+const longHold = `DO $$ DECLARE body text := pg_get_functiondef('freshet.await_admission'::regproc); BEGIN
+	ASSERT strpos(body, quote_literal('2 s')) > 0;
+	EXECUTE replace(body, quote_literal('2 s'), quote_literal('1 min')); END $$`
+
 func TestAHeldWriterHoldsUpNoProbeAndGoesOnOnceAdmitted(t *testing.T) {
 	t.Parallel()
 	for name, write := range map[string]string{"a row": "INSERT INTO trips VALUES (1)", "DDL": "ALTER TABLE trips ADD fare int", "TRUNCATE": "TRUNCATE trips"} {
@@ -84,6 +89,8 @@ func TestAHeldWriterHoldsUpNoProbeAndGoesOnOnceAdmitted(t *testing.T) {
 			t.Parallel()
 			shard := shardtest.Start(t, pgtest.Options{Replicas: 1, Async: true})
 			shard.SetUp(partitionedTrips)
+			shard.Exec(longHold)
+			shard.Settle()
 			m := shard.Members[1]
 			p := open(t, shard, m)
 			before := p.take(none)
