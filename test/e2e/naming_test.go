@@ -27,7 +27,6 @@ func TestAMarkedMembersPromotionTakesNoWriteUntilItIsMarkedIn(t *testing.T) {
 	heal := dark.Shut()
 	c.takesNoWrite(promoted.DSN)
 	c.restartNodes()
-	c.command("member", "out", "0", promoted.Name) // The nodes may have been killed before they could vouch for etcd.
 	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 0))
 
 	heal()

@@ -43,6 +43,7 @@ func TestAReplicaThatWasSplitOffUnseenDoesNotReplaceARestartingPrimary(t *testin
 		c.promoteInVain(side)
 		s.setRev(1, 1)
 		c.awaitSuccessors(1)
+		c.awaitVigil()
 		primary.Kill()
 		heal()
 		if restart {

@@ -16,15 +16,6 @@ import (
 
 const fourBuckets = "routing: {by: modulo, buckets: 4, initial_shards: 2}"
 
-// restartNodes leaves no process that remembers anything.
-func (c *tier) restartNodes() {
-	c.Helper()
-	for _, n := range c.nodes {
-		n.Kill()
-	}
-	c.launch()
-}
-
 // remembers waits until etcd, if there is one, has heard of a bucket's owner.
 func (c *tier) remembers(bucket int, want origin.Tenure) {
 	c.Helper()
@@ -69,6 +60,7 @@ func TestARestoredShardsOldClaimIsNotServedWhileTheOwnerIsDown(t *testing.T) {
 		owner.setRev(4, 1)
 		c.follows("trips:4", tripRow(4, 1))
 		c.remembers(0, origin.Tenure{Shard: 1, Epoch: 3})
+		c.awaitVigil()
 
 		owner.Primary().Kill()
 		restore()
@@ -158,9 +150,7 @@ func TestAMoveAndARestoreThatNoNodeSawAreNoticed(t *testing.T) {
 	restore := old.snapshot(old.Members...)
 	c.start(2)
 	c.remembers(0, origin.Tenure{Shard: 0, Epoch: 1})
-	for _, n := range c.nodes {
-		n.Kill()
-	}
+	c.killNodes()
 	owner.exec(old.release("{0}"))
 	owner.setRev(4, 1)
 	owner.Primary().Kill()
@@ -206,9 +196,7 @@ func TestATemplateCopyFromBeforeAMoveIsNotTakenForTheSameRun(t *testing.T) {
 		c.start(nodes)
 		c.awaitFresh()
 		c.remembers(0, origin.Tenure{Shard: 0, Epoch: 1})
-		for _, n := range c.nodes {
-			n.Kill()
-		}
+		c.killNodes()
 		owner.exec(old.release("{0}"))
 		owner.setRev(4, 1)
 		owner.Primary().Kill()

@@ -38,12 +38,6 @@ func (c *tier) awaitRuns(count int) {
 	c.awaitAccount(func(account protocol.Remains) bool { return len(account.Runs) == count })
 }
 
-func (c *tier) killNodes() {
-	for _, n := range c.nodes {
-		n.Kill()
-	}
-}
-
 func TestALossIsReportedAfterAllNodesHaveRestarted(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, layout{nodes: 2})

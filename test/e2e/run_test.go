@@ -34,16 +34,6 @@ func (c *tier) tokenOf(m *pgshard.Member, id, rev int) string {
 	return pgtest.Value[string](c.T, m, "SELECT freshet.token($1)", tripKey(id))
 }
 
-// replaceNodes kills every node, and starts others that know nothing of the past.
-func (c *tier) replaceNodes() {
-	c.Helper()
-	for _, n := range c.nodes {
-		n.Kill()
-	}
-	c.launch()
-	c.awaitFresh()
-}
-
 func TestWriteThatARestoreLostIsReported(t *testing.T) {
 	variants(t, bothSources, func(t *testing.T, l layout) {
 		c := prepare(t, l)

@@ -46,9 +46,7 @@ func TestAStoreThatTheShardsURLOnceLedToIsAnotherStore(t *testing.T) {
 	c.start(2)
 	c.awaitRuns(1)
 	c.shards[0] = own
-	for _, n := range c.nodes {
-		n.Kill()
-	}
+	c.killNodes()
 	c.launch()
 	c.awaitFresh()
 	s.exec(padding)

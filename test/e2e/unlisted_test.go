@@ -84,9 +84,7 @@ func TestAnUnlistedStandbyThatIsPromotedTakesNoWriteUntilItIsListed(t *testing.T
 		if running {
 			c.promoteInVain(unlisted)
 		} else {
-			for _, n := range c.nodes {
-				n.Kill()
-			}
+			c.killNodes()
 			c.promoteInVain(unlisted)
 			c.launch()
 		}
