@@ -18,5 +18,5 @@ A scout could compare the two logs from the fork on. That is not built. A landma
 
 ## Test
 `TestAQuorumRecoversOnceTheTwinThatNobodyFollowedIsGone` is expected to fail.
-Elsewhere the simulated operator rebuilds a replica, once, if it has log of a twinned timeline and the refusal still names it when the recovery's time is up.
+Elsewhere the simulated operator rebuilds a replica, once, if it has log of a history for which the record has named two servers, and the refusal still names it when the recovery's time is up.
 `TestAQuorumRecoversFromATwinByTheStepThatItsRefusalNames` shows that this is enough.

@@ -95,6 +95,10 @@ func (p *process) writeBack(shard *pgmodel.Shard) {
 
 func (w *World) putRecord(shard *pgmodel.Shard, record protocol.Record) {
 	w.logf("etcd: shard %d's record is %+v", shard.Number, record)
+	named := protocol.Primary{Server: record.Server, History: record.History}
+	if !record.Ordered && !slices.ContainsFunc(w.named, named.Equal) {
+		w.named = append(w.named, named)
+	}
 	next := w.entries[shard.Number]
 	next.record, next.written, next.restored = record, next.written+1, false
 	w.changeEntry(shard, next)

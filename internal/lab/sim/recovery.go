@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // recoveryTime is how long each stage of a recovery may take.
@@ -89,13 +90,13 @@ func (w *World) awaitAttended(complaint func() string) {
 	}
 }
 
-// rebuildTwinFollower does what a refusal asks, once for each replica, and only if that has log of a timeline which two servers
-// led. No answer of its own tells whose records it has. See journal/bugs/twin-followers.md.
+// rebuildTwinFollower does what a refusal asks, once for each replica, and only if that has log of twins that were both
+// named. No answer of its own tells whose records it has. See journal/bugs/twin-followers.md.
 func (w *World) rebuildTwinFollower(refusal string) (rebuilt bool) {
 	for _, shard := range w.store.Shards {
 		for _, m := range shard.Members {
 			named := strings.Contains(refusal, m.Name+": "+proof.AstrayProblem)
-			if named && m.FollowedATwin() && !w.noOperator && !slices.Contains(w.rebuilt, m) {
+			if named && w.followedNamedTwins(m) && !w.noOperator && !slices.Contains(w.rebuilt, m) {
 				w.logf("the operator rebuilds %s", m.Name)
 				shard.Rejoin(m)
 				shard.Replace(m, 0)
@@ -105,6 +106,16 @@ func (w *World) rebuildTwinFollower(refusal string) (rebuilt bool) {
 		}
 	}
 	return false
+}
+
+// followedNamedTwins reports whether a replica has log of a history for which the record has named two servers.
+func (w *World) followedNamedTwins(m *pgmodel.Member) bool {
+	return slices.ContainsFunc(w.named, func(one protocol.Primary) bool {
+		twin := func(other protocol.Primary) bool {
+			return other.Server != one.Server && other.History.Equal(one.History)
+		}
+		return m.Followed(one.History) && slices.ContainsFunc(w.named, twin)
+	})
 }
 
 func (w *World) unhealthy() string {

@@ -111,7 +111,9 @@ type World struct {
 	// obedient says that the whole application writes to the last primary.
 	obedient bool
 	// rebuilt are the replicas that the operator has rebuilt because a refusal asked for it. With noOperator none is.
-	rebuilt    []*pgmodel.Member
+	rebuilt []*pgmodel.Member
+	// named has each primary that some record has named.
+	named      []protocol.Primary
 	noOperator bool
 	// floods counts the floods of reads that are under way.
 	floods int

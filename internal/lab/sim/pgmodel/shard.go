@@ -88,9 +88,9 @@ func (s *Shard) MayHaveLost(p wal.Position) bool {
 	return s.MayHaveLostWrites() || slices.Contains(s.twinned, p.Timeline)
 }
 
-// FollowedATwin reports whether a replica has log of a timeline that two servers began at one position.
-func (m *Member) FollowedATwin() bool {
-	return !m.primary && slices.ContainsFunc(m.log, func(r *Record) bool { return slices.Contains(m.shard.twinned, r.history.Timeline) })
+// Followed reports whether a replica has log of a history's last timeline.
+func (m *Member) Followed(history wal.History) bool {
+	return !m.primary && slices.ContainsFunc(m.log, func(r *Record) bool { return r.history.Equal(history) })
 }
 
 func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
