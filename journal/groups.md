@@ -14,7 +14,8 @@ in three zones would give one zone twice the load.
 | All its places | 7; 9 | 55; 48 |
 | **Its first places, with the displaced seat offered second** | **7; 8** | **56; 55** |
 
-Every variant gave the busiest of 8 nodes 5 of 16 shards, where it had 4. Zones first took turns by their place in a list, and going from four zones to three then replaced both keepers. They now go by name.
+Every variant gave the busiest of 8 nodes 5 of 16 shards, where it had 4. Over 2 to 32 nodes and 1 to 128 shards, the busiest now has at most 3 more than its share, and 0.76 on average. The low bits gave 12 and 1.7.
+Zones first took turns by their place in a list, and going from four zones to three then replaced both keepers. They now go by name.
 
 **A surprise.** Uneven groups made a flood look modest on the node that saw less of it, and 4% of a modest client's calls failed. A want now counts by its node's share of the slots, and under 1% fail.
 

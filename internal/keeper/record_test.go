@@ -357,6 +357,18 @@ func TestADeposedPrimaryThatWakesStopsProofsWithItsNextCommit(t *testing.T) {
 	}
 }
 
+func TestADeposedPrimaryThatWakesHidesNoCommitInASilence(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.failOver(t)
+	s.silent[a] = false
+	s.passProving(t, true)
+	s.silent[a] = true
+	s.passProving(t, true)
+	s.samples[a].Snapshot.Next++
+	s.silent[a] = false
+	s.passProving(t, false)
+}
+
 func TestAReplicaThatReplaysLateIsNoRival(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
 	s.failOver(t)

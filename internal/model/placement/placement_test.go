@@ -38,6 +38,25 @@ func TestSlotsSpreadEvenly(t *testing.T) {
 	}
 }
 
+// Any one size may be lucky, so this takes all of them. Seats' low bits gave up to 12 too many, and 1.7 on average.
+func TestTheBusiestKeeperIsNearItsShareAtEverySize(t *testing.T) {
+	var sizes, total, worst int
+	for nodes := 2; nodes <= 32; nodes++ {
+		m, kept, most := New(active(nodes)), map[NodeID]int{}, 0
+		for shards := 1; shards <= 128; shards++ {
+			for _, id := range m.Keepers(keyspace.Shard(shards - 1)) {
+				kept[id]++
+				most = max(most, kept[id])
+			}
+			excess := most - (Owners*shards+nodes-1)/nodes
+			sizes, total, worst = sizes+1, total+excess, max(worst, excess)
+		}
+	}
+	if mean := float64(total) / float64(sizes); worst > 3 || mean > 0.8 {
+		t.Errorf("the busiest node keeps up to %d shards too many, and %.2f on average", worst, mean)
+	}
+}
+
 func TestSeatsSpreadKeepersEvenly(t *testing.T) {
 	busiest := func(nodes []Node, shards int) (most int) {
 		m, kept := New(nodes), map[NodeID]int{}
