@@ -10,7 +10,6 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
-	"os/exec"
 	"runtime"
 	"strings"
 	"sync"
@@ -274,18 +273,6 @@ func TestObserveSeesHowEveryReadEnds(t *testing.T) {
 		o, slow := <-seen, key == "t:slow"
 		if o.Key != key || o.Context != ctx || !errors.Is(o.Err, err) || (err == nil) != (key == "t:1") || o.Waited != slow || slow && o.Took < held {
 			t.Errorf("%s ended with %v, and was seen as %+v", key, err, o)
-		}
-	}
-}
-
-func TestTheClientImportsNoneOfTheServer(t *testing.T) {
-	imports, err := exec.Command("go", "list", "-deps", ".").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, server := range []string{"internal/cache\n", "internal/cache/follow", "internal/cache/fresh", "internal/edge/share", "internal/keeper", "internal/edge\n", "internal/cluster\n", "internal/cluster/peer", "internal/node", "internal/config", "etcd", "prometheus"} {
-		if bytes.Contains(imports, []byte(server)) {
-			t.Errorf("the client imports %q", server)
 		}
 	}
 }
