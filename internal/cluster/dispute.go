@@ -29,6 +29,9 @@ const (
 
 // dispute says why the cluster must not serve, or is empty.
 func (r *records) dispute() string {
+	if r.unknown != nil {
+		return "serves nothing, because " + r.unknown.Error()
+	}
 	objector := r.rival()
 	if objector == "" && r.everyNodeIsLate() {
 		objector = r.objector(unlessVouched)

@@ -111,6 +111,11 @@ func (r *records) judge(id placement.NodeID, file ownFile, at occasion) verdict 
 	last, known := r.files[id]
 	_, hides := file.spec.Hides(*r.spec)
 	switch edited := known && last.Digest != file.digest; {
+	// This release cannot tell what its file would undo.
+	case r.unknown != nil && at.publish != Always:
+		return passedOver
+	case r.unknown != nil:
+		return taken
 	case file.digest == r.digest && (at.publish == IfEdited || r.rival() == ""):
 		return inForce
 	case at.publish == Always, at.alone && r.approved == approval{file.digest, r.stamp}:

@@ -205,8 +205,10 @@ type records struct {
 	deployed      bool
 	defaultCopies placement.Copies
 	edited        []config.Safeguard
-	approved      approval
-	edition       edition
+	// unknown, unless nil, names a setting of the Spec that this release lacks.
+	unknown  error
+	approved approval
+	edition  edition
 	// These are the versions of editionKey and decisionsKey.
 	editionVersion, decisionsVersion int64
 	// stored has the text of every key that editions count.
@@ -316,7 +318,8 @@ func (r *records) applySpec(text []byte) error {
 	r.whole = wholeDigest(spec.Spec)
 	r.defaultCopies = spec.DefaultCopies
 	r.stamp, r.deployed, r.edited, r.retired, r.added = spec.Stamp, spec.Deployed, spec.Edited, spec.Retired, spec.Added
-	return nil
+	r.unknown = unknownSetting(text)
+	return r.unknown
 }
 
 func update[K comparable, V any](m map[K]V, key K, text []byte) error {
