@@ -23,6 +23,8 @@ type load struct {
 	rounds [loadKeys]atomic.Int64
 	// failedWrites counts those that were not acknowledged.
 	failedWrites atomic.Int64
+	refusedReads atomic.Int64
+	lastRefusal  atomic.Pointer[error]
 }
 
 // startLoad runs until the test ends. route returns the URL to write a trip to.
@@ -127,6 +129,8 @@ func (u *user) expect(ctx context.Context, kind string, read reader, allowance t
 	trip, err := freshet.Decode[struct{ Rev int }](read(ctx, tripKey(u.id)))
 	switch {
 	case ctx.Err() != nil || freshet.Retryable(err):
+		u.lastRefusal.Store(&err)
+		u.refusedReads.Add(1)
 		return err
 	case err != nil || trip == nil || trip.Rev < least:
 		u.c.Errorf("a %s read of trip %d gave %+v (%v), after rev %d was acknowledged", kind, u.id, trip, err, least)

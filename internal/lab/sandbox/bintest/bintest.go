@@ -16,6 +16,8 @@ import (
 type Binary struct {
 	// Tags are the build tags, separated by commas.
 	Tags string
+	// Overlay, if set, is a file for go build's flag of that name, which replaces some of the source.
+	Overlay string
 	// Race builds it with the race detector if the tests have that. Remove then panics after a race.
 	Race bool
 
@@ -50,7 +52,7 @@ func (b *Binary) build() (err error) {
 			return err
 		}
 	}
-	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-tags", b.Tags, "-o", b.dir, "github.com/freshet/freshet/cmd/freshet")
+	cmd := exec.Command("go", "build", fmt.Sprint("-race=", race), "-tags", b.Tags, "-overlay", b.Overlay, "-o", b.dir, "github.com/freshet/freshet/cmd/freshet")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("build freshet: %w: %s", err, out)
 	}
