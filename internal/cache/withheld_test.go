@@ -2,6 +2,7 @@ package cache
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/origin"
 )
@@ -20,7 +21,15 @@ func TestARowThatArrivesAfterItsTableWasWithheldIsNotServed(t *testing.T) {
 		c.feed(110)
 		c.serves(t, "after "+name)
 
+		// The keeper is replaced by one with an older record, which gives no proof. The last proof of the first is still young.
 		c.report.Doubts = nil
+		c.now = c.now.Add(time.Second)
+		c.hear(nil, nil)
+		arrive(c)
+		c.hear(nil, nil)
+		c.serves(t, "under the doubter's proof, after "+name)
+
+		c.now = c.now.Add(time.Second)
 		c.feed(110)
 		arrive(c)
 		c.feed(110)

@@ -62,6 +62,7 @@ type Keepers struct {
 	dialAskedAt clock.Instant
 	// soleGuard, if set, gets every want: see chooseGuards.
 	soleGuard *Link
+	withheld  []withholding
 }
 
 // NewKeepers returns keepers that feed a shard, once they are configured. They may be ticked before that.

@@ -57,7 +57,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 		ks.trustEarlierStreams()
 	}
 	if onLog && ks.shard.adoptFacts(now, report) {
-		ks.adoptDoubts(now)
+		ks.adoptDoubts(now, k)
 		k.source, k.base, k.head, k.provenAt = report.Source, report.Base, report.Head, now.Add(-report.ProofAge)
 		ks.shard.Published.SeeFacts(report.Incarnation.Seen)
 		if ks.shard.next.Quorum && report.Proofs != protocol.Lapsed {
