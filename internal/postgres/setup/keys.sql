@@ -73,7 +73,13 @@ $$;
 
 -- freshet.check_key(key) fails for another shard's key. It is true only of a key that is well spelled.
 DO $$
+DECLARE
+  cached text;
 BEGIN
+  -- A migration cannot see this set-up before it commits, so no key may change from here until then.
+  FOR cached IN SELECT format('%I.%I', schema, name) FROM freshet.keys JOIN pg_class c ON c.oid = relation WHERE relkind IN ('r', 'p') LOOP
+    EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', cached);
+  END LOOP;
   EXECUTE format('CREATE OR REPLACE FUNCTION freshet.check_key(key text) RETURNS boolean LANGUAGE sql STABLE RETURN %s', coalesce((
     SELECT 'CASE split_part(key, '':'', 1) ' || string_agg(format('WHEN %L THEN %s(key) ', prefix, freshet.compile_key_check(prefix)), '' ORDER BY prefix) || 'END'
     FROM freshet.tables), 'false'));
