@@ -1,4 +1,4 @@
-# brief-filter: writes behind a partition's short-lived row filter are missed (partly open)
+# brief-filter: writes behind a partition's short-lived row filter are missed
 
 ## Found by
 A tester (a model), with contrived steps.
@@ -30,16 +30,26 @@ So to probes and streams, this history equals one in which the partition was onl
 ## What stands
 A set-up that ends with no enabled event trigger takes the first option, and only it pays the price.
 
-The bug remains if the set-up's guard is undone afterwards: a superuser turns the trigger off, or the publication's owner turns that option off. `SET event_triggers = off` shows in no catalog,
+The bug remained if the set-up's guard was undone afterwards: a superuser turns the trigger off, or the publication's owner turns that option off. `SET event_triggers = off` shows in no catalog,
 so only the first or third option for everyone would stop it. That would cost all users of partitioned tables, and was not chosen.
 
 ## A second reading
 A second reader (a model) found two cases in that, and only one is proved.
 
 - **`SET event_triggers = off` is the assumption of [removed-triggers](removed-triggers.md).** It takes a superuser who turns the set-up's guard off on purpose, and no catalog or stream shows it.
-- **A guard that is dropped, disabled or left off is an open bug.** `pg_event_trigger` and `pg_publication` show it, so nodes could refuse a partitioned table that has neither guard, as they do a table without its triggers.
-  They do not. That would refuse such tables to everyone who disables the trigger, filter or none, and the schema drill expects them to be served then.
+- **A guard that is dropped, disabled or left off was a bug.** `pg_event_trigger` and `pg_publication` show it.
+
+## Fix
+Nodes refuse a partitioned table that has neither guard, and name the command that ends that. The `xmin` of the trigger's row is part of such a table's version,
+so its entries also go if one transaction disables the trigger, hides a write and enables it again. Plain tables pay nothing.
+
+To drop the entries without refusing would leave the hole open for as long as the trigger is off. A set-up of an earlier format is not refused, since one by a plain role had neither guard, and must be served during the upgrade.
+
+By reading, one way is left beside `event_triggers = off`: a transaction adds the filter while the trigger is disabled, and writes only after it has been enabled. Nodes could wait for every open migration, as they do for writers.
+That was not built, since each new connection to a primary would then wait for them too.
+
+The schema drill used to disable the trigger in half of its rounds. That would now empty the partitioned tables just before each change, and so hide a wrong entry. It makes the trigger's function return at once instead.
 
 ## Test
-`TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` fails without the fix. `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` is expected to fail.
+`TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` and `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` fail without their fixes.
 `TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers` breaks the assumption.

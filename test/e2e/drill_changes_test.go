@@ -148,7 +148,7 @@ var drillChanges = []drillChange{
 		undo: "DROP TABLE $T; ALTER TABLE original RENAME TO $N"},
 	selfUndoing(drillChange{name: "partitioned tables swapped", on: "legs hops", setUp: true, do: swapParents}),
 	// The trigger publishes them anew, and the server then describes their partitions again.
-	selfUndoing(drillChange{name: "partitioned tables swapped with no trigger", on: "legs hops", do: "ALTER EVENT TRIGGER freshet DISABLE; " + swapParents}),
+	selfUndoing(drillChange{name: "partitioned tables swapped with no trigger", on: "legs hops", do: muteTrigger + "; " + swapParents}),
 	{name: "schemas swapped", on: "fares", gentle: true, setUp: true,
 		do: `CREATE SCHEMA billing_copy; CREATE TABLE billing_copy.fares (LIKE $T INCLUDING DEFAULTS INCLUDING STORAGE, PRIMARY KEY (a, b));
 			INSERT INTO billing_copy.fares TABLE $T; UPDATE billing_copy.fares SET rev = $U;

@@ -295,7 +295,7 @@ func (d *drill) migrate(c drillChange) {
 	d.makeWay(c)
 	// Not every role may create the event trigger, and without it more changes reach the tier.
 	if len(d.inEffect) == 0 || c.guarded {
-		d.exec(d.writers[0], "ALTER EVENT TRIGGER freshet "+map[bool]string{true: "ENABLE ALWAYS", false: "DISABLE"}[c.guarded || d.chance(50)])
+		d.exec(d.writers[0], map[bool]string{true: unmuteTrigger, false: muteTrigger}[c.guarded || d.chance(50)])
 	}
 	if d.plan.unflushed && d.chance(80) {
 		d.migrateUnflushed(c)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,15 +11,26 @@ import (
 
 const (
 	disableTrigger = "ALTER EVENT TRIGGER freshet DISABLE"
+	enableTrigger  = "ALTER EVENT TRIGGER freshet ENABLE ALWAYS"
+	// muteTrigger makes it do nothing, in a way that nodes do not see. They would otherwise empty the partitioned tables, and hide a wrong entry.
+	muteTrigger   = `DO $m$ BEGIN EXECUTE replace(pg_get_functiondef('freshet.follow_ddl'::regproc), E'\nBEGIN\n', E'\nBEGIN RETURN;\n'); END $m$`
+	unmuteTrigger = `DO $m$ BEGIN EXECUTE replace(pg_get_functiondef('freshet.follow_ddl'::regproc), 'BEGIN RETURN;', 'BEGIN'); END $m$`
 	// skipTriggers shows in no catalog.
 	skipTriggers = "SET LOCAL event_triggers = off"
 )
 
+func preparePartitionedTrips(t *testing.T) *tier {
+	t.Helper()
+	return prepare(t, solo.with(`CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint) PARTITION BY LIST (id);
+		CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1, 0)`, ""))
+}
+
+const writeBehindFilter = "ALTER PUBLICATION freshet ADD TABLE rest WHERE (id > 1); UPDATE trips SET rev = rev + 1; ALTER PUBLICATION freshet DROP TABLE rest"
+
 // readAfterBriefFilter says what is wrong with a row that was written behind a partition's filter, which no event trigger undid.
 func readAfterBriefFilter(t *testing.T, turnOff string, setUpAgain bool) error {
 	t.Helper()
-	c := prepare(t, solo.with(`CREATE TABLE trips (id bigint PRIMARY KEY, rev bigint) PARTITION BY LIST (id);
-		CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1, 0)`, ""))
+	c := preparePartitionedTrips(t)
 	if turnOff == skipTriggers && pgtest.Value[bool](t, c.shards[0].Primary(), "SELECT current_setting('event_triggers', true) IS NULL") {
 		t.Skip("the setting came with PostgreSQL 17")
 	}
@@ -28,7 +40,7 @@ func readAfterBriefFilter(t *testing.T, turnOff string, setUpAgain bool) error {
 	}
 	c.start(1)
 	c.warm("trips:1")
-	c.shards[0].exec(turnOff + "; ALTER PUBLICATION freshet ADD TABLE rest WHERE (id > 1); UPDATE trips SET rev = 1; ALTER PUBLICATION freshet DROP TABLE rest")
+	c.shards[0].exec(turnOff + "; " + writeBehindFilter)
 	time.Sleep(bound)
 	row, err := c.answer(c.client.Get, "trips:1")
 	check(t, err)
@@ -41,7 +53,27 @@ func readAfterBriefFilter(t *testing.T, turnOff string, setUpAgain bool) error {
 
 func TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "brief-filter", readAfterBriefFilter(t, disableTrigger, false))
+	c := preparePartitionedTrips(t)
+	c.start(1)
+	c.warm("trips:1")
+	s := c.shards[0]
+	s.exec(disableTrigger + "; " + writeBehindFilter + "; " + enableTrigger) // one transaction
+	c.follows("trips:1", tripRow(1, 1))
+
+	s.exec(disableTrigger)
+	eventually(t, func() error {
+		_, err := c.client.Get(t.Context(), "trips:1")
+		return complain(err != nil && strings.Contains(err.Error(), enableTrigger), "with the trigger off, a read gave %v", err)
+	})
+	s.exec(writeBehindFilter)
+	s.exec(enableTrigger)
+	eventually(t, func() error {
+		row, err := c.client.Get(t.Context(), "trips:1")
+		if err == nil && string(row) != tripRow(1, 2) {
+			t.Fatalf("with the trigger back, a read gave %s", row)
+		}
+		return err
+	})
 }
 
 func TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers(t *testing.T) {

@@ -51,7 +51,7 @@ func TestWritesFollowPartitionedTablesThatSwapNames(t *testing.T) {
 		INSERT INTO %[1]s SELECT generate_series(1, 50), 0;`
 	c := deploy(t, solo.with(fmt.Sprintf(table, "trips")+fmt.Sprintf(table, "next"), "trips, next"))
 	s := c.shards[0]
-	s.exec("DROP EVENT TRIGGER IF EXISTS freshet") // it would publish them anew
+	s.exec(muteTrigger) // it would publish them anew
 	s.exec("UPDATE trips SET rev = 1; UPDATE next SET rev = 2")
 	c.allRead("trips", withRev(1))
 	s.exec(swapped("ALTER TABLE %s RENAME TO %s", "trips", "next", "spare"))

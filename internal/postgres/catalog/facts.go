@@ -172,6 +172,11 @@ type publishedFact struct {
 	Complete bool
 	ViaRoot  bool `json:"via_root"`
 	Filtered bool
+	// Filterable says that PostgreSQL would obey a row filter on a partition. One that comes and goes leaves no trace,
+	// so the table's entries last only as long as the event trigger that keeps such filters off.
+	Filterable bool
+	// EventTrigger is the xmin of that trigger's row, if the table is Filterable and the trigger always fires.
+	EventTrigger string `json:"event_trigger"`
 }
 
 // usedFact tells apart the versions of a user-defined type's labels or fields.

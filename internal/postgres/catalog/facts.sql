@@ -69,9 +69,11 @@ WITH RECURSIVE
     UNION ALL
     SELECT 'published', hash_record_extended(f, 0), to_json(f), NULL FROM (
       SELECT p.xmin AS changed, pubinsert AND pubupdate AND pubdelete AND pubtruncate AS complete,
-        pubviaroot AS via_root, r.*
+        pubviaroot AS via_root, r.*,
+        CASE WHEN filterable THEN (SELECT xmin FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A') END AS event_trigger
       FROM pg_publication p, LATERAL (
-        SELECT oid, prrelid AS relation, prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered
+        SELECT oid, prrelid AS relation, prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered,
+          NOT pubviaroot AND (SELECT relkind = 'p' FROM pg_class WHERE oid = prrelid) AS filterable
         FROM pg_publication_rel WHERE prpubid = p.oid OFFSET 0) r
       WHERE pubname = 'freshet') f
     UNION ALL

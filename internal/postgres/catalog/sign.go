@@ -24,7 +24,7 @@ const ExecuteAltering = "EXECUTE freshet_altering"
 const DeallocateSign = "DEALLOCATE freshet_sign; DEALLOCATE freshet_altering; DEALLOCATE freshet_unsettled"
 
 const (
-	// A vacuum has such a lock, but no transaction id. A change of a schema or a publication has no
+	// A vacuum has such a lock, but no transaction id. A change of a schema, a publication or an event trigger has no
 	// lock to go by, but leaves its id on their rows.
 	alteringSQL = `PREPARE freshet_altering AS WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
 SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
@@ -32,7 +32,8 @@ SELECT EXISTS (SELECT FROM locks WHERE database = (SELECT oid FROM pg_database W
       OR classid = 'pg_type'::regclass AND objid = ANY ('%s') AND mode = 'ExclusiveLock')
     AND virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE locktype = 'transactionid'))
   OR EXISTS (SELECT FROM (SELECT xmax FROM pg_namespace WHERE oid = ANY ('%s')
-      UNION ALL SELECT xmax FROM pg_publication WHERE pubname = 'freshet') rows
+      UNION ALL SELECT xmax FROM pg_publication WHERE pubname = 'freshet'
+      UNION ALL SELECT xmax FROM pg_event_trigger WHERE evtname = 'freshet') rows
     WHERE xmax <> '0' AND age(xmax) <= age(pg_snapshot_xmin(pg_current_snapshot())::xid))`
 
 	// The relations have a query of their own, since the server walks the whole of one that has subqueries at each execution.
@@ -76,6 +77,7 @@ func (r *Reading) SignSQL() string {
 	}
 	if partitioned {
 		direct += sumOfIDs + "pg_inherits WHERE inhdetachpending OR xmax <> '0')"
+		direct += ",\n  ARRAY(SELECT ARRAY[xmin, xmax] FROM pg_event_trigger WHERE evtname = 'freshet')"
 	}
 	altering := fmt.Sprintf(alteringSQL, array(relations), array(composites), array(enums), array(schemas))
 	unsettled := fmt.Sprintf(unsettledSQL, array(relations), array(enums), array(composites))

@@ -78,6 +78,11 @@ func (f *facts) checkPublished(tree []relationFact, name sqltext.Relation) error
 			return fmt.Errorf("publication %s has a row filter or column list for %s; %s", setup.Publication, sqltext.Identifier(r.Name), runSetup)
 		}
 	}
+	// An older set-up that could make no event trigger had no other guard, and must be served until it is upgraded.
+	if published.Filterable && published.EventTrigger == "" && f.shard.Format >= InterlockFormat {
+		return fmt.Errorf("%s is partitioned, and event trigger freshet is missing or not always enabled, so a row filter could hide its writes; "+
+			"run ALTER EVENT TRIGGER freshet ENABLE ALWAYS, or %s", name, runSetup)
+	}
 	return nil
 }
 

@@ -20,6 +20,7 @@ SELECT string_agg(DISTINCT CASE WHEN object IN (SELECT relation FROM pg_locks WH
 FROM pg_current_snapshot() s, (
   SELECT 0::oid, xmax FROM pg_publication WHERE pubname = 'freshet'
   UNION ALL SELECT prrelid, r.xmax FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid WHERE pubname = 'freshet'
+  UNION ALL SELECT partrelid, e.xmax FROM pg_event_trigger e, pg_partitioned_table WHERE evtname = 'freshet' AND e.xmax <> '0'
   UNION ALL SELECT inhrelid, xmax FROM pg_inherits WHERE inhrelid = ANY ('%s')
   UNION ALL SELECT enumtypid, xmax FROM pg_enum WHERE enumtypid = ANY ('%s')
   UNION ALL SELECT reltype, a.xmax FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid WHERE attrelid = ANY ('%s')) rows(object, changer)
