@@ -4,6 +4,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper/guard"
 	"github.com/freshet/freshet/internal/keeper/prober"
+	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/keeper/stream"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/protocol"
@@ -27,6 +28,8 @@ type Config struct {
 	FormerLists [][]string
 	// Memory, if set, is shared with the node's other keepers. Only the first Config's counts.
 	Memory *Memory
+	// Turn is set if the keeper has waited to replace one with other members. Only the first Config's counts.
+	Turn proof.Turn
 	// Adrift says that this node may have been removed from the cluster, so that the members could have
 	// changed without its knowing. It then spends only with the lock of every member. Contested says that
 	// some other node may be in that state, and this one then needs the lock of every member that answers.

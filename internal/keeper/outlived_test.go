@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -28,6 +29,7 @@ func TestAMemberThatWasOutOfSightIsNamedOnlyForAFailover(t *testing.T) {
 	}{
 		"its promotion is new":                {shows: func(*script) {}, isNamed: true},
 		"it is old":                           {shows: old},
+		"it cannot be dated":                  {shows: func(s *script) { s.samples[b].Promotion.Vague = true }},
 		"it is new, but not the first":        {shows: again},
 		"a replica that stayed follows it":    {shows: followed, isNamed: true},
 		"a replica that left with it follows": {shows: followed, bothAway: true},
@@ -87,6 +89,45 @@ func TestALateAnswerFromBeforeAnOldPromotionDoesNotMakeItNew(t *testing.T) {
 			}
 			s.silent[a], s.silent[b] = true, false
 			if s.pass(3 * time.Second); s.config.Record.Server != s.server(a) {
+				t.Errorf("the record is %+v", s.config.Record)
+			}
+		})
+	}
+}
+
+func TestAReplicaThatStayedIsNamedThoughItsPromotionCannotBeDated(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	s.silent[a] = true
+	s.promote(b)
+	s.samples[b].Promotion.Vague = true
+	s.restartKeeper()
+	s.pass(time.Second)
+	s.wantAdmitted(t, b)
+}
+
+func TestAPromotionIsNotOldForTheTimeThatTheKeeperWaitedForItsList(t *testing.T) {
+	// Each is how long ago that happened, when the keeper starts.
+	for name, test := range map[string]struct {
+		promoted, due, wrote time.Duration
+		isNamed              bool
+	}{
+		"it came during the wait":      {promoted: 2800 * time.Millisecond, wrote: 3 * time.Second, isNamed: true},
+		"it came before the listing":   {promoted: 3200 * time.Millisecond, wrote: 4 * time.Second},
+		"the old primary went on":      {promoted: 2800 * time.Millisecond, wrote: 100 * time.Millisecond},
+		"the node slept past its turn": {promoted: time.Minute, due: time.Minute, wrote: time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSealed(t, config.AcksPrimary)
+			s.silent[b] = true
+			s.pass(time.Second)
+			s.commit(a, 150)
+			s.passProving(t, true)
+			s.promote(b)
+			s.samples[b].Promotion.By = s.samples[b].Clock - origin.ServerTime(test.promoted.Microseconds())
+			s.config.Turn = proof.Turn{Listed: s.now.Add(-test.due - 3*time.Second), Due: s.now.Add(-test.due), WroteAfter: s.now.Add(-test.wrote)}
+			s.silent[a], s.silent[b] = true, false
+			s.restartKeeper()
+			if s.pass(3 * time.Second); (s.config.Record.Server == s.server(b)) != test.isNamed {
 				t.Errorf("the record is %+v", s.config.Record)
 			}
 		})

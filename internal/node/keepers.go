@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
+	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/changes"
@@ -55,16 +56,19 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		cfg.Superseded = ks.outdated
 		cfg.Record, cfg.FormerLists = view.Records[shard], view.FormerLists[shard]
 		beCautious(&cfg, view)
-		r := before[shard]
+		r, wait := before[shard], time.Duration(rank)*restartStagger
 		switch {
 		// A keeper that is left with none of the shard's databases would feed another's rows until its turn.
-		case r == nil || !sameRouting(r.spec, view.Spec) || !spec.SharesDatabase(r.config.Spec) || r.staleAt != 0 && now >= r.staleAt:
+		case r == nil || !sameRouting(r.spec, view.Spec) || !spec.SharesDatabase(r.config.Spec):
+			r = startRunner(n, view, cfg)
+		case r.staleAt != 0 && now >= r.staleAt:
+			cfg.Turn = proof.Turn{Listed: r.staleAt.Add(-wait), Due: r.staleAt, WroteAfter: r.status().WroteAfter}
 			r = startRunner(n, view, cfg)
 		case spec.SameMembers(r.spec.Shards[shard]):
 			r.staleAt = 0
 			r.reconfigure(view, cfg)
 		default:
-			r.staleAt = cmp.Or(r.staleAt, now.Add(time.Duration(rank)*restartStagger))
+			r.staleAt = cmp.Or(r.staleAt, now.Add(wait))
 			// Until its turn it goes on streaming, but spends only if that keeps the new keepers from it.
 			stale := r.config
 			stale.Superseded = stale.Superseded || ks.outdated || !cluster.Overlap(stale.Spec, spec)

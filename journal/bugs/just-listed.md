@@ -1,4 +1,4 @@
-# just-listed: A member that is promoted just after it was listed is not admitted (open)
+# just-listed: A member that is promoted just after it was listed was not admitted
 
 ## Found by
 A test of discovery, which failed in one run of three on a busy machine.
@@ -11,8 +11,13 @@ A test of discovery, which failed in one run of three on a busy machine.
 ## Cause
 By the logs and the code: the second keeper takes a new list 3 s after the first. The promotion is then over 2 s old, so it passes for [an old promotion](old-promotion.md).
 
-## Why it is open
-No fix has been tried. A promotion could count as new if it came after its member was listed, which takes the list's age. Patroni's callback covers the case.
+Meanwhile that keeper, which does not yet probe the member, strikes it off the record's successors.
+
+## Fix
+The wait does not count against a promotion that came after the node had the list, if the new keeper sees it within 2 s of its turn. The outgoing keeper hands on when it last saw the primary commit.
+Without that, a primary that went on for the whole wait would be deposed.
+
+To stop the outgoing keeper from striking off members that it lacks was not built. It would not help if the first keeper is cut off before it has recorded the member.
 
 ## Test
-`TestAMemberThatIsPromotedJustAfterItWasListedIsAdmitted` is expected to fail. It is a race, and does not show in every run.
+`TestAMemberThatIsPromotedJustAfterItWasListedIsAdmitted`, on real processes. `TestAPromotionIsNotOldForTheTimeThatTheKeeperWaitedForItsList` also has three histories that must not be admitted.

@@ -38,8 +38,10 @@ A keeper that had seen the promotion at once, and then A's commits, would have a
 The record and every byte of B are the same, and A is silent. In (a) B must be admitted with no operator, so it is in (b). The same holds if etcd cannot be changed from the promotion on, and the keepers that saw A restart.
 In (b), reads are refused once A answers again. A second replica that has A's later commits could tell the two apart only by comparing two servers' wall clocks: with B's an hour behind, (a) looks like (b). That is not built.
 
-**The age can be too low.** Without a superuser's set-up, a server that has restarted since its promotion shows only the age of that restart or of its last checkpoint. So does one whose clock was set back.
-It passes for new if that is within 2 s of when a keeper first sees it, and A is not seen to commit afterwards.
+**The age can be too low.** A server whose clock was set back to its promotion's time passes for newly promoted, if A is not seen to commit afterwards.
+
+Without a superuser's set-up, so did one that had just restarted, since it shows only the age of that restart or of its last checkpoint. It now says that its date is vague, unless the WAL writer's start shows and the last recovery ended at the fork.
+A vague date counts as old. That costs a successor nothing, so an ordinary failover is as before. `TestAMemberThatWasOutOfSightIsNamedOnlyForAFailover` and `TestAPromotionIsDatedWithOrWithoutASuperuser` have the cases.
 
 ## A second reading
 A second reader (a model) found that histories (a) and (b) stand. "The age can be too low" is a limit of the rule, with no such proof. It then looked for failovers that the fix had left to the operator:

@@ -22,7 +22,6 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
@@ -191,7 +190,7 @@ func TestAMemberThatIsPromotedJustAfterItWasListedIsAdmitted(t *testing.T) {
 		for deadline := time.Now().Add(5 * bound); err != nil && time.Now().Before(deadline); err = write() {
 			time.Sleep(50 * time.Millisecond)
 		}
-		knownbug.Expect(t, "just-listed", err)
+		check(t, err)
 	})
 }
 
@@ -200,7 +199,7 @@ func TestAKeeperWhosePatroniOmitsTheNewPrimaryDoesNotProveTheOld(t *testing.T) {
 	variants(t, map[string]int{"n0": 0, "n1": 1}, func(t *testing.T, i int) {
 		c, dark := tellOnlyTheOther(t, i)
 		doubter, witness, added := c.nodes[i], c.nodes[1-i], c.shards[0].Members[2]
-		// The second keeper takes a new list 3 s after the first, and admits no promotion that is 2 s old when it first sees it.
+		// The second keeper takes a new list 3 s after the first.
 		c.awaitHeardBy(witness, added.Name)
 		c.awaitSuccessors(2)
 		c.awaitOneList()

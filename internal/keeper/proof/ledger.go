@@ -67,6 +67,7 @@ type Ledger struct {
 	// servers has each member's address, by which the record knows it.
 	servers []string
 	record  recorded
+	turn    Turn
 	// now is when the last answer came.
 	now     clock.Instant
 	history wal.History

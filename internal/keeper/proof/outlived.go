@@ -34,7 +34,30 @@ type tenure struct {
 	noticedAt clock.Instant
 	age       time.Duration
 	leads     wal.History
+	// vague says that it may have been much older.
+	vague bool
 }
+
+// Turn is how a keeper came by its list of members, if it had to wait while an earlier keeper went on with another.
+type Turn struct {
+	// The node had the list at Listed, and the keeper was to start at Due.
+	Listed, Due clock.Instant
+	// WroteAfter is the earlier keeper's Ledger.WroteAfter.
+	WroteAfter clock.Instant
+}
+
+// explains reports whether a promotion was seen late only because of the wait, in which the named primary did not go on.
+func (turn Turn) explains(t tenure) bool {
+	promotedAt := t.noticedAt.Add(-t.age)
+	seenInTurn := turn.Due != 0 && t.noticedAt.Sub(turn.Due) <= failoverOverlap
+	return seenInTurn && promotedAt >= turn.Listed && turn.WroteAfter.Sub(promotedAt) <= failoverOverlap
+}
+
+// TakeTurn must come before any answer.
+func (l *Ledger) TakeTurn(turn Turn) { l.turn = turn }
+
+// WroteAfter returns the last instant after which the named primary was seen to commit, or zero.
+func (l *Ledger) WroteAfter() clock.Instant { return l.record.wroteAfter }
 
 // noteTenure takes a member's next answer, whether or not it is marked out. A late one shows a standby only as of the question.
 func (l *Ledger) noteTenure(m *Member, sent clock.Instant, next *origin.Sample) {
@@ -55,6 +78,7 @@ func (l *Ledger) noteTenure(m *Member, sent clock.Instant, next *origin.Sample) 
 		if t.standbyAt != 0 {
 			t.age = min(t.age, l.now.Sub(t.standbyAt))
 		}
+		t.vague = next.Promotion.Vague && (t.standbyAt == 0 || l.now.Sub(t.standbyAt) > failoverOverlap)
 	}
 }
 
@@ -112,7 +136,7 @@ func (l *Ledger) outlived(i int) bool {
 	seen := r.wroteAfter != 0 && r.wroteAfter.Sub(m.tenure.noticedAt)+m.tenure.age > failoverOverlap
 	// Only the last promotion has a date. It may have left the named one by an earlier one, or by being started as a primary.
 	undated := m.leads(r.History) || !r.passesThrough(promotedFrom(m.History))
-	mayBeOld := undated || m.tenure.age > failoverOverlap
+	mayBeOld := undated || m.tenure.vague || m.tenure.age > failoverOverlap && !l.turn.explains(m.tenure)
 	return seen || mayBeOld && !slices.Contains(r.Successors, l.servers[i])
 }
 

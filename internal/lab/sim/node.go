@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/keeper"
+	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
@@ -178,6 +179,8 @@ func (p *process) keep(shard *pgmodel.Shard, view *placement.Map) *runner {
 func (p *process) replaceStaleKeepers() {
 	for i, r := range p.runners {
 		if r.staleAt != 0 && p.world.Now() >= r.staleAt {
+			due := p.now().Add(r.staleAt - p.world.Now())
+			r.successor.Turn = proof.Turn{Listed: due.Add(-time.Duration(r.successor.Rank) * restartStagger), Due: due, WroteAfter: r.keeper.Status(p.now()).WroteAfter}
 			r.stop()
 			r.successor.Record, r.successor.FormerLists = r.config.Record, r.config.FormerLists
 			p.runners[i] = startRunner(p, r.shard, r.successor, r.entry)

@@ -3,6 +3,7 @@ package probe
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
@@ -11,7 +12,8 @@ import (
 // A prepared transaction that has come out of recovery has no backend's number in its virtual id.
 const promotionSQL = `SELECT (extract(epoch FROM freshet.promoted_by()) * 1000000)::bigint, EXISTS (
   SELECT FROM pg_prepared_xacts p WHERE p.database = current_database()
-    AND p.transaction IN (SELECT transactionid FROM pg_locks WHERE virtualtransaction LIKE '-1/%'))`
+    AND p.transaction IN (SELECT transactionid FROM pg_locks WHERE virtualtransaction ^@ '-1/')),
+  freshet.dates_promotion('%s')`
 
 func (s *connection) showsPromotion() bool {
 	return s.primary && s.history.Timeline != 1 && s.interlock.shown
@@ -30,11 +32,11 @@ func (s *connection) readPromotion(ctx context.Context, sample *origin.Sample) e
 		return nil
 	}
 	s.task.Leave()
-	rows, err := postgres.Query(ctx, s.conn, promotionSQL)
+	rows, err := postgres.Query(ctx, s.conn, fmt.Sprintf(promotionSQL, s.history.Began()))
 	r := reply{rows: rows}
-	row := r.row(2)
-	s.promotion = origin.Promotion{By: origin.ServerTime(r.number(row[0])), Inherits: row[1] == "t"}
+	row := r.row(3)
+	s.promotion = origin.Promotion{By: origin.ServerTime(r.number(row[0])), Inherits: row[1] == "t", Vague: row[2] == "f"}
 	// A transaction that has just ended may have done so past this sample's positions.
-	sample.Promotion = origin.Promotion{By: s.promotion.By, Inherits: s.promotion.Inherits || sample.Promotion.Inherits}
+	sample.Promotion = origin.Promotion{By: s.promotion.By, Vague: s.promotion.Vague, Inherits: s.promotion.Inherits || sample.Promotion.Inherits}
 	return cmp.Or(err, r.err)
 }

@@ -24,14 +24,29 @@ func TestAPromotionIsDatedWithOrWithoutASuperuser(t *testing.T) {
 		}
 	}
 
-	pgtest.Exec(t, m, "CREATE ROLE plain IN ROLE pg_read_all_stats; ALTER FUNCTION freshet.promoted_by OWNER TO plain")
+	isVague := func(when, owner string, want bool) {
+		t.Helper()
+		pgtest.Exec(t, m, "ALTER FUNCTION freshet.dates_promotion OWNER TO "+owner)
+		if got := open(t, shard, m).take(none).Promotion.Vague; got != want {
+			t.Errorf("%s, under a set-up by %s, Vague is %t", when, owner, got)
+		}
+	}
+
+	pgtest.Exec(t, m, "CREATE ROLE blind; CREATE ROLE plain IN ROLE pg_read_all_stats; ALTER FUNCTION freshet.promoted_by OWNER TO plain")
 	isDated("with no superuser", 0)
+	isVague("in the promotion's run", "plain", false)
+	isVague("in the promotion's run", "blind", true)
 
 	pgtest.Exec(t, m, "ALTER FUNCTION freshet.promoted_by OWNER TO CURRENT_USER")
 	shardtest.AwaitSQL(t, m, "SELECT clock_timestamp() > freshet.promoted_by() + interval '2 s'")
 	shardtest.Must(t, m.Stop(t.Context()))
 	shardtest.Must(t, m.Start(t.Context()))
 	isDated("after a restart", time.Second)
+	isVague("after a restart", "CURRENT_USER", false)
+	isVague("after a restart", "plain", true)
+	m.Kill()
+	shardtest.Must(t, m.Start(t.Context()))
+	isVague("after a crash", "plain", true)
 }
 
 func TestOnlyATransactionThatWasPreparedBeforeThePromotionIsInherited(t *testing.T) {

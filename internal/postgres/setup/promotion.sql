@@ -14,3 +14,9 @@ BEGIN
     (SELECT checkpoint_time + interval '1 s' FROM pg_control_checkpoint() WHERE timeline_id = freshet.wal_timeline()));
 END
 $$;
+
+-- Whether that time is the promotion's own, given where the timeline began. The WAL writer's is only if the server's last recovery ended there.
+CREATE OR REPLACE FUNCTION freshet.dates_promotion(fork pg_lsn) RETURNS boolean
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+  RETURN has_function_privilege('pg_stat_file(text, boolean)', 'EXECUTE')
+    OR pg_has_role('pg_read_all_stats', 'USAGE') AND (pg_last_wal_replay_lsn() <= fork) IS TRUE;
