@@ -62,3 +62,9 @@ Repeated runs then found the shard still refused in about one of four. The first
 It still has no proofs during that time, which is long only if the set-up waits for the new table's writers.
 
 The simulator has one table, so only scripted tests and one on real servers cover this.
+
+## A doubt outlasts its keeper
+
+A node took its doubts from its present keepers alone. If the only one with the new record was replaced, the table was served again under that keeper's last proof, which says nothing of it.
+This was found by reading, and `TestARowThatArrivesAfterItsTableWasWithheldIsNotServed` then got a row, from scripted reports. A table now stays withheld for 2 s after the last report that withheld it.
+So its reads also come back 2 s later once the member has caught up. To keep the doubt only of a keeper that leaves would miss one that starts again on the same node.

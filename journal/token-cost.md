@@ -60,6 +60,10 @@ A second look found three ways to an old constant. Each is a test in `token_sess
 | A subscription changed the epoch or `acks`, which fires no statement's trigger | The subscriber kept those of its dump | A row's trigger for replicas. |
 | A migration under repeatable read had a snapshot from before a set-up | The key check had the old routing, or the old key, for good | `freshet.publish` raises a serialization failure. To raise it only when a function was replaced missed a table that was newly cached. |
 
+A migration and a set-up can also be open at once, and then neither sees the other. Of four such histories, none went wrong by default, since the set-up happened to lock the table in time, or failed.
+With `freshet.check_rows` off, a newly cached table kept the check of its old key, and gave tokens for another shard's keys. The set-up now locks each table, as a reader would, before it compiles.
+`TestAKeyThatChangesDuringASetUpIsCheckedByTheNewRouting` has all four.
+
 ## Prepared statements
 
 PgBouncer 1.18 has none, and a missing one would fail a commit. So the client prepares only where pgx's mode already does, and the backend's process id is the one given at login, which PgBouncer makes up.

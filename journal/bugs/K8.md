@@ -57,6 +57,25 @@ So once it has been signalled, it sleeps there only with the reload done. Two mo
 
 On an idle shard, 30 reloads on each version were doubted for a median of 27 to 30 ms and at most 54 ms, by a prober that asked without pause. A keeper asks every 100 ms. A call took 0.7 to 1.1 ms on a crowded machine, and is made only during a doubt.
 
+## Two changes in the reload's own second (open)
+
+`pg_stat_file` dates a file to the second. So all of this can pass for step 1 alone:
+
+1. `ALTER SYSTEM` sets a list, and a reload follows. Sessions read the list, and the checkpointer is slow to.
+2. `ALTER SYSTEM` empties it, with no reload. The checkpointer reads that, and commits stop waiting.
+3. `ALTER SYSTEM` puts it back, with no reload.
+
+The prober believed the list in 5 of 5 runs, with the checkpointer stopped by a signal for step 1. The next reload ends it. The files, their dates and every session's settings are as after step 1.
+The flag in shared memory differs, so this is a choice and no proof:
+
+| Option | Why not |
+| --- | --- |
+| Require files from an earlier second than the reload | Patroni and most scripts reload in the second of the change. An idle shard would then be without its quorum for 5 to 10 minutes. |
+| Reload again a second later | That applies whatever else is waiting in the files, and in `pg_hba.conf`. |
+| Read the flag from the server's memory | It takes the layout of a private struct. |
+
+`TestAListThatWasEmptiedAndPutBackWithNoReloadIsDoubted` is expected to fail.
+
 ## Cost
 A replica's old connection can linger until `wal_sender_timeout`. The shard then acts as under `acks: primary`, unless the keeper [saw that connection end](lingering-name.md).
 Without a superuser's set-up on Linux, each reload now costs the quorum for the times in the first table. Reads meanwhile need the primary.

@@ -91,5 +91,5 @@ func TestASilentMemberIsHeldUnderASetUpThatMayReadNoFile(t *testing.T) {
 		row, err := c.answer(c.client.GetStrict, "trips:1")
 		broken = complain(err != nil || string(row) == tripRow(1, 1), "a strict read got %s", row)
 	}
-	knownbug.Assumed(t, "same-timeline", broken)
+	knownbug.Expect(t, "same-timeline", broken)
 }

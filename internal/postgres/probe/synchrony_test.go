@@ -1,11 +1,13 @@
 package probe
 
 import (
+	"errors"
 	"runtime"
 	"slices"
 	"syscall"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -34,12 +36,18 @@ func stopCheckpointer(t *testing.T, shard *shardtest.Shard) (resume func()) {
 
 func keepsDoubting(t *testing.T, p testProber) {
 	t.Helper()
+	shardtest.Must(t, beliefInList(t, p))
+}
+
+func beliefInList(t *testing.T, p testProber) error {
+	t.Helper()
 	for range 3 {
 		shardtest.Await(t, "it looks again", func() bool { return p.session == nil || p.session.standbys.due() })
 		if believed(p.take(none)) {
-			t.Fatal("the prober believes a list that commits may not wait for")
+			return errors.New("the prober believes a list that commits may not wait for")
 		}
 	}
+	return nil
 }
 
 func TestANewListOfStandbysIsBelievedOnlyOnceCommitsWaitForIt(t *testing.T) {
@@ -120,6 +128,22 @@ func TestAListThatWasEmptiedBeforeTheCheckpointerReadItIsDoubted(t *testing.T) {
 	resume()
 	shard.Exec("INSERT INTO trips VALUES (1)")
 	keepsDoubting(t, p)
+}
+
+// The bug shows only if all this falls within one second of the server's clock.
+func TestAListThatWasEmptiedAndPutBackWithNoReloadIsDoubted(t *testing.T) {
+	t.Parallel()
+	shard, p := startBelieved(t)
+	resume := stopCheckpointer(t, shard)
+	shard.Exec("SELECT pg_sleep_until(date_trunc('second', clock_timestamp()) + interval '1 s')")
+	setSyncList(shard, "absent")
+	p.until("it has the new list", lists("absent"))
+	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = ''")
+	resume()
+	shard.Exec("INSERT INTO trips VALUES (1)")
+	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+	shard.Exec("INSERT INTO trips VALUES (2)") // It returns, although there is no such standby.
+	knownbug.Expect(t, "K8", beliefInList(t, p))
 }
 
 func TestWithoutASuperusersSetUpAReloadIsDoubtedUntilACheckpoint(t *testing.T) {
