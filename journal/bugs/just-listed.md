@@ -20,4 +20,6 @@ Without that, a primary that went on for the whole wait would be deposed.
 To stop the outgoing keeper from striking off members that it lacks was not built. It would not help if the first keeper is cut off before it has recorded the member.
 
 ## Test
-`TestAMemberThatIsPromotedJustAfterItWasListedIsAdmitted`, on real processes. `TestAPromotionIsNotOldForTheTimeThatTheKeeperWaitedForItsList` also has three histories that must not be admitted.
+`TestAMemberThatIsPromotedJustAfterItWasListedIsAdmitted`, on real processes. It used to wait until both keepers had the list, and so passed 20 of 20 runs without the fix.
+Without that wait, one of its two variants failed in each of three runs, and with the fix none in five. Writes still wait about 8 s, until the node that was cut off has been removed.
+`TestAPromotionIsNotOldForTheTimeThatTheKeeperWaitedForItsList` also has three histories that must not be admitted.

@@ -16,7 +16,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -182,15 +181,10 @@ func TestAMemberThatIsPromotedJustAfterItWasListedIsAdmitted(t *testing.T) {
 		c, dark := tellOnlyTheOther(t, i)
 		added := c.shards[0].Members[2]
 		c.awaitSuccessors(2)
-		c.awaitOneList()
-		dark.Shut()
+		dark.Shut() // The second keeper has yet to take the list.
 		pgtest.Exec(t, added, "SELECT pg_promote()")
-		write := func() error { return added.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id = 1") }
-		err := write()
-		for deadline := time.Now().Add(5 * bound); err != nil && time.Now().Before(deadline); err = write() {
-			time.Sleep(50 * time.Millisecond)
-		}
-		check(t, err)
+		// A node that is cut off with the former list must first be removed.
+		c.writeOnceAdmitted(added.DSN, 1)
 	})
 }
 
