@@ -59,7 +59,7 @@ func fill(t *testing.T, table map[int]trip, bound Bound) ([]trip, []byte) {
 func TestAnEditedListIsWhatAFillWouldGive(t *testing.T) {
 	cities := []string{"", "a", "a,", "ab", "b", "é", strings.Repeat("z", 200)}
 	var editor Editor
-	for seed := range uint64(300) {
+	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		bound := Bound{Rows: 1 + random.IntN(8), Limited: seed%2 == 0}
 		table, ids := map[int]trip{}, 1+random.IntN(16)

@@ -168,3 +168,18 @@ func (r *reader) found() string {
 	}
 	return "nothing"
 }
+
+// tables returns those that are named whole after a position.
+func (r *reader) tables(after wal.LSN) (names []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, commit := range r.commits {
+		for _, change := range commit.Tables {
+			if commit.End > after {
+				names = append(names, change.Table)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
+}

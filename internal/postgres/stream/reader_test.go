@@ -160,6 +160,10 @@ func describe(commits []origin.Commit) (lines []string) {
 			lines = append(lines, "table "+table.Table)
 		}
 		for _, change := range commit.Changes {
+			if change.Op == origin.Edit {
+				lines = append(lines, describeEdit(change))
+				continue
+			}
 			lines = append(lines, strings.TrimSpace(fmt.Sprintf("%s %s %s", ops[change.Op], change.Key, change.Row)))
 		}
 	}
