@@ -39,7 +39,7 @@ type tableID string
 
 func tableIDs(spec config.Spec) (ids []tableID) {
 	for _, t := range spec.Tables {
-		ids = append(ids, tableID(fmt.Sprintf("%x", xxhash.Sum64(fmt.Appendf(nil, "%q %q", t.Name, t.Relation)))))
+		ids = append(ids, tableID(fmt.Sprintf("%x", xxhash.Sum64(fmt.Appendf(nil, "%q %q%s", t.Name, t.Relation, t.Selection())))))
 	}
 	return ids
 }

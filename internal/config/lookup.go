@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"reflect"
@@ -53,11 +54,13 @@ func (t Table) relation() sqltext.Relation {
 	return sqltext.ParseRelation(t.Relation)
 }
 
-// sameSelection reports whether a key picks the same rows of a relation in both tables.
-func (t Table) sameSelection(other Table) bool {
-	sameKey := slices.Equal(t.Key, other.Key) && slices.Equal(t.By, other.By)
-	samePart := slices.Equal(t.Order, other.Order) && t.Limit == other.Limit
-	return sameKey && samePart && reflect.DeepEqual(t.Where, other.Where)
+// Selection stands for the way in which a key picks rows of the relation. It is empty for a plain table.
+func (t Table) Selection() string {
+	if !t.IsLookup() {
+		return ""
+	}
+	text, _ := json.Marshal(Table{Key: t.Key, By: t.By, Where: t.Where, Order: t.Order, Limit: t.Limit}) // it always encodes
+	return string(text)
 }
 
 // SortKey is a column's name, which " desc" or " asc" may follow.

@@ -62,7 +62,7 @@ func (s Spec) Redirects(other Spec) bool {
 }
 
 func (t Table) sameRows(other Table) bool {
-	return t.Relation == other.Relation && reflect.DeepEqual(t.Reference, other.Reference) && t.sameSelection(other)
+	return t.Relation == other.Relation && reflect.DeepEqual(t.Reference, other.Reference) && t.Selection() == other.Selection()
 }
 
 // overlooks returns what proofs would do without, of all that another description of the shard has them wait for.

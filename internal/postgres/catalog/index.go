@@ -48,6 +48,9 @@ func (f *facts) addIndexes(t *table, tree []relationFact) error {
 			}
 		case !t.keys.IsList():
 			return fmt.Errorf("no valid index of %s keeps (%s) unique at all times; run %s, or use `by` for a list", r.qualified(), strings.Join(identifiers(t.key), ", "), t.createIndex(r))
+		case r.Kind == ordinaryTable && r.Partition:
+			return fmt.Errorf("no valid index of %s serves the list, so a fill would scan or sort; run %s, and the same for each other partition, and last for the table",
+				r.qualified(), t.createIndex(r))
 		case r.Kind == ordinaryTable:
 			return fmt.Errorf("no valid index of %s serves the list, so a fill would scan or sort; run %s", r.qualified(), t.createIndex(r))
 		}

@@ -68,7 +68,9 @@ CREATE INDEX serves ON t (rider, stage, at) WHERE paid AND (tier = 7 OR tier IS 
 func TestOnlyAnIndexThatThePlannerCanUseServesALookUp(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t, pgtest.Options{}).Primary()
-	install(t, primary, tripsSQL+"; ALTER TABLE t REPLICA IDENTITY FULL", shardtest.SpecOf(t, 1, "t"))
+	undivided := shardtest.SpecOf(t, 1, "t")
+	undivided.Routing.Buckets = 1 // so that no look-up needs a set-up of its own
+	install(t, primary, tripsSQL+"; ALTER TABLE t REPLICA IDENTITY FULL", undivided)
 	conn := pgtest.Connect(t, primary.DSN).PgConn()
 	run := func(sql string) string {
 		t.Helper()
@@ -198,6 +200,9 @@ func TestARefusedLookUpNamesItsFixAndStopsNoOtherTable(t *testing.T) {
 			t.Errorf("%s has problem %q, want %q", c[0], table.Problem, c[1])
 		}
 	}
+	if got := load(t, conn, shardtest.SpecOf(t, 1, "{name: l, relation: t, by: [at], max_rows: 1}")).Tables[0].Problem; !strings.Contains(got, "not set up for look-up l") {
+		t.Errorf("a look-up across buckets, which nothing keeps from moving, has problem %q", got)
+	}
 	for lookup, want := range map[string]string{"key: [code]": `lacks column "id"`, "key: [code], route_by: code": `table t, which has the same rows, by "id"`} {
 		spec := shardtest.SpecOf(t, 2, "{name: t, routing: {by: hash, function: crc32}}", "{name: l, relation: t, "+lookup+"}")
 		if got := load(t, conn, spec).Tables[1].Problem; !strings.Contains(got, want) {
@@ -263,5 +268,23 @@ func TestAMigrationOutdatesTheLookUpsThatItConcerns(t *testing.T) {
 			t.Errorf("after %s: got problem %q, want %q", c.change, got, c.problem)
 		}
 		planOf(t, after[1])
+	}
+}
+
+func TestAReaderOfManyPartitionsSeesEachChangeToALookUpsIndex(t *testing.T) {
+	t.Parallel()
+	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), shardtest.SpecOf(t, 1, "{name: l, relation: t, by: [rider], max_rows: 3}", "t")
+	install(t, primary, partedSQL+`; CREATE INDEX own ON low (rider); DO $$ BEGIN FOR i IN 100..200 LOOP EXECUTE format(
+		'CREATE TABLE p%s PARTITION OF t FOR VALUES FROM (%1$s) TO (%1$s + 1); CREATE INDEX ON p%1$s (rider); ALTER TABLE p%1$s REPLICA IDENTITY FULL', i); END LOOP; END $$`, spec)
+	conn := connect(t, primary)
+	probe, reader := prober(t, conn, spec), catalog.Probe(spec).NewReader()
+	const rebuild = "REINDEX INDEX own" // twice, since one group is read anew each time in any case
+	for _, change := range []string{"SELECT", rebuild, rebuild, "DROP INDEX own", "CREATE INDEX own ON low (rider)", rebuild, rebuild} {
+		pgtest.Exec(t, primary, change)
+		reading, err := reader.Read(t.Context(), conn)
+		shardtest.Must(t, err)
+		if !reader.Wide() || reading.Catalog.Fingerprint != probe() {
+			t.Errorf("the reader missed: %s", change)
+		}
 	}
 }

@@ -41,6 +41,11 @@ func (t *table) routedBy(configured config.Table) string {
 	return cmp.Or(configured.RouteBy, slices.Concat(t.primaryKey, t.key)[0].Name)
 }
 
+// spansBuckets reports whether one entry's rows can be in several buckets.
+func (t *table) spansBuckets(configured config.Table) bool {
+	return t.keys.Routing.Buckets > 1 && configured.Reference == nil && indexOf(t.key, t.routedBy(configured)) < 0
+}
+
 func (t *table) checkRouting() error {
 	if err := t.keys.Routing.Fits(t.keys.Key[t.keys.RouteColumn]); err != nil {
 		return fmt.Errorf("cannot route by column %q: %w; change `routing` or `route_by`", t.key[t.keys.RouteColumn].Name, err)
@@ -64,9 +69,16 @@ func (f *facts) checkRouted(spec config.Spec, configured config.Table, t *table)
 	recorded, column, kind := f.shard.Prefixes, t.key[t.keys.RouteColumn], t.keys.Key[t.keys.RouteColumn].Kind()
 	byName := fmt.Sprintf("%s:@%s %s", configured.Name, kind, column.Name)
 	byNumber := fmt.Sprintf("%s:#%s %d.%d", configured.Name, kind, t.plan.OID, column.Number)
+	signed := slices.Contains(recorded, setup.Signature(spec, configured))
 	switch {
+	// A set-up for several shards takes no look-up that spans buckets. Without this:
+	//
+	//  1. The operator drops the look-up from the file, adds a shard, runs the set-up and moves a bucket, but reloads no node.
+	//  2. The nodes go on serving the look-up, without the rows that have moved.
+	case !signed && t.spansBuckets(configured):
+		return fmt.Errorf("the shard was not set up for look-up %s; %s", configured.Name, runSetup)
 	case unsharded(spec) || f.shard.Format < RoutedFormat:
-	case !slices.Contains(recorded, setup.Signature(spec, configured)):
+	case !signed:
 		return fmt.Errorf("the shard was set up with another routing for table %s, or none; correct the configuration, or %s", configured.Name, runSetup)
 	case slices.ContainsFunc(recorded, func(mark string) bool { return strings.HasPrefix(mark, configured.Name+":@") }) &&
 		!slices.Contains(recorded, byName) && !slices.Contains(recorded, byNumber):

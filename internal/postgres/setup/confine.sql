@@ -90,10 +90,13 @@ BEGIN
     RAISE 'call freshet.confine after BEGIN ISOLATION LEVEL READ COMMITTED' USING ERRCODE = 'invalid_transaction_state';
   END IF;
   LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
-  FOR k IN SELECT * FROM freshet.keys c WHERE freshet.wants_buckets(c) AND prefix || ':confined' <> ALL ((SELECT prefixes FROM freshet.shard)::text[]) LOOP
+  FOR k IN SELECT * FROM freshet.keys c WHERE freshet.wants_buckets(c) AND prefix || ':confined' <> ALL ((SELECT prefixes FROM freshet.shard)::text[])
+      ORDER BY freshet.lookups() ? prefix LOOP
     IF NOT EXISTS (SELECT FROM freshet.tables_to_guard() g WHERE k.relation IN (SELECT freshet.tree(g.relation))
         AND freshet.bucket_sql(g, g.names[g.route]) = freshet.bucket_sql(k, k.names[k.route])) THEN
       RAISE WARNING '% has the rows of another cached table, but not its routing, so reads that find no row there will be refused', k.prefix;
+    ELSIF freshet.lookups() ? k.prefix AND freshet.confined(k.relation) THEN
+      PERFORM freshet.mark(k.prefix, true);
     ELSIF NOT freshet.checks_rows() THEN
       RAISE WARNING 'the rows of % were not read, so reads that find none there will be refused until you run CALL freshet.confine()', k.prefix;
     ELSE
@@ -137,6 +140,7 @@ BEGIN
     CONTINUE WHEN (setup->'shards')::integer <= 1 OR k.method = 'whole';
     CONTINUE WHEN k.kinds[k.route] IS NULL OR NOT freshet.checks_rows();
     PERFORM freshet.require_buckets(k);
+    CONTINUE WHEN freshet.lookups() ? k.prefix AND k.prefix NOT IN (SELECT prefix FROM freshet.tables_to_guard());
     IF freshet.wants_buckets(k) AND NOT freshet.confined(k.relation) THEN
       PERFORM freshet.refuse_strays(k, k.relation, freshet.owned_buckets());
     END IF;

@@ -47,9 +47,12 @@ func TestAShardFollowsFromAColumnOutsideThePrimaryKey(t *testing.T) {
 	pgtest.Exec(t, m, "DELETE FROM trips WHERE id = 2")
 	pgtest.Exec(t, m, script(byRider))
 	seal := pgtest.Value[string](t, m, "SELECT freshet.seal()::text")
-	pgtest.Exec(t, m, script(riderList, byRider))
-	expect(t, m, "freshet.seal()", seal)
-	expect(t, m, isConfined, "true")
+	// No step of adding a look-up, even a broken one, takes anything from the table that is being served.
+	for step := range strings.SplitAfterSeq(script("{name: a_typo, relation: trips, key: [rider, nope], columns: [id]}", riderList, byRider), "\nCOMMIT;") {
+		pgtest.Exec(t, m, step)
+		expect(t, m, "freshet.seal()", seal)
+		expect(t, m, isConfined, "true")
+	}
 
 	pgtest.Exec(t, m, "ALTER TABLE trips ALTER rider DROP NOT NULL; INSERT INTO trips VALUES (3, NULL); UPDATE trips SET rider = 4 WHERE id = 1")
 	for _, sql := range []string{"INSERT INTO trips VALUES (2, 1)", "UPDATE trips SET rider = 1 WHERE id = 1", "UPDATE trips SET rider = 1 WHERE id = 3"} {

@@ -94,7 +94,11 @@ func RelationOf(t config.Table) sqltext.Relation {
 // freshet.token and moves go by. A node that routes the table otherwise must not serve it.
 func Signature(spec config.Spec, t config.Table) string {
 	r := routingOf(spec, t)
-	return fmt.Sprintf("%s:%016x", t.Name, xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %q %q", RelationOf(t), t.RouteBy, r.By, r.Function, r.Bounds)))
+	signed := fmt.Appendf(nil, "%q %q %q %q %q", RelationOf(t), t.RouteBy, r.By, r.Function, r.Bounds)
+	if t.IsLookup() {
+		signed = fmt.Appendf(signed, " %q", t.KeyColumns())
+	}
+	return fmt.Sprintf("%s:%016x", t.Name, xxhash.Sum64(signed))
 }
 
 // routingOf gives a reference table, in place of bounds, the shard that it is read from.

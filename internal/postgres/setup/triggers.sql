@@ -77,12 +77,14 @@ CREATE OR REPLACE FUNCTION freshet.tests_route(k freshet.keys) RETURNS boolean L
     WHERE tgrelid = k.relation AND tgname = 'freshet_insert' AND attname = k.names[k.route]);
 
 -- Whether the shard takes a table's rows only in its own buckets, and had no others when that began.
+-- A look-up is routed as the relation's other tables are, so one that is new, or lacks a column, takes nothing from them.
 CREATE OR REPLACE FUNCTION freshet.confined(relation oid, whole boolean DEFAULT true) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   RETURN NOT freshet.dormant()
-    AND coalesce((SELECT bool_and(k.prefix || ':confined' = ANY (s.prefixes) AND freshet.tests_route(k))
-      FROM freshet.keys k, freshet.shard s WHERE k.relation = confined.relation AND k.prefix = ANY (freshet.confines())), false)
+    AND coalesce((SELECT bool_or(checked) AND bool_and(checked OR freshet.lookups() ? k.prefix)
+      FROM freshet.keys k, freshet.shard s, LATERAL (SELECT k.prefix || ':confined' = ANY (s.prefixes) AND freshet.tests_route(k) OFFSET 0) AS own(checked)
+      WHERE k.relation = confined.relation AND k.prefix = ANY (freshet.confines())), false)
     AND (SELECT bool_and(freshet.has_triggers(part, '%bucket%')) FROM freshet.tree(relation, whole) part);
 END
 $$;
