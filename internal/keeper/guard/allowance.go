@@ -57,9 +57,11 @@ func split(limit int) [origin.Shares]part {
 type allowance struct {
 	part
 	// dearest is the highest cost of any table's fills.
-	dearest    int
-	tokens     float64
-	refilledAt clock.Instant
+	dearest int
+	// The bucket of tokens holds enough for the dearest. Each fill also takes one from the bucket of queries, which has only the
+	// usual burst. So rows come no more bunched for a long list, and stay within the limit even if the next keeper has not heard of it.
+	tokens, queries float64
+	refilledAt      clock.Instant
 	// running is in order of grant, and may list permits that are over.
 	running []*permit
 	// counted is the number of reads that count, and freeAt when each that is over stops.
@@ -79,15 +81,11 @@ type permit struct {
 // pace sizes the bucket so that the limit holds in a second with a full burst, a change of
 // keeper and every late permit in it.
 func (a *allowance) pace() (perSecond, burst float64) {
-	burst = a.burstFor(a.dearest)
+	burst = max(a.usualBurst(), float64(a.charge(a.dearest)))
 	return (float64(a.limit) + a.slack - burst) / (time.Second + bunching - successorGap).Seconds(), burst
 }
 
-// burstFor is how many tokens a fill may find in the bucket. Only a list that needs more than the usual
-// burst gets more, so rows stay within the limit even if the next keeper has not heard of that list.
-func (a *allowance) burstFor(cost int) float64 {
-	return max(float64(a.charge(cost)), 0.03*float64(a.limit))
-}
+func (a *allowance) usualBurst() float64 { return max(1, 0.03*float64(a.limit)) }
 
 // charge is a fill's cost to this share. The configuration allows none of over half a share, except
 // for the small second share of a limit under 32, which must not leave a list waiting for ever.
@@ -96,9 +94,10 @@ func (a *allowance) charge(cost int) int { return max(1, min(cost, a.limit/2)) }
 // refill lets time pass. The bucket fills only while the keeper may spend.
 func (a *allowance) refill(now clock.Instant, spending bool) {
 	if rate, burst := a.pace(); spending {
-		a.tokens = min(burst, a.tokens+rate*now.Sub(a.refilledAt).Seconds())
+		earned := rate * now.Sub(a.refilledAt).Seconds()
+		a.tokens, a.queries = min(burst, a.tokens+earned), min(a.usualBurst(), a.queries+earned)
 	} else {
-		a.tokens = 0
+		a.tokens, a.queries = 0, 0
 	}
 	a.refilledAt = now
 	for ; len(a.running) > 0; a.running = a.running[1:] {
@@ -116,7 +115,7 @@ func (a *allowance) refill(now clock.Instant, spending bool) {
 // wait is how long until a permit may be had, as far as is known now.
 func (a *allowance) wait(now clock.Instant, cost int) (d time.Duration) {
 	cost = a.charge(cost)
-	if lacking := float64(cost) - a.tokens; lacking > 0 {
+	if lacking := max(float64(cost)-a.tokens, 1-a.queries); lacking > 0 {
 		rate, _ := a.pace()
 		d = 1 + time.Duration(lacking/rate*float64(time.Second))
 	}
@@ -139,7 +138,8 @@ func stretchFor(roundTrip time.Duration) time.Duration {
 // take issues a permit. A stretched one can bunch with more of the others, and costs as much more.
 func (a *allowance) take(now clock.Instant, cost int, stretch time.Duration) *permit {
 	p := &permit{of: a, cost: a.charge(cost), grantedAt: now}
-	a.tokens = min(a.tokens, a.burstFor(cost)) - float64(p.cost) - float64(p.cost)*stretch.Seconds()
+	a.tokens = a.tokens - float64(p.cost) - float64(p.cost)*stretch.Seconds()
+	a.queries = a.queries - 1 - stretch.Seconds()
 	a.counted, a.running = a.counted+p.cost, append(a.running, p)
 	return p
 }

@@ -247,6 +247,16 @@ func (q *queue) best(now clock.Instant) *demand {
 	}
 }
 
+// nextDemand lets a list keep its turn while the bucket fills. If newer rows could pass it, they would never leave it enough.
+func (ls *leases) nextDemand(now clock.Instant) *demand {
+	d := ls.saving
+	ls.saving = nil
+	if d != nil && d.state == queued {
+		return d
+	}
+	return ls.queue.best(now)
+}
+
 func (d *demand) Index() *int { return &d.index }
 
 func (d *demand) Before(other *demand) bool {
@@ -270,6 +280,8 @@ type leases struct {
 	queue    queue
 	parked   []*demand
 	fairness fairness
+	// saving is a list that came first in the queue, and could not yet be paid for.
+	saving *demand
 	// recheck says that a probe has come in since parked demands were last looked at.
 	recheck bool
 

@@ -93,12 +93,20 @@ func (gd *Guard) grantQueued(now clock.Instant) {
 			gd.rights.busyUntil = now.Add(busyFor) // the other guard may have room
 			return
 		}
-		payer := gd.payer(now, 1)
+		d := ls.nextDemand(now)
+		table := gd.stream.Facts().Table(d.key)
+		cost := 1
+		if table != nil && d.awaited(now) {
+			cost = table.Permits()
+		}
+		payer := gd.payer(now, cost)
 		if payer == nil {
+			// A spot check, which has no weight, must not hold up reads.
+			if cost > 1 && d.weight > 0 {
+				ls.saving = d
+			}
 			return
 		}
-		d := ls.queue.best(now)
-		table := gd.stream.Facts().Table(d.key)
 		if table == nil || table.Problem != "" || gd.ledger.Withholds(table) || !d.awaited(now) {
 			ls.drop(d)
 			continue
@@ -117,13 +125,6 @@ func (gd *Guard) grantQueued(now clock.Instant) {
 				gd.prober.WantProof(d.since)
 			}
 			continue
-		}
-		// A list keeps its place while the bucket fills. If rows could pass it, they would leave it no tokens.
-		if cost := table.Permits(); cost > 1 {
-			payer = gd.payer(now, cost)
-		}
-		if payer == nil {
-			return
 		}
 		gd.locked.try(now, table.Name, member)
 		gd.grant(now, d, payer, table, bucket, member, basis)
