@@ -1,7 +1,9 @@
 package cache
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strconv"
@@ -14,6 +16,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -143,24 +146,48 @@ func TestAHitWithoutALockIsNeverHalfWritten(t *testing.T) {
 }
 
 // BenchmarkBatchOfHits has its rows in the processor's cache, and so times our own code.
-func BenchmarkBatchOfHits(b *testing.B) {
+func BenchmarkBatchOfHits(b *testing.B) { timeHits(b, bytes.Repeat([]byte("x"), 570), false, hitsInABatch) }
+
+// BenchmarkListsBesideRows gives each list, of rows of 100 bytes, and a row that is as long as its array.
+func BenchmarkListsBesideRows(b *testing.B) {
+	for _, count := range []int{0, 5, 20, 100} {
+		rows := make([]list.Row, count)
+		for i := range rows {
+			rows[i] = list.Row{ID: fmt.Appendf(nil, "%5d", i), Rank: make([]byte, 13), JSON: bytes.Repeat([]byte("x"), 100)}
+		}
+		stored, _ := list.Build(rows)
+		// The second number of entries is too many for the processor's cache.
+		for _, entries := range []int{hitsInABatch, 256 << 20 / (len(stored) + 200) &^ (hitsInABatch - 1)} {
+			name := fmt.Sprintf("%d-rows/%d-entries", count, entries)
+			b.Run(name+"/row", func(b *testing.B) { timeHits(b, list.JSON(stored), false, entries) })
+			b.Run(name+"/list", func(b *testing.B) { timeHits(b, stored, true, entries) })
+		}
+	}
+}
+
+const hitsInABatch = 64
+
+func timeHits(b *testing.B, stored []byte, isList bool, entries int) {
 	c := provenCache(4)
-	c.memory = memory.New(64 << 20)
+	c.memory = memory.New(int64(64<<20 + 2*entries*(len(stored)+200)))
 	defer c.memory.Close()
 	var names []string
 	var keys [][]byte
-	for i := range 64 {
+	for i := range entries {
 		names = append(names, fmt.Sprint("trips:", 1_000_000+i))
 		keys = append(keys, []byte(names[i]))
 	}
 	c.holdOnly(names...)
 	for i, name := range names {
-		c.put(name, strings.Repeat("x", 570), i%4)
+		meta := memory.Meta{Timeline: 1, Generation: c.knowledge.Layout().Generation, Bucket: keyspace.Bucket(i % 4), List: isList}
+		c.memory.Update(name, func(memory.Meta, bool) (memory.Meta, []byte, memory.Action) { return meta, stored, memory.Write })
 	}
-	read, answer, out := &Read{Borrows: true, Tally: new(Tally), Batch: new(Batch)}, new(Answer), make([]byte, 600)
-	for b.Loop() {
-		read.Batch.Expect(keys)
-		for _, read.Key = range keys {
+	read, answer, out := &Read{Borrows: true, Tally: new(Tally), Batch: new(Batch)}, new(Answer), make([]byte, len(stored))
+	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	for next := 0; b.Loop(); next = (next + hitsInABatch) % entries {
+		batch := keys[next:][:hitsInABatch]
+		read.Batch.Expect(batch)
+		for _, read.Key = range batch {
 			if !c.Try(read, answer) {
 				b.Fatal("a miss")
 			}
@@ -168,5 +195,5 @@ func BenchmarkBatchOfHits(b *testing.B) {
 			answer.Return()
 		}
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(keys)), "ns/hit")
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*hitsInABatch), "ns/hit")
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -20,6 +21,9 @@ func BenchmarkCost(b *testing.B) {
 		return fmt.Sprintf(`%s PARTITION BY HASH (id); DO $$ BEGIN FOR n IN 0..%d - 1 LOOP
 			EXECUTE format('CREATE TABLE t_%%s PARTITION OF t FOR VALUES WITH (MODULUS %[2]d, REMAINDER %%1$s)', n); END LOOP; END $$`, plain, count)
 	}
+	const listed = "CREATE TABLE t (k bigint, id bigint, status text, body text, PRIMARY KEY (k, id))"
+	last20 := config.Table{By: []string{"k"}, Order: []config.SortKey{"id desc"}, Limit: 20}
+	lookups := map[string]config.Table{"list-of-4": last20, "list-of-20": last20}
 	for _, c := range []struct {
 		name, schema, row, key string
 		want                   origin.Outcome
@@ -32,9 +36,11 @@ func BenchmarkCost(b *testing.B) {
 		{"8-partitions", hashed(8), "n" + rest, "t:%d", origin.Found, false},
 		{"40-partitions", hashed(40), "n" + rest, "t:%d", origin.Found, false},
 		{"pooled", plain, "n" + rest, "t:%d", origin.Found, true},
+		{"list-of-4", listed, "n, generate_series(1, 4)" + rest, "t:%d", origin.Found, false},
+		{"list-of-20", listed, "n, generate_series(1, 50)" + rest, "t:%d", origin.Found, false},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			f := start(b, 0, fmt.Sprintf("%s; INSERT INTO t SELECT %s FROM generate_series(1, %d) n; ANALYZE t", c.schema, c.row, rows))
+			f := startWith(b, 0, fmt.Sprintf("%s; INSERT INTO t SELECT %s FROM generate_series(1, %d) n; ANALYZE t", c.schema, c.row, rows), lookups[c.name])
 			member, n := f.Primary().TierURL, 0
 			if c.pooled {
 				member = startPooler(b, f.Primary())

@@ -51,6 +51,12 @@ type fixture struct {
 
 func start(t testing.TB, replicas int, schema string, columns ...string) *fixture {
 	t.Helper()
+	return startWith(t, replicas, schema, config.Table{Columns: columns})
+}
+
+// startWith takes the table's settings, but for its name and relation.
+func startWith(t testing.TB, replicas int, schema string, table config.Table) *fixture {
+	t.Helper()
 	f := &fixture{
 		Shard:  pgtest.Start(t, pgtest.Options{Replicas: replicas, Async: true, Settings: contrary}),
 		t:      t,
@@ -59,12 +65,18 @@ func start(t testing.TB, replicas int, schema string, columns ...string) *fixtur
 	t.Cleanup(f.filler.Close)
 	f.spec = config.Spec{
 		Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: 4},
-		Tables:  []config.Table{{Name: "t", Relation: "t", Columns: columns}},
 		Shards:  []config.Shard{{Members: []config.Member{{Name: "m", URL: f.Primary().TierURL}}}},
 	}
 	f.exec(schema)
-	f.replan()
+	f.declare(table)
 	return f
+}
+
+func (f *fixture) declare(table config.Table) {
+	f.t.Helper()
+	table.Name, table.Relation = "t", "t"
+	f.spec.Tables = []config.Table{table}
+	f.replan()
 }
 
 // exec runs SQL on the primary, and waits for the replicas.
