@@ -1,6 +1,7 @@
 // Package freshet is the Go client of Freshet, a read cache for sharded PostgreSQL.
 //
-// A key is "table:primary-key", and a row is a JSON object. There are three kinds of read:
+// A key is "table:primary-key", and a row is a JSON object. A look-up is a table whose key is of other
+// columns, and may give a list of rows: see [DecodeList]. There are three kinds of read:
 //
 //   - [Client.Get] reflects every write acknowledged more than 2 s before it began.
 //   - [Session.Get] also reflects the session's own writes, and never goes backwards.
