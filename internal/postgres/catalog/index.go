@@ -154,7 +154,7 @@ func (r relationFact) concurrently() string {
 	return "CONCURRENTLY "
 }
 
-// watched lists the indexes that the fact describes. A rebuild invalidates only the index, and not its table.
+// watched lists the indexes that the fact describes. A move to another tablespace invalidates only the index, and not its table.
 func (r relationFact) watched() (ids []oid) {
 	if r.Index != 0 {
 		ids = append(ids, r.Index)

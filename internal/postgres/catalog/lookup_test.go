@@ -273,13 +273,17 @@ func TestAMigrationOutdatesTheLookUpsThatItConcerns(t *testing.T) {
 
 func TestAReaderOfManyPartitionsSeesEachChangeToALookUpsIndex(t *testing.T) {
 	t.Parallel()
-	primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), shardtest.SpecOf(t, 1, "{name: l, relation: t, by: [rider], max_rows: 3}", "t")
+	primary := pgtest.Start(t, pgtest.Options{Settings: map[string]string{"allow_in_place_tablespaces": "on"}}).Primary()
+	spec := shardtest.SpecOf(t, 1, "{name: l, relation: t, by: [rider], max_rows: 3}", "t")
 	install(t, primary, partedSQL+`; CREATE INDEX own ON low (rider); DO $$ BEGIN FOR i IN 100..200 LOOP EXECUTE format(
 		'CREATE TABLE p%s PARTITION OF t FOR VALUES FROM (%1$s) TO (%1$s + 1); CREATE INDEX ON p%1$s (rider); ALTER TABLE p%1$s REPLICA IDENTITY FULL', i); END LOOP; END $$`, spec)
 	conn := connect(t, primary)
 	probe, reader := prober(t, conn, spec), catalog.Probe(spec).NewReader()
-	const rebuild = "REINDEX INDEX own" // twice, since one group is read anew each time in any case
-	for _, change := range []string{"SELECT", rebuild, rebuild, "DROP INDEX own", "CREATE INDEX own ON low (rider)", rebuild, rebuild} {
+	for _, change := range []string{
+		"CREATE TABLESPACE aside LOCATION ''", "REINDEX INDEX own", "DROP INDEX own", "CREATE INDEX own ON low (rider)", "SELECT",
+		// Twice, since one group is read anew each time in any case.
+		"ALTER INDEX own SET TABLESPACE aside", "ALTER INDEX own SET TABLESPACE pg_default",
+	} {
 		pgtest.Exec(t, primary, change)
 		reading, err := reader.Read(t.Context(), conn)
 		shardtest.Must(t, err)
