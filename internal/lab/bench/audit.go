@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/stops"
 	"github.com/freshet/freshet/internal/lab/bench/traffic"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 	"github.com/freshet/freshet/internal/lab/sandbox"
@@ -38,6 +39,13 @@ func audit(ctx context.Context, g *traffic.Generator, info sandbox.Info) error {
 						audit.Stored(id, rev, status, size)
 					}
 				})
+				if err == nil && g.Workload.Lookups != nil {
+					err = stops.Scan(ctx, m.DSN, func(id trips.ID, stored []stops.Stop) {
+						if owner(info, id) == shard {
+							audit.StoredStops(id, stored)
+						}
+					})
+				}
 				if err != nil {
 					return fmt.Errorf("read %s: %w", m.Name, err)
 				}

@@ -17,6 +17,11 @@ func (s *Sandbox) OriginReads(from, to time.Time) [][]int64 {
 	return reads
 }
 
+// OriginSurcharge returns, for each pgproxy.Step of a period, what a shard's lists weighed beyond one key each.
+func (s *Sandbox) OriginSurcharge(shard int, from, to time.Time) []int64 {
+	return s.shards[shard].audit.Surcharge(from, to)
+}
+
 // writeRights lists whatever would let a role write.
 const writeRights = `SELECT ARRAY(
 	SELECT 'is a superuser, or may create roles or databases' FROM pg_roles

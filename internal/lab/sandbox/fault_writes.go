@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	// AddedColumn is the column that add_column gives the cached table. It stays null.
+	// AddedColumn is the column that add_column gives the cached tables. It stays null.
 	AddedColumn = "note"
 
 	// AddColumn adds it. It may be repeated after a failover, and so does not insist that the column is new.
-	AddColumn = "ALTER TABLE " + Table + " ADD COLUMN IF NOT EXISTS " + AddedColumn + " text"
+	AddColumn = "ALTER TABLE " + Table + addIt + "; ALTER TABLE IF EXISTS stops" + addIt
+	addIt     = " ADD COLUMN IF NOT EXISTS " + AddedColumn + " text"
 
 	// createEvents makes a table that is not cached, with five indexes.
 	createEvents = `CREATE TABLE events (id bigint GENERATED ALWAYS AS IDENTITY (CACHE 1000) PRIMARY KEY, trip bigint, driver bigint, at timestamptz, place text);

@@ -82,30 +82,36 @@ func (m *move) copyChanges(ctx context.Context, before versions) (versions, erro
 	return now, nil
 }
 
+// copyRows copies some trips, and whatever is written together with them.
 func (m *move) copyRows(ctx context.Context, ids []int64) error {
-	var rows string
-	err := m.from.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "SELECT coalesce(json_agg(t), '[]')::text FROM "+Table+" t WHERE id = ANY ($1)", ids).Scan(&rows)
-	})
-	if err != nil {
-		return err
+	tables := m.run.opts.Schema.routedTables()
+	rows := make([]string, len(tables))
+	for i, table := range tables {
+		err := m.from.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+			return conn.QueryRow(ctx, "SELECT coalesce(json_agg(t), '[]')::text"+table.rowsOfTrips(), ids).Scan(&rows[i])
+		})
+		if err != nil {
+			return err
+		}
 	}
 	return m.to.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		replace := moversBatch()
-		replace.Queue(deleteRows, ids)
-		replace.Queue("INSERT INTO "+Table+" SELECT * FROM json_populate_recordset(NULL::"+Table+", $1::text::json)", rows)
+		replace := m.deletion(ids)
+		for i, table := range tables {
+			replace.Queue("INSERT INTO "+table.name+" SELECT * FROM json_populate_recordset(NULL::"+table.name+", $1::text::json)", rows[i])
+		}
 		return conn.SendBatch(ctx, replace).Close()
 	})
 }
 
-// moversBatch begins one transaction that may write only to buckets which its shard does not own.
-func moversBatch() *pgx.Batch {
+// deletion begins one transaction by deleting some trips. It may write only to buckets which its shard does not own.
+func (m *move) deletion(ids []int64) *pgx.Batch {
 	batch := new(pgx.Batch)
 	batch.Queue("SELECT set_config('freshet.mover', 'on', true)")
+	for _, table := range m.run.opts.Schema.routedTables() {
+		batch.Queue("DELETE"+table.rowsOfTrips(), ids)
+	}
 	return batch
 }
-
-const deleteRows = "DELETE FROM " + Table + " WHERE id = ANY ($1)"
 
 // purge deletes the moving rows from a shard that does not own them.
 func (m *move) purge(ctx context.Context, sh *shard) error {
@@ -115,9 +121,7 @@ func (m *move) purge(ctx context.Context, sh *shard) error {
 	}
 	return sh.withConn(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		for ids := range slices.Chunk(slices.Sorted(maps.Keys(leftovers)), moveChunk) {
-			batch := moversBatch()
-			batch.Queue(deleteRows, ids)
-			if err := conn.SendBatch(ctx, batch).Close(); err != nil {
+			if err := conn.SendBatch(ctx, m.deletion(ids)).Close(); err != nil {
 				return err
 			}
 		}

@@ -109,7 +109,7 @@ copies: {{.}}
 acks: {{.Options.Acks}}
 origin_limit: {{.Options.OriginLimit}}
 routing: {by: modulo, buckets: {{.Info.Buckets}}}
-tables: [{name: ` + Table + `}]
+{{.Options.Schema.YAML}}
 shards:
 {{- range .Info.Shards}}
   - members:

@@ -16,10 +16,6 @@ import (
 )
 
 const (
-	// Table is the one table that the sandbox caches.
-	Table = "trips"
-	// CreateTable is the statement that makes it.
-	CreateTable = "CREATE TABLE " + Table + " (id bigint PRIMARY KEY, status text, body text, rev bigint)"
 	// BucketsPerShard makes one bucket a hundredth of a shard's keys.
 	BucketsPerShard = 100
 	// NoReplicas, as Options.Replicas, makes each shard a lone primary.
@@ -40,6 +36,7 @@ type Options struct {
 	// Dir receives sandbox.json, the nodes' configurations and all logs, which stay after Close.
 	Dir    string
 	Shards int
+	Schema Schema
 	// Nodes may be zero, for the store and its proxies alone. That store has no interlock.
 	Nodes int
 	// Zones is the number over which nodes and members are dealt. Each has an etcd server. Zero means one.

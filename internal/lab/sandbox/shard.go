@@ -57,7 +57,7 @@ func (m *member) healthy() bool {
 }
 
 func newShard(s *Sandbox, number int) *shard {
-	sh := &shard{sandbox: s, number: number, audit: pgproxy.NewAudit(Table)}
+	sh := &shard{sandbox: s, number: number, audit: s.opts.Schema.NewAudit()}
 	sh.term, sh.endTerm = context.WithCancel(s.life)
 	return sh
 }
@@ -83,10 +83,13 @@ func (sh *shard) start(ctx context.Context) (err error) {
 	}
 	spec := config.Spec{
 		Routing: sh.sandbox.routing(),
-		Tables:  []config.Table{{Name: Table, Relation: Table, Interlock: interlock}},
+		Tables:  opts.Schema.Tables(),
 		Shards:  slices.Repeat([]config.Shard{{Acks: opts.Acks, Interlock: interlock, Members: members}}, opts.Shards),
 	}
-	for _, sql := range []string{CreateTable, createEvents, setup.SQL(spec, keyspace.Shard(sh.number), pgshard.TierRole)} {
+	for i := range spec.Tables {
+		spec.Tables[i].Interlock = interlock
+	}
+	for _, sql := range []string{opts.Schema.SQL(), createEvents, setup.SQL(spec, keyspace.Shard(sh.number), pgshard.TierRole)} {
 		if err := sh.pg.Primary().Exec(ctx, sql); err != nil {
 			return fmt.Errorf("set up shard %d: %w", sh.number, err)
 		}

@@ -44,6 +44,7 @@ type Workload struct {
 	Data         Data          `yaml:"data"`
 	Reads        Reads         `yaml:"reads"`
 	Writes       Writes        `yaml:"writes"`
+	Lookups      *Lookups      `yaml:"lookups"`
 	Sessions     Sessions      `yaml:"sessions"`
 	Phases       []Phase       `yaml:"phases"`
 	Faults       []Fault       `yaml:"faults"`
@@ -58,7 +59,7 @@ func (w *Workload) Timeout() time.Duration { return Seconds(w.TimeoutMS / 1000).
 func (w *Workload) CopiesThatFit(nodes int) placement.Copies {
 	// Beside the rows' bodies, a copy needs room for their other columns, for bookkeeping and for cold rows.
 	const slack = 2
-	var rowBytes float64
+	rowBytes := w.Lookups.bytesPerTrip()
 	for _, class := range w.Data.RowBytes {
 		rowBytes += class.Share * float64(class.Min+class.Max) / 2
 	}

@@ -2,7 +2,9 @@ package check
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/freshet/freshet/internal/lab/bench/stops"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
 
@@ -30,6 +32,21 @@ func (a *Audit) Stored(id trips.ID, rev trips.Rev, status string, bodyBytes int)
 	}
 	if certain && (!v.Present() || rev != v.Rev || status != v.Rev.Status() || bodyBytes != len(a.c.Content.Body(id, v.Body))) {
 		a.c.Report(TierWrite, fmt.Sprintf("the store holds %s at rev %d, which is not what the last write (rev %d) left", id.CacheKey(), rev, v.Rev))
+	}
+}
+
+// StoredStops checks all the stops that the store has for a trip. Calls may be concurrent.
+func (a *Audit) StoredStops(id trips.ID, stored []stops.Stop) {
+	k, ours := a.c.Share.KeyOf(id)
+	if !ours {
+		return
+	}
+	v, certain := trips.Version{}, true
+	if int(k) < len(a.found) {
+		v, certain = a.c.Newest(k)
+	}
+	if certain && !slices.Equal(stored, a.c.Stops.All(id, v)) {
+		a.c.Report(TierWrite, fmt.Sprintf("the store's stops of %s are not what the last write (rev %d) left", id.CacheKey(), v.Rev))
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/freshet/freshet/internal/lab/bench/stops"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
 
@@ -45,6 +46,8 @@ type Read struct {
 type Options struct {
 	Share   trips.Share
 	Content *trips.Content
+	// Stops is nil in a run with no look-ups.
+	Stops *stops.Script
 	// Keys and Sessions are one more than the highest number that will be used.
 	Keys, Sessions int
 	// Patience is the longest that a read can take. Older writes are forgotten.
@@ -114,7 +117,7 @@ func (c *Checker) Newest(k trips.Key) (v trips.Version, certain bool) {
 // may be seen. Unless Acknowledged follows, it never has to be.
 func (c *Checker) Committing(k trips.Key, v trips.Version, now Time) {
 	c.withHistory(k, func(h *history) {
-		h.writes = append(h.writes, write{Version: v, sent: now, acked: never, strictlySeen: never})
+		h.writes = append(h.writes, write{Version: v, sent: now, acked: never, strictlySeen: unseen})
 		c.rows[k].store(v, never)
 	})
 }
@@ -134,10 +137,20 @@ func (c *Checker) Acknowledged(k trips.Key, s Session, now Time) {
 
 // Answered judges an answer, which is nil for an absent row.
 func (c *Checker) Answered(r Read, answer []byte) {
-	if r.Key.IsForeign() {
+	switch isRow := r.Key.View() == trips.TripRow; {
+	case r.Key.IsForeign() && isRow:
 		c.judgeForeign(r, answer)
-		return
+	case r.Key.IsForeign():
+		c.judgeForeignLookup(r, 0, answer)
+	case isRow:
+		c.judgeRow(r, answer)
+	default:
+		c.judgeLookup(r, answer)
 	}
+}
+
+// judgeRow judges a row that this generator writes.
+func (c *Checker) judgeRow(r Read, answer []byte) {
 	v, acked := c.rows[r.Key].load()
 	var row *trips.Row
 	isNewest := v.Rev == 0
@@ -148,7 +161,7 @@ func (c *Checker) Answered(r Read, answer []byte) {
 			return
 		}
 		row, isNewest = &parsed, c.Content.Is(parsed, c.Share.ID(r.Key), v)
-		c.judgeColumn(r, row)
+		c.judgeColumn(r, row.Wide)
 	}
 	switch {
 	case !isNewest || r.Strict, c.Lossy && acked == never:
@@ -166,7 +179,6 @@ func (c *Checker) judge(r Read, row *trips.Row) {
 	if row != nil {
 		rev = row.Rev
 	}
-	got := returned(rev)
 	var written bool
 	c.withHistory(r.Key, func(h *history) {
 		floors.bound, floors.strict = h.floors(r, rev)
@@ -183,30 +195,42 @@ func (c *Checker) judge(r Read, row *trips.Row) {
 		c.reportRead(NeverWritten, r, describe(row)+", which no write produced")
 		return
 	}
-	for _, rule := range [...]struct {
-		broken Promise
-		floor  trips.Rev
-		reason string
-	}{
-		{ReadYourWrites, floors.own, "its session had written"},
-		{MonotonicReads, floors.seen, "its session had read"},
-		{BoundedStaleness, floors.bound, "over 2 s earlier the store had acknowledged"},
-		{StrictRead, floors.strict, "it was strict and began after"},
-	} {
+	c.judgeAge(r, rev, c.returnedRow(r.Key, row), floors, func() string { return describe(row) })
+	c.remember(r.Session, knowledge{key: r.Key, rev: rev, since: r.End})
+}
+
+// judgeAge holds an answer that stands for rev to its floors.
+func (c *Checker) judgeAge(r Read, rev trips.Rev, got returned, floors floors, describe func() string) {
+	for _, rule := range floors.rules() {
 		if rev < rule.floor {
-			c.fellShort(rule.broken, r, got, rule.floor, fmt.Sprintf("%s, but %s rev %d", describe(row), rule.reason, rule.floor))
+			c.fellShort(rule.broken, r, got, rule.floor, fmt.Sprintf("%s, but %s rev %d", describe(), rule.reason, rule.floor))
 		}
 	}
 	if c.Lossy {
 		c.judgeDiscarded(r, got)
 	}
-	c.remember(r.Session, knowledge{key: r.Key, rev: rev, since: r.End})
 }
 
 // floors holds the oldest version that each promise allows a read to return.
 type floors struct{ own, seen, bound, strict trips.Rev }
 
 func (f floors) highest() trips.Rev { return max(f.own, f.seen, f.bound, f.strict) }
+
+// rule is a floor, with the promise that sets it.
+type rule struct {
+	broken Promise
+	floor  trips.Rev
+	reason string
+}
+
+func (f floors) rules() [4]rule {
+	return [...]rule{
+		{ReadYourWrites, f.own, "its session had written"},
+		{MonotonicReads, f.seen, "its session had read"},
+		{BoundedStaleness, f.bound, "over 2 s earlier the store had acknowledged"},
+		{StrictRead, f.strict, "it was strict and began after"},
+	}
+}
 
 func describe(row *trips.Row) string {
 	if row == nil {
@@ -220,7 +244,7 @@ func (c *Checker) reportRead(broken Promise, r Read, answer string) {
 }
 
 func (c *Checker) describeRead(r Read, answer string) string {
-	return fmt.Sprintf("a read of %s from %.4f s to %.4f s returned %s", c.Share.ID(r.Key).CacheKey(), r.Start.Seconds(), r.End.Seconds(), answer)
+	return fmt.Sprintf("a read of %s from %.4f s to %.4f s returned %s", r.Key.View().CacheKey(c.Share.ID(r.Key)), r.Start.Seconds(), r.End.Seconds(), answer)
 }
 
 // Report records a violation, which may be one that the caller found by other means.

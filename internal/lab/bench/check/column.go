@@ -2,8 +2,6 @@ package check
 
 import (
 	"sync/atomic"
-
-	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
 
 // column is when the rows that began on one shard gained the added column. Each time is set once.
@@ -29,10 +27,10 @@ func (c *Checker) Widened(shard int, now Time) {
 }
 
 // judgeColumn holds a row to the added column as to a write.
-func (c *Checker) judgeColumn(r Read, row *trips.Row) {
+func (c *Checker) judgeColumn(r Read, wide bool) {
 	column := &c.columns[c.Share.Shard(r.Key)]
 	switch acked := Time(column.acked.Load()); {
-	case row.Wide:
+	case wide:
 		if Time(column.sent.Load()) > r.End {
 			c.reportRead(NeverWritten, r, "a column that had not been added")
 		}

@@ -18,7 +18,7 @@ func (c *Checker) judgeForeign(r Read, answer []byte) {
 		c.reportRead(NeverWritten, r, fmt.Sprintf("%.60q, which no write produced", answer))
 		return
 	}
-	c.judgeColumn(r, &row)
+	c.judgeColumn(r, row.Wide)
 	if _, seen := c.recall(r); row.Rev < seen {
 		c.reportRead(MonotonicReads, r, fmt.Sprintf("%s, but its session had read rev %d", describe(&row), seen))
 	}
@@ -42,11 +42,15 @@ func (c *Checker) judgeForeign(r Read, answer []byte) {
 // HandedOver judges the first read of a session that another generator passed on, once it had written
 // a version of the row.
 func (c *Checker) HandedOver(r Read, wrote trips.Rev, answer []byte) {
+	c.mu.Lock()
+	c.findings.HandedOver++
+	c.mu.Unlock()
+	if r.Key.View() != trips.TripRow {
+		c.judgeForeignLookup(r, wrote, answer)
+		return
+	}
 	c.judgeForeign(r, answer)
 	if row, err := trips.Parse(answer); err == nil && row.Rev < wrote {
 		c.reportRead(ReadYourWrites, r, fmt.Sprintf("%s, but its session had written rev %d on another machine", describe(&row), wrote))
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.findings.HandedOver++
 }

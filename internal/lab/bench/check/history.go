@@ -26,10 +26,12 @@ type history struct {
 type write struct {
 	trips.Version
 	sent, acked Time
-	// strictlySeen is when a strict read first returned this version. Later ones must too, even
+	// strictlySeen is when a strict read of each view first returned this version. Later ones must too, even
 	// though the writer may still be waiting.
-	strictlySeen Time
+	strictlySeen [trips.Views]Time
 }
+
+var unseen = [trips.Views]Time(slices.Repeat([]Time{never}, int(trips.Views)))
 
 func (c *Checker) withHistory(k trips.Key, use func(*history)) {
 	s := &c.stripes[int(k)%len(c.stripes)]
@@ -38,7 +40,7 @@ func (c *Checker) withHistory(k trips.Key, use func(*history)) {
 	h := s.histories[k]
 	if h == nil {
 		v, acked := c.rows[k].load()
-		h = &history{writes: append(make([]write, 0, 2), write{Version: v, sent: longAgo, acked: acked, strictlySeen: never})}
+		h = &history{writes: append(make([]write, 0, 2), write{Version: v, sent: longAgo, acked: acked, strictlySeen: unseen})}
 		s.histories[k] = h
 	}
 	use(h)
@@ -51,7 +53,7 @@ func (h *history) floors(r Read, returned trips.Rev) (bound, strict trips.Rev) {
 		if w.Rev <= returned {
 			break
 		}
-		if r.Strict && min(w.acked, w.strictlySeen) < r.Start {
+		if r.Strict && min(w.acked, w.strictlySeen[r.Key.View()]) < r.Start {
 			strict = max(strict, w.Rev)
 		}
 		if w.acked+Bound <= r.Start {
@@ -105,10 +107,16 @@ func (h *history) matchAbsent(floor trips.Rev, initial trips.Version) (rev trips
 	return rev, written
 }
 
-func (h *history) noteStrict(r Read, rev trips.Rev, absent, sampled bool) {
+// noteSeen binds later strict reads of a view to the rev that one has returned.
+func (h *history) noteSeen(r Read, rev trips.Rev) {
 	if w := h.find(rev); w != nil {
-		w.strictlySeen = min(w.strictlySeen, r.End)
+		seen := &w.strictlySeen[r.Key.View()]
+		*seen = min(*seen, r.End)
 	}
+}
+
+func (h *history) noteStrict(r Read, rev trips.Rev, absent, sampled bool) {
+	h.noteSeen(r, rev)
 	if sampled && r.Start > h.writes[0].acked {
 		h.strict = append(h.strict, strictRead{start: r.Start, end: r.End, rev: rev, absent: absent})
 	}

@@ -78,16 +78,27 @@ func (c *Checker) ToldLost(r Read) {
 	}})
 }
 
-// returned is the rev of the row that a read was given, or noRow.
-type returned trips.Rev
+// returned says which versions a read's answer may be of.
+type returned struct {
+	newest trips.Rev
+	is     func(trips.Version) bool
+}
 
-const noRow returned = 0
-
-func (l Loss) isKept(got returned) bool {
-	if got == noRow {
-		return !l.Kept.Present()
+// returnedRow describes a row, or the absence of one, which may be that of any later write.
+func (c *Checker) returnedRow(k trips.Key, row *trips.Row) returned {
+	if row == nil {
+		newest, _ := c.Newest(k)
+		return returned{newest.Rev, func(v trips.Version) bool { return !v.Present() }}
 	}
-	return trips.Rev(got) == l.Kept.Rev
+	rev := row.Rev
+	return returned{rev, func(v trips.Version) bool { return v.Rev == rev }}
+}
+
+// mayBeKept reports whether an answer may be of a version to which a failover took a trip back.
+func (ls *losses) mayBeKept(trip trips.Key, got returned) bool {
+	ls.mu.RLock()
+	defer ls.mu.RUnlock()
+	return slices.ContainsFunc(ls.rows[trip], func(l datedLoss) bool { return got.is(l.Kept) })
 }
 
 // fellShort takes a read that returned an older version than a promise allows.
@@ -98,8 +109,8 @@ func (c *Checker) fellShort(broken Promise, r Read, got returned, floor trips.Re
 // excuse reports whether a read fell short of a floor only because the store had lost that version.
 func (ls *losses) excuse(broken Promise, r Read, got returned, floor trips.Rev) bool {
 	ofSession := broken == ReadYourWrites || broken == MonotonicReads
-	for _, l := range ls.rows[r.Key] {
-		explains := l.isKept(got) && floor <= l.Through && l.After <= r.End
+	for _, l := range ls.rows[r.Key.Trip()] {
+		explains := got.is(l.Kept) && floor <= l.Through && l.After <= r.End
 		warning := func(told Read) bool { return l.After <= told.End && told.Start < r.Start }
 		if explains && (!ofSession || slices.ContainsFunc(ls.told[r.Session], warning)) {
 			return true
@@ -110,17 +121,11 @@ func (ls *losses) excuse(broken Promise, r Read, got returned, floor trips.Rev) 
 
 // judgeDiscarded holds the cache to the bound for a loss, as for a write.
 func (c *Checker) judgeDiscarded(r Read, got returned) {
-	// An absence may be that of any later write.
-	newest, _ := c.Newest(r.Key)
-	rev := newest.Rev
-	if got != noRow {
-		rev = trips.Rev(got)
-	}
 	c.losses.mu.RLock()
 	defer c.losses.mu.RUnlock()
-	for _, l := range c.losses.rows[r.Key] {
-		if rev <= l.Through && !l.isKept(got) && l.Before+Bound <= r.Start {
-			c.reportRead(BoundedStaleness, r, fmt.Sprintf("rev %d, but over 2 s earlier a failover had left rev %d", rev, l.Kept.Rev))
+	for _, l := range c.losses.rows[r.Key.Trip()] {
+		if got.newest <= l.Through && !got.is(l.Kept) && l.Before+Bound <= r.Start {
+			c.reportRead(BoundedStaleness, r, fmt.Sprintf("rev %d, but over 2 s earlier a failover had left rev %d", got.newest, l.Kept.Rev))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/stops"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 	"github.com/freshet/freshet/internal/lab/bench/watch"
 	"github.com/freshet/freshet/internal/lab/sandbox"
@@ -39,7 +40,7 @@ func (m *member) start(ctx context.Context) (err error) {
 		addrs = append(addrs, direct.String())
 	}
 	direct, proxy := c.member(m.shard, m.number)
-	m.audit = pgproxy.NewAudit(sandbox.Table)
+	m.audit = m.host.schema().NewAudit()
 	m.proxy, err = pgproxy.Listen(pgproxy.Options{
 		Listen: proxy.listen().String(), Upstream: direct.String(), TierRole: pgshard.TierRole, Audit: m.audit, Streams: &m.streams,
 	})
@@ -58,12 +59,12 @@ func (m *member) start(ctx context.Context) (err error) {
 		return trips.AwaitLoad(ctx, m.server.DSN)
 	}
 	// These commits wait for the first replica.
-	for _, sql := range []string{sandbox.CreateTable, setup.SQL(m.host.spec(), keyspace.Shard(m.shard), pgshard.TierRole)} {
+	for _, sql := range []string{m.host.schema().SQL(), setup.SQL(m.host.spec(), keyspace.Shard(m.shard), pgshard.TierRole)} {
 		if err := m.server.Exec(ctx, sql); err != nil {
 			return fmt.Errorf("set up shard %d: %w", m.shard, err)
 		}
 	}
-	return trips.Load(ctx, m.server.DSN, m.host.Workload, m.shard, len(c.Shards))
+	return stops.LoadWithTrips(ctx, m.server.DSN, m.host.Workload, m.shard, len(c.Shards))
 }
 
 func (m *member) stop() {
@@ -81,7 +82,9 @@ func (m *member) countReads(ctx context.Context) report.OriginReads {
 	h := m.host
 	first, end := h.Start().Truncate(time.Second), h.at(h.Workload.Duration).Add(time.Second)
 	watch.Until(ctx, end)
-	return report.OriginReads{Shard: m.shard, From: first.Sub(h.Zero()), Step: pgproxy.Step, Keys: m.audit.Steps(first, end)}
+	return report.OriginReads{
+		Shard: m.shard, From: first.Sub(h.Zero()), Step: pgproxy.Step, Keys: m.audit.Steps(first, end), Surcharge: m.audit.Surcharge(first, end),
+	}
 }
 
 // memberFaults are those that each member of a shard runs by itself.

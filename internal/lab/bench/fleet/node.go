@@ -32,11 +32,13 @@ type node struct {
 
 func (n *node) name() string { return fmt.Sprintf("node%d", n.number) }
 
+func (p *Plan) schema() sandbox.Schema { return sandbox.SchemaOf(p.Workload) }
+
 // spec describes the store to the tier, which reaches every member through its proxy.
 func (p *Plan) spec() config.Spec {
 	spec := config.Spec{
 		Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: sandbox.BucketsPerShard * p.Run.Shards},
-		Tables:  []config.Table{{Name: sandbox.Table, Relation: sandbox.Table}},
+		Tables:  p.schema().Tables(),
 	}
 	for shard := range p.Run.Shards {
 		s := config.Shard{Acks: config.AcksQuorum, OriginLimit: p.Workload.OriginLimit}
@@ -69,11 +71,11 @@ auth: {read: {env: SECRET_read}, fill: {env: SECRET_fill}, admin: {env: SECRET_a
 acks: quorum
 origin_limit: %d
 routing: {by: modulo, buckets: %d}
-tables: [{name: %s}]
+%s
 shards:
 `, n.name(), clients.listen(), clients, web.listen(), web, peer.listen(), peer,
 		math.Ceil(h.Workload.CacheMB*float64(h.Run.Shards)/float64(h.Run.Nodes)), strings.Join(h.cluster.etcdURLs(), `", "`),
-		pgshard.TierRole, h.Workload.OriginLimit, spec.Routing.Buckets, sandbox.Table)
+		pgshard.TierRole, h.Workload.OriginLimit, spec.Routing.Buckets, h.schema().YAML())
 	for _, shard := range spec.Shards {
 		text.WriteString("  - members:\n")
 		for _, m := range shard.Members {

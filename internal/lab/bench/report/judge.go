@@ -30,6 +30,9 @@ type Result struct {
 	// OriginPeakAtMost allows for the error of the members' clocks.
 	OriginPeakAtMost int64 `json:"origin_peak_at_most"`
 
+	// OriginMean is the mean over all shards and seconds. Like the peak, it counts a list by its weight.
+	OriginMean float64 `json:"origin_mean"`
+
 	// Local is the share of keys that were answered from a node's shared memory.
 	Local           float64 `json:"local"`
 	ReadsPerSecond  float64 `json:"reads_per_s"`
@@ -119,10 +122,11 @@ func (res *Result) followShards(end time.Duration) {
 	r := res.Record
 	for shard := range r.Run.Shards {
 		s := Series{Shard: shard, From: int(r.Traffic.From / time.Second)}
+		members := r.weightedReads(shard)
 		for at := r.Traffic.From; at < end; at += time.Second {
 			only := func(other int) bool { return other == shard }
 			c, origin := r.Traffic.Sum(only, at, at+time.Second), int64(r.originReads(only, at, at+time.Second))
-			busiest := r.busiestSecond(shard, at)
+			busiest := r.busiestSecond(members, at)
 			s.Asked, s.Late, s.Refused = append(s.Asked, c.Asked), append(s.Late, c.Late), append(s.Refused, c.Refused)
 			s.Origin, s.Writes = append(s.Origin, origin), append(s.Writes, c.Writes-c.Unacknowledged)
 			res.OriginPeak, res.OriginPeakAtMost = max(res.OriginPeak, busiest.keys), max(res.OriginPeakAtMost, busiest.most)
@@ -130,6 +134,9 @@ func (res *Result) followShards(end time.Duration) {
 				res.Findings.Add(check.OriginLimit, fmt.Sprintf("shard %d was asked for %d keys in the second from %g s; its limit is %d",
 					shard, busiest.least, busiest.start.Seconds(), res.OriginLimit))
 			}
+		}
+		for _, o := range members {
+			res.OriginMean += o.between(0, end) / end.Seconds() / float64(r.Run.Shards)
 		}
 		res.Series = append(res.Series, s)
 	}

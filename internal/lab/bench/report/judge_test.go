@@ -121,6 +121,17 @@ func TestTheOriginLimitHoldsInWarmUpToo(t *testing.T) {
 	}
 }
 
+func TestAListCountsByItsWeightTowardsTheLimitAndAsOneMiss(t *testing.T) {
+	r := record(t, "", quick)
+	r.Origin = []report.OriginReads{{Step: time.Second, Keys: []int64{20, 20}}}
+	ofRows := judge(t, r)
+	r.Origin[0].Surcharge = []int64{30, 31}
+	result := judge(t, r)
+	if !ofRows.Pass || result.Findings.Counts[check.OriginLimit] != 1 || result.OriginPeak != 51 || result.Absorbed != ofRows.Absorbed {
+		t.Errorf("got\n%s", result)
+	}
+}
+
 func TestReadsThatAClockCouldHaveMovedProveNoViolation(t *testing.T) {
 	for step, violated := range map[int]bool{2: false, 50: true} {
 		r := record(t, "", quick)

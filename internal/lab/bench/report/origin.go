@@ -14,6 +14,28 @@ type OriginReads struct {
 	From time.Duration `json:"from_ns"`
 	Step time.Duration `json:"step_ns"`
 	Keys []int64       `json:"keys"`
+	// Surcharge[i] is what the lists among Keys[i] count towards the origin limit, beyond one each.
+	Surcharge []int64 `json:"surcharge,omitempty"`
+}
+
+// weighted returns the reads as the origin limit counts them.
+func (o OriginReads) weighted() OriginReads {
+	o.Keys = slices.Clone(o.Keys)
+	for i := range min(len(o.Keys), len(o.Surcharge)) {
+		o.Keys[i] += o.Surcharge[i]
+	}
+	o.Surcharge = nil
+	return o
+}
+
+// weightedReads returns those of a shard's members.
+func (r *Record) weightedReads(shard int) (members []OriginReads) {
+	for _, o := range r.Origin {
+		if o.Shard == shard {
+			members = append(members, o.weighted())
+		}
+	}
+	return members
 }
 
 // between returns the keys counted from one time to another. A step that is only partly inside
@@ -47,8 +69,7 @@ type originSecond struct {
 
 // busiestSecond looks at every second that starts within a whole one. It returns the one with
 // the highest least, but with the highest keys and most of any.
-func (r *Record) busiestSecond(shard int, whole time.Duration) (busiest originSecond) {
-	members := slices.DeleteFunc(slices.Clone(r.Origin), func(o OriginReads) bool { return o.Shard != shard })
+func (r *Record) busiestSecond(members []OriginReads, whole time.Duration) (busiest originSecond) {
 	step := time.Second
 	for _, o := range members {
 		step = min(step, o.Step)

@@ -39,7 +39,7 @@ func (res *Result) String() string {
 	if res.OriginPeakAtMost > res.OriginPeak {
 		origin += fmt.Sprintf(" (at most %d with clocks off by %v)", res.OriginPeakAtMost, run.ClockError)
 	}
-	line("origin", "%s", origin)
+	line("origin", "%s; mean %.0f", origin, res.OriginMean)
 	line("cpu", "nodes %.1f s, bench %.1f s: %.0f reads/s per core", res.CPU.Nodes, res.CPU.Bench, res.ReadsPerCore)
 	store := res.CPU.Store
 	line("postgresql", "probes %.1f s, decoding %.1f s, fills %.1f s; writers %.1f s", store.Probes, store.Decoding, store.Fills, store.Writers)

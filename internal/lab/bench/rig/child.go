@@ -19,6 +19,7 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/stops"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 	"github.com/freshet/freshet/internal/lab/bench/watch"
 	"github.com/freshet/freshet/internal/lab/sandbox"
@@ -81,7 +82,7 @@ func (c *child) Up(o Order, info *sandbox.Info) (err error) {
 		OriginLimit: w.OriginLimit, CacheMB: int(math.Ceil(w.CacheMB * float64(shards))),
 		Replicas: o.Store.Replicas, Async: o.Store.Async, Acks: o.Store.Acks,
 		NoScouts: w.NoScouts, Settings: w.StoreSettings(), Copies: o.Run.Copies, PeerRoundTrip: workload.Seconds(w.PeerRoundTripMS / 1000).Duration(),
-		Local: o.Run.Local, Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
+		Schema: sandbox.SchemaOf(w), Local: o.Run.Local, Prepare: c.load, Log: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}
 	if o.StoreOnly {
 		opts.Nodes = 0
@@ -106,7 +107,7 @@ func (c *child) load(ctx context.Context, s *sandbox.Sandbox) error {
 	group.SetLimit(max(2, runtime.GOMAXPROCS(0)/4))
 	for shard := range shards {
 		group.Go(func() error {
-			if err := trips.Load(ctx, s.PrimaryDSN(shard), c.workload, shard, len(shards)); err != nil {
+			if err := stops.LoadWithTrips(ctx, s.PrimaryDSN(shard), c.workload, shard, len(shards)); err != nil {
 				return err
 			}
 			var replicas []string
@@ -195,9 +196,11 @@ func (c *child) Watch(zero time.Time, record *report.Record) error {
 	}
 	*record = *watch.Run(c.ctx, o)
 
-	first := zero.Add(-c.workload.Warmup.Duration()).Truncate(time.Second)
-	for shard, keys := range c.sandbox.OriginReads(first, time.Now().Add(time.Second)) {
-		record.Origin = append(record.Origin, report.OriginReads{Shard: shard, From: first.Sub(zero), Step: pgproxy.Step, Keys: keys})
+	first, end := zero.Add(-c.workload.Warmup.Duration()).Truncate(time.Second), time.Now().Add(time.Second)
+	for shard, keys := range c.sandbox.OriginReads(first, end) {
+		record.Origin = append(record.Origin, report.OriginReads{
+			Shard: shard, From: first.Sub(zero), Step: pgproxy.Step, Keys: keys, Surcharge: c.sandbox.OriginSurcharge(shard, first, end),
+		})
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
 	defer cancel()

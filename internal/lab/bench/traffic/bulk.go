@@ -92,6 +92,9 @@ func (b *bulk) update(ctx context.Context, tx pgx.Tx, keys []trips.Key) error {
 		if tag.RowsAffected() != int64(len(ids)) {
 			return errRowMissing
 		}
+		if err := b.moveStops(ctx, tx, chunk); err != nil {
+			return err
+		}
 	}
 	return nil
 }

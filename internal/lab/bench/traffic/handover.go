@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -87,8 +88,12 @@ func (g *Generator) takeOver(ctx context.Context, portable Portable, h handover)
 		g.Checker.Report(check.ReadYourWrites, "another generator's session could not be resumed: "+err.Error())
 		return
 	}
-	read := check.Read{Key: trips.Foreign(h.ID), Session: check.NoSession, Start: g.Now()}
-	if row, err := session.Get(ctx, h.ID.CacheKey()); err == nil {
+	view := trips.TripRow
+	if g.stops != nil {
+		view = rand.N(trips.Views)
+	}
+	read := check.Read{Key: trips.Foreign(h.ID).With(view), Session: check.NoSession, Start: g.Now()}
+	if row, err := session.Get(ctx, view.CacheKey(h.ID)); err == nil {
 		read.End = g.Now()
 		g.Checker.HandedOver(read, h.Rev, row)
 	}

@@ -157,7 +157,7 @@ func (p *pacer) drawSource() source { return source(p.mix.calls.pick(p.rng.Float
 func (p *pacer) draw(c *call, from source) {
 	w, rng := p.Workload, p.rng
 	shard := func() *population { return p.shards[p.mix.shards[from].pick(rng.Float64())] }
-	read := func() trips.Key { return p.everyones[shard().shard].drawRead(rng) }
+	read := func() trips.Key { return p.drawView(p.everyones[shard().shard].drawRead(rng)) }
 	*c = call{due: p.mix.next, from: from, class: report.Ordinary, session: check.NoSession, keys: c.keys[:0]}
 	// Repeats and read-backs always have a session, and count towards the token share.
 	always := w.Sessions.RepeatShare + w.Sessions.AfterWriteShare
@@ -188,14 +188,15 @@ func (p *pacer) draw(c *call, from source) {
 			c.keys = append(c.keys, read())
 		}
 	case scanGets:
-		c.keys = append(c.keys, shard().drawScan())
+		c.keys = append(c.keys, p.drawView(shard().drawScan()))
 	case hotGets:
-		c.class, c.keys = report.Hot, append(c.keys, shard().hot)
+		c.class, c.keys = report.Hot, append(c.keys, p.drawView(shard().hot))
 		if rng.Float64() < w.Reads.StrictShare {
 			c.class = report.Strict
 		}
 	case writes, hotWrites:
 		p.drawWrite(c, shard(), from == hotWrites)
+		c.keys[0] = p.drawView(c.keys[0]) // which is what the writer reads next
 	case sources:
 	}
 }

@@ -2,13 +2,12 @@ package traffic
 
 import (
 	"context"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/bench/stops"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
 
@@ -27,18 +26,22 @@ type null struct {
 func (n *null) NewSession() Session { return n }
 
 func (n *null) row(dst []byte, name string) (freshet.Row, error) {
-	number, err := strconv.ParseInt(strings.TrimPrefix(name, "trips:"), 10, 64)
+	view, id, err := trips.ParseCacheKey(name)
 	if err != nil {
 		return nil, err
 	}
-	v := n.g.Share.Initial(trips.Foreign(trips.ID(number))) // Another generator's writes are unknown.
-	if key, ours := n.g.Share.KeyOf(trips.ID(number)); ours {
+	v := n.g.Share.Initial(trips.Foreign(id)) // Another generator's writes are unknown.
+	if key, ours := n.g.Share.KeyOf(id); ours {
 		v, _ = n.g.Checker.Newest(key)
 	}
-	if v.Present() {
-		return n.g.content.AppendJSON(dst, trips.ID(number), v), nil
+	switch {
+	case view != trips.TripRow:
+		return stops.AppendAnswer(dst, view, n.g.stops.Result(nil, view, id, v)), nil
+	case v.Present():
+		return n.g.content.AppendJSON(dst, id, v), nil
+	default:
+		return nil, nil
 	}
-	return nil, nil
 }
 
 func (n *null) Get(_ context.Context, name string) (freshet.Row, error) { return n.row(nil, name) }

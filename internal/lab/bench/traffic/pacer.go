@@ -149,7 +149,7 @@ func (p *pacer) name(w *worker) {
 	w.names = w.names[:0]
 	var buffer [32]byte
 	for _, key := range w.keys {
-		name := p.Share.ID(key).AppendCacheKey(buffer[:0])
+		name := key.View().AppendCacheKey(buffer[:0], p.Share.ID(key))
 		if p.names.Cap()-p.names.Len() < len(name) {
 			p.names.Reset()
 			p.names.Grow(8 << 10)
@@ -195,7 +195,7 @@ func (p *pacer) count(w *worker) {
 			t.Get(report.OwnWrite, w.due+first.latency, shard, w.outcomes[1].latency)
 		}
 		if w.change == insert && first.err == nil {
-			p.churn(func() { p.shards[shard].born(w.keys[0], p.Workload.Data.Churn, p.rng) })
+			p.churn(func() { p.shards[shard].born(w.keys[0].Trip(), p.Workload.Data.Churn, p.rng) })
 		}
 	default:
 		t.Get(w.class, w.due, shard, first.latency)

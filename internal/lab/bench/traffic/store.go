@@ -25,6 +25,8 @@ type store struct {
 	route   Router
 	writers int32
 	rows    claims
+	// prepare is run on each new connection.
+	prepare string
 
 	mu    sync.Mutex
 	pools map[string]*primary
@@ -38,7 +40,7 @@ type primary struct {
 
 func newStore(route Router, generators int) *store {
 	return &store{
-		route: route, writers: int32(max(4, writersPerShard/generators)),
+		route: route, prepare: prepareWrites, writers: int32(max(4, writersPerShard/generators)),
 		rows: claims{held: map[trips.Key]chan struct{}{}}, pools: map[string]*primary{},
 	}
 }
@@ -61,7 +63,7 @@ func (s *store) pool(dsn string) (*primary, error) {
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 		defer cancel()
-		_, err := conn.Exec(ctx, prepareWrites)
+		_, err := conn.Exec(ctx, s.prepare)
 		return err
 	}
 	pool, err := pgxpool.NewWithConfig(context.Background(), config)

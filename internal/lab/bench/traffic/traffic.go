@@ -20,6 +20,7 @@ import (
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/stops"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 	"github.com/freshet/freshet/internal/lab/workload"
 )
@@ -92,6 +93,7 @@ type Generator struct {
 	Checker *check.Checker
 
 	content  *trips.Content
+	stops    *stops.Script // nil with no look-ups
 	target   Target
 	sessions []session
 	store    *store
@@ -121,9 +123,13 @@ func New(o Options) *Generator {
 	g := &Generator{
 		Options:   o,
 		content:   trips.NewContent(w),
+		stops:     stops.NewScript(w, o.Share.Shards),
 		sessions:  make([]session, max(1, w.Sessions.Count*o.Share.Shards/o.Share.Generators)),
 		handovers: make(chan handover, 1),
 		store:     newStore(o.Router, o.Share.Generators),
+	}
+	if g.stops != nil {
+		g.store.prepare += prepareStops
 	}
 	if o.Lossy {
 		g.reigns, g.store.route = make([]reign, o.Share.Shards), g.routeLossy
@@ -141,7 +147,7 @@ func New(o Options) *Generator {
 		g.addHelpers(count-1, 0, g.main.readShare)
 	}
 	g.Checker = check.New(check.Options{
-		Share: o.Share, Content: g.content, Keys: g.shards[0].limit * o.Share.Shards, Sessions: len(g.sessions),
+		Share: o.Share, Content: g.content, Stops: g.stops, Keys: g.shards[0].limit * o.Share.Shards, Sessions: len(g.sessions),
 		Patience: w.Timeout() + 3*time.Second, SampleEvery: 16, Lossy: o.Lossy,
 	})
 	return g

@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/client/decode"
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/bench/report"
+	"github.com/freshet/freshet/internal/lab/bench/stops"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 	"github.com/freshet/freshet/internal/model/column"
 )
@@ -155,6 +156,19 @@ type trip struct {
 	Status, Body string
 }
 
+func decodeAs(view trips.View, row freshet.Row) (err error) {
+	switch view {
+	case trips.TripRow:
+		// This is the work of freshet.Decode, which would refuse the rows of other caches for having no types.
+		err = decode.Typed(row, column.Type{Kinds: column.Free}, new(trip))
+	case trips.NextStop:
+		_, err = freshet.Decode[stops.Stop](row, nil)
+	default:
+		_, err = freshet.DecodeList[stops.Stop](row, nil)
+	}
+	return err
+}
+
 // handle makes a handler's gets in a row, all in one application.
 func (w *worker) handle(ctx context.Context) {
 	session, reply := w.reader(), func() {}
@@ -167,8 +181,7 @@ func (w *worker) handle(ctx context.Context) {
 		row, err := session.Get(ctx, w.names[i])
 		reply()
 		if err == nil && row != nil {
-			// This is the work of freshet.Decode, which would refuse the rows of other caches for having no types.
-			err = decode.Typed(row, column.Type{Kinds: column.Free}, new(trip))
+			err = decodeAs(key.View(), row)
 		}
 		w.outcomes[i] = w.judge(key, due, start, row, err)
 		// The time that the checker takes is nobody's latency.
@@ -180,7 +193,7 @@ func (w *worker) handle(ctx context.Context) {
 
 func (w *worker) writeAndReadBack() {
 	g, key := w.g, w.keys[0]
-	acked, err := g.write(key, w.change, w.session)
+	acked, err := g.write(key.Trip(), w.change, w.session)
 	if err != nil {
 		w.outcomes[0] = failed(err)
 		return

@@ -47,6 +47,9 @@ func (g *Generator) write(key trips.Key, what change, s check.Session) (acked ti
 		what = insert // which sets every column, whatever the store holds
 	}
 	next, begin := g.statement(id, old, what)
+	if g.stops != nil {
+		begin += g.moveStops(id, old, next, certain)
+	}
 	err = g.store.transact(ctx, id, begin, func(tx pgx.Tx) error {
 		if err := g.committing(tx, key, old, next); err != nil {
 			return err

@@ -1,6 +1,6 @@
 package trips
 
-// Key numbers the rows of one Share from zero, so that tables of them are plain slices.
+// Key numbers the rows of one Share from zero, so that tables of them are plain slices. That of a read also holds a View.
 type Key uint32
 
 // foreign marks the Key of another share's row. The rest of that Key is the row's ID.
@@ -26,14 +26,14 @@ type Share struct {
 func (s Share) Key(shard, n int) Key { return Key(n*s.Shards + shard) }
 
 // Shard returns the shard that a row began on.
-func (s Share) Shard(k Key) int { return int(uint32(k&^foreign) % uint32(s.Shards)) }
+func (s Share) Shard(k Key) int { return int(uint32(k.Trip()&^foreign) % uint32(s.Shards)) }
 
 // ID returns a row's primary key.
 func (s Share) ID(k Key) ID {
 	if s.Generators == 1 || k.IsForeign() {
-		return ID(k &^ foreign)
+		return ID(k.Trip() &^ foreign)
 	}
-	n := int(k) / s.Shards
+	n := int(k.Trip()) / s.Shards
 	return ID((n*s.Generators+s.Generator)*s.Shards + s.Shard(k))
 }
 

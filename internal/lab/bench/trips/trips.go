@@ -16,12 +16,7 @@ import (
 type ID int64
 
 // CacheKey returns the key under which a cache holds the row.
-func (id ID) CacheKey() string { return string(id.AppendCacheKey(make([]byte, 0, 32))) }
-
-// AppendCacheKey appends the CacheKey.
-func (id ID) AppendCacheKey(dst []byte) []byte {
-	return strconv.AppendInt(append(dst, "trips:"...), int64(id), 10)
-}
+func (id ID) CacheKey() string { return TripRow.CacheKey(id) }
 
 // Rev counts the writes to a row, deletes included.
 type Rev uint32
@@ -59,7 +54,7 @@ const offsets = 1 << 15
 // NewContent returns the content for a workload.
 func NewContent(w *workload.Workload) *Content {
 	const letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
-	longest := 0
+	longest := 2 * workload.PlaceBytes
 	for _, class := range w.Data.RowBytes {
 		longest = max(longest, class.Max)
 	}
@@ -73,7 +68,7 @@ func NewContent(w *workload.Workload) *Content {
 
 // Body returns the body that a write gave a row.
 func (c *Content) Body(id ID, write Rev) string {
-	draw := mix(mix(c.seed+uint64(id)) + uint64(write))
+	draw := c.Draw(id, uint64(write))
 	share := float64(draw>>40) / (1 << 24)
 	class := &c.classes[0]
 	for i := 1; i < len(c.classes) && share >= class.Share; i++ {
@@ -81,8 +76,14 @@ func (c *Content) Body(id ID, write Rev) string {
 		class = &c.classes[i]
 	}
 	size := class.Min + int(draw>>16&(1<<24-1)*uint64(class.Max-class.Min+1)>>24)
-	return c.text[draw%offsets:][:size]
+	return c.Text(draw, size)
 }
+
+// Draw returns a trip's nth random number.
+func (c *Content) Draw(id ID, n uint64) uint64 { return mix(mix(c.seed+uint64(id)) + n) }
+
+// Text returns random text, no longer than a body or a stop's place may be.
+func (c *Content) Text(draw uint64, size int) string { return c.text[draw%offsets:][:size] }
 
 // AppendJSON appends a version of a row as a cache would return it.
 func (c *Content) AppendJSON(dst []byte, id ID, v Version) []byte {

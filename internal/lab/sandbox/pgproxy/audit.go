@@ -14,25 +14,34 @@ const Step = 10 * time.Millisecond
 
 // Audit is a record of what the tier did to one shard. It is safe for concurrent use.
 type Audit struct {
+	// Lists may be set before the first use.
+	Lists []List
 	table *regexp.Regexp
 
 	mu sync.Mutex
-	// reads is indexed by the Steps since 1970.
-	reads  map[int64]int
-	writes map[string]bool
+	// These are indexed by the Steps since 1970.
+	reads, surcharge map[int64]int
+	writes           map[string]bool
 }
 
-// NewAudit returns an empty record that counts reads of the named table.
-func NewAudit(table string) *Audit {
+// List is a statement that reads any number of a table's rows for one key. It counts as Weight keys towards the origin limit.
+type List struct {
+	Statement *regexp.Regexp
+	Weight    int
+}
+
+// NewAudit returns an empty record that counts reads of the named tables, whose names are plain words.
+func NewAudit(tables ...string) *Audit {
 	return &Audit{
-		table:  regexp.MustCompile(`(?i)\b` + regexp.QuoteMeta(table) + `\b`),
-		reads:  map[int64]int{},
-		writes: map[string]bool{},
+		table:     regexp.MustCompile(`(?i)\b(` + strings.Join(tables, "|") + `)\b`),
+		reads:     map[int64]int{},
+		surcharge: map[int64]int{},
+		writes:    map[string]bool{},
 	}
 }
 
 // Reads returns, by Unix second, how many rows came back from statements that read the table.
-// A fill returns one row for each key that it looked up, found or not.
+// A fill returns one row for each key that it looked up, found or not. All the rows of a List count as one.
 func (a *Audit) Reads() map[int64]int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -44,11 +53,21 @@ func (a *Audit) Reads() map[int64]int {
 }
 
 // Steps returns the same count for each Step of a period, which starts on one.
-func (a *Audit) Steps(from, to time.Time) (rows []int64) {
+func (a *Audit) Steps(from, to time.Time) []int64 { return a.steps(a.reads, from, to) }
+
+// Surcharge returns, for each such Step, what the Lists weighed beyond one key each. It is nil if there are none.
+func (a *Audit) Surcharge(from, to time.Time) []int64 {
+	if a.Lists == nil {
+		return nil
+	}
+	return a.steps(a.surcharge, from, to)
+}
+
+func (a *Audit) steps(counts map[int64]int, from, to time.Time) (rows []int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for step := stepOf(from); step < stepOf(to); step++ {
-		rows = append(rows, int64(a.reads[step]))
+		rows = append(rows, int64(counts[step]))
 	}
 	return rows
 }
@@ -62,11 +81,14 @@ func (a *Audit) Writes() []string {
 	return slices.Sorted(maps.Keys(a.writes))
 }
 
-func (a *Audit) read(rows int) {
+func (a *Audit) read(rows, surcharge int) {
 	step := stepOf(time.Now())
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.reads[step] += rows
+	if surcharge > 0 {
+		a.surcharge[step] += surcharge
+	}
 }
 
 func (a *Audit) wrote(what string) {

@@ -8,12 +8,17 @@ import (
 )
 
 // expectation is something that the server still has to answer.
-type expectation uint8
+type expectation struct {
+	// weight is that of the statement's next row. A list has one only until its first.
+	weight  int
+	isList  bool
+	isReady bool
+}
 
-const (
-	otherRows expectation = iota // a statement that does not read the table
-	tableRows                    // a statement that does
-	ready                        // the ReadyForQuery that ends a query or a pipeline
+var (
+	otherRows = expectation{}              // a statement that does not read the table
+	tableRows = expectation{weight: 1}     // a statement that does
+	ready     = expectation{isReady: true} // the ReadyForQuery that ends a query or a pipeline
 )
 
 // connection matches one connection's replies to its statements, which may be pipelined.
@@ -62,6 +67,11 @@ func (s *connection) classify(statement string) expectation {
 	rows := otherRows
 	if s.audit.table.MatchString(statement) {
 		rows = tableRows
+		for _, list := range s.audit.Lists {
+			if list.Statement.MatchString(statement) {
+				rows = expectation{weight: list.Weight, isList: true}
+			}
+		}
 	}
 	if match := prepareOrExecute.FindStringSubmatch(statement); match != nil {
 		if strings.EqualFold(match[1], "EXECUTE") {
@@ -76,15 +86,19 @@ func (s *connection) classify(statement string) expectation {
 func (s *connection) reply(messages batch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	rows := 0
+	rows, weight := 0, 0
 	for kind, body := range messages.all() {
 		if len(s.pending) == 0 {
 			break
 		}
 		switch kind {
 		case 'D', 'd': // DataRow, CopyData
-			if s.pending[0] == tableRows {
-				rows++
+			statement := &s.pending[0]
+			if statement.weight > 0 {
+				rows, weight = rows+1, weight+statement.weight
+			}
+			if statement.isList {
+				statement.weight = 0
 			}
 		case 'C', 's', 'I': // CommandComplete, PortalSuspended, EmptyQueryResponse
 			if tag := writingTag.Find(body); tag != nil {
@@ -98,6 +112,6 @@ func (s *connection) reply(messages batch) {
 		}
 	}
 	if rows > 0 {
-		s.audit.read(rows)
+		s.audit.read(rows, weight-rows)
 	}
 }

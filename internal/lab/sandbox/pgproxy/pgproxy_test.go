@@ -3,6 +3,7 @@ package pgproxy_test
 import (
 	"bytes"
 	"context"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +34,7 @@ func check(t *testing.T, err error) {
 
 func start(t *testing.T) *fixture {
 	f := &fixture{server: pgtest.Start(t, pgtest.Options{}).Primary(), audit: pgproxy.NewAudit("trips")}
+	f.audit.Lists = []pgproxy.List{{Statement: regexp.MustCompile("DESC"), Weight: 5}}
 	pgtest.Exec(t, f.server, `CREATE TABLE trips AS SELECT id, repeat('x', 100000) body FROM generate_series(1, 10) id;
 		GRANT SELECT ON trips TO freshet; CREATE PUBLICATION changes FOR TABLE trips`)
 	proxy, err := pgproxy.Listen(pgproxy.Options{
@@ -61,8 +63,9 @@ func TestOnlyTheTiersRowsFromTheTableAreCounted(t *testing.T) {
 		}
 	}
 	const lookUp = `SELECT t.* FROM (SELECT) one LEFT JOIN "public"."trips" t ON id = 99`
+	const list = "SELECT id FROM trips ORDER BY id DESC"
 
-	counted := 0
+	counted, began := 0, time.Now()
 	for _, c := range []struct {
 		name string
 		run  func()
@@ -75,6 +78,7 @@ func TestOnlyTheTiersRowsFromTheTableAreCounted(t *testing.T) {
 		{"a pipeline", pipeline("SELECT 1", lookUp, lookUp, "SELECT 2"), 2},
 		{"a pipeline that fails", pipeline(lookUp, "SELECT 1 / (random() * 0)::int", lookUp), 1},
 		{"after the failure", pipeline("SELECT 1", "SELECT 2"), 0},
+		{"lists", pipeline(list, lookUp, list), 3},
 		{"PREPARE", simple(tier, "PREPARE three AS SELECT id FROM trips LIMIT 3"), 0},
 		{"EXECUTE", simple(tier, "EXECUTE three"), 3},
 		{"COPY", simple(tier, "COPY trips (id) TO STDOUT"), 10},
@@ -88,6 +92,13 @@ func TestOnlyTheTiersRowsFromTheTableAreCounted(t *testing.T) {
 			t.Errorf("%s: counted %d rows, want %d", c.name, total-counted, c.rows)
 		}
 		counted = total
+	}
+	var surcharge int64
+	for _, step := range f.audit.Surcharge(began, time.Now().Add(pgproxy.Step)) {
+		surcharge += step
+	}
+	if surcharge != 2*4 {
+		t.Errorf("two lists of weight 5 have a surcharge of %d", surcharge)
 	}
 }
 
