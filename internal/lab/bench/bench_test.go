@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -105,6 +106,24 @@ func TestWritesAreFollowedThroughFailoverBulkAndMove(t *testing.T) {
 	writes := result.Series[0].Writes
 	if !result.Pass || result.Findings.Linearized == 0 || writes[len(writes)-1] == 0 {
 		t.Errorf("shard 0's writes by second: %v\n%s", writes, result)
+	}
+}
+
+// This is a test of answers. Pass would also ask whether the machine let the generator keep time.
+func TestLookupsStayRightThroughFailoverBulkAndMove(t *testing.T) {
+	handlers := strings.Replace(ordinary, "multi_share: 0.2", "multi_share: 0.2, chain_share: 0.1", 1)
+	result := run(t, bench.Local{Shards: 2, LocalReads: runtime.GOOS == "linux", Driving: bench.Driving{Apps: 2}, Workload: small(handlers + `
+		lookups: {key_share: 0.2, where_share: 0.3, order_share: 0.3, limit: 5}, duration_s: 6, faults: [
+		{at_s: 0, do: bulk_txn, shard: 1, rows: 2100},
+		{at_s: 0.5, do: primary_crash, shard: 0, promote_after_s: 0.5},
+		{at_s: 2, do: range_move, shard: 1, share: 0.3, to_shard: 0},
+		{at_s: 3, do: add_column, shards: [0, 1]}]`)})
+	judged := slices.Collect(maps.Values(result.Findings.Lookups))
+	exercised := len(judged) == 3 && slices.Min(judged) > 0 && slices.Max(result.Record.Origin[1].Surcharge) > 0
+	ran := slices.DeleteFunc(slices.Clone(result.Record.Faults), func(f report.FaultRun) bool { return f.Error != "" })
+	complete := len(ran) == 4 && len(result.Record.Problems) == 0
+	if result.Violations > 0 || !exercised || !complete {
+		t.Errorf("got\n%s", result)
 	}
 }
 

@@ -56,7 +56,7 @@ func (s Schema) YAML() string {
 
 // Tables is that setting as a node reads it.
 func (s Schema) Tables() []config.Table {
-	file, err := config.Parse("the sandbox", []byte(s.YAML() + "\nshards: [{url: 'postgres://freshet@127.0.0.1/postgres'}]"))
+	file, err := config.Parse("the sandbox", []byte(s.YAML()+"\nshards: [{url: 'postgres://freshet@127.0.0.1/postgres'}]"))
 	if err != nil {
 		panic(err) // The text is ours, and a workload's limit has been checked.
 	}

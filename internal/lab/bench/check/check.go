@@ -68,6 +68,7 @@ type Checker struct {
 	sessions  []session
 	columns   []column
 	losses    losses
+	lookups   [trips.Views]atomic.Int64
 
 	mu       sync.Mutex
 	findings Findings
@@ -262,5 +263,8 @@ func (c *Checker) Findings() Findings {
 	defer c.mu.Unlock()
 	snapshot := c.losses.findings()
 	snapshot.Merge(c.findings)
+	for view := trips.NextStop; view < trips.Views && c.Stops != nil; view++ {
+		snapshot.addLookups(view.Table(), c.lookups[view].Load())
+	}
 	return snapshot
 }

@@ -28,6 +28,8 @@ type Findings struct {
 	Undecided  int `json:"undecided_reads"`
 	// HandedOver counts the reads by sessions that had come from another generator.
 	HandedOver int `json:"handed_over_reads"`
+	// Lookups counts the answers of each look-up that were judged.
+	Lookups map[string]int64 `json:"lookups,omitempty"`
 	// LostRows counts the rows of which a failover discarded a write, and ToldLost the sessions that got LOST.
 	LostRows int `json:"lost_rows"`
 	ToldLost int `json:"sessions_told_lost"`
@@ -40,6 +42,9 @@ func (f *Findings) Add(broken Promise, example string) { f.add(broken, 1, exampl
 func (f *Findings) Merge(other Findings) {
 	for broken, count := range other.Counts {
 		f.add(broken, count, other.Examples[broken]...)
+	}
+	for name, count := range other.Lookups {
+		f.addLookups(name, count)
 	}
 	f.Linearized += other.Linearized
 	f.HandedOver += other.HandedOver
@@ -55,6 +60,13 @@ func (f *Findings) Total() int {
 		total += count
 	}
 	return total
+}
+
+func (f *Findings) addLookups(name string, count int64) {
+	if f.Lookups == nil {
+		f.Lookups = map[string]int64{}
+	}
+	f.Lookups[name] += count
 }
 
 func (f *Findings) add(broken Promise, count int, examples ...string) {

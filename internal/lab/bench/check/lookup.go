@@ -14,6 +14,7 @@ import (
 
 // parseLookup takes an answer apart, and holds it to the added column.
 func (c *Checker) parseLookup(r Read, text []byte) (_ stops.Answer, ok bool) {
+	c.lookups[r.Key.View()].Add(1)
 	answer, err := stops.Parse(r.Key.View(), text)
 	if err != nil {
 		c.reportRead(NeverWritten, r, fmt.Sprintf("%.60q, which is no result of that look-up: %v", text, err))

@@ -39,12 +39,20 @@ func (res *Result) String() string {
 	if res.OriginPeakAtMost > res.OriginPeak {
 		origin += fmt.Sprintf(" (at most %d with clocks off by %v)", res.OriginPeakAtMost, run.ClockError)
 	}
-	line("origin", "%s; mean %.0f", origin, res.OriginMean)
+	line("origin", "%s", origin)
 	line("cpu", "nodes %.1f s, bench %.1f s: %.0f reads/s per core", res.CPU.Nodes, res.CPU.Bench, res.ReadsPerCore)
 	store := res.CPU.Store
 	line("postgresql", "probes %.1f s, decoding %.1f s, fills %.1f s; writers %.1f s", store.Probes, store.Decoding, store.Fills, store.Writers)
 	if f := res.Findings; f.Linearized+f.Undecided > 0 {
 		line("porcupine", "%d sampled strict reads linearizable, %d undecided", f.Linearized, f.Undecided)
+	}
+	var judged []string
+	for _, name := range slices.Sorted(maps.Keys(res.Findings.Lookups)) {
+		judged = append(judged, fmt.Sprintf("%d of %s", res.Findings.Lookups[name], name))
+	}
+	if judged != nil {
+		line("look-ups", "answers judged: %s", strings.Join(judged, ", "))
+		line("", "with lists weighted, a shard took %.0f keys/s on average", res.OriginMean)
 	}
 	for _, f := range res.worstFaults(12) {
 		line("fault", "%s at %g s: %.3f s lost, %.2f%% refused, origin reads %+.2f%%", f.Fault, f.At, f.Lost, 100*f.Refused, 100*f.OriginRise)

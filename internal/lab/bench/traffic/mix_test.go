@@ -52,6 +52,21 @@ func near(t *testing.T, what string, got, want, clump float64) {
 	}
 }
 
+func TestLookupsTakeTheirSharesOfAllReads(t *testing.T) {
+	const reads = 20000 * shards * 10
+	var got [trips.Views]float64
+	drawAll(t, ", lookups: {key_share: 0.2, where_share: 0.14, order_share: 0.06}", 3, func(_ *Generator, c *call) {
+		if c.class != report.Write || c.readBack {
+			for _, key := range c.keys {
+				got[key.View()]++
+			}
+		}
+	})
+	for view, share := range [trips.Views]float64{0.6, 0.2, 0.07, 0.07, 0.06} {
+		near(t, trips.View(view).CacheKey(0), got[view], share*reads, 4)
+	}
+}
+
 func TestTheLoadHasTheStatedMixHoweverItIsDivided(t *testing.T) {
 	const reads, writes = 20000 * shards * 10, 2000 * shards * 10
 	for _, generators := range []int{1, 3} {

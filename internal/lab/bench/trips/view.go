@@ -26,6 +26,9 @@ func (v View) Rider() int64 { return int64(v-FirstRidersStops) + 1 }
 // tables has each view's name in the cache.
 var tables = [Views]string{"trips", "next_stop", "open_stops", "open_stops", "last_stops"}
 
+// Table returns the view's name in the cache.
+func (v View) Table() string { return tables[v] }
+
 // OfRider reports whether the view is one rider's.
 func (v View) OfRider() bool { return v == FirstRidersStops || v == SecondRidersStops }
 
