@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,8 +25,10 @@ func TestAnotherStoresTokenIsPassedOnAsItIs(t *testing.T) {
 		reader.reads(session.Get, "trips:2", tripRow(2, 0))
 		reader.neverStale("trips:2", tripRow(2, 0))
 		reader.reads(session.Get, "trips:2", tripRow(2, 0))
-		if !strings.Contains(session.Token(), written) {
-			t.Errorf("the token went from %q to %q", written, session.Token())
+		for part := range strings.SplitSeq(written, ",") { // A newer one may lie between them.
+			if !slices.Contains(strings.Split(session.Token(), ","), part) {
+				t.Errorf("the token went from %q to %q", written, session.Token())
+			}
 		}
 		own := writer.resume(written)
 		eventually(t, func() error {
