@@ -42,6 +42,7 @@ In (b), reads are refused once A answers again. A second replica that has A's la
 
 Without a superuser's set-up, so did one that had just restarted, since it shows only the age of that restart or of its last checkpoint. It now says that its date is vague, unless the WAL writer's start shows and the last recovery ended at the fork.
 A vague date counts as old. That costs a successor nothing, so an ordinary failover is as before. `TestAMemberThatWasOutOfSightIsNamedOnlyForAFailover` and `TestAPromotionIsDatedWithOrWithoutASuperuser` have the cases.
+The simulator's servers always have an exact date. With every date made vague, its 3,600 random runs from seed 14,000,000 broke no promise, and had 0.2% fewer writes, as many hits, and 0.1% fewer refusals.
 
 ## A second reading
 A second reader (a model) found that histories (a) and (b) stand. "The age can be too low" is a limit of the rule, with no such proof. It then looked for failovers that the fix had left to the operator:
