@@ -53,6 +53,9 @@ func (c *lateFeed) listHit() string {
 	if !c.Try(&Read{Key: []byte("t:7"), Arrived: c.now}, &answer) {
 		return "miss"
 	}
+	if answer.Status == Absent {
+		return "nil"
+	}
 	return string(answer.Row)
 }
 
@@ -84,6 +87,29 @@ func TestOnlyAListThatIsKnownUpToACommitIsEditedByIt(t *testing.T) {
 		c.feed(140, h.commits...)
 		if got := c.listHit(); got != h.want {
 			t.Errorf("%s: got %s, want %s", name, got, h.want)
+		}
+	}
+}
+
+func TestASoleRowIsTakenOutOnlyByItsOwnChange(t *testing.T) {
+	c := listFeed(memory.New(1<<20), 0)
+	c.alter(120, func(catalog *origin.Catalog) {
+		t := &catalog.Tables[0]
+		t.Version.Shape, t.Entry, t.Limited = 2, keyspace.SoleRow, false
+	})
+	at := wal.LSN(120)
+	for _, step := range []struct{ edits, want string }{
+		{"-1", "miss"}, {"+2", "2"}, {"-1", "2"}, {"-2 +3 -1", "3"}, {"-3", "nil"}, {"-1", "nil"}, {"+4 -4", "nil"},
+		{"a gap", "miss"}, {"-1", "miss"}, {"+5 -5", "nil"},
+	} {
+		at++
+		commit := origin.Commit{End: at, Tables: []origin.TableChange{{Table: "t"}}}
+		if step.edits != "a gap" {
+			commit = editing(at, step.edits)
+		}
+		c.feed(at, commit)
+		if got := c.listHit(); got != step.want {
+			t.Errorf("at %d, after %s: got %s, want %s", at, step.edits, got, step.want)
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 		var pass fresh.Pass
 		if usable && l.Satisfy(s.feed.View(), fresh.OwnEvidence(&meta, result), w.terms(), &pass) {
 			answer := Answer{Row: entry.Row}
-			if meta.List {
+			if meta.List || meta.Sole {
 				answer.Row = list.JSON(entry.Row)
 			}
 			answer.decide(&pass)

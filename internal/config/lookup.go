@@ -24,6 +24,8 @@ func (t Table) Entry() keyspace.Entry {
 	switch {
 	case len(t.By) > 0:
 		return keyspace.List
+	case len(t.Key) > 0 && len(t.Where) > 0:
+		return keyspace.SoleRow
 	case len(t.Key) > 0:
 		return keyspace.UniqueRow
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -137,11 +138,17 @@ func (s *Shard) applyChange(l *fresh.Layout, commit *origin.Commit, change *orig
 	whole := change.Op != origin.Invalidate && table != nil && s.takesRows(commit, table) && s.follows(l, change.Slot) &&
 		(at >= r.From || flaw.On(flaw.Ownership))
 	meta := memory.Meta{Lower: at, Upper: at, Timeline: s.next.History.Timeline,
-		Generation: l.Generation, Bucket: change.Bucket, Absent: change.Op == origin.Delete, List: change.Op == origin.Edit}
+		Generation: l.Generation, Bucket: change.Bucket, Absent: change.Op == origin.Delete}
 	row := change.Row
-	if whole && meta.List {
-		row = s.edited(l, table, change, at)
-		whole, unasked = row != nil, flaw.On(flaw.EditCreates) // only a fill creates a list
+	if whole && change.Op == origin.Edit {
+		setForm(&meta, table)
+		if meta.Sole && s.editor.Puts(change.Row) {
+			row, whole = s.editor.Apply(nil, change.Row, list.Bound{Sole: true})
+		} else {
+			row, whole = s.edited(l, table, change, at)
+			unasked = flaw.On(flaw.EditCreates) // the entry may have been removed meanwhile
+		}
+		meta.Absent = len(row) == 0
 	}
 
 	s.memory.Update(change.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {

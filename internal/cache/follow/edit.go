@@ -4,32 +4,38 @@ import (
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// edited returns what a commit's edits make of a cached list, or nil if only a fill can tell. The result is the whole
-// list as of that commit, and is stored as a streamed row is. So no reader sees half of a commit, or waits for this work.
-func (s *Shard) edited(l *fresh.Layout, table *origin.Table, change *origin.Change, at wal.LSN) []byte {
-	key, bound := []byte(change.Key), list.Bound{Rows: table.MostRows, Limited: table.Limited}
+// setForm notes how an entry of a table is stored.
+func setForm(meta *memory.Meta, table *origin.Table) {
+	meta.List, meta.Sole = table.IsList(), table.Entry == keyspace.SoleRow
+}
+
+// edited returns what a commit's edits make of a cached entry, unless only a fill can tell. The result is the whole
+// entry as of that commit, and is stored as a streamed row is. So no reader sees half of a commit, or waits for this work.
+func (s *Shard) edited(l *fresh.Layout, table *origin.Table, change *origin.Change, at wal.LSN) (entry []byte, known bool) {
+	key, bound := []byte(change.Key), list.BoundOf(&table.Table)
 	ref, found := s.memory.Peek(key)
 	if !found {
-		if flaw.On(flaw.EditCreates) {
+		if table.IsList() && flaw.On(flaw.EditCreates) {
 			empty, _ := list.Build(nil)
 			return s.editor.Apply(empty, change.Row, bound)
 		}
-		return nil
+		return nil, false
 	}
 	defer ref.Release()
 	old := ref.Meta()
-	if !s.live(l, change.Slot, key, &old) || !s.isListJustBefore(key, &old, at) {
-		return nil
+	if !s.live(l, change.Slot, key, &old) || !s.standsJustBefore(key, &old, at) {
+		return nil, false
 	}
 	return s.editor.Apply(ref.Stored(), change.Row, bound)
 }
 
-// isListJustBefore reports whether a live entry has every commit before a position, and none after it.
+// standsJustBefore reports whether a live entry has every commit before a position, and none after it.
 // A row needs neither, since a change replaces all of it. A list that is not tracked may lack one:
 //
 //  1. A gap in the feed hides an insert, and raises the floor.
@@ -39,8 +45,9 @@ func (s *Shard) edited(l *fresh.Layout, table *origin.Table, change *origin.Chan
 //
 //  1. It sees commit 5, which adds stop A, and commit 6, which puts B in its place.
 //  2. The feed brings commit 5. The list now has both stops, which was never so.
-func (s *Shard) isListJustBefore(key []byte, meta *memory.Meta, at wal.LSN) bool {
+func (s *Shard) standsJustBefore(key []byte, meta *memory.Meta, at wal.LSN) bool {
 	lacksNone := s.next.Tracks(key, meta) || flaw.On(flaw.EditUntracked)
 	hasNoLater := meta.Upper <= at || flaw.On(flaw.EditBetween)
-	return meta.List && !meta.TooLarge && lacksNone && hasNoLater
+	editable := (meta.List || meta.Sole) && !meta.TooLarge
+	return editable && lacksNone && hasNoLater
 }

@@ -82,7 +82,9 @@ func (s *Shard) Recognize(l *fresh.Layout, entry *protocol.Entry, ownHorizon clo
 	if t != nil && t.Problem != "" {
 		return meta, false // A doubt leaves the fingerprint as it is, and the entry may have been on its way.
 	}
-	meta.List = t != nil && t.IsList()
+	if t != nil {
+		setForm(&meta, t)
+	}
 	return meta, r != nil && r.Shard == s.id && r.Epoch == entry.Epoch && s.next.Keeps([]byte(entry.Key), &meta) &&
 		entry.System == s.next.History.System && entry.Fingerprint == s.Facts.Catalog.FingerprintOf(table) &&
 		(s.undone == 0 || entry.Booted != s.undone) && s.heardOf(entry.Booted) && !s.next.Lineage.Discarded(entry.Booted, entry.Upper)

@@ -37,7 +37,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[seizures]():     {"below", "buckets"},
 	reflect.TypeFor[confinement]():  {"doubts", "tables said toldAt breaches"},
 	reflect.TypeFor[Read]():         {"Key Token Mode Arrived", ""},
-	reflect.TypeFor[memory.Meta]():  {"Lower Upper OwnHorizon Timeline Generation Bucket Absent TooLarge List", ""},
+	reflect.TypeFor[memory.Meta]():  {"Lower Upper OwnHorizon Timeline Generation Bucket Absent TooLarge List", "Sole"},
 	reflect.TypeFor[token.Part]():   {"Shard Badge Epoch Position Incarnation Exact Database Key", ""},
 }
 

@@ -9,7 +9,7 @@ import (
 // Generation says under which arrangement of slots and buckets an entry was stored.
 type Generation uint32
 
-// Meta is what the cache knows about a row. The store keeps it, and looks only at List.
+// Meta is what the cache knows about a row. The store keeps it, and looks only at List and Sole.
 type Meta struct {
 	// Lower and Upper bound the position at which the row had this value.
 	Lower, Upper wal.LSN
@@ -24,4 +24,6 @@ type Meta struct {
 	TooLarge bool
 	// List marks an entry of a look-up that has several rows. What is stored with it has the form of package list.
 	List bool
+	// Sole marks that of a keyspace.SoleRow, whose form is from that package too.
+	Sole bool
 }

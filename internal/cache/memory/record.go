@@ -41,7 +41,8 @@ const (
 	upperBit
 	ownHorizonBit
 	listBit
-	lengthMask = listBit - 1
+	soleBit
+	lengthMask = soleBit - 1
 )
 
 const (
@@ -59,6 +60,9 @@ func flagsFor(m Meta) (flags shape) {
 	}
 	if m.TooLarge {
 		flags |= tooLargeBit
+	}
+	if m.Sole {
+		flags |= soleBit
 	}
 	if m.List {
 		flags |= listBit
@@ -112,7 +116,7 @@ func (r record) row() []byte {
 
 // answer returns the part of what is stored that a read gets.
 func (s shape) answer(stored []byte) []byte {
-	if s&listBit != 0 {
+	if s&(listBit|soleBit) != 0 {
 		return list.JSON(stored)
 	}
 	return stored
@@ -133,7 +137,7 @@ func (r record) readMeta(m *Meta) {
 	m.Generation = Generation(order.Uint32(header[atGeneration:]))
 	m.Bucket = keyspace.Bucket(order.Uint16(header[atBucket:]))
 	m.Upper, m.OwnHorizon, m.Absent, m.TooLarge = m.Lower, 0, s&absentBit != 0, s&tooLargeBit != 0
-	m.List = s&listBit != 0
+	m.List, m.Sole = s&listBit != 0, s&soleBit != 0
 	if s&upperBit != 0 {
 		m.Upper = wal.LSN(order.Uint64(r[headerBytes:]))
 	}

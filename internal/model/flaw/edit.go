@@ -1,6 +1,6 @@
 package flaw
 
-// The flaws of naming a look-up's entries. The first five are in code that reads a real server.
+// The flaws of naming a look-up's entries. The first four are in code that reads a real server.
 const (
 	OldValue     Flaw = "old-value"      // a stream or a scout names only the entry of a row's new value
 	MissingOld   Flaw = "missing-old"    // an old value that the log lacks is taken for NULL

@@ -11,6 +11,8 @@ const (
 	UniqueRow
 	// List is a JSON array of the rows with those values.
 	List
+	// SoleRow is a UniqueRow among the rows that meet a where.
+	SoleRow
 )
 
 // IsLookup reports whether a write can change an entry without knowing its key.
@@ -18,6 +20,9 @@ func (t Table) IsLookup() bool { return t.Entry != PrimaryRow }
 
 // IsList reports whether an entry is an array of rows.
 func (t Table) IsList() bool { return t.Entry == List }
+
+// IsEdited reports whether rows that are not in an entry can have its key. A change then says which row it is of.
+func (t Table) IsEdited() bool { return t.Entry == List || t.Entry == SoleRow }
 
 // rowsPerPermit of a list cost a member about as much as one row by its key.
 const rowsPerPermit = 4

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/scan"
 )
 
@@ -29,6 +30,13 @@ type Bound struct {
 	Rows int
 	// Limited says that a list has only the first rows of any number. Otherwise more are an error.
 	Limited bool
+	// Sole says that the entry is not an array, but one row or none.
+	Sole bool
+}
+
+// BoundOf returns that of a table which IsEdited.
+func BoundOf(t *keyspace.Table) Bound {
+	return Bound{Rows: t.MostRows, Limited: t.Limited, Sole: t.Entry == keyspace.SoleRow}
 }
 
 // Editor applies edits with no allocation, once it has seen lists of the usual size. The zero Editor is ready.
@@ -41,14 +49,18 @@ type Editor struct {
 const keptRows, keptBytes = 256, 64 << 10
 
 // Apply returns a list after all the edits of one commit, which is valid until the next call.
-// It returns nil if only a fill can tell what the entry now is.
-func (e *Editor) Apply(list, edits []byte, bound Bound) []byte {
+// It reports false if only a fill can tell what the entry now is.
+func (e *Editor) Apply(list, edits []byte, bound Bound) (edited []byte, known bool) {
 	defer e.forget()
-	var listOK, editsOK bool
-	e.rows, listOK = AppendRows(e.rows, list)
-	e.edits, editsOK = AppendEdits(e.edits, edits)
-	if !listOK || !editsOK {
-		return nil
+	e.edits, known = AppendEdits(e.edits, edits)
+	if !known {
+		return nil, false
+	} else if bound.Sole {
+		return e.applySole(list)
+	}
+	e.rows, known = AppendRows(e.rows, list)
+	if !known {
+		return nil, false
 	}
 	var last Row
 	cutOff := bound.Limited && len(e.rows) == bound.Rows
@@ -57,10 +69,10 @@ func (e *Editor) Apply(list, edits []byte, bound Bound) []byte {
 	}
 	e.merge()
 	if cutOff && !e.fullUpTo(last, bound) || !bound.Limited && len(e.rows) > bound.Rows {
-		return nil
+		return nil, false
 	}
-	e.edited, _ = write(e.edited, e.rows[:min(len(e.rows), bound.Rows)])
-	return e.edited
+	e.edited, known = write(e.edited, e.rows[:min(len(e.rows), bound.Rows)])
+	return e.edited, known
 }
 
 // merge applies each ID's last edit to the rows, and leaves them in order.

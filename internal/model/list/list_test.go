@@ -81,7 +81,7 @@ func TestAnEditedListIsWhatAFillWouldGive(t *testing.T) {
 			if end := bound.Rows - 1; bound.Limited && len(had) > end && (len(has) <= end || has[end].compare(had[end]) > 0) {
 				want = nil
 			}
-			if got := editor.Apply(list, edits, bound); !bytes.Equal(got, want) {
+			if got, known := editor.Apply(list, edits, bound); !bytes.Equal(got, want) || known != (want != nil) {
 				t.Fatalf("seed %d, commit %d, %+v:\n got %q\nwant %q", seed, commit, bound, got, want)
 			}
 			had, list = has, filled
@@ -97,9 +97,9 @@ func TestAListIsNoLargerThanARow(t *testing.T) {
 	half := func(id byte) Row { return Row{ID: []byte{id}, JSON: make([]byte, origin.MaxRowBytes/2-8)} }
 	one, fits := Build([]Row{half(1)})
 	_, twoFit := Build([]Row{half(1), half(2)})
-	edited := new(Editor).Apply(one, Edit(half(2)), Bound{Rows: 2})
-	if !fits || twoFit || edited != nil {
-		t.Errorf("one row fits: %t; two: %t; an edit made %d bytes", fits, twoFit, len(edited))
+	_, edited := new(Editor).Apply(one, Edit(half(2)), Bound{Rows: 2})
+	if !fits || twoFit || edited {
+		t.Errorf("one row fits: %t; two: %t; two by an edit: %t", fits, twoFit, edited)
 	}
 }
 
@@ -111,8 +111,9 @@ func FuzzApplySurvivesAnyBytes(f *testing.F) {
 		f.Add(list, edit[:min(cut, len(edit))])
 	}
 	f.Fuzz(func(t *testing.T, list, edits []byte) {
-		edited := new(Editor).Apply(list, edits, Bound{Rows: 2, Limited: true})
-		if rows, ok := AppendRows(nil, edited); edited != nil && (!ok || len(rows) > 2) {
+		new(Editor).Apply(list, edits, Bound{Sole: true})
+		edited, known := new(Editor).Apply(list, edits, Bound{Rows: 2, Limited: true})
+		if rows, ok := AppendRows(nil, edited); known && (!ok || len(rows) > 2) {
 			t.Errorf("made %q", edited)
 		}
 	})

@@ -24,7 +24,7 @@ const (
 	Delete
 	// Invalidate says that the row changed, to something the stream does not carry.
 	Invalidate
-	// Edit carries, in place of a row, edits to a list: see package list.
+	// Edit carries, in place of a row, edits to an entry of a table that IsEdited: see package list.
 	Edit
 )
 

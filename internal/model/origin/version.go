@@ -60,7 +60,7 @@ func (t *Table) Outdates(old *Table) (Loss, string) {
 		return LosesEntries, "the table's place in the publication changed"
 	case slices.ContainsFunc(old.Version.Parts, missing):
 		return LosesEntries, "a partition or an enum label was changed or removed"
-	case len(columns) > kept && t.IsList():
+	case len(columns) > kept && t.IsEdited():
 		return LosesEntries, "a column was added"
 	case len(columns) > kept:
 		return LosesColumns, "a column was added, which each row gets at its next read"

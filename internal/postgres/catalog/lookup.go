@@ -21,6 +21,9 @@ func (f *facts) addLookup(t *table, configured config.Table, columns []columnFac
 	t.primaryKey, t.plan.PrimaryKey = t.key, t.plan.Key
 	t.key, t.plan.Key, t.keys.Key = nil, nil, nil
 	t.plan.Limit, t.plan.MaxRows = configured.Limit, configured.MaxRows
+	if t.keys.Entry == keyspace.SoleRow {
+		t.plan.MaxRows, t.plan.Sole = 1, true
+	}
 
 	named := map[string]columnFact{}
 	for _, column := range columns {

@@ -107,8 +107,7 @@ func afterCommit(table keyspace.Table, key string, entry []byte, changes []origi
 	if !kept || edits == nil {
 		return entry, kept
 	}
-	entry = new(list.Editor).Apply(entry, edits, list.Bound{Rows: table.MostRows, Limited: table.Limited})
-	return entry, entry != nil
+	return new(list.Editor).Apply(entry, edits, list.BoundOf(&table))
 }
 
 func TestALookupThatTheStreamKeepsCurrentIsWhatAFillGives(t *testing.T) {

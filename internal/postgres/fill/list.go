@@ -75,6 +75,7 @@ func orderSQL(order []SortColumn) string {
 type gathering struct {
 	rows  []list.Row
 	bytes int
+	sole  bool
 	// keys is the memory of their IDs and Ranks.
 	keys []byte
 	room room.Room
@@ -83,7 +84,11 @@ type gathering struct {
 // add takes the next result row, and returns the fill so far. That has no Row, and is Found for as long as more may be added.
 func (g *gathering) add(l *lookup, values [][]byte) origin.Fill {
 	fill := l.read(values, &g.room)
-	if fill.Outcome == origin.Absent {
+	g.sole = l.plan.Sole
+	if g.sole && len(g.rows) > 0 {
+		return failed(errNotUnique)
+	}
+	if fill.Outcome == origin.Absent && !g.sole {
 		fill.Outcome = origin.Found // the list is empty
 	}
 	if fill.Row == nil {
@@ -124,7 +129,12 @@ func (g *gathering) end(fill origin.Fill, kept *room.Room) origin.Fill {
 		return failed(room.ErrFull)
 	}
 	var fits bool
-	if fill.Row, fits = list.Build(g.rows); !fits {
+	if g.sole {
+		fill.Row, fits = list.BuildSole(g.rows[0])
+	} else {
+		fill.Row, fits = list.Build(g.rows)
+	}
+	if !fits {
 		fill.Outcome = origin.TooLarge
 	}
 	return fill

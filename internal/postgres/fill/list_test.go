@@ -18,7 +18,7 @@ var byRider = []string{"rider"}
 // answer is what a reader would get.
 func (f *fixture) answer(fill origin.Fill) string {
 	switch {
-	case fill.Outcome == origin.Found && f.table.IsList():
+	case fill.Outcome == origin.Found && f.table.IsEdited():
 		return string(list.JSON(fill.Row))
 	case fill.Outcome == origin.Found || fill.Outcome == origin.Absent:
 		return string(fill.Row)

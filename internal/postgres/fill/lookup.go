@@ -25,9 +25,11 @@ type Selection struct {
 	// A list has one of these two. It is cut off after Limit rows, and is an error with more than MaxRows.
 	Limit   int `json:"limit,omitempty"`
 	MaxRows int `json:"max_rows,omitempty"`
+	// Sole says that the entry is a keyspace.SoleRow, which is read as a list of at most one.
+	Sole bool `json:"sole,omitempty"`
 }
 
-// IsList reports whether an entry is an array of rows.
+// IsList reports whether an entry is read as a list.
 func (s Selection) IsList() bool { return s.Limit > 0 || s.MaxRows > 0 }
 
 // Condition is a test of one column.

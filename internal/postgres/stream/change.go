@@ -65,14 +65,10 @@ func (d *decoder) change(kind byte, m *cursor) error {
 
 // add records the changes to the entries of a row's old and new key, either of which may be zero.
 func (d *decoder) add(b *binding, gone, written origin.Change, keysOnly bool) {
-	var replaced tuple
-	switch {
-	case gone.Key == "", written.Key != "" && flaw.On(flaw.OldValue):
-	case gone.Key == written.Key && b.replaces(d.oldRow, d.newRow):
-		replaced = d.oldRow
-	default:
+	replaced := gone.Key == written.Key && b.replaces(d.oldRow, d.newRow) || written.Key != "" && flaw.On(flaw.OldValue)
+	if gone.Key != "" && !replaced {
 		if !keysOnly {
-			gone.Op, gone.Row = d.leaving(b, d.oldRow, d.oldRow)
+			gone.Op, gone.Row = d.leaving(b, d.oldRow)
 		}
 		d.current.Add(gone)
 	}
@@ -80,7 +76,7 @@ func (d *decoder) add(b *binding, gone, written origin.Change, keysOnly bool) {
 		return
 	}
 	if !keysOnly {
-		written.Op, written.Row = d.arriving(b, d.newRow, replaced)
+		written.Op, written.Row = d.arriving(b, d.newRow)
 	}
 	d.current.Add(written)
 }

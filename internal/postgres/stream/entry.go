@@ -10,30 +10,21 @@ import (
 )
 
 // leaving says what becomes of the entry of a row's key, now that the row is not in it.
-// Before is the row as it was while it had that key, or nil if that is not known.
-//
-// A unique index may cover only the rows that meet a look-up's where. So only a row that is known to have met it empties its key:
-//
-//  1. Rider 7 has an active trip, which is the entry.
-//  2. One of the rider's old trips is deleted, or rated. It has the same key, and fails where.
-func (d *decoder) leaving(b *binding, row, before tuple) (origin.Op, []byte) {
-	if b.table.IsList() {
+func (d *decoder) leaving(b *binding, row tuple) (origin.Op, []byte) {
+	if b.table.IsEdited() {
 		return d.edit(b, row, nil)
 	}
-	if b.oldHasWhere && b.selects(before) || flaw.On(flaw.OtherHolder) {
-		return origin.Delete, nil
-	}
-	return origin.Invalidate, nil
+	return origin.Delete, nil
 }
 
 // arriving says what becomes of the entry of a new row's key. That is named even if the row fails where:
 // the old row may have met it unseen, and an enum's label may be renamed to one that does before the commit.
-func (d *decoder) arriving(b *binding, row, before tuple) (origin.Op, []byte) {
+func (d *decoder) arriving(b *binding, row tuple) (origin.Op, []byte) {
 	switch {
 	case row.lacksAny(b.where):
 		return origin.Invalidate, nil
 	case !b.selects(row):
-		return d.leaving(b, row, before)
+		return d.leaving(b, row)
 	case !d.current.WantsRows(), row.lacksAny(b.row) && !flaw.On(flaw.PartialRow):
 		return origin.Invalidate, nil
 	}
@@ -41,13 +32,13 @@ func (d *decoder) arriving(b *binding, row, before tuple) (origin.Op, []byte) {
 	switch {
 	case err != nil:
 		return origin.Invalidate, nil // a fill will read the row, or report why it cannot
-	case b.table.IsList():
+	case b.table.IsEdited():
 		return d.edit(b, row, encoded)
 	}
 	return origin.Put, encoded
 }
 
-// edit puts a row in its list, or with no JSON takes it out.
+// edit puts a row in its entry, or with no JSON takes it out.
 func (d *decoder) edit(b *binding, row tuple, encoded []byte) (origin.Op, []byte) {
 	if row.lacksAny(b.id) || encoded != nil && row.lacksAny(b.rank) {
 		return origin.Invalidate, nil
@@ -74,10 +65,10 @@ func (d *decoder) textsOf(row tuple) [][]byte {
 	return d.texts
 }
 
-// selects reports whether a tuple shows that its row meets the table's where. With no where, all do.
+// selects reports whether a row meets the table's where. With no where, all do.
 func (b *binding) selects(row tuple) bool {
 	for i, at := range b.where {
-		if row.lacks(at) || !b.table.plan.Where[i].Passes(row[at].text, row[at].presence == null) {
+		if !b.table.plan.Where[i].Passes(row.at(at).text, row.at(at).presence == null) {
 			return false
 		}
 	}
@@ -85,7 +76,7 @@ func (b *binding) selects(row tuple) bool {
 }
 
 // replaces reports whether an update's new row takes the place of its old one, given that they have one key.
-// In a list, it does so only under the same primary key.
+// In an entry that is edited, it does so only under the same primary key.
 func (b *binding) replaces(old, updated tuple) bool {
 	return !slices.ContainsFunc(b.id, func(i int) bool { return old.lacks(i) || !bytes.Equal(old.at(i).text, updated.at(i).text) })
 }

@@ -69,26 +69,17 @@ func TestAWriteEditsTheListsOfItsOldAndNewValue(t *testing.T) {
 	r.expect("TRUNCATE rides", "table live")
 }
 
-func TestAUniqueKeyIsEmptiedOnlyByTheRowThatHeldIt(t *testing.T) {
+func TestAUniqueKeyFollowsItsValueFromRowToRow(t *testing.T) {
 	r := followLookups(t, ridesTable+"CREATE UNIQUE INDEX ON rides (rider) WHERE status = 'active'; CREATE UNIQUE INDEX ON rides (rider, n)",
 		config.Table{Name: "nth", Relation: "rides", Key: []string{"rider", "n"}, Columns: []string{"id"}},
 		config.Table{Name: "current", Relation: "rides", Key: []string{"rider"}, Where: active, Columns: []string{"id"}})
 
-	r.expect("INSERT INTO rides VALUES (1, 7, 'active', 1)", `put nth:7:1 {"id":1}`, `put current:7 {"id":1}`)
-	r.expect("INSERT INTO rides VALUES (2, 7, 'done')", "invalidate current:7")
+	r.expect("INSERT INTO rides VALUES (1, 7, 'active', 1)", `put nth:7:1 {"id":1}`, `current:7 +1 {"id":1}`)
+	r.expect("INSERT INTO rides VALUES (2, 7, 'done')", "current:7 -2")
 	r.expect("UPDATE rides SET status = 'done', n = NULL WHERE id = 1; UPDATE rides SET status = 'active', n = 1 WHERE id = 2",
-		"delete nth:7:1", "delete current:7", `put nth:7:1 {"id":2}`, `put current:7 {"id":2}`)
-	r.expect("DELETE FROM rides WHERE id = 1", "invalidate current:7")
-	r.expect("INSERT INTO rides VALUES (3, 8, 'active')", `put current:8 {"id":3}`)
-	r.expect("UPDATE rides SET rider = 7, status = 'done' WHERE id = 3", "delete current:8", "invalidate current:7")
-}
-
-// An old row that has only the identity's columns has NULL for all others, which here would meet where.
-func TestAColumnThatTheOldRowLacksIsNotTakenForNull(t *testing.T) {
-	r := followLookups(t, ridesTable+indexAsIdentity+"; CREATE UNIQUE INDEX ON rides (rider) WHERE n IS NULL",
-		config.Table{Name: "open", Relation: "rides", Key: []string{"rider"}, Where: config.Where{"n": {Null: true}}, Columns: []string{"id"}})
-	r.expect("INSERT INTO rides (id, rider, n) VALUES (1, 7, 1), (2, 7, NULL)", "invalidate open:7", `put open:7 {"id":2}`)
-	r.expect("DELETE FROM rides WHERE id = 1", "invalidate open:7")
+		"delete nth:7:1", "current:7 -1", `put nth:7:1 {"id":2}`, `current:7 +2 {"id":2}`)
+	r.expect("UPDATE rides SET rider = 8 WHERE id = 2", "delete nth:7:1", `put nth:8:1 {"id":2}`, "current:7 -2", `current:8 +2 {"id":2}`)
+	r.expect("DELETE FROM rides WHERE id = 2", "delete nth:8:1", "current:8 -2")
 }
 
 func TestATransactionWithoutRowsStillNamesItsLists(t *testing.T) {

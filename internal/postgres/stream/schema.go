@@ -70,10 +70,8 @@ type binding struct {
 	// key and row say where in a tuple each key column and each cached column is. Row is nil if
 	// only keys can be read, and key too if nothing can.
 	key, row []int
-	// where does the same for a look-up's conditions, and id and rank for a list's primary key and order.
+	// where does the same for a look-up's conditions, and id and rank for the primary key and order that edits need.
 	where, id, rank []int
-	// oldHasWhere says that all of where is in the replica identity, so that an old row's values are real.
-	oldHasWhere bool
 	// guessed says that the relation is not known to be part of the table.
 	guessed bool
 }
@@ -135,12 +133,11 @@ func (b *binding) findValues(d description, p place) {
 	if slices.Contains(slices.Concat(cached, where, rank), -1) {
 		return
 	}
-	if p.table.IsList() {
+	if p.table.IsEdited() {
 		id = d.findKey(plan.PrimaryKey)
 		if id == nil || !slices.Equal(id, p.primaryKeyAt) {
 			return // a row could change its primary key unseen, and be in its list twice
 		}
 	}
 	b.row, b.where, b.id, b.rank = cached, where, id, rank
-	b.oldHasWhere = !slices.ContainsFunc(where, func(i int) bool { return !d.columns[i].identity })
 }
