@@ -2,6 +2,7 @@ package cache
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/protocol"
@@ -20,13 +21,19 @@ func TestACopyAsOfAPositionFromAPrimaryDoesNotAnswerATokenForIt(t *testing.T) {
 	copied, _ := owner.knowledge.Export([]byte("t:1"), ref)
 	ref.Release()
 
-	c := newLateFeed()
-	c.feed(110, origin.Commit{End: 110, Changes: []origin.Change{{Key: "t:1", Op: origin.Invalidate}}})
-	c.takeFromSibling(copied)
-	c.expect(t, "copied", "t:1", 199, true)
-	c.expect(t, "copied", "t:1", 200, false)
-	c.feed(150)
-	c.expect(t, "with its own feed still short of that", "t:1", 200, false)
-	c.feed(200)
-	c.expect(t, "once a replica has shown the same catalog there", "t:1", 200, true)
+	// Unless the feed is late, the copy is backdated, and waits for it.
+	for _, late := range []bool{true, false} {
+		c := newLateFeed()
+		c.feed(110, origin.Commit{End: 110, Changes: []origin.Change{{Key: "t:1", Op: origin.Invalidate}}})
+		if late {
+			c.now = c.now.Add(600 * time.Millisecond)
+		}
+		c.takeFromSibling(copied)
+		c.expect(t, "copied", "t:1", 199, late)
+		c.expect(t, "copied", "t:1", 200, false)
+		c.feed(150)
+		c.expect(t, "with its own feed still short of that", "t:1", 200, false)
+		c.feed(200)
+		c.expect(t, "once a replica has shown the same catalog there", "t:1", 200, true)
+	}
 }

@@ -127,7 +127,7 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 		if wq == nil {
 			s.cache.memory.CountMiss([]byte(entry.Key)) // another node's reader wants it
 		}
-		s.feed.Insert(l, entry, meta)
+		s.feed.Insert(now, l, entry, meta)
 	}
 	if wq == nil {
 		return

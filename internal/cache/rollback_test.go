@@ -66,7 +66,7 @@ func TestALapseDropsTheFillsThatTheFeedHasNotReached(t *testing.T) {
 	}
 	feed, l := c.shard(0).feed, c.knowledge.Layout()
 	for key, at := range map[string]wal.LSN{"t:3": 200, "t:4": 250} {
-		feed.Insert(l, &protocol.Entry{Key: key, Row: []byte("{}")}, memory.Meta{Lower: at, Upper: at, Timeline: 1, Generation: l.Generation})
+		feed.Insert(c.now, l, &protocol.Entry{Key: key, Row: []byte("{}")}, memory.Meta{Lower: at, Upper: at, Timeline: 1, Generation: l.Generation})
 		c.expect(t, "once it is filled", key, 0, true)
 	}
 	c.report.Incarnation.Connection = 2

@@ -98,7 +98,7 @@ func (c *Cache) withShard(id keyspace.Shard, do func(*shard)) {
 }
 
 // takeCopies stores entries from another holder.
-func (c *Cache) takeCopies(entries []protocol.Entry) {
+func (c *Cache) takeCopies(now clock.Instant, entries []protocol.Entry) {
 	for group := range slices.Chunk(entries, memory.PrefetchKeys) {
 		var keys [memory.PrefetchKeys]string
 		for i := range group {
@@ -106,7 +106,7 @@ func (c *Cache) takeCopies(entries []protocol.Entry) {
 		}
 		c.memory.Prefetch(keys[:len(group)])
 		for i := range group {
-			c.withShard(group[i].Shard, func(s *shard) { s.feed.InsertCopy(&group[i]) })
+			c.withShard(group[i].Shard, func(s *shard) { s.feed.InsertCopy(now, &group[i]) })
 		}
 	}
 }

@@ -123,6 +123,8 @@ type Entry struct {
 	Drops uint32
 	// The row had this value at some position from Lower to Upper.
 	Lower, Upper wal.LSN
+	// Since, unless zero, is past the commit that gave the row this value.
+	Since wal.LSN
 }
 
 // Size estimates the bytes that the entry holds.

@@ -92,7 +92,6 @@ func TestEntriesOutliveALapseWithNoRollback(t *testing.T) {
 		c := deploy(t, l)
 		s := c.shards[0]
 		c.warm("trips:1", "trips:2")
-		time.Sleep(bound) // the nodes have been given a landmark
 		for rev := range 2 {
 			for _, n := range c.nodes {
 				n.Pause()

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/relay"
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/node/admin"
@@ -50,9 +49,6 @@ func TestAnotherNodeStandsInForKeepersThatLoseTheStore(t *testing.T) {
 		c.awaitStatus(func(status admin.Status) error {
 			return complain(status.Shards[0].HorizonAge < time.Since(cut)/2, "%s does not follow the stand-in yet", status.Node)
 		})
-		if err := c.inMemory("trips:100"); err != nil && strings.Contains(err.Error(), "was dropped") {
-			knownbug.Expect(t, "stand-in-drop", err)
-		}
 		c.kept("trips:100")
 		c.warm("trips:2")
 

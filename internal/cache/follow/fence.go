@@ -25,6 +25,8 @@ type fence struct {
 	from    wal.LSN
 	altered map[string]wal.LSN
 	changed []wal.LSN
+	// lapsed is where the primary stood after the last lapse. An earlier read may be of a lost log.
+	lapsed wal.LSN
 }
 
 const fenceGroups = 4096
@@ -40,13 +42,15 @@ func (f *fence) note(key string, at wal.LSN) {
 
 // Need returns the position of the feed's last change to a key, or a later one. An outside entry passes the
 // fence if its lower bound is at least that.
-func (s *Shard) Need(key string) wal.LSN {
+func (s *Shard) Need(key string) wal.LSN { return max(s.fence.lastChange(key), s.fence.lapsed) }
+
+func (f *fence) lastChange(key string) wal.LSN {
 	table, _ := keyspace.TableName(key)
-	from := max(s.fence.from, s.fence.altered[table])
-	if s.fence.changed == nil {
+	from := max(f.from, f.altered[table])
+	if f.changed == nil {
 		return from
 	}
-	return max(from, s.fence.changed[fenceGroup(key)])
+	return max(from, f.changed[fenceGroup(key)])
 }
 
 func (f *fence) forget(before wal.LSN) { f.from = max(f.from, before) }
@@ -59,7 +63,7 @@ func (f *fence) forgetTable(name string, before wal.LSN) {
 }
 
 func (f *fence) rewind(to wal.LSN) {
-	f.from = min(f.from, to)
+	f.from, f.lapsed = min(f.from, to), min(f.lapsed, to)
 	for name, at := range f.altered {
 		f.altered[name] = min(at, to)
 	}
@@ -91,12 +95,11 @@ func (s *Shard) Recognize(l *fresh.Layout, entry *protocol.Entry, ownHorizon clo
 }
 
 // Insert stores a recognized outside entry, unless it is behind the feed or the stored entry.
-func (s *Shard) Insert(l *fresh.Layout, entry *protocol.Entry, meta memory.Meta) {
+func (s *Shard) Insert(now clock.Instant, l *fresh.Layout, entry *protocol.Entry, meta memory.Meta) {
 	slot := keyspace.SlotOf([]byte(entry.Key))
 	if !s.follows(l, slot) {
 		return
 	}
-	s.reach = max(s.reach, meta.Upper)
 	passes := meta.Lower >= s.Need(entry.Key)
 	s.memory.Update(entry.Key, func(old memory.Meta, found bool) (memory.Meta, []byte, memory.Action) {
 		live := found && s.live(l, slot, []byte(entry.Key), &old)
@@ -112,6 +115,8 @@ func (s *Shard) Insert(l *fresh.Layout, entry *protocol.Entry, meta memory.Meta)
 		case live && (old.Lower > meta.Lower || old.OwnHorizon > meta.OwnHorizon):
 			return old, nil, memory.Keep
 		}
+		s.backdate(now, l, entry, &meta)
+		s.reach = max(s.reach, meta.Upper)
 		return meta, entry.Row, memory.Write
 	})
 }
@@ -130,7 +135,7 @@ func (s *Shard) RecognizeCopy(l *fresh.Layout, entry *protocol.Entry, ownHorizon
 }
 
 // InsertCopy stores an entry from another node, unless the node tracks one of its own.
-func (s *Shard) InsertCopy(entry *protocol.Entry) {
+func (s *Shard) InsertCopy(now clock.Instant, entry *protocol.Entry) {
 	if s.Tracks(entry.Key) {
 		return
 	}
@@ -139,7 +144,7 @@ func (s *Shard) InsertCopy(entry *protocol.Entry) {
 		if entry.Wanted {
 			s.memory.CountMiss([]byte(entry.Key))
 		}
-		s.Insert(l, entry, meta)
+		s.Insert(now, l, entry, meta)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -15,7 +16,9 @@ const bridgePatience = 3 * time.Second
 // remember keeps two things that a future keeper will need and could not find out for itself: where a scout
 // may start reading, and by when the writers from before a table was published had ended.
 func (s *Shard) remember(report *protocol.Report) {
-	if s.restart.After < report.Restart.After && report.Restart.After <= cmp.Or(s.landmark.Through, s.next.Applied) {
+	// One that was taken before the node had a landmark may turn out to lie past it.
+	reaches := func(r origin.Restart) bool { return r.From != 0 && r.After <= cmp.Or(s.landmark.Through, s.next.Applied) }
+	if reaches(report.Restart) && (!reaches(s.restart) || s.restart.After < report.Restart.After) {
 		s.restart = report.Restart
 	}
 	if ended := report.WritersEnded; ended != 0 && (s.writersEnded.LSN == 0 || ended < s.writersEnded.LSN || !s.next.History.Contains(s.writersEnded)) {
@@ -44,7 +47,13 @@ func (ks *Keepers) continues(k *Link) bool {
 	return k.source != nil && k.base <= ks.shard.next.Applied && ks.trusts(k)
 }
 
-// awaitsBridge reports whether a keeper may yet close the gap that following it would leave.
-func (ks *Keepers) awaitsBridge(now clock.Instant, k *Link) bool {
-	return ks.gap(k) != nil && !k.cannotBridge && now.Sub(ks.gaplessAt) < bridgePatience
+// mayContinue reports whether a keeper is worth waiting for, when the freshest would leave a gap. Its stream may
+// be about to catch up, or its scout to close the gap. Just after a restart or a failover, it may merely not have heard of that.
+func (ks *Keepers) mayContinue(now clock.Instant, k *Link) bool {
+	waited := now.Sub(ks.gaplessAt)
+	covers := k.stream.head != 0 && k.stream.base <= ks.shard.next.Applied && ks.trusts(k)
+	bridges := k.source != nil && now.Sub(k.provenAt) < protocol.Bound && ks.gap(k) != nil && !k.cannotBridge
+	// Under a new incarnation, a replica's stream stands still until its keeper has verified that replica.
+	verifies := k.source != nil && !k.source.Primary && !k.pulse.silent && now.Sub(ks.shard.next.BootedAt) <= witnessPatience
+	return covers && (waited <= gapPatience || verifies) || bridges && waited < bridgePatience
 }

@@ -34,10 +34,12 @@ const lapseTime = time.Second
 // streamSeen is what a keeper last said of its stream.
 type streamSeen struct {
 	began clock.Instant
-	// head is how far it has got, and had how far it had when the lapse began.
-	head, had wal.LSN
+	// It has the log from base to head, and had got as far as had when the lapse began.
+	base, head, had wal.LSN
 	// connection is the keeper's to the primary.
 	connection origin.ConnectionID
+	// surveying says that it will soon have its first landmark. A node does not start on it before, or a lapse would find it with none.
+	surveying bool
 	// sure says that the stream is known to continue the node's log, in spite of a lapse.
 	sure bool
 	// joined says that the node's position came from this stream, or has been checked against it.
@@ -69,7 +71,7 @@ func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report
 	if report.Began != k.stream.began {
 		k.stream.had, k.stream.sure, k.stream.joined = 0, false, false
 	}
-	k.stream.began, k.stream.head = report.Began, report.Head
+	k.stream.began, k.stream.base, k.stream.head, k.stream.surveying = report.Began, report.Base, report.Head, report.Surveying
 }
 
 // beginLapse also drops the fills that the feed has passed since the primary last answered. It may have done so on a new log.
@@ -129,7 +131,7 @@ func (ks *Keepers) notePrimary(report *protocol.Report) {
 	s, l, theirs := ks.shard, &ks.lapse, &report.Incarnation
 	if l.at != 0 && l.until == 0 && s.isCurrentRun(report) && l.at.Sub(theirs.Seen) <= lapseTime {
 		l.until = theirs.Held
-		s.fence.forget(l.until)
+		s.fence.lapsed = max(s.fence.lapsed, l.until)
 		s.dropAhead()
 	}
 }

@@ -145,7 +145,8 @@ func (ks *Keepers) chooseSource(now clock.Instant) {
 		ks.gaplessAt = now
 	}
 	ks.stranded = best == nil || gapPays
-	if gapPays && (best == nil || now.Sub(ks.gaplessAt) > gapPatience) && !ks.awaitsBridge(now, freshest) {
+	mustSkip := gapPays && !slices.ContainsFunc(ks.links, func(k *Link) bool { return ks.mayContinue(now, k) })
+	if mustSkip && !freshest.stream.surveying {
 		if freshest.source.Primary {
 			ks.shard.HeardPrimary(now)
 		}

@@ -128,6 +128,6 @@ func (k *Knowledge) Export(key []byte, ref memory.Ref) (_ protocol.Entry, tracke
 		Key: string(key), Row: bytes.Clone(ref.Stored()), Absent: meta.Absent, TooLarge: meta.TooLarge, Wanted: ref.Wanted(), ByPrimary: v.ByPrimary,
 		Shard: v.Shard, Bucket: meta.Bucket, Epoch: l.Route(meta.Bucket).Epoch,
 		System: v.History.System, Timeline: v.History.Timeline, Fingerprint: v.Catalog.FingerprintOf(table), Drops: drops,
-		Booted: v.Booted, Lower: through, Upper: max(through, meta.Upper),
+		Booted: v.Booted, Lower: through, Upper: max(through, meta.Upper), Since: meta.Upper,
 	}, v.Tracks(key, meta)
 }

@@ -36,7 +36,7 @@ type Warmer struct {
 	Memory    *memory.Memory
 	Send      func(to placement.NodeID, message protocol.Message)
 	// Take stores those copies that may be stored.
-	Take func([]protocol.Entry)
+	Take func(clock.Instant, []protocol.Entry)
 
 	mu        sync.Mutex
 	placement *placement.Map
@@ -152,7 +152,7 @@ func (w *Warmer) ask(now clock.Instant, t *transfer) {
 // Replied takes a WarmReply.
 func (w *Warmer) Replied(now clock.Instant, from placement.NodeID, message protocol.Message) {
 	reply := message.WarmReply
-	w.Take(reply.Entries)
+	w.Take(now, reply.Entries)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.transfers = slices.DeleteFunc(w.transfers, func(t *transfer) bool {

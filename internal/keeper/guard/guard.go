@@ -65,6 +65,7 @@ type Guard struct {
 	locked lockedTables
 	// These two follow the primary of a shard of one member.
 	quiet     quiet
+	ended     ended
 	leftovers leftovers
 	// fillProblem is why the last fill failed, if it did.
 	fillProblem string
@@ -110,6 +111,9 @@ func (gd *Guard) LoseLocks(member int) { gd.rights.lose(member) }
 // Probed takes the answer of a member in service, once the ledger has it.
 func (gd *Guard) Probed(now clock.Instant, member int, sample *origin.Sample) {
 	gd.rights.observe(member, gd.prober.Sent(member), now, sample)
+	if sample.Primary && member == gd.ledger.Primary() {
+		gd.ended.observe(now, sample)
+	}
 	if len(gd.config.Spec.Members) == 1 {
 		gd.quiet.observe(sample)
 		gd.leftovers.observe(gd.ledger.Member(member).Sent, sample, &gd.config)

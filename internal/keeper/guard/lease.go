@@ -49,6 +49,8 @@ type grant struct {
 	// lastCommit is as in protocol.Result.
 	lastCommit wal.LSN
 	certain    bool
+	// since is as in protocol.Entry.
+	since wal.LSN
 }
 
 func (gd *Guard) stepLeases(now clock.Instant) {
@@ -320,7 +322,7 @@ func (gd *Guard) AwaitsFlush(member int, held wal.LSN) bool {
 func (gd *Guard) publish(now clock.Instant, g *grant) {
 	d := g.demand
 	slot := keyspace.SlotOf([]byte(d.key))
-	g.filledAt, g.certain = now, gd.certain(g)
+	g.filledAt, g.certain, g.since = now, gd.certain(g), gd.ended.since(now, g)
 	for _, n := range gd.nodes.All() {
 		if n.TakesCopy(slot) || d.askedBy(n) {
 			gd.sendResult(n, g)
@@ -335,6 +337,7 @@ func (gd *Guard) publish(now clock.Instant, g *grant) {
 func (gd *Guard) sendResult(n *feed.Node, g *grant) {
 	result := g.terms.Result(g.lease, g.fill, n.ClockBy(g.ownHorizonAt))
 	result.Published, result.LastCommit, result.Certain = g.filledAt, g.lastCommit, g.certain
+	result.Entry.Since = g.since
 	if i := indexOfAsker(g.askers, n); i >= 0 {
 		result.Asked = g.askers[i].sent
 		if n.ClockBy(g.ownHorizonAt) == 0 {

@@ -69,7 +69,9 @@ func (rd *Reader) splice(now clock.Instant) {
 	front := Log{Base: found.Base, Head: found.Base}
 	for i, r := range found.Records {
 		// The scout sums up its backlog as one first record, which may reach into the log. It is kept all the same.
-		if (r.End <= l.Base || i == 0) && !flaw.On(flaw.Gap) {
+		// A single commit is not, since a node that has applied the log's base would then seem to lack it.
+		summary := i == 0 && r.XID == 0
+		if (r.End <= l.Base || summary) && !flaw.On(flaw.Gap) {
 			r.End = min(r.End, l.Base)
 			front.Append(now, []origin.Commit{r.Commit}, 0)
 		}

@@ -34,6 +34,8 @@ type surveys struct {
 	running wal.LSN
 	// asked has the outcomes that nodes wait for.
 	asked map[wal.LSN]survey
+	// ended says that any has.
+	ended bool
 	// own is the last renewal.
 	own     origin.Landmark
 	renewAt clock.Instant
@@ -52,7 +54,7 @@ func (rd *Reader) Surveyed(now clock.Instant, id ID, found origin.Landmark) {
 	if id != s.stream || found.Through != s.running {
 		return
 	}
-	s.running, s.asked[found.Through] = 0, survey{found.Stamp, now}
+	s.running, s.ended, s.asked[found.Through] = 0, true, survey{found.Stamp, now}
 	if found.Stamp != 0 && rd.log.Ready() && found.Through >= rd.log.Base {
 		s.own, s.pause = s.own.Later(found), 0
 	}
@@ -68,7 +70,9 @@ func (rd *Reader) stepSurveys(now clock.Instant) {
 	}
 	latest := rd.Landmark(rd.log.Checked)
 	rd.gaps.offerUpTo(latest.Through)
-	wantsRenewal := rd.log.Ready() && now >= s.renewAt && (latest.Stamp == 0 || rd.log.Checked > latest.Through+landmarkSpan)
+	// A scout cannot reach back to a landmark from a later restart point, which may be all that a failover has left.
+	useless := latest.Stamp == 0 || latest.Through < rd.gaps.offered.After
+	wantsRenewal := rd.log.Ready() && now >= s.renewAt && (useless || rd.log.Checked > latest.Through+landmarkSpan)
 	gaps := rd.subscribers.Gaps()
 	if s.running != 0 || !wantsRenewal && len(gaps)+len(s.asked) == 0 {
 		return
@@ -97,6 +101,12 @@ func (rd *Reader) stepSurveys(now clock.Instant) {
 		return
 	}
 	rd.effects.Survey(s.stream, member, origin.SurveyRequest{Through: s.running, History: rd.ledger.History(), Segment: source.Segment})
+}
+
+// surveying is as in protocol.FeedState.
+func (rd *Reader) surveying() bool {
+	tried := rd.surveys.stream == rd.stream.id && rd.surveys.ended
+	return !tried && rd.Landmark(rd.log.Checked).Stamp == 0
 }
 
 // surveyedMember returns the member whose log the nodes would be given, and whether it can be read.

@@ -17,6 +17,10 @@ func (r *runner) OpenScout(id keeper.ScoutID, member int, request origin.ScoutRe
 	w.logf("%s opens a scout on %s after %v", r.node.id, m.Name, request.After)
 	r.scout = id
 	pace := virtual.Pick(w.Loop, 10*ms, 10*ms, 50*ms, time.Second)
+	fails := w.Chance
+	if w.setup.SteadyScouts {
+		pace, fails = 10*ms, func(float64) bool { return false }
+	}
 	var scout *pgmodel.Scout
 	var step func()
 	// The next step waits for the keeper, which keeps the events in order.
@@ -33,13 +37,14 @@ func (r *runner) OpenScout(id keeper.ScoutID, member int, request origin.ScoutRe
 		case w.isCut(path{from: r.node, member: m}):
 			deliver(func(clock.Instant) {})
 		case scout == nil:
-			if scout = m.NewScout(request); scout == nil || w.setup.NoScouts || w.Chance(0.05) {
+			if scout = m.NewScout(request); scout == nil || w.setup.NoScouts || fails(0.05) {
 				deliver(end)
 			} else {
+				scout.Apart = w.setup.SteadyScouts
 				deliver(func(now clock.Instant) { r.keeper.ScoutStarted(now, id, scout.Start) })
 			}
 		default:
-			if commits, through, ok := scout.Read(); !ok || w.Chance(0.001) {
+			if commits, through, ok := scout.Read(); !ok || fails(0.001) {
 				deliver(end)
 			} else {
 				from, to := scout.Inside()
@@ -62,7 +67,11 @@ func (r *runner) CloseScout() {
 // Survey implements keeper.Effects.
 func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyRequest) {
 	w, m := r.world, r.probers[member].member
-	w.After(20*ms, func() {
+	takes := 20 * ms
+	if w.Now() < startUp {
+		takes += w.setup.SurveyDelay
+	}
+	w.After(takes, func() {
 		found := origin.Landmark{Through: request.Through}
 		if !w.setup.NoScouts && !w.isCut(path{from: r.node, member: m}) {
 			found.Stamp = m.Survey(request)

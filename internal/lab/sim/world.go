@@ -51,6 +51,9 @@ type Setup struct {
 	Unnamed bool
 	// NoScouts has the members refuse physical replication.
 	NoScouts bool
+	// SteadyScouts are prompt, sum up no backlog, and never fail by themselves. SurveyDelay is added to a survey that starts with the cluster.
+	SteadyScouts bool
+	SurveyDelay  time.Duration
 	// Unsealed starts the shards under an earlier set-up, which lacks the interlock.
 	Unsealed bool
 	// InterlockOff lets a promoted server take writes at once. Only members in service may then be promoted.

@@ -59,6 +59,8 @@ type Fill struct {
 	// Upper is such that a member or stream that has reached it has every commit the snapshot
 	// held. See PrimaryUpper and ReplicaUpper.
 	Upper wal.LSN
+	// Writer is the row's xmin. It is zero if there is no row, or if DDL on a type can change its text with no write.
+	Writer XID
 	// Archived says that the replica may have been replaying a commit from an archive, of which it had received at most a part.
 	Archived bool
 	// Epoch is that of the bucket's claim, in the row's snapshot.

@@ -31,6 +31,6 @@ type ScoutStart struct {
 	Timeline    wal.Timeline
 	Fingerprint Fingerprint
 	// Described is a position by which the catalog had become true. The commits up to there may come as
-	// one, so the scout's word holds for no position in between.
+	// one, which has no XID, so the scout's word holds for no position in between.
 	Described wal.LSN
 }

@@ -316,6 +316,10 @@ func (l *lookup) read(values [][]byte, kept *room.Room) origin.Fill {
 	default:
 		var err error
 		fill.Outcome = origin.Found
+		if xmin := values[writerColumn]; xmin != nil {
+			writer, _ := strconv.ParseUint(string(xmin), 10, 32)
+			fill.Writer = origin.XID(writer)
+		}
 		if fill.Row, err = l.encoder.Encode(values, l.at, kept); errors.Is(err, row.ErrTooLarge) {
 			fill.Outcome = origin.TooLarge
 		} else if err != nil {

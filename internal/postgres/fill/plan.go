@@ -125,6 +125,8 @@ const (
 	ownedColumn
 	// foundColumn is NULL if there is no row, and otherwise names the partition, if any.
 	foundColumn
+	// writerColumn is for origin.Fill.Writer.
+	writerColumn
 	// fitsColumn is NULL, as are the row's own, if the row is sure to be too large.
 	fitsColumn
 	firstRowColumn

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
@@ -64,12 +65,23 @@ func (l *lookup) writeSQL() {
 	// The permit is the outer side of both joins, and OFFSET keeps the planner from moving its
 	// test above them. So a void permit reads nothing and returns no row, and any other returns
 	// one or more, with the claim and the rows from one snapshot.
-	l.sql = fmt.Sprintf(`SELECT o.epoch, o.owned, %s, %s
+	l.sql = fmt.Sprintf(`SELECT o.epoch, o.owned, %s, %s, %s
 FROM (SELECT WHERE %s OFFSET 0) permit
 LEFT JOIN freshet.ownership o ON o.bucket = $2::integer
 LEFT JOIN %s t ON %s
 LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
-		found, result, permitted, s.source, s.match, strings.Join(s.columns, ", "), s.size, origin.MaxRowBytes)
+		found, p.writerSQL(), result, permitted, s.source, s.match, strings.Join(s.columns, ", "), s.size, origin.MaxRowBytes)
+}
+
+// writerSQL is NULL for a look-up, and if a column has a type of the user's, such as an enum, whose labels can be renamed.
+func (p Plan) writerSQL() string {
+	const firstUserOID = 16384
+	userType := slices.ContainsFunc(p.Columns, func(c Column) bool { return c.OID >= firstUserOID }) ||
+		slices.ContainsFunc(p.Key, func(c KeyColumn) bool { return c.Type == keyspace.Enum })
+	if userType || p.IsList() || p.Index != 0 {
+		return "NULL"
+	}
+	return "t.xmin"
 }
 
 // conditions numbers the key's parameters. It returns what a row must meet, and what must hold for any to be read.

@@ -199,7 +199,7 @@ func (m *Member) Fill(lease origin.Lease, reply func(origin.Fill)) {
 		case seen.row(key).Absent:
 			fill.Outcome = origin.Absent
 		default:
-			fill.Outcome, fill.Row = origin.Found, seen.row(key).Row()
+			fill.Outcome, fill.Row, fill.Writer = origin.Found, seen.row(key).Row(), seen.row(key).Record.XID
 		}
 		if m.primary {
 			fill.Lower = 0
@@ -222,3 +222,6 @@ func (m *Member) upper() wal.LSN {
 	}
 	return upper
 }
+
+// Has reports whether the member shows a row for a key.
+func (m *Member) Has(key *Key) bool { return !m.visible(key).row(key).Absent }

@@ -11,6 +11,8 @@ import (
 // Scout reads keys from all the log that a replica holds, replayed or not, on one timeline. It is
 // blind to a change of the catalog that no stream would hear of.
 type Scout struct {
+	// Apart says that the backlog is too short to be summed up.
+	Apart bool
 	Start origin.ScoutStart
 
 	member      *Member
@@ -56,8 +58,9 @@ func (s *Scout) Read() (commits []origin.Commit, through wal.LSN, ok bool) {
 		case r.history.Timeline > s.Start.Timeline, s.sameCatalog && r.kind == tableCommit:
 			return nil, 0, false
 		case r.Empty():
-		case r.End <= s.Start.Described && len(commits) > 0:
+		case r.End <= s.Start.Described && len(commits) > 0 && !s.Apart:
 			summary := &commits[0]
+			summary.XID = 0
 			summary.End, summary.Changes, summary.Tables = r.End, append(summary.Changes, commit.Changes...), slices.Concat(summary.Tables, r.Tables)
 			if r.Filter != nil {
 				summary.Tables = []origin.TableChange{{Table: TableName, Why: "too many keys"}}
