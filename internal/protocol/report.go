@@ -38,10 +38,18 @@ type Health struct {
 type LogIdentity struct {
 	History     wal.History
 	Incarnation Incarnation
+	// Heirs has an element for each member. It is attached to the answers to polls.
+	Heirs []Heir
 	// Lineage is attached when a node has asked, or another has brought news.
 	Lineage *Lineage
 	// Overrun, unless zero, is past a fork of the history, and a quorum of that timeline had it.
 	Overrun wal.Position
+}
+
+// Heir says that one run of a replica has been verified to hold the incarnation's log so far. It is zero for any other member.
+type Heir struct {
+	Booted origin.ServerTime
+	Held   wal.LSN
 }
 
 // ProofState is what probes have shown of the log, whether or not the stream has got that far.

@@ -17,7 +17,9 @@ const bridgePatience = 3 * time.Second
 // may start reading, and by when the writers from before a table was published had ended.
 func (s *Shard) remember(report *protocol.Report) {
 	// One that was taken before the node had a landmark may turn out to lie past it.
-	reaches := func(r origin.Restart) bool { return r.From != 0 && r.After <= cmp.Or(s.landmark.Through, s.next.Applied) }
+	reaches := func(r origin.Restart) bool {
+		return r.From != 0 && r.After <= cmp.Or(s.landmark.Through, s.next.Applied)
+	}
 	if reaches(report.Restart) && (!reaches(s.restart) || s.restart.After < report.Restart.After) {
 		s.restart = report.Restart
 	}

@@ -37,6 +37,7 @@ type logIdentity struct {
 	mostDurable wal.LSN
 	// currentAt is when a keeper last knew a member of a quorum to be current. That needs neither a primary nor a stream.
 	currentAt clock.Instant
+	heirs     heirs
 	// rewinds counts the times that the node went on from an earlier position.
 	rewinds int
 	// accountsRead is the layout's RecordedSince when the node last looked at etcd's accounts, and recalledAt is a time since then.
@@ -56,6 +57,9 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	adopted := s.adoptIncarnation(now, report)
 	if adopted {
 		s.mostDurable = max(s.mostDurable, report.Durable)
+	}
+	if adopted && s.isCurrentRun(report) {
+		s.heirs.note(report.Heirs)
 	}
 	s.retrace(before)
 	if adopted && report.Overrun.LSN != 0 && s.next.Lineage.Overran(report.Overrun) {
@@ -80,9 +84,11 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 //
 // So the node starts over when an incarnation lacks log that the last one had.
 func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) bool {
+	onHistory := s.adoptHistory(now, report)
+	report = s.heirs.overrule(report)
 	theirs, ours := report.Incarnation, &s.incarnation
 	switch {
-	case !s.adoptHistory(now, report):
+	case !onHistory:
 		// An older history: a member was promoted by mistake, and then marked out. That is certain once
 		// every member has answered since the node heard of its own history, and none has it.
 		if report.Unanimous <= s.historyAt {
@@ -137,7 +143,7 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 func (s *Shard) setIncarnation(now clock.Instant, incarnation protocol.Incarnation) {
 	if incarnation.Booted != s.next.Booted {
 		s.noteNewRun(now, true)
-		s.next.Lineage.Conferred = now.Add(conferTime)
+		s.next.Lineage.Conferred, s.heirs.known = now.Add(conferTime), nil
 	}
 	s.incarnation, s.heldAt, s.heldWhole, s.pendingAt = incarnation, now, 0, 0
 	s.next.Booted, s.next.BootedAt = incarnation.Booted, now
@@ -218,7 +224,9 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 		}
 	}
 	s.noteNewRun(now, shared != 0)
+	proved := s.heirs.holding(min(shared, max(v.Applied, s.reach, s.Facts.Since)))
 	s.rewind(now, history, shared)
+	s.heirs.proved = proved
 	return true
 }
 
@@ -248,7 +256,7 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 		v.Lineage.Fork(history)
 	}
 	v.History, s.historyAt, s.incarnation, s.mostDurable = history, now, protocol.Incarnation{}, 0
-	s.followed = min(s.followed, shared)
+	s.followed, s.heirs = min(s.followed, shared), heirs{}
 	s.lowerFloors(shared)
 	v.Applied, v.Settled = min(v.Applied, shared), min(v.Settled, shared)
 	s.durable = slices.DeleteFunc(s.durable, func(seen sighting) bool { return seen.lsn > shared })

@@ -18,6 +18,9 @@ func (f *Feed) newReport(now clock.Instant, n *Node, feed *protocol.Feed, descri
 func (f *Feed) logIdentity(n *Node) protocol.LogIdentity {
 	id := protocol.LogIdentity{History: f.ledger.History(), Incarnation: f.ledger.Incarnation(), Lineage: f.lineageFor(n), Overrun: f.ledger.Overrun()}
 	id.Incarnation.Seen = n.clock.before(id.Incarnation.Seen)
+	if n.polled != 0 {
+		id.Heirs = f.ledger.Heirs()
+	}
 	return id
 }
 

@@ -25,7 +25,18 @@ var lapses = map[string]func(*World){
 		w.breakStreams(w.store.Shards[0].Members...)
 		w.cutFromMembers(w.nodes, w.store.Shards[0].Members, 4*second)
 	},
+	"both keepers are left with a deposed primary": func(w *World) {
+		if w.store.Shards[0].Kind == pgmodel.Quorum {
+			w.deposeOutOfSight()
+		}
+	},
 	"a node joins": func(w *World) { w.addNode() },
+}
+
+func (w *World) deposeOutOfSight() {
+	shard := w.store.Shards[0]
+	w.cutFromMembers([]*node{w.keeper(0), w.keeper(1)}, shard.Members[1:], 4*second)
+	w.failOver(shard, true, w.Between(0, second), 4*second)
 }
 
 func (n *node) explain(key *pgmodel.Key) cache.Explanation {
