@@ -111,3 +111,22 @@ func TestADoubtAboutAPromotionIsOverruledOnlyForAnHeirOfAllThatWasApplied(t *tes
 		}
 	}
 }
+
+func TestAnAddedColumnDoesNotBringBackAFillThatALapseDropped(t *testing.T) {
+	for connection, want := range map[origin.ConnectionID]string{0: `{,"a":1}`, 1: ""} {
+		c, _ := twoTables()
+		for range 3 {
+			c.primaryHolds(120, &protocol.Feed{To: 120})
+		}
+		l := c.knowledge.Layout()
+		c.shard(0).feed.Insert(c.now, l, &protocol.Entry{Key: "t:4", Row: []byte("{}")}, memory.Meta{Lower: 125, Upper: 125, Timeline: 1, Generation: l.Generation})
+		c.report.Incarnation.Connection, c.report.Head = 0, 120
+		c.primaryHolds(120, nil)
+		c.report.Incarnation.Connection = connection
+		c.primaryHolds(130, nil)
+		c.addColumn(130, `,"a":1`)
+		if c.feed(140); c.patched("t:4") != want || c.patched("t:1") == "" {
+			t.Errorf("with connection %d, the fill is %q and the older row %q", connection, c.patched("t:4"), c.patched("t:1"))
+		}
+	}
+}

@@ -87,16 +87,17 @@ but not which one the surviving log has, unless the database keeps a record of e
 ## Cost
 A restart with no such replica empties the shard. A probe runs one statement less than with the tally. A survey takes a connection when a stream starts, and then at most every 2 s, while only uncached tables are written.
 
-A lapse, which each new keeper also causes, drops the entries from beyond what had been applied at the primary's last answer, if a fill is among them. A lagging replica's are not stored until it has replayed up to the lapse.
+A lapse, which each new keeper also causes, drops the entries from beyond what had been applied at the primary's last answer, if a fill is among them. Old rows are [backdated](../lapses.md), and so stay. A lagging replica's are not stored until it has replayed up to the lapse.
 If no stream had reached the node's position, it also costs all entries in these cases, which kept them before:
 
 - A failover discarded the landmark's own commit.
 - Physical replication is refused, and the next stream has not carried the landmark's commit.
-- The log was quiet, and the lapse came before the first survey had ended.
+- A survey fails: the one that looks for the landmark or, on a quiet shard, all before the lapse.
+- The new stream starts from a copied slot between the landmark and the node's position, and the scout has had to sum up its backlog.
 
 The simulator compared 522ec82, which had the tally, with these rules: ten ordinary faults, `quorum` and `async`, with and without scouts, with cached and only uncached writes, 30 seeds each.
 The share of untouched entries that were kept fell by at most 7 points, or two seeds, in 79 of the 80 cases, and rose as much in others. Refused misses showed no trend.
-The exception is the second case above: an `async` primary restarts, scouts are refused and only uncached tables are written. That kept 93%, and now keeps 16%.
+The exception: an `async` primary restarts, scouts are refused and only uncached tables are written. That fell from 93% to 16%, for [another reason](../lapses.md), since fixed.
 
 ## Test
 The simulator fails with the flaw `continuity`. `TestATokenPastTheEndOfItsOwnRunIsLost`.

@@ -57,7 +57,7 @@ func (s *Shard) Patch(key string, slot keyspace.Slot) {
 	cutoff := v.Raise(p.base)
 	if was.Absent || was.TooLarge || was.Generation >= p.steps[len(p.steps)-1].before || was.Generation < cutoff.Since || was.Lower < cutoff.Floor ||
 		l.Owner(slot, &was) != &s.Published || !v.History.Contains(wal.Position{Timeline: was.Timeline, LSN: was.Upper}) ||
-		fresh.FilterFloor(v.Filters, origin.HashKey([]byte(key)), was.Lower) != 0 {
+		fresh.FilterFloor(v.Filters, origin.HashKey([]byte(key)), was.Lower) != 0 || v.Ceilings.Drops(&was) {
 		return
 	}
 	row = row[:len(row)-len("}")]

@@ -29,8 +29,8 @@ func (c Ceilings) With(before memory.Generation, lsn wal.LSN) Ceilings {
 	return slices.Delete(c, nearest+1, nearest+2)
 }
 
-// drops reports whether a ceiling covers an entry. They rise, so the first that came after it decides.
-func (c Ceilings) drops(meta *memory.Meta) bool {
+// Drops reports whether a ceiling covers an entry. They rise, so the first that came after it decides.
+func (c Ceilings) Drops(meta *memory.Meta) bool {
 	for _, ceiling := range c {
 		if meta.Generation < ceiling.Before {
 			return meta.Upper > ceiling.LSN

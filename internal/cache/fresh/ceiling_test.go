@@ -15,11 +15,11 @@ func TestWhatACeilingHasDroppedStaysDropped(t *testing.T) {
 		lsn := wal.LSN(100*int(generation) + rand.IntN(300))
 		kept, all = kept.With(generation+1, lsn), append(all, board.Ceiling{Before: generation + 1, LSN: lsn})
 		for _, c := range all {
-			if !kept.drops(&memory.Meta{Generation: c.Before - 1, Upper: c.LSN + 1}) {
+			if !kept.Drops(&memory.Meta{Generation: c.Before - 1, Upper: c.LSN + 1}) {
 				t.Fatalf("%v no longer drop what %v did", kept, c)
 			}
 		}
-		if len(kept) > maxCeilings || kept.drops(&memory.Meta{}) || kept.drops(&memory.Meta{Generation: generation + 1, Upper: wal.Never}) {
+		if len(kept) > maxCeilings || kept.Drops(&memory.Meta{}) || kept.Drops(&memory.Meta{Generation: generation + 1, Upper: wal.Never}) {
 			t.Fatalf("%v are too many, or drop too much", kept)
 		}
 	}

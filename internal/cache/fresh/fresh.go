@@ -98,7 +98,7 @@ func (k *Knowledge) Locate(slot keyspace.Slot, key []byte, meta *memory.Meta) (*
 
 // Keeps reports whether an entry still counts: no drop of its shard or table covers it, and no failover has discarded its position.
 func (v *View) Keeps(key []byte, meta *memory.Meta) bool {
-	return meta.Generation >= v.cutoff(key, meta).Since && !v.Ceilings.drops(meta) && (meta.Timeline == v.History.Timeline ||
+	return meta.Generation >= v.cutoff(key, meta).Since && !v.Ceilings.Drops(meta) && (meta.Timeline == v.History.Timeline ||
 		v.History.Contains(wal.Position{Timeline: meta.Timeline, LSN: meta.Upper}) || flaw.On(flaw.Fork))
 }
 

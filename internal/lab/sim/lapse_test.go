@@ -2,9 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
@@ -103,6 +105,33 @@ func TestRowsOutliveAPrimarysRestartWithoutScouts(t *testing.T) {
 		w.pass(w.Between(0, second))
 		w.crashMember(w.store.Shards[0].Primary, w.Between(100*ms, 3*second))
 	})}, 60)
+}
+
+func TestRowsOutliveAFailoverThatDiscardsTheirLandmark(t *testing.T) {
+	t.Parallel()
+	expectDrop(t, Scenario{Setup: fourHolders(pgmodel.Async), Play: outlives((*World).deposeOutOfSight)})
+}
+
+func TestRowsOutliveACrashOfAllMembers(t *testing.T) {
+	t.Parallel()
+	expectDrop(t, Scenario{Setup: fourHolders(pgmodel.Quorum), Play: outlives(func(w *World) {
+		for _, m := range w.store.Shards[0].Members {
+			w.crashMember(m, second)
+		}
+	})})
+}
+
+// expectDrop excuses only the loss of a row that was right.
+func expectDrop(t *testing.T, s Scenario) {
+	t.Helper()
+	var dropped error
+	failures, _ := sweep(s, 1, 10, 10)
+	for _, f := range failures {
+		if dropped = f.Violation; !strings.Contains(dropped.Error(), "so a read would fill it") {
+			t.Fatalf("seed %d: %v", f.seed, dropped)
+		}
+	}
+	knownbug.Expect(t, "K3", dropped)
 }
 
 func fourHolders(kind pgmodel.Kind) func(*virtual.Loop) Setup {
