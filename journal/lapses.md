@@ -17,6 +17,9 @@ The guess was that the [lapse](bugs/K3.md) had come before the first survey's en
 
 Reading the code also showed a way to a stale row: the patch for an added column brought back a fill that a lapse had dropped. It no longer does.
 
+The new timing also moved an older bug into a test's seeds. While one keeper followed a promotion that was not named yet and the other did not, nodes went back and forth between the histories,
+and a session could get a false `LOST`: in 4 seeds of 1,000 of `TestKeepersThatDifferOnAPromotionMakeNoRestoreOfARestart`. A node now goes back only once no keeper has heard its primary for 0.4 s.
+
 ## Backdating
 A fill reads its row's `xmin`. The guard remembers a snapshot of the primary from a few seconds ago, with its position. If the writer had ended by then, the node lowers the entry's bounds to that position,
 or to the last change that its fence knows of. A copy from another holder keeps its own bound likewise, so a joining node does not lose its latest copies when it becomes a keeper.
@@ -43,4 +46,4 @@ Simulator seeds in which a node lost the row, with the fault coming as soon as a
 | All nodes lose it | 48 of 60 | 0 of 200 | 0 of 300 |
 | The primary restarts, with no scouts | 12 of 60 | 12 of 200 | 0 of 300 |
 
-The stand-in test with a deposed primary, at several times more work than cores, failed in 7 runs of 40 with every rule but the third, and in HEIRS with it.
+The stand-in test with a deposed primary, at several times more work than cores, failed in 7 runs of 40 with every rule but the third, and in none of 40 with it.

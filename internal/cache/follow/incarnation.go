@@ -91,7 +91,8 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 	case !onHistory:
 		// An older history: a member was promoted by mistake, and then marked out. That is certain once
 		// every member has answered since the node heard of its own history, and none has it.
-		if report.Unanimous <= s.historyAt {
+		// A promoted member that awaits its naming has no say in that, so no keeper may still be hearing from it as the primary either.
+		if report.Unanimous <= max(s.historyAt, ours.Seen.Add(rehearTime)) {
 			return false
 		}
 		s.goBack(now, report)
@@ -171,6 +172,9 @@ func (s *Shard) noteNewRun(now clock.Instant, continues bool) {
 		s.next.Lapse = now
 	}
 }
+
+// rehearTime is ample for a probe and a poll to bring new word of a primary.
+const rehearTime = 400 * time.Millisecond
 
 // witnessPatience is how long a node waits for a replica to show that a restarted primary has its log.
 const witnessPatience = time.Second
