@@ -1,0 +1,67 @@
+# Reading a look-up: tokens, absences, fills and permits
+
+A read of a row rested on three things that a list lacks. Its writer can name its key. A row that was found says nothing of other rows. And every fill costs about the same.
+
+## Tokens
+
+A writer names `trips:42`, and does not know which lists had that row or have it now.
+
+| Option | Outcome |
+| --- | --- |
+| Writers name the lists too | Not built. They would need each row's old values, and new code for each new look-up. |
+| A part binds the keys of its own bucket, or of its own relation | Not built. A transaction that adds a stop may name only the trip. |
+| **Every part binds a look-up, and a look-up's part binds every key** | Chosen. Tokens and clients stay as they are, since no client picks parts by key. Such reads wait more often while a shard lags. |
+
+`board.Hit` needed no change: it already takes a token only if the entry reaches every part of its shard. Two plain tables of one relation have the same problem, and got the same rule.
+With the rule off (the flaw `own-key`), the end-to-end test gets wrong lists before its first fault, and a restore is not reported.
+
+## Absences
+
+A list goes, or is refused, with its table's absences. With that off (`list-absence`), the same test gets wrong lists once a partition is attached.
+The plan was to treat a row by `key` likewise. But its index is unique over all partitions, so no row that turns up can replace it. And the main table of a schema like Tramline's is such a look-up:
+each `REINDEX` or new column would have been a cold start. It is kept and patched like a plain row. A list is not patched for a new column, but refilled.
+
+## Fills
+
+An index that can serve a list is not enough, since the planner may take another. These are the rows and index entries that ten fills of five rows read, of 22,000, on PostgreSQL 18.
+
+| The rider | With a row's settings | With no sort, no bitmap and no cost for pages |
+| --- | --- | --- |
+| One of five, whose rows are the oldest | 170,060 | 50 |
+| Has none, and another has all | 110,000 | 0 |
+| Has 2,000 where five are usual, under `max_rows` | 20,000 | 60 |
+
+The settings last for one transaction of lists, so rows do not pay for them. They were not tried one by one.
+
+**What they do not cure.** If the statistics show one row for each rider, then `(rider)` and `(rider, status)` tie for a list with a `where`. The planner took the first, and read all 2,000 of that rider's rows in each fill.
+With a partial index, or with 50 rows a rider in the statistics, it read none. So the manual advises a partial index.
+
+The statement reads nothing unless the member has the index, or the moment after `DROP INDEX` would cost a scan for each fill. A table whose partitions have only their own indexes lacks that check.
+A prepared statement also keeps the enum value that a `where` label stood for when it was parsed. So each result says whether its constants still print as they should.
+
+In batches of one, a backend took 88 to 94 µs for a row (76 to 107 at c7cfb89), 87 to 140 for a list of four, and 145 to 194 for one of twenty. The machine was overloaded.
+
+## Permits
+
+A list pays for its bound, before the query. A share's burst is 3% of its limit, which at an `origin_limit` of 400 is 24 rows.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse a list that does not fit the burst | Not built. It refuses ordinary lists on a small shard. |
+| Let the bucket go into debt | Not built. A keeper can die in debt, and its successor takes that second over the limit. |
+| **Widen the burst to the dearest list, and slow the rate to match** | Chosen. It costs nothing while the list fits. One of the largest size allowed halves the shard's rate of fills. |
+
+The first version left a waiting list in the queue. At 1,000 misses a second against a limit of 400, each newer row took its tokens, and it was never filled. It now keeps its turn once it has come first.
+
+## Hits
+
+`go test ./internal/cache -run - -bench ListsBesideRows` gave these, in ns a hit, for a row and for a list of the same length. The load average was near 180 on 32 cores, and the worst runs took up to 29 times the best.
+
+| Rows of 100 bytes | In the processor's cache: best of 60 | Median | Among 256 MB: best of 9 | Median |
+| --- | --- | --- | --- | --- |
+| 0 | 62, 63 | 105, 104 | | |
+| 5 | 79, 82 | 163, 132 | 465, 498 | 729, 680 |
+| 20 | 112, 115 | 169, 180 | 668, 635 | 994, 982 |
+| 100 | 215, 227 | 355, 494 | 1,947, 1,667 | 2,672, 2,225 |
+
+By cachegrind, a row's hit takes 10 more instructions than the 1,290 at c7cfb89, to test for a list. Six runs of each took 1.66 to 2.02 s of CPU time before, and 1.63 to 2.16 s after.
