@@ -5,7 +5,7 @@
 | An application with | pgx alone | pgx and the client |
 | --- | --- | --- |
 | Binary | 10.1 MB | 11.5 MB |
-| Lines of `go.sum` | 26 | 44, none of etcd, gRPC or Prometheus |
+| Lines of `go.sum` | 26 | 42, none of etcd, gRPC or Prometheus |
 | Modules in `go list -m all` | 16 | 84, seven of them etcd's |
 
 The build gains four modules besides ours: xxhash, siphash, murmur3 and `x/sys`. The old test forbade a dozen names. `light_test.go` lists what is allowed instead, also for the tests of those packages, since `go mod tidy` fetches what they import.

@@ -4,7 +4,7 @@
 
 ## A library was the plan, and lost
 
-We meant to give every message but the feed to a schema library, on condition that a node's CPU did not rise noticeably. These work from our structs.
+The issue asked for a schema library for every message but the feed. We use none, since a node's CPU was not to rise noticeably either. These libraries work from our structs.
 The figures are microseconds to encode and decode one message, the best of five runs on a crowded machine (commit 5aa1a2b).
 
 | | Poll | Report, with no commit | Want | Result, of 600 bytes | Besides |
@@ -20,7 +20,7 @@ The figures are microseconds to encode and decode one message, the best of five 
 
 Protocol Buffers and `tinylib/msgp` were not timed. The first needs a twin of each type. The second generates methods in `model`, which would put it into every application's build.
 
-We built the simplest of the quick ones, gob, into real nodes (8a2192c). Our guess that without the feed it would not show was wrong. Avro was not built, and by the table would lie between the two.
+We built gob (8a2192c) and `twmb/avro` (a patch in 2dc08dd) into real nodes, with the feed left to our codec. Our guess that they would then not show was wrong.
 
 **Chosen: Avro's idea in our codec** (0b77539). A connection begins with the sender's schema, from which the receiver works out its steps, matching fields by name and kind.
 The bytes of a message are as before, and the feed is covered too. It is about 200 lines. A schema has 16 kB, and one that differs takes 0.7 ms to read.
@@ -32,6 +32,8 @@ The bytes of a message are as before, and the feed is covered too. It is about 2
 | Before | 4.3, 3.8, 5.4 | 6.3, 3.4, 7.0 | 20.7, 20.7, 19.2 |
 | gob | 13.2, 12.8, 11.9 | 12.1, 12.5, 13.5 | 23.1, 21.5, 27.1 |
 | Schema at the start | 5.0, 4.1, 4.9 | 4.0, 4.5, 3.6 | 19.6, 21.9, 20.0 |
+| Avro, in a second series | 10.8, 12.1, 10.7 | 16.1, 15.4, 14.3 | 18.9, 20.2, 23.3 |
+| Schema at the start, in that series | 4.2, 4.6, 5.0 | 2.7, 4.1, 4.1 | 17.3, 20.6, 21.2 |
 
 ## An ignored field can be a wrong answer
 
