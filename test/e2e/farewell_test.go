@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,15 +11,26 @@ import (
 	"github.com/freshet/freshet/internal/node/admin"
 )
 
+// settledKeepers returns the first shard's, once those nodes have let go of it that kept it while the rest were joining.
+func (c *tier) settledKeepers() (keepers []placement.NodeID) {
+	c.Helper()
+	c.awaitStatus(func(status admin.Status) error {
+		keepers = status.Shards[0].Keepers
+		return complain(len(keepers) == placement.Owners, "the keepers are %v", keepers)
+	})
+	for _, m := range c.shards[0].Members {
+		c.shards[0].await(m, fmt.Sprintf(`SELECT NOT EXISTS (SELECT FROM pg_stat_activity
+			WHERE application_name ~ '^freshet:n' AND application_name !~ '^freshet:(%s|%s):')`, keepers[0], keepers[1]))
+	}
+	return keepers
+}
+
 func TestFewNodesConnectToAServerThatIsUnlistedWhileItsKeepersAreSilent(t *testing.T) {
 	t.Parallel()
 	l := async
 	l.nodes = 7
 	c := deploy(t, l)
-	c.awaitFresh()
-	var status admin.Status
-	check(t, c.nodes[0].fetch("/v1/status", &status))
-	s, usual := c.shards[0], status.Shards[0].Keepers[:placement.Owners]
+	s, usual := c.shards[0], c.settledKeepers()
 	keeps := func(n *node) bool { return slices.Contains(usual, placement.NodeID(n.name)) }
 	all := c.nodes
 	c.nodes = slices.DeleteFunc(slices.Clone(all), keeps)
