@@ -146,7 +146,9 @@ func TestAHitWithoutALockIsNeverHalfWritten(t *testing.T) {
 }
 
 // BenchmarkBatchOfHits has its rows in the processor's cache, and so times our own code.
-func BenchmarkBatchOfHits(b *testing.B) { timeHits(b, bytes.Repeat([]byte("x"), 570), false, hitsInABatch) }
+func BenchmarkBatchOfHits(b *testing.B) {
+	timeHits(b, bytes.Repeat([]byte("x"), 570), false, hitsInABatch)
+}
 
 // BenchmarkListsBesideRows gives each list, of rows of 100 bytes, and a row that is as long as its array.
 func BenchmarkListsBesideRows(b *testing.B) {
