@@ -46,6 +46,16 @@ func split(limit int) [origin.Shares]part {
 	return [...]part{{limit - second, slack / 2}, {second, slack / 2}}
 }
 
+// sharesOf is split, given the highest cost of a fill. The second share of a limit under 32 may be too small
+// to pay that. It is then left unspent, so that nodes send no list to wait for it.
+func sharesOf(limit, dearest int) [origin.Shares]part {
+	parts := split(limit)
+	if dearest > max(1, parts[1].limit/2) {
+		parts[1] = part{}
+	}
+	return parts
+}
+
 // allowance gives out one share's permits. A permit needs both of these:
 //
 //  1. Fewer than limit reads count. A read counts from its grant until a second after it ended, so this
@@ -87,8 +97,8 @@ func (a *allowance) pace() (perSecond, burst float64) {
 
 func (a *allowance) usualBurst() float64 { return max(1, 0.03*float64(a.limit)) }
 
-// charge is a fill's cost to this share. The configuration allows none of over half a share, except
-// for the small second share of a limit under 32, which must not leave a list waiting for ever.
+// charge is a fill's cost to this share. The configuration allows none of over half a share. But the
+// catalog may still have such a list just after the limit was lowered, and that must not hold up all other fills.
 func (a *allowance) charge(cost int) int { return max(1, min(cost, a.limit/2)) }
 
 // refill lets time pass. The bucket fills only while the keeper may spend.

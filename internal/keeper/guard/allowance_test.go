@@ -30,13 +30,13 @@ func thisRelease(limit int, from, to, busyFrom clock.Instant) (grants []clock.In
 // withLists fills rows and lists of up to the highest cost that may be declared, and returns a grant for each read that they count as.
 func withLists(limit int, from, to, busyFrom clock.Instant) (grants []clock.Instant) {
 	random := rand.New(rand.NewPCG(uint64(from), uint64(to)))
-	for _, part := range split(limit) {
-		a := allowance{part: part, dearest: max(1, limit/4), refilledAt: from}
+	dearest := max(1, limit/4)
+	for _, part := range sharesOf(limit, dearest) {
+		a := allowance{part: part, dearest: dearest, refilledAt: from}
 		for now, cost := from, a.dearest; now < to && part.limit > 0; now = now.Add(step) {
 			for a.refill(now, true); now >= busyFrom && a.wait(now, cost) == 0; cost = 1 + random.IntN(2)*random.IntN(a.dearest) {
-				p := a.take(now, cost, 0)
-				p.end(now)
-				grants = append(grants, slices.Repeat([]clock.Instant{now}, p.cost)...)
+				a.take(now, cost, 0).end(now)
+				grants = append(grants, slices.Repeat([]clock.Instant{now}, cost)...)
 			}
 		}
 	}

@@ -148,7 +148,7 @@ func (gd *Guard) stepShares(now clock.Instant) {
 	// While no replica is current, only a keeper that streams from the primary can fill.
 	idle := gd.stream.OnlyPartnerReadsPrimary(now) && !gd.prober.AnyReplica(now, gd.prober.ReplicaCurrent) && len(gd.config.Spec.Members) > 1
 	g.price(gd.stream.Facts().Catalog)
-	for i, part := range split(gd.config.Spec.OriginLimit) {
+	for i, part := range sharesOf(gd.config.Spec.OriginLimit, g.dearest) {
 		s := &g.shares[i]
 		s.part, s.dearest = part, g.dearest
 		if gd.config.Superseded || gd.config.Trial || idle {
