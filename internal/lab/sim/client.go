@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache"
@@ -53,7 +54,7 @@ func (c *client) act() {
 	}
 	if c.last == nil || w.Chance(0.4) {
 		// The lower of two draws makes some keys hotter than others.
-		c.last = w.store.Keys[min(w.IntN(w.setup.Keys), w.IntN(w.setup.Keys))]
+		c.last = w.store.Keys[min(w.IntN(len(w.store.Keys)), w.IntN(len(w.store.Keys)))]
 	}
 	sometimes := func() bool { return w.setup.Concurrent > 0 && w.Chance(w.setup.Concurrent) }
 	s := c.begin(sometimes())
@@ -280,16 +281,12 @@ func (w *World) judge(q *request, answer cache.Answer) {
 		w.logf("%s", describeAnswer(q, answer))
 	}
 	switch answer.Status {
-	case cache.Found:
-		w.checker.Found(q.Read, w.store.VersionOf(answer.Row))
-	case cache.Absent:
-		w.checker.Absent(q.Read)
+	case cache.Found, cache.Absent, cache.Invalid:
+		w.judgeValue(q, answer)
 	case cache.Lost:
 		w.counts.Lost++
 		w.checker.Lost(q.Read, w.placesGivenUp(q.token, answer.Token))
 		return
-	case cache.Invalid:
-		w.checker.Failf(check.Answers, "a read of %s was called invalid: %s", q.Key.Name, answer.Reason)
 	case cache.Elsewhere:
 		w.counts.Redirected++
 		return
@@ -302,6 +299,30 @@ func (w *World) judge(q *request, answer cache.Answer) {
 	} else {
 		w.counts.Waited++
 	}
+}
+
+func (w *World) judgeValue(q *request, answer cache.Answer) {
+	lookup := q.Key.Query != nil
+	if lookup && q.hit {
+		w.counts.LookupHits++
+	}
+	switch {
+	case lookup && saysTooLong(answer):
+		w.counts.TooLong++
+		w.checker.TooLong(q.Read)
+	case answer.Status == cache.Invalid:
+		w.checker.Failf(check.Answers, "a read of %s was called invalid: %s", q.Key.Name, answer.Reason)
+	case lookup:
+		w.checker.Listed(q.Read, answer.Row)
+	case answer.Status == cache.Absent:
+		w.checker.Absent(q.Read)
+	default:
+		w.checker.Found(q.Read, w.store.VersionOf(answer.Row))
+	}
+}
+
+func saysTooLong(answer cache.Answer) bool {
+	return answer.Status == cache.Invalid && strings.Contains(answer.Reason, "max_rows")
 }
 
 // placesGivenUp returns the places of the parts that a read sent, and that its answer does not give back.

@@ -19,16 +19,18 @@ func TestRandomFaultsWithFullCopies(t *testing.T) {
 	keepsPromises(t, Scenario{"full copies", fullCopies, Random.Play}, 300)
 }
 
+var changingCopies = Scenario{"changing copies", fullCopies, func(w *World) {
+	for range 6 {
+		w.After(w.Between(0, 5*second), func() {
+			plan := &w.membership.plan
+			plan.Now, plan.Target = plan.Target, virtual.Pick(w.Loop, placement.Pair, 3, placement.All)
+			w.announce()
+		})
+	}
+	Random.Play(w)
+}}
+
 func TestRandomFaultsWhileCopiesChange(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"changing copies", fullCopies, func(w *World) {
-		for range 6 {
-			w.After(w.Between(0, 5*second), func() {
-				plan := &w.membership.plan
-				plan.Now, plan.Target = plan.Target, virtual.Pick(w.Loop, placement.Pair, 3, placement.All)
-				w.announce()
-			})
-		}
-		Random.Play(w)
-	}}, 200)
+	keepsPromises(t, changingCopies, 200)
 }

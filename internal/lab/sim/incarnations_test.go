@@ -193,35 +193,41 @@ func (w *World) disturb(shard *pgmodel.Shard) {
 	}
 }
 
+var disturbedUndoing = Scenario{"undone", writing(pgmodel.Quorum), func(w *World) {
+	w.checker.NodesForget = true // one that is cut off may never hear of the failover
+	w.disturb(w.store.Shards[0])
+	w.undoFailover()
+}}
+
 func TestAnUndoneFailoverAmidOtherFaults(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"undone", writing(pgmodel.Quorum), func(w *World) {
-		w.checker.NodesForget = true // one that is cut off may never hear of the failover
-		w.disturb(w.store.Shards[0])
-		w.undoFailover()
-	}}, 200)
+	keepsPromises(t, disturbedUndoing, 200)
 }
+
+var disturbedRestore = Scenario{"restore", writing(everyKind...), func(w *World) {
+	shard := w.store.Shards[0]
+	w.disturb(shard)
+	w.restore(shard)
+	w.pass(5 * second)
+}}
 
 func TestARestoreAmidOtherFaults(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"restore", writing(everyKind...), func(w *World) {
-		shard := w.store.Shards[0]
-		w.disturb(shard)
-		w.restore(shard)
-		w.pass(5 * second)
-	}}, 200)
+	keepsPromises(t, disturbedRestore, 200)
 }
+
+var movingAddresses = Scenario{"addresses", func(l *virtual.Loop) Setup {
+	setup := randomSetup(l)
+	setup.Endpoint, setup.Shards = true, []pgmodel.Kind{pgmodel.Async}
+	return setup
+}, func(w *World) {
+	// New connections must reach the new primary, so these leave the paths to the members alone.
+	kinds := slices.Concat(nodeFaults, networkFaults[1:2], dataFaults[:2])
+	w.After(w.Between(0, 3*second), func() { w.failOver(w.store.Shards[0], false, 0, w.span()) })
+	w.playFaults(kinds, virtual.Pick(w.Loop, 300*ms, second), 5*second)
+}}
 
 func TestRandomFaultsWhileAddressesMove(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"addresses", func(l *virtual.Loop) Setup {
-		setup := randomSetup(l)
-		setup.Endpoint, setup.Shards = true, []pgmodel.Kind{pgmodel.Async}
-		return setup
-	}, func(w *World) {
-		// New connections must reach the new primary, so these leave the paths to the members alone.
-		kinds := slices.Concat(nodeFaults, networkFaults[1:2], dataFaults[:2])
-		w.After(w.Between(0, 3*second), func() { w.failOver(w.store.Shards[0], false, 0, w.span()) })
-		w.playFaults(kinds, virtual.Pick(w.Loop, 300*ms, second), 5*second)
-	}}, 200)
+	keepsPromises(t, movingAddresses, 200)
 }

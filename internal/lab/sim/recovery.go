@@ -149,7 +149,7 @@ func (w *World) recheck(r *recheck) {
 	r.asking = true
 	w.readOnce(r.node, r.key, r.mode, func(q *request, answer cache.Answer) {
 		r.asking, r.reason = false, answer.Reason
-		if answer.Status != cache.Found && answer.Status != cache.Absent {
+		if answer.Status != cache.Found && answer.Status != cache.Absent && !saysTooLong(answer) {
 			return
 		}
 		if r.passed = q.hit && r.mode == cache.Bounded; r.mode == cache.Strict {

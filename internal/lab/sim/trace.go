@@ -7,6 +7,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/internal/protocol"
@@ -49,6 +50,10 @@ func (p *process) describe(m protocol.Message) string {
 }
 
 func describeRow(row []byte) string {
+	if start := bytes.IndexByte(row[:min(len(row), list.HeaderBytes+1)], '['); start >= 0 {
+		array, _, _ := bytes.Cut(row[start:], []byte("]"))
+		return string(bytes.ReplaceAll(array, []byte(" "), nil)) + "]"
+	}
 	return "v" + string(bytes.Trim(row[:min(len(row), 10)], " \x00"))
 }
 
@@ -59,13 +64,13 @@ func describeEntry(e protocol.Entry) string {
 func describeCommits(commits []origin.Commit) (text string) {
 	for _, commit := range commits {
 		// Of a bulk commit only the end is of interest.
-		commit.Changes = commit.Changes[max(0, len(commit.Changes)-8):]
+		commit.Changes = commit.Changes[max(0, len(commit.Changes)-24):]
 		text += fmt.Sprintf("[%v", commit.End)
 		if len(commit.Tables) > 0 {
 			text += " table"
 		}
 		for _, c := range commit.Changes {
-			text += " " + c.Key + " " + [...]string{describeRow(c.Row), "deleted", "invalid"}[c.Op]
+			text += " " + c.Key + " " + [...]string{describeRow(c.Row), "deleted", "invalid", "edited"}[c.Op]
 		}
 		text += "]"
 	}

@@ -30,6 +30,7 @@ type Setup struct {
 	Shards               []pgmodel.Kind
 	Nodes, Buckets, Keys int
 	OriginLimit          int
+	Lookups              pgmodel.Lookups
 	// Copies defaults to two.
 	Copies placement.Copies
 	// Endpoint has the tier know each shard by one address, which leads to its last primary.
@@ -80,6 +81,8 @@ type Result struct {
 // Counts show how much a run has exercised.
 type Counts struct {
 	Hits, UsualHits, Waited, Refused, Redirected, Lost, Writes, Faults, RecordReads int
+	// LookupHits are among Hits, and TooLong counts the lists that were refused for their length.
+	LookupHits, TooLong int
 }
 
 // World is one cluster, its store and its clients.
@@ -144,8 +147,8 @@ func (s Scenario) Run(seed uint64, trace io.Writer) Result {
 func (w *World) build(setup Setup) {
 	w.logf("setup %+v", setup)
 	w.setup, w.checker = setup, check.New(w.Loop, setup.OriginLimit)
-	w.store = pgmodel.New(w.Loop, w.checker, setup.Shards, setup.Buckets, setup.Keys)
-	w.spec = config.Spec{Routing: w.store.Routing, Tables: []config.Table{{Name: pgmodel.TableName}}}
+	w.store = pgmodel.New(w.Loop, w.checker, setup.Shards, setup.Buckets, setup.Keys, setup.Lookups)
+	w.spec = config.Spec{Routing: w.store.Routing, Tables: w.store.Tables}
 	for _, shard := range w.store.Shards {
 		spec := shard.Spec(setup.OriginLimit)
 		if setup.InterlockOff {

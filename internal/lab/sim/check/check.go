@@ -152,7 +152,11 @@ func (c *Checker) judge(read Read, candidates []*pgmodel.Version) {
 		c.Failf(promise, "a read of %s that began at %v returned %s, %s", read.Key.Name, read.Began, describe(newest), why())
 		return
 	}
-	// The reader is owed no more than the least that it may have seen.
+	c.noteSeen(read, candidates)
+}
+
+// noteSeen takes the versions that an answer may stand for, oldest first. The reader is owed no more than the least of them.
+func (c *Checker) noteSeen(read Read, candidates []*pgmodel.Version) {
 	seen := candidates[0]
 	if slices.ContainsFunc(candidates, func(v *pgmodel.Version) bool { return !v.Follows(seen) }) {
 		return

@@ -23,7 +23,7 @@ type fixture struct {
 func newFixture() *fixture {
 	f := &fixture{loop: virtual.NewLoop(1)}
 	f.Checker = check.New(f.loop, 2)
-	f.store = pgmodel.New(f.loop, f.Checker, []pgmodel.Kind{pgmodel.Quorum}, 1, 2)
+	f.store = pgmodel.New(f.loop, f.Checker, []pgmodel.Kind{pgmodel.Quorum}, 1, 2, pgmodel.Lookups{})
 	f.shard, f.key = f.store.Shards[0], f.store.Keys[0]
 	f.write()
 	f.older, f.current = f.key.Versions[0], f.key.Versions[1]

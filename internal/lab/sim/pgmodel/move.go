@@ -79,7 +79,7 @@ func (m *Member) writeClaim(bucket keyspace.Bucket, released *contents) *Record 
 		if m.loop.Chance(0.5) {
 			// The rows may be copied in the transaction that takes them, or silently before it.
 			for _, v := range released.bucket(bucket) {
-				r.Changes = append(r.Changes, change(v))
+				r.Changes = append(r.Changes, m.shard.store.copying(v, origin.Put)...)
 			}
 		}
 	}
@@ -107,11 +107,7 @@ func (m *Member) writeUnowned(bucket keyspace.Bucket, source contents, op origin
 	}
 	r := &Record{kind: rowCommit}
 	for _, v := range source.bucket(bucket) {
-		c := change(v)
-		if op == origin.Delete {
-			c.Op, c.Row = op, nil
-		}
-		r.Changes = append(r.Changes, c)
+		r.Changes = append(r.Changes, m.shard.store.copying(v, op)...)
 	}
 	m.commit(r, func(Receipt) {})
 }

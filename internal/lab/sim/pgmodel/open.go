@@ -63,7 +63,7 @@ func (r *Record) streamed() origin.Commit {
 	if r.mislabelled {
 		commit.Changes = slices.Clone(r.Changes)
 		for i := range commit.Changes {
-			commit.Changes[i].Op, commit.Changes[i].Row = origin.Put, []byte("mislabelled")
+			commit.Changes[i] = r.Shard.store.mislabel(commit.Changes[i])
 		}
 	}
 	if r.unpublished {

@@ -105,19 +105,30 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		seen := m.visible(nil)
 		s.Catalog, s.Ownership, s.History = seen.catalog, seen.ownership, m.history()
 		if question.Shown && m.primary && !slices.ContainsFunc(m.waiting, (*commit).alters) {
-			s.Shown = map[string]wal.LSN{TableName: s.Held}
-			for _, c := range m.waiting {
-				s.Shown[TableName] = min(s.Shown[TableName], c.record.End-1)
-			}
+			s.Shown = m.shownThrough(s.Held)
 		}
 		if s.NextXID = m.log[m.shown-1].nextXID; straddled || m.straddled(seen.catalog) {
-			s.Straddled = []string{TableName}
+			for _, table := range m.shard.store.Tables {
+				s.Straddled = append(s.Straddled, table.Name)
+			}
 		}
 		s.Interlock, s.Promotion = m.showInterlock(session), m.showPromotion()
 		s.Restart = m.restart()
 		s.After = m.upper()
 		reply(s, nil)
 	})
+}
+
+// shownThrough says how far a primary shows all commits to each table.
+func (m *Member) shownThrough(held wal.LSN) map[string]wal.LSN {
+	for _, c := range m.waiting {
+		held = min(held, c.record.End-1)
+	}
+	shown := map[string]wal.LSN{}
+	for _, table := range m.shard.store.Tables {
+		shown[table.Name] = held
+	}
+	return shown
 }
 
 func (c *commit) alters() bool { return c.record.kind == tableCommit || c.record.MayAlter }
@@ -188,14 +199,18 @@ func (m *Member) Fill(lease origin.Lease, reply func(origin.Fill)) {
 			reply(origin.Fill{Error: err.Error()})
 			return
 		}
-		m.shard.store.observer.OriginRead(m.shard)
 		key := m.shard.store.byName[lease.Key]
+		for range key.weight() {
+			m.shard.store.observer.OriginRead(m.shard)
+		}
 		seen := m.visible(key)
 		claim := seen.claim(key.Bucket)
 		fill.Epoch, fill.Upper = claim.Epoch, m.upper()
 		switch {
 		case !claim.Owned:
 			fill.Outcome = origin.NotOwned
+		case key.Query != nil:
+			fill.Outcome, fill.Row = m.search(key.Query)
 		case seen.row(key).Absent:
 			fill.Outcome = origin.Absent
 		default:

@@ -63,7 +63,7 @@ func (s *Scout) Read() (commits []origin.Commit, through wal.LSN, ok bool) {
 			summary.XID = 0
 			summary.End, summary.Changes, summary.Tables = r.End, append(summary.Changes, commit.Changes...), slices.Concat(summary.Tables, r.Tables)
 			if r.Filter != nil {
-				summary.Tables = []origin.TableChange{{Table: TableName, Why: "too many keys"}}
+				summary.Tables = m.shard.store.everyTable("too many keys")
 			}
 		default:
 			commits = append(commits, commit)

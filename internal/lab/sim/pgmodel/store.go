@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -18,14 +19,14 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// TableName is the one table.
+// TableName is the one relation, and its table by primary key.
 const TableName = "trips"
 
 // Observer is told what the checker needs to know about the store.
 type Observer interface {
 	// Acknowledged is called when a primary reports a commit as a success.
 	Acknowledged(record *Record)
-	// OriginRead is called for each key that a member reads for the tier.
+	// OriginRead is called for each key that a member reads for the tier, and several times for a long list.
 	OriginRead(shard *Shard)
 	// Strayed is called when a server that no keeper may admit acknowledges a write.
 	Strayed(m *Member)
@@ -38,6 +39,8 @@ type Store struct {
 	Shards  []*Shard
 	Keys    []*Key
 	Routing keyspace.Routing
+	// Tables has TableName, and then the look-ups.
+	Tables []config.Table
 	// Confirming has the operator follow each take with freshet.confirm.
 	Confirming bool
 
@@ -50,14 +53,23 @@ type Store struct {
 	// runs counts starts of servers.
 	runs     int
 	lastSeal origin.Seal
+
+	lookups []*lookup
+	// queries has the look-ups' keys.
+	queries      map[keyspace.Bucket][]*Key
+	fullIdentity bool
 }
 
-// Key is a primary key, which may or may not have a row.
+// Key is a primary key, which may or may not have a row, or else a look-up's key.
 type Key struct {
 	Name   string
 	Bucket keyspace.Bucket
 	// Versions has all there have been, oldest first, on whatever timeline.
 	Versions []*Version
+	// Query is set for a look-up's key, which has no Versions.
+	Query *Query
+
+	id int
 }
 
 // Version is one value of a key.
@@ -69,6 +81,8 @@ type Version struct {
 	// Previous is the version that this one overwrote.
 	Previous *Version
 	Record   *Record
+
+	trip
 }
 
 // Row spells out the version's number, in rows of differing sizes.
@@ -209,11 +223,12 @@ func (c contents) claim(bucket keyspace.Bucket) origin.Claim {
 }
 
 // New builds a store with a shard of each kind given, and the keys 0 to keys-1, most with a row.
-func New(loop *virtual.Loop, observer Observer, kinds []Kind, buckets, keys int) *Store {
+func New(loop *virtual.Loop, observer Observer, kinds []Kind, buckets, keys int, lookups Lookups) *Store {
 	s := &Store{
 		Routing: keyspace.Routing{By: keyspace.Modulo, Buckets: buckets},
 		loop:    loop, observer: observer, byName: map[string]*Key{},
 	}
+	s.declare(lookups)
 	for number, kind := range kinds {
 		s.Shards = append(s.Shards, newShard(s, keyspace.Shard(number), kind))
 	}
@@ -229,6 +244,7 @@ func New(loop *virtual.Loop, observer Observer, kinds []Kind, buckets, keys int)
 		first := s.Owner(key).Primary.log[0]
 		first.after.rows = append(first.after.rows, s.newVersion(key, nil, first, id%7 == 6))
 	}
+	s.addQueries()
 	return s
 }
 
@@ -245,7 +261,7 @@ func (s *Store) VersionOf(row []byte) *Version {
 }
 
 func (s *Store) newKey(id int) *Key {
-	return &Key{Name: TableName + ":" + strconv.Itoa(id), Bucket: keyspace.Bucket(id % s.Routing.Buckets)}
+	return &Key{Name: TableName + ":" + strconv.Itoa(id), Bucket: keyspace.Bucket(id % s.Routing.Buckets), id: id}
 }
 
 func (s *Store) newVersion(key *Key, previous *Version, record *Record, absent bool) *Version {
@@ -255,11 +271,21 @@ func (s *Store) newVersion(key *Key, previous *Version, record *Record, absent b
 }
 
 func (s *Store) newCatalog(version origin.TableVersion) *origin.Catalog {
-	table := keyspace.Table{Name: TableName, Key: []keyspace.KeyType{keyspace.Int64}, Routing: s.Routing}
-	return &origin.Catalog{
-		Fingerprint: origin.Fingerprint(s.loop.Uint64()),
-		Tables:      []origin.Table{{Table: table, Plan: "plan", Confined: true, Version: version}},
+	catalog := &origin.Catalog{Fingerprint: origin.Fingerprint(s.loop.Uint64())}
+	for _, t := range s.Tables {
+		table := keyspace.Table{Name: t.Name, Key: []keyspace.KeyType{keyspace.Int64}, Routing: s.Routing, Entry: t.Entry(), MostRows: t.MostRows(), Limited: t.Limit > 0}
+		catalog.Tables = append(catalog.Tables, origin.Table{Table: table, Plan: "plan", Confined: true, Version: version})
 	}
+	return catalog
+}
+
+func (s *Store) newMark() origin.Mark { return origin.Mark(s.loop.Uint64()) }
+
+func (s *Store) everyTable(why string) (changes []origin.TableChange) {
+	for _, table := range s.Tables {
+		changes = append(changes, origin.TableChange{Table: table.Name, Why: why})
+	}
+	return changes
 }
 
 func change(v *Version) origin.Change {

@@ -114,20 +114,18 @@ func (m *Member) write(keys []*Key, others []origin.Change, done func(Receipt)) 
 // change makes the record of a write, for the caller to commit. Its trigger saw the database as checked.
 func (m *Member) change(keys []*Key, others []origin.Change, checked contents) *Record {
 	r, before := &Record{Commit: origin.Commit{Changes: others}, kind: rowCommit}, m.tip().after
-	for _, key := range keys {
+	store := m.shard.store
+	for _, key := range store.rowsFor(keys) {
 		if m.blocked(key) || !checked.opens(key.Bucket) {
 			continue
 		}
 		old := before.row(key)
-		c := change(m.shard.store.newVersion(key, old, r, !old.Absent && m.loop.Chance(0.1)))
-		if c.Op == origin.Put && m.loop.Chance(0.15) {
-			c.Op, c.Row = origin.Invalidate, nil // an unchanged out-of-line value
-		}
-		if m.loop.Chance(0.05) {
-			// The transaction wrote the key twice, and the first value was never visible.
-			r.Changes = append(r.Changes, origin.Change{Key: c.Key, Slot: c.Slot, Bucket: c.Bucket, Row: []byte("draft")})
-		}
-		r.Changes = append(r.Changes, c)
+		v := store.newVersion(key, old, r, !old.Absent && m.loop.Chance(0.1))
+		m.setTrip(v)
+		r.Changes = store.appendChanges(r.Changes, v)
+	}
+	if store.lookups != nil && len(r.Versions) > 0 && m.loop.Chance(0.01) {
+		store.loseOldRiders(r)
 	}
 	if m.shard.Huge && m.loop.Chance(0.2) {
 		// The transaction also changed more rows than a stream lists.
@@ -138,7 +136,27 @@ func (m *Member) change(keys []*Key, others []origin.Change, checked contents) *
 		r.Changes, r.Filter = nil, origin.NewFilter(hashes)
 	}
 	r.after = before.with(r.Versions)
+	store.noteResults(r)
 	return r
+}
+
+// appendChanges appends what a stream says of a version.
+func (s *Store) appendChanges(changes []origin.Change, v *Version) []origin.Change {
+	c, old := change(v), v.Previous.tuple()
+	partial := c.Op == origin.Put && s.loop.Chance(0.15)
+	if partial {
+		c.Op, c.Row = origin.Invalidate, nil // an unchanged out-of-line value
+	}
+	if s.loop.Chance(0.05) {
+		// The transaction wrote the key twice, and the first value was never visible.
+		draft := tuple{key: v.Key, json: []byte("draft")}
+		if s.lookups != nil {
+			draft.trip = s.anyTrip()
+		}
+		changes = append(changes, origin.Change{Key: c.Key, Slot: c.Slot, Bucket: c.Bucket, Row: draft.json})
+		changes, old = append(changes, s.lookupChanges(old, draft, false)...), draft
+	}
+	return append(append(changes, c), s.lookupChanges(old, v.tuple(), partial)...)
 }
 
 // bulkRow is shared by all rows of bulk transactions, which thus weigh much and cost little.
@@ -178,17 +196,18 @@ func (m *Member) rewrite(truncate bool) *Record {
 	r, before := &Record{kind: tableCommit}, m.tip().after
 	for _, old := range before.rows {
 		if before.claim(old.Key.Bucket).Owned && !old.Absent {
-			m.shard.store.newVersion(old.Key, old, r, truncate || m.loop.Chance(0.2))
+			m.setTrip(m.shard.store.newVersion(old.Key, old, r, truncate || m.loop.Chance(0.2)))
 		}
 	}
 	r.after = before.with(r.Versions)
+	m.shard.store.noteResults(r)
 	if truncate {
-		r.Tables = []origin.TableChange{{Table: TableName, Why: "truncated"}}
+		r.Tables = m.shard.store.everyTable("truncated")
 	}
 	if !truncate || m.loop.Chance(0.5) {
 		// Without a new fingerprint it stands for a transaction too large to buffer.
 		version := before.catalog.Tables[0].Version
-		version.Shape = origin.Mark(m.loop.Uint64())
+		version.Shape = m.shard.store.newMark()
 		if len(m.tip().open) > 0 && m.loop.Chance(0.5) {
 			version.Publication = version.Shape
 		}
