@@ -14,7 +14,7 @@ func (s Scenario) WithLookups() Scenario {
 		setup := s.Setup(l)
 		setup.Buckets, setup.Keys = max(2, len(setup.Shards), setup.Keys/10), max(setup.Keys, 8)
 		setup.StoreBytes *= 2
-		setup.Lookups = pgmodel.Lookups{MaxRows: virtual.Pick(l, 2, 3, 9, 20), Limit: virtual.Pick(l, 1, 2, 3, 5), FullIdentity: l.Chance(0.5)}
+		setup.Lookups = pgmodel.Lookups{MaxRows: virtual.Pick(l, 2, 3, 9, 20), Limit: virtual.Pick(l, 1, 2, 3, 5)}
 		return setup
 	}}
 }

@@ -148,7 +148,10 @@ func (w *World) build(setup Setup) {
 	w.logf("setup %+v", setup)
 	w.setup, w.checker = setup, check.New(w.Loop, setup.OriginLimit)
 	w.store = pgmodel.New(w.Loop, w.checker, setup.Shards, setup.Buckets, setup.Keys, setup.Lookups)
-	w.spec = config.Spec{Routing: w.store.Routing, Tables: w.store.Tables}
+	w.spec = config.Spec{Routing: w.store.Routing}
+	for _, table := range w.store.Tables {
+		w.spec.Tables = append(w.spec.Tables, config.Table{Name: table.Name})
+	}
 	for _, shard := range w.store.Shards {
 		spec := shard.Spec(setup.OriginLimit)
 		if setup.InterlockOff {

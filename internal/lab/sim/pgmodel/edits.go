@@ -30,7 +30,7 @@ func (l *lookup) listRow(t tuple) list.Row {
 	values := [][]byte{[]byte(strconv.Itoa(t.started)), []byte(strconv.Itoa(t.key.id))}
 	row := list.Row{JSON: t.json}
 	row.ID, _ = idOrder.Append(nil, values, []int{1})
-	if l.Limit > 0 {
+	if l.Limited {
 		row.Rank, _ = startedOrder.Append(nil, values, []int{0, 1})
 	}
 	return row
@@ -41,19 +41,20 @@ func (s *Store) lookupChanges(old, written tuple, partial bool) (changes []origi
 	for _, key := range s.queries[written.key.Bucket] {
 		q := key.Query
 		namesOld := old.rider == q.rider && (written.json == nil || !flaw.On(flaw.OldValue))
-		if !namesOld && written.rider != q.rider {
+		named := namesOld || written.rider == q.rider
+		if !named || !slices.Contains(q.Rows, written.key) {
 			continue
 		}
 		c := origin.Change{Key: key.Name, Slot: keyspace.SlotOf([]byte(key.Name)), Bucket: key.Bucket, Op: origin.Invalidate}
 		switch arrives := q.selects(written.trip); {
 		case arrives && partial:
-		case arrives && q.table.isList():
+		case arrives && q.table.IsEdited():
 			c.Op, c.Row = origin.Edit, list.Edit(q.table.listRow(written))
 		case arrives:
 			c.Op, c.Row = origin.Put, written.json
-		case q.table.isList():
+		case q.table.IsEdited():
 			c.Op, c.Row = origin.Edit, list.Edit(list.Row{ID: q.table.listRow(written).ID})
-		case s.fullIdentity && q.selects(old.trip), flaw.On(flaw.OtherHolder):
+		default:
 			c.Op = origin.Delete
 		}
 		changes = append(changes, c)
@@ -82,20 +83,18 @@ func (s *Store) loseOldRiders(r *Record) {
 // mislabel returns a change as it is decoded under names that no longer hold.
 func (s *Store) mislabel(c origin.Change) origin.Change {
 	c.Op, c.Row = origin.Put, []byte("mislabelled")
-	if key := s.byName[c.Key]; key != nil && key.isList() {
+	if key := s.byName[c.Key]; key != nil && key.Query != nil && key.Query.table.IsEdited() {
 		c.Op, c.Row = origin.Edit, list.Edit(list.Row{ID: c.Row, JSON: c.Row})
 	}
 	return c
 }
 
-func (k *Key) isList() bool { return k.Query != nil && k.Query.table.isList() }
-
 // weight is how many reads a fill of the key counts as: one for every four rows that it may return.
 func (k *Key) weight() int {
-	if !k.isList() {
+	if k.Query == nil || !k.Query.table.IsList() {
 		return 1
 	}
-	return (k.Query.table.Limit + k.Query.table.MaxRows + 3) / 4
+	return (k.Query.table.MostRows + 3) / 4
 }
 
 // search runs a query in one snapshot. A primary may show a commit before an earlier one, so that need not be of any position.
@@ -106,7 +105,10 @@ func (m *Member) search(q *Query) (origin.Outcome, []byte) {
 		return origin.TooLarge, nil
 	case len(result.Value) == 0:
 		return origin.Absent, nil
-	case !q.table.isList():
+	case q.table.Entry == keyspace.SoleRow:
+		stored, _ := list.BuildSole(q.table.listRow(result.found[0].tuple()))
+		return origin.Found, stored
+	case q.table.Entry == keyspace.UniqueRow:
 		return origin.Found, slices.Clone(result.Value)
 	}
 	var rows []list.Row

@@ -6,30 +6,26 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/keyspace"
 )
 
-// Lookups gives the relation three look-ups by a trip's rider. The zero value gives it none.
+// Lookups gives the relation four look-ups by a trip's rider. The zero value gives it none.
 //
+//	{name: riders_trip, key: [rider, id]}
 //	{name: current_trip, key: [rider], where: {status: riding}}
 //	{name: live_trips, by: [rider], where: {status: [requested, riding]}, max_rows: MaxRows}
 //	{name: last_trips, by: [rider], order: [started desc], limit: Limit}
 type Lookups struct {
 	MaxRows, Limit int
-	// FullIdentity has the log carry whole old rows. Otherwise it has only their ids and riders.
-	FullIdentity bool
 }
 
 // lookup is one of those tables.
 type lookup struct {
-	config.Table
+	keyspace.Table
 	// least is the lowest status that meets its where.
 	least status
 }
-
-func (l *lookup) isList() bool { return len(l.By) > 0 }
 
 type status uint8
 
@@ -102,18 +98,18 @@ func (q *Query) run(versionOf func(*Key) *Version) *Result {
 			return known
 		}
 	}
-	if limit := q.table.Limit; limit > 0 {
+	if q.table.Limited {
 		slices.SortFunc(r.found, func(a, b *Version) int { return cmp.Or(b.started-a.started, b.Key.id-a.Key.id) })
-		r.found = r.found[:min(limit, len(r.found))]
+		r.found = r.found[:min(q.table.MostRows, len(r.found))]
 	}
 	var rows [][]byte
 	for _, v := range r.found {
 		rows = append(rows, v.Row())
 	}
 	switch joined := bytes.Join(rows, []byte(",")); {
-	case q.table.MaxRows > 0 && len(rows) > q.table.MaxRows:
+	case q.table.IsList() && len(rows) > q.table.MostRows:
 		r.TooLong = true
-	case q.table.isList():
+	case q.table.IsList():
 		r.Value = slices.Concat([]byte("["), joined, []byte("]"))
 	default:
 		r.Value = joined
@@ -123,15 +119,16 @@ func (q *Query) run(versionOf func(*Key) *Version) *Result {
 }
 
 func (s *Store) declare(l Lookups) {
-	s.Tables, s.fullIdentity = []config.Table{{Name: TableName}}, l.FullIdentity
+	one, two := []keyspace.KeyType{keyspace.Int64}, []keyspace.KeyType{keyspace.Int64, keyspace.Int64}
+	s.Tables = []keyspace.Table{{Name: TableName, Key: one}}
 	if l == (Lookups{}) {
 		return
 	}
-	column := []string{"rider"}
 	s.lookups = []*lookup{
-		{config.Table{Name: "current_trip", Relation: TableName, Key: column}, riding},
-		{config.Table{Name: "live_trips", Relation: TableName, By: column, MaxRows: l.MaxRows}, requested},
-		{config.Table{Name: "last_trips", Relation: TableName, By: column, Limit: l.Limit}, done},
+		{keyspace.Table{Name: "riders_trip", Key: two, Entry: keyspace.UniqueRow}, done},
+		{keyspace.Table{Name: "current_trip", Key: one, Entry: keyspace.SoleRow}, riding},
+		{keyspace.Table{Name: "live_trips", Key: one, Entry: keyspace.List, MostRows: l.MaxRows}, requested},
+		{keyspace.Table{Name: "last_trips", Key: one, Entry: keyspace.List, MostRows: l.Limit, Limited: true}, done},
 	}
 	for _, table := range s.lookups {
 		s.Tables = append(s.Tables, table.Table)
@@ -156,8 +153,12 @@ func (s *Store) addQueries() {
 		for _, table := range s.lookups {
 			for _, rider := range []rider{firstRider, secondRider} {
 				name := table.Name + ":" + strconv.Itoa(int(rider)*s.Routing.Buckets+number)
-				key := &Key{Name: name, Bucket: bucket, Query: &Query{Rows: inBucket, table: table, rider: rider}}
-				key.Query.run(first.after.row)
+				q := &Query{Rows: inBucket, table: table, rider: rider}
+				if table.Entry == keyspace.UniqueRow {
+					name, q.Rows = name+":"+strconv.Itoa(inBucket[0].id), inBucket[:1]
+				}
+				q.run(first.after.row)
+				key := &Key{Name: name, Bucket: bucket, Query: q}
 				s.Keys, s.byName[name], s.queries[bucket] = append(s.Keys, key), key, append(s.queries[bucket], key)
 			}
 		}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -40,7 +39,7 @@ type Store struct {
 	Keys    []*Key
 	Routing keyspace.Routing
 	// Tables has TableName, and then the look-ups.
-	Tables []config.Table
+	Tables []keyspace.Table
 	// Confirming has the operator follow each take with freshet.confirm.
 	Confirming bool
 
@@ -56,8 +55,7 @@ type Store struct {
 
 	lookups []*lookup
 	// queries has the look-ups' keys.
-	queries      map[keyspace.Bucket][]*Key
-	fullIdentity bool
+	queries map[keyspace.Bucket][]*Key
 }
 
 // Key is a primary key, which may or may not have a row, or else a look-up's key.
@@ -272,8 +270,8 @@ func (s *Store) newVersion(key *Key, previous *Version, record *Record, absent b
 
 func (s *Store) newCatalog(version origin.TableVersion) *origin.Catalog {
 	catalog := &origin.Catalog{Fingerprint: origin.Fingerprint(s.loop.Uint64())}
-	for _, t := range s.Tables {
-		table := keyspace.Table{Name: t.Name, Key: []keyspace.KeyType{keyspace.Int64}, Routing: s.Routing, Entry: t.Entry(), MostRows: t.MostRows(), Limited: t.Limit > 0}
+	for _, table := range s.Tables {
+		table.Routing = s.Routing
 		catalog.Tables = append(catalog.Tables, origin.Table{Table: table, Plan: "plan", Confined: true, Version: version})
 	}
 	return catalog
