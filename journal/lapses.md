@@ -11,6 +11,7 @@ The guess was that the [lapse](bugs/K3.md) had come before the first survey's en
 | A fill was labelled with where it was read. The record that a new slot needs had just moved the log, so no landmark covered that place. | Real processes | An old row is stored as of where it was written. |
 | A stand-in copied a slot that stood at the node's position. Its scout's first commit lay beyond, but was taken for a summary and moved to the log's base. The node seemed to lack it. | Real processes | Only a summary is moved. |
 | A stand-in started while a replica was detached for its promotion, and so could not verify it. After a second of that it doubted the new primary. So did a keeper that had been cut off. | Real processes, simulator | Nodes remember the verified replicas, and overrule a doubt about one that had all that they hold. |
+| One node's spot check reached another whose feed had just become late, and gave its row a later position. | Real processes, once; the spot check is inferred | Only the node that asked gets it. |
 | After a restart, one keeper reported first, with a gap. The node did not wait for the other, which had the whole log. | Simulator | A node waits for any keeper that may continue its feed. |
 | A node started on a stream whose first survey was slow. | Reasoning | It starts only once that has ended, so its first feed has a landmark. |
 | A node or a keeper was left with a restart point past its landmark, from which no scout reaches back. | Reasoning | The node takes an earlier one, and the keeper surveys again. |

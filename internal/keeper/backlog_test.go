@@ -49,10 +49,10 @@ func TestAWantThatPollsHaveLongOvertakenCostsNoFill(t *testing.T) {
 }
 
 func TestABackloggedHolderGetsOnlyTheFillsThatItAsksFor(t *testing.T) {
-	d, all := spending(), everySlot()
+	d, all, weight := spending(), everySlot(), uint8(1)
 	fill := func(backlogged bool, asker placement.NodeID, key string) {
 		d.Receive(d.now, "holder", protocol.Message{Poll: &protocol.Poll{Sent: d.now, Slots: all, Backlogged: backlogged}})
-		d.Receive(d.now, asker, protocol.Message{Want: &protocol.Want{Sent: d.now, Key: key, Wait: time.Second}})
+		d.Receive(d.now, asker, protocol.Message{Want: &protocol.Want{Sent: d.now, Key: key, Wait: time.Second, Weight: weight}})
 		d.Step(d.now)
 		d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: 100})
 		d.pass(200 * time.Millisecond)
@@ -60,6 +60,8 @@ func TestABackloggedHolderGetsOnlyTheFillsThatItAsksFor(t *testing.T) {
 	fill(true, "node", "trips:1")
 	fill(true, "holder", "trips:2")
 	fill(false, "node", "trips:3")
+	weight = 0 // No holder gets another's spot check.
+	fill(false, "node", "trips:4")
 	if got := d.keys["holder"]; !slices.Equal(got, []string{"trips:2", "trips:3"}) {
 		t.Errorf("the holder got %v", got)
 	}
@@ -70,7 +72,7 @@ func TestCopiesForAHolderThatTakesNoneAreBounded(t *testing.T) {
 	d := spending()
 	d.Receive(d.now, "holder", protocol.Message{Poll: &protocol.Poll{Sent: d.now, Slots: everySlot()}})
 	for i := range fills {
-		d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: fmt.Sprint("trips:", i), Wait: time.Second}})
+		d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: fmt.Sprint("trips:", i), Wait: time.Second, Weight: 1}})
 		d.Step(d.now)
 		d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Found, Row: make([]byte, rowBytes), Lower: 100, Upper: 100})
 		d.pass(50 * time.Millisecond)
