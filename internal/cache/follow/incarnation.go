@@ -189,10 +189,12 @@ const witnessPatience = time.Second
 func (s *Shard) adoptRestart(now clock.Instant, report *protocol.Report) bool {
 	theirs, ours := report.Incarnation, s.incarnation
 	s.pendingAt = cmp.Or(s.pendingAt, now)
+	// The round in which a keeper first hears the new run can show no witness, so it must have had time for another.
+	noWitness := theirs.Continues == 0 && report.Unanimous > s.pendingAt.Add(rehearTime)
 	switch {
 	case ours.Booted == 0 || flaw.On(flaw.Continuity):
 	case theirs.Continues == ours.Booted && theirs.Witnessed >= s.next.Applied && theirs.Inherited >= max(s.followed, ours.Supplied):
-	case s.next.Solo || theirs.Continues == 0 && report.Unanimous > s.pendingAt || now.Sub(s.pendingAt) > witnessPatience:
+	case s.next.Solo || noWitness || now.Sub(s.pendingAt) > witnessPatience:
 		s.undone = ours.Booted
 		s.noteNewRun(now, true)
 		s.rewind(now, report.History, 0)

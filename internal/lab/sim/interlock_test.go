@@ -287,6 +287,9 @@ var interlocks = []history{
 	}}},
 	{rule: flaw.Drain, breaks: stale, Scenario: Scenario{"a write is open while its bucket moves", busy(pgmodel.Async, pgmodel.Async), func(w *World) {
 		open := w.store.Shards[0].Primary.Begin()
+		for ; open == nil; open = w.store.Shards[0].Primary.Begin() {
+			w.Run(ms)
+		}
 		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
 		w.pass(w.Between(0, second))
 		w.Until(ms, func() bool { return open.Commit(w.store.Keys, func(pgmodel.Receipt) {}) })
