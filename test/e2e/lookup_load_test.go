@@ -23,6 +23,7 @@ const (
 		CREATE INDEX ON trips (rider, started); CREATE INDEX ON trips (rider, status);
 		ALTER TABLE trips REPLICA IDENTITY FULL; ALTER TABLE trips_0 REPLICA IDENTITY FULL`
 	ridesTables = `riders, {name: trips, key: [rider, id], route_by: rider},
+  {name: open_trip, relation: trips, key: [rider, id], where: {status: [asked, riding]}},
   {name: last_trips, relation: trips, by: [rider], order: [started desc], limit: 3},
   {name: live_trips, relation: trips, by: [rider], where: {status: [asked, riding]}, max_rows: 20, columns: [fare]},
   {name: trips_by_status, relation: trips, by: [rider, status], max_rows: 20}`
@@ -45,6 +46,7 @@ func lookUp(ctx context.Context, db querier, riders ...int) (values map[string]s
 	}
 	err = db.QueryRow(ctx, `SELECT json_object_agg(key, value) FROM unnest($1::int[]) r, LATERAL (VALUES
 		('trips:' || r || ':' || $2::int, concat((SELECT row_to_json(trips) FROM trips WHERE rider = r AND id = $2))),
+		('open_trip:' || r || ':' || $2 + 1, concat((SELECT row_to_json(trips) FROM trips WHERE rider = r AND id = $2 + 1 AND status IN ('asked', 'riding')))),
 		('last_trips:' || r, `+list("SELECT * FROM trips WHERE rider = r ORDER BY started DESC, id DESC LIMIT 3")+`),
 		('live_trips:' || r, `+list("SELECT fare FROM trips WHERE rider = r AND status IN ('asked', 'riding') ORDER BY id")+`),
 		('trips_by_status:' || r || ':done', `+list("SELECT * FROM trips WHERE rider = r AND status = 'done' ORDER BY id")+`)
