@@ -97,7 +97,7 @@ func history(ctx context.Context, rider UserID) ([]PastTrip, error) {
 	return list[PastTrip](ctx, freshet.Key("past_trips", rider))
 }
 
-// receipt makes two reads, which are not from one snapshot. The second is strict, so it is no older than the first.
+// receipt makes two reads, which are not from one snapshot. But a look-up is no older than what its session has read on that shard.
 func receipt(ctx context.Context, ref TripRef) (*Receipt, error) {
 	trip, err := poll(ctx, ref)
 	if err != nil {
@@ -106,7 +106,7 @@ func receipt(ctx context.Context, ref TripRef) (*Receipt, error) {
 	if trip.Status != Done {
 		return nil, errNotFound
 	}
-	stops, err := freshet.DecodeList[Stop](freshet.SessionFrom(ctx).GetStrict(ctx, freshet.Key("stops", ref.RiderID, ref.TripID)))
+	stops, err := list[Stop](ctx, freshet.Key("stops", ref.RiderID, ref.TripID))
 	return &Receipt{trip.FareCents, stops}, err
 }
 

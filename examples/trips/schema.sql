@@ -18,7 +18,7 @@ CREATE TABLE trips (
     fare_cents   bigint CHECK (fare_cents >= 0)
 );
 CREATE UNIQUE INDEX one_current_trip ON trips (rider_id) WHERE status IN ('requested', 'riding');
-CREATE INDEX past_trips ON trips (rider_id, requested_at, id) WHERE status = 'done';
+CREATE INDEX past_trips ON trips (rider_id, requested_at) WHERE status = 'done';
 
 CREATE TABLE stops (
     rider_id bigint,

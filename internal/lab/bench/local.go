@@ -70,6 +70,9 @@ func (l Local) Run(ctx context.Context) (result *report.Result, err error) {
 		return nil, err
 	}
 	r.run.Copies = cmp.Or(l.Copies, r.workload.CopiesThatFit(l.Nodes))
+	if l.Peer != nil && r.workload.Lookups != nil {
+		return nil, errors.New("the other caches read only by primary key; remove lookups from the workload")
+	}
 	if l.Application != nil {
 		if len(r.workload.Timetable(l.Shards, l.Nodes)) > 0 || l.Ready != nil {
 			return nil, errors.New("applications that are processes of their own run no fault, and cannot be prepared")

@@ -68,7 +68,7 @@ func (c *Checker) judgeLookup(r Read, text []byte) {
 	if c.Lossy && c.losses.mayBeKept(trip, got) {
 		return // The floor may be a lost write's, so the answer need not be of rev.
 	}
-	c.remember(r.Session, knowledge{key: r.Key, rev: rev, since: r.End})
+	c.remember(r.Session, knowledge{key: trip, rev: rev, since: r.End})
 	if r.Strict {
 		c.withHistory(trip, func(h *history) { h.noteSeen(r, rev) })
 	}
@@ -126,6 +126,6 @@ func (c *Checker) judgeForeignLookup(r Read, wrote trips.Rev, text []byte) {
 		}
 	}
 	if rev > floors.bound {
-		c.remember(r.Session, knowledge{key: r.Key, rev: rev, since: r.End})
+		c.remember(r.Session, knowledge{key: r.Key.Trip(), rev: rev, since: r.End})
 	}
 }

@@ -125,7 +125,8 @@ func TestALookupThatIsTooOldIsFoundAndNothingElse(t *testing.T) {
 		"the writer misses it":      {func(s *lookupStory, old, _ list) { s.lookUp(alice, old) }, []Promise{ReadYourWrites}},
 		"the writer sees it":        {func(s *lookupStory, _, fresh list) { s.lookUp(alice, fresh); s.lookUpStrictly(fresh) }, nil},
 		"others may miss it":        {func(s *lookupStory, old, fresh list) { s.lookUp(NoSession, fresh); s.lookUp(bob, old) }, nil},
-		"also after the trip's row": {func(s *lookupStory, old, _ list) { s.read(bob, s.rev()); s.lookUp(bob, old) }, nil},
+		"not after the trip's row":  {func(s *lookupStory, old, _ list) { s.read(bob, s.rev()); s.lookUp(bob, old) }, []Promise{MonotonicReads}},
+		"the row after it is older": {func(s *lookupStory, _, fresh list) { s.lookUp(bob, fresh); s.read(bob, s.rev()-1) }, []Promise{MonotonicReads}},
 		"a session goes backwards":  {func(s *lookupStory, old, fresh list) { s.lookUp(bob, fresh); s.lookUp(bob, old) }, []Promise{MonotonicReads}},
 		"past the bound":            {func(s *lookupStory, old, _ list) { s.wait(Bound); s.lookUp(NoSession, old) }, []Promise{BoundedStaleness}},
 		"long past the bound":       {func(s *lookupStory, old, _ list) { s.Sweep(s.wait(time.Minute)); s.lookUp(bob, old) }, []Promise{BoundedStaleness}},
@@ -217,7 +218,7 @@ func TestOtherWrongListsAreFound(t *testing.T) {
 func TestLookupsFromALaggingCacheBreakNoPromise(t *testing.T) {
 	s, rng := newLookupStory(), rand.New(rand.NewPCG(1, 2))
 	committed := []trips.Rev{s.rev()}
-	var position [2][trips.Views]int
+	var position [2]int
 	for range 3000 {
 		switch rng.IntN(10) {
 		case 0:
@@ -232,7 +233,7 @@ func TestLookupsFromALaggingCacheBreakNoPromise(t *testing.T) {
 		for range 4 {
 			by := Session(rng.IntN(2))
 			s.view = trips.NextStop + trips.View(rng.IntN(int(trips.Views-trips.NextStop)))
-			at := &position[by][s.view]
+			at := &position[by]
 			*at = max(*at, len(committed)-1-rng.IntN(30))
 			s.lookUp(by, s.result(committed[*at]))
 		}

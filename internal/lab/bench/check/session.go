@@ -20,7 +20,8 @@ type session struct {
 	knows []knowledge
 }
 
-// knowledge binds the session's reads that start from since on: those of one key, or if it is of the session's own write, of any view of the trip.
+// knowledge binds the session's reads of a trip that start from since on. That is so for all its views: a look-up
+// reflects what the session has written or read on its shard, and no row after it is older.
 type knowledge struct {
 	key   trips.Key
 	rev   trips.Rev
@@ -54,11 +55,11 @@ func (c *Checker) implied(k knowledge, now Time) bool {
 	if k.key.IsForeign() {
 		return true
 	}
-	if _, acked := c.rows[k.key.Trip()].load(); acked+Bound+c.Patience <= now {
+	if _, acked := c.rows[k.key].load(); acked+Bound+c.Patience <= now {
 		return true
 	}
 	implied := false
-	c.withHistory(k.key.Trip(), func(h *history) { implied = h.reached(k.rev)+Bound+c.Patience <= now })
+	c.withHistory(k.key, func(h *history) { implied = h.reached(k.rev)+Bound+c.Patience <= now })
 	return implied
 }
 
@@ -72,10 +73,10 @@ func (c *Checker) recall(r Read) (own, seen trips.Rev) {
 	defer s.mu.Unlock()
 	for _, k := range s.knows {
 		switch {
-		case k.key.Trip() != r.Key.Trip() || k.since > r.Start:
+		case k.key != r.Key.Trip() || k.since > r.Start:
 		case k.own:
 			own = max(own, k.rev)
-		case k.key == r.Key:
+		default:
 			seen = max(seen, k.rev)
 		}
 	}

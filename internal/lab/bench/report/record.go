@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/lab/bench/check"
+	"github.com/freshet/freshet/internal/lab/bench/trips"
 	"github.com/freshet/freshet/internal/lab/workload"
 	"github.com/freshet/freshet/internal/model/placement"
 )
@@ -47,7 +48,11 @@ func (r Run) Scaled() (*workload.Workload, error) {
 	if !(r.Scale > 0) || math.IsInf(r.Scale, 0) {
 		return nil, fmt.Errorf("the scale is %g; it must be above 0", r.Scale)
 	}
-	return w.Scaled(r.Scale), w.Fits(r.Shards, r.Nodes)
+	w = w.Scaled(r.Scale)
+	if rows := r.Shards * (w.Data.Active + w.Data.Cold + w.Data.Absent); rows > trips.MostLoaded {
+		return nil, fmt.Errorf("the run has %d trips, and the bench can number %d; lower the scale", rows, trips.MostLoaded)
+	}
+	return w, w.Fits(r.Shards, r.Nodes)
 }
 
 // Record is what one or more parts of a run saw.

@@ -63,6 +63,9 @@ func ParseCacheKey(key string) (View, ID, error) {
 const (
 	viewShift     = 28
 	viewBits  Key = 7 << viewShift
+
+	// MostLoaded is how many trips a run may begin with. It leaves a Key room for those that are inserted.
+	MostLoaded = 200_000_000
 )
 
 // With returns the Key of a view of the same trip.
