@@ -14,7 +14,7 @@ The guess was that the [lapse](bugs/K3.md) had come before the first survey's en
 | One node's spot check reached another whose feed had just become late, and gave its row a later position. | Real processes, once; the spot check is inferred | Only the node that asked gets it. |
 | After a restart, one keeper reported first, with a gap. The node did not wait for the other, which had the whole log. | Simulator | A node waits for any keeper that may continue its feed. |
 | After a restart, a keeper's first round of probes could show no witness, and the node took that for there being none. | Simulator | It allows time for a second round. |
-| A node started on a stream whose first survey was slow. | Reasoning | It starts only once that has ended, so its first feed has a landmark. |
+| A node started on a stream whose first survey was slow. | Simulator | It starts only once that has ended, and takes the landmark at once. To leave that to the first feed was not enough, since the other keeper may send it. |
 | A node or a keeper was left with a restart point past its landmark, from which no scout reaches back. | Reasoning | The node takes an earlier one, and the keeper surveys again. |
 
 Reading the code also showed a way to a stale row: the patch for an added column brought back a fill that a lapse had dropped. It no longer does.
@@ -44,11 +44,11 @@ Simulator seeds in which a node lost the row, with the fault coming as soon as a
 | Fault | Before | With backdating and the survey rules | With all rules, on new seeds |
 | --- | --- | --- | --- |
 | Both keepers are killed | 51 of 60 | 0 of 200 | 1 of 300 |
-| Both lose the store | 41 of 60 | 0 of 200 | 2 of 300 |
-| All nodes lose it | 48 of 60 | 0 of 200 | 2 of 300 |
+| Both lose the store | 41 of 60 | 0 of 200 | 1 of 300 |
+| All nodes lose it | 48 of 60 | 0 of 200 | 1 of 300 |
 | The primary restarts, with no scouts | 12 of 60 | 12 of 200 | 0 of 300 |
 
-Two seeds of `TestARowThatWasJustFilledOutlivesALapse` account for what is left, both with a slow survey, and neither is traced to its root. In 13000086 a node had no landmark, and in 13000157 the row was left untracked with no drop.
-With both keepers left at a deposed primary, 5 seeds of 300 lose the row. In 13000039 the nodes went back to the old history, and in 13000124 they did not overrule the doubt.
+What is left is seed 13000157 of `TestARowThatWasJustFilledOutlivesALapse`. Its row is never tracked, whatever the fault. That is not traced.
+With both keepers left at a deposed primary, 4 seeds of 300 lose the row. In 13000039 the nodes went back to the old history, and in 13000124 they did not overrule the doubt.
 
 The stand-in test with a deposed primary, at several times more work than cores, failed in 7 runs of 40 with the first two rules, and in none of 40 with the third too.

@@ -84,6 +84,8 @@ type FeedState struct {
 	Base, Head wal.LSN
 	// Began tells that stream from the keeper's others. It is by the keeper's clock.
 	Began clock.Instant
+	// Landmark is as in a Feed to Head, for a node that starts there.
+	Landmark origin.Landmark
 	// Surveying says that the stream has no landmark yet, and its first survey has not ended.
 	Surveying bool
 	// Restart is for the node to remember, once it has a landmark that far.

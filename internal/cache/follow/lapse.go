@@ -38,6 +38,9 @@ type streamSeen struct {
 	base, head, had wal.LSN
 	// connection is the keeper's to the primary.
 	connection origin.ConnectionID
+	// landmark and restart are those of its head.
+	landmark origin.Landmark
+	restart  origin.Restart
 	// surveying says that it will soon have its first landmark. A node does not start on it before, or a lapse would find it with none.
 	surveying bool
 	// sure says that the stream is known to continue the node's log, in spite of a lapse.
@@ -72,6 +75,7 @@ func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report
 		k.stream.had, k.stream.sure, k.stream.joined = 0, false, false
 	}
 	k.stream.began, k.stream.base, k.stream.head, k.stream.surveying = report.Began, report.Base, report.Head, report.Surveying
+	k.stream.landmark, k.stream.restart = report.Landmark, report.Restart
 }
 
 // beginLapse also drops the fills that the feed has passed since the primary last answered. It may have done so on a new log.

@@ -151,6 +151,10 @@ func (ks *Keepers) chooseSource(now clock.Instant) {
 			ks.shard.HeardPrimary(now)
 		}
 		ks.shard.skipTo(freshest.head, ks.trusts(freshest))
+		if s := ks.shard; s.next.Applied == freshest.head {
+			// The first feed may yet come from the other keeper, which may have none.
+			s.landmark, s.restart = freshest.stream.landmark, freshest.stream.restart
+		}
 		ks.trustOnly(freshest)
 		ks.followKeeper(now, freshest)
 	} else if best != nil && best != ks.source {

@@ -193,7 +193,7 @@ func (rd *Reader) FeedState(now clock.Instant) protocol.FeedState {
 	state := protocol.FeedState{Restart: rd.gaps.offered, CannotBridge: scoutFailed}
 	if rd.log.Ready() {
 		state.Source, state.Base, state.Head, state.Began = rd.source(), rd.log.Base, rd.log.Checked, rd.stream.since
-		state.Surveying = rd.surveying()
+		state.Landmark, state.Surveying = rd.Landmark(rd.log.Checked), rd.surveying()
 	}
 	return state
 }
