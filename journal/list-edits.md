@@ -1,7 +1,7 @@
 # Keeping look-ups current
 
 A write names a look-up's entries for its row's old and new value. A `key` entry gets the row, as a plain table's does.
-A cached list is **edited in place**, and stored with its JSON array ready to send.
+A cached list, or a `key` with a `where`, is **edited in place**, and stored with its JSON ready to send.
 
 ## The problem
 
@@ -49,11 +49,21 @@ Plain tables, before and after. These are the best of many short rounds, in each
 Two measurements misled. With all rows stored before all lists, a list's hit seemed up to 1.17 times a row's, and storing them in turn removed that.
 Run one after the other, applying seemed a third slower three times out of three. Run side by side, six times, it did not.
 
-## Histories that the design had missed
+## A unique key with a `where`
 
-- **A row that fails `where` must not make a `key` entry nil.** With a unique index on a rider's active trip only, rating an old trip names the same key.
-  So a key is emptied only by a row that is known to have met `where`, which takes those columns in the replica identity. Otherwise the entry is removed, for one fill.
-- **An old row of an index identity has NULL in its other columns,** and would meet `deleted_at: null`.
+The plan was to make such an entry nil when a row with its key fails `where`. That is wrong. With a unique index on a rider's active trip only, rating an old trip names the same key.
+
+| Design | Absorbed | Origin reads a second, for a shard |
+| --- | --- | --- |
+| Nil only if the old row is known to have met `where`; otherwise remove the entry (48f742f) | 96.54 to 96.56% | 83 to 84 |
+| Store the row with its primary key, and edit it as a list of at most one (30b06e9) | 97.58 to 97.65% | 65 to 67 |
+
+These are three pairs of runs of `tramline-lookups` at scale 0.05, side by side, with no violation. All six missed its latency targets on that crowded machine.
+Under an index identity the old row has no `where` column, so the first design refilled at every such write. The second needs no old value but the keys, and took code out of the decoder.
+An edit that puts a row says all about such an entry, so it is stored even if none was cached.
+
+## Other histories that the design had missed
+
 - **A table in doubt gets no edits.** While the log may lack some of its changes, the keeper puts a floor at the end of each piece of feed. A row from before that floor is still right.
   A list is not, and an edit in the piece's last commit would have lifted it to the floor for good. Such edits now remove their lists.
 - **An identity with the list's columns but not the primary key** hides a change of that key, and would leave the row in its list twice. The change is then keys-only.
