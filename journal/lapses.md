@@ -48,7 +48,7 @@ Simulator seeds in which a node lost the row, with the fault coming as soon as a
 | All nodes lose it | 48 of 60 | 0 of 200 | 1 of 300 |
 | The primary restarts, with no scouts | 12 of 60 | 12 of 200 | 0 of 300 |
 
-What is left is seed 13000157 of `TestARowThatWasJustFilledOutlivesALapse`. Its row is never tracked, whatever the fault. That is not traced.
-With both keepers left at a deposed primary, 4 seeds of 300 lose the row. In 13000039 the nodes went back to the old history, and in 13000124 they did not overrule the doubt.
+What is left is seed 13000157 of `TestARowThatWasJustFilledOutlivesALapse`. Its fill's lower bound lies just before where the node began its feed, so it is never tracked, whatever the fault.
+With both keepers left at a deposed primary, 4 seeds of 300 lose the row. In 13000039 the nodes went back to the old history, and in 13000124 the cut came before the promoted replica was seen at the last position.
 
 The stand-in test with a deposed primary, at several times more work than cores, failed in 7 runs of 40 with the first two rules, and in none of 40 with the third too.
