@@ -297,6 +297,7 @@ func TestAListedShardTurnsToPatroniAndTakesItsNamesAndAddresses(t *testing.T) {
 	apis, managed := s.patroni, slices.Clone(s.listed)
 	s.patroni, s.listed[1].name = nil, "misnamed"
 	c.launch()
+	c.awaitFresh() // An entry from before the first stream would not outlive its start.
 	c.warm("trips:100")
 	traffic := c.startLoad(c.toPrimary)
 

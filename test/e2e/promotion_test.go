@@ -37,8 +37,12 @@ func TestEntriesOutliveThePromotionOfTheStreamedReplica(t *testing.T) {
 	c.etcd = "etcd: {endpoints: ['http://" + c.through(c.startEtcd(), toEtcd) + "']}\n"
 	c.launch()
 	c.awaitSealed()
-	c.warm("trips:2")
 	heir := s.streamed(s.Replicas())
+	// That stream can continue the nodes' feed only once they are past its start.
+	s.setRev(3, 1)
+	c.awaitFeed(0)
+	c.awaitWitnesses()
+	c.warm("trips:2")
 	const sendersSQL = "SELECT coalesce(array_agg(pid), '{}') FROM pg_stat_replication WHERE application_name LIKE 'freshet:%:stream'"
 	sender := pgtest.Value[[]int](t, heir, sendersSQL)[0]
 	s.Primary().Kill()
