@@ -53,11 +53,11 @@ In the sources of 16, 17 and 18, SIGHUP sets the checkpointer's latch, and it lo
 So once it has been signalled, it sleeps there only with the reload done. Two more conditions came from that reading:
 
 - The postmaster can signal a session before the checkpointer, so it must be asleep too.
-- The checkpointer may read the files later than the session did, after an `ALTER SYSTEM` that no reload has followed. So they must still have a list, and be no newer than the session's reading.
+- The checkpointer may read the files later than the session did, after an `ALTER SYSTEM` that no reload has followed. So at first they had to have a list still, and be no newer than the session's reading.
 
 On an idle shard, 30 reloads on each version were doubted for a median of 27 to 30 ms and at most 54 ms, by a prober that asked without pause. A keeper asks every 100 ms. A call took 0.7 to 1.1 ms on a crowded machine, and is made only during a doubt.
 
-## Two changes in the reload's own second (open)
+## Two changes in the reload's own second
 
 `pg_stat_file` dates a file to the second. So all of this can pass for step 1 alone:
 
@@ -66,20 +66,36 @@ On an idle shard, 30 reloads on each version were doubted for a median of 27 to 
 3. `ALTER SYSTEM` puts it back, with no reload.
 
 The prober believed the list in 5 of 5 runs, with the checkpointer stopped by a signal for step 1. The next reload ends it. The files, their dates and every session's settings are as after step 1.
-The flag in shared memory differs, so this is a choice and no proof:
+Only the flag in shared memory differs.
 
-| Option | Why not |
+The obvious fix, to require files from an earlier second than the reload, was thought safe but costly. It was tried, and is not safe, because the other two kinds of evidence had the same hole:
+
+- **A later checkpoint** shows that the checkpointer has read the files, but not what it found. The prober believed the list after one.
+- **A commit that waits** shows the flag, but not that the checkpointer has reloaded. It may yet read step 2.
+
+So the rule changed. Each reload needs both halves, in this order:
+
+| Half | Evidence |
 | --- | --- |
-| Require files from an earlier second than the reload | Patroni and most scripts reload in the second of the change. An idle shard would then be without its quorum for 5 to 10 minutes. |
-| Reload again a second later | That applies whatever else is waiting in the files, and in `pg_hba.conf`. |
-| Read the flag from the server's memory | It takes the layout of a private struct. |
+| The checkpointer has finished the reload | It sleeps, by `/proc`; or a checkpoint has begun since |
+| It found a list | The flag itself; or files from an earlier second; or a commit that began after that checkpoint, and waits |
 
-`TestAListThatWasEmptiedAndPutBackWithNoReloadIsDoubted` is expected to fail.
+The flag is read through `/proc/self/mem`, at the offset that `pg_shmem_allocations` gives. That had been turned down, as it takes the layout of a private struct. But without it, an idle shard under Patroni
+would have no quorum until its next write. It is used only for majors 16 to 18, if the postmaster's and the senders' pids are at their offsets, and if the byte is 1 or 3. A new major falls back until its offsets are added.
+The doubt lasts as before: over 30 reloads of an idle shard on each version, a median of 26 to 29 ms and at most 53 ms. A call takes 1.4 to 1.6 ms on a crowded machine.
+
+| Not taken | Why |
+| --- | --- |
+| Reload again a second later | That applies whatever else is waiting in the files, and in `pg_hba.conf`. |
+| See the files' contents unchanged | Both changes can fall between two looks. |
+| Get finer dates by `COPY ... PROGRAM 'stat'` | The database would start a shell at any role's call. |
 
 ## Cost
 A replica's old connection can linger until `wal_sender_timeout`. The shard then acts as under `acks: primary`, unless the keeper [saw that connection end](lingering-name.md).
-Without a superuser's set-up on Linux, each reload now costs the quorum for the times in the first table. Reads meanwhile need the primary.
+Without a superuser's set-up, each reload costs the quorum until the next checkpoint and a later commit, so also a busy shard for up to `checkpoint_timeout`. A keeper that starts needs to see such a commit too.
+Under a set-up of an earlier format, a server that has been reloaded has no quorum until the set-up is run. Reads meanwhile need the primary.
 
 ## Test
 `TestABorrowedNameVoidsTheQuorum`, `TestAMemberWhoseNameWasUsedInItsSilenceIsNoWitness` and `TestAProbeSeesTheDatabasesSynchronousCommitChange`, which fail without their checks. `TestAQuorumEndsWhenItsSettingsChangeOutOfSight` is expected to fail.
-`TestAListThatIsEmptiedAndSetAgainBetweenTwoProbesIsDoubted` fails without the doubt or without `/proc`'s evidence, and `TestAListThatWasEmptiedBeforeTheCheckpointerReadItIsDoubted` without the look at the files.
+`TestAListThatIsEmptiedAndSetAgainBetweenTwoProbesIsDoubted` fails without the doubt or without `/proc`'s evidence, and `TestAListThatWasEmptiedBeforeTheCheckpointerReadItIsDoubted` without the second half.
+`TestAListThatWasEmptiedAndPutBackWithNoReloadIsDoubted`, in all three variants, and `TestACommitThatWaitsIsNoEvidenceWhileTheCheckpointerHasYetToReload` fail with the obvious fix alone.

@@ -99,7 +99,7 @@ func (pr *Prober) MemberProblem(now clock.Instant, member int) string {
 	case pr.ledger.Quorum() && !pr.ledger.Witness(member):
 		return "it has not caught up since it started"
 	case pr.ledger.IsPrimary(member) && pr.ledger.Secures() && !pr.ledger.Quorum():
-		return "its commits have not yet been seen to wait for synchronous_standby_names, so reads need its answer; run CHECKPOINT if this lasts"
+		return "its commits have not yet been seen to wait for synchronous_standby_names, so reads need its answer; if this lasts, run CHECKPOINT and make some writes, or set the shard up as a superuser"
 	case pr.ledger.IsPrimary(member) && pr.ledger.Newest().At.Sub(pr.ledger.Within(pr.ledger.Secure()).At) > CurrentLag:
 		return "the replicas in its synchronous_standby_names are not seen to have all its log, so the rows that this may change are refused; " +
 			"repair them, or change the list; if its commits do return, run the output of freshet setup again"

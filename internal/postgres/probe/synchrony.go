@@ -21,9 +21,8 @@ type synchrony struct {
 	lapsed bool
 }
 
-// No query shows the flag. It is set if there has been no reload since the server started, or a checkpoint has begun since the last.
-const inForceSQL = `pg_conf_load_time() <= pg_postmaster_start_time()
-  OR (SELECT checkpoint_time > pg_conf_load_time() AND checkpoint_time <= clock_timestamp() FROM pg_control_checkpoint())`
+// The flag is set if there has been no reload since the server started. After one, only freshet.commit_waits can tell.
+const inForceSQL = "pg_conf_load_time() <= pg_postmaster_start_time()"
 
 func (s *synchrony) wantsEvidence() bool { return !s.proved && !s.empty }
 

@@ -1,13 +1,12 @@
 package probe
 
 import (
-	"errors"
+	"context"
 	"runtime"
 	"slices"
 	"syscall"
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -36,18 +35,12 @@ func stopCheckpointer(t *testing.T, shard *shardtest.Shard) (resume func()) {
 
 func keepsDoubting(t *testing.T, p testProber) {
 	t.Helper()
-	shardtest.Must(t, beliefInList(t, p))
-}
-
-func beliefInList(t *testing.T, p testProber) error {
-	t.Helper()
 	for range 3 {
 		shardtest.Await(t, "it looks again", func() bool { return p.session == nil || p.session.standbys.due() })
 		if believed(p.take(none)) {
-			return errors.New("the prober believes a list that commits may not wait for")
+			t.Fatal("the prober believes a list that commits may not wait for")
 		}
 	}
-	return nil
 }
 
 func TestANewListOfStandbysIsBelievedOnlyOnceCommitsWaitForIt(t *testing.T) {
@@ -130,33 +123,92 @@ func TestAListThatWasEmptiedBeforeTheCheckpointerReadItIsDoubted(t *testing.T) {
 	keepsDoubting(t, p)
 }
 
-// The bug shows only if all this falls within one second of the server's clock.
-func TestAListThatWasEmptiedAndPutBackWithNoReloadIsDoubted(t *testing.T) {
-	t.Parallel()
-	shard, p := startBelieved(t)
-	resume := stopCheckpointer(t, shard)
-	shard.Exec("SELECT pg_sleep_until(date_trunc('second', clock_timestamp()) + interval '1 s')")
+const (
+	hideFlag      = "CREATE OR REPLACE FUNCTION freshet.wait_flag() RETURNS boolean LANGUAGE sql RETURN NULL::boolean"
+	dropSuperuser = "CREATE ROLE plain IN ROLE pg_read_all_stats; ALTER FUNCTION freshet.commit_waits OWNER TO plain"
+	// The server dates files and checkpoints to the second, by a clock that can be a tick behind.
+	nextSecond = "SELECT pg_sleep_until(date_trunc('second', clock_timestamp()) + interval '1.02 s')"
+)
+
+// listAbsent reloads a list that no standby satisfies, and waits until the prober and the replica's sender have it.
+func listAbsent(t *testing.T, shard *shardtest.Shard, p testProber) {
+	t.Helper()
 	setSyncList(shard, "absent")
 	p.until("it has the new list", lists("absent"))
-	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = ''")
-	resume()
-	shard.Exec("INSERT INTO trips VALUES (1)")
-	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
-	shard.Exec("INSERT INTO trips VALUES (2)") // It returns, although there is no such standby.
-	knownbug.Expect(t, "K8", beliefInList(t, p))
+	shardtest.AwaitSQL(t, shard.Primary(), "SELECT NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_priority > 0)")
 }
 
-func TestWithoutASuperusersSetUpAReloadIsDoubtedUntilACheckpoint(t *testing.T) {
+// holdCommit leaves a commit waiting for that standby.
+func holdCommit(t *testing.T, shard *shardtest.Shard) {
+	t.Helper()
+	pgtest.Connect(t, shard.Primary().DSN).PgConn().Exec(context.Background(), "INSERT INTO trips VALUES (0)")
+	shardtest.AwaitSQL(t, shard.Primary(), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')")
+}
+
+func checkpointInALaterSecond(t *testing.T, shard *shardtest.Shard) {
+	t.Helper()
+	now := pgtest.Value[string](t, shard.Primary(), "SELECT now()::text")
+	shardtest.Await(t, "a checkpoint has a later date", func() bool {
+		shard.Exec(nextSecond)
+		shard.Exec("CHECKPOINT")
+		return pgtest.Value[bool](t, shard.Primary(), "SELECT checkpoint_time > $1::text::timestamptz FROM pg_control_checkpoint()", now)
+	})
+}
+
+func TestAListThatWasEmptiedAndPutBackWithNoReloadIsDoubted(t *testing.T) {
+	t.Parallel()
+	for name, limit := range map[string]string{"with the flag": "SELECT", "with only files": hideFlag, "with no superuser": dropSuperuser} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard, p := startBelieved(t)
+			shard.Exec(limit)
+			resume := stopCheckpointer(t, shard)
+			shard.Exec(nextSecond) // All the changes are to have the reload's date.
+			listAbsent(t, shard, p)
+			shard.Exec("ALTER SYSTEM SET synchronous_standby_names = ''")
+			resume()
+			shard.Exec("INSERT INTO trips VALUES (1)")
+			shard.Exec("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+			shard.Exec("INSERT INTO trips VALUES (2)") // It returns, although there is no such standby.
+			keepsDoubting(t, p)
+			checkpointInALaterSecond(t, shard)
+			keepsDoubting(t, p)
+		})
+	}
+}
+
+func TestACommitThatWaitsIsNoEvidenceWhileTheCheckpointerHasYetToReload(t *testing.T) {
 	t.Parallel()
 	shard, p := startBelieved(t)
-	shard.Exec("CREATE ROLE plain IN ROLE pg_read_all_stats; ALTER FUNCTION freshet.commit_waits OWNER TO plain")
-	setSyncList(shard, "other")
-	p.until("it has the new list", lists("other"))
+	stopCheckpointer(t, shard)
+	listAbsent(t, shard, p)
+	holdCommit(t, shard)
 	keepsDoubting(t, p)
-	p.until("a checkpoint ends the doubt", func(s origin.Sample) bool {
-		shard.Exec("CHECKPOINT")
-		return believed(s)
-	})
+}
+
+func TestWithoutTheFlagAReloadOfOlderFilesIsBelieved(t *testing.T) {
+	t.Parallel()
+	shard, p := startBelieved(t)
+	shard.Exec(hideFlag)
+	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = 'other'")
+	shard.Exec(nextSecond)
+	shard.Exec("SELECT pg_reload_conf()")
+	p.until("it has the new list", lists("other"))
+	checkpointInALaterSecond(t, shard)
+	p.until("the doubt ends with no commit", believed)
+}
+
+func TestWithoutASuperusersSetUpAReloadIsDoubtedUntilACommitWaitsAfterACheckpoint(t *testing.T) {
+	t.Parallel()
+	shard, p := startBelieved(t)
+	shard.Exec(dropSuperuser)
+	listAbsent(t, shard, p)
+	keepsDoubting(t, p)
+	checkpointInALaterSecond(t, shard)
+	keepsDoubting(t, p)
+	shard.Exec(nextSecond)
+	holdCommit(t, shard)
+	p.until("the doubt ends", believed)
 }
 
 func awaitList(t *testing.T, shard *shardtest.Shard, list string) {

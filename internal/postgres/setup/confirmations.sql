@@ -11,11 +11,10 @@ CREATE OR REPLACE FUNCTION freshet.sleep_count(pid integer) RETURNS text[] LANGU
   RETURN regexp_match(pg_read_file('/proc/' || pid::text || '/status', 0, 65536, true),
     $re$\nState:\tS .*\nSigPnd:\t0+\nShdPnd:\t0+\n.*\nvoluntary_ctxt_switches:\t(\d+)\nnonvoluntary_ctxt_switches:\t(\d+)$re$);
 
--- Whether the checkpointer is seen to have read this session's synchronous_standby_names. It takes Linux, and a superuser's rights.
+-- Whether the checkpointer is seen to have finished this session's last reload. It takes Linux, and a superuser's rights.
 --  1. The postmaster sleeps, so it has passed the reload on to all its children, and not only to this one.
 --  2. The checkpointer sleeps on its latch, which it does only with no reload left to do. Its wait event alone would be the same if it were stopped.
---  3. The files have not changed since this session read them. The checkpointer may have read them later.
-CREATE OR REPLACE FUNCTION freshet.checkpointer_has_list() RETURNS boolean
+CREATE OR REPLACE FUNCTION freshet.checkpointer_rests() RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   family       integer[];  -- this process and the postmaster
@@ -34,23 +33,88 @@ BEGIN
   checkpointer := (SELECT pid FROM pg_stat_get_activity(NULL) WHERE backend_type = 'checkpointer');
   sleeps := freshet.sleep_count(checkpointer);
   on_latch := EXISTS (SELECT FROM pg_stat_get_activity(checkpointer) WHERE wait_event IN ('CheckpointerMain', 'CheckpointWriteDelay'));
-  IF (on_latch AND sleeps = freshet.sleep_count(checkpointer)) IS NOT TRUE THEN
-    RETURN false;
-  END IF;
-  RETURN (SELECT source = 'command line' FROM pg_settings WHERE name = 'synchronous_standby_names') OR (
-    WITH line AS MATERIALIZED (SELECT * FROM pg_file_settings)
-    SELECT (SELECT setting <> '' FROM line WHERE lower(name) = 'synchronous_standby_names' ORDER BY seqno DESC LIMIT 1)
-      AND bool_and((pg_stat_file(sourcefile)).modification <= pg_conf_load_time())
-    FROM (SELECT DISTINCT sourcefile FROM line) file) IS TRUE;
+  RETURN (on_latch AND sleeps = freshet.sleep_count(checkpointer)) IS TRUE;
 EXCEPTION WHEN insufficient_privilege OR undefined_file THEN
   RETURN false;
 END
 $$;
 
--- Whether synchronous_standby_names is seen to have taken effect, so that a commit waits for a replica.
+-- The little-endian integer at an offset.
+CREATE OR REPLACE FUNCTION freshet.integer_at(bytes bytea, start integer) RETURNS integer LANGUAGE sql IMMUTABLE
+  RETURN get_byte(bytes, start) | (get_byte(bytes, start + 1) << 8) | (get_byte(bytes, start + 2) << 16) | (get_byte(bytes, start + 3) << 24);
+
+-- The flag that commits go by, or NULL if it cannot be read. No query shows it, so this reads WalSndCtl->sync_standbys_status
+-- in the session's own view of shared memory. It takes Linux, a superuser's rights, and a major version whose layout is known.
+-- The pids of the postmaster and the senders must be where that layout has them. A wrong address gives an error, not a crash.
+CREATE OR REPLACE FUNCTION freshet.wait_flag() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  major        CONSTANT integer := current_setting('server_version_num')::integer / 10000;
+  creator_at   CONSTANT integer := 4;  -- in PGShmemHeader
+  status_at    CONSTANT integer := 72; -- in WalSndCtlData, as is the next
+  senders_at   CONSTANT integer := CASE WHEN major = 16 THEN 104 WHEN major IN (17, 18) THEN 112 END;
+  without_list CONSTANT integer := 1;  -- SYNC_STANDBY_INIT
+  with_list    CONSTANT integer := 3;  -- and SYNC_STANDBY_DEFINED
+  postmaster   integer;
+  segment      bigint;
+  control      bytea;
+  pids         integer[];
+BEGIN
+  IF senders_at IS NULL OR version() !~ '64-bit' THEN
+    RETURN NULL;
+  END IF;
+  postmaster := substring(pg_read_file('/proc/self/status') FROM $re$\nPPid:\t(\d+)$re$);
+  segment := '0x' || substring(encode(pg_read_binary_file('/proc/self/maps'), 'escape') FROM $re$(?n)^(\w+)-\w+ rw-s .* /(?:dev/zero|anon_hugepage)$re$);
+  IF freshet.integer_at(pg_read_binary_file('/proc/self/mem', segment, creator_at + 4), creator_at) IS DISTINCT FROM postmaster THEN
+    RETURN NULL;
+  END IF;
+  control := (SELECT pg_read_binary_file('/proc/self/mem', segment + off, size) FROM pg_shmem_allocations WHERE name = 'Wal Sender Ctl');
+  pids := ARRAY(SELECT freshet.integer_at(control, start)
+    FROM generate_series(senders_at, length(control) - 1, (length(control) - senders_at) / current_setting('max_wal_senders')::integer) start);
+  IF (pids @> (SELECT array_agg(pid) FROM pg_stat_get_wal_senders())) IS NOT TRUE THEN
+    RETURN NULL;
+  END IF;
+  RETURN CASE get_byte(control, status_at) WHEN with_list THEN true WHEN without_list THEN false END;
+EXCEPTION WHEN OTHERS THEN
+  RETURN NULL;
+END
+$$;
+
+-- Whether every process that has finished this session's last reload must have found the same list. Files are dated to the second,
+-- by a clock that can be a tick behind. One from the reload's own second may have been changed since, and changed back.
+CREATE OR REPLACE FUNCTION freshet.list_predates_reload() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT source = 'command line' FROM pg_settings WHERE name = 'synchronous_standby_names') OR (
+    WITH line AS MATERIALIZED (SELECT * FROM pg_file_settings)
+    SELECT (SELECT setting <> '' FROM line WHERE lower(name) = 'synchronous_standby_names' ORDER BY seqno DESC LIMIT 1)
+      AND bool_and((pg_stat_file(sourcefile)).modification < date_trunc('second', pg_conf_load_time() - interval '10 ms'))
+    FROM (SELECT sourcefile FROM line UNION SELECT 'postgresql.auto.conf') file) IS TRUE;
+EXCEPTION WHEN insufficient_privilege OR undefined_file THEN
+  RETURN false;
+END
+$$;
+
+-- Whether synchronous_standby_names is seen to have taken effect, so that commits wait for a replica until the next reload.
+-- The checkpointer must have finished the last one, and have found a list. Neither shows the other:
+--  1. Sessions reload, and have a list. The checkpointer is slow, and commits still wait by the list before.
+--  2. ALTER SYSTEM empties the list, with no reload. The checkpointer reads that, and commits stop waiting.
+--  3. ALTER SYSTEM puts the list back, and a checkpoint runs.
 CREATE OR REPLACE FUNCTION freshet.commit_waits() RETURNS boolean
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-  RETURN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event_type = 'IPC' AND wait_event = 'SyncRep') OR freshet.checkpointer_has_list();
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  begun_by timestamptz; -- of a checkpoint that began after the reload
+BEGIN
+  IF has_function_privilege('pg_control_checkpoint()', 'EXECUTE') THEN
+    begun_by := (SELECT checkpoint_time + interval '1 s' FROM pg_control_checkpoint() WHERE checkpoint_time > pg_conf_load_time() AND checkpoint_time <= clock_timestamp());
+  END IF;
+  IF begun_by IS NULL AND NOT freshet.checkpointer_rests() THEN
+    RETURN false;
+  END IF;
+  RETURN coalesce(freshet.wait_flag(), freshet.list_predates_reload()
+    OR EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event_type = 'IPC' AND wait_event = 'SyncRep' AND query_start > begun_by));
+END
+$$;
 
 -- The backends that are seen not to be between logging a commit in this database and showing it. Zero stands for all prepared transactions.
 -- No commit waits there for its client's input, a lock or a table's page. A backend that waits for nothing may have stalled anywhere.

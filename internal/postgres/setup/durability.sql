@@ -57,15 +57,10 @@ CREATE OR REPLACE FUNCTION freshet.knows_commits_wait() RETURNS boolean LANGUAGE
 -- Looks for evidence that commits from now on wait, and keeps it for the session until the next reload. Nodes go by the same evidence.
 CREATE OR REPLACE FUNCTION freshet.learn_commits_wait() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  waits boolean := false;
 BEGIN
   IF freshet.knows_commits_wait() THEN
     RETURN true;
-  ELSIF has_function_privilege('pg_control_checkpoint()', 'EXECUTE') THEN
-    SELECT checkpoint_time > pg_conf_load_time() AND checkpoint_time <= clock_timestamp() INTO waits FROM pg_control_checkpoint();
-  END IF;
-  IF waits OR freshet.commit_waits() THEN
+  ELSIF freshet.commit_waits() THEN
     PERFORM set_config('freshet.commits_wait', pg_conf_load_time()::text, false);
   END IF;
   RETURN freshet.knows_commits_wait();
@@ -91,7 +86,7 @@ BEGIN
     ELSIF clock_timestamp() > deadline THEN
       RETURN false;
     ELSIF deadline IS NULL THEN
-      -- There is time for it now, and some commit is likely to be waiting. It spares the session's next tokens this wait.
+      -- There is time for it now. It spares the session's next tokens this wait.
       PERFORM freshet.learn_commits_wait();
       deadline := clock_timestamp() + interval '10 s';
     END IF;
