@@ -10,22 +10,22 @@ import (
 
 // Flags replace the settings that differ from node to node, so that all can share one file.
 type Flags struct {
-	Name, Listen, Advertise, HTTP, HTTPAdvertise, Peer, PeerAdvertise, Local string
+	Name, Zone, Listen, Advertise, HTTP, HTTPAdvertise, Peer, PeerAdvertise, Local string
 }
 
-// LoadShared is Load for a command that is not a node. Where the file leaves a node's name and addresses
+// LoadShared is Load for a command that is not a node. Where the file leaves a node's name, zone and addresses
 // to its environment or flags, which the command need not have, those get stand-ins.
 func LoadShared(path string) (*Node, error) {
 	if node, err := Load(path); err == nil {
 		return node, nil
 	}
-	return Flags{Name: "anyone", Listen: DefaultListen, Advertise: DefaultListen, HTTP: DefaultHTTP, HTTPAdvertise: DefaultHTTP,
+	return Flags{Name: "anyone", Zone: "anywhere", Listen: DefaultListen, Advertise: DefaultListen, HTTP: DefaultHTTP, HTTPAdvertise: DefaultHTTP,
 		Peer: DefaultPeer, PeerAdvertise: DefaultPeer, Local: "anyone.sock"}.Load(path)
 }
 
 func (flags Flags) replace(f *file) {
 	for setting, flag := range map[*nodeText]string{
-		&f.Name: flags.Name, &f.Listen: flags.Listen, &f.Advertise: flags.Advertise, &f.HTTP: flags.HTTP,
+		&f.Name: flags.Name, &f.Zone: flags.Zone, &f.Listen: flags.Listen, &f.Advertise: flags.Advertise, &f.HTTP: flags.HTTP,
 		&f.HTTPAdvertise: flags.HTTPAdvertise, &f.Peer: flags.Peer, &f.PeerAdvertise: flags.PeerAdvertise, &f.Local: flags.Local,
 	} {
 		if flag != "" {

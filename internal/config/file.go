@@ -79,6 +79,8 @@ type tlsFile struct {
 	Cert string `yaml:"cert"`
 	Key  string `yaml:"key"`
 	CA   string `yaml:"ca"`
+	// ServerName is for servers whose addresses are not known when their certificate is made, as with pods.
+	ServerName string `yaml:"server_name"`
 }
 
 type secretSource struct {

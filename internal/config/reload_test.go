@@ -39,7 +39,7 @@ func TestEverySecretOfAListGivesItsRight(t *testing.T) {
 
 func TestCommandsReadASharedFileWithoutANodesEnvironment(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "f.yaml")
-	const shared = store + auth + "name: x-${NO_NAME}\nlisten: ':7401'\nlocal: /run/${NO_NAME}\n"
+	const shared = store + auth + "name: x-${NO_NAME}\nzone: ${NO_NAME}\nlisten: ':7401'\nlocal: /run/${NO_NAME}\n"
 	write(t, path, shared)
 	if node, err := config.LoadShared(path); err != nil || len(node.Auth.Admin) == 0 {
 		t.Errorf("got %+v, %v", node, err)
@@ -85,6 +85,7 @@ func TestMistakesOfARollout(t *testing.T) {
 		"auth: {read: [x, f], fill: f, admin: a}":                     "auth.fill: is the same as auth.read",
 		"auth: {metrics: m}":                                          "auth.read: is missing",
 		"tls: " + tlstest.Until(t, time.Now().Add(-time.Hour)).YAML(): "tls.cert: expired on",
+		withServerName("tls: "+tlstest.New(t).YAML(), "other"):        "tls.server_name: is not among",
 		"database:\n  password: *Hunter2":                             "line 4: a value that starts with *",
 		"database: {password: a,Hunter2}":                             "unknown key;",
 		"database:\n  password: {Hunter2}":                            "unknown key;",
@@ -104,6 +105,10 @@ func TestMistakesOfARollout(t *testing.T) {
 	}
 }
 
+func withServerName(tls, name string) string {
+	return strings.Replace(tls, "{", "{server_name: "+name+", ", 1)
+}
+
 func write(t *testing.T, path, text string) {
 	t.Helper()
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
@@ -119,6 +124,7 @@ func TestRereadTakesSecretsAndNamesWhatNeedsARestart(t *testing.T) {
 		{auth + secured, auth + secured + "origin_limit: 5", "", ""},
 		{auth, strings.Replace(auth, "read: r", "read: [n, r]", 1), "auth.read", ""},
 		{secured, "tls: " + tlstest.New(t).YAML(), "tls", ""},
+		{secured, withServerName(secured, "127.0.0.1"), "tls", ""},
 		{"", "database: {password: p}", "database passwords", ""},
 		{"", secured, "", "tls"},
 		{secured, "", "", "tls"},

@@ -115,7 +115,7 @@ func (d *document) tls(setting string, f *tlsFile, server bool) *tls.Config {
 	if f == nil {
 		return nil
 	}
-	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	config := &tls.Config{MinVersion: tls.VersionTLS12, ServerName: f.ServerName}
 	switch {
 	case f.Cert != "" && f.Key != "":
 		pair, err := tls.LoadX509KeyPair(d.resolve(f.Cert), d.resolve(f.Key))
@@ -125,6 +125,8 @@ func (d *document) tls(setting string, f *tlsFile, server bool) *tls.Config {
 			d.fail(setting+".cert", "expired on "+pair.Leaf.NotAfter.Format(time.RFC3339)+"; renew it")
 		} else if now.Before(pair.Leaf.NotBefore) {
 			d.fail(setting+".cert", "is not valid until "+pair.Leaf.NotBefore.Format(time.RFC3339)+"; check this machine's clock")
+		} else if server && f.ServerName != "" && pair.Leaf.VerifyHostname(f.ServerName) != nil {
+			d.fail(setting+".server_name", "is not among the certificate's names, so other nodes would reject this one")
 		}
 		config.Certificates = []tls.Certificate{pair}
 	case server || f.Cert != "" || f.Key != "":

@@ -168,7 +168,9 @@ func (m *Mesh[M]) greet(conn net.Conn, c Credentials, to placement.NodeID, addr 
 	}
 	if c.TLS != nil {
 		config := c.TLS.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(addr)
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(addr)
+		}
 		secure := tls.Client(conn, config)
 		if err := t.startTLS(secure); err != nil {
 			return nil, err
