@@ -370,9 +370,9 @@ func TestJoinWaitsForEtcd(t *testing.T) {
 func TestRecordsOfAnotherFormatStopAJoinAndNotARunningNode(t *testing.T) {
 	w := newWorld(t)
 	a := w.join("a")
-	_, err := w.client.Put(t.Context(), "/freshet/spec", `{"format": 2, "value": []}`)
+	_, err := w.client.Put(t.Context(), "/freshet/spec", `{"format": 3, "value": []}`)
 	must(t, err)
-	if _, err := w.tryJoin(t.Context(), w.config("b", w.addr(), store)); err == nil || !strings.Contains(err.Error(), "format 2") {
+	if _, err := w.tryJoin(t.Context(), w.config("b", w.addr(), store)); err == nil || !strings.Contains(err.Error(), "format 3") {
 		t.Errorf("got %v", err)
 	}
 	w.settle(a)

@@ -14,7 +14,7 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// Format is the version of the records in etcd. Each value is {"format": 1, "value": ...}.
+// Format is the version of the records in etcd. Each value is {"format": 1, "value": ...}, but see lookupFormat.
 const Format = 1
 
 // The keys, below the configured prefix. Each directory must also be in dirs.
@@ -152,7 +152,7 @@ type change struct {
 }
 
 func put[T any](key string, value T) change {
-	text, err := json.Marshal(envelope[T]{Format: Format, Value: value})
+	text, err := json.Marshal(envelope[T]{Format: formatOf(value), Value: value})
 	if err != nil {
 		panic("encode " + key + ": " + err.Error())
 	}
@@ -173,8 +173,8 @@ func decode[T any](text []byte) (T, error) {
 	if err := json.Unmarshal(text, &outer); err != nil {
 		return value, err
 	}
-	if outer.Format != Format {
-		return value, fmt.Errorf("it has format %d, and this version of Freshet reads %d", outer.Format, Format)
+	if newest := newestFormat[T](); outer.Format < Format || outer.Format > newest {
+		return value, fmt.Errorf("it has format %d, and this version of Freshet reads %d", outer.Format, newest)
 	}
 	err := json.Unmarshal(outer.Value, &value)
 	return value, err

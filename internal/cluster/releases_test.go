@@ -59,3 +59,19 @@ func TestSettingsThatAFileDoesNotUseAreNotStored(t *testing.T) {
 		t.Errorf("give a new setting omitzero, and let zero mean what the release before did; but for its stamp, the Spec is\n%s", before+after)
 	}
 }
+
+// Release 127bfb3 reads format 1, and would take a look-up for a plain table.
+func TestASpecHasAnotherFormatForAsLongAsItHasLookUps(t *testing.T) {
+	w := newWorld(t)
+	a := w.join("a")
+	for _, step := range []struct{ tables, begins string }{
+		{"{name: trips}, {name: of_rider, relation: trips, by: [rider], max_rows: 4}", `{"format":2,`},
+		{"{name: trips}", `{"format":1,`},
+	} {
+		edited := w.config("a", w.addr(), strings.Replace(store, "trips", step.tables, 1))
+		must(t, a.Reload(t.Context(), edited, Always))
+		if stored := w.storedSpec(); !strings.HasPrefix(stored, step.begins) || len(a.View().Spec.Tables) != len(edited.Spec.Tables) {
+			t.Errorf("with tables %s, the node has %v, and etcd %s", step.tables, a.View().Spec.Tables, stored)
+		}
+	}
+}

@@ -35,6 +35,9 @@ func (t Table) Entry() keyspace.Entry {
 // IsLookup reports whether the table names its key's columns.
 func (t Table) IsLookup() bool { return t.Entry() != keyspace.PrimaryRow }
 
+// HasLookups reports whether any table is one.
+func (s Spec) HasLookups() bool { return slices.ContainsFunc(s.Tables, Table.IsLookup) }
+
 // KeyColumns returns the columns of a look-up's key, and none for a plain table.
 func (t Table) KeyColumns() []string { return slices.Concat(t.Key, t.By) }
 
