@@ -63,14 +63,19 @@ func (g *Generator) routeLossy(ctx context.Context, id trips.ID) (Route, error) 
 	return route, nil
 }
 
-// committing tells the checker of a write, unless the survey of its server's successor has missed it.
-func (g *Generator) committing(tx pgx.Tx, key trips.Key, old, next trips.Version) error {
+// committing tells the checker of a write, unless the survey of its server's successor has missed it, or has found the version lost that it builds on:
+//
+//  1. A row's new body is acknowledged, and lost in a failover.
+//  2. A write of its status alone is planned, and only then routed, which makes the survey.
+//  3. It would leave the new rev with the old body, which the checker knows as no write's.
+func (g *Generator) committing(tx pgx.Tx, key trips.Key, old, next trips.Version, buildsOnOld bool) error {
 	now := g.Now()
 	if g.Lossy {
 		r := &g.reigns[int(g.Share.ID(key))%len(g.reigns)]
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if tx.Conn().Config().ConnString() != r.dsn {
+		_, oldIsThere := g.Checker.Newest(key)
+		if buildsOnOld && !oldIsThere || tx.Conn().Config().ConnString() != r.dsn {
 			return errReplaced
 		}
 		for len(r.writes) > 0 && r.writes[0].at+atRisk < now {

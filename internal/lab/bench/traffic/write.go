@@ -51,7 +51,7 @@ func (g *Generator) write(key trips.Key, what change, s check.Session) (acked ti
 		begin += g.moveStops(id, old, next, certain)
 	}
 	err = g.store.transact(ctx, id, begin, func(tx pgx.Tx) error {
-		if err := g.committing(tx, key, old, next); err != nil {
+		if err := g.committing(tx, key, old, next, certain); err != nil {
 			return err
 		}
 		if err := g.sessions[s].Commit(ctx, tx, id.CacheKey()); err != nil {
