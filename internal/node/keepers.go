@@ -56,19 +56,21 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 		cfg.Superseded = ks.outdated
 		cfg.Record, cfg.FormerLists = view.Records[shard], view.FormerLists[shard]
 		beCautious(&cfg, view)
-		r, wait := before[shard], time.Duration(rank)*restartStagger
+		r := before[shard]
 		switch {
 		// A keeper that is left with none of the shard's databases would feed another's rows until its turn.
 		case r == nil || !sameRouting(r.spec, view.Spec) || !spec.SharesDatabase(r.config.Spec):
 			r = startRunner(n, view, cfg)
 		case r.staleAt != 0 && now >= r.staleAt:
-			cfg.Turn = proof.Turn{Listed: r.staleAt.Add(-wait), Due: r.staleAt, WroteAfter: r.status().WroteAfter}
+			cfg.Turn = proof.Turn{Listed: r.listedAt, Due: r.staleAt, WroteAfter: r.status().WroteAfter}
 			r = startRunner(n, view, cfg)
 		case spec.SameMembers(r.spec.Shards[shard]):
 			r.staleAt = 0
 			r.reconfigure(view, cfg)
 		default:
-			r.staleAt = cmp.Or(r.staleAt, now.Add(wait))
+			if r.staleAt == 0 { // The rank may change before the turn comes.
+				r.listedAt, r.staleAt = now, now.Add(time.Duration(rank)*restartStagger)
+			}
 			// Until its turn it goes on streaming, but spends only if that keeps the new keepers from it.
 			stale := r.config
 			stale.Superseded = stale.Superseded || ks.outdated || !cluster.Overlap(stale.Spec, spec)

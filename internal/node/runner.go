@@ -32,6 +32,8 @@ type runner struct {
 	// config is what keepers last told it, and staleAt, if set, when to replace it. They belong to keepers.
 	config  keeper.Config
 	staleAt clock.Instant
+	// listedAt is when keepers set staleAt.
+	listedAt clock.Instant
 
 	ctx           context.Context //nolint:containedctx // the keeper's effects outlive the calls that start them
 	cancel        context.CancelFunc

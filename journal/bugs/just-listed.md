@@ -16,6 +16,7 @@ Meanwhile that keeper, which does not yet probe the member, strikes it off the r
 ## Fix
 The wait does not count against a promotion that came after the node had the list, if the new keeper sees it within 2 s of its turn. The outgoing keeper hands on when it last saw the primary commit.
 Without that, a primary that went on for the whole wait would be deposed.
+The first fix worked out when the list had come from the keeper's rank at its turn. A keeper that had become the first meanwhile still refused, so the time is now kept.
 
 To stop the outgoing keeper from striking off members that it lacks was not built. It would not help if the first keeper is cut off before it has recorded the member.
 
