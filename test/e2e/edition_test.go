@@ -211,6 +211,9 @@ func TestANodeDoesNotStartWithAnotherServerWhileHalfOfTheNodesMayStillServeTheOl
 		if cutOff.Kill(); restarts {
 			c.configure(cutOff)
 			cutOff.Process = c.spawn(cutOff.name, exec.Command(binary(t), "node", "--config", cutOff.file))
+			eventually(t, func() error { return first.fetch("/v1/status", new(admin.Status)) })
+			// The two still cannot reach each other, so whichever started first has kept the whole origin limit.
+			cutOff.Kill()
 		} else {
 			c.command("stopped", cutOff.name)
 		}
