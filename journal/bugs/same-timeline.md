@@ -1,4 +1,4 @@
-# same-timeline: a silent member is started as a primary with no promotion (partly open)
+# same-timeline: a silent member is started as a primary with no promotion
 
 ## Found by
 The design of the interlock, which listed it as an assumption. At 127bfb3 it took a server that was not listed.
@@ -20,16 +20,13 @@ What is left rests on three histories. In none does B hear a node.
 
 So B has to tell 2 from 3 by itself, and cannot in these cases:
 
-- **The set-up's role may read no file.** All that it can store is in the log, which a replica has too. Crash recovery resets unlogged tables, statistics and the control file's recovery point in both histories.
-  Settings may be the same on both servers, or change at any restart.
 - **B has A's label, host name and port,** as a clone of a whole machine does. It is then A after a power cut, bit for bit.
 - **B has A's label, and the shard had no replica at its last set-up.** It is then a lone server whose container has been made again. This one is a choice: to hold B is to hold that restart.
 
 ## The second reading
 The three histories hold, and so does the case of the clone. The rest is not proved:
 
-- **The first case is a choice.** A physical slot is durable, is not in the log, is left out of base backups, and shows to every role. It takes only `REPLICATION`.
-  Patroni drops unknown slots unless told not to, so it was not tried. Any role may also read the port.
+- **A role that may read no file** was thought to have no mark outside the log. It has [two](#without-a-superuser).
 - **Two cases were missing,** both while B has not replayed an admission of the present primary. B may be the former primary of the same timeline.
   Or it may come from `pg_upgrade` and `rsync`, with no write or set-up since.
 - **History 3 fails under a new host name,** if the shard has replicas. That restart cannot be told from a snapshot of the disk on another host, so one of the two promises must give.
@@ -39,11 +36,24 @@ It also found these, on real servers:
 | History | Was | Now |
 | --- | --- | --- |
 | A hands over to B on timeline 1, follows it, and is started without `standby.signal` | A took writes. It had its old mark, and with no label it also passed for a new cluster. | Another server's admission voids the mark. The cluster has a sequence of its own. |
-| `ALTER ROLE ... NOSUPERUSER` for the set-up's role, with no node running | Writes failed, since the label and the place read as 0 | Only timelines compare then |
+| `ALTER ROLE ... NOSUPERUSER` for the set-up's role, with no node running | Writes failed, since the label and the place read as 0 | The unlogged table below decides |
 | The label is deleted under an open session | Old and new sessions overwrote each other's admission | An admission is never recorded from a cached plan |
+
+## Without a superuser
+
+| Mark | Clean restart | Crash | Verdict |
+| --- | --- | --- | --- |
+| A physical slot that reserves no log | Kept | Kept | Taken. Its name is part of the admission, so another server's admission voids it. It takes `REPLICATION`, which RDS's administrator lacks, and Patroni drops it. |
+| An unlogged sequence with that name | Kept | Lost | Built first, and passed on 18. On 16.14 and 17.10, a promoted replica's gave "bad magic number in sequence", which failed every write. |
+| The size of an unlogged table | Kept | Lost | Taken. It takes no right, and covers a dropped slot and a change of the role's rights. |
+| The port | Kept | Kept | Taken, but most members share one. |
+| `inet_server_addr()` | | | Not tried. It differs between connections to one server. |
+
+A primary that crashes and has no slot cannot be told from B, so it waits for a node. A shard with no replica still admits itself, and gets no slot.
+A snapshot that keeps `pg_replslot` and the port is now the case of the clone, since this role cannot read the host's name.
 
 ## Cost
 A restored base backup waits for a node. So does a primary that has replicas, under a new host name or port. Each plan of a write's test reads two small files.
 
 ## Test
-`identity_test.go` in the set-up, and `same_timeline_test.go`. Expected to fail: `TestASilentMemberIsHeldUnderASetUpThatMayReadNoFile`.
+`identity_test.go` and `naming_test.go` in the set-up, and `same_timeline_test.go`.

@@ -3,7 +3,6 @@ package e2e
 import (
 	"testing"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgbin"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
@@ -83,13 +82,17 @@ func TestASilentMemberIsHeldUnderASetUpThatMayReadNoFile(t *testing.T) {
 	c.shards[0].exec("DROP SCHEMA freshet CASCADE; DROP PUBLICATION freshet")
 	c.shards[0].exec(asOwner + c.setupSQL(0))
 	curtain := c.curtain(c.shards[0], 1)
-	twin := c.sealed(2).Members[1]
+	s := c.sealed(2)
+	primary, twin := s.Members[0], s.Members[1]
 	curtain.close()
 	check(t, twin.RestartAsPrimary(t.Context()))
-	var broken error
-	if twin.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id = 1") == nil {
-		row, err := c.answer(c.client.GetStrict, "trips:1")
-		broken = complain(err != nil || string(row) == tripRow(1, 1), "a strict read got %s", row)
-	}
-	knownbug.Expect(t, "same-timeline", broken)
+	c.takesNoWrite(twin.DSN)
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 0))
+
+	// This role may make no slot either, so a crash leaves the primary to the nodes.
+	primary.Kill()
+	check(t, primary.Start(t.Context()))
+	c.writeOnceAdmitted(primary.DSN, 1)
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1))
+	c.takesNoWrite(twin.DSN)
 }

@@ -13,6 +13,7 @@ GRANT SELECT ON SEQUENCE freshet.admitted, freshet.admitted_in, freshet.held_sin
 CREATE OR REPLACE FUNCTION freshet.admit() RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  PERFORM freshet.name_directory();
   PERFORM setval('freshet.admitted', freshet.admission_now()), setval('freshet.admitted_in', freshet.cluster_id());
   PERFORM freshet.mark_disk() WHERE freshet.holds_writes();
   RAISE LOG 'freshet: timeline % is admitted', freshet.wal_timeline();

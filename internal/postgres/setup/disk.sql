@@ -7,10 +7,6 @@
 CREATE OR REPLACE FUNCTION freshet.has_file(path text) RETURNS boolean LANGUAGE sql
   RETURN (pg_stat_file(path, true)).size IS NOT NULL;
 
--- A server may have several shards, each with an admission of its own.
-CREATE OR REPLACE FUNCTION freshet.mark_name() RETURNS text LANGUAGE sql STABLE
-  RETURN 'freshet_' || (SELECT oid FROM pg_database WHERE datname = current_database())::text;
-
 CREATE OR REPLACE FUNCTION freshet.whereabouts() RETURNS text LANGUAGE sql
   RETURN encode(sha256(convert_to(concat_ws(' ', freshet.cluster_id(),
     pg_read_file('/proc/sys/kernel/hostname', 0, 256, true), current_setting('port'), current_setting('data_directory')), 'UTF8')), 'hex');
@@ -83,12 +79,16 @@ DECLARE
   own    bigint  := freshet.admission_now();
   native boolean := pg_sequence_last_value('freshet.admitted_in') IS NOT DISTINCT FROM freshet.cluster_id();
   stayed boolean := native AND freshet.timeline_of(last) = freshet.wal_timeline();
+  blind  boolean := NOT (freshet.goes_by_files(last) AND freshet.goes_by_files(own));
+  moved  boolean := freshet.goes_by_files(last) = freshet.goes_by_files(own) AND freshet.place_of(last) <> freshet.place_of(own);
   marked bigint  := freshet.disk_mark();
 BEGIN
   IF NOT native AND freshet.wal_timeline() = 1 AND freshet.backup_id() = 0 THEN
     RETURN true; -- It is a new cluster, from a dump or pg_upgrade.
-  ELSIF stayed AND (freshet.place_of(last) = 0) <> (freshet.place_of(own) = 0) THEN
-    RETURN true; -- The set-up's role has lost or gained the right to read files, so only the timelines compare.
+  ELSIF stayed AND blind AND freshet.replicas() = 0 THEN
+    RETURN true; -- The shard has no other member.
+  ELSIF stayed AND blind AND NOT moved AND freshet.stayed_primary() THEN
+    RETURN true; -- It had a clean restart, or the set-up's role has lost or gained the right to read files.
   ELSIF stayed AND freshet.directory_of(last) = freshet.directory_of(own) AND freshet.replicas() = 0 THEN
     RETURN true; -- The shard has no other member, and a container can have a new name at each start.
   ELSIF marked < freshet.wal_timeline() AND pg_last_wal_receive_lsn() IS NOT NULL THEN

@@ -14,7 +14,8 @@ $$;
 DO $$
 DECLARE
   setup jsonb := current_setting('freshet.setup');
-  slots CONSTANT text := $q$(SELECT nullif(count(*), 0)::integer FROM pg_catalog.pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary)$q$;
+  slots CONSTANT text := $q$(SELECT nullif(count(*), 0)::integer FROM pg_catalog.pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary
+    AND slot_name !~ '^freshet_[0-9]+_directory_')$q$;
 BEGIN
   PERFORM pg_stat_clear_snapshot();
   EXECUTE format('CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql RETURN coalesce(%s, %s)',

@@ -2,7 +2,7 @@
 -- Each change of ownership goes through begin_move.
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO PUBLIC;
 REVOKE ALL ON FUNCTION freshet.begin_move, freshet.flush_log, freshet.compile_buckets, freshet.follow_ownership, freshet.release, freshet.take,
-  freshet.admit, freshet.mark_disk, freshet.grant_reads, freshet.publish, freshet.follow_ddl FROM PUBLIC;
+  freshet.admit, freshet.mark_disk, freshet.name_directory, freshet.grant_reads, freshet.publish, freshet.follow_ddl FROM PUBLIC;
 DO $$
 DECLARE
   mover regrole;
@@ -28,8 +28,11 @@ BEGIN
         ELSE 'A callback of the failover manager can stand in for the nodes.' END;
     IF freshet.disk_mark() IS NULL THEN
       RAISE WARNING 'this role cannot leave a mark on the server''s disk, so a restart that raises the timeline, as under Patroni, will also wait for a node'
-        USING DETAIL = 'Nor can it tell a restart from a replica that is started as a primary with no promotion.',
-          HINT = 'Where that can happen, set the shard up as a superuser from the start, or use the callback.';
+        USING HINT = 'Where that can happen, set the shard up as a superuser from the start, or use the callback.';
+    END IF;
+    IF freshet.place_id() = 0 AND freshet.replicas() > 0 AND NOT EXISTS (SELECT FROM freshet.name_slots()) THEN
+      RAISE WARNING 'this role could not make the slot that tells this server from its replicas, so after a crash, writes will wait for a node'
+        USING HINT = format('See that a slot is free, run ALTER ROLE %I REPLICATION, and run this script again.', current_user);
     END IF;
   END IF;
 END

@@ -2,7 +2,7 @@
 --  1. Replica B is cut off from the keepers, which go on proving A by the record.
 --  2. B is started without its standby.signal, and so is a primary on A's timeline.
 --
--- No restart, power cut or chown changes any of this. A part that the set-up's role may not read is 0.
+-- No restart, power cut or chown changes the label or the place. If the set-up's role may not read them they are 0, and naming.sql stands in.
 
 -- A primary's timeline, which the name of any WAL file begins with. It cannot change during a session.
 CREATE OR REPLACE FUNCTION freshet.wal_timeline() RETURNS bigint LANGUAGE sql IMMUTABLE
@@ -44,10 +44,20 @@ END
 $$;
 
 -- What freshet.admitted holds once this server is admitted: 23 bits for the data directory, 20 for the place, and 20 for the timeline.
+-- The place's top bit says that files could be read. Without them, the place is only the port.
 CREATE OR REPLACE FUNCTION freshet.admission() RETURNS bigint
 LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  place     bigint := freshet.place_id();
+  directory bigint := freshet.backup_id();
 BEGIN
-  RETURN ((freshet.cluster_id() # freshet.backup_id()) << 40) # (freshet.place_id() << 20) # freshet.wal_timeline();
+  IF place = 0 THEN
+    directory := directory # freshet.directory_name();
+    place := current_setting('port');
+  ELSE
+    place := place | 0x80000;
+  END IF;
+  RETURN ((freshet.cluster_id() # directory) << 40) # (place << 20) # freshet.wal_timeline();
 END
 $$;
 
@@ -64,5 +74,6 @@ $$;
 
 CREATE OR REPLACE FUNCTION freshet.server_of(admission bigint) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN admission >> 20;
 CREATE OR REPLACE FUNCTION freshet.place_of(admission bigint) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN (admission >> 20) & 0xFFFFF;
+CREATE OR REPLACE FUNCTION freshet.goes_by_files(admission bigint) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN freshet.place_of(admission) >= 0x80000;
 CREATE OR REPLACE FUNCTION freshet.directory_of(admission bigint) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN admission >> 40;
 CREATE OR REPLACE FUNCTION freshet.timeline_of(admission bigint) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN admission & 0xFFFFF;

@@ -96,7 +96,11 @@ func TestALoneServerNeedsNoNodeInANewPlace(t *testing.T) {
 // A has no backup's label, and the mark of its own time as the primary.
 func TestAPrimaryThatHasFollowedAnotherOnItsTimelineTakesNoWrite(t *testing.T) {
 	t.Parallel()
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	expectFormerPrimaryHeld(t, shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true}))
+}
+
+func expectFormerPrimaryHeld(t *testing.T, shard *shardtest.Shard) {
+	t.Helper()
 	a, b := shard.Members[0], shard.Members[1]
 	pgtest.Exec(t, a, "ALTER SYSTEM SET primary_conninfo = '"+b.DSN+"'")
 	shard.Settle()

@@ -32,7 +32,7 @@ var files embed.FS
 
 // parts are the files of the script's first transaction, in its order.
 var parts = []string{
-	"preflight", "records", "identity", "admission", "disk", "view", "lookups", "shard", "hash", "route", "buckets", "triggers", "fitness", "confine", "events",
+	"preflight", "records", "naming", "identity", "admission", "disk", "view", "lookups", "shard", "hash", "route", "buckets", "triggers", "fitness", "confine", "events",
 	"keys", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "finish",
 }
 

@@ -214,6 +214,7 @@ BEGIN
     PERFORM freshet.unguard(ARRAY(SELECT freshet.tree(root)));
     COMMIT;
   END LOOP;
+  PERFORM freshet.set_name_slot(NULL);
 END
 $$;
 

@@ -1,0 +1,51 @@
+-- A role that may read no file has two marks that neither the log nor a base backup carries to a replica:
+--  1. A physical slot that reserves no log, and gives the data directory a name. It lasts through a crash, but takes REPLICATION, and Patroni drops it.
+--  2. A page of an unlogged table. It takes no right, and lasts through a clean restart, but any recovery removes it.
+--
+-- A server that starts with neither waits for a node.
+
+-- Only its size counts, which is not rolled back, and shows under every snapshot. No publication has an unlogged table.
+-- An unlogged sequence would not do: PostgreSQL 16.14 and 17.10 corrupt one at a promotion.
+CREATE UNLOGGED TABLE IF NOT EXISTS freshet.unrecovered (since timestamptz) WITH (vacuum_truncate = false);
+GRANT SELECT ON freshet.unrecovered TO PUBLIC;
+
+-- Whether this data directory has been admitted, and has since neither crashed nor been a replica's.
+CREATE OR REPLACE FUNCTION freshet.stayed_primary() RETURNS boolean LANGUAGE sql RETURN pg_relation_size('freshet.unrecovered') > 0;
+
+-- A server may have several shards, each with an admission of its own.
+CREATE OR REPLACE FUNCTION freshet.mark_name() RETURNS text LANGUAGE sql STABLE
+  RETURN 'freshet_' || (SELECT oid FROM pg_database WHERE datname = current_database())::text;
+
+CREATE OR REPLACE FUNCTION freshet.name_slots() RETURNS TABLE (slot name, directory bigint)
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  SELECT slot_name, split_part(slot_name, '_', -1)::bigint FROM pg_replication_slots
+  WHERE slot_type = 'physical' AND slot_name ~ ('^' || freshet.mark_name() || '_directory_[0-9]{1,7}$')
+$$;
+
+-- This data directory's name, or the one that an admission would give it. All sessions agree on that.
+CREATE OR REPLACE FUNCTION freshet.directory_name() RETURNS bigint LANGUAGE sql
+  RETURN coalesce((SELECT min(directory) FROM freshet.name_slots()), ('x' || encode(sha256(timestamptz_send(pg_postmaster_start_time())), 'hex'))::bit(23)::bigint);
+
+-- Leaves the slot that has a name, or for NULL none.
+CREATE OR REPLACE FUNCTION freshet.set_name_slot(wanted bigint) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pg_drop_replication_slot(slot) FROM freshet.name_slots() WHERE directory IS DISTINCT FROM wanted;
+  IF wanted IS NOT NULL AND NOT EXISTS (SELECT FROM freshet.name_slots()) THEN
+    PERFORM pg_create_physical_replication_slot(freshet.mark_name() || '_directory_' || wanted);
+  END IF;
+EXCEPTION WHEN OTHERS THEN
+  RAISE LOG 'freshet: the slot that names this data directory was not changed: %', SQLERRM;
+END
+$$;
+
+-- Leaves both marks. A lone server admits itself under any name, and so is spared the slot.
+CREATE OR REPLACE FUNCTION freshet.name_directory() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT freshet.stayed_primary() THEN
+    INSERT INTO freshet.unrecovered VALUES (now());
+  END IF;
+  PERFORM freshet.set_name_slot(CASE WHEN freshet.holds_writes() AND freshet.place_id() = 0 AND freshet.replicas() > 0 THEN freshet.directory_name() END);
+END
+$$;
