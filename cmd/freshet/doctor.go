@@ -64,7 +64,7 @@ fault, and with 0 if there are only warnings.`,
 	}
 	cmd.Flags().StringVarP(&path, "config", "c", "freshet.yaml", "a node's configuration `FILE`")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the findings as JSON")
-	return cmd
+	return withPlan(cmd, &asJSON)
 }
 
 // clusterFindings says why a node with the file could not join its cluster, or would find other settings there.

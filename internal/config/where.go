@@ -18,6 +18,16 @@ const (
 // Where has a condition for each of some columns. A row must meet them all.
 type Where map[string]Condition
 
+// Fits reports whether a file may have so many conditions and values.
+func (w Where) Fits() bool {
+	for _, c := range w {
+		if len(c.Values) > maxValues {
+			return false
+		}
+	}
+	return len(w) <= maxConditions
+}
+
 // Condition says which values of a column pass.
 type Condition struct {
 	Values []string `json:"values,omitempty"`

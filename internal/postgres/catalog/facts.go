@@ -235,6 +235,8 @@ type request struct {
 	interlocked bool
 	// wary leaves out the values that only a user's type can print.
 	wary bool
+	// bare leaves out the set-up's own tables, so that a server without them logs no error.
+	bare bool
 }
 
 // read takes the snapshot. Just one part of that runs a table's own code, or can wait for its locks: the printing of the value
@@ -292,7 +294,11 @@ SET LOCAL jit = off; SET LOCAL lc_monetary = 'C';
 }
 
 func (q request) query(ctx context.Context, conn *pgconn.PgConn) (*facts, error) {
-	rows, err := postgres.Query(ctx, conn, q.sql(shardFact(q.spec)))
+	shard := shardFact(q.spec)
+	if q.bare {
+		shard = ""
+	}
+	rows, err := postgres.Query(ctx, conn, q.sql(shard))
 	if NotSetUp(err) {
 		q.interlocked = false
 		rows, err = postgres.Query(ctx, conn, q.sql(""))
