@@ -1,0 +1,60 @@
+package compare
+
+import (
+	"database/sql"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/big"
+	"testing"
+	"time"
+)
+
+type base struct{ ID int64 }
+
+type row struct {
+	base
+	At     time.Time
+	Ended  sql.NullTime
+	Doc    json.RawMessage
+	Tags   []string
+	Big    *big.Int
+	Ratio  float64
+	Note   *string
+	Parent *row
+	UUID   [2]byte
+}
+
+func TestOnlyWhatARowMeansIsCompared(t *testing.T) {
+	now, cyclic := time.Now(), new(row)
+	cyclic.Parent = cyclic
+	there := now.In(time.FixedZone("", 3600))
+	for _, c := range []struct {
+		a, b *row
+		want string
+	}{
+		{&row{At: now, Ended: sql.NullTime{Time: now, Valid: true}}, &row{At: there, Ended: sql.NullTime{Time: there, Valid: true}}, "[]"},
+		{&row{Doc: []byte(`{"a": 1, "b": [2]}`)}, &row{Doc: []byte(`{"b":[2],"a":1}`)}, "[]"},
+		{&row{Doc: []byte(`null`), Tags: []string{}, Ratio: math.NaN()}, &row{Ratio: math.NaN()}, "[]"},
+		{cyclic, cyclic, "[]"},
+		{&row{At: now}, &row{At: now.Add(time.Microsecond)}, "[.At]"},
+		{&row{base: base{1 << 60}}, &row{base: base{1<<60 + 1}}, "[.base.ID]"},
+		{&row{Doc: []byte(`{"a":9007199254740993}`)}, &row{Doc: []byte(`{"a":9007199254740992}`)}, "[.Doc[a]]"},
+		{&row{Tags: []string{"a", "b"}}, &row{Tags: []string{"a"}}, "[.Tags .Tags[1]]"},
+		{&row{Big: big.NewInt(1)}, &row{Big: big.NewInt(2)}, "[.Big]"},
+		{&row{Note: new(""), UUID: [2]byte{0, 1}}, &row{}, "[.Note .UUID[1]]"},
+	} {
+		a, b := FieldsOf(c.a), FieldsOf(c.b)
+		if got := fmt.Sprint(NewDispute(a, b).Open()); got != c.want || Equal(a, b) != (got == "[]") {
+			t.Errorf("%v and %v differ in %s, want %s", a, b, got, c.want)
+		}
+	}
+}
+
+func BenchmarkFieldsOf(b *testing.B) {
+	b.ReportAllocs()
+	r := &row{base: base{42}, At: time.Now(), Tags: []string{"a", "b"}, Note: new("note")}
+	for b.Loop() {
+		FieldsOf(r)
+	}
+}

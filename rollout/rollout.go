@@ -1,0 +1,74 @@
+// Package rollout moves an application's reads to Freshet in steps that can be checked and undone.
+//
+// Wrap each present query in [Get] or [List]. At first the query still answers every read, and a sample is compared with
+// Freshet in the background. [Rollout.SetShare] then lets Freshet answer more and more, and for a limited number of
+// the reads that it fails, the query answers after all. docs/adopting.md has the steps.
+//
+// A read uses the session that its context carries, if any: see [freshet.WithSession] and [freshet.Client.Middleware].
+package rollout
+
+import (
+	"cmp"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/freshet/freshet"
+)
+
+// bound is how stale a plain read may be.
+const bound = 2 * time.Second
+
+// Ready is a share that moves no read, but has sessions note their queries as at any share above 0. If several processes
+// serve a user, give it to all of them before any gets more, and again before any goes back to 0.
+const Ready = math.SmallestNonzeroFloat64
+
+// Options configure a Rollout. With none, it only runs the queries.
+type Options struct {
+	// Sample is the part of all reads that is compared, from 0 to 1.
+	Sample float64
+	// Share is the part that Freshet answers, from 0 to 1.
+	Share float64
+	// MaxLag is the most that a query's answer can be behind the primary. A difference counts as wrong once it has lasted
+	// three times as long. The default is 10 s. The least is 2 s, which suits queries of the primary.
+	MaxLag time.Duration
+	// Fallbacks is how many queries may start in a second, and how many may run at once, for reads that Freshet has failed.
+	// Every Rollout of every process has that many. The default is 10, and a negative number allows none.
+	Fallbacks int
+	// OnWrong, if set, is told of each comparison that counts as wrong. It is called concurrently, in the background.
+	OnWrong func(Mismatch)
+}
+
+// Rollout has the settings, limits and counts of some reads that move together. It is safe for concurrent use.
+type Rollout struct {
+	client    *freshet.Client
+	sample    atomic.Uint64 // the bits of a float64
+	share     share
+	fallbacks allowance
+	shadow    *shadow
+
+	fromQuery, fromFreshet, fellBack, failed atomic.Uint64
+}
+
+// New returns a Rollout that reads through a client. Close it before the client.
+func New(client *freshet.Client, options Options) *Rollout {
+	lag := max(bound, cmp.Or(options.MaxLag, 10*time.Second))
+	r := &Rollout{client: client, shadow: newShadow(lag, options.OnWrong)}
+	r.share.lag, r.fallbacks.limit = lag, cmp.Or(options.Fallbacks, 10)
+	r.SetSample(options.Sample)
+	r.SetShare(options.Share)
+	return r
+}
+
+// SetSample changes Options.Sample.
+func (r *Rollout) SetSample(sample float64) { r.sample.Store(math.Float64bits(sample)) }
+
+// SetShare changes Options.Share at once. Reads are picked by their user (see [WithUser]), or else by their key. Every process
+// picks the same ones, and a larger share includes a smaller one's.
+//
+// While the share is above 0, a session's token notes each query that answers it. For the next 2 s, all of that session's reads from
+// Freshet wait as strict ones do, in whichever process, so that none is older than what the query showed.
+func (r *Rollout) SetShare(share float64) { r.share.set(share) }
+
+// Close ends the comparisons that are under way, and waits for their queries. Reads still work, but none is compared.
+func (r *Rollout) Close() { r.shadow.close() }

@@ -1,0 +1,177 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/rollout"
+)
+
+const (
+	busySchema = `CREATE TABLE trips (rider bigint, id bigint, rev bigint, flip bool, PRIMARY KEY (rider, id));
+		INSERT INTO trips VALUES (1, 1, 1, true), (1, 2, 1, true), (2, 3, 1, true)`
+	busyTables = "trips, {name: rides, relation: trips, by: [rider], max_rows: 8}"
+	busyRow    = "SELECT * FROM trips WHERE id = 1"
+	busyList   = "SELECT * FROM trips WHERE rider = 1 ORDER BY id"
+)
+
+type busyTrip struct {
+	Rider, ID, Rev int64
+	Flip           bool
+}
+
+// application has the queries of one that has yet to adopt the cache.
+type application struct{ *pgxpool.Pool }
+
+func applicationOn(t *testing.T, m *pgshard.Member) application {
+	pool, err := pgxpool.New(t.Context(), m.DSN)
+	check(t, err)
+	t.Cleanup(pool.Close)
+	return application{pool}
+}
+
+func (a application) row(sql string) func(context.Context) (*busyTrip, error) {
+	return func(ctx context.Context) (*busyTrip, error) {
+		rows, _ := a.Query(ctx, sql) // the rows have the error
+		return pgx.CollectOneRow(rows, pgx.RowToAddrOfStructByPos[busyTrip])
+	}
+}
+
+func (a application) list(sql string) func(context.Context) ([]busyTrip, error) {
+	return func(ctx context.Context) ([]busyTrip, error) {
+		rows, _ := a.Query(ctx, sql) // the rows have the error
+		return pgx.CollectRows(rows, pgx.RowToStructByPos[busyTrip])
+	}
+}
+
+// keepWriting changes rider 1's trips hundreds of times a second, until the test ends.
+func (a application) keepWriting(t *testing.T) {
+	var writer sync.WaitGroup
+	t.Cleanup(writer.Wait)
+	writer.Go(func() {
+		for pace := time.Tick(2 * time.Millisecond); t.Context().Err() == nil; <-pace {
+			if _, err := a.Exec(context.Background(), "UPDATE trips SET rev = rev + 1, flip = NOT flip WHERE rider = 1"); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+}
+
+func TestShadowReadsFindPlantedMistakesOnBusyRowsAndNothingElse(t *testing.T) {
+	t.Parallel()
+	// The nodes do not know of the replica, so only the application's queries lag.
+	c := newTier(t)
+	c.tables = busyTables
+	s := c.addShard(layout{schema: busySchema, store: pgtest.Options{Replicas: 1, Async: true}})
+	s.listed = s.listed[:1]
+	c.setUp(s)
+	c.start(1)
+	c.awaitFresh()
+	c.warm("trips:1:1", "rides:1")
+	s.await(s.Replicas()[0], "SELECT to_regclass('freshet.shard') IS NOT NULL")
+	s.set(s.Replicas()[0], "recovery_min_apply_delay", "700ms")
+	primary, replica := applicationOn(t, s.Primary()), applicationOn(t, s.Replicas()[0])
+	primary.keepWriting(t)
+
+	type trial struct {
+		from     application
+		key, sql string
+		// wrong is part of the example of a planted mistake.
+		wrong string
+		*rollout.Rollout
+	}
+	var trials []trial
+	for _, from := range []application{primary, replica} {
+		for _, next := range []trial{
+			{key: "trips:1:1", sql: busyRow},
+			{key: "rides:1", sql: busyList},
+			{key: "trips:2:3", sql: "SELECT * FROM trips WHERE id = 3"},
+			{key: "trips:2:1", sql: busyRow, wrong: "a row from the query, and nothing from Freshet"},
+			{key: "trips:1:2", sql: busyRow, wrong: "ID has 1 from the query, and 2 from Freshet"},
+			{key: "trips:1:1", sql: "SELECT rider, id, rev * 1000, flip FROM trips WHERE id = 1", wrong: `": Rev has`},
+			{key: "rides:1", sql: busyList + " DESC", wrong: "[0].ID has 2"},
+		} {
+			next.from, next.Rollout = from, rollout.New(c.client, rollout.Options{Sample: 1, MaxLag: 3 * time.Second})
+			t.Cleanup(next.Close)
+			trials = append(trials, next)
+		}
+	}
+	eventually(t, func() (missing error) {
+		for _, tr := range trials {
+			var err error
+			if strings.HasPrefix(tr.key, "rides") {
+				_, err = rollout.List(t.Context(), tr.Rollout, tr.key, tr.from.list(tr.sql))
+			} else {
+				_, err = rollout.Get(t.Context(), tr.Rollout, tr.key, tr.from.row(tr.sql))
+			}
+			check(t, err)
+			stats := tr.Stats()
+			if !strings.Contains(fmt.Sprint(stats.Examples), tr.wrong) || stats.Equal+stats.Undecided < 50 {
+				missing = fmt.Errorf("%s by %s: %v %v", tr.key, tr.sql, stats, stats.Examples)
+			}
+		}
+		return missing
+	})
+	for _, tr := range trials {
+		eventually(t, func() error {
+			n := tr.Stats()
+			return complain(n.Equal+n.Late+n.Ahead+n.Wrong+n.Refused+n.Undecided+n.Skipped == n.FromQuery, "still comparing: %v", n)
+		})
+		stats := tr.Stats()
+		t.Log(tr.key, stats, stats.Examples)
+		check(t, complain((stats.Wrong > 0) == (tr.wrong != ""), "%s by %s: %v", tr.key, tr.sql, stats.Examples))
+	}
+}
+
+func TestASessionOnBothPathsNeverGoesBackwards(t *testing.T) {
+	variants(t, bothSources, func(t *testing.T, l layout) {
+		c := deploy(t, l.with(busySchema, busyTables))
+		c.warm("trips:1:1", "rides:1")
+		app := applicationOn(t, c.shards[0].Primary())
+		app.keepWriting(t)
+		// Each stands for a process, so only the token passes between them.
+		behind := rollout.New(c.client, rollout.Options{Share: rollout.Ready})
+		moved := rollout.New(c.client, rollout.Options{Share: 1, Fallbacks: -1})
+		var seen int64
+		var token string
+		request := func(r *rollout.Rollout, asList bool) (err error) {
+			session := c.resume(token)
+			ctx, trips := freshet.WithSession(t.Context(), session), []busyTrip{}
+			var trip *busyTrip
+			if asList {
+				trips, err = rollout.List(ctx, r, "rides:1", app.list(busyList))
+			} else {
+				trip, err = rollout.Get(ctx, r, "trips:1:1", app.row(busyRow))
+			}
+			if freshet.Retryable(err) {
+				return err
+			}
+			check(t, err)
+			if asList {
+				trip = &trips[0]
+			}
+			check(t, complain(trip.Rev >= seen, "the session went back from %d to %d", seen, trip.Rev))
+			seen, token = trip.Rev, session.Token()
+			return nil
+		}
+		for i := range 200 {
+			check(t, request(behind, false))
+			eventually(t, func() error { return request(moved, i%2 == 0) })
+		}
+		eventually(t, func() error {
+			_ = request(moved, false) // a refusal only delays it
+			return complain(!strings.Contains(token, "f1.65535."), "token %s still notes a query", token)
+		})
+	})
+}
