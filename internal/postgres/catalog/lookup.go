@@ -160,13 +160,13 @@ func (t *table) breakTies() {
 }
 
 // checkIdentity reports a relation whose updates and deletes would not say which entry their row has left.
-func (f *facts) checkIdentity(spec config.Spec, index int, t *table, tree []relationFact) error {
+func (f *facts) checkIdentity(spec config.Spec, t *table, tree []relationFact) error {
 	for _, r := range tree {
 		for _, column := range t.key {
 			if f.keys[r.OID].find(column.Name).Identity {
 				continue
 			}
-			fix := f.widenIdentity(spec, index, t, r)
+			fix := f.widenIdentity(spec, t, r)
 			if r.Kind == partitionedTable {
 				fix += ", and do the same for each partition"
 			}
@@ -177,11 +177,16 @@ func (f *facts) checkIdentity(spec config.Spec, index int, t *table, tree []rela
 }
 
 // widenIdentity returns a fix that does for all of a relation's look-ups, since it can have only one identity.
-func (f *facts) widenIdentity(spec config.Spec, index int, t *table, r relationFact) string {
+func (f *facts) widenIdentity(spec config.Spec, t *table, r relationFact) string {
+	siblings := map[int]bool{}
+	for i := range f.relations {
+		if uint32(f.relations[i].OID) == t.plan.OID {
+			siblings[f.relations[i].Config] = true
+		}
+	}
 	var needed []columnFact
 	for _, column := range f.columns {
-		sibling := spec.Tables[column.Config]
-		if sibling.SameRelation(spec.Tables[index]) && slices.Contains(sibling.KeyColumns(), column.Name) {
+		if siblings[column.Config] && slices.Contains(spec.Tables[column.Config].KeyColumns(), column.Name) {
 			needed = append(needed, column)
 		}
 	}

@@ -56,7 +56,7 @@ func (t *table) checkRouting() error {
 // checkSiblings reports a look-up that would seek its rows on other shards than a plain table of its relation does.
 func (t *table) checkSiblings(spec config.Spec, configured config.Table) error {
 	for _, other := range spec.Tables {
-		if configured.IsLookup() && other.SameRelation(configured) && t.routedBy(other) != t.routedBy(configured) {
+		if configured.IsLookup() && t.routedBy(other) != t.routedBy(configured) && other.SameRelation(configured) {
 			return fmt.Errorf("it is routed by %q, and table %s, which has the same rows, by %q; give both the route_by that decides a row's shard, and a `key` that has it",
 				t.routedBy(configured), other.Name, t.routedBy(other))
 		}

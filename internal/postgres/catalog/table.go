@@ -164,7 +164,7 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 		return nil, err
 	}
 	if configured.IsLookup() {
-		if err := both(f.addIndexes(t, tree), f.checkIdentity(spec, index, t, tree)); err != nil {
+		if err := both(f.addIndexes(t, tree), f.checkIdentity(spec, t, tree)); err != nil {
 			return nil, err
 		}
 	}
