@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// rounds is how often both sides are read, at least, before a difference is wrong. A field that
+	// rounds is how often the query is run, at least, before a difference is wrong. A field that
 	// takes two values at random stays apart that long less than once in 10^19 times.
 	rounds = 32
-	// firstPause comes before the first round, and doubles until it is a round's part of the patience.
+	// looks is how often a round reads Freshet. That is cheap, and a stalled replica may rest on a rare value.
+	looks = 8
+	// firstPause is the first round's length, which doubles until it is a round's part of the patience.
 	firstPause = 100 * time.Millisecond
 
 	maxFields, maxValueLength = 8, 200
@@ -74,25 +76,29 @@ func (s *shadow) judge(ctx context.Context, from sources, queried compare.Fields
 func (s *shadow) follow(ctx context.Context, from sources, began time.Time, firstQueried, firstCached compare.Fields) outcome {
 	dispute := compare.NewDispute(firstQueried, firstCached)
 	for round, pause := 1, firstPause; ; round, pause = round+1, min(2*pause, s.patience/rounds) {
-		select {
-		case <-ctx.Done():
-			return outcome{}
-		// Even pauses could keep in step with a writer, and always find the same value.
-		case <-time.After(pause/2 + rand.N(pause)):
+		for range looks {
+			select {
+			case <-ctx.Done():
+				return outcome{}
+			// Even pauses could keep in step with a writer, and always find the same value.
+			case <-time.After((pause/2 + rand.N(pause)) / looks):
+			}
+			inTime := time.Since(began) <= bound
+			cached, err := from.freshet(ctx)
+			if err != nil {
+				return outcome{err: err}
+			}
+			if inTime && compare.Equal(firstQueried, cached) {
+				return outcome{verdict: late}
+			}
+			dispute.AddCached(cached)
 		}
 		elapsed := time.Since(began)
-		cached, err := from.freshet(ctx)
-		if err != nil {
-			return outcome{err: err}
-		}
-		if elapsed <= bound && compare.Equal(firstQueried, cached) {
-			return outcome{verdict: late}
-		}
 		queried, err := from.query(ctx)
 		if err != nil {
 			return outcome{err: err}
 		}
-		dispute.Add(queried, cached)
+		dispute.AddQueried(queried)
 		switch apart := dispute.Open(); {
 		case compare.Equal(queried, firstCached):
 			return outcome{verdict: ahead}

@@ -39,27 +39,34 @@ func NewDispute(queried, cached Fields) Dispute {
 			}
 		}
 	}
-	d.Add(queried, cached)
+	d.AddQueried(queried)
+	d.AddCached(cached)
 	return d
 }
 
-// Add takes a later pair, and drops the fields whose difference timing can explain.
-func (d Dispute) Add(queried, cached Fields) {
+// AddQueried takes a later answer of the query.
+func (d Dispute) AddQueried(answer Fields) {
 	for path, e := range d.fields {
-		e.add(queried[path], cached[path])
-		if slices.ContainsFunc(e.queried, e.inRange) {
-			delete(d.fields, path)
+		if !slices.Contains(e.queried, answer[path]) {
+			e.queried = append(e.queried, answer[path])
 		}
 	}
 }
 
-// Open lists the fields that are still apart, each before those within it.
-func (d Dispute) Open() []Path { return slices.Sorted(maps.Keys(d.fields)) }
-
-func (e *evidence) add(queried, cached Value) {
-	if !slices.Contains(e.queried, queried) {
-		e.queried = append(e.queried, queried)
+// AddCached takes a later answer of the cache.
+func (d Dispute) AddCached(answer Fields) {
+	for path, e := range d.fields {
+		e.widen(answer[path])
 	}
+}
+
+// Open drops the fields whose difference timing can explain. It lists the rest, each before those within it.
+func (d Dispute) Open() []Path {
+	maps.DeleteFunc(d.fields, func(_ Path, e *evidence) bool { return slices.ContainsFunc(e.queried, e.inRange) })
+	return slices.Sorted(maps.Keys(d.fields))
+}
+
+func (e *evidence) widen(cached Value) {
 	switch s := e.cached[cached.kind]; {
 	case s == nil:
 		e.cached[cached.kind] = &span{cached, cached}
