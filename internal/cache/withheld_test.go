@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 func TestARowThatArrivesAfterItsTableWasWithheldIsNotServed(t *testing.T) {
@@ -21,15 +22,15 @@ func TestARowThatArrivesAfterItsTableWasWithheldIsNotServed(t *testing.T) {
 		c.feed(110)
 		c.serves(t, "after "+name)
 
-		// The keeper is replaced by one with an older record, which gives no proof. The last proof of the first is still young.
+		// The keeper is replaced by one with an older record, which gives no proof. The last proof of the first is about to run out.
 		c.report.Doubts = nil
-		c.now = c.now.Add(time.Second)
+		c.now = c.now.Add(protocol.Usable - 10*time.Millisecond)
 		c.hear(nil, nil)
 		arrive(c)
 		c.hear(nil, nil)
 		c.serves(t, "under the doubter's proof, after "+name)
 
-		c.now = c.now.Add(time.Second)
+		c.now = c.now.Add(protocol.Bound - protocol.Usable + 10*time.Millisecond)
 		c.feed(110)
 		arrive(c)
 		c.feed(110)

@@ -13,7 +13,8 @@ const (
 	disableTrigger = "ALTER EVENT TRIGGER freshet DISABLE"
 	enableTrigger  = "ALTER EVENT TRIGGER freshet ENABLE ALWAYS"
 	// muteTrigger makes it do nothing, in a way that nodes do not see. They would otherwise empty the partitioned tables, and hide a wrong entry.
-	muteTrigger   = `DO $m$ BEGIN EXECUTE replace(pg_get_functiondef('freshet.follow_ddl'::regproc), E'\nBEGIN\n', E'\nBEGIN RETURN;\n'); END $m$`
+	muteTrigger = `DO $m$ BEGIN EXECUTE replace(pg_get_functiondef('freshet.follow_ddl'::regproc), E'\nBEGIN\n', E'\nBEGIN RETURN;\n');
+		ASSERT pg_get_functiondef('freshet.follow_ddl'::regproc) LIKE '%BEGIN RETURN;%', 'the trigger was not muted'; END $m$`
 	unmuteTrigger = `DO $m$ BEGIN EXECUTE replace(pg_get_functiondef('freshet.follow_ddl'::regproc), 'BEGIN RETURN;', 'BEGIN'); END $m$`
 	// skipTriggers shows in no catalog.
 	skipTriggers = "SET LOCAL event_triggers = off"

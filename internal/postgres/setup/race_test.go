@@ -59,6 +59,26 @@ func TestAKeyThatChangesDuringASetUpIsCheckedByTheNewRouting(t *testing.T) {
 	}
 }
 
+func TestASetUpThatWaitsForOneTablesMigrationHoldsUpNoWriteToAnother(t *testing.T) {
+	t.Parallel()
+	spec, primary := specOf(2), pgtest.Start(t, pgtest.Options{}).Primary()
+	spec.Tables = []config.Table{{Name: "trips", RouteBy: "id"}, {Name: "users"}}
+	pgtest.Exec(t, primary, tripsSQL+"; CREATE TABLE users (id bigint PRIMARY KEY)")
+	pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+	migration, writer, done := pgtest.Connect(t, primary.DSN), pgtest.Connect(t, primary.DSN), make(chan error, 1)
+	run(t, writer, "SET lock_timeout = '1s'")
+	for locked, other := range map[string]string{"trips": "users", "users": "trips"} {
+		run(t, migration, "BEGIN; LOCK "+locked)
+		spec.Routing.Buckets *= 2
+		go func() { done <- primary.Exec(t.Context(), setup.SQL(spec, 0, pgshard.TierRole)) }()
+		shardtest.AwaitSQL(t, primary, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")
+		run(t, writer, "INSERT INTO "+other+" VALUES (0)")
+		expectTokenOfKey(t, writer, other+":0")
+		run(t, migration, "COMMIT")
+		shardtest.Must(t, <-done)
+	}
+}
+
 // overlap begins two transactions, the second of which may wait for the first, and then commits both. It returns the second's error.
 func overlap(t *testing.T, server *pgshard.Member, first, second string) error {
 	t.Helper()
