@@ -85,7 +85,11 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.keep_identity(tag text, path text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
 DECLARE
-  written text := substring(current_query() FROM '(?i)\mdrop\s+index\s+concurrently\s*(?:if\s+exists\s*)?((?:(?:"(?:[^"]|"")+"|\m[\w$]+)\s*\.\s*)?(?:"(?:[^"]|"")+"|\m[\w$]+))');
+  word    CONSTANT text := '(?:"(?:[^"]|"")+"|\m[\w$]+)';
+  command text := regexp_replace(current_query(), '((?:"[^"]*")+)|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/', '\1 ', 'g');
+  -- The command is alone in its query, and the name may begin with the database's.
+  named   text := substring(command FROM format('(?i)\mdrop\s+index\s+concurrently\s*(?:if\s+exists\s*)?((?:%s\s*\.\s*)*%1$s)', word));
+  written text := substring(named FROM format('((?:%s\s*\.\s*)?%1$s)$', word));
   part    regclass;
 BEGIN
   IF tag <> 'DROP INDEX' OR written IS NULL THEN

@@ -57,24 +57,80 @@ BEGIN
 END
 $$;
 
--- PostgreSQL gives a new partition the default replica identity, whatever its parent has. This gives it one that serves the table's
--- look-ups, if the table's own does. It touches only what this transaction has made or attached, and so has locked already.
+-- Why some other publication makes PostgreSQL reject the updates of a table or partition, given its replica identity, with the fix, or NULL.
+CREATE OR REPLACE FUNCTION freshet.identity_conflict(part oid) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  lineage oid[]   := part || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(part));
+  is_full boolean := (SELECT relreplident = 'f' FROM pg_class WHERE oid = part);
+  problem text;
+BEGIN
+  SELECT min(format(CASE
+      WHEN prattrs IS NOT NULL AND is_full THEN 'publication %I has a column list; first remove that'
+      WHEN logged AND attnum <> ALL (prattrs::smallint[]) THEN 'the column list of publication %I lacks %I; first add it there'
+      WHEN NOT logged AND strpos(prqual::text, ':varattno ' || attnum || ' ') > 0 THEN 'publication %I filters rows by %I; keep that column in the identity'
+    END, pubname, attname)) INTO problem
+  FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_attribute ON attrelid = prrelid, freshet.logs_old(part, ARRAY[attname]) logged
+  WHERE prrelid = ANY (lineage) AND (pubupdate OR pubdelete) AND (prattrs IS NOT NULL OR prqual IS NOT NULL) AND attnum > 0;
+  IF problem IS NOT NULL OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = part AND attgenerated = 's' AND freshet.logs_old(part, ARRAY[attname])) THEN
+    RETURN problem;
+  END IF;
+  -- This rule, and pubgencols, came with PostgreSQL 18.
+  RETURN (SELECT min(format('publication %I leaves out generated column %I; first set its publish_generated_columns to stored', pubname, attname))
+    FROM pg_publication p JOIN pg_publication_tables USING (pubname) JOIN pg_attribute ON attrelid = part AND attgenerated = 's' AND attname <> ALL (attnames)
+    WHERE to_jsonb(p) ? 'pubgencols' AND (pubupdate OR pubdelete) AND freshet.logs_old(part, ARRAY[attname])
+      AND (schemaname, tablename) IN (SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY (lineage)));
+END
+$$;
+
+-- A look-up has the operator change a replica identity. PostgreSQL takes any, and only then fails each update. This fails the change instead.
+CREATE OR REPLACE FUNCTION freshet.refuse_conflicting_identity() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+DECLARE
+  part    regclass;
+  problem text;
+BEGIN
+  IF current_query() !~* '\mreplica\s+identity\M' THEN
+    RETURN;
+  END IF;
+  FOR part IN SELECT c.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid)
+    WHERE relkind = 'r' AND coalesce(pg_partition_root(c.oid)::oid, c.oid) IN (SELECT relation FROM freshet.keys)
+  LOOP
+    problem := freshet.identity_conflict(part);
+    IF problem IS NOT NULL THEN
+      RAISE 'with this replica identity, PostgreSQL would reject the updates of %: %', part, problem USING ERRCODE = 'invalid_column_reference';
+    END IF;
+  END LOOP;
+END
+$$;
+
+-- PostgreSQL gives a new partition the default replica identity, whatever its parent has, and leaves it none when a column's new type rebuilds the
+-- parent's index. This gives it one that serves the table's look-ups, if the table's own does. It touches only what this transaction has locked already.
 CREATE OR REPLACE FUNCTION freshet.pass_identity_down(root oid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   served   name[] := ARRAY(SELECT unnest(names) FROM freshet.keys WHERE relation = root AND freshet.logs_old(root, names));
   is_full  boolean := (SELECT relreplident = 'f' FROM pg_class WHERE oid = root);
+  parts    oid[] := ARRAY(SELECT freshet.tree(root));
   mending  text := coalesce(current_setting('freshet.mending', true), '');
   part     regclass;
   identity text;
 BEGIN
   SET LOCAL freshet.mending = on;
-  FOR part IN SELECT freshet.tree(inhrelid) FROM pg_inherits WHERE inhparent = ANY (ARRAY(SELECT freshet.tree(root))) AND age(xmin) <= 0 LOOP
-    CONTINUE WHEN freshet.logs_old(part, served) OR (SELECT relreplident <> 'd' OR relkind = 'f' FROM pg_class WHERE oid = part);
+  FOR part IN
+    SELECT c.oid FROM pg_inherits i, freshet.tree(inhrelid) added JOIN pg_class c ON c.oid = added
+    WHERE inhparent = ANY (parts) AND age(i.xmin) <= 0 AND relreplident = 'd' AND relkind <> 'f'
+    UNION
+    SELECT oid FROM pg_class WHERE oid = ANY (parts) AND relreplident = 'i' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = oid AND indisreplident)
+  LOOP
+    CONTINUE WHEN served = '{}' OR freshet.logs_old(part, served);
     CONTINUE WHEN NOT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = part AND mode = 'AccessExclusiveLock');
     identity := CASE WHEN is_full THEN 'FULL' ELSE 'USING INDEX ' || quote_ident(freshet.identity_index(part, freshet.needed_identity(root, served))) END;
     CONTINUE WHEN identity IS NULL;
     EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', part, identity);
+    IF freshet.identity_conflict(part) IS NOT NULL THEN
+      EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY DEFAULT', part);
+    END IF;
   END LOOP;
   PERFORM set_config('freshet.mending', mending, true);
 END

@@ -98,13 +98,54 @@ func TestThePrintedIdentityServesAndReachesNewPartitions(t *testing.T) {
 	pgtest.Exec(t, m, `CREATE TABLE second PARTITION OF trips FOR VALUES IN (2);
 CREATE TABLE branch (LIKE trips) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF branch DEFAULT`)
 	pgtest.Exec(t, m, "ALTER TABLE trips ATTACH PARTITION branch DEFAULT")
-	described, err := catalog.Load(t.Context(), pgtest.Connect(t, m.TierURL).PgConn(), spec)
-	shardtest.Must(t, err)
-	for _, table := range described.Tables {
-		if table.Problem != "" || !table.Confined {
-			t.Errorf("%s has problem %q, confined: %t, after:\n%s", table.Name, table.Problem, table.Confined, warnings)
+	servedAfter := func(what string) {
+		described, err := catalog.Load(t.Context(), pgtest.Connect(t, m.TierURL).PgConn(), spec)
+		shardtest.Must(t, err)
+		for _, table := range described.Tables {
+			if table.Problem != "" || !table.Confined {
+				t.Errorf("%s has problem %q, confined: %t, after:\n%s", table.Name, table.Problem, table.Confined, what)
+			}
 		}
 	}
+	servedAfter(warnings)
+
+	const retype = "ALTER TABLE trips ALTER rider TYPE integer"
+	pgtest.Exec(t, m, retype)
+	servedAfter(retype)
+}
+
+func TestNoWiderIdentityBreaksUpdatesUnderAnotherPublication(t *testing.T) {
+	t.Parallel()
+	m := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, m, ridersTrips+` PARTITION BY LIST (id); CREATE TABLE first PARTITION OF trips FOR VALUES IN (1);
+ALTER TABLE trips ADD tax int GENERATED ALWAYS AS (fare / 5) STORED; ALTER TABLE trips REPLICA IDENTITY FULL;
+CREATE UNIQUE INDEX by_rider ON first (id, rider); CREATE UNIQUE INDEX by_time ON first (id, at)`)
+	pgtest.Exec(t, m, setup.SQL(shardtest.SpecOf(t, 1, byRider), 0, pgshard.TierRole))
+	checksGenerated := pgtest.Value[bool](t, m, "SELECT current_setting('server_version_num')::integer >= 180000")
+	for _, c := range []struct {
+		publication, identity string
+		refused               bool
+	}{
+		{"TABLE first (id, at)", "USING INDEX by_rider", true},
+		{"TABLE trips (id, at) WITH (publish_via_partition_root)", "USING INDEX by_rider", true},
+		{"TABLE first (id, at, rider)", "USING INDEX by_rider", false},
+		{"TABLE first (id, at, rider)", "FULL", true},
+		{"TABLE first (id) WITH (publish = 'insert')", "FULL", false},
+		{"TABLE first WHERE (at > 0)", "USING INDEX by_rider", true},
+		{"TABLE first WHERE (id > 0)", "USING INDEX by_rider", false},
+		{"TABLES IN SCHEMA public", "FULL", checksGenerated},
+	} {
+		pgtest.Exec(t, m, "ALTER TABLE first REPLICA IDENTITY USING INDEX by_time; CREATE PUBLICATION audit FOR "+c.publication)
+		got := said(t, m, "ALTER TABLE first REPLICA IDENTITY "+c.identity)
+		if strings.Contains(got, "publication audit") != c.refused {
+			t.Errorf("%+v: got %q", c, got)
+		}
+		pgtest.Exec(t, m, "UPDATE trips SET fare = 1; DROP PUBLICATION audit")
+	}
+
+	pgtest.Exec(t, m, `CREATE TABLE second (LIKE trips INCLUDING ALL); CREATE PUBLICATION audit FOR TABLE second (id);
+ALTER TABLE trips ATTACH PARTITION second DEFAULT`)
+	pgtest.Exec(t, m, "UPDATE trips SET fare = 1")
 }
 
 func TestNoDropOfTheIdentitysIndexBreaksUpdates(t *testing.T) {
@@ -114,7 +155,14 @@ func TestNoDropOfTheIdentitysIndexBreaksUpdates(t *testing.T) {
 ALTER TABLE trips REPLICA IDENTITY USING INDEX "Wide"; INSERT INTO trips VALUES (1, '')`)
 	expect(t, m, "SELECT count(*) FROM pg_publication_tables WHERE tablename = 'trips'", "1")
 	pgtest.Exec(t, m, "DROP INDEX CONCURRENTLY spare")
-	expectError(t, m, `DROP INDEX CONCURRENTLY IF EXISTS public."Wide"`, "is the replica identity of")
+	for _, sql := range []string{
+		`DROP INDEX CONCURRENTLY IF EXISTS public."Wide"`,
+		`DROP INDEX CONCURRENTLY /* unused */ "Wide"`,
+		"-- DROP INDEX CONCURRENTLY spare\nDROP INDEX -- unused\nCONCURRENTLY \"Wide\"",
+		`DROP INDEX CONCURRENTLY ` + pgtest.Value[string](t, m, "SELECT current_database()") + `.public."Wide"`,
+	} {
+		expectError(t, m, sql, "is the replica identity of")
+	}
 	pgtest.Exec(t, m, `DROP INDEX "Wide"`)
 	pgtest.Exec(t, m, "UPDATE trips SET status = 'x'")
 }

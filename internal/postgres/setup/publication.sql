@@ -109,7 +109,8 @@ EXCEPTION WHEN OTHERS THEN
 END
 $$;
 
--- Keeps the publication and the triggers right in the transaction that changes a table. It fails a migration only for the interlock's conditions, or an outdated snapshot.
+-- Keeps the publication and the triggers right in the transaction that changes a table.
+-- It fails a migration only for the interlock's conditions, an outdated snapshot, or a replica identity that would stop updates.
 CREATE OR REPLACE FUNCTION freshet.follow_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
@@ -163,9 +164,10 @@ BEGIN
   END IF;
   IF changed <> '{}' THEN
     PERFORM freshet.publish(changed);
+    PERFORM freshet.refuse_conflicting_identity() WHERE TG_TAG = 'ALTER TABLE';
   END IF;
 EXCEPTION
-  WHEN read_only_sql_transaction OR serialization_failure OR SQLSTATE 'FR003' THEN
+  WHEN read_only_sql_transaction OR serialization_failure OR invalid_column_reference OR SQLSTATE 'FR003' THEN
     RAISE;
   WHEN OTHERS THEN
     RAISE WARNING 'Freshet could not bring its publication up to date: %; run freshet doctor', SQLERRM;
