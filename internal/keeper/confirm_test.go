@@ -135,3 +135,30 @@ func TestNodesAreNotToldThatHalfARecordIsCertain(t *testing.T) {
 		}
 	}
 }
+
+// A keeper with the other list may have told the nodes that there is no quorum to excuse a token past the fork.
+func TestWhileListsDifferNoFillIsServedFromPastAForkThatItsReplicaHasFollowed(t *testing.T) {
+	d := &distant{script: newScript(config.AcksQuorum, "a", "b", "c")}
+	d.config.FormerLists = [][]string{{"a", "b", "c"}}
+	d.Keeper = New(d.now, d.config, 1, d)
+	for i := range d.samples {
+		d.samples[i].Locked, d.samples[i].Catalog, d.samples[i].SyncStandbys = origin.Locks{true, true}, tripsIn(1), []string{"b", "c"}
+	}
+	d.pass(5 * time.Second)
+	fill := func(key string, at wal.LSN) {
+		d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: at, Upper: at})
+		d.pass(200 * time.Millisecond)
+		if pastFork := at > 100; d.last.Key != key || d.served(key) == pastFork {
+			t.Errorf("the lease was for %s, and of %s at %v, served is %t", d.last.Key, key, at, d.served(key))
+		}
+	}
+	d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:1", Wait: time.Second}})
+	d.Step(d.now)
+	fill("trips:1", 100)
+
+	d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:2", Wait: time.Second, Besides: 2}})
+	d.Step(d.now)
+	d.promote(b)
+	d.samples[c].History = d.samples[b].History
+	fill("trips:2", 120)
+}

@@ -247,9 +247,13 @@ func (gd *Guard) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 	ls.typical += (min(now.Sub(g.issuedAt), 2*ls.typical+minLeaseTime/4) - ls.typical) / 16
 }
 
-// releases reports whether a fill may be served on its replica's word.
+// releases reports whether a fill may be served on its replica's word. None may while keepers have different lists:
+//
+//  1. B is taken off the list, but the primary still waits for it. The first keeper tells the nodes that there is no quorum.
+//  2. B is promoted, and C follows it. The second keeper, with the former list, releases a fill from C before it probes C again.
+//  3. The session's token lies past the fork, under the old timeline. With no quorum to excuse that, it is told of a loss.
 func (gd *Guard) releases(g *grant) bool {
-	return g.terms.Trusted && gd.ledger.Release(g.member, g.fill.Upper)
+	return g.terms.Trusted && len(gd.config.FormerLists) == 0 && gd.ledger.Release(g.member, g.fill.Upper)
 }
 
 // confirm publishes a fill once later probes show that its member had not left the history,
