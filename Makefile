@@ -6,12 +6,12 @@ RELEASE  = freshet-$(VERSION)-$(GOOS)-$(GOARCH)
 COMPILE  = CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X github.com/freshet/freshet/internal/node/admin.release=$(VERSION)'
 
 # Some programs are modules of their own, to keep their dependencies out of the library's.
-MODULES = . baseline test/audit test/clients
+MODULES = . baseline test/audit test/chart test/clients
 
 LINT_VERSION = v2.16.0
 GOLANGCI_LINT ?= $(shell command -v golangci-lint || echo $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION))
 
-.PHONY: build binary postgres test test-quick test-clients test-baseline compare audit demo lint dist clean
+.PHONY: build binary postgres test test-quick test-chart test-clients test-baseline compare audit demo lint dist clean
 
 # Builds bin/freshet. Only the sandbox needs PostgreSQL, so the lack of one is no failure here.
 build: binary
@@ -40,6 +40,10 @@ test: postgres
 # The rules of a read and of a proof, and a few seeds of each simulated fault. Needs no PostgreSQL.
 test-quick:
 	$(GO) test -short $(addprefix ./internal/,model/... config/... cache/... keeper/... client/... lab/sim/...)
+
+# Checks the Helm chart, and runs its pods as processes. Go's cache of results would not notice a change to the chart.
+test-chart: postgres
+	scripts/with-helm $(GO) -C test/chart test -count=1 $(TESTFLAGS) .
 
 # Runs stock Redis clients against a sandbox. Needs npm and micromamba.
 test-clients: postgres

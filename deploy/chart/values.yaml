@@ -1,0 +1,42 @@
+# docs/kubernetes.md has the steps.
+
+# Required: an image built from the Dockerfile, with its tag.
+image: ""
+
+# tier: a Deployment of shared nodes. local: a DaemonSet, whose memory the applications on each machine read.
+mode: tier
+# The number of nodes of a tier.
+replicas: 3
+# For mode local: the machine's directory for the socket node.sock. Give each release its own.
+# The node's user becomes its owner, so its name must begin with freshet.
+socketDirectory: /run/freshet
+
+# Each node's memory for rows, and what its container gets besides. A node needs 300 MB of that,
+# and the kernel's socket buffers and commands that you run in the pod count too.
+memoryMiB: 1024
+overheadMiB: 512
+# A request. There is no limit, since a throttled node answers late.
+cpu: 2
+
+# Secrets that you have made. Each is mounted at /secrets/KEY.
+secrets:
+  auth: freshet
+
+# The nodes' file, as in docs/configuration.md. Add etcd, tables and shards.
+# The chart sets name, the addresses, memory and local.
+# Helm reads no and off as false, and rounds numbers above 2^53, so quote such values of your columns.
+config:
+  auth:
+    read: [{file: /secrets/auth/read}]
+    admin: [{file: /secrets/auth/admin}]
+    peer: [{file: /secrets/auth/peer}]
+  database:
+    password: {file: /secrets/auth/database}
+  # The machine's zone. Kubernetes 1.35 and newer tell it to the pod; without it the node does not start.
+  # zone: ${ZONE}
+  # With "tls: freshet-tls" under secrets, for a certificate that names freshet.default.svc:
+  # tls: {cert: /secrets/tls/tls.crt, key: /secrets/tls/tls.key, ca: /secrets/tls/ca.crt, server_name: freshet.default.svc}
+
+podAnnotations: {}
+# Any of nodeSelector, tolerations, affinity, priorityClassName, imagePullSecrets and serviceAccountName.
+pod: {}
