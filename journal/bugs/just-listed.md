@@ -22,5 +22,5 @@ To stop the outgoing keeper from striking off members that it lacks was not buil
 
 ## Test
 `TestAMemberThatIsPromotedJustAfterItWasListedIsAdmitted`, on real processes. It used to wait until both keepers had the list, and so passed 20 of 20 runs without the fix.
-Without that wait, one of its two variants failed in each of three runs, and with the fix none in five. Writes still wait about 8 s, until the node that was cut off has been removed.
+Without that wait, one of its two variants failed in each of three runs, and with the fix none in five. On a machine with three times more work than cores, both passed in eight runs without the fix, probably since the promotion must fall in the first second of the wait. Only the next test always fails without it. Writes still wait about 8 s, until the node that was cut off has been removed.
 `TestAPromotionIsNotOldForTheTimeThatTheKeeperWaitedForItsList` also has three histories that must not be admitted.
