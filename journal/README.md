@@ -21,6 +21,14 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [stalled-commits](stalled-commits.md) | How is an open transaction told from a commit that has stalled? |
 | [partitions](partitions.md) | How is a table of 10,000 partitions filled, and how do fills back off? |
 | [write-owns-the-transaction](write-owns-the-transaction.md) | Why `Session.Write`, beside `Session.Commit`? |
+| [look-ups](look-ups.md) | What may a look-up declare, and how are its index and replica identity checked? |
+| [reading-look-ups](reading-look-ups.md) | How do tokens, absences, fills and permits treat a look-up? |
+| [list-edits](list-edits.md) | How is a list stored, and kept current? |
+| [lapses](lapses.md) | How do entries outlive a change of keepers? |
+| [shadow-reads](shadow-reads.md) | When is a difference from the application's own query wrong? |
+| [rolling-upgrades](rolling-upgrades.md) | How do two releases run together, and why with no schema library? |
+| [kubernetes](kubernetes.md) | What does the chart choose, and what has been run? |
+| [light-client](light-client.md) | What does an application get with the client? |
 | [groups](groups.md) | How are keys and keepers placed on groups and zones? |
 | [choosing-a-group](choosing-a-group.md) | Which group does a Go client read? |
 | [flat-record](flat-record.md) | How do a node and a local reader share one path for a hit? |
@@ -80,10 +88,12 @@ The open ones are the [known issues](../docs/known-issues.md).
 | Checking | Question |
 | --- | --- |
 | [bench](bench.md) | How does the bench send and judge its load, and can it fail? |
+| [bench-look-ups](bench-look-ups.md) | How is a list checked, and what limits the share absorbed? |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |
 | [random-histories](random-histories.md) | How is the stream checked against real servers, with no model? |
 | [soak-and-audit](soak-and-audit.md) | What did long runs and outside checks on real servers find? |
 | [scale](scale.md) | What happens on separate machines, up to Tramline's real size? |
+| [real-size](real-size.md) | Do groups and local reads carry that size, through a lost zone? |
 | [assumptions](assumptions.md) | Where did the code disagree with PostgreSQL, pgx or etcd? |
 | [review-serving](review-serving.md), [review-client](review-client.md) | What did fresh readings of the serving path, the client and the rosters find? |
 | [caveats](caveats.md) | Which of the manual's warnings could be closed in code? |
