@@ -48,7 +48,11 @@ After a query has shown version 5, Freshet may still answer with version 4.
 The note needed nothing new in nodes, middleware or cookies. A part of an unknown shard already makes reads wait for a new proof, and is dropped 2 s after a node first sees it.
 It slows all of the session's reads, so none is written at a share of 0. Hence `rollout.Ready`.
 
-The other direction cannot be enforced, since only the application picks its server. `NeedsPrimary` tells it what this process knows.
+**A wrong guess:** the other direction seemed safe as long as the query reads the primary. The test passed six times, and then a session went from version 42 to 41.
+A commit reaches the replicas, and so Freshet, before the primary shows it. No wait can prove that it does, so a session whose token has a part from a read now stays on Freshet.
+Those parts go once they are 2 s old. The price is that a user with a busy row leaves only at a share of 0. That step and fallbacks keep the gap.
+
+Beyond that, only the application picks its server. `NeedsPrimary` tells it what this process knows.
 To ask for the primary whenever a token is not empty was rejected: only reads from Freshet empty a token, so every user who had once written would stay on the primary.
 
 ## The plan

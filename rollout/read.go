@@ -37,7 +37,7 @@ type read[Answer any] struct {
 
 func (r read[Answer]) serve(ctx context.Context) (Answer, error) {
 	session, least := freshet.SessionFrom(ctx), threshold(ctx, r.key)
-	if r.share.reaches(least) {
+	if r.share.reaches(least) || r.mustStay(session) {
 		return r.serveFromFreshet(ctx, session)
 	}
 	r.fromQuery.Add(1)
@@ -47,6 +47,16 @@ func (r read[Answer]) serve(ctx context.Context) (Answer, error) {
 		r.shadow.start(ctx, r.sources(), compare.FieldsOf(answer))
 	}
 	return answer, err
+}
+
+// mustStay reports whether a session has seen a row in Freshet that is too new for the query to be sure of showing it:
+//
+//  1. A commit reaches the replicas, and Freshet answers with it.
+//  2. The primary has yet to hear from them, so it still shows the row from before.
+//
+// A share of 0 overrides that, so that there is a way to turn Freshet off.
+func (r *Rollout) mustStay(session *freshet.Session) bool {
+	return session != nil && r.share.reaches(Ready) && token.HasRead(session.Token())
 }
 
 func (r read[Answer]) serveFromFreshet(ctx context.Context, session *freshet.Session) (Answer, error) {

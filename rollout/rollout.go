@@ -19,7 +19,7 @@ import (
 // bound is how stale a plain read may be.
 const bound = 2 * time.Second
 
-// Ready is a share that moves no read, but has sessions note their queries as at any share above 0. If several processes
+// Ready is a share that moves no user, but keeps the promises of sessions as at any share above 0. If several processes
 // serve a user, give it to all of them before any gets more, and again before any goes back to 0.
 const Ready = math.SmallestNonzeroFloat64
 
@@ -68,6 +68,7 @@ func (r *Rollout) SetSample(sample float64) { r.sample.Store(math.Float64bits(sa
 //
 // While the share is above 0, a session's token notes each query that answers it. For the next 2 s, all of that session's reads from
 // Freshet wait as strict ones do, in whichever process, so that none is older than what the query showed.
+// And a session that has seen a change of the last 2 s in Freshet stays there, whatever the share above 0, until it sees none.
 func (r *Rollout) SetShare(share float64) { r.share.set(share) }
 
 // Close ends the comparisons that are under way, and waits for their queries. Reads still work, but none is compared.

@@ -96,6 +96,23 @@ func TestASessionThatLeavesFreshetIsSentToThePrimary(t *testing.T) {
 	}
 }
 
+func TestASessionThatHasJustSeenAChangeStaysUntilTheShareIsZero(t *testing.T) {
+	const seen, written = "f1.0.100001.3753688898.16b3748", "f1.0.100001.3753688899.16b3748"
+	fake, r := start(t, rollout.Options{})
+	for _, c := range []struct {
+		token string
+		share float64
+		stays bool
+	}{{seen, rollout.Ready, true}, {written, rollout.Ready, false}, {seen, 0, false}} {
+		r.SetShare(c.share)
+		session, _ := fake.Client.ResumeSession(c.token)
+		trip, err := rollout.Get(freshet.WithSession(t.Context(), session), r, "trips:1", server)
+		if err != nil || (trip == nil) != c.stays {
+			t.Errorf("%+v: got %v, %v", c, trip, err)
+		}
+	}
+}
+
 func TestNoFallbackHidesALostWriteOrPassesTheLimit(t *testing.T) {
 	fake, r := start(t, rollout.Options{Share: 1, Fallbacks: 1})
 	fake.Fail("trips:1", freshet.ErrWriteLost)

@@ -141,7 +141,7 @@ func TestASessionOnBothPathsNeverGoesBackwards(t *testing.T) {
 		app := applicationOn(t, c.shards[0].Primary())
 		app.keepWriting(t)
 		// Each stands for a process, so only the token passes between them.
-		behind := rollout.New(c.client, rollout.Options{Share: rollout.Ready})
+		behind := rollout.New(c.client, rollout.Options{Share: rollout.Ready, Fallbacks: -1})
 		moved := rollout.New(c.client, rollout.Options{Share: 1, Fallbacks: -1})
 		var seen int64
 		var token string
@@ -161,14 +161,18 @@ func TestASessionOnBothPathsNeverGoesBackwards(t *testing.T) {
 			if asList {
 				trip = &trips[0]
 			}
-			check(t, complain(trip.Rev >= seen, "the session went back from %d to %d", seen, trip.Rev))
+			check(t, complain(trip.Rev >= seen, "the session went back from %d to %d; in the moved process: %t", seen, trip.Rev, r == moved))
 			seen, token = trip.Rev, session.Token()
 			return nil
 		}
 		for i := range 200 {
+			seen, token = 0, ""
 			check(t, request(behind, false))
 			eventually(t, func() error { return request(moved, i%2 == 0) })
+			eventually(t, func() error { return request(behind, false) })
 		}
+		stats := behind.Stats()
+		check(t, complain(stats.FromQuery >= 200 && stats.FromFreshet > 0, "sessions did not start on the query, and then stay on Freshet: %v", stats))
 		eventually(t, func() error {
 			_ = request(moved, false) // a refusal only delays it
 			return complain(!strings.Contains(token, "f1.65535."), "token %s still notes a query", token)

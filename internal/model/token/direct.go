@@ -2,6 +2,7 @@ package token
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -26,4 +27,10 @@ func AfterDirectRead(held string, now time.Time) string {
 		}
 	}
 	return string(Append(nil, []Part{{Shard: noShard, Incarnation: IncarnationOf(0), Position: wal.Position{LSN: lsn}}}))
+}
+
+// HasRead reports whether a token has a part that a node gave it, for a row that had changed within the staleness bound.
+func HasRead(held string) bool {
+	parts, _ := Parse(nil, []byte(held)) // A node refuses a token that cannot be read.
+	return slices.ContainsFunc(parts, func(p Part) bool { return !p.Exact && !p.Open() })
 }
