@@ -23,7 +23,7 @@ import (
 	"github.com/freshet/freshet/internal/reactor"
 )
 
-// Two nodes accept each other if neither's Format is below the other's OldestFormat. docs/development.md says when to raise each.
+// Two nodes accept each other if neither's Format is below the other's OldestFormat. docs/reference/compatibility.md says when to raise each.
 const (
 	// Format is the version of the node protocol. A new field or message alone does not change it.
 	Format = 4

@@ -245,7 +245,7 @@ func TestMetricsMatchTheAlertRulesAndTheManual(t *testing.T) {
 	}
 	rules, err := os.ReadFile("../../../deploy/alerts.yaml")
 	must(t, err)
-	manual, err := os.ReadFile("../../../docs/operations.md")
+	manual, err := os.ReadFile("../../../docs/reference/operations.md")
 	must(t, err)
 	expectIn("the metrics", metrics, string(rules))
 	expectIn("the manual", string(manual), regexp.MustCompile(`_seconds_(bucket|sum|count)`).ReplaceAllString(metrics, "_seconds"))
