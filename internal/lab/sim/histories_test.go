@@ -179,7 +179,11 @@ var histories = []history{
 	{rule: flaw.Epoch, breaks: []check.Promise{check.ReadYourWrites}, Scenario: Scenario{"a node has not heard of a move", busy(pgmodel.Quorum, pgmodel.Quorum), func(w *World) {
 		n := virtual.Pick(w.Loop, w.nodes...)
 		w.cutFromNodes(n, true, true, 1500*ms)
-		w.cutFromMembers([]*node{n}, w.store.Shards[0].Members, 1500*ms)
+		// The new owner or etcd would tell it, and it would then refuse the key whatever the token says.
+		for _, shard := range w.store.Shards {
+			w.cutFromMembers([]*node{n}, shard.Members, 1500*ms)
+		}
+		n.ownersLateUntil = w.Now() + 1500*ms
 		w.moveRange(w.store.Keys[0], w.store.Shards[1], false)
 	}}},
 	{rule: flaw.Horizon, breaks: []check.Promise{check.BoundedStaleness}, Scenario: Scenario{"a node is cut off from the store and the others", busy(pgmodel.Quorum), func(w *World) {

@@ -43,6 +43,8 @@ type node struct {
 	watchDelay time.Duration
 	// lastArrival is when the last message that keeps its order gets here.
 	lastArrival virtual.Time
+	// Before ownersLateUntil, it does not hear what etcd has of the buckets' owners.
+	ownersLateUntil virtual.Time
 }
 
 // process does for one cache and its keepers what package node does.
@@ -199,7 +201,9 @@ func (p *process) tick() {
 	}
 	p.keepRegistered()
 	p.replaceStaleKeepers()
-	w.owners = p.cache.Recall(w.owners)
+	if w.Now() >= p.node.ownersLateUntil {
+		w.owners = p.cache.Recall(w.owners)
+	}
 	if w.Now() >= p.decayAt {
 		p.decayAt = w.Now() + decayInterval
 		p.store.Decay()
