@@ -38,6 +38,33 @@ func BenchmarkTokenCost(b *testing.B) {
 	}
 }
 
+// BenchmarkFirstWrite reports the CPU time that a new backend has used once it is logged in, and once it has made one write.
+func BenchmarkFirstWrite(b *testing.B) {
+	primary := startCostShard(b, 1, config.AcksQuorum)
+	row := pgtest.Value[int](b, primary, "SELECT min(n) FROM numbers")
+	measure := func(table string, way commitWay) func(*testing.B) {
+		return func(b *testing.B) {
+			var login, all time.Duration
+			for b.Loop() {
+				w := newCostWriter(b, primary)
+				login += w.backendTime()
+				check(b, way(w, rowChange{"UPDATE " + table + " SET version = version + 1 WHERE n = $1", row, []string{numberKey(row)}}))
+				all += w.backendTime()
+				check(b, w.conn.Close(w.ctx))
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(login.Microseconds())/float64(b.N), "login-µs")
+			b.ReportMetric(float64(all.Microseconds())/float64(b.N), "backend-µs")
+		}
+	}
+	for _, table := range []string{"numbers", "listed"} {
+		b.Run(table+"/plain", measure("plain_"+table, withoutToken))
+		for _, way := range commitWays {
+			b.Run(table+"/"+way.name, measure(table, way.run))
+		}
+	}
+}
+
 type keyShape struct {
 	name, table string
 	count       int
@@ -50,6 +77,7 @@ var keyShapes = []keyShape{
 	{"none", "numbers", 0, numberKey},
 	{"one", "numbers", 1, numberKey},
 	{"four", "numbers", 4, numberKey},
+	{"lookups", "listed", 1, numberKey},
 	{"text", "texts", 1, func(n int) string { return fmt.Sprint("texts:rider-", n) }},
 	{"uuid", "uuids", 1, func(n int) string {
 		sum := md5.Sum(fmt.Append(nil, n))
@@ -71,6 +99,7 @@ func startCostShard(b *testing.B, replicas int, acks config.Acks) *pgshard.Membe
 		id, key string
 	}{
 		{config.Table{Name: "numbers"}, "n::bigint", "id"},
+		{config.Table{Name: "listed", RouteBy: "id"}, "n::bigint", "id, n"},
 		{config.Table{Name: "texts", Routing: hashed("crc32")}, "'rider-' || n", "id"},
 		{config.Table{Name: "uuids", Routing: hashed("postgres")}, "md5(n::text)::uuid", "id"},
 		{config.Table{Name: "pairs", Routing: hashed("murmur3"), RouteBy: "id"}, "'city-' || n", "id, n"},
@@ -82,6 +111,11 @@ func startCostShard(b *testing.B, replicas int, acks config.Acks) *pgshard.Membe
 		}
 		spec.Tables = append(spec.Tables, t.Table)
 	}
+	unwritten := config.Where{"version": {Values: []string{"0"}}}
+	spec.Tables = append(spec.Tables,
+		config.Table{Name: "sole", Relation: "listed", RouteBy: "id", Key: []string{"id", "n"}, Where: unwritten},
+		config.Table{Name: "open", Relation: "listed", RouteBy: "id", By: []string{"id"}, Where: unwritten, MaxRows: 8},
+		config.Table{Name: "last", Relation: "listed", RouteBy: "id", By: []string{"id"}, Order: []config.SortKey{"n desc"}, Limit: 10})
 	pgtest.Exec(b, primary, setup.SQL(spec, 0, pgshard.TierRole))
 	pgtest.Exec(b, primary, fill+"ANALYZE")
 	return primary

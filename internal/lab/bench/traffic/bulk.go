@@ -25,7 +25,7 @@ func (g *Generator) Bulk(ctx context.Context, f workload.Fault, stays func(trips
 	if len(b.keys) == 0 {
 		return fmt.Errorf("shard %d has no cold row left to update", f.Shard)
 	}
-	return g.store.transact(ctx, g.Share.ID(b.keys[0]), "BEGIN", func(tx pgx.Tx) error {
+	return g.store.transact(ctx, g.Share.ID(b.keys[0]), "BEGIN", func(ctx context.Context, tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "SET LOCAL idle_in_transaction_session_timeout = 0"); err != nil {
 			return err
 		}

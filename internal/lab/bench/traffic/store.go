@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -20,13 +21,21 @@ const WriterName = "bench:writer"
 // writersPerShard is the most connections that all generators together open to a primary.
 const writersPerShard = 32
 
+// leastTurn is how long a write may keep its connection, however near its deadline it gets one. Without it:
+//
+//  1. A stall fills the queue, so each write comes first just before its deadline.
+//  2. The deadline interrupts a statement, and pgx closes the connection.
+//  3. A new one costs as much as dozens of writes, so the queue never gets shorter.
+const leastTurn = time.Second
+
 // store is the application's way to the primaries.
 type store struct {
 	route   Router
 	writers int32
 	rows    claims
 	// prepare is run on each new connection.
-	prepare string
+	prepare   string
+	leastTurn time.Duration
 
 	mu    sync.Mutex
 	pools map[string]*primary
@@ -40,7 +49,7 @@ type primary struct {
 
 func newStore(route Router, generators int) *store {
 	return &store{
-		route: route, prepare: prepareWrites, writers: int32(max(4, writersPerShard/generators)),
+		route: route, prepare: prepareWrites, leastTurn: leastTurn, writers: int32(max(4, writersPerShard/generators)),
 		rows: claims{held: map[trips.Key]chan struct{}{}}, pools: map[string]*primary{},
 	}
 }
@@ -75,8 +84,8 @@ func (s *store) pool(dsn string) (*primary, error) {
 }
 
 // transact runs use, which commits, in a transaction on the primary that owns a row. The SQL in
-// begin starts it.
-func (s *store) transact(ctx context.Context, id trips.ID, begin string, use func(pgx.Tx) error) error {
+// begin starts it. A transaction that outlasts the deadline is an error, even if it commits.
+func (s *store) transact(ctx context.Context, id trips.ID, begin string, use func(context.Context, pgx.Tx) error) error {
 	route, err := s.route(ctx, id)
 	if err != nil {
 		return err
@@ -86,17 +95,34 @@ func (s *store) transact(ctx context.Context, id trips.ID, begin string, use fun
 	if err != nil {
 		return err
 	}
-	var tx pgx.Tx
+	var conn *pgxpool.Conn
 	err = pool.enter(ctx, func() (err error) {
-		tx, err = pool.BeginTx(ctx, pgx.TxOptions{BeginQuery: begin})
+		conn, err = pool.Acquire(ctx)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	defer pool.leave()
-	defer func() { _ = tx.Rollback(ctx) }() // After a commit this only returns the connection.
-	return use(tx)
+	defer conn.Release()
+
+	turn, cancel := lastingAtLeast(ctx, s.leastTurn)
+	defer cancel()
+	tx, err := conn.BeginTx(turn, pgx.TxOptions{BeginQuery: begin})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback(turn) }()
+	return cmp.Or(use(turn, tx), ctx.Err())
+}
+
+// lastingAtLeast puts off a deadline that is too near.
+func lastingAtLeast(ctx context.Context, least time.Duration) (context.Context, context.CancelFunc) {
+	deadline, bounded := ctx.Deadline()
+	if bounded && time.Until(deadline) < least {
+		return context.WithTimeout(context.WithoutCancel(ctx), least)
+	}
+	return ctx, func() {}
 }
 
 // warm checks that every shard can be reached and is as it was loaded.
@@ -108,7 +134,7 @@ func (s *store) warm(ctx context.Context, share trips.Share) error {
 		group.Go(func() error {
 			first := share.ID(share.Key(shard, 0))
 			last, beyond := (share.Loaded-1)*share.Shards+shard, share.Loaded*share.Shards+shard
-			err := s.transact(ctx, first, "BEGIN", func(tx pgx.Tx) error {
+			err := s.transact(ctx, first, "BEGIN", func(ctx context.Context, tx pgx.Tx) error {
 				var highest int
 				if err := tx.QueryRow(ctx, "SELECT coalesce(max(id), -1) FROM trips").Scan(&highest); err != nil {
 					return err

@@ -13,7 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
 
-// writeTimeout is how long a writer waits for its row, a connection and the commit together.
+// writeTimeout is how long a write may take, with the waits for its row and a connection. One that takes longer has failed.
 const writeTimeout = 2 * time.Second
 
 // change is what a write does.
@@ -50,7 +50,7 @@ func (g *Generator) write(key trips.Key, what change, s check.Session) (acked ti
 	if g.stops != nil {
 		begin += g.moveStops(id, old, next, certain)
 	}
-	err = g.store.transact(ctx, id, begin, func(tx pgx.Tx) error {
+	err = g.store.transact(ctx, id, begin, func(ctx context.Context, tx pgx.Tx) error {
 		if err := g.committing(tx, key, old, next, certain); err != nil {
 			return err
 		}
