@@ -187,6 +187,7 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 			r.index -= 2
 		}
 		c.add(before, nil, nil, allBinary)
+		c.replanIfDue(l)
 		for _, values := range parameters {
 			c.add(l.sql, values, l.formats, nil)
 		}
@@ -196,6 +197,7 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 		}
 		frontend.SendSync(&pgproto3.Sync{})
 	}, r.take)
+	c.countFills(l, len(parameters), err)
 	if errors.Is(err, errHugeRow) && r.inLookup() {
 		if fills[r.index] = (origin.Fill{Outcome: origin.TooLarge}); !r.primary {
 			fills[r.index].Lower = r.lower

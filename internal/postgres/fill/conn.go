@@ -62,6 +62,8 @@ type conn struct {
 	lookups map[string]*lookup
 	// prepared holds the names of prepared statements, indexed by their SQL.
 	prepared map[string]string
+	// fills counts the runs of some since they were parsed: see fillsPerPlan.
+	fills map[string]int
 	// statements counts those ever prepared.
 	statements int
 	broken     bool
@@ -121,6 +123,7 @@ func connect(ctx context.Context, task postgres.Task, member string, options Opt
 		task:     task,
 		lookups:  map[string]*lookup{},
 		prepared: map[string]string{},
+		fills:    map[string]int{},
 		unwatch:  context.AfterFunc(ctx, func() { socket.Abort(link) }),
 	}
 	patient.conn = c

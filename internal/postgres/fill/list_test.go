@@ -156,6 +156,34 @@ func TestAListReadsNoMoreRowsThanItPaysFor(t *testing.T) {
 	}
 }
 
+func TestALookUpDoesNotKeepThePlanOfAnEmptyTable(t *testing.T) {
+	t.Parallel()
+	const fills, mostRows = 1000, 10
+	f := start(t, 0, plainSQL)
+	for key, table := range map[string]config.Table{
+		"t:0":   {By: byRider, Order: []config.SortKey{"at"}, Limit: 5},
+		"t:1:1": {Key: []string{"rider", "id"}},
+	} {
+		f.exec(`DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, rider int, at int NOT NULL) WITH (autovacuum_enabled = off);
+			ALTER TABLE t REPLICA IDENTITY FULL; CREATE INDEX ON t (rider, at); CREATE INDEX ON t (at); ANALYZE t`)
+		f.declare(table)
+		fill := func(times int) {
+			for range times {
+				if got := f.fill(f.lease(f.Primary(), key)); got.Outcome == origin.Failed {
+					t.Fatalf("%s: %+v", key, got)
+				}
+			}
+		}
+		fill(fills - 1)
+		const rows = 20000
+		f.exec(fmt.Sprintf("INSERT INTO t SELECT n, 1, n FROM generate_series(1, %d) n", rows))
+		fill(21)
+		if read := f.rowsRead(); read > rows+20*mostRows {
+			t.Errorf("%s: the fills read %d rows", key, read)
+		}
+	}
+}
+
 func TestAListFailsOnAMemberThatDiffersFromItsLease(t *testing.T) {
 	t.Parallel()
 	const schema = `DROP TABLE t; DROP TYPE IF EXISTS state; CREATE TYPE state AS ENUM ('live', 'done');
