@@ -46,6 +46,12 @@ look-ups needs its view replaced, which holds up tokens until the commit. That i
 - The triggers belonged to the first name in the alphabet. Adding `active_trips` beside `trips` would have replaced them, and had every row read again. They now stay with their name.
 - A move would have scanned the relation once for each look-up, while its buckets are closed. One scan now covers the columns of all.
 - A plain table was to inherit `route_by` from a look-up. That changes its signature, so adding a look-up would have had it refused. Only look-ups inherit.
+- The printed `ALTER TABLE ... REPLICA IDENTITY` had PostgreSQL reject every update, if another publication had a column list. The event trigger now fails that statement.
+  It goes by the catalog, since to plan an `UPDATE` there could run the table owner's functions as a superuser.
+- A new type for an identity's column rebuilds the parent's index, and PostgreSQL leaves the partitions with no identity. The event trigger now gives it back.
+- A comment got `DROP INDEX CONCURRENTLY` past its guard.
+- After the documented way back to 127bfb3, a node whose file never had a look-up took it from etcd as a plain table, and answered `of_rider:7` with the row whose id is 7.
+  A description with look-ups now has format 2 in etcd, at which that release does not start.
 
 ## Costs
 

@@ -36,6 +36,17 @@ The settings last for one transaction of lists, so rows do not pay for them. The
 **What they do not cure.** If the statistics show one row for each rider, then `(rider)` and `(rider, status)` tie for a list with a `where`. The planner took the first, and read all 2,000 of that rider's rows in each fill.
 With a partial index, or with 50 rows a rider in the statistics, it read none. So the manual advises a partial index.
 
+**The plan of an empty table.** Once an empty table or partition has been analyzed, all its indexes cost the same. The last trips took `(at)` and not `(rider, at)`, and `key: [rider, id]` took `(rider, at)` and not the primary key.
+The server keeps such a plan until the next `ANALYZE`. After 199,001 inserts, one fill read all of them.
+
+| Option | Outcome |
+| --- | --- |
+| Write the query so that only one index fits | Not built. It takes ranges in place of `=`, which prune no hash partition. |
+| `DISCARD PLANS` each second | Not built. It hits plain tables' statements too, and a quiet connection would plan every fill. |
+| **Parse a look-up's statement again after 1,000 fills** | Chosen. A new plan goes by the table's present size. Of 21 fills from the thousandth on, each read 20,000 rows before, and now only the first does. Up to 1,000 on each connection still can. |
+
+Its cost was lost in the noise of a crowded machine: 214, 238 and 290 µs of backend time for a list of four before, and 216, 244 and 150 after.
+
 The statement reads nothing unless the member has the index, or the moment after `DROP INDEX` would cost a scan for each fill. A table whose partitions have only their own indexes lacks that check.
 A prepared statement also keeps the enum value that a `where` label stood for when it was parsed. So each result says whether its constants still print as they should.
 
