@@ -80,6 +80,9 @@ func (b *Board) passSession(id keyspace.Shard, own *Record, meta *memory.Meta, r
 
 // Version is the position that a session must not go back behind, once it has seen an entry.
 func Version(meta *memory.Meta) wal.Position {
+	if flaw.On(flaw.ListToken) && meta.List {
+		return wal.Position{Timeline: meta.Timeline}
+	}
 	if flaw.On(flaw.UpperBound) {
 		return wal.Position{Timeline: meta.Timeline, LSN: meta.Lower}
 	}

@@ -12,7 +12,9 @@ import (
 func (s Scenario) WithLookups() Scenario {
 	return Scenario{Name: s.Name + ", with look-ups", Play: s.Play, Setup: func(l *virtual.Loop) Setup {
 		setup := s.Setup(l)
-		setup.Buckets, setup.Keys = max(2, len(setup.Shards), setup.Keys/10), max(setup.Keys, 8)
+		// Forty rows and their look-ups can cost 112 permits, which a limit of 20 cannot pay in the time that a recovery has.
+		setup.Keys = min(max(setup.Keys, 8), setup.OriginLimit)
+		setup.Buckets = max(2, len(setup.Shards), setup.Keys/10)
 		setup.StoreBytes *= 2
 		setup.Lookups = pgmodel.Lookups{MaxRows: virtual.Pick(l, 2, 3, 9, 20), Limit: virtual.Pick(l, 1, 2, 3, 5)}
 		return setup

@@ -50,9 +50,11 @@ func (p *process) describe(m protocol.Message) string {
 }
 
 func describeRow(row []byte) string {
-	if start := bytes.IndexByte(row[:min(len(row), list.HeaderBytes+1)], '['); start >= 0 {
-		array, _, _ := bytes.Cut(row[start:], []byte("]"))
-		return string(bytes.ReplaceAll(array, []byte(" "), nil)) + "]"
+	if hasHeader := len(row) > list.HeaderBytes && row[list.HeaderBytes-1] == 0; hasHeader {
+		row = list.JSON(row)
+	}
+	if bytes.HasPrefix(row, []byte("[")) {
+		return string(bytes.ReplaceAll(row, []byte(" "), nil))
 	}
 	return "v" + string(bytes.Trim(row[:min(len(row), 10)], " \x00"))
 }
