@@ -21,6 +21,7 @@ go test ./internal/lab/sim                                            # 2,000 se
 go test ./internal/lab/sim -run '^TestRandomFaults$' -seed 509        # one seed's story
 go test ./internal/lab/sim -run '^TestRandomFaults$' -seeds 1000000 -timeout 0
 go test ./internal/lab/sim -run 'Random|Amid' -first 5000000 -seeds 1000 -timeout 0   # new seeds of every random test
+go test ./internal/lab/sim -run 'Lists|Lookups'                       # the runs with look-ups
 go test ./internal/lab/sim -run TenTimes -large                       # 640 shards, 200 nodes
 go test ./internal/lab/sim -tags freshet_flaws -run 'Without|Flaw'    # planted flaws
 ```
@@ -276,3 +277,63 @@ No run overspent without `named-lock`, in 500 seeds: a new keeper takes a second
 An admission that waits for a stream, and a database system that needs a majority, have a history and no switch.
 The histories for `dial` and `moved-loss` stopped failing without their rules, because the interlock prevents them. Half of their seeds now run with it off.
 The model cannot show an admission kept in a row, two clusters on one store, or the ways in which SQL gets past a trigger.
+
+## Look-ups
+
+`Scenario.WithLookups` gives any scenario's relation four of them: a `key`, a `key` with a `where`, a list with `where` and `max_rows`, and one with `order` and `limit`.
+Their keys are mixed in among the rows' keys, so every fault meets them with no change. Commits insert, delete, backdate, pass trips between riders, and change several rows of one list.
+The model stands in for the decoder and the fill's SQL. Making, merging and applying edits is the product's code. Seeds without look-ups draw as they did: 189 sweeps gave the same counts before and after.
+The new runs take 65 s of CPU, beside 1,248 s for the rest, on a crowded machine.
+
+### Judging a list
+
+| Option | Outcome |
+| --- | --- |
+| Give a list versions of its own, in the log's order | Not built. A primary can show a commit before an earlier one, so a right fill may be of no position. Nor would a list bind a read of its rows. |
+| Take a list for a read of every row that its query could find | Chosen. It must be the query's result at some position, or in a snapshot that a fill had of a primary. Each row, in it or not, must then pass the checks of a read by primary key. |
+
+So a session that has seen `[]` may not be given the row that had left it, and `LOST` needs no new rule. The model works out each result, and each fill's cost, without the product's code.
+
+### The twenty careless histories
+
+A number is how many of the first 100 seeds of the scenario `Lists` fail with the flaw. The named tests run on PostgreSQL 18, and were seen to fail under `-tags freshet_flaws` with `FRESHET_FLAW` set. CI repeats only the simulator's part of that.
+
+| The careless version | Flaw | Caught by |
+| --- | --- | --- |
+| Names only the new value | old-value | `TestAWriteEditsTheListsOfItsOldAndNewValue`. Also 80, where the flaw is the model's. |
+| Reads a missing old value as NULL | missing-old | That test, and the scout's below |
+| Skips rows that fail `where` | unselected | That test |
+| Stores a partial row | partial-row | That test |
+| Keys-only commits name only rows | keys-only-list | 36 |
+| The Bloom filter has only rows | keys-only-list | `TestATransactionWithoutRowsStillNamesItsLists` |
+| A scout reads only the new row | old-value | `TestAScoutNamesTheEntriesOfARowsOldAndNewValue` |
+| No fence | fence | 32, of which 15 fail on a list |
+| An edit creates a list | edit-creates | 94 |
+| Only `[]` is an absence | list-absence | 13 |
+| A part binds only its own key | own-key | 52 |
+| The token comes from the rows | list-token | 7. A list's rows have no versions, so the flaw gives it no part at all. |
+| The last change wins | last-edit | 60 |
+| An edit undoes a removal | edit-revives | 23 |
+| Edits are applied one by one | None | Edits that are left unmerged fail at least 40 of 50. A node that stores half of them takes a second goroutine to catch: `TestNoReaderSeesHalfOfACommitsEdits`, which has no PostgreSQL, did in 20 of 20 runs. With only 879 commits it did in 7 of 10. |
+| Edits an entry that is only live | edit-untracked | 15 |
+| Edits between a fill's bounds | edit-between | None of 400, but 25 of 100 in a history of its own |
+| An edit keeps the old upper bound | edit-upper | 20 |
+| Serves a short list | short-list | 29 |
+| Only counts the rows | count-rows | 17 |
+
+Two more came with [the edits](list-edits.md). `other-holder` fails 72. `edit-in-doubt` fails none of 400, but 50 of 100 in its own history.
+
+### What it found
+
+- **A shard was read over its limit,** 21 times against 20, in 9 of the first 300 seeds. A limit of 17 to 31 has a small second share, which charged a list at most half of itself.
+  The unit test had counted what was charged. Such a share is now left unspent.
+- **Our own load was too much for a recovery,** in 21 of 6,500 seeds from 15,000,000. All had 40 rows and a limit of 20, and spent about 102 to 139 permits in their ten seconds, which is what
+  [a dear list leaves](reading-look-ups.md#permits) of that limit. Runs with look-ups now have no more rows than their limit.
+
+After that, 6,780 seeds from 15,000,000 had no failure. Nor had 3,240 from 15,100,000, of the other random tests and the older histories with look-ups added, but for the known [twin-followers](bugs/twin-followers.md).
+
+We also tried 29 histories on real processes, and compared up to seven look-ups with the primary after each. Each ran under both identities, with streams that were healthy, stopped or ended. No answer was wrong.
+Among them were an identity narrowed, columns or labels swapped, a unique index dropped, and a partition detached, each undone within its transaction. Others had a key column added with a default,
+a changed primary key, a 6 MB value under `where`, and publication through the root.
+
+Not modelled: a look-up that is added or changed while nodes run, and DDL that concerns only one of a relation's tables.

@@ -128,17 +128,18 @@ func TestAFailoverDropsAListOnlyIfALostCommitEditedIt(t *testing.T) {
 
 func TestNoReaderSeesHalfOfACommitsEdits(t *testing.T) {
 	c := listFeed(memory.New(1<<20), 3)
-	c.storeList("t:7", memory.Meta{Lower: 120, Upper: 120}, stop("120"))
+	c.storeList("t:7", memory.Meta{Lower: 120, Upper: 120}, stop("10000"))
 	read, done := &Read{Key: []byte("t:7"), Arrived: c.now}, make(chan struct{})
 	go func() {
 		defer close(done)
-		for at := 121; at < 1000; at++ {
+		// A thousand commits can be over before a busy machine runs the reader.
+		for at := 10001; at <= 60000; at++ {
 			c.feed(wal.LSN(at), editing(wal.LSN(at), fmt.Sprintf("-%d +%d", at-1, at)))
 		}
 	}()
 	defer func() { <-done }()
-	for answer := new(Answer); string(answer.Row) != "[999]"; {
-		if !c.Try(read, answer) || len(answer.Row) != len("[999]") {
+	for answer := new(Answer); string(answer.Row) != "[60000]"; {
+		if !c.Try(read, answer) || len(answer.Row) != len("[60000]") {
 			t.Fatalf("a reader missed, or got %s", answer.Row)
 		}
 	}
