@@ -50,10 +50,15 @@ func (c *Checker) missed(read Read, v *pgmodel.Version) *pgmodel.Version {
 	if read.Session == nil {
 		return nil
 	}
-	for _, k := range read.Session.knows {
+	// Going on from the last one that v follows makes this one walk down its history, not one for each version.
+	followed := v
+	for _, k := range slices.Backward(read.Session.knows) {
+		switch seen := k.version; {
+		case seen.Key != v.Key, k.since > read.Began:
+		case followed.Follows(seen), v.Follows(seen):
+			followed = seen
 		// Nothing on the surviving history follows a lost version, so a later write has to do.
-		if seen := k.version; seen.Key == v.Key && k.since <= read.Began && !v.Follows(seen) &&
-			(!seen.Record.Lost || v.Number < seen.Number && c.mustTell(read, k)) {
+		case !seen.Record.Lost, v.Number < seen.Number && c.mustTell(read, k):
 			return seen
 		}
 	}
