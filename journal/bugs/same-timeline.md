@@ -52,6 +52,9 @@ It also found these, on real servers:
 A primary that crashes and has no slot cannot be told from B, so it waits for a node. A shard with no replica still admits itself, and gets no slot.
 A snapshot that keeps `pg_replslot` and the port is now the case of the clone, since this role cannot read the host's name.
 
+A tester found that slots leaked: three restores of a dump beside the shard, each dropped again, left three, and `interlock: off` left one. An admission now drops those of databases that are gone, and that set-up its own.
+Two limits of the table's size remain. A data-only restore of schema `freshet` into a held copy with the primary's port admits it. `VACUUM FULL` removes the mark if the admitting transaction was rolled back.
+
 ## Cost
 A restored base backup waits for a node. So does a primary that has replicas, under a new host name or port. Each plan of a write's test reads two small files.
 

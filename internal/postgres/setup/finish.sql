@@ -20,6 +20,8 @@ DECLARE
 BEGIN
   IF first OR freshet.holds_writes() AND NOT freshet.unadmitted() THEN
     PERFORM freshet.admit();
+  ELSIF NOT freshet.holds_writes() THEN
+    PERFORM freshet.set_name_slot(NULL);
   END IF;
   IF first AND freshet.holds_writes() THEN
     RAISE INFO 'after a failover, writes to cached tables will fail until a Freshet node reaches the new primary; see docs/interlock.md'

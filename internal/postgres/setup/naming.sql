@@ -26,11 +26,14 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.directory_name() RETURNS bigint LANGUAGE sql
   RETURN coalesce((SELECT min(directory) FROM freshet.name_slots()), ('x' || encode(sha256(timestamptz_send(pg_postmaster_start_time())), 'hex'))::bit(23)::bigint);
 
--- Leaves the slot that has a name, or for NULL none.
+-- Leaves the slot that has a name, or for NULL none. DROP DATABASE leaves its slot behind, so a nightly restore would use them all up.
 CREATE OR REPLACE FUNCTION freshet.set_name_slot(wanted bigint) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pg_drop_replication_slot(slot) FROM freshet.name_slots() WHERE directory IS DISTINCT FROM wanted;
+  PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+  WHERE slot_type = 'physical' AND slot_name ~ '^freshet_[0-9]+_directory_[0-9]+$' AND split_part(slot_name, '_', 2) NOT IN (SELECT oid::text FROM pg_database)
+    AND NOT freshet.keeps_snapshot(); -- An old one would lack a new database.
   IF wanted IS NOT NULL AND NOT EXISTS (SELECT FROM freshet.name_slots()) THEN
     PERFORM pg_create_physical_replication_slot(freshet.mark_name() || '_directory_' || wanted);
   END IF;

@@ -3,6 +3,7 @@ package setup_test
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -72,6 +73,24 @@ func TestWritesGoOnWhenTheSlotWithTheNameIsDropped(t *testing.T) {
 	shardtest.Must(t, a.Stop(t.Context()))
 	shardtest.Must(t, a.Start(t.Context()))
 	pgtest.Exec(t, a, write)
+}
+
+// Each would take one of the slots that the keepers need.
+func TestNoSlotIsLeftForADroppedDatabaseOrWithoutTheInterlock(t *testing.T) {
+	t.Parallel()
+	shard := setUpByOwner(t, 1, "REPLICATION")
+	a := shard.Primary()
+	shard.Exec("CREATE DATABASE staging")
+	shard.Exec("SELECT pg_create_physical_replication_slot('freshet_' || oid || '_directory_1') FROM pg_database WHERE datname = 'staging'")
+	shard.Exec("SELECT freshet.admit()")
+	expect(t, a, nameSlots, "2")
+	shard.Exec("DROP DATABASE staging")
+	shard.Exec("SELECT freshet.admit()")
+	expect(t, a, nameSlots, "1")
+
+	shard.Spec.Shards[0].Interlock = config.InterlockOff
+	shard.Exec("SET SESSION AUTHORIZATION owner;" + setup.SQL(shard.Spec, 0, pgshard.TierRole) + ";RESET SESSION AUTHORIZATION")
+	expect(t, a, nameSlots, "0")
 }
 
 func TestALoneServerNeedsNoSlotToTakeWritesAfterACrash(t *testing.T) {
