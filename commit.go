@@ -119,7 +119,7 @@ func commitAndClose(ctx context.Context, tx pgx.Tx, commitQuery string, keys []s
 	conn := tx.Conn().PgConn()
 	batch, err := newCommitBatch(tx.Conn(), commitQuery, keys, false)
 	if err = checkReady(ctx, conn, err); err != nil {
-		_ = tx.Rollback(ctx)
+		rollBack(ctx, tx)
 		return reply, err
 	}
 
@@ -131,7 +131,7 @@ func commitAndClose(ctx context.Context, tx pgx.Tx, commitQuery string, keys []s
 		// This closes tx, and returns a pool's connection.
 		_ = tx.Commit(spent)
 	default:
-		_ = tx.Rollback(ctx)
+		rollBack(ctx, tx)
 	}
 	return reply, reply.verdict(broken)
 }

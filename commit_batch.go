@@ -79,7 +79,7 @@ func (b *commitBatch) encode(savepoint string, names statementNames) (err error)
 // send returns the reply so far, and the error of a connection that broke.
 func (b *commitBatch) send(ctx context.Context) (commitReply, error) {
 	reply := commitReply{step: b.first}
-	if broken := exchange(ctx, b.conn.PgConn(), b.encoded, reply.note); broken != nil {
+	if broken := exchange(ctx, b.conn, b.encoded, reply.note); broken != nil {
 		return reply, broken
 	}
 	if reply.stumbled() && preparedOn(b.conn) != nil {

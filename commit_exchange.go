@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -21,7 +22,8 @@ const (
 // exchange sends a batch that ends in Sync, and passes each message of the reply to note. It speaks
 // the protocol itself, because pgx shows notices only to a handler that was set before the connection
 // was made. If it returns an error, conn is closed.
-func exchange(ctx context.Context, conn *pgconn.PgConn, batch []byte, note func(pgproto3.BackendMessage)) error {
+func exchange(ctx context.Context, db *pgx.Conn, batch []byte, note func(pgproto3.BackendMessage)) error {
+	conn := db.PgConn()
 	socket := conn.Conn()
 	// The server stops reading a long batch while nobody takes its notices.
 	written := make(chan struct{})
@@ -36,7 +38,7 @@ func exchange(ctx context.Context, conn *pgconn.PgConn, batch []byte, note func(
 	interrupted := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		defer close(interrupted)
-		if socket.SetReadDeadline(time.Now()) != nil {
+		if socket.SetReadDeadline(time.Now().Add(graceOn(db))) != nil {
 			_ = socket.Close()
 		}
 	})

@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/freshet/freshet"
@@ -130,6 +133,100 @@ func TestCommitWhoseContextEnds(t *testing.T) {
 		_ = w.expect(ctx, freshet.ErrCommitUnknown)
 		if !w.visible() {
 			t.Error("the commit still waits")
+		}
+	})
+}
+
+// patientConn ignores a deadline that leaves its reader some time, so that a test needs no quick server.
+type patientConn struct {
+	net.Conn
+	ended *atomic.Pointer[time.Time]
+}
+
+func (c patientConn) SetReadDeadline(deadline time.Time) error {
+	if ended := c.ended.Load(); ended != nil && deadline.Sub(*ended) >= 100*time.Millisecond {
+		return nil
+	}
+	return c.Conn.SetReadDeadline(deadline)
+}
+
+// dueAt has a deadline, but does not end at it.
+type dueAt struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c dueAt) Deadline() (time.Time, bool) { return c.deadline, true }
+
+func TestAContextThatEndsCostsNoHealthyConnection(t *testing.T) {
+	t.Parallel()
+	shard, _ := startShard(t, 0, config.AcksPrimary)
+	primary := shard.Primary()
+	delayed := func(conn *pgconn.PgConn) ctxwatch.Handler {
+		return &pgconn.DeadlineContextWatcherHandler{Conn: conn.Conn(), DeadlineDelay: time.Minute}
+	}
+
+	for name, commit := range committers {
+		t.Run(name+" waits a moment for its reply", func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var ended atomic.Pointer[time.Time]
+			settings := hooked(t, primary, func(write func()) {
+				ended.Store(new(time.Now()))
+				cancel()
+				write()
+			})
+			dial := settings.DialFunc
+			settings.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				conn, err := dial(ctx, network, addr)
+				return patientConn{conn, &ended}, err
+			}
+			_, err := commit(t, ctx, settings)
+			check(t, err)
+		})
+		t.Run(name+" waits as long as pgx would", func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			settings := hooked(t, primary, func(write func()) { cancel(); time.Sleep(200 * time.Millisecond); write() })
+			settings.BuildContextWatcherHandler = delayed
+			_, err := commit(t, ctx, settings)
+			check(t, err)
+		})
+	}
+
+	t.Run("Write leaves a pool's queue while it has time", func(t *testing.T) {
+		pool, err := pgxpool.New(t.Context(), primary.DSN+"&pool_max_conns=1")
+		check(t, err)
+		defer pool.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		nothing := func(*freshet.Tx) error { return nil }
+		err = new(freshet.Session).Write(ctx, pool, func(tx *freshet.Tx) error {
+			queued := new(freshet.Session).Write(dueAt{ctx, time.Now().Add(50 * time.Millisecond)}, pool, nothing)
+			if !errors.Is(queued, freshet.ErrNotCommitted) || !errors.Is(queued, context.DeadlineExceeded) || ctx.Err() != nil {
+				t.Errorf("the queued write got %v, with its context at %v", queued, ctx.Err())
+			}
+			check(t, tx.Rollback(ctx))
+			check(t, new(freshet.Session).Write(ctx, pool, nothing))
+			return nil
+		})
+		if stat := pool.Stat(); !errors.Is(err, freshet.ErrNotCommitted) || stat.NewConnsCount() != 1 || stat.IdleConns() != 1 {
+			t.Errorf("got %v; %d connections were made, and %d are idle", err, stat.NewConnsCount(), stat.IdleConns())
+		}
+	})
+
+	t.Run("Write rolls back", func(t *testing.T) {
+		settings := hooked(t, primary, nil)
+		settings.BuildContextWatcherHandler = delayed
+		conn, err := pgx.ConnectConfig(t.Context(), settings)
+		check(t, err)
+		defer conn.Close(t.Context())
+		for _, outcome := range []error{nil, context.Canceled} {
+			ctx, cancel := context.WithCancel(t.Context())
+			err := new(freshet.Session).Write(ctx, conn, func(*freshet.Tx) error { cancel(); return outcome })
+			if !errors.Is(err, freshet.ErrNotCommitted) || conn.IsClosed() || conn.PgConn().TxStatus() != 'I' {
+				t.Errorf("after a change that gave %v: got %v, closed %t, status %c", outcome, err, conn.IsClosed(), conn.PgConn().TxStatus())
+			}
 		}
 	})
 }

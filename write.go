@@ -22,6 +22,7 @@ type Tx struct {
 	pgx.Tx
 	keys       []string
 	rolledBack bool
+	release    func()
 }
 
 // Changed names cached keys that the transaction changes. Name all of them or none. With none the
@@ -37,11 +38,17 @@ func (*Tx) Commit(context.Context) error { return errOwnedByWrite }
 // Rollback undoes the transaction, and makes Session.Write return ErrNotCommitted.
 func (tx *Tx) Rollback(ctx context.Context) error {
 	tx.rolledBack = tx.rolledBack || isOpen(tx.Tx)
+	if tx.release != nil {
+		defer tx.release()
+	}
 	return tx.Tx.Rollback(ctx)
 }
 
 // Write runs change in a transaction, commits that if change returns nil, and makes the session's
 // later reads reflect it. The commit and its token take one round trip.
+//
+// With a pool and a deadline, it stops waiting for a connection when a quarter of its time is left, or
+// half a second if that is less. A commit that has been sent may outlast ctx by a tenth of a second.
 //
 // An error matches one of ErrNotCommitted, ErrCommitUnknown, ErrUnacknowledged and ErrNoToken. That
 // of change is wrapped in the first. Write never repeats a transaction.
@@ -58,13 +65,18 @@ func transact(ctx context.Context, db DB, options pgx.TxOptions, change func(*Tx
 	if inTransaction(db) {
 		return "", fmt.Errorf("%w: the connection is in another transaction, which this one would commit", ErrNotCommitted)
 	}
+	db, release, err := acquire(ctx, db)
+	if err != nil {
+		return "", notCommitted(err)
+	}
+	defer release()
 	begun, err := db.BeginTx(ctx, options)
 	if err != nil {
 		return "", notCommitted(err)
 	}
-	defer func() { _ = begun.Rollback(ctx) }()
+	defer rollBack(ctx, begun)
 
-	tx := &Tx{Tx: begun}
+	tx := &Tx{Tx: begun, release: release}
 	err = change(tx)
 	switch {
 	case tx.rolledBack:
