@@ -84,6 +84,13 @@ func (s *Shard) Flushed() wal.LSN {
 	return wal.LSN(pgtest.Value[int64](s.t, s.Primary(), "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint"))
 }
 
+// NextRecord returns where the primary's next record will begin. The flush LSN can lie inside a record,
+// since the WAL writer stops at a page's end.
+func (s *Shard) NextRecord() wal.LSN {
+	s.t.Helper()
+	return wal.LSN(pgtest.Value[int64](s.t, s.Primary(), "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint"))
+}
+
 // Target returns a member as a node named test reaches it.
 func (s *Shard) Target(m *pgshard.Member) postgres.Target {
 	return postgres.Target{Spec: s.Spec, Member: slices.Index(s.Members, m), Node: "test"}

@@ -13,7 +13,7 @@ func TestAScoutFindsWritesToATableWithMoneyInAnyCurrency(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.Start(t, pgtest.Options{})
 	shard.SetUp("CREATE TABLE trips (id int PRIMARY KEY, fare money); ALTER DATABASE postgres SET lc_monetary = 'POSIX'")
-	before := shard.Flushed()
+	before := shard.NextRecord()
 	shard.Exec("INSERT INTO trips VALUES (1)")
 	end := shard.Flushed()
 	scout := ask(t, shard.Target(shard.Primary()), origin.ScoutRequest{Restart: origin.Restart{From: before, After: before}})

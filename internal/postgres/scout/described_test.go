@@ -54,7 +54,7 @@ func TestAScoutPassesNoWriteToATablesEarlierFile(t *testing.T) {
 func TestTheLastCommitsOfABacklogComeApart(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, oneReplica)
-	before := shard.Flushed()
+	before := shard.NextRecord()
 	shard.Exec("INSERT INTO trips VALUES (1)")
 	shard.Exec("INSERT INTO trips VALUES (2)")
 	shard.Exec("CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 10000)")

@@ -39,7 +39,7 @@ func TestAScoutNamesAKeyInAnAwkwardPlaceOrElseItsTable(t *testing.T) {
 			shard := shardtest.Start(t, pgtest.Options{})
 			shard.Spec.Routing = keyspace.Routing{By: keyspace.Hash, Function: "crc32", Buckets: 10}
 			shard.SetUp(c.schema)
-			before := shard.Flushed()
+			before := shard.NextRecord()
 			shard.Exec(c.write)
 			end := shard.Flushed()
 			scout := ask(t, shard.Target(shard.Primary()), origin.ScoutRequest{Restart: origin.Restart{From: before, After: before}})
@@ -54,7 +54,7 @@ func TestAScoutNamesAKeyInAnAwkwardPlaceOrElseItsTable(t *testing.T) {
 func TestAScoutReadsPastABacklogOfMoreKeysThanItLists(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
-	before := shard.Flushed()
+	before := shard.NextRecord()
 	for lot := range 3 {
 		shard.Exec(fmt.Sprintf("INSERT INTO trips SELECT %d + generate_series(1, 70000)", lot*70_000))
 	}

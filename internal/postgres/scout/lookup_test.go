@@ -18,7 +18,7 @@ func TestAScoutNamesTheEntriesOfARowsOldAndNewValue(t *testing.T) {
 	shard.Spec.Tables = append(shard.Spec.Tables, config.Table{Name: "driven", Relation: "trips", By: []string{"driver"}, MaxRows: 9})
 	shard.SetUp(`CREATE TABLE trips (id int PRIMARY KEY, body text STORAGE EXTERNAL); INSERT INTO trips VALUES (1, repeat('x', 10000));
 		ALTER TABLE trips ADD driver int, REPLICA IDENTITY FULL; CREATE UNIQUE INDEX by_driver ON trips (driver, id)`)
-	before := shard.Flushed()
+	before := shard.NextRecord()
 	scout := ask(t, shard.Target(shard.Primary()), origin.ScoutRequest{Restart: origin.Restart{From: before, After: before}})
 	for _, step := range []struct{ sql, want string }{
 		{"UPDATE trips SET driver = 7", "driven:7 trips:1"}, // the old row is older than the column

@@ -25,7 +25,7 @@ func TestAScoutReadsPastRecordsThatItCannotHold(t *testing.T) {
 			shard := shardtest.Start(t, pgtest.Options{})
 			shard.SetUp("CREATE TABLE trips (" + c.columns + "); ALTER TABLE trips REPLICA IDENTITY FULL")
 			shard.Exec("INSERT INTO trips (id, body) VALUES (1, repeat('x', 40000001))")
-			before := shard.Flushed()
+			before := shard.NextRecord()
 			shard.Exec("SELECT pg_logical_emit_message(true, '', repeat('x', 70000000)); UPDATE trips SET id = 2")
 			end := shard.Flushed()
 			scout := ask(t, shard.Target(shard.Primary()), origin.ScoutRequest{Restart: origin.Restart{From: before, After: before}})

@@ -15,7 +15,7 @@ func TestAScoutFindsAWriteFromBeforeItsDatabaseMoved(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Settings: map[string]string{"allow_in_place_tablespaces": "on", "wal_keep_size": "128MB"}})
 	shard.Exec("CREATE TABLESPACE fast LOCATION ''")
-	before := shard.Flushed()
+	before := shard.NextRecord()
 	shard.Exec("INSERT INTO trips VALUES (1)")
 
 	outside := pgtest.Connect(t, shard.Primary().DSN).Config()
