@@ -29,41 +29,41 @@ type certainty struct {
 const maxPending = 32
 
 // learnCertain takes how far the list is satisfied, once a member has answered.
-func (l *Ledger) learnCertain(member int, satisfied wal.LSN) {
-	c, p := &l.certainty, &l.policy
+func (d *durability) learnCertain(member int, satisfied wal.LSN) {
+	c, p := &d.certainty, &d.policy
 	if c.needs != p.needs || !slices.Equal(c.awaited, p.awaited) {
 		c.pending, c.awaited, c.needs = nil, p.awaited, p.needs
 	}
 	everywhere := wal.Never
-	for i := range l.members {
-		if !l.shard.Members[i].Out && (i != l.leader || l.IsReplica(i)) {
-			everywhere = min(everywhere, l.holds(i))
+	for i := range d.members {
+		if !d.shard.Members[i].Out && (i != d.leader || d.IsReplica(i)) {
+			everywhere = min(everywhere, d.holds(i))
 		}
 	}
 	c.through = max(c.through, min(everywhere, satisfied))
 	for _, s := range c.pending {
-		if l.IsPrimary(member) && s.at <= l.members[member].Sent {
+		if d.IsPrimary(member) && s.at <= d.members[member].Sent {
 			c.through = max(c.through, s.lsn)
 		}
 	}
 	c.pending = slices.DeleteFunc(c.pending, func(s sighting) bool { return s.lsn <= c.through })
 	if n := len(c.pending); satisfied > c.through && (n == 0 || satisfied > c.pending[n-1].lsn) {
-		c.pending = append(c.pending[:min(n, maxPending-1)], sighting{satisfied, l.now})
+		c.pending = append(c.pending[:min(n, maxPending-1)], sighting{satisfied, d.now})
 	}
 }
 
 // Certain returns how far strict reads may see the log under acks: quorum. While that is not in force, they
 // may see all that the primary has.
-func (l *Ledger) Certain() wal.LSN {
-	if !l.Secures() {
-		return l.incarnation.Held
+func (d *durability) Certain() wal.LSN {
+	if !d.Secures() {
+		return d.incarnation.Held
 	}
-	return l.certainty.through
+	return d.certainty.through
 }
 
 // UncertainSince returns an instant after which a probe of the primary must leave to make a position certain, or zero if none would.
-func (l *Ledger) UncertainSince(lsn wal.LSN) clock.Instant {
-	for _, s := range l.certainty.pending {
+func (d *durability) UncertainSince(lsn wal.LSN) clock.Instant {
+	for _, s := range d.certainty.pending {
 		if s.lsn >= lsn {
 			return s.at
 		}

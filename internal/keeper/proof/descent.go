@@ -53,49 +53,49 @@ const (
 
 // Verified reports whether a member's log has been shown to be that of the history's primary. That outlasts the primary.
 // None is while the primary awaits an heir, so that nothing of its log meets the entries of the last.
-func (l *Ledger) Verified(i int) bool {
-	d := &l.members[i].descent
-	return d.standing == verified && d.switchedAt == 0 && !l.awaitsHeir() || flaw.On(flaw.Verify) && !l.Astray(i)
+func (c *continuity) Verified(i int) bool {
+	d := &c.members[i].descent
+	return d.standing == verified && d.switchedAt == 0 && !c.awaitsHeir() || flaw.On(flaw.Verify) && !c.Astray(i)
 }
 
 // AwaitsRecord reports whether a replica has caught up, and lacks only a new record by which to be verified.
-func (l *Ledger) AwaitsRecord() bool {
-	return l.count(func(i int) bool {
-		m := &l.members[i]
-		return m.descent.standing == plausible && !m.descent.unseen && m.descent.passed.at == 0 && m.Replayed == l.incarnation.Held
+func (c *continuity) AwaitsRecord() bool {
+	return c.count(func(i int) bool {
+		m := &c.members[i]
+		return m.descent.standing == plausible && !m.descent.unseen && m.descent.passed.at == 0 && m.Replayed == c.incarnation.Held
 	}) > 0
 }
 
 // acknowledges reports whether a member is a replica whose position may stand for commits of the primary.
-func (l *Ledger) acknowledges(i int) bool {
-	return l.IsReplica(i) && l.members[i].descent.standing != unknown
+func (c *continuity) acknowledges(i int) bool {
+	return c.IsReplica(i) && c.members[i].descent.standing != unknown
 }
 
 // restarted returns the descent of a member's next run.
 func (d descent) restarted() descent { return descent{former: d.former || d.standing == verified} }
 
 // doubtAll starts the verification anew, for a primary that may have another log from a position on.
-func (l *Ledger) doubtAll(from wal.LSN) {
-	for i := range l.members {
-		d := &l.members[i].descent
+func (c *continuity) doubtAll(from wal.LSN) {
+	for i := range c.members {
+		d := &c.members[i].descent
 		if d.standing == verified {
-			d.kept = l.members[i].supply.sourced()
+			d.kept = c.members[i].supply.sourced()
 		}
 		*d = descent{kept: min(d.kept, from)}
 	}
 }
 
 // learnDescent takes the answer of a replica.
-func (l *Ledger) learnDescent(i int) {
-	m := &l.members[i]
+func (c *continuity) learnDescent(i int) {
+	m := &c.members[i]
 	d := &m.descent
-	if d.standing == verified || l.primarySince == 0 || m.Sent < l.primarySince {
+	if d.standing == verified || c.primarySince == 0 || m.Sent < c.primarySince {
 		return
 	}
 	// What it has received since its last answer came from the server that it followed then, or follows now.
 	unseen := d.unseen
 	if m.Receiver != 0 {
-		d.unseen = l.followsUnseen(i)
+		d.unseen = c.followsUnseen(i)
 	}
 	switch {
 	case m.Held <= d.kept:
@@ -104,37 +104,37 @@ func (l *Ledger) learnDescent(i int) {
 		d.kept = 0
 	case d.base.at == 0, (unseen || d.unseen) && d.passed.at == 0 && m.Held > d.base.lsn:
 		d.base, d.kept = sighting{m.Held, m.Received}, 0
-	case d.passed.at == 0 && m.Replayed > max(d.base.lsn, l.relayed(m)):
+	case d.passed.at == 0 && m.Replayed > max(d.base.lsn, c.relayed(m)):
 		d.passed = sighting{m.Replayed, m.Received}
 	}
 }
 
 // confirmSwitches settles whom the replicas follow that have shown a new history. It may be a double of the primary.
-func (l *Ledger) confirmSwitches() {
-	for i := range l.members {
-		switch d := &l.members[i].descent; {
+func (c *continuity) confirmSwitches() {
+	for i := range c.members {
+		switch d := &c.members[i].descent; {
 		case d.switchedAt == 0:
-		case l.Primary() >= 0 && !l.followsUnseen(i):
+		case c.Primary() >= 0 && !c.followsUnseen(i):
 			d.switchedAt = 0
-		case l.now.Sub(d.switchedAt) > verifyTime:
+		case c.now.Sub(d.switchedAt) > verifyTime:
 			*d = descent{}
 		}
 	}
 }
 
 // followsUnseen reports whether the members that answer have no connection that could be a replica's.
-func (l *Ledger) followsUnseen(follower int) bool {
+func (c *continuity) followsUnseen(follower int) bool {
 	unexplained := 1
-	for i := range l.members {
-		m := &l.members[i]
-		if i == follower || l.shard.Members[i].Out || !l.IsPrimary(i) && (m.Primary || m.silentSince != 0) {
+	for i := range c.members {
+		m := &c.members[i]
+		if i == follower || c.shard.Members[i].Out || !c.IsPrimary(i) && (m.Primary || m.silentSince != 0) {
 			continue
 		}
 		for _, standby := range m.Standbys {
 			if standby.Backup {
 				continue
 			}
-			if unexplained--; l.shard.Members[follower].Named(standby.Name) {
+			if unexplained--; c.shard.Members[follower].Named(standby.Name) {
 				return false
 			}
 		}
@@ -146,9 +146,9 @@ func (l *Ledger) followsUnseen(follower int) bool {
 }
 
 // relayed returns how far a replica may have got by following another that is not verified.
-func (l *Ledger) relayed(follower *Member) (lsn wal.LSN) {
-	for i := range l.members {
-		if m := &l.members[i]; m != follower && !m.Primary && len(m.Standbys) > 0 && !l.Verified(i) && m.History.Equal(follower.History) {
+func (c *continuity) relayed(follower *Member) (lsn wal.LSN) {
+	for i := range c.members {
+		if m := &c.members[i]; m != follower && !m.Primary && len(m.Standbys) > 0 && !c.Verified(i) && m.History.Equal(follower.History) {
 			lsn = max(lsn, m.Held)
 		}
 	}
@@ -157,20 +157,20 @@ func (l *Ledger) relayed(follower *Member) (lsn wal.LSN) {
 
 // verify takes an answer of the primary, which shows that it was up through all that a replica answered earlier.
 // It reports whether that replica has received more than the primary has.
-func (l *Ledger) verify(m, primary *Member) (ahead bool) {
+func (c *continuity) verify(m, primary *Member) (ahead bool) {
 	d := &m.descent
-	if d.standing == verified || m.Sent < l.primarySince || primary.Sent < m.firstHeard {
+	if d.standing == verified || m.Sent < c.primarySince || primary.Sent < m.firstHeard {
 		return false
 	}
 	d.former = d.former && primary.Sent.Sub(m.firstHeard) < verifyTime
 	before := func(s sighting) bool { return s.at != 0 && s.at <= primary.Sent }
-	sameHistory := m.History.Equal(l.history)
+	sameHistory := m.History.Equal(c.history)
 	switch {
 	case before(d.base) && !primary.Explains(d.base.lsn):
 		*d = descent{}
 		return sameHistory
 	case before(d.passed) && primary.Explains(d.passed.lsn),
-		sameHistory && !m.Backlog && m.Replayed == m.Held && primary.EndsAt(m.Held) && l.movedAt <= m.firstHeard:
+		sameHistory && !m.Backlog && m.Replayed == m.Held && primary.EndsAt(m.Held) && c.movedAt <= m.firstHeard:
 		d.standing = verified
 	case before(d.base):
 		d.standing = plausible

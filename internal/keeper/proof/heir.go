@@ -21,25 +21,25 @@ type succession struct {
 // heirPatience is how long an heir may take to follow and be verified. There is no proof meanwhile.
 const heirPatience = 1500 * time.Millisecond
 
-func (l *Ledger) awaitsHeir() bool { return l.succession.since != 0 }
+func (c *continuity) awaitsHeir() bool { return c.succession.since != 0 }
 
 // judgeSuccession takes an answer of the primary, and reports whether the wait has ended with no heir.
-func (l *Ledger) judgeSuccession(primary *Member) (failed bool) {
-	if !l.awaitsHeir() {
+func (c *continuity) judgeSuccession(primary *Member) (failed bool) {
+	if !c.awaitsHeir() {
 		return false
 	}
 	mayInherit := func(i int) bool {
-		m := &l.members[i]
-		return l.IsReplica(i) && m.firstHeard <= l.succession.since && m.inherited >= l.succession.estate
+		m := &c.members[i]
+		return c.IsReplica(i) && m.firstHeard <= c.succession.since && m.inherited >= c.succession.estate
 	}
-	inherits := func(i int) bool { return mayInherit(i) && l.members[i].descent.standing == verified }
+	inherits := func(i int) bool { return mayInherit(i) && c.members[i].descent.standing == verified }
 	switch {
-	case l.count(inherits) > 0:
-	case l.count(mayInherit) == 0, primary.Sent.Sub(l.succession.since) > heirPatience:
+	case c.count(inherits) > 0:
+	case c.count(mayInherit) == 0, primary.Sent.Sub(c.succession.since) > heirPatience:
 		failed = true
 	default:
 		return false
 	}
-	l.succession = succession{}
+	c.succession = succession{}
 	return failed
 }

@@ -3,11 +3,11 @@ package proof
 import "github.com/freshet/freshet/internal/protocol"
 
 // Heirs lets nodes remember which replicas were verified, for a promotion that only a later keeper sees.
-func (l *Ledger) Heirs() []protocol.Heir {
-	heirs := make([]protocol.Heir, len(l.members))
-	for i := range l.members {
-		if m := &l.members[i]; l.IsReplica(i) && l.Verified(i) && !l.Astray(i) {
-			heirs[i] = protocol.Heir{Booted: m.Booted, Held: min(l.holds(i), m.supply.sourced())}
+func (c *continuity) Heirs() []protocol.Heir {
+	heirs := make([]protocol.Heir, len(c.members))
+	for i := range c.members {
+		if m := &c.members[i]; c.IsReplica(i) && c.Verified(i) && !c.Astray(i) {
+			heirs[i] = protocol.Heir{Booted: m.Booted, Held: min(c.holds(i), m.supply.sourced())}
 		}
 	}
 	return heirs

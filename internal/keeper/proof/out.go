@@ -41,7 +41,7 @@ type absence struct {
 }
 
 // markOut notes the operator's word. A member that answers as a primary is disowned on purpose.
-func (l *Ledger) markOut(now clock.Instant, m *Member) {
+func (l *leadership) markOut(now clock.Instant, m *Member) {
 	l.markedAt, m.absence = now, absence{marked: true, unsettled: true, standby: m.Sent != 0 && (!m.Primary || m.Interlock.Closed)}
 	if m.Primary && m.silentSince == 0 {
 		m.absence.disowned = m.History
@@ -71,7 +71,7 @@ func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.S
 
 // Usurps reports whether a member that is marked out is seen to take the shard's writes: it goes on committing, or has been
 // promoted and admitted by hand, or with no interlock. An idle one that was deposed, or marked to undo its promotion, does not count.
-func (l *Ledger) Usurps(i int) bool {
+func (l *leadership) Usurps(i int) bool {
 	m := &l.members[i]
 	a := &m.absence
 	switch {
@@ -86,7 +86,7 @@ func (l *Ledger) Usurps(i int) bool {
 }
 
 // leadsUnbidden reports whether a marked member takes writes on a history that was neither succeeded nor given up.
-func (l *Ledger) leadsUnbidden(a *absence) bool {
+func (l *leadership) leadsUnbidden(a *absence) bool {
 	givenUp := a.leads.Equal(a.disowned) || l.record.Discards(a.leads)
 	return a.leads.Timeline != 0 && a.leads.System == l.history.System && !givenUp && !l.history.Descends(a.leads)
 }
@@ -95,12 +95,12 @@ func (l *Ledger) leadsUnbidden(a *absence) bool {
 //
 //  1. C is marked out, and is promoted with no interlock. A keeper sees it take writes.
 //  2. C is cut off from the keepers, or they are replaced. A still answers as a primary.
-func (l *Ledger) noteUsurpers(next protocol.Record) protocol.Record {
+func (n namer) noteUsurpers(next protocol.Record) protocol.Record {
 	usurpers := slices.Clone(next.Usurpers)
-	for i, server := range l.servers {
-		a := &l.members[i].absence
+	for i, server := range n.servers {
+		a := &n.members[i].absence
 		switch {
-		case !l.shard.Members[i].Out || !l.recent(a.sent):
+		case !n.shard.Members[i].Out || !n.recent(a.sent):
 		case a.broke && !slices.Contains(usurpers, server):
 			usurpers = append(usurpers, server)
 		case a.follows:
@@ -117,8 +117,8 @@ func (l *Ledger) noteUsurpers(next protocol.Record) protocol.Record {
 }
 
 // PromotedWhileOut reports whether a member that is marked out answers as a primary which awaits its admission.
-func (l *Ledger) PromotedWhileOut(i int) bool {
-	return l.shard.Members[i].Out && l.members[i].absence.closed && l.members[i].silentSince == 0
+func (r *roster) PromotedWhileOut(i int) bool {
+	return r.shard.Members[i].Out && r.members[i].absence.closed && r.members[i].silentSince == 0
 }
 
 // UsurperProblem explains Usurps to the operator.
@@ -127,7 +127,7 @@ const UsurperProblem = "it is marked out, but is a primary that takes writes; " 
 
 // unpartneredAt returns an instant at which no replica in service had been promoted with a marked member as its standby. Those
 // two would hold a write that no witness has. So the replicas must answer, or the record for them, or else the marked members.
-func (l *Ledger) unpartneredAt() clock.Instant {
+func (l *leadership) unpartneredAt() clock.Instant {
 	replicas, marked := clock.Never, clock.Never
 	for i := range l.members {
 		switch m := &l.members[i]; {
@@ -142,13 +142,10 @@ func (l *Ledger) unpartneredAt() clock.Instant {
 	return max(replicas, marked)
 }
 
-// Marked reports whether any member is marked out.
-func (l *Ledger) Marked() bool { return l.inService() < len(l.members) }
-
 // unsettledMarks counts the members that have been marked out since every other last gave a proof together with a primary.
-func (l *Ledger) unsettledMarks() (n int) {
-	for i := range l.members {
-		if l.shard.Members[i].Out && l.members[i].absence.unsettled {
+func (r *roster) unsettledMarks() (n int) {
+	for i := range r.members {
+		if r.shard.Members[i].Out && r.members[i].absence.unsettled {
 			n++
 		}
 	}

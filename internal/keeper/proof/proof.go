@@ -6,12 +6,20 @@
 // a promotion until the shard's record names it (record.go, naming.go). Without that, the list of members must be complete.
 // When the answers do not suffice there is no new proof, and the old ones grow too old to use.
 //
+// A Ledger is built in layers. Each embeds the one before, and cannot see those after:
+//
+//   - roster: what did each member answer?
+//   - leadership: which history is the shard's, and who is its primary?
+//   - continuity: is that primary's log still the same, and which replicas have it?
+//   - durability: how much of that log will outlast a failover?
+//
+// A namer reads a Ledger, and works out what the record should say next.
+//
 // A Ledger does no I/O and is not safe for concurrent use.
 package proof
 
 import (
 	"slices"
-	"sort"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -36,10 +44,6 @@ func (ps proofs) with(p Proof) proofs {
 		return old.At <= p.At && old.Through >= p.Through || p.At.Sub(old.At) > protocol.Bound
 	})
 	return slices.Insert(ps, ps.count(p.Through), p)
-}
-
-func (ps proofs) count(reached wal.LSN) int {
-	return sort.Search(len(ps), func(i int) bool { return ps[i].Through > reached })
 }
 
 func (ps proofs) within(reached wal.LSN) Proof {

@@ -5,15 +5,17 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // The number of a timeline does not say which primary's writes will survive: a failover may be undone, and a replica
 // that has missed some promotions takes a low number. So there is no proof while a second member may be acknowledging commits.
 
 // noteCommits takes a member's next answer, and remembers whether it has committed as the primary of another history.
-func (l *Ledger) noteCommits(m *Member, next *origin.Sample) {
+func (l *leadership) noteCommits(m *Member, next *origin.Sample) {
 	same := m.Primary && next.Primary && m.History.Equal(next.History)
 	moved := m.Snapshot.Next != next.Snapshot.Next || !slices.Equal(m.Snapshot.Running, next.Snapshot.Running)
 	m.commitsApart = same && !m.History.Equal(l.history) && (m.commitsApart || moved && m.Sent > l.historyAt)
@@ -50,7 +52,7 @@ func (l *Ledger) Rival(i int) bool {
 //
 //  1. A's zone is cut off, with a commit that no replica has. B is promoted and named, and proofs go on.
 //  2. The zone comes back. A answers as a primary until it is rewound, but nobody writes to it.
-func (l *Ledger) foundDeposed(i int) bool {
+func (l *leadership) foundDeposed(i int) bool {
 	m := &l.members[i]
 	return !m.commitsInSight && l.Covered(i) && l.history.Equal(l.record.History) && l.history.Descends(m.History)
 }
@@ -62,9 +64,9 @@ func (l *Ledger) acknowledgesUnseen(m *Member) bool {
 
 // Reverted reports whether the history's last primary now leads another history. It was not deposed, but restored or replaced,
 // and the replicas may have just the log that the operator meant to discard.
-func (l *Ledger) Reverted(i int) bool {
-	m := &l.members[i]
-	return l.primarySince != 0 && l.leader == i && l.heeded(i) && m.Primary && !m.History.Equal(l.history)
+func (c *continuity) Reverted(i int) bool {
+	m := &c.members[i]
+	return c.primarySince != 0 && c.leader == i && c.heeded(i) && m.Primary && !m.History.Equal(c.history)
 }
 
 // MayHoldWrites ends each remedy that could lead to the loss of a member's log.
@@ -75,7 +77,7 @@ const RevertedProblem = "it was the primary, and has come back with another hist
 	"to keep that, mark the replicas out or rebuild them, and otherwise stop it and then promote one" + MayHoldWrites
 
 // RivalProblem explains Rival to the operator.
-func (l *Ledger) RivalProblem(i int) string {
+func (l *leadership) RivalProblem(i int) string {
 	history := l.members[i].History
 	if history.System != l.history.System {
 		return "it is the primary of another database system than the other members, as after pg_upgrade or a restore from a dump; " +
@@ -86,7 +88,7 @@ func (l *Ledger) RivalProblem(i int) string {
 }
 
 // Apart reports whether a member has been seen to gain writes that the named primary lacks.
-func (l *Ledger) Apart(i int) bool {
+func (l *leadership) Apart(i int) bool {
 	seen := l.members[i].writesApart || slices.Contains(l.record.Rivals, l.servers[i])
 	return seen && !l.shard.Members[i].Out && !flaw.On(flaw.Apart) && !flaw.On(flaw.Rival)
 }
@@ -149,4 +151,50 @@ func (l *Ledger) dispute() string {
 		return "the primary was restarted and promoted again, and no replica has followed it yet"
 	}
 	return ""
+}
+
+// apart reports whether a member that is not the named one is a primary that takes writes, or follows one past the fork.
+func apart(s *origin.Sample, record protocol.Record) bool {
+	if s.Primary {
+		return !s.Interlock.Closed
+	}
+	return s.Receiver != 0 && s.Replayed > record.History.Shared(s.History) && !record.Allows(s.History)
+}
+
+// noteWritesApart takes a member's next answer, and remembers whether it has gained writes that the named primary lacks.
+func (l *leadership) noteWritesApart(i int, next *origin.Sample) {
+	r, m := &l.record, &l.members[i]
+	if r.History.System == 0 || r.Ordered || i == l.named() || !apart(next, r.Record) {
+		m.writesApart = false
+		return
+	}
+	sameRun := m.Sent >= r.namedAt && m.Started == next.Started && m.Primary == next.Primary && m.History.Equal(next.History)
+	// An idle primary logs too, so a replica's gain counts only while its primary cannot show for itself whether it commits.
+	heard := func(j int) bool { return l.members[j].leads(next.History) && l.members[j].silentSince == 0 }
+	gained := next.Held > m.Held && !m.Backlog && l.count(heard) == 0
+	if next.Primary {
+		gained = next.Snapshot.Next != m.Snapshot.Next && l.mayAcknowledge(*next)
+	}
+	m.writesApart = m.writesApart || sameRun && apart(&m.Sample, r.Record) && gained
+}
+
+// Unanimous returns an instant since which every member in service has answered with no history
+// that rivals the ledger's, or has been excused. It is zero if there is none.
+func (l *Ledger) Unanimous() clock.Instant {
+	for i := range l.members {
+		if m := &l.members[i]; l.heeded(i) && m.History.Timeline >= l.history.Timeline && !m.History.Equal(l.history) {
+			return 0
+		}
+	}
+	if l.dispute() != "" {
+		return 0
+	}
+	at := min(l.incarnation.Seen, l.heardAllAt())
+	if m := &l.members[0]; len(l.members) == 1 && !flaw.On(flaw.Dial) {
+		// No other member would show that its address has moved to a promoted standby.
+		if at = min(at, m.dialed); m.reached != l.incarnation.Booted {
+			return 0
+		}
+	}
+	return at
 }

@@ -12,19 +12,19 @@ type rollbacks struct {
 }
 
 // HearOfRollbacks takes a node's count. If that is news, the shard starts over at the primary's next answer.
-func (l *Ledger) HearOfRollbacks(told *protocol.Lineage) {
-	if told.Of(l.incarnation.Booted, l.history) {
-		l.restart.since.told = max(l.restart.since.told, told.Rollbacks)
+func (c *continuity) HearOfRollbacks(told *protocol.Lineage) {
+	if told.Of(c.incarnation.Booted, c.history) {
+		c.restart.since.told = max(c.restart.since.told, told.Rollbacks)
 	}
 }
 
 // countRollbacks takes an answer of the primary, before the ledger's incarnation has.
-func (l *Ledger) countRollbacks(primary *Member) protocol.Count {
-	count := l.incarnation.Rollbacks
-	if primary.Booted != l.incarnation.Booted {
+func (c *continuity) countRollbacks(primary *Member) protocol.Count {
+	count := c.incarnation.Rollbacks
+	if primary.Booted != c.incarnation.Booted {
 		return 0
-	} else if primary.Held < l.incarnation.Held {
+	} else if primary.Held < c.incarnation.Held {
 		count++
 	}
-	return max(count, l.restart.since.told)
+	return max(count, c.restart.since.told)
 }

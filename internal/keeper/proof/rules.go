@@ -130,13 +130,3 @@ func (l *Ledger) proveByAll() (Proof, string) {
 func (l *Ledger) Awaits(i int, since clock.Instant) bool {
 	return !l.shard.Members[i].Out && l.heardAt(i) < since
 }
-
-// twin returns an earlier member that is the same running server as member i, or -1.
-func (l *Ledger) twin(i int) int {
-	for j := range i {
-		if m := &l.members[j]; m.Sent != 0 && m.Started == l.members[i].Started && !l.shard.Members[j].Out {
-			return j
-		}
-	}
-	return -1
-}

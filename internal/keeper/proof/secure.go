@@ -20,6 +20,17 @@ import (
 // So rows are served only as far as the primary's synchronous_standby_names is seen to be satisfied. That the primary
 // shows a commit is no evidence, since it also shows one whose wait was cancelled.
 
+// durability decides how much of the log no promotion can take back.
+type durability struct {
+	continuity
+	policy commitPolicy
+	// The policy's list of standbys is seen to be satisfied up to secure.
+	secure wal.LSN
+	// released is the highest bound of a fill that was served on one replica's word.
+	released  wal.LSN
+	certainty certainty
+}
+
 // commitPolicy is how the history's primary committed when it was last seen.
 type commitPolicy struct {
 	names []string
@@ -33,18 +44,18 @@ type commitPolicy struct {
 	needs   int
 }
 
-func (l *Ledger) learnPolicy(primary int) {
-	m := &l.members[primary]
+func (d *durability) learnPolicy(primary int) {
+	m := &d.members[primary]
 	var awaited []int
 	for _, name := range m.SyncStandbys {
-		i := slices.IndexFunc(l.shard.Members, func(listed config.Member) bool { return listed.Named(name) })
+		i := slices.IndexFunc(d.shard.Members, func(listed config.Member) bool { return listed.Named(name) })
 		if i >= 0 && i != primary && !slices.Contains(awaited, i) {
 			awaited = append(awaited, i)
 		}
 	}
 	if m.SyncRule.InOrder && len(awaited) > m.SyncRule.Needs() {
 		absent := func(i int) int {
-			if slices.ContainsFunc(m.Standbys, func(s origin.Standby) bool { return l.shard.Members[i].Named(s.Name) && !s.PassedOver }) {
+			if slices.ContainsFunc(m.Standbys, func(s origin.Standby) bool { return d.shard.Members[i].Named(s.Name) && !s.PassedOver }) {
 				return 0
 			}
 			return 1
@@ -55,11 +66,11 @@ func (l *Ledger) learnPolicy(primary int) {
 	// The list may have changed at any time since the last probe, so what has been served may not satisfy it.
 	// A replica that has been promoted is no longer awaited, but it vouched for nothing past the fork.
 	dropped := func(i int) bool { return !slices.Contains(awaited, i) && (i != primary || !m.rose) }
-	if m.SyncRule.Needs() > l.policy.needs || slices.ContainsFunc(l.policy.awaited, dropped) {
-		l.incarnation.Unquorate = max(l.incarnation.Unquorate, l.secure, l.released)
+	if m.SyncRule.Needs() > d.policy.needs || slices.ContainsFunc(d.policy.awaited, dropped) {
+		d.incarnation.Unquorate = max(d.incarnation.Unquorate, d.secure, d.released)
 	}
-	l.policy = commitPolicy{
-		names: m.SyncStandbys, weak: m.WeakCommits, pending: m.SyncPending, borrowed: l.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs(),
+	d.policy = commitPolicy{
+		names: m.SyncStandbys, weak: m.WeakCommits, pending: m.SyncPending, borrowed: d.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs(),
 	}
 }
 
@@ -67,11 +78,11 @@ func (l *Ledger) learnPolicy(primary int) {
 const borrowTime = 300 * time.Millisecond
 
 // borrowsName reports whether a member's name is on two of a primary's live connections, or on one while that member follows nobody.
-func (l *Ledger) borrowsName(primary *Member) (borrowed bool) {
-	for i, member := range l.shard.Members {
-		m, connections := &l.members[i], 0
+func (d *durability) borrowsName(primary *Member) (borrowed bool) {
+	for i, member := range d.shard.Members {
+		m, connections := &d.members[i], 0
 		link, last := &m.link, process{}
-		link.noteReceiver(l.now, process{m.Receiver, m.Booted})
+		link.noteReceiver(d.now, process{m.Receiver, m.Booted})
 		for _, standby := range primary.Standbys {
 			sender := process{standby.PID, primary.Booted}
 			if member.Named(standby.Name) && slices.Contains(primary.SyncStandbys, standby.Name) && !link.lingers(sender) {
@@ -84,7 +95,7 @@ func (l *Ledger) borrowsName(primary *Member) (borrowed bool) {
 		if connections == 0 || m.Receiver != 0 {
 			m.idleSince = 0
 		} else if m.idleSince == 0 {
-			m.idleSince = l.now
+			m.idleSince = d.now
 		}
 		borrowed = borrowed || connections > 1 || m.idleSince != 0 && min(m.Sent, primary.Sent).Sub(m.idleSince) > borrowTime
 	}
@@ -92,66 +103,82 @@ func (l *Ledger) borrowsName(primary *Member) (borrowed bool) {
 }
 
 // NameBorrowed reports whether that was so when the primary was last seen.
-func (l *Ledger) NameBorrowed() bool { return l.policy.borrowed }
-
-// standbyOf returns the connection to a server that has the name of member i.
-func (l *Ledger) standbyOf(server *Member, i int) (origin.Standby, bool) {
-	for _, standby := range server.Standbys {
-		if l.shard.Members[i].Named(standby.Name) {
-			return standby, true
-		}
-	}
-	return origin.Standby{}, false
-}
+func (d *durability) NameBorrowed() bool { return d.policy.borrowed }
 
 // learnSecure returns how far the present list is satisfied.
-func (l *Ledger) learnSecure() (satisfied wal.LSN) {
-	held, primary := make([]wal.LSN, 0, 8), l.Primary()
-	for _, i := range l.policy.awaited {
-		lsn := l.holds(i)
+func (d *durability) learnSecure() (satisfied wal.LSN) {
+	held, primary := make([]wal.LSN, 0, 8), d.Primary()
+	for _, i := range d.policy.awaited {
+		lsn := d.holds(i)
 		// The primary knows too, which helps if the replica is out of this keeper's reach.
-		if primary >= 0 && !l.Astray(i) {
-			standby, _ := l.standbyOf(&l.members[primary], i)
-			lsn = max(lsn, min(standby.Flushed, l.members[primary].Held))
+		if primary >= 0 && !d.Astray(i) {
+			standby, _ := d.standbyOf(&d.members[primary], i)
+			lsn = max(lsn, min(standby.Flushed, d.members[primary].Held))
 		}
 		held = append(held, lsn)
 	}
-	if slices.Sort(held); l.policy.needs > 0 && len(held) >= l.policy.needs {
-		satisfied = held[len(held)-l.policy.needs]
+	if slices.Sort(held); d.policy.needs > 0 && len(held) >= d.policy.needs {
+		satisfied = held[len(held)-d.policy.needs]
 	}
-	l.secure = max(l.secure, satisfied)
+	d.secure = max(d.secure, satisfied)
 	return satisfied
 }
 
-// holds returns how much of the history a replica has on disk.
-func (l *Ledger) holds(i int) wal.LSN {
-	if !l.acknowledges(i) {
-		return 0
-	}
-	return min(l.members[i].Held, l.history.Shared(l.members[i].History))
-}
-
 // Secure returns how far rows may be served. Without a quorum that has no limit, and a session is told of what a failover takes back.
-func (l *Ledger) Secure() wal.LSN {
-	if !l.Secures() || flaw.On(flaw.Secure) {
+func (d *durability) Secure() wal.LSN {
+	if !d.Secures() || flaw.On(flaw.Secure) {
 		return wal.Never
 	}
-	return l.secure
+	return d.secure
 }
 
 // Awaited reports whether a member's position counts towards Secure.
-func (l *Ledger) Awaited(i int) bool { return slices.Contains(l.policy.awaited, i) }
+func (d *durability) Awaited(i int) bool { return slices.Contains(d.policy.awaited, i) }
 
 // Suffices reports whether all that a replica holds is secure under a quorum.
-func (l *Ledger) Suffices(i int) bool {
-	return l.Quorum() && l.IsReplica(i) && (l.policy.needs == 1 && l.Awaited(i) || flaw.On(flaw.Secure))
+func (d *durability) Suffices(i int) bool {
+	return d.Quorum() && d.IsReplica(i) && (d.policy.needs == 1 && d.Awaited(i) || flaw.On(flaw.Secure))
 }
 
 // Release reports whether a replica's fill may be served at once, and if so notes its upper bound.
-func (l *Ledger) Release(i int, upper wal.LSN) bool {
-	if !l.Suffices(i) {
+func (d *durability) Release(i int, upper wal.LSN) bool {
+	if !d.Suffices(i) {
 		return false
 	}
-	l.released = max(l.released, min(upper, l.history.Shared(l.members[i].History)))
+	d.released = max(d.released, min(upper, d.history.Shared(d.members[i].History)))
 	return true
+}
+
+// Quorum reports whether two members are declared to hold every acknowledged write, and the
+// primary's settings allow only members in service to be the second.
+func (d *durability) Quorum() bool { return d.Secures() && !d.policy.pending }
+
+// Secures reports whether rows are served only as far as the primary's list of standbys is satisfied. That begins before
+// commits are seen to wait for the list, since they most likely do, and a failover then takes back whatever falls short of it.
+func (d *durability) Secures() bool {
+	if d.shard.Acks != config.AcksQuorum || d.Solo() || d.policy.weak || d.policy.borrowed {
+		return false
+	}
+	return len(d.policy.names) > 0 && !slices.ContainsFunc(d.policy.names, d.stranger) || flaw.On(flaw.SyncNames)
+}
+
+// Downgraded reports whether a quorum is declared but cannot be relied on.
+func (d *durability) Downgraded() bool { return d.shard.Acks == config.AcksQuorum && !d.Quorum() }
+
+// learnQuorum notes whether a quorum was in force at the primary's answer. A mark that comes after its death changes nothing.
+func (d *durability) learnQuorum() {
+	if r := &d.incarnation; !d.Quorum() && !d.strangersAbsent() {
+		r.Unquorate = wal.Never
+	} else if r.Unquorate == wal.Never {
+		r.Unquorate = r.Held
+	}
+}
+
+// strangersAbsent reports whether a quorum lacks only that the primary names servers out of service, of which none is connected.
+func (d *durability) strangersAbsent() bool {
+	p, primary := &d.policy, &d.members[d.Primary()]
+	acknowledges := func(s origin.Standby) bool {
+		return d.stranger(s.Name) && (slices.Contains(p.names, s.Name) || slices.Contains(p.names, "*"))
+	}
+	return d.shard.Acks == config.AcksQuorum && !p.weak && !p.pending && !p.borrowed && len(p.names) > 0 && !slices.ContainsFunc(primary.Standbys, acknowledges)
 }

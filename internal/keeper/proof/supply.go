@@ -60,8 +60,8 @@ func (m *Member) sawShutdown(received clock.Instant, next *origin.Sample) bool {
 }
 
 // confirmSupply takes an answer of the primary, which accounts for what a replica showed before the probe was sent.
-func (l *Ledger) confirmSupply(i int, primary *Member) {
-	m := &l.members[i]
+func (c *continuity) confirmSupply(i int, primary *Member) {
+	m := &c.members[i]
 	s := &m.supply
 	if s.gainedAt <= primary.Sent {
 		s.unsourced, s.gainedAt = 0, 0
@@ -70,30 +70,30 @@ func (l *Ledger) confirmSupply(i int, primary *Member) {
 	}
 	if s.connectedAt <= primary.Sent {
 		s.receiver, s.usedAt, s.connectedAt = m.Receiver, primary.Sent, 0
-		s.direct = m.Receiver != 0 && l.sender(primary, i) != 0
+		s.direct = m.Receiver != 0 && c.sender(primary, i) != 0
 	}
 }
 
 // learnSender takes an answer of the primary. While a member is silent, another server may be acknowledging commits
 // under its name. So it counts again only once it has shown a connection of its own, and has caught up.
-func (l *Ledger) learnSender(i int, primary *Member) {
-	m := &l.members[i]
+func (c *continuity) learnSender(i int, primary *Member) {
+	m := &c.members[i]
 	s := &m.supply
 	s.owned = s.owned || m.Receiver != 0 && m.Sent >= s.senderAt
 	doubtful := s.sender != 0 && !s.owned
-	if sender := l.sender(primary, i); sender != s.sender {
+	if sender := c.sender(primary, i); sender != s.sender {
 		s.sender, s.senderAt, s.owned = sender, primary.Received, false
 		doubtful = doubtful || sender != 0
 	}
-	if doubtful && slices.ContainsFunc(primary.SyncStandbys, l.shard.Members[i].Named) {
-		m.suspect(l.now)
+	if doubtful && slices.ContainsFunc(primary.SyncStandbys, c.shard.Members[i].Named) {
+		m.suspect(c.now)
 	}
 }
 
 // sender returns a primary's live connection with the name of member i, or zero.
-func (l *Ledger) sender(primary *Member, i int) origin.PID {
+func (c *continuity) sender(primary *Member, i int) origin.PID {
 	for _, standby := range primary.Standbys {
-		if l.shard.Members[i].Named(standby.Name) && !l.members[i].link.lingers(process{standby.PID, primary.Booted}) {
+		if c.shard.Members[i].Named(standby.Name) && !c.members[i].link.lingers(process{standby.PID, primary.Booted}) {
 			return standby.PID
 		}
 	}
@@ -104,8 +104,8 @@ func (l *Ledger) sender(primary *Member, i int) origin.PID {
 func (s *supply) sourced() wal.LSN { return cmp.Or(s.unsourced, wal.Never) }
 
 // Adrift reports whether a replica may have turned to a run of the primary that has not answered.
-func (l *Ledger) Adrift(i int) bool {
-	m := &l.members[i]
+func (c *continuity) Adrift(i int) bool {
+	m := &c.members[i]
 	return !m.Primary && (m.supply.connectedAt != 0 || m.supply.gainedAt != 0)
 }
 
@@ -119,10 +119,10 @@ func joins(start wal.Seam, end wal.LSN) bool {
 }
 
 // bequeath notes what each replica has of the primary's last run, and returns the most that one has.
-func (l *Ledger) bequeath() (most wal.LSN) {
-	for i := range l.members {
-		m := &l.members[i]
-		if m.inherited = 0; !m.Primary && l.Verified(i) {
+func (c *continuity) bequeath() (most wal.LSN) {
+	for i := range c.members {
+		m := &c.members[i]
+		if m.inherited = 0; !m.Primary && c.Verified(i) {
 			m.inherited = min(m.Held, m.supply.sourced())
 		}
 		most = max(most, m.inherited)

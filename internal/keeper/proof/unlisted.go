@@ -9,12 +9,12 @@ import (
 // Unlisted names the standbys that are no members, for the operator. No proof depends on it.
 //
 // A member need not use its own name, so none is named while there are members enough to have made the connections.
-func (l *Ledger) Unlisted() []string {
+func (r *roster) Unlisted() []string {
 	var names []string
 	spare := 0
-	for i := range l.members {
-		m := &l.members[i]
-		if l.shard.Members[i].Out || m.Sent == 0 || m.silentSince != 0 {
+	for i := range r.members {
+		m := &r.members[i]
+		if r.shard.Members[i].Out || m.Sent == 0 || m.silentSince != 0 {
 			spare++
 			continue
 		}
@@ -24,7 +24,7 @@ func (l *Ledger) Unlisted() []string {
 		for _, standby := range m.Standbys {
 			switch {
 			case standby.Backup:
-			case slices.ContainsFunc(l.shard.Members, func(m config.Member) bool { return m.Named(standby.Name) }):
+			case slices.ContainsFunc(r.shard.Members, func(m config.Member) bool { return m.Named(standby.Name) }):
 				spare--
 			default:
 				names = append(names, standby.Name)

@@ -1,0 +1,69 @@
+package proof
+
+import (
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
+
+// Member is the last that was heard from one server.
+type Member struct {
+	origin.Sample
+	// Sent is when the probe left, and zero before the first answer.
+	Sent     clock.Instant
+	Received clock.Instant
+	// firstHeard is when the server first answered since it started, and firstAsked when that probe left.
+	firstAsked, firstHeard clock.Instant
+	// silentSince is when it was found silent, or zero if it has answered since.
+	silentSince clock.Instant
+	// writesApart says that it has gained writes on another history than the record's, since that was named.
+	writesApart bool
+	// promotedAt is when it first answered as the primary of its history. commitsApart says that it has committed since its history was left.
+	promotedAt   clock.Instant
+	commitsApart bool
+	// committed is past every commit that it has shown as a primary.
+	committed wal.LSN
+	// commitsInSight says that it has committed since its first answer, or its first after a silence.
+	commitsInSight bool
+
+	// rose says that it is a primary, and was a replica of an earlier timeline until it was last seen to take no writes.
+	rose bool
+
+	// A restart can lose what a replica had acknowledged. It counts again once it holds
+	// target, a primary's position sampled after suspectSince.
+	suspectSince clock.Instant
+	target       wal.LSN
+	caughtUp     bool
+
+	// A connection that was made at dialed reached the primary that booted at reached.
+	dialed  clock.Instant
+	reached origin.ServerTime
+	// addressAt is when a new connection last gave no sign that the address has left this server.
+	addressAt clock.Instant
+
+	descent descent
+	supply  supply
+	stray   stray
+	absence absence
+	tenure  tenure
+	// inherited is how much it was known to have of the log of the primary's run before this one.
+	inherited wal.LSN
+
+	link link
+	// idleSince is when the primary was first seen with a standby of its name, while it followed nobody.
+	idleSince clock.Instant
+}
+
+func (m *Member) suspect(now clock.Instant) { m.suspectSince, m.target, m.caughtUp = now, 0, false }
+
+func (m *Member) leads(history wal.History) bool { return m.Primary && m.History.Equal(history) }
+
+// reachedSince reports whether a connection that was made since an instant has led to the server that gave the member's last
+// answer. An older one may be to a server that the address has left.
+func (m *Member) reachedSince(at clock.Instant) bool {
+	var expected origin.ServerTime
+	if m.Primary {
+		expected = m.Booted
+	}
+	return m.firstAsked >= at || m.dialed >= at && m.reached == expected
+}
