@@ -10,7 +10,7 @@ All keys were loaded again after 5 crashes of 7, though both replicas followed a
 Patroni recovers the server in single-user mode, which writes checkpoints that no replica has, and then promotes it. A fork past the replicas was taken for a restore at the primary's first answer.
 
 ## Fix
-The keeper waits up to 1.5 s for a replica that ran throughout, with all of the old log that was seen, to replay a new record (`proof/heir.go`). It empties the shard only if none does.
+The keeper waits up to 1.5 s for a replica that ran throughout, with all of the old log that was seen, to replay a new record (`proof/repromotion.go`). It empties the shard only if none does.
 Meanwhile it gives no proof, calls no member verified and names no run, so that nothing of the new log meets the old entries.
 
 ## Cost

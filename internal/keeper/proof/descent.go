@@ -52,10 +52,10 @@ const (
 )
 
 // Verified reports whether a member's log has been shown to be that of the history's primary. That outlasts the primary.
-// None is while the primary awaits an heir, so that nothing of its log meets the entries of the last.
+// None is while the primary awaits a follower, so that nothing of its log meets the entries of the last.
 func (c *continuity) Verified(i int) bool {
 	d := &c.members[i].descent
-	return d.standing == verified && d.switchedAt == 0 && !c.awaitsHeir() || flaw.On(flaw.Verify) && !c.Astray(i)
+	return d.standing == verified && d.switchedAt == 0 && !c.awaitsFollower() || flaw.On(flaw.Verify) && !c.Astray(i)
 }
 
 // AwaitsRecord reports whether a replica has caught up, and lacks only a new record by which to be verified.

@@ -12,7 +12,7 @@ type continuity struct {
 	leadership
 	incarnation protocol.Incarnation
 	restart     restart
-	succession  succession
+	repromotion repromotion
 	// lastHeld is how far the last primary of an earlier history was seen to have flushed.
 	lastHeld wal.LSN
 	// leader is the member that last answered as the history's primary, unless primarySince is zero.
@@ -25,9 +25,9 @@ type continuity struct {
 	movedAt clock.Instant
 }
 
-// Incarnation is the latest incarnation of the history's primary. One that awaits an heir counts as not heard from.
+// Incarnation is the latest incarnation of the history's primary. One that awaits a follower counts as not heard from.
 func (l *Ledger) Incarnation() protocol.Incarnation {
-	if l.awaitsHeir() {
+	if l.awaitsFollower() {
 		return protocol.Incarnation{}
 	}
 	incarnation, r := l.incarnation, l.restart
@@ -40,7 +40,7 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 		}
 		if m := &l.members[i]; incarnation.Booted != 0 && l.IsReplica(i) && m.firstHeard <= r.lastSeen && m.Sent >= r.noticed {
 			// Nodes may have rows from any replica, so a witness needs as much of the old log as the furthest had.
-			if incarnation.Continues = r.before; l.Verified(i) && m.inherited >= r.bequest {
+			if incarnation.Continues = r.before; l.Verified(i) && m.inherited >= r.replicated {
 				incarnation.Witnessed, incarnation.Inherited = max(incarnation.Witnessed, m.Held), m.inherited
 			}
 		}
@@ -60,10 +60,10 @@ type restart struct {
 	// The one that booted at before still answered at lastSeen, and its successor was first heard from at noticed.
 	before            origin.ServerTime
 	lastSeen, noticed clock.Instant
-	// bequest is the most that a replica had of its log.
-	bequest wal.LSN
-	// since is what has been heard of rollbacks since.
-	since rollbacks
+	// replicated is the most that a replica had of its log.
+	replicated wal.LSN
+	// toldRollbacks is the highest count of the new incarnation's rollbacks that a node has had.
+	toldRollbacks protocol.Count
 }
 
 // learnIncarnation takes the answer of a primary, and reports whether it shows that log was lost.
@@ -75,7 +75,7 @@ func (c *continuity) learnIncarnation(i int) (lost bool) {
 		incarnation.Heritage = primary.Ownership.Heritage
 	}
 	if incarnation.Booted != c.incarnation.Booted {
-		c.restart = restart{c.incarnation.Booted, c.incarnation.Seen, primary.Received, c.bequeath(), rollbacks{}}
+		c.restart = restart{before: c.incarnation.Booted, lastSeen: c.incarnation.Seen, noticed: primary.Received, replicated: c.noteInherited()}
 	}
 	incarnation.Rollbacks, incarnation.Connection = c.countRollbacks(primary), primary.Connection
 	same := incarnation.Booted == c.incarnation.Booted
@@ -88,12 +88,7 @@ func (c *continuity) learnIncarnation(i int) (lost bool) {
 		lost = incarnation.Rollbacks > c.incarnation.Rollbacks
 		incarnation.Lost, incarnation.Resumed = c.incarnation.Lost, min(incarnation.Resumed, c.incarnation.Resumed)
 	}
-	kept := func(s *stray) bool { return primary.Explains(s.replayed) }
-	if lost && !same {
-		// What it has written since is not what the replicas had then. Without a loss, a replica past
-		// Resumed may simply have followed the new incarnation before the old one's last answer arrived.
-		kept = func(s *stray) bool { return s.held <= incarnation.Resumed }
-	}
+	restored := lost && !same
 	if c.primarySince == 0 || !same {
 		c.movedAt = 0
 	} else if incarnation.Held != c.incarnation.Held {
@@ -103,45 +98,22 @@ func (c *continuity) learnIncarnation(i int) (lost bool) {
 	if c.primarySince == 0 {
 		doubted, lost = c.learnFirstPrimary(i), false
 	} else if lost || !same {
+		c.primarySince = primary.Received
 		// Resumed is a mere bound if it is the very end of the log.
-		if c.primarySince = primary.Received; lost || primary.Resumed >= primary.Held ||
-			!joins(incarnation.Start(c.history), max(c.incarnation.Held, c.restart.bequest)) {
+		seamless := primary.Resumed < primary.Held && joins(incarnation.Start(c.history), max(c.incarnation.Held, c.restart.replicated))
+		if lost || !seamless {
 			c.doubtAll(0)
 		} else {
 			c.doubtAll(primary.Resumed + checkpointBytes)
 		}
 	}
-	for j := range c.members {
-		m := &c.members[j]
-		if m.Primary {
-			m.stray, m.supply = stray{}, supply{}
-			continue
-		}
-		c.confirmSupply(j, primary)
-		c.learnSender(j, primary)
-		s := &m.stray
-		if ahead := c.verify(m, primary); ahead || m.History.Equal(c.history) && !kept(s) {
-			if s.at, s.regained = m.Held, false; !s.astray {
-				if lost, s.from = true, 0; !same {
-					s.from = c.incarnation.Booted
-				}
-			}
-			// If the old incarnation's last answer was late, the position may be from after the replica's own restore.
-			s.astray, s.restarted, m.descent = true, s.restarted && m.firstHeard > c.incarnation.Seen, descent{}
-		} else if s.astray && !same && s.held <= s.at {
-			// It took no record of the run that lacked its log. One that did may have both logs, and needs rebuilding.
-			s.regained, m.descent = true, descent{}
-		} else if (s.restarted || s.regained || s.from != 0 && s.from == incarnation.Booted) && c.Verified(j) {
-			s.astray = false
-		}
-		if s.replayed, s.held = m.Replayed, m.Held; s.astray {
-			incarnation.Astray = append(incarnation.Astray, c.servers[j])
-		}
+	if c.checkReplicas(primary, &incarnation, restored) {
+		lost = true
 	}
 	if lost || doubted {
-		c.succession = succession{}
+		c.repromotion = repromotion{}
 	} else {
-		doubted = c.judgeSuccession(primary)
+		doubted = c.judgeRepromotion(primary)
 	}
 	incarnation.Doubted = !lost && (doubted || same && c.incarnation.Doubted)
 	incarnation.Lost = incarnation.Lost || lost || doubted
@@ -154,11 +126,11 @@ func (c *continuity) learnIncarnation(i int) (lost bool) {
 func (c *continuity) learnFirstPrimary(i int) (lost bool) {
 	primary := &c.members[i]
 	follows := primary.descent.standing == verified && primary.supply.sourced() >= c.history.Began() ||
-		primary.descent.former && c.history.Began() <= c.bequeath()
-	lost = primary.stray.astray || c.awaitsHeir()
+		primary.descent.former && c.history.Began() <= c.noteInherited()
+	lost = primary.stray.astray || c.awaitsFollower()
 	if !lost && !follows && c.watchedSince != 0 && c.historyAt.Sub(c.watchedSince) > verifyTime {
 		if lost = true; i == c.leader {
-			c.succession, lost = succession{primary.Received, max(c.lastHeld, c.restart.bequest)}, false
+			c.repromotion, lost = repromotion{primary.Received, max(c.lastHeld, c.restart.replicated)}, false
 		}
 	}
 	c.primarySince, c.watchedSince = primary.Received, 0

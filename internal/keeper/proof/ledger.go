@@ -36,23 +36,9 @@ func (l *Ledger) Problem() string { return l.problem }
 // Observe records the answer to a probe, and any proof that it completes. It reports whether
 // the shard starts over, because positions seen so far may now stand for other records.
 func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Sample) (startOver bool) {
+	l.now = received
+	l.replaceAnswer(i, sent, received, &sample)
 	m := &l.members[i]
-	if l.now = received; m.Sent == 0 || m.Started != sample.Started {
-		m.suspect(received)
-		m.firstAsked, m.firstHeard, m.addressAt, m.descent = sent, received, sent, m.descent.restarted()
-		m.stray, m.supply = stray{astray: m.stray.astray, restarted: true}, supply{}
-	}
-	m.learnSupply(received, &sample)
-	l.noteCommits(m, &sample)
-	l.noteWritesApart(i, &sample)
-	l.noteTenure(m, sent, &sample)
-	l.noteReign(i, &sample)
-	if !sample.Primary && m.descent.standing == verified && !sample.History.Equal(m.History) {
-		m.descent.switchedAt = received
-	}
-	promoted := m.Sent != 0 && !m.Primary && sample.Primary && sample.History.Descends(m.History)
-	m.rose = promoted || m.rose && m.Interlock.Closed && m.Started == sample.Started
-	m.Sample, m.Sent, m.Received, m.silentSince, m.absence = sample, sent, received, 0, absence{}
 	if i == l.announced && sent >= l.announcedAt {
 		l.announced = -1
 	}
@@ -88,6 +74,27 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	}
 	l.prove()
 	return startOver
+}
+
+// replaceAnswer stores a member's answer, once all that depends on how it differs from the last has been noted.
+func (l *Ledger) replaceAnswer(i int, sent, received clock.Instant, sample *origin.Sample) {
+	m := &l.members[i]
+	if m.Sent == 0 || m.Started != sample.Started {
+		m.suspect(received)
+		m.firstAsked, m.firstHeard, m.addressAt, m.descent = sent, received, sent, m.descent.restarted()
+		m.stray, m.supply = stray{astray: m.stray.astray, restarted: true}, supply{}
+	}
+	m.learnSupply(received, sample)
+	l.noteCommits(m, sample)
+	l.noteWritesApart(i, sample)
+	l.noteTenure(m, sent, sample)
+	l.noteActivity(i, sample)
+	if !sample.Primary && m.descent.standing == verified && !sample.History.Equal(m.History) {
+		m.descent.switchedAt = received
+	}
+	promoted := m.Sent != 0 && !m.Primary && sample.Primary && sample.History.Descends(m.History)
+	m.rose = promoted || m.rose && m.Interlock.Closed && m.Started == sample.Started
+	m.Sample, m.Sent, m.Received, m.silentSince, m.absence = *sample, sent, received, 0, absence{}
 }
 
 func (l *Ledger) learnFromPrimary(member int) {

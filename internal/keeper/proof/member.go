@@ -1,6 +1,8 @@
 package proof
 
 import (
+	"slices"
+
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -66,4 +68,9 @@ func (m *Member) reachedSince(at clock.Instant) bool {
 		expected = m.Booted
 	}
 	return m.firstAsked >= at || m.dialed >= at && m.reached == expected
+}
+
+// transacted reports whether the member's next answer has another snapshot than its last, as after any commit.
+func (m *Member) transacted(next *origin.Sample) bool {
+	return m.Snapshot.Next != next.Snapshot.Next || !slices.Equal(m.Snapshot.Running, next.Snapshot.Running)
 }

@@ -20,8 +20,8 @@ import (
 // failoverOverlap is how long the old primary may go on after a promotion, or a promotion go unseen, with no question asked.
 const failoverOverlap = 2 * time.Second
 
-// reign is what the keeper has seen of the named primary's commits.
-type reign struct {
+// activity is what the keeper has seen of the named primary's commits.
+type activity struct {
 	// It has committed since wroteAfter. It has not between idleSince and its last answer.
 	wroteAfter, idleSince clock.Instant
 }
@@ -82,19 +82,19 @@ func (l *leadership) noteTenure(m *Member, sent clock.Instant, next *origin.Samp
 	}
 }
 
-// noteReign takes the next answer of a member in service.
-func (l *leadership) noteReign(i int, next *origin.Sample) {
+// noteActivity takes the next answer of a member in service.
+func (l *leadership) noteActivity(i int, next *origin.Sample) {
 	r, m := &l.record, &l.members[i]
 	if i != l.named() || !next.Primary || !next.History.Equal(r.History) {
 		return
 	}
 	watched := r.idleSince != 0 && m.leads(r.History)
-	moved := m.Snapshot.Next != next.Snapshot.Next || !slices.Equal(m.Snapshot.Running, next.Snapshot.Running)
+	moved := m.transacted(next)
 	switch {
 	case !watched:
 		r.idleSince = l.now
 	case moved && l.mayAcknowledge(*next):
-		r.reign = reign{wroteAfter: m.Sent, idleSince: l.now}
+		r.activity = activity{wroteAfter: m.Sent, idleSince: l.now}
 	}
 }
 

@@ -24,7 +24,7 @@ type recorded struct {
 	seenAt, namedAt clock.Instant
 	// readAt is when the last read left that found nothing newer.
 	readAt clock.Instant
-	reign
+	activity
 }
 
 // Recall takes the shard's record, and reports whether it has changed.
@@ -35,7 +35,7 @@ func (l *leadership) Recall(now clock.Instant, record protocol.Record) (changed 
 	}
 	ordered := record.Ordered && !record.Doubted && record.Count != r.Count
 	if r.seenAt == 0 || ordered || record.Server != r.Server || !record.History.Equal(r.History) {
-		r.namedAt, r.readAt, r.reign = now, 0, reign{}
+		r.namedAt, r.readAt, r.activity = now, 0, activity{}
 		for i := range l.members {
 			l.members[i].writesApart, l.members[i].absence.broke = false, false
 		}

@@ -17,7 +17,7 @@ import (
 // noteCommits takes a member's next answer, and remembers whether it has committed as the primary of another history.
 func (l *leadership) noteCommits(m *Member, next *origin.Sample) {
 	same := m.Primary && next.Primary && m.History.Equal(next.History)
-	moved := m.Snapshot.Next != next.Snapshot.Next || !slices.Equal(m.Snapshot.Running, next.Snapshot.Running)
+	moved := m.transacted(next)
 	m.commitsApart = same && !m.History.Equal(l.history) && (m.commitsApart || moved && m.Sent > l.historyAt)
 	m.commitsInSight = m.Sent != 0 && m.silentSince == 0 && (m.commitsInSight || moved || !same || m.Started != next.Started)
 	if moved || !same || m.Started != next.Started {
@@ -147,7 +147,7 @@ func (l *Ledger) dispute() string {
 	if problem := cmp.Or(l.secondPrimary(), l.recordProblem()); problem != "" {
 		return problem
 	}
-	if l.awaitsHeir() {
+	if l.awaitsFollower() {
 		return "the primary was restarted and promoted again, and no replica has followed it yet"
 	}
 	return ""

@@ -5,16 +5,10 @@ import "github.com/freshet/freshet/internal/protocol"
 // A machine that is rolled back together with its memory keeps its incarnation. A probe finds its log shorter, unless
 // it has written as much again. A node then misses its landmark, and tells the keepers.
 
-// rollbacks is what the ledger needs to count those of the present incarnation.
-type rollbacks struct {
-	// told is the highest count that a node has had.
-	told protocol.Count
-}
-
 // HearOfRollbacks takes a node's count. If that is news, the shard starts over at the primary's next answer.
 func (c *continuity) HearOfRollbacks(told *protocol.Lineage) {
 	if told.Of(c.incarnation.Booted, c.history) {
-		c.restart.since.told = max(c.restart.since.told, told.Rollbacks)
+		c.restart.toldRollbacks = max(c.restart.toldRollbacks, told.Rollbacks)
 	}
 }
 
@@ -26,5 +20,5 @@ func (c *continuity) countRollbacks(primary *Member) protocol.Count {
 	} else if primary.Held < c.incarnation.Held {
 		count++
 	}
-	return max(count, c.restart.since.told)
+	return max(count, c.restart.toldRollbacks)
 }

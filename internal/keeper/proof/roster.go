@@ -56,8 +56,8 @@ func (r *roster) describe(server string) string {
 	return server + ", which is not listed"
 }
 
-// twin returns an earlier member that is the same running server as member i, or -1.
-func (r *roster) twin(i int) int {
+// sameServer returns an earlier member that is the same running server as member i, or -1.
+func (r *roster) sameServer(i int) int {
 	for j := range i {
 		if m := &r.members[j]; m.Sent != 0 && m.Started == r.members[i].Started && !r.shard.Members[j].Out {
 			return j

@@ -77,7 +77,7 @@ const AstrayProblem = "it has log that the primary has lost; rebuild it, or stop
 // Witness reports whether a member's position counts towards a quorum.
 func (l *Ledger) Witness(i int) bool {
 	m := &l.members[i]
-	if !l.OnHistory(i) || l.twin(i) >= 0 || l.Adrift(i) {
+	if !l.OnHistory(i) || l.sameServer(i) >= 0 || l.Adrift(i) {
 		return false
 	}
 	// What a replica has received beyond the fork may be of either timeline.
@@ -98,8 +98,8 @@ func (l *Ledger) proveByAll() (Proof, string) {
 			return Proof{}, fmt.Sprintf("member %s has not answered", member.Name)
 		case m.History.System != l.history.System:
 			return Proof{}, fmt.Sprintf("member %s belongs to another database system", member.Name)
-		case l.twin(i) >= 0:
-			return Proof{}, fmt.Sprintf("members %s and %s are the same server", member.Name, l.shard.Members[l.twin(i)].Name)
+		case l.sameServer(i) >= 0:
+			return Proof{}, fmt.Sprintf("members %s and %s are the same server", member.Name, l.shard.Members[l.sameServer(i)].Name)
 		case m.History.Timeline == l.history.Timeline && !m.History.Equal(l.history):
 			return Proof{}, fmt.Sprintf("member %s has a different timeline %d", member.Name, m.History.Timeline)
 		case l.IsPrimary(i):

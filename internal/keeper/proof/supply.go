@@ -118,8 +118,8 @@ func joins(start wal.Seam, end wal.LSN) bool {
 	return start.Replayed <= end+pageHeaderBytes && end <= start.Resumed+checkpointBytes
 }
 
-// bequeath notes what each replica has of the primary's last run, and returns the most that one has.
-func (c *continuity) bequeath() (most wal.LSN) {
+// noteInherited notes what each replica has of the primary's last run, and returns the most that one has.
+func (c *continuity) noteInherited() (most wal.LSN) {
 	for i := range c.members {
 		m := &c.members[i]
 		if m.inherited = 0; !m.Primary && c.Verified(i) {
