@@ -2,6 +2,7 @@ package fill
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -50,7 +51,7 @@ func (l *lookup) listed(one search) search {
 		bound = fmt.Sprint(orderSQL(l.plan.Order), "LIMIT ", l.plan.Limit)
 	}
 	uncached := l.addSortKeys()
-	const place, size = `"freshet place"`, `"freshet size"`
+	place, size := l.plan.unusedName("freshet place"), l.plan.unusedName("freshet size")
 	l.width += len(uncached) + len([]string{place, size})
 	rows := fmt.Sprintf("SELECT %s, %s AS %s FROM %s t WHERE %s %s",
 		strings.Join(slices.Concat(one.columns, uncached), ", "), one.place, place, one.source, one.match, bound)
@@ -58,6 +59,19 @@ func (l *lookup) listed(one search) search {
 		source: fmt.Sprintf("(SELECT t.*, sum(%s) OVER () AS %s FROM (%s) t)", one.size, size, rows),
 		match:  "true", columns: []string{"t.*"}, size: "t." + size, place: "t." + place,
 	}
+}
+
+// unusedName returns an identifier that none of the plan's columns has.
+func (p Plan) unusedName(stem string) string {
+	taken := slices.Collect(maps.Values(p.uncached()))
+	for _, column := range p.Columns {
+		taken = append(taken, column.Name)
+	}
+	name := stem
+	for n := 2; slices.Contains(taken, name); n++ {
+		name = fmt.Sprint(stem, " ", n)
+	}
+	return sqltext.Identifier(name)
 }
 
 func orderSQL(order []SortColumn) string {

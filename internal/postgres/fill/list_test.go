@@ -207,3 +207,16 @@ func TestAListFailsOnAMemberThatDiffersFromItsLease(t *testing.T) {
 		}
 	}
 }
+
+func TestAListsColumnsMayHaveTheNamesThatItsQueryUses(t *testing.T) {
+	t.Parallel()
+	f := start(t, 0, plainSQL)
+	f.exec(`DROP TABLE t; CREATE TABLE t ("freshet place" int PRIMARY KEY, rider int, "freshet size" int NOT NULL, "freshet size 2" text);
+		ALTER TABLE t REPLICA IDENTITY FULL; CREATE INDEX ON t (rider); INSERT INTO t VALUES (1, 7, 9, 'a'), (2, 7, 8, 'b')`)
+	f.declare(config.Table{By: byRider, MaxRows: 5})
+	f.expectAnswers(f.Primary().TierURL, map[string]string{"t:7": `[{"freshet place":1,"rider":7,"freshet size":9,"freshet size 2":"a"},` +
+		`{"freshet place":2,"rider":7,"freshet size":8,"freshet size 2":"b"}]`})
+	// Here they only sort the list, and are not cached.
+	f.declare(config.Table{By: byRider, MaxRows: 5, Order: []config.SortKey{"freshet size"}, Columns: []string{"freshet size 2"}})
+	f.expectAnswers(f.Primary().TierURL, map[string]string{"t:7": `[{"freshet size 2":"b"},{"freshet size 2":"a"}]`})
+}
