@@ -42,7 +42,7 @@ func (t Table) Format(columns []string) (string, Bucket, error) {
 	}
 	spelled := make([]string, 0, 4)
 	for i, kind := range t.Key {
-		value, err := kind.canonical(columns[i])
+		value, err := kind.Spell(columns[i])
 		if err != nil {
 			return "", 0, err
 		}
@@ -89,7 +89,7 @@ func (t Table) AppendColumns(dst []string, key string) ([]string, error) {
 				misspelled = misspelled || escaper.Replace(value) != part
 			}
 		}
-		spelled, err := kind.canonical(value)
+		spelled, err := kind.Spell(value)
 		if err != nil {
 			return nil, fmt.Errorf("key %q: %w", key, err)
 		}

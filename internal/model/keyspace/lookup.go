@@ -32,6 +32,3 @@ func Permits(rows int) int { return max(1, (rows+rowsPerPermit-1)/rowsPerPermit)
 
 // Permits is what one of the table's fills takes.
 func (t Table) Permits() int { return Permits(t.MostRows) }
-
-// Spell returns a value as a key spells it, given that or PostgreSQL's output.
-func (k KeyType) Spell(value string) (string, error) { return k.canonical(value) }

@@ -82,7 +82,7 @@ func (r Routing) Fits(kind KeyType) error {
 
 func (r Routing) checkBounds(kind KeyType) error {
 	for i, bound := range r.Bounds {
-		spelled, err := kind.canonical(bound)
+		spelled, err := kind.Spell(bound)
 		switch {
 		case err != nil:
 			return fmt.Errorf("bounds: %w", err)

@@ -17,7 +17,7 @@ func (k KeyType) AppendSortable(dst []byte, text string) ([]byte, error) {
 		stored, err := k.parseTime(text)
 		return appendSortableNumber(dst, stored), err
 	default:
-		spelled, err := k.canonical(text) // which has no zero byte
+		spelled, err := k.Spell(text) // which has no zero byte
 		return append(append(dst, spelled...), 0), err
 	}
 }

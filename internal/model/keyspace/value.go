@@ -39,9 +39,9 @@ func (k KeyType) bits() int {
 	}
 }
 
-// canonical returns a value as a key spells it, given that or PostgreSQL's output. Integers, text
+// Spell returns a value as a key spells it, given that or PostgreSQL's output. Integers, text
 // and UUIDs allocate only if the two differ.
-func (k KeyType) canonical(value string) (string, error) {
+func (k KeyType) Spell(value string) (string, error) {
 	switch k {
 	case Int16, Int32, Int64:
 		n, err := strconv.ParseInt(value, 10, k.bits())

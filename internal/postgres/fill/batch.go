@@ -105,7 +105,7 @@ func (c *conn) run(jobs []job) error {
 	var astray error
 	for i, j := range sent {
 		fill := fills[i]
-		deniesRows := fill.Outcome == origin.Absent || fill.Outcome == origin.Found && l.plan.IsList()
+		deniesRows := fill.Outcome == origin.Absent || fill.Outcome == origin.Found && l.plan.ReadsAsList()
 		switch {
 		case err != nil && fill.Outcome != origin.TooLarge:
 			j.done(failed(err))
@@ -246,7 +246,7 @@ func (r *results) take(message pgproto3.BackendMessage) {
 	case *pgproto3.CommandComplete:
 		if r.inLookup() && !r.hasRow {
 			r.fills[r.index] = failed(r.lookup.errNoResult)
-		} else if r.inLookup() && r.lookup.plan.IsList() {
+		} else if r.inLookup() && r.lookup.plan.ReadsAsList() {
 			r.fills[r.index] = r.list.end(r.fills[r.index], r.kept)
 		}
 		r.index, r.misfit, r.hasRow = r.index+1, errReply, false
@@ -266,7 +266,7 @@ func (r *results) takeRow(values [][]byte) (fill origin.Fill) {
 	case l.checksLabels && string(values[l.width-1]) != "t":
 		r.otherLabels = true
 		return failed(errLabels)
-	case l.plan.IsList():
+	case l.plan.ReadsAsList():
 		fill = r.list.add(l, values)
 	case r.hasRow:
 		return failed(errNotUnique)

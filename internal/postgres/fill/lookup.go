@@ -29,8 +29,8 @@ type Selection struct {
 	Sole bool `json:"sole,omitempty"`
 }
 
-// IsList reports whether an entry is read as a list.
-func (s Selection) IsList() bool { return s.Limit > 0 || s.MaxRows > 0 }
+// ReadsAsList is true of a list, and of a sole row.
+func (s Selection) ReadsAsList() bool { return s.Limit > 0 || s.MaxRows > 0 }
 
 // Condition is a test of one column.
 type Condition struct {

@@ -189,7 +189,7 @@ func (l *lookup) firstSQL(more string) string {
 	if l.wide() {
 		maps.Copy(planner, planForEachKey)
 	}
-	if l.plan.IsList() {
+	if l.plan.ReadsAsList() {
 		maps.Copy(planner, byIndex)
 	}
 	sql, joint := beforeSQL+", "+l.plan.sameFieldsSQL()+", "+more, "WHERE"
@@ -203,7 +203,7 @@ func (l *lookup) firstSQL(more string) string {
 // The catalog's checks are NULL unless a condition holds.
 func (l *lookup) lastSQL(needed string) string {
 	absent := "current_setting('freshet.absent', true) = 'on'"
-	if l.plan.IsList() {
+	if l.plan.ReadsAsList() {
 		absent = "true" // of the rows that it lacks
 	}
 	p, ofAbsence := l.plan, needed+" AND "+absent

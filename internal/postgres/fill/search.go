@@ -49,7 +49,7 @@ func (l *lookup) writeSQL() {
 	s.match, permitted = l.conditions()
 
 	var found string
-	if p.IsList() {
+	if p.ReadsAsList() {
 		s = l.listed(s)
 		found = s.place
 	} else {
@@ -78,7 +78,7 @@ func (p Plan) writerSQL() string {
 	const firstUserOID = 16384
 	userType := slices.ContainsFunc(p.Columns, func(c Column) bool { return c.OID >= firstUserOID }) ||
 		slices.ContainsFunc(p.Key, func(c KeyColumn) bool { return c.Type == keyspace.Enum })
-	if userType || p.IsList() || p.Index != 0 {
+	if userType || p.ReadsAsList() || p.Index != 0 {
 		return "NULL"
 	}
 	return "t.xmin"
