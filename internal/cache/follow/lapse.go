@@ -27,6 +27,8 @@ type lapse struct {
 	movedAt clock.Instant
 }
 
+func (l *lapse) underWay() bool { return l.at != 0 }
+
 // A rollback breaks every connection to the primary, so each new one begins a lapse. So does a silence of lapseTime,
 // since a replica may connect before any keeper does.
 const lapseTime = time.Second
@@ -51,7 +53,7 @@ type streamSeen struct {
 
 // trusts reports whether a keeper's stream may continue the feed.
 func (ks *Keepers) trusts(k *Link) bool {
-	return ks.lapse.at == 0 || k.stream.sure || flaw.On(flaw.Landmark)
+	return !ks.lapse.underWay() || k.stream.sure || flaw.On(flaw.Landmark)
 }
 
 // noteLapse must see each report first.
@@ -80,7 +82,7 @@ func (ks *Keepers) noteLapse(now clock.Instant, k *Link, report *protocol.Report
 
 // beginLapse also drops the fills that the feed has passed since the primary last answered. It may have done so on a new log.
 func (ks *Keepers) beginLapse(now clock.Instant) {
-	if ks.lapse.at == 0 {
+	if !ks.lapse.underWay() {
 		for _, link := range ks.links {
 			link.stream.had, link.stream.sure = link.stream.head, false
 		}
@@ -123,7 +125,7 @@ func (ks *Keepers) beforeFeed(now clock.Instant, feed *protocol.Feed) {
 	if feed.To <= ks.shard.next.Applied {
 		return
 	}
-	if ks.lapse.at != 0 && now.Sub(ks.lapse.movedAt) > lapseTime {
+	if ks.lapse.underWay() && now.Sub(ks.lapse.movedAt) > lapseTime {
 		ks.shard.dropAhead()
 	}
 	ks.lapse.movedAt = now
@@ -133,7 +135,7 @@ func (ks *Keepers) beforeFeed(now clock.Instant, feed *protocol.Feed) {
 // but never replays as far as the primary has now got. So no row from before that point is stored any more.
 func (ks *Keepers) notePrimary(report *protocol.Report) {
 	s, l, theirs := ks.shard, &ks.lapse, &report.Incarnation
-	if l.at != 0 && l.until == 0 && s.isCurrentRun(report) && l.at.Sub(theirs.Seen) <= lapseTime {
+	if l.underWay() && l.until == 0 && s.isCurrentRun(report) && l.at.Sub(theirs.Seen) <= lapseTime {
 		l.until = theirs.Held
 		s.fence.lapsed = max(s.fence.lapsed, l.until)
 		s.dropAhead()

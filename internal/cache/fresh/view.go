@@ -99,15 +99,6 @@ func (v *View) Reach(shown wal.LSN) wal.LSN {
 	return shown
 }
 
-// SharedHorizon returns an entry's own horizon if another node may rely on it, or else zero. One from
-// before a lone member's address was found to have moved may be of the old primary. The view may be nil.
-func (v *View) SharedHorizon(own clock.Instant) clock.Instant {
-	if v == nil || v.Solo && own < v.BootedAt {
-		return 0
-	}
-	return own
-}
-
 // Export copies an entry, as of the position through which it is known to be current, and reports
 // whether it is tracked. It returns the zero Entry for one that has been dropped.
 func (k *Knowledge) Export(key []byte, ref memory.Ref) (_ protocol.Entry, tracked bool) {

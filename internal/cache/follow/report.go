@@ -1,0 +1,98 @@
+package follow
+
+import (
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// Reported takes a keeper's report.
+func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report) {
+	ks.heardAt = now
+	if report.Proofs == protocol.Flowing {
+		ks.flowedAt = now
+	}
+	k.pulse.measure(now, report.Polled)
+	ks.noteLapse(now, k, report)
+	*k = Link{
+		ID: k.ID, Heard: k.Heard, follow: k.follow, pulse: k.pulse, told: k.told, stream: k.stream,
+		reportedAt: now, registered: report.Registered, guard: report.Guard, budget: report.Budget, problem: report.Problem,
+		drops: report.Drops, proofs: report.Proofs, stalling: report.Stalling, doubts: report.Doubts,
+	}
+	rewinds, unanimous := ks.shard.rewinds, ks.shard.next.Lineage.Unanimous
+	onLog := ks.shard.adoptLog(now, report)
+	finding := protocol.Pending
+	if onLog {
+		ks.notePrimary(report)
+		finding = ks.judge(k, report)
+	}
+	if finding == protocol.OtherLog && ks.shard.isCurrentRun(report) {
+		ks.shard.countRollback(now, report)
+		onLog = false
+	}
+	if ks.shard.next.Applied == 0 {
+		ks.lapse = lapse{} // There is nothing left to doubt.
+	}
+	if ks.shard.rewinds != rewinds {
+		ks.forgetOffers()
+	}
+	if onLog && ks.shard.adoptFacts(now, report) {
+		ks.takeReport(now, k, report, finding)
+	}
+	ks.adoptDrops(now, report.Drops)
+	ks.chooseKeepers(now)
+	if unanimous < ks.dialAskedAt && unanimous < ks.shard.next.Lineage.Unanimous {
+		ks.readers.GuardsChanged(now) // for the fills that waited for a dial
+	}
+}
+
+// forgetOffers is for when the node has gone back to an earlier position. What the keepers offered was of the log before.
+func (ks *Keepers) forgetOffers() {
+	ks.source, ks.shard.next.Certain = nil, 0
+	for _, k := range ks.links {
+		k.source = nil
+		k.follow++
+	}
+	ks.trustEarlierStreams()
+}
+
+// takeReport takes one that is of the node's own log, and whose facts it has adopted.
+func (ks *Keepers) takeReport(now clock.Instant, k *Link, report *protocol.Report, finding protocol.Finding) {
+	ks.adoptDoubts(now, k)
+	k.source, k.base, k.head, k.provenAt = report.Source, report.Base, report.Head, now.Add(-report.ProofAge)
+	ks.shard.Published.SeeFacts(report.Incarnation.Seen)
+	if ks.shard.next.Quorum && report.Proofs != protocol.Lapsed {
+		ks.shard.currentAt = max(ks.shard.currentAt, report.Polled)
+	}
+	ks.shard.noteDurable(now, report.Durable)
+	ks.shard.next.Certain = max(ks.shard.next.Certain, report.Certain) // It is published with the feed.
+	if feed := report.Feed; feed != nil && ks.trusts(k) && ks.joins(now, k, feed) {
+		ks.takeFeed(now, k, report)
+	}
+	if piece := report.Scouted; piece == nil || ks.trusts(k) || finding == protocol.SameLog {
+		ks.shard.applyScouted(now, piece)
+	}
+	k.cannotBridge = report.CannotBridge || finding == protocol.OtherLog || finding == protocol.Unproved
+	if ks.trusts(k) {
+		ks.shard.remember(report)
+	}
+}
+
+// takeFeed applies a report's piece of the feed, once joins has allowed that.
+func (ks *Keepers) takeFeed(now clock.Instant, k *Link, report *protocol.Report) {
+	feed := report.Feed
+	if report.Source.Primary {
+		ks.shard.HeardPrimary(now)
+	}
+	wasBehind := ks.Behind(now)
+	ks.beforeFeed(now, feed)
+	ks.shard.apply(now, feed)
+	if k.stream.joined && feed.To == ks.shard.next.Applied {
+		ks.shard.noteLandmarks(feed)
+	}
+	ks.afterFeed(now)
+	ks.readers.Fed(now, feed, wasBehind)
+	if ks.unpolled += feed.Bytes; ks.unpolled >= protocol.PollAfterBytes {
+		ks.pollKeeper(now, k, 0) // which makes room for more
+		ks.unpolled = 0
+	}
+}
