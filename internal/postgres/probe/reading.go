@@ -1,0 +1,207 @@
+package probe
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/catalog"
+)
+
+// readAll is read, with nothing taken over from the basis.
+func (s *connection) readAll(ctx context.Context, question origin.Question) (origin.Sample, marks, error) {
+	if !s.setUp && !time.Now().Before(s.retryAt) {
+		if err := s.prepare(ctx); err != nil {
+			return origin.Sample{}, marks{}, err
+		}
+	}
+	if s.setUp {
+		if err := s.watch.aim(ctx, s); err != nil {
+			return origin.Sample{}, marks{}, err
+		}
+	}
+	if err := s.limitSilence(ctx); err != nil {
+		return origin.Sample{}, marks{}, err
+	}
+	asked, withStandbys := time.Now(), s.standbys.due()
+	withRest := s.archived && s.standbys.showsRest
+	r, err := s.watch.exchange(ctx, s, s.script(question, withStandbys, withRest))
+	if err != nil {
+		return origin.Sample{}, marks{}, err
+	}
+
+	s.takeLocks(r, question.Locks)
+	inForce := withStandbys && s.synchrony.wantsEvidence() && r.row(1)[0] == "t"
+	before := r.positions()
+	s.synchrony.saw(before)
+	s.synchrony.proved = s.synchrony.proved || inForce
+	sample := origin.Sample{Primary: before.primary, Started: s.started, Booted: s.booted, Database: s.database, Segment: s.segment}
+	if s.primary && before.primary {
+		r.snapshot(&sample)
+	} else if s.primary {
+		r.row(2)
+	}
+	noDDL := s.looksForDDL(question) && r.row(1)[0] == "f"
+	if withStandbys {
+		confirmed := s.asksConfirmations()
+		if err := s.standbys.take(asked, r); err != nil {
+			return origin.Sample{}, marks{}, err
+		}
+		if confirmed {
+			s.standbys.takeConfirmations(r)
+		}
+	}
+	seen := marks{session: s, setUp: s.setUp, currency: before.currency}
+	if s.setUp && r.err == nil {
+		signed := s.watch.sign
+		holds := s.watch.take(r, s.query)
+		if s.watch.sign != signed {
+			s.standbys.steady = false // What is read with them may have changed just after they were.
+		}
+		if !holds && r.err == nil {
+			return s.readAll(ctx, question) // this time with the fingerprint
+		}
+		s.interlock.take(s, r, before.primary)
+		sample.Interlock, sample.Seals = s.interlock.Interlock, s.interlock.seals
+		seen.fingerprint, seen.epoch = s.watch.fingerprint, s.watch.epoch
+		sample.NoDDL = noDDL && s.watch.watched == s.watch.fingerprint
+	}
+	rests := withRest && r.row(1)[0] == "t"
+	after := r.positions()
+	s.synchrony.saw(after)
+	identity := r.row(4)
+	system, timeline := wal.SystemOf(r.number(identity[0]), s.database), wal.Timeline(r.number(identity[1]))
+	if r.err != nil {
+		return origin.Sample{}, marks{}, r.err
+	} else if identity[3] != s.name {
+		return origin.Sample{}, marks{}, postgres.ErrRenamed
+	}
+
+	s.place(&sample, before, after, rests)
+	// IDENTIFY_SYSTEM counts only the log of the timeline that it names. If it gives less than
+	// was held before, what was held belongs to another timeline.
+	if identified, err := wal.ParseLSN(identity[2]); err != nil || identified < sample.Held || after.primary != before.primary {
+		return origin.Sample{}, marks{}, ErrChanging
+	}
+	if wasPrimary := s.primary; wasPrimary != sample.Primary {
+		if s.primary = sample.Primary; s.primary {
+			return s.readAll(ctx, question) // this time with a snapshot
+		}
+	}
+	if s.history.System != system || s.history.Timeline != timeline {
+		s.task.Leave()
+		if s.history, err = loadHistory(ctx, s.conn, system, timeline); err != nil {
+			return origin.Sample{}, marks{}, err
+		}
+	}
+	if sample.Primary && s.admission.led.Timeline == 0 {
+		s.admission.led = s.history
+		if err := s.admit(ctx, question.Admit); err != nil {
+			return origin.Sample{}, marks{}, err
+		}
+	}
+	if err := s.readPromotion(ctx, &sample); err != nil {
+		return origin.Sample{}, marks{}, err
+	}
+	sample.Interlock.Admitting = s.admission.held
+	s.addReplication(&sample, after)
+	if sample.Primary {
+		s.addRun(&sample, before)
+	}
+	sample.History, sample.SyncStandbys, seen.timeline = s.history, s.syncStandbys, timeline
+	if after.continues(before) {
+		s.basis = &basis{sample: sample, marks: seen, before: before}
+	}
+	return sample, seen, nil
+}
+
+// addReplication gives a sample the member's standbys and receiver, and how its commits wait.
+func (s *connection) addReplication(sample *origin.Sample, after positions) {
+	if after.syncSetting != s.syncSetting {
+		s.syncSetting = after.syncSetting
+		s.syncStandbys, s.syncRule = postgres.ParseSyncStandbys(after.syncSetting)
+	}
+	sample.WeakCommits, sample.SyncRule = s.standbys.weak(after.commitSetting), s.syncRule
+	sample.SyncPending = s.synchrony.wantsEvidence()
+	sample.Standbys, sample.Receiver = s.standbys.list, after.receiver
+}
+
+// addRun gives a primary's sample what tells whether this run has all the log of the last.
+func (s *connection) addRun(sample *origin.Sample, before positions) {
+	sample.Recovered = before.recovered
+	if s.page < wal.Page {
+		sample.Recovered = 0 // A record that a crash tore would pass for lost log.
+	}
+	if s.logReset {
+		sample.Recovered = wal.Reset
+	}
+	sample.Connection = s.id
+	sample.Resumed = s.resumedBy(before)
+}
+
+// place gives a sample its locks, and the positions that were read on both sides of its catalog. Rests is the answer to restSQL.
+func (s *connection) place(sample *origin.Sample, before, after positions, rests bool) {
+	sample.Clock, sample.Locked = before.clock, s.locked
+	sample.Held, sample.Replayed = before.replayed, before.replayed
+	sample.After = max(after.replayed, origin.PrimaryUpper(after.inserted))
+	streamed := before.streams() && after.streams() && before.receiver == after.receiver
+	s.archived = !sample.Primary && after.restores && !streamed
+	if sample.Primary {
+		sample.Inserted = before.inserted
+		return
+	}
+	sample.Held, sample.Backlog = max(before.replayed, before.received), before.received == 0
+	if s.archived {
+		after.received = 0
+	}
+	if !rests {
+		sample.After = origin.ReplicaUpper(after.replayed, after.received)
+	}
+}
+
+// resumedBy returns a primary's origin.Sample.Resumed.
+func (s *connection) resumedBy(p positions) wal.LSN {
+	if began := s.history.Began(); began != 0 && p.recovered == began {
+		return began // It was promoted in this run.
+	}
+	return cmp.Or(s.resumed, p.replayed)
+}
+
+func (s *connection) looksForDDL(question origin.Question) bool {
+	return question.DDL && s.primary && s.setUp
+}
+
+func (s *connection) asksConfirmations() bool {
+	return s.primary && len(s.syncStandbys) > 0 && s.standbys.confirms
+}
+
+// script lists the queries of one probe. The catalog's statement begins a query, and so a
+// transaction, which is when the server brings its own caches of the catalog up to date.
+func (s *connection) script(question origin.Question, withStandbys, withRest bool) []string {
+	first, second := lockSQL(s.locked, question.Locks), "EXECUTE freshet_positions"
+	if withStandbys && s.synchrony.wantsEvidence() {
+		first += evidenceSQL(s.standbys.seesCommits)
+	}
+	first += "EXECUTE freshet_positions"
+	if s.primary {
+		first += ";EXECUTE freshet_snapshot"
+	}
+	if s.looksForDDL(question) {
+		first += ";" + catalog.ExecuteAltering
+	}
+	if withStandbys {
+		if first += ";EXECUTE freshet_senders;EXECUTE freshet_standbys"; s.asksConfirmations() {
+			first += ";" + s.confirmationsSQL()
+		}
+	}
+	if withRest {
+		second = restSQL + ";" + second
+	}
+	if s.setUp {
+		second = s.watch.statements(s.query, s.relations) + ";" + s.interlock.statements(s) + second
+	}
+	return []string{first, second, "IDENTIFY_SYSTEM"}
+}
