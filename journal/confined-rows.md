@@ -12,7 +12,7 @@ answered "absent": 3 runs of 3.
 
 | Option | Verdict |
 | --- | --- |
-| Ask every shard that might have the row | Built as 74f55f7, and undone: the main job absorbed 92.3% where 96% is required, and a tester found eleven bugs. |
+| Ask every shard that might have the row | Built as 74f55f7, and undone: the main job absorbed 92.3% where 96% is required, and a tester (a model) found eleven bugs. |
 | Remember more rows | Built for TH7, and undone: two new wrong answers. |
 | A `CHECK` constraint | A dump with a move's left-over rows does not restore, and deletions pass. |
 | A trigger that reads `freshet.ownership` | A repeatable-read transaction does not see a release. |

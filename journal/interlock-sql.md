@@ -120,7 +120,7 @@ a second publication of the same tables, which the same superuser can alter too.
 
 ## A DBA's trial
 
-Someone who had not written it tried the manual on PostgreSQL 16, 17 and 18, under Patroni and through PgBouncer. Each finding has a test in `migration_test.go`.
+A tester (a model) that had not written it tried the manual on PostgreSQL 16, 17 and 18, under Patroni and through PgBouncer. Each finding has a test in `migration_test.go`.
 
 | Seen | Cause | Change |
 | --- | --- | --- |

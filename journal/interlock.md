@@ -43,7 +43,7 @@ such log. That test first went by the replica's received position, which is wron
 The first kind was later dropped, [since it stopped a shard whenever a frozen zone woke](zones.md).
 
 **Only a new promotion replaces a silent primary.** The first rule named any member whose timeline was not yet admitted, once the named one had been silent for a second, and remembered one discarded history.
-A tester and the simulator broke that four ways, each with stale reads: the loser of two simultaneous promotions was named days later, at a plain restart of the winner; so was the first of two undone failovers;
+A tester (a model) and the simulator broke that four ways, each with stale reads: the loser of two simultaneous promotions was named days later, at a plain restart of the winner; so was the first of two undone failovers;
 a deposed primary was named while Patroni restarted the real one as a standby; and a rival with the same history passed for the named server at a new address.
 All four took "not admitted" or "descends from the record" for "has just been promoted". So the record now lists the primaries that have lost, and those come back only by the operator's word, or when the named member is seen to follow them.
 

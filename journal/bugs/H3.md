@@ -1,7 +1,7 @@
 # H3: the publication made the application's updates fail
 
 ## Found by
-An independent tester (a model), in an earlier round.
+An independent tester (a model).
 
 ## How it showed
 With `REPLICA IDENTITY FULL`, adding a generated column stopped all updates of the table.

@@ -1,7 +1,7 @@
 # H7: the set-up stopped a subscriber of all tables
 
 ## Found by
-An independent tester (a model), in an earlier round.
+An independent tester (a model).
 
 ## How it showed
 The subscription stopped for good at `freshet.shard`, which the subscriber lacked.

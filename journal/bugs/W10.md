@@ -1,7 +1,7 @@
 # W10: one slip in a move gave wrong rows
 
 ## Found by
-An independent tester (a model), in an earlier round.
+An independent tester (a model).
 
 ## How it showed
 A take with no release or no copy, or a token from the wrong shard, gave absent or stale rows under a green status.

@@ -1,7 +1,7 @@
 # uncached-column-in-a-move: a take accepted a copy that lacked a write to a column that is not cached
 
 ## Found by
-A tester who read the manual's promise for a failover during a move beside the checksum's query.
+A tester (a model), who read the manual's promise for a failover during a move beside the checksum's query.
 
 ## How it showed
 1. A table has `columns`. The old shard closes a bucket, and the last changes are copied.
