@@ -138,7 +138,8 @@ func (a *agent) upkeep(ctx context.Context, due *renewal) error {
 		return nil
 	}
 	var foreign bool
-	if a.state.read(func(*records) { foreign = a.state.foreign }); foreign {
+	a.state.read(func(*records) { foreign = a.state.foreign })
+	if foreign {
 		return ErrOtherCluster
 	}
 	if due != nil {
@@ -194,7 +195,8 @@ func (a *agent) setConnected(err error) {
 	} else if !silent && a.silent {
 		a.log.Info("etcd answers again")
 	}
-	if a.silent = silent; a.connected.Swap(err == nil) != (err == nil) {
+	a.silent = silent
+	if a.connected.Swap(err == nil) != (err == nil) {
 		a.state.notify()
 	}
 }

@@ -155,7 +155,8 @@ func (a *agent) found(ctx context.Context) error {
 	var fresh bool
 	a.state.read(func(r *records) {
 		var earlier edition
-		if fresh = r.revisions[specKey] == 0; !fresh {
+		fresh = r.revisions[specKey] == 0
+		if !fresh {
 			earlier.Changes = 1 // the release before kept no count
 		}
 		for _, c := range []change{

@@ -209,7 +209,8 @@ func (r *records) everyNodeIsLate() bool {
 // recordOf returns the record of a node's file that is not published.
 func (r *records) recordOf(id placement.NodeID, file ownFile, outcome verdict) fileRecord {
 	record := fileRecord{Digest: file.digest, Under: r.stamp, Old: outcome != waiting, Late: r.late(id, file.digest), Home: file.home}
-	if record.Tables = r.files[id].Tables; !record.Late {
+	record.Tables = r.files[id].Tables
+	if !record.Late {
 		record.Tables = tablesBeyond(*r.spec, tableIDs(file.spec))
 	}
 	// Once the old nodes are gone, files that differ from each other may wait for ever.

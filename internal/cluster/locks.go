@@ -52,7 +52,8 @@ func (r *records) cautions(left map[int64]bool) (cautions map[keyspace.Shard]Cau
 	note(Contested, slices.DeleteFunc(slices.Clone(r.removed), func(old roster) bool { return !old.touches(present) }))
 	for key, rosters := range r.former {
 		if revision := r.revisions[key]; len(rosters) > 0 && !left[revision] {
-			if left[revision] = r.allFollow(revision); !left[revision] {
+			left[revision] = r.allFollow(revision)
+			if !left[revision] {
 				note(Withheld, rosters)
 			}
 		}
@@ -110,7 +111,8 @@ func (a *agent) rostersOfRemoved() (conditions []clientv3.Cmp, changes []change)
 			rosters[i].Locks = len(rosters[i].Servers)
 		}
 		conditions = []clientv3.Cmp{a.unchanged(removedKey, r.revisions[removedKey])}
-		if rosters = distinct(rosters); !slices.EqualFunc(rosters, r.removed, roster.equal) {
+		rosters = distinct(rosters)
+		if !slices.EqualFunc(rosters, r.removed, roster.equal) {
 			changes = []change{put(removedKey, rosters)}
 		}
 	})

@@ -68,7 +68,8 @@ func (a *agent) claimName(ctx context.Context) error {
 			return ctx.Err()
 		}
 		lasts, err := a.lasts(ctx, a.holder)
-		if o = a.own(); o.aliveRevision != 0 && o.alive.Process != a.process {
+		o = a.own()
+		if o.aliveRevision != 0 && o.alive.Process != a.process {
 			return ErrNameInUse
 		}
 		if err != nil {
@@ -181,10 +182,12 @@ func (a *agent) evict(ctx context.Context) error {
 		if a.peers.Heard(id) {
 			continue
 		}
-		if unheard[id] = a.unheard[id] + 1; lapsed[id] == 0 || unheard[id] <= evictAfter {
+		unheard[id] = a.unheard[id] + 1
+		if lapsed[id] == 0 || unheard[id] <= evictAfter {
 			continue
 		}
-		if overdue[id] = a.overdue[id] + 1; overdue[id] > patience {
+		overdue[id] = a.overdue[id] + 1
+		if overdue[id] > patience {
 			dead = append(dead, id)
 		}
 	}

@@ -106,7 +106,8 @@ func (s *state) believeRecords(spec config.Spec) []protocol.Record {
 		} else {
 			s.believed[key] = found
 		}
-		if believed[shard] = s.believed[key].Record; believed[shard].Count == 0 {
+		believed[shard] = s.believed[key].Record
+		if believed[shard].Count == 0 {
 			believed[shard].Rivals = r.inherited(shard).claims(spec.Shards[shard])
 		}
 	}

@@ -105,7 +105,8 @@ func (c *Cluster) reviewFile(ctx context.Context, due bool) error {
 	if changed {
 		// A file that cannot be loaded now must be edited before it can.
 		if now, _, err := c.config.Load().Reread(); err == nil {
-			if c.file.unloaded = new(loadedFile(now)); c.file.unloaded.digest == c.file.digest {
+			c.file.unloaded = new(loadedFile(now))
+			if c.file.unloaded.digest == c.file.digest {
 				c.file.unloaded = nil
 			}
 		}

@@ -228,13 +228,15 @@ func (a *agent) settle(ctx context.Context) error {
 		for key, rosters := range r.former {
 			if revision := r.revisions[key]; len(rosters) > 0 && r.allFollow(revision) {
 				// What does not fit in one transaction is left for the next, of this node or another.
-				if calm[revision] = a.calm[revision] + 1; calm[revision] >= settleAfter && !lingers && len(changes) < maxOperations {
+				calm[revision] = a.calm[revision] + 1
+				if calm[revision] >= settleAfter && !lingers && len(changes) < maxOperations {
 					conditions, changes = append(conditions, a.unchanged(key, revision)), append(changes, put(key, []roster{}))
 				}
 			}
 		}
 	})
-	if a.calm = calm; len(changes) == 0 {
+	a.calm = calm
+	if len(changes) == 0 {
 		return nil
 	}
 	return a.commit(ctx, conditions, changes...)

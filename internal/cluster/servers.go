@@ -68,7 +68,8 @@ func (a *agent) avoidSilentServers(ctx context.Context) {
 		if answering := a.rollCall(ctx, client, all); len(answering) > 0 {
 			a.keepTo(client, answering)
 		}
-		if again = nil; len(client.Endpoints()) < len(all) {
+		again = nil
+		if len(client.Endpoints()) < len(all) {
 			again = time.After(rollCallEvery)
 		}
 	}
@@ -112,7 +113,8 @@ func (a *agent) rollCall(ctx context.Context, client *clientv3.Client, endpoints
 	for len(answering) < len(endpoints) && ctx.Err() == nil {
 		select {
 		case endpoint := <-answers:
-			if answering = append(answering, endpoint); len(answering) == 1 {
+			answering = append(answering, endpoint)
+			if len(answering) == 1 {
 				time.AfterFunc(laggardAfter, cancel)
 			}
 		case <-ctx.Done():

@@ -131,7 +131,8 @@ func (s *state) applyLocked(revision int64, changes []change) error {
 // adopt reports whether the records are this cluster's, and no older than those seen before.
 func (s *state) adopt(changes []change) bool {
 	r := &s.records
-	if r.behind = s.kept.outranks(r) || len(s.kept.missingFrom(r)) > 0; r.behind || s.foreign {
+	r.behind = s.kept.outranks(r) || len(s.kept.missingFrom(r)) > 0
+	if r.behind || s.foreign {
 		return false
 	}
 	if founded := s.kept.edition.Founded; founded != 0 && founded != r.edition.Founded && !r.spec.SharesDatabase(s.view.Load().Spec) {
@@ -185,7 +186,8 @@ func (s *state) deriveRecords() {
 	}
 	view := *s.view.Load()
 	was := view.Records
-	if view.Records = s.believeRecords(view.Spec); slices.EqualFunc(view.Records, was, protocol.Record.Equal) {
+	view.Records = s.believeRecords(view.Spec)
+	if slices.EqualFunc(view.Records, was, protocol.Record.Equal) {
 		return
 	}
 	view.Serial++

@@ -113,7 +113,8 @@ func (a *agent) forgetStrays(ctx context.Context) error {
 			revision = r.revisions[straysKey]
 		}
 	})
-	if a.harmless = map[int64]int{revision: a.harmless[revision] + 1}; revision == 0 || a.harmless[revision] < settleAfter+a.patience() {
+	a.harmless = map[int64]int{revision: a.harmless[revision] + 1}
+	if revision == 0 || a.harmless[revision] < settleAfter+a.patience() {
 		return nil
 	}
 	return a.commit(ctx, []clientv3.Cmp{a.unchanged(straysKey, revision)}, remove(straysKey))
@@ -145,7 +146,8 @@ func (a *agent) callRoll(ctx context.Context) (serving []placement.NodeID) {
 		})
 	}
 	for left := len(others); ; left-- {
-		if a.state.read(func(r *records) { serving = r.mayServe(silent) }); serving == nil || left == 0 {
+		a.state.read(func(r *records) { serving = r.mayServe(silent) })
+		if serving == nil || left == 0 {
 			return serving
 		}
 		id := <-answered

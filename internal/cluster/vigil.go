@@ -122,7 +122,8 @@ func (a *agent) replaceVigil(ctx context.Context, old vigil) {
 	}
 	unused := vigil{Early: early.ID}
 	if late, err := client.Grant(ctx, vigilSeconds); err == nil {
-		if unused.Late = late.ID; a.vouch(ctx, unused) == nil {
+		unused.Late = late.ID
+		if a.vouch(ctx, unused) == nil {
 			unused = old
 		}
 	}
@@ -159,7 +160,8 @@ func (a *agent) outstayVigil(ctx context.Context) {
 	defer cancel()
 	var found vigil
 	var needed bool
-	if a.state.read(func(r *records) { found, needed = r.vigil, r.watchedOver() }); !needed {
+	a.state.read(func(r *records) { found, needed = r.vigil, r.watchedOver() })
+	if !needed {
 		return
 	}
 	if unbroken, err := a.unbroken(ctx, found); err == nil && !unbroken {

@@ -135,7 +135,8 @@ func (d *document) socketPath(setting string, stated nodeText) string {
 	if path == "" {
 		return ""
 	}
-	if path = d.resolve(path); len(path) > maxSocketPath {
+	path = d.resolve(path)
+	if len(path) > maxSocketPath {
 		d.fail(setting, fmt.Sprintf("is a path of %d bytes, and a socket's may have at most %d", len(path), maxSocketPath))
 	}
 	return path

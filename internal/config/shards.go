@@ -235,7 +235,8 @@ func (l shardList) shard(number int, f shardFile) Shard {
 // url checks a member's URL, and moves its password out.
 func (l shardList) url(setting string, text *string) (database, bool) {
 	stripped, password, db, err := splitURL(*text)
-	if *text = stripped; err != nil {
+	*text = stripped
+	if err != nil {
 		l.fail(setting, err.Error())
 		return db, false
 	}

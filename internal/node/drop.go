@@ -49,7 +49,8 @@ func (n *node) Drop(ctx context.Context, tables [][]string) error {
 		time.Sleep(5 * time.Millisecond)
 		begun = slices.DeleteFunc(begun, n.cache.DropsSpread)
 	}
-	if failed = append(failed, begun...); len(failed) > 0 {
+	failed = append(failed, begun...)
+	if len(failed) > 0 {
 		return fmt.Errorf("the entries of shards %v may not have been dropped on every node: their keepers do not answer", failed)
 	}
 	if len(last) > 0 {

@@ -79,7 +79,8 @@ func (w *news) hear(now clock.Instant, count, own protocol.Count) {
 	if count <= own {
 		return
 	}
-	if w.last = now; w.count <= own {
+	w.last = now
+	if w.count <= own {
 		w.count, w.first = count, now
 	}
 }

@@ -33,7 +33,8 @@ func (r *runner) Fill(lease origin.Lease) {
 	r.filler.Fill(lease, func(fill origin.Fill) {
 		r.filled.mu.Lock()
 		defer r.filled.mu.Unlock()
-		if r.filled.list = append(r.filled.list, filledLease{lease.ID, fill}); len(r.filled.list) == 1 {
+		r.filled.list = append(r.filled.list, filledLease{lease.ID, fill})
+		if len(r.filled.list) == 1 {
 			r.node.loop.Soon(r.takeFills)
 		}
 	})

@@ -52,7 +52,8 @@ func (s *notices) exchange(ctx context.Context, n *node, prober *probe.Prober) e
 	if err != nil {
 		return err
 	}
-	if s.sole = !founding || highest.Changes != probe.AnotherCluster; !s.sole {
+	s.sole = !founding || highest.Changes != probe.AnotherCluster
+	if !s.sole {
 		prober.Close()
 		return errFoundedBeside
 	}
@@ -61,7 +62,8 @@ func (s *notices) exchange(ctx context.Context, n *node, prober *probe.Prober) e
 		s.watchedAt, s.blinkedAt = now, 0
 	case look:
 		n.compareEdition(clock.Now(), highest)
-		if s.watchedAt = now; unwatched > longestBlink {
+		s.watchedAt = now
+		if unwatched > longestBlink {
 			s.blinkedAt = now
 		}
 	}

@@ -78,7 +78,8 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 		case err == nil && failing:
 			logger.Info("member answers again")
 		}
-		if failing = err != nil; failing {
+		failing = err != nil
+		if failing {
 			r.do(func(now clock.Instant) { r.keeper.ProbeFailed(now, member, err) })
 			continue
 		}

@@ -147,10 +147,12 @@ func (n *node) stepStandIns(now clock.Instant, heard hearing) (answering map[key
 // rank is the node's place among a shard's keepers, or -1.
 func (ks *keepers) rank(id placement.NodeID, view *cluster.View, shard keyspace.Shard) (rank int, trial bool) {
 	usual, part := view.Map.UsualKeepers(shard), ks.standIns[shard].part
-	if rank = slices.Index(usual, id); rank >= 0 || part == resting {
+	rank = slices.Index(usual, id)
+	if rank >= 0 || part == resting {
 		return rank, false
 	}
-	if rank = slices.Index(view.Map.Reserves(shard), id); rank < 0 {
+	rank = slices.Index(view.Map.Reserves(shard), id)
+	if rank < 0 {
 		return rank, false
 	}
 	return len(usual) + rank, part == onTrial

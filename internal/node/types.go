@@ -36,7 +36,8 @@ func (r *rowTypes) tables() *column.Type {
 			if !known {
 				row = fill.RowType(table.Plan)
 			}
-			if next.byPlan[table.Plan] = row; !row.Equal(next.tables.Members[table.Name]) {
+			next.byPlan[table.Plan] = row
+			if !row.Equal(next.tables.Members[table.Name]) {
 				next.tables.Members[table.Name] = next.tables.Members[table.Name].Or(row)
 			}
 		}

@@ -37,7 +37,8 @@ func (s *Shard) adoptFacts(now clock.Instant, report *protocol.Report) bool {
 		s.adoptCatalog(now, report.Facts)
 	}
 	s.next.FactsAt, s.next.Badge = now, report.Facts.Ownership.Badge
-	if s.next.Birthplace = 0; report.Facts.Ownership.Native {
+	s.next.Birthplace = 0
+	if report.Facts.Ownership.Native {
 		s.next.Birthplace = report.History.System
 	}
 	before := s.Facts.Ownership

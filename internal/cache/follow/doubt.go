@@ -42,7 +42,8 @@ func (ks *Keepers) adoptDoubts(now clock.Instant, reporter *Link) {
 	}
 	s := ks.shard
 	facts := s.Facts
-	if facts.Catalog = facts.Catalog.WithDoubts(doubts); facts.Catalog == s.Facts.Catalog {
+	facts.Catalog = facts.Catalog.WithDoubts(doubts)
+	if facts.Catalog == s.Facts.Catalog {
 		return
 	}
 	s.dropScouted()

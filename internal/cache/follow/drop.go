@@ -63,7 +63,8 @@ func (s *Shard) adoptCatalog(now clock.Instant, facts *protocol.Facts) {
 		}
 		loss, why := origin.LosesEntries, "the table is newly cached"
 		if old := s.Facts.Catalog.Table(table.Name); old != nil {
-			if loss, why = table.Outdates(old); loss == origin.LosesColumns {
+			loss, why = table.Outdates(old)
+			if loss == origin.LosesColumns {
 				s.notePatch(table, old, cutoff)
 			}
 		}
@@ -98,7 +99,8 @@ func (s *Shard) dropTable(now clock.Instant, name string, loss origin.Loss, cuto
 		v.Tables = append(v.Tables, fresh.Table{})
 		t = &v.Tables[len(v.Tables)-1]
 	}
-	if t.Drop = s.drops.Of(name); loss == origin.LosesAbsences {
+	t.Drop = s.drops.Of(name)
+	if loss == origin.LosesAbsences {
 		t.Absences = t.Absences.Raise(cutoff)
 	} else {
 		t.Entries = t.Entries.Raise(cutoff)
@@ -117,7 +119,8 @@ func (s *Shard) dropTable(now clock.Instant, name string, loss origin.Loss, cuto
 
 // tell reports a loss, unless the node has only just begun and had nothing to lose.
 func (s *Shard) tell(loss Loss) {
-	if loss.Shard = s.id; s.next.Applied != 0 {
+	loss.Shard = s.id
+	if s.next.Applied != 0 {
 		s.Losses++
 		s.lose(loss)
 	}
@@ -185,7 +188,8 @@ func (ks *Keepers) DropsSpread() bool {
 
 func (ks *Keepers) adoptDrops(now clock.Instant, drops protocol.Drops) {
 	s := ks.shard
-	if s.drops, drops = s.drops.Merge(drops); len(drops) == 0 {
+	s.drops, drops = s.drops.Merge(drops)
+	if len(drops) == 0 {
 		return
 	}
 	// Wrong rows may still be on their way from a keeper's log.

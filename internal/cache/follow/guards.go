@@ -65,7 +65,8 @@ func (ks *Keepers) checkPulses(now clock.Instant, waiting bool) {
 		switch p := &k.pulse; {
 		case p.silent:
 		case p.polled != 0:
-			if p.silent = now.Sub(p.polled) > silentAfter+3*p.roundTrip; p.silent {
+			p.silent = now.Sub(p.polled) > silentAfter+3*p.roundTrip
+			if p.silent {
 				ks.chooseKeepers(now)
 			}
 		case p.awaited != 0 && now.Sub(p.awaited) > pollAfter+p.roundTrip && waiting:
@@ -108,7 +109,8 @@ func (ks *Keepers) chooseGuards(now clock.Instant) {
 	best := noGuard
 	for _, k := range ks.links {
 		if standing := k.standing(); standing > best {
-			if second = nil; best == stallingGuard {
+			second = nil
+			if best == stallingGuard {
 				second = first
 			}
 			first, best = k, standing
@@ -127,7 +129,8 @@ func (ks *Keepers) chooseGuards(now clock.Instant) {
 		}
 	}
 	changed := first != ks.Guard || second != ks.otherGuard || sole != nil && sole != ks.soleGuard
-	if ks.Guard, ks.otherGuard, ks.soleGuard = first, second, sole; changed {
+	ks.Guard, ks.otherGuard, ks.soleGuard = first, second, sole
+	if changed {
 		ks.readers.GuardsChanged(now)
 	}
 }

@@ -69,7 +69,8 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	s.learnLineage(report.Lineage)
 	if g := &s.next.Lineage; adopted && report.Incarnation.Booted == s.incarnation.Booted && report.Unanimous > g.Unanimous {
 		// Under a quorum hardly a read waits for this, so it can go out with the next feed.
-		if g.Unanimous = report.Unanimous; !s.next.Quorum {
+		g.Unanimous = report.Unanimous
+		if !s.next.Quorum {
 			s.publish()
 		}
 	}
@@ -112,7 +113,8 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 		}
 		s.noteWhole(theirs.Held)
 		if theirs.Seen > ours.Seen {
-			if ours.Astray, ours.Member, ours.Heritage = theirs.Astray, theirs.Member, theirs.Heritage; ours.Unquorate == wal.Never {
+			ours.Astray, ours.Member, ours.Heritage = theirs.Astray, theirs.Member, theirs.Heritage
+			if ours.Unquorate == wal.Never {
 				ours.Unquorate = theirs.Held // The keeper may not have seen the time without a quorum.
 			}
 		}
@@ -225,7 +227,8 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 	// another log: one that a restore cut short, that of an archive, or that of a timeline whose entries were dropped before.
 	shared := history.Shared(v.History)
 	if astray := len(s.incarnation.Astray) > 0 || v.Lineage.HasTwoLogsAt(shared); astray || !history.Descends(v.History) || slices.Contains(history.Targeted, v.History.Timeline) {
-		if shared = 0; astray {
+		shared = 0
+		if astray {
 			s.undone = s.incarnation.Booted
 		}
 	}

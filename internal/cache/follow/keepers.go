@@ -82,7 +82,8 @@ func (ks *Keepers) Register(registration protocol.Registration) {
 // Configure takes the list of keepers, those of them that are handing over, and the number of shards in the store.
 func (ks *Keepers) Configure(now clock.Instant, ids, relieved []placement.NodeID, shards int) {
 	// Upkeep grows with the number of shards, so a large store is polled less often.
-	if ks.pollInterval = PollInterval; shards > 128 {
+	ks.pollInterval = PollInterval
+	if shards > 128 {
 		ks.pollInterval *= 2
 	}
 	ks.relieved = relieved
@@ -222,7 +223,8 @@ func (ks *Keepers) keeper(id placement.NodeID) *Link {
 func (ks *Keepers) setKeepers(now clock.Instant, ids []placement.NodeID) {
 	keepers := make([]*Link, len(ids))
 	for i, id := range ids {
-		if keepers[i] = ks.keeper(id); keepers[i] == nil {
+		keepers[i] = ks.keeper(id)
+		if keepers[i] == nil {
 			keepers[i] = &Link{ID: id, follow: 1}
 		}
 	}

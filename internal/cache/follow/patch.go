@@ -66,7 +66,8 @@ func (s *Shard) Patch(key string, slot keyspace.Slot) {
 			row = append(row, step.members...)
 		}
 	}
-	if row = append(row, '}'); len(row) > origin.MaxRowBytes {
+	row = append(row, '}')
+	if len(row) > origin.MaxRowBytes {
 		return
 	}
 	meta := was

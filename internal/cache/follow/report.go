@@ -91,7 +91,8 @@ func (ks *Keepers) takeFeed(now clock.Instant, k *Link, report *protocol.Report)
 	}
 	ks.afterFeed(now)
 	ks.readers.Fed(now, feed, wasBehind)
-	if ks.unpolled += feed.Bytes; ks.unpolled >= protocol.PollAfterBytes {
+	ks.unpolled += feed.Bytes
+	if ks.unpolled >= protocol.PollAfterBytes {
 		ks.pollKeeper(now, k, 0) // which makes room for more
 		ks.unpolled = 0
 	}

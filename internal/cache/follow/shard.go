@@ -92,7 +92,8 @@ func (s *Shard) Configure(spec config.Shard, bypass bool, held *fresh.Slots) boo
 		return false
 	}
 	// The feed so far said nothing of the new slots, so the fence knows nothing of them.
-	if s.slots = held; !flaw.On(flaw.Registration) {
+	s.slots = held
+	if !flaw.On(flaw.Registration) {
 		s.fence.forget(s.next.Applied)
 		s.dropScouted()
 	}

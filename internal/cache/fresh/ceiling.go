@@ -16,7 +16,8 @@ const maxCeilings = board.MaxCeilings
 // With adds a ceiling. To make room, the two that are nearest in the log become one, which also drops what was stored between them.
 func (c Ceilings) With(before memory.Generation, lsn wal.LSN) Ceilings {
 	c = slices.DeleteFunc(slices.Clone(c), func(old board.Ceiling) bool { return old.LSN >= lsn })
-	if c = append(c, board.Ceiling{Before: before, LSN: lsn}); len(c) <= maxCeilings {
+	c = append(c, board.Ceiling{Before: before, LSN: lsn})
+	if len(c) <= maxCeilings {
 		return c
 	}
 	nearest := 0

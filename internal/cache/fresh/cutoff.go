@@ -45,7 +45,8 @@ func (v *View) cutoff(key []byte, meta *memory.Meta) Cutoff {
 func (v *View) keysCutoff(key []byte, meta *memory.Meta) Cutoff {
 	c := v.Cutoff
 	if t := v.Table(key); t != nil && !flaw.On(flaw.TableCutoff) {
-		if c = c.Raise(t.Entries); board.DeniesRows(meta) {
+		c = c.Raise(t.Entries)
+		if board.DeniesRows(meta) {
 			c = c.Raise(t.Absences)
 		}
 	}

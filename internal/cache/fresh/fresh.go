@@ -139,7 +139,8 @@ func OwnEvidence(meta *memory.Meta, result *protocol.Result) *Evidence {
 func (v *View) Evidence(key []byte, meta *memory.Meta, into *Evidence) {
 	through, fresh := meta.Lower, meta.OwnHorizon
 	if c := v.cutoff(key, meta); meta.Lower >= c.Floor {
-		if through = max(through, v.Applied); v.Horizon > c.Proven {
+		through = max(through, v.Applied)
+		if v.Horizon > c.Proven {
 			fresh = max(fresh, v.Horizon)
 		}
 	}

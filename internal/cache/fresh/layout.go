@@ -132,7 +132,8 @@ func (l *Layout) Resize(shards []*Shard) {
 	l.noteRemoved(len(shards))
 	facts := make([]protocol.Facts, len(shards))
 	shrunk := copy(facts, l.Facts) < len(l.Facts)
-	if l.Shards, l.Facts = shards, facts; shrunk {
+	l.Shards, l.Facts = shards, facts
+	if shrunk {
 		l.reroute()
 		l.compareKeys()
 		l.findOverlaps()

@@ -146,7 +146,8 @@ func (g *Lineage) measure() {
 	g.suspect()
 	for i := range g.runs {
 		r := &g.runs[i]
-		if r.shared = r.History.Shared(g.history); g.upgraded(r) {
+		r.shared = r.History.Shared(g.history)
+		if g.upgraded(r) {
 			r.shared = wal.Never
 		}
 		// The databases that one server has served in turn share its name and its log, so their positions give their order.
@@ -173,7 +174,8 @@ func (g *Lineage) upgraded(r *run) bool { return r.UpgradedTo != 0 && r.Upgraded
 
 // edit makes the runs safe to change, and brings them up to date.
 func (g *Lineage) edit() {
-	if g.runs = slices.Clone(g.runs); g.Current == 0 {
+	g.runs = slices.Clone(g.runs)
+	if g.Current == 0 {
 		return
 	}
 	for i := range g.runs {

@@ -39,7 +39,8 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, ans
 	if account != nil && account.Booted != current.Booted && !answered {
 		return
 	}
-	if g.recalled = nil; account == nil {
+	g.recalled = nil
+	if account == nil {
 		return
 	}
 	then := lineageOf(account)

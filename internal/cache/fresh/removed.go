@@ -31,7 +31,8 @@ func (l *Layout) remains(id keyspace.Shard) (protocol.Remains, bool) {
 	g.edit()
 	r := protocol.Remains{Shard: id, Badge: v.Badge, History: v.History, Birthplace: v.Birthplace, Quorum: v.Quorum, Segment: g.segmentBytes}
 	for _, known := range g.runs {
-		if r.Runs = append(r.Runs, known.Run); g.Current != 0 {
+		r.Runs = append(r.Runs, known.Run)
+		if g.Current != 0 {
 			r.Booted = known.Booted
 		}
 	}

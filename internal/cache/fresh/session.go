@@ -92,7 +92,8 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 			return wal.Never // any read waits, so that any can shed it: see strays
 		} else if part.Shard != v.Shard {
 			// That shard may have taken the key, in a move that this node has not heard of.
-			if asks = wal.Never; l.knowsMovesBefore(part, t.read.Arrived) || flaw.On(flaw.Epoch) {
+			asks = wal.Never
+			if l.knowsMovesBefore(part, t.read.Arrived) || flaw.On(flaw.Epoch) {
 				continue
 			}
 		} else if f, _ := v.judge(part, t.read.Arrived); f == foreign {
@@ -174,7 +175,8 @@ func (t *session) settle(l *Layout, v *View, covered wal.LSN) {
 		if f == alien || f == familiar && at == part.Position || f != foreign && !t.concerns(l, part) {
 			continue
 		}
-		if t.changed = true; f == familiar && at.Timeline == part.Position.Timeline {
+		t.changed = true
+		if f == familiar && at.Timeline == part.Position.Timeline {
 			part.Position = at
 		} else if v.place(part, at); at.LSN <= v.Settled {
 			// A node that knows no incarnation could not tell that from the part later.

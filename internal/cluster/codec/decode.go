@@ -126,7 +126,8 @@ func (d *Decoder) bytes(borrowed bool) (b []byte) {
 	if length == 0 {
 		return nil
 	}
-	if b = d.input.Take(length); borrowed {
+	b = d.input.Take(length)
+	if borrowed {
 		return b
 	}
 	return bytes.Clone(b)

@@ -59,7 +59,8 @@ func (e *Encoder) run(b []byte, p *plan, value unsafe.Pointer) []byte {
 			slice := (*sliceHeader)(at)
 			b = binary.AppendUvarint(b, uint64(slice.len))
 			for j := range uintptr(slice.len) {
-				if b = e.run(b, s.elem, unsafe.Add(slice.data, j*s.elem.size)); len(b) >= SpillBytes && e.Spill != nil {
+				b = e.run(b, s.elem, unsafe.Add(slice.data, j*s.elem.size))
+				if len(b) >= SpillBytes && e.Spill != nil {
 					e.Buf = b
 					e.Spill()
 					b = e.Buf

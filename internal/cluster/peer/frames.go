@@ -45,7 +45,8 @@ func writeBatch[M any](c *codec.Codec[M], batch []M, write func(frame []byte)) {
 		c.Encode(e, &batch[i])
 	}
 	end(0)
-	if e.Spill = nil; cap(e.Buf) <= 4*codec.SpillBytes {
+	e.Spill = nil
+	if cap(e.Buf) <= 4*codec.SpillBytes {
 		encoders.Put(e)
 	}
 }
@@ -116,7 +117,8 @@ func (r *batchReader[M]) nextEncoded() ([]byte, error) {
 		}
 		header := binary.BigEndian.Uint32(r.buffer[r.start+spent:])
 		length := int(header &^ continued)
-		if spent += headerBytes; spent+length > maxBatchBytes {
+		spent += headerBytes
+		if spent+length > maxBatchBytes {
 			return nil, fmt.Errorf("a batch is over the limit of %d MiB", maxBatchBytes>>20)
 		}
 		if err := r.await(spent + length); err != nil {
@@ -126,7 +128,8 @@ func (r *batchReader[M]) nextEncoded() ([]byte, error) {
 		if spent != headerBytes {
 			copy(unread[headerBytes+joined:], unread[spent:spent+length])
 		}
-		if joined, spent = joined+length, spent+length; header&continued == 0 {
+		joined, spent = joined+length, spent+length
+		if header&continued == 0 {
 			r.start += spent
 			return unread[headerBytes:][:joined], nil
 		}
@@ -140,7 +143,8 @@ func (r *batchReader[M]) await(bytes int) error {
 	}
 	for len(r.buffer)-r.start < bytes {
 		n, err := r.from.Read(r.buffer[len(r.buffer):cap(r.buffer)])
-		if r.buffer = r.buffer[:len(r.buffer)+n]; err != nil {
+		r.buffer = r.buffer[:len(r.buffer)+n]
+		if err != nil {
 			return err
 		}
 	}

@@ -79,7 +79,8 @@ func (m *Mesh[M]) admit(accepted net.Conn, handshakes <-chan struct{}) {
 		}
 		defer socket.Abort(raw)
 		defer context.AfterFunc(valid, func() { socket.Abort(raw) })()
-		if beneath.Conn = raw; raw.SetDeadline(time.Now().Add(2*silenceLimit)) == nil {
+		beneath.Conn = raw
+		if raw.SetDeadline(time.Now().Add(2*silenceLimit)) == nil {
 			m.serve(task, raw, conn, from)
 		}
 	})

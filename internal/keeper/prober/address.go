@@ -45,7 +45,8 @@ func (a *address) problem() string {
 // shard whose password has changed or whose slots are full.
 func (pr *Prober) Redialed(now clock.Instant, member int, sent clock.Instant, primary origin.ServerTime, err error) {
 	a := &pr.members[member].address
-	if a.ended, a.failure = max(a.ended, sent), err; err != nil {
+	a.ended, a.failure = max(a.ended, sent), err
+	if err != nil {
 		a.failures++
 		pr.ledger.Unreached(member, now)
 		return

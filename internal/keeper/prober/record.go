@@ -101,7 +101,8 @@ func (pr *Prober) writeRecord(now clock.Instant) {
 		r.writeErr = nil
 		return
 	}
-	if r.writeGap = min(2*r.writeGap, slowestWrite); r.retryAt == 0 {
+	r.writeGap = min(2*r.writeGap, slowestWrite)
+	if r.retryAt == 0 {
 		r.writeGap = firstWriteGap
 	}
 	r.writing, r.retryAt = true, now.Add(r.writeGap)

@@ -39,7 +39,8 @@ func (n namer) noteBehind(next protocol.Record, primary *Member) protocol.Record
 		return next
 	}
 	// Once the record speaks for them no more, there is no need to withhold further tables. The rest stay so, for its last proofs.
-	if next.Lacking = was.Lacking; !slices.Contains(was.Lacking, origin.Buckets) {
+	next.Lacking = was.Lacking
+	if !slices.Contains(was.Lacking, origin.Buckets) {
 		next.Lacking = slices.Compact(slices.Sorted(slices.Values(slices.Concat(was.Lacking, lacking))))
 	}
 	next.Withheld = was.Withheld || silent && !n.Quorum() && !slices.Contains(next.Lacking, origin.Buckets)

@@ -40,7 +40,8 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 		}
 		if m := &l.members[i]; incarnation.Booted != 0 && l.IsReplica(i) && m.firstHeard <= r.lastSeen && m.Sent >= r.noticed {
 			// Nodes may have rows from any replica, so a witness needs as much of the old log as the furthest had.
-			if incarnation.Continues = r.before; l.Verified(i) && m.inherited >= r.replicated {
+			incarnation.Continues = r.before
+			if l.Verified(i) && m.inherited >= r.replicated {
 				incarnation.Witnessed, incarnation.Inherited = max(incarnation.Witnessed, m.Held), m.inherited
 			}
 		}
@@ -83,7 +84,8 @@ func (c *continuity) learnIncarnation(i int) (lost bool) {
 		// Another member has been this timeline's primary, and this one never followed it. Both were promoted, and share nothing of it.
 		incarnation.Resumed = c.history.Began()
 	}
-	if lost = incarnation.Undoes(c.incarnation); same {
+	lost = incarnation.Undoes(c.incarnation)
+	if same {
 		incarnation.Unquorate = c.incarnation.Unquorate
 		lost = incarnation.Rollbacks > c.incarnation.Rollbacks
 		incarnation.Lost, incarnation.Resumed = c.incarnation.Lost, min(incarnation.Resumed, c.incarnation.Resumed)
@@ -129,7 +131,8 @@ func (c *continuity) learnFirstPrimary(i int) (lost bool) {
 		primary.descent.former && c.history.Began() <= c.noteInherited()
 	lost = primary.stray.astray || c.awaitsFollower()
 	if !lost && !follows && c.watchedSince != 0 && c.historyAt.Sub(c.watchedSince) > verifyTime {
-		if lost = true; i == c.leader {
+		lost = true
+		if i == c.leader {
 			c.repromotion, lost = repromotion{primary.Received, max(c.lastHeld, c.restart.replicated)}, false
 		}
 	}
@@ -139,7 +142,8 @@ func (c *continuity) learnFirstPrimary(i int) (lost bool) {
 	}
 	for i := range c.members {
 		m := &c.members[i]
-		if m.stray.replayed, m.stray.held = 0, 0; !follows || m.descent.standing != verified {
+		m.stray.replayed, m.stray.held = 0, 0
+		if !follows || m.descent.standing != verified {
 			m.descent = descent{}
 		}
 	}

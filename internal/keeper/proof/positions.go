@@ -48,7 +48,8 @@ func (d *durability) Durable() wal.LSN {
 	lsn := wal.Never
 	for i := range d.members {
 		if m := &d.members[i]; !d.shard.Members[i].Out {
-			if lsn = min(lsn, m.Replayed, d.history.Shared(m.History)); !d.Verified(i) {
+			lsn = min(lsn, m.Replayed, d.history.Shared(m.History))
+			if !d.Verified(i) {
 				return 0
 			}
 		}

@@ -192,7 +192,8 @@ func (l *Ledger) Unanimous() clock.Instant {
 	at := min(l.incarnation.Seen, l.heardAllAt())
 	if m := &l.members[0]; len(l.members) == 1 && !flaw.On(flaw.Dial) {
 		// No other member would show that its address has moved to a promoted standby.
-		if at = min(at, m.dialed); m.reached != l.incarnation.Booted {
+		at = min(at, m.dialed)
+		if m.reached != l.incarnation.Booted {
 			return 0
 		}
 	}

@@ -25,11 +25,13 @@ func (l *Ledger) prove() {
 	} else {
 		proof, l.problem = l.proveByQuorum(l.inService() - 1 + marks)
 	}
-	if l.problem = cmp.Or(l.dispute(), l.problem); l.problem != "" {
+	l.problem = cmp.Or(l.dispute(), l.problem)
+	if l.problem != "" {
 		l.problem = cmp.Or(l.ForkProblem(), l.problem)
 		return
 	}
-	if l.proofs = l.proofs.with(proof); byAll && marks > 0 {
+	l.proofs = l.proofs.with(proof)
+	if byAll && marks > 0 {
 		l.suspectAll()
 		for i := range l.members {
 			l.members[i].absence.unsettled = false

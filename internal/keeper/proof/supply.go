@@ -122,7 +122,8 @@ func joins(start wal.Seam, end wal.LSN) bool {
 func (c *continuity) noteInherited() (most wal.LSN) {
 	for i := range c.members {
 		m := &c.members[i]
-		if m.inherited = 0; !m.Primary && c.Verified(i) {
+		m.inherited = 0
+		if !m.Primary && c.Verified(i) {
 			m.inherited = min(m.Held, m.supply.sourced())
 		}
 		most = max(most, m.inherited)

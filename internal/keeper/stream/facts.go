@@ -37,7 +37,8 @@ func (rd *Reader) learnFacts(now clock.Instant, member int) {
 		*s = sighting{}
 	} else {
 		if factsOf(&s.last).Version() == version {
-			if s.last = *m; !m.Primary {
+			s.last = *m
+			if !m.Primary {
 				s.end = min(s.end, m.Held) // a replica's After can lie past all log
 			}
 		}

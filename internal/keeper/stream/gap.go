@@ -63,7 +63,8 @@ func (rd *Reader) splice(now clock.Instant) {
 	if !l.Ready() || found.Head < max(l.Base, rd.scout.described) {
 		return
 	}
-	if rd.scout.forGap = false; found.Base >= l.Base {
+	rd.scout.forGap = false
+	if found.Base >= l.Base {
 		return
 	}
 	front := Log{Base: found.Base, Head: found.Base}

@@ -118,7 +118,8 @@ func (rd *Reader) ScoutEnded(now clock.Instant, id ScoutID) {
 	if s := &rd.scout; id == s.id && s.state != closed {
 		rd.closeScout()
 		s.pause = min(max(shortestScoutPause, 2*s.pause), longestScoutPause)
-		if s.retryAt = now.Add(s.pause); s.forGap && !s.early {
+		s.retryAt = now.Add(s.pause)
+		if s.forGap && !s.early {
 			rd.gaps.failedUnder = s.stream
 		}
 	}
@@ -158,14 +159,16 @@ func (rd *Reader) stepScout(now clock.Instant) {
 		s.neededAt = now
 	}
 	if s.state != closed && gap.From != 0 {
-		if s.forGap = true; gap.After < max(s.after, s.log.Base) {
+		s.forGap = true
+		if gap.After < max(s.after, s.log.Base) {
 			rd.closeScout() // it would not reach back far enough
 		}
 	}
 	switch {
 	case s.state == closed:
 		if needed && (now >= s.retryAt || gap.From != 0 && (s.stream != rd.stream.id || s.early && rd.stream.state == open)) {
-			if s.forGap = gap.From != 0; !s.forGap {
+			s.forGap = gap.From != 0
+			if !s.forGap {
 				gap.After = rd.log.Checked
 			}
 			rd.openScout(rd.stream.member, origin.ScoutRequest{Restart: gap})

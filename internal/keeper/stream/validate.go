@@ -16,7 +16,8 @@ func (rd *Reader) validate(now clock.Instant) {
 	source, ownFacts := rd.validatingSample()
 	limit := l.Head
 	if !ownFacts {
-		if limit = min(limit, rd.borrowedThrough()); limit == 0 || source == nil || !source.Primary || !rd.ofStreamsRun(source) {
+		limit = min(limit, rd.borrowedThrough())
+		if limit == 0 || source == nil || !source.Primary || !rd.ofStreamsRun(source) {
 			return
 		}
 	}
@@ -30,7 +31,8 @@ func (rd *Reader) validate(now clock.Instant) {
 		// It also flushes DDL before it shows it, and a replica may show that to a session meanwhile.
 		// Only a replica that has got further and shows the same facts, or a look at the primary's locks, rules that out.
 		if len(rd.config.Spec.Members) > 1 && ownFacts && !source.NoDDL && !flaw.On(flaw.HalfShown) {
-			if limit = min(limit, rd.ledger.Replayed()); rd.ledger.Replayed() < rd.facts.Since {
+			limit = min(limit, rd.ledger.Replayed())
+			if rd.ledger.Replayed() < rd.facts.Since {
 				limit = min(limit, l.Checked)
 			}
 		}

@@ -245,7 +245,8 @@ func (w *World) ask(n *node, q *request) {
 			w.crowd(read)
 		}
 		var answer cache.Answer
-		if q.hit = p.cache.Try(read, &answer); q.hit {
+		q.hit = p.cache.Try(read, &answer)
+		if q.hit {
 			if answer.Status == cache.Refused && !read.Ordered {
 				w.shed++
 			}

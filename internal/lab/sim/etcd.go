@@ -175,7 +175,8 @@ func (r *runner) ReadRecord(sent clock.Instant) {
 	var read entry
 	r.world.counts.RecordReads++
 	r.callEtcd(func() error {
-		if read = r.world.entries[r.shard.Number]; flaw.On(flaw.LateRead) {
+		read = r.world.entries[r.shard.Number]
+		if flaw.On(flaw.LateRead) {
 			read = r.believed[r.shard.Number]
 		}
 		return nil

@@ -152,7 +152,8 @@ func (w *World) recheck(r *recheck) {
 		if answer.Status != cache.Found && answer.Status != cache.Absent && !saysTooLong(answer) {
 			return
 		}
-		if r.passed = q.hit && r.mode == cache.Bounded; r.mode == cache.Strict {
+		r.passed = q.hit && r.mode == cache.Bounded
+		if r.mode == cache.Strict {
 			r.mode = cache.Bounded
 			w.recheck(r)
 		}

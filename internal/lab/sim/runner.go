@@ -316,7 +316,8 @@ func (c *connection) Ended() {
 func (c *connection) enqueue(delay time.Duration, event func(now clock.Instant)) {
 	w := c.runner.world
 	due := w.Now() + delay + w.hop()
-	if c.queue = append(c.queue, parcel{due, event}); len(c.queue) == 1 {
+	c.queue = append(c.queue, parcel{due, event})
+	if len(c.queue) == 1 {
 		w.At(due, c.deliver)
 	}
 }
@@ -337,7 +338,8 @@ func (c *connection) deliver() {
 			w.After(w.Around(10*ms), c.deliver)
 			return
 		}
-		if c.queue = c.queue[1:]; next.event == nil {
+		c.queue = c.queue[1:]
+		if next.event == nil {
 			c.slot.Connect()
 		} else {
 			r.handle(next.event)

@@ -37,7 +37,8 @@ func (r *runner) OpenScout(id keeper.ScoutID, member int, request origin.ScoutRe
 		case w.isCut(path{from: r.node, member: m}):
 			deliver(func(clock.Instant) {})
 		case scout == nil:
-			if scout = m.NewScout(request); scout == nil || w.setup.NoScouts || fails(0.05) {
+			scout = m.NewScout(request)
+			if scout == nil || w.setup.NoScouts || fails(0.05) {
 				deliver(end)
 			} else {
 				scout.Apart = w.setup.SteadyScouts

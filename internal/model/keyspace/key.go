@@ -84,7 +84,8 @@ func (t Table) AppendColumns(dst []string, key string) ([]string, error) {
 				more, rest, _ = strings.Cut(rest, separator)
 				part, misspelled = part+separator+more, true
 			}
-			if value = part; strings.Contains(part, "%") {
+			value = part
+			if strings.Contains(part, "%") {
 				value = unescaper.Replace(part)
 				misspelled = misspelled || escaper.Replace(value) != part
 			}

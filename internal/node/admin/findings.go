@@ -162,13 +162,15 @@ func shardFindings(shards []ShardStatus) (findings []Finding) {
 	having := map[Finding][]keyspace.Shard{}
 	for _, shard := range shards {
 		for _, f := range shard.Findings() {
-			if having[f] = append(having[f], shard.Shard); len(having[f]) == 1 {
+			having[f] = append(having[f], shard.Shard)
+			if len(having[f]) == 1 {
 				findings = append(findings, f)
 			}
 		}
 	}
 	for i, f := range findings {
-		if findings[i].Subject = "shard " + strings.Trim(fmt.Sprint(having[f]), "[]"); len(having[f]) > 1 {
+		findings[i].Subject = "shard " + strings.Trim(fmt.Sprint(having[f]), "[]")
+		if len(having[f]) > 1 {
 			findings[i].Subject = "shards " + strings.ReplaceAll(strings.Trim(fmt.Sprint(having[f]), "[]"), " ", ", ")
 		}
 	}

@@ -76,7 +76,8 @@ func gathered(findings []Finding) (distinct []Finding) {
 	for _, f := range findings {
 		subject := f.Subject
 		f.Subject = ""
-		if having[f] = append(having[f], subject); len(having[f]) == 1 {
+		having[f] = append(having[f], subject)
+		if len(having[f]) == 1 {
 			distinct = append(distinct, f)
 		}
 	}

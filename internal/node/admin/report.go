@@ -125,7 +125,8 @@ func (m *sampler) run(ctx context.Context, backend Backend) {
 func (m *sampler) add(s sample) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.older, m.newer = m.newer, s; m.older.at.IsZero() {
+	m.older, m.newer = m.newer, s
+	if m.older.at.IsZero() {
 		m.older = s
 	}
 }

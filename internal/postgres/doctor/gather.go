@@ -141,7 +141,8 @@ const serverSQL = `SELECT json_build_object(
 ) FROM pg_roles WHERE rolname = current_user`
 
 func (m *member) gather(ctx context.Context) {
-	if m.server, m.serverErr = describe(ctx, m.target, m.URL); m.serverErr != nil {
+	m.server, m.serverErr = describe(ctx, m.target, m.URL)
+	if m.serverErr != nil {
 		return
 	}
 	if m.FillURL != "" && m.FillURL != m.URL {

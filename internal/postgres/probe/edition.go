@@ -47,7 +47,8 @@ func (n *Notices) Exchange(ctx context.Context, p *Prober, own protocol.Edition,
 	var sql string
 	var rows int
 	if n.session != p.session || n.posted != own {
-		if sql, rows = noticeSQL("pg_try_advisory_lock_shared", own), 1; n.session == p.session {
+		sql, rows = noticeSQL("pg_try_advisory_lock_shared", own), 1
+		if n.session == p.session {
 			sql, rows = sql+noticeSQL("pg_advisory_unlock_shared", n.posted), 2
 		}
 	}

@@ -106,7 +106,8 @@ func (k *known) load(ctx context.Context, conn *pgconn.PgConn, target postgres.T
 func (k *known) unserved(loaded *origin.Catalog) *origin.Catalog {
 	tables := slices.Clone(loaded.Tables)
 	for i := range tables {
-		if tables[i].Plan = ""; !k.once || tables[i].Problem == "" {
+		tables[i].Plan = ""
+		if !k.once || tables[i].Problem == "" {
 			tables[i].Problem = notSetUp
 		}
 	}

@@ -87,7 +87,8 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 		return origin.Sample{}, marks{}, ErrChanging
 	}
 	if wasPrimary := s.primary; wasPrimary != sample.Primary {
-		if s.primary = sample.Primary; s.primary {
+		s.primary = sample.Primary
+		if s.primary {
 			return s.readAll(ctx, question) // this time with a snapshot
 		}
 	}
@@ -193,7 +194,8 @@ func (s *connection) script(question origin.Question, withStandbys, withRest boo
 		first += ";" + catalog.ExecuteAltering
 	}
 	if withStandbys {
-		if first += ";EXECUTE freshet_senders;EXECUTE freshet_standbys"; s.asksConfirmations() {
+		first += ";EXECUTE freshet_senders;EXECUTE freshet_standbys"
+		if s.asksConfirmations() {
 			first += ";" + s.confirmationsSQL()
 		}
 	}

@@ -118,10 +118,12 @@ func (w *watch) exchange(ctx context.Context, s *connection, script []string) (*
 // statements returns what the next probe asks about a catalog of so many relations.
 func (w *watch) statements(query catalog.Query, relations int) string {
 	now, sql := time.Now(), catalog.ExecuteSign
-	if w.due = !w.paused && (w.unsettled.Any || !now.Before(w.dueAt)); w.due {
+	w.due = !w.paused && (w.unsettled.Any || !now.Before(w.dueAt))
+	if w.due {
 		w.intervals = max(1, relations/relationsPerInterval)
 	}
-	if w.rootsDue = w.intervals > 1 && !w.paused && (w.due || !now.Before(w.rootsAt)); w.rootsDue {
+	w.rootsDue = w.intervals > 1 && !w.paused && (w.due || !now.Before(w.rootsAt))
+	if w.rootsDue {
 		sql += ";" + catalog.ExecuteRoots
 	}
 	w.prelude = ""

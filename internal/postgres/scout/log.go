@@ -97,7 +97,8 @@ func (l *logReader) read(data []byte, decode func(record) error) error {
 			n = min(len(onPage), int(l.next-l.at))
 		case offset < headerBytes:
 			n = min(len(onPage), headerBytes-offset)
-			if l.header = append(l.header[:offset], onPage[:n]...); len(l.header) == headerBytes {
+			l.header = append(l.header[:offset], onPage[:n]...)
+			if len(l.header) == headerBytes {
 				err = l.checkPage(l.at - wal.LSN(offset))
 			}
 		default:
@@ -119,7 +120,8 @@ func (l *logReader) checkPage(at wal.LSN) error {
 		if magic == 0 {
 			l.next = at + pageBytes // A switch leaves the rest of its file blank.
 		}
-		if l.seeking = l.next == at+pageBytes; l.seeking {
+		l.seeking = l.next == at+pageBytes
+		if l.seeking {
 			return nil
 		}
 	}
@@ -143,7 +145,8 @@ func (l *logReader) extend(data []byte, decode func(record) error) (int, error) 
 	}
 	if l.taken < recordHeaderBytes {
 		n := min(len(data), recordHeaderBytes-l.taken)
-		if l.record, l.taken = append(l.record, data[:n]...), l.taken+n; l.taken < recordHeaderBytes {
+		l.record, l.taken = append(l.record, data[:n]...), l.taken+n
+		if l.taken < recordHeaderBytes {
 			return n, nil
 		} else if err := l.begin(); err != nil || l.size() > recordHeaderBytes {
 			return n, err
@@ -155,7 +158,8 @@ func (l *logReader) extend(data []byte, decode func(record) error) (int, error) 
 	body := data[:max(0, min(n, l.size()-l.taken))]
 	l.sum = crc32.Update(l.sum, castagnoli, body)
 	l.record = append(l.record, body[:min(len(body), l.held-len(l.record))]...)
-	if l.taken += n; l.taken < padded {
+	l.taken += n
+	if l.taken < padded {
 		return n, nil
 	}
 	return n, l.finish(l.at+wal.LSN(n), decode)
@@ -179,7 +183,8 @@ func (l *logReader) begin() error {
 
 // forget drops the record in the making.
 func (l *logReader) forget() {
-	if l.record, l.taken, l.sum = l.record[:0], 0, 0; l.room.Bytes() > 0 {
+	l.record, l.taken, l.sum = l.record[:0], 0, 0
+	if l.room.Bytes() > 0 {
 		l.record = nil
 		l.room.Release()
 	}

@@ -101,7 +101,8 @@ func (r record) open() (payload, error) {
 				f = file{c.uint32(), c.uint32()}
 			}
 			c.Take(4) // the block's number
-			if announced += image + data; id == 0 {
+			announced += image + data
+			if id == 0 {
 				p.file, imageBytes, blockBytes = f, image, data
 			}
 		}

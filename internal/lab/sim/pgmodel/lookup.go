@@ -89,7 +89,8 @@ func (q *Query) run(versionOf func(*Key) *Version) *Result {
 	r := new(Result)
 	for _, key := range q.Rows {
 		v := q.LastConcern(versionOf(key))
-		if r.Basis = append(r.Basis, v); q.selects(v.trip) {
+		r.Basis = append(r.Basis, v)
+		if q.selects(v.trip) {
 			r.found = append(r.found, v)
 		}
 	}

@@ -58,7 +58,8 @@ func (m *Member) query(first func(), second func(err error)) {
 
 // Probe answers as package probe would.
 func (m *Member) Probe(session *Connection, question origin.Question, reply func(origin.Sample, error)) {
-	if session.run = cmp.Or(session.run, m.run); session.run != m.run {
+	session.run = cmp.Or(session.run, m.run)
+	if session.run != m.run {
 		session.Close()
 		m.awake.Pass(func() { reply(origin.Sample{}, errDown) })
 		return
@@ -71,7 +72,8 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		m.setAdmission(session, question.Admit)
 		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, (*commit).alters)
 		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
-		if s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted; m.connected() {
+		s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted
+		if m.connected() {
 			s.Receiver, _ = m.pids()
 		}
 		s.Booted, s.Resumed, s.Connection = m.started, m.resumed, origin.ConnectionID(m.run)
@@ -107,7 +109,8 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		if question.Shown && m.primary && !slices.ContainsFunc(m.waiting, (*commit).alters) {
 			s.Shown = m.shownThrough(s.Held)
 		}
-		if s.NextXID = m.log[m.shown-1].nextXID; straddled || m.straddled(seen.catalog) {
+		s.NextXID = m.log[m.shown-1].nextXID
+		if straddled || m.straddled(seen.catalog) {
 			for _, table := range m.shard.store.Tables {
 				s.Straddled = append(s.Straddled, table.Name)
 			}
@@ -170,7 +173,8 @@ func (m *Member) setLocks(session *Connection, wanted origin.Locks) (locked, ane
 		if h != nil && !m.keeps(h) {
 			h = nil
 		}
-		if anew[share] = wanted[share] && h == nil; anew[share] {
+		anew[share] = wanted[share] && h == nil
+		if anew[share] {
 			h = session
 		} else if !wanted[share] && h == session {
 			h = nil

@@ -75,7 +75,8 @@ func (s *Scout) Read() (commits []origin.Commit, through wal.LSN, ok bool) {
 // Inside returns the end of the last whole record that the scout has read, and of the log that its member holds if it has read all.
 func (s *Scout) Inside() (from, to wal.LSN) {
 	m := s.member
-	if from = m.log[s.next-1].End; s.next < len(m.log) {
+	from = m.log[s.next-1].End
+	if s.next < len(m.log) {
 		return from, from
 	}
 	return from, max(from, m.receiveLSN())
