@@ -24,10 +24,11 @@ The rejected options were reasoned about, not built, unless a result is given.
 ## What the product needed
 
 - **`tls.server_name`.** A certificate had to name each node's host, and a pod's IP is not known when it is made.
-- **`freshet node --check-login`.** We guessed that readiness would stop a bad roll. With a wrong database password it did not: two new nodes were fed by the old keepers
+- **A login before readiness.** We guessed that readiness would stop a bad roll. With a wrong database password it did not: two new nodes were fed by the old keepers
   and were ready in a second each, the third gave up waiting for its shard, and after 8 s no node could log in and reads were refused. Readiness that needs the store would hold up every start
-  while one shard is down, and so would `freshet doctor` as an init container. So the node exits only if a member refuses its login and none accepts it. A silent store delays the start by 5 s.
-  It does not catch a firewall that only new pods meet, or a password that is wrong for some shards alone.
+  while one shard is down, and so would `freshet doctor` as an init container. The first fix was a flag, `--check-login` (a10c4ac), with which the node exited. That left systemd's roll unsafe.
+  Now a node stays joining while a shard refuses its login and is fresh through other keepers. A shard that is silent, or refuses everyone, delays it by 5 s at most. A reload with the right password ends the wait.
+  It does not catch a firewall that only new nodes meet, or a wrong password that is reloaded into an active node.
 - **A stand-in for the zone.** Commands refused a shared file with `zone: ${ZONE}` anywhere but on a node.
 
 ## What was run

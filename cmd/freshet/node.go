@@ -1,27 +1,20 @@
 package main
 
 import (
-	"context"
 	"os"
 	"os/signal"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/node"
-	"github.com/freshet/freshet/internal/postgres/doctor"
-	"github.com/freshet/freshet/internal/postgres/patroni"
 )
-
-// loginPatience is how long a silent store can hold up a start with --check-login.
-const loginPatience = 5 * time.Second
 
 func nodeCommand() *cobra.Command {
 	var path, format, level string
-	var check, checkLogin bool
+	var check bool
 	var flags config.Flags
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -45,19 +38,11 @@ SIGTERM and SIGINT hand the node's work to the others, and then stop it.`,
 			}
 			// Until the node has joined and listens for it, a reload would end the process.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
-			if checkLogin {
-				if err := tryLogin(cmd.Context(), cfg); err != nil {
-					return err
-				}
-			}
 			return node.Run(cmd.Context(), cfg, logger)
 		},
 	}
 	cmd.Flags().StringVarP(&path, "config", "c", "freshet.yaml", "the node's YAML `FILE`")
 	cmd.Flags().BoolVar(&check, "check", false, "only check the file")
-	// A node that cannot log in is fed by the others and turns ready, so an unattended roll goes on until no node can.
-	// Turn this on for such rolls. It is off so that a node may start before the set-up. See journal/kubernetes.md.
-	cmd.Flags().BoolVar(&checkLogin, "check-login", false, "exit before joining if PostgreSQL refuses the node's login")
 	cmd.Flags().StringVar(&format, "log-format", "text", "text or json")
 	cmd.Flags().StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	for setting, into := range map[string]*string{
@@ -67,11 +52,4 @@ SIGTERM and SIGINT hand the node's work to the others, and then stop it.`,
 		cmd.Flags().StringVar(into, strings.ReplaceAll(setting, "_", "-"), "", "in place of the file's "+setting)
 	}
 	return cmd
-}
-
-func tryLogin(ctx context.Context, cfg *config.Node) error {
-	ctx, cancel := context.WithTimeout(ctx, loginPatience)
-	defer cancel()
-	spec, _ := patroni.Complete(ctx, cfg, cfg.Spec) // the members that were found will do
-	return doctor.CheckLogin(ctx, spec, cfg.Password)
 }

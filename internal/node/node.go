@@ -51,6 +51,7 @@ type node struct {
 	keepers   keepers
 	discovery discovery
 	editions  editions
+	login     login
 	mesh      *peer.Mesh[protocol.Message]
 	cluster   *cluster.Cluster
 	edge      *edge.Server

@@ -31,7 +31,7 @@ func peerCredentials(cfg *config.Node) peer.Credentials {
 	return credentials
 }
 
-// unwelcome says why the other nodes would not feed this one, if so. It must not take traffic then.
+// unwelcome says why the other nodes would not feed this one, or could not hand their shards to it. It must not take traffic then.
 func (n *node) unwelcome(m *placement.Map) string {
 	if n.editions.outdated.Load() {
 		return "it " + missedChange
@@ -67,5 +67,5 @@ func (n *node) unwelcome(m *placement.Map) string {
 	case len(silent) > len(accepting):
 		return fmt.Sprintf("nodes %q do not answer; check the network between the peer ports", silent)
 	}
-	return ""
+	return n.loginObstacle()
 }

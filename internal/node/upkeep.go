@@ -30,6 +30,7 @@ func (n *node) startUpkeep() (stop func()) {
 	var running sync.WaitGroup
 	n.ticker.timer.Reset(0)
 	running.Go(func() { n.doChores(ctx) })
+	running.Go(func() { n.tryLogins(ctx) })
 	running.Go(func() { n.followRecords(ctx) })
 	return func() {
 		cancel()

@@ -257,8 +257,13 @@ func (s *site) refuseWrongPassword() {
 	s.secrets["freshet"]["database"] = "wrong"
 	p := s.create(machines)
 	s.secrets["freshet"]["database"] = "d1"
-	eventually(s.t, func() error { return complain(!p.Alive(), "%s runs with a wrong password", p.name) })
-	check(s.t, complain(strings.Contains(p.LogTail(), "database.password"), "%s does not name the fix", p.name))
+	eventually(s.t, func() error {
+		status, err := s.status(p)
+		return complain(strings.Contains(status.Unwelcome, "database.password"), "%s does not name the fix: %q, %v", p.name, status.Unwelcome, err)
+	})
+	s.flows()
+	check(s.t, complain(p.ready() != nil, "%s is ready with a wrong password", p.name))
+	check(s.t, complain(p.Stop(syscall.SIGTERM, time.Minute), "%s did not stop", p.name))
 }
 
 // outlastOutage sees that Kubernetes would neither restart the nodes nor take them out of the Service.

@@ -74,8 +74,7 @@ spec:
       containers:
         - name: freshet
           image: {{ .Values.image | quote }}
-          # With --check-login, a wrong database password stops a roll at its first pod.
-          command: [freshet, node, --config, /etc/freshet/freshet.yaml, --check-login, --log-format, json]
+          command: [freshet, node, --config, /etc/freshet/freshet.yaml, --log-format, json]
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}

@@ -82,7 +82,7 @@ type Report struct {
 	// RefusalRates is how many a second were refused lately, by cause, and Latency how long the others took.
 	RefusalRates map[string]float64 `json:"refusals_per_second"`
 	Latency      Latency            `json:"latency"`
-	// Unwelcome says why the other nodes keep this one from being ready, with the fix.
+	// Unwelcome says what keeps this node from being ready, with the fix.
 	Unwelcome string `json:"unwelcome,omitempty"`
 	// NeedRestart lists the settings of the file that differ from those in force.
 	NeedRestart []string `json:"need_restart,omitempty"`

@@ -3,7 +3,6 @@ package doctor
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"sync/atomic"
 
@@ -18,34 +17,50 @@ import (
 // invalidAuthorization is the class of SQLSTATE for a wrong role or password, and for the lack of a line in pg_hba.conf.
 const invalidAuthorization = "28"
 
-// CheckLogin fails if a member refuses the login and none accepts it. A store that does not answer passes.
-func CheckLogin(ctx context.Context, spec config.Spec, password func(url string) string) error {
+// Login is what a shard says to a node's credentials. It is zero if no member answers.
+type Login struct {
+	Accepted bool
+	// Refusal is set if a member refuses them, and none accepts them.
+	Refusal error
+}
+
+// TryLogins returns a Login for each of some shards.
+func TryLogins(ctx context.Context, node string, spec config.Spec, shards []keyspace.Shard, password func(url string) string) []Login {
+	logins := make([]Login, len(shards))
+	var group errgroup.Group
+	group.SetLimit(parallelMembers)
+	for i, shard := range shards {
+		group.Go(func() error { logins[i] = tryLogin(ctx, node, inService(spec, shard, password)); return nil })
+	}
+	_ = group.Wait()
+	return logins
+}
+
+func tryLogin(ctx context.Context, node string, members []postgres.Target) Login {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var accepted atomic.Bool
 	var group errgroup.Group
-	group.SetLimit(parallelMembers)
-	for shard := range keyspace.Shard(len(spec.Shards)) {
-		for _, target := range inService(spec, shard, password) {
-			group.Go(func() error {
-				conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor})
-				if refusesLogin(err) {
-					return fmt.Errorf("no member accepts this node's login: %w; see that the set-up has run, and check database.password and pg_hba.conf", err)
-				}
-				if err == nil {
-					accepted.Store(true)
-					cancel()
-					postgres.Close(conn)
-				}
-				return nil
-			})
-		}
+	for _, target := range members {
+		target.Node = node
+		group.Go(func() error {
+			conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor})
+			if refusesLogin(err) {
+				return err
+			}
+			if err == nil {
+				accepted.Store(true)
+				cancel()
+				postgres.Close(conn)
+			}
+			return nil
+		})
 	}
 	refusal := group.Wait()
 	if accepted.Load() {
-		return nil
+		return Login{Accepted: true}
 	}
-	return refusal
+	return Login{Refusal: refusal}
 }
 
 func refusesLogin(err error) bool {

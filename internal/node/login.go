@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/doctor"
+)
+
+// loginRetry is the pause before a login that was not accepted is tried again.
+const loginRetry = time.Second
+
+// login keeps a node joining while a shard that others serve refuses its credentials. Otherwise:
+//
+//  1. A roll brings a wrong password. Each new node is fed by the old keepers, and turns ready.
+//  2. The roll goes on, until no node is left that can log in.
+//
+// A shard that is silent, or that nobody serves, holds up no node.
+type login struct {
+	mu sync.Mutex
+	// refusals is nil until the first try has ended.
+	refusals map[keyspace.Shard]loginRefusal
+}
+
+type loginRefusal struct {
+	err error
+	// served stays set, so that an outage does not let the roll go on.
+	served bool
+}
+
+// tryLogins runs until the node is active.
+func (n *node) tryLogins(ctx context.Context) {
+	accepted := map[keyspace.Shard]bool{}
+	for n.config.Load().Etcd != nil && !n.active(n.cluster.View().Map) {
+		// The file's URLs are those in force once a roll has ended.
+		cfg := n.config.Load()
+		spec := cfg.Spec.Following(n.cluster.View().Spec)
+		var shards []keyspace.Shard
+		for shard := range keyspace.Shard(len(spec.Shards)) {
+			if !accepted[shard] {
+				shards = append(shards, shard)
+			}
+		}
+		try, cancel := context.WithTimeout(ctx, readyPatience)
+		logins := doctor.TryLogins(try, cfg.Name, spec, shards, cfg.Password)
+		cancel()
+		for i, shard := range shards {
+			accepted[shard] = logins[i].Accepted
+		}
+		n.login.note(shards, logins)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(loginRetry):
+		}
+	}
+}
+
+func (l *login) note(shards []keyspace.Shard, logins []doctor.Login) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	next := map[keyspace.Shard]loginRefusal{}
+	for i, shard := range shards {
+		switch last := l.refusals[shard]; {
+		case logins[i].Refusal != nil:
+			next[shard] = loginRefusal{logins[i].Refusal, last.served}
+		case !logins[i].Accepted && last.err != nil:
+			next[shard] = last
+		}
+	}
+	l.refusals = next
+}
+
+// loginObstacle says why the node could not take a shard over from its keepers, or is empty.
+func (n *node) loginObstacle() string {
+	statuses, l := n.cache.Status(clock.Now()), &n.login
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.refusals == nil {
+		return "it is still trying its login to PostgreSQL"
+	}
+	for _, shard := range slices.Sorted(maps.Keys(l.refusals)) {
+		r := l.refusals[shard]
+		why := fmt.Sprintf("other nodes serve shard %d, which refuses this one's login: %v; correct database.password and reload, or check pg_hba.conf", shard, r.err)
+		if !r.served && int(shard) < len(statuses) && statuses[shard].Fresh {
+			r.served = true
+			l.refusals[shard] = r
+			n.logger.Error("this node is not ready: " + why)
+		}
+		if r.served {
+			return why
+		}
+	}
+	return ""
+}

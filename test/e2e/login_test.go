@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/node/admin"
+)
+
+func TestAWrongPasswordKeepsANodeJoiningButAnOutageDoesNot(t *testing.T) {
+	t.Parallel()
+	c := prepare(t, solo)
+	s := c.shards[0]
+	s.exec("SET scram_iterations = 16; ALTER ROLE freshet PASSWORD 'right'")
+	check(t, os.WriteFile(filepath.Join(s.Primary().DataDir, "pg_hba.conf"), []byte("host all,replication all all scram-sha-256\n"), 0o600))
+	pgtest.Exec(t, s.Primary(), "SELECT pg_reload_conf()")
+	usePassword := func(file, text string) {
+		c.settings = fmt.Sprintf("database: {password: {file: %s}}", c.writeFile(file, text))
+	}
+	usePassword("password", "right")
+	c.start(2)
+	c.awaitFresh()
+	for _, n := range c.nodes {
+		eventually(t, n.ready)
+	}
+
+	usePassword("mistyped", "wrong")
+	n := c.newNode("mistyped")
+	eventually(t, func() error {
+		var status admin.Status
+		err := n.fetch("/v1/status", &status)
+		check(t, complain(!status.Ready, "the node is ready with a wrong password"))
+		// A node gives its own keepers 5 s, and would then be ready without them.
+		waited := status.Uptime > 4*bound
+		return cmp.Or(err, complain(waited && strings.Contains(status.Unwelcome, "database.password"), "the node says %q", status.Unwelcome))
+	})
+	s.setRev(1, 1)
+	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1))
+	usePassword("mistyped", "right")
+	n.Signal(syscall.SIGHUP)
+	eventually(t, n.ready)
+
+	s.exec("ALTER ROLE freshet NOLOGIN")
+	s.await(s.Primary(), "SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_activity WHERE usename = 'freshet'")
+	c.awaitStale()
+	eventually(t, c.newNode("refused-like-all").ready)
+	s.Primary().Kill()
+	eventually(t, c.newNode("unanswered").ready)
+}
