@@ -50,7 +50,17 @@ It slows all of the session's reads, so none is written at a share of 0. Hence `
 
 **A wrong guess:** the other direction seemed safe as long as the query reads the primary. The test passed six times, and then a session went from version 42 to 41.
 A commit reaches the replicas, and so Freshet, before the primary shows it. No wait can prove that it does, so a session whose token has a part from a read now stays on Freshet.
-Those parts go once they are 2 s old. The price is that a user with a busy row leaves only at a share of 0. That step and fallbacks keep the gap.
+Those parts go once they are 2 s old. The price is that a user with a busy row leaves only at a share of 0.
+
+**The gap at 0 was not small.** A second model ran a service of its own through the manual's steps, with two rollouts and 5,000 reads a second. In the one second in which one was at 0 and the other at `Ready`, sessions went backwards 305 times.
+The first took no note of its queries, and the second kept busy sessions on Freshet. The test had missed it, since none of its sessions ever left. With these rules the same steps, 3 s apart, gave none:
+
+- A session that stays against the share reads strictly.
+- A process times what it finds in a token. A fallback is refused until that is 2 s old, and for 12 s after a step to 0 the query waits that long and is noted.
+  To stay on Freshet at 0 was rejected, since a wrong decoding could then not be turned off for busy rows. A time in the token would compare two machines' clocks.
+- A writer's part hid the reads that it covered, so it is copied as a reader's.
+
+[What is left](bugs/unshown-commit.md) takes a primary that is over 2 s late. The trial also found that an unexported field, which only the query fills, counted as equal, and that a panic in `OnWrong` ended the process.
 
 Beyond that, only the application picks its server. `NeedsPrimary` tells it what this process knows.
 To ask for the primary whenever a token is not empty was rejected: only reads from Freshet empty a token, so every user who had once written would stay on the primary.

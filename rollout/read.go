@@ -35,13 +35,26 @@ type read[Answer any] struct {
 	decode func(freshet.Row, error) (Answer, error)
 }
 
-func (r read[Answer]) serve(ctx context.Context) (Answer, error) {
-	session, least := freshet.SessionFrom(ctx), threshold(ctx, r.key)
-	if r.share.reaches(least) || r.mustStay(session) {
-		return r.serveFromFreshet(ctx, session)
+func (r read[Answer]) serve(ctx context.Context) (answer Answer, err error) {
+	session, least, share := freshet.SessionFrom(ctx), threshold(ctx, r.key), r.share.now()
+	if share >= least {
+		return r.serveFromFreshet(ctx, session, r.share.justBegan())
+	}
+	// The session may have seen a row in Freshet that is too new for the query: see sightings.
+	switch seen := token.Seen(tokenOf(session)); {
+	case !r.share.inUse(), r.sightings.untilOld(seen) <= 0:
+	case share >= Ready:
+		// It is strict, since a process that is at 0 takes no note of its queries.
+		return r.serveFromFreshet(ctx, session, true)
+	default:
+		// A share of 0 must turn Freshet off, even for a session that always sees something new.
+		if err := r.sightings.await(ctx, seen); err != nil {
+			r.failed.Add(1)
+			return answer, err
+		}
 	}
 	r.fromQuery.Add(1)
-	answer, err := r.queryFor(ctx, session, r.share.latelyReached(least))
+	answer, err = r.queryFor(ctx, session, r.share.latelyReached(least))
 	if err == nil && r.sampled() {
 		// The copy is made here, since the caller may change the answer.
 		r.shadow.start(ctx, r.sources(), compare.FieldsOf(answer))
@@ -49,18 +62,16 @@ func (r read[Answer]) serve(ctx context.Context) (Answer, error) {
 	return answer, err
 }
 
-// mustStay reports whether a session has seen a row in Freshet that is too new for the query to be sure of showing it:
-//
-//  1. A commit reaches the replicas, and Freshet answers with it.
-//  2. The primary has yet to hear from them, so it still shows the row from before.
-//
-// A share of 0 overrides that, so that there is a way to turn Freshet off.
-func (r *Rollout) mustStay(session *freshet.Session) bool {
-	return session != nil && r.share.reaches(Ready) && token.HasRead(session.Token())
+func tokenOf(session *freshet.Session) string {
+	if session == nil {
+		return ""
+	}
+	return session.Token()
 }
 
-func (r read[Answer]) serveFromFreshet(ctx context.Context, session *freshet.Session) (Answer, error) {
-	answer, err := r.decode(r.get(ctx, session))
+func (r read[Answer]) serveFromFreshet(ctx context.Context, session *freshet.Session, strict bool) (Answer, error) {
+	before := tokenOf(session)
+	answer, err := r.decode(r.get(ctx, session, strict))
 	// A comparison would add to the queries of a database that may be in trouble.
 	if (err == nil || isMistake(err)) && r.sampled() {
 		r.shadow.start(ctx, r.sources(), nil)
@@ -71,7 +82,8 @@ func (r read[Answer]) serveFromFreshet(ctx context.Context, session *freshet.Ses
 	}
 	r.shadow.noteError(err)
 	// A session is told of a lost write only once, so a fallback would hide it for good.
-	if errors.Is(err, freshet.ErrWriteLost) || ctx.Err() != nil || !r.fallbacks.take() {
+	safe := !errors.Is(err, freshet.ErrWriteLost) && r.sightings.untilOld(token.Seen(before)) <= 0
+	if !safe || ctx.Err() != nil || !r.fallbacks.take() {
 		r.failed.Add(1)
 		return answer, err
 	}
@@ -80,14 +92,19 @@ func (r read[Answer]) serveFromFreshet(ctx context.Context, session *freshet.Ses
 	return r.queryFor(ctx, session, true)
 }
 
-func (r read[Answer]) get(ctx context.Context, session *freshet.Session) (freshet.Row, error) {
+func (r read[Answer]) get(ctx context.Context, session *freshet.Session, strict bool) (row freshet.Row, err error) {
 	switch {
 	case session == nil:
 		return r.client.Get(ctx, r.key)
-	case r.share.justBegan():
-		return session.GetStrict(ctx, r.key)
+	case strict:
+		row, err = session.GetStrict(ctx, r.key)
+	default:
+		row, err = session.Get(ctx, r.key)
 	}
-	return session.Get(ctx, r.key)
+	if written := token.WritesAsSeen(session.Token()); err == nil && written != "" {
+		err = session.Add(written)
+	}
+	return row, err
 }
 
 // queryFor runs the query, and keeps the session, if there is one, from going back behind its answer.
@@ -98,7 +115,7 @@ func (r read[Answer]) queryFor(ctx context.Context, session *freshet.Session, wa
 	answer, err := r.run(ctx)
 	switch {
 	case err != nil || session == nil:
-	case r.share.reaches(Ready):
+	case r.share.inUse():
 		err = session.Add(token.AfterDirectRead(session.Token(), time.Now()))
 	default:
 		// Mere shadowing must not slow the session's other reads.

@@ -34,6 +34,7 @@ type Options struct {
 	MaxLag time.Duration
 	// Fallbacks is how many queries may start in a second, and how many may run at once, for reads that Freshet has failed.
 	// Every Rollout of every process has that many. The default is 10, and a negative number allows none.
+	// A session that has seen a change of the last 2 s in Freshet gets the error for 2 s first, since the query could show it an older row.
 	Fallbacks int
 	// OnWrong, if set, is told of each comparison that counts as wrong. It is called concurrently, in the background.
 	OnWrong func(Mismatch)
@@ -45,6 +46,7 @@ type Rollout struct {
 	sample    atomic.Uint64 // the bits of a float64
 	share     share
 	fallbacks allowance
+	sightings sightings
 	shadow    *shadow
 
 	fromQuery, fromFreshet, fellBack, failed atomic.Uint64
@@ -69,6 +71,7 @@ func (r *Rollout) SetSample(sample float64) { r.sample.Store(math.Float64bits(sa
 // While the share is above 0, a session's token notes each query that answers it. For the next 2 s, all of that session's reads from
 // Freshet wait as strict ones do, in whichever process, so that none is older than what the query showed.
 // And a session that has seen a change of the last 2 s in Freshet stays there, whatever the share above 0, until it sees none.
+// For 12 s after a step to 0, its query waits for up to 2 s instead. Give all processes a new share within 10 s.
 func (r *Rollout) SetShare(share float64) { r.share.set(share) }
 
 // Close ends the comparisons that are under way, and waits for their queries. Reads still work, but none is compared.

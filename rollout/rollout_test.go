@@ -96,18 +96,23 @@ func TestASessionThatLeavesFreshetIsSentToThePrimary(t *testing.T) {
 	}
 }
 
+// The tokens of a read and of a write.
+const seen, written = "f1.0.100001.3753688898.16b3748", "f1.0.100001.3753688899.16b3748"
+
 func TestASessionThatHasJustSeenAChangeStaysUntilTheShareIsZero(t *testing.T) {
-	const seen, written = "f1.0.100001.3753688898.16b3748", "f1.0.100001.3753688899.16b3748"
+	const other = seen + "0"
 	fake, r := start(t, rollout.Options{})
 	for _, c := range []struct {
 		token string
 		share float64
 		stays bool
-	}{{seen, rollout.Ready, true}, {written, rollout.Ready, false}, {seen, 0, false}} {
+		waits time.Duration
+	}{{seen, rollout.Ready, true, 0}, {written, rollout.Ready, false, 0}, {other, 0, false, 2 * time.Second}, {seen, rollout.Ready, false, 0}} {
+		began := time.Now()
 		r.SetShare(c.share)
 		session, _ := fake.Client.ResumeSession(c.token)
 		trip, err := rollout.Get(freshet.WithSession(t.Context(), session), r, "trips:1", server)
-		if err != nil || (trip == nil) != c.stays {
+		if err != nil || (trip == nil) != c.stays || time.Since(began) < c.waits {
 			t.Errorf("%+v: got %v, %v", c, trip, err)
 		}
 	}
@@ -124,5 +129,42 @@ func TestNoFallbackHidesALostWriteOrPassesTheLimit(t *testing.T) {
 	_, err := rollout.Get(ctx, r, "trips:2", func(ctx context.Context) (*Trip, error) { return rollout.Get(ctx, r, "trips:2", server) })
 	if stats := r.Stats(); !errors.Is(err, freshet.ErrRefused) || stats.FellBack != 1 || stats.Failed != 2 {
 		t.Errorf("a second fallback beside the first gave %v; %v", err, stats)
+	}
+}
+
+func TestASessionFallsBackOnlyOnceWhatItSawIsOld(t *testing.T) {
+	for _, held := range []string{seen, written} {
+		fake, r := start(t, rollout.Options{Share: 1})
+		fake.Fail("trips:2", freshet.ErrRefused)
+		session, _ := fake.Client.ResumeSession(held)
+		ctx := freshet.WithSession(t.Context(), session)
+		if _, err := rollout.Get(ctx, r, "trips:1", server); err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		for ; r.Stats().FellBack == 0 && time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+			_, _ = rollout.Get(ctx, r, "trips:2", server)
+		}
+		if took := time.Since(began); took < 2*time.Second || r.Stats().FellBack == 0 {
+			t.Errorf("%s, after %v: %v", held, took, r.Stats())
+		}
+	}
+}
+
+func TestACallbackThatHangsAndPanicsHidesNoMistake(t *testing.T) {
+	release := make(chan struct{})
+	fake, r := start(t, rollout.Options{Sample: 1, OnWrong: func(rollout.Mismatch) { <-release; panic("oops") }})
+	fake.Fail("trip:1", freshet.ErrInvalid)
+	_, _ = rollout.Get(t.Context(), r, "trip:1", server)
+	for began := time.Now(); r.Stats().Wrong == 0; time.Sleep(time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Error("the mistake is not counted")
+			break
+		}
+	}
+	close(release)
+	r.Close()
+	if last := r.Stats().LastError; !strings.Contains(last, "oops") {
+		t.Errorf("the last error is %q", last)
 	}
 }

@@ -49,16 +49,32 @@ func (s *shadow) start(request context.Context, from sources, queried compare.Fi
 	}
 	s.running++
 	s.workers.Go(func() {
+		defer s.leave()
 		// The query may need the request's values, such as its tenant.
 		ctx, cancel := context.WithTimeout(freshet.WithSession(context.WithoutCancel(request), nil), s.patience*2+time.Minute)
 		defer cancel()
 		defer context.AfterFunc(s.open, cancel)()
 		result := s.judgeSafely(ctx, from, queried)
+		s.count(result) // A callback that hangs must not keep Wrong at zero.
 		if result.verdict == wrong && s.onWrong != nil {
-			s.onWrong(result.mismatch)
+			s.tell(result.mismatch)
 		}
-		s.finish(result)
 	})
+}
+
+func (s *shadow) tell(m Mismatch) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.noteError(fmt.Errorf("call OnWrong for %q: panic: %v", m.Key, cause))
+		}
+	}()
+	s.onWrong(m)
+}
+
+func (s *shadow) leave() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running--
 }
 
 // judgeSafely does for the application's code what its HTTP server would: a panic does not end the process.
@@ -71,13 +87,12 @@ func (s *shadow) judgeSafely(ctx context.Context, from sources, queried compare.
 	return s.judge(ctx, from, queried)
 }
 
-func (s *shadow) finish(result outcome) {
+func (s *shadow) count(result outcome) {
 	if result.err != nil && s.open.Err() == nil {
 		s.noteError(result.err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.running--
 	all := &s.stats
 	*[...]*uint64{undecided: &all.Undecided, equal: &all.Equal, late: &all.Late, ahead: &all.Ahead, wrong: &all.Wrong, refused: &all.Refused}[result.verdict]++
 	if result.verdict == wrong {

@@ -10,6 +10,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// spread is how long a new share may take to reach all of an application's processes.
+const spread = 10 * time.Second
+
 type (
 	userKey    struct{}
 	primaryKey struct{}
@@ -70,9 +73,15 @@ func (s *share) set(share float64) {
 	s.state.Store(next)
 }
 
-func (s *share) expired(p pastShare) bool { return time.Since(p.ended) > s.lag }
+func (s *share) expired(p pastShare) bool { return time.Since(p.ended) > spread+s.lag }
 
-func (s *share) reaches(threshold float64) bool { return s.state.Load().now >= threshold }
+func (s *share) now() float64 { return s.state.Load().now }
+
+// inUse reports whether the share is above 0, or may have been in some process within the bound.
+func (s *share) inUse() bool {
+	state := s.state.Load()
+	return state.now >= Ready || slices.ContainsFunc(state.higher, func(p pastShare) bool { return time.Since(p.ended) <= spread+bound })
+}
 
 // latelyReached reports whether a replica may still lack what Freshet has answered to such reads.
 func (s *share) latelyReached(threshold float64) bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/rollout"
@@ -143,6 +145,7 @@ func TestASessionOnBothPathsNeverGoesBackwards(t *testing.T) {
 		// Each stands for a process, so only the token passes between them.
 		behind := rollout.New(c.client, rollout.Options{Share: rollout.Ready, Fallbacks: -1})
 		moved := rollout.New(c.client, rollout.Options{Share: 1, Fallbacks: -1})
+		off := rollout.New(c.client, rollout.Options{})
 		var seen int64
 		var token string
 		request := func(r *rollout.Rollout, asList bool) (err error) {
@@ -170,6 +173,12 @@ func TestASessionOnBothPathsNeverGoesBackwards(t *testing.T) {
 			check(t, request(behind, false))
 			eventually(t, func() error { return request(moved, i%2 == 0) })
 			eventually(t, func() error { return request(behind, false) })
+			// A process that has yet to leave 0 promises nothing, but the others must not go back behind it.
+			seen = 0
+			check(t, request(off, false))
+			// The note of the first query would make the next read strict by itself.
+			token = strings.Split(token, ",f1.65535.")[0]
+			eventually(t, func() error { return request(behind, false) })
 		}
 		stats := behind.Stats()
 		check(t, complain(stats.FromQuery >= 200 && stats.FromFreshet > 0, "sessions did not start on the query, and then stay on Freshet: %v", stats))
@@ -178,4 +187,30 @@ func TestASessionOnBothPathsNeverGoesBackwards(t *testing.T) {
 			return complain(!strings.Contains(token, "f1.65535."), "token %s still notes a query", token)
 		})
 	})
+}
+
+func TestASessionLeavesFreshetOnlyOnceThePrimaryShowsWhatItSaw(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum.with(busySchema, busyTables))
+	s := c.shards[0]
+	app, writer := applicationOn(t, s.Primary()), pgtest.Connect(t, s.Primary().DSN).PgConn()
+	backend := []int{int(writer.PID())}
+	standbys := pgtest.Value[string](t, s.Primary(), "SHOW synchronous_standby_names")
+	s.set(s.Primary(), "synchronous_standby_names", "nobody")
+	writer.Exec(t.Context(), "UPDATE trips SET rev = 2 WHERE id = 1")
+	s.await(s.Primary(), fmt.Sprintf("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = %d)", backend[0]))
+	signalAll(backend, syscall.SIGSTOP)
+	defer signalAll(backend, syscall.SIGCONT)
+	s.set(s.Primary(), "synchronous_standby_names", standbys)
+
+	reads, session := rollout.New(c.client, rollout.Options{Share: 1, Fallbacks: -1}), c.client.NewSession()
+	ctx := freshet.WithSession(t.Context(), session)
+	eventually(t, func() error {
+		trip, err := rollout.Get(ctx, reads, "trips:1:1", app.row(busyRow))
+		return complain(err == nil && trip.Rev == 2 && session.Token() == "", "got %v, %v and token %q", trip, err, session.Token())
+	})
+	reads.SetShare(rollout.Ready)
+	trip, err := rollout.Get(ctx, reads, "trips:1:1", app.row(busyRow))
+	check(t, err)
+	knownbug.Expect(t, "unshown-commit", complain(trip.Rev == 2, "the session went back from 2 to %d", trip.Rev))
 }

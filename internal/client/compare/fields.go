@@ -169,6 +169,9 @@ func (w walker) walkStruct(at Path, v reflect.Value) {
 	for field, value := range v.Fields() {
 		if field.IsExported() || field.Anonymous {
 			w.walk(at+"."+Path(field.Name), value)
+		} else if !value.IsZero() {
+			// Its methods are out of reach. But decoding leaves it zero, which is a mistake if the query fills it.
+			w.fields[at+"."+Path(field.Name)] = Value{kind: object, text: "an unexported value"}
 		}
 	}
 }

@@ -23,6 +23,7 @@ type row struct {
 	Note   *string
 	Parent *row
 	UUID   [2]byte
+	hidden time.Time
 }
 
 func TestOnlyWhatARowMeansIsCompared(t *testing.T) {
@@ -36,6 +37,8 @@ func TestOnlyWhatARowMeansIsCompared(t *testing.T) {
 		{&row{At: now, Ended: sql.NullTime{Time: now, Valid: true}}, &row{At: there, Ended: sql.NullTime{Time: there, Valid: true}}, "[]"},
 		{&row{Doc: []byte(`{"a": 1, "b": [2]}`)}, &row{Doc: []byte(`{"b":[2],"a":1}`)}, "[]"},
 		{&row{Doc: []byte(`null`), Tags: []string{}, Ratio: math.NaN()}, &row{Ratio: math.NaN()}, "[]"},
+		{&row{hidden: now}, &row{hidden: there}, "[]"},
+		{&row{hidden: now}, &row{}, "[.hidden]"},
 		{cyclic, cyclic, "[]"},
 		{&row{At: now}, &row{At: now.Add(time.Microsecond)}, "[.At]"},
 		{&row{base: base{1 << 60}}, &row{base: base{1<<60 + 1}}, "[.base.ID]"},

@@ -29,8 +29,19 @@ func AfterDirectRead(held string, now time.Time) string {
 	return string(Append(nil, []Part{{Shard: noShard, Incarnation: IncarnationOf(0), Position: wal.Position{LSN: lsn}}}))
 }
 
-// HasRead reports whether a token has a part that a node gave it, for a row that had changed within the staleness bound.
-func HasRead(held string) bool {
+// Seen returns the parts that nodes gave a token, each for a row that had changed within the staleness bound.
+func Seen(held string) string {
 	parts, _ := Parse(nil, []byte(held)) // A node refuses a token that cannot be read.
-	return slices.ContainsFunc(parts, func(p Part) bool { return !p.Exact && !p.Open() })
+	return string(Append(nil, slices.DeleteFunc(parts, func(p Part) bool { return p.Exact || p.Open() })))
+}
+
+// WritesAsSeen returns what to add to a token after a read, for Seen to cover that read. A node adds no part for a row
+// that a writer's part covers already, though that position may be past commits of others which are not yet acknowledged.
+func WritesAsSeen(held string) string {
+	parts, _ := Parse(nil, []byte(held)) // A node refuses a token that cannot be read.
+	parts = slices.DeleteFunc(parts, func(p Part) bool { return !p.Exact || p.Open() })
+	for i := range parts {
+		parts[i].Exact = false
+	}
+	return string(Append(nil, parts))
 }
