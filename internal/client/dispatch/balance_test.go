@@ -22,7 +22,7 @@ func fullCopies(count, zones int) (nodes []placement.Node) {
 }
 
 // connectedTo returns a dispatcher whose links lead nowhere.
-func connectedTo(t *testing.T, nodes []placement.Node, options Options, seed int) *Dispatcher {
+func connectedTo(t testing.TB, nodes []placement.Node, options Options, seed int) *Dispatcher {
 	d := newDispatcher(options.withDefaults())
 	t.Cleanup(d.stop)
 	d.random = rand.New(rand.NewPCG(uint64(seed), 1))
