@@ -45,7 +45,7 @@ type burden struct {
 func (g *group) burden() (b burden) {
 	for _, n := range g.nodes {
 		if n.main != nil {
-			b.reads, b.busy, b.nodes = b.reads+float64(n.load.Reads), max(b.busy, float64(n.load.BusyPercent)/100), b.nodes+1
+			b.reads, b.busy, b.nodes = b.reads+float64(n.load.Reads), max(b.busy, n.busy()), b.nodes+1
 		}
 	}
 	b.reads /= max(b.nodes, 1)

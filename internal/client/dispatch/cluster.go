@@ -25,8 +25,9 @@ type node struct {
 	// view is the one that the node sent last.
 	view *view
 	// taste is its place in this client's own random order.
-	taste uint64
-	zone  *zone
+	taste    uint64
+	distance distance
+	zone     *zone
 	// load is from its last pong.
 	load wire.Load
 

@@ -28,6 +28,8 @@ type conn struct {
 	// out holds frames for the next turn, and writing those of the last, while unwritten is set.
 	out, writing []byte
 	unwritten    atomic.Bool
+	// gathered counts the gets in out.
+	gathered int
 
 	// gets is indexed by id. An id is reused only after its answer, even if the call ended long
 	// before: otherwise a late answer would be taken for that of another key.
@@ -76,9 +78,16 @@ func (c *conn) open(call *call, awake instant) wire.ID {
 	id := c.free[len(c.free)-1]
 	c.free, c.gets[id] = c.free[:len(c.free)-1], get{call: call, sent: awake, open: true}
 	c.window.inFlight++
+	c.gathered++
 	c.used = true
 	return id
 }
+
+// takeOut moves the next turn's frames to writing.
+func (c *conn) takeOut() { c.writing, c.out, c.gathered = c.out, c.writing[:0], 0 }
+
+// backlog counts the gets of earlier turns that have had no reply. It is the same for all reads of a turn.
+func (c *conn) backlog() int { return c.window.inFlight - c.gathered }
 
 func (c *conn) abandon(id wire.ID) {
 	if g := &c.gets[id]; g.call != nil {

@@ -140,7 +140,7 @@ func (d *Dispatcher) attach(addr string, l *link.Link, topology wire.Topology) *
 	case d.life.Err() != nil:
 		return nil
 	case n.main == nil:
-		*n = node{id: n.id, main: c, bulk: n.bulk, addr: addr, skew: n.skew, zone: n.zone, taste: n.taste}
+		*n = node{id: n.id, main: c, bulk: n.bulk, addr: addr, skew: n.skew, zone: n.zone, taste: n.taste, distance: n.distance}
 		d.adopt(n, topology)
 	case n.wantsBulk && n.bulk == nil:
 		n.bulk = c

@@ -30,7 +30,7 @@ const (
 type tierShape struct {
 	nodes, apps int
 	readWork    time.Duration
-	// local ties each application to its machine's node.
+	// local says that all of them share the first node's machine, and read its memory until it is lost. The others are idle until then.
 	local bool
 }
 
@@ -97,7 +97,7 @@ func newTier(tb testing.TB, shape tierShape, seed int) *tier {
 	for i := range shape.apps {
 		app := &modelApp{Dispatcher: connectedTo(tb, nodes, Options{}, seed*shape.apps+i), nextRead: dawn}
 		if shape.local {
-			app.Prefer(nodes[i%len(nodes)])
+			app.Prefer(nodes[0])
 		}
 		for j, n := range app.views[0].nodes {
 			n.main.roundTrip = 2 * hop
@@ -135,6 +135,9 @@ func (t *tier) run(length time.Duration) (lost float64) {
 
 func (t *tier) wake(app *modelApp) {
 	for ; app.nextRead <= t.now; app.nextRead += instant(t.random.ExpFloat64() / t.rate() * 1e9) {
+		if t.local && !t.servers[0].stopped {
+			continue
+		}
 		t.made++
 		key := tierKeys[t.made%len(tierKeys)]
 		app.admit(&query{receiver: ignore{}, ctx: context.Background(), key: key, slot: keyspace.SlotOf([]byte(key)), submitted: t.now, deadline: t.now + time.Second}, &app.failed)
@@ -173,7 +176,8 @@ func (app *modelApp) write() {
 			c.server.ready = append(c.server.ready, c)
 		}
 		app.stats.Writes++
-		c.unread, c.conn.out = append(c.unread, c.conn.out...), c.conn.out[:0]
+		c.conn.takeOut()
+		c.unread = append(c.unread, c.conn.writing...)
 	}
 }
 
@@ -248,10 +252,35 @@ func (t *tier) totals() (sum Stats) {
 	return sum
 }
 
+// In these shapes the applications do not divide among the survivors.
+var (
+	fewApps   = tierShape{nodes: 6, apps: 12, readWork: 200 * time.Microsecond}
+	localApps = tierShape{nodes: 6, apps: 12, readWork: 100 * time.Microsecond, local: true}
+)
+
+func TestTheSurvivorsShareALostNodesReadsWithNoMorePackets(t *testing.T) {
+	for _, shape := range []tierShape{fewApps, localApps} {
+		tier := newTier(t, shape, 0)
+		tier.run(time.Second)
+		before := tier.totals()
+		tier.lose(false)
+		const milliseconds = 1500
+		lost := tier.run(milliseconds * time.Millisecond)
+		if writes := int(tier.totals().Writes - before.Writes); lost > 0.05 || writes > shape.apps*milliseconds {
+			t.Errorf("%v lost %.3f s, and made %d writes", shape, lost, writes)
+		}
+	}
+}
+
 // BenchmarkLoss takes one seed for each iteration. Run it with -benchtime 10x.
 func BenchmarkLoss(b *testing.B) {
-	const us = time.Microsecond
-	for _, shape := range []tierShape{{8, 24, 20 * us, false}, {8, 24, 20 * us, true}, {6, 12, 200 * us, false}, {6, 48, 30 * us, false}, {4, 40, 20 * us, false}, {4, 40, 20 * us, true}, {20, 60, 40 * us, false}} {
+	for _, shape := range []tierShape{
+		fewApps, localApps,
+		{nodes: 8, apps: 24, readWork: 20 * time.Microsecond},
+		{nodes: 20, apps: 60, readWork: 40 * time.Microsecond},
+		{nodes: 6, apps: 48, readWork: 30 * time.Microsecond},
+		{nodes: 4, apps: 40, readWork: 20 * time.Microsecond},
+	} {
 		for _, freezes := range []bool{false, true} {
 			b.Run(fmt.Sprintf("%v/freezes=%t", shape, freezes), func(b *testing.B) {
 				var calm, lost, worst, hedged, shared float64

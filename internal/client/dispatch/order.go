@@ -87,8 +87,8 @@ func (d *Dispatcher) findGroups(v *view) []*group {
 		g := &group{distance: otherZone}
 		for _, i := range members {
 			member := v.placement.Nodes[i]
-			v.nodes[i].zone = d.zone(member.Zone)
-			groupOf[i], g.nodes, g.distance = g, append(g.nodes, v.nodes[i]), min(g.distance, d.distance(v.placement, member))
+			v.nodes[i].zone, v.nodes[i].distance = d.zone(member.Zone), d.distance(v.placement, member)
+			groupOf[i], g.nodes, g.distance = g, append(g.nodes, v.nodes[i]), min(g.distance, v.nodes[i].distance)
 		}
 		v.groups = append(v.groups, g)
 	}

@@ -73,7 +73,7 @@ func (d *Dispatcher) route(c *call, worst health) bool {
 func (d *Dispatcher) choose(c *call, worst health) *conn {
 	_, big := d.bigKeys[c.key]
 	for _, v := range d.views {
-		if best := d.chooseAmong(v.holdersOf(c.slot), c, worst, big); best != nil {
+		if best := d.chooseAmong(v, c, worst, big); best != nil {
 			best.node.wantsBulk = best.node.wantsBulk || big
 			return best
 		}
@@ -82,7 +82,8 @@ func (d *Dispatcher) choose(c *call, worst health) *conn {
 }
 
 // chooseAmong picks the healthiest holder, and of those the first, unless one of the next few relieves it.
-func (d *Dispatcher) chooseAmong(holders []*node, c *call, worst health, big bool) (best *conn) {
+func (d *Dispatcher) chooseAmong(v *view, c *call, worst health, big bool) (best *conn) {
+	holders := v.holdersOf(c.slot)
 	bestHealth, standbys, most := worst, 0, max(maxStandbys, d.spread.nodes-1)
 	divided := min(d.spread.divided(d.now), len(holders))
 	if d.near.ID != "" {
@@ -103,10 +104,10 @@ func (d *Dispatcher) chooseAmong(holders []*node, c *call, worst health, big boo
 		standbys++
 		if best == nil || h < bestHealth {
 			best, bestHealth, standbys = conn, h, 0
-		} else if standbys <= most && d.relieves(conn, best) {
+		} else if standbys <= most && (d.relieves(conn, best) || d.hasShorterQueue(v, conn, best)) {
 			best = conn
 		}
-		if bestHealth == healthy && (standbys == most || !d.strained(best)) {
+		if bestHealth == healthy && (standbys == most || !d.strained(best) && !d.mayQueue(v, best)) {
 			break
 		}
 	}

@@ -140,7 +140,7 @@ func (d *Dispatcher) collect() {
 		if len(c.out) == 0 {
 			continue
 		}
-		c.writing, c.out = c.out, c.writing[:0]
+		c.takeOut()
 		c.unwritten.Store(true)
 		s.flushing = append(s.flushing, c)
 		d.stats.Writes++
