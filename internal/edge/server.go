@@ -293,15 +293,14 @@ func (s *Server) wakeAll() { s.eachLink(func(_ *connection, l link) { l.wake() }
 // keepHouse enforces every timeout, which spares requests the cost of timers, and has idle Go
 // clients told of a new placement. It also spreads the connections over the loops.
 func (s *Server) keepHouse() {
-	ticker := time.NewTicker(housekeepingInterval)
-	defer ticker.Stop()
+	ticker := clock.NewBeat(housekeepingInterval)
 	var told *placement.Map
 	var stranding stranding
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-ticker.Next():
 		}
 		now := clock.Now()
 		s.eachLink(func(connection *connection, l link) {

@@ -114,11 +114,11 @@ func New[M any](options Options[M]) *Mesh[M] {
 
 // beat sends the heartbeats of all links in one wake-up.
 func (m *Mesh[M]) beat() {
-	for tick := time.Tick(heartbeatEvery); ; {
+	for tick := clock.NewBeat(heartbeatEvery); ; {
 		select {
 		case <-m.ctx.Done():
 			return
-		case <-tick:
+		case <-tick.Next():
 		}
 		for id, l := range *m.links.Load() {
 			if id != m.options.Self {
@@ -188,7 +188,10 @@ func (m *Mesh[M]) Send(to placement.NodeID, message M) {
 		m.late.add(l)
 	}
 	// An urgent message is usually gone by then, and a nearer timer would wake the node for nothing.
-	m.lateTimer.fireWithin(cmp.Or(patience, MostPatience))
+	if patience = cmp.Or(patience, MostPatience); patience == MostPatience && clock.Trial('p') {
+		patience = 105 * time.Millisecond
+	}
+	m.lateTimer.fireWithin(patience)
 }
 
 // makeRoom discards the longest queues, which are the least likely to be of use, until a message fits.
