@@ -293,14 +293,13 @@ func (s *Server) wakeAll() { s.eachLink(func(_ *connection, l link) { l.wake() }
 // keepHouse enforces every timeout, which spares requests the cost of timers, and has idle Go
 // clients told of a new placement. It also spreads the connections over the loops.
 func (s *Server) keepHouse() {
-	ticker := clock.NewBeat(housekeepingInterval)
 	var told *placement.Map
 	var stranding stranding
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-ticker.Next():
+		case <-clock.AtNext(housekeepingInterval):
 		}
 		now := clock.Now()
 		s.eachLink(func(connection *connection, l link) {

@@ -13,10 +13,10 @@ func repeat(interval time.Duration, do func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		for tick := clock.NewBeat(interval); ctx.Err() == nil; {
+		for ctx.Err() == nil {
 			select {
 			case <-ctx.Done():
-			case <-tick.Next():
+			case <-clock.AtNext(interval):
 				do(ctx)
 			}
 		}

@@ -83,7 +83,7 @@ func (r reader) Await(now clock.Instant, read *cache.Read, deadline clock.Instan
 }
 
 func (n *node) doChores(ctx context.Context) {
-	chores, samples, decays := clock.NewBeat(choreTick), time.Tick(sampleInterval), time.Tick(decayInterval)
+	chores, samples, decays := clock.AtNext(choreTick), time.Tick(sampleInterval), time.Tick(decayInterval)
 	view, changedAt, settled := n.cluster.View(), clock.Now(), false
 	ownership := n.cache.Ownership()
 	n.follow(view)
@@ -95,7 +95,8 @@ func (n *node) doChores(ctx context.Context) {
 		case <-n.cluster.Changed():
 			view, changedAt, settled = n.cluster.View(), clock.Now(), false
 			n.follow(view)
-		case <-chores.Next():
+		case <-chores:
+			chores = clock.AtNext(choreTick)
 			now := clock.Now()
 			heap.adjust()
 			n.compareEdition(now, protocol.Edition{})

@@ -5,9 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	_ "unsafe"
-
-	"github.com/freshet/freshet/internal/model/clock"
 )
 
 const (
@@ -120,7 +117,6 @@ func (l *Loop) run() {
 	defer l.close()
 	started.Add(1)
 	defer started.Add(-1)
-	var heard instant
 	for idle := true; ; {
 		now := readClock()
 		l.endRound(now)
@@ -132,23 +128,9 @@ func (l *Loop) run() {
 			l.park(timeout)
 			l.yielded, timeout = readClock(), 0
 		}
-		idleAfter := idleAfter
-		if clock.Trial('l') {
-			idleAfter = 25 * time.Millisecond
-		} else if clock.Trial('m') {
-			idleAfter = 8 * time.Millisecond
-		} else if clock.Trial('s') {
-			idleAfter = time.Millisecond
-		}
 		ready := l.sleep(min(timeout, idleAfter))
 		l.woke = readClock()
 		idle = l.woke-now >= idleAfter
-		if ready.clients || ready.tasks {
-			heard = l.woke
-		}
-		if clock.Trial('n') || clock.Trial('m') {
-			idle = l.woke-heard >= 25*time.Millisecond
-		}
 		l.round(ready)
 		l.yield()
 	}
@@ -232,18 +214,11 @@ func (l *Loop) runPosted() {
 // for a goroutine that has run for 10 ms, and sending it a signal.
 func (l *Loop) yield() {
 	interval := 7 * time.Millisecond
-	if l.crowded() || clock.Trial('m') {
+	if l.crowded() {
 		interval = time.Millisecond // nothing else runs until a busy loop yields
 	}
 	if l.woke-l.yielded > interval {
 		l.yielded = l.woke
-		if clock.Trial('y') && !l.crowded() {
-			goyield()
-		} else {
-			runtime.Gosched()
-		}
+		runtime.Gosched()
 	}
 }
-
-//go:linkname goyield runtime.goyield
-func goyield()

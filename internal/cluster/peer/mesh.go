@@ -114,11 +114,11 @@ func New[M any](options Options[M]) *Mesh[M] {
 
 // beat sends the heartbeats of all links in one wake-up.
 func (m *Mesh[M]) beat() {
-	for tick := clock.NewBeat(heartbeatEvery); ; {
+	for {
 		select {
 		case <-m.ctx.Done():
 			return
-		case <-tick.Next():
+		case <-clock.AtNext(heartbeatEvery):
 		}
 		for id, l := range *m.links.Load() {
 			if id != m.options.Self {
@@ -188,10 +188,7 @@ func (m *Mesh[M]) Send(to placement.NodeID, message M) {
 		m.late.add(l)
 	}
 	// An urgent message is usually gone by then, and a nearer timer would wake the node for nothing.
-	if patience = cmp.Or(patience, MostPatience); patience == MostPatience && clock.Trial('p') {
-		patience = 105 * time.Millisecond
-	}
-	m.lateTimer.fireWithin(patience)
+	m.lateTimer.fireWithin(cmp.Or(patience, MostPatience))
 }
 
 // makeRoom discards the longest queues, which are the least likely to be of use, until a message fits.

@@ -329,7 +329,7 @@ func (gd *Guard) publish(now clock.Instant, g *grant) {
 	g.filledAt, g.certain, g.since = now, gd.certain(g), gd.ended.since(now, g)
 	for _, n := range gd.nodes.All() {
 		// A spot check, which has no weight, could only give the other holders' rows a later position, which a lapse may drop.
-		if n.TakesCopy(slot) && d.weight > 0 && !clock.Trial('f') || d.askedBy(n) {
+		if n.TakesCopy(slot) && d.weight > 0 || d.askedBy(n) {
 			gd.sendResult(n, g)
 		}
 	}
