@@ -40,8 +40,8 @@ type Loop struct {
 	swampedUntil atomic.Int64
 
 	// Only the loop's goroutine touches these.
-	woke, heard, yielded, lastLong instant
-	running                 []func()
+	woke, heard, yielded, inPlaceUntil, lastLong instant
+	running                                      []func()
 	// later is the jobs that give way to all other work.
 	later []func()
 
@@ -118,7 +118,7 @@ func (l *Loop) run() {
 		}
 		if timeout > 0 && (idle || l.crowded()) {
 			l.park(timeout)
-			l.yielded, timeout = readClock(), 0
+			l.yielded, l.inPlaceUntil, timeout = readClock(), 0, 0
 		}
 		ready := l.sleep(min(timeout, l.longestSleep()))
 		l.woke = readClock()

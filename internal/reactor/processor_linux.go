@@ -18,6 +18,8 @@ const (
 	quietAfter      = 25 * time.Millisecond
 	// The runtime signals a goroutine that has not yielded for 10 ms, even one that sleeps in the kernel.
 	unsignalled = 8 * time.Millisecond
+	// Every inPlaceFor a yield wakes another thread, in case the runtime needs one.
+	inPlaceFor = 100 * time.Millisecond
 )
 
 // started counts the process's loops.
@@ -45,18 +47,27 @@ func (l *Loop) isIdle(slept time.Duration) bool {
 }
 
 // yield lets the goroutines that wait for the loop's processor run, and spares the loop the runtime's signal.
+//
+// The first yield after a park must wake another thread:
+//
+//  1. The one thread that waits for the runtime's sockets and timers finds the loop ready, and runs it.
+//  2. The runtime counts on having that thread back soon, or on preempting the loop, so it wakes no other.
+//  3. If the loop only yields in place, no timer of another processor fires.
 func (l *Loop) yield() {
-	interval, yield := unsignalled-time.Millisecond, runtime.Gosched
-	switch {
-	case l.crowded():
-		interval = time.Millisecond // nothing else runs until a busy loop yields
-	case l.roomy():
-		interval, yield = time.Millisecond, yieldInPlace
+	interval := unsignalled - time.Millisecond
+	if l.crowded() || l.roomy() {
+		interval = time.Millisecond // nothing else runs until it yields, or else that is cheap
 	}
-	if l.woke-l.yielded > interval {
-		l.yielded = l.woke
-		yield()
+	if l.woke-l.yielded <= interval {
+		return
 	}
+	l.yielded = l.woke
+	if l.roomy() && l.woke < l.inPlaceUntil {
+		yieldInPlace()
+		return
+	}
+	l.inPlaceUntil = l.woke + inPlaceFor
+	runtime.Gosched()
 }
 
 // yieldInPlace is runtime.Gosched for the goroutines of this processor alone, so it wakes no thread to look for work.
