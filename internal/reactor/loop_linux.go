@@ -9,6 +9,8 @@ import (
 
 const (
 	laterTime = time.Millisecond
+	// A loop that has slept for idleAfter gives its processor back to the runtime.
+	idleAfter = 5 * time.Millisecond
 	// After a round as long as longRound, tasks wait for their sockets by themselves for reliefTime.
 	// A probe that is read a round late shortens every permit by as much, so a loop that is swamped
 	// by misses would never get the fills that end them. That relief costs twice the CPU time, so the round must come
@@ -40,8 +42,8 @@ type Loop struct {
 	swampedUntil atomic.Int64
 
 	// Only the loop's goroutine touches these.
-	woke, heard, yielded, inPlaceUntil, lastLong instant
-	running                                      []func()
+	woke, yielded, lastLong instant
+	running                 []func()
 	// later is the jobs that give way to all other work.
 	later []func()
 
@@ -96,6 +98,12 @@ func (l *Loop) Busy() time.Duration { return time.Duration(l.busy.Load()) }
 // Swamped reports whether a round has lately been long.
 func (l *Loop) Swamped() bool { return readClock() < instant(l.swampedUntil.Load()) }
 
+// started counts the process's loops.
+var started atomic.Int32
+
+// crowded reports whether the loops could take every processor, and so must not sleep on one.
+func (l *Loop) crowded() bool { return started.Load() >= l.processors }
+
 // interrupt ends the loop's sleep. The caller holds the lock.
 func (l *Loop) interrupt() {
 	if l.wakeBy != 0 {
@@ -118,14 +126,11 @@ func (l *Loop) run() {
 		}
 		if timeout > 0 && (idle || l.crowded()) {
 			l.park(timeout)
-			l.yielded, l.inPlaceUntil, timeout = readClock(), 0, 0
+			l.yielded, timeout = readClock(), 0
 		}
-		ready := l.sleep(min(timeout, l.longestSleep()))
+		ready := l.sleep(min(timeout, idleAfter))
 		l.woke = readClock()
-		if ready.clients || ready.tasks {
-			l.heard = l.woke
-		}
-		idle = l.isIdle(l.woke - now)
+		idle = l.woke-now >= idleAfter
 		l.round(ready)
 		l.yield()
 	}
@@ -202,5 +207,18 @@ func (l *Loop) runPosted() {
 			job()
 		}
 		clear(l.running)
+	}
+}
+
+// yield lets the goroutines that wait for the loop's processor run. It also keeps the runtime from taking the loop
+// for a goroutine that has run for 10 ms, and sending it a signal.
+func (l *Loop) yield() {
+	interval := 7 * time.Millisecond
+	if l.crowded() {
+		interval = time.Millisecond // nothing else runs until a busy loop yields
+	}
+	if l.woke-l.yielded > interval {
+		l.yielded = l.woke
+		runtime.Gosched()
 	}
 }
