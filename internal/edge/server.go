@@ -293,13 +293,15 @@ func (s *Server) wakeAll() { s.eachLink(func(_ *connection, l link) { l.wake() }
 // keepHouse enforces every timeout, which spares requests the cost of timers, and has idle Go
 // clients told of a new placement. It also spreads the connections over the loops.
 func (s *Server) keepHouse() {
+	ticker := time.NewTicker(housekeepingInterval)
+	defer ticker.Stop()
 	var told *placement.Map
 	var stranding stranding
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-clock.AtNext(housekeepingInterval):
+		case <-ticker.C:
 		}
 		now := clock.Now()
 		s.eachLink(func(connection *connection, l link) {

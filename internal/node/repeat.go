@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"github.com/freshet/freshet/internal/model/clock"
 )
 
 // repeat calls do at an interval, on a goroutine of its own, until the returned function is called.
@@ -13,10 +11,10 @@ func repeat(interval time.Duration, do func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		for ctx.Err() == nil {
+		for tick := time.Tick(interval); ctx.Err() == nil; {
 			select {
 			case <-ctx.Done():
-			case <-clock.AtNext(interval):
+			case <-tick:
 				do(ctx)
 			}
 		}

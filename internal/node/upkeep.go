@@ -83,7 +83,7 @@ func (r reader) Await(now clock.Instant, read *cache.Read, deadline clock.Instan
 }
 
 func (n *node) doChores(ctx context.Context) {
-	chores, samples, decays := clock.AtNext(choreTick), time.Tick(sampleInterval), time.Tick(decayInterval)
+	chores, samples, decays := time.Tick(choreTick), time.Tick(sampleInterval), time.Tick(decayInterval)
 	view, changedAt, settled := n.cluster.View(), clock.Now(), false
 	ownership := n.cache.Ownership()
 	n.follow(view)
@@ -96,7 +96,6 @@ func (n *node) doChores(ctx context.Context) {
 			view, changedAt, settled = n.cluster.View(), clock.Now(), false
 			n.follow(view)
 		case <-chores:
-			chores = clock.AtNext(choreTick)
 			now := clock.Now()
 			heap.adjust()
 			n.compareEdition(now, protocol.Edition{})

@@ -114,11 +114,11 @@ func New[M any](options Options[M]) *Mesh[M] {
 
 // beat sends the heartbeats of all links in one wake-up.
 func (m *Mesh[M]) beat() {
-	for {
+	for tick := time.Tick(heartbeatEvery); ; {
 		select {
 		case <-m.ctx.Done():
 			return
-		case <-clock.AtNext(heartbeatEvery):
+		case <-tick:
 		}
 		for id, l := range *m.links.Load() {
 			if id != m.options.Self {

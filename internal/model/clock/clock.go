@@ -26,11 +26,5 @@ func (i Instant) Next(interval time.Duration) Instant {
 	return i - i%Instant(interval) + Instant(interval)
 }
 
-// AtNext is time.After for the next multiple of an interval. A process's chores use it to share one wake-up.
-func AtNext(interval time.Duration) <-chan time.Time {
-	now := Now()
-	return time.After(now.Next(interval).Sub(now))
-}
-
 // epoch keeps the zero Instant in the distant past on a machine that has just booted.
 const epoch = Instant(24 * time.Hour)
