@@ -40,4 +40,4 @@ reads that left a silent node had no budget, and the doubled work kept every nod
 Waste is known only after a whole backlog has been hedged, which is why the last rule is needed. Passing reads on from a slow node, and not only from one with 128 in flight,
 made no difference beyond this noise: without it, the third row gave 1.56 and 1.73.
 
-The target of 0.05 is not met here. In the last run two nodes stayed full while three had room: twelve such applications do not divide among five nodes.
+The target of 0.05 is not met here. In the last run two nodes stayed full while three had room: twelve such applications do not divide among five nodes. [Their turns now do](losing-a-node.md).
