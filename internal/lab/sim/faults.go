@@ -110,7 +110,7 @@ func (w *World) cutFromMembers(nodes []*node, members []*pgmodel.Member, d time.
 
 // endSessions has a member end the sessions that hold its locks, while a node cannot notice.
 func (w *World) endSessions(n *node, m *pgmodel.Member, d time.Duration) {
-	m.DropLockHolders()
+	m.Locks.ReleaseAll()
 	w.cutFromMembers([]*node{n}, []*pgmodel.Member{m}, d)
 }
 

@@ -105,7 +105,7 @@ func (m *Member) Closed() bool {
 // TakesWrites reports whether a write to the cached table would pass the trigger now.
 func (m *Member) TakesWrites() bool {
 	timedOut := flaw.On(flaw.Hold) && m.heldSince != 0 && m.loop.Now()-m.heldSince >= holdFor
-	return m.writable() && (!m.Closed() || timedOut || slices.ContainsFunc(m.admitters, m.keeps))
+	return m.writable() && (!m.Closed() || timedOut || m.Locks.admit())
 }
 
 // passes is the trigger, for a write that does not wait. It reports whether a primary may write to the cached table.
@@ -139,17 +139,9 @@ func (m *Member) hold(retry func()) bool {
 	return patient
 }
 
-// setAdmission takes or gives up the admission lock, which any number of sessions may share.
-func (m *Member) setAdmission(session *Connection, wanted wal.History) {
-	m.admitters = slices.DeleteFunc(m.admitters, func(other *Connection) bool { return other == session || !m.keeps(other) })
-	if m.primary && wanted.Timeline != 0 && wanted.Equal(m.history()) {
-		m.admitters = append(m.admitters, session)
-	}
-}
-
 func (m *Member) showInterlock(session *Connection) origin.Interlock {
 	lock := m.tip().after.interlock
-	shown := origin.Interlock{Seal: m.visible(nil).interlock.seal, Closed: m.Closed(), Admitting: slices.Contains(m.admitters, session)}
+	shown := origin.Interlock{Seal: m.visible(nil).interlock.seal, Closed: m.Closed(), Admitting: slices.Contains(m.Locks.admitters, session)}
 	prepared, presumed := lock.prepared != nil && !flaw.On(flaw.Prepared), lock.admitted > m.timeline() && !flaw.On(flaw.Presumed)
 	shown.Leaky = m.primary && (prepared || presumed)
 	if flaw.On(flaw.Triggers) {

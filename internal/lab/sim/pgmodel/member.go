@@ -20,6 +20,7 @@ type Member struct {
 	Slotless bool
 	// Hidden says that its upstream does not list it, as when a managed service replicates the disk.
 	Hidden bool
+	Locks  AdvisoryLocks
 
 	shard *Shard
 	loop  *virtual.Loop
@@ -60,11 +61,9 @@ type Member struct {
 	// While a replica reconnects, its receive LSN is back at the start of the segment.
 	reconnecting, restarted bool
 
-	streams     []*Stream
-	lockHolders [origin.Shares]*Connection
+	streams []*Stream
 
-	// admitters hold the admission lock, and heldSince is when a write first waited for that.
-	admitters []*Connection
+	// heldSince is when a write first waited for the admission lock.
 	heldSince virtual.Time
 	// led is the last timeline that was admitted on this disk, or that the disk began by itself from such a one. No copy has it.
 	led wal.Timeline
@@ -121,8 +120,8 @@ func (m *Member) boot() {
 // Crash stops the server at once. What it has flushed stays.
 func (m *Member) Crash() {
 	m.loseUnflushed()
-	m.admitters, m.heldSince = nil, 0
-	m.run, m.waiting, m.lockHolders, m.receiving, m.partial = 0, nil, [origin.Shares]*Connection{}, false, 0
+	m.Locks.ReleaseAll()
+	m.run, m.waiting, m.heldSince, m.receiving, m.partial = 0, nil, 0, false, 0
 	for _, s := range slices.Clone(m.streams) {
 		s.Break()
 	}

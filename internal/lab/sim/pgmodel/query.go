@@ -68,8 +68,8 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 	var straddled bool
 	m.query(func() {
 		straddled = m.straddled(m.tip().after.catalog)
-		s.Locked, s.LockedAnew = m.setLocks(session, question.Locks)
-		m.setAdmission(session, question.Admit)
+		s.Locked, s.LockedAnew = m.Locks.setShares(session, question.Locks)
+		m.Locks.setAdmission(session, m.primary && question.Admit.Timeline != 0 && question.Admit.Equal(m.history()))
 		s.NoDDL = question.DDL && m.primary && !slices.ContainsFunc(m.waiting, (*commit).alters)
 		s.Primary, s.Started, s.Clock, s.SyncStandbys = m.primary, m.started, m.now(), m.shard.syncStandbys
 		s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted
@@ -158,31 +158,6 @@ func (m *Member) Dial(reply func(primary origin.ServerTime, err error)) {
 			primary = m.started
 		}
 	}, func(err error) { reply(primary, err) })
-}
-
-// DropLockHolders ends the sessions that hold advisory locks, as an administrator might.
-func (m *Member) DropLockHolders() { m.lockHolders, m.admitters = [origin.Shares]*Connection{}, nil }
-
-// keeps reports whether the member still has a session.
-func (m *Member) keeps(session *Connection) bool {
-	return !session.closed && m.loop.Now()-session.lastUsed <= sessionTimeout
-}
-
-func (m *Member) setLocks(session *Connection, wanted origin.Locks) (locked, anew origin.Locks) {
-	for share, h := range m.lockHolders {
-		if h != nil && !m.keeps(h) {
-			h = nil
-		}
-		anew[share] = wanted[share] && h == nil
-		if anew[share] {
-			h = session
-		} else if !wanted[share] && h == session {
-			h = nil
-		}
-		m.lockHolders[share], locked[share] = h, h == session
-	}
-	session.lastUsed = m.loop.Now()
-	return locked, anew
 }
 
 // Fill answers as package fill would.

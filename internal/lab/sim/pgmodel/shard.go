@@ -126,6 +126,7 @@ func newShard(store *Store, number keyspace.Shard, kind Kind) *Shard {
 
 func (s *Shard) newMember(name string, log []*Record) *Member {
 	m := &Member{Name: name, Clock: virtual.NewClock(s.store.loop), shard: s, loop: s.store.loop, upstream: s.Primary}
+	m.Locks.loop = m.loop
 	m.log, m.shown, m.replayed = log, len(log), len(log)
 	m.boot()
 	return m
