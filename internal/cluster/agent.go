@@ -70,7 +70,7 @@ type agent struct {
 	ownChores, sharedChores Chores
 	// calm counts the renewals in a row that found every node in touch, by the revision of a key in formerDir.
 	calm map[int64]int
-	// harmless does the same for straysKey.
+	// harmless does the same for displacedKey.
 	harmless map[int64]int
 	// joined is the opposite of aliveRecord.Starting.
 	joined bool
@@ -151,7 +151,7 @@ func (a *agent) upkeep(ctx context.Context, due *renewal) error {
 	}
 	// After a gap the renewal counts as soon as the records have been read again. A node that waited for the next would be adrift.
 	trusted := a.renewed.began != 0 && a.loads.Load() >= a.renewed.loadsDue
-	if err := a.ownChores.Run(ctx, a.putBackIfBehind, a.defendName, a.reviewStrays, a.publishRecord, a.announce); err != nil {
+	if err := a.ownChores.Run(ctx, a.putBackIfBehind, a.defendName, a.reviewDisplaced, a.publishRecord, a.announce); err != nil {
 		return err
 	}
 	if trusted {
@@ -160,7 +160,7 @@ func (a *agent) upkeep(ctx context.Context, due *renewal) error {
 	if due == nil {
 		return nil
 	}
-	return a.sharedChores.Run(ctx, a.evict, a.settle, a.forgetStrays, a.forgetNames)
+	return a.sharedChores.Run(ctx, a.evict, a.settle, a.forgetDisplaced, a.forgetNames)
 }
 
 func (a *agent) putBackIfBehind(ctx context.Context) error {

@@ -64,7 +64,7 @@ func (a *agent) join(ctx context.Context, reached func()) error {
 		},
 		func() error { return a.checkVigil(ctx, alone) },
 		func() error { return a.claimName(ctx) },
-		func() error { return a.reviewStrays(ctx) },
+		func() error { return a.reviewDisplaced(ctx) },
 		func() (err error) {
 			if waits {
 				if err := cmp.Or(a.renew(ctx), a.defendName(ctx)); err != nil {

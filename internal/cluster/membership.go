@@ -195,8 +195,8 @@ func (a *agent) evict(ctx context.Context) error {
 	slices.Sort(dead)
 	for some := range slices.Chunk(dead, removedAtOnce) {
 		conditions, changes := a.rostersOfRemoved()
-		unchanged, strays := a.withStrays(some...)
-		conditions, changes = append(conditions, unchanged), append(changes, strays)
+		unchanged, displaced := a.withDisplaced(some...)
+		conditions, changes = append(conditions, unchanged), append(changes, displaced)
 		for _, id := range some {
 			conditions = append(conditions, a.unchanged(aliveKey(id), 0), a.unchanged(nodeKey(id), lapsed[id]))
 			changes = append(changes, remove(nodeKey(id)))

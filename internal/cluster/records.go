@@ -59,8 +59,8 @@ const (
 	formerFileKey = formerDir + "file"
 	// removedKey holds the rosters that nodes had when they were removed for silence. They may still run.
 	removedKey = "removed"
-	// straysKey holds the strays, the oldest first.
-	straysKey = "strays"
+	// displacedKey holds the displaced nodes, the oldest first. Its text is in users' etcds, and so must stay.
+	displacedKey = "strays"
 	// vigilKey holds a vigil, which is about one etcd and so is not put back. doubtedKey holds doubts.
 	vigilKey   = "vigil"
 	doubtedKey = "doubted"
@@ -216,18 +216,18 @@ type records struct {
 	// behind says that etcd has lost changes that this node has seen. The view ignores such records.
 	behind bool
 
-	nodes   map[placement.NodeID]nodeRecord
-	alive   map[placement.NodeID]aliveRecord
-	files   map[placement.NodeID]fileRecord
-	decided decisions
-	marks   map[string]bool
-	pasts   map[string]storedPast
-	remains map[string]protocol.Remains
-	former  map[string][]roster
-	removed []roster
-	strays  []stray
-	vigil   vigil
-	doubted doubts
+	nodes     map[placement.NodeID]nodeRecord
+	alive     map[placement.NodeID]aliveRecord
+	files     map[placement.NodeID]fileRecord
+	decided   decisions
+	marks     map[string]bool
+	pasts     map[string]storedPast
+	remains   map[string]protocol.Remains
+	former    map[string][]roster
+	removed   []roster
+	displaced []displacedNode
+	vigil     vigil
+	doubted   doubts
 
 	primaries map[string]storedRecord
 }
@@ -289,8 +289,8 @@ func (r *records) apply(c change) (err error) {
 		err = r.applyEdition(c)
 	case c.key == removedKey:
 		r.removed, err = decodeOrZero[[]roster](c.value)
-	case c.key == straysKey:
-		r.strays, err = decodeOrZero[[]stray](c.value)
+	case c.key == displacedKey:
+		r.displaced, err = decodeOrZero[[]displacedNode](c.value)
 	case c.key == vigilKey:
 		r.vigil, err = decodeOrZero[vigil](c.value)
 	case c.key == doubtedKey:

@@ -19,7 +19,7 @@ removal was tried, and missed a node that was cut off just before the reload. No
 trusts no member until it hears etcd or most nodes. A node without etcd that is in a minority refuses in any case.
 
 That left half of the nodes or more, cut off together with a server that the others cannot reach and replace. To those nodes that is the same as etcd being down and the others dead,
-when reads must go on. But the other side can tell that it has told nobody, so it now makes no such change (`cluster/strays.go`). etcd lists the nodes that were removed for silence.
+when reads must go on. But the other side can tell that it has told nobody, so it now makes no such change (`cluster/displaced.go`). etcd lists the nodes that were removed for silence.
 Before a change of settings or a mark, a node calls the roll, since a liveness key may be seconds old. If enough nodes are silent to serve, it asks whether enough members answer to carry a notice.
 If not, the change waits for either, or for `freshet stopped`. A node that starts alone waits too, and other starting nodes do not count it as running.
 
@@ -34,4 +34,4 @@ As for N40. With etcd down, reads also stop once over half of the nodes are lost
 `TestARemovedKeeperThatStillReachesTheStoreLetsGoOfTheLimit` and `TestACutOffNodeGivesWayToAClusterThatWasFoundedAnew`. Without the change the node kept its lock, and went on serving.
 `TestACutOffNodeDoesNotServeAServerThatTheClusterHasLeft`, `TestANodeThatStartsWithAnotherServerTellsOneThatIsCutOff` and `TestANodeWithoutEtcdRefusesWhileItIsInAMinority` each failed before their rule.
 `TestAServerIsNotReplacedWhileHalfOfTheNodesMayStillServeIt` and `TestANodeDoesNotStartWithAnotherServerWhileHalfOfTheNodesMayStillServeTheOld` (real processes) failed while
-the check still got through to the old server. `strays_test.go` covers marks, larger clusters and names that are used again.
+the check still got through to the old server. `displaced_test.go` covers marks, larger clusters and names that are used again.

@@ -66,7 +66,7 @@ func TestASilentMinorityHoldsUpNoMarkAndIsForgotten(t *testing.T) {
 	w, c, _ := losing(t, 5, 2)
 	eventually(t, "the nodes are removed", func() bool { return len(c.View().Map.Nodes) == 3 })
 	eventually(t, "the mark is taken", func() bool { return c.MarkOut(t.Context(), 0, "y", true) == nil })
-	eventually(t, "the nodes are forgotten", func() bool { return !w.has(straysKey) })
+	eventually(t, "the nodes are forgotten", func() bool { return !w.has(displacedKey) })
 }
 
 func TestOnlyAProcessAtTheSameAddressShowsThatASilentOneHasStopped(t *testing.T) {

@@ -21,8 +21,8 @@ import (
 // a dead node from one that is cut off. That takes its return, or the operator's word.
 
 const (
-	// rememberedStrays bounds the record of them.
-	rememberedStrays = 500
+	// rememberedDisplaced bounds the record of them.
+	rememberedDisplaced = 500
 	// greetPatience is how long a node has to answer, before its liveness key is watched instead.
 	greetPatience = 300 * time.Millisecond
 )
@@ -33,15 +33,15 @@ var errUntold = fmt.Errorf("%w: some nodes might never hear of it", ErrUnsettled
 // CheckReach fails unless enough members of each of some shards answer that no keeper can do without all of those.
 type CheckReach func(ctx context.Context, asker string, spec config.Spec, shards []keyspace.Shard, password func(url string) string) error
 
-// stray is a process that lost its place in the cluster without saying that it had stopped.
-type stray struct {
+// displacedNode is a process that lost its place in the cluster without saying that it had stopped.
+type displacedNode struct {
 	ID   placement.NodeID `json:"id"`
 	Peer string           `json:"peer"`
-	// Among is how many nodes it knew of, at least, without the strays before it.
+	// Among is how many nodes it knew of, at least, without the displaced nodes before it.
 	Among int `json:"among"`
 }
 
-func (s stray) is(node placement.Node) bool { return s.ID == node.ID && s.Peer == node.Peer }
+func (s displacedNode) is(node placement.Node) bool { return s.ID == node.ID && s.Peer == node.Peer }
 
 // among counts the nodes that some silent ones must know of. They may have missed those that are still joining.
 func (r *records) among(silent []placement.NodeID) (n int) {
@@ -53,23 +53,23 @@ func (r *records) among(silent []placement.NodeID) (n int) {
 	return n
 }
 
-// withStrays returns the record of the strays with listed nodes added, and the condition for writing it.
-func (a *agent) withStrays(ids ...placement.NodeID) (unchanged clientv3.Cmp, record change) {
+// withDisplaced returns the record of the displaced nodes with listed nodes added, and the condition for writing it.
+func (a *agent) withDisplaced(ids ...placement.NodeID) (unchanged clientv3.Cmp, record change) {
 	a.state.read(func(r *records) {
-		var added []stray
+		var added []displacedNode
 		among := r.among(append(r.absent(), ids...))
 		for before, id := range ids {
-			added = append(added, stray{ID: id, Peer: r.nodes[id].Peer, Among: among - before})
+			added = append(added, displacedNode{ID: id, Peer: r.nodes[id].Peer, Among: among - before})
 		}
-		unchanged, record = a.unchanged(straysKey, r.revisions[straysKey]), put(straysKey, remember(r.strays, added, rememberedStrays))
+		unchanged, record = a.unchanged(displacedKey, r.revisions[displacedKey]), put(displacedKey, remember(r.displaced, added, rememberedDisplaced))
 	})
 	return unchanged, record
 }
 
-// mayServe returns the strays and the silent nodes, if they are enough to go on by themselves.
+// mayServe returns the displaced nodes and the silent nodes, if they are enough to go on by themselves.
 func (r *records) mayServe(silent []placement.NodeID) []placement.NodeID {
-	for i, first := range r.strays {
-		if group := r.strays[i:]; 2*(len(group)+len(silent)) >= first.Among {
+	for i, first := range r.displaced {
+		if group := r.displaced[i:]; 2*(len(group)+len(silent)) >= first.Among {
 			names := slices.Clone(silent)
 			for _, s := range group {
 				names = append(names, s.ID)
@@ -84,40 +84,40 @@ func (r *records) mayServe(silent []placement.NodeID) []placement.NodeID {
 	return nil
 }
 
-// reviewStrays notes the process whose name this one has taken at another address, and forgets one that had this address.
-func (a *agent) reviewStrays(ctx context.Context) error {
+// reviewDisplaced notes the process whose name this one has taken at another address, and forgets one that had this address.
+func (a *agent) reviewDisplaced(ctx context.Context) error {
 	self := a.cluster.config.Load().Self()
 	var listed placement.Node
-	var strays []stray
+	var displaced []displacedNode
 	var unchanged clientv3.Cmp
 	a.state.read(func(r *records) {
-		listed, strays, unchanged = r.nodes[self.ID].Node, slices.Clone(r.strays), a.unchanged(straysKey, r.revisions[straysKey])
+		listed, displaced, unchanged = r.nodes[self.ID].Node, slices.Clone(r.displaced), a.unchanged(displacedKey, r.revisions[displacedKey])
 	})
-	if others := slices.DeleteFunc(slices.Clone(strays), func(s stray) bool { return s.is(self) }); len(others) < len(strays) {
-		if err := a.commit(ctx, []clientv3.Cmp{unchanged}, put(straysKey, others)); err != nil {
+	if others := slices.DeleteFunc(slices.Clone(displaced), func(s displacedNode) bool { return s.is(self) }); len(others) < len(displaced) {
+		if err := a.commit(ctx, []clientv3.Cmp{unchanged}, put(displacedKey, others)); err != nil {
 			return err
 		}
 	}
-	if listed.ID == "" || listed.Peer == self.Peer || slices.ContainsFunc(strays, func(s stray) bool { return s.is(listed) }) {
+	if listed.ID == "" || listed.Peer == self.Peer || slices.ContainsFunc(displaced, func(s displacedNode) bool { return s.is(listed) }) {
 		return nil
 	}
-	unchanged, record := a.withStrays(self.ID)
+	unchanged, record := a.withDisplaced(self.ID)
 	return a.commit(ctx, []clientv3.Cmp{unchanged}, record)
 }
 
-// forgetStrays drops strays that are too few to serve, once it is clear that no other node is about to join them. It is called after each renewal.
-func (a *agent) forgetStrays(ctx context.Context) error {
+// forgetDisplaced drops displaced nodes that are too few to serve, once it is clear that no other node is about to join them. It is called after each renewal.
+func (a *agent) forgetDisplaced(ctx context.Context) error {
 	var revision int64
 	a.state.read(func(r *records) {
-		if len(r.strays) > 0 && len(r.absent()) == 0 && r.mayServe(nil) == nil {
-			revision = r.revisions[straysKey]
+		if len(r.displaced) > 0 && len(r.absent()) == 0 && r.mayServe(nil) == nil {
+			revision = r.revisions[displacedKey]
 		}
 	})
 	a.harmless = map[int64]int{revision: a.harmless[revision] + 1}
 	if revision == 0 || a.harmless[revision] < settleAfter+a.patience() {
 		return nil
 	}
-	return a.commit(ctx, []clientv3.Cmp{a.unchanged(straysKey, revision)}, remove(straysKey))
+	return a.commit(ctx, []clientv3.Cmp{a.unchanged(displacedKey, revision)}, remove(displacedKey))
 }
 
 // callRoll returns mayServe of the nodes that give no sign of life from now on. A liveness key alone may be seconds old.
@@ -207,7 +207,7 @@ func noteStopped(ctx context.Context, cfg *config.Etcd, names []placement.NodeID
 	write := func(conditions []clientv3.Cmp, changes ...change) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		conditions = append(conditions, a.unchanged(straysKey, r.revisions[straysKey]))
+		conditions = append(conditions, a.unchanged(displacedKey, r.revisions[displacedKey]))
 		written, err := client.Txn(ctx).If(conditions...).Then(append(a.operations(changes), a.touch(editionKey))...).Commit()
 		if err == nil && !written.Succeeded {
 			return errRaced
@@ -225,7 +225,7 @@ func noteStopped(ctx context.Context, cfg *config.Etcd, names []placement.NodeID
 			return err
 		}
 	}
-	return write(nil, put(straysKey, slices.DeleteFunc(slices.Clone(r.strays), func(s stray) bool { return slices.Contains(names, s.ID) })))
+	return write(nil, put(displacedKey, slices.DeleteFunc(slices.Clone(r.displaced), func(s displacedNode) bool { return slices.Contains(names, s.ID) })))
 }
 
 // stillListed returns those of some stopped nodes that have yet to be removed. It fails if one cannot have stopped.
@@ -233,10 +233,10 @@ func (r *records) stillListed(names []placement.NodeID) (listed []placement.Node
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		_, alive := r.alive[id]
 		_, known := r.files[id]
-		switch strayed := slices.ContainsFunc(r.strays, func(s stray) bool { return s.ID == id }); {
-		case !known && !strayed && r.nodes[id].ID == "":
+		switch wasDisplaced := slices.ContainsFunc(r.displaced, func(s displacedNode) bool { return s.ID == id }); {
+		case !known && !wasDisplaced && r.nodes[id].ID == "":
 			return nil, fmt.Errorf("the cluster has had no node %q", id)
-		case alive && !strayed:
+		case alive && !wasDisplaced:
 			return nil, fmt.Errorf("node %q is in touch with etcd; if it has just stopped, try again in a few seconds", id)
 		case !alive && r.nodes[id].ID != "":
 			listed = append(listed, id)
