@@ -68,7 +68,7 @@ func roundsCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().AddFlagSet(shared)
-	cmd.Flags().StringSliceVar(&names, "systems", []string{null, "freshet", "memcached", "valkey", "valkey-replicas", "rueidis", "rueidis-cache"}, systemsHelp)
+	cmd.Flags().StringSliceVar(&names, "systems", []string{null, "null-blocking", "freshet", "memcached", "valkey", "valkey-replicas", "rueidis", "rueidis-cache"}, systemsHelp)
 	cmd.Flags().StringVar(&floor, "floor", "bin/floor", "the `program` that shows the least that each shape can cost; empty for none")
 	cmd.Flags().IntVar(&rounds, "rounds", 3, "runs of each system on each workload")
 	cmd.Flags().StringVar(&out, "out", "bin/results", "`directory` for each run's JSON, which has a series for every second")
@@ -89,7 +89,7 @@ func plan(paths, names []string, rounds int, out string) (runs []plannedRun, err
 				if _, err := parseSystem(name); err != nil {
 					return nil, err
 				}
-				if name != null || !hasFaults(w) {
+				if !isNull(name) || !hasFaults(w) {
 					file := fmt.Sprintf("%s.%s.%d.json", filepath.Base(w.Name), name, round+1)
 					runs = append(runs, plannedRun{name, path, filepath.Join(out, file)})
 				}

@@ -121,7 +121,7 @@ func (s settings) run(ctx context.Context, l bench.Local, name, path, profile st
 	l.Scale, l.Shards, l.Nodes = s.scale, w.MinShards, cmp.Or(s.nodes, w.MinNodes)
 	l.Apps, l.LocalReads = s.apps, sys.local && sys.server == ""
 	l.Tick, l.Copies = s.tick, s.copies
-	l.Null, l.Blocking, l.Linger, l.Procs = name == null, sys.blocking, sys.linger, s.procs
+	l.Null, l.Blocking, l.Linger, l.Procs = sys.null, sys.blocking, sys.linger, s.procs
 	l.Connect = sys.connector()
 	if sys.server != "" {
 		l.Peer = func(ctx context.Context, store *rig.Rig, w *workload.Workload) (bench.Peer, error) {

@@ -25,27 +25,27 @@ type system struct {
 
 const (
 	null        = "null"
-	systemsHelp = "null (the bench alone), freshet, freshet-blocking, freshet-local, freshet-local-blocking, memcached, valkey (one MGET for each batch), valkey-replicas, valkey-local, " +
-		"rueidis (Valkey, auto-pipelined) or rueidis-cache, each with an optional batching delay, as in valkey@1ms"
+	systemsHelp = "null (the bench alone), freshet, freshet-local, memcached, valkey (one MGET for each batch), valkey-replicas, valkey-local, " +
+		"rueidis (Valkey, auto-pipelined) or rueidis-cache, each with an optional -blocking and batching delay, as in valkey-blocking@1ms"
 )
 
 var systems = map[string]system{
-	null:                     {null: true},
-	"freshet":                {},
-	"freshet-blocking":       {blocking: true},
-	"freshet-local":          {local: true},
-	"freshet-local-blocking": {local: true, blocking: true},
-	"valkey-replicas":        {server: "valkey", linger: time.Millisecond, replicas: true},
-	"valkey-local":           {server: "valkey", linger: time.Millisecond, replicas: true, local: true},
-	"rueidis-cache":          {server: "valkey", blocking: true, autoPipeline: true, clientCache: true},
-	"memcached":              {server: "memcached", linger: time.Millisecond},
-	"valkey":                 {server: "valkey", linger: time.Millisecond},
-	"rueidis":                {server: "valkey", linger: time.Millisecond, blocking: true, autoPipeline: true},
+	null:              {null: true},
+	"freshet":         {},
+	"freshet-local":   {local: true},
+	"valkey-replicas": {server: "valkey", linger: time.Millisecond, replicas: true},
+	"valkey-local":    {server: "valkey", linger: time.Millisecond, replicas: true, local: true},
+	"rueidis-cache":   {server: "valkey", blocking: true, autoPipeline: true, clientCache: true},
+	"memcached":       {server: "memcached", linger: time.Millisecond},
+	"valkey":          {server: "valkey", linger: time.Millisecond},
+	"rueidis":         {server: "valkey", linger: time.Millisecond, blocking: true, autoPipeline: true},
 }
 
 func parseSystem(text string) (s system, err error) {
 	name, linger, hasLinger := strings.Cut(text, "@")
+	name, blocking := strings.CutSuffix(name, "-blocking")
 	s, known := systems[name]
+	s.blocking = s.blocking || blocking
 	if !known {
 		return s, fmt.Errorf("there is no system %q; choose %s", name, systemsHelp)
 	}
@@ -60,6 +60,20 @@ func parseSystem(text string) (s system, err error) {
 func isBaseline(text string) bool {
 	s, _ := parseSystem(text)
 	return s.server != ""
+}
+
+func isNull(text string) bool {
+	s, _ := parseSystem(text)
+	return s.null
+}
+
+// nullFor names the null that is driven as a system is. Handing each call to a goroutine is the bench's
+// work, and costs the same whatever that goroutine then calls.
+func nullFor(text string) string {
+	if s, _ := parseSystem(text); s.blocking {
+		return null + "-blocking"
+	}
+	return null
 }
 
 func (s system) baseline() deployment.Options {

@@ -134,6 +134,17 @@ func printTables(out io.Writer, files []string) error {
 
 func loopMicros(o *outcome) float64 { return o.LoopMicros }
 
+// nullCores returns what the bench alone took, by the name of each null that ran.
+func nullCores(groups []runs) map[string]float64 {
+	cores := map[string]float64{}
+	for _, g := range groups {
+		if isNull(g[0].System) {
+			cores[g[0].System] = g.median(benchCores)
+		}
+	}
+	return cores
+}
+
 func printTable(out io.Writer, all runs) {
 	first, groups := all[0], all.bySystem()
 	fmt.Fprintf(out, "\n%s at scale %g: %.0f reads/s for %g s; medians, with ranges\n\n", first.Name, first.Record.Run.Scale, first.ReadsPerSecond, seconds(first))
@@ -161,18 +172,27 @@ func printTable(out io.Writer, all runs) {
 	var rates []column
 	if i := slices.IndexFunc(groups, func(g runs) bool { return g[0].System == null }); i >= 0 {
 		alone := groups[i]
-		own, plain := alone.median(benchCores), alone.median(writerCores)
-		library := func(o *outcome) float64 { return max(0, benchCores(o)-own) }
+		own, plain := nullCores(groups), alone.median(writerCores)
+		withGoroutines := func(o *outcome) float64 { return max(0, benchCores(o)-own[null]) }
+		library := func(o *outcome) float64 { return max(0, benchCores(o)-cmp.Or(own[nullFor(o.System)], own[null])) }
 		tokens := func(o *outcome) float64 { return max(0, writerCores(o)-plain) }
-		groups = slices.Delete(groups, i, i+1)
 		if alone.median(loopMicros) > 0 {
 			defer fmt.Fprintf(out, "1,000 goroutines that only park, are woken in batches and check a new row took %s µs a read.\n", alone.spread("%.2f", loopMicros))
 		}
-		defer fmt.Fprintf(out, "The bench alone took %s cores. The client library's share is what the process took beyond that.\n", alone.spread("%.2f", benchCores))
+		for _, g := range slices.Backward(groups) {
+			if isNull(g[0].System) {
+				defer fmt.Fprintf(out, "The bench alone (%s) took %s cores. The client library's share is what the process took beyond that.\n", g[0].System, g.spread("%.2f", benchCores))
+			}
+		}
 		columns = append(columns, column{"Client library, cores", "%.2f", library})
 		rates = append(rates, column{"k reads/s per core of library, servers and stream", "%.1f", perCore(library, nodeCores)},
 			column{"k reads/s per core, with probes, decoding and fills", "%.1f", perCore(library, nodeCores, storeCores)},
 			column{"k reads/s per core, with triggers and tokens too", "%.1f", perCore(library, nodeCores, storeCores, tokens)})
+		if len(own) > 1 {
+			columns = append(columns, column{"Client library and callers' goroutines, cores", "%.2f", withGoroutines})
+			rates = append(rates, column{"k reads/s per core of library, servers, stream and callers' goroutines", "%.1f", perCore(withGoroutines, nodeCores)})
+		}
+		groups = slices.DeleteFunc(groups, func(g runs) bool { return isNull(g[0].System) })
 	}
 	if len(first.Faults) == 0 {
 		rates = append(rates, column{"k reads/s per core, bench included", "%.1f", perCore(benchCores, nodeCores)})

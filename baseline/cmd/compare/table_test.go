@@ -34,6 +34,22 @@ func TestRatioIsToTheBestBaselineWithinTheLatencyLimit(t *testing.T) {
 	}
 }
 
+func TestEveryBlockingClientIsSetAgainstTheBlockingNull(t *testing.T) {
+	var out strings.Builder
+	printTable(&out, runs{
+		second(null, 0, 1, 0), second("null-blocking", 0, 2, 0), second("freshet", 1, 1.5, 2),
+		second("freshet-blocking", 1, 2.75, 2), second("valkey-blocking@2ms", 1, 4, 4), second("rueidis", 1, 5, 4),
+	})
+	for _, want := range []string{
+		"| Client library, cores | 0.50 | 0.75 | 2.00 | 3.00 |\n",
+		"| Client library and callers' goroutines, cores | 0.50 | 1.75 | 3.00 | 4.00 |\n",
+	} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("%q is not in %s", want, &out)
+		}
+	}
+}
+
 func TestPlotShowsTheBaselineThatLosesLeastAfterWarmUp(t *testing.T) {
 	var all runs
 	for system, lost := range map[string]float64{"freshet": 0.1, "valkey": 2, "memcached": 1} {
