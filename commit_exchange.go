@@ -3,8 +3,11 @@ package freshet
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
+	"net"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -25,14 +28,17 @@ const (
 func exchange(ctx context.Context, db *pgx.Conn, batch []byte, note func(pgproto3.BackendMessage)) error {
 	conn := db.PgConn()
 	socket := conn.Conn()
-	// The server stops reading a long batch while nobody takes its notices.
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
+	write := func() {
 		if _, err := socket.Write(batch); err != nil {
 			_ = socket.Close()
 		}
-	}()
+	}
+	var writing sync.WaitGroup
+	if takesAtOnce(socket, batch) {
+		write()
+	} else {
+		writing.Go(write) // The server stops reading a long batch while nobody takes its notices.
+	}
 
 	// Only the reading is interrupted, since the server would wait for the rest of a torn batch.
 	interrupted := make(chan struct{})
@@ -53,8 +59,23 @@ func exchange(ctx context.Context, db *pgx.Conn, batch []byte, note func(pgproto
 		abandon(conn)
 		return cmp.Or(ctx.Err(), err)
 	}
-	<-written
+	writing.Wait()
 	return nil
+}
+
+// shortBatchBytes fit in the smallest buffer that the kernel gives a socket.
+const shortBatchBytes = 2048
+
+// takesAtOnce reports whether a write cannot wait, and so needs no goroutine, which would wake a thread.
+// The kernel's buffer is empty, since the server has answered all that was sent. A connection of the application's own may have none.
+func takesAtOnce(socket net.Conn, batch []byte) bool {
+	switch socket := socket.(type) {
+	case *tls.Conn:
+		return takesAtOnce(socket.NetConn(), batch)
+	case *net.TCPConn, *net.UnixConn:
+		return len(batch) <= shortBatchBytes
+	}
+	return false
 }
 
 func receiveReply(receive func() (pgproto3.BackendMessage, error), note func(pgproto3.BackendMessage)) error {
