@@ -23,6 +23,20 @@ type Portable interface {
 	Resume(saved string) (Reader, error)
 }
 
+// rooted stands in for a target whose sessions cannot move. Its generators send the same notices and make
+// the same reads, unjudged, so that the bench's own cost is the same for every target.
+type rooted struct{ Reader }
+
+func (rooted) Save(Session) string             { return "" }
+func (r rooted) Resume(string) (Reader, error) { return r.Reader, nil }
+
+func (g *Generator) portable() Portable {
+	if portable, ok := g.target.(Portable); ok {
+		return portable
+	}
+	return rooted{g.target}
+}
+
 // handover is a session on its way to the next generator, with the write that it has just made.
 type handover struct {
 	Session string
@@ -32,9 +46,9 @@ type handover struct {
 
 // offer hands a session over if the last one has left.
 func (g *Generator) offer(s check.Session, id trips.ID, v trips.Version) {
-	if portable, ok := g.target.(Portable); ok && g.Share.Generators > 1 && v.Present() && len(g.handovers) == 0 {
+	if g.Share.Generators > 1 && v.Present() && len(g.handovers) == 0 {
 		select {
-		case g.handovers <- handover{portable.Save(g.sessions[s].Session), id, v.Rev}:
+		case g.handovers <- handover{g.portable().Save(g.sessions[s].Session), id, v.Rev}:
 		default:
 		}
 	}
@@ -43,8 +57,7 @@ func (g *Generator) offer(s check.Session, id trips.ID, v trips.Version) {
 // handOver passes sessions round the generators until ctx ends. They go by NOTIFY, through the primary
 // of the first shard, since generators know no address of each other. Those that meet a failover are lost.
 func (g *Generator) handOver(ctx context.Context) {
-	portable, ok := g.target.(Portable)
-	if !ok || g.Share.Generators == 1 {
+	if g.Share.Generators == 1 {
 		return
 	}
 	channel := func(generator int) string { return fmt.Sprint("generator", generator%g.Share.Generators) }
@@ -77,7 +90,7 @@ func (g *Generator) handOver(ctx context.Context) {
 			if err != nil {
 				return err
 			}
-			all.Go(func() { g.takeOver(ctx, portable, h) })
+			all.Go(func() { g.takeOver(ctx, g.portable(), h) })
 		}
 	})
 }
@@ -93,7 +106,8 @@ func (g *Generator) takeOver(ctx context.Context, portable Portable, h handover)
 		view = rand.N(trips.Views)
 	}
 	read := check.Read{Key: trips.Foreign(h.ID).With(view), Session: check.NoSession, Start: g.Now()}
-	if row, err := session.Get(ctx, view.CacheKey(h.ID)); err == nil {
+	row, err := session.Get(ctx, view.CacheKey(h.ID))
+	if _, unjudged := portable.(rooted); err == nil && !unjudged {
 		read.End = g.Now()
 		g.Checker.HandedOver(read, h.Rev, row)
 	}

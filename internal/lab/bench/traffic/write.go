@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/bench/check"
 	"github.com/freshet/freshet/internal/lab/bench/trips"
 )
@@ -54,7 +55,7 @@ func (g *Generator) write(key trips.Key, what change, s check.Session) (acked ti
 		if err := g.committing(tx, key, old, next, certain); err != nil {
 			return err
 		}
-		if err := g.sessions[s].Commit(ctx, tx, id.CacheKey()); err != nil {
+		if err := commit(ctx, g.sessions[s].Session, tx, id.CacheKey()); err != nil {
 			return err
 		}
 		acked = g.Now()
@@ -70,6 +71,23 @@ func (g *Generator) write(key trips.Key, what change, s check.Session) (acked ti
 	}
 	return acked, nil
 }
+
+// commit ends a write by the call that a session's users are told to make. For the Go client that is Write.
+func commit(ctx context.Context, s Session, tx pgx.Tx, key string) error {
+	own, isClient := s.(*freshet.Session)
+	if !isClient {
+		return s.Commit(ctx, tx, key)
+	}
+	return own.Write(ctx, begun{tx}, func(tx *freshet.Tx) error {
+		tx.Changed(key)
+		return nil
+	})
+}
+
+// begun is a freshet.DB whose one transaction has begun, as it does for every target.
+type begun struct{ tx pgx.Tx }
+
+func (b begun) BeginTx(context.Context, pgx.TxOptions) (pgx.Tx, error) { return b.tx, nil }
 
 // A write travels with its BEGIN, which saves one of three round trips. That reply does not say how
 // many rows were written, so a statement that finds none divides by zero.
