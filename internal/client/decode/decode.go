@@ -266,11 +266,11 @@ func snakeCase(name string) string {
 }
 
 func decodeString(text []byte, v reflect.Value) error {
-	unquoted, ok := unquote(text)
+	unescaped, ok := unescape(text)
 	if !ok {
 		return mismatch(text, v)
 	}
-	v.SetString(string(unquoted))
+	v.SetString(unescaped)
 	return nil
 }
 

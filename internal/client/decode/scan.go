@@ -2,7 +2,6 @@ package decode
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 )
 
@@ -111,7 +110,6 @@ func unquote(value []byte) (text []byte, isString bool) {
 	if bytes.IndexByte(value, '\\') < 0 {
 		return value[1 : len(value)-1], true
 	}
-	var unescaped string
-	err := json.Unmarshal(value, &unescaped)
-	return []byte(unescaped), err == nil
+	unescaped, ok := unescape(value)
+	return []byte(unescaped), ok
 }
