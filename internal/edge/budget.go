@@ -105,9 +105,16 @@ func (s *connection) mustCollectFirst() bool {
 		replies > lightBytes && 3*replies+int64(s.backlog.held()) > s.buffers.pool.free()
 }
 
+// mayKeepOutput reports whether much is unsent, and the pool can easily spare its whole buffer. A long reply
+// leaves in many writes, and to move its rest to ever smaller buffers costs more than they do.
+func (s *connection) mayKeepOutput() bool {
+	others := s.buffers.pool.used.Load() - s.buffers.used.Load()
+	return len(s.output()) > lightBytes && others+int64(cap(s.out.Buf)) < s.buffers.pool.limit/8
+}
+
 // account books what the connection keeps until its next step, with what its link keeps for it.
 func (s *connection) account(linkBytes int) {
-	if unsent := s.output(); len(unsent) > 0 && cap(s.out.Buf) > 2*len(unsent)+lightBytes {
+	if unsent := s.output(); len(unsent) > 0 && cap(s.out.Buf) > 2*len(unsent)+lightBytes && !s.mayKeepOutput() {
 		// The buffer grew for another connection's replies, or for some that have been sent. To drop
 		// it would make an overloaded node grow a new one for every turn.
 		s.giveBack(slices.Clone(unsent))
