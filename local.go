@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/freshet/freshet/internal/client/dispatch"
@@ -71,8 +72,14 @@ var lentRows = sync.Pool{New: func() any { return new([]byte) }}
 
 // lendLocally is readLocally for a row that is valid only during a callback.
 func (c *Client) lendLocally(ctx context.Context, request dispatch.Request, key string, index int, to dispatch.Receiver) bool {
-	if c.local == nil || mustUnwind() {
+	if c.local == nil {
 		return false
+	}
+	if rand.Uint32()%markEvery == 0 {
+		defer markedCallbacks.Add(-1)
+		if markedCallbacks.Add(1) > 1 && stackIsDeep() {
+			return false
+		}
 	}
 	buffer := lentRows.Get().(*[]byte)
 	defer lentRows.Put(buffer)
@@ -83,12 +90,17 @@ func (c *Client) lendLocally(ctx context.Context, request dispatch.Request, key 
 	return ok
 }
 
-// mustUnwind now and then reports that the stack is deep. Callbacks that each start the next read would overflow it, which
-// ends the process. So one read goes to the node, and its callback starts afresh. A look is too slow for every hit.
-func mustUnwind() bool {
-	const lookEvery, maxFrames = 512, 1000
+// Callbacks that each start the next read would overflow the stack, which ends the process. So a read that finds
+// it deep goes to the node, and its callback starts afresh. A look costs as much as thirty hits. So one read in
+// markEvery is marked, and looks only if another's callback is running, as it must be in a deep stack.
+const markEvery = 512
+
+var markedCallbacks atomic.Int64
+
+func stackIsDeep() bool {
+	const maxFrames = 1000
 	var frame [1]uintptr
-	return rand.Uint32()%lookEvery == 0 && runtime.Callers(maxFrames, frame[:]) > 0
+	return runtime.Callers(maxFrames, frame[:]) > 0
 }
 
 // remainder is the keys of a multi-get that are left for the nodes, and their places among all its keys.
