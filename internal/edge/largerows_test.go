@@ -28,6 +28,22 @@ func TestABlockedConnectionKeepsOnlyWhatIsUnsent(t *testing.T) {
 	}
 }
 
+func TestALongReplyStaysInItsBufferUntilOthersNeedMemory(t *testing.T) {
+	h := newHarness(t, Options{})
+	s, other := h.detached(), h.detached()
+	s.step(1, encode("GET big:1"))
+	s.markSent(len(s.output()) - 2*lightBytes)
+	rest := s.output()
+	if s.account(0); &s.output()[0] != &rest[0] || s.buffers.used.Load() < int64(cap(s.out.Buf)) {
+		t.Errorf("with memory to spare the reply moved, or only %d bytes were booked", s.buffers.used.Load())
+	}
+	other.buffers.set(buffersBytes / 8)
+	defer other.buffers.set(0)
+	if s.account(0); cap(s.out.Buf) > 3*lightBytes || !slices.Equal(s.output(), rest) {
+		t.Errorf("it then keeps a buffer of %d bytes, or the reply has changed", cap(s.out.Buf))
+	}
+}
+
 func TestLargeRowsReachAClientThatFallsBehind(t *testing.T) {
 	onBothLinks(t, Options{}, func(_ *testing.T, h *harness) {
 		var requests, wants []string
