@@ -55,6 +55,14 @@ func (f *facts) addIndexes(t *table, tree []relationFact) error {
 			return fmt.Errorf("no valid index of %s serves the list, so a fill would scan or sort; run %s", r.qualified(), t.createIndex(r))
 		}
 	}
+	if t.plan.Index == 0 {
+		var own []uint32
+		for _, index := range t.indexes {
+			own = append(own, uint32(index.OID))
+		}
+		slices.Sort(own)
+		t.plan.PartIndexes = fill.PackOIDs(own)
+	}
 	return nil
 }
 

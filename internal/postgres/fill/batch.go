@@ -189,7 +189,7 @@ func (c *conn) exchange(l *lookup, parameters [][][]byte, fills []origin.Fill, k
 		c.add(before, nil, nil, allBinary)
 		c.replanIfDue(l)
 		for _, values := range parameters {
-			c.add(l.sql, values, l.formats, nil)
+			c.add(l.searchSQL(), values, l.formats, nil)
 		}
 		c.add(after, nil, nil, allBinary)
 		if c.pooled {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -147,7 +148,9 @@ func (c *conn) start() error {
 	if c.pooled = string(results[1].Rows[0][0]) != strconv.FormatUint(uint64(c.pg.PID()), 10); c.pooled {
 		return nil
 	}
-	return fillSettings.Apply(context.Background(), c.pg)
+	session := maps.Clone(fillSettings)
+	maps.Copy(session, plainScans)
+	return session.Apply(context.Background(), c.pg)
 }
 
 // lookup returns a plan's lookup, prepared on this connection.

@@ -23,7 +23,9 @@ func BenchmarkCost(b *testing.B) {
 	}
 	const listed = "CREATE TABLE t (k bigint, id bigint, status text, body text, PRIMARY KEY (k, id))"
 	last20 := config.Table{By: []string{"k"}, Order: []config.SortKey{"id desc"}, Limit: 20}
-	lookups := map[string]config.Table{"list-of-4": last20, "list-of-20": last20}
+	lookups := map[string]config.Table{"list-of-4": last20, "list-of-20": last20, "list-own-indexes": {By: []string{"k"}, MaxRows: 8}}
+	const ownIndexes = `CREATE TABLE t (k bigint, id bigint, status text, body text, PRIMARY KEY (id, k)) PARTITION BY HASH (k); DO $$ BEGIN FOR n IN 0..99 LOOP
+		EXECUTE format('CREATE TABLE t_%s PARTITION OF t FOR VALUES WITH (MODULUS 100, REMAINDER %1$s); CREATE INDEX ON t_%1$s (k)', n); END LOOP; END $$`
 	for _, c := range []struct {
 		name, schema, row, key string
 		want                   origin.Outcome
@@ -38,6 +40,7 @@ func BenchmarkCost(b *testing.B) {
 		{"pooled", plain, "n" + rest, "t:%d", origin.Found, true},
 		{"list-of-4", listed, "n, generate_series(1, 4)" + rest, "t:%d", origin.Found, false},
 		{"list-of-20", listed, "n, generate_series(1, 50)" + rest, "t:%d", origin.Found, false},
+		{"list-own-indexes", ownIndexes, "n, generate_series(1, 4)" + rest, "t:%d", origin.Found, false},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			f := startWith(b, 0, fmt.Sprintf("%s; INSERT INTO t SELECT %s FROM generate_series(1, %d) n; ANALYZE t", c.schema, c.row, rows), lookups[c.name])

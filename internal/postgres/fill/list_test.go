@@ -10,6 +10,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/fill"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
@@ -219,4 +220,43 @@ func TestAListsColumnsMayHaveTheNamesThatItsQueryUses(t *testing.T) {
 	// Here they only sort the list, and are not cached.
 	f.declare(config.Table{By: byRider, MaxRows: 5, Order: []config.SortKey{"freshet size"}, Columns: []string{"freshet size 2"}})
 	f.expectAnswers(f.Primary().TierURL, map[string]string{"t:7": `[{"freshet size 2":"b"},{"freshet size 2":"a"}]`})
+}
+
+func TestAListNeverScansForWantOfItsIndex(t *testing.T) {
+	t.Parallel()
+	const table = "CREATE TABLE t (id int, rider int, PRIMARY KEY (id, rider))"
+	partitioned := func(count int) string {
+		sql := table + " PARTITION BY HASH (id)"
+		for n := range count {
+			sql += fmt.Sprintf("; CREATE TABLE t%d PARTITION OF t FOR VALUES WITH (MODULUS %d, REMAINDER %[1]d); CREATE INDEX i%[1]d ON t%[1]d (rider)", n, count)
+		}
+		return sql
+	}
+	f := start(t, 1, plainSQL)
+	for _, c := range []struct{ schema, drop string }{
+		{table + "; CREATE INDEX i ON t (rider)", "DROP INDEX i"},
+		{table + "; CREATE INDEX i ON t (rider)", "DROP INDEX CONCURRENTLY i"},
+		{partitioned(2) + "; CREATE INDEX i ON t (rider)", "DROP INDEX i"},
+		{partitioned(2), "DROP INDEX i1"},
+		{partitioned(20), "DROP INDEX CONCURRENTLY i7"},
+	} {
+		for _, earlier := range []int{1, 2 * fill.SettleAfter} {
+			t.Log(c.drop, "after", earlier)
+			f.exec("DROP TABLE t; " + c.schema + "; INSERT INTO t VALUES (1, 7)")
+			f.declare(config.Table{By: byRider, MaxRows: 5})
+			for _, member := range f.Members {
+				for range earlier {
+					if got := f.fill(f.lease(member, "t:7")); got.Outcome != origin.Found {
+						t.Fatalf("got outcome %d %s", got.Outcome, got.Error)
+					}
+				}
+			}
+			f.exec(c.drop)
+			for _, member := range f.Members {
+				for range 2 * fill.SettleAfter {
+					f.expectFailure(f.lease(member, "t:7"), "lacks the look-up's index")
+				}
+			}
+		}
+	}
 }

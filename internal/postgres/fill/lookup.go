@@ -17,6 +17,8 @@ type Selection struct {
 	// Index is the oid of the index that keeps a row's key unique, or that serves a list. It is zero for a list
 	// of a partitioned table whose partitions have only indexes of their own.
 	Index uint32 `json:"index,omitempty"`
+	// PartIndexes then has those, from PackOIDs.
+	PartIndexes []byte `json:"part_indexes,omitempty"`
 	// Where has the conditions that a row must all meet.
 	Where []Condition `json:"where,omitempty"`
 	// Order is a list's total order: the configured columns, and then the rest of the primary key. It leaves out the key's own
@@ -31,6 +33,14 @@ type Selection struct {
 
 // ReadsAsList is true of a list, and of a sole row.
 func (s Selection) ReadsAsList() bool { return s.Limit > 0 || s.MaxRows > 0 }
+
+// indexes returns the oids of those without which a fill would scan.
+func (s Selection) indexes() []uint32 {
+	if s.Index != 0 {
+		return []uint32{s.Index}
+	}
+	return unpackOIDs(s.PartIndexes)
+}
 
 // Condition is a test of one column.
 type Condition struct {

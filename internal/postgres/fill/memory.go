@@ -24,6 +24,18 @@ type memory struct {
 	passed int
 	// settled is from settledSQL, until the table is invalidated. It is prepared under name.
 	settled, name string
+	// search is from settledSearchSQL likewise, and is prepared under searchName. It is empty for a plain table.
+	search, searchName string
+	// planIsOld says that search is due to be parsed again: see fillsPerPlan.
+	planIsOld bool
+}
+
+// searchSQL is the statement to run for each lease.
+func (l *lookup) searchSQL() string {
+	if l.memory == nil {
+		return l.sql
+	}
+	return cmp.Or(l.memory.search, l.sql)
 }
 
 // learn takes what an exchange has shown, and reports whether it is time to settle.
@@ -31,7 +43,7 @@ func (l *lookup) learn(b bounds) bool {
 	m := l.memory
 	m.caughtUp, m.identity = m.caughtUp || !b.otherLinks, b.identity
 	if b.excused {
-		return false
+		return m.planIsOld
 	}
 	if m.passed++; !b.sameKey || b.deadIndex || b.otherLinks {
 		m.passed = 0
@@ -53,12 +65,29 @@ func (l *lookup) learn(b bounds) bool {
 //  2. So does ATTACH PARTITION, before it releases the default partition.
 //  3. A replica sends that of a dead index before it replays any write that the index lacks.
 func (l *lookup) settledSQL(began string) string {
+	relations := slices.Concat([]uint32{l.plan.OID}, unpackOIDs(l.plan.Parents), l.leaves)
+	return l.lastSQL(parsedAgainSQL(began)) + " WHERE true OR EXISTS (SELECT FROM pg_am) OR " + namingSQL(relations)
+}
+
+// settledSearchSQL is likewise a lookup that tests its indexes only once one of them, or the table, has been invalidated.
+// DROP INDEX sends that before it releases the table, and with CONCURRENTLY when it sends the one that renews the plan.
+func (l *lookup) settledSearchSQL(began string) string {
+	indexes := l.plan.indexes()
+	if len(indexes) == 0 {
+		return ""
+	}
+	return l.onlyIf(fmt.Sprintf("NOT %s OR %s AND (true OR %s)", parsedAgainSQL(began), l.plan.hasIndexesSQL(), namingSQL(indexes)))
+}
+
+func parsedAgainSQL(began string) string { return "'now'::timestamptz <> " + sqltext.Literal(began) }
+
+// namingSQL is false, and has its statement parsed again when one of some relations is invalidated.
+func namingSQL(relations []uint32) string {
 	var names []string
-	for _, oid := range slices.Concat([]uint32{l.plan.OID}, unpackOIDs(l.plan.Parents), l.leaves) {
+	for _, oid := range relations {
 		names = append(names, fmt.Sprintf("'%d'::regclass", oid))
 	}
-	return l.lastSQL("'now'::timestamptz <> "+sqltext.Literal(began)) +
-		" WHERE true OR EXISTS (SELECT FROM pg_am) OR ARRAY[" + strings.Join(names, ",") + "] IS NULL"
+	return "ARRAY[" + strings.Join(names, ",") + "] IS NULL"
 }
 
 // settle prepares a lookup's settledSQL, and then makes the checks once more, for what has changed before that.
@@ -74,12 +103,14 @@ func (c *conn) settle(l *lookup) error {
 	}
 	for _, old := range outdated {
 		delete(c.prepared, old.settled)
-		old.settled, old.passed = "", 0
+		c.forgetSearch(old)
+		old.settled, old.passed, old.planIsOld = "", 0, false
 	}
-	m.name = cmp.Or(m.name, c.newName())
+	m.name, m.searchName = cmp.Or(m.name, c.newName()), cmp.Or(m.searchName, c.newName())
 	began, err := c.ask(func(frontend *pgproto3.Frontend) {
 		for _, old := range outdated {
 			frontend.SendClose(&pgproto3.Close{ObjectType: 'S', Name: old.name})
+			frontend.SendClose(&pgproto3.Close{ObjectType: 'S', Name: old.searchName})
 		}
 		frontend.SendQuery(&pgproto3.Query{String: signature + begin + "; SELECT now()"})
 	})
@@ -87,10 +118,13 @@ func (c *conn) settle(l *lookup) error {
 		return err
 	}
 	c.task.Leave() // the SQL grows with the partitions
-	sql := l.settledSQL(began)
-	checks := fmt.Sprintf("SELECT %s AND NOT %s", l.plan.sameKeySQL(), l.plan.otherLinksSQL())
+	sql, search := l.settledSQL(began), l.settledSearchSQL(began)
+	checks := fmt.Sprintf("SELECT %s AND %s AND NOT %s", l.plan.sameKeySQL(), l.plan.hasIndexesSQL(), l.plan.otherLinksSQL())
 	passed, err := c.ask(func(frontend *pgproto3.Frontend) {
 		frontend.SendParse(&pgproto3.Parse{Name: m.name, Query: signature + sql})
+		if search != "" {
+			frontend.SendParse(&pgproto3.Parse{Name: m.searchName, Query: signature + search})
+		}
 		for _, statement := range []string{checks, "COMMIT"} {
 			frontend.SendParse(&pgproto3.Parse{Query: signature + statement})
 			frontend.SendBind(&pgproto3.Bind{})
@@ -100,8 +134,17 @@ func (c *conn) settle(l *lookup) error {
 	})
 	if err == nil && passed == "t" {
 		m.settled, c.prepared[sql] = sql, m.name
+		if search != "" {
+			m.search, c.prepared[search] = search, m.searchName
+		}
 	}
 	return err
+}
+
+// forgetSearch has batches go back to the lookup that tests its indexes.
+func (c *conn) forgetSearch(m *memory) {
+	delete(c.prepared, m.search)
+	m.search = ""
 }
 
 // ask makes a round trip whose reply has one value.

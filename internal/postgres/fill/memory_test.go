@@ -3,6 +3,7 @@ package fill_test
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/lab/shardtest"
@@ -69,5 +70,22 @@ func TestASettledConnectionToAReplicaSeesEachMigration(t *testing.T) {
 		}
 		f.exec("DROP TABLE IF EXISTS t, old; " + plainSQL)
 		f.replan()
+	}
+}
+
+func TestASettledLookUpSkipsTheTestOfItsIndex(t *testing.T) {
+	t.Parallel()
+	f := startWith(t, 1, "CREATE TABLE t (rider int, id int, PRIMARY KEY (rider, id))", config.Table{By: byRider, MaxRows: 5})
+	replica := f.Replicas()[0]
+	const fills, reads = 1500, "SELECT idx_scan FROM pg_stat_sys_indexes WHERE indexrelname = 'pg_index_indexrelid_index'"
+	before := pgtest.Value[int](t, replica, reads)
+	for range fills {
+		f.fill(f.lease(replica, "t:1"))
+	}
+	f.filler.HangUp(replica.TierURL)
+	shardtest.AwaitSQL(t, replica, "SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'filler')")
+	made := pgtest.Value[int](t, replica, reads) - before
+	if made < fill.SettleAfter || made > fills/4 {
+		t.Errorf("%d fills read pg_index %d times", fills, made)
 	}
 }

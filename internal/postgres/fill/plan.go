@@ -137,6 +137,8 @@ type lookup struct {
 	plan Plan
 	sql  string
 	key  []keyspace.KeyType
+	// head and tail are sql before and after its test of the indexes.
+	head, tail string
 	// before and after are a batch's first and last statements, with every check.
 	before, after string
 	// memory is nil unless the session is the connection's own. Once that has caught up, quickBefore will do.
@@ -175,22 +177,25 @@ func compile(plan string, pooled bool) (*lookup, error) {
 	} else if p.Partitioned {
 		behind = p.otherLinksSQL()
 	}
-	l.before, l.after = l.firstSQL(behind+", "+identitySQL), l.lastSQL("true")
+	l.before, l.after = l.firstSQL(behind+", "+identitySQL, pooled), l.lastSQL("true")
 	if !pooled {
-		l.memory, l.quickBefore = new(memory), l.firstSQL("false")
+		l.memory, l.quickBefore = new(memory), l.firstSQL("false", pooled)
 	}
 	l.writeSQL()
 	return l, nil
 }
 
 // firstSQL is beforeSQL, whether Composites still holds, and more columns. It sets the planner up for the rest of the transaction.
-func (l *lookup) firstSQL(more string) string {
+func (l *lookup) firstSQL(more string, pooled bool) string {
 	planner := map[string]string{}
 	if l.wide() {
 		maps.Copy(planner, planForEachKey)
 	}
 	if l.plan.ReadsAsList() {
-		maps.Copy(planner, byIndex)
+		maps.Copy(planner, freePages)
+	}
+	if l.plan.ReadsAsList() && pooled {
+		maps.Copy(planner, plainScans)
 	}
 	sql, joint := beforeSQL+", "+l.plan.sameFieldsSQL()+", "+more, "WHERE"
 	for _, name := range slices.Sorted(maps.Keys(planner)) {

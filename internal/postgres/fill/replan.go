@@ -19,6 +19,8 @@ func (c *conn) replanIfDue(l *lookup) {
 		name, frontend := c.prepared[l.sql], c.pg.Frontend()
 		frontend.SendClose(&pgproto3.Close{ObjectType: 'S', Name: name})
 		frontend.SendParse(&pgproto3.Parse{Name: name, Query: signature + l.sql})
+		c.forgetSearch(l.memory)
+		l.memory.planIsOld = true
 	}
 }
 

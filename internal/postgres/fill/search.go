@@ -10,6 +10,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/settings"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
@@ -65,12 +66,29 @@ func (l *lookup) writeSQL() {
 	// The permit is the outer side of both joins, and OFFSET keeps the planner from moving its
 	// test above them. So a void permit reads nothing and returns no row, and any other returns
 	// one or more, with the claim and the rows from one snapshot.
-	l.sql = fmt.Sprintf(`SELECT o.epoch, o.owned, %s, %s, %s
-FROM (SELECT WHERE %s OFFSET 0) permit
+	l.head = fmt.Sprintf("SELECT o.epoch, o.owned, %s, %s, %s\nFROM (SELECT WHERE %s", found, p.writerSQL(), result, permitted)
+	l.tail = fmt.Sprintf(` OFFSET 0) permit
 LEFT JOIN freshet.ownership o ON o.bucket = $2::integer
 LEFT JOIN %s t ON %s
 LEFT JOIN LATERAL (SELECT true, %s WHERE %s <= %d) fitting ON true`,
-		found, p.writerSQL(), result, permitted, s.source, s.match, strings.Join(s.columns, ", "), s.size, origin.MaxRowBytes)
+		s.source, s.match, strings.Join(s.columns, ", "), s.size, origin.MaxRowBytes)
+	l.sql, l.errNoResult = l.head+l.tail, errVoid
+	if len(p.indexes()) > 0 {
+		l.sql, l.errNoResult = l.onlyIf(p.hasIndexesSQL()), errVoidOrNoIndex
+	}
+}
+
+// onlyIf is the lookup's statement with one more condition for its permit.
+func (l *lookup) onlyIf(condition string) string { return l.head + " AND (" + condition + ")" + l.tail }
+
+// hasIndexesSQL says whether the member has a look-up's indexes. One may have been dropped since the
+// last probe, or the member be yet to replay it. Each fill would then read a whole table.
+func (p Plan) hasIndexesSQL() string {
+	indexes := p.indexes()
+	if len(indexes) == 0 {
+		return "true"
+	}
+	return fmt.Sprintf("EXISTS (SELECT FROM pg_index WHERE %s AND indisvalid OFFSET %d)", among("indexrelid", indexes), len(indexes)-1)
 }
 
 // writerSQL is NULL for a look-up, and if a column has a type of the user's, such as an enum, whose labels can be renamed.
@@ -104,22 +122,20 @@ func (l *lookup) conditions() (match, permitted string) {
 	for _, condition := range p.Where {
 		matches = append(matches, condition.SQL())
 	}
-	l.errNoResult = errVoid
-	if p.Index != 0 {
-		// The index may have been dropped since the last probe, or the member be yet to replay it. Each fill would then read the whole table.
-		permitted += fmt.Sprintf(" AND EXISTS (SELECT FROM pg_index WHERE %s AND indisvalid)", among("indexrelid", []uint32{p.Index}))
-		l.errNoResult = errVoidOrNoIndex
-	}
 	return strings.Join(matches, " AND "), permitted
 }
 
-// byIndex has the settings under which a list's lookups take the index that reads the fewest rows. Otherwise the planner,
+// These are the settings under which a list's lookups take the index that reads the fewest rows. Otherwise the planner,
 // which expects a key to have an average number of rows, evenly spread, has two ways to read far more than were paid for:
 //
 //   - It fetches all of a key's rows, to sort them or to visit their pages in order.
 //   - It walks an index of the order alone, whose pages lie closer together, until it has met enough rows with the key.
-var byIndex = map[string]string{"enable_sort": "off", "enable_incremental_sort": "on", "enable_bitmapscan": "off",
-	"random_page_cost": "0", "seq_page_cost": "0", "max_parallel_workers_per_gather": "0"}
+//
+// Those of plainScans suit a row's lookup too, so a session that is the connection's own gets them once.
+var (
+	plainScans = settings.Set{"enable_sort": "off", "enable_incremental_sort": "on", "enable_bitmapscan": "off", "max_parallel_workers_per_gather": "0"}
+	freePages  = settings.Set{"random_page_cost": "0", "seq_page_cost": "0"}
+)
 
 // sameLabelsSQL says whether the statement's enum constants still have their labels. It is empty if there are none.
 // A prepared statement keeps the value that a label stood for when it was parsed, and no rename has it parsed again.
