@@ -64,3 +64,4 @@ PostgreSQL 18 on a shared machine, wall time in one run: the best of 30 fingerpr
 | One plain and three look-ups | 1.05 ms | 85 ms | 191 ms |
 
 Each table reads its relation's partitions for itself. To read them once for all would be the next saving.
+But from 200 relations on, counted for each table, a probe takes no whole fingerprint: after its first reading, it reads only the groups of 32 partitions that were invalidated.

@@ -31,7 +31,7 @@ An index that can serve a list is not enough, since the planner may take another
 | Has none, and another has all | 110,000 | 0 |
 | Has 2,000 where five are usual, under `max_rows` | 20,000 | 60 |
 
-The settings last for one transaction of lists, so rows do not pay for them. They were not tried one by one.
+The two costs of pages last for one transaction of lists, since they could change a row's index. The rest are the session's. They were not tried one by one.
 
 **What they do not cure.** If the statistics show one row for each rider, then `(rider)` and `(rider, status)` tie for a list with a `where`. The planner took the first, and read all 2,000 of that rider's rows in each fill.
 With a partial index, or with 50 rows a rider in the statistics, it read none. So the manual advises a partial index.
@@ -47,10 +47,30 @@ The server keeps such a plan until the next `ANALYZE`. After 199,001 inserts, on
 
 Its cost was lost in the noise of a crowded machine: 214, 238 and 290 µs of backend time for a list of four before, and 216, 244 and 150 after.
 
-The statement reads nothing unless the member has the index, or the moment after `DROP INDEX` would cost a scan for each fill. A table whose partitions have only their own indexes lacks that check.
+The statement reads nothing unless the member has the index, or the moment after `DROP INDEX` would cost a scan for each fill. Where partitions have only their own indexes, it needs them all, which costs 2 to 5% with 100 of them.
 A prepared statement also keeps the enum value that a `where` label stood for when it was parsed. So each result says whether its constants still print as they should.
 
 In batches of one, a backend took 88 to 94 µs for a row (76 to 107 at c7cfb89), 87 to 140 for a list of four, and 145 to 194 for one of twenty. The machine was overloaded.
+
+### What they cost under load
+
+One shard at scale 1 ran `tramline.yaml` and `tramline-lookups.yaml` side by side, for 30 s after 100 s of warm-up.
+
+| | Misses a second | Fills' backends | For each miss | Nodes |
+| --- | --- | --- | --- | --- |
+| Rows | 350 | 2.7 s | 255 µs | 9.1 s |
+| With look-ups | 1,120 | 10.4 s | 310 µs | 16.4 s |
+
+So the gap is mostly the number of misses, and [most of those are first reads](bench-look-ups.md). Nothing of lists is among the 70 dearest functions in the nodes' profile. Fills, probes and messages between nodes grew.
+
+Of 89 µs for a list of four, leaving out the test of the index saved 14, the six settings 13, the test for children 5, and the sum of sizes 5. The first two were taken up, and gave far less than that.
+Three builds shared each of six cores:
+
+| | A list of four | Gain on each core |
+| --- | --- | --- |
+| Before | 134 to 149 µs | |
+| A settled connection tests its indexes only after an invalidation | 131 to 145 µs | 1.7 to 3.1% |
+| Four of the settings are made once a session | 126 to 141 µs | 2.9 to 4.0% more |
 
 ## Permits
 
