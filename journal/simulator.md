@@ -329,6 +329,7 @@ Two more came with [the edits](list-edits.md). `other-holder` fails 72. `edit-in
   The unit test had counted what was charged. Such a share is now left unspent.
 - **Our own load was too much for a recovery,** in 21 of 6,500 seeds from 15,000,000. All had 40 rows and a limit of 20, and spent about 102 to 139 permits in their ten seconds, which is what
   [a dear list leaves](reading-look-ups.md#permits) of that limit. Runs with look-ups now have no more rows than their limit.
+A second reader (a model) ran 500 seeds with 40 rows and a limit of 20, and allowed that stage a minute. All recovered. Ten took over 10 s, the slowest 13.2 s, and none of those went a second without a fill.
 
 After that, 6,780 seeds from 15,000,000 had no failure. Nor had 3,240 from 15,100,000, of the other random tests and the older histories with look-ups added, but for the known [twin-followers](bugs/twin-followers.md).
 
