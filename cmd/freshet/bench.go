@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,7 @@ import (
 func benchCommand() *cobra.Command {
 	var local bench.Local
 	var shared planFlags
-	var jsonPath, profilePath, generator string
+	var jsonPath, profilePath, coldProfilePath, generator string
 	cmd := &cobra.Command{
 		Use:   "bench FILE",
 		Short: "Run a workload, and check every read against the promises",
@@ -33,13 +34,16 @@ func benchCommand() *cobra.Command {
 			if local.Store.Replicas == 0 {
 				local.Store.Replicas = sandbox.NoReplicas
 			}
-			if profilePath != "" {
-				profile, err := os.Create(profilePath)
+			for out, path := range map[*io.Writer]string{&local.Profile: profilePath, &local.ColdProfile: coldProfilePath} {
+				if path == "" {
+					continue
+				}
+				profile, err := os.Create(path)
 				if err != nil {
 					return err
 				}
 				defer profile.Close()
-				local.Profile = profile
+				*out = profile
 			}
 			if shared.cluster != "" {
 				return runGenerator(cmd, local, shared, generator, jsonPath)
@@ -71,6 +75,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&local.Procs, "procs", 0, "GOMAXPROCS of the generator and its client, but not of the nodes")
 	flags.DurationVar(&local.Tick, "tick", bench.DefaultTick, "how often due calls are sent")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the generator and the client to this `file`")
+	flags.StringVar(&coldProfilePath, "cold-profile", "", "write a CPU profile of their warm-up, which --cpu-profile leaves out, to this `file`")
 	flags.StringVar(&generator, "generator", "0/1", "with --cluster: send share `I/N` of the load, counting I from 0")
 	shared.add(cmd)
 	cmd.MarkFlagsRequiredTogether("cluster", "start-at")

@@ -43,8 +43,9 @@ type Driving struct {
 	Procs int
 	// Progress receives a line every few seconds, and one for each step of a fault.
 	Progress io.Writer `json:"-"`
-	// Profile receives a CPU profile of this process from the end of warm-up on.
-	Profile io.Writer `json:"-"`
+	// Profile receives a CPU profile of this process from the end of warm-up on, and ColdProfile one of warm-up.
+	Profile     io.Writer `json:"-"`
+	ColdProfile io.Writer `json:"-"`
 }
 
 // Tune sets up Go's runtime for sending load, and returns the way back.
@@ -90,14 +91,11 @@ func drive(ctx context.Context, d Driving, g *traffic.Generator, run report.Run,
 	var atZero float64
 	var localAtZero report.LocalShare
 	helpers.Go(func() {
-		if !watch.Until(running, zero) {
-			return
-		}
+		warming, warm := context.WithDeadline(running, zero)
+		defer warm()
+		profileWhile(warming, d.ColdProfile)
 		atZero, localAtZero = cpuSeconds(), localShare(g.Target())
-		if d.Profile != nil && pprof.StartCPUProfile(d.Profile) == nil {
-			<-running.Done()
-			pprof.StopCPUProfile()
-		}
+		profileWhile(running, d.Profile)
 	})
 	helpers.Go(func() { watch.Every(running, 3*time.Second, func() { g.Checker.Sweep(g.Now()) }) })
 	helpers.Go(func() { p.follow(running, g) })
@@ -110,6 +108,14 @@ func drive(ctx context.Context, d Driving, g *traffic.Generator, run report.Run,
 		Run: run, Parts: []string{fmt.Sprintf("generator %d", g.Share.Generator)},
 		Traffic: tally, CPU: report.CPU{Bench: atEnd - atZero}, LocalReads: localShare(g.Target()).Since(localAtZero),
 	}, err
+}
+
+// profileWhile returns when ctx ends. It writes a CPU profile of that time to out, unless that is nil.
+func profileWhile(ctx context.Context, out io.Writer) {
+	if out != nil && pprof.StartCPUProfile(out) == nil {
+		defer pprof.StopCPUProfile()
+	}
+	<-ctx.Done()
 }
 
 func cpuSeconds() float64 {

@@ -165,6 +165,9 @@ func TestHostsAndGeneratorsThatNeverTalkMakeOneRun(t *testing.T) {
 	if !result.Pass || result.Findings.HandedOver == 0 || result.OriginPeak == 0 || result.ReadsPerSecond < 900 || result.ReadsPerSecond > 1100 || writes[len(writes)-1] == 0 {
 		t.Errorf("writes by second: %v\n%s", writes, result)
 	}
+	if result.Periods[0].Bare.Count == 0 {
+		t.Error("no bare round trip was timed")
+	}
 	if result.Record.Run.Local && result.Local == 0 {
 		t.Error("no generator read its node's memory")
 	}
@@ -195,9 +198,10 @@ func runApart(t *testing.T, stall time.Duration) (*report.Result, error) {
 			t.Fatal(err)
 		}
 	}
+	// The claims take the UDP ports of 127.0.0.1, and hosts need theirs for pings.
 	path := filepath.Join(t.TempDir(), "cluster.yaml")
 	text := fmt.Appendf(nil, `{etcd: a, nodes: [a, b], shards: [[a, b, c]], port_base: %d,
-		addresses: {a: 127.0.0.1, b: 127.0.0.1, c: 127.0.0.1}}`, base)
+		addresses: {a: 127.0.0.2, b: 127.0.0.2, c: 127.0.0.2}}`, base)
 	if err := os.WriteFile(path, text, 0o600); err != nil {
 		t.Fatal(err)
 	}

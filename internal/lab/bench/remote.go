@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/bench/fleet"
 	"github.com/freshet/freshet/internal/lab/bench/report"
@@ -49,12 +51,21 @@ func (r Remote) Run(ctx context.Context) (*report.Record, error) {
 	watch.Until(ctx, r.Plan.Start().Add(-time.Second))
 	problems := make(chan []string, 1)
 	go func() { problems <- r.Plan.WatchColumns(ctx, g) }()
+	var pinging errgroup.Group
+	var roundTrips *report.Tally
+	pinging.Go(func() (err error) {
+		roundTrips, err = r.Plan.TimeRoundTrips(ctx)
+		return err
+	})
 	record, err := drive(ctx, r.Driving, g, run, p)
 	if err != nil {
 		return nil, err
 	}
+	if err := pinging.Wait(); err != nil {
+		return nil, err
+	}
 	record.Findings, record.Problems = g.Checker.Findings(), <-problems
-	return record, nil
+	return record, record.Traffic.Merge(roundTrips)
 }
 
 func (r Remote) connect(ctx context.Context) (apps, error) {

@@ -76,6 +76,11 @@ func (h *Host) layOut() {
 }
 
 func (h *Host) start(ctx context.Context) error {
+	for _, n := range h.nodes {
+		if err := n.startEcho(); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithDeadline(ctx, h.Start())
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -104,6 +109,9 @@ func (h *Host) start(ctx context.Context) error {
 func (h *Host) stop() {
 	for _, n := range h.nodes {
 		n.kill()
+		if n.echo != nil {
+			n.echo.Close()
+		}
 		_ = os.Remove(h.localSocket(n.number)) // It has one only in a run with local reads.
 	}
 	for _, m := range h.members {

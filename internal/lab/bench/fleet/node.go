@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -28,6 +29,7 @@ type node struct {
 	host    *Host
 	number  int
 	process atomic.Pointer[proc.Process]
+	echo    net.PacketConn
 }
 
 func (n *node) name() string { return fmt.Sprintf("node%d", n.number) }

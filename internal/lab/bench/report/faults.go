@@ -27,11 +27,20 @@ type FaultCost struct {
 	RefusedKeys int64 `json:"refused_keys"`
 	// LostElsewhere is Lost for the other shards.
 	LostElsewhere float64 `json:"others_lost_s"`
+	// LostWhenCalm is what as long a time loses with no fault.
+	LostWhenCalm float64 `json:"calm_lost_s"`
 	// OriginRise is origin reads as a share of keys asked for, less the same in the 5 s before.
 	OriginRise float64 `json:"origin_rise"`
 	// Recovery is the time from the fault's end until the shards absorb 95% for 3 s in a row. It is
 	// nil if they never do.
 	Recovery *float64 `json:"recovery_s"`
+
+	until time.Duration
+}
+
+// touches reports whether the cost is counted in any part of a window.
+func (f FaultCost) touches(from, to time.Duration) bool {
+	return f.At.Duration() < to && from < f.until
 }
 
 func (res *Result) costFaults(w *workload.Workload) {
@@ -70,19 +79,10 @@ func (r *Record) cost(f workload.Fault, faultEnd, runEnd time.Duration) FaultCos
 		return ratio(r.originReads(involved, from, to), r.Traffic.Sum(involved, from, to).Asked)
 	}
 	c := r.Traffic.Sum(affected, from, to)
-	cost := FaultCost{
+	return FaultCost{
 		Fault: f, Lost: lost(c), Refused: ratio(c.Refused, c.Asked), RefusedKeys: c.Refused,
 		LostElsewhere: lost(r.Traffic.Sum(func(shard int) bool { return !affected(shard) }, from, to)),
 		OriginRise:    originShare(from, to) - originShare(from-5*time.Second, from),
+		Recovery:      r.warmAfter(involved, faultEnd, runEnd), until: to,
 	}
-	const streak = 3 * time.Second
-	since := faultEnd.Truncate(time.Second)
-	for at := since; at+time.Second <= runEnd && cost.Recovery == nil; at += time.Second {
-		if r.absorbed(involved, at, at+time.Second) < recovered {
-			since = at + time.Second
-		} else if at+time.Second-since >= streak {
-			cost.Recovery = new(max(0, since-faultEnd).Seconds())
-		}
-	}
-	return cost
 }

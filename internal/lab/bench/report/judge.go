@@ -41,6 +41,12 @@ type Result struct {
 	// ReadsPerCore is the keys answered for each CPU second of the nodes and the bench together.
 	ReadsPerCore float64 `json:"reads_per_core_s"`
 
+	// WarmAfter is the time from the start of warm-up until the shards absorb 95% for 3 s in a row. It is nil if they never do.
+	WarmAfter *float64 `json:"warm_after_s"`
+	// Calm sums up those of the Periods in which no fault's cost is counted.
+	Calm    Stretch   `json:"calm"`
+	Periods []Stretch `json:"periods"`
+
 	Latency map[string]Latency `json:"latency"`
 	Faults  []FaultCost        `json:"faults"`
 	Expect  []Limit            `json:"expect"`
@@ -92,6 +98,8 @@ func Judge(r *Record) (*Result, error) {
 	res.Findings.Merge(r.Findings)
 	res.followShards(end)
 	res.costFaults(w)
+	res.followPeriods(w)
+	res.WarmAfter = r.warmAfter(AllShards, -w.Warmup.Duration(), end)
 	res.checkLoad(w, total)
 	for i, e := range w.Expect {
 		res.checkExpect(e, &t.Windows[i], cmp.Or(e.To, w.Duration))

@@ -70,6 +70,35 @@ func TestLostSecondsCountOnlyTheFaultsShardsAndWindow(t *testing.T) {
 	}
 }
 
+func TestTheCalmStretchLeavesOutTheColdStartAndEachFault(t *testing.T) {
+	// The fault's cost is counted from 6 s to 19 s, which touches three periods of six.
+	r := record(t, ", faults: [{at_s: 6, do: replica_loss, shard: 1, for_s: 3}]", func(due time.Duration, _ int) time.Duration {
+		switch {
+		case due < -time.Second || due >= 5*time.Second && due < 20*time.Second:
+			return report.Unanswered
+		case due >= 27*time.Second:
+			return 20 * ms
+		}
+		return ms
+	})
+	r.Faults = []report.FaultRun{{Started: 6, Ended: 9}}
+	for sent, latency := range map[time.Duration]time.Duration{-time.Second: 90 * ms, time.Second: 2 * ms, 7 * time.Second: 90 * ms} {
+		r.Traffic.RoundTrip(sent, latency)
+	}
+	result := judge(t, r)
+	near := func(got report.Millis, want float64) bool { return math.Abs(float64(got)/want-1) < 0.02 }
+	calm := result.Calm
+	if calm.Seconds != 15 || calm.Absorbed != 1 || calm.RefusedKeys != 0 || calm.Late != 0.2 || !near(calm.Single.P99, 20) || !near(calm.Bare.P99, 2) {
+		t.Errorf("calm: %+v", calm)
+	}
+	if got := result.Faults[0].LostWhenCalm; math.Abs(got-0.2*13) > 1e-9 {
+		t.Errorf("13 calm seconds lose %g", got)
+	}
+	if *result.WarmAfter != 1 || len(result.Periods) != 6 || result.Periods[1].RefusedKeys != 1000 {
+		t.Errorf("warm after %g s; periods: %+v", *result.WarmAfter, result.Periods)
+	}
+}
+
 func TestExpectsCoverTheirOwnShardsAndTimes(t *testing.T) {
 	r := record(t, `, expect: [
 		{shards: [0], max_refused: 0, p99_ms: 2, min_absorbed: 0.9}, {to_s: 29, max_refused: 0, min_absorbed: 0.96},

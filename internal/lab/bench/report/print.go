@@ -35,6 +35,17 @@ func (res *Result) String() string {
 	if sending := res.Latency[Sending.String()].P99; sending > 2 {
 		line("", "the generator itself sent 1%% of calls over %v late, so this machine was short of CPU", sending)
 	}
+	if res.WarmAfter != nil {
+		line("cold start", "95%% absorbed after %g s", *res.WarmAfter)
+	}
+	calm := res.Calm
+	if calm.Seconds > 0 && len(res.Faults) > 0 {
+		line("calm", "%g s with no fault: %.2f%% absorbed, %.2f%% late, %d keys refused; p50 %v, p99 %v",
+			calm.Seconds, 100*calm.Absorbed, 100*calm.Late, calm.RefusedKeys, calm.Single.P50, calm.Single.P99)
+	}
+	if calm.Bare.Count > 0 {
+		line("network", "a bare round trip with no fault: p50 %v, p99 %v", calm.Bare.P50, calm.Bare.P99)
+	}
 	origin := fmt.Sprintf("peak %d keys/s on one shard, limit %d", res.OriginPeak, res.OriginLimit)
 	if res.OriginPeakAtMost > res.OriginPeak {
 		origin += fmt.Sprintf(" (at most %d with clocks off by %v)", res.OriginPeakAtMost, run.ClockError)

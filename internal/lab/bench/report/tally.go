@@ -81,11 +81,15 @@ type Tally struct {
 	// Latencies and Windows leave out warm-up. There is a window for each expect.
 	Latencies [classes]Histogram `json:"latencies"`
 	Windows   []Window           `json:"windows"`
+	// Periods follow each other from the end of warm-up on.
+	Periods []Period `json:"periods"`
 	// Calls counts all that were due, and Behind those sent over SendSlack late or not at all.
 	Calls  int64 `json:"calls"`
 	Behind int64 `json:"behind"`
 	// Errors counts the reasons for refusals and failed writes after warm-up.
 	Errors map[string]int64 `json:"errors,omitempty"`
+
+	periodLength time.Duration
 }
 
 // Window holds the latencies that one expect covers.
@@ -104,6 +108,8 @@ func NewTally(w *workload.Workload, shards int) *Tally {
 	for i := range t.Slots {
 		t.Slots[i] = make([]Counts, shards)
 	}
+	t.periodLength = periodLength(w)
+	t.Periods = make([]Period, w.Duration.Duration()/t.periodLength+1)
 	for _, e := range w.Expect {
 		window := Window{from: e.From.Duration(), to: cmp.Or(e.To, w.Duration).Duration()}
 		for shard := range shards {
@@ -150,6 +156,7 @@ func (t *Tally) Get(class Class, due time.Duration, shard int, latency time.Dura
 	}
 	t.Latencies[Single].Add(latency)
 	t.Latencies[class].Add(latency)
+	t.period(due).Single.Add(latency)
 	for i := range t.Windows {
 		if w := &t.Windows[i]; w.from <= due && due < w.to && w.covers[shard] {
 			w.Single.Add(latency)
@@ -220,7 +227,7 @@ func (t *Tally) Merge(other *Tally) error {
 		return nil
 	}
 	misfit := errors.New("its counts do not fit its workload")
-	if len(other.Slots) != len(t.Slots) || len(other.Windows) != len(t.Windows) {
+	if len(other.Slots) != len(t.Slots) || len(other.Windows) != len(t.Windows) || len(other.Periods) != len(t.Periods) {
 		return misfit
 	}
 	for i, slot := range other.Slots {
@@ -237,6 +244,9 @@ func (t *Tally) Merge(other *Tally) error {
 	for i := range other.Windows {
 		t.Windows[i].Single.merge(&other.Windows[i].Single)
 		t.Windows[i].Multi.merge(&other.Windows[i].Multi)
+	}
+	for i := range other.Periods {
+		t.Periods[i].merge(&other.Periods[i])
 	}
 	t.Calls += other.Calls
 	t.Behind += other.Behind
