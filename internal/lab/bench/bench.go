@@ -75,7 +75,7 @@ func newGenerator(d Driving, run report.Run, w *workload.Workload, number int, r
 	heapOnce.Do(func() { _ = prepareHeap(expectedHeap(w, run)) }) // Small pages work too.
 	moves := slices.ContainsFunc(w.Timetable(run.Shards, run.Nodes), func(f workload.Fault) bool { return f.Do == workload.RangeMove })
 	return traffic.New(traffic.Options{
-		Workload: w, Router: router, Tick: d.Tick, Blocking: d.Blocking, Apps: d.Apps, Lossy: run.Async && !moves,
+		Workload: w, Router: router, Tick: d.Tick, Blocking: d.Blocking, Apps: d.Apps, Local: run.Local, Lossy: run.Async && !moves,
 		Share: trips.Share{Shards: run.Shards, Generator: number, Generators: run.Generators, Loaded: w.Data.Active + w.Data.Cold},
 	})
 }

@@ -80,6 +80,8 @@ type Options struct {
 	Tick time.Duration
 	// Apps is how many applications the target stands for.
 	Apps int
+	// Local says that they read a node's memory.
+	Local bool
 	// Blocking gives every read a goroutine, even if the target is an AsyncReader.
 	Blocking bool
 	// Lossy says that a failover may discard acknowledged writes. No row may then change shards.
@@ -142,7 +144,11 @@ func New(o Options) *Generator {
 		g.addHelpers(count, 1/float64(count), 0)
 	}
 	rate := w.Reads.Rate * float64(o.Share.Shards) / float64(o.Share.Generators)
-	if count := min(o.Apps, int(math.Ceil(rate/readsPerPacer))); count > 1 {
+	perPacer := readsPerPacer
+	if o.Local {
+		perPacer = localReadsPerPacer
+	}
+	if count := min(o.Apps, int(math.Ceil(rate/perPacer))); count > 1 {
 		g.main.readShare = 1 / float64(count)
 		g.addHelpers(count-1, 0, g.main.readShare)
 	}
@@ -157,7 +163,10 @@ func New(o Options) *Generator {
 const hotReadsPerPacer = 200_000
 
 // readsPerPacer is lower, since with many applications nearly each call may make a system call of its own.
-const readsPerPacer = 50_000
+const readsPerPacer = 50_000.0
+
+// localReadsPerPacer is lower again, since the pacer itself makes a local read and has it checked.
+const localReadsPerPacer = 25_000.0
 
 func (g *Generator) addHelpers(count int, hotShare, readShare float64) {
 	for range count {
