@@ -3,6 +3,7 @@ package edge
 import (
 	"net"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -73,15 +74,20 @@ func (p *loops) adopt(conn net.Conn, s *connection) (link, bool) {
 	return startLoopLink(p.next(), fd, layer, s), true
 }
 
-// next deals from the last loop, since the first has the node's other work. Where there are
-// processors to spare, a crowded first loop is left to that work alone.
-func (p *loops) next() *loop {
-	dealt := p.active
-	if dealt > 1 && p.limit > 2 && p.started[0].borrowed {
-		dealt--
+// serving returns the loops that take connections. Where there are processors to spare, a crowded
+// first loop is left to the node's other work.
+func (p *loops) serving() []*loop {
+	if p.active > 1 && p.limit > 2 && p.started[0].borrowed {
+		return p.started[1:p.active]
 	}
+	return p.started[:p.active]
+}
+
+// next deals from the last loop, since the first has the node's other work.
+func (p *loops) next() *loop {
+	serving := p.serving()
 	p.turn++
-	return p.started[p.active-1-(p.turn-1)%dealt]
+	return serving[len(serving)-1-(p.turn-1)%len(serving)]
 }
 
 func (p *loops) activate(count int) error {
@@ -102,7 +108,11 @@ func (p *loops) balance(now clock.Instant, links map[*connection]link) float64 {
 	for _, l := range p.started {
 		busy := l.Busy()
 		share := float64(busy-l.wasBusy) / float64(now.Sub(p.balancedAt))
-		l.wasBusy, busiest, total = busy, max(busiest, share), total+share
+		l.wasBusy, total = busy, total+share
+		// More loops cannot relieve one that has no client. They would only take the processors that its work needs.
+		if slices.Contains(p.serving(), l) {
+			busiest = max(busiest, share)
+		}
 	}
 	p.balancedAt = now
 

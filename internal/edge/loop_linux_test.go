@@ -67,18 +67,33 @@ func TestABusyLoopGetsCompanyUntilItIsCalmAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer home.Close()
-	p, links := newLoops(home), map[*connection]link{new(connection): new(netLink)}
-	p.limit = 2
+	p, links := newLoops(home), map[*connection]link{new(connection): new(netLink), new(connection): new(netLink)}
+	p.limit = 4
 	defer p.close()
 	// The loop's work is real, and the clock is not: a share of one is whatever time it took.
 	now := clock.Now()
 	p.balance(now, links)
-	home.Post(func() { time.Sleep(10 * time.Millisecond) })
-	for home.Busy()-p.started[0].wasBusy < 10*time.Millisecond {
-		time.Sleep(time.Millisecond)
+	busySpell := func(l *loop) {
+		l.Post(func() { time.Sleep(10 * time.Millisecond) })
+		for l.Busy()-l.wasBusy < 10*time.Millisecond {
+			time.Sleep(time.Millisecond)
+		}
+		for _, other := range p.started {
+			if other != l {
+				other.wasBusy = time.Minute // or a pause of the machine would count as its work
+			}
+		}
+		now = now.Add(10 * time.Millisecond)
+		p.balance(now, links)
 	}
-	if p.balance(now.Add(10*time.Millisecond), links); p.active != 2 {
+	if busySpell(p.started[0]); p.active != 2 {
 		t.Fatalf("%d loops after a busy spell", p.active)
+	}
+	if busySpell(p.started[0]); p.active != 2 {
+		t.Fatalf("%d loops, though the busy one has no client to give away", p.active)
+	}
+	if busySpell(p.started[1]); p.active != 3 {
+		t.Fatalf("%d loops after the two clients' loop was busy", p.active)
 	}
 	if p.balance(now.Add(time.Hour), links); p.active != 1 {
 		t.Fatalf("%d loops after a calm one", p.active)

@@ -101,8 +101,17 @@ func (l *Loop) Swamped() bool { return readClock() < instant(l.swampedUntil.Load
 // started counts the process's loops.
 var started atomic.Int32
 
-// crowded reports whether the loops could take every processor, and so must not sleep on one.
+// anySwampedUntil is the last swampedUntil of any of them.
+var anySwampedUntil atomic.Int64
+
+// crowded reports whether the loops could take every processor.
 func (l *Loop) crowded() bool { return started.Load() >= l.processors }
+
+// processorWanted reports whether the loop must not sleep on its processor. The tasks that a swamped loop has
+// let go are dozens of goroutines, and would queue for the few that no loop holds. See journal/real-size.md.
+func (l *Loop) processorWanted(now instant) bool {
+	return l.crowded() || now < instant(anySwampedUntil.Load())
+}
 
 // interrupt ends the loop's sleep. The caller holds the lock.
 func (l *Loop) interrupt() {
@@ -124,7 +133,7 @@ func (l *Loop) run() {
 		if !ok {
 			return
 		}
-		if timeout > 0 && (idle || l.crowded()) {
+		if timeout > 0 && (idle || l.processorWanted(now)) {
 			l.park(timeout)
 			l.yielded, timeout = readClock(), 0
 		}
@@ -142,6 +151,7 @@ func (l *Loop) endRound(now instant) {
 	if now-l.woke >= longRound {
 		if l.lastLong != 0 && l.woke-l.lastLong < relapseTime {
 			l.swampedUntil.Store(int64(now + reliefTime))
+			anySwampedUntil.Store(int64(now + reliefTime))
 		}
 		l.lastLong = now
 	}

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"regexp"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -187,6 +189,31 @@ func TestATaskReadsWithoutALoopThatIsSwamped(t *testing.T) {
 		check(t, err)
 		_, err = far.Read(make([]byte, 1))
 		check(t, err)
+	}
+}
+
+// A goroutine in a system call has a thread, and for a while a processor too.
+func TestTasksThatWaitOffTheLoopAreInNoSystemCall(t *testing.T) {
+	l := startLoop(t)
+	l.swampedUntil.Store(int64(never))
+	near, far := pair(t)
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer far.Close()
+	reading.Go(func() {
+		l.Run(func(task *Task) {
+			if adopted, err := task.Adopt(near); err == nil {
+				defer adopted.Close()
+				task.Attend(adopted, true)
+				_, _ = adopted.Read(make([]byte, 1))
+			}
+		})
+	})
+	parked, stacks := regexp.MustCompile(`\[IO wait.*\n(.+\n)*.*\(\*socket\)\.block`), make([]byte, 1<<20)
+	for deadline := time.Now().Add(20 * time.Second); !parked.Match(stacks[:runtime.Stack(stacks, true)]); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the task never waited in the runtime's poller")
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -63,7 +64,7 @@ func (t *Task) Attend(conn net.Conn, attend bool) {
 	}
 }
 
-// socket is a net.Conn that the runtime's poller does not know, and so wakes no thread for.
+// socket is a net.Conn that the runtime's poller does not know while it is served on the loop, and so wakes no thread for.
 type socket struct {
 	task          *Task
 	local, remote net.Addr
@@ -81,6 +82,8 @@ type socket struct {
 	// watchMu guards watched, which says that the loop's epoll has the socket.
 	watchMu sync.Mutex
 	watched bool
+	// twin is a second descriptor, by which the runtime's poller knows the socket while the task waits off the loop.
+	twin atomic.Pointer[os.File]
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -129,6 +132,7 @@ func (s *socket) received(n int, full bool) {
 }
 
 func (s *socket) await(timeout time.Duration) error {
+	s.dropTwin()
 	s.awaited.Store(true)
 	defer s.awaited.Store(false)
 	if err := s.watch(true); err != nil || s.pending.Load() {
@@ -197,12 +201,60 @@ func (s *socket) transfer(call func(int, []byte) (int, syscall.Errno), p []byte)
 	return call(s.fd, p)
 }
 
-// block waits on this thread. The caller's next transfer finds out how it went.
+// block waits on this goroutine. The caller's next transfer finds out how it went.
+//
+// It waits in the runtime's poller. A system call would keep its processor until the runtime's monitor took it away.
 func (s *socket) block(events int16, timeout time.Duration) {
 	s.use.RLock()
 	defer s.use.RUnlock()
-	if !s.closing.Load() {
-		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: events}}, int(min(timeout, deadlineCheck).Milliseconds())+1)
+	if s.closing.Load() {
+		return
+	}
+	timeout = min(timeout, deadlineCheck)
+	wanted := unix.PollFd{Fd: int32(s.fd), Events: events}
+	twin, err := s.twinUntil(time.Now().Add(timeout))
+	if err != nil { // such as having no descriptor left
+		_, _ = unix.Poll([]unix.PollFd{wanted}, int(timeout.Milliseconds())+1)
+		return
+	}
+	wait, looks := twin.Read, 0
+	if events == unix.POLLOUT {
+		wait = twin.Write
+	}
+	_ = wait(func(uintptr) bool {
+		looks++
+		return looks > 1 || hasEvent(wanted) // The poller tells only of what happens after the first look.
+	})
+}
+
+func hasEvent(wanted unix.PollFd) bool {
+	var atOnce unix.Timespec
+	n, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&wanted)), 1, uintptr(unsafe.Pointer(&atOnce)), 0, 0, 0)
+	return n != 0
+}
+
+// twinUntil returns the twin, whose waits end at a deadline. The caller holds use.
+func (s *socket) twinUntil(deadline time.Time) (syscall.RawConn, error) {
+	if s.twin.Load() == nil {
+		fd, err := unix.FcntlInt(uintptr(s.fd), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			return nil, err
+		}
+		made := os.NewFile(uintptr(fd), "socket")
+		if !s.twin.CompareAndSwap(nil, made) {
+			_ = made.Close()
+		}
+	}
+	twin := s.twin.Load()
+	if err := twin.SetDeadline(deadline); err != nil {
+		return nil, err
+	}
+	return twin.SyscallConn()
+}
+
+func (s *socket) dropTwin() {
+	if twin := s.twin.Swap(nil); twin != nil {
+		_ = twin.Close()
 	}
 }
 
@@ -230,6 +282,7 @@ func (s *socket) Close() error {
 	s.task.Wake()
 	s.use.Lock()
 	defer s.use.Unlock()
+	s.dropTwin()
 	fd := s.fd
 	s.fd = -1
 	return unix.Close(fd)
