@@ -49,11 +49,20 @@ type Loss = follow.Loss
 type Config struct {
 	Map  *placement.Map
 	Spec config.Spec
+	// Leaving says that the node is stopping. Any other that the Map lacks is about to join again.
+	Leaving bool
 	// Reads of these tables and shards are answered by fills alone. That rules out a wrong entry, and
 	// is off by default because all reads past the origin limit are then refused. Turn it on while
 	// you look into wrong answers that a drop has not ended. journal/drops.md weighs it.
 	BypassTables []string
 	BypassShards []keyspace.Shard
+}
+
+// rejoins reports whether a node was removed for being silent. It keeps its slots until it is given others, since
+// its entries need only the feed to be good again, and the other nodes carry its reads for as long as it copies.
+func (cfg Config) rejoins(id placement.NodeID) bool {
+	_, listed := cfg.Map.Index(id)
+	return !listed && !cfg.Leaving
 }
 
 // PollInterval is how often Tick has work even while no read waits.
@@ -117,7 +126,9 @@ func (c *Cache) Configure(now clock.Instant, cfg Config) {
 		published[id] = &shards[id].feed.Published
 	}
 	after := c.knowledge.Change(func(l *fresh.Layout) {
-		l.Hold(cfg.Map.Held(c.warmer.Self))
+		if !cfg.rejoins(c.warmer.Self) {
+			l.Hold(cfg.Map.Held(c.warmer.Self))
+		}
 		l.AwaitAccounts(now, len(published))
 		l.Resize(published)
 		l.Expect(cfg.Spec.Tables)
@@ -133,7 +144,7 @@ func (c *Cache) Configure(now clock.Instant, cfg Config) {
 	c.warmer.Start(now, cfg.Map)
 }
 
-// Warm reports whether the node has copied all that it can for the slots it holds.
+// Warm reports whether the node has copied enough to take traffic for the slots it holds.
 func (c *Cache) Warm() bool { return c.warmer.Done() }
 
 // Receive takes a message from a keeper or from another holder.

@@ -97,8 +97,8 @@ func (c *Cache) withShard(id keyspace.Shard, do func(*shard)) {
 	}
 }
 
-// takeCopies stores entries from another holder.
-func (c *Cache) takeCopies(now clock.Instant, entries []protocol.Entry) {
+// takeCopies stores entries from another holder, and returns how many of them the node could serve already.
+func (c *Cache) takeCopies(now clock.Instant, entries []protocol.Entry) (had int) {
 	for group := range slices.Chunk(entries, memory.PrefetchKeys) {
 		var keys [memory.PrefetchKeys]string
 		for i := range group {
@@ -106,9 +106,14 @@ func (c *Cache) takeCopies(now clock.Instant, entries []protocol.Entry) {
 		}
 		c.memory.Prefetch(keys[:len(group)])
 		for i := range group {
-			c.withShard(group[i].Shard, func(s *shard) { s.feed.InsertCopy(now, &group[i]) })
+			c.withShard(group[i].Shard, func(s *shard) {
+				if s.feed.InsertCopy(now, &group[i]) {
+					had++
+				}
+			})
 		}
 	}
+	return had
 }
 
 // wantSample asks for the monitor's fill.

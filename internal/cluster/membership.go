@@ -236,3 +236,9 @@ func (a *agent) deregister(ctx context.Context) error {
 	}
 	return a.commit(ctx, []clientv3.Cmp{a.unchanged(aliveKey(id), o.aliveRevision)}, remove(nodeKey(id)), remove(aliveKey(id)))
 }
+
+// Gone reports whether this node has asked to be removed, and so will not join again.
+func (c *Cluster) Gone() bool {
+	_, gone := c.wished()
+	return gone
+}

@@ -109,7 +109,7 @@ func (n *node) place(view *cluster.View) {
 	n.losses.trials.Store(&trials)
 	m := view.Map.Without(func(id placement.NodeID) bool { return n.losses.passedOver[id] })
 	n.cache.Configure(clock.Now(), cache.Config{
-		Map: m.WithStandIns(called), Spec: view.Spec, BypassTables: view.Bypass.Tables, BypassShards: view.Bypass.Shards,
+		Map: m.WithStandIns(called), Spec: view.Spec, Leaving: n.cluster.Gone(), BypassTables: view.Bypass.Tables, BypassShards: view.Bypass.Shards,
 	})
 	// Clients are told of every map that is stored.
 	if told := n.placement.Load(); told == nil || told.Version != m.Version {

@@ -134,10 +134,10 @@ func (s *Shard) RecognizeCopy(l *fresh.Layout, entry *protocol.Entry, ownHorizon
 		(meta.Lower >= s.Need(entry.Key) || flaw.On(flaw.Fence))
 }
 
-// InsertCopy stores an entry from another node, unless the node tracks one of its own.
-func (s *Shard) InsertCopy(now clock.Instant, entry *protocol.Entry) {
+// InsertCopy stores an entry from another node, unless the node tracks one of its own. It reports whether that was fit to serve.
+func (s *Shard) InsertCopy(now clock.Instant, entry *protocol.Entry) (had bool) {
 	if s.Tracks(entry.Key) {
-		return
+		return now.Sub(s.next.Horizon) < protocol.Usable
 	}
 	l := s.knowledge.Layout()
 	if meta, ok := s.RecognizeCopy(l, entry, 0); ok {
@@ -146,6 +146,7 @@ func (s *Shard) InsertCopy(now clock.Instant, entry *protocol.Entry) {
 		}
 		s.Insert(now, l, entry, meta)
 	}
+	return false
 }
 
 // Tracks reports whether a key has an entry that is Tracked, so that all it can lack is a newer proof.

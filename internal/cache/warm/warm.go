@@ -26,6 +26,8 @@ const (
 	// handle it on the thread that answers reads, so it must take well under a millisecond.
 	replyBytes   = 32 << 10
 	replyEntries = 1024
+	// A node that already has mostOfSample of sampleSize copies in a row is warm, and copies the rest while it serves.
+	sampleSize, mostOfSample = 2048, 7.0 / 8
 )
 
 // Warmer asks for copies, and answers other nodes' requests. It is safe for concurrent use.
@@ -35,8 +37,8 @@ type Warmer struct {
 	Knowledge *fresh.Knowledge
 	Memory    *memory.Memory
 	Send      func(to placement.NodeID, message protocol.Message)
-	// Take stores those copies that may be stored.
-	Take func(clock.Instant, []protocol.Entry)
+	// Take stores those copies that may be stored, and returns how many the node could serve already.
+	Take func(clock.Instant, []protocol.Entry) (had int)
 
 	mu        sync.Mutex
 	placement *placement.Map
@@ -49,6 +51,23 @@ type Warmer struct {
 	since, startAt clock.Instant
 	transfers      []*transfer
 	lastID         protocol.Registration
+	sample         sample
+}
+
+// sample tells whether the node has most of what it is copying, as after a short absence.
+type sample struct {
+	// scans counts those begun since the node was last warm. Only the first is a fair sample: another begins with what that copied.
+	scans       int
+	copies, had int
+	suffices    bool
+}
+
+func (s *sample) count(copies, had int) {
+	s.copies, s.had = s.copies+copies, s.had+had
+	if s.copies >= sampleSize {
+		s.suffices = s.suffices || s.scans == 1 && float64(s.had) >= mostOfSample*float64(s.copies)
+		s.copies, s.had = 0, 0
+	}
 }
 
 // transfer is one scan of another node.
@@ -61,11 +80,11 @@ type transfer struct {
 	tries  int
 }
 
-// Done reports whether the node has copied all that it can for the slots it holds.
+// Done reports whether the node has copied all that it can for the slots it holds, or has most of it anyway.
 func (w *Warmer) Done() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.placement != nil && !w.pending
+	return w.placement != nil && (!w.pending || w.sample.suffices)
 }
 
 // Start takes a placement.
@@ -80,6 +99,9 @@ func (w *Warmer) Start(now clock.Instant, m *placement.Map) {
 		w.cold[i] = held[i] & (w.cold[i] | ^w.held[i])
 	}
 	w.held = held
+	if w.sample.suffices {
+		w.sample = sample{}
+	}
 	w.pending, w.since, w.startAt = w.cold != keyspace.SlotSet{}, now, 0
 	w.transfers, w.failed = nil, nil
 }
@@ -102,8 +124,11 @@ func (w *Warmer) Tick(now clock.Instant) {
 		return
 	}
 	if len(w.transfers) == 0 {
+		w.sample.scans++
 		w.planTransfers()
-		w.pending = len(w.transfers) > 0
+		if len(w.transfers) == 0 {
+			w.pending, w.sample = false, sample{}
+		}
 	}
 	w.transfers = slices.DeleteFunc(w.transfers, func(t *transfer) bool {
 		if now.Sub(t.asked) < timeout {
@@ -152,13 +177,14 @@ func (w *Warmer) ask(now clock.Instant, t *transfer) {
 // Replied takes a WarmReply.
 func (w *Warmer) Replied(now clock.Instant, from placement.NodeID, message protocol.Message) {
 	reply := message.WarmReply
-	w.Take(now, reply.Entries)
+	had := w.Take(now, reply.Entries)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.transfers = slices.DeleteFunc(w.transfers, func(t *transfer) bool {
 		if t.id != message.Registration || t.from != from || t.cursor != reply.From {
 			return false
 		}
+		w.sample.count(len(reply.Entries), had)
 		if t.cursor, t.tries = reply.Next, 0; !reply.Done {
 			w.ask(now, t)
 			return false
