@@ -50,6 +50,8 @@ type script struct {
 	results map[string]*protocol.Result
 	// forcedAt is when the primary was last made to log a record.
 	forcedAt clock.Instant
+	// scouted lists the member of each scout that has been opened.
+	scouted []int
 }
 
 // newScript starts with the first member as primary, and all of them at position 100.
@@ -86,9 +88,11 @@ func (s *script) WriteRecord(next protocol.Record)      { s.written = &next }
 func (s *script) ForceRecord(int)                       { s.forcedAt = s.now }
 
 // A scout or a survey never starts by itself.
-func (s *script) Survey(StreamID, int, origin.SurveyRequest)  {}
-func (s *script) OpenScout(ScoutID, int, origin.ScoutRequest) {}
-func (s *script) CloseScout()                                 {}
+func (s *script) Survey(StreamID, int, origin.SurveyRequest) {}
+func (s *script) CloseScout()                                {}
+func (s *script) OpenScout(_ ScoutID, member int, _ origin.ScoutRequest) {
+	s.scouted = append(s.scouted, member)
+}
 
 func (s *script) Send(_ placement.NodeID, message protocol.Message) {
 	if result := message.Result; result != nil {

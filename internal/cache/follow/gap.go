@@ -10,8 +10,9 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// bridgePatience is how long a node waits for a keeper's scout to name the keys of a gap. A refill takes longer.
-const bridgePatience = 3 * time.Second
+// bridgePatience is how long a node waits for a keeper's scout to name the keys of a gap. A refill takes 15 s or more.
+// A scout needs dozens of round trips to start, and the misses that a gap causes make those slow. A keeper whose scout fails says so.
+const bridgePatience = 8 * time.Second
 
 // remember keeps two things that a future keeper will need and could not find out for itself: where a scout
 // may start reading, and by when the writers from before a table was published had ended.

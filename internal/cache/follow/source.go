@@ -70,7 +70,8 @@ func (ks *Keepers) chooseSource(now clock.Instant) {
 	if !gapPays {
 		ks.gaplessAt = now
 	}
-	ks.stranded = best == nil || gapPays
+	// If only a silent keeper could continue, the other's scout may start while its stream does.
+	ks.stranded = best == nil || best.pulse.silent || gapPays
 	mustSkip := gapPays && !slices.ContainsFunc(ks.links, func(k *Link) bool { return ks.mayContinue(now, k) })
 	if mustSkip && !freshest.stream.surveying {
 		if freshest.source.Primary {

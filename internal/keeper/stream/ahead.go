@@ -68,11 +68,17 @@ func (rd *Reader) reachedByNodes() origin.Restart {
 	return origin.Restart{}
 }
 
+// bridging reports whether the scout is closing a gap in front of the log. Nodes that have the gap could not use
+// what a scout found beyond the log, and each new start brings them nearer to dropping their entries.
+func (rd *Reader) bridging() bool {
+	return rd.scout.state != closed && rd.scout.forGap && rd.log.Ready()
+}
+
 // scoutAhead runs the scout on such a member, and reports whether it does.
 func (rd *Reader) scoutAhead(now clock.Instant) bool {
 	s, member := &rd.scout, rd.furthestAhead(now)
 	if s.ahead == nil {
-		if member < 0 || now < s.retryAt {
+		if member < 0 || now < s.retryAt || rd.bridging() {
 			return false
 		}
 		from := rd.reachedByNodes()

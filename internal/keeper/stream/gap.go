@@ -21,6 +21,8 @@ type gaps struct {
 	restart, offered origin.Restart
 	// failedUnder is the stream under which the last scout for a gap failed, if it did.
 	failedUnder ID
+	// logReadable says that the last survey could read the physical WAL, as a scout must.
+	logReadable bool
 }
 
 // Gap is a node's request for a feed from before the log. The zero Gap is none.

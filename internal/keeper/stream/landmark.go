@@ -55,6 +55,7 @@ func (rd *Reader) Surveyed(now clock.Instant, id ID, found origin.Landmark) {
 		return
 	}
 	s.running, s.ended, s.asked[found.Through] = 0, true, survey{found.Stamp, now}
+	rd.gaps.logReadable = found.Stamp != 0
 	if found.Stamp != 0 && rd.log.Ready() && found.Through >= rd.log.Base {
 		s.own, s.pause = s.own.Later(found), 0
 	}

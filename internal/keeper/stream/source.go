@@ -24,6 +24,9 @@ const (
 	lastSourceGrace = 6 * time.Second
 	// But while no replica is current, not even a fill can be had without the primary's stream.
 	lateReplayGrace = 500 * time.Millisecond
+	// A source and a partner that fall silent within zoneSpan of each other are given up after zoneGrace. A new stream
+	// and a scout then have the rest of the staleness bound to start.
+	zoneSpan, zoneGrace = time.Second, 200 * time.Millisecond
 	// A muted stream is kept for mutedLife, which lets Patroni name a standby after a promotion. It then
 	// leaves once a replica has been current for mutedGrace. The first keeper waits twice as long for both.
 	mutedLife, mutedGrace = 3 * time.Second, time.Second
@@ -143,10 +146,22 @@ func (rd *Reader) grace(now clock.Instant, best int) (time.Duration, bool) {
 		return poorSourceGrace, !first && rd.PartnerWell(now)
 	case have == laggingReplica && rd.ledger.Member(best).Primary && (!first || rd.config.Nodes == 1):
 		return lateReplayGrace, true
+	case rd.lostWithPartner(now):
+		return zoneGrace, true
 	case s.state == open && !rd.PartnerWell(now) && rd.prober.Answering(now, s.member):
 		return lastSourceGrace, true
 	}
 	return poorSourceGrace, true
+}
+
+// lostWithPartner reports whether the source and the partner seem to have been in one lost zone, and a scout could
+// close the gap. Members have no zone, so that befalls about two shards in nine.
+func (rd *Reader) lostWithPartner(now clock.Instant) bool {
+	s := &rd.stream
+	bothSilent := s.state == open && !rd.PartnerWell(now) && !rd.prober.Answering(now, s.member)
+	together := s.partnerAt.Sub(rd.ledger.Member(s.member).Received).Abs() < zoneSpan
+	proving := rd.prober.PrimaryAnswers(now) && now.Sub(rd.ledger.Newest().At) < prober.AnswerAge
+	return bothSilent && together && proving && rd.gaps.logReadable
 }
 
 // source describes the stream, for nodes and through them for the other keeper.

@@ -56,7 +56,7 @@ func (r *runner) OpenScout(id keeper.ScoutID, member int, request origin.ScoutRe
 			}
 		}
 	}
-	w.After(w.Around(pace), step)
+	w.After(w.setup.ScoutDelay+w.Around(pace), step)
 }
 
 // CloseScout implements keeper.Effects.

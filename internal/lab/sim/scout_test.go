@@ -100,3 +100,39 @@ func TestUnchangedKeysOutliveTheLossOfBothStreams(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// A lost zone can take one keeper, and the member that the other streams from.
+func TestUnchangedKeysOutliveAZoneThatTakesBothStreams(t *testing.T) {
+	t.Parallel()
+	for scoutDelay, mostMissed := range map[time.Duration]time.Duration{400 * ms: 0, 4 * second: 4 * second} {
+		for seed := range uint64(20) {
+			var missed time.Duration
+			result := Scenario{Setup: func(l *virtual.Loop) Setup {
+				setup := busy(pgmodel.Quorum)(l)
+				setup.Clients, setup.Copies, setup.SteadyScouts, setup.ScoutDelay = 0, 3, true, scoutDelay
+				return setup
+			}, Play: func(w *World) {
+				quiet, written := w.store.Keys[0], w.store.Keys[1]
+				w.pass(2 * second)
+				reader := w.keeper(0).process
+				for range 5 { // The model loses a few fills.
+					w.readOnce(w.keeper(0), quiet, cache.Bounded, ignore)
+					w.pass(200 * ms)
+				}
+				streamed, _ := w.streamedReplica()
+				w.pauseNode(w.keeper(1), 15*second)
+				w.pauseMember(streamed, 15*second)
+				for range 100 {
+					w.store.Shards[0].Primary.Write([]*pgmodel.Key{written}, func(pgmodel.Receipt) {})
+					w.pass(100 * ms)
+					if !reader.cache.Try(&cache.Read{Key: []byte(quiet.Name), Arrived: reader.now()}, new(cache.Answer)) {
+						missed += 100 * ms
+					}
+				}
+			}}.Run(seed, nil)
+			if result.Violation != nil || missed > mostMissed {
+				t.Errorf("seed %d, with scouts that take %v to start: no hit for %v; violation: %v", seed, scoutDelay, missed, result.Violation)
+			}
+		}
+	}
+}

@@ -55,6 +55,8 @@ type Setup struct {
 	// SteadyScouts are prompt, sum up no backlog, and never fail by themselves. SurveyDelay is added to a survey that starts with the cluster.
 	SteadyScouts bool
 	SurveyDelay  time.Duration
+	// ScoutDelay is added to the start of each scout, which takes dozens of round trips.
+	ScoutDelay time.Duration
 	// Unsealed starts the shards under an earlier set-up, which lacks the interlock.
 	Unsealed bool
 	// InterlockOff lets a promoted server take writes at once. Only members in service may then be promoted.
