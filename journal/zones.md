@@ -26,7 +26,7 @@ One run each, at scale 0.1, with everything on six cores, of which the store cou
 
 - While etcd elects a leader, an asynchronous shard that has lost a replica has no proofs. Its misses waited or failed for about 1.5 s.
 - One quorum run refused 26 misses, about 1.2 s after each fault. We suspect that an election of over a second still sets the survivors adrift.
-- Members have no zone, so the surviving keeper may stream from the lost one. It leaves a frozen source only after 2.5 s.
+- Members have no zone, so the surviving keeper may stream from the lost one. It left a frozen source only after 2.5 s, until [the real size](real-size.md#3-both-streams-in-one-zone) showed the cost.
 - After a promotion, the reads that have waited ask for fills before the stream is back, and some are refused for the origin limit.
 
 We considered a short timeout for each renewal, and did not try it: every new stream rereads all records, which would burden an etcd that is merely slow.
