@@ -95,7 +95,7 @@ We tried to reproduce this on one machine with delayed packets, but its kernel h
 
 - **A starved keeper keeps its shards.** In C's local run, three nodes on slow machines were 2 to 13 s behind at second 45, had half of the entries, and yet made 9,000 to 12,000 fills a second each, three times
   the others'. We take that for the cause of the 68 s, and have not tested it. See also [copies-backlog](bugs/copies-backlog.md).
-- **Every node stores every fill.** In the cold start, messages between nodes are 54% of a node's 4.2 cores, and each machine sends 250 MB/s. The origin limit is 80% used at best.
+- **Every node stores every fill.** In the cold start, messages between nodes are 54% of a node's 4.2 cores, and each machine sends 250 MB/s. The origin limit is 85% used at best.
 - **The zone's loss still refuses reads,** four fifths of them on the shards that lose both streams, and for longer than the gap lasts. We have not found why.
 - **Copying to an empty node** takes a round trip for each 1,024 entries: about 45 s for these at 10 ms.
 - **The client library** costs 14 µs a read here. In A's run over sockets, sweeps of waiting calls were 15% of a generator's time.
