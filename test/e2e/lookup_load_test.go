@@ -115,10 +115,12 @@ func (p *pair) round(ctx context.Context) error {
 	return refusals
 }
 
-// statement changes one trip in some way, or several.
-func (p *pair) statement() string {
-	draw := p.random.IntN
-	trip, rider := firstTripOf(p.id)+draw(tripsPerPair), p.id+4*draw(2)
+func (p *pair) statement() string { return changeTrips(p.random, p.id) }
+
+// changeTrips returns SQL that changes one trip in some way, or several, of riders first and first+4.
+func changeTrips(random *rand.Rand, first int) string {
+	draw := random.IntN
+	trip, rider := firstTripOf(first)+draw(tripsPerPair), first+4*draw(2)
 	status := []string{"'asked'", "'riding'", "'done'", "NULL"}[draw(4)]
 	insert := fmt.Sprintf("INSERT INTO trips VALUES (%d, %d, %s, %d, 0) ON CONFLICT DO NOTHING;", trip, rider, status, draw(9))
 	choices := []string{

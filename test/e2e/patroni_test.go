@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -41,13 +42,16 @@ func documented(t *testing.T, page, containing string) string {
 
 // managed is a member that Patroni runs.
 type managed struct {
-	name, addr, api, dsn, dataDir string
-	patroni                       *proc.Process
+	name, host, addr, api, dsn, dataDir string
+	patroni                             *proc.Process
 }
 
 // patroniShard is three members under Patroni and etcd, set up by the text of docs/postgresql.md.
 type patroniShard struct {
 	*tier
+	shard *shard
+	// hosts are given to the members in turn.
+	hosts   []string
 	install pgbin.Install
 	// manager is Patroni's program.
 	manager string
@@ -60,7 +64,7 @@ type patroniShard struct {
 }
 
 // localPatroniSettings is what the manual leaves to the reader, with short timeouts.
-const localPatroniSettings = `scope: shard0
+const localPatroniSettings = `scope: shard%[8]d
 name: %[1]s
 restapi: {listen: "%[2]s", connect_address: "%[2]s"}
 etcd3: {host: "%[3]s"}
@@ -84,13 +88,17 @@ const (
 )
 
 func startPatroni(c *tier, program, dcs string) *patroniShard {
+	return startPatroniOn(c, program, dcs, "127.0.0.1")
+}
+
+func startPatroniOn(c *tier, program, dcs string, hosts ...string) *patroniShard {
 	install, err := pgbin.Find()
 	check(c.T, err)
 	home, remove, err := proc.TempDir("/tmp", "freshet-patroni-")
 	check(c.T, err)
 	c.Cleanup(func() { check(c.T, remove()) })
 	check(c.T, install.Own(home))
-	p := &patroniShard{tier: c, install: install, manager: program, home: home}
+	p := &patroniShard{tier: c, shard: &shard{t: c.T, number: len(c.shards)}, hosts: hosts, install: install, manager: program, home: home}
 	freshet, err := os.ReadFile(binary(c.T))
 	check(c.T, err)
 	p.put("freshet", string(freshet))
@@ -99,7 +107,7 @@ func startPatroni(c *tier, program, dcs string) *patroniShard {
 	p.put("freshet-callback", string(script))
 
 	p.store, p.dcs = c.startEtcd(), dcs
-	c.shards = append(c.shards, &shard{t: c.T})
+	c.shards = append(c.shards, p.shard)
 	for range 3 {
 		p.addMember()
 	}
@@ -108,11 +116,12 @@ func startPatroni(c *tier, program, dcs string) *patroniShard {
 
 // addMember starts a Patroni on an empty disk.
 func (p *patroniShard) addMember() *managed {
-	m := &managed{name: fmt.Sprint("m", len(p.members)), addr: p.freeAddr(), api: p.freeAddr()}
+	m := &managed{name: fmt.Sprint("m", 10*p.shard.number+len(p.members)), host: p.hosts[len(p.members)%len(p.hosts)]}
+	m.addr, m.api = net.JoinHostPort(m.host, p.freePort()), net.JoinHostPort(m.host, p.freePort())
 	m.dsn, m.dataDir = "postgres://postgres@"+m.addr+"/postgres", filepath.Join(p.home, m.name)
 	p.put(m.name+".d/1.yml", documented(p.T, "postgresql.md", "synchronous_mode_strict"))
-	callback := fmt.Sprintf("%s/freshet-callback 0 %s %[1]s/freshet.yaml %[3]s", p.home, m.name, m.dsn)
-	p.put(m.name+".d/2.yml", fmt.Sprintf(localPatroniSettings, m.name, m.api, p.store, m.addr, m.dataDir, callback, p.dcs))
+	callback := fmt.Sprintf("%s/freshet-callback %d %s %[1]s/freshet.yaml %[4]s", p.home, p.shard.number, m.name, m.dsn)
+	p.put(m.name+".d/2.yml", fmt.Sprintf(localPatroniSettings, m.name, m.api, p.store, m.addr, m.dataDir, callback, p.dcs, p.shard.number))
 	p.boot(m)
 	var reaping sync.WaitGroup
 	ctx, stopReaping := context.WithCancel(context.Background())
@@ -123,7 +132,7 @@ func (p *patroniShard) addMember() *managed {
 		reaping.Wait()
 	})
 	p.members = append(p.members, m)
-	p.shards[0].listed = append(p.shards[0].listed, listing{name: m.name, url: pgshard.TierURLAt(m.addr)})
+	p.shard.listed = append(p.shard.listed, listing{name: m.name, url: pgshard.TierURLAt(m.addr)})
 	return m
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -71,12 +72,16 @@ func deployWithLocal(t *testing.T, l layout) (c *tier, client *freshet.Client, p
 	c.nodes[0].settings = fmt.Sprintf("local: %s\n", path)
 	c.launch()
 	c.awaitFresh()
-	eventually(t, func() (err error) {
-		client, err = freshet.Connect(t.Context(), freshet.Options{Local: path})
+	return c, c.connectLocally(path), path
+}
+
+func (c *tier) connectLocally(path string) (client *freshet.Client) {
+	eventually(c.T, func() (err error) {
+		client, err = freshet.Connect(c.Context(), freshet.Options{Local: path})
 		return err
 	})
-	t.Cleanup(client.Close)
-	return c, client, path
+	c.Cleanup(client.Close)
+	return client
 }
 
 // prepare starts a layout's store, and sets it up.
@@ -106,6 +111,12 @@ func (c *tier) freeAddr() string {
 	return addr
 }
 
+func (c *tier) freePort() string {
+	_, port, err := net.SplitHostPort(c.freeAddr())
+	check(c.T, err)
+	return port
+}
+
 func (c *tier) writeFile(name, text string) string {
 	path := filepath.Join(c.dir, name)
 	check(c.T, os.WriteFile(path, []byte(text), 0o600))
@@ -118,7 +129,7 @@ func (c *tier) storeConfig() string {
 	fmt.Fprintf(&text, "tables: [%s]\nacks: %s\n%s\nshards:\n", c.tables, c.acks, c.settings)
 	for _, s := range c.shards {
 		if s.patroni != nil {
-			fmt.Fprintf(&text, "  - {patroni: ['%s'], url: %q}\n", strings.Join(s.patroni, "', '"), pgshard.TierURLAt(""))
+			fmt.Fprintf(&text, "  - %spatroni: ['%s']\n    url: %q\n", s.settings, strings.Join(s.patroni, "', '"), pgshard.TierURLAt(""))
 			continue
 		}
 		text.WriteString("  - " + s.settings + "members:\n")
