@@ -84,11 +84,11 @@ func (s *Shard) Flushed() wal.LSN {
 	return wal.LSN(pgtest.Value[int64](s.t, s.Primary(), "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint"))
 }
 
-// NextRecord returns where the primary's next record will begin. The flush LSN can lie inside a record,
-// since the WAL writer stops at a page's end.
+// NextRecord returns the start of a record that follows all that the primary has written. The flush LSN can lie inside a record,
+// since the WAL writer stops at a page's end. The record is an empty commit, because a sender refuses to begin past the flush LSN.
 func (s *Shard) NextRecord() wal.LSN {
 	s.t.Helper()
-	return wal.LSN(pgtest.Value[int64](s.t, s.Primary(), "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint"))
+	return wal.LSN(pgtest.Value[int64](s.t, s.Primary(), "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint FROM pg_logical_emit_message(true, '', '')"))
 }
 
 // Target returns a member as a node named test reaches it.
