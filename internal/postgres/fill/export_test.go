@@ -84,3 +84,14 @@ func WaitingForLocks(ctx context.Context, task postgres.Task, absent origin.Leas
 	*result = c.fill(between())
 	return nil
 }
+
+// CallInVain wakes a member's idle workers, as does a lease that another worker takes first.
+func (f *Filler) CallInVain(url string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	m := f.members[url]
+	for _, w := range m.sleeping {
+		w.task.Wake()
+	}
+	m.sleeping = nil
+}

@@ -162,8 +162,10 @@ func (f *Filler) take(m *member, w *worker) duty {
 	if len(w.batch) == 0 {
 		place = 0 // a beat is no reason to be woken first
 	}
+	// Being woken must not put the beat off: other workers may take every lease first, until the member ends this session.
+	beatAt := time.Now().Add(min(beatInterval, f.options.IdleTimeout))
 	for w.batch = w.batch[:0]; len(m.queue) == 0 && w.hangUps == m.hangUps; place = len(m.sleeping) {
-		if f.sleep(m, w, place) {
+		if f.sleep(m, w, place, beatAt) {
 			continue
 		}
 		if f.ctx.Err() == nil && clock.Now().Sub(w.usedAt) < f.options.IdleTimeout {
@@ -190,10 +192,9 @@ func (f *Filler) take(m *member, w *worker) duty {
 }
 
 // sleep gives up the lock until a lease calls for the worker, which it reports, or a beat is due.
-func (f *Filler) sleep(m *member, w *worker, place int) (called bool) {
+func (f *Filler) sleep(m *member, w *worker, place int, beatAt time.Time) (called bool) {
 	m.sleeping = slices.Insert(m.sleeping, place, w)
-	left := min(beatInterval, f.options.IdleTimeout)
-	for until := time.Now().Add(left); left > 0 && f.ctx.Err() == nil; left = time.Until(until) {
+	for left := time.Until(beatAt); left > 0 && f.ctx.Err() == nil; left = time.Until(beatAt) {
 		f.mu.Unlock()
 		w.task.Wait(left)
 		if f.mu.Lock(); !slices.Contains(m.sleeping, w) {

@@ -23,13 +23,23 @@ func TestFillsWorkWhereTransactionsAreSerializableByDefault(t *testing.T) {
 
 func TestAnUnusedConnectionOutlastsTheMembersPatience(t *testing.T) {
 	t.Parallel()
-	f := start(t, 0, plainSQL)
-	const backend = "SELECT coalesce(max(pid), 0) FROM pg_stat_activity WHERE application_name = 'filler'"
-	f.expectRow(f.lease(f.Primary(), "t:1"), firstRow)
-	before := pgtest.Value[int](t, f.Primary(), backend)
-	time.Sleep(7 * time.Second)
-	f.expectRow(f.lease(f.Primary(), "t:1"), firstRow)
-	if after := pgtest.Value[int](t, f.Primary(), backend); after != before {
-		t.Errorf("process %d has become %d", before, after)
+	for name, called := range map[string]bool{"left asleep": false, "woken for leases that others take": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, 0, plainSQL)
+			const backend = "SELECT coalesce(max(pid), 0) FROM pg_stat_activity WHERE application_name = 'filler'"
+			f.expectRow(f.lease(f.Primary(), "t:1"), firstRow)
+			before := pgtest.Value[int](t, f.Primary(), backend)
+			for range 14 {
+				time.Sleep(time.Second / 2)
+				if called {
+					f.filler.CallInVain(f.Primary().TierURL)
+				}
+			}
+			f.expectRow(f.lease(f.Primary(), "t:1"), firstRow)
+			if after := pgtest.Value[int](t, f.Primary(), backend); after != before {
+				t.Errorf("process %d has become %d", before, after)
+			}
+		})
 	}
 }
