@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,8 +37,11 @@ type cluster struct {
 	pods [machines]*pod
 }
 
+// clusters counts those made. Pods have fixed ports, so no two clusters may share a network.
+var clusters atomic.Int32
+
 func newCluster(t *testing.T, image string) *cluster {
-	c := &cluster{t: t, dir: publicDir(t), image: image, network: fmt.Sprintf("127.%d.%d", 1+rand.N(250), rand.N(256))}
+	c := &cluster{t: t, dir: publicDir(t), image: image, network: fmt.Sprintf("127.%d.%d", 1+rand.N(250), (os.Getpid()+int(clusters.Add(1)))%256)}
 	t.Cleanup(c.ports.Release)
 	return c
 }
