@@ -1,10 +1,24 @@
 # A healthy replica stays accused of lost log
 
-**Open.** Reads are refused. No wrong answer was seen.
+**Open.** Reads are refused. No wrong answer was seen. It is a case of [twin-followers](twin-followers.md) in which the record never names the first twin.
 
-The simulator found it, at seed 2457 of the faults in `TestAShardRecoversFromFiveQuickPromotions`. One node watches a shard of four members. Within 4.4 s it has three failovers,
-two more promotions stray, and etcd is restored to an old record. Ten seconds after the faults end, the primary and the accused replica are at the same position of the same timeline.
-Yet the node says that the replica "has log that the primary has lost", and has no proofs.
+## Found by
+The simulator, at seed 2457 of the faults in `TestAShardRecoversFromFiveQuickPromotions`, which is expected to fail. One node watches a shard of four members.
 
-We have not found the cause. The seed fails alike before and after the [changes for the real size](../real-size.md). Those only moved the first seed that shows the flaw `CatchUp` past this one.
-The search for a flaw now goes on past a seed that fails in this one way with the rule in place.
+## Cause
+Only the last two of the five promotions matter.
+
+1. The primary A restarts as a standby. At 6.27 s B is promoted, while the node's messages to it take seconds.
+2. A is promoted again, with B's timeline and fork. At 6.57 s the keeper takes it for that timeline's primary.
+3. A is rewound to follow B. By 8.8 s the other two replicas show B's records.
+4. B first answers at 9.06 s. `learnIncarnation` finds a new run on the same timeline that undoes A's, as a restore would. It has no position at which B resumed A's log.
+5. So `checkReplicas` marks both replicas astray, since they may hold A's records. `reviewStray` clears that only after a restart of the replica or the primary.
+
+The simulated operator rebuilds such a replica only if the record has named both twins. Here it names only B for that timeline, so the refusal stays.
+
+## Why it is open
+As in twin-followers, a replica that took one record from A and then turned to B would answer just the same. To clear the mark without comparing the logs could give wrong rows.
+
+## The search for flaws
+The seed fails alike before and after the [changes for the real size](../real-size.md). Those only moved the first seed that shows the flaw `CatchUp` past this one.
+At first every search went on past any seed that failed with this refusal, which could have hidden a new way to accuse a replica. Now only that one search leaves out that one seed.

@@ -12,22 +12,24 @@ import (
 // firstFailure looks for a seed that breaks a promise while a rule is switched off.
 func firstFailure(t *testing.T, rule flaw.Flaw, s Scenario, seeds uint64) failure {
 	t.Helper()
-	return firstFailureFrom(t, rule, s, 1, seeds)
+	return firstFailureBut(t, rule, s, seeds, 0) // Seeds start at 1.
 }
 
-func firstFailureFrom(t *testing.T, rule flaw.Flaw, s Scenario, first, seeds uint64) failure {
+// firstFailureBut leaves out one seed, which shows an open bug and has a test of its own.
+func firstFailureBut(t *testing.T, rule flaw.Flaw, s Scenario, seeds, known uint64) failure {
 	t.Helper()
 	flaw.Set(rule)
-	failures, _ := sweep(s, first, seeds-first+1, 1)
+	failures, _ := sweep(s, 1, seeds, 1)
+	if len(failures) > 0 && failures[0].seed == known {
+		failures, _ = sweep(s, known+1, seeds-known, 1)
+	}
 	flaw.Set("")
 	if len(failures) == 0 {
 		t.Fatalf("%d seeds keep every promise without the rule %q", seeds, rule)
 	}
 	f := failures[0]
 	t.Logf("seed %d: %v", f.seed, f.Violation)
-	if violation := s.Run(f.seed, nil).Violation; accusesAReplicaForGood(violation) {
-		return firstFailureFrom(t, rule, s, f.seed+1, seeds) // That known bug has a test of its own.
-	} else if violation != nil {
+	if violation := s.Run(f.seed, nil).Violation; violation != nil {
 		t.Fatalf("seed %d fails with the rule too: %v", f.seed, violation)
 	}
 	return f
@@ -55,6 +57,5 @@ func TestRandomFaultsFindEachFlaw(t *testing.T) {
 
 // A rack's fault is this rule's own history, so finding the flaw with it shows little.
 func TestRandomFaultsFindTheFlawCatchUpWithoutARack(t *testing.T) {
-	kinds := slices.Concat(nodeFaults, networkFaults, serverFaults, streamFaults, primaryFaults, dataFaults, interlockFaults)
-	firstFailure(t, flaw.CatchUp, randomAmong(kinds), 20_000)
+	firstFailureBut(t, flaw.CatchUp, randomWithoutRacks(), 20_000, accusedSeed)
 }
