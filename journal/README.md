@@ -71,6 +71,11 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [roofline](roofline.md) | What does the hardware allow, and which rough trials pointed the way? |
 | [first-version](first-version.md) | What did v0.1.0 measure? |
 | [earlier-figures](earlier-figures.md) | How much do the figures depend on the machine? |
+| [figures-before-look-ups](figures-before-look-ups.md) | What did each fault and overload cost? |
+| [application-cost](application-cost.md) | What does a read cost the application, and was the comparison fair? |
+| [idle-nodes](idle-nodes.md) | What does a mostly idle full copy cost? |
+| [losing-a-node](losing-a-node.md) | Where do a lost node's reads go? |
+| [write-collapse](write-collapse.md) | Why did writes never recover from a stall? |
 | [node-cpu](node-cpu.md) | Where does a node's CPU time go? |
 | [network-loop](network-loop.md) | How does a node wait for its sockets? |
 | [hit-path](hit-path.md) | What does a hit cost, and how low can it go? |

@@ -75,7 +75,7 @@ The keeper's half of the limit is still used when the other half is not enough. 
 
 ## On real servers
 
-[performance.md](../docs/performance.md#under-pressure) has the present figures.
+[performance.md](figures-before-look-ups.md#under-pressure) has the present figures.
 `go test ./test/scarcity -bench . -benchtime 1x` runs one quorum shard with a limit of 4,000, three nodes and Go clients. These are three alternating runs of c3a1920 and 4e7db07, on 32
 cores that other work kept at a load of 22 to 104. Late is over 10 ms, or failed.
 

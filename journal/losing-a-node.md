@@ -54,3 +54,14 @@ The kill can no longer be told from the noise, but that noise is above the targe
 `BenchmarkKill` in test/scarcity has the shape 6 × 48, where the model lost nothing even before. Its 0.23 may have another cause.
 
 Not measured: what the rule costs real nodes that are over 60% busy. A session that changes node just after its own write may have to wait for the feed a second time.
+
+## On a quiet machine
+
+Three runs of each side in turn, on 32 cores, showed no gain that stands out from the noise. Neither benchmark has the few large applications that the rule is for.
+
+| `lost_s` | Before | With the rule |
+| --- | --- | --- |
+| `BenchmarkKill`, real nodes | 0.004, 0.008, 0.033 | 0.016, 0.018, 0.137; in an earlier series 0.003, 0.005, 0.010 |
+| `BenchmarkLostNode`, stand-ins | 1.8, 2.6, 3.3 | 1.2, 2.3, 2.5 |
+
+The eight stand-ins took over nine cores, or 35 µs a read where the benchmark assumes 21. So they were probably full before the loss, and not at 70%.
