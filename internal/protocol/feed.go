@@ -51,6 +51,8 @@ type Poll struct {
 	Backlogged bool
 	// Astray repeats the latest that the node was told, which a new keeper may be unable to see.
 	Astray []string
+	// Alone repeats what either keeper has seen of a time with no quorum. This one may have been paused throughout.
+	Alone Alone
 }
 
 // Source is the member that a keeper streams from, and what that keeper can pass on to a new one.

@@ -52,6 +52,20 @@ type Incarnation struct {
 	Seen clock.Instant
 }
 
+// Alone says that a primary's run may have acknowledged writes before an LSN with no replica.
+type Alone struct {
+	Booted origin.ServerTime
+	Before wal.LSN
+}
+
+// Alone returns the log that the incarnation wrote with no quorum in force. While that lasts, it goes past all that was seen.
+func (r Incarnation) Alone() Alone {
+	if r.Unquorate == 0 {
+		return Alone{}
+	}
+	return Alone{Booted: r.Booted, Before: min(r.Unquorate, r.Held+1)}
+}
+
 // Start returns where the incarnation took up a history's log. A promoted replica booted before its timeline began.
 func (r Incarnation) Start(history wal.History) wal.Seam {
 	return wal.Seam{Replayed: max(min(cmp.Or(r.Recovered, r.Resumed), r.Resumed), history.Began()), Resumed: max(r.Resumed, history.Began())}

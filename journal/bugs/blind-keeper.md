@@ -1,4 +1,4 @@
-# blind-keeper: One keeper misses the end of a quorum that the other sees (open)
+# blind-keeper: One keeper misses the end of a quorum that the other sees
 
 ## Found by
 An outside check under load, whose fault emptied `synchronous_standby_names` for a moment and then froze the primary. A keeper seems to have had no CPU time in between.
@@ -13,9 +13,14 @@ On real processes, plain and strict reads at both nodes gave the old row 3 s and
 ## Cause
 Each keeper judges the quorum by its own last answer from the primary, and nodes take either keeper's proofs. Unlike in [K8](K8.md), the cluster has the evidence.
 
-## A fix that has not been tried
-Nodes already merge `Incarnation.Unquorate` from both keepers. They could pass it on in their polls, as they do `Astray`, and a keeper to which it is news could treat the list as pending until it next hears the primary.
-A proof is dated by a message that the keeper had from the node, so none would be newer than that poll.
+## Fix
+Nodes already merge `Incarnation.Unquorate` from both keepers, and now pass it on in their polls. A keeper that has not seen the primary's log that far treats the list as pending until it next hears the primary.
+The real-process history is then refused, whichever keeper is paused.
+
+Nothing covers the time until a keeper first sees the change. The same check saw three strict reads miss a write within about 0.5 s of the emptying, which was not reduced. The declaration is untrue by then, and the manual says to withdraw it first.
+
+## Cost
+One keeper's doubt of the list now also costs the other its quorum, if the primary fails just then. That was not measured.
 
 ## Test
-`TestReplicasDoNotWitnessOnceOneKeeperHasSeenAnEmptyList` is expected to fail. The same history with no pause is an ordinary test.
+`TestReplicasDoNotWitnessOnceOneKeeperHasSeenAnEmptyList` got a stale row before the fix.

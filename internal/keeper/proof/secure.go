@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // A quorum declares that a promotion loses no acknowledged write. It may lose any other:
@@ -171,6 +172,16 @@ func (d *durability) learnQuorum() {
 		r.Unquorate = wal.Never
 	} else if r.Unquorate == wal.Never {
 		r.Unquorate = r.Held
+	}
+}
+
+// HearAlone ends the quorum, until the primary next answers, if it has been without one since it last did:
+//
+//  1. This keeper is paused. The other sees the list of standbys emptied, and a write is acknowledged that no replica has.
+//  2. The primary freezes, and this keeper wakes. The replicas would prove that it has every write.
+func (d *durability) HearAlone(alone protocol.Alone) {
+	if alone.Booted == d.incarnation.Booted && alone.Before > d.incarnation.Held {
+		d.policy.pending = true
 	}
 }
 

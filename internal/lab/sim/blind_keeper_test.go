@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache"
-	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 )
 
@@ -47,5 +46,5 @@ func TestReplicasDoNotWitnessOnceBothKeepersHaveSeenAnEmptyList(t *testing.T) {
 func TestReplicasDoNotWitnessOnceOneKeeperHasSeenAnEmptyList(t *testing.T) {
 	t.Parallel()
 	pauseKeeper := func(w *World) { w.pauseNode(w.keeper(0), 700*ms) }
-	expectBroken(t, "blind-keeper", acknowledgedAlone(pauseKeeper), check.BoundedStaleness)
+	keepsPromises(t, acknowledgedAlone(pauseKeeper), 10)
 }
