@@ -45,7 +45,7 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	f.noteGap(n, poll)
 	f.stream.HeardWritersEnded(poll.WritersEnded, poll.Facts)
 	f.prober.Beware(poll.Astray)
-	f.ledger.HearAlone(poll.Alone)
+	f.ledger.HearAlone(now, poll.Alone)
 	if poll.Dial {
 		n.dialSince = now
 		f.prober.WantDial(now)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -30,6 +31,9 @@ type durability struct {
 	// released is the highest bound of a fill that was served on one replica's word.
 	released  wal.LSN
 	certainty certainty
+	// alone is the last news that ended the quorum, first heard at aloneAt. Nodes go on repeating it after the primary has answered.
+	alone   protocol.Alone
+	aloneAt clock.Instant
 }
 
 // commitPolicy is how the history's primary committed when it was last seen.
@@ -179,8 +183,14 @@ func (d *durability) learnQuorum() {
 //
 //  1. This keeper is paused. The other sees the list of standbys emptied, and a write is acknowledged that no replica has.
 //  2. The primary freezes, and this keeper wakes. The replicas would prove that it has every write.
-func (d *durability) HearAlone(alone protocol.Alone) {
-	if alone.Booted == d.incarnation.Booted && alone.Before > d.incarnation.Held {
+func (d *durability) HearAlone(now clock.Instant, alone protocol.Alone) {
+	if alone.Booted != d.incarnation.Booted || alone.Before <= d.incarnation.Held {
+		return
+	}
+	if alone != d.alone {
+		d.alone, d.aloneAt = alone, now
+	}
+	if d.incarnation.Seen <= d.aloneAt {
 		d.policy.pending = true
 	}
 }
