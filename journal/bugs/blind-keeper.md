@@ -17,6 +17,8 @@ Each keeper judges the quorum by its own last answer from the primary, and nodes
 Nodes already merge `Incarnation.Unquorate` from both keepers, and now pass it on in their polls. A keeper that has not seen the primary's log that far treats the list as pending until it next hears the primary.
 The real-process history is then refused, whichever keeper is paused.
 
+A second reader (a model) showed that an answer from before the pause could end that doubt, so only a later one does.
+
 The first version (5801c46) ended the quorum at every poll, even once the primary had answered. Its timing also took seed 1354 of `TestRandomFaults` to two primaries of one timeline, and a replica that stayed accused.
 That looks like [accused-replica](accused-replica.md). The present version does not fix that: the seed just no longer gets there.
 

@@ -75,7 +75,7 @@ func (d *durability) learnPolicy(primary int) {
 		d.incarnation.Unquorate = max(d.incarnation.Unquorate, d.secure, d.released)
 	}
 	d.policy = commitPolicy{
-		names: m.SyncStandbys, weak: m.WeakCommits, pending: m.SyncPending, borrowed: d.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs(),
+		names: m.SyncStandbys, weak: m.WeakCommits, pending: m.SyncPending || d.predatesAlone(m), borrowed: d.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs(),
 	}
 }
 
@@ -193,6 +193,11 @@ func (d *durability) HearAlone(now clock.Instant, alone protocol.Alone) {
 	if d.incarnation.Seen <= d.aloneAt {
 		d.policy.pending = true
 	}
+}
+
+// predatesAlone reports whether a primary's answer may have been under way throughout the time without a quorum.
+func (d *durability) predatesAlone(m *Member) bool {
+	return m.Sent <= d.aloneAt && m.Booted == d.alone.Booted && m.Held < d.alone.Before
 }
 
 // strangersAbsent reports whether a quorum lacks only that the primary names servers out of service, of which none is connected.
