@@ -47,7 +47,7 @@ func (c *Cache) Await(now clock.Instant, read *Read, deadline clock.Instant, cal
 	w.Key, w.Token = bytes.Clone(read.Key), nil
 	if read.Mode != Bounded {
 		var err error
-		if w.Token, err = c.knowledge.Layout().Shorten(&c.strays, read.terms()); err != nil {
+		if w.Token, err = c.knowledge.Layout().Shorten(&c.unknown, read.terms()); err != nil {
 			w.fail(Invalid, err.Error())
 			return
 		}
@@ -159,7 +159,7 @@ func (c *Cache) refuseIfLapsed(r *Read, answer *Answer) {
 		return
 	}
 	c.withShard(route.Shard, func(s *shard) {
-		if s.keepers.Proofs() == protocol.Lapsed {
+		if s.keepers.Proofs() == protocol.Expired {
 			s.counts.refused.Add(1)
 			answer.Status, answer.Cause = Refused, read.ShardProblem
 			answer.Reason = fmt.Sprintf("shard %d: %s", s.id, s.keepers.Problem(r.Arrived))

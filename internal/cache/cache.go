@@ -83,7 +83,7 @@ type Cache struct {
 	sweep     sweep
 	limbo     limbo
 	pressure  pressure
-	strays    fresh.Strays
+	unknown   fresh.UnknownParts
 	warmer    *warm.Warmer
 	siblings  *sibling.Siblings
 }

@@ -18,11 +18,11 @@ func TestAnOrderedReadThatWillBeSlowIsRefusedAtOnce(t *testing.T) {
 		ordered, wait bool
 	}{
 		"a miss of a healthy shard":     {protocol.Flowing, true, Bounded, true, true},
-		"a miss with no proof":          {protocol.Lapsed, true, Bounded, true, false},
+		"a miss with no proof":          {protocol.Expired, true, Bounded, true, false},
 		"a miss with no guard":          {protocol.Flowing, false, Bounded, true, false},
 		"a miss with an aging proof":    {protocol.Stalled, true, Bounded, true, true},
 		"a strict read, proofs stalled": {protocol.Stalled, true, Strict, true, false},
-		"a read that holds up no other": {protocol.Lapsed, true, Bounded, false, true},
+		"a read that holds up no other": {protocol.Expired, true, Bounded, false, true},
 	} {
 		c := newLateFeed()
 		c.report.Proofs, c.report.Guard, c.report.Problem = test.proofs, test.guard, "the reason"
@@ -63,7 +63,7 @@ func TestAfterADropTheMostReadKeysAreWantedMost(t *testing.T) {
 }
 
 func TestASickShardHoldsFewReads(t *testing.T) {
-	for proofs, want := range map[protocol.Proofs]int{protocol.Flowing: maxWaiters, protocol.Stalled: maxStalled, protocol.Lapsed: maxHopeless} {
+	for proofs, want := range map[protocol.Proofs]int{protocol.Flowing: maxWaiters, protocol.Stalled: maxStalled, protocol.Expired: maxHopeless} {
 		c := newLateFeed()
 		c.report.Proofs = proofs
 		c.hear(nil, nil)

@@ -92,7 +92,7 @@ func (s *waiting) full(now clock.Instant, w *waiter, key string) bool {
 	switch waiters := s.waiters.Load(); {
 	case waiters < maxHopeless:
 		return false
-	case s.keepers.Silent(now) || s.keepers.Proofs() == protocol.Lapsed:
+	case s.keepers.Silent(now) || s.keepers.Proofs() == protocol.Expired:
 		return true
 	case s.keepers.Proofs() == protocol.Stalled:
 		return waiters >= maxStalled
@@ -115,7 +115,7 @@ func (s *waiting) holdsUpOthers(now clock.Instant, w *waiter) bool {
 	}
 	needsProof := w.need > s.feed.View().Applied
 	switch proofs := s.keepers.Proofs(); {
-	case proofs == protocol.Lapsed || s.keepers.Silent(now):
+	case proofs == protocol.Expired || s.keepers.Silent(now):
 		return true
 	case proofs == protocol.Stalled:
 		return needsProof || now.Sub(w.Arrived) >= orderedHold

@@ -90,21 +90,21 @@ func TestATokenFromBeforeARollbackOfARunningPrimaryIsNotServed(t *testing.T) {
 	knownbug.Assumed(t, "K3", broken)
 }
 
-func TestADoubtAboutAPromotionIsOverruledOnlyForAnHeirOfAllThatWasApplied(t *testing.T) {
+func TestADoubtAboutAPromotionIsOverruledOnlyForAReplicaThatHadAllThatWasApplied(t *testing.T) {
 	for name, test := range map[string]struct {
-		heir          protocol.Heir
+		run           protocol.VerifiedRun
 		doubted, kept bool
 	}{
-		"it had everything":    {protocol.Heir{Booted: 2e6, Held: 200}, true, true},
-		"it had less":          {protocol.Heir{Booted: 2e6, Held: 199}, true, false},
-		"it has restarted":     {protocol.Heir{Booted: 3e6, Held: 200}, true, false},
-		"log was seen to lack": {protocol.Heir{Booted: 2e6, Held: 200}, false, false},
+		"it had everything":    {protocol.VerifiedRun{Booted: 2e6, Held: 200}, true, true},
+		"it had less":          {protocol.VerifiedRun{Booted: 2e6, Held: 199}, true, false},
+		"it has restarted":     {protocol.VerifiedRun{Booted: 3e6, Held: 200}, true, false},
+		"log was seen to lack": {protocol.VerifiedRun{Booted: 2e6, Held: 200}, false, false},
 	} {
 		c := newLateFeed()
-		c.report.Heirs = []protocol.Heir{{}, test.heir}
+		c.report.VerifiedRuns = []protocol.VerifiedRun{{}, test.run}
 		c.primaryHolds(200, &protocol.Feed{To: 200})
 		c.report.History = wal.History{System: 1, Timeline: 2, Forks: []wal.Position{{Timeline: 1, LSN: 250}}}
-		c.report.Incarnation, c.report.Heirs = protocol.Incarnation{Member: "m1", Booted: 2e6, Lost: true, Doubted: test.doubted}, nil
+		c.report.Incarnation, c.report.VerifiedRuns = protocol.Incarnation{Member: "m1", Booted: 2e6, Lost: true, Doubted: test.doubted}, nil
 		c.primaryHolds(300, nil)
 		if c.shard(0).feed.Tracks("t:1") != test.kept {
 			t.Errorf("%s: want the entry's being kept to be %t", name, test.kept)

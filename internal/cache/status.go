@@ -54,7 +54,7 @@ func (s *shard) status(now clock.Instant) ShardStatus {
 	status := ShardStatus{
 		Horizon: v.Horizon, Fresh: now.Sub(v.Horizon) < v.Usable(), Applied: wal.Position{Timeline: v.History.Timeline, LSN: v.Applied},
 		Hits: s.counts.hits.Load(), Waited: s.counts.waited.Load(), Refused: s.counts.refused.Load() + s.counts.shed.Load(),
-		Fills: s.counts.fills.Load(), Drops: s.feed.Losses, Lag: s.feed.Lag(), Unproven: s.keepers.Proofs() == protocol.Lapsed,
+		Fills: s.counts.fills.Load(), Drops: s.feed.Losses, Lag: s.feed.Lag(), Unproven: s.keepers.Proofs() == protocol.Expired,
 	}
 	if s.keepers.Guard != nil {
 		status.Guard = s.keepers.Guard.ID

@@ -218,7 +218,7 @@ func (c *Cluster) Leave(ctx context.Context) error {
 	if c.agent == nil {
 		return nil
 	}
-	if c.agent.outstayVigil(ctx); !c.Connected() {
+	if c.agent.outstayTripwire(ctx); !c.Connected() {
 		return errors.New("leave the cluster: etcd does not answer; the other nodes will remove this one later")
 	}
 	serving := false

@@ -101,7 +101,7 @@ func (r *records) follows(digest string) bool {
 // rivalledBy reports whether a node's file has as good a claim as the Spec, and contradicts it.
 func (r *records) rivalledBy(id placement.NodeID, file ownFile) bool {
 	last := r.files[id]
-	claims := r.predatedBy(file) || r.belies(file) || file.reigned && !r.follows(file.digest) ||
+	claims := r.predatedBy(file) || r.belies(file) || file.inForce && !r.follows(file.digest) ||
 		last.Objects == always && last.Digest == file.digest && last.Under == r.stamp
 	return claims && (r.spec.Misleads(file.spec) || len(tablesBeyond(file.spec, tableIDs(*r.spec))) > 0)
 }

@@ -241,14 +241,14 @@ func TestAStaleNodeThatIsAloneInAnEmptiedEtcdDoesNotServe(t *testing.T) {
 	knownbug.Assumed(t, "TF6", broken)
 }
 
-// marking returns a node behind a route, which has marked a member out and keeps a vigil.
+// marking returns a node behind a route, which has marked a member out and keeps a tripwire.
 func marking(t *testing.T) (*world, *route, *Cluster) {
 	w := newWorld(t)
 	r := w.newRoute()
 	a := w.joinWith("a", r.addr, file("xy", 1))
 	must(t, a.MarkOut(t.Context(), 0, "y", true))
-	eventually(t, "there is a vigil", func() (kept bool) {
-		a.state.read(func(r *records) { kept = r.vigil.Late > 0 })
+	eventually(t, "there is a tripwire", func() (kept bool) {
+		a.state.read(func(r *records) { kept = r.tripwire.Late > 0 })
 		return kept
 	})
 	return w, r, a
@@ -397,7 +397,7 @@ func TestADoubtedMarkIsNamedAsItsMemberIsNow(t *testing.T) {
 	}
 }
 
-func TestAMarkDoesNotComeBackWithASnapshotFromBeforeItsVigil(t *testing.T) {
+func TestAMarkDoesNotComeBackWithASnapshotFromBeforeItsTripwire(t *testing.T) {
 	w := newWorld(t)
 	r := w.newRoute()
 	a := w.joinWith("a", r.addr, file("xy", 1))

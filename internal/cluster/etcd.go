@@ -179,7 +179,7 @@ func (a *agent) operations(changes []change) (ops []clientv3.Op) {
 		}
 	}
 	if slices.ContainsFunc(changes, func(c change) bool { return c.value != nil && strings.HasPrefix(c.key, outDir) }) {
-		ops = append(ops, a.ensureVigil())
+		ops = append(ops, a.ensureTripwire())
 	}
 	return ops
 }

@@ -62,7 +62,7 @@ func (a *agent) join(ctx context.Context, reached func()) error {
 			}
 			return err
 		},
-		func() error { return a.checkVigil(ctx, alone) },
+		func() error { return a.checkTripwire(ctx, alone) },
 		func() error { return a.claimName(ctx) },
 		func() error { return a.reviewDisplaced(ctx) },
 		func() (err error) {
@@ -95,12 +95,12 @@ func (a *agent) join(ctx context.Context, reached func()) error {
 			return err
 		}
 	}
-	a.cluster.noteReign()
+	a.cluster.noteInForce()
 	a.confirmed.Store(int64(clock.Now()))
 	a.running.Go(func() { a.maintain(a.ctx) })
 	a.running.Go(func() { a.watchDrift(a.ctx) })
 	a.running.Go(func() { a.review(a.ctx) })
-	a.running.Go(func() { a.keepVigil(a.ctx) })
+	a.running.Go(func() { a.keepTripwire(a.ctx) })
 	return nil
 }
 

@@ -29,7 +29,7 @@ func TestAnOrderNeedsNoNodeButAMemberThatEveryNodeWaitsFor(t *testing.T) {
 	}
 	eventually(t, "no node has the former list", func() bool { return len(a.View().FormerLists) == 0 })
 	before := name(t, a, 0, 0)
-	awaitVigil(t, a)
+	awaitTripwire(t, a)
 	a.Close()
 	must(t, order("y"))
 	awaitRecord(t, w.joinWith("a", w.addr(), file("xy", 1)), before.Order(cfg.Spec.Shards[0].Members[1].Server()))

@@ -61,9 +61,9 @@ const (
 	removedKey = "removed"
 	// displacedKey holds the displaced nodes, the oldest first. Its text is in users' etcds, and so must stay.
 	displacedKey = "strays"
-	// vigilKey holds a vigil, which is about one etcd and so is not put back. doubtedKey holds doubts.
-	vigilKey   = "vigil"
-	doubtedKey = "doubted"
+	// tripwireKey holds a tripwire, which is about one etcd and so is not put back. doubtedKey holds doubts.
+	tripwireKey = "vigil"
+	doubtedKey  = "doubted"
 )
 
 func nodeKey(id placement.NodeID) string   { return nodesDir + string(id) }
@@ -163,7 +163,7 @@ func remove(key string) change { return change{key: key} }
 
 // counts reports whether the change makes a new edition.
 func (c change) counts() bool {
-	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && c.key != vigilKey &&
+	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && c.key != tripwireKey &&
 		!strings.HasPrefix(c.key, aliveDir) && !strings.HasPrefix(c.key, farewellsDir) && !strings.HasPrefix(c.key, pastDir) && !c.isPrimary()
 }
 
@@ -226,7 +226,7 @@ type records struct {
 	former    map[string][]roster
 	removed   []roster
 	displaced []displacedNode
-	vigil     vigil
+	tripwire  tripwire
 	doubted   doubts
 
 	primaries map[string]storedRecord
@@ -291,8 +291,8 @@ func (r *records) apply(c change) (err error) {
 		r.removed, err = decodeOrZero[[]roster](c.value)
 	case c.key == displacedKey:
 		r.displaced, err = decodeOrZero[[]displacedNode](c.value)
-	case c.key == vigilKey:
-		r.vigil, err = decodeOrZero[vigil](c.value)
+	case c.key == tripwireKey:
+		r.tripwire, err = decodeOrZero[tripwire](c.value)
 	case c.key == doubtedKey:
 		r.doubted, err = decodeOrZero[doubts](c.value)
 	case c.key == approvedKey:

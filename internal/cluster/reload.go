@@ -77,7 +77,7 @@ func (c *Cluster) Reload(ctx context.Context, cfg *config.Node, publish Publish)
 	}
 	file := loadedFile(cfg)
 	if file.digest == c.file.digest {
-		file.reigned = c.file.reigned
+		file.inForce = c.file.inForce
 	}
 	if file.digest != c.file.digest || publish == Always {
 		if err := keepsRouting(c.View().Spec, cfg.Spec); err != nil {
@@ -95,7 +95,7 @@ func (c *Cluster) Reload(ctx context.Context, cfg *config.Node, publish Publish)
 	}
 	if err == nil {
 		c.file = file
-		c.noteReign()
+		c.noteInForce()
 		c.obstacle.Store(nil)
 	}
 	return err

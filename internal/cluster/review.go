@@ -22,8 +22,8 @@ type ownFile struct {
 	digest  string
 	written time.Time
 	home    string
-	// reigned says that the node has seen spec published, and has not seen it superseded.
-	reigned bool
+	// inForce says that the node has seen spec published, and has not seen it superseded.
+	inForce bool
 	// promoted says that spec has just been found to list a primary which the cluster does not follow.
 	promoted bool
 	// unloaded is another Spec that the node has found in the file, and not loaded.
@@ -37,15 +37,15 @@ func loadedFile(cfg *config.Node) ownFile {
 	return ownFile{spec: cfg.Spec, digest: digest(cfg.Spec), written: cfg.Written, home: host + " " + cfg.PeerAdvertise}
 }
 
-// noteReign keeps ownFile.reigned true.
-func (c *Cluster) noteReign() {
+// noteInForce keeps ownFile.inForce true.
+func (c *Cluster) noteInForce() {
 	c.state.read(func(r *records) {
 		switch {
 		case r.behind:
 		case c.file.digest == r.digest:
-			c.file.reigned = r.stamp != "" && !r.founding()
+			c.file.inForce = r.stamp != "" && !r.founding()
 		case r.follows(c.file.digest):
-			c.file.reigned = false
+			c.file.inForce = false
 		}
 	})
 }
@@ -100,7 +100,7 @@ func (c *Cluster) reviewFile(ctx context.Context, due bool) error {
 	if !member {
 		return nil
 	}
-	c.noteReign()
+	c.noteInForce()
 	changed := known && last.Under != present
 	if changed {
 		// A file that cannot be loaded now must be edited before it can.

@@ -28,7 +28,7 @@ func (k *Keeper) describe(now clock.Instant) (protocol.Health, protocol.GuardSta
 func (k *Keeper) proofs(now clock.Instant) protocol.Proofs {
 	switch age := now.Sub(k.ledger.Newest().At); {
 	case age >= guard.MaxProofAge:
-		return protocol.Lapsed
+		return protocol.Expired
 	case age >= prober.StuckAge:
 		return protocol.Stalled
 	}

@@ -71,7 +71,7 @@ const sweepInterval = 100 * time.Millisecond
 // New returns a keeper that knows nothing yet. The seed keeps its lease ids apart from other keepers'.
 func New(now clock.Instant, config Config, seed uint64, effects Effects) *Keeper {
 	k := &Keeper{config: config, ledger: proof.NewLedger(config.Spec), nodes: feed.NewNodes(config.Shard, effects)}
-	k.ledger.TakeTurn(config.Turn)
+	k.ledger.Leadership.TakeTurn(config.Turn)
 	k.prober = prober.New(now, config.forProber(), effects, &k.alarm, k.ledger)
 	k.stream = stream.New(now, config.forStream(), effects, &k.alarm, k.ledger, k.prober, k.nodes, cmp.Or(config.Memory, new(Memory)))
 	k.feed = feed.New(&k.alarm, k.ledger, k.prober, k.stream, k.nodes)

@@ -17,7 +17,7 @@ func newStraddle() *script {
 	for i := range s.samples {
 		s.samples[i].Catalog, s.samples[i].After, s.samples[i].Straddled = catalog, 100, []string{"trips"}
 	}
-	for s.source < 0 || s.stream.WritersEnded() != wal.Never || !s.ledger.Verified(1) {
+	for s.source < 0 || s.stream.WritersEnded() != wal.Never || !s.ledger.Continuity.Verified(1) {
 		s.now = s.now.Add(200 * time.Millisecond)
 		s.Step(s.now)
 		for i, sample := range s.samples {

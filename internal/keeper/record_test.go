@@ -172,14 +172,14 @@ func TestAMemberIsNamedOnlyOnceEveryNodeListsIt(t *testing.T) {
 	s.config.FormerLists = [][]string{{s.server(a), s.server(b)}}
 	s.Reconfigure(s.now, s.config)
 	s.promote(c)
-	if s.passProving(t, true); s.ledger.History().Timeline != 1 {
+	if s.passProving(t, true); s.ledger.Leadership.History().Timeline != 1 {
 		t.Error("a promotion that takes no writes has become the shard's history")
 	}
 	if s.wantAdmitted(t, a); !strings.Contains(s.Status(s.now).Admission, "member c has been promoted and is not admitted") {
 		t.Errorf("the status says %q", s.Status(s.now).Admission)
 	}
 	s.samples[a].Interlock.Leaky = true
-	if s.passProving(t, false); s.ledger.History().Timeline != 1 {
+	if s.passProving(t, false); s.ledger.Leadership.History().Timeline != 1 {
 		t.Error("a prepared transaction makes it the shard's history")
 	}
 	s.config.FormerLists = nil

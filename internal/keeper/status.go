@@ -39,7 +39,7 @@ func (k *Keeper) Status(now clock.Instant) Status {
 		Source: -1, Feeding: k.stream.Log().Ready() && now.Sub(k.stream.Proven().At) < protocol.Usable, Guard: k.guard.State().Guard,
 		Proving: k.proofs(now) == protocol.Flowing,
 		Granted: k.guard.Granted(), Queued: k.guard.Queued(),
-		Admission: k.prober.AdmissionProblem(now), Unlisted: k.ledger.Unlisted(), WroteAfter: k.ledger.WroteAfter(),
+		Admission: k.prober.AdmissionProblem(now), Unlisted: k.ledger.Unlisted(), WroteAfter: k.ledger.Leadership.WroteAfter(),
 	}
 	if k.stream.Open() {
 		status.Source = k.stream.Member()

@@ -210,7 +210,7 @@ func (n *node) serves(id placement.NodeID) bool {
 // still pass, since they and their answers carry the editions.
 func void(message *protocol.Message, culprit placement.NodeID, why string) bool {
 	if r := message.Report; r != nil {
-		health := protocol.Health{Proofs: protocol.Lapsed, Problem: "node " + string(culprit) + " " + why}
+		health := protocol.Health{Proofs: protocol.Expired, Problem: "node " + string(culprit) + " " + why}
 		message.Report = &protocol.Report{Polled: r.Polled, Registered: r.Registered, Health: health}
 	}
 	return message.Report != nil || message.Poll != nil

@@ -38,16 +38,16 @@ type Health struct {
 type LogIdentity struct {
 	History     wal.History
 	Incarnation Incarnation
-	// Heirs has an element for each member. It is attached to the answers to polls.
-	Heirs []Heir
+	// VerifiedRuns has an element for each member. It is attached to the answers to polls.
+	VerifiedRuns []VerifiedRun
 	// Lineage is attached when a node has asked, or another has brought news.
 	Lineage *Lineage
 	// Overrun, unless zero, is past a fork of the history, and a quorum of that timeline had it.
 	Overrun wal.Position
 }
 
-// Heir says that one run of a replica has been verified to hold the incarnation's log so far. It is zero for any other member.
-type Heir struct {
+// VerifiedRun says that one run of a replica has been verified to hold the incarnation's log so far. It is zero for any other member.
+type VerifiedRun struct {
 	Booted origin.ServerTime
 	Held   wal.LSN
 }
@@ -113,6 +113,6 @@ const (
 	Flowing Proofs = iota
 	// Stalled ones have not for half a second.
 	Stalled
-	// Lapsed ones are too old even for a fill, since no member is known to be current.
-	Lapsed
+	// Expired ones are too old even for a fill, since no member is known to be current.
+	Expired
 )

@@ -89,19 +89,19 @@ func TestWriteThatAFailoverLostIsReportedOnce(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{nodes: 2, store: pgtest.Options{Replicas: 1, Async: true}})
 	s := c.shards[0]
-	old, heir := s.Members[0], s.Members[1]
+	old, successor := s.Members[0], s.Members[1]
 	survivor, loser := c.client.NewSession(), c.client.NewSession()
 	s.write(survivor, "UPDATE trips SET rev = 1 WHERE id = 2", "trips:2")
 	check(t, s.CatchUp(t.Context()))
-	s.set(heir, "primary_conninfo", "")
-	s.await(heir, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
+	s.set(successor, "primary_conninfo", "")
+	s.await(successor, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
 
 	s.write(loser, "UPDATE trips SET rev = 1 WHERE id = 1", "trips:1")
 	token := loser.Token()
 	c.reads(loser.Get, "trips:1", tripRow(1, 1))
 	c.warm("trips:1")
 	s.failOver()
-	c.command("promoted", "0", heir.Name)
+	c.command("promoted", "0", successor.Name)
 	c.command("member", "out", "0", old.Name)
 	c.follows("trips:1", tripRow(1, 0))
 	c.awaitFresh()

@@ -36,7 +36,7 @@ func TestALoneAddressIsFollowedToAPromotedStandby(t *testing.T) {
 		c.warm("trips:1", "trips:2")
 
 		// With no transaction since, what the old primary logs next is nothing that a session can lose.
-		old, heir, reader := s.Primary(), s.Members[1], c.client.NewSession()
+		old, successor, reader := s.Primary(), s.Members[1], c.client.NewSession()
 		s.set(old, "autovacuum", "off")
 		pgtest.Exec(t, old, "CHECKPOINT")
 		for range 3 {
@@ -44,18 +44,18 @@ func TestALoneAddressIsFollowedToAPromotedStandby(t *testing.T) {
 		}
 		pgtest.Exec(t, old, "CHECKPOINT")
 		check(t, s.CatchUp(t.Context()))
-		pgtest.Exec(t, heir, "SELECT pg_promote()")
+		pgtest.Exec(t, successor, "SELECT pg_promote()")
 		pgtest.Exec(t, old, "CHECKPOINT")
 		c.reads(reader.GetStrict, "trips:4", tripRow(4, 0))
 
 		// It keeps the new primary from giving a stream, whose gap would drop the old entries.
-		_, err = pgtest.Connect(t, heir.DSN).Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
+		_, err = pgtest.Connect(t, successor.DSN).Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id()")
 		check(t, err)
-		writer.Store(heir)
-		eventually(t, func() error { return heir.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id IN (1, 5)") }) // once it is admitted
+		writer.Store(successor)
+		eventually(t, func() error { return successor.Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id IN (1, 5)") }) // once it is admitted
 		c.reads(c.client.GetStrict, "trips:5", tripRow(5, 1))
 		session := c.client.NewSession()
-		check(t, commit(t.Context(), pgtest.Connect(t, heir.DSN), session, "UPDATE trips SET rev = 1 WHERE id = 2", "trips:2"))
+		check(t, commit(t.Context(), pgtest.Connect(t, successor.DSN), session, "UPDATE trips SET rev = 1 WHERE id = 2", "trips:2"))
 		c.follows("trips:1", tripRow(1, 1))
 		c.reads(session.Get, "trips:2", tripRow(2, 1))
 		c.reads(reader.Get, "trips:4", tripRow(4, 0))

@@ -70,7 +70,7 @@ func TestAbsencesAreRefusedUntilAShardConfinesItsTableAgain(t *testing.T) {
 	c.follows("trips:3", tripRow(3, 0))
 	c.prints(fix, c.nodes[0], "status")
 	c.remembersUnconfined(0, "trips")
-	c.awaitVigil()
+	c.awaitTripwire()
 
 	wrong.Primary().Kill()
 	c.restartNodes()

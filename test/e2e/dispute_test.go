@@ -163,10 +163,10 @@ func TestAStaleFounderIsNotServedBesideANewFileThatListsAnotherPrimary(t *testin
 	t.Parallel()
 	c := prepare(t, layout{store: pgtest.Options{Replicas: 1, Async: true}})
 	s := c.shards[0]
-	all, heir := s.listed, s.Members[1]
-	pgtest.Exec(t, heir, "SELECT pg_promote()")
-	pgtest.Exec(t, heir, admitByHand)
-	pgtest.Exec(t, heir, "UPDATE trips SET rev = 1 WHERE id = 1")
+	all, successor := s.listed, s.Members[1]
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
+	pgtest.Exec(t, successor, admitByHand)
+	pgtest.Exec(t, successor, "UPDATE trips SET rev = 1 WHERE id = 1")
 	c.plan(2)
 	stale, current := c.nodes[0], c.nodes[1]
 	s.listed = all[:1]

@@ -133,9 +133,9 @@ func TestHitsGoOnWhileTheStreamedReplicaGetsNoLog(t *testing.T) {
 	s := c.shards[0]
 	c.warm("trips:1", "trips:2", "trips:100")
 	time.Sleep(bound) // both keepers have seen the replicas with their primary
-	source, heir := s.streamed(s.Replicas()), s.Replicas()[0]
-	if heir == source {
-		heir = s.Replicas()[1]
+	source, successor := s.streamed(s.Replicas()), s.Replicas()[0]
+	if successor == source {
+		successor = s.Replicas()[1]
 	}
 	s.set(source, "primary_conninfo", "")
 	s.await(source, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
@@ -145,8 +145,8 @@ func TestHitsGoOnWhileTheStreamedReplicaGetsNoLog(t *testing.T) {
 	c.kept("trips:100")
 	c.reads(c.client.Get, "trips:1", tripRow(1, 1))
 
-	pgtest.Exec(t, heir, "SELECT pg_promote()")
-	pgtest.Exec(t, heir, "SET synchronous_commit = local; UPDATE trips SET rev = 1 WHERE id = 2")
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
+	pgtest.Exec(t, successor, "SET synchronous_commit = local; UPDATE trips SET rev = 1 WHERE id = 2")
 	time.Sleep(2 * bound)
 	c.kept("trips:100")
 	c.refuses(c.client.Get, "trips:2", time.Millisecond)

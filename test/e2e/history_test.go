@@ -106,18 +106,18 @@ func TestAQuorumThatIsNotInForceExcusesNothing(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, quorum)
 	s := c.shards[0]
-	heir, stranger := s.Members[1], s.Members[2]
+	successor, stranger := s.Members[1], s.Members[2]
 	s.listed = s.listed[:2]
 	c.start(1)
 	c.awaitFresh()
-	s.set(heir, "primary_conninfo", "")
-	s.await(heir, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
+	s.set(successor, "primary_conninfo", "")
+	s.await(successor, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
 	loser := c.tokenOf(s.Primary(), 1, 1)
 
 	s.Primary().Kill()
 	stranger.Kill()
-	s.set(heir, "synchronous_standby_names", "")
-	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	s.set(successor, "synchronous_standby_names", "")
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
 	c.command("member", "out", "0", s.Members[0].Name)
 	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 }
@@ -127,17 +127,17 @@ func TestAFailoverToAReplicaThatLacksAQuorumsWriteIsALoss(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, quorum)
 	s := c.shards[0]
-	heir, ahead := s.Members[1], s.Members[2]
-	s.set(heir, "primary_conninfo", "")
-	s.await(heir, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
+	successor, ahead := s.Members[1], s.Members[2]
+	s.set(successor, "primary_conninfo", "")
+	s.await(successor, "SELECT NOT EXISTS (SELECT FROM pg_stat_wal_receiver)")
 	loser := c.tokenOf(s.Primary(), 1, 1)
 	c.follows("trips:1", tripRow(1, 1))
 	c.neverStale("trips:2", tripRow(2, 0))
 
 	s.Primary().Kill()
 	ahead.Kill()
-	s.set(heir, "synchronous_standby_names", "")
-	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	s.set(successor, "synchronous_standby_names", "")
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
 	c.command("member", "out", "0", s.Members[0].Name)
 	c.command("member", "out", "0", ahead.Name)
 	c.isToldOnce(loser, "trips:1", tripRow(1, 0))
@@ -148,9 +148,9 @@ func TestWritesThatADeposedPrimaryAcknowledgedAreALoss(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, quorum)
 	s := c.shards[0]
-	old, heir, loyal := s.Members[0], s.Members[1], s.Members[2]
-	s.set(heir, "synchronous_standby_names", "")
-	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	old, successor, loyal := s.Members[0], s.Members[1], s.Members[2]
+	s.set(successor, "synchronous_standby_names", "")
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
 	loser := c.tokenOf(old, 1, 1)
 	c.awaitStale()
 

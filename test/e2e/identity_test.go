@@ -61,11 +61,11 @@ func TestAReplicasAddressIsFollowedToAnotherServer(t *testing.T) {
 	c.awaitFresh()
 	c.warm("trips:1")
 
-	heir := s.Members[2]
-	replica.Store(heir)
-	s.await(heir, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'freshet:n0:probe')")
-	pgtest.Exec(t, heir, "SELECT pg_promote()")
-	pgtest.Exec(t, heir, "UPDATE trips SET rev = 1 WHERE id = 1")
+	successor := s.Members[2]
+	replica.Store(successor)
+	s.await(successor, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'freshet:n0:probe')")
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
+	pgtest.Exec(t, successor, "UPDATE trips SET rev = 1 WHERE id = 1")
 	c.follows("trips:1", tripRow(1, 1))
 }
 

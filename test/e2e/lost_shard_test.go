@@ -10,14 +10,14 @@ import (
 func TestALostShardsBucketsAreServedOnceTheyAreSeized(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})
-	heir, lost := c.shards[0], c.shards[1]
+	successor, lost := c.shards[0], c.shards[1]
 	token, whole := c.tokenOf(lost.Primary(), 1, 1), pgtest.Value[string](t, lost.Primary(), "SELECT freshet.token()")
 	c.remembers(1, origin.Tenure{Shard: 1, Epoch: 1})
 	lost.Primary().Kill()
 	c.withholds("trips:1", "")
-	heir.exec("SELECT freshet.seize('{1,3}')")
+	successor.exec("SELECT freshet.seize('{1,3}')")
 	c.withholds("trips:1", "names the fix")
-	heir.exec(c.remedy(0))
+	successor.exec(c.remedy(0))
 	c.follows("trips:1", tripRow(1, 0))
 
 	c.isToldOnce(token, "trips:1", tripRow(1, 0))
@@ -37,9 +37,9 @@ func TestALostShardsBucketsAreServedOnceTheyAreSeized(t *testing.T) {
 func TestAWriteThatASeizureLeftBehindIsReportedThoughItsShardThenReleasesTheBucket(t *testing.T) {
 	t.Parallel()
 	c := deploy(t, layout{shards: 2, nodes: 1, settings: fourBuckets})
-	heir, seized := c.shards[0], c.shards[1]
+	successor, seized := c.shards[0], c.shards[1]
 	loser, kept := c.tokenOf(seized.Primary(), 1, 1), c.tokenOf(seized.Primary(), 3, 1)
-	heir.exec("SELECT freshet.seize('{1}', 5)")
+	successor.exec("SELECT freshet.seize('{1}', 5)")
 	seized.release("{1}")
 	c.follows("trips:1", tripRow(1, 0))
 	c.isToldOnce(loser, "trips:1", tripRow(1, 0))

@@ -44,7 +44,7 @@ func TestAPausedKeeperLearnsFromEtcdOfAPrimaryThatADeadOneAdmitted(t *testing.T)
 	variants(t, map[string]int{"n0": 0, "n1": 1}, func(t *testing.T, i int) {
 		c := prepare(t, async)
 		s := c.shards[0]
-		heir, dark := s.Members[1], new(relay.Valve)
+		successor, dark := s.Members[1], new(relay.Valve)
 		c.plan(2)
 		paused, witness := c.nodes[i], c.nodes[1-i]
 		s.listed[1].url = c.divert(s.listed[1].url, map[string]*relay.Valve{paused.name: dark})
@@ -54,8 +54,8 @@ func TestAPausedKeeperLearnsFromEtcdOfAPrimaryThatADeadOneAdmitted(t *testing.T)
 
 		paused.Pause()
 		heal := dark.Shut()
-		pgtest.Exec(t, heir, "SELECT pg_promote()")
-		c.writeOnceAdmitted(heir.DSN, 1)
+		pgtest.Exec(t, successor, "SELECT pg_promote()")
+		c.writeOnceAdmitted(successor.DSN, 1)
 		witness.Kill()
 		paused.Resume()
 		c.nodes = []*node{paused}
@@ -65,7 +65,7 @@ func TestAPausedKeeperLearnsFromEtcdOfAPrimaryThatADeadOneAdmitted(t *testing.T)
 		s.Members[2].Kill()
 		heal()
 		// The old primary's replica is a rival if it has gained any log meanwhile.
-		c.command("promoted", "0", heir.Name)
+		c.command("promoted", "0", successor.Name)
 		c.follows("trips:1", tripRow(1, 1))
 	})
 }

@@ -43,7 +43,7 @@ func TestAReplicaThatWasSplitOffUnseenDoesNotReplaceARestartingPrimary(t *testin
 		c.promoteInVain(side)
 		s.setRev(1, 1)
 		c.awaitSuccessors(1)
-		c.awaitVigil()
+		c.awaitTripwire()
 		primary.Kill()
 		heal()
 		if restart {
@@ -63,34 +63,34 @@ func TestAFailoverIsAdmittedThoughItsDiskHasAnotherClock(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, async)
 	s := c.sealed(2)
-	heir := s.Members[1]
-	s.set(heir, "recovery_end_command", "touch -t 200001010000 pg_wal/*.history")
+	promoted := s.Members[1]
+	s.set(promoted, "recovery_end_command", "touch -t 200001010000 pg_wal/*.history")
 	s.setRev(1, 1)
 	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1))
 	s.Members[2].Kill()
 	s.Primary().Kill()
-	c.promoteAndWrite(heir, 2)
+	c.promoteAndWrite(promoted, 2)
 }
 
 func TestAFailoverOutOfSightIsAdmittedThoughTheOldPrimaryWentOnIfAReplicaFollowedAtOnce(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, async)
 	s := c.shards[0]
-	zombie, heir, follower, dark := s.Primary(), s.Members[1], s.Members[2], new(relay.Valve)
+	zombie, promoted, follower, dark := s.Primary(), s.Members[1], s.Members[2], new(relay.Valve)
 	s.listed[1].url = c.divert(s.listed[1].url, map[string]*relay.Valve{"n0": dark, "n1": dark})
 	c.sealed(2)
 	s.set(follower, "primary_slot_name", "")
-	s.set(follower, "primary_conninfo", heir.DSN+"&application_name="+follower.Name)
-	s.await(heir, "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming' AND application_name = '"+follower.Name+"')")
+	s.set(follower, "primary_conninfo", promoted.DSN+"&application_name="+follower.Name)
+	s.await(promoted, "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming' AND application_name = '"+follower.Name+"')")
 	c.awaitSuccessors(2)
 
 	heal := dark.Shut()
-	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	pgtest.Exec(t, promoted, "SELECT pg_promote()")
 	s.await(follower, "SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE received_tli = 2)")
 	for began := time.Now(); time.Since(began) < 3*bound; {
 		s.exec("UPDATE trips SET rev = rev + 1 WHERE id = 2; SELECT pg_sleep(0.1)")
 	}
 	zombie.Kill()
 	heal()
-	c.writeOnceAdmitted(heir.DSN, 2)
+	c.writeOnceAdmitted(promoted.DSN, 2)
 }

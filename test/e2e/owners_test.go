@@ -60,7 +60,7 @@ func TestARestoredShardsOldClaimIsNotServedWhileTheOwnerIsDown(t *testing.T) {
 		owner.setRev(4, 1)
 		c.follows("trips:4", tripRow(4, 1))
 		c.remembers(0, origin.Tenure{Shard: 1, Epoch: 3})
-		c.awaitVigil()
+		c.awaitTripwire()
 
 		owner.Primary().Kill()
 		restore()

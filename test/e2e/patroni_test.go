@@ -177,7 +177,7 @@ func (p *patroniShard) crash(m *managed) {
 
 // awaitLeader waits for a primary other than old, with that many replicas, and returns it and
 // its synchronous replica's name.
-func (p *patroniShard) awaitLeader(old *managed, replicas int) (leader *managed, heir string) {
+func (p *patroniShard) awaitLeader(old *managed, replicas int) (leader *managed, successor string) {
 	p.Helper()
 	ask := func(m *managed) error {
 		ctx, cancel := context.WithTimeout(p.Context(), 5*time.Second)
@@ -189,7 +189,7 @@ func (p *patroniShard) awaitLeader(old *managed, replicas int) (leader *managed,
 		defer conn.Close(ctx)
 		return conn.QueryRow(ctx, `SELECT application_name FROM pg_stat_replication WHERE sync_state = 'sync'
 			AND NOT pg_is_in_recovery() AND current_setting('synchronous_standby_names') <> '*'
-			AND (SELECT count(*) FROM pg_stat_replication WHERE application_name ~ '^m' AND state = 'streaming') = $1`, replicas).Scan(&heir)
+			AND (SELECT count(*) FROM pg_stat_replication WHERE application_name ~ '^m' AND state = 'streaming') = $1`, replicas).Scan(&successor)
 	}
 	eventually(p.T, func() error {
 		for _, leader = range p.members {
@@ -201,7 +201,7 @@ func (p *patroniShard) awaitLeader(old *managed, replicas int) (leader *managed,
 		return fmt.Errorf("no new primary has %d replicas", replicas)
 	})
 	p.leader.Store(leader)
-	return leader, heir
+	return leader, successor
 }
 
 func (p *patroniShard) switchOver(from *managed, to string) {
@@ -261,12 +261,12 @@ func TestPatroniSwitchoverAndFailoverKeepThePromisesUnderLoad(t *testing.T) {
 	c.acks = "quorum"
 	c.plan(2)
 	p := startPatroni(c, program, briskly)
-	first, heir := p.awaitLeader(nil, 2)
+	first, successor := p.awaitLeader(nil, 2)
 	p.launch(first)
 	traffic := c.startLoad(func(int) string { return p.leader.Load().dsn })
 	c.warm("trips:100")
 
-	p.switchOver(first, heir)
+	p.switchOver(first, successor)
 	second, _ := p.awaitLeader(first, 2)
 	p.awaitCallback(second)
 	if findings := c.command("doctor"); strings.Contains(findings, "ALTER SYSTEM") || strings.Contains(findings, "waits for no replica") {
@@ -289,14 +289,14 @@ func TestPatronisCallbackAdmitsAPromotedMemberWhileNoNodeRuns(t *testing.T) {
 	c := newTier(t)
 	c.plan(2)
 	p := startPatroni(c, program, briskly)
-	first, heir := p.awaitLeader(nil, 2)
+	first, successor := p.awaitLeader(nil, 2)
 	p.launch(first)
 	for _, n := range c.nodes {
 		n.Kill()
 	}
 
-	p.switchOver(first, heir)
-	second, heir := p.awaitLeader(first, 2)
+	p.switchOver(first, successor)
+	second, successor := p.awaitLeader(first, 2)
 	p.awaitCallback(second)
 	_, err := pgtest.Connect(t, second.dsn).Exec(t.Context(), "UPDATE trips SET rev = 1 WHERE id = 1")
 	check(t, err)
@@ -311,7 +311,7 @@ func TestPatronisCallbackAdmitsAPromotedMemberWhileNoNodeRuns(t *testing.T) {
 	right, err := os.ReadFile(c.nodes[0].file)
 	check(t, err)
 	p.put("freshet.yaml", "")
-	p.switchOver(second, heir)
+	p.switchOver(second, successor)
 	third, _ := p.awaitLeader(second, 2)
 	c.takesNoWrite(third.dsn)
 

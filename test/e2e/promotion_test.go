@@ -37,22 +37,22 @@ func TestEntriesOutliveThePromotionOfTheStreamedReplica(t *testing.T) {
 	c.etcd = "etcd: {endpoints: ['http://" + c.through(c.startEtcd(), toEtcd) + "']}\n"
 	c.launch()
 	c.awaitSealed()
-	heir := s.streamed(s.Replicas())
+	successor := s.streamed(s.Replicas())
 	// That stream can continue the nodes' feed only once they are past its start.
 	s.setRev(3, 1)
 	c.awaitFeed(0)
 	c.awaitWitnesses()
 	c.warm("trips:2")
 	const sendersSQL = "SELECT coalesce(array_agg(pid), '{}') FROM pg_stat_replication WHERE application_name LIKE 'freshet:%:stream'"
-	sender := pgtest.Value[[]int](t, heir, sendersSQL)[0]
+	sender := pgtest.Value[[]int](t, successor, sendersSQL)[0]
 	s.Primary().Kill()
 	reopen := toEtcd.Shut()
-	pgtest.Exec(t, heir, "SELECT pg_promote()")
-	c.awaitProbed(heir)
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
+	c.awaitProbed(successor)
 	reopen()
-	c.writeOnceAdmitted(heir.DSN, 1)
+	c.writeOnceAdmitted(successor.DSN, 1)
 	c.follows("trips:1", tripRow(1, 1))
-	if senders := pgtest.Value[[]int](t, heir, sendersSQL); !slices.Contains(senders, sender) {
+	if senders := pgtest.Value[[]int](t, successor, sendersSQL); !slices.Contains(senders, sender) {
 		t.Errorf("the stream from process %d was closed; there are now %v", sender, senders)
 	}
 	c.kept("trips:2")
@@ -61,11 +61,11 @@ func TestEntriesOutliveThePromotionOfTheStreamedReplica(t *testing.T) {
 func TestAPromotionThatWasPassedOverIsNotAdmittedWhenThePrimaryFallsSilent(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, async)
-	heir, second, dark := c.shards[0].Members[1], c.shards[0].Members[2], new(relay.Valve)
-	c.shards[0].listed[1].url = pgshard.TierURLAt(c.through(heir.Addr, dark))
+	successor, second, dark := c.shards[0].Members[1], c.shards[0].Members[2], new(relay.Valve)
+	c.shards[0].listed[1].url = pgshard.TierURLAt(c.through(successor.Addr, dark))
 	s := c.sealed(2)
 	s.Primary().Kill()
-	c.promoteAndWrite(heir, 1)
+	c.promoteAndWrite(successor, 1)
 	c.promoteInVain(second)
 
 	c.restartNodes()
@@ -81,12 +81,12 @@ func TestAnUndoneFailoverStaysUndoneWhenItsServersReturn(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, async)
 	s := c.sealed(2)
-	old, heir, follower := s.Members[0], s.Members[1], s.Members[2]
+	old, successor, follower := s.Members[0], s.Members[1], s.Members[2]
 	check(t, old.Stop(t.Context()))
-	c.promoteAndWrite(heir, 1)
-	s.redirect(follower, heir)
+	c.promoteAndWrite(successor, 1)
+	s.redirect(follower, successor)
 	s.await(follower, "SELECT rev = 1 FROM trips WHERE id = 1")
-	heir.Kill()
+	successor.Kill()
 	follower.Kill()
 
 	check(t, old.Start(t.Context()))
@@ -103,12 +103,12 @@ func TestALoneNodeThatStartsAfterAPairsFailoverAdmitsTheNewPrimary(t *testing.T)
 	t.Parallel()
 	c := prepare(t, layout{store: pgtest.Options{Replicas: 1, Async: true}})
 	s := c.sealed(1)
-	old, heir := s.Members[0], s.Members[1]
+	old, successor := s.Members[0], s.Members[1]
 	c.nodes[0].Kill()
 	old.Kill()
-	c.promoteInVain(heir)
+	c.promoteInVain(successor)
 	c.run(c.nodes[0])
-	c.writeOnceAdmitted(heir.DSN, 1)
+	c.writeOnceAdmitted(successor.DSN, 1)
 	c.command("member", "out", "0", old.Name)
 	c.follows("trips:1", tripRow(1, 1))
 }

@@ -29,7 +29,7 @@ func (c *tier) awaitEmptied(emptied bool) {
 // loseAndEmpty has shard 1 keep a write to trip 3, lose one to trip 1, and give its buckets to shard 0.
 func (c *tier) loseAndEmpty(nodes int) (survivor, loser string) {
 	c.Helper()
-	heir, sick := c.shards[0], c.shards[1]
+	successor, sick := c.shards[0], c.shards[1]
 	survivor = c.tokenOf(sick.Primary(), 3, 1)
 	restore := sick.snapshot(sick.Primary())
 	c.start(nodes)
@@ -38,9 +38,9 @@ func (c *tier) loseAndEmpty(nodes int) (survivor, loser string) {
 	c.follows("trips:1", tripRow(1, 1))
 	restore()
 	c.follows("trips:1", tripRow(1, 0))
-	heir.asMover("UPDATE trips SET rev = 1 WHERE id = 3")
-	heir.exec(sick.release("{1,3}"))
-	heir.setRev(5, 1)
+	successor.asMover("UPDATE trips SET rev = 1 WHERE id = 3")
+	successor.exec(sick.release("{1,3}"))
+	successor.setRev(5, 1)
 	c.follows("trips:5", tripRow(5, 1))
 	return survivor, loser
 }
@@ -78,12 +78,12 @@ func TestAShardThatTakesTheNumberOfOneThatWasEmptiedUnseenIsNoRestoreOfIt(t *tes
 	t.Parallel()
 	l := layout{shards: 2, nodes: 2, settings: fourBuckets}
 	c := deploy(t, l)
-	heir, old := c.shards[0], c.shards[1]
+	successor, old := c.shards[0], c.shards[1]
 	survivor := c.tokenOf(old.Primary(), 3, 1)
 	c.awaitEmptied(false)
 	c.killNodes()
-	heir.asMover("UPDATE trips SET rev = 1 WHERE id = 3")
-	heir.exec(old.release("{1,3}"))
+	successor.asMover("UPDATE trips SET rev = 1 WHERE id = 3")
+	successor.exec(old.release("{1,3}"))
 	c.shards = c.shards[:1]
 	c.replaceNodes()
 	c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
@@ -91,7 +91,7 @@ func TestAShardThatTakesTheNumberOfOneThatWasEmptiedUnseenIsNoRestoreOfIt(t *tes
 	added := c.addShard(l)
 	c.setUp(added)
 	added.asMover("UPDATE trips SET rev = 1 WHERE id = 3")
-	added.exec(heir.release("{1,3}"))
+	added.exec(successor.release("{1,3}"))
 	c.replaceNodes()
 	c.awaitAccount(func(account protocol.Remains) bool { return account.Shard == 1 && account.Epoch > origin.FirstEpoch })
 	c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
@@ -123,7 +123,7 @@ func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
 		"by nodes that never did": {settled: true},
 	}, func(t *testing.T, h history) {
 		c := deploy(t, layout{shards: 2, nodes: 2, settings: fourBuckets})
-		heir, lost := c.shards[0], c.shards[1]
+		successor, lost := c.shards[0], c.shards[1]
 		c.remembers(1, origin.Tenure{Shard: 1, Epoch: 1})
 		var loser string
 		if h.settled {
@@ -132,9 +132,9 @@ func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
 			loser = c.lastToken(lost)
 		}
 		c.withholds("trips:1", "")
-		heir.exec("SELECT freshet.seize('{1,3}')")
+		successor.exec("SELECT freshet.seize('{1,3}')")
 		c.withholds("trips:1", "names the fix")
-		heir.exec(c.remedy(0))
+		successor.exec(c.remedy(0))
 		c.follows("trips:1", tripRow(1, 0))
 		c.remembers(1, origin.Tenure{Shard: 0, Epoch: 3})
 
@@ -159,10 +159,10 @@ func TestAWriteOnASeizedShardIsNotPassedOverOnceThatIsRemoved(t *testing.T) {
 func TestAWriteOnASeizedShardThatAnswersUntilItsRemovalIsNotPassedOver(t *testing.T) {
 	variants(t, map[string]int{"with etcd": 2, "a lone node": 1}, func(t *testing.T, nodes int) {
 		c := deploy(t, layout{shards: 2, nodes: nodes, settings: fourBuckets})
-		heir, seized := c.shards[0], c.shards[1]
+		successor, seized := c.shards[0], c.shards[1]
 		loser, whole := c.tokenOf(seized.Primary(), 1, 1), pgtest.Value[string](t, seized.Primary(), "SELECT freshet.token()")
 		c.follows("trips:1", tripRow(1, 1))
-		heir.exec("SELECT freshet.seize('{1,3}', 5)")
+		successor.exec("SELECT freshet.seize('{1,3}', 5)")
 		c.withholds("trips:1", "two shards say that they own")
 		c.removeLastShard()
 		isReported := func() {

@@ -101,24 +101,24 @@ func TestEntriesOutliveThePromotionOfEitherReplica(t *testing.T) {
 	variants(t, map[string]bool{"the streamed one": true, "the other": false}, func(t *testing.T, streamed bool) {
 		c := deploy(t, quorum)
 		s := c.shards[0]
-		old, heir := s.Primary(), s.streamed(s.Replicas())
+		old, successor := s.Primary(), s.streamed(s.Replicas())
 		s.streamed([]*pgshard.Member{old})
 		for _, m := range s.Replicas() {
-			if !streamed && m != heir {
-				heir = m
+			if !streamed && m != successor {
+				successor = m
 				break
 			}
 		}
 		c.warm("trips:100")
 		check(t, s.CatchUp(t.Context()))
-		s.set(heir, "synchronous_standby_names", "*") // as Patroni's strict mode does
+		s.set(successor, "synchronous_standby_names", "*") // as Patroni's strict mode does
 		old.Kill()
-		check(t, s.Promote(t.Context(), heir))
+		check(t, s.Promote(t.Context(), successor))
 		s.setRev(1, 1)
-		s.set(heir, "synchronous_standby_names", "ANY 1 ("+s.Members[0].Name+", "+s.Members[1].Name+", "+s.Members[2].Name+")")
+		s.set(successor, "synchronous_standby_names", "ANY 1 ("+s.Members[0].Name+", "+s.Members[1].Name+", "+s.Members[2].Name+")")
 		c.follows("trips:1", tripRow(1, 1))
 		// The streams part again, so that the next failure ends only one.
-		s.streamed([]*pgshard.Member{heir})
+		s.streamed([]*pgshard.Member{successor})
 		s.streamed(s.Replicas())
 		c.kept("trips:100")
 	})

@@ -8,9 +8,9 @@ import (
 	"github.com/freshet/freshet/internal/config"
 )
 
-// awaitVigil waits until etcd has the leases by which a later node tells that it was not restored. A cluster lacks them for
+// awaitTripwire waits until etcd has the leases by which a later node tells that it was not restored. A cluster lacks them for
 // its first 3.5 s. Nodes that are all killed by then leave every record and mark in doubt, and only a fast machine gets there in time.
-func (c *tier) awaitVigil() {
+func (c *tier) awaitTripwire() {
 	c.Helper()
 	runs := func(n *node) bool { return n.Alive() }
 	if c.etcd == "" || !slices.ContainsFunc(c.nodes, runs) {
@@ -26,20 +26,20 @@ func (c *tier) awaitVigil() {
 		if err != nil || len(reply.Kvs) != 1 {
 			return complain(false, "etcd answers %v, %v", reply, err)
 		}
-		var vigil struct {
+		var tripwire struct {
 			Value struct {
 				Late int64 `json:"late,string"`
 			}
 		}
-		check(c.T, json.Unmarshal(reply.Kvs[0].Value, &vigil))
-		return complain(vigil.Value.Late > 0, "etcd has %s", reply.Kvs[0].Value)
+		check(c.T, json.Unmarshal(reply.Kvs[0].Value, &tripwire))
+		return complain(tripwire.Value.Late > 0, "etcd has %s", reply.Kvs[0].Value)
 	})
 }
 
 // killNodes kills them all, once that no longer puts etcd's records in doubt.
 func (c *tier) killNodes() {
 	c.Helper()
-	c.awaitVigil()
+	c.awaitTripwire()
 	for _, n := range c.nodes {
 		n.Kill()
 	}

@@ -41,13 +41,13 @@ func TestAFailoverWithNoPromotionIsAdmittedAndItsLossReported(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, layout{store: pgtest.Options{Replicas: 1, Async: true}})
 	s := c.sealed(2)
-	old, heir := s.Members[0], s.Members[1]
-	check(t, heir.Stop(t.Context()))
+	old, successor := s.Members[0], s.Members[1]
+	check(t, successor.Stop(t.Context()))
 	lost := c.tokenOf(old, 2, 1)
 	c.follows("trips:2", tripRow(2, 1))
 	old.Kill()
-	check(t, heir.RestartAsPrimary(t.Context()))
-	c.writeOnceAdmitted(heir.DSN, 2)
+	check(t, successor.RestartAsPrimary(t.Context()))
+	c.writeOnceAdmitted(successor.DSN, 2)
 	c.follows("trips:1", tripRow(1, 2))
 	c.isToldOnce(lost, "trips:2", tripRow(2, 0))
 }

@@ -225,19 +225,19 @@ func TestARestoreThatARelayHidesDropsTheEntries(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, layout{store: pgtest.Options{Replicas: 3, Async: true}})
 	s := c.shards[0]
-	primary, heir, current, between := s.Members[0], s.Members[1], s.Members[2], s.Members[3]
+	primary, successor, current, between := s.Members[0], s.Members[1], s.Members[2], s.Members[3]
 	s.listed = s.listed[:3]
 	hidden := c.curtain(s, 0)
 	asRelay := primary.DSN + "&application_name=relay"
 	s.set(between, "primary_conninfo", asRelay)
-	s.redirect(heir, between)
+	s.redirect(successor, between)
 	c.start(2)
 	c.warm("trips:1")
 	c.awaitWitnesses()
 
-	s.stall(current) // so that a stream comes from the heir, and stays there
+	s.stall(current) // so that a stream comes from the successor, and stays there
 	s.setRev(2, 1)
-	s.streamed([]*pgshard.Member{heir})
+	s.streamed([]*pgshard.Member{successor})
 	s.redirect(between, nil)
 	early := s.copyRunning(primary)
 	s.setRev(1, 1)
@@ -250,9 +250,9 @@ func TestARestoreThatARelayHidesDropsTheEntries(t *testing.T) {
 	s.restoreFrom(early, primary)
 	s.exec(outgrow)
 	s.set(between, "primary_conninfo", asRelay)
-	s.await(heir, "SELECT to_regclass('padding') IS NOT NULL")
+	s.await(successor, "SELECT to_regclass('padding') IS NOT NULL")
 	primary.Kill()
-	pgtest.Exec(t, heir, "SELECT pg_promote()")
+	pgtest.Exec(t, successor, "SELECT pg_promote()")
 	c.command("member", "out", "0", primary.Name)
 	c.command("member", "out", "0", current.Name)
 	c.awaitFresh()

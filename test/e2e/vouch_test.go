@@ -69,7 +69,7 @@ func TestAStrictReadSeesNoCommitThatOnlyTheFormerSynchronousReplicaHas(t *testin
 	t.Parallel()
 	c := prepare(t, quorum)
 	s := c.shards[0]
-	primary, former, heir := s.Members[0], s.Members[1], s.Members[2]
+	primary, former, successor := s.Members[0], s.Members[1], s.Members[2]
 	s.set(primary, "synchronous_standby_names", former.Name)
 	s.checkpoint()
 	hidden := c.curtain(s, 0)
@@ -77,13 +77,13 @@ func TestAStrictReadSeesNoCommitThatOnlyTheFormerSynchronousReplicaHas(t *testin
 	c.warm("trips:1", "trips:2")
 	c.awaitWitnesses()
 
-	s.redirect(heir, nil)
+	s.redirect(successor, nil)
 	s.setRev(1, 1)
 	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1)) // One replica is enough while the primary answers.
 	time.Sleep(bound)                                     // both keepers have seen that
 
 	hidden.close()
-	s.set(primary, "synchronous_standby_names", heir.Name)
+	s.set(primary, "synchronous_standby_names", successor.Name)
 	acknowledged := s.holdsCommit("UPDATE trips SET rev = 2 WHERE id = 1")
 	s.await(former, "SELECT rev = 2 FROM trips WHERE id = 1")
 	c.follows("trips:1", tripRow(1, 2))
@@ -92,7 +92,7 @@ func TestAStrictReadSeesNoCommitThatOnlyTheFormerSynchronousReplicaHas(t *testin
 	c.reads(c.client.GetStrict, "trips:3", tripRow(3, 0))
 
 	hidden.open()
-	s.redirect(heir, primary)
+	s.redirect(successor, primary)
 	check(t, <-acknowledged)
 	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 2))
 }

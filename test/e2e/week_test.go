@@ -123,7 +123,7 @@ func (w *week) order(m *managed, action string) {
 func (w *week) addReplica() { w.running = append(w.running, w.addMember()) }
 
 func (w *week) loseReplica() {
-	lost := w.heir()
+	lost := w.successor()
 	w.crash(lost)
 	w.forget(lost)
 }
@@ -142,21 +142,21 @@ func (w *week) rebuildReplica() {
 	eventually(w.T, func() error { return complain(db.Ping(w.Context()) != nil, "%s still runs", m.name) })
 }
 
-// heir returns the synchronous replica, or else the newest.
-func (w *week) heir() *managed {
-	var heir string
+// successor returns the synchronous replica, or else the newest.
+func (w *week) successor() *managed {
+	var successor string
 	check(w.T, pgtest.Connect(w.T, w.leader.Load().dsn).QueryRow(w.Context(), `SELECT application_name FROM pg_stat_replication
-		WHERE application_name ~ '^m' ORDER BY sync_state = 'sync' DESC, 1 DESC`).Scan(&heir))
-	return w.running[slices.IndexFunc(w.running, func(m *managed) bool { return m.name == heir })]
+		WHERE application_name ~ '^m' ORDER BY sync_state = 'sync' DESC, 1 DESC`).Scan(&successor))
+	return w.running[slices.IndexFunc(w.running, func(m *managed) bool { return m.name == successor })]
 }
 
-func (w *week) promoteHeir() { w.switchOver(w.leader.Load(), w.heir().name) }
+func (w *week) promoteSuccessor() { w.switchOver(w.leader.Load(), w.successor().name) }
 
 func TestAReplicaThatPatroniAddsTakesOverWithNoEdit(t *testing.T) {
 	t.Parallel()
 	w := startWeek(t, "primary", briskly)
 	w.event("replace a replica", func() { w.retireReplica(); w.addReplica() })
-	w.event("switch over", w.promoteHeir)
+	w.event("switch over", w.promoteSuccessor)
 	if leader := w.leader.Load().name; leader != "m3" {
 		t.Errorf("the primary is %s, and not the new member", leader)
 	}
@@ -191,11 +191,11 @@ func TestAnOperatorsWeekNeedsNoOperator(t *testing.T) {
 		w.event("lose a replica for good", w.loseReplica)
 		w.event("add a replica", w.addReplica)
 		w.event("restart the new replica", func() { w.order(w.members[3], "restart") })
-		w.event("switch over", w.promoteHeir)
+		w.event("switch over", w.promoteSuccessor)
 		dead := w.leader.Load()
 		w.event("lose the primary's machine", func() { w.crashLevel(dead, w.traffic); w.forget(dead) })
 		w.event("bring it back", func() { w.boot(dead); w.running = append(w.running, dead) })
-		w.event("switch over again", w.promoteHeir)
+		w.event("switch over again", w.promoteSuccessor)
 		w.event("take a base backup", func() {
 			output(t, w.install.Command("pg_basebackup", "-d", w.leader.Load().dsn, "-D", w.home+"/backup", "-c", "fast", "--no-sync"))
 		})

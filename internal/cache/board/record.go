@@ -27,7 +27,7 @@ type Record struct {
 	usable           word[time.Duration]
 	timeline         word[wal.Timeline]
 	cutoff           cutoff
-	lapse            word[clock.Instant]
+	newRunAt         word[clock.Instant]
 	ceilingCount     count
 	standing         standing
 	tables           tables
@@ -47,16 +47,16 @@ type Record struct {
 // State is what a record says of its shard. Where nothing else is said, a field is as in fresh.View.
 type State struct {
 	// Usual says that nothing holds of the shard that the rest leaves out.
-	Usual            bool
-	Applied, Settled wal.LSN
-	Horizon          clock.Instant
-	Usable           time.Duration
-	Cutoff           Cutoff
-	Ceilings         []Ceiling
-	History          wal.History
-	Lapse, FactsAt   clock.Instant
-	ByPrimary        bool
-	Badge            keyspace.Badge
+	Usual             bool
+	Applied, Settled  wal.LSN
+	Horizon           clock.Instant
+	Usable            time.Duration
+	Cutoff            Cutoff
+	Ceilings          []Ceiling
+	History           wal.History
+	NewRunAt, FactsAt clock.Instant
+	ByPrimary         bool
+	Badge             keyspace.Badge
 	// Confirmed is the last instant since which the log that the node follows has been shown to be the store's.
 	Confirmed clock.Instant
 	// The Current run had flushed as far as Held, and no further, at some time after Seen.
@@ -107,7 +107,7 @@ func (r *Record) Set(s *State) {
 	r.cutoff.set(s.Cutoff)
 	r.timeline.set(s.History.Timeline)
 	r.database.set(token.DatabaseOf(s.History.System))
-	r.lapse.set(s.Lapse)
+	r.newRunAt.set(s.NewRunAt)
 	r.factsAt.set(s.FactsAt)
 	r.byPrimary.set(s.ByPrimary)
 	r.badge.set(s.Badge)
@@ -147,7 +147,7 @@ type Standing struct {
 	Epoch keyspace.Epoch
 	// A part from before SeizedBelow may be of a write that a seizure left behind.
 	SeizedBelow keyspace.Epoch
-	// The shard is served while its Lapse is Vouched, or whatever that is if it is Alone in the store.
+	// The shard is served while its NewRunAt is Vouched, or whatever that is if it is Alone in the store.
 	Vouched clock.Instant
 	Alone   bool
 }
@@ -167,7 +167,7 @@ func (r *Record) SetStanding(s Standing) {
 }
 
 func (r *Record) served() bool {
-	return r.usual.get() && (r.standing.vouched.get() == r.lapse.get() || r.standing.alone.get())
+	return r.usual.get() && (r.standing.vouched.get() == r.newRunAt.get() || r.standing.alone.get())
 }
 
 // survives reports whether an entry's position has outlasted every failover and lapse.

@@ -36,8 +36,8 @@ type logIdentity struct {
 	// mostDurable is the highest position of this log that a keeper has called durable.
 	mostDurable wal.LSN
 	// currentAt is when a keeper last knew a member of a quorum to be current. That needs neither a primary nor a stream.
-	currentAt clock.Instant
-	heirs     heirs
+	currentAt    clock.Instant
+	verifiedRuns verifiedRuns
 	// rewinds counts the times that the node went on from an earlier position.
 	rewinds int
 	// accountsRead is the layout's RecordedSince when the node last looked at etcd's accounts, and recalledAt is a time since then.
@@ -59,7 +59,7 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 		s.mostDurable = max(s.mostDurable, report.Durable)
 	}
 	if adopted && s.isCurrentRun(report) {
-		s.heirs.note(report.Heirs)
+		s.verifiedRuns.note(report.VerifiedRuns)
 	}
 	s.retrace(before)
 	if adopted && report.Overrun.LSN != 0 && s.next.Lineage.Overran(report.Overrun) {
@@ -86,7 +86,7 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 // So the node starts over when an incarnation lacks log that the last one had.
 func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) bool {
 	onHistory := s.adoptHistory(now, report)
-	report = s.heirs.overrule(report)
+	report = s.verifiedRuns.overrule(report)
 	theirs, ours := report.Incarnation, &s.incarnation
 	switch {
 	case !onHistory:
@@ -146,7 +146,7 @@ func (s *Shard) adoptIncarnation(now clock.Instant, report *protocol.Report) boo
 func (s *Shard) setIncarnation(now clock.Instant, incarnation protocol.Incarnation) {
 	if incarnation.Booted != s.next.Booted {
 		s.noteNewRun(now, true)
-		s.next.Lineage.Conferred, s.heirs.known = now.Add(conferTime), nil
+		s.next.Lineage.Conferred, s.verifiedRuns.known = now.Add(conferTime), nil
 	}
 	s.incarnation, s.heldAt, s.heldWhole, s.pendingAt = incarnation, now, 0, 0
 	s.next.Booted, s.next.BootedAt = incarnation.Booted, now
@@ -165,13 +165,13 @@ func (s *Shard) undoneBy(later protocol.Incarnation) bool {
 	return later.Undoes(s.incarnation) || later.Undoes(protocol.Incarnation{Booted: s.incarnation.Booted, Held: s.heldWhole})
 }
 
-// noteNewRun records a lapse, unless nothing shows the new run to have another log, and the node has been in touch throughout.
+// noteNewRun sets NewRunAt, unless nothing shows the new run to have another log, and the node has been in touch throughout.
 // A node that is starting can go by what it has just heard of the other shards.
 func (s *Shard) noteNewRun(now clock.Instant, continues bool) {
 	if heard := s.Published.Heard(); heard == 0 {
-		s.next.Lapse = now.Add(-protocol.Usable)
+		s.next.NewRunAt = now.Add(-protocol.Usable)
 	} else if !continues || now.Sub(max(heard, s.currentAt)) >= protocol.Usable {
-		s.next.Lapse = now
+		s.next.NewRunAt = now
 	}
 }
 
@@ -233,9 +233,9 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 		}
 	}
 	s.noteNewRun(now, shared != 0)
-	proved := s.heirs.holding(min(shared, max(v.Applied, s.reach, s.Facts.Since)))
+	proved := s.verifiedRuns.holding(min(shared, max(v.Applied, s.reach, s.Facts.Since)))
 	s.rewind(now, history, shared)
-	s.heirs.proved = proved
+	s.verifiedRuns.proved = proved
 	return true
 }
 
@@ -265,7 +265,7 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 		v.Lineage.Fork(history)
 	}
 	v.History, s.historyAt, s.incarnation, s.mostDurable = history, now, protocol.Incarnation{}, 0
-	s.followed, s.heirs = min(s.followed, shared), heirs{}
+	s.followed, s.verifiedRuns = min(s.followed, shared), verifiedRuns{}
 	s.lowerFloors(shared)
 	v.Applied, v.Settled = min(v.Applied, shared), min(v.Settled, shared)
 	s.durable = slices.DeleteFunc(s.durable, func(seen sighting) bool { return seen.lsn > shared })

@@ -174,7 +174,7 @@ func (ks *Keepers) InTouch(now clock.Instant) bool {
 
 // Proofs is the best that any keeper which answers says of its proofs.
 func (ks *Keepers) Proofs() protocol.Proofs {
-	best, heard := protocol.Lapsed, false
+	best, heard := protocol.Expired, false
 	for _, k := range ks.links {
 		if !k.pulse.silent && k.reportedAt != 0 {
 			best, heard = min(best, k.proofs), true

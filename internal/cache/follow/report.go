@@ -60,7 +60,7 @@ func (ks *Keepers) takeReport(now clock.Instant, k *Link, report *protocol.Repor
 	ks.adoptDoubts(now, k)
 	k.source, k.base, k.head, k.provenAt = report.Source, report.Base, report.Head, now.Add(-report.ProofAge)
 	ks.shard.Published.SeeFacts(report.Incarnation.Seen)
-	if ks.shard.next.Quorum && report.Proofs != protocol.Lapsed {
+	if ks.shard.next.Quorum && report.Proofs != protocol.Expired {
 		ks.shard.currentAt = max(ks.shard.currentAt, report.Polled)
 	}
 	ks.shard.noteDurable(now, report.Durable)

@@ -2,7 +2,6 @@ package fresh
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -32,22 +31,9 @@ func (l *Layout) alien(part *token.Part) bool {
 
 // aliens remembers when the node first saw each alien part. Should one be of this store after all,
 // its write was made before that, so every read reflects it once the staleness bound has passed.
-type aliens struct {
-	mu   sync.Mutex
-	seen map[stray]clock.Instant
-}
+type aliens struct{ seen sightings }
 
 // recent reports whether a read that brings a part still needs a new proof for it.
 func (a *aliens) recent(part *token.Part, arrived clock.Instant) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	name := stray{part.Shard, part.Incarnation, part.Position}
-	first, seen := a.seen[name]
-	if !seen {
-		if a.seen == nil || len(a.seen) > maxStrays {
-			a.seen = map[stray]clock.Instant{}
-		}
-		a.seen[name] = arrived
-	}
-	return !seen || arrived.Sub(first) <= protocol.Bound
+	return arrived.Sub(a.seen.note(part, arrived)) <= protocol.Bound
 }

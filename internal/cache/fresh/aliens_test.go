@@ -27,13 +27,13 @@ func TestAPartOfAShardThatIsNotThereHoldsUpNoReadForLong(t *testing.T) {
 	})
 	for badge, stays := range map[keyspace.Badge]bool{own: false, others: true} {
 		text := token.Append(nil, []token.Part{{Shard: 1, Badge: badge, Incarnation: token.IncarnationOf(1), Position: wal.Position{Timeline: 1, LSN: 8}}})
-		var strays Strays
+		var unknown UnknownParts
 		for _, step := range []struct {
 			arrived clock.Instant
 			need    wal.LSN
 		}{{first, wal.Never}, {first.Add(time.Second), wal.Never}, {first.Add(3 * time.Second), 0}} {
 			r := &Read{Key: []byte("t:1"), Mode: read.Session, Token: text, Arrived: step.arrived}
-			text, _ = l.Shorten(&strays, r)
+			text, _ = l.Shorten(&unknown, r)
 			r.Token = text
 			if need, _, _ := l.Demand(l.View(0), r); need != step.need {
 				t.Errorf("badge %x: after %v the read needs %v", badge, step.arrived.Sub(first), need)

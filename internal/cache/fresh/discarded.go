@@ -140,14 +140,14 @@ func (g *Lineage) affirm() {
 	}
 }
 
-// strayBranch returns where the next run leaves an earlier one's log, if its server was astray. It has not left that of a timeline
+// astrayBranch returns where the next run leaves an earlier one's log, if its server was astray. It has not left that of a timeline
 // which began afterwards and is in its history, since it must have followed that one's primary.
-func (g *Lineage) strayBranch(earlier, next *run) wal.Seam {
-	followed := earlier.History.Descends(g.strayedOn) && next.History.Descends(earlier.History)
+func (g *Lineage) astrayBranch(earlier, next *run) wal.Seam {
+	followed := earlier.History.Descends(g.astrayOn) && next.History.Descends(earlier.History)
 	if followed || !slices.Contains(g.astray, next.member) {
 		return whole
 	}
-	return g.strayed
+	return g.astrayFrom
 }
 
 // returned finds direct signs that the next run has a log which had been discarded, and returns where that parts from the last one's.

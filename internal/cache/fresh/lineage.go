@@ -23,12 +23,12 @@ type Lineage struct {
 	Current  token.Incarnation
 	start    wal.Seam
 	progress Progress
-	// astray names the replicas that have another log than the primary from strayed on, under the same
+	// astray names the replicas that have another log than the primary from astrayFrom on, under the same
 	// timeline number. If one is promoted, its history will not show what that discards.
-	astray  []string
-	strayed wal.Seam
-	// strayedOn is the last history on which one may have gone astray.
-	strayedOn wal.History
+	astray     []string
+	astrayFrom wal.Seam
+	// astrayOn is the last history on which one may have gone astray.
+	astrayOn wal.History
 	// recalled has etcd's accounts under the shard's number, until Recall has taken one in.
 	recalled []protocol.Remains
 	// replaced is the last run of another database system, until this one's primary has been heard from.
@@ -263,7 +263,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	for i := range g.runs {
 		r := &g.runs[i]
 		if r.History.System == g.history.System {
-			r.cut(branch.Min(g.strayBranch(r, &current)), true)
+			r.cut(branch.Min(g.astrayBranch(r, &current)), true)
 		}
 		if r.History.Equal(g.history) {
 			r.cut(current.Start, discarded)
@@ -273,10 +273,10 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 		}
 	}
 	if len(g.astray) == 0 {
-		g.strayed = current.Start
+		g.astrayFrom = current.Start
 	}
 	if next.Lost || slices.ContainsFunc(next.Astray, func(member string) bool { return !slices.Contains(g.astray, member) }) {
-		g.strayedOn = g.history
+		g.astrayOn = g.history
 	}
 	g.Current, g.start, g.astray, g.replaced = current.name, current.Start, next.Astray, nil
 	if discarded {

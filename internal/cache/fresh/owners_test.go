@@ -139,7 +139,7 @@ func TestARunThatARunningNodeMissedIsWithheldUntilEveryShardHasBeenHeardSince(t 
 	k, woke := running(start), start.Add(time.Minute)
 	before := *k.Layout().Route(0)
 	v := *k.Layout().View(0)
-	v.Booted, v.BootedAt, v.Lapse = booted+1, woke, woke
+	v.Booted, v.BootedAt, v.NewRunAt = booted+1, woke, woke
 	k.Layout().Shards[0].Store(&v)
 	if !k.Layout().Withholds(&v) {
 		t.Error("the new run is served before the routes have been made anew")

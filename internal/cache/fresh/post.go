@@ -56,7 +56,7 @@ func (l *Layout) postRoute(b *board.Board, bucket keyspace.Bucket) {
 func (l *Layout) standing(id keyspace.Shard) board.Standing {
 	s := board.Standing{Epoch: l.Epoch(id), Vouched: clock.Never, Alone: len(l.Facts) == 1}
 	if int(id) < len(l.contacts) && l.contacts[id].watched {
-		s.Vouched = l.contacts[id].lapse
+		s.Vouched = l.contacts[id].newRunAt
 	}
 	if int(id) < len(l.seizures.below) {
 		s.SeizedBelow = l.seizures.below[id]
@@ -105,7 +105,7 @@ func (v *View) post(record *board.Record, old *View) {
 		Usual:   allWeighed && !v.Bypass,
 		Applied: v.Applied, Settled: v.Settled, Horizon: v.Horizon, Usable: v.Usable(),
 		Cutoff: v.cutoffPastFilters(), Ceilings: v.Ceilings, History: v.History,
-		Lapse: v.Lapse, FactsAt: v.FactsAt, ByPrimary: v.ByPrimary, Badge: v.Badge, Confirmed: v.confirmedAt(),
+		NewRunAt: v.NewRunAt, FactsAt: v.FactsAt, ByPrimary: v.ByPrimary, Badge: v.Badge, Confirmed: v.confirmedAt(),
 		Current: g.Current, Held: g.progress.Held, Seen: g.progress.Seen, Runs: runs,
 	})
 	if old == nil || !slices.Equal(v.Tables, old.Tables) {

@@ -74,7 +74,7 @@ func (j jumble) view(id keyspace.Shard) *View {
 		Applied: j.lsn(), Settled: j.lsn(), Certain: j.lsn(), Horizon: j.instant(), Solo: j.rarely(), Quorum: j.rarely(), ByPrimary: j.rarely(), Bypass: j.rarely()}
 	v.Tables = []Table{{Drop: protocol.Drop{Table: j.table()}, Entries: j.cutoff(), Absences: j.cutoff()}}
 	if j.rarely() {
-		v.Lapse = 1
+		v.NewRunAt = 1
 	}
 	if j.rarely() {
 		v.Ceilings = v.Ceilings.With(2, j.lsn()).With(3, j.lsn())

@@ -38,10 +38,10 @@ func TestALossIsReportedAfterItsShardHasBeenRemoved(t *testing.T) {
 	told := func(l *Layout, run origin.ServerTime, at wal.Position) bool {
 		key, _ := token.EncodeKey(nil, []byte("t:1"))
 		r := &Read{Mode: read.Session, Token: token.Append(nil, []token.Part{{Shard: 1, Incarnation: token.IncarnationOf(run), Exact: true, Position: at, Key: key}})}
-		var strays Strays
+		var unknown UnknownParts
 		for i, key := range []string{"t:2", "t:2", "t:1"} {
 			r.Key, r.Arrived = []byte(key), now.Add(time.Duration(i)*time.Minute)
-			r.Token, _ = l.Shorten(&strays, r)
+			r.Token, _ = l.Shorten(&unknown, r)
 			if _, next, loss := l.Demand(l.View(0), r); loss != "" {
 				if key != "t:1" || len(next) > 0 {
 					t.Errorf("a read of %s was told, and goes on with %q", key, next)

@@ -89,7 +89,7 @@ func (t *session) need(l *Layout, v *View, have wal.LSN) (need wal.LSN) {
 			}
 			continue
 		} else if l.View(part.Shard) == nil {
-			return wal.Never // any read waits, so that any can shed it: see strays
+			return wal.Never // any read waits, so that any can shed it: see UnknownParts
 		} else if part.Shard != v.Shard {
 			// That shard may have taken the key, in a move that this node has not heard of.
 			asks = wal.Never
@@ -218,9 +218,9 @@ const LongToken = board.LongToken
 
 // Shorten returns the token that a read waits with. That one is parsed at every try, on a thread
 // that serves other reads too, so it must not have more parts than a session can come by.
-func (l *Layout) Shorten(strays *Strays, r *Read) ([]byte, error) {
+func (l *Layout) Shorten(unknown *UnknownParts, r *Read) ([]byte, error) {
 	most := token.MaxParts(len(l.Shards))
-	if last := strays.refused.Load(); last != nil && last.parts > most && bytes.Equal(last.text, r.Token) {
+	if last := unknown.refused.Load(); last != nil && last.parts > most && bytes.Equal(last.text, r.Token) {
 		return nil, last.refusal(most)
 	}
 	t, err := openSession(r)
@@ -231,10 +231,10 @@ func (l *Layout) Shorten(strays *Strays, r *Read) ([]byte, error) {
 	parts := token.Compact(t.parts)
 	if len(parts) > most {
 		last := &overgrown{bytes.Clone(r.Token), len(parts)}
-		strays.refused.Store(last)
+		unknown.refused.Store(last)
 		return nil, last.refusal(most)
 	}
-	return token.Append(nil, strays.shed(l, parts, r.Arrived)), nil
+	return token.Append(nil, unknown.shed(l, parts, r.Arrived)), nil
 }
 
 // overgrown is a token of too many parts that do not merge.

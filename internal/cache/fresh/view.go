@@ -26,8 +26,8 @@ type View struct {
 	Booted   origin.ServerTime
 	BootedAt clock.Instant
 	Lineage  Lineage
-	// Lapse is when the node last found the shard in a run that it had not followed from the one before: see Withholds.
-	Lapse clock.Instant
+	// NewRunAt is when the node last found the shard in a run that it had not followed from the one before: see Withholds.
+	NewRunAt clock.Instant
 	// FactsAt is when the node last learned that the shard's catalog or buckets had changed.
 	FactsAt clock.Instant
 	// Catalog is that under which the entries that count were stored, or found unchanged.

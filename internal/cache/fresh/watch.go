@@ -20,9 +20,9 @@ type contact struct {
 	run origin.Run
 	// confirmed is the epoch up to which the shard's claims are confirmed for that run.
 	confirmed keyspace.Epoch
-	// watched says that the shard cannot have been restored, unseen, to before a move. That is as of the view's lapse.
-	watched bool
-	lapse   clock.Instant
+	// watched says that the shard cannot have been restored, unseen, to before a move. That is as of the view's NewRunAt.
+	watched  bool
+	newRunAt clock.Instant
 	// silent says that the shard was last heard more than the staleness bound before another.
 	silent bool
 }
@@ -32,7 +32,7 @@ func (l *Layout) Withholds(v *View) bool {
 	if len(l.Facts) == 1 {
 		return false
 	}
-	return int(v.Shard) >= len(l.contacts) || !l.contacts[v.Shard].watched || l.contacts[v.Shard].lapse != v.Lapse
+	return int(v.Shard) >= len(l.contacts) || !l.contacts[v.Shard].watched || l.contacts[v.Shard].newRunAt != v.NewRunAt
 }
 
 // Review notices what has been heard of the shards, while any is withheld. It is cheap otherwise.
@@ -56,16 +56,16 @@ func (l *Layout) presentContacts() []contact {
 	complete := !slices.ContainsFunc(l.Facts, unheard)
 	for id, facts := range l.Facts {
 		c, v := &contacts[id], l.Shards[id].Load()
-		c.lapse, c.silent = v.Lapse, newest.Sub(heard[id]) > protocol.Bound
-		if !unheard(facts) && v.Booted != 0 && v.BootedAt >= v.Lapse {
+		c.newRunAt, c.silent = v.NewRunAt, newest.Sub(heard[id]) > protocol.Bound
+		if !unheard(facts) && v.Booted != 0 && v.BootedAt >= v.NewRunAt {
 			c.run = origin.Run{Booted: v.Booted, Heritage: facts.Ownership.Heritage, System: v.History.System}
 			if v.Booted == facts.Ownership.Confirmed.Booted {
 				c.confirmed = facts.Ownership.Confirmed.Epoch
 			}
 		}
-		followed := id < len(l.contacts) && l.contacts[id].watched && l.contacts[id].lapse == v.Lapse
+		followed := id < len(l.contacts) && l.contacts[id].watched && l.contacts[id].newRunAt == v.NewRunAt
 		recorded := id < len(l.Owners.Watches) && c.run != origin.Run{} && c.run == l.Owners.Watches[id].Run
-		c.watched = followed || recorded || c.confirmed > 0 || complete && oldest >= v.Lapse
+		c.watched = followed || recorded || c.confirmed > 0 || complete && oldest >= v.NewRunAt
 	}
 	return contacts
 }

@@ -18,12 +18,12 @@ type weighing struct{ posted, needless string }
 // comes with it. So no shard is usual until the field is listed here, and every read goes the long way.
 var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[View](): {
-		"Shard Badge History Lineage Lapse FactsAt Cutoff Tables Ceilings Filters Applied Horizon Settled Solo ByPrimary Bypass",
+		"Shard Badge History Lineage NewRunAt FactsAt Cutoff Tables Ceilings Filters Applied Horizon Settled Solo ByPrimary Bypass",
 		"Birthplace Booted BootedAt Catalog Certain Quorum Scouted"},
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures BypassTables confinement",
 		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
-	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous", "start astray strayed strayedOn recalled replaced segmentBytes Conferred"},
+	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous", "start astray astrayFrom astrayOn recalled replaced segmentBytes Conferred"},
 	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin"},
 	reflect.TypeFor[run]():          {"Run name shared suspected since", "member hearsay"},
 	reflect.TypeFor[protocol.Run](): {"History Wrote Kept UpgradedTo", "Booted Start Held Safe Heritage Twin"},
@@ -33,7 +33,7 @@ var weighed = map[reflect.Type]weighing{
 	reflect.TypeFor[Slots]():        {"Set Generation Since", ""},
 	reflect.TypeFor[Route]():        {"Claim Since", "From"},
 	reflect.TypeFor[Claim]():        {"Shard Owned", "Epoch"},
-	reflect.TypeFor[contact]():      {"watched lapse", "run confirmed silent"},
+	reflect.TypeFor[contact]():      {"watched newRunAt", "run confirmed silent"},
 	reflect.TypeFor[seizures]():     {"below", "buckets"},
 	reflect.TypeFor[confinement]():  {"doubts", "tables said toldAt breaches"},
 	reflect.TypeFor[Read]():         {"Key Token Mode Arrived", ""},

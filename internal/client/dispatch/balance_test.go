@@ -149,18 +149,18 @@ func TestClientsLeaveTheirZoneOnlyWhileItIsCrowded(t *testing.T) {
 
 func TestTheClientsOfALostNodeScatterWithinTheirZone(t *testing.T) {
 	f := newFleet(t, fullCopies(21, 3), 30, func(int) string { return "z0" })
-	heirs := map[placement.NodeID]int{}
+	successors := map[placement.NodeID]int{}
 	for _, d := range f.clients {
 		lost := d.views[0].nodes[0]
 		d.settle(lost)
 		d.drop(lost.main, new(endings))
-		heir := d.choose(new(call), silent).node
-		if heirs[heir.id]++; heir.zone != lost.zone {
-			t.Errorf("a client went to %s", heir.id)
+		successor := d.choose(new(call), silent).node
+		if successors[successor.id]++; successor.zone != lost.zone {
+			t.Errorf("a client went to %s", successor.id)
 		}
 	}
-	if len(heirs) < 5 {
-		t.Errorf("they went to %v", heirs)
+	if len(successors) < 5 {
+		t.Errorf("they went to %v", successors)
 	}
 }
 

@@ -8,11 +8,11 @@ func (f *Feed) hearLineage(from *Node, told *protocol.Lineage) {
 		return
 	}
 	from.owedLineage = true
-	f.ledger.HearOfRollbacks(told)
+	f.ledger.Continuity.HearOfRollbacks(told)
 	var news bool
 	if known := &f.nodes.lineage; known.Of(told.Booted, told.History) {
 		*known, news = known.Merge(*told)
-	} else if !known.Of(f.ledger.Incarnation().Booted, f.ledger.History()) {
+	} else if !known.Of(f.ledger.Incarnation().Booted, f.ledger.Leadership.History()) {
 		*known, news = *told, true
 	}
 	for _, n := range f.nodes.list {

@@ -45,7 +45,7 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	f.noteGap(n, poll)
 	f.stream.HeardWritersEnded(poll.WritersEnded, poll.Facts)
 	f.prober.Beware(poll.Astray)
-	f.ledger.HearAlone(now, poll.Alone)
+	f.ledger.Durability.HearAlone(now, poll.Alone)
 	if poll.Dial {
 		n.dialSince = now
 		f.prober.WantDial(now)
@@ -71,7 +71,7 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 // noteGap takes what a poll says of the node's gap.
 func (f *Feed) noteGap(n *Node, poll *protocol.Poll) {
 	n.gap = stream.Gap{}
-	history, booted := f.ledger.History(), f.ledger.Incarnation().Booted
+	history, booted := f.ledger.Leadership.History(), f.ledger.Incarnation().Booted
 	// In another log, the same position may be a record's start too.
 	if gap := poll.Gap; gap != nil && gap.System == history.System && gap.Timeline == history.Timeline && (booted == 0 || gap.Booted == booted) {
 		n.gap = stream.Gap{Restart: origin.Restart{From: gap.From, After: cmp.Or(gap.Landmark.Through, poll.Applied)}, Landmark: gap.Landmark, Applied: poll.Applied}

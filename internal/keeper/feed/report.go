@@ -16,17 +16,17 @@ func (f *Feed) newReport(now clock.Instant, n *Node, feed *protocol.Feed, descri
 }
 
 func (f *Feed) logIdentity(n *Node) protocol.LogIdentity {
-	id := protocol.LogIdentity{History: f.ledger.History(), Incarnation: f.ledger.Incarnation(), Lineage: f.lineageFor(n), Overrun: f.ledger.Overrun()}
+	id := protocol.LogIdentity{History: f.ledger.Leadership.History(), Incarnation: f.ledger.Incarnation(), Lineage: f.lineageFor(n), Overrun: f.ledger.Leadership.Overrun()}
 	id.Incarnation.Seen = n.clock.before(id.Incarnation.Seen)
 	if n.polled != 0 {
-		id.Heirs = f.ledger.Heirs()
+		id.VerifiedRuns = f.ledger.Continuity.VerifiedRuns()
 	}
 	return id
 }
 
 func (f *Feed) proofState(n *Node) protocol.ProofState {
 	n.unanimous = f.ledger.Unanimous()
-	return protocol.ProofState{Unanimous: n.arrivals.before(n.unanimous), Durable: f.ledger.Durable(), Certain: f.stream.CertainRecords()}
+	return protocol.ProofState{Unanimous: n.arrivals.before(n.unanimous), Durable: f.ledger.Durability.Durable(), Certain: f.stream.CertainRecords()}
 }
 
 // factsState attaches the facts if the node has another version.

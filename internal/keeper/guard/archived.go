@@ -17,8 +17,10 @@ func (gd *Guard) awaitsBound(g *grant) bool {
 	if !g.fill.Archived {
 		return false
 	}
-	answered := func(i int) bool { return i >= 0 && gd.ledger.Member(i).Sent >= g.filledAt && gd.ledger.OnHistory(i) }
-	replica, primary := gd.ledger.Member(g.member), gd.ledger.Primary()
+	answered := func(i int) bool {
+		return i >= 0 && gd.ledger.Member(i).Sent >= g.filledAt && gd.ledger.Leadership.OnHistory(i)
+	}
+	replica, primary := gd.ledger.Member(g.member), gd.ledger.Leadership.Primary()
 	switch {
 	case answered(g.member) && replica.Replayed >= g.fill.Upper: // what it has received may end inside the commit
 	case answered(g.member) && replica.Started == g.run && replica.After < g.fill.Upper,

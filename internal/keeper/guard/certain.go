@@ -16,7 +16,7 @@ func (gd *Guard) secureBound(g *grant) wal.LSN {
 
 // certain reports whether a strict read may see a fill.
 func (gd *Guard) certain(g *grant) bool {
-	return !gd.ledger.Secures() || gd.stream.UnchangedSince(gd.ledger.Certain(), g.lease.Key, gd.secureBound(g))
+	return !gd.ledger.Durability.Secures() || gd.stream.UnchangedSince(gd.ledger.Durability.Certain(), g.lease.Key, gd.secureBound(g))
 }
 
 // awaitsCertainty reports whether a fill is held back for a strict read, and asks for the probes that it needs.
@@ -25,6 +25,6 @@ func (gd *Guard) awaitsCertainty(now clock.Instant, g *grant) bool {
 	if g.demand.need != wal.Never || now.Sub(g.filledAt) >= stream.SecurePatience || gd.certain(g) {
 		return false
 	}
-	gd.prober.WantProof(gd.ledger.UncertainSince(gd.secureBound(g)))
+	gd.prober.WantProof(gd.ledger.Durability.UncertainSince(gd.secureBound(g)))
 	return true
 }

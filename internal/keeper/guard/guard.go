@@ -111,7 +111,7 @@ func (gd *Guard) LoseLocks(member int) { gd.rights.lose(member) }
 // Probed takes the answer of a member in service, once the ledger has it.
 func (gd *Guard) Probed(now clock.Instant, member int, sample *origin.Sample) {
 	gd.rights.observe(member, gd.prober.Sent(member), now, sample)
-	if sample.Primary && member == gd.ledger.Primary() {
+	if sample.Primary && member == gd.ledger.Leadership.Primary() {
 		gd.ended.observe(now, sample)
 	}
 	if len(gd.config.Spec.Members) == 1 {

@@ -109,7 +109,7 @@ func (gd *Guard) grantQueued(now clock.Instant) {
 			}
 			return
 		}
-		if table == nil || table.Problem != "" || gd.ledger.Withholds(table) || !d.awaited(now) {
+		if table == nil || table.Problem != "" || gd.ledger.Leadership.Withholds(table) || !d.awaited(now) {
 			ls.drop(d)
 			continue
 		}
@@ -141,7 +141,7 @@ func (gd *Guard) fillSource(now clock.Instant, d *demand, table string) (member 
 	members := len(gd.config.Spec.Members)
 	for turn := range members {
 		i := (gd.leases.lastMember + 1 + turn) % members
-		if !gd.prober.Answering(now, i) || !gd.ledger.OnHistory(i) || !gd.ledger.Verified(i) || gd.locked.bars(now, table, i) {
+		if !gd.prober.Answering(now, i) || !gd.ledger.Leadership.OnHistory(i) || !gd.ledger.Continuity.Verified(i) || gd.locked.bars(now, table, i) {
 			continue
 		}
 		m, shown := gd.ledger.Member(i), gd.stream.Shown(i, table)
@@ -195,7 +195,7 @@ func (gd *Guard) grant(now clock.Instant, d *demand, payer *share, table *origin
 		},
 		terms: protocol.Terms{
 			Member: protocol.Member(member + 1), System: m.History.System, Timeline: m.History.Timeline, Fingerprint: gd.stream.Facts().Catalog.FingerprintOf(table.Name),
-			Booted: gd.ledger.Incarnation().Booted, Through: basis.Through, Trusted: gd.ledger.Suffices(member),
+			Booted: gd.ledger.Incarnation().Booted, Through: basis.Through, Trusted: gd.ledger.Durability.Suffices(member),
 		},
 	}
 	if m.Primary {
@@ -253,7 +253,7 @@ func (gd *Guard) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 //  2. B is promoted, and C follows it. The second keeper, with the former list, releases a fill from C before it probes C again.
 //  3. The session's token lies past the fork, under the old timeline. With no quorum to excuse that, it is told of a loss.
 func (gd *Guard) releases(g *grant) bool {
-	return g.terms.Trusted && len(gd.config.FormerLists) == 0 && gd.ledger.Release(g.member, g.fill.Upper)
+	return g.terms.Trusted && len(gd.config.FormerLists) == 0 && gd.ledger.Durability.Release(g.member, g.fill.Upper)
 }
 
 // confirm publishes a fill once later probes show that its member had not left the history,
@@ -261,7 +261,7 @@ func (gd *Guard) releases(g *grant) bool {
 func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 	m := gd.ledger.Member(g.member)
 	// A primary that has crashed may have lost what it showed, and written other log in its place.
-	if history := gd.ledger.History(); history.System != g.terms.System || history.Timeline != g.terms.Timeline ||
+	if history := gd.ledger.Leadership.History(); history.System != g.terms.System || history.Timeline != g.terms.Timeline ||
 		g.lease.Primary && m.Started != g.run || now.Sub(g.filledAt) > ConfirmTime {
 		gd.discard(g)
 		return true
@@ -275,7 +275,7 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 		gd.discard(g)
 		return true
 	}
-	kept, upper := gd.ledger.Received(), g.fill.Upper
+	kept, upper := gd.ledger.Continuity.Received(), g.fill.Upper
 	if len(gd.config.Spec.Members) == 1 {
 		kept = m.Held
 	}
@@ -283,7 +283,7 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 	if q := &gd.quiet; q.run == g.run && q.since != 0 && m.Sent >= g.filledAt {
 		lastCommit, upper = q.since, min(upper, q.since)
 	}
-	durable := (!g.lease.Primary || kept >= upper) && gd.stream.UnchangedSince(gd.ledger.Secure(), g.lease.Key, gd.secureBound(g)) || g.lease.Primary && flaw.On(flaw.Durability)
+	durable := (!g.lease.Primary || kept >= upper) && gd.stream.UnchangedSince(gd.ledger.Durability.Secure(), g.lease.Key, gd.secureBound(g)) || g.lease.Primary && flaw.On(flaw.Durability)
 	if !durable && g.lease.Primary && m.Sent >= g.filledAt && m.Held < upper && now.Sub(g.filledAt) > prober.FlushPatience {
 		// The bound lies in log that no commit has had a reason to flush.
 		gd.prober.ForceRecordAtMostEvery(now, prober.ForceInterval)
@@ -302,7 +302,7 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 //  2. The fill is leased under the old timeline. Proofs go on, since the record still names the old primary.
 //  3. The reader's token lies past the fork, so it would get LOST though nothing was.
 func (gd *Guard) outrunsPrimary(g *grant) bool {
-	i := gd.ledger.Primary()
+	i := gd.ledger.Leadership.Primary()
 	if g.lease.Primary || i < 0 {
 		return false
 	}

@@ -18,7 +18,7 @@ func (gd *Guard) AsksForShown(now clock.Instant, member int) bool {
 		return gd.leftovers.open || gd.leftovers.growing
 	}
 	streamless := !gd.stream.Open() && !gd.prober.AnyReplica(now, gd.prober.ReplicaCurrent)
-	return gd.ledger.IsPrimary(member) && (streamless || gd.replicasFailFills(now))
+	return gd.ledger.Leadership.IsPrimary(member) && (streamless || gd.replicasFailFills(now))
 }
 
 // ReplicaLinger is how long another keeper is taken to go on reading a removed replica, once etcd has that none does.

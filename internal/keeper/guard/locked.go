@@ -101,7 +101,7 @@ func (ls lockedTables) obstructed(now clock.Instant, member int) bool {
 // replicasFailFills reports whether some replica has an obstacle, and no other could take its fills.
 func (gd *Guard) replicasFailFills(now clock.Instant) bool {
 	obstructed := func(now clock.Instant, member int) bool {
-		return !gd.ledger.IsPrimary(member) && gd.locked.obstructed(now, member)
+		return !gd.ledger.Leadership.IsPrimary(member) && gd.locked.obstructed(now, member)
 	}
 	usable := func(now clock.Instant, member int) bool {
 		return gd.prober.ReplicaCurrent(now, member) && !obstructed(now, member)

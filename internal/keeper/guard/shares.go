@@ -216,7 +216,7 @@ func (gd *Guard) rightByLocks(now clock.Instant, s *share) (_ lock, held int) {
 // rightByRecord returns the time for which the named primary's lock is enough, and false unless the keeper has that.
 // The record is believed for as long as a lock, so the handover also outlasts a keeper that has the former primary's.
 func (gd *Guard) rightByRecord(now clock.Instant, s *share) (lock, bool) {
-	naming, sealed := gd.ledger.Naming()
+	naming, sealed := gd.ledger.Leadership.Naming()
 	otherRules := len(gd.config.FormerLists) > 0 && !flaw.On(flaw.Acks)
 	if !sealed || gd.config.Spec.Acks == config.AcksQuorum || otherRules || gd.config.Adrift {
 		return lock{}, false

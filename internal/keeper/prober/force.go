@@ -16,7 +16,7 @@ const (
 
 // ForceRecordAtMostEvery forces a record, unless the last time was less than an interval ago.
 func (pr *Prober) ForceRecordAtMostEvery(now clock.Instant, interval time.Duration) {
-	if primary := pr.ledger.Primary(); primary >= 0 && pr.Answering(now, primary) && now.Sub(pr.forcedAt) >= interval {
+	if primary := pr.ledger.Leadership.Primary(); primary >= 0 && pr.Answering(now, primary) && now.Sub(pr.forcedAt) >= interval {
 		pr.forcedAt = now
 		pr.effects.ForceRecord(primary)
 	}

@@ -52,7 +52,7 @@ func (pr *Prober) Answering(now clock.Instant, member int) bool {
 
 // PrimaryAnswers reports whether a primary is known, and Answering.
 func (pr *Prober) PrimaryAnswers(now clock.Instant) bool {
-	primary := pr.ledger.Primary()
+	primary := pr.ledger.Leadership.Primary()
 	return primary >= 0 && pr.Answering(now, primary)
 }
 
@@ -71,7 +71,7 @@ func (pr *Prober) replicaAt(now clock.Instant, member int, position wal.LSN) boo
 	behind := pr.ledger.Newest().At.Sub(pr.ledger.Within(position).At)
 	// Until there are proofs to go by, a replica has the benefit of the doubt.
 	young := now.Sub(max(pr.started, pr.forkedAt)) < CurrentLag
-	return pr.Answering(now, member) && pr.ledger.IsReplica(member) && (behind < CurrentLag || young)
+	return pr.Answering(now, member) && pr.ledger.Leadership.IsReplica(member) && (behind < CurrentLag || young)
 }
 
 // AnyReplica reports whether a test, such as ReplicaCurrent, holds for some member.
@@ -88,7 +88,7 @@ func (pr *Prober) AnyReplica(now clock.Instant, is func(clock.Instant, int) bool
 func (pr *Prober) Beware(astray []string) {
 	for i, member := range pr.config.Spec.Members {
 		if len(astray) > 0 && slices.Contains(astray, member.Server()) {
-			pr.ledger.Beware(i)
+			pr.ledger.Continuity.Beware(i)
 		}
 	}
 }

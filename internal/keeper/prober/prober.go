@@ -79,15 +79,15 @@ type Prober struct {
 
 // New returns a prober that enters its answers in a ledger.
 func New(now clock.Instant, config Config, effects Effects, alarm *clock.Alarm, ledger *proof.Ledger) *Prober {
-	ledger.Recall(now, config.Record)
+	ledger.Leadership.Recall(now, config.Record)
 	return &Prober{config: config, effects: effects, alarm: alarm, ledger: ledger, started: now, members: make([]probe, len(config.Spec.Members))}
 }
 
 // Reconfigure takes new settings or a new record. The list of members must stay the same.
 func (pr *Prober) Reconfigure(now clock.Instant, config Config) {
 	pr.config = config
-	pr.ledger.Reconfigure(now, config.Spec)
-	if pr.ledger.Recall(now, config.Record) {
+	pr.ledger.Leadership.Reconfigure(now, config.Spec)
+	if pr.ledger.Leadership.Recall(now, config.Record) {
 		pr.recording.retryAt = 0
 		pr.UrgeRound(now)
 	}
@@ -120,16 +120,16 @@ func (pr *Prober) Probed(now clock.Instant, member int, sample *origin.Sample) (
 	}
 	p.noteRoundTrip(now.Sub(p.sent))
 
-	before := pr.ledger.History()
+	before := pr.ledger.Leadership.History()
 	forked = pr.ledger.Observe(member, p.sent, now, *sample)
-	if history := pr.ledger.History(); !forked && !history.Equal(before) {
+	if history := pr.ledger.Leadership.History(); !forked && !history.Equal(before) {
 		shared, forked = history.Shared(before), true
 	}
 	if forked {
 		pr.forkedAt = now
 		pr.UrgeRound(now)
 	}
-	if pr.ledger.IsPrimary(member) && sample.OldestWriter != pr.writer.XID {
+	if pr.ledger.Leadership.IsPrimary(member) && sample.OldestWriter != pr.writer.XID {
 		pr.writer = Writer{sample.OldestWriter, now}
 	}
 	return shared, forked

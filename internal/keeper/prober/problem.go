@@ -17,13 +17,13 @@ var errNoAnswer = errors.New("it does not answer")
 func (pr *Prober) remedy(member int) string {
 	members := pr.config.Spec.Members
 	last := !slices.ContainsFunc(members, func(m config.Member) bool { return !m.Out && m.Name != members[member].Name })
-	if last || pr.ledger.Quorum() && !pr.ledger.Marked() && !pr.ledger.Announced(member) || pr.ledger.IsPrimary(member) {
+	if last || pr.ledger.Durability.Quorum() && !pr.ledger.Marked() && !pr.ledger.Leadership.Announced(member) || pr.ledger.Leadership.IsPrimary(member) {
 		return ""
 	}
-	if primary := pr.ledger.NamedPrimary(); primary >= 0 && pr.config.Spec.Interlock.On() && pr.members[primary].err != nil {
+	if primary := pr.ledger.Leadership.NamedPrimary(); primary >= 0 && pr.config.Spec.Interlock.On() && pr.members[primary].err != nil {
 		return "" // The primary is what is missing.
 	}
-	why := pr.ledger.UncoveredProblem(member)
+	why := pr.ledger.Leadership.UncoveredProblem(member)
 	if why == "" {
 		why = fmt.Sprint("etcd cannot speak for it: ", cmp.Or(pr.recording.readErr, errNoAnswer))
 	}
@@ -32,7 +32,7 @@ func (pr *Prober) remedy(member int) string {
 
 // ProofProblem explains why there is no new proof, by the cause that the operator should see to first.
 func (pr *Prober) ProofProblem(now clock.Instant) string {
-	if problem := pr.ledger.RivalsProblem(); problem != "" {
+	if problem := pr.ledger.Leadership.RivalsProblem(); problem != "" {
 		return problem
 	}
 	for i, member := range pr.config.Spec.Members {
@@ -40,8 +40,8 @@ func (pr *Prober) ProofProblem(now clock.Instant) string {
 			return fmt.Sprintf("member %s: %s", member.Name, promotedWhileOut)
 		}
 	}
-	if problem := pr.ledger.UnseenPrimaryProblem(); problem != "" {
-		return cmp.Or(pr.ledger.ForkProblem(), problem)
+	if problem := pr.ledger.Leadership.UnseenPrimaryProblem(); problem != "" {
+		return cmp.Or(pr.ledger.Continuity.ForkProblem(), problem)
 	}
 	for i, member := range pr.config.Spec.Members {
 		if !pr.Answering(now, i) && pr.ledger.Awaits(i, now.Add(-CurrentLag)) {
@@ -56,9 +56,9 @@ const promotedWhileOut = "it is marked out and has been promoted, so it takes no
 // MemberProblem says why a member is of no use, or of less than it should be.
 func (pr *Prober) MemberProblem(now clock.Instant, member int) string {
 	switch err := pr.members[member].err; {
-	case pr.ledger.Usurps(member):
+	case pr.ledger.Leadership.Usurps(member):
 		return proof.UsurperProblem
-	case pr.ledger.Apart(member) && !pr.ledger.Rival(member):
+	case pr.ledger.Leadership.Apart(member) && !pr.ledger.Rival(member):
 		return proof.ApartProblem
 	case pr.ledger.PromotedWhileOut(member):
 		return promotedWhileOut
@@ -70,44 +70,44 @@ func (pr *Prober) MemberProblem(now clock.Instant, member int) string {
 		return "it does not answer"
 	case pr.ledger.Member(member).Primary && pr.members[member].address.problem() != "":
 		return pr.members[member].address.problem()
-	case pr.ledger.Discarded(member):
+	case pr.ledger.Leadership.Discarded(member):
 		return proof.DiscardedProblem
-	case pr.ledger.Unadmitted(member):
+	case pr.ledger.Leadership.Unadmitted(member):
 		return proof.UnadmittedProblem
-	case pr.ledger.History().System == 0:
+	case pr.ledger.Leadership.History().System == 0:
 		return "" // Too few members agree yet for any to be judged.
-	case pr.ledger.Reverted(member):
+	case pr.ledger.Continuity.Reverted(member):
 		return proof.RevertedProblem
-	case pr.ledger.ForkProblem() != "":
+	case pr.ledger.Continuity.ForkProblem() != "":
 		return fmt.Sprintf("it is on timeline %d, and no member is seen to be the primary of the newest; run freshet doctor", pr.ledger.Member(member).History.Timeline)
 	case pr.ledger.Rival(member):
-		return pr.ledger.RivalProblem(member)
-	case pr.ledger.Member(member).Primary && pr.ledger.Member(member).History.Equal(pr.ledger.History()) && !pr.ledger.OnHistory(member):
+		return pr.ledger.Leadership.RivalProblem(member)
+	case pr.ledger.Member(member).Primary && pr.ledger.Member(member).History.Equal(pr.ledger.Leadership.History()) && !pr.ledger.Leadership.OnHistory(member):
 		return "another member has been announced as the primary, and has not answered since; if that one is lost, run freshet promoted for this one"
-	case pr.ledger.Astray(member):
+	case pr.ledger.Continuity.Astray(member):
 		return proof.AstrayProblem
-	case !pr.ledger.OnHistory(member):
+	case !pr.ledger.Leadership.OnHistory(member):
 		return "it is not on the newest timeline of this database system, which may be that of a mistaken promotion; run freshet doctor" + proof.MayHoldWrites
-	case pr.ledger.IsReplica(member) && !pr.ReplicaCurrent(now, member):
+	case pr.ledger.Leadership.IsReplica(member) && !pr.ReplicaCurrent(now, member):
 		return "it replays more than a second late; check its disk and network, its long queries, and recovery_min_apply_delay"
-	case !pr.ledger.Verified(member) && !pr.PrimaryAnswers(now):
+	case !pr.ledger.Continuity.Verified(member) && !pr.PrimaryAnswers(now):
 		return "its log cannot be checked until a primary answers"
-	case pr.ledger.Quorum() && pr.ledger.Adrift(member) && !pr.PrimaryAnswers(now):
+	case pr.ledger.Durability.Quorum() && pr.ledger.Continuity.Adrift(member) && !pr.PrimaryAnswers(now):
 		return proof.AdriftProblem
-	case !pr.ledger.Verified(member):
+	case !pr.ledger.Continuity.Verified(member):
 		return "it has replayed nothing new from the primary, so its log may be another; make it follow the primary, or rebuild it" + proof.MayHoldWrites
-	case pr.ledger.Quorum() && !pr.ledger.Witness(member):
+	case pr.ledger.Durability.Quorum() && !pr.ledger.Witness(member):
 		return "it has not caught up since it started"
-	case pr.ledger.IsPrimary(member) && pr.ledger.Secures() && !pr.ledger.Quorum():
+	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Secures() && !pr.ledger.Durability.Quorum():
 		return "its commits have not yet been seen to wait for synchronous_standby_names, so reads need its answer; if this lasts, run CHECKPOINT and make some writes, or set the shard up as a superuser"
-	case pr.ledger.IsPrimary(member) && pr.ledger.Newest().At.Sub(pr.ledger.Within(pr.ledger.Secure()).At) > CurrentLag:
+	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Newest().At.Sub(pr.ledger.Within(pr.ledger.Durability.Secure()).At) > CurrentLag:
 		return "the replicas in its synchronous_standby_names are not seen to have all its log, so the rows that this may change are refused; " +
 			"repair them, or change the list; if its commits do return, run the output of freshet setup again"
-	case pr.ledger.IsPrimary(member) && pr.ledger.Downgraded() && pr.ledger.Member(member).WeakCommits:
+	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Downgraded() && pr.ledger.Member(member).WeakCommits:
 		return "synchronous_commit is neither on nor remote_apply, so it is treated as under acks: primary"
-	case pr.ledger.IsPrimary(member) && pr.ledger.Downgraded() && pr.ledger.NameBorrowed():
+	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Downgraded() && pr.ledger.Durability.NameBorrowed():
 		return "a standby follows it under another member's name, so it is treated as under acks: primary; give each its own application_name"
-	case pr.ledger.IsPrimary(member) && pr.ledger.Downgraded():
+	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Downgraded():
 		return "synchronous_standby_names does not name only members in service, so it is treated as under acks: primary"
 	}
 	return ""

@@ -74,11 +74,11 @@ func (pr *Prober) readRecord(now clock.Instant, needs Needs) {
 // needsRecord reports whether a read would stand in for a late member or for its lock, or show that a promoted one is still not named.
 func (pr *Prober) needsRecord(now clock.Instant, needs Needs) bool {
 	for i := range pr.members {
-		if pr.ledger.Unadmitted(i) && !pr.config.Spec.Members[i].Out {
+		if pr.ledger.Leadership.Unadmitted(i) && !pr.config.Spec.Members[i].Out {
 			return true
 		}
 		p := &pr.members[i]
-		if p.err == nil && !p.inFlight || pr.config.Spec.Members[i].Out || !pr.ledger.Covered(i) {
+		if p.err == nil && !p.inFlight || pr.config.Spec.Members[i].Out || !pr.ledger.Leadership.Covered(i) {
 			continue
 		}
 		lateAt := p.sent.Add(2*p.roundTrip + lateAfter)
@@ -120,21 +120,21 @@ func (pr *Prober) AdmissionProblem(now clock.Instant) string {
 		case pr.ledger.PromotedWhileOut(i):
 			return fmt.Sprintf("member %s: %s", member.Name, promotedWhileOut)
 		case member.Out || !m.Interlock.Closed || !pr.Answering(now, i):
-		case i != pr.ledger.NamedPrimary():
+		case i != pr.ledger.Leadership.NamedPrimary():
 			return fmt.Sprintf("member %s has been promoted and is not admitted, so it takes no writes; "+
 				"if it is the shard's one right primary, run: freshet promoted %d %[1]s", member.Name, pr.config.Shard)
 		default:
 			return fmt.Sprintf("member %s has had no write since its promotion, and the first needs a running node", member.Name)
 		}
 	}
-	if problem := pr.ledger.UnseenPrimaryProblem(); problem != "" && pr.ledger.ForkProblem() == "" {
+	if problem := pr.ledger.Leadership.UnseenPrimaryProblem(); problem != "" && pr.ledger.Continuity.ForkProblem() == "" {
 		return problem
 	}
-	if !pr.config.Spec.Interlock.On() || pr.ledger.NamedPrimary() < 0 && !pr.PrimaryAnswers(now) {
+	if !pr.config.Spec.Interlock.On() || pr.ledger.Leadership.NamedPrimary() < 0 && !pr.PrimaryAnswers(now) {
 		return ""
 	}
 	for i, member := range pr.config.Spec.Members {
-		if why := pr.ledger.UncoveredProblem(i); why != "" && !member.Out && !pr.ledger.IsPrimary(i) {
+		if why := pr.ledger.Leadership.UncoveredProblem(i); why != "" && !member.Out && !pr.ledger.Leadership.IsPrimary(i) {
 			return fmt.Sprintf("reads need an answer from member %s, because %s", member.Name, why)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // An unlisted server is promoted. Its only follower is then promoted in turn, and is about to be named.
 func TestAHistoryIsNotGivenUpWhileItsPromotedFollowerAwaitsItsNaming(t *testing.T) {
 	s := newStory(t, config.AcksQuorum)
-	s.Recall(s.now, s.record.Name(s.servers[p], s.samples[p].History))
+	s.Leadership.Recall(s.now, s.Leadership.record.Name(s.servers[p], s.samples[p].History))
 	s.promote(a, 100)
 	s.samples[a].Primary = false
 	s.probe(a)
@@ -20,12 +20,12 @@ func TestAHistoryIsNotGivenUpWhileItsPromotedFollowerAwaitsItsNaming(t *testing.
 	promoted := &s.samples[a]
 	promoted.Primary, promoted.Interlock.Closed = true, true
 	promoted.History = wal.History{System: 7, Timeline: 3, Forks: []wal.Position{{Timeline: 1, LSN: 100}, {Timeline: 2, LSN: 120}}}
-	if s.probe(a, p, b); s.History().Timeline != 2 {
-		t.Fatalf("the ledger has gone to timeline %d", s.History().Timeline)
+	if s.probe(a, p, b); s.Leadership.History().Timeline != 2 {
+		t.Fatalf("the ledger has gone to timeline %d", s.Leadership.History().Timeline)
 	}
 	s.Silent(a, s.now)
-	if s.probe(p, b); s.History().Timeline != 1 {
-		t.Errorf("it never took a write and is gone, but the ledger is on timeline %d", s.History().Timeline)
+	if s.probe(p, b); s.Leadership.History().Timeline != 1 {
+		t.Errorf("it never took a write and is gone, but the ledger is on timeline %d", s.Leadership.History().Timeline)
 	}
 }
 
@@ -33,15 +33,15 @@ func TestAHistoryIsNotGivenUpWhileItsPromotedFollowerAwaitsItsNaming(t *testing.
 func TestTheLastAnswerFromALaterHistoryDoesNotShowThatItWasUndone(t *testing.T) {
 	s := newStory(t, config.AcksPrimary)
 	s.samples[p].Interlock.Seal = 1
-	record := s.record.Name(s.servers[p], s.samples[p].History)
+	record := s.Leadership.record.Name(s.servers[p], s.samples[p].History)
 	record.Seal = 1
-	s.Recall(s.now, record)
+	s.Leadership.Recall(s.now, record)
 	s.promote(a, 100)
 	s.samples[a].Primary = false
 	s.probe(a)
 	s.Silent(a, s.now)
-	if s.probe(p, b); s.History().Timeline != 1 {
-		t.Fatalf("the ledger is on timeline %d", s.History().Timeline)
+	if s.probe(p, b); s.Leadership.History().Timeline != 1 {
+		t.Fatalf("the ledger is on timeline %d", s.Leadership.History().Timeline)
 	}
 	if s.probe(p, b); s.Unanimous() != 0 {
 		t.Error("the old timeline is unanimous, though the record has not been read")
@@ -54,7 +54,7 @@ func TestTheLastAnswerFromALaterHistoryDoesNotShowThatItWasUndone(t *testing.T) 
 // A marked member is promoted for a test before this keeper hears of the mark. It is rewound, and marked in.
 func TestAnAnswerFromBeforeAMarkNamesNobody(t *testing.T) {
 	s := newStory(t, config.AcksPrimary)
-	s.Recall(s.now, s.record.Name(s.servers[p], s.samples[p].History))
+	s.Leadership.Recall(s.now, s.Leadership.record.Name(s.servers[p], s.samples[p].History))
 	s.promote(a, 100)
 	s.samples[a].Interlock.Closed = true
 	s.probe(p, a, b)
@@ -62,7 +62,7 @@ func TestAnAnswerFromBeforeAMarkNamesNobody(t *testing.T) {
 		shard := s.shard
 		shard.Members = slices.Clone(shard.Members)
 		shard.Members[a].Out = out
-		s.Reconfigure(s.now, shard)
+		s.Leadership.Reconfigure(s.now, shard)
 	}
 	if next, _ := s.NextRecord(s.now, nil); next.Server != s.servers[p] {
 		t.Fatalf("%s is named", next.Server)

@@ -15,13 +15,13 @@ func TestAnAnswerFromBeforeAPauseDoesNotRestoreAQuorum(t *testing.T) {
 		sent := s.now
 		s.now = s.now.Add(3 * time.Second)
 		woke := s.now
-		news := protocol.Alone{Booted: s.incarnation.Booted, Before: s.incarnation.Held + 50}
-		s.HearAlone(s.now, news)
+		news := protocol.Alone{Booted: s.Continuity.incarnation.Booted, Before: s.Continuity.incarnation.Held + 50}
+		s.Durability.HearAlone(s.now, news)
 		if late {
 			s.Observe(p, sent, s.now, s.samples[p])
 		}
 		s.probe(a, b)
-		s.HearAlone(s.now, news)
+		s.Durability.HearAlone(s.now, news)
 		if s.Newest().At >= woke {
 			t.Errorf("with a late answer: %t; the replicas gave a new proof short of %v", late, news.Before)
 		}

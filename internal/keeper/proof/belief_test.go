@@ -14,7 +14,7 @@ func (s *story) mark(member int, out bool) {
 	shard.Members = slices.Clone(shard.Members)
 	shard.Members[member].Out = out
 	s.now++
-	s.Reconfigure(s.now, shard)
+	s.Leadership.Reconfigure(s.now, shard)
 }
 
 // rounds probes some members often enough for anything to settle.
@@ -63,8 +63,8 @@ func TestAPositionIsSecureOnceThePrimarysListIsSatisfied(t *testing.T) {
 		s.move(p, 200)
 		s.move(a, 120)
 		s.move(b, 150)
-		if s.probe(p, a, b); s.Secure() != c.want || s.Durable() > c.want || s.Suffices(b) != (c.want == 150) {
-			t.Errorf("%s: %v is secure, want %v; %v is durable; b suffices: %t", name, s.Secure(), c.want, s.Durable(), s.Suffices(b))
+		if s.probe(p, a, b); s.Durability.Secure() != c.want || s.Durability.Durable() > c.want || s.Durability.Suffices(b) != (c.want == 150) {
+			t.Errorf("%s: %v is secure, want %v; %v is durable; b suffices: %t", name, s.Durability.Secure(), c.want, s.Durability.Durable(), s.Durability.Suffices(b))
 		}
 	}
 }
@@ -74,8 +74,8 @@ func TestAPrimaryThatRestartsAsAStandbyMakesNothingSecure(t *testing.T) {
 	s := newStory(t, config.AcksQuorum)
 	s.samples[p].Primary, s.samples[p].Started = false, 11
 	s.move(p, 150)
-	if s.rounds(p, a, b); s.Verified(p) || s.Secure() > 100 || s.Durable() > 100 {
-		t.Errorf("verified: %t; %v is secure, and %v durable", s.Verified(p), s.Secure(), s.Durable())
+	if s.rounds(p, a, b); s.Continuity.Verified(p) || s.Durability.Secure() > 100 || s.Durability.Durable() > 100 {
+		t.Errorf("verified: %t; %v is secure, and %v durable", s.Continuity.Verified(p), s.Durability.Secure(), s.Durability.Durable())
 	}
 }
 
@@ -212,7 +212,7 @@ func TestAMarkedMemberUsurpsWithALowerTimelineToo(t *testing.T) {
 	s.promote(a, 100)
 	s.samples[a].History.Timeline = 3
 	s.probe(a)
-	if s.ObserveOut(p, s.now, s.now, s.samples[p]); s.Usurps(p) {
+	if s.ObserveOut(p, s.now, s.now, s.samples[p]); s.Leadership.Usurps(p) {
 		t.Error("the deposed primary usurps")
 	}
 	s.promote(b, 100)
@@ -227,8 +227,8 @@ func TestAReplicaThatHasOnlyReceivedLostLogIsAstray(t *testing.T) {
 	s.samples[a].Replayed = 50
 	s.restore(150)
 	s.move(a, 100)
-	if s.rounds(p, a, b); !s.Astray(a) || s.Verified(a) {
-		t.Errorf("astray: %t, verified: %t", s.Astray(a), s.Verified(a))
+	if s.rounds(p, a, b); !s.Continuity.Astray(a) || s.Continuity.Verified(a) {
+		t.Errorf("astray: %t, verified: %t", s.Continuity.Astray(a), s.Continuity.Verified(a))
 	}
 }
 
@@ -237,8 +237,8 @@ func TestAnAstrayReplicaHoldsNoNewWrite(t *testing.T) {
 	s := newStory(t, config.AcksPrimary)
 	s.samples[p].SyncStandbys = nil
 	s.restore(80)
-	if s.rounds(p, a, b); s.Durable() > 60 {
-		t.Errorf("%v is durable, though the replicas share only 60 with the primary", s.Durable())
+	if s.rounds(p, a, b); s.Durability.Durable() > 60 {
+		t.Errorf("%v is durable, though the replicas share only 60 with the primary", s.Durability.Durable())
 	}
 }
 
@@ -250,8 +250,8 @@ func TestAReplicaStaysAstrayThroughMarksAndRestarts(t *testing.T) {
 	s.rounds(p, a)
 	s.mark(b, false)
 	s.samples[b].Started += 10
-	if s.rounds(p, a, b); !s.Astray(b) || s.OnHistory(b) {
-		t.Errorf("astray: %t, on the history: %t", s.Astray(b), s.OnHistory(b))
+	if s.rounds(p, a, b); !s.Continuity.Astray(b) || s.Leadership.OnHistory(b) {
+		t.Errorf("astray: %t, on the history: %t", s.Continuity.Astray(b), s.Leadership.OnHistory(b))
 	}
 }
 
@@ -264,12 +264,12 @@ func TestANewKeeperVerifiesOnlyAReplicaThatReplaysSomethingNew(t *testing.T) {
 	s.rounds(p, a, b)
 	s.move(a, 100) // which it had received before
 	s.move(b, 150) // from its own disk
-	if s.rounds(p, a, b); s.Verified(a) || s.Verified(b) {
-		t.Fatalf("verified: %t and %t", s.Verified(a), s.Verified(b))
+	if s.rounds(p, a, b); s.Continuity.Verified(a) || s.Continuity.Verified(b) {
+		t.Fatalf("verified: %t and %t", s.Continuity.Verified(a), s.Continuity.Verified(b))
 	}
 	s.move(a, 150)
 	s.rounds(p, a, b)
-	if s.rounds(a, b); !s.Verified(a) {
+	if s.rounds(a, b); !s.Continuity.Verified(a) {
 		t.Error("a replica that follows is not verified, or not for longer than the primary lives")
 	}
 }
@@ -281,7 +281,7 @@ func TestReplicasStayVerifiedThroughARestartOfThePrimary(t *testing.T) {
 	s.samples[p].Booted, s.samples[p].Resumed = 2, 100
 	s.move(p, 200)
 	s.probe(p)
-	if s.probe(a); !s.Verified(a) {
+	if s.probe(a); !s.Continuity.Verified(a) {
 		t.Error("it must reconnect first")
 	}
 }
@@ -304,8 +304,8 @@ func TestAPrimaryThatCrashesAndIsPromotedAgainLosesNothing(t *testing.T) {
 	s.samples[p].Primary, s.samples[p].Started, s.samples[p].Backlog = false, 11, true
 	s.rounds(p, a, b)
 	s.promote(p, 100)
-	if s.Observe(p, s.now+1, s.now+2, s.samples[p]) || s.Incarnation().Lost || !s.Verified(a) {
-		t.Errorf("the incarnation is %+v; a replica is verified: %t", s.Incarnation(), s.Verified(a))
+	if s.Observe(p, s.now+1, s.now+2, s.samples[p]) || s.Incarnation().Lost || !s.Continuity.Verified(a) {
+		t.Errorf("the incarnation is %+v; a replica is verified: %t", s.Incarnation(), s.Continuity.Verified(a))
 	}
 }
 
@@ -349,8 +349,8 @@ func TestWhatOnlyThePrimaryAndAnAsynchronousReplicaHaveIsNotSecure(t *testing.T)
 	s.rounds(p, a, b)
 	s.commit(p, 150)
 	s.move(b, 150)
-	if s.rounds(p, b); s.Secure() != 100 || s.Durable() > 100 {
-		t.Errorf("%v is secure, and %v durable", s.Secure(), s.Durable())
+	if s.rounds(p, b); s.Durability.Secure() != 100 || s.Durability.Durable() > 100 {
+		t.Errorf("%v is secure, and %v durable", s.Durability.Secure(), s.Durability.Durable())
 	}
 }
 
@@ -363,13 +363,13 @@ func TestAReplicaIsNotVerifiedByLogThatItMayHaveFromAnotherWhichIsNot(t *testing
 	s.samples[a].Standbys = []origin.Standby{{PID: 1, Name: "b"}}
 	s.rounds(p, a, b)
 	s.move(b, 150)
-	if s.rounds(p, a, b); s.Verified(b) {
+	if s.rounds(p, a, b); s.Continuity.Verified(b) {
 		t.Fatal("it has only what its upstream had")
 	}
 	s.move(a, 200)
 	s.move(b, 200)
-	if s.rounds(p, a, b); !s.Verified(a) || !s.Verified(b) {
-		t.Errorf("verified: %t and %t", s.Verified(a), s.Verified(b))
+	if s.rounds(p, a, b); !s.Continuity.Verified(a) || !s.Continuity.Verified(b) {
+		t.Errorf("verified: %t and %t", s.Continuity.Verified(a), s.Continuity.Verified(b))
 	}
 }
 

@@ -29,20 +29,20 @@ type certainty struct {
 const maxPending = 32
 
 // learnCertain takes how far the list is satisfied, once a member has answered.
-func (d *durability) learnCertain(member int, satisfied wal.LSN) {
+func (d *Durability) learnCertain(member int, satisfied wal.LSN) {
 	c, p := &d.certainty, &d.policy
 	if c.needs != p.needs || !slices.Equal(c.awaited, p.awaited) {
 		c.pending, c.awaited, c.needs = nil, p.awaited, p.needs
 	}
 	everywhere := wal.Never
 	for i := range d.members {
-		if !d.shard.Members[i].Out && (i != d.leader || d.IsReplica(i)) {
-			everywhere = min(everywhere, d.holds(i))
+		if !d.shard.Members[i].Out && (i != d.continuity.leader || d.leadership.IsReplica(i)) {
+			everywhere = min(everywhere, d.continuity.holds(i))
 		}
 	}
 	c.through = max(c.through, min(everywhere, satisfied))
 	for _, s := range c.pending {
-		if d.IsPrimary(member) && s.at <= d.members[member].Sent {
+		if d.leadership.IsPrimary(member) && s.at <= d.members[member].Sent {
 			c.through = max(c.through, s.lsn)
 		}
 	}
@@ -54,15 +54,15 @@ func (d *durability) learnCertain(member int, satisfied wal.LSN) {
 
 // Certain returns how far strict reads may see the log under acks: quorum. While that is not in force, they
 // may see all that the primary has.
-func (d *durability) Certain() wal.LSN {
+func (d *Durability) Certain() wal.LSN {
 	if !d.Secures() {
-		return d.incarnation.Held
+		return d.continuity.incarnation.Held
 	}
 	return d.certainty.through
 }
 
 // UncertainSince returns an instant after which a probe of the primary must leave to make a position certain, or zero if none would.
-func (d *durability) UncertainSince(lsn wal.LSN) clock.Instant {
+func (d *Durability) UncertainSince(lsn wal.LSN) clock.Instant {
 	for _, s := range d.certainty.pending {
 		if s.lsn >= lsn {
 			return s.at

@@ -53,13 +53,13 @@ const (
 
 // Verified reports whether a member's log has been shown to be that of the history's primary. That outlasts the primary.
 // None is while the primary awaits a follower, so that nothing of its log meets the entries of the last.
-func (c *continuity) Verified(i int) bool {
+func (c *Continuity) Verified(i int) bool {
 	d := &c.members[i].descent
 	return d.standing == verified && d.switchedAt == 0 && !c.awaitsFollower() || flaw.On(flaw.Verify) && !c.Astray(i)
 }
 
 // AwaitsRecord reports whether a replica has caught up, and lacks only a new record by which to be verified.
-func (c *continuity) AwaitsRecord() bool {
+func (c *Continuity) AwaitsRecord() bool {
 	return c.count(func(i int) bool {
 		m := &c.members[i]
 		return m.descent.standing == plausible && !m.descent.unseen && m.descent.passed.at == 0 && m.Replayed == c.incarnation.Held
@@ -67,15 +67,15 @@ func (c *continuity) AwaitsRecord() bool {
 }
 
 // acknowledges reports whether a member is a replica whose position may stand for commits of the primary.
-func (c *continuity) acknowledges(i int) bool {
-	return c.IsReplica(i) && c.members[i].descent.standing != unknown
+func (c *Continuity) acknowledges(i int) bool {
+	return c.leadership.IsReplica(i) && c.members[i].descent.standing != unknown
 }
 
 // restarted returns the descent of a member's next run.
 func (d descent) restarted() descent { return descent{former: d.former || d.standing == verified} }
 
 // doubtAll starts the verification anew, for a primary that may have another log from a position on.
-func (c *continuity) doubtAll(from wal.LSN) {
+func (c *Continuity) doubtAll(from wal.LSN) {
 	for i := range c.members {
 		d := &c.members[i].descent
 		if d.standing == verified {
@@ -86,7 +86,7 @@ func (c *continuity) doubtAll(from wal.LSN) {
 }
 
 // learnDescent takes the answer of a replica.
-func (c *continuity) learnDescent(i int) {
+func (c *Continuity) learnDescent(i int) {
 	m := &c.members[i]
 	d := &m.descent
 	if d.standing == verified || c.primarySince == 0 || m.Sent < c.primarySince {
@@ -110,11 +110,11 @@ func (c *continuity) learnDescent(i int) {
 }
 
 // confirmSwitches settles whom the replicas follow that have shown a new history. It may be a double of the primary.
-func (c *continuity) confirmSwitches() {
+func (c *Continuity) confirmSwitches() {
 	for i := range c.members {
 		switch d := &c.members[i].descent; {
 		case d.switchedAt == 0:
-		case c.Primary() >= 0 && !c.followsUnseen(i):
+		case c.leadership.Primary() >= 0 && !c.followsUnseen(i):
 			d.switchedAt = 0
 		case c.now.Sub(d.switchedAt) > verifyTime:
 			*d = descent{}
@@ -123,11 +123,11 @@ func (c *continuity) confirmSwitches() {
 }
 
 // followsUnseen reports whether the members that answer have no connection that could be a replica's.
-func (c *continuity) followsUnseen(follower int) bool {
+func (c *Continuity) followsUnseen(follower int) bool {
 	unexplained := 1
 	for i := range c.members {
 		m := &c.members[i]
-		if i == follower || c.shard.Members[i].Out || !c.IsPrimary(i) && (m.Primary || m.silentSince != 0) {
+		if i == follower || c.shard.Members[i].Out || !c.leadership.IsPrimary(i) && (m.Primary || m.silentSince != 0) {
 			continue
 		}
 		for _, standby := range m.Standbys {
@@ -146,7 +146,7 @@ func (c *continuity) followsUnseen(follower int) bool {
 }
 
 // relayed returns how far a replica may have got by following another that is not verified.
-func (c *continuity) relayed(follower *Member) (lsn wal.LSN) {
+func (c *Continuity) relayed(follower *Member) (lsn wal.LSN) {
 	for i := range c.members {
 		if m := &c.members[i]; m != follower && !m.Primary && len(m.Standbys) > 0 && !c.Verified(i) && m.History.Equal(follower.History) {
 			lsn = max(lsn, m.Held)
@@ -157,14 +157,14 @@ func (c *continuity) relayed(follower *Member) (lsn wal.LSN) {
 
 // verify takes an answer of the primary, which shows that it was up through all that a replica answered earlier.
 // It reports whether that replica has received more than the primary has.
-func (c *continuity) verify(m, primary *Member) (ahead bool) {
+func (c *Continuity) verify(m, primary *Member) (ahead bool) {
 	d := &m.descent
 	if d.standing == verified || m.Sent < c.primarySince || primary.Sent < m.firstHeard {
 		return false
 	}
 	d.former = d.former && primary.Sent.Sub(m.firstHeard) < verifyTime
 	before := func(s sighting) bool { return s.at != 0 && s.at <= primary.Sent }
-	sameHistory := m.History.Equal(c.history)
+	sameHistory := m.History.Equal(c.leadership.history)
 	switch {
 	case before(d.base) && !primary.Explains(d.base.lsn):
 		*d = descent{}

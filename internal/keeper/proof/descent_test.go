@@ -17,13 +17,13 @@ func TestAReplicaIsNotVerifiedByLogFromAServerThatDoesNotAnswer(t *testing.T) {
 		s.rounds(p, b)
 		s.move(b, 150)
 		s.samples[b].Receiver = stopped
-		if s.rounds(p, b); s.Verified(b) {
+		if s.rounds(p, b); s.Continuity.Verified(b) {
 			t.Fatalf("%s, it is verified by log that the primary has not sent", name)
 		}
 		s.samples[b].Receiver, s.samples[p].Standbys = 3, []origin.Standby{{PID: 3}}
 		s.rounds(p, b)
 		s.move(b, 200)
-		if s.rounds(p, b); !s.Verified(b) {
+		if s.rounds(p, b); !s.Continuity.Verified(b) {
 			t.Errorf("%s: it is not verified by following the primary", name)
 		}
 	}
@@ -37,7 +37,7 @@ func TestThePrimaryIsNotNudgedForAReplicaThatFollowsAnUnseenServer(t *testing.T)
 	s.rounds(p, b)
 	s.move(p, 250)
 	s.move(b, 250)
-	if s.rounds(p, b); s.Verified(b) || s.AwaitsRecord() {
-		t.Errorf("verified: %t; awaits a record: %t", s.Verified(b), s.AwaitsRecord())
+	if s.rounds(p, b); s.Continuity.Verified(b) || s.Continuity.AwaitsRecord() {
+		t.Errorf("verified: %t; awaits a record: %t", s.Continuity.Verified(b), s.Continuity.AwaitsRecord())
 	}
 }

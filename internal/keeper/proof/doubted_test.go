@@ -27,10 +27,10 @@ func TestAnUnverifiedPromotionIsADoubtUntilLogIsSeenToBeLost(t *testing.T) {
 func TestAnUpgradedPrimaryThatAnswersAfterItsReplicasIsNamedInARecordThatIsInDoubt(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, config.AcksPrimary)
-	record := s.record.Name(s.servers[p], s.samples[p].History)
+	record := s.Leadership.record.Name(s.servers[p], s.samples[p].History)
 	record.Doubted = true
 	s.Ledger = NewLedger(s.shard)
-	s.Recall(s.now, record)
+	s.Leadership.Recall(s.now, record)
 	for i := range s.samples {
 		s.samples[i].History.System = 8
 	}
@@ -38,7 +38,7 @@ func TestAnUpgradedPrimaryThatAnswersAfterItsReplicasIsNamedInARecordThatIsInDou
 	s.probe(a, b)
 	s.move(a, 200)
 	s.move(p, 200)
-	if s.probe(a, b); !s.Apart(a) {
+	if s.probe(a, b); !s.Leadership.Apart(a) {
 		t.Fatal("the replica is not suspected while its primary is unheard")
 	}
 	s.rounds(p, a, b)

@@ -15,7 +15,7 @@ func TestNewPrimaryCountsEvenIfItAnswersBeforeTheMajority(t *testing.T) {
 	l.Observe(1, 1, 2, origin.Sample{History: promoted, Primary: true, Started: 2, Held: 300, Replayed: 300})
 	l.Observe(0, 1, 3, origin.Sample{History: deposed, Primary: true, Started: 1, Held: 200, Replayed: 200})
 	l.Observe(2, 1, 4, origin.Sample{History: deposed, Started: 3, Held: 200, Replayed: 200})
-	if !l.History().Equal(promoted) || l.Within(200).At != 0 {
-		t.Errorf("the ledger is on timeline %d, with proof %+v of the deposed primary's log", l.History().Timeline, l.Within(200))
+	if !l.Leadership.History().Equal(promoted) || l.Within(200).At != 0 {
+		t.Errorf("the ledger is on timeline %d, with proof %+v of the deposed primary's log", l.Leadership.History().Timeline, l.Within(200))
 	}
 }

@@ -9,7 +9,7 @@ import (
 // that wrote to the shard's archive. Nothing in the log tells these apart, so the advice names both, and promotes nothing.
 
 // UnseenPrimaryProblem explains that a replica has left the record's history for that of a server which no member is. It is empty otherwise.
-func (l *leadership) UnseenPrimaryProblem() string {
+func (l *Leadership) UnseenPrimaryProblem() string {
 	if !l.history.Descends(l.record.History) || l.Primary() >= 0 {
 		return ""
 	}
@@ -23,19 +23,19 @@ func (l *leadership) UnseenPrimaryProblem() string {
 }
 
 // ForkProblem explains that the newest timeline has only replicas, while another member has gone on without it. It is empty otherwise.
-func (c *continuity) ForkProblem() string {
+func (c *Continuity) ForkProblem() string {
 	var followers []string
 	other := -1
 	for i, member := range c.shard.Members {
 		switch m := &c.members[i]; {
-		case c.Usurps(i), c.Reverted(i):
+		case c.leadership.Usurps(i), c.Reverted(i):
 			return ""
-		case !c.heeded(i) || m.Sent == 0 || m.History.System != c.history.System:
-		case m.History.Equal(c.history) && m.Primary:
+		case !c.leadership.heeded(i) || m.Sent == 0 || m.History.System != c.leadership.history.System:
+		case m.History.Equal(c.leadership.history) && m.Primary:
 			return ""
-		case m.History.Equal(c.history):
+		case m.History.Equal(c.leadership.history):
 			followers = append(followers, member.Name)
-		case m.Sent > c.historyAt && (m.Primary || other < 0 && m.Replayed > c.history.Shared(m.History)):
+		case m.Sent > c.leadership.historyAt && (m.Primary || other < 0 && m.Replayed > c.leadership.history.Shared(m.History)):
 			other = i
 		}
 	}
@@ -45,5 +45,5 @@ func (c *continuity) ForkProblem() string {
 	return fmt.Sprintf("member %[1]s follows timeline %[2]d, whose primary is not seen, and member %[3]s has gone on with timeline %[4]d; promote nothing yet; "+
 		"if the application's writes are on %[3]s, as when timeline %[2]d came out of the archive from a restore drill, run freshet member out for %[5]s; "+
 		"otherwise stop %[3]s and mark it out, and see that the primary of timeline %[2]d is in members and answers"+MayHoldWrites,
-		followers[0], c.history.Timeline, c.shard.Members[other].Name, c.members[other].History.Timeline, strings.Join(followers, " and "))
+		followers[0], c.leadership.history.Timeline, c.shard.Members[other].Name, c.members[other].History.Timeline, strings.Join(followers, " and "))
 }

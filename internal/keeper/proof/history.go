@@ -10,9 +10,9 @@ import (
 
 func (l *Ledger) learnHistory(now clock.Instant, seen wal.History) {
 	// A keeper that starts beside a dead member has to begin somewhere. Its proofs still need that member, or the record.
-	votes := func(i int) bool { return l.heeded(i) && (l.history.System != 0 || !l.gone(i)) }
-	if seen.System == l.history.System {
-		if seen.Timeline <= l.history.Timeline {
+	votes := func(i int) bool { return l.Leadership.heeded(i) && (l.Leadership.history.System != 0 || !l.gone(i)) }
+	if seen.System == l.Leadership.history.System {
+		if seen.Timeline <= l.Leadership.history.Timeline {
 			return
 		}
 	} else if 2*l.count(func(i int) bool { return votes(i) && l.members[i].History.System == seen.System }) <= l.count(votes) {
@@ -20,7 +20,7 @@ func (l *Ledger) learnHistory(now clock.Instant, seen wal.History) {
 	} else {
 		// Members that answered before there was a majority may have shown a later timeline.
 		for i := range l.members {
-			if h := l.members[i].History; h.System == seen.System && h.Timeline > seen.Timeline && l.heeded(i) {
+			if h := l.members[i].History; h.System == seen.System && h.Timeline > seen.Timeline && l.Leadership.heeded(i) {
 				seen = h
 			}
 		}
@@ -29,21 +29,21 @@ func (l *Ledger) learnHistory(now clock.Instant, seen wal.History) {
 }
 
 func (l *Ledger) setHistory(now clock.Instant, history wal.History) {
-	if history.Descends(l.history) {
-		l.watchedSince = cmp.Or(l.watchedSince, l.primarySince)
-	} else if l.history.System != 0 {
-		l.watchedSince = 0
-		l.forgetStrays()
+	if history.Descends(l.Leadership.history) {
+		l.Continuity.watchedSince = cmp.Or(l.Continuity.watchedSince, l.Continuity.primarySince)
+	} else if l.Leadership.history.System != 0 {
+		l.Continuity.watchedSince = 0
+		l.Continuity.forgetReplicas()
 	}
-	l.forgetPositions(history.Shared(l.history))
-	l.lastHeld = cmp.Or(l.incarnation.Held, l.lastHeld)
-	l.history, l.historyAt, l.incarnation, l.primarySince = history, now, protocol.Incarnation{}, 0
+	l.forgetPositions(history.Shared(l.Leadership.history))
+	l.Continuity.lastHeld = cmp.Or(l.Continuity.incarnation.Held, l.Continuity.lastHeld)
+	l.Leadership.history, l.Leadership.historyAt, l.Continuity.incarnation, l.Continuity.primarySince = history, now, protocol.Incarnation{}, 0
 }
 
 // forgetPositions drops proofs and targets, whose numbers may now mean other records past shared.
 func (l *Ledger) forgetPositions(shared wal.LSN) {
-	l.proofs, l.secure, l.released = nil, min(l.secure, shared), min(l.released, shared)
-	l.certainty = certainty{through: min(l.certainty.through, shared)}
+	l.proofs, l.Durability.secure, l.Durability.released = nil, min(l.Durability.secure, shared), min(l.Durability.released, shared)
+	l.Durability.certainty = certainty{through: min(l.Durability.certainty.through, shared)}
 	for i := range l.members {
 		l.members[i].target = 0
 	}
@@ -55,12 +55,12 @@ func (l *Ledger) abandonHistory(now clock.Instant) bool {
 	var primary *Member
 	for i := range l.members {
 		switch m := &l.members[i]; {
-		case l.carriesOn(i):
+		case l.Leadership.carriesOn(i):
 			return false
-		case !l.heeded(i):
-		case m.Sent <= l.historyAt || m.History.Equal(l.history):
+		case !l.Leadership.heeded(i):
+		case m.Sent <= l.Leadership.historyAt || m.History.Equal(l.Leadership.history):
 			return false
-		case m.Primary && m.History.System == l.history.System && (primary == nil || m.History.Timeline > primary.History.Timeline):
+		case m.Primary && m.History.System == l.Leadership.history.System && (primary == nil || m.History.Timeline > primary.History.Timeline):
 			primary = m
 		}
 	}
@@ -72,7 +72,7 @@ func (l *Ledger) abandonHistory(now clock.Instant) bool {
 
 // carriesOn reports whether a member that awaits its naming has been promoted from a history that was not named either.
 // To go back to the record's meanwhile would tell the nodes of an undone failover, and sessions of a loss.
-func (l *leadership) carriesOn(i int) bool {
+func (l *Leadership) carriesOn(i int) bool {
 	m := &l.members[i]
 	awaits := !l.shard.Members[i].Out && m.silentSince == 0 && l.Unadmitted(i)
 	return awaits && m.History.Descends(l.history) && l.history.Descends(l.record.History)

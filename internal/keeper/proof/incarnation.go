@@ -7,9 +7,11 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// continuity decides whether a primary that has restarted or been promoted has kept the log, and which replicas have that log.
-type continuity struct {
-	leadership
+// Continuity decides whether a primary that has restarted or been promoted has kept the log, and which replicas have that log.
+type Continuity struct {
+	*roster
+	leadership *Leadership
+
 	incarnation protocol.Incarnation
 	restart     restart
 	repromotion repromotion
@@ -27,21 +29,21 @@ type continuity struct {
 
 // Incarnation is the latest incarnation of the history's primary. One that awaits a follower counts as not heard from.
 func (l *Ledger) Incarnation() protocol.Incarnation {
-	if l.awaitsFollower() {
+	if l.Continuity.awaitsFollower() {
 		return protocol.Incarnation{}
 	}
-	incarnation, r := l.incarnation, l.restart
+	incarnation, r := l.Continuity.incarnation, l.Continuity.restart
 	for i := range l.members {
-		if incarnation.Booted != 0 && l.Verified(i) {
-			incarnation.Supplied = max(incarnation.Supplied, min(l.holds(i), l.members[i].supply.sourced()))
+		if incarnation.Booted != 0 && l.Continuity.Verified(i) {
+			incarnation.Supplied = max(incarnation.Supplied, min(l.Continuity.holds(i), l.members[i].supply.sourced()))
 		}
 		if incarnation.Booted != 0 && l.leadsBeside(i) {
 			incarnation.Twin = max(incarnation.Twin, l.members[i].Held)
 		}
-		if m := &l.members[i]; incarnation.Booted != 0 && l.IsReplica(i) && m.firstHeard <= r.lastSeen && m.Sent >= r.noticed {
+		if m := &l.members[i]; incarnation.Booted != 0 && l.Leadership.IsReplica(i) && m.firstHeard <= r.lastSeen && m.Sent >= r.noticed {
 			// Nodes may have rows from any replica, so a witness needs as much of the old log as the furthest had.
 			incarnation.Continues = r.before
-			if l.Verified(i) && m.inherited >= r.replicated {
+			if l.Continuity.Verified(i) && m.inherited >= r.replicated {
 				incarnation.Witnessed, incarnation.Inherited = max(incarnation.Witnessed, m.Held), m.inherited
 			}
 		}
@@ -52,8 +54,8 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 // leadsBeside reports whether a member leads the history beside the incarnation, and so may have been promoted at the same position.
 func (l *Ledger) leadsBeside(i int) bool {
 	m := &l.members[i]
-	another := m.Booted != l.incarnation.Booted && m.leads(l.history) && l.history.Began() != 0
-	return another && (l.doubles(i) || l.Rival(i))
+	another := m.Booted != l.Continuity.incarnation.Booted && m.leads(l.Leadership.history) && l.Leadership.history.Began() != 0
+	return another && (l.Leadership.doubles(i) || l.Rival(i))
 }
 
 // restart is how the present incarnation followed another.
@@ -68,7 +70,7 @@ type restart struct {
 }
 
 // learnIncarnation takes the answer of a primary, and reports whether it shows that log was lost.
-func (c *continuity) learnIncarnation(i int) (lost bool) {
+func (c *Continuity) learnIncarnation(i int) (lost bool) {
 	primary := &c.members[i]
 	incarnation := protocol.Incarnation{Member: c.servers[i], Booted: primary.Booted,
 		Resumed: primary.Resumed, Recovered: primary.Recovered, Held: primary.Held, Segment: primary.Segment, Seen: primary.Sent}
@@ -82,7 +84,7 @@ func (c *continuity) learnIncarnation(i int) (lost bool) {
 	same := incarnation.Booted == c.incarnation.Booted
 	if !same && c.incarnation.Booted != 0 && primary.rose {
 		// Another member has been this timeline's primary, and this one never followed it. Both were promoted, and share nothing of it.
-		incarnation.Resumed = c.history.Began()
+		incarnation.Resumed = c.leadership.history.Began()
 	}
 	lost = incarnation.Undoes(c.incarnation)
 	if same {
@@ -102,7 +104,7 @@ func (c *continuity) learnIncarnation(i int) (lost bool) {
 	} else if lost || !same {
 		c.primarySince = primary.Received
 		// Resumed is a mere bound if it is the very end of the log.
-		seamless := primary.Resumed < primary.Held && joins(incarnation.Start(c.history), max(c.incarnation.Held, c.restart.replicated))
+		seamless := primary.Resumed < primary.Held && joins(incarnation.Start(c.leadership.history), max(c.incarnation.Held, c.restart.replicated))
 		if lost || !seamless {
 			c.doubtAll(0)
 		} else {
@@ -125,12 +127,12 @@ func (c *continuity) learnIncarnation(i int) (lost bool) {
 
 // learnFirstPrimary takes the first answer of a history's primary. It reports whether that may have been
 // promoted from another log than the last primary's, in which case the two differ before the fork.
-func (c *continuity) learnFirstPrimary(i int) (lost bool) {
+func (c *Continuity) learnFirstPrimary(i int) (lost bool) {
 	primary := &c.members[i]
-	follows := primary.descent.standing == verified && primary.supply.sourced() >= c.history.Began() ||
-		primary.descent.former && c.history.Began() <= c.noteInherited()
-	lost = primary.stray.astray || c.awaitsFollower()
-	if !lost && !follows && c.watchedSince != 0 && c.historyAt.Sub(c.watchedSince) > verifyTime {
+	follows := primary.descent.standing == verified && primary.supply.sourced() >= c.leadership.history.Began() ||
+		primary.descent.former && c.leadership.history.Began() <= c.noteInherited()
+	lost = primary.divergence.astray || c.awaitsFollower()
+	if !lost && !follows && c.watchedSince != 0 && c.leadership.historyAt.Sub(c.watchedSince) > verifyTime {
 		lost = true
 		if i == c.leader {
 			c.repromotion, lost = repromotion{primary.Received, max(c.lastHeld, c.restart.replicated)}, false
@@ -138,11 +140,11 @@ func (c *continuity) learnFirstPrimary(i int) (lost bool) {
 	}
 	c.primarySince, c.watchedSince = primary.Received, 0
 	if lost {
-		c.forgetStrays()
+		c.forgetReplicas()
 	}
 	for i := range c.members {
 		m := &c.members[i]
-		m.stray.replayed, m.stray.held = 0, 0
+		m.divergence.replayed, m.divergence.held = 0, 0
 		if !follows || m.descent.standing != verified {
 			m.descent = descent{}
 		}

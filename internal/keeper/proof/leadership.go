@@ -7,10 +7,10 @@ import (
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
-// leadership decides which history is the shard's, and which member leads it. It goes by the answers and the record.
-// It takes positions at face value: whether two members have the same log under them is for continuity.
-type leadership struct {
-	roster
+// Leadership decides which history is the shard's, and which member leads it. It goes by the answers and the record.
+// It takes positions at face value: whether two members have the same log under them is for Continuity.
+type Leadership struct {
+	*roster
 	record  recorded
 	turn    Turn
 	history wal.History
@@ -25,7 +25,7 @@ type leadership struct {
 }
 
 // Reconfigure takes a new declaration for the same list of members.
-func (l *leadership) Reconfigure(now clock.Instant, shard config.Shard) {
+func (l *Leadership) Reconfigure(now clock.Instant, shard config.Shard) {
 	for i, member := range shard.Members {
 		if member.Out && !l.shard.Members[i].Out {
 			l.markOut(now, &l.members[i])
@@ -38,14 +38,14 @@ func (l *leadership) Reconfigure(now clock.Instant, shard config.Shard) {
 }
 
 // History is the newest that any member has shown.
-func (l *leadership) History() wal.History { return l.history }
+func (l *Leadership) History() wal.History { return l.history }
 
 // Announced reports whether a member is said to be the primary, and has not answered since.
-func (l *leadership) Announced(i int) bool { return l.announced == i }
+func (l *Leadership) Announced(i int) bool { return l.announced == i }
 
 // OnHistory reports whether all that a member in service has replayed is part of the newest
 // history, so that its positions compare as plain numbers.
-func (l *leadership) OnHistory(i int) bool {
+func (l *Leadership) OnHistory(i int) bool {
 	m := &l.members[i]
 	if m.Sent == 0 || l.shard.Members[i].Out || m.History.System != l.history.System {
 		return false
@@ -53,22 +53,22 @@ func (l *leadership) OnHistory(i int) bool {
 	if m.Primary {
 		return m.History.Equal(l.history) && (l.announced < 0 || l.announced == i) && l.eligible(i) || flaw.On(flaw.Zombie) && l.heeded(i)
 	}
-	return m.Replayed <= l.history.Shared(m.History) && !m.stray.astray
+	return m.Replayed <= l.history.Shared(m.History) && !m.divergence.astray
 }
 
 // eligible reports whether the record lets a member that answers as a primary count as the history's.
-func (l *leadership) eligible(i int) bool {
+func (l *Leadership) eligible(i int) bool {
 	return !l.Unadmitted(i) && !l.doubles(i) && !l.record.Discards(l.members[i].History)
 }
 
 // IsPrimary reports whether the member is a primary of the newest history.
-func (l *leadership) IsPrimary(i int) bool { return l.members[i].Primary && l.OnHistory(i) }
+func (l *Leadership) IsPrimary(i int) bool { return l.members[i].Primary && l.OnHistory(i) }
 
 // IsReplica reports whether the member is a replica on the newest history.
-func (l *leadership) IsReplica(i int) bool { return !l.members[i].Primary && l.OnHistory(i) }
+func (l *Leadership) IsReplica(i int) bool { return !l.members[i].Primary && l.OnHistory(i) }
 
 // Primary returns the primary that answered last, or -1.
-func (l *leadership) Primary() int {
+func (l *Leadership) Primary() int {
 	primary := -1
 	for i := range l.members {
 		if l.IsPrimary(i) && l.heeded(i) && (primary < 0 || l.members[i].Sent > l.members[primary].Sent) {
@@ -80,7 +80,7 @@ func (l *leadership) Primary() int {
 
 // heeded reports whether a member's last answer has a say in which history is the shard's. A deposed primary
 // that died with commits past the fork would otherwise stop the shard for good.
-func (l *leadership) heeded(i int) bool {
+func (l *Leadership) heeded(i int) bool {
 	dismissed := l.members[i].silentSince != 0 && l.Covered(i) && !flaw.On(flaw.Dismiss)
 	return !l.shard.Members[i].Out && !dismissed && !l.Unadmitted(i) && !l.record.Discards(l.members[i].History)
 }

@@ -9,7 +9,11 @@ import (
 
 // Ledger takes one shard's answers, passes each to its layers, and keeps the proofs that they allow.
 type Ledger struct {
-	durability
+	roster
+	Leadership Leadership
+	Continuity Continuity
+	Durability Durability
+
 	// hadQuorum is Quorum at the last sample.
 	hadQuorum bool
 	proofs    proofs
@@ -20,7 +24,9 @@ type Ledger struct {
 func NewLedger(shard config.Shard) *Ledger {
 	l := &Ledger{problem: "no member has answered yet"}
 	l.roster = roster{shard: shard, members: make([]Member, len(shard.Members)), servers: serversOf(shard)}
-	l.announced = -1
+	l.Leadership = Leadership{roster: &l.roster, announced: -1}
+	l.Continuity = Continuity{roster: &l.roster, leadership: &l.Leadership}
+	l.Durability = Durability{roster: &l.roster, leadership: &l.Leadership, continuity: &l.Continuity}
 	return l
 }
 
@@ -39,25 +45,25 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	l.now = received
 	l.replaceAnswer(i, sent, received, &sample)
 	m := &l.members[i]
-	if i == l.announced && sent >= l.announcedAt {
-		l.announced = -1
+	if i == l.Leadership.announced && sent >= l.Leadership.announcedAt {
+		l.Leadership.announced = -1
 	}
-	if l.heeded(i) {
+	if l.Leadership.heeded(i) {
 		l.learnHistory(received, sample.History)
 	}
 	startOver = l.abandonHistory(received)
-	if l.IsPrimary(i) {
-		if m.History.Equal(l.history) && l.learnIncarnation(i) {
+	if l.Leadership.IsPrimary(i) {
+		if m.History.Equal(l.Leadership.history) && l.Continuity.learnIncarnation(i) {
 			startOver = true
 			l.forgetPositions(0)
 		}
 		l.learnFromPrimary(i)
-		l.learnQuorum()
+		l.Durability.learnQuorum()
 	} else if !m.Primary {
-		l.learnDescent(i)
+		l.Continuity.learnDescent(i)
 	}
-	l.confirmSwitches()
-	quorum := l.Quorum()
+	l.Continuity.confirmSwitches()
+	quorum := l.Durability.Quorum()
 	if quorum && !l.hadQuorum {
 		// The settings, the declaration or a mark changed. What was acknowledged or served until
 		// now may be on the primary alone.
@@ -65,12 +71,12 @@ func (l *Ledger) Observe(i int, sent, received clock.Instant, sample origin.Samp
 	}
 	l.hadQuorum = quorum
 	for i := range l.members {
-		if m := &l.members[i]; m.target != 0 && m.Held >= m.target && l.OnHistory(i) {
+		if m := &l.members[i]; m.target != 0 && m.Held >= m.target && l.Leadership.OnHistory(i) {
 			m.caughtUp = true
 		}
 	}
-	if l.Secures() {
-		l.learnCertain(i, l.learnSecure())
+	if l.Durability.Secures() {
+		l.Durability.learnCertain(i, l.Durability.learnSecure())
 	}
 	l.prove()
 	return startOver
@@ -82,13 +88,13 @@ func (l *Ledger) replaceAnswer(i int, sent, received clock.Instant, sample *orig
 	if m.Sent == 0 || m.Started != sample.Started {
 		m.suspect(received)
 		m.firstAsked, m.firstHeard, m.addressAt, m.descent = sent, received, sent, m.descent.restarted()
-		m.stray, m.supply = stray{astray: m.stray.astray, restarted: true}, supply{}
+		m.divergence, m.supply = divergence{astray: m.divergence.astray, restarted: true}, supply{}
 	}
 	m.learnSupply(received, sample)
-	l.noteCommits(m, sample)
-	l.noteWritesApart(i, sample)
-	l.noteTenure(m, sent, sample)
-	l.noteActivity(i, sample)
+	l.Leadership.noteCommits(m, sample)
+	l.Leadership.noteWritesApart(i, sample)
+	l.Leadership.noteTenure(m, sent, sample)
+	l.Leadership.noteActivity(i, sample)
 	if !sample.Primary && m.descent.standing == verified && !sample.History.Equal(m.History) {
 		m.descent.switchedAt = received
 	}
@@ -100,7 +106,7 @@ func (l *Ledger) replaceAnswer(i int, sent, received clock.Instant, sample *orig
 func (l *Ledger) learnFromPrimary(member int) {
 	primary := &l.members[member]
 	primary.descent = descent{standing: verified}
-	l.learnPolicy(member)
+	l.Durability.learnPolicy(member)
 	for i := range l.members {
 		m := &l.members[i]
 		if m.target == 0 && m.Sent != 0 && primary.Sent >= m.suspectSince {
@@ -121,6 +127,6 @@ func (r *roster) count(match func(i int) bool) (n int) {
 
 // RecordRead notes that a linearizable read, which left at sent, found no newer record or settings.
 func (l *Ledger) RecordRead(now, sent clock.Instant) {
-	l.now, l.record.readAt = now, max(l.record.readAt, sent)
+	l.now, l.Leadership.record.readAt = now, max(l.Leadership.record.readAt, sent)
 	l.prove()
 }

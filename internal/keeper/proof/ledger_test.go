@@ -25,7 +25,9 @@ func listed(name string) config.Member {
 }
 
 // announce is the operator's freshet promoted.
-func (s *story) announce(member int) { s.Recall(s.now, s.record.Order(s.servers[member])) }
+func (s *story) announce(member int) {
+	s.Leadership.Recall(s.now, s.Leadership.record.Order(s.servers[member]))
+}
 
 func newStory(t *testing.T, acks config.Acks) *story {
 	s := &story{t: t, now: clock.Instant(time.Hour),
@@ -203,8 +205,8 @@ func TestALateAnswerFromBeforeARestartSendsNoReplicaAstray(t *testing.T) {
 	s.samples[p].Booted, s.samples[p].Resumed = 2, 120
 	s.move(p, 150)
 	s.proves(150, p, a)
-	if s.Astray(a) || s.Incarnation().Lost {
-		t.Fatalf("astray: %t, incarnation %+v", s.Astray(a), s.Incarnation())
+	if s.Continuity.Astray(a) || s.Incarnation().Lost {
+		t.Fatalf("astray: %t, incarnation %+v", s.Continuity.Astray(a), s.Incarnation())
 	}
 }
 
@@ -218,8 +220,8 @@ func TestAReplicaMayPassItsPrimaryOnlyToTheEndOfASwitchedSegment(t *testing.T) {
 		s.samples[p].Inserted = c.inserted
 		s.move(a, c.replayed)
 		s.probe(a, p)
-		if s.probe(a, p); s.Astray(a) != c.astray || s.Incarnation().Lost != c.astray {
-			t.Errorf("%+v: astray %t, incarnation %+v", c, s.Astray(a), s.Incarnation())
+		if s.probe(a, p); s.Continuity.Astray(a) != c.astray || s.Incarnation().Lost != c.astray {
+			t.Errorf("%+v: astray %t, incarnation %+v", c, s.Continuity.Astray(a), s.Incarnation())
 		}
 	}
 }
@@ -251,7 +253,7 @@ func TestAMarkDoesNotMakeAProofOfEarlierAnswers(t *testing.T) {
 	s.provesNothing(p, a)
 	proved, unanimous := s.Newest(), s.Unanimous()
 	s.now = s.now.Add(time.Second)
-	s.Reconfigure(s.now, config.Shard{Acks: config.AcksPrimary, Members: []config.Member{{Name: "p"}, {Name: "a"}, {Name: "B", Out: true}}})
+	s.Leadership.Reconfigure(s.now, config.Shard{Acks: config.AcksPrimary, Members: []config.Member{{Name: "p"}, {Name: "a"}, {Name: "B", Out: true}}})
 	if s.probe(a); s.Newest() != proved || s.Unanimous() > unanimous {
 		t.Errorf("with the primary's answer from before the mark, the proof is %+v, and all agree since %v", s.Newest(), s.Unanimous())
 	}
@@ -261,13 +263,13 @@ func TestAMarkDoesNotMakeAProofOfEarlierAnswers(t *testing.T) {
 // Tokens drop what is durable. But once the marks are withdrawn, two replicas may prove freshness without that log.
 func TestCommitsThatWaitForMarkedReplicasAreNotDurable(t *testing.T) {
 	s := newStory(t, config.AcksQuorum)
-	s.Reconfigure(s.now, config.Shard{Acks: config.AcksQuorum, Members: []config.Member{{Name: "p"}, {Name: "a", Out: true}, {Name: "B", Out: true}}})
+	s.Leadership.Reconfigure(s.now, config.Shard{Acks: config.AcksQuorum, Members: []config.Member{{Name: "p"}, {Name: "a", Out: true}, {Name: "B", Out: true}}})
 	s.move(p, 150)
-	if s.probe(p); s.Durable() > 100 {
-		t.Errorf("%v is durable, though no replica has more than 100", s.Durable())
+	if s.probe(p); s.Durability.Durable() > 100 {
+		t.Errorf("%v is durable, though no replica has more than 100", s.Durability.Durable())
 	}
 	s.samples[p].SyncStandbys = nil
-	if s.probe(p); s.Durable() != 150 {
-		t.Errorf("only %v is durable, though commits wait for nobody", s.Durable())
+	if s.probe(p); s.Durability.Durable() != 150 {
+		t.Errorf("only %v is durable, though commits wait for nobody", s.Durability.Durable())
 	}
 }

@@ -43,11 +43,11 @@ type Member struct {
 	// addressAt is when a new connection last gave no sign that the address has left this server.
 	addressAt clock.Instant
 
-	descent descent
-	supply  supply
-	stray   stray
-	absence absence
-	tenure  tenure
+	descent    descent
+	supply     supply
+	divergence divergence
+	absence    absence
+	tenure     tenure
 	// inherited is how much it was known to have of the log of the primary's run before this one.
 	inherited wal.LSN
 

@@ -24,7 +24,7 @@ const (
 func (l *Ledger) NextRecord(now clock.Instant, formerLists [][]string) (protocol.Record, bool) {
 	l.now = now
 	next := namer{l}.next(formerLists)
-	changed := !next.Equal(l.record.Record)
+	changed := !next.Equal(l.Leadership.record.Record)
 	next.Count++
 	return next, changed
 }
@@ -33,11 +33,11 @@ func (l *Ledger) NextRecord(now clock.Instant, formerLists [][]string) (protocol
 type namer struct{ *Ledger }
 
 func (n namer) next(formerLists [][]string) protocol.Record {
-	next := n.record.Record
+	next := n.Leadership.record.Record
 	if i := n.candidate(formerLists); i >= 0 {
 		next = next.Name(n.servers[i], n.members[i].History)
 	}
-	if i := n.listed(next.Server); i >= 0 && !next.Ordered && n.current(i) && n.members[i].leads(next.History) {
+	if i := n.listed(next.Server); i >= 0 && !next.Ordered && n.Leadership.current(i) && n.members[i].leads(next.History) {
 		next = n.noteBehind(next, &n.members[i])
 		next.Seal, next.Unsealed = n.members[i].Interlock.Seal, n.unsealed(n.members[i].Interlock.Seal)
 		next = n.passOverLosers(next, &n.members[i])
@@ -56,7 +56,7 @@ func (n namer) candidate(formerLists [][]string) int {
 	for i := range n.members {
 		m := &n.members[i]
 		omitted := slices.ContainsFunc(formerLists, func(list []string) bool { return !slices.Contains(list, n.servers[i]) })
-		if !m.Primary || !n.current(i) || omitted && !flaw.On(flaw.Lists) || !n.mayName(i) {
+		if !m.Primary || !n.Leadership.current(i) || omitted && !flaw.On(flaw.Lists) || !n.mayName(i) {
 			continue
 		}
 		if best < 0 || m.History.Timeline > n.members[best].History.Timeline {
@@ -68,54 +68,58 @@ func (n namer) candidate(formerLists [][]string) int {
 
 // mayName reports whether a member that answers as a primary is to take the place of the named one.
 func (n namer) mayName(i int) bool {
-	r, m := &n.record, &n.members[i]
+	r, m := &n.Leadership.record, &n.members[i]
 	switch believed := r.Server != "" && (!r.Doubted || flaw.On(flaw.Doubt)); {
 	case believed && r.Ordered:
-		return i == n.named() || n.supplants(i)
+		return i == n.Leadership.named() || n.supplants(i)
 	case believed:
-		return i != n.NamedPrimary() && n.succeeds(i)
-	case m.Interlock.Closed && i != n.NamedPrimary() && !n.hasLost(i):
+		return i != n.Leadership.NamedPrimary() && n.succeeds(i)
+	case m.Interlock.Closed && i != n.Leadership.NamedPrimary() && !n.Leadership.hasLost(i):
 		// Whomever a lost record named, that one has answered or could be deposed.
-		return n.count(func(j int) bool { return !n.current(j) && !n.gone(j) }) == 0 && n.leadsNewest(i)
+		return n.count(func(j int) bool { return !n.Leadership.current(j) && !n.gone(j) }) == 0 && n.leadsNewest(i)
 	}
 	// A lost record may have named any member that is silent.
 	// If the named one has been upgraded, or has become this one's replica, the other replicas are apart from the record until that changes.
 	replica := func(j int) bool { return j >= 0 && !n.members[j].Primary && n.members[j].History.Equal(m.History) }
-	follows := func(j int) bool { return replica(j) && (i == n.named() || replica(n.named()) && n.current(n.named())) }
-	contests := func(j int) bool { return n.Rival(j) || n.Reverted(j) || j != i && n.Apart(j) && !follows(j) }
+	follows := func(j int) bool {
+		return replica(j) && (i == n.Leadership.named() || replica(n.Leadership.named()) && n.Leadership.current(n.Leadership.named()))
+	}
+	contests := func(j int) bool {
+		return n.Rival(j) || n.Continuity.Reverted(j) || j != i && n.Leadership.Apart(j) && !follows(j)
+	}
 	alone := n.allCurrent() && n.leadsAlone(i) && n.count(contests) == 0
-	return alone && (r.Server == "" || r.Ordered && i == n.named() || i == n.NamedPrimary() || n.succeeds(i))
+	return alone && (r.Server == "" || r.Ordered && i == n.Leadership.named() || i == n.Leadership.NamedPrimary() || n.succeeds(i))
 }
 
 // leadsNewest reports whether a member is the primary of the newest history, or would be once it is named.
 func (n namer) leadsNewest(i int) bool {
 	switch history := n.members[i].History; {
-	case !n.Unadmitted(i):
-		return i == n.Primary()
-	case history.System != n.record.History.System:
+	case !n.Leadership.Unadmitted(i):
+		return i == n.Leadership.Primary()
+	case history.System != n.Leadership.record.History.System:
 		return n.supplants(i)
 	default:
-		return !n.doubles(i) && (history.Timeline > n.history.Timeline || history.Equal(n.history))
+		return !n.Leadership.doubles(i) && (history.Timeline > n.Leadership.history.Timeline || history.Equal(n.Leadership.history))
 	}
 }
 
 // leadsAlone is leadsNewest, but one that is not admitted must be the only primary. The others may be following its twin.
 func (n namer) leadsAlone(i int) bool {
-	return n.leadsNewest(i) && (!n.Unadmitted(i) || n.count(func(j int) bool { return n.members[j].Primary }) == 1)
+	return n.leadsNewest(i) && (!n.Leadership.Unadmitted(i) || n.count(func(j int) bool { return n.members[j].Primary }) == 1)
 }
 
-func (n namer) allCurrent() bool { return n.count(n.current) == n.inService() }
+func (n namer) allCurrent() bool { return n.count(n.Leadership.current) == n.inService() }
 
 // succeeds reports whether a primary has been promoted from the record's history, or supplants the named member.
 func (n namer) succeeds(i int) bool {
-	return n.members[i].History.Descends(n.record.History) && !n.hasLost(i) || n.supplants(i)
+	return n.members[i].History.Descends(n.Leadership.record.History) && !n.Leadership.hasLost(i) || n.supplants(i)
 }
 
 // passOverLosers notes the other primaries that the named one has outlasted, as when two replicas are promoted at once.
 func (n namer) passOverLosers(next protocol.Record, named *Member) protocol.Record {
 	for i := range n.members {
 		m := &n.members[i]
-		if m.Primary && n.current(i) && named.Sent > m.promotedAt && !m.History.Descends(next.History) {
+		if m.Primary && n.Leadership.current(i) && named.Sent > m.promotedAt && !m.History.Descends(next.History) {
 			next = next.PassOver(protocol.Primary{Server: n.servers[i], History: m.History})
 		}
 	}
@@ -124,21 +128,21 @@ func (n namer) passOverLosers(next protocol.Record, named *Member) protocol.Reco
 
 // supplants reports whether a primary of any history is to be named, because the named member no longer leads.
 func (n namer) supplants(i int) bool {
-	r, m := &n.record, &n.members[i]
+	r, m := &n.Leadership.record, &n.members[i]
 	listed := n.listed(r.Server)
-	promoted := m.Interlock.Closed && !n.hasLost(i)
+	promoted := m.Interlock.Closed && !n.Leadership.hasLost(i)
 	if listed < 0 {
 		// The server may have a new address, or the shard another database system.
 		moved := m.History.Equal(r.History) || m.History.System != r.History.System
-		return promoted || moved && n.allCurrent() && !n.hasLost(i) && !n.Apart(i)
+		return promoted || moved && n.allCurrent() && !n.Leadership.hasLost(i) && !n.Leadership.Apart(i)
 	}
 	switch named := &n.members[listed]; {
 	case n.shard.Members[listed].Out:
 		// It may be marked because a server that no keeper sees has taken its place.
-		return !n.hasLost(i)
+		return !n.Leadership.hasLost(i)
 	case n.gone(listed):
 		return promoted
-	case !n.current(listed) || !named.reachedSince(r.namedAt):
+	case !n.Leadership.current(listed) || !named.reachedSince(r.namedAt):
 		return false
 	case named.Primary:
 		return i == listed && !r.Ordered // It has been restored, upgraded or replaced.
@@ -153,8 +157,8 @@ func (n namer) supplants(i int) bool {
 // a standby that is not listed, it is taken for a copy from after the set-up.
 func (n namer) unsealed(seal origin.Seal) (servers []string) {
 	for i, server := range n.servers {
-		lacks := seal != n.record.Seal || slices.Contains(n.record.Unsealed, server)
-		if n.current(i) {
+		lacks := seal != n.Leadership.record.Seal || slices.Contains(n.Leadership.record.Unsealed, server)
+		if n.Leadership.current(i) {
 			lacks = n.members[i].Interlock.Seal != seal
 		}
 		if lacks && seal != 0 {
@@ -172,11 +176,11 @@ func (n namer) rivalsUnder(next protocol.Record) []string {
 			return false
 		}
 		disowned := n.shard.Members[i].Out && !slices.Contains(next.Usurpers, server)
-		return server == next.Server || disowned || n.current(i) && !apart(&n.members[i].Sample, next)
+		return server == next.Server || disowned || n.Leadership.current(i) && !apart(&n.members[i].Sample, next)
 	})
 	for i, server := range n.servers {
 		m := &n.members[i]
-		if m.writesApart && n.current(i) && server != next.Server && apart(&m.Sample, next) && !slices.Contains(rivals, server) {
+		if m.writesApart && n.Leadership.current(i) && server != next.Server && apart(&m.Sample, next) && !slices.Contains(rivals, server) {
 			rivals = append(rivals, server)
 		}
 	}

@@ -23,14 +23,14 @@ func TestADeposedPrimaryIsNoRivalOnceItsQuorumHasLeft(t *testing.T) {
 		if c.follows {
 			s.samples[b].History = s.samples[a].History
 		}
-		s.Recall(s.now, s.record.Name(s.servers[a], s.samples[a].History))
+		s.Leadership.Recall(s.now, s.Leadership.record.Name(s.servers[a], s.samples[a].History))
 		s.probe(a, b, p)
 		if c.silent {
 			s.Silent(b, s.now)
 		}
 		s.samples[p].Snapshot.Next++
-		if s.probe(p); s.Apart(p) != c.isRival {
-			t.Errorf("%s: the old primary is a rival: %v", name, s.Apart(p))
+		if s.probe(p); s.Leadership.Apart(p) != c.isRival {
+			t.Errorf("%s: the old primary is a rival: %v", name, s.Leadership.Apart(p))
 		}
 	}
 }

@@ -41,7 +41,7 @@ type absence struct {
 }
 
 // markOut notes the operator's word. A member that answers as a primary is disowned on purpose.
-func (l *leadership) markOut(now clock.Instant, m *Member) {
+func (l *Leadership) markOut(now clock.Instant, m *Member) {
 	l.markedAt, m.absence = now, absence{marked: true, unsettled: true, standby: m.Sent != 0 && (!m.Primary || m.Interlock.Closed)}
 	if m.Primary && m.silentSince == 0 {
 		m.absence.disowned = m.History
@@ -57,21 +57,21 @@ func (l *Ledger) ObserveOut(i int, sent, received clock.Instant, sample origin.S
 		a.wroteAt = received
 	}
 	l.now, m.silentSince, a.sent, a.leads, a.finished = received, 0, sent, wal.History{}, sample.Snapshot.Next
-	l.noteTenure(m, sent, &sample)
-	a.elsewhere = !sample.History.Equal(l.history) && !l.history.Descends(sample.History)
+	l.Leadership.noteTenure(m, sent, &sample)
+	a.elsewhere = !sample.History.Equal(l.Leadership.history) && !l.Leadership.history.Descends(sample.History)
 	a.closed = sample.Interlock.Closed
 	if sample.Primary && !a.closed {
 		a.leads = sample.History
 	}
-	promotionUndone := l.servers[i] == l.record.Server // The mark came after its admission.
-	a.broke = a.elsewhere && !promotionUndone && l.leadsUnbidden(a) && (a.broke || a.standby || wrote)
+	promotionUndone := l.servers[i] == l.Leadership.record.Server // The mark came after its admission.
+	a.broke = a.elsewhere && !promotionUndone && l.Leadership.leadsUnbidden(a) && (a.broke || a.standby || wrote)
 	a.standby, a.follows = a.leads.Timeline == 0, !sample.Primary && !a.elsewhere && sample.Receiver != 0
 	l.prove()
 }
 
 // Usurps reports whether a member that is marked out is seen to take the shard's writes: it goes on committing, or has been
 // promoted and admitted by hand, or with no interlock. An idle one that was deposed, or marked to undo its promotion, does not count.
-func (l *leadership) Usurps(i int) bool {
+func (l *Leadership) Usurps(i int) bool {
 	m := &l.members[i]
 	a := &m.absence
 	switch {
@@ -86,7 +86,7 @@ func (l *leadership) Usurps(i int) bool {
 }
 
 // leadsUnbidden reports whether a marked member takes writes on a history that was neither succeeded nor given up.
-func (l *leadership) leadsUnbidden(a *absence) bool {
+func (l *Leadership) leadsUnbidden(a *absence) bool {
 	givenUp := a.leads.Equal(a.disowned) || l.record.Discards(a.leads)
 	return a.leads.Timeline != 0 && a.leads.System == l.history.System && !givenUp && !l.history.Descends(a.leads)
 }
@@ -100,7 +100,7 @@ func (n namer) noteUsurpers(next protocol.Record) protocol.Record {
 	for i, server := range n.servers {
 		a := &n.members[i].absence
 		switch {
-		case !n.shard.Members[i].Out || !n.recent(a.sent):
+		case !n.shard.Members[i].Out || !n.Leadership.recent(a.sent):
 		case a.broke && !slices.Contains(usurpers, server):
 			usurpers = append(usurpers, server)
 		case a.follows:
@@ -127,7 +127,7 @@ const UsurperProblem = "it is marked out, but is a primary that takes writes; " 
 
 // unpartneredAt returns an instant at which no replica in service had been promoted with a marked member as its standby. Those
 // two would hold a write that no witness has. So the replicas must answer, or the record for them, or else the marked members.
-func (l *leadership) unpartneredAt() clock.Instant {
+func (l *Leadership) unpartneredAt() clock.Instant {
 	replicas, marked := clock.Never, clock.Never
 	for i := range l.members {
 		switch m := &l.members[i]; {

@@ -54,13 +54,13 @@ func (turn Turn) explains(t tenure) bool {
 }
 
 // TakeTurn must come before any answer.
-func (l *leadership) TakeTurn(turn Turn) { l.turn = turn }
+func (l *Leadership) TakeTurn(turn Turn) { l.turn = turn }
 
 // WroteAfter returns the last instant after which the named primary was seen to commit, or zero.
-func (l *leadership) WroteAfter() clock.Instant { return l.record.wroteAfter }
+func (l *Leadership) WroteAfter() clock.Instant { return l.record.wroteAfter }
 
 // noteTenure takes a member's next answer, whether or not it is marked out. A late one shows a standby only as of the question.
-func (l *leadership) noteTenure(m *Member, sent clock.Instant, next *origin.Sample) {
+func (l *Leadership) noteTenure(m *Member, sent clock.Instant, next *origin.Sample) {
 	switch t := &m.tenure; {
 	case !next.Primary && l.record.passesThrough(next.History):
 		*t = tenure{standbyAt: sent}
@@ -83,7 +83,7 @@ func (l *leadership) noteTenure(m *Member, sent clock.Instant, next *origin.Samp
 }
 
 // noteActivity takes the next answer of a member in service.
-func (l *leadership) noteActivity(i int, next *origin.Sample) {
+func (l *Leadership) noteActivity(i int, next *origin.Sample) {
 	r, m := &l.record, &l.members[i]
 	if i != l.named() || !next.Primary || !next.History.Equal(r.History) {
 		return
@@ -100,7 +100,7 @@ func (l *leadership) noteActivity(i int, next *origin.Sample) {
 
 // successors returns Record.Successors, as of the named primary's last answer.
 func (n namer) successors(named int) []string {
-	r := &n.record
+	r := &n.Leadership.record
 	servers := slices.DeleteFunc(slices.Clone(r.Successors), func(server string) bool {
 		standbyAt, wroteAt := clock.Instant(0), r.idleSince
 		if i := n.listed(server); i >= 0 {
@@ -115,7 +115,7 @@ func (n namer) successors(named int) []string {
 		return server == n.servers[named] || missed && wroteAt > standbyAt
 	})
 	for i, server := range n.servers {
-		if i != named && n.recent(n.members[i].tenure.standbyAt) && !slices.Contains(servers, server) {
+		if i != named && n.Leadership.recent(n.members[i].tenure.standbyAt) && !slices.Contains(servers, server) {
 			servers = append(servers, server)
 		}
 	}
@@ -123,7 +123,7 @@ func (n namer) successors(named int) []string {
 }
 
 // outlived reports whether a member is a primary whose promotion the named one has, or may have, gone on committing after.
-func (l *leadership) outlived(i int) bool {
+func (l *Leadership) outlived(i int) bool {
 	r, m := &l.record, &l.members[i]
 	onRecord := l.servers[i] == r.Server || l.servers[i] == r.Former
 	// The operator has taken the named one off the list, or left only this one in service, as after a recovery from the archive.
@@ -154,7 +154,7 @@ func promotedFrom(history wal.History) wal.History {
 }
 
 // followedBySuccessor reports whether a replica that stayed with the named primary has since gone over to this member's history.
-func (l *leadership) followedBySuccessor(i int) bool {
+func (l *Leadership) followedBySuccessor(i int) bool {
 	return l.count(func(j int) bool {
 		m := &l.members[j]
 		follows := !m.Primary && m.Receiver != 0 && m.History.Equal(l.members[i].History) && !m.History.Equal(l.record.History)

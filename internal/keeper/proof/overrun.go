@@ -8,7 +8,7 @@ import (
 
 // Overrun returns a position past a fork of the history that a deposed primary may have acknowledged, since
 // the replicas that it waited for have replayed it. That failover has not kept a quorum's word. It is zero if none is known.
-func (l *leadership) Overrun() (overrun wal.Position) {
+func (l *Leadership) Overrun() (overrun wal.Position) {
 	for i := range l.members {
 		old := &l.members[i]
 		if !old.Primary || !l.history.Descends(old.History) || len(old.SyncStandbys) == 0 {

@@ -6,12 +6,12 @@
 // a promotion until the shard's record names it (record.go, naming.go). Without that, the list of members must be complete.
 // When the answers do not suffice there is no new proof, and the old ones grow too old to use.
 //
-// A Ledger is built in layers. Each embeds the one before, and cannot see those after:
+// A Ledger is built in layers. Each may ask those before it, and cannot see those after:
 //
 //   - roster: what did each member answer?
-//   - leadership: which history is the shard's, and who is its primary?
-//   - continuity: is that primary's log still the same, and which replicas have it?
-//   - durability: how much of that log will outlast a failover?
+//   - Leadership: which history is the shard's, and who is its primary?
+//   - Continuity: is that primary's log still the same, and which replicas have it?
+//   - Durability: how much of that log will outlast a failover?
 //
 // A namer reads a Ledger, and works out what the record should say next.
 //

@@ -28,7 +28,7 @@ type recorded struct {
 }
 
 // Recall takes the shard's record, and reports whether it has changed.
-func (l *leadership) Recall(now clock.Instant, record protocol.Record) (changed bool) {
+func (l *Leadership) Recall(now clock.Instant, record protocol.Record) (changed bool) {
 	r := &l.record
 	if r.seenAt != 0 && r.Equal(record) {
 		return false
@@ -50,7 +50,7 @@ func (l *leadership) Recall(now clock.Instant, record protocol.Record) (changed 
 }
 
 // named returns the member in service that the record names, or -1.
-func (l *leadership) named() int {
+func (l *Leadership) named() int {
 	if i := l.listed(l.record.Server); i >= 0 && !l.shard.Members[i].Out {
 		return i
 	}
@@ -58,7 +58,7 @@ func (l *leadership) named() int {
 }
 
 // NamedPrimary returns that member if it last answered as the primary of the record's history, or -1.
-func (l *leadership) NamedPrimary() int {
+func (l *Leadership) NamedPrimary() int {
 	if i := l.named(); i >= 0 && !l.record.Ordered && l.members[i].leads(l.record.History) {
 		return i
 	}
@@ -66,7 +66,7 @@ func (l *leadership) NamedPrimary() int {
 }
 
 // Admits returns the history under which a member may take writes, which is zero for all but the named one.
-func (l *leadership) Admits(i int) wal.History {
+func (l *Leadership) Admits(i int) wal.History {
 	switch {
 	case flaw.On(flaw.Unrecorded) && l.members[i].Primary:
 		return l.members[i].History
@@ -77,7 +77,7 @@ func (l *leadership) Admits(i int) wal.History {
 }
 
 // Sealed reports whether the record can speak for silent members.
-func (l *leadership) Sealed() bool {
+func (l *Leadership) Sealed() bool {
 	i := l.NamedPrimary()
 	if i < 0 || !l.shard.Interlock.On() || l.record.Doubted && !flaw.On(flaw.Doubt) {
 		return false
@@ -87,13 +87,13 @@ func (l *leadership) Sealed() bool {
 }
 
 // Covered reports whether the record can speak for this member.
-func (l *leadership) Covered(i int) bool {
+func (l *Leadership) Covered(i int) bool {
 	hasSeal := !slices.Contains(l.record.Unsealed, l.servers[i]) || l.record.OnlyBehind(l.servers[i]) || flaw.On(flaw.Seal)
 	return hasSeal && l.Sealed() && i != l.named() && !l.members[i].writesApart
 }
 
 // Discarded reports whether a member answers as a primary that takes writes, on a history that has lost to the named primary's.
-func (l *leadership) Discarded(i int) bool {
+func (l *Leadership) Discarded(i int) bool {
 	m := &l.members[i]
 	answers := m.silentSince == 0 || !l.Covered(i)
 	return m.Primary && !m.Interlock.Closed && !l.shard.Members[i].Out && answers && l.record.Discards(m.History)
@@ -105,7 +105,7 @@ const DiscardedProblem = "it is a second primary, on a timeline that was given u
 
 // doubles reports whether a member leads the record's history beside the named one. Two servers that are
 // promoted at one position show the same history, and have different logs.
-func (l *leadership) doubles(i int) bool {
+func (l *Leadership) doubles(i int) bool {
 	r, named := &l.record, l.named()
 	if l.servers[i] == r.Server || !l.members[i].leads(r.History) {
 		return false
@@ -120,7 +120,7 @@ func (l *leadership) doubles(i int) bool {
 
 // Unadmitted reports whether a member has been promoted beside the named one, and takes no writes. It may never be
 // named, as when it was split off on purpose, so its history is not the shard's until then or until a replica follows it.
-func (l *leadership) Unadmitted(i int) bool {
+func (l *Leadership) Unadmitted(i int) bool {
 	r, m := &l.record, &l.members[i]
 	if !m.Primary || !m.Interlock.Closed || r.History.System == 0 || l.servers[i] == r.Server {
 		return false
@@ -134,7 +134,7 @@ const UnadmittedProblem = "it has been promoted and is not admitted, so it takes
 
 // heardAt returns an instant since which a member has answered, or the record has been read in its place.
 // One that may be a primary is awaited until it counts as silent, since writes in plain sight must not pass for lost.
-func (l *leadership) heardAt(i int) clock.Instant {
+func (l *Leadership) heardAt(i int) clock.Instant {
 	m := &l.members[i]
 	if l.Unadmitted(i) && m.silentSince == 0 {
 		// The other keeper may have named it. Nodes that have heard so would take this one's word for a failover that was undone.
@@ -149,7 +149,7 @@ func (l *leadership) heardAt(i int) clock.Instant {
 	return m.Sent
 }
 
-func (l *leadership) recordReadAt() clock.Instant {
+func (l *Leadership) recordReadAt() clock.Instant {
 	if flaw.On(flaw.Watch) {
 		return l.now
 	}
@@ -164,7 +164,7 @@ type Naming struct {
 }
 
 // Naming returns the present one, and false unless the shard is sealed.
-func (l *leadership) Naming() (Naming, bool) {
+func (l *Leadership) Naming() (Naming, bool) {
 	return Naming{Member: l.named(), Since: l.record.namedAt, Read: l.record.readAt}, l.Sealed()
 }
 
@@ -172,7 +172,7 @@ func (l *leadership) Naming() (Naming, bool) {
 //
 //  1. B is promoted and admitted, and takes a write.
 //  2. B is removed from the list, while A still runs as a primary.
-func (l *leadership) recordProblem() string {
+func (l *Leadership) recordProblem() string {
 	r := &l.record
 	if problem := l.RivalsProblem(); problem != "" {
 		return problem
@@ -193,7 +193,7 @@ const unconfirmedProblem = "no record shows that the members include the primary
 	"if one cannot, run freshet promoted for the member that is the primary"
 
 // RivalsProblem names a rival that is on record, if there is one.
-func (l *leadership) RivalsProblem() string {
+func (l *Leadership) RivalsProblem() string {
 	if len(l.record.Rivals) == 0 || flaw.On(flaw.Apart) {
 		return ""
 	}
@@ -205,7 +205,7 @@ func (l *leadership) RivalsProblem() string {
 }
 
 // UncoveredProblem says why proofs need a member's own answer, or is empty if the record can speak for it.
-func (l *leadership) UncoveredProblem(i int) string {
+func (l *Leadership) UncoveredProblem(i int) string {
 	switch primary := l.NamedPrimary(); {
 	case l.Covered(i):
 		return ""
@@ -226,18 +226,18 @@ func (l *leadership) UncoveredProblem(i int) string {
 }
 
 // current reports whether a member's last answer may be used to change the record.
-func (l *leadership) current(i int) bool {
+func (l *Leadership) current(i int) bool {
 	m := &l.members[i]
 	return !l.shard.Members[i].Out && !m.absence.marked && l.recent(m.Sent)
 }
 
-func (l *leadership) recent(sent clock.Instant) bool {
+func (l *Leadership) recent(sent clock.Instant) bool {
 	return sent >= l.record.seenAt && l.now.Sub(sent) < evidenceAge
 }
 
 // hasLost reports whether a primary has been deposed, passed over or outlived. Only a new promotion may take the place of
 // a named member that is merely silent, or else a restart of that one would bring an older log back.
-func (l *leadership) hasLost(i int) bool {
+func (l *Leadership) hasLost(i int) bool {
 	primary := protocol.Primary{Server: l.servers[i], History: l.members[i].History}
 	return l.record.History.Descends(primary.History) || slices.ContainsFunc(l.record.PassedOver, primary.Equal) || l.admittedItself(i) || l.outlived(i)
 }
@@ -247,14 +247,14 @@ func (l *leadership) hasLost(i int) bool {
 //  1. A crashes. B is promoted, is named, and takes a write.
 //  2. B is removed from the list by mistake.
 //  3. A starts as a standby and is promoted again, with the same timeline and fork as B.
-func (l *leadership) admittedItself(i int) bool {
+func (l *Leadership) admittedItself(i int) bool {
 	m := &l.members[i]
 	return m.leads(l.record.History) && !m.Interlock.Closed && slices.Contains(l.record.Deposed, l.servers[i])
 }
 
 // heardAllAt returns an instant since which every member in service has answered or been excused.
 // It is zero if that was before the last mark.
-func (l *leadership) heardAllAt() clock.Instant {
+func (l *Leadership) heardAllAt() clock.Instant {
 	at := clock.Never
 	for i, member := range l.shard.Members {
 		if !member.Out {

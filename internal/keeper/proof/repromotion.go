@@ -21,16 +21,16 @@ type repromotion struct {
 // followerPatience is how long a replica may take to follow and be verified. There is no proof meanwhile.
 const followerPatience = 1500 * time.Millisecond
 
-func (c *continuity) awaitsFollower() bool { return c.repromotion.since != 0 }
+func (c *Continuity) awaitsFollower() bool { return c.repromotion.since != 0 }
 
 // judgeRepromotion takes an answer of the primary, and reports whether the wait has ended with no follower.
-func (c *continuity) judgeRepromotion(primary *Member) (failed bool) {
+func (c *Continuity) judgeRepromotion(primary *Member) (failed bool) {
 	if !c.awaitsFollower() {
 		return false
 	}
 	mayInherit := func(i int) bool {
 		m := &c.members[i]
-		return c.IsReplica(i) && m.firstHeard <= c.repromotion.since && m.inherited >= c.repromotion.oldEnd
+		return c.leadership.IsReplica(i) && m.firstHeard <= c.repromotion.since && m.inherited >= c.repromotion.oldEnd
 	}
 	inherits := func(i int) bool { return mayInherit(i) && c.members[i].descent.standing == verified }
 	switch {

@@ -34,8 +34,8 @@ func TestAPrimaryThatIsPromotedAgainKeepsItsEntriesIfAReplicaFollowsIt(t *testin
 	s.follow(a)
 	s.rounds(p, a, b)
 	s.rounds(p, a, b)
-	if got := s.Incarnation(); got.Booted != 2 || got.Lost || !s.Verified(a) {
-		t.Errorf("the incarnation is %+v; the replica is verified: %t", got, s.Verified(a))
+	if got := s.Incarnation(); got.Booted != 2 || got.Lost || !s.Continuity.Verified(a) {
+		t.Errorf("the incarnation is %+v; the replica is verified: %t", got, s.Continuity.Verified(a))
 	}
 	s.proves(1000, p, a, b)
 }
@@ -63,13 +63,13 @@ func TestAPrimaryThatIsPromotedAgainWithLogOfUnknownOriginIsDoubted(t *testing.T
 			if s.Incarnation().Doubted {
 				break
 			}
-			if s.Incarnation().Booted != 0 || s.Verified(p) || s.Verified(a) || s.Newest().At != 0 || s.Unanimous() != 0 {
+			if s.Incarnation().Booted != 0 || s.Continuity.Verified(p) || s.Continuity.Verified(a) || s.Newest().At != 0 || s.Unanimous() != 0 {
 				t.Fatalf("%s, and its log is in use: %+v, %+v", name, s.Incarnation(), s.Newest())
 			}
 			s.probe(p, a, b)
 		}
-		if !s.Incarnation().Doubted || s.Verified(b) {
-			t.Errorf("%s: the incarnation is %+v; the other replica is verified: %t", name, s.Incarnation(), s.Verified(b))
+		if !s.Incarnation().Doubted || s.Continuity.Verified(b) {
+			t.Errorf("%s: the incarnation is %+v; the other replica is verified: %t", name, s.Incarnation(), s.Continuity.Verified(b))
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 // that has missed some promotions takes a low number. So there is no proof while a second member may be acknowledging commits.
 
 // noteCommits takes a member's next answer, and remembers whether it has committed as the primary of another history.
-func (l *leadership) noteCommits(m *Member, next *origin.Sample) {
+func (l *Leadership) noteCommits(m *Member, next *origin.Sample) {
 	same := m.Primary && next.Primary && m.History.Equal(next.History)
 	moved := m.transacted(next)
 	m.commitsApart = same && !m.History.Equal(l.history) && (m.commitsApart || moved && m.Sent > l.historyAt)
@@ -32,19 +32,19 @@ func (l *leadership) noteCommits(m *Member, next *origin.Sample) {
 func (l *Ledger) Rival(i int) bool {
 	m := &l.members[i]
 	switch {
-	case !m.Primary || !l.heeded(i) || l.history.System == 0 || flaw.On(flaw.Rival):
+	case !m.Primary || !l.Leadership.heeded(i) || l.Leadership.history.System == 0 || flaw.On(flaw.Rival):
 		return false
-	case m.History.Equal(l.history):
+	case m.History.Equal(l.Leadership.history):
 		return l.count(func(j int) bool {
 			other := &l.members[j]
-			return other.leads(l.history) && l.heeded(j) && other.Started != m.Started &&
+			return other.leads(l.Leadership.history) && l.Leadership.heeded(j) && other.Started != m.Started &&
 				other.Sent > m.promotedAt && m.Sent > other.promotedAt
 		}) > 0
-	case l.Quorum():
-		return m.Sent > l.historyAt && l.acknowledgesUnseen(m)
+	case l.Durability.Quorum():
+		return m.Sent > l.Leadership.historyAt && l.acknowledgesUnseen(m)
 	}
 	// Here every proof waits for its answer, so it does no harm until it shows a commit past the fork.
-	return m.committed > l.history.Shared(m.History) && (m.commitsApart || m.CanAcknowledge() && !l.foundDeposed(i))
+	return m.committed > l.Leadership.history.Shared(m.History) && (m.commitsApart || m.CanAcknowledge() && !l.Leadership.foundDeposed(i))
 }
 
 // foundDeposed reports whether a member has taken no write since the keeper found it, and has been succeeded by the named primary.
@@ -52,7 +52,7 @@ func (l *Ledger) Rival(i int) bool {
 //
 //  1. A's zone is cut off, with a commit that no replica has. B is promoted and named, and proofs go on.
 //  2. The zone comes back. A answers as a primary until it is rewound, but nobody writes to it.
-func (l *leadership) foundDeposed(i int) bool {
+func (l *Leadership) foundDeposed(i int) bool {
 	m := &l.members[i]
 	return !m.commitsInSight && l.Covered(i) && l.history.Equal(l.record.History) && l.history.Descends(m.History)
 }
@@ -64,9 +64,9 @@ func (l *Ledger) acknowledgesUnseen(m *Member) bool {
 
 // Reverted reports whether the history's last primary now leads another history. It was not deposed, but restored or replaced,
 // and the replicas may have just the log that the operator meant to discard.
-func (c *continuity) Reverted(i int) bool {
+func (c *Continuity) Reverted(i int) bool {
 	m := &c.members[i]
-	return c.primarySince != 0 && c.leader == i && c.heeded(i) && m.Primary && !m.History.Equal(c.history)
+	return c.primarySince != 0 && c.leader == i && c.leadership.heeded(i) && m.Primary && !m.History.Equal(c.leadership.history)
 }
 
 // MayHoldWrites ends each remedy that could lead to the loss of a member's log.
@@ -77,7 +77,7 @@ const RevertedProblem = "it was the primary, and has come back with another hist
 	"to keep that, mark the replicas out or rebuild them, and otherwise stop it and then promote one" + MayHoldWrites
 
 // RivalProblem explains Rival to the operator.
-func (l *leadership) RivalProblem(i int) string {
+func (l *Leadership) RivalProblem(i int) string {
 	history := l.members[i].History
 	if history.System != l.history.System {
 		return "it is the primary of another database system than the other members, as after pg_upgrade or a restore from a dump; " +
@@ -88,7 +88,7 @@ func (l *leadership) RivalProblem(i int) string {
 }
 
 // Apart reports whether a member has been seen to gain writes that the named primary lacks.
-func (l *leadership) Apart(i int) bool {
+func (l *Leadership) Apart(i int) bool {
 	seen := l.members[i].writesApart || slices.Contains(l.record.Rivals, l.servers[i])
 	return seen && !l.shard.Members[i].Out && !flaw.On(flaw.Apart) && !flaw.On(flaw.Rival)
 }
@@ -104,11 +104,11 @@ const ApartProblem = "it has shown writes on another history since the primary w
 //  3. B starts as a standby. By its history it is A's replica.
 func (l *Ledger) mayHaveCommitted(i int) bool {
 	m := &l.members[i]
-	if m.Primary || m.Sent == 0 || l.Verified(i) || !l.heeded(i) || l.Quorum() {
+	if m.Primary || m.Sent == 0 || l.Continuity.Verified(i) || !l.Leadership.heeded(i) || l.Durability.Quorum() {
 		return false
 	}
-	primary := l.Primary()
-	onlyFollowed := l.history.Descends(m.History) && m.Replayed <= l.history.Shared(m.History)
+	primary := l.Leadership.Primary()
+	onlyFollowed := l.Leadership.history.Descends(m.History) && m.Replayed <= l.Leadership.history.Shared(m.History)
 	return primary >= 0 && l.members[primary].Promotion.Inherits && !onlyFollowed
 }
 
@@ -120,17 +120,17 @@ func (l *Ledger) secondPrimary() string {
 	for i, member := range l.shard.Members {
 		var problem string
 		switch {
-		case l.Usurps(i):
+		case l.Leadership.Usurps(i):
 			problem = UsurperProblem
-		case l.Discarded(i):
+		case l.Leadership.Discarded(i):
 			problem = DiscardedProblem
-		case l.Reverted(i):
+		case l.Continuity.Reverted(i):
 			problem = RevertedProblem
 		case l.Rival(i):
-			problem = l.RivalProblem(i)
-		case l.Apart(i):
+			problem = l.Leadership.RivalProblem(i)
+		case l.Leadership.Apart(i):
 			problem = ApartProblem
-		case !member.Out && l.Unadmitted(i) && !l.Sealed():
+		case !member.Out && l.Leadership.Unadmitted(i) && !l.Leadership.Sealed():
 			problem = UnadmittedProblem + ", unless it commits a prepared one or lacks part of the set-up"
 		case l.mayHaveCommitted(i):
 			problem = inheritedProblem
@@ -144,10 +144,10 @@ func (l *Ledger) secondPrimary() string {
 
 // dispute says why the history's primary may not be the only one, if that is so.
 func (l *Ledger) dispute() string {
-	if problem := cmp.Or(l.secondPrimary(), l.recordProblem()); problem != "" {
+	if problem := cmp.Or(l.secondPrimary(), l.Leadership.recordProblem()); problem != "" {
 		return problem
 	}
-	if l.awaitsFollower() {
+	if l.Continuity.awaitsFollower() {
 		return "the primary was restarted and promoted again, and no replica has followed it yet"
 	}
 	return ""
@@ -162,7 +162,7 @@ func apart(s *origin.Sample, record protocol.Record) bool {
 }
 
 // noteWritesApart takes a member's next answer, and remembers whether it has gained writes that the named primary lacks.
-func (l *leadership) noteWritesApart(i int, next *origin.Sample) {
+func (l *Leadership) noteWritesApart(i int, next *origin.Sample) {
 	r, m := &l.record, &l.members[i]
 	if r.History.System == 0 || r.Ordered || i == l.named() || !apart(next, r.Record) {
 		m.writesApart = false
@@ -182,18 +182,18 @@ func (l *leadership) noteWritesApart(i int, next *origin.Sample) {
 // that rivals the ledger's, or has been excused. It is zero if there is none.
 func (l *Ledger) Unanimous() clock.Instant {
 	for i := range l.members {
-		if m := &l.members[i]; l.heeded(i) && m.History.Timeline >= l.history.Timeline && !m.History.Equal(l.history) {
+		if m := &l.members[i]; l.Leadership.heeded(i) && m.History.Timeline >= l.Leadership.history.Timeline && !m.History.Equal(l.Leadership.history) {
 			return 0
 		}
 	}
 	if l.dispute() != "" {
 		return 0
 	}
-	at := min(l.incarnation.Seen, l.heardAllAt())
+	at := min(l.Continuity.incarnation.Seen, l.Leadership.heardAllAt())
 	if m := &l.members[0]; len(l.members) == 1 && !flaw.On(flaw.Dial) {
 		// No other member would show that its address has moved to a promoted standby.
 		at = min(at, m.dialed)
-		if m.reached != l.incarnation.Booted {
+		if m.reached != l.Continuity.incarnation.Booted {
 			return 0
 		}
 	}

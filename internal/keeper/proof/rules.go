@@ -19,7 +19,7 @@ func (l *Ledger) prove() {
 	if flaw.On(flaw.Mark) {
 		marks = 0
 	}
-	byAll := !l.Quorum() || marks > 0 && l.Primary() >= 0
+	byAll := !l.Durability.Quorum() || marks > 0 && l.Leadership.Primary() >= 0
 	if byAll {
 		proof, l.problem = l.proveByAll()
 	} else {
@@ -27,7 +27,7 @@ func (l *Ledger) prove() {
 	}
 	l.problem = cmp.Or(l.dispute(), l.problem)
 	if l.problem != "" {
-		l.problem = cmp.Or(l.ForkProblem(), l.problem)
+		l.problem = cmp.Or(l.Continuity.ForkProblem(), l.problem)
 		return
 	}
 	l.proofs = l.proofs.with(proof)
@@ -50,10 +50,10 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 	}
 	if len(witnesses) < needed {
 		for i, member := range l.shard.Members {
-			if l.OnHistory(i) && l.Adrift(i) {
+			if l.Leadership.OnHistory(i) && l.Continuity.Adrift(i) {
 				return Proof{}, fmt.Sprintf("member %s: %s", member.Name, AdriftProblem)
 			}
-			if !member.Out && l.Astray(i) {
+			if !member.Out && l.Continuity.Astray(i) {
 				return Proof{}, fmt.Sprintf("member %s: %s", member.Name, AstrayProblem)
 			}
 		}
@@ -62,7 +62,7 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 	slices.SortFunc(witnesses, func(a, b *Member) int {
 		return cmp.Or(cmp.Compare(b.Sent, a.Sent), cmp.Compare(a.Held, b.Held))
 	})
-	proof := Proof{At: min(witnesses[needed-1].Sent, l.unpartneredAt())}
+	proof := Proof{At: min(witnesses[needed-1].Sent, l.Leadership.unpartneredAt())}
 	for _, m := range witnesses[:needed] {
 		proof.Through = max(proof.Through, m.Held)
 	}
@@ -79,11 +79,11 @@ const AstrayProblem = "it has log that the primary has lost; rebuild it, or stop
 // Witness reports whether a member's position counts towards a quorum.
 func (l *Ledger) Witness(i int) bool {
 	m := &l.members[i]
-	if !l.OnHistory(i) || l.sameServer(i) >= 0 || l.Adrift(i) {
+	if !l.Leadership.OnHistory(i) || l.sameServer(i) >= 0 || l.Continuity.Adrift(i) {
 		return false
 	}
 	// What a replica has received beyond the fork may be of either timeline.
-	return m.Primary || (m.caughtUp || flaw.On(flaw.CatchUp)) && m.Held <= l.history.Shared(m.History)
+	return m.Primary || (m.caughtUp || flaw.On(flaw.CatchUp)) && m.Held <= l.Leadership.history.Shared(m.History)
 }
 
 // proveByAll uses the primary's position. A deposed primary answers too, so every other member
@@ -95,29 +95,29 @@ func (l *Ledger) proveByAll() (Proof, string) {
 	)
 	for i, member := range l.shard.Members {
 		switch m := &l.members[i]; {
-		case !l.heeded(i):
+		case !l.Leadership.heeded(i):
 		case m.Sent == 0:
 			return Proof{}, fmt.Sprintf("member %s has not answered", member.Name)
-		case m.History.System != l.history.System:
+		case m.History.System != l.Leadership.history.System:
 			return Proof{}, fmt.Sprintf("member %s belongs to another database system", member.Name)
 		case l.sameServer(i) >= 0:
 			return Proof{}, fmt.Sprintf("members %s and %s are the same server", member.Name, l.shard.Members[l.sameServer(i)].Name)
-		case m.History.Timeline == l.history.Timeline && !m.History.Equal(l.history):
+		case m.History.Timeline == l.Leadership.history.Timeline && !m.History.Equal(l.Leadership.history):
 			return Proof{}, fmt.Sprintf("member %s has a different timeline %d", member.Name, m.History.Timeline)
-		case l.IsPrimary(i):
+		case l.Leadership.IsPrimary(i):
 			primaries++
 			through = m.Held
-		case l.doubles(i):
+		case l.Leadership.doubles(i):
 			// It need not be a rival yet, and may have acknowledged writes. Nor does its position cover the named one's.
 			return Proof{}, fmt.Sprintf("member %s: it is a primary with the same timeline and fork as the one on record, %s; "+
 				"stop it, or if it is the right one, stop the other and run freshet promoted for this one"+MayHoldWrites,
-				member.Name, l.describe(l.record.Server))
+				member.Name, l.describe(l.Leadership.record.Server))
 		}
 	}
 	if primaries != 1 {
-		return Proof{}, fmt.Sprintf("timeline %d has %d primaries", l.history.Timeline, primaries)
+		return Proof{}, fmt.Sprintf("timeline %d has %d primaries", l.Leadership.history.Timeline, primaries)
 	}
-	at := l.heardAllAt()
+	at := l.Leadership.heardAllAt()
 	if at == 0 {
 		return Proof{}, "not every member has answered since one was marked out"
 	}
@@ -130,5 +130,5 @@ func (l *Ledger) proveByAll() (Proof, string) {
 
 // Awaits reports whether a proof as new as an instant lacks an answer of the member's.
 func (l *Ledger) Awaits(i int, since clock.Instant) bool {
-	return !l.shard.Members[i].Out && l.heardAt(i) < since
+	return !l.shard.Members[i].Out && l.Leadership.heardAt(i) < since
 }

@@ -22,9 +22,12 @@ import (
 // So rows are served only as far as the primary's synchronous_standby_names is seen to be satisfied. That the primary
 // shows a commit is no evidence, since it also shows one whose wait was cancelled.
 
-// durability decides how much of the log no promotion can take back.
-type durability struct {
-	continuity
+// Durability decides how much of the log no promotion can take back.
+type Durability struct {
+	*roster
+	leadership *Leadership
+	continuity *Continuity
+
 	policy commitPolicy
 	// The policy's list of standbys is seen to be satisfied up to secure.
 	secure wal.LSN
@@ -49,7 +52,7 @@ type commitPolicy struct {
 	needs   int
 }
 
-func (d *durability) learnPolicy(primary int) {
+func (d *Durability) learnPolicy(primary int) {
 	m := &d.members[primary]
 	var awaited []int
 	for _, name := range m.SyncStandbys {
@@ -72,7 +75,7 @@ func (d *durability) learnPolicy(primary int) {
 	// A replica that has been promoted is no longer awaited, but it vouched for nothing past the fork.
 	dropped := func(i int) bool { return !slices.Contains(awaited, i) && (i != primary || !m.rose) }
 	if m.SyncRule.Needs() > d.policy.needs || slices.ContainsFunc(d.policy.awaited, dropped) {
-		d.incarnation.Unquorate = max(d.incarnation.Unquorate, d.secure, d.released)
+		d.continuity.incarnation.Unquorate = max(d.continuity.incarnation.Unquorate, d.secure, d.released)
 	}
 	d.policy = commitPolicy{
 		names: m.SyncStandbys, weak: m.WeakCommits, pending: m.SyncPending || d.predatesAlone(m), borrowed: d.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs(),
@@ -83,7 +86,7 @@ func (d *durability) learnPolicy(primary int) {
 const borrowTime = 300 * time.Millisecond
 
 // borrowsName reports whether a member's name is on two of a primary's live connections, or on one while that member follows nobody.
-func (d *durability) borrowsName(primary *Member) (borrowed bool) {
+func (d *Durability) borrowsName(primary *Member) (borrowed bool) {
 	for i, member := range d.shard.Members {
 		m, connections := &d.members[i], 0
 		link, last := &m.link, process{}
@@ -108,15 +111,15 @@ func (d *durability) borrowsName(primary *Member) (borrowed bool) {
 }
 
 // NameBorrowed reports whether that was so when the primary was last seen.
-func (d *durability) NameBorrowed() bool { return d.policy.borrowed }
+func (d *Durability) NameBorrowed() bool { return d.policy.borrowed }
 
 // learnSecure returns how far the present list is satisfied.
-func (d *durability) learnSecure() (satisfied wal.LSN) {
-	held, primary := make([]wal.LSN, 0, 8), d.Primary()
+func (d *Durability) learnSecure() (satisfied wal.LSN) {
+	held, primary := make([]wal.LSN, 0, 8), d.leadership.Primary()
 	for _, i := range d.policy.awaited {
-		lsn := d.holds(i)
+		lsn := d.continuity.holds(i)
 		// The primary knows too, which helps if the replica is out of this keeper's reach.
-		if primary >= 0 && !d.Astray(i) {
+		if primary >= 0 && !d.continuity.Astray(i) {
 			standby, _ := d.standbyOf(&d.members[primary], i)
 			lsn = max(lsn, min(standby.Flushed, d.members[primary].Held))
 		}
@@ -130,7 +133,7 @@ func (d *durability) learnSecure() (satisfied wal.LSN) {
 }
 
 // Secure returns how far rows may be served. Without a quorum that has no limit, and a session is told of what a failover takes back.
-func (d *durability) Secure() wal.LSN {
+func (d *Durability) Secure() wal.LSN {
 	if !d.Secures() || flaw.On(flaw.Secure) {
 		return wal.Never
 	}
@@ -138,29 +141,29 @@ func (d *durability) Secure() wal.LSN {
 }
 
 // Awaited reports whether a member's position counts towards Secure.
-func (d *durability) Awaited(i int) bool { return slices.Contains(d.policy.awaited, i) }
+func (d *Durability) Awaited(i int) bool { return slices.Contains(d.policy.awaited, i) }
 
 // Suffices reports whether all that a replica holds is secure under a quorum.
-func (d *durability) Suffices(i int) bool {
-	return d.Quorum() && d.IsReplica(i) && (d.policy.needs == 1 && d.Awaited(i) || flaw.On(flaw.Secure))
+func (d *Durability) Suffices(i int) bool {
+	return d.Quorum() && d.leadership.IsReplica(i) && (d.policy.needs == 1 && d.Awaited(i) || flaw.On(flaw.Secure))
 }
 
 // Release reports whether a replica's fill may be served at once, and if so notes its upper bound.
-func (d *durability) Release(i int, upper wal.LSN) bool {
+func (d *Durability) Release(i int, upper wal.LSN) bool {
 	if !d.Suffices(i) {
 		return false
 	}
-	d.released = max(d.released, min(upper, d.history.Shared(d.members[i].History)))
+	d.released = max(d.released, min(upper, d.leadership.history.Shared(d.members[i].History)))
 	return true
 }
 
 // Quorum reports whether two members are declared to hold every acknowledged write, and the
 // primary's settings allow only members in service to be the second.
-func (d *durability) Quorum() bool { return d.Secures() && !d.policy.pending }
+func (d *Durability) Quorum() bool { return d.Secures() && !d.policy.pending }
 
 // Secures reports whether rows are served only as far as the primary's list of standbys is satisfied. That begins before
 // commits are seen to wait for the list, since they most likely do, and a failover then takes back whatever falls short of it.
-func (d *durability) Secures() bool {
+func (d *Durability) Secures() bool {
 	if d.shard.Acks != config.AcksQuorum || d.Solo() || d.policy.weak || d.policy.borrowed {
 		return false
 	}
@@ -168,11 +171,11 @@ func (d *durability) Secures() bool {
 }
 
 // Downgraded reports whether a quorum is declared but cannot be relied on.
-func (d *durability) Downgraded() bool { return d.shard.Acks == config.AcksQuorum && !d.Quorum() }
+func (d *Durability) Downgraded() bool { return d.shard.Acks == config.AcksQuorum && !d.Quorum() }
 
 // learnQuorum notes whether a quorum was in force at the primary's answer. A mark that comes after its death changes nothing.
-func (d *durability) learnQuorum() {
-	if r := &d.incarnation; !d.Quorum() && !d.strangersAbsent() {
+func (d *Durability) learnQuorum() {
+	if r := &d.continuity.incarnation; !d.Quorum() && !d.strangersAbsent() {
 		r.Unquorate = wal.Never
 	} else if r.Unquorate == wal.Never {
 		r.Unquorate = r.Held
@@ -183,26 +186,26 @@ func (d *durability) learnQuorum() {
 //
 //  1. This keeper is paused. The other sees the list of standbys emptied, and a write is acknowledged that no replica has.
 //  2. The primary freezes, and this keeper wakes. The replicas would prove that it has every write.
-func (d *durability) HearAlone(now clock.Instant, alone protocol.Alone) {
-	if alone.Booted != d.incarnation.Booted || alone.Before <= d.incarnation.Held {
+func (d *Durability) HearAlone(now clock.Instant, alone protocol.Alone) {
+	if alone.Booted != d.continuity.incarnation.Booted || alone.Before <= d.continuity.incarnation.Held {
 		return
 	}
 	if alone != d.alone {
 		d.alone, d.aloneAt = alone, now
 	}
-	if d.incarnation.Seen <= d.aloneAt {
+	if d.continuity.incarnation.Seen <= d.aloneAt {
 		d.policy.pending = true
 	}
 }
 
 // predatesAlone reports whether a primary's answer may have been under way throughout the time without a quorum.
-func (d *durability) predatesAlone(m *Member) bool {
+func (d *Durability) predatesAlone(m *Member) bool {
 	return m.Sent <= d.aloneAt && m.Booted == d.alone.Booted && m.Held < d.alone.Before
 }
 
 // strangersAbsent reports whether a quorum lacks only that the primary names servers out of service, of which none is connected.
-func (d *durability) strangersAbsent() bool {
-	p, primary := &d.policy, &d.members[d.Primary()]
+func (d *Durability) strangersAbsent() bool {
+	p, primary := &d.policy, &d.members[d.leadership.Primary()]
 	acknowledges := func(s origin.Standby) bool {
 		return d.stranger(s.Name) && (slices.Contains(p.names, s.Name) || slices.Contains(p.names, "*"))
 	}

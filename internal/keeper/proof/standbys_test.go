@@ -32,7 +32,7 @@ func TestABorrowedNameVoidsTheQuorum(t *testing.T) {
 		"from the primary":      func(s *story) { s.connect(append(named, origin.Standby{PID: 3, Name: "p"})...) },
 	} {
 		s := newStreaming(t, config.AcksQuorum, named...)
-		if borrow(s); s.Quorum() {
+		if borrow(s); s.Durability.Quorum() {
 			t.Errorf("a name is borrowed %s, and the quorum stands", name)
 		}
 		s.provesNothing(a, b)

@@ -60,13 +60,13 @@ func (m *Member) sawShutdown(received clock.Instant, next *origin.Sample) bool {
 }
 
 // confirmSupply takes an answer of the primary, which accounts for what a replica showed before the probe was sent.
-func (c *continuity) confirmSupply(i int, primary *Member) {
+func (c *Continuity) confirmSupply(i int, primary *Member) {
 	m := &c.members[i]
 	s := &m.supply
 	if s.gainedAt <= primary.Sent {
 		s.unsourced, s.gainedAt = 0, 0
 	} else {
-		s.unsourced = max(s.unsourced, m.stray.held)
+		s.unsourced = max(s.unsourced, m.divergence.held)
 	}
 	if s.connectedAt <= primary.Sent {
 		s.receiver, s.usedAt, s.connectedAt = m.Receiver, primary.Sent, 0
@@ -76,7 +76,7 @@ func (c *continuity) confirmSupply(i int, primary *Member) {
 
 // learnSender takes an answer of the primary. While a member is silent, another server may be acknowledging commits
 // under its name. So it counts again only once it has shown a connection of its own, and has caught up.
-func (c *continuity) learnSender(i int, primary *Member) {
+func (c *Continuity) learnSender(i int, primary *Member) {
 	m := &c.members[i]
 	s := &m.supply
 	s.owned = s.owned || m.Receiver != 0 && m.Sent >= s.senderAt
@@ -91,7 +91,7 @@ func (c *continuity) learnSender(i int, primary *Member) {
 }
 
 // sender returns a primary's live connection with the name of member i, or zero.
-func (c *continuity) sender(primary *Member, i int) origin.PID {
+func (c *Continuity) sender(primary *Member, i int) origin.PID {
 	for _, standby := range primary.Standbys {
 		if c.shard.Members[i].Named(standby.Name) && !c.members[i].link.lingers(process{standby.PID, primary.Booted}) {
 			return standby.PID
@@ -104,7 +104,7 @@ func (c *continuity) sender(primary *Member, i int) origin.PID {
 func (s *supply) sourced() wal.LSN { return cmp.Or(s.unsourced, wal.Never) }
 
 // Adrift reports whether a replica may have turned to a run of the primary that has not answered.
-func (c *continuity) Adrift(i int) bool {
+func (c *Continuity) Adrift(i int) bool {
 	m := &c.members[i]
 	return !m.Primary && (m.supply.connectedAt != 0 || m.supply.gainedAt != 0)
 }
@@ -119,7 +119,7 @@ func joins(start wal.Seam, end wal.LSN) bool {
 }
 
 // noteInherited notes what each replica has of the primary's last run, and returns the most that one has.
-func (c *continuity) noteInherited() (most wal.LSN) {
+func (c *Continuity) noteInherited() (most wal.LSN) {
 	for i := range c.members {
 		m := &c.members[i]
 		m.inherited = 0

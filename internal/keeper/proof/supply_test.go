@@ -18,7 +18,7 @@ func lagging(t *testing.T, name string, receiver origin.PID) *story {
 	s.rounds(p, a, b)
 	s.move(p, 200)
 	s.move(a, 110)
-	if s.rounds(p, a, b); !s.Verified(a) {
+	if s.rounds(p, a, b); !s.Continuity.Verified(a) {
 		t.Fatal("the replica is not verified")
 	}
 	return s
@@ -158,8 +158,8 @@ func TestEntriesOutliveARestartOnlyIfTheLogIsShownToBeTheSame(t *testing.T) {
 		s.rounds(p, a, b)
 		s.move(a, c.a)
 		s.move(b, c.b)
-		if s.rounds(p, a, b); (s.Incarnation().Witnessed >= 200) != c.witnessed || s.Verified(a) != c.witnessed {
-			t.Errorf("%s: verified is %t, in %+v", name, s.Verified(a), s.Incarnation())
+		if s.rounds(p, a, b); (s.Incarnation().Witnessed >= 200) != c.witnessed || s.Continuity.Verified(a) != c.witnessed {
+			t.Errorf("%s: verified is %t, in %+v", name, s.Continuity.Verified(a), s.Incarnation())
 		}
 	}
 }
@@ -202,7 +202,7 @@ func startsOverOnceSevered(t *testing.T, told protocol.Count) bool {
 	s := newStreaming(t, config.AcksQuorum, origin.Standby{PID: 1, Name: "a"}, origin.Standby{PID: 2, Name: "b"})
 	s.probe(p)
 	s.rounds(a, b)
-	s.HearOfRollbacks(&protocol.Lineage{Booted: s.Incarnation().Booted, History: s.History(), Rollbacks: told})
+	s.Continuity.HearOfRollbacks(&protocol.Lineage{Booted: s.Incarnation().Booted, History: s.Leadership.History(), Rollbacks: told})
 	s.samples[p].Standbys, s.samples[p].Connection = nil, 2
 	s.move(p, 300)
 	return s.Observe(p, s.now+1, s.now+2, s.samples[p])

@@ -10,7 +10,7 @@ import (
 func TestATwinThatIsTheOnlyPrimaryGivesNoProof(t *testing.T) {
 	s := newStory(t, config.AcksPrimary)
 	s.promote(a, 100)
-	s.Recall(s.now, s.record.Name(s.servers[a], s.samples[a].History))
+	s.Leadership.Recall(s.now, s.Leadership.record.Name(s.servers[a], s.samples[a].History))
 	s.probe(p, a, b)
 	s.move(a, 200)
 	s.proves(200, a, p, b)
@@ -25,11 +25,11 @@ func TestATwinThatIsTheOnlyPrimaryGivesNoProof(t *testing.T) {
 func TestATwinIsNotThePrimaryWhileAnOrderForTheOtherStands(t *testing.T) {
 	s := newStory(t, config.AcksPrimary)
 	s.promote(a, 100)
-	s.Recall(s.now, s.record.Name(s.servers[a], s.samples[a].History))
+	s.Leadership.Recall(s.now, s.Leadership.record.Name(s.servers[a], s.samples[a].History))
 	s.promote(p, 100)
 	s.probe(a, p, b)
 	s.announce(a)
-	if s.probe(a, p); s.IsPrimary(p) || !s.IsPrimary(a) {
-		t.Errorf("the twin counts as the primary: %t; the ordered member does: %t", s.IsPrimary(p), s.IsPrimary(a))
+	if s.probe(a, p); s.Leadership.IsPrimary(p) || !s.Leadership.IsPrimary(a) {
+		t.Errorf("the twin counts as the primary: %t; the ordered member does: %t", s.Leadership.IsPrimary(p), s.Leadership.IsPrimary(a))
 	}
 }

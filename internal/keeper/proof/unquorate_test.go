@@ -10,7 +10,7 @@ import (
 
 func TestAMarkedMemberEndsTheQuorumsWordOnlyWhileItCanAcknowledge(t *testing.T) {
 	s := newStory(t, config.AcksQuorum)
-	s.Reconfigure(s.now, config.Shard{Acks: config.AcksQuorum, Members: []config.Member{{Name: "p"}, {Name: "a"}, {Name: "B", Out: true}}})
+	s.Leadership.Reconfigure(s.now, config.Shard{Acks: config.AcksQuorum, Members: []config.Member{{Name: "p"}, {Name: "a"}, {Name: "B", Out: true}}})
 	for _, step := range []struct {
 		connected string
 		pending   bool
@@ -28,7 +28,7 @@ func TestAMarkedMemberEndsTheQuorumsWordOnlyWhileItCanAcknowledge(t *testing.T) 
 func TestWhatWasServedUnderTheListBeforeIsNotCoveredByTheQuorumsWord(t *testing.T) {
 	for name, serve := range map[string]func(*story){
 		"from the stream": func(s *story) { s.samples[a].Held = 150; s.probe(a) },
-		"by a fill":       func(s *story) { s.Release(a, 150) },
+		"by a fill":       func(s *story) { s.Durability.Release(a, 150) },
 	} {
 		s := newStory(t, config.AcksQuorum)
 		s.samples[p].SyncStandbys = []string{"a"}
@@ -39,7 +39,7 @@ func TestWhatWasServedUnderTheListBeforeIsNotCoveredByTheQuorumsWord(t *testing.
 		if s.probe(p); s.Incarnation().Unquorate != 150 {
 			t.Errorf("150 was served %s, and a failover is excused from %v on", name, s.Incarnation().Unquorate)
 		}
-		if s.Release(a, 160) {
+		if s.Durability.Release(a, 160) {
 			t.Error("a fill from the former synchronous replica is released")
 		}
 	}
@@ -54,13 +54,13 @@ func TestNoUnacknowledgedCommitIsCertain(t *testing.T) {
 	s.move(p, 150)
 	s.move(a, 150)
 	for _, member := range []int{a, b, p, a, p, p} {
-		if s.probe(member); s.Certain() != 100 {
-			t.Fatalf("strict reads see as far as %v, and a failover may keep only 100", s.Certain())
+		if s.probe(member); s.Durability.Certain() != 100 {
+			t.Fatalf("strict reads see as far as %v, and a failover may keep only 100", s.Durability.Certain())
 		}
 	}
 	s.move(b, 150)
-	if s.probe(b); s.Certain() != 150 {
-		t.Errorf("every replica has 150, and %v is certain", s.Certain())
+	if s.probe(b); s.Durability.Certain() != 150 {
+		t.Errorf("every replica has 150, and %v is certain", s.Durability.Certain())
 	}
 }
 
@@ -70,10 +70,10 @@ func TestACommitOnOneReplicaIsCertainOnceThePrimaryStillShowsItsList(t *testing.
 	s.rounds(p, a, b)
 	s.move(p, 150)
 	s.move(a, 150)
-	if s.probe(p, a, b); s.Secure() != 150 || s.Certain() != 100 || s.UncertainSince(150) == 0 {
-		t.Fatalf("%v is secure and %v certain, and no probe of the primary has left since", s.Secure(), s.Certain())
+	if s.probe(p, a, b); s.Durability.Secure() != 150 || s.Durability.Certain() != 100 || s.Durability.UncertainSince(150) == 0 {
+		t.Fatalf("%v is secure and %v certain, and no probe of the primary has left since", s.Durability.Secure(), s.Durability.Certain())
 	}
-	if s.probe(p); s.Certain() != 150 {
-		t.Errorf("%v is certain", s.Certain())
+	if s.probe(p); s.Durability.Certain() != 150 {
+		t.Errorf("%v is certain", s.Durability.Certain())
 	}
 }

@@ -33,8 +33,8 @@ func (rd *Reader) furthestAhead(now clock.Instant) int {
 	if newest.Sub(rd.proven.At) <= scoutLag && rd.scout.ahead == nil {
 		return -1
 	}
-	if primary := rd.ledger.Primary(); primary >= 0 && rd.prober.Answering(now, primary) {
-		if newest.Sub(rd.ledger.Within(rd.ledger.Received()).At) > scoutLag && rd.speaksForScout(primary) && rd.continuesStream(primary) {
+	if primary := rd.ledger.Leadership.Primary(); primary >= 0 && rd.prober.Answering(now, primary) {
+		if newest.Sub(rd.ledger.Within(rd.ledger.Continuity.Received()).At) > scoutLag && rd.speaksForScout(primary) && rd.continuesStream(primary) {
 			return primary
 		}
 		return -1
@@ -54,7 +54,7 @@ func (rd *Reader) furthestAhead(now clock.Instant) int {
 //  2. A scout on the primary goes on from the stream's position, and does not name the keys in which the two logs differ.
 func (rd *Reader) continuesStream(primary int) bool {
 	reached := rd.reachedByNodes().After
-	return reached <= rd.ledger.History().Began() || reached >= rd.members[primary].firstHeld
+	return reached <= rd.ledger.Leadership.History().Began() || reached >= rd.members[primary].firstHeld
 }
 
 // reachedByNodes says where a scout must start to continue from the feed, or is zero if that is not known.

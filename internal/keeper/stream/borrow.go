@@ -18,7 +18,7 @@ func (rd *Reader) waitsLong(m *proof.Member) bool { return m.Received.Sub(rd.pro
 
 // lends reports whether the keeper takes facts from a member that is not the source of its open stream.
 func (rd *Reader) lends(member int) bool {
-	if !rd.ledger.IsPrimary(rd.stream.member) || !rd.ledger.IsReplica(member) || rd.facts.Catalog == nil {
+	if !rd.ledger.Leadership.IsPrimary(rd.stream.member) || !rd.ledger.Leadership.IsReplica(member) || rd.facts.Catalog == nil {
 		return false
 	}
 	return rd.borrowed || rd.waitsLong(rd.ledger.Member(member))

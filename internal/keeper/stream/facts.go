@@ -59,7 +59,7 @@ func (rd *Reader) learnFacts(now clock.Instant, member int) {
 func (rd *Reader) speaksForFacts(member int) bool {
 	m := rd.ledger.Member(member)
 	switch {
-	case !rd.ledger.OnHistory(member) || !rd.ledger.Verified(member):
+	case !rd.ledger.Leadership.OnHistory(member) || !rd.ledger.Continuity.Verified(member):
 		return false
 	case rd.stream.state == open && member == rd.stream.member:
 		return !rd.mayHideBorrowed(m)
@@ -84,7 +84,7 @@ func (rd *Reader) adoptSighted(now clock.Instant, member int) {
 	if s.last.Replayed < rd.facts.Since {
 		p.sighting = sighting{}
 		return
-	} else if rd.facts.Catalog != nil && s.end > rd.ledger.Secure() {
+	} else if rd.facts.Catalog != nil && s.end > rd.ledger.Durability.Secure() {
 		return
 	}
 	facts := factsOf(&s.last)
@@ -123,7 +123,7 @@ func factsOf(m *proof.Member) protocol.Facts {
 
 // learnDoubts goes by the primary's settings, since they are the writers'.
 func (rd *Reader) learnDoubts(member int) {
-	if m := rd.ledger.Member(member); rd.ledger.IsPrimary(member) && rd.facts.Catalog != nil && factsOf(m).Version() == rd.facts.Version() {
+	if m := rd.ledger.Member(member); rd.ledger.Leadership.IsPrimary(member) && rd.facts.Catalog != nil && factsOf(m).Version() == rd.facts.Version() {
 		if catalog := rd.facts.Catalog.WithDoubts(m.Catalog.Doubts()); catalog != rd.facts.Catalog {
 			rd.facts.Catalog = catalog
 			rd.subscribers.ReportToAll()
@@ -136,7 +136,7 @@ func (rd *Reader) Facts() protocol.Facts { return rd.facts }
 
 // FactsState describes the facts for a report, without the facts themselves or the drops.
 func (rd *Reader) FactsState() protocol.FactsState {
-	state := protocol.FactsState{Version: rd.facts.Version(), FactsThrough: rd.factsThrough, Doubts: append(rd.facts.Catalog.Doubts(), rd.ledger.Doubts()...)}
+	state := protocol.FactsState{Version: rd.facts.Version(), FactsThrough: rd.factsThrough, Doubts: append(rd.facts.Catalog.Doubts(), rd.ledger.Leadership.Doubts()...)}
 	if rd.trust.straddled != wal.Never {
 		state.WritersEnded = rd.trust.straddled
 	}

@@ -101,7 +101,7 @@ func (rd *Reader) stepSurveys(now clock.Instant) {
 	default:
 		return
 	}
-	rd.effects.Survey(s.stream, member, origin.SurveyRequest{Through: s.running, History: rd.ledger.History(), Segment: source.Segment})
+	rd.effects.Survey(s.stream, member, origin.SurveyRequest{Through: s.running, History: rd.ledger.Leadership.History(), Segment: source.Segment})
 }
 
 // surveying is as in protocol.FeedState.

@@ -149,7 +149,7 @@ func (rd *Reader) Probed(now clock.Instant, member int, sample *origin.Sample, s
 	if sample.Primary && member == rd.stream.member {
 		rd.trust.unsettled(sample.Unsettled, sample.Replayed)
 	}
-	if rd.ledger.OnHistory(member) && rd.ledger.Verified(member) {
+	if rd.ledger.Leadership.OnHistory(member) && rd.ledger.Continuity.Verified(member) {
 		// A replica that is replaying a writer's commit shows it as ended, and cannot say where that record ends.
 		if sample.Primary || sample.After <= sample.Replayed {
 			rd.trust.writersEnded(sample.Catalog, sample.Straddled, sample.After)

@@ -24,7 +24,7 @@ type retention struct {
 }
 
 func (rd *Reader) releaseLog(now clock.Instant) {
-	r, primary := &rd.retention, rd.ledger.Primary()
+	r, primary := &rd.retention, rd.ledger.Leadership.Primary()
 	if primary < 0 || rd.config.Rank != 0 || rd.config.Trial || now.Sub(r.at) < ReleaseInterval {
 		return
 	}

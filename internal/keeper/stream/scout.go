@@ -105,7 +105,7 @@ func (rd *Reader) ScoutInside(id ScoutID, from, to wal.LSN) {
 // replicas hold log that they can never replay. A scout can tell that no commit lies in it.
 func (rd *Reader) Reached(lsn wal.LSN) proof.Proof {
 	s := &rd.scout
-	if s.state != open || lsn < s.torn.from || lsn >= s.torn.to || !s.history.Equal(rd.ledger.History()) {
+	if s.state != open || lsn < s.torn.from || lsn >= s.torn.to || !s.history.Equal(rd.ledger.Leadership.History()) {
 		return rd.ledger.Within(lsn)
 	}
 	reached := rd.ledger.Within(s.torn.to)
@@ -133,7 +133,7 @@ func (rd *Reader) closeScout() {
 func (rd *Reader) openScout(member int, request origin.ScoutRequest) {
 	s := &rd.scout
 	s.id++
-	s.state, s.stream, s.history, s.facts = opening, rd.stream.id, rd.ledger.History(), rd.facts.Version()
+	s.state, s.stream, s.history, s.facts = opening, rd.stream.id, rd.ledger.Leadership.History(), rd.facts.Version()
 	s.after, s.early, request.History = request.After, rd.stream.state != open, s.history
 	rd.effects.OpenScout(s.id, member, request)
 }
@@ -151,7 +151,7 @@ func (rd *Reader) stepScout(now clock.Instant) {
 	late := usable && !source.Primary && rd.log.Ready() && rd.proven.At != 0 &&
 		rd.ledger.Within(source.Replayed).At.Sub(rd.proven.At) > scoutLag &&
 		(rd.subscribers.Following() || rd.stream.partner.Primary || s.state != closed && !rd.PartnerWell(now))
-	primary := rd.ledger.Primary()
+	primary := rd.ledger.Leadership.Primary()
 	torn := usable && !source.Primary && source.Held > source.Replayed &&
 		rd.ledger.Newest().At.Sub(rd.ledger.Within(source.Replayed).At) > scoutLag && (primary < 0 || !rd.prober.Answering(now, primary))
 	needed := late || torn || usable && gap.From != 0
@@ -203,14 +203,14 @@ func (rd *Reader) scoutingSample() (*proof.Member, bool) {
 func (rd *Reader) speaksForScout(member int) bool {
 	m := rd.ledger.Member(member)
 	// A member that fails its probe may be shutting down, and would first send a scout all its log.
-	return rd.prober.Err(member) == nil && rd.ledger.Verified(member) &&
-		rd.ledger.OnHistory(member) && m.History.Equal(rd.ledger.History()) && factsOf(m).Version() == rd.facts.Version()
+	return rd.prober.Err(member) == nil && rd.ledger.Continuity.Verified(member) &&
+		rd.ledger.Leadership.OnHistory(member) && m.History.Equal(rd.ledger.Leadership.History()) && factsOf(m).Version() == rd.facts.Version()
 }
 
 // scoutCovers reports whether the scout has named every key that changed from one position to another.
 func (rd *Reader) scoutCovers(from, to wal.LSN) bool {
 	s := &rd.scout
-	return s.log.Base <= from && to <= s.log.Checked && s.history.Equal(rd.ledger.History()) && s.facts == rd.facts.Version()
+	return s.log.Base <= from && to <= s.log.Checked && s.history.Equal(rd.ledger.Leadership.History()) && s.facts == rd.facts.Version()
 }
 
 // ScoutLog holds the keys that the scout has named. It is empty while there is none.

@@ -18,7 +18,7 @@ const SecurePatience = 250 * time.Millisecond
 
 // awaitsSecurity reports whether a commit must be held back, and strips one that has waited for too long.
 func (rd *Reader) awaitsSecurity(now clock.Instant, r *Record) bool {
-	if r.End <= rd.ledger.Secure() {
+	if r.End <= rd.ledger.Durability.Secure() {
 		return false
 	}
 	if due := r.arrived.Add(SecurePatience); now < due {
@@ -38,7 +38,7 @@ func (rd *Reader) RecordEnd(upper wal.LSN, member int, at clock.Instant) wal.LSN
 	}
 	end := wal.Never
 	ends := rd.knownEnds()
-	if m := rd.ledger.Member(member); rd.ledger.OnHistory(member) && !m.Primary && m.Sent >= at && m.Receiver != 0 {
+	if m := rd.ledger.Member(member); rd.ledger.Leadership.OnHistory(member) && !m.Primary && m.Sent >= at && m.Receiver != 0 {
 		ends = append(ends, m.Held) // it replays only whole records
 	}
 	if later := rd.log.Between(upper, rd.log.Checked); len(later) > 0 {
@@ -57,7 +57,7 @@ func (rd *Reader) knownEnds() []wal.LSN {
 	ends := make([]wal.LSN, 0, 8)
 	for i := range rd.members {
 		switch m := rd.ledger.Member(i); {
-		case !rd.ledger.OnHistory(i):
+		case !rd.ledger.Leadership.OnHistory(i):
 		case m.Primary:
 			ends = append(ends, origin.PrimaryUpper(m.Inserted))
 		default:
@@ -69,8 +69,8 @@ func (rd *Reader) knownEnds() []wal.LSN {
 
 // CertainRecords is proof.Ledger.Certain, lowered to a record's end, since nodes compare bounds with it that lie within one.
 func (rd *Reader) CertainRecords() (end wal.LSN) {
-	certain := rd.ledger.Certain()
-	if !rd.ledger.Secures() {
+	certain := rd.ledger.Durability.Certain()
+	if !rd.ledger.Durability.Secures() {
 		return certain
 	}
 	if earlier := rd.log.Between(0, min(certain, rd.log.Checked)); len(earlier) > 0 {

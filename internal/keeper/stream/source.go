@@ -99,7 +99,7 @@ func (rd *Reader) fitnessByProbes(now clock.Instant, member int) fitness {
 	}
 	shared := rd.PartnerWell(now) && partner.Member == member
 	switch {
-	case !rd.prober.Answering(now, member) || !rd.ledger.OnHistory(member):
+	case !rd.prober.Answering(now, member) || !rd.ledger.Leadership.OnHistory(member):
 		return unfit
 	case m.Primary && len(m.SyncStandbys) > 0 && !rd.prober.AnyReplica(now, rd.prober.ReplicaReceives):
 		return unfit // none of its commits could be released
@@ -167,13 +167,13 @@ func (rd *Reader) lostWithPartner(now clock.Instant) bool {
 // source describes the stream, for nodes and through them for the other keeper.
 func (rd *Reader) source() *protocol.Source {
 	return &protocol.Source{Member: rd.stream.member, Primary: rd.ledger.Member(rd.stream.member).Primary,
-		Timeline: rd.ledger.History().Timeline, Fingerprint: rd.facts.Version().Fingerprint, WritersEnded: rd.trust.straddled}
+		Timeline: rd.ledger.Leadership.History().Timeline, Fingerprint: rd.facts.Version().Fingerprint, WritersEnded: rd.trust.straddled}
 }
 
 // HeardOfPartner takes the other keeper's source, as a node has told it.
 func (rd *Reader) HeardOfPartner(now clock.Instant, partner *protocol.Source) {
 	rd.stream.partner, rd.stream.partnerAt = *partner, now
-	if rd.ledger.History().Timeline != partner.Timeline {
+	if rd.ledger.Leadership.History().Timeline != partner.Timeline {
 		return
 	}
 	if catalog := rd.trust.catalog; catalog != nil && catalog.Fingerprint == partner.Fingerprint {

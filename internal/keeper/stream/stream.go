@@ -154,7 +154,7 @@ func (rd *Reader) closeStream(now clock.Instant) {
 // steer opens a stream on the best member, and leaves one that is unsafe or poor.
 func (rd *Reader) steer(now clock.Instant) {
 	s := &rd.stream
-	if rd.ledger.AwaitsRecord() {
+	if rd.ledger.Continuity.AwaitsRecord() {
 		rd.prober.ForceRecordAtMostEvery(now, prober.ForceInterval)
 	}
 	best := rd.bestSource(now)
@@ -188,8 +188,8 @@ func (rd *Reader) steer(now clock.Instant) {
 	}
 	// A source that has just been promoted joins the history once it is named. Until then none of its commits is validated.
 	source := rd.ledger.Member(s.member)
-	promoted := source.Primary && source.History.Descends(rd.ledger.History()) && !rd.config.Spec.Members[s.member].Out
-	unsafe := source.Started != s.run || !rd.ledger.OnHistory(s.member) && !promoted
+	promoted := source.Primary && source.History.Descends(rd.ledger.Leadership.History()) && !rd.config.Spec.Members[s.member].Out
+	unsafe := source.Started != s.run || !rd.ledger.Leadership.OnHistory(s.member) && !promoted
 	if unsafe || now.Sub(s.goodAt) > grace || now.Sub(s.checkedAt) > unvalidatedLimit {
 		rd.closeStream(now)
 		return

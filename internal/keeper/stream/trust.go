@@ -260,7 +260,7 @@ func (rd *Reader) WritersEnded() wal.LSN { return rd.trust.straddled }
 // HeardWritersEnded takes such a position that an earlier keeper found, under a version of the facts.
 func (rd *Reader) HeardWritersEnded(ended wal.Position, under protocol.FactsVersion) {
 	earlier := ended.LSN != 0 && ended.LSN < rd.trust.straddled
-	if earlier && under == rd.facts.Version() && rd.ledger.History().Contains(ended) {
+	if earlier && under == rd.facts.Version() && rd.ledger.Leadership.History().Contains(ended) {
 		rd.trust.writersEnded(rd.facts.Catalog, nil, ended.LSN)
 	}
 }

@@ -27,12 +27,12 @@ func (rd *Reader) validate(now clock.Instant) {
 	}
 	if source.Primary && !flaw.On(flaw.Durability) {
 		// A primary streams a commit that no replica has yet, and that a promotion would erase.
-		limit = min(limit, rd.ledger.Received())
+		limit = min(limit, rd.ledger.Continuity.Received())
 		// It also flushes DDL before it shows it, and a replica may show that to a session meanwhile.
 		// Only a replica that has got further and shows the same facts, or a look at the primary's locks, rules that out.
 		if len(rd.config.Spec.Members) > 1 && ownFacts && !source.NoDDL && !flaw.On(flaw.HalfShown) {
-			limit = min(limit, rd.ledger.Replayed())
-			if rd.ledger.Replayed() < rd.facts.Since {
+			limit = min(limit, rd.ledger.Continuity.Replayed())
+			if rd.ledger.Continuity.Replayed() < rd.facts.Since {
 				limit = min(limit, l.Checked)
 			}
 		}
@@ -72,8 +72,8 @@ func (rd *Reader) AsksForDDL(member int) bool {
 	if member != rd.stream.member || len(rd.config.Spec.Members) == 1 || !rd.ledger.Member(member).Primary {
 		return false
 	}
-	late := rd.ledger.Replayed() < rd.received
-	rd.received = rd.ledger.Received()
+	late := rd.ledger.Continuity.Replayed() < rd.received
+	rd.received = rd.ledger.Continuity.Received()
 	return late || rd.borrowed && rd.waitsLong(rd.ledger.Member(member))
 }
 
@@ -85,7 +85,7 @@ func (rd *Reader) confirm(now clock.Instant) {
 	if s.state != open {
 		return
 	}
-	confirmed := max(s.confirmed, min(rd.log.Checked, rd.ledger.Received()))
+	confirmed := max(s.confirmed, min(rd.log.Checked, rd.ledger.Continuity.Received()))
 	if rd.couldChooseUs(s.member) {
 		confirmed = rd.unawaited.advance(now, s, &rd.ledger.Member(s.member).Sample, confirmed)
 	}
@@ -100,7 +100,7 @@ func (rd *Reader) confirm(now clock.Instant) {
 func (rd *Reader) replicaShowsNewerFacts() bool {
 	for i := range rd.config.Spec.Members {
 		m := rd.ledger.Member(i)
-		if rd.ledger.IsReplica(i) && m.Replayed >= rd.facts.Since && factsOf(m).Version() != rd.facts.Version() {
+		if rd.ledger.Leadership.IsReplica(i) && m.Replayed >= rd.facts.Since && factsOf(m).Version() != rd.facts.Version() {
 			return true
 		}
 	}
@@ -122,7 +122,7 @@ func (rd *Reader) validatingSample() (*proof.Member, bool) {
 
 // ofStreamsRun reports whether a sample of the source speaks for the stream's log.
 func (rd *Reader) ofStreamsRun(m *proof.Member) bool {
-	return m.Sent >= rd.stream.since && m.Started == rd.stream.run && rd.ledger.OnHistory(rd.stream.member) && rd.ledger.Verified(rd.stream.member)
+	return m.Sent >= rd.stream.since && m.Started == rd.stream.run && rd.ledger.Leadership.OnHistory(rd.stream.member) && rd.ledger.Continuity.Verified(rd.stream.member)
 }
 
 // ValidationNeeds reports whether a new probe of the member could move the checked position.
@@ -130,7 +130,7 @@ func (rd *Reader) ValidationNeeds(member int) bool {
 	if rd.stream.state != open || rd.log.Checked == rd.log.Head {
 		return false
 	}
-	secures := rd.ledger.Awaited(member) && rd.ledger.Secure() < rd.log.Head && !rd.ledger.Suffices(rd.stream.member)
-	awaitsReplay := rd.FromPrimary() && rd.ledger.Replayed() < rd.log.Head
+	secures := rd.ledger.Durability.Awaited(member) && rd.ledger.Durability.Secure() < rd.log.Head && !rd.ledger.Durability.Suffices(rd.stream.member)
+	awaitsReplay := rd.FromPrimary() && rd.ledger.Continuity.Replayed() < rd.log.Head
 	return member == rd.stream.member || secures || awaitsReplay
 }

@@ -114,10 +114,10 @@ func (w *World) doubt(shard *pgmodel.Shard, record protocol.Record) {
 	w.beginLine(shard, record.Doubt())
 }
 
-// keepVigil has a node that starts doubt the records that no running node has vouched for since a restore.
-func (w *World) keepVigil() {
+// keepTripwire has a node that starts doubt the records that no running node has vouched for since a restore.
+func (w *World) keepTripwire() {
 	for i, e := range w.entries {
-		if e.restored && !flaw.On(flaw.Vigil) {
+		if e.restored && !flaw.On(flaw.Tripwire) {
 			w.doubt(w.store.Shards[i], e.record)
 		}
 	}

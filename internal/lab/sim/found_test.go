@@ -22,11 +22,11 @@ func missing(kind pgmodel.Kind) func(*virtual.Loop) Setup {
 func TestAFillFromAReplicaOfAnUnseenPromotionIsNotLost(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"a replica follows between two probes", missing(pgmodel.Async), func(w *World) {
-		shard, _, heir, follower := w.firstShard()
+		shard, _, successor, follower := w.firstShard()
 		w.pass(second)
-		w.hide(heir, 500*ms)
+		w.hide(successor, 500*ms)
 		w.pass(200 * ms)
-		w.promote(heir, second)
+		w.promote(successor, second)
 		shard.Repoint(follower)
 		if w.pass(2 * second); w.counts.Lost > 0 {
 			w.checker.Failf(check.ReadYourWrites, "a session was told of a loss, though nothing was written")

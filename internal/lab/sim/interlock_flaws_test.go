@@ -10,7 +10,7 @@ import (
 )
 
 // keepersPart has the keeper's rule that goes with a rule of its surroundings. The same history fails without either.
-var keepersPart = map[flaw.Flaw]flaw.Flaw{flaw.LateRead: flaw.Watch, flaw.FormerLists: flaw.Lists, flaw.Vigil: flaw.Doubt, flaw.Prepared: flaw.Leaky}
+var keepersPart = map[flaw.Flaw]flaw.Flaw{flaw.LateRead: flaw.Watch, flaw.FormerLists: flaw.Lists, flaw.Tripwire: flaw.Doubt, flaw.Prepared: flaw.Leaky}
 
 func TestEachInterlockHistoryFailsWithoutItsRule(t *testing.T) {
 	for _, h := range slices.Concat(interlocks, outages) {

@@ -42,24 +42,24 @@ func (w *World) splitKeepers(m *pgmodel.Member, d time.Duration) *node {
 }
 
 // promoteHidden promotes a replica that no node reaches, while the old primary goes on answering.
-func (w *World) promoteHidden(meanwhile func(primary, heir *pgmodel.Member)) {
-	_, primary, heir, _ := w.firstShard()
+func (w *World) promoteHidden(meanwhile func(primary, successor *pgmodel.Member)) {
+	_, primary, successor, _ := w.firstShard()
 	w.pass(second)
-	w.hide(heir, 7*second)
+	w.hide(successor, 7*second)
 	w.pass(w.Between(0, second))
-	meanwhile(primary, heir)
+	meanwhile(primary, successor)
 	w.pass(w.Between(100*ms, second))
-	w.promote(heir, 5*second)
+	w.promote(successor, 5*second)
 }
 
 // forgetFailover has etcd go back to before a failover whose old primary still runs, and hides the new one.
 func (w *World) forgetFailover(stopNodes bool) {
-	shard, _, heir, _ := w.firstShard()
+	shard, _, successor, _ := w.firstShard()
 	w.pass(second)
 	restore := w.snapshotEtcd(shard)
-	w.promote(heir, 9*second)
+	w.promote(successor, 9*second)
 	w.pass(2 * second)
-	w.hide(heir, 6*second)
+	w.hide(successor, 6*second)
 	for _, n := range w.nodes {
 		if stopNodes {
 			w.killNode(n, w.Between(ms, 300*ms))
@@ -136,7 +136,7 @@ var interlocks = []history{
 		_, _, a, _ := w.firstShard()
 		w.markOut(a, 5*second)
 		w.pass(w.Between(0, 20*ms))
-		w.stray(a, 4*second)
+		w.promoteBeside(a, 4*second)
 	}}},
 	{rule: flaw.Triggers, breaks: stale, Scenario: Scenario{"the triggers are dropped while a replica is out of reach", watched, func(w *World) {
 		w.promoteHidden(func(primary, _ *pgmodel.Member) { w.dropTriggers(primary.Shard(), 6*second) })
@@ -153,11 +153,11 @@ var interlocks = []history{
 		w.rouseClients()
 	}}},
 	{rule: flaw.LateRead, breaks: stale, Scenario: Scenario{"a keeper that has lost the new primary hears late from etcd", watched, func(w *World) {
-		_, _, heir, _ := w.firstShard()
+		_, _, successor, _ := w.firstShard()
 		w.pass(second)
-		blind := w.splitKeepers(heir, 5*second)
+		blind := w.splitKeepers(successor, 5*second)
 		w.delay("a watch", &blind.watchDelay, 4*second, 4*second)
-		w.promote(heir, 5*second)
+		w.promote(successor, 5*second)
 	}}},
 	{rule: flaw.FormerLists, breaks: stale, Scenario: Scenario{"a new member is promoted before every node lists it", watched, func(w *World) {
 		w.pass(second)
@@ -169,15 +169,15 @@ var interlocks = []history{
 		w.pass(w.Between(0, second))
 		w.promote(m, 6*second)
 	}}},
-	{rule: flaw.Vigil, breaks: stale, Scenario: Scenario{"etcd is restored while no node runs", watched, func(w *World) { w.forgetFailover(true) }}},
+	{rule: flaw.Tripwire, breaks: stale, Scenario: Scenario{"etcd is restored while no node runs", watched, func(w *World) { w.forgetFailover(true) }}},
 	{rule: flaw.WriteBack, breaks: stale, Scenario: Scenario{"etcd is restored under running nodes", watched, func(w *World) { w.forgetFailover(false) }}},
 	{rule: flaw.Apart, breaks: []check.Promise{check.Interlock}, Scenario: Scenario{"a deposed primary commits in sight, and then out of it", watched, func(w *World) {
-		_, primary, heir, _ := w.firstShard()
+		_, primary, successor, _ := w.firstShard()
 		w.pass(second)
 		if w.Chance(0.5) {
 			w.splitKeepers(primary, 8*second)
 		}
-		w.promote(heir, 9*second)
+		w.promote(successor, 9*second)
 		w.obedient = false
 		w.pass(2 * second)
 		if w.Chance(0.7) {
@@ -191,11 +191,11 @@ var interlocks = []history{
 		}
 	}}},
 	{rule: flaw.NamedLock, breaks: overspent, Scenario: Scenario{"each keeper has the lock of another primary", twoNodes(pgmodel.Async), func(w *World) {
-		_, _, heir, _ := w.firstShard()
+		_, _, successor, _ := w.firstShard()
 		old := w.divideLocks()
 		old.etcd.Shut()
 		w.last(2*second, old.etcd.Open, "%s is cut off from etcd", old.id)
-		w.promote(heir, 2*second)
+		w.promote(successor, 2*second)
 	}}},
 	{rule: flaw.Acks, breaks: overspent, Scenario: Scenario{"one keeper has the primary's lock, and the other a majority", twoNodes(pgmodel.Undeclared), func(w *World) {
 		shard := w.store.Shards[0]
@@ -207,24 +207,24 @@ var interlocks = []history{
 		w.redeclare(shard)
 	}}},
 	{breaks: stale, Scenario: Scenario{"the primary restarts as a standby beside a deposed one that has admitted itself", watched, func(w *World) {
-		_, primary, heir, _ := w.firstShard()
+		_, primary, successor, _ := w.firstShard()
 		w.pass(second)
 		w.restartAsStandby(primary, second)
 		w.pass(100 * ms)
-		w.promote(heir, 6*second)
+		w.promote(successor, 6*second)
 		w.obedient = w.Chance(0.5)
 		w.pass(2500 * ms)
-		w.restartAsStandby(heir, 0)
+		w.restartAsStandby(successor, 0)
 	}}},
 	{breaks: stale, Scenario: Scenario{"a replica follows a deposed primary that has taken the new one's history", watched, func(w *World) {
-		_, primary, heir, _ := w.firstShard()
+		_, primary, successor, _ := w.firstShard()
 		w.pass(second)
 		w.restartAsStandby(primary, w.Between(100*ms, second))
 		if w.Chance(0.5) {
 			w.hide(primary, 6*second)
 		}
 		w.pass(50 * ms)
-		w.promote(heir, 6*second)
+		w.promote(successor, 6*second)
 		w.obedient = false
 	}}},
 	{breaks: stale, Scenario: Scenario{"the primary answers again after its twin was named, with no interlock", func(l *virtual.Loop) Setup {
@@ -232,28 +232,28 @@ var interlocks = []history{
 		setup.InterlockOff = true
 		return setup
 	}, func(w *World) {
-		_, primary, heir, _ := w.firstShard()
+		_, primary, successor, _ := w.firstShard()
 		w.pass(second)
-		w.hide(heir, w.Between(3*second, 5*second))
+		w.hide(successor, w.Between(3*second, 5*second))
 		w.restartAsStandby(primary, 200*ms)
 		w.pass(50 * ms)
-		w.promote(heir, 7*second)
+		w.promote(successor, 7*second)
 	}}},
 	{breaks: stale, Scenario: Scenario{"a twin first answers while the primary restarts", watched, func(w *World) {
-		_, primary, heir, _ := w.firstShard()
+		_, primary, successor, _ := w.firstShard()
 		w.pass(second)
 		w.restartAsStandby(primary, second)
 		w.pass(50 * ms)
-		w.promote(heir, 6*second)
+		w.promote(successor, 6*second)
 		w.pass(500 * ms)
 		lost := w.counts.Lost
-		w.restartAsStandby(heir, second)
+		w.restartAsStandby(successor, second)
 		if w.pass(second); w.counts.Lost > lost {
 			w.checker.Failf(check.ReadYourWrites, "a session was told of a loss, though the named primary has kept its log")
 		}
 	}}},
 	{breaks: stale, Scenario: Scenario{"one keeper hears late that an idle new primary has been named", watched, func(w *World) {
-		_, _, heir, _ := w.firstShard()
+		_, _, successor, _ := w.firstShard()
 		w.pass(second)
 		w.quiet = true
 		w.pass(200 * ms)
@@ -268,16 +268,16 @@ var interlocks = []history{
 				w.checker.Failf(check.Recovery, "%s is told that the failover has been undone", to)
 			}
 		}
-		w.promote(heir, 2*second)
+		w.promote(successor, 2*second)
 		w.pass(second)
 		w.rouseClients()
 	}}},
 	{breaks: stale, Scenario: Scenario{"the named primary leaves the list after its twin was passed over", watched, func(w *World) {
-		shard, primary, heir, _ := w.firstShard()
+		shard, primary, successor, _ := w.firstShard()
 		w.pass(second)
 		w.restartAsStandby(primary, 200*ms)
 		w.pass(50 * ms)
-		w.promote(heir, 9*second)
+		w.promote(successor, 9*second)
 		w.pass(2 * second)
 		w.disown(shard, 6*second)
 	}}},
@@ -295,17 +295,17 @@ var interlocks = []history{
 		w.Until(ms, func() bool { return open.Commit(w.store.Keys, func(pgmodel.Receipt) {}) })
 	}}},
 	{rule: flaw.Unrecorded, breaks: stale, Scenario: Scenario{"a keeper that cannot write the record reaches the new primary", watched, func(w *World) {
-		_, _, heir, _ := w.firstShard()
+		_, _, successor, _ := w.firstShard()
 		w.pass(second)
-		blind := w.splitKeepers(heir, 5*second)
+		blind := w.splitKeepers(successor, 5*second)
 		for _, n := range slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == blind }) {
 			n.etcd.Shut()
 			w.last(5*second, n.etcd.Open, "%s is cut off from etcd", n.id)
 		}
-		w.promote(heir, 5*second)
+		w.promote(successor, 5*second)
 	}}},
 	{rule: flaw.AnyMember, breaks: unwatched, Scenario: Scenario{"two replicas are promoted to one timeline number", watched, func(w *World) {
-		_, primary, heir, twin := w.firstShard()
+		_, primary, successor, twin := w.firstShard()
 		w.pass(second)
 		if w.Chance(0.5) {
 			w.separateMember(twin, second) // Otherwise even the forks may be the same.
@@ -313,19 +313,19 @@ var interlocks = []history{
 		}
 		w.crashMember(primary, 6*second)
 		w.pass(50 * ms)
-		w.promote(heir, 6*second)
+		w.promote(successor, 6*second)
 		w.obedient = false
 		w.pass(second)
 		lossless := !primary.Shard().MayHaveLostWrites()
-		w.stray(twin, 4*second)
+		w.promoteBeside(twin, 4*second)
 		if w.pass(4 * second); lossless && w.counts.Lost > 0 {
 			w.checker.Failf(check.ReadYourWrites, "a session was told of a loss, though the record tells the two apart")
 		}
 	}}},
 	{rule: flaw.Record, breaks: stale, Scenario: Scenario{"the named primary leaves the list while the deposed one runs", watched, func(w *World) {
-		shard, _, heir, _ := w.firstShard()
+		shard, _, successor, _ := w.firstShard()
 		w.pass(second)
-		w.promote(heir, 9*second)
+		w.promote(successor, 9*second)
 		w.pass(2 * second)
 		w.disown(shard, 6*second)
 		for _, n := range w.nodes {
@@ -339,8 +339,8 @@ var interlocks = []history{
 		setup.Unsealed = true
 		return setup
 	}, func(w *World) {
-		w.promoteHidden(func(primary, heir *pgmodel.Member) {
-			w.separateMember(heir, 2*second)
+		w.promoteHidden(func(primary, successor *pgmodel.Member) {
+			w.separateMember(successor, 2*second)
 			w.setUp(primary.Shard(), 0)
 		})
 	}}},

@@ -10,15 +10,15 @@ import (
 func TestAWriteOnATwinIsLostThoughThePrimaryHasRestarted(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"twins, and then a restart", watched, func(w *World) {
-		shard, twin, heir, _ := w.firstShard()
+		shard, twin, successor, _ := w.firstShard()
 		shard.TwinsInSight = true
 		w.pass(second)
 		w.quiet = true
 		w.pass(200 * ms)
 		w.failOverToTwins(200*ms, 2200*ms)
 		w.pass(second)
-		// Nodes miss the end of the heir's run, so another of its runs could have written there.
-		w.hide(heir, 500*ms)
+		// Nodes miss the end of the successor's run, so another of its runs could have written there.
+		w.hide(successor, 500*ms)
 		w.pass(100 * ms)
 		pad := func(m *pgmodel.Member, writes int) {
 			for range writes {
@@ -26,10 +26,10 @@ func TestAWriteOnATwinIsLostThoughThePrimaryHasRestarted(t *testing.T) {
 			}
 		}
 		pad(twin, 5)
-		pad(heir, 20)
+		pad(successor, 20)
 		twin.Write(w.store.Keys[:1], func(receipt pgmodel.Receipt) { w.clients[0].committed(receipt, true) })
 		w.pass(300 * ms)
-		w.crashMember(heir, 100*ms)
+		w.crashMember(successor, 100*ms)
 		w.pass(2 * second)
 		c := w.clients[0]
 		c.read(c.begin(true), cache.Session, w.store.Keys[0])

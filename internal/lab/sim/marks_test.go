@@ -9,15 +9,15 @@ import (
 // after a while. The primary from before them both still runs.
 func markAfterTwoFailovers(listedAfter time.Duration) Scenario {
 	return Scenario{"two failovers and a mark", watched, func(w *World) {
-		shard, primary, heir, _ := w.firstShard()
+		shard, primary, successor, _ := w.firstShard()
 		w.pass(second)
 		w.separateMember(primary, 9*second)
-		w.promote(heir, 9*second)
+		w.promote(successor, 9*second)
 		w.pass(second)
 		next := w.addReplica(shard, listedAfter)
 		w.promote(next, 8*second)
 		w.pass(w.Between(100*ms, second))
-		w.markOut(heir, 5*second)
+		w.markOut(successor, 5*second)
 	}}
 }
 

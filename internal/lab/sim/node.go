@@ -81,7 +81,7 @@ func (w *World) start(n *node) {
 	p.cache.Recall(w.owners)
 	p.cache.RecallRemains(w.accounts)
 	p.believed, p.settings = make([]entry, len(w.entries)), make([]int, len(w.entries))
-	w.keepVigil()
+	w.keepTripwire()
 	n.process, p.changedAt = p, w.Now()
 	w.register(n, placement.Joining)
 	p.after(w.Between(0, idleTick), p.tick)

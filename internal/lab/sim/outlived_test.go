@@ -22,7 +22,7 @@ func (w *World) splitOff(conceal func(*pgmodel.Member, time.Duration), atRestart
 	w.pass(second)
 	conceal(side, 6*second+w.Between(-300*ms, 1500*ms))
 	w.pass(100 * ms)
-	w.stray(side, 11*second)
+	w.promoteBeside(side, 11*second)
 	w.pass(5900 * ms)
 	w.crashMember(primary, 3*second)
 	atRestart()
@@ -74,15 +74,15 @@ func TestAFailoverToALaggingReplicaIsAdmittedHoweverLateItIsSeen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			keepsPromises(t, Scenario{name, watched, func(w *World) {
-				_, primary, heir, _ := w.firstShard()
+				_, primary, successor, _ := w.firstShard()
 				w.pass(second)
-				w.separateMember(heir, 5*second)
+				w.separateMember(successor, 5*second)
 				w.pass(4 * second)
 				w.crashMember(primary, 8*second)
-				away := unseen(w, heir)
-				w.promote(heir, 8*second)
-				if w.pass(away + 300*ms); !heir.TakesWrites() {
-					w.checker.Failf(check.Recovery, "%s has not been admitted", heir.Name)
+				away := unseen(w, successor)
+				w.promote(successor, 8*second)
+				if w.pass(away + 300*ms); !successor.TakesWrites() {
+					w.checker.Failf(check.Recovery, "%s has not been admitted", successor.Name)
 				}
 			}}, 20)
 		})
@@ -107,6 +107,6 @@ func TestAPromotionThatTakesNoWritesIsNoLossUnderADoubtedRecord(t *testing.T) {
 		late.etcd.Shut()
 		w.last(6*second, late.etcd.Open, "%s is cut off from etcd", late.id)
 		w.unlist(side, 7*second)
-		w.stray(side, 5*second)
+		w.promoteBeside(side, 5*second)
 	}}, 20)
 }

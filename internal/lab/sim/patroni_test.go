@@ -38,17 +38,17 @@ func TestRandomFaultsBesideAPromotionThatNoNodeSees(t *testing.T) {
 }
 
 // promoteAlone fails over as Patroni's strict mode does, and has the other replica follow only after a while.
-func (w *World) promoteAlone(d time.Duration) (heir *pgmodel.Member) {
+func (w *World) promoteAlone(d time.Duration) (successor *pgmodel.Member) {
 	shard, primary, _, _ := w.firstShard()
 	w.crashMember(primary, d+2*second)
 	w.pass(500 * ms)
 	shard.AcceptAnyStandby()
-	for heir == nil || !shard.Promote(heir, true) {
-		heir = virtual.Pick(w.Loop, shard.Members...)
+	for successor == nil || !shard.Promote(successor, true) {
+		successor = virtual.Pick(w.Loop, shard.Members...)
 	}
-	w.last(d, func() { w.promoted(heir, 0) }, "%s is promoted, and no replica follows it", heir.Name)
+	w.last(d, func() { w.promoted(successor, 0) }, "%s is promoted, and no replica follows it", successor.Name)
 	w.After(d+second, shard.NameMembers)
-	return heir
+	return successor
 }
 
 func TestUnchangedKeysStayHitsUntilAReplicaFollowsTheNewPrimary(t *testing.T) {

@@ -53,12 +53,12 @@ var interlockFaults = []faultKind{
 	},
 	func(w *World, t target) {
 		if virtual.Pick(w.Loop, w.markOut, w.unlist)(t.member, t.d+ms) {
-			w.stray(t.member, t.d)
+			w.promoteBeside(t.member, t.d)
 		}
 	},
 	func(w *World, t target) {
 		w.hide(t.member, t.d+ms)
-		w.stray(t.member, t.d)
+		w.promoteBeside(t.member, t.d)
 	},
 	func(w *World, t target) {
 		w.hide(t.member, time.Second+t.d)
@@ -103,10 +103,10 @@ func (w *World) promoteSoon(m *pgmodel.Member, d time.Duration) {
 	}, "%s is to be promoted", m.Name)
 }
 
-// stray promotes a replica beside the primary, and rewinds it after d. No keeper must be able to admit it until then.
-func (w *World) stray(m *pgmodel.Member, d time.Duration) {
-	if shard := m.Shard(); w.entries[shard.Number].record.Server != m.Name && shard.PromoteStray(m) {
-		w.last(d, func() { shard.Rejoin(m) }, "%s is promoted, and strays", m.Name)
+// promoteBeside promotes a replica beside the primary, and rewinds it after d. No keeper must be able to admit it until then.
+func (w *World) promoteBeside(m *pgmodel.Member, d time.Duration) {
+	if shard := m.Shard(); w.entries[shard.Number].record.Server != m.Name && shard.PromoteBeside(m) {
+		w.last(d, func() { shard.Rejoin(m) }, "%s is promoted beside the primary", m.Name)
 	}
 }
 

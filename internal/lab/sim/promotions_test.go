@@ -42,7 +42,7 @@ func TestRandomPromotionsBehindOneAddress(t *testing.T) {
 			func(w *World, t target) { w.restartAsStandby(t.shard.Primary, t.d/4) },
 			func(w *World, t target) { w.restoreEtcd(t.shard, second+t.d, w.Chance(0.5)) },
 			func(w *World, t target) { w.order(t.shard.Primary) },
-			func(w *World, t target) { w.stray(t.member, t.d) },
+			func(w *World, t target) { w.promoteBeside(t.member, t.d) },
 		})
 		w.playFaults(kinds, virtual.Pick(w.Loop, 500*ms, 2*second), 6*second)
 	}}, 100)

@@ -15,10 +15,10 @@ import (
 
 // failOverToTwins replaces a crashed primary, which is back after away and promotes itself again. Nobody stops it for d.
 func (w *World) failOverToTwins(away, d time.Duration) {
-	_, primary, heir, _ := w.firstShard()
+	_, primary, successor, _ := w.firstShard()
 	w.restartAsStandby(primary, away)
 	w.pass(50 * ms)
-	w.promote(heir, d)
+	w.promote(successor, d)
 }
 
 // expectBroken ends a test of a known bug.
@@ -66,12 +66,12 @@ func TestAWriteOnATwinIsLostToATokenThatNamesNoRun(t *testing.T) {
 
 // The keepers take a twin for the primary, while the replicas follow the other one.
 var unfollowedTwin = Scenario{"four members", twoNodes(pgmodel.Quorum), func(w *World) {
-	shard, _, heir, follower := w.firstShard()
+	shard, _, successor, follower := w.firstShard()
 	fourth := w.addReplica(shard, 0)
 	w.pass(4 * second)
 	w.quiet = true
 	w.pass(200 * ms)
-	w.hide(heir, 4*second)
+	w.hide(successor, 4*second)
 	w.failOverToTwins(200*ms, 3*second)
 	shard.Repoint(follower)
 	shard.Repoint(fourth)
@@ -99,11 +99,11 @@ func TestWritesOfALaterTimelineOutliveThePromotionOfATwinsFollower(t *testing.T)
 		members := w.store.Shards[0].Members
 		w.crashMember(members[2], 100*ms)
 		w.hide(members[3], 5*second)
-		for _, heir := range members[2:] {
+		for _, successor := range members[2:] {
 			w.pass(2 * second)
 			w.quiet = true
 			w.pass(500 * ms)
-			w.promote(heir, 0)
+			w.promote(successor, 0)
 			w.rouseClients()
 		}
 		w.pass(3 * second)
@@ -124,15 +124,15 @@ func TestAQuorumRecoversFromATwinOnceItsReplicasRestart(t *testing.T) {
 func TestAPreparedCommitOutlastsATwinThatIsNamedFirst(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"prepared", watched, func(w *World) {
-		shard, _, heir, _ := w.firstShard()
+		shard, _, successor, _ := w.firstShard()
 		w.pass(second)
 		w.stopEtcd(2 * second)
 		w.prepare(shard, 300*ms)
 		w.pass(100 * ms)
 		w.failOverToTwins(second, 6*second)
 		w.pass(1500 * ms)
-		heir.Crash()
-		w.last(100*ms, func() { heir.RestartAsStandby(3 * second) }, "%s crashes, and stays a standby for long", heir.Name)
+		successor.Crash()
+		w.last(100*ms, func() { successor.RestartAsStandby(3 * second) }, "%s crashes, and stays a standby for long", successor.Name)
 	}}, 30)
 }
 
@@ -143,7 +143,7 @@ func TestATwinDoesNotPassForANamedPrimaryThatRestartsAsAStandby(t *testing.T) {
 		setup.Unsealed = l.Chance(0.5)
 		return setup
 	}, func(w *World) {
-		shard, _, heir, _ := w.firstShard()
+		shard, _, successor, _ := w.firstShard()
 		w.quiet = true
 		w.pass(second)
 		w.failOverToTwins(200*ms, 6*second)
@@ -151,11 +151,11 @@ func TestATwinDoesNotPassForANamedPrimaryThatRestartsAsAStandby(t *testing.T) {
 		w.rouseClients()
 		w.obedient = true
 		w.pass(second)
-		heir.Crash()
+		successor.Crash()
 		w.obedient = false
-		w.last(600*ms, func() { heir.RestartAsStandby(second) }, "%s crashes, and stays a standby for a while", heir.Name)
+		w.last(600*ms, func() { successor.RestartAsStandby(second) }, "%s crashes, and stays a standby for a while", successor.Name)
 		if w.pass(200 * ms); w.Chance(0.5) {
-			w.order(heir)
+			w.order(successor)
 		}
 	}}, 30)
 }

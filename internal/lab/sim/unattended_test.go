@@ -153,7 +153,7 @@ var outages = []history{
 	{Scenario: Scenario{"a replica that no node lists dies, or is promoted beside the primary", unattended, func(w *World) {
 		m := w.addReplica(w.store.Shards[0], 8*second)
 		w.pass(second)
-		virtual.Pick(w.Loop, w.crashMember, w.stray)(m, 6*second)
+		virtual.Pick(w.Loop, w.crashMember, w.promoteBeside)(m, 6*second)
 		w.pass(3 * second)
 		w.resumes(1500 * ms)
 	}}},
@@ -228,11 +228,11 @@ func TestAPrimaryThatRestartsTakesWritesWithNoNode(t *testing.T) {
 func TestWhatADeposedPrimaryCommitsOutOfSightIsLost(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, Scenario{"deposed", watched, func(w *World) {
-		_, primary, heir, _ := w.firstShard()
+		_, primary, successor, _ := w.firstShard()
 		w.pass(second)
 		w.hide(primary, 8*second)
 		w.pass(w.Between(0, second))
-		w.promote(heir, 6*second)
+		w.promote(successor, 6*second)
 		w.obedient = false
 		w.store.Shards[0].Rejoin(w.store.Shards[0].Members[2])
 		w.resumes(3 * second)

@@ -11,5 +11,5 @@ const (
 	LateRead    Flaw = "late-read"    // a node's watch stands in for a linearizable read of the record
 	FormerLists Flaw = "former-lists" // keepers are not told of the lists that other nodes still use
 	WriteBack   Flaw = "write-back"   // a running node believes a record that etcd has gone back to
-	Vigil       Flaw = "vigil"        // so does a node that starts
+	Tripwire    Flaw = "tripwire"     // so does a node that starts
 )

@@ -148,7 +148,7 @@ func TestAChangeOutdatesOnlyTheEntriesThatItCanMakeWrong(t *testing.T) {
 		want   origin.Loss
 	}{
 		{"GRANT SELECT, UPDATE (status) ON t TO PUBLIC; GRANT SELECT ON low TO PUBLIC; GRANT USAGE ON TYPE mood TO PUBLIC", nothing},
-		{"CREATE ROLE heir; ALTER TABLE t OWNER TO heir; ALTER TABLE low OWNER TO heir; ALTER TYPE mood OWNER TO heir", nothing},
+		{"CREATE ROLE successor; ALTER TABLE t OWNER TO successor; ALTER TABLE low OWNER TO successor; ALTER TYPE mood OWNER TO successor", nothing},
 		{"CREATE INDEX ON t (status); COMMENT ON TABLE t IS 'x'; ALTER TABLE t ALTER status SET DEFAULT 'new'", nothing},
 		{"ALTER TABLE t ALTER status TYPE varchar(20), ALTER status SET NOT NULL", nothing},
 		{"ALTER TABLE t ADD uncached int DEFAULT 1", nothing},

@@ -42,7 +42,7 @@ func TestAPrimaryResumesPastAllThatItHadFlushed(t *testing.T) {
 func TestAReplicaThatAppliesLateHoldsItsWritesThroughARepointing(t *testing.T) {
 	t.Parallel()
 	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2})
-	heir, late := shard.Members[1], shard.Members[2]
+	successor, late := shard.Members[1], shard.Members[2]
 	p := open(t, shard, late)
 	shardtest.Must(t, late.SetApplyDelay(2*time.Second))
 	shard.Exec("INSERT INTO trips SELECT generate_series(1, 300000)")
@@ -51,8 +51,8 @@ func TestAReplicaThatAppliesLateHoldsItsWritesThroughARepointing(t *testing.T) {
 	p.until("the writes are received", func(s origin.Sample) bool { return s.Held >= written })
 
 	promoted := make(chan error, 1)
-	go func() { promoted <- shard.Promote(t.Context(), heir) }()
-	rising := open(t, shard, heir)
+	go func() { promoted <- shard.Promote(t.Context(), successor) }()
+	rising := open(t, shard, successor)
 	p.until("the replica follows the new primary", func(s origin.Sample) bool {
 		if s.Held < written {
 			t.Errorf("the replica went back from %s to %s", written, s.Held)

@@ -28,17 +28,17 @@ func keysOnly() config.Spec {
 func startDoomed(t *testing.T, id keyspace.Shard, surviving string) (primary *pgshard.Member, failOver func() *pgshard.Member) {
 	t.Helper()
 	shard := pgtest.Start(t, pgtest.Options{Replicas: 1, Async: true})
-	primary, heir := shard.Members[0], shard.Members[1]
+	primary, successor := shard.Members[0], shard.Members[1]
 	pgtest.Exec(t, primary, tripsSQL+";"+setup.SQL(keysOnly(), id, pgshard.TierRole))
 	pgtest.Exec(t, primary, surviving)
-	shardtest.AwaitSQL(t, heir, "SELECT pg_last_wal_replay_lsn() >= '"+pgtest.Value[string](t, primary, "SELECT pg_current_wal_flush_lsn()::text")+"'")
-	heir.Kill()
+	shardtest.AwaitSQL(t, successor, "SELECT pg_last_wal_replay_lsn() >= '"+pgtest.Value[string](t, primary, "SELECT pg_current_wal_flush_lsn()::text")+"'")
+	successor.Kill()
 	return primary, func() *pgshard.Member {
 		primary.Kill()
-		shardtest.Must(t, heir.Start(t.Context()))
-		pgtest.Exec(t, heir, "SELECT pg_promote()")
-		pgtest.Exec(t, heir, "SELECT freshet.admit(); ALTER ROLE CURRENT_USER SET freshet.replicas = 0")
-		return heir
+		shardtest.Must(t, successor.Start(t.Context()))
+		pgtest.Exec(t, successor, "SELECT pg_promote()")
+		pgtest.Exec(t, successor, "SELECT freshet.admit(); ALTER ROLE CURRENT_USER SET freshet.replicas = 0")
+		return successor
 	}
 }
 

@@ -39,7 +39,7 @@ func (r *run) restore(ctx context.Context) error {
 // last replica acknowledge writes. Both then go back to before that, and the old primary wakes.
 // The shard must never have failed over.
 func (r *run) undoFailover(ctx context.Context) error {
-	heir, err := r.snapshot(ctx, 1)
+	promoted, err := r.snapshot(ctx, 1)
 	if err != nil {
 		return err
 	}
@@ -53,14 +53,14 @@ func (r *run) undoFailover(ctx context.Context) error {
 
 	const receivedSQL = "SELECT (pg_last_wal_receive_lsn() - '0/0')::bigint"
 	var ours, theirs int64
-	err = errors.Join(query(ctx, heir.Member, receivedSQL, &ours), query(ctx, last.Member, receivedSQL, &theirs))
+	err = errors.Join(query(ctx, promoted.Member, receivedSQL, &ours), query(ctx, last.Member, receivedSQL, &theirs))
 	if theirs > ours {
-		heir, last = last, heir
+		promoted, last = last, promoted
 	}
-	err = errors.Join(err, execute(ctx, heir.Member, "SELECT pg_promote()"), execute(ctx, last.Member, "ALTER SYSTEM SET primary_slot_name = ''",
-		fmt.Sprintf("ALTER SYSTEM SET primary_conninfo = '%s&application_name=%s'", heir.DSN, last.Name), "SELECT pg_reload_conf()"))
+	err = errors.Join(err, execute(ctx, promoted.Member, "SELECT pg_promote()"), execute(ctx, last.Member, "ALTER SYSTEM SET primary_slot_name = ''",
+		fmt.Sprintf("ALTER SYSTEM SET primary_conninfo = '%s&application_name=%s'", promoted.DSN, last.Name), "SELECT pg_reload_conf()"))
 	time.Sleep(5 * time.Second)
-	err = errors.Join(err, heir.rollBack(ctx, r.dir), last.rollBack(ctx, r.dir))
+	err = errors.Join(err, promoted.rollBack(ctx, r.dir), last.rollBack(ctx, r.dir))
 	r.recorder.ForgetTimeline(0)
 	err = errors.Join(err, pause.Wait())
 	time.Sleep(8 * time.Second)

@@ -22,8 +22,8 @@ const (
 
 var errReplaced = errors.New("the primary has been replaced")
 
-// reign is what a Lossy generator has lately sent to one shard's primary. Any other generator has none.
-type reign struct {
+// term is what a Lossy generator has lately sent to one shard's primary. Any other generator has none.
+type term struct {
 	mu  sync.Mutex
 	dsn string
 	// routed is when a write was last sent there.
@@ -44,7 +44,7 @@ func (g *Generator) routeLossy(ctx context.Context, id trips.ID) (Route, error) 
 	if err != nil {
 		return route, err
 	}
-	r := &g.reigns[int(id)%len(g.reigns)]
+	r := &g.terms[int(id)%len(g.terms)]
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
@@ -71,7 +71,7 @@ func (g *Generator) routeLossy(ctx context.Context, id trips.ID) (Route, error) 
 func (g *Generator) committing(tx pgx.Tx, key trips.Key, old, next trips.Version, buildsOnOld bool) error {
 	now := g.Now()
 	if g.Lossy {
-		r := &g.reigns[int(g.Share.ID(key))%len(g.reigns)]
+		r := &g.terms[int(g.Share.ID(key))%len(g.terms)]
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		_, oldIsThere := g.Checker.Newest(key)
@@ -87,8 +87,8 @@ func (g *Generator) committing(tx pgx.Tx, key trips.Key, old, next trips.Version
 	return nil
 }
 
-// survey tells the checker which of a reign's writes its successor lacks.
-func (g *Generator) survey(ctx context.Context, r *reign, successor string) error {
+// survey tells the checker which of a term's writes its successor lacks.
+func (g *Generator) survey(ctx context.Context, r *term, successor string) error {
 	versions := map[trips.Key][]trips.Version{}
 	var ids []int64
 	for _, w := range r.writes {

@@ -16,7 +16,7 @@ func TestAWriteThatBuildsOnALostVersionIsNotCommitted(t *testing.T) {
 		t.Fatal(err)
 	}
 	share := trips.Share{Shards: 1, Generators: 1, Loaded: 1}
-	g := &Generator{Options: Options{Share: share, Lossy: true}, reigns: []reign{{dsn: successor}}}
+	g := &Generator{Options: Options{Share: share, Lossy: true}, terms: []term{{dsn: successor}}}
 	g.Checker = check.New(check.Options{Share: share, Keys: 1, Lossy: true})
 	old, certain := g.Checker.Newest(0)
 	g.Checker.FailedOver(check.Failover{}, []check.Loss{{Through: old.Rev}})

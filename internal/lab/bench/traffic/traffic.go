@@ -99,7 +99,7 @@ type Generator struct {
 	target   Target
 	sessions []session
 	store    *store
-	reigns   []reign
+	terms    []term
 	zero     time.Time
 	// handovers holds the session that is next to go to another generator.
 	handovers chan handover
@@ -134,7 +134,7 @@ func New(o Options) *Generator {
 		g.store.prepare += prepareStops
 	}
 	if o.Lossy {
-		g.reigns, g.store.route = make([]reign, o.Share.Shards), g.routeLossy
+		g.terms, g.store.route = make([]term, o.Share.Shards), g.routeLossy
 	}
 	g.main = g.newPacer(0)
 	g.shards = populate(w, o.Share, g.main.rng)

@@ -102,8 +102,8 @@ func (c *Checker) OriginRead(shard *pgmodel.Shard) {
 	}
 }
 
-// Strayed records a write that the tier cannot know of.
-func (c *Checker) Strayed(m *pgmodel.Member) {
+// WroteBeside records a write that the tier cannot know of.
+func (c *Checker) WroteBeside(m *pgmodel.Member) {
 	c.Failf(Interlock, "%s acknowledged a write, though no keeper may admit it", m.Name)
 }
 

@@ -36,8 +36,8 @@ type Member struct {
 	primary bool
 	// standing says that it has restarted as a standby, and is to be promoted again.
 	standing bool
-	// stray says that it was promoted while the primary stays in its office.
-	stray bool
+	// beside says that it was promoted while the primary stays in its office.
+	beside bool
 
 	// barred says that it is out of service, and is promoted only if the interlock would hold its writes. Records from before
 	// unaccountable were counted as safe without it, or it has had and lost them.

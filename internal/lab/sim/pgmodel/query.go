@@ -211,7 +211,7 @@ func (m *Member) upper() wal.LSN {
 	s := m.shard
 	s.bounded = max(s.bounded, upper)
 	// Until a promotion is admitted, the tier may go on reading from the members that it left behind.
-	if end, _ := s.Primary.tip().history.End(m.history().Timeline); upper > end && !m.stray {
+	if end, _ := s.Primary.tip().history.End(m.history().Timeline); upper > end && !m.beside {
 		s.diverged = true
 	}
 	return upper

@@ -188,13 +188,13 @@ func (s *Shard) Promote(m *Member, careful bool) bool {
 	return true
 }
 
-// PromoteStray promotes a replica that no keeper may admit, and leaves the primary in its office. It reports
-// whether it could. Any write that the stray acknowledges is reported to the Observer.
-func (s *Shard) PromoteStray(m *Member) bool {
+// PromoteBeside promotes a replica that no keeper may admit, and leaves the primary in its office. It reports
+// whether it could. Any write that this server acknowledges is reported to the Observer.
+func (s *Shard) PromoteBeside(m *Member) bool {
 	if m.primary || m.standing || !m.active() || !m.wouldWait() {
 		return false
 	}
-	m.stray = true
+	m.beside = true
 	m.promote()
 	return true
 }
@@ -203,7 +203,7 @@ func (s *Shard) PromoteStray(m *Member) bool {
 // unless it has been told to follow another by then. A deposed one may thus go on under a new timeline.
 func (m *Member) RestartAsStandby(d time.Duration) {
 	s := m.shard
-	if m.Up() || !m.primary || m.stray {
+	if m.Up() || !m.primary || m.beside {
 		m.Start()
 		return
 	}
@@ -246,7 +246,7 @@ func (s *Shard) Rejoin(m *Member) {
 		m.standing = false
 		shared := m.sharedWith(s.Primary)
 		m.log, m.replayed = slices.Clone(m.log[:shared]), shared
-		m.primary, m.stray, m.upstream, m.led = false, false, s.Primary, 0
+		m.primary, m.beside, m.upstream, m.led = false, false, s.Primary, 0
 	default:
 		s.Repoint(m)
 	}

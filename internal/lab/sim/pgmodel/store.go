@@ -27,8 +27,8 @@ type Observer interface {
 	Acknowledged(record *Record)
 	// OriginRead is called for each key that a member reads for the tier, and several times for a long list.
 	OriginRead(shard *Shard)
-	// Strayed is called when a server that no keeper may admit acknowledges a write.
-	Strayed(m *Member)
+	// WroteBeside is called when a server that no keeper may admit acknowledges a write.
+	WroteBeside(m *Member)
 	// Harmed is called when the tier has weakened the store.
 	Harmed(shard *Shard, how string)
 }

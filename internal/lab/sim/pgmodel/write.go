@@ -42,7 +42,7 @@ func (m *Member) insert(r *Record) {
 	last := m.tip()
 	r.Shard, r.Lost, r.flushed = m.shard, m != m.shard.Primary, m.loop.Now()
 	r.SeemedSafe, r.beside = r.Lost && m.shard.Primary.barred, m.shard.Primary.run
-	m.shard.diverged = m.shard.diverged || r.Lost && !m.stray
+	m.shard.diverged = m.shard.diverged || r.Lost && !m.beside
 	// With few sizes, the two sides of a fork often end records at the very same LSN.
 	r.End, r.nextXID = last.End+minRecordBytes*wal.LSN(1+m.loop.IntN(2)), last.nextXID+1
 	if r.kind == runningXacts {
@@ -242,8 +242,8 @@ func (m *Member) finish(c *commit) {
 	m.waiting = slices.DeleteFunc(m.waiting, func(other *commit) bool { return other == c })
 	m.decode()
 	r := c.record
-	if m.stray {
-		m.shard.store.observer.Strayed(m)
+	if m.beside {
+		m.shard.store.observer.WroteBeside(m)
 	}
 	if r.Lost && m.shard.Kind.Synchronous() {
 		return // the operator fenced this primary while the acknowledgement was on its way

@@ -13,7 +13,7 @@ import (
 )
 
 // The node started after the primary's restart, so it does not know the run that the part names.
-func TestAStrayStaysWhileAFailoverCouldDiscardIt(t *testing.T) {
+func TestAnUnknownPartStaysWhileAFailoverCouldDiscardIt(t *testing.T) {
 	const first = clock.Instant(time.Hour)
 	for _, test := range []struct {
 		name        string
@@ -29,9 +29,9 @@ func TestAStrayStaysWhileAFailoverCouldDiscardIt(t *testing.T) {
 		l := k.Change(func(l *Layout) { l.Resize([]*Shard{shard}) })
 		shard.Store(&View{History: wal.History{System: 7, Timeline: 1}, Settled: test.settled, Lineage: Lineage{start: wal.SeamAt(200), Unanimous: first}})
 		part := token.Part{Incarnation: 5, Position: wal.Position{Timeline: 1, LSN: test.at}}
-		var strays Strays
-		strays.shed(l, []token.Part{part}, first)
-		if left := strays.shed(l, []token.Part{part}, first.Add(time.Minute)); (len(left) == 1) != test.stays {
+		var unknown UnknownParts
+		unknown.shed(l, []token.Part{part}, first)
+		if left := unknown.shed(l, []token.Part{part}, first.Add(time.Minute)); (len(left) == 1) != test.stays {
 			t.Errorf("of a part that is %s, %v is left", test.name, left)
 		}
 	}
@@ -43,11 +43,11 @@ func TestATokenOfTooManyPartsIsParsedOnce(t *testing.T) {
 	for i := range parts {
 		parts[i] = token.Part{Shard: keyspace.Shard(i), Position: wal.Position{Timeline: 1, LSN: 1}}
 	}
-	var strays Strays
+	var unknown UnknownParts
 	var first *overgrown
 	for range 3 {
-		_, err := new(Layout).Shorten(&strays, &Read{Key: []byte("t:1"), Mode: read.Session, Token: token.Append(nil, parts)})
-		if first = cmp.Or(first, strays.refused.Load()); err == nil || first == nil || strays.refused.Load() != first {
+		_, err := new(Layout).Shorten(&unknown, &Read{Key: []byte("t:1"), Mode: read.Session, Token: token.Append(nil, parts)})
+		if first = cmp.Or(first, unknown.refused.Load()); err == nil || first == nil || unknown.refused.Load() != first {
 			t.Fatalf("the token was accepted, or parsed again: %v", err)
 		}
 	}

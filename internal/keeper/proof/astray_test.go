@@ -37,12 +37,12 @@ func TestAReplicaIsAstrayOnlyUntilItsLogIsThePrimarysAgain(t *testing.T) {
 	} {
 		s := newStory(t, config.AcksPrimary)
 		s.boots(p, 1, 10, 100)
-		if s.boots(c.restored, 2, 50, 60); !s.Astray(a) {
+		if s.boots(c.restored, 2, 50, 60); !s.Continuity.Astray(a) {
 			t.Fatalf("%s: it was not astray at first", name)
 		}
 		c.then(s)
-		if s.streams(); s.Astray(a) != c.astray {
-			t.Errorf("%s: astray is %t", name, s.Astray(a))
+		if s.streams(); s.Continuity.Astray(a) != c.astray {
+			t.Errorf("%s: astray is %t", name, s.Continuity.Astray(a))
 		}
 	}
 }

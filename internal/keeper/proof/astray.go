@@ -6,9 +6,9 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// stray tracks whether a replica has log that its primary has since lost, as after the primary was
+// divergence tracks whether a replica has log that its primary has since lost, as after the primary was
 // restored from a snapshot. Such a replica is astray: it answers without error, and its positions would pass for current.
-type stray struct {
+type divergence struct {
 	// replayed and held are the replica's positions as of the primary's last answer, and so before the
 	// primary's next probe was sent.
 	replayed, held wal.LSN
@@ -23,32 +23,32 @@ type stray struct {
 }
 
 // Astray reports whether a replica holds log that the primary has lost.
-func (c *continuity) Astray(i int) bool { return c.members[i].stray.astray }
+func (c *Continuity) Astray(i int) bool { return c.members[i].divergence.astray }
 
 // checkReplicas holds each replica against an answer of the primary, and lists those that are astray in its next incarnation.
 // restored says that the primary has started anew with less log. It reports whether a replica has just gone astray.
-func (c *continuity) checkReplicas(primary *Member, next *protocol.Incarnation, restored bool) (lost bool) {
-	kept := func(s *stray) bool { return primary.Explains(s.replayed) }
+func (c *Continuity) checkReplicas(primary *Member, next *protocol.Incarnation, restored bool) (lost bool) {
+	kept := func(s *divergence) bool { return primary.Explains(s.replayed) }
 	if restored {
 		// What it has written since is not what the replicas had then. Without a loss, a replica past
 		// Resumed may simply have followed the new incarnation before the old one's last answer arrived.
-		kept = func(s *stray) bool { return s.held <= next.Resumed }
+		kept = func(s *divergence) bool { return s.held <= next.Resumed }
 	}
 	for i := range c.members {
 		m := &c.members[i]
 		if m.Primary {
-			m.stray, m.supply = stray{}, supply{}
+			m.divergence, m.supply = divergence{}, supply{}
 			continue
 		}
 		c.confirmSupply(i, primary)
 		c.learnSender(i, primary)
-		s := &m.stray
+		s := &m.divergence
 		ahead := c.verify(m, primary)
-		if ahead || m.History.Equal(c.history) && !kept(s) {
+		if ahead || m.History.Equal(c.leadership.history) && !kept(s) {
 			lost = lost || !s.astray
 			c.markAstray(m, next.Booted)
 		} else {
-			c.reviewStray(i, next.Booted)
+			c.reviewAstray(i, next.Booted)
 		}
 		s.replayed, s.held = m.Replayed, m.Held
 		if s.astray {
@@ -59,8 +59,8 @@ func (c *continuity) checkReplicas(primary *Member, next *protocol.Incarnation, 
 }
 
 // markAstray is for a replica with log that the primary's run, which booted then, lacks.
-func (c *continuity) markAstray(m *Member, booted origin.ServerTime) {
-	s := &m.stray
+func (c *Continuity) markAstray(m *Member, booted origin.ServerTime) {
+	s := &m.divergence
 	if !s.astray {
 		s.from = 0
 		if booted != c.incarnation.Booted {
@@ -73,10 +73,10 @@ func (c *continuity) markAstray(m *Member, booted origin.ServerTime) {
 	m.descent = descent{}
 }
 
-// reviewStray is for any other replica. One that was astray counts again once its log or the primary's has changed, and it is verified.
-func (c *continuity) reviewStray(i int, booted origin.ServerTime) {
+// reviewAstray is for any other replica. One that was astray counts again once its log or the primary's has changed, and it is verified.
+func (c *Continuity) reviewAstray(i int, booted origin.ServerTime) {
 	m := &c.members[i]
-	s := &m.stray
+	s := &m.divergence
 	newRun := booted != c.incarnation.Booted
 	itsRunIsBack := s.from != 0 && s.from == booted
 	switch {
@@ -88,16 +88,16 @@ func (c *continuity) reviewStray(i int, booted origin.ServerTime) {
 	}
 }
 
-// forgetStrays is for a new log, against which every replica must be verified anew.
-func (c *continuity) forgetStrays() {
+// forgetReplicas is for a new log, against which every replica must be verified anew.
+func (c *Continuity) forgetReplicas() {
 	for i := range c.members {
-		c.members[i].stray, c.members[i].descent = stray{}, descent{}
+		c.members[i].divergence, c.members[i].descent = divergence{}, descent{}
 	}
 }
 
 // Beware takes a node's word that a replica was astray, which may be from before this keeper started.
-func (c *continuity) Beware(i int) {
-	if m := &c.members[i]; !m.stray.astray && !m.Primary && !c.Verified(i) {
-		m.stray.astray, m.stray.restarted = true, true
+func (c *Continuity) Beware(i int) {
+	if m := &c.members[i]; !m.divergence.astray && !m.Primary && !c.Verified(i) {
+		m.divergence.astray, m.divergence.restarted = true, true
 	}
 }

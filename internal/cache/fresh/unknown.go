@@ -12,29 +12,49 @@ import (
 	"github.com/freshet/freshet/internal/protocol"
 )
 
-// maxStrays bounds the memory of strays. To forget one only keeps it in its token for longer.
-const maxStrays = 16 << 10
-
-// Strays gets rid of token parts that name a shard or a run of a primary which this node does not know. Each makes
+// UnknownParts gets rid of token parts that name a shard or a run of a primary which this node does not know. Each makes
 // its session's reads wait for a new proof, and would stay in the token until the session read from that very shard.
 //
 // Such a part may be of a new shard or primary, so it cannot be dropped at once. But its write happened before this
-// node first saw the part, and 2 s after that every read reflects the write anyway. So Strays remembers those times.
-type Strays struct {
-	mu   sync.Mutex
-	seen map[stray]clock.Instant
+// node first saw the part, and 2 s after that every read reflects the write anyway. So UnknownParts remembers those times.
+type UnknownParts struct {
+	seen sightings
 	// refused is the last token that had too many parts. Each key of a multi-get brings the same one.
 	refused atomic.Pointer[overgrown]
 }
 
-type stray struct {
+// maxSightings bounds their memory. To forget one only has the node doubt its part for longer.
+const maxSightings = 16 << 10
+
+// sightings remembers when the node first saw each of some token parts.
+type sightings struct {
+	mu    sync.Mutex
+	first map[partName]clock.Instant
+}
+
+type partName struct {
 	shard       keyspace.Shard
 	incarnation token.Incarnation
 	position    wal.Position
 }
 
-// shed returns the parts less the strays that the staleness bound implies.
-func (s *Strays) shed(l *Layout, parts []token.Part, arrived clock.Instant) []token.Part {
+// note records that a read brought a part, and returns when the first did.
+func (s *sightings) note(part *token.Part, arrived clock.Instant) clock.Instant {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	name := partName{part.Shard, part.Incarnation, part.Position}
+	if first, seen := s.first[name]; seen {
+		return first
+	}
+	if s.first == nil || len(s.first) > maxSightings {
+		s.first = map[partName]clock.Instant{}
+	}
+	s.first[name] = arrived
+	return arrived
+}
+
+// shed returns the parts less the unknown ones that the staleness bound implies.
+func (s *UnknownParts) shed(l *Layout, parts []token.Part, arrived clock.Instant) []token.Part {
 	unknown := func(part token.Part) bool {
 		v := l.View(part.Shard)
 		if l.leftBehind(&part, nil) {
@@ -49,23 +69,14 @@ func (s *Strays) shed(l *Layout, parts []token.Part, arrived clock.Instant) []to
 	if !slices.ContainsFunc(parts, unknown) {
 		return parts
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.seen == nil || len(s.seen) > maxStrays {
-		s.seen = map[stray]clock.Instant{}
-	}
 	return slices.DeleteFunc(parts, func(part token.Part) bool {
 		if !unknown(part) {
 			return false
 		}
-		name := stray{part.Shard, part.Incarnation, part.Position}
-		first, seen := s.seen[name]
-		if !seen {
-			s.seen[name] = arrived
-		}
+		first := s.seen.note(&part, arrived)
 		// Until every member has answered, it may be of a primary whose loss is yet to be reported.
 		v := l.View(part.Shard)
-		return seen && arrived.Sub(first) > protocol.Bound && (v == nil || v.Lineage.Unanimous >= first && !v.mayYetLose(part.Position))
+		return arrived.Sub(first) > protocol.Bound && (v == nil || v.Lineage.Unanimous >= first && !v.mayYetLose(part.Position))
 	})
 }
 

@@ -12,11 +12,11 @@ import (
 	"github.com/freshet/freshet/internal/model/placement"
 )
 
-func awaitVigil(t *testing.T, c *Cluster) {
+func awaitTripwire(t *testing.T, c *Cluster) {
 	t.Helper()
-	eventually(t, "the vigil is unbroken", func() bool {
-		var v vigil
-		c.state.read(func(r *records) { v = r.vigil })
+	eventually(t, "the tripwire is unbroken", func() bool {
+		var v tripwire
+		c.state.read(func(r *records) { v = r.tripwire })
 		unbroken, _ := c.agent.unbroken(t.Context(), v)
 		return unbroken
 	})
@@ -33,7 +33,7 @@ func TestARestartOfEtcdIsNotHeldAgainstALaterMark(t *testing.T) {
 	w, r, a := marking(t)
 	eventually(t, "y is marked in", func() bool { return a.MarkOut(t.Context(), 0, "y", false) == nil })
 	w.snapshot(r) // which restarts etcd
-	awaitVigil(t, a)
+	awaitTripwire(t, a)
 	eventually(t, "y is marked out", func() bool { return a.MarkOut(t.Context(), 0, "y", true) == nil })
 	a.Close()
 	requireMarkStands(t, w.joinWith("a", r.addr, file("xy", 1)))
@@ -47,10 +47,10 @@ func TestAMarkStandsIfTheLastNodeLeavesJustAfterEtcdHasRestarted(t *testing.T) {
 	requireMarkStands(t, w.joinWith("a", r.addr, file("xy", 1)))
 }
 
-func TestAMarkDoesNotComeBackWithASnapshotFromAReleaseWithoutVigils(t *testing.T) {
+func TestAMarkDoesNotComeBackWithASnapshotFromAReleaseWithoutTripwires(t *testing.T) {
 	w, r, a := marking(t)
 	a.Close()
-	_, err := w.client.Delete(t.Context(), "/freshet/"+vigilKey)
+	_, err := w.client.Delete(t.Context(), "/freshet/"+tripwireKey)
 	must(t, err)
 	restore := w.snapshot(r)
 	a = w.joinWith("a", r.addr, file("xy", 1))
@@ -71,13 +71,13 @@ func TestARecordIsDoubtedOnlyIfEtcdMayHaveGoneBackUnseen(t *testing.T) {
 	start := func() *Cluster { return w.joinWith("a", r.addr, store) }
 	a := start()
 	old := name(t, a, 0, 0)
-	awaitVigil(t, a)
+	awaitTripwire(t, a)
 	a.Close()
 	a = start()
 	awaitRecord(t, a, old)
 
 	restore := w.snapshot(r) // which restarts etcd
-	awaitVigil(t, a)
+	awaitTripwire(t, a)
 	awaitRecord(t, a, old)
 	latest := name(t, a, 0, 1)
 	a.Close()
@@ -94,7 +94,7 @@ func TestARunningNodeUndoesTheRestoreOfARecord(t *testing.T) {
 	r := w.newRoute()
 	a := w.joinWith("a", r.addr, store)
 	old := name(t, a, 0, 0)
-	awaitVigil(t, a)
+	awaitTripwire(t, a)
 	restore := w.snapshot(r)
 	awaitRecord(t, a, old)
 	latest := name(t, a, 0, 1)
@@ -108,14 +108,14 @@ func TestARunningNodeUndoesTheRestoreOfARecord(t *testing.T) {
 }
 
 // With lease checkpoints, a restored copy may have the first lease's checkpoint and not the second's.
-func TestAGapThatACheckpointHasLeftIsNoVigil(t *testing.T) {
+func TestAGapThatACheckpointHasLeftIsNoTripwire(t *testing.T) {
 	w := newWorld(t)
 	a := w.join("a")
-	early, err := w.client.Grant(t.Context(), vigilSeconds-300)
+	early, err := w.client.Grant(t.Context(), tripwireSeconds-300)
 	must(t, err)
-	late, err := w.client.Grant(t.Context(), vigilSeconds)
+	late, err := w.client.Grant(t.Context(), tripwireSeconds)
 	must(t, err)
-	unbroken, err := a.agent.unbroken(t.Context(), vigil{early.ID, late.ID})
+	unbroken, err := a.agent.unbroken(t.Context(), tripwire{early.ID, late.ID})
 	if must(t, err); unbroken {
 		t.Error("it is taken for unbroken")
 	}
@@ -138,7 +138,7 @@ func TestANodeJoinsThoughEtcdIsRestoredAfterItHasReadTheRecords(t *testing.T) {
 	a := w.joinWith("a", r.addr, store)
 	name(t, a, 0, 0)
 	restore := w.snapshot(r)
-	awaitVigil(t, a)
+	awaitTripwire(t, a)
 	for range 500 { // The restored etcd must not reach the revision that the node waits for.
 		_, err := w.client.Put(t.Context(), "/other", "")
 		must(t, err)

@@ -19,16 +19,16 @@ import (
 // and the members' marks, until the operator repeats them.
 
 const (
-	// vigilSeconds is the time of both leases, which is longer than any pause of a cluster.
-	vigilSeconds = 365 * 24 * 60 * 60
-	// vigilGap is the time between their grants. etcd reports whole seconds.
-	vigilGap = 3 * time.Second
+	// tripwireSeconds is the time of both leases, which is longer than any pause of a cluster.
+	tripwireSeconds = 365 * 24 * 60 * 60
+	// tripwireGap is the time between their grants. etcd reports whole seconds.
+	tripwireGap = 3 * time.Second
 	// With its LeaseCheckpoint gates, etcd saves each lease's time left every five minutes, and resumes from that. A copy that is
 	// taken between the two leases' checkpoints shows a gap of minutes, and one from after them may show a second of rounding.
-	leastGap, mostGap = vigilGap - time.Second, vigilGap + 2*time.Second
+	leastGap, mostGap = tripwireGap - time.Second, tripwireGap + 2*time.Second
 )
 
-type vigil struct {
+type tripwire struct {
 	Early clientv3.LeaseID `json:"early,string"`
 	Late  clientv3.LeaseID `json:"late,string"`
 }
@@ -67,15 +67,15 @@ func (r *records) doubt() string {
 	return ""
 }
 
-// ensureVigil goes with each mark, so that only those of an earlier release lack a vigil. The one that it writes is broken.
-func (a *agent) ensureVigil() clientv3.Op {
+// ensureTripwire goes with each mark, so that only those of an earlier release lack a tripwire. The one that it writes is broken.
+func (a *agent) ensureTripwire() clientv3.Op {
 	const noSuchLease = -1
-	broken := a.operations([]change{put(vigilKey, vigil{noSuchLease, noSuchLease})})
-	return clientv3.OpTxn([]clientv3.Cmp{a.unchanged(vigilKey, 0)}, broken, nil)
+	broken := a.operations([]change{put(tripwireKey, tripwire{noSuchLease, noSuchLease})})
+	return clientv3.OpTxn([]clientv3.Cmp{a.unchanged(tripwireKey, 0)}, broken, nil)
 }
 
 // unbroken reports whether etcd has kept its leader since the leases were granted.
-func (a *agent) unbroken(ctx context.Context, v vigil) (bool, error) {
+func (a *agent) unbroken(ctx context.Context, v tripwire) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	// In this order, a slow answer cannot open a gap.
@@ -91,13 +91,13 @@ func (a *agent) unbroken(ctx context.Context, v vigil) (bool, error) {
 	return early.TTL > 0 && leastGap <= gap && gap <= mostGap, nil
 }
 
-// keepVigil has the first node that is in touch renew the vigil. It does not wait for a mark or a record, which would be in doubt until then.
-func (a *agent) keepVigil(ctx context.Context) {
+// keepTripwire has the first node that is in touch renew the tripwire. It does not wait for a mark or a record, which would be in doubt until then.
+func (a *agent) keepTripwire(ctx context.Context) {
 	for ok := true; ok; ok = sleep(ctx, renewEvery) {
-		var old vigil
+		var old tripwire
 		var wanted bool
 		a.state.read(func(r *records) {
-			old, wanted = r.vigil, a.connected.Load() && a.state.outdated() == nil
+			old, wanted = r.tripwire, a.connected.Load() && a.state.outdated() == nil
 			for id, alive := range r.alive {
 				wanted = wanted && (id >= a.cluster.self || alive.Starting)
 			}
@@ -106,22 +106,22 @@ func (a *agent) keepVigil(ctx context.Context) {
 			continue
 		}
 		if unbroken, err := a.unbroken(ctx, old); err == nil && !unbroken {
-			a.replaceVigil(ctx, old)
+			a.replaceTripwire(ctx, old)
 		}
 	}
 }
 
-// replaceVigil leaves any failure to the next round.
-func (a *agent) replaceVigil(ctx context.Context, old vigil) {
-	ctx, cancel := context.WithTimeout(ctx, vigilGap+2*requestTimeout)
+// replaceTripwire leaves any failure to the next round.
+func (a *agent) replaceTripwire(ctx context.Context, old tripwire) {
+	ctx, cancel := context.WithTimeout(ctx, tripwireGap+2*requestTimeout)
 	defer cancel()
 	client := a.client.Load()
-	early, err := client.Grant(ctx, vigilSeconds)
-	if err != nil || !sleep(ctx, vigilGap) {
+	early, err := client.Grant(ctx, tripwireSeconds)
+	if err != nil || !sleep(ctx, tripwireGap) {
 		return
 	}
-	unused := vigil{Early: early.ID}
-	if late, err := client.Grant(ctx, vigilSeconds); err == nil {
+	unused := tripwire{Early: early.ID}
+	if late, err := client.Grant(ctx, tripwireSeconds); err == nil {
 		unused.Late = late.ID
 		if a.vouch(ctx, unused) == nil {
 			unused = old
@@ -131,12 +131,12 @@ func (a *agent) replaceVigil(ctx context.Context, old vigil) {
 	_, _ = client.Revoke(ctx, unused.Late)
 }
 
-// vouch stores a vigil, once etcd is seen to have all that this node knows.
-func (a *agent) vouch(ctx context.Context, v vigil) error {
+// vouch stores a tripwire, once etcd is seen to have all that this node knows.
+func (a *agent) vouch(ctx context.Context, v tripwire) error {
 	if _, err := a.confirm(ctx, retryEvery); err != nil {
 		return err
 	}
-	return a.commit(ctx, nil, put(vigilKey, v))
+	return a.commit(ctx, nil, put(tripwireKey, v))
 }
 
 // watchedOver reports whether a restore could bring back anything that would be believed.
@@ -154,28 +154,28 @@ func (r *records) believedRecords() map[string]storedRecord {
 	return believed
 }
 
-// outstayVigil keeps a node that is to stop until a broken vigil has been replaced, since it may be the last that can vouch for etcd.
-func (a *agent) outstayVigil(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 2*vigilGap)
+// outstayTripwire keeps a node that is to stop until a broken tripwire has been replaced, since it may be the last that can vouch for etcd.
+func (a *agent) outstayTripwire(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*tripwireGap)
 	defer cancel()
-	var found vigil
+	var found tripwire
 	var needed bool
-	a.state.read(func(r *records) { found, needed = r.vigil, r.watchedOver() })
+	a.state.read(func(r *records) { found, needed = r.tripwire, r.watchedOver() })
 	if !needed {
 		return
 	}
 	if unbroken, err := a.unbroken(ctx, found); err == nil && !unbroken {
-		_ = a.state.await(ctx, func(r *records) bool { return r.vigil != found }) // a later node then has its doubts
+		_ = a.state.await(ctx, func(r *records) bool { return r.tripwire != found }) // a later node then has its doubts
 	}
 }
 
-// checkVigil doubts the records and marks if etcd may have gone back unseen. Nodes that run get the time to show that it has not.
-func (a *agent) checkVigil(ctx context.Context, alone bool) error {
-	var found vigil
+// checkTripwire doubts the records and marks if etcd may have gone back unseen. Nodes that run get the time to show that it has not.
+func (a *agent) checkTripwire(ctx context.Context, alone bool) error {
+	var found tripwire
 	var needed bool
-	a.state.read(func(r *records) { found, needed = r.vigil, r.watchedOver() })
-	// A cluster has no vigil for its first seconds, in which its nodes are starting.
-	if !needed || found == (vigil{}) && !alone {
+	a.state.read(func(r *records) { found, needed = r.tripwire, r.watchedOver() })
+	// A cluster has no tripwire for its first seconds, in which its nodes are starting.
+	if !needed || found == (tripwire{}) && !alone {
 		return nil
 	}
 	unbroken, err := a.unbroken(ctx, found)
@@ -183,15 +183,15 @@ func (a *agent) checkVigil(ctx context.Context, alone bool) error {
 		return err
 	}
 	if !alone {
-		waiting, cancel := context.WithTimeout(ctx, 3*vigilGap)
+		waiting, cancel := context.WithTimeout(ctx, 3*tripwireGap)
 		defer cancel()
-		if a.state.await(waiting, func(r *records) bool { return r.vigil != found || !r.watchedOver() }) == nil {
+		if a.state.await(waiting, func(r *records) bool { return r.tripwire != found || !r.watchedOver() }) == nil {
 			return nil
 		}
 	}
 	var marks doubts
 	a.state.read(func(r *records) { marks = r.outMarks() })
-	if len(marks) > 0 && found != (vigil{}) {
+	if len(marks) > 0 && found != (tripwire{}) {
 		if err := a.commit(ctx, nil, put(doubtedKey, marks)); err != nil {
 			return err
 		}
