@@ -112,3 +112,12 @@ func TestAPlanOfShardsHasOnlyTheRoutingThatItIsTold(t *testing.T) {
 	check(t, err)
 	c.adopt(file)
 }
+
+func TestAPlanDoesNotTakeAShardsMembersForShards(t *testing.T) {
+	t.Parallel()
+	c := newTier(t)
+	c.addShard(layout{store: pgtest.Options{Replicas: 1}})
+	s := c.shards[0]
+	printed, _ := exec.Command(binary(t), "doctor", "--plan", "--routing", "{by: modulo}", "--route-by", "id", s.Primary().DSN, s.Members[1].DSN).CombinedOutput()
+	check(t, complain(strings.Contains(string(printed), "it is a replica, perhaps of another shard"), "the plan is:\n%s", printed))
+}

@@ -35,7 +35,10 @@ func Foresee(ctx context.Context, spec config.Spec, password func(url string) st
 		m, n := members[0], report.at(fmt.Sprintf("shard %d", s))
 		judgeMember(n, m, sharing(shards, m.server))
 		judgeReserved(n, m, false)
-		if m.server.Replica || m.server.Patroni || len(m.server.Standbys) > 0 {
+		if m.server.Replica && len(shards) > 1 {
+			// Shards that were made from one backup have the same identifiers, so those do not say whose replica it is.
+			n.fault("it is a replica, perhaps of another shard that is given", "give one URL for each shard, that of its primary")
+		} else if m.server.Replica || m.server.Patroni || len(m.server.Standbys) > 0 {
 			n.warn("it has or may get other servers, and the starting file lists only this one",
 				"before the set-up, list them all under the shard's members, or give the shard patroni; a promoted server takes no write until a node reaches it")
 		}
