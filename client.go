@@ -52,6 +52,7 @@ func (c *Client) Get(ctx context.Context, key string) (Row, error) {
 
 // GetStrict is like Get, but reflects every write acknowledged before the call. It waits for the
 // node to hear from the database, which takes a few milliseconds.
+// On a shard with no replica it is a query to PostgreSQL, and waits for a new connection to it.
 func (c *Client) GetStrict(ctx context.Context, key string) (Row, error) {
 	return c.get(ctx, dispatch.Request{Mode: read.Strict}, key)
 }

@@ -22,6 +22,12 @@ import (
 // Tx must be the outermost transaction, not a savepoint. Once it has committed, its connection is
 // free and its statements fail. One more tx.Commit, as by pgx.BeginFunc, does nothing and returns nil.
 // A tx.Rollback returns pgx.ErrTxClosed, as usual.
+//
+// Commit depends on pgx's internals. It refuses, before it commits, a release that has changed them, and a
+// wrapper of pgx.Tx that does not pass LargeObjects on.
+//
+// Give the wait for the transaction's connection an earlier deadline than the write, as Write does. Otherwise,
+// after a stall, each write can get a connection just in time to lose it, and none commits while the load lasts.
 func (s *Session) Commit(ctx context.Context, tx pgx.Tx, keys ...string) error {
 	return s.cover(commit(ctx, tx, keys))
 }

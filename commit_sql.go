@@ -14,6 +14,9 @@ import (
 // CommitSQL is Commit for package database/sql, and takes one more round trip. The transaction must
 // come from pgx's driver, github.com/jackc/pgx/v5/stdlib: no other shows that a commit's wait for a
 // replica was cancelled. With another, it is rolled back.
+//
+// The second round trip ends an empty transaction. If that is not done 1 s after ctx has ended, the
+// connection is closed, and the call returns the commit's outcome.
 func (s *Session) CommitSQL(ctx context.Context, tx *sql.Tx, keys ...string) error {
 	batch := sqlBatch{keys: keys}
 	_, err := tx.ExecContext(ctx, "COMMIT", &batch)

@@ -8,6 +8,8 @@ import (
 
 // The ways in which a read fails. Test for them with errors.Is. A read that ends at its context's
 // deadline matches context.DeadlineExceeded, and one of these only if the cluster was to blame.
+// Telling a failed node from a slow one takes about 25 ms by default, so a shorter deadline may give an error
+// that is not Retryable. Cancellation is noticed within 3 ms, or a quarter of the wait so far.
 var (
 	// ErrRefused says that no answer could be proven fresh in time, within the origin limit.
 	ErrRefused = dispatch.ErrRefused
@@ -27,6 +29,8 @@ var (
 )
 
 // The ways in which Session.Write and Session.Commit fail. Each error matches exactly one, and its cause.
+// So errors.As reaches PostgreSQL's own error, except a serialization failure or deadlock that came after the
+// commit. None is pgconn.SafeToRetry.
 var (
 	// ErrNotCommitted says that the call committed nothing.
 	ErrNotCommitted = errors.New("the transaction did not commit")
@@ -35,9 +39,13 @@ var (
 	ErrCommitUnknown = errors.New("the transaction may have committed")
 	// ErrUnacknowledged says that the primary committed, but without the durability that the
 	// shard is declared to have. A failover may undo the write, and no promise covers it.
+	//
+	// The wait for a replica was cancelled, or synchronous_commit was too low, if only by SET LOCAL. Or the
+	// connection failed just after the commit. Or the transaction wrote nothing, as a retry may, and the
+	// replicas did not get the commits before it.
 	ErrUnacknowledged = errors.New("the transaction committed on the primary, but is not acknowledged")
 	// ErrNoToken says that the commit is acknowledged, but the session does not cover it. Strict
-	// reads reflect it at once, and other reads within 2 s.
+	// reads reflect it at once, and other reads within 2 s. The set-up is missing, or freshet.token raised an error.
 	ErrNoToken = errors.New("the transaction committed, but gave no token")
 )
 

@@ -33,11 +33,20 @@ type Result struct {
 // is an error, unless it is tagged "-" or db:"name,optional". NULL leaves a field zero.
 //
 // Beyond what encoding/json takes, a numeric fits a Go number, a date or timestamp fits a time.Time
-// (as UTC), and the Null types of database/sql work.
+// (as UTC), and the Null types of database/sql work. An integer that a float would round is an error,
+// as is an array of another length. Use json.RawMessage to keep a JSON column as it is.
 //
 // Only a []byte takes a bytea, and it takes no text. A row's bytes do not say which of the two a
 // string is, but a row from a read, and its Clone, carry their types. Bare bytes get those of the
 // tables with such columns that this process has read. If that leaves a value in doubt, Decode fails.
+// So use json.Unmarshal for rows that another process has read.
+//
+// An interface, or a type with UnmarshalJSON, gets its column as the row has it: a bytea in base64, and null too.
+// So does a struct that is a sql.Scanner, but no other type's Scan is called. If T itself has UnmarshalJSON, that
+// is given the whole row, unchecked, unless its db tags name other columns than its json tags.
+//
+// Inside a JSON or composite column, fields go by their json tags, unless the db tags fit more of the members or
+// name a composite's member. A field with no member stays zero.
 func Decode[T any](row Row, err error) (*T, error) {
 	if err != nil || row == nil {
 		return nil, err

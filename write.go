@@ -52,6 +52,12 @@ func (tx *Tx) Rollback(ctx context.Context) error {
 //
 // An error matches one of ErrNotCommitted, ErrCommitUnknown, ErrUnacknowledged and ErrNoToken. That
 // of change is wrapped in the first. Write never repeats a transaction.
+//
+// If ctx ends during the commit, that is cancelled in the background, and a pgxpool may lack the connection
+// for up to 15 s. A pgx tracer sees a "commit" that ends with a cancelled context; that call sends nothing.
+//
+// After its eighth commit, a direct connection in pgx's default mode prepares two statements. If DISCARD ALL
+// removes them, one commit takes a second round trip and leaves an error in the server's log.
 func (s *Session) Write(ctx context.Context, db DB, change func(*Tx) error) error {
 	return s.WriteTx(ctx, db, pgx.TxOptions{}, change)
 }

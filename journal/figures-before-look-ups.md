@@ -2,8 +2,8 @@
 
 The manual gave these until [newer ones](../docs/performance.md) replaced them. Most of the faults and overloads have not been timed since.
 
-*Targets* are the project's own, for the ride platform that [the workloads](../docs/reference/workloads.md) describe. One virtual machine with 32 AMD EPYC vCPUs ran PostgreSQL 18, the nodes
-and [the bench](../docs/bench.md) over loopback, with `acks: quorum`. Its speed varies by half from hour to hour, so trust ratios over times. Figures are medians, with ranges, and **single runs where
+*Targets* are the project's own, for the ride platform that [the workloads](../workloads/README.md) describe. One virtual machine with 32 AMD EPYC vCPUs ran PostgreSQL 18, the nodes
+and [the bench](../docs/sandbox.md#the-bench) over loopback, with `acks: quorum`. Its speed varies by half from hour to hour, so trust ratios over times. Figures are medians, with ranges, and **single runs where
 they have no range**. † marks runs beside other heavy work. Only violations and origin peaks include the warm-up, in whose first seconds an empty cache under full load refuses reads.
 
 **A figure that names no commit is of 8e69c2d or the work that led to it**, before the [interlock](../docs/reference/interlock.md#cost) and many other fixes for correctness.
@@ -143,7 +143,7 @@ All of these are †, on real PostgreSQL. A row that names no workload comes fro
 
 | Case | Target | Measured |
 | --- | --- | --- |
-| A cold start of 16 shards, with the store and the load on the same six cores (`faults/cold-short-of-cpu.yaml`, one run) | Answers only rise | 35% answered in the 2nd second, 69% in the 10th and 79% in the 20th. The generator sent 3% of calls late, which fails the run. Before [shedding](../docs/reference/architecture.md#overload), on a busier machine, 0 to 7% throughout. |
+| A cold start of 16 shards, with the store and the load on the same six cores (`faults/cold-short-of-cpu.yaml`, one run) | Answers only rise | 35% answered in the 2nd second, 69% in the 10th and 79% in the 20th. The generator sent 3% of calls late, which fails the run. Before [shedding](../docs/architecture.md#the-origin-limit), on a busier machine, 0 to 7% throughout. |
 | A node of one core is offered twice its capacity, in rows of 16 KB (nine runs) | 80% of its capacity answered | 71% (52 to 96), **missed** |
 | Ten times its capacity (eight runs) | The same | 91% (62 to 117). The capacity itself varied by half between runs. |
 | Twice and ten times, for a stand-in node that works 20 µs on each small row and has no store (`go test -bench Overload .`) | The same | 94 to 100% of its 47,000 reads for each second of CPU time that it got |
@@ -161,7 +161,7 @@ All of these are †, on real PostgreSQL. A row that names no workload comes fro
 
 ## Several machines
 
-`workloads/tramline-real.yaml` without its lost zone, run as [the bench](../docs/reference/bench.md#several-machines) describes: 64 shards, 20 nodes that each [held every key](removed.md), and 200 applications that all read all 3 million rows, at 2 million reads and 40,000 writes a second.
+`workloads/tramline-real.yaml` without its lost zone, run as [the bench](../internal/lab/bench/README.md#several-machines) describes: 64 shards, 20 nodes that each [held every key](removed.md), and 200 applications that all read all 3 million rows, at 2 million reads and 40,000 writes a second.
 It starts cold, and after 35 s measures for 90 s, through a primary's crash, late replay, an added column and a killed node. The 72 machines were crowded virtual ones of 7 or 8 cores, on a tunnelled network that slowed
 down under this load. The one run had no violation. [journal/scale.md](scale.md) has the earlier ones, and the profiles.
 

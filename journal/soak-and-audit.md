@@ -51,7 +51,7 @@ At 09fd67a it passed all 25 with seed 88337, the upgrade included, and the stale
 ## A second reading of the promises
 
 One figure that clients get had no check: how long an answer stays within the bound. Only the binary protocol carries
-it, and the Go client ignores it. The audit now has a client written from [protocol.md](../docs/reference/protocol.md) alone, which
+it, and the Go client ignores it. The audit now has a client written from [protocol.md](../docs/protocol.md) alone, which
 worked at the first try. A node edited to claim 1.9 s for every answer gave 11 violations of `freshness` in `streams-alone`.
 Slots and WAL senders are now held to the figures that the manual asks an operator to spare.
 

@@ -5,7 +5,7 @@ settings shorten that?
 
 **Measured** with `make test-clients`: the time from the loss of one of four nodes until the client has read
 200 keys in turn, retrying on errors. Each is the worse of two runs, on loopback on a busy 32-core Xeon.
-The settings are those of [redis-clients.md](../docs/reference/redis-clients.md#losing-a-node).
+The settings are those of [redis-clients.md](../docs/redis-clients.md#clients).
 
 | Client | Killed, defaults | Killed, tuned | Frozen, tuned |
 | --- | --- | --- | --- |

@@ -16,7 +16,7 @@ var ReplyTooLarge = cache.Answer{
 	Reason: fmt.Sprintf("the reply would be over %d MiB: ask for fewer keys at a time", MaxReplyBytes>>20),
 }
 
-// What one client may ask for. docs/reference/limits.md states these.
+// What one client may ask for. docs/limits.md states these.
 const (
 	maxBatchKeys = 1024
 	// maxRequestBytes fits a batch of the longest keys.

@@ -5,6 +5,10 @@
 // the read to the cache with that. A connection may read only once it has shown a secret, and all
 // connections share a bounded amount of memory (budget.go).
 //
+// Besides reads, it answers what stock clients send as they connect: HELLO, AUTH, PING, ECHO, QUIT, SELECT 0, INFO,
+// CONFIG GET, COMMAND, CLUSTER, CLIENT, READONLY, READWRITE and ASKING. It refuses client-side caching, since nodes
+// send no invalidations and such a cache would go stale.
+//
 // A connection (connection.go) is one client's protocol state, with no I/O: bytes and the time go in, and bytes
 // come out. A link moves those bytes. Usually it is one of many in an epoll loop (looplink_linux.go). For a TLS
 // handshake, and on systems other than Linux, it has goroutines of its own (netlink.go).

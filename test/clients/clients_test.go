@@ -25,7 +25,7 @@ type settings string
 
 const (
 	defaults settings = "defaults"
-	// tuned are those that docs/reference/redis-clients.md advises for a quick recovery.
+	// tuned are those that docs/redis-clients.md advises for a quick recovery.
 	tuned settings = "tuned"
 	// replicas has reads go to a slot's second holder too.
 	replicas settings = "replicas"

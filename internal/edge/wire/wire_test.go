@@ -122,7 +122,7 @@ func FuzzWhateverParsesEncodesToTheSame(f *testing.F) {
 }
 
 func TestTheManualsExampleIsWhatTheCodecWrites(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/reference/protocol.md")
+	manual, err := os.ReadFile("../../../docs/protocol.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/freshet/freshet/test/audit/history"
 )
 
-// The numbers of docs/reference/protocol.md.
+// The numbers of docs/protocol.md.
 const (
 	kindGet, kindAnswer, kindPending     = 1, 2, 3
 	modeBounded, modeSession, modeStrict = 0, 1, 2
@@ -30,7 +30,7 @@ var (
 	errLost     = errors.New("lost")
 )
 
-// binaryClient is written from docs/reference/protocol.md alone. It stays with one node, and serves one actor.
+// binaryClient is written from docs/protocol.md alone. It stays with one node, and serves one actor.
 // No other client shows an answer's freshness.
 type binaryClient struct {
 	name, addr, password string

@@ -34,7 +34,7 @@ BEGIN
 END
 $$;
 
--- Whether the table is in one of the cases that docs/reference/tables.md lists as refused.
+-- Whether the table is in one of the cases that docs/tables.md lists as refused.
 CREATE FUNCTION oracle.refusable(name text, wanted text[]) RETURNS boolean LANGUAGE sql AS $$
   SELECT rel IS NULL
     OR EXISTS (TABLE oracle.as_set_up EXCEPT TABLE oracle.publication)
