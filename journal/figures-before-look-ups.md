@@ -6,7 +6,7 @@ The manual gave these until [newer ones](../docs/performance.md) replaced them. 
 and [the bench](../docs/sandbox.md#the-bench) over loopback, with `acks: quorum`. Its speed varies by half from hour to hour, so trust ratios over times. Figures are medians, with ranges, and **single runs where
 they have no range**. † marks runs beside other heavy work. Only violations and origin peaks include the warm-up, in whose first seconds an empty cache under full load refuses reads.
 
-**A figure that names no commit is of 8e69c2d or the work that led to it**, before the [interlock](../docs/reference/interlock.md#cost) and many other fixes for correctness.
+**A figure that names no commit is of 8e69c2d or the work that led to it**, before the [interlock](../docs/interlock.md#cost) and many other fixes for correctness.
 
 ## The main job
 

@@ -116,6 +116,22 @@ The nodes used to believe the higher epoch. Now a bucket is served only if exact
 release waits for the release, which is usually already known. But if the old shard fails in that instant, the bucket waits for it too.
 We considered telling the two cases apart by whether the old shard has been heard since. That serves wrong rows until it has been.
 
+## When a claim is not believed
+
+A bucket is served by the one shard that says it owns it, except in these cases:
+
+| Case | The refusal ends |
+| --- | --- |
+| The bucket has been released since that claim, as when the shard was restored to before a move, or a failover undid a release | When you finish the move, or `seize` the bucket with a higher epoch |
+| The shard that last owned it has not been heard since the node started, and was not seen to release it | When that shard answers |
+| No owner is remembered, some shard has not been heard, and the claimant has taken the bucket, restarted or failed over since its first set-up, or still has set-up format 2 | When every shard has answered once |
+| The claimant has restarted, failed over or been restored while no node followed it, and some shard has not been heard since | When every shard has answered |
+| A shard that has been silent for 2 s claimed it too, when it was last heard | When you `seize` the bucket with a higher epoch, and call `freshet.confirm()` |
+
+The third case meets a lone node that starts while a shard is down, and a new cluster. The fourth meets a cluster after a power cut, if a shard stays down. It also meets a shard that is restored, or is out of touch for 2 s across a restart or failover, while another is down.
+In each case `freshet status` prints a call of `freshet.seize` and `freshet.confirm` that ends the refusal at once.
+Run it only if that shard has the buckets' latest rows. `freshet.confirm()` is your word for all the shard's buckets, until its primary restarts, or the database is replaced, renamed or given other grants.
+
 ## Rows on the wrong shard
 This is the first design, which [confined-rows.md](confined-rows.md) replaces.
 

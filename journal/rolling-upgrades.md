@@ -41,7 +41,7 @@ Libraries pass over an unknown field. But a field such as "this change is a part
 Its author can tag the field `ignorable`. A forgotten tag then costs reads during an upgrade, and no answer. A new kind of message is an unknown pointer that is set, and needs no rule of its own.
 The discarded message's edition still counts, since a node without etcd relies on the nodes that it hears for news.
 
-No code can see that zero is an unsafe default, or that a value has a new meaning. [The rules](../docs/reference/compatibility.md) spread such a change over two releases.
+No code can see that zero is an unsafe default, or that a value has a new meaning. [The rules](../internal/cluster/peer/format.go) spread such a change over two releases.
 We considered a format chosen for each connection. With messages that describe themselves, it is enough that the handshake refuses a node which is two steps away.
 
 ## etcd

@@ -22,6 +22,29 @@ Three cases needed more.
 
 Whether an edit came before or after the last change is no longer guessed: see [TC1](bugs/TC1.md).
 
+## The rules
+
+| The file | Is published |
+| --- | --- |
+| Had the cluster's present settings, and has been edited since | Yes, whatever it says |
+| Had other settings, and has been edited since the last change | Yes, unless it is old or loosens |
+| Changed while its node was stopped, and so did the cluster's settings | No |
+| Is on a node with a new name | Once every node has it, unless it is old, or loosens what edits in place have added since the last rollout. It may leave out any member that is marked out. |
+| Is old, and has replaced as many nodes as there were | Yes, unless it loosens, or has a table that the cluster lacks. After an edit in place, only if it does no more than bring back members, `acks: primary` or the interlock. |
+
+A file is *old* if the cluster or any node had its settings before the last change, or if it has a table, a `relation` or a look-up's definition that the cluster has given up.
+It *loosens* if it leaves out a shard or a member in service, marks such a member `out`, declares `acks: quorum`, turns a shard's `interlock` off, or caches more columns.
+
+A file *contradicts* the settings if it has a member in service that they do not, `acks: primary` where they have `quorum`, a shard's `interlock` where they have it off, or another `relation`, `reference`, `key`, `by`, `where`, `order` or `limit` for a table.
+Where it may also be the newer, every node refuses reads, and names the node that has it:
+
+| Case | Example |
+| --- | --- |
+| Every node's file came after the settings, and none can be published | A rollback of a `relation` has ended, a rollout has swapped out a member that an edit in place added and that is not marked out, or only stale machines are left |
+| By its modification time, unless that is before 2020, the file was written before the first node filled an empty etcd, and the settings are still that node's | etcd was lost while no node ran. Leaving out a table counts too. |
+| The settings are still those of the node that filled an empty etcd, and the file has another `relation`, or lists a primary that they lack | The same, with a file of any date. So make a cluster's first change by an edit and reload if it is of this kind: a rollout refuses reads until it ends. |
+| The file was published in another etcd | The settings were changed on both sides of a move. Leaving out a table counts too. |
+
 ## Two clusters on one etcd
 
 Under the default prefix they merged, and after a staging node's reload production served staging's rows.

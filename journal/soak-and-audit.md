@@ -534,7 +534,7 @@ The eight machines of [the earlier run](#the-audit-under-patroni-on-eight-machin
 lost 19 acknowledged writes. Judged as a store that may lose writes it keeps every rule, with 462 `LOST` where there had been 95 silent losses.
 
 The asynchronous shard gave no wrong answer, but failed `recovery`. One member never came back from a failover, and three of the four nodes then restarted.
-The shard refused all reads from then on, and `freshet status` said to repair that member or mark it out, as [the manual](../docs/postgresql.md#patroni) has it.
+The shard refused all reads from then on, and `freshet status` said to repair that member or mark it out, as [the manual](../docs/patroni.md#patronis-settings) has it.
 Its origin peak read 302 of 300, only in seconds that spanned two members. We had not set their clocks, and 4 ms between them would account for it. Later runs set the clocks, and
 rebuild a member that stays down.
 

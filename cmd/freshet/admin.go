@@ -15,7 +15,10 @@ func movedCommand() *cobra.Command {
 	return callsCluster(&cobra.Command{
 		Use:   "moved SHARD",
 		Short: "Announce that a shard has released or taken buckets",
-		Args:  arguments(1),
+		Long: `Announce that a shard has released or taken buckets. Nodes notice a move by themselves, so this only makes it sooner.
+
+Over HTTP: POST /v1/shards/SHARD/moved`,
+		Args: arguments(1),
 	}, func(cmd *cobra.Command, client admin.Client, args []string) error {
 		shard, err := admin.ParseShard(args[0])
 		if err != nil {
@@ -32,7 +35,14 @@ func memberCommand() *cobra.Command {
 		Long: `Mark a member as out, or as in again.
 
 "out" is your word that the server is not the primary and will not be promoted, so that proofs of
-freshness need not wait for it. Mark it "in" before it can be promoted again.`,
+freshness need not wait for it. Mark it "in" before it can be promoted again: otherwise it takes no
+writes to cached tables, or with the interlock off, reads can be stale.
+
+A mark ends when its member is removed or gets another URL, and without etcd when the node restarts. Soon after
+another change of members, the command waits up to 15 s for every node to have taken that.
+
+Over HTTP: POST /v1/shards/SHARD/members/MEMBER {"out": true}
+That waits only 1 s, and its 503 then has "unsettled": true.`,
 		Args: arguments(3),
 	}, func(cmd *cobra.Command, client admin.Client, args []string) error {
 		out, err := parseChoice(args[0], "out", "in")
@@ -54,7 +64,14 @@ func bypassCommand() *cobra.Command {
 	cmd := callsCluster(&cobra.Command{
 		Use:   "bypass on|off (--table NAME | --shard N)...",
 		Short: "Send all reads of tables or shards to the origin, under its limit",
-		Args:  arguments(1),
+		Long: `Send all reads of tables or shards to PostgreSQL. Those beyond the origin limit are refused.
+
+Name each look-up too. "off" first drops the bypassed entries. Bypass does not help when too few members answer
+to tell which is the primary: "on" then fails with the reason, though the bypass is on. Without etcd it lasts
+until the node restarts.
+
+Over HTTP: POST /v1/bypass {"on": true, "tables": ["trips"], "shards": [0]}`,
+		Args: arguments(1),
 	}, func(cmd *cobra.Command, client admin.Client, args []string) error {
 		on, err := parseChoice(args[0], "on", "off")
 		if err != nil {
@@ -73,7 +90,14 @@ func dropCommand() *cobra.Command {
 	cmd := callsCluster(&cobra.Command{
 		Use:   "drop [--table NAME]... [--shard N]...",
 		Short: "Drop the cached entries of tables and their look-ups, on all shards or on some, from every node",
-		Args:  arguments(0),
+		Long: `Drop the cached entries of tables and their look-ups, on all shards or on some, from every node.
+
+They refill on demand, under the origin limit. The command takes 4 s longer if a node does not answer, since by
+then that node serves nothing. While etcd is down, the nodes that answer drop the entries but the command fails,
+so run it again later.
+
+Over HTTP: POST /v1/drop {"tables": ["trips"], "shards": [0]}, where a list that is left out means all`,
+		Args: arguments(0),
 	}, func(cmd *cobra.Command, client admin.Client, _ []string) error {
 		shards, err := parseShards(numbers)
 		if err != nil {

@@ -11,8 +11,11 @@ import (
 func explainCommand() *cobra.Command {
 	var asJSON bool
 	cmd := callsCluster(&cobra.Command{
-		Use:     "explain KEY",
-		Short:   "Show where a key lives, and why it would or would not be served",
+		Use:   "explain KEY",
+		Short: "Show where a key lives, and why it would or would not be served",
+		Long: `Show a key's slot, shard, nodes and version, and why each node would or would not serve it. Reads no row.
+
+Over HTTP: GET /v1/explain?key=KEY`,
 		Example: "  freshet explain trips:42",
 		Args:    arguments(1),
 	}, func(cmd *cobra.Command, client admin.Client, args []string) error {

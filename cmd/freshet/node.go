@@ -22,7 +22,13 @@ func nodeCommand() *cobra.Command {
 		Long: `Run one cache node.
 
 SIGHUP reloads shards, members, tables, limits, secrets and certificates from the file.
-SIGTERM and SIGINT hand the node's work to the others, and then stop it.`,
+SIGTERM and SIGINT hand the node's work to the others, and then stop it.
+
+In a cluster, a starting node waits for etcd, and for a running node to accept it. Meanwhile /healthz gives 200
+and says what it waits for. It exits if it has a running node's name, if the others reject its auth.peer or tls,
+or if the cluster under its etcd.prefix caches none of its databases.
+
+Logs go to standard error. Past a backlog of 4,096 lines the node drops them, and later says how many.`,
 		Args: arguments(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Otherwise the next line would end the process, once the log's reader has gone.

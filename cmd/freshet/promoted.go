@@ -21,7 +21,10 @@ func promotedCommand() *cobra.Command {
 
 This is your word that the member is the shard's one right primary. It ends a doubt about the shard's record,
 and every rival's claim. With --config and no --addr it goes straight to the etcd that the file names, and so
-works while no node runs. Once it has succeeded, SELECT freshet.admit() is safe on that member.`,
+works while no node runs. Once it has succeeded, SELECT freshet.admit() is safe on that member.
+It fails for a member that is marked out, or was added in the last few seconds.
+
+Over HTTP: POST /v1/shards/SHARD/promoted {"member": "pg2"}`,
 		Args: arguments(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			shard, err := admin.ParseShard(args[0])

@@ -16,7 +16,13 @@ func reloadCommand() *cobra.Command {
 	cmd := callsCluster(&cobra.Command{
 		Use:   "reload",
 		Short: "Have one node load its file again, and say what it took and what it ignored",
-		Args:  arguments(0),
+		Long: `Have one node load its file again, and say what it took and what it ignored. Exits with 1 if it ignored anything.
+
+New secrets and certificates are used for new connections, and the connections of a removed secret are closed.
+etcd's endpoints and credentials are taken if they work. Shards, tables and limits are applied to the whole cluster.
+
+Over HTTP: POST /v1/reload[?publish=true], whose reply lists "took" and "ignored"`,
+		Args: arguments(0),
 	}, func(cmd *cobra.Command, client admin.Client, _ []string) error {
 		outcome, err := client.Reload(cmd.Context(), cluster.Publish(publish))
 		if err != nil {

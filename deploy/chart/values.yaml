@@ -32,9 +32,10 @@ config:
     peer: [{file: /secrets/auth/peer}]
   database:
     password: {file: /secrets/auth/database}
-  # The machine's zone. Kubernetes 1.35 and newer tell it to the pod; without it the node does not start.
+  # The machine's zone. Kubernetes 1.35 and newer tell the pod its machine's label topology.kubernetes.io/zone;
+  # without that the node does not start. A tier's pods are spread over zones with or without this line.
   # zone: ${ZONE}
-  # With "tls: freshet-tls" under secrets, for a certificate that names freshet.default.svc:
+  # With "tls: freshet-tls" under secrets, for one certificate that names freshet.default.svc, which clients must expect too:
   # tls: {cert: /secrets/tls/tls.crt, key: /secrets/tls/tls.key, ca: /secrets/tls/ca.crt, server_name: freshet.default.svc}
 
 podAnnotations: {}

@@ -35,7 +35,7 @@ func TestMessagesKeepTheFieldsThatTheReleaseBeforeReads(t *testing.T) {
 	}
 	for _, field := range present {
 		if !slices.Contains(listed, field) {
-			t.Errorf("%q is new. If zero is safe from a node that lacks it (see docs/reference/compatibility.md), run: go test ./internal/node -update", field)
+			t.Errorf("%q is new. If zero is safe from a node that lacks it (see internal/cluster/peer/format.go), run: go test ./internal/node -update", field)
 		}
 	}
 }

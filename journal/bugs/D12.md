@@ -10,7 +10,7 @@ A session read a commit with `synchronous_commit = off` from a lone primary, whi
 Only a shard with replicas held a primary's fill back until its log was on disk. After a crash, a read's position past the surviving log is not taken for a loss, since an open transaction's records put it there too.
 
 ## Fix
-A lone primary's fill waits as well, until the flush has passed its bound or the end of the last transaction. If no commit brings that about within 20 ms, the keeper [nudges](../../docs/reference/postgresql.md#what-freshet-does-to-a-member) the primary.
+A lone primary's fill waits as well, until the flush has passed its bound or the end of the last transaction. If no commit brings that about within 20 ms, the keeper [nudges](../../docs/postgresql.md#what-freshet-does-to-a-member) the primary.
 Holding was [once rejected](../soak-and-audit.md) because an idle primary may not flush for 15 s, and the nudge answers that.
 
 A primary's fill is also dropped if the server has crashed since its lease. Log that was written afterwards would otherwise pass for the flush.

@@ -192,7 +192,7 @@ func TestADatabaseIsDroppedUnderRunningNodesAsDocumented(t *testing.T) {
 		c := deploy(t, l)
 		c.warm("trips:1")
 		other := pgtest.Connect(t, inDatabase(t, c.shards[0].Primary().DSN, "template1"))
-		for statement := range strings.Lines(documented(t, "reference/postgresql.md", "DROP DATABASE")) {
+		for statement := range strings.Lines(documented(t, "postgresql.md", "DROP DATABASE")) {
 			_, err := other.Exec(t.Context(), strings.ReplaceAll(statement, "tramline", "postgres"))
 			check(t, err)
 		}

@@ -46,7 +46,7 @@ type managed struct {
 	patroni                             *proc.Process
 }
 
-// patroniShard is three members under Patroni and etcd, set up by the text of docs/postgresql.md.
+// patroniShard is three members under Patroni and etcd, set up by the text of docs/patroni.md.
 type patroniShard struct {
 	*tier
 	shard *shard
@@ -119,7 +119,7 @@ func (p *patroniShard) addMember() *managed {
 	m := &managed{name: fmt.Sprint("m", 10*p.shard.number+len(p.members)), host: p.hosts[len(p.members)%len(p.hosts)]}
 	m.addr, m.api = net.JoinHostPort(m.host, p.freePort()), net.JoinHostPort(m.host, p.freePort())
 	m.dsn, m.dataDir = "postgres://postgres@"+m.addr+"/postgres", filepath.Join(p.home, m.name)
-	p.put(m.name+".d/1.yml", documented(p.T, "postgresql.md", "synchronous_mode_strict"))
+	p.put(m.name+".d/1.yml", documented(p.T, "patroni.md", "synchronous_mode_strict"))
 	callback := fmt.Sprintf("%s/freshet-callback %d %s %[1]s/freshet.yaml %[4]s", p.home, p.shard.number, m.name, m.dsn)
 	p.put(m.name+".d/2.yml", fmt.Sprintf(localPatroniSettings, m.name, m.api, p.store, m.addr, m.dataDir, callback, p.dcs, p.shard.number))
 	p.boot(m)

@@ -23,14 +23,6 @@ import (
 	"github.com/freshet/freshet/internal/reactor"
 )
 
-// Two nodes accept each other if neither's Format is below the other's OldestFormat. docs/reference/compatibility.md says when to raise each.
-const (
-	// Format is the version of the node protocol. A new field or message alone does not change it.
-	Format = 4
-	// OldestFormat is the earliest that this release can still work with.
-	OldestFormat = 4
-)
-
 const (
 	// A healthy connection stays quiet for at most twice heartbeatEvery.
 	heartbeatEvery = 200 * time.Millisecond

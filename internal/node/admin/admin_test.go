@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"go.yaml.in/yaml/v3"
+
 	"github.com/freshet/freshet/internal/cache"
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
@@ -220,7 +222,7 @@ func TestColdNodeIsHealthyButNotReady(t *testing.T) {
 	}
 }
 
-func TestMetricsMatchTheAlertRulesAndTheManual(t *testing.T) {
+func TestMetricsAreDescribedAndMatchTheAlertRulesAndTheDashboard(t *testing.T) {
 	_, metrics := start(t, "etcd: {endpoints: ['http://unused:2379']}\ntls: "+tlstest.New(t).YAML()).do("GET /metrics", "")
 	for _, want := range []string{
 		`freshet_shard_hits_total{shard="0"} 98`,
@@ -245,13 +247,31 @@ func TestMetricsMatchTheAlertRulesAndTheManual(t *testing.T) {
 	}
 	rules, err := os.ReadFile("../../../deploy/alerts.yaml")
 	must(t, err)
-	manual, err := os.ReadFile("../../../docs/reference/operations.md")
-	must(t, err)
 	expectIn("the metrics", metrics, string(rules))
-	expectIn("the manual", string(manual), regexp.MustCompile(`_seconds_(bucket|sum|count)`).ReplaceAllString(metrics, "_seconds"))
+	described := regexp.MustCompile(`(?m)^# HELP \S+ \S.*\.$`).FindAllString(metrics, -1)
+	expectIn("the descriptions", strings.Join(described, "\n"), regexp.MustCompile(`_seconds_(bucket|sum|count)`).ReplaceAllString(metrics, "_seconds"))
 	dashboard, err := os.ReadFile("../../../deploy/grafana.json")
 	must(t, err)
 	expectIn("the metrics", metrics, string(dashboard))
+}
+
+func TestEveryAlertSaysWhatToDo(t *testing.T) {
+	text, err := os.ReadFile("../../../deploy/alerts.yaml")
+	must(t, err)
+	type rule struct {
+		Alert       string
+		Annotations struct{ Summary, Description string }
+	}
+	var file struct{ Groups [1]struct{ Rules []rule } }
+	must(t, yaml.Unmarshal(text, &file))
+	if len(file.Groups[0].Rules) == 0 {
+		t.Error("there are no rules")
+	}
+	for _, r := range file.Groups[0].Rules {
+		if r.Annotations.Summary == "" || r.Annotations.Description == "" {
+			t.Errorf("%s lacks a summary or a description", r.Alert)
+		}
+	}
 }
 
 func TestRatesCoverTheLastFewSeconds(t *testing.T) {

@@ -42,7 +42,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	m.gauge("connections", float64(s.Connections), "Open client connections.")
 	m.gauge("bypassed_tables", float64(len(s.Bypass.Tables)), "Tables whose reads all go to the origin.")
 	m.gauge("copies", float64(s.Copies), "Nodes that hold each key.")
-	m.gauge("copies_that_fit", float64(s.CopiesThatFit), "The same, or an estimate of how many would fit while memory is short.")
+	m.gauge("copies_that_fit", float64(s.CopiesThatFit), "Nodes that hold each key, or while memory is short, an estimate of how many would fit.")
 	m.counter("evictions", s.Evictions, "Entries removed to make room.")
 	m.counter("peer_dropped", s.PeerDropped, "Messages between nodes that were discarded unsent, or not understood.")
 	m.counter("monitor_compared", s.Compared, "Entries that the monitor compared with the store.")
@@ -72,36 +72,36 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 func collectTraffic(m series, traffic meter.Counts) {
 	for table, paths := range traffic.Tables {
 		for path, reads := range paths {
-			m.with("table", table).with("path", path).counter("table_reads", reads, "Reads, by table and by how they ended.")
+			m.with("table", table).with("path", path).counter("table_reads", reads, "Reads, by table and by path: hit, waited, strict or refused.")
 		}
 	}
 	for cause, reads := range traffic.Refusals {
-		m.with("reason", cause).counter("refusals", reads, "Reads refused with a retryable error, by reason.")
+		m.with("reason", cause).counter("refusals", reads, "Reads refused with a retryable error, by reason: origin_limit, origin_slow, shard_problem, no_owner, overload or other.")
 	}
 	for path, h := range traffic.Latencies {
-		m.with("path", path).histogram("read_duration_seconds", h, "Time from a read's arrival until its answer is ready.")
+		m.with("path", path).histogram("read_duration_seconds", h, "Time from a read's arrival until its answer is ready. Hits are timed in batches, and on a busy node only a sample of those.")
 	}
 }
 
 func collectShard(m series, s ShardStatus, self placement.NodeID) {
 	m.gauge("shard_fresh", flag(s.Fresh), "Whether the horizon is recent enough to answer from memory.")
-	m.gauge("shard_horizon_age_seconds", s.HorizonAge.Seconds(), "Time since the horizon.")
+	m.gauge("shard_horizon_age_seconds", s.HorizonAge.Seconds(), "How far behind the node may be: it has every write older than this.")
 	m.gauge("shard_lag_bytes", float64(s.LagBytes), "Log that is known but not applied.")
 	m.gauge("shard_timeline", float64(s.Timeline), "The timeline that the node follows.")
-	m.gauge("shard_guard", flag(s.Guard == self), "Whether this node guards the origin budget.")
+	m.gauge("shard_guard", flag(s.Guard == self), "Whether this node is the keeper that is asked first for an origin read.")
 	m.gauge("shard_origin_limit", float64(s.Limit), "Keys a second that the shard may be asked for.")
 	m.gauge("shard_queued", float64(s.Queued), "Misses that wait for a permit.")
 	m.gauge("shard_bypassed", flag(s.Bypassed), "Whether all reads go to the origin.")
 	m.gauge("shard_distrusted_tables", float64(s.Distrusted), "Tables whose streamed rows are not stored, after repeated mismatches.")
 	m.gauge("shard_problems", float64(len(s.Problems)), "Problems that keep the shard or a table from being served.")
-	m.counter("shard_reads", s.Reads, "Reads.")
+	m.counter("shard_reads", s.Reads, "Reads. A hedged one counts at both nodes.")
 	m.counter("shard_hits", s.Hits, "Reads answered from memory.")
 	m.counter("shard_refusals", s.Refusals, "Reads refused with a retryable error.")
 	m.counter("shard_fills", s.Fills, "Origin reads made for this node.")
 	m.counter("shard_resets", s.Resets, "Times that the entries of the shard, or of one of its tables, were dropped.")
-	m.counter("shard_permits", s.Spent, "Permits issued as the guard.")
+	m.counter("shard_permits", s.Spent, "What this keeper has spent of the origin limit. Add up the nodes.")
 	for purpose, count := range s.Queries {
-		m.with("purpose", purpose).counter("shard_queries", count, "What a keeper has asked of the shard: probes, keys to fill, and for each other purpose sessions.")
+		m.with("purpose", purpose).counter("shard_queries", count, "What a keeper has asked of the shard: probes, keys to fill, and for each other purpose sessions. Add up the nodes.")
 	}
 	s.Admission.collect(m)
 	for _, member := range s.Members {
