@@ -46,9 +46,7 @@ func (d *document) node(f *file) *Node {
 	if !nodeName.MatchString(n.Name) {
 		d.fail("name", "must be 1 to 48 letters, digits, dots, dashes or underscores")
 	}
-	if n.Zone != "" && !nodeName.MatchString(string(n.Zone)) {
-		d.fail("zone", "must be 1 to 48 letters, digits, dots, dashes or underscores")
-	}
+	d.zone("zone", n.Zone)
 
 	authenticated := f.Auth != authFile{}
 	usedBy := map[string]string{}
@@ -188,4 +186,13 @@ func (d *document) etcd(name string, f *etcdFile) *Etcd {
 		}
 	}
 	return e
+}
+
+// IsZone reports whether a node could have a zone of this name.
+func IsZone(zone placement.Zone) bool { return nodeName.MatchString(string(zone)) }
+
+func (d *document) zone(setting string, zone placement.Zone) {
+	if zone != "" && !IsZone(zone) {
+		d.fail(setting, "must be 1 to 48 letters, digits, dots, dashes or underscores")
+	}
 }

@@ -130,7 +130,9 @@ func (s Spec) Following(cluster Spec) Spec {
 		own.Members = nil
 		for _, m := range theirs.Members {
 			host, port := m.HostPort()
-			own.Members = append(own.Members, own.Patroni.memberAt(m.Name, host, port))
+			member := own.Patroni.memberAt(m.Name, host, port)
+			member.Zone = m.Zone
+			own.Members = append(own.Members, member)
 		}
 	}
 	return s

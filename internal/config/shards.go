@@ -210,6 +210,7 @@ func (l shardList) shard(number int, f shardFile) Shard {
 			l.fail(at+".name", fmt.Sprintf("%q is used twice in this shard", m.Name))
 		}
 		names[name] = true
+		l.zone(at+".zone", m.Zone)
 
 		urlSetting := at + ".url"
 		if f.URL != "" {

@@ -166,6 +166,8 @@ type Member struct {
 	// defaults to URL, since a pooled fill takes three to five times as long. Set it if
 	// the server is short of connections. See journal/fill-url.md.
 	FillURL string `yaml:"fill_url" json:"fill_url"`
+	// Zone is where the server runs, as nodes name it. A wrong one costs only time, when a zone is lost.
+	Zone placement.Zone `yaml:"zone" json:"zone,omitempty"`
 	// Out is the operator's word that the server is not the primary and will not become it.
 	Out bool `yaml:"out" json:"out,omitempty"`
 }

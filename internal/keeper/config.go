@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/keeper/stream"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -16,6 +17,8 @@ type Config struct {
 	Spec  config.Shard
 	// Rank is this keeper's place among the shard's keepers, from zero.
 	Rank int
+	// Zones steer its choice of a member to stream from.
+	Zones placement.KeeperZones
 	// Nodes is the number of cache nodes.
 	Nodes int
 	// Trial says that the keeper only probes, to find out whether it could stand in for the others.
@@ -41,7 +44,7 @@ func (c *Config) forProber() prober.Config {
 }
 
 func (c *Config) forStream() stream.Config {
-	return stream.Config{Spec: c.Spec, Rank: c.Rank, Nodes: c.Nodes, Trial: c.Trial}
+	return stream.Config{Spec: c.Spec, Rank: c.Rank, Nodes: c.Nodes, Zones: c.Zones, Trial: c.Trial}
 }
 
 func (c *Config) forGuard() guard.Config {

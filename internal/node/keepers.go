@@ -53,7 +53,7 @@ func (ks *keepers) configure(n *node, view *cluster.View) {
 			continue
 		}
 		cfg := keeper.Config{Shard: shard, Spec: spec, Rank: rank, Trial: trial, Nodes: len(view.Map.Nodes), Memory: &ks.memory}
-		cfg.Superseded = ks.outdated
+		cfg.Zones, cfg.Superseded = view.Map.KeeperZones(shard, n.id), ks.outdated
 		cfg.Record, cfg.FormerLists = view.Records[shard], view.FormerLists[shard]
 		beCautious(&cfg, view)
 		r := before[shard]

@@ -11,6 +11,7 @@ import (
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -30,6 +31,7 @@ type Effects interface {
 type Config struct {
 	Spec        config.Shard
 	Rank, Nodes int
+	Zones       placement.KeeperZones
 	Trial       bool
 }
 

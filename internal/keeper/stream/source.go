@@ -71,6 +71,8 @@ const (
 	// A shunned member has lately ended a few streams at once, and gets a rest.
 	shunned
 	sharedReplica
+	// An exposed member is in the partner's zone.
+	exposed
 	// The best source is of another kind than the partner's: the primary if that reads a replica, and a replica if
 	// that reads the primary.
 	sameKind
@@ -97,6 +99,9 @@ func (rd *Reader) fitnessByProbes(now clock.Instant, member int) fitness {
 	if rd.stream.partnerAt != 0 {
 		wantsPrimary = !partner.Primary // even if it is late, as both are while there are no proofs
 	}
+	if ours, decided := rd.primaryByZones(now); decided {
+		wantsPrimary = ours
+	}
 	shared := rd.PartnerWell(now) && partner.Member == member
 	switch {
 	case !rd.prober.Answering(now, member) || !rd.ledger.Leadership.OnHistory(member):
@@ -111,6 +116,8 @@ func (rd *Reader) fitnessByProbes(now clock.Instant, member int) fitness {
 		return laggingReplica
 	case shared:
 		return sharedReplica
+	case rd.liesIn(member, rd.config.Zones.Partner):
+		return exposed
 	case m.Primary == wantsPrimary:
 		return otherKind
 	}
@@ -142,8 +149,13 @@ func (rd *Reader) grace(now clock.Instant, best int) (time.Duration, bool) {
 			return 2 * mutedGrace, now.Sub(s.unmutedAt) > 2*mutedLife
 		}
 		return mutedGrace, now.Sub(s.unmutedAt) > mutedLife
+	case have >= exposed && rd.FromPrimary() != s.partner.Primary:
+		if rd.FromPrimary() {
+			return 2 * exposedGrace, rd.PartnerWell(now)
+		}
+		return exposedGrace, rd.PartnerWell(now)
 	case have == sharedPrimary || have > laggingReplica:
-		return poorSourceGrace, !first && rd.PartnerWell(now)
+		return poorSourceGrace, rd.givesWay(now) && rd.PartnerWell(now)
 	case have == laggingReplica && rd.ledger.Member(best).Primary && (!first || rd.config.Nodes == 1):
 		return lateReplayGrace, true
 	case rd.lostWithPartner(now):
@@ -155,7 +167,7 @@ func (rd *Reader) grace(now clock.Instant, best int) (time.Duration, bool) {
 }
 
 // lostWithPartner reports whether the source and the partner seem to have been in one lost zone, and a scout could
-// close the gap. Members have no zone, so that befalls about two shards in nine.
+// close the gap. Where members have no zone, that befalls about two shards in nine.
 func (rd *Reader) lostWithPartner(now clock.Instant) bool {
 	s := &rd.stream
 	bothSilent := s.state == open && !rd.PartnerWell(now) && !rd.prober.Answering(now, s.member)

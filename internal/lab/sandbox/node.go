@@ -114,7 +114,7 @@ shards:
 {{- range .Info.Shards}}
   - members:
 {{- range .Members}}
-      - {name: {{.Name}}, url: "{{.TierURL}}"}
+      - {name: {{.Name}}, url: "{{.TierURL}}"{{if gt $.Options.Zones 1}}, zone: {{.Zone}}{{end}}}
 {{- end}}
 {{- end}}
 `))

@@ -36,7 +36,7 @@ func (w *World) register(n *node, state placement.State) {
 	if entry := m.find(n); entry != nil {
 		entry.State = state
 	} else {
-		m.nodes = append(m.nodes, placement.Node{ID: n.id, State: state, Seat: n.seat})
+		m.nodes = append(m.nodes, placement.Node{ID: n.id, State: state, Seat: n.seat, Zone: w.setup.zone(int(n.seat))})
 	}
 	w.logf("etcd: %s is %v", n.id, state)
 	w.announce()

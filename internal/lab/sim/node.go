@@ -157,7 +157,7 @@ func (p *process) follow() {
 // keep starts, reconfigures or stops the process's keeper of a shard, and returns the one that runs.
 func (p *process) keep(shard *pgmodel.Shard, view *placement.Map) *runner {
 	r, e := p.runner(shard.Number), p.believed[shard.Number]
-	cfg := keeper.Config{Shard: shard.Number, Spec: p.world.spec.Shards[shard.Number], Nodes: len(view.Nodes)}
+	cfg := keeper.Config{Shard: shard.Number, Spec: p.world.spec.Shards[shard.Number], Nodes: len(view.Nodes), Zones: view.KeeperZones(shard.Number, p.node.id)}
 	cfg.Rank, cfg.Record, cfg.FormerLists = slices.Index(view.Keepers(shard.Number), p.node.id), e.record, e.formerLists()
 	switch {
 	case r == nil && cfg.Rank < 0:

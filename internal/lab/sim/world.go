@@ -33,6 +33,8 @@ type Setup struct {
 	Lookups              pgmodel.Lookups
 	// Copies defaults to two.
 	Copies placement.Copies
+	// Zones, if set, is the number of zones over which nodes and members are dealt. The first member is in FirstZone.
+	Zones, FirstZone int
 	// Endpoint has the tier know each shard by one address, which leads to its last primary.
 	Endpoint bool
 	// Registered starts the nodes as Active, which spares a large cluster one change for each.
@@ -61,6 +63,13 @@ type Setup struct {
 	Unsealed bool
 	// InterlockOff lets a promoted server take writes at once. Only members in service may then be promoted.
 	InterlockOff bool
+}
+
+func (s Setup) zone(number int) placement.Zone {
+	if s.Zones == 0 {
+		return ""
+	}
+	return placement.Zone(fmt.Sprint("z", number%s.Zones))
 }
 
 // Scenario is a kind of run, of which each seed gives one instance.
@@ -156,6 +165,9 @@ func (w *World) build(setup Setup) {
 	}
 	for _, shard := range w.store.Shards {
 		spec := shard.Spec(setup.OriginLimit)
+		for i := range spec.Members {
+			spec.Members[i].Zone = setup.zone(setup.FirstZone + i)
+		}
 		if setup.InterlockOff {
 			spec.Interlock = config.InterlockOff
 		}

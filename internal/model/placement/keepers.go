@@ -40,6 +40,20 @@ func (m *Map) Relieved(shard keyspace.Shard) (ids []NodeID) {
 	return ids
 }
 
+// KeeperZones are the zones of a keeper and of the shard's other keeper.
+type KeeperZones struct{ Own, Partner Zone }
+
+// KeeperZones goes by the target, so that no stream is chosen for a partner that is about to go. It is zero for any other node.
+func (m *Map) KeeperZones(shard keyspace.Shard, id NodeID) KeeperZones {
+	m = cmp.Or(m.whole, m)
+	pair := m.keepers(&m.target, shard)
+	own := slices.IndexFunc(pair, func(i int) bool { return m.Nodes[i].ID == id })
+	if own < 0 || len(pair) < Owners {
+		return KeeperZones{}
+	}
+	return KeeperZones{Own: m.Nodes[pair[own]].Zone, Partner: m.Nodes[pair[1-own]].Zone}
+}
+
 // Keepers returns the usual keepers, followed by stand-ins.
 func (m *Map) Keepers(shard keyspace.Shard) []NodeID {
 	return union(m.UsualKeepers(shard), m.StandIns[shard])

@@ -15,10 +15,12 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/placement"
 )
 
 const (
@@ -45,7 +47,19 @@ type clusterReply struct {
 	Members []struct {
 		Name, Role, State, Host string
 		Port                    int
+		Tags                    tags
 	}
+}
+
+// tags are the operator's, so a value may be of any type.
+type tags struct{ Zone json.RawMessage }
+
+func (t tags) zone() placement.Zone {
+	zone := placement.Zone(strings.Trim(string(t.Zone), `"`))
+	if !config.IsZone(zone) {
+		return ""
+	}
+	return zone
 }
 
 func list(ctx context.Context, p *config.Patroni, login config.PatroniLogin, api string) (listing, error) {
@@ -66,6 +80,7 @@ func list(ctx context.Context, p *config.Patroni, login config.PatroniLogin, api
 			l.refused = cmp.Or(l.refused, err)
 			continue
 		}
+		m.Zone = listed.Tags.zone()
 		l.members = append(l.members, m)
 		if listed.State == "creating replica" {
 			l.building = append(l.building, m.Name)
@@ -90,6 +105,24 @@ func listAll(ctx context.Context, node *config.Node, p *config.Patroni) ([]listi
 
 func clashesWith(m config.Member) func(config.Member) bool {
 	return func(other config.Member) bool { return m.SameServer(other) || m.Named(other.Name) }
+}
+
+func sameAs(m config.Member) func(config.Member) bool {
+	return func(other config.Member) bool { return m.SameServer(other) && m.Name == other.Name }
+}
+
+// rezoned returns the members with the zones that the listing gives them, or nil if they have those.
+func (l listing) rezoned(members []config.Member) []config.Member {
+	next := slices.Clone(members)
+	for _, listed := range l.members {
+		if i := slices.IndexFunc(next, sameAs(listed)); i >= 0 {
+			next[i].Zone = listed.Zone
+		}
+	}
+	if slices.Equal(next, members) {
+		return nil
+	}
+	return next
 }
 
 func get(ctx context.Context, login config.PatroniLogin, address string) (reply clusterReply, err error) {

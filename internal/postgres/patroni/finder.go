@@ -38,11 +38,13 @@ func (f *Finder) Next(ctx context.Context, node *config.Node, shard config.Shard
 		}
 	}
 	f.omissions = omissions
-	c.newcomers = slices.DeleteFunc(l.members, func(m config.Member) bool {
-		listed := slices.ContainsFunc(shard.Members, func(known config.Member) bool { return known.SameServer(m) && known.Name == m.Name })
-		return listed || slices.Contains(l.building, m.Name)
+	c.newcomers = slices.DeleteFunc(slices.Clone(l.members), func(m config.Member) bool {
+		return slices.ContainsFunc(shard.Members, sameAs(m)) || slices.Contains(l.building, m.Name)
 	})
 	if len(c.newcomers)+len(c.omitted) == 0 {
+		if next := l.rezoned(shard.Members); next != nil {
+			return next, nil
+		}
 		return nil, l.refused
 	}
 	servers := examineAll(ctx, node, slices.Concat(shard.Members, c.newcomers))

@@ -54,7 +54,7 @@ func firstMembers(ctx context.Context, node *config.Node, shard config.Shard) (m
 		for _, m := range l.members {
 			if !slices.ContainsFunc(members, clashesWith(m)) {
 				members = append(members, m)
-			} else if !slices.Contains(members, m) {
+			} else if !slices.ContainsFunc(members, sameAs(m)) {
 				return nil, fmt.Errorf("the addresses under patroni disagree about member %s; list only those of one cluster", m.Name)
 			}
 		}

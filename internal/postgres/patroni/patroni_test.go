@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -61,6 +62,23 @@ func TestPatroniIsAskedWithTheFilesAuthorityAndPassword(t *testing.T) {
 	login.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
 	if l, err := list(t.Context(), p, login, server.URL); err != nil || l.leader != "a" || l.members[0].URL != "postgres://u@127.0.0.1:5432/d" {
 		t.Errorf("got %+v, %v", l, err)
+	}
+}
+
+func TestZonesFollowPatronisTags(t *testing.T) {
+	for tags, want := range map[string]placement.Zone{`{"zone": "eu-1a"}`: "eu-1a", `{"zone": 2}`: "2", `{"zone": ["a"]}`: "", `{"nosync": true}`: ""} {
+		api := serve(t, saying(`{"members": [{"name": "a", "role": "leader", "host": "127.0.0.1", "tags": `+tags+`}]}`))
+		p := &config.Patroni{APIs: []string{api}, URL: "postgres://u@/d"}
+		shard := config.Shard{Patroni: p, Members: []config.Member{{Name: "a", URL: "postgres://u@127.0.0.1:5432/d", Zone: "old"}}}
+		members, err := new(Finder).Next(t.Context(), &config.Node{}, shard, protocol.Record{})
+		if err != nil || len(members) != 1 || members[0].Zone != want {
+			t.Fatalf("tags %s gave %+v, %v", tags, members, err)
+		}
+		shard.Members = members
+		reloaded := config.Spec{Shards: []config.Shard{{Patroni: p}}}.Following(config.Spec{Shards: []config.Shard{shard}})
+		if again, err := new(Finder).Next(t.Context(), &config.Node{}, reloaded.Shards[0], protocol.Record{}); again != nil || err != nil {
+			t.Errorf("tags %s gave another change after a reload: %+v, %v", tags, again, err)
+		}
 	}
 }
 

@@ -78,10 +78,10 @@ shards:
 `, n.name(), clients.listen(), clients, web.listen(), web, peer.listen(), peer,
 		math.Ceil(h.Workload.CacheMB*float64(h.Run.Shards)/float64(h.Run.Nodes)), strings.Join(h.cluster.etcdURLs(), `", "`),
 		pgshard.TierRole, h.Workload.OriginLimit, spec.Routing.Buckets, h.schema().YAML())
-	for _, shard := range spec.Shards {
+	for i, shard := range spec.Shards {
 		text.WriteString("  - members:\n")
-		for _, m := range shard.Members {
-			fmt.Fprintf(&text, "      - {name: %s, url: %q}\n", m.Name, m.URL)
+		for number, m := range shard.Members {
+			fmt.Fprintf(&text, "      - {name: %s, url: %q, zone: %s}\n", m.Name, m.URL, h.zoneOf(i+number))
 		}
 	}
 	if h.Run.Copies != 0 {

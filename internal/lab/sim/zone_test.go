@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
+)
+
+// With no scouts, a shard that lost both streams would lose its entries.
+func TestOneStreamOutlivesAnyZone(t *testing.T) {
+	t.Parallel()
+	const zones = 3
+	for seed := range 4 * zones * zones {
+		firstZone, lost, afterFailover := seed%zones, seed/zones%zones, seed >= zones*zones
+		missed := 0
+		result := Scenario{Setup: func(l *virtual.Loop) Setup {
+			setup := busy(pgmodel.Quorum)(l)
+			setup.Clients, setup.Nodes, setup.Copies, setup.NoScouts = 0, zones, zones, true
+			setup.Zones, setup.FirstZone = zones, firstZone
+			return setup
+		}, Play: func(w *World) {
+			shard, quiet, written := w.store.Shards[0], w.store.Keys[0], w.store.Keys[1]
+			write := func() {
+				shard.Primary.Write([]*pgmodel.Key{written}, func(pgmodel.Receipt) {})
+				w.pass(100 * ms)
+			}
+			if afterFailover {
+				w.failOver(shard, true, second, 3*second)
+				w.pass(5 * second)
+			}
+			for range 200 {
+				write()
+			}
+			reader := w.nodes[(lost+1)%zones]
+			for range 5 { // The model loses a few fills.
+				w.readOnce(reader, quiet, cache.Bounded, ignore)
+				w.pass(200 * ms)
+			}
+			w.pauseNode(w.nodes[lost], 10*second)
+			w.pauseMember(shard.Members[(lost-firstZone+zones)%zones], 10*second)
+			for range 80 {
+				write()
+				if !reader.process.cache.Try(&cache.Read{Key: []byte(quiet.Name), Arrived: reader.process.now()}, new(cache.Answer)) {
+					missed++
+				}
+			}
+		}}.Run(uint64(seed), nil)
+		if result.Violation != nil || missed > 0 {
+			t.Errorf("seed %d: %d reads of 80 missed; violation: %v", seed, missed, result.Violation)
+		}
+	}
+}
