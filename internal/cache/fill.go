@@ -1,14 +1,18 @@
 package cache
 
 import (
+	"bytes"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/follow"
 	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -105,6 +109,22 @@ func (s *fills) forgetWants() {
 	}
 }
 
+// ReceiveAll is Receive for each message. The entries of their fills are waited for together.
+func (c *Cache) ReceiveAll(now clock.Instant, from placement.NodeID, batch []protocol.Message) {
+	for group := range slices.Chunk(batch, memory.PrefetchKeys) {
+		keys := make([]string, 0, memory.PrefetchKeys)
+		for i := range group {
+			if result := group[i].Result; result != nil {
+				keys = append(keys, result.Entry.Key)
+			}
+		}
+		c.memory.Prefetch(keys)
+		for i := range group {
+			c.Receive(now, from, group[i])
+		}
+	}
+}
+
 // resulted stores a fill's row unless a later change has already come (see follow's fence), and answers each waiting
 // read that the row is fresh enough for. So a key that is rewritten faster than it can be filled is still served.
 func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
@@ -133,14 +153,14 @@ func (s *fills) resulted(now clock.Instant, result *protocol.Result) {
 		return
 	}
 	s.counts.fills.Add(1)
-	asked := wq.want.first
+	asked, row := wq.want.first, bytes.Clone(entry.Row) // answers outlast the message
 	wq.want = want{seen: result.Lease}
 	s.waiting.dismiss(now, wq, func(w *waiter) bool {
 		var pass fresh.Pass
 		if usable && l.Satisfy(s.feed.View(), fresh.OwnEvidence(&meta, result), w.terms(), &pass) {
-			answer := Answer{Row: entry.Row}
+			answer := Answer{Row: row}
 			if meta.List || meta.Sole {
-				answer.Row = list.JSON(entry.Row)
+				answer.Row = list.JSON(row)
 			}
 			answer.decide(&pass)
 			s.waiting.answer(w, answer)

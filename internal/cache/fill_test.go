@@ -2,6 +2,7 @@ package cache
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -47,5 +48,29 @@ func TestAFillFromThePrimaryPassesNoTokenForItsVeryPosition(t *testing.T) {
 				Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: c.report.Incarnation.Booted, Lower: 200, Upper: 200}}})
 		c.expect(t, "just before the fill", "t:1", 199, true)
 		c.expect(t, "at the fill", "t:1", 200, !byPrimary)
+	}
+}
+
+func TestAnAnswerAndASpotCheckOutlastTheirFillsMessage(t *testing.T) {
+	c := newLateFeed()
+	c.hear(&protocol.Feed{From: 100, To: 100, Horizon: c.now}, nil)
+	lend := func(key, row string) {
+		result := &protocol.Result{Outcome: origin.Found, OwnHorizon: c.now, Entry: protocol.Entry{Key: key, Row: []byte(row),
+			Epoch: 1, System: 1, Timeline: 1, Fingerprint: 1, Booted: c.report.Incarnation.Booted, Lower: 100, Upper: 100}}
+		c.ReceiveAll(c.now, "n", []protocol.Message{{Registration: c.shard(0).keepers.Registration, Result: result}})
+		clear(result.Entry.Row)
+		*result = protocol.Result{}
+	}
+	c.Sample(c.now)
+	lend("t:1", "{}")
+	c.Sample(c.now)
+	if compared, mismatched := c.Samples(); compared != 1 || mismatched != 0 {
+		t.Errorf("%d of %d spot checks found a difference", mismatched, compared)
+	}
+
+	var h heard
+	c.Await(c.now, &Read{Key: []byte("t:3"), Arrived: c.now}, c.now.Add(time.Second), &h)
+	if lend("t:3", `{"id":3}`); len(h.answers) != 1 || string(h.answers[0].Row) != `{"id":3}` {
+		t.Errorf("the read got %+v", h.answers)
 	}
 }

@@ -188,7 +188,10 @@ func (n *node) receive(from placement.NodeID, batch []protocol.Message) {
 	for batch = batch[:accepted]; len(batch) > 0; {
 		run := 1
 		if first := batch[0]; !first.ForKeeper() {
-			n.cache.Receive(now, from, first)
+			for run < len(batch) && !batch[run].ForKeeper() {
+				run++
+			}
+			n.cache.ReceiveAll(now, from, batch[:run])
 		} else {
 			for run < len(batch) && batch[run].ForKeeper() && batch[run].Shard == first.Shard {
 				run++

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"bytes"
+	"strings"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -83,7 +85,7 @@ type Result struct {
 	Member     Member
 	Lease      origin.LeaseID
 	Outcome    origin.Outcome
-	Entry      Entry
+	Entry      Entry `codec:"borrowable"`
 	OwnHorizon clock.Instant
 	// LastCommit, unless zero, is past every commit that the fill saw. It may be below the entry's bounds.
 	LastCommit wal.LSN
@@ -95,6 +97,13 @@ type Result struct {
 	Published clock.Instant
 	// ByPrimary says that the lower bound is a position that was checked on a primary.
 	ByPrimary bool
+}
+
+// Clone returns a copy that outlasts the message.
+func (r *Result) Clone() *Result {
+	kept := *r
+	kept.Entry.Key, kept.Entry.Row = strings.Clone(r.Entry.Key), bytes.Clone(r.Entry.Row)
+	return &kept
 }
 
 // Entry is a row that reaches a node from outside its feed: from a fill or from another holder.

@@ -39,9 +39,9 @@ type Message struct {
 	Want   *Want
 	Notice *Notice
 
-	// From a keeper to a node.
+	// From a keeper to a node. A Result is valid only while the message is being received.
 	Report *Report
-	Result *Result
+	Result *Result `codec:"borrowed"`
 
 	// Between the holders of a slot.
 	WarmAsk   *WarmAsk

@@ -58,7 +58,7 @@ func (m *Monitor) Claims(now clock.Instant, result *protocol.Result) bool {
 	if result.Entry.Key != m.key || m.fill != nil {
 		return false
 	}
-	m.fill, m.filledAt = result, now
+	m.fill, m.filledAt = result.Clone(), now
 	return true
 }
 

@@ -1,9 +1,11 @@
 package sibling
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/placement"
@@ -85,12 +87,19 @@ func (s *Siblings) relays(key []byte) bool {
 
 // TakeUses counts another node's uses as if they had been here.
 func (s *Siblings) TakeUses(uses *protocol.Uses) {
-	for _, key := range uses.Keys {
-		if ref, ok := s.Memory.Peek([]byte(key)); ok {
-			if ref.CountUse() && s.relays([]byte(key)) {
-				s.Used([]byte(key))
-			}
-			ref.Release()
+	for group := range slices.Chunk(uses.Keys, memory.PrefetchKeys) {
+		s.Memory.Prefetch(group)
+		for _, key := range group {
+			s.takeUse([]byte(key))
 		}
+	}
+}
+
+func (s *Siblings) takeUse(key []byte) {
+	if ref, ok := s.Memory.Peek(key); ok {
+		if ref.CountUse() && s.relays(key) {
+			s.Used(key)
+		}
+		ref.Release()
 	}
 }

@@ -5,8 +5,8 @@
 // The names travel once, in a Schema, by which a receiver with other fields works out its own steps.
 //
 // A field tagged `codec:"borrowed"` is decoded without allocating: a string or bytes point into the
-// input, and a slice into memory that the Decoder reuses. So is one tagged `codec:"borrowable"`, where it
-// is part of a borrowed slice's element. Every other field is the receiver's to keep, wherever it is.
+// input, and a slice or pointer into memory that the Decoder reuses. So is one tagged `codec:"borrowable"`, where it
+// is part of what such a one points to. Every other field is the receiver's to keep, wherever it is.
 package codec
 
 import (
@@ -39,7 +39,7 @@ type step struct {
 	kind     reflect.Kind
 	offset   uintptr
 	borrowed bool
-	// elem is for a slice, an array or a pointer, and arena numbers the borrowed slices.
+	// elem is for a slice, an array or a pointer, and arena numbers the borrowed slices and pointers.
 	elem  *plan
 	arena int
 	field *field
@@ -103,11 +103,11 @@ func (p *planner) steps(typ reflect.Type, at place, depth int) (steps []step) {
 			s.kind, s.field.Kind = bytesKind, "bytes"
 			break
 		}
+		fallthrough
+	case reflect.Pointer:
 		if at.borrowed {
 			s.arena, p.arenas = p.arenas, p.arenas+1
 		}
-		s.elem = p.plan(typ.Elem(), at.borrowed, depth+1)
-	case reflect.Pointer:
 		s.elem = p.plan(typ.Elem(), at.borrowed, depth+1)
 	case reflect.Int8:
 		s.kind = reflect.Uint8

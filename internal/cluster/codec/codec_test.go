@@ -75,7 +75,7 @@ func TestEveryFieldOfEveryMessageArrives(t *testing.T) {
 	}
 }
 
-func TestOnlyAFeedsChangesAndCopiesDependOnTheInput(t *testing.T) {
+func TestOnlyChangesFillsCopiesAndUsesDependOnTheInput(t *testing.T) {
 	for seed := range uint64(200) {
 		var d codec.Decoder
 		var got protocol.Message
@@ -92,6 +92,7 @@ func TestOnlyAFeedsChangesAndCopiesDependOnTheInput(t *testing.T) {
 				r.Feed.Commits[i].Changes, got.Report.Feed.Commits[i].Changes = nil, nil
 			}
 		}
+		want.Result, got.Result, want.Uses, got.Uses = nil, nil, nil, nil
 		if want.WarmReply != nil {
 			want.WarmReply.Entries, got.WarmReply.Entries = nil, nil
 		}

@@ -30,7 +30,7 @@ type Decoder struct {
 	unknown *field
 }
 
-// arena is memory for the borrowed slices of one field.
+// arena is memory for what one borrowed field points to.
 type arena struct {
 	data      unsafe.Pointer
 	used, cap int
@@ -89,7 +89,7 @@ func (d *Decoder) run(p *plan, value unsafe.Pointer) {
 		case reflect.Pointer:
 			var to unsafe.Pointer
 			if d.input.Byte() != 0 {
-				to = reflect.New(s.elem.typ).UnsafePointer()
+				to = d.pointee(s)
 				d.run(s.elem, to)
 			}
 			*(*unsafe.Pointer)(at) = to
@@ -131,6 +131,13 @@ func (d *Decoder) bytes(borrowed bool) (b []byte) {
 		return b
 	}
 	return bytes.Clone(b)
+}
+
+func (d *Decoder) pointee(s *step) unsafe.Pointer {
+	if s.borrowed {
+		return d.slice(s, 1).data
+	}
+	return reflect.New(s.elem.typ).UnsafePointer()
 }
 
 func (d *Decoder) slice(s *step, length int) sliceHeader {
