@@ -60,6 +60,7 @@ type Keeper struct {
 	needs  needs
 
 	stalls stalls
+	pace   pace
 	// alarm is when Step wants to run next.
 	alarm     clock.Alarm
 	nextSweep clock.Instant
@@ -94,7 +95,9 @@ func (k *Keeper) Step(now clock.Instant) clock.Instant {
 	if now >= k.nextSweep {
 		k.nextSweep = now.Next(sweepInterval)
 		k.nodes.ForgetSilent(now)
-		k.guard.Sweep(now)
+		partner := k.nodes.Opinion(now, k.config.Nodes)
+		k.pace.judge(now, partner)
+		k.guard.Sweep(now, k.pace.aside, partner)
 		k.stream.Sweep(now)
 	}
 	k.alarm.At = k.nextSweep

@@ -44,6 +44,7 @@ type Poll struct {
 
 	// Partner is the source of the shard's other keeper, if that one is doing well.
 	Partner *Source
+	Opinion Opinion
 	// Dial says that reads wait for Report.Unanimous, on a shard of one member.
 	Dial bool
 	// Backlogged says that the node is late in taking this keeper's messages. It then gets only the fills that it asks for.
@@ -53,6 +54,15 @@ type Poll struct {
 	Astray []string
 	// Alone repeats what either keeper has seen of a time with no quorum. This one may have been paused throughout.
 	Alone Alone
+}
+
+// Opinion is how a node finds the shard's other keeper, beside the one that it polls.
+type Opinion struct {
+	// Feeds says that the other has a current stream, and is not far slower.
+	// Spends adds that it grants fills, and Outpaces that it is far quicker.
+	Feeds, Spends, Outpaces bool
+	// Aside repeats its Health.Aside.
+	Aside bool
 }
 
 // Source is the member that a keeper streams from, and what that keeper can pass on to a new one.

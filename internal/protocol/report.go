@@ -30,6 +30,8 @@ type Health struct {
 	ProofAge time.Duration
 	// Stalling says that the keeper's process keeps being stopped, so that the other is the better choice.
 	Stalling bool
+	// Aside says that it leaves the feed and its share of the limit to the other, which is far quicker.
+	Aside bool
 	// Problem says what stands in the way of proofs or of the stream.
 	Problem string
 }

@@ -25,6 +25,8 @@ type pulse struct {
 	awaited, polled clock.Instant
 	roundTrip       time.Duration
 	silent          bool
+	// delay is the mean of the last few round trips, long ones included.
+	delay time.Duration
 	// answered is when the last poll that has been answered was sent.
 	answered clock.Instant
 }
@@ -48,6 +50,7 @@ func (p *pulse) hear() { p.awaited, p.polled, p.silent = 0, 0, false }
 func (p *pulse) measure(now, polled clock.Instant) {
 	if polled != 0 {
 		p.answered = max(p.answered, polled)
+		p.delay += (min(now.Sub(polled), time.Second) - p.delay) / 4
 		// One answer that was held up must not slow the turn from a keeper that stops next.
 		p.roundTrip += (min(now.Sub(polled), 2*p.roundTrip+time.Millisecond, PollInterval) - p.roundTrip) / 8
 	}

@@ -196,6 +196,7 @@ type Link struct {
 	follow     protocol.Follow
 	pulse      pulse
 	stalling   bool
+	aside      bool
 	guard      bool
 	budget     protocol.Budget
 	problem    string
@@ -260,7 +261,7 @@ func (ks *Keepers) newPoll(now clock.Instant, k *Link, need wal.LSN) *protocol.P
 	poll.Lineage = ks.shard.lineageFor(now, k)
 	poll.Follow, poll.Listens = k.follow, k != ks.source
 	poll.Backlogged = k.pulse.backlogged(now, ks.pollInterval)
-	poll.Partner = ks.partner(now, k)
+	poll.Partner, poll.Opinion = ks.partner(now, k), ks.opinion(now, k)
 	return poll
 }
 

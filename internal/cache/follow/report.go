@@ -16,7 +16,7 @@ func (ks *Keepers) Reported(now clock.Instant, k *Link, report *protocol.Report)
 	*k = Link{
 		ID: k.ID, Heard: k.Heard, follow: k.follow, pulse: k.pulse, told: k.told, stream: k.stream,
 		reportedAt: now, registered: report.Registered, guard: report.Guard, budget: report.Budget, problem: report.Problem,
-		drops: report.Drops, proofs: report.Proofs, stalling: report.Stalling, doubts: report.Doubts,
+		drops: report.Drops, proofs: report.Proofs, stalling: report.Stalling, aside: report.Aside, doubts: report.Doubts,
 	}
 	rewinds, unanimous := ks.shard.rewinds, ks.shard.next.Lineage.Unanimous
 	onLog := ks.shard.adoptLog(now, report)

@@ -49,6 +49,9 @@ func (ks *Keepers) chooseSource(now clock.Instant) {
 		if k.stalling {
 			at = at.Add(-stallingHandicap)
 		}
+		if k.aside {
+			at = at.Add(-stallingHandicap)
+		}
 		return at
 	}
 	reachable := ks.shard.next.Horizon

@@ -54,8 +54,9 @@ type Node struct {
 	firstSent clock.Instant
 	clock     clockBridge
 	arrivals  arrivals
-	// backlogged is as in its last poll.
+	// backlogged and opinion are as in its last poll.
 	backlogged bool
+	opinion    protocol.Opinion
 
 	// reportDue says that a report should go out even if it has nothing new.
 	reportDue bool

@@ -37,7 +37,7 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 		n.sent, n.scanned = has, has
 	}
 	n.follows = poll.Follow != 0 && !poll.Listens
-	n.backlogged = poll.Backlogged
+	n.backlogged, n.opinion = poll.Backlogged, poll.Opinion
 	n.unapplied.release(poll.Applied)
 	n.facts, n.scoutFrom = poll.Facts, poll.ScoutFrom
 	f.nodes.passOn(poll.Drops)

@@ -87,8 +87,9 @@ func (gd *Guard) Reconfigure(now clock.Instant, config Config) {
 	gd.config = config
 }
 
-// Sweep does the work that need not follow every event.
-func (gd *Guard) Sweep(now clock.Instant) {
+// Sweep does the work that need not follow every event. Aside is as in protocol.Health.
+func (gd *Guard) Sweep(now clock.Instant, aside bool, partner protocol.Opinion) {
+	gd.rights.aside, gd.rights.partner = aside, partner
 	gd.sweepLeases(now)
 	gd.yieldIfIsolated(now)
 	gd.offerShare(now)

@@ -47,6 +47,9 @@ type rights struct {
 	// holding says that some share that is worth a read is held.
 	holding bool
 	budget  protocol.Budget
+	// aside and partner are as of the last Sweep.
+	aside   bool
+	partner protocol.Opinion
 	// dearest is the highest cost of a fill under the catalog that was last priced.
 	priced  *origin.Catalog
 	dearest int
@@ -151,7 +154,7 @@ func (gd *Guard) stepShares(now clock.Instant) {
 	for i, part := range sharesOf(gd.config.Spec.OriginLimit, g.dearest) {
 		s := &g.shares[i]
 		s.part, s.dearest = part, g.dearest
-		if gd.config.Superseded || gd.config.Trial || idle {
+		if idle || gd.declines(i) {
 			s.abstain(now, shortPatience)
 		}
 		gd.stepShare(now, s)
@@ -165,6 +168,17 @@ func (gd *Guard) stepShares(now clock.Instant) {
 		gd.nodes.ReportToAll()
 	}
 }
+
+// declines reports whether the keeper leaves a share to others. One that stands aside keeps its own
+// until the partner has shown that it can spend one.
+func (gd *Guard) declines(share int) bool {
+	if gd.config.Superseded || gd.config.Trial {
+		return true
+	}
+	return gd.rights.aside && (share == gd.partnersShare() || gd.rights.partner.Spends)
+}
+
+func (gd *Guard) partnersShare() int { return 1 - min(gd.config.Rank, 1) }
 
 func (gd *Guard) stepShare(now clock.Instant, s *share) {
 	right, held := gd.rightByLocks(now, s)
@@ -281,11 +295,12 @@ func (gd *Guard) offerShare(now clock.Instant) {
 	if !both && now.Sub(g.offeredAt) > offerAfter {
 		g.offerWait = offerAfter // the last offer was taken, or the share would be back by now
 	}
-	if !both || !gd.stream.PartnerWell(now) && !g.alone {
+	wanted := gd.stream.PartnerWell(now) && !g.partner.Aside
+	if !both || !wanted && !g.alone {
 		g.spareSince = now
 	} else if now.Sub(g.spareSince) >= g.offerWait {
 		g.offeredAt, g.offerWait = now, min(2*g.offerWait, SlowestOffer)
-		g.shares[1-min(gd.config.Rank, 1)].abstain(now, offerYield)
+		g.shares[gd.partnersShare()].abstain(now, offerYield)
 	}
 }
 

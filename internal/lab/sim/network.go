@@ -26,7 +26,7 @@ type network struct {
 	watch func(from, to placement.NodeID, message protocol.Message)
 }
 
-// path leads from a node to another node, or both ways between a node and a member. With only a member, it stands for all paths to that.
+// path leads from a node to another node, or both ways between a node and a member. With only one end, it stands for all paths to that.
 type path struct {
 	from   *node
 	to     *node
@@ -64,7 +64,7 @@ func (w *World) send(from *node, toID placement.NodeID, message protocol.Message
 			delay = max(delay, to.lastArrival-w.Now())
 			to.lastArrival = w.Now() + delay
 		}
-		w.After(delay, func() {
+		w.After(delay+w.network.slow[path{from: from}]+w.network.slow[path{from: to}], func() {
 			if p := to.process; p != nil {
 				p.do(func() { p.receive(from.id, message) })
 			}
