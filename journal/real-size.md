@@ -99,3 +99,9 @@ We tried to reproduce this on one machine with delayed packets, but its kernel h
 - **The zone's loss still refuses reads,** four fifths of them on the shards that lose both streams, and for longer than the gap lasts. We have not found why.
 - **Copying to an empty node** takes a round trip for each 1,024 entries: about 45 s for these at 10 ms.
 - **The client library** costs 14 µs a read here. In A's run over sockets, sweeps of waiting calls were 15% of a generator's time.
+
+## 4. Starved keepers
+
+**The question.** Does a keeper that stands aside shorten the cold start with local reads, and how much does a fill without garbage save there?
+The simulator has no CPU time, and one machine has no twenty nodes of uneven speed under the whole load. So old and new run in turn on the same 56 machines, for the cold start alone.
+The whole workload then runs in both modes, to see what is left of the zone's loss.

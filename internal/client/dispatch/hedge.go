@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A call is first looked at when it may need a hedge, or after firstLook. It is then looked at
-	// less often as it ages, every sweepEvery to maxNeglect. One sweep costs less than a timer and a
+	// A call is first looked at when it may need a hedge, or after firstLook and three usual replies.
+	// It is then looked at less often as it ages, every sweepEvery to maxNeglect. One sweep costs less than a timer and a
 	// select for each read.
 	firstLook  = 3 * time.Millisecond
 	sweepEvery = time.Millisecond
