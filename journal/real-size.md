@@ -105,3 +105,5 @@ We tried to reproduce this on one machine with delayed packets, but its kernel h
 **The question.** Does a keeper that stands aside shorten the cold start with local reads, and how much does a fill without garbage save there?
 The simulator has no CPU time, and one machine has no twenty nodes of uneven speed under the whole load. So old and new run in turn on the same 56 machines, for the cold start alone.
 The whole workload then runs in both modes, to see what is left of the zone's loss.
+
+That left guards with empty queues while gates refused reads. Is a gate's least room too small for this network? Three builds that differ in that alone run on 56 machines.
