@@ -19,7 +19,7 @@ import (
 //  3. The fill stores v7, and no later change would ever correct it.
 //
 // It remembers the last change to each of a fixed number of groups of keys, so it never
-// overflows. Two keys in one group cost a fill that is used but not stored.
+// overflows. Each key is in two groups. If other keys have changed in both, its fill is used but not stored.
 type fence struct {
 	// from is how far back the fence knows of changes, and altered a later such position for some tables.
 	from    wal.LSN
@@ -31,13 +31,17 @@ type fence struct {
 
 const fenceGroups = 4096
 
-func fenceGroup(key string) uint64 { return xxhash.Sum64String(key) % fenceGroups }
+func groupsOf(key string) (first, second uint64) {
+	hash := xxhash.Sum64String(key)
+	return hash % fenceGroups, hash >> 32 % fenceGroups
+}
 
 func (f *fence) note(key string, at wal.LSN) {
 	if f.changed == nil {
 		f.changed = make([]wal.LSN, fenceGroups)
 	}
-	f.changed[fenceGroup(key)] = at
+	first, second := groupsOf(key)
+	f.changed[first], f.changed[second] = at, at
 }
 
 // Need returns the position of the feed's last change to a key, or a later one. An outside entry passes the
@@ -50,7 +54,8 @@ func (f *fence) lastChange(key string) wal.LSN {
 	if f.changed == nil {
 		return from
 	}
-	return max(from, f.changed[fenceGroup(key)])
+	first, second := groupsOf(key)
+	return max(from, min(f.changed[first], f.changed[second]))
 }
 
 func (f *fence) forget(before wal.LSN) { f.from = max(f.from, before) }
