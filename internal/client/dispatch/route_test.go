@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -137,5 +138,33 @@ func TestABlockedCallerGathersOnlyWhileRepliesAreSlow(t *testing.T) {
 		if d.due() == c.gathers {
 			t.Errorf("%+v: due is %t", c, d.due())
 		}
+	}
+}
+
+// polled counts how often it is asked whether it has ended.
+type polled struct {
+	context.Context //nolint:containedctx // it is one
+	times           int
+}
+
+func (p *polled) Err() error {
+	p.times++
+	return p.Context.Err()
+}
+
+func TestOnASlowNetworkACallIsFirstLookedAtWhenItsHedgeIsDue(t *testing.T) {
+	d := newDispatcher(Options{}.withDefaults())
+	defer d.stop()
+	attachPair(d)
+	d.usualDelay, d.now, d.awake = 10*time.Millisecond, time.Hour, time.Hour
+	ctx := &polled{Context: t.Context()}
+	d.admit(&query{receiver: ignore{}, ctx: ctx, key: "t:1", submitted: d.now, deadline: d.now + time.Second}, &d.failed)
+	call := d.calls[0].call
+	due := call.due
+	for call.due = never; ctx.times == 0; d.sweep(&d.failed) {
+		d.now += sweepEvery
+	}
+	if d.now != due {
+		t.Errorf("the first look came after %v, and the hedge was due after %v", d.now-time.Hour, due-time.Hour)
 	}
 }
