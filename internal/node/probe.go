@@ -25,8 +25,7 @@ type requests struct {
 	// reached is the origin.ServerTime that the last redial found, until the prober takes it.
 	reached atomic.Int64
 	// blind says that the last redial failed.
-	blind    atomic.Bool
-	redialer probe.Redialer
+	blind atomic.Bool
 }
 
 func newRequests() *requests { return &requests{waiting: make(chan origin.Question, 1)} }
@@ -100,7 +99,7 @@ func (r *runner) Redial(member int, sent clock.Instant) {
 		ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
 		defer cancel()
 		target, requests := r.target(member), r.probes[member]
-		booted, isPrimary, err := requests.redialer.Redial(ctx, target)
+		booted, isPrimary, err := probe.Redial(ctx, target)
 		r.yieldToShutdown(target, err)
 		if errors.Is(err, probe.ErrRedialUnderWay) {
 			return

@@ -79,6 +79,11 @@ func (r *runner) Survey(id keeper.StreamID, member int, request origin.SurveyReq
 	target := r.target(member)
 	target.Probed = r.probed[member]
 	r.workers.Go(func() {
+		spare := target.SpareSender()
+		if spare.Acquire(r.ctx, 1) != nil {
+			return
+		}
+		defer spare.Release(1)
 		ctx, cancel := context.WithTimeout(r.ctx, surveyTimeout)
 		defer cancel()
 		stamp, err := scout.Survey(ctx, target, request)

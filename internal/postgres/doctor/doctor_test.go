@@ -58,7 +58,7 @@ func TestAPlainServerIsToldWhatItLacks(t *testing.T) {
 	shard := shardtest.Start(t, pgtest.Options{Settings: map[string]string{
 		"wal_level": "replica", "max_wal_senders": "4", "max_slot_wal_keep_size": "-1",
 	}})
-	settings := []string{"fault: shard 0 member s0m0: wal_level is replica", "SET max_wal_senders = 12", "max_slot_wal_keep_size is unlimited"}
+	settings := []string{"fault: shard 0 member s0m0: wal_level is replica", "SET max_wal_senders = 16", "max_slot_wal_keep_size is unlimited"}
 	expect(t, shard.Spec, append(settings, "there is no table")...)
 	shard.Exec(shardtest.Trips)
 	expect(t, shard.Spec, append(settings, "freshet setup")...)

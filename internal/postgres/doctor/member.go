@@ -7,13 +7,14 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/postgres"
 )
 
 // What the tier may hold on one member while a shard changes keepers and four nodes keep it.
 const (
-	neededSenders = 12 // a probe, a stream and a scout each, as just after a crash
-	neededSlots   = 6  // a stream each, and two to force records
+	neededSenders = placement.MostKeepers * postgres.SendersPerKeeper
+	neededSlots   = 6 // a stream each, and two to force records
 	// One keeper needs a probe and a stream, and a slot for the stream.
 	fewestSenders, fewestSlots = 2, 1
 )

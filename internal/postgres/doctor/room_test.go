@@ -13,8 +13,8 @@ import (
 func TestAReplicasOwnSenderIsNotRoomForTheTier(t *testing.T) {
 	t.Parallel()
 	// The primary gives one sender to its replica, which leaves it one too few.
-	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Settings: map[string]string{"max_wal_senders": "12"}})
-	expect(t, shard.Spec, "member s0m0: max_wal_senders leaves room for 11, and the tier uses up to 12")
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Settings: map[string]string{"max_wal_senders": "16"}})
+	expect(t, shard.Spec, "member s0m0: max_wal_senders leaves room for 15, and the tier uses up to 16")
 }
 
 func TestShardsOnOneServerEachNeedTheirRoom(t *testing.T) {
@@ -30,7 +30,7 @@ func TestShardsOnOneServerEachNeedTheirRoom(t *testing.T) {
 	other.Members = []config.Member{{Name: "s1m0", URL: address.String()}}
 	spec := shard.Spec
 	spec.Shards = []config.Shard{spec.Shards[0], other}
-	want := "max_wal_senders leaves room for 10, and the tier uses up to 24"
+	want := "max_wal_senders leaves room for 10, and the tier uses up to 32"
 	report := Examine(t.Context(), spec, func(string) string { return "" })
 	if !slices.ContainsFunc(report.Findings, func(f Finding) bool { return f.Problem == want }) {
 		t.Errorf("got %+v", report.Findings)

@@ -43,6 +43,11 @@ func examineAll(ctx context.Context, node *config.Node, members []config.Member)
 }
 
 func examine(ctx context.Context, target postgres.Target) server {
+	spare := target.SpareSender()
+	if err := spare.Acquire(ctx, 1); err != nil {
+		return server{err: err}
+	}
+	defer spare.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Discovery, Replication: true})

@@ -3,25 +3,23 @@ package probe
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
-// ErrRedialUnderWay says that a redial has failed beside an earlier one, whose outcome is the one that counts.
+// ErrRedialUnderWay says that a redial has failed without a WAL sender, which another connection had. That shows nothing.
 var ErrRedialUnderWay = errors.New("an earlier connection is still being made")
-
-// Redialer makes the new connections to one member, which may overlap. It prefers a WAL sender, since that is to be had even when
-// applications have used up max_connections. But it takes only one: on a slow server they would pile up, and shut out the replicas.
-type Redialer struct{ hasSender atomic.Bool }
 
 // Redial finds out where a member's URL leads now. It returns the origin.Sample.Booted of the server
 // that answers a new connection, and its role.
-func (r *Redialer) Redial(ctx context.Context, target postgres.Target) (booted origin.ServerTime, primary bool, err error) {
-	if r.hasSender.CompareAndSwap(false, true) {
-		defer r.hasSender.Store(false)
+//
+// It prefers a WAL sender, since that is to be had even when applications have used up max_connections.
+func Redial(ctx context.Context, target postgres.Target) (booted origin.ServerTime, primary bool, err error) {
+	spare := target.SpareSender()
+	if spare.TryAcquire(1) {
+		defer spare.Release(1)
 		return identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial, Replication: true})
 	}
 	booted, primary, err = identify(ctx, target, postgres.ConnOptions{Purpose: postgres.Redial})

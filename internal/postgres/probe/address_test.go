@@ -20,13 +20,12 @@ func TestRedialsOfASlowServerTakeOneWALSender(t *testing.T) {
 	member := config.Member{Name: "slow", URL: "postgres://freshet@" + server.Addr().String() + "/app?sslmode=disable"}
 	target := postgres.Target{Spec: config.Spec{Shards: []config.Shard{{Members: []config.Member{member}}}}}
 
-	var redialer Redialer
 	// begin leaves a redial unanswered until it is failed.
 	begin := func(wantSender bool) (fail func() error) {
 		t.Helper()
 		outcome := make(chan error, 1)
 		go func() {
-			_, _, err := redialer.Redial(t.Context(), target)
+			_, _, err := Redial(t.Context(), target)
 			outcome <- err
 		}()
 		conn, err := server.Accept()
@@ -57,4 +56,10 @@ func TestRedialsOfASlowServerTakeOneWALSender(t *testing.T) {
 		t.Errorf("the first ended with %v", err)
 	}
 	_ = begin(true)()
+
+	if !target.SpareSender().TryAcquire(1) {
+		t.Fatal("a survey would get no sender")
+	}
+	defer target.SpareSender().Release(1)
+	_ = begin(false)()
 }
