@@ -179,7 +179,10 @@ func (a *agent) watchDrift(ctx context.Context) {
 		now, confirmed := clock.Now(), clock.Instant(a.confirmed.Load())
 		paused := now.Sub(last) > driftAfter
 		unheard := func(n placement.Node) bool { return n.ID != a.cluster.self && !a.peers.KnownBy(n.ID) }
-		if now.Sub(confirmed) > driftAfter && (paused || slices.ContainsFunc(a.cluster.View().Map.Nodes, unheard)) {
+		// The first recent renewal that left after the drift began ends it.
+		view := a.cluster.View()
+		begins := since <= confirmed && (view.Adrift || slices.ContainsFunc(view.Map.Nodes, unheard))
+		if now.Sub(confirmed) > driftAfter && (paused || begins) {
 			since = now
 		}
 		a.state.setAdrift(since > confirmed)

@@ -106,7 +106,7 @@ func (a *agent) extend(ctx context.Context) renewal {
 	slow := time.AfterFunc(laggardAfter, func() { wake.Up(a.cluster.slowServer) })
 	reply, err := a.keepAlive(ctx)
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil { // by changeServer, though the stream was new
-		l.missed = true
+		l.missed, outcome.began = true, clock.Now()
 		reply, err = a.keepAlive(ctx)
 	}
 	slow.Stop()

@@ -33,6 +33,9 @@ const (
 	// Two keepers can each get some of the members' locks, and neither enough. After shortPatience they let
 	// go, and the lower one ranks the longer it stays away.
 	shortPatience = 250 * time.Millisecond
+	// A keeper that lacks only word from etcd keeps its locks through an election there, which takes up to 2 s.
+	// To let go would add the time away, and a Handover, to the shortest such wait.
+	electionPatience = 2500 * time.Millisecond
 	// isolatedYield gives the other keeper time to take over from one that nodes cannot reach.
 	isolatedYield = 1500 * time.Millisecond
 	// A keeper with both shares offers one to the other once that has been well for offerAfter.
@@ -190,7 +193,7 @@ func (gd *Guard) stepShare(now clock.Instant, s *share) {
 	}
 	if s.holding = now < right.until; s.holding || held == 0 {
 		s.shortSince = now
-	} else if now.Sub(s.shortSince) > shortPatience {
+	} else if now.Sub(s.shortSince) > gd.patience(now, s, held) {
 		s.abstain(now, time.Duration(gd.config.Rank+1)*shortPatience)
 	}
 	if s.holding {
@@ -203,6 +206,16 @@ func (gd *Guard) stepShare(now clock.Instant, s *share) {
 	was := s.spending
 	s.spending = right.settled(now) && s.limit > 0
 	s.refill(now, was && s.spending)
+}
+
+// patience is how long the keeper holds on to too few of a share's locks.
+func (gd *Guard) patience(now clock.Instant, s *share, held int) time.Duration {
+	naming, sealed := gd.ledger.Leadership.Naming()
+	hasNamed := sealed && gd.config.Spec.Acks != config.AcksQuorum && now < s.locks[naming.Member].until
+	if !gd.config.Contested && (hasNamed || held >= gd.config.Spec.Locks()) {
+		return electionPatience
+	}
+	return shortPatience
 }
 
 // settled reports whether the lock is believed in, and any earlier holder has stopped spending.
