@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
 )
@@ -51,4 +53,31 @@ func TestOneStreamOutlivesAnyZone(t *testing.T) {
 			t.Errorf("seed %d: %d reads of 80 missed; violation: %v", seed, missed, result.Violation)
 		}
 	}
+}
+
+func TestMissesGoOnWhileAMemberIsLostAndEtcdElectsALeader(t *testing.T) {
+	t.Parallel()
+	var broken error
+	election := Scenario{Setup: func(l *virtual.Loop) Setup {
+		setup := bypassed(1000)(l)
+		setup.Shards = []pgmodel.Kind{pgmodel.Undeclared}
+		return setup
+	}, Play: func(w *World) {
+		w.bypass(0)
+		w.pass(2 * second)
+		_, spare := w.streamedReplica()
+		w.readAround(nil, cache.Bounded, 20*ms, 2*second, w.within(900*ms))
+		w.crashMember(spare, 3*second)
+		for _, n := range w.nodes {
+			w.cutFromEtcd(n, 1500*ms)
+		}
+		w.pass(4 * second)
+		w.bypass()
+	}}
+	if violation := election.Run(1, nil).Violation; violation != nil && violation.Promise != check.Recovery {
+		t.Fatal(violation)
+	} else if violation != nil {
+		broken = violation
+	}
+	knownbug.Expect(t, "etcd-election", broken)
 }
