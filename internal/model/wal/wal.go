@@ -89,10 +89,12 @@ func (h History) Shared(other History) LSN {
 		return 0
 	}
 	var shared LSN
-	mine, theirs := h.line(), other.line()
-	for i := 0; i < len(mine) && i < len(theirs) && mine[i].Timeline == theirs[i].Timeline; i++ {
-		shared = min(mine[i].LSN, theirs[i].LSN)
-		if mine[i].LSN != theirs[i].LSN {
+	for i := range min(len(h.Forks), len(other.Forks)) + 1 {
+		mine, theirs := h.leaves(i), other.leaves(i)
+		if mine.Timeline == theirs.Timeline {
+			shared = min(mine.LSN, theirs.LSN)
+		}
+		if mine != theirs {
 			break
 		}
 	}
@@ -118,6 +120,10 @@ func (h History) Equal(other History) bool {
 	return h.System == other.System && h.Timeline == other.Timeline && slices.Equal(h.Forks, other.Forks)
 }
 
-func (h History) line() []Position {
-	return append(slices.Clip(h.Forks), Position{h.Timeline, Never})
+// leaves returns where the history leaves its i-th timeline, which for its own is Never.
+func (h History) leaves(i int) Position {
+	if i < len(h.Forks) {
+		return h.Forks[i]
+	}
+	return Position{h.Timeline, Never}
 }
