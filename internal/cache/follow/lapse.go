@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -25,6 +26,8 @@ type lapse struct {
 	until wal.LSN
 	// movedAt is when the applied position last moved.
 	movedAt clock.Instant
+	// stalled is where the feed had stood still, if it has gone on before any word of the primary.
+	stalled wal.LSN
 }
 
 func (l *lapse) underWay() bool { return l.at != 0 }
@@ -127,18 +130,23 @@ func (ks *Keepers) beforeFeed(now clock.Instant, feed *protocol.Feed) {
 	}
 	if ks.lapse.underWay() && now.Sub(ks.lapse.movedAt) > lapseTime {
 		ks.shard.dropAhead()
+		if ks.lapse.until == 0 {
+			ks.lapse.stalled = cmp.Or(ks.lapse.stalled, ks.shard.next.Applied)
+		}
 	}
 	ks.lapse.movedAt = now
 }
 
 // notePrimary takes the first word of the primary since a lapse. A replica that is stuck with a lost log still answers fills,
 // but never replays as far as the primary has now got. So no row from before that point is stored any more.
+// Fills of the lost log may also have arrived after a stalled feed had passed them.
 func (ks *Keepers) notePrimary(report *protocol.Report) {
 	s, l, theirs := ks.shard, &ks.lapse, &report.Incarnation
 	if l.underWay() && l.until == 0 && s.isCurrentRun(report) && l.at.Sub(theirs.Seen) <= lapseTime {
 		l.until = theirs.Held
 		s.fence.lapsed = max(s.fence.lapsed, l.until)
-		s.dropAhead()
+		s.dropFillsPast(min(cmp.Or(l.stalled, wal.Never), s.next.Applied))
+		l.stalled = 0
 	}
 }
 

@@ -144,3 +144,41 @@ func TestAFillAheadOfTheFeedDoesNotOutliveAQuickRollback(t *testing.T) {
 		w.pass(5 * second)
 	}}, 30)
 }
+
+func TestAFillFromBeforeARollbackArrivesAfterTheFeedHasPassedIt(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"the primary answers last", func(l *virtual.Loop) Setup {
+		setup := busy(pgmodel.Undeclared)(l)
+		setup.Clients, setup.Nodes, setup.NoScouts = 0, 1, true
+		return setup
+	}, func(w *World) {
+		shard, primary, source, _ := w.firstShard()
+		if len(source.Streams()) == 0 {
+			source = shard.Members[2]
+		}
+		lost := w.store.Keys[1:]
+		readAll := func(apart time.Duration) {
+			for _, key := range lost {
+				w.readOnce(w.nodes[0], key, cache.Bounded, func(*request, cache.Answer) {})
+				w.pass(apart)
+			}
+		}
+		w.checker.NodesForget = true
+		w.separateMember(source, 3*second)
+		rollBack := shard.SnapshotMachines(source)
+		primary.Write(lost, func(pgmodel.Receipt) {})
+		w.pass(2 * second)
+		readAll(w.network.latency / 2)
+		w.pauseNode(w.nodes[0], 1500*ms)
+		w.hide(primary, 1600*ms)
+		w.pass(50 * ms)
+		rollBack()
+		for range 100 {
+			primary.WriteElsewhere()
+		}
+		w.write(w.store.Keys[0])
+		for range 5 {
+			readAll(100 * ms)
+		}
+	}}, 120)
+}
