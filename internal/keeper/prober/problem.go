@@ -95,7 +95,7 @@ func (pr *Prober) MemberProblem(now clock.Instant, member int) string {
 	case pr.ledger.Durability.Quorum() && pr.ledger.Continuity.Adrift(member) && !pr.PrimaryAnswers(now):
 		return proof.AdriftProblem
 	case !pr.ledger.Continuity.Verified(member):
-		return "it has replayed nothing new from the primary, so its log may be another; make it follow the primary, or rebuild it" + proof.MayHoldWrites
+		return "it has replayed nothing new from the primary, so its log may be another; make it follow the primary, with its member's name as application_name, or rebuild it" + proof.MayHoldWrites
 	case pr.ledger.Durability.Quorum() && !pr.ledger.Witness(member):
 		return "it has not caught up since it started"
 	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Secures() && !pr.ledger.Durability.Quorum():

@@ -142,7 +142,7 @@ func (c *Continuity) followsUnseen(follower int) bool {
 			unexplained++
 		}
 	}
-	return unexplained > 0
+	return unexplained > 0 || c.mayHaveTwin(&c.members[follower])
 }
 
 // relayed returns how far a replica may have got by following another that is not verified.
@@ -165,12 +165,13 @@ func (c *Continuity) verify(m, primary *Member) (ahead bool) {
 	d.former = d.former && primary.Sent.Sub(m.firstHeard) < verifyTime
 	before := func(s sighting) bool { return s.at != 0 && s.at <= primary.Sent }
 	sameHistory := m.History.Equal(c.leadership.history)
+	atRest := sameHistory && !m.Backlog && m.Replayed == m.Held && primary.EndsAt(m.Held) && c.movedAt <= m.firstHeard
+	mayFollowTwin := d.unseen && c.mayHaveTwin(m)
 	switch {
 	case before(d.base) && !primary.Explains(d.base.lsn):
 		*d = descent{}
 		return sameHistory
-	case before(d.passed) && primary.Explains(d.passed.lsn),
-		sameHistory && !m.Backlog && m.Replayed == m.Held && primary.EndsAt(m.Held) && c.movedAt <= m.firstHeard:
+	case before(d.passed) && primary.Explains(d.passed.lsn), atRest && !mayFollowTwin:
 		d.standing = verified
 	case before(d.base):
 		d.standing = plausible

@@ -87,7 +87,7 @@ func (n namer) mayName(i int) bool {
 	contests := func(j int) bool {
 		return n.Rival(j) || n.Continuity.Reverted(j) || j != i && n.Leadership.Apart(j) && !follows(j)
 	}
-	alone := n.allCurrent() && n.leadsAlone(i) && n.count(contests) == 0
+	alone := n.allCurrent() && (n.leadsAlone(i) && n.count(contests) == 0 || n.hasWonAfterAll(i))
 	return alone && (r.Server == "" || r.Ordered && i == n.Leadership.named() || i == n.Leadership.NamedPrimary() || n.succeeds(i))
 }
 
@@ -149,7 +149,7 @@ func (n namer) supplants(i int) bool {
 	default:
 		// Patroni restarts a primary as a standby that follows nobody.
 		follows := named.Receiver != 0 && (m.History.Equal(named.History) || m.History.Descends(named.History))
-		return promoted || follows
+		return promoted || follows && !n.mayFollowAnother(listed, i)
 	}
 }
 

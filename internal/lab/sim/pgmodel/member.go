@@ -18,6 +18,8 @@ type Member struct {
 	ReceiveDelay, ApplyDelay time.Duration
 	// Slotless says that it follows without a slot, under a set-up that lacks freshet.confirmations. Its upstream then cannot show how far it is.
 	Slotless bool
+	// Nameless says that it follows under the default application_name.
+	Nameless bool
 	// Hidden says that its upstream does not list it, as when a managed service replicates the disk.
 	Hidden bool
 	Locks  AdvisoryLocks

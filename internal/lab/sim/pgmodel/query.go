@@ -141,6 +141,9 @@ func (m *Member) standbys() (standbys []origin.Standby) {
 		if other != nil && !other.Hidden && other.upstream == m && other.connected() {
 			_, sender := other.pids()
 			standby := origin.Standby{PID: sender, Name: other.Name}
+			if other.Nameless {
+				standby.Name = "walreceiver"
+			}
 			if !other.Slotless {
 				standby.Flushed = other.tip().End
 			}
