@@ -13,8 +13,8 @@ the model's own record of versions. Neither shares logic with the tier. After th
 holder must answer every key strictly and then from memory, with no read or slot left over.
 
 Each seed draws a few kinds of fault rather than all, so that rare meetings come up more often.
-A seed covers about 10 simulated seconds and 38 faults, for 12 ms of CPU on a quiet machine and 24
-on a crowded one.
+A seed covers about 10 simulated seconds and 40 faults. That took 12 ms of CPU at first, and takes about 45 in
+[the latest search](many-seeds.md).
 
 ```
 go test ./internal/lab/sim                                            # 2,000 seeds and the histories

@@ -69,6 +69,7 @@ Three ways to a stale row were first left as too narrow. Scripts then gave a sta
 | The rollback is over within a second, and a lagging replica's stream brings the new log first | At each change of stream, both must agree on the last commit before the joint. | `TestARollbackThatIsOverWithinASecondLeavesNoStaleRow` |
 | Such a stream passes a fill of the lost log before the lapse begins | A lapse drops fills back to what had been applied when the primary last answered. | `TestAFillAheadOfTheFeedDoesNotOutliveAQuickRollback` |
 | A scout runs ahead on a second replica, which has the new log | A scout is believed only if its keeper's stream is, or the landmark is found. | `TestAScoutAheadDoesNotHideARollback` |
+| A fill of the lost log arrives after a stalled feed has passed it ([found later](../many-seeds.md)) | The first word of the primary drops fills back to where the feed had stalled. | `TestAFillFromBeforeARollbackArrivesAfterTheFeedHasPassedIt` |
 
 The first two replace two bounds of time. To join streams only at the very position that was applied was tried first. Pieces often overlap, so up to 3.5% of commits were sent twice on a slow network.
 Each commit of the feed now carries its stamp instead. The rules are not proved.

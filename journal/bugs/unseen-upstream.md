@@ -14,6 +14,8 @@ What a replica receives counts only while a member in service shows a connection
 
 A connection of an unlisted standby or a backup can still pass for that of such a replica, since the role sees no addresses. That takes a restore, a cascade and an unreachable upstream as well.
 
+We had missed that a twin of the primary does in place of all three, as [a new seed showed](../many-seeds.md). Where a member may be such a twin, only a connection with the replica's name counts now.
+
 ## Cost
 A replica that follows a member which is marked out or unreachable is not verified by replaying, and until then serves no fills. Nor, meanwhile, are replicas that lack their members' names.
 

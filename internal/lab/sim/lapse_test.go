@@ -112,6 +112,18 @@ func TestRowsOutliveAFailoverThatDiscardsTheirLandmark(t *testing.T) {
 	expectDrop(t, Scenario{Setup: fourHolders(pgmodel.Async), Play: outlives((*World).deposeOutOfSight)})
 }
 
+func TestRowsOutliveAFailoverThatIsAnnouncedLongBeforeItIsSeen(t *testing.T) {
+	t.Parallel()
+	expectDrop(t, Scenario{Setup: fourHolders(pgmodel.Quorum), Play: outlives(func(w *World) {
+		shard, old, _, heir := w.firstShard()
+		w.cutFromMembers(w.nodes, shard.Members[1:], 4*second)
+		old.WriteElsewhere()
+		w.pass(200 * ms)
+		w.promote(heir, 4*second)
+		w.order(heir)
+	})})
+}
+
 func TestRowsOutliveACrashOfAllMembers(t *testing.T) {
 	t.Parallel()
 	expectDrop(t, Scenario{Setup: fourHolders(pgmodel.Quorum), Play: outlives(func(w *World) {

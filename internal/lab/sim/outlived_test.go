@@ -110,3 +110,22 @@ func TestAPromotionThatTakesNoWritesIsNoLossUnderADoubtedRecord(t *testing.T) {
 		w.promoteBeside(side, 5*second)
 	}}, 20)
 }
+
+func TestAFailoverIsAdmittedWhoseReplicasWereHeardLast(t *testing.T) {
+	t.Parallel()
+	expectBroken(t, "no-successor", Scenario{"the primary answers first, and dies", watched, func(w *World) {
+		shard, primary, a, b := w.firstShard()
+		w.pass(second)
+		w.hide(primary, 2500*ms)
+		w.cutFromMembers(w.nodes, shard.Members[1:], 8*second)
+		w.pass(4 * second)
+		w.quiet = true
+		w.pass(100 * ms)
+		defer w.loseForGood(primary)()
+		shard.Promote(a, false)
+		shard.Repoint(b)
+		w.rouseClients()
+		w.awaitCalm()
+		w.await(recoveryTime, w.unhealthy)
+	}}, check.Recovery)
+}

@@ -1,0 +1,17 @@
+# no-successor: A failover just after a cut needs a command (open)
+
+## Found by
+The simulator: seed 17151571 of `TestRandomFaultsBesideAMemberThatStaysDead` at e8218b0.
+
+## How it showed
+1. The only node is cut off from all members. When the cut ends, the primary answers first, and the record loses both successors.
+2. The primary dies before the record can take them back. A replica is promoted, and the other follows it.
+3. etcd is down, and then the keeper is replaced. The new one finds a promotion that is over 2 s old, of a member that is no successor.
+
+Reads stay refused. The refusal suggests marking the dead primary out, and not the `freshet promoted` that the manual gives for this case.
+
+## Why it is open
+To that keeper, both replicas may have been split off during the cut, while the primary took writes. To keep successors for longer would admit such a copy.
+
+## Test
+`TestAFailoverIsAdmittedWhoseReplicasWereHeardLast` is expected to fail.
