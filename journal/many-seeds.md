@@ -1,0 +1,47 @@
+# A search of new seeds
+
+## Problem
+
+[The simulator](simulator.md) has gained twins, restores of etcd and look-ups since its last million seeds. The latest search had only about 35,000.
+
+We ran all 23 tests that match `Random|Amid` in turn, in batches of 100 seeds from 17,000,000 up, with `GOMAXPROCS=1` in each process. No history was shortened.
+
+## What it found
+
+The seeds are of e8218b0. Each fix has a directed test in `upstream_test.go` or `rollback_test.go`.
+
+| Kind | Seed | History | Outcome |
+| --- | --- | --- | --- |
+| Stale | 17011288, full copies | A replica followed the primary's twin. The primary had an unlisted standby, whose connection passed for that replica's. | Fixed. 8 of the test's 30 seeds failed. |
+| Stale | 17061027, promotions | The named member was rewound to follow a primary that was out of reach. That primary's twin was named, as the one whose history it had. | Fixed: if another member may lead, the candidate must show its connection. 20 of 20 failed. |
+| Stale | 17079080, rollbacks | A fill of the lost log arrived after a stalled feed had passed it, and before any word of the primary. | Fixed: that word drops fills back to the stall. 11 of 200 failed. |
+| Stuck | 17065201, uneven crash; 17130640, full copies | A restored record had passed over the primary that every member followed. | Fixed. 10 of 10 failed. |
+| Stuck | 17151571, a member stays dead | The record had no successor when the primary died. | Open: [no-successor](bugs/no-successor.md) |
+| Slow | 17012876, scouting | The model stalled a scout for 14 s, which it does not count as a fault. The node waited its 8 s, after 3 s more of late decoding. | It recovers after 11.6 s, and the limit is 10. Left as it is. |
+| Stale, by the checker | 17083162, promotions; 17130681, full copies | An old primary promoted itself again, and held its writes. The named one was unlisted or silent, so keepers admitted it. | The assumption that the model still breaks. Left as it is. |
+
+In the last row the tier sees a failover, and treats the other's writes as lost. In the first of those seeds we checked that sessions got `LOST`.
+To refuse such a twin would also refuse a second failover at one position. To let the model follow the tier's choice would blind the checker to every wrong naming.
+
+## Whom a replica follows
+
+| Rule for a connection under another name | Outcome |
+| --- | --- |
+| It counts if the other replicas do not explain it | The bug |
+| Not if a twin is in sight, or if one is possible and the keeper has seen this replica's name | 16 of 40 seeds were stale once the keepers restarted beside a hidden twin. |
+| Not while a twin is possible | Chosen. It needs no memory, and none of 100 seeds failed. |
+
+A twin is possible after a failover, while another listed member leads the same history, or is neither seen on it nor seen to follow anyone.
+Meanwhile a replica whose `application_name` is not its member's name is not verified, so it serves no fills or streams. Reads go on from the primary.
+
+## Rows that do not outlive a lapse
+
+`TestARowThatWasJustFilledOutlivesALapse` failed 3 of about 2,200 new runs. Each dropped a right row.
+
+- In two, the operator ran `freshet promoted` seconds before the keepers could reach that server. The old primary's answers then stop counting, so nothing vouches for the
+  last log that its heir had received, and the keeper starts over. A directed history drops the row with the command and keeps it without. It is now an expected failure under [K3](bugs/K3.md).
+- In seed 17160658, one node skipped to a keeper's position after all had lost the store, just as the first survey was to end. We did not trace why it had no bridge.
+
+## The cost of a seed
+
+We expected a few large costs, and there are none. A seed has about 21,000 events, and no function has over 4% of the time by itself. A third goes to the keeper's step, and 14% to allocation.
