@@ -26,8 +26,9 @@ const (
 )
 
 const (
-	inDoubt = "this node cannot yet tell whether the store has lost a write that the token names; if that write's shard is gone for good, start a new session"
-	noFacts = "this node has not yet heard from any shard"
+	inDoubt  = "this node cannot yet tell whether the store has lost a write that the token names; if that write's shard is gone for good, start a new session"
+	noFacts  = "this node has not yet heard from any shard"
+	newTable = "the table has been added, but this node has not yet heard of it from a shard"
 )
 
 // waiter is a read that memory could not answer at once.
@@ -63,7 +64,9 @@ func (c *Cache) dispatch(now clock.Instant, w *waiter) {
 		return
 	}
 	reason := noFacts
-	if l.Tables != nil {
+	if l.AwaitsTable(key) {
+		reason = newTable
+	} else if l.Tables != nil {
 		bucket, err := l.Bucket(key)
 		if problem, ok := errors.AsType[fresh.TableProblem](err); ok {
 			w.failForTable(string(problem), slices.ContainsFunc(*c.shards.Load(), func(s *shard) bool { return s.feed.FactsCurrent(w.Arrived) }))

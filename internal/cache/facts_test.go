@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/freshet/freshet/internal/cache/fresh"
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -74,5 +76,18 @@ func TestATablesProblemIsFinalOnlyWhileItIsKnownToLast(t *testing.T) {
 		expect("after a pause, and a report from before it", Refused)
 		c.feed(110)
 		expect("with a proof", Invalid)
+	}
+}
+
+// A reload ends once the nodes have the settings, which is before any keeper has read the new table's catalog.
+func TestAReadOfATableThatWasJustAddedCanBeRetried(t *testing.T) {
+	c := newLateFeed()
+	c.knowledge.Change(func(l *fresh.Layout) { l.Expect([]config.Table{{Name: "t"}, {Name: "added"}}) })
+	for key, want := range map[string]Status{"added:1": Refused, "add:1": Invalid, "added": Invalid, "t:01": Invalid} {
+		var caller lastAnswer
+		c.Await(c.now, &Read{Key: []byte(key), Arrived: c.now}, c.now, &caller)
+		if caller.got.Status != want {
+			t.Errorf("%s: %+v", key, caller.got)
+		}
 	}
 }

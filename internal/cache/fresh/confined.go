@@ -66,6 +66,15 @@ func (l *Layout) Expect(tables []config.Table) {
 	l.findBreaches()
 }
 
+// AwaitsTable reports whether a key's table is configured, but missing from the shards' catalogs, as just after a reload.
+func (l *Layout) AwaitsTable(key string) bool {
+	name, ok := keyspace.TableName(key)
+	if !ok || l.Tables == nil || l.Tables[name] != nil {
+		return false
+	}
+	return slices.ContainsFunc(l.confinement.tables, func(t config.Table) bool { return t.Name == name })
+}
+
 // findBreaches must follow any change of the tables, the facts, the contacts or the record.
 func (l *Layout) findBreaches() {
 	c := &l.confinement
