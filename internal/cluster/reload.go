@@ -25,7 +25,7 @@ const (
 
 var (
 	errOldFile = errors.New("this file may lack later changes to the cluster's settings, so no restart or rollout publishes it; " +
-		"bring it up to date, or run freshet reload --publish to make it the cluster's")
+		"bring it up to date and reload, or run freshet reload --publish to make it the cluster's")
 	// errOvertaken says that the Spec which a file was compared with is no longer the cluster's.
 	errOvertaken = errors.New("the cluster's settings have changed meanwhile")
 )

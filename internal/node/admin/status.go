@@ -39,7 +39,7 @@ type Reloaded struct {
 }
 
 // DifferenceRemedy says what to do about a file that differs from the cluster's settings.
-const DifferenceRemedy = "unless a rollout is under way, bring the file up to date, or run freshet reload --publish to make it the cluster's"
+const DifferenceRemedy = "unless a rollout is under way, bring the file up to date and reload, or run freshet reload --publish to make it the cluster's"
 
 // Etcd is the state of a node's connection to etcd.
 type Etcd string
