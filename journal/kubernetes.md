@@ -28,6 +28,7 @@ The rejected options were reasoned about, not built, unless a result is given.
   and were ready in a second each, the third gave up waiting for its shard, and after 8 s no node could log in and reads were refused. Readiness that needs the store would hold up every start
   while one shard is down, and so would `freshet doctor` as an init container. The first fix was a flag, `--check-login` (a10c4ac), with which the node exited. That left systemd's roll unsafe.
   Now a node stays joining while a shard refuses its login and is fresh through other keepers. A shard that is silent, or refuses everyone, delays it by 5 s at most. A reload with the right password ends the wait.
+  At first a role without `CONNECT` or `REPLICATION` passed too, since only an ordinary login was tried, and only class 28 counted as a refusal. Running keepers do not notice the loss of either right.
   It does not catch a firewall that only new nodes meet, or a wrong password that is reloaded into an active node.
 - **A stand-in for the zone.** Commands refused a shared file with `zone: ${ZONE}` anywhere but on a node.
 

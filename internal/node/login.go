@@ -87,7 +87,7 @@ func (n *node) loginObstacle() string {
 	}
 	for _, shard := range slices.Sorted(maps.Keys(l.refusals)) {
 		r := l.refusals[shard]
-		why := fmt.Sprintf("other nodes serve shard %d, which refuses this one's login: %v; correct database.password and reload, or check pg_hba.conf", shard, r.err)
+		why := fmt.Sprintf("other nodes serve shard %d, which refuses this one's login: %v; correct database.password and reload, or check pg_hba.conf, and that the role has CONNECT and REPLICATION", shard, r.err)
 		if !r.served && int(shard) < len(statuses) && statuses[shard].Fresh {
 			r.served = true
 			l.refusals[shard] = r

@@ -13,7 +13,7 @@ import (
 	"github.com/freshet/freshet/internal/node/admin"
 )
 
-func TestAWrongPasswordKeepsANodeJoiningButAnOutageDoesNot(t *testing.T) {
+func TestARefusedLoginKeepsANodeJoiningButAnOutageDoesNot(t *testing.T) {
 	t.Parallel()
 	c := prepare(t, solo)
 	s := c.shards[0]
@@ -32,18 +32,28 @@ func TestAWrongPasswordKeepsANodeJoiningButAnOutageDoesNot(t *testing.T) {
 
 	usePassword("mistyped", "wrong")
 	n := c.newNode("mistyped")
-	eventually(t, func() error {
-		var status admin.Status
-		err := n.fetch("/v1/status", &status)
-		check(t, complain(!status.Ready, "the node is ready with a wrong password"))
-		// A node gives its own keepers 5 s, and would then be ready without them.
-		waited := status.Uptime > 4*bound
-		return cmp.Or(err, complain(waited && strings.Contains(status.Unwelcome, "database.password"), "the node says %q", status.Unwelcome))
-	})
+	staysJoining := func(reason string) {
+		t.Helper()
+		eventually(t, func() error {
+			var status admin.Status
+			err := n.fetch("/v1/status", &status)
+			check(t, complain(!status.Ready, "the node is ready, and should speak of %s", reason))
+			// A node gives its own keepers 5 s, and would then be ready without them.
+			waited := status.Uptime > 4*bound
+			return cmp.Or(err, complain(waited && strings.Contains(status.Unwelcome, reason), "the node says %q", status.Unwelcome))
+		})
+	}
+	staysJoining("database.password")
 	s.setRev(1, 1)
 	c.reads(c.client.GetStrict, "trips:1", tripRow(1, 1))
+	// The keepers' sessions outlive their role's rights.
+	s.exec("ALTER ROLE freshet NOREPLICATION; REVOKE CONNECT ON DATABASE postgres FROM PUBLIC, freshet")
 	usePassword("mistyped", "right")
 	n.Signal(syscall.SIGHUP)
+	staysJoining("permission denied for database")
+	s.exec("GRANT CONNECT ON DATABASE postgres TO PUBLIC")
+	staysJoining("permission denied to start WAL sender")
+	s.exec("ALTER ROLE freshet REPLICATION")
 	eventually(t, n.ready)
 
 	s.exec("ALTER ROLE freshet NOLOGIN")

@@ -14,8 +14,12 @@ import (
 	"github.com/freshet/freshet/internal/postgres"
 )
 
-// invalidAuthorization is the class of SQLSTATE for a wrong role or password, and for the lack of a line in pg_hba.conf.
-const invalidAuthorization = "28"
+const (
+	// invalidAuthorization is the class of SQLSTATE for a wrong role or password, and for the lack of a line in pg_hba.conf.
+	invalidAuthorization = "28"
+	// insufficientPrivilege is the SQLSTATE for a role without CONNECT or REPLICATION.
+	insufficientPrivilege = "42501"
+)
 
 // Login is what a shard says to a node's credentials. It is zero if no member answers.
 type Login struct {
@@ -44,14 +48,13 @@ func tryLogin(ctx context.Context, node string, members []postgres.Target) Login
 	for _, target := range members {
 		target.Node = node
 		group.Go(func() error {
-			conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor})
+			err := logIn(ctx, target)
 			if refusesLogin(err) {
 				return err
 			}
 			if err == nil {
 				accepted.Store(true)
 				cancel()
-				postgres.Close(conn)
 			}
 			return nil
 		})
@@ -63,7 +66,25 @@ func tryLogin(ctx context.Context, node string, members []postgres.Target) Login
 	return Login{Refusal: refusal}
 }
 
+// logIn takes one of the member's few WAL senders only if the role seems unfit to stream. A managed service may allow that in its own way.
+func logIn(ctx context.Context, target postgres.Target) error {
+	conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor})
+	if err != nil {
+		return err
+	}
+	fit, err := postgres.Query(ctx, conn, "SELECT 1 FROM pg_roles WHERE rolname = session_user AND (rolreplication OR rolsuper)")
+	postgres.Close(conn)
+	if err != nil || len(fit) > 0 {
+		return err
+	}
+	sender, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor, Replication: true})
+	if err == nil {
+		postgres.Close(sender)
+	}
+	return err
+}
+
 func refusesLogin(err error) bool {
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && strings.HasPrefix(refusal.Code, invalidAuthorization)
+	return ok && (strings.HasPrefix(refusal.Code, invalidAuthorization) || refusal.Code == insufficientPrivilege)
 }
