@@ -2,6 +2,8 @@ package freshet_test
 
 import (
 	"context"
+	"database/sql"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -9,7 +11,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/jackc/pgx/v5/stdlib"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/config"
@@ -22,16 +26,28 @@ func BenchmarkWritesAfterAStall(b *testing.B) {
 	const stallAt, countFrom, writes = 1000, 3000, 7000
 	primary := startCostShard(b, 1, config.AcksQuorum)
 	rows := pgtest.Value[[]int](b, primary, "SELECT array_agg(n) FROM numbers")
+	updateSQL := func(table string) string { return "UPDATE " + table + " SET version = version + 1 WHERE n = $1" }
 	update := func(ctx context.Context, tx pgx.Tx, table string, row int) error {
-		_, err := tx.Exec(ctx, "UPDATE "+table+" SET version = version + 1 WHERE n = $1", row)
+		_, err := tx.Exec(ctx, updateSQL(table), row)
 		return err
 	}
-	run := func(name string, write func(context.Context, *pgxpool.Pool, int) error) {
+	type pools struct {
+		pgx *pgxpool.Pool
+		sql *sql.DB
+	}
+	run := func(name string, write func(context.Context, pools, int) error) {
 		b.Run(name, func(b *testing.B) {
-			pool, err := pgxpool.New(b.Context(), primary.DSN+"&pool_max_conns=32")
+			var committed, connections atomic.Int64
+			settings, err := pgxpool.ParseConfig(primary.DSN + "&pool_max_conns=32")
 			check(b, err)
-			defer pool.Close()
-			var committed atomic.Int64
+			settings.ConnConfig.AfterConnect = func(context.Context, *pgconn.PgConn) error { connections.Add(1); return nil }
+			pool := pools{sql: stdlib.OpenDB(*settings.ConnConfig)}
+			defer pool.sql.Close()
+			pool.sql.SetMaxOpenConns(int(settings.MaxConns))
+			pool.sql.SetMaxIdleConns(int(settings.MaxConns))
+			pool.pgx, err = pgxpool.NewWithConfig(b.Context(), settings)
+			check(b, err)
+			defer pool.pgx.Close()
 			for b.Loop() {
 				var all sync.WaitGroup
 				began := time.Now()
@@ -52,16 +68,51 @@ func BenchmarkWritesAfterAStall(b *testing.B) {
 			}
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(100*float64(committed.Load())/float64(b.N*(writes-countFrom)), "%-committed")
-			b.ReportMetric(float64(pool.Stat().NewConnsCount())/float64(b.N), "connections")
+			b.ReportMetric(float64(connections.Load())/float64(b.N), "connections")
 		})
 	}
-	run("uncached", func(ctx context.Context, pool *pgxpool.Pool, row int) error {
-		return pgx.BeginFunc(ctx, pool, func(tx pgx.Tx) error { return update(ctx, tx, "plain_numbers", row) })
+	run("uncached", func(ctx context.Context, pool pools, row int) error {
+		return pgx.BeginFunc(ctx, pool.pgx, func(tx pgx.Tx) error { return update(ctx, tx, "plain_numbers", row) })
 	})
-	run("Write", func(ctx context.Context, pool *pgxpool.Pool, row int) error {
-		return new(freshet.Session).Write(ctx, pool, func(tx *freshet.Tx) error {
+	run("Write", func(ctx context.Context, pool pools, row int) error {
+		return new(freshet.Session).Write(ctx, pool.pgx, func(tx *freshet.Tx) error {
 			tx.Changed(numberKey(row))
 			return update(ctx, tx, "numbers", row)
 		})
 	})
+	// The manual advises the shorter wait for a connection.
+	for _, wait := range []time.Duration{time.Second, 750 * time.Millisecond} {
+		run("Commit/wait="+wait.String(), func(ctx context.Context, pool pools, row int) error {
+			waiting, cancel := context.WithTimeout(ctx, wait)
+			defer cancel()
+			conn, err := pool.pgx.Acquire(waiting)
+			if err != nil {
+				return err
+			}
+			defer conn.Release()
+			return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+				if err := update(ctx, tx, "numbers", row); err != nil {
+					return err
+				}
+				return new(freshet.Session).Commit(ctx, tx, numberKey(row))
+			})
+		})
+		run("CommitSQL/wait="+wait.String(), func(ctx context.Context, pool pools, row int) error {
+			waiting, cancel := context.WithTimeout(ctx, wait)
+			defer cancel()
+			conn, err := pool.sql.Conn(waiting)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			tx, err := conn.BeginTx(ctx, nil)
+			if err != nil {
+				return err
+			}
+			if _, err := tx.ExecContext(ctx, updateSQL("numbers"), row); err != nil {
+				return errors.Join(err, tx.Rollback())
+			}
+			return new(freshet.Session).CommitSQL(ctx, tx, numberKey(row))
+		})
+	}
 }

@@ -40,6 +40,17 @@ Together with pgx's `DeadlineDelay` it also ended the collapse, in one run. Befo
 
 `Write` calls the pool's `Acquire` by reflection, so that the client does not import `pgxpool`. A wrapper around a pool gets only the grace.
 
+## Commit and CommitSQL
+
+Their callers take the connection, so the manual gives `Write`'s rule as advice. These are three runs of the same benchmark, on five shared cores:
+
+| The wait for a connection may take | `Commit`: later writes that commit | Connections | `CommitSQL` | Connections |
+| --- | --- | --- | --- | --- |
+| The write's whole second | 3.1, 100 and 8.9% | 738 to 2,081 | 100% | 75 to 91 |
+| 0.75 s | 100% | 77 to 83 | 100% | 64 to 65 |
+
+We had guessed that `CommitSQL` collapses too. But `database/sql` gives a free connection to a random waiter, and not to the oldest.
+
 ## The bench
 
 Its writers have a queue of their own. To leave that early would fail writes that a fault test now counts. So a write that has a connection may keep it for a second, and counts as failed if it ends after its 2 s.
