@@ -65,3 +65,17 @@ Three runs of each side in turn, on 32 cores, showed no gain that stands out fro
 | `BenchmarkLostNode`, stand-ins | 1.8, 2.6, 3.3 | 1.2, 2.3, 2.5 |
 
 The eight stand-ins took over nine cores, or 35 µs a read where the benchmark assumes 21. So they were probably full before the loss, and not at 70%.
+
+## Slow, frozen and dead nodes that are not busy
+
+The bench sent 40,000 reads a second from six applications to four real nodes with full copies, over loopback on five shared cores. A throttled node ran for 30 ms in every 100, for 5 s.
+Three builds ran three times each, in turn. None gave a wrong answer, and each refused 0.000% of its reads.
+
+| `lost_s` | Without the rule | With it | With `queuesFrom` at 0 |
+| --- | --- | --- | --- |
+| One of four is throttled | 0.22 to 0.33 | 0.29 to 0.36 | 0.003 to 0.029 |
+| One is frozen for 4 s | 0.000 to 0.073 | 0.009 to 0.030 | 0.005 to 0.016 |
+| One is dead, and another throttled | 0.32 to 0.34 | 0.30 to 0.40 | 0.000 to 0.001 |
+
+So the rule would hide a throttled node, but its threshold keeps it from doing so. The threshold stays, since it is there for slow networks, which these runs did not have.
+To apply the rule also for a while after a node has been silent is the next thing to try. At 150,000 reads a second the cores were overloaded, and noise hid any difference.
