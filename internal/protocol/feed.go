@@ -69,6 +69,8 @@ type Opinion struct {
 type Source struct {
 	Member  int
 	Primary bool
+	// Reaches is the primary's server, while that answers the keeper's probes. The other keeper then gives no proof without it.
+	Reaches string
 	// On this timeline, WritersEnded is past the commit of every transaction that wrote to one of this
 	// catalog's tables before it was published. A new keeper would have to doubt all that are open.
 	Timeline     wal.Timeline

@@ -52,6 +52,9 @@ func (f *Feed) Polled(now clock.Instant, n *Node, poll *protocol.Poll) {
 	}
 	if poll.Partner != nil {
 		f.stream.HeardOfPartner(now, poll.Partner)
+		f.ledger.PartnerReaches(now, poll.Partner.Reaches)
+	} else {
+		f.ledger.PartnerReaches(now, "")
 	}
 	// A position from a primary must be past the token, or else come with a proof: see fresh.View.ByPrimary.
 	need, primary := poll.Need, f.stream.FromPrimary()

@@ -153,11 +153,13 @@ func (gd *Guard) stepShares(now clock.Instant) {
 	holding, budget := false, protocol.Budget{Busy: now < g.busyUntil}
 	// While no replica is current, only a keeper that streams from the primary can fill.
 	idle := gd.stream.OnlyPartnerReadsPrimary(now) && !gd.prober.AnyReplica(now, gd.prober.ReplicaCurrent) && len(gd.config.Spec.Members) > 1
+	// The other keeper has proofs to fill by, and this one has none.
+	blind := now.Sub(gd.ledger.Newest().At) > prober.CurrentLag && gd.ledger.DefersToPartner()
 	g.price(gd.stream.Facts().Catalog)
 	for i, part := range sharesOf(gd.config.Spec.OriginLimit, g.dearest) {
 		s := &g.shares[i]
 		s.part, s.dearest = part, g.dearest
-		if idle || gd.declines(i) {
+		if idle || blind || gd.declines(i) {
 			s.abstain(now, shortPatience)
 		}
 		gd.stepShare(now, s)

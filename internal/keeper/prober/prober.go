@@ -140,4 +140,5 @@ func (pr *Prober) ProbeFailed(now clock.Instant, member int, err error) {
 	p := &pr.members[member]
 	p.inFlight, p.err = false, err
 	pr.ledger.Silent(member, now)
+	pr.ledger.OutOfReach(now, member)
 }

@@ -18,6 +18,9 @@ const (
 	heldGap    = 3 * time.Millisecond
 	// A member is taken for unreachable when its last answer is older than this.
 	AnswerAge = 500 * time.Millisecond
+	// A quorum's proofs wait for an answer this much longer than the member's round trip. It is what a frozen primary costs
+	// strict reads, and is short enough that nodes do not take the proofs for stalled.
+	reachPatience = 250 * time.Millisecond
 )
 
 type probe struct {
@@ -40,9 +43,7 @@ func (pr *Prober) sendProbes(now clock.Instant, needs Needs) {
 	for i := range pr.members {
 		p := &pr.members[i]
 		if p.inFlight {
-			if now.Sub(p.sent) >= AnswerAge {
-				pr.ledger.Silent(i, now)
-			}
+			pr.awaitAnswer(now, i)
 			continue
 		}
 		if due := pr.probeDue(now, i, needs); due > now {
@@ -54,6 +55,20 @@ func (pr *Prober) sendProbes(now clock.Instant, needs Needs) {
 		question := needs.Question(now, i)
 		question.Unhurried = unhurried
 		pr.effects.Probe(i, question)
+	}
+}
+
+// awaitAnswer tells the ledger of a probe that has been out for too long.
+func (pr *Prober) awaitAnswer(now clock.Instant, member int) {
+	p := &pr.members[member]
+	if now.Sub(p.sent) >= AnswerAge {
+		pr.ledger.Silent(member, now)
+	}
+	overdueAt := p.sent.Add(p.roundTrip + reachPatience)
+	if now < overdueAt {
+		pr.alarm.By(overdueAt)
+	} else {
+		pr.ledger.OutOfReach(now, member)
 	}
 }
 

@@ -18,6 +18,8 @@ type Ledger struct {
 	hadQuorum bool
 	proofs    proofs
 	problem   string
+	// partnerReaches is the primary that the other keeper hears, if a node has just said so.
+	partnerReaches string
 }
 
 // NewLedger starts with no knowledge of the shard.
@@ -100,7 +102,8 @@ func (l *Ledger) replaceAnswer(i int, sent, received clock.Instant, sample *orig
 	}
 	promoted := m.Sent != 0 && !m.Primary && sample.Primary && sample.History.Descends(m.History)
 	m.rose = promoted || m.rose && m.Interlock.Closed && m.Started == sample.Started
-	m.Sample, m.Sent, m.Received, m.silentSince, m.absence = *sample, sent, received, 0, absence{}
+	m.Sample, m.Sent, m.Received = *sample, sent, received
+	m.silentSince, m.outOfReach, m.absence = 0, false, absence{}
 }
 
 func (l *Ledger) learnFromPrimary(member int) {

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,10 +43,21 @@ func newStory(t *testing.T, acks config.Acks) *story {
 	return s
 }
 
-func (s *story) probe(members ...int) {
+// hear begins a round, in which some members answer.
+func (s *story) hear(members ...int) {
 	s.now = s.now.Add(100 * time.Millisecond)
 	for _, i := range members {
 		s.Observe(i, s.now, s.now.Add(time.Millisecond), s.samples[i])
+	}
+}
+
+// probe is a round in which the other members are out of reach.
+func (s *story) probe(members ...int) {
+	s.hear(members...)
+	for i := range s.members {
+		if !slices.Contains(members, i) {
+			s.OutOfReach(s.now.Add(time.Millisecond), i)
+		}
 	}
 }
 

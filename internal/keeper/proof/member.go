@@ -18,6 +18,8 @@ type Member struct {
 	firstAsked, firstHeard clock.Instant
 	// silentSince is when it was found silent, or zero if it has answered since.
 	silentSince clock.Instant
+	// outOfReach says that a probe has failed or been overdue since its last answer.
+	outOfReach bool
 	// writesApart says that it has gained writes on another history than the record's, since that was named.
 	writesApart bool
 	// promotedAt is when it first answered as the primary of its history. commitsApart says that it has committed since its history was left.

@@ -40,7 +40,7 @@ func (l *Ledger) prove() {
 }
 
 // proveByQuorum uses all members but one. Two hold each acknowledged write, so one of those
-// asked does, and the highest of their positions covers it. No primary needs to be alive.
+// asked does, and the highest of their positions covers it. No primary needs to be alive, but see reach.go.
 func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 	witnesses := make([]*Member, 0, 8)
 	for i := range l.members {
@@ -59,14 +59,12 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 		}
 		return Proof{}, fmt.Sprintf("only %d of the %d members needed are on the newest timeline and caught up", len(witnesses), needed)
 	}
-	slices.SortFunc(witnesses, func(a, b *Member) int {
-		return cmp.Or(cmp.Compare(b.Sent, a.Sent), cmp.Compare(a.Held, b.Held))
-	})
-	proof := Proof{At: min(witnesses[needed-1].Sent, l.Leadership.unpartneredAt())}
-	for _, m := range witnesses[:needed] {
-		proof.Through = max(proof.Through, m.Held)
-	}
-	return proof, ""
+	slices.SortFunc(witnesses, func(a, b *Member) int { return cmp.Compare(b.Sent, a.Sent) })
+	at := min(witnesses[needed-1].Sent, l.Leadership.unpartneredAt(), l.checkedAt())
+	// Any that were asked since will do. Those with the least log leave out commits that still wait for a replica.
+	witnesses = slices.DeleteFunc(witnesses, func(m *Member) bool { return m.Sent < at })
+	slices.SortFunc(witnesses, func(a, b *Member) int { return cmp.Compare(a.Held, b.Held) })
+	return Proof{At: at, Through: witnesses[needed-1].Held}, ""
 }
 
 // AdriftProblem explains Adrift to the operator.

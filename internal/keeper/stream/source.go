@@ -178,7 +178,7 @@ func (rd *Reader) lostWithPartner(now clock.Instant) bool {
 
 // source describes the stream, for nodes and through them for the other keeper.
 func (rd *Reader) source() *protocol.Source {
-	return &protocol.Source{Member: rd.stream.member, Primary: rd.ledger.Member(rd.stream.member).Primary,
+	return &protocol.Source{Member: rd.stream.member, Primary: rd.ledger.Member(rd.stream.member).Primary, Reaches: rd.ledger.ReachedPrimary(),
 		Timeline: rd.ledger.Leadership.History().Timeline, Fingerprint: rd.facts.Version().Fingerprint, WritersEnded: rd.trust.straddled}
 }
 

@@ -8,6 +8,12 @@ const (
 	Verify Flaw = "verify" // a replica's log is taken for the primary's unless it is seen to be longer
 )
 
+// The flaws of the rules by which a quorum's proof does without a member.
+const (
+	FirstAnswers Flaw = "first-answers" // it does not wait for a member that is within reach
+	Blind        Flaw = "blind"         // it does without a primary that the other keeper reaches
+)
+
 // The flaws of the rules by which a keeper admits a primary, and lets the record speak for a silent member.
 const (
 	Unrecorded Flaw = "unrecorded" // a primary is admitted before the record names it
