@@ -17,7 +17,7 @@ Only the last two of the five promotions matter.
 The simulated operator rebuilds such a replica only if the record has named both twins. Here it names only B for that timeline, so the refusal stays.
 
 ## Why it is open
-As in twin-followers, a replica that took one record from A and then turned to B would answer just the same. To clear the mark without comparing the logs could give wrong rows.
+As in twin-followers, a replica that took one record from A and then turned to B would answer just the same. Even its log would be the same, so to clear the mark could give wrong rows.
 
 ## The search for flaws
 The seed fails alike before and after the [changes for the real size](../real-size.md). Those only moved the first seed that shows the flaw `CatchUp` past this one.

@@ -22,7 +22,7 @@ A second reader (a model) showed that an answer from before the pause could end 
 The first version (5801c46) ended the quorum at every poll, even once the primary had answered. Its timing also took seed 1354 of `TestRandomFaults` to two primaries of one timeline, and a replica that stayed accused.
 That looks like [accused-replica](accused-replica.md). The present version does not fix that: the seed just no longer gets there.
 
-Nothing covers the time until a keeper first sees the change. The same check saw three strict reads miss a write within about 0.5 s of the emptying, which was not reduced. The declaration is untrue by then, and the manual says to withdraw it first.
+The same check saw three strict reads miss a write before any keeper had seen the change. That is [emptied-list](emptied-list.md).
 
 ## Cost
 One keeper's doubt of the list now also costs the other its quorum, if the primary fails just then. That was not measured.
