@@ -3,6 +3,7 @@ package prober
 import (
 	"time"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
 )
 
@@ -65,10 +66,10 @@ func (pr *Prober) awaitAnswer(now clock.Instant, member int) {
 		pr.ledger.Silent(member, now)
 	}
 	overdueAt := p.sent.Add(p.roundTrip + reachPatience)
-	if now < overdueAt {
-		pr.alarm.By(overdueAt)
-	} else {
+	if now >= overdueAt {
 		pr.ledger.OutOfReach(now, member)
+	} else if pr.config.Spec.Acks == config.AcksQuorum {
+		pr.alarm.By(overdueAt)
 	}
 }
 
