@@ -37,6 +37,16 @@ Likewise, a keeper that a node cannot hear may have died with the primary, so it
 ## Cost
 A strict read waits for the slowest member, and no longer for the second quickest. In the simulator, over ten seeds each, the slowest strict read took 10 to 88 ms at a primary's crash, and 220 to 298 ms at a freeze.
 
+The bench ran before and after in turn, with Tramline's load at scale 0.08 and 1% strict reads, on five crowded cores. No read was refused. The noise outweighs any change, and only the first pair was fairly quiet.
+
+| | Before | After |
+| --- | --- | --- |
+| `lost_s`, crash | 0.041, 0.114, 4.3 | 0.029, 3.3, 0.46 |
+| `lost_s`, freeze | 0.030, 0.043, 2.0 | 0.038, 1.0, 0.029 |
+| Strict p99 over both faults, ms | 32, 111, 831 | 148, 610, 268 |
+
+One pair at scale 0.2 was short of CPU: 0.037 against 0.252 for the crash, and 0.288 against 0.467 for the freeze.
+
 ## Test
 `TestAStrictReadSeesAWriteThatFollowsTheEmptyingOfTheList` has real servers. `TestStrictReadsSeeWhatIsAcknowledgedOnceTheListIsEmptied` fails under the flaws `first-answers` and `blind`.
 `TestAQuorumWaitsForAReplicaThatMayHaveBeenPromotedWithNoList` has the promotion, and `TestStrictReadsWaitOnlyBrieflyForAPrimaryThatIsLost` bounds the cost.
