@@ -76,7 +76,7 @@ func (n namer) mayName(i int) bool {
 		return i != n.Leadership.NamedPrimary() && n.succeeds(i)
 	case m.Interlock.Closed && i != n.Leadership.NamedPrimary() && !n.Leadership.hasLost(i):
 		// Whomever a lost record named, that one has answered or could be deposed.
-		return n.count(func(j int) bool { return !n.Leadership.current(j) && !n.gone(j) }) == 0 && n.leadsNewest(i)
+		return n.count(func(j int) bool { return !n.Leadership.current(j) && !n.gone(j) }) == 0 && (n.leadsNewest(i) || n.hasWonAfterAll(i))
 	}
 	// A lost record may have named any member that is silent.
 	// If the named one has been upgraded, or has become this one's replica, the other replicas are apart from the record until that changes.

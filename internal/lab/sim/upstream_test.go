@@ -6,6 +6,8 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 	"github.com/freshet/freshet/internal/lab/sim/virtual"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 // A replica's answer does not say whom it follows. In these histories that matters.
@@ -91,5 +93,23 @@ func TestARestoredRecordDoesNotPassOverThePrimaryThatAllFollow(t *testing.T) {
 		w.killNodes(second)
 		w.pass(800 * ms)
 		w.doubt(shard, record.Name(old.Name, rival))
+	}}, 10)
+}
+
+func TestARestoredRecordDoesNotHoldAPromotionWhoseTwinItPassedOver(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, Scenario{"another replica was promoted there in vain", watched, func(w *World) {
+		shard, _, heir, vain := w.firstShard()
+		w.pass(second)
+		w.quiet = true
+		w.pass(200 * ms)
+		w.killNodes(second)
+		w.promote(heir, 0)
+		w.pass(100 * ms)
+		heir.Probe(new(pgmodel.Connection), origin.Question{}, func(sample origin.Sample, _ error) {
+			w.doubt(shard, w.entries[0].record.PassOver(protocol.Primary{Server: vain.Name, History: sample.History}))
+		})
+		w.pass(second)
+		w.rouseClients()
 	}}, 10)
 }
