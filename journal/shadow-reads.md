@@ -60,10 +60,26 @@ The first took no note of its queries, and the second kept busy sessions on Fres
   To stay on Freshet at 0 was rejected, since a wrong decoding could then not be turned off for busy rows. A time in the token would compare two machines' clocks.
 - A writer's part hid the reads that it covered, so it is copied as a reader's.
 
-[What is left](bugs/unshown-commit.md) takes a primary that is over 2 s late. The trial also found that an unexported field, which only the query fills, counted as equal, and that a panic in `OnWrong` ended the process.
+That still failed with a primary over 2 s late, so [evidence has replaced the timing](#leaving-on-evidence). The trial also found that an unexported field, which only the query fills, counted as equal, and that a panic in `OnWrong` ended the process.
 
 Beyond that, only the application picks its server. `NeedsPrimary` tells it what this process knows.
 To ask for the primary whenever a token is not empty was rejected: only reads from Freshet empty a token, so every user who had once written would stay on the primary.
+
+## Leaving on evidence
+
+With a writer's backend frozen in its commit, the part left the token after 2 s, and the query then gave the row from before. "No wait can prove it" was a wrong guess: no wait *for a clock* can.
+
+| Option | Verdict |
+| --- | --- |
+| Ask the primary before every session's query | A statement that only computes [looks like a stalled commit](stalled-commits.md). An empty token would say nothing, so one batch job would hold up all sessions. |
+| Nodes keep the part until the primary shows it | Exact, since keepers have each commit's id and the primary's snapshot. But with Freshet down, or at a share of 0, nobody takes the part out. |
+| **Both:** only a session that still has such a part asks the primary, and only if it cannot stay on Freshet | Chosen. |
+
+`Options.Primaries` also tells a ramp from mere shadowing, which a process that starts at 0 could not. A share above 0 is refused without it.
+The usual wait fell from 2 s to a look or two, 50 ms apart. The price: those sessions are refused while a statement on a cached table only computes, or while the primary of a shard in their token is down.
+With no stream, an open write transaction keeps parts in all tokens until it ends.
+
+`TestASessionLeavesFreshetOnlyOnceThePrimaryShowsWhatItSaw` fails without either half.
 
 ## The plan
 

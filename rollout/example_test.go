@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgxpool"
+
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
 	"github.com/freshet/freshet/rollout"
@@ -18,7 +20,15 @@ type Trip struct {
 func Example() {
 	ctx, cluster := context.Background(), freshettest.New(noTest{}) // A program calls freshet.Connect.
 	wrong := make(chan rollout.Mismatch, 1)
-	reads := rollout.New(cluster.Client, rollout.Options{Sample: 1, OnWrong: func(m rollout.Mismatch) { wrong <- m }})
+	var primary *pgxpool.Pool // Yours goes here. A fake node's tokens never lead to it.
+	reads, err := rollout.New(cluster.Client, rollout.Options{
+		Sample:    1,
+		OnWrong:   func(m rollout.Mismatch) { wrong <- m },
+		Primaries: []rollout.Primary{rollout.On(primary.QueryRow)},
+	})
+	if err != nil {
+		panic(err)
+	}
 	defer reads.Close()
 
 	getTrip := func(id int64) (*Trip, error) {
@@ -34,7 +44,9 @@ func Example() {
 
 	// With that put right, Freshet takes over.
 	cluster.Set("trips:42", `{"id":42,"status":"riding"}`)
-	reads.SetShare(1)
+	if err := reads.SetShare(1); err != nil {
+		panic(err)
+	}
 	fmt.Println(getTrip(42))
 
 	// If it refuses, a few reads a second fall back to the query.

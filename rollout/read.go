@@ -40,15 +40,15 @@ func (r read[Answer]) serve(ctx context.Context) (answer Answer, err error) {
 	if share >= least {
 		return r.serveFromFreshet(ctx, session, r.share.justBegan())
 	}
-	// The session may have seen a row in Freshet that is too new for the query: see sightings.
-	switch seen := token.Seen(tokenOf(session)); {
-	case !r.share.inUse(), r.sightings.untilOld(seen) <= 0:
+	// The session may have seen a row in Freshet that is too new for the query: see primary.go.
+	switch held := tokenOf(session); {
+	case r.primaries.show(held):
 	case share >= Ready:
 		// It is strict, since a process that is at 0 takes no note of its queries.
 		return r.serveFromFreshet(ctx, session, true)
 	default:
 		// A share of 0 must turn Freshet off, even for a session that always sees something new.
-		if err := r.sightings.await(ctx, seen); err != nil {
+		if err := r.primaries.await(ctx, held); err != nil {
 			r.failed.Add(1)
 			return answer, err
 		}
@@ -82,12 +82,15 @@ func (r read[Answer]) serveFromFreshet(ctx context.Context, session *freshet.Ses
 	}
 	r.shadow.noteError(err)
 	// A session is told of a lost write only once, so a fallback would hide it for good.
-	safe := !errors.Is(err, freshet.ErrWriteLost) && r.sightings.untilOld(token.Seen(before)) <= 0
-	if !safe || ctx.Err() != nil || !r.fallbacks.take() {
+	if errors.Is(err, freshet.ErrWriteLost) || ctx.Err() != nil || !r.fallbacks.take() {
 		r.failed.Add(1)
 		return answer, err
 	}
 	defer r.fallbacks.release()
+	if unshown := r.primaries.await(ctx, before); unshown != nil {
+		r.failed.Add(1)
+		return answer, errors.Join(err, unshown)
+	}
 	r.fellBack.Add(1)
 	return r.queryFor(ctx, session, true)
 }

@@ -9,6 +9,7 @@ package rollout
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"sync/atomic"
 	"time"
@@ -29,12 +30,14 @@ type Options struct {
 	Sample float64
 	// Share is the part that Freshet answers, from 0 to 1.
 	Share float64
+	// Primaries lead to the primary of each shard, in order. A share above 0 needs them. They are asked only when a session that has just seen
+	// a change in Freshet falls back, or reads at a share of 0. Its query then waits until they show that change. So leave them out while you only compare.
+	Primaries []Primary
 	// MaxLag is the most that a query's answer can be behind the primary. A difference counts as wrong once it has lasted
 	// three times as long. The default is 10 s. The least is 2 s, which suits queries of the primary.
 	MaxLag time.Duration
 	// Fallbacks is how many queries may start in a second, and how many may run at once, for reads that Freshet has failed.
 	// Every Rollout of every process has that many. The default is 10, and a negative number allows none.
-	// A session that has seen a change of the last 2 s in Freshet gets the error for 2 s first, since the query could show it an older row.
 	Fallbacks int
 	// OnWrong, if set, is told of each comparison that counts as wrong. It is called concurrently, in the background.
 	OnWrong func(Mismatch)
@@ -46,20 +49,22 @@ type Rollout struct {
 	sample    atomic.Uint64 // the bits of a float64
 	share     share
 	fallbacks allowance
-	sightings sightings
+	primaries *primaries
 	shadow    *shadow
 
 	fromQuery, fromFreshet, fellBack, failed atomic.Uint64
 }
 
 // New returns a Rollout that reads through a client. Close it before the client.
-func New(client *freshet.Client, options Options) *Rollout {
+func New(client *freshet.Client, options Options) (*Rollout, error) {
 	lag := max(bound, cmp.Or(options.MaxLag, 10*time.Second))
-	r := &Rollout{client: client, shadow: newShadow(lag, options.OnWrong)}
+	r := &Rollout{client: client, primaries: newPrimaries(options.Primaries), shadow: newShadow(lag, options.OnWrong)}
 	r.share.lag, r.fallbacks.limit = lag, cmp.Or(options.Fallbacks, 10)
 	r.SetSample(options.Sample)
-	r.SetShare(options.Share)
-	return r
+	if err := r.SetShare(options.Share); err != nil {
+		return nil, err
+	}
+	return r, nil
 }
 
 // SetSample changes Options.Sample.
@@ -71,8 +76,16 @@ func (r *Rollout) SetSample(sample float64) { r.sample.Store(math.Float64bits(sa
 // While the share is above 0, a session's token notes each query that answers it. For the next 2 s, all of that session's reads from
 // Freshet wait as strict ones do, in whichever process, so that none is older than what the query showed.
 // And a session that has seen a change of the last 2 s in Freshet stays there, whatever the share above 0, until it sees none.
-// For 12 s after a step to 0, its query waits for up to 2 s instead. Give all processes a new share within 10 s.
-func (r *Rollout) SetShare(share float64) { r.share.set(share) }
+// At 0 its query waits for the primary instead. Give all processes a new share within 10 s.
+//
+// It fails only for a share above 0 without Options.Primaries.
+func (r *Rollout) SetShare(share float64) error {
+	if share > 0 && len(r.primaries.shards) == 0 {
+		return errors.New("rollout: a share above 0 needs Options.Primaries; give it rollout.On(pool.QueryRow) for each shard's primary")
+	}
+	r.share.set(share)
+	return nil
+}
 
 // Close ends the comparisons that are under way, and waits for their queries. Reads still work, but none is compared.
 func (r *Rollout) Close() { r.shadow.close() }

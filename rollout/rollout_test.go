@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -17,9 +18,29 @@ import (
 
 func start(t *testing.T, options rollout.Options) (*freshettest.Fake, *rollout.Rollout) {
 	fake := freshettest.New(t)
-	r := rollout.New(fake.Client, options)
+	if options.Primaries == nil {
+		options.Primaries = primaryWith(func() string { return "" })
+	}
+	r, err := rollout.New(fake.Client, options)
+	if err != nil {
+		t.Fatal(err)
+	}
 	t.Cleanup(r.Close)
 	return fake, r
+}
+
+// primaryWith stands for a store of one shard, on which some transactions may be committing.
+func primaryWith(committing func() string) []rollout.Primary {
+	return []rollout.Primary{func(_ context.Context, _ string, into ...any) error {
+		reflect.ValueOf(into[2]).Elem().SetString(committing())
+		return nil
+	}}
+}
+
+func setShare(t *testing.T, r *rollout.Rollout, share float64) {
+	if err := r.SetShare(share); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // server is a query whose answer names the server that it would go to.
@@ -69,7 +90,7 @@ func TestALargerShareKeepsTheUsersOfASmallerOne(t *testing.T) {
 		share       float64
 		least, most int
 	}{{0, 0, 0}, {rollout.Ready, 0, 0}, {0.1, 30, 70}, {0.5, 220, 280}, {1, 500, 500}} {
-		r.SetShare(c.share)
+		setShare(t, r, c.share)
 		for user := range 500 {
 			trip, err := rollout.Get(rollout.WithUser(t.Context(), fmt.Sprint(user)), r, freshet.Key("trips", step), server)
 			if err != nil || moved[user] && trip != nil {
@@ -89,7 +110,7 @@ func TestASessionThatLeavesFreshetIsSentToThePrimary(t *testing.T) {
 	fake.Fail("trips:1", freshet.ErrRefused)
 	ctx := freshet.WithSession(t.Context(), fake.Client.NewSession())
 	for i, want := range []string{"replica", "primary", "primary"} {
-		r.SetShare(float64(i % 2))
+		setShare(t, r, float64(i % 2))
 		if trip, err := rollout.Get(ctx, r, "trips:1", server); err != nil || trip.Status != want {
 			t.Errorf("step %d: got %v, %v; want the %s", i, trip, err, want)
 		}
@@ -101,20 +122,32 @@ const seen, written = "f1.0.100001.3753688898.16b3748", "f1.0.100001.3753688899.
 
 func TestASessionThatHasJustSeenAChangeStaysUntilTheShareIsZero(t *testing.T) {
 	const other = seen + "0"
-	fake, r := start(t, rollout.Options{})
+	// The transaction of the first look ends after the third. Later ones cannot have been seen.
+	looks, committing := 0, []string{"3/1", "3/1 4/1", "3/1 4/1", "4/1 5/1"}
+	fake, r := start(t, rollout.Options{Primaries: primaryWith(func() string { looks++; return committing[looks-1] })})
 	for _, c := range []struct {
 		token string
 		share float64
 		stays bool
-		waits time.Duration
-	}{{seen, rollout.Ready, true, 0}, {written, rollout.Ready, false, 0}, {other, 0, false, 2 * time.Second}, {seen, rollout.Ready, false, 0}} {
-		began := time.Now()
-		r.SetShare(c.share)
+		looks int
+	}{{seen, rollout.Ready, true, 0}, {written, rollout.Ready, false, 0}, {written, 0, false, 0}, {other, 0, false, 4}, {other, 0, false, 4}, {seen, rollout.Ready, false, 4}} {
+		setShare(t, r, c.share)
 		session, _ := fake.Client.ResumeSession(c.token)
 		trip, err := rollout.Get(freshet.WithSession(t.Context(), session), r, "trips:1", server)
-		if err != nil || (trip == nil) != c.stays || time.Since(began) < c.waits {
-			t.Errorf("%+v: got %v, %v", c, trip, err)
+		if err != nil || (trip == nil) != c.stays || looks != c.looks {
+			t.Errorf("%+v: got %v, %v after %d looks", c, trip, err, looks)
 		}
+	}
+}
+
+func TestWithoutPrimariesThereIsOnlyShadowing(t *testing.T) {
+	fake, r := start(t, rollout.Options{Primaries: []rollout.Primary{}})
+	if _, err := rollout.New(fake.Client, rollout.Options{Share: 1}); err == nil || r.SetShare(rollout.Ready) == nil {
+		t.Error("a share was accepted")
+	}
+	session, _ := fake.Client.ResumeSession(seen)
+	if trip, err := rollout.Get(freshet.WithSession(t.Context(), session), r, "trips:1", server); err != nil || trip == nil {
+		t.Errorf("got %v, %v", trip, err)
 	}
 }
 
@@ -132,21 +165,22 @@ func TestNoFallbackHidesALostWriteOrPassesTheLimit(t *testing.T) {
 	}
 }
 
-func TestASessionFallsBackOnlyOnceWhatItSawIsOld(t *testing.T) {
+func TestASessionFallsBackOnlyOnceThePrimaryShowsWhatItSaw(t *testing.T) {
 	for _, held := range []string{seen, written} {
-		fake, r := start(t, rollout.Options{Share: 1})
+		stalled := "3/1"
+		fake, r := start(t, rollout.Options{Share: 1, Primaries: primaryWith(func() string { return stalled })})
 		fake.Fail("trips:2", freshet.ErrRefused)
 		session, _ := fake.Client.ResumeSession(held)
 		ctx := freshet.WithSession(t.Context(), session)
 		if _, err := rollout.Get(ctx, r, "trips:1", server); err != nil {
 			t.Fatal(err)
 		}
-		began := time.Now()
-		for ; r.Stats().FellBack == 0 && time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
-			_, _ = rollout.Get(ctx, r, "trips:2", server)
+		if trip, err := rollout.Get(ctx, r, "trips:2", server); !freshet.Retryable(err) {
+			t.Errorf("%s, beside a stalled commit: got %v, %v", held, trip, err)
 		}
-		if took := time.Since(began); took < 2*time.Second || r.Stats().FellBack == 0 {
-			t.Errorf("%s, after %v: %v", held, took, r.Stats())
+		stalled = ""
+		if _, err := rollout.Get(ctx, r, "trips:2", server); err != nil || r.Stats().FellBack != 1 {
+			t.Errorf("%s: got %v; %v", held, err, r.Stats())
 		}
 	}
 }

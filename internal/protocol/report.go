@@ -63,6 +63,8 @@ type ProofState struct {
 	Durable wal.LSN
 	// Certain is how far strict reads may see the log under acks: quorum.
 	Certain wal.LSN
+	// Unshown is the first position of which the primary may not show a commit yet. Keepers of protocol 3 leave it zero.
+	Unshown wal.LSN
 }
 
 // FactsState is what the keeper knows of the shard's tables and buckets.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/freshettest"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/rollout"
@@ -40,6 +41,15 @@ func applicationOn(t *testing.T, m *pgshard.Member) application {
 	check(t, err)
 	t.Cleanup(pool.Close)
 	return application{pool}
+}
+
+// process returns the reads of one of its processes.
+func (a application) process(t *testing.T, client *freshet.Client, options rollout.Options) *rollout.Rollout {
+	options.Primaries = []rollout.Primary{rollout.On(a.QueryRow)}
+	reads, err := rollout.New(client, options)
+	check(t, err)
+	t.Cleanup(reads.Close)
+	return reads
 }
 
 func (a application) row(sql string) func(context.Context) (*busyTrip, error) {
@@ -104,8 +114,7 @@ func TestShadowReadsFindPlantedMistakesOnBusyRowsAndNothingElse(t *testing.T) {
 			{key: "trips:1:1", sql: "SELECT rider, id, rev * 1000, flip FROM trips WHERE id = 1", wrong: `": Rev has`},
 			{key: "rides:1", sql: busyList + " DESC", wrong: "[0].ID has 2"},
 		} {
-			next.from, next.Rollout = from, rollout.New(c.client, rollout.Options{Sample: 1, MaxLag: 3 * time.Second})
-			t.Cleanup(next.Close)
+			next.from, next.Rollout = from, primary.process(t, c.client, rollout.Options{Sample: 1, MaxLag: 3 * time.Second})
 			trials = append(trials, next)
 		}
 	}
@@ -143,9 +152,9 @@ func TestASessionOnBothPathsNeverGoesBackwards(t *testing.T) {
 		app := applicationOn(t, c.shards[0].Primary())
 		app.keepWriting(t)
 		// Each stands for a process, so only the token passes between them.
-		behind := rollout.New(c.client, rollout.Options{Share: rollout.Ready, Fallbacks: -1})
-		moved := rollout.New(c.client, rollout.Options{Share: 1, Fallbacks: -1})
-		off := rollout.New(c.client, rollout.Options{})
+		behind := app.process(t, c.client, rollout.Options{Share: rollout.Ready, Fallbacks: -1})
+		moved := app.process(t, c.client, rollout.Options{Share: 1, Fallbacks: -1})
+		off := app.process(t, c.client, rollout.Options{})
 		var seen int64
 		var token string
 		request := func(r *rollout.Rollout, asList bool) (err error) {
@@ -194,6 +203,9 @@ func TestASessionLeavesFreshetOnlyOnceThePrimaryShowsWhatItSaw(t *testing.T) {
 	c := deploy(t, quorum.with(busySchema, busyTables))
 	s := c.shards[0]
 	app, writer := applicationOn(t, s.Primary()), pgtest.Connect(t, s.Primary().DSN).PgConn()
+	// An open transaction that is not committing holds nobody up.
+	_, err := pgtest.Connect(t, s.Primary().DSN).Exec(t.Context(), "BEGIN; UPDATE trips SET rev = 2 WHERE id = 3")
+	check(t, err)
 	backend := []int{int(writer.PID())}
 	standbys := pgtest.Value[string](t, s.Primary(), "SHOW synchronous_standby_names")
 	s.set(s.Primary(), "synchronous_standby_names", "nobody")
@@ -203,14 +215,37 @@ func TestASessionLeavesFreshetOnlyOnceThePrimaryShowsWhatItSaw(t *testing.T) {
 	defer signalAll(backend, syscall.SIGCONT)
 	s.set(s.Primary(), "synchronous_standby_names", standbys)
 
-	reads, session := rollout.New(c.client, rollout.Options{Share: 1, Fallbacks: -1}), c.client.NewSession()
-	ctx := freshet.WithSession(t.Context(), session)
-	eventually(t, func() error {
-		trip, err := rollout.Get(ctx, reads, "trips:1:1", app.row(busyRow))
-		return complain(err == nil && trip.Rev == 2 && session.Token() == "", "got %v, %v and token %q", trip, err, session.Token())
-	})
-	reads.SetShare(rollout.Ready)
-	trip, err := rollout.Get(ctx, reads, "trips:1:1", app.row(busyRow))
+	reads, session := app.process(t, c.client, rollout.Options{Share: 1, Fallbacks: -1}), c.client.NewSession()
+	read := func(through *rollout.Rollout, session *freshet.Session) error {
+		trip, err := rollout.Get(freshet.WithSession(t.Context(), session), through, "trips:1:1", app.row(busyRow))
+		if err != nil {
+			return err
+		}
+		return complain(trip.Rev == 2, "the session got version %d", trip.Rev)
+	}
+	eventually(t, func() error { return read(reads, session) })
+	// Age alone would have taken the commit out of the token by the end of this.
+	check(t, reads.SetShare(rollout.Ready))
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(20 * time.Millisecond) {
+		if err := read(reads, session); !freshet.Retryable(err) {
+			check(t, err)
+		}
+	}
+
+	// Freshet cannot hold back these: a process that starts at 0, and one whose nodes refuse. Nor may a replica speak for the primary.
+	refusing := freshettest.New(t)
+	refusing.Fail("trips:1:1", freshet.ErrRefused)
+	cutOff, err := refusing.Client.ResumeSession(session.Token())
 	check(t, err)
-	knownbug.Expect(t, "unshown-commit", complain(trip.Rev == 2, "the session went back from 2 to %d", trip.Rev))
+	off, fallingBack := app.process(t, c.client, rollout.Options{}), app.process(t, refusing.Client, rollout.Options{Share: 1})
+	misled := applicationOn(t, s.Replicas()[0]).process(t, c.client, rollout.Options{})
+	for i, err := range []error{read(off, session), read(fallingBack, cutOff), read(misled, session)} {
+		check(t, complain(freshet.Retryable(err), "process %d, beside the stalled commit: %v", i, err))
+	}
+
+	signalAll(backend, syscall.SIGCONT)
+	eventually(t, func() error { return errors.Join(read(off, session), read(fallingBack, cutOff)) })
+	eventually(t, func() error {
+		return errors.Join(read(reads, session), complain(!strings.Contains(session.Token(), "f1.0."), "the token is still %s", session.Token()))
+	})
 }

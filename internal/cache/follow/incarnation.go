@@ -267,7 +267,7 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	v.History, s.historyAt, s.incarnation, s.mostDurable = history, now, protocol.Incarnation{}, 0
 	s.followed, s.verifiedRuns = min(s.followed, shared), verifiedRuns{}
 	s.lowerFloors(shared)
-	v.Applied, v.Settled = min(v.Applied, shared), min(v.Settled, shared)
+	v.Applied, v.Settled, s.shown = min(v.Applied, shared), min(v.Settled, shared), min(s.shown, shared)
 	s.durable = slices.DeleteFunc(s.durable, func(seen sighting) bool { return seen.lsn > shared })
 	s.fence.rewind(shared)
 	s.copiedByPrimary = min(s.copiedByPrimary, shared)

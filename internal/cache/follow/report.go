@@ -64,6 +64,7 @@ func (ks *Keepers) takeReport(now clock.Instant, k *Link, report *protocol.Repor
 		ks.shard.currentAt = max(ks.shard.currentAt, report.Polled)
 	}
 	ks.shard.noteDurable(now, report.Durable)
+	ks.shard.noteShown(report.ProofState)
 	ks.shard.next.Certain = max(ks.shard.next.Certain, report.Certain) // It is published with the feed.
 	if feed := report.Feed; feed != nil && ks.trusts(k) && ks.joins(now, k, feed) {
 		ks.takeFeed(now, k, report)

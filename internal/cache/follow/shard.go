@@ -57,6 +57,8 @@ type Shard struct {
 	writersEnded wal.Position
 	// durable remembers when positions were first known to be durable, until they are settled.
 	durable []sighting
+	// shown is how far the primary shows every commit.
+	shown wal.LSN
 	// primaryAt is the last feed or fill that came from a primary, and scoutedAt the last piece from a scout.
 	primaryAt, scoutedAt clock.Instant
 }
@@ -114,9 +116,14 @@ func (s *Shard) changeLayout(change func(*fresh.Layout)) {
 //
 // The primary must have answered after that bound too. If it has died, what brings it back may be
 // a restore, and a session can be told of a lost write only while its token has the position.
+//
+// And the primary must show the position, so that a session with no token can go on to query it. Package rollout relies on that.
 func (s *Shard) settle(now clock.Instant) {
+	settled := func(seen sighting) bool {
+		return min(now, s.incarnation.Seen).Sub(seen.at) > protocol.Bound && seen.lsn <= s.shown
+	}
 	n := 0
-	for ; n < len(s.durable) && (min(now, s.incarnation.Seen).Sub(s.durable[n].at) > protocol.Bound || flaw.On(flaw.Prune)); n++ {
+	for ; n < len(s.durable) && (settled(s.durable[n]) || flaw.On(flaw.Prune)); n++ {
 		s.next.Settled = s.durable[n].lsn
 	}
 	if n > 0 {
@@ -125,7 +132,15 @@ func (s *Shard) settle(now clock.Instant) {
 	}
 }
 
-// maxSightings is more than a bound holds. It is reached only while no primary answers.
+func (s *Shard) noteShown(state protocol.ProofState) {
+	if state.Unshown == 0 {
+		s.shown = max(s.shown, state.Durable)
+	} else {
+		s.shown = max(s.shown, state.Unshown-1)
+	}
+}
+
+// maxSightings is more than a bound holds. It is reached only while no primary answers, or a commit has stalled.
 const maxSightings = 256
 
 func (s *Shard) noteDurable(now clock.Instant, lsn wal.LSN) {

@@ -26,7 +26,7 @@ func (f *Feed) logIdentity(n *Node) protocol.LogIdentity {
 
 func (f *Feed) proofState(n *Node) protocol.ProofState {
 	n.unanimous = f.ledger.Unanimous()
-	return protocol.ProofState{Unanimous: n.arrivals.before(n.unanimous), Durable: f.ledger.Durability.Durable(), Certain: f.stream.CertainRecords()}
+	return protocol.ProofState{Unanimous: n.arrivals.before(n.unanimous), Durable: f.ledger.Durability.Durable(), Certain: f.stream.CertainRecords(), Unshown: f.stream.Unshown()}
 }
 
 // factsState attaches the facts if the node has another version.

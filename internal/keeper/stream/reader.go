@@ -73,6 +73,7 @@ type Reader struct {
 	trust     trust
 	retention retention
 	unawaited unawaited
+	showing   showing
 	// proven is the newest proof that the log has reached.
 	proven  proof.Proof
 	scout   scout
@@ -148,6 +149,9 @@ func (rd *Reader) Probed(now clock.Instant, member int, sample *origin.Sample, s
 	}
 	rd.learnFacts(now, member)
 	rd.learnDoubts(member)
+	if member == rd.ledger.Leadership.Primary() {
+		rd.noteShown(member, sample)
+	}
 	if sample.Primary && member == rd.stream.member {
 		rd.trust.unsettled(sample.Unsettled, sample.Replayed)
 	}
@@ -176,7 +180,7 @@ func (rd *Reader) forked(now clock.Instant, shared wal.LSN) {
 	}
 	rd.trust.forked(shared)
 	rd.forgetSightings()
-	rd.surveys = surveys{}
+	rd.surveys, rd.showing = surveys{}, showing{}
 	rd.factsThrough = min(rd.factsThrough, shared)
 	rd.proven.Through = min(rd.proven.Through, shared)
 	// What a scout put in front of the log cannot be cut in the middle.

@@ -1,6 +1,9 @@
 package stream
 
-import "github.com/freshet/freshet/internal/model/wal"
+import (
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
+)
 
 // A primary flushes a commit before it shows it, and a session may have read it from a replica meanwhile, even from one
 // that is marked out by now. So a fill from a primary counts only as far as its stream, or else a look at its locks, vouches for it.
@@ -18,4 +21,40 @@ func (rd *Reader) Shown(member int, table string) wal.LSN {
 		return 0
 	}
 	return m.Shown[table]
+}
+
+// showing follows how far one run of the primary shows every commit to a cached table, whichever member the stream is from.
+type showing struct {
+	run     origin.ServerTime
+	through wal.LSN
+	// It shows next as well, once no transaction before unused is open.
+	next   wal.LSN
+	unused origin.XID
+}
+
+// Unshown is the first position of which the primary may not show a commit yet.
+func (rd *Reader) Unshown() wal.LSN { return rd.showing.through + 1 }
+
+// noteShown takes a sample of the primary. The ends of transactions tell enough without a stream, and the stream does beside a long transaction.
+func (rd *Reader) noteShown(member int, primary *origin.Sample) {
+	s, l := &rd.showing, &rd.log
+	if s.run != primary.Started {
+		*s = showing{run: primary.Started}
+	}
+	if s.next == 0 {
+		s.next, s.unused = primary.Held, primary.UnusedXID
+	}
+	if primary.OldestWriter == 0 || !primary.OldestWriter.Before(s.unused) {
+		s.through, s.next = max(s.through, s.next), 0
+	}
+	_, validated := rd.validatingSample()
+	switch {
+	case !validated || len(primary.Straddled) > 0:
+	case rd.stream.member == member:
+		s.through = max(s.through, l.Checked)
+	case s.through >= max(l.Base, rd.trust.scouted):
+		// A record with no id stands for commits that the stream lacks.
+		hidden := func(r *Record) bool { return r.XID == 0 || !primary.Snapshot.Shows(r.XID) }
+		s.through = l.advance(s.through, min(l.Checked, primary.Held), hidden)
+	}
 }
