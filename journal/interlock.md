@@ -84,4 +84,4 @@ and a frozen etcd leader held the first write for 0.8 to 2 s.
 
 A promotion that no keeper had seen used to count as new when one first did. [old-promotion](bugs/old-promotion.md) has the rule that replaced that, and the one history that is left.
 
-A `LOST` with no write lost is still possible: see [unnamed-timeline](bugs/unnamed-timeline.md).
+A `LOST` with no write lost is still possible where no stream ran: see [unnamed-timeline](bugs/unnamed-timeline.md).

@@ -110,7 +110,7 @@ func TestASessionThatLeavesFreshetIsSentToThePrimary(t *testing.T) {
 	fake.Fail("trips:1", freshet.ErrRefused)
 	ctx := freshet.WithSession(t.Context(), fake.Client.NewSession())
 	for i, want := range []string{"replica", "primary", "primary"} {
-		setShare(t, r, float64(i % 2))
+		setShare(t, r, float64(i%2))
 		if trip, err := rollout.Get(ctx, r, "trips:1", server); err != nil || trip.Status != want {
 			t.Errorf("step %d: got %v, %v; want the %s", i, trip, err, want)
 		}

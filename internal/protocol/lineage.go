@@ -31,6 +31,13 @@ type Run struct {
 	Heritage origin.Heritage `json:",omitempty"`
 	// Twin is as in Incarnation.
 	Twin wal.LSN `json:",omitempty"`
+	Idle Idle    `json:",omitzero"`
+}
+
+// Idle says that a timeline began in the log of the run that booted at After, and that nothing cached changed from there to Through.
+type Idle struct {
+	After   origin.ServerTime
+	Through wal.LSN
 }
 
 // Is reports whether two accounts are of the same run.
@@ -40,6 +47,10 @@ func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History
 func (r *Run) Learn(other *Run) bool {
 	wrote, kept, held, safe, twin := r.Wrote, r.Kept, r.Held, r.Safe, r.Twin
 	r.Twin = max(twin, other.Twin)
+	idler := other.Idle.Through > r.Idle.Through
+	if idler {
+		r.Idle = other.Idle
+	}
 	switch {
 	case safe == wal.Never && held < other.Held:
 		r.Safe = other.Safe
@@ -47,7 +58,7 @@ func (r *Run) Learn(other *Run) bool {
 		r.Safe = max(safe, other.Safe)
 	}
 	r.Start, r.Held, r.Wrote, r.Kept = r.Start.Min(other.Start), max(held, other.Held), wrote.Min(other.Wrote), kept.Min(other.Kept)
-	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe || r.Twin != twin
+	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe || r.Twin != twin || idler
 }
 
 // Lineage is what nodes tell each other, through the keepers, of the runs before the present one. So a node that

@@ -82,6 +82,8 @@ It was removed, since it is not exact and would replace no rule. A mark in the t
 Under `interlock: off` no trigger may fire at all, and readers' tokens name no run for sure, so all the present rules would stay. Other writes do as much as before, one read of a sequence; that was not timed.
 So these losses could be made rarer, at the price of a second mechanism in the triggers, the token, the probe and the nodes. That includes a write on a twin that no keeper saw, which was not tried.
 
+[What can be proved](../lost-limits.md) of these two is only that no rule over today's evidence is exact. They are fixable, and open.
+
 ## Cost
 Each node sends its list of runs to each keeper once a second. A shard's account in etcd is written when its run, epoch or quorum changes.
 

@@ -1,4 +1,4 @@
-# returned-log: A false `LOST` after a log that had been cut short came back (open, by choice)
+# returned-log: A false `LOST` after a log that had been cut short came back (open; fixable, and not built)
 
 ## Found by
 An independent tester (a model), in random histories on real processes. We traced it with new ones.
@@ -26,6 +26,8 @@ Three signals could tell narrower cases apart:
 - *The time of a copy's last checkpoint.* We read it from restored servers, and built nothing on it. A copy of a cleanly stopped server kept the time of its stop, in whole seconds, until its next checkpoint.
   A copy of a crashed server showed the time of its recovery, in a checkpoint of the same kind. The time also names no log if both servers ran at once, and a wrong clock would hide a real loss.
 - *A digest of each log,* kept by a node that streamed both. That was not built. It has no bound, and needs the restored server's old WAL to compare with.
+
+[What can be proved](../lost-limits.md) of each case is only that no rule over today's evidence is exact.
 
 ## Cost
 Needless alarms after a second restore, each once.

@@ -1,4 +1,4 @@
-# unnamed-timeline: A read on a timeline that was never admitted is reported lost (open)
+# unnamed-timeline: A read on a timeline that was never admitted is reported lost (partly open)
 
 ## Found by
 The simulator: seed 8200038 of `TestRandomFaultsWhileTablesAreDropped` at 2e363cd.
@@ -11,15 +11,19 @@ The simulator: seed 8200038 of `TestRandomFaultsWhileTablesAreDropped` at 2e363c
 ## Cause
 The token's position is on log that was given up, and nothing tells that no cached row changed there.
 
-## Why it is open
-Neither option was built.
+## Fix
+A node whose feed comes through a fork notes how far the new timeline goes with no commit and no change of facts, and which run it left (`Run.Idle`). Nodes pass that on, and etcd keeps it.
+A token in that stretch has just the rows of the fork. So it is not lost if the fork has survived, by the rule for a writer's token of the earlier run.
 
-| Option | Why not |
+| Other option | Why not |
 | --- | --- |
 | No proof on a history that the record has not named | It stops all reads after a failover while etcd is down. |
 | No `LOST` for a run that was last seen closed | A closed primary can commit a prepared transaction or DDL before its first probe. A true `LOST` would go missing. |
+| The read's token names the fork | A fill is usually a little ahead of the feed, so the node does not know yet. |
 
-A node whose feed ran from the fork to the token with no change could tell. That needs a new field in each run's account.
+## Still open
+A token past all that any feed reached, as when the read was a fill while the streams were down. **This is no impossibility.** The server that gave the row could also have said that no transaction had ended since the fork, and
+the token could then name the fork. That was not built. Without it, nodes have seen the same as if the row came from a prepared transaction that B committed, and then `LOST` is owed.
 
 ## Test
-`TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss` is expected to fail.
+`TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss` failed without the fix. Its case with no stream is expected to fail. `TestTheFateOfAWritersToken` has the losses that must still be reported.

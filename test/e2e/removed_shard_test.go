@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
@@ -71,6 +72,53 @@ func TestNodesThatStartAfterAShardsRemovalReportWhatItHadLost(t *testing.T) {
 		later := c.tokenOf(added.Primary(), 7, 1)
 		judge()
 		c.reads(c.resume(later).Get, "trips:7", tripRow(7, 1))
+	})
+}
+
+func TestRebuildingAnEmptiedShardChangesNoReportOfALoss(t *testing.T) {
+	variants(t, map[string]int{"with etcd": 2, "a lone node": 1}, func(t *testing.T, nodes int) {
+		c := prepare(t, layout{shards: 2, settings: fourBuckets})
+		emptied := c.shards[1]
+		emptied.exec("DELETE FROM freshet.badge")
+		rebuild := emptied.setAside()
+		c.setUp(emptied)
+		restore := emptied.snapshot(emptied.Primary())
+		c.start(nodes)
+		emptied.exec(padding)
+		loser := c.tokenOf(emptied.Primary(), 1, 1)
+		c.follows("trips:1", tripRow(1, 1))
+		restore()
+		survivor := c.tokenOf(emptied.Primary(), 3, 1)
+		c.follows("trips:3", tripRow(3, 1))
+		c.shards[0].asMover("UPDATE trips SET rev = 1 WHERE id = 3")
+		c.shards[0].exec(emptied.release("{1,3}"))
+		c.shards[0].setRev(5, 1)
+		c.follows("trips:5", tripRow(5, 1))
+		if nodes > 1 {
+			c.awaitEmptied(true)
+		}
+		// This waits until the node has heard from the emptied shard.
+		c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
+
+		rebuild()
+		c.setUp(emptied)
+		emptied.release("{1,3}") // The set-up gave them to it.
+		emptied.exec(c.shards[0].release("{2}"))
+		emptied.setRev(2, 1)
+		c.follows("trips:2", tripRow(2, 1))
+		judge := func() {
+			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+			session := c.resume(survivor)
+			write, _, _ := strings.Cut(survivor, ",")
+			eventually(t, func() error {
+				c.reads(session.Get, "trips:3", tripRow(3, 1))
+				return complain(!strings.Contains(session.Token(), write), "the token is still %q", session.Token())
+			})
+		}
+		if judge(); nodes > 1 {
+			c.replaceNodes()
+			judge()
+		}
 	})
 }
 

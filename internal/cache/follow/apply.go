@@ -68,7 +68,7 @@ func (s *Shard) skipTo(lsn wal.LSN, sameLog bool) {
 	}
 	s.dropShard(cutoff, "no keeper could continue the feed without a gap")
 	s.landmark, s.restart = origin.Landmark{}, origin.Restart{}
-	s.next.Applied = max(s.next.Applied, lsn)
+	s.next.Applied, s.idle.lasts = max(s.next.Applied, lsn), false
 	s.lastCommit, s.stamps = origin.Landmark{Through: s.next.Applied}, nil
 	s.publish()
 }

@@ -234,8 +234,9 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 	}
 	s.noteNewRun(now, shared != 0)
 	proved := s.verifiedRuns.holding(min(shared, max(v.Applied, s.reach, s.Facts.Since)))
+	idle := idleness{protocol.Idle{After: s.incarnation.Booted}, shared != 0 && shared == history.Began()}
 	s.rewind(now, history, shared)
-	s.verifiedRuns.proved = proved
+	s.verifiedRuns.proved, s.idle = proved, idle
 	return true
 }
 
@@ -244,6 +245,9 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 // the fork, so the feed carries on from there.
 func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	v := &s.next
+	if o := s.Facts.Ownership; o != nil && len(o.Owned()) == 0 {
+		s.changeLayout(func(l *fresh.Layout) { l.NoteEmptied(s.id) })
+	}
 	if v.ScoutFrom() > shared {
 		s.dropScouted()
 	}
@@ -265,7 +269,7 @@ func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 		v.Lineage.Fork(history)
 	}
 	v.History, s.historyAt, s.incarnation, s.mostDurable = history, now, protocol.Incarnation{}, 0
-	s.followed, s.verifiedRuns = min(s.followed, shared), verifiedRuns{}
+	s.followed, s.verifiedRuns, s.idle = min(s.followed, shared), verifiedRuns{}, idleness{}
 	s.lowerFloors(shared)
 	v.Applied, v.Settled, s.shown = min(v.Applied, shared), min(v.Settled, shared), min(s.shown, shared)
 	s.durable = slices.DeleteFunc(s.durable, func(seen sighting) bool { return seen.lsn > shared })
@@ -300,7 +304,7 @@ func (s *Shard) retrace(before protocol.Incarnation) {
 	if changed {
 		g.Follow(now)
 	}
-	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable, Heritage: now.Heritage, Twin: now.Twin}); changed {
+	if g.Advance(fresh.Progress{Held: now.Held, Seen: now.Seen, Unquorate: now.Unquorate, Durable: s.mostDurable, Heritage: now.Heritage, Twin: now.Twin, Idle: s.idle.Idle}); changed {
 		s.publish()
 	}
 }

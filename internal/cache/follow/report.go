@@ -87,9 +87,11 @@ func (ks *Keepers) takeFeed(now clock.Instant, k *Link, report *protocol.Report)
 	wasBehind := ks.Behind(now)
 	ks.beforeFeed(now, feed)
 	ks.shard.apply(now, feed)
-	if k.stream.joined && feed.To == ks.shard.next.Applied {
+	joined := k.stream.joined && feed.To == ks.shard.next.Applied
+	if joined {
 		ks.shard.noteLandmarks(feed)
 	}
+	ks.shard.noteIdleness(feed, joined)
 	ks.afterFeed(now)
 	ks.readers.Fed(now, feed, wasBehind)
 	ks.unpolled += feed.Bytes

@@ -46,6 +46,7 @@ type Shard struct {
 	reach    wal.LSN
 	// lastCommit is the feed's. With no stamp, it says only that none has come since that position.
 	lastCommit origin.Landmark
+	idle       idleness
 	// stamps are those of the last commit with changes for this node, and of some that have come since.
 	stamps []origin.Stamp
 	// vouched is how much had been applied before the primary last answered on an old connection. unvouched awaits its next answer.

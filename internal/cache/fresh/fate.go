@@ -56,6 +56,8 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return doubtful, end
 	case at.LSN > r.shared && r.outlives(v.History) && !seam.Lacks(r.shared):
 		return foreign, end
+	case at.LSN > r.shared && g.idleAt(r, at.LSN):
+		return foreign, end
 	case at.LSN > r.shared && flaw.On(flaw.Undone) && v.Quorum:
 		return foreign, end
 	case at.LSN > r.shared && r.UpgradedTo != 0 && r.History.System != v.History.System,
@@ -81,6 +83,26 @@ func (v *View) disowns(part *token.Part) bool { return part.Badge != 0 && part.B
 func (r *run) outlives(history wal.History) bool {
 	fork, _ := history.End(r.History.Timeline)
 	return history.Descends(r.History) && (r.Safe <= fork && !slices.Contains(history.Targeted, r.History.Timeline) || flaw.On(flaw.Excuse))
+}
+
+// idleAt reports whether a position of a timeline that was given up has just the rows that its fork has, and the fork has survived:
+//
+//  1. B is promoted at 100, and takes no write. A session reads a row there, as of 120.
+//  2. B dies, and the shard goes on with the old primary. The session has lost nothing.
+func (g *Lineage) idleAt(r *run, lsn wal.LSN) bool {
+	if lsn > r.Idle.Through || !g.surelyHas(r, lsn) {
+		return false
+	}
+	fork := r.History.Began()
+	i := slices.IndexFunc(g.runs, func(before run) bool {
+		return before.Booted == r.Idle.After && r.History.Descends(before.History)
+	})
+	return i >= 0 && fork <= min(r.shared, g.runs[i].shared) && g.surelyHas(&g.runs[i], fork) && g.progress.Held >= fork
+}
+
+// surelyHas reports whether no restore and no twin casts doubt on a run's log up to a position.
+func (g *Lineage) surelyHas(r *run, lsn wal.LSN) bool {
+	return !r.Wrote.Min(r.suspected).Lacks(lsn) && g.twinFork(r.History.Timeline) == wal.Never
 }
 
 // judgeStranger is judge for a part that names no run, or one that the node does not know. That may be a later one.

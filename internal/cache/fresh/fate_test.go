@@ -59,6 +59,7 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 			return begins(history, protocol.Incarnation{Booted: thirdRun, Resumed: at}, at)
 		}
 		noQuorum = advances(Progress{Held: 450, Unquorate: wal.Never})
+		idle     = advances(Progress{Held: 900, Idle: protocol.Idle{After: firstRun, Through: 600}})
 		newNode  = func(v *View) { *v = View{Quorum: true} }
 		told     = func(v *View) {
 			old := *v
@@ -108,6 +109,11 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"of a restore, and a copy of the first log": {[]event{advances(Progress{Held: 9000}), restore,
 			begins(forkAt(9000), protocol.Incarnation{Booted: thirdRun, Member: "b"}, 9000)}, secondRun, 1, 400, lost},
 		"of a failover that was undone":            {[]event{failOver, undo}, thirdRun, 2, 600, lost},
+		"of that, before anything changed":         {[]event{failOver, idle, undo}, thirdRun, 2, 600, foreign},
+		"of that, as others tell it":               {[]event{failOver, idle, undo, told}, thirdRun, 2, 600, foreign},
+		"of that, past what the feed had":          {[]event{failOver, idle, undo}, thirdRun, 2, 601, lost},
+		"of that, and a restore before its fork":   {[]event{failOver, idle, seenLate}, thirdRun, 2, 600, lost},
+		"of that, and an earlier fork":             {[]event{failOver, idle, begins(forkAt(480), protocol.Incarnation{Booted: secondRun, Resumed: 480}, 900)}, thirdRun, 2, 600, lost},
 		"of a primary that is back":                {[]event{noQuorum, failOver, undo}, firstRun, 1, 600, familiar},
 		"of a primary that is back, and restarted": {[]event{noQuorum, failOver, restart}, firstRun, 1, 600, familiar},
 		"of a timeline that no member has":         {nil, unseenRun, 2, 600, lost},

@@ -49,6 +49,7 @@ type Progress struct {
 	Unquorate, Durable wal.LSN
 	Heritage           origin.Heritage
 	Twin               wal.LSN
+	Idle               protocol.Idle
 }
 
 type run struct {
@@ -185,6 +186,9 @@ func (g *Lineage) edit() {
 	}
 	current := &g.runs[len(g.runs)-1]
 	current.Twin = max(current.Twin, g.progress.Twin)
+	if g.progress.Idle.Through > current.Idle.Through {
+		current.Idle = g.progress.Idle
+	}
 	current.Heritage, current.Held, current.Safe = g.progress.Heritage, g.progress.Held, max(g.progress.Unquorate, g.progress.Durable)
 }
 

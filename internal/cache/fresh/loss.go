@@ -20,10 +20,14 @@ func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
 	if t.seizedFrom(l, v, part) {
 		return lostIf(v.confirmed(t.read.Arrived))
 	}
-	return t.fateOnItsShard(l, v, part)
+	f := t.fateOnItsShard(l, v, part)
+	if f >= doubtful && l.movedAway(part) {
+		return familiar
+	}
+	return f
 }
 
-// fateOnItsShard is fateFor, seizures aside.
+// fateOnItsShard is fateFor, seizures and emptied shards aside.
 func (t *session) fateOnItsShard(l *Layout, v *View, part *token.Part) fate {
 	written := l.View(part.Shard)
 	awaited := written == nil && l.awaitsAccount(part, t.read.Arrived)

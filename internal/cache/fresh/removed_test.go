@@ -1,12 +1,10 @@
 package fresh
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -226,18 +224,34 @@ func TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt(t *testing.T) {
 }
 
 func TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed(t *testing.T) {
-	k, rebuilt := startedAfter(accountOf(keyspace.LeastBadge)), new(Shard)
-	rebuilt.Store(viewOf(keyspace.LeastBadge+1, wal.History{System: 2, Timeline: 1}))
-	l := k.Change(func(l *Layout) {
-		l.Resize([]*Shard{l.Shards[0], rebuilt})
-		l.Tables, l.Routes = tableOf(1), []Route{{Claim: Claim{Epoch: 3, Owned: true}}}
-	})
-	_, _, loss := l.Demand(l.View(0), readAfterWrite("t:1", 0))
-	var broken error
-	if loss != "" {
-		broken = errors.New(loss)
+	const badge = keyspace.LeastBadge
+	full, early := accountOf(badge), accountOf(badge)
+	full.Emptied, early.Epoch = false, 1
+	for name, c := range map[string]struct {
+		account         protocol.Remains
+		seized          keyspace.Epoch
+		oldSetUp, moved bool
+	}{
+		"taken":                             {account: accountOf(badge), moved: true},
+		"released, and then seized":         {account: accountOf(badge), seized: 3},
+		"claimed under a set-up of no mark": {account: accountOf(badge), oldSetUp: true},
+		"lost before the release":           {account: accountOf(badge, forkAt(300))},
+		"not seen to be released":           {account: full},
+		"made after the shard was emptied":  {account: early},
+	} {
+		c.account.Removed = false
+		k, rebuilt := startedAfter(c.account), new(Shard)
+		rebuilt.Store(viewOf(badge+1, wal.History{System: 2, Timeline: 1}))
+		l := k.Change(func(l *Layout) {
+			l.Resize([]*Shard{l.Shards[0], rebuilt})
+			l.Tables, l.Routes = tableOf(1), []Route{{Claim: Claim{Epoch: 3, Owned: true}}}
+			l.Facts[0].Ownership = &origin.Ownership{MarksSeizures: !c.oldSetUp}
+			l.Owners.Buckets = []origin.Owner{{Seized: origin.Tenure{Epoch: c.seized}}}
+		})
+		if _, _, loss := l.Demand(l.View(0), readAfterWrite("t:1", 0)); (loss == "") != c.moved {
+			t.Errorf("of a write that was %s, the session is told %q", name, loss)
+		}
 	}
-	knownbug.Expect(t, "UN4", broken)
 }
 
 // readAfterWrite has a token for all of shard 1, from its first run.

@@ -101,12 +101,18 @@ func (l *Layout) leftOnRemoved(part *token.Part, key []byte) bool {
 	}
 	follows := func(bucket keyspace.Bucket) bool {
 		seized := l.seizure(bucket).Epoch
-		return seized != 0 && (account == nil || !account.Emptied || part.Epoch < seized)
+		return seized != 0 && (account == nil || !account.Emptied || part.Epoch < seized || l.untaken(part, bucket))
 	}
 	if bucket, known := l.bucketFor(part, key); known {
 		return follows(bucket)
 	}
 	return slices.ContainsFunc(l.seizures.buckets, follows)
+}
+
+// untaken reports whether a part's shard has since released a bucket, and its owner's claim does not follow from that release.
+func (l *Layout) untaken(part *token.Part, bucket keyspace.Bucket) bool {
+	release, r := l.Owners.Buckets[bucket].Released, l.Route(bucket)
+	return r != nil && release.Shard == part.Shard && part.Epoch < release.Epoch && r.Epoch <= release.Epoch
 }
 
 // mayHaveHad reports whether the store may have had a part's shard, of which there is no account. If not, the part is of another store.

@@ -58,3 +58,14 @@ func TestASeizureSparesWhatItCannotHaveLeftBehind(t *testing.T) {
 		}
 	}
 }
+
+// A shard that seizes need not know how far the epochs of the one that released had got.
+func TestASeizureInPlaceOfATakeIsReportedOnceTheEmptiedShardIsRemoved(t *testing.T) {
+	for _, released := range []keyspace.Epoch{2, 5} {
+		l := withSeizure(startedAfter(protocol.Remains{Shard: 1, Badge: keyspace.LeastBadge, Epoch: released, Emptied: true}))
+		l.Routes, l.Owners.Buckets[1].Released = []Route{1: {Claim: Claim{Epoch: 3, Owned: true}}}, origin.Tenure{Shard: 1, Epoch: released}
+		if !l.leftBehind(&token.Part{Shard: 1, Badge: keyspace.LeastBadge, Epoch: released - 1}, []byte("t:1")) {
+			t.Errorf("a write from before a release at epoch %d is passed over", released)
+		}
+	}
+}

@@ -57,13 +57,16 @@ func TestAQuorumThatFailsOverTwiceLosesNoRead(t *testing.T) {
 	}}, 30)
 }
 
-func TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss(t *testing.T) {
-	t.Parallel()
-	expectBroken(t, "unnamed-timeline", Scenario{"its primary dies while etcd is down", idleQuorum, func(w *World) {
+// neverAdmitted has a session read on a promoted server, which dies while etcd is down.
+func neverAdmitted(streams bool) Scenario {
+	return Scenario{"its primary dies while etcd is down", idleQuorum, func(w *World) {
 		shard, _, successor, follower := w.firstShard()
 		read := w.reader(w.store.Keys[0])
 		w.pass(second)
 		w.stopEtcd(4 * second)
+		for at := 0 * ms; !streams && at < 3*second; at += 2 * ms {
+			w.After(at, func() { w.breakStreams(shard.Members...) })
+		}
 		w.promote(successor, 15*second)
 		shard.Repoint(follower)
 		w.pass(2 * second)
@@ -73,5 +76,13 @@ func TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss(t *testing.T) {
 		w.markOut(successor, 11*second)
 		w.pass(5 * second)
 		read()
-	}}, check.ReadYourWrites)
+	}}
+}
+
+func TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss(t *testing.T) {
+	t.Parallel()
+	if err := brokenBy(t, neverAdmitted(true), check.ReadYourWrites); err != nil {
+		t.Fatal(err)
+	}
+	t.Run("with no stream", func(t *testing.T) { expectBroken(t, "unnamed-timeline", neverAdmitted(false), check.ReadYourWrites) })
 }
