@@ -30,3 +30,4 @@ A take with `freshet.check_rows` off is the mover's word that the rows came alon
 ## Test
 `TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt`, `TestRebuildingAnEmptiedShardChangesNoReportOfALoss` and `TestASeizureInPlaceOfATakeIsReportedOnceTheEmptiedShardIsRemoved` each fail without their fix.
 `TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed` had stopped showing the bug, since its account said that the shard was removed. It now also has five losses that must be reported.
+The rule for moved writes changed no verdict in 6,000 simulator seeds, so only these tests exercise it.
