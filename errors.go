@@ -9,7 +9,7 @@ import (
 // The ways in which a read fails. Test for them with errors.Is. A read that ends at its context's
 // deadline matches context.DeadlineExceeded, and one of these only if the cluster was to blame.
 // Telling a failed node from a slow one takes about 25 ms by default, so a shorter deadline may give an error
-// that is not Retryable. Cancellation is noticed within 3 ms, or a quarter of the wait so far.
+// that is not Retryable. Cancellation is noticed within 3 ms and three round trips, or a quarter of the wait so far.
 var (
 	// ErrRefused says that no answer could be proven fresh in time, within the origin limit.
 	ErrRefused = dispatch.ErrRefused

@@ -107,3 +107,5 @@ The simulator has no CPU time, and one machine has no twenty nodes of uneven spe
 The whole workload then runs in both modes, to see what is left of the zone's loss.
 
 That left guards with empty queues while gates refused reads. Is a gate's least room too small for this network? Three builds that differ in that alone run on 56 machines.
+
+Over sockets the network then stayed full of repeated fills. Does that end if a repeat goes only to the holders that were skipped? Old and new run the cold start on the same 76 machines.

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -64,6 +65,32 @@ func TestABackloggedHolderGetsOnlyTheFillsThatItAsksFor(t *testing.T) {
 	fill(false, "node", "trips:4")
 	if got := d.keys["holder"]; !slices.Equal(got, []string{"trips:2", "trips:3"}) {
 		t.Errorf("the holder got %v", got)
+	}
+}
+
+func TestAFillThatAHolderWasSparedIsRepeatedOnlyForThoseThatLackIt(t *testing.T) {
+	d, holders := spending(), []placement.NodeID{"a", "b", "c", "d"}
+	for i, step := range []struct {
+		asker           placement.NodeID
+		backlogged, get []placement.NodeID
+	}{
+		{"a", holders[1:], holders[:1]},
+		{"b", holders[3:], holders[1:3]},
+		{"a", holders[3:], holders[:3]}, // It has lost the row, so b and c may have.
+		{"d", nil, holders[3:]},
+		{"d", nil, holders},
+	} {
+		clear(d.keys)
+		for _, id := range holders {
+			d.Receive(d.now, id, protocol.Message{Poll: &protocol.Poll{Sent: d.now, Slots: everySlot(), Backlogged: slices.Contains(step.backlogged, id)}})
+		}
+		d.Receive(d.now, step.asker, protocol.Message{Want: &protocol.Want{Sent: d.now, Key: "trips:1", Wait: time.Second, Weight: 1}})
+		d.Step(d.now)
+		d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Absent, Lower: 100, Upper: 100})
+		d.pass(time.Second)
+		if got := slices.Sorted(maps.Keys(d.keys)); !slices.Equal(got, step.get) {
+			t.Errorf("fill %d went to %v", i, got)
+		}
 	}
 }
 

@@ -95,8 +95,8 @@ func (n *Node) Heard() clock.Instant { return n.heard }
 // Holds reports whether it is known to hold a slot.
 func (n *Node) Holds(slot keyspace.Slot) bool { return n.slots != nil && n.slots.Has(slot) }
 
-// TakesCopy reports whether it is to get the fills that other nodes ask for in a slot.
-func (n *Node) TakesCopy(slot keyspace.Slot) bool { return n.Holds(slot) && !n.backlogged }
+// Backlogged reports whether it is to get only the fills that it asks for.
+func (n *Node) Backlogged() bool { return n.backlogged }
 
 // Spread is about how many nodes like this one it takes to hold every slot.
 func (n *Node) Spread() int { return max(n.spread, 1) }

@@ -60,9 +60,10 @@ type Guard struct {
 	stream  Stream
 	nodes   *feed.Nodes
 
-	rights rights
-	leases leases
-	locked lockedTables
+	rights  rights
+	leases  leases
+	locked  lockedTables
+	skipped skipped
 	// These two follow the primary of a shard of one member.
 	quiet     quiet
 	ended     ended
@@ -91,6 +92,7 @@ func (gd *Guard) Reconfigure(now clock.Instant, config Config) {
 func (gd *Guard) Sweep(now clock.Instant, aside bool, partner protocol.Opinion) {
 	gd.rights.aside, gd.rights.partner = aside, partner
 	gd.sweepLeases(now)
+	gd.skipped.sweep(now)
 	gd.yieldIfIsolated(now)
 	gd.offerShare(now)
 }

@@ -322,17 +322,11 @@ func (gd *Guard) AwaitsFlush(member int, held wal.LSN) bool {
 	return slices.ContainsFunc(gd.leases.unconfirmed, func(g *grant) bool { return g.member == member && g.lease.Primary && held < g.fill.Upper })
 }
 
-// publish gives a fill to the nodes that asked for it and to those of its key's holders that are keeping up.
+// publish gives a fill to the nodes, and lets it linger for late wants.
 func (gd *Guard) publish(now clock.Instant, g *grant) {
 	d := g.demand
-	slot := keyspace.SlotOf([]byte(d.key))
 	g.filledAt, g.certain, g.since = now, gd.certain(g), gd.ended.since(now, g)
-	for _, n := range gd.nodes.All() {
-		// A spot check, which has no weight, could only give the other holders' rows a later position, which a lapse may drop.
-		if n.TakesCopy(slot) && d.weight > 0 || d.askedBy(n) {
-			gd.sendResult(n, g)
-		}
-	}
+	gd.distribute(now, g)
 	if d.state != gone {
 		gd.leases.settle(d, served)
 		d.current = g
