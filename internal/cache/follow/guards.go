@@ -15,7 +15,8 @@ const (
 	// It is silent once a poll has been out for silentAfter and a few round trips.
 	silentAfter = 15 * time.Millisecond
 	// A node whose polls are out for backlogAge takes it that the answers wait behind other messages.
-	backlogAge = 400 * time.Millisecond
+	// Each fill that it is then spared costs another origin read, so it waits until half of a proof's life is gone.
+	backlogAge = 800 * time.Millisecond
 )
 
 // pulse tells a keeper that has stopped from one that has nothing to say.
