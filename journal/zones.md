@@ -22,11 +22,39 @@ One run each, at scale 0.1, with everything on six cores, of which the store cou
 
 **So the targets are not shown.** Most of the quorum's loss falls in the seconds of the zone's return, when the generator itself ran late for lack of CPU. On a busy machine the same runs passed, and lost 3.9 to 7.8.
 
+## Members' zones
+
+A zone that had one keeper and the other's source took both streams. A keeper cannot simply stream from its own zone, since one must read the primary, which may be in the third.
+So it avoids its *partner's* zone. In the simulator, with no scouts, 8 of 36 layouts lost their entries before, and none does now.
+
+We had blamed that for four fifths of the refusals at [the real size](real-size.md). **That was wrong.** Of 964,000, 735,000 were on the four shards whose surviving keeper was one starved node.
+Five shards that lost both streams under a healthy keeper refused 15,000. The other cause is that all promotions land on one zone's machines, which then use up to 7.4 of 8 cores; fills stop on most shards meanwhile.
+
+## An election in etcd
+
+Survivors go adrift for part of an election. After 250 ms with too few locks a keeper let them go, and then needed a second to have them back. It now keeps them for 2.5 s if it lacks only word from etcd.
+The drift also ends with the first renewal that left after it began. A unit test shows the first change; we have no run that times either. [The wait itself](bugs/etcd-election.md) stays.
+
+## On eleven cores
+
+Most late reads came in the half second of the zone's return, when woken servers took every core from the generator. The bench keeps a third of the cores from the store only on 16 or more.
+For these runs, on a busy machine, we built it to do so on 11.
+
+| `lost_s` | Scale | Killed | Frozen |
+| --- | --- | --- | --- |
+| Quorum, e8218b0 | 0.5 | 0.178; 0.041 | 0.046; 0.092 |
+| With members' zones | 0.2 | 0.010 | 0.027 |
+| The same, with no cores kept | 0.2 | 0.040 | 0.187 |
+| With the kept locks too | 0.5 | 0.081 | 0.039 |
+| `--async`, e8218b0, with no cores kept | 0.2 | 0.53 | 0.64 |
+| `--async`, with both changes | 0.5 | 4.27 | 3.33 |
+
+The noise is as large as any gain. The last run **failed** its limit on refusals, with no violation. The generator ran late for seconds, and the second zone had two primaries.
+And 3.8 s after a deposed primary woke, keepers took it for a second primary, so its shard was refused for 2 s, until it was rewound. Any finished transaction counts for that.
+We suspect an automatic `ANALYZE`, and have not checked.
+
 ## Left
 
-- While etcd elects a leader, an asynchronous shard that has lost a replica has no proofs. Its misses waited or failed for about 1.5 s.
-- One quorum run refused 26 misses, about 1.2 s after each fault. We suspect that an election of over a second still sets the survivors adrift.
-- Members have no zone, so the surviving keeper may stream from the lost one. It left a frozen source only after 2.5 s, until [the real size](real-size.md#3-both-streams-in-one-zone) showed the cost.
 - After a promotion, the reads that have waited ask for fills before the stream is back, and some are refused for the origin limit.
 
 We considered a short timeout for each renewal, and did not try it: every new stream rereads all records, which would burden an etcd that is merely slow.
@@ -40,3 +68,6 @@ Only the surviving version is excused, for a session only after `LOST`, and a lo
 
 Five could overlap on a slow server, and keepers took 17 WAL senders. A limit on overlap would let hung dials stop a lone member's proofs.
 So only one takes a sender, and the rest are ordinary connections, whose failures are ignored.
+
+An outside check still counted 13 where the manual said 12: surveys, redials and Patroni's finder each took one beside the probe, the stream and the scout. They now share one, so four keepers take at most 16.
+To keep 12, a survey would have to wait for the scout that needs its verdict.
