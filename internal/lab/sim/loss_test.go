@@ -9,12 +9,26 @@ import (
 
 func TestAWriteOnATwinIsLostThoughThePrimaryHasRestarted(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"twins, and then a restart", watched, func(w *World) {
+	keepsPromises(t, restartBesideATwin(func(*World, *pgmodel.Member) {}), 30)
+}
+
+// A token names no fork, so to its reader that server is a twin too.
+func TestAWriteOnALaterForkWithTheSameNumberIsLostThoughThePrimaryHasRestarted(t *testing.T) {
+	t.Parallel()
+	keepsPromises(t, restartBesideATwin(func(w *World, twin *pgmodel.Member) {
+		w.separateMember(twin, 3*second)
+		twin.WriteElsewhere()
+	}), 20)
+}
+
+func restartBesideATwin(beforeItsCrash func(w *World, twin *pgmodel.Member)) Scenario {
+	return Scenario{"twins, and then a restart", watched, func(w *World) {
 		shard, twin, successor, _ := w.firstShard()
 		shard.TwinsInSight = true
 		w.pass(second)
 		w.quiet = true
 		w.pass(200 * ms)
+		beforeItsCrash(w, twin)
 		w.failOverToTwins(200*ms, 2200*ms)
 		w.pass(second)
 		// Nodes miss the end of the successor's run, so another of its runs could have written there.
@@ -35,7 +49,7 @@ func TestAWriteOnATwinIsLostThoughThePrimaryHasRestarted(t *testing.T) {
 		c.read(c.begin(true), cache.Session, w.store.Keys[0])
 		w.pass(second)
 		w.rouseClients()
-	}}, 30)
+	}}
 }
 
 func TestKeepersThatDifferOnAPromotionMakeNoRestoreOfARestart(t *testing.T) {
