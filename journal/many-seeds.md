@@ -16,6 +16,12 @@ The seeds are of e8218b0. Each fix has a directed test in `upstream_test.go` or 
 | Stale | 17061027, promotions | The named member was rewound to follow a primary that was out of reach. That primary's twin was named, as the one whose history it had. | Fixed: if another member may lead, the candidate must show its connection. 20 of 20 failed. |
 | Stale | 17079080, rollbacks | A fill of the lost log arrived after a stalled feed had passed it, and before any word of the primary. | Fixed: that word drops fills back to the stall. 11 of 200 failed. |
 | Stuck | 17065201, uneven crash; 17130640, full copies | A restored record had passed over the primary that every member followed. | Fixed. 10 of 10 failed. |
+| Stuck | 17266616, drops | The same, with a promotion that had yet to be admitted | Fixed. 3 of 10 failed. |
+| No `LOST` | 17235278, random | A write on a second primary with the timeline's number | Open: [same-number](bugs/same-number.md) |
+| Stale | 17476180, random (at 54f2de0) | etcd was restored to before a failover while no node ran, and the new keepers named the primary's twin. | Not reduced, and no test |
+| False `LOST` | 17294175, uneven crash | Sessions read on a promoted server that was never named, and the list then shrank to the old primary. | A case of [unnamed-timeline](bugs/unnamed-timeline.md) |
+| False `LOST` | 17398885, random; 17420138, uneven crash (at dff9214) | Each came within a second of a failover. | Not traced, and no test |
+| Stuck | 17266202, random | A bucket returned to a shard whose release of it a failover had discarded. | Open: [lost-release](bugs/lost-release.md) |
 | Stuck | 17151571, a member stays dead | The record had no successor when the primary died. | Open: [no-successor](bugs/no-successor.md) |
 | Slow | 17012876, scouting | The model stalled a scout for 14 s, which it does not count as a fault. The node waited its 8 s, after 3 s more of late decoding. | It recovers after 11.6 s, and the limit is 10. Left as it is. |
 | Stale, by the checker | 17083162, promotions; 17130681, full copies | An old primary promoted itself again, and held its writes. The named one was unlisted or silent, so keepers admitted it. | The assumption that the model still breaks. Left as it is. |
@@ -45,3 +51,11 @@ Meanwhile a replica whose `application_name` is not its member's name is not ver
 ## The cost of a seed
 
 We expected a few large costs, and there are none. A seed has about 21,000 events, and no function has over 4% of the time by itself. A third goes to the keeper's step, and 14% to allocation.
+
+| Build | CPU seconds for 60 seeds of `TestRandomFaults`, in three turns on a crowded machine |
+| --- | --- |
+| Before | 2.7, 3.1, 3.4 |
+| `History.Shared` allocates nothing. It had made 27% of all bytes. | 2.7, 3.0, 2.6 |
+| That, with profile-guided optimization | 2.9, 3.3, 2.4 |
+
+All gave the same counts, down to the number of events. The first gain is within the noise, and is kept for the keepers' sake. The second showed none.

@@ -51,16 +51,11 @@ func (l *Ledger) Incarnation() protocol.Incarnation {
 	return incarnation
 }
 
-// leadsBeside reports whether a member leads a timeline with the incarnation's number. It may have forked elsewhere, which a token does not show.
+// leadsBeside reports whether a member leads the history beside the incarnation, and so may have been promoted at the same position.
 func (l *Ledger) leadsBeside(i int) bool {
-	m, history := &l.members[i], l.Leadership.history
-	switch {
-	case !m.Primary || m.Booted == l.Continuity.incarnation.Booted || history.Began() == 0:
-		return false
-	case m.History.Equal(history):
-		return l.Leadership.doubles(i) || l.Rival(i)
-	}
-	return m.History.System == history.System && m.History.Timeline == history.Timeline && !m.Interlock.Closed
+	m := &l.members[i]
+	another := m.Booted != l.Continuity.incarnation.Booted && m.leads(l.Leadership.history) && l.Leadership.history.Began() != 0
+	return another && (l.Leadership.doubles(i) || l.Rival(i))
 }
 
 // restart is how the present incarnation followed another.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet/internal/cache"
+	"github.com/freshet/freshet/internal/lab/sim/check"
 	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 )
 
@@ -15,10 +16,10 @@ func TestAWriteOnATwinIsLostThoughThePrimaryHasRestarted(t *testing.T) {
 // A token names no fork, so to its reader that server is a twin too.
 func TestAWriteOnALaterForkWithTheSameNumberIsLostThoughThePrimaryHasRestarted(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, restartBesideATwin(func(w *World, twin *pgmodel.Member) {
+	expectBroken(t, "same-number", restartBesideATwin(func(w *World, twin *pgmodel.Member) {
 		w.separateMember(twin, 3*second)
 		twin.WriteElsewhere()
-	}), 20)
+	}), check.ReadYourWrites)
 }
 
 func restartBesideATwin(beforeItsCrash func(w *World, twin *pgmodel.Member)) Scenario {
