@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"fmt"
+	"github.com/freshet/freshet/internal/model/stamp"
 	"slices"
 	"time"
 
@@ -186,6 +187,7 @@ func (s *waiting) answer(w *waiter, answer Answer) {
 	} else {
 		s.counts.waited.Add(1)
 	}
+	stamp.Key(stamp.Answer, string(w.Key))
 	w.caller.Answer(answer)
 }
 

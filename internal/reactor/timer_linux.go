@@ -2,6 +2,7 @@ package reactor
 
 import (
 	"container/heap"
+	"github.com/freshet/freshet/internal/model/stamp"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/ranked"
@@ -55,7 +56,10 @@ func (l *Loop) fireTimers() {
 		t := l.timers.Heap[0]
 		heap.Pop(&l.timers)
 		l.mu.Unlock()
+		began := stamp.Now()
 		t.fire()
+		stamp.Since('t', began)
+		l.between()
 	}
 }
 

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"github.com/freshet/freshet/internal/model/stamp"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +24,7 @@ const (
 )
 
 func (d *Dispatcher) admit(r *query, out *endings) {
+	stamp.Key(stamp.Admit, r.key)
 	c := d.newCall(r)
 	d.stats.Reads++
 	d.waste.noteRead()
