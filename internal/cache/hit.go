@@ -1,17 +1,13 @@
 package cache
 
 import (
-	"unsafe"
-
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/keyspace"
-	"github.com/freshet/freshet/internal/model/stamp"
 )
 
 // Try implements Reader.
 func (c *Cache) Try(read *Read, answer *Answer) bool {
-	stamp.Key(stamp.Try, unsafe.String(unsafe.SliceData(read.Key), len(read.Key)))
 	return c.tryUnlocked(read, answer) || c.tryLocked(read, answer)
 }
 

@@ -3,7 +3,6 @@ package cache
 import (
 	"bytes"
 	"fmt"
-	"github.com/freshet/freshet/internal/model/stamp"
 	"slices"
 	"time"
 
@@ -187,7 +186,6 @@ func (s *waiting) answer(w *waiter, answer Answer) {
 	} else {
 		s.counts.waited.Add(1)
 	}
-	stamp.Key(stamp.Answer, string(w.Key))
 	w.caller.Answer(answer)
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"github.com/freshet/freshet/internal/model/stamp"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -117,7 +116,6 @@ func (r *runner) step(event func(now clock.Instant)) {
 		return
 	}
 	now := clock.Now()
-	defer stamp.Since('k', stamp.Now())
 	event(now)
 	r.catalog.Store(r.keeper.Catalog())
 	if wake := r.keeper.Step(now); r.timerAt == 0 || wake < r.timerAt {

@@ -1,7 +1,6 @@
 package reactor
 
 import (
-	"github.com/freshet/freshet/internal/model/stamp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -43,8 +42,8 @@ type Loop struct {
 	swampedUntil atomic.Int64
 
 	// Only the loop's goroutine touches these.
-	woke, yielded, lastLong, looked instant
-	running                         []func()
+	woke, yielded, lastLong instant
+	running                 []func()
 	// later is the jobs that give way to all other work.
 	later []func()
 
@@ -149,9 +148,6 @@ func (l *Loop) run() {
 // endRound notes how long the loop was awake.
 func (l *Loop) endRound(now instant) {
 	l.busy.Add(int64(now - l.woke))
-	if now-l.woke > 3000 {
-		stamp.Add(stamp.Round, 0, "", int64(now-l.woke), 0)
-	}
 	if now-l.woke >= longRound {
 		if l.lastLong != 0 && l.woke-l.lastLong < relapseTime {
 			l.swampedUntil.Store(int64(now + reliefTime))
@@ -185,26 +181,11 @@ func (l *Loop) round(ready readiness) {
 	}
 	l.runPosted()
 	if ready.tasks {
-		l.serveTasks(l.between)
+		l.serveTasks()
 	}
 	l.fireTimers()
 	l.runPosted()
 	l.runLater()
-}
-
-// between lets answers leave, and clients in, during a long round.
-func (l *Loop) between() {
-	if !stamp.On('i') {
-		return
-	}
-	l.runPosted()
-	if now := readClock(); now-max(l.woke, l.looked) > 100*time.Microsecond {
-		if l.sleep(0).clients {
-			l.serveClients()
-			l.runPosted()
-		}
-		l.looked = readClock()
-	}
 }
 
 // Later has the loop call job once it has seen to all other work. However many there are, a round

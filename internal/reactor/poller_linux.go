@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"github.com/freshet/freshet/internal/model/stamp"
 	"os"
 	"sync"
 	"syscall"
@@ -135,15 +134,7 @@ type readiness struct{ clients, tasks bool }
 
 // sleep waits in the kernel.
 func (p *poller) sleep(timeout time.Duration) (ready readiness) {
-	p.clients.ready = nil
-	if timeout > 0 && stamp.On('s') {
-		for end := readClock() + 300*time.Microsecond; len(p.clients.ready) == 0 && readClock() < end; {
-			p.clients.poll()
-		}
-	}
-	if len(p.clients.ready) == 0 {
-		p.clients.wait(timeout)
-	}
+	p.clients.wait(timeout)
 	// Tasks do not queue behind a crowd of clients.
 	ready.tasks = len(p.clients.ready) == len(p.clients.events)
 	for _, event := range p.clients.ready {
@@ -161,7 +152,6 @@ func (p *poller) sleep(timeout time.Duration) (ready readiness) {
 }
 
 func (p *poller) serveClients() {
-	defer stamp.Since('c', stamp.Now())
 	for _, event := range p.clients.ready {
 		if ready := p.handlers[event.Fd]; ready != nil {
 			ready(Events(event.Events))
@@ -169,7 +159,7 @@ func (p *poller) serveClients() {
 	}
 }
 
-func (p *poller) serveTasks(between func()) {
+func (p *poller) serveTasks() {
 	p.tasks.poll()
 	for _, event := range p.tasks.ready {
 		p.socketsMu.Lock()
@@ -177,7 +167,6 @@ func (p *poller) serveTasks(between func()) {
 		p.socketsMu.Unlock()
 		if s != nil {
 			s.readable()
-			between()
 		}
 	}
 }

@@ -2,7 +2,6 @@ package reactor
 
 import (
 	"container/heap"
-	"github.com/freshet/freshet/internal/model/stamp"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/ranked"
@@ -56,10 +55,7 @@ func (l *Loop) fireTimers() {
 		t := l.timers.Heap[0]
 		heap.Pop(&l.timers)
 		l.mu.Unlock()
-		began := stamp.Now()
 		t.fire()
-		stamp.Since('t', began)
-		l.between()
 	}
 }
 

@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"github.com/freshet/freshet/internal/model/stamp"
 	"sync"
 	"time"
 	"unsafe"
@@ -67,7 +66,6 @@ func (m *merger) run(next merge) {
 	for more := true; more; next, more = m.advance() {
 		began := time.Now()
 		mergePages(next.pages)
-		stamp.Since('M', began.UnixNano())
 		time.Sleep(mergeRest * time.Since(began))
 	}
 }

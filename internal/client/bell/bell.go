@@ -6,7 +6,6 @@
 package bell
 
 import (
-	"github.com/freshet/freshet/internal/model/stamp"
 	"sync/atomic"
 	"time"
 )
@@ -47,10 +46,9 @@ func (b *Bell) Ring() {
 	now := int64(time.Since(start)) | 1
 	switch {
 	case !b.rung.CompareAndSwap(0, now):
-	case b.event == nil || now < b.pausedUntil.Load() && !stamp.On('B') || stamp.On('b'):
+	case b.event == nil || now < b.pausedUntil.Load():
 		go func() {
 			b.rung.Store(0)
-			stamp.Add(stamp.Span, 'G', "", int64(time.Since(start))-now, 0)
 			b.call()
 		}()
 	default:
@@ -61,7 +59,6 @@ func (b *Bell) Ring() {
 func (b *Bell) heard() {
 	if rung := b.rung.Swap(0); rung != 0 {
 		now := time.Since(start)
-		stamp.Add(stamp.Span, 'B', "", int64(now)-rung, 0)
 		b.note(now, now-time.Duration(rung))
 		b.call()
 	}

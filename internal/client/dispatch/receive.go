@@ -2,8 +2,6 @@ package dispatch
 
 import (
 	"fmt"
-	"github.com/freshet/freshet/internal/model/stamp"
-	"sync"
 	"time"
 
 	"github.com/freshet/freshet/internal/edge/wire"
@@ -44,41 +42,12 @@ func (d *Dispatcher) receive(c *conn) {
 }
 
 func (r *receiver) handleAll(frames []wire.Frame) error {
-	began := stamp.Now()
-	if len(frames) >= 24 && stamp.On('w') {
-		go func() {}()
-	}
-	r.lockEagerly()
-	stamp.Since('L', began)
+	r.mu.Lock()
 	r.tick()
 	r.recycle(&r.ended)
 	err := r.handleBatch(frames)
 	r.mu.Unlock()
 
-	stamp.Since('H', began)
-	if len(r.ended.list) >= 8 && stamp.On('e') {
-		r.sendAll()
-	}
-	if len(r.ended.list) >= 24 && stamp.On('E') {
-		go r.sendAll()
-	}
-	defer stamp.Since('C', stamp.Now())
-	if all := r.ended.list; len(all) >= 96 && stamp.On('h') {
-		var wg sync.WaitGroup
-		parts := make([]endings, min(4, len(all)/48))
-		for i := range parts {
-			parts[i].list = all[i*len(all)/len(parts) : (i+1)*len(all)/len(parts)]
-			if i > 0 {
-				wg.Go(func() { r.deliverAll(&parts[i]) })
-			}
-		}
-		r.deliverAll(&parts[0])
-		wg.Wait()
-		for _, p := range parts {
-			r.ended.delivered = append(r.ended.delivered, p.delivered...)
-		}
-		r.ended.list = all[:0]
-	}
 	r.deliverAll(&r.ended)
 	return err
 }

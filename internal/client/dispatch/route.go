@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"github.com/freshet/freshet/internal/model/stamp"
 	"slices"
 	"strings"
 	"time"
@@ -24,7 +23,6 @@ const (
 )
 
 func (d *Dispatcher) admit(r *query, out *endings) {
-	stamp.Key(stamp.Admit, r.key)
 	c := d.newCall(r)
 	d.stats.Reads++
 	d.waste.noteRead()

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"github.com/freshet/freshet/internal/model/stamp"
 	"runtime"
 	"sync"
 	"time"
@@ -67,18 +66,6 @@ func (d *Dispatcher) sendWithCompany() {
 	d.sendDue()
 }
 
-// lockEagerly spins for about as long as a batch holds the lock, since waking takes longer.
-func (d *Dispatcher) lockEagerly() {
-	if stamp.On('y') {
-		for end := readClock() + 200*time.Microsecond; readClock() < end; {
-			if d.mu.TryLock() {
-				return
-			}
-		}
-	}
-	d.mu.Lock()
-}
-
 func (d *Dispatcher) due() bool {
 	return d.unsent.Load() || d.inbox.waiting() && (d.urgent.Load() || readClock() >= instant(d.gatherUntil.Load()))
 }
@@ -93,7 +80,6 @@ func (d *Dispatcher) sendAll() {
 func (d *Dispatcher) turn() {
 	s := &d.sender
 	d.urgent.Store(false)
-	defer stamp.Since('T', stamp.Now())
 	s.taken = d.inbox.take(s.taken[:0])
 	s.company -= s.company / 8
 	for _, reads := range s.taken {
@@ -106,7 +92,7 @@ func (d *Dispatcher) turn() {
 
 // step sends up to maxStep reads, and returns the rest.
 func (d *Dispatcher) step(taken [][]query) (left [][]query) {
-	d.lockEagerly()
+	d.mu.Lock()
 	d.tick()
 	d.admitting = true
 	left = d.admitSome(taken)
@@ -116,7 +102,6 @@ func (d *Dispatcher) step(taken [][]query) (left [][]query) {
 	failed := len(d.failed.list) > 0
 	d.mu.Unlock()
 
-	defer stamp.Since('W', stamp.Now())
 	for _, c := range d.sender.flushing {
 		if c.Write(c.writing) != nil {
 			c.Close()
@@ -159,11 +144,8 @@ func (d *Dispatcher) collect() {
 		c.unwritten.Store(true)
 		s.flushing = append(s.flushing, c)
 		d.stats.Writes++
-		if c == c.node.main && !c.node.silent && c.window.inFlight > 0 && !stamp.On('g') {
+		if c == c.node.main && !c.node.silent && c.window.inFlight > 0 {
 			d.gatherUntil.Store(int64(d.now + d.options.Linger))
-			if stamp.On('l') {
-				d.gatherUntil.Store(int64(d.now + 2*time.Millisecond))
-			}
 		}
 	}
 }

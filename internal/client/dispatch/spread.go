@@ -1,7 +1,5 @@
 package dispatch
 
-import "github.com/freshet/freshet/internal/model/stamp"
-
 import "time"
 
 // A client stays with one node so that its reads share packets. One that reads far more than that takes
@@ -41,7 +39,7 @@ func (s *spread) review(now instant, stats *Stats) {
 
 // divided returns among how many of its first nodes the client divides its keys now.
 func (s *spread) divided(now instant) int {
-	if now >= s.divideUntil && !stamp.On('d') {
+	if now >= s.divideUntil {
 		return 1
 	}
 	return max(s.nodes, 1)

@@ -2,7 +2,6 @@ package guard
 
 import (
 	"container/heap"
-	"github.com/freshet/freshet/internal/model/stamp"
 	"math/bits"
 	"slices"
 	"time"
@@ -85,7 +84,6 @@ type asker struct {
 
 // Wanted takes a node's want.
 func (gd *Guard) Wanted(now clock.Instant, n *feed.Node, want *protocol.Want) {
-	stamp.Key(stamp.Wanted, want.Key)
 	if outdated(now, n, want) {
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"github.com/freshet/freshet/internal/model/stamp"
 	"slices"
 	"strconv"
 
@@ -101,13 +100,7 @@ func (c *conn) run(jobs []job) error {
 
 	fills := make([]origin.Fill, len(sent))
 	var kept room.Room
-	for _, j := range sent {
-		stamp.Key(stamp.Query, j.lease.Key)
-	}
 	b, err := c.exchange(l, parameters, fills, &kept)
-	for _, j := range sent {
-		stamp.Key(stamp.Reply, j.lease.Key)
-	}
 	kept.Release()
 	var astray error
 	for i, j := range sent {

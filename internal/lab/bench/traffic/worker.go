@@ -3,7 +3,6 @@ package traffic
 import (
 	"context"
 	"errors"
-	"github.com/freshet/freshet/internal/model/stamp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -138,13 +137,6 @@ func (w *worker) answered(i int, row freshet.Row, err error) {
 // judge has an answer checked, even one that came too late to count.
 func (w *worker) judge(key trips.Key, due, start time.Duration, row freshet.Row, err error) outcome {
 	end := w.g.Now()
-	if due >= 0 {
-		var own uint16
-		if w.class == report.Write {
-			own = 1
-		}
-		stamp.Add(stamp.Done, own, w.names[slices.Index(w.keys, key)], int64(end-due), int64(end-start))
-	}
 	if err != nil {
 		if errors.Is(err, freshet.ErrWriteLost) {
 			w.g.Checker.ToldLost(check.Read{Key: key, Session: w.session, Start: start, End: end})

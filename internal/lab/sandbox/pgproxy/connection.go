@@ -2,7 +2,6 @@ package pgproxy
 
 import (
 	"bytes"
-	"github.com/freshet/freshet/internal/model/stamp"
 	"slices"
 	"strings"
 	"sync"
@@ -30,7 +29,6 @@ type connection struct {
 	prepared map[string]expectation
 	portals  map[string]expectation
 	pending  []expectation
-	asked    int64
 }
 
 func newSession(audit *Audit) *connection {
@@ -41,7 +39,6 @@ func newSession(audit *Audit) *connection {
 func (s *connection) request(messages batch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.asked = stamp.Now()
 	for kind, body := range messages.all() {
 		first, rest, _ := bytes.Cut(body, []byte{0})
 		second, _, _ := bytes.Cut(rest, []byte{0})
@@ -115,7 +112,6 @@ func (s *connection) reply(messages batch) {
 		}
 	}
 	if rows > 0 {
-		stamp.Since('D', s.asked)
 		s.audit.read(rows, weight-rows)
 	}
 }
