@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -78,7 +79,13 @@ func Open(file *os.File, size int) (*View, error) {
 
 // Release lets go of the file at once, so that a dead node's memory is freed. Reads that are still
 // under way find zeroes.
+//
+// While a mapping is replaced, no thread of the application can get new memory. So its pages are dropped first, a few at a time.
 func (v *View) Release() {
+	const piece = 8 << 20
+	for pages := range slices.Chunk(v.Bytes, piece) {
+		_ = unix.Madvise(pages, unix.MADV_DONTNEED)
+	}
 	_, _ = unix.MmapPtr(-1, 0, unsafe.Pointer(&v.Bytes[0]), uintptr(len(v.Bytes)), unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE|unix.MAP_FIXED)
 	runtime.KeepAlive(v)
 }
