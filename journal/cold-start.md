@@ -25,7 +25,7 @@ A first attempt held back repeats until a later poll had been answered. It recov
 
 ## A slow copy
 
-Nothing overtakes in a socket's buffers, and with full copies every fill goes to every node. So a node whose polls have gone unanswered for half a second says so, and then gets only the fills that it asks for.
+Nothing overtakes in a socket's buffers, and with full copies every fill goes to every node. So a node whose polls have gone unanswered for half a second ([now 0.9 s](real-size.md#6-fills-that-were-made-twice)) says so, and then gets only the fills that it asks for.
 It fills the skipped keys when they are read, at one more origin read each.
 
 We gave one of four nodes about 1% of a core, while the tier filled 8,000 keys a second, and asked for its status every second or so. In six runs of each:
