@@ -20,7 +20,7 @@ The seeds are of e8218b0. Each fix has a directed test in `upstream_test.go` or 
 | No `LOST` | 17235278, random | A write on a second primary with the timeline's number | Open: [same-number](bugs/same-number.md) |
 | Stale | 17476180, random (at 54f2de0) | etcd was restored to before a failover while no node ran, and the new keepers named the primary's twin. | Not reduced, and no test |
 | False `LOST` | 17294175, uneven crash | Sessions read on a promoted server that was never named, and the list then shrank to the old primary. | A case of [unnamed-timeline](bugs/unnamed-timeline.md) |
-| False `LOST` | 17398885, random; 17420138, uneven crash (at dff9214) | Each came within a second of a failover. | Not traced, and no test |
+| False `LOST` | 17398885, random; 17420138 (both at dff9214) and 17526210 (at 54f2de0), uneven crash | The first two came within a second of a failover. | Not traced, and no test |
 | Stuck | 17266202, random | A bucket returned to a shard whose release of it a failover had discarded. | Open: [lost-release](bugs/lost-release.md) |
 | Stuck | 17151571, a member stays dead | The record had no successor when the primary died. | Open: [no-successor](bugs/no-successor.md) |
 | Slow | 17012876, scouting | The model stalled a scout for 14 s, which it does not count as a fault. The node waited its 8 s, after 3 s more of late decoding. | It recovers after 11.6 s, and the limit is 10. Left as it is. |

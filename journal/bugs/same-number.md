@@ -10,7 +10,7 @@ The simulator: seed 17235278 of `TestRandomFaults` at e8218b0.
 
 ## What was tried
 Nodes already report such a token if the keepers have seen a twin. We let `leadsBeside` count any primary with the timeline's number. That fixed the seed and the test.
-But 15 of about 150,000 new runs, and two fixed seeds, then got `LOST` with nothing lost, which the checker allows only for true twins. We took it back.
+But 19 of 188,640 new runs, and two fixed seeds, then got `LOST` with nothing lost, which the checker allows only for true twins. We took it back.
 Our guess, not checked, is that `twinBranch` made those, and that only `twinFork` should hear of such a server.
 
 ## Test
