@@ -327,14 +327,14 @@ func TestADeposedPrimaryThatIsSeenToGoOnBindsEveryKeeper(t *testing.T) {
 	}
 }
 
-func TestADeposedPrimaryThatOnlyShowsItsOldCommitsBindsNobody(t *testing.T) {
+func TestADeposedPrimaryThatOnlyShowsItsOldCommitsBindsNobodyOnceItStops(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
 	s.failOver(t)
 	s.silent[a] = false
 	s.samples[c].History, s.samples[c].Receiver = s.samples[a].History, 7
 	for _, idle := range []wal.LSN{160, 170} {
 		s.samples[a].Held, s.samples[c].Held, s.samples[c].Replayed = idle, idle, idle
-		s.passProving(t, true)
+		s.passProving(t, false)
 	}
 	s.silent[a], s.silent[c] = true, true
 	s.passProving(t, true)
@@ -346,27 +346,22 @@ func TestADeposedPrimaryThatWakesStopsProofsWithItsNextCommit(t *testing.T) {
 		"one that was open":  func(m *origin.Sample) { m.Snapshot.Running = nil },
 		"one before a crash": func(m *origin.Sample) { m.Started++ },
 	} {
-		t.Run(what, func(t *testing.T) {
-			s := newSealed(t, config.AcksPrimary)
-			s.failOver(t)
-			s.silent[a], s.samples[a].Snapshot.Running = false, []origin.XID{1}
-			s.passProving(t, true)
-			commit(&s.samples[a])
-			s.passProving(t, false)
-		})
+		for when, unheard := range map[string]bool{"before its first answer": true, "after it": false} {
+			t.Run(what+", "+when, func(t *testing.T) {
+				s := newSealed(t, config.AcksPrimary)
+				s.samples[a].Snapshot.Running = []origin.XID{1}
+				s.pass(200 * time.Millisecond)
+				s.silent[a] = true
+				s.promote(b)
+				s.passProving(t, true)
+				s.silent[a] = unheard
+				s.passProving(t, true)
+				commit(&s.samples[a])
+				s.silent[a], s.samples[a].Held = false, 150
+				s.passProving(t, false)
+			})
+		}
 	}
-}
-
-func TestADeposedPrimaryThatWakesHidesNoCommitInASilence(t *testing.T) {
-	s := newSealed(t, config.AcksPrimary)
-	s.failOver(t)
-	s.silent[a] = false
-	s.passProving(t, true)
-	s.silent[a] = true
-	s.passProving(t, true)
-	s.samples[a].Snapshot.Next++
-	s.silent[a] = false
-	s.passProving(t, false)
 }
 
 func TestAReplicaThatReplaysLateIsNoRival(t *testing.T) {

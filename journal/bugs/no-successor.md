@@ -8,7 +8,7 @@ The simulator: seed 17151571 of `TestRandomFaultsBesideAMemberThatStaysDead` at 
 2. The primary dies before the record can take them back. A replica is promoted, and the other follows it.
 3. etcd is down, and then the keeper is replaced. The new one finds a promotion that is over 2 s old, of a member that is no successor.
 
-Reads stay refused. The refusal suggests marking the dead primary out, and not the `freshet promoted` that the manual gives for this case.
+Reads stay refused. The refusal names `freshet promoted`, which ends it.
 
 ## Why it is open
 To that keeper, both replicas may have been split off during the cut, while the primary took writes. To keep successors for longer would admit such a copy.

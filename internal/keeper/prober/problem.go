@@ -16,6 +16,12 @@ var errNoAnswer = errors.New("it does not answer")
 // remedy names the command that ends the wait for a member, where one does.
 func (pr *Prober) remedy(member int) string {
 	members := pr.config.Spec.Members
+	if !pr.ledger.Member(member).Tried() {
+		return "" // The keeper has just started.
+	}
+	if pr.ledger.Leadership.LeadsOnRecord(member) {
+		return pr.promotionRemedy()
+	}
 	last := !slices.ContainsFunc(members, func(m config.Member) bool { return !m.Out && m.Name != members[member].Name })
 	if last || pr.ledger.Durability.Quorum() && !pr.ledger.Marked() && !pr.ledger.Leadership.Announced(member) || pr.ledger.Leadership.IsPrimary(member) {
 		return ""
@@ -28,6 +34,21 @@ func (pr *Prober) remedy(member int) string {
 		why = fmt.Sprint("etcd cannot speak for it: ", cmp.Or(pr.recording.readErr, errNoAnswer))
 	}
 	return fmt.Sprintf("; its answer is needed because %s; if it will not be promoted, run: freshet member out %d %s", why, pr.config.Shard, members[member].Name)
+}
+
+// promotionRemedy is for a silent primary. It names the command that admits a promoted member, if just one awaits that.
+func (pr *Prober) promotionRemedy() string {
+	var waiting []string
+	for i, member := range pr.config.Spec.Members {
+		if !member.Out && pr.members[i].err == nil && pr.ledger.Member(i).Interlock.Closed {
+			waiting = append(waiting, member.Name)
+		}
+	}
+	if len(waiting) != 1 {
+		return ""
+	}
+	return fmt.Sprintf("; it is the primary on record; if it has stopped for good and member %[2]s has taken its place, run: freshet promoted %[1]d %[2]s",
+		pr.config.Shard, waiting[0])
 }
 
 // ProofProblem explains why there is no new proof, by the cause that the operator should see to first.

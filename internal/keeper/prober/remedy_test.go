@@ -10,7 +10,9 @@ import (
 func TestARefusalAdvisesToMarkAMemberOutOnlyIfAnotherIsInService(t *testing.T) {
 	remedy := func(others ...config.Member) string {
 		spec := config.Shard{Members: append([]config.Member{{Name: "a"}}, others...)}
-		return New(0, Config{Spec: spec}, nil, nil, proof.NewLedger(spec)).remedy(0)
+		ledger := proof.NewLedger(spec)
+		ledger.Silent(0, 1)
+		return New(0, Config{Spec: spec}, nil, nil, ledger).remedy(0)
 	}
 	if alone, last, one := remedy(), remedy(config.Member{Name: "b", Out: true}), remedy(config.Member{Name: "b"}); alone != "" || last != "" || one == "" {
 		t.Errorf("got %q, %q and %q", alone, last, one)

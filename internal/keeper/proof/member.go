@@ -27,8 +27,6 @@ type Member struct {
 	commitsApart bool
 	// committed is past every commit that it has shown as a primary.
 	committed wal.LSN
-	// commitsInSight says that it has committed since its first answer, or its first after a silence.
-	commitsInSight bool
 
 	// rose says that it is a primary, and was a replica of an earlier timeline until it was last seen to take no writes.
 	rose bool
@@ -59,6 +57,9 @@ type Member struct {
 }
 
 func (m *Member) suspect(now clock.Instant) { m.suspectSince, m.target, m.caughtUp = now, 0, false }
+
+// Tried reports whether the member has answered this keeper, or been found silent.
+func (m *Member) Tried() bool { return m.Sent != 0 || m.silentSince != 0 }
 
 func (m *Member) leads(history wal.History) bool { return m.Primary && m.History.Equal(history) }
 

@@ -65,6 +65,12 @@ func (l *Leadership) NamedPrimary() int {
 	return -1
 }
 
+// LeadsOnRecord reports whether the record names a member, and no other is seen to take writes.
+func (l *Leadership) LeadsOnRecord(i int) bool {
+	takesWrites := func(j int) bool { return j != i && l.members[j].Primary && !l.members[j].Interlock.Closed }
+	return i == l.named() && !l.record.Ordered && l.count(takesWrites) == 0
+}
+
 // Admits returns the history under which a member may take writes, which is zero for all but the named one.
 func (l *Leadership) Admits(i int) wal.History {
 	switch {

@@ -19,7 +19,6 @@ func (l *Leadership) noteCommits(m *Member, next *origin.Sample) {
 	same := m.Primary && next.Primary && m.History.Equal(next.History)
 	moved := m.transacted(next)
 	m.commitsApart = same && !m.History.Equal(l.history) && (m.commitsApart || moved && m.Sent > l.historyAt)
-	m.commitsInSight = m.Sent != 0 && m.silentSince == 0 && (m.commitsInSight || moved || !same || m.Started != next.Started)
 	if moved || !same || m.Started != next.Started {
 		m.committed = max(next.Held, next.After, origin.PrimaryUpper(next.Inserted))
 	}
@@ -44,17 +43,11 @@ func (l *Ledger) Rival(i int) bool {
 		return m.Sent > l.Leadership.historyAt && l.acknowledgesUnseen(m)
 	}
 	// Here every proof waits for its answer, so it does no harm until it shows a commit past the fork.
-	return m.committed > l.Leadership.history.Shared(m.History) && (m.commitsApart || m.CanAcknowledge() && !l.Leadership.foundDeposed(i))
-}
-
-// foundDeposed reports whether a member has taken no write since the keeper found it, and has been succeeded by the named primary.
-// What it wrote before counted as lost while it was silent, and an answer does not bring that back:
-//
-//  1. A's zone is cut off, with a commit that no replica has. B is promoted and named, and proofs go on.
-//  2. The zone comes back. A answers as a primary until it is rewound, but nobody writes to it.
-func (l *Leadership) foundDeposed(i int) bool {
-	m := &l.members[i]
-	return !m.commitsInSight && l.Covered(i) && l.history.Equal(l.record.History) && l.history.Descends(m.History)
+	// One that it made while it was silent counts too:
+	//
+	//  1. A freezes. B is promoted and named.
+	//  2. A wakes, and the operator goes back to it. It acknowledges a write before it answers the keeper.
+	return m.committed > l.Leadership.history.Shared(m.History) && (m.commitsApart || m.CanAcknowledge())
 }
 
 // acknowledgesUnseen reports whether a primary needs no member in service for a commit. Such a one would show it by its history.
