@@ -24,10 +24,7 @@ The seeds are of e8218b0. Each fix has a directed test in `upstream_test.go` or 
 | Stuck | 17266202, random | A bucket returned to a shard whose release of it a failover had discarded. | Open: [lost-release](bugs/lost-release.md) |
 | Stuck | 17151571, a member stays dead | The record had no successor when the primary died. | Open: [no-successor](bugs/no-successor.md) |
 | Slow | 17012876, scouting | The model stalled a scout for 14 s, which it does not count as a fault. The node waited its 8 s, after 3 s more of late decoding. | It recovers after 11.6 s, and the limit is 10. Left as it is. |
-| Stale, by the checker | 17083162, promotions; 17130681, full copies | An old primary promoted itself again, and held its writes. The named one was unlisted or silent, so keepers admitted it. | The assumption that the model still breaks. Left as it is. |
-
-In the last row the tier sees a failover, and treats the other's writes as lost. In the first of those seeds we checked that sessions got `LOST`.
-To refuse such a twin would also refuse a second failover at one position. To let the model follow the tier's choice would blind the checker to every wrong naming.
+| Stale, by the checker | 17083162, promotions; 17130681, full copies | An old primary promoted itself again, and held its writes. The named one was unlisted or silent, so keepers admitted it. | It looks just like a failover: [silent-writer](bugs/silent-writer.md) |
 
 ## Whom a replica follows
 

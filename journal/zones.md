@@ -9,7 +9,7 @@ We logged every read that took over 10 ms, with its shard, its error and how lat
 | --- | --- | --- | --- |
 | Both holders of a key, or both keepers, in one zone | A tenth of all reads failed for 3 s | Placement by zones | Quorum refused 0.005% of a run's reads, from 1.05% |
 | A renewal of the etcd lease hung for 2 s on the frozen server. Survivors then went adrift, and wanted the lost member's lock too. | Misses failed from 1.3 to 2.7 s after the freeze, even under quorum | A slow renewal starts a roll call of etcd's servers, and is sent again. It counts as soon as the records have been reread. | Two quorum runs refused 0 and 6 reads then, from 13 at a lower rate |
-| A frozen asynchronous primary woke with commits past the fork | No proofs until it was rewound. Its shard lost about 1 s of reads. | Only a commit after the keeper has found it makes it a rival. Earlier ones already counted as lost while it was silent. | None in five runs |
+| A frozen asynchronous primary woke with commits past the fork | No proofs until it was rewound. Its shard lost about 1 s of reads. | Only a commit after the keeper has found it makes it a rival. Earlier ones already counted as lost while it was silent. | None in five runs. But it [let strict reads go stale](bugs/silent-writer.md), and is undone. The frozen `--async` figure below is from before that. |
 
 ## What it costs now
 

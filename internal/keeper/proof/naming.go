@@ -131,17 +131,19 @@ func (n namer) supplants(i int) bool {
 	r, m := &n.Leadership.record, &n.members[i]
 	listed := n.listed(r.Server)
 	promoted := m.Interlock.Closed && !n.Leadership.hasLost(i)
-	if listed < 0 {
+	if listed < 0 && promoted {
+		return !n.namedIsFollowed(i)
+	} else if listed < 0 {
 		// The server may have a new address, or the shard another database system.
 		moved := m.History.Equal(r.History) || m.History.System != r.History.System
-		return promoted || moved && n.allCurrent() && !n.Leadership.hasLost(i) && !n.Leadership.Apart(i)
+		return moved && n.allCurrent() && !n.Leadership.hasLost(i) && !n.Leadership.Apart(i)
 	}
 	switch named := &n.members[listed]; {
 	case n.shard.Members[listed].Out:
 		// It may be marked because a server that no keeper sees has taken its place.
 		return !n.Leadership.hasLost(i)
 	case n.gone(listed):
-		return promoted
+		return promoted && !n.namedIsFollowed(i)
 	case !n.Leadership.current(listed) || !named.reachedSince(r.namedAt):
 		return false
 	case named.Primary:

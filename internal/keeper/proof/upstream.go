@@ -36,6 +36,24 @@ func (n namer) mayFollowAnother(replica, primary int) bool {
 	return n.Continuity.sender(&n.members[primary], replica) == 0 && n.count(mayLead) > 0
 }
 
+// namedIsFollowed reports whether a replica takes the record's history from another server than a candidate that does not continue it.
+// The named primary is then alive, for all that its silence shows:
+//
+//  1. A is promoted, and crashes before its first write. B is promoted and named, and C follows it.
+//  2. The keepers lose B, which goes on taking writes.
+//  3. A restarts and promotes itself again. To admit it would give the shard two writers.
+func (n namer) namedIsFollowed(candidate int) bool {
+	history, rival := n.Leadership.record.History, &n.members[candidate]
+	followsNamed := func(i int) bool {
+		m := &n.members[i]
+		mayFollowRival := rival.leads(history) && len(rival.Standbys) > 0 && m.Held <= rival.Held
+		return n.Leadership.current(i) && m.Receiver != 0 && m.History.Equal(history) && !mayFollowRival
+	}
+	// A keeper with a new list or record may hear the candidate first.
+	awaited := func(i int) bool { return !n.Leadership.current(i) && n.members[i].silentSince == 0 }
+	return !rival.History.Descends(history) && n.count(followsNamed)+n.count(awaited) > 0
+}
+
 // hasWonAfterAll reports whether every other member follows a history that the record has given up, as a restored one may have.
 func (n namer) hasWonAfterAll(primary int) bool {
 	history := n.members[primary].History

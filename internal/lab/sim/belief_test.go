@@ -64,7 +64,7 @@ var beliefs = []history{
 		w.pass(w.Between(500*ms, 3*second))
 		a.Pause()
 		w.pass(10 * ms) // for its last acknowledgements to arrive
-		shard.Reinstate(primary)
+		shard.ReinstateUnheard(primary)
 		a.Resume()
 		primary.Resume()
 		w.promoted(primary, 4*second)

@@ -41,6 +41,8 @@ type runner struct {
 	probers   []*prober
 	stream    *connection
 	scout     keeper.ScoutID // zero if there is none
+	// heard has when each server last answered the keeper.
+	heard map[*pgmodel.Member]virtual.Time
 }
 
 var _ keeper.Recording = (*runner)(nil)
@@ -158,6 +160,7 @@ func (r *runner) probed(now clock.Instant, member int, sample origin.Sample, err
 		r.hangUp(member)
 		r.keeper.ProbeFailed(now, member, err)
 	} else {
+		r.hear(r.probers[member].member)
 		r.keeper.Probed(now, member, sample)
 	}
 }

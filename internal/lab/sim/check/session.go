@@ -94,6 +94,7 @@ func (c *Checker) Lost(read Read, places []Place) {
 		return
 	}
 	if s := read.Session; s != nil {
-		s.knows, s.told = slices.DeleteFunc(s.knows, func(k knowledge) bool { return k.version.Record.Lost }), c.loop.Now()
+		wasLost := func(k knowledge) bool { return k.version.Record.Lost || k.version.Record.Regained > read.Began }
+		s.knows, s.told = slices.DeleteFunc(s.knows, wasLost), c.loop.Now()
 	}
 }

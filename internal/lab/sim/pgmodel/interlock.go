@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/freshet/freshet/internal/lab/sim/virtual"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
@@ -154,7 +155,11 @@ func (m *Member) showPromotion() origin.Promotion {
 	if !m.primary || m.timeline() == 1 {
 		return origin.Promotion{}
 	}
-	first := sort.Search(len(m.log), func(i int) bool { return m.log[i].history.Timeline >= m.timeline() })
-	age, prepared := m.loop.Now()-m.log[first].flushed, m.tip().after.interlock.prepared
+	age, prepared := m.loop.Now()-m.promotedAt(), m.tip().after.interlock.prepared
 	return origin.Promotion{By: m.now() - origin.ServerTime(age.Microseconds()), Inherits: prepared != nil && prepared.run != m.run}
+}
+
+// promotedAt is when the member's timeline began.
+func (m *Member) promotedAt() virtual.Time {
+	return m.log[sort.Search(len(m.log), func(i int) bool { return m.log[i].history.Timeline >= m.timeline() })].flushed
 }

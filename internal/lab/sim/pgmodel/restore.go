@@ -1,6 +1,7 @@
 package pgmodel
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ type undoing struct {
 	firstAck virtual.Time
 	// stopped is when a restore stopped every member, or zero.
 	stopped virtual.Time
+	// noticed is when every keeper had heard from a primary that was reinstated unheard, and zero for any other loss.
+	noticed virtual.Time
 }
 
 // Undone reports whether the record was lost with no new timeline number to tell of it.
@@ -141,3 +144,44 @@ func (s *Shard) Reinstate(old *Member) bool {
 	s.Primary = old
 	return true
 }
+
+// unnoticed is Record.Regained while the keepers have yet to hear from a reinstated primary.
+const unnoticed virtual.Time = math.MaxInt64
+
+// ReinstateUnheard is Reinstate for a primary that keepers may take for dead. With the interlock, what it has or
+// adds past the fork is owed only from Notice on.
+func (s *Shard) ReinstateUnheard(old *Member) {
+	shared := old.sharedWith(s.Primary)
+	if s.Reinstate(old) && old.Sealed() {
+		s.Unheard, s.UnheardSince = old, old.loop.Now()
+		s.undoings[len(s.undoings)-1].noticed = unnoticed
+		for _, r := range old.log[shared:] {
+			r.Regained = unnoticed
+		}
+	}
+}
+
+// Notice says that every keeper has heard from the reinstated primary.
+func (s *Shard) Notice() {
+	for _, r := range s.Unheard.log {
+		r.Regained = min(r.Regained, s.store.loop.Now())
+	}
+	for _, u := range s.undoings {
+		u.noticed = min(u.noticed, s.store.loop.Now())
+	}
+	s.Unheard = nil
+}
+
+// PromotedAnew reports whether a member awaits its admission, after a promotion that came later than the primary's.
+func (m *Member) PromotedAnew() bool {
+	return m != m.shard.Primary && !m.beside && m.Closed() && m.promotedAt() > m.shard.Primary.promotedAt()
+}
+
+// FollowsPrimary reports whether a replica is connected to the shard's primary, and has reached its timeline.
+func (m *Member) FollowsPrimary() bool {
+	primary := m.shard.Primary
+	return m.upstream == primary && m.connected() && m.tip().history == primary.tip().history
+}
+
+// Concede makes a failover of a promotion that nobody meant, and reports whether it could. The primary runs on, deposed.
+func (s *Shard) Concede(m *Member) bool { return s.Reinstate(m) }

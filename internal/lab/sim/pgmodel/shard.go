@@ -50,6 +50,9 @@ type Shard struct {
 	ListedAlone Spell
 	// TwinsInSight says that the keepers have seen both twins answer, so neither can pass for the other.
 	TwinsInSight bool
+	// Unheard is a reinstated primary that some keeper has not heard from since then.
+	Unheard      *Member
+	UnheardSince virtual.Time
 
 	store        *Store
 	syncStandbys []string

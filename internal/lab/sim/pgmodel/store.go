@@ -155,7 +155,7 @@ func (r *Record) Position() wal.Position {
 // Superseded returns when a write was first acknowledged on a history without this record.
 func (r *Record) Superseded() (virtual.Time, bool) {
 	if u := r.undoneBy; u != nil {
-		return u.firstAck, u.firstAck != 0
+		return max(u.firstAck, u.noticed), u.firstAck != 0
 	}
 	for _, ack := range r.Shard.firstAcks {
 		if !ack.history.Contains(r.Position()) && ack.history.Timeline > r.history.Timeline {

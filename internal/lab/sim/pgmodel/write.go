@@ -42,6 +42,9 @@ func (m *Member) insert(r *Record) {
 	last := m.tip()
 	r.Shard, r.Lost, r.flushed = m.shard, m != m.shard.Primary, m.loop.Now()
 	r.SeemedSafe, r.beside = r.Lost && m.shard.Primary.barred, m.shard.Primary.run
+	if m == m.shard.Unheard {
+		r.Regained = unnoticed
+	}
 	m.shard.diverged = m.shard.diverged || r.Lost && !m.beside
 	// With few sizes, the two sides of a fork often end records at the very same LSN.
 	r.End, r.nextXID = last.End+minRecordBytes*wal.LSN(1+m.loop.IntN(2)), last.nextXID+1
