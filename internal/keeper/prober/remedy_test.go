@@ -9,7 +9,7 @@ import (
 
 func TestARefusalAdvisesToMarkAMemberOutOnlyIfAnotherIsInService(t *testing.T) {
 	remedy := func(others ...config.Member) string {
-		spec := config.Shard{Members: append([]config.Member{{Name: "a"}}, others...)}
+		spec := config.Shard{Members: append([]config.Member{{Name: "a", URL: "postgres://a/db"}}, others...)}
 		ledger := proof.NewLedger(spec)
 		ledger.Silent(0, 1)
 		return New(0, Config{Spec: spec}, nil, nil, ledger).remedy(0)
