@@ -14,8 +14,8 @@ A smaller cluster cannot either: what failed then worked at a quarter of the siz
 | `lost_s` of each fault, beyond what the same time loses with none | 0.1 |
 | Cores of nodes, client library, probes and decoding, over those of the last run | 0.75 over sockets; 0.5 with local reads |
 
-**The answer.** No run had a violation, or a second above 3,971 origin reads. The first runs collapsed at the zone's loss and never recovered. In run H the tier was warm after 19 s in both modes,
-absorbed over 98.7%, and refused 0.01 to 0.05% at the zone's loss. It **misses** the targets for the cold start, refusals, cores, the zone's `lost_s` and the p99 over sockets: see [what is left](#left).
+**The answer.** No run had a violation, or a second above 3,971 origin reads. The first runs collapsed at the zone's loss and never recovered. In runs H and I the tier was warm after 18 or 19 s,
+absorbed over 98.7%, and refused 0.01 to 0.05% at the zone's loss. It **misses** the targets for refusals, cores and `lost_s`, and over sockets those for the cold start and the p99: see [what is left](#left).
 
 ## The machines
 
@@ -29,7 +29,7 @@ frame that is the client library's, the bench's or the SQL driver's, and the run
 ## Every run
 
 One run each. Rows with one letter shared their machines. *Calm* is the 55 s in which no fault's cost is counted. D, E and G were [cold starts](#4-starved-keepers).
-From F on, members had zones. F's machines were the slowest: a fixed job ran 5 to 9% slower on them than on the others, and their tunnels lost more packets.
+From F on, members had zones. Beside H's machines, a fixed job ran 5% slower on F's, whose tunnels also lost more packets, and 10% faster on I's.
 
 | | Code, mode | 95% after, s | Calm: absorbed, %; keys refused | Calm p50; p99, ms | Bare p50; p99 | Zone's loss: refused, % | Zone back after, s | Nodes; client; probes; decoding, cores | Over the last run's |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -43,6 +43,7 @@ From F on, members had zones. F's machines were the slowest: a fixed job ran 5 t
 | F | The same, local | 27 | 97.7; 607,000 | 1.0; 285 | 11; 473 | 4.1 | Not noted | 32.4; 18.9; 5.7; 7.6 | 0.77 |
 | H | Fixes 1 to 6, sockets | 19 | 98.73; 32,219 | 6.9; 50 | 5.5; 33 | 0.01 | Not noted | 30.6; 23.4; 5.9; 7.4 | 0.81 |
 | H | The same, local | 19 | 98.79; 1 | 0.83; 23 | 5.4; 35 | 0.05 | Not noted | 27.5; 18.3; 5.6; 7.5 | 0.69 |
+| I | e478320: all seven, local | 18 | 98.85; 2 | 0.81; 25 | 5.1; 37 | 0.05 | Not noted | 26.2; 17.7; 6.3; 7.2 | 0.67 |
 
 A p99 of "none" means that over 1% of single reads had no answer. In C's run over sockets, one generator's machine lost 5.1 of its cores and another's 4.0.
 Those two had all but 542 of the 1.65 million refusals outside the zone's loss, and the run fails the bench's check that the load was sent on time. So does A's local run, after which local reads got twice the pacers.
@@ -56,6 +57,7 @@ Those two had all but 542 of the 1.65 million refusals outside the zone's loss, 
 | F, local | 6.4 | −0.1 | −0.4 | 0.1 | 0.0 |
 | H, sockets | 3.7 | −0.7 | −0.7 | −0.1 | 0.09 |
 | H, local | 2.7 | 0.04 | 0.06 | 0.08 | 0.11 |
+| I, local | 1.9 | 0.02 | −0.1 | 0.23 | 0.03 |
 
 In B, C and F about half of all bare round trips took over 10 ms, so this network cannot show 0.1. Over sockets, each fault of one shard lost within 0.13 of what the other shards lost.
 
@@ -153,11 +155,12 @@ Differences of a second are within what machines make, and no later cluster was 
 ## 7. A dead node stalled its local readers
 
 **The question.** In H's local run, the node's kill refused 43,477 keys, all on its own machine, which fell idle. Its applications were replacing their mappings of 4 GB, and meanwhile no thread could get new memory.
-A reader now drops the pages first, 8 MB at a time. In `BenchmarkRelease` the longest wait for 1 GB fell from 209 to 247 ms to about 1 ms or less. Was that the cause? Run I repeats the local run to see.
+A reader now drops the pages first, 8 MB at a time. In `BenchmarkRelease` the longest wait for 1 GB fell from 209 to 247 ms to about 1 ms or less. Was that the cause?
+In run I the kill refused none. C's had refused 56,196 but F's only 21, so one run does not prove it.
 
 ## Left
 
-- **The cold start is a second late.** The origin limit is 70 to 80% used, since every node stores every fill: its machine is 6 to 6.5 cores busy, and sends 190 to 260 MB/s through a tunnel.
+- **The cold start has no margin.** The origin limit is 70 to 80% used, since every node stores every fill: its machine is 6 to 6.5 cores busy, and sends 190 to 260 MB/s through a tunnel.
 - **A few reads are refused with no fault.** In H over sockets, all but 28 came in the last seconds, from one generator whose machine lost 5 cores.
 - **p99 over sockets** was 0.87 to 1.52 times the bare one. Over 1% of reads miss, and a miss takes three round trips.
 - **Cores.** A warm node takes 1.5, of which clients cause a quarter: see [ten-times.md](ten-times.md). The client library takes 12 µs a read, or 9 with local reads.
