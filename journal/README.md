@@ -76,6 +76,7 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [idle-nodes](idle-nodes.md) | What does a mostly idle full copy cost? |
 | [losing-a-node](losing-a-node.md) | Where do a lost node's reads go? |
 | [write-collapse](write-collapse.md) | Why did writes never recover from a stall? |
+| [tail-latency](tail-latency.md) | What are the main job's slowest reads? |
 | [node-cpu](node-cpu.md) | Where does a node's CPU time go? |
 | [network-loop](network-loop.md) | How does a node wait for its sockets? |
 | [hit-path](hit-path.md) | What does a hit cost, and how low can it go? |
@@ -95,10 +96,13 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [bench](bench.md) | How does the bench send and judge its load, and can it fail? |
 | [bench-look-ups](bench-look-ups.md) | How is a list checked, and what limits the share absorbed? |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |
+| [many-seeds](many-seeds.md) | What did a long search of new seeds find? |
 | [random-histories](random-histories.md) | How is the stream checked against real servers, with no model? |
 | [soak-and-audit](soak-and-audit.md) | What did long runs and outside checks on real servers find? |
 | [scale](scale.md) | What happens on separate machines, up to Tramline's real size? |
 | [real-size](real-size.md) | Do groups and local reads carry that size, through a lost zone? |
+| [ten-times](ten-times.md) | What would ten times that need, and what gives way first? |
 | [assumptions](assumptions.md) | Where did the code disagree with PostgreSQL, pgx or etcd? |
 | [review-serving](review-serving.md), [review-client](review-client.md) | What did fresh readings of the serving path, the client and the rosters find? |
+| [lost-limits](lost-limits.md) | Which wrong reports of `LOST` can no rule avoid? |
 | [caveats](caveats.md) | Which of the manual's warnings could be closed in code? |
