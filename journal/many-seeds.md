@@ -36,6 +36,7 @@ The seeds are of e8218b0. Each fix has a directed test in `upstream_test.go` or 
 
 A twin is possible after a failover, while another listed member leads the same history, or is neither seen on it nor seen to follow anyone.
 Meanwhile a replica whose `application_name` is not its member's name is not verified, so it serves no fills or streams. Reads go on from the primary.
+At first they did not under `*` in `synchronous_standby_names`. After 8 s the keeper left the primary's stream for that replica's, and on real servers every strict read was then refused. Such a replica now ranks as a lagging one.
 
 ## Rows that do not outlive a lapse
 

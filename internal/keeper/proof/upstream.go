@@ -5,6 +5,11 @@ import "slices"
 // A replica's answer does not say whom it follows, and twins show the same history. Only a primary's list of its
 // connections can tell, and only by their names.
 
+// Unverifiable reports whether a replica cannot be verified, because no connection to the primary is known to be its own.
+func (c *Continuity) Unverifiable(i int) bool {
+	return c.members[i].descent.unseen && !c.Verified(i)
+}
+
 // mayHaveTwin reports whether another member may lead the primary's history too. A connection under another name is then
 // too little to show that a replica follows the primary:
 //

@@ -114,6 +114,8 @@ func (rd *Reader) fitnessByProbes(now clock.Instant, member int) fitness {
 		return mutedPrimary
 	case !m.Primary && !rd.prober.ReplicaCurrent(now, member):
 		return laggingReplica
+	case rd.ledger.Continuity.Unverifiable(member):
+		return laggingReplica // its stream is of no use until it is verified, which may be never
 	case shared:
 		return sharedReplica
 	case rd.liesIn(member, rd.config.Zones.Partner):
