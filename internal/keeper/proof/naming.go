@@ -84,8 +84,13 @@ func (n namer) mayName(i int) bool {
 	follows := func(j int) bool {
 		return replica(j) && (i == n.Leadership.named() || replica(n.Leadership.named()) && n.Leadership.current(n.Leadership.named()))
 	}
+	// A twin is a rival only from its second answer on, and the naming would outlast that.
+	twin := func(j int) bool {
+		other := &n.members[j]
+		return other.Started != m.Started && other.leads(m.History) && n.Leadership.heeded(j)
+	}
 	contests := func(j int) bool {
-		return n.Rival(j) || n.Continuity.Reverted(j) || j != i && n.Leadership.Apart(j) && !follows(j)
+		return twin(j) || n.Rival(j) || n.Continuity.Reverted(j) || j != i && n.Leadership.Apart(j) && !follows(j)
 	}
 	alone := n.allCurrent() && (n.leadsAlone(i) && n.count(contests) == 0 || n.hasWonAfterAll(i))
 	return alone && (r.Server == "" || r.Ordered && i == n.Leadership.named() || i == n.Leadership.NamedPrimary() || n.succeeds(i))
