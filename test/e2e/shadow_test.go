@@ -15,8 +15,10 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/rollout"
 )
 
@@ -248,4 +250,24 @@ func TestASessionLeavesFreshetOnlyOnceThePrimaryShowsWhatItSaw(t *testing.T) {
 	eventually(t, func() error {
 		return errors.Join(read(reads, session), complain(!strings.Contains(session.Token(), "f1.0."), "the token is still %s", session.Token()))
 	})
+}
+
+func TestASessionLeavesFreshetBesideALongStatement(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum.with(busySchema, busyTables))
+	s := c.shards[0]
+	app, session := applicationOn(t, s.Primary()), c.client.NewSession()
+	read := func(o rollout.Options) error {
+		_, err := rollout.Get(freshet.WithSession(t.Context(), session), app.process(t, c.client, o), "trips:1:1", app.row(busyRow))
+		return err
+	}
+	eventually(t, func() error {
+		s.exec("UPDATE trips SET rev = rev + 1 WHERE id = 1")
+		return errors.Join(read(rollout.Options{Share: 1, Fallbacks: -1}), complain(len(token.Seen(session.Token())) > 0, "the session has seen no change"))
+	})
+	batch := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	batch.Exec(t.Context(), "UPDATE trips SET rev = 2 WHERE id = 3; DO 'BEGIN LOOP END LOOP; END'")
+	defer s.exec("SELECT pg_terminate_backend($1)", batch.PID())
+	s.await(s.Primary(), fmt.Sprintf("SELECT backend_xid IS NOT NULL FROM pg_stat_activity WHERE pid = %d", batch.PID()))
+	knownbug.Expect(t, "long-statement", read(rollout.Options{}))
 }
