@@ -43,7 +43,7 @@ At first they did not under `*` in `synchronous_standby_names`. After 8 s the ke
 `TestARowThatWasJustFilledOutlivesALapse` failed 3 of about 2,200 new runs. Each dropped a right row.
 
 - In two, the operator ran `freshet promoted` seconds before the keepers could reach that server. The old primary's answers then stop counting, so nothing vouches for the
-  last log that its heir had received, and the keeper starts over. A directed history drops the row with the command and keeps it without. It is now an expected failure under [K3](bugs/K3.md).
+  last log that its heir had received, and the keeper starts over. A directed history drops the row with the command and keeps it without. That is fixed: see [K3](bugs/K3.md).
 - In seed 17160658, one node skipped to a keeper's position after all had lost the store, just as the first survey was to end. We did not trace why it had no bridge.
 
 ## The cost of a seed

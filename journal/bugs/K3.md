@@ -75,6 +75,21 @@ The first two replace two bounds of time. To join streams only at the very posit
 Each commit of the feed now carries its stamp instead. The rules are not proved.
 A stuck replica is not named as such until a node has missed its landmark. A spot check that reads it meanwhile reports a mismatch.
 
+## A promotion that is seen late
+
+A keeper that reached only the old primary started over when it saw the new one. Once the record names a successor, the old primary's answers stop counting.
+A second later, the successor's last log could have come from a restore. Under load, that failed `TestAnotherNodeStandsInForKeepersThatLoseTheStore`.
+
+But a promoted server receives nothing. So that second is now measured up to when the record named it with its history. An operator's order has no history, and counts only with the promotion's own date.
+
+| Rule | Seeds of `TestRowsOutliveAFailoverThatIsAnnouncedLongBeforeItIsSeen` that drop the row, of 400 |
+| --- | --- |
+| Before | 115 |
+| Tried: trust the log that the old primary saw the replica confirm. A standby of the same name could confirm for it. | 34 |
+| Date the log by the naming | 0 |
+
+If the old primary had been silent for a second by then, the entries still go. `TestRowsOutliveAFailoverWhileNoMemberIsInReach` is expected to fail.
+
 ## Still open
 
 A session gets no `LOST` once the log has grown back to its token. A second reader (a model) checked that this has no fix:

@@ -33,7 +33,8 @@ func TestAnotherNodeStandsInForKeepersThatLoseTheStore(t *testing.T) {
 		}
 		cut := time.Now()
 		if kept > 0 {
-			check(t, s.Promote(t.Context(), s.Replicas()[0]))
+			_, err := s.Failover(t.Context())
+			check(t, err)
 		}
 		s.setRev(1, 1)
 		for _, key := range []string{"trips:1", "trips:500"} {

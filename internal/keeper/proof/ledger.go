@@ -92,7 +92,7 @@ func (l *Ledger) replaceAnswer(i int, sent, received clock.Instant, sample *orig
 		m.firstAsked, m.firstHeard, m.addressAt, m.descent = sent, received, sent, m.descent.restarted()
 		m.divergence, m.supply = divergence{astray: m.divergence.astray, restarted: true}, supply{}
 	}
-	m.learnSupply(received, sample)
+	m.learnSupply(received, l.Leadership.gainedBy(i, sample), sample)
 	l.Leadership.noteCommits(m, sample)
 	l.Leadership.noteWritesApart(i, sample)
 	l.Leadership.noteTenure(m, sent, sample)

@@ -3,6 +3,7 @@ package proof
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -31,8 +32,8 @@ type supply struct {
 	owned    bool
 }
 
-// learnSupply takes a member's answer, before that replaces the last.
-func (m *Member) learnSupply(received clock.Instant, next *origin.Sample) {
+// learnSupply takes a member's answer, before that replaces the last. It had all that log by gainedBy.
+func (m *Member) learnSupply(received, gainedBy clock.Instant, next *origin.Sample) {
 	s := &m.supply
 	if next.Receiver != 0 && next.Receiver != m.Receiver {
 		s.connectedAt = received
@@ -41,11 +42,30 @@ func (m *Member) learnSupply(received clock.Instant, next *origin.Sample) {
 	case m.Primary || min(next.Held, next.History.Shared(m.History)) <= m.Held:
 	case s.direct && next.Receiver == s.receiver:
 		s.usedAt = received
-	case received.Sub(s.usedAt) < verifyTime: // too soon for a restore
+	case gainedBy.Sub(s.usedAt) < verifyTime: // too soon for a restore
 	case m.sawShutdown(received, next):
 	default:
 		s.unsourced, s.gainedAt = cmp.Or(s.unsourced, m.Held), received
 	}
+}
+
+// gainedBy returns an instant by which a member had all that its next answer shows of its last history. A promotion ends
+// the supply, so the time after it leaves no room for a restore:
+//
+//  1. This keeper reaches only the primary, A.
+//  2. B is promoted, and another keeper or the operator names it. A's answers no longer count.
+//  3. B comes within reach much later, with more of A's log than it last showed.
+func (l *Leadership) gainedBy(i int, next *origin.Sample) clock.Instant {
+	// An order may come before the promotion, and a file's date may be wrong, so neither is enough alone.
+	age := time.Duration(next.Clock-next.Promotion.By) * time.Microsecond
+	switch {
+	case !next.Primary || i != l.named() || !next.History.Descends(l.members[i].History):
+	case l.announced == i && next.Promotion.By != 0:
+		return min(l.now, max(l.announcedAt, l.now.Add(-age)))
+	case !l.record.Ordered && next.History.Equal(l.record.History):
+		return l.record.namedAt
+	}
+	return l.now
 }
 
 // A shutdown ends with a checkpoint's record, which may come after those of the transactions that it aborted.

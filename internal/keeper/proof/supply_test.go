@@ -2,6 +2,7 @@ package proof
 
 import (
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -48,6 +49,41 @@ func TestAPromotionIsDoubtedIfTheReplicaCaughtUpOverANewConnectionUnseen(t *test
 			if s.probe(a); s.Incarnation().Doubted != (c.wantDoubts || shown == "" && !c.heard) {
 				t.Errorf("shown as %q, it caught up %s, and the incarnation is %+v", shown, name, s.Incarnation())
 			}
+		}
+	}
+}
+
+func TestAPromotionThatIsSeenLateIsBelievedIfItLeftNoTimeForARestore(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		ordered, silence, wantDoubts bool
+		age                          time.Duration
+	}{
+		"named while the primary answered":   {},
+		"named after a silence":              {silence: true, wantDoubts: true},
+		"ordered while the primary answered": {ordered: true, age: 2 * time.Second},
+		"ordered after a silence":            {ordered: true, silence: true, age: time.Hour, wantDoubts: true},
+		"ordered long before it happened":    {ordered: true, wantDoubts: true},
+	} {
+		s := lagging(t, "a", 5)
+		s.move(a, 200)
+		s.promote(a, 200)
+		promoted := &s.samples[a]
+		promoted.Booted, promoted.Receiver = 2, 0
+		promoted.Promotion.By, promoted.Clock = 1, origin.ServerTime(1+c.age.Microseconds())
+		if c.silence {
+			s.rounds()
+		}
+		record := s.Leadership.record.Name(s.servers[a], promoted.History)
+		if c.ordered {
+			record = s.Leadership.record.Order(s.servers[a])
+		}
+		record.Count++
+		s.Leadership.Recall(s.now, record)
+		s.rounds()
+		s.probe(a)
+		if got := s.Incarnation(); got.Booted != 2 || got.Doubted != c.wantDoubts {
+			t.Errorf("it was %s, and the incarnation is %+v", name, got)
 		}
 	}
 }

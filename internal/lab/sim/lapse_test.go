@@ -114,13 +114,25 @@ func TestRowsOutliveAFailoverThatDiscardsTheirLandmark(t *testing.T) {
 
 func TestRowsOutliveAFailoverThatIsAnnouncedLongBeforeItIsSeen(t *testing.T) {
 	t.Parallel()
-	expectDrop(t, Scenario{Setup: fourHolders(pgmodel.Quorum), Play: outlives(func(w *World) {
-		shard, old, _, heir := w.firstShard()
+	keepsPromises(t, Scenario{"the old primary answers until the order", fourHolders(pgmodel.Quorum), outlives(func(w *World) {
+		shard, old, _, successor := w.firstShard()
 		w.cutFromMembers(w.nodes, shard.Members[1:], 4*second)
 		old.WriteElsewhere()
 		w.pass(200 * ms)
-		w.promote(heir, 4*second)
-		w.order(heir)
+		w.promote(successor, 4*second)
+		w.order(successor)
+	})}, 40)
+}
+
+func TestRowsOutliveAFailoverWhileNoMemberIsInReach(t *testing.T) {
+	t.Parallel()
+	expectDrop(t, Scenario{Setup: fourHolders(pgmodel.Quorum), Play: outlives(func(w *World) {
+		shard, old, _, successor := w.firstShard()
+		w.cutFromMembers(w.nodes, shard.Members, 4*second)
+		old.WriteElsewhere()
+		w.pass(2 * second)
+		w.promote(successor, 2*second)
+		w.order(successor)
 	})})
 }
 
