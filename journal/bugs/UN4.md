@@ -1,4 +1,4 @@
-# UN4: One account of a removed shard hid another with the same number
+# UN4: One account of a removed shard hid another with the same number (partly open)
 
 ## Found by
 An independent tester (a model).
@@ -13,21 +13,24 @@ The first account that knew a part's run judged it, whatever its badge. Both acc
 ## Fix
 The accounts that name a part are asked first, be they the node's own or etcd's.
 
-While the rebuilt shard was listed, it still judged the part, and had lost the whole log. To let the older account overrule it seemed to hide a true loss, where the server died between the release and the take.
-But a take checks the rows against the receipt, and the only other way to own a bucket is a seizure, which now leaves a mark. So a part is not lost if all of this holds:
+A seizure in place of a take, at an epoch below the token's, also went unreported once the emptied shard was removed. A claim that does not follow from that shard's release now counts.
 
-1. An account, etcd's or the node's own, says that the log had it when the shard had released all its buckets.
-2. Another shard owns its bucket, under a set-up that marks seizures. For a part with no key, that goes for every bucket, and no reference table is read from its shard.
-3. That bucket has never been seized.
+## Still open
+While the rebuilt shard is listed, it still judges the part, and has lost the whole log. So a write that had been moved gets a false `LOST`.
+Once that shard is removed, the old account judges, and a write that was never moved gets none.
 
-Such a part leaves the token after 2 s. Checking the third rule showed a missing `LOST`: a seizure in place of a take, at an epoch below the token's, went unreported once the emptied shard was removed.
-A claim that does not follow from that shard's release now counts.
+## A fix that was wrong
+b2cdf129 spared a part if an account said that the log had it when the shard was emptied, another shard owned its bucket, and that had never been seized.
+It argued that a take checks the rows against the receipt. But that may be the receipt of another release:
 
-## Cost
-The alarm stays where there is a doubt: the bucket was once seized, or no node saw the shard emptied. In the second case the shard may have lost the write before its release, and the server that could say is gone.
-A take with `freshet.check_rows` off is the mover's word that the rows came along.
+1. A session writes on shard 1, which then releases all its buckets. The nodes see that.
+2. Its server is lost before the copy, and is restored or rebuilt without the write.
+3. The operator releases the buckets again, at the same epoch, and shard 0 takes them.
+
+On real servers the session got the old row and no `LOST`: restored or rebuilt, with etcd or without. The simulator had not noticed, since the rule changed no verdict in 6,000 seeds. The rule is gone.
+A sound one must tie the take to the release that was seen, as by the receipt's digest. That was not built.
 
 ## Test
-`TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt`, `TestRebuildingAnEmptiedShardChangesNoReportOfALoss` and `TestASeizureInPlaceOfATakeIsReportedOnceTheEmptiedShardIsRemoved` each fail without their fix.
-`TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed` had stopped showing the bug, since its account said that the shard was removed. It now also has five losses that must be reported.
-The rule for moved writes changed no verdict in 6,000 simulator seeds, so only these tests exercise it.
+`TestOfTwoShardsWithOneNumberTheOneThatAPartNamesJudgesIt` and `TestASeizureInPlaceOfATakeIsReportedOnceTheEmptiedShardIsRemoved` each fail without their fix.
+`TestAWriteThatIsLostBetweenTwoReleasesOfItsBucketIsReported` has the history above. Only its check after a rebuilt shard's removal is expected to fail.
+`TestRebuildingAnEmptiedShardChangesNoReportOfALoss` and `TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed` expect the false `LOST`, and require the true ones.

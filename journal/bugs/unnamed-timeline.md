@@ -13,7 +13,8 @@ The token's position is on log that was given up, and nothing tells that no cach
 
 ## Fix
 A node whose feed comes through a fork notes how far the new timeline goes with no commit and no change of facts, and which run it left (`Run.Idle`). Nodes pass that on, and etcd keeps it.
-A token in that stretch has just the rows of the fork. So it is not lost if the fork has survived, by the rule for a writer's token of the earlier run.
+A reader's token in that stretch has just the rows of the fork. So it is not lost if the fork has survived, by the rule for a writer's token of the earlier run.
+At first writers were spared too. But no feed shows a write to a table that is not cached, and on real servers its session got no `LOST`. An update, a `TRUNCATE`, a rewrite and a new column were each reported to writer and reader.
 
 | Other option | Why not |
 | --- | --- |

@@ -1,9 +1,10 @@
 package e2e
 
 import (
-	"strings"
+	"errors"
 	"testing"
 
+	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -106,18 +107,61 @@ func TestRebuildingAnEmptiedShardChangesNoReportOfALoss(t *testing.T) {
 		emptied.exec(c.shards[0].release("{2}"))
 		emptied.setRev(2, 1)
 		c.follows("trips:2", tripRow(2, 1))
+		var falseAlarm error
 		judge := func() {
 			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
-			session := c.resume(survivor)
-			write, _, _ := strings.Cut(survivor, ",")
-			eventually(t, func() error {
-				c.reads(session.Get, "trips:3", tripRow(3, 1))
-				return complain(!strings.Contains(session.Token(), write), "the token is still %q", session.Token())
-			})
+			_, err := c.answer(c.resume(survivor).Get, "trips:3")
+			if errors.Is(err, freshet.ErrWriteLost) {
+				falseAlarm = err
+				return
+			}
+			c.reads(c.resume(survivor).Get, "trips:3", tripRow(3, 1))
 		}
 		if judge(); nodes > 1 {
 			c.replaceNodes()
 			judge()
+		}
+		knownbug.Expect(t, "UN4", falseAlarm)
+	})
+}
+
+// A take proves that the rows of some release came along, but not that it was the release which the nodes saw.
+func TestAWriteThatIsLostBetweenTwoReleasesOfItsBucketIsReported(t *testing.T) {
+	type history struct {
+		nodes   int
+		rebuilt bool
+	}
+	variants(t, map[string]history{
+		"restored, under a lone node": {nodes: 1},
+		"rebuilt, with etcd":          {nodes: 2, rebuilt: true},
+	}, func(t *testing.T, h history) {
+		c := prepare(t, layout{shards: 2, settings: fourBuckets})
+		emptied := c.shards[1]
+		if h.rebuilt {
+			emptied.exec("DELETE FROM freshet.badge")
+		}
+		restore := emptied.setAside()
+		c.setUp(emptied)
+		c.start(h.nodes)
+		emptied.exec(padding)
+		loser := c.tokenOf(emptied.Primary(), 1, 1)
+		c.follows("trips:1", tripRow(1, 1))
+		emptied.release("{1,3}")
+		c.withholds("trips:1", "")
+		if h.nodes > 1 {
+			c.awaitEmptied(true)
+		}
+
+		restore()
+		c.setUp(emptied)
+		c.shards[0].exec(emptied.release("{1,3}"))
+		c.follows("trips:1", tripRow(1, 0))
+		c.isToldOnce(loser, "trips:1", tripRow(1, 0))
+		c.removeLastShard()
+		if h.rebuilt {
+			knownbug.Expect(t, "UN4", c.untold(c.resume(loser), "trips:1"))
+		} else {
+			c.isToldOnce(loser, "trips:1", tripRow(1, 0))
 		}
 	})
 }

@@ -245,9 +245,6 @@ func (s *Shard) adoptHistory(now clock.Instant, report *protocol.Report) bool {
 // the fork, so the feed carries on from there.
 func (s *Shard) rewind(now clock.Instant, history wal.History, shared wal.LSN) {
 	v := &s.next
-	if o := s.Facts.Ownership; o != nil && len(o.Owned()) == 0 {
-		s.changeLayout(func(l *fresh.Layout) { l.NoteEmptied(s.id) })
-	}
 	if v.ScoutFrom() > shared {
 		s.dropScouted()
 	}

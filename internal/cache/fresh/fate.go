@@ -56,7 +56,7 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 		return doubtful, end
 	case at.LSN > r.shared && r.outlives(v.History) && !seam.Lacks(r.shared):
 		return foreign, end
-	case at.LSN > r.shared && g.idleAt(r, at.LSN):
+	case at.LSN > r.shared && !part.Exact && g.idleAt(r, at.LSN): // A writer may have changed what no feed shows.
 		return foreign, end
 	case at.LSN > r.shared && flaw.On(flaw.Undone) && v.Quorum:
 		return foreign, end

@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -109,11 +110,12 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		"of a restore, and a copy of the first log": {[]event{advances(Progress{Held: 9000}), restore,
 			begins(forkAt(9000), protocol.Incarnation{Booted: thirdRun, Member: "b"}, 9000)}, secondRun, 1, 400, lost},
 		"of a failover that was undone":            {[]event{failOver, undo}, thirdRun, 2, 600, lost},
-		"of that, before anything changed":         {[]event{failOver, idle, undo}, thirdRun, 2, 600, foreign},
-		"of that, as others tell it":               {[]event{failOver, idle, undo, told}, thirdRun, 2, 600, foreign},
-		"of that, past what the feed had":          {[]event{failOver, idle, undo}, thirdRun, 2, 601, lost},
-		"of that, and a restore before its fork":   {[]event{failOver, idle, seenLate}, thirdRun, 2, 600, lost},
-		"of that, and an earlier fork":             {[]event{failOver, idle, begins(forkAt(480), protocol.Incarnation{Booted: secondRun, Resumed: 480}, 900)}, thirdRun, 2, 600, lost},
+		"of that, to an uncached table":            {[]event{failOver, idle, undo}, thirdRun, 2, 600, lost},
+		"of a read there, before any change":       {[]event{failOver, idle, undo}, thirdRun, 2, 600, foreign},
+		"of a read, as others tell it":             {[]event{failOver, idle, undo, told}, thirdRun, 2, 600, foreign},
+		"of a read, past what the feed had":        {[]event{failOver, idle, undo}, thirdRun, 2, 601, lost},
+		"of a read, and an earlier restore":        {[]event{failOver, idle, seenLate}, thirdRun, 2, 600, lost},
+		"of a read, and an earlier fork":           {[]event{failOver, idle, begins(forkAt(480), protocol.Incarnation{Booted: secondRun, Resumed: 480}, 900)}, thirdRun, 2, 600, lost},
 		"of a primary that is back":                {[]event{noQuorum, failOver, undo}, firstRun, 1, 600, familiar},
 		"of a primary that is back, and restarted": {[]event{noQuorum, failOver, restart}, firstRun, 1, 600, familiar},
 		"of a timeline that no member has":         {nil, unseenRun, 2, 600, lost},
@@ -136,7 +138,8 @@ func TestTheFateOfAWritersToken(t *testing.T) {
 		for _, event := range c.events {
 			event(v)
 		}
-		part := &token.Part{Incarnation: token.IncarnationOf(c.writer), Exact: true, Position: wal.Position{Timeline: c.timeline, LSN: c.lsn}}
+		wrote := !strings.HasPrefix(name, "of a read")
+		part := &token.Part{Incarnation: token.IncarnationOf(c.writer), Exact: wrote, Position: wal.Position{Timeline: c.timeline, LSN: c.lsn}}
 		// The store may have gone back to the token's log, until there is news from after the read.
 		v.Horizon = arrival - 1
 		if got, _ := v.judge(part, arrival); got != min(c.want, doubtful) {

@@ -51,8 +51,6 @@ type Layout struct {
 	aliens *aliens
 	// removed has the node's own accounts of shards that have left, the latest first, and recorded has the cluster's.
 	removed, recorded []removal
-	// emptied has its own accounts of shards that had no buckets when they lost their logs.
-	emptied []removal
 	// RecordedSince is the generation in which recorded last changed.
 	RecordedSince memory.Generation
 	// awaited says until when the node waits for an account of each shard that left before it was heard.

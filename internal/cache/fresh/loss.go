@@ -20,14 +20,10 @@ func (t *session) fateFor(l *Layout, v *View, part *token.Part) fate {
 	if t.seizedFrom(l, v, part) {
 		return lostIf(v.confirmed(t.read.Arrived))
 	}
-	f := t.fateOnItsShard(l, v, part)
-	if f >= doubtful && l.movedAway(part) {
-		return familiar
-	}
-	return f
+	return t.fateOnItsShard(l, v, part)
 }
 
-// fateOnItsShard is fateFor, seizures and emptied shards aside.
+// fateOnItsShard is fateFor, seizures aside.
 func (t *session) fateOnItsShard(l *Layout, v *View, part *token.Part) fate {
 	written := l.View(part.Shard)
 	awaited := written == nil && l.awaitsAccount(part, t.read.Arrived)

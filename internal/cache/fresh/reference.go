@@ -41,13 +41,3 @@ func (l *Layout) ReferenceFrom(key string) (from keyspace.Shard, ok bool) {
 	}
 	return 0, false
 }
-
-// servesReference reports whether some reference table is read from a shard.
-func (l *Layout) servesReference(id keyspace.Shard) bool {
-	for _, table := range l.Tables {
-		if table.Routing.By == keyspace.Whole && table.Routing.From == id {
-			return true
-		}
-	}
-	return false
-}

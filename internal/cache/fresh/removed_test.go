@@ -1,10 +1,12 @@
 package fresh
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
@@ -227,17 +229,17 @@ func TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed(t *testing.
 	const badge = keyspace.LeastBadge
 	full, early := accountOf(badge), accountOf(badge)
 	full.Emptied, early.Epoch = false, 1
+	var falseAlarm error
 	for name, c := range map[string]struct {
-		account         protocol.Remains
-		seized          keyspace.Epoch
-		oldSetUp, moved bool
+		account protocol.Remains
+		seized  keyspace.Epoch
+		moved   bool
 	}{
-		"taken":                             {account: accountOf(badge), moved: true},
-		"released, and then seized":         {account: accountOf(badge), seized: 3},
-		"claimed under a set-up of no mark": {account: accountOf(badge), oldSetUp: true},
-		"lost before the release":           {account: accountOf(badge, forkAt(300))},
-		"not seen to be released":           {account: full},
-		"made after the shard was emptied":  {account: early},
+		"taken":                            {account: accountOf(badge), moved: true},
+		"released, and then seized":        {account: accountOf(badge), seized: 3},
+		"lost before the release":          {account: accountOf(badge, forkAt(300))},
+		"not seen to be released":          {account: full},
+		"made after the shard was emptied": {account: early},
 	} {
 		c.account.Removed = false
 		k, rebuilt := startedAfter(c.account), new(Shard)
@@ -245,13 +247,17 @@ func TestAWriteThatWasMovedIsNotReportedWhileItsRebuiltShardIsListed(t *testing.
 		l := k.Change(func(l *Layout) {
 			l.Resize([]*Shard{l.Shards[0], rebuilt})
 			l.Tables, l.Routes = tableOf(1), []Route{{Claim: Claim{Epoch: 3, Owned: true}}}
-			l.Facts[0].Ownership = &origin.Ownership{MarksSeizures: !c.oldSetUp}
+			l.Facts[0].Ownership = &origin.Ownership{}
 			l.Owners.Buckets = []origin.Owner{{Seized: origin.Tenure{Epoch: c.seized}}}
 		})
-		if _, _, loss := l.Demand(l.View(0), readAfterWrite("t:1", 0)); (loss == "") != c.moved {
-			t.Errorf("of a write that was %s, the session is told %q", name, loss)
+		_, _, loss := l.Demand(l.View(0), readAfterWrite("t:1", 0))
+		if c.moved && loss != "" {
+			falseAlarm = errors.New(loss)
+		} else if !c.moved && loss == "" {
+			t.Errorf("the session is not told of a write that was %s", name)
 		}
 	}
+	knownbug.Expect(t, "UN4", falseAlarm)
 }
 
 // readAfterWrite has a token for all of shard 1, from its first run.

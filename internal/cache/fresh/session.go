@@ -206,9 +206,6 @@ func (t *session) text(l *Layout, dst []byte) []byte {
 		if part.Unread() && !l.alien(part) && !l.aliens.recent(part, t.read.Arrived) {
 			continue
 		}
-		if l.movedLongAgo(part, t.read.Arrived) {
-			continue
-		}
 		if v := l.View(part.Shard); v == nil || !v.implies(part, t.read.Arrived) || l.leftBehind(part, nil) {
 			kept = append(kept, *part)
 		}

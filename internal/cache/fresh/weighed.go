@@ -22,7 +22,7 @@ var weighed = map[reflect.Type]weighing{
 		"Birthplace Booted BootedAt Catalog Certain Quorum Scouted"},
 	reflect.TypeFor[Layout](): {
 		"Slots Shards Facts Routes references contacts seizures BypassTables confinement",
-		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded emptied RecordedSince awaited"},
+		"Generation Tables otherKeys overlapping Contested Owners Doubted badges aliens removed recorded RecordedSince awaited"},
 	reflect.TypeFor[Lineage]():      {"runs history Current progress Unanimous", "start astray astrayFrom astrayOn recalled replaced segmentBytes Conferred"},
 	reflect.TypeFor[Progress]():     {"Held Seen", "Unquorate Durable Heritage Twin Idle"},
 	reflect.TypeFor[run]():          {"Run name shared suspected since", "member hearsay"},

@@ -207,8 +207,6 @@ type Ownership struct {
 	Heritage Heritage
 	// Native says that the badge was drawn in this very database system, and has not come through pg_upgrade.
 	Native bool
-	// MarksSeizures says that the set-up is new enough to set Claim.Seized.
-	MarksSeizures bool
 	// Confirmed is zero if the shard has no such record.
 	Confirmed Confirmation
 }

@@ -15,7 +15,7 @@ import (
 
 // LoadOwnership reads the shard's claims from one snapshot, in the order of their buckets.
 func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership, error) {
-	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regclass('freshet.confirmed') IS NOT NULL, s.format
+	rows, err := postgres.Query(ctx, conn, `SELECT s.id, s.epoch, o.bucket, o.epoch, o.owned, pg_catalog.to_regclass('freshet.confirmed') IS NOT NULL
 		FROM freshet.shard s LEFT JOIN freshet.ownership o ON true ORDER BY o.bucket`)
 	switch {
 	case NotSetUp(err):
@@ -33,7 +33,6 @@ func LoadOwnership(ctx context.Context, conn *pgconn.PgConn) (*origin.Ownership,
 		return n
 	}
 	ownership := &origin.Ownership{Shard: keyspace.Shard(number(rows[0][0], 16)), Epoch: keyspace.Epoch(number(rows[0][1], 64))}
-	ownership.MarksSeizures = number(rows[0][6], 31) >= InterlockFormat
 	for _, values := range rows {
 		if values[2] == "" {
 			break // The shard has never had a bucket.

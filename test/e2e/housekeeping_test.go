@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+)
+
+func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) {
+	variants(t, map[string]bool{"a write": true, "an automatic ANALYZE": false}, func(t *testing.T, writes bool) {
+		l := async
+		l.store.Settings = map[string]string{"autovacuum": "off", "autovacuum_naptime": "1s"}
+		c := prepare(t, l)
+		s := c.sealed(l.nodes)
+		old := s.Primary()
+		pgtest.Exec(t, old, "CHECKPOINT")
+		check(t, s.CatchUp(t.Context()))
+		old.Pause()
+		check(t, s.Promote(t.Context(), s.Members[1]))
+		c.writeOnceAdmitted(s.Primary().DSN, 1)
+		c.follows("trips:1", tripRow(1, 1))
+
+		old.Resume()
+		pgtest.Exec(t, old, "CHECKPOINT") // It logs, but takes no transaction id.
+		check(t, c.firstRefusal("trips:1", tripRow(1, 1)))
+
+		if writes {
+			pgtest.Exec(t, old, "UPDATE trips SET rev = 2 WHERE id = 1")
+			c.withholds("trips:1", "second primary")
+			return
+		}
+		s.set(old, "autovacuum", "on")
+		s.await(old, "SELECT last_autoanalyze IS NOT NULL FROM pg_stat_user_tables WHERE relname = 'trips'")
+		knownbug.Expect(t, "housekeeping", c.firstRefusal("trips:1", tripRow(1, 1)))
+	})
+}
+
+// firstRefusal makes strict reads for as long as the bound, and returns nil if all are answered.
+func (c *tier) firstRefusal(key, want string) error {
+	c.Helper()
+	for end := time.Now().Add(bound); time.Now().Before(end); {
+		row, err := c.client.GetStrict(c.Context(), key)
+		if errors.Is(err, freshet.ErrRefused) {
+			return err
+		} else if err != nil || string(row) != want {
+			c.Fatalf("%s: got %s (%v), want %s", key, row, err, want)
+		}
+	}
+	return nil
+}
