@@ -19,6 +19,7 @@ func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) 
 		old := s.Primary()
 		pgtest.Exec(t, old, "CHECKPOINT")
 		check(t, s.CatchUp(t.Context()))
+		c.awaitProbed(old) // A commit that is first seen after the freeze would count as one past the fork.
 		old.Pause()
 		check(t, s.Promote(t.Context(), s.Members[1]))
 		c.writeOnceAdmitted(s.Primary().DSN, 1)
