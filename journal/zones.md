@@ -51,7 +51,7 @@ For these runs, on a busy machine, we built it to do so on 11.
 
 The noise is as large as any gain. The last run **failed** its limit on refusals, with no violation. The generator ran late for seconds, and the second zone had two primaries.
 And 3.8 s after a deposed primary woke, keepers took it for a second primary, so its shard was refused for 2 s, until it was rewound. Any finished transaction counts for that.
-We suspect an automatic `ANALYZE`, and have not checked.
+An automatic `ANALYZE` [is enough](bugs/housekeeping.md).
 
 ## Left
 
