@@ -44,6 +44,8 @@ From F on, members had zones. Beside H's machines, a fixed job ran 5% slower on 
 | H | Fixes 1 to 6, sockets | 19 | 98.73; 32,219 | 6.9; 50 | 5.5; 33 | 0.01 | Not noted | 30.6; 23.4; 5.9; 7.4 | 0.81 |
 | H | The same, local | 19 | 98.79; 1 | 0.83; 23 | 5.4; 35 | 0.05 | Not noted | 27.5; 18.3; 5.6; 7.5 | 0.69 |
 | I | e478320: all seven, local | 18 | 98.85; 2 | 0.81; 25 | 5.1; 37 | 0.05 | Not noted | 26.2; 17.7; 6.3; 7.2 | 0.67 |
+| J | 49bf700, sockets | 31 | 98.42; 63 | 7.3; 33 | 6.5; 20 | 0.21 | Not noted | 32.9; 26.4; 5.0; 8.2 | 0.88 |
+| J | The same, local | 17 | 98.95; 1 | 0.73; 14 | 4.4; 16 | 0.08 | Not noted | 28.0; 18.1; 5.2; 8.2 | 0.71 |
 
 A p99 of "none" means that over 1% of single reads had no answer. In C's run over sockets, one generator's machine lost 5.1 of its cores and another's 4.0.
 Those two had all but 542 of the 1.65 million refusals outside the zone's loss, and the run fails the bench's check that the load was sent on time. So does A's local run, after which local reads got twice the pacers.
