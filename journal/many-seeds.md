@@ -18,13 +18,36 @@ The seeds are of e8218b0. Each fix has a directed test in `upstream_test.go` or 
 | Stuck | 17065201, uneven crash; 17130640, full copies | A restored record had passed over the primary that every member followed. | Fixed. 10 of 10 failed. |
 | Stuck | 17266616, drops | The same, with a promotion that had yet to be admitted | Fixed. 3 of 10 failed. |
 | No `LOST` | 17235278, random | A write on a second primary with the timeline's number | Open: [same-number](bugs/same-number.md) |
-| Stale | 17476180, random (at 54f2de0) | etcd was restored to before a failover while no node ran, and the new keepers named the primary's twin. | Not reduced, and no test |
+| Stale | 17476180, random (at 54f2de0) | etcd was restored to before a failover while no node ran, and the new keepers named the primary's twin. | Fixed in b4f2c6c |
 | False `LOST` | 17294175, uneven crash | Sessions read on a promoted server that was never named, and the list then shrank to the old primary. | A case of [unnamed-timeline](bugs/unnamed-timeline.md) |
-| False `LOST` | 17398885, random; 17420138 (both at dff9214) and 17526210 (at 54f2de0), uneven crash | The first two came within a second of a failover. | Not traced, and no test |
+| False `LOST` | 17526210, uneven crash (at abfb9ad) | A session read on a promoted server that was never named. It died, its followers were rebuilt, and the old primary went on. | A case of [unnamed-timeline](bugs/unnamed-timeline.md) |
+| False `LOST` | 17398885, 17420138; 17673940, 17754092 (at abfb9ad) | Tokens from around a promotion | Open, and partly traced: [false-lost](bugs/false-lost.md) |
+| Stale | 17756271, promotions | A keeper whose list lacked the primary served from its unadmitted twin. | Open: [old-list-twin](bugs/old-list-twin.md) |
+| Discarded row | 17704912, 17877310, long migration (at abfb9ad) | A replica's log of the primary's next run confirmed a fill of an unflushed commit. | Fixed: [unflushed-fill](bugs/unflushed-fill.md) |
+| Early row | 17849954, one synchronous replica (at abfb9ad) | The keeper gave up the quorum as that replica was cut off. | Open: [early-row](bugs/early-row.md) |
+| Early row, by the checker | 17732300, cuts (at abfb9ad) | The row was on the new primary, and on the old one, by then a replica. | The model counts a copy only once its replica is connected, so this seems to be its strictness. No test. |
+| Stale, by the checker | 17508761, 17652394, promotions (at b67c281) | A twin was named while the primary was unlisted, or silent. | Both pass at abfb9ad. The first twin is no longer named then; the second is [assumed](bugs/silent-writer.md) to be a failover. |
 | Stuck | 17266202, random | A bucket returned to a shard whose release of it a failover had discarded. | Open: [lost-release](bugs/lost-release.md) |
 | Stuck | 17151571, a member stays dead | The record had no successor when the primary died. | Open: [no-successor](bugs/no-successor.md) |
 | Slow | 17012876, scouting | The model stalled a scout for 14 s, which it does not count as a fault. The node waited its 8 s, after 3 s more of late decoding. | It recovers after 11.6 s, and the limit is 10. Left as it is. |
 | Stale, by the checker | 17083162, promotions; 17130681, full copies | An old primary promoted itself again, and held its writes. The named one was unlisted or silent, so keepers admitted it. | It looks just like a failover: [silent-writer](bugs/silent-writer.md) |
+
+## Totals
+
+| Commit | Runs | Failures |
+| --- | --- | --- |
+| e8218b0 | 162,140 | 8 |
+| 9d81714 | 137,460 | 6 |
+| 88b9adc | 110,340 | 3 |
+| dff9214 | 124,360 | 3 |
+| 76635e6 | 188,640 | 24 |
+| 50ec781 | 45,940 | 0 |
+| b67c281 | 239,540 | 8 |
+| abfb9ad | 189,740 | 5 |
+| 49bf700 | 182,800 | 5 |
+| All | 1,380,960 | 62 |
+
+9d81714, 88b9adc and 76635e6 were trial commits on top of main. 19 failures of the last came from a change that was taken back. Failures after seed 17877310 were [not traced](bugs/untraced-seeds.md).
 
 ## Whom a replica follows
 

@@ -275,7 +275,8 @@ func (gd *Guard) confirm(now clock.Instant, g *grant) bool {
 		gd.discard(g)
 		return true
 	}
-	kept, upper := gd.ledger.Continuity.Received(), g.fill.Upper
+	// A replica may already have log of the primary's next run, so the run that gave the fill must be seen to have flushed it.
+	kept, upper := min(gd.ledger.Continuity.Received(), m.Held), g.fill.Upper
 	if len(gd.config.Spec.Members) == 1 {
 		kept = m.Held
 	}

@@ -140,15 +140,17 @@ func TestASynchronousReplicaOutOfReachThatThePrimaryCannotMeasure(t *testing.T) 
 	}}, 40)
 }
 
+var oneSynchronousReplica = Scenario{"one synchronous replica", writing(pgmodel.Quorum), func(w *World) {
+	_, _, a, b := w.firstShard()
+	a = virtual.Pick(w.Loop, a, b)
+	a.Slotless = w.Chance(0.5)
+	w.awaitOnly(a)
+	lag := func(w *World, t target) { w.delay(a.Name+"'s log", &a.ReceiveDelay, w.span()/4, t.d) }
+	cut := func(w *World, t target) { w.separateMember(t.member, t.d) }
+	w.playFaults(slices.Concat(nodeFaults, networkFaults, dataFaults, slices.Repeat([]faultKind{lag, cut}, 8)), 500*ms, 5*second)
+}}
+
 func TestOneSynchronousReplicaAmidOtherFaults(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"one synchronous replica", writing(pgmodel.Quorum), func(w *World) {
-		_, _, a, b := w.firstShard()
-		a = virtual.Pick(w.Loop, a, b)
-		a.Slotless = w.Chance(0.5)
-		w.awaitOnly(a)
-		lag := func(w *World, t target) { w.delay(a.Name+"'s log", &a.ReceiveDelay, w.span()/4, t.d) }
-		cut := func(w *World, t target) { w.separateMember(t.member, t.d) }
-		w.playFaults(slices.Concat(nodeFaults, networkFaults, dataFaults, slices.Repeat([]faultKind{lag, cut}, 8)), 500*ms, 5*second)
-	}}, 200)
+	keepsPromises(t, oneSynchronousReplica, 200)
 }

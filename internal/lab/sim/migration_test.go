@@ -19,28 +19,32 @@ func (w *World) migrate(shard *pgmodel.Shard) {
 	}
 }
 
+func longMigration(kind pgmodel.Kind) Scenario {
+	return Scenario{"long migration", reading(kind), func(w *World) {
+		shard := w.store.Shards[0]
+		w.pass(second)
+		w.delay("showing", &shard.ShowDelay, virtual.Pick(w.Loop, 0, 30*ms, 300*ms), 5*second)
+		for _, m := range shard.Members {
+			if m != shard.Primary && w.Chance(0.5) {
+				w.delay("replay", &m.ApplyDelay, w.Between(0, 200*ms), 5*second)
+			}
+		}
+		if w.Chance(0.6) {
+			w.cutFromNodes(w.keeper(w.IntN(2)), true, false, 5*second)
+		}
+		if w.migrate(shard); w.Chance(0.3) {
+			w.crashMember(shard.Primary, 50*ms)
+			w.pass(second)
+			w.migrate(shard)
+		}
+	}}
+}
+
 func TestALongMigrationAmidOtherFaults(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []pgmodel.Kind{pgmodel.Solo, pgmodel.Async, pgmodel.Quorum} {
 		t.Run(string(kind), func(t *testing.T) {
-			keepsPromises(t, Scenario{"long migration", reading(kind), func(w *World) {
-				shard := w.store.Shards[0]
-				w.pass(second)
-				w.delay("showing", &shard.ShowDelay, virtual.Pick(w.Loop, 0, 30*ms, 300*ms), 5*second)
-				for _, m := range shard.Members {
-					if m != shard.Primary && w.Chance(0.5) {
-						w.delay("replay", &m.ApplyDelay, w.Between(0, 200*ms), 5*second)
-					}
-				}
-				if w.Chance(0.6) {
-					w.cutFromNodes(w.keeper(w.IntN(2)), true, false, 5*second)
-				}
-				if w.migrate(shard); w.Chance(0.3) {
-					w.crashMember(shard.Primary, 50*ms)
-					w.pass(second)
-					w.migrate(shard)
-				}
-			}}, 100)
+			keepsPromises(t, longMigration(kind), 100)
 		})
 	}
 }

@@ -31,7 +31,11 @@ func TestRandomPromotionsInAStampede(t *testing.T) {
 
 func TestRandomPromotionsBehindOneAddress(t *testing.T) {
 	t.Parallel()
-	keepsPromises(t, Scenario{"one address", func(l *virtual.Loop) Setup {
+	keepsPromises(t, behindOneAddress(), 100)
+}
+
+func behindOneAddress() Scenario {
+	return Scenario{"one address", func(l *virtual.Loop) Setup {
 		setup := randomSetup(l)
 		setup.Endpoint, setup.Shards = true, []pgmodel.Kind{pgmodel.Async}
 		return setup
@@ -45,5 +49,5 @@ func TestRandomPromotionsBehindOneAddress(t *testing.T) {
 			func(w *World, t target) { w.promoteBeside(t.member, t.d) },
 		})
 		w.playFaults(kinds, virtual.Pick(w.Loop, 500*ms, 2*second), 6*second)
-	}}, 100)
+	}}
 }

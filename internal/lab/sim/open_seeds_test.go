@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/sim/check"
+	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
+)
+
+// These bugs have no directed history yet. A change of timing can move a seed off its bug, so a pass does not show a fix.
+func TestSeedsOfOpenBugs(t *testing.T) {
+	t.Parallel()
+	for _, bug := range []struct {
+		id       knownbug.ID
+		scenario Scenario
+		seed     uint64
+		breaks   check.Promise
+	}{
+		{"old-list-twin", Promotions, 17756271, check.StrictReads},
+		{"early-row", oneSynchronousReplica, 17849954, check.Answers},
+		{"untraced-seeds", unseenRollback, 18127928, check.Answers},
+		{"untraced-seeds", behindOneAddress(), 18008399, check.OriginLimit},
+		{"unnamed-timeline", uneven, 17526210, check.ReadYourWrites},
+		{"false-lost", Promotions, 17754092, check.ReadYourWrites},
+	} {
+		t.Run(fmt.Sprint(bug.id, " ", bug.seed), func(t *testing.T) {
+			var broken error
+			violation := runSeed(bug.scenario, bug.seed).Violation
+			if violation != nil {
+				if violation.Promise != bug.breaks {
+					t.Fatal(violation)
+				}
+				broken = violation
+			}
+			knownbug.Expect(t, bug.id, broken)
+		})
+	}
+}
+
+func TestTheNextRunsLogDoesNotConfirmAFillOfAnUnflushedCommit(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{17704912, 17877310} {
+		if result := runSeed(longMigration(pgmodel.Quorum), seed); result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}

@@ -1,0 +1,10 @@
+# false-lost: A failover that lost nothing gives `LOST` (open)
+
+These seeds are only partly traced, and may have several causes. `TestSeedsOfOpenBugs` keeps the first. The last two pass at abfb9ad, which may be only timing.
+
+| Seed | Fails at | History |
+| --- | --- | --- |
+| 17754092, promotions | abfb9ad | A promoted server is never admitted, restarts and is promoted again. A reader's token is past the second fork. It resembles [unnamed-timeline](unnamed-timeline.md). |
+| 17673940, random with look-ups | abfb9ad | Two servers take timeline 3 at different forks, and the record goes from one to the other. The token is from before either fork, but names timeline 3. |
+| 17398885, random | e8218b0 | Under a quorum, a promoted server is at once rebuilt from a backup. The token is exactly at its fork. |
+| 17420138, uneven crash | e8218b0 | Under a quorum, a session reads on a promoted server before its admission, while one keeper still reports the old timeline. |
