@@ -53,7 +53,7 @@ $$;
 
 -- Whether this is a primary that holds writes.
 CREATE OR REPLACE FUNCTION freshet.unadmitted() RETURNS boolean
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF pg_is_in_recovery() OR NOT freshet.holds_writes() THEN
     RETURN false;
@@ -66,7 +66,7 @@ $$;
 
 -- Whether a copy of this primary could acknowledge a write after its promotion, with no admission.
 CREATE OR REPLACE FUNCTION freshet.leaky() RETURNS boolean
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   last bigint;
 BEGIN
@@ -131,7 +131,7 @@ $$;
 -- The test of a row trigger that has only this condition. It runs with the writer's rights, which a dump may have
 -- left out. False leaves the row to freshet.interlock, which PostgreSQL calls whatever those are.
 CREATE OR REPLACE FUNCTION freshet.passes() RETURNS boolean
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT has_schema_privilege('freshet', 'USAGE') THEN
     RETURN false;

@@ -5,7 +5,7 @@ CREATE OR REPLACE FUNCTION freshet.is_mover() RETURNS boolean LANGUAGE sql STABL
   RETURN coalesce(nullif(current_setting('freshet.mover', true), '')::boolean, false);
 
 CREATE OR REPLACE FUNCTION freshet.closed() RETURNS integer[]
-LANGUAGE plpgsql STABLE AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   closed varbit := freshet.owned_buckets() & ~freshet.open_buckets();
 BEGIN
@@ -143,7 +143,7 @@ $$;
 -- With it, a backfill or a retention job passes over a move's copies and leftovers.
 DO $$
 BEGIN
-  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.owns_row(prefix text, value anyelement) RETURNS boolean LANGUAGE plpgsql STABLE AS %L',
+  EXECUTE format('CREATE OR REPLACE FUNCTION freshet.owns_row(prefix text, value anyelement) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS %L',
     concat('BEGIN ', (
       SELECT string_agg(format('IF prefix = %L THEN RETURN %s; END IF; ', prefix,
         coalesce('get_bit(freshet.owned_buckets(), ' || freshet.bucket_sql(k, 'value') || ') = 1 OR pg_sequence_last_value(''freshet.admitted'') IS NULL', 'true')), '' ORDER BY prefix)
@@ -152,7 +152,7 @@ END
 $$;
 
 -- The transactions, prepared ones too, that may be adding rows to some tables or changing them. A migration that does so locks freshet.ownership.
-CREATE OR REPLACE FUNCTION freshet.writers(relations oid[]) RETURNS TABLE (transaction text, pid integer) LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION freshet.writers(relations oid[]) RETURNS TABLE (transaction text, pid integer) LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT DISTINCT virtualtransaction, pid FROM pg_catalog.pg_locks
   WHERE database = (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()) AND pid IS DISTINCT FROM pg_backend_pid() AND granted
     AND (mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation IN (SELECT unnest(relations))
@@ -161,7 +161,7 @@ $$;
 
 -- Waits for the present writers of some tables to end, and blocks nobody. One that locks a table later reads the catalog anew.
 CREATE OR REPLACE FUNCTION freshet.await_writers(relations oid[], deadline timestamptz) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   old  text[] := ARRAY(SELECT transaction FROM freshet.writers(relations));
   pids text;

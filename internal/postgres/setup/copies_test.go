@@ -160,7 +160,7 @@ func TestAnEarlierFormatIsMigratedUnderLoad(t *testing.T) {
 				shardtest.Must(t, <-done)
 			})
 			expect(t, m, "SELECT count(*) FROM trips", fmt.Sprint(2+2*(written[0]+written[1]+written[2]+written[3])))
-			expect(t, m, "SELECT (format, "+isConfined+", freshet.seal() <> 0, freshet.unadmitted()) FROM freshet.shard", "(4,t,t,f)")
+			expect(t, m, "SELECT (format, "+isConfined+", freshet.seal() <> 0, freshet.unadmitted()) FROM freshet.shard", "(5,t,t,f)")
 			expectError(t, m, "INSERT INTO trips VALUES (1)", "FR003")
 			release(t, m, "{0}")
 		})

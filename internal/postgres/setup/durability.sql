@@ -1,7 +1,7 @@
 -- The connected standbys. A role without pg_read_all_stats sees no position, so to it every physical
 -- stream is one, unless its name says otherwise. The list is as old as the transaction's view of the statistics.
 CREATE OR REPLACE FUNCTION freshet.standbys() RETURNS TABLE (name text, flushed pg_lsn, hidden boolean)
-LANGUAGE sql STABLE AS $$
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT lower(r.application_name), flush_lsn, r.state IS NULL
   FROM pg_catalog.pg_stat_replication r JOIN pg_catalog.pg_stat_activity a USING (pid)
   WHERE a.datid IS NULL AND (replay_lsn IS NOT NULL OR r.state IS NULL AND NOT starts_with(r.application_name, 'freshet:')
@@ -28,10 +28,12 @@ $$;
 
 -- The receivers of this server's log. A logical stream or a backup cannot be promoted, but can acknowledge a commit.
 CREATE OR REPLACE FUNCTION freshet.receivers() RETURNS TABLE (flushed pg_lsn, synchronous boolean, promotable boolean)
-LANGUAGE sql STABLE AS $$
-  SELECT flush_lsn, sync_state IN ('sync', 'quorum'),
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN QUERY SELECT flush_lsn, sync_state IN ('sync', 'quorum'),
     replay_lsn IS NOT NULL AND NOT EXISTS (SELECT FROM pg_catalog.pg_get_replication_slots() WHERE active_pid = pid AND slot_type = 'logical')
-  FROM pg_catalog.pg_stat_get_wal_senders()
+  FROM pg_catalog.pg_stat_get_wal_senders();
+END
 $$;
 
 -- How many standbys a commit waits for: "ANY 2 (a, b, c)" is two, and a plain list one. The commonest lists are spared the regular expression.
@@ -99,7 +101,7 @@ $$;
 
 -- Where the last record ends. The insert position skips the header of a page or a file that has no record yet.
 CREATE OR REPLACE FUNCTION freshet.log_end() RETURNS pg_lsn
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   inserted pg_lsn  := pg_current_wal_insert_lsn();
   place    integer := (pg_walfile_name_offset(inserted)).file_offset;
@@ -166,7 +168,7 @@ CREATE OR REPLACE FUNCTION freshet.quorum_keeps_release() RETURNS boolean LANGUA
 -- Waits until no promotion could lose what has been committed so far, durably or not. Returns whether one could
 -- still lose this transaction once it commits. A quorum is not enough, since a member that is marked out may be part of it.
 CREATE OR REPLACE FUNCTION freshet.await_replicas() RETURNS boolean
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   target   pg_lsn      := freshet.flush_log();
   deadline timestamptz := clock_timestamp() + interval '10 s';

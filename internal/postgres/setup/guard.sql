@@ -15,7 +15,7 @@ CREATE OR REPLACE FUNCTION freshet.called_plainly() RETURNS boolean LANGUAGE sql
 -- Raises an error if this transaction has written, or is about to. A statement locks its tables before it runs,
 -- but gets a transaction id only with its first row, which for a data-modifying WITH may come last.
 CREATE OR REPLACE FUNCTION freshet.refuse_writer() RETURNS void
-LANGUAGE plpgsql SET jit = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF pg_current_xact_id_if_assigned() IS NOT NULL OR EXISTS (SELECT FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
       WHERE l.pid = pg_backend_pid() AND l.mode = 'RowExclusiveLock' AND c.relkind IN ('r', 'p', 'f', 'v') AND c.relnamespace <> 'pg_catalog'::regnamespace) THEN
@@ -28,7 +28,7 @@ $$;
 -- Keeps this transaction from committing a write. COMMIT runs the query of a cursor WITH HOLD, after any deferred
 -- triggers. To make the transaction read-only would not do: that ends with a savepoint or an EXCEPTION block.
 CREATE OR REPLACE FUNCTION freshet.forbid_writes() RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM freshet.refuse_writer();
   IF current_setting('freshet.writes_forbidden', true) IS DISTINCT FROM 'on' THEN

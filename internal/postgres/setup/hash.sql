@@ -1,6 +1,6 @@
 -- The hash functions that routing can name. Each returns the bits of an unsigned number.
 CREATE OR REPLACE FUNCTION freshet.crc32(data bytea) RETURNS bigint
-LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE AS $$
+LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   nibbles CONSTANT bigint[] := '[0:15]={0x00000000, 0x1DB71064, 0x3B6E20C8, 0x26D930AC, 0x76DC4190, 0x6B6B51F4, 0x4DB26158, 0x5005713C,
     0xEDB88320, 0xF00F9344, 0xD6D6A3E8, 0xCB61B38C, 0x9B64C2B0, 0x86D3D2D4, 0xA00AE278, 0xBDBDF21C}';
@@ -15,7 +15,7 @@ END
 $$;
 
 CREATE OR REPLACE FUNCTION freshet.fnv1a(data bytea) RETURNS bigint
-LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE AS $$
+LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   h bigint := 0x811C9DC5;
 BEGIN
@@ -28,7 +28,7 @@ $$;
 
 -- A bigint's product may not overflow, so this works in halves. The prime is 2^40 + 0x1B3.
 CREATE OR REPLACE FUNCTION freshet.fnv1a64(data bytea) RETURNS bigint
-LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE AS $$
+LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   high bigint := 0xCBF29CE4;
   low  bigint := 0x84222325;
@@ -44,7 +44,7 @@ $$;
 
 -- Up to eight bytes, as a little-endian number.
 CREATE OR REPLACE FUNCTION freshet.word(data bytea, start integer, bytes integer) RETURNS bigint
-LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE AS $$
+LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   word bigint := 0;
 BEGIN
@@ -57,7 +57,7 @@ $$;
 
 -- Factors above 2^31 are written less 2^32, which keeps the product's low half and fits a bigint.
 CREATE OR REPLACE FUNCTION freshet.murmur3(data bytea) RETURNS bigint
-LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE AS $$
+LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   h bigint := 0;
   k bigint;
@@ -83,7 +83,7 @@ CREATE OR REPLACE FUNCTION freshet.rotate(n bigint, bits integer) RETURNS bigint
   RETURN (n << bits) | ((n >> (64 - bits)) & ((1::bigint << bits) - 1));
 
 CREATE OR REPLACE FUNCTION freshet.xxhash64(data bytea) RETURNS bigint
-LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE AS $$
+LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   p1 CONSTANT numeric := 0x9E3779B185EBCA87;
   p2 CONSTANT numeric := 0xC2B2AE3D27D4EB4F;

@@ -63,7 +63,7 @@ $$;
 
 -- The same, worked out anew. A session's plans keep the old value when the host is renamed, the label deleted or a right revoked.
 CREATE OR REPLACE FUNCTION freshet.admission_now() RETURNS bigint
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   admission bigint;
 BEGIN

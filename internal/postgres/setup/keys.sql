@@ -5,7 +5,7 @@
 -- Only the triggers can tell that of a closed bucket: they refuse the writes that the release does not wait for.
 DROP FUNCTION IF EXISTS freshet.owns(integer);
 CREATE OR REPLACE FUNCTION freshet.require_kept(key text, bucket integer) RETURNS void
-LANGUAGE plpgsql SET jit = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF EXISTS (SELECT FROM freshet.keys WHERE prefix = split_part(key, ':', 1)
       AND NOT (get_bit(freshet.owned_buckets(), bucket) = 1 AND freshet.confined(relation))) THEN
@@ -64,7 +64,7 @@ DECLARE
     coalesce((SELECT freshet.key_check_sql(k) FROM freshet.keys k WHERE k.prefix = compile_key_check.prefix), 'RETURN false;'));
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE proname = called AND pronamespace = 'freshet'::regnamespace AND prosrc = body) THEN
-    EXECUTE format('CREATE OR REPLACE FUNCTION freshet.%1$I(key text) RETURNS boolean LANGUAGE plpgsql STABLE AS %2$L;
+    EXECUTE format('CREATE OR REPLACE FUNCTION freshet.%1$I(key text) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS %2$L;
       GRANT EXECUTE ON FUNCTION freshet.%1$I(text) TO PUBLIC', called, body);
   END IF;
   RETURN format('freshet.%I', called);

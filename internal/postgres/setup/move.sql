@@ -9,7 +9,7 @@ CREATE OR REPLACE FUNCTION freshet.timeline() RETURNS bigint LANGUAGE sql
 
 -- Starts a change of ownership: checks the buckets, and makes other changes wait.
 CREATE OR REPLACE FUNCTION freshet.begin_move(moved integer[]) RETURNS bigint
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   shard freshet.shard;
 BEGIN
@@ -52,7 +52,7 @@ INSERT INTO freshet.copies SELECT bucket, freshet.timeline() FROM freshet.releas
 
 -- Gives the mover's word that it will copy every row of some buckets after this call.
 CREATE OR REPLACE FUNCTION freshet.begin_copy(buckets integer[]) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM freshet.begin_move(buckets);
   INSERT INTO freshet.copies SELECT DISTINCT unnest(buckets), freshet.timeline() ON CONFLICT (bucket) DO UPDATE SET timeline = excluded.timeline;
@@ -119,13 +119,13 @@ END
 $$;
 
 CREATE OR REPLACE FUNCTION freshet.contents(buckets integer[])
-RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE sql STABLE AS $$
+RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   SELECT prefix, bucket, rows, cached FROM freshet.digests(buckets, false)
 $$;
 
 -- Stops the application's writes to some buckets, once this transaction has committed. They are still read.
 CREATE OR REPLACE FUNCTION freshet.close(buckets integer[]) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   stranger integer;
 BEGIN
@@ -145,7 +145,7 @@ $$;
 
 -- Undoes a close, of those buckets that have not been released.
 CREATE OR REPLACE FUNCTION freshet.reopen(buckets integer[]) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM freshet.begin_move(buckets);
   IF freshet.closed() && buckets THEN
@@ -157,7 +157,7 @@ $$;
 
 -- Waits for the writers that may not have seen a close. It blocks none.
 CREATE OR REPLACE FUNCTION freshet.drain(patience interval DEFAULT '10 s') RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_setting('freshet.closing', true) = 'on' THEN
     RAISE 'commit the close first' USING ERRCODE = 'active_sql_transaction';
@@ -169,7 +169,7 @@ $$;
 
 -- Fails if a write could pass a close by, unless the configuration allows that.
 CREATE OR REPLACE FUNCTION freshet.require_triggers() RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   bare regclass;
 BEGIN
@@ -206,7 +206,7 @@ CREATE OR REPLACE FUNCTION freshet.has_rider() RETURNS boolean LANGUAGE sql STAB
 
 -- Records what released buckets hold, where that is not known yet. A release under format 2 left no digest, and a crash empties freshet.copies.
 CREATE OR REPLACE FUNCTION freshet.record_digests(buckets integer[]) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT freshet.checks_rows() THEN
     -- Rows that go unread get a digest that no copy has.
@@ -227,7 +227,7 @@ $$;
 --  1. Open buckets are only closed, since writers see that no sooner than it commits.
 --  2. Nobody may take them while a failover could undo the release. So where a commit does not wait for all replicas, a further call does.
 CREATE OR REPLACE FUNCTION freshet.release(buckets integer[]) RETURNS bigint
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   raised   bigint := freshet.begin_move(buckets) + 1;
   fresh    boolean := EXISTS (SELECT FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned);
@@ -279,7 +279,7 @@ $$;
 -- A receipt that is given before its release commits counts on that commit's wait for the replicas, as does a take of uncommitted rows.
 -- The transaction may have stayed open since, so this looks at them again at its end.
 CREATE OR REPLACE FUNCTION freshet.end_move() RETURNS trigger
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   at_risk boolean;
 BEGIN
@@ -308,7 +308,7 @@ $$;
 --  2. A take still sees the row, and succeeds.
 --  3. The mover commits, and the bucket's owner has lost the row.
 CREATE OR REPLACE FUNCTION freshet.await_movers() RETURNS void
-LANGUAGE plpgsql SET lock_timeout = '10s' AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10s' AS $$
 BEGIN
   LOCK freshet.ownership IN EXCLUSIVE MODE;
 EXCEPTION WHEN lock_not_available THEN
@@ -318,7 +318,7 @@ $$;
 
 -- Claims buckets at an epoch, unless this shard has owned them since after_epoch. Returns the epoch of its claims.
 CREATE OR REPLACE FUNCTION freshet.claim(buckets integer[], after_epoch bigint, claimed bigint) RETURNS bigint
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   raised bigint := greatest(freshet.begin_move(buckets) + 1, claimed);
 BEGIN
@@ -335,7 +335,7 @@ $$;
 -- Takes buckets with no proof that their owner has let go, or that their rows are here. If it has not,
 -- the nodes serve neither. An epoch must be given if another shard has released them since this one did.
 CREATE OR REPLACE FUNCTION freshet.seize(buckets integer[], after_epoch bigint DEFAULT 0) RETURNS bigint
-LANGUAGE plpgsql STRICT AS $$
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   claimed bigint;
   latest  bigint;
@@ -356,7 +356,7 @@ $$;
 -- Gives the operator's word that no other shard has this one's buckets. Until its primary restarts, nodes that
 -- remember no owner then serve them without having heard from every other shard.
 CREATE OR REPLACE FUNCTION freshet.confirm() RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   raised bigint := freshet.begin_move('{0}') + 1;
 BEGIN
@@ -370,7 +370,7 @@ $$;
 -- Fails unless this shard has the rows of a receipt. A mover may leave out a column that is not cached, or a migration may have reached
 -- only one shard. That looks just like a lost write, so those columns count only if either shard was interrupted.
 CREATE OR REPLACE FUNCTION freshet.check_copy(buckets integer[], released bigint, receipt bigint) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   rider_bits bigint  := CASE WHEN freshet.has_rider() THEN freshet.rider(true, -1) ELSE 0 END;
   old_doubt  boolean := (receipt # freshet.receipt(buckets, released, 0)) & freshet.rider(true, 0) <> 0;
@@ -405,7 +405,7 @@ $$;
 -- Takes buckets over, if they have been released and their rows are here. Returns the new epoch.
 -- The receipt's parameter has the name that it had in format 2, since a function keeps its grants only with that.
 CREATE OR REPLACE FUNCTION freshet.take(buckets integer[], released_epoch bigint) RETURNS bigint
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   receipt  ALIAS FOR released_epoch;
   released bigint := (~receipt) >> 42;

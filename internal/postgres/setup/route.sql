@@ -61,7 +61,7 @@ CREATE OR REPLACE FUNCTION freshet.checks_rows() RETURNS boolean LANGUAGE sql ST
 
 -- Fails if a table's rows are in no bucket, since a check of buckets would pass over them.
 CREATE OR REPLACE FUNCTION freshet.require_buckets(k freshet.keys) RETURNS void
-LANGUAGE plpgsql STABLE AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   unfit boolean;
 BEGIN

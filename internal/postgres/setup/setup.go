@@ -22,7 +22,7 @@ import (
 )
 
 // Format is the version of what the script creates, recorded in freshet.shard.
-const Format = 4
+const Format = 5
 
 // Publication is the name of the publication that the script creates.
 const Publication = "freshet"
@@ -33,7 +33,7 @@ var files embed.FS
 // parts are the files of the script's first transaction, in its order.
 var parts = []string{
 	"preflight", "records", "naming", "identity", "admission", "disk", "view", "lookups", "shard", "hash", "route", "buckets", "triggers", "fitness", "confine", "events",
-	"keys", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "finish",
+	"keys", "reads", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "finish",
 }
 
 func part(name string) string {

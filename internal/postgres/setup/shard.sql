@@ -35,8 +35,8 @@ BEGIN
     WHERE (t->'confine')::boolean AND (setup->'shards')::integer > 1 AND t->>'signature' = ANY (have.prefixes) AND freshet.route_marks(k) && have.prefixes
       AND NOT current_setting('freshet.was_dormant')::boolean ORDER BY n);
   want.prefixes := signed || marks || kept;
-  -- Format 3 is all that this transaction makes of an earlier one.
-  want.format := CASE WHEN have.format < want.format THEN 3 ELSE want.format END;
+  -- Only the last step raises the format past 3, since nodes take that to mean that the tables have their triggers.
+  want.format := CASE WHEN have.format < want.format THEN greatest(have.format, 3) ELSE want.format END;
   IF have.id IS NULL THEN
     INSERT INTO freshet.shard SELECT want.*;
     INSERT INTO freshet.ownership

@@ -1,7 +1,7 @@
 -- The end of a whole record that is flushed, and is past all commits so far. A flush position at a page's end will not do for
 -- a token: it may lie within a record, which a crash then discards with no write lost.
 CREATE OR REPLACE FUNCTION freshet.flushed() RETURNS pg_lsn
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   ended pg_lsn := pg_current_wal_flush_lsn();
 BEGIN
@@ -28,7 +28,7 @@ $$;
 -- What this server's tokens begin with, given freshet.compiled(). None of it changes while a session is on a primary, so the planner works it out once.
 -- The server's start names its run, which tells this log from another with the same timeline. An open part is on timeline 0.
 CREATE OR REPLACE FUNCTION freshet.token_head(shard jsonb, open boolean) RETURNS text
-LANGUAGE plpgsql IMMUTABLE AS $$
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   epoch    bigint := shard->'epoch';
   timeline bigint := freshet.wal_timeline();
@@ -52,7 +52,7 @@ CREATE OR REPLACE FUNCTION freshet.too_weak(shard jsonb) RETURNS text[] LANGUAGE
   RETURN CASE WHEN (shard->'quorum')::boolean THEN '{off, local, remote_write}'::text[] ELSE '{off}' END;
 
 CREATE OR REPLACE FUNCTION freshet.refuse_weak_commit() RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_setting('synchronous_commit') = ANY (freshet.too_weak(freshet.compiled())) THEN
     RAISE 'no token: with synchronous_commit = %, a commit is less durable than this shard is declared to be; set it to on', current_setting('synchronous_commit')
@@ -71,7 +71,7 @@ CREATE OR REPLACE FUNCTION freshet.renew_plans() RETURNS boolean LANGUAGE sql
 -- Every commit pays for this. The usual call reads no table, and reaches few expressions, since each transaction prepares those anew.
 -- Each use of freshet.compiled() must stand here itself: a plan is renewed only for the functions that its own text names.
 CREATE OR REPLACE FUNCTION freshet.token(VARIADIC keys text[] DEFAULT '{}') RETURNS text
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   -- The Go client has seen for itself how its commit ran and ended. It says so in its query.
   observed   boolean := current_query() ^@ 'SELECT freshet.token(VARIADIC $1::pg_catalog.text[]) /* commit observed */';

@@ -150,7 +150,7 @@ $body$, CASE WHEN freshet.holds_writes()
     freshet.bucket_sql(k, '$1'), freshet.typed_sql(k, '$1'), freshet.typed_sql(k, '$2'), k.prefix, freshet.bucket_sql(k, '$2'));
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE proname = test AND pronamespace = 'freshet'::regnamespace AND prosrc = body) THEN
-    EXECUTE format('CREATE OR REPLACE FUNCTION freshet.%1$I(anyelement, anyelement) RETURNS boolean LANGUAGE plpgsql AS %2$L;
+    EXECUTE format('CREATE OR REPLACE FUNCTION freshet.%1$I(anyelement, anyelement) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS %2$L;
       GRANT EXECUTE ON FUNCTION freshet.%1$I TO PUBLIC', test, body);
   END IF;
   RETURN format('freshet.%I', test);
@@ -205,14 +205,16 @@ $$;
 CREATE OR REPLACE PROCEDURE freshet.drop_triggers()
 LANGUAGE plpgsql AS $$
 DECLARE
-  root oid;
+  root pg_catalog.oid;
 BEGIN
+  SET LOCAL search_path = pg_catalog, pg_temp; -- a procedure with a SET clause may not commit
   FOR root IN SELECT DISTINCT coalesce(pg_partition_root(tgrelid)::oid, tgrelid) FROM pg_trigger WHERE tgfoid = 'freshet.interlock'::regproc LOOP
     SET LOCAL freshet.mending = on;
     SET LOCAL synchronous_commit = local; -- as in freshet.install
     PERFORM freshet.lock_briefly(ARRAY(SELECT freshet.tree(root)), 'ACCESS EXCLUSIVE');
     PERFORM freshet.unguard(ARRAY(SELECT freshet.tree(root)));
     COMMIT;
+    SET LOCAL search_path = pg_catalog, pg_temp;
   END LOOP;
   PERFORM freshet.set_name_slot(NULL);
 END
