@@ -58,15 +58,10 @@ A copy may differ in those by design, or because [a failover lost a write](bugs/
 | Make the drain wait for the replicas | Keeps the close. But the new shard can lose the copy's end, and a mover's place in the old shard's changes can come to mean something else. |
 | Record the beginning at a mover's first write | Needs no new step. But the old shard sees only reads, and left-over rows are older than any such record. |
 | The mover passes each shard's timeline back | Keeps no state. But a mover that passes none must be trusted always, or never. |
-| **Record the beginning on both shards, with the first set-up as the default** | Chosen. An old record or a lost one only adds doubt, and doubt costs a faithful copy nothing. |
+| Record the beginning on both shards, and compare them only after an interruption | Format 4. One receipt carried two digests, of 24 and 17 bits, and a copy that missed a write to such a column passed: see [weak-receipt](bugs/weak-receipt.md). |
+| **Always compare them, unless the mover asks for a receipt without them** | Chosen. Each kind of receipt has all 32 bits. The take's error names the setting, and a repeated release gives the other receipt with no scan, so no bucket stays without an owner. Only that receipt needs the record of the beginning. |
 
 The records are in an unlogged table, since a new logged one would stop subscribers of all tables.
-
-The receipt must stay a `bigint`, and the old shard cannot know whether the new one is in doubt. So it carries both digests. To halve the rows' 32 bits would have passed one wrong copy in 65,536.
-The second digest takes 8 of them and the 10 that name the buckets, which the other 24 depend on anyway. A take with `freshet.check_rows` off needs those 10, so its release must have that off too.
-
-No layout gives both digests 32 bits. A take with no doubt must accept the receipt whatever the other columns hold, so the two strengths add up to at most the 42 bits below the epoch.
-A doubting take could ask for a second receipt, of one digest over all columns. But that would stop a faithful mover that knows no such step, on any shard that has restarted.
 
 ## Tokens
 

@@ -118,6 +118,7 @@ DECLARE
   began   timestamptz := clock_timestamp();
   page    integer     := current_setting('wal_block_size');
   filled  pg_lsn      := target + (page - (target - '0/0') % page) % page;  -- the end of the target's page
+  woken   boolean     := false;
 BEGIN
   WHILE pg_current_wal_flush_lsn() < target LOOP
     -- The log's end may be no commit, which nothing flushes on a quiet server.
@@ -129,28 +130,14 @@ BEGIN
     -- Before that version only the WAL writer can be made to. It flushes every full page, and when idle looks every 25 rounds.
     ELSIF pg_current_wal_insert_lsn() < filled THEN
       PERFORM pg_logical_emit_message(false, 'freshet', repeat(' ', (filled - target)::integer));
+    ELSIF NOT woken AND clock_timestamp() > began + current_setting('wal_writer_delay')::interval AND has_function_privilege('pg_log_standby_snapshot()', 'EXECUTE') THEN
+      woken := pg_log_standby_snapshot() IS NOT NULL; -- which ends its idleness
     ELSIF clock_timestamp() > began + interval '10 s' + 25 * current_setting('wal_writer_delay')::interval THEN
-      RAISE 'no token: the WAL writer has not flushed the log, so a crash could undo the commit; call again when it has'
+      RAISE 'the WAL writer has not flushed the log, so a crash could undo the commit; call again when it has'
         USING ERRCODE = 'object_not_in_prerequisite_state';
     END IF;
     PERFORM pg_sleep(0.001);
   END LOOP;
-END
-$$;
-
--- Flushes the whole log in the middle of a writing transaction, and returns where it ended. To create an unlogged
--- sequence writes its first page out, and so the log before it. No function does that before PostgreSQL 17.
--- The sequence is rolled back, since a promotion can leave one unreadable, and an event trigger may forbid a drop. Callers hold the lock of begin_move.
-DROP SEQUENCE IF EXISTS freshet.flusher;
-CREATE OR REPLACE FUNCTION freshet.flush_log() RETURNS pg_lsn
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  inserted pg_lsn := pg_current_wal_insert_lsn();
-BEGIN
-  CREATE UNLOGGED SEQUENCE freshet.flusher;
-  RAISE SQLSTATE 'FR000';
-EXCEPTION WHEN SQLSTATE 'FR000' THEN
-  RETURN inserted;
 END
 $$;
 
@@ -159,25 +146,22 @@ CREATE OR REPLACE FUNCTION freshet.in_service() RETURNS text[] LANGUAGE sql STAB
   RETURN ARRAY(SELECT DISTINCT lower(btrim(name))
     FROM string_to_table(current_setting('freshet.in_service', true), ',') name WHERE btrim(name) <> '');
 
--- Whether a release may count on its commit's wait for a quorum. A copy never may: if a member that is marked
--- out answers and a failover follows, an undone release only stops reads, but an undone copy loses rows.
-CREATE OR REPLACE FUNCTION freshet.quorum_keeps_release() RETURNS boolean LANGUAGE sql
-  RETURN freshet.in_service() = '{}' AND freshet.has_quorum() AND freshet.learn_commits_wait()
-    AND (SELECT count(*) FROM freshet.receivers() WHERE synchronous AND promotable) >= freshet.awaited();
+DROP SEQUENCE IF EXISTS freshet.flusher;
+DROP FUNCTION IF EXISTS freshet.flush_log, freshet.quorum_keeps_release;
 
--- Waits until no promotion could lose what has been committed so far, durably or not. Returns whether one could
--- still lose this transaction once it commits. A quorum is not enough, since a member that is marked out may be part of it.
+-- Waits until no promotion could lose what has been committed so far, durably or not. A quorum is not enough, since a member that is marked out may be part of it.
+-- Returns whether there is a replica, whose promotion could then lose this transaction. No setting rules that out:
+-- while the commit waits, a subscriber may answer in a standby's place, or the list of standbys be emptied.
 CREATE OR REPLACE FUNCTION freshet.await_replicas() RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  target   pg_lsn      := freshet.flush_log();
+  target   pg_lsn      := freshet.log_end();
   deadline timestamptz := clock_timestamp() + interval '10 s';
   named    text[]      := freshet.in_service();
   expected integer     := coalesce(nullif(cardinality(named), 0), nullif(current_setting('freshet.replicas', true), '')::integer, freshet.replicas());
   remedy   CONSTANT text := 'SET freshet.in_service to the application_name of every replica that may be promoted, with commas between.';
   holding  integer;
   needed   integer;
-  mixed    boolean;
   blind    boolean;
   lacking  text;
 BEGIN
@@ -190,8 +174,8 @@ BEGIN
   END IF;
   LOOP
     PERFORM pg_stat_clear_snapshot();
-    SELECT count(*) FILTER (WHERE promotable AND flushed >= target), greatest(count(*) FILTER (WHERE promotable AND named = '{}'), expected),
-      count(*) FILTER (WHERE synchronous <> promotable) > 0 INTO holding, needed, mixed FROM freshet.receivers();
+    SELECT count(*) FILTER (WHERE promotable AND flushed >= target), greatest(count(*) FILTER (WHERE promotable AND named = '{}'), expected)
+      INTO holding, needed FROM freshet.receivers();
     -- Under a quorum the members are known by name, so no other standby can stand in for one.
     IF named = '{}' AND expected <> 0 AND freshet.has_quorum() THEN
       holding := least(holding, needed - (cardinality(freshet.members()) - 1)
@@ -200,8 +184,10 @@ BEGIN
     blind := EXISTS (SELECT FROM freshet.standbys() WHERE hidden);
     lacking := (SELECT min(n) FROM unnest(named) n WHERE n NOT IN (SELECT name FROM freshet.standbys() WHERE flushed >= target));
     IF holding >= needed AND NOT blind AND lacking IS NULL THEN
-      -- The commit needs no help if it waits for them all, and nothing else can answer for one.
-      RETURN needed > 0 AND (freshet.awaited() < needed OR mixed OR named <> '{}' OR NOT freshet.learn_commits_wait());
+      RETURN needed > 0;
+    ELSIF pg_current_wal_flush_lsn() < target THEN
+      PERFORM freshet.await_disk(); -- Only flushed log is sent.
+      deadline := clock_timestamp() + interval '10 s';
     ELSIF clock_timestamp() <= deadline THEN
       PERFORM pg_sleep(0.005);
     ELSIF blind THEN

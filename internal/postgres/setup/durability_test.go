@@ -71,13 +71,11 @@ func TestAMoveDoesNotTrustADeclaredQuorum(t *testing.T) {
 
 func TestAReleaseDoesNotCommitIfItsReceiptNoLongerHolds(t *testing.T) {
 	t.Parallel()
-	shard := startMovable(t, pgtest.Options{Replicas: 2})
-	primary := shard.Primary()
+	primary := startMovable(t, pgtest.Options{}).Primary()
 	mover := pgtest.Connect(t, primary.DSN)
-	run(t, mover, "BEGIN; SELECT freshet.release('{1}')")
-	setStandbyNames(t, primary, "")
+	run(t, mover, "BEGIN; SELECT freshet.release('{1}'); SET LOCAL synchronous_commit = off")
 	if _, err := mover.Exec(t.Context(), "COMMIT"); err == nil {
-		t.Error("a release whose receipt was given committed without waiting for a replica")
+		t.Error("a release whose receipt was given committed without waiting for the disk")
 	}
 	expect(t, primary, "SELECT epoch FROM freshet.shard", "1")
 }
@@ -181,7 +179,9 @@ func TestATakeDoesNotVouchForRowsThatItsOwnCommitCouldLose(t *testing.T) {
 	expectError(t, async.Primary(), copyAndTake, "commit the copy")
 	// A member that is marked out could acknowledge this one.
 	expectError(t, shardtest.StartWithTrips(t, pgtest.Options{Replicas: 2}).Primary(), copyAndTake, "commit the copy")
-	shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1}).Exec(copyAndTake)
+	// And a subscriber this one, once the standby is gone.
+	expectError(t, shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1}).Primary(), copyAndTake, "commit the copy")
+	shardtest.StartWithTrips(t, pgtest.Options{}).Exec(copyAndTake)
 }
 
 func TestAReceiptCoversAWriteThatTheReleasesSnapshotLacks(t *testing.T) {
@@ -348,8 +348,7 @@ func TestAMoveDoesNotCountOnAListOfStandbysThatCommitsDoNotWaitForYet(t *testing
 	shard.Exec("CHECKPOINT")
 	checkpointer := pgtest.Value[int](t, primary, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'")
 	shardtest.Must(t, syscall.Kill(checkpointer, syscall.SIGSTOP))
-	resume := func() { shardtest.Must(t, syscall.Kill(checkpointer, syscall.SIGCONT)) }
-	defer resume()
+	defer func() { shardtest.Must(t, syscall.Kill(checkpointer, syscall.SIGCONT)) }()
 	setStandbyNames(t, primary, shard.Members[1].Name)
 	shardtest.AwaitSQL(t, primary, "SELECT sync_state = 'sync' FROM pg_stat_replication")
 
@@ -357,9 +356,4 @@ func TestAMoveDoesNotCountOnAListOfStandbysThatCommitsDoNotWaitForYet(t *testing
 	expect(t, primary, "freshet.release('{1}') IS NULL", "false")
 	const copyAndTake = asMover + "INSERT INTO trips (id) VALUES (1001); " + takeUnchecked
 	expectError(t, primary, copyAndTake, "commit the copy")
-	resume()
-	shardtest.Await(t, "a later checkpoint to show the list in force", func() bool {
-		shard.Exec("CHECKPOINT")
-		return primary.Exec(t.Context(), copyAndTake) == nil
-	})
 }

@@ -67,13 +67,33 @@ CREATE OR REPLACE FUNCTION freshet.interrupted(buckets integer[]) RETURNS boolea
 CREATE OR REPLACE FUNCTION freshet.partly_cached() RETURNS text LANGUAGE sql STABLE
   RETURN (SELECT string_agg(prefix, ', ' ORDER BY prefix) FROM freshet.tables WHERE columns IS NOT NULL AND method <> 'whole');
 
+-- Keeps migrations off the tables that a move reads, until the transaction ends. A table that is rewritten after a snapshot looks empty to it.
+CREATE OR REPLACE FUNCTION freshet.lock_tables_to_move() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10s' AS $$
+DECLARE
+  t freshet.tables;
+BEGIN
+  IF freshet.keeps_snapshot() THEN
+    RAISE 'this transaction may not see the rows as they are now; call again after BEGIN ISOLATION LEVEL READ COMMITTED'
+      USING ERRCODE = 'invalid_transaction_state';
+  END IF;
+  FOR t IN SELECT * FROM freshet.tables WHERE method <> 'whole' ORDER BY prefix LOOP
+    EXECUTE format('LOCK %I.%I IN ACCESS SHARE MODE', t.schema, t.name);
+  END LOOP;
+EXCEPTION WHEN undefined_table OR invalid_schema_name OR wrong_object_type OR lock_not_available THEN
+  RAISE 'the rows of % cannot be checked: %; call again when the migration has ended', t.prefix, SQLERRM
+    USING ERRCODE = 'object_not_in_prerequisite_state', HINT = 'If the table is gone for good, take it out of the file, and run the set-up on both shards.';
+END
+$$;
+
 -- The tables that a move reads, with all the columns that their entries depend on. One stands for all of its relation's look-ups,
--- since each would cost a scan while the buckets are closed.
+-- since each would cost a scan while the buckets are closed. It fails rather than leave a relation out.
 CREATE OR REPLACE FUNCTION freshet.tables_to_move() RETURNS SETOF freshet.keys
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   k    freshet.keys;
   seen oid[] := '{}';
+  left_out text;
 BEGIN
   FOR k IN SELECT * FROM freshet.keys WHERE names IS NOT NULL AND method <> 'whole' ORDER BY freshet.lookups() ? prefix, prefix COLLATE "C" LOOP
     CONTINUE WHEN freshet.lookups() ? k.prefix AND k.relation = ANY (seen);
@@ -83,9 +103,10 @@ BEGIN
     WHERE c.relation = k.relation AND (c.prefix = k.prefix OR freshet.lookups() ? c.prefix);
     RETURN NEXT k;
   END LOOP;
-  SELECT * INTO k FROM freshet.keys WHERE freshet.lookups() ? prefix AND method <> 'whole' AND relation <> ALL (seen);
+  SELECT prefix INTO left_out FROM freshet.tables t LEFT JOIN freshet.keys c USING (prefix) WHERE t.method <> 'whole' AND (c.relation = ANY (seen)) IS NOT TRUE;
   IF FOUND THEN
-    RAISE 'look-up % lacks a column of its key, so the rows of % are in no bucket; correct it, and run the set-up', k.prefix, k.relation::regclass;
+    RAISE 'the rows of % cannot be checked: it lacks a column of its key, or a primary key, so they are in no bucket; call again when the migration has ended', left_out
+      USING ERRCODE = 'object_not_in_prerequisite_state', HINT = 'If the key has changed for good, correct the file, and run the set-up on both shards.';
   END IF;
 END
 $$;
@@ -94,7 +115,7 @@ $$;
 -- equal digests, whatever the order of a shard's columns and the session's settings.
 -- Columns that are not cached may differ between shards, so they have a digest of their own. Generated ones are not copied.
 CREATE OR REPLACE FUNCTION freshet.digests(buckets integer[], with_uncached boolean DEFAULT true)
-RETURNS TABLE (prefix text, bucket integer, rows bigint, cached bigint, uncached bigint) LANGUAGE plpgsql STABLE
+RETURNS TABLE (prefix text, bucket integer, rows bigint, cached bigint, uncached bigint) LANGUAGE plpgsql VOLATILE -- for a snapshot from after the locks
 SET search_path = pg_catalog, pg_temp SET row_security = off SET TimeZone = 'UTC' SET DateStyle = 'ISO, MDY'
 SET IntervalStyle = iso_8601 SET extra_float_digits = 1 SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off AS $$
 DECLARE
@@ -102,6 +123,7 @@ DECLARE
   k      freshet.keys;
   listed record;
 BEGIN
+  PERFORM freshet.lock_tables_to_move();
   FOR k IN SELECT * FROM freshet.tables_to_move() c ORDER BY c.prefix LOOP
     PERFORM freshet.require_buckets(k);
     SELECT string_agg(value, ', ' ORDER BY attname) FILTER (WHERE served) AS served,
@@ -119,7 +141,7 @@ END
 $$;
 
 CREATE OR REPLACE FUNCTION freshet.contents(buckets integer[])
-RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT prefix, bucket, rows, cached FROM freshet.digests(buckets, false)
 $$;
 
@@ -196,36 +218,58 @@ LANGUAGE sql IMMUTABLE
   RETURN (SELECT ~((epoch << 42) | ((hashtextextended(named, 0) & 0x3FF) << 32) | (hashtextextended(named, digest) & 0xFFFFFFFF))
     FROM (SELECT concat(epoch, ARRAY(SELECT DISTINCT unnest(buckets) ORDER BY 1)) COLLATE "C") AS release(named));
 
--- If a table is partly cached, a receipt has 18 more bits laid over it by XOR, just below the epoch: whether the old shard
--- was interrupted, and 17 of the other columns' digest. That leaves it 24 bits for the buckets and their cached columns.
-CREATE OR REPLACE FUNCTION freshet.rider(interrupted boolean, uncached bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
-  RETURN (interrupted::integer::bigint << 41) | ((uncached & 0x1FFFF) << 24);
+DROP FUNCTION IF EXISTS freshet.rider, freshet.has_rider;
 
-CREATE OR REPLACE FUNCTION freshet.has_rider() RETURNS boolean LANGUAGE sql STABLE
-  RETURN freshet.checks_rows() AND freshet.partly_cached() IS NOT NULL;
+-- One digest of all columns. The shift keeps two equal ones from cancelling out.
+CREATE OR REPLACE FUNCTION freshet.whole_digest(cached bigint, uncached bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
+  RETURN cached # (uncached << 1);
+
+-- The bit that is flipped in a receipt which covers only the cached columns.
+CREATE OR REPLACE FUNCTION freshet.partial_receipt() RETURNS bigint LANGUAGE sql IMMUTABLE RETURN 1::bigint << 41;
 
 -- Records what released buckets hold, where that is not known yet. A release under format 2 left no digest, and a crash empties freshet.copies.
-CREATE OR REPLACE FUNCTION freshet.record_digests(buckets integer[]) RETURNS void
+CREATE OR REPLACE FUNCTION freshet.record_digests(buckets integer[], with_uncached boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  changed integer;
 BEGIN
   IF NOT freshet.checks_rows() THEN
     -- Rows that go unread get a digest that no copy has.
     UPDATE freshet.released SET digest = hashint4extended(bucket, 0) WHERE bucket = ANY (buckets) AND digest IS NULL;
   ELSIF EXISTS (SELECT FROM freshet.released LEFT JOIN freshet.copies USING (bucket)
-      WHERE bucket = ANY (buckets) AND (digest IS NULL OR uncached IS NULL AND freshet.has_rider())) THEN
+      WHERE bucket = ANY (buckets) AND (digest IS NULL OR uncached IS NULL AND with_uncached)) THEN
     WITH held AS (
       SELECT bucket, coalesce(bit_xor(cached), 0) AS cached, coalesce(bit_xor(uncached), 0) AS uncached
       FROM (SELECT DISTINCT unnest(buckets)) AS named(bucket) LEFT JOIN freshet.digests(buckets) USING (bucket) GROUP BY bucket),
     recorded AS (
-      UPDATE freshet.released r SET digest = cached FROM held WHERE r.bucket = held.bucket AND digest IS NULL)
-    INSERT INTO freshet.copies (bucket, uncached) SELECT bucket, uncached FROM held ON CONFLICT (bucket) DO UPDATE SET uncached = excluded.uncached;
+      UPDATE freshet.released r SET digest = cached FROM held WHERE r.bucket = held.bucket AND digest IS NULL),
+    kept AS (
+      INSERT INTO freshet.copies (bucket, uncached) SELECT bucket, uncached FROM held ON CONFLICT (bucket) DO UPDATE SET uncached = excluded.uncached)
+    SELECT min(bucket) INTO changed FROM held JOIN freshet.released USING (bucket) WHERE digest <> cached;
+  END IF;
+  IF changed IS NOT NULL THEN
+    RAISE 'the rows of bucket % have changed since their release, or were not read by it, so there can be no new receipt; use the earlier one', changed
+      USING ERRCODE = 'FR001', HINT = 'If you have none, make sure that no shard has taken the buckets, call freshet.seize here, and start the move again.';
+  END IF;
+END
+$$;
+DROP FUNCTION IF EXISTS freshet.record_digests(integer[]);
+
+-- A receipt for only the cached columns leaves the others to the mover, who cannot answer for them across a failover.
+CREATE OR REPLACE FUNCTION freshet.require_unbroken_copy(buckets integer[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF freshet.interrupted(buckets) THEN
+    RAISE 'this shard may have failed over, restarted or been upgraded since the copy began, so columns of % that are not cached may have lost writes. '
+      'Release with freshet.check_uncached on, or run SELECT freshet.begin_copy(%) on both shards and copy every row again', freshet.partly_cached(), quote_literal(buckets)
+      USING ERRCODE = 'FR001', HINT = 'If the new shard took the buckets before, copy nothing, which could lose writes: run the freshet.seize that freshet status names.';
   END IF;
 END
 $$;
 
 -- Gives buckets up. Returns the receipt to pass to freshet.take, or NULL if it must be called again after the commit:
 --  1. Open buckets are only closed, since writers see that no sooner than it commits.
---  2. Nobody may take them while a failover could undo the release. So where a commit does not wait for all replicas, a further call does.
+--  2. Nobody may take them while a failover could undo the release. So on a shard with replicas, a further call sees that they all have it.
 CREATE OR REPLACE FUNCTION freshet.release(buckets integer[]) RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -233,7 +277,9 @@ DECLARE
   fresh    boolean := EXISTS (SELECT FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned);
   at_risk  boolean;
   stranger integer;
-  rider    bigint := 0;
+  partial  boolean := freshet.checks_rows() AND freshet.partly_cached() IS NOT NULL;
+  widened  boolean := partial AND coalesce(nullif(current_setting('freshet.check_uncached', true), '')::boolean, true);
+  held     record;
   latest   bigint := (SELECT max(epoch) FROM freshet.ownership WHERE bucket = ANY (buckets));
 BEGIN
   -- A bucket of an earlier release has another owner by now, and what is left of it here is stale.
@@ -246,50 +292,44 @@ BEGIN
   IF fresh AND current_setting('freshet.closing', true) = 'on' THEN
     RAISE NOTICE 'closed; commit, then call freshet.release again';
     RETURN NULL;
-  ELSIF fresh AND freshet.checks_rows() AND freshet.keeps_snapshot() THEN
-    RAISE 'this transaction may not see the last writes to the buckets; call freshet.release after BEGIN ISOLATION LEVEL READ COMMITTED'
-      USING ERRCODE = 'invalid_transaction_state';
-  ELSIF fresh THEN
+  END IF;
+  at_risk := freshet.await_replicas();
+  IF fresh THEN
     PERFORM freshet.drain();
-    SET LOCAL freshet.moving = on;
+    PERFORM set_config('freshet.moving', 'on', true) WHERE NOT at_risk;
     UPDATE freshet.ownership SET owned = false, epoch = raised WHERE bucket = ANY (buckets);
     UPDATE freshet.shard SET epoch = raised WHERE epoch < raised;
     UPDATE freshet.released SET digest = NULL WHERE bucket = ANY (buckets);
     UPDATE freshet.copies SET uncached = NULL WHERE bucket = ANY (buckets);
     latest := raised;
   END IF;
-  PERFORM freshet.record_digests(buckets);
-  at_risk := freshet.await_replicas();
-  at_risk := at_risk AND NOT freshet.quorum_keeps_release();
+  PERFORM freshet.record_digests(buckets, widened);
   IF fresh THEN
     RAISE LOG 'freshet: % released buckets % at epoch %', session_user, buckets, raised;
   END IF;
-  IF at_risk AND current_setting('freshet.moving', true) = 'on' THEN
+  -- The lock shows a release that this transaction has yet to commit.
+  IF at_risk AND EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = 'freshet.ownership'::regclass AND mode = 'RowExclusiveLock') THEN
     RAISE NOTICE 'released; commit, then call freshet.release again for the receipt';
     RETURN NULL;
   END IF;
-  SET LOCAL freshet.counts_on_commit = on;
-  IF freshet.has_rider() THEN
-    rider := freshet.rider(freshet.interrupted(buckets), (SELECT bit_xor(uncached) FROM freshet.copies WHERE bucket = ANY (buckets)));
+  SELECT bit_xor(digest) AS cached, bit_xor(uncached) AS uncached INTO held FROM freshet.released LEFT JOIN freshet.copies USING (bucket) WHERE bucket = ANY (buckets);
+  IF widened THEN
+    RETURN freshet.receipt(buckets, latest, freshet.whole_digest(held.cached, held.uncached));
+  ELSIF partial THEN
+    PERFORM freshet.require_unbroken_copy(buckets);
+    RETURN freshet.receipt(buckets, latest, held.cached) # freshet.partial_receipt();
   END IF;
-  RETURN rider # freshet.receipt(buckets, latest, (SELECT bit_xor(digest) FROM freshet.released WHERE bucket = ANY (buckets)));
+  RETURN freshet.receipt(buckets, latest, held.cached);
 END
 $$;
 
--- A receipt that is given before its release commits counts on that commit's wait for the replicas, as does a take of uncommitted rows.
--- The transaction may have stayed open since, so this looks at them again at its end.
+-- On a shard with no replica, a receipt and a take count on their own commit. The transaction may have stayed open since, so this looks again at its end.
 CREATE OR REPLACE FUNCTION freshet.end_move() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  at_risk boolean;
 BEGIN
-  IF current_setting('freshet.counts_on_commit', true) = 'on' THEN
-    at_risk := freshet.await_replicas();
-    IF at_risk AND (current_setting('freshet.copying', true) = 'on' OR NOT freshet.quorum_keeps_release())
-        OR current_setting('synchronous_commit') NOT IN ('on', 'remote_apply') THEN
-      RAISE 'this commit would no longer wait for the replicas, so the transaction is undone; discard what it returned, and repeat it'
-        USING ERRCODE = 'object_not_in_prerequisite_state';
-    END IF;
+  IF current_setting('synchronous_commit') = 'off' OR freshet.await_replicas() THEN
+    RAISE 'a crash or a failover could now undo this commit, so the transaction is undone; discard what it returned, and repeat it'
+      USING ERRCODE = 'object_not_in_prerequisite_state';
   END IF;
   RETURN NULL;
 END
@@ -367,37 +407,27 @@ BEGIN
 END
 $$;
 
--- Fails unless this shard has the rows of a receipt. A mover may leave out a column that is not cached, or a migration may have reached
--- only one shard. That looks just like a lost write, so those columns count only if either shard was interrupted.
+-- Fails unless this shard has the rows of a receipt.
 CREATE OR REPLACE FUNCTION freshet.check_copy(buckets integer[], released bigint, receipt bigint) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  rider_bits bigint  := CASE WHEN freshet.has_rider() THEN freshet.rider(true, -1) ELSE 0 END;
-  old_doubt  boolean := (receipt # freshet.receipt(buckets, released, 0)) & freshet.rider(true, 0) <> 0;
-  doubted    boolean := freshet.has_rider() AND (old_doubt OR freshet.interrupted(buckets));
-  here       record;
-  rider      bigint;
+  partial bigint := (receipt # freshet.receipt(buckets, released, 0)) & freshet.partial_receipt();
+  here    record;
 BEGIN
-  IF freshet.keeps_snapshot() THEN
-    RAISE 'this transaction may not see the copy as it is now; call freshet.take after BEGIN ISOLATION LEVEL READ COMMITTED'
-      USING ERRCODE = 'invalid_transaction_state';
+  IF partial <> 0 THEN
+    PERFORM freshet.require_unbroken_copy(buckets);
   END IF;
-  SELECT coalesce(sum(rows), 0) AS rows, coalesce(bit_xor(cached), 0) AS cached, coalesce(bit_xor(uncached), 0) AS uncached
-    INTO here FROM freshet.digests(buckets, doubted);
-  rider := receipt # freshet.receipt(buckets, released, here.cached);
-  IF (rider & ~rider_bits) <> 0 THEN
+  SELECT coalesce(sum(rows), 0) AS rows, freshet.whole_digest(coalesce(bit_xor(cached), 0), coalesce(bit_xor(uncached), 0)) AS digest
+    INTO here FROM freshet.digests(buckets, partial = 0);
+  IF receipt # partial <> freshet.receipt(buckets, released, here.digest) THEN
     -- A failover or a restore can undo a take, and leave no trace of it here. The old shard's rows may then be outdated or deleted.
     RAISE 'the rows of these buckets are not those that the old shard released. %', CASE WHEN here.rows = 0 THEN 'This shard has none: copy them, and call again'
       ELSE format('This shard has %s. If it took them before, still has that whole copy, and has been written to since, '
         'a new copy would lose those writes: run SELECT freshet.seize(%L, %s) here instead. Otherwise see that both shards have the same columns, copy them again, and call again', here.rows, buckets, released) END
-      USING ERRCODE = 'FR001', HINT = format('See that the receipt is for exactly these buckets. SELECT * FROM freshet.contents(%L) on both shards shows which rows differ. If none does, '
+      || coalesce(CASE WHEN partial = 0 AND here.rows > 0 THEN '. The columns of ' || freshet.partly_cached() || ' that are not cached count too. '
+        'If they are meant to differ, get another receipt after SET freshet.check_uncached = off on the old shard' END, '')
+      USING ERRCODE = 'FR001', HINT = format('See that both shards have this release''s set-up. SELECT * FROM freshet.digests(%L) on both shows which rows differ. If none does, '
         'the old shard was written to after the release: call freshet.seize there, and start the move again.', buckets);
-  ELSIF doubted AND rider <> freshet.rider(old_doubt, here.uncached) THEN
-    RAISE 'columns of % that are not cached differ from those that were released, and the % shard may have failed over, restarted or been upgraded since the copy began. '
-      'Run SELECT freshet.begin_copy(%) on both shards, copy every row again, and take with a new receipt from freshet.release. '
-      'But if this shard took the buckets before, copy nothing: run SELECT freshet.seize(%, %) here',
-      freshet.partly_cached(), CASE WHEN old_doubt THEN 'old' ELSE 'new' END, quote_literal(buckets), quote_literal(buckets), released
-      USING ERRCODE = 'FR001', HINT = format('SELECT * FROM freshet.digests(%L) on both shards shows which differ. Run the set-up again on a shard that lacks these functions.', buckets);
   END IF;
 END
 $$;
@@ -412,10 +442,14 @@ DECLARE
   wrote    boolean := pg_current_xact_id_if_assigned() IS NOT NULL;
   mine     freshet.ownership;
 BEGIN
+  -- A migration locks its table before Freshet's records, so the other order would deadlock with it.
+  IF freshet.checks_rows() AND NOT buckets <@ ARRAY(SELECT bucket FROM freshet.ownership WHERE owned) THEN
+    PERFORM freshet.lock_tables_to_move();
+  END IF;
   PERFORM freshet.begin_move(buckets);
-  IF (released > 0 AND (freshet.has_rider() OR receipt >> 32 = freshet.receipt(buckets, released, 0) >> 32)) IS NOT TRUE THEN
+  IF (released > 0 AND ((receipt # freshet.receipt(buckets, released, 0)) & ~freshet.partial_receipt()) >> 32 = 0) IS NOT TRUE THEN
     RAISE 'pass the receipt that freshet.release returned on the old shard for exactly these buckets; if that was NULL, call it there again'
-      USING HINT = 'If freshet.check_rows is off here, it must be off in that call too.';
+      USING HINT = 'Both shards need this release''s set-up.';
   END IF;
   SELECT * INTO mine FROM freshet.ownership WHERE bucket = ANY (buckets) AND NOT owned AND epoch >= released;
   IF mine.epoch = released THEN
@@ -431,13 +465,11 @@ BEGIN
     PERFORM freshet.check_copy(buckets, released, receipt);
   END IF;
   -- A take that a failover undoes can be repeated, as long as the rows are still here.
-  IF freshet.await_replicas() AND wrote THEN
+  IF NOT freshet.await_replicas() THEN
+    SET LOCAL freshet.moving = on;
+  ELSIF wrote THEN
     RAISE 'a failover could lose what this transaction has written; commit the copy, and call freshet.take in a transaction of its own'
       USING ERRCODE = 'active_sql_transaction';
-  ELSIF wrote THEN
-    SET LOCAL freshet.moving = on;
-    SET LOCAL freshet.copying = on;
-    SET LOCAL freshet.counts_on_commit = on;
   END IF;
   -- The claim follows just this release. So a later one, of which this shard cannot know, outranks it.
   RETURN freshet.claim(buckets, released, released + 1);

@@ -156,10 +156,36 @@ func TestAMoveWaitsForAReplicaThatIsDownUntilItIsCountedOut(t *testing.T) {
 	}
 }
 
-func TestAQuorumReleasesInOneCall(t *testing.T) {
-	t.Parallel()
-	shard := startMovable(t, pgtest.Options{Replicas: 2})
-	expectRelease(t, shard.Primary(), "{0}", "2")
+// Whatever the settings are at the call, a subscriber or an emptied list can end the commit's wait in a standby's place.
+func TestAReleaseDoesNotCountOnItsOwnCommitReachingAReplica(t *testing.T) {
+	for name, replicas := range map[string]int{"the only one is synchronous": 1, "a quorum": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shard := startMovable(t, pgtest.Options{Replicas: replicas})
+			primary := shard.Primary()
+			mover := pgtest.Connect(t, primary.DSN)
+			run(t, mover, "BEGIN")
+			for range 2 {
+				var receipt *int64
+				shardtest.Must(t, mover.QueryRow(t.Context(), "SELECT freshet.release('{0}')").Scan(&receipt))
+				if receipt != nil {
+					t.Fatal("got a receipt for a release that no replica has")
+				}
+				run(t, mover, "RESET ALL")
+			}
+			for _, replica := range shard.Members[1:] {
+				replica.Kill()
+			}
+			setStandbyNames(t, primary, "")
+			run(t, mover, "COMMIT")
+			expectError(t, primary, "SELECT freshet.release('{0}')", "only 0 of")
+			for _, replica := range shard.Members[1:] {
+				shardtest.Must(t, replica.Start(t.Context()))
+			}
+			shard.Settle()
+			expectRelease(t, primary, "{0}", "2")
+		})
+	}
 }
 
 // The other replica would do for a commit, but the shard cannot tell whether that one is marked out.
@@ -185,6 +211,7 @@ func TestAQuorumGivesNoReceiptUntilADeadReplicaIsCountedOutOrBack(t *testing.T) 
 
 	shardtest.Must(t, dead.Start(t.Context()))
 	shard.Settle()
+	expectRelease(t, primary, "{1}", "")
 	expectRelease(t, primary, "{1}", "3")
 }
 
@@ -198,25 +225,6 @@ func TestATakeThatIsRepeatedAfterWritesDoesNotAdviseToOverwriteThem(t *testing.T
 	expectError(t, to, take, "a new copy would lose those writes: run "+remedy)
 	expect(t, to, remedy, "3")
 	expect(t, to, take, "3")
-}
-
-func TestWithoutAQuorumOneCallIsEnoughOnlyIfCommitsWaitForEveryReplica(t *testing.T) {
-	t.Parallel()
-	shard := shardtest.Start(t, pgtest.Options{Replicas: 2})
-	shard.Spec.Shards[0].Acks = config.AcksPrimary
-	setUpMovable(shard)
-	primary := shard.Primary()
-	expectRelease(t, primary, "{0}", "")
-
-	both := fmt.Sprintf("ANY 2 (%s, %s)", shard.Members[1].Name, shard.Members[2].Name)
-	shard.Exec("ALTER SYSTEM SET synchronous_standby_names = '" + both + "'")
-	shard.Exec("SELECT pg_reload_conf()")
-	shardtest.AwaitSQL(t, primary, "SELECT current_setting('synchronous_standby_names') = '"+both+"'")
-	shardtest.Await(t, "a checkpoint shows that commits wait", func() bool {
-		shard.Exec("CHECKPOINT")
-		return pgtest.Value[bool](t, primary, "SELECT checkpoint_time > pg_conf_load_time() FROM pg_control_checkpoint()")
-	})
-	expectRelease(t, primary, "{1}", "3")
 }
 
 func TestTheManualsGrantsLetARoleMoveBuckets(t *testing.T) {

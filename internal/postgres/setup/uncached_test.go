@@ -1,6 +1,7 @@
 package setup_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -14,7 +15,9 @@ import (
 
 const (
 	beginCopy       = "SELECT freshet.begin_copy('{0}')"
-	uncachedDiffers = "columns of trips that are not cached differ"
+	uncachedDiffers = "The columns of trips that are not cached count too"
+	// cachedOnly is for a mover whose copy is not meant to have the other columns.
+	cachedOnly = "ALTER ROLE CURRENT_USER SET freshet.check_uncached = off"
 )
 
 // keysOnly is a store of two shards that does not cache a trip's status.
@@ -82,10 +85,12 @@ func TestAMoverThatLeavesAColumnOutGoesOnAfterFailoversByBeginningAgain(t *testi
 	_, failOld := startDoomed(t, 0, "INSERT INTO trips VALUES (0, 'left out')")
 	_, failNew := startDoomed(t, 1, asMover+"INSERT INTO trips VALUES (0)")
 	from, to := failOld(), failNew()
-	for _, m := range []*pgshard.Member{from, to} {
-		expectError(t, to, release(t, from, "{0}"), beginCopy+" on both shards")
-		pgtest.Exec(t, m, beginCopy)
-	}
+	expectError(t, to, release(t, from, "{0}"), uncachedDiffers)
+	pgtest.Exec(t, from, cachedOnly)
+	expectError(t, from, "SELECT freshet.release('{0}')", beginCopy+" on both shards")
+	pgtest.Exec(t, from, beginCopy)
+	expectError(t, to, release(t, from, "{0}"), beginCopy+" on both shards")
+	pgtest.Exec(t, to, beginCopy)
 	pgtest.Exec(t, to, asMover+"DELETE FROM trips")
 	take := release(t, from, "{0}")
 	expectError(t, to, take, copyDiffers)
@@ -108,7 +113,7 @@ func TestAWholeCopyIsTakenWithAReceiptFromAfterACrash(t *testing.T) {
 func TestAReceiptForPartlyCachedTablesIsForItsBucketsAlone(t *testing.T) {
 	t.Parallel()
 	from, to := start(t, keysOnly(), 0), start(t, keysOnly(), 1)
-	expectError(t, to, strings.Replace(release(t, from, "{0}"), "{0}", "{2}", 1), copyDiffers)
+	expectError(t, to, strings.Replace(release(t, from, "{0}"), "{0}", "{2}", 1), "for exactly these buckets")
 	for _, m := range []*pgshard.Member{from, to} {
 		pgtest.Exec(t, m, "ALTER ROLE CURRENT_USER SET freshet.check_rows = off")
 	}
@@ -124,5 +129,33 @@ func TestAMoveGoesOnWhileOnlyOneShardHasAColumnThatIsNotCached(t *testing.T) {
 	from, to := start(t, spec, 0), start(t, spec, 1)
 	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0, 'copied'); ALTER TABLE trips ADD fare bigint DEFAULT 7")
 	pgtest.Exec(t, to, asMover+"INSERT INTO trips VALUES (0, 'copied')")
+	expectError(t, to, release(t, from, "{0}"), "SET freshet.check_uncached = off")
+	pgtest.Exec(t, from, cachedOnly)
 	pgtest.Exec(t, to, release(t, from, "{0}"))
+}
+
+func TestACopyThatMissedAWriteToAColumnThatIsNotCachedIsRefused(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, keysOnly(), 0), start(t, keysOnly(), 1)
+	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0, 'later')")
+	pgtest.Exec(t, to, asMover+"INSERT INTO trips VALUES (0, 'copied')")
+	take := release(t, from, "{0}")
+	expectError(t, to, take, uncachedDiffers)
+	pgtest.Exec(t, to, asMover+"UPDATE trips SET status = 'later'")
+	// Each of the 32 bits for the rows counts.
+	for bit := range 32 {
+		expectError(t, to, fmt.Sprintf("%s # %d)", strings.TrimSuffix(take, ")"), int64(1)<<bit), copyDiffers)
+	}
+	expect(t, to, take, "3")
+}
+
+func TestNoNewReceiptIsMadeOfRowsThatChangedAfterTheirRelease(t *testing.T) {
+	t.Parallel()
+	from := start(t, keysOnly(), 0)
+	pgtest.Exec(t, from, "INSERT INTO trips VALUES (0, 'copied')")
+	release(t, from, "{0}")
+	pgtest.Exec(t, from, asMover+"DELETE FROM trips")
+	from.Kill()
+	shardtest.Must(t, from.Start(t.Context()))
+	expectError(t, from, "SELECT freshet.release('{0}')", "have changed since their release")
 }
