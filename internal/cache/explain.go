@@ -66,7 +66,7 @@ func (c *Cache) Explain(now clock.Instant, key string) Explanation {
 	case v == nil && l.Owner(slot, &meta) != nil && meta.Timeline != l.View(r.Shard).History.Timeline:
 		x.Reason = "the entry may be from beyond a failover's fork, so a read would fill it"
 	case v == nil:
-		x.Reason = "the entry was dropped by a move, a restore, a change to its table or freshet drop, so a read would fill it"
+		x.Reason = "the entry was dropped by a move, a restore, a change to its table, freshet drop, or a break in contact with the primary just after its fill, so a read would fill it"
 	case x.Served:
 		x.Reason = fmt.Sprintf("the entry reflects every write acknowledged over %v ago", now.Add(v.Usable()).Sub(answer.FreshUntil).Round(time.Millisecond))
 	case decided:

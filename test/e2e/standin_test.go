@@ -52,6 +52,11 @@ func TestAnotherNodeStandsInForKeepersThatLoseTheStore(t *testing.T) {
 		})
 		c.kept("trips:100")
 		c.warm("trips:2")
+		// A keeper's new connection may be the first sign of a rollback, which a fill outlives only once the primary has vouched for it:
+		// one answer shows the log that the feed must pass, and the next that the same log was still there afterwards.
+		c.awaitNewerProof()
+		c.awaitNewerProof()
+		c.warm("trips:3") // too late for that, so it need only stay right
 
 		for _, open := range heal {
 			open()
@@ -60,8 +65,24 @@ func TestAnotherNodeStandsInForKeepersThatLoseTheStore(t *testing.T) {
 			return complain(slices.Equal(status.Shards[0].Keepers, usual), "the keepers are %v", status.Shards[0].Keepers)
 		})
 		c.kept("trips:2")
+		c.kept("trips:100")
+		c.reads(c.client.GetStrict, "trips:3", tripRow(3, 0))
+		s.setRev(3, 1)
+		c.neverStale("trips:3", tripRow(3, 1))
 		s.await(s.Primary(), fmt.Sprintf("SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name ~ ':(probe|stream)' AND application_name !~ '^freshet:(%s):')",
 			strings.Join([]string{string(usual[0]), string(usual[1])}, "|")))
+	})
+}
+
+// awaitNewerProof waits until every node has a proof of the first shard from after this call.
+func (c *tier) awaitNewerProof() {
+	c.Helper()
+	called := time.Now()
+	asked := called
+	c.awaitStatus(func(status admin.Status) error {
+		proven := asked.Add(-status.Shards[0].HorizonAge) // at the earliest
+		asked = time.Now()
+		return complain(proven.After(called), "%s has no newer proof yet", status.Node)
 	})
 }
 
