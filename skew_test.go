@@ -156,5 +156,5 @@ func TestANewClientDoubtsANodeWhoseWallClockIsBehind(t *testing.T) {
 }
 
 func TestAPauseIsHiddenFromAClientThatHasNoClockToCompare(t *testing.T) {
-	knownbug.Assumed(t, "K7", readJustAfterAPause(t, time.Minute))
+	knownbug.Assumed(t, "K7", knownbug.ByChance(readJustAfterAPause(t, time.Minute)))
 }

@@ -135,7 +135,7 @@ func TestARowThatAnUnheardShardTakesWithoutItsTriggersIsNotCalledAbsent(t *testi
 	wrong.exec("ALTER ROLE freshet LOGIN")
 	c.remembersUnconfined(0, "trips")
 	c.neverStale("trips:1", tripRow(1, 0))
-	knownbug.Assumed(t, "removed-triggers", complain(err != nil || string(row) != absent, "a strict read called the row absent"))
+	knownbug.Assumed(t, "removed-triggers", knownbug.ByChance(complain(err != nil || string(row) != absent, "a strict read called the row absent")))
 }
 
 func TestATableWithoutTheInterlockTakesAnyRowAndHasNoAbsences(t *testing.T) {

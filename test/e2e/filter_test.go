@@ -79,7 +79,7 @@ func TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff(t *testing.T)
 
 func TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers(t *testing.T) {
 	t.Parallel()
-	knownbug.Assumed(t, "brief-filter", readAfterBriefFilter(t, skipTriggers, false))
+	knownbug.Assumed(t, "brief-filter", knownbug.ByChance(readAfterBriefFilter(t, skipTriggers, false)))
 }
 
 func TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger(t *testing.T) {

@@ -94,7 +94,7 @@ func TestReadsGoOnWithoutScoutsWhenThePrimaryDiesInsideARecord(t *testing.T) {
 	c := deploy(t, quorum)
 	c.shards[0].refuseScouts()
 	c.killPrimaryInsideARecord()
-	knownbug.Expect(t, "K9", c.inMemory("trips:1"))
+	knownbug.Expect(t, "K9", knownbug.ByChance(c.inMemory("trips:1")))
 }
 
 // killPrimaryInsideARecord warms trips:1 first, and returns once any proof from before the death is too old.

@@ -36,7 +36,7 @@ func TestADeposedPrimaryStopsReadsByAWriteAndNotByItsHousekeeping(t *testing.T) 
 		}
 		s.set(old, "autovacuum", "on")
 		s.await(old, "SELECT last_autoanalyze IS NOT NULL FROM pg_stat_user_tables WHERE relname = 'trips'")
-		knownbug.Expect(t, "housekeeping", c.firstRefusal("trips:1", tripRow(1, 1)))
+		knownbug.Expect(t, "housekeeping", knownbug.ByChance(c.firstRefusal("trips:1", tripRow(1, 1))))
 	})
 }
 

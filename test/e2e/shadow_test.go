@@ -269,5 +269,5 @@ func TestASessionLeavesFreshetBesideALongStatement(t *testing.T) {
 	batch.Exec(t.Context(), "UPDATE trips SET rev = 2 WHERE id = 3; DO 'BEGIN LOOP END LOOP; END'")
 	defer s.exec("SELECT pg_terminate_backend($1)", batch.PID())
 	s.await(s.Primary(), fmt.Sprintf("SELECT backend_xid IS NOT NULL FROM pg_stat_activity WHERE pid = %d", batch.PID()))
-	knownbug.Expect(t, "long-statement", read(rollout.Options{}))
+	knownbug.Expect(t, "long-statement", knownbug.ByChance(read(rollout.Options{})))
 }

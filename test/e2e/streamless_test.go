@@ -195,7 +195,7 @@ func TestAPrimaryWithoutReplicasOrAStreamServesBesideAStatementThatOnlyComputes(
 	c.restartNodes()
 	c.follows("riders:1", `{"id":1}`)
 	_, err := c.client.Get(t.Context(), "trips:1")
-	knownbug.Expect(t, "TW1", err)
+	knownbug.Expect(t, "TW1", knownbug.ByChance(err))
 	s.exec(fmt.Sprintf("SELECT pg_terminate_backend(%d)", job.PID()))
 	c.follows("trips:1", tripRow(1, 0))
 }

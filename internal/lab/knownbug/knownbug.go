@@ -2,6 +2,8 @@
 package knownbug
 
 import (
+	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,8 +17,8 @@ func (id ID) journal() string { return "journal/bugs/" + string(id) + ".md" }
 
 // Expect ends a test that has run a bug's trigger. broken describes the promise that was broken, or is nil.
 //
-// A bug that shows skips the test, or fails it if FRESHET_KNOWN_BUGS=fail. One that does not show
-// passes, since some triggers are races. Either way the known issues must list the bug.
+// A bug that shows skips the test, or fails it if FRESHET_KNOWN_BUGS=fail. One that does not show fails it, since
+// either the bug is fixed or the trigger is dead. The known issues must list the bug. Any other breach is the caller's to report.
 func Expect(t testing.TB, id ID, broken error) {
 	t.Helper()
 	if !strings.Contains(read(t, "docs/known-issues.md"), id.journal()) {
@@ -32,11 +34,18 @@ func Assumed(t testing.TB, id ID, broken error) {
 	end(t, id, broken)
 }
 
+var errMissed = errors.New("the trigger missed its moment")
+
+// ByChance wraps the outcome of a trigger that depends on timing. Its test passes if the bug does not show.
+func ByChance(broken error) error { return cmp.Or(broken, errMissed) }
+
 func end(t testing.TB, id ID, broken error) {
 	t.Helper()
 	switch {
+	case errors.Is(broken, errMissed):
+		t.Logf("known bug %s did not show this time", id)
 	case broken == nil:
-		t.Logf("known bug %s did not show; if it is fixed, make this an ordinary test", id)
+		t.Errorf("known bug %s did not show; if it is fixed, make this an ordinary test", id)
 	case os.Getenv("FRESHET_KNOWN_BUGS") == "fail":
 		t.Fatalf("known bug %s: %v", id, broken)
 	default:

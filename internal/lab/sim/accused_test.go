@@ -29,5 +29,5 @@ func TestAShardRecoversFromFiveQuickPromotions(t *testing.T) {
 	} else if violation != nil {
 		t.Fatal(violation)
 	}
-	knownbug.Expect(t, "accused-replica", broken)
+	knownbug.Expect(t, "accused-replica", knownbug.ByChance(broken))
 }

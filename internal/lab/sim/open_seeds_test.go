@@ -34,7 +34,7 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 				}
 				broken = violation
 			}
-			knownbug.Expect(t, bug.id, broken)
+			knownbug.Expect(t, bug.id, knownbug.ByChance(broken))
 		})
 	}
 }
