@@ -51,3 +51,17 @@ func (l listing) checkWithin(shard config.Shard) error {
 	}
 	return nil
 }
+
+// CheckLeader fails unless some address in the file says that a member has the leader key, and none says otherwise.
+func CheckLeader(ctx context.Context, node *config.Node, p *config.Patroni, name string) error {
+	listings, failures := listAll(ctx, node, p)
+	if !slices.Contains(failures, nil) {
+		return failures[0]
+	}
+	for i, l := range listings {
+		if failures[i] == nil && !(config.Member{Name: l.leader}).Named(name) {
+			return fmt.Errorf("the Patroni at %s does not have %s as its leader", p.APIs[i], name)
+		}
+	}
+	return nil
+}
