@@ -85,8 +85,8 @@ DECLARE
 BEGIN
   IF NOT native AND freshet.wal_timeline() = 1 AND freshet.backup_id() = 0 THEN
     RETURN true; -- It is a new cluster, from a dump or pg_upgrade.
-  ELSIF stayed AND blind AND freshet.replicas() = 0 THEN
-    RETURN true; -- The shard has no other member.
+  ELSIF stayed AND blind AND NOT moved AND freshet.replicas() = 0 AND NOT freshet.lacks_name_slot() THEN
+    RETURN true; -- The shard has no other member, and nothing tells this from a crash.
   ELSIF stayed AND blind AND NOT moved AND freshet.stayed_primary() THEN
     RETURN true; -- It had a clean restart, or the set-up's role has lost or gained the right to read files.
   ELSIF stayed AND freshet.directory_of(last) = freshet.directory_of(own) AND freshet.replicas() = 0 THEN

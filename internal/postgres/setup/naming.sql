@@ -42,13 +42,21 @@ EXCEPTION WHEN OTHERS THEN
 END
 $$;
 
--- Leaves both marks. A lone server admits itself under any name, and so is spared the slot.
+-- 1 if the last admission left a slot. A copy inherits this, though a base backup leaves the slot out.
+CREATE SEQUENCE IF NOT EXISTS freshet.named_by_slot MINVALUE 0;
+GRANT SELECT ON SEQUENCE freshet.named_by_slot TO PUBLIC;
+
+CREATE OR REPLACE FUNCTION freshet.lacks_name_slot() RETURNS boolean LANGUAGE sql
+  RETURN pg_sequence_last_value('freshet.named_by_slot') IS NOT DISTINCT FROM 1 AND NOT EXISTS (SELECT FROM freshet.name_slots());
+
+-- Leaves both marks.
 CREATE OR REPLACE FUNCTION freshet.name_directory() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT freshet.stayed_primary() THEN
     INSERT INTO freshet.unrecovered VALUES (now());
   END IF;
-  PERFORM freshet.set_name_slot(CASE WHEN freshet.holds_writes() AND freshet.place_id() = 0 AND freshet.replicas() > 0 THEN freshet.directory_name() END);
+  PERFORM freshet.set_name_slot(CASE WHEN freshet.holds_writes() AND freshet.place_id() = 0 THEN freshet.directory_name() END);
+  PERFORM setval('freshet.named_by_slot', (EXISTS (SELECT FROM freshet.name_slots()))::integer);
 END
 $$;

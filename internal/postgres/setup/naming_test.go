@@ -93,12 +93,36 @@ func TestNoSlotIsLeftForADroppedDatabaseOrWithoutTheInterlock(t *testing.T) {
 	expect(t, a, nameSlots, "0")
 }
 
-func TestALoneServerNeedsNoSlotToTakeWritesAfterACrash(t *testing.T) {
+func TestALoneServerTakesWritesAfterACrash(t *testing.T) {
 	t.Parallel()
-	a := setUpByOwner(t, 0, "REPLICATION").Primary()
-	expect(t, a, nameSlots, "0")
-	crashAndStart(t, a)
-	pgtest.Exec(t, a, write)
+	for attribute, slots := range map[string]string{"REPLICATION": "1", "NOREPLICATION": "0"} {
+		t.Run(attribute, func(t *testing.T) {
+			t.Parallel()
+			a := setUpByOwner(t, 0, attribute).Primary()
+			expect(t, a, nameSlots, slots)
+			crashAndStart(t, a)
+			pgtest.Exec(t, a, write)
+		})
+	}
+}
+
+func TestACopyOfALoneServerTakesNoWriteUnderARoleThatMayReadNoFile(t *testing.T) {
+	t.Parallel()
+	for _, attribute := range []string{"REPLICATION", "NOREPLICATION"} {
+		t.Run(attribute, func(t *testing.T) {
+			t.Parallel()
+			shard := setUpByOwner(t, 1, attribute)
+			shard.Exec("CREATE OR REPLACE FUNCTION freshet.replicas() RETURNS integer LANGUAGE sql IMMUTABLE RETURN 0") // The copy is no member.
+			if attribute == "REPLICATION" {                                                                             // The slot tells the copy even on the same port.
+				shard.Exec("CREATE OR REPLACE FUNCTION freshet.place_of(admission bigint) RETURNS bigint LANGUAGE sql IMMUTABLE RETURN 5432")
+			}
+			shard.Settle()
+			copied := shard.Members[1]
+			shardtest.Must(t, copied.RestartAsPrimary(t.Context()))
+			expect(t, copied, "freshet.replicas()", "0")
+			expectError(t, copied, write, held)
+		})
+	}
 }
 
 func TestAReplicaIsHeldOnceTheSetUpsRoleHasLostItsFileRights(t *testing.T) {
