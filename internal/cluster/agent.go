@@ -39,6 +39,8 @@ type agent struct {
 	prefix  string
 	process string
 	client  atomic.Pointer[clientv3.Client]
+	// endpoints are those that the client was made with. Cluster.reloading guards them.
+	endpoints []string
 
 	ctx       context.Context // ends with close
 	cancel    context.CancelFunc
@@ -82,6 +84,7 @@ func newAgent(c *Cluster, peers Peers) *agent {
 	a := &agent{
 		cluster: c, state: c.state, log: c.log, peers: peers,
 		prefix:    c.config.Load().Etcd.Prefix + "/",
+		endpoints: c.config.Load().Etcd.Endpoints,
 		process:   rand.Text(),
 		wake:      make(chan struct{}, 1),
 		startOver: make(chan struct{}, 1),
@@ -142,6 +145,9 @@ func (a *agent) upkeep(ctx context.Context, due *renewal) error {
 	if foreign {
 		return ErrOtherCluster
 	}
+	if err := a.cluster.HomeProblem(); errors.Is(err, ErrMoved) {
+		return err
+	}
 	if due != nil {
 		if err := a.replaceIfLapsed(ctx, *due); err != nil {
 			a.ownChores, a.sharedChores = Chores{}, Chores{} // they have no cause to wait once etcd is back
@@ -151,10 +157,10 @@ func (a *agent) upkeep(ctx context.Context, due *renewal) error {
 	}
 	// After a gap the renewal counts as soon as the records have been read again. A node that waited for the next would be adrift.
 	trusted := a.renewed.began != 0 && a.loads.Load() >= a.renewed.loadsDue
-	if err := a.ownChores.Run(ctx, a.putBackIfBehind, a.defendName, a.reviewDisplaced, a.publishRecord, a.announce); err != nil {
+	if err := a.ownChores.Run(ctx, a.putBackIfBehind, a.defendName, a.reviewDisplaced, a.publishRecord, a.announce, a.arrive, a.doubtForgotten); err != nil {
 		return err
 	}
-	if trusted {
+	if trusted && a.cluster.HomeProblem() == nil {
 		a.confirmed.Store(int64(a.renewed.began))
 	}
 	if due == nil {

@@ -272,7 +272,7 @@ func (c *Cluster) write(ctx context.Context, conditions []clientv3.Cmp, changes 
 		return nil
 	}
 	err := c.agent.commit(ctx, conditions, changes...)
-	if err != nil && !errors.Is(err, errRaced) && !errors.Is(err, errBehind) {
+	if err != nil && !errors.Is(err, errRaced) && !errors.Is(err, errBehind) && !errors.Is(err, ErrMoved) {
 		return fmt.Errorf("write to etcd (the change may still take effect): %w", err)
 	}
 	return err

@@ -15,7 +15,8 @@ func TestCommandsOnEitherSideOfAMoveToAnotherEtcdAllStand(t *testing.T) {
 	for _, busier := range []int{0, 1} {
 		t.Run(fmt.Sprint("more commands at node ", busier), func(t *testing.T) {
 			w := newWorld(t)
-			nodes := []*Cluster{w.joinWith("a", w.addr(), file("xyz", 1)), w.joinWith("b", w.addr(), file("xyz", 1))}
+			way := w.newRoute()
+			nodes := []*Cluster{w.joinWith("a", way.addr, file("xyz", 1)), w.joinWith("b", w.addr(), file("xyz", 1))}
 			a, b := nodes[0], nodes[1]
 			must(t, a.MarkOut(t.Context(), 0, "z", true))
 			eventually(t, "b has the mark", func() bool { return inService(b) == "xy" })
@@ -24,6 +25,7 @@ func TestCommandsOnEitherSideOfAMoveToAnotherEtcdAllStand(t *testing.T) {
 				must(t, c.Reconnect(t.Context(), w.config("a", w.addr(), store).Etcd))
 				eventually(t, "the node has moved", func() bool { return w.alive(string(c.self)) })
 			}
+			way.leadTo("") // or else it would close the old etcd, which would take no command
 			move(a)
 			eventually(t, "z is marked in", func() bool { return a.MarkOut(t.Context(), 0, "z", false) == nil })
 			must(t, b.SetBypass(t.Context(), bypassTrips, true))

@@ -200,6 +200,9 @@ func noteStopped(ctx context.Context, cfg *config.Etcd, names []placement.NodeID
 		return err
 	}
 	r := &s.records
+	if r.home.ClosedFor != "" {
+		return ErrMoved
+	}
 	listed, err := r.stillListed(names)
 	if err != nil {
 		return err
@@ -222,6 +225,11 @@ func noteStopped(ctx context.Context, cfg *config.Etcd, names []placement.NodeID
 			conditions, changes = append(conditions, a.unchanged(aliveKey(id), 0)), append(changes, remove(nodeKey(id)))
 		}
 		if err := write(conditions, changes...); err != nil {
+			return err
+		}
+	}
+	if next := r.home.withoutStopped(names...); len(next.Awaited) < len(r.home.Awaited) {
+		if err := write([]clientv3.Cmp{a.unchanged(homeKey, r.revisions[homeKey])}, next.changes()...); err != nil {
 			return err
 		}
 	}

@@ -291,13 +291,14 @@ func TestAMarkStandsIfEtcdOrSomeNodeHasRunThroughout(t *testing.T) {
 
 func TestEditsOnBothSidesOfAMoveToAnotherEtcdStopTheCluster(t *testing.T) {
 	w := newWorld(t)
-	first := w.addr()
-	a, b := w.joinWith("a", first, file("x", 1)), w.joinWith("b", first, file("x", 1))
+	first, way := w.addr(), w.newRoute()
+	a, b := w.joinWith("a", way.addr, file("x", 1)), w.joinWith("b", first, file("x", 1))
 	w.startEtcd()
 	move := func(c *Cluster) {
 		must(t, c.Reconnect(t.Context(), w.config("a", w.addr(), store).Etcd))
 		eventually(t, "the node has moved", func() bool { return w.alive(string(c.self)) })
 	}
+	way.leadTo("") // or else it would close the old etcd, which would take no edit
 	move(a)
 	for c, members := range map[*Cluster]string{a: "xy", b: "xz"} {
 		eventually(t, "the edit is taken", func() bool {

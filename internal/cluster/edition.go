@@ -65,10 +65,15 @@ type kept struct {
 	spec    config.Spec
 	// specs has the digests of that Spec and of those before it.
 	specs []string
+	// The rest is of their home.
+	homes              []placement.HomeID
+	residents, awaited []placement.NodeID
+	forgotten          bool
 }
 
 func (r *records) keep() kept {
 	k := kept{edition: r.edition, stored: maps.Clone(r.stored), decided: maps.Clone(r.decided), specs: append(slices.Clone(r.earlier), r.digest)}
+	k.homes, k.residents, k.awaited, k.forgotten = r.homes(), r.residents(), r.home.Awaited, r.home.Forgotten
 	if r.spec != nil {
 		k.spec = *r.spec
 	}
@@ -187,6 +192,9 @@ func (a *agent) found(ctx context.Context) error {
 // putBack gives etcd what it lacks of the records that this node has kept.
 func (a *agent) putBack(ctx context.Context) error {
 	if err := a.startAfresh(ctx); err != nil {
+		return err
+	}
+	if err := a.beginHome(ctx); err != nil {
 		return err
 	}
 	var changes, last []change

@@ -184,10 +184,17 @@ func (a *agent) operations(changes []change) (ops []clientv3.Op) {
 	return ops
 }
 
-// transact runs operations if the conditions hold, and then waits until the records show them.
+// transact runs operations if the conditions hold and the home is open, and then waits until the records show them.
 func (a *agent) transact(ctx context.Context, conditions []clientv3.Cmp, ops []clientv3.Op) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	var closed bool
+	a.state.read(func(r *records) {
+		closed, conditions = r.home.ClosedFor != "", append(slices.Clip(conditions), a.unchanged(homeKey, r.revisions[homeKey]))
+	})
+	if closed {
+		return ErrMoved
+	}
 	reply, err := a.client.Load().Txn(ctx).If(conditions...).Then(ops...).Commit()
 	switch {
 	case errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted:
@@ -203,16 +210,6 @@ func (a *agent) transact(ctx context.Context, conditions []clientv3.Cmp, ops []c
 			return a.state.await(ctx, func(r *records) bool { return r.revision >= reply.Header.Revision })
 		}
 	}
-	return nil
-}
-
-// redial turns to a client with other endpoints, credentials or certificates, if that one works.
-func (a *agent) redial(ctx context.Context, cfg *config.Etcd) error {
-	client, _, err := open(ctx, cfg)
-	if err != nil {
-		return err
-	}
-	_ = a.client.Swap(client).Close() // which ends its watch and its renewals; it reports only that
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/freshet/freshet/internal/config"
@@ -40,5 +41,5 @@ func Inspect(ctx context.Context, cfg *config.Node) (Inspection, error) {
 	}
 	found.Differences, found.Marked = cfg.Spec.Differences(*r.spec), marked(cfg.Spec.Following(*r.spec), r.marks)
 	found.Records = s.view.Load().Records
-	return found, r.checkStore(cfg, false)
+	return found, cmp.Or(r.checkStore(cfg, false), r.home.problem())
 }

@@ -43,6 +43,9 @@ func (a *agent) join(ctx context.Context, reached func()) error {
 	if err = errors.Join(err, unreadable); err != nil {
 		return err
 	}
+	if err := a.cluster.HomeProblem(); errors.Is(err, ErrMoved) {
+		return err
+	}
 	a.connected.Store(true)
 	a.running.Go(func() { a.follow(a.ctx) })
 	a.running.Go(func() { a.checkWatch(a.ctx) })
@@ -65,6 +68,7 @@ func (a *agent) join(ctx context.Context, reached func()) error {
 		func() error { return a.checkTripwire(ctx, alone) },
 		func() error { return a.claimName(ctx) },
 		func() error { return a.reviewDisplaced(ctx) },
+		func() error { return a.arriveAnew(ctx) },
 		func() (err error) {
 			if waits {
 				if err := cmp.Or(a.renew(ctx), a.defendName(ctx)); err != nil {
@@ -192,7 +196,7 @@ func (a *agent) persist(ctx context.Context, step func() error) error {
 	for tries := new(retries); ; {
 		err := step()
 		switch {
-		case err == nil, errors.Is(err, ErrNameInUse), errors.Is(err, ErrOtherCluster), errors.Is(err, ErrInvalid), refusesUser(err):
+		case err == nil, errors.Is(err, ErrNameInUse), errors.Is(err, ErrOtherCluster), errors.Is(err, ErrMoved), errors.Is(err, ErrInvalid), refusesUser(err):
 			return err
 		case errors.Is(err, errRaced):
 		case errors.Is(err, errBehind):

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -109,6 +110,7 @@ func (s *state) believeRecords(spec config.Spec) []protocol.Record {
 		believed[shard] = s.believed[key].Record
 		if believed[shard].Count == 0 {
 			believed[shard].Rivals = r.inherited(shard).claims(spec.Shards[shard])
+			believed[shard].Contested = r.edition.Founded != 0 // A node that has no etcd is the store's only one.
 		}
 	}
 	if len(s.lost) > 0 {
@@ -129,8 +131,11 @@ func (r *records) formerLists() (all map[keyspace.Shard][][]string) {
 	return all
 }
 
-// outdated says why the view is not what etcd has.
-func (s *state) outdated() error {
+// outdated says why the view's records may not be the latest.
+func (s *state) outdated() error { return cmp.Or(s.incomplete(), s.records.home.problem()) }
+
+// incomplete says why the view is not what etcd has.
+func (s *state) incomplete() error {
 	switch {
 	case s.foreign:
 		return ErrOtherCluster
@@ -211,7 +216,7 @@ func (s *state) planRecord(shard keyspace.Shard, plan recordPlan) (next change, 
 	key := r.primaryKey(shard)
 	record, err := plan(view.Standing(shard), r.primaries[key].Line)
 	read = map[string]int64{}
-	for _, key := range []string{key, specKey, decisionsKey, formerFileKey, formerShardKey(int(shard))} {
+	for _, key := range []string{key, homeKey, specKey, decisionsKey, formerFileKey, formerShardKey(int(shard))} {
 		read[key] = r.revisions[key]
 	}
 	return put(key, record), read, err

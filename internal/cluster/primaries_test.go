@@ -119,7 +119,7 @@ func TestAShardDoesNotInheritTheRecordOfARemovedOne(t *testing.T) {
 		name(t, a, 1, 1)
 		must(t, reload(a, w.config("a", w.addr(), routing+store)))
 		must(t, reload(a, w.config("a", w.addr(), routing+store+secondShard)))
-		if got := a.View().Records; !reflect.DeepEqual(got, []protocol.Record{first, {}}) {
+		if got := a.View().Records; !reflect.DeepEqual(got, []protocol.Record{first, {Contested: true}}) {
 			t.Fatalf("the records are %+v", got)
 		}
 	}

@@ -64,6 +64,8 @@ const (
 	// tripwireKey holds a tripwire, which is about one etcd and so is not put back. doubtedKey holds doubts.
 	tripwireKey = "vigil"
 	doubtedKey  = "doubted"
+	// homeKey holds a home, which is not put back either.
+	homeKey = "home"
 )
 
 func nodeKey(id placement.NodeID) string   { return nodesDir + string(id) }
@@ -163,7 +165,7 @@ func remove(key string) change { return change{key: key} }
 
 // counts reports whether the change makes a new edition.
 func (c change) counts() bool {
-	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && c.key != tripwireKey &&
+	return c.key != editionKey && c.key != decisionsKey && c.key != youngKey && c.key != tripwireKey && c.key != homeKey &&
 		!strings.HasPrefix(c.key, aliveDir) && !strings.HasPrefix(c.key, farewellsDir) && !strings.HasPrefix(c.key, pastDir) && !c.isPrimary()
 }
 
@@ -228,6 +230,7 @@ type records struct {
 	displaced []displacedNode
 	tripwire  tripwire
 	doubted   doubts
+	home      home
 
 	primaries map[string]storedRecord
 }
@@ -293,6 +296,8 @@ func (r *records) apply(c change) (err error) {
 		r.displaced, err = decodeOrZero[[]displacedNode](c.value)
 	case c.key == tripwireKey:
 		r.tripwire, err = decodeOrZero[tripwire](c.value)
+	case c.key == homeKey:
+		r.home, err = decodeOrZero[home](c.value)
 	case c.key == doubtedKey:
 		r.doubted, err = decodeOrZero[doubts](c.value)
 	case c.key == approvedKey:

@@ -60,11 +60,6 @@ type occasion struct {
 	replaces int
 }
 
-// Reconnect turns to other endpoints, credentials or certificates for etcd, if they work.
-func (c *Cluster) Reconnect(ctx context.Context, cfg *config.Etcd) error {
-	return c.agent.redial(ctx, cfg)
-}
-
 // Reload takes the database passwords from a newly loaded file, and offers its Spec to the cluster.
 func (c *Cluster) Reload(ctx context.Context, cfg *config.Node, publish Publish) (err error) {
 	c.reloading.Lock()

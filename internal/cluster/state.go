@@ -62,6 +62,7 @@ type state struct {
 	changed, recordsChanged, lostRecords chan struct{}
 	// changes is a protocol.Count, which moves too often to be in the view.
 	changes atomic.Int64
+	homes   atomic.Pointer[Homes]
 
 	mu      sync.Mutex
 	records records
@@ -139,7 +140,7 @@ func (s *state) adopt(changes []change) bool {
 		s.foreign = true
 		return false
 	}
-	if s.kept.edition != r.edition || slices.ContainsFunc(changes, change.counts) {
+	if s.kept.edition != r.edition || slices.ContainsFunc(changes, func(c change) bool { return c.counts() || c.key == homeKey }) {
 		s.kept = r.keep()
 	}
 	return true
@@ -156,6 +157,7 @@ func (s *state) derive(changes []change) {
 		view.Cluster = &identity
 	}
 	view.Decisions, view.Dispute = protocol.Count(r.edition.Decisions), r.dispute()
+	s.homes.Store(&Homes{IDs: r.homes(), InForce: r.home.problem() == nil})
 	if r.spec != nil {
 		view.FormerLists = r.formerLists()
 	}

@@ -197,6 +197,10 @@ func (a *agent) checkTripwire(ctx context.Context, alone bool) error {
 		}
 	}
 	a.log.Warn("etcd was restarted or restored while no node ran, so each shard needs an answer from every member, or freshet promoted")
+	return a.doubtRecords(ctx)
+}
+
+func (a *agent) doubtRecords(ctx context.Context) error {
 	return a.rewriteRecords(ctx, func(r *records) map[string]storedRecord {
 		doubted := r.believedRecords()
 		for key, record := range doubted {

@@ -475,3 +475,20 @@ func TestAReplicaOfAnUnlistedPrimaryIsTheReasonGiven(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrimaryThatACrashHasClosedEndsNoDoubt(t *testing.T) {
+	s := newSealed(t, config.AcksPrimary)
+	restored := s.config.Record.Doubt()
+	s.failOver(t)
+	s.samples[b].Interlock.Closed, s.samples[b].Interlock.Lapsed = true, true
+	s.samples[b].Started, s.samples[b].Resumed, s.samples[b].Held = 9, 200, 200
+	s.config.Record = restored
+	s.restartKeeper()
+	s.passProving(t, false)
+	s.wantAdmitted(t, -1)
+
+	// Nor does its later timeline count for nothing, once the others answer.
+	s.silent[a], s.samples[c].History = false, s.samples[a].History
+	s.passProving(t, false)
+	s.wantAdmitted(t, -1)
+}

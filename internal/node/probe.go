@@ -46,6 +46,7 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 	prober, failing := probe.New(target), false
 	defer prober.Close()
 	notices := notices{watchedAt: clock.Now(), began: clock.Now()}
+	var claim probe.Claim
 	logger := r.logger.With("member", target.Config().Name)
 	for r.ctx.Err() == nil {
 		if len(requests.waiting) == 0 {
@@ -65,6 +66,9 @@ func (r *runner) probeLoop(task *reactor.Task, member int, requests *requests) {
 		sample, err := prober.Ask(ctx, question)
 		if err == nil {
 			err = notices.exchange(ctx, r.node, prober)
+		}
+		if err == nil {
+			sample.Interlock.Company, err = r.company(ctx, &claim, prober)
 		}
 		if limit.Stop(); err != nil {
 			err = cmp.Or(context.Cause(ctx), err)

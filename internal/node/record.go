@@ -9,6 +9,8 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/postgres/probe"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -46,6 +48,15 @@ func (r *runner) WriteRecord(next protocol.Record) {
 			r.keeper.RecordWritten(now, err)
 		})
 	})
+}
+
+// company tells a member which record this keeper goes by, and returns what it shows of others. It comes before the keeper gets a sample.
+func (r *runner) company(ctx context.Context, claim *probe.Claim, prober *probe.Prober) (origin.Company, error) {
+	if r.node.config.Load().Etcd == nil {
+		return origin.Alone, nil
+	}
+	homes := r.node.cluster.Homes()
+	return claim.Exchange(ctx, prober, homes.IDs, r.record().Believed() && homes.InForce)
 }
 
 // takeRecord gives the keeper a view's record, unless it has a later one. It reports whether the view has the keeper's

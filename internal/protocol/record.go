@@ -33,6 +33,8 @@ type Record struct {
 	Former string `json:"former,omitempty"`
 	// Doubted says that etcd may have been restored, so a later record may have been lost.
 	Doubted bool `json:"doubted,omitempty"`
+	// Contested says that another cluster may have a record of the shard. Only the answers of all members can rule that out.
+	Contested bool `json:"contested,omitempty"`
 	// Seal is the primary's, and Unsealed lists the members that have not been seen with it.
 	Seal     origin.Seal `json:"seal,omitempty,string"`
 	Unsealed []string    `json:"unsealed,omitempty"`
@@ -66,7 +68,7 @@ const mostPassedOver = 16
 func (r Record) Equal(other Record) bool {
 	sameNaming := r.Server == other.Server && r.Former == other.Former && r.History.Equal(other.History) &&
 		slices.EqualFunc(r.PassedOver, other.PassedOver, Primary.Equal) && slices.Equal(r.Deposed, other.Deposed)
-	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Seal == other.Seal
+	sameStanding := r.Count == other.Count && r.Ordered == other.Ordered && r.Doubted == other.Doubted && r.Contested == other.Contested && r.Seal == other.Seal
 	sameRivals := slices.Equal(r.Rivals, other.Rivals) && slices.Equal(r.Usurpers, other.Usurpers)
 	return sameNaming && sameStanding && sameRivals && r.sameSeals(other) && slices.Equal(r.Successors, other.Successors)
 }
@@ -101,7 +103,7 @@ func (r Record) Believed() bool { return r.Server != "" && !r.Doubted }
 // Name returns the record with another primary, and the same Count.
 func (r Record) Name(server string, history wal.History) Record {
 	former := Primary{cmp.Or(r.Former, r.Server), r.History}
-	r.Server, r.Former, r.History, r.Ordered, r.Doubted = server, "", history, false, false
+	r.Server, r.Former, r.History, r.Ordered, r.Doubted, r.Contested = server, "", history, false, false, false
 	r.PassedOver = slices.DeleteFunc(slices.Clone(r.PassedOver), func(p Primary) bool { return !r.competes(p) })
 	deposed := r.Deposed
 	if history.Descends(former.History) && !slices.Contains(deposed, former.Server) {

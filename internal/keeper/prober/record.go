@@ -114,13 +114,19 @@ func (pr *Prober) AdmissionProblem(now clock.Instant) string {
 	if err := pr.recording.writeErr; err != nil {
 		return fmt.Sprint("the record of the primary cannot be changed, so a promoted member takes no writes: ", err)
 	}
+	if problem := pr.ledger.Leadership.CompanyProblem(); problem != "" {
+		return problem
+	}
 	for i, member := range pr.config.Spec.Members {
 		m := pr.ledger.Member(i)
 		switch {
 		case pr.ledger.PromotedWhileOut(i):
 			return fmt.Sprintf("member %s: %s", member.Name, promotedWhileOut)
 		case member.Out || !m.Interlock.Closed || !pr.Answering(now, i):
-		case i != pr.ledger.Leadership.NamedPrimary():
+		case m.Interlock.Lapsed && !pr.config.Record.Believed():
+			return fmt.Sprintf("member %s has restarted and is not admitted, so it takes no writes; it may have been deposed meanwhile, so start the other members, "+
+				"or run freshet promoted for the one that was the primary last", member.Name)
+		case i != pr.ledger.Leadership.NamedPrimary() || pr.config.Record.Doubted:
 			return fmt.Sprintf("member %s has been promoted and is not admitted, so it takes no writes; "+
 				"if it is the shard's one right primary, run: freshet promoted %d %[1]s", member.Name, pr.config.Shard)
 		default:

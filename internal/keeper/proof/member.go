@@ -63,6 +63,12 @@ func (m *Member) Tried() bool { return m.Sent != 0 || m.silentSince != 0 }
 
 func (m *Member) leads(history wal.History) bool { return m.Primary && m.History.Equal(history) }
 
+// promotedInThisRun reports whether the member has been promoted since it last started, and has never been admitted on that timeline.
+// One that merely starts as a primary may have been deposed while it was down.
+func (m *Member) promotedInThisRun() bool {
+	return m.Interlock.Closed && !m.Interlock.Lapsed && m.Resumed != 0 && m.Resumed <= m.History.Began()
+}
+
 // reachedSince reports whether a connection that was made since an instant has led to the server that gave the member's last
 // answer. An older one may be to a server that the address has left.
 func (m *Member) reachedSince(at clock.Instant) bool {

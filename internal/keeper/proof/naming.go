@@ -34,6 +34,10 @@ type namer struct{ *Ledger }
 
 func (n namer) next(formerLists [][]string) protocol.Record {
 	next := n.Leadership.record.Record
+	if n.Leadership.accompanied(origin.Claimed) || !next.Believed() && n.Leadership.accompanied(origin.Watched) {
+		next.Doubted, next.Contested = next.Server != "", true
+		return next
+	}
 	if i := n.candidate(formerLists); i >= 0 {
 		next = next.Name(n.servers[i], n.members[i].History)
 	}
@@ -74,7 +78,7 @@ func (n namer) mayName(i int) bool {
 		return i == n.Leadership.named() || n.supplants(i)
 	case believed:
 		return i != n.Leadership.NamedPrimary() && n.succeeds(i)
-	case m.Interlock.Closed && i != n.Leadership.NamedPrimary() && !n.Leadership.hasLost(i):
+	case m.promotedInThisRun() && !r.Contested && i != n.Leadership.NamedPrimary() && !n.Leadership.hasLost(i):
 		// Whomever a lost record named, that one has answered or could be deposed.
 		return n.count(func(j int) bool { return !n.Leadership.current(j) && !n.gone(j) }) == 0 && (n.leadsNewest(i) || n.hasWonAfterAll(i))
 	}
@@ -135,7 +139,7 @@ func (n namer) passOverLosers(next protocol.Record, named *Member) protocol.Reco
 func (n namer) supplants(i int) bool {
 	r, m := &n.Leadership.record, &n.members[i]
 	listed := n.listed(r.Server)
-	promoted := m.Interlock.Closed && !n.Leadership.hasLost(i)
+	promoted := n.Leadership.awaitsNaming(i) && !n.Leadership.hasLost(i)
 	if listed < 0 && promoted {
 		return !n.namedIsFollowed(i)
 	} else if listed < 0 {

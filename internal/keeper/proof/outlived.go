@@ -129,7 +129,7 @@ func (l *Leadership) outlived(i int) bool {
 	// The operator has taken the named one off the list, or left only this one in service, as after a recovery from the archive.
 	replaced := l.listed(r.Server) < 0 || l.Solo()
 	// It may be taking the shard's writes: with no interlock, by a record that has been lost, or as the named one at a new address.
-	mayBeInUse := !m.Interlock.Closed && (r.Seal == 0 || r.Doubted || m.leads(r.History))
+	mayBeInUse := !l.awaitsNaming(i) && (r.Seal == 0 || r.Doubted || m.leads(r.History))
 	if !m.Primary || onRecord || replaced || mayBeInUse || l.followedBySuccessor(i) {
 		return false
 	}

@@ -1,11 +1,13 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
@@ -71,12 +73,12 @@ func (l *Leadership) LeadsOnRecord(i int) bool {
 	return i == l.named() && !l.record.Ordered && l.count(takesWrites) == 0
 }
 
-// Admits returns the history under which a member may take writes, which is zero for all but the named one.
+// Admits returns the history under which a member may take writes, which is zero for all but the one that a believed record names.
 func (l *Leadership) Admits(i int) wal.History {
 	switch {
 	case flaw.On(flaw.Unrecorded) && l.members[i].Primary:
 		return l.members[i].History
-	case i == l.named() && !l.record.Ordered, flaw.On(flaw.AnyMember):
+	case i == l.named() && !l.record.Ordered && !l.record.Doubted, flaw.On(flaw.AnyMember):
 		return l.record.History
 	}
 	return wal.History{}
@@ -89,7 +91,7 @@ func (l *Leadership) Sealed() bool {
 		return false
 	}
 	shown := l.members[i].Interlock
-	return shown.Seal != 0 && shown.Seal == l.record.Seal && (!shown.Leaky || flaw.On(flaw.Leaky))
+	return shown.Company != origin.Claimed && shown.Seal != 0 && shown.Seal == l.record.Seal && (!shown.Leaky || flaw.On(flaw.Leaky))
 }
 
 // Covered reports whether the record can speak for this member.
@@ -128,11 +130,33 @@ func (l *Leadership) doubles(i int) bool {
 // named, as when it was split off on purpose, so its history is not the shard's until then or until a replica follows it.
 func (l *Leadership) Unadmitted(i int) bool {
 	r, m := &l.record, &l.members[i]
-	if !m.Primary || !m.Interlock.Closed || r.History.System == 0 || l.servers[i] == r.Server {
+	if !m.Primary || !l.awaitsNaming(i) || r.History.System == 0 || l.servers[i] == r.Server {
 		return false
 	}
 	followed := m.History.Equal(l.history) && !l.history.Equal(r.History)
 	return !followed
+}
+
+// awaitsNaming reports whether a member is a primary that takes no writes, and has taken none that the record does not know of.
+// A mere crash closes some servers, and a record that is not believed may have lost their naming.
+func (l *Leadership) awaitsNaming(i int) bool {
+	shown := l.members[i].Interlock
+	return shown.Closed && (!shown.Lapsed || l.record.Believed())
+}
+
+// accompanied reports whether a member shows keepers of another record. Either record could name a primary that the
+// other does not, so none comes to be believed beside another, and the later of two that are believed gives way.
+func (l *Leadership) accompanied(least origin.Company) bool {
+	return l.count(func(i int) bool { return l.current(i) && l.members[i].Interlock.Company >= least }) > 0
+}
+
+// CompanyProblem explains that another cluster keeps this one from naming a primary. It is empty otherwise.
+func (l *Leadership) CompanyProblem() string {
+	if l.record.Believed() || !l.accompanied(origin.Watched) {
+		return ""
+	}
+	return "nodes with another etcd or etcd.prefix use this shard, so these name no primary, and reads need an answer from every member; " +
+		"stop those nodes, or give them the same etcd"
 }
 
 // UnadmittedProblem explains Unadmitted to the operator.
@@ -184,7 +208,7 @@ func (l *Leadership) recordProblem() string {
 		return problem
 	}
 	if l.shard.Patroni != nil && !r.Believed() {
-		return unconfirmedProblem
+		return cmp.Or(l.CompanyProblem(), unconfirmedProblem)
 	}
 	if r.History.System == 0 || l.history.System == 0 || r.Allows(l.history) || flaw.On(flaw.Record) {
 		return ""

@@ -39,11 +39,16 @@ func (s Seals) Changed(later Seals) (tables []uint32) {
 type Interlock struct {
 	// Seal is zero unless the condition holds for every cached table, and for the shard's buckets.
 	Seal Seal
-	// Closed says that the member is a primary whose timeline has not been admitted, so it has acknowledged no such write on it.
+	// Closed says that the member is a primary that is not admitted, so it acknowledges no such write.
 	Closed bool
+	// Lapsed says that it is closed although its log has an admission for that timeline, so it may have acknowledged some.
+	// It has crashed or moved since, or is a copy of the server that was admitted.
+	Lapsed bool
 	// Leaky says that a copy of this primary could acknowledge a write after a promotion without being
 	// admitted, for example by committing a prepared transaction.
 	Leaky bool
 	// Admitting says that the probe's session holds the admission lock.
 	Admitting bool
+	// Company is looked for only while the keeper's record is not believed, and when the session first relies on it.
+	Company Company
 }

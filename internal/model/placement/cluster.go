@@ -25,3 +25,6 @@ func (c Cluster) Equal(other Cluster) bool {
 func (c Cluster) SharesDatabase(other Cluster) bool {
 	return slices.ContainsFunc(c.Databases, func(name DatabaseName) bool { return slices.Contains(other.Databases, name) })
 }
+
+// HomeID stands for a cluster's records for as long as they are under one prefix of one etcd.
+type HomeID string

@@ -36,6 +36,7 @@ type Backend interface {
 type Cluster interface {
 	View() *cluster.View
 	Connected() bool
+	HomeProblem() error
 	EtcdFull() bool
 	Differences(file config.Spec) []config.Difference
 	Obstacle() error

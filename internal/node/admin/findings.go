@@ -100,7 +100,9 @@ func (s Status) nodeFindings() (findings []Finding) {
 	add := func(problem, remedy string) {
 		findings = append(findings, Finding{Degraded, string(s.Node), problem, remedy})
 	}
-	if s.Etcd == EtcdUnreachable {
+	if s.Moving != "" {
+		add("it can admit no new primary and needs an answer from every member: "+s.Moving, "")
+	} else if s.Etcd == EtcdUnreachable {
 		add("it cannot reach etcd, so it can admit no new primary, needs an answer from every member, and does not see new marks, nodes or shards", "Repair etcd or the way to it, and restart no node meanwhile.")
 	}
 	if s.Etcd == EtcdFull {

@@ -51,6 +51,9 @@ func (s *Server) status() Status {
 	if cfg.TLS != nil {
 		status.CertificateExpires = cfg.TLS.Certificates[0].Leaf.NotAfter
 	}
+	if err := s.options.Cluster.HomeProblem(); err != nil {
+		status.Moving = err.Error()
+	}
 	if cfg.Etcd == nil {
 		status.Etcd = EtcdNone
 	} else if s.options.Cluster.EtcdFull() {

@@ -18,8 +18,10 @@ type Status struct {
 	Uptime  time.Duration    `json:"uptime_ns"`
 	Ready   bool             `json:"ready"`
 	Etcd    Etcd             `json:"etcd"`
-	Nodes   []NodeStatus     `json:"nodes"`
-	Bypass  cluster.Bypass   `json:"bypass"`
+	// Moving says why a move to another etcd keeps the node from the shards' records.
+	Moving string         `json:"moving,omitempty"`
+	Nodes  []NodeStatus   `json:"nodes"`
+	Bypass cluster.Bypass `json:"bypass"`
 	// Differences lists the first few settings in which the node's file and the cluster disagree, and
 	// Obstacle says why the cluster has not taken a file that every node has.
 	Differences []config.Difference `json:"differences,omitempty"`

@@ -28,6 +28,9 @@ const AnotherCluster protocol.Count = math.MaxInt64
 // clusterKey is the first key of the lock that names the cluster. It follows that of the budget locks.
 const clusterKey = 1179800393
 
+// fromNotices leaves out the locks of all but WAL senders, since any role can take one.
+const fromNotices = `FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND mode = 'ShareLock' AND pid IN (SELECT pid FROM pg_stat_get_wal_senders())`
+
 // noticeKeys returns the first keys of the locks for Decisions and for Changes.
 func noticeKeys(e protocol.Edition) (decisions, changes int32) {
 	decisions = int32(uint32(e.Cluster^e.Cluster>>32) >> 2 << 1)
@@ -55,17 +58,14 @@ func (n *Notices) Exchange(ctx context.Context, p *Prober, own protocol.Edition,
 	if decisions, changes := noticeKeys(own); look {
 		sql += fmt.Sprintf(`SELECT coalesce(max(objid::bigint) FILTER (WHERE classid = %[1]d), 0), coalesce(max(objid::bigint) FILTER (WHERE classid = %[2]d), 0),
   bool_or(classid = %[3]d AND objid <> %[1]d AND database = %[4]d)
-FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND mode = 'ShareLock'`, decisions, changes, clusterKey, p.session.database)
+`+fromNotices, decisions, changes, clusterKey, p.session.database)
 	}
 	if sql == "" {
 		return own, nil
 	}
-	conn := p.session.conn.Conn()
-	stop := context.AfterFunc(ctx, func() { socket.Abort(conn) })
-	r, err := p.session.exchange(ctx, []string{sql})
-	if intact := stop(); !intact || err != nil {
-		p.Close()
-		return own, cmp.Or(context.Cause(ctx), err)
+	r, err := p.aside(ctx, sql)
+	if err != nil {
+		return own, err
 	}
 	n.posted, n.session = own, p.session
 	if look {
@@ -79,4 +79,16 @@ FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND mode = 'ShareLock
 		}
 	}
 	return own, r.err
+}
+
+// aside runs statements between two probes. An error ends the session.
+func (p *Prober) aside(ctx context.Context, sql string) (*reply, error) {
+	conn := p.session.conn.Conn()
+	stop := context.AfterFunc(ctx, func() { socket.Abort(conn) })
+	r, err := p.session.exchange(ctx, []string{sql})
+	if intact := stop(); !intact || err != nil {
+		p.Close()
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return r, nil
 }

@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 const (
 	sealSQL = "SELECT freshet.seals();"
-	gateSQL = "SELECT freshet.unadmitted(), freshet.leaky(), current_setting('max_prepared_transactions') <> '0';"
+	gateSQL = `SELECT freshet.unadmitted(), freshet.leaky(), current_setting('max_prepared_transactions') <> '0',
+  coalesce(freshet.timeline_of(pg_sequence_last_value('freshet.admitted')), 0);`
 )
 
 // interlock reads origin.Interlock, and spares most probes all of it. The seal is taken with the fingerprint,
@@ -52,8 +54,9 @@ func (i *interlock) take(s *connection, r *reply, primary bool) {
 		i.Seal = i.seals.Whole()
 	}
 	if i.asksGate(s) {
-		row := r.row(3)
+		row := r.row(4)
 		i.Closed, i.Leaky = row[0] == "t", row[1] == "t"
+		i.Lapsed = i.Closed && wal.Timeline(r.number(row[3])) == s.history.Timeline
 		i.settled = primary && !i.Closed && !i.Leaky && row[2] == "f"
 	}
 }

@@ -1,0 +1,166 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/freshet/freshet/internal/model/placement"
+)
+
+// A cluster's records have one home: one prefix of one etcd. While nodes move to another, there are two copies:
+//
+//  1. Node a has moved, and b has not. The primary and b are cut off from the rest.
+//  2. A replica is promoted. Node a names it in the new etcd, and admits it.
+//  3. Node b reads the old etcd in place of that replica's answer, and serves the old primary's rows.
+//
+// So a new home is not in force until the old one has been closed, or every node has left it. Nobody reads or
+// writes a shard's record in a home that is not in force, and the nodes there count as out of touch with etcd.
+
+// formerHomes bounds home.Former.
+const formerHomes = 16
+
+// ErrMoved says that the cluster has left the etcd that a file names.
+var ErrMoved = errors.New("the cluster has moved to another etcd; give this file its etcd.endpoints. " +
+	"To come back, reload a running node with these, or stop all nodes and delete this etcd's keys under etcd.prefix")
+
+// home is the value of homeKey. A cluster that has never moved has none.
+type home struct {
+	ID placement.HomeID `json:"id,omitempty"`
+	// Former lists the homes that this one has replaced, the latest last.
+	Former []placement.HomeID `json:"former,omitempty"`
+	// Awaited lists the nodes that may still be using one of those.
+	Awaited []placement.NodeID `json:"awaited,omitempty"`
+	// Forgotten says that such a node has stopped, and so could not bring the records that it had seen there.
+	Forgotten bool `json:"forgotten,omitempty"`
+	// ClosedFor is the home that has replaced this one.
+	ClosedFor placement.HomeID `json:"closed_for,omitempty"`
+}
+
+// problem says why the home is not in force.
+func (h home) problem() error {
+	switch {
+	case h.ClosedFor != "":
+		return ErrMoved
+	case len(h.Awaited) > 0:
+		return fmt.Errorf("%w: nodes %q may still use an earlier etcd; reload them with this one's endpoints, "+
+			"or make sure that they have stopped and run freshet stopped with their names", ErrUnsettled, h.Awaited)
+	case h.Forgotten:
+		return errBehind
+	}
+	return nil
+}
+
+// without returns the home once some nodes are no longer awaited.
+func (h home) without(arrived func(placement.NodeID) bool) home {
+	h.Awaited = slices.DeleteFunc(slices.Clone(h.Awaited), arrived)
+	return h
+}
+
+// withoutStopped is without, for nodes whose memory is gone.
+func (h home) withoutStopped(ids ...placement.NodeID) home {
+	next := h.without(func(id placement.NodeID) bool { return slices.Contains(ids, id) })
+	next.Forgotten = h.Forgotten || len(next.Awaited) < len(h.Awaited)
+	return next
+}
+
+// changes stores the home. The tally makes a read of the records notice.
+func (h home) changes() []change { return []change{put(homeKey, h), tally()} }
+
+func (r *records) homeID() placement.HomeID {
+	return cmp.Or(r.home.ID, placement.HomeID(strconv.FormatInt(r.edition.Founded, 10)))
+}
+
+func (r *records) homes() []placement.HomeID { return append(slices.Clone(r.home.Former), r.homeID()) }
+
+// residents lists the nodes that may be using this home or an earlier one.
+func (r *records) residents() []placement.NodeID {
+	ids := slices.AppendSeq(slices.Clone(r.home.Awaited), maps.Keys(r.nodes))
+	for _, node := range r.displaced {
+		ids = append(ids, node.ID)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// nextHome returns a home to replace that of the kept records.
+func (k kept) nextHome() home {
+	return home{ID: placement.HomeID(rand.Text()), Former: remember(nil, k.homes, formerHomes), Awaited: k.residents, Forgotten: k.forgotten}
+}
+
+// Homes is where the records are and have been.
+type Homes struct {
+	// IDs ends with the present one.
+	IDs     []placement.HomeID
+	InForce bool
+}
+
+// Homes is as of the latest view.
+func (c *Cluster) Homes() *Homes { return c.state.homes.Load() }
+
+// HomeProblem says why a move to another etcd keeps this node from the shards' records, if one does.
+func (c *Cluster) HomeProblem() (err error) {
+	c.state.read(func(r *records) { err = r.home.problem() })
+	return err
+}
+
+// amendHome stores what a plan makes of the home, if it reports a change.
+func (a *agent) amendHome(ctx context.Context, plan func(*records) (home, bool)) error {
+	var next home
+	var changed bool
+	var revision int64
+	a.state.read(func(r *records) {
+		next, changed = plan(r)
+		revision = r.revisions[homeKey]
+	})
+	if !changed {
+		return nil
+	}
+	return a.commit(ctx, unchangedAll(a.prefix, map[string]int64{homeKey: revision}), next.changes()...)
+}
+
+// beginHome comes before the records are put back into an etcd that has none of them. That may have been emptied,
+// but its address may also have come to lead to another etcd, while some nodes are still connected to the old one.
+func (a *agent) beginHome(ctx context.Context) error {
+	return a.amendHome(ctx, func(r *records) (home, bool) {
+		k := a.state.kept
+		return k.nextHome(), r.home.ID == "" && r.edition.Founded != k.edition.Founded && k.outranks(r)
+	})
+}
+
+// arrive strikes this node off those that are awaited, once etcd has all that it knows.
+func (a *agent) arrive(ctx context.Context) error {
+	self := a.cluster.self
+	return a.amendHome(ctx, func(r *records) (home, bool) {
+		return r.home.without(func(id placement.NodeID) bool { return id == self }), slices.Contains(r.home.Awaited, self) && a.state.incomplete() == nil
+	})
+}
+
+// arriveAnew does the same for a node that starts, and so knows nothing.
+func (a *agent) arriveAnew(ctx context.Context) error {
+	return a.amendHome(ctx, func(r *records) (home, bool) {
+		return r.home.withoutStopped(a.cluster.self), slices.Contains(r.home.Awaited, a.cluster.self)
+	})
+}
+
+// doubtForgotten puts a home in force whose records may lack a naming.
+func (a *agent) doubtForgotten(ctx context.Context) error {
+	var found home
+	a.state.read(func(r *records) { found = r.home })
+	if !found.Forgotten || len(found.Awaited) > 0 {
+		return nil
+	}
+	if err := a.doubtRecords(ctx); err != nil {
+		return err
+	}
+	return a.amendHome(ctx, func(r *records) (home, bool) {
+		next := r.home
+		next.Forgotten = false
+		return next, next.ID == found.ID && a.state.incomplete() == nil && len(r.believedRecords()) == 0
+	})
+}

@@ -1,0 +1,173 @@
+package cluster
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/freshet/freshet/internal/model/placement"
+	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
+)
+
+// readRecord is a keeper's read of shard 0's record.
+func readRecord(c *Cluster) (protocol.Record, error) {
+	view, err := c.agent.confirm(context.Background(), retryEvery)
+	if err != nil {
+		return protocol.Record{}, err
+	}
+	return view.Records[0], nil
+}
+
+func tryNaming(c *Cluster, server string) error {
+	was := c.View().Standing(0)
+	next := was.Record.Name(server, wal.History{})
+	next.Count++
+	return c.WriteRecord(context.Background(), 0, was, next)
+}
+
+func (w *world) awaitNaming(c *Cluster, server string) {
+	w.t.Helper()
+	eventually(w.t, server+" is named", func() bool { return tryNaming(c, server) == nil })
+}
+
+// awaitTrust fails if a node believes any other record on the way.
+func (w *world) awaitTrust(c *Cluster, server string) {
+	w.t.Helper()
+	eventually(w.t, "the record is trusted", func() bool {
+		record, err := readRecord(c)
+		if record.Believed() && record.Server != server {
+			w.t.Fatalf("node %s trusts a record that names %s, though %s has been named since", c.self, record.Server, server)
+		}
+		return err == nil && record.Believed()
+	})
+}
+
+func (w *world) moveTo(c *Cluster, addr string) {
+	w.t.Helper()
+	must(w.t, c.Reconnect(w.t.Context(), w.config("a", addr, store).Etcd))
+}
+
+func trustsNothing(t *testing.T, c *Cluster) {
+	t.Helper()
+	if record, _ := readRecord(c); record.Believed() {
+		t.Fatalf("node %s trusts the record %+v", c.self, record)
+	}
+	if tryNaming(c, "z") == nil {
+		t.Fatalf("node %s has named a primary", c.self)
+	}
+}
+
+// aboutToMove returns two nodes whose record names x, and the first one's way to their etcd. It then starts another etcd.
+func aboutToMove(t *testing.T) (w *world, a, b *Cluster, way *route) {
+	w = newWorld(t)
+	way = w.newRoute()
+	a, b = w.joinWith("a", way.addr, store), w.join("b")
+	w.settle(a, b)
+	w.awaitNaming(a, "x")
+	w.startEtcd()
+	return w, a, b, way
+}
+
+func TestNoNodeTrustsTheRecordInAnEtcdThatAnotherHasLeft(t *testing.T) {
+	for _, target := range []string{"empty", "a copy"} {
+		t.Run(target, func(t *testing.T) {
+			w, a, b, old := aboutToMove(t)
+			if target == "a copy" {
+				all, err := b.agent.client.Load().Get(t.Context(), "/", clientv3.WithPrefix())
+				must(t, err)
+				for _, kv := range all.Kvs {
+					if kv.Lease == 0 {
+						_, err := w.client.Put(t.Context(), string(kv.Key), string(kv.Value))
+						must(t, err)
+					}
+				}
+			}
+			w.moveTo(a, w.addr())
+			w.awaitNaming(a, "y")
+			trustsNothing(t, b)
+			if b.MarkOut(t.Context(), 0, "s0m1", true) == nil || OrderThroughEtcd(t.Context(), w.config("c", old.addr, store), 0, "s0m1") == nil {
+				t.Error("the old etcd has taken a command")
+			}
+			if _, err := w.tryJoin(t.Context(), w.config("c", old.addr, store)); err == nil || !strings.Contains(err.Error(), "has moved") {
+				t.Errorf("a start with the old file gave %v", err)
+			}
+			w.moveTo(b, w.addr())
+			w.awaitTrust(b, "y")
+		})
+	}
+}
+
+func TestANodeThatGoesBackToTheOldEtcdTakesTheRecordWithIt(t *testing.T) {
+	w, a, b, old := aboutToMove(t)
+	w.moveTo(a, w.addr())
+	w.moveTo(b, w.addr())
+	w.awaitNaming(b, "y")
+	w.moveTo(a, old.addr)
+	w.awaitTrust(a, "y")
+	trustsNothing(t, b)
+	w.moveTo(b, old.addr)
+	w.awaitTrust(b, "y")
+}
+
+func TestAnotherAddressOfTheSameEtcdLeavesNoNodeBehind(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.join("a"), w.join("b")
+	w.awaitNaming(a, "x")
+	w.join("dead").Close()
+	w.moveTo(a, w.newRoute().addr)
+	w.awaitTrust(a, "x")
+	w.awaitTrust(b, "x")
+}
+
+func TestAnEtcdThatCouldNotBeClosedKeepsTheRecordUntilItsLastNodeHasLeft(t *testing.T) {
+	for _, by := range []string{"a reload", "its address"} {
+		for _, end := range []string{"moves", "restarts", "is stopped"} {
+			t.Run("by "+by+", and the other "+end, func(t *testing.T) {
+				w, a, b, way := aboutToMove(t)
+				if by == "a reload" {
+					way.leadTo("")
+					w.moveTo(a, w.addr())
+				} else {
+					way.leadTo(w.addr())
+				}
+				eventually(t, "the node has moved", func() bool { return w.alive("a") && w.has(primariesDir+"0") })
+				trustsNothing(t, a)
+				w.awaitNaming(b, "y")
+				switch end {
+				case "moves":
+					w.moveTo(b, w.addr())
+					w.awaitTrust(a, "y")
+					return
+				case "restarts":
+					b.Close()
+					w.join("b")
+				default:
+					b.Close()
+					must(t, NoteStopped(t.Context(), w.config("a", w.addr(), store).Etcd, []placement.NodeID{"b"}))
+				}
+				eventually(t, "the record is doubted", func() bool {
+					record, _ := readRecord(a)
+					if record.Believed() {
+						t.Fatal("the node trusts a record that lacks a naming")
+					}
+					return record.Doubted
+				})
+			})
+		}
+	}
+}
+
+func TestAnEtcdThatWasOutOfReachIsClosedWhenItReturns(t *testing.T) {
+	w, a, b, way := aboutToMove(t)
+	old := way.target
+	way.leadTo("")
+	w.moveTo(a, w.addr())
+	way.leadTo(old)
+	eventually(t, "the old etcd is closed", func() bool {
+		_, err := readRecord(b)
+		return err != nil && strings.Contains(err.Error(), "has moved")
+	})
+}
