@@ -162,3 +162,35 @@ func TestWhileListsDifferNoFillIsServedFromPastAForkThatItsReplicaHasFollowed(t 
 	d.samples[c].History = d.samples[b].History
 	fill("trips:2", 120)
 }
+
+// The replicas replay nothing, so the primary fills. It shows a commit that it has not flushed, and falls silent.
+// It then restarts without that commit, and the replicas receive other log in its place.
+func TestTheNextRunsLogDoesNotConfirmAFillOfAnUnflushedCommit(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		d := &distant{script: newScript(config.AcksQuorum, "a", "b", "c")}
+		d.Keeper = New(d.now, d.config, 1, d)
+		for i := range d.samples {
+			d.samples[i].Locked, d.samples[i].Catalog = origin.Locks{true, true}, tripsIn(1)
+		}
+		d.pass(2 * time.Second)
+		d.reach(a, 120)
+		d.samples[b].Held, d.samples[c].Held = 120, 120
+		d.pass(5 * time.Second)
+		d.samples[a].Inserted = 150
+		d.samples[a].Snapshot.Next++
+		d.silent[a] = true
+		if d.fillAnew(t, 150); d.filling() != a {
+			t.Fatalf("member %d got the lease", d.filling())
+		}
+		d.pass(450 * time.Millisecond)
+		if d.reach(a, 200); restarts {
+			d.samples[a].Started += 10
+		}
+		d.samples[b].Held, d.samples[c].Held = 200, 200
+		d.pass(200 * time.Millisecond)
+		d.silent[a] = false
+		if d.pass(200 * time.Millisecond); d.served("trips:1") == restarts {
+			t.Errorf("the primary has restarted: %t; its fill was served: %t", restarts, d.served("trips:1"))
+		}
+	}
+}

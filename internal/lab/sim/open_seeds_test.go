@@ -6,7 +6,6 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sim/check"
-	"github.com/freshet/freshet/internal/lab/sim/pgmodel"
 )
 
 // These bugs have no directed history yet. A change of timing can move a seed off its bug, so a pass does not show a fix.
@@ -36,14 +35,5 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 			}
 			knownbug.Expect(t, bug.id, knownbug.ByChance(broken))
 		})
-	}
-}
-
-func TestTheNextRunsLogDoesNotConfirmAFillOfAnUnflushedCommit(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{17704912, 17877310} {
-		if result := runSeed(longMigration(pgmodel.Quorum), seed); result.Violation != nil {
-			t.Errorf("seed %d: %v", seed, result.Violation)
-		}
 	}
 }
