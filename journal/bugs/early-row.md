@@ -1,9 +1,19 @@
-# early-row: A row is served before the synchronous replica has it (open)
+# early-row: A row was served before the synchronous replica had it
 
-Seed 17849954 of `TestOneSynchronousReplicaAmidOtherFaults` fails at abfb9ad. `TestSeedsOfOpenBugs` keeps it.
+## Found by
+The simulator: seed 17849954 of `TestOneSynchronousReplicaAmidOtherFaults` at abfb9ad.
 
-1. The primary waits for replica A alone. A commit reaches only B, and a fill from B is rightly held back.
-2. A, which the keeper had not heard for 2 s, answers again and is then cut off from the primary.
-3. At the primary's next answer `Durability.Secures` is false, so the fill is published. A promotion of A would take the row back.
+## How it showed
+The primary waited for replica A alone, and a commit reached only B. A, unheard for 2 s, answered and was then cut off. At the primary's next answer a fill from B was published.
 
-The primary's list had not changed. `borrowsName` took the name for borrowed: A had no receiver, and its `idleSince` was 2 s old, so `borrowTime` seemed to have passed. The seed passes at e8218b0, which may be only timing.
+## Cause
+A had no receiver at two answers 2 s apart, so its name seemed borrowed, and that lifted the limits.
+
+## Fix
+That of [D201](D201.md).
+
+## Cost
+None besides.
+
+## Test
+`TestADoubtAboutTheQuorumLiftsNoLimit`, "the replica is heard only before and after its connection", replaces the seed. It failed before.

@@ -9,6 +9,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/keeper/proof"
 	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
 var errNoAnswer = errors.New("it does not answer")
@@ -119,15 +120,16 @@ func (pr *Prober) MemberProblem(now clock.Instant, member int) string {
 		return "it has replayed nothing new from the primary, so its log may be another; make it follow the primary, with its member's name as application_name, or rebuild it" + proof.MayHoldWrites
 	case pr.ledger.Durability.Quorum() && !pr.ledger.Witness(member):
 		return "it has not caught up since it started"
-	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Secures() && !pr.ledger.Durability.Quorum():
+	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Downgraded() && pr.ledger.Durability.NameBorrowed():
+		return "a standby or a subscription may be following it under another member's name, so it is treated as under acks: primary; " +
+			"see pg_stat_replication, give each its own application_name, and end any lost connection with pg_terminate_backend"
+	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Pending():
 		return "its commits have not yet been seen to wait for synchronous_standby_names, so reads need its answer; if this lasts, run CHECKPOINT and make some writes, or set the shard up as a superuser"
 	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Newest().At.Sub(pr.ledger.Within(pr.ledger.Durability.Secure()).At) > CurrentLag:
 		return "the replicas in its synchronous_standby_names are not seen to have all its log, so the rows that this may change are refused; " +
 			"repair them, or change the list; if its commits do return, run the output of freshet setup again"
-	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Downgraded() && pr.ledger.Member(member).WeakCommits:
-		return "synchronous_commit is neither on nor remote_apply, so it is treated as under acks: primary"
-	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Downgraded() && pr.ledger.Durability.NameBorrowed():
-		return "a standby follows it under another member's name, so it is treated as under acks: primary; give each its own application_name"
+	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Downgraded() && pr.ledger.Member(member).Commits != origin.CommitsWait:
+		return pr.ledger.Member(member).Commits.Problem()
 	case pr.ledger.Leadership.IsPrimary(member) && pr.ledger.Durability.Downgraded():
 		return "synchronous_standby_names does not name only members in service, so it is treated as under acks: primary"
 	}

@@ -41,7 +41,6 @@ func (c *Continuity) checkReplicas(primary *Member, next *protocol.Incarnation, 
 			continue
 		}
 		c.confirmSupply(i, primary)
-		c.learnSender(i, primary)
 		s := &m.divergence
 		ahead := c.verify(m, primary)
 		if ahead || m.History.Equal(c.leadership.history) && !kept(s) {

@@ -59,7 +59,8 @@ func TestAPositionIsSecureOnceThePrimarysListIsSatisfied(t *testing.T) {
 	} {
 		s := newStory(t, config.AcksQuorum)
 		s.samples[p].SyncStandbys, s.samples[p].SyncRule, s.samples[p].Standbys = c.names, c.rule, c.standbys
-		s.probe(p)
+		s.samples[a].Receiver, s.samples[b].Receiver = 1, 2
+		s.rounds(p, a, b)
 		s.move(p, 200)
 		s.move(a, 120)
 		s.move(b, 150)

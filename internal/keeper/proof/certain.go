@@ -34,13 +34,7 @@ func (d *Durability) learnCertain(member int, satisfied wal.LSN) {
 	if c.needs != p.needs || !slices.Equal(c.awaited, p.awaited) {
 		c.pending, c.awaited, c.needs = nil, p.awaited, p.needs
 	}
-	everywhere := wal.Never
-	for i := range d.members {
-		if !d.shard.Members[i].Out && (i != d.continuity.leader || d.leadership.IsReplica(i)) {
-			everywhere = min(everywhere, d.continuity.holds(i))
-		}
-	}
-	c.through = max(c.through, min(everywhere, satisfied))
+	c.through = max(c.through, min(d.everywhere(), satisfied))
 	for _, s := range c.pending {
 		if d.leadership.IsPrimary(member) && s.at <= d.members[member].Sent {
 			c.through = max(c.through, s.lsn)
@@ -52,7 +46,18 @@ func (d *Durability) learnCertain(member int, satisfied wal.LSN) {
 	}
 }
 
-// Certain returns how far strict reads may see the log under acks: quorum. While that is not in force, they
+// everywhere returns how much of the log every replica in service holds.
+func (d *Durability) everywhere() wal.LSN {
+	lsn := wal.Never
+	for i := range d.members {
+		if !d.shard.Members[i].Out && (i != d.continuity.leader || d.leadership.IsReplica(i)) {
+			lsn = min(lsn, d.continuity.holds(i))
+		}
+	}
+	return lsn
+}
+
+// Certain returns how far strict reads may see the log under acks: quorum. Where commits wait for no replica by name, they
 // may see all that the primary has.
 func (d *Durability) Certain() wal.LSN {
 	if !d.Secures() {

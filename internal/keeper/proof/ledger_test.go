@@ -203,7 +203,7 @@ func TestSeveralProofsWaitForALateStream(t *testing.T) {
 
 func TestAQuorumWhoseCommitsDoNotWaitFallsBackToAskingEveryone(t *testing.T) {
 	s := newStory(t, config.AcksQuorum)
-	s.samples[p].WeakCommits = true
+	s.samples[p].Commits = origin.CommitsWeak
 	s.probe(p)
 	s.provesNothing(a, b)
 	s.proves(100, p, a, b)

@@ -25,6 +25,8 @@ type process struct {
 // lingers until wal_sender_timeout under the member's name, but can acknowledge nothing more.
 type link struct {
 	receiver, sender process
+	// receiverAt is when the receiver was first seen.
+	receiverAt clock.Instant
 	// They have been seen together since an instant, and steady says that this was for steadyAfter.
 	since  clock.Instant
 	steady bool
@@ -44,7 +46,7 @@ func (k *link) noteReceiver(now clock.Instant, receiver process) {
 	if k.steady {
 		k.ended = append(k.ended, endedSender{k.sender, now})
 	}
-	*k = link{receiver: receiver, ended: k.ended}
+	*k = link{receiver: receiver, receiverAt: now, ended: k.ended}
 }
 
 // noteSender takes the only live connection with the member's name, and an instant since which both servers have answered.

@@ -51,9 +51,8 @@ type Member struct {
 	// inherited is how much it was known to have of the log of the primary's run before this one.
 	inherited wal.LSN
 
-	link link
-	// idleSince is when the primary was first seen with a standby of its name, while it followed nobody.
-	idleSince clock.Instant
+	link  link
+	claim claim
 }
 
 func (m *Member) suspect(now clock.Instant) { m.suspectSince, m.target, m.caughtUp = now, 0, false }

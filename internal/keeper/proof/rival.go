@@ -52,7 +52,8 @@ func (l *Ledger) Rival(i int) bool {
 
 // acknowledgesUnseen reports whether a primary needs no member in service for a commit. Such a one would show it by its history.
 func (l *Ledger) acknowledgesUnseen(m *Member) bool {
-	return m.SyncPending || m.CanAcknowledge() && (!m.WaitsForStandbys() || slices.ContainsFunc(m.SyncStandbys, l.stranger))
+	byOthers := slices.ContainsFunc(m.SyncStandbys, l.stranger) || slices.ContainsFunc(m.Subscribers, m.Lists)
+	return m.SyncPending || m.CanAcknowledge() && (!m.WaitsForStandbys() || byOthers)
 }
 
 // Reverted reports whether the history's last primary now leads another history. It was not deposed, but restored or replaced,

@@ -66,16 +66,6 @@ func (r *roster) sameServer(i int) int {
 	return -1
 }
 
-// standbyOf returns the connection to a server that has the name of member i.
-func (r *roster) standbyOf(server *Member, i int) (origin.Standby, bool) {
-	for _, standby := range server.Standbys {
-		if r.shard.Members[i].Named(standby.Name) {
-			return standby, true
-		}
-	}
-	return origin.Standby{}, false
-}
-
 // Silent notes that a member's probe has failed, or has been unanswered for long.
 func (r *roster) Silent(i int, now clock.Instant) {
 	if m := &r.members[i]; m.silentSince == 0 {

@@ -64,7 +64,7 @@ func (l *Ledger) proveByQuorum(needed int) (Proof, string) {
 	// Any that were asked since will do. Those with the least log leave out commits that still wait for a replica.
 	witnesses = slices.DeleteFunc(witnesses, func(m *Member) bool { return m.Sent < at })
 	slices.SortFunc(witnesses, func(a, b *Member) int { return cmp.Compare(a.Held, b.Held) })
-	return Proof{At: at, Through: witnesses[needed-1].Held}, ""
+	return Proof{At: at, Through: max(witnesses[needed-1].Held, l.Durability.acknowledged)}, ""
 }
 
 // AdriftProblem explains Adrift to the operator.

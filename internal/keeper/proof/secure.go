@@ -3,7 +3,6 @@ package proof
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -31,6 +30,8 @@ type Durability struct {
 	policy commitPolicy
 	// The policy's list of standbys is seen to be satisfied up to secure.
 	secure wal.LSN
+	// acknowledged is how far the primary has shown it to be satisfied by any connections, members or not.
+	acknowledged wal.LSN
 	// released is the highest bound of a fill that was served on one replica's word.
 	released  wal.LSN
 	certainty certainty
@@ -41,11 +42,11 @@ type Durability struct {
 
 // commitPolicy is how the history's primary committed when it was last seen.
 type commitPolicy struct {
-	names []string
-	weak  bool
+	names   []string
+	commits origin.CommitDefault
 	// pending says that commits have not yet been seen to wait for the names.
 	pending bool
-	// borrowed says that a standby has connected under the name of another server, which is a member.
+	// borrowed says that a connection with one of the names may not be that member's.
 	borrowed bool
 	// awaited are the members that count, and needs is how many of them must hold a commit.
 	awaited []int
@@ -77,37 +78,10 @@ func (d *Durability) learnPolicy(primary int) {
 	if m.SyncRule.Needs() > d.policy.needs || slices.ContainsFunc(d.policy.awaited, dropped) {
 		d.continuity.incarnation.Unquorate = max(d.continuity.incarnation.Unquorate, d.secure, d.released)
 	}
+	d.acknowledged = max(d.acknowledged, m.acknowledged())
 	d.policy = commitPolicy{
-		names: m.SyncStandbys, weak: m.WeakCommits, pending: m.SyncPending || d.predatesAlone(m), borrowed: d.borrowsName(m), awaited: awaited, needs: m.SyncRule.Needs(),
+		names: m.SyncStandbys, commits: m.Commits, pending: m.SyncPending || d.predatesAlone(m), borrowed: d.learnClaims(m), awaited: awaited, needs: m.SyncRule.Needs(),
 	}
-}
-
-// borrowTime is longer than a connection outlasts its standby's end, unless the network is cut.
-const borrowTime = 300 * time.Millisecond
-
-// borrowsName reports whether a member's name is on two of a primary's live connections, or on one while that member follows nobody.
-func (d *Durability) borrowsName(primary *Member) (borrowed bool) {
-	for i, member := range d.shard.Members {
-		m, connections := &d.members[i], 0
-		link, last := &m.link, process{}
-		link.noteReceiver(d.now, process{m.Receiver, m.Booted})
-		for _, standby := range primary.Standbys {
-			sender := process{standby.PID, primary.Booted}
-			if member.Named(standby.Name) && slices.Contains(primary.SyncStandbys, standby.Name) && !link.lingers(sender) {
-				connections, last = connections+1, sender
-			}
-		}
-		if connections == 1 {
-			link.noteSender(min(m.Sent, primary.Sent), last)
-		}
-		if connections == 0 || m.Receiver != 0 {
-			m.idleSince = 0
-		} else if m.idleSince == 0 {
-			m.idleSince = d.now
-		}
-		borrowed = borrowed || connections > 1 || m.idleSince != 0 && min(m.Sent, primary.Sent).Sub(m.idleSince) > borrowTime
-	}
-	return borrowed
 }
 
 // NameBorrowed reports whether that was so when the primary was last seen.
@@ -119,14 +93,15 @@ func (d *Durability) learnSecure() (satisfied wal.LSN) {
 	for _, i := range d.policy.awaited {
 		lsn := d.continuity.holds(i)
 		// The primary knows too, which helps if the replica is out of this keeper's reach.
-		if primary >= 0 && !d.continuity.Astray(i) {
-			standby, _ := d.standbyOf(&d.members[primary], i)
-			lsn = max(lsn, min(standby.Flushed, d.members[primary].Held))
+		if c := &d.members[i].claim; primary >= 0 && c.upheldOn(&d.members[primary]) && !d.continuity.Astray(i) {
+			lsn = max(lsn, c.flushed)
 		}
 		held = append(held, lsn)
 	}
-	if slices.Sort(held); d.policy.needs > 0 && len(held) >= d.policy.needs {
-		satisfied = held[len(held)-d.policy.needs]
+	satisfied = reachedBy(d.policy.needs, held)
+	if d.namesStranger() {
+		// The members may be too few for the list, but no promotion of one takes back what they all hold.
+		satisfied = max(satisfied, d.everywhere())
 	}
 	d.secure = max(d.secure, satisfied)
 	return satisfied
@@ -159,16 +134,29 @@ func (d *Durability) Release(i int, upper wal.LSN) bool {
 
 // Quorum reports whether two members are declared to hold every acknowledged write, and the
 // primary's settings allow only members in service to be the second.
-func (d *Durability) Quorum() bool { return d.Secures() && !d.policy.pending }
+func (d *Durability) Quorum() bool {
+	return d.Secures() && d.policy.undoubted() && (!d.namesStranger() || flaw.On(flaw.SyncNames))
+}
 
-// Secures reports whether rows are served only as far as the primary's list of standbys is satisfied. That begins before
-// commits are seen to wait for the list, since they most likely do, and a failover then takes back whatever falls short of it.
+// undoubted reports whether commits are known to wait, and for the very servers that the list names.
+func (p *commitPolicy) undoubted() bool {
+	return p.commits == origin.CommitsWait && !p.pending && !p.borrowed
+}
+
+func (d *Durability) namesStranger() bool { return slices.ContainsFunc(d.policy.names, d.stranger) }
+
+// Secures reports whether rows are served only as far as the primary's list of standbys is satisfied. No doubt about the quorum
+// ends that, since commits may well wait for the list, and a failover then takes back whatever falls short of it.
+// It ends only when the primary shows that they wait for no server in particular.
 func (d *Durability) Secures() bool {
-	if d.shard.Acks != config.AcksQuorum || d.Solo() || d.policy.weak || d.policy.borrowed {
+	if d.shard.Acks != config.AcksQuorum || d.Solo() || d.policy.commits == origin.CommitsWeak {
 		return false
 	}
-	return len(d.policy.names) > 0 && !slices.ContainsFunc(d.policy.names, d.stranger) || flaw.On(flaw.SyncNames)
+	return len(d.policy.names) > 0 && !slices.Contains(d.policy.names, "*") || flaw.On(flaw.SyncNames)
 }
+
+// Pending reports whether the primary has a list of members that its commits have yet to be seen to wait for.
+func (d *Durability) Pending() bool { return d.Secures() && d.policy.pending && !d.namesStranger() }
 
 // Downgraded reports whether a quorum is declared but cannot be relied on.
 func (d *Durability) Downgraded() bool { return d.shard.Acks == config.AcksQuorum && !d.Quorum() }
@@ -205,9 +193,6 @@ func (d *Durability) predatesAlone(m *Member) bool {
 
 // strangersAbsent reports whether a quorum lacks only that the primary names servers out of service, of which none is connected.
 func (d *Durability) strangersAbsent() bool {
-	p, primary := &d.policy, &d.members[d.leadership.Primary()]
-	acknowledges := func(s origin.Standby) bool {
-		return d.stranger(s.Name) && (slices.Contains(p.names, s.Name) || slices.Contains(p.names, "*"))
-	}
-	return d.shard.Acks == config.AcksQuorum && !p.weak && !p.pending && !p.borrowed && len(p.names) > 0 && !slices.ContainsFunc(primary.Standbys, acknowledges)
+	connected := slices.ContainsFunc(d.members[d.leadership.Primary()].Acknowledgers(), func(s origin.Standby) bool { return d.stranger(s.Name) })
+	return d.shard.Acks == config.AcksQuorum && d.policy.undoubted() && len(d.policy.names) > 0 && !connected
 }

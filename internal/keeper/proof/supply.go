@@ -2,7 +2,6 @@ package proof
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/freshet/freshet/internal/model/clock"
@@ -26,10 +25,6 @@ type supply struct {
 	connectedAt, gainedAt clock.Instant
 	// unsourced is where its log begins to be of unknown origin, or zero.
 	unsourced wal.LSN
-	// sender is the primary's connection with its name, since senderAt. owned says that it has shown a receiver since.
-	sender   origin.PID
-	senderAt clock.Instant
-	owned    bool
 }
 
 // learnSupply takes a member's answer, before that replaces the last. It had all that log by gainedBy.
@@ -91,22 +86,6 @@ func (c *Continuity) confirmSupply(i int, primary *Member) {
 	if s.connectedAt <= primary.Sent {
 		s.receiver, s.usedAt, s.connectedAt = m.Receiver, primary.Sent, 0
 		s.direct = m.Receiver != 0 && c.sender(primary, i) != 0
-	}
-}
-
-// learnSender takes an answer of the primary. While a member is silent, another server may be acknowledging commits
-// under its name. So it counts again only once it has shown a connection of its own, and has caught up.
-func (c *Continuity) learnSender(i int, primary *Member) {
-	m := &c.members[i]
-	s := &m.supply
-	s.owned = s.owned || m.Receiver != 0 && m.Sent >= s.senderAt
-	doubtful := s.sender != 0 && !s.owned
-	if sender := c.sender(primary, i); sender != s.sender {
-		s.sender, s.senderAt, s.owned = sender, primary.Received, false
-		doubtful = doubtful || sender != 0
-	}
-	if doubtful && slices.ContainsFunc(primary.SyncStandbys, c.shard.Members[i].Named) {
-		m.suspect(c.now)
 	}
 }
 

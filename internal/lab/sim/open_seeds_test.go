@@ -18,7 +18,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		breaks   check.Promise
 	}{
 		{"old-list-twin", Promotions, 17756271, check.StrictReads},
-		{"early-row", oneSynchronousReplica, 17849954, check.Answers},
 		{"untraced-seeds", unseenRollback, 18127928, check.Answers},
 		{"untraced-seeds", behindOneAddress(), 18008399, check.OriginLimit},
 		{"unnamed-timeline", uneven, 17526210, check.ReadYourWrites},

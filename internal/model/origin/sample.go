@@ -50,13 +50,17 @@ type Sample struct {
 	// SyncPending says that the list is not empty, but commits past Held are not yet known to wait for it. The server starts
 	// to make them only when its checkpointer has read the setting.
 	SyncPending bool
-	// Standbys are those that follow the member, and may be 50 ms old. Receiver is the process by which it followed another once Held had been read, or zero.
-	Standbys []Standby
+	// Standbys are those that follow the member, and Subscribers its logical connections, which can acknowledge commits too.
+	// They may be 50 ms old, except on a primary with SyncStandbys.
+	Standbys, Subscribers []Standby
+	// Receiver is the process by which it followed another once Held had been read, or zero.
 	Receiver PID
+	// ReceiverName is that connection's application_name. It is empty unless the set-up's function tells.
+	ReceiverName string
 	// Backlog says that a replica has asked for no log since it started, so it may have more on disk than Held.
 	Backlog bool
-	// WeakCommits says that by default synchronous_commit waits for no replica's disk.
-	WeakCommits bool
+	// Commits is the synchronous_commit that writers' sessions begin with.
+	Commits CommitDefault
 	// Snapshot is what a primary showed. It is unset on a replica.
 	Snapshot Snapshot
 	// NoDDL says that the probe looked, and no transaction was altering a cached table once Held had been read.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
@@ -68,6 +69,16 @@ func judgeDurability(n notes, shard config.Shard, lead *member, probed []*member
 		}
 	}
 
+	if quorum && lead.sample.Commits == origin.CommitsHidden {
+		n.warn("Freshet's own sessions on "+lead.Name+" set synchronous_commit, which hides the server's default, so the quorum is not believed",
+			"ALTER ROLE "+lead.server.Role+" RESET synchronous_commit, also IN DATABASE, and take the setting out of the URL")
+	}
+	for _, s := range lead.sample.Subscribers {
+		if quorum && slices.Contains(lead.sample.SyncStandbys, s.Name) {
+			n.add(Fault, fmt.Sprintf("a logical subscriber of %s is called %s, so it can acknowledge commits in a replica's place", lead.Name, s.Name),
+				"give its connection another application_name")
+		}
+	}
 	for _, o := range lead.server.Overrides {
 		if !durable(o.Value, quorum) {
 			n.warn(fmt.Sprintf("%s has synchronous_commit = %s, so the promises do not cover its writes", o.Owner, o.Value),

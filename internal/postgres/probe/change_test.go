@@ -70,7 +70,7 @@ func TestCommitsAreWeakUnlessTheyWaitForAReplicasDisk(t *testing.T) {
 	shard := shardtest.StartWithTrips(t, pgtest.Options{})
 	for setting, weak := range map[string]bool{"off": true, "local": true, "remote_write": true, "yes": false, "remote_apply": false} {
 		shard.Exec("ALTER DATABASE postgres SET synchronous_commit = " + setting)
-		if got := open(t, shard, shard.Primary()).take(none).WeakCommits; got != weak {
+		if got := open(t, shard, shard.Primary()).take(none).Commits == origin.CommitsWeak; got != weak {
 			t.Errorf("%s: weak %t", setting, got)
 		}
 	}

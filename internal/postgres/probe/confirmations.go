@@ -28,16 +28,18 @@ func (s *standbys) takeConfirmations(r *reply) {
 		r.err = errShape
 		return
 	}
-	s.list = slices.Clone(s.list) // samples share the last
+	s.list, s.subscribers = slices.Clone(s.list), slices.Clone(s.subscribers) // samples share the last
 	for row := range slices.Chunk(values, columns) {
 		pid := origin.PID(r.number(row[0]))
-		if i := slices.IndexFunc(s.list, func(listed origin.Standby) bool { return listed.PID == pid }); i >= 0 {
-			s.list[i].Flushed, s.list[i].PassedOver = r.lsn(row[1]), row[2] == "true"
+		for _, list := range [][]origin.Standby{s.list, s.subscribers} {
+			if i := slices.IndexFunc(list, func(listed origin.Standby) bool { return listed.PID == pid }); i >= 0 {
+				list[i].Flushed, list[i].PassedOver = r.lsn(row[1]), row[2] == "true"
+			}
 		}
 	}
 }
 
 // haveConfirmed reports whether every standby has caught up, and confirmed the log up to a position.
 func (s *standbys) haveConfirmed(lsn wal.LSN) bool {
-	return !slices.ContainsFunc(s.list, func(c origin.Standby) bool { return c.PassedOver || c.Flushed < lsn })
+	return !slices.ContainsFunc(slices.Concat(s.list, s.subscribers), func(c origin.Standby) bool { return c.PassedOver || c.Flushed < lsn })
 }

@@ -39,8 +39,8 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	if err := s.admit(ctx, question.Admit); err != nil {
 		return origin.Sample{}, marks{}, err
 	}
-	if s.mayGlance() {
-		if enough, err := s.glance(ctx, question); enough || err != nil {
+	if due := s.standbys.due(); s.mayGlance(due) {
+		if enough, err := s.glance(ctx, question, due); enough || err != nil {
 			return s.basis.sample, s.basis.marks, err
 		}
 	}
@@ -48,22 +48,25 @@ func (s *connection) read(ctx context.Context, question origin.Question) (origin
 	return s.readAll(ctx, question)
 }
 
-// mayGlance reports whether nothing is due, or under way, that only readAll follows.
-func (s *connection) mayGlance() bool {
+// mayGlance reports whether nothing is due, or under way, that only readAll follows. Due is that of the standbys.
+func (s *connection) mayGlance(due bool) bool {
 	if s.basis == nil || !s.setUp || !s.watch.rests() || s.archived || s.basis.sample.Promotion.Inherits || s.asksPromotion() {
 		return false
 	}
-	bySlots := s.primary && len(s.syncStandbys) > 0 && !s.standbys.confirms
-	return !s.standbys.due() || s.standbys.steady && !bySlots && !s.synchrony.wantsEvidence()
+	if s.awaitsStandbys() && s.standbys.outdated {
+		return false
+	}
+	bySlots := s.awaitsStandbys() && !s.standbys.confirms
+	return !due || s.standbys.steady && !bySlots && !s.synchrony.wantsEvidence()
 }
 
 // glance updates the basis, and reports whether that was enough.
-func (s *connection) glance(ctx context.Context, question origin.Question) (enough bool, err error) {
+func (s *connection) glance(ctx context.Context, question origin.Question, due bool) (enough bool, err error) {
 	last := s.basis
 	// A log that has stood still probably still does. A replica's catalog and history cannot have changed then, nor can
 	// a standby have confirmed more than all of it. A primary's catalog can, since it shows a commit after logging it.
 	idle := question.Unhurried && last.still
-	asked, withSenders := time.Now(), s.standbys.due()
+	asked, withSenders := time.Now(), due || s.awaitsStandbys()
 	withConfirmations := withSenders && s.asksConfirmations() && (!idle || !s.standbys.haveConfirmed(last.sample.Held))
 	withSign := s.primary || !idle
 
@@ -98,7 +101,7 @@ func (s *connection) glance(ctx context.Context, question origin.Question) (enou
 	still := before.sameLog(last.before)
 	if idle && !still {
 		question.Unhurried = false
-		return s.glance(ctx, question)
+		return s.glance(ctx, question, due)
 	}
 	s.place(&sample, before, after, false)
 	if withSign && !s.primary && !s.identifiesAsBefore(r, sample.Held) {
@@ -107,10 +110,10 @@ func (s *connection) glance(ctx context.Context, question origin.Question) (enou
 	if s.primary {
 		sample.Resumed = s.resumedBy(before)
 	}
-	if withSenders {
+	if due {
 		s.standbys.at = asked
 	}
-	sample.Standbys, sample.Interlock = s.standbys.list, s.interlock.Interlock
+	sample.Standbys, sample.Subscribers, sample.Interlock = s.standbys.list, s.standbys.subscribers, s.interlock.Interlock
 	sample.Interlock.Admitting = s.admission.held
 	*last = basis{sample: sample, marks: last.marks, before: before, still: still}
 	return true, r.err

@@ -30,7 +30,7 @@ func (p testProber) lull() (sample origin.Sample) {
 	p.lifetime = time.Minute // a new connection would see everything
 	shardtest.Await(p.t, "probes that only glance", func() bool {
 		sample = p.regular()
-		return p.session.mayGlance() && p.session.basis.still && p.session.standbys.steady
+		return p.session.mayGlance(p.session.standbys.due()) && p.session.basis.still && p.session.standbys.steady
 	})
 	return sample
 }
@@ -69,7 +69,9 @@ func TestTheFirstProbeAfterALullSeesEachChange(t *testing.T) {
 	run := func(sql string) func() { return func() { shard.Exec(sql); shard.Settle() } }
 	moved := func(was, is origin.Sample) bool { return is.Replayed > was.Replayed && is.Clock > was.Clock }
 	altered := func(was, is origin.Sample) bool { return is.Catalog != was.Catalog }
-	weak := func(was, is origin.Sample) bool { return is.WeakCommits && !was.WeakCommits }
+	weak := func(was, is origin.Sample) bool {
+		return is.Commits == origin.CommitsWeak && was.Commits == origin.CommitsWait
+	}
 	for _, step := range []struct {
 		name   string
 		prober testProber

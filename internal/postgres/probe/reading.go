@@ -26,7 +26,8 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 	if err := s.limitSilence(ctx); err != nil {
 		return origin.Sample{}, marks{}, err
 	}
-	asked, withStandbys := time.Now(), s.standbys.due()
+	asked, withStandbys := time.Now(), s.standbys.due() || s.awaitsStandbys()
+	withName := s.asksReceiverName()
 	withRest := s.archived && s.standbys.showsRest
 	r, err := s.watch.exchange(ctx, s, s.script(question, withStandbys, withRest))
 	if err != nil {
@@ -50,9 +51,17 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 		if err := s.standbys.take(asked, r); err != nil {
 			return origin.Sample{}, marks{}, err
 		}
+		if s.commitSource.withdrawn(&s.standbys) {
+			return origin.Sample{}, marks{}, errOverridden
+		}
 		if confirmed {
 			s.standbys.takeConfirmations(r)
 		}
+	}
+	var named origin.PID
+	if withName {
+		row := r.row(2)
+		named, sample.ReceiverName = origin.PID(r.number(row[0])), row[1]
 	}
 	seen := marks{session: s, setUp: s.setUp, currency: before.currency}
 	if s.setUp && r.err == nil {
@@ -108,12 +117,14 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 		return origin.Sample{}, marks{}, err
 	}
 	sample.Interlock.Admitting = s.admission.held
-	s.addReplication(&sample, after)
+	if s.addReplication(&sample, after); named != sample.Receiver {
+		sample.ReceiverName = ""
+	}
 	if sample.Primary {
 		s.addRun(&sample, before)
 	}
 	sample.History, sample.SyncStandbys, seen.timeline = s.history, s.syncStandbys, timeline
-	if after.continues(before) {
+	if after.continues(before) && withName == s.asksReceiverName() {
 		s.basis = &basis{sample: sample, marks: seen, before: before}
 	}
 	return sample, seen, nil
@@ -125,9 +136,9 @@ func (s *connection) addReplication(sample *origin.Sample, after positions) {
 		s.syncSetting = after.syncSetting
 		s.syncStandbys, s.syncRule = postgres.ParseSyncStandbys(after.syncSetting)
 	}
-	sample.WeakCommits, sample.SyncRule = s.standbys.weak(after.commitSetting), s.syncRule
+	sample.Commits, sample.SyncRule = s.commitDefault(after.commitSetting), s.syncRule
 	sample.SyncPending = s.synchrony.wantsEvidence()
-	sample.Standbys, sample.Receiver = s.standbys.list, after.receiver
+	sample.Standbys, sample.Subscribers, sample.Receiver = s.standbys.list, s.standbys.subscribers, after.receiver
 }
 
 // addRun gives a primary's sample what tells whether this run has all the log of the last.
@@ -175,9 +186,11 @@ func (s *connection) looksForDDL(question origin.Question) bool {
 	return question.DDL && s.primary && s.setUp
 }
 
-func (s *connection) asksConfirmations() bool {
-	return s.primary && len(s.syncStandbys) > 0 && s.standbys.confirms
-}
+func (s *connection) awaitsStandbys() bool { return s.primary && len(s.syncStandbys) > 0 }
+
+func (s *connection) asksConfirmations() bool { return s.awaitsStandbys() && s.standbys.confirms }
+
+func (s *connection) asksReceiverName() bool { return !s.primary && s.standbys.namesReceiver }
 
 // script lists the queries of one probe. The catalog's statement begins a query, and so a
 // transaction, which is when the server brings its own caches of the catalog up to date.
@@ -198,6 +211,9 @@ func (s *connection) script(question origin.Question, withStandbys, withRest boo
 		if s.asksConfirmations() {
 			first += ";" + s.confirmationsSQL()
 		}
+	}
+	if s.asksReceiverName() {
+		first += ";" + receiverSQL
 	}
 	if withRest {
 		second = restSQL + ";" + second

@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
 
 func TestAProbeListsTheStandbysButNotTheTiersOwnConnections(t *testing.T) {
@@ -77,9 +78,63 @@ func TestAProbeSeesTheDatabasesSynchronousCommitChange(t *testing.T) {
 	database := pgtest.Value[string](t, shard.Primary(), "SELECT current_database()::text")
 	shard.Exec("ALTER ROLE freshet SET synchronous_commit = on")
 	shard.Exec("ALTER DATABASE " + database + " SET synchronous_commit = local")
-	p.until("weak commits", func(s origin.Sample) bool { return s.WeakCommits })
+	p.until("weak commits", func(s origin.Sample) bool { return s.Commits == origin.CommitsWeak })
 	shard.Exec("ALTER DATABASE " + database + " RESET synchronous_commit")
-	p.until("durable commits", func(s origin.Sample) bool { return !s.WeakCommits })
+	p.until("a hidden default", func(s origin.Sample) bool { return s.Commits == origin.CommitsHidden })
+	shard.Exec("ALTER ROLE freshet RESET synchronous_commit")
+	p.until("durable commits", func(s origin.Sample) bool { return s.Commits == origin.CommitsWait })
+}
+
+func TestAProbeGoesByTheSynchronousCommitThatWritersGet(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{})
+	for _, step := range []struct {
+		sql  string
+		want origin.CommitDefault
+	}{
+		{"ALTER ROLE freshet IN DATABASE postgres SET synchronous_commit = local", origin.CommitsHidden},
+		{"ALTER ROLE ALL SET synchronous_commit = on", origin.CommitsWait},
+		{"CREATE ROLE app LOGIN NOINHERIT; ALTER ROLE app SET synchronous_commit = off", origin.CommitsWait},
+		{"CREATE ROLE writers ROLE app; GRANT UPDATE ON trips TO writers", origin.CommitsWeakForRole},
+		{"ALTER ROLE app IN DATABASE postgres SET synchronous_commit = remote_apply", origin.CommitsWait},
+	} {
+		shard.Exec(step.sql)
+		if got := open(t, shard, shard.Primary()).take(none).Commits; got != step.want {
+			t.Errorf("after %s: got %d, want %d", step.sql, got, step.want)
+		}
+	}
+}
+
+func TestTheVeryNextProbeShowsAConnectionThatCanAcknowledge(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1})
+	p := open(t, shard, shard.Primary())
+	p.lull()
+	for i, kind := range []string{"database", "true"} {
+		conn, err := pgconn.Connect(t.Context(), shard.Primary().DSN+"&replication="+kind+"&application_name="+shard.Members[1].Name)
+		shardtest.Must(t, err)
+		defer conn.Close(t.Context())
+		if s := p.take(none); len(s.Acknowledgers()) != 2+i || len(s.Subscribers) != 1 {
+			t.Errorf("after replication=%s, the standbys are %+v and the subscribers %+v", kind, s.Standbys, s.Subscribers)
+		}
+	}
+}
+
+func TestAReplicaTellsTheNameByWhichItHasConnected(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.StartWithTrips(t, pgtest.Options{Replicas: 1, Async: true})
+	replica := shard.Members[1]
+	p := open(t, shard, replica)
+	p.until("its member's name", func(s origin.Sample) bool { return s.ReceiverName == replica.Name })
+	conninfo := pgtest.Value[string](t, replica, `SELECT regexp_replace(current_setting('primary_conninfo'), '&application_name=.*', '')`)
+	for _, step := range []struct{ option, want string }{
+		{"&application_name=Some%20other", "Some other"},
+		{"", pgtest.Value[string](t, replica, "SELECT coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver')")},
+	} {
+		pgtest.Exec(t, replica, "ALTER SYSTEM SET primary_conninfo = "+sqltext.Literal(conninfo+step.option))
+		pgtest.Exec(t, replica, "SELECT pg_reload_conf()")
+		p.until(step.want, func(s origin.Sample) bool { return s.ReceiverName == step.want })
+	}
 }
 
 func TestABackupIsKnownAsSuchAfterItsLastByteIsSent(t *testing.T) {

@@ -6,6 +6,14 @@ LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 $$;
 GRANT EXECUTE ON FUNCTION freshet.confirmations() TO PUBLIC;
 
+-- The application_name by which this replica follows another server. It is NULL unless its owner has pg_read_all_stats.
+CREATE OR REPLACE FUNCTION freshet.receiver_name() RETURNS text
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT coalesce(substring(conninfo FROM ' application_name=(.*) fallback_application_name='),
+    substring(conninfo FROM ' fallback_application_name=(.*?) [a-z_]+=')) FROM pg_stat_get_wal_receiver()
+$$;
+GRANT EXECUTE ON FUNCTION freshet.receiver_name() TO PUBLIC;
+
 -- How often Linux has taken a process off its CPU, or NULL unless the process sleeps with no signal pending. One that is stopped does not sleep.
 CREATE OR REPLACE FUNCTION freshet.sleep_count(pid integer) RETURNS text[] LANGUAGE sql
   RETURN regexp_match(pg_read_file('/proc/' || pid::text || '/status', 0, 65536, true),

@@ -75,6 +75,7 @@ func (m *Member) Probe(session *Connection, question origin.Question, reply func
 		s.Standbys, s.Backlog = m.standbys(), !m.primary && m.restarted
 		if m.connected() {
 			s.Receiver, _ = m.pids()
+			s.ReceiverName = m.applicationName()
 		}
 		s.Booted, s.Resumed, s.Connection = m.started, m.resumed, origin.ConnectionID(m.run)
 		s.Replayed, s.Held = m.replayLSN(), max(m.replayLSN(), m.receiveLSN())
@@ -140,10 +141,7 @@ func (m *Member) standbys() (standbys []origin.Standby) {
 	for _, other := range append(slices.Clip(m.shard.Members), m.shard.spare) {
 		if other != nil && !other.Hidden && other.upstream == m && other.connected() {
 			_, sender := other.pids()
-			standby := origin.Standby{PID: sender, Name: other.Name}
-			if other.Nameless {
-				standby.Name = "walreceiver"
-			}
+			standby := origin.Standby{PID: sender, Name: other.applicationName()}
 			if !other.Slotless {
 				standby.Flushed = other.tip().End
 			}
@@ -151,6 +149,13 @@ func (m *Member) standbys() (standbys []origin.Standby) {
 		}
 	}
 	return standbys
+}
+
+func (m *Member) applicationName() string {
+	if m.Nameless {
+		return "walreceiver"
+	}
+	return m.Name
 }
 
 // Dial answers as probe.Redial would.

@@ -1,0 +1,22 @@
+# P205: A clone with the name of a cascading member acknowledged commits unseen
+
+## Found by
+An independent tester (a model), on real processes.
+
+## How it showed
+Member C streamed from B, and its unlisted clone from the primary. The clone acknowledged a commit while B stalled, and reads stayed stale. A member with no `application_name` allowed the same.
+
+## Cause
+The primary's one connection with a member's name passed for that member's, as long as the member had any receiver.
+
+## Fix
+It now must also be the only connection of that name on any replica, and the member must have connected by that name, which the new `freshet.receiver_name()` tells. Where it cannot, any unlisted standby is a doubt.
+A member that follows an unlisted relay shows nothing by names. So proofs cover all that the primary's senders have confirmed, and a connection that confirms more than its member then holds is not that member's.
+The start times of sender and receiver were considered, and not used: a receiver can wait minutes for its connection.
+
+## Cost
+Under a set-up that lacks the function, or whose role lacks `pg_read_all_stats`, a shard with an unlisted standby needs its primary.
+Behind an unlisted relay, a commit that the clone alone acknowledges after the primary's very last answer is still missed.
+
+## Test
+`TestAQuorumEndsAtTheFirstSightOfWhatMayAcknowledgeInAMembersPlace` and `TestProofsCoverWhatAMembersLookalikeHasAcknowledged` failed before. `TestAReplicaTellsTheNameByWhichItHasConnected` holds the probe's part.

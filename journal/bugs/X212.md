@@ -1,0 +1,19 @@
+# X212: A setting of Freshet's own role hid a weak default
+
+## Found by
+An independent tester (a model), on real processes.
+
+## How it showed
+The servers' `synchronous_commit` was `local`, and Freshet's role had `on`. A commit returned while both replicas stalled, and reads stayed stale.
+
+## Cause
+The probe took its own session's value for the one that applications get.
+
+## Fix
+It does so only if that value comes from the server. Otherwise the database's stored setting decides, and with none the default is unknown, which is a doubt. So is a weak setting of any role that can write to a cached table.
+
+## Cost
+A shard with either doubt needs its primary, until the setting that `freshet status` names is reset. A session that began under a weak setting keeps it after the reset, and counts as one that turned it down.
+
+## Test
+`TestAQuorumEndsAtTheFirstSightOfWhatMayAcknowledgeInAMembersPlace` failed before. `TestAProbeGoesByTheSynchronousCommitThatWritersGet` holds the probe's part. `TestAProbeSeesTheDatabasesSynchronousCommitChange` had expected the bug's answer at its end.
