@@ -3,6 +3,7 @@ package proof
 import (
 	"slices"
 
+	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
 
@@ -23,7 +24,12 @@ func (l *Leadership) Overrun() (overrun wal.Position) {
 			m := &l.members[j]
 			return !m.Primary && m.History.Equal(old.History) && m.Replayed > fork && slices.ContainsFunc(names, l.shard.Members[j].Named)
 		})
-		if past >= old.SyncRule.Needs() {
+		// Another server may have confirmed log in the successor's name, while that was silent.
+		successor, kept := l.Primary(), wal.Seam{Replayed: fork, Resumed: wal.Never}
+		confirmed := successor >= 0 && slices.ContainsFunc(old.Acknowledgers(), func(s origin.Standby) bool {
+			return l.shard.Members[successor].Named(s.Name) && kept.Lacks(s.Flushed)
+		})
+		if past >= old.SyncRule.Needs() || confirmed {
 			overrun = wal.Position{Timeline: old.History.Timeline, LSN: fork + 1}
 		}
 	}

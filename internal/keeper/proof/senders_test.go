@@ -5,6 +5,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 )
 
 // In each history commits wait for a alone, and one reaches only b. A promotion of a would take it back.
@@ -92,5 +93,17 @@ func TestProofsCoverWhatAMembersLookalikeHasAcknowledged(t *testing.T) {
 	s.proves(150, a, b)
 	if s.probe(p); !s.Durability.NameBorrowed() {
 		t.Error("a connection has confirmed log that the member lacks, and still passes for its own")
+	}
+}
+
+func TestAFailoverIsNotExcusedThatLacksWhatWasConfirmedInTheSuccessorsName(t *testing.T) {
+	t.Parallel()
+	s := newStreaming(t, config.AcksQuorum, namedA, oldB)
+	s.commit(p, 150)
+	s.samples[p].Standbys = []origin.Standby{{PID: 5, Name: "a", Flushed: 150}, oldB}
+	s.rounds(p, b)
+	s.promote(a, 100)
+	if s.probe(a, b); s.Leadership.Overrun() != (wal.Position{Timeline: 1, LSN: 101}) {
+		t.Errorf("the overrun is %v", s.Leadership.Overrun())
 	}
 }
