@@ -1,8 +1,33 @@
 -- Rows can also enter a table before its triggers do, or come with a partition. These functions look for those.
 
+-- Records whether a table's rows have been read. It locks the record even if that says so already, for freshet.confine to wait on.
+CREATE OR REPLACE FUNCTION freshet.mark(prefix text, confined boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  mark text := prefix || ':confined';
+BEGIN
+  PERFORM FROM freshet.shard FOR UPDATE;
+  UPDATE freshet.shard SET prefixes = CASE WHEN confined THEN prefixes || mark ELSE array_remove(prefixes, mark) END
+  WHERE (mark = ANY (prefixes)) <> confined;
+END
+$$;
+
+-- Records the labels of a table's routing enum. Returns whether there was any news in that.
+CREATE OR REPLACE FUNCTION freshet.note_labels(k freshet.keys) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF k.kinds[k.route] IS DISTINCT FROM 'enum' OR freshet.label_marks(k) <@ freshet.noted_labels(k.prefix) THEN
+    RETURN false;
+  END IF;
+  UPDATE freshet.shard SET prefixes = ARRAY(SELECT mark FROM unnest(prefixes) mark WHERE NOT starts_with(mark, k.prefix || ':label ')) || freshet.label_marks(k)
+  WHERE true;
+  RETURN true;
+END
+$$;
+
 -- Fails if a table, or a part of it, has a row outside some buckets. The cache would report that row as absent.
 CREATE OR REPLACE FUNCTION freshet.refuse_strays(k freshet.keys, part regclass, home varbit) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   route text := format('t.%I', k.names[k.route]);
   stray record;
@@ -10,8 +35,9 @@ BEGIN
   IF freshet.is_mover() OR bit_count(home) = length(home) THEN
     RETURN;
   END IF;
-  EXECUTE format('SELECT %s::text AS value, %s AS bucket FROM %s t WHERE %1$s IS NOT NULL AND get_bit($1, %2$s) = 0 LIMIT 1', route, freshet.bucket_sql(k, route), part)
-    INTO stray USING home;
+  SELECT (answer::text[])[1] AS value, (answer::text[])[2]::integer AS bucket INTO stray FROM freshet.ask_owners(part, format(
+    'SELECT ARRAY[concat(%s), concat(%s)]::text FROM t WHERE %1$s IS NOT NULL AND get_bit(%3$L::varbit, %2$s) = 0 LIMIT 1', route, freshet.bucket_sql(k, route), home)) answer
+  WHERE answer IS NOT NULL;
   IF stray.bucket IS NULL THEN
     RETURN;
   ELSIF get_bit(freshet.owned_buckets(), stray.bucket) = 1 THEN
@@ -34,15 +60,25 @@ DECLARE
   k         freshet.keys;
   untested  oid[];
   filled    regclass[];
+  renamed   boolean;
+  added     boolean;
 BEGIN
-  IF freshet.dormant() OR current_setting('freshet.mending', true) = 'on' THEN
+  IF freshet.dormant() THEN
     RETURN;
   END IF;
-  SET LOCAL freshet.mending = on;
   PERFORM freshet.drop_surplus_triggers(false);
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE among IS NULL OR ARRAY[relation, pg_partition_root(relation)] && among LOOP
     untested := freshet.guard(k, false, at_once);
-    CONTINUE WHEN untested = '{}' OR NOT freshet.has_triggers(k.relation, '%bucket%');
+    -- Triggers that are not yet always enabled have no stamp, so their turn comes at the commit.
+    CONTINUE WHEN NOT freshet.has_triggers(k.relation, '%bucket%');
+    renamed := freshet.relabelled(k);
+    added := (SELECT bool_or(freshet.note_labels(c)) FROM freshet.keys c WHERE relation = k.relation);
+    -- A new label may have had rows under another name. A rename waits for no writer, who would test a row under the old one.
+    IF renamed OR added AND NOT at_once THEN
+      PERFORM freshet.lock_tree(k.relation);
+      untested := ARRAY(SELECT freshet.tree(k.relation));
+    END IF;
+    CONTINUE WHEN untested = '{}';
     LOCK freshet.ownership IN ROW SHARE MODE; -- a move waits for this transaction, which may go on to write to a partition that nobody else sees
     filled := ARRAY(SELECT part FROM unnest(untested) part WHERE pg_relation_size(part) > 0);
     CONTINUE WHEN filled = '{}';
@@ -54,7 +90,6 @@ BEGIN
       RAISE WARNING 'Freshet has not read the rows of %, and will refuse reads that find none there; after the commit, run CALL freshet.confine()', k.relation::regclass;
     END IF;
   END LOOP;
-  SET LOCAL freshet.mending = off;
 END
 $$;
 
@@ -80,30 +115,43 @@ BEGIN
 END
 $$;
 
+-- It changes with any migration after which a table's rows would have to be read.
+CREATE OR REPLACE FUNCTION freshet.tested_state(prefix text) RETURNS text[] LANGUAGE sql STABLE
+  RETURN (SELECT ARRAY(SELECT freshet.stamp(part) FROM freshet.tree(relation) part ORDER BY part) || freshet.label_marks(k)
+    FROM freshet.keys k WHERE k.prefix = tested_state.prefix);
+
 -- Reads the tables that have the triggers but are not yet confined, and marks them. It blocks no writer.
 CREATE OR REPLACE PROCEDURE freshet.confine()
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-  k freshet.keys;
+  unread record;
+  k      freshet.keys;
 BEGIN
   IF freshet.keeps_snapshot() THEN
     RAISE 'call freshet.confine after BEGIN ISOLATION LEVEL READ COMMITTED' USING ERRCODE = 'invalid_transaction_state';
   END IF;
   LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
-  FOR k IN SELECT * FROM freshet.keys c WHERE freshet.wants_buckets(c) AND prefix || ':confined' <> ALL ((SELECT prefixes FROM freshet.shard)::text[])
+  FOR unread IN SELECT c, freshet.tested_state(prefix) AS state FROM freshet.keys c
+      WHERE freshet.wants_buckets(c) AND (prefix || ':confined' <> ALL ((SELECT prefixes FROM freshet.shard)::text[]) OR freshet.relabelled(c))
       ORDER BY freshet.lookups() ? prefix LOOP
+    k := unread.c;
     IF NOT EXISTS (SELECT FROM freshet.tables_to_guard() g WHERE k.relation IN (SELECT freshet.tree(g.relation))
         AND freshet.bucket_sql(g, g.names[g.route]) = freshet.bucket_sql(k, k.names[k.route])) THEN
       RAISE WARNING '% has the rows of another cached table, but not its routing, so reads that find no row there will be refused', k.prefix;
+      CONTINUE;
     ELSIF freshet.lookups() ? k.prefix AND freshet.confined(k.relation) THEN
-      PERFORM freshet.mark(k.prefix, true);
+      NULL; -- Its rows have been read for another table.
     ELSIF NOT freshet.checks_rows() THEN
       RAISE WARNING 'the rows of % were not read, so reads that find none there will be refused until you run CALL freshet.confine()', k.prefix;
+      CONTINUE;
     ELSE
       -- A writer that began under another routing may yet commit.
       PERFORM freshet.await_writers(ARRAY(SELECT freshet.tree(k.relation)), clock_timestamp() + interval '60 s');
       PERFORM freshet.refuse_strays(k, k.relation, freshet.owned_buckets());
-      PERFORM freshet.mark(k.prefix, true);
+    END IF;
+    PERFORM freshet.mark(k.prefix, true), freshet.note_labels(k);
+    IF freshet.tested_state(k.prefix) IS DISTINCT FROM unread.state THEN
+      RAISE '% was migrated while its rows were read; run CALL freshet.confine() again', k.prefix USING ERRCODE = 'serialization_failure';
     END IF;
   END LOOP;
 END
@@ -145,6 +193,9 @@ BEGIN
       PERFORM freshet.refuse_strays(k, k.relation, freshet.owned_buckets());
     END IF;
   END LOOP;
+  -- Format 4 left no stamps. Its word is taken, except for partitions that could have been detached unseen.
+  PERFORM freshet.put_stamp(part) FROM freshet.tables_to_guard() g, freshet.tree(g.relation, freshet.follows_ddl()) part
+  WHERE (SELECT format < 5 FROM freshet.shard) AND freshet.has_triggers(part, '%bucket%') AND freshet.last_stamp(part) IS NULL;
   -- The script may stop after this transaction, so the triggers that are there must count buckets as the records now do.
   PERFORM freshet.compile_test(g) FROM freshet.tables_to_guard() g WHERE freshet.wants_buckets(g) AND freshet.calls_test(g);
 END

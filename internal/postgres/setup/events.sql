@@ -1,12 +1,27 @@
--- How the event triggers keep the interlock up through migrations.
+-- What happens after a command. The catalog says whether it concerned a cached table. If so, the table is mended and checked in the
+-- command's transaction, and any error in that fails the command. If not, nothing of Freshet's is read or locked.
 
--- The event trigger's part for a command that makes or alters something. It holds only one that concerns a cached table.
-CREATE OR REPLACE FUNCTION freshet.follow_tables(changed oid[], tag text) RETURNS void
+-- Those of some relations that are cached, are part of a cached table, or were either until now; and their ancestors.
+CREATE OR REPLACE FUNCTION freshet.concerned(relations oid[]) RETURNS oid[]
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  cached oid[] := freshet.cached_relations();
+BEGIN
+  RETURN ARRAY(SELECT DISTINCT unnest(lineage)
+    FROM unnest(relations) given, array_prepend(given, ARRAY(SELECT relid::oid FROM pg_partition_ancestors(given))) lineage
+    WHERE given IS DISTINCT FROM to_regclass('freshet.ownership') AND (lineage && cached
+      OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = given AND tgname = ANY (freshet.trigger_names()) OFFSET 0)
+      OR EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = 'freshet' AND prrelid = given)));
+END
+$$;
+
+-- The relations that the present command may have made or altered.
+CREATE OR REPLACE FUNCTION freshet.commanded(tag text) RETURNS oid[]
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-  IF tag = 'ALTER TYPE' THEN
-    PERFORM freshet.await_admission() WHERE EXISTS (
-      WITH RECURSIVE users(class, id) AS (
+  CASE tag
+  WHEN 'ALTER TYPE' THEN
+    RETURN ARRAY(WITH RECURSIVE users(class, id) AS (
         SELECT classid, objid FROM pg_event_trigger_ddl_commands()
         UNION
         -- The types and tables that are made of it. A composite type's columns are those of a relation.
@@ -14,122 +29,110 @@ BEGIN
           SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (class, id) AND classid IN ('pg_type'::regclass, 'pg_class'::regclass)
           UNION ALL
           SELECT 'pg_type'::regclass::oid, reltype FROM pg_class WHERE (tableoid, oid) = (class, id)) made)
-      SELECT FROM users JOIN freshet.keys ON class = 'pg_class'::regclass AND relation = id);
-  ELSIF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (changed) AND tgname = ANY (freshet.trigger_names()))
-      OR EXISTS (SELECT FROM freshet.keys WHERE relation = ANY (changed)) THEN
-    PERFORM freshet.await_admission();
-    PERFORM freshet.mend(changed, true);
-  END IF;
-EXCEPTION
-  WHEN read_only_sql_transaction OR SQLSTATE 'FR003' THEN
-    RAISE;
-  WHEN OTHERS THEN
-    RAISE WARNING 'Freshet could not bring its triggers up to date: %; run the set-up again', SQLERRM;
-END
-$$;
-
--- The table that a command means by a name, under its session's search_path.
-CREATE OR REPLACE FUNCTION freshet.meant(written text, path text) RETURNS oid
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-  WITH searched(schema, n) AS (
-    SELECT pg_my_temp_schema()::regnamespace::text, 0 WHERE pg_my_temp_schema() <> 0
-    UNION ALL
-    SELECT CASE WHEN entry[1] IN ('"$user"', '$user') THEN quote_ident(coalesce(nullif(current_setting('role'), 'none'), session_user)) ELSE entry[1] END, n
-    FROM regexp_matches(path, '"(?:[^"]|"")+"|[^[:space:],"]+', 'g') WITH ORDINALITY AS listed(entry, n))
-  SELECT c.oid FROM parse_ident(written) AS name(parts) JOIN pg_class c ON relname = parts[cardinality(parts)]::name
-    LEFT JOIN searched ON to_regnamespace(schema) = relnamespace
-  WHERE CASE WHEN cardinality(parts) = 1 THEN n IS NOT NULL ELSE relnamespace = to_regnamespace(quote_ident(parts[1])) END
-  ORDER BY n LIMIT 1
-$$;
-
--- PostgreSQL will not retype or drop a column that a trigger tests, nor make a trigger from a dump if it is there already. This drops
--- the triggers that would be in a command's way. It has only the query's text to go by, so freshet.follow_ddl puts back what is missing.
-CREATE OR REPLACE FUNCTION freshet.lift(tag text, path text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
-DECLARE
-  word    CONSTANT text := '("(?:[^"]|"")+"|[\w$]+)';
-  a_table CONSTANT text := '((?:(?:"(?:[^"]|"")+"|[\w$]+)\s*\.\s*)?(?:"(?:[^"]|"")+"|[\w$]+))';
-  lifted  oid[] := '{}';
-  t       record;
-BEGIN
-  IF current_setting('freshet.mending', true) = 'on' OR current_query() !~* '\m(type|drop|freshet_\w+)\M'
-      OR NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A') THEN
-    RETURN;
-  END IF;
-  FOR t IN
-    WITH named(relation, attribute, trigger) AS (
-      SELECT command[1], coalesce(change[1], change[2]), NULL
-      FROM regexp_matches(current_query(), '\malter\s+table\s+(?:if\s+exists\s+)?(?:only\s+)?' || a_table || '([^;]*)', 'gi') command,
-        regexp_matches(command[2], '\malter\s+(?:column\s+)?' || word || '\s*(?:set\s+data\s+)?\mtype\M|\mdrop\s+(?:column\s+)?(?:if\s+exists\s+)?' || word, 'gi') change
-      WHERE tag = 'ALTER TABLE'
+      SELECT id FROM users WHERE class = 'pg_class'::regclass AND id = ANY (freshet.cached_relations()));
+  WHEN 'ALTER SCHEMA' THEN
+    RETURN ARRAY(SELECT c.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON relnamespace = objid
+      UNION -- A snapshot may lack one.
+      SELECT cached FROM pg_event_trigger_ddl_commands(), unnest(freshet.cached_relations()) cached
+      WHERE (pg_identify_object('pg_class'::regclass, cached, 0)).schema = object_identity);
+  WHEN 'CREATE TRIGGER', 'ALTER TRIGGER' THEN
+    RETURN ARRAY(SELECT tgrelid FROM pg_event_trigger_ddl_commands() JOIN pg_trigger t ON (t.tableoid, t.oid) = (classid, objid)
+      WHERE (tgfoid = 'freshet.interlock'::regproc OR tgname = ANY (freshet.trigger_names()))
+        AND coalesce(pg_partition_root(tgrelid)::oid, tgrelid) = ANY (freshet.cached_relations()));
+  WHEN 'ALTER PUBLICATION' THEN
+    RETURN ARRAY(
+      -- Citus's alter_table_set_access_method makes a new table, and puts it in the publications of the old.
+      SELECT prrelid FROM pg_event_trigger_ddl_commands() JOIN pg_publication_rel r ON r.tableoid = classid AND r.oid = objid
+      WHERE prrelid = ANY (freshet.cached_relations()) AND freshet.unpublishable(prrelid) IS NOT NULL
       UNION
-      SELECT command[2], NULL, command[1] FROM regexp_matches(current_query(), '\mCREATE TRIGGER "?(freshet_\w+)"? [A-Z ]+ ON ' || a_table, 'g') command
-      WHERE tag = 'CREATE TRIGGER')
-    SELECT DISTINCT tgname, tgrelid::regclass FROM named JOIN pg_class c ON c.oid = freshet.meant(relation, path)
-      JOIN pg_trigger g ON tgrelid = c.oid AND tgname = ANY (freshet.trigger_names()) AND tgparentid = 0
-    WHERE pg_has_role(session_user, relowner, 'MEMBER') AND (tgname = trigger OR EXISTS (
-      SELECT FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
-      WHERE (classid, objid, refclassid) = (g.tableoid, g.oid, c.tableoid) AND attname = (parse_ident(attribute, false))[1]::name))
-  LOOP
-    EXECUTE format('DROP TRIGGER %I ON %s', t.tgname, t.tgrelid);
-    lifted := lifted || t.tgrelid::oid;
-  END LOOP;
-  PERFORM set_config('freshet.made_way', lifted::text, true);
-EXCEPTION WHEN invalid_parameter_value THEN
-  NULL; -- What looked like a name is none.
+      -- A partition that is listed by itself can have a filter, which may hide writes and then go without a trace.
+      SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+      WHERE pubname = 'freshet' AND pg_partition_root(prrelid) <> prrelid AND prrelid <> ALL (freshet.cached_relations()));
+  ELSE
+    -- A command that reaches down to a table's descendants names only that table.
+    RETURN ARRAY(WITH RECURSIVE
+      named AS (SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass AND schema_name <> 'pg_temp'),
+      lineage(relation, ancestor) AS (
+        SELECT cached, cached FROM unnest(freshet.cached_relations()) cached WHERE EXISTS (SELECT FROM named)
+        UNION
+        SELECT relation, inhparent FROM lineage, LATERAL (SELECT inhparent FROM pg_inherits WHERE inhrelid = ancestor OFFSET 0) above)
+      SELECT objid FROM named UNION SELECT relation FROM lineage JOIN named ON objid = ancestor);
+  END CASE;
 END
 $$;
 
--- A concurrent drop makes its index invalid, commits, and waits. If that is a published table's replica identity, every update fails
--- meanwhile, and the command allows no earlier write that could unpublish the table. So it is refused.
-CREATE OR REPLACE FUNCTION freshet.keep_identity(tag text, path text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+CREATE OR REPLACE FUNCTION freshet.follow_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  word    CONSTANT text := '(?:"(?:[^"]|"")+"|\m[\w$]+)';
-  command text := regexp_replace(current_query(), '((?:"[^"]*")+)|--[^\n]*|/\*(?:[^*]|\*+[^*/])*\*+/', '\1 ', 'g');
-  -- The command is alone in its query, and the name may begin with the database's.
-  named   text := substring(command FROM format('(?i)\mdrop\s+index\s+concurrently\s*(?:if\s+exists\s*)?((?:%s\s*\.\s*)*%1$s)', word));
-  written text := substring(named FROM format('((?:%s\s*\.\s*)?%1$s)$', word));
-  part    regclass;
+  context text;
+  changed oid[];
 BEGIN
-  IF tag <> 'DROP INDEX' OR written IS NULL THEN
+  IF to_regnamespace('freshet') IS NULL THEN
+    RETURN;
+  ELSIF NOT freshet.is_followed() THEN
     RETURN;
   END IF;
-  SELECT indrelid INTO part FROM pg_index JOIN pg_class c ON c.oid = indrelid
-  WHERE indexrelid = freshet.meant(written, path) AND indisreplident AND relreplident = 'i'
-    AND coalesce(pg_partition_root(indrelid)::oid, indrelid) IN (SELECT relation FROM freshet.keys);
-  IF FOUND THEN
-    RAISE 'this index is the replica identity of %, whose updates would fail during the drop; first give it another, as by ALTER TABLE % REPLICA IDENTITY FULL', part, part
-      USING ERRCODE = 'dependent_objects_still_exist';
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  changed := freshet.made_way(context) || freshet.commanded(TG_TAG);
+  IF changed <> '{}' THEN -- An application may make and drop a temporary table for each job.
+    changed := freshet.concerned(changed);
   END IF;
-EXCEPTION WHEN invalid_parameter_value THEN
-  NULL; -- What looked like a name is none.
+  IF changed <> '{}' THEN
+    PERFORM freshet.await_admission() WHERE TG_TAG <> 'ALTER PUBLICATION';
+    PERFORM freshet.publish(changed);
+    PERFORM freshet.refuse_conflicting_identity() WHERE TG_TAG = 'ALTER TABLE';
+  END IF;
 END
 $$;
 
--- It keeps the session's search_path in order to read it, so every name here must have its schema.
-CREATE OR REPLACE FUNCTION freshet.lift_triggers() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER AS $$
-BEGIN
-  PERFORM freshet.keep_identity(TG_TAG, pg_catalog.current_setting('search_path'));
-  PERFORM freshet.lift(TG_TAG, pg_catalog.current_setting('search_path'));
-END
-$$;
-
--- Holds the drop of a cached table, or of a partition, a column or a trigger of one.
+-- Any drop may take a cached table's column, index or partition with it. PostgreSQL does not say whose those were, but it has locked the table.
 -- DROP SCHEMA freshet CASCADE has taken this function away by the time that it would be called.
 CREATE OR REPLACE FUNCTION freshet.follow_drop() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  cached  oid[];
+  changed oid[];
 BEGIN
-  -- For freshet.follow_ddl, which comes next and cannot see what was dropped.
-  PERFORM set_config('freshet.dropped_temporary', CASE WHEN bool_and(is_temporary) THEN 'on' ELSE 'off' END, true)
-  FROM pg_event_trigger_dropped_objects() WHERE object_type = 'table';
-  IF current_setting('freshet.mending', true) = 'on' OR to_regclass('freshet.admitted') IS NULL THEN
+  IF to_regnamespace('freshet') IS NULL OR NOT EXISTS (SELECT FROM pg_event_trigger_dropped_objects()
+      WHERE NOT is_temporary AND object_type IN ('table', 'foreign table', 'table column', 'index', 'trigger')) THEN
+    RETURN;
+  ELSIF NOT freshet.is_followed() THEN
     RETURN;
   ELSIF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary AND CASE object_type
       WHEN 'trigger' THEN address_names[3] = ANY (freshet.trigger_names())
       WHEN 'table column' THEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = objid AND tgname = 'freshet_truncate') END) THEN
     PERFORM freshet.await_admission();
   END IF;
+  -- freshet.follow_ddl sees to the first. The others remove Freshet's triggers on purpose, and nodes then refuse the table.
+  IF TG_TAG IN ('ALTER TABLE', 'DROP TRIGGER') OR EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE schema_name = 'freshet') THEN
+    RETURN;
+  END IF;
+  cached := freshet.cached_relations();
+  changed := ARRAY(SELECT DISTINCT root FROM pg_locks, coalesce(pg_partition_root(relation)::oid, relation) root
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') AND root = ANY (cached));
+  PERFORM freshet.publish(changed) WHERE changed <> '{}';
+END
+$$;
+
+DO $$
+DECLARE
+  wanted record;
+BEGIN
+  -- ALTER INDEX can rename a table, and ALTER VIEW a table's column.
+  FOR wanted IN SELECT * FROM (VALUES
+      ('freshet', 'ddl_command_end', 'follow_ddl', '{ALTER TABLE, ALTER FOREIGN TABLE, ALTER INDEX, ALTER VIEW, ALTER MATERIALIZED VIEW, ALTER SCHEMA, ALTER TYPE,
+        ALTER PUBLICATION, ALTER TRIGGER, CREATE TABLE, CREATE TABLE AS, SELECT INTO, CREATE FOREIGN TABLE, CREATE SCHEMA, CREATE TRIGGER}'::text[]),
+      ('freshet_lift', 'ddl_command_start', 'lift_triggers', '{ALTER TABLE, ALTER PUBLICATION, CREATE TRIGGER, DROP INDEX}'),
+      ('freshet_drop', 'sql_drop', 'follow_drop', NULL)) AS v(name, event, function, tags)
+    WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = name AND evttags IS NOT DISTINCT FROM tags)
+  LOOP
+    EXECUTE format('DROP EVENT TRIGGER IF EXISTS %1$I; CREATE EVENT TRIGGER %1$I ON %2$s %3$s EXECUTE FUNCTION freshet.%4$I()', wanted.name, wanted.event,
+      (SELECT 'WHEN TAG IN (' || string_agg(quote_literal(tag), ', ') || ')' FROM unnest(wanted.tags) tag), wanted.function);
+    EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', wanted.name); -- also with session_replication_role = replica, as some migrations run
+  END LOOP;
+  -- Earlier formats had these.
+  DROP FUNCTION IF EXISTS freshet.make_way, freshet.follow_tables, freshet.lift, freshet.keep_identity(text, text) CASCADE;
+EXCEPTION WHEN insufficient_privilege THEN
+  RAISE WARNING 'this role may not create an event trigger; end each migration of a cached table with SELECT freshet.publish()';
 END
 $$;

@@ -84,17 +84,19 @@ END
 $$;
 
 -- A look-up has the operator change a replica identity. PostgreSQL takes any, and only then fails each update. This fails the change instead.
+-- A table that is between two primary keys is let be.
 CREATE OR REPLACE FUNCTION freshet.refuse_conflicting_identity() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   part    regclass;
   problem text;
 BEGIN
-  IF current_query() !~* '\mreplica\s+identity\M' THEN
+  IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> 'freshet') THEN
     RETURN;
   END IF;
-  FOR part IN SELECT c.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid)
-    WHERE relkind = 'r' AND coalesce(pg_partition_root(c.oid)::oid, c.oid) IN (SELECT relation FROM freshet.keys)
+  FOR part IN SELECT DISTINCT c.oid FROM pg_event_trigger_ddl_commands(), freshet.tree(objid) below JOIN pg_class c ON c.oid = below
+    WHERE classid = c.tableoid AND relkind = 'r' AND coalesce(pg_partition_root(c.oid)::oid, c.oid) = ANY (freshet.cached_relations())
+      AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)
   LOOP
     problem := freshet.identity_conflict(part);
     IF problem IS NOT NULL THEN
@@ -112,11 +114,9 @@ DECLARE
   served   name[] := ARRAY(SELECT unnest(names) FROM freshet.keys WHERE relation = root AND freshet.logs_old(root, names));
   is_full  boolean := (SELECT relreplident = 'f' FROM pg_class WHERE oid = root);
   parts    oid[] := ARRAY(SELECT freshet.tree(root));
-  mending  text := coalesce(current_setting('freshet.mending', true), '');
   part     regclass;
   identity text;
 BEGIN
-  SET LOCAL freshet.mending = on;
   FOR part IN
     SELECT c.oid FROM pg_inherits i, freshet.tree(inhrelid) added JOIN pg_class c ON c.oid = added
     WHERE inhparent = ANY (parts) AND age(i.xmin) <= 0 AND relreplident = 'd' AND relkind <> 'f'
@@ -127,12 +127,15 @@ BEGIN
     CONTINUE WHEN NOT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = part AND mode = 'AccessExclusiveLock');
     identity := CASE WHEN is_full THEN 'FULL' ELSE 'USING INDEX ' || quote_ident(freshet.identity_index(part, freshet.needed_identity(root, served))) END;
     CONTINUE WHEN identity IS NULL;
-    EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', part, identity);
-    IF freshet.identity_conflict(part) IS NOT NULL THEN
-      EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY DEFAULT', part);
-    END IF;
+    BEGIN
+      PERFORM freshet.alter_as_owner(part, 'REPLICA IDENTITY ' || identity); -- the name may be an expression's index by now
+      IF freshet.identity_conflict(part) IS NOT NULL THEN
+        EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY DEFAULT', part);
+      END IF;
+    EXCEPTION WHEN object_in_use THEN
+      PERFORM freshet.postpone(part);
+    END;
   END LOOP;
-  PERFORM set_config('freshet.mending', mending, true);
 END
 $$;
 

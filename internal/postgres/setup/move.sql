@@ -130,12 +130,14 @@ BEGIN
       string_agg(value, ', ' ORDER BY attname) FILTER (WHERE NOT served OR attname = ANY (freshet.selectors(k))) AS others INTO listed
     FROM pg_attribute, LATERAL (SELECT 't.' || quote_ident(attname), k.columns IS NULL OR attname = ANY (k.columns)) AS a(value, served)
     WHERE attrelid = k.relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
-    RETURN QUERY EXECUTE format(
-      'SELECT %1$L::text, %2$s, count(*), %3$s, %4$s FROM %5$s t WHERE %2$s = ANY (%6$L) GROUP BY 2 ORDER BY 2',
-      k.prefix, coalesce(freshet.bucket_sql(k, format('t.%I', coalesce(k.names[k.route], '?'))), 'NULL::integer'),
-      format(digest, k.prefix, listed.served),
-      CASE WHEN with_uncached AND k.columns IS NOT NULL THEN format(digest, k.prefix, listed.others) ELSE '0::bigint' END,
-      k.relation::regclass, buckets);
+    RETURN QUERY SELECT k.prefix, found.bucket, sum(found.rows)::bigint, bit_xor(found.cached), bit_xor(found.uncached)
+    FROM freshet.ask_owners(k.relation, format(
+        'SELECT json_agg(found)::text FROM (SELECT %1$s, count(*), %2$s, %3$s FROM t WHERE %1$s = ANY (%4$L) GROUP BY 1) AS found(bucket, rows, cached, uncached)',
+        coalesce(freshet.bucket_sql(k, format('t.%I', coalesce(k.names[k.route], '?'))), 'NULL::integer'),
+        format(digest, k.prefix, listed.served),
+        CASE WHEN with_uncached AND k.columns IS NOT NULL THEN format(digest, k.prefix, listed.others) ELSE '0::bigint' END, buckets)) answer,
+      json_to_recordset(answer::json) AS found(bucket integer, rows bigint, cached bigint, uncached bigint)
+    GROUP BY found.bucket ORDER BY found.bucket;
   END LOOP;
 END
 $$;

@@ -15,8 +15,10 @@ LANGUAGE sql STABLE PARALLEL SAFE
   END;
 
 -- An expression for a value of a table's routing column, in the type that stands for its kind.
+-- An enum is not cast, since its owner can give it a cast to text.
 CREATE OR REPLACE FUNCTION freshet.typed_sql(k freshet.keys, value text) RETURNS text LANGUAGE sql IMMUTABLE
-  RETURN CASE WHEN k.kinds[k.route] IN ('text', 'enum') THEN '(' || value || '::text COLLATE "C")'
+  RETURN CASE k.kinds[k.route] WHEN 'text' THEN '(' || value || '::text COLLATE "C")'
+    WHEN 'enum' THEN '(CASE WHEN ' || value || ' IS NOT NULL THEN concat(' || value || ') END COLLATE "C")'
     ELSE value || '::' || replace(k.kinds[k.route], 'integer', 'bigint') END;
 
 -- An expression for the bucket of such a value, or NULL if the routing does not apply to its kind. It gives what the nodes
@@ -28,7 +30,7 @@ DECLARE
   buckets integer := (SELECT buckets FROM freshet.shard);
   kind    text    := k.kinds[k.route];
   typed   text    := freshet.typed_sql(k, value);
-  bytes   text    := CASE WHEN kind = 'bytea' THEN typed WHEN kind IN ('integer', 'text', 'uuid', 'enum') THEN format('convert_to(%s::text, ''UTF8'')', value) END;
+  bytes   text    := CASE WHEN kind = 'bytea' THEN typed WHEN kind IN ('integer', 'text', 'uuid', 'enum') THEN format('convert_to(%s::text, ''UTF8'')', typed) END;
   bounds  text    := replace(kind, 'integer', 'bigint') || '[]';
   hash    text;
 BEGIN
@@ -41,17 +43,20 @@ BEGIN
   ELSIF k.method = 'range' AND kind IN ('text', 'uuid', 'bytea') THEN
     RETURN format('width_bucket(%s COLLATE "C", %L::text[])', CASE kind WHEN 'bytea' THEN format('encode(%s, ''hex'')', typed) ELSE value || '::text' END, k.bounds);
   ELSIF k.method = 'range' AND kind <> 'enum' THEN
-    RETURN CASE WHEN k.bounds[1] ~ CASE kind WHEN 'integer' THEN '^-?[0-9]+$' ELSE '^[0-9]{4,}-[0-9]{2}-[0-9]{2}' END AND pg_input_is_valid(k.bounds::text, bounds)
+    -- pg_input_is_valid would keep its first call's type, were that a variable.
+    RETURN CASE WHEN k.bounds[1] ~ CASE kind WHEN 'integer' THEN '^-?[0-9]+$' ELSE '^[0-9]{4,}-[0-9]{2}-[0-9]{2}' END AND CASE kind
+        WHEN 'integer' THEN pg_input_is_valid(k.bounds::text, 'bigint[]') WHEN 'date' THEN pg_input_is_valid(k.bounds::text, 'date[]')
+        WHEN 'timestamp' THEN pg_input_is_valid(k.bounds::text, 'timestamp[]') WHEN 'timestamptz' THEN pg_input_is_valid(k.bounds::text, 'timestamptz[]') END
       THEN format('width_bucket(%s, %L::%s)', typed, k.bounds, bounds) END;
   ELSIF k.method <> 'hash' THEN
     RETURN NULL;
   ELSIF k.function IN ('crc32', 'fnv1a', 'murmur3') THEN
     hash := CASE WHEN k.function = 'crc32' AND to_regproc('pg_catalog.crc32') IS NOT NULL THEN 'pg_catalog.' ELSE 'freshet.' END || k.function || '(' || bytes || ')';
-    RETURN '(' || hash || ' % ' || buckets || ')::integer';
+    RETURN '(' || hash || ' % ' || buckets::text || ')::integer';
   END IF;
   hash := CASE WHEN k.function <> 'postgres' THEN format('freshet.%I(', k.function) || bytes || ')'
     WHEN kind <> 'enum' THEN 'hash_array_extended(ARRAY[' || typed || '], 0x7A5B22367996DCFD)::numeric - 31 + 0x49A0F4DD15E5A8E3' END;
-  RETURN '((' || hash || ' + 0x10000000000000000) % 0x10000000000000000 % ' || buckets || ')::integer';
+  RETURN '((' || hash || ' + 0x10000000000000000) % 0x10000000000000000 % ' || buckets::text || ')::integer';
 END
 $$;
 
@@ -62,13 +67,10 @@ CREATE OR REPLACE FUNCTION freshet.checks_rows() RETURNS boolean LANGUAGE sql ST
 -- Fails if a table's rows are in no bucket, since a check of buckets would pass over them.
 CREATE OR REPLACE FUNCTION freshet.require_buckets(k freshet.keys) RETURNS void
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  unfit boolean;
 BEGIN
-  IF freshet.bucket_sql(k, 'value') IS NULL THEN
-    EXECUTE format('SELECT true FROM %s LIMIT 1', k.relation::regclass) INTO unfit;
-  END IF;
-  IF unfit THEN
+  IF freshet.bucket_sql(k, 'value') IS NOT NULL THEN
+    RETURN;
+  ELSIF EXISTS (SELECT FROM freshet.ask_owners(k.relation, 'SELECT ''a row'' FROM t LIMIT 1') answer WHERE answer IS NOT NULL) THEN
     RAISE 'routing by % does not fit the key of %, so its rows are in no bucket; give the table a routing of its own, or stop caching it, and run the set-up', k.method, k.relation::regclass
       USING HINT = 'While nodes run, reload them without the table first.';
   END IF;

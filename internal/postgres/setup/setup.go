@@ -32,7 +32,8 @@ var files embed.FS
 
 // parts are the files of the script's first transaction, in its order.
 var parts = []string{
-	"preflight", "records", "naming", "identity", "admission", "disk", "view", "lookups", "shard", "hash", "route", "buckets", "triggers", "fitness", "confine", "events",
+	"preflight", "records", "naming", "identity", "admission", "disk", "view", "lookups", "shard", "hash", "owner", "route", "buckets",
+	"mending", "snapshot", "triggers", "fitness", "lift", "confine", "events",
 	"keys", "reads", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "finish",
 }
 

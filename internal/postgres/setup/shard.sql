@@ -3,6 +3,13 @@ CREATE OR REPLACE FUNCTION freshet.route_marks(k freshet.keys) RETURNS text[] LA
   RETURN (SELECT ARRAY[format('%s:@%s %s', k.prefix, k.kinds[k.route], attname), format('%s:#%s %s.%s', k.prefix, k.kinds[k.route], k.relation, attnum)]
     FROM pg_attribute WHERE attrelid = k.relation AND attname = k.names[k.route]);
 
+-- A row that is routed by an enum stays where it is looked for while its label keeps its text.
+CREATE OR REPLACE FUNCTION freshet.label_marks(k freshet.keys) RETURNS text[] LANGUAGE sql STABLE
+  RETURN ARRAY(WITH RECURSIVE types(id) AS (
+      SELECT atttypid FROM pg_attribute WHERE attrelid = k.relation AND attname = k.names[k.route]
+      UNION ALL SELECT typbasetype FROM types JOIN pg_type ON oid = id)
+    SELECT format('%s:label %s %s', k.prefix, oid, enumlabel) FROM types JOIN pg_enum ON enumtypid = id ORDER BY oid);
+
 -- Fills in the shard's records, and makes the cache's role.
 DO $$
 DECLARE
@@ -27,13 +34,13 @@ BEGIN
   LOCK TABLE freshet.released, freshet.shard IN EXCLUSIVE MODE;
   DELETE FROM freshet.tables WHERE true;
   INSERT INTO freshet.tables SELECT * FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables');
-  marks := ARRAY(SELECT unnest(freshet.route_marks(k)) FROM freshet.keys k ORDER BY 1);
+  marks := ARRAY(SELECT unnest(freshet.route_marks(k) || freshet.label_marks(k)) FROM freshet.keys k ORDER BY 1);
   SELECT * INTO have FROM freshet.shard;
   -- A table is confined only for as long as it keeps its routing and the condition.
   kept := ARRAY(SELECT mark FROM unnest(have.prefixes) WITH ORDINALITY AS old(mark, n)
     JOIN jsonb_array_elements(setup->'tables') t ON mark = t->>'prefix' || ':confined' JOIN freshet.keys k ON k.prefix = t->>'prefix'
     WHERE (t->'confine')::boolean AND (setup->'shards')::integer > 1 AND t->>'signature' = ANY (have.prefixes) AND freshet.route_marks(k) && have.prefixes
-      AND NOT current_setting('freshet.was_dormant')::boolean ORDER BY n);
+      AND freshet.label_marks(k) <@ have.prefixes AND NOT current_setting('freshet.was_dormant')::boolean ORDER BY n);
   want.prefixes := signed || marks || kept;
   -- Only the last step raises the format past 3, since nodes take that to mean that the tables have their triggers.
   want.format := CASE WHEN have.format < want.format THEN greatest(have.format, 3) ELSE want.format END;

@@ -76,6 +76,14 @@ CREATE OR REPLACE FUNCTION freshet.tests_route(k freshet.keys) RETURNS boolean L
     JOIN pg_attribute ON attrelid = tgrelid AND attnum = refobjsubid
     WHERE tgrelid = k.relation AND tgname = 'freshet_insert' AND attname = k.names[k.route]);
 
+-- The labels that a table's routing enum had when Freshet last looked.
+CREATE OR REPLACE FUNCTION freshet.noted_labels(prefix text) RETURNS text[] LANGUAGE sql STABLE
+  RETURN ARRAY(SELECT mark FROM freshet.shard, unnest(prefixes) mark WHERE starts_with(mark, prefix || ':label '));
+
+-- Whether one of those has been renamed, which moves its rows to another bucket with no write.
+CREATE OR REPLACE FUNCTION freshet.relabelled(k freshet.keys) RETURNS boolean LANGUAGE sql STABLE
+  RETURN CASE WHEN k.kinds[k.route] = 'enum' THEN NOT freshet.noted_labels(k.prefix) <@ freshet.label_marks(k) ELSE false END;
+
 -- Whether the shard takes a table's rows only in its own buckets, and had no others when that began.
 -- A look-up is routed as the relation's other tables are, so one that is new, or lacks a column, takes nothing from them.
 CREATE OR REPLACE FUNCTION freshet.confined(relation oid, whole boolean DEFAULT true) RETURNS boolean
@@ -83,19 +91,9 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $
 BEGIN
   RETURN NOT freshet.dormant()
     AND coalesce((SELECT bool_or(checked) AND bool_and(checked OR freshet.lookups() ? k.prefix)
-      FROM freshet.keys k, freshet.shard s, LATERAL (SELECT k.prefix || ':confined' = ANY (s.prefixes) AND freshet.tests_route(k) OFFSET 0) AS own(checked)
+      FROM freshet.keys k, freshet.shard s, LATERAL (SELECT k.prefix || ':confined' = ANY (s.prefixes) AND freshet.tests_route(k) AND NOT freshet.relabelled(k) OFFSET 0) AS own(checked)
       WHERE k.relation = confined.relation AND k.prefix = ANY (freshet.confines())), false)
     AND (SELECT bool_and(freshet.has_triggers(part, '%bucket%')) FROM freshet.tree(relation, whole) part);
-END
-$$;
-
-CREATE OR REPLACE FUNCTION freshet.mark(prefix text, confined boolean) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  mark text := prefix || ':confined';
-BEGIN
-  UPDATE freshet.shard SET prefixes = CASE WHEN confined THEN prefixes || mark ELSE array_remove(prefixes, mark) END
-  WHERE (mark = ANY (prefixes)) <> confined;
 END
 $$;
 
@@ -236,6 +234,46 @@ BEGIN
 END
 $$;
 
+-- Stands for the row triggers of a table or partition as they are now. It is the comment of freshet_insert once Freshet has read the rows, or
+-- marked them as unread. So a gap in the tests shows later: a detached partition loses that trigger, and to disable one changes its row.
+CREATE OR REPLACE FUNCTION freshet.stamp(part oid) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT 'Freshet''s stamp ' || to_hex(bit_xor(hashtextextended(concat(oid, ' ', xmin) COLLATE "C", 0))) FROM pg_trigger
+    WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND tgname <> 'freshet_truncate' AND tgenabled = 'A' HAVING count(*) = 3);
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.last_stamp(part oid) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT description FROM pg_trigger t JOIN pg_description ON (objoid, classoid) = (t.oid, t.tableoid) WHERE tgrelid = part AND tgname = 'freshet_insert');
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.put_stamp(part regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF freshet.last_stamp(part) IS DISTINCT FROM freshet.stamp(part) THEN
+    EXECUTE format('COMMENT ON TRIGGER freshet_insert ON %s IS %L', part, freshet.stamp(part));
+  END IF;
+END
+$$;
+
+-- Locks a table and its partitions against writers and migrations. A name can pass to another table during the wait.
+CREATE OR REPLACE FUNCTION freshet.lock_tree(relation regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  name text := relation::text;
+BEGIN
+  EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', name);
+  IF to_regclass(name) IS DISTINCT FROM relation THEN
+    RAISE '% was replaced while Freshet waited for it; try again', name USING ERRCODE = 'serialization_failure';
+  END IF;
+  PERFORM freshet.require_present(ARRAY[relation::oid]);
+END
+$$;
+
 -- Gives a table and its partitions the triggers, and leaves alone what is right, since the seal goes by that.
 -- Returns those that rows could have entered untested. With at_once, none can have since this transaction disabled a trigger.
 --
@@ -263,12 +301,21 @@ BEGIN
     RETURN parts;
   END IF;
   anew := present <> ARRAY[conditions, conditions, conditions] OR buckets AND NOT freshet.calls_test(k);
+  IF briefly AND (anew OR EXISTS (SELECT FROM unnest(parts) part WHERE NOT freshet.has_triggers(part, conditions))) THEN
+    PERFORM freshet.lock_briefly(parts, 'SHARE ROW EXCLUSIVE');
+  END IF;
+  IF anew THEN
+    PERFORM freshet.lock_tree(k.relation);
+    parts := ARRAY(SELECT freshet.tree(k.relation));
+  END IF;
+  -- CREATE TRIGGER would evaluate it with this role's rights.
+  IF EXISTS (SELECT FROM pg_partitioned_table WHERE partexprs IS NOT NULL AND partrelid = ANY (parts)) THEN
+    RAISE '% has a partition key with an expression, so it can have no primary key; partition it by columns, or stop caching it first', k.relation::regclass
+      USING ERRCODE = 'invalid_table_definition';
+  END IF;
   lacking := ARRAY(SELECT part FROM unnest(parts) part WHERE anew OR NOT freshet.has_triggers(part, conditions));
   untested := ARRAY(SELECT part FROM unnest(lacking) part WHERE anew OR 4 > (SELECT count(*) FROM pg_trigger
     WHERE tgrelid = part AND tgname = ANY (freshet.trigger_names()) AND (tgenabled = 'A' OR at_once AND age(xmin) <= 0)));
-  IF briefly AND lacking <> '{}' THEN
-    PERFORM freshet.lock_briefly(parts, 'SHARE ROW EXCLUSIVE');
-  END IF;
 
   FOR t IN SELECT * FROM (VALUES ('insert', 'NEW', 'NEW'), ('update', 'OLD', 'NEW'), ('delete', 'OLD', 'OLD')) AS v(event, before, after) WHERE anew LOOP
     EXECUTE format('CREATE OR REPLACE TRIGGER freshet_%1$s AFTER %1$s ON %2$s FOR EACH ROW WHEN (NOT %3$s) EXECUTE FUNCTION freshet.interlock(%4$L)',
@@ -284,10 +331,23 @@ BEGIN
       WHERE tgrelid = part AND tgname = 'freshet_truncate' AND freshet.conditions(tgargs) = conditions) LOOP
     EXECUTE format('CREATE OR REPLACE TRIGGER freshet_truncate BEFORE TRUNCATE ON %s EXECUTE FUNCTION freshet.interlock(%L)', t.part, conditions);
   END LOOP;
-  FOR t IN SELECT tgrelid::regclass, string_agg('ENABLE ALWAYS TRIGGER ' || tgname, ', ') AS commands FROM pg_trigger
+  FOR t IN SELECT tgrelid::regclass, string_agg('ENABLE ALWAYS TRIGGER ' || tgname, ', ') AS commands, bool_and(tgenabled = 'O') AS firing FROM pg_trigger
       WHERE tgrelid = ANY (lacking) AND tgname = ANY (freshet.trigger_names()) AND tgenabled <> 'A' GROUP BY 1 LOOP
-    EXECUTE format('ALTER TABLE ONLY %s %s', t.tgrelid, t.commands);
+    BEGIN
+      EXECUTE format('ALTER TABLE ONLY %s %s', t.tgrelid, t.commands);
+    EXCEPTION WHEN object_in_use THEN
+      IF NOT t.firing THEN
+        RAISE;
+      END IF;
+      PERFORM freshet.postpone(t.tgrelid);
+    END;
   END LOOP;
+
+  IF conditions LIKE '%bucket%' THEN
+    untested := ARRAY(SELECT unnest(untested) UNION SELECT tgrelid FROM unnest(parts) part JOIN pg_trigger g ON tgrelid = part AND tgname = 'freshet_insert'
+      WHERE CASE WHEN NOT at_once THEN freshet.last_stamp(part) IS DISTINCT FROM freshet.stamp(part) WHEN age(g.xmin) <= 0 THEN freshet.last_stamp(part) IS NULL END);
+    PERFORM freshet.put_stamp(part) FROM (SELECT unnest(untested) UNION SELECT unnest(lacking)) AS changed(part);
+  END IF;
   RETURN untested;
 END
 $$;

@@ -1,0 +1,215 @@
+-- What happens before a command. PostgreSQL does not say then what it will alter, so these functions go by its text.
+-- That is only a hint. If it is wrong, freshet.follow_ddl puts back what was taken away, or PostgreSQL refuses the command.
+
+-- A pattern for one identifier.
+CREATE OR REPLACE FUNCTION freshet.a_word() RETURNS text LANGUAGE sql IMMUTABLE
+  RETURN $re$(?:(?:"[^"]*")+|(?:[\w$]|[^\x01-\x7F])+)$re$;
+
+-- A pattern that captures a name, perhaps with its schema's and its database's.
+CREATE OR REPLACE FUNCTION freshet.a_name() RETURNS text LANGUAGE sql STABLE
+  RETURN format($re$((?:%1$s\s*\.\s*)*%1$s)$re$, freshet.a_word());
+
+-- A query's statements, without their comments and strings.
+CREATE OR REPLACE FUNCTION freshet.statements(query text) RETURNS SETOF text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+DECLARE
+  a_comment CONSTANT text := '/\*(?:(?!\*/|/\*).%s)*\*/';
+  skipped   text := concat_ws('|', '--[^\n\r]*', format(a_comment, '|' || format(a_comment, '')), $re$\m[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'$re$, (
+    SELECT string_agg(format('[$]%1$s[$](?:[^$]|[$](?!%1$s[$]))*[$]%1$s[$]', tag), '|')
+    FROM (SELECT quote[1] FROM regexp_matches(query, '[$]((?:[A-Za-z_]\w{0,62})?)[$]', 'g') quote GROUP BY 1 ORDER BY count(*) DESC LIMIT 50) AS used(tag)));
+BEGIN
+  RETURN QUERY SELECT statement[1] FROM regexp_matches(regexp_replace(query, '((?:"[^"]*")+)|' || skipped, ' \1 ', 'g'), '(?:"[^"]*"|[^;"])+', 'g') statement;
+END
+$$;
+
+-- The name of a setting for one command, given an event trigger's PG_CONTEXT. A command that runs inside it has another.
+CREATE OR REPLACE FUNCTION freshet.note_name(kind text, context text) RETURNS text LANGUAGE sql STABLE
+  RETURN format('freshet.%s_%s', replace(kind, ' ', '_'), octet_length(context) - octet_length(replace(context, E'\n', '')));
+
+-- The statement that is about to run, or nothing if it names no cached table. A function's is in the context, and others are in the query.
+-- That may have thousands, so it is split once, and the session counts the commands of each kind.
+CREATE OR REPLACE FUNCTION freshet.next_command(tag text, context text) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+DECLARE
+  nested   boolean := strpos(context, E'\n') > 0;
+  source   text    := CASE WHEN nested THEN context ELSE current_query() END;
+  identity text    := concat(extract(epoch FROM statement_timestamp()), '/', hashtextextended(source COLLATE "C", 0));
+  list     text    := freshet.note_name('text ' || tag, context);
+  counter  text    := freshet.note_name('count ' || tag, context);
+  counted  text[]  := string_to_array(current_setting(counter, true), ' ');
+  done     integer := 0;
+  total    integer := 1;
+  sought   text[];
+  commands text;
+BEGIN
+  IF counted[1] = identity THEN
+    done := counted[2];
+    total := counted[3];
+  ELSE
+    sought := 'freshet'::text || ARRAY(SELECT lower(replace(relname, '"', '""')) FROM pg_class WHERE oid = ANY (freshet.cached_relations()));
+    IF nested THEN
+      source := regexp_replace(regexp_replace(source, '^[^\n]*\n(?:[^"\n]{0,20}")?', ''), '"?\n[^\n]{0,12}PL/pgSQL.*', '');
+    END IF;
+    IF EXISTS (SELECT FROM lower(source COLLATE "C") lowered, unnest(sought) name WHERE strpos(lowered, name) > 0) THEN
+      -- A rollback undoes the count, and an extension's script adds to it. Any of the statements may then be next.
+      WITH split AS (
+        SELECT n, statement ~* ('\m' || replace(tag, ' ', '\s+(?:or\s+replace\s+)?(?:constraint\s+)?') || '\M') AS tagged,
+          bool_or(statement ~* '^\s*(?:rollback|abort|(?:create|alter)\s+extension)\M') OVER () AS uncountable,
+          CASE WHEN EXISTS (SELECT FROM unnest(sought) name WHERE strpos(lower(statement COLLATE "C"), name) > 0) THEN statement || ';' ELSE '' END AS kept
+        FROM freshet.statements(source) WITH ORDINALITY AS s(statement, n))
+      SELECT string_agg(kept, CASE WHEN uncountable THEN '' ELSE E'\x01' END ORDER BY n), greatest(1, count(*) FILTER (WHERE NOT uncountable))
+      INTO commands, total FROM split WHERE tagged;
+    END IF;
+    PERFORM set_config(list, coalesce(commands, ''), false);
+  END IF;
+  PERFORM set_config(counter, concat_ws(' ', identity, done + 1, total), false);
+  RETURN split_part(current_setting(list), E'\x01', done % total + 1);
+END
+$$;
+
+-- The table or index that a command means by a name, under its session's search_path.
+CREATE OR REPLACE FUNCTION freshet.meant(written text, path text) RETURNS oid
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH searched(schema, n) AS (
+    SELECT pg_my_temp_schema()::regnamespace::text, 0 WHERE pg_my_temp_schema() <> 0
+    UNION ALL
+    SELECT CASE WHEN entry[1] IN ('"$user"', '$user') THEN quote_ident(freshet.acting_role()) ELSE entry[1] END, n
+    FROM regexp_matches(path, '"(?:[^"]|"")+"|[^[:space:],"]+', 'g') WITH ORDINALITY AS listed(entry, n))
+  SELECT c.oid FROM parse_ident(written) AS name(parts) JOIN pg_class c ON relname = parts[cardinality(parts)]::name
+    LEFT JOIN searched ON to_regnamespace(schema) = relnamespace
+  WHERE CASE WHEN cardinality(parts) = 1 THEN n IS NOT NULL ELSE relnamespace = to_regnamespace(quote_ident(parts[cardinality(parts) - 1])) END
+  ORDER BY n LIMIT 1
+$$;
+
+-- Whether the event triggers are to look at the present command. They do not while someone takes the schema apart.
+CREATE OR REPLACE FUNCTION freshet.is_followed() RETURNS boolean LANGUAGE sql
+  RETURN CASE WHEN num_nulls(to_regclass('freshet.keys'), to_regclass('freshet.admitted'), to_regclass('freshet.chores')) = 0 THEN NOT freshet.mending() ELSE false END;
+
+CREATE OR REPLACE FUNCTION freshet.follows_ddl() RETURNS boolean LANGUAGE sql STABLE
+  RETURN EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'freshet' AND evtenabled = 'A');
+
+-- PostgreSQL will not retype or drop a column that a trigger tests, nor make a trigger from a dump if it is there already.
+-- This drops the triggers that would be in a command's way, and returns their tables.
+CREATE OR REPLACE FUNCTION freshet.lift_for(command text, path text) RETURNS SETOF oid
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+DECLARE
+  t     record;
+  begun tid;
+BEGIN
+  FOR t IN
+    WITH named(relation, attribute, trigger) AS (
+      SELECT freshet.meant(altered[1], path), coalesce(change[1], change[2]), NULL
+      FROM regexp_matches(command, format('\malter\s+table\s+(?:if\s+exists\s+)?(?:only[\s(]+)?%s([^;]*)', freshet.a_name()), 'gi') altered,
+        regexp_matches(altered[2], format('\malter\s+(?:column\s+)?(%1$s)\s+(?:set\s+data\s+)?type\M|\mdrop\s+(?:column\s+)?(?:if\s+exists\s+)?(%1$s)', freshet.a_word()), 'gi') change
+      UNION
+      SELECT freshet.meant(made[2], path), NULL, made[1] FROM regexp_matches(command, '\mCREATE TRIGGER[ "]+(freshet_\w+)"? [A-Z ]+ ON +' || freshet.a_name(), 'g') made)
+    SELECT DISTINCT tgname, tgrelid::regclass FROM named JOIN pg_class c ON c.oid = relation
+      JOIN pg_trigger g ON tgrelid = c.oid AND tgname = ANY (freshet.trigger_names()) AND tgparentid = 0
+    WHERE pg_has_role(session_user, relowner, 'MEMBER') AND (tgname = trigger OR EXISTS (
+      SELECT FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+      WHERE (classid, objid, refclassid) = (g.tableoid, g.oid, c.tableoid) AND attname = (parse_ident(attribute, false))[1]::name))
+  LOOP
+    EXECUTE format('LOCK ONLY %s', t.tgrelid);
+    PERFORM freshet.require_present(ARRAY[t.tgrelid::oid]);
+    begun := freshet.begin_mending();
+    EXECUTE format('DROP TRIGGER IF EXISTS %I ON %s', t.tgname, t.tgrelid);
+    PERFORM freshet.end_mending(begun);
+    RETURN NEXT t.tgrelid;
+  END LOOP;
+END
+$$;
+
+-- A dump or a migration that adds a table to the publication would fail if freshet.follow_ddl had just done so.
+-- This takes such tables out first, and returns them.
+CREATE OR REPLACE FUNCTION freshet.unpublish_for(command text) RETURNS oid[]
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+DECLARE
+  named oid[] := ARRAY(SELECT prrelid FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
+    WHERE pubname = 'freshet' AND pg_has_role(session_user, pubowner, 'MEMBER') AND prrelid = ANY (freshet.cached_relations()) AND EXISTS (
+      SELECT FROM regexp_matches(command, '\malter\s+publication\s+"?freshet"?\s+add\M([^;]*)', 'gi') added, regexp_matches(added[1], freshet.a_word(), 'g') word
+      WHERE relname = lower(word[1] COLLATE "C") OR word[1] = '"' || replace(relname, '"', '""') || '"'));
+  begun tid;
+BEGIN
+  IF named <> '{}' THEN
+    begun := freshet.begin_mending();
+    EXECUTE 'ALTER PUBLICATION freshet DROP TABLE ONLY ' || array_to_string(named::regclass[], ', ONLY ');
+    PERFORM freshet.end_mending(begun);
+  END IF;
+  RETURN named;
+END
+$$;
+
+-- A concurrent drop makes its index invalid, commits, and waits. If that is a published table's replica identity, every update fails
+-- meanwhile, and the command allows no earlier write that could unpublish the table. So it is refused. It is alone in its query.
+CREATE OR REPLACE FUNCTION freshet.keep_identity(path text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
+DECLARE
+  part regclass;
+BEGIN
+  IF pg_current_xact_id_if_assigned() IS NOT NULL OR strpos(lower(current_query() COLLATE "C"), 'concurrently') = 0 THEN
+    RETURN;
+  END IF;
+  SELECT indrelid INTO part
+  FROM freshet.statements(current_query()) command, substring(command, '(?i)^\s*drop\s+index\s+concurrently\s+(?:if\s+exists\s+)?' || freshet.a_name()) written,
+    pg_index JOIN pg_class c ON c.oid = indrelid
+  WHERE indexrelid = freshet.meant(written, path) AND indisreplident AND relreplident = 'i'
+    AND coalesce(pg_partition_root(indrelid)::oid, indrelid) = ANY (freshet.cached_relations());
+  IF FOUND THEN
+    RAISE 'this index is the replica identity of %, whose updates would fail during the drop; first give it another, as by ALTER TABLE % REPLICA IDENTITY FULL', part, part
+      USING ERRCODE = 'dependent_objects_still_exist';
+  END IF;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION freshet.before_command(tag text, context text, path text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  command text;
+BEGIN
+  IF NOT freshet.is_followed() THEN
+    RETURN;
+  ELSIF tag <> 'DROP INDEX' THEN
+    command := freshet.next_command(tag, context);
+  END IF;
+  BEGIN
+    IF tag = 'DROP INDEX' THEN
+      PERFORM freshet.keep_identity(path);
+    ELSIF command <> '' AND freshet.follows_ddl() THEN
+      PERFORM set_config(freshet.note_name('made way', context),
+        CASE tag WHEN 'ALTER PUBLICATION' THEN freshet.unpublish_for(command) ELSE ARRAY(SELECT freshet.lift_for(command, path)) END::text, true);
+    END IF;
+  EXCEPTION WHEN invalid_parameter_value THEN
+    NULL; -- What looked like a name is none.
+  END;
+END
+$$;
+
+-- The tables from which something was taken before the present command. The session can write that note, so it counts only for
+-- tables that the session could have had mended anyway.
+CREATE OR REPLACE FUNCTION freshet.made_way(context text) RETURNS oid[]
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  note  text := freshet.note_name('made way', context);
+  noted text := current_setting(note, true);
+BEGIN
+  IF pg_input_is_valid(noted, 'oid[]') IS NOT TRUE THEN
+    RETURN '{}';
+  END IF;
+  PERFORM set_config(note, '', true);
+  RETURN ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (noted::oid[]) AND (pg_has_role(session_user, relowner, 'MEMBER')
+    OR pg_has_role(session_user, (SELECT pubowner FROM pg_publication WHERE pubname = 'freshet'), 'MEMBER')));
+END
+$$;
+
+-- It keeps the session's search_path in order to read it, so every name here must have its schema.
+CREATE OR REPLACE FUNCTION freshet.lift_triggers() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  context pg_catalog.text;
+BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  IF pg_catalog.to_regnamespace('freshet') IS NOT NULL THEN
+    PERFORM freshet.before_command(TG_TAG, context, pg_catalog.current_setting('search_path'));
+  END IF;
+END
+$$;

@@ -1,0 +1,91 @@
+package setup_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/setup"
+)
+
+const (
+	asOwner = "SET SESSION AUTHORIZATION app; "
+	// ownersCode makes a function that tells whom it runs as.
+	ownersCode = `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO PUBLIC; ` + asOwner + `
+		CREATE FUNCTION note() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RAISE WARNING 'ran as %', current_user; RETURN 0; END $$; `
+)
+
+var byCRC = config.TableRouting{By: keyspace.Hash, Function: "crc32"}
+
+func expectOnlyTheOwnerRan(t *testing.T, m *pgshard.Member, sql, want string) {
+	t.Helper()
+	got := said(t, m, sql)
+	if strings.Count(got, "ran as") != strings.Count(got, "ran as app") || !strings.Contains(got, want) || strings.Contains(got, "SQLSTATE") != (want != "ran as app") {
+		t.Errorf("%.80s: want %q, got:\n%s", sql, want, got)
+	}
+}
+
+func TestAnOwnersCodeRunsOnlyAsTheOwner(t *testing.T) {
+	t.Parallel()
+	for _, admin := range []string{"SUPERUSER", "CREATEROLE REPLICATION IN ROLE app, pg_read_all_stats"} {
+		m, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf(2)
+		spec.Tables = append(spec.Tables, config.Table{Name: "zones", Routing: byCRC})
+		pgtest.Exec(t, m, ownersCode+partitioned+`; INSERT INTO trips VALUES (0); CREATE INDEX ON early (status) WHERE note() = 0;
+			CREATE TABLE late (LIKE trips INCLUDING ALL); INSERT INTO late VALUES (104); CREATE STATISTICS ON (id + note()) FROM late;
+			CREATE TYPE city AS ENUM ('oslo', 'rome'); CREATE TABLE zones (id city PRIMARY KEY); INSERT INTO zones VALUES ('oslo');
+			CREATE FUNCTION misspell(city) RETURNS text LANGUAGE sql RETURN concat('oslo', repeat('!', note())); CREATE CAST (city AS text) WITH FUNCTION misspell`)
+		pgtest.Exec(t, m, "CREATE ROLE admin "+admin+`; GRANT CREATE ON DATABASE postgres TO admin; ALTER DEFAULT PRIVILEGES FOR ROLE admin REVOKE ALL ON FUNCTIONS FROM PUBLIC`)
+		const asAdmin = "SET SESSION AUTHORIZATION admin; "
+		for _, sql := range []string{
+			asAdmin + setup.SQL(spec, 0, pgshard.TierRole),
+			asOwner + "ALTER TABLE trips ATTACH PARTITION late DEFAULT; " + asAdmin + "SELECT freshet.publish()",
+			"ALTER TABLE trips OWNER TO admin; " + asAdmin + "SELECT freshet.contents('{0}')",
+		} {
+			expectOnlyTheOwnerRan(t, m, sql, "ran as app")
+		}
+		expect(t, m, "SELECT string_agg(concat(prefix, rows), ' ') FROM freshet.contents('{0,2}')", "trips2 zones1")
+		expectOnlyTheOwnerRan(t, m, "INSERT INTO zones VALUES ('rome')", "FR003")
+		expect(t, m, "SELECT count(*) FROM pg_matviews", "0")
+	}
+}
+
+func TestAnOwnersCodeCannotTakeTheSessionsRole(t *testing.T) {
+	t.Parallel()
+	m := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, m, ownersCode+tripsSQL+"; INSERT INTO trips VALUES (0); CREATE INDEX ON trips (status) WHERE note() = 0")
+	for _, statement := range []string{"RESET ROLE", "PREPARE left_behind AS SELECT"} {
+		pgtest.Exec(t, m, asOwner+`CREATE OR REPLACE FUNCTION act() RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE '`+statement+`'; RETURN 0; END $$;
+			CREATE OR REPLACE FUNCTION note() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN public.act(); END $$`)
+		expectError(t, m, setup.SQL(specOf(2), 0, pgshard.TierRole), "within security-")
+	}
+}
+
+func TestAPartitionKeysExpressionIsNotEvaluated(t *testing.T) {
+	t.Parallel()
+	m := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, m, ownersCode+tripsSQL+"; CREATE TABLE next (id bigint) PARTITION BY LIST (id)")
+	pgtest.Exec(t, m, setup.SQL(specOf(1), 0, pgshard.TierRole))
+	const swap = asOwner + "ALTER TABLE trips RENAME TO old; ALTER TABLE next RENAME TO trips"
+	old := pgtest.Connect(t, m.DSN)
+	run(t, old, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+	pgtest.Exec(t, m, asOwner+"CREATE TABLE branch PARTITION OF next DEFAULT PARTITION BY LIST ((id + note())); CREATE TABLE leaf PARTITION OF branch DEFAULT")
+	expectState(t, old, swap, "40001")
+	expectOnlyTheOwnerRan(t, m, swap, "partition key with an expression")
+}
+
+func TestAnOwnersSettingsDoNotTurnTheEventTriggersOff(t *testing.T) {
+	t.Parallel()
+	m := pgtest.Start(t, pgtest.Options{}).Primary()
+	pgtest.Exec(t, m, "CREATE ROLE other; "+ownersCode+partitioned+"; CREATE TABLE late (LIKE trips); INSERT INTO late VALUES (101)")
+	pgtest.Exec(t, m, setup.SQL(specOf(2), 0, pgshard.TierRole))
+	for _, claim := range []string{"on", "(0,1)", "nonsense"} {
+		expectError(t, m, asOwner+"ALTER TABLE trips ALTER status SET DEFAULT ''; SET freshet.mending = '"+claim+"'; ALTER TABLE trips ATTACH PARTITION late DEFAULT", "FR003")
+	}
+	pgtest.Exec(t, m, "ALTER PUBLICATION freshet DROP TABLE trips")
+	pgtest.Exec(t, m, `SET SESSION AUTHORIZATION other;
+		SELECT set_config(name, ARRAY['trips'::regclass::oid]::text, true) FROM unnest('{freshet.made_way, freshet.made_way_0}'::text[]) name; CREATE TABLE notes ()`)
+	expect(t, m, published, "")
+}
