@@ -2,7 +2,6 @@ package freshet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/freshet/freshet/internal/client/decode"
@@ -33,16 +32,17 @@ type Result struct {
 // is an error, unless it is tagged "-" or db:"name,optional". NULL leaves a field zero.
 //
 // Beyond what encoding/json takes, a numeric fits a Go number, a date or timestamp fits a time.Time
-// (as UTC), and the Null types of database/sql work. An integer that a float would round is an error,
-// as is an array of another length. Use json.RawMessage to keep a JSON column as it is.
+// (as UTC), and pgtype.Interval and the Null types of database/sql work. An integer that a float would round
+// is an error, as is an array of another length. Use json.RawMessage to keep a JSON column as it is.
 //
 // Only a []byte takes a bytea, and it takes no text. A row's bytes do not say which of the two a
-// string is, but a row from a read, and its Clone, carry their types. Bare bytes get those of the
-// tables with such columns that this process has read. If that leaves a value in doubt, Decode fails.
-// So use json.Unmarshal for rows that another process has read.
+// string is, but a row from a read, and its Clone, carry their types. Bare bytes get those of every
+// table with such columns, in the stores that this process has read. If that leaves a value in doubt, Decode
+// fails. Use json.Unmarshal for a row of another store, or one from before a column's type changed.
 //
 // An interface, or a type with UnmarshalJSON, gets its column as the row has it: a bytea in base64, and null too.
-// So does a struct that is a sql.Scanner, but no other type's Scan is called. If T itself has UnmarshalJSON, that
+// An interface gets a number as a json.Number.
+// A struct that is a sql.Scanner gets the JSON of an object or array, but no other type's Scan is called. If T itself has UnmarshalJSON, that
 // is given the whole row, unchecked, unless its db tags name other columns than its json tags.
 //
 // Inside a JSON or composite column, fields go by their json tags, unless the db tags fit more of the members or
@@ -54,9 +54,6 @@ func Decode[T any](row Row, err error) (*T, error) {
 	value := new(T)
 	key, columns := dispatch.Label(row)
 	if err := decodeRow(row, key, columns, value); err != nil {
-		if decode.IsList(row) {
-			err = errIsList
-		}
 		return nil, undecoded[T](key, err)
 	}
 	return value, nil
@@ -82,8 +79,6 @@ func DecodeList[T any](list Row, err error) ([]T, error) {
 	}
 	return values, nil
 }
-
-var errIsList = errors.New("it is a list; use DecodeList")
 
 // decodeRow is given the row's label, which a bare copy lacks.
 func decodeRow[T any](row []byte, key string, columns column.Type, into *T) error {

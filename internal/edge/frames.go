@@ -22,7 +22,8 @@ type frameState struct {
 	// table is that of the last get.
 	table string
 	// described has the tables whose types the client has been told, and what that was drawn from.
-	described map[string]typeSpan
+	described    map[string]typeSpan
+	allDescribed *column.Type
 }
 
 // asked is what an answer needs of its get.
@@ -185,6 +186,17 @@ func (s *connection) sendAnswer(question asked, answer *cache.Answer) {
 // describe tells the client the type of the row that follows, unless it knows.
 func (s *connection) describe(question asked) {
 	table, span := question.table, typeSpan{question.types, s.server.options.Types()}
+	// A row that the client has from elsewhere may be of any table, so it is told of them all.
+	if s.frames.allDescribed != span.after {
+		s.frames.allDescribed = span.after
+		for other := range span.after.Members {
+			s.describeTable(other, typeSpan{span.after, span.after})
+		}
+	}
+	s.describeTable(table, span)
+}
+
+func (s *connection) describeTable(table string, span typeSpan) {
 	if len(span.before.Members)+len(span.after.Members) > 0 && s.frames.described[table] != span {
 		s.frames.described[table] = span
 		s.out.Buf = wire.AppendTypes(s.out.Buf, table, span.before.Members[table].Or(span.after.Members[table]))

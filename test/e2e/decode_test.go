@@ -91,3 +91,13 @@ func TestDecodeDoesNotGuessWhileShardsDifferOnBytea(t *testing.T) {
 		check(t, misfit[struct{ Status []byte }](row, "differs between shards"))
 	}
 }
+
+func TestARowOfATableThatThisProcessNeverReadGetsNoOtherTablesTypes(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo.with(`CREATE TABLE trips (id bigint PRIMARY KEY, seal bytea, motto text); INSERT INTO trips VALUES (1, '', '');
+		CREATE TABLE others (id bigint PRIMARY KEY, seal text, motto bytea)`, "trips, others"))
+	c.follows("trips:1", `{"id":1,"seal":"","motto":""}`)
+	other := freshet.Row(`{"id":1,"seal":"done","motto":"ZG9uZQ=="}`)
+	check(t, misfit[struct{ Seal []byte }](other, "bare copy"))
+	check(t, misfit[struct{ Motto string }](other, "bare copy"))
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // decodeList fills a slice, or an array of just the right length.
-func decodeList(text []byte, of column.Type, v reflect.Value, element *decoder) error {
+func decodeList(text []byte, of column.Type, v reflect.Value, element valueFunc) error {
 	if text[0] != '[' {
 		return mismatch(text, v)
 	}
@@ -24,7 +24,7 @@ func decodeList(text []byte, of column.Type, v reflect.Value, element *decoder) 
 		return mismatch(text, v)
 	}
 	for i := 0; elements.next(); i++ {
-		if err := element.decode(elements.value, of, v.Index(i)); err != nil {
+		if err := element(elements.value, of, v.Index(i)); err != nil {
 			return err
 		}
 	}

@@ -24,20 +24,24 @@ import (
 	"github.com/freshet/freshet/internal/model/column"
 )
 
-// Typed decodes a row into the zero value that target points to. Where the outcome depends on a type that is not given, it fails.
+// Typed decodes a row, or a list of rows, into the zero value that target points to. Where the outcome depends on a type that is not given, it fails.
 func Typed(row []byte, of column.Type, target any) error {
-	v := reflect.ValueOf(target).Elem()
-	for v.Kind() == reflect.Pointer {
-		v = pointee(v)
-	}
 	if row = skipSpace(row); len(row) == 0 {
 		return errSyntax
 	}
-	d := decoderOf(v.Type())
-	if d.columns == nil {
-		return d.value(row, of, v)
+	return decodeWhole(row, of, reflect.ValueOf(target).Elem())
+}
+
+// decodeWhole is for a row or a list of rows, which unlike a column's value must have every field.
+func decodeWhole(text []byte, of column.Type, v reflect.Value) error {
+	for v.Kind() == reflect.Pointer {
+		v = pointee(v)
 	}
-	return d.columns.decode(row, of, v, true)
+	d := decoderOf(v.Type())
+	if d.row == nil {
+		return d.value(text, of, v)
+	}
+	return d.row(text, of, v)
 }
 
 // decoder decodes one Go type.
@@ -48,8 +52,8 @@ type decoder struct {
 	reads column.Kinds
 	// wantsNull says that the type decodes null too. Any other stays zero.
 	wantsNull bool
-	// columns is set for a struct that takes a whole row field by field.
-	columns *layout
+	// row is set for a type that takes a whole row or list otherwise than it takes a column's value.
+	row valueFunc
 }
 
 type valueFunc func(text []byte, of column.Type, v reflect.Value) error
@@ -101,11 +105,17 @@ func (b builder) build(t reflect.Type) *decoder {
 		d.value, d.reads = leaf(decodeTime), column.Plain
 	case t == reflect.TypeFor[pgtype.Numeric]():
 		d.value, d.reads = leaf(decodeNumeric), column.Plain
+	case t == reflect.TypeFor[pgtype.Interval]():
+		d.value, d.reads = leaf(decodeInterval), column.Plain
 	case t == reflect.TypeFor[pgtype.Text]():
 		d.value, d.reads = leaf(decodeItself), column.Plain
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
 		if d.value, d.wantsNull = leaf(decodeItself), true; kind == reflect.Struct {
-			d.preferDBTags(newLayout(t, columnNames, b.build), newLayout(t, jsonNames, b.build))
+			columns := newLayout(t, columnNames, b.build)
+			if embedded, lent := lender(t, "UnmarshalJSON"); lent {
+				d.fillBeside(embedded, columns)
+			}
+			d.preferDBTags(columns, newLayout(t, jsonNames, b.build))
 		}
 	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()), t == reflect.TypeFor[json.Number]():
 	case t.PkgPath() == "database/sql" && strings.HasPrefix(t.Name(), "Null"):
@@ -118,21 +128,26 @@ func (b builder) build(t reflect.Type) *decoder {
 			v.Field(1).SetBool(true)
 			return inner.decode(text, of, v.Field(0))
 		}
+		d.row = func(text []byte, of column.Type, v reflect.Value) error {
+			v.Field(1).SetBool(true)
+			return decodeWhole(text, of, v.Field(0))
+		}
 	case kind == reflect.Pointer:
 		inner := b.build(t.Elem())
 		d.value = func(text []byte, of column.Type, v reflect.Value) error { return inner.decode(text, of, pointee(v)) }
 	case kind == reflect.Struct:
-		d.columns = newLayout(t, columnNames, b.build)
+		columns := newLayout(t, columnNames, b.build)
+		d.row = columns.row
 		if members := newLayout(t, jsonNames, b.build); pointer.Implements(reflect.TypeFor[sql.Scanner]()) {
-			d.value = leaf(scanJSON)
+			d.value = b.scanner(t)
 		} else {
 			d.value = func(text []byte, of column.Type, v reflect.Value) error {
-				byDBTags, err := usesDBTags(text, of, d.columns, members, (*layout).fits)
+				byDBTags, err := usesDBTags(text, of, columns, members, (*layout).fits)
 				if err != nil {
 					return err
 				}
 				if byDBTags {
-					return d.columns.decode(text, of, v, false)
+					return columns.decode(text, of, v, false)
 				}
 				return members.decode(text, of, v, false)
 			}
@@ -142,7 +157,8 @@ func (b builder) build(t reflect.Type) *decoder {
 		d.value = func(text []byte, of column.Type, v reflect.Value) error { return decodeMap(text, of, v, inner) }
 	case kind == reflect.Array || kind == reflect.Slice && t.Elem().Kind() != reflect.Uint8:
 		inner := b.build(t.Elem())
-		d.value = func(text []byte, of column.Type, v reflect.Value) error { return decodeList(text, of, v, inner) }
+		d.value = func(text []byte, of column.Type, v reflect.Value) error { return decodeList(text, of, v, inner.decode) }
+		d.row = func(text []byte, of column.Type, v reflect.Value) error { return decodeList(text, of, v, decodeWhole) }
 	case kind == reflect.Slice:
 		d.reads = column.Bytes
 	case kind == reflect.String:
@@ -153,12 +169,26 @@ func (b builder) build(t reflect.Type) *decoder {
 	return d
 }
 
+// scanner decodes a column into a struct that is a sql.Scanner.
+func (b builder) scanner(t reflect.Type) valueFunc {
+	if t.PkgPath() == pgtypePath {
+		return leaf(scanText)
+	}
+	if embedded, lent := lender(t, "Scan"); lent && embedded.IsExported() && embedded.Type.Kind() == reflect.Struct {
+		inner := b.build(embedded.Type)
+		return func(text []byte, of column.Type, v reflect.Value) error {
+			return inner.decode(text, of, v.FieldByIndex(embedded.Index))
+		}
+	}
+	return leaf(scanJSON)
+}
+
 // preferDBTags passes over a struct's UnmarshalJSON where its db tags name other columns than that would look for.
 func (d *decoder) preferDBTags(columns, members *layout) {
 	if !slices.ContainsFunc(columns.fields, func(f field) bool { return f.dbOnly && !f.behind }) {
 		return
 	}
-	d.columns = columns
+	d.row = columns.row
 	d.value = func(text []byte, of column.Type, v reflect.Value) error {
 		byDBTags, err := usesDBTags(text, of, columns, members, (*layout).names)
 		if err != nil {
@@ -197,6 +227,13 @@ func (m *match) unwrap(within column.Type) error {
 		m.value = inner
 	}
 	return err
+}
+
+func (l *layout) row(text []byte, of column.Type, v reflect.Value) error {
+	if text[0] == '[' {
+		return errIsList
+	}
+	return l.decode(text, of, v, true)
 }
 
 // decode fills a struct. Only a whole row must have every field: a JSON column has no schema.

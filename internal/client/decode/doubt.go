@@ -18,6 +18,9 @@ var (
 // Assume returns the type of a row that has lost its own, such as a copy. That is any of the known types which has all its columns,
 // or that of package freshettest, which has any.
 func Assume(row []byte, known []column.Type) (either column.Type) {
+	if IsList(row) {
+		row = skipSpace(row)[1:] // Its rows are all like the first.
+	}
 	if row = skipSpace(row); len(row) == 0 || row[0] != '{' {
 		return either
 	}

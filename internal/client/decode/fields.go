@@ -36,8 +36,11 @@ type layout struct {
 }
 
 func newLayout(t reflect.Type, names naming, decoderOf func(reflect.Type) *decoder) *layout {
+	return layoutOf(appendFields(nil, t, nil, names, decoderOf))
+}
+
+func layoutOf(fields []field) *layout {
 	l := &layout{exact: map[string]int{}, folded: map[string]int{}}
-	fields := appendFields(nil, t, nil, names, decoderOf)
 	// As in Go, an outer field hides an embedded one.
 	slices.SortStableFunc(fields, func(a, b field) int { return cmp.Compare(len(a.path), len(b.path)) })
 	var shared []string

@@ -2,7 +2,10 @@ package decode
 
 import "errors"
 
-var errNoList = errors.New("it is not a list; use Decode")
+var (
+	errNoList = errors.New("it is not a list; use Decode")
+	errIsList = errors.New("it is a list; use DecodeList")
+)
 
 // Rows splits a list into its rows, which point into it.
 func Rows(list []byte) (rows [][]byte, _ error) {

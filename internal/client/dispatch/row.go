@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"slices"
 	"sync"
 
@@ -21,17 +22,20 @@ type typeID uint32
 // knownTypes only grows, since a row may outlive its client. It has one entry for each shape that a table has had.
 var knownTypes = struct {
 	sync.RWMutex
-	list []column.Type
-}{list: []column.Type{{}}}
+	list   []column.Type
+	byJSON map[string]typeID
+}{list: []column.Type{{}}, byJSON: map[string]typeID{"{}": 0}}
 
 func identify(row column.Type) typeID {
+	text, _ := json.Marshal(row) // it holds only strings and numbers
 	knownTypes.Lock()
 	defer knownTypes.Unlock()
-	i := slices.IndexFunc(knownTypes.list, row.Equal)
-	if i < 0 {
-		i, knownTypes.list = len(knownTypes.list), append(knownTypes.list, row)
+	id, known := knownTypes.byJSON[string(text)]
+	if !known {
+		id, knownTypes.list = typeID(len(knownTypes.list)), append(knownTypes.list, row)
+		knownTypes.byJSON[string(text)] = id
 	}
-	return typeID(i)
+	return id
 }
 
 // labelled returns a copy of a row with its label. It uses buffer if that is large enough.
@@ -73,7 +77,7 @@ func Clone(row []byte) []byte {
 	return slices.Clip(slices.Clone(row[:cap(row)]))[:len(row)]
 }
 
-// KnownTypes returns the types of all rows that this process has read. The caller must not change them.
+// KnownTypes returns the types of all tables in the stores that this process has read. The caller must not change them.
 func KnownTypes() []column.Type {
 	knownTypes.RLock()
 	defer knownTypes.RUnlock()

@@ -1,0 +1,86 @@
+package decode_test
+
+import (
+	"database/sql"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+func TestARowMustHaveEveryFieldWhateverHoldsItsStruct(t *testing.T) {
+	type trip struct {
+		ID        int
+		Cancelled bool
+	}
+	type trips []*trip
+	for row, targets := range map[string][]any{
+		`[{"id":1}]`: {new([]trip), new(trips), new(*[]trip), new([1]trip), new([]sql.Null[trip]), new(sql.Null[[]trip])},
+		`{"id":1}`:   {new(sql.Null[trip]), new(sql.Null[*trip])},
+	} {
+		for _, target := range targets {
+			if err := asMeant([]byte(row), target); err == nil || !strings.Contains(err.Error(), `no column "cancelled"`) {
+				t.Errorf("%T: %v", target, err)
+			}
+			if err := asMeant([]byte(strings.Replace(row, "}", `,"cancelled":true}`, 1)), target); err != nil {
+				t.Errorf("%T, with the column: %v", target, err)
+			}
+		}
+	}
+}
+
+// audited has a method of its own, which hides that of the struct that it embeds.
+type audited struct {
+	doubled
+	Bytes int
+}
+
+func (a *audited) UnmarshalJSON(text []byte) error {
+	a.Bytes = len(text)
+	return nil
+}
+
+func TestAnEmbeddedStructsMethodDoesNotLeaveTheOtherFieldsEmpty(t *testing.T) {
+	var got struct {
+		doubled
+		Cancelled bool
+	}
+	if err := asMeant([]byte(`{"fare_cents":5,"cancelled":true}`), &got); err != nil || got.FareCents != 10 || !got.Cancelled {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if err := asMeant([]byte(`{"fare_cents":5}`), &got); err == nil {
+		t.Error("a row without the column was decoded")
+	}
+	var own audited
+	if err := asMeant([]byte(`{}`), &own); err != nil || own.Bytes != 2 {
+		t.Errorf("a struct with its own method gave %+v, %v", own, err)
+	}
+}
+
+func TestWrappedNullsAndTheTypesOfPgxAreFilled(t *testing.T) {
+	type row struct {
+		Note, None       struct{ sql.NullString }
+		Day              struct{ sql.NullTime }
+		Wait, Owed, Zero pgtype.Interval
+		Noon             pgtype.Time
+	}
+	var got row
+	want := row{
+		Wait: pgtype.Interval{Months: 14, Days: 3, Microseconds: 5400_000_001, Valid: true},
+		Owed: pgtype.Interval{Months: -1, Microseconds: -60_500_000, Valid: true},
+		Zero: pgtype.Interval{Valid: true}, Noon: pgtype.Time{Microseconds: 43200e6, Valid: true},
+	}
+	want.Note.NullString = sql.NullString{String: "late", Valid: true}
+	want.Day.NullTime = sql.NullTime{Time: time.Date(2024, 2, 29, 0, 0, 0, 0, time.UTC), Valid: true}
+	err := asMeant([]byte(`{"note":"late","none":null,"day":"2024-02-29","wait":"P1Y2M3DT1H30M0.000001S","owed":"P-1MT-1M-0.5S","zero":"PT0S","noon":"12:00:00"}`), &got)
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	for _, text := range []string{`"infinity"`, `"P"`, `"P999999999Y"`, `"PT9999999999H"`, `"PT0.0000001S"`, `5`} {
+		if err := asMeant([]byte(`{"a":`+text+`}`), new(struct{ A pgtype.Interval })); err == nil {
+			t.Errorf("%s was taken for an interval", text)
+		}
+	}
+}
