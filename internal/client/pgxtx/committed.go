@@ -6,39 +6,48 @@ import (
 	"encoding/binary"
 	"net"
 	"os"
+	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 // newCommitted returns a transaction that has no server. It can only be committed.
-func newCommitted() (pgx.Tx, error) {
-	settings, err := noServerSettings()
-	if err != nil {
-		return nil, err
+func newCommitted(parsed func() *pgx.ConnConfig) (pgx.Tx, error) {
+	if noServerSettings.Load() == nil {
+		noServerSettings.Store(withoutServer(parsed()))
 	}
-	conn, err := pgx.ConnectConfig(context.Background(), settings)
+	conn, err := pgx.ConnectConfig(context.Background(), noServerSettings.Load())
 	if err != nil {
 		return nil, err
 	}
 	return conn.Begin(context.Background())
 }
 
-var noServerSettings = sync.OnceValues(func() (*pgx.ConnConfig, error) {
-	// These override whatever the environment has.
-	settings, err := pgx.ParseConfig("host=none port=1 connect_timeout=0 user=none password=none sslmode=disable sslnegotiation=postgres sslrootcert='' " +
-		"target_session_attrs=any channel_binding=disable require_auth='' min_protocol_version=3.0 max_protocol_version=3.0 " +
-		"statement_cache_capacity=0 description_cache_capacity=0 default_query_exec_mode=exec")
-	if err != nil {
-		return nil, err
+var noServerSettings atomic.Pointer[pgx.ConnConfig]
+
+// withoutServer empties a connection's settings. Pgx takes only those that it has parsed, and to parse new ones would bring in the environment's.
+func withoutServer(settings *pgx.ConnConfig) *pgx.ConnConfig {
+	all := reflect.ValueOf(settings).Elem()
+	for _, field := range reflect.VisibleFields(all.Type()) {
+		if field.IsExported() && !field.Anonymous {
+			all.FieldByIndex(field.Index).SetZero()
+		}
 	}
+	settings.Host, settings.DefaultQueryExecMode, settings.Tracer = "none", pgx.QueryExecModeExec, timeless{}
 	settings.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
 	settings.DialFunc = func(context.Context, string, string) (net.Conn, error) { return new(noServer), nil }
-	settings.Tracer = timeless{}
-	return settings, nil
-})
+	settings.BuildFrontend = pgproto3.NewFrontend
+	settings.BuildContextWatcherHandler = func(conn *pgconn.PgConn) ctxwatch.Handler {
+		return &pgconn.DeadlineContextWatcherHandler{Conn: conn.Conn()}
+	}
+	return settings
+}
 
 // timeless takes the context from each statement. One that has ended would make the commit fail, as safe to retry.
 type timeless struct{}

@@ -30,7 +30,10 @@ var (
 
 // Find looks through the wrappers around a transaction, such as a pool's.
 func Find(tx pgx.Tx) (Outermost, error) {
-	standIn, err := newCommitted()
+	if tx.Conn() == nil {
+		return Outermost{}, errNested
+	}
+	standIn, err := newCommitted(tx.Conn().Config)
 	if err != nil {
 		return Outermost{}, fmt.Errorf("%w: %w", errUnknownPgx, err)
 	}
