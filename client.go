@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/client/dispatch"
 	"github.com/freshet/freshet/internal/client/local"
 	"github.com/freshet/freshet/internal/model/read"
+	"github.com/freshet/freshet/internal/model/token"
 )
 
 // Client reads from a Freshet cluster. It is safe for concurrent use.
@@ -15,6 +16,8 @@ type Client struct {
 	// local is nil without Options.Local.
 	local   *local.Reader
 	observe func(Observation)
+	// shared is set only in the copy that Session.On makes, so that other sessions need no room for it.
+	shared *token.Session
 }
 
 // Connect returns a client within 0.2 s of the first node's answer, and an error if none answers or they are

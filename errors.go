@@ -58,5 +58,8 @@ var ErrWrongShard = errors.New("the shard does not own a key")
 // It is false for the errors of Session.Write: only the caller knows whether a write can be
 // repeated.
 func Retryable(err error) bool {
+	if _, ofWrite := errors.AsType[commitError](err); ofWrite {
+		return false
+	}
 	return errors.Is(err, ErrRefused) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded)
 }

@@ -45,7 +45,8 @@ func SessionFrom(ctx context.Context) *Session {
 // Cache-Control: private. Otherwise it covers their whole shards.
 //
 // Middlewares nest: an inner one goes on with the outer one's session, and a token that the handler
-// puts in the response, as a reverse proxy does, is merged into the session.
+// puts in the response, as a reverse proxy does, is merged into the session. SessionFrom reads the
+// innermost one's store, and Session.On any other.
 //
 // A request with a malformed token gets status 400, and an empty token to start again with.
 func (c *Client) Middleware(next http.Handler) http.Handler { return c.middleware(next, false) }
@@ -54,12 +55,10 @@ func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		received := strings.Join(r.Header.Values(TokenHeader), ",")
 		session := SessionFrom(r.Context())
-		if outer := session; outer == nil {
+		if session == nil {
 			session = c.NewSession()
-		} else if outer.client != c {
-			session = c.NewSession()
-			_ = session.Add(outer.Token()) // A session's own token is well formed.
 		}
+		session = session.On(c)
 		if session.addLong(normalize(received)) != nil {
 			w.Header().Set(TokenHeader, "")
 			w.Header().Set(replacesHeader, digest(received))
@@ -115,7 +114,7 @@ type carried struct {
 // carry notes that a request leaves with a token. Its response may replace the session's tokens
 // only if those are all in the request.
 func (s *Session) carry(header string) carried {
-	sent := s.state.Begin()
+	sent := s.tokens().Begin()
 	if short, _ := token.Join(normalize(header)); sent.Text != header && sent.Text != short {
 		sent = token.Sent{}
 	}
@@ -130,7 +129,7 @@ func (s *Session) merge(request carried, response http.Header) error {
 		return err
 	}
 	if _, present := response[TokenHeader]; present && response.Get(replacesHeader) == digest(request.header) {
-		s.state.Advance(request.sent, []byte(next))
+		s.tokens().Advance(request.sent, []byte(next))
 		return nil
 	}
 	return s.Add(next)

@@ -29,14 +29,31 @@ func (c *Client) ResumeSession(token string) (*Session, error) {
 	return s, nil
 }
 
+// On returns the same session for another client's store. The two have one token, and each reads through its own client.
+func (s *Session) On(client *Client) *Session {
+	if s.client == client {
+		return s
+	}
+	joined := *client
+	joined.shared = s.tokens()
+	return &Session{client: &joined}
+}
+
+func (s *Session) tokens() *token.Session {
+	if s.client != nil && s.client.shared != nil {
+		return s.client.shared
+	}
+	return &s.state
+}
+
 // Token returns all that the session has to remember, as ASCII text that is safe in an HTTP
 // header. Each read drops what is old enough for every read to reflect, so it can become empty.
-func (s *Session) Token() string { return s.state.Text() }
+func (s *Session) Token() string { return s.tokens().Text() }
 
 // Add makes the session cover another token as well, such as one from SELECT freshet.token(...).
 // If the token is malformed it returns ErrInvalid and changes nothing.
 func (s *Session) Add(token string) error {
-	if err := s.state.Add(token); err != nil {
+	if err := s.tokens().Add(token); err != nil {
 		return fmt.Errorf("freshet: add to session: %w: %w", ErrInvalid, err)
 	}
 	return nil
@@ -68,5 +85,5 @@ func (s *Session) GetManyAsync(ctx context.Context, keys []string, each ManyCall
 }
 
 func (s *Session) request(mode read.Mode) dispatch.Request {
-	return dispatch.Request{Mode: mode, Session: &s.state}
+	return dispatch.Request{Mode: mode, Session: s.tokens()}
 }

@@ -1,13 +1,17 @@
 package freshet_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 	"unsafe"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/internal/cache"
@@ -138,5 +142,39 @@ func TestMiddlewareCarriesTheSession(t *testing.T) {
 				t.Errorf("writing %s after %q: status %d, token %q", name, sent, recorder.Code, got)
 			}
 		}
+	}
+}
+
+// The node that holds the first read has not heard of the failover, and answers with the row that was discarded.
+func TestNoRowOfALostLogFollowsTheReportOfItsLoss(t *testing.T) {
+	c := newCluster(t, 1)
+	c.nodes[0].behave(func(read *cache.Read, answer *cache.Answer) bool {
+		if string(read.Key) == "t:lost" {
+			answer.Status, answer.Token = cache.Lost, nil
+		}
+		return len(answer.Token) == 0
+	})
+	session, got := resume(t, c.connect(freshet.Options{Timeout: time.Minute}), onShard0), make(chan string, 1)
+	session.GetAsync(t.Context(), "t:1", func(row freshet.Row, err error) { got <- fmt.Sprint(string(row), err) })
+	late := <-c.nodes[0].waiting
+	if _, err := session.Get(t.Context(), "t:lost"); !errors.Is(err, freshet.ErrWriteLost) {
+		t.Fatal(err)
+	}
+	late.Answer(cache.Answer{Row: []byte(`{"discarded":true}`), Token: []byte(onShard0)})
+	if row := <-got; row != rowOf("t:1")+"<nil>" || session.Token() != "" {
+		t.Errorf("got %s, and the token %q", row, session.Token())
+	}
+}
+
+// refusing is a database whose transactions cannot begin, because a read from Freshet has failed.
+type refusing struct{}
+
+func (refusing) BeginTx(context.Context, pgx.TxOptions) (pgx.Tx, error) {
+	return nil, freshet.ErrRefused
+}
+
+func TestNoErrorOfAWriteIsRetryable(t *testing.T) {
+	if err := new(freshet.Session).Write(t.Context(), refusing{}, nil); freshet.Retryable(err) || !errors.Is(err, freshet.ErrRefused) {
+		t.Errorf("Retryable is %v for %v", freshet.Retryable(err), err)
 	}
 }

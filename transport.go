@@ -3,7 +3,9 @@ package freshet
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/http"
+	"strings"
 )
 
 // Transport is an http.RoundTripper that carries a session to services behind Client.Middleware.
@@ -15,20 +17,38 @@ type Transport struct {
 	// Base makes the requests. The default is http.DefaultTransport.
 	Base http.RoundTripper
 	// Session is for requests whose context carries none. A program that has no Client can use
-	// new(Session). A request with no session at all is passed on as it is.
+	// new(Session). A request with no session at all is passed on as it is, and only its redirects get tokens.
 	Session *Session
 }
 
 // RoundTrip implements http.RoundTripper.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	hop := hopOf(request)
+	response, err := t.carry(request, hop.away)
+	if err == nil {
+		hop.note(request, response)
+	}
+	return response, err
+}
+
+func (t *Transport) carry(request *http.Request, away bool) (*http.Response, error) {
 	base, session := t.Base, cmp.Or(SessionFrom(request.Context()), t.Session)
 	if base == nil {
 		base = http.DefaultTransport
 	}
-	if session == nil {
+	if redirect := request.Response; session == nil && redirect == nil {
 		return base.RoundTrip(request)
+	} else if session == nil {
+		session = new(Session)
+		_ = session.Add(headerToken(redirect.Header)) // A malformed token covers no write.
 	}
-	if redirectedAway(request) {
+	request = request.Clone(request.Context())
+	if request.Header == nil {
+		request.Header = http.Header{}
+	}
+	if away {
+		// Package http copies the first request's headers to each redirect, however they are spelled.
+		maps.DeleteFunc(request.Header, func(name string, _ []string) bool { return strings.EqualFold(name, TokenHeader) })
 		response, err := base.RoundTrip(request)
 		if err == nil {
 			_ = session.Add(headerToken(response.Header)) // the write may have been made there
@@ -41,11 +61,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 		return nil, fmt.Errorf("the request's %s header: %w", TokenHeader, err)
 	}
-	sent := session.state.Begin()
-	request = request.Clone(request.Context())
-	if request.Header == nil {
-		request.Header = http.Header{}
-	}
+	sent := session.tokens().Begin()
 	request.Header.Set(TokenHeader, sent.Text)
 	response, err := base.RoundTrip(request)
 	if err == nil {
@@ -53,12 +69,4 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		_ = session.merge(carried{sent.Text, sent}, response.Header)
 	}
 	return response, err
-}
-
-func redirectedAway(request *http.Request) bool {
-	first := request
-	for first.Response != nil && first.Response.Request != nil {
-		first = first.Response.Request
-	}
-	return first.URL.Host != request.URL.Host
 }

@@ -100,9 +100,9 @@ func (r read[Answer]) get(ctx context.Context, session *freshet.Session, strict 
 	case session == nil:
 		return r.client.Get(ctx, r.key)
 	case strict:
-		row, err = session.GetStrict(ctx, r.key)
+		row, err = session.On(r.client).GetStrict(ctx, r.key)
 	default:
-		row, err = session.Get(ctx, r.key)
+		row, err = session.On(r.client).Get(ctx, r.key)
 	}
 	if written := token.WritesAsSeen(session.Token()); err == nil && written != "" {
 		err = session.Add(written)

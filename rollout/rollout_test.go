@@ -202,3 +202,14 @@ func TestACallbackThatHangsAndPanicsHidesNoMistake(t *testing.T) {
 		t.Errorf("the last error is %q", last)
 	}
 }
+
+func TestARolloutReadsItsOwnStoreWhicheverClientMadeTheSession(t *testing.T) {
+	north := freshettest.New(t)
+	south, r := start(t, rollout.Options{Share: 1})
+	north.Set("trips:1", `{"id":1,"status":"north"}`)
+	south.Set("trips:1", `{"id":1,"status":"south"}`)
+	trip, err := rollout.Get(freshet.WithSession(t.Context(), north.Client.NewSession()), r, "trips:1", server)
+	if err != nil || trip.Status != "south" {
+		t.Errorf("got %v, %v", trip, err)
+	}
+}

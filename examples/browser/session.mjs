@@ -3,6 +3,11 @@
 export function newSession() {
   const held = new Set();
 
+  function take(headers) {
+    const parts = headers.get("Freshet-Token")?.match(/[^, ]+/g);
+    if (parts) held.add({ parts });
+  }
+
   async function send(url, options) {
     const sent = [...held];
     const token = join(sent.flatMap((entry) => entry.parts));
@@ -16,13 +21,13 @@ export function newSession() {
     if (response.headers.get("Freshet-Token-Replaces") === digest(token)) {
       sent.forEach((entry) => held.delete(entry));
     }
-    const next = response.headers.get("Freshet-Token");
-    if (next) held.add({ parts: next.split(",") });
+    take(response.headers);
     return response;
   }
 
   return async (url, options = {}) => {
     if (url instanceof Request) [url, options] = await unpack(url, options);
+    take(new Headers(options.headers));
     for (let redirects = 0; redirects <= 20; redirects++) {
       const response = await send(url, options);
       const location = response.headers.get("Freshet-Location");
@@ -33,10 +38,9 @@ export function newSession() {
       options = afterRedirect(options, response.status);
       if (url.origin !== new URL(response.url).origin) {
         // Another origin gets neither tokens nor secrets.
-        for (const name of ["Authorization", "Cookie", "Proxy-Authorization"]) options.headers.delete(name);
+        for (const name of ["Authorization", "Cookie", "Freshet-Token", "Proxy-Authorization"]) options.headers.delete(name);
         const last = await fetch(url, options);
-        const next = last.headers.get("Freshet-Token");
-        if (next) held.add({ parts: next.split(",") });
+        take(last.headers);
         return last;
       }
     }
@@ -70,12 +74,14 @@ function join(parts) {
   if (token.length <= 2048) return token;
   const highest = new Map();
   for (const part of parts) {
-    const fields = part.split(".");
-    const log = fields.slice(0, 4).join(".");
-    const lsn = BigInt(`0x${fields[4]}`);
-    if (lsn > (highest.get(log) ?? -1n)) highest.set(log, lsn);
+    const [, log, hex] = /^(f1(?:\.\d+){3})\.([\da-f]+)(?:\.|$)/i.exec(part) ?? [];
+    if (!log) continue; // A malformed part covers no write.
+    const lsn = BigInt(`0x${hex}`);
+    // The top 16 bits tell apart the stores of one server.
+    const name = `${log}.${lsn >> 48n}`;
+    if (lsn > (highest.get(name)?.lsn ?? -1n)) highest.set(name, { log, lsn });
   }
-  return [...highest].map(([log, lsn]) => `${log}.${lsn.toString(16)}`).join(",");
+  return [...highest.values()].map(({ log, lsn }) => `${log}.${lsn.toString(16)}`).join(",");
 }
 
 // digest is the 64-bit FNV-1a hash, in hexadecimal.

@@ -175,8 +175,9 @@ func (d *Dispatcher) deliver(e *ending) {
 	case !e.answered || c.Session == nil:
 	case e.err != nil:
 		c.Session.Forget(c.token, e.token)
-	default:
-		c.Session.Advance(c.token, e.token)
+	case !c.Session.Advance(c.token, e.token):
+		d.repeat(c.query)
+		return
 	}
 	d.finish(&c.query, e.row, e.err, c.waited)
 }

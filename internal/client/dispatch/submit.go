@@ -157,3 +157,13 @@ func (d *Dispatcher) enqueue(r *query, keys []string) {
 		d.bell.Ring()
 	}
 }
+
+// repeat starts a read again, with its session's present token and the time that it has left.
+func (d *Dispatcher) repeat(r query) {
+	r.token = r.Session.Begin()
+	if err := d.inbox.push(&r, []string{r.key}, d.options.MaxReads); err != nil {
+		d.finish(&r, nil, err, false)
+	} else if d.due() {
+		d.bell.Ring()
+	}
+}

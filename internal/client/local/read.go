@@ -49,10 +49,7 @@ func (r *Reader) Read(key string, session *token.Session, buffer *[]byte) (row [
 		wake.Up(r.outdated)
 	}
 	runtime.KeepAlive(at)
-	if ok {
-		if session != nil {
-			session.Advance(sent, s.pass.Token)
-		}
+	if ok = ok && (session == nil || session.Advance(sent, s.pass.Token)); ok {
 		r.countHit(key, s)
 	}
 	s.read.Key, s.read.Token, s.glimpse.Row = nil, nil, nil

@@ -92,10 +92,11 @@ func (s *Session) Add(text string) error {
 	return nil
 }
 
-// Advance takes the token that a read was answered with.
-func (s *Session) Advance(sent Sent, next []byte) {
+// Advance takes the token that a read was answered with. It reports false if that has a part which another read has since
+// reported lost. The row may then be a discarded one, whose loss the session would never hear of, so it must be read again.
+func (s *Session) Advance(sent Sent, next []byte) (stands bool) {
 	if sent.Text == "" && len(next) == 0 || flaw.On(flaw.Replace) && sent.Text == string(next) {
-		return
+		return true
 	}
 	text := sent.Text
 	if text != string(next) {
@@ -103,7 +104,7 @@ func (s *Session) Advance(sent Sent, next []byte) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.replace(sent, text)
+	return s.replace(sent, text)
 }
 
 // Forget is Advance for a read that was told of a lost write. The parts that the node took out stay
@@ -134,14 +135,17 @@ func (s *Session) Forget(sent Sent, next []byte) {
 	s.replace(sent, text)
 }
 
-func (s *Session) replace(sent Sent, next string) {
+// replace reports whether it took all of next.
+func (s *Session) replace(sent Sent, next string) bool {
+	kept := next
 	if h := s.held; h != nil {
 		h.layers = slices.DeleteFunc(h.layers, func(l layer) bool { return l.from <= sent.read })
 		if sent.read < h.lostFrom {
-			next = without(next, h.lost)
+			kept = without(next, h.lost)
 		}
 	}
-	s.hold(next)
+	s.hold(kept)
+	return kept == next
 }
 
 // hold adds a token, which only the answer to a read that has yet to begin can replace.
