@@ -58,6 +58,9 @@ func (r *runner) describe(shard *admin.ShardStatus) {
 	shard.Queries = r.queries.byName()
 	r.mu.Unlock()
 	shard.Admission = admin.Admission{Problem: status.Admission, Unlisted: status.Unlisted}
+	if catalog := r.catalog.Load(); catalog != nil {
+		shard.Admission.OldSetUp = catalog.OldSetUp
+	}
 	members := r.spec.Shards[r.shard].Members
 	if status.Source >= 0 {
 		shard.Source = members[status.Source].Name

@@ -146,6 +146,8 @@ type Catalog struct {
 	Fingerprint Fingerprint
 	// Tables has one element for each configured table.
 	Tables []Table
+	// OldSetUp says that the shard's set-up is an earlier release's, and should be run again.
+	OldSetUp bool `codec:"ignorable"`
 }
 
 // Table finds a table by its name. The catalog may be nil.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/freshet/freshet/internal/cluster"
 	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/postgres/setup"
 )
 
 // Admission is what a shard's failover depends on.
@@ -31,6 +32,8 @@ type Admission struct {
 	Problem string `json:"problem,omitempty"`
 	// Unlisted names the standbys that are no members.
 	Unlisted []string `json:"unlisted,omitempty"`
+	// OldSetUp says that the set-up is an earlier release's. Only keepers know it.
+	OldSetUp bool `json:"old_set_up,omitempty"`
 	// Discovery says why the members are not known to be those that Patroni lists. Only keepers know it.
 	Discovery string `json:"discovery,omitempty"`
 	// FromPatroni says that the members are learned from Patroni.
@@ -65,6 +68,7 @@ func (a *Admission) takeRecord(is cluster.Standing) {
 // merge takes what another node's keeper knows.
 func (a *Admission) merge(other Admission) {
 	a.Problem, a.Discovery = cmp.Or(a.Problem, other.Problem), cmp.Or(a.Discovery, other.Discovery)
+	a.OldSetUp = a.OldSetUp || other.OldSetUp
 	a.Unlisted = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Unlisted, other.Unlisted))))
 }
 
@@ -105,6 +109,9 @@ func (a Admission) findings(health Health) (findings []Finding) {
 	}
 	if a.Discovery != "" {
 		findings = append(findings, Finding{Health: Fresh, Problem: "the members do not follow Patroni: " + a.Discovery})
+	}
+	if a.OldSetUp {
+		findings = append(findings, Finding{Health: Degraded, Problem: setup.OldProblem, Remedy: "Once every node has this release, run the output of freshet setup on the primary."})
 	}
 	listIt := "Add it to members, unless it is never to be promoted."
 	if a.FromPatroni {

@@ -33,6 +33,8 @@ const (
 	oldestFormat = 2
 	// RoutedFormat is the first that records the routing, and checks moves.
 	RoutedFormat = 3
+	// RightsFormat is the first that keeps its role's rights to itself.
+	RightsFormat = 5
 )
 
 // heapMethod is the oid of the built-in table access method.

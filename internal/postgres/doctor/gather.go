@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -101,10 +102,12 @@ type shardRecord struct {
 	MayMark  bool `json:"may_mark"`
 	// MarkBehind says that the mark is of an earlier timeline.
 	MarkBehind bool `json:"mark_behind"`
+	// Overprivileged lists the roles with rights in schema freshet that the set-up would take back.
+	Overprivileged []string `json:"overprivileged"`
 }
 
 // serverSQL must work for any role, through a pooler, and on versions too old for the tier.
-const serverSQL = `SELECT json_build_object(
+var serverSQL = `SELECT json_build_object(
   'pid', pg_backend_pid(),
   'version', current_setting('server_version_num')::int,
   'instance', extract(epoch FROM pg_postmaster_start_time()) || ' ' || current_database(),
@@ -115,7 +118,9 @@ const serverSQL = `SELECT json_build_object(
     'max_replication_slots', 'recovery_min_apply_delay', 'synchronous_commit', 'synchronous_standby_names', 'reserved_connections')),
   'may_use_reserved', coalesce(pg_has_role(to_regrole('pg_use_reserved_connections'), 'USAGE'), false),
   'admitting', (SELECT json_agg(objid::bigint) FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND granted
-    AND classid = ` + probe.AdmissionKey + ` AND database = (SELECT oid FROM pg_database WHERE datname = current_database())),
+    AND (classid = ` + strconv.Itoa(probe.AdmissionKey) + ` OR classid::integer < 0)
+    AND pid IN (SELECT pid FROM pg_stat_replication UNION SELECT pid FROM pg_stat_activity WHERE usename = session_user)
+    AND database = (SELECT oid FROM pg_database WHERE datname = current_database())),
   'prepared', (SELECT count(*) FROM pg_prepared_xacts WHERE database = current_database()),
   'patroni', (SELECT count(*) = 2 FROM pg_settings WHERE name IN ('cluster_name', 'wal_log_hints') AND source = 'command line'),
   'hidden', (SELECT json_agg('freshet.' || relname) FROM pg_class WHERE relnamespace = to_regnamespace('freshet') AND relrowsecurity),
@@ -206,6 +211,8 @@ const interlockedRecordSQL = `SELECT to_jsonb(s) || jsonb_build_object('closed',
   'may_mark', (SELECT rolsuper FROM pg_proc JOIN pg_roles r ON r.oid = proowner WHERE pg_proc.oid = 'freshet.disk_mark'::regproc))
 FROM freshet.shard s`
 
+const rightsSQL = "SELECT json_build_object('overprivileged', array_agg(DISTINCT holder)) FROM freshet.wrong_rights() WHERE excess"
+
 func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, error) {
 	conn, err := target.Connect(ctx, postgres.ConnOptions{Purpose: postgres.Doctor})
 	if err != nil {
@@ -217,7 +224,12 @@ func readRecord(ctx context.Context, target postgres.Target) (*shardRecord, erro
 		return record, err
 	}
 	if fuller, err := queryJSON[shardRecord](ctx, conn, interlockedRecordSQL); err == nil {
-		return fuller, nil
+		record = fuller
+	}
+	if record.Format >= catalog.RightsFormat {
+		if rights, err := queryJSON[shardRecord](ctx, conn, rightsSQL); err == nil {
+			record.Overprivileged = rights.Overprivileged
+		}
 	}
 	return record, nil // The tables' problems tell of a damaged set-up.
 }

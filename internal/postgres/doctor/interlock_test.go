@@ -34,7 +34,7 @@ func TestATimelineIsShownUntilItsAdmissionIsRecorded(t *testing.T) {
 	shardtest.Must(t, shard.Promote(t.Context(), shard.Members[1]))
 	spec := with(shard, func(s *config.Shard) { s.Members[0].Out = true })
 	expect(t, spec, "fault: shard 0: no node has admitted timeline 2")
-	_, err := pgtest.Connect(t, shard.Primary().TierURL).Exec(t.Context(), "SELECT pg_advisory_lock_shared("+probe.AdmissionKey+", 2)")
+	_, err := pgtest.Connect(t, shard.Primary().TierURL).Exec(t.Context(), "SELECT pg_advisory_lock_shared($1, 2)", probe.AdmissionKey)
 	shardtest.Must(t, err)
 	expect(t, spec, "warning: shard 0: a node admits timeline 2 on s0m1, but only a write records that")
 	shard.Exec(admit)

@@ -12,6 +12,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 )
 
 const (
@@ -73,6 +74,9 @@ func logIn(ctx context.Context, target postgres.Target) error {
 		return err
 	}
 	fit, err := postgres.Query(ctx, conn, "SELECT 1 FROM pg_roles WHERE rolname = session_user AND (rolreplication OR rolsuper)")
+	if err == nil {
+		err = catalog.CheckRole(ctx, conn)
+	}
 	postgres.Close(conn)
 	if err != nil || len(fit) > 0 {
 		return err
@@ -85,6 +89,9 @@ func logIn(ctx context.Context, target postgres.Target) error {
 }
 
 func refusesLogin(err error) bool {
+	if _, strange := errors.AsType[catalog.StrangeRole](err); strange {
+		return true
+	}
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
 	return ok && (strings.HasPrefix(refusal.Code, invalidAuthorization) || refusal.Code == insufficientPrivilege)
 }

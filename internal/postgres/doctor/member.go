@@ -9,6 +9,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/postgres"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 )
 
 // What the tier may hold on one member while a shard changes keepers and four nodes keep it.
@@ -63,7 +64,9 @@ func judgeMember(n notes, m *member, shards int) {
 		n.fault("fill_url reaches another server or database than url",
 			"point fill_url at this member alone, not at a load balancer, or remove it")
 	}
-	if m.sampleErr != nil {
+	if role, strange := errors.AsType[catalog.StrangeRole](m.sampleErr); strange {
+		n.fault(role.Problem(), role.Fix())
+	} else if m.sampleErr != nil {
 		n.fault("cannot be probed: "+m.sampleErr.Error(), connectionFix(m.sampleErr, "url"))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 	"github.com/freshet/freshet/internal/postgres/setup"
 	"github.com/freshet/freshet/internal/postgres/sqltext"
 )
@@ -115,9 +116,7 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member, p
 	if actual := lead.sample.Ownership.Shard; actual != shard {
 		n.fault(fmt.Sprintf("this database was set up as shard %d", actual), "list the shards in the order of their numbers")
 	}
-	if record.Format < setup.Format {
-		n.warn("its set-up is from an older release, which has no interlock", rerun)
-	}
+	judgeRights(n, record, rerun)
 	judgeInterlock(n, spec.Shards[shard], lead, probed, rerun)
 	judgeConfinement(n, spec, lead, rerun)
 	if closed := record.Closed; len(closed) > 0 {
@@ -136,6 +135,18 @@ func judgeSetUp(n notes, spec config.Spec, shard keyspace.Shard, lead *member, p
 	}
 	if record.Quorum != (spec.Shards[shard].Acks == config.AcksQuorum) {
 		n.warn("it was set up with another value of acks, which freshet.token goes by", rerun)
+	}
+}
+
+// judgeRights reports a set-up through which a role may gain the rights of the one that ran it.
+func judgeRights(n notes, record *shardRecord, rerun string) {
+	switch {
+	case record.Format < catalog.InterlockFormat:
+		n.warn(setup.OldProblem+", and has no interlock", rerun)
+	case record.Format < catalog.RightsFormat:
+		n.warn(setup.OldProblem, "once every node has this release, "+rerun)
+	case len(record.Overprivileged) > 0:
+		n.warn("schema freshet gives "+strings.Join(record.Overprivileged, " and ")+" more rights than the manual does", rerun+", which takes those back")
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 // admitted returns the timelines whose admission lock is held on a member.
 func admitted(t testing.TB, m *pgshard.Member) string {
 	return pgtest.Value[string](t, m, fmt.Sprintf(
-		"SELECT coalesce(string_agg(objid::text, ' '), '') FROM pg_locks WHERE locktype = 'advisory' AND classid = %s", AdmissionKey))
+		"SELECT coalesce(string_agg(objid::text, ' '), '') FROM pg_locks WHERE locktype = 'advisory' AND classid = %d", AdmissionKey))
 }
 
 func (p testProber) admit(history wal.History) origin.Sample {

@@ -83,6 +83,7 @@ type connection struct {
 	database  wal.Database
 	name      string
 	locked    origin.Locks
+	shares    [origin.Shares]shareLock
 	history   wal.History
 	admission admission
 	interlock interlock

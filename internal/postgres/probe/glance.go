@@ -74,7 +74,7 @@ func (s *connection) glance(ctx context.Context, question origin.Question, due b
 	if err != nil {
 		return false, err
 	}
-	s.takeLocks(r, question.Locks)
+	s.takeLocks(r)
 	sample, before := last.sample, r.movedPositions(last.before)
 	if s.primary {
 		r.snapshot(&sample)
@@ -126,7 +126,7 @@ func (s *connection) glanceScript(question origin.Question, withSenders, withCon
 	if s.primary {
 		positions, snapshot = "EXECUTE freshet_primary;", "EXECUTE freshet_snapshot;"
 	}
-	sql := lockSQL(s.locked, question.Locks) + positions + snapshot
+	sql := s.lockSQL(question.Locks) + positions + snapshot
 	if s.looksForDDL(question) {
 		sql += catalog.ExecuteAltering + ";"
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/postgres/catalog"
 )
 
 const (
@@ -26,6 +27,8 @@ type interlock struct {
 
 func (i *interlock) asksSeal(s *connection) bool { return i.shown && s.watch.due && !s.watch.reads() }
 
+func (i *interlock) asksRole(s *connection) bool { return i.shown && (s.watch.due || s.watch.rootsDue) }
+
 func (i *interlock) asksGate(s *connection) bool {
 	return i.shown && s.primary && (s.watch.due || s.watch.rootsDue || !i.settled)
 }
@@ -37,6 +40,9 @@ func (i *interlock) statements(s *connection) (sql string) {
 	}
 	if i.asksGate(s) {
 		sql += gateSQL
+	}
+	if i.asksRole(s) {
+		sql += catalog.RoleSQL
 	}
 	return sql
 }
@@ -58,6 +64,11 @@ func (i *interlock) take(s *connection, r *reply, primary bool) {
 		i.Closed, i.Leaky = row[0] == "t", row[1] == "t"
 		i.Lapsed = i.Closed && wal.Timeline(r.number(row[3])) == s.history.Timeline
 		i.settled = primary && !i.Closed && !i.Leaky && row[2] == "f"
+	}
+	if i.asksRole(s) {
+		if err := catalog.JudgeRole(r.row(catalog.RoleColumns)); err != nil {
+			r.err = err
+		}
 	}
 }
 

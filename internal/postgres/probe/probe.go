@@ -148,6 +148,8 @@ func (p *Prober) attempt(ctx context.Context, question origin.Question) (sample 
 	// A server that is starting, or changing its role, must be heard as soon as it can answer.
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && !reused && failure.SeverityUnlocalized == "ERROR" {
 		p.refusals.Fail(time.Now(), err)
+	} else if _, strange := errors.AsType[catalog.StrangeRole](err); strange {
+		p.refusals.Fail(time.Now(), err)
 	} else if err == nil {
 		p.refusals = refusal.Backoff{}
 	}
@@ -208,7 +210,7 @@ type reading struct {
 func (p *Prober) complete(ctx context.Context, r reading, wasLocked origin.Locks) (origin.Sample, error) {
 	sample := r.Sample
 	sample.Catalog, sample.Ownership = p.known.catalog, p.known.ownership
-	sample.LockedAnew = sample.Locked.Without(wasLocked)
+	sample.LockedAnew = sample.Locked.Without(p.session.unbroken(wasLocked))
 	sample.NextXID, sample.Straddled = origin.XID(p.known.writers.nextXID), p.known.writers.straddled
 	sample.Unsettled = r.unsettled.Tables(sample.Catalog)
 	err := p.lookAtSlots(ctx, &sample)

@@ -34,7 +34,7 @@ func (s *connection) readAll(ctx context.Context, question origin.Question) (ori
 		return origin.Sample{}, marks{}, err
 	}
 
-	s.takeLocks(r, question.Locks)
+	s.takeLocks(r)
 	inForce := withStandbys && s.synchrony.wantsEvidence() && r.row(1)[0] == "t"
 	before := r.positions()
 	s.synchrony.saw(before)
@@ -195,7 +195,7 @@ func (s *connection) asksReceiverName() bool { return !s.primary && s.standbys.n
 // script lists the queries of one probe. The catalog's statement begins a query, and so a
 // transaction, which is when the server brings its own caches of the catalog up to date.
 func (s *connection) script(question origin.Question, withStandbys, withRest bool) []string {
-	first, second := lockSQL(s.locked, question.Locks), "EXECUTE freshet_positions"
+	first, second := s.lockSQL(question.Locks), "EXECUTE freshet_positions"
 	if withStandbys && s.synchrony.wantsEvidence() {
 		first += evidenceSQL(s.standbys.seesCommits)
 	}

@@ -7,7 +7,6 @@ CREATE SEQUENCE IF NOT EXISTS freshet.admitted;
 CREATE SEQUENCE IF NOT EXISTS freshet.admitted_in MINVALUE 0;
 -- When this timeline's first writer was held, in milliseconds, above 20 bits that stand for the timeline.
 CREATE SEQUENCE IF NOT EXISTS freshet.held_since;
-GRANT SELECT ON SEQUENCE freshet.admitted, freshet.admitted_in, freshet.held_since TO PUBLIC;
 
 -- The operator's word that no Freshet node serves this shard from another primary.
 CREATE OR REPLACE FUNCTION freshet.admit() RETURNS bigint
@@ -44,12 +43,27 @@ DECLARE
 BEGIN
   IF to_regproc('freshet.holds_writes') IS NOT NULL THEN
     held := freshet.holds_writes();
+    -- Nodes go on logging in as the last set-up's role until they are reloaded.
+    IF to_regrole(quote_ident(freshet.cache_role())) IS NOT NULL THEN
+      EXECUTE format('GRANT SELECT (reader) ON freshet.tables TO %I', freshet.cache_role());
+    END IF;
   END IF;
   PERFORM set_config('freshet.was_dormant', freshet.dormant()::text, true), set_config('freshet.held_before', held::text, true);
   EXECUTE format('CREATE OR REPLACE FUNCTION freshet.holds_writes() RETURNS boolean LANGUAGE sql IMMUTABLE RETURN %s', setup->'interlock');
   EXECUTE format('CREATE OR REPLACE FUNCTION freshet.cache_role() RETURNS name LANGUAGE sql IMMUTABLE RETURN %L::name', setup->>'role');
 END
 $$;
+
+-- The roles with a right on one column in particular.
+CREATE OR REPLACE FUNCTION freshet.grantees(relation regclass, attribute name, privilege text) RETURNS oid[] LANGUAGE sql STABLE
+  RETURN ARRAY(SELECT grantee FROM pg_attribute, aclexplode(attacl) WHERE attrelid = relation AND attname = attribute AND privilege_type = privilege AND grantee <> 0);
+
+-- The roles that a set-up has named for the nodes.
+CREATE OR REPLACE FUNCTION freshet.cache_roles() RETURNS oid[] LANGUAGE sql STABLE
+  RETURN ARRAY(SELECT oid FROM pg_roles WHERE rolname = freshet.cache_role()) || freshet.grantees('freshet.tables', 'reader', 'SELECT');
+
+CREATE OR REPLACE FUNCTION freshet.is_cache_role(login oid) RETURNS boolean LANGUAGE sql STABLE
+  RETURN EXISTS (SELECT FROM unnest(freshet.cache_roles()) named WHERE pg_has_role(login, named, 'MEMBER'));
 
 -- Whether this is a primary that holds writes.
 CREATE OR REPLACE FUNCTION freshet.unadmitted() RETURNS boolean
@@ -80,13 +94,15 @@ END
 $$;
 
 -- Whether a keeper admits this timeline. It holds a lock to say so, since the cache's role writes nothing.
+-- If another session keeps it from the usual lock, its WAL sender holds one whose first key is negative, and cannot be guessed.
 CREATE OR REPLACE FUNCTION freshet.keeper_admits() RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pg_stat_clear_snapshot();
-  RETURN EXISTS (SELECT FROM pg_locks l, pg_stat_get_activity(l.pid) a, pg_roles r, pg_database d
-    WHERE l.locktype = 'advisory' AND l.granted AND (l.classid, l.objid::bigint, l.objsubid) = (1179800394, freshet.wal_timeline(), 2)
-      AND d.datname = current_database() AND l.database = d.oid AND r.rolname = freshet.cache_role() AND pg_has_role(a.usesysid, r.oid, 'MEMBER'));
+  RETURN EXISTS (SELECT FROM pg_locks l, pg_stat_get_activity(l.pid) a, pg_database d
+    WHERE l.locktype = 'advisory' AND l.granted AND l.mode = 'ShareLock' AND (l.objid::bigint, l.objsubid) = (freshet.wal_timeline(), 2)
+      AND (l.classid = 1179800394 OR l.classid::integer < 0 AND l.pid IN (SELECT pid FROM pg_stat_get_wal_senders()))
+      AND d.datname = current_database() AND l.database = d.oid AND freshet.is_cache_role(a.usesysid));
 END
 $$;
 

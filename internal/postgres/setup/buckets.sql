@@ -129,7 +129,7 @@ BEGIN
   IF TG_ARGV[0] NOT LIKE '%bucket%' OR freshet.dormant() THEN
     RETURN NULL;
   ELSIF TG_LEVEL = 'ROW' THEN
-    RAISE 'this role may not use schema freshet, so the buckets of its writes to % cannot be tested; run GRANT USAGE ON SCHEMA freshet TO PUBLIC', TG_TABLE_NAME
+    RAISE 'this role may not use schema freshet, so the buckets of its writes to % cannot be tested; run the set-up again, or on a side copy GRANT USAGE ON SCHEMA freshet TO PUBLIC', TG_TABLE_NAME
       USING ERRCODE = 'insufficient_privilege';
   END IF;
   -- An application may clear away a move's copies along with its own rows.

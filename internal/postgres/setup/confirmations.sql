@@ -4,7 +4,6 @@ CREATE OR REPLACE FUNCTION freshet.confirmations() RETURNS TABLE (pid integer, f
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT pid, flush_lsn, flush_lsn IS NULL OR state NOT IN ('streaming', 'stopping') FROM pg_stat_get_wal_senders() WHERE state IS NOT NULL
 $$;
-GRANT EXECUTE ON FUNCTION freshet.confirmations() TO PUBLIC;
 
 -- The application_name by which this replica follows another server. It is NULL unless its owner has pg_read_all_stats.
 CREATE OR REPLACE FUNCTION freshet.receiver_name() RETURNS text
@@ -12,7 +11,6 @@ LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT coalesce(substring(conninfo FROM ' application_name=(.*) fallback_application_name='),
     substring(conninfo FROM ' fallback_application_name=(.*?) [a-z_]+=')) FROM pg_stat_get_wal_receiver()
 $$;
-GRANT EXECUTE ON FUNCTION freshet.receiver_name() TO PUBLIC;
 
 -- How often Linux has taken a process off its CPU, or NULL unless the process sleeps with no signal pending. One that is stopped does not sleep.
 CREATE OR REPLACE FUNCTION freshet.sleep_count(pid integer) RETURNS text[] LANGUAGE sql
@@ -54,8 +52,9 @@ CREATE OR REPLACE FUNCTION freshet.integer_at(bytes bytea, start integer) RETURN
 -- The flag that commits go by, or NULL if it cannot be read. No query shows it, so this reads WalSndCtl->sync_standbys_status
 -- in the session's own view of shared memory. It takes Linux, a superuser's rights, and a major version whose layout is known.
 -- The pids of the postmaster and the senders must be where that layout has them. A wrong address gives an error, not a crash.
+-- With debug_print_plan, which any role may set, the plans would show a caller the addresses and the bytes.
 CREATE OR REPLACE FUNCTION freshet.wait_flag() RETURNS boolean
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 DECLARE
   major        CONSTANT integer := current_setting('server_version_num')::integer / 10000;
   creator_at   CONSTANT integer := 4;  -- in PGShmemHeader

@@ -11,8 +11,9 @@ CREATE OR REPLACE FUNCTION freshet.whereabouts() RETURNS text LANGUAGE sql
   RETURN encode(sha256(convert_to(concat_ws(' ', freshet.cluster_id(),
     pg_read_file('/proc/sys/kernel/hostname', 0, 256, true), current_setting('port'), current_setting('data_directory')), 'UTF8')), 'hex');
 
+-- Any writer may get here, and must not be sent what is logged of the server's paths.
 CREATE OR REPLACE FUNCTION freshet.mark_disk() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 BEGIN
   EXECUTE format('COPY (SELECT %L) TO %L',
     concat_ws(' ', freshet.admission_now(), extract(epoch FROM clock_timestamp())::bigint, freshet.whereabouts(), freshet.backup_id()),

@@ -59,7 +59,7 @@ CREATE OR REPLACE FUNCTION freshet.knows_commits_wait() RETURNS boolean LANGUAGE
 
 -- Looks for evidence that commits from now on wait, and keeps it for the session until the next reload. Nodes go by the same evidence.
 CREATE OR REPLACE FUNCTION freshet.learn_commits_wait() RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF freshet.knows_commits_wait() THEN
     RETURN true;

@@ -1,18 +1,3 @@
--- Whatever the default privileges are, every role may use the functions that change nothing, or only by its own rights.
--- Each change of ownership goes through begin_move.
-GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO PUBLIC;
-REVOKE ALL ON FUNCTION freshet.begin_move, freshet.compile_buckets, freshet.follow_ownership, freshet.release, freshet.take,
-  freshet.admit, freshet.mark_disk, freshet.name_directory, freshet.grant_reads, freshet.publish, freshet.follow_ddl FROM PUBLIC;
-DO $$
-DECLARE
-  mover regrole;
-BEGIN
-  FOR mover IN SELECT grantee FROM pg_proc, aclexplode(proacl) WHERE oid = 'freshet.begin_move'::regproc LOOP
-    EXECUTE format('GRANT EXECUTE ON FUNCTION freshet.compile_buckets TO %s', mover);
-  END LOOP;
-END
-$$;
-
 -- A repeated set-up is nobody's word that this is the primary. An admission is not rolled back, so it comes last.
 DO $$
 DECLARE

@@ -3,7 +3,6 @@
 
 -- Fails unless a write that has committed in a bucket that is not open will be in what a release reads.
 -- Only the triggers can tell that of a closed bucket: they refuse the writes that the release does not wait for.
-DROP FUNCTION IF EXISTS freshet.owns(integer);
 CREATE OR REPLACE FUNCTION freshet.require_kept(key text, bucket integer) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN

@@ -35,16 +35,6 @@ CREATE UNLOGGED TABLE IF NOT EXISTS freshet.copies (
   timeline bigint,
   uncached bigint  -- the digest of the columns that are not cached, which spares a repeated release its scan
 );
-GRANT SELECT ON freshet.copies TO PUBLIC;
-DO $$
-DECLARE
-  mover regrole;
-BEGIN
-  FOR mover IN SELECT grantee FROM pg_class, aclexplode(relacl) WHERE oid = 'freshet.released'::regclass AND privilege_type = 'UPDATE' AND grantee <> 0 LOOP
-    EXECUTE format('GRANT INSERT, UPDATE ON freshet.copies TO %s', mover);
-  END LOOP;
-END
-$$;
 -- No copy is older than a shard's first set-up, unless that keeps rows for a move.
 INSERT INTO freshet.copies SELECT bucket, freshet.timeline() FROM freshet.released
   WHERE current_setting('freshet.was_dormant')::boolean AND EXISTS (SELECT FROM freshet.confirmed WHERE writer = pg_current_xact_id()::xid) AND NOT freshet.is_mover()
@@ -477,5 +467,3 @@ BEGIN
   RETURN freshet.claim(buckets, released, released + 1);
 END
 $$;
-
-DROP FUNCTION IF EXISTS freshet.copied_on();

@@ -231,8 +231,7 @@ func TestTheManualsGrantsLetARoleMoveBuckets(t *testing.T) {
 	t.Parallel()
 	from, to := start(t, specOf(2), 0), start(t, specOf(2), 1)
 	for _, m := range []*pgshard.Member{from, to} {
-		pgtest.Exec(t, m, `CREATE ROLE mover; GRANT SELECT ON trips TO mover; GRANT pg_read_all_stats TO mover;
-			GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA freshet TO mover; GRANT INSERT, UPDATE ON ALL TABLES IN SCHEMA freshet TO mover`)
+		pgtest.Exec(t, m, "CREATE ROLE mover; GRANT SELECT ON trips TO mover;"+moversGrants(t))
 	}
 	pgtest.Exec(t, from, "SET ROLE mover; SELECT freshet.release('{0}')")
 	pgtest.Exec(t, from, "SET ROLE mover; SELECT freshet.release('{0}')")

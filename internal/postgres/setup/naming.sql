@@ -7,7 +7,6 @@
 -- Only its size counts, which is not rolled back, and shows under every snapshot. No publication has an unlogged table.
 -- An unlogged sequence would not do: PostgreSQL 16.14 and 17.10 corrupt one at a promotion.
 CREATE UNLOGGED TABLE IF NOT EXISTS freshet.unrecovered (since timestamptz) WITH (vacuum_truncate = false);
-GRANT SELECT ON freshet.unrecovered TO PUBLIC;
 
 -- Whether this data directory has been admitted, and has since neither crashed nor been a replica's.
 CREATE OR REPLACE FUNCTION freshet.stayed_primary() RETURNS boolean LANGUAGE sql RETURN pg_relation_size('freshet.unrecovered') > 0;
@@ -44,7 +43,6 @@ $$;
 
 -- 1 if the last admission left a slot. A copy inherits this, though a base backup leaves the slot out.
 CREATE SEQUENCE IF NOT EXISTS freshet.named_by_slot MINVALUE 0;
-GRANT SELECT ON SEQUENCE freshet.named_by_slot TO PUBLIC;
 
 CREATE OR REPLACE FUNCTION freshet.lacks_name_slot() RETURNS boolean LANGUAGE sql
   RETURN pg_sequence_last_value('freshet.named_by_slot') IS NOT DISTINCT FROM 1 AND NOT EXISTS (SELECT FROM freshet.name_slots());

@@ -5,4 +5,3 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'startup'
     AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream', 'RestoreCommand', 'RecoveryPause', 'RecoveryApplyDelay'))
 $$;
-GRANT EXECUTE ON FUNCTION freshet.replay_rests() TO PUBLIC;

@@ -1,5 +1,3 @@
-GRANT SELECT ON freshet.keys TO PUBLIC;
-
 -- A value as a key spells it, or NULL if the text is no value of that kind. For a constant kind, the planner keeps only its line.
 CREATE OR REPLACE FUNCTION freshet.spell(kind text, value text) RETURNS text
 LANGUAGE sql STABLE PARALLEL SAFE
@@ -23,7 +21,6 @@ CREATE OR REPLACE FUNCTION freshet.typed_sql(k freshet.keys, value text) RETURNS
 
 -- An expression for the bucket of such a value, or NULL if the routing does not apply to its kind. It gives what the nodes
 -- compute, and uses no text whose form depends on the session. PARTITION BY HASH adds one constant to a value's own hash, and an array of one element adds 31.
-DROP FUNCTION IF EXISTS freshet.bucket_sql(freshet.keys);
 CREATE OR REPLACE FUNCTION freshet.bucket_sql(k freshet.keys, value text) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE

@@ -5,6 +5,9 @@
 //
 // Its first transaction makes every check, record and function. Each table then gets the interlock's
 // triggers in a short transaction of its own, and the last one reads the tables' rows.
+//
+// It lends its role's rights to no other. Every function fixes its own search_path, and grants.sql has all the rights in the schema.
+// It drops no function of an earlier format that a write or a token which is under way may yet reach.
 package setup
 
 import (
@@ -24,6 +27,9 @@ import (
 // Format is the version of what the script creates, recorded in freshet.shard.
 const Format = 5
 
+// OldProblem says what is wrong with a shard that has an earlier format.
+const OldProblem = "its set-up is from an older release, through which other roles can gain the rights of the one that ran it"
+
 // Publication is the name of the publication that the script creates.
 const Publication = "freshet"
 
@@ -32,9 +38,9 @@ var files embed.FS
 
 // parts are the files of the script's first transaction, in its order.
 var parts = []string{
-	"preflight", "records", "naming", "identity", "admission", "disk", "view", "lookups", "shard", "hash", "owner", "route", "buckets",
+	"preflight", "trust", "records", "intruders", "naming", "identity", "admission", "disk", "view", "lookups", "shard", "hash", "owner", "route", "buckets",
 	"mending", "snapshot", "triggers", "fitness", "lift", "confine", "events",
-	"keys", "reads", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "finish",
+	"keys", "reads", "publication", "durability", "confirmations", "rest", "promotion", "guard", "token", "move", "grants", "finish",
 }
 
 func part(name string) string {
@@ -113,8 +119,8 @@ func routingOf(spec config.Spec, t config.Table) keyspace.Routing {
 // SubscriberSQL returns a script for a database that subscribes to all of a shard's tables. It
 // makes empty copies of those that the set-up adds, without which the subscription would stop.
 func SubscriberSQL() string {
-	return "-- Freshet's tables, for a subscriber of a shard. It is safe to repeat.\n" + part("records") +
-		"\n-- A shard that once had set-up format 3 still has this column.\nALTER TABLE freshet.released ADD IF NOT EXISTS began pg_lsn;\n"
+	return "-- Freshet's tables, for a subscriber of a shard. It is safe to repeat.\n" + transaction(part("records")+
+		"\n-- A shard that once had set-up format 3 still has this column.\nALTER TABLE freshet.released ADD IF NOT EXISTS began pg_lsn;")
 }
 
 // SQL returns the script for one of spec's shards, to be run on its primary by the tables' owner.

@@ -19,7 +19,6 @@ DECLARE
   want   freshet.shard := ROW(setup->>'shard', 1, setup->>'format', setup->>'buckets',
     setup->>'initial_shards', setup->>'quorum',
     ARRAY(SELECT t->>'signature' FROM jsonb_array_elements(setup->'tables') t));
-  mover  regrole;
   hidden regclass;
   signed text[] := want.prefixes;
   marks  text[];
@@ -30,8 +29,6 @@ BEGIN
     EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', hidden);
   END LOOP;
 
-  -- Readers go on; a second run of this script, or a move, waits.
-  LOCK TABLE freshet.released, freshet.shard IN EXCLUSIVE MODE;
   DELETE FROM freshet.tables WHERE true;
   INSERT INTO freshet.tables SELECT * FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables');
   marks := ARRAY(SELECT unnest(freshet.route_marks(k) || freshet.label_marks(k)) FROM freshet.keys k ORDER BY 1);
@@ -70,7 +67,7 @@ BEGIN
   -- With a multiple of the old count, bucket b is part of the old bucket b % count, and stays put.
   -- Its claim keeps its epoch, since a higher one could outrank the shard that has the rows.
   IF have.buckets < want.buckets THEN
-    IF NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'freshet:%:probe') THEN
+    IF NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'freshet:%:probe' AND freshet.is_cache_role(usesysid)) THEN
       NULL; -- No node runs.
     ELSIF have.buckets > 1 OR (setup->'shards')::integer > 1 THEN
       RAISE 'splitting % buckets into % would make the running nodes refuse this shard; stop them first, or set routing.buckets to %',
@@ -90,14 +87,6 @@ BEGIN
   INSERT INTO freshet.badge (shard) VALUES (want.id) ON CONFLICT DO NOTHING;
   INSERT INTO freshet.released SELECT generate_series(0, want.buckets - 1) ON CONFLICT DO NOTHING;
 
-  -- Whoever could move buckets under format 2 still can.
-  FOR mover IN
-    SELECT grantee FROM pg_class, aclexplode(relacl)
-    WHERE oid = 'freshet.ownership'::regclass AND privilege_type = 'UPDATE' AND grantee <> 0 AND have.format < 3
-  LOOP
-    EXECUTE format('GRANT UPDATE ON freshet.released TO %1$s; GRANT INSERT, UPDATE ON freshet.confirmed TO %1$s', mover);
-  END LOOP;
-
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = tier) THEN
     EXECUTE format('CREATE ROLE %I LOGIN REPLICATION', tier);
     RAISE WARNING E'created role % without a password; to give it one, run \\password % in psql', tier, quote_ident(tier);
@@ -112,6 +101,5 @@ BEGIN
 END
 $$;
 
--- Every writer reads these through freshet.token, and every filler reads freshet.ownership.
+-- The tables' owners need this for the scans that come before grants.sql.
 GRANT USAGE ON SCHEMA freshet TO PUBLIC;
-GRANT SELECT ON freshet.shard, freshet.badge, freshet.ownership, freshet.tables, freshet.released, freshet.confirmed TO PUBLIC;
