@@ -222,6 +222,8 @@ type shardRow struct {
 	Prefixes []string
 	// Excused says that the file has interlock: off for the shard.
 	Excused bool
+	// Outgrown says that the file has only this shard, which has given a bucket away.
+	Outgrown bool
 }
 
 // request says which facts to read.

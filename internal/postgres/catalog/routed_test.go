@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
@@ -60,5 +61,26 @@ func TestAMigrationDoesNotRouteATableByAnotherColumn(t *testing.T) {
 	pgtest.Exec(t, primary, script)
 	if problem := load(t, conn, spec).Tables[0].Problem; problem != "" {
 		t.Errorf("after the set-up has checked the rows: %s", problem)
+	}
+}
+
+func TestAFileWithOneShardIsHeldToTheSetUpsRoutingOnceABucketHasLeft(t *testing.T) {
+	t.Parallel()
+	primary, spec, outdated := pgtest.Start(t, pgtest.Options{}).Primary(), specOf(), specOf()
+	outdated.Shards = outdated.Shards[:1]
+	spec.Routing.InitialShards, spec.Tables[0].Routing.By, spec.Tables[0].Routing.Function = 1, keyspace.Hash, "murmur3"
+	for _, key := range []string{"text", "bigint"} {
+		install(t, primary, "CREATE TABLE t (id "+key+" PRIMARY KEY)", spec)
+		conn := connect(t, primary)
+		fingerprint := prober(t, conn, outdated)
+		whole := fingerprint()
+		shardtest.Release(t, primary, "{1}")
+		if problem := load(t, conn, outdated).Tables[0].Problem; !strings.Contains(problem, "another routing") || fingerprint() == whole {
+			t.Errorf("with a key of %s and a bucket gone, the problem is %q, and the fingerprint went from %d to %d", key, problem, whole, fingerprint())
+		}
+		pgtest.Exec(t, primary, "SELECT freshet.seize('{1}')")
+		if problem := load(t, conn, outdated).Tables[0].Problem; problem != "" {
+			t.Errorf("with every bucket back: %s", problem)
+		}
 	}
 }

@@ -77,7 +77,7 @@ func (f *facts) checkRouted(spec config.Spec, configured config.Table, t *table)
 	//  2. The nodes go on serving the look-up, without the rows that have moved.
 	case !signed && t.spansBuckets(configured):
 		return fmt.Errorf("the shard was not set up for look-up %s; %s", configured.Name, runSetup)
-	case unsharded(spec) || f.shard.Format < RoutedFormat:
+	case unsharded(spec) && !f.shard.Outgrown, f.shard.Format < RoutedFormat:
 	case !signed:
 		return fmt.Errorf("the shard was set up with another routing for table %s, or none; correct the configuration, or %s", configured.Name, runSetup)
 	case slices.ContainsFunc(recorded, func(mark string) bool { return strings.HasPrefix(mark, configured.Name+":@") }) &&
