@@ -138,8 +138,12 @@ func (s Spec) Following(cluster Spec) Spec {
 	return s
 }
 
+// sharesPatroni reports whether the other's members were found at this shard's Patroni. One address can come to lead to another scope.
 func (s Shard) sharesPatroni(other Shard) bool {
-	return other.Patroni != nil && slices.ContainsFunc(s.Patroni.APIs, func(api string) bool { return slices.Contains(other.Patroni.APIs, api) })
+	if other.Patroni == nil || s.Patroni.Scope != "" && s.Patroni.Scope != other.Patroni.Scope {
+		return false
+	}
+	return slices.ContainsFunc(s.Patroni.APIs, func(api string) bool { return slices.Contains(other.Patroni.APIs, api) })
 }
 
 // SharesServer reports whether one of some members is at the address of one of the shard's.

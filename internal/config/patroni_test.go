@@ -50,3 +50,18 @@ func TestMistakesAboutPatroniNameTheirFix(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileInheritsNoMembersThatWereFoundUnderAnotherScope(t *testing.T) {
+	under := func(scope string, members ...Member) Spec {
+		return Spec{Shards: []Shard{{Members: members, Patroni: &Patroni{APIs: []string{"http://pg:8008"}, Scope: scope, URL: "postgres://freshet@/app"}}}}
+	}
+	for _, c := range []struct {
+		was, is  string
+		inherits bool
+	}{{"blue", "blue", true}, {"blue", "", true}, {"blue", "green", false}, {"", "green", false}} {
+		members := under(c.is).Following(under(c.was, Member{Name: "pg1", URL: "postgres://freshet@pg1:5432/app"})).Shards[0].Members
+		if len(members) > 0 != c.inherits {
+			t.Errorf("from scope %q to %q, the members are %v", c.was, c.is, members)
+		}
+	}
+}
