@@ -23,6 +23,7 @@ DECLARE
   signed text[] := want.prefixes;
   marks  text[];
   kept   text[];
+  has_closed boolean := false;
 BEGIN
   -- Row security, which some platforms turn on for every table, would hide these from the cache and from writers.
   FOR hidden IN SELECT oid FROM pg_class WHERE relnamespace = 'freshet'::regnamespace AND relrowsecurity LOOP
@@ -33,6 +34,9 @@ BEGIN
   INSERT INTO freshet.tables SELECT * FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables');
   marks := ARRAY(SELECT unnest(freshet.route_marks(k) || freshet.label_marks(k)) FROM freshet.keys k ORDER BY 1);
   SELECT * INTO have FROM freshet.shard;
+  IF NOT current_setting('freshet.was_dormant')::boolean AND to_regproc('freshet.closed') IS NOT NULL THEN
+    has_closed := freshet.closed() <> '{}';
+  END IF;
   -- A table is confined only for as long as it keeps its routing and the condition.
   kept := ARRAY(SELECT mark FROM unnest(have.prefixes) WITH ORDINALITY AS old(mark, n)
     JOIN jsonb_array_elements(setup->'tables') t ON mark = t->>'prefix' || ':confined' JOIN freshet.keys k ON k.prefix = t->>'prefix'
@@ -42,6 +46,14 @@ BEGIN
   -- Only the last step raises the format past 3, since nodes take that to mean that the tables have their triggers.
   want.format := CASE WHEN have.format < want.format THEN greatest(have.format, 3) ELSE want.format END;
   IF have.id IS NULL THEN
+    -- A schema-only dump has this function, but not the tables' rows.
+    IF to_regproc('freshet.compiled') IS NOT NULL THEN
+      IF (freshet.compiled()->>'id')::integer = want.id AND (freshet.compiled()->>'epoch')::bigint > want.epoch THEN
+        RAISE 'this database has the schema of a shard whose buckets have changed, but not its list of them; '
+          'load the output of pg_dump --data-only -t freshet.shard -t freshet.ownership -t freshet.released from that shard, and run this script again'
+          USING HINT = 'If this is to be a shard of a new store, run DROP SCHEMA freshet CASCADE instead.';
+      END IF;
+    END IF;
     INSERT INTO freshet.shard SELECT want.*;
     INSERT INTO freshet.ownership
       SELECT b, want.epoch, moved IS NULL FROM generate_series(0, want.buckets - 1) b
@@ -60,6 +72,9 @@ BEGIN
   ELSIF have.initial_shards <> want.initial_shards THEN
     RAISE 'the buckets were first spread over % shards, not %; set routing.initial_shards to %, so that added shards start with none',
       have.initial_shards, want.initial_shards, have.initial_shards;
+  ELSIF (setup->'shards')::integer = 1 AND (has_closed OR EXISTS (SELECT FROM freshet.ownership WHERE NOT owned)) THEN
+    RAISE 'the file has only one shard, but this one has closed or released buckets, which would take writes again; use the file that has all shards'
+      USING HINT = 'To go back to one shard, first move every bucket here, or abandon its move.';
   ELSIF (have.format, have.quorum, have.prefixes) <> (want.format, want.quorum, want.prefixes) THEN
     UPDATE freshet.shard SET format = want.format, quorum = want.quorum, prefixes = want.prefixes WHERE id = want.id;
   END IF;

@@ -1,0 +1,44 @@
+package setup_test
+
+import (
+	"testing"
+
+	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
+	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/postgres/setup"
+)
+
+func TestTheSetUpOfAFileWithOneShardReopensNoBucket(t *testing.T) {
+	t.Parallel()
+	spec, outdated := specOf(2), setup.SQL(specOf(1), 0, pgshard.TierRole)
+	spec.Routing.InitialShards = 1
+	primary := start(t, spec, 0)
+	for _, step := range []string{"close", "release"} {
+		pgtest.Exec(t, primary, "SELECT freshet."+step+"('{0}')")
+		expectError(t, primary, outdated, "the file has only one shard")
+		expectError(t, primary, "INSERT INTO trips VALUES (0)", "FR003")
+	}
+	pgtest.Exec(t, primary, "SELECT freshet.seize('{0}')")
+	pgtest.Exec(t, primary, outdated)
+}
+
+func TestAShardThatIsRebuiltFromItsSchemaKeepsItsMoves(t *testing.T) {
+	t.Parallel()
+	shards := []*pgshard.Member{start(t, specOf(2), 0), start(t, specOf(2), 1)}
+	pgtest.Exec(t, shards[1], release(t, shards[0], "{0}")+"; INSERT INTO trips VALUES (0)")
+	for id, want := range []string{"2@1 4@1 6@1", "0@3 1@1 3@1 5@1 7@1"} {
+		successor, script := pgtest.Start(t, pgtest.Options{}).Primary(), setup.SQL(specOf(2), keyspace.Shard(id), pgshard.TierRole)
+		restore(t, successor, dump(t, shards[id], "--schema-only"))
+		restore(t, successor, dump(t, shards[id], "--data-only", "-t", "trips"))
+		expectError(t, successor, script, "pg_dump --data-only -t freshet.shard -t freshet.ownership -t freshet.released")
+		restore(t, successor, dump(t, shards[id], "--data-only", "-t", "freshet.shard", "-t", "freshet.ownership", "-t", "freshet.released"))
+		pgtest.Exec(t, successor, script)
+		expect(t, successor, owned, want)
+		if write := "INSERT INTO trips VALUES (8)"; id == 0 {
+			expectError(t, successor, write, "FR003")
+		} else {
+			pgtest.Exec(t, successor, write)
+		}
+	}
+}
