@@ -11,7 +11,7 @@ MODULES = . baseline test/audit test/chart test/clients
 LINT_VERSION = v2.16.0
 GOLANGCI_LINT ?= $(shell command -v golangci-lint || echo $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION))
 
-.PHONY: build binary postgres test test-quick test-chart test-clients test-baseline compare audit demo lint dist clean
+.PHONY: build binary postgres test test-quick test-releases test-chart test-clients test-baseline compare audit demo lint dist clean
 
 # Builds bin/freshet. Only the sandbox needs PostgreSQL, so the lack of one is no failure here.
 build: binary
@@ -29,17 +29,27 @@ PACKAGES_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 3 ? n : 3)))
 # An end-to-end test runs up to a dozen processes.
 CLUSTERS_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 4 ? 2 : n / 2)))
 
-# TESTFLAGS=-race adds the race detector. The simulator and the last two packages fill the machine,
-# or need it to keep time, so they take turns.
+# TESTFLAGS=-race adds the race detector, under which the simulator tries a twentieth of its seeds, so it then runs twice.
+# The simulator and the last two packages fill the machine, or need it to keep time, so they take turns.
 test: postgres
 	$(GO) test -p $(PACKAGES_AT_ONCE) -timeout 60m $(TESTFLAGS) $$($(GO) list ./... | grep -Ev '/(lab/sim|lab/bench|test/e2e)$$')
+	$(GO) test -C test/audit $(TESTFLAGS) ./...
 	$(GO) test -timeout 60m $(TESTFLAGS) ./internal/lab/sim
+ifneq ($(filter -race,$(TESTFLAGS)),)
+	$(GO) test -timeout 60m $(filter-out -race,$(TESTFLAGS)) ./internal/lab/sim
+endif
 	$(GO) test -p 1 -parallel $(CLUSTERS_AT_ONCE) -timeout 60m $(TESTFLAGS) ./internal/lab/bench ./test/e2e
 	$(GO) test -timeout 60m -tags freshet_flaws ./internal/lab/sim -run 'Without|Flaw'
 
 # The rules of a read and of a proof, and a few seeds of each simulated fault. Needs no PostgreSQL.
 test-quick:
 	$(GO) test -short $(addprefix ./internal/,model/... config/... cache/... keeper/... client/... lab/sim/...)
+
+# Tests the set-up's SQL on the older releases of PostgreSQL. Needs micromamba, mamba or conda.
+test-releases: test-release-16 test-release-17
+
+test-release-%:
+	scripts/with-postgres $* $(GO) test -count=1 -timeout 60m -parallel $(CLUSTERS_AT_ONCE) $(TESTFLAGS) ./internal/postgres/setup
 
 # Checks the Helm chart, and runs its pods as processes. Go's cache of results would not notice a change to the chart.
 test-chart: postgres
