@@ -320,3 +320,29 @@ func TestAListedShardTurnsToPatroniAndTakesItsNamesAndAddresses(t *testing.T) {
 	traffic.flows()
 	c.kept("trips:100")
 }
+
+func TestALeaderIsListedOnceAllKnownServersAreSilent(t *testing.T) {
+	variants(t, map[string]int{"under its own name": 2, "under the primary's": 0}, func(t *testing.T, namesake int) {
+		c := prepare(t, async)
+		s, p := c.shards[0], c.scriptPatroni(1)
+		p.tellAll(s.listed[:2]...)
+		c.launch()
+		c.awaitFresh()
+		c.awaitSealed()
+		check(t, s.CatchUp(t.Context()))
+		s.Members[0].Kill()
+		s.Members[1].Kill()
+		pgtest.Exec(t, s.Members[2], "SELECT pg_promote()")
+		leader := listing{name: s.listed[namesake].name, url: s.listed[2].url}
+		p.tellAll(leader)
+		c.awaitStatus(func(status admin.Status) error {
+			return complain(len(status.Shards[0].Members) == 3, "the members are %+v", status.Shards[0].Members)
+		})
+		eventually(t, func() error {
+			_, err := c.attempt(c.nodes[0], "promoted", "0", leader.name)
+			return err
+		})
+		c.writeOnceAdmitted(s.Members[2].DSN, 1)
+		c.follows("trips:1", tripRow(1, 1))
+	})
+}

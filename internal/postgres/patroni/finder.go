@@ -23,9 +23,9 @@ type Finder struct {
 // Next asks Patroni, and returns the shard's members after one change. If there is none to make it returns
 // nil, with an error if one is held up. It connects to no server while Patroni agrees with the list.
 func (f *Finder) Next(ctx context.Context, node *config.Node, shard config.Shard, record protocol.Record) ([]config.Member, error) {
-	l, err := f.ask(ctx, node, shard)
-	if err != nil {
-		return nil, err
+	l, strange := f.ask(ctx, node, shard)
+	if strange != nil && (l.members == nil || record.History.System == 0) {
+		return nil, strange
 	}
 	c := comparison{shard: shard, record: record, leader: l.leader}
 	omissions := map[string]int{}
@@ -45,24 +45,29 @@ func (f *Finder) Next(ctx context.Context, node *config.Node, shard config.Shard
 		if next := l.rezoned(shard.Members); next != nil {
 			return next, nil
 		}
-		return nil, l.refused
+		return nil, cmp.Or(strange, l.refused)
 	}
 	servers := examineAll(ctx, node, slices.Concat(shard.Members, c.newcomers))
 	c.known, c.arriving = servers[:len(shard.Members)], servers[len(shard.Members):]
+	// Once every listed server is silent, strangers may be all that is left of the shard. To list one does not name it as the primary.
+	if strange != nil && slices.ContainsFunc(c.known, func(s server) bool { return s.err == nil }) {
+		return nil, strange
+	}
 	next, err := c.step()
 	if next != nil {
 		return next, nil
 	}
-	return nil, cmp.Or(l.refused, err)
+	return nil, cmp.Or(strange, l.refused, err)
 }
 
 // ask returns the first answer that is about this shard. One that lists none of its servers may be about
-// a restored copy, which nothing else tells from the shard.
-func (f *Finder) ask(ctx context.Context, node *config.Node, shard config.Shard) (_ listing, failure error) {
+// a restored copy, which nothing else tells from the shard. If there is no other, it is returned with an error.
+func (f *Finder) ask(ctx context.Context, node *config.Node, shard config.Shard) (strange listing, failure error) {
 	f.turn++
 	for _, api := range addresses(shard, node.Patroni, f.turn) {
 		l, err := list(ctx, shard.Patroni, node.Patroni, api)
 		if err == nil && !shard.SharesServer(l.members) {
+			strange = l
 			err = cmp.Or(l.refused, fmt.Errorf("the Patroni at %s lists none of the shard's servers; correct that address, or if they have all moved, list them once under members", api))
 		}
 		if err == nil {
@@ -70,5 +75,5 @@ func (f *Finder) ask(ctx context.Context, node *config.Node, shard config.Shard)
 		}
 		failure = cmp.Or(failure, err)
 	}
-	return listing{}, failure
+	return strange, failure
 }

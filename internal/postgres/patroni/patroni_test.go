@@ -112,6 +112,12 @@ func TestWhichChangesAreMade(t *testing.T) {
 			c.shard.Acks, c.known[0].synchronous = config.AcksQuorum, []string{"D-1+"}
 			arrives(c, "D-1+", "d", server{system: 7, started: "new", slot: "d_1u0043"})
 		},
+		"[a:5432@a b@b c@c a@d]": func(c *comparison) {
+			c.known[0] = c.known[2]
+			arrives(c, "a", "d", promoted)
+		},
+		"would end its mark":     func(c *comparison) { c.shard.Members[2].Out = true },
+		"the only replica":       func(c *comparison) { c.shard.Members[1].Out = true },
 		"is in doubt":            func(c *comparison) { c.record.Doubted = true },
 		"does not answer as one": func(c *comparison) { c.record.Server = "c:5432" },
 		"prepared transaction":   func(c *comparison) { c.known[0].tight = false },

@@ -35,7 +35,7 @@ func (c comparison) step() (_ []config.Member, obstacle error) {
 		obstacle = cmp.Or(obstacle, fmt.Errorf("member %s is not added yet: %w", m.Name, err))
 	}
 	for _, i := range c.omitted {
-		err := cmp.Or(c.checkGone(i), c.checkSealedAgainst(i), c.checkUnawaited(i))
+		err := cmp.Or(c.checkGone(i), c.checkSealedAgainst(i), c.checkUnawaited(i), c.checkUnmarked(i))
 		if err == nil {
 			return slices.Delete(slices.Clone(c.shard.Members), i, i+1), nil
 		}
@@ -72,15 +72,25 @@ func (c comparison) with(m config.Member, s server) ([]config.Member, error) {
 			return nil, fmt.Errorf("at its old address, %w", err)
 		}
 		if err := c.checkSealedAgainst(sameName); err != nil {
-			return nil, fmt.Errorf("its old address must stay: %w", err)
+			if m.Name != c.leader || twin == sameName || next[sameName].Out {
+				return nil, fmt.Errorf("its old address must stay: %w", err)
+			}
+			// No address can go until a primary answers, so the leader cannot wait for that. The old one stays watched under another name.
+			next[sameName].Name = fmt.Sprintf("%.63s", next[sameName].Server())
+			return appended(next, m)
 		}
 		next[sameName] = m
-	case len(next) >= config.MaxMembers:
-		return nil, fmt.Errorf("a shard may have %d members; remove one", config.MaxMembers)
 	default:
-		next = append(next, m)
+		return appended(next, m)
 	}
 	return next, nil
+}
+
+func appended(members []config.Member, m config.Member) ([]config.Member, error) {
+	if len(members) >= config.MaxMembers {
+		return nil, fmt.Errorf("a shard may have %d members; remove one", config.MaxMembers)
+	}
+	return append(members, m), nil
 }
 
 // isCalled reports whether a standby uses the slot that Patroni makes for a member of that name.
@@ -172,7 +182,15 @@ func (c comparison) checkSealedAgainst(i int) error {
 	return nil
 }
 
-// checkUnawaited fails if commits may wait for a member, or a quorum needs it.
+// checkUnmarked keeps a marked member, which may only be restarting, unless the mark is what lets it go, or its place is needed.
+func (c comparison) checkUnmarked(i int) error {
+	if m := c.shard.Members[i]; m.Out && !slices.Contains(c.record.Unsealed, m.Server()) && len(c.shard.Members) < config.MaxMembers {
+		return errors.New("that would end its mark; if it is gone for good, run freshet member in")
+	}
+	return nil
+}
+
+// checkUnawaited fails if commits may wait for a member, or a quorum or a failover needs it.
 func (c comparison) checkUnawaited(i int) error {
 	primary, _ := c.primary()
 	staying := 0
@@ -186,6 +204,8 @@ func (c comparison) checkUnawaited(i int) error {
 		return errors.New("synchronous_standby_names has it")
 	case c.shard.Acks == config.AcksQuorum && staying < 2:
 		return errors.New("acks: quorum needs 2 members; add a replica")
+	case staying < 2:
+		return errors.New("it is the only replica, and may return to be promoted; add another, or list the primary under members")
 	}
 	return nil
 }
