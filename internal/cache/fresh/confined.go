@@ -3,6 +3,7 @@ package fresh
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/model/clock"
@@ -19,14 +20,15 @@ import (
 //  2. Shard 1 goes down, and the nodes restart.
 //  3. A node that went only by what it had heard itself would call the row absent.
 //
-// So the cluster remembers each shard's last word, and that counts while the shard is unheard or silent.
+// So the cluster remembers each shard's last word, and that counts while the shard is unheard or silent. It does not
+// speak for a table that has been added since.
 
 // confinement is what a layout knows of that.
 type confinement struct {
 	// tables are the configured ones.
 	tables []config.Table
 	// said has each shard's origin.Catalog.Unconfined, and toldAt when it was last heard as the node put that on record.
-	said   []string
+	said   []origin.Unconfined
 	toldAt []clock.Instant
 	// breaches has one for each shard that does not confine a table, and doubts the first of each table.
 	breaches, doubts []breach
@@ -78,7 +80,7 @@ func (l *Layout) AwaitsTable(key string) bool {
 // findBreaches must follow any change of the tables, the facts, the contacts or the record.
 func (l *Layout) findBreaches() {
 	c := &l.confinement
-	c.said, c.breaches, c.doubts = make([]string, len(l.Facts)), nil, nil
+	c.said, c.breaches, c.doubts = make([]origin.Unconfined, len(l.Facts)), nil, nil
 	if len(l.Facts) < 2 {
 		return
 	}
@@ -86,10 +88,17 @@ func (l *Layout) findBreaches() {
 	for id, facts := range l.Facts {
 		if facts.Catalog != nil {
 			c.said[id] = facts.Catalog.Unconfined()
-			unconfined[id] = origin.Unconfined{Tables: c.said[id]}.Names()
+			unconfined[id] = c.said[id].Names()
 		}
+		known := strings.Fields(c.said[id].Known)
 		if !l.speaksForItself(id) {
 			unconfined[id] = append(unconfined[id], l.remembered(id).Names()...)
+			known = append(known, strings.Fields(l.remembered(id).Known)...)
+		}
+		for _, table := range c.tables {
+			if len(known) > 0 && !slices.Contains(known, table.Name) {
+				unconfined[id] = append(unconfined[id], table.Name)
+			}
 		}
 	}
 	for _, table := range c.tables {
@@ -133,7 +142,10 @@ func (l *Layout) remembered(id int) origin.Unconfined {
 // that it hears the shard, or a node that is cut off would take turns with the others for as long as that lasts.
 func (l *Layout) corrects(id int) bool {
 	c := &l.confinement
-	if len(c.said) < 2 || id >= len(c.said) || !l.speaksForItself(id) || c.said[id] == l.remembered(id).Tables {
+	if len(c.said) < 2 || id >= len(c.said) || !l.speaksForItself(id) {
+		return false
+	}
+	if was := l.remembered(id); c.said[id].Tables == was.Tables && c.said[id].Known == was.Known {
 		return false
 	}
 	return id >= len(c.toldAt) || l.Shards[id].Heard() > c.toldAt[id]
@@ -154,7 +166,8 @@ func (l *Layout) correctRecord() {
 	copy(toldAt, l.confinement.toldAt)
 	for id := range l.Facts {
 		if l.corrects(id) {
-			news[id] = origin.Unconfined{Tables: l.confinement.said[id], Number: l.remembered(id).Number + 1}
+			news[id] = l.confinement.said[id]
+			news[id].Number = l.remembered(id).Number + 1
 			toldAt[id] = l.Shards[id].Heard()
 		}
 	}

@@ -101,3 +101,22 @@ func TestANodeThatHearsNoShardDoesNotTakeTurnsOverTheRecord(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestATableThatIsAddedWhileAShardIsDownHasNoKnownAbsences(t *testing.T) {
+	witness, restarted := nodeOfTable(config.Table{}), nodeOfTable(config.Table{})
+	witness.hearTable(noon, 1, confined)
+	restarted.Recall(witness.Layout().Owners)
+	for name, k := range map[string]*Knowledge{"reloads": witness, "restarts": restarted} {
+		k.Change(func(l *Layout) { l.Expect([]config.Table{{Name: "t"}, {Name: "added"}}) })
+		for id, want := range []bool{true, false} {
+			tables := []origin.Table{confined, confined}
+			tables[0].Name, tables[1].Name = "t", "added"
+			k.Layout().Shards[id].SeeFacts(noon.Add(time.Minute))
+			k.Change(func(l *Layout) { l.Learn(keyspace.Shard(id), protocol.Facts{Catalog: &origin.Catalog{Tables: tables}}) })
+			k.Recall(origin.Owners{})
+			if got := k.Layout().DoubtsAbsence([]byte("added:1")); (got != "") != want || k.refusesAbsences() {
+				t.Errorf("a node that %s, and has then heard %d shards, says %q", name, id+1, got)
+			}
+		}
+	}
+}

@@ -9,7 +9,9 @@ import (
 type Unconfined struct {
 	// Tables has their names, with a space between each two. No name has one, and a list could not be compared.
 	Tables string `json:",omitempty"`
-	// Number counts the changes of Tables.
+	// Known has, in the same form, all the tables that the shard was asked about. It is empty if that was never recorded.
+	Known string `json:",omitempty"`
+	// Number counts the changes of both.
 	Number uint64 `json:",omitempty"`
 }
 
@@ -18,21 +20,21 @@ func (u Unconfined) Names() []string { return strings.Fields(u.Tables) }
 
 // Join returns the later of the two.
 func (u Unconfined) Join(other Unconfined) Unconfined {
-	if cmp.Or(cmp.Compare(other.Number, u.Number), cmp.Compare(other.Tables, u.Tables)) > 0 {
+	if cmp.Or(cmp.Compare(other.Number, u.Number), cmp.Compare(other.Tables, u.Tables), cmp.Compare(other.Known, u.Known)) > 0 {
 		return other
 	}
 	return u
 }
 
-// Unconfined returns what the catalog shows, as Unconfined.Tables spells it. A table that does not exist holds no row, and is left out.
-func (c *Catalog) Unconfined() string {
-	var names []string
+// Unconfined returns what the catalog shows, with no Number. A table that does not exist holds no row, and counts as confined.
+func (c *Catalog) Unconfined() Unconfined {
+	var names, known []string
 	for i := range c.Tables {
 		t := &c.Tables[i]
 		missing := t.Problem != "" && len(t.Relations) == 0
-		if !t.Confined && !missing {
+		if known = append(known, t.Name); !t.Confined && !missing {
 			names = append(names, t.Name)
 		}
 	}
-	return strings.Join(names, " ")
+	return Unconfined{Tables: strings.Join(names, " "), Known: strings.Join(known, " ")}
 }
