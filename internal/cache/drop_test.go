@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
@@ -226,4 +227,19 @@ func TestConfirmedMismatchesDropATableTwiceAtMost(t *testing.T) {
 	c.Drop(c.now, 0, "t")
 	c.feed(170, changing(170, "t:1"))
 	c.serves(t, "after the operator's drop", "t:1")
+}
+
+func TestTheMonitorRestsAfterADearSample(t *testing.T) {
+	c, _ := twoTables()
+	c.knowledge.Layout().Facts[0].Catalog.Tables[0].MostRows = 1000
+	c.knowledge.Layout().Facts[0].Catalog.Tables[1].MostRows = 1000
+	var asked []int
+	second := 0
+	c.Monitor.Want = func(clock.Instant, *protocol.Entry, protocol.Member) { asked = append(asked, second) }
+	for ; second < 60; second++ {
+		c.Sample(c.now)
+	}
+	if !slices.Equal(asked, []int{0, 25, 50}) {
+		t.Errorf("lists that cost 250 reads were sampled in seconds %v", asked)
+	}
 }

@@ -16,6 +16,9 @@ import (
 // Wait is how long a sample's want stays in the guard's queue, behind every read's.
 const Wait = 500 * time.Millisecond
 
+// permitsPerSample is how much of the origin limit a node's monitor spends on average for each call of Sample, at most.
+const permitsPerSample = 10
+
 // Monitor samples one node's entries. It is safe for concurrent use.
 type Monitor struct {
 	Knowledge *fresh.Knowledge
@@ -30,6 +33,8 @@ type Monitor struct {
 	// picked is the last key that was taken from the piece at cursor.
 	picked  string
 	suspect *suspect
+	// owed is what earlier samples cost beyond that allowance.
+	owed int
 
 	mu sync.Mutex
 	// key is being sampled, and fill is its result once that has come.
@@ -80,8 +85,9 @@ func (m *Monitor) Sample(now clock.Instant) (wrong string) {
 	var next protocol.Entry
 	if s := m.suspect; s != nil {
 		next, besides = s.entry, s.fill.Member
-	} else {
+	} else if m.owed = max(0, m.owed-permitsPerSample); m.owed == 0 {
 		next = m.pick()
+		m.owed = m.cost(&next)
 	}
 	m.mu.Lock()
 	m.key = next.Key
@@ -90,6 +96,15 @@ func (m *Monitor) Sample(now clock.Instant) (wrong string) {
 		m.Want(now, &next, besides)
 	}
 	return wrong
+}
+
+func (m *Monitor) cost(entry *protocol.Entry) int {
+	if facts := m.Knowledge.Layout().Facts; int(entry.Shard) < len(facts) {
+		if table := facts[entry.Shard].Table(entry.Key); table != nil {
+			return table.Permits()
+		}
+	}
+	return 0
 }
 
 // piecesPerPick bounds the search through an empty memory.
