@@ -118,3 +118,23 @@ func everySlot() *keyspace.SlotSet {
 	}
 	return all
 }
+
+func TestFillsThatWaitForAStalledPrimaryAreBounded(t *testing.T) {
+	const rowBytes = 4 << 20
+	d, row, held := spending(), make([]byte, rowBytes), 0
+	d.now = d.now.Add(time.Millisecond) // No probe is answered from here on.
+	for i := range 40 {
+		d.now = d.now.Add(10 * time.Millisecond)
+		d.Receive(d.now, "node", protocol.Message{Want: &protocol.Want{Sent: d.now, Key: fmt.Sprint("trips:", i), Wait: time.Second, Weight: 1}})
+		if d.Step(d.now); len(d.lives) > held {
+			d.Filled(d.now, d.last.ID, origin.Fill{Outcome: origin.Found, Row: row, Lower: 100, Upper: 100})
+			held++
+		}
+	}
+	if held == 0 || held*rowBytes > 32<<20 || len(d.keys["node"]) > 0 {
+		t.Fatalf("%d MiB were read, and %d rows released", held*rowBytes>>20, len(d.keys["node"]))
+	}
+	if d.pass(500 * time.Millisecond); len(d.keys["node"]) != held {
+		t.Errorf("%d of %d rows were released once the primary answered", len(d.keys["node"]), held)
+	}
+}

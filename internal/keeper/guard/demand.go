@@ -289,6 +289,7 @@ type leases struct {
 	grants map[origin.LeaseID]*grant
 	// running are being filled, and unconfirmed wait for a probe to confirm their member.
 	running, unconfirmed []*grant
+	unconfirmedBytes     int
 	window               fillWindow
 	// typical is a moving average of the time that fills take.
 	typical time.Duration

@@ -26,6 +26,8 @@ const (
 	slowProbe = 50 * time.Millisecond
 	// ConfirmTime is how long a fill waits for the probes that release it.
 	ConfirmTime = time.Second
+	// mostUnconfirmedBytes is how much of such rows a guard holds before it leases no more.
+	mostUnconfirmedBytes = 16 << 20
 )
 
 // grant is one attempt to fill a demand: a permit, and a lease that names the member and the deadline.
@@ -58,6 +60,10 @@ func (gd *Guard) stepLeases(now clock.Instant) {
 	if gd.locked.due(now, gd.alarm.By) || ls.recheck {
 		ls.recheck = false
 		ls.unconfirmed = slices.DeleteFunc(ls.unconfirmed, func(g *grant) bool { return gd.confirm(now, g) })
+		ls.unconfirmedBytes = 0
+		for _, g := range ls.unconfirmed {
+			ls.unconfirmedBytes += len(g.fill.Row)
+		}
 		for _, d := range ls.parked {
 			if d.state == parked {
 				ls.enqueue(d)
@@ -89,6 +95,9 @@ func (gd *Guard) stepLeases(now clock.Instant) {
 
 func (gd *Guard) grantQueued(now clock.Instant) {
 	ls := &gd.leases
+	if ls.unconfirmedBytes >= mostUnconfirmedBytes {
+		return
+	}
 	// With no fresh proof no fill could be served, so none is worth a permit.
 	for ls.queue.Len() > 0 && now.Sub(gd.ledger.Newest().At) < MaxProofAge {
 		if ls.window.out >= ls.window.size {
@@ -239,7 +248,7 @@ func (gd *Guard) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 	case !fill.Archived && !gd.awaitsCertainty(now, g) && gd.releases(g):
 		gd.publish(now, g)
 	default:
-		ls.unconfirmed = append(ls.unconfirmed, g)
+		ls.unconfirmed, ls.unconfirmedBytes = append(ls.unconfirmed, g), ls.unconfirmedBytes+len(fill.Row)
 		gd.prober.UrgeRound(now)
 	}
 	gd.fillProblem = ""

@@ -1,0 +1,19 @@
+# S204: A stalled primary took a node past its memory
+
+## Found by
+An independent tester (a model), on real processes.
+
+## How it showed
+With rows of 1 to 4 MB and a primary that stopped for 1.5 s at a time, a node with `memory: 64MB` reached 375 to 481 MB, of 364 allowed.
+
+## Cause
+A fill waits for the next proof once it has been read. The guard went on leasing meanwhile, with no bound on the bytes that waited.
+
+## Fix
+A guard leases nothing while 16 MiB of rows wait for a proof.
+
+## Cost
+The shard's small misses wait with them. They would need the same proof.
+
+## Test
+`TestFillsThatWaitForAStalledPrimaryAreBounded`. Without the fix it read 116 MiB.
