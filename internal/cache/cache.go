@@ -99,7 +99,7 @@ func New(options Options) *Cache {
 	c.shards.Store(new([]*shard))
 	c.knowledge.Board, c.knowledge.Audit = options.Board, options.Audit
 	c.knowledge.Change(func(*fresh.Layout) {})
-	c.warmer = &warm.Warmer{Self: options.Self, Seed: c.seed, Knowledge: &c.knowledge, Memory: c.memory, Send: c.send, Take: c.takeCopies}
+	c.warmer = &warm.Warmer{Self: options.Self, Seed: c.seed, Knowledge: &c.knowledge, Memory: c.memory, Send: c.send, Take: c.takeCopies, Patch: c.patch}
 	c.siblings = &sibling.Siblings{Self: options.Self, Memory: c.memory, Send: c.send}
 	c.Monitor = &monitor.Monitor{Knowledge: &c.knowledge, Memory: c.memory, Want: c.wantSample, Drop: c.dropMismatched}
 	return c

@@ -5,7 +5,9 @@ import (
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/placement"
 	"github.com/freshet/freshet/internal/model/wal"
+	"github.com/freshet/freshet/internal/protocol"
 )
 
 func (c *lateFeed) addColumn(since wal.LSN, initial string) {
@@ -57,5 +59,19 @@ func TestOnlyARowThatIsStillCurrentGetsItsAddedColumns(t *testing.T) {
 		if h.then(c); c.patched("t:1") != h.want {
 			t.Errorf("%s: got %q, want %q", name, c.patched("t:1"), h.want)
 		}
+	}
+}
+
+func TestAWarmingNodeIsGivenRowsThatHaveYetToGetTheirAddedColumns(t *testing.T) {
+	c, _ := twoTables()
+	c.addColumn(130, `,"a":1`)
+	c.feed(140)
+	var slots keyspace.SlotSet
+	slots.Add(keyspace.SlotOf([]byte("t:1")))
+	var copies []protocol.Entry
+	c.warmer.Send = func(_ placement.NodeID, m protocol.Message) { copies = m.WarmReply.Entries }
+	c.warmer.Asked("other", protocol.Message{WarmAsk: &protocol.WarmAsk{Slots: &slots}})
+	if len(copies) != 1 || string(copies[0].Row) != `{,"a":1}` {
+		t.Errorf("got %+v", copies)
 	}
 }

@@ -97,6 +97,12 @@ func (c *Cache) withShard(id keyspace.Shard, do func(*shard)) {
 	}
 }
 
+func (c *Cache) patch(key string, bucket keyspace.Bucket) {
+	if r := c.knowledge.Layout().Route(bucket); r != nil {
+		c.withShard(r.Shard, func(s *shard) { s.feed.Patch(key, keyspace.SlotOf([]byte(key))) })
+	}
+}
+
 // takeCopies stores entries from another holder, and returns how many of them the node could serve already.
 func (c *Cache) takeCopies(now clock.Instant, entries []protocol.Entry) (had int) {
 	for group := range slices.Chunk(entries, memory.PrefetchKeys) {

@@ -18,6 +18,13 @@ const slotMoving = "TRYAGAIN the key's slot is moving between nodes"
 
 func (s *Server) self() placement.NodeID { return placement.NodeID(s.options.Self) }
 
+// leavesToOthers reports whether some nodes serve a slot, and this is not one of them.
+func (s *Server) leavesToOthers(slot keyspace.Slot) bool {
+	m := s.options.Topology()
+	self, listed := m.Index(s.self())
+	return listed && len(m.Serving(slot)) > 0 && !m.Serves(self, slot)
+}
+
 // zone is this node's, by which stock clients can choose among a slot's holders.
 func (s *Server) zone() string {
 	m := s.options.Topology()

@@ -90,8 +90,15 @@ func (s *connection) readMany(keys [][]byte, sessionToken []byte, mode cache.Mod
 		}
 		return r.expect(key, len(s.w.Buf)-start)
 	}
+	forward := func(key []byte) {
+		if w := expect(key); s.enlist(w, remote.cost(key)) {
+			remote.keys, remote.waiters = append(remote.keys, string(key)), append(remote.waiters, w)
+		}
+	}
 	for i := 0; i < len(keys) && failure == ""; i++ {
 		switch answer := s.try(keys[i], sessionToken, mode); {
+		case answer == nil && s.server.options.Forward != nil && s.server.leavesToOthers(keyspace.SlotOf(keys[i])):
+			forward(keys[i]) // This node is still copying the slot from them.
 		case answer == nil:
 			s.await(expect(keys[i]), redisWait, lot)
 		case succeeded(answer):
@@ -107,9 +114,7 @@ func (s *connection) readMany(keys [][]byte, sessionToken []byte, mode cache.Mod
 		case s.server.options.Forward == nil:
 			failure = "CROSSSLOT this node does not hold all of the keys: send one command for each slot"
 		default:
-			if w := expect(keys[i]); s.enlist(w, remote.cost(keys[i])) {
-				remote.keys, remote.waiters = append(remote.keys, string(keys[i])), append(remote.waiters, w)
-			}
+			forward(keys[i])
 		}
 	}
 	s.forward(remote)

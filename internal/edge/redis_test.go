@@ -154,10 +154,23 @@ func TestMGetForwardsOnlyTheKeysHeldElsewhere(t *testing.T) {
 	})
 }
 
-func (h *harness) keyHeldElsewhere() (key, moved string) {
+// The cache takes a slot for its own from when it begins to copy it.
+func TestMGetForwardsAMissInASlotThatTheNodeDoesNotServeYet(t *testing.T) {
+	forward := func(context.Context, []string, string, cache.Mode, read.Behalf, func(int, int) bool) []cache.Answer {
+		return []cache.Answer{{Row: []byte("warm")}}
+	}
+	onBothLinks(t, Options{Forward: forward}, func(_ *testing.T, h *harness) {
+		key, _ := h.keyServedElsewhere("miss:")
+		h.dial().check("MGET hit:1 "+key, "[hit:1 warm]")
+	})
+}
+
+func (h *harness) keyHeldElsewhere() (key, moved string) { return h.keyServedElsewhere("away:") }
+
+func (h *harness) keyServedElsewhere(prefix string) (key, moved string) {
 	m := h.topology.Load()
 	for i := 0; ; i++ {
-		key = fmt.Sprint("away:", i)
+		key = fmt.Sprint(prefix, i)
 		slot := keyspace.SlotOf([]byte(key))
 		if holders := m.Serving(slot); !slices.Contains(holders, 0) {
 			return key, fmt.Sprintf("-MOVED %d %s", slot, m.Nodes[holders[0]].Addr)

@@ -39,6 +39,8 @@ type Warmer struct {
 	Send      func(to placement.NodeID, message protocol.Message)
 	// Take stores those copies that may be stored, and returns how many the node could serve already.
 	Take func(clock.Instant, []protocol.Entry) (had int)
+	// Patch gives a row the columns that its table has gained, which it otherwise gets at its next read.
+	Patch func(key string, bucket keyspace.Bucket)
 
 	mu        sync.Mutex
 	placement *placement.Map
@@ -201,14 +203,26 @@ func (w *Warmer) Asked(from placement.NodeID, message protocol.Message) {
 	ask := message.WarmAsk
 	reply, next := &protocol.WarmReply{From: ask.Cursor}, memory.Cursor(ask.Cursor)
 	for size, seen := 0, 0; !reply.Done && size < replyBytes && seen < replyEntries; {
+		export := func(key []byte, ref memory.Ref) bool {
+			entry, ok := w.Knowledge.Export(key, ref)
+			if ok {
+				reply.Entries, size = append(reply.Entries, entry), size+entry.Size()
+			}
+			return ok
+		}
+		var dropped []protocol.Entry
 		next, reply.Done = w.Memory.Scan(next, func(key []byte, ref memory.Ref) {
-			seen++
-			if ask.Slots.Has(ref.Slot()) {
-				if entry, ok := w.Knowledge.Export(key, ref); ok {
-					reply.Entries, size = append(reply.Entries, entry), size+entry.Size()
-				}
+			if seen++; ask.Slots.Has(ref.Slot()) && !export(key, ref) {
+				dropped = append(dropped, protocol.Entry{Key: string(key), Bucket: ref.Meta().Bucket})
 			}
 		})
+		for _, entry := range dropped {
+			w.Patch(entry.Key, entry.Bucket)
+			if ref, found := w.Memory.Peek([]byte(entry.Key)); found {
+				export([]byte(entry.Key), ref)
+				ref.Release()
+			}
+		}
 	}
 	reply.Next = protocol.Cursor(next)
 	w.Send(from, protocol.Message{Registration: message.Registration, WarmReply: reply})
