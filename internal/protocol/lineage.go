@@ -32,6 +32,22 @@ type Run struct {
 	// Twin is as in Incarnation.
 	Twin wal.LSN `json:",omitempty"`
 	Idle Idle    `json:",omitzero"`
+
+	Restored Restored `json:",omitzero"`
+}
+
+// Restored says that a dump had replaced the database's contents by a position of a run, and gave them a heritage. It is zero if none has.
+type Restored struct {
+	Heritage origin.Heritage `codec:"ignorable"`
+	At       wal.LSN         `codec:"ignorable"`
+}
+
+// Join returns the later of two restores, or the closer bound of one.
+func (r Restored) Join(other Restored) Restored {
+	if (r.Heritage == other.Heritage) == (other.At < r.At) {
+		return other
+	}
+	return r
 }
 
 // Idle says that a timeline began in the log of the run that booted at After, and that nothing cached changed from there to Through.
@@ -46,7 +62,8 @@ func (r *Run) Is(other *Run) bool { return r.Booted == other.Booted && r.History
 // Learn takes in another account of the same run, and reports whether that had news.
 func (r *Run) Learn(other *Run) bool {
 	wrote, kept, held, safe, twin := r.Wrote, r.Kept, r.Held, r.Safe, r.Twin
-	r.Twin = max(twin, other.Twin)
+	restored := r.Restored
+	r.Twin, r.Restored = max(twin, other.Twin), restored.Join(other.Restored)
 	idler := other.Idle.Through > r.Idle.Through
 	if idler {
 		r.Idle = other.Idle
@@ -58,7 +75,7 @@ func (r *Run) Learn(other *Run) bool {
 		r.Safe = max(safe, other.Safe)
 	}
 	r.Start, r.Held, r.Wrote, r.Kept = r.Start.Min(other.Start), max(held, other.Held), wrote.Min(other.Wrote), kept.Min(other.Kept)
-	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe || r.Twin != twin || idler
+	return r.Wrote != wrote || r.Kept != kept || r.Held != held || r.Safe != safe || r.Twin != twin || idler || r.Restored != restored
 }
 
 // Lineage is what nodes tell each other, through the keepers, of the runs before the present one. So a node that
@@ -68,6 +85,8 @@ type Lineage struct {
 	History wal.History
 	// Rollbacks is as in Incarnation. A keeper that has not noticed one learns of it here.
 	Rollbacks Count
+	// Restored is that of the present run.
+	Restored Restored
 	// Earlier is oldest first, as far as that is known.
 	Earlier []Run
 }
@@ -80,6 +99,8 @@ func (g Lineage) Of(booted origin.ServerTime, history wal.History) bool {
 // Merge adds what another lineage of the same incarnation knows, and reports whether that was anything.
 func (g Lineage) Merge(other Lineage) (_ Lineage, news bool) {
 	g.Earlier = slices.Clone(g.Earlier)
+	restored := g.Restored.Join(other.Restored)
+	g.Restored, news = restored, restored != g.Restored
 	next := 0
 	for _, theirs := range other.Earlier {
 		if i := g.index(&theirs); i >= 0 {

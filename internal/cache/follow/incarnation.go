@@ -43,6 +43,8 @@ type logIdentity struct {
 	// accountsRead is the layout's RecordedSince when the node last looked at etcd's accounts, and recalledAt is a time since then.
 	accountsRead memory.Generation
 	recalledAt   clock.Instant
+	// contents are the last that the node has served.
+	contents contents
 }
 
 // adoptLog brings the node onto the log that a report speaks of, and reports whether it could.
@@ -63,6 +65,9 @@ func (s *Shard) adoptLog(now clock.Instant, report *protocol.Report) bool {
 	}
 	s.retrace(before)
 	if adopted && report.Overrun.LSN != 0 && s.next.Lineage.Overran(report.Overrun) {
+		s.publish()
+	}
+	if s.noteContents(&s.Facts) {
 		s.publish()
 	}
 	s.recall(now)

@@ -6,7 +6,9 @@ import (
 
 	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
+	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/origin"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -30,15 +32,38 @@ func (s *Shard) lineageFor(now clock.Instant, k *Link) *protocol.Lineage {
 		return nil
 	}
 	k.told = telling{now, booted, rollbacks}
-	return &protocol.Lineage{Booted: booted, History: s.next.History, Rollbacks: rollbacks, Earlier: s.next.Lineage.Earlier()}
+	return &protocol.Lineage{Booted: booted, History: s.next.History, Rollbacks: rollbacks, Restored: s.next.Lineage.Restored(), Earlier: s.next.Lineage.Earlier()}
 }
 
 // learnLineage takes in what others know of the earlier runs, if that holds for the node's incarnation.
 func (s *Shard) learnLineage(told *protocol.Lineage) {
 	if told != nil && told.Booted != 0 && told.Of(s.incarnation.Booted, s.next.History) {
 		s.next.Lineage.Learn(told.Earlier)
+		s.next.Lineage.Restore(told.Restored)
 		s.publish()
 	}
+}
+
+// contents names what a database holds. A dump that is restored over it changes only the heritage.
+type contents struct {
+	system   wal.SystemID
+	badge    keyspace.Badge
+	heritage origin.Heritage
+}
+
+// noteContents looks for such a restore in facts that are about to be served. In the middle of one they have no heritage.
+func (s *Shard) noteContents(facts *protocol.Facts) (restored bool) {
+	g, o := &s.next.Lineage, facts.Ownership
+	if g.Current == 0 || o == nil || o.Heritage == 0 {
+		return false
+	}
+	before := s.contents
+	s.contents = contents{s.next.History.System, o.Badge, o.Heritage}
+	restored = before.system == s.contents.system && before.badge == o.Badge && before.heritage != o.Heritage
+	if restored {
+		g.Restore(protocol.Restored{Heritage: o.Heritage, At: facts.Since})
+	}
+	return restored
 }
 
 // recall takes in etcd's account of the earlier runs, as soon as it can.
@@ -56,7 +81,7 @@ func (s *Shard) recall(now clock.Instant) {
 	}
 	s.recalledAt = cmp.Or(s.recalledAt, now)
 	current.Heritage = s.Facts.Ownership.Heritage
-	if g.Recall(s.next.Badge, current, current.Seen > s.recalledAt); !g.Recalling() {
+	if g.Recall(s.next.Badge, current, s.Facts.Since, current.Seen > s.recalledAt); !g.Recalling() {
 		s.publish()
 	}
 }

@@ -52,6 +52,8 @@ func (v *View) judge(part *token.Part, arrived clock.Instant) (fate, wal.LSN) {
 	}
 	end := min(r.shared, seam.Replayed, r.suspected.Replayed)
 	switch {
+	case at.LSN < r.floor:
+		return lostIf(v.confirmed(arrived)), 0
 	case at.LSN > r.shared && g.replaced != nil: // It may have been upgraded.
 		return doubtful, end
 	case at.LSN > r.shared && r.outlives(v.History) && !seam.Lacks(r.shared):
@@ -110,6 +112,9 @@ func (v *View) judgeStranger(part *token.Part, arrived clock.Instant) (fate, wal
 	g, at := &v.Lineage, part.Position
 	fork, onHistory := v.History.End(at.Timeline)
 	verdict := lostIf(v.confirmed(arrived) && g.progress.Seen >= arrived)
+	if at.LSN < g.Restored().At {
+		return verdict, 0
+	}
 	if part.Exact && onHistory {
 		if r := g.writerOf(at.LSN); r != nil && (at.LSN <= fork || r.History.Timeline == at.Timeline) {
 			return verdict, min(fork, r.Start.Replayed)

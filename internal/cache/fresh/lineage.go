@@ -65,6 +65,8 @@ type run struct {
 	hearsay bool
 	// Tokens from before since are not its own, but from when the same server had another database in this one's place.
 	since wal.LSN
+	// A dump has replaced what it wrote before floor.
+	floor wal.LSN
 }
 
 // Advance notes news of the current run.
@@ -159,6 +161,7 @@ func (g *Lineage) measure() {
 			}
 		}
 	}
+	g.measureFloors()
 }
 
 func (g *Lineage) isCurrent(i int) bool { return g.Current != 0 && i == len(g.runs)-1 }
@@ -259,7 +262,7 @@ func (g *Lineage) Follow(next protocol.Incarnation) {
 	branch := g.returned(&current).Min(g.twinBranch(&current))
 	g.runs = slices.DeleteFunc(g.runs, func(r run) bool {
 		if r.Is(&current.Run) {
-			current.Start, current.Twin = current.Start.Min(r.Start), r.Twin
+			current.Start, current.Twin, current.Restored = current.Start.Min(r.Start), r.Twin, r.Restored
 		}
 		return r.Is(&current.Run)
 	})
@@ -335,12 +338,12 @@ func (v *View) place(part *token.Part, at wal.Position) {
 	g := &v.Lineage
 	part.Position, part.Incarnation, part.Exact, part.Database = at, g.Current, false, 0
 	for i := len(g.runs) - 1; i >= 0; i-- {
-		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && !r.Kept.Min(r.suspected).Lacks(at.LSN) {
-			part.Incarnation, part.Position.LSN = r.name, max(at.LSN, r.since)
+		if r := &g.runs[i]; r.History.Timeline == at.Timeline && r.History.System == v.History.System && at.LSN <= r.shared && r.floor != wal.Never && !r.Kept.Min(r.suspected).Lacks(at.LSN) {
+			part.Incarnation, part.Position.LSN = r.name, max(at.LSN, r.since, r.floor)
 			return
 		}
 	}
 	if part.Incarnation != 0 {
-		part.Position.Timeline = v.History.Timeline
+		part.Position = wal.Position{Timeline: v.History.Timeline, LSN: max(at.LSN, g.Restored().At)}
 	}
 }

@@ -137,7 +137,7 @@ func (v *View) surviving(i int) board.Run {
 	}
 	sure := r.suspected.Min(wal.SeamAt(min(end, r.shared)))
 	wrote, kept := sure.Min(r.Wrote), sure.Min(r.Kept)
-	return board.Run{Name: r.name, Timeline: r.History.Timeline, Since: r.since,
+	return board.Run{Name: r.name, Timeline: r.History.Timeline, Since: max(r.since, r.floor),
 		Wrote: min(wrote.Replayed, wrote.Resumed), Kept: min(kept.Replayed, kept.Resumed)}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/token"
+	"github.com/freshet/freshet/internal/model/wal"
 	"github.com/freshet/freshet/internal/protocol"
 )
 
@@ -34,7 +35,8 @@ func (g *Lineage) Recalling() bool { return len(g.recalled) > 0 }
 
 // Recall takes in the account, once the node knows the shard's badge and current run. Answered says that this run
 // has answered since the account was read. Until then the account may be of a later one, which would seem cut short.
-func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, answered bool) {
+// The shard has had its present heritage since a position.
+func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, since wal.LSN, answered bool) {
 	account := g.ownAccount(badge, current)
 	if account != nil && account.Booted != current.Booted && !answered {
 		return
@@ -44,6 +46,7 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, ans
 		return
 	}
 	then := lineageOf(account)
+	heritage := then.progress.Heritage
 	if !account.History.Equal(g.history) {
 		then.Fork(g.history)
 	} else if current.Undoes(protocol.Incarnation{Booted: account.Booted, Held: then.progress.Held}) {
@@ -51,6 +54,10 @@ func (g *Lineage) Recall(badge keyspace.Badge, current protocol.Incarnation, ans
 	}
 	then.Follow(current)
 	g.Learn(then.Earlier())
+	g.Restore(then.Restored())
+	if account.Badge == badge && account.History.System == g.history.System && heritage != 0 && heritage != current.Heritage {
+		g.Restore(protocol.Restored{Heritage: current.Heritage, At: since})
+	}
 }
 
 // ownAccount returns the account of the shard that has a badge, or nil.

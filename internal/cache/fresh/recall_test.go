@@ -53,7 +53,7 @@ func TestANodeThatStartsJudgesByTheAccount(t *testing.T) {
 		if got := fateOf(v, firstRun, 400); got != doubtful {
 			t.Errorf("%s: fate %d before the account is taken in", name, got)
 		}
-		v.Lineage.Recall(c.badge, c.current, true)
+		v.Lineage.Recall(c.badge, c.current, 0, true)
 		if first, second := fateOf(v, firstRun, 400), fateOf(v, secondRun, 400); first != c.first || second != c.second {
 			t.Errorf("%s: the fates are %d and %d, want %d and %d", name, first, second, c.first, c.second)
 		}
@@ -63,7 +63,7 @@ func TestANodeThatStartsJudgesByTheAccount(t *testing.T) {
 func TestAnAccountIsNotHeldAgainstARunThatMayBeEarlier(t *testing.T) {
 	stale := protocol.Incarnation{Booted: firstRun, Resumed: 100}
 	v := starting(recorded(), oldBadge, wal.History{System: 1, Timeline: 1}, stale)
-	if v.Lineage.Recall(oldBadge, stale, false); fateOf(v, secondRun, 400) != doubtful {
+	if v.Lineage.Recall(oldBadge, stale, 0, false); fateOf(v, secondRun, 400) != doubtful {
 		t.Error("a keeper's old news of the first run decides a write of the second")
 	}
 }
@@ -71,7 +71,7 @@ func TestAnAccountIsNotHeldAgainstARunThatMayBeEarlier(t *testing.T) {
 func TestAnUpgradeOfABackupLosesWhatLiesPastItThoughTheAccountEndsBefore(t *testing.T) {
 	current := protocol.Incarnation{Booted: thirdRun, Resumed: 64 << 20}
 	v := starting(recorded(), oldBadge, wal.History{System: 2, Timeline: 1}, current)
-	if v.Lineage.Recall(oldBadge, current, true); fateOf(v, secondRun, 60<<20) != lost {
+	if v.Lineage.Recall(oldBadge, current, 0, true); fateOf(v, secondRun, 60<<20) != lost {
 		t.Error("a write that the upgraded log cannot have is passed over")
 	}
 }
@@ -81,7 +81,7 @@ func TestARunningNodeLearnsFromTheAccountOfARunThatItMissed(t *testing.T) {
 	v.Horizon = arrival
 	begins(v.History, current, 9100)(v)
 	v.Lineage.Reread(startedAfter(recorded()).Layout(), 1, oldBadge)
-	if v.Lineage.Recall(oldBadge, current, true); fateOf(v, firstRun, 400) != lost {
+	if v.Lineage.Recall(oldBadge, current, 0, true); fateOf(v, firstRun, 400) != lost {
 		t.Error("the restore that it missed is not reported")
 	}
 }
