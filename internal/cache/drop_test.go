@@ -235,7 +235,7 @@ func TestTheMonitorRestsAfterADearSample(t *testing.T) {
 	c.knowledge.Layout().Facts[0].Catalog.Tables[1].MostRows = 1000
 	var asked []int
 	second := 0
-	c.Monitor.Want = func(clock.Instant, *protocol.Entry, protocol.Member) { asked = append(asked, second) }
+	c.Want = func(clock.Instant, *protocol.Entry, protocol.Member) { asked = append(asked, second) }
 	for ; second < 60; second++ {
 		c.Sample(c.now)
 	}
