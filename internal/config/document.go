@@ -68,12 +68,12 @@ func decode(path string, text []byte) (*document, *file, error) {
 	case err != nil:
 		return nil, nil, fmt.Errorf("%s: %w", path, yamlhint.Explain(text, err))
 	}
-	switch err := decoder.Decode(&extra); {
-	case errors.Is(err, io.EOF):
-	case err != nil:
-		return nil, nil, fmt.Errorf("%s: %w", path, yamlhint.Explain(text, err))
-	case !isNull(extra.Content[0]):
-		return nil, nil, &Mistake{File: path, Line: extra.Line, Cause: "a second YAML document starts here; remove the ---"}
+	for err := decoder.Decode(&extra); !errors.Is(err, io.EOF); err = decoder.Decode(&extra) {
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", path, yamlhint.Explain(text, err))
+		} else if !isNull(extra.Content[0]) {
+			return nil, nil, &Mistake{File: path, Line: extra.Line, Cause: "a second YAML document starts here; remove the ---"}
+		}
 	}
 
 	doc := &document{path: path, lines: map[string]int{"": root.Line}}
@@ -96,6 +96,10 @@ func (d *document) bind(setting string, n *yaml.Node, into reflect.Value) {
 	}
 	if into.Type() == reflect.TypeFor[Where]() {
 		into.Set(reflect.ValueOf(d.where(setting, n)))
+		return
+	}
+	if n.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(n.Tag, "!!") {
+		d.fail(setting, "begins with !, which YAML takes for a tag; put it in quotes, or write {env: NAME} or {file: PATH}")
 		return
 	}
 	if isNull(n) {
