@@ -148,7 +148,7 @@ BEGIN
   IF FOUND THEN
     RAISE 'this shard has never owned bucket %', stranger;
   END IF;
-  PERFORM freshet.require_triggers() FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned LIMIT 1;
+  PERFORM freshet.require_one_routing(), freshet.require_triggers() FROM freshet.ownership WHERE bucket = ANY (buckets) AND owned LIMIT 1;
   IF EXISTS (SELECT FROM unnest(buckets) b WHERE get_bit(freshet.open_buckets(), b) = 1) THEN
     PERFORM freshet.compile_buckets(freshet.closed() || buckets);
     SET LOCAL freshet.closing = on;
@@ -178,6 +178,21 @@ BEGIN
   END IF;
   PERFORM freshet.begin_move('{0}');
   PERFORM freshet.await_writers(ARRAY(SELECT freshet.tree(relation) FROM freshet.keys WHERE method <> 'whole'), clock_timestamp() + patience);
+END
+$$;
+
+-- Fails if a row is in different buckets under two names. After a move, one of them would serve the row that was left behind.
+CREATE OR REPLACE FUNCTION freshet.require_one_routing() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  clashing text;
+BEGIN
+  SELECT string_agg(prefix, ', ' ORDER BY prefix) INTO clashing FROM freshet.keys k WHERE names[route] IS NOT NULL
+  GROUP BY relation HAVING count(DISTINCT coalesce(freshet.bucket_sql(k, quote_ident(names[route])), method)) > 1;
+  IF FOUND THEN
+    RAISE 'tables % have the same rows, but route them differently; give them the same routing and route_by, and run the set-up again', clashing
+      USING ERRCODE = 'object_not_in_prerequisite_state';
+  END IF;
 END
 $$;
 

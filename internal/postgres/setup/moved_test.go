@@ -3,6 +3,7 @@ package setup_test
 import (
 	"testing"
 
+	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -40,5 +41,25 @@ func TestAShardThatIsRebuiltFromItsSchemaKeepsItsMoves(t *testing.T) {
 		} else {
 			pgtest.Exec(t, successor, write)
 		}
+	}
+}
+
+func TestNoBucketMovesWhileTwoNamesPutATablesRowsInDifferentOnes(t *testing.T) {
+	for name, second := range map[string]config.Table{
+		"by routing": {RouteBy: "id", Routing: config.TableRouting{By: keyspace.Hash, Function: "murmur3"}},
+		"by column":  {RouteBy: "leg"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			primary, spec := pgtest.Start(t, pgtest.Options{}).Primary(), specOf(2)
+			second.Name, second.Relation, spec.Tables[0].RouteBy = "second", "trips", "id"
+			spec.Tables, spec.Routing.InitialShards = append(spec.Tables, second), 1
+			pgtest.Exec(t, primary, "CREATE TABLE trips (id bigint, leg bigint, PRIMARY KEY (id, leg))")
+			pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+			expectError(t, primary, "SET freshet.check_rows = off; SELECT freshet.release('{1}')", "second, trips have the same rows")
+			spec.Tables[1] = config.Table{Name: "second", Relation: "trips", RouteBy: "id"}
+			pgtest.Exec(t, primary, setup.SQL(spec, 0, pgshard.TierRole))
+			release(t, primary, "{1}")
+		})
 	}
 }
