@@ -72,17 +72,19 @@ func rewrites(followed bool) []change {
 	}
 }
 
+var identities = []change{
+	{sql: "ALTER TABLE cafés DROP CONSTRAINT cafés_pkey; ALTER TABLE cafés ADD PRIMARY KEY (id)"},
+	{sql: "ALTER TABLE trips DROP CONSTRAINT trips_pkey; ALTER TABLE trips ADD PRIMARY KEY (id)"},
+	{sql: "DROP INDEX drivers_identity"},
+	{sql: "ALTER TABLE cafés REPLICA IDENTITY NOTHING"},
+	{sql: "ALTER TABLE zones DROP CONSTRAINT zones_pkey, ADD PRIMARY KEY (id) DEFERRABLE"},
+	{sql: "ALTER TABLE low REPLICA IDENTITY NOTHING"},
+	{sql: "ALTER TABLE high REPLICA IDENTITY NOTHING; ALTER TABLE high REPLICA IDENTITY FULL"},
+}
+
 // themes are sets of changes that have to do with each other. A round takes all of its own from one, so that they meet often.
 func themes(followed bool) [][]change {
-	return [][]change{rewrites(followed), {
-		{sql: "ALTER TABLE cafés DROP CONSTRAINT cafés_pkey; ALTER TABLE cafés ADD PRIMARY KEY (id)"},
-		{sql: "ALTER TABLE trips DROP CONSTRAINT trips_pkey; ALTER TABLE trips ADD PRIMARY KEY (id)"},
-		{sql: "DROP INDEX drivers_identity"},
-		{sql: "ALTER TABLE cafés REPLICA IDENTITY NOTHING"},
-		{sql: "ALTER TABLE zones DROP CONSTRAINT zones_pkey, ADD PRIMARY KEY (id) DEFERRABLE"},
-		{sql: "ALTER TABLE low REPLICA IDENTITY NOTHING"},
-		{sql: "ALTER TABLE high REPLICA IDENTITY NOTHING; ALTER TABLE high REPLICA IDENTITY FULL"},
-	}, {
+	return [][]change{rewrites(followed), identities, {
 		{sql: attachLoaded(200)},
 		{sql: attachLoaded(301), mayFail: true},
 		{sql: reattach(106)},
@@ -124,13 +126,17 @@ func randomMigration(random *rand.Rand, theme []change, followed, alone bool) sc
 			statements = append(statements, pick(random, idleChanges))
 		}
 	}
-	if !alone {
-		s.queries[0] += pick(random, []string{"", "", "; SET LOCAL lock_timeout = 1", "; SET LOCAL lock_timeout = 1", fmt.Sprintf("; SET LOCAL statement_timeout = %d", 1+random.IntN(30))})
+	switch limit := random.IntN(6); {
+	case alone:
+	case limit < 3:
+		s.queries[0], s.impatient = s.queries[0]+"; SET LOCAL lock_timeout = 1", true
+	case limit == 3:
+		s.queries[0] += fmt.Sprintf("; SET LOCAL statement_timeout = %d", 1+random.IntN(30))
 	}
 	whole := strings.Join(statements, "; ")
 	s.queries = append(s.queries, pick(random, [][]string{
 		statements, {whole}, {whole}, {"DO $$ BEGIN " + whole + "; END $$"},
-		{"CREATE OR REPLACE PROCEDURE pg_temp.migrate() LANGUAGE plpgsql AS $$ BEGIN EXECUTE $q$" + whole + "$q$; END $$", "CALL pg_temp.migrate()"},
+		{"CREATE OR REPLACE PROCEDURE pg_temp.migrate() LANGUAGE plpgsql AS $$ BEGIN EXECUTE $q$" + whole + " $q$; END $$", "CALL pg_temp.migrate()"},
 	})...)
 	if !followed {
 		s.queries = append(s.queries, "RESET freshet.mending; RESET ROLE; SELECT freshet.publish()")
@@ -186,6 +192,7 @@ func playRound(t *testing.T, stage *stage, random *rand.Rand, followed bool) {
 		}
 		run(t, conn, "SELECT freshet.seize('{0}')")
 	default:
+		theme = pick(random, [][]change{theme, identities})
 		stage.play(random, migration(), migration(), script{queries: []string{beginAsApp(random), uncachedMigration, "COMMIT"}})
 	}
 	for _, table := range []string{"trips", "drivers", "cafés", "zones"} {

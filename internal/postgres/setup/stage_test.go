@@ -16,6 +16,8 @@ import (
 type script struct {
 	queries []string
 	mayFail bool
+	// impatient says that it fails rather than wait for a lock.
+	impatient bool
 }
 
 // A stage runs scripts side by side. It sends a query only when each earlier one has ended or waits, so a seed decides their order.
@@ -82,7 +84,7 @@ func (s *stage) awaitReady() (ready []*actor) {
 		for _, a := range s.actors {
 			s.collect(a)
 			switch {
-			case a.outcome != nil && !s.waits(a):
+			case a.outcome != nil && (a.impatient || !s.waits(a)):
 				return false
 			case a.outcome != nil:
 				busy = true
