@@ -89,6 +89,15 @@ func TestATableIsNotPublishedWhileAnotherMigrationMakesItUnfit(t *testing.T) {
 	pgtest.Exec(t, m, "UPDATE trips SET status = ''")
 }
 
+func TestAPublishThatHasWaitedDoesNotUndoAnothers(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, shardtest.SpecOf(t, 1, "trips", "users"), tripsSQL+"; CREATE TABLE users (id int PRIMARY KEY)")
+	pgtest.Exec(t, m, dropEventTriggers)
+	const unfit = "BEGIN; ALTER TABLE %s REPLICA IDENTITY NOTHING; SELECT freshet.publish()"
+	shardtest.Must(t, overlap(t, m, fmt.Sprintf(unfit, "trips"), fmt.Sprintf(unfit, "users")))
+	pgtest.Exec(t, m, "UPDATE trips SET status = ''")
+}
+
 func TestARoutingColumnIsRetypedHoweverTheCommandIsSent(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, specOf(2), tripsSQL+`; INSERT INTO trips VALUES (0); CREATE TABLE notes (id int);

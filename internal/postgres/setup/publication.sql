@@ -1,7 +1,28 @@
-CREATE OR REPLACE FUNCTION freshet.publishable(among oid[]) RETURNS oid[]
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+-- Puts a table in the publication, or takes it out, as its state under a lock requires. Migrations of two partitions share no other
+-- lock, so one could publish their table while the other makes it unfit. This one blocks no writer.
+CREATE OR REPLACE FUNCTION freshet.relist(listed regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  problem text;
+  wanted  boolean;
+  whole   boolean;
 BEGIN
-  RETURN ARRAY(SELECT relation FROM freshet.keys WHERE CASE WHEN among IS NULL OR relation = ANY (among) THEN freshet.unpublishable(relation) IS NULL END);
+  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', listed);
+  problem := freshet.unpublishable(listed);
+  wanted := problem IS NULL AND listed IN (SELECT relation FROM freshet.keys);
+  whole := (SELECT prqual IS NULL AND prattrs IS NULL FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = 'freshet' AND prrelid = listed);
+  IF whole IS NOT NULL AND NOT (wanted AND whole) THEN
+    EXECUTE format('ALTER PUBLICATION freshet DROP TABLE ONLY %s', listed);
+    IF problem IS NOT NULL THEN
+      RAISE WARNING 'Freshet has stopped caching %, so that its updates go on working: %', listed, problem;
+    ELSIF pg_partition_root(listed) <> listed THEN
+      RAISE WARNING 'publication freshet lists no partition by itself, so % has been taken out', listed;
+    END IF;
+  END IF;
+  IF wanted AND whole IS NOT TRUE THEN
+    PERFORM freshet.grant_reads(k) FROM freshet.keys k WHERE relation = listed;
+    EXECUTE format('ALTER PUBLICATION freshet ADD TABLE ONLY %s', listed);
+  END IF;
 END
 $$;
 
@@ -11,34 +32,17 @@ CREATE OR REPLACE FUNCTION freshet.mend_publication(among oid[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   publication oid := (SELECT oid FROM pg_publication WHERE pubname = 'freshet' AND NOT puballtables);
-  wanted      oid[];
-  unlisted    regclass;
-  surplus     regclass;
-  k           freshet.keys;
+  wanted      oid[] := ARRAY(SELECT relation FROM freshet.keys WHERE CASE WHEN among IS NULL OR relation = ANY (among) THEN freshet.unpublishable(relation) IS NULL END);
+  doubtful    oid[];
 BEGIN
   IF publication IS NULL THEN
     RETURN;
   END IF;
-  wanted := freshet.publishable(among);
-  -- Migrations of two partitions share no lock, so one could publish their table while the other makes it unfit. This blocks no writer.
-  FOR unlisted IN SELECT DISTINCT relation FROM freshet.keys JOIN pg_class c ON c.oid = relation WHERE relkind = 'p' AND (among IS NULL OR relation = ANY (among))
-      AND (relation <> ALL (wanted) OR relation NOT IN (SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication)) LOOP
-    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', unlisted);
-  END LOOP;
-  IF FOUND THEN
-    wanted := freshet.publishable(among);
-  END IF;
-  FOR surplus IN
-    SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication AND (among IS NULL OR ARRAY[prrelid, pg_partition_root(prrelid)] && among)
-      AND (prrelid <> ALL (wanted) OR prqual IS NOT NULL OR prattrs IS NOT NULL)
-  LOOP
-    EXECUTE format('ALTER PUBLICATION freshet DROP TABLE ONLY %s', surplus);
-    IF freshet.unpublishable(surplus) IS NOT NULL THEN
-      RAISE WARNING 'Freshet has stopped caching %, so that its updates go on working: %', surplus, freshet.unpublishable(surplus);
-    ELSIF pg_partition_root(surplus) <> surplus THEN
-      RAISE WARNING 'publication freshet lists no partition by itself, so % has been taken out', surplus;
-    END IF;
-  END LOOP;
+  doubtful := ARRAY(SELECT unnest(wanted)
+    UNION SELECT relation FROM freshet.keys JOIN pg_class c ON c.oid = relation WHERE relkind = 'p' AND (among IS NULL OR relation = ANY (among))
+    UNION SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication AND (among IS NULL OR ARRAY[prrelid, pg_partition_root(prrelid)] && among)
+    EXCEPT SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication AND prrelid = ANY (wanted) AND prqual IS NULL AND prattrs IS NULL ORDER BY 1);
+  PERFORM freshet.relist(relation) FROM unnest(doubtful) relation;
   PERFORM freshet.warn_of_columns(t) FROM freshet.keys t WHERE relation = ANY (wanted);
   -- A grant belongs to a column, so one that this transaction has given a cached column's name, or put in the key, has none yet.
   PERFORM freshet.grant_reads(t) FROM freshet.keys t
@@ -46,13 +50,6 @@ BEGIN
     WHERE attrelid = relation AND t.columns IS NOT NULL AND attname = ANY (t.columns || freshet.selectors(t))
       AND (age(a.xmin) <= 0 OR EXISTS (SELECT FROM pg_constraint c WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey) AND age(c.xmin) <= 0))
       AND NOT has_column_privilege(reader, attrelid, attnum, 'SELECT'));
-  wanted := ARRAY(SELECT unnest(wanted) EXCEPT SELECT prrelid FROM pg_publication_rel WHERE prpubid = publication);
-  FOR k IN SELECT * FROM freshet.keys WHERE relation = ANY (wanted) LOOP
-    PERFORM freshet.grant_reads(k);
-    IF NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = publication AND prrelid = k.relation) THEN
-      EXECUTE format('ALTER PUBLICATION freshet ADD TABLE ONLY %s', k.relation::regclass);
-    END IF;
-  END LOOP;
 END
 $$;
 
