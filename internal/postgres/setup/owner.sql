@@ -23,9 +23,9 @@ BEGIN
 END
 $$;
 
--- Carries a value out of the owner's hands, and undoes all that was done there.
+-- Carries a value out of the owner's hands, and undoes all that was done there. A volatile function could not run in a parallel plan.
 CREATE OR REPLACE FUNCTION freshet.answer(value text) RETURNS boolean
-LANGUAGE plpgsql PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RAISE SQLSTATE 'FR000' USING MESSAGE = ARRAY[value]::text;
 END

@@ -89,3 +89,13 @@ func TestAnOwnersSettingsDoNotTurnTheEventTriggersOff(t *testing.T) {
 		SELECT set_config(name, ARRAY['trips'::regclass::oid]::text, true) FROM unnest('{freshet.made_way, freshet.made_way_0}'::text[]) name; CREATE TABLE notes ()`)
 	expect(t, m, published, "")
 }
+
+func TestAnOwnersTableCanBeScannedInParallel(t *testing.T) {
+	t.Parallel()
+	m, spec := pgtest.Start(t, pgtest.Options{Settings: map[string]string{"min_parallel_table_scan_size": "0", "parallel_setup_cost": "0", "parallel_tuple_cost": "0"}}).Primary(), specOf(2)
+	spec.Tables[0].Routing = config.TableRouting{By: keyspace.Hash, Function: "fnv1a"}
+	pgtest.Exec(t, m, ownersCode+tripsSQL)
+	pgtest.Exec(t, m, setup.SQL(spec, 0, pgshard.TierRole))
+	pgtest.Exec(t, m, "INSERT INTO trips SELECT n FROM generate_series(1, 4000) n WHERE freshet.owns_row('trips', n); ANALYZE trips; ALTER TABLE trips ALTER id TYPE int")
+	expect(t, m, "SELECT sum(rows) = (SELECT count(*) FROM trips) FROM freshet.contents('{0,2,4,6}')", "true")
+}
