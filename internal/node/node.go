@@ -112,7 +112,7 @@ func Run(ctx context.Context, cfg *config.Node, logger *slog.Logger) error {
 	n.ticker, n.keepers.standIns = newTicker(n), map[keyspace.Shard]standIn{}
 	n.mesh = peer.New(peer.Options[protocol.Message]{
 		Self: n.id, Credentials: peerCredentials(cfg), Loop: loop, Receive: n.receive, Discarded: n.noteEdition,
-		Size: protocol.Message.Size, Shared: protocol.Message.Shared, Patience: protocol.Message.Patience,
+		Size: protocol.Message.Size, Shared: protocol.Message.Shared, Payload: protocol.Message.Payload, Patience: protocol.Message.Patience,
 		Overtakes: protocol.Message.Overtakes, Logger: logger,
 	})
 	n.cache = cache.New(cache.Options{Self: n.id, Memory: n.memory, Board: shared.Board, Seed: rand.Uint64(), Send: n.send, Lose: n.logLoss})

@@ -77,6 +77,14 @@ func (m Message) Shared() int {
 	return m.Report.Feed.Bytes
 }
 
+// Payload is a fill's row, which the results for all its holders share.
+func (m Message) Payload() []byte {
+	if m.Result == nil {
+		return nil
+	}
+	return m.Result.Entry.Row
+}
+
 // Size estimates the bytes that the message holds, for bounding queues.
 func (m Message) Size() int {
 	size := 200

@@ -257,3 +257,31 @@ func TestMessagesOvertakeOnlyABacklogAndStarveNone(t *testing.T) {
 	a.Flush()
 	wire.expect(t, []int{1, -1}, []int{2, -2, -3}, []int{3, -4}, []int{4, 5})
 }
+
+func TestAPayloadThatIsQueuedForManyNodesCountsOnce(t *testing.T) {
+	const nodes = 20
+	for _, shared := range []bool{false, true} {
+		a := manual(t, func(o *Options[message]) {
+			o.QueueBytes, o.Size = 4*leastPayload, func(m message) int { return len(m.Body) }
+			o.Payload = func(m message) []byte { return m.Body }
+		})
+		body := make([]byte, leastPayload)
+		var links []*link[message]
+		for n := range nodes {
+			id := placement.NodeID(rune('b' + n))
+			if links = append(links, idleLink(a, id, nil)); !shared {
+				body = make([]byte, leastPayload)
+			}
+			a.Send(id, message{Body: body})
+		}
+		if (a.Dropped() == 0) != shared {
+			t.Errorf("shared: %t, and %d messages were dropped", shared, a.Dropped())
+		}
+		for _, l := range links {
+			l.queue.discard()
+		}
+		if a.queued.Load() != 0 || len(a.payloads.holders) != 0 {
+			t.Errorf("empty queues count %d bytes and %d payloads", a.queued.Load(), len(a.payloads.holders))
+		}
+	}
+}

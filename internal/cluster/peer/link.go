@@ -44,7 +44,7 @@ type link[M any] struct {
 
 func (m *Mesh[M]) newLink(node placement.Node) *link[M] {
 	l := &link[M]{mesh: m, to: node.ID, addr: node.Peer, end: func(error) {}}
-	l.queue.total, l.ready = &m.queued, make(chan struct{}, 1)
+	l.queue.total, l.queue.payloads, l.ready = &m.queued, &m.payloads, make(chan struct{}, 1)
 	l.ctx, l.cancel = context.WithCancel(m.ctx)
 	return l
 }

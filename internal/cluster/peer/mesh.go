@@ -52,6 +52,8 @@ type Options[M any] struct {
 	Size func(M) int
 	// Shared, if set, is how much of that would stay in memory without the message. It is not counted.
 	Shared func(M) int
+	// Payload, if set, is a part of the rest that other messages may have too. A large one is counted once for them all.
+	Payload func(M) []byte
 	// Patience, if set, says how long a message may wait to share a packet, up to MostPatience. Only one
 	// that has none makes Flush write.
 	Patience func(M) time.Duration
@@ -84,6 +86,7 @@ type Mesh[M any] struct {
 
 	// queued is the bytes in all queues.
 	queued       atomic.Int64
+	payloads     payloads
 	dropped      atomic.Uint64
 	lastRejected atomic.Int64 // a clock.Instant, to keep strangers from flooding the log
 }
@@ -167,8 +170,13 @@ func (m *Mesh[M]) Send(to placement.NodeID, message M) {
 	if m.options.Shared != nil {
 		shared = m.options.Shared(message)
 	}
+	var payload []byte
+	if m.options.Payload != nil && len(m.options.Payload(message)) >= leastPayload {
+		payload = m.options.Payload(message)
+		shared += len(payload)
+	}
 	m.makeRoom(size - shared)
-	l.queue.push(message, size, shared, m.options.Overtakes != nil && m.options.Overtakes(message))
+	l.queue.push(message, size, shared, payload, m.options.Overtakes != nil && m.options.Overtakes(message))
 	var patience time.Duration
 	if m.options.Patience != nil {
 		patience = m.options.Patience(message)

@@ -18,6 +18,8 @@ const (
 type queue[M any] struct {
 	// total counts the bytes of all the mesh's queues.
 	total *atomic.Int64
+	// payloads are counted there once, however many queues have them.
+	payloads *payloads
 
 	mu      sync.Mutex
 	batches []batch[M]
@@ -33,9 +35,11 @@ type batch[M any] struct {
 	bytes, own int
 	// ahead is the part of bytes that is in messages which may overtake.
 	ahead int
+	// payloads are not part of own.
+	payloads [][]byte
 }
 
-func (q *queue[M]) push(message M, size, shared int, overtakes bool) {
+func (q *queue[M]) push(message M, size, shared int, payload []byte, overtakes bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.closed {
@@ -48,6 +52,10 @@ func (q *queue[M]) push(message M, size, shared int, overtakes bool) {
 		b.ahead += size
 	}
 	q.grow(size - shared)
+	if payload != nil {
+		b.payloads, q.bytes = append(b.payloads, payload), q.bytes+len(payload)
+		q.total.Add(int64(q.payloads.hold(payload)))
+	}
 }
 
 // batchFor returns the batch that a message joins. One that overtakes joins the first with room for its kind.
@@ -85,6 +93,10 @@ func (q *queue[M]) take() (first batch[M]) {
 	first = q.batches[0]
 	q.batches = slices.Delete(q.batches, 0, 1)
 	q.grow(-first.own)
+	for _, payload := range first.payloads {
+		q.bytes -= len(payload)
+		q.total.Add(-int64(q.payloads.release(payload)))
+	}
 	return first
 }
 
