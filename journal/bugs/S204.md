@@ -1,4 +1,4 @@
-# S204: A stalled primary took a node past its memory
+# S204: A stalled primary took a node past its memory (partly fixed)
 
 ## Found by
 An independent tester (a model), on real processes.
@@ -12,8 +12,11 @@ A fill waits for the next proof once it has been read. The guard went on leasing
 ## Fix
 A guard leases nothing while 16 MiB of rows wait for a proof.
 
+That is not the whole cause. On a machine with twice as much work as cores, the tester's script still reached 526 MB, and 551 MB with no stall.
+Three heap profiles in such a flood had 160 to 220 MB live: 80 to 117 in filled rows, which also linger for late wants, and 45 to 100 in replies. Each row is allocated four times on its way.
+
 ## Cost
 The shard's small misses wait with them. They would need the same proof.
 
 ## Test
-`TestFillsThatWaitForAStalledPrimaryAreBounded`. Without the fix it read 116 MiB.
+`TestFillsThatWaitForAStalledPrimaryAreBounded`. Without the fix it read 116 MiB. `TestAFloodOfLargeRowsKeepsANodeWithinItsMemory` is expected to fail.

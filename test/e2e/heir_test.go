@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 )
@@ -58,4 +59,21 @@ func TestASecondCrashOfAPrimaryThatWasPromotedAgainLosesNoWrite(t *testing.T) {
 		c.reads(c.client.GetStrict, "trips:2", tripRow(2, 1))
 		c.follows("trips:2", tripRow(2, 1))
 	})
+}
+
+func TestRowsOutliveACrashOfAPrimaryThatIsPromotedAgain(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, quorum)
+	s := c.shards[0]
+	c.warm("trips:2")
+	c.awaitNewerProof()
+	s.setRev(1, 1)
+	s.Primary().Kill()
+	s.promoteAgain(s.Primary())
+	c.writeOnceAdmitted(s.Primary().DSN, 2)
+	c.follows("trips:1", tripRow(1, 2))
+	c.awaitFresh()
+	dropped := c.inMemory("trips:2")
+	c.follows("trips:2", tripRow(2, 0))
+	knownbug.Expect(t, "J211", knownbug.ByChance(dropped))
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
@@ -57,4 +58,27 @@ func TestAnAddedColumnTakesACachedRowToItsLimitAndNoFurther(t *testing.T) {
 			c.rejects("trips:2", "larger than")
 		})
 	}
+}
+
+func TestAFloodOfLargeRowsKeepsANodeWithinItsMemory(t *testing.T) {
+	t.Parallel()
+	const readers, readsEach, allowed = 200, 8, 64_000_000 + 300_000_000
+	l := async.with(fmt.Sprintf(`CREATE TABLE one AS SELECT repeat('x', 2000000) AS body;
+			CREATE TABLE trips AS SELECT id::bigint, body FROM one, generate_series(0, %d) id; ALTER TABLE trips ADD PRIMARY KEY (id)`, readers*readsEach), "trips")
+	l.memory = "64MB"
+	c := prepare(t, l)
+	c.program = plain.Path(t)
+	c.start(1)
+	c.awaitFresh()
+	var reading sync.WaitGroup
+	for reader := range readers {
+		reading.Go(func() {
+			for turn := range readsEach {
+				_, _ = call(c.nodes[0].addr, "GET", tripKey(turn*readers+reader)) // a refusal is as good as a row
+			}
+		})
+	}
+	reading.Wait()
+	peak := c.peakMemory(c.nodes[0])
+	knownbug.Expect(t, "S204", knownbug.ByChance(complain(peak <= allowed, "the node reached %d MB", peak/1e6)))
 }

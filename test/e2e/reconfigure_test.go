@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/node/admin"
 )
@@ -165,4 +166,15 @@ func TestAbandonedMoveServesTheBucketAgain(t *testing.T) {
 	s.setRev(1, 1)
 	c.follows("trips:1", tripRow(1, 1))
 	c.warm("trips:1")
+}
+
+func TestAColumnIsGoneWhenItsReloadEnds(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo)
+	c.warm("trips:1")
+	c.tables = "{name: trips, columns: [id]}"
+	c.reload()
+	row, _ := c.client.Get(t.Context(), "trips:1") // a refusal would do
+	c.follows("trips:1", `{"id":1}`)
+	knownbug.Expect(t, "G307", knownbug.ByChance(complain(string(row) != tripRow(1, 0), "a read gave %s", row)))
 }
