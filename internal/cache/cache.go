@@ -83,6 +83,7 @@ type Cache struct {
 	sweep     sweep
 	limbo     limbo
 	pressure  pressure
+	effort    follow.Effort
 	unknown   fresh.UnknownParts
 	warmer    *warm.Warmer
 	siblings  *sibling.Siblings

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/keyspace"
@@ -88,6 +89,37 @@ func TestOnlyAListThatIsKnownUpToACommitIsEditedByIt(t *testing.T) {
 		if got := c.listHit(); got != h.want {
 			t.Errorf("%s: got %s, want %s", name, got, h.want)
 		}
+	}
+}
+
+func TestABurstOfEditsDropsALargeListAndNoSmallOne(t *testing.T) {
+	for name, h := range map[string]struct {
+		rows, rowBytes int
+		pause          time.Duration
+		kept           bool
+	}{
+		"small":               {20, 200, 0, true},
+		"large rows":          {100, 10_000, 0, false},
+		"many rows":           {1000, 4, 0, false},
+		"large, and at peace": {100, 10_000, 5 * time.Millisecond, true},
+	} {
+		c, rows := listFeed(memory.New(256<<20), 1000), make([]list.Row, h.rows)
+		for i := range rows {
+			rows[i] = list.Row{ID: fmt.Appendf(nil, "%08d", i), JSON: []byte(strings.Repeat("1", h.rowBytes))}
+		}
+		c.storeList("t:7", memory.Meta{Lower: 120, Upper: 120}, rows...)
+		var burst []origin.Commit
+		for at := wal.LSN(121); at <= 420; at++ {
+			if burst = append(burst, editing(at, "-gone")); h.pause > 0 || at == 420 {
+				c.now = c.now.Add(h.pause)
+				c.feed(at, burst...)
+				burst = nil
+			}
+		}
+		if kept := c.listHit() != "miss"; kept != h.kept {
+			t.Errorf("%s: kept is %t", name, kept)
+		}
+		c.memory.Close()
 	}
 }
 

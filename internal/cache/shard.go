@@ -39,7 +39,7 @@ type counts struct {
 }
 
 func newShard(c *Cache, id keyspace.Shard) *shard {
-	s := &shard{cache: c, id: id, feed: follow.NewShard(id, &c.knowledge, c.memory, c.lose)}
+	s := &shard{cache: c, id: id, feed: follow.NewShard(id, &c.knowledge, c.memory, &c.effort, c.lose)}
 	s.waiting, s.fills = waiting{shard: s, queues: map[string]*queue{}}, fills{s}
 	s.keepers = follow.NewKeepers(s.feed, &s.waiting, c.send)
 	return s

@@ -82,6 +82,9 @@ func decode(path string, text []byte) (*document, *file, error) {
 	if doc.steps > maxSteps {
 		return nil, nil, fmt.Errorf("%s: its aliases expand to more than %d values", path, maxSteps)
 	}
+	if len(doc.mistakes) == 0 {
+		doc.refuseTags(text, root.Content[0])
+	}
 	return doc, f, doc.err()
 }
 

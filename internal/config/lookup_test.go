@@ -2,6 +2,7 @@ package config
 
 import (
 	"encoding/json"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -44,6 +45,35 @@ func TestAPlainTableKeepsTheRecordThatEarlierReleasesWrote(t *testing.T) {
 	record, _ := json.Marshal(parse(t, withTables("stops, {name: l, relation: stops, by: [trip], max_rows: 9, route_by: trip}")).Spec.Tables[0])
 	if string(record) != `{"name":"stops","relation":"stops"}` {
 		t.Errorf("got %s", record)
+	}
+}
+
+func TestAWhereThatCouldMeanSomethingElseIsRejected(t *testing.T) {
+	read := func(where string) (*Node, error) {
+		return Parse("f.yaml", []byte("shards: ['postgres://u@h/d']\r\ntables:\n- name: t # é!\n  key: [a]\n  where: "+where+"\n"))
+	}
+	wheres := []string{"!not {s: a}", "! {s: a}", "{! s: a}", "{é: b, s: ! a}", "{s: a, b}"}
+	for _, typed := range []string{
+		"!= cancelled", "! cancelled", "!cancelled", "!not cancelled", "!!not cancelled", "&x ! cancelled", "! 'cancelled'", "!= null", "! null", "!in [a, b]", "! [a]", "[a, ! b]",
+		"<> cancelled", "not cancelled", "NOT IN (a, b)", "is null", "is not null", "not  null", "notnull", "not_null", "[not, a]", "-cancelled", "~cancelled", "neq.a",
+		"requested, riding", "a|b", "a/b", "a or b", "= a", "<5", ">5", "1..5", "a*", "a%", "now()", `"!= cancelled"`, "'<> a'", "'> 5'",
+	} {
+		wheres = append(wheres, "\n    s: "+typed)
+	}
+	for _, where := range wheres {
+		if n, err := read(where); err == nil {
+			t.Errorf("%s is read as %+v", where, n.Spec.Tables[0].Where)
+		} else if !strings.Contains(err.Error(), fmt.Sprint("line ", 5+strings.Count(where, "\n"))) {
+			t.Errorf("%s: %v", where, err)
+		}
+	}
+	for typed, want := range map[string]string{
+		"-5": "-5", "in-progress": "in-progress", "not_started": "not_started", "v1.2": "v1.2", "zürich # !": "zürich",
+		`"a, b"`: "a, b", `"not cancelled"`: "not cancelled", "'<18'": "<18", "'hi!'": "hi!", `!!str "!= a"`: "!= a", "''": "",
+	} {
+		if n, err := read("\n    s: " + typed); err != nil || !reflect.DeepEqual(n.Spec.Tables[0].Where, Where{"s": {Values: []string{want}}}) {
+			t.Errorf("%s is not read as %q: %v", typed, want, err)
+		}
 	}
 }
 

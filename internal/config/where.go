@@ -2,7 +2,9 @@ package config
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -87,6 +89,9 @@ func (d *document) condition(setting string, n *yaml.Node) (c Condition) {
 			c.Null = true
 		case item.Style == 0 && strings.EqualFold(item.Value, notNull):
 			c.NotNull = true
+		case mayBeATest(item):
+			d.fail(setting, fmt.Sprintf("%q looks like a test or a list, but would be taken as one text; "+
+				"list the values that pass, as in [requested, riding], or if it is a text, write %s", item.Value, asText(item.Value)))
 		default:
 			c.Values = append(c.Values, item.Value)
 		}
@@ -97,6 +102,32 @@ func (d *document) condition(setting string, n *yaml.Node) (c Condition) {
 	slices.Sort(c.Values)
 	c.Values = slices.Compact(c.Values)
 	return c
+}
+
+var (
+	oneWord = regexp.MustCompile(`^([-+]?[0-9]+|[\pL\pM\pN_]+([-.][\pL\pM\pN_]+)*)$`)
+	// testWord is one word that other languages have for a test.
+	testWord   = regexp.MustCompile(`(?i)^(not|nil|(is[-_.]?)?(no[tn][-_.]?)?null|(not|neq|eq|gte?|lte?|is)\..*)$`)
+	comparison = regexp.MustCompile(`^\s*(!=|<>|[!<>=]=?\s)`)
+)
+
+// mayBeATest reports whether the writer of a value may not have meant that very text. YAML's own rules make people quote a comparison.
+func mayBeATest(n *yaml.Node) bool {
+	switch {
+	case n.Style&yaml.TaggedStyle != 0 && n.Tag == "!!str":
+		return false
+	case n.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0:
+		return comparison.MatchString(n.Value)
+	}
+	return !oneWord.MatchString(n.Value) || testWord.MatchString(n.Value)
+}
+
+// asText returns a value as a file can have it beyond doubt.
+func asText(value string) string {
+	if comparison.MatchString(value) {
+		return "!!str " + strconv.Quote(value)
+	}
+	return strconv.Quote(value)
 }
 
 func unaliased(n *yaml.Node) *yaml.Node {

@@ -94,7 +94,7 @@ func (s *Shard) apply(now clock.Instant, feed *protocol.Feed) {
 				prefetched = s.prefetch(commit.Changes[i:], feed.Commits[c+1:])
 			}
 			prefetched--
-			s.applyChange(l, commit, &commit.Changes[i])
+			s.applyChange(now, l, commit, &commit.Changes[i])
 		}
 	}
 	v.Applied, v.Horizon = max(v.Applied, feed.To), max(v.Horizon, feed.Horizon)
@@ -129,7 +129,7 @@ func (s *Shard) sayByPrimary() {
 	}
 }
 
-func (s *Shard) applyChange(l *fresh.Layout, commit *origin.Commit, change *origin.Change) {
+func (s *Shard) applyChange(now clock.Instant, l *fresh.Layout, commit *origin.Commit, change *origin.Change) {
 	at, unasked := commit.End, len(commit.Changes) < bulkChanges
 	s.fence.note(change.Key, at)
 	r := l.Route(change.Bucket)
@@ -147,7 +147,7 @@ func (s *Shard) applyChange(l *fresh.Layout, commit *origin.Commit, change *orig
 		if meta.Sole && s.editor.Puts(change.Row) {
 			row, whole = s.editor.Apply(nil, change.Row, list.Bound{Sole: true})
 		} else {
-			row, whole = s.edited(l, table, change, at)
+			row, whole = s.edited(now, l, table, change, at)
 			unasked = flaw.On(flaw.EditCreates) // the entry may have been removed meanwhile
 		}
 		meta.Absent = len(row) == 0

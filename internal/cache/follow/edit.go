@@ -3,6 +3,7 @@ package follow
 import (
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
+	"github.com/freshet/freshet/internal/model/clock"
 	"github.com/freshet/freshet/internal/model/flaw"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/model/list"
@@ -15,9 +16,9 @@ func setForm(meta *memory.Meta, table *origin.Table) {
 	meta.List, meta.Sole = table.IsList(), table.Entry == keyspace.SoleRow
 }
 
-// edited returns what a commit's edits make of a cached entry, unless only a fill can tell. The result is the whole
+// edited returns what a commit's edits make of a cached entry, unless that is left to a fill. The result is the whole
 // entry as of that commit, and is stored as a streamed row is. So no reader sees half of a commit, or waits for this work.
-func (s *Shard) edited(l *fresh.Layout, table *origin.Table, change *origin.Change, at wal.LSN) (entry []byte, known bool) {
+func (s *Shard) edited(now clock.Instant, l *fresh.Layout, table *origin.Table, change *origin.Change, at wal.LSN) (entry []byte, known bool) {
 	key, bound := []byte(change.Key), list.BoundOf(&table.Table)
 	ref, found := s.memory.Peek(key)
 	if !found {
@@ -29,7 +30,7 @@ func (s *Shard) edited(l *fresh.Layout, table *origin.Table, change *origin.Chan
 	}
 	defer ref.Release()
 	old := ref.Meta()
-	if !s.live(l, change.Slot, key, &old) || !s.standsJustBefore(key, &old, at) {
+	if !s.live(l, change.Slot, key, &old) || !s.standsJustBefore(key, &old, at) || !s.effort.affords(now, ref.Stored()) {
 		return nil, false
 	}
 	return s.editor.Apply(ref.Stored(), change.Row, bound)

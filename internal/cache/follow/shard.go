@@ -32,6 +32,7 @@ type Shard struct {
 	losses
 	patches map[string]*patch
 	editor  list.Editor
+	effort  *Effort
 
 	// copiedByPrimary is the highest position that came in a copy from a node which was fed by a primary.
 	// It is in doubt only until this node's own feed gets there, or nodes would keep each other doubting.
@@ -70,8 +71,8 @@ type sighting struct {
 }
 
 // NewShard returns a shard of which nothing is known. It calls lose whenever it drops entries.
-func NewShard(id keyspace.Shard, knowledge *fresh.Knowledge, entries *memory.Memory, lose func(Loss)) *Shard {
-	s := &Shard{id: id, knowledge: knowledge, memory: entries, next: fresh.View{Shard: id}, slots: new(fresh.Slots)}
+func NewShard(id keyspace.Shard, knowledge *fresh.Knowledge, entries *memory.Memory, effort *Effort, lose func(Loss)) *Shard {
+	s := &Shard{id: id, knowledge: knowledge, memory: entries, effort: effort, next: fresh.View{Shard: id}, slots: new(fresh.Slots)}
 	s.lose, s.lostAt, s.droppedAt = lose, map[Loss]clock.Instant{}, map[string]clock.Instant{}
 	s.next.Lineage = knowledge.Layout().Recollect(id)
 	s.patches = map[string]*patch{}

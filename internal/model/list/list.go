@@ -84,6 +84,9 @@ func JSON(list []byte) []byte {
 	return rest[:length:length]
 }
 
+// Bare returns a list, or a sole row, without what only an edit needs.
+func Bare(list []byte) []byte { return list[:HeaderBytes+len(JSON(list))] }
+
 // AppendRows appends a list's rows, which point into it, and reports whether it is well formed.
 func AppendRows(rows []Row, list []byte) ([]Row, bool) {
 	array := scan.Cursor{Rest: JSON(list)}

@@ -35,4 +35,6 @@ SELECT 'database', 0, json_build_object(
   'other_currency', (SELECT min(setting) FROM ({{currencies}}) f WHERE setting <> 'lc_monetary=' || current_setting('lc_monetary')),
   'equal', ARRAY(SELECT oid::bigint FROM pg_operator WHERE oprname = '=' AND oid < 16384),
   'unequal', ARRAY(SELECT oid::bigint FROM pg_operator WHERE oprname = '<>' AND oid < 16384),
+  'bytewise_collations', ARRAY(SELECT c.oid FROM pg_collation c, pg_database WHERE datname = current_database()
+    AND CASE coalesce(nullif(collprovider, 'd'), datlocprovider) WHEN 'b' THEN true WHEN 'c' THEN coalesce(collcollate, datcollate) IN ('C', 'POSIX') END),
   'loose_collations', ARRAY(SELECT oid FROM pg_collation WHERE NOT collisdeterministic))

@@ -211,6 +211,8 @@ type databaseFact struct {
 	OtherCurrency string `json:"other_currency"`
 	// LooseCollations are those under which different strings can be equal.
 	LooseCollations []oid `json:"loose_collations"`
+	// BytewiseCollations are those that sort strings by their bytes on any system.
+	BytewiseCollations []oid `json:"bytewise_collations"`
 	// Equal and Unequal are the built-in operators = and <>.
 	Equal, Unequal []uint32
 }

@@ -39,7 +39,7 @@ func (f *facts) describe(spec config.Spec) *origin.Catalog {
 		} else {
 			described.Table, described.Plan, described.Relations = t.keys, t.plan.String(), t.relations
 			described.Version, described.Types = f.version(t, tree), f.userTypes(t)
-			described.Problem = f.currencyProblem(t)
+			described.Problem = cmp.Or(f.currencyProblem(t), f.tiesProblem(t, tree[0]))
 		}
 		described.Version.Publication = mark(described.Version.Publication, f.publicationMark(tree))
 		catalog.Tables = append(catalog.Tables, described)

@@ -149,14 +149,11 @@ func (f *facts) addSortColumn(t *table, column columnFact, descending bool) erro
 	return nil
 }
 
-// breakTies ends the order with the primary key. That goes the way of the last column, so that one index can have both.
-func (t *table) breakTies() {
-	descending := len(t.plan.Order) > 0 && t.plan.Order[len(t.plan.Order)-1].Descending
-	for i, column := range t.primaryKey {
-		if !slices.Contains(t.key, column) && !slices.Contains(t.sorted, column) {
-			t.plan.Order = append(t.plan.Order, fill.SortColumn{KeyColumn: t.plan.PrimaryKey[i], Descending: descending})
-		}
-	}
+// hideUncached keeps the values of columns that are not cached out of a look-up's entries, which then cannot be edited.
+// It waits for the set-up that ends an upgrade, since a node of the release before would take such an entry for one that can.
+func (f *facts) hideUncached(t *table) {
+	uncached := func(c columnFact) bool { return indexOf(t.columns, c.Name) < 0 && indexOf(t.key, c.Name) < 0 }
+	t.plan.Bare = t.keys.IsEdited() && f.shard.Format >= RightsFormat && slices.ContainsFunc(slices.Concat(t.primaryKey, t.sorted), uncached)
 }
 
 // checkIdentity reports a relation whose updates and deletes would not say which entry their row has left.

@@ -43,7 +43,7 @@ CREATE INDEX serves ON t (rider, stage, at) WHERE paid AND (tier = 7 OR tier IS 
 	tables := load(t, connect(t, primary), spec).Tables
 	id := fill.KeyColumn{Name: "id", Type: keyspace.Int64, Number: 1}
 	want := fill.Selection{
-		PrimaryKey: []fill.KeyColumn{id}, Limit: 20, Index: pgtest.Value[uint32](t, primary, "SELECT 'serves'::regclass::oid"),
+		PrimaryKey: []fill.KeyColumn{id}, Limit: 20, Bare: true, Index: pgtest.Value[uint32](t, primary, "SELECT 'serves'::regclass::oid"),
 		Where: []fill.Condition{
 			{Name: "paid", Number: 9, Values: []string{"t"}},
 			{Name: "stage", Number: 4, Values: []string{"riding"}, Labels: []uint32{pgtest.Value[uint32](t, primary, "SELECT oid FROM pg_enum WHERE enumlabel = 'riding'")}},

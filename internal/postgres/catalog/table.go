@@ -169,6 +169,7 @@ func (f *facts) table(spec config.Spec, index int, tree []relationFact) (*table,
 		if err := both(f.addIndexes(t, tree), f.checkIdentity(spec, t, tree)); err != nil {
 			return nil, err
 		}
+		f.hideUncached(t)
 	}
 	return t, cmp.Or(f.checkRouted(spec, configured, t), f.checkGuarded(index, name))
 }

@@ -69,6 +69,9 @@ func (f *facts) addSelection(v *origin.TableVersion, t *table) {
 	for _, column := range t.plan.Order {
 		v.Shape = mark(v.Shape, column)
 	}
+	if t.plan.Bare {
+		v.Shape = mark(v.Shape, "bare")
+	}
 	for i, column := range t.tested {
 		condition, labels := t.plan.Where[i], f.labels(column.Type)
 		v.Shape = mark(v.Shape, condition, column.Type)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -118,9 +119,9 @@ func TestALookupThatTheStreamKeepsCurrentIsWhatAFillGives(t *testing.T) {
 			f, rider := start(t, 0, randomRidesSQL+identity), []string{"rider"}
 			f.spec.Tables = append(f.spec.Tables, []config.Table{
 				{Name: "every", Relation: "rides", By: rider, MaxRows: 12},
-				{Name: "latest", Relation: "rides", By: rider, Order: []config.SortKey{"at desc"}, Limit: 3, Columns: []string{"fare", "car"}},
-				{Name: "by_car", Relation: "rides", By: rider, Order: []config.SortKey{"car"}, Limit: 2, Columns: []string{"id"}},
-				{Name: "by_city", Relation: "rides", By: rider, Order: []config.SortKey{"city desc", "fare"}, Limit: 2, Columns: []string{"id"},
+				{Name: "latest", Relation: "rides", By: rider, Order: []config.SortKey{"at desc"}, Limit: 3, Columns: []string{"id", "at", "fare", "car"}},
+				{Name: "by_car", Relation: "rides", By: rider, Order: []config.SortKey{"car"}, Limit: 2, Columns: []string{"id", "car"}},
+				{Name: "by_city", Relation: "rides", By: rider, Order: []config.SortKey{"city desc", "fare"}, Limit: 2, Columns: []string{"id", "city", "fare"},
 					Where: config.Where{"phase": {Values: []string{"done", "new"}}}},
 				{Name: "current", Relation: "rides", Key: rider, Where: config.Where{"phase": {Values: []string{"active"}}}},
 			}...)
@@ -157,5 +158,34 @@ func TestALookupThatTheStreamKeepsCurrentIsWhatAFillGives(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestNoEntryHasAColumnThatIsNotCached(t *testing.T) {
+	t.Parallel()
+	f, team, shown := start(t, 0, `CREATE TABLE t (id int PRIMARY KEY);
+		CREATE TABLE people (email text PRIMARY KEY, team int NOT NULL, surname text COLLATE "C" NOT NULL, leads boolean, age int);
+		CREATE INDEX ON people (team); CREATE UNIQUE INDEX ON people (team) WHERE leads; ALTER TABLE people REPLICA IDENTITY FULL`), []string{"team"}, []string{"age"}
+	f.spec.Tables = append(f.spec.Tables, []config.Table{
+		{Name: "sorted", Relation: "people", By: team, Order: []config.SortKey{"surname"}, MaxRows: 4, Columns: []string{"email"}},
+		{Name: "ages", Relation: "people", By: team, MaxRows: 4, Columns: shown},
+		{Name: "leader", Relation: "people", Key: team, Where: config.Where{"leads": {Values: []string{"true"}}}, Columns: shown},
+	}...)
+	f.replan()
+	described, err := catalog.Load(t.Context(), pgtest.Connect(t, f.Primary().TierURL).PgConn(), f.spec)
+	shardtest.Must(t, err)
+	changes := f.streamCommits(described)("INSERT INTO people VALUES ('a@x', 7, 'Young', true, 50), ('b@x', 7, 'Abel', false, 40);")
+	for i, want := range []string{`[{"email":"b@x"},{"email":"a@x"}]`, `[{"age":50},{"age":40}]`, `{"age":50}`} {
+		f.table = described.Tables[i+1]
+		key := f.table.Name + ":7"
+		if got := f.fill(f.lease(f.Primary(), key)); got.Error != "" || string(got.Row[list.HeaderBytes:]) != want {
+			t.Errorf("%s is stored as %q %s", key, got.Row, got.Error)
+		}
+		if !slices.ContainsFunc(changes, func(c origin.Change) bool { return c.Key == key }) {
+			t.Errorf("the write leaves %s alone", key)
+		}
+	}
+	if slices.ContainsFunc(changes, func(c origin.Change) bool { return c.Op != origin.Invalidate || c.Row != nil }) {
+		t.Errorf("the write gives %+v", changes)
 	}
 }

@@ -87,9 +87,9 @@ func orderSQL(order []SortColumn) string {
 
 // gathering is a list whose rows are still coming.
 type gathering struct {
-	rows  []list.Row
-	bytes int
-	sole  bool
+	rows       []list.Row
+	bytes      int
+	sole, bare bool
 	// keys is the memory of their IDs and Ranks.
 	keys []byte
 	room room.Room
@@ -98,7 +98,7 @@ type gathering struct {
 // add takes the next result row, and returns the fill so far. That has no Row, and is Found for as long as more may be added.
 func (g *gathering) add(l *lookup, values [][]byte) origin.Fill {
 	fill := l.read(values, &g.room)
-	g.sole = l.plan.Sole
+	g.sole, g.bare = l.plan.Sole, l.plan.Bare
 	if g.sole && len(g.rows) > 0 {
 		return failed(errNotUnique)
 	}
@@ -150,6 +150,8 @@ func (g *gathering) end(fill origin.Fill, kept *room.Room) origin.Fill {
 	}
 	if !fits {
 		fill.Outcome = origin.TooLarge
+	} else if g.bare {
+		fill.Row = list.Bare(fill.Row)
 	}
 	return fill
 }

@@ -29,6 +29,9 @@ type Selection struct {
 	MaxRows int `json:"max_rows,omitempty"`
 	// Sole says that the entry is a keyspace.SoleRow, which is read as a list of at most one.
 	Sole bool `json:"sole,omitempty"`
+	// Bare says that an entry has only what a read returns, since its rows' IDs or Ranks would show a column that is not cached.
+	// A write removes such an entry.
+	Bare bool `json:"bare,omitempty"`
 }
 
 // ReadsAsList is true of a list, and of a sole row.

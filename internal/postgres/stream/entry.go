@@ -40,7 +40,7 @@ func (d *decoder) arriving(b *binding, row tuple) (origin.Op, []byte) {
 
 // edit puts a row in its entry, or with no JSON takes it out.
 func (d *decoder) edit(b *binding, row tuple, encoded []byte) (origin.Op, []byte) {
-	if row.lacksAny(b.id) || encoded != nil && row.lacksAny(b.rank) {
+	if b.table.plan.Bare || row.lacksAny(b.id) || encoded != nil && row.lacksAny(b.rank) {
 		return origin.Invalidate, nil
 	}
 	var idRoom, rankRoom [48]byte

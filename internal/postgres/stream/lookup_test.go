@@ -41,12 +41,12 @@ func followLookups(t *testing.T, schema string, tables ...config.Table) *reader 
 
 func TestAWriteEditsTheListsOfItsOldAndNewValue(t *testing.T) {
 	r := followLookups(t, ridesTable+"CREATE INDEX ON rides (rider, status)",
-		config.Table{Name: "live", Relation: "rides", By: []string{"rider"}, Where: active, MaxRows: 9, Columns: []string{"n", "body"}})
+		config.Table{Name: "live", Relation: "rides", By: []string{"rider"}, Where: active, MaxRows: 9, Columns: []string{"id", "n", "body"}})
 	long := strings.Repeat("x", 10_000)
 
 	r.expect("INSERT INTO rides VALUES (1, NULL, 'active', 1)")
-	r.expect("UPDATE rides SET rider = 7, body = repeat('x', 10000)", `live:7 +1 {"n":1,"body":"`+long+`"}`)
-	r.expect("UPDATE rides SET rider = 8", "live:7 -1", `live:8 +1 {"n":1,"body":"`+long+`"}`)
+	r.expect("UPDATE rides SET rider = 7, body = repeat('x', 10000)", `live:7 +1 {"id":1,"n":1,"body":"`+long+`"}`)
+	r.expect("UPDATE rides SET rider = 8", "live:7 -1", `live:8 +1 {"id":1,"n":1,"body":"`+long+`"}`)
 	r.expect("UPDATE rides SET rider = NULL", "live:8 -1")
 	r.expect("UPDATE rides SET rider = 7, status = 'new'", "live:7 -1")
 
@@ -54,13 +54,13 @@ func TestAWriteEditsTheListsOfItsOldAndNewValue(t *testing.T) {
 	r.learn()
 	r.expect("UPDATE rides SET status = 'active'", "invalidate live:7") // the body was not sent
 	r.expect("UPDATE rides SET status = 'done'", "live:7 -1")
-	r.expect("UPDATE rides SET status = 'active', body = ''", `live:7 +1 {"n":1,"body":""}`)
-	r.expect("UPDATE rides SET id = 2", "live:7 -1", `live:7 +2 {"n":1,"body":""}`)
-	r.expect("UPDATE rides SET rider = 8", "live:7 -2", `live:8 +2 {"n":1,"body":""}`)
+	r.expect("UPDATE rides SET status = 'active', body = ''", `live:7 +1 {"id":1,"n":1,"body":""}`)
+	r.expect("UPDATE rides SET id = 2", "live:7 -1", `live:7 +2 {"id":2,"n":1,"body":""}`)
+	r.expect("UPDATE rides SET rider = 8", "live:7 -2", `live:8 +2 {"id":2,"n":1,"body":""}`)
 	r.expect(fmt.Sprintf("UPDATE rides SET rider = 9, body = repeat('x', %d)", maxMessageBytes), "live:8 -2", "invalidate live:9")
 	r.expect("DELETE FROM rides", "live:9 -2")
 
-	r.expect("INSERT INTO rides VALUES (3, 7, 'active', 3), (4, 7, 'active', 4)", `live:7 +3 {"n":3,"body":null}`, `live:7 +4 {"n":4,"body":null}`)
+	r.expect("INSERT INTO rides VALUES (3, 7, 'active', 3), (4, 7, 'active', 4)", `live:7 +3 {"id":3,"n":3,"body":null}`, `live:7 +4 {"id":4,"n":4,"body":null}`)
 	r.expect("DROP EVENT TRIGGER freshet") // which would take a table with a bad identity out of the publication
 	const reset = "ALTER TABLE rides REPLICA IDENTITY "
 	r.expect(reset+"DEFAULT; DELETE FROM rides WHERE id = 3;"+indexAsIdentity, "table live")
