@@ -30,7 +30,7 @@ func (f *facts) describe(spec config.Spec) *origin.Catalog {
 	for i, configured := range spec.Tables {
 		described := origin.Table{Table: keysOf(spec, configured)}
 		tree := f.tree(i)
-		described.Others, described.Confined = f.others(i, tree), f.interlocks[i].Confined
+		described.Others, described.Confined = f.others(i, tree), f.interlocks[i].Confined && f.routesAs(spec, configured)
 		if t, err := f.table(spec, i, tree); err != nil {
 			described.Problem = err.Error()
 			for _, r := range tree {

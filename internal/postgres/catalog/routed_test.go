@@ -84,3 +84,16 @@ func TestAFileWithOneShardIsHeldToTheSetUpsRoutingOnceABucketHasLeft(t *testing.
 		}
 	}
 }
+
+func TestAShardThatWasCheckedUnderAnotherRoutingIsNotConfined(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Start(t, pgtest.Options{}).Primary()
+	install(t, primary, plainSQL, specOf())
+	conn, hashed, split := connect(t, primary), specOf(), specOf()
+	hashed.Routing.By, hashed.Routing.Function = keyspace.Hash, "fnv1a"
+	split.Routing.Buckets++
+	same, byHash, byCount := load(t, conn, specOf()).Tables[0].Confined, load(t, conn, hashed).Tables[0].Confined, load(t, conn, split).Tables[0].Confined
+	if !same || byHash || byCount {
+		t.Errorf("confined under the set-up's routing: %t, under another function: %t, under another number of buckets: %t", same, byHash, byCount)
+	}
+}

@@ -64,6 +64,11 @@ func (t *table) checkSiblings(spec config.Spec, configured config.Table) error {
 	return nil
 }
 
+// routesAs reports whether the set-up's word on a table's rows is about the buckets that the configuration means.
+func (f *facts) routesAs(spec config.Spec, configured config.Table) bool {
+	return f.shard.Buckets == spec.Routing.Buckets && slices.Contains(f.shard.Prefixes, setup.Signature(spec, configured))
+}
+
 // checkRouted reports a routing that the shard's rows have not been compared with. Format 2 records none.
 func (f *facts) checkRouted(spec config.Spec, configured config.Table, t *table) error {
 	recorded, column, kind := f.shard.Prefixes, t.key[t.keys.RouteColumn], t.keys.Key[t.keys.RouteColumn].Kind()
