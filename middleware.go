@@ -28,6 +28,9 @@ type sessionKey struct{}
 
 // WithSession returns a context that carries a session.
 func WithSession(ctx context.Context, session *Session) context.Context {
+	if session != nil {
+		ctx = token.WithSession(ctx, session.tokens())
+	}
 	return context.WithValue(ctx, sessionKey{}, session)
 }
 
@@ -114,7 +117,7 @@ type carried struct {
 // carry notes that a request leaves with a token. Its response may replace the session's tokens
 // only if those are all in the request.
 func (s *Session) carry(header string) carried {
-	sent := s.tokens().Begin()
+	sent := s.tokens().Carry()
 	if short, _ := token.Join(normalize(header)); sent.Text != header && sent.Text != short {
 		sent = token.Sent{}
 	}

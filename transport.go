@@ -61,7 +61,7 @@ func (t *Transport) carry(request *http.Request, away bool) (*http.Response, err
 		}
 		return nil, fmt.Errorf("the request's %s header: %w", TokenHeader, err)
 	}
-	sent := session.tokens().Begin()
+	sent := session.tokens().Carry()
 	request.Header.Set(TokenHeader, sent.Text)
 	response, err := base.RoundTrip(request)
 	if err == nil {

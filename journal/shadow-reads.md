@@ -64,6 +64,7 @@ That still failed with a primary over 2 s late, so [evidence has replaced the ti
 
 Beyond that, only the application picks its server. `NeedsPrimary` tells it what this process knows.
 To ask for the primary whenever a token is not empty was rejected: only reads from Freshet empty a token, so every user who had once written would stay on the primary.
+That left sessions going backwards, so [the token now has notes](bugs/C201.md), and [a writer's part counts](bugs/C205.md).
 
 ## Leaving on evidence
 

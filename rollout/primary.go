@@ -7,9 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/freshet/freshet"
-	"github.com/freshet/freshet/internal/model/token"
 )
 
 // The query may not follow a read from Freshet at once:
@@ -18,7 +15,7 @@ import (
 //  2. The primary has yet to hear from them, or the writer's backend has stalled. So it still shows the row from before.
 //
 // Nodes leave such a commit in the session's token until the primary shows it. When no node is asked, or
-// none answers, the primary itself has to say that it shows all that was logged before the token was first seen here.
+// none answers, the primary itself has to say that it shows all that was logged up to the token's position.
 
 // Primary runs a statement that gives one row on a shard's primary. [On] makes one.
 type Primary func(ctx context.Context, sql string, into ...any) error
@@ -37,6 +34,8 @@ WHERE mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND database = (SELECT
   AND virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE locktype = 'transactionid')
   AND coalesce(pid, 0) NOT IN (SELECT freshet.not_committing())`
 
+var errMisplaced = errors.New("its place in Options.Primaries leads to another server; list the primaries in the order of their shards")
+
 // lookInterval spaces the looks at one primary, since pg_locks briefly stops all locking.
 const lookInterval = 50 * time.Millisecond
 
@@ -44,6 +43,11 @@ const lookInterval = 50 * time.Millisecond
 type primary struct {
 	shard int
 	ask   Primary
+
+	running  inquiry[run]
+	runs     runs
+	securing inquiry[bool]
+
 	// It shows every commit that was logged before shown.
 	shown atomic.Pointer[time.Time]
 
@@ -98,7 +102,7 @@ func (p *primary) look(ctx context.Context) error {
 		return err
 	}
 	if shard != p.shard || isReplica {
-		return errors.New("its place in Options.Primaries leads to another server; list the primaries in the order of their shards")
+		return errMisplaced
 	}
 	shown, open := p.tried, map[string]time.Time{}
 	for transaction := range strings.FieldsSeq(committing) {
@@ -113,60 +117,5 @@ func (p *primary) look(ctx context.Context) error {
 	}
 	p.looked, p.open = p.tried, open
 	p.shown.Store(&shown)
-	return nil
-}
-
-// primaries tells when the query may follow what a session has seen in Freshet.
-type primaries struct {
-	shards    []*primary
-	sightings sightings
-}
-
-func newPrimaries(all []Primary) *primaries {
-	ps := new(primaries)
-	for shard, ask := range all {
-		ps.shards = append(ps.shards, &primary{shard: shard, ask: ask, turn: make(chan struct{}, 1)})
-	}
-	return ps
-}
-
-// behind returns those that may not show what a token's session has seen, and a time before which all of that was logged.
-func (ps *primaries) behind(held string) (behind []*primary, before time.Time) {
-	if len(ps.shards) == 0 {
-		return nil, before
-	}
-	seen := token.Seen(held)
-	if len(seen) == 0 {
-		return nil, before
-	}
-	before = ps.sightings.first(token.Append(nil, seen))
-	for _, part := range seen {
-		// Any other is of another store, or of a shard that has been removed.
-		if int(part.Shard) < len(ps.shards) && !ps.shards[part.Shard].shows(before) {
-			behind = append(behind, ps.shards[part.Shard])
-		}
-	}
-	return behind, before
-}
-
-// show reports whether they are already known to show all that a token's session has seen.
-func (ps *primaries) show(held string) bool {
-	behind, _ := ps.behind(held)
-	return len(behind) == 0
-}
-
-// await asks until they do. It refuses after the bound, since a long statement looks like a stalled commit.
-func (ps *primaries) await(ctx context.Context, held string) error {
-	behind, before := ps.behind(held)
-	if len(behind) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, bound)
-	defer cancel()
-	for _, p := range behind {
-		if err := p.await(ctx, before); err != nil {
-			return fmt.Errorf("rollout: %w: %w", freshet.ErrRefused, err)
-		}
-	}
 	return nil
 }

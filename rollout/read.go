@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/freshet/freshet"
@@ -36,25 +37,22 @@ type read[Answer any] struct {
 }
 
 func (r read[Answer]) serve(ctx context.Context) (answer Answer, err error) {
-	session, least, share := freshet.SessionFrom(ctx), threshold(ctx, r.key), r.share.now()
-	if share >= least {
-		return r.serveFromFreshet(ctx, session, r.share.justBegan())
+	s, least, share := r.sessionOf(ctx), threshold(ctx, r.key), r.share.now()
+	if share >= least && (s == nil || s.mayMove(ctx)) {
+		return r.serveFromFreshet(ctx, s, r.share.justBegan())
 	}
-	// The session may have seen a row in Freshet that is too new for the query: see primary.go.
-	switch held := tokenOf(session); {
-	case r.primaries.show(held):
-	case share >= Ready:
-		// It is strict, since a process that is at 0 takes no note of its queries.
-		return r.serveFromFreshet(ctx, session, true)
-	default:
-		// A share of 0 must turn Freshet off, even for a session that always sees something new.
-		if err := r.primaries.await(ctx, held); err != nil {
-			r.failed.Add(1)
-			return answer, err
+	if s == nil {
+		r.fromQuery.Add(1)
+		answer, err = r.run(ctx)
+	} else {
+		parts := r.primaries.own(ctx, s.held.Text)
+		// The session may have seen a row in Freshet that is too new for the query: see primary.go.
+		if share >= Ready && slices.ContainsFunc(parts, r.primaries.unshown) && s.mayMove(ctx) {
+			// It is strict, since a process that is at 0 takes no note of its queries.
+			return r.serveFromFreshet(ctx, s, true)
 		}
+		answer, err = r.serveFromQuery(ctx, s, parts, r.share.latelyReached(least))
 	}
-	r.fromQuery.Add(1)
-	answer, err = r.queryFor(ctx, session, r.share.latelyReached(least))
 	if err == nil && r.sampled() {
 		// The copy is made here, since the caller may change the answer.
 		r.shadow.start(ctx, r.sources(), compare.FieldsOf(answer))
@@ -62,16 +60,8 @@ func (r read[Answer]) serve(ctx context.Context) (answer Answer, err error) {
 	return answer, err
 }
 
-func tokenOf(session *freshet.Session) string {
-	if session == nil {
-		return ""
-	}
-	return session.Token()
-}
-
-func (r read[Answer]) serveFromFreshet(ctx context.Context, session *freshet.Session, strict bool) (Answer, error) {
-	before := tokenOf(session)
-	answer, err := r.decode(r.get(ctx, session, strict))
+func (r read[Answer]) serveFromFreshet(ctx context.Context, s *session, strict bool) (Answer, error) {
+	answer, err := r.decode(r.get(ctx, s, strict))
 	// A comparison would add to the queries of a database that may be in trouble.
 	if (err == nil || isMistake(err)) && r.sampled() {
 		r.shadow.start(ctx, r.sources(), nil)
@@ -83,48 +73,104 @@ func (r read[Answer]) serveFromFreshet(ctx context.Context, session *freshet.Ses
 	r.shadow.noteError(err)
 	// A session is told of a lost write only once, so a fallback would hide it for good.
 	if errors.Is(err, freshet.ErrWriteLost) || ctx.Err() != nil || !r.fallbacks.take() {
-		r.failed.Add(1)
-		return answer, err
+		return r.fail(err)
 	}
 	defer r.fallbacks.release()
-	if unshown := r.primaries.await(ctx, before); unshown != nil {
-		r.failed.Add(1)
-		return answer, errors.Join(err, unshown)
+	if s == nil {
+		r.fellBack.Add(1)
+		return r.run(ctx)
 	}
-	r.fellBack.Add(1)
-	return r.queryFor(ctx, session, true)
+	return r.fallBack(ctx, s, err)
 }
 
-func (r read[Answer]) get(ctx context.Context, session *freshet.Session, strict bool) (row freshet.Row, err error) {
-	switch {
-	case session == nil:
+func (r read[Answer]) fail(err error) (none Answer, _ error) {
+	r.failed.Add(1)
+	return none, err
+}
+
+func (r read[Answer]) get(ctx context.Context, s *session, strict bool) (row freshet.Row, err error) {
+	if s == nil {
 		return r.client.Get(ctx, r.key)
-	case strict:
-		row, err = session.On(r.client).GetStrict(ctx, r.key)
-	default:
-		row, err = session.On(r.client).Get(ctx, r.key)
 	}
-	if written := token.WritesAsSeen(session.Token()); err == nil && written != "" {
-		err = session.Add(written)
+	// This comes first, so that no other read of the session finds a part gone and no note in its place.
+	s.note(token.FromCache)
+	if strict || s.leavesReplica() {
+		row, err = s.reader.GetStrict(ctx, r.key)
+	} else {
+		row, err = s.reader.Get(ctx, r.key)
+	}
+	if written := token.WritesAsSeen(s.tokens.Begin().Text); err == nil && written != "" {
+		err = s.reader.Add(written)
 	}
 	return row, err
 }
 
-// queryFor runs the query, and keeps the session, if there is one, from going back behind its answer.
-func (r read[Answer]) queryFor(ctx context.Context, session *freshet.Session, wasOnFreshet bool) (Answer, error) {
-	if session != nil && wasOnFreshet {
-		ctx = withPrimary(ctx)
+func (r read[Answer]) fallBack(ctx context.Context, s *session, failure error) (Answer, error) {
+	parts := r.primaries.own(ctx, s.held.Text)
+	looking, stop := context.WithTimeout(ctx, bound)
+	defer stop()
+	if unshown := r.primaries.await(looking, parts); unshown != nil {
+		return r.fail(errors.Join(failure, unshown))
 	}
-	answer, err := r.run(ctx)
-	switch {
-	case err != nil || session == nil:
-	case r.share.inUse():
-		err = session.Add(token.AfterDirectRead(session.Token(), time.Now()))
-	default:
-		// Mere shadowing must not slow the session's other reads.
-		r.share.unnoted.Store(new(time.Now()))
+	answer, err := r.queryFor(ctx, s, true)
+	if err == nil {
+		if doubt := s.confirm(ctx, r.key, parts); doubt != nil {
+			return r.fail(doubt)
+		}
 	}
+	r.fellBack.Add(1)
 	return answer, err
+}
+
+func (r read[Answer]) serveFromQuery(ctx context.Context, s *session, parts []token.Part, movedBack bool) (Answer, error) {
+	ahead := movedBack || s.lately(token.FromCache) || slices.ContainsFunc(parts, s.recent)
+	if len(parts) == 0 {
+		r.fromQuery.Add(1)
+		return r.queryFor(ctx, s, ahead)
+	}
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	nodes := settle(asking, r.client, r.key, parts)
+	if unshown := nodes.await(ctx, r.primaries); unshown != nil {
+		return r.fail(unshown)
+	}
+	answer, err := r.queryFor(ctx, s, ahead)
+	if err == nil {
+		if doubt := s.confirm(ctx, r.key, nodes.left()); doubt != nil {
+			return r.fail(doubt)
+		}
+		settled, _ := nodes.done()
+		s.drop(settled)
+	}
+	r.fromQuery.Add(1)
+	return answer, err
+}
+
+// queryFor runs the query, and keeps the session from going back behind its answer. Ahead says that the replicas may be behind the session.
+func (r read[Answer]) queryFor(ctx context.Context, s *session, ahead bool) (Answer, error) {
+	server := &choice{primary: ahead}
+	answer, err := r.run(withChoice(ctx, server))
+	onReplica := !ahead && server.heeded.Load()
+	if onReplica && s.lately(token.FromPrimary) {
+		// Each answer of the primary can put the session ahead again. It goes back to the replicas once they have kept up with it for a while.
+		replicas, failure := fieldsOf(answer, err)
+		answer, err = r.run(withChoice(ctx, &choice{primary: true}))
+		onReplica, ahead = false, failure != nil || !compare.Equal(replicas, compare.FieldsOf(answer))
+	}
+	if err != nil {
+		return answer, err
+	}
+	if ahead {
+		s.note(token.FromPrimary)
+	}
+	// Mere shadowing must not slow the session's other reads.
+	if !r.share.inUse() {
+		return answer, nil
+	}
+	if onReplica {
+		s.note(token.FromReplica)
+	}
+	return answer, s.reader.Add(token.AfterDirectRead(s.reader.Token(), time.Now()))
 }
 
 func (r read[Answer]) run(ctx context.Context) (Answer, error) {

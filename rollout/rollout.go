@@ -30,11 +30,11 @@ type Options struct {
 	Sample float64
 	// Share is the part that Freshet answers, from 0 to 1.
 	Share float64
-	// Primaries lead to the primary of each shard, in order. A share above 0 needs them. They are asked only when a session that has just seen
-	// a change in Freshet falls back, or reads at a share of 0. Its query then waits until they show that change. So leave them out while you only compare.
+	// Primaries lead to the primary of each shard, in order. A share above 0 needs them. They are asked when a session changes paths,
+	// and after the query of one that has lately written or seen a change, even at a share of 0. So leave them out while you only compare.
 	Primaries []Primary
 	// MaxLag is the most that a query's answer can be behind the primary. A difference counts as wrong once it has lasted
-	// three times as long. The default is 10 s. The least is 2 s, which suits queries of the primary.
+	// three times as long. The default is 10 s. The least is 2 s, which suits queries of the primary. A session allows for an hour at most.
 	MaxLag time.Duration
 	// Fallbacks is how many queries may start in a second, and how many may run at once, for reads that Freshet has failed.
 	// Every Rollout of every process has that many. The default is 10, and a negative number allows none.
@@ -58,7 +58,7 @@ type Rollout struct {
 // New returns a Rollout that reads through a client. Close it before the client.
 func New(client *freshet.Client, options Options) (*Rollout, error) {
 	lag := max(bound, cmp.Or(options.MaxLag, 10*time.Second))
-	r := &Rollout{client: client, primaries: newPrimaries(options.Primaries), shadow: newShadow(lag, options.OnWrong)}
+	r := &Rollout{client: client, primaries: newPrimaries(options.Primaries, lag), shadow: newShadow(lag, options.OnWrong)}
 	r.share.lag, r.fallbacks.limit = lag, cmp.Or(options.Fallbacks, 10)
 	r.SetSample(options.Sample)
 	if err := r.SetShare(options.Share); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
+	"github.com/freshet/freshet/internal/model/token"
 	"github.com/freshet/freshet/rollout"
 )
 
@@ -31,8 +32,15 @@ func start(t *testing.T, options rollout.Options) (*freshettest.Fake, *rollout.R
 
 // primaryWith stands for a store of one shard, on which some transactions may be committing.
 func primaryWith(committing func() string) []rollout.Primary {
-	return []rollout.Primary{func(_ context.Context, _ string, into ...any) error {
-		reflect.ValueOf(into[2]).Elem().SetString(committing())
+	return []rollout.Primary{func(_ context.Context, sql string, into ...any) error {
+		if strings.Contains(sql, "pg_locks") {
+			reflect.ValueOf(into[2]).Elem().SetString(committing())
+		} else if strings.Contains(sql, "pg_postmaster_start_time") {
+			// This is the run that made the tokens below, of shard 0 with the badge 0x9000.
+			for i, value := range []int64{0, 0x9000, 3753688898 / 2, 1, 1 << 40} {
+				reflect.ValueOf(into[i]).Elem().SetInt(value)
+			}
+		}
 		return nil
 	}}
 }
@@ -211,5 +219,64 @@ func TestARolloutReadsItsOwnStoreWhicheverClientMadeTheSession(t *testing.T) {
 	trip, err := rollout.Get(freshet.WithSession(t.Context(), north.Client.NewSession()), r, "trips:1", server)
 	if err != nil || trip.Status != "south" {
 		t.Errorf("got %v, %v", trip, err)
+	}
+}
+
+// status resumes a session in a process, and returns what it reads there and its next token.
+func status(t *testing.T, r *rollout.Rollout, token string, query func(context.Context) (*Trip, error)) (_, next string) {
+	t.Helper()
+	session, _ := new(freshet.Client).ResumeSession(token)
+	trip, err := rollout.Get(freshet.WithSession(t.Context(), session), r, "trips:1", query)
+	if err != nil {
+		t.Fatal(err)
+	} else if trip == nil {
+		return "Freshet", session.Token()
+	}
+	return trip.Status, session.Token()
+}
+
+func TestAnotherStoresPartsAskNothingOfARollout(t *testing.T) {
+	_, r := start(t, rollout.Options{Share: rollout.Ready})
+	for token, want := range map[string]string{
+		"f1.0.100001.3753688898.9000000001000000": "Freshet", "f1.0.100001.3753688899.9000000001000000": "primary",
+		"f1.0.100001.3753688898.9001000001000000": "replica", "f1.0.100001.3753688899.9001000001000000": "replica",
+	} {
+		// Until the primary has answered, any part may be this store's.
+		got, _ := status(t, r, token, server)
+		for began := time.Now(); got != want && time.Since(began) < 10*time.Second; time.Sleep(time.Millisecond) {
+			got, _ = status(t, r, token, server)
+		}
+		if got != want {
+			t.Errorf("%s was answered by %s, want %s", token, got, want)
+		}
+	}
+}
+
+func TestAWriteOfAnEarlierRunIsNotPassedOverWhileNoNodeCanJudgeIt(t *testing.T) {
+	fake, r := start(t, rollout.Options{Share: 1})
+	fake.Client.Close()
+	session, _ := fake.Client.ResumeSession("f1.0.100001.3753688897.16b3748")
+	for _, c := range []struct {
+		share float64
+		want  error
+	}{{1, freshet.ErrRefused}, {rollout.Ready, freshet.ErrRefused}, {0, freshet.ErrWriteLost}, {0, nil}} {
+		setShare(t, r, c.share)
+		if _, err := rollout.Get(freshet.WithSession(t.Context(), session), r, "trips:1", server); !errors.Is(err, c.want) {
+			t.Errorf("at %v: got %v, want %v", c.share, err, c.want)
+		}
+	}
+}
+
+func TestASessionStaysOnThePrimaryOnlyWhileThatShowsMoreThanTheReplica(t *testing.T) {
+	_, r := start(t, rollout.Options{MaxLag: time.Minute})
+	var session token.Session
+	session.Note(0, token.FromPrimary, time.Now().Add(-time.Second))
+	held := session.Text()
+	if got, next := status(t, r, held, server); got != "primary" || next == held {
+		t.Errorf("while they differ, it got the %s's row and the token %q", got, next)
+	}
+	same := func(ctx context.Context) (*Trip, error) { rollout.NeedsPrimary(ctx); return new(Trip), nil }
+	if _, next := status(t, r, held, same); next != held {
+		t.Errorf("while they agree, its note was renewed: %q", next)
 	}
 }

@@ -24,12 +24,26 @@ func WithUser(ctx context.Context, user string) context.Context {
 	return context.WithValue(ctx, userKey{}, user)
 }
 
-// NeedsPrimary tells a query that would go to a replica that its session may have seen newer rows in Freshet. That is so in
-// a fallback, and for Options.MaxLag after a lower share has moved the read back. Pass it the context that the query was given.
-func NeedsPrimary(ctx context.Context) bool { return ctx.Value(primaryKey{}) != nil }
+// NeedsPrimary tells a query that would go to a replica that its session may have written or seen newer rows than that has. That is so in
+// a fallback, and for at least Options.MaxLag after the session's write, its last read from Freshet, or a lower share that moved the read back.
+// Each query then runs once for either server, until their answers have agreed for as long. Pass it the context that the query was given.
+func NeedsPrimary(ctx context.Context) bool {
+	server, _ := ctx.Value(primaryKey{}).(*choice)
+	if server == nil {
+		return false
+	}
+	server.heeded.Store(true)
+	return server.primary
+}
 
-func withPrimary(ctx context.Context) context.Context {
-	return context.WithValue(ctx, primaryKey{}, true)
+// choice is the server for one run of a query. A query that does not ask for it reads the primary.
+type choice struct {
+	primary bool
+	heeded  atomic.Bool
+}
+
+func withChoice(ctx context.Context, server *choice) context.Context {
+	return context.WithValue(ctx, primaryKey{}, server)
 }
 
 // threshold returns the least share at which Freshet answers a read. It is above Ready, and at most 1.
@@ -45,13 +59,13 @@ type share struct {
 	lag      time.Duration
 	changing sync.Mutex
 	state    atomic.Pointer[shareState]
-	// unnoted is when a query last answered a session that took no note of it.
-	unnoted atomic.Pointer[time.Time]
 }
 
 type shareState struct {
 	now    float64
 	higher []pastShare
+	// began is when it last rose above Ready, or the process started.
+	began time.Time
 }
 
 type pastShare struct {
@@ -62,13 +76,16 @@ type pastShare struct {
 func (s *share) set(share float64) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	next := &shareState{now: share}
+	next := &shareState{now: share, began: time.Now()}
 	last := s.state.Load()
 	if last != nil {
 		next.higher = slices.DeleteFunc(slices.Clone(last.higher), s.expired)
 	}
 	if last != nil && last.now > share {
 		next.higher = append(next.higher, pastShare{last.now, time.Now()})
+	}
+	if last != nil && last.now > Ready {
+		next.began = last.began
 	}
 	s.state.Store(next)
 }
@@ -88,8 +105,5 @@ func (s *share) latelyReached(threshold float64) bool {
 	return slices.ContainsFunc(s.state.Load().higher, func(p pastShare) bool { return p.share >= threshold && !s.expired(p) })
 }
 
-// justBegan reports whether a session may have seen more than its token and the staleness bound cover.
-func (s *share) justBegan() bool {
-	last := s.unnoted.Load()
-	return last != nil && time.Since(*last) <= bound
-}
+// justBegan reports whether some process may have been at 0 within the bound, and so have run a query that no token notes.
+func (s *share) justBegan() bool { return time.Since(s.state.Load().began) <= bound }

@@ -1,4 +1,4 @@
-# long-statement: A batch job keeps sessions from leaving Freshet (open)
+# long-statement: A batch job kept sessions from leaving Freshet
 
 ## Found by
 A trial adoption (a model), which set the share from 1 to 0 beside a long statement. 128 of 138 reads were refused, each after 2 s.
@@ -7,8 +7,12 @@ A trial adoption (a model), which set the share from 1 to 0 beside a long statem
 Before a session's query may follow its read from Freshet, [the primary must show what it saw](../shadow-reads.md#leaving-on-evidence).
 To an ordinary role, a writer that only computes looks like one that has logged its commit and stalled.
 
-## Why it is open
-Keepers can tell the two apart, since they have each commit's id. At a share of 0 the rollout could ask the nodes for just that. It was not built, and would not help a fallback while the nodes are down.
+## Fix
+Keepers can tell the two apart, since they have each commit's id, and nodes drop a part only once the primary shows it. So at a share of 0 they are asked as well, and either answer frees the session.
+A fallback, or a read while no node answers, is still refused: nothing then rules out a stalled commit.
+
+## Cost
+Beside a long statement, a session's first query waits for up to 3 s.
 
 ## Test
-`TestASessionLeavesFreshetBesideALongStatement` is expected to fail.
+`TestASessionLeavesFreshetBesideALongStatement`.

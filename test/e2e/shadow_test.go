@@ -15,7 +15,6 @@ import (
 
 	"github.com/freshet/freshet"
 	"github.com/freshet/freshet/freshettest"
-	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/internal/model/token"
@@ -269,5 +268,41 @@ func TestASessionLeavesFreshetBesideALongStatement(t *testing.T) {
 	batch.Exec(t.Context(), "UPDATE trips SET rev = 2 WHERE id = 3; DO 'BEGIN LOOP END LOOP; END'")
 	defer s.exec("SELECT pg_terminate_backend($1)", batch.PID())
 	s.await(s.Primary(), fmt.Sprintf("SELECT backend_xid IS NOT NULL FROM pg_stat_activity WHERE pid = %d", batch.PID()))
-	knownbug.Expect(t, "long-statement", knownbug.ByChance(read(rollout.Options{})))
+	check(t, read(rollout.Options{}))
+}
+
+func TestASessionStaysOnItsQueryWhileThatShowsWhatTheQuorumLacks(t *testing.T) {
+	t.Parallel()
+	c := newTier(t)
+	c.tables, c.acks = busyTables, "quorum"
+	s := c.addShard(layout{schema: busySchema, store: pgtest.Options{Replicas: 2}})
+	synchronous, unlisted := s.Members[1], s.Members[2]
+	s.listed = s.listed[:2]
+	s.set(s.Primary(), "synchronous_standby_names", synchronous.Name)
+	c.setUp(s)
+	c.start(1)
+	c.awaitFresh()
+	c.warm("trips:1:1")
+	receiver := []int{pgtest.Value[int](t, synchronous, "SELECT pid FROM pg_stat_wal_receiver")}
+	signalAll(receiver, syscall.SIGSTOP)
+	defer signalAll(receiver, syscall.SIGCONT)
+	pgtest.Connect(t, s.Primary().DSN).PgConn().Exec(t.Context(), "UPDATE trips SET rev = 2 WHERE id = 1")
+	s.await(unlisted, "SELECT rev = 2 FROM trips WHERE id = 1")
+
+	servers := map[bool]application{true: applicationOn(t, s.Primary()), false: applicationOn(t, unlisted)}
+	ctx := freshet.WithSession(t.Context(), c.client.NewSession())
+	read := func(through *rollout.Rollout) {
+		trip, err := rollout.Get(ctx, through, "trips:1:1", func(ctx context.Context) (*busyTrip, error) {
+			return servers[rollout.NeedsPrimary(ctx)].row(busyRow)(ctx)
+		})
+		check(t, complain(freshet.Retryable(err) || err == nil && trip.Rev == 2, "got %v, %v", trip, err))
+	}
+	read(servers[true].process(t, c.client, rollout.Options{Share: rollout.Ready}))
+	moved := servers[true].process(t, c.client, rollout.Options{Share: 1})
+	read(moved)
+	signalAll(receiver, syscall.SIGCONT)
+	eventually(t, func() error {
+		read(moved)
+		return complain(moved.Stats().FromFreshet > 0, "the session has not moved: %v", moved.Stats())
+	})
 }

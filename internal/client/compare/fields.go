@@ -36,9 +36,15 @@ type Value struct {
 	// rank orders the values of a kind. It may be rounded, so text decides what it leaves open.
 	rank float64
 	text string
+	// dynamic is its Go type if an interface holds it, since the application may assert that.
+	dynamic string
 }
 
 func (v Value) String() string {
+	if dynamic := v.dynamic; dynamic != "" {
+		v.dynamic = ""
+		return dynamic + "(" + v.String() + ")"
+	}
 	if v.kind == text {
 		return strconv.Quote(v.text)
 	}
@@ -46,7 +52,7 @@ func (v Value) String() string {
 }
 
 func (v Value) compare(other Value) int {
-	return cmp.Or(cmp.Compare(v.kind, other.kind), cmp.Compare(v.rank, other.rank), cmp.Compare(v.text, other.text))
+	return cmp.Or(cmp.Compare(v.kind, other.kind), cmp.Compare(v.dynamic, other.dynamic), cmp.Compare(v.rank, other.rank), cmp.Compare(v.text, other.text))
 }
 
 // FieldsOf takes an answer apart. What two drivers may do differently with the same row does not show:
@@ -83,6 +89,10 @@ func (w walker) walk(at Path, v reflect.Value) {
 	}
 	if v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
 		w.walk(at, v.Elem())
+		if value, there := w.fields[at]; there && v.Kind() == reflect.Interface && !v.IsNil() {
+			value.dynamic = v.Elem().Type().String()
+			w.fields[at] = value
+		}
 	} else if !w.walkByMeaning(at, v) {
 		w.walkByKind(at, v)
 	}
@@ -97,10 +107,10 @@ func (w walker) walkByMeaning(at Path, v reflect.Value) bool {
 	pointer.Elem().Set(v)
 	switch value := pointer.Interface().(type) {
 	case *time.Time:
-		w.fields[at] = Value{instant, float64(value.UnixMicro()), value.UTC().Format(time.RFC3339Nano)}
+		w.fields[at] = Value{kind: instant, rank: float64(value.UnixMicro()), text: value.UTC().Format(time.RFC3339Nano)}
 	case *json.Number:
 		rank, _ := value.Float64() // The text has what does not fit.
-		w.fields[at] = Value{number, rank, value.String()}
+		w.fields[at] = Value{kind: number, rank: rank, text: value.String()}
 	case *json.RawMessage:
 		return w.walkJSON(at, *value)
 	case driver.Valuer:
@@ -148,11 +158,11 @@ func (w walker) walkJSON(at Path, raw []byte) bool {
 func (w walker) walkByKind(at Path, v reflect.Value) {
 	switch k := v.Kind(); {
 	case v.CanInt():
-		w.fields[at] = Value{number, float64(v.Int()), strconv.FormatInt(v.Int(), 10)}
+		w.fields[at] = Value{kind: number, rank: float64(v.Int()), text: strconv.FormatInt(v.Int(), 10)}
 	case v.CanUint():
-		w.fields[at] = Value{number, float64(v.Uint()), strconv.FormatUint(v.Uint(), 10)}
+		w.fields[at] = Value{kind: number, rank: float64(v.Uint()), text: strconv.FormatUint(v.Uint(), 10)}
 	case v.CanFloat():
-		w.fields[at] = Value{number, v.Float(), strconv.FormatFloat(v.Float(), 'g', -1, v.Type().Bits())}
+		w.fields[at] = Value{kind: number, rank: v.Float(), text: strconv.FormatFloat(v.Float(), 'g', -1, v.Type().Bits())}
 	case k == reflect.Bool:
 		w.fields[at] = Value{kind: number, text: strconv.FormatBool(v.Bool())}
 	case k == reflect.String:
@@ -184,7 +194,7 @@ func (w walker) walkCollection(at Path, v reflect.Value) {
 		w.fields[at] = Value{kind: text, text: string(v.Bytes())}
 		return
 	}
-	w.fields[at] = Value{collection, float64(v.Len()), fmt.Sprint("a length of ", v.Len())}
+	w.fields[at] = Value{kind: collection, rank: float64(v.Len()), text: fmt.Sprint("a length of ", v.Len())}
 	for index, element := range v.Seq2() {
 		w.walk(Path(fmt.Sprintf("%s[%v]", at, index)), element)
 	}

@@ -23,6 +23,7 @@ type row struct {
 	Note   *string
 	Parent *row
 	UUID   [2]byte
+	Extra  map[string]any
 	hidden time.Time
 }
 
@@ -44,6 +45,7 @@ func TestOnlyWhatARowMeansIsCompared(t *testing.T) {
 		{&row{base: base{1 << 60}}, &row{base: base{1<<60 + 1}}, "[.base.ID]"},
 		{&row{Doc: []byte(`{"a":9007199254740993}`)}, &row{Doc: []byte(`{"a":9007199254740992}`)}, "[.Doc[a]]"},
 		{&row{Tags: []string{"a", "b"}}, &row{Tags: []string{"a"}}, "[.Tags .Tags[1]]"},
+		{&row{Extra: map[string]any{"n": 4.0, "s": "a"}}, &row{Extra: map[string]any{"n": json.Number("4"), "s": "a"}}, "[.Extra[n]]"},
 		{&row{Big: big.NewInt(1)}, &row{Big: big.NewInt(2)}, "[.Big]"},
 		{&row{Note: new(""), UUID: [2]byte{0, 1}}, &row{}, "[.Note .UUID[1]]"},
 	} {

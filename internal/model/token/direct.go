@@ -29,10 +29,13 @@ func AfterDirectRead(held string, now time.Time) string {
 	return string(Append(nil, []Part{{Shard: noShard, Incarnation: IncarnationOf(0), Position: wal.Position{LSN: lsn}}}))
 }
 
-// Seen returns the parts that nodes gave a token, each for a row that had changed within the staleness bound, or whose change the primary did not show yet.
+// Seen reports whether a node made a part, for a row that had changed within the staleness bound, or whose change the primary did not show yet.
+func (p *Part) Seen() bool { return !p.Exact && !p.Open() }
+
+// Seen returns those parts of a token.
 func Seen(held string) []Part {
 	parts, _ := Parse(nil, []byte(held)) // A node refuses a token that cannot be read.
-	return slices.DeleteFunc(parts, func(p Part) bool { return p.Exact || p.Open() })
+	return slices.DeleteFunc(parts, func(p Part) bool { return !p.Seen() })
 }
 
 // WritesAsSeen returns what to add to a token after a read, for Seen to cover that read. A node adds no part for a row

@@ -47,6 +47,8 @@ type holdings struct {
 	// lost holds the parts that were reported lost. Reads before lostFrom were sent with them.
 	lost     map[string]struct{}
 	lostFrom uint64
+	// notes are in no layer.
+	notes []Part
 }
 
 // layer is the tokens that all reads since one have been sent with.
@@ -59,7 +61,15 @@ type layer struct {
 func (s *Session) Text() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.text()
+	return s.whole()
+}
+
+func (s *Session) whole() string {
+	if s.held == nil || len(s.held.notes) == 0 {
+		return s.text()
+	}
+	s.held.addNotes()
+	return Merge(s.text(), string(Append(nil, s.held.notes)))
 }
 
 func (s *Session) text() string {
@@ -75,6 +85,14 @@ func (s *Session) Begin() Sent {
 	defer s.mu.Unlock()
 	s.reads++
 	return Sent{s.text(), s.reads}
+}
+
+// Carry is Begin for a request to another service, which gets the notes too.
+func (s *Session) Carry() Sent {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reads++
+	return Sent{s.whole(), s.reads}
 }
 
 // Add makes the session cover another token. After an error it is as it was.
@@ -148,13 +166,18 @@ func (s *Session) replace(sent Sent, next string) bool {
 	return kept == next
 }
 
-// hold adds a token, which only the answer to a read that has yet to begin can replace.
-func (s *Session) hold(text string) {
+func (s *Session) holdings() *holdings {
 	if s.held == nil {
 		s.held = new(holdings)
 		s.held.layers = s.held.first[:0]
 	}
-	h, from := s.held, s.reads+1
+	return s.held
+}
+
+// hold adds a token, which only the answer to a read that has yet to begin can replace.
+func (s *Session) hold(text string) {
+	h, from := s.holdings(), s.reads+1
+	text = h.takeNotes(text)
 	// Older layers are never renewed, so each is replaced in the end however busy the session is.
 	switch last := len(h.layers) - 1; {
 	case text == "":

@@ -1,0 +1,80 @@
+package rollout
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// inquiry is a question to a primary. One is under way at a time, and all the reads that wait share its answer.
+type inquiry[Answer any] struct {
+	ask     func(context.Context) (Answer, error)
+	timeout time.Duration
+
+	mu   sync.Mutex
+	last *asking[Answer]
+}
+
+type asking[Answer any] struct {
+	began time.Time
+	// done is closed once the rest is set.
+	done   chan struct{}
+	answer Answer
+	err    error
+}
+
+// since returns the outcome of a question that was asked no earlier than a time.
+func (q *inquiry[Answer]) since(ctx context.Context, earliest time.Time) (none Answer, _ error) {
+	for {
+		a := q.join(ctx, earliest)
+		select {
+		case <-a.done:
+			if !a.began.Before(earliest) {
+				return a.answer, a.err
+			}
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}
+}
+
+// join returns the last question if that is late enough or still open, and otherwise asks a new one.
+func (q *inquiry[Answer]) join(ctx context.Context, earliest time.Time) *asking[Answer] {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if a := q.last; a != nil && (a.open() || !a.began.Before(earliest)) {
+		return a
+	}
+	a := &asking[Answer]{began: time.Now(), done: make(chan struct{})}
+	q.last = a
+	// A read that gives up must cost neither the others their answer, nor the pool its connection.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), q.timeout)
+	go func() {
+		defer close(a.done)
+		defer cancel()
+		defer func() {
+			if cause := recover(); cause != nil {
+				a.err = fmt.Errorf("panic: %v", cause)
+			}
+		}()
+		a.answer, a.err = q.ask(ctx)
+	}()
+	return a
+}
+
+// overdue reports whether a question has been open for longer than a read will wait.
+func (q *inquiry[Answer]) overdue() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.last != nil && q.last.open() && time.Since(q.last.began) > shortWait
+}
+
+func (a *asking[Answer]) open() bool {
+	select {
+	case <-a.done:
+		return false
+	default:
+		return true
+	}
+}

@@ -1,0 +1,153 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/token"
+)
+
+// shortWait is how long a read waits for a primary's answer if it has a safe way on without one.
+const shortWait = 250 * time.Millisecond
+
+// primaries holds the parts of sessions' tokens against what a store's primaries show.
+type primaries struct {
+	shards    []*primary
+	sightings sightings
+}
+
+func newPrimaries(all []Primary, lag time.Duration) *primaries {
+	ps := new(primaries)
+	for shard, ask := range all {
+		p := &primary{shard: shard, ask: ask, turn: make(chan struct{}, 1), runs: runs{lag: lag}}
+		p.running = inquiry[run]{ask: p.askRun, timeout: bound}
+		p.securing = inquiry[bool]{ask: p.askQuorum, timeout: quorumTimeout}
+		ps.shards = append(ps.shards, p)
+	}
+	return ps
+}
+
+// store names the store in a session's notes. Until its first shard has answered, it is any store.
+func (ps *primaries) store(ctx context.Context) keyspace.Badge {
+	first := ps.shards[0]
+	known := first.runs.last()
+	if recently := time.Now().Add(-spread); known.at.Before(recently) {
+		first.running.join(ctx, recently)
+	}
+	return known.badge
+}
+
+// own returns the parts of a token that are not known to be another store's.
+func (ps *primaries) own(ctx context.Context, held string) []token.Part {
+	if held == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, shortWait)
+	defer cancel()
+	parts, _ := token.Parse(nil, []byte(held)) // A session's own token is well formed.
+	return slices.DeleteFunc(parts, func(part token.Part) bool {
+		if int(part.Shard) >= len(ps.shards) {
+			return true
+		}
+		p := ps.shards[part.Shard]
+		if part.Badge != 0 && part.Badge != p.runs.last().badge && !p.running.overdue() {
+			_, _ = p.running.since(ctx, time.Now().Add(-bound)) // Without an answer, the last one stands.
+		}
+		return p.runs.last().disowns(part)
+	})
+}
+
+// logged returns a time before which all that a part stands for was logged.
+func (ps *primaries) logged(part token.Part) time.Time {
+	sighted := ps.sightings.first(token.Append(nil, []token.Part{part}))
+	if known, ok := ps.shards[part.Shard].runs.first(part); ok && known.at.Before(sighted) {
+		return known.at
+	}
+	return sighted
+}
+
+// unshown reports whether a part is of a read from Freshet whose row the primary is not yet known to show.
+func (ps *primaries) unshown(part token.Part) bool {
+	return part.Seen() && !ps.shards[part.Shard].shows(ps.logged(part))
+}
+
+// await asks until no part is unshown.
+func (ps *primaries) await(ctx context.Context, parts []token.Part) error {
+	for _, part := range slices.DeleteFunc(slices.Clone(parts), func(part token.Part) bool { return !ps.unshown(part) }) {
+		if err := ps.shards[part.Shard].await(ctx, ps.logged(part)); err != nil {
+			return fmt.Errorf("rollout: %w: %w", freshet.ErrRefused, err)
+		}
+	}
+	return nil
+}
+
+// orphans returns the parts that are not on the log which their shard's primary writes now.
+func (ps *primaries) orphans(ctx context.Context, parts []token.Part) (orphans []token.Part, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, bound)
+	defer cancel()
+	now := time.Now()
+	for _, part := range parts {
+		present, err := ps.shards[part.Shard].running.since(ctx, now)
+		if err != nil {
+			return nil, fmt.Errorf("ask the primary of shard %d whether it has what the session wrote or saw: %w", part.Shard, err)
+		}
+		if !part.Open() && !present.disowns(part) && !present.has(part) {
+			orphans = append(orphans, part)
+		}
+	}
+	return orphans, nil
+}
+
+// Freshet may not follow a replica's answer at once:
+//
+//  1. A commit reaches a replica that is no member, and the query shows it.
+//  2. The synchronous replica has stalled. So the commit is not acknowledged, and under a quorum no read from Freshet waits for it.
+const quorumSQL = `SELECT quorum, CASE WHEN quorum AND current_setting('synchronous_standby_names') <> ''
+  THEN freshet.await_quorum(pg_current_wal_flush_lsn()) ELSE true END FROM freshet.shard`
+
+// quorumTimeout is a little longer than that function waits.
+const quorumTimeout = 12 * time.Second
+
+// askQuorum reports whether the shard has one, once that holds all of the log.
+func (p *primary) askQuorum(ctx context.Context) (declared bool, err error) {
+	var holds bool
+	if err = p.ask(ctx, quorumSQL, &declared, &holds); err == nil && declared && !holds {
+		err = errors.New("its synchronous replicas lack some of its log")
+	}
+	return declared, err
+}
+
+// secure fails unless a strict read from Freshet will have all that any replica has shown so far.
+func (ps *primaries) secure(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, shortWait)
+	defer cancel()
+	now, failures := time.Now(), make(chan error, len(ps.shards))
+	for _, p := range ps.shards {
+		go func() { failures <- p.secure(ctx, now) }()
+	}
+	for range ps.shards {
+		if err := <-failures; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *primary) secure(ctx context.Context, now time.Time) error {
+	declared, err := false, context.DeadlineExceeded
+	if !p.securing.overdue() {
+		declared, err = p.securing.since(ctx, now.Add(-bound))
+	}
+	if declared {
+		_, err = p.securing.since(ctx, now)
+	}
+	if err != nil {
+		return fmt.Errorf("rollout: sessions stay on the query until the quorum of shard %d holds what a replica may have shown them: %w", p.shard, err)
+	}
+	return nil
+}
