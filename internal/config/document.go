@@ -101,10 +101,6 @@ func (d *document) bind(setting string, n *yaml.Node, into reflect.Value) {
 		into.Set(reflect.ValueOf(d.where(setting, n)))
 		return
 	}
-	if n.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(n.Tag, "!!") {
-		d.fail(setting, "begins with !, which YAML takes for a tag; put it in quotes, or write {env: NAME} or {file: PATH}")
-		return
-	}
 	if isNull(n) {
 		// An empty "tls:" or "etcd:" must not quietly turn that feature off.
 		if into.Kind() == reflect.Pointer {

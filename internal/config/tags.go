@@ -29,7 +29,8 @@ func (d *document) refuseTags(text []byte, root *yaml.Node) {
 		written := marked[n.Line]
 		written = written[min(n.Column-1, len(written)):min(n.Column+longestAnchor, len(written))]
 		if n.Style&yaml.TaggedStyle != 0 && !isYAMLType(n.Tag) || loneTag.MatchString(string(written)) {
-			d.failAt(n.Line, d.settingAt(n.Line), "YAML drops a word that begins with !, and there is no negation; list the values that you want, or put a text in quotes")
+			d.failAt(n.Line, d.settingAt(n.Line), "has a word that begins with !, which YAML drops as a tag; "+
+				"put a text in quotes, write {env: NAME} or {file: PATH} for a secret, and in place of a negation list the values that you want")
 			return
 		}
 	}

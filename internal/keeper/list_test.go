@@ -3,6 +3,7 @@ package keeper
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,5 +65,40 @@ func TestAListPaysForItsSizeAndIsNotStarvedByRows(t *testing.T) {
 		} else if paid := int(k.guard.Granted()) - (len(p.filled) - 1); paid != cost {
 			t.Errorf("beside %s, the list paid %d", name, paid)
 		}
+	}
+}
+
+func TestATableWaitsUntilItsRowsArePaidForAndOthersGoOn(t *testing.T) {
+	const limit, unpaid, seconds = 400, 200, 10
+	var p prompt
+	now := clock.Instant(time.Hour)
+	k := New(now, Config{Spec: config.Shard{Members: []config.Member{{Name: "m"}}, OriginLimit: limit}, Nodes: 1}, 1, &p)
+	catalog := tripsIn(1)
+	catalog.Tables = append(catalog.Tables, catalog.Tables[0])
+	catalog.Tables[1].Name = "stops"
+	sample := origin.Sample{History: wal.History{System: 7, Timeline: 1}, Primary: true, Started: 1, Held: 100, Replayed: 100,
+		Catalog: catalog, Ownership: &origin.Ownership{}}
+	fills, told := map[string]int{}, false
+	for ms := -3000; ms < seconds*1000; ms++ {
+		now = now.Add(time.Millisecond)
+		if p.probed {
+			p.probed, sample.LockedAnew, sample.Locked = false, p.locks.Without(sample.Locked), p.locks
+			k.Probed(now, 0, sample)
+			k.Redialed(now, 0, now, sample.Booted, nil)
+		}
+		for ; len(p.out) > 0; p.out = p.out[1:] {
+			table, _ := keyspace.TableName(p.filled[len(p.filled)-len(p.out)])
+			fills[table]++
+			k.Filled(now, p.out[0], origin.Fill{Outcome: origin.Absent, Upper: 100, Unpaid: map[string]int{"stops": unpaid}[table]})
+		}
+		if ms >= 0 && ms%10 == 0 {
+			key := fmt.Sprint([]string{"trips:", "stops:"}[ms/10%2], ms)
+			k.Receive(now, "n", protocol.Message{Want: &protocol.Want{Sent: now, Key: key, Wait: 15 * time.Millisecond, Weight: 1}})
+		}
+		k.Step(now)
+		told = told || strings.Contains(k.guard.FillProblem(), "stops")
+	}
+	if cost := fills["trips"] + fills["stops"]*(1+unpaid); cost > limit*seconds || fills["stops"] < 3 || fills["trips"] < 45*seconds || !told {
+		t.Errorf("the fills were %v, which cost %d; the cause was told: %t", fills, cost, told)
 	}
 }

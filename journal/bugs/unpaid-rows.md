@@ -1,8 +1,8 @@
 # A look-up's fill can read rows that it has not paid for
 
-**Open.** No answer is wrong. A fill pays for its list's bound before the query, and the planner decides what is read. The statement's timeout of 0.9 s is the only limit.
+**Fixed, but for tables of over 16 partitions whose key picks one.** No answer was wrong. A fill pays for its list's bound before the query, and the planner decides what is read. The statement's timeout of 0.9 s was the only limit.
 
-`TestAListReadsNoUnpaidRowsWhateverItsIndexes` is expected to fail. It makes ten fills of an empty list with a bound of five, inserts 2,000 rows, and makes ten more. On PostgreSQL 18:
+The test makes ten fills of an empty list with a bound of five, inserts 2,000 rows, and makes ten more. On PostgreSQL 18:
 
 | Case | Rows read | Why |
 | --- | --- | --- |
@@ -10,13 +10,26 @@
 | `(rider)` beside `(rider, status)` | 20,000 | They tie while the statistics show one row for each rider. |
 | `(at)` beside `(rider, at)`, analyzed while empty | 12,000 | The plan stays for [up to 1,000 fills](../reading-look-ups.md#fills) on each connection. |
 
-## Why it is open
+## Fix
 
-None of these was built.
+A batch's first and last statements read the session's counts of rows. What is far over the bound becomes the table's debt. The guard pays that from half of its share, and leases none of the table's keys meanwhile.
+To take it all from the share at once would let one key stop the whole shard's misses.
+
+It is paid afterwards, so one second can still have more rows. A debt is cut off at 30 s, and ends with its keeper. Counting a wide table would cost every fill some work for each partition, so that is not done.
+
+## Cost
+
+Two looks at `pg_index` for each batch of a look-up. One with a bad plan now has its misses delayed or refused.
+
+## Test
+
+`TestAListPaysForTheRowsThatItReadsWhateverItsIndexes`, whose case of many partitions is expected to fail, and `TestATableWaitsUntilItsRowsArePaidForAndOthersGoOn`.
+The first replaces a test which asked that the rows not be read at all.
+
+## Not built
 
 | Option | Against it |
 | --- | --- |
 | Demand an exact partial index | It refuses schemas that work well, and leaves the third case. |
 | Limit the rows before `where` is tested | A short list would become an error, and the query could no longer use a partial index. It too leaves the third case. |
 | Name the index | PostgreSQL has no hints without an extension. |
-| Read `pg_stat_get_xact_tuples_returned` after each batch, and charge the excess | This is the likely fix, and covers all three. It needs a count in each fill's result, and debt that outlives a keeper. One busy key would then slow all of its shard's misses. |

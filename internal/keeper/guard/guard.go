@@ -7,6 +7,7 @@
 package guard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/freshet/freshet/internal/config"
@@ -63,6 +64,7 @@ type Guard struct {
 	rights  rights
 	leases  leases
 	locked  lockedTables
+	debts   debts
 	skipped skipped
 	// These two follow the primary of a shard of one member.
 	quiet     quiet
@@ -143,5 +145,5 @@ func (gd *Guard) Granted() uint64 { return gd.leases.granted }
 // Queued counts the keys that wait for one.
 func (gd *Guard) Queued() int { return gd.leases.queue.Len() + len(gd.leases.parked) }
 
-// FillProblem is why the last fill failed, if it did.
-func (gd *Guard) FillProblem() string { return gd.fillProblem }
+// FillProblem is why the last fill failed, if it did, or why a table's wait.
+func (gd *Guard) FillProblem() string { return cmp.Or(gd.fillProblem, gd.debts.problem()) }

@@ -57,6 +57,7 @@ type grant struct {
 
 func (gd *Guard) stepLeases(now clock.Instant) {
 	ls := &gd.leases
+	gd.payDebts(now)
 	if gd.locked.due(now, gd.alarm.By) || ls.recheck {
 		ls.recheck = false
 		ls.unconfirmed = slices.DeleteFunc(ls.unconfirmed, func(g *grant) bool { return gd.confirm(now, g) })
@@ -129,10 +130,10 @@ func (gd *Guard) grantQueued(now clock.Instant) {
 			continue
 		}
 		member, basis := gd.fillSource(now, d, table.Name)
-		if member < 0 {
+		if owes := gd.debts.has(table.Name); owes || member < 0 {
 			ls.settle(d, parked)
 			ls.parked = append(ls.parked, d)
-			if !gd.locked.has(table.Name) {
+			if !owes && !gd.locked.has(table.Name) {
 				gd.prober.WantProof(d.since)
 			}
 			continue
@@ -233,8 +234,12 @@ func (gd *Guard) Filled(now clock.Instant, id origin.LeaseID, fill origin.Fill) 
 	ls.window.note(now, g, fill.Outcome == origin.Failed, gd.prober.RoundTrip(g.member))
 	// A fill that failed for being late may never have asked for its table's lock.
 	late := fill.Outcome == origin.Failed && !fill.Locked && fill.Obstacle == origin.NoObstacle && now.Sub(g.issuedAt) >= g.lease.Lifetime
-	if table, _ := keyspace.TableName(g.lease.Key); !late && gd.locked.note(now, table, g.member, fill) {
+	table, _ := keyspace.TableName(g.lease.Key)
+	if !late && gd.locked.note(now, table, g.member, fill) {
 		ls.recheck = true
+	}
+	if fill.Unpaid > 0 {
+		gd.debts.add(table, g.permit.of, fill.Unpaid)
 	}
 	if fill.Outcome != origin.Failed {
 		g.permit.end(now) // a failed query may still be on its way

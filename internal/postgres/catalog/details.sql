@@ -7,6 +7,7 @@ UNION ALL
 SELECT 'keys', 0, to_json(f) FROM (
   SELECT oid, ARRAY(SELECT json_build_object('name', k.attname, 'primary', attnum = ANY (r.key),
       'identity', r.identity = 'f' OR attnum = ANY (CASE r.identity WHEN 'd' THEN r.key ELSE r.identity_key END),
+      'parts', r.kind = 'p' AND EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = r.oid AND attnum = ANY (partattrs)),
       'at', (SELECT count(*) FROM pg_attribute WHERE attrelid = r.oid AND attnum BETWEEN 1 AND k.attnum - 1
         AND NOT attisdropped AND attgenerated::text IN ('', (SELECT to_jsonb(p)->>'pubgencols' FROM pg_publication p WHERE pubname = 'freshet'))))
     FROM pg_attribute k WHERE attrelid = r.oid AND (attnum = ANY (r.key) OR attname = ANY ({{keyed}})) ORDER BY attname) AS columns,

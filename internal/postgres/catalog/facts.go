@@ -120,8 +120,8 @@ type keyColumn struct {
 	Name string
 	// At counts the columns that the stream sends before this one.
 	At int
-	// These say whether it is in the primary key, and in the replica identity.
-	Primary, Identity bool
+	// These say whether it is in the primary key, in the replica identity, and in the partition key.
+	Primary, Identity, Parts bool
 }
 
 func (k keyFact) find(name string) keyColumn {

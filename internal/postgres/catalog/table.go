@@ -245,6 +245,7 @@ func (f *facts) addRelations(t *table, tree []relationFact) error {
 				sqltext.Identifier(r.Name), t.plan.Relation)
 		}
 		t.relations = append(t.relations, relation)
+		t.plan.Unpruned = t.plan.Unpruned || slices.ContainsFunc(own.Columns, func(c keyColumn) bool { return c.Parts && indexOf(t.key, c.Name) < 0 })
 		if r.Link != "" {
 			links = append(links, r.Link)
 		}

@@ -74,6 +74,8 @@ type bounds struct {
 	checkedAbsence bool
 	// excused says that the table has not been invalidated since the connection settled.
 	excused bool
+	// read is how many rows the lookups read.
+	read int
 }
 
 // run fills leases that share a plan, and calls each one's done. It returns what failed the batch as a whole.
@@ -83,6 +85,24 @@ func (c *conn) run(jobs []job) error {
 		failAll(jobs, err)
 		return err
 	}
+	if !l.plansSlowly() {
+		return c.runTogether(l, jobs)
+	}
+	err = errNothingSent
+	for i := range jobs {
+		if !c.usable() {
+			failAll(jobs[i:], cmp.Or(err, errExpired))
+			break
+		}
+		if outcome := c.runTogether(l, jobs[i:i+1]); !errors.Is(outcome, errNothingSent) {
+			err = outcome
+		}
+	}
+	return err
+}
+
+// runTogether is run, in one round trip.
+func (c *conn) runTogether(l *lookup, jobs []job) error {
 	jobs, expired := splitExpired(jobs, clock.Now())
 	defer failAll(expired, errExpired) // Afterwards, as nothing may delay the query now.
 
@@ -103,6 +123,7 @@ func (c *conn) run(jobs []job) error {
 	b, err := c.exchange(l, parameters, fills, &kept)
 	kept.Release()
 	var astray error
+	sent[0].owe(l.unpaid(len(sent), b.read))
 	for i, j := range sent {
 		fill := fills[i]
 		deniesRows := fill.Outcome == origin.Absent || fill.Outcome == origin.Found && l.plan.ReadsAsList()
@@ -278,14 +299,20 @@ func (r *results) takeRow(values [][]byte) (fill origin.Fill) {
 }
 
 func (r *results) takeBounds(values [][]byte) {
+	if len(values) == 0 {
+		return
+	}
+	values, read := values[:len(values)-1], int(eightBytes(values[len(values)-1]))
 	switch {
 	case r.index == -1 && len(values) >= 4:
+		r.read -= read
 		r.primary, r.lower = !isTrue(values[0]), lsn(values[1])
 		r.sameFields, r.otherLinks = isTrue(values[2]), isTrue(values[3])
 		if len(values) == 6 {
 			r.identity = identity{origin.ServerTime(eightBytes(values[4])), wal.Database(eightBytes(values[5]))}
 		}
 	case r.index >= len(r.fills) && len(values) == 9:
+		r.read += read
 		restores, values := isTrue(values[0]), values[1:]
 		r.checkedAbsence = values[6] != nil
 		r.deadIndex, r.otherLinks = isTrue(values[6]), r.otherLinks || isTrue(values[7])

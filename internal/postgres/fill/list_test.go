@@ -112,8 +112,8 @@ func (f *fixture) rowsRead() int {
 	for pgtest.Value[bool](f.t, f.Primary(), "SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'filler'") {
 		time.Sleep(time.Millisecond)
 	}
-	return pgtest.Value[int](f.t, f.Primary(), `SELECT (SELECT seq_tup_read FROM pg_stat_user_tables WHERE relname = 't')
-		+ (SELECT sum(idx_tup_read)::bigint FROM pg_stat_user_indexes WHERE relname = 't')`)
+	return pgtest.Value[int](f.t, f.Primary(), `SELECT (SELECT sum(seq_tup_read)::bigint FROM pg_stat_user_tables WHERE relname ~ '^t[0-9]*$')
+		+ (SELECT sum(idx_tup_read)::bigint FROM pg_stat_user_indexes WHERE relname ~ '^t[0-9]*$')`)
 }
 
 func TestAListReadsNoMoreRowsThanItPaysFor(t *testing.T) {

@@ -34,6 +34,8 @@ type Plan struct {
 	// Parents are the table and those of its partitions that are partitioned, likewise. Links is from DigestLinks.
 	Parents []byte `json:"parents,omitempty"`
 	Links   string `json:"links,omitempty"`
+	// Unpruned says that the key does not tell which partition its rows are in.
+	Unpruned bool `json:"unpruned,omitempty"`
 	// Composites are the composite types that the columns are made of.
 	Composites []Composite `json:"composites,omitempty"`
 	// Whole says that Columns are all that the table has, so that one more is a change.
@@ -185,7 +187,7 @@ func compile(plan string, pooled bool) (*lookup, error) {
 	return l, nil
 }
 
-// firstSQL is beforeSQL, whether Composites still holds, and more columns. It sets the planner up for the rest of the transaction.
+// firstSQL is beforeSQL, whether Composites still holds, more columns, and readSQL. It sets the planner up for the rest of the transaction.
 func (l *lookup) firstSQL(more string, pooled bool) string {
 	planner := map[string]string{}
 	if l.wide() {
@@ -197,14 +199,14 @@ func (l *lookup) firstSQL(more string, pooled bool) string {
 	if l.plan.ReadsAsList() && pooled {
 		maps.Copy(planner, plainScans)
 	}
-	sql, joint := beforeSQL+", "+l.plan.sameFieldsSQL()+", "+more, "WHERE"
+	sql, joint := beforeSQL+", "+l.plan.sameFieldsSQL()+", "+more+", "+l.readSQL(), "WHERE"
 	for _, name := range slices.Sorted(maps.Keys(planner)) {
 		sql, joint = fmt.Sprintf("%s %s set_config('%s', '%s', true) IS NOT NULL", sql, joint, name, planner[name]), "AND"
 	}
 	return sql
 }
 
-// lastSQL is afterSQL, whether Composites and the key still hold, and the two reasons to doubt an absence.
+// lastSQL is afterSQL, whether Composites and the key still hold, the two reasons to doubt an absence, and readSQL.
 // The catalog's checks are NULL unless a condition holds.
 func (l *lookup) lastSQL(needed string) string {
 	absent := "current_setting('freshet.absent', true) = 'on'"
@@ -220,8 +222,8 @@ func (l *lookup) lastSQL(needed string) string {
 	if l.wide() {
 		indexes = "true" // reading all is quicker than finding each partition's
 	}
-	return fmt.Sprintf("%s, %s, CASE WHEN %s THEN %s END, CASE WHEN %s THEN %s END, CASE WHEN %s THEN %s END",
-		afterSQL, p.sameFieldsSQL(), needed, p.sameKeySQL(), ofAbsence, deadIndexSQL(indexes), ofLinks, p.otherLinksSQL())
+	return fmt.Sprintf("%s, %s, CASE WHEN %s THEN %s END, CASE WHEN %s THEN %s END, CASE WHEN %s THEN %s END, %s",
+		afterSQL, p.sameFieldsSQL(), needed, p.sameKeySQL(), ofAbsence, deadIndexSQL(indexes), ofLinks, p.otherLinksSQL(), l.readSQL())
 }
 
 // sameFieldsSQL says whether Composites still holds. A composite's text has no field names, and a result's description does not tell of them.

@@ -106,6 +106,9 @@ func (p Plan) writerSQL() string {
 func (l *lookup) conditions() (match, permitted string) {
 	p := l.plan
 	permitted = "clock_timestamp() < $1::timestamptz"
+	if l.plansSlowly() {
+		permitted = "transaction_timestamp() < $1::timestamptz"
+	}
 	var matches []string
 	for i, column := range p.Key {
 		value := p.keyValue(column, i+3)

@@ -3,12 +3,16 @@ package fill_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/knownbug"
+	"github.com/freshet/freshet/internal/lab/shardtest"
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
 )
 
-func TestAListReadsNoUnpaidRowsWhateverItsIndexes(t *testing.T) {
+func TestAListPaysForTheRowsThatItReadsWhateverItsIndexes(t *testing.T) {
 	t.Parallel()
 	const fills, bound = 10, 5
 	live := config.Table{By: byRider, MaxRows: bound, Where: config.Where{"s": {Values: []string{"1", "2"}}}}
@@ -18,30 +22,72 @@ func TestAListReadsNoUnpaidRowsWhateverItsIndexes(t *testing.T) {
 		indexes string
 		// The statistics see riders with one row each. Then one rider gets 2,000, of which none is in the list of rider 0.
 		riders, busyRider int
+		partitions        int
 	}{
-		"a wide partial index":       {live, "CREATE INDEX ON t (rider) WHERE s <> 9", 20000, 0},
-		"a competing index":          {live, "CREATE INDEX ON t (rider, s); CREATE INDEX ON t (rider)", 20000, 0},
-		"the plan of an empty table": {last, "CREATE INDEX ON t (rider, at); CREATE INDEX ON t (at)", 0, 1},
+		"a wide partial index":       {live, "CREATE INDEX ON t (rider) WHERE s <> 9", 20000, 0, 0},
+		"a competing index":          {live, "CREATE INDEX ON t (rider, s); CREATE INDEX ON t (rider)", 20000, 0, 0},
+		"the plan of an empty table": {last, "CREATE INDEX ON t (rider, at); CREATE INDEX ON t (at)", 0, 1, 0},
+		"some partitions":            {live, "CREATE INDEX ON t (rider) WHERE s <> 9", 20000, 0, 4},
+		"many partitions":            {live, "CREATE INDEX ON t (rider) WHERE s <> 9", 20000, 0, 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, 0, plainSQL)
-			f.exec(fmt.Sprintf(`DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, rider int, at int NOT NULL, s int DEFAULT 0) WITH (autovacuum_enabled = off);
-				ALTER TABLE t REPLICA IDENTITY FULL; %s; INSERT INTO t SELECT n, n, n FROM generate_series(1, %d) n; ANALYZE t`, c.indexes, c.riders))
+			layout := ", PRIMARY KEY (id)) WITH (autovacuum_enabled = off);"
+			if c.partitions > 0 {
+				layout = ", PRIMARY KEY (id, rider)) PARTITION BY HASH (rider);"
+			}
+			for i := range c.partitions {
+				layout += fmt.Sprintf("CREATE TABLE t%d PARTITION OF t FOR VALUES WITH (MODULUS %d, REMAINDER %[1]d) WITH (autovacuum_enabled = off);", i, c.partitions)
+			}
+			f.exec(fmt.Sprintf(`DROP TABLE t; CREATE TABLE t (id int, rider int, at int NOT NULL, s int DEFAULT 0%s
+				ALTER TABLE t REPLICA IDENTITY FULL; %s; INSERT INTO t SELECT n, n, n FROM generate_series(1, %d) n; ANALYZE t`, layout, c.indexes, c.riders))
 			f.declare(c.table)
-			fill := func() {
+			fill := func() (unpaid int) {
 				for range fills {
-					f.expectAnswers(f.Primary().TierURL, map[string]string{"t:0": "[]"})
+					got := f.fill(f.lease(f.Primary(), "t:0"))
+					if unpaid += got.Unpaid; f.answer(got) != "[]" {
+						t.Fatalf("got %s", f.answer(got))
+					}
 				}
+				return unpaid
 			}
 			before := f.rowsRead()
-			fill()
-			f.exec(fmt.Sprintf("INSERT INTO t SELECT n, %d, n FROM generate_series(20001, 22000) n", c.busyRider))
-			fill()
-			var broken error
-			if read := f.rowsRead() - before; read > 2*fills*(bound+1) {
-				broken = fmt.Errorf("%d fills read %d rows", 2*fills, read)
+			if unpaid := fill(); unpaid != 0 {
+				t.Errorf("fills that read nothing owe %d permits", unpaid)
 			}
-			knownbug.Expect(t, "unpaid-rows", broken)
+			f.exec(fmt.Sprintf("INSERT INTO t SELECT n, %d, n FROM generate_series(20001, 22000) n", c.busyRider))
+			paid := fill() + 2*fills*keyspace.Permits(bound)
+			var broken error
+			if due := keyspace.Permits(f.rowsRead() - before); paid < due {
+				broken = fmt.Errorf("fills paid %d permits for rows that were worth %d", paid, due)
+			} else if paid > due+2*fills*keyspace.Permits(bound) {
+				t.Errorf("fills paid %d permits, where %d would do", paid, due)
+			}
+			if c.partitions > 16 {
+				knownbug.Expect(t, "unpaid-rows", broken)
+			} else if broken != nil {
+				t.Error(broken)
+			}
 		})
 	}
+}
+
+// The index's condition stands for a thousand partitions: it makes the first plan after a REINDEX slow.
+func TestAListOverAllPartitionsIsFilledThoughPlanningOutlastsItsPermit(t *testing.T) {
+	t.Parallel()
+	f := startWith(t, 0, `CREATE TABLE t (rider int, day int, PRIMARY KEY (rider, day)) PARTITION BY LIST (day);
+		DO $$ BEGIN FOR d IN 1..20 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%1$s)', d); END LOOP; END $$;
+		INSERT INTO t VALUES (7, 3);
+		CREATE FUNCTION dawdle() RETURNS int LANGUAGE plpgsql IMMUTABLE
+			AS $$ BEGIN PERFORM pg_sleep(0.3) WHERE current_setting('application_name') = 'filler'; RETURN 0; END $$;
+		CREATE INDEX ON t1 (day) WHERE day > dawdle()`, config.Table{By: byRider, MaxRows: 5})
+	lease := f.lease(f.Primary(), "t:7")
+	shardtest.Await(t, "a fill that is sent in time is served", func() bool {
+		f.expectAnswers(lease.Member, map[string]string{"t:8": "[]"})
+		f.exec("REINDEX TABLE t1")
+		lease.Void = origin.ServerTime(time.Now().Add(250 * time.Millisecond).UnixMicro())
+		return f.answer(f.fill(lease)) == `[{"rider":7,"day":3}]`
+	})
+	lease.Void = origin.ServerTime(time.Now().UnixMicro())
+	f.expectFailure(lease, "the permit ended")
 }

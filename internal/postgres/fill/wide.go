@@ -11,6 +11,10 @@ const mostNarrowPartitions = 16
 
 func (l *lookup) wide() bool { return len(l.leaves) > mostNarrowPartitions }
 
+// plansSlowly reports whether each lookup is planned for all of a wide table's partitions, which can outlast any permit.
+// Such a lookup has a transaction of its own, and its permit need only last until that begins.
+func (l *lookup) plansSlowly() bool { return l.wide() && l.plan.Unpruned }
+
 var planForEachKey = map[string]string{"plan_cache_mode": "force_custom_plan"}
 
 // labelledKey is an enum in a wide table's key. The planner can pick the partition only if its parameter has the enum's own type,

@@ -1,0 +1,44 @@
+package fill
+
+import (
+	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+// readSQL is a count of the rows that the session has read of a look-up's table, which rises within a transaction.
+// An index's entry that leads to no visit of a live row counts for a fraction.
+//
+// It is zero for a plain table, which has one plan. It is so too where a fill must do nothing for each partition.
+func (l *lookup) readSQL() string {
+	tables := l.leaves
+	if !l.plan.Partitioned {
+		tables = []uint32{l.plan.OID}
+	}
+	if l.plan.PrimaryKey == nil || l.wide() && !l.plan.Unpruned {
+		return "0::bigint"
+	}
+	return `(SELECT coalesce(sum(pg_stat_get_xact_tuples_fetched(indexrelid) * 7 + pg_stat_get_xact_tuples_returned(indexrelid)
+    + CASE WHEN indisprimary THEN (pg_stat_get_xact_tuples_fetched(indrelid) + pg_stat_get_xact_tuples_returned(indrelid)) * 8 ELSE 0 END)::bigint / 8, 0)
+  FROM pg_index WHERE ` + among("indrelid", tables) + ")"
+}
+
+// unpaid returns the origin.Fill.Unpaid of a batch that read so many rows. The best plan too reads some more than it returns:
+// to find a list's end, to break ties, and to be planned.
+func (l *lookup) unpaid(fills, read int) int {
+	const planning = 8
+	bound := max(1, l.plan.Limit, l.plan.MaxRows)
+	if read <= fills*(2*bound+planning) {
+		return 0
+	}
+	return max(0, keyspace.Permits(read)-fills*keyspace.Permits(bound))
+}
+
+// owe has the job's fill tell of unpaid permits, however it ends.
+func (j *job) owe(permits int) {
+	if done := j.done; permits > 0 {
+		j.done = func(fill origin.Fill) {
+			fill.Unpaid = permits
+			done(fill)
+		}
+	}
+}
