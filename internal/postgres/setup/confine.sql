@@ -66,7 +66,9 @@ BEGIN
   IF freshet.dormant() THEN
     RETURN;
   END IF;
-  PERFORM freshet.drop_surplus_triggers(false);
+  -- A command names the table that it renames, and has locked the partition that it detaches.
+  PERFORM freshet.unguard(ARRAY(SELECT part FROM freshet.surplus() part, coalesce(pg_partition_root(part)::oid, part) root
+    WHERE among IS NULL OR root = ANY (among) OR root IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')));
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE among IS NULL OR ARRAY[relation, pg_partition_root(relation)] && among LOOP
     untested := freshet.guard(k, false, at_once);
     -- Triggers that are not yet always enabled have no stamp, so their turn comes at the commit.
@@ -97,7 +99,8 @@ $$;
 CREATE OR REPLACE PROCEDURE freshet.install(prefix text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  k freshet.keys;
+  k       freshet.keys;
+  surplus oid[];
 BEGIN
   LOCK freshet.released IN EXCLUSIVE MODE; -- as in freshet.begin_move
   SET LOCAL freshet.mending = on;
@@ -105,7 +108,9 @@ BEGIN
   IF prefix IS NULL THEN
     k.relation := 'freshet.ownership'::regclass;
     PERFORM freshet.guard(k, true, false) WHERE freshet.holds_writes();
-    PERFORM freshet.drop_surplus_triggers(true);
+    surplus := ARRAY(SELECT freshet.surplus());
+    PERFORM freshet.lock_briefly(surplus, 'ACCESS EXCLUSIVE') WHERE surplus <> '{}';
+    PERFORM freshet.unguard(surplus);
   END IF;
   FOR k IN SELECT * FROM freshet.tables_to_guard() g WHERE g.prefix = install.prefix LOOP
     IF freshet.guard(k, true, false) <> '{}' THEN

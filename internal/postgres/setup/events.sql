@@ -131,7 +131,7 @@ BEGIN
     EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', wanted.name); -- also with session_replication_role = replica, as some migrations run
   END LOOP;
   -- Earlier formats had these.
-  DROP FUNCTION IF EXISTS freshet.make_way, freshet.follow_tables, freshet.lift, freshet.keep_identity(text, text) CASCADE;
+  DROP FUNCTION IF EXISTS freshet.make_way, freshet.follow_tables, freshet.lift, freshet.drop_surplus_triggers, freshet.keep_identity(text, text) CASCADE;
 EXCEPTION WHEN insufficient_privilege THEN
   RAISE WARNING 'this role may not create an event trigger; end each migration of a cached table with SELECT freshet.publish()';
 END

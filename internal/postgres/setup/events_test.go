@@ -123,7 +123,7 @@ func TestALongMigrationsTextIsReadOnce(t *testing.T) {
 	t.Parallel()
 	m := startWithSchema(t, specOf(2), tripsSQL+"; CREATE TABLE notes (id int)")
 	conn := pgtest.Connect(t, m.DSN)
-	run(t, conn, "BEGIN; SET track_functions = 'all'; ALTER TABLE trips ALTER id TYPE int;"+strings.Repeat("ALTER TABLE notes ALTER id TYPE int;", 30))
+	run(t, conn, "BEGIN; SET track_functions = 'all'; CREATE EXTENSION IF NOT EXISTS plpgsql; ALTER TABLE trips ALTER id TYPE int;"+strings.Repeat("ALTER TABLE notes ALTER id TYPE int;", 30))
 	if calls := ask[int](t, conn, "SELECT max(calls) FROM pg_stat_xact_user_functions WHERE funcname IN ('statements', 'meant', 'mend')"); calls > 2 {
 		t.Errorf("one statement on a cached table cost %d calls of a function", calls)
 	}

@@ -26,6 +26,16 @@ $$;
 CREATE OR REPLACE FUNCTION freshet.note_name(kind text, context text) RETURNS text LANGUAGE sql STABLE
   RETURN format('freshet.%s_%s', replace(kind, ' ', '_'), octet_length(context) - octet_length(replace(context, E'\n', '')));
 
+-- Only an extension's script may call this function, which then finds no such table.
+CREATE OR REPLACE FUNCTION freshet.in_extension_script() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pg_extension_config_dump(0, '');
+EXCEPTION WHEN feature_not_supported OR insufficient_privilege OR undefined_table THEN
+  RETURN SQLSTATE = '42P01';
+END
+$$;
+
 -- The statement that is about to run, or nothing if it names no cached table. A function's is in the context, and others are in the query.
 -- That may have thousands, so it is split once, and the session counts the commands of each kind.
 CREATE OR REPLACE FUNCTION freshet.next_command(tag text, context text) RETURNS text
@@ -39,23 +49,26 @@ DECLARE
   counted  text[]  := string_to_array(current_setting(counter, true), ' ');
   done     integer := 0;
   total    integer := 1;
-  sought   text[];
+  sought   text;
   commands text;
 BEGIN
-  IF counted[1] = identity THEN
+  IF NOT nested AND freshet.in_extension_script() THEN
+    RETURN '';
+  ELSIF counted[1] = identity THEN
     done := counted[2];
     total := counted[3];
   ELSE
-    sought := 'freshet'::text || ARRAY(SELECT lower(replace(relname, '"', '""')) FROM pg_class WHERE oid = ANY (freshet.cached_relations()));
+    sought := (SELECT concat('\W(?:freshet(?:_\w+)?', string_agg('|' || regexp_replace(replace(relname, '"', '""'), '[][\\^$.|?*+(){}]', '\\\&', 'g'), ''), ')\W')
+      FROM pg_class WHERE oid = ANY (freshet.cached_relations()));
     IF nested THEN
       source := regexp_replace(regexp_replace(source, '^[^\n]*\n(?:[^"\n]{0,20}")?', ''), '"?\n[^\n]{0,12}PL/pgSQL.*', '');
     END IF;
-    IF EXISTS (SELECT FROM lower(source COLLATE "C") lowered, unnest(sought) name WHERE strpos(lowered, name) > 0) THEN
-      -- A rollback undoes the count, and an extension's script adds to it. Any of the statements may then be next.
+    IF source COLLATE "C" ~* sought THEN
+      -- A rollback undoes the count. Any of the statements may then be next.
       WITH split AS (
         SELECT n, statement ~* ('\m' || replace(tag, ' ', '\s+(?:or\s+replace\s+)?(?:constraint\s+)?') || '\M') AS tagged,
-          bool_or(statement ~* '^\s*(?:rollback|abort|(?:create|alter)\s+extension)\M') OVER () AS uncountable,
-          CASE WHEN EXISTS (SELECT FROM unnest(sought) name WHERE strpos(lower(statement COLLATE "C"), name) > 0) THEN statement || ';' ELSE '' END AS kept
+          bool_or(statement ~* '^\s*(?:rollback|abort)\M') OVER () AS uncountable,
+          CASE WHEN statement COLLATE "C" ~* sought THEN statement || ';' ELSE '' END AS kept
         FROM freshet.statements(source) WITH ORDINALITY AS s(statement, n))
       SELECT string_agg(kept, CASE WHEN uncountable THEN '' ELSE E'\x01' END ORDER BY n), greatest(1, count(*) FILTER (WHERE NOT uncountable))
       INTO commands, total FROM split WHERE tagged;

@@ -7,6 +7,7 @@ import (
 	"github.com/freshet/freshet/internal/config"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
+	"github.com/freshet/freshet/internal/lab/shardtest"
 	"github.com/freshet/freshet/internal/model/keyspace"
 	"github.com/freshet/freshet/internal/postgres/setup"
 )
@@ -98,4 +99,25 @@ func TestAnOwnersTableCanBeScannedInParallel(t *testing.T) {
 	pgtest.Exec(t, m, setup.SQL(spec, 0, pgshard.TierRole))
 	pgtest.Exec(t, m, "INSERT INTO trips SELECT n FROM generate_series(1, 4000) n WHERE freshet.owns_row('trips', n); ANALYZE trips; ALTER TABLE trips ALTER id TYPE int")
 	expect(t, m, "SELECT sum(rows) = (SELECT count(*) FROM trips) FROM freshet.contents('{0,2,4,6}')", "true")
+}
+
+func TestAPartitionGetsItsIdentityWhateverItsOwnerMayNotDo(t *testing.T) {
+	t.Parallel()
+	m := startWithSchema(t, shardtest.SpecOf(t, 2, byRider), ownersCode+ridersTrips+` PARTITION BY LIST (id);
+		CREATE UNIQUE INDEX wide ON trips (id, rider); ALTER TABLE trips REPLICA IDENTITY USING INDEX wide`)
+	pgtest.Exec(t, m, `CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no drops'; END $$; CREATE EVENT TRIGGER forbid ON sql_drop EXECUTE FUNCTION forbid();
+		CREATE SCHEMA hidden; CREATE TABLE hidden.late (LIKE trips); ALTER TABLE hidden.late OWNER TO app; ALTER TABLE trips ATTACH PARTITION hidden.late DEFAULT`)
+	expect(t, m, "freshet.logs_old('hidden.late'::regclass, '{rider}'), has_schema_privilege('app', 'hidden', 'USAGE')", "(t,f)")
+	expectError(t, m, "BEGIN READ ONLY; SELECT freshet.contents('{0}')", "log in as a mover or as app")
+}
+
+func TestAStrangersTriggerHoldsUpNoMigration(t *testing.T) {
+	t.Parallel()
+	m := start(t, specOf(2), 0)
+	stranger := pgtest.Connect(t, m.DSN)
+	const bait = " TABLE bait (); CREATE TRIGGER bait BEFORE TRUNCATE ON bait EXECUTE FUNCTION freshet.interlock(); COMMIT; BEGIN; TABLE bait"
+	run(t, stranger, ownersCode+"CREATE TEMP"+bait)
+	pgtest.Exec(t, m, "SET lock_timeout = '1s'; SELECT freshet.publish()")
+	run(t, stranger, "DROP TABLE bait; CREATE"+bait)
+	pgtest.Exec(t, m, "SET lock_timeout = '1s'; ALTER TABLE trips ADD note text")
 }

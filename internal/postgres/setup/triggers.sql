@@ -199,6 +199,13 @@ BEGIN
 END
 $$;
 
+-- The tables that have Freshet's triggers. Any role can make such a trigger, so this leaves out tables that the set-up cannot have cached.
+CREATE OR REPLACE FUNCTION freshet.triggered() RETURNS SETOF oid
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT oid FROM pg_class WHERE oid IN (SELECT tgrelid FROM pg_trigger WHERE tgfoid = 'freshet.interlock'::regproc)
+    AND relpersistence <> 't' AND pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE')
+$$;
+
 -- The first step of a removal. DROP SCHEMA would lock all the tables and freshet.admitted at once, and so deadlock with their writers.
 CREATE OR REPLACE PROCEDURE freshet.drop_triggers()
 LANGUAGE plpgsql AS $$
@@ -206,7 +213,7 @@ DECLARE
   root pg_catalog.oid;
 BEGIN
   SET LOCAL search_path = pg_catalog, pg_temp; -- a procedure with a SET clause may not commit
-  FOR root IN SELECT DISTINCT coalesce(pg_partition_root(tgrelid)::oid, tgrelid) FROM pg_trigger WHERE tgfoid = 'freshet.interlock'::regproc LOOP
+  FOR root IN SELECT DISTINCT coalesce(pg_partition_root(part)::oid, part) FROM freshet.triggered() part LOOP
     SET LOCAL freshet.mending = on;
     SET LOCAL synchronous_commit = local; -- as in freshet.install
     PERFORM freshet.lock_briefly(ARRAY(SELECT freshet.tree(root)), 'ACCESS EXCLUSIVE');
@@ -218,20 +225,12 @@ BEGIN
 END
 $$;
 
--- Takes the triggers off tables that are no longer to have them. Those that are briefly locked must be committed at once.
-CREATE OR REPLACE FUNCTION freshet.drop_surplus_triggers(briefly boolean) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-DECLARE
-  surplus oid[] := ARRAY(
-    SELECT tgrelid FROM pg_trigger WHERE tgfoid = 'freshet.interlock'::regproc
-    EXCEPT SELECT freshet.tree(relation) FROM freshet.tables_to_guard() k WHERE freshet.holds_writes() OR k.names IS NULL OR freshet.wants_buckets(k)
-    EXCEPT SELECT 'freshet.ownership'::regclass WHERE freshet.holds_writes() ORDER BY 1);
-BEGIN
-  IF briefly AND surplus <> '{}' THEN
-    PERFORM freshet.lock_briefly(surplus, 'ACCESS EXCLUSIVE');
-  END IF;
-  PERFORM freshet.unguard(surplus);
-END
+-- The tables that have triggers and are no longer to.
+CREATE OR REPLACE FUNCTION freshet.surplus() RETURNS SETOF oid
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  SELECT freshet.triggered()
+  EXCEPT SELECT freshet.tree(relation) FROM freshet.tables_to_guard() k WHERE freshet.holds_writes() OR k.names IS NULL OR freshet.wants_buckets(k)
+  EXCEPT SELECT 'freshet.ownership'::regclass WHERE freshet.holds_writes() ORDER BY 1
 $$;
 
 -- Stands for the row triggers of a table or partition as they are now. It is the comment of freshet_insert once Freshet has read the rows, or
