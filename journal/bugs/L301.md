@@ -10,7 +10,7 @@ A file added a shard and changed a table's routing, so the cluster did not take 
 With one shard in the file, nodes did not compare their routing with the set-up's, since that shard has every bucket. Nothing checked that it still had.
 
 ## Fix
-The exception holds only while the shard has released no bucket. That fact is part of the catalog's fingerprint.
+The exception holds only while the shard owns every bucket. That fact is part of the catalog's fingerprint.
 
 ## Cost
 On a store of one shard, the catalog's check also reads `freshet.ownership`.

@@ -224,7 +224,7 @@ type shardRow struct {
 	Prefixes []string
 	// Excused says that the file has interlock: off for the shard.
 	Excused bool
-	// Outgrown says that the file has only this shard, which has given a bucket away.
+	// Outgrown says that the file has only this shard, which lacks a bucket.
 	Outgrown bool
 }
 

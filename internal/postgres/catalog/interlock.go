@@ -81,7 +81,7 @@ func shardFact(spec config.Spec) string {
 	}
 	return `UNION ALL
     SELECT 'shard', hash_record_extended(f, outgrown::integer), (to_jsonb(f) || to_jsonb(o))::json, epoch
-    FROM freshet.shard s, (SELECT ` + strconv.FormatBool(unsharded(spec)) + ` AND EXISTS (SELECT FROM freshet.ownership WHERE NOT owned) AS outgrown OFFSET 0) o,
+    FROM freshet.shard s, LATERAL (SELECT ` + strconv.FormatBool(unsharded(spec)) + ` AND (SELECT count(*) FROM freshet.ownership WHERE owned) < buckets AS outgrown OFFSET 0) o,
       LATERAL (SELECT s.tableoid, id, format, buckets, prefixes, id = ANY ('{` + strings.Join(excused, ",") + `}') AS excused,
       pg_sequence_last_value(to_regclass('freshet.admitted')) IS NULL AS dormant) f`
 }

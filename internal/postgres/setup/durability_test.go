@@ -73,9 +73,11 @@ func TestAReleaseDoesNotCommitIfItsReceiptNoLongerHolds(t *testing.T) {
 	t.Parallel()
 	primary := startMovable(t, pgtest.Options{}).Primary()
 	mover := pgtest.Connect(t, primary.DSN)
-	run(t, mover, "BEGIN; SELECT freshet.release('{1}'); SET LOCAL synchronous_commit = off")
-	if _, err := mover.Exec(t.Context(), "COMMIT"); err == nil {
-		t.Error("a release whose receipt was given committed without waiting for the disk")
+	for _, change := range []string{"synchronous_commit = off", "freshet.replicas = 1"} {
+		run(t, mover, "BEGIN; SELECT freshet.release('{1}'); SET LOCAL "+change)
+		if _, err := mover.Exec(t.Context(), "COMMIT"); err == nil {
+			t.Errorf("a release whose receipt was given committed after %s", change)
+		}
 	}
 	expect(t, primary, "SELECT epoch FROM freshet.shard", "1")
 }

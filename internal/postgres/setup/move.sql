@@ -137,6 +137,23 @@ RETURNS TABLE (prefix text, bucket integer, rows bigint, digest bigint) LANGUAGE
   SELECT prefix, bucket, rows, cached FROM freshet.digests(buckets, false)
 $$;
 
+-- A table keeps its test of buckets for as long as it has rows that are leaving. A write to those would be in no receipt, and be deleted with them.
+DO $$
+DECLARE
+  k freshet.keys;
+BEGIN
+  FOR k IN SELECT * FROM json_populate_recordset(NULL::freshet.keys, current_setting('freshet.was_confined')::json)
+    WHERE relation NOT IN (SELECT relation FROM freshet.keys WHERE prefix = ANY (freshet.confines())) AND freshet.checks_rows()
+      AND (freshet.closed() <> '{}' OR EXISTS (SELECT FROM freshet.ownership WHERE NOT owned))
+  LOOP
+    PERFORM freshet.refuse_strays(k, k.relation, freshet.open_buckets()) WHERE freshet.bucket_sql(k, 'value') IS NOT NULL;
+  END LOOP;
+EXCEPTION WHEN SQLSTATE 'FR003' THEN
+  RAISE '% has rows in buckets that are closed or released, and under this file they would take writes again; finish the move and delete them first, or use the file that the move began with', k.prefix
+    USING ERRCODE = 'object_not_in_prerequisite_state';
+END
+$$;
+
 -- Stops the application's writes to some buckets, once this transaction has committed. They are still read.
 CREATE OR REPLACE FUNCTION freshet.close(buckets integer[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

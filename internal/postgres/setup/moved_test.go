@@ -63,3 +63,28 @@ func TestNoBucketMovesWhileTwoNamesPutATablesRowsInDifferentOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestNoSetUpTakesATablesTriggersAwayInTheMiddleOfAMove(t *testing.T) {
+	t.Parallel()
+	spec, unconfined := specOf(2), specOf(2)
+	primary := start(t, spec, 0)
+	spec.Tables = append(spec.Tables, config.Table{Name: "fares"})
+	unconfined.Tables = append(unconfined.Tables, config.Table{Name: "fares", Interlock: config.InterlockOff})
+	pgtest.Exec(t, primary, "CREATE TABLE fares (id bigint PRIMARY KEY); INSERT INTO fares VALUES (0), (2);"+setup.SQL(spec, 0, pgshard.TierRole))
+	for _, step := range []string{"close", "release"} {
+		pgtest.Exec(t, primary, "SELECT freshet."+step+"('{0}')")
+		for _, other := range []config.Spec{specOf(2), unconfined} {
+			expectError(t, primary, setup.SQL(other, 0, pgshard.TierRole), "finish the move")
+		}
+		expectError(t, primary, "DELETE FROM fares", "FR003")
+	}
+	pgtest.Exec(t, primary, asMover+"DELETE FROM fares WHERE id = 0")
+	pgtest.Exec(t, primary, setup.SQL(specOf(2), 0, pgshard.TierRole))
+}
+
+func TestTheSetUpOfAFileWithOneShardOpensNoBucketThatWasAlwaysAnothers(t *testing.T) {
+	t.Parallel()
+	alone := specOf(1)
+	alone.Routing.InitialShards = 2
+	expectError(t, start(t, specOf(2), 0), setup.SQL(alone, 0, pgshard.TierRole), "the file has only one shard")
+}

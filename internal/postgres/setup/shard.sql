@@ -30,6 +30,7 @@ BEGIN
     EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', hidden);
   END LOOP;
 
+  PERFORM set_config('freshet.was_confined', coalesce(json_agg(k)::text, '[]'), true) FROM freshet.keys k, freshet.shard s WHERE k.prefix || ':confined' = ANY (s.prefixes);
   DELETE FROM freshet.tables WHERE true;
   INSERT INTO freshet.tables SELECT * FROM jsonb_populate_recordset(NULL::freshet.tables, setup->'tables');
   marks := ARRAY(SELECT unnest(freshet.route_marks(k) || freshet.label_marks(k)) FROM freshet.keys k ORDER BY 1);
@@ -72,8 +73,8 @@ BEGIN
   ELSIF have.initial_shards <> want.initial_shards THEN
     RAISE 'the buckets were first spread over % shards, not %; set routing.initial_shards to %, so that added shards start with none',
       have.initial_shards, want.initial_shards, have.initial_shards;
-  ELSIF (setup->'shards')::integer = 1 AND (has_closed OR EXISTS (SELECT FROM freshet.ownership WHERE NOT owned)) THEN
-    RAISE 'the file has only one shard, but this one has closed or released buckets, which would take writes again; use the file that has all shards'
+  ELSIF (setup->'shards')::integer = 1 AND (has_closed OR (SELECT count(*) FROM freshet.ownership WHERE owned) < have.buckets) THEN
+    RAISE 'the file has only one shard, but this one lacks or has closed some buckets, and would take writes to them; use the file that has all shards'
       USING HINT = 'To go back to one shard, first move every bucket here, or abandon its move.';
   ELSIF (have.format, have.quorum, have.prefixes) <> (want.format, want.quorum, want.prefixes) THEN
     UPDATE freshet.shard SET format = want.format, quorum = want.quorum, prefixes = want.prefixes WHERE id = want.id;
