@@ -188,7 +188,9 @@ func (gd *Guard) partnersShare() int { return 1 - min(gd.config.Rank, 1) }
 func (gd *Guard) stepShare(now clock.Instant, s *share) {
 	right, held := gd.rightByLocks(now, s)
 	named, hasNamed := gd.rightByRecord(now, s)
-	if s.byRecord = hasNamed && !right.settled(now); s.byRecord && now < named.until {
+	if len(gd.config.Spec.Members) == 1 {
+		right, s.byRecord = gd.rightBehindAddress(now, right)
+	} else if s.byRecord = hasNamed && !right.settled(now); s.byRecord && now < named.until {
 		if now >= right.until || named.since < right.since {
 			right = named
 		}

@@ -42,6 +42,8 @@ type Member struct {
 	reached origin.ServerTime
 	// addressAt is when a new connection last gave no sign that the address has left this server.
 	addressAt clock.Instant
+	// confirmedAt is when one last led to this very primary.
+	confirmedAt clock.Instant
 
 	descent    descent
 	supply     supply

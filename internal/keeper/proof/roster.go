@@ -88,6 +88,9 @@ func (r *roster) Reached(i int, dialed clock.Instant, primary origin.ServerTime)
 	if primary == 0 || primary == m.Booted {
 		m.addressAt = max(m.addressAt, dialed)
 	}
+	if primary == m.Booted {
+		m.confirmedAt = max(m.confirmedAt, dialed)
+	}
 }
 
 // Unreached records that a new connection to a member has failed, which is taken for no news.

@@ -1,0 +1,81 @@
+package keeper
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet/internal/config"
+	"github.com/freshet/freshet/internal/keeper/guard"
+	"github.com/freshet/freshet/internal/model/clock"
+	"github.com/freshet/freshet/internal/model/origin"
+)
+
+func (s *script) spends() bool { return s.guard.State().Budget.Rate > 0 }
+
+// newLone returns a keeper that has both shares of a lone member's limit.
+func newLone(t *testing.T) *script {
+	t.Helper()
+	s := newScript(config.AcksPrimary, "a")
+	s.samples[a].Interlock.Seal, s.samples[a].Locked = 5, origin.Locks{true, true}
+	if s.pass(3 * time.Second); !s.spends() {
+		t.Fatal("it does not spend")
+	}
+	return s
+}
+
+// tickUnreached lets a moment pass in which new connections find a standby, or fail.
+func (s *script) tickUnreached(failure error) {
+	if sent, ok := s.dials[a]; ok {
+		delete(s.dials, a)
+		s.Redialed(s.now, a, sent, 0, failure)
+	}
+	s.pass(10 * time.Millisecond)
+}
+
+func TestKeepersOnTwoServersBehindOneAddressNeverBothSpend(t *testing.T) {
+	for name, failure := range map[string]error{"dials find a standby": nil, "dials fail": errors.New("refused")} {
+		for _, standing := range []time.Duration{0, 2 * time.Second} {
+			t.Run(name+", which is promoted after "+standing.String(), func(t *testing.T) {
+				stayer, mover := newLone(t), newLone(t)
+				moved := &mover.samples[a]
+				moved.Primary, moved.Started, moved.Booted = false, 9, 9
+				mover.ProbeFailed(mover.now, a, errors.New("reset"))
+				mover.probed[a] = false
+				var lastSpent clock.Instant
+				for elapsed := time.Duration(0); elapsed < 6*time.Second; elapsed += 10 * time.Millisecond {
+					if elapsed == standing {
+						mover.promote(a)
+					}
+					mover.pass(10 * time.Millisecond)
+					stayer.etcdDown = !mover.config.Record.Equal(stayer.config.Record) // The news never reaches it.
+					if stayer.tickUnreached(failure); stayer.spends() {
+						lastSpent = stayer.now
+					}
+					if mover.spends() && mover.now.Sub(lastSpent) < guard.PermitLife {
+						t.Fatalf("both spend %v after the address moved", elapsed)
+					}
+				}
+				if !mover.spends() {
+					t.Error("nobody spends on the new primary")
+				}
+			})
+		}
+	}
+}
+
+func TestALoneMembersFillsNeedEitherNewConnectionsOrEtcd(t *testing.T) {
+	s := newLone(t)
+	s.etcdDown = true
+	for range 300 {
+		if s.pass(10 * time.Millisecond); !s.spends() {
+			t.Fatal("an outage of etcd stops the fills")
+		}
+	}
+	s.etcdDown = false
+	for range 300 {
+		if s.tickUnreached(errors.New("too many connections")); !s.spends() {
+			t.Fatal("failing connections stop the fills")
+		}
+	}
+}

@@ -1,0 +1,22 @@
+package proof
+
+import "github.com/freshet/freshet/internal/model/clock"
+
+// Address is what shows that a shard's only address stands for the server which answers this keeper.
+type Address struct {
+	// The server first answered at Heard, and a connection that was made at Dialed led to it.
+	Heard, Dialed clock.Instant
+	// The keeper has had a believed record of its history since Named, and a read that left at Read confirmed that. Both are zero without one.
+	Named, Read clock.Instant
+}
+
+// Address reports false if that server is a standby, or the record names another history.
+func (l *Leadership) Address() (Address, bool) {
+	m := &l.members[0]
+	address := Address{Heard: m.firstHeard, Dialed: max(m.firstAsked, m.confirmedAt)}
+	if !l.record.Believed() {
+		return address, m.Primary
+	}
+	address.Named, address.Read = l.record.namedAt, l.record.readAt
+	return address, m.leads(l.record.History)
+}
