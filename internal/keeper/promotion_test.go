@@ -24,7 +24,7 @@ func TestAStreamOutlivesThePromotionOfItsSource(t *testing.T) {
 }
 
 // The keeper never hears it as a replica, and the named one's last answer is still recent.
-func TestAFormerPrimaryThatIsPromotedAnewIsNotPassedOver(t *testing.T) {
+func TestAFormerPrimaryThatIsPromotedAnewWaitsForTheOperatorsWord(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
 	s.failOver(t)
 	s.silent[b], s.silent[c] = true, true
@@ -33,5 +33,40 @@ func TestAFormerPrimaryThatIsPromotedAnewIsNotPassedOver(t *testing.T) {
 	s.samples[a].Started++
 	s.promote(a)
 	s.pass(3 * time.Second)
+	s.wantAdmitted(t, -1)
+	s.store(s.config.Record.Order(s.server(a)))
+	s.pass(time.Second)
 	s.wantAdmitted(t, a)
+}
+
+func TestAMarkOnThePrimaryAdmitsNoServerThatNeverFollowedIt(t *testing.T) {
+	for name, silent := range map[string]bool{"a replica still follows it": false, "its replica is silent too": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSealed(t, config.AcksPrimary)
+			s.failOver(t)
+			s.samples[c].Receiver = 7
+			s.samples[a].Primary, s.samples[a].Started, s.silent[a] = false, 9, false
+			s.pass(time.Second)
+			s.silent[b], s.silent[c] = true, silent
+			s.markOut(b, true)
+			s.promote(a)
+			s.passProving(t, false)
+			s.wantAdmitted(t, -1)
+		})
+	}
+}
+
+// The keeper's list lacks a, which has restarted and promoted itself with b's timeline and fork. It is a that c follows.
+func TestAnUnadmittedServerProvesNothingThoughAReplicaHasItsHistory(t *testing.T) {
+	s := newScript(config.AcksPrimary, "b", "c")
+	s.config.Record, s.etcdDown = newSealed(t, config.AcksPrimary).config.Record, true
+	twin, replica := &s.samples[0], &s.samples[1]
+	twin.Primary, twin.Interlock.Seal, replica.Interlock.Seal = false, 5, 5
+	s.restartKeeper()
+	s.pass(time.Second)
+	s.promote(0)
+	replica.History, replica.Receiver = twin.History, 7
+	if s.pass(3 * time.Second); s.ledger.Newest().At != 0 {
+		t.Errorf("it has the proof %+v", s.ledger.Newest())
+	}
 }

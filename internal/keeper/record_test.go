@@ -205,12 +205,17 @@ func TestOnlyOneOfTwoPromotionsToOneTimelineIsAdmitted(t *testing.T) {
 	s.passProving(t, true)
 }
 
-func TestAReplicaThatMissedAFailoverMayBePromotedOnceThePrimaryIsLostToo(t *testing.T) {
+func TestAReplicaThatMissedAFailoverTakesOverFromASilentPrimaryOnlyByTheOperatorsWord(t *testing.T) {
 	s := newSealed(t, config.AcksPrimary)
 	s.failOver(t)
 	s.samples[c].History, s.silent[b] = s.samples[a].History, true
 	s.pass(time.Second)
 	s.promote(c)
+	if s.passProving(t, false); !strings.Contains(s.problem(s.now), "freshet promoted 0 c") {
+		t.Errorf("the problem is %q", s.problem(s.now))
+	}
+	s.wantAdmitted(t, -1)
+	s.store(s.config.Record.Order(s.server(c)))
 	s.passProving(t, true)
 	s.wantAdmitted(t, c)
 }

@@ -15,28 +15,20 @@ To exempt only commits from before the freeze would still miss them when the ope
 **What is left** is the time before a keeper hears A. Take two histories that agree up to step 1. In the first A is dead. In the second it acknowledges a write, and its packets to the keeper are late.
 The keeper gets the same from every server and from etcd in both, so it does the same. It must serve B's rows in the first, or no failover would end without an operator. So it serves them in the second.
 
-## A promotion beside a silent primary
+## A promotion beside a silent primary (fixed)
 1. A is promoted, and crashes before its first write. B is promoted at the same position, named, and takes writes.
 2. B goes out of every node's reach (17130681), or is taken off the list (17083162).
 3. A restarts and promotes itself again. Its disk has no admission, so it holds its writes. The third member follows A.
 4. The keepers name A. B's writes are missing from reads, and their sessions get `LOST`.
 
-Take a second history, in which B dies at step 2 and the operator promotes A. Every answer is the same, and the manual promises that this failover needs no command. So A is named in both.
-To refuse twins would not close it: with any other fork, A is an ordinary failover to a late replica.
+This was first made an assumption, since a history in which B dies and the operator promotes A gives the same answers. The simulator took the keepers' choice for the truth.
+But to refuse is right in both. A server that does not continue the record's log now waits for `freshet promoted`: see [D203](D203.md). The simulator's allowance is gone.
 
-The manual spoke of an old primary's writes, and did not say that a promotion which nobody meant can depose one. Now it does.
-127bfb3 assumed that every primary is listed, which 17083162 breaks. It would have refused the reads of 17130681, as it did after every such failover until the operator ran a command.
-
-**A neighbouring history was a bug.** If the third member follows *B*, the keepers can see that, and they named A all the same. Now a promotion that does not continue the record's history waits
-while a replica in service streams that history from another server. If B is only frozen, that lasts until the replica is repointed or times out, or `freshet promoted` is run.
-
-## What would close both
+## What would close the first
 A primary could stop taking writes when no keeper has reached it for 2 s. Every write would then depend on the cache, which the interlock promises that it does not.
 
 ## Tests
-`silence_test.go` has each history. Without the fixes, two of its tests fail. `silence.go` has the model's two allowances:
+`silence_test.go` has each history. Without the fixes, two of its tests fail. `silence.go` has the model's one allowance:
+a reinstated primary's writes are owed from the instant at which each keeper has had one answer from it. After `freshet promoted` they are owed at once.
 
-- A reinstated primary's writes are owed from the instant at which each keeper has had one answer from it. After `freshet promoted` they are owed at once.
-- A naming counts as a failover if that member was promoted after the primary and awaits admission, and for a second the keeper has had no answer from the primary or from a replica of it. Any other naming is judged as before.
-
-`TestAReinstatedPrimaryThatIsNeitherHeardNorAnnouncedPassesForDead` goes without the first, and is expected to fail.
+`TestAReinstatedPrimaryThatIsNeitherHeardNorAnnouncedPassesForDead` goes without it, and is expected to fail.

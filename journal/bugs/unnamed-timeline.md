@@ -1,4 +1,4 @@
-# unnamed-timeline: A read on a timeline that was never admitted is reported lost (partly open)
+# unnamed-timeline: A read on a timeline that was never admitted is reported lost
 
 ## Found by
 The simulator: seed 8200038 of `TestRandomFaultsWhileTablesAreDropped` at 2e363cd.
@@ -24,9 +24,9 @@ At first writers were spared too. But no feed shows a write to a table that is n
 
 Over 6,000 new simulator seeds, from 30,000,000, with 53,481 answers of `LOST`, the rule spared 23 positions, all of readers. The checker found no missing `LOST`.
 
-## Still open
-A token past all that any feed reached, as when the read was a fill while the streams were down. **This is no impossibility.** The server that gave the row could also have said that no transaction had ended since the fork, and
-the token could then name the fork. That was not built. Without it, nodes have seen the same as if the row came from a prepared transaction that B committed, and then `LOST` is owed.
+## The second fix
+That left a token past all that any feed had reached, as when the read was a fill while the streams were down. The first of the rejected options was then taken for [old-list-twin](old-list-twin.md), at its cost.
+No session now reads on a history that the record has not named, unless its primary takes writes.
 
 ## Test
-`TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss` failed without the fix. Its case with no stream is expected to fail. `TestTheFateOfAWritersToken` has the losses that must still be reported.
+`TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss` failed before the first fix, and its case with no stream before the second. `TestTheFateOfAWritersToken` has the losses that must still be reported.

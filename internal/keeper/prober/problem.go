@@ -21,7 +21,7 @@ func (pr *Prober) remedy(member int) string {
 		return "" // The keeper has just started.
 	}
 	if pr.ledger.Leadership.LeadsOnRecord(member) {
-		return pr.promotionRemedy()
+		return pr.promotionRemedy(member)
 	}
 	last := !slices.ContainsFunc(members, func(m config.Member) bool { return !m.Out && m.Name != members[member].Name })
 	if last || pr.ledger.Durability.Quorum() && !pr.ledger.Marked() && !pr.ledger.Leadership.Announced(member) || pr.ledger.Leadership.IsPrimary(member) {
@@ -38,10 +38,10 @@ func (pr *Prober) remedy(member int) string {
 }
 
 // promotionRemedy is for a silent primary. It names the command that admits a promoted member, if just one awaits that.
-func (pr *Prober) promotionRemedy() string {
+func (pr *Prober) promotionRemedy(silent int) string {
 	var waiting []string
 	for i, member := range pr.config.Spec.Members {
-		if !member.Out && pr.members[i].err == nil && pr.ledger.Member(i).Interlock.Closed {
+		if i != silent && !member.Out && pr.members[i].err == nil && pr.ledger.Member(i).Interlock.Closed {
 			waiting = append(waiting, member.Name)
 		}
 	}

@@ -166,7 +166,8 @@ func (c *Continuity) verify(m, primary *Member) (ahead bool) {
 	before := func(s sighting) bool { return s.at != 0 && s.at <= primary.Sent }
 	sameHistory := m.History.Equal(c.leadership.history)
 	atRest := sameHistory && !m.Backlog && m.Replayed == m.Held && primary.EndsAt(m.Held) && c.movedAt <= m.firstHeard
-	mayFollowTwin := d.unseen && c.mayHaveTwin(m)
+	// One that follows nobody may itself have been a twin, and have committed what the primary still has as prepared.
+	mayFollowTwin := d.unseen && c.mayHaveTwin(m) || m.Receiver == 0 && primary.Promotion.Inherits
 	switch {
 	case before(d.base) && !primary.Explains(d.base.lsn):
 		*d = descent{}

@@ -10,7 +10,10 @@ import (
 
 // UnseenPrimaryProblem explains that a replica has left the record's history for that of a server which no member is. It is empty otherwise.
 func (l *Leadership) UnseenPrimaryProblem() string {
-	if !l.history.Descends(l.record.History) || l.Primary() >= 0 {
+	awaits := func(i int) bool {
+		return l.Unadmitted(i) && l.members[i].leads(l.history) && l.members[i].silentSince == 0
+	}
+	if !l.history.Descends(l.record.History) || l.Primary() >= 0 || l.count(awaits) > 0 {
 		return ""
 	}
 	for i, member := range l.shard.Members {

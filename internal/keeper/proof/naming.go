@@ -135,22 +135,28 @@ func (n namer) passOverLosers(next protocol.Record, named *Member) protocol.Reco
 	return next
 }
 
-// supplants reports whether a primary of any history is to be named, because the named member no longer leads.
+// supplants reports whether a primary is to be named because the named member no longer leads. Silence does not show that,
+// so it lets in only one that continues the record's log:
+//
+//  1. A is promoted, and crashes before its first write. B is promoted at the same position, and is named.
+//  2. The keepers lose B, which goes on taking writes.
+//  3. A restarts and promotes itself again. To admit it would give the shard two writers.
 func (n namer) supplants(i int) bool {
 	r, m := &n.Leadership.record, &n.members[i]
-	listed := n.listed(r.Server)
-	promoted := n.Leadership.awaitsNaming(i) && !n.Leadership.hasLost(i)
-	if listed < 0 && promoted {
-		return !n.namedIsFollowed(i)
-	} else if listed < 0 {
-		// The server may have a new address, or the shard another database system.
+	listed, contends := n.listed(r.Server), !n.Leadership.hasLost(i)
+	// A replica that was started as a primary has the named one's admission in its log, and a twin has none.
+	continues := m.History.Descends(r.History) || m.History.Equal(r.History) && m.Interlock.Lapsed
+	promoted := contends && continues && n.Leadership.awaitsNaming(i)
+	// The operator has left no other member in service, or has given the shard another database system.
+	chosen := contends && (n.Solo() || m.History.System != r.History.System)
+	if listed < 0 && !n.Leadership.awaitsNaming(i) {
+		// The server may have a new address.
 		moved := m.History.Equal(r.History) || m.History.System != r.History.System
-		return moved && n.allCurrent() && !n.Leadership.hasLost(i) && !n.Leadership.Apart(i)
+		return moved && n.allCurrent() && contends && !n.Leadership.Apart(i)
+	} else if listed < 0 || n.shard.Members[listed].Out {
+		return (promoted || chosen) && !n.namedIsFollowed(i)
 	}
 	switch named := &n.members[listed]; {
-	case n.shard.Members[listed].Out:
-		// It may be marked because a server that no keeper sees has taken its place.
-		return !n.Leadership.hasLost(i)
 	case n.gone(listed):
 		return promoted && !n.namedIsFollowed(i)
 	case !n.Leadership.current(listed) || !named.reachedSince(r.namedAt):

@@ -69,7 +69,10 @@ func (l *Leadership) NamedPrimary() int {
 
 // LeadsOnRecord reports whether the record names a member, and no other is seen to take writes.
 func (l *Leadership) LeadsOnRecord(i int) bool {
-	takesWrites := func(j int) bool { return j != i && l.members[j].Primary && !l.members[j].Interlock.Closed }
+	takesWrites := func(j int) bool {
+		m := &l.members[j]
+		return j != i && m.Primary && !m.Interlock.Closed && m.silentSince == 0
+	}
 	return i == l.named() && !l.record.Ordered && l.count(takesWrites) == 0
 }
 
@@ -126,15 +129,10 @@ func (l *Leadership) doubles(i int) bool {
 	return !r.Doubted && !r.Ordered || m.leads(r.History) && m.silentSince == 0 || m.Receiver == 0 && l.hasLost(i)
 }
 
-// Unadmitted reports whether a member has been promoted beside the named one, and takes no writes. It may never be
-// named, as when it was split off on purpose, so its history is not the shard's until then or until a replica follows it.
+// Unadmitted reports whether a member has been promoted beside the named one, and takes no writes. It may never be named, as when
+// it was split off on purpose, so it gives no proof or fill until then. A replica with its history shows nothing: it may follow a twin.
 func (l *Leadership) Unadmitted(i int) bool {
-	r, m := &l.record, &l.members[i]
-	if !m.Primary || !l.awaitsNaming(i) || r.History.System == 0 || l.servers[i] == r.Server {
-		return false
-	}
-	followed := m.History.Equal(l.history) && !l.history.Equal(r.History)
-	return !followed
+	return l.members[i].Primary && l.awaitsNaming(i) && l.record.History.System != 0 && l.servers[i] != l.record.Server
 }
 
 // awaitsNaming reports whether a member is a primary that takes no writes, and has taken none that the record does not know of.
@@ -210,12 +208,25 @@ func (l *Leadership) recordProblem() string {
 	if l.shard.Patroni != nil && !r.Believed() {
 		return cmp.Or(l.CompanyProblem(), unconfirmedProblem)
 	}
+	if l.awaitsRecord() && !flaw.On(flaw.Record) {
+		return fmt.Sprintf("no primary of timeline %d is on record yet; if this lasts, see that etcd answers, and run freshet promoted for the member that is the primary", l.history.Timeline)
+	}
 	if r.History.System == 0 || l.history.System == 0 || r.Allows(l.history) || flaw.On(flaw.Record) {
 		return ""
 	}
 	return fmt.Sprintf("the last primary on record is %s, on timeline %d, and timeline %d does not continue that; "+
 		"bring it back, or see that it has stopped and run freshet promoted for the member that is the primary"+MayHoldWrites,
 		l.describe(r.Server), r.History.Timeline, l.history.Timeline)
+}
+
+// awaitsRecord reports whether the history has gone past the record's, and no primary of it is seen to take writes.
+// It may be given up yet, and a session that had read on it would then be told of a loss.
+func (l *Leadership) awaitsRecord() bool {
+	if !l.record.Believed() || !l.history.Descends(l.record.History) {
+		return false
+	}
+	primary := l.Primary()
+	return l.record.Seal != 0 && (primary < 0 || l.members[primary].Interlock.Closed)
 }
 
 // No operator has said that a list from Patroni is whole. A believed record stands for that: see patroni.Confirm.

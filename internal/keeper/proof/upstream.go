@@ -42,11 +42,7 @@ func (n namer) mayFollowAnother(replica, primary int) bool {
 }
 
 // namedIsFollowed reports whether a replica takes the record's history from another server than a candidate that does not continue it.
-// The named primary is then alive, for all that its silence shows:
-//
-//  1. A is promoted, and crashes before its first write. B is promoted and named, and C follows it.
-//  2. The keepers lose B, which goes on taking writes.
-//  3. A restarts and promotes itself again. To admit it would give the shard two writers.
+// The named primary is then alive, for all that its silence shows.
 func (n namer) namedIsFollowed(candidate int) bool {
 	history, rival := n.Leadership.record.History, &n.members[candidate]
 	followsNamed := func(i int) bool {

@@ -201,7 +201,6 @@ func (r *runner) WriteRecord(next protocol.Record) {
 		if stored := w.entries[r.shard.Number]; stored.written != written || stored.settings != settings {
 			return errRaced
 		}
-		r.concedeTo(next)
 		w.putRecord(r.shard, next)
 		return nil
 	}, func(now clock.Instant, err error) {

@@ -81,8 +81,9 @@ func neverAdmitted(streams bool) Scenario {
 
 func TestAReadOnATimelineThatWasNeverAdmittedIsNoLoss(t *testing.T) {
 	t.Parallel()
-	if err := brokenBy(t, neverAdmitted(true), check.ReadYourWrites); err != nil {
-		t.Fatal(err)
+	for _, streams := range []bool{true, false} {
+		if err := brokenBy(t, neverAdmitted(streams), check.ReadYourWrites); err != nil {
+			t.Error(err)
+		}
 	}
-	t.Run("with no stream", func(t *testing.T) { expectBroken(t, "unnamed-timeline", neverAdmitted(false), check.ReadYourWrites) })
 }

@@ -17,10 +17,7 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		seed     uint64
 		breaks   check.Promise
 	}{
-		{"old-list-twin", Promotions, 17756271, check.StrictReads},
 		{"untraced-seeds", unseenRollback, 18127928, check.Answers},
-		{"untraced-seeds", behindOneAddress(), 18008399, check.OriginLimit},
-		{"unnamed-timeline", uneven, 17526210, check.ReadYourWrites},
 		{"false-lost", Promotions, 17754092, check.ReadYourWrites},
 	} {
 		t.Run(fmt.Sprint(bug.id, " ", bug.seed), func(t *testing.T) {

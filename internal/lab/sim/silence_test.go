@@ -79,8 +79,8 @@ func raiseHeldTwin(followed bool) Scenario {
 			w.disown(shard, 6*second)
 		}
 		w.pass(5500 * ms)
-		if named := w.entries[0].record.Server; followed && named != heir.Name {
-			w.checker.Failf(check.Interlock, "%s is admitted, though a replica follows %s", named, heir.Name)
+		if named := w.entries[0].record.Server; named != heir.Name {
+			w.checker.Failf(check.Interlock, "%s is admitted, though %s is the primary", named, heir.Name)
 		}
 	}}
 }
@@ -90,7 +90,7 @@ func TestATwinIsNotAdmittedWhileAReplicaFollowsTheSilentPrimary(t *testing.T) {
 	keepsPromises(t, raiseHeldTwin(true), 20)
 }
 
-func TestATwinsPromotionIsAFailoverIfNothingShowsThePrimary(t *testing.T) {
+func TestATwinIsNotAdmittedThoughNothingShowsThePrimary(t *testing.T) {
 	t.Parallel()
 	keepsPromises(t, raiseHeldTwin(false), 20)
 }

@@ -171,17 +171,3 @@ func (s *Shard) Notice() {
 	}
 	s.Unheard = nil
 }
-
-// PromotedAnew reports whether a member awaits its admission, after a promotion that came later than the primary's.
-func (m *Member) PromotedAnew() bool {
-	return m != m.shard.Primary && !m.beside && m.Closed() && m.promotedAt() > m.shard.Primary.promotedAt()
-}
-
-// FollowsPrimary reports whether a replica is connected to the shard's primary, and has reached its timeline.
-func (m *Member) FollowsPrimary() bool {
-	primary := m.shard.Primary
-	return m.upstream == primary && m.connected() && m.tip().history == primary.tip().history
-}
-
-// Concede makes a failover of a promotion that nobody meant, and reports whether it could. The primary runs on, deposed.
-func (s *Shard) Concede(m *Member) bool { return s.Reinstate(m) }
