@@ -345,3 +345,16 @@ func TestTheLargestOptionsMeanNoLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestStatsCountTheReadsThatFailAtOnce(t *testing.T) {
+	client := newCluster(t, 1).connect(freshet.Options{})
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, _ = client.Get(ended, "t:1")
+	_, _ = client.Get(t.Context(), strings.Repeat("t", 1<<16))
+	client.Close()
+	client.GetMany(t.Context(), []string{"t:1", "t:2"})
+	if stats := client.Stats(); stats.Reads != 4 || stats.Failed != 4 {
+		t.Errorf("got %+v", stats)
+	}
+}

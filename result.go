@@ -33,7 +33,8 @@ type Result struct {
 //
 // Beyond what encoding/json takes, a numeric fits a Go number, a date or timestamp fits a time.Time
 // (as UTC), and pgtype.Interval and the Null types of database/sql work. An integer that a float would round
-// is an error, as is an array of another length. Use json.RawMessage to keep a JSON column as it is.
+// is an error, as are a fraction that a float32 holds less well than a float64, and an array of another length.
+// Use json.RawMessage to keep a JSON column as it is.
 //
 // Only a []byte takes a bytea, and it takes no text. A row's bytes do not say which of the two a
 // string is, but a row from a read, and its Clone, carry their types. Bare bytes get those of every

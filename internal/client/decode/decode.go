@@ -12,6 +12,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"math/big"
 	"reflect"
 	"slices"
 	"strconv"
@@ -107,6 +109,8 @@ func (b builder) build(t reflect.Type) *decoder {
 		d.value, d.reads = leaf(decodeNumeric), column.Plain
 	case t == reflect.TypeFor[pgtype.Interval]():
 		d.value, d.reads = leaf(decodeInterval), column.Plain
+	case t == reflect.TypeFor[pgtype.Float4](), t == reflect.TypeFor[pgtype.Float8]():
+		d.value, d.reads = leaf(decodeFloat), column.Plain
 	case t == reflect.TypeFor[pgtype.Text]():
 		d.value, d.reads = leaf(decodeItself), column.Plain
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
@@ -118,6 +122,7 @@ func (b builder) build(t reflect.Type) *decoder {
 			d.preferDBTags(columns, newLayout(t, jsonNames, b.build))
 		}
 	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()), t == reflect.TypeFor[json.Number]():
+		d.value = decodeText
 	case t.PkgPath() == "database/sql" && strings.HasPrefix(t.Name(), "Null"):
 		inner, own := b.build(t.Field(0).Type), newLayout(t, jsonNames, b.build)
 		d.value = func(text []byte, of column.Type, v reflect.Value) error {
@@ -344,10 +349,24 @@ func decodeScalar(text []byte, v reflect.Value) error {
 	return nil
 }
 
-// rounds reports whether digits are an integer that n neither equals nor prints as.
+// rounds reports whether n neither equals a number nor prints as it. Only a fraction may take the nearest float64, unless that is zero.
 func rounds(digits string, n float64, bits int) bool {
-	integer := strings.TrimLeft(digits, "-0123456789") == ""
-	return integer && digits != strconv.FormatFloat(n, 'f', 0, 64) && digits != strconv.FormatFloat(n, 'f', -1, bits)
+	if mantissa, _, _ := strings.Cut(strings.ToLower(digits), "e"); n == 0 {
+		return strings.ContainsAny(mantissa, "123456789")
+	}
+	if bits == 64 && math.Abs(n) < 1<<53 || math.IsNaN(n) || math.IsInf(n, 0) {
+		return false
+	}
+	exact, readable := new(big.Rat).SetString(digits)
+	printed, _ := new(big.Rat).SetString(strconv.FormatFloat(n, 'g', -1, bits))
+	if !readable || exact.Cmp(printed) == 0 {
+		return !readable
+	}
+	if exact.IsInt() {
+		return exact.Cmp(new(big.Rat).SetFloat64(n)) != 0
+	}
+	nearest, _ := exact.Float64()
+	return nearest != n
 }
 
 // decodeTime takes a timestamptz, or a timestamp or a date, which it reads as UTC.
@@ -385,6 +404,20 @@ func scanJSON(text []byte, v reflect.Value) error {
 		return mismatch(text, v)
 	}
 	return v.Addr().Interface().(sql.Scanner).Scan(bytes.Clone(text))
+}
+
+// decodeText is for a type that reads a string as its own text, which the base64 of a bytea is not.
+func decodeText(text []byte, of column.Type, v reflect.Value) error {
+	if of.Kinds&column.Bytes == 0 {
+		return decodeJSON(text, v)
+	}
+	var raw []byte
+	if v.Kind() != reflect.Slice || v.Type().Elem() != reflect.TypeFor[byte]() {
+		return fmt.Errorf("a bytea does not fit %s; use []byte", v.Type())
+	}
+	err := decoderOf(reflect.TypeOf(raw)).decode(text, of, reflect.ValueOf(&raw).Elem())
+	v.SetBytes(raw)
+	return err
 }
 
 func decodeItself(text []byte, v reflect.Value) error {

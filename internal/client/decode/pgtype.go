@@ -21,6 +21,12 @@ func scanText(text []byte, v reflect.Value) error {
 	return nil
 }
 
+// decodeFloat is needed because the JSON methods of pgx's floats round what does not fit.
+func decodeFloat(text []byte, v reflect.Value) error {
+	v.FieldByName("Valid").SetBool(true)
+	return decodeScalar(text, v.Field(0))
+}
+
 var isoInterval = regexp.MustCompile(`^"P(?:(-?\d+)Y)?(?:(-?\d+)M)?(?:(-?\d+)D)?(?:T(?:(-?\d+)H)?(?:(-?\d+)M)?(?:(-?\d+(?:\.\d{1,6})?)S)?)?"$`)
 
 // decodeInterval is needed because rows have intervals as ISO 8601 does, which pgx cannot read.

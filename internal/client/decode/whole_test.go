@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/freshet/freshet/internal/client/decode"
+	"github.com/freshet/freshet/internal/model/column"
 )
 
 func TestARowMustHaveEveryFieldWhateverHoldsItsStruct(t *testing.T) {
@@ -82,5 +85,38 @@ func TestWrappedNullsAndTheTypesOfPgxAreFilled(t *testing.T) {
 		if err := asMeant([]byte(`{"a":`+text+`}`), new(struct{ A pgtype.Interval })); err == nil {
 			t.Errorf("%s was taken for an interval", text)
 		}
+	}
+}
+
+// secret can also be read from a file of settings.
+type secret []byte
+
+func (s *secret) UnmarshalText(text []byte) error {
+	*s = append(secret{}, text...)
+	return nil
+}
+
+func TestNoSpellingOrTypeLetsAValueChange(t *testing.T) {
+	for value, target := range map[string]any{
+		`"9007199254740993.00"`: new(struct{ A float64 }), `9.007199254740993e15`: new(struct{ A float64 }), `"1e-400"`: new(struct{ A float64 }),
+		`9007199254740993`: new(struct{ A pgtype.Float8 }), `16777217`: new(struct{ A pgtype.Float4 }),
+		`"1234567.89"`: new(struct{ A float32 }), `1e-60`: new(struct{ A float32 }),
+	} {
+		if err := asMeant([]byte(`{"a":`+value+`}`), target); err == nil {
+			t.Errorf("%s gave %+v", value, target)
+		}
+	}
+	type row struct {
+		Third, Zero float64
+		Tenth       float32
+		Fare        pgtype.Float8
+		Pin, Word   secret
+	}
+	var got row
+	of := column.Type{Kinds: column.Free, Members: map[string]column.Type{"pin": {Kinds: column.Bytes}, "word": {Kinds: column.Plain}}}
+	text := []byte(`{"third":"0.33333333333333333333","zero":"0.00","tenth":0.1,"fare":"12.50","pin":"YWJj","word":"YWJj"}`)
+	want := row{1.0 / 3, 0, 0.1, pgtype.Float8{Float64: 12.5, Valid: true}, secret("abc"), secret("YWJj")}
+	if err := decode.Typed(text, of, &got); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

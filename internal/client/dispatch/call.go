@@ -28,6 +28,8 @@ type query struct {
 	ctxDeadline bool
 	// blocks says that a goroutine waits for the read.
 	blocks bool
+	// repeated says that it has been counted before.
+	repeated bool
 }
 
 // call is a read in the dispatcher's care.

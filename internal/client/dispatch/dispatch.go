@@ -95,6 +95,9 @@ func readClock() instant { return time.Since(processStart) }
 
 // Dispatcher is safe for concurrent use.
 type Dispatcher struct {
+	// rejected counts the reads that failed before they could be counted under the lock.
+	rejected atomic.Uint64
+
 	options Options
 	inbox   inbox
 	wake    chan struct{}
@@ -220,7 +223,8 @@ func (d *Dispatcher) Close() {
 func (d *Dispatcher) Stats() Stats {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	stats := d.stats
+	stats, rejected := d.stats, d.rejected.Load()
+	stats.Reads, stats.Failed = stats.Reads+rejected, stats.Failed+rejected
 	for _, n := range d.nodes {
 		if n.main != nil {
 			stats.Nodes++

@@ -24,7 +24,9 @@ const (
 
 func (d *Dispatcher) admit(r *query, out *endings) {
 	c := d.newCall(r)
-	d.stats.Reads++
+	if !r.repeated {
+		d.stats.Reads++
+	}
 	d.waste.noteRead()
 	d.slowHedges.earn()
 	d.secondOpinions.earn()

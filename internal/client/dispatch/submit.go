@@ -131,13 +131,19 @@ func (d *Dispatcher) sift(r *query, keys []string, ended error) {
 		switch r.index, r.key = int32(index), key; {
 		case tooLong(key):
 			r.key = key[:32] + "..."
-			d.finish(r, nil, fmt.Errorf("%w: a key may have at most %d bytes", ErrInvalid, keyspace.MaxKeyBytes), false)
+			d.reject(r, fmt.Errorf("%w: a key may have at most %d bytes", ErrInvalid, keyspace.MaxKeyBytes))
 		case ended != nil:
-			d.finish(r, nil, ended, false)
+			d.reject(r, ended)
 		default:
 			d.enqueue(r, keys[index:index+1])
 		}
 	}
+}
+
+// reject ends a read that was never admitted.
+func (d *Dispatcher) reject(r *query, err error) {
+	d.rejected.Add(1)
+	d.finish(r, nil, err, false)
 }
 
 func tooLong(key string) bool { return len(key) > keyspace.MaxKeyBytes }
@@ -147,7 +153,7 @@ func (d *Dispatcher) enqueue(r *query, keys []string) {
 	switch err := d.inbox.push(r, keys, d.options.MaxReads); {
 	case err != nil:
 		for _, r.key = range keys {
-			d.finish(r, nil, err, false)
+			d.reject(r, err)
 			r.index++
 		}
 	case r.blocks:
@@ -160,9 +166,9 @@ func (d *Dispatcher) enqueue(r *query, keys []string) {
 
 // repeat starts a read again, with its session's present token and the time that it has left.
 func (d *Dispatcher) repeat(r query) {
-	r.token = r.Session.Begin()
+	r.token, r.repeated = r.Session.Begin(), true
 	if err := d.inbox.push(&r, []string{r.key}, d.options.MaxReads); err != nil {
-		d.finish(&r, nil, err, false)
+		d.reject(&r, err)
 	} else if d.due() {
 		d.bell.Ring()
 	}
