@@ -1,6 +1,7 @@
 package freshet_test
 
 import (
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"net/http/cookiejar"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -145,7 +147,7 @@ func TestACallerThatOnlyJoinsTokensIsAlwaysToldToDropThem(t *testing.T) {
 func TestACookieOutlastsAnAbsence(t *testing.T) {
 	response := httptest.NewRecorder()
 	new(freshet.Client).CookieMiddleware(adding(t, onShard1)).ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/", nil))
-	if cookies := response.Result().Cookies(); len(cookies) != 1 || cookies[0].MaxAge < 365*24*3600 {
+	if cookies := response.Result().Cookies(); !slices.ContainsFunc(cookies, func(c *http.Cookie) bool { return c.Value == onShard1 && c.MaxAge >= 365*24*3600 }) {
 		t.Errorf("got %v", cookies)
 	}
 }
@@ -164,7 +166,7 @@ func TestNoCookieIsLargerThanABrowserKeeps(t *testing.T) {
 		}
 	}
 	client.CookieMiddleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if kept := strings.Count(freshet.SessionFrom(r.Context()).Token(), "f1."); kept != len(parts) {
+		if kept := strings.Count(freshet.SessionFrom(r.Context()).Token(), ".3787152995."); kept != len(parts) {
 			t.Errorf("the next request has %d of %d parts", kept, len(parts))
 		}
 	})).ServeHTTP(httptest.NewRecorder(), next)
@@ -196,4 +198,37 @@ func TestOverlappingResponsesLeaveCookiesThatAProxyTakes(t *testing.T) {
 		broken = fmt.Errorf("the next request has %d bytes of cookies", size)
 	}
 	knownbug.Expect(t, "TI2", broken)
+}
+
+// A browser evicts cookies, the site's own too, once it has 180.
+func TestHundredsOfOverlappingReadsLeaveFewCookiesAndTheWrite(t *testing.T) {
+	const written = "f1.1.100001.3787152995.9da7000000000001"
+	jar, err := cookiejar.New(nil)
+	check(t, err)
+	request := httptest.NewRequest(http.MethodGet, "http://example.com/", nil)
+	respond := func(part string) {
+		response := httptest.NewRecorder()
+		new(freshet.Client).CookieMiddleware(adding(t, part)).ServeHTTP(response, request)
+		jar.SetCookies(request.URL, response.Result().Cookies())
+	}
+	respond(written)
+	// The read that saw the most is the first to be answered.
+	for moment := 500; moment > 0; moment-- {
+		respond(fmt.Sprintf("f1.0.100001.3787152994.9da7%012x", moment))
+	}
+	var values []string
+	for _, cookie := range jar.Cookies(request.URL) {
+		values = append(values, cookie.Value)
+	}
+	// A part of that shard has the next read wait for a new proof.
+	if len(values) > 40 || !slices.Contains(values, written) || !strings.Contains(strings.Join(values, ","), "f1.65535.") {
+		t.Errorf("the browser has %d cookies: %.300s", len(values), fmt.Sprint(values))
+	}
+	t.Run("and the highest position that was seen", func(t *testing.T) {
+		var broken error
+		if !slices.Contains(values, "f1.0.100001.3787152994.9da70000000001f4") {
+			broken = errors.New("its cookie was overwritten, so its loss would not be reported")
+		}
+		knownbug.Expect(t, "TI2", broken)
+	})
 }

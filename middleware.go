@@ -72,7 +72,7 @@ func (c *Client) middleware(next http.Handler, setsCookies bool) http.Handler {
 		if setsCookies {
 			stamped.cookies = session.takeCookies(r)
 			// A service behind a reverse proxy looks only at the header.
-			r, received = r.Clone(r.Context()), session.Token()
+			r, received = r.Clone(r.Context()), session.tokens().Carry().Text
 			r.Header.Set(TokenHeader, received)
 		}
 		stamped.received = session.carry(received)
@@ -132,7 +132,7 @@ func (s *Session) merge(request carried, response http.Header) error {
 		return err
 	}
 	if _, present := response[TokenHeader]; present && response.Get(replacesHeader) == digest(request.header) {
-		s.tokens().Advance(request.sent, []byte(next))
+		s.tokens().Return(request.sent, next)
 		return nil
 	}
 	return s.Add(next)
@@ -146,8 +146,8 @@ type tokenWriter struct {
 	// replaces is the token that the caller sent, and received the one that the handler got.
 	replaces string
 	received carried
-	// cookies are the names of those that the request had.
-	cookies              []string
+	// cookies are those that the request had.
+	cookies              map[string]string
 	setsCookies, stamped bool
 }
 
@@ -159,7 +159,7 @@ func (w *tokenWriter) stamp() {
 	header := w.Header()
 	// A malformed token covers no write, so nothing is lost with it.
 	_ = w.session.merge(w.received, header)
-	text := w.session.Token()
+	text := w.session.tokens().Carry().Text
 	if w.setsCookies {
 		w.replaceCookies(text)
 	}

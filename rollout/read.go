@@ -123,7 +123,7 @@ func (r read[Answer]) fallBack(ctx context.Context, s *session, failure error) (
 }
 
 func (r read[Answer]) serveFromQuery(ctx context.Context, s *session, parts []token.Part, movedBack bool) (Answer, error) {
-	ahead := movedBack || s.lately(token.FromCache) || slices.ContainsFunc(parts, s.recent)
+	ahead := movedBack || s.justLeftFreshet() || slices.ContainsFunc(parts, s.recent)
 	if len(parts) == 0 {
 		r.fromQuery.Add(1)
 		return r.queryFor(ctx, s, ahead)
@@ -148,10 +148,10 @@ func (r read[Answer]) serveFromQuery(ctx context.Context, s *session, parts []to
 
 // queryFor runs the query, and keeps the session from going back behind its answer. Ahead says that the replicas may be behind the session.
 func (r read[Answer]) queryFor(ctx context.Context, s *session, ahead bool) (Answer, error) {
-	server := &choice{primary: ahead}
+	server, caughtUp := &choice{primary: ahead}, !ahead && s.caughtUp()
 	answer, err := r.run(withChoice(ctx, server))
 	onReplica := !ahead && server.heeded.Load()
-	if onReplica && s.lately(token.FromPrimary) {
+	if onReplica && !caughtUp {
 		// Each answer of the primary can put the session ahead again. It goes back to the replicas once they have kept up with it for a while.
 		replicas, failure := fieldsOf(answer, err)
 		answer, err = r.run(withChoice(ctx, &choice{primary: true}))

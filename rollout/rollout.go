@@ -34,7 +34,7 @@ type Options struct {
 	// and after the query of one that has lately written or seen a change, even at a share of 0. So leave them out while you only compare.
 	Primaries []Primary
 	// MaxLag is the most that a query's answer can be behind the primary. A difference counts as wrong once it has lasted
-	// three times as long. The default is 10 s. The least is 2 s, which suits queries of the primary. A session allows for an hour at most.
+	// three times as long. The default is 10 s. The least is 2 s, which suits queries of the primary. Cookies allow for an hour at most.
 	MaxLag time.Duration
 	// Fallbacks is how many queries may start in a second, and how many may run at once, for reads that Freshet has failed.
 	// Every Rollout of every process has that many. The default is 10, and a negative number allows none.

@@ -280,3 +280,20 @@ func TestASessionStaysOnThePrimaryOnlyWhileThatShowsMoreThanTheReplica(t *testin
 		t.Errorf("while they agree, its note was renewed: %q", next)
 	}
 }
+
+func TestNoClockSendsASessionToAReplicaEarly(t *testing.T) {
+	const lag = 2 * time.Second
+	_, r := start(t, rollout.Options{MaxLag: lag})
+	// The process that it has just read Freshet in is a day behind.
+	var session token.Session
+	session.Note(0, token.FromCache, time.Now().Add(-24*time.Hour))
+	began, held := time.Now(), session.Text()
+	got, next := status(t, r, held, server)
+	for ; got != "replica" && time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		got, next = status(t, r, held, server)
+	}
+	_, other := start(t, rollout.Options{MaxLag: lag})
+	if elsewhere, _ := status(t, other, next, server); time.Since(began) < lag || elsewhere != "replica" {
+		t.Errorf("it read the %s after %v, and then in another process the %s", got, time.Since(began), elsewhere)
+	}
+}

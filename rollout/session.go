@@ -21,6 +21,7 @@ type session struct {
 	held   token.Sent
 	store  keyspace.Badge
 	notes  token.Notes
+	mark   []byte
 }
 
 // sessionOf returns nil if the read has no session, or the Rollout can only compare.
@@ -30,7 +31,9 @@ func (r *Rollout) sessionOf(ctx context.Context) *session {
 		return nil
 	}
 	tokens, store := token.SessionFrom(ctx), r.primaries.store(ctx)
-	return &session{r, user.On(r.client), tokens, tokens.Begin(), store, tokens.Notes(store)}
+	s := &session{Rollout: r, reader: user.On(r.client), tokens: tokens, held: tokens.Begin(), store: store}
+	s.notes, s.mark = tokens.Notes(store)
+	return s
 }
 
 // note records what answers the read. It is the latest note, even if another process's clock is ahead.
@@ -44,12 +47,24 @@ func (s *session) note(from token.Source) {
 	s.tokens.Note(s.store, from, at)
 }
 
-// clockSkew is how far the clocks of an application's processes may be apart.
-const clockSkew = 10 * time.Second
+// justLeftFreshet is a guess by the clocks of two processes. If it is wrong, a query runs twice or needlessly on the primary.
+func (s *session) justLeftFreshet() bool {
+	return time.Since(s.notes[token.FromCache]).Abs() <= s.share.lag
+}
 
-// lately reports whether a replica may still lack what a source has shown the session.
-func (s *session) lately(from token.Source) bool {
-	return time.Since(s.notes[from]) <= s.share.lag+clockSkew
+// caughtUp reports whether the replicas are known to have all that Freshet and the primary have shown the session.
+// They do once some process has known of its notes for as long as they can lag.
+func (s *session) caughtUp() bool {
+	newest := slices.MaxFunc(s.notes[:token.FromReplica], time.Time.Compare)
+	if newest.Equal(s.notes[token.CaughtUp]) {
+		return true
+	}
+	// A note is made before its read, which may take the bound.
+	if time.Since(s.primaries.sightings.first(s.mark)) <= s.share.lag+bound {
+		return false
+	}
+	s.tokens.Note(s.store, token.CaughtUp, newest)
+	return true
 }
 
 // recent reports whether a replica may still lack what a part stands for.

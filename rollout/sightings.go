@@ -23,8 +23,15 @@ func (s *sightings) first(seen []byte) time.Time {
 	if first, known := s.times[digest]; known {
 		return first
 	}
-	if s.times == nil || len(s.times) == maxSightings {
+	if s.times == nil {
 		s.times = map[uint64]time.Time{}
+	}
+	// To forget all at once could leave a busy process with none that is old enough to count.
+	for other := range s.times {
+		if len(s.times) < maxSightings {
+			break
+		}
+		delete(s.times, other)
 	}
 	s.times[digest] = time.Now()
 	return s.times[digest]

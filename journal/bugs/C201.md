@@ -15,10 +15,10 @@ The token now has notes of when Freshet, a primary and a replica last answered, 
 A time limit alone would only move the step back to its end, since each answer of the primary puts the session ahead again. To renew the note at each would keep every active user on the primary.
 So the query then runs for both servers, and only a difference renews the note.
 
-Notes hold the time of day. To date them by when each process first saw them needs no clock, but a user who meets a new process at each request would never leave the primary.
+At first a note ended by its time of day, which assumed that processes' clocks agree. Now a process must itself have known the note for `MaxLag`, and then says so in the token for the others.
 
 ## Cost
-More queries on primaries, some run twice, and about 50 bytes of token for each note, for an hour. Processes' clocks must be within 10 s. A client in another language passes notes on to nodes, which takes its hits off their quickest path.
+More queries on primaries, some run twice, and up to four notes of 70 bytes for each store, which stay in the token. A client in another language passes notes on to nodes, which takes its hits off their quickest path.
 
 ## Test
-`TestSessionsKeepTheirPromisesThroughARandomRamp` and `TestASessionStaysOnThePrimaryOnlyWhileThatShowsMoreThanTheReplica`.
+`TestSessionsKeepTheirPromisesThroughARandomRamp`, `TestNoClockSendsASessionToAReplicaEarly` and `TestASessionStaysOnThePrimaryOnlyWhileThatShowsMoreThanTheReplica`.

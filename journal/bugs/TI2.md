@@ -1,4 +1,4 @@
-# TI2: the cookies of overlapping responses lock a browser out (open)
+# TI2: the cookies of overlapping responses lock a browser out (open for writes)
 
 ## Found by
 An independent tester (a model).
@@ -10,7 +10,10 @@ A page made 24 requests at once, each of which read live rows on 10 shards. The 
 Each response sets a cookie of a new name with its whole token, and nothing bounds their sum. Only the middleware removes them, and no request reaches it any more. Since TB8 they last 400 days.
 
 ## Fix
-None yet. These were thought through, and not built:
+[G301](G301.md) bounds the cookies of reads. Two things are left. Each overlapping write still takes a cookie, since only that can report its loss.
+And two overlapping reads share a name once in 32 times, so the loss of what only the first saw can go unreported. No set of names is both bounded and safe from that, since responses do not know of each other.
+
+These were thought through, and not built:
 
 - Naming a cookie by its content, or setting only what the request lacked. One response could then remove a position that another still relies on: the case in the comment of `token.Session`.
   And responses that saw different positions would still add up.
@@ -23,4 +26,4 @@ None yet. These were thought through, and not built:
 None.
 
 ## Test
-`TestOverlappingResponsesLeaveCookiesThatAProxyTakes`, which is expected to fail.
+`TestOverlappingResponsesLeaveCookiesThatAProxyTakes`, whose parts are those of writes, is expected to fail. So is the last step of G301's test.

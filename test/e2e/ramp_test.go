@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/lab/knownbug"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgshard"
 	"github.com/freshet/freshet/internal/lab/sandbox/pgtest"
 	"github.com/freshet/freshet/rollout"
@@ -253,4 +254,26 @@ func TestSessionsKeepTheirPromisesThroughARandomRamp(t *testing.T) {
 	if t.Log(outcomes); len(outcomes) != 5 {
 		t.Error("the run lacks writes, losses or one of the three sources")
 	}
+}
+
+func TestASessionThatSawALostWriteOnlyByItsQueryIsTold(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, async.with(busySchema, busyTables))
+	s, ctx := c.shards[0], freshet.WithSession(t.Context(), c.client.NewSession())
+	read := func() (*busyTrip, error) {
+		app := applicationOn(t, s.Primary())
+		return rollout.Get(ctx, app.process(t, c.client, rollout.Options{Share: rollout.Ready}), "trips:1:1", app.row(busyRow))
+	}
+	heal := s.cutOff()
+	s.exec("UPDATE trips SET rev = 2 WHERE id = 1")
+	seen, err := read()
+	check(t, complain(err == nil && seen.Rev == 2, "got %v, %v", seen, err))
+	s.Primary().Kill()
+	heal()
+	check(t, s.Promote(t.Context(), s.Members[1]))
+	var broken error
+	if trip, err := read(); err == nil && trip.Rev < seen.Rev {
+		broken = errors.New("the session got the older row with no error")
+	}
+	knownbug.Expect(t, "query-only-loss", broken)
 }

@@ -22,12 +22,15 @@ func AfterDirectRead(held string, now time.Time) string {
 	lsn := wal.LSN(now.UnixNano() >> 3)
 	parts, _ := Parse(nil, []byte(held)) // A node refuses a token that cannot be read.
 	for _, part := range parts {
-		if part.Shard == noShard {
+		if part.OfDirectRead() {
 			lsn = max(lsn, part.Position.LSN+1)
 		}
 	}
 	return string(Append(nil, []Part{{Shard: noShard, Incarnation: IncarnationOf(0), Position: wal.Position{LSN: lsn}}}))
 }
+
+// OfDirectRead reports whether AfterDirectRead made a part.
+func (p *Part) OfDirectRead() bool { return p.Shard == noShard }
 
 // Seen reports whether a node made a part, for a row that had changed within the staleness bound, or whose change the primary did not show yet.
 func (p *Part) Seen() bool { return !p.Exact && !p.Open() }

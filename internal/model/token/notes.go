@@ -2,6 +2,7 @@ package token
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -13,12 +14,13 @@ import (
 // A note says when a session last had an answer from some source of one store. Package rollout goes by them.
 //
 // It travels as an open part of a shard and a badge that no store has, which every node and client passes on. Its incarnation
-// holds the store and the source, and its LSN the time in milliseconds, so merging keeps the latest. A Session sends none to nodes.
+// holds the store and the source, and its LSN the time in milliseconds, so merging keeps the latest. Its epoch is random.
+// A Session sends none to nodes.
 const (
 	noteShard, notePrefix = noShard - 1, prefix + "65534."
-	sourceBits            = 2
-	// NoteLife is how long a session keeps a note.
-	NoteLife = time.Hour
+	sourceBits            = 3
+	// ReportLife is how long a session keeps the note of a report. It keeps the others for good, so that no clock can end one early.
+	ReportLife = time.Hour
 )
 
 // Source is what answered a read.
@@ -29,45 +31,61 @@ const (
 	FromCache Source = iota
 	FromPrimary
 	FromReplica
+	// CaughtUp is no source. It has the time of the note that the replicas are known to have caught up with.
+	CaughtUp
 )
 
 // Notes has the time of each source's last answer, or zero.
-type Notes [1 << sourceBits]time.Time
+type Notes [CaughtUp + 1]time.Time
 
 // NoKey is a key of no table, as parts spell it.
 const NoKey = "LQ"
 
 // Notes returns those of a store, which is known by the badge of its first shard. The zero badge stands for any store.
-func (s *Session) Notes(store keyspace.Badge) (notes Notes) {
+// The mark is unique to the last answers from the cache and the primary.
+func (s *Session) Notes(store keyspace.Badge) (notes Notes, mark []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held == nil {
-		return notes
+		return notes, nil
 	}
 	for _, part := range s.held.notes {
-		of, last := keyspace.Badge(part.Incarnation>>sourceBits), &notes[part.Incarnation%(1<<sourceBits)]
-		if at := noteTime(part); (of == store || of == 0 || store == 0) && at.After(*last) {
-			*last = at
+		of, at := keyspace.Badge(part.Incarnation>>sourceBits), noteTime(part)
+		if part.source() >= reported || of != store && of != 0 && store != 0 {
+			continue
+		}
+		if at.After(notes[part.source()]) {
+			notes[part.source()] = at
+		}
+		if part.source() <= FromPrimary {
+			part.Key = nil
+			mark = part.appendTo(mark)
 		}
 	}
-	return notes
+	return notes, mark
 }
 
 // Note records an answer.
 func (s *Session) Note(store keyspace.Badge, from Source, at time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.holdings().addNotes(Part{
-		Shard: noteShard, Badge: keyspace.LeastBadge, Incarnation: IncarnationOf(0) | Incarnation(store)<<sourceBits | Incarnation(from),
-		Position: wal.Position{LSN: wal.LSN(at.UnixMilli())}, Key: []byte(NoKey),
-	})
+	s.holdings().addNotes(newNote(IncarnationOf(0)|Incarnation(store)<<sourceBits|Incarnation(from), at))
 }
+
+func newNote(name Incarnation, at time.Time) Part {
+	return Part{Shard: noteShard, Badge: keyspace.LeastBadge, Epoch: rand.N[keyspace.Epoch](1e13), Incarnation: name, Position: wal.Position{LSN: wal.LSN(at.UnixMilli())}, Key: []byte(NoKey)}
+}
+
+// IsNote reports whether a part is a note.
+func (p *Part) IsNote() bool { return p.Shard == noteShard }
+
+func (p *Part) source() Source { return Source(p.Incarnation % (1 << sourceBits)) }
 
 func noteTime(p Part) time.Time { return time.UnixMilli(int64(p.Position.LSN)) }
 
 // addNotes also drops those that have expired.
 func (h *holdings) addNotes(notes ...Part) {
-	h.notes = Compact(slices.DeleteFunc(append(h.notes, notes...), func(p Part) bool { return time.Since(noteTime(p)).Abs() > NoteLife }))
+	h.notes = Compact(slices.DeleteFunc(append(h.notes, notes...), func(p Part) bool { return isReport(p) && time.Since(noteTime(p)).Abs() > ReportLife }))
 }
 
 // takeNotes keeps a token's notes, and returns the rest of it.
@@ -79,8 +97,8 @@ func (h *holdings) takeNotes(text string) string {
 	if err != nil {
 		return text
 	}
-	h.addNotes(slices.DeleteFunc(slices.Clone(parts), func(p Part) bool { return p.Shard != noteShard })...)
-	return string(Append(nil, slices.DeleteFunc(parts, func(p Part) bool { return p.Shard == noteShard })))
+	h.addNotes(slices.DeleteFunc(slices.Clone(parts), func(p Part) bool { return !p.IsNote() })...)
+	return string(Append(nil, slices.DeleteFunc(parts, func(p Part) bool { return p.IsNote() })))
 }
 
 type sessionKey struct{}

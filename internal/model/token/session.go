@@ -61,15 +61,15 @@ type layer struct {
 func (s *Session) Text() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.whole()
+	return s.withNotes(isReport)
 }
 
-func (s *Session) whole() string {
+func (s *Session) withNotes(except func(Part) bool) string {
 	if s.held == nil || len(s.held.notes) == 0 {
 		return s.text()
 	}
 	s.held.addNotes()
-	return Merge(s.text(), string(Append(nil, s.held.notes)))
+	return Merge(s.text(), string(Append(nil, slices.DeleteFunc(slices.Clone(s.held.notes), except))))
 }
 
 func (s *Session) text() string {
@@ -92,7 +92,7 @@ func (s *Session) Carry() Sent {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reads++
-	return Sent{s.whole(), s.reads}
+	return Sent{s.withNotes(func(Part) bool { return false }), s.reads}
 }
 
 // Add makes the session cover another token. After an error it is as it was.
@@ -107,7 +107,18 @@ func (s *Session) Add(text string) error {
 		return ErrTooLong
 	}
 	s.hold(text)
+	s.held.openReported()
 	return nil
+}
+
+// Return takes the token with which another service answered one from Carry.
+func (s *Session) Return(sent Sent, next string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held != nil || next != "" {
+		s.replace(sent, next)
+		s.held.openReported()
+	}
 }
 
 // Advance takes the token that a read was answered with. It reports false if that has a part which another read has since
@@ -146,6 +157,7 @@ func (s *Session) Forget(sent Sent, next []byte) {
 			h.lost = lost
 		}
 		h.lostFrom = s.reads + 1
+		h.noteReported(sent.Text, next)
 		for i := range h.layers {
 			h.layers[i].text = without(h.layers[i].text, lost)
 		}
@@ -186,6 +198,10 @@ func (s *Session) hold(text string) {
 	default:
 		h.layers = append(h.layers, layer{text, from})
 	}
+	h.join()
+}
+
+func (h *holdings) join() {
 	h.joined = ""
 	for _, l := range h.layers {
 		h.joined = Merge(h.joined, l.text)

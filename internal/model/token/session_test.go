@@ -129,16 +129,16 @@ func BenchmarkSessionVisit(b *testing.B) {
 	}
 }
 
-func TestNotesReachOtherServicesButNoNodeAndExpire(t *testing.T) {
+func TestNotesReachOtherServicesButNoNode(t *testing.T) {
 	s, now := holding(t, at100), time.Now().Truncate(time.Millisecond)
 	s.Note(0x9000, token.FromPrimary, now)
-	s.Note(0x9000, token.FromCache, now.Add(-2*token.NoteLife))
 	sent := s.Begin()
 	if s.Advance(sent, nil); sent.Text != at100 {
 		t.Errorf("a node got %q", sent.Text)
 	}
 	resumed := holding(t, token.WithoutKeys(s.Carry().Text))
-	if own := resumed.Notes(0x9000); !own[token.FromPrimary].Equal(now) || !own[token.FromCache].IsZero() || resumed.Notes(0x9001) != (token.Notes{}) {
+	own, _ := resumed.Notes(0x9000)
+	if others, _ := resumed.Notes(0x9001); !own[token.FromPrimary].Equal(now) || !own[token.FromCache].IsZero() || others != (token.Notes{}) {
 		t.Errorf("%q has the notes %v", resumed.Text(), own)
 	}
 }

@@ -1,0 +1,67 @@
+package freshet_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/cookiejar"
+	"net/http/httputil"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/freshet/freshet"
+	"github.com/freshet/freshet/internal/cache"
+)
+
+func TestALossIsReportedOnceOverHTTP(t *testing.T) {
+	const written = "f1.1.100001.3787152995.9da7000000000001"
+	c := newCluster(t, 1)
+	c.nodes[0].behave(func(read *cache.Read, answer *cache.Answer) bool {
+		if held := string(read.Token); string(read.Key) == "t:lost" && strings.Contains(held, written) {
+			answer.Status, answer.Token = cache.Lost, []byte(strings.Trim(strings.ReplaceAll(held, written, ""), ","))
+		}
+		return true
+	})
+	client, polled, release := c.connect(freshet.Options{Timeout: time.Minute}), make(chan struct{}), make(chan struct{})
+	service := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch session := freshet.SessionFrom(r.Context()); r.URL.Path {
+		case "/write":
+			_ = session.Add(written)
+		case "/poll":
+			polled <- struct{}{}
+			<-release
+		case "/read":
+			_, err := session.Get(r.Context(), "t:lost")
+			_, _ = fmt.Fprint(w, errors.Is(err, freshet.ErrWriteLost))
+		}
+	})
+	proxy := httputil.NewSingleHostReverseProxy(serve(t, client.Middleware(service)))
+	gateway := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = freshet.SessionFrom(r.Context()).Get(r.Context(), "t:1")
+		proxy.ServeHTTP(w, r)
+	})
+	jar, err := cookiejar.New(nil)
+	check(t, err)
+	withTransport := func() *http.Client {
+		return &http.Client{Transport: &freshet.Transport{Session: new(freshet.Session)}}
+	}
+	for name, fetch := range map[string]func(string) func() string{
+		"with Transport":               fetchWith(t, withTransport(), serve(t, client.Middleware(service))),
+		"with cookies":                 fetchWith(t, &http.Client{Jar: jar}, serve(t, client.CookieMiddleware(service))),
+		"through a gateway that reads": fetchWith(t, withTransport(), serve(t, client.Middleware(gateway))),
+	} {
+		fetch("/write")()
+		var told []string
+		for range 3 {
+			poll := fetch("/poll")
+			<-polled
+			told = append(told, fetch("/read")())
+			release <- struct{}{}
+			poll()
+		}
+		if fmt.Sprint(told) != "[true false false]" {
+			t.Errorf("%s, three reads were told of the loss: %v", name, told)
+		}
+	}
+}
