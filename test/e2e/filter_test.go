@@ -77,6 +77,24 @@ func TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff(t *testing.T)
 	})
 }
 
+func TestARowFilterHidesNoWriteOfATransactionThatOutlastsTheDisabling(t *testing.T) {
+	t.Parallel()
+	c := preparePartitionedTrips(t)
+	s := c.shards[0]
+	migration := pgtest.Connect(t, s.Primary().DSN).PgConn()
+	filter, rest, _ := strings.Cut(writeBehindFilter, ";")
+	c.start(1)
+	c.warm("trips:1")
+	s.exec(disableTrigger)
+	check(t, migration.Exec(t.Context(), "BEGIN; "+filter).Close())
+	s.exec(enableTrigger)
+	time.Sleep(bound)
+	c.follows("trips:1", tripRow(1, 0))
+	check(t, migration.Exec(t.Context(), rest+"; COMMIT").Close())
+	time.Sleep(bound)
+	c.reads(c.client.Get, "trips:1", tripRow(1, 1))
+}
+
 func TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers(t *testing.T) {
 	t.Parallel()
 	knownbug.Assumed(t, "brief-filter", knownbug.ByChance(readAfterBriefFilter(t, skipTriggers, false)))

@@ -41,6 +41,32 @@ func TestAddedColumnsCostNoFill(t *testing.T) {
 	})
 }
 
+func TestAWiderKeyAndAColumnUnderAWhereCostNoFill(t *testing.T) {
+	t.Parallel()
+	c := deploy(t, solo.with(`CREATE TABLE trips (id varchar(5) PRIMARY KEY, rider int NOT NULL UNIQUE, status text); ALTER TABLE trips REPLICA IDENTITY FULL;
+		INSERT INTO trips SELECT n, n, 'live' FROM generate_series(1, 3) n`, "trips, {name: current, relation: trips, key: [rider], where: {status: live}}"))
+	s := c.shards[0]
+	for _, key := range []string{"trips:1", "current:1", "current:2"} {
+		c.warm(key)
+	}
+	s.exec("ALTER TABLE trips ALTER id TYPE varchar(9), ADD note text")
+	c.follows("trips:3", `{"id":"3","rider":3,"status":"live","note":null}`)
+	s.exec("UPDATE trips SET status = 'done' WHERE id = '2'")
+	time.Sleep(bound)
+
+	fills := func(s admin.Status) uint64 { return s.Shards[0].Fills }
+	before := c.total(fills)
+	for _, key := range []string{"trips:1", "current:1"} {
+		c.reads(c.client.Get, key, `{"id":"1","rider":1,"status":"live","note":null}`)
+	}
+	if took := c.total(fills) - before; took > 0 {
+		t.Errorf("2 unchanged rows took %d fills", took)
+	}
+	c.reads(c.client.Get, "current:2", "")
+	s.exec("UPDATE trips SET status = 'done' WHERE id = '1'")
+	c.follows("current:1", "")
+}
+
 func TestANewCachedTableCostsTheOthersNothing(t *testing.T) {
 	variants(t, bothSources, func(t *testing.T, l layout) {
 		c := deploy(t, l.with(tripsSchema+"CREATE TABLE riders (id int PRIMARY KEY); INSERT INTO riders VALUES (1)", ""))

@@ -6,6 +6,7 @@ import (
 	"github.com/freshet/freshet/internal/cache/fresh"
 	"github.com/freshet/freshet/internal/cache/memory"
 	"github.com/freshet/freshet/internal/model/keyspace"
+	"github.com/freshet/freshet/internal/model/list"
 	"github.com/freshet/freshet/internal/model/origin"
 	"github.com/freshet/freshet/internal/model/wal"
 )
@@ -53,6 +54,10 @@ func (s *Shard) Patch(key string, slot keyspace.Slot) {
 		return
 	}
 	was, row := ref.Meta(), slices.Clone(ref.Row())
+	var id []byte
+	if was.Sole {
+		id = slices.Clone(list.SoleRow(ref.Stored()).ID)
+	}
 	ref.Release()
 	cutoff := v.Raise(p.base)
 	if was.Absent || was.TooLarge || was.Generation >= p.steps[len(p.steps)-1].before || was.Generation < cutoff.Since || was.Lower < cutoff.Floor ||
@@ -67,7 +72,11 @@ func (s *Shard) Patch(key string, slot keyspace.Slot) {
 		}
 	}
 	row = append(row, '}')
-	if len(row) > origin.MaxRowBytes {
+	fits := len(row) <= origin.MaxRowBytes
+	if was.Sole {
+		row, fits = list.BuildSole(list.Row{ID: id, JSON: row})
+	}
+	if !fits {
 		return
 	}
 	meta := was

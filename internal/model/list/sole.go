@@ -31,6 +31,15 @@ func writeSole(buffer []byte, row Row) (sole []byte, fits bool) {
 	return append(append(sole, row.JSON...), row.ID...), true
 }
 
+// SoleRow is the reverse of BuildSole. The row points into its argument.
+func SoleRow(sole []byte) Row {
+	row := Row{JSON: JSON(sole)}
+	if len(row.JSON) > 0 {
+		row.ID = sole[HeaderBytes+len(row.JSON):]
+	}
+	return row
+}
+
 // Puts reports whether some edit puts a row. A sole row is then the same whatever it was before.
 func (e *Editor) Puts(edits []byte) bool {
 	defer e.forget()
@@ -40,10 +49,7 @@ func (e *Editor) Puts(edits []byte) bool {
 
 // applySole is Apply for a sole row.
 func (e *Editor) applySole(sole []byte) (edited []byte, known bool) {
-	row := Row{JSON: JSON(sole)}
-	if len(row.JSON) > 0 {
-		row.ID = sole[HeaderBytes+len(row.JSON):]
-	}
+	row := SoleRow(sole)
 	for _, edit := range e.edits {
 		if len(edit.JSON) > 0 || bytes.Equal(edit.ID, row.ID) || flaw.On(flaw.OtherHolder) {
 			row = edit

@@ -12,12 +12,19 @@ type Mark uint64
 type TableVersion struct {
 	// Shape covers which rows there are and what their keys are, and Publication whether they are streamed.
 	Shape, Publication Mark
+	// ShapeByFile is Shape with the file of the primary key's index in place of its constraint. A wider varchar changes only the constraint,
+	// and a REINDEX only the file, so the table is the same while either mark is. It is zero if that cannot be told.
+	ShapeByFile Mark `codec:"ignorable"`
 	// Index changes when a lookup may find rows that it did not before.
 	Index Mark
 	// Parts, which are sorted, may be added to without changing a row, as partitions and enum labels are.
 	Parts []Mark
 	// Columns are the cached ones, in order.
 	Columns []Column
+}
+
+func (v *TableVersion) hasShapeOf(old *TableVersion) bool {
+	return v.Shape == old.Shape || v.ShapeByFile != 0 && v.ShapeByFile == old.ShapeByFile
 }
 
 // Column is one version of a cached column.
@@ -52,7 +59,7 @@ func (t *Table) Outdates(old *Table) (Loss, string) {
 	switch {
 	case t.Problem != old.Problem:
 		return LosesEntries, "the table has become servable, or has stopped being so"
-	case t.Version.Shape != old.Version.Shape,
+	case !t.Version.hasShapeOf(&old.Version),
 		!slices.EqualFunc(columns[:kept], old.Version.Columns, func(a, b Column) bool { return a.Mark == b.Mark }),
 		slices.ContainsFunc(columns[kept:], func(c Column) bool { return c.Initial == "" }):
 		return LosesEntries, "the table was altered or rewritten"
@@ -60,7 +67,7 @@ func (t *Table) Outdates(old *Table) (Loss, string) {
 		return LosesEntries, "the table's place in the publication changed"
 	case slices.ContainsFunc(old.Version.Parts, missing):
 		return LosesEntries, "a partition or an enum label was changed or removed"
-	case len(columns) > kept && t.IsEdited():
+	case len(columns) > kept && t.IsList():
 		return LosesEntries, "a column was added"
 	case len(columns) > kept:
 		return LosesColumns, "a column was added, which each row gets at its next read"

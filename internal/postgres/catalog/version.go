@@ -27,6 +27,15 @@ func markNumbers(numbers ...uint64) origin.Mark {
 // version picks from the facts those that a table's cached rows depend on. It leaves out whatever
 // cannot change a value unless the table is also rewritten into a new file, such as a varchar's length.
 func (f *facts) version(t *table, tree []relationFact) origin.TableVersion {
+	v := f.marks(t, tree)
+	if root := tree[0]; root.Kind == ordinaryTable { // a wider varchar rebuilds the partitions' indexes
+		root.KeyOID = root.IndexFile
+		v.ShapeByFile = f.marks(t, []relationFact{root}).Shape
+	}
+	return v
+}
+
+func (f *facts) marks(t *table, tree []relationFact) origin.TableVersion {
 	v := origin.TableVersion{Shape: mark(t.keys, t.plan.Relation, t.plan.Whole)}
 	for i, r := range tree {
 		v.Index = markNumbers(uint64(v.Index), uint64(r.OID), uint64(r.IndexFile))

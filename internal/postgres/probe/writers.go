@@ -20,7 +20,10 @@ const lookInterval = 20 * time.Millisecond
 
 const (
 	// A virtual transaction id, unlike a process id, survives PREPARE TRANSACTION.
-	writersSQL = `SELECT relation, virtualtransaction FROM pg_locks WHERE mode = 'RowExclusiveLock' AND granted
+	// One that alters a publication counts as a writer of its tables, since it may have given one a filter that it will take away again.
+	writersSQL = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+SELECT relation, virtualtransaction FROM locks WHERE (mode = 'RowExclusiveLock' OR mode = 'ShareUpdateExclusiveLock'
+    AND virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE classid = 'pg_publication'::regclass))
   AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
 	oldestXIDSQL = "SELECT pg_snapshot_xmin(pg_current_snapshot())"
 )

@@ -10,7 +10,11 @@ import (
 	"github.com/freshet/freshet/internal/model/origin"
 )
 
-var errNoKey = errors.New("the stream did not carry a row's key")
+var (
+	errNoKey = errors.New("the stream did not carry a row's key")
+	// errUnfitKey leaves out the key, which must not get into the log.
+	errUnfitKey = errors.New("the stream carried a key that the table cannot have")
+)
 
 // change decodes an Insert, Update or Delete.
 func (d *decoder) change(kind byte, m *cursor) error {
@@ -54,13 +58,21 @@ func (d *decoder) change(kind byte, m *cursor) error {
 		if kind != kindDelete {
 			written, newErr = b.name(d.newRow, true)
 		}
-		if err := cmp.Or(oldErr, newErr); err != nil {
+		if err := cmp.Or(b.blame(oldErr), b.blame(newErr)); err != nil {
 			t.giveUp(b.table, err.Error())
 			continue
 		}
 		d.add(b, gone, written, nested || b.row == nil)
 	}
 	return nil
+}
+
+// blame returns an error of name, unless that only shows a guess to be wrong. No entry of the table has such a key.
+func (b *binding) blame(err error) error {
+	if b.guessed && errors.Is(err, errUnfitKey) {
+		return nil
+	}
+	return err
 }
 
 // add records the changes to the entries of a row's old and new key, either of which may be zero.
@@ -102,6 +114,8 @@ func (b *binding) name(row tuple, whole bool) (origin.Change, error) {
 			columns = append(columns, string(v.text))
 		case v.presence == omitted, v.presence == null && b.table.IsLookup() && (whole || flaw.On(flaw.MissingOld)):
 			return origin.Change{}, nil
+		case v.presence == null && whole:
+			return origin.Change{}, errUnfitKey
 		default:
 			return origin.Change{}, errNoKey
 		}
@@ -110,7 +124,7 @@ func (b *binding) name(row tuple, whole bool) (origin.Change, error) {
 	if errors.Is(err, keyspace.ErrKeyTooLong) {
 		return origin.Change{}, nil
 	} else if err != nil {
-		return origin.Change{}, errNoKey // the error would put the key in the log
+		return origin.Change{}, errUnfitKey
 	}
 	return origin.Change{Key: key, Slot: keyspace.SlotOf([]byte(key)), Bucket: bucket, Op: origin.Invalidate}, nil
 }

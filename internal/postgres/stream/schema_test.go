@@ -150,3 +150,14 @@ func TestACommitSaysWhetherItMayHaveAlteredATable(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrangersKeyDoesNotEmptyAPartitionedTable(t *testing.T) {
+	t.Parallel()
+	shard := shardtest.Start(t, pgtest.Options{})
+	shard.SetUp("CREATE TABLE trips (id bigint PRIMARY KEY) PARTITION BY RANGE (id)")
+	r := follow(t, shard, shard.Primary())
+	r.expect("CREATE TABLE devices (id uuid PRIMARY KEY); ALTER PUBLICATION freshet ADD TABLE devices")
+	r.expect("INSERT INTO devices VALUES (gen_random_uuid()); DELETE FROM devices")
+	r.expect("CREATE TABLE notes (id bigint); ALTER TABLE notes REPLICA IDENTITY FULL; ALTER PUBLICATION freshet ADD TABLE notes")
+	r.expect("INSERT INTO notes VALUES (NULL)")
+}
