@@ -72,7 +72,7 @@ func TestNodeThatLosesOnlyEtcdOrOnlyItsPeersStays(t *testing.T) {
 	w.silent.Store(c.self, true)
 	eventually(t, "b's liveness key lapses", func() bool { return !w.alive("b") })
 	time.Sleep(evictionTime)
-	if a.View() != before {
+	if a.View().Map != before.Map {
 		t.Errorf("the members became %s", members(a))
 	}
 }
@@ -86,7 +86,7 @@ func TestANodeThatHearsNobodyRemovesNobody(t *testing.T) {
 	r.leadTo("")
 	w.deaf.Store(deaf.self, true)
 	eventually(t, "b's liveness key lapses", func() bool { return !w.alive("b") })
-	if time.Sleep(evictionTime); a.View() != before {
+	if time.Sleep(evictionTime); a.View().Map != before.Map {
 		t.Errorf("the members became %s", members(a))
 	}
 }
