@@ -2,6 +2,7 @@ package setup_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -204,4 +205,23 @@ func TestImplicitCastsToTextStopNothing(t *testing.T) {
 	expectTokenOfKey(t, pgtest.Connect(t, m.DSN), "trips:0")
 	release(t, m, "{0}")
 	expect(t, m, isConfined+", freshet.seal() <> 0", "(t,t)")
+}
+
+func TestAnUpgradeReadsOnlyPartitionsThatNoEventTriggerWatched(t *testing.T) {
+	t.Parallel()
+	released, err := os.ReadFile("testdata/format4.sql")
+	shardtest.Must(t, err)
+	for _, watched := range []bool{true, false} {
+		m, script := pgtest.Start(t, pgtest.Options{}).Primary(), setup.SQL(specOf(2), 0, pgshard.TierRole)
+		pgtest.Exec(t, m, partitioned)
+		pgtest.Exec(t, m, string(released))
+		pgtest.Exec(t, m, asMover+"INSERT INTO trips VALUES (1)")
+		if watched {
+			pgtest.Exec(t, m, script)
+		} else {
+			pgtest.Exec(t, m, dropEventTriggers)
+			expectError(t, m, script, "has a row with id = 1")
+		}
+		expect(t, m, isConfined, fmt.Sprint(watched))
+	}
 }
