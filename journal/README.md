@@ -60,6 +60,7 @@ The open ones are the [known issues](../docs/known-issues.md).
 | [node-memory](node-memory.md) | How do thousands of connections share 300 MB? |
 | [keys](keys.md) | How are times, bytes and enums spelled in a key? |
 | [moves](moves.md) | How does a slip in a move, or a wrong routing, end in an error? |
+| [migrations](migrations.md) | How does a migration come to leave each cached table right, or fail? |
 | [publication](publication.md) | How does the set-up keep from breaking updates and subscribers? |
 | [membership](membership.md) | When is a node gone, given that etcd can fail too? |
 | [rollouts](rollouts.md) | Whose file is the cluster's, and what if etcd forgets or is shared? |

@@ -14,7 +14,7 @@ But a later migration could bring it about: on 18, `REPLICA IDENTITY FULL` and t
 | **An event trigger that takes the table out of the publication** | Chosen. Writes go on, and the cache refuses the table with the fix. |
 
 The same trigger publishes a table that takes a cached table's name. A migration that swaps a copy in by rename used to need a superuser afterwards.
-It acts only on the tables that a statement touched, whose locks that statement holds already, and turns any error of its own into a warning.
+It acts only on the tables that a statement touched, whose locks that statement holds already, and at first turned any error of its own into a warning. [That was a mistake](migrations.md).
 
 Partitions are published one by one, so a partition that is listed with a row filter hides writes, and leaves no trace once it is removed. The trigger undoes such
 a listing in the same transaction. `TestABriefRowFilterOnAPartitionHidesNoWrite` served a stale row without that.

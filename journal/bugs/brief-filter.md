@@ -45,11 +45,19 @@ so its entries also go if one transaction disables the trigger, hides a write an
 
 To drop the entries without refusing would leave the hole open for as long as the trigger is off. A set-up of an earlier format is not refused, since one by a plain role had neither guard, and must be served during the upgrade.
 
-By reading, one way is left beside `event_triggers = off`: a transaction adds the filter while the trigger is disabled, and writes only after it has been enabled. Nodes could wait for every open migration, as they do for writers.
-That was not built, since each new connection to a primary would then wait for them too.
+One more way was left: a transaction adds the filter while the trigger is disabled, and writes only after it has been enabled. To wait for every open migration had seemed too dear.
+But only one that holds a publication's lock matters, so probes now count that as an old writer of the tables that it has locked.
+
+`event_triggers = off` still hides writes. These ways were thought through, and none was built:
+
+| Option | Obstacle |
+| --- | --- |
+| `publish_via_partition_root` for all, keeping streamed rows unless the stream describes an unknown partition | The old row's kind goes by the parent's replica identity, so any change to a partition would still have to empty the table. |
+| A second publication that lists each partition, whose rows nodes watch. Filters are joined by OR, and a filter there replaces a row. | It looks sound. Streams must restart when it appears, and each new partition would take a publication's lock, and be refused if it was made with the triggers off. |
+| A look at the publication in the row trigger | It misses a writer that already has its locks. |
 
 The schema drill used to disable the trigger in half of its rounds. That would now empty the partitioned tables just before each change, and so hide a wrong entry. It makes the trigger's function return at once instead.
 
 ## Test
-`TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` and `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` fail without their fixes.
+`TestABriefRowFilterHidesNoWriteFromASetUpWithoutTheEventTrigger` and `TestABriefRowFilterHidesNoWriteOnceTheEventTriggerIsTurnedOff` fail without their fixes, as does `TestARowFilterHidesNoWriteOfATransactionThatOutlastsTheDisabling`.
 `TestABriefRowFilterHidesNoWriteOfASessionThatSkipsEventTriggers` breaks the assumption.

@@ -1,0 +1,19 @@
+# Q207: A long migration took quadratic time
+
+## Found by
+An independent tester (a model), on real processes.
+
+## How it showed
+800 `ALTER`s of uncached tables in one query held their locks for 34 s.
+
+## Cause
+Each command matched the whole query, and looked up every table in it.
+
+## Fix
+The query is split once, and only if it names a cached table. The tester's migration then took 0.3 s. The first fix gave up counting at a `CREATE EXTENSION`, which a tester found (V304). An extension's own commands are now told apart.
+
+## Cost
+A `ROLLBACK` in the query undoes the count. Each command then still goes through all the statements that name a cached table.
+
+## Test
+`TestALongMigrationsTextIsReadOnce`.
