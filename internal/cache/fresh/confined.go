@@ -21,7 +21,7 @@ import (
 //  3. A node that went only by what it had heard itself would call the row absent.
 //
 // So the cluster remembers each shard's last word, and that counts while the shard is unheard or silent. It does not
-// speak for a table that has been added since.
+// speak for a table that has been added or rerouted since.
 
 // confinement is what a layout knows of that.
 type confinement struct {
@@ -96,7 +96,7 @@ func (l *Layout) findBreaches() {
 			known = append(known, strings.Fields(l.remembered(id).Known)...)
 		}
 		for _, table := range c.tables {
-			if len(known) > 0 && !slices.Contains(known, table.Name) {
+			if len(known) > 0 && !l.wasAsked(known, table.Name) {
 				unconfined[id] = append(unconfined[id], table.Name)
 			}
 		}
@@ -106,6 +106,16 @@ func (l *Layout) findBreaches() {
 			c.breaches, c.doubts = append(c.breaches, found...), append(c.doubts, found[0])
 		}
 	}
+}
+
+// wasAsked reports whether a shard's known tables include one, routed as it is by the first shard that is heard and confines it.
+func (l *Layout) wasAsked(known []string, table string) bool {
+	for id := range l.Facts {
+		if t := l.Facts[id].Table(table + ":"); t != nil && t.Confined && t.Problem == "" && l.speaksForItself(id) {
+			return slices.Contains(known, t.Routed())
+		}
+	}
+	return slices.ContainsFunc(known, func(routed string) bool { return strings.HasPrefix(routed, table+":") })
 }
 
 // breachesOf is given the unconfined tables of each shard.

@@ -120,3 +120,22 @@ func TestATableThatIsAddedWhileAShardIsDownHasNoKnownAbsences(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatIsDownHasNotCheckedATableUnderItsNewRouting(t *testing.T) {
+	witness := nodeOfTable(config.Table{})
+	witness.hearTable(noon, 1, confined)
+	for name, change := range map[string]func(*origin.Table){
+		"bounds": func(t *origin.Table) { t.Routing.Bounds = []string{"200"} },
+		"column": func(t *origin.Table) { t.RouteColumn = 1 },
+	} {
+		restarted, rerouted := nodeOfTable(config.Table{}), confined
+		change(&rerouted)
+		restarted.Recall(witness.Layout().Owners)
+		if restarted.hearTable(noon, 0, rerouted); !restarted.refusesAbsences() {
+			t.Errorf("other %s: absences are served", name)
+		}
+		if restarted.hearTable(noon, 1, rerouted); restarted.refusesAbsences() {
+			t.Errorf("other %s: absences are refused though both shards have checked", name)
+		}
+	}
+}

@@ -2,6 +2,8 @@ package origin
 
 import (
 	"cmp"
+	"fmt"
+	"hash/crc32"
 	"strings"
 )
 
@@ -9,7 +11,7 @@ import (
 type Unconfined struct {
 	// Tables has their names, with a space between each two. No name has one, and a list could not be compared.
 	Tables string `json:",omitempty"`
-	// Known has, in the same form, all the tables that the shard was asked about. It is empty if that was never recorded.
+	// Known has, in the same form, the Routed name of each table that the shard was asked about. It is empty if that was never recorded.
 	Known string `json:",omitempty"`
 	// Number counts the changes of both.
 	Number uint64 `json:",omitempty"`
@@ -26,13 +28,19 @@ func (u Unconfined) Join(other Unconfined) Unconfined {
 	return u
 }
 
+// Routed returns the table's name, a colon, and a digest of how it is routed. A split moves no row, so the number of buckets is left out.
+func (t *Table) Routed() string {
+	r := t.Routing
+	return fmt.Sprintf("%s:%x", t.Name, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %q %q %d", r.By, r.Function, r.Bounds, t.RouteColumn)))
+}
+
 // Unconfined returns what the catalog shows, with no Number. A table that does not exist holds no row, and counts as confined.
 func (c *Catalog) Unconfined() Unconfined {
 	var names, known []string
 	for i := range c.Tables {
 		t := &c.Tables[i]
 		missing := t.Problem != "" && len(t.Relations) == 0
-		if known = append(known, t.Name); !t.Confined && !missing {
+		if known = append(known, t.Routed()); !t.Confined && !missing {
 			names = append(names, t.Name)
 		}
 	}
